@@ -1,0 +1,198 @@
+// Package client is the Go client of a relay wallet's HTTP API.
+//
+//	wallet := client.New("http://127.0.0.1:7400", token)
+//	payment, err := wallet.Pay(ctx, client.Order{
+//		Key: "rent-2027-01", Sender: "L00:7", Receiver: "L03:12", Amount: 1250, MaxCost: 9000,
+//	})
+//	payment, err = wallet.Wait(ctx, payment.Sender, payment.Key)
+//
+// A refused request returns an *Error. After any other error the request may
+// or may not have taken effect, and it is always safe to repeat it.
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+)
+
+// A Client calls one wallet. It is safe for concurrent use.
+type Client struct {
+	HTTP *http.Client
+
+	base, token string
+}
+
+// New returns a client that acts with a provider's token or a customer's.
+func New(baseURL, token string) *Client {
+	return &Client{HTTP: http.DefaultClient, base: strings.TrimSuffix(baseURL, "/") + "/v1", token: token}
+}
+
+// Info describes the wallet.
+func (c *Client) Info(ctx context.Context) (Info, error) {
+	return call[Info](ctx, c, "GET", "/info", nil)
+}
+
+// Quote finds the cheapest route for an order, and locks nothing.
+func (c *Client) Quote(ctx context.Context, o Order) (Quote, error) {
+	return call[Quote](ctx, c, "POST", "/quotes", o)
+}
+
+// Pay starts a payment, and returns once the sender's ledger has saved it or its refusal.
+func (c *Client) Pay(ctx context.Context, o Order) (Payment, error) {
+	return call[Payment](ctx, c, "POST", "/payments", o)
+}
+
+// Payment returns a payment as it stands.
+func (c *Client) Payment(ctx context.Context, sender, key string) (Payment, error) {
+	return call[Payment](ctx, c, "GET", paymentPath(sender, key), nil)
+}
+
+// Wait returns a payment once it is final.
+func (c *Client) Wait(ctx context.Context, sender, key string) (Payment, error) {
+	return call[Payment](ctx, c, "GET", paymentPath(sender, key)+"?wait=true", nil)
+}
+
+// Trace returns a payment with each hop as its own ledger sees it.
+func (c *Client) Trace(ctx context.Context, sender, key string) (Payment, error) {
+	return call[Payment](ctx, c, "GET", paymentPath(sender, key)+"/trace", nil)
+}
+
+// Receipt returns the receipt of a payment that was paid.
+func (c *Client) Receipt(ctx context.Context, sender, key string) (json.RawMessage, error) {
+	return call[json.RawMessage](ctx, c, "GET", paymentPath(sender, key)+"/receipt", nil)
+}
+
+// Offers lists the incoming payments that await an answer.
+func (c *Client) Offers(ctx context.Context) ([]Payment, error) {
+	return call[[]Payment](ctx, c, "GET", "/offers", nil)
+}
+
+// Accept signs for an offer. The money has arrived only when an event says Paid.
+func (c *Client) Accept(ctx context.Context, id string) error {
+	_, err := call[struct{}](ctx, c, "POST", "/offers/"+url.PathEscape(id)+"/accept", nil)
+	return err
+}
+
+// Decline refuses an offer.
+func (c *Client) Decline(ctx context.Context, id string) error {
+	_, err := call[struct{}](ctx, c, "POST", "/offers/"+url.PathEscape(id)+"/decline", nil)
+	return err
+}
+
+// Batch hands over many orders and answers at once.
+func (c *Client) Batch(ctx context.Context, b Batch) (BatchResult, error) {
+	return call[BatchResult](ctx, c, "POST", "/batch", b)
+}
+
+// Account reads an account's balance.
+func (c *Client) Account(ctx context.Context, account string) (Account, error) {
+	return call[Account](ctx, c, "GET", accountPath(account), nil)
+}
+
+// SetAutoAccept chooses whether an account's offers are accepted without asking.
+func (c *Client) SetAutoAccept(ctx context.Context, account string, on bool) error {
+	_, err := call[struct{}](ctx, c, "PUT", accountPath(account)+"/auto-accept", on)
+	return err
+}
+
+// Token returns a token that acts for one account only. It needs the provider's token.
+func (c *Client) Token(ctx context.Context, account string) (string, error) {
+	return call[string](ctx, c, "GET", accountPath(account)+"/token", nil)
+}
+
+// History reads an account's ended payments from before a cursor, or the latest if that is zero.
+func (c *Client) History(ctx context.Context, account string, before uint64) (History, error) {
+	return call[History](ctx, c, "GET", accountPath(account)+"/history?before="+strconv.FormatUint(before, 10), nil)
+}
+
+// Now, as a cursor, asks for no past events.
+const Now = ^uint64(0)
+
+// Events opens the stream of changes to the payments that the token may see. It
+// starts with those that ended after a cursor, and with every open offer. An
+// event may come twice. To resume after a break, pass the highest cursor seen.
+func (c *Client) Events(ctx context.Context, after uint64) (*Stream, error) {
+	path := "/events"
+	if after != Now {
+		path += "?after=" + strconv.FormatUint(after, 10)
+	}
+	response, err := c.do(ctx, "GET", path, nil)
+	if err != nil {
+		return nil, err
+	}
+	lines := bufio.NewScanner(response.Body)
+	lines.Buffer(make([]byte, 32<<10), 1<<20)
+	return &Stream{response.Body, lines}, nil
+}
+
+// A Stream is a sequence of events. Close it when done.
+type Stream struct {
+	io.Closer
+	lines *bufio.Scanner
+}
+
+// Next waits for an event.
+func (s *Stream) Next() (e Event, err error) {
+	for s.lines.Scan() {
+		if data, ok := bytes.CutPrefix(s.lines.Bytes(), []byte("data: ")); ok {
+			return e, json.Unmarshal(data, &e)
+		}
+	}
+	if err = s.lines.Err(); err == nil {
+		err = io.ErrUnexpectedEOF
+	}
+	return e, err
+}
+
+func accountPath(account string) string { return "/accounts/" + url.PathEscape(account) }
+
+func paymentPath(sender, key string) string {
+	return accountPath(sender) + "/payments/" + url.PathEscape(key)
+}
+
+func call[T any](ctx context.Context, c *Client, method, path string, body any) (result T, err error) {
+	response, err := c.do(ctx, method, path, body)
+	if err != nil {
+		return result, err
+	}
+	defer response.Body.Close()
+	data, err := io.ReadAll(response.Body)
+	if err == nil {
+		err = json.Unmarshal(data, &result)
+	}
+	return result, err
+}
+
+func (c *Client) do(ctx context.Context, method, path string, body any) (*http.Response, error) {
+	var data []byte
+	if body != nil {
+		var err error
+		if data, err = json.Marshal(body); err != nil {
+			return nil, err
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, method, c.base+path, bytes.NewReader(data))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+c.token)
+	request.Header.Set("Content-Type", "application/json")
+	response, err := c.HTTP.Do(request)
+	if err != nil || response.StatusCode < 300 {
+		return response, err
+	}
+	defer response.Body.Close()
+	refusal := new(Error)
+	if json.NewDecoder(response.Body).Decode(refusal) != nil || refusal.Code == "" {
+		return nil, fmt.Errorf("%s %s: %s", method, path, response.Status)
+	}
+	return nil, refusal
+}

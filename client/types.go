@@ -1,0 +1,153 @@
+package client
+
+import (
+	"encoding/json"
+	"time"
+)
+
+// Amounts are integers in the smallest unit of the ledger concerned. Accounts
+// are addresses such as "L03:1234".
+
+// A Mode is how a payment is secured.
+type Mode string
+
+const (
+	Atomic    Mode = "atomic"    // All hops execute or all refund, on a committee's verdict.
+	Universal Mode = "universal" // No notaries: hops release in reverse under timeouts.
+	Auto      Mode = "auto"      // Atomic if a route with a committee fits MaxCost. Quote first to learn which.
+)
+
+// An Order asks for a payment, or for a quote.
+type Order struct {
+	// Key makes the order safe to repeat: a sender pays at most once for each
+	// key, whatever crashes. A quote needs none.
+	Key      string    `json:"key,omitempty"`
+	Sender   string    `json:"sender"`
+	Receiver string    `json:"receiver"`
+	Amount   int64     `json:"amount"`             // Exactly what the receiver gets.
+	MaxCost  int64     `json:"max_cost,omitempty"` // The most that the sender pays. Optional in a quote.
+	Mode     Mode      `json:"mode,omitempty"`     // Auto if empty.
+	Deadline time.Time `json:"deadline,omitzero"`  // For the receiver's signature. In 30 s if empty.
+	Memo     string    `json:"memo,omitempty"`     // Shown to the receiver, and part of the receipt.
+}
+
+// A Quote is what an order would cost now.
+type Quote struct {
+	Mode Mode  `json:"mode"`
+	Cost int64 `json:"cost"`
+	Hops []Hop `json:"hops"`
+}
+
+// A Hop is one escrow of a route.
+type Hop struct {
+	Ledger string    `json:"ledger"`
+	Payee  string    `json:"payee"`
+	Amount int64     `json:"amount"`
+	Expiry time.Time `json:"expiry,omitzero"`
+
+	// Only Trace fills these in, from each ledger's own word.
+	State      string    `json:"state,omitempty"` // absent, prepared, executed, refunded or unknown.
+	PreparedAt time.Time `json:"prepared_at,omitzero"`
+	SettledAt  time.Time `json:"settled_at,omitzero"`
+}
+
+// A State is where a payment stands.
+type State string
+
+const (
+	Pending  State = "pending"  // Under way.
+	Offered  State = "offered"  // Incoming, and waiting for the receiver to accept or decline.
+	Paid     State = "paid"     // Final.
+	Refunded State = "refunded" // Final: money was locked, and all of it came back.
+	Refused  State = "refused"  // Final: no money was ever locked.
+)
+
+// Final reports whether the state can never change.
+func (s State) Final() bool { return s == Paid || s == Refunded || s == Refused }
+
+// A Payment is an outgoing or incoming payment, as one end sees it.
+type Payment struct {
+	ID       string    `json:"id,omitempty"` // Of the latest attempt, the same at both ends.
+	Incoming bool      `json:"incoming,omitempty"`
+	State    State     `json:"state"`
+	Sender   string    `json:"sender"`
+	Receiver string    `json:"receiver"`
+	Amount   int64     `json:"amount"`
+	Mode     Mode      `json:"mode,omitempty"`
+	Deadline time.Time `json:"deadline,omitzero"`
+	Memo     string    `json:"memo,omitempty"`
+	Updated  time.Time `json:"updated,omitzero"`
+
+	// The rest is for the sender only.
+	Key     string          `json:"key,omitempty"`
+	Cost    int64           `json:"cost,omitempty"`
+	Attempt int             `json:"attempt,omitempty"` // How many attempts were refunded before this.
+	Hops    []Hop           `json:"hops,omitempty"`
+	Failure *Error          `json:"failure,omitempty"`
+	Receipt json.RawMessage `json:"receipt,omitempty"` // If paid. "relay verify" checks it.
+}
+
+// An Error is a named refusal: of a request, or of a payment.
+type Error struct {
+	Code    string `json:"code"` // Stable, such as "no_liquidity".
+	Message string `json:"message"`
+	By      string `json:"by,omitempty"` // The member that refused or stalled, if known.
+}
+
+func (e *Error) Error() string { return e.Code + ": " + e.Message }
+
+// An Event is one change to a payment.
+type Event struct {
+	Cursor  uint64  `json:"cursor"`
+	Payment Payment `json:"payment"`
+}
+
+// A Batch hands over many orders and answers in one request. The wallet only
+// takes them in: outcomes arrive as events. After a break in the stream of
+// events, send again whatever has no outcome yet.
+type Batch struct {
+	Orders  []Order  `json:"orders,omitempty"`
+	Accept  []string `json:"accept,omitempty"` // IDs of offers.
+	Decline []string `json:"decline,omitempty"`
+}
+
+// MaxBatch is the most items in one batch.
+const MaxBatch = 1000
+
+// A BatchResult names the items that were not taken in, by their place in each list.
+type BatchResult struct {
+	Orders  map[int]*Error `json:"orders,omitempty"`
+	Accept  map[int]*Error `json:"accept,omitempty"`
+	Decline map[int]*Error `json:"decline,omitempty"`
+}
+
+// An Account is a customer's money and choices.
+type Account struct {
+	Account    string `json:"account"`
+	Asset      string `json:"asset"`
+	Scale      int    `json:"scale"`
+	Available  int64  `json:"available"`
+	Held       int64  `json:"held"` // Locked in outgoing payments.
+	AutoAccept bool   `json:"auto_accept"`
+}
+
+// A History is a page of ended payments, newest first.
+type History struct {
+	Events []Event `json:"events"`
+	Before uint64  `json:"before,omitempty"` // Pass it to get the next page. Zero at the end.
+}
+
+// Info describes a wallet and the network that it sees.
+type Info struct {
+	Ledger  string   `json:"ledger"`
+	Ready   bool     `json:"ready"`   // It has caught up with its ledger.
+	Unheard int      `json:"unheard"` // Connectors, wallets and notaries that it has no link with.
+	Ledgers []Ledger `json:"ledgers"`
+}
+
+// A Ledger says how to display a ledger's amounts.
+type Ledger struct {
+	ID    string `json:"id"`
+	Asset string `json:"asset"`
+	Scale int    `json:"scale"`
+}

@@ -1,0 +1,191 @@
+// Package config reads what a node is told: its own configuration file, its
+// key, and the directory of the network.
+package config
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"example.com/relay/internal/protocol"
+)
+
+// A File is one node's configuration. Paths are relative to the file.
+type File struct {
+	Format    int    `toml:"format"`
+	Name      string `toml:"name" comment:"This node's name in the directory."`
+	KeyFile   string `toml:"key_file" comment:"Its private key. Paths are relative to this file."`
+	Directory string `toml:"directory" comment:"The network's public keys and addresses."`
+	Data      string `toml:"data" comment:"The folder for all that it writes."`
+	Listen    string `toml:"listen,omitempty" comment:"Where other nodes reach it."`
+
+	Trust     *Trust             `toml:"trust,omitempty" comment:"The notaries that this firm will lock money under."`
+	Ledger    *LedgerSettings    `toml:"ledger,omitempty"`
+	Notary    *NotarySettings    `toml:"notary,omitempty"`
+	Connector *ConnectorSettings `toml:"connector,omitempty"`
+	Wallet    *WalletSettings    `toml:"wallet,omitempty"`
+}
+
+// Trust pins notaries by key, so that whoever edits the directory cannot add one.
+type Trust struct {
+	F        int                           `toml:"f" comment:"A committee must tolerate at least this many faulty members."`
+	Notaries map[string]protocol.PublicKey `toml:"notaries"`
+}
+
+// Keys returns the trust as the protocol states it. No section means no trust.
+func (t *Trust) Keys() protocol.Trust {
+	if t == nil {
+		return protocol.Trust{}
+	}
+	trust := protocol.Trust{F: t.F}
+	for _, key := range t.Notaries {
+		trust.Notaries = append(trust.Notaries, key)
+	}
+	slices.SortFunc(trust.Notaries, protocol.PublicKey.Compare)
+	trust.Notaries = slices.Compact(trust.Notaries)
+	return trust
+}
+
+// LedgerSettings is a ledger's genesis. It must be the same on every replica.
+type LedgerSettings struct {
+	Customers       int                `toml:"customers" comment:"Accounts 0 to customers-1 exist from the start."`
+	CustomerBalance protocol.Amount    `toml:"customer_balance"`
+	CustomerOwner   protocol.PublicKey `toml:"customer_owner" comment:"The key of the wallet that acts for them."`
+	Accounts        []Account          `toml:"accounts,omitempty" comment:"Other accounts that exist from the start."`
+}
+
+// An Account is one account at genesis.
+type Account struct {
+	Name    string              `toml:"name"`
+	Owner   protocol.PublicKey  `toml:"owner"`
+	Watcher *protocol.PublicKey `toml:"watcher,omitempty"`
+	Balance protocol.Amount     `toml:"balance"`
+}
+
+// NotarySettings are a notary's limits.
+type NotarySettings struct {
+	MaxCommittees int `toml:"max_committees" comment:"The most committees that it will sit on."`
+}
+
+// ConnectorSettings are a connector's prices and limits. Its account on each
+// ledger has the connector's name.
+type ConnectorSettings struct {
+	Downtime Duration `toml:"downtime" comment:"The longest that it may be down, restart included, without risking money."`
+	MaxHold  Duration `toml:"max_hold" comment:"The longest that one payment may lock its money."`
+	Pairs    []Pair   `toml:"pairs" comment:"To escrow x on 'to', it requires ceil(x * rate[0] / rate[1]) + fee on 'from'."`
+}
+
+// A Pair is a price for one direction.
+type Pair struct {
+	From string          `toml:"from"`
+	To   string          `toml:"to"`
+	Rate [2]uint64       `toml:"rate"`
+	Fee  protocol.Amount `toml:"fee"`
+}
+
+// WalletSettings describe a wallet's public API.
+type WalletSettings struct {
+	Listen     string `toml:"listen" comment:"Where customers' applications reach it."`
+	TokenFile  string `toml:"token_file" comment:"The provider's secret token, which acts for every customer."`
+	AutoAccept bool   `toml:"auto_accept" comment:"Accept incoming offers at once, for customers who have not chosen."`
+}
+
+// A Duration is written as "1.5s".
+type Duration struct{ time.Duration }
+
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+func (d *Duration) UnmarshalText(text []byte) (err error) {
+	d.Duration, err = time.ParseDuration(string(text))
+	return err
+}
+
+// A Node is a configuration with the key and the directory that it names.
+type Node struct {
+	File
+	Path    string
+	Key     protocol.PrivateKey
+	Network *Directory
+}
+
+// Self is the node's own entry in the directory.
+func (n *Node) Self() *Member { return n.Network.Member(n.Name) }
+
+// Resolve turns a path in the file into one that can be opened.
+func (n *Node) Resolve(path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(filepath.Dir(n.Path), path)
+}
+
+// Load reads a configuration file, its key and its directory.
+func Load(path string) (*Node, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	n := &Node{Path: path}
+	if err := toml.NewDecoder(file).DisallowUnknownFields().Decode(&n.File); err != nil {
+		if at, ok := errors.AsType[*toml.DecodeError](err); ok {
+			line, _ := at.Position()
+			return nil, fmt.Errorf("%s:%d: %w\n%s", path, line, err, at.String())
+		}
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if n.Format != Format {
+		return nil, fmt.Errorf("%s: format is %d, and this program reads only %d", path, n.Format, Format)
+	}
+	if n.Key, err = ReadKey(n.Resolve(n.KeyFile)); err != nil {
+		return nil, err
+	}
+	if n.Network, err = ReadDirectory(n.Resolve(n.Directory)); err != nil {
+		return nil, err
+	}
+	if self := n.Self(); self == nil || self.Key != n.Key.Public() {
+		return nil, fmt.Errorf("%s: the directory does not list %q with the key %s", path, n.Name, n.Key.Public())
+	}
+	return n, nil
+}
+
+// Write saves a configuration, with comments.
+func (f *File) Write(path string) error {
+	data, err := toml.Marshal(f)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, data, 0o644)
+}
+
+// NewKey makes a key and saves it in a new file that only its owner can read.
+func NewKey(path string) (protocol.PrivateKey, error) {
+	var seed protocol.Hash
+	rand.Read(seed[:])
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return protocol.PrivateKey{}, err
+	}
+	_, err = fmt.Fprintln(file, seed)
+	return protocol.KeyFromSeed(seed), errors.Join(err, file.Sync(), file.Close())
+}
+
+// ReadKey reads a file that NewKey wrote.
+func ReadKey(path string) (protocol.PrivateKey, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return protocol.PrivateKey{}, fmt.Errorf("reading the key: %w", err)
+	}
+	var seed protocol.Hash
+	if seed.UnmarshalText([]byte(strings.TrimSpace(string(text)))) != nil {
+		return protocol.PrivateKey{}, fmt.Errorf("%s is not a key file: it must hold 64 hex digits", path)
+	}
+	return protocol.KeyFromSeed(seed), nil
+}

@@ -1,0 +1,145 @@
+package config
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"time"
+
+	"example.com/relay/internal/protocol"
+)
+
+// Format is the version of the directory and configuration files.
+const Format = 1
+
+// A Role is what a member does.
+type Role string
+
+const (
+	Replica   Role = "ledger"
+	Notary    Role = "notary"
+	Connector Role = "connector"
+	Wallet    Role = "wallet"
+	Client    Role = "client" // Listens nowhere: an operator, a standby, an account holder.
+)
+
+// A Member is one holder of a key.
+type Member struct {
+	Name    string             `json:"name"`
+	Role    Role               `json:"role"`
+	Key     protocol.PublicKey `json:"key"`
+	Address string             `json:"address,omitempty"` // For other nodes.
+	Ledger  string             `json:"ledger,omitempty"`  // Of a replica or a wallet.
+	API     string             `json:"api,omitempty"`     // The URL of a wallet's public API.
+}
+
+// A Ledger is what a ledger's operator publishes.
+type Ledger struct {
+	ID       string `json:"id"`
+	Asset    string `json:"asset"`
+	Scale    int    `json:"scale"`
+	Operator string `json:"operator"` // The member that issues money and opens accounts.
+
+	MessageMS  int `json:"message_ms"`
+	CommitMS   int `json:"commit_ms"`
+	FailoverMS int `json:"failover_ms"`
+	SkewMS     int `json:"skew_ms"`
+
+	Replicas []string `json:"-"` // Its members, in the directory's order.
+	Wallet   string   `json:"-"`
+}
+
+// Bounds are the delays that the operator undertakes to stay within.
+func (l *Ledger) Bounds() protocol.Bounds {
+	ms := func(n int) time.Duration { return time.Duration(n) * time.Millisecond }
+	return protocol.Bounds{Message: ms(l.MessageMS), Commit: ms(l.CommitMS), Failover: ms(l.FailoverMS), Skew: ms(l.SkewMS)}
+}
+
+// A Directory lists the network's keys and addresses. It grants no trust. It is
+// never changed once indexed: a new one takes its place.
+type Directory struct {
+	Format  int      `json:"format"`
+	Ledgers []Ledger `json:"ledgers"`
+	Members []Member `json:"members"`
+
+	ledgers map[string]*Ledger
+	byName  map[string]*Member
+	byKey   map[protocol.PublicKey]*Member
+}
+
+// ReadDirectory reads and indexes a directory file.
+func ReadDirectory(path string) (*Directory, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("reading the directory: %w", err)
+	}
+	d := new(Directory)
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err = decoder.Decode(d); err == nil {
+		err = d.Index()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return d, nil
+}
+
+// Index checks the directory and makes it ready for look-ups.
+func (d *Directory) Index() error {
+	if d.Format != Format {
+		return fmt.Errorf("format is %d, and this program reads only %d", d.Format, Format)
+	}
+	d.ledgers, d.byName, d.byKey = map[string]*Ledger{}, map[string]*Member{}, map[protocol.PublicKey]*Member{}
+	for i := range d.Ledgers {
+		l := &d.Ledgers[i]
+		if !protocol.ValidName(l.ID) || d.ledgers[l.ID] != nil {
+			return fmt.Errorf("ledger %q: the ID must be unique, and made of letters, digits, - and _", l.ID)
+		}
+		l.Replicas, l.Wallet = nil, ""
+		d.ledgers[l.ID] = l
+	}
+	for i := range d.Members {
+		if err := d.add(&d.Members[i]); err != nil {
+			return fmt.Errorf("member %q: %w", d.Members[i].Name, err)
+		}
+	}
+	return nil
+}
+
+func (d *Directory) add(m *Member) error {
+	if m.Name == "" || len(m.Name) > protocol.MaxName || d.byName[m.Name] != nil || d.byKey[m.Key] != nil {
+		return fmt.Errorf("it needs a name of up to %d bytes and a key, both its own", protocol.MaxName)
+	}
+	d.byName[m.Name], d.byKey[m.Key] = m, m
+	switch l := d.ledgers[m.Ledger]; {
+	case m.Role == Notary || m.Role == Connector || m.Role == Client:
+	case m.Role != Replica && m.Role != Wallet:
+		return fmt.Errorf("role %q is not ledger, notary, connector, wallet or client", m.Role)
+	case l == nil:
+		return fmt.Errorf("ledger %q is not listed", m.Ledger)
+	case m.Role == Replica:
+		l.Replicas = append(l.Replicas, m.Name)
+	case l.Wallet != "":
+		return fmt.Errorf("ledger %s already has the wallet %s", l.ID, l.Wallet)
+	default:
+		l.Wallet = m.Name
+	}
+	return nil
+}
+
+// Ledger returns nil if there is none with this ID.
+func (d *Directory) Ledger(id string) *Ledger { return d.ledgers[id] }
+
+// Member returns nil if there is none of this name.
+func (d *Directory) Member(name string) *Member { return d.byName[name] }
+
+// Holder returns the member with this key, or nil.
+func (d *Directory) Holder(key protocol.PublicKey) *Member { return d.byKey[key] }
+
+// Is reports whether name is a member with this role.
+func (d *Directory) Is(name string, role Role) bool {
+	m := d.byName[name]
+	return m != nil && m.Role == role
+}

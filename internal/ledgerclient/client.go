@@ -1,0 +1,161 @@
+// Package ledgerclient is an account holder's end of the conversation with a
+// ledger. It is a part for cores, with no I/O of its own. It follows the leader
+// and repeats requests, so that each is answered once and no change is missed.
+package ledgerclient
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
+)
+
+// busyPause is how long to wait before repeating a request that found a queue full.
+const busyPause = 50 * time.Millisecond
+
+// A Client talks to one ledger.
+type Client struct {
+	Ledger *config.Ledger
+
+	out    *node.Outbox
+	leader string // Empty while none is known.
+	term   uint64
+
+	tag     uint64
+	pending map[uint64]*request
+	oldest  uint64 // No pending request has a lower tag.
+	again   node.Timers[uint64]
+
+	watch     *protocol.Watch
+	onChanges func(*protocol.Changes)
+	live      bool
+}
+
+type request struct {
+	protocol.Request
+	sent protocol.Instant
+	done func(*protocol.Reply)
+}
+
+// New greets a ledger's replicas.
+func New(ledger *config.Ledger, out *node.Outbox) *Client {
+	c := &Client{Ledger: ledger, out: out, pending: map[uint64]*request{}}
+	for _, replica := range ledger.Replicas {
+		out.Send(replica, &protocol.Hello{})
+	}
+	return c
+}
+
+// Watch starts the one stream of changes, which then outlasts every failover.
+func (c *Client) Watch(w protocol.Watch, onChanges func(*protocol.Changes)) {
+	c.watch, c.onChanges = &w, onChanges
+	c.resume()
+}
+
+// Live reports whether the stream is connected and has caught up.
+func (c *Client) Live() bool { return c.live }
+
+// Do sends a request until it is answered, and then calls done, unless that is nil.
+func (c *Client) Do(now protocol.Instant, body wire.Value, done func(*protocol.Reply)) {
+	c.tag++
+	r := &request{protocol.Request{Tag: c.tag, Body: body}, now, done}
+	c.pending[c.tag] = r
+	c.send(r)
+}
+
+// Pending is the number of requests not yet answered.
+func (c *Client) Pending() int { return len(c.pending) }
+
+// Delay is how long the oldest unanswered request has waited.
+func (c *Client) Delay(now protocol.Instant) time.Duration {
+	for ; c.oldest <= c.tag; c.oldest++ {
+		if r := c.pending[c.oldest]; r != nil {
+			return now.Sub(r.sent)
+		}
+	}
+	return 0
+}
+
+// Step takes an input from one of the ledger's replicas.
+func (c *Client) Step(now protocol.Instant, from string, input any) {
+	switch m := input.(type) {
+	case node.Down:
+		c.lose(from)
+		c.out.Send(from, &protocol.Hello{})
+	case *protocol.Leading:
+		if m.Term == 0 {
+			c.lose(from)
+		} else if m.Term >= c.term {
+			c.follow(from, m.Term)
+		}
+	case *protocol.Reply:
+		c.reply(now, m)
+	case *protocol.Changes:
+		if c.watch == nil || from != c.leader || m.Stream != c.watch.Stream {
+			return
+		}
+		if m.Live {
+			c.live, c.watch.Held = true, false
+		}
+		// Until its first stream is live, the watcher lacks some held escrows.
+		if !c.watch.Held {
+			c.watch.After = m.Cursor
+		}
+		c.onChanges(m)
+	}
+}
+
+// Ready repeats the requests that were refused as Busy.
+func (c *Client) Ready(now protocol.Instant) {
+	for tag := range c.again.Due(now) {
+		if r := c.pending[tag]; r != nil {
+			c.send(r)
+		}
+	}
+	c.out.WakeAt(c.again.Next())
+}
+
+func (c *Client) reply(now protocol.Instant, m *protocol.Reply) {
+	switch r := c.pending[m.Tag]; {
+	case r == nil:
+	case m.Refusal == protocol.Busy:
+		c.again.Add(now.Add(busyPause), m.Tag)
+	default:
+		delete(c.pending, m.Tag)
+		if r.done != nil {
+			r.done(m)
+		}
+	}
+}
+
+func (c *Client) lose(replica string) {
+	if replica == c.leader {
+		c.leader, c.live = "", false
+	}
+}
+
+func (c *Client) follow(leader string, term uint64) {
+	c.leader, c.term, c.live = leader, term, false
+	c.resume()
+	for _, tag := range slices.Sorted(maps.Keys(c.pending)) {
+		c.send(c.pending[tag])
+	}
+}
+
+func (c *Client) resume() {
+	if c.watch != nil && c.leader != "" {
+		c.watch.Stream++
+		w := *c.watch
+		c.out.Send(c.leader, &w)
+	}
+}
+
+func (c *Client) send(r *request) {
+	if c.leader != "" {
+		c.out.Send(c.leader, &r.Request)
+	}
+}

@@ -1,0 +1,156 @@
+package link
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/relay/internal/wire"
+)
+
+const (
+	headerSize = 4 // Each message follows its length, big-endian.
+	// writeTimeout ends a link whose peer has stopped reading.
+	writeTimeout = 20 * time.Second
+)
+
+// A conn is one connection. It always has a goroutine reading, and has one
+// writing only while there is something to write: most links are idle.
+type conn struct {
+	mesh    *Mesh
+	peer    string
+	inbound bool
+	ctx     context.Context
+	close   context.CancelFunc
+	wake    chan struct{} // Cuts short the pause before dialling.
+
+	mu           sync.Mutex
+	socket       net.Conn // Nil until the handshake is done.
+	queue, spare []byte
+	writing      bool
+}
+
+func (m *Mesh) newConn(peer string, inbound bool) *conn {
+	c := &conn{mesh: m, peer: peer, inbound: inbound, wake: make(chan struct{}, 1)}
+	c.ctx, c.close = context.WithCancel(m.ctx)
+	return c
+}
+
+func (c *conn) hurry() {
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (c *conn) post(e Event) {
+	e.conn = c
+	select {
+	case c.mesh.events <- e:
+	case <-c.mesh.ctx.Done():
+	}
+}
+
+// serve runs an authenticated connection until it ends.
+func (c *conn) serve(socket, raw net.Conn) {
+	// Closing TLS politely could block on a peer that does not read.
+	context.AfterFunc(c.ctx, func() { raw.Close() })
+	if c.mesh.Tap != nil {
+		socket = c.mesh.Tap(c.peer, socket)
+	}
+	c.mu.Lock()
+	c.socket = socket
+	c.mu.Unlock()
+	c.write(nil)
+	slog.Debug("link ended", "peer", c.peer, "cause", c.read(socket))
+	c.close()
+	c.post(Event{ended: true})
+}
+
+// read blocks while the mesh's owner is behind, so a flood slows only its
+// sender, and peers are served in turn.
+func (c *conn) read(socket net.Conn) error {
+	buf := make([]byte, 0, 512)
+	for {
+		n, err := socket.Read(buf[len(buf):cap(buf)])
+		if err != nil {
+			return err
+		}
+		buf = buf[:len(buf)+n]
+		messages, rest, err := split(buf)
+		if err != nil {
+			slog.Warn("hanging up", "peer", c.peer, "cause", err)
+			return err
+		}
+		if len(messages) > 0 {
+			c.post(Event{messages: messages})
+		}
+		full := len(buf) == cap(buf)
+		if len(rest) < len(buf) {
+			buf = append(reuse(buf), rest...)
+		}
+		if cap(buf)-len(buf) < 256 || full && cap(buf) < 32<<10 {
+			buf = slices.Grow(buf, max(2*cap(buf)-len(buf), 512))
+		}
+	}
+}
+
+// split decodes the whole messages at the start of buf.
+func split(buf []byte) (messages []wire.Value, rest []byte, err error) {
+	for len(buf) >= headerSize {
+		size := int(binary.BigEndian.Uint32(buf))
+		if size > MaxMessage {
+			return nil, nil, fmt.Errorf("a message of %d bytes is too large", size)
+		}
+		if len(buf) < headerSize+size {
+			break
+		}
+		messages = append(messages, nil)
+		message := &messages[len(messages)-1]
+		if wire.Decode(buf[headerSize:headerSize+size], wire.Message(message)) != nil || *message == nil {
+			return nil, nil, wire.ErrMalformed
+		}
+		buf = buf[headerSize+size:]
+	}
+	return messages, buf, nil
+}
+
+func (c *conn) write(batch []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.ctx.Err() != nil || len(c.queue)+len(batch) > maxQueue {
+		c.close()
+		return
+	}
+	c.queue = append(c.queue, batch...)
+	if c.socket != nil && !c.writing && len(c.queue) > 0 {
+		c.writing = true
+		go c.drain()
+	}
+}
+
+func (c *conn) drain() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for len(c.queue) > 0 {
+		batch := c.queue
+		c.queue = c.spare
+		c.mu.Unlock()
+		err := c.socket.SetWriteDeadline(time.Now().Add(writeTimeout))
+		if err == nil {
+			_, err = c.socket.Write(batch)
+		}
+		c.mu.Lock()
+		c.spare = reuse(batch)
+		if err != nil {
+			c.close()
+			return
+		}
+	}
+	c.writing = false
+}

@@ -1,0 +1,201 @@
+// Package link carries messages between the members of a directory, in batches,
+// over mutually authenticated TLS.
+//
+// Messages to a peer arrive in order, or not at all. Whenever any may have been
+// lost, in either direction, a Down is delivered before anything newer.
+package link
+
+import (
+	"context"
+	"encoding/binary"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
+)
+
+const (
+	// MaxMessage is the largest encoded message that a peer may send.
+	MaxMessage = 4 << 20
+	// LazyDelay is how long a lazy message waits for others to travel with.
+	LazyDelay = 25 * time.Millisecond
+
+	maxQueue   = 32 << 20 // Unsent bytes, beyond which a slow reader is cut off.
+	minBackoff = 20 * time.Millisecond
+	maxBackoff = 500 * time.Millisecond
+)
+
+// Down says that the link with a peer has ended, or could not be made. Sending
+// to the peer again dials again, after a pause that grows with each failure.
+type Down struct{}
+
+// A Mesh is one member's links. One goroutine owns it, and passes every value
+// from Events to Handle.
+type Mesh struct {
+	// Tap, if set before Listen or Send, wraps each connection once its peer is known.
+	Tap func(peer string, c net.Conn) net.Conn
+
+	ctx       context.Context
+	identity  identity
+	directory atomic.Pointer[config.Directory]
+	events    chan Event
+	peers     map[string]*peer
+	unsent    []*peer
+	outgoing  wire.Value // Lives here so that Send does not allocate.
+}
+
+// A peer has two connections if both ends dialled at once. Each end sends on
+// its first, and they end together.
+type peer struct {
+	name    string
+	conns   []*conn
+	batch   []byte
+	due     time.Time // When the batch must leave.
+	backoff time.Duration
+}
+
+// An Event is news from a connection's goroutine.
+type Event struct {
+	conn     *conn
+	accepted bool
+	ended    bool
+	messages []wire.Value
+}
+
+// New returns a mesh whose connections last no longer than ctx.
+func New(ctx context.Context, key protocol.PrivateKey, directory *config.Directory) (*Mesh, error) {
+	id, err := newIdentity(key)
+	m := &Mesh{ctx: ctx, identity: id, events: make(chan Event, 64), peers: map[string]*peer{}}
+	m.directory.Store(directory)
+	return m, err
+}
+
+// SetDirectory changes who may connect, and ends the links of those who no longer may.
+func (m *Mesh) SetDirectory(directory *config.Directory) {
+	old := m.directory.Swap(directory)
+	for name, p := range m.peers {
+		if was, is := old.Member(name), directory.Member(name); was == nil || is == nil || was.Key != is.Key {
+			for _, c := range p.conns {
+				c.close()
+			}
+		}
+	}
+}
+
+// Events is the channel to wait on.
+func (m *Mesh) Events() <-chan Event { return m.events }
+
+// Handle passes on an event's messages, and any Down, to deliver.
+func (m *Mesh) Handle(e Event, deliver func(from string, message any)) {
+	p := m.peer(e.conn.peer)
+	switch {
+	case e.accepted:
+		// A peer dials only when it has no link, so it has lost an earlier one.
+		if slices.ContainsFunc(p.conns, func(c *conn) bool { return c.inbound }) {
+			p.drop(deliver)
+		}
+		for _, c := range p.conns {
+			c.hurry()
+		}
+		p.conns = append(p.conns, e.conn)
+	case !slices.Contains(p.conns, e.conn):
+		// Left over from a link whose end was already reported.
+	case e.ended:
+		p.drop(deliver)
+	default:
+		p.backoff = 0
+		for _, message := range e.messages {
+			deliver(p.name, message)
+		}
+	}
+}
+
+func (p *peer) drop(deliver func(string, any)) {
+	for _, c := range p.conns {
+		c.close()
+	}
+	p.conns, p.batch = nil, nil
+	p.backoff = min(max(2*p.backoff, minBackoff), maxBackoff)
+	deliver(p.name, Down{})
+}
+
+// Send adds a message to the peer's batch. It leaves at the next Flush, or, if
+// lazy, with the next message that is not or after LazyDelay.
+func (m *Mesh) Send(to string, message wire.Value, lazy bool) {
+	p := m.peer(to)
+	if len(p.batch) == 0 {
+		m.unsent = append(m.unsent, p)
+		if lazy {
+			p.due = time.Now().Add(LazyDelay)
+		}
+	}
+	if !lazy {
+		p.due = time.Time{}
+	}
+	start := len(p.batch)
+	m.outgoing = message
+	p.batch = wire.Append(append(p.batch, 0, 0, 0, 0), wire.Message(&m.outgoing))
+	size := len(p.batch) - start - headerSize
+	if size > MaxMessage {
+		slog.Error("a message is too large, and its peer will hang up", "to", to, "bytes", size)
+	}
+	binary.BigEndian.PutUint32(p.batch[start:], uint32(size))
+}
+
+// Flush starts sending the batches that are due, and never blocks. It returns
+// when to call it again, or the zero time if nothing is waiting.
+func (m *Mesh) Flush() (next time.Time) {
+	now := time.Now()
+	m.unsent = slices.DeleteFunc(m.unsent, func(p *peer) bool {
+		if len(p.batch) > 0 && p.due.After(now) {
+			if next.IsZero() || p.due.Before(next) {
+				next = p.due
+			}
+			return false
+		}
+		if len(p.batch) > 0 && m.connect(p) {
+			p.conns[0].write(p.batch)
+		}
+		p.batch = reuse(p.batch)
+		return true
+	})
+	return next
+}
+
+// connect reports whether the peer has a connection, if only one being dialled.
+func (m *Mesh) connect(p *peer) bool {
+	if len(p.conns) > 0 {
+		return true
+	}
+	member := m.directory.Load().Member(p.name)
+	if member == nil || member.Address == "" {
+		return false
+	}
+	c := m.newConn(p.name, false)
+	p.conns = []*conn{c}
+	go c.dial(member, p.backoff/2+rand.N(p.backoff/2+1))
+	return true
+}
+
+func (m *Mesh) peer(name string) *peer {
+	p := m.peers[name]
+	if p == nil {
+		p = &peer{name: name}
+		m.peers[name] = p
+	}
+	return p
+}
+
+// reuse empties a buffer, but lets go of one that a burst has swollen.
+func reuse(buf []byte) []byte {
+	if cap(buf) > 256<<10 {
+		return nil
+	}
+	return buf[:0]
+}

@@ -1,0 +1,123 @@
+package link
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"log/slog"
+	"net"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/protocol"
+)
+
+const (
+	// version is agreed in the handshake, and covers every message.
+	version          = "relay/1"
+	handshakeTimeout = 10 * time.Second
+	maxHandshakes    = 512 // At once, so that strangers cannot use up our memory.
+)
+
+// keepAlive finds a peer that lost power while the link was idle.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: time.Second, Count: 5}
+
+// An identity proves possession of a key. There is no certificate authority:
+// the key in the certificate is looked up in the directory, and the rest ignored.
+type identity struct{ *tls.Config }
+
+func newIdentity(key protocol.PrivateKey) (identity, error) {
+	seed := key.Seed()
+	private := ed25519.NewKeyFromSeed(seed[:])
+	template := new(x509.Certificate)
+	der, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
+	return identity{&tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		NextProtos:                  []string{version},
+		Certificates:                []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: private}},
+		ClientAuth:                  tls.RequireAnyClientCert,
+		InsecureSkipVerify:          true, // authenticate checks the key instead.
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}}, err
+}
+
+// authenticate completes the handshake, and returns the member at the other end.
+func (m *Mesh) authenticate(ctx context.Context, socket *tls.Conn) (*config.Member, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	if err := socket.HandshakeContext(ctx); err != nil {
+		return nil, err
+	}
+	state := socket.ConnectionState()
+	if state.NegotiatedProtocol != version {
+		return nil, errors.New("the peer does not speak " + version)
+	}
+	if key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey); ok {
+		if member := m.directory.Load().Holder(protocol.PublicKey(key)); member != nil {
+			return member, nil
+		}
+	}
+	return nil, errors.New("the peer's key is not in the directory")
+}
+
+// Listen accepts members' connections at an address, and returns at once.
+func (m *Mesh) Listen(address string) error {
+	listener, err := (&net.ListenConfig{KeepAliveConfig: keepAlive}).Listen(m.ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(m.ctx, func() { listener.Close() })
+	go func() {
+		handshakes := make(chan struct{}, maxHandshakes)
+		for m.ctx.Err() == nil {
+			raw, err := listener.Accept()
+			if err != nil {
+				time.Sleep(minBackoff) // Out of descriptors, most likely.
+				continue
+			}
+			handshakes <- struct{}{}
+			go m.accept(raw, handshakes)
+		}
+	}()
+	return nil
+}
+
+func (m *Mesh) accept(raw net.Conn, handshakes chan struct{}) {
+	socket := tls.Server(raw, m.identity.Config)
+	member, err := m.authenticate(m.ctx, socket)
+	<-handshakes
+	if err != nil {
+		slog.Debug("refused a connection", "from", raw.RemoteAddr(), "cause", err)
+		raw.Close()
+		return
+	}
+	c := m.newConn(member.Name, true)
+	c.post(Event{accepted: true})
+	go c.serve(socket, raw) // On a new stack: the handshake has swollen this one.
+}
+
+func (c *conn) dial(want *config.Member, pause time.Duration) {
+	select {
+	case <-time.After(pause):
+	case <-c.wake:
+	case <-c.ctx.Done():
+	}
+	dialer := net.Dialer{Timeout: 2 * time.Second, KeepAliveConfig: keepAlive}
+	raw, err := dialer.DialContext(c.ctx, "tcp", want.Address)
+	if err == nil {
+		socket := tls.Client(raw, c.mesh.identity.Config)
+		var member *config.Member
+		if member, err = c.mesh.authenticate(c.ctx, socket); err == nil && member.Name == want.Name {
+			go c.serve(socket, raw)
+			return
+		}
+		raw.Close()
+	}
+	slog.Debug("could not reach a peer", "peer", want.Name, "cause", err)
+	c.close()
+	c.post(Event{ended: true})
+}

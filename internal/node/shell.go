@@ -1,0 +1,166 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/link"
+	"example.com/relay/internal/protocol"
+)
+
+// A World is everything outside a node. The product only ever uses Real; the
+// test laboratory supplies worse ones.
+type World struct {
+	Now  func() protocol.Instant
+	Disk vfs.FS                                 // After a crash it holds at least what was synced.
+	Tap  func(peer string, c net.Conn) net.Conn // Optional: stands between the node and each peer.
+	Wrap func(Core) Core                        // Optional: stands between the shell and the core.
+}
+
+// Real is the machine's own clock, disk and network.
+func Real() World {
+	return World{Now: func() protocol.Instant { return protocol.InstantOf(time.Now()) }, Disk: vfs.Default}
+}
+
+// A Shell runs one core.
+type Shell struct {
+	TickEvery time.Duration // If set before Run, the core gets a Tick this often.
+	Notify    func([]any)   // If set before Run, it gets each round's Notify. It must not block.
+
+	config *config.Node
+	world  World
+	posted chan any
+}
+
+// maxRound bounds the batches of input in one round, so that a flood cannot
+// hold back the answers to what came before it.
+const maxRound = 512
+
+// NewShell returns a shell for the configured node.
+func NewShell(c *config.Node, world World) *Shell {
+	return &Shell{config: c, world: world, posted: make(chan any, 256)}
+}
+
+// Post gives the core a local input. It waits while the core is behind.
+func (s *Shell) Post(ctx context.Context, input any) error {
+	select {
+	case s.posted <- input:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Run drives the core until ctx ends or a job fails. When it returns, no job is running.
+func (s *Shell) Run(ctx context.Context, core Core) error {
+	var jobs sync.WaitGroup
+	defer jobs.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	mesh, err := s.connect(ctx)
+	if err != nil {
+		return err
+	}
+	if s.world.Wrap != nil {
+		core = s.world.Wrap(core)
+	}
+	var ticks <-chan time.Time
+	if s.TickEvery > 0 {
+		ticks = time.Tick(s.TickEvery)
+	}
+	var now protocol.Instant
+	step := func(from string, input any) { core.Step(now, from, input) }
+	alarm, failed := time.NewTimer(0), make(chan error, 1)
+
+	for {
+		select {
+		case e := <-mesh.Events():
+			now = s.world.Now()
+			mesh.Handle(e, step)
+		case input := <-s.posted:
+			now = s.world.Now()
+			step("", input)
+		case <-ticks:
+			now = s.world.Now()
+			step("", Tick{})
+		case <-alarm.C:
+		case err := <-failed:
+			return err
+		case <-ctx.Done():
+			return nil
+		}
+		runtime.Gosched() // Other links that are readable get into this round.
+		now = s.world.Now()
+		s.drain(mesh, step)
+
+		effects := core.Ready(s.world.Now())
+		for _, job := range effects.Jobs {
+			jobs.Go(func() { s.do(ctx, job, failed) })
+		}
+		for _, e := range effects.Send {
+			mesh.Send(e.To, e.Message, e.Lazy)
+		}
+		if len(effects.Notify) > 0 && s.Notify != nil {
+			s.Notify(effects.Notify)
+		}
+		alarm.Reset(s.sleep(effects.Wake, mesh.Flush()))
+	}
+}
+
+func (s *Shell) connect(ctx context.Context) (*link.Mesh, error) {
+	mesh, err := link.New(ctx, s.config.Key, s.config.Network)
+	mesh.Tap = s.world.Tap
+	if err == nil && s.config.Listen != "" {
+		err = mesh.Listen(s.config.Listen)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("opening links: %w", err)
+	}
+	return mesh, nil
+}
+
+// drain steps through the inputs that are already waiting.
+func (s *Shell) drain(mesh *link.Mesh, step func(string, any)) {
+	for range maxRound {
+		select {
+		case e := <-mesh.Events():
+			mesh.Handle(e, step)
+		case input := <-s.posted:
+			step("", input)
+		default:
+			return
+		}
+	}
+}
+
+func (s *Shell) do(ctx context.Context, job Job, failed chan<- error) {
+	result, err := job()
+	if err != nil {
+		select {
+		case failed <- err:
+		default:
+		}
+	} else if result != nil {
+		_ = s.Post(ctx, result) // It fails only when the node is stopping.
+	}
+}
+
+// sleep is how long to wait for input. A core that is waiting for a time looks
+// at the wall clock every second, in case that has been stepped.
+func (s *Shell) sleep(wake protocol.Instant, flush time.Time) time.Duration {
+	d := time.Hour
+	if wake != 0 {
+		d = min(wake.Sub(s.world.Now()), time.Second)
+	}
+	if !flush.IsZero() {
+		d = min(d, time.Until(flush))
+	}
+	return d
+}

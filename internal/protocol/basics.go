@@ -1,0 +1,111 @@
+// Package protocol is what the four kinds of node agree on: money, time,
+// payments, escrows, verdicts, and the messages that carry them between firms.
+// It does no I/O. docs/protocol.md says the same in prose.
+package protocol
+
+import (
+	"fmt"
+	"math"
+	"math/bits"
+	"strings"
+	"time"
+
+	"example.com/relay/internal/wire"
+)
+
+// An Amount is money in a ledger's smallest unit.
+type Amount int64
+
+// MaxAmount is the most that one escrow or transfer may move. Every JSON
+// parser holds integers up to it exactly.
+const MaxAmount Amount = 1<<53 - 1
+
+func (a *Amount) Code(c *wire.Coder) { wire.Int(c, a) }
+
+// Valid reports whether a is an amount that may be moved.
+func (a Amount) Valid() bool { return 0 < a && a <= MaxAmount }
+
+// Plus adds two amounts, unless one is negative or the sum overflows.
+func (a Amount) Plus(b Amount) (sum Amount, ok bool) {
+	if a < 0 || b < 0 || a > math.MaxInt64-b {
+		return 0, false
+	}
+	return a + b, true
+}
+
+// ScaleUp returns a × num ÷ den rounded up, unless that is above MaxAmount.
+func (a Amount) ScaleUp(num, den uint64) (scaled Amount, ok bool) {
+	hi, lo := bits.Mul64(uint64(a), num)
+	if a < 0 || hi >= den {
+		return 0, false
+	}
+	quotient, remainder := bits.Div64(hi, lo, den)
+	if quotient > uint64(MaxAmount) {
+		return 0, false
+	}
+	scaled = Amount(quotient + min(remainder, 1))
+	return scaled, scaled <= MaxAmount
+}
+
+// An Instant is a wall-clock time in microseconds since 1970. Zero means none.
+type Instant int64
+
+// maxInstant, in 2198, keeps every difference of valid instants within a Duration.
+const maxInstant Instant = 7_200_000_000_000_000
+
+// InstantOf converts a time.
+func InstantOf(t time.Time) Instant { return Instant(t.UnixMicro()) }
+
+func (t *Instant) Code(c *wire.Coder)         { wire.Int(c, t) }
+func (t Instant) Time() time.Time             { return time.UnixMicro(int64(t)).UTC() }
+func (t Instant) Add(d time.Duration) Instant { return t + Instant(d.Microseconds()) }
+
+// Sub returns t-u. Instants out of range, which only an attacker sends, count
+// as the nearest one in range, so the result never wraps round.
+func (t Instant) Sub(u Instant) time.Duration {
+	return time.Duration(min(max(t, 0), maxInstant)-min(max(u, 0), maxInstant)) * time.Microsecond
+}
+
+// An Address names an account on a ledger. People write it as L03:1234.
+type Address struct{ Ledger, Account string }
+
+// MaxName bounds the names of members, ledgers and accounts.
+const MaxName = 64
+
+// ValidName reports whether s can name a ledger or an account.
+func ValidName(s string) bool {
+	return s != "" && len(s) <= MaxName && !strings.ContainsFunc(s, func(r rune) bool {
+		alphanumeric := 'a' <= r && r <= 'z' || 'A' <= r && r <= 'Z' || '0' <= r && r <= '9'
+		return !alphanumeric && r != '-' && r != '_'
+	})
+}
+
+// ParseAddress reads LEDGER:ACCOUNT.
+func ParseAddress(s string) (Address, error) {
+	ledger, account, _ := strings.Cut(s, ":")
+	if !ValidName(ledger) || !ValidName(account) {
+		return Address{}, fmt.Errorf("%q is not an address: write LEDGER:ACCOUNT, such as L03:1234", s)
+	}
+	return Address{ledger, account}, nil
+}
+
+func (a *Address) Code(c *wire.Coder)          { c.Fields(&a.Ledger, &a.Account) }
+func (a Address) String() string               { return a.Ledger + ":" + a.Account }
+func (a Address) MarshalText() ([]byte, error) { return []byte(a.String()), nil }
+
+func (a *Address) UnmarshalText(text []byte) (err error) {
+	*a, err = ParseAddress(string(text))
+	return err
+}
+
+// Bounds are the delays that a ledger's operator undertakes to stay within.
+// Universal mode's timeouts follow from them.
+type Bounds struct {
+	Message  time.Duration // One way, between the ledger and an account holder.
+	Commit   time.Duration // From a command's arrival to its commit, queueing included.
+	Failover time.Duration // From losing a leader to committing again.
+	Skew     time.Duration // The error of the ledger's clock.
+}
+
+// Worst is the longest that it takes to get a command in, or news of one out.
+func (b Bounds) Worst() time.Duration { return b.Message + b.Commit + b.Failover + b.Skew }

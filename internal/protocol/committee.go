@@ -1,0 +1,110 @@
+package protocol
+
+import (
+	"slices"
+
+	"example.com/relay/internal/wire"
+)
+
+// MaxNotaries bounds a committee, and the list of notaries that one party trusts.
+const MaxNotaries = 64
+
+// A CommitteeID is the digest of a Committee.
+type CommitteeID Hash
+
+func (id *CommitteeID) Code(c *wire.Coder)              { c.Array(id[:]) }
+func (id CommitteeID) String() string                   { return Hash(id).String() }
+func (id CommitteeID) MarshalText() ([]byte, error)     { return Hash(id).MarshalText() }
+func (id *CommitteeID) UnmarshalText(text []byte) error { return unhex(id[:], text) }
+
+// A Committee is the founding record of 3f+1 notaries.
+type Committee struct {
+	Members []PublicKey `json:"members"` // In ascending order.
+	// Generation tells a committee from a retired one with the same members.
+	Generation uint64 `json:"generation"`
+}
+
+func (c *Committee) Code(w *wire.Coder) { w.Fields(wire.List(&c.Members), &c.Generation) }
+
+// ID names the committee.
+func (c *Committee) ID() CommitteeID { return CommitteeID(Digest("relay/1 committee", c)) }
+
+// F is how many faulty members the committee tolerates.
+func (c *Committee) F() int { return (len(c.Members) - 1) / 3 }
+
+// Quorum is 2f+1.
+func (c *Committee) Quorum() int { return 2*c.F() + 1 }
+
+// Valid reports whether the committee has exactly 3f+1 distinct members, in order.
+func (c *Committee) Valid() bool {
+	for i := 1; i < len(c.Members); i++ {
+		if c.Members[i-1].Compare(c.Members[i]) >= 0 {
+			return false
+		}
+	}
+	return len(c.Members)%3 == 1 && len(c.Members) <= MaxNotaries
+}
+
+// A Vote is a signature by the member at some place in a committee's list.
+type Vote struct {
+	Member    int       `json:"member"`
+	Signature Signature `json:"signature"`
+}
+
+func (v *Vote) Code(c *wire.Coder) { c.Fields(&v.Member, &v.Signature) }
+
+// Signed reports whether votes, in ascending order of member, are all genuine
+// signatures of h and number at least need.
+func (c *Committee) Signed(h Hash, votes []Vote, need int) bool {
+	if !c.Valid() || len(votes) < need || len(votes) > len(c.Members) {
+		return false
+	}
+	checks, last := make([]Check, len(votes)), -1
+	for i, v := range votes {
+		if v.Member <= last || v.Member >= len(c.Members) {
+			return false
+		}
+		checks[i], last = Check{c.Members[v.Member], h, v.Signature}, v.Member
+	}
+	return !slices.Contains(VerifyEach(checks), false)
+}
+
+// Trust is one party's own choice of notaries.
+type Trust struct {
+	Notaries []PublicKey
+	F        int // The least number of faulty members that a committee must tolerate.
+}
+
+func (t *Trust) Code(c *wire.Coder) { c.Fields(wire.List(&t.Notaries), &t.F) }
+
+// Accepts reports whether the party would lock money under a committee.
+func (t Trust) Accepts(c *Committee) bool {
+	stranger := func(member PublicKey) bool { return !slices.Contains(t.Notaries, member) }
+	return c.Valid() && c.F() >= t.F && !slices.ContainsFunc(c.Members, stranger)
+}
+
+// A Charter is a committee's undertaking to decide every payment with a
+// deadline up to Until. Nobody locks money without one.
+type Charter struct {
+	Committee Committee
+	Founders  []Vote // Every member, on Founding.
+	Until     Instant
+	Renewers  []Vote // A quorum, on Renewal.
+}
+
+func (c *Charter) Code(w *wire.Coder) {
+	w.Fields(&c.Committee, wire.List(&c.Founders), &c.Until, wire.List(&c.Renewers))
+}
+
+// Founding is what a notary signs to take its seat.
+func (id CommitteeID) Founding() Hash { return Digest("relay/1 founding", &id) }
+
+// Renewal is what a member signs once the committee's log has extended its charter.
+func (id CommitteeID) Renewal(until Instant) Hash { return Digest("relay/1 charter", &id, &until) }
+
+// Genuine checks the charter's signatures.
+func (c *Charter) Genuine() bool {
+	committee, id := &c.Committee, c.Committee.ID()
+	return committee.Signed(id.Founding(), c.Founders, len(committee.Members)) &&
+		committee.Signed(id.Renewal(c.Until), c.Renewers, committee.Quorum())
+}

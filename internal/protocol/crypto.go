@@ -1,0 +1,120 @@
+package protocol
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
+
+	"example.com/relay/internal/wire"
+)
+
+type (
+	// A Hash is a SHA-256 digest.
+	Hash [32]byte
+	// A PublicKey is an Ed25519 public key.
+	PublicKey [32]byte
+	// A Signature is an Ed25519 signature of a Hash.
+	Signature [64]byte
+)
+
+// Digest hashes a domain tag and some fields, in the wire encoding. Each use
+// has its own tag, so that nothing hashed or signed for one serves another.
+func Digest(tag string, fields ...any) Hash {
+	return sha256.Sum256(wire.Append(make([]byte, 0, 192), &tagged{tag, fields}))
+}
+
+type tagged struct {
+	tag    string
+	fields []any
+}
+
+func (t *tagged) Code(c *wire.Coder) {
+	c.Fields(&t.tag)
+	c.Fields(t.fields...)
+}
+
+// A PrivateKey signs for one member. It prints as its public half.
+type PrivateKey struct{ key ed25519.PrivateKey }
+
+// KeyFromSeed expands an RFC 8032 seed.
+func KeyFromSeed(seed [32]byte) PrivateKey { return PrivateKey{ed25519.NewKeyFromSeed(seed[:])} }
+
+func (k PrivateKey) Seed() [32]byte             { return [32]byte(k.key[:32]) }
+func (k PrivateKey) Public() PublicKey          { return PublicKey(k.key[32:]) }
+func (k PrivateKey) Sign(h Hash) Signature      { return Signature(ed25519.Sign(k.key, h[:])) }
+func (k PrivateKey) Format(f fmt.State, _ rune) { fmt.Fprintf(f, "private key of %s", k.Public()) }
+
+// Secret derives a value that only the key's holder can compute.
+func (k PrivateKey) Secret(tag string, fields ...any) Hash {
+	seed := Hash(k.Seed())
+	return Digest(tag, append([]any{&seed}, fields...)...)
+}
+
+// Every node judges signatures by ZIP 215, under which checking one alone and
+// checking it in a batch always agree. Looser rules would let an attacker make
+// a signature that one ledger takes and the next refuses.
+var (
+	zip215   = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
+	verifier = cache.NewVerifier(cache.NewLRUCache(1024))
+)
+
+// Signed reports whether sig is k's signature of h.
+func (k PublicKey) Signed(h Hash, sig Signature) bool {
+	return verifier.VerifyWithOptions(k[:], h[:], sig[:], zip215)
+}
+
+// A Check is one signature to verify.
+type Check struct {
+	Key       PublicKey
+	Hash      Hash
+	Signature Signature
+}
+
+// VerifyEach reports which checks pass, at about half the cost of doing them one by one.
+func VerifyEach(checks []Check) []bool {
+	switch len(checks) {
+	case 0:
+		return nil
+	case 1:
+		return []bool{checks[0].Key.Signed(checks[0].Hash, checks[0].Signature)}
+	}
+	batch := ed25519.NewBatchVerifierWithCapacity(len(checks))
+	for i := range checks {
+		c := &checks[i]
+		verifier.AddWithOptions(batch, c.Key[:], c.Hash[:], c.Signature[:], zip215)
+	}
+	_, valid := batch.Verify(nil)
+	return valid
+}
+
+// Compare orders keys by their bytes.
+func (k PublicKey) Compare(other PublicKey) int { return bytes.Compare(k[:], other[:]) }
+
+// Compare orders hashes by their bytes.
+func (h Hash) Compare(other Hash) int { return bytes.Compare(h[:], other[:]) }
+
+func (h *Hash) Code(c *wire.Coder)              { c.Array(h[:]) }
+func (h Hash) String() string                   { return hex.EncodeToString(h[:]) }
+func (h Hash) MarshalText() ([]byte, error)     { return hex.AppendEncode(nil, h[:]), nil }
+func (h *Hash) UnmarshalText(text []byte) error { return unhex(h[:], text) }
+
+func (k *PublicKey) Code(c *wire.Coder)              { c.Array(k[:]) }
+func (k PublicKey) String() string                   { return Hash(k).String() }
+func (k PublicKey) MarshalText() ([]byte, error)     { return Hash(k).MarshalText() }
+func (k *PublicKey) UnmarshalText(text []byte) error { return unhex(k[:], text) }
+
+func (s *Signature) Code(c *wire.Coder)              { c.Array(s[:]) }
+func (s Signature) MarshalText() ([]byte, error)     { return hex.AppendEncode(nil, s[:]), nil }
+func (s *Signature) UnmarshalText(text []byte) error { return unhex(s[:], text) }
+
+func unhex(into, text []byte) error {
+	if len(text) != 2*len(into) {
+		return fmt.Errorf("want %d hex digits, have %d", 2*len(into), len(text))
+	}
+	_, err := hex.Decode(into, text)
+	return err
+}

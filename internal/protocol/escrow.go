@@ -1,0 +1,117 @@
+package protocol
+
+import "example.com/relay/internal/wire"
+
+// Limits on what an escrow carries.
+const (
+	MaxHops     = 8
+	MaxLetter   = 1280
+	MaxNote     = 2048
+	MaxAttempts = 16
+)
+
+// An EscrowID names an escrow on every ledger.
+type EscrowID Hash
+
+func (id *EscrowID) Code(c *wire.Coder)              { c.Array(id[:]) }
+func (id EscrowID) String() string                   { return Hash(id).String() }
+func (id EscrowID) MarshalText() ([]byte, error)     { return Hash(id).MarshalText() }
+func (id *EscrowID) UnmarshalText(text []byte) error { return unhex(id[:], text) }
+
+// A Slot is a place for one escrow. Only the payer can fill it, and only once,
+// which is what keeps a payer that has forgotten everything from paying twice.
+//
+// A sender's key is the digest of its idempotency key, and each attempt needs
+// the one before it refunded. A connector's key is its incoming escrow's ID.
+type Slot struct {
+	Payer   string `json:"payer"`
+	Key     Hash   `json:"key"`
+	Attempt int    `json:"attempt"`
+}
+
+func (s *Slot) Code(c *wire.Coder) { c.Fields(&s.Payer, &s.Key, &s.Attempt) }
+
+// On returns the ID of the escrow in this slot of a ledger.
+func (s Slot) On(ledger string) EscrowID { return EscrowID(Digest("relay/1 escrow", &ledger, &s)) }
+
+// Onward is the slot in which a connector forwards this escrow.
+func (id EscrowID) Onward(connector string) Slot { return Slot{Payer: connector, Key: Hash(id)} }
+
+// A State is where an escrow stands. All but Prepared are final.
+type State uint8
+
+const (
+	Prepared State = iota
+	Executed
+	Refunded
+	Voided // The payer closed the slot empty. No money was ever locked in it.
+)
+
+var stateNames = []string{"prepared", "executed", "refunded", "voided"}
+
+func (s *State) Code(c *wire.Coder)              { wire.Enum(c, s, Voided) }
+func (s State) String() string                   { return stateNames[s] }
+func (s State) MarshalText() ([]byte, error)     { return []byte(s.String()), nil }
+func (s *State) UnmarshalText(text []byte) error { return parseName(s, stateNames, text) }
+
+// An Escrow is a ledger's record of one slot. A plain transfer is recorded as
+// an escrow with no terms that executed at once.
+type Escrow struct {
+	ID EscrowID
+	Prepare
+	State      State
+	Cursor     uint64  // The place of its latest change in the ledger's order of changes, from 1.
+	PreparedAt Instant // By the time in the ledger's log.
+	SettledAt  Instant
+	Signature  *Signature   // The receiver's, if it executed.
+	Proof      *Certificate // Of the verdict, if atomic and settled.
+}
+
+func (e *Escrow) Code(c *wire.Coder) {
+	c.Fields(&e.ID, &e.Prepare, &e.State, &e.Cursor, &e.PreparedAt, &e.SettledAt,
+		wire.Optional(&e.Signature), wire.Optional(&e.Proof))
+}
+
+// Verdict is what the Proof of a settled atomic escrow proves.
+func (e *Escrow) Verdict() Verdict {
+	v := Verdict{Payment: e.Terms.ID(), Execute: e.State == Executed}
+	if e.Signature != nil {
+		v.Signature = *e.Signature
+	}
+	return v
+}
+
+// A Route is what an escrow tells its payee, and the payees after it.
+type Route struct {
+	Origin  string   // The sender's wallet, which sealed the letters.
+	Letters [][]byte // One for each payee from here on: a Leg, or last of all the Invitation.
+}
+
+func (r *Route) Code(c *wire.Coder) { c.Fields(&r.Origin, &r.Letters) }
+
+// Digest lets a sender see whether a route was passed on intact.
+func (r *Route) Digest() Hash { return Digest("relay/1 route", r) }
+
+// Rest is the route that the payee passes on.
+func (r *Route) Rest() Route { return Route{r.Origin, r.Letters[1:]} }
+
+// A Hop is one escrow as planned.
+type Hop struct {
+	Ledger string
+	Payee  string
+	Amount Amount
+	Expiry Instant // Universal mode only.
+}
+
+func (h *Hop) Code(c *wire.Coder) { c.Fields(&h.Ledger, &h.Payee, &h.Amount, &h.Expiry) }
+
+// A Leg is one connector's part in a payment.
+type Leg struct {
+	Out Hop
+	// A connector rations its liquidity by who is at the two ends. It learns
+	// the receiver's ledger, and pseudonyms that the origin wallet vouches for.
+	Destination      string
+	Sender, Receiver uint64
+}
+
+func (l *Leg) Code(c *wire.Coder) { c.Fields(&l.Out, &l.Destination, &l.Sender, &l.Receiver) }

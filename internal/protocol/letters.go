@@ -1,0 +1,75 @@
+package protocol
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"slices"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
+
+	"example.com/relay/internal/wire"
+)
+
+// A Postbox seals and opens the letters in routes. Only the origin wallet can
+// write a payee's letter and only the payee can read it, so a payee needs no
+// memory of the proposal and takes nothing on the previous hop's word. A letter
+// opens only in the one escrow, with the exact terms, that it was written for.
+type Postbox struct {
+	key    PrivateKey
+	shared map[[2]PublicKey]*letterKey // By writer and reader.
+}
+
+type letterKey struct {
+	cipher.AEAD
+	nonces Hash
+}
+
+const nonceSize = 12
+
+// NewPostbox returns the postbox of a key's holder.
+func NewPostbox(key PrivateKey) *Postbox { return &Postbox{key, map[[2]PublicKey]*letterKey{}} }
+
+// Seal writes a letter.
+func (p *Postbox) Seal(to PublicKey, payment PaymentID, escrow EscrowID, content wire.Value) []byte {
+	k := p.between(p.key.Public(), to, to)
+	if k == nil {
+		return nil
+	}
+	// The nonce depends on all that is sealed, so it repeats only when the letter does.
+	plain := wire.Encode(content)
+	nonce := Digest("relay/1 letter nonce", &k.nonces, &payment, &escrow, &plain)
+	letter := append(make([]byte, 0, nonceSize+len(plain)+k.Overhead()), nonce[:nonceSize]...)
+	return k.Seal(letter, nonce[:nonceSize], plain, slices.Concat(payment[:], escrow[:]))
+}
+
+// Open reads the first letter of an escrow's route, and reports whether it is genuine.
+func (p *Postbox) Open(from PublicKey, e *Escrow, content wire.Value) bool {
+	k := p.between(from, p.key.Public(), from)
+	if k == nil || len(e.Route.Letters) == 0 || len(e.Route.Letters[0]) < nonceSize {
+		return false
+	}
+	letter, payment := e.Route.Letters[0], e.Terms.ID()
+	plain, err := k.Open(nil, letter[:nonceSize], letter[nonceSize:], slices.Concat(payment[:], e.ID[:]))
+	return err == nil && wire.Decode(plain, content) == nil
+}
+
+// between returns nil if the peer's key is not one that anybody can hold.
+func (p *Postbox) between(writer, reader, peer PublicKey) *letterKey {
+	if k := p.shared[[2]PublicKey{writer, reader}]; k != nil {
+		return k
+	}
+	point, ok := x25519.EdPublicKeyToX25519(peer[:])
+	if !ok {
+		return nil
+	}
+	secret, err := x25519.X25519(x25519.EdPrivateKeyToX25519(p.key.key), point)
+	if err != nil {
+		return nil
+	}
+	key := Digest("relay/1 letter key", &secret, &writer, &reader)
+	block, _ := aes.NewCipher(key[:]) // Neither can fail with a 32-byte key.
+	aead, _ := cipher.NewGCM(block)
+	k := &letterKey{aead, Digest("relay/1 letter nonces", &key)}
+	p.shared[[2]PublicKey{writer, reader}] = k
+	return k
+}

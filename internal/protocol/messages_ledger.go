@@ -1,0 +1,287 @@
+package protocol
+
+import "example.com/relay/internal/wire"
+
+// This file is the conversation between a ledger and its account holders. The
+// link proves who is speaking, and that is the authority for every command.
+
+func init() {
+	wire.Register[Hello](1)
+	wire.Register[Leading](2)
+	wire.Register[Request](3)
+	wire.Register[Reply](4)
+	wire.Register[Watch](5)
+	wire.Register[Changes](6)
+
+	wire.Register[Open](10)
+	wire.Register[Transfer](11)
+	wire.Register[Prepare](12)
+	wire.Register[Void](13)
+	wire.Register[Claim](14)
+	wire.Register[HandBack](15)
+
+	wire.Register[GetBalance](20)
+	wire.Register[Find](21)
+	wire.Register[Probe](22)
+	wire.Register[History](23)
+	wire.Register[GetStatus](24)
+	wire.Register[Export](25)
+	wire.Register[ExportBalances](26)
+
+	wire.Register[Escrow](30)
+	wire.Register[Balance](31)
+	wire.Register[Sighting](32)
+	wire.Register[Page](33)
+	wire.Register[Status](34)
+	wire.Register[Balances](35)
+}
+
+// Hello asks a replica to say whenever it leads. A client greets them all.
+type Hello struct{}
+
+func (*Hello) Code(*wire.Coder) {}
+
+// Leading answers Hello, and comes again at each change. Until its next
+// Leading, or the link's end, a leader answers every Request and keeps up every
+// Watch. After that the client sends them again, to whoever leads then.
+type Leading struct {
+	Term uint64 // Zero if this replica does not lead.
+}
+
+func (m *Leading) Code(c *wire.Coder) { c.Fields(&m.Term) }
+
+// A Request is a command or a read. All are safe to repeat. A replica that does
+// not lead ignores them, except for GetStatus, Export and ExportBalances.
+type Request struct {
+	Tag  uint64
+	Body wire.Value
+}
+
+func (m *Request) Code(c *wire.Coder) { c.Fields(&m.Tag, wire.Message(&m.Body)) }
+
+// A Reply answers the Request with the same Tag. A command's reply follows its
+// commit, and follows the Changes that it caused.
+type Reply struct {
+	Tag     uint64
+	Refusal Refusal
+	Body    wire.Value
+}
+
+func (m *Reply) Code(c *wire.Coder) { c.Fields(&m.Tag, &m.Refusal, wire.Message(&m.Body)) }
+
+// Watch asks for a stream of Changes to the escrows of every account that the
+// caller owns or watches; the operator's has all of them. It replaces the
+// caller's last Watch.
+//
+// The stream tells states, not steps. An escrow that was prepared and settled
+// while nobody listened appears once, settled.
+type Watch struct {
+	Stream  uint64 // Echoed in Changes, to tell them from those of an earlier Watch.
+	After   uint64 // The cursor to resume from, or Present.
+	Held    bool   // Also send the escrows still held that were prepared before After.
+	Proofs  bool   // Include certificates, for escrows that the caller paid.
+	Account string // Report this account's balance, if not empty.
+}
+
+// Present, as a cursor, is wherever the ledger has got to.
+const Present = ^uint64(0)
+
+func (m *Watch) Code(c *wire.Coder) { c.Fields(&m.Stream, &m.After, &m.Held, &m.Proofs, &m.Account) }
+
+// Changes is the next stretch of a Watch. All of it is committed. A payer is
+// shown an escrow's Note, and a payee its Route.
+type Changes struct {
+	Stream   uint64
+	Charters []Charter // All of them at first, then each as it is adopted.
+	Escrows  []Escrow  // In order of Cursor.
+	Cursor   uint64    // A later Watch can resume from here, with Held unless Live.
+	// Live means that the stream has caught up with all that was committed
+	// before the Watch. Only then does Balance count: it is as of Cursor.
+	Live    bool
+	Balance Amount
+}
+
+func (m *Changes) Code(c *wire.Coder) {
+	c.Fields(&m.Stream, wire.List(&m.Charters), wire.List(&m.Escrows), &m.Cursor, &m.Live, &m.Balance)
+}
+
+// Open is the operator's command to create an account.
+type Open struct {
+	Account string
+	Owner   PublicKey
+	Watcher PublicKey // May read the account but not spend from it. Zero for none.
+}
+
+func (m *Open) Code(c *wire.Coder) { c.Fields(&m.Account, &m.Owner, &m.Watcher) }
+
+// Mint stands in for an account in the operator's transfers: one from it issues
+// money, and one to it, out of an account that the operator owns, redeems money.
+const Mint = "mint"
+
+// Transfer moves money at once. The reply's body is the Escrow that records it.
+type Transfer struct {
+	Slot
+	Payee  string
+	Amount Amount
+	Note   []byte
+}
+
+func (m *Transfer) Code(c *wire.Coder) { c.Fields(&m.Slot, &m.Payee, &m.Amount, &m.Note) }
+
+// Prepare locks money in a slot. If it does so now, the reply has no body: the
+// escrow is in the caller's Changes. If the slot was already filled, the body
+// is the Escrow there, and the refusal is KeyReused unless payee, amount, terms
+// and expiry all match.
+//
+// A refused Prepare leaves the slot open, and a copy still on its way could
+// fill it. To be sure that nothing will be locked, Void the slot.
+type Prepare struct {
+	Slot
+	Payee  string
+	Amount Amount
+	Terms  Terms
+	Expiry Instant // Universal mode only.
+	Route  Route   // Forgotten once settled, unless this is the last hop.
+	Note   []byte  // The payer's own, kept for good.
+}
+
+func (m *Prepare) Code(c *wire.Coder) {
+	c.Fields(&m.Slot, &m.Payee, &m.Amount, &m.Terms, &m.Expiry, &m.Route, &m.Note)
+}
+
+// Void closes a slot if it is still empty. The reply's body is the Escrow in
+// the slot: the voided one, or whatever got there first.
+type Void struct {
+	Slot
+	Note []byte
+}
+
+func (m *Void) Code(c *wire.Coder) { c.Fields(&m.Slot, &m.Note) }
+
+// Claim executes a universal escrow. Anyone may send it, and repeating one
+// that succeeded succeeds.
+type Claim struct {
+	Escrow    EscrowID
+	Signature Signature
+}
+
+func (m *Claim) Code(c *wire.Coder) { c.Fields(&m.Escrow, &m.Signature) }
+
+// HandBack is a payee's command to refund a universal escrow before its expiry.
+type HandBack struct{ Escrow EscrowID }
+
+func (m *HandBack) Code(c *wire.Coder) { c.Fields(&m.Escrow) }
+
+// A *Charter is also a command: it has the ledger adopt the charter, if it is
+// later than the one held. An atomic Prepare needs one that covers its deadline.
+
+// GetBalance reads a Balance. Like Find, Probe and History it is linearizable.
+type GetBalance struct{ Account string }
+
+func (m *GetBalance) Code(c *wire.Coder) { c.Fields(&m.Account) }
+
+// A Balance is an account's money.
+type Balance struct {
+	Account   string
+	Available Amount
+	Held      Amount // In the escrows that it pays.
+}
+
+func (m *Balance) Code(c *wire.Coder) { c.Fields(&m.Account, &m.Available, &m.Held) }
+
+// Find reads the payer's Escrow with the latest attempt under a key, with its Proof.
+type Find struct {
+	Payer string
+	Key   Hash
+}
+
+func (m *Find) Code(c *wire.Coder) { c.Fields(&m.Payer, &m.Key) }
+
+// Probe reads a Sighting of the escrow in one slot. Any member may ask, but
+// learns only of a payment whose ID it knows.
+type Probe struct {
+	Escrow  EscrowID
+	Payment PaymentID
+}
+
+func (m *Probe) Code(c *wire.Coder) { c.Fields(&m.Escrow, &m.Payment) }
+
+// A Sighting is what a ledger tells those who follow a payment.
+type Sighting struct {
+	Now        Instant
+	Found      bool // The slot holds an escrow of this payment. If not, the rest is zero.
+	State      State
+	Payee      string
+	Amount     Amount
+	Expiry     Instant
+	Route      Hash // Its digest, while the escrow is held.
+	PreparedAt Instant
+	SettledAt  Instant
+}
+
+func (m *Sighting) Code(c *wire.Coder) {
+	c.Fields(&m.Now, &m.Found, &m.State, &m.Payee, &m.Amount, &m.Expiry, &m.Route, &m.PreparedAt, &m.SettledAt)
+}
+
+// History reads a Page of settled escrows, with proofs, in order of cursor.
+type History struct {
+	Account  string // Empty for all that a Watch by the caller would show.
+	From     uint64 // The cursor to start beyond.
+	Backward bool
+	Limit    int // The ledger may send fewer.
+}
+
+func (m *History) Code(c *wire.Coder) { c.Fields(&m.Account, &m.From, &m.Backward, &m.Limit) }
+
+// A Page is some escrows, and where to go on from.
+type Page struct {
+	Charters []Charter // Of the committees that the escrows name.
+	Escrows  []Escrow
+	Next     uint64
+	More     bool
+}
+
+func (m *Page) Code(c *wire.Coder) {
+	c.Fields(wire.List(&m.Charters), wire.List(&m.Escrows), &m.Next, &m.More)
+}
+
+// GetStatus reads one replica's own Status.
+type GetStatus struct{}
+
+func (*GetStatus) Code(*wire.Coder) {}
+
+// Status describes one replica. The amounts are shown to the operator alone.
+type Status struct {
+	Serving bool // It has caught up since it started.
+	Leading bool
+	Term    uint64
+	Cursor  uint64
+	Escrows int // How many are held.
+	// Conservation: Issued, net of what was redeemed, equals Available plus Held.
+	Issued, Available, Held Amount
+}
+
+func (m *Status) Code(c *wire.Coder) {
+	c.Fields(&m.Serving, &m.Leading, &m.Term, &m.Cursor, &m.Escrows, &m.Issued, &m.Available, &m.Held)
+}
+
+// Export reads a Page of every escrow, held or settled, as one replica has it.
+// It is for the operator's audits, and is Unavailable until the replica is serving.
+type Export struct{ After uint64 }
+
+func (m *Export) Code(c *wire.Coder) { c.Fields(&m.After) }
+
+// ExportBalances does the same for accounts, in order of name.
+type ExportBalances struct{ After string }
+
+func (m *ExportBalances) Code(c *wire.Coder) { c.Fields(&m.After) }
+
+// Balances answers ExportBalances. It may leave out a customer's account that
+// has not been used since genesis.
+type Balances struct {
+	Cursor   uint64
+	Accounts []Balance
+	More     bool
+}
+
+func (m *Balances) Code(c *wire.Coder) { c.Fields(&m.Cursor, wire.List(&m.Accounts), &m.More) }

@@ -1,0 +1,129 @@
+package protocol
+
+import (
+	"time"
+
+	"example.com/relay/internal/wire"
+)
+
+// This file is the conversation of a sender's wallet with connectors and with
+// the receiver's wallet. None of it locks money or binds anyone. A bare
+// *Charter goes ahead of the first proposal that needs it.
+
+func init() {
+	wire.Register[WatchListing](50)
+	wire.Register[Listing](51)
+	wire.Register[Propose](52)
+	wire.Register[Invite](53)
+	wire.Register[Answer](54)
+	wire.Register[Release](55)
+	wire.Register[Withdraw](56)
+	wire.Register[Progress](57)
+}
+
+// WatchListing asks a connector or a wallet for its Listing, now and at every change.
+type WatchListing struct{}
+
+func (*WatchListing) Code(*wire.Coder) {}
+
+// A Listing is a connector's signed price list. A wallet's has no pairs.
+type Listing struct {
+	Issued    Instant
+	Trust     Trust
+	Pairs     []Pair
+	Signature Signature
+}
+
+// MaxPairs bounds a price list.
+const MaxPairs = 256
+
+func (m *Listing) Code(c *wire.Coder) {
+	c.Fields(&m.Issued, &m.Trust, wire.List(&m.Pairs), &m.Signature)
+}
+
+// Statement is what the lister signs.
+func (m *Listing) Statement() Hash {
+	return Digest("relay/1 listing", &m.Issued, &m.Trust, wire.List(&m.Pairs))
+}
+
+// A Pair is a connector's price for one direction.
+type Pair struct {
+	From, To string
+	Num, Den uint64
+	Fee      Amount
+	Gap      time.Duration // How much later than its outgoing escrow its incoming one must expire.
+}
+
+func (p *Pair) Code(c *wire.Coder) { c.Fields(&p.From, &p.To, &p.Num, &p.Den, &p.Fee, &p.Gap) }
+
+// Price is what the connector must get on From to escrow out on To.
+func (p *Pair) Price(out Amount) (in Amount, ok bool) {
+	if in, ok = out.ScaleUp(p.Num, p.Den); ok {
+		in, ok = in.Plus(p.Fee)
+	}
+	return in, ok && in.Valid()
+}
+
+// Propose asks a connector whether it would forward a payment. If so, it keeps
+// the money aside for a moment.
+type Propose struct {
+	Tag   uint64
+	Terms Terms
+	In    Hop
+	Leg   Leg
+}
+
+func (m *Propose) Code(c *wire.Coder) { c.Fields(&m.Tag, &m.Terms, &m.In, &m.Leg) }
+
+// An Invitation is the receiver's part in a payment, and the last letter of its route.
+type Invitation struct {
+	Details Details
+	Ledgers []string // Of the route, for Submit.
+}
+
+func (m *Invitation) Code(c *wire.Coder) { c.Fields(&m.Details, &m.Ledgers) }
+
+// Invite asks the receiver's wallet whether it would take a payment.
+type Invite struct {
+	Tag     uint64
+	Terms   Terms
+	Details Details
+	Expiry  Instant
+}
+
+func (m *Invite) Code(c *wire.Coder) { c.Fields(&m.Tag, &m.Terms, &m.Details, &m.Expiry) }
+
+// Answer answers the Propose or Invite with the same Tag.
+type Answer struct {
+	Tag     uint64
+	Refusal Refusal
+}
+
+func (m *Answer) Code(c *wire.Coder) { c.Fields(&m.Tag, &m.Refusal) }
+
+// Release tells a connector that a proposal it agreed to will not go ahead.
+type Release struct {
+	Payment PaymentID
+	Ledger  string // Of the incoming hop.
+}
+
+func (m *Release) Code(c *wire.Coder) { c.Fields(&m.Payment, &m.Ledger) }
+
+// Withdraw asks the receiver's wallet to decline a payment that is stuck on its
+// way, so that the money comes back before the deadline. It answers with Progress.
+type Withdraw struct {
+	Terms      Terms
+	Invitation Invitation
+}
+
+func (m *Withdraw) Code(c *wire.Coder) { c.Fields(&m.Terms, &m.Invitation) }
+
+// Progress is news for the sender's wallet. From a connector, it says why it
+// will not forward. From the receiver, OK says that the escrow has arrived and
+// awaits an answer, and a refusal says that the receiver will never sign.
+type Progress struct {
+	Payment PaymentID
+	Refusal Refusal
+}
+
+func (m *Progress) Code(c *wire.Coder) { c.Fields(&m.Payment, &m.Refusal) }

@@ -1,0 +1,121 @@
+package protocol
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/relay/internal/wire"
+)
+
+// A Mode says what releases a payment's escrows.
+type Mode uint8
+
+const (
+	Plain     Mode = iota // No condition: a transfer within one ledger.
+	Atomic                // The committee's verdict, and nothing else.
+	Universal             // The receiver's signature before the expiry.
+)
+
+var modeNames = []string{"plain", "atomic", "universal"}
+
+func (m *Mode) Code(c *wire.Coder)              { wire.Enum(c, m, Universal) }
+func (m Mode) String() string                   { return modeNames[m] }
+func (m Mode) MarshalText() ([]byte, error)     { return []byte(m.String()), nil }
+func (m *Mode) UnmarshalText(text []byte) error { return parseName(m, modeNames, text) }
+
+func parseName[T ~uint8](into *T, names []string, text []byte) error {
+	i := slices.Index(names, string(text))
+	if i < 0 {
+		return fmt.Errorf("%q is not one of %v", text, names)
+	}
+	*into = T(i)
+	return nil
+}
+
+// A PaymentID is the digest of a payment's Terms.
+type PaymentID Hash
+
+func (id *PaymentID) Code(c *wire.Coder)              { c.Array(id[:]) }
+func (id PaymentID) String() string                   { return Hash(id).String() }
+func (id PaymentID) MarshalText() ([]byte, error)     { return Hash(id).MarshalText() }
+func (id *PaymentID) UnmarshalText(text []byte) error { return unhex(id[:], text) }
+
+// Terms are the public part of a payment. Every hop carries the same terms,
+// and a notary needs nothing more.
+type Terms struct {
+	Mode      Mode        `json:"mode"`
+	Committee CommitteeID `json:"committee,omitzero"` // Atomic mode only.
+	Deadline  Instant     `json:"deadline"`
+	Receiver  PublicKey   `json:"receiver"`
+	Details   Hash        `json:"details"` // The digest of the Details.
+}
+
+func (t *Terms) Code(c *wire.Coder) {
+	c.Fields(&t.Mode, &t.Committee, &t.Deadline, &t.Receiver, &t.Details)
+}
+
+// ID names the payment.
+func (t *Terms) ID() PaymentID { return PaymentID(Digest("relay/1 terms", t)) }
+
+// Valid reports whether the terms describe a payment in one of the two modes.
+func (t *Terms) Valid() bool {
+	return t.Mode != Plain && (t.Mode == Atomic) == (t.Committee != CommitteeID{}) &&
+		0 < t.Deadline && t.Deadline <= maxInstant
+}
+
+// Acceptance is what a receiver signs to take the payment.
+func (id PaymentID) Acceptance() Hash { return Digest("relay/1 accept", &id) }
+
+// Refusal is what a receiver signs to decline the payment.
+func (id PaymentID) Refusal() Hash { return Digest("relay/1 decline", &id) }
+
+// MaxMemo bounds a payment's memo, in bytes.
+const MaxMemo = 256
+
+// Details are the private part of a payment, known to its two ends.
+type Details struct {
+	Sender   Address `json:"sender"`
+	Receiver Address `json:"receiver"`
+	Amount   Amount  `json:"amount"`
+	Memo     string  `json:"memo,omitempty"`
+	Nonce    Hash    `json:"nonce"` // Keeps the digest from being guessed.
+}
+
+func (d *Details) Code(c *wire.Coder) { c.Fields(&d.Sender, &d.Receiver, &d.Amount, &d.Memo, &d.Nonce) }
+
+// Digest is what the Terms hold of the details.
+func (d *Details) Digest() Hash { return Digest("relay/1 details", d) }
+
+// A Receipt proves to anyone that a payment was made.
+type Receipt struct {
+	Terms     Terms     `json:"terms"`
+	Details   Details   `json:"details"`
+	Signature Signature `json:"signature"`
+	// In atomic mode a bare signature may have come too late, so the receipt
+	// includes the verdict.
+	Committee   *Committee   `json:"committee,omitempty"`
+	Certificate *Certificate `json:"certificate,omitempty"`
+}
+
+// Verify checks the receipt against the verifier's own idea of the receiver's
+// key and of which notaries deserve trust.
+func (r *Receipt) Verify(receiver PublicKey, trust Trust) Refusal {
+	id := r.Terms.ID()
+	switch {
+	case !r.Terms.Valid() || r.Terms.Details != r.Details.Digest():
+		return BadTerms
+	case r.Terms.Receiver != receiver:
+		return WrongReceiver
+	case !receiver.Signed(id.Acceptance(), r.Signature):
+		return BadSignature
+	case r.Terms.Mode == Universal:
+		return OK
+	case r.Committee == nil || r.Certificate == nil || r.Committee.ID() != r.Terms.Committee:
+		return BadCertificate
+	case !trust.Accepts(r.Committee):
+		return UntrustedCommittee
+	case !r.Certificate.Proves(Verdict{Payment: id, Execute: true, Signature: r.Signature}, r.Committee):
+		return BadCertificate
+	}
+	return OK
+}

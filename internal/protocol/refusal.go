@@ -1,0 +1,66 @@
+package protocol
+
+import "example.com/relay/internal/wire"
+
+// A Refusal is an ordinary "no" with a stable name that callers can act on.
+// Whatever is refused changes nothing.
+type Refusal string
+
+// OK is the absence of a refusal.
+const OK Refusal = ""
+
+// Refusals by any node.
+const (
+	Malformed      Refusal = "malformed"
+	NotAuthorized  Refusal = "not_authorized"
+	Busy           Refusal = "busy" // A queue is full. The same request may succeed later.
+	NotFound       Refusal = "not_found"
+	BadAmount      Refusal = "bad_amount"
+	BadTerms       Refusal = "bad_terms"
+	BadSignature   Refusal = "bad_signature"
+	BadCertificate Refusal = "bad_certificate"
+	WrongReceiver  Refusal = "wrong_receiver"
+	NoCharter      Refusal = "no_charter"
+)
+
+// Refusals by a ledger.
+const (
+	UnknownAccount    Refusal = "unknown_account"
+	AccountExists     Refusal = "account_exists"
+	InsufficientFunds Refusal = "insufficient_funds"
+	Overflow          Refusal = "overflow"
+	KeyReused         Refusal = "key_reused"
+	AttemptOutOfOrder Refusal = "attempt_out_of_order"
+	Expired           Refusal = "expired"
+	WrongMode         Refusal = "wrong_mode"
+	AlreadyExecuted   Refusal = "already_executed"
+	AlreadyRefunded   Refusal = "already_refunded"
+)
+
+// Refusals of a proposal, by a connector or the receiver.
+const (
+	NoSuchPair         Refusal = "no_such_pair"
+	PriceTooLow        Refusal = "price_too_low"
+	NoLiquidity        Refusal = "no_liquidity"
+	OverLimit          Refusal = "over_limit" // The money is there, but not for this party.
+	UntrustedCommittee Refusal = "untrusted_committee"
+	TooLittleTime      Refusal = "too_little_time"
+	TooMuchTime        Refusal = "too_much_time"
+	LedgerSlow         Refusal = "ledger_slow"
+	Unavailable        Refusal = "unavailable"
+)
+
+// Reasons that a payment failed, beyond those above.
+const (
+	UnknownLedger  Refusal = "unknown_ledger"
+	NoRoute        Refusal = "no_route"
+	NoCommittee    Refusal = "no_committee"
+	TooExpensive   Refusal = "too_expensive"
+	Declined       Refusal = "declined"
+	Withdrawn      Refusal = "withdrawn"
+	Stalled        Refusal = "stalled"
+	DeadlinePassed Refusal = "deadline_passed"
+)
+
+func (r *Refusal) Code(c *wire.Coder) { wire.String(c, r) }
+func (r Refusal) Error() string       { return string(r) }
