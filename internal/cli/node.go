@@ -1,0 +1,46 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/node"
+)
+
+// A Runner runs one kind of node until its context ends.
+type Runner = func(context.Context, *config.Node, node.World) error
+
+// Node returns the command that runs one kind of node, in the real world and no other.
+func Node(role config.Role, short string, run Runner) *cobra.Command {
+	var level slog.Level
+	cmd := &cobra.Command{
+		Use: string(role) + " CONFIG", Short: short, GroupID: GroupNodes, Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			c, err := config.Load(args[0])
+			if err != nil {
+				return err
+			}
+			if c.Self().Role != role {
+				return fmt.Errorf("%s: %s is a %s, not a %s", args[0], c.Name, c.Self().Role, role)
+			}
+			return serve(cmd.Context(), c, level, run)
+		},
+	}
+	cmd.Flags().TextVar(&level, "log", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
+	return cmd
+}
+
+func serve(ctx context.Context, c *config.Node, level slog.Level, run Runner) error {
+	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})))
+	slog.Info("starting", "node", c.Name, "pid", os.Getpid(), "listen", c.Listen)
+	if err := run(ctx, c, node.Real()); err != nil {
+		return fmt.Errorf("%s: %w", c.Name, err)
+	}
+	slog.Info("stopped", "node", c.Name)
+	return nil
+}

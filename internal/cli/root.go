@@ -1,0 +1,81 @@
+// Package cli is the relay command: its arguments, and what it prints.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"example.com/relay/internal/local"
+)
+
+// Groups of commands, as the help lists them.
+const (
+	GroupNetwork  = "network"
+	GroupPayments = "payments"
+	GroupOperator = "operator"
+	GroupNodes    = "nodes"
+)
+
+// ExitError is an error that chooses the exit status. Without one, a command
+// that fails exits with 1, and one that was written wrongly with 2.
+type ExitError struct {
+	Status int
+	Err    error // Nil if the command has already said what is wrong.
+}
+
+func (e *ExitError) Error() string { return fmt.Sprint(e.Err) }
+func (e *ExitError) Unwrap() error { return e.Err }
+
+// Main runs the command line, with some more commands, and returns the exit
+// status. A command's context ends at the first Ctrl-C or SIGTERM.
+func Main(more ...*cobra.Command) int {
+	local.DieWithParent()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop) // A second signal ends the program at once.
+
+	understood := false
+	root := &cobra.Command{
+		Use:           "relay",
+		Short:         "Payments across separate ledgers, through connectors that nobody has to trust",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
+			err := cmd.ValidateRequiredFlags()
+			understood = err == nil
+			return err
+		},
+	}
+	cobra.EnableCommandSorting = false
+	root.CompletionOptions.HiddenDefaultCmd = true
+	root.AddGroup(
+		&cobra.Group{ID: GroupNetwork, Title: "A network on this machine:"},
+		&cobra.Group{ID: GroupPayments, Title: "For customers:"},
+		&cobra.Group{ID: GroupOperator, Title: "For a ledger's operator:"},
+		&cobra.Group{ID: GroupNodes, Title: "One node:"},
+	)
+	root.AddCommand(more...)
+
+	cmd, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
+	}
+	if !understood {
+		fmt.Fprintf(os.Stderr, "relay: %v\nUsage: %s\nSee %s --help.\n", err, cmd.UseLine(), cmd.CommandPath())
+		return 2
+	}
+	exit, ok := errors.AsType[*ExitError](err)
+	if !ok {
+		exit = &ExitError{1, err}
+	}
+	if exit.Err != nil {
+		fmt.Fprintln(os.Stderr, "relay:", err)
+	}
+	return exit.Status
+}

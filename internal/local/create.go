@@ -1,0 +1,184 @@
+package local
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/protocol"
+)
+
+// Options are the choices that a network.json leaves open.
+type Options struct {
+	AutoAccept bool              // Wallets accept offers without asking.
+	Host       func(Node) string // Where each node will run. Loopback if nil or empty.
+}
+
+// What is published leaves room for the system's own queues, failovers and
+// restarts, above what the world may add.
+const (
+	failoverMS    = 1500
+	queueingMS    = 250
+	restart       = time.Second
+	maxHold       = time.Hour
+	maxCommittees = 16
+)
+
+// Create writes a new network into a folder that is empty or does not exist, and starts nothing.
+func Create(dir string, spec *Spec, options Options) (*Network, error) {
+	if err := spec.Check(); err != nil {
+		return nil, err
+	}
+	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
+		return nil, fmt.Errorf("%s is not empty, and a new network needs a folder of its own", dir)
+	}
+	n, err := newNetwork(dir, spec, &config.Directory{Format: config.Format})
+	if err != nil {
+		return nil, err
+	}
+	c := creation{n, options, map[string]*config.File{}}
+	if err := c.run(); err != nil {
+		n.Close()
+		return nil, fmt.Errorf("creating a network in %s: %w", dir, err)
+	}
+	return n, nil
+}
+
+type creation struct {
+	*Network
+	Options
+	files map[string]*config.File
+}
+
+func (c *creation) run() error {
+	members, bounds := c.Spec.Nodes(), c.Spec.Bounds
+	for _, l := range c.Spec.Ledgers {
+		members = append(members, Node{Name: Operator(l.ID), Role: config.Client})
+		c.Directory.Ledgers = append(c.Directory.Ledgers, config.Ledger{
+			ID: l.ID, Asset: l.Asset, Scale: l.Scale, Operator: Operator(l.ID),
+			MessageMS: bounds.MessageMS, CommitMS: bounds.CommitMS*5/4 + queueingMS, FailoverMS: failoverMS, SkewMS: bounds.SkewMS,
+		})
+	}
+	for _, connector := range c.Spec.Connectors {
+		members = append(members, Node{Name: Standby(connector.ID), Role: config.Client})
+	}
+	for _, member := range members {
+		if err := c.enrol(member); err != nil {
+			return err
+		}
+	}
+	if err := c.Directory.Index(); err != nil {
+		return err
+	}
+
+	for _, l := range c.Spec.Ledgers {
+		c.configureLedger(l)
+	}
+	for _, notary := range c.Spec.Notaries {
+		c.files[notary.ID].Notary = &config.NotarySettings{MaxCommittees: maxCommittees}
+	}
+	for _, connector := range c.Spec.Connectors {
+		c.configureConnector(connector)
+	}
+	for name, file := range c.files {
+		if err := file.Write(c.Path(name, ConfigFile)); err != nil {
+			return err
+		}
+	}
+	return errors.Join(writeJSON(filepath.Join(c.Dir, specFile), c.Spec), writeJSON(filepath.Join(c.Dir, DirectoryFile), c.Directory))
+}
+
+// enrol gives a member its folder, its key and its addresses.
+func (c *creation) enrol(node Node) error {
+	if err := os.MkdirAll(c.Path(node.Name, DataFolder), 0o700); err != nil {
+		return err
+	}
+	key, err := config.NewKey(c.Path(node.Name, keyFile))
+	if err != nil {
+		return err
+	}
+	member := config.Member{Name: node.Name, Role: node.Role, Key: key.Public(), Ledger: node.Ledger}
+	file := &config.File{Format: config.Format, Name: node.Name, KeyFile: keyFile, Directory: "../../" + DirectoryFile, Data: DataFolder}
+	if node.Role != config.Client {
+		if member.Address, file.Listen, err = c.address(node); err != nil {
+			return err
+		}
+	}
+	if node.Role == config.Wallet {
+		api, listen, err := c.address(node)
+		if err != nil {
+			return err
+		}
+		member.API = "http://" + api
+		file.Wallet = &config.WalletSettings{Listen: listen, TokenFile: tokenFile, AutoAccept: c.AutoAccept}
+		if err := os.WriteFile(c.Path(node.Name, tokenFile), []byte(rand.Text()+rand.Text()+"\n"), 0o600); err != nil {
+			return err
+		}
+	}
+	c.Directory.Members, c.files[node.Name] = append(c.Directory.Members, member), file
+	return nil
+}
+
+// address returns where others reach a node, and where it listens. A named
+// host listens on every interface: its name may mean loopback to itself.
+func (c *creation) address(node Node) (public, listen string, err error) {
+	number, err := c.ports.next()
+	port := strconv.Itoa(number)
+	if c.Host != nil && c.Host(node) != "" {
+		return net.JoinHostPort(c.Host(node), port), ":" + port, err
+	}
+	return net.JoinHostPort(loopback, port), net.JoinHostPort(loopback, port), err
+}
+
+func (c *creation) configureLedger(l LedgerSpec) {
+	genesis := &config.LedgerSettings{Customers: l.Customers, CustomerBalance: l.Balance, CustomerOwner: c.key(Wallet(l.ID))}
+	for _, connector := range c.Spec.Connectors {
+		if balance, ok := connector.Accounts[l.ID]; ok {
+			genesis.Accounts = append(genesis.Accounts, config.Account{
+				Name: connector.ID, Owner: c.key(connector.ID), Watcher: new(c.key(Standby(connector.ID))), Balance: balance,
+			})
+		}
+	}
+	for i := range l.Replicas {
+		c.files[Replica(l.ID, i)].Ledger = genesis
+	}
+	c.files[Wallet(l.ID)].Trust = c.trust(l.Trust)
+}
+
+func (c *creation) configureConnector(connector ConnectorSpec) {
+	settings := &config.ConnectorSettings{
+		Downtime: config.Duration{Duration: time.Duration(c.Spec.Bounds.DownMS)*time.Millisecond + restart},
+		MaxHold:  config.Duration{Duration: maxHold},
+	}
+	for _, p := range connector.Pairs {
+		settings.Pairs = append(settings.Pairs, config.Pair{From: p.From, To: p.To, Rate: [2]uint64(p.Rate), Fee: p.Fee})
+	}
+	for _, name := range []string{connector.ID, Standby(connector.ID)} {
+		c.files[name].Connector, c.files[name].Trust = settings, c.trust(connector.Trust)
+	}
+}
+
+func (c *creation) trust(name string) *config.Trust {
+	trust := &config.Trust{F: c.Spec.Trust[name].F, Notaries: map[string]protocol.PublicKey{}}
+	for _, notary := range c.Spec.Trust[name].Notaries {
+		trust.Notaries[notary] = c.key(notary)
+	}
+	return trust
+}
+
+func (c *creation) key(name string) protocol.PublicKey { return c.Directory.Member(name).Key }
+
+func writeJSON(path string, v any) error {
+	data, err := json.MarshalIndent(v, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(data, '\n'), 0o644)
+}

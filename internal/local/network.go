@@ -1,0 +1,156 @@
+package local
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/config"
+)
+
+// The files of a network's folder, and of each member's folder under nodes/.
+const (
+	DirectoryFile = "directory.json"
+	specFile      = "network.json"
+
+	ConfigFile = "node.toml"
+	DataFolder = "data"
+	LogFile    = "log"
+	keyFile    = "key"
+	tokenFile  = "token"
+)
+
+// A Network is a folder that Create wrote, and the processes started from it.
+// It is safe for concurrent use.
+type Network struct {
+	Dir       string // Absolute.
+	Spec      *Spec
+	Directory *config.Directory
+
+	// Executable is the relay program: this one, unless changed before Start.
+	Executable string
+	// Launch, if set, may change each command before it starts, all but its
+	// Stdin. The command's ExtraFiles are closed once the child has them.
+	Launch func(name string, cmd *exec.Cmd) error
+	// Crashed, if set, hears of each process that ends without Kill or Stop.
+	Crashed func(name string, err error)
+
+	mu        sync.Mutex
+	ports     ports
+	processes map[string]*process
+	closed    bool
+}
+
+func newNetwork(dir string, spec *Spec, directory *config.Directory) (n *Network, err error) {
+	n = &Network{Spec: spec, Directory: directory, processes: map[string]*process{}}
+	if n.Dir, err = filepath.Abs(dir); err == nil {
+		n.Executable, err = os.Executable()
+	}
+	return n, err
+}
+
+// Open reads a folder that Create wrote, and starts nothing.
+func Open(dir string) (*Network, error) {
+	directory, err := config.ReadDirectory(filepath.Join(dir, DirectoryFile))
+	if err != nil {
+		return nil, err
+	}
+	spec, err := ReadSpec(filepath.Join(dir, specFile))
+	if err != nil {
+		return nil, err
+	}
+	return newNetwork(dir, spec, directory)
+}
+
+// Path is the place of a file in a member's own folder.
+func (n *Network) Path(member, file string) string {
+	return filepath.Join(n.Dir, "nodes", strings.ReplaceAll(member, "/", "."), file)
+}
+
+// Config loads a member's configuration and key.
+func (n *Network) Config(member string) (*config.Node, error) {
+	return config.Load(n.Path(member, ConfigFile))
+}
+
+// API returns the URL of a ledger's wallet, and its provider's token.
+func (n *Network) API(ledger string) (url, token string, err error) {
+	wallet := n.Directory.Member(Wallet(ledger))
+	if wallet == nil {
+		return "", "", fmt.Errorf("the network has no ledger %q", ledger)
+	}
+	text, err := os.ReadFile(n.Path(wallet.Name, tokenFile))
+	return wallet.API, strings.TrimSpace(string(text)), err
+}
+
+// Client returns a client that acts for all of a ledger's customers.
+func (n *Network) Client(ledger string) (*client.Client, error) {
+	url, token, err := n.API(ledger)
+	return client.New(url, token), err
+}
+
+// Up starts every node, and waits until the network is ready for payments.
+func (n *Network) Up(ctx context.Context) error {
+	for _, node := range n.Spec.Nodes() {
+		if err := n.Start(node.Name); err != nil {
+			return err
+		}
+	}
+	return n.WaitReady(ctx)
+}
+
+// WaitReady returns once every wallet, wherever it runs, has caught up with its
+// ledger and heard from everyone. It gives up if a process crashes.
+func (n *Network) WaitReady(ctx context.Context) error {
+	for _, l := range n.Spec.Ledgers {
+		wallet, err := n.Client(l.ID)
+		if err != nil {
+			return err
+		}
+		for why := unready(ctx, wallet); why != nil; why = unready(ctx, wallet) {
+			if err := n.Err(); err != nil {
+				return err
+			}
+			select {
+			case <-ctx.Done():
+				return fmt.Errorf("waiting for %s (%v): %w", Wallet(l.ID), why, ctx.Err())
+			case <-time.After(50 * time.Millisecond):
+			}
+		}
+	}
+	return n.Err()
+}
+
+func unready(ctx context.Context, wallet *client.Client) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*time.Second)
+	defer cancel()
+	switch info, err := wallet.Info(ctx); {
+	case err != nil:
+		return err
+	case !info.Ready:
+		return fmt.Errorf("it has not caught up with %s", info.Ledger)
+	case info.Unheard > 0:
+		return fmt.Errorf("it has not heard from %d members", info.Unheard)
+	}
+	return nil
+}
+
+// Close stops every process and gives up the network's ports. The folder stays.
+func (n *Network) Close() {
+	var stopping sync.WaitGroup
+	n.mu.Lock()
+	n.closed = true
+	for _, p := range n.processes {
+		stopping.Go(p.stop)
+	}
+	n.mu.Unlock()
+	stopping.Wait()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.ports.release()
+}

@@ -1,0 +1,85 @@
+package local
+
+import (
+	"errors"
+	"math/rand/v2"
+	"net"
+	"strconv"
+)
+
+// A port is free while its node is down, so finding it free proves nothing.
+// Ports are therefore taken in blocks, and a network listens on the first port
+// of each of its blocks for as long as it is open: a lock that works between
+// users and ends with its holder. All blocks lie below the ports that Linux
+// (from 32768) and macOS (from 49152) give to outgoing connections.
+const (
+	firstPort = 10240
+	blockSize = 64
+	blocks    = (32768 - firstPort) / blockSize
+	loopback  = "127.0.0.1"
+)
+
+type ports struct {
+	locks map[int]net.Listener // By block.
+	spare []int
+}
+
+// next reserves a port.
+func (p *ports) next() (int, error) {
+	for {
+		if len(p.spare) == 0 && !p.grow() {
+			return 0, errors.New("no ports are left: too many networks are running on this machine")
+		}
+		port := p.spare[0]
+		p.spare = p.spare[1:]
+		if l, err := listen(port); err == nil { // Some other program may live here.
+			return port, l.Close()
+		}
+	}
+}
+
+// grow picks a block at random, so that a network that is stopped is likely to find its own free again.
+func (p *ports) grow() bool {
+	for _, block := range rand.Perm(blocks) {
+		if p.lock(block) {
+			for i := 1; i < blockSize; i++ {
+				p.spare = append(p.spare, firstPort+block*blockSize+i)
+			}
+			return true
+		}
+	}
+	return false
+}
+
+// keep reserves the block of an address that was chosen earlier, if it can.
+// It may be held already, for another part of the same network.
+func (p *ports) keep(address string) {
+	_, text, _ := net.SplitHostPort(address)
+	port, _ := strconv.Atoi(text)
+	if block := (port - firstPort) / blockSize; port >= firstPort && block < blocks && p.locks[block] == nil {
+		p.lock(block)
+	}
+}
+
+func (p *ports) lock(block int) bool {
+	l, err := listen(firstPort + block*blockSize)
+	if err != nil {
+		return false
+	}
+	if p.locks == nil {
+		p.locks = map[int]net.Listener{}
+	}
+	p.locks[block] = l
+	return true
+}
+
+func (p *ports) release() {
+	for _, l := range p.locks {
+		l.Close()
+	}
+	*p = ports{}
+}
+
+func listen(port int) (net.Listener, error) {
+	return net.Listen("tcp", net.JoinHostPort(loopback, strconv.Itoa(port)))
+}

@@ -1,0 +1,230 @@
+package local
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"example.com/relay/internal/config"
+)
+
+const (
+	// lifeline, in a child's environment, says that its standard input ends when its parent does.
+	lifeline = "RELAY_LIFELINE"
+	// grace is how long a node may take to stop by itself. Killing one is always safe.
+	grace = 5 * time.Second
+)
+
+// DieWithParent ends this process when the network that started it ends, however that happens.
+func DieWithParent() {
+	if os.Getenv(lifeline) != "" {
+		go func() {
+			_, _ = io.Copy(io.Discard, os.Stdin)
+			os.Exit(1)
+		}()
+	}
+}
+
+// A process is one run of a node.
+type process struct {
+	cmd     *exec.Cmd
+	earlier time.Duration // The CPU time of the node's earlier runs.
+	doomed  atomic.Bool   // We asked it to end.
+	done    chan struct{}
+	crash   error // Set before done is closed.
+}
+
+// Start runs a node or a standby, or runs it again. It does not wait for it to be ready.
+func (n *Network) Start(name string) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	last := n.processes[name]
+	if n.closed || last.running() {
+		return fmt.Errorf("starting %s: it is running, or the network is closed", name)
+	}
+	cmd, err := n.command(name)
+	if err == nil && n.Launch != nil {
+		err = n.Launch(name, cmd)
+	}
+	p := &process{cmd: cmd, earlier: last.cpu(), done: make(chan struct{})}
+	if err == nil {
+		started := make(chan error)
+		go n.run(name, p, started)
+		err = <-started
+	}
+	if err != nil {
+		return fmt.Errorf("starting %s: %w", name, err)
+	}
+	n.processes[name] = p
+	return nil
+}
+
+func (n *Network) command(name string) (*exec.Cmd, error) {
+	member, path := n.Directory.Member(name), n.Path(name, ConfigFile)
+	var cmd *exec.Cmd
+	switch {
+	case member != nil && member.Role != config.Client:
+		cmd = exec.Command(n.Executable, string(member.Role), path)
+	case member != nil && strings.HasSuffix(name, Standby("")):
+		cmd = exec.Command(n.Executable, "connector", "--standby", path)
+	default:
+		return nil, errors.New("the network has no such node")
+	}
+	n.ports.keep(member.Address)
+	n.ports.keep(strings.TrimPrefix(member.API, "http://"))
+	cmd.Env = append(os.Environ(), lifeline+"=1")
+	if len(n.Directory.Members) > runtime.NumCPU() {
+		// Idle threads spin, which adds up when there are more processes than cores.
+		threads := 2
+		if member.Role == config.Connector || member.Role == config.Client {
+			threads = 1
+		}
+		cmd.Env = append(cmd.Env, "GOMAXPROCS="+strconv.Itoa(threads))
+	}
+	// In a group of its own a child misses the terminal's Ctrl-C, and is stopped by us alone.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	killWithParent(cmd.SysProcAttr)
+	return cmd, nil
+}
+
+func (n *Network) run(name string, p *process, started chan<- error) {
+	// To Linux, a child's parent is the thread that started it.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	log := n.Path(name, LogFile)
+	err := p.start(log)
+	if started <- err; err != nil {
+		return
+	}
+	_ = p.cmd.Wait() // The state says more.
+	if !p.doomed.Load() {
+		p.crash = fmt.Errorf("%s ended (%s); the end of %s says:\n%s", name, p.cmd.ProcessState, log, tail(log))
+	}
+	close(p.done)
+	if p.crash != nil && n.Crashed != nil {
+		n.Crashed(name, p.crash)
+	}
+}
+
+func (p *process) start(logPath string) error {
+	for _, file := range p.cmd.ExtraFiles {
+		defer file.Close()
+	}
+	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	p.cmd.Stdout, p.cmd.Stderr = log, log
+	if _, err := p.cmd.StdinPipe(); err != nil { // The lifeline: cmd keeps it open.
+		return err
+	}
+	return p.cmd.Start()
+}
+
+func (p *process) running() bool {
+	if p == nil {
+		return false
+	}
+	select {
+	case <-p.done:
+		return false
+	default:
+		return true
+	}
+}
+
+func (p *process) cpu() time.Duration {
+	switch {
+	case p == nil:
+		return 0
+	case p.running():
+		return p.earlier
+	}
+	return p.earlier + p.cmd.ProcessState.UserTime() + p.cmd.ProcessState.SystemTime()
+}
+
+// Signals fail only if the process has ended, which is what stop and kill are for.
+func (p *process) stop() {
+	p.doomed.Store(true)
+	_ = p.cmd.Process.Signal(syscall.SIGTERM)
+	_ = p.cmd.Process.Signal(syscall.SIGCONT)
+	select {
+	case <-p.done:
+	case <-time.After(grace):
+		p.kill()
+	}
+}
+
+func (p *process) kill() {
+	p.doomed.Store(true)
+	_ = p.cmd.Process.Kill()
+	<-p.done
+}
+
+func (n *Network) process(name string) *process {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.processes[name]
+}
+
+// Stop asks a node to end, kills it if it will not, and waits until it is gone.
+func (n *Network) Stop(name string) {
+	if p := n.process(name); p.running() {
+		p.stop()
+	}
+}
+
+// Kill ends a node with SIGKILL, and waits until it is gone.
+func (n *Network) Kill(name string) {
+	if p := n.process(name); p.running() {
+		p.kill()
+	}
+}
+
+// Signal sends a running node a signal, such as SIGSTOP.
+func (n *Network) Signal(name string, signal os.Signal) error {
+	if p := n.process(name); p.running() {
+		return p.cmd.Process.Signal(signal)
+	}
+	return fmt.Errorf("%s is not running", name)
+}
+
+// PID is a node's process ID, or zero if it is not running.
+func (n *Network) PID(name string) int {
+	if p := n.process(name); p.running() {
+		return p.cmd.Process.Pid
+	}
+	return 0
+}
+
+// SpentCPU is the CPU time of those of a node's runs that have ended.
+func (n *Network) SpentCPU(name string) time.Duration { return n.process(name).cpu() }
+
+// Err describes the first node, by name, that has ended unasked and not been started again.
+func (n *Network) Err() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, name := range slices.Sorted(maps.Keys(n.processes)) {
+		if p := n.processes[name]; !p.running() && p.crash != nil {
+			return p.crash
+		}
+	}
+	return nil
+}
+
+func tail(path string) string {
+	text, _ := os.ReadFile(path)
+	lines := strings.Split(strings.TrimSpace(string(text)), "\n")
+	return "    " + strings.Join(lines[max(0, len(lines)-8):], "\n    ")
+}

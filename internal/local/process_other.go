@@ -1,0 +1,9 @@
+//go:build !linux
+
+package local
+
+import "syscall"
+
+// killWithParent leaves it to the lifeline. A paused child cannot read that,
+// but the system hangs up on a stopped process group that has lost its parent.
+func killWithParent(*syscall.SysProcAttr) {}

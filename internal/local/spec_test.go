@@ -1,0 +1,88 @@
+package local
+
+import (
+	"strings"
+	"testing"
+)
+
+const small = `{"format": 1, "bounds": {"message_ms": 100, "commit_ms": 3000, "skew_ms": 50, "down_ms": 500},
+ "ledgers": [{"id": "L00", "asset": "KES", "scale": 2, "replicas": 3, "customers": 5, "balance": 900, "trust": "all", "site": "a"},
+             {"id": "L01", "asset": "EUR", "scale": 2, "replicas": 3, "customers": 5, "balance": 900, "trust": "all"}],
+ "notaries": [{"id": "N00", "site": "a"}],
+ "trust": {"all": {"notaries": ["N00"], "f": 0}},
+ "connectors": [{"id": "C000", "trust": "all", "accounts": {"L00": 50, "L01": 40},
+                 "pairs": [{"from": "L00", "to": "L01", "rate": [129, 1], "fee": 2}]}]}`
+
+func create(t *testing.T) *Network {
+	t.Helper()
+	spec, err := ParseSpec([]byte(small))
+	if err != nil {
+		t.Fatal(err)
+	}
+	n, err := Create(t.TempDir(), spec, Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(n.Close)
+	return n
+}
+
+func TestMistakesAreNamed(t *testing.T) {
+	for _, c := range []struct{ old, new, want string }{
+		{`"format": 1`, `"format": 2`, "format is 2"},
+		{`"site": "a"}],`, `"site": a}],`, "line 4"},
+		{`"fee": 2`, `"fee": 2.5`, "line 7"},
+		{`"fee"`, `"feee"`, `unknown field "feee"`},
+		{`"id": "L01"`, `"id": "L00"`, "already that of a ledger"},
+		{`"id": "N00"`, `"id": "../x"`, "an id is"},
+		{`"id": "C000"`, `"id": "7"`, "name of another account"},
+		{`["N00"]`, `["L00"]`, `"L00" is not a notary`},
+		{`"trust": "all"}`, `"trust": "east"}`, `trust "east" is not defined`},
+		{`"to": "L01"`, `"to": "L02"`, "needs an account"},
+		{`[129, 1]`, `[129, 0]`, "two positive integers"},
+		{`"L01": 40`, `"L01": 9007199254740992`, "balance on L01"},
+		{`"replicas": 3`, `"replicas": 0`, "replicas must be"},
+	} {
+		_, err := ParseSpec([]byte(strings.Replace(small, c.old, c.new, 1)))
+		if err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("with %s: got %v, want %q", c.new, err, c.want)
+		}
+	}
+}
+
+func TestEveryMemberCanLoadItsConfiguration(t *testing.T) {
+	n, err := Open(create(t).Dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, member := range n.Directory.Members {
+		if _, err := n.Config(member.Name); err != nil {
+			t.Error(err)
+		}
+	}
+	replica, _ := n.Config("L01/2")
+	standby, _ := n.Config("C000/standby")
+	if a := replica.Ledger.Accounts[0]; a.Balance != 40 || *a.Watcher != standby.Key.Public() || a.Owner == *a.Watcher {
+		t.Errorf("the connector's account is %+v", a)
+	}
+	if commit, down := n.Directory.Ledger("L00").CommitMS, standby.Connector.Downtime.Milliseconds(); commit != 4000 || down != 1500 {
+		t.Errorf("published a commit of %d ms and a downtime of %d ms", commit, down)
+	}
+	if _, err := Create(n.Dir, n.Spec, Options{}); err == nil {
+		t.Error("a network was created over another")
+	}
+}
+
+func TestNetworksShareNoPortEvenWithEveryNodeDown(t *testing.T) {
+	// Were blocks not locked, 60 picks out of 352 would nearly always clash.
+	taken := map[int]bool{}
+	for range 60 {
+		var p ports
+		t.Cleanup(p.release)
+		port, err := p.next()
+		if err != nil || taken[port] {
+			t.Fatalf("port %d: taken %v, error %v", port, taken[port], err)
+		}
+		taken[port] = true
+	}
+}
