@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
@@ -58,7 +59,7 @@ type creation struct {
 }
 
 func (c *creation) run() error {
-	members, bounds := c.Spec.Nodes(), c.Spec.Bounds
+	members, bounds := append(c.Spec.Nodes(), Node{Name: Monitor, Role: config.Client}), c.Spec.Bounds
 	for _, l := range c.Spec.Ledgers {
 		members = append(members, Node{Name: Operator(l.ID), Role: config.Client})
 		c.Directory.Ledgers = append(c.Directory.Ledgers, config.Ledger{
@@ -92,7 +93,25 @@ func (c *creation) run() error {
 			return err
 		}
 	}
-	return errors.Join(writeJSON(filepath.Join(c.Dir, specFile), c.Spec), writeJSON(filepath.Join(c.Dir, DirectoryFile), c.Directory))
+	return errors.Join(
+		c.verifier().Write(filepath.Join(c.Dir, TrustFile)),
+		writeJSON(filepath.Join(c.Dir, specFile), c.Spec),
+		writeJSON(filepath.Join(c.Dir, DirectoryFile), c.Directory))
+}
+
+// verifier believes whatever any party of the network does.
+func (c *creation) verifier() *config.Verifier {
+	v := &config.Verifier{
+		Trust:   config.Trust{F: protocol.MaxNotaries, Notaries: map[string]protocol.PublicKey{}},
+		Ledgers: map[string]config.PinnedLedger{},
+	}
+	for _, l := range c.Spec.Ledgers {
+		trust := c.trust(l.Trust)
+		v.Trust.F = min(v.Trust.F, trust.F)
+		maps.Copy(v.Trust.Notaries, trust.Notaries)
+		v.Ledgers[l.ID] = config.PinnedLedger{Wallet: c.key(Wallet(l.ID)), Asset: l.Asset, Scale: uint8(l.Scale)}
+	}
+	return v
 }
 
 // enrol gives a member its folder, its key and its addresses.

@@ -3,6 +3,7 @@ package local
 import (
 	"context"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,6 +18,7 @@ import (
 // The files of a network's folder, and of each member's folder under nodes/.
 const (
 	DirectoryFile = "directory.json"
+	TrustFile     = "trust.toml" // For checking receipts.
 	specFile      = "network.json"
 
 	ConfigFile = "node.toml"
@@ -39,6 +41,7 @@ type Network struct {
 	// Stdin. The command's ExtraFiles are closed once the child has them.
 	Launch func(name string, cmd *exec.Cmd) error
 	// Crashed, if set, hears of each process that ends without Kill or Stop.
+	// Once processes are running, set it with OnCrash.
 	Crashed func(name string, err error)
 
 	mu        sync.Mutex
@@ -92,6 +95,26 @@ func (n *Network) API(ledger string) (url, token string, err error) {
 func (n *Network) Client(ledger string) (*client.Client, error) {
 	url, token, err := n.API(ledger)
 	return client.New(url, token), err
+}
+
+// Select is Spec.Select, and also takes a standby's name, or a host for all the nodes on it.
+func (n *Network) Select(selector string) (names []string, err error) {
+	for _, m := range n.Directory.Members {
+		if host, _, _ := net.SplitHostPort(m.Address); m.Name == selector || host != "" && host == selector {
+			names = append(names, m.Name)
+		}
+	}
+	if len(names) == 0 {
+		return n.Spec.Select(selector)
+	}
+	return names, nil
+}
+
+// OnCrash sets Crashed.
+func (n *Network) OnCrash(crashed func(name string, err error)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.Crashed = crashed
 }
 
 // Up starts every node, and waits until the network is ready for payments.

@@ -111,8 +111,11 @@ func (n *Network) run(name string, p *process, started chan<- error) {
 		p.crash = fmt.Errorf("%s ended (%s); the end of %s says:\n%s", name, p.cmd.ProcessState, log, tail(log))
 	}
 	close(p.done)
-	if p.crash != nil && n.Crashed != nil {
-		n.Crashed(name, p.crash)
+	n.mu.Lock()
+	crashed := n.Crashed
+	n.mu.Unlock()
+	if p.crash != nil && crashed != nil {
+		crashed(name, p.crash)
 	}
 }
 
@@ -125,6 +128,10 @@ func (p *process) start(logPath string) error {
 		return err
 	}
 	defer log.Close()
+	// The child inherits the lock, which so lasts exactly as long as it does.
+	if errors.Is(syscall.Flock(int(log.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK) {
+		return errors.New("another command is already running it")
+	}
 	p.cmd.Stdout, p.cmd.Stderr = log, log
 	if _, err := p.cmd.StdinPipe(); err != nil { // The lifeline: cmd keeps it open.
 		return err

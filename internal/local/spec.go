@@ -96,6 +96,9 @@ func Operator(ledger string) string { return ledger + "/operator" }
 // Standby names the member that may watch a connector's accounts but not spend from them.
 func Standby(connector string) string { return connector + "/standby" }
 
+// Monitor names the member that asks replicas how they are. It has no rights.
+const Monitor = "network/monitor"
+
 // Nodes lists the network's processes, each after those that it depends on.
 func (s *Spec) Nodes() (nodes []Node) {
 	for _, l := range s.Ledgers {
@@ -116,11 +119,11 @@ func (s *Spec) Nodes() (nodes []Node) {
 }
 
 // Select returns the nodes that a selector names: one node, L00/* for a
-// ledger's replicas, or site:a for all the nodes of a site.
+// ledger's replicas, site:a for all the nodes of a site, or * for every node.
 func (s *Spec) Select(selector string) (names []string, err error) {
 	site, bySite := strings.CutPrefix(selector, "site:")
 	for _, n := range s.Nodes() {
-		if n.Name == selector || n.Role == config.Replica && n.Ledger+"/*" == selector ||
+		if selector == "*" || n.Name == selector || n.Role == config.Replica && n.Ledger+"/*" == selector ||
 			bySite && site != "" && n.Site == site {
 			names = append(names, n.Name)
 		}
