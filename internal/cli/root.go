@@ -60,6 +60,10 @@ func Main(more ...*cobra.Command) int {
 		&cobra.Group{ID: GroupOperator, Title: "For a ledger's operator:"},
 		&cobra.Group{ID: GroupNodes, Title: "One node:"},
 	)
+	root.AddCommand(demoCommand(), upCommand(), initCommand(), statusCommand())
+	root.AddCommand(payCommand(), quoteCommand(), balanceCommand(), historyCommand())
+	root.AddCommand(offersCommand(), acceptCommand(), declineCommand(), autoAcceptCommand(), receiptCommand(), verifyCommand())
+	root.AddCommand(openCommand(), issueCommand(), redeemCommand(), transferCommand())
 	root.AddCommand(more...)
 
 	cmd, err := root.ExecuteContextC(ctx)

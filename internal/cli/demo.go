@@ -1,0 +1,188 @@
+package cli
+
+import (
+	"context"
+	_ "embed"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/local"
+)
+
+//go:embed demo.json
+var demoNetwork []byte
+
+const (
+	demoSender, demoReceiver = "kenya:1", "japan:2"
+	demoMiddle, demoVictim   = "europe", "pacific"
+)
+
+type demo struct {
+	session
+	*local.Network
+	wallet *client.Client
+}
+
+func demoCommand() *cobra.Command {
+	var d demo
+	var exit bool
+	cmd := &cobra.Command{Use: "demo", Short: "Start a small network, and watch payments cross it", GroupID: GroupNetwork, Args: cobra.NoArgs}
+	cmd.Flags().BoolVar(&exit, "exit", false, "stop after the show, and keep nothing unless --net is given")
+	return d.command(cmd, func([]string) error {
+		spec, err := local.ParseSpec(demoNetwork)
+		if err != nil {
+			return err
+		}
+		if exit && !cmd.Flags().Changed("net") {
+			if d.net, err = os.MkdirTemp("", "relay-demo-"); err != nil {
+				return err
+			}
+			defer os.RemoveAll(d.net)
+		}
+		if d.Network, err = d.establish(spec, local.Options{AutoAccept: true}); err != nil {
+			return err
+		}
+		defer d.Close()
+		if err = d.show(); exit {
+			return err
+		} else if err == nil {
+			receipt := filepath.Join(d.net, "receipt.json")
+			d.suggest(
+				[]string{"pay", "europe:3", "kenya:4", "12.50", "KES", "--memo", "tea", "--receipt", receipt},
+				[]string{"verify", receipt}, []string{"balance", "kenya:4"}, []string{"history", demoSender}, []string{"status"})
+		}
+		return d.stay(d.Network, err)
+	})
+}
+
+func (d *demo) show() (err error) {
+	if err := d.startAll(d.Network); err != nil {
+		return err
+	}
+	if d.wallet, err = d.Client("kenya"); err != nil {
+		return err
+	}
+	d.say("\n  kenya (KES) ── savanna ── europe (EUR) ── pacific ── japan (JPY)\n")
+	d.say("The ledgers know nothing of each other. The connectors savanna and pacific have")
+	d.say("accounts on two each, and nobody has to trust them.")
+	for _, scene := range []func() error{d.atomic, d.universal, d.crash} {
+		if err := scene(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *demo) scene(title string, lines ...string) {
+	d.say("\n%s", bold.of(title))
+	for _, line := range lines {
+		d.say("%s", faint.of(line))
+	}
+	d.say("")
+}
+
+func (d *demo) atomic() error {
+	d.scene("1. An atomic payment",
+		"Money is locked hop by hop. The receiver signs, and one verdict from a committee",
+		"of notaries releases every hop, or none.")
+	p, err := d.pay(client.Atomic, 1500, 30*time.Second, nil, client.Paid)
+	if err != nil {
+		return err
+	}
+	receipt, err := d.wallet.Receipt(d.ctx, p.Sender, p.Key)
+	if err != nil {
+		return err
+	}
+	d.say("\n%s", faint.of("The sender holds a receipt, which anyone can check offline."))
+	return d.verify(receipt, filepath.Join(d.Dir, local.TrustFile))
+}
+
+func (d *demo) universal() error {
+	d.scene("2. A universal payment",
+		"No notaries. The receiver's signature releases the last hop, and travels back.",
+		"Each hop expires later than the next, so that each connector has time to claim.")
+	_, err := d.pay(client.Universal, 2400, 30*time.Second, nil, client.Paid)
+	return err
+}
+
+func (d *demo) crash() error {
+	d.scene("3. A connector dies in mid-payment",
+		"pacific agrees to forward a payment, and is killed before it can. There is no other",
+		"way to japan, and the refund needs nothing from pacific.")
+	before, err := d.wallet.Account(d.ctx, demoSender)
+	if err != nil {
+		return err
+	}
+	// A payment is over in milliseconds. Holding the middle ledger still keeps it
+	// from reaching the victim, so the kill always lands after the first lock and
+	// before the last.
+	if err := d.signalMiddle(syscall.SIGSTOP); err != nil {
+		return err
+	}
+	kill := func(p client.Payment) error {
+		d.say("%s with %s locked on kenya: kill -9 %d (%s)", red.of("Now,"), d.money.format(p.Sender, p.Cost), d.PID(demoVictim), demoVictim)
+		d.Kill(demoVictim)
+		return d.signalMiddle(syscall.SIGCONT)
+	}
+	if _, err := d.pay(client.Atomic, 9000, 5*time.Second, kill, client.Refunded); err != nil {
+		return err
+	}
+	after, err := d.wallet.Account(d.ctx, demoSender)
+	if err != nil {
+		return err
+	}
+	d.say("%s had %s before, and has %s now.", demoSender,
+		d.money.format(demoSender, before.Available), bold.of(d.money.format(demoSender, after.Available)))
+	if after.Available != before.Available {
+		return errors.New("the refund was not in full")
+	}
+	return d.revive()
+}
+
+func (d *demo) signalMiddle(signal os.Signal) (err error) {
+	for _, replica := range d.Directory.Ledger(demoMiddle).Replicas {
+		err = errors.Join(err, d.Signal(replica, signal))
+	}
+	return err
+}
+
+func (d *demo) revive() error {
+	ctx, cancel := context.WithTimeout(d.ctx, startTimeout)
+	defer cancel()
+	if err := d.Start(demoVictim); err != nil {
+		return err
+	}
+	if err := d.WaitReady(ctx); err != nil {
+		return err
+	}
+	d.say("\n%s is running again, and has found all that it needs to know on its ledgers.", demoVictim)
+	return nil
+}
+
+// pay makes and shows a payment, which must end as the scene says. Meanwhile,
+// unless nil, is called once the first hop is locked.
+func (d *demo) pay(mode client.Mode, amount int64, within time.Duration, meanwhile func(client.Payment) error, want client.State) (client.Payment, error) {
+	p, err := d.start(d.wallet, client.Order{
+		Key: newKey(), Sender: demoSender, Receiver: demoReceiver, Amount: amount, Mode: mode, Deadline: time.Now().Add(within),
+	})
+	if err == nil && meanwhile != nil && !p.State.Final() {
+		err = meanwhile(p)
+	}
+	if err == nil {
+		p, err = d.finish(d.wallet, p)
+	}
+	if err == nil {
+		err = d.printPayment(p)
+	}
+	if err == nil && p.State != want {
+		err = fmt.Errorf("the payment should have been %s", want)
+	}
+	return p, err
+}

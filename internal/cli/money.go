@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/protocol"
+)
+
+// A currency reads and writes one ledger's amounts as people do: 1,250.00 KES.
+type currency client.Ledger
+
+func (c currency) format(amount int64) string {
+	digits := fmt.Sprintf("%0*d", c.Scale+1, amount)
+	point := len(digits) - c.Scale
+	text := digits[:point]
+	for i := point - 3; i > 0; i -= 3 {
+		text = text[:i] + "," + text[i:]
+	}
+	if c.Scale > 0 {
+		text += "." + digits[point:]
+	}
+	return strings.TrimSpace(text + " " + c.Asset)
+}
+
+// Commas only ever separate thousands: to read 12,50 as 1250 would be a costly guess.
+var amountSyntax = regexp.MustCompile(`^(\d+|[1-9]\d{0,2}(?:,\d{3})+)(?:\.(\d+))? *(\pL.*)?$`)
+
+// parse never rounds. The asset may be left out, but not be wrong.
+func (c currency) parse(text string) (int64, error) {
+	parts := amountSyntax.FindStringSubmatch(text)
+	if parts == nil {
+		return 0, refusal(protocol.BadAmount, "%q is not an amount: write it like %s", text, c.format(125000))
+	}
+	whole, fraction, asset := strings.ReplaceAll(parts[1], ",", ""), strings.TrimRight(parts[2], "0"), parts[3]
+	switch {
+	case asset != "" && !strings.EqualFold(asset, c.Asset):
+		return 0, refusal(protocol.BadAmount, "%s holds %s, not %s", c.ID, c.Asset, asset)
+	case len(fraction) > c.Scale:
+		return 0, refusal(protocol.BadAmount, "%s is finer than the smallest unit, %s", text, c.format(1))
+	}
+	amount, err := strconv.ParseInt(whole+fraction+strings.Repeat("0", c.Scale-len(fraction)), 10, 64)
+	if err != nil || !protocol.Amount(amount).Valid() {
+		return 0, refusal(protocol.BadAmount, "%s is not between %s and %s", text, c.format(1), c.format(int64(protocol.MaxAmount)))
+	}
+	return amount, nil
+}
+
+// currencies are those of a network's ledgers.
+type currencies []client.Ledger
+
+// of takes a ledger, or the address of an account on it.
+func (all currencies) of(address string) (currency, error) {
+	id, _, _ := strings.Cut(address, ":")
+	for _, l := range all {
+		if l.ID == id {
+			return currency(l), nil
+		}
+	}
+	return currency{ID: id}, refusal(protocol.UnknownLedger, "the network has no ledger %q", id)
+}
+
+// format falls back on the bare number for a ledger that is no longer listed.
+func (all currencies) format(address string, amount int64) string {
+	c, _ := all.of(address)
+	return c.format(amount)
+}
+
+func (all currencies) parse(address string, words ...string) (int64, error) {
+	c, err := all.of(address)
+	if err != nil {
+		return 0, err
+	}
+	return c.parse(strings.Join(words, " "))
+}
+
+// refusal names a mistake as a wallet would, so that programs have one kind of error to read.
+func refusal(code protocol.Refusal, format string, args ...any) error {
+	return &client.Error{Code: string(code), Message: fmt.Sprintf(format, args...)}
+}

@@ -1,0 +1,184 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/local"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
+)
+
+// An operator speaks to a ledger directly, with a member's own key.
+type operator struct {
+	session
+	configFile, key string
+
+	config *config.Node
+	ledger *config.Ledger
+}
+
+// command completes one whose first argument is an account.
+func (o *operator) command(cmd *cobra.Command, run func(account string, rest []string) error) *cobra.Command {
+	cmd.GroupID = GroupOperator
+	cmd.Flags().StringVar(&o.configFile, "config", "", "act as the member configured in this `file` (default: the ledger's operator in --net)")
+	return o.request(cmd, func(args []string) error {
+		address, err := parseAddress(args[0])
+		if err == nil {
+			err = o.load(address.Ledger)
+		}
+		if err != nil {
+			return err
+		}
+		return run(address.Account, args[1:])
+	})
+}
+
+func (o *operator) load(ledger string) (err error) {
+	if o.configFile == "" {
+		n, err := o.network()
+		if err == nil {
+			_, err = o.money.of(ledger)
+		}
+		if err != nil {
+			return err
+		}
+		o.configFile = n.Path(local.Operator(ledger), local.ConfigFile)
+	}
+	if o.config, err = config.Load(o.configFile); err != nil {
+		return err
+	}
+	if o.config.Self().Role != config.Client {
+		return refusal(protocol.NotAuthorized, "%s is a node, and a second link with its key would cut off its own", o.config.Name)
+	}
+	if o.ledger = o.config.Network.Ledger(ledger); o.ledger == nil {
+		return refusal(protocol.UnknownLedger, "the network has no ledger %q", ledger)
+	}
+	o.money = currencies{client.Ledger{ID: ledger, Asset: o.ledger.Asset, Scale: o.ledger.Scale}}
+	return nil
+}
+
+func openCommand() *cobra.Command {
+	var o operator
+	var owner, watcher string
+	cmd := &cobra.Command{
+		Use: "open ACCOUNT", Short: "Open an account", Args: cobra.ExactArgs(1),
+		Example: "  relay open kenya:amina\n  relay open kenya:treasury --owner kenya/operator",
+	}
+	cmd.Flags().StringVar(&owner, "owner", "", "the `member` that may spend from it (default: the ledger's wallet)")
+	cmd.Flags().StringVar(&watcher, "watcher", "", "a `member` that may read it")
+	return o.command(cmd, func(account string, _ []string) (err error) {
+		open, owner := &protocol.Open{Account: account}, cmp.Or(owner, o.ledger.Wallet)
+		if open.Owner, err = o.keyOf(owner); err == nil && watcher != "" {
+			open.Watcher, err = o.keyOf(watcher)
+		}
+		if err == nil {
+			err = o.do(open)
+		}
+		if err != nil {
+			return err
+		}
+		address := o.ledger.ID + ":" + account
+		return o.answer(map[string]any{"account": address, "owner": owner}, func() { o.say("%s is open, and %s owns it.", address, owner) })
+	})
+}
+
+func (o *operator) keyOf(name string) (protocol.PublicKey, error) {
+	if member := o.config.Network.Member(name); member != nil {
+		return member.Key, nil
+	}
+	return protocol.PublicKey{}, refusal(protocol.NotFound, "the directory has no member %q", name)
+}
+
+func issueCommand() *cobra.Command {
+	var o operator
+	cmd := &cobra.Command{Use: "issue ACCOUNT AMOUNT", Short: "Create money in an account", Args: cobra.RangeArgs(2, 3)}
+	return o.mover(cmd, func(account string, amount []string) error { return o.move("Issued", protocol.Mint, account, amount) })
+}
+
+func redeemCommand() *cobra.Command {
+	var o operator
+	cmd := &cobra.Command{Use: "redeem ACCOUNT AMOUNT", Short: "Destroy money in an account that the operator owns", Args: cobra.RangeArgs(2, 3)}
+	return o.mover(cmd, func(account string, amount []string) error { return o.move("Redeemed", account, protocol.Mint, amount) })
+}
+
+func transferCommand() *cobra.Command {
+	var o operator
+	cmd := &cobra.Command{Use: "transfer FROM TO AMOUNT", Short: "Move money out of an account that you own, within its ledger", Args: cobra.RangeArgs(3, 4)}
+	return o.mover(cmd, func(from string, rest []string) error {
+		to, err := parseAddress(rest[0])
+		if err != nil {
+			return err
+		} else if to.Ledger != o.ledger.ID {
+			return refusal(protocol.Malformed, "a transfer stays within %s: to reach %s, use \"relay pay\"", o.ledger.ID, to.Ledger)
+		}
+		return o.move("Moved", from, to.Account, rest[1:])
+	})
+}
+
+func (o *operator) mover(cmd *cobra.Command, run func(string, []string) error) *cobra.Command {
+	cmd.Flags().StringVar(&o.key, "key", "", "a name for the transfer: repeating it never moves money twice (default: a new one)")
+	return o.command(cmd, run)
+}
+
+func (o *operator) move(verb, from, to string, words []string) error {
+	amount, err := o.money.parse(o.ledger.ID, words...)
+	if err != nil {
+		return err
+	}
+	o.key = cmp.Or(o.key, newKey())
+	slot := protocol.Slot{Payer: from, Key: protocol.Digest("relay/1 transfer key", &o.key)}
+	if err := o.do(&protocol.Transfer{Slot: slot, Payee: to, Amount: protocol.Amount(amount)}); err != nil {
+		return err
+	}
+	result := map[string]any{"ledger": o.ledger.ID, "from": from, "to": to, "amount": amount, "key": o.key}
+	return o.answer(result, func() {
+		line := []string{verb, bold.of(o.money.format(o.ledger.ID, amount))}
+		if from != protocol.Mint {
+			line = append(line, "from", o.ledger.ID+":"+from)
+		}
+		if to != protocol.Mint {
+			line = append(line, "to", o.ledger.ID+":"+to)
+		}
+		o.say("%s.", strings.Join(line, " "))
+	})
+}
+
+// do sends one command to the ledger's leader, and waits until it is committed or refused.
+func (o *operator) do(command wire.Value) error {
+	ctx, stop := context.WithCancel(o.ctx)
+	defer stop()
+	var reply *protocol.Reply
+	e, world := new(errand), node.Real()
+	e.Client = ledgerclient.New(o.ledger, &e.out)
+	e.Do(world.Now(), command, func(r *protocol.Reply) { reply = r; stop() })
+	switch err := node.NewShell(o.config, world).Run(ctx, e); {
+	case err != nil:
+		return err
+	case reply == nil && o.key != "":
+		return refusal(protocol.Unavailable, "%s did not answer, and may or may not have done it: repeat the command with --key %s", o.ledger.ID, o.key)
+	case reply == nil:
+		return refusal(protocol.Unavailable, "%s did not answer: it is safe to repeat the command", o.ledger.ID)
+	case reply.Refusal != protocol.OK:
+		return refusal(reply.Refusal, "%s refused %s, and changed nothing", o.ledger.ID, o.config.Name)
+	}
+	return nil
+}
+
+// An errand is a core that is nothing but a ledger's client.
+type errand struct {
+	*ledgerclient.Client
+	out node.Outbox
+}
+
+func (e *errand) Ready(now protocol.Instant) node.Effects {
+	e.Client.Ready(now)
+	return e.out.Take()
+}

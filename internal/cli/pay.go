@@ -1,0 +1,203 @@
+package cli
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/protocol"
+)
+
+// orderFlags are what pay and quote ask beyond their arguments.
+type orderFlags struct {
+	mode, maxCost string
+	within        time.Duration
+}
+
+func (f *orderFlags) addTo(cmd *cobra.Command) {
+	cmd.Args = cobra.RangeArgs(3, 4)
+	cmd.Flags().StringVar(&f.mode, "mode", "auto", "atomic, universal, or auto: atomic if possible")
+	cmd.Flags().StringVar(&f.maxCost, "max-cost", "", "the most to pay, an `amount` in the sender's asset (default: the quote plus 1%)")
+	cmd.Flags().DurationVar(&f.within, "deadline", 30*time.Second, "how long the receiver has to sign")
+}
+
+// order reads SENDER RECEIVER AMOUNT.
+func (s *session) order(args []string, f orderFlags) (wallet *client.Client, o client.Order, err error) {
+	o = client.Order{Sender: args[0], Receiver: args[1], Mode: client.Mode(f.mode)}
+	if o.Mode != client.Atomic && o.Mode != client.Universal && o.Mode != client.Auto {
+		return nil, o, refusal(protocol.Malformed, "the mode is atomic, universal or auto, not %q", f.mode)
+	}
+	if _, err = parseAddress(o.Receiver); err == nil {
+		wallet, err = s.wallet(o.Sender)
+	}
+	if err == nil {
+		o.Amount, err = s.money.parse(o.Receiver, args[2:]...)
+	}
+	if err == nil && f.maxCost != "" {
+		o.MaxCost, err = s.money.parse(o.Sender, f.maxCost)
+	}
+	o.Deadline = time.Now().Add(f.within)
+	return wallet, o, err
+}
+
+func quoteCommand() *cobra.Command {
+	var s session
+	var flags orderFlags
+	cmd := &cobra.Command{Use: "quote SENDER RECEIVER AMOUNT", Short: "Show what a payment would cost, and lock nothing"}
+	flags.addTo(cmd)
+	return s.customer(cmd, func(args []string) error {
+		wallet, o, err := s.order(args, flags)
+		if err != nil {
+			return err
+		}
+		q, err := wallet.Quote(s.ctx, o)
+		if err != nil {
+			return err
+		}
+		return s.answer(q, func() {
+			s.say("%s for %s would cost %s %s (%s).",
+				s.money.format(o.Receiver, o.Amount), o.Receiver, o.Sender, bold.of(s.money.format(o.Sender, q.Cost)), q.Mode)
+			s.printHops(o.Sender, q.Hops)
+		})
+	})
+}
+
+func payCommand() *cobra.Command {
+	var s session
+	var flags orderFlags
+	var key, memo, receipt string
+	var noWait bool
+	cmd := &cobra.Command{
+		Use:   "pay SENDER RECEIVER AMOUNT",
+		Short: "Pay someone on any ledger",
+		Long:  "Pay someone on any ledger. AMOUNT is exactly what the receiver gets, in the receiver's asset.",
+		Example: `  relay pay kenya:1 japan:2 1500 JPY
+  relay pay japan:2 kenya:1 12.50 KES --mode universal --max-cost 40 --key rent-01`,
+	}
+	flags.addTo(cmd)
+	cmd.Flags().StringVar(&key, "key", "", "a name for the payment: repeating it never pays twice (default: a new one)")
+	cmd.Flags().StringVar(&memo, "memo", "", "a note for the receiver, which becomes part of the receipt")
+	cmd.Flags().StringVar(&receipt, "receipt", "", "save the receipt in this `file`")
+	cmd.Flags().BoolVar(&noWait, "no-wait", false, "return once the payment has started")
+	return s.customer(cmd, func(args []string) error {
+		wallet, o, err := s.order(args, flags)
+		if err != nil {
+			return err
+		}
+		if o.Key, o.Memo = key, memo; key == "" {
+			o.Key = newKey()
+		}
+		p, err := s.start(wallet, o)
+		if err == nil && !noWait {
+			p, err = s.finish(wallet, p)
+		}
+		if _, named := errors.AsType[*client.Error](err); err != nil && !named {
+			return fmt.Errorf("%w\nThe payment may still go through. To find out: %s", err, s.pasteable("status", o.Sender, o.Key))
+		} else if err != nil {
+			return err
+		}
+		if err := s.printPayment(p); err != nil {
+			return err
+		}
+		switch {
+		case p.State == client.Paid && receipt != "":
+			return s.saveReceipt(wallet, p.Sender, p.Key, receipt)
+		case p.State == client.Refunded || p.State == client.Refused:
+			return &ExitError{Status: 1}
+		}
+		return nil
+	})
+}
+
+func newKey() string { return "pay-" + strings.ToLower(rand.Text()[:10]) }
+
+// start hands an order to its wallet, with a limit on its cost if it has none.
+func (s *session) start(wallet *client.Client, o client.Order) (client.Payment, error) {
+	// A repeat must be answered even if prices have moved or the route is gone.
+	if p, err := wallet.Payment(s.ctx, o.Sender, o.Key); err == nil {
+		if p.Receiver != o.Receiver || p.Amount != o.Amount || p.Memo != o.Memo {
+			return p, refusal(protocol.KeyReused, "%s has already used the key %s for another payment", o.Sender, o.Key)
+		}
+		s.say("%s has already ordered %s, and will not pay twice.", o.Sender, o.Key)
+		return p, nil
+	}
+	if o.MaxCost == 0 {
+		q, err := wallet.Quote(s.ctx, o)
+		if err != nil {
+			return client.Payment{}, err
+		}
+		// The margin lets the wallet go round a connector that refuses or stalls.
+		o.Mode, o.MaxCost = q.Mode, min(q.Cost+q.Cost/100, int64(protocol.MaxAmount))
+	}
+	s.say("Paying %s to %s for at most %s, as %s.",
+		s.money.format(o.Receiver, o.Amount), o.Receiver, s.money.format(o.Sender, o.MaxCost), o.Key)
+	return wallet.Pay(s.ctx, o)
+}
+
+// finish waits for a payment to end, and returns it with its hops.
+func (s *session) finish(wallet *client.Client, p client.Payment) (client.Payment, error) {
+	p, err := wallet.Wait(s.ctx, p.Sender, p.Key)
+	if err != nil {
+		return p, err
+	}
+	// Atomic hops settle side by side, so the sender's may be the first by a
+	// moment. The outcome is known, so a ledger that is slow to say is not waited for.
+	ctx, cancel := context.WithTimeout(s.ctx, 2*time.Second)
+	defer cancel()
+	for held := len(p.Hops) > 0; held; {
+		traced, err := wallet.Trace(ctx, p.Sender, p.Key)
+		if err != nil {
+			break
+		}
+		p, held = traced, false
+		for _, hop := range p.Hops {
+			held = held || hop.State == "prepared"
+		}
+		if held {
+			time.Sleep(20 * time.Millisecond)
+		}
+	}
+	return p, nil
+}
+
+func (s *session) printPayment(p client.Payment) error {
+	return s.answer(p, func() {
+		s.printHops(p.Sender, p.Hops)
+		s.printOutcome(p)
+	})
+}
+
+func receiptCommand() *cobra.Command {
+	var s session
+	cmd := &cobra.Command{Use: "receipt SENDER KEY", Short: "Print the receipt of a payment", Args: cobra.ExactArgs(2)}
+	return s.customer(cmd, func(args []string) error {
+		wallet, err := s.wallet(args[0])
+		if err != nil {
+			return err
+		}
+		receipt, err := wallet.Receipt(s.ctx, args[0], args[1])
+		if err != nil {
+			return err
+		}
+		return s.printJSON(receipt)
+	})
+}
+
+func (s *session) saveReceipt(wallet *client.Client, sender, key, path string) error {
+	receipt, err := wallet.Receipt(s.ctx, sender, key)
+	if err == nil {
+		err = os.WriteFile(path, append(receipt, '\n'), 0o644)
+	}
+	if err != nil {
+		return fmt.Errorf("the payment was made, but its receipt was not saved: %w\nTo get it: %s", err, s.pasteable("receipt", sender, key))
+	}
+	s.say("The receipt is in %s.", path)
+	return nil
+}

@@ -1,0 +1,156 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"example.com/relay/client"
+)
+
+// A style is a terminal's code for a way to show text.
+type style int
+
+const (
+	bold   style = 1
+	faint  style = 2
+	red    style = 31
+	green  style = 32
+	yellow style = 33
+)
+
+var colourful = func() bool {
+	info, err := os.Stdout.Stat()
+	return err == nil && info.Mode()&os.ModeCharDevice != 0 && os.Getenv("NO_COLOR") == "" && os.Getenv("TERM") != "dumb"
+}()
+
+func (s style) of(text string) string {
+	if !colourful || text == "" {
+		return text
+	}
+	return fmt.Sprintf("\x1b[%dm%s\x1b[0m", s, text)
+}
+
+var styling = regexp.MustCompile("\x1b\\[\\d+m")
+
+func width(text string) int { return utf8.RuneCountInString(styling.ReplaceAllString(text, "")) }
+
+// stateOf colours the state of a payment or a hop.
+func stateOf[T ~string](state T) string {
+	switch state {
+	case "paid", "executed":
+		return green.of(string(state))
+	case "refunded", "refused":
+		return red.of(string(state))
+	}
+	return yellow.of(string(state))
+}
+
+// table prints rows in columns, each aligned as its letter in align says: l or r.
+func (s *session) table(align string, header []string, rows [][]string) {
+	if header != nil {
+		for i := range header {
+			header[i] = faint.of(header[i])
+		}
+		rows = append([][]string{header}, rows...)
+	}
+	widths := make([]int, len(align))
+	for _, row := range rows {
+		for i, cell := range row {
+			widths[i] = max(widths[i], width(cell))
+		}
+	}
+	for _, row := range rows {
+		line := ""
+		for i, cell := range row {
+			if padding := strings.Repeat(" ", widths[i]-width(cell)); align[i] == 'r' {
+				line += "  " + padding + cell
+			} else {
+				line += "  " + cell + padding
+			}
+		}
+		s.say("%s", strings.TrimRight(line, " "))
+	}
+}
+
+// printHops shows a route, and what each ledger says has become of its hop.
+// Times count from the first lock, each by its own ledger's clock.
+func (s *session) printHops(sender string, hops []client.Hop) {
+	var rows [][]string
+	payer := sender
+	for i, hop := range hops {
+		since := func(t time.Time) string { return "+" + brief(max(t.Sub(hops[0].PreparedAt), 0)) }
+		payee := hop.Payee
+		if i == len(hops)-1 && !strings.Contains(payee, ":") {
+			payee = hop.Ledger + ":" + payee
+		}
+		row := []string{hop.Ledger, payer + " → " + payee, s.money.format(hop.Ledger, hop.Amount), "", "", ""}
+		switch hop.State {
+		case "":
+		case "absent", "voided":
+			row[3] = faint.of("never locked")
+		case "unknown":
+			row[3] = yellow.of("no answer")
+		case "prepared":
+			row[3], row[4] = "locked "+since(hop.PreparedAt), yellow.of("held")
+		default:
+			row[3], row[4] = "locked "+since(hop.PreparedAt), stateOf(hop.State)+" "+since(hop.SettledAt)
+		}
+		if !hop.Expiry.IsZero() && !hops[0].PreparedAt.IsZero() {
+			row[5] = faint.of("expiry " + since(hop.Expiry))
+		}
+		rows, payer = append(rows, row), payee
+	}
+	s.table("llrlll", nil, rows)
+}
+
+// printOutcome says in one line where an outgoing payment stands.
+func (s *session) printOutcome(p client.Payment) {
+	amount, cost := s.money.format(p.Receiver, p.Amount), s.money.format(p.Sender, p.Cost)
+	switch p.State {
+	case client.Paid:
+		s.say("%s %s got %s, and %s paid %s (%s).", green.of("Paid."), p.Receiver, bold.of(amount), p.Sender, bold.of(cost), p.Mode)
+	case client.Refunded:
+		s.say("%s %s has all its money back. %s", red.of("Refunded."), p.Sender, why(p.Failure))
+	case client.Refused:
+		s.say("%s No money was locked. %s", red.of("Refused."), why(p.Failure))
+	default:
+		s.say("%s %s is on its way from %s to %s, which has until %s to sign.",
+			yellow.of("Pending."), amount, p.Sender, p.Receiver, p.Deadline.Local().Format(time.TimeOnly))
+	}
+}
+
+func why(failure *client.Error) string {
+	switch {
+	case failure == nil:
+		return ""
+	case failure.By != "":
+		return fmt.Sprintf("Reason: %v (%s)", failure, failure.By)
+	}
+	return fmt.Sprintf("Reason: %v", failure)
+}
+
+// memoOf quotes a stranger's text, so that it cannot steer the terminal.
+func memoOf(memo string) string {
+	if memo == "" {
+		return ""
+	}
+	return fmt.Sprintf("%q", memo)
+}
+
+func brief(d time.Duration) string {
+	if d < time.Second {
+		return fmt.Sprintf("%d ms", d.Milliseconds())
+	}
+	return fmt.Sprintf("%.1f s", d.Seconds())
+}
+
+func count(n int, one, many string) string {
+	if n == 1 {
+		return "1 " + one
+	}
+	return fmt.Sprintf("%d %s", n, many)
+}

@@ -1,0 +1,158 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/local"
+)
+
+func statusCommand() *cobra.Command {
+	var s session
+	cmd := &cobra.Command{
+		Use: "status [SENDER KEY]", Short: "Show the network, or a payment and each of its hops",
+		Args: func(_ *cobra.Command, args []string) error {
+			if len(args) != 0 && len(args) != 2 {
+				return errors.New("a payment is named by its sender and its key")
+			}
+			return nil
+		},
+	}
+	return s.customer(cmd, func(args []string) error {
+		if len(args) == 0 {
+			return s.networkStatus()
+		}
+		wallet, err := s.wallet(args[0])
+		if err != nil {
+			return err
+		}
+		p, err := wallet.Trace(s.ctx, args[0], args[1])
+		if err != nil {
+			return err
+		}
+		return s.printPayment(p)
+	})
+}
+
+// A nodeStatus is what one node says of itself, or merely that it listens.
+type nodeStatus struct {
+	Name    string      `json:"name"`
+	Role    config.Role `json:"role"`
+	State   string      `json:"state"` // leader, follower, up, starting or down.
+	Escrows int         `json:"escrows,omitempty"`
+	Unheard int         `json:"unheard,omitempty"`
+}
+
+const statusPatience = 2 * time.Second
+
+func (s *session) networkStatus() error {
+	n, err := s.network()
+	if err != nil {
+		return err
+	}
+	nodes := n.Spec.Nodes()
+	statuses := make([]nodeStatus, len(nodes))
+	var replicas []string
+	var asking sync.WaitGroup
+	for i, node := range nodes {
+		statuses[i] = nodeStatus{Name: node.Name, Role: node.Role, State: "down"}
+		if node.Role == config.Replica {
+			replicas = append(replicas, node.Name)
+		} else {
+			asking.Go(func() { statuses[i].ask(s.ctx, n) })
+		}
+	}
+	answers, err := n.Statuses(s.ctx, replicas, statusPatience)
+	if asking.Wait(); err != nil {
+		return err
+	}
+	for i := range statuses {
+		switch status, a := &statuses[i], answers[statuses[i].Name]; {
+		case a == nil:
+		case !a.Serving:
+			status.State = "starting"
+		case a.Leading:
+			status.State, status.Escrows = "leader", a.Escrows
+		default:
+			status.State = "follower"
+		}
+	}
+	return s.answer(statuses, func() { s.printNetwork(n, statuses) })
+}
+
+func (status *nodeStatus) ask(ctx context.Context, n *local.Network) {
+	ctx, cancel := context.WithTimeout(ctx, statusPatience)
+	defer cancel()
+	member := n.Directory.Member(status.Name)
+	if member.Role != config.Wallet {
+		if conn, err := new(net.Dialer).DialContext(ctx, "tcp", member.Address); err == nil {
+			conn.Close()
+			status.State = "up"
+		}
+	} else if wallet, err := n.Client(member.Ledger); err == nil {
+		if info, err := wallet.Info(ctx); err == nil && info.Ready {
+			status.State, status.Unheard = "up", info.Unheard
+		} else if err == nil {
+			status.State = "starting"
+		}
+	}
+}
+
+func (status nodeStatus) String() string {
+	switch {
+	case status.State == "down":
+		return red.of(status.State)
+	case status.State == "starting":
+		return yellow.of(status.State)
+	case status.Unheard > 0:
+		return yellow.of(fmt.Sprintf("up, %d unheard", status.Unheard))
+	}
+	return green.of(status.State)
+}
+
+func (s *session) printNetwork(n *local.Network, statuses []nodeStatus) {
+	byName := map[string]nodeStatus{}
+	for _, status := range statuses {
+		byName[status.Name] = status
+	}
+	var rows [][]string
+	for _, l := range n.Directory.Ledgers {
+		replicas, escrows := "", "?"
+		for _, name := range l.Replicas {
+			status := byName[name]
+			replicas += fmt.Sprintf("%s %s", faint.of(strings.TrimPrefix(name, l.ID+"/")), status) + strings.Repeat(" ", 9-len(status.State))
+			if status.State == "leader" {
+				escrows = fmt.Sprint(status.Escrows)
+			}
+		}
+		rows = append(rows, []string{l.ID, l.Asset, replicas, escrows, byName[l.Wallet].String(), n.Directory.Member(l.Wallet).API})
+	}
+	s.table("lllrll", []string{"ledger", "asset", "replicas", "escrows held", "wallet", "API"}, rows)
+	s.say("")
+	s.table("lll", nil, [][]string{tally("notaries", config.Notary, statuses), tally("connectors", config.Connector, statuses)})
+}
+
+func tally(title string, role config.Role, statuses []nodeStatus) []string {
+	var all int
+	var down []string
+	for _, status := range statuses {
+		if status.Role == role {
+			if all++; status.State == "down" {
+				down = append(down, status.Name)
+			}
+		}
+	}
+	row := []string{title, fmt.Sprintf("%d of %d listening", all-len(down), all)}
+	if 0 < len(down) && len(down) < all {
+		row = append(row, red.of("down: "+strings.Join(down, " ")))
+	}
+	return row
+}
