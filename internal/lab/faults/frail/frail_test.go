@@ -1,0 +1,75 @@
+package frail
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func check(errs ...error) {
+	for _, err := range errs {
+		must(0, err)
+	}
+}
+
+func TestACrashKeepsExactlyWhatWasSynced(t *testing.T) {
+	data, notes := t.TempDir(), filepath.Join(t.TempDir(), "notes")
+	disk := must(New(notes))
+	at := func(name string) string { return filepath.Join(data, name) }
+	write := func(name, text string) vfs.File {
+		f := must(disk.Create(at(name), ""))
+		t.Cleanup(func() { f.Close() })
+		must(io.WriteString(f, text))
+		check(f.Sync())
+		return f
+	}
+
+	tail, scribbled := write("tail", "kept"), write("scribbled", "abcdef")
+	write("removed", "back again")
+	write("replaced", "old")
+	write("recycled", "0123456789")
+	must(io.WriteString(must(disk.Create(at("never synced"), "")), "lost"))
+	folder := must(disk.OpenDir(data))
+	check(folder.Sync(), folder.Close())
+
+	must(io.WriteString(tail, " and lost"))
+	must(scribbled.WriteAt([]byte("XY"), 1))
+	must(scribbled.WriteAt([]byte("123456"), 2))
+	write("nameless", "synced, but its folder was not")
+	write("new", "new")
+	check(disk.Remove(at("removed")), disk.Rename(at("new"), at("replaced")))
+	reused := must(disk.ReuseForWrite(at("recycled"), at("reused"), ""))
+	must(io.WriteString(reused, "ab"))
+	check(reused.SyncData())
+	must(io.WriteString(reused, "cd"))
+	check(reused.Close(), os.Mkdir(at("other"), 0o700), os.WriteFile(at("other/file"), []byte("x"), 0o600))
+
+	if escaped := must(Escaped(notes, data)); !slices.Equal(escaped, []string{"other"}) {
+		t.Errorf("escaped: %q", escaped)
+	}
+	loss := must(Crash(notes))
+	got := map[string]string{}
+	for _, entry := range must(os.ReadDir(data)) {
+		if !entry.IsDir() {
+			got[entry.Name()] = string(must(os.ReadFile(at(entry.Name()))))
+		}
+	}
+	want := map[string]string{"tail": "kept", "scribbled": "abcdef", "removed": "back again",
+		"replaced": "old", "recycled": "ab23456789", "never synced": ""}
+	if !maps.Equal(got, want) || fmt.Sprint(loss) != "{23 5}" {
+		t.Errorf("after losing %+v the disk holds %q", loss, got)
+	}
+}
