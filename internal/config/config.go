@@ -94,6 +94,7 @@ type Pair struct {
 type WalletSettings struct {
 	Listen     string `toml:"listen" comment:"Where customers' applications reach it."`
 	TokenFile  string `toml:"token_file" comment:"The provider's secret token, which acts for every customer."`
+	Customers  int    `toml:"customers" comment:"Accounts 0 to customers-1 are known to be its own. It asks its ledger about others."`
 	AutoAccept bool   `toml:"auto_accept" comment:"Accept incoming offers at once, for customers who have not chosen."`
 }
 

@@ -22,7 +22,8 @@ type Client struct {
 	Ledger *config.Ledger
 
 	out    *node.Outbox
-	leader string // Empty while none is known.
+	now    protocol.Instant // Of the latest Step.
+	leader string           // Empty while none is known.
 	term   uint64
 
 	tag     uint64
@@ -33,6 +34,9 @@ type Client struct {
 	watch     *protocol.Watch
 	onChanges func(*protocol.Changes)
 	live      bool
+
+	adopted   map[protocol.CommitteeID]protocol.Instant // How far the ledger's charters reach.
+	slowUntil protocol.Instant
 }
 
 type request struct {
@@ -43,7 +47,7 @@ type request struct {
 
 // New greets a ledger's replicas.
 func New(ledger *config.Ledger, out *node.Outbox) *Client {
-	c := &Client{Ledger: ledger, out: out, pending: map[uint64]*request{}}
+	c := &Client{Ledger: ledger, out: out, pending: map[uint64]*request{}, adopted: map[protocol.CommitteeID]protocol.Instant{}}
 	for _, replica := range ledger.Replicas {
 		out.Send(replica, &protocol.Hello{})
 	}
@@ -67,6 +71,23 @@ func (c *Client) Do(now protocol.Instant, body wire.Value, done func(*protocol.R
 	c.send(r)
 }
 
+// Prepare is Do for a Prepare. It first has the ledger adopt the charter, if
+// the escrow needs that.
+func (c *Client) Prepare(now protocol.Instant, p *protocol.Prepare, charter *protocol.Charter, done func(*protocol.Reply)) {
+	if charter == nil || c.adopted[p.Terms.Committee] >= p.Terms.Deadline {
+		c.Do(now, p, done)
+		return
+	}
+	c.Do(now, charter, func(*protocol.Reply) { c.Do(c.now, p, done) })
+}
+
+// Slow reports whether the ledger is out of reach, is close to breaking its
+// published bounds, or broke them a moment ago.
+func (c *Client) Slow(now protocol.Instant) bool {
+	b := c.Ledger.Bounds()
+	return !c.live || now < c.slowUntil || c.Delay(now) > b.Worst()-b.Failover/2
+}
+
 // Pending is the number of requests not yet answered.
 func (c *Client) Pending() int { return len(c.pending) }
 
@@ -82,6 +103,7 @@ func (c *Client) Delay(now protocol.Instant) time.Duration {
 
 // Step takes an input from one of the ledger's replicas.
 func (c *Client) Step(now protocol.Instant, from string, input any) {
+	c.now = now
 	switch m := input.(type) {
 	case node.Down:
 		c.lose(from)
@@ -105,6 +127,9 @@ func (c *Client) Step(now protocol.Instant, from string, input any) {
 		if !c.watch.Held {
 			c.watch.After = m.Cursor
 		}
+		for _, charter := range m.Charters {
+			c.adopted[charter.Committee.ID()] = charter.Until
+		}
 		c.onChanges(m)
 	}
 }
@@ -126,6 +151,9 @@ func (c *Client) reply(now protocol.Instant, m *protocol.Reply) {
 		c.again.Add(now.Add(busyPause), m.Tag)
 	default:
 		delete(c.pending, m.Tag)
+		if took := now.Sub(r.sent); took > c.Ledger.Bounds().Worst() {
+			c.slowUntil = now.Add(min(took, c.Ledger.Bounds().Worst()))
+		}
 		if r.done != nil {
 			r.done(m)
 		}

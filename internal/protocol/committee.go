@@ -108,3 +108,29 @@ func (c *Charter) Genuine() bool {
 	return committee.Signed(id.Founding(), c.Founders, len(committee.Members)) &&
 		committee.Signed(id.Renewal(c.Until), c.Renewers, committee.Quorum())
 }
+
+// Chartered holds the latest genuine charter of each committee that one party accepts.
+type Chartered map[CommitteeID]*Charter
+
+// Add keeps a charter if it is news, trusted and genuine.
+func (t Chartered) Add(c Charter, trust Trust) {
+	id := c.Committee.ID()
+	if old := t[id]; (old == nil || old.Until < c.Until) && trust.Accepts(&c.Committee) && c.Genuine() {
+		t[id] = &c
+	}
+}
+
+// Check reports whether the party would lock money under some terms.
+func (t Chartered) Check(terms *Terms, trust Trust) Refusal {
+	switch c := t[terms.Committee]; {
+	case !terms.Valid():
+		return BadTerms
+	case terms.Mode == Universal:
+		return OK
+	case c == nil || !trust.Accepts(&c.Committee):
+		return UntrustedCommittee
+	case c.Until < terms.Deadline:
+		return NoCharter
+	}
+	return OK
+}

@@ -31,6 +31,9 @@ type Slot struct {
 
 func (s *Slot) Code(c *wire.Coder) { c.Fields(&s.Payer, &s.Key, &s.Attempt) }
 
+// KeyOf turns a sender's idempotency key into the key of its slots.
+func KeyOf(key string) Hash { return Digest("relay/1 key", &key) }
+
 // On returns the ID of the escrow in this slot of a ledger.
 func (s Slot) On(ledger string) EscrowID { return EscrowID(Digest("relay/1 escrow", &ledger, &s)) }
 

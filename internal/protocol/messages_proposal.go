@@ -97,9 +97,12 @@ func (m *Invite) Code(c *wire.Coder) { c.Fields(&m.Tag, &m.Terms, &m.Details, &m
 type Answer struct {
 	Tag     uint64
 	Refusal Refusal
+	// Room is roughly the most that a connector could pay out next on the same
+	// ledger, so that wallets can move on before it has to refuse them.
+	Room Amount
 }
 
-func (m *Answer) Code(c *wire.Coder) { c.Fields(&m.Tag, &m.Refusal) }
+func (m *Answer) Code(c *wire.Coder) { c.Fields(&m.Tag, &m.Refusal, &m.Room) }
 
 // Release tells a connector that a proposal it agreed to will not go ahead.
 type Release struct {

@@ -1,0 +1,79 @@
+package connector
+
+import (
+	"math/bits"
+
+	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/protocol"
+)
+
+// An account is the connector's money on one ledger.
+type account struct {
+	ledger   *ledgerclient.Client
+	balance  protocol.Amount // As of the latest change that we have seen.
+	reserved protocol.Amount // Promised out of the balance, and not yet in an escrow.
+	outgoing map[protocol.EscrowID]bool
+
+	rebuilt bool       // We have seen every escrow that was held when we started.
+	waiting []*forward // For that, to learn whether they were already forwarded.
+}
+
+// A hold keeps money aside from a proposal until it is in an escrow.
+type hold struct {
+	key     proposalKey
+	account *account
+	in      protocol.Amount // The price agreed, which stands even if our list changes.
+	out     protocol.Hop
+}
+
+func (c *Connector) open(ledger string) {
+	a := &account{ledger: c.ledgers.Of(ledger), outgoing: map[protocol.EscrowID]bool{}}
+	c.accounts[ledger] = a
+	watch := protocol.Watch{After: protocol.Present, Held: true, Account: c.config.Name}
+	a.ledger.Watch(watch, func(m *protocol.Changes) { c.changed(a, m) })
+}
+
+func (c *Connector) changed(a *account, m *protocol.Changes) {
+	for _, charter := range m.Charters {
+		c.charters.Add(charter, c.listing.Trust)
+	}
+	if m.Live {
+		a.balance = m.Balance
+	}
+	for i := range m.Escrows {
+		switch e := &m.Escrows[i]; {
+		case e.Payer == c.config.Name:
+			if e.State == protocol.Prepared {
+				a.outgoing[e.ID] = true
+			} else {
+				delete(a.outgoing, e.ID)
+			}
+			if f := c.forwards[protocol.EscrowID(e.Key)]; f != nil && f.outID == e.ID {
+				c.outgoingChanged(f, e)
+			}
+		case e.Payee == c.config.Name:
+			c.incomingChanged(a, e)
+		}
+	}
+	if m.Live && !a.rebuilt {
+		a.rebuilt = true
+		for _, f := range a.waiting {
+			c.resume(f)
+		}
+		a.waiting = nil
+		c.lookForLosses(a)
+	}
+}
+
+func (a *account) free() protocol.Amount { return max(a.balance-a.reserved, 0) }
+
+// room is the free money rounded down to a power of two: enough for a wallet to
+// steer by, and less than it could learn by making proposals.
+func (a *account) room() protocol.Amount { return 1 << bits.Len64(uint64(a.free())) >> 1 }
+
+func (a *account) reserve(key proposalKey, in protocol.Amount, out protocol.Hop) *hold {
+	a.reserved += out.Amount
+	return &hold{key, a, in, out}
+}
+
+func (h *hold) release() { h.account.reserved -= h.out.Amount }

@@ -1,0 +1,141 @@
+// Package connector trades between ledgers: it is paid on one, and pays on the
+// next. It trusts its ledgers and its notaries, and keeps nothing that it cannot
+// rebuild from those ledgers.
+package connector
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/protocol"
+)
+
+// Run is a connector's whole life.
+func Run(ctx context.Context, c *config.Node, world node.World) error {
+	core, err := New(c, world.Now())
+	if err != nil {
+		return err
+	}
+	return node.NewShell(c, world).Run(ctx, core)
+}
+
+// A Connector is the core of one connector.
+type Connector struct {
+	config  *config.Node
+	out     node.Outbox
+	now     protocol.Instant
+	postbox *protocol.Postbox
+
+	listing  *protocol.Listing
+	watchers map[string]bool
+	charters protocol.Chartered
+
+	ledgers  *ledgerclient.Set
+	accounts map[string]*account // By ledger.
+
+	proposals map[proposalKey]*hold
+	lapses    node.Timers[*hold]
+	forwards  map[protocol.EscrowID]*forward // By incoming escrow.
+}
+
+// New returns a connector that knows only its configuration.
+func New(c *config.Node, now protocol.Instant) (*Connector, error) {
+	listing, err := newListing(c, now)
+	if err != nil {
+		return nil, err
+	}
+	cn := &Connector{
+		config: c, postbox: protocol.NewPostbox(c.Key),
+		listing: listing, watchers: map[string]bool{}, charters: protocol.Chartered{},
+		accounts:  map[string]*account{},
+		proposals: map[proposalKey]*hold{}, forwards: map[protocol.EscrowID]*forward{},
+	}
+	cn.ledgers = ledgerclient.NewSet(c.Network, &cn.out)
+	for _, ledger := range ledgersOf(listing) {
+		cn.open(ledger)
+	}
+	return cn, nil
+}
+
+// Step implements node.Core.
+func (c *Connector) Step(now protocol.Instant, from string, input any) {
+	c.now = now
+	if c.ledgers.Step(now, from, input) || !c.config.Network.Is(from, config.Wallet) {
+		return
+	}
+	switch m := input.(type) {
+	case *protocol.WatchListing:
+		c.watchers[from] = true
+		c.out.Send(from, c.listing)
+	case node.Down:
+		delete(c.watchers, from)
+	case *protocol.Charter:
+		c.charters.Add(*m, c.listing.Trust)
+	case *protocol.Propose:
+		c.out.Send(from, c.propose(from, m))
+	case *protocol.Release:
+		c.forget(proposalKey{from, m.Payment, m.Ledger})
+	}
+}
+
+// Ready implements node.Core.
+func (c *Connector) Ready(now protocol.Instant) node.Effects {
+	// A lapse matters only to the next proposal, so it is not worth waking for.
+	for h := range c.lapses.Due(now) {
+		if c.proposals[h.key] == h {
+			c.forget(h.key)
+		}
+	}
+	c.ledgers.Ready(now)
+	return c.out.Take()
+}
+
+func newListing(c *config.Node, now protocol.Instant) (*protocol.Listing, error) {
+	if c.Connector == nil {
+		return nil, fmt.Errorf("%s: a connector needs a [connector] section", c.Path)
+	}
+	listing := &protocol.Listing{Issued: now, Trust: c.Trust.Keys()}
+	for _, p := range c.Connector.Pairs {
+		in, out := c.Network.Ledger(p.From), c.Network.Ledger(p.To)
+		if in == nil || out == nil || in == out || p.Rate[0] == 0 || p.Rate[1] == 0 || p.Fee < 0 {
+			return nil, fmt.Errorf("%s: the pair from %q to %q needs two different ledgers of the directory, "+
+				"a positive rate and a fee of at least 0", c.Path, p.From, p.To)
+		}
+		listing.Pairs = append(listing.Pairs, protocol.Pair{
+			From: p.From, To: p.To, Num: p.Rate[0], Den: p.Rate[1], Fee: p.Fee,
+			Gap: gap(in.Bounds(), out.Bounds(), c.Connector.Downtime.Duration),
+		})
+	}
+	listing.Signature = c.Key.Sign(listing.Statement())
+	return listing, nil
+}
+
+// gap is how much longer our incoming escrow must live than our outgoing one.
+// The outgoing one may execute at its last instant. That news may then meet a
+// slow commit and a failover, find us down, and our claim may meet the same.
+func gap(in, out protocol.Bounds, downtime time.Duration) time.Duration {
+	return out.Worst() + downtime + in.Worst()
+}
+
+func ledgersOf(listing *protocol.Listing) []string {
+	set := map[string]bool{}
+	for _, p := range listing.Pairs {
+		set[p.From], set[p.To] = true, true
+	}
+	return slices.Sorted(maps.Keys(set))
+}
+
+func (c *Connector) pair(from, to string) *protocol.Pair {
+	for i := range c.listing.Pairs {
+		if p := &c.listing.Pairs[i]; p.From == from && p.To == to {
+			return p
+		}
+	}
+	return nil
+}

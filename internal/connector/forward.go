@@ -1,0 +1,141 @@
+package connector
+
+import (
+	"log/slog"
+
+	"example.com/relay/internal/protocol"
+)
+
+// A forward is an escrow that pays us, and what we are doing about it. It lasts
+// until the outgoing slot is settled, since only then do we know what we are owed.
+type forward struct {
+	in       protocol.Escrow
+	from, to *account
+	out      protocol.Hop
+	outID    protocol.EscrowID
+	hold     *hold // While our Prepare is on its way.
+}
+
+func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
+	if e.State != protocol.Prepared || c.forwards[e.ID] != nil {
+		return
+	}
+	var leg protocol.Leg
+	origin := c.config.Network.Member(e.Route.Origin)
+	if origin == nil {
+		// It may have left the directory since we forwarded this, so leave it be.
+		return
+	}
+	if !c.postbox.Open(origin.Key, e, &leg) {
+		c.handBack(a, e) // We cannot ever have forwarded what we cannot read.
+		return
+	}
+	f := &forward{in: *e, from: a, to: c.accounts[leg.Out.Ledger], out: leg.Out}
+	if f.to == nil {
+		return // Likewise, if that ledger has left our list.
+	}
+	f.outID = f.slot().On(leg.Out.Ledger)
+	c.forwards[e.ID] = f
+	switch {
+	case !f.to.rebuilt:
+		f.to.waiting = append(f.to.waiting, f)
+	case !a.rebuilt:
+		c.resume(f)
+	default:
+		c.forward(f)
+	}
+}
+
+func (f *forward) slot() protocol.Slot { return f.in.ID.Onward(f.in.Payee) }
+
+// resume takes up an escrow that arrived before we started. It reads the
+// outgoing slot first, because a claim may be due and a read is quicker than a commit.
+func (c *Connector) resume(f *forward) {
+	if f.to.outgoing[f.outID] {
+		return
+	}
+	slot := f.slot()
+	f.to.ledger.Do(c.now, &protocol.Find{Payer: slot.Payer, Key: slot.Key}, func(r *protocol.Reply) {
+		if !c.found(f, r) {
+			c.forward(f)
+		}
+	})
+}
+
+func (c *Connector) forward(f *forward) {
+	e := &f.in
+	in := protocol.Hop{Ledger: f.from.ledger.Ledger.ID, Payee: e.Payee, Amount: e.Amount, Expiry: e.Expiry}
+	key := proposalKey{e.Route.Origin, e.Terms.ID(), in.Ledger}
+	if refusal := c.judge(&e.Terms, in, f.out, c.forget(key)); refusal != protocol.OK {
+		c.giveUp(f, refusal)
+		return
+	}
+	f.hold = f.to.reserve(key, in.Amount, f.out)
+	prepare := &protocol.Prepare{
+		Slot: f.slot(), Payee: f.out.Payee, Amount: f.out.Amount, Terms: e.Terms, Expiry: f.out.Expiry,
+		Route: e.Route.Rest(),
+	}
+	f.to.ledger.Prepare(c.now, prepare, c.charters[e.Terms.Committee], func(r *protocol.Reply) {
+		f.release()
+		if !c.found(f, r) && r.Refusal != protocol.OK {
+			c.giveUp(f, r.Refusal)
+		}
+	})
+}
+
+// giveUp voids the outgoing slot. Until that commits we cannot hand back the
+// incoming escrow: a Prepare from before a crash might still fill the slot.
+func (c *Connector) giveUp(f *forward, why protocol.Refusal) {
+	f.to.ledger.Do(c.now, &protocol.Void{Slot: f.slot()}, func(r *protocol.Reply) {
+		if e, ok := r.Body.(*protocol.Escrow); ok && e.State == protocol.Voided {
+			c.out.Send(f.in.Route.Origin, &protocol.Progress{Payment: f.in.Terms.ID(), Refusal: why})
+		}
+		if !c.found(f, r) {
+			slog.Error("the ledger will not let us void our own slot", "payment", f.in.Terms.ID(), "refusal", r.Refusal)
+			delete(c.forwards, f.in.ID)
+		}
+	})
+}
+
+// found acts on the outgoing escrow, if the reply holds it.
+func (c *Connector) found(f *forward, r *protocol.Reply) bool {
+	e, ok := r.Body.(*protocol.Escrow)
+	if ok && c.forwards[f.in.ID] == f {
+		c.outgoingChanged(f, e)
+	}
+	return ok
+}
+
+func (c *Connector) outgoingChanged(f *forward, e *protocol.Escrow) {
+	f.release()
+	if e.State == protocol.Prepared {
+		return
+	}
+	delete(c.forwards, f.in.ID)
+	switch {
+	case f.in.Terms.Mode == protocol.Atomic:
+		// The verdict that settled this settles the incoming escrow too.
+	case e.State != protocol.Executed:
+		c.handBack(f.from, &f.in)
+	case e.Signature != nil:
+		f.from.ledger.Do(c.now, &protocol.Claim{Escrow: f.in.ID, Signature: *e.Signature}, func(r *protocol.Reply) {
+			if r.Refusal != protocol.OK {
+				c.reportLoss(f.from, &f.in, f.to, e)
+			}
+		})
+	}
+}
+
+func (f *forward) release() {
+	if f.hold != nil {
+		f.hold.release()
+		f.hold = nil
+	}
+}
+
+// handBack refunds an incoming escrow early, in the one mode that allows it.
+func (c *Connector) handBack(a *account, e *protocol.Escrow) {
+	if e.Terms.Mode == protocol.Universal {
+		a.ledger.Do(c.now, &protocol.HandBack{Escrow: e.ID}, nil)
+	}
+}

@@ -1,0 +1,52 @@
+package connector
+
+import (
+	"fmt"
+	"log/slog"
+
+	"example.com/relay/internal/protocol"
+)
+
+// A Loss is a universal payment that we paid out and could not claim. It can
+// happen only when a ledger's delays, or our downtime, exceed their bounds.
+type Loss struct {
+	Payment protocol.PaymentID
+	Ledger  string
+	Amount  protocol.Amount
+	Cause   string
+}
+
+func (c *Connector) reportLoss(from *account, in *protocol.Escrow, to *account, out *protocol.Escrow) {
+	loss := Loss{Payment: in.Terms.ID(), Ledger: from.ledger.Ledger.ID, Amount: in.Amount}
+	window := in.Expiry.Sub(out.SettledAt)
+	if started := c.listing.Issued; started > out.SettledAt {
+		loss.Cause = fmt.Sprintf("this connector was down until %v after its outgoing escrow executed, and had %v to claim",
+			started.Sub(out.SettledAt), window)
+	} else {
+		loss.Cause = fmt.Sprintf("the news from %s and the claim on %s took %v, and had %v",
+			to.ledger.Ledger.ID, loss.Ledger, c.now.Sub(out.SettledAt), window)
+	}
+	slog.Error("lost money", "payment", loss.Payment, "ledger", loss.Ledger, "amount", loss.Amount, "cause", loss.Cause)
+	c.out.Notify(loss)
+}
+
+// lookForLosses reads an account's latest history for escrows that expired
+// while we were down, which no change will ever tell us of.
+func (c *Connector) lookForLosses(a *account) {
+	history := &protocol.History{Account: c.config.Name, From: protocol.Present, Backward: true, Limit: 1000}
+	a.ledger.Do(c.now, history, func(r *protocol.Reply) {
+		page, ok := r.Body.(*protocol.Page)
+		if !ok {
+			return
+		}
+		for i := range page.Escrows {
+			in := &page.Escrows[i]
+			expired := in.Terms.Mode == protocol.Universal && in.State == protocol.Refunded && in.SettledAt >= in.Expiry
+			if expired && in.Payee == c.config.Name {
+				findOnward(c.now, c.ledgers, c.listing, a.ledger.Ledger.ID, in, func(ledger string, out *protocol.Escrow) {
+					c.reportLoss(a, in, c.accounts[ledger], out)
+				})
+			}
+		}
+	})
+}

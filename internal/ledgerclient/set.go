@@ -1,0 +1,49 @@
+package ledgerclient
+
+import (
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/protocol"
+)
+
+// A Set is a core's clients, one for each ledger that it has used.
+type Set struct {
+	network *config.Directory
+	out     *node.Outbox
+	byID    map[string]*Client
+	all     []*Client
+}
+
+// NewSet returns an empty set.
+func NewSet(network *config.Directory, out *node.Outbox) *Set {
+	return &Set{network: network, out: out, byID: map[string]*Client{}}
+}
+
+// Of returns the client of a ledger, which must be in the directory.
+func (s *Set) Of(ledger string) *Client {
+	c := s.byID[ledger]
+	if c == nil {
+		c = New(s.network.Ledger(ledger), s.out)
+		s.byID[ledger], s.all = c, append(s.all, c)
+	}
+	return c
+}
+
+// Step takes the input if it comes from a ledger's replica, and reports whether it did.
+func (s *Set) Step(now protocol.Instant, from string, input any) bool {
+	member := s.network.Member(from)
+	if member == nil || member.Role != config.Replica {
+		return false
+	}
+	if c := s.byID[member.Ledger]; c != nil {
+		c.Step(now, from, input)
+	}
+	return true
+}
+
+// Ready readies every client.
+func (s *Set) Ready(now protocol.Instant) {
+	for _, c := range s.all {
+		c.Ready(now)
+	}
+}

@@ -1,0 +1,268 @@
+openapi: 3.1.0
+info:
+  title: relay wallet
+  version: "1"
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+  description: |
+    Sends and receives payments for one provider's customers. Amounts are integers in the
+    smallest unit of the ledger concerned. Every call is safe to repeat.
+
+    An error answer means that the call changed nothing. It does not say what became of an
+    earlier call with the same key: only a payment's `state` does.
+security: [{token: []}]
+paths:
+  /v1/info:
+    get:
+      summary: Describe the wallet and the ledgers that it knows.
+      responses:
+        "200": {description: The wallet., content: {application/json: {schema: {$ref: "#/components/schemas/Info"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/quotes:
+    post:
+      summary: Find an order's mode, route and cost. Nothing is locked, and key and max_cost are optional.
+      requestBody: {$ref: "#/components/requestBodies/Order"}
+      responses:
+        "200": {description: The quote., content: {application/json: {schema: {$ref: "#/components/schemas/Quote"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/payments:
+    post:
+      summary: Pay. Answers once the sender's ledger has saved the payment, or its refusal.
+      description: The same key with a different order is refused as key_reused.
+      requestBody: {$ref: "#/components/requestBodies/Order"}
+      responses:
+        "200": {$ref: "#/components/responses/Payment"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/batch:
+    post:
+      summary: Hand over up to 1000 orders and answers.
+      description: |
+        The wallet only takes them in; outcomes arrive as events. After a break in the stream,
+        send again whatever has no outcome. An order whose key has already ended gets that
+        payment's last event again, which shows the order that the key was used for.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                orders: {type: array, items: {$ref: "#/components/schemas/Order"}}
+                accept: {type: array, items: {type: string}, description: IDs of offers.}
+                decline: {type: array, items: {type: string}}
+      responses:
+        "200":
+          description: The items that were not taken in, by their place in each list.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  orders: {$ref: "#/components/schemas/Refusals"}
+                  accept: {$ref: "#/components/schemas/Refusals"}
+                  decline: {$ref: "#/components/schemas/Refusals"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/events:
+    get:
+      summary: Follow payments as server-sent events.
+      description: |
+        Starts with the payments that ended after the cursor, and every open offer. An event may
+        come twice. To resume, pass the highest cursor seen, here or as Last-Event-ID.
+      parameters: [{name: after, in: query, schema: {type: integer}, description: A cursor. Absent for now; 0 for the beginning.}]
+      responses:
+        "200": {description: An Event in each data line., content: {text/event-stream: {schema: {$ref: "#/components/schemas/Event"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/offers:
+    get:
+      summary: List the incoming payments that await an answer.
+      responses:
+        "200": {description: Oldest first., content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Payment"}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/offers/{id}/accept:
+    post:
+      summary: Sign for an offer.
+      description: The money has arrived only when an event says paid. If the wallet restarts first, the offer may be shown again.
+      parameters: [{$ref: "#/components/parameters/id"}]
+      responses:
+        "200": {description: Signed and sent.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/offers/{id}/decline:
+    post:
+      summary: Refuse an offer, which refunds every hop.
+      description: It has ended only when an event says refunded. If the wallet restarts first, the offer may be shown again.
+      parameters: [{$ref: "#/components/parameters/id"}]
+      responses:
+        "200": {description: Sent.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}:
+    get:
+      summary: Read a balance, linearizably.
+      parameters: [{$ref: "#/components/parameters/account"}]
+      responses:
+        "200": {description: The account., content: {application/json: {schema: {$ref: "#/components/schemas/Account"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}/history:
+    get:
+      summary: Read ended payments, newest first.
+      parameters:
+        - $ref: "#/components/parameters/account"
+        - {name: before, in: query, schema: {type: integer}, description: From the previous page.}
+      responses:
+        "200":
+          description: A page. The last has no before.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+                  before: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}/token:
+    get:
+      summary: Get a token that acts for this account only.
+      parameters: [{$ref: "#/components/parameters/account"}]
+      responses:
+        "200": {description: The token., content: {application/json: {schema: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}/auto-accept:
+    put:
+      summary: Choose whether future offers are accepted without asking.
+      description: The choice is kept on the wallet's own disk. If that is lost, the wallet's default applies again.
+      parameters: [{$ref: "#/components/parameters/account"}]
+      requestBody: {required: true, content: {application/json: {schema: {type: boolean}}}}
+      responses:
+        "200": {description: Saved.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}/payments/{key}:
+    get:
+      summary: Read an outgoing payment.
+      parameters:
+        - $ref: "#/components/parameters/account"
+        - $ref: "#/components/parameters/key"
+        - {name: wait, in: query, schema: {type: boolean}, description: Answer only once the payment is final.}
+      responses:
+        "200": {$ref: "#/components/responses/Payment"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}/payments/{key}/trace:
+    get:
+      summary: Read an outgoing payment, with each hop as its own ledger sees it.
+      parameters: [{$ref: "#/components/parameters/account"}, {$ref: "#/components/parameters/key"}]
+      responses:
+        "200": {$ref: "#/components/responses/Payment"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}/payments/{key}/receipt:
+    get:
+      summary: Get the receipt of a payment that was paid.
+      parameters: [{$ref: "#/components/parameters/account"}, {$ref: "#/components/parameters/key"}]
+      responses:
+        "200": {description: The receipt., content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: "The provider's token, or one customer's."}
+  parameters:
+    account: {name: account, in: path, required: true, schema: {type: string}, example: "L00:7"}
+    key: {name: key, in: path, required: true, schema: {type: string}}
+    id: {name: id, in: path, required: true, schema: {type: string}}
+  requestBodies:
+    Order: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Order"}}}}
+  responses:
+    Payment: {description: The payment., content: {application/json: {schema: {$ref: "#/components/schemas/Payment"}}}}
+    Error:
+      description: |
+        400 malformed or bad_amount; 401 unauthenticated; 403 not_authorized; 404 not_found or
+        unknown_account; 409 key_reused; 429 busy; 503 unavailable; 422 any other refusal.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+  schemas:
+    Order:
+      type: object
+      additionalProperties: false
+      required: [sender, receiver, amount]
+      properties:
+        key: {type: string, maxLength: 128, description: A sender pays at most once for each key. Required to pay.}
+        sender: {type: string, examples: ["L00:7"]}
+        receiver: {type: string, examples: ["L03:12"]}
+        amount: {type: integer, minimum: 1, maximum: 9007199254740991, description: Exactly what the receiver gets.}
+        max_cost: {type: integer, minimum: 1, maximum: 9007199254740991, description: The most that the sender pays. Required to pay.}
+        mode: {enum: [atomic, universal, auto], default: auto, description: Auto is atomic if a route with a committee fits max_cost. A quote says which.}
+        deadline: {type: string, format: date-time, description: "For the receiver's signature: within an hour, and in 30 s if absent."}
+        memo: {type: string, maxLength: 256}
+    Quote:
+      type: object
+      properties:
+        mode: {enum: [atomic, universal]}
+        cost: {type: integer}
+        hops: {type: array, items: {$ref: "#/components/schemas/Hop"}}
+    Hop:
+      type: object
+      properties:
+        ledger: {type: string}
+        payee: {type: string}
+        amount: {type: integer}
+        expiry: {type: string, format: date-time}
+        state: {enum: [absent, prepared, executed, refunded, unknown], description: Only in a trace.}
+        prepared_at: {type: string, format: date-time}
+        settled_at: {type: string, format: date-time}
+    Payment:
+      type: object
+      required: [state, sender, receiver, amount]
+      properties:
+        id: {type: string, description: "Of the latest attempt, the same at both ends."}
+        incoming: {type: boolean}
+        state:
+          enum: [pending, offered, paid, refunded, refused]
+          description: The last three are final. Refunded money was locked and all came back; refused money was never locked.
+        sender: {type: string}
+        receiver: {type: string}
+        amount: {type: integer}
+        mode: {enum: [atomic, universal]}
+        deadline: {type: string, format: date-time}
+        memo: {type: string}
+        updated: {type: string, format: date-time}
+        key: {type: string}
+        cost: {type: integer}
+        attempt: {type: integer, description: How many attempts were refunded before this one.}
+        hops: {type: array, items: {$ref: "#/components/schemas/Hop"}}
+        failure: {$ref: "#/components/schemas/Error"}
+        receipt: {$ref: "#/components/schemas/Receipt"}
+    Receipt:
+      type: object
+      description: Checked offline by "relay verify". docs/protocol.md specifies it.
+      required: [terms, details, signature]
+      properties:
+        terms: {type: object}
+        details: {type: object}
+        signature: {type: string}
+        committee: {type: object}
+        certificate: {type: object}
+    Event:
+      type: object
+      properties:
+        cursor: {type: integer}
+        payment: {$ref: "#/components/schemas/Payment"}
+    Account:
+      type: object
+      properties:
+        account: {type: string}
+        asset: {type: string}
+        scale: {type: integer}
+        available: {type: integer}
+        held: {type: integer, description: Locked in outgoing payments.}
+        auto_accept: {type: boolean}
+    Info:
+      type: object
+      properties:
+        ledger: {type: string}
+        ready: {type: boolean}
+        unheard: {type: integer, description: "Connectors, wallets and notaries that it has no link with."}
+        ledgers:
+          type: array
+          items: {type: object, properties: {id: {type: string}, asset: {type: string}, scale: {type: integer}}}
+    Refusals: {type: object, additionalProperties: {$ref: "#/components/schemas/Error"}}
+    Error:
+      type: object
+      required: [code, message]
+      properties:
+        code: {type: string, description: "A stable name, such as no_liquidity."}
+        message: {type: string}
+        by: {type: string, description: The member that refused or stalled.}

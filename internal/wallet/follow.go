@@ -1,0 +1,182 @@
+package wallet
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"example.com/relay/internal/protocol"
+)
+
+// This file finds out who is holding up an attempt. Blame rests only on what
+// the ledgers say, over our own links to them, so no third party can forge it.
+
+const (
+	// reaction is how long a connector may take, beyond its two ledgers' commits.
+	reaction     = 500 * time.Millisecond
+	withdrawTime = time.Second
+	minRetryTime = time.Second // The least time left for another attempt to be worth making.
+)
+
+// A pursuit is what we have learned since an attempt's first hop was prepared.
+type pursuit struct {
+	looks    int
+	quitters []string // Connectors that have said they will not forward.
+	culprit  string
+	// outcome is the receiver's word that it will never sign: Withdrawn at our
+	// request, or Declined by its own wish.
+	outcome protocol.Refusal
+}
+
+// allowance is how long the connector between two hops may take.
+func (w *Wallet) allowance(in, out protocol.Hop) time.Duration {
+	d := reaction
+	for _, id := range []string{in.Ledger, out.Ledger} {
+		if l := w.config.Network.Ledger(id); l != nil {
+			d += l.Bounds().Commit
+		}
+	}
+	return d
+}
+
+// patience is how long to leave an attempt alone before asking after it.
+func (w *Wallet) patience(p *payment) time.Duration {
+	return (w.allowance(p.Hops[0], p.Hops[len(p.Hops)-1]) + pause) << min(p.looks, 4)
+}
+
+func (w *Wallet) progressed(from *peer, m *protocol.Progress) {
+	p := w.attempts[m.Payment]
+	if p == nil || p.stage < preparing || p.stage > refunded {
+		return
+	}
+	paid := func(h protocol.Hop) bool { return h.Payee == from.Name }
+	switch {
+	case from != w.walletOf(p.Order.Receiver.Ledger):
+		if slices.ContainsFunc(p.Hops, paid) && !slices.Contains(p.quitters, from.Name) {
+			p.quitters = append(p.quitters, from.Name)
+			w.investigate(p)
+		}
+	case m.Refusal == protocol.OK:
+		if p.stage == held {
+			p.then = nil // It has arrived. The receiver may take its time.
+		}
+	case p.outcome == protocol.OK:
+		if p.outcome = protocol.Declined; m.Refusal == protocol.Withdrawn && p.culprit != "" {
+			p.outcome = protocol.Withdrawn
+		}
+		if p.stage == refunded {
+			w.reconsider(p)
+		}
+	}
+}
+
+// sight asks each hop's ledger about it, and calls seen with what is known so
+// far as each answers.
+func (w *Wallet) sight(hops []protocol.Hop, ids []protocol.EscrowID, payment protocol.PaymentID, seen func([]*protocol.Sighting)) {
+	sightings := make([]*protocol.Sighting, len(hops))
+	for i, hop := range hops {
+		// Questions for a ledger that is down must not pile up without end.
+		if w.config.Network.Ledger(hop.Ledger) == nil || w.ledgers.Of(hop.Ledger).Pending() > maxStarting {
+			continue
+		}
+		w.ledgers.Of(hop.Ledger).Do(w.now, &protocol.Probe{Escrow: ids[i], Payment: payment}, func(r *protocol.Reply) {
+			sightings[i], _ = r.Body.(*protocol.Sighting)
+			seen(sightings)
+		})
+	}
+}
+
+func (w *Wallet) investigate(p *payment) {
+	if p.stage == held {
+		w.after(w.patience(p), p, w.investigate)
+		p.looks++
+	}
+	if p.culprit != "" {
+		w.callOff(p)
+		return
+	}
+	slot := p.slot
+	w.sight(p.Hops, p.escrows(), p.id, func(sightings []*protocol.Sighting) {
+		if p.slot != slot || p.culprit != "" {
+			return
+		}
+		culprit := w.market.peers[w.blame(p, sightings)]
+		if culprit == nil {
+			return
+		}
+		if w.now >= culprit.shunned {
+			slog.Warn("routing round a connector that did not do its part", "connector", culprit.Name, "payment", p.id)
+		}
+		culprit.shun(w.now)
+		p.culprit, p.refused = culprit.Name, append(p.refused, culprit)
+		w.callOff(p)
+	})
+}
+
+// blame names the first connector that was given what it agreed to, and did
+// not do the same for the next party. It names nobody while in doubt.
+func (w *Wallet) blame(p *payment, sightings []*protocol.Sighting) string {
+	route := w.route(p)
+	for i := 1; i < len(p.Hops) && sightings[i-1] != nil && sightings[i-1].Found && sightings[i] != nil; i++ {
+		in, out, want, connector := sightings[i-1], sightings[i], p.Hops[i], p.Hops[i-1].Payee
+		route = route.Rest()
+		allowed := w.allowance(p.Hops[i-1], want)
+		if !out.Found || out.State == protocol.Voided {
+			// An early abort, which a receiver can bring about, stops the connector's clock.
+			end := out.Now
+			if in.State != protocol.Prepared {
+				end = in.SettledAt
+			}
+			handedBack := in.State == protocol.Refunded && in.SettledAt < in.Expiry
+			inTime := in.PreparedAt.Add(allowed) < p.Deadline
+			if inTime && (handedBack || slices.Contains(p.quitters, connector) || end.Sub(in.PreparedAt) > allowed) {
+				return connector
+			}
+			return ""
+		}
+		garbled := out.Route != protocol.Hash{} && out.Route != route.Digest()
+		unclaimed := p.Mode == protocol.Universal && out.State == protocol.Executed &&
+			in.State != protocol.Executed && in.Now.Sub(out.SettledAt) > allowed
+		if out.Payee != want.Payee || out.Amount != want.Amount || out.Expiry != want.Expiry || garbled || unclaimed {
+			return connector
+		}
+	}
+	return ""
+}
+
+// callOff asks the receiver to decline, which brings the money back early.
+func (w *Wallet) callOff(p *payment) {
+	if receiver := w.walletOf(p.Order.Receiver.Ledger); receiver != nil && (p.stage == held || p.stage == refunded) {
+		w.out.Send(receiver.Name, &protocol.Withdraw{Terms: p.terms, Invitation: *w.invitation(p)})
+	}
+}
+
+// reconsider decides what follows a refund. The refund means that this attempt
+// can no longer charge the sender. Another also needs the receiver's word that
+// it was not paid by this one, at some connector's expense.
+func (w *Wallet) reconsider(p *payment) {
+	end := func(p *payment) {
+		why := failure{Refusal: protocol.Withdrawn}
+		switch {
+		case p.outcome == protocol.Declined:
+			why = failure{protocol.Declined, p.Order.Receiver.String()}
+		case p.culprit != "":
+			why = failure{protocol.Stalled, p.culprit}
+		case w.now >= p.Deadline:
+			why = failure{Refusal: protocol.DeadlinePassed}
+		}
+		w.nextSlot(p)
+		w.close(p, why)
+	}
+	switch {
+	case p.outcome == protocol.Declined || p.Deadline.Sub(w.now) < minRetryTime || p.slot.Attempt+1 >= maxAttempts:
+		end(p)
+	case p.outcome == protocol.Withdrawn:
+		p.Failure = failure{protocol.Stalled, p.culprit}
+		w.nextSlot(p)
+		w.begin(p)
+	default:
+		w.after(withdrawTime, p, end)
+		w.investigate(p)
+	}
+}

@@ -1,0 +1,162 @@
+package wallet
+
+import (
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wallet/route"
+)
+
+// The market is what a wallet knows of the other firms.
+type market struct {
+	peers    map[string]*peer
+	listers  []*peer // Connectors and wallets, in the directory's order.
+	notaries []*peer // Those we trust, in the order of our trust. Nil if not in the directory.
+	unheard  int
+
+	graph    *route.Graph[*peer] // Nil when a price list has changed.
+	founding map[protocol.CommitteeID]*founding
+}
+
+// A peer is a connector, a wallet or a notary.
+type peer struct {
+	*config.Member
+	linked  bool // It has answered our watch, and the link has held since.
+	silent  bool // It let a proposal time out, and has said nothing since.
+	willing bool // A notary would take another seat.
+
+	listing *protocol.Listing // Kept while the peer is down.
+	club    route.Club
+	shown   map[protocol.CommitteeID]protocol.Instant // The charters sent on this link.
+
+	rooms   map[string]room // By ledger.
+	strikes int
+	shunned protocol.Instant // Until then, use it only if there is no other way.
+}
+
+// A room is a connector's latest word on how much it can pay out on a ledger.
+type room struct {
+	amount protocol.Amount
+	until  protocol.Instant
+}
+
+const (
+	roomTime = 2 * time.Second
+	maxGap   = 5 * time.Minute // A longer one would let a connector hold a sender's money hostage.
+
+	firstShun   = 4 * time.Second
+	maxShun     = 10 * time.Minute
+	forgiveness = 10 * time.Minute // Without offence, after which strikes start again.
+)
+
+func (w *Wallet) survey() {
+	m, network := &w.market, w.config.Network
+	m.peers, m.founding = map[string]*peer{}, map[protocol.CommitteeID]*founding{}
+	meet := func(member *config.Member) *peer {
+		p := &peer{Member: member, shown: map[protocol.CommitteeID]protocol.Instant{}, rooms: map[string]room{}}
+		m.peers[p.Name] = p
+		m.unheard++
+		w.watch(p)
+		return p
+	}
+	for i := range network.Members {
+		if member := &network.Members[i]; member.Role == config.Connector || member.Role == config.Wallet {
+			m.listers = append(m.listers, meet(member))
+		}
+	}
+	m.notaries = make([]*peer, len(w.listing.Trust.Notaries))
+	for i, key := range w.listing.Trust.Notaries {
+		if member := network.Holder(key); member != nil && member.Role == config.Notary {
+			m.notaries[i] = meet(member)
+		}
+	}
+}
+
+func (w *Wallet) watch(p *peer) {
+	if p.Role == config.Notary {
+		w.out.Send(p.Name, &protocol.WatchCharters{})
+	} else {
+		w.out.Send(p.Name, &protocol.WatchListing{})
+	}
+}
+
+func (m *market) setLinked(p *peer, linked bool) {
+	if linked && !p.linked {
+		m.unheard--
+	} else if p.linked && !linked {
+		m.unheard++
+	}
+	p.linked = linked
+}
+
+func (w *Wallet) lost(p *peer) {
+	if p.linked {
+		w.market.setLinked(p, false)
+		w.unanswered(p)
+	}
+	clear(p.shown)
+	w.watch(p)
+}
+
+func (w *Wallet) listed(p *peer, l *protocol.Listing) {
+	tooLong := len(l.Pairs) > protocol.MaxPairs || len(l.Trust.Notaries) > protocol.MaxNotaries
+	if p.Role == config.Notary || tooLong || !p.Key.Signed(l.Statement(), l.Signature) {
+		return
+	}
+	p.listing, p.club = l, route.ClubOf(l.Trust, w.listing.Trust.Notaries)
+	w.market.setLinked(p, true)
+	w.market.graph = nil
+}
+
+func (w *Wallet) chartered(p *peer, m *protocol.Charters) {
+	if p.Role != config.Notary {
+		return
+	}
+	p.willing = m.Willing
+	w.market.setLinked(p, true)
+	for _, charter := range m.Charters {
+		w.charters.Add(charter, w.listing.Trust)
+	}
+}
+
+func (w *Wallet) graph() *route.Graph[*peer] {
+	m, network := &w.market, w.config.Network
+	if m.graph != nil {
+		return m.graph
+	}
+	m.graph = new(route.Graph[*peer])
+	for _, p := range m.listers {
+		if p.Role != config.Connector || p.listing == nil {
+			continue
+		}
+		for _, pair := range p.listing.Pairs {
+			if network.Ledger(pair.From) != nil && network.Ledger(pair.To) != nil && 0 <= pair.Gap && pair.Gap <= maxGap {
+				m.graph.Add(route.Edge[*peer]{Connector: p, Pair: pair, Club: p.club})
+			}
+		}
+	}
+	return m.graph
+}
+
+func (p *peer) reachable() bool { return p.linked && !p.silent }
+
+// promising reports whether we know of no reason for the connector to let us down.
+func (p *peer) promising(now protocol.Instant, ledger string, out protocol.Amount) bool {
+	r := p.rooms[ledger]
+	return now >= p.shunned && (now >= r.until || out <= r.amount)
+}
+
+// shun avoids a connector that took an escrow and did not do its part, for
+// twice as long each time. The payments that were already on their way through
+// it count as one offence.
+func (p *peer) shun(now protocol.Instant) {
+	if now < p.shunned {
+		return
+	}
+	if now.Sub(p.shunned) > forgiveness {
+		p.strikes = 0
+	}
+	p.shunned = now.Add(min(firstShun<<p.strikes, maxShun))
+	p.strikes = min(p.strikes+1, 10)
+}

@@ -1,0 +1,197 @@
+package wallet
+
+import (
+	"maps"
+	"math/bits"
+	"slices"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wallet/route"
+)
+
+// maxHops bounds how long a universal payment can lock the sender's money:
+// each hop adds a connector's gap.
+const maxHops = 6
+
+type (
+	edge   = route.Edge[*peer]
+	path   = route.Route[*peer]
+	filter = func(e *edge, out protocol.Amount) bool
+)
+
+// A plan is a route and, in atomic mode, the committee to use on it.
+type plan struct {
+	*path
+	receiver *peer
+	charter  *protocol.Charter // Nil if a committee has first to be founded.
+}
+
+// price settles an order's mode and finds its best route by prices and trust
+// alone. Who is up or has money just now plays no part, so that the mode of a
+// payment is the mode of its quote.
+func (w *Wallet) price(o *order, deadline protocol.Instant) (protocol.Mode, *plan, protocol.Refusal) {
+	receiver := w.walletOf(o.Receiver.Ledger)
+	switch {
+	case receiver == nil:
+		return protocol.Plain, nil, protocol.UnknownLedger
+	case receiver.listing == nil:
+		return protocol.Plain, nil, protocol.Unavailable
+	}
+	if o.Mode != client.Universal {
+		if p := w.search(o, protocol.Atomic, deadline, nil); p != nil {
+			return protocol.Atomic, p, protocol.OK
+		}
+	}
+	if p := w.search(o, protocol.Universal, deadline, nil); p != nil && o.Mode != client.Atomic {
+		return protocol.Universal, p, protocol.OK
+	}
+	anyCost := *o
+	anyCost.MaxCost = protocol.MaxAmount
+	switch {
+	case w.search(&anyCost, protocol.Universal, deadline, nil) == nil:
+		return protocol.Plain, nil, protocol.NoRoute
+	case o.Mode == client.Atomic && w.search(&anyCost, protocol.Atomic, deadline, nil) == nil:
+		return protocol.Plain, nil, protocol.NoCommittee
+	}
+	return protocol.Plain, nil, protocol.TooExpensive
+}
+
+// walletOf returns the wallet that serves a ledger, or nil.
+func (w *Wallet) walletOf(ledger string) *peer {
+	if l := w.config.Network.Ledger(ledger); l != nil {
+		return w.market.peers[l.Wallet]
+	}
+	return nil
+}
+
+// search returns the cheapest plan within the order's cost, or nil. Each
+// committee has a fixed cost, so a running one is preferred to a cheaper route.
+// With a filter it counts only on notaries that are up.
+func (w *Wallet) search(o *order, mode protocol.Mode, deadline protocol.Instant, usable filter) *plan {
+	receiver := w.walletOf(o.Receiver.Ledger)
+	var best *plan
+	try := func(club *route.Club, charter *protocol.Charter) {
+		r := w.graph().Cheapest(route.Query[*peer]{
+			From: w.home.Ledger.ID, To: o.Receiver.Ledger, Amount: o.Amount, MaxHops: maxHops, Club: club, Usable: usable,
+		})
+		if r != nil && r.Cost() <= o.MaxCost && (best == nil || r.Cost() < best.Cost()) {
+			best = &plan{r, receiver, charter}
+		}
+	}
+	if mode == protocol.Universal {
+		try(nil, nil)
+		return best
+	}
+	up, willing := w.market.notariesUp()
+	ends := receiver.club.Join(route.Club{Notaries: ^uint64(0), F: w.listing.Trust.F})
+	for _, charter := range w.running(o) {
+		members := route.ClubOf(protocol.Trust{Notaries: charter.Committee.Members, F: charter.Committee.F()}, w.listing.Trust.Notaries)
+		quorate := usable == nil || bits.OnesCount64(members.Notaries&up) >= charter.Committee.Quorum()
+		if club := ends.Join(members); charter.Until >= deadline && quorate {
+			try(&club, charter)
+		}
+	}
+	if best == nil {
+		if usable != nil {
+			ends.Notaries &= willing
+		}
+		try(&ends, nil)
+	}
+	return best
+}
+
+// running lists the charters, starting at a place that depends on the order, so
+// that payments spread over committees that serve them equally well.
+func (w *Wallet) running(o *order) []*protocol.Charter {
+	ids := slices.SortedFunc(maps.Keys(w.charters), func(a, b protocol.CommitteeID) int {
+		return protocol.Hash(a).Compare(protocol.Hash(b))
+	})
+	charters, first := make([]*protocol.Charter, len(ids)), int(protocol.KeyOf(o.Key)[0])
+	for i := range ids {
+		charters[i] = w.charters[ids[(first+i)%len(ids)]]
+	}
+	return charters
+}
+
+func (m *market) notariesUp() (up, willing uint64) {
+	for i, p := range m.notaries {
+		if p != nil && p.linked {
+			up |= 1 << i
+			if p.willing {
+				willing |= 1 << i
+			}
+		}
+	}
+	return up, willing
+}
+
+// hops works out each escrow of a plan. In universal mode the last expires late
+// enough for a signature made at the deadline to get in, and each before it a
+// connector's gap later.
+func (w *Wallet) hops(p *plan, o *order, mode protocol.Mode, deadline protocol.Instant) []protocol.Hop {
+	last := len(p.Edges)
+	hops := make([]protocol.Hop, last+1)
+	hops[last] = protocol.Hop{Ledger: o.Receiver.Ledger, Payee: o.Receiver.Account, Amount: o.Amount}
+	if mode == protocol.Universal {
+		hops[last].Expiry = deadline.Add(w.config.Network.Ledger(o.Receiver.Ledger).Bounds().Worst())
+	}
+	for i, e := range slices.Backward(p.Edges) {
+		hops[i] = protocol.Hop{Ledger: e.Pair.From, Payee: e.Connector.Name, Amount: p.Amounts[i]}
+		if mode == protocol.Universal {
+			hops[i].Expiry = hops[i+1].Expiry.Add(e.Pair.Gap)
+		}
+	}
+	return hops
+}
+
+// A founding is a committee that we have asked for.
+type founding struct{ first, last protocol.Instant }
+
+const (
+	foundAgain   = 500 * time.Millisecond
+	foundingTime = 3 * time.Second // After this, suspect a member and try other notaries.
+)
+
+// found asks for a committee from a club's notaries. It takes the first 3f+1 in
+// order of key, so that wallets which ask at the same time ask for the same one.
+func (w *Wallet) found(club route.Club) {
+	var notaries []*peer
+	for i, p := range w.market.notaries {
+		if club.Notaries>>i&1 == 1 {
+			notaries = append(notaries, p)
+		}
+	}
+	for range notaries {
+		members := notaries[:3*club.F+1]
+		committee := w.committeeOf(members)
+		f := w.market.founding[committee.ID()]
+		if f == nil || w.now.Sub(f.first) > time.Minute {
+			f = &founding{first: w.now}
+			w.market.founding[committee.ID()] = f
+		}
+		if w.now.Sub(f.first) > foundingTime && len(notaries) > len(members) {
+			notaries = append(notaries[1:], notaries[0])
+			continue
+		}
+		if w.now.Sub(f.last) >= foundAgain {
+			f.last = w.now
+			for _, member := range members {
+				w.out.Send(member.Name, &protocol.Found{Committee: committee})
+			}
+		}
+		return
+	}
+}
+
+func (w *Wallet) committeeOf(members []*peer) (c protocol.Committee) {
+	for _, member := range members {
+		c.Members = append(c.Members, member.Key)
+	}
+	slices.SortFunc(c.Members, protocol.PublicKey.Compare)
+	for old := w.charters[c.ID()]; old != nil && old.Until < w.now.Add(maxDeadline); old = w.charters[c.ID()] {
+		c.Generation++ // That one has stopped renewing.
+	}
+	return c
+}

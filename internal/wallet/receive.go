@@ -1,0 +1,270 @@
+package wallet
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/protocol"
+)
+
+const (
+	// An offer still open after arrivalTime is reported to its sender, which
+	// would otherwise go looking for it.
+	arrivalTime = 300 * time.Millisecond
+	submitAgain = 500 * time.Millisecond
+	// With less time than this to the deadline, every notary gets the signature at once.
+	hurry        = 2 * time.Second
+	maxWithdrawn = 1 << 14 // For each sender's wallet.
+)
+
+type receiving struct {
+	offers      map[protocol.PaymentID]*offer
+	offerTimers node.Timers[*offer]
+	withdrawn   map[string]int // How many offers each origin has withdrawn before they arrived.
+}
+
+func newReceiving() receiving {
+	return receiving{offers: map[protocol.PaymentID]*offer{}, withdrawn: map[string]int{}}
+}
+
+// An offer is an incoming payment whose escrow we have read from our ledger, or
+// one that we have promised not to take if it ever comes.
+type offer struct {
+	id     protocol.PaymentID
+	origin string
+	terms  protocol.Terms
+	protocol.Invitation
+	escrow *protocol.Escrow // Nil if withdrawn before it arrived.
+
+	answer   *protocol.Submit // Nil until the receiver has decided.
+	reported bool
+	wake     protocol.Instant
+}
+
+func (w *Wallet) invited(from string, m *protocol.Invite) {
+	answer := func(r protocol.Refusal) { w.out.Send(from, &protocol.Answer{Tag: m.Tag, Refusal: r}) }
+	switch refusal := w.acceptable(from, &m.Terms, &m.Details, m.Expiry); {
+	case refusal != protocol.OK:
+		answer(refusal)
+	case m.Terms.Deadline <= w.now:
+		answer(protocol.TooLittleTime)
+	case !w.rebuilt || w.home.Slow(w.now):
+		answer(protocol.LedgerSlow)
+	case w.home.Pending() > maxStarting:
+		answer(protocol.Busy)
+	default:
+		w.isCustomer(m.Details.Receiver.Account, func(ours bool) {
+			if ours {
+				answer(protocol.OK)
+			} else {
+				answer(protocol.UnknownAccount)
+			}
+		})
+	}
+}
+
+// acceptable checks a payment when it is proposed, and again when its escrow arrives.
+func (w *Wallet) acceptable(origin string, terms *protocol.Terms, d *protocol.Details, expiry protocol.Instant) protocol.Refusal {
+	switch {
+	case !w.genuine(origin, terms, d):
+		return protocol.BadTerms
+	case terms.Receiver != w.config.Key.Public() || d.Receiver.Ledger != w.home.Ledger.ID:
+		return protocol.WrongReceiver
+	case terms.Mode == protocol.Universal && expiry.Sub(terms.Deadline) < w.home.Ledger.Bounds().Worst():
+		return protocol.TooLittleTime
+	case terms.Deadline.Sub(w.now) > maxDeadline+time.Minute:
+		return protocol.TooMuchTime
+	}
+	return w.charters.Check(terms, w.listing.Trust)
+}
+
+// genuine reports whether details belong to the terms, and come from the
+// wallet of the sender that they name.
+func (w *Wallet) genuine(origin string, terms *protocol.Terms, d *protocol.Details) bool {
+	sender := w.walletOf(d.Sender.Ledger)
+	return sender != nil && sender.Name == origin && terms.Details == d.Digest() && d.Amount.Valid() &&
+		protocol.ValidName(d.Sender.Account) && protocol.ValidName(d.Receiver.Account) && len(d.Memo) <= protocol.MaxMemo
+}
+
+// invitationIn returns nil unless the escrow is the last hop of a payment to one
+// of our customers, just as its sender meant it to be.
+func (w *Wallet) invitationIn(e *protocol.Escrow) *protocol.Invitation {
+	origin, in := w.market.peers[e.Route.Origin], new(protocol.Invitation)
+	if origin == nil || len(e.Route.Letters) != 1 || !w.postbox.Open(origin.Key, e, in) {
+		return nil
+	}
+	d := &in.Details
+	if !w.genuine(origin.Name, &e.Terms, d) || d.Receiver != w.address(e.Payee) || d.Amount != e.Amount {
+		return nil
+	}
+	return in
+}
+
+// received acts on a change to an escrow, if it pays one of our customers.
+func (w *Wallet) received(e *protocol.Escrow) {
+	if e.Route.Origin == "" || len(e.Note) > 0 && w.market.peers[e.Payee] != nil {
+		return
+	}
+	id, in := e.Terms.ID(), w.invitationIn(e)
+	o := w.offers[id]
+	mine := o != nil && o.escrow != nil && o.escrow.ID == e.ID
+	if e.State != protocol.Prepared {
+		if mine {
+			delete(w.offers, id)
+		}
+		if in != nil {
+			w.out.Notify(client.Event{Cursor: e.Cursor, Payment: w.incoming(e, in)})
+		}
+		return
+	}
+	switch {
+	case mine:
+	case in == nil || o != nil && o.escrow != nil || w.acceptable(e.Route.Origin, &e.Terms, &in.Details, e.Expiry) != protocol.OK:
+		w.handBack(e)
+	case o != nil: // It was withdrawn, and has come after all.
+		w.withdrawn[o.origin]--
+		o.escrow = e
+		w.decide(o, false, protocol.Withdrawn)
+	default:
+		escrow := *e
+		o = &offer{id: id, origin: e.Route.Origin, terms: e.Terms, Invitation: *in, escrow: &escrow}
+		w.offers[id] = o
+		w.remindAfter(arrivalTime, o)
+		w.out.Notify(client.Event{Cursor: e.Cursor, Payment: w.incoming(e, in)})
+		if w.AutoAccepts(e.Payee) {
+			w.Decide(id, "", true)
+		}
+	}
+}
+
+// AutoAccepts reports whether an account's offers are accepted without asking.
+func (w *Wallet) AutoAccepts(account string) bool {
+	if on, chosen := w.autoAccept[account]; chosen {
+		return on
+	}
+	return w.config.Wallet.AutoAccept
+}
+
+// SetAutoAccept records a customer's choice for future offers.
+func (w *Wallet) SetAutoAccept(account string, on bool) { w.autoAccept[account] = on }
+
+// Offers lists the incoming payments that have no answer yet, oldest first.
+func (w *Wallet) Offers() []client.Event {
+	var events []client.Event
+	for o := range maps.Values(w.offers) {
+		if o.answer == nil {
+			events = append(events, client.Event{Cursor: o.escrow.Cursor, Payment: w.incoming(o.escrow, &o.Invitation)})
+		}
+	}
+	slices.SortFunc(events, func(a, b client.Event) int { return cmp.Compare(a.Cursor, b.Cursor) })
+	return events
+}
+
+// Decide accepts or declines an offer, which must be to the receiver's address
+// unless that is empty.
+func (w *Wallet) Decide(id protocol.PaymentID, receiver string, accept bool) *client.Error {
+	o, bounds := w.offers[id], w.home.Ledger.Bounds()
+	switch {
+	case o == nil || o.escrow == nil || receiver != "" && receiver != o.Details.Receiver.String():
+		return Refuse(protocol.NotFound, "there is no such offer, or it has ended")
+	case o.answer != nil && o.answer.Accept != accept:
+		return Refuse(protocol.KeyReused, "this offer already has the opposite answer")
+	case o.answer != nil:
+	case accept && o.terms.Mode == protocol.Universal && o.escrow.Expiry.Sub(w.now) < bounds.Message+bounds.Skew:
+		return Refuse(protocol.TooLittleTime, "the escrow would expire before the signature reached it")
+	default:
+		// In atomic mode it is for the notaries, not our clock, to say what is too late.
+		w.decide(o, accept, protocol.Declined)
+	}
+	return nil
+}
+
+func (w *Wallet) decide(o *offer, accept bool, orElse protocol.Refusal) {
+	statement := o.id.Acceptance()
+	if !accept {
+		statement = o.id.Refusal()
+		w.out.Send(o.origin, &protocol.Progress{Payment: o.id, Refusal: orElse})
+	}
+	o.answer = &protocol.Submit{Terms: o.terms, Accept: accept, Signature: w.config.Key.Sign(statement), Ledgers: o.Ledgers}
+	switch {
+	case o.terms.Mode == protocol.Atomic:
+		w.submit(o)
+	case accept:
+		w.home.Do(w.now, &protocol.Claim{Escrow: o.escrow.ID, Signature: o.answer.Signature}, nil)
+	case o.escrow != nil:
+		w.handBack(o.escrow)
+	}
+}
+
+// submit sends the receiver's answer to every member of the committee. The first
+// passes it on to the others, so as a rule their own copies can wait for company.
+func (w *Wallet) submit(o *offer) {
+	for i, key := range w.charters[o.terms.Committee].Committee.Members {
+		member := w.config.Network.Holder(key)
+		if member == nil {
+			continue
+		}
+		if i == 0 || o.terms.Deadline.Sub(w.now) < hurry {
+			w.out.Send(member.Name, o.answer)
+		} else {
+			w.out.SendLazily(member.Name, o.answer)
+		}
+	}
+	if o.escrow != nil {
+		w.remindAfter(submitAgain, o)
+	}
+}
+
+func (w *Wallet) handBack(e *protocol.Escrow) {
+	if e.Terms.Mode == protocol.Universal {
+		w.home.Do(w.now, &protocol.HandBack{Escrow: e.ID}, nil)
+	}
+}
+
+func (w *Wallet) withdraw(from string, m *protocol.Withdraw) {
+	id := m.Terms.ID()
+	expiry := m.Terms.Deadline.Add(w.home.Ledger.Bounds().Worst())
+	if !w.rebuilt || len(m.Invitation.Ledgers) > protocol.MaxHops ||
+		w.acceptable(from, &m.Terms, &m.Invitation.Details, expiry) != protocol.OK {
+		return
+	}
+	switch o := w.offers[id]; {
+	case o != nil && (o.answer == nil || o.answer.Accept):
+		w.out.Send(from, &protocol.Progress{Payment: id}) // It has arrived, so the choice is the receiver's.
+	case o != nil && o.escrow == nil:
+		w.decide(o, false, protocol.Withdrawn)
+	case o == nil && w.withdrawn[from] < maxWithdrawn:
+		o = &offer{id: id, origin: from, terms: m.Terms, Invitation: m.Invitation}
+		w.offers[id] = o
+		w.withdrawn[from]++
+		w.remindAfter(expiry.Sub(w.now), o)
+		w.decide(o, false, protocol.Withdrawn)
+	}
+}
+
+func (w *Wallet) remindAfter(d time.Duration, o *offer) {
+	o.wake = w.now.Add(d)
+	w.offerTimers.Add(o.wake, o)
+}
+
+func (w *Wallet) remind(o *offer) {
+	switch {
+	case w.offers[o.id] != o || o.wake > w.now:
+	case o.escrow == nil:
+		delete(w.offers, o.id)
+		w.withdrawn[o.origin]--
+	default:
+		claiming := o.answer != nil && o.terms.Mode == protocol.Universal
+		if !o.reported && !claiming {
+			o.reported = true
+			w.out.SendLazily(o.origin, &protocol.Progress{Payment: o.id})
+		}
+		if o.answer != nil && !claiming {
+			w.submit(o)
+		}
+	}
+}

@@ -1,0 +1,194 @@
+// Package route finds the cheapest way across ledgers, given connectors' prices
+// and everyone's trust.
+package route
+
+import (
+	"math/bits"
+	"slices"
+
+	"example.com/relay/internal/protocol"
+)
+
+// A Club is the notaries that some parties all trust, and the most faulty
+// members that any of them requires a committee to tolerate. The zero Club
+// admits no committee.
+type Club struct {
+	Notaries uint64 // A bit for each notary that the sender trusts, in its order.
+	F        int
+}
+
+// ClubOf states one party's trust in terms of the sender's list of notaries.
+func ClubOf(trust protocol.Trust, notaries []protocol.PublicKey) Club {
+	club := Club{F: min(max(trust.F, 0), protocol.MaxNotaries)}
+	for i, key := range notaries {
+		if slices.Contains(trust.Notaries, key) {
+			club.Notaries |= 1 << i
+		}
+	}
+	return club
+}
+
+// Join returns the club with more parties in it.
+func (c Club) Join(other Club) Club { return Club{c.Notaries & other.Notaries, max(c.F, other.F)} }
+
+// Viable reports whether the club can seat a committee.
+func (c Club) Viable() bool { return bits.OnesCount64(c.Notaries) > 3*c.F }
+
+// An Edge is one connector's pair. C is whatever the caller knows a connector by.
+type Edge[C any] struct {
+	Connector C
+	Pair      protocol.Pair
+	Club      Club
+	from      int
+}
+
+// A Graph holds the edges. It is not safe for concurrent searches.
+type Graph[C any] struct {
+	ledgers map[string]int
+	into    [][]*Edge[C]
+
+	labels []label[C] // Scratch space, kept from one search to the next.
+	at     [][]int    // For each ledger, its labels that nothing beats.
+}
+
+// A label is a way from some ledger to the destination.
+type label[C any] struct {
+	ledger, hops int
+	cost         protocol.Amount
+	club         Club
+	edge         *Edge[C] // Nil at the destination.
+	next         int
+	beaten       bool
+}
+
+// maxLabels bounds the search at one ledger, whatever trust connectors claim.
+const maxLabels = 64
+
+// Add adds an edge.
+func (g *Graph[C]) Add(e Edge[C]) {
+	e.from = g.index(e.Pair.From)
+	to := g.index(e.Pair.To)
+	g.into[to] = append(g.into[to], &e)
+}
+
+func (g *Graph[C]) index(ledger string) int {
+	i, ok := g.ledgers[ledger]
+	if !ok {
+		if g.ledgers == nil {
+			g.ledgers = map[string]int{}
+		}
+		i = len(g.into)
+		g.ledgers[ledger], g.into, g.at = i, append(g.into, nil), append(g.at, nil)
+	}
+	return i
+}
+
+// A Query asks for a route that delivers an exact amount.
+type Query[C any] struct {
+	From, To string
+	Amount   protocol.Amount
+	MaxHops  int
+	// Club, unless nil, must stay viable as the route's connectors join it.
+	Club *Club
+	// Usable, unless nil, says whether an edge may be used to pay out an amount.
+	Usable func(e *Edge[C], out protocol.Amount) bool
+}
+
+// A Route is n-1 edges, and the n amounts on the ledgers that they join.
+type Route[C any] struct {
+	Edges   []*Edge[C]
+	Amounts []protocol.Amount
+	Club    Club
+}
+
+// Cost is what the sender pays.
+func (r *Route[C]) Cost() protocol.Amount { return r.Amounts[0] }
+
+// Cheapest returns the best route, or nil.
+//
+// Prices compose from the receiver's end, so it searches backwards, a hop at a
+// time. The cheapest way from a ledger may use up hops or trust that the rest of
+// the route needs, so it keeps each way that no other beats on all counts.
+func (g *Graph[C]) Cheapest(q Query[C]) *Route[C] {
+	from, to := g.index(q.From), g.index(q.To)
+	start := label[C]{ledger: to, hops: 1, cost: q.Amount}
+	if q.Club != nil {
+		if start.club = *q.Club; !start.club.Viable() {
+			return nil
+		}
+	}
+	g.labels = g.labels[:0]
+	for i := range g.at {
+		g.at[i] = g.at[i][:0]
+	}
+	g.keep(start)
+	for i := 0; i < len(g.labels); i++ {
+		if l := g.labels[i]; !l.beaten && l.ledger != from && l.hops < q.MaxHops {
+			g.extend(&q, i, from)
+		}
+	}
+	if len(g.at[from]) == 0 {
+		return nil
+	}
+	best := slices.MinFunc(g.at[from], func(a, b int) int { return int(g.labels[a].cost - g.labels[b].cost) })
+	r := &Route[C]{Club: g.labels[best].club}
+	for l := g.labels[best]; ; l = g.labels[l.next] {
+		if r.Amounts = append(r.Amounts, l.cost); l.edge == nil {
+			return r
+		}
+		r.Edges = append(r.Edges, l.edge)
+	}
+}
+
+func (g *Graph[C]) extend(q *Query[C], i, source int) {
+	l := g.labels[i]
+	for _, e := range g.into[l.ledger] {
+		if l.hops+1 == q.MaxHops && e.from != source {
+			continue
+		}
+		next := label[C]{ledger: e.from, hops: l.hops + 1, edge: e, next: i}
+		if q.Club != nil {
+			if next.club = l.club.Join(e.Club); !next.club.Viable() {
+				continue
+			}
+		}
+		var ok bool
+		if next.cost, ok = e.Pair.Price(l.cost); ok && !g.beaten(&next) && !g.visits(i, e.from) &&
+			(q.Usable == nil || q.Usable(e, l.cost)) {
+			g.keep(next)
+		}
+	}
+}
+
+func (l *label[C]) beats(other *label[C]) bool {
+	return l.cost <= other.cost && l.hops <= other.hops && other.club.Join(l.club) == other.club
+}
+
+func (g *Graph[C]) beaten(l *label[C]) bool {
+	for _, i := range g.at[l.ledger] {
+		if g.labels[i].beats(l) {
+			return true
+		}
+	}
+	return false
+}
+
+func (g *Graph[C]) visits(i, ledger int) bool {
+	for l := &g.labels[i]; l.ledger != ledger; l = &g.labels[l.next] {
+		if l.edge == nil {
+			return false
+		}
+	}
+	return true
+}
+
+func (g *Graph[C]) keep(l label[C]) {
+	rest := slices.DeleteFunc(g.at[l.ledger], func(i int) bool {
+		g.labels[i].beaten = l.beats(&g.labels[i])
+		return g.labels[i].beaten
+	})
+	if len(rest) < maxLabels {
+		rest, g.labels = append(rest, len(g.labels)), append(g.labels, l)
+	}
+	g.at[l.ledger] = rest
+}

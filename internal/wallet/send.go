@@ -1,0 +1,282 @@
+package wallet
+
+import (
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
+)
+
+// This file is the life of an outgoing payment. Each attempt is planned and
+// proposed (propose.go), prepared in the next slot under the order's key, and
+// followed until it settles (follow.go). The payment ends when an attempt
+// executes, or when we void the next slot. Every answer to the customer comes
+// from what the ledger has in those slots, never from our own memory.
+
+const (
+	maxPayments = 1 << 20 // Under way.
+	maxStarting = 8192    // Of those, not yet saved by the ledger.
+	maxWaiters  = 64      // On one payment.
+	maxAttempts = 4
+)
+
+type sending struct {
+	payments      map[paymentKey]*payment
+	attempts      map[protocol.PaymentID]*payment
+	questions     map[uint64]question // Proposals that await an answer, by tag.
+	tag           uint64
+	starting      int
+	paymentTimers node.Timers[*payment]
+}
+
+func newSending() sending {
+	return sending{
+		payments: map[paymentKey]*payment{}, attempts: map[protocol.PaymentID]*payment{}, questions: map[uint64]question{},
+	}
+}
+
+type paymentKey struct {
+	sender string
+	key    protocol.Hash
+}
+
+type payment struct {
+	note
+	slot    protocol.Slot // Of the current attempt.
+	terms   protocol.Terms
+	id      protocol.PaymentID
+	stage   stage
+	saved   *client.Payment // As the ledger last showed it. Nil until it has.
+	waiters []waiter
+	refused []*peer // Connectors not to ask again for this payment.
+
+	wake protocol.Instant
+	then func(*payment) // What to do at wake, if anything.
+
+	proposal
+	pursuit
+}
+
+type stage uint8
+
+const (
+	proposing stage = iota
+	preparing
+	held
+	refunded // And we are finding out whether another attempt is safe and worthwhile.
+	closing
+	ended
+)
+
+type waiter struct {
+	order *order // If not nil, what the waiter believes was ordered.
+	final bool
+	done  Answer[client.Payment]
+}
+
+// An Answer is called once, with a result or with a refusal.
+type Answer[T any] func(T, *client.Error)
+
+// Pay takes an order, unless it returns a refusal. It calls saved, if that is
+// not nil, once the ledger has the payment or its failure.
+func (w *Wallet) Pay(in client.Order, saved Answer[client.Payment]) *client.Error {
+	o, refusal := w.parse(in)
+	if refusal != nil {
+		return refusal
+	}
+	slot := protocol.Slot{Payer: o.Sender, Key: protocol.KeyOf(o.Key)}
+	p := w.payments[paymentKey{slot.Payer, slot.Key}]
+	switch {
+	case p == nil && (len(w.payments) >= maxPayments || w.starting >= maxStarting):
+		return failure{Refusal: protocol.Busy}.explain()
+	case p == nil:
+		p = w.take(slot, note{Order: o, Deadline: o.deadline(w.now)})
+		defer w.begin(p)
+	case p.Order != o:
+		return failure{Refusal: protocol.KeyReused}.explain()
+	}
+	if saved != nil {
+		p.wait(waiter{order: &o, done: saved})
+	}
+	return nil
+}
+
+func (w *Wallet) take(slot protocol.Slot, n note) *payment {
+	p := &payment{note: n, slot: slot}
+	w.payments[paymentKey{slot.Payer, slot.Key}] = p
+	w.starting++
+	return p
+}
+
+func (p *payment) wait(wt waiter) {
+	if len(p.waiters) >= maxWaiters {
+		wt.done(client.Payment{}, failure{Refusal: protocol.Busy}.explain())
+		return
+	}
+	if p.waiters = append(p.waiters, wt); p.saved != nil {
+		p.answer()
+	}
+}
+
+func (p *payment) answer() {
+	waiters := p.waiters
+	p.waiters = nil
+	for _, wt := range waiters {
+		switch {
+		case wt.order != nil && *wt.order != p.Order:
+			wt.done(client.Payment{}, failure{Refusal: protocol.KeyReused}.explain())
+		case !wt.final || p.saved.State.Final():
+			wt.done(*p.saved, nil)
+		default:
+			p.waiters = append(p.waiters, wt)
+		}
+	}
+}
+
+func (w *Wallet) after(d time.Duration, p *payment, then func(*payment)) {
+	p.wake, p.then = w.now.Add(d), then
+	w.paymentTimers.Add(p.wake, p)
+}
+
+// enter moves a payment on, and ends whatever it was waiting for.
+func (w *Wallet) enter(p *payment, s stage) {
+	p.stage, p.then = s, nil
+	w.hangUp(p)
+}
+
+func (w *Wallet) setTerms(p *payment, terms protocol.Terms) {
+	delete(w.attempts, p.id)
+	p.terms, p.id = terms, terms.ID()
+	w.attempts[p.id] = p
+}
+
+func (w *Wallet) prepare(p *payment) {
+	w.enter(p, preparing)
+	p.Failure = failure{}
+	first, slot := p.Hops[0], p.slot
+	prepare := &protocol.Prepare{
+		Slot: slot, Payee: first.Payee, Amount: first.Amount, Terms: p.terms, Expiry: first.Expiry,
+		Route: w.route(p), Note: wire.Encode(&p.note),
+	}
+	w.home.Prepare(w.now, prepare, p.plan.charter, func(r *protocol.Reply) {
+		if p.stage != preparing || p.slot != slot || r.Refusal == protocol.OK && r.Body == nil {
+			return // The ledger's changes tell the rest.
+		}
+		w.release(p, nil)
+		if !w.inSlot(r) {
+			w.close(p, failure{r.Refusal, w.home.Ledger.ID})
+		}
+	})
+}
+
+// route writes each payee's letter.
+func (w *Wallet) route(p *payment) protocol.Route {
+	r := protocol.Route{Origin: w.config.Name, Letters: make([][]byte, len(p.Hops))}
+	last := len(p.Hops) - 1
+	for i, id := range p.escrows() {
+		var reader *peer
+		var content wire.Value
+		if i < last {
+			reader, content = w.market.peers[p.Hops[i].Payee], w.leg(p, i)
+		} else {
+			reader, content = w.walletOf(p.Order.Receiver.Ledger), w.invitation(p)
+		}
+		if reader != nil {
+			r.Letters[i] = w.postbox.Seal(reader.Key, p.id, id, content)
+		}
+	}
+	return r
+}
+
+// escrows lists the IDs that the current attempt's escrows must have.
+func (p *payment) escrows() []protocol.EscrowID {
+	ids, slot := make([]protocol.EscrowID, len(p.Hops)), p.slot
+	for i, hop := range p.Hops {
+		ids[i] = slot.On(hop.Ledger)
+		slot = ids[i].Onward(hop.Payee)
+	}
+	return ids
+}
+
+func (w *Wallet) invitation(p *payment) *protocol.Invitation {
+	in := &protocol.Invitation{Details: w.details(&p.note), Ledgers: make([]string, len(p.Hops))}
+	for i, hop := range p.Hops {
+		in.Ledgers[i] = hop.Ledger
+	}
+	return in
+}
+
+// close ends a payment by voiding its next slot. Even a refusal waits for that:
+// the key may have been used before a crash that we remember nothing of.
+func (w *Wallet) close(p *payment, why failure) {
+	w.enter(p, closing)
+	p.Failure = why
+	slot := p.slot
+	w.home.Do(w.now, &protocol.Void{Slot: slot, Note: wire.Encode(&p.note)}, func(r *protocol.Reply) {
+		if p.stage != closing || p.slot != slot || w.inSlot(r) {
+			return
+		}
+		// We cannot use this slot at all, so nothing of ours can be locked in it.
+		p.Failure = failure{r.Refusal, w.home.Ledger.ID}
+		if r.Body != nil {
+			p.Failure.Refusal = protocol.KeyReused
+		}
+		w.sent(&protocol.Escrow{Prepare: protocol.Prepare{Slot: slot}, State: protocol.Voided, SettledAt: w.now}, &p.note)
+	})
+}
+
+// inSlot acts on the attempt that a reply found in a slot, if it found one.
+func (w *Wallet) inSlot(r *protocol.Reply) bool {
+	e, ok := r.Body.(*protocol.Escrow)
+	if !ok {
+		return false
+	}
+	n := w.noteOf(e)
+	if n != nil && e.State == protocol.Executed && e.Terms.Mode == protocol.Atomic && e.Proof == nil {
+		w.home.Do(w.now, &protocol.Find{Payer: e.Payer, Key: e.Key}, func(r *protocol.Reply) { w.inSlot(r) })
+	} else if n != nil {
+		w.sent(e, n)
+	}
+	return n != nil
+}
+
+// sent acts on the ledger's word about one of our slots.
+func (w *Wallet) sent(e *protocol.Escrow, n *note) {
+	p := w.payments[paymentKey{e.Payer, e.Key}]
+	if p == nil {
+		p = w.take(e.Slot, *n) // From before we started.
+	} else if e.Attempt < p.slot.Attempt || e.Attempt == p.slot.Attempt && p.stage == held && e.State == protocol.Prepared {
+		return
+	}
+	if p.saved == nil {
+		w.starting--
+	}
+	view := w.outgoing(e, n)
+	p.note, p.slot, p.saved = *n, e.Slot, &view
+	if e.State != protocol.Voided && p.terms != e.Terms {
+		w.setTerms(p, e.Terms)
+	}
+	w.out.Notify(client.Event{Cursor: e.Cursor, Payment: view})
+	p.answer()
+	switch e.State {
+	case protocol.Prepared:
+		w.enter(p, held)
+		w.after(w.patience(p), p, w.investigate)
+	case protocol.Refunded:
+		w.enter(p, refunded)
+		w.reconsider(p)
+	default:
+		w.enter(p, ended)
+		delete(w.payments, paymentKey{e.Payer, e.Key})
+		delete(w.attempts, p.id)
+	}
+}
+
+// nextSlot leaves a refunded attempt behind.
+func (w *Wallet) nextSlot(p *payment) {
+	delete(w.attempts, p.id)
+	p.slot.Attempt++
+	p.Last, p.pursuit = p.id, pursuit{}
+}
