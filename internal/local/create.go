@@ -169,6 +169,7 @@ func (c *creation) configureLedger(l LedgerSpec) {
 		c.files[Replica(l.ID, i)].Ledger = genesis
 	}
 	c.files[Wallet(l.ID)].Trust = c.trust(l.Trust)
+	c.files[Wallet(l.ID)].Wallet.Customers = l.Customers
 }
 
 func (c *creation) configureConnector(connector ConnectorSpec) {
