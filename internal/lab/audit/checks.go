@@ -1,0 +1,119 @@
+package audit
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+)
+
+// A Check is one way in which a history can be wrong. docs/bench.md lists them.
+type Check string
+
+// Rule 1: ledgers conserve money, and keep what they committed.
+const (
+	NoMajority       Check = "no_majority"
+	ReplicasDisagree Check = "replicas_disagree"
+	BadRecord        Check = "bad_record"
+	NotConserved     Check = "not_conserved"
+	NegativeBalance  Check = "negative_balance"
+	CommitLost       Check = "commit_lost"
+	StrayEscrow      Check = "stray_escrow"
+)
+
+// Rule 2: an atomic payment has a valid committee and one verdict.
+const (
+	InvalidCommittee Check = "invalid_committee"
+	BadCertificate   Check = "bad_certificate"
+	MixedOutcome     Check = "mixed_outcome"
+	ReceiptMissing   Check = "receipt_missing"
+	ReceiptUnearned  Check = "receipt_unearned"
+	ExecutedLate     Check = "executed_late"
+)
+
+// Rule 3: nobody honest loses money.
+const (
+	ConnectorLost         Check = "connector_lost"
+	OverMaxCost           Check = "over_max_cost"
+	ChargedWithoutReceipt Check = "charged_without_receipt"
+	ChargedForNothing     Check = "charged_for_nothing"
+)
+
+// Rule 4: a payment delivers its amount, once, after the receiver signed.
+const (
+	WrongAmount  Check = "wrong_amount"
+	PaidTwice    Check = "paid_twice"
+	BadRoute     Check = "bad_route"
+	PaidUnsigned Check = "paid_unsigned"
+	BadSignature Check = "bad_signature"
+)
+
+// Rule 5: money is not held for long.
+const HeldTooLong Check = "held_too_long"
+
+// What was asked for is what was done, and what customers were told is true.
+const (
+	WrongTerms      Check = "wrong_terms"
+	ModeUntold      Check = "mode_untold"
+	ShortExpiry     Check = "short_expiry"
+	AttemptsOverlap Check = "attempts_overlap"
+	BadReceipt      Check = "bad_receipt"
+	FalseOffer      Check = "false_offer"
+	ToldWrong       Check = "told_wrong"
+)
+
+// The run was a run of this workload.
+const (
+	DriverStrayed Check = "driver_strayed"
+	EventMissed   Check = "event_missed"
+)
+
+// These are only ever warnings. So is a breach of rule 3 that is excused.
+const (
+	ReplicaUnread    Check = "replica_unread"
+	Unanswered       Check = "unanswered"
+	RefusedButLocked Check = "refused_but_locked"
+)
+
+// A Finding is all the failures of one check.
+type Finding struct {
+	Check    Check    `json:"check"`
+	Count    int      `json:"count"`
+	Examples []string `json:"examples"`
+}
+
+const maxExamples = 5
+
+// findings is safe for concurrent use.
+type findings struct {
+	mu      sync.Mutex
+	byCheck map[Check]*Finding
+}
+
+func (f *findings) add(check Check, format string, args ...any) {
+	example := fmt.Sprintf(format, args...)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.byCheck == nil {
+		f.byCheck = map[Check]*Finding{}
+	}
+	found := f.byCheck[check]
+	if found == nil {
+		found = &Finding{Check: check}
+		f.byCheck[check] = found
+	}
+	found.Count++
+	// Keeping the least makes the report the same however the work was shared out.
+	at, _ := slices.BinarySearch(found.Examples, example)
+	found.Examples = slices.Insert(found.Examples, at, example)[:min(found.Count, maxExamples)]
+}
+
+func (f *findings) list() (list []Finding, count int) {
+	list = []Finding{}
+	for found := range maps.Values(f.byCheck) {
+		list, count = append(list, *found), count+found.Count
+	}
+	slices.SortFunc(list, func(a, b Finding) int { return cmp.Compare(a.Check, b.Check) })
+	return list, count
+}
