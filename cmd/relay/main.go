@@ -6,9 +6,10 @@ import (
 	"os"
 
 	"example.com/relay/internal/cli"
+	"example.com/relay/internal/lab/bench"
 )
 
 func main() {
 	// Each kind of node is a cli.Node(role, summary, Run).
-	os.Exit(cli.Main())
+	os.Exit(cli.Main(bench.Command(nil), bench.AuditCommand()))
 }
