@@ -1,0 +1,99 @@
+package notary
+
+import (
+	"encoding/binary"
+
+	"example.com/relay/internal/notary/store"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
+)
+
+// maxPage bounds the verdicts under one seal, and so the work of proving an old one.
+const maxPage = 1024
+
+// A Record is the verdicts under one seal, as they are kept for good. Each names
+// the one before, so the digest of the last vouches for a committee's whole past.
+type Record struct {
+	Number   uint64 // From 1.
+	Previous protocol.Hash
+	Seal     protocol.Seal // An ordinary one is kept without votes: members gather different ones.
+	Lines    []line
+}
+
+func (r *Record) Code(c *wire.Coder) { c.Fields(&r.Number, &r.Previous, &r.Seal, wire.List(&r.Lines)) }
+
+func (r *Record) digest() protocol.Hash { return protocol.Digest("relay/1 page", r) }
+
+type line struct {
+	Deadline protocol.Instant
+	Verdict  protocol.Verdict
+}
+
+func (l *line) Code(c *wire.Coder) { c.Fields(&l.Deadline, &l.Verdict) }
+
+// A page is a record in use.
+type page struct {
+	Record
+	tree protocol.Tree
+	seal *protocol.Seal // Nil until there are enough votes.
+
+	votes  votes // Towards an ordinary seal. Not yet checked.
+	duty   duty
+	orders []order
+	used   protocol.Instant
+}
+
+func newPage(seal protocol.Seal, lines []line) *page {
+	verdicts := make([]protocol.Verdict, len(lines))
+	for i := range lines {
+		verdicts[i] = lines[i].Verdict
+	}
+	p := &page{Record: Record{Seal: seal, Lines: lines}, tree: protocol.NewTree(verdicts)}
+	p.Seal.Root = p.tree.Root()
+	return p
+}
+
+// An archive is every verdict that a committee has reached. None of it is in memory.
+type archive struct {
+	disk store.Store
+	id   protocol.CommitteeID
+}
+
+// key puts the deadline first. Payments then arrive nearly in the store's
+// order, which spares it most of the work of keeping them sorted.
+func (a archive) key(table store.Table, id protocol.PaymentID, deadline protocol.Instant) []byte {
+	return append(table.Key(a.id, uint64(deadline)), id[:]...)
+}
+
+// find returns the number of the first page that holds a payment, or zero.
+func (a archive) find(id protocol.PaymentID, deadline protocol.Instant) uint64 {
+	number, _ := binary.Uvarint(a.disk.Get(a.key(store.Index, id, deadline)))
+	return number
+}
+
+// file returns the changes that add a page.
+func (a archive) file(p *page) []store.Change {
+	changes := []store.Change{{Key: store.Pages.Key(a.id, p.Number), Value: wire.Encode(&p.Record)}}
+	number := binary.AppendUvarint(nil, p.Number)
+	for _, l := range p.Lines {
+		changes = append(changes, store.Change{Key: a.key(store.Index, l.Verdict.Payment, l.Deadline), Value: number})
+	}
+	return changes
+}
+
+// load returns nil if there is no such page.
+func (a archive) load(number uint64) *page {
+	row := a.disk.Get(store.Pages.Key(a.id, number))
+	if row == nil {
+		return nil
+	}
+	var r Record
+	mustDecode(row, &r)
+	p := newPage(r.Seal, r.Lines)
+	p.Record = r
+	if row := a.disk.Get(store.Seals.Key(a.id, number)); row != nil {
+		p.seal = new(protocol.Seal)
+		mustDecode(row, p.seal)
+	}
+	return p
+}

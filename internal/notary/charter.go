@@ -1,0 +1,65 @@
+package notary
+
+import (
+	"time"
+
+	"example.com/relay/internal/notary/store"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
+)
+
+const (
+	// A member asks for a charter that reaches charterSpan ahead, and asks again
+	// when less than charterLow is left. Rounding to charterStep makes members ask for the same.
+	charterSpan = 2 * time.Hour
+	charterLow  = 90 * time.Minute
+	charterStep = 5 * time.Minute
+)
+
+// wish is the charter to ask the log for, or zero.
+func (s *seat) wish() protocol.Instant {
+	if s.count.Members[s.me].Wish.Sub(s.now) > charterLow {
+		return 0
+	}
+	until := s.now.Add(charterSpan + charterStep)
+	return until - until%protocol.Instant(charterStep.Microseconds())
+}
+
+// signCharter signs what the log has agreed, if the charter falls short of it.
+func (s *seat) signCharter(again bool) {
+	until := s.count.until()
+	fresh := s.renewals[s.me].Until < until
+	if fresh {
+		s.renewal(s.me, &Renewal{Within: s.within, Until: until, Signature: s.key.Sign(s.id.Renewal(until))})
+	}
+	if m := s.renewals[s.me]; fresh || again && s.charter.Until < until {
+		m.Reply = s.charter.Until < until
+		s.broadcast(&m)
+	}
+}
+
+func (s *seat) renewal(from int, m *Renewal) {
+	if own := s.renewals[s.me]; m.Reply && own.Until != 0 {
+		s.out.Send(s.names[from], &own)
+	}
+	if !s.committee.Members[from].Signed(s.id.Renewal(m.Until), m.Signature) {
+		return
+	}
+	s.renewals[from] = *m
+	var renewers []protocol.Vote
+	for member, r := range s.renewals {
+		if r.Until == m.Until {
+			renewers = append(renewers, protocol.Vote{Member: member, Signature: r.Signature})
+		}
+	}
+	if m.Until > s.charter.Until && len(renewers) >= s.committee.Quorum() {
+		s.charter.Until, s.charter.Renewers = m.Until, renewers
+		s.saveCharter()
+		s.announceCharters()
+	}
+}
+
+// saveCharter needs no sync: the log syncs before it votes, and the other members have it too.
+func (s *seat) saveCharter() {
+	s.disk.Write(store.Change{Key: store.Seats.Key(s.id), Value: wire.Encode(&s.charter)})
+}

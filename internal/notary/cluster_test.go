@@ -1,0 +1,271 @@
+package notary_test
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/link"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/notary"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
+)
+
+// A cast is some notaries, named in the order of their keys, and one replica,
+// "ledger", which also does the talking for the receiver.
+type cast struct {
+	network   *config.Directory
+	keys      map[string]protocol.PrivateKey
+	names     []string
+	committee protocol.Committee
+	receiver  protocol.PrivateKey
+	payments  int
+}
+
+func keyOf(name string) protocol.PrivateKey { return protocol.KeyFromSeed(sha256.Sum256([]byte(name))) }
+
+func newCast(t testing.TB, members int, address func() string) *cast {
+	c := &cast{keys: map[string]protocol.PrivateKey{"ledger": keyOf("ledger")}, receiver: keyOf("receiver")}
+	c.network = &config.Directory{
+		Format: config.Format, Ledgers: []config.Ledger{{ID: "L"}},
+		Members: []config.Member{{Name: "ledger", Role: config.Replica, Ledger: "L", Key: keyOf("ledger").Public()}},
+	}
+	var keys []protocol.PrivateKey
+	for i := range members {
+		keys = append(keys, keyOf(fmt.Sprint("notary ", i)))
+	}
+	slices.SortFunc(keys, func(a, b protocol.PrivateKey) int { return a.Public().Compare(b.Public()) })
+	for i, key := range keys {
+		name := fmt.Sprint("n", i)
+		c.names, c.keys[name] = append(c.names, name), key
+		c.committee.Members = append(c.committee.Members, key.Public())
+		c.network.Members = append(c.network.Members, config.Member{Name: name, Role: config.Notary, Key: key.Public(), Address: address()})
+	}
+	if err := c.network.Index(); err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+func (c *cast) config(name string) *config.Node {
+	file := config.File{Name: name, Data: "/data", Listen: c.network.Member(name).Address}
+	return &config.Node{File: file, Key: c.keys[name], Network: c.network}
+}
+
+func (c *cast) terms(deadline protocol.Instant) protocol.Terms {
+	c.payments++
+	return protocol.Terms{
+		Mode: protocol.Atomic, Committee: c.committee.ID(), Deadline: deadline,
+		Receiver: c.receiver.Public(), Details: protocol.Digest("test", &c.payments),
+	}
+}
+
+func (c *cast) submit(terms protocol.Terms, accept bool) *protocol.Submit {
+	statement := terms.ID().Refusal()
+	if accept {
+		statement = terms.ID().Acceptance()
+	}
+	return &protocol.Submit{Terms: terms, Accept: accept, Signature: c.receiver.Sign(statement), Ledgers: []string{"L"}}
+}
+
+// A cluster is real notaries on real sockets, with disks that can lose power.
+type cluster struct {
+	*cast
+	t     testing.TB
+	disks []vfs.FS
+	stops []func() error
+	world func(member int, w *node.World)
+
+	mesh      *link.Mesh
+	chartered bool
+	verdicts  map[protocol.PaymentID]bool
+	arrived   func(protocol.PaymentID)
+}
+
+func newCluster(t testing.TB, members int) *cluster {
+	var reserved []net.Listener
+	c := &cluster{t: t, stops: make([]func() error, members), verdicts: map[protocol.PaymentID]bool{}}
+	c.cast = newCast(t, members, func() string {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		reserved = append(reserved, l)
+		return l.Addr().String()
+	})
+	for _, l := range reserved {
+		l.Close()
+		c.disks = append(c.disks, vfs.NewCrashableMem())
+	}
+	var err error
+	if c.mesh, err = link.New(t.Context(), c.keys["ledger"], c.network); err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+func (c *cluster) everyone() (members []int) {
+	for i := range c.names {
+		members = append(members, i)
+	}
+	return members
+}
+
+func (c *cluster) start(members ...int) {
+	for _, i := range members {
+		w := node.Real()
+		if w.Disk = c.disks[i]; c.world != nil {
+			c.world(i, &w)
+		}
+		ctx, cancel := context.WithCancel(context.Background())
+		done := make(chan error, 1)
+		go func() { done <- notary.Run(ctx, c.config(c.names[i]), w) }()
+		stop := sync.OnceValue(func() error { cancel(); return <-done })
+		c.stops[i] = stop
+		c.t.Cleanup(func() { _ = stop() })
+	}
+}
+
+// kill cuts the power: the disks keep only what was synced by then.
+func (c *cluster) kill(members ...int) {
+	for _, i := range members {
+		if disk, ok := c.disks[i].(*vfs.MemFS); ok {
+			c.disks[i] = disk.CrashClone(vfs.CrashCloneCfg{})
+		}
+	}
+	for _, i := range members {
+		if err := c.stops[i](); err != nil {
+			c.t.Errorf("n%d had stopped: %v", i, err)
+		}
+	}
+}
+
+func (c *cluster) send(m wire.Value, members ...int) {
+	for _, i := range members {
+		c.mesh.Send(c.names[i], m, false)
+	}
+}
+
+// listen takes what arrives within a time, and checks it.
+func (c *cluster) listen(d time.Duration, done func() bool) {
+	c.mesh.Flush()
+	for timeout := time.After(d); !done(); {
+		select {
+		case e := <-c.mesh.Events():
+			c.mesh.Handle(e, c.receive)
+		case <-timeout:
+			return
+		}
+	}
+}
+
+func (c *cluster) receive(_ string, message any) {
+	switch m := message.(type) {
+	case *protocol.Charters:
+		for _, charter := range m.Charters {
+			if c.chartered = true; !charter.Genuine() || time.Until(charter.Until.Time()) < time.Hour {
+				c.t.Errorf("a bad charter: %+v", charter)
+			}
+		}
+	case *protocol.Verdicts:
+		genuine := m.Seal.Genuine(&c.committee)
+		for _, p := range m.Proven {
+			id := p.Verdict.Payment
+			before, known := c.verdicts[id]
+			if !genuine || !m.Seal.Covers(p.Verdict, p.Path) || known && before != p.Verdict.Execute {
+				c.t.Errorf("a bad or contradictory certificate for %s", id)
+			}
+			if c.verdicts[id] = p.Verdict.Execute; !known && c.arrived != nil {
+				c.arrived(id)
+			}
+		}
+	}
+}
+
+// until repeats itself, as wallets and ledgers do, until it has what it wants.
+func (c *cluster) until(what string, say func(), done func() bool) {
+	c.t.Helper()
+	for start := time.Now(); !done(); c.listen(500*time.Millisecond, done) {
+		if say(); time.Since(start) > 2*time.Minute {
+			c.t.Fatalf("gave up waiting for %s", what)
+		}
+	}
+}
+
+func (c *cluster) found() {
+	c.t.Helper()
+	c.until("a charter", func() {
+		c.send(&protocol.WatchCharters{}, c.everyone()...)
+		c.send(&protocol.Found{Committee: c.committee}, c.everyone()...)
+	}, func() bool { return c.chartered })
+}
+
+// expect keeps sending a message to some members until a payment has a verdict.
+func (c *cluster) expect(terms protocol.Terms, execute bool, m wire.Value, members ...int) {
+	c.t.Helper()
+	id := terms.ID()
+	delete(c.verdicts, id)
+	c.until("a verdict", func() { c.send(m, members...) }, func() bool { _, ok := c.verdicts[id]; return ok })
+	if c.verdicts[id] != execute {
+		c.t.Fatalf("execute is %v, want %v", c.verdicts[id], execute)
+	}
+}
+
+func in(d time.Duration) protocol.Instant { return protocol.InstantOf(time.Now().Add(d)) }
+
+func ask(terms ...protocol.Terms) *protocol.Ask { return &protocol.Ask{Payments: terms} }
+
+// pay makes a payment that should execute.
+func (c *cluster) pay() protocol.Terms {
+	c.t.Helper()
+	terms := c.terms(in(time.Hour))
+	c.expect(terms, true, c.submit(terms, true), c.everyone()...)
+	return terms
+}
+
+func TestCommitteesOfEachSizeGiveCertificates(t *testing.T) {
+	for _, members := range []int{1, 4, 7} {
+		t.Run(fmt.Sprint(members), func(t *testing.T) {
+			c := newCluster(t, members)
+			c.start(c.everyone()...)
+			c.found()
+			c.pay()
+			declined, silent := c.terms(in(time.Hour)), c.terms(in(100*time.Millisecond))
+			c.expect(declined, false, c.submit(declined, false), c.everyone()...)
+			c.expect(silent, false, ask(silent), 0)
+		})
+	}
+}
+
+func TestVerdictsOutliveAKillAWipedDiskAndAPowerCut(t *testing.T) {
+	c := newCluster(t, 4)
+	c.start(c.everyone()...)
+	c.found()
+	paid := []protocol.Terms{c.pay()}
+
+	c.kill(0)
+	paid = append(paid, c.pay(), c.pay())
+	c.disks[0] = vfs.NewCrashableMem()
+	c.start(0)
+	c.expect(paid[0], true, ask(paid[0]), 0)
+
+	c.kill(1) // No quorum is left without the member that was wiped.
+	paid = append(paid, c.pay())
+	c.start(1)
+
+	c.kill(c.everyone()...)
+	c.start(c.everyone()...)
+	for i, terms := range paid {
+		c.expect(terms, true, ask(terms), i)
+	}
+	c.pay()
+}

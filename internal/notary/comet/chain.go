@@ -1,0 +1,209 @@
+package comet
+
+import (
+	"encoding/base64"
+	"errors"
+	"sync"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+
+	"example.com/relay/internal/notary/store"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
+)
+
+// A chain is the recent blocks. The members never change and the engine is told
+// of no application state, so any one block with its commit proves itself, and
+// is all that the engine needs in order to go on from there.
+type chain struct {
+	id      protocol.CommitteeID
+	disk    store.Store
+	genesis sm.State
+	turns   []int // The members, in the order in which they propose.
+
+	mu          sync.Mutex
+	first, last uint64
+}
+
+// A decided block is stored and sent with its commit, both in CometBFT's encoding.
+type decided struct{ block, commit []byte }
+
+func (d *decided) Code(c *wire.Coder) { c.Fields(&d.block, &d.commit) }
+
+// A payload is a block's only transaction.
+type payload struct{ entries [][]byte }
+
+func (p *payload) Code(c *wire.Coder) { c.Fields(&p.entries) }
+
+// entriesOf reads a block's transactions. What does not parse holds no entries.
+func entriesOf(txs [][]byte) [][]byte {
+	var p payload
+	if len(txs) != 1 || wire.Decode(txs[0], &p) != nil {
+		return nil
+	}
+	return p.entries
+}
+
+type ends struct{ first, last *uint64 }
+
+func (e ends) Code(c *wire.Coder) { c.Fields(e.first, e.last) }
+
+// blockTime counts blocks. With no clock in it, no clock can stall the log,
+// and a vote that is signed again comes out the same.
+func blockTime(height int64) time.Time { return time.Unix(height, 0).UTC() }
+
+func openChain(committee *protocol.Committee, disk store.Store) *chain {
+	c := &chain{id: committee.ID(), disk: disk, first: 1}
+	var validators []*types.Validator
+	places := map[string]int{}
+	for i, key := range committee.Members {
+		// With a power of 1, rounding would let a liar set the median of the votes' times.
+		validators = append(validators, types.NewValidator(ed25519.PubKey(key[:]), 10))
+		places[string(validators[i].Address)] = i
+	}
+	params := types.DefaultConsensusParams()
+	params.Block.MaxBytes, params.Evidence.MaxBytes = maxBlock+64<<10, 0
+	c.genesis = sm.State{
+		Version: sm.InitStateVersion, ChainID: base64.RawURLEncoding.EncodeToString(c.id[:]),
+		InitialHeight: 1, LastBlockTime: blockTime(1), ConsensusParams: *params,
+		Validators: types.NewValidatorSet(validators), LastValidators: types.NewValidatorSet(nil),
+	}
+	c.genesis.NextValidators = c.validators(2)
+	for turn := range validators {
+		c.turns = append(c.turns, places[string(c.validators(int64(turn+1)).GetProposer().Address)])
+	}
+	if data := disk.Get(store.Ends.Key(c.id)); data != nil {
+		must(wire.Decode(data, ends{&c.first, &c.last}))
+	}
+	return c
+}
+
+// validators returns the members with the turn to propose as it stands at a height.
+func (c *chain) validators(height int64) *types.ValidatorSet {
+	set := c.genesis.Validators.Copy()
+	for range (height - 1) % int64(set.Size()) {
+		set.IncrementProposerPriority(1)
+	}
+	return set
+}
+
+func (c *chain) proposer(height int64, round int32) int {
+	return c.turns[(height-1+int64(round))%int64(len(c.turns))]
+}
+
+func (c *chain) height() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.last
+}
+
+// state is the engine's state after the last block, with that block's commit.
+func (c *chain) state() (sm.State, *types.Commit, error) {
+	state := c.genesis.Copy()
+	if c.height() == 0 {
+		return state, nil, nil
+	}
+	block, commit, err := c.verify(c.load(c.height()))
+	if err != nil {
+		return state, nil, err
+	}
+	h := block.Height
+	state.LastBlockHeight, state.LastBlockID, state.LastBlockTime = h, commit.BlockID, block.Time
+	state.LastValidators, state.Validators, state.NextValidators = c.validators(h), c.validators(h+1), c.validators(h+2)
+	state.LastResultsHash = sm.TxResultsHash([]*abci.ExecTxResult{{}})
+	return state, commit, nil
+}
+
+// verify decodes a block, if a quorum has committed it.
+func (c *chain) verify(data []byte) (*types.Block, *types.Commit, error) {
+	var (
+		d         decided
+		rawBlock  cmtproto.Block
+		rawCommit cmtproto.Commit
+	)
+	if err := errors.Join(wire.Decode(data, &d), rawBlock.Unmarshal(d.block), rawCommit.Unmarshal(d.commit)); err != nil {
+		return nil, nil, err
+	}
+	block, err := types.BlockFromProto(&rawBlock)
+	if err != nil {
+		return nil, nil, err
+	}
+	commit, err := types.CommitFromProto(&rawCommit)
+	if err != nil {
+		return nil, nil, err
+	}
+	members := c.genesis.Validators.Copy()
+	if !block.HashesTo(commit.BlockID.Hash) || len(commit.Signatures) != members.Size() {
+		return nil, nil, errors.New("the commit is for another block")
+	}
+	// The engine panics at a commit with any flaw, even in a vote that is not needed.
+	for i, vote := range commit.Signatures {
+		if vote.BlockIDFlag != types.BlockIDFlagAbsent && string(vote.ValidatorAddress) != string(members.Validators[i].Address) {
+			return nil, nil, errors.New("the commit names a stranger")
+		}
+	}
+	return block, commit, members.VerifyCommit(c.genesis.ChainID, commit.BlockID, block.Height, commit)
+}
+
+func (c *chain) load(height uint64) []byte { return c.disk.Get(store.Blocks.Key(c.id, height)) }
+
+func (c *chain) entries(height uint64) ([][]byte, bool) {
+	var (
+		d     decided
+		block cmtproto.Block
+	)
+	if wire.Decode(c.load(height), &d) != nil || block.Unmarshal(d.block) != nil {
+		return nil, false
+	}
+	return entriesOf(block.Data.Txs), true
+}
+
+// save needs no sync: the block is durable before anything is signed at the next height.
+func (c *chain) save(height uint64, data []byte) {
+	if height > c.height()+1 {
+		c.drop(c.height() + 1)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.first > c.last {
+		c.first = height
+	}
+	c.last = height
+	c.disk.Write(store.Change{Key: store.Blocks.Key(c.id, height), Value: data}, c.ends())
+}
+
+// prune drops the blocks below a height, but never the last.
+func (c *chain) prune(below uint64) { c.drop(min(below, c.height())) }
+
+func (c *chain) drop(below uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var changes []store.Change
+	for ; c.first < below; c.first++ {
+		changes = append(changes, store.Change{Key: store.Blocks.Key(c.id, c.first)})
+	}
+	if changes != nil {
+		c.disk.Write(append(changes, c.ends())...)
+	}
+}
+
+func (c *chain) ends() store.Change {
+	return store.Change{Key: store.Ends.Key(c.id), Value: wire.Encode(ends{&c.first, &c.last})}
+}
+
+// must is for errors that only a bug can cause, such as in coding our own values.
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func sure[T any](value T, err error) T {
+	must(err)
+	return value
+}

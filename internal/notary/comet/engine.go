@@ -1,0 +1,214 @@
+package comet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"reflect"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	cmtlog "github.com/cometbft/cometbft/libs/log"
+	"github.com/cometbft/cometbft/mempool"
+	"github.com/cometbft/cometbft/proxy"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+
+	"example.com/relay/internal/wire"
+)
+
+// The engine's timeouts. docs/notary.md derives the bound on a verdict from them.
+const (
+	// blockGap is the least time between blocks. Each costs every member milliseconds of CPU.
+	blockGap = 25 * time.Millisecond
+	// proposeTimeout covers a proposer that is 100 ms away: it hears of the last
+	// block that much later, and its own takes as long to arrive.
+	proposeTimeout = 250 * time.Millisecond
+	// suspectTimeout is all the time given to a proposer that missed its last turn.
+	suspectTimeout   = 5 * time.Millisecond
+	prevoteTimeout   = 50 * time.Millisecond
+	precommitTimeout = 5 * time.Millisecond
+	roundDelta       = 25 * time.Millisecond // Added to each timeout with each round.
+)
+
+// An engine is one run of CometBFT's state machine. To skip to a later block,
+// the log stops it and starts another.
+type engine struct {
+	log      *Log
+	state    *consensus.State
+	config   *config.ConsensusConfig
+	work     chan struct{}
+	stats    reflect.Value
+	position atomic.Pointer[position]
+	stopping atomic.Bool
+}
+
+type position struct {
+	height int64
+	round  int32
+	step   cstypes.RoundStepType
+}
+
+func startEngine(l *Log) (*engine, error) {
+	state, commit, err := l.chain.state()
+	if err != nil {
+		return nil, fmt.Errorf("reading the log's last block: %w", err)
+	}
+	e := &engine{log: l, work: make(chan struct{}, 1), config: &config.ConsensusConfig{
+		TimeoutCommit:  blockGap,
+		TimeoutPrevote: prevoteTimeout, TimeoutPrevoteDelta: roundDelta,
+		TimeoutPrecommit: precommitTimeout, TimeoutPrecommitDelta: roundDelta,
+	}}
+	blocks, evidence := &blockStore{log: l, commit: commit}, sm.EmptyEvidencePool{}
+	executor := sm.NewBlockExecutor(stateStore{members: state.Validators.Copy()}, cmtlog.NewNopLogger(),
+		application{log: l}, &mempool.NopMempool{}, evidence, blocks)
+	e.state = consensus.NewState(e.config, state, executor, blocks, e, evidence)
+	e.state.SetLogger(logger{cmtlog.NewNopLogger()})
+
+	// The engine insists on an event bus. One that has stopped drops events at no cost.
+	bus := types.NewEventBus()
+	must(errors.Join(bus.Start(), bus.Stop()))
+	e.state.SetEventBus(bus)
+
+	journal := openJournal(e, state.LastBlockHeight+1)
+	e.state.SetPrivValidator(signer{journal})
+	e.private("wal").Set(reflect.ValueOf(journal))
+	e.stats = e.private("statsMsgQueue")
+	e.stepped()
+	if err := e.state.Start(); err != nil {
+		return nil, fmt.Errorf("starting the log's engine: %w", err)
+	}
+	go func() {
+		if e.state.Wait(); !e.stopping.Load() {
+			l.Failed(errors.New("the log's engine stopped"))
+		}
+	}()
+	return e, nil
+}
+
+// private reaches a field for which CometBFT has no accessor. There are two: the
+// write-ahead log, which is otherwise a file of its own with five syncs a block,
+// and a queue of statistics that blocks the engine unless its gossip drains it.
+func (e *engine) private(name string) reflect.Value {
+	field := reflect.ValueOf(e.state).Elem().FieldByName(name)
+	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem()
+}
+
+func (e *engine) drainStats() {
+	for e.stats.Len() > 0 {
+		e.stats.Recv()
+	}
+}
+
+func (e *engine) stop() {
+	e.stopping.Store(true)
+	must(e.state.Stop())
+	e.state.Wait()
+}
+
+// TxsAvailable is how the engine hears that a height is worth starting.
+func (e *engine) TxsAvailable() <-chan struct{} { return e.work }
+
+func (e *engine) wake() {
+	select {
+	case e.work <- struct{}{}:
+	default:
+	}
+}
+
+// stepped runs on the engine's goroutine after each step, and sets how long it
+// will wait for the next proposer. Once every member has had a turn at this
+// height, suspicion is set aside, so that it cannot keep the log from moving.
+func (e *engine) stepped() {
+	l, s := e.log, &e.state.RoundState
+	if s.Step == cstypes.RoundStepPrevote && s.Proposal == nil {
+		if missed := l.chain.proposer(s.Height, s.Round); missed != l.me {
+			l.suspects[missed].Store(true)
+		}
+	}
+	next := s.Round
+	if s.Step >= cstypes.RoundStepPropose {
+		next++
+	}
+	e.config.TimeoutPropose, e.config.TimeoutProposeDelta = proposeTimeout, roundDelta
+	if int(next) < len(l.suspects) && l.suspects[l.chain.proposer(s.Height, next)].Load() {
+		e.config.TimeoutPropose, e.config.TimeoutProposeDelta = suspectTimeout, 0
+	}
+	e.position.Store(&position{s.Height, s.Round, s.Step})
+	l.poke()
+}
+
+// The types below are as much of CometBFT's application and stores as its state
+// machine calls. Each embeds a nil interface for the rest.
+
+type application struct {
+	proxy.AppConnConsensus
+	log *Log
+}
+
+func (a application) PrepareProposal(_ context.Context, r *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+	block := payload{a.log.pool.pack(int(r.Height % int64(len(a.log.suspects))))}
+	return &abci.ResponsePrepareProposal{Txs: [][]byte{wire.Encode(&block)}}, nil
+}
+
+func (application) ProcessProposal(_ context.Context, r *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
+	if len(r.Txs) != 1 {
+		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
+	}
+	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
+}
+
+func (application) FinalizeBlock(context.Context, *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	return &abci.ResponseFinalizeBlock{TxResults: []*abci.ExecTxResult{{}}}, nil
+}
+
+func (application) Commit(context.Context) (*abci.ResponseCommit, error) {
+	return &abci.ResponseCommit{}, nil
+}
+
+type stateStore struct {
+	sm.Store
+	members *types.ValidatorSet
+}
+
+func (s stateStore) LoadValidators(int64) (*types.ValidatorSet, error)                { return s.members, nil }
+func (stateStore) Save(sm.State) error                                                { return nil }
+func (stateStore) SaveFinalizeBlockResponse(int64, *abci.ResponseFinalizeBlock) error { return nil }
+
+type blockStore struct {
+	sm.BlockStore
+	log    *Log
+	commit *types.Commit // Of the block that the engine started from.
+}
+
+func (b *blockStore) Height() int64                        { return int64(b.log.chain.height()) }
+func (b *blockStore) LoadSeenCommit(int64) *types.Commit   { return b.commit }
+func (b *blockStore) LoadBlockMeta(int64) *types.BlockMeta { return &types.BlockMeta{} }
+
+func (b *blockStore) SaveBlock(block *types.Block, _ *types.PartSet, commit *types.Commit) {
+	d := decided{sure(sure(block.ToProto()).Marshal()), sure(commit.ToProto().Marshal())}
+	b.log.keepBlock(block, wire.Encode(&d))
+}
+
+func (l *Log) keepBlock(block *types.Block, data []byte) {
+	l.pool.remove(entriesOf(block.Txs.ToSliceOfBytes()))
+	l.chain.save(uint64(block.Height), data)
+	l.poke()
+}
+
+// logger passes on the engine's last words. Its other errors are about what peers sent.
+type logger struct{ cmtlog.Logger }
+
+func (logger) Error(message string, fields ...any) {
+	if strings.HasPrefix(message, "CONSENSUS FAILURE") {
+		slog.Error(message, fields...)
+	} else {
+		slog.Debug(message, fields...)
+	}
+}

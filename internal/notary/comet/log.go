@@ -1,0 +1,203 @@
+// Package comet is a committee's log: CometBFT's consensus state machine, with
+// none of the node that usually surrounds it. Members push their own votes to
+// each other once, and repeat or relay only when a height stalls, so an idle
+// log costs one message a second to each member.
+//
+// Entries are opaque here. Every honest member is given the same blocks, in order.
+package comet
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/relay/internal/notary/store"
+	"example.com/relay/internal/protocol"
+)
+
+// Everyone stands for all the other members.
+const Everyone = -1
+
+// Config is one member's view of a log. Its functions are called from several
+// goroutines, and may block.
+type Config struct {
+	Committee protocol.Committee
+	Key       protocol.PrivateKey
+	Store     store.Store
+	Applied   uint64 // Blocks are delivered from the one after this.
+
+	Send    func(member int, packet []byte)
+	Deliver func(height uint64, entries [][]byte)
+	Pruned  func() // A member says that it no longer has the next block.
+	Failed  func(error)
+}
+
+const (
+	busyTick  = 50 * time.Millisecond
+	heartbeat = time.Second
+	// maxInbox bounds the bytes of one member's packets that wait to be read.
+	maxInbox = 16 << 20
+)
+
+// A Log is one member's copy. Its methods never block.
+type Log struct {
+	Config
+	id       protocol.CommitteeID
+	me       int
+	chain    *chain
+	pool     *pool
+	suspects []atomic.Bool // Members that let their last turn to propose go by.
+	poked    chan struct{}
+
+	mu      sync.Mutex
+	inbox   []arrival
+	waiting []int // Bytes in the inbox, by member.
+	applied uint64
+	keep    uint64
+
+	// The rest belongs to Run.
+	engine    *engine // Nil while catching up.
+	peers     []peer
+	delivered uint64
+	position  position  // Where the engine was when last looked at,
+	since     time.Time // and from when.
+	seen      map[uint64]bool
+	repeated  time.Time
+	announced time.Time
+	fetched   time.Time
+	source    int // Who was last asked for blocks.
+}
+
+type arrival struct {
+	from int
+	data []byte
+}
+
+// New returns a log, which does nothing until it is Run.
+func New(c Config) *Log {
+	n := len(c.Committee.Members)
+	l := &Log{
+		Config: c, id: c.Committee.ID(), pool: newPool(n), suspects: make([]atomic.Bool, n),
+		poked: make(chan struct{}, 1), waiting: make([]int, n), peers: make([]peer, n),
+		applied: c.Applied, seen: map[uint64]bool{},
+	}
+	for i, member := range c.Committee.Members {
+		if member == c.Key.Public() {
+			l.me = i
+		}
+	}
+	l.chain = openChain(&c.Committee, c.Store)
+	return l
+}
+
+// Offer puts a member's entry in line for a block, unless that member has too many waiting.
+func (l *Log) Offer(member int, entry []byte) {
+	if l.pool.add(member, entry) {
+		l.poke()
+	}
+}
+
+// Receive takes a packet that a member's log sent to this one.
+func (l *Log) Receive(member int, packet []byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if cost := len(packet) + overhead; l.waiting[member]+cost <= maxInbox {
+		l.waiting[member] += cost
+		l.inbox = append(l.inbox, arrival{member, packet})
+		l.poke()
+	}
+}
+
+// Checkpoint says that the caller has stored the effect of all blocks up to
+// applied, and that those below keep may be dropped.
+func (l *Log) Checkpoint(applied, keep uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.applied, l.keep = applied, keep
+	l.poke()
+}
+
+func (l *Log) poke() {
+	select {
+	case l.poked <- struct{}{}:
+	default:
+	}
+}
+
+// Run takes part in the log until ctx ends.
+func (l *Log) Run(ctx context.Context) {
+	defer l.stopEngine()
+	alarm := time.NewTimer(0)
+	for {
+		select {
+		case <-l.poked:
+		case <-alarm.C:
+		case <-ctx.Done():
+			return
+		}
+		l.mu.Lock()
+		inbox, applied, keep := l.inbox, l.applied, l.keep
+		l.inbox = nil
+		clear(l.waiting)
+		l.mu.Unlock()
+
+		now := time.Now()
+		l.delivered = max(l.delivered, applied)
+		l.follow(now)
+		for _, a := range inbox {
+			l.receive(now, a.from, a.data)
+		}
+		l.deliver()
+		l.chain.prune(keep)
+		l.startEngine()
+		l.follow(now)
+		if l.chase(now) {
+			alarm.Reset(busyTick)
+		} else {
+			alarm.Reset(heartbeat)
+		}
+	}
+}
+
+func (l *Log) deliver() {
+	for l.delivered < l.chain.height() {
+		entries, ok := l.chain.entries(l.delivered + 1)
+		if !ok {
+			l.Pruned()
+			return
+		}
+		l.delivered++
+		l.Deliver(l.delivered, entries)
+	}
+}
+
+// startEngine lets the member vote, once it is level with enough others to make
+// a quorum. Its disk may be old or empty, and one lagging peer proves nothing.
+func (l *Log) startEngine() {
+	if l.engine != nil || l.chain.height() < l.delivered {
+		return
+	}
+	level := 1
+	for i := range l.peers {
+		p := &l.peers[i]
+		if p.level = p.level || p.heard && p.height <= l.chain.height(); p.level {
+			level++
+		}
+	}
+	if level < l.Committee.Quorum() {
+		return
+	}
+	var err error
+	if l.engine, err = startEngine(l); err != nil {
+		l.Failed(err)
+	}
+	l.position = position{}
+}
+
+func (l *Log) stopEngine() {
+	if l.engine != nil {
+		l.engine.stop()
+		l.engine = nil
+	}
+}

@@ -1,0 +1,95 @@
+package comet
+
+import (
+	"hash/maphash"
+	"slices"
+	"sync"
+)
+
+const (
+	// MaxEntry is the largest entry that the log takes.
+	MaxEntry = 512 << 10
+	// maxBlock bounds the entries in a block, and maxPooled those of one member that wait for one.
+	maxBlock  = 1 << 20
+	maxPooled = 8 << 20
+	// overhead is added to every size that is counted against a bound, so that tiny things count too.
+	overhead = 128
+	// remembered is how many committed entries are still recognised if they arrive late.
+	remembered = 4096
+)
+
+var seed = maphash.MakeSeed()
+
+func fingerprint(data []byte) uint64 { return maphash.Bytes(seed, data) }
+
+// A pool holds the entries that wait for a block, in one queue for each member.
+type pool struct {
+	mu         sync.Mutex
+	queues     [][]pooled
+	sizes      []int
+	known, old map[uint64]bool // Committed lately, and a little before that.
+}
+
+type pooled struct {
+	print uint64
+	entry []byte
+}
+
+func newPool(members int) *pool {
+	return &pool{queues: make([][]pooled, members), sizes: make([]int, members), known: map[uint64]bool{}}
+}
+
+func (p *pool) add(member int, entry []byte) bool {
+	e := pooled{fingerprint(entry), entry}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(entry) > MaxEntry || p.sizes[member] > maxPooled || p.known[e.print] || p.old[e.print] {
+		return false
+	}
+	p.queues[member] = append(p.queues[member], e)
+	p.sizes[member] += len(entry) + overhead
+	return true
+}
+
+func (p *pool) empty() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Max(p.sizes) == 0
+}
+
+// pack fills a block from each member in turn, so that none can crowd out the others.
+func (p *pool) pack(first int) (entries [][]byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	room := maxBlock
+	for depth, more := 0, true; more; depth++ {
+		more = false
+		for i := range p.queues {
+			queue := p.queues[(first+i)%len(p.queues)]
+			if depth < len(queue) && len(queue[depth].entry)+overhead <= room {
+				entries, more = append(entries, queue[depth].entry), true
+				room -= len(queue[depth].entry) + overhead
+			}
+		}
+	}
+	return entries
+}
+
+func (p *pool) remove(committed [][]byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.known) > remembered {
+		p.known, p.old = map[uint64]bool{}, p.known
+	}
+	for _, entry := range committed {
+		p.known[fingerprint(entry)] = true
+	}
+	for member, queue := range p.queues {
+		p.queues[member] = slices.DeleteFunc(queue, func(e pooled) bool {
+			if p.known[e.print] {
+				p.sizes[member] -= len(e.entry) + overhead
+			}
+			return p.known[e.print]
+		})
+	}
+}

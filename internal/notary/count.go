@@ -1,0 +1,216 @@
+package notary
+
+import (
+	"math/bits"
+	"slices"
+
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
+)
+
+// maxOpen bounds one member's observations that are counted but not decided.
+// Beyond it they are skipped, and an honest member sends them again.
+const maxOpen = 1 << 15
+
+// A count is the state machine that runs on the log. With the archive of
+// verdicts, it is the same on every honest member at each height.
+type count struct {
+	Height  uint64
+	Pages   uint64        // How many pages of verdicts there are.
+	Last    protocol.Hash // The digest of the last.
+	Members []standing
+	tallies map[protocol.PaymentID]*tally
+
+	committee *protocol.Committee
+	id        protocol.CommitteeID
+}
+
+// A standing is what the log knows of one member.
+type standing struct {
+	Life  uint64
+	Nonce protocol.Hash // Of the entry that began this life.
+	Wish  protocol.Instant
+	Open  int
+}
+
+// A tally is the observations of an undecided payment.
+type tally struct {
+	id protocol.PaymentID
+	// Evidence is the terms, with the receiver's signature if any has been seen.
+	// It is an acceptance if anyone has said yes.
+	Evidence Observation
+	Yes, No  uint64 // Sets of members.
+}
+
+// A memory is what the count needs to know of its member. Neither answer depends on which member that is.
+type memory interface {
+	// filed reports whether the payment is on one of the first pages.
+	filed(id protocol.PaymentID, deadline protocol.Instant, pages uint64) bool
+	// vouches reports, if it can, that a signature is known to be genuine.
+	vouches(id protocol.PaymentID, o *Observation) bool
+}
+
+// An outcome is what one block did.
+type outcome struct {
+	pages []*page
+	open  []*tally // Those that it added to without deciding them.
+}
+
+func newCount(c *protocol.Committee) *count {
+	return &count{committee: c, id: c.ID(), Members: make([]standing, len(c.Members)), tallies: map[protocol.PaymentID]*tally{}}
+}
+
+// until is how far the charter may reach: as far as one honest member at least has asked.
+func (c *count) until() protocol.Instant {
+	var buffer [protocol.MaxNotaries]protocol.Instant
+	wishes := buffer[:len(c.Members)]
+	for i, m := range c.Members {
+		wishes[i] = m.Wish
+	}
+	slices.Sort(wishes)
+	return wishes[len(wishes)-1-c.committee.F()]
+}
+
+// A vote is one observation in a block.
+type vote struct {
+	member int
+	id     protocol.PaymentID
+	*Observation
+}
+
+// apply counts a block. Whatever is wrong in it is skipped, and harms nothing beside it.
+func (c *count) apply(block [][]byte, m memory) (result outcome) {
+	c.Height++
+	var votes []vote
+	for _, e := range c.authentic(block) {
+		if !c.admit(e) {
+			continue
+		}
+		for i := range e.Observations {
+			o := &e.Observations[i]
+			votes = append(votes, vote{e.Member, o.Payment(c.id), o})
+		}
+	}
+	votes = slices.DeleteFunc(votes, func(v vote) bool {
+		return c.tallies[v.id] == nil && m.filed(v.id, v.Deadline, c.Pages)
+	})
+
+	var lines []line
+	decided := map[protocol.PaymentID]bool{}
+	for _, v := range genuine(votes, m) {
+		if decided[v.id] {
+			continue
+		}
+		if t, verdict := c.add(v); verdict != nil {
+			decided[v.id], lines = true, append(lines, line{v.Deadline, *verdict})
+		} else if t != nil {
+			result.open = append(result.open, t)
+		}
+	}
+	for some := range slices.Chunk(lines, maxPage) {
+		result.pages = append(result.pages, c.turn(newPage(protocol.Seal{Committee: c.id, Height: c.Height}, some)))
+	}
+	result.open = slices.DeleteFunc(result.open, func(t *tally) bool { return decided[t.id] })
+	return result
+}
+
+// authentic returns the entries that a member of this committee signed.
+func (c *count) authentic(block [][]byte) (entries []*Entry) {
+	var checks []protocol.Check
+	for _, data := range block {
+		e := new(Entry)
+		if wire.Decode(data, e) == nil && e.Committee == c.id && 0 <= e.Member && e.Member < len(c.Members) {
+			entries = append(entries, e)
+			checks = append(checks, protocol.Check{Key: c.committee.Members[e.Member], Hash: e.Digest(), Signature: e.Signature})
+		}
+	}
+	for i, ok := range protocol.VerifyEach(checks) {
+		if !ok {
+			entries[i] = nil
+		}
+	}
+	return slices.DeleteFunc(entries, func(e *Entry) bool { return e == nil })
+}
+
+// admit reports whether an entry is of its author's present life, and notes its standing.
+func (c *count) admit(e *Entry) bool {
+	m := &c.Members[e.Member]
+	switch rejoin := e.Nonce != (protocol.Hash{}); {
+	case rejoin && e.Life == m.Life+1:
+		m.Life, m.Nonce = e.Life, e.Nonce
+	case rejoin || e.Life != m.Life:
+		return false
+	}
+	m.Wish = max(m.Wish, e.Renew)
+	return true
+}
+
+// genuine drops the votes that show a signature which the receiver never made.
+func genuine(votes []vote, m memory) []vote {
+	var checks []protocol.Check
+	places := make([]int, len(votes))
+	known := map[Observation]int{}
+	for i, v := range votes {
+		if v.Finding == Lapsed || m.vouches(v.id, v.Observation) {
+			continue
+		}
+		if places[i] = known[*v.Observation]; places[i] == 0 {
+			checks = append(checks, v.check(v.id))
+			places[i], known[*v.Observation] = len(checks), len(checks)
+		}
+	}
+	valid, kept := protocol.VerifyEach(checks), votes[:0]
+	for i, v := range votes {
+		if places[i] == 0 || valid[places[i]-1] {
+			kept = append(kept, v)
+		}
+	}
+	return kept
+}
+
+// add counts a member's first observation of a payment, and returns the verdict if that decides it.
+func (c *count) add(v vote) (*tally, *protocol.Verdict) {
+	t, member := c.tallies[v.id], uint64(1)<<v.member
+	if t == nil {
+		t = &tally{id: v.id, Evidence: *v.Observation}
+	}
+	side := &t.No
+	if v.Finding == Accepted {
+		side = &t.Yes
+	}
+	decides := bits.OnesCount64(*side) == c.committee.F()
+	switch {
+	case (t.Yes|t.No)&member != 0:
+		return nil, nil
+	case decides:
+		c.close(v.id)
+		verdict := v.Verdict(v.id)
+		return nil, &verdict
+	case c.Members[v.member].Open >= maxOpen:
+		return nil, nil
+	}
+	if v.Finding != Lapsed && t.Yes == 0 {
+		t.Evidence = *v.Observation
+	}
+	*side |= member
+	c.tallies[v.id] = t
+	c.Members[v.member].Open++
+	return t, nil
+}
+
+func (c *count) close(id protocol.PaymentID) {
+	if t := c.tallies[id]; t != nil {
+		for set := t.Yes | t.No; set != 0; set &= set - 1 {
+			c.Members[bits.TrailingZeros64(set)].Open--
+		}
+		delete(c.tallies, id)
+	}
+}
+
+// turn makes a page the next in the archive.
+func (c *count) turn(p *page) *page {
+	c.Pages++
+	p.Number, p.Previous = c.Pages, c.Last
+	c.Last = p.digest()
+	return p
+}

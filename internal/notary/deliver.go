@@ -1,0 +1,302 @@
+package notary
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/notary/store"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
+)
+
+const (
+	// backupEvery is how often a backup pushes what it has gathered. Each push wakes a ledger.
+	backupEvery = 200 * time.Millisecond
+	// pageLinger keeps a page in memory after its last use, and maxCached bounds how many.
+	pageLinger = 2 * time.Second
+	maxCached  = 1024
+	// loadCost is the quota taken by reading a page from disk.
+	loadCost = 10
+	// A member that is more than quietPages behind with its endorsements is given no duty.
+	quietPages = 3
+	// maxAhead is how far ahead of this member's archive endorsements are kept.
+	maxAhead = 64
+)
+
+// A duty is a member's part in pushing a page to the ledgers.
+type duty uint8
+
+const (
+	offDuty duty = iota
+	backup
+	prompt
+)
+
+// An order is one verdict that one node should get.
+type order struct {
+	to   string
+	line int
+	lazy bool
+}
+
+type leader struct {
+	name string
+	term uint64
+}
+
+// deliveries is the part of a seat that gets verdicts sealed and sent.
+type deliveries struct {
+	pages      map[uint64]*page
+	early      map[uint64]votes // For pages that this member has yet to reach.
+	endorsed   []uint64         // The last page that each member endorsed.
+	ordered    []*page          // Those with orders.
+	nextBackup protocol.Instant
+}
+
+func newDeliveries(members int) deliveries {
+	return deliveries{pages: map[uint64]*page{}, early: map[uint64]votes{}, endorsed: make([]uint64, members)}
+}
+
+func (n *Core) watchVerdicts(from string, term uint64) {
+	if m := n.network.Member(from); m != nil && m.Role == config.Replica && term >= n.leaders[m.Ledger].term {
+		n.leaders[m.Ledger] = leader{from, term}
+	}
+}
+
+func (n *Core) knownLedgers(hints []string) (ledgers []string) {
+	for _, id := range hints[:min(len(hints), maxRecipients)] {
+		if l := n.network.Ledger(id); l != nil {
+			ledgers = remember(ledgers, l.ID)
+		}
+	}
+	return ledgers
+}
+
+// What lookUp returns in place of a line.
+const (
+	unknown    = -1 // The payment has no verdict.
+	outOfQuota = -2
+)
+
+// lookUp finds a verdict in the archive.
+func (s *seat) lookUp(caller string, id protocol.PaymentID, deadline protocol.Instant) (*page, int) {
+	number := s.archive.find(id, deadline)
+	if number == 0 {
+		return nil, unknown
+	}
+	pg := s.page(caller, number)
+	if pg == nil {
+		return nil, outOfQuota
+	}
+	return pg, slices.IndexFunc(pg.Lines, func(l line) bool { return l.Verdict.Payment == id })
+}
+
+func (s *seat) page(caller string, number uint64) *page {
+	pg := s.pages[number]
+	if pg == nil && s.allow(caller, loadCost) {
+		if pg = s.archive.load(number); pg != nil {
+			pg.votes = make(votes, len(s.names))
+			s.cache(pg)
+		}
+	}
+	if pg != nil {
+		pg.used = s.clock
+	}
+	return pg
+}
+
+func (s *seat) cache(pg *page) {
+	if len(s.pages) >= maxCached {
+		s.evict(s.clock)
+	}
+	pg.used, s.pages[pg.Number] = s.clock, pg
+}
+
+// evict drops the pages last used before a time. Whoever was waiting on one asks again.
+func (s *seat) evict(before protocol.Instant) {
+	maps.DeleteFunc(s.pages, func(_ uint64, pg *page) bool { return pg.used <= before })
+}
+
+// endorse signs the ordinary seal of a page that the log has just decided.
+func (s *seat) endorse(pg *page) {
+	if pg.votes = s.early[pg.Number]; pg.votes == nil {
+		pg.votes = make(votes, len(s.names))
+	}
+	s.cache(pg)
+	if !s.joined {
+		return // These are old news, and it has not caught up.
+	}
+	s.broadcast(s.ownEndorsement(pg, false))
+	var active []int
+	for member, last := range s.endorsed {
+		if member == s.me || last+quietPages >= pg.Number {
+			active = append(active, member)
+		}
+	}
+	first := pick(active, pg.Seal.Root[:8])
+	if first == s.me {
+		pg.duty = prompt
+	} else if pick(slices.DeleteFunc(active, func(m int) bool { return m == first }), pg.Seal.Root[8:]) == s.me {
+		pg.duty = backup
+	}
+}
+
+func pick(members []int, random []byte) int {
+	return members[binary.BigEndian.Uint64(random)%uint64(len(members))]
+}
+
+func (s *seat) ownEndorsement(pg *page, reply bool) *Endorsement {
+	if pg.votes[s.me] == nil {
+		signature := s.key.Sign(pg.Seal.Statement())
+		pg.votes[s.me] = &signature
+	}
+	return &Endorsement{s.within, pg.Number, *pg.votes[s.me], reply}
+}
+
+func (s *seat) endorsement(from int, m *Endorsement) {
+	s.endorsed[from] = max(s.endorsed[from], min(m.Page, s.count.Pages+1))
+	if m.Page > s.count.Pages && m.Page <= s.count.Pages+maxAhead {
+		if s.early[m.Page] == nil {
+			s.early[m.Page] = make(votes, len(s.names))
+		}
+		s.early[m.Page][from] = &m.Signature
+		return
+	}
+	pg := s.pages[m.Page]
+	if m.Reply {
+		pg = s.page(s.names[from], m.Page)
+	}
+	if pg == nil || pg.Seal.Unanimous {
+		return
+	}
+	pg.votes[from] = &m.Signature
+	if m.Reply && s.joined {
+		s.out.Send(s.names[from], s.ownEndorsement(pg, false))
+	}
+}
+
+// assemble makes a page's seal if it has the votes. Only a member that has
+// someone to send it to goes to the cost of checking them.
+func (s *seat) assemble(pg *page) {
+	list := pg.votes.list()
+	for len(list) >= s.committee.Quorum() {
+		seal := pg.Seal
+		seal.Votes = list[:s.committee.Quorum()]
+		statement, checks := seal.Statement(), make([]protocol.Check, len(seal.Votes))
+		for i, v := range seal.Votes {
+			checks[i] = protocol.Check{Key: s.committee.Members[v.Member], Hash: statement, Signature: v.Signature}
+		}
+		bad := slices.Index(protocol.VerifyEach(checks), false)
+		if bad < 0 {
+			pg.seal = &seal
+			s.disk.Write(store.Change{Key: store.Seals.Key(s.id, pg.Number), Value: wire.Encode(&seal)})
+			return
+		}
+		pg.votes[list[bad].Member], list = nil, slices.Delete(list, bad, bad+1)
+	}
+}
+
+// settle tells those who are waiting that a payment has its verdict.
+func (s *seat) settle(p *payment, pg *page, line int) {
+	if p.page != nil {
+		return
+	}
+	p.page, p.line = pg, line
+	s.pushOnDuty(pg, line, p.ledgers)
+	for _, asker := range p.askers {
+		s.order(pg, order{to: asker, line: line})
+	}
+}
+
+func (s *seat) pushOnDuty(pg *page, line int, ledgers []string) {
+	if pg.duty != offDuty {
+		s.push(pg, line, ledgers, pg.duty == backup)
+	}
+}
+
+// push orders a verdict for each ledger's leader, or for all its replicas if none is known.
+func (s *seat) push(pg *page, line int, ledgers []string, lazy bool) {
+	for _, id := range ledgers {
+		if l, ok := s.leaders[id]; ok {
+			s.order(pg, order{l.name, line, lazy})
+			continue
+		}
+		for _, replica := range s.network.Ledger(id).Replicas {
+			s.order(pg, order{replica, line, lazy})
+		}
+	}
+}
+
+func (s *seat) order(pg *page, o order) {
+	if pg == nil || len(pg.orders) >= maxPage*maxRecipients {
+		return
+	}
+	if len(pg.orders) == 0 {
+		s.ordered = append(s.ordered, pg)
+	}
+	pg.orders = append(pg.orders, o)
+}
+
+// deliver sends what has been ordered and has a seal, in one message for each page and node.
+func (s *seat) deliver(chores bool) {
+	backups := len(s.ordered) > 0 && s.due(s.nextBackup)
+	s.ordered = slices.DeleteFunc(s.ordered, func(pg *page) bool {
+		if !backups && !slices.ContainsFunc(pg.orders, func(o order) bool { return !o.lazy }) {
+			return false
+		}
+		if pg.seal == nil && !s.solicit(pg, chores) {
+			return len(pg.orders) == 0
+		}
+		s.send(pg)
+		return true
+	})
+	if backups {
+		s.nextBackup = s.clock.Add(backupEvery)
+	}
+	if len(s.ordered) > 0 {
+		s.wakeAt(s.nextBackup)
+	}
+	if chores {
+		s.evict(s.clock.Add(-pageLinger))
+		maps.DeleteFunc(s.early, func(number uint64, _ votes) bool { return number <= s.count.Pages })
+	}
+}
+
+// solicit reports whether the page's seal can be had now. It asks for the
+// votes of an old page at once, and for those of a new one when they are overdue.
+func (s *seat) solicit(pg *page, chores bool) bool {
+	if s.assemble(pg); pg.seal != nil {
+		return true
+	}
+	switch {
+	case s.pages[pg.Number] != pg:
+		pg.orders = nil
+	case s.joined && (pg.votes[s.me] == nil || chores && s.clock.Sub(pg.used) > choreEvery):
+		s.broadcast(s.ownEndorsement(pg, true))
+		s.assemble(pg)
+	}
+	return pg.seal != nil
+}
+
+func (s *seat) send(pg *page) {
+	messages := map[string]*protocol.Verdicts{}
+	paths := make([][]protocol.Hash, len(pg.Lines))
+	for _, o := range pg.orders {
+		m := messages[o.to]
+		if m == nil {
+			m = &protocol.Verdicts{Seal: *pg.seal}
+			messages[o.to] = m
+			s.out.Send(o.to, m)
+		}
+		if paths[o.line] == nil {
+			paths[o.line] = pg.tree.Path(o.line)
+		}
+		if len(m.Proven) < 2*maxPage {
+			m.Proven = append(m.Proven, protocol.Proven{Verdict: pg.Lines[o.line].Verdict, Path: paths[o.line]})
+		}
+	}
+	pg.orders = nil
+}

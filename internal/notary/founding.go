@@ -1,0 +1,177 @@
+package notary
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/protocol"
+)
+
+const (
+	defaultSeats = 16
+	// A pledge holds a seat for pledgeFor, and one caller can hold only a few.
+	pledgeFor        = 3 * time.Second
+	pledgesPerCaller = 2
+	// foundingCost is the quota taken by a message that may need every member's signature checked.
+	foundingCost = 100
+)
+
+// A pledge is a committee that this notary has signed for, but not yet every member.
+type pledge struct {
+	id      protocol.CommitteeID
+	caller  string
+	expires protocol.Instant
+	votes   votes
+}
+
+// votes holds at most one signature for each member of a committee.
+type votes []*protocol.Signature
+
+func (v votes) list() (list []protocol.Vote) {
+	for member, signature := range v {
+		if signature != nil {
+			list = append(list, protocol.Vote{Member: member, Signature: *signature})
+		}
+	}
+	return list
+}
+
+// names returns the members' names, if this notary is one and all are notaries.
+func (n *Core) names(c *protocol.Committee) (names []string) {
+	if !c.Valid() || !slices.Contains(c.Members, n.key.Public()) {
+		return nil
+	}
+	for _, key := range c.Members {
+		member := n.network.Holder(key)
+		if member == nil || member.Role != config.Notary {
+			return nil
+		}
+		names = append(names, member.Name)
+	}
+	return names
+}
+
+func (n *Core) willing() bool { return len(n.seats)+len(n.pledges) < n.maxSeats }
+
+// found answers a request to start a committee.
+func (n *Core) found(caller string, c protocol.Committee) {
+	names := n.names(&c)
+	if names == nil || !n.allow(caller, foundingCost) {
+		return
+	}
+	if n.seat(c.ID()) != nil {
+		n.out.Send(caller, n.charters())
+	} else if p := n.pledge(caller, c); p != nil {
+		n.signFounding(p, c, names)
+	}
+}
+
+// pledge returns this notary's pledge to a committee, making one if its limits allow.
+func (n *Core) pledge(caller string, c protocol.Committee) *pledge {
+	id, held := c.ID(), 0
+	for _, p := range n.pledges {
+		if p.id == id {
+			return p
+		} else if p.caller == caller {
+			held++
+		}
+	}
+	twin := slices.ContainsFunc(n.seats, func(s *seat) bool { return slices.Equal(s.committee.Members, c.Members) })
+	if twin || held >= pledgesPerCaller || !n.willing() {
+		return nil
+	}
+	p := &pledge{id: id, caller: caller, expires: n.clock.Add(pledgeFor), votes: make(votes, len(c.Members))}
+	n.pledges = append(n.pledges, p)
+	return p
+}
+
+func (n *Core) signFounding(p *pledge, c protocol.Committee, names []string) {
+	own := protocol.Vote{Member: slices.Index(names, n.name), Signature: n.key.Sign(p.id.Founding())}
+	p.votes[own.Member] = &own.Signature
+	for _, name := range names {
+		if name != n.name {
+			n.out.Send(name, &Founding{c, []protocol.Vote{own}})
+		}
+	}
+	n.sit(c, p.votes.list())
+}
+
+func (n *Core) founding(from string, m *Founding) {
+	c, id, names := m.Committee, m.Committee.ID(), n.names(&m.Committee)
+	switch s := n.seat(id); {
+	case !slices.Contains(names, from) || !n.allow(from, foundingCost):
+	case s != nil && len(m.Founders) < len(names):
+		n.out.Send(from, &Founding{c, s.charter.Founders})
+	case s != nil || !c.Signed(id.Founding(), m.Founders, 1):
+	case len(m.Founders) == len(names):
+		n.sit(c, m.Founders)
+	default:
+		p := n.pledge(from, c)
+		if p == nil {
+			return
+		}
+		p.votes[m.Founders[0].Member] = &m.Founders[0].Signature
+		if p.votes[slices.Index(names, n.name)] == nil {
+			n.signFounding(p, c, names)
+		} else {
+			n.sit(c, p.votes.list())
+		}
+	}
+}
+
+// askAbout is how a notary that lost its disk finds its seats: the other
+// members' logs keep calling. It never decides alone that a committee is new,
+// for its log votes only once it is level with a quorum.
+func (n *Core) askAbout(member string, id protocol.CommitteeID) {
+	if len(n.seats) < n.maxSeats && n.allow(member, quotaRate/10) {
+		n.out.Send(member, &Stranger{Within{id}})
+	}
+}
+
+// sit takes a seat, if every member has signed.
+func (n *Core) sit(c protocol.Committee, founders []protocol.Vote) {
+	if len(founders) < len(c.Members) || len(n.seats) >= n.maxSeats {
+		return
+	}
+	s := openSeat(n, protocol.Charter{Committee: c, Founders: founders})
+	s.saveCharter()
+	n.seats = append(n.seats, s)
+	n.pledges = slices.DeleteFunc(n.pledges, func(p *pledge) bool { return p.id == s.id })
+	slog.Info("took a seat", "committee", s.id, "members", s.names)
+}
+
+func (n *Core) expirePledges() {
+	was := n.willing()
+	n.pledges = slices.DeleteFunc(n.pledges, func(p *pledge) bool { return p.expires <= n.clock })
+	if n.willing() != was {
+		n.announceCharters()
+	}
+}
+
+func (n *Core) watchCharters(name string) {
+	if !slices.Contains(n.watchers, name) {
+		n.watchers = append(n.watchers, name)
+	}
+	if n.allow(name, foundingCost) {
+		n.out.Send(name, n.charters())
+	}
+}
+
+func (n *Core) charters() *protocol.Charters {
+	m := &protocol.Charters{Willing: n.willing()}
+	for _, s := range n.seats {
+		if s.charter.Until != 0 {
+			m.Charters = append(m.Charters, s.charter)
+		}
+	}
+	return m
+}
+
+func (n *Core) announceCharters() {
+	m := n.charters()
+	for _, name := range n.watchers {
+		n.out.Send(name, m)
+	}
+}

@@ -1,0 +1,215 @@
+// Package notary decides atomic payments. A notary has a seat on each of several
+// committees. For each payment it makes one observation, the committee's log
+// puts the members' observations in order, and the first side to reach f+1 is
+// the verdict. docs/notary.md has the whole protocol.
+//
+// Core makes every decision. Package comet is the log and package store the disk.
+package notary
+
+import (
+	"slices"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/notary/store"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
+)
+
+// choreEvery is how often a notary repeats whatever may have been lost.
+const choreEvery = 250 * time.Millisecond
+
+// Core is a notary's state machine.
+type Core struct {
+	name     string
+	key      protocol.PrivateKey
+	network  *config.Directory
+	maxSeats int
+	disk     store.Store
+	openLog  OpenLog
+	nonce    protocol.Hash
+	out      node.Outbox
+
+	// now is the wall clock, and is only for deadlines and charters. Every wait
+	// is measured on clock, which follows it but never goes back.
+	now, clock protocol.Instant
+	nextChores protocol.Instant
+
+	seats    []*seat
+	pledges  []*pledge
+	watchers []string          // Of charters.
+	leaders  map[string]leader // By ledger.
+	quotas   map[string]*quota // By caller.
+
+	// What must wait for the sync under way, and for the one after it.
+	syncing, unsynced []func()
+}
+
+// synced is the result of the job that syncs the store.
+type synced struct{}
+
+// New returns the core of the configured notary, with the seats that its disk
+// remembers. The nonce must be one that this notary has never used.
+func New(c *config.Node, disk store.Store, openLog OpenLog, nonce protocol.Hash) *Core {
+	n := &Core{
+		name: c.Name, key: c.Key, network: c.Network, maxSeats: defaultSeats,
+		disk: disk, openLog: openLog, nonce: nonce, clock: 1,
+		leaders: map[string]leader{}, quotas: map[string]*quota{},
+	}
+	if c.Notary != nil {
+		n.maxSeats = c.Notary.MaxCommittees
+	}
+	disk.Scan([]byte{byte(store.Seats)}, func(row []byte) {
+		var charter protocol.Charter
+		mustDecode(row, &charter)
+		n.seats = append(n.seats, openSeat(n, charter))
+	})
+	return n
+}
+
+// Step implements node.Core.
+func (n *Core) Step(now protocol.Instant, from string, input any) {
+	n.advance(now)
+	switch m := input.(type) {
+	case node.Down:
+		n.down(from)
+	case synced:
+		done := n.syncing
+		n.syncing = nil
+		for _, then := range done {
+			then()
+		}
+	case *protocol.WatchCharters:
+		n.watchCharters(from)
+	case *protocol.Found:
+		n.found(from, m.Committee)
+	case *Founding:
+		n.founding(from, m)
+	case *protocol.WatchVerdicts:
+		n.watchVerdicts(from, m.Term)
+	case *protocol.Submit:
+		if s := n.seatFor(from, &m.Terms); s != nil {
+			s.submit(from, m)
+		}
+	case *protocol.Ask:
+		for i := range m.Payments[:min(len(m.Payments), protocol.MaxAsk)] {
+			if s := n.seatFor(from, &m.Payments[i]); s != nil {
+				s.ask(from, &m.Payments[i])
+			}
+		}
+	case interface{ within() protocol.CommitteeID }:
+		if s := n.seat(m.within()); s != nil {
+			s.step(from, input)
+		} else if _, ok := m.(*Packet); ok && n.network.Is(from, config.Notary) {
+			n.askAbout(from, m.within())
+		}
+	}
+}
+
+// Ready implements node.Core.
+func (n *Core) Ready(now protocol.Instant) node.Effects {
+	n.advance(now)
+	chores := n.due(n.nextChores)
+	if chores {
+		n.nextChores = n.clock.Add(choreEvery)
+		n.wakeAt(n.nextChores)
+		n.expirePledges()
+	}
+	for _, s := range n.seats {
+		s.ready(chores)
+	}
+	if n.syncing == nil && n.unsynced != nil {
+		n.syncing, n.unsynced = n.unsynced, nil
+		n.out.Do(func() (any, error) { return synced{}, n.disk.Sync() })
+	}
+	effects := n.out.Take()
+	if err := n.disk.Err(); err != nil {
+		// A verdict that could not be read looked like none, so nothing of this round may leave.
+		return node.Effects{Jobs: []node.Job{func() (any, error) { return nil, err }}}
+	}
+	return effects
+}
+
+func (n *Core) advance(now protocol.Instant) {
+	if n.now != 0 && now > n.now {
+		n.clock += now - n.now
+	}
+	n.now = now
+}
+
+// due reports whether clock has reached t, and if not asks for a round then.
+func (n *Core) due(t protocol.Instant) bool {
+	if t > n.clock {
+		n.wakeAt(t)
+	}
+	return t <= n.clock
+}
+
+func (n *Core) wakeAt(t protocol.Instant) {
+	if t != 0 {
+		n.out.WakeAt(n.now + t - n.clock)
+	}
+}
+
+// afterSync runs then once all that has been written is durable.
+func (n *Core) afterSync(then func()) { n.unsynced = append(n.unsynced, then) }
+
+func (n *Core) seat(id protocol.CommitteeID) *seat {
+	for _, s := range n.seats {
+		if s.id == id {
+			return s
+		}
+	}
+	return nil
+}
+
+// seatFor returns the seat that decides a payment, if the caller has quota left.
+func (n *Core) seatFor(caller string, terms *protocol.Terms) *seat {
+	if !terms.Valid() || !n.allow(caller, 1) {
+		return nil
+	}
+	return n.seat(terms.Committee)
+}
+
+func (n *Core) down(name string) {
+	n.watchers = slices.DeleteFunc(n.watchers, func(w string) bool { return w == name })
+	if m := n.network.Member(name); m != nil && n.leaders[m.Ledger].name == name {
+		delete(n.leaders, m.Ledger)
+	}
+}
+
+// A quota is a token bucket. One token buys one payment's worth of work.
+type quota struct {
+	spent int64
+	at    protocol.Instant
+}
+
+const (
+	quotaRate  = 10_000 // Tokens a second: more than any one wallet or ledger needs.
+	quotaBurst = 50_000 // Room for a ledger that finds a backlog of deadlines.
+)
+
+// allow charges a caller. Beyond its quota it is ignored, and will ask again.
+func (n *Core) allow(caller string, tokens int) bool {
+	q := n.quotas[caller]
+	if q == nil {
+		q = new(quota)
+		n.quotas[caller] = q
+	}
+	if earned := int64(n.clock.Sub(q.at) / (time.Second / quotaRate)); earned > 0 {
+		q.spent, q.at = max(q.spent-earned, 0), n.clock
+	}
+	if q.spent+int64(tokens) > quotaBurst {
+		return false
+	}
+	q.spent += int64(tokens)
+	return true
+}
+
+// mustDecode is for what this notary stored itself, under the store's checksums.
+func mustDecode(row []byte, v wire.Value) {
+	if err := wire.Decode(row, v); err != nil {
+		panic(err)
+	}
+}

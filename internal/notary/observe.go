@@ -1,0 +1,323 @@
+package notary
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"example.com/relay/internal/notary/store"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
+)
+
+const (
+	// askEarly is how long before its deadline a question starts a payment off.
+	// It allows for the asker's clock.
+	askEarly = 2 * time.Second
+	// maxPayments bounds the payments in memory. It is reached only while the log is stalled.
+	maxPayments = 1 << 19
+	// maxRecipients bounds the ledgers, and the askers, that one payment remembers.
+	maxRecipients = 16
+	// linger keeps a decided payment in memory for the messages that are still on their way.
+	linger = time.Second
+
+	entryGap      = 10 * time.Millisecond // The least time between a member's entries.
+	maxEntry      = 1024                  // The observations in one.
+	republishWait = time.Second
+
+	never protocol.Instant = math.MaxInt64
+)
+
+// A stage is how far a member's one observation of a payment has got.
+type stage uint8
+
+const (
+	waiting stage = iota // For the receiver or the deadline.
+	held                 // Made, but only in memory.
+	written              // On its way to the disk.
+	saved                // Durable, and so safe to show.
+	counted              // In the log's tally.
+	filed                // The log has the verdict.
+)
+
+// A payment is one that this member is working on, or lately was.
+type payment struct {
+	id          protocol.PaymentID
+	observation Observation // While waiting, just the terms.
+	stage       stage
+	stored      bool             // The observation has a row.
+	due         protocol.Instant // When to publish the observation, or, once filed, to forget the payment.
+	published   uint64           // The log's height when it last was published.
+
+	submitted bool // The receiver's wallet has been heard from.
+	ledgers   []string
+	askers    []string
+	page      *page // Where the verdict is, once there is one.
+	line      int
+}
+
+// A claim says that the receiver signed. Claims are checked a round at a time.
+type claim struct {
+	Observation
+	id      protocol.PaymentID
+	from    string
+	at      protocol.Instant
+	ledgers []string
+}
+
+// recall takes up the observations that the disk holds.
+func (s *seat) recall() {
+	s.disk.Scan(store.Observations.Key(s.id), func(row []byte) {
+		p := &payment{stage: saved, stored: true}
+		mustDecode(row, &p.observation)
+		if p.id = p.observation.Payment(s.id); s.archive.find(p.id, p.observation.Deadline) != 0 {
+			s.disk.Write(s.row(p, nil))
+			return
+		}
+		s.payments[p.id] = p
+		s.publishAfter(p, 0)
+	})
+}
+
+func (s *seat) row(p *payment, value []byte) store.Change {
+	return store.Change{Key: s.archive.key(store.Observations, p.id, p.observation.Deadline), Value: value}
+}
+
+// track returns a new payment, or nil if there is no room. The caller has seen that it has no verdict.
+func (s *seat) track(id protocol.PaymentID, terms Observation) *payment {
+	if len(s.payments) >= maxPayments {
+		return nil
+	}
+	p := &payment{id: id, observation: terms.lapsed(), due: never}
+	s.payments[id] = p
+	return p
+}
+
+func (s *seat) submit(from string, m *protocol.Submit) {
+	finding := Declined
+	if m.Accept {
+		finding = Accepted
+	}
+	s.claims = append(s.claims, &claim{
+		Observation: Observe(&m.Terms, finding, m.Signature), id: m.Terms.ID(),
+		from: from, at: s.now, ledgers: s.knownLedgers(m.Ledgers),
+	})
+}
+
+func (s *seat) ask(from string, terms *protocol.Terms) {
+	id := terms.ID()
+	p := s.payments[id]
+	if p == nil {
+		if pg, line := s.lookUp(from, id, terms.Deadline); pg != nil {
+			s.order(pg, order{to: from, line: line})
+			return
+		} else if line == unknown && terms.Deadline.Sub(s.now) <= askEarly {
+			p = s.await(id, Observe(terms, Lapsed, protocol.Signature{}))
+		}
+	}
+	switch {
+	case p == nil:
+	case p.page != nil:
+		s.order(p.page, order{to: from, line: p.line})
+	default:
+		p.askers = remember(p.askers, from)
+	}
+}
+
+// await tracks a payment that will lapse unless its receiver is heard from.
+func (s *seat) await(id protocol.PaymentID, terms Observation) *payment {
+	p := s.track(id, terms)
+	if p != nil {
+		s.deadlines.Add(max(terms.Deadline, 0)+1, p)
+	}
+	return p
+}
+
+func remember(names []string, more ...string) []string {
+	for _, name := range more {
+		if len(names) < maxRecipients && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// vouches implements memory.
+func (s *seat) vouches(id protocol.PaymentID, o *Observation) bool {
+	if p := s.payments[id]; p != nil && p.observation == *o {
+		return true
+	}
+	t := s.count.tallies[id]
+	return t != nil && t.Evidence == *o
+}
+
+// filed implements memory. After a restart or half a snapshot the archive is ahead of the count.
+func (s *seat) filed(id protocol.PaymentID, deadline protocol.Instant, pages uint64) bool {
+	if p := s.payments[id]; p != nil {
+		return p.stage == filed
+	}
+	number := s.archive.find(id, deadline)
+	return number != 0 && number <= pages
+}
+
+func (s *seat) checkClaims() {
+	votes := make([]vote, len(s.claims))
+	for i, c := range s.claims {
+		votes[i] = vote{i, c.id, &c.Observation}
+	}
+	for _, v := range genuine(votes, s) {
+		s.accept(s.claims[v.member])
+	}
+	s.claims = nil
+}
+
+// accept acts on a claim that is genuine.
+func (s *seat) accept(c *claim) {
+	p := s.payments[c.id]
+	if p == nil {
+		if pg, line := s.lookUp(c.from, c.id, c.Deadline); line != unknown {
+			s.push(pg, line, c.ledgers, false)
+			return
+		}
+		if p = s.track(c.id, c.Observation); p == nil {
+			return
+		}
+	}
+	if p.page != nil && p.submitted {
+		s.push(p.page, p.line, c.ledgers, false) // The wallet is still waiting, so someone has failed it.
+	} else if p.page != nil && p.ledgers == nil {
+		s.pushOnDuty(p.page, p.line, c.ledgers)
+	}
+	p.submitted, p.ledgers = true, remember(p.ledgers, c.ledgers...)
+	s.observe(p, c.Observation, c.at)
+}
+
+// observe makes the member's observation, if it has none, from what it held at a time.
+func (s *seat) observe(p *payment, evidence Observation, at protocol.Instant) {
+	if p.stage != waiting {
+		return
+	}
+	if at <= evidence.Deadline || evidence.Finding == Declined {
+		p.observation = evidence
+	}
+	p.stage, s.unsaved = held, append(s.unsaved, p)
+	s.publishAfter(p, 0)
+}
+
+// notice acts on observations in the log. Every member takes up a payment that
+// any has observed, or its tally could stay open for good.
+func (s *seat) notice(t *tally) {
+	p := s.payments[t.id]
+	if p == nil && s.archive.find(t.id, t.Evidence.Deadline) == 0 {
+		p = s.await(t.id, t.Evidence)
+	}
+	switch me := uint64(1) << s.me; {
+	case p == nil:
+	case t.Yes&me != 0:
+		// The log's word is final, even if this is from a life that the disk has forgotten.
+		if p.stage = counted; p.observation.Finding != Accepted {
+			p.observation = t.Evidence
+		}
+	case t.No&me != 0:
+		if p.stage = counted; p.observation.Finding == Accepted {
+			p.observation = p.observation.lapsed()
+		}
+	case t.Evidence.Finding != Lapsed:
+		s.observe(p, t.Evidence, s.now)
+	}
+}
+
+func (s *seat) fireTimers() {
+	for p := range s.deadlines.Due(s.now) {
+		s.observe(p, p.observation, s.now)
+	}
+	for p := range s.timers.Due(s.clock) {
+		switch {
+		case p.due > s.clock:
+		case p.stage == filed:
+			delete(s.payments, p.id)
+		case p.stage == saved:
+			p.due, s.outgoing = never, append(s.outgoing, p)
+		}
+	}
+}
+
+// publishAfter sets when the observation goes into the log, if it is still needed then.
+func (s *seat) publishAfter(p *payment, wait time.Duration) {
+	if p.stage < counted {
+		p.due = s.clock.Add(wait)
+		s.timers.Add(p.due, p)
+	}
+}
+
+// saveObservations makes them durable before anyone sees them, or a member
+// that restarted could observe one payment both ways.
+func (s *seat) saveObservations() {
+	if len(s.unsaved) == 0 || !s.observing() {
+		return
+	}
+	batch := slices.DeleteFunc(s.unsaved, func(p *payment) bool { return p.stage != held })
+	s.unsaved = nil
+	changes := make([]store.Change, len(batch))
+	for i, p := range batch {
+		p.stage, p.stored, changes[i] = written, true, s.row(p, wire.Encode(&p.observation))
+	}
+	s.disk.Write(changes...)
+	s.afterSync(func() {
+		for _, p := range batch {
+			if p.stage = max(p.stage, saved); p.due <= s.clock {
+				s.publishAfter(p, 0)
+			}
+		}
+	})
+}
+
+// publish sends the log whatever is due.
+func (s *seat) publish(chores bool) {
+	e := &Entry{Life: s.count.Members[s.me].Life}
+	if chores {
+		e.Renew = s.wish()
+	}
+	if e.Renew == 0 && (len(s.outgoing) == 0 || !s.due(s.nextEntry)) {
+		return
+	}
+	for _, p := range s.outgoing {
+		if p.stage != saved {
+			continue
+		}
+		// Until the log moves, the last copy is still in line.
+		if p.published < s.count.Height {
+			p.published, e.Observations = s.count.Height, append(e.Observations, p.observation)
+		}
+		s.publishAfter(p, republishWait)
+		if len(e.Observations) == maxEntry {
+			s.enter(e)
+			e = &Entry{Life: e.Life}
+		}
+	}
+	if e.Renew != 0 || len(e.Observations) > 0 {
+		s.enter(e)
+	}
+	s.outgoing, s.nextEntry = nil, s.clock.Add(entryGap)
+}
+
+// decided acts on a page that the log has added.
+func (s *seat) decided(pg *page) {
+	s.endorse(pg)
+	var rows []store.Change
+	for i, l := range pg.Lines {
+		p := s.payments[l.Verdict.Payment]
+		if p == nil {
+			if p = s.track(l.Verdict.Payment, Observation{Deadline: l.Deadline}); p == nil {
+				continue
+			}
+		}
+		if p.stored {
+			rows = append(rows, s.row(p, nil))
+		}
+		p.stage, p.stored, p.due = filed, false, s.clock.Add(linger)
+		s.timers.Add(p.due, p)
+		s.settle(p, pg, i)
+	}
+	s.disk.Write(rows...)
+}

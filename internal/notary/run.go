@@ -1,0 +1,66 @@
+package notary
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/notary/comet"
+	"example.com/relay/internal/notary/store"
+	"example.com/relay/internal/protocol"
+)
+
+// Run is a notary, until ctx ends or its disk fails.
+func Run(ctx context.Context, c *config.Node, w node.World) error {
+	dir := w.Disk.PathJoin(c.Resolve(c.Data), "store")
+	err := run(ctx, c, w, dir)
+	if !errors.Is(err, store.ErrCorrupt) {
+		return err
+	}
+	// The other members have all that matters, so a corrupt disk is no worse than an empty one.
+	aside := fmt.Sprintf("%s.corrupt.%d", dir, w.Now())
+	slog.Error("starting again from an empty store", "cause", err, "kept", aside)
+	if failed := w.Disk.Rename(dir, aside); failed != nil {
+		return errors.Join(err, failed)
+	}
+	return run(ctx, c, w, dir)
+}
+
+func run(parent context.Context, c *config.Node, w node.World, dir string) error {
+	ctx, stop := context.WithCancelCause(parent)
+	defer stop(nil)
+	disk, err := store.Open(w.Disk, dir, stop)
+	if err != nil {
+		return fmt.Errorf("opening %s: %w", dir, err)
+	}
+	defer disk.Close()
+
+	var logs sync.WaitGroup
+	shell := node.NewShell(c, w)
+	post := func(input any) { _ = shell.Post(ctx, input) } // It fails only when the node is stopping.
+	openLog := func(committee protocol.Committee, applied uint64) Log {
+		within := Within{committee.ID()}
+		log := comet.New(comet.Config{
+			Committee: committee, Key: c.Key, Store: disk, Applied: applied, Failed: stop,
+			Send:    func(to int, data []byte) { post(&Outgoing{Packet{within, data}, to}) },
+			Deliver: func(height uint64, entries [][]byte) { post(&Block{within, height, entries}) },
+			Pruned:  func() { post(&Pruned{within}) },
+		})
+		logs.Go(func() { log.Run(ctx) })
+		return log
+	}
+	var nonce protocol.Hash
+	rand.Read(nonce[:])
+
+	stop(shell.Run(ctx, New(c, disk, openLog, nonce)))
+	logs.Wait()
+	if parent.Err() != nil {
+		return nil
+	}
+	return context.Cause(ctx)
+}

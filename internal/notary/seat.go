@@ -1,0 +1,164 @@
+package notary
+
+import (
+	"log/slog"
+	"slices"
+
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
+)
+
+// A seat is this notary's part in one committee.
+type seat struct {
+	*Core
+	id        protocol.CommitteeID
+	within    Within
+	committee *protocol.Committee
+	names     []string // Of the members.
+	me        int
+	charter   protocol.Charter
+	renewals  []Renewal // The latest from each member.
+
+	log     Log
+	count   *count
+	archive archive
+	// A member is joined once the log has taken the entry that begins its
+	// present life, which shows that it has caught up.
+	joined  bool
+	greeted bool // It has asked to join.
+
+	payments  map[protocol.PaymentID]*payment
+	claims    []*claim              // From this round, yet to be checked.
+	unsaved   []*payment            // Observed, but not yet written.
+	outgoing  []*payment            // Due to go into the log.
+	deadlines node.Timers[*payment] // On the wall clock.
+	timers    node.Timers[*payment]
+	nextEntry protocol.Instant
+
+	deliveries
+}
+
+func openSeat(n *Core, charter protocol.Charter) *seat {
+	id := charter.Committee.ID()
+	s := &seat{
+		Core: n, id: id, within: Within{id}, charter: charter, committee: &charter.Committee,
+		archive: archive{n.disk, id}, payments: map[protocol.PaymentID]*payment{},
+	}
+	for _, key := range s.committee.Members {
+		name := "" // A member that has left the directory is simply never heard from.
+		if member := n.network.Holder(key); member != nil {
+			name = member.Name
+		}
+		s.names = append(s.names, name)
+	}
+	s.me = slices.Index(s.committee.Members, n.key.Public())
+	s.renewals = make([]Renewal, len(s.names))
+	s.deliveries = newDeliveries(len(s.names))
+	s.count = newCount(s.committee)
+	s.recall()
+	s.log = n.openLog(*s.committee, s.count.Height)
+	return s
+}
+
+func (s *seat) step(from string, input any) {
+	if from == "" {
+		s.fromLog(input)
+		return
+	}
+	member := slices.Index(s.names, from)
+	if member < 0 || member == s.me {
+		return
+	}
+	switch m := input.(type) {
+	case *Stranger:
+		if s.allow(from, foundingCost) {
+			s.out.Send(from, &Founding{*s.committee, s.charter.Founders})
+		}
+	case *Renewal:
+		if s.allow(from, foundingCost) {
+			s.renewal(member, m)
+		}
+	case *Packet:
+		s.log.Receive(member, m.Data)
+	case *Entry:
+		s.log.Offer(member, wire.Encode(m))
+	case *Endorsement:
+		s.endorsement(member, m)
+	}
+}
+
+func (s *seat) fromLog(input any) {
+	switch m := input.(type) {
+	case *Outgoing:
+		if m.To < 0 {
+			s.broadcast(&m.Packet)
+		} else {
+			s.out.Send(s.names[m.To], &m.Packet)
+		}
+	case *Block:
+		if m.Height == s.count.Height+1 {
+			s.apply(m.Entries)
+		}
+	}
+}
+
+// ready does the round's batched work. Claims come before deadlines, since
+// they were stamped when they arrived.
+func (s *seat) ready(chores bool) {
+	s.checkClaims()
+	s.fireTimers()
+	s.saveObservations()
+	if s.joined {
+		s.signCharter(chores)
+		s.publish(chores)
+	} else if chores || !s.greeted {
+		s.greeted = true
+		s.enter(&Entry{Life: s.count.Members[s.me].Life + 1, Nonce: s.nonce, Renew: s.wish()})
+	}
+	s.deliver(chores)
+	s.out.WakeAt(s.deadlines.Next())
+	s.wakeAt(s.timers.Next())
+}
+
+// apply counts the next block, and acts on what it decided.
+func (s *seat) apply(entries [][]byte) {
+	result := s.count.apply(entries, s)
+	s.checkStanding()
+	for _, p := range result.pages {
+		s.disk.Write(s.archive.file(p)...)
+		s.decided(p)
+	}
+	for _, t := range result.open {
+		s.notice(t)
+	}
+}
+
+func (s *seat) checkStanding() {
+	joined := s.count.Members[s.me].Nonce == s.nonce
+	if joined && !s.joined {
+		slog.Info("caught up", "committee", s.id, "height", s.count.Height)
+	}
+	s.joined = joined
+}
+
+// observing reports whether the member may make new observations.
+func (s *seat) observing() bool { return s.joined }
+
+// enter signs an entry and sends it on its way into the log.
+func (s *seat) enter(e *Entry) {
+	e.Within, e.Member, e.Seen = s.within, s.me, s.count.Height
+	e.Signature = s.key.Sign(e.Digest())
+	if s.disk.Err() == nil {
+		s.log.Offer(s.me, wire.Encode(e))
+		s.broadcast(e)
+	}
+}
+
+func (s *seat) broadcast(m wire.Value) {
+	for member, name := range s.names {
+		if member != s.me {
+			s.out.Send(name, m)
+		}
+	}
+}

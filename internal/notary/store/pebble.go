@@ -1,0 +1,164 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+var (
+	// ErrCorrupt says that the files are damaged, as opposed to out of reach.
+	ErrCorrupt = errors.New("the store is corrupt")
+	errClosed  = errors.New("the store is closed")
+)
+
+// Pebble is the Store of a real notary.
+type Pebble struct {
+	db     *pebble.DB
+	open   sync.RWMutex // Held to read by whoever is using db.
+	err    atomic.Pointer[error]
+	failed func(error)
+}
+
+// Open opens or creates a store. It will call failed at its first failure.
+func Open(disk vfs.FS, dir string, failed func(error)) (*Pebble, error) {
+	p := &Pebble{failed: failed}
+	options := &pebble.Options{
+		FS:                 disk,
+		Logger:             logger{},
+		FormatMajorVersion: pebble.FormatNewest,
+		CacheSize:          16 << 20,
+		MemTableSize:       16 << 20,
+		EventListener: &pebble.EventListener{
+			BackgroundError: p.fail,
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { p.fail(info.Details) },
+		},
+	}
+	for i := range options.Levels {
+		// Nearly every look-up is for a new payment, and nearly every byte is of a hash or signature.
+		options.Levels[i].FilterPolicy = bloom.FilterPolicy(10)
+		options.Levels[i].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	}
+	p.use(func() (err error) {
+		p.db, err = pebble.Open(dir, options)
+		return err
+	})
+	if err := p.Err(); err != nil {
+		p.Close()
+		return nil, err
+	}
+	return p, nil
+}
+
+func (p *Pebble) Get(key []byte) (value []byte) {
+	p.use(func() error {
+		found, closer, err := p.db.Get(key)
+		if errors.Is(err, pebble.ErrNotFound) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		value = bytes.Clone(found)
+		return closer.Close()
+	})
+	return value
+}
+
+func (p *Pebble) Scan(prefix []byte, visit func([]byte)) {
+	var values [][]byte
+	p.use(func() error {
+		rows, err := p.db.NewIter(&pebble.IterOptions{LowerBound: prefix})
+		if err != nil {
+			return err
+		}
+		for rows.First(); rows.Valid() && bytes.HasPrefix(rows.Key(), prefix); rows.Next() {
+			values = append(values, bytes.Clone(rows.Value()))
+		}
+		return rows.Close()
+	})
+	for _, value := range values {
+		visit(value)
+	}
+}
+
+func (p *Pebble) Write(changes ...Change) {
+	p.use(func() (err error) {
+		batch := p.db.NewBatch()
+		for _, c := range changes {
+			if c.Value == nil {
+				err = errors.Join(err, batch.Delete(c.Key, nil))
+			} else {
+				err = errors.Join(err, batch.Set(c.Key, c.Value, nil))
+			}
+		}
+		if err != nil {
+			return err
+		}
+		return errors.Join(batch.Commit(pebble.NoSync), batch.Close())
+	})
+}
+
+func (p *Pebble) Sync() error {
+	p.use(func() error { return p.db.LogData(nil, pebble.Sync) })
+	return p.Err()
+}
+
+func (p *Pebble) Err() error {
+	if err := p.err.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// Close may be called while others still use the store: for them it has failed.
+func (p *Pebble) Close() {
+	p.err.CompareAndSwap(nil, &errClosed)
+	p.open.Lock()
+	defer p.open.Unlock()
+	defer func() { _ = recover() }() // A store that has failed may fail again.
+	if p.db != nil {
+		_ = p.db.Close() // Whatever mattered was synced.
+	}
+}
+
+// use runs f unless the store has failed. Pebble reports a failed write by panicking.
+func (p *Pebble) use(f func() error) {
+	p.open.RLock()
+	defer p.open.RUnlock()
+	defer func() {
+		if cause := recover(); cause != nil {
+			p.fail(fmt.Errorf("%v", cause))
+		}
+	}()
+	if p.Err() == nil {
+		p.fail(f())
+	}
+}
+
+func (p *Pebble) fail(err error) {
+	if err == nil {
+		return
+	}
+	if pebble.IsCorruptionError(err) {
+		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+	} else {
+		err = fmt.Errorf("the disk failed: %w", err)
+	}
+	if p.err.CompareAndSwap(nil, &err) {
+		p.failed(err)
+	}
+}
+
+type logger struct{}
+
+func (logger) Infof(string, ...any)              {}
+func (logger) Errorf(format string, args ...any) { slog.Error(fmt.Sprintf(format, args...)) }
+func (logger) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }

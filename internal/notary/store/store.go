@@ -1,0 +1,120 @@
+// Package store is a notary's disk: one ordered table, shared by its seats and their logs.
+package store
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"example.com/relay/internal/protocol"
+)
+
+// A Store survives a crash as it was after some Write, no earlier than the last Sync.
+//
+// Its first failure is final: from then on it reads nothing, writes nothing, and
+// Err and Sync report the failure. Check one of them before acting on what was read.
+type Store interface {
+	Get(key []byte) []byte // Nil if there is none.
+	Scan(prefix []byte, visit func(value []byte))
+	Write(changes ...Change) // All or none.
+	Sync() error
+	Err() error
+}
+
+// A Change sets a key, or deletes it if Value is nil.
+type Change struct{ Key, Value []byte }
+
+// A Table is the first byte of a key.
+type Table byte
+
+const (
+	Seats        Table = 's' // The charter of each committee.
+	Observations Table = 'o' // This member's own, until the log has decided.
+	Pages        Table = 'p' // Verdicts, by page number.
+	Seals        Table = 'e' // Assembled seals, by page number.
+	Index        Table = 'i' // The page of each payment.
+	Checkpoints  Table = 'c' // The state of the count, by height.
+	Blocks       Table = 'b' // The log's recent blocks, by height.
+	Ends         Table = 'n' // The heights of the first and last of those.
+	Journal      Table = 'j' // What the engine has heard at its present height.
+	LastSigned   Table = 'l' // What it last signed.
+)
+
+// Key names a committee's row. Rows sort by their numbers.
+func (t Table) Key(committee protocol.CommitteeID, numbers ...uint64) []byte {
+	key := append(append(make([]byte, 0, 80), byte(t)), committee[:]...)
+	for _, n := range numbers {
+		key = binary.BigEndian.AppendUint64(key, n)
+	}
+	return key
+}
+
+// Memory is a Store for simulations.
+type Memory struct {
+	mu       sync.Mutex
+	rows     map[string][]byte
+	unsynced []Change // How to undo each change since the last Sync.
+}
+
+// NewMemory returns an empty store.
+func NewMemory() *Memory { return &Memory{rows: map[string][]byte{}} }
+
+// Synced returns a copy of what a power cut would leave.
+func (m *Memory) Synced() *Memory {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	left := &Memory{rows: maps.Clone(m.rows)}
+	for _, undo := range slices.Backward(m.unsynced) {
+		left.set(undo)
+	}
+	return left
+}
+
+func (m *Memory) Get(key []byte) []byte {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.rows[string(key)]
+}
+
+func (m *Memory) Scan(prefix []byte, visit func([]byte)) {
+	var keys []string
+	m.mu.Lock()
+	for key := range m.rows {
+		if strings.HasPrefix(key, string(prefix)) {
+			keys = append(keys, key)
+		}
+	}
+	m.mu.Unlock()
+	slices.Sort(keys)
+	for _, key := range keys {
+		visit(m.Get([]byte(key)))
+	}
+}
+
+func (m *Memory) Write(changes ...Change) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, c := range changes {
+		m.unsynced = append(m.unsynced, Change{c.Key, m.rows[string(c.Key)]})
+		m.set(c)
+	}
+}
+
+func (m *Memory) set(c Change) {
+	if c.Value == nil {
+		delete(m.rows, string(c.Key))
+	} else {
+		m.rows[string(c.Key)] = c.Value
+	}
+}
+
+func (m *Memory) Sync() error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.unsynced = nil
+	return nil
+}
+
+func (m *Memory) Err() error { return nil }
