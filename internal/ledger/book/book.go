@@ -1,0 +1,144 @@
+// Package book is a ledger's money rules: accounts, escrows, and the commands
+// that change them. It knows nothing of replication. The same batches, in the
+// same order, give the same book on every replica.
+package book
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/ledger/store"
+	"example.com/relay/internal/protocol"
+)
+
+// A Book has accounts and held escrows in memory, and settled escrows in its store.
+type Book struct {
+	// OnChange, if set, sees each escrow just after it changes, and must copy
+	// what it keeps. A party that is no account, such as the mint, has no Holders.
+	OnChange func(e *protocol.Escrow, payer, payee *Holders)
+	// OnCharter, if set, sees each charter that is adopted.
+	OnCharter func(*protocol.Charter)
+
+	ledger    string
+	genesis   *config.LedgerSettings
+	customers *Holders
+	store     *store.Store
+
+	now      protocol.Instant
+	cursor   uint64
+	issued   protocol.Amount
+	accounts map[string]*account // Customers appear when first used.
+	charters map[protocol.CommitteeID]*protocol.Charter
+	escrows  escrows
+	unsaved  unsaved
+}
+
+// Holders are the keys with authority over an account.
+type Holders struct{ Owner, Watcher protocol.PublicKey }
+
+// Include reports whether a key may read the account.
+func (h *Holders) Include(key protocol.PublicKey) bool {
+	return h != nil && (key == h.Owner || key == h.Watcher)
+}
+
+type account struct {
+	*Holders
+	available, held protocol.Amount
+	unsaved         bool
+}
+
+// New returns the book as of the store's last checkpoint, or else at genesis.
+func New(ledger string, genesis *config.LedgerSettings, s *store.Store) (*Book, error) {
+	b := &Book{
+		ledger: ledger, genesis: genesis, customers: &Holders{Owner: genesis.CustomerOwner}, store: s,
+		accounts: map[string]*account{}, charters: map[protocol.CommitteeID]*protocol.Charter{}, escrows: newEscrows(),
+	}
+	if err := b.found(); err != nil {
+		return nil, fmt.Errorf("the ledger's genesis: %w", err)
+	}
+	return b, b.load()
+}
+
+func (b *Book) found() error {
+	g, tooMuch := b.genesis, errors.New("balances must not be negative, and their sum must fit in 63 bits")
+	if g.Customers < 0 || g.CustomerBalance < 0 || g.Customers > 0 && int64(g.CustomerBalance) > math.MaxInt64/int64(g.Customers) {
+		return tooMuch
+	}
+	b.issued = g.CustomerBalance * protocol.Amount(g.Customers)
+	for _, a := range g.Accounts {
+		if !validAccount(a.Name) || b.Holders(a.Name) != nil {
+			return fmt.Errorf("account %q: the name must be unique, not %q, and made of letters, digits, - and _", a.Name, protocol.Mint)
+		}
+		holders := &Holders{Owner: a.Owner}
+		if a.Watcher != nil {
+			holders.Watcher = *a.Watcher
+		}
+		var ok bool
+		if b.issued, ok = b.issued.Plus(a.Balance); !ok {
+			return tooMuch
+		}
+		b.accounts[a.Name] = &account{Holders: holders, available: a.Balance}
+	}
+	return nil
+}
+
+func validAccount(name string) bool { return protocol.ValidName(name) && name != protocol.Mint }
+
+func (b *Book) isCustomer(name string) bool {
+	if name == "" || name[0] < '0' || name[0] > '9' || name[0] == '0' && len(name) > 1 {
+		return false
+	}
+	n, err := strconv.Atoi(name)
+	return err == nil && n < b.genesis.Customers
+}
+
+// Holders returns nil if there is no such account.
+func (b *Book) Holders(name string) *Holders {
+	if a := b.accounts[name]; a != nil {
+		return a.Holders
+	}
+	if b.isCustomer(name) {
+		return b.customers
+	}
+	return nil
+}
+
+// Balance returns zeros if there is no such account.
+func (b *Book) Balance(name string) protocol.Balance {
+	balance := protocol.Balance{Account: name}
+	if a := b.accounts[name]; a != nil {
+		balance.Available, balance.Held = a.available, a.held
+	} else if b.isCustomer(name) {
+		balance.Available = b.genesis.CustomerBalance
+	}
+	return balance
+}
+
+// adjust changes the balances of an account that exists. No sum can overflow,
+// because none is more than was issued.
+func (b *Book) adjust(name string, available, held protocol.Amount) {
+	a := b.accounts[name]
+	if a == nil {
+		a = &account{Holders: b.customers, available: b.genesis.CustomerBalance}
+		b.accounts[name] = a
+	}
+	a.available, a.held = a.available+available, a.held+held
+	if a.available < 0 || a.held < 0 {
+		panic(fmt.Sprintf("book: account %s has %d available and %d held", name, a.available, a.held))
+	}
+	if !a.unsaved {
+		a.unsaved, b.unsaved.accounts = true, append(b.unsaved.accounts, name)
+	}
+}
+
+// Now is the time in the log.
+func (b *Book) Now() protocol.Instant { return b.now }
+
+// Cursor is the place of the latest change.
+func (b *Book) Cursor() uint64 { return b.cursor }
+
+// Charter returns the latest adopted for a committee, or nil.
+func (b *Book) Charter(id protocol.CommitteeID) *protocol.Charter { return b.charters[id] }

@@ -1,0 +1,87 @@
+package book
+
+import (
+	"slices"
+
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
+)
+
+// Check makes the checks on a command that need no state. What passes is
+// bounded in size, except for Verdicts, and fit to be logged.
+func Check(command wire.Value) protocol.Refusal {
+	switch m := command.(type) {
+	case *protocol.Open:
+		return unless(validAccount(m.Account) && m.Owner != protocol.PublicKey{}, protocol.Malformed)
+	case *protocol.Transfer:
+		if !validSlot(m.Slot, m.Note) || !protocol.ValidName(m.Payee) || m.Payer == protocol.Mint && m.Payee == protocol.Mint {
+			return protocol.Malformed
+		}
+		return unless(m.Amount.Valid(), protocol.BadAmount)
+	case *protocol.Prepare:
+		switch {
+		case !validSlot(m.Slot, m.Note) || !validAccount(m.Payer) || !validAccount(m.Payee) || !validRoute(&m.Route):
+			return protocol.Malformed
+		case !m.Amount.Valid():
+			return protocol.BadAmount
+		}
+		return unless(m.Terms.Valid() && m.Expiry >= 0 && (m.Terms.Mode == protocol.Atomic) == (m.Expiry == 0), protocol.BadTerms)
+	case *protocol.Void:
+		return unless(validSlot(m.Slot, m.Note), protocol.Malformed)
+	case *protocol.Charter:
+		n := len(m.Committee.Members)
+		return unless(m.Committee.Valid() && len(m.Founders) <= n && len(m.Renewers) <= n, protocol.BadCertificate)
+	case *protocol.Verdicts:
+		return unless(len(m.Seal.Votes) <= protocol.MaxNotaries, protocol.BadCertificate)
+	case *protocol.Claim, *protocol.HandBack:
+		return protocol.OK
+	}
+	return protocol.Malformed
+}
+
+func unless(ok bool, refusal protocol.Refusal) protocol.Refusal {
+	if ok {
+		return protocol.OK
+	}
+	return refusal
+}
+
+func validSlot(s protocol.Slot, note []byte) bool {
+	return protocol.ValidName(s.Payer) && 0 <= s.Attempt && s.Attempt < protocol.MaxAttempts && len(note) <= protocol.MaxNote
+}
+
+func validRoute(r *protocol.Route) bool {
+	tooLong := func(letter []byte) bool { return len(letter) > protocol.MaxLetter }
+	return len(r.Origin) <= protocol.MaxName && len(r.Letters) <= protocol.MaxHops && !slices.ContainsFunc(r.Letters, tooLong)
+}
+
+// Size is at least the encoded size of a value that passed Check, and about what it takes in memory.
+func Size(v wire.Value) int {
+	const fixed, vote, hash = 640, 72, 32
+	switch m := v.(type) {
+	case *protocol.Transfer:
+		return fixed + len(m.Note)
+	case *protocol.Void:
+		return fixed + len(m.Note)
+	case *protocol.Prepare:
+		size := fixed + len(m.Note)
+		for _, letter := range m.Route.Letters {
+			size += len(letter)
+		}
+		return size
+	case *protocol.Escrow:
+		if m.Proof != nil {
+			return Size(&m.Prepare) + 2*hash + vote*len(m.Proof.Seal.Votes) + hash*len(m.Proof.Path)
+		}
+		return Size(&m.Prepare)
+	case *protocol.Charter:
+		return fixed + (hash+2*vote)*len(m.Committee.Members)
+	case *protocol.Verdicts:
+		size := fixed + vote*len(m.Seal.Votes)
+		for _, p := range m.Proven {
+			size += hash * (4 + len(p.Path))
+		}
+		return size
+	}
+	return fixed
+}

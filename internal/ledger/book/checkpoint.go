@@ -1,0 +1,106 @@
+package book
+
+import (
+	"encoding/binary"
+
+	"example.com/relay/internal/ledger/store"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
+)
+
+// The keys of the live state. Accounts sort, and so load, before the escrows that name them.
+const (
+	accountKey = 'a' // Name: a savedAccount.
+	charterKey = 'c' // Committee ID: its Charter.
+	escrowKey  = 'e' // Cursor: a held Escrow.
+	totalsKey  = 't' // The totals.
+)
+
+// unsaved is what has changed since the last checkpoint. Most escrows are
+// prepared and settled between two, and are never saved as held.
+type unsaved struct {
+	after    uint64 // The checkpoint's cursor.
+	accounts []string
+	charters []protocol.CommitteeID
+	released []uint64 // The cursors of escrows that it has as held.
+}
+
+type savedAccount struct {
+	Holders         *Holders // Nil for a customer.
+	Available, Held protocol.Amount
+}
+
+func (a *savedAccount) Code(c *wire.Coder) {
+	c.Fields(wire.Optional(&a.Holders), &a.Available, &a.Held)
+}
+func (h *Holders) Code(c *wire.Coder) { c.Fields(&h.Owner, &h.Watcher) }
+
+type totals struct{ *Book }
+
+func (t totals) Code(c *wire.Coder) { c.Fields(&t.now, &t.issued) }
+
+// Save returns the changes to live state since it was last called, for a checkpoint.
+func (b *Book) Save() []store.Pair {
+	pairs := []store.Pair{{Key: []byte{totalsKey}, Value: wire.Encode(totals{b})}}
+	cursorKey := func(cursor uint64) []byte { return binary.BigEndian.AppendUint64([]byte{escrowKey}, cursor) }
+	for _, name := range b.unsaved.accounts {
+		a := b.accounts[name]
+		saved := savedAccount{a.Holders, a.available, a.held}
+		if a.unsaved = false; a.Holders == b.customers {
+			saved.Holders = nil
+		}
+		pairs = append(pairs, store.Pair{Key: append([]byte{accountKey}, name...), Value: wire.Append(nil, &saved)})
+	}
+	for _, id := range b.unsaved.charters {
+		pairs = append(pairs, store.Pair{Key: append([]byte{charterKey}, id[:]...), Value: wire.Encode(b.charters[id])})
+	}
+	for _, cursor := range b.unsaved.released {
+		pairs = append(pairs, store.Pair{Key: cursorKey(cursor)})
+	}
+	for e := range b.Held(b.unsaved.after) {
+		pairs = append(pairs, store.Pair{Key: cursorKey(e.Cursor), Value: wire.Append(make([]byte, 0, Size(e)), e)})
+	}
+	b.unsaved = unsaved{after: b.cursor}
+	return pairs
+}
+
+func (b *Book) load() error {
+	b.cursor = b.store.Mark().Cursor
+	b.unsaved.after = b.cursor
+	for key, value := range b.store.Live {
+		if len(key) == 0 || !b.restore(key[0], key[1:], value) {
+			b.store.Corrupt("the live state does not decode")
+			break
+		}
+	}
+	if issued, available, held := b.Totals(); issued != available+held {
+		b.store.Corrupt("the balances do not add up to what was issued")
+	}
+	return b.store.Err()
+}
+
+func (b *Book) restore(kind byte, name, value []byte) bool {
+	switch kind {
+	case accountKey:
+		var saved savedAccount
+		err := wire.Decode(value, &saved)
+		if saved.Holders == nil {
+			saved.Holders = b.customers
+		}
+		b.accounts[string(name)] = &account{Holders: saved.Holders, available: saved.Available, held: saved.Held}
+		return err == nil
+	case charterKey:
+		charter := new(protocol.Charter)
+		err := wire.Decode(value, charter)
+		b.charters[charter.Committee.ID()] = charter
+		return err == nil
+	case escrowKey:
+		h := new(held)
+		if wire.Decode(value, &h.Escrow) != nil || b.accounts[h.Payer] == nil {
+			return false
+		}
+		b.escrows.add(h, b.accounts[h.Payer].Owner)
+		return true
+	}
+	return kind == totalsKey && wire.Decode(value, totals{b}) == nil
+}

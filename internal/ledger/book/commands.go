@@ -1,0 +1,264 @@
+package book
+
+import (
+	"slices"
+
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
+)
+
+// A Batch is what one log entry holds.
+type Batch struct {
+	Now      protocol.Instant
+	Commands []Command
+}
+
+func (b *Batch) Code(c *wire.Coder) { c.Fields(&b.Now, wire.List(&b.Commands)) }
+
+// A Command is a request that passed Check, with what the leader found out about
+// it. The leader has verified the signatures on every charter and verdict.
+type Command struct {
+	Caller   protocol.PublicKey
+	Operator bool
+	Verified bool // A claim's signature. The leader cannot verify it if it has yet to see the escrow.
+	Body     wire.Value
+}
+
+func (m *Command) Code(c *wire.Coder) {
+	c.Fields(&m.Caller, &m.Operator, &m.Verified, wire.Message(&m.Body))
+}
+
+// A Result is the answer to a command.
+type Result struct {
+	Refusal protocol.Refusal
+	Escrow  *protocol.Escrow // Or nil.
+}
+
+// maxSeats bounds the charters that name any one notary. Every member signs a
+// founding, so a notary that founds committees without end crowds out only itself.
+const maxSeats = 256
+
+// Advance moves the time in the log forward, and refunds what has expired by then.
+func (b *Book) Advance(now protocol.Instant) {
+	b.now = max(b.now, now)
+	for h := b.escrows.expiries.first(); h != nil && h.Expiry <= b.now; h = b.escrows.expiries.first() {
+		b.settle(h, protocol.Refunded, nil, nil)
+	}
+}
+
+// Apply carries out one command.
+func (b *Book) Apply(c *Command) Result {
+	switch m := c.Body.(type) {
+	case *protocol.Open:
+		return Result{Refusal: b.open(c, m)}
+	case *protocol.Transfer:
+		return b.transfer(c, m)
+	case *protocol.Prepare:
+		return b.prepare(c, m)
+	case *protocol.Void:
+		return b.void(c, m)
+	case *protocol.Claim:
+		return Result{Refusal: b.claim(c, m)}
+	case *protocol.HandBack:
+		return Result{Refusal: b.handBack(c, m)}
+	case *protocol.Charter:
+		return Result{Refusal: b.adopt(m)}
+	case *protocol.Verdicts:
+		b.decide(m)
+		return Result{}
+	}
+	return Result{Refusal: protocol.Malformed}
+}
+
+func (b *Book) open(c *Command, m *protocol.Open) protocol.Refusal {
+	holders := Holders{m.Owner, m.Watcher}
+	switch existing := b.Holders(m.Account); {
+	case !c.Operator:
+		return protocol.NotAuthorized
+	case existing != nil && *existing == holders:
+		return protocol.OK
+	case existing != nil:
+		return protocol.AccountExists
+	}
+	b.accounts[m.Account] = &account{Holders: &holders}
+	b.adjust(m.Account, 0, 0)
+	return protocol.OK
+}
+
+// slot makes the checks that come before filling any slot. If the slot is
+// already filled, the result has its escrow.
+func (b *Book) slot(c *Command, s protocol.Slot) (protocol.EscrowID, Result) {
+	switch payer := b.Holders(s.Payer); {
+	case s.Payer == protocol.Mint && c.Operator:
+	case payer == nil && s.Payer != protocol.Mint:
+		return protocol.EscrowID{}, Result{Refusal: protocol.UnknownAccount}
+	case payer == nil || payer.Owner != c.Caller:
+		return protocol.EscrowID{}, Result{Refusal: protocol.NotAuthorized}
+	}
+	id := s.On(b.ledger)
+	if e := b.Escrow(id, true); e != nil {
+		return id, Result{Escrow: e}
+	}
+	if s.Attempt > 0 {
+		s.Attempt--
+		if e := b.Escrow(s.On(b.ledger), false); e == nil || e.State != protocol.Refunded && e.State != protocol.Voided {
+			return id, Result{Refusal: protocol.AttemptOutOfOrder}
+		}
+	}
+	return id, Result{}
+}
+
+// repeat answers a command whose slot was already filled.
+func repeat(e *protocol.Escrow, m *protocol.Prepare) Result {
+	if e.Payee != m.Payee || e.Amount != m.Amount || e.Terms != m.Terms || e.Expiry != m.Expiry {
+		return Result{protocol.KeyReused, e}
+	}
+	return Result{protocol.OK, e}
+}
+
+func (b *Book) transfer(c *Command, t *protocol.Transfer) Result {
+	m := protocol.Prepare{Slot: t.Slot, Payee: t.Payee, Amount: t.Amount, Note: t.Note}
+	issuing, redeeming := m.Payer == protocol.Mint, m.Payee == protocol.Mint
+	id, slot := b.slot(c, m.Slot)
+	issued, fits := b.issued.Plus(m.Amount)
+	switch {
+	case slot.Escrow != nil:
+		return repeat(slot.Escrow, &m)
+	case slot.Refusal != protocol.OK:
+		return slot
+	case redeeming && !c.Operator:
+		return Result{Refusal: protocol.NotAuthorized}
+	case !redeeming && b.Holders(m.Payee) == nil:
+		return Result{Refusal: protocol.UnknownAccount}
+	case issuing && !fits:
+		return Result{Refusal: protocol.Overflow}
+	case !issuing && b.Balance(m.Payer).Available < m.Amount:
+		return Result{Refusal: protocol.InsufficientFunds}
+	}
+	if issuing {
+		b.issued = issued
+	} else {
+		b.adjust(m.Payer, -m.Amount, 0)
+	}
+	if redeeming {
+		b.issued -= m.Amount
+	} else {
+		b.adjust(m.Payee, m.Amount, 0)
+	}
+	return b.record(id, &m, protocol.Executed)
+}
+
+func (b *Book) void(c *Command, m *protocol.Void) Result {
+	id, slot := b.slot(c, m.Slot)
+	if slot != (Result{}) {
+		return slot
+	}
+	return b.record(id, &protocol.Prepare{Slot: m.Slot, Note: m.Note}, protocol.Voided)
+}
+
+func (b *Book) prepare(c *Command, m *protocol.Prepare) Result {
+	id, slot := b.slot(c, m.Slot)
+	atomic, charter := m.Terms.Mode == protocol.Atomic, b.charters[m.Terms.Committee]
+	switch {
+	case slot.Escrow != nil:
+		return repeat(slot.Escrow, m)
+	case slot.Refusal != protocol.OK:
+		return slot
+	case b.Holders(m.Payee) == nil:
+		return Result{Refusal: protocol.UnknownAccount}
+	case atomic && b.now > m.Terms.Deadline, !atomic && b.now >= m.Expiry:
+		return Result{Refusal: protocol.Expired}
+	case atomic && (charter == nil || charter.Until < m.Terms.Deadline):
+		return Result{Refusal: protocol.NoCharter}
+	case b.Balance(m.Payer).Available < m.Amount:
+		return Result{Refusal: protocol.InsufficientFunds}
+	case b.escrows.memory[c.Caller]+Size(m) > maxHeld:
+		return Result{Refusal: protocol.OverLimit}
+	}
+	b.adjust(m.Payer, -m.Amount, m.Amount)
+	b.cursor++
+	h := &held{Escrow: protocol.Escrow{ID: id, Prepare: *m, Cursor: b.cursor, PreparedAt: b.now}}
+	b.escrows.add(h, c.Caller)
+	b.changed(&h.Escrow)
+	return Result{}
+}
+
+func (b *Book) claim(c *Command, m *protocol.Claim) protocol.Refusal {
+	switch e := b.Escrow(m.Escrow, false); {
+	case e == nil || e.State == protocol.Voided:
+		return protocol.NotFound
+	case e.Terms.Mode != protocol.Universal:
+		return protocol.WrongMode // Only a verdict releases an atomic escrow.
+	case !c.Verified && !e.Terms.Receiver.Signed(e.Terms.ID().Acceptance(), m.Signature):
+		return protocol.BadSignature
+	case e.State == protocol.Executed:
+		return protocol.OK // A retry moves nothing.
+	case e.State == protocol.Refunded:
+		return protocol.AlreadyRefunded // As is every escrow that has expired.
+	}
+	b.settle(b.escrows.byID[m.Escrow], protocol.Executed, new(m.Signature), nil)
+	return protocol.OK
+}
+
+func (b *Book) handBack(c *Command, m *protocol.HandBack) protocol.Refusal {
+	switch e := b.Escrow(m.Escrow, false); {
+	case e == nil || e.State == protocol.Voided:
+		return protocol.NotFound
+	case e.Payee == protocol.Mint || b.Holders(e.Payee).Owner != c.Caller:
+		return protocol.NotAuthorized
+	case e.Terms.Mode != protocol.Universal:
+		return protocol.WrongMode // The other hops might still execute.
+	case e.State == protocol.Refunded:
+		return protocol.OK
+	case e.State == protocol.Executed:
+		return protocol.AlreadyExecuted
+	}
+	b.settle(b.escrows.byID[m.Escrow], protocol.Refunded, nil, nil)
+	return protocol.OK
+}
+
+func (b *Book) adopt(m *protocol.Charter) protocol.Refusal {
+	id := m.Committee.ID()
+	switch existing := b.charters[id]; {
+	case existing != nil && existing.Until >= m.Until:
+		return protocol.OK
+	case existing == nil && slices.ContainsFunc(m.Committee.Members, b.seatsFull):
+		return protocol.OverLimit
+	}
+	b.charters[id] = m
+	if !slices.Contains(b.unsaved.charters, id) {
+		b.unsaved.charters = append(b.unsaved.charters, id)
+	}
+	if b.OnCharter != nil {
+		b.OnCharter(m)
+	}
+	return protocol.OK
+}
+
+func (b *Book) seatsFull(notary protocol.PublicKey) bool {
+	seats := 0
+	for _, charter := range b.charters {
+		if slices.Contains(charter.Committee.Members, notary) {
+			seats++
+		}
+	}
+	return seats >= maxSeats
+}
+
+// decide settles every escrow that waits for one of the verdicts.
+func (b *Book) decide(m *protocol.Verdicts) {
+	sealAt := b.cursor + 1
+	for _, p := range m.Proven {
+		// Committees overlap, and one must not speak for another.
+		if !b.Awaits(p.Verdict.Payment, m.Seal.Committee) {
+			continue
+		}
+		state, signature := protocol.Refunded, (*protocol.Signature)(nil)
+		if p.Verdict.Execute {
+			state, signature = protocol.Executed, new(p.Verdict.Signature)
+		}
+		for _, h := range b.escrows.byPayment[p.Verdict.Payment] {
+			b.settle(h, state, signature, &proof{protocol.Certificate{Seal: m.Seal, Path: p.Path}, sealAt})
+		}
+	}
+}

@@ -1,0 +1,196 @@
+package book
+
+import (
+	"cmp"
+	"container/heap"
+	"slices"
+
+	"example.com/relay/internal/ledger/store"
+	"example.com/relay/internal/protocol"
+)
+
+// maxHeld bounds the memory taken by the escrows that any one key has prepared:
+// some 400,000 ordinary ones.
+const maxHeld = 384 << 20
+
+// held is an escrow that has yet to settle.
+type held struct {
+	protocol.Escrow
+	payment protocol.PaymentID // Atomic mode only.
+	due     protocol.Instant   // Its expiry, or when next to ask for its verdict.
+	place   int                // In its queue.
+}
+
+// escrows are the held escrows, in each order in which they are needed.
+type escrows struct {
+	byID      map[protocol.EscrowID]*held
+	byPayment map[protocol.PaymentID][]*held // The atomic ones.
+	byCursor  []cursorEntry
+	expiries  queue // The universal ones.
+	deadlines queue // The atomic ones. Its order decides nothing in the book.
+	memory    map[protocol.PublicKey]int
+}
+
+// A cursorEntry outlasts its escrow for a while, which makes removal cheap.
+type cursorEntry struct {
+	cursor uint64
+	*held
+}
+
+func newEscrows() escrows {
+	return escrows{
+		byID: map[protocol.EscrowID]*held{}, byPayment: map[protocol.PaymentID][]*held{}, memory: map[protocol.PublicKey]int{},
+	}
+}
+
+func (s *escrows) add(h *held, owner protocol.PublicKey) {
+	s.byID[h.ID] = h
+	s.byCursor = append(s.byCursor, cursorEntry{h.Cursor, h})
+	s.memory[owner] += Size(&h.Prepare)
+	if h.Terms.Mode == protocol.Atomic {
+		h.payment, h.due = h.Terms.ID(), h.Terms.Deadline
+		s.byPayment[h.payment] = append(s.byPayment[h.payment], h)
+		heap.Push(&s.deadlines, h)
+	} else {
+		h.due = h.Expiry
+		heap.Push(&s.expiries, h)
+	}
+}
+
+func (s *escrows) remove(h *held, owner protocol.PublicKey) {
+	delete(s.byID, h.ID)
+	s.from(h.Cursor)[0].held = nil
+	if len(s.byCursor) > 2*len(s.byID)+1024 {
+		s.byCursor = slices.DeleteFunc(s.byCursor, func(e cursorEntry) bool { return e.held == nil })
+	}
+	s.memory[owner] -= Size(&h.Prepare)
+	if h.Terms.Mode == protocol.Atomic {
+		delete(s.byPayment, h.payment) // A payment's escrows all settle together.
+		heap.Remove(&s.deadlines, h.place)
+	} else {
+		heap.Remove(&s.expiries, h.place)
+	}
+}
+
+// from returns the entries at or beyond a cursor.
+func (s *escrows) from(cursor uint64) []cursorEntry {
+	i, _ := slices.BinarySearchFunc(s.byCursor, cursor, func(e cursorEntry, c uint64) int { return cmp.Compare(e.cursor, c) })
+	return s.byCursor[i:]
+}
+
+// A proof is a certificate, and the cursor of the first escrow that its seal settled.
+type proof struct {
+	protocol.Certificate
+	sealAt uint64
+}
+
+// settle releases a held escrow.
+func (b *Book) settle(h *held, state protocol.State, signature *protocol.Signature, p *proof) {
+	b.escrows.remove(h, b.Holders(h.Payer).Owner)
+	if h.Cursor <= b.unsaved.after {
+		b.unsaved.released = append(b.unsaved.released, h.Cursor)
+	}
+	if state == protocol.Executed {
+		b.adjust(h.Payer, 0, -h.Amount)
+		b.adjust(h.Payee, h.Amount, 0)
+	} else {
+		b.adjust(h.Payer, h.Amount, -h.Amount)
+	}
+	b.cursor++
+	r := &store.Record{Escrow: h.Escrow}
+	r.State, r.Cursor, r.SettledAt, r.Signature = state, b.cursor, b.now, signature
+	if len(r.Route.Letters) != 1 {
+		r.Route = protocol.Route{}
+	}
+	if p != nil && p.sealAt == r.Cursor {
+		r.Proof = &p.Certificate
+	} else if p != nil {
+		r.SealAt, r.Path = p.sealAt, p.Path
+	}
+	b.store.Add(r)
+	if p != nil {
+		r.Proof = &p.Certificate
+	}
+	b.changed(&r.Escrow)
+}
+
+// record fills a slot with an escrow that was never held.
+func (b *Book) record(id protocol.EscrowID, m *protocol.Prepare, state protocol.State) Result {
+	b.cursor++
+	r := &store.Record{Escrow: protocol.Escrow{
+		ID: id, Prepare: *m, State: state, Cursor: b.cursor, PreparedAt: b.now, SettledAt: b.now,
+	}}
+	b.store.Add(r)
+	b.changed(&r.Escrow)
+	return Result{Escrow: &r.Escrow}
+}
+
+func (b *Book) changed(e *protocol.Escrow) {
+	if b.OnChange != nil {
+		b.OnChange(e, b.Holders(e.Payer), b.Holders(e.Payee))
+	}
+}
+
+// Awaits reports whether any escrow waits for a committee's verdict on a payment.
+func (b *Book) Awaits(payment protocol.PaymentID, committee protocol.CommitteeID) bool {
+	waiting := b.escrows.byPayment[payment]
+	return len(waiting) > 0 && waiting[0].Terms.Committee == committee
+}
+
+// NextExpiry is when Advance will next refund something, or zero.
+func (b *Book) NextExpiry() protocol.Instant { return b.escrows.expiries.next() }
+
+// NextOverdue is when Overdue will next return something, or zero.
+func (b *Book) NextOverdue() protocol.Instant { return b.escrows.deadlines.next() }
+
+// Overdue returns the terms of an atomic escrow that is still held past its
+// deadline, or nil. It will not return that one again until the time given.
+func (b *Book) Overdue(now, again protocol.Instant) *protocol.Terms {
+	h := b.escrows.deadlines.first()
+	if h == nil || h.due > now {
+		return nil
+	}
+	h.due = again
+	heap.Fix(&b.escrows.deadlines, 0)
+	return &h.Terms
+}
+
+// A queue is a heap. Ties go by cursor, so that the order does not depend on how
+// the heap was built, which differs from replica to replica.
+type queue []*held
+
+func (q queue) first() *held {
+	if len(q) == 0 {
+		return nil
+	}
+	return q[0]
+}
+
+func (q queue) next() protocol.Instant {
+	if len(q) == 0 {
+		return 0
+	}
+	return q[0].due
+}
+
+func (q queue) Len() int { return len(q) }
+
+func (q queue) Less(i, j int) bool {
+	return q[i].due < q[j].due || q[i].due == q[j].due && q[i].Cursor < q[j].Cursor
+}
+
+func (q queue) Swap(i, j int) {
+	q[i], q[j] = q[j], q[i]
+	q[i].place, q[j].place = i, j
+}
+
+func (q *queue) Push(x any) {
+	h := x.(*held)
+	h.place, *q = len(*q), append(*q, h)
+}
+
+func (q *queue) Pop() any {
+	last := len(*q) - 1
+	(*q)[last], *q = nil, (*q)[:last]
+	return nil
+}

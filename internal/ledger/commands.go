@@ -1,0 +1,167 @@
+package ledger
+
+import (
+	"slices"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/ledger/book"
+	"example.com/relay/internal/protocol"
+)
+
+// Commands that release money have a lane of their own, which goes first and
+// which commands that lock money cannot fill.
+const (
+	settling = iota
+	ordinary
+)
+
+// Bounds on the bytes of commands, queued or proposed, in each lane. A busy
+// wallet's share lasts through ten seconds of slow commits.
+const (
+	callerLoad = 32 << 20
+	laneLoad   = 128 << 20
+	// fairLoad is open to every caller even in a full lane, so a few cannot shut out the rest.
+	fairLoad   = 64 << 10
+	maxCommand = 2 << 20 // With a chunk of others, it still fits in a message.
+	maxReplies = 1 << 16 // Held back for a caller whose stream is catching up.
+)
+
+type command struct {
+	book.Command
+	caller *caller
+	tag    uint64
+	bare   bool // Verdicts that came outside a Request, and get no reply.
+	lane   int
+	size   int
+}
+
+type lane struct {
+	turns []*caller // Those with commands queued.
+	load  int
+}
+
+func (l *lane) idle() bool { return len(l.turns) == 0 }
+
+func (l *leader) queueCommand(c *caller, m *protocol.Request) {
+	refusal := book.Check(m.Body)
+	if refusal == protocol.OK {
+		refusal = l.admit(&command{Command: book.Command{Body: m.Body}, caller: c, tag: m.Tag})
+	}
+	if refusal != protocol.OK {
+		l.refuse(c, m.Tag, refusal)
+	}
+}
+
+func (l *leader) admit(m *command) protocol.Refusal {
+	c := m.caller
+	m.Caller, m.Operator, m.size, m.lane = c.key, c.operator, book.Size(m.Body), ordinary
+	switch m.Body.(type) {
+	case *protocol.Claim, *protocol.HandBack, *protocol.Verdicts:
+		m.lane = settling
+	}
+	lane, load := &l.lanes[m.lane], c.load[m.lane]+m.size
+	switch {
+	case m.size > maxCommand:
+		return protocol.Malformed
+	case load > callerLoad, load > fairLoad && lane.load > laneLoad, len(c.replies) >= maxReplies:
+		return protocol.Busy
+	}
+	if len(c.queues[m.lane]) == 0 {
+		lane.turns = append(lane.turns, c)
+	}
+	c.queues[m.lane] = append(c.queues[m.lane], m)
+	c.load[m.lane], lane.load = load, lane.load+m.size
+	return protocol.OK
+}
+
+// takeCommands takes as many as fit in an entry, from each caller in turn.
+func (l *leader) takeCommands() (commands []*command, size int) {
+	for i := range l.lanes {
+		for lane := &l.lanes[i]; !lane.idle() && size < l.chunk; {
+			c := lane.turns[0]
+			m := c.queues[i][0]
+			c.queues[i][0], c.queues[i], lane.turns = nil, c.queues[i][1:], lane.turns[1:]
+			if len(c.queues[i]) > 0 {
+				lane.turns = append(lane.turns, c)
+			}
+			commands, size = append(commands, m), size+m.size
+		}
+	}
+	return commands, size
+}
+
+// finish answers a command, and frees its place.
+func (l *leader) finish(m *command, result book.Result) {
+	m.caller.load[m.lane] -= m.size
+	l.lanes[m.lane].load -= m.size
+	if v, ok := m.Body.(*protocol.Verdicts); ok && m.Verified {
+		l.verdicts.release(v)
+	}
+	if m.bare {
+		return
+	}
+	reply := &protocol.Reply{Tag: m.tag, Refusal: result.Refusal}
+	if result.Escrow != nil {
+		reply.Body = new(m.caller.view(result.Escrow, l.book))
+	}
+	// No payment waits for a connector to hear that its command simply worked.
+	l.reply(m.caller, reply, m.caller.connector && result == book.Result{})
+}
+
+// verify checks the commands' signatures, once for all the replicas. It returns
+// those that need logging, and answers the rest.
+func (l *leader) verify(commands []*command) []*command {
+	forged := l.verifyClaims(commands)
+	return slices.DeleteFunc(commands, func(m *command) bool {
+		refusal, needed := protocol.OK, true
+		switch body := m.Body.(type) {
+		case *protocol.Claim:
+			if forged[m] {
+				refusal = protocol.BadSignature
+			}
+		case *protocol.Charter:
+			refusal, needed = l.verifyCharter(body)
+		case *protocol.Verdicts:
+			refusal, needed = l.verifyVerdicts(m, body)
+		}
+		if refusal == protocol.OK && needed {
+			return false
+		}
+		l.finish(m, book.Result{Refusal: refusal})
+		return true
+	})
+}
+
+func (l *leader) verifyClaims(commands []*command) (forged map[*command]bool) {
+	var claims []*command
+	var checks []protocol.Check
+	for _, m := range commands {
+		if claim, ok := m.Body.(*protocol.Claim); ok {
+			if e := l.book.Escrow(claim.Escrow, false); e != nil && e.Terms.Mode == protocol.Universal {
+				claims = append(claims, m)
+				checks = append(checks, protocol.Check{Key: e.Terms.Receiver, Hash: e.Terms.ID().Acceptance(), Signature: claim.Signature})
+			}
+		}
+	}
+	forged = map[*command]bool{}
+	for i, valid := range protocol.VerifyEach(checks) {
+		claims[i].Verified, forged[claims[i]] = valid, !valid
+	}
+	return forged
+}
+
+func (l *leader) verifyCharter(m *protocol.Charter) (_ protocol.Refusal, needed bool) {
+	if adopted := l.book.Charter(m.Committee.ID()); adopted != nil && adopted.Until >= m.Until {
+		return protocol.OK, false
+	}
+	for _, key := range m.Committee.Members {
+		// The ledger must be able to ask each member for verdicts.
+		if member := l.directory.Holder(key); member == nil || member.Role != config.Notary {
+			return protocol.UntrustedCommittee, false
+		}
+	}
+	if !m.Genuine() {
+		return protocol.BadCertificate, false
+	}
+	return protocol.OK, true
+}

@@ -1,0 +1,112 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/internal/ledger/raftlog"
+	"example.com/relay/internal/ledger/store"
+)
+
+// The names in a replica's data folder.
+const (
+	lockFile    = "lock"
+	currentDir  = "replica"         // The log's files, and:
+	stateDir    = "state"           // the store.
+	corruptFile = "corrupt"         // Left in currentDir when the store is found corrupt while running.
+	asideDir    = "replica.corrupt" // The last currentDir that was corrupt, kept for the operator.
+)
+
+// disk is a replica's data folder, opened.
+type disk struct {
+	fs    vfs.FS
+	root  string
+	lock  io.Closer
+	store *store.Store
+	log   *raftlog.Log
+}
+
+func (d *disk) path(names ...string) string {
+	return d.fs.PathJoin(append([]string{d.root}, names...)...)
+}
+
+func (d *disk) acquire() (err error) {
+	if err := d.fs.MkdirAll(d.root, 0o700); err != nil {
+		return err
+	}
+	// MkdirAll may have made any of these. One that we may not read is not ours.
+	for dir := d.root; dir != d.fs.PathDir(dir); dir = d.fs.PathDir(dir) {
+		if err := raftlog.SyncDir(d.fs, d.fs.PathDir(dir)); err != nil && dir == d.root {
+			return err
+		}
+	}
+	if d.lock, err = d.fs.Lock(d.path(lockFile)); err != nil {
+		d.lock = nil
+		return fmt.Errorf("is another replica using it? %w", err)
+	}
+	return nil
+}
+
+func (d *disk) open() (err error) {
+	if _, err := d.fs.Stat(d.path(currentDir, corruptFile)); err == nil {
+		return store.ErrCorrupt
+	}
+	if err := d.fs.MkdirAll(d.path(currentDir, stateDir), 0o700); err != nil {
+		return err
+	}
+	if err := raftlog.SyncDir(d.fs, d.root); err != nil {
+		return err
+	}
+	if d.store, err = store.Open(d.fs, d.path(currentDir, stateDir)); err != nil {
+		return err
+	}
+	mark := d.store.Mark()
+	d.log, err = raftlog.Open(d.fs, d.path(currentDir), raftlog.Position{Index: mark.Index, Term: mark.Term})
+	return err
+}
+
+// setAside makes way for an empty disk.
+func (d *disk) setAside(cause error) error {
+	slog.Error("setting the data aside, to copy it afresh from the other replicas", "to", d.path(asideDir), "cause", cause)
+	_ = d.closeFiles() // It would only report the corruption again.
+	if err := d.fs.RemoveAll(d.path(asideDir)); err != nil {
+		return err
+	}
+	return d.fs.Rename(d.path(currentDir), d.path(asideDir))
+}
+
+// markCorrupt has the next start set the data aside.
+func (d *disk) markCorrupt() error {
+	file, err := d.fs.Create(d.path(currentDir, corruptFile), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Close(), raftlog.SyncDir(d.fs, d.path(currentDir)))
+}
+
+func (d *disk) closeFiles() (err error) {
+	if d.log != nil {
+		err = d.log.Close()
+	}
+	if d.store != nil {
+		err = errors.Join(err, d.store.Close())
+	}
+	d.log, d.store = nil, nil
+	return err
+}
+
+// Close releases the replica's files, once none of its jobs is running. It saves
+// nothing, so to stop is the same as to crash.
+func (d *disk) Close() (err error) {
+	if d.store != nil && errors.Is(d.store.Err(), store.ErrCorrupt) {
+		err = d.markCorrupt()
+	}
+	if err = errors.Join(err, d.closeFiles()); d.lock != nil {
+		err = errors.Join(err, d.lock.Close())
+	}
+	return err
+}

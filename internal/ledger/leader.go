@@ -1,0 +1,215 @@
+package ledger
+
+import (
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/ledger/book"
+	"example.com/relay/internal/ledger/raftlog"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
+)
+
+// A leader is what a replica has in hand for one term of leading.
+type leader struct {
+	*Replica
+	term  uint64
+	ticks int
+
+	callers map[protocol.PublicKey]*caller
+	owed    []*caller // Those with something to be sent.
+
+	lanes     [2]lane
+	proposals []proposal       // In the log and not yet applied, in order.
+	paced     protocol.Instant // The entries so far are paid for, at one per entryGap, by then.
+	stamped   protocol.Instant // The latest time proposed.
+
+	reads    reads
+	watchers watchers
+	verdicts verdicts
+}
+
+// A caller is a member on one link. Tags mean nothing on the next, so a caller
+// that is gone gets no more replies.
+type caller struct {
+	name      string
+	key       protocol.PublicKey
+	operator  bool
+	connector bool
+	gone      bool
+
+	queues  [2][]*command // By lane.
+	load    [2]int        // Bytes of commands, queued or proposed.
+	reads   int
+	stream  *stream
+	replies []reply
+	isOwed  bool
+}
+
+// A reply must follow the changes up to its cursor.
+type reply struct {
+	*protocol.Reply
+	cursor uint64
+	lazy   bool
+}
+
+type proposal struct {
+	index    uint64
+	now      protocol.Instant
+	commands []*command
+}
+
+func newLeader(r *Replica) *leader {
+	l := &leader{Replica: r, term: r.group.Term(), callers: map[protocol.PublicKey]*caller{}}
+	r.book.OnChange, r.book.OnCharter = l.publish, l.adopted
+	l.startVerdicts()
+	return l
+}
+
+func (l *leader) step(from string, input any) {
+	if _, ok := input.(node.Tick); ok {
+		l.ticks++
+		l.tickStreams()
+		l.tickVerdicts()
+	}
+	member := l.directory.Member(from)
+	if member == nil {
+		return
+	}
+	switch m := input.(type) {
+	case node.Down:
+		l.forget(member)
+		l.loseNotary(from)
+	case *protocol.Watch:
+		l.watch(l.caller(member), m)
+	case *protocol.Verdicts:
+		l.hearVerdicts(l.caller(member), m)
+	case *protocol.Request:
+		switch c := l.caller(member); m.Body.(type) {
+		case *protocol.GetBalance, *protocol.Find, *protocol.Probe, *protocol.History:
+			l.queueRead(c, m)
+		default:
+			l.queueCommand(c, m)
+		}
+	}
+}
+
+func (l *leader) caller(m *config.Member) *caller {
+	c := l.callers[m.Key]
+	if c == nil {
+		c = &caller{name: m.Name, key: m.Key, operator: m.Name == l.ledger.Operator, connector: m.Role == config.Connector}
+		l.callers[m.Key] = c
+	}
+	return c
+}
+
+func (l *leader) forget(m *config.Member) {
+	if c := l.callers[m.Key]; c != nil {
+		c.gone, c.replies = true, nil
+		l.unwatch(c)
+		delete(l.callers, m.Key)
+	}
+}
+
+func (l *leader) ready(now protocol.Instant) {
+	logTime := max(l.group.Time(now), l.book.Now())
+	l.propose(now, logTime)
+	l.serveReads(logTime)
+	l.ask(now)
+	l.catchUp(now)
+	for _, c := range l.owed {
+		c.isOwed = false
+		l.flush(c)
+	}
+	l.owed = l.owed[:0]
+}
+
+// propose puts the waiting commands in one entry. It also makes one, with none
+// if need be, to move the time in the log past an expiry.
+func (l *leader) propose(now, logTime protocol.Instant) {
+	expiry := l.book.NextExpiry()
+	expiring := expiry > l.stamped
+	if l.lanes[settling].idle() && l.lanes[ordinary].idle() && !(expiring && expiry <= logTime) {
+		if expiring {
+			l.out.WakeAt(now.Add(expiry.Sub(logTime)))
+		}
+		return
+	}
+	if l.group.Syncing() {
+		return // Its end brings another round.
+	}
+	l.paced = min(max(l.paced, now), now.Add(entryBurst*entryGap))
+	if at := l.paced.Add(-(entryBurst - 1) * entryGap); at > now {
+		l.out.WakeAt(at)
+		return
+	}
+	commands, size := l.takeCommands()
+	if commands = l.verify(commands); len(commands) == 0 && !(expiring && expiry <= logTime) {
+		l.out.WakeAt(now.Add(time.Microsecond))
+		return
+	}
+	batch := book.Batch{Now: logTime, Commands: make([]book.Command, len(commands))}
+	for i, c := range commands {
+		batch.Commands[i] = c.Command
+	}
+	index := l.group.Propose(wire.Append(make([]byte, 0, size), &batch))
+	l.proposals = append(l.proposals, proposal{index, logTime, commands})
+	l.paced, l.stamped = l.paced.Add(entryGap), max(l.stamped, logTime)
+}
+
+// apply carries out an entry, and answers its commands, if this leader proposed it.
+func (l *leader) apply(at raftlog.Position) bool {
+	if len(l.proposals) == 0 || at != (raftlog.Position{Index: l.proposals[0].index, Term: l.term}) {
+		return false
+	}
+	p := l.proposals[0]
+	l.proposals[0], l.proposals = proposal{}, l.proposals[1:]
+	l.book.Advance(p.now)
+	for _, c := range p.commands {
+		l.finish(c, l.book.Apply(&c.Command))
+	}
+	return true
+}
+
+// reply answers a request, after any changes so far.
+func (l *leader) reply(c *caller, m *protocol.Reply, lazy bool) {
+	if !c.gone {
+		c.replies = append(c.replies, reply{m, l.book.Cursor(), lazy})
+		l.owe(c)
+	}
+}
+
+// refuse answers at once a request that has not been looked into.
+func (l *leader) refuse(c *caller, tag uint64, refusal protocol.Refusal) {
+	l.out.Send(c.name, &protocol.Reply{Tag: tag, Refusal: refusal})
+}
+
+func (l *leader) owe(c *caller) {
+	if !c.isOwed {
+		c.isOwed, l.owed = true, append(l.owed, c)
+	}
+}
+
+func (l *leader) flush(c *caller) {
+	l.sendChanges(c)
+	sent := 0
+	for _, r := range c.replies {
+		if s := c.stream; s != nil && !s.current && s.cursor < r.cursor {
+			break
+		}
+		l.send(c, r.Reply, r.lazy)
+		sent++
+	}
+	rest := copy(c.replies, c.replies[sent:])
+	clear(c.replies[rest:])
+	c.replies = c.replies[:rest]
+}
+
+func (l *leader) send(c *caller, m wire.Value, lazy bool) {
+	if lazy {
+		l.out.SendLazily(c.name, m)
+	} else {
+		l.out.Send(c.name, m)
+	}
+}

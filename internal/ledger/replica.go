@@ -1,0 +1,201 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/ledger/book"
+	"example.com/relay/internal/ledger/raftlog"
+	"example.com/relay/internal/ledger/replication"
+	"example.com/relay/internal/ledger/store"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
+)
+
+// A Replica is a node.Core. It reads its disk as it goes, and writes it only in jobs.
+type Replica struct {
+	disk
+	ledger    *config.Ledger
+	genesis   *config.LedgerSettings
+	directory *config.Directory
+	chunk     int
+
+	out     node.Outbox
+	book    *book.Book
+	group   *replication.Group
+	greeted map[string]bool
+	leader  *leader // Nil unless this replica leads.
+	stopped bool
+}
+
+// Open reads a replica's disk, and returns it ready for its first round.
+func Open(c *config.Node, fs vfs.FS, o Options) (*Replica, error) {
+	if !c.Network.Is(c.Name, config.Replica) || c.Ledger == nil {
+		return nil, fmt.Errorf("%s must be a ledger's replica in the directory, and have a [ledger] section", c.Name)
+	}
+	r := &Replica{
+		disk: disk{fs: fs, root: c.Resolve(c.Data)}, ledger: c.Network.Ledger(c.Self().Ledger), genesis: c.Ledger,
+		directory: c.Network, chunk: cmp.Or(o.ChunkBytes, defaultChunkBytes), greeted: map[string]bool{},
+	}
+	genesis := r.digestGenesis()
+	if err := r.load(genesis); err != nil {
+		_ = r.Close() // The first error is the one that matters.
+		return nil, fmt.Errorf("opening %s: %w", r.root, err)
+	}
+	if o.Vouched && r.log.End().Index == 0 {
+		slog.Warn("an empty disk cannot be vouched for")
+		o.Vouched = false
+	}
+	bounds := r.ledger.Bounds()
+	r.group = replication.New(replication.Options{
+		Self: c.Name, Replicas: slices.Sorted(slices.Values(r.ledger.Replicas)), Genesis: genesis,
+		Log: r.log, Store: r.store, Machine: machine{r}, Out: &r.out, Random: rand.New(rand.NewChaCha8(o.Seed)),
+		Vouched: o.Vouched, CheckpointBytes: cmp.Or(o.CheckpointBytes, defaultCheckpointBytes), ChunkBytes: r.chunk,
+		ClockSlack: bounds.Message + 2*bounds.Skew,
+	})
+	return r, nil
+}
+
+func (r *Replica) digestGenesis() protocol.Hash {
+	g, replicas := r.genesis, slices.Sorted(slices.Values(r.ledger.Replicas))
+	fields := []any{&r.ledger.ID, &replicas, &g.Customers, &g.CustomerBalance, &g.CustomerOwner}
+	byName := func(a, b config.Account) int { return cmp.Compare(a.Name, b.Name) }
+	for _, a := range slices.SortedFunc(slices.Values(g.Accounts), byName) {
+		fields = append(fields, &a.Name, &a.Owner, wire.Optional(&a.Watcher), &a.Balance)
+	}
+	return protocol.Digest("relay/1 genesis", fields...)
+}
+
+func (r *Replica) load(genesis protocol.Hash) error {
+	if err := r.acquire(); err != nil {
+		return err
+	}
+	err := r.loadBook(genesis)
+	// A lone replica has nobody to copy from, and must not start again from genesis.
+	if errors.Is(err, store.ErrCorrupt) && len(r.ledger.Replicas) > 1 {
+		if err = r.setAside(err); err == nil {
+			err = r.loadBook(genesis)
+		}
+	}
+	return err
+}
+
+func (r *Replica) loadBook(genesis protocol.Hash) (err error) {
+	if err := r.open(); err != nil {
+		return err
+	}
+	mark := r.store.Mark()
+	if mark != (store.Mark{}) && mark.Genesis != genesis {
+		return errors.New("it was written under other [ledger] settings, or another list of replicas")
+	}
+	if r.book, err = book.New(r.ledger.ID, r.genesis, r.store); err != nil || mark != (store.Mark{}) {
+		return err
+	}
+	mark.Genesis = genesis
+	defer r.store.Saved(mark)
+	return r.store.Checkpoint(mark, nil)()
+}
+
+// Step implements node.Core.
+func (r *Replica) Step(now protocol.Instant, from string, input any) {
+	if r.stopped {
+		return
+	}
+	r.group.Step(now, from, input)
+	r.checkLeading()
+	switch m := input.(type) {
+	case *config.Directory:
+		r.directory = m
+	case node.Down:
+		delete(r.greeted, from)
+	case *protocol.Hello:
+		r.greeted[from] = true
+		r.announce(from)
+	case *protocol.Request:
+		if reply := r.inspect(from, m.Body); reply != nil {
+			reply.Tag = m.Tag
+			r.out.Send(from, reply)
+			return
+		}
+	}
+	if r.leader != nil {
+		r.leader.step(from, input)
+	}
+}
+
+// Ready implements node.Core.
+func (r *Replica) Ready(now protocol.Instant) node.Effects {
+	if r.stopped {
+		return node.Effects{}
+	}
+	r.group.Advance(now)
+	if r.checkLeading(); r.leader != nil {
+		r.leader.ready(now)
+	}
+	r.group.Flush()
+	effects := r.out.Take()
+	if err := r.store.Err(); err != nil {
+		// Some answer in this round may rest on a read that failed.
+		r.stopped = true
+		stop := func() (any, error) { return nil, fmt.Errorf("the store in %s: %w", r.root, err) }
+		return node.Effects{Jobs: []node.Job{stop}}
+	}
+	return effects
+}
+
+func (r *Replica) checkLeading() {
+	leading := r.group.Leading()
+	if r.leader == nil && !leading || r.leader != nil && leading && r.leader.term == r.group.Term() {
+		return
+	}
+	// All that a leader has in hand ends with its term. Its callers will ask again.
+	r.leader, r.book.OnChange, r.book.OnCharter = nil, nil, nil
+	if leading {
+		r.leader = newLeader(r)
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.greeted)) {
+		r.announce(name)
+	}
+}
+
+func (r *Replica) announce(to string) {
+	m := new(protocol.Leading)
+	if r.leader != nil {
+		m.Term = r.leader.term
+	}
+	r.out.Send(to, m)
+}
+
+// machine is the replica as its group sees it.
+type machine struct{ *Replica }
+
+func (m machine) Apply(at raftlog.Position, data []byte) {
+	if m.leader != nil && m.leader.apply(at) || len(data) == 0 {
+		return
+	}
+	var batch book.Batch
+	if err := wire.Decode(data, &batch); err != nil {
+		m.store.Corrupt(fmt.Sprintf("log entry %d does not decode", at.Index))
+		return
+	}
+	m.book.Advance(batch.Now)
+	for i := range batch.Commands {
+		m.book.Apply(&batch.Commands[i])
+	}
+}
+
+func (m machine) Save() (uint64, []store.Pair) { return m.book.Cursor(), m.book.Save() }
+
+func (m machine) Load() {
+	// Genesis passed at start, so any error is the store's, and Ready will find it.
+	m.book, _ = book.New(m.ledger.ID, m.genesis, m.store)
+}

@@ -1,0 +1,37 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"example.com/relay/internal/protocol"
+)
+
+// A clock is a peer's last report of the time.
+type clock struct {
+	reported protocol.Instant
+	heard    protocol.Instant // By our own clock,
+	tick     int              // and by our ticks.
+}
+
+// Time is the time for a leader to write in the log: one that a majority of the
+// replicas' clocks have reached, give or take ClockSlack.
+func (g *Group) Time(now protocol.Instant) protocol.Instant {
+	times := append(make([]protocol.Instant, 0, 5), now)
+	for _, p := range g.peers {
+		// Our clock ages the report, but no faster than our ticks, in case it was stepped.
+		ticked := time.Duration(g.ticks-p.tick) * TickEvery
+		age := min(max(now.Sub(p.heard), ticked-TickEvery, 0), ticked+TickEvery)
+		if p.reported == 0 {
+			age = 0
+		}
+		times = append(times, p.reported.Add(age))
+	}
+	slices.Sort(times)
+	// Reports are late by a trip, so our own clock is better if it agrees with them.
+	median := times[(len(times)-1)/2]
+	if now >= median && now.Sub(median) <= g.ClockSlack {
+		return now
+	}
+	return median
+}

@@ -1,0 +1,187 @@
+package replication
+
+import (
+	"log/slog"
+
+	"example.com/relay/internal/ledger/raftlog"
+	"example.com/relay/internal/ledger/store"
+)
+
+// A replica that is behind copies from one peer, outside raft and with no need
+// of a leader. It asks for one part at a time, so it is never sent more than it
+// can take, and a late answer is known by its nonce.
+
+const (
+	// copyTicks is how long to wait for one part. The source may be paused.
+	copyTicks = 30
+	// For lendTicks after a peer's last Fetch, up to lendBytes of log are kept
+	// for it, or on a busy ledger it would need one snapshot after another.
+	lendTicks = 50
+	lendBytes = 64 << 20
+)
+
+type copying struct {
+	source     *peer
+	target     raftlog.Position // It is done when the log is as good as this.
+	leaderless bool
+	next       Fetch // Its nonce is zero unless an answer is awaited.
+	tick       int   // When it was sent.
+	live       []store.Pair
+}
+
+type lending struct {
+	*store.Source
+	part int // The next.
+}
+
+func (g *Group) startCopy(source *peer, target raftlog.Position) {
+	g.leave()
+	g.copy = &copying{source: source, target: target, next: Fetch{After: g.applied, Cursor: g.Store.Mark().Cursor}}
+	g.fetch()
+}
+
+// fetch asks for the next part, once the store is free to take it.
+func (g *Group) fetch() {
+	switch c := g.copy; {
+	case c == nil || g.storing || c.next.Nonce != 0:
+	case !g.Log.End().Behind(c.target):
+		g.rejoin(c.leaderless)
+	default:
+		c.next.Nonce, c.tick = g.nonce(), g.ticks
+		g.Out.Send(c.source.name, new(c.next))
+	}
+}
+
+// abandonCopy starts the survey again. A replica that had only fallen behind has
+// forgotten nothing, and goes straight back into raft, which may need its vote.
+func (g *Group) abandonCopy() {
+	switch {
+	case g.storing:
+		// The job may be replacing the state. The next Fetch will fail in its turn.
+	case g.survey != nil:
+		g.startSurvey()
+	default:
+		g.rejoin(false)
+	}
+}
+
+func (g *Group) tickCopies() {
+	if g.copy != nil && g.ticks-g.copy.tick >= copyTicks {
+		g.abandonCopy()
+	}
+	for _, p := range g.peers {
+		if g.ticks-p.fetchTick >= lendTicks {
+			p.stopLending()
+		}
+	}
+}
+
+// awaited reports whether an answer is the one that the copy waits for, and if so stops waiting.
+func (g *Group) awaited(p *peer, nonce uint64) bool {
+	if g.copy == nil || g.copy.source != p || nonce != g.copy.next.Nonce || nonce == 0 {
+		return false
+	}
+	g.copy.next.Nonce = 0
+	return true
+}
+
+func (g *Group) hearStretch(p *peer, m *Stretch) {
+	if !g.awaited(p, m.Nonce) {
+		return
+	}
+	after := g.copy.next.After
+	// The source may have lost its own disk since it was chosen.
+	if len(m.Entries) == 0 || m.End.Behind(g.copy.target) || !ordered(after, m.Entries, m.Term) {
+		g.abandonCopy()
+		return
+	}
+	for i, e := range m.Entries {
+		if !g.Log.Has(raftlog.Position{Index: after.Index + 1 + uint64(i), Term: e.Term}) {
+			if after.Index+uint64(i) < g.commit {
+				g.abandonCopy() // No log better than ours lacks what we know to be committed.
+				return
+			}
+			g.adopt(m.Term)
+			g.Log.Append(raftlog.Raft(after.Index+uint64(i), m.Entries[i:]))
+			break
+		}
+	}
+	last := len(m.Entries) - 1
+	g.copy.next.After = raftlog.Position{Index: after.Index + 1 + uint64(last), Term: m.Entries[last].Term}
+	g.fetch()
+}
+
+func (g *Group) hearSnapshot(p *peer, m *Snapshot) {
+	if !g.awaited(p, m.Nonce) {
+		return
+	}
+	c, at := g.copy, position(m.Mark)
+	receive, cursor, err := g.Store.Receive(m.History)
+	if err != nil || m.Mark.Genesis != g.Genesis || !c.next.After.Behind(at) || at.Index <= g.applied.Index {
+		g.abandonCopy()
+		return
+	}
+	c.live = append(c.live, m.Live...)
+	c.next.Cursor, c.next.Part = max(c.next.Cursor, cursor), c.next.Part+1
+	g.storing = true
+	g.do(receive, func() {
+		if m.Last {
+			g.adopt(at.Term)
+			g.afterSync(func() { g.install(c, m.Mark) })
+		} else {
+			g.storing = false
+			g.fetch()
+		}
+	})
+}
+
+func (g *Group) install(c *copying, mark store.Mark) {
+	g.do(g.Store.Install(mark, c.live), func() {
+		slog.Info("installed a snapshot", "from", c.source.name, "index", mark.Index)
+		g.applied, g.commit, g.unsaved, g.storing = position(mark), max(g.commit, mark.Index), 0, false
+		g.Store.Saved(mark)
+		g.Log.Checkpointed(g.applied)
+		g.Machine.Load()
+		c.live, c.next = nil, Fetch{After: g.applied, Cursor: mark.Cursor}
+		g.fetch()
+	})
+}
+
+func (g *Group) lend(p *peer, m *Fetch) {
+	p.fetchTick = g.ticks
+	if m.Part == 0 {
+		if p.stopLending(); m.After.Index < g.Log.Base().Index {
+			p.lending = &lending{Source: g.Store.Snapshot(m.Cursor)}
+		}
+	}
+	if l := p.lending; l != nil && l.part == m.Part {
+		chunk := l.Next(g.ChunkBytes)
+		if l.part++; chunk.Last {
+			p.stopLending()
+		}
+		g.Out.Send(p.name, &Snapshot{m.Nonce, chunk})
+		return
+	}
+	stretch := &Stretch{Nonce: m.Nonce, Term: g.Term(), End: g.Log.End()}
+	if m.Part == 0 && g.Log.Has(m.After) {
+		stretch.Entries = g.Log.After(m.After.Index, g.ChunkBytes)
+	}
+	g.afterSync(func() { g.Out.Send(p.name, stretch) })
+}
+
+func (p *peer) stopLending() {
+	if p.lending != nil {
+		p.lending.Close()
+		p.lending = nil
+	}
+}
+
+// retain is how much log to keep in memory after a checkpoint, for followers that lag.
+func (g *Group) retain() int {
+	for _, p := range g.peers {
+		if g.ticks-p.fetchTick < lendTicks {
+			return lendBytes
+		}
+	}
+	return g.CheckpointBytes / 2
+}

@@ -1,0 +1,244 @@
+// Package replication keeps a ledger's replicas in step: etcd raft, the rule for
+// coming back with a disk that cannot be trusted, checkpoints, and the time in
+// the log. It is a part for a core, and knows nothing of money.
+package replication
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"example.com/relay/internal/ledger/raftlog"
+	"example.com/relay/internal/ledger/store"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/protocol"
+)
+
+// TickEvery is how often a group needs a node.Tick.
+const TickEvery = 100 * time.Millisecond
+
+// A Machine is the state that the log's entries change.
+type Machine interface {
+	// Apply carries out a committed entry. A new leader's first has no data.
+	Apply(at raftlog.Position, data []byte)
+	// Save returns the cursor, and the changes to live state since the last Save or Load.
+	Save() (cursor uint64, changes []store.Pair)
+	// Load replaces the state with the store's checkpoint.
+	Load()
+}
+
+// Options are a group's parts and settings.
+type Options struct {
+	Self     string
+	Replicas []string // In the same order on every replica.
+	Genesis  protocol.Hash
+	Log      *raftlog.Log
+	Store    *store.Store
+	Machine  Machine
+	Out      *node.Outbox
+	Random   *rand.Rand
+
+	Vouched         bool          // The disk has all that this replica ever synced.
+	CheckpointBytes int           // How much log to apply between checkpoints.
+	ChunkBytes      int           // How much of a log or snapshot to send at once.
+	ClockSlack      time.Duration // How far a good clock can seem to be ahead of another.
+}
+
+// A Group is one replica's part in replication. At any time it is either in
+// raft, or out of it and catching up.
+type Group struct {
+	Options
+	id    uint64
+	peers []*peer
+	now   protocol.Instant
+	ticks int
+
+	raft *raft.RawNode // Nil while catching up.
+	election
+	leading  bool
+	commit   uint64
+	applied  raftlog.Position
+	joinedAt raftlog.Position // The end of the log on first joining raft.
+	barriers barriers
+
+	survey *survey // Nil once the restart rule is satisfied.
+	copy   *copying
+
+	syncing            bool
+	thisSync, nextSync []func() // What waits for the sync under way, and for the one after.
+	storing            bool     // A job is writing to the store.
+	unsaved            int      // Bytes of log applied since the last checkpoint began.
+	checkpointTick     int
+}
+
+type peer struct {
+	name string
+	id   uint64
+	clock
+	emptyTick int // When it was last sent an append with no entries.
+	standing  *Standing
+	lending   *lending
+	fetchTick int // When it last fetched.
+}
+
+// finished is a job's result: what the core does next.
+type finished func()
+
+// New starts a replica's part. The machine must be as of the store's checkpoint.
+func New(o Options) *Group {
+	mark := o.Store.Mark()
+	g := &Group{Options: o, applied: position(mark), commit: mark.Index}
+	for i, name := range o.Replicas {
+		if id := uint64(i + 1); name == o.Self {
+			g.id = id
+		} else {
+			g.peers = append(g.peers, &peer{name: name, id: id, fetchTick: -lendTicks})
+		}
+	}
+	if o.Vouched {
+		g.joinedAt = g.Log.End()
+		g.join(false)
+	} else {
+		g.startSurvey()
+	}
+	return g
+}
+
+func position(m store.Mark) raftlog.Position { return raftlog.Position{Index: m.Index, Term: m.Term} }
+
+// Serving reports whether the machine has all that was committed before this replica started.
+func (g *Group) Serving() bool {
+	return g.raft != nil && g.applied.Index > 0 && !g.applied.Behind(g.joinedAt)
+}
+
+// Term is the current term.
+func (g *Group) Term() uint64 {
+	term, _ := g.Log.Vote()
+	return term
+}
+
+// Leading reports whether this replica leads, and has applied every earlier leader's entries.
+func (g *Group) Leading() bool { return g.leading && g.applied.Term == g.Term() }
+
+// Step takes a Tick, the result of one of the group's jobs, or an input from a
+// replica. It ignores anything else.
+func (g *Group) Step(now protocol.Instant, from string, input any) {
+	g.now = now
+	if i := slices.IndexFunc(g.peers, func(p *peer) bool { return p.name == from }); i >= 0 {
+		g.hear(g.peers[i], input)
+		return
+	}
+	switch m := input.(type) {
+	case node.Tick:
+		g.ticks++
+		g.tickRaft()
+		g.tickSurvey()
+		g.tickCopies()
+	case finished:
+		m()
+	}
+}
+
+func (g *Group) hear(p *peer, input any) {
+	switch m := input.(type) {
+	case node.Down:
+		g.lose(p)
+	case *Raft:
+		g.stepRaft(p, m)
+	case *Survey:
+		g.answerSurvey(p, m)
+	case *Standing:
+		g.hearStanding(p, m)
+	case *Fetch:
+		g.lend(p, m)
+	case *Stretch:
+		g.hearStretch(p, m)
+	case *Snapshot:
+		g.hearSnapshot(p, m)
+	}
+}
+
+func (g *Group) lose(p *peer) {
+	p.stopLending()
+	if g.copy != nil && g.copy.source == p {
+		g.abandonCopy()
+	} else if g.survey != nil && p.standing == nil {
+		g.Out.Send(p.name, &Survey{g.survey.nonce})
+	}
+	if g.raft != nil {
+		g.raft.ReportUnreachable(p.id)
+		g.suspectLeader(p)
+	}
+}
+
+// Advance does what raft asks for, and applies what is committed.
+func (g *Group) Advance(now protocol.Instant) {
+	g.now = now
+	g.drainRaft()
+	for g.raft != nil && g.applied.Index < min(g.commit, g.Log.Synced()) {
+		e := g.Log.Entry(g.applied.Index + 1)
+		g.applied = raftlog.Position{Index: g.applied.Index + 1, Term: e.Term}
+		g.unsaved += raftlog.Size(e.Data)
+		g.Machine.Apply(g.applied, e.Data)
+	}
+}
+
+// Flush ends a round, by starting the round's sync and any checkpoint that is due.
+func (g *Group) Flush() {
+	if g.Log.Dirty() && !g.syncing {
+		g.syncing, g.thisSync, g.nextSync = true, g.nextSync, nil
+		g.do(g.Log.Sync(), func() {
+			g.Log.Done()
+			waiting := g.thisSync
+			g.syncing, g.thisSync = false, nil
+			for _, then := range waiting {
+				then()
+			}
+		})
+	}
+	g.checkpoint()
+}
+
+// Syncing reports whether an entry proposed now would have to wait for another's sync.
+func (g *Group) Syncing() bool { return g.syncing }
+
+// afterSync calls then once the log, as it is now, is durable.
+func (g *Group) afterSync(then func()) {
+	switch {
+	case g.Log.Dirty():
+		g.nextSync = append(g.nextSync, then)
+	case g.syncing:
+		g.thisSync = append(g.thisSync, then)
+	default:
+		then()
+	}
+}
+
+func (g *Group) do(job func() error, then finished) {
+	g.Out.Do(func() (any, error) { return then, job() })
+}
+
+// idleCheckpointTicks lets a quiet ledger give back its memory in the end.
+const idleCheckpointTicks = int(2 * time.Minute / TickEvery)
+
+func (g *Group) checkpoint() {
+	// A checkpoint rewrites the log that is not yet applied. When commits are
+	// slow that is long, and they must be rarer for the cost to stay in proportion.
+	due := g.unsaved >= g.CheckpointBytes && g.unsaved >= g.Log.Size()/3 ||
+		g.unsaved > 0 && g.ticks-g.checkpointTick >= idleCheckpointTicks
+	if !due || g.storing || g.raft == nil || g.Store.Err() != nil {
+		return
+	}
+	cursor, changes := g.Machine.Save()
+	mark := store.Mark{Genesis: g.Genesis, Index: g.applied.Index, Term: g.applied.Term, Cursor: cursor}
+	g.storing, g.unsaved, g.checkpointTick = true, 0, g.ticks
+	g.do(g.Store.Checkpoint(mark, changes), func() {
+		g.storing = false
+		g.Store.Saved(mark)
+		g.Log.Checkpointed(position(mark))
+		g.Log.Trim(g.retain())
+		g.fetch()
+	})
+}

@@ -1,0 +1,136 @@
+package replication
+
+import (
+	"encoding/binary"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"example.com/relay/internal/ledger/raftlog"
+	"example.com/relay/internal/ledger/store"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
+)
+
+// This file is the conversation among one ledger's replicas.
+
+func init() {
+	wire.Register[Raft](70)
+	wire.Register[Survey](71)
+	wire.Register[Standing](72)
+	wire.Register[Fetch](73)
+	wire.Register[Stretch](74)
+	wire.Register[Snapshot](75)
+}
+
+// Raft is one of raft's messages. The link says who it is from and to.
+type Raft struct {
+	Type    uint8
+	Term    uint64
+	At      raftlog.Position // Raft's Index and LogTerm; in MsgSnap, the leader's checkpoint.
+	Entries []raftlog.Entry
+	Commit  uint64
+	Reject  bool
+	Hint    uint64
+	Reads   uint64           // In a heartbeat and its answer: how many read barriers that confirms.
+	Clock   protocol.Instant // The sender's, or zero.
+}
+
+func (m *Raft) Code(c *wire.Coder) {
+	wire.Enum(c, &m.Type, uint8(pb.MsgPreVoteResp))
+	c.Fields(&m.Term, &m.At, wire.List(&m.Entries), &m.Commit, &m.Reject, &m.Hint, &m.Reads, &m.Clock)
+}
+
+func (m *Raft) kind() pb.MessageType { return pb.MessageType(m.Type) }
+
+// IsAcknowledgement reports whether a message is a follower's word that it has
+// synced some entries. Delaying just those slows commits and nothing else.
+func IsAcknowledgement(message any) bool {
+	m, ok := message.(*Raft)
+	return ok && m.kind() == pb.MsgAppResp && !m.Reject
+}
+
+func fromRaft(m *pb.Message) *Raft {
+	r := &Raft{
+		Type: uint8(m.GetType()), Term: m.GetTerm(), At: raftlog.Position{Index: m.GetIndex(), Term: m.GetLogTerm()},
+		Commit: m.GetCommit(), Reject: m.GetReject(), Hint: m.GetRejectHint(),
+		Entries: make([]raftlog.Entry, len(m.Entries)),
+	}
+	for i, e := range m.Entries {
+		r.Entries[i] = raftlog.Entry{Term: e.GetTerm(), Data: e.Data}
+	}
+	if len(m.Context) == 8 {
+		r.Reads = binary.LittleEndian.Uint64(m.Context)
+	}
+	if at := m.GetSnapshot().GetMetadata(); at != nil {
+		r.At = raftlog.Position{Index: at.GetIndex(), Term: at.GetTerm()}
+	}
+	return r
+}
+
+func (m *Raft) toRaft(from, to uint64) *pb.Message {
+	r := &pb.Message{
+		Type: m.kind().Enum(), From: &from, To: &to, Term: &m.Term, Index: &m.At.Index, LogTerm: &m.At.Term,
+		Commit: &m.Commit, Reject: &m.Reject, RejectHint: &m.Hint, Entries: raftlog.Raft(m.At.Index, m.Entries),
+	}
+	if m.Reads != 0 {
+		r.Context = binary.LittleEndian.AppendUint64(nil, m.Reads)
+	}
+	return r
+}
+
+// ordered reports whether entries could follow a position in a log of some term.
+func ordered(after raftlog.Position, entries []raftlog.Entry, term uint64) bool {
+	last := after.Term
+	for _, e := range entries {
+		if e.Term < last || e.Term == 0 {
+			return false
+		}
+		last = e.Term
+	}
+	return last <= term && (after.Index == 0) == (after.Term == 0)
+}
+
+// A Survey is a starting replica's question to every other.
+type Survey struct{ Nonce uint64 }
+
+func (m *Survey) Code(c *wire.Coder) { c.Fields(&m.Nonce) }
+
+// A Standing answers a Survey. What it reports is synced.
+type Standing struct {
+	Nonce   uint64
+	Genesis protocol.Hash
+	Term    uint64
+	End     raftlog.Position
+	Leading bool
+}
+
+func (m *Standing) Code(c *wire.Coder) { c.Fields(&m.Nonce, &m.Genesis, &m.Term, &m.End, &m.Leading) }
+
+// Fetch asks for the Stretch of log after a position. If the log no longer goes
+// back that far, the answer is the first part of a Snapshot.
+type Fetch struct {
+	Nonce  uint64
+	After  raftlog.Position
+	Cursor uint64 // The asker has the history up to here.
+	Part   int    // If not zero, it asks instead for this part of the snapshot already begun.
+}
+
+func (m *Fetch) Code(c *wire.Coder) { c.Fields(&m.Nonce, &m.After, &m.Cursor, &m.Part) }
+
+// A Stretch is part of a log. It has no entries if the Fetch cannot be answered.
+type Stretch struct {
+	Nonce   uint64
+	Term    uint64
+	End     raftlog.Position // Of the whole log.
+	Entries []raftlog.Entry
+}
+
+func (m *Stretch) Code(c *wire.Coder) { c.Fields(&m.Nonce, &m.Term, &m.End, wire.List(&m.Entries)) }
+
+// A Snapshot is one part of a checkpoint.
+type Snapshot struct {
+	Nonce uint64
+	store.Chunk
+}
+
+func (m *Snapshot) Code(c *wire.Coder) { c.Fields(&m.Nonce, &m.Chunk) }

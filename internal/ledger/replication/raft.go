@@ -1,0 +1,209 @@
+package replication
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"log"
+	"math"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"example.com/relay/internal/ledger/raftlog"
+)
+
+// storage shows raft the log as it is in memory. Raft takes that for durable, so
+// the group holds back whatever must wait for the disk: votes, acknowledgements,
+// the leader's counting of them, and applying.
+type storage struct {
+	*raftlog.Log
+	group *Group
+}
+
+func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
+	term, vote := s.Vote()
+	members := new(pb.ConfState)
+	for i := range s.group.Replicas {
+		members.Voters = append(members.Voters, uint64(i+1))
+	}
+	return &pb.HardState{Term: &term, Vote: &vote, Commit: new(s.group.commit)}, pb.EnsureConfState(members), nil
+}
+
+// Snapshot only names the checkpoint. A follower that is sent it fetches the rest.
+func (s storage) Snapshot() (*pb.Snapshot, error) {
+	mark := s.group.Store.Mark()
+	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: &mark.Index, Term: &mark.Term}}, nil
+}
+
+// silent keeps raft's panics and drops its chatter.
+var silent = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
+
+// join takes part in raft, with the log as it is.
+func (g *Group) join(leaderless bool) {
+	var err error
+	g.raft, err = raft.NewRawNode(&raft.Config{
+		ID: g.id, Storage: storage{g.Log, g}, Applied: g.commit, Logger: silent,
+		HeartbeatTick: heartbeatTicks, ElectionTick: quorumTicks, PreVote: true, CheckQuorum: true,
+		DisableProposalForwarding: true, MaxSizePerMsg: uint64(g.ChunkBytes), MaxCommittedSizePerReady: math.MaxInt64,
+		// Enough for a minute of entries, so that slow acknowledgements do not
+		// slow the flow. The link cuts off a follower that really is not reading.
+		MaxInflightMsgs: 8192,
+	})
+	if err != nil {
+		panic(fmt.Sprintf("replication: raft refuses its settings: %v", err))
+	}
+	g.survey, g.copy = nil, nil
+	g.startElections(leaderless)
+}
+
+// leave stops taking part in raft.
+func (g *Group) leave() {
+	g.drainRaft()
+	g.raft, g.leading = nil, false
+}
+
+// Propose appends an entry to the leader's log, and returns its index.
+func (g *Group) Propose(data []byte) uint64 {
+	if err := g.raft.Propose(data); err != nil {
+		panic(fmt.Sprintf("replication: the leader cannot propose: %v", err))
+	}
+	g.drainRaft()
+	return g.Log.End().Index
+}
+
+// barriers counts the read barriers of one term.
+type barriers struct {
+	raised, confirmed uint64
+	index             uint64 // The commit index when the last one confirmed was raised.
+}
+
+// Barrier has the leader check that it still leads, and returns a number for Passed.
+func (g *Group) Barrier() uint64 {
+	g.barriers.raised++
+	g.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, g.barriers.raised))
+	g.drainRaft()
+	return g.barriers.raised
+}
+
+// Passed reports whether the machine has all that was committed before a barrier was raised.
+func (g *Group) Passed(barrier uint64) bool {
+	return barrier <= g.barriers.confirmed && g.barriers.index <= g.applied.Index
+}
+
+func (g *Group) drainRaft() {
+	for g.raft != nil && g.raft.HasReady() {
+		ready := g.raft.Ready()
+		if ready.HardState != nil {
+			if ready.GetTerm() != g.Term() {
+				g.barriers = barriers{}
+			}
+			g.Log.SetVote(ready.GetTerm(), ready.GetVote())
+			g.commit = ready.GetCommit()
+		}
+		g.Log.Append(ready.Entries)
+		if ready.SoftState != nil {
+			g.changeRole(ready.SoftState)
+		}
+		for _, read := range ready.ReadStates {
+			g.barriers.confirmed, g.barriers.index = binary.LittleEndian.Uint64(read.RequestCtx), read.Index
+		}
+		for _, m := range ready.Messages {
+			g.sendRaft(g.peer(m.GetTo()), fromRaft(m))
+		}
+		g.raft.Advance(ready)
+		for _, m := range ready.Messages {
+			if m.GetType() == pb.MsgSnap {
+				// Raft goes back to probing, and sends another if the follower still needs one.
+				g.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
+			}
+		}
+	}
+}
+
+func (g *Group) peer(id uint64) *peer {
+	if id > g.id {
+		return g.peers[id-2]
+	}
+	return g.peers[id-1]
+}
+
+func (g *Group) sendRaft(to *peer, m *Raft) {
+	switch kind := m.kind(); {
+	case kind == pb.MsgApp && len(m.Entries) == 0:
+		// Raft sends one at each commit, which would double the followers'
+		// wake-ups for news that the next append brings. A few are needed, to
+		// find out that a follower has missed something.
+		if g.ticks-to.emptyTick >= heartbeatTicks {
+			to.emptyTick = g.ticks
+			g.Out.SendLazily(to.name, m)
+		}
+	case kind == pb.MsgHeartbeat && m.Reads == 0:
+		g.Out.SendLazily(to.name, m)
+	case kind == pb.MsgApp, kind == pb.MsgHeartbeat, kind == pb.MsgSnap:
+		g.Out.Send(to.name, m)
+	case kind == pb.MsgHeartbeatResp:
+		m.Clock = g.now
+		g.Out.Send(to.name, m)
+	default:
+		g.afterSync(func() {
+			if kind != pb.MsgAppResp {
+				m.Clock = g.now
+			}
+			g.Out.Send(to.name, m)
+		})
+	}
+}
+
+func (g *Group) stepRaft(from *peer, m *Raft) {
+	if g.raft == nil || !g.plausible(m) {
+		return
+	}
+	if m.Clock != 0 {
+		from.clock = clock{m.Clock, g.now, g.ticks}
+	}
+	switch kind, current := m.kind(), m.Term >= g.Term(); {
+	case kind == pb.MsgSnap:
+		if current && !g.leading && g.Log.End().Behind(m.At) {
+			g.startCopy(from, m.At)
+		}
+		return
+	case kind == pb.MsgHeartbeat && current && m.Commit > g.Log.End().Index:
+		// The leader counts on entries that are gone, so the disk was wrongly vouched for.
+		g.startSurvey()
+		return
+	case kind == pb.MsgAppResp && g.leading && !m.Reject && m.At.Index > g.Log.Synced():
+		// The restart rule needs every committed entry to be on its leader's disk.
+		g.afterSync(func() {
+			if m.Term == g.Term() {
+				g.stepRaft(from, m)
+			}
+		})
+		return
+	case kind == pb.MsgPreVote && g.outranks(from, m):
+		return
+	case (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && current:
+		g.hearLeader()
+	}
+	_ = g.raft.Step(m.toRaft(from.id, g.id)) // It refuses only what plausible has.
+	g.drainRaft()
+}
+
+// plausible screens out what no working replica sends, and raft would panic at.
+func (g *Group) plausible(m *Raft) bool {
+	if m.Term == 0 || m.Term > math.MaxInt64 {
+		return false
+	}
+	ours := g.leading && m.Term == g.Term()
+	switch m.kind() {
+	case pb.MsgApp:
+		return ordered(m.At, m.Entries, m.Term)
+	case pb.MsgAppResp:
+		return !ours || m.At.Index <= g.Log.End().Index
+	case pb.MsgHeartbeatResp:
+		return !ours || m.Reads <= g.barriers.raised
+	case pb.MsgHeartbeat, pb.MsgSnap, pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgVote, pb.MsgVoteResp:
+		return true
+	}
+	return false
+}

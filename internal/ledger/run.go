@@ -1,0 +1,75 @@
+// Package ledger is one replica of a ledger.
+//
+//	ledger       who is asking, what they may see, and the leader's own duties
+//	book         the money rules
+//	replication  raft, the restart rule, checkpoints and the time in the log
+//	raftlog      the log on disk
+//	store        the history and the checkpoints on disk
+//
+// docs/ledger.md explains how they fit.
+package ledger
+
+import (
+	"context"
+	"crypto/rand"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/ledger/replication"
+	"example.com/relay/internal/node"
+)
+
+// TickEvery is how often a Replica needs a node.Tick.
+const TickEvery = replication.TickEvery
+
+// Options are what a replica is told beyond its configuration.
+type Options struct {
+	// Seed is all its randomness. It must differ at every start, or an answer
+	// meant for an earlier life could pass for a fresh one.
+	Seed [32]byte
+	// Vouched is an operator's word that the disk has all that the replica ever
+	// synced, so that it may rejoin while another replica is down.
+	Vouched bool
+
+	// Tests make these small. Zero means the default.
+	CheckpointBytes int // How much log to apply between checkpoints.
+	ChunkBytes      int // How much to put in one entry, page or part of a snapshot.
+}
+
+const (
+	defaultCheckpointBytes = 4 << 20
+	defaultChunkBytes      = 512 << 10
+
+	// An entry costs a sync and two wake-ups on every replica however little is
+	// in it. So a leader makes a short burst at once, and then one per entryGap.
+	entryGap   = 8 * time.Millisecond
+	entryBurst = 4
+)
+
+// Run runs a replica until ctx ends or its disk fails.
+func Run(ctx context.Context, c *config.Node, w node.World) error { return run(ctx, c, w, Options{}) }
+
+// RunVouched is Run with Options.Vouched. That is no setting in the
+// configuration, because it must never outlast the one start that it was meant for.
+func RunVouched(ctx context.Context, c *config.Node, w node.World) error {
+	return run(ctx, c, w, Options{Vouched: true})
+}
+
+func run(ctx context.Context, c *config.Node, w node.World, o Options) error {
+	rand.Read(o.Seed[:])
+	replica, err := Open(c, w.Disk, o)
+	if err != nil {
+		return err
+	}
+	shell := node.NewShell(c, w)
+	shell.TickEvery = TickEvery
+	if err = shell.Run(ctx, replica); err != nil {
+		_ = replica.Close() // It would only say the same again.
+		return err
+	}
+	return replica.Close()
+}
+
+// IsAcknowledgement reports whether a message is a follower's word that it has
+// synced some entries. Delaying just those slows commits and nothing else.
+func IsAcknowledgement(message any) bool { return replication.IsAcknowledgement(message) }

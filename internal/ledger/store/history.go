@@ -1,0 +1,200 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
+)
+
+// A Record is a settled escrow as it is stored. Many share one seal, so only the
+// first of them has a Proof, and the others point to it.
+type Record struct {
+	protocol.Escrow
+	SealAt uint64 // The cursor of the record with the seal, if that is another.
+	Path   []protocol.Hash
+}
+
+func (r *Record) Code(c *wire.Coder) { c.Fields(&r.Escrow, &r.SealAt, wire.List(&r.Path)) }
+
+// settled is an encoded Record, and what the indexes need of it.
+type settled struct {
+	cursor       uint64
+	id           protocol.EscrowID
+	payer, payee string
+	data         []byte
+}
+
+func summarize(r *Record, data []byte) settled {
+	return settled{r.Cursor, r.ID, r.Payer, r.Payee, data}
+}
+
+// Add appends a record to the history.
+func (s *Store) Add(r *Record) {
+	var scratch [1024]byte
+	s.recent = append(s.recent, summarize(r, bytes.Clone(wire.Append(scratch[:0], r))))
+	s.byID[r.ID] = r.Cursor
+}
+
+// writeHistory adds records and their indexes to a batch. An account gets one
+// key however many of them it is in, because Pebble's work is by the key.
+func writeHistory(batch *pebble.Batch, history []settled) {
+	cursors := map[string][]byte{}
+	for _, r := range history {
+		key := historyKey(r.cursor)
+		_ = batch.Set(key, r.data, nil)
+		_ = batch.Set(slotKey(r.id), binary.AppendUvarint(nil, r.cursor), nil)
+		cursors[r.payer] = append(cursors[r.payer], key[1:]...)
+		if r.payee != r.payer && r.payee != "" {
+			cursors[r.payee] = append(cursors[r.payee], key[1:]...)
+		}
+	}
+	for _, account := range slices.Sorted(maps.Keys(cursors)) {
+		list := cursors[account]
+		_ = batch.Set(append(accountPrefix(account, 0), list[len(list)-8:]...), list, nil)
+	}
+}
+
+func slotKey(id protocol.EscrowID) []byte { return append([]byte{slotKeys}, id[:16]...) }
+
+func accountPrefix(account string, end byte) []byte {
+	return append(append([]byte{accountKeys}, account...), end)
+}
+
+// Find returns the settled escrow with an ID, or nil.
+func (s *Store) Find(id protocol.EscrowID) *Record {
+	if cursor, ok := s.byID[id]; ok {
+		return s.at(cursor)
+	}
+	if s.mark.Cursor == 0 {
+		return nil
+	}
+	if !s.slots.SeekPrefixGE(slotKey(id)) {
+		s.check(s.slots.Error())
+		return nil
+	}
+	// An unfinished copy can leave history beyond the mark, which has yet to happen here.
+	if cursor, _ := binary.Uvarint(s.slots.Value()); cursor <= s.mark.Cursor {
+		if r := s.at(cursor); r != nil && r.ID == id {
+			return r
+		}
+	}
+	return nil
+}
+
+// at returns a record that must exist.
+func (s *Store) at(cursor uint64) *Record {
+	r := new(Record)
+	if i := s.search(cursor); i < len(s.recent) && s.recent[i].cursor == cursor {
+		s.decode(s.recent[i].data, r)
+	} else if !s.get(historyKey(cursor), r) {
+		s.Corrupt("an escrow is missing from the history")
+		return nil
+	}
+	return r
+}
+
+// search finds the first recent record at or beyond a cursor.
+func (s *Store) search(cursor uint64) int {
+	i, _ := slices.BinarySearchFunc(s.recent, cursor, func(r settled, c uint64) int { return cmp.Compare(r.cursor, c) })
+	return i
+}
+
+// Proof puts together a record's certificate, if it has one.
+func (s *Store) Proof(r *Record) *protocol.Certificate {
+	if r.SealAt == 0 {
+		return r.Proof
+	}
+	first := s.at(r.SealAt)
+	if first == nil || first.Proof == nil {
+		s.Corrupt("a seal is missing from the history")
+		return nil
+	}
+	return &protocol.Certificate{Seal: first.Proof.Seal, Path: r.Path}
+}
+
+// History yields the records beyond a cursor, of one account or, if that is empty, of all.
+func (s *Store) History(account string, from uint64, backward bool) iter.Seq[*Record] {
+	return func(yield func(*Record) bool) {
+		if backward {
+			_ = s.inMemory(account, from, true, yield) && s.onDisk(account, from, true, yield)
+		} else {
+			_ = s.onDisk(account, from, false, yield) && s.inMemory(account, from, false, yield)
+		}
+	}
+}
+
+func (s *Store) inMemory(account string, from uint64, backward bool, yield func(*Record) bool) bool {
+	i := s.search(from)
+	records := slices.All(s.recent[i:])
+	if backward {
+		records = slices.Backward(s.recent[:i])
+	}
+	for _, r := range records {
+		if r.cursor != from && (account == "" || account == r.payer || account == r.payee) {
+			if record := new(Record); !s.decode(r.data, record) || !yield(record) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (s *Store) onDisk(account string, from uint64, backward bool, yield func(*Record) bool) bool {
+	low, high := min(from, s.mark.Cursor)+1, s.mark.Cursor+1
+	if backward {
+		low, high = 1, min(from, high)
+	}
+	switch {
+	case low >= high:
+		return true
+	case account != "":
+		return s.ofAccount(account, low, high, backward, yield)
+	}
+	return s.scan(historyKey(low), historyKey(high), backward, func(_, value []byte) bool {
+		r := new(Record)
+		return s.decode(value, r) && yield(r)
+	})
+}
+
+// ofAccount yields an account's records with cursors from low up to high.
+func (s *Store) ofAccount(account string, low, high uint64, backward bool, yield func(*Record) bool) bool {
+	key := func(cursor uint64) []byte { return binary.BigEndian.AppendUint64(accountPrefix(account, 0), cursor) }
+	// The lists of a copy and of a checkpoint may overlap, but each has every
+	// cursor between its two ends. Narrowing the range skips the repeats.
+	visit := func(_, list []byte) bool {
+		for i := range len(list) / 8 {
+			if backward {
+				i = len(list)/8 - 1 - i
+			}
+			cursor := binary.BigEndian.Uint64(list[8*i:])
+			if cursor < low || cursor >= high {
+				continue
+			}
+			if backward {
+				high = cursor
+			} else {
+				low = cursor + 1
+			}
+			if r := s.at(cursor); r == nil || !yield(r) {
+				return false
+			}
+		}
+		return true
+	}
+	end := accountPrefix(account, 1)
+	if backward {
+		s.scan(key(high), end, false, func(straddling, _ []byte) bool {
+			end = append(bytes.Clone(straddling), 0)
+			return false
+		})
+	}
+	return s.scan(key(low), end, backward, visit)
+}

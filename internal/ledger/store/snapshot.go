@@ -1,0 +1,105 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.com/relay/internal/wire"
+)
+
+// A Chunk is part of a snapshot. History never changes, so a snapshot leaves out
+// what its reader has, and costs little more than what the reader has missed.
+type Chunk struct {
+	Mark    Mark
+	History [][]byte // Records, in order.
+	Live    []Pair   // These come after all the history.
+	Last    bool
+}
+
+func (m *Chunk) Code(c *wire.Coder) { c.Fields(&m.Mark, &m.History, wire.List(&m.Live), &m.Last) }
+
+// A Source reads out the last checkpoint, whatever happens to the store meanwhile.
+type Source struct {
+	store *Store
+	it    *pebble.Iterator
+	mark  Mark
+}
+
+// Snapshot starts on a snapshot for a reader that has the history up to a cursor.
+func (s *Store) Snapshot(after uint64) *Source {
+	it, err := s.db.NewIter(nil)
+	source := &Source{store: s, it: it}
+	if s.check(err) {
+		s.sources[source] = true
+		// A checkpoint may be landing just now, so the mark must come from the same view.
+		if it.SeekPrefixGE([]byte{markKey}) {
+			s.decode(it.Value(), &source.mark)
+		}
+		it.SeekGE(historyKey(min(after, source.mark.Cursor) + 1))
+	}
+	return source
+}
+
+// Next reads about size bytes more.
+func (s *Source) Next(size int) Chunk {
+	chunk, end := Chunk{Mark: s.mark}, historyKey(s.mark.Cursor)
+	for s.it != nil && s.it.Valid() && size > 0 {
+		switch key, value := s.it.Key(), s.it.Value(); {
+		case bytes.Compare(key, end) <= 0:
+			chunk.History = append(chunk.History, bytes.Clone(value))
+			size -= len(value)
+			s.it.Next()
+		case key[0] < liveKeys:
+			s.it.SeekGE([]byte{liveKeys})
+		case key[0] == liveKeys:
+			chunk.Live = append(chunk.Live, Pair{bytes.Clone(key[1:]), bytes.Clone(value)})
+			size -= len(key) + len(value)
+			s.it.Next()
+		default:
+			chunk.Last = true
+			return chunk
+		}
+	}
+	chunk.Last = size > 0 && s.it != nil && s.store.check(s.it.Error())
+	return chunk
+}
+
+// Close lets go of the checkpoint.
+func (s *Source) Close() {
+	if s.store.sources[s] {
+		delete(s.store.sources, s)
+		s.store.check(s.it.Close())
+	}
+}
+
+// Receive returns a job that stores a snapshot's history, and the last cursor in
+// that. The history stays out of sight until a checkpoint passes it.
+func (s *Store) Receive(records [][]byte) (job func() error, last uint64, err error) {
+	history := make([]settled, len(records))
+	for i, data := range records {
+		var r Record
+		if wire.Decode(data, &r) != nil || r.Cursor <= last {
+			return nil, 0, wire.ErrMalformed
+		}
+		history[i], last = summarize(&r, data), r.Cursor
+	}
+	return func() error {
+		batch := s.newBatch(history, nil)
+		writeHistory(batch, history)
+		if err := s.guard(func() error { return batch.Commit(pebble.NoSync) }); err != nil {
+			return fmt.Errorf("saving a snapshot: %w", err)
+		}
+		return batch.Close()
+	}, last, nil
+}
+
+// Install is like Checkpoint, for a snapshot whose history has all been received.
+func (s *Store) Install(mark Mark, live []Pair) func() error {
+	return func() error {
+		batch := s.newBatch(nil, live)
+		_ = batch.DeleteRange([]byte{liveKeys}, []byte{liveKeys + 1}, nil)
+		return s.commit(batch, mark, live)
+	}
+}

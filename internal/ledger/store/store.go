@@ -1,0 +1,304 @@
+// Package store keeps a ledger's state on disk, in Pebble: its history of
+// settled escrows, which only grows, and a checkpoint of everything else.
+//
+// It has no write-ahead log of its own, because the raft log is one. Between
+// checkpoints new history stays in memory, and each checkpoint is one atomic
+// batch, so after a crash the store is exactly as of some log entry.
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
+)
+
+// A key's first byte says what it is.
+const (
+	historyKeys = 'h' // Cursor: a Record.
+	accountKeys = 'i' // Account, 0, cursor: the account's cursors up to that one, since its last key.
+	liveKeys    = 'l' // Whatever the book saves at a checkpoint.
+	markKey     = 'm' // The Mark.
+	slotKeys    = 's' // The first half of an escrow's ID: its cursor.
+)
+
+// ErrCorrupt means that what is on the disk is not what was written there.
+var ErrCorrupt = errors.New("the store is corrupt")
+
+// A Mark says which ledger a checkpoint is of, and how far it had got.
+type Mark struct {
+	Genesis     protocol.Hash
+	Index, Term uint64 // Of the last log entry applied.
+	Cursor      uint64
+}
+
+func (m *Mark) Code(c *wire.Coder) { c.Fields(&m.Genesis, &m.Index, &m.Term, &m.Cursor) }
+
+// A Pair is one item of live state. An empty Value deletes it.
+type Pair struct{ Key, Value []byte }
+
+func (p *Pair) Code(c *wire.Coder) { c.Fields(&p.Key, &p.Value) }
+
+// A Store belongs to one core. Only the jobs that it returns run beside that.
+//
+// Reads report no errors, which keeps the money rules plain. A read that fails
+// finds nothing and sets Err, and the core checks Err before anything leaves it.
+type Store struct {
+	db    *pebble.DB
+	mark  Mark
+	slots *pebble.Iterator // Kept open between checkpoints: every Prepare uses it.
+
+	recent  []settled // History beyond the mark, in order of cursor.
+	byID    map[protocol.EscrowID]uint64
+	sources map[*Source]bool
+
+	once   sync.Once
+	failed chan struct{}
+	err    error
+}
+
+// Open opens the store in a folder, or creates it.
+func Open(disk vfs.FS, dir string) (*Store, error) {
+	s := &Store{byID: map[protocol.EscrowID]uint64{}, sources: map[*Source]bool{}, failed: make(chan struct{})}
+	err := s.guard(func() (err error) {
+		s.db, err = pebble.Open(dir, s.options(disk))
+		return err
+	})
+	if err != nil {
+		// Pebble does not label all the ways in which its files can be wrong, but
+		// the operating system labels all the ways in which a disk can fail.
+		if errno, ok := errors.AsType[syscall.Errno](err); !ok || errno == syscall.ENOENT {
+			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+		}
+		return nil, err
+	}
+	var mark Mark
+	s.get([]byte{markKey}, &mark)
+	s.Saved(mark)
+	if err := s.Err(); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+func (s *Store) options(disk vfs.FS) *pebble.Options {
+	o := &pebble.Options{
+		FS:                 disk,
+		FormatMajorVersion: pebble.FormatNewest,
+		DisableWAL:         true,
+		CacheSize:          8 << 20,
+		MemTableSize:       256 << 10, // A checkpoint is larger, and goes round it.
+		MaxOpenFiles:       256,
+		// Each compaction of level 0 rewrites the slot index below it, so have few.
+		L0CompactionThreshold: 12,
+		L0StopWritesThreshold: 1000,
+		Logger:                logger{s},
+		EventListener: &pebble.EventListener{
+			// Pebble would try again for ever, on a full disk too.
+			BackgroundError: s.fail,
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.fail(fmt.Errorf("%w: %w", ErrCorrupt, info.Details)) },
+		},
+	}
+	o.Levels[0] = pebble.LevelOptions{BlockSize: 8 << 10, FilterPolicy: bloom.FilterPolicy(10)}
+	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	o.Experimental.ReadSamplingMultiplier = -1
+	o.Experimental.FileCacheShards = 1
+	// History gets files of its own. They never overlap, so compactions need not rewrite them.
+	o.Experimental.SpanPolicyFunc = func(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+		if len(start) == 0 || start[0] <= historyKeys {
+			end = []byte{historyKeys + 1}
+		}
+		return pebble.SpanPolicy{}, end, nil
+	}
+	return o
+}
+
+// Mark describes the last checkpoint. It is zero if there has been none.
+func (s *Store) Mark() Mark { return s.mark }
+
+// Live yields the live state as of the last checkpoint, in order of key. The
+// slices are valid only until the next.
+func (s *Store) Live(yield func(key, value []byte) bool) {
+	s.scan([]byte{liveKeys}, []byte{liveKeys + 1}, false, func(key, value []byte) bool { return yield(key[1:], value) })
+}
+
+// Checkpoint returns a job that saves the new history, the changes to live
+// state, and the mark. Call Saved when it is done, and start no other till then.
+func (s *Store) Checkpoint(mark Mark, changes []Pair) func() error {
+	history := s.recent
+	return func() error {
+		batch := s.newBatch(history, changes)
+		writeHistory(batch, history)
+		return s.commit(batch, mark, changes)
+	}
+}
+
+// Saved takes note that a job has made a checkpoint durable.
+func (s *Store) Saved(mark Mark) {
+	n := s.search(mark.Cursor + 1)
+	for _, r := range s.recent[:n] {
+		delete(s.byID, r.id)
+	}
+	s.mark, s.recent = mark, append([]settled(nil), s.recent[n:]...)
+	if s.slots != nil {
+		s.check(s.slots.Close())
+	}
+	var err error
+	s.slots, err = s.db.NewIter(&pebble.IterOptions{LowerBound: []byte{slotKeys}, UseL6Filters: true})
+	s.check(err)
+}
+
+func (s *Store) newBatch(history []settled, live []Pair) *pebble.Batch {
+	size := 1024
+	for _, r := range history {
+		size += len(r.data) + 96
+	}
+	for _, p := range live {
+		size += len(p.Key) + len(p.Value) + 8
+	}
+	return s.db.NewBatchWithSize(size)
+}
+
+// commit finishes a checkpoint. Adding to a batch without an index cannot fail.
+func (s *Store) commit(batch *pebble.Batch, mark Mark, live []Pair) error {
+	key := []byte{liveKeys}
+	for _, p := range live {
+		if key = append(key[:1], p.Key...); len(p.Value) == 0 {
+			_ = batch.Delete(key, nil)
+		} else {
+			_ = batch.Set(key, p.Value, nil)
+		}
+	}
+	_ = batch.Set([]byte{markKey}, wire.Encode(&mark), nil)
+	err := s.guard(func() error {
+		if err := batch.Commit(pebble.NoSync); err != nil {
+			return err
+		}
+		return errors.Join(batch.Close(), s.db.Flush())
+	})
+	if err != nil {
+		return fmt.Errorf("saving a checkpoint: %w", err)
+	}
+	return nil
+}
+
+// Close releases the store. It saves nothing.
+func (s *Store) Close() error {
+	for source := range s.sources {
+		source.Close()
+	}
+	if s.slots != nil {
+		s.check(s.slots.Close())
+	}
+	return s.guard(s.db.Close)
+}
+
+// Err is the first failure to read or write, after which nothing read can be trusted.
+func (s *Store) Err() error {
+	select {
+	case <-s.failed:
+		return s.err
+	default:
+		return nil
+	}
+}
+
+// Corrupt reports that something read back made no sense.
+func (s *Store) Corrupt(what string) { s.fail(fmt.Errorf("%w: %s", ErrCorrupt, what)) }
+
+func (s *Store) fail(err error) {
+	s.once.Do(func() {
+		if pebble.IsCorruptionError(err) {
+			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+		}
+		s.err = err
+		close(s.failed)
+	})
+}
+
+func (s *Store) check(err error) bool {
+	if err != nil {
+		s.fail(err)
+	}
+	return err == nil
+}
+
+// guard makes a call that may never return once the disk has failed.
+func (s *Store) guard(call func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- call() }()
+	select {
+	case err := <-done:
+		return err
+	case <-s.failed:
+		return s.err
+	}
+}
+
+func (s *Store) get(key []byte, into wire.Value) bool {
+	value, closer, err := s.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) || !s.check(err) {
+		return false
+	}
+	defer closer.Close()
+	return s.decode(value, into)
+}
+
+func (s *Store) decode(data []byte, into wire.Value) bool {
+	err := wire.Decode(data, into)
+	if err != nil {
+		s.Corrupt(fmt.Sprintf("a %T does not decode", into))
+	}
+	return err == nil
+}
+
+// scan yields the pairs with keys from low up to high, and reports whether yield wants more.
+func (s *Store) scan(low, high []byte, backward bool, yield func(key, value []byte) bool) bool {
+	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: low, UpperBound: high})
+	if !s.check(err) {
+		return false
+	}
+	defer func() { s.check(it.Close()) }()
+	first, next := it.First, it.Next
+	if backward {
+		first, next = it.Last, it.Prev
+	}
+	for ok := first(); ok; ok = next() {
+		if !yield(it.Key(), it.Value()) {
+			return false
+		}
+	}
+	return true
+}
+
+func historyKey(cursor uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 9), historyKeys), cursor)
+}
+
+// A logger turns Pebble's fatal errors into the store's own.
+type logger struct{ store *Store }
+
+func (logger) Infof(string, ...any) {}
+func (logger) Errorf(format string, args ...any) {
+	slog.Error("pebble: " + fmt.Sprintf(format, args...))
+}
+
+func (l logger) Fatalf(format string, args ...any) {
+	err := fmt.Errorf(format, args...)
+	for _, arg := range args {
+		if cause, ok := arg.(error); ok {
+			err = errors.Join(err, cause)
+		}
+	}
+	l.store.fail(err)
+	select {} // Pebble must not go on, and guard does not wait for it.
+}

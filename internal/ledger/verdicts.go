@@ -1,0 +1,220 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"example.com/relay/internal/ledger/book"
+	"example.com/relay/internal/protocol"
+)
+
+// The leader sees to it that every atomic escrow gets its verdict, whoever else is down.
+
+const (
+	askAgain = 500 * time.Millisecond
+	// Questions go out in rounds, of up to askLimit each, so that a storm of
+	// deadlines neither costs a wake-up apiece nor holds up prompt payments.
+	askGap   = 20 * time.Millisecond
+	askLimit = 2048
+	// quietTicks without a Down is taken to mean that a notary's link is up again.
+	quietTicks = 10
+	maxSeals   = 1024
+)
+
+type verdicts struct {
+	notaries []*notary
+	asked    protocol.Instant
+	proposed map[protocol.PaymentID]bool
+	seals    map[protocol.Hash]bool // Digests of those verified lately.
+}
+
+// A notary is a member of some committee with an adopted charter.
+type notary struct {
+	name string
+	key  protocol.PublicKey
+	// It may have pushed verdicts that never arrived, so from this tick on it is
+	// asked once about the escrows held between these cursors.
+	tick           int
+	swept, through uint64
+}
+
+func (l *leader) startVerdicts() {
+	l.verdicts = verdicts{proposed: map[protocol.PaymentID]bool{}, seals: map[protocol.Hash]bool{}}
+	for _, charter := range l.book.Charters() {
+		l.meet(&charter.Committee)
+	}
+}
+
+func (l *leader) meet(committee *protocol.Committee) {
+	for _, key := range committee.Members {
+		known := slices.ContainsFunc(l.verdicts.notaries, func(n *notary) bool { return n.key == key })
+		if member := l.directory.Holder(key); member != nil && !known {
+			l.verdicts.notaries = append(l.verdicts.notaries, &notary{name: member.Name, key: key, through: l.book.Cursor()})
+			l.out.Send(member.Name, &protocol.WatchVerdicts{Term: l.term})
+		}
+	}
+}
+
+func (l *leader) loseNotary(name string) {
+	for _, n := range l.verdicts.notaries {
+		if n.name == name {
+			n.tick, n.swept, n.through = l.ticks+quietTicks, 0, protocol.Present
+			l.out.Send(name, &protocol.WatchVerdicts{Term: l.term})
+		}
+	}
+}
+
+func (l *leader) tickVerdicts() {
+	for _, n := range l.verdicts.notaries {
+		if n.through == protocol.Present && l.ticks >= n.tick {
+			n.through = l.book.Cursor()
+		}
+	}
+}
+
+func (n *notary) sweeping() bool { return n.swept < n.through && n.through != protocol.Present }
+
+// ask sends a round of questions, if one is due.
+func (l *leader) ask(now protocol.Instant) {
+	v := &l.verdicts
+	due := func() protocol.Instant {
+		next := l.book.NextOverdue()
+		if slices.ContainsFunc(v.notaries, (*notary).sweeping) {
+			next = now
+		}
+		if v.asked = min(v.asked, now); next == 0 {
+			return 0
+		}
+		return max(next, v.asked.Add(askGap))
+	}
+	if at := due(); at != 0 && at <= now {
+		v.asked = now
+		l.askOverdue(now)
+		for _, n := range v.notaries {
+			l.sweep(n)
+		}
+	}
+	l.out.WakeAt(due())
+}
+
+func (l *leader) askOverdue(now protocol.Instant) {
+	var order []protocol.CommitteeID
+	overdue := map[protocol.CommitteeID][]protocol.Terms{}
+	for range askLimit {
+		terms := l.book.Overdue(now, now.Add(askAgain))
+		if terms == nil {
+			break
+		}
+		if overdue[terms.Committee] == nil {
+			order = append(order, terms.Committee)
+		}
+		overdue[terms.Committee] = append(overdue[terms.Committee], *terms)
+	}
+	for _, id := range order {
+		for _, n := range l.verdicts.notaries {
+			if l.sits(n, id) {
+				l.sendAsk(n, overdue[id])
+			}
+		}
+	}
+}
+
+func (l *leader) sweep(n *notary) {
+	if !n.sweeping() {
+		return
+	}
+	var payments []protocol.Terms
+	from, seen := n.swept, 0
+	n.swept = n.through
+	for e := range l.book.Held(from) {
+		if seen++; e.Cursor > n.through {
+			break
+		} else if seen > askLimit {
+			n.swept = e.Cursor - 1
+			break
+		}
+		if e.Terms.Mode == protocol.Atomic && l.sits(n, e.Terms.Committee) {
+			payments = append(payments, e.Terms)
+		}
+	}
+	l.sendAsk(n, payments)
+}
+
+func (l *leader) sits(n *notary, id protocol.CommitteeID) bool {
+	return slices.Contains(l.book.Charter(id).Committee.Members, n.key)
+}
+
+func (l *leader) sendAsk(n *notary, payments []protocol.Terms) {
+	for some := range slices.Chunk(payments, protocol.MaxAsk) {
+		l.out.Send(n.name, &protocol.Ask{Payments: some})
+	}
+}
+
+// hearVerdicts takes verdicts that came bare. Any that are dropped will be asked for.
+func (l *leader) hearVerdicts(c *caller, m *protocol.Verdicts) {
+	if m = l.wanted(m); m != nil && book.Check(m) == protocol.OK {
+		l.admit(&command{Command: book.Command{Body: m}, caller: c, bare: true})
+	}
+}
+
+// wanted returns the verdicts that would settle something, or nil. Several
+// members push each verdict, and all copies but the first end here.
+func (l *leader) wanted(m *protocol.Verdicts) *protocol.Verdicts {
+	var proven []protocol.Proven
+	for _, p := range m.Proven {
+		if l.book.Awaits(p.Verdict.Payment, m.Seal.Committee) && !l.verdicts.proposed[p.Verdict.Payment] {
+			proven = append(proven, p)
+		}
+	}
+	if proven == nil {
+		return nil
+	}
+	return &protocol.Verdicts{Seal: m.Seal, Proven: proven}
+}
+
+// verifyVerdicts checks all that came in a Request, whose sender is told of a forgery.
+func (l *leader) verifyVerdicts(c *command, m *protocol.Verdicts) (_ protocol.Refusal, needed bool) {
+	if c.bare {
+		if m = l.wanted(m); m == nil {
+			return protocol.OK, false
+		}
+	}
+	charter := l.book.Charter(m.Seal.Committee)
+	stray := func(p protocol.Proven) bool { return !m.Seal.Covers(p.Verdict, p.Path) }
+	switch {
+	case charter == nil:
+		return protocol.NoCharter, false
+	case slices.ContainsFunc(m.Proven, stray) || !l.verdicts.genuine(&m.Seal, &charter.Committee):
+		return protocol.BadCertificate, false
+	}
+	if c.Body, c.Verified = m, c.bare; c.bare {
+		for _, p := range m.Proven {
+			l.verdicts.proposed[p.Verdict.Payment] = true
+		}
+	}
+	return protocol.OK, true
+}
+
+// genuine remembers a seal by its votes as well as its root, because the votes
+// are what is stored and shown.
+func (v *verdicts) genuine(seal *protocol.Seal, committee *protocol.Committee) bool {
+	digest := protocol.Digest("relay/1 whole seal", seal)
+	if v.seals[digest] {
+		return true
+	}
+	if !seal.Genuine(committee) {
+		return false
+	}
+	if len(v.seals) >= maxSeals {
+		clear(v.seals)
+	}
+	v.seals[digest] = true
+	return true
+}
+
+// release takes note that proposed verdicts have been applied.
+func (v *verdicts) release(m *protocol.Verdicts) {
+	for _, p := range m.Proven {
+		delete(v.proposed, p.Verdict.Payment)
+	}
+}

@@ -1,0 +1,244 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"example.com/relay/internal/ledger/book"
+	"example.com/relay/internal/protocol"
+)
+
+const (
+	// Streams that are behind take turns, a page at a time. The gap leaves time
+	// for payments, and keeps the pages from piling up on the link.
+	pageGap = 10 * time.Millisecond
+	// A quiet stream is told the cursor now and then, so that it has little to
+	// catch up on after a failover.
+	quietCursors = 2 * maxScan
+)
+
+type watchers struct {
+	all      []*caller
+	behind   []*caller // Those whose streams are not current, in turn.
+	operator *caller
+	paged    protocol.Instant
+}
+
+// A stream is one Watch. It reads the book until it is current, and from then on
+// is given each change as it happens.
+type stream struct {
+	protocol.Watch
+	barrier  int                // A stream is live once it is current and this has counted down.
+	charters []protocol.Charter // Yet to be sent, at the start.
+	held     uint64             // With Held: the escrows held up to this cursor have been sent.
+	cursor   uint64
+	current  bool
+
+	next   *protocol.Changes // What there is to send, or nil.
+	size   int
+	urgent bool
+}
+
+// The states of stream.barrier.
+const (
+	barrierPassed = iota
+	barrierRaised
+	barrierWanted
+)
+
+func (l *leader) watch(c *caller, m *protocol.Watch) {
+	queued := c.stream != nil && c.stream.barrier == barrierWanted
+	l.unwatch(c)
+	c.stream = &stream{Watch: *m, barrier: barrierWanted, charters: l.book.Charters(), cursor: m.After}
+	if m.After == protocol.Present {
+		c.stream.cursor = l.book.Cursor()
+	}
+	if c.mayRead(m.Account, l.book) != protocol.OK {
+		c.stream.Account = ""
+	}
+	w := &l.watchers
+	if w.all, w.behind = append(w.all, c), append(w.behind, c); c.operator {
+		w.operator = c
+	}
+	if !queued {
+		l.reads.waiting = append(l.reads.waiting, read{caller: c})
+	}
+}
+
+func (l *leader) unwatch(c *caller) {
+	if c.stream == nil {
+		return
+	}
+	w, is := &l.watchers, func(other *caller) bool { return other == c }
+	c.stream, w.all, w.behind = nil, slices.DeleteFunc(w.all, is), slices.DeleteFunc(w.behind, is)
+	if w.operator == c {
+		w.operator = nil
+	}
+}
+
+// confirmStreams takes note that a barrier has been raised, or passed.
+func (l *leader) confirmStreams(passed bool) {
+	for _, r := range l.reads.behind {
+		switch s := r.caller.stream; {
+		case r.request != nil || s == nil:
+		case !passed:
+			s.barrier = barrierRaised
+		case s.barrier == barrierRaised:
+			// A cursor that is still ahead of the book is not one of this ledger's.
+			s.barrier, s.cursor = barrierPassed, min(s.cursor, l.book.Cursor())
+			l.changes(r.caller, true)
+		}
+	}
+}
+
+// changes returns the next message of a caller's stream, to add to.
+func (l *leader) changes(c *caller, urgent bool) *protocol.Changes {
+	s := c.stream
+	if s.next == nil {
+		s.next = &protocol.Changes{Stream: s.Stream}
+		l.owe(c)
+	}
+	s.urgent = s.urgent || urgent
+	return s.next
+}
+
+func (l *leader) sendChanges(c *caller) {
+	s := c.stream
+	if s == nil || s.next == nil {
+		return
+	}
+	if s.current {
+		s.cursor = l.book.Cursor()
+	}
+	if s.next.Cursor, s.next.Live = s.cursor, s.current && s.barrier == barrierPassed; s.next.Live {
+		s.next.Balance = l.book.Balance(s.Account).Available
+	}
+	l.send(c, s.next, !s.urgent)
+	s.next, s.size, s.urgent = nil, 0, false
+}
+
+// show adds an escrow to a caller's stream.
+func (l *leader) show(c *caller, p party, e *protocol.Escrow) {
+	view := p.view(e)
+	if !p.payer || !c.stream.Proofs {
+		view.Proof = nil
+	}
+	// A payment waits on a connector to forward an escrow, or to claim with a
+	// signature. All its other news can share a wake-up.
+	urgent := !c.connector || p.payee && e.State == protocol.Prepared ||
+		p.payer && e.State != protocol.Prepared && e.Terms.Mode == protocol.Universal
+	m := l.changes(c, urgent)
+	m.Escrows, c.stream.size = append(m.Escrows, view), c.stream.size+book.Size(&view)
+}
+
+// publish gives a change to the current streams that should see it.
+func (l *leader) publish(e *protocol.Escrow, payer, payee *book.Holders) {
+	callers := append(make([]*caller, 0, 5), l.watchers.operator)
+	for _, h := range []*book.Holders{payer, payee} {
+		if h != nil {
+			callers = append(callers, l.callers[h.Owner], l.callers[h.Watcher])
+		}
+	}
+	for i, c := range callers {
+		if c == nil || c.stream == nil || !c.stream.current || slices.Contains(callers[:i], c) {
+			continue
+		}
+		l.show(c, party{c.operator || payer.Include(c.key), c.operator || payee.Include(c.key)}, e)
+		if c.stream.size >= l.chunk {
+			l.sendChanges(c)
+		}
+	}
+}
+
+func (l *leader) adopted(charter *protocol.Charter) {
+	l.meet(&charter.Committee)
+	for _, c := range l.watchers.all {
+		if s := c.stream; len(s.charters) > 0 {
+			s.charters = append(s.charters, *charter)
+		} else {
+			m := l.changes(c, false)
+			if m.Charters, s.size = append(m.Charters, *charter), s.size+book.Size(charter); s.size >= l.chunk {
+				l.sendChanges(c)
+			}
+		}
+	}
+}
+
+func (l *leader) tickStreams() {
+	for _, c := range l.watchers.all {
+		if c.stream.current && l.book.Cursor()-c.stream.cursor >= quietCursors {
+			l.changes(c, false)
+		}
+	}
+}
+
+// catchUp reads the book for the streams that are behind.
+func (l *leader) catchUp(now protocol.Instant) {
+	w := &l.watchers
+	if len(w.behind) == 0 {
+		return
+	}
+	if w.paged = min(w.paged, now); now >= w.paged.Add(pageGap) {
+		w.paged = now
+		for turns, work := len(w.behind), 0; turns > 0 && work < 2*maxScan; turns-- {
+			c := w.behind[0]
+			if c.stream.current, w.behind = l.readOn(c, &work), w.behind[1:]; !c.stream.current {
+				w.behind = append(w.behind, c)
+			}
+			l.changes(c, true)
+		}
+	}
+	if len(w.behind) > 0 {
+		l.out.WakeAt(w.paged.Add(pageGap))
+	}
+}
+
+// readOn adds a page to a stream, and reports whether that makes it current.
+func (l *leader) readOn(c *caller, work *int) bool {
+	s, scanned := c.stream, 0
+	defer func() { *work += scanned }()
+	for ; len(s.charters) > 0; s.charters = s.charters[1:] {
+		if s.size >= l.chunk {
+			return false
+		}
+		m := l.changes(c, true)
+		m.Charters, s.size = append(m.Charters, s.charters[0]), s.size+book.Size(&s.charters[0])
+	}
+	if s.cursor > l.book.Cursor() {
+		return false // Either the cursor is wrong or we no longer lead. The barrier will tell.
+	}
+	if s.Held {
+		// These are in memory, and cheap to pass over.
+		const cheaper = 32
+		passed := 0
+		for e := range l.book.Held(s.held) {
+			if e.Cursor > s.cursor {
+				break
+			}
+			if passed++; passed%cheaper == 0 {
+				scanned++
+			}
+			if s.size >= l.chunk || scanned >= maxScan {
+				return false
+			}
+			if p := c.party(e, l.book); p.any() {
+				l.show(c, p, e)
+			}
+			s.held = e.Cursor
+		}
+		s.Held = false
+	}
+	for r := range l.book.Changes(s.cursor) {
+		if scanned++; s.size >= l.chunk || scanned > maxScan {
+			return false
+		}
+		if p := c.party(&r.Escrow, l.book); p.any() {
+			if p.payer && s.Proofs {
+				r.Proof = l.store.Proof(r)
+			}
+			l.show(c, p, &r.Escrow)
+		}
+		s.cursor = r.Cursor
+	}
+	return true
+}
