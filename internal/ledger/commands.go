@@ -104,8 +104,10 @@ func (l *leader) finish(m *command, result book.Result) {
 	if result.Escrow != nil {
 		reply.Body = new(m.caller.view(result.Escrow, l.book))
 	}
-	// No payment waits for a connector to hear that its command simply worked.
-	l.reply(m.caller, reply, m.caller.connector && result == book.Result{})
+	// No payment waits for a connector to hear that its command simply worked, unless
+	// that was to adopt a charter.
+	_, charter := m.Body.(*protocol.Charter)
+	l.reply(m.caller, reply, m.caller.connector && !charter && result == book.Result{})
 }
 
 // verify checks the commands' signatures, once for all the replicas. It returns
