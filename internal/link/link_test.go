@@ -1,0 +1,161 @@
+package link
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"reflect"
+	"testing"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
+)
+
+func key(name string) protocol.PrivateKey { return protocol.KeyFromSeed(protocol.Digest(name)) }
+
+// directory lists a server, and a client that listens nowhere.
+func directory(t *testing.T) *config.Directory {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	d := &config.Directory{Format: config.Format, Members: []config.Member{
+		{Name: "server", Role: config.Connector, Key: key("server").Public(), Address: listener.Addr().String()},
+		{Name: "client", Role: config.Client, Key: key("client").Public()},
+	}}
+	if err := d.Index(); err != nil {
+		t.Fatal(err)
+	}
+	return d
+}
+
+type end struct {
+	*Mesh
+	t     *testing.T
+	stop  func()
+	inbox []any
+}
+
+func start(t *testing.T, name string, d *config.Directory, listen bool) *end {
+	ctx, stop := context.WithCancel(t.Context())
+	mesh, err := New(ctx, key(name), d)
+	if err == nil && listen {
+		err = mesh.Listen(d.Member("server").Address)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &end{Mesh: mesh, t: t, stop: stop}
+}
+
+func (e *end) send(to string, messages ...wire.Value) {
+	for _, m := range messages {
+		e.Send(to, m, false)
+	}
+	e.Flush()
+}
+
+func (e *end) expect(from string, want ...any) {
+	e.t.Helper()
+	for len(e.inbox) < len(want) {
+		select {
+		case event := <-e.Events():
+			e.Handle(event, func(peer string, m any) {
+				if e.inbox = append(e.inbox, m); peer != from {
+					e.t.Errorf("heard from %s, not %s", peer, from)
+				}
+			})
+		case <-time.After(time.Minute):
+			e.t.Fatalf("still waiting for %d inputs", len(want)-len(e.inbox))
+		}
+	}
+	if !reflect.DeepEqual(e.inbox[:len(want)], want) {
+		e.t.Fatalf("got %.200v, want %.200v", e.inbox, want)
+	}
+	e.inbox = e.inbox[len(want):]
+}
+
+func TestMessagesOfAllSizesArriveInOrder(t *testing.T) {
+	d := directory(t)
+	server, client := start(t, "server", d, true), start(t, "client", d, false)
+	var want []any
+	for size := 1; size < MaxMessage; size *= 3 {
+		m := &protocol.Void{Note: make([]byte, size)}
+		client.Send("server", m, size%2 == 0)
+		want = append(want, m)
+	}
+	client.Flush()
+	server.expect("client", want...)
+	server.send("client", &protocol.Leading{Term: 7})
+	client.expect("server", &protocol.Leading{Term: 7})
+
+	server.stop()
+	client.expect("server", Down{})
+}
+
+func TestARestartIsReportedBeforeWhatFollowsIt(t *testing.T) {
+	d := directory(t)
+	server := start(t, "server", d, true)
+	start(t, "client", d, false).send("server", &protocol.Leading{Term: 1})
+	server.expect("client", &protocol.Leading{Term: 1})
+	// The old connection stays open, as it would after a power cut.
+	start(t, "client", d, false).send("server", &protocol.Leading{Term: 2})
+	server.expect("client", Down{}, &protocol.Leading{Term: 2})
+}
+
+func TestOnlyTheListedKeyWillDo(t *testing.T) {
+	d := directory(t)
+	start(t, "server", d, true)
+	stranger := start(t, "stranger", d, false)
+	stranger.send("server", &protocol.Hello{})
+	stranger.expect("server", Down{})
+
+	d = directory(t)
+	start(t, "client", d, true) // A member, at another member's address.
+	client := start(t, "client", d, false)
+	client.send("server", &protocol.Hello{})
+	client.expect("server", Down{})
+}
+
+func TestHangsUpOnBadBytes(t *testing.T) {
+	d := directory(t)
+	server := start(t, "server", d, true)
+	id, _ := newIdentity(key("client"))
+	for _, data := range [][]byte{{0xff, 0, 0, 0}, {0, 0, 0, 1, 0}, {0, 0, 0, 2, 0xff, 0x7f}} {
+		socket, err := tls.Dial("tcp", d.Member("server").Address, id.Config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := socket.Write(data); err != nil {
+			t.Fatal(err)
+		}
+		server.expect("client", Down{})
+		_, _ = io.Copy(io.Discard, socket) // Returns only if the server has closed it.
+	}
+}
+
+func TestCutsOffAReaderThatNeverReads(t *testing.T) {
+	d := directory(t)
+	server := start(t, "server", d, true)
+	id, _ := newIdentity(key("client"))
+	socket, err := tls.Dial("tcp", d.Member("server").Address, id.Config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	if _, err := socket.Write([]byte{0, 0, 0, 1, 1}); err != nil {
+		t.Fatal(err)
+	}
+	server.expect("client", &protocol.Hello{})
+	for range 3 * maxQueue >> 20 {
+		server.send("client", &protocol.Void{Note: make([]byte, 1<<20)})
+	}
+	if c := server.peers["client"].conns[0]; c.ctx.Err() == nil {
+		t.Error("it is still queueing")
+	}
+	server.expect("client", Down{})
+}

@@ -1,0 +1,250 @@
+package protocol
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"math"
+	"math/big"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.com/relay/internal/wire"
+)
+
+func testKey(n int) PrivateKey { return KeyFromSeed(Digest("test", &n)) }
+
+// A bench is a committee together with its members' keys.
+type bench struct {
+	Committee
+	keys []PrivateKey
+}
+
+func newBench(first, size int) *bench {
+	b := new(bench)
+	for i := range size {
+		b.keys = append(b.keys, testKey(first+i))
+	}
+	slices.SortFunc(b.keys, func(x, y PrivateKey) int { return x.Public().Compare(y.Public()) })
+	for _, key := range b.keys {
+		b.Members = append(b.Members, key.Public())
+	}
+	return b
+}
+
+func (b *bench) votes(h Hash, n int) (votes []Vote) {
+	for i, key := range b.keys[:n] {
+		votes = append(votes, Vote{i, key.Sign(h)})
+	}
+	return votes
+}
+
+func (b *bench) certify(v Verdict, unanimous bool, signers int) *Certificate {
+	tree := NewTree([]Verdict{{Payment: PaymentID{1}}, v, {Payment: PaymentID{2}}})
+	seal := Seal{Committee: b.ID(), Unanimous: unanimous, Height: 9, Root: tree.Root()}
+	seal.Votes = b.votes(seal.Statement(), signers)
+	return &Certificate{seal, tree.Path(1)}
+}
+
+func (b *bench) receipt(receiver PrivateKey) (*Receipt, Verdict) {
+	r := &Receipt{Details: Details{Sender: Address{"A", "1"}, Receiver: Address{"B", "2"}, Amount: 1250}}
+	r.Terms = Terms{Mode: Atomic, Committee: b.ID(), Deadline: 1e15, Receiver: receiver.Public(), Details: r.Details.Digest()}
+	r.Signature = receiver.Sign(r.Terms.ID().Acceptance())
+	verdict := Verdict{r.Terms.ID(), true, r.Signature}
+	r.Committee, r.Certificate = &b.Committee, b.certify(verdict, false, b.Quorum())
+	return r, verdict
+}
+
+func TestReceipts(t *testing.T) {
+	receiver, ours, overlapping := testKey(0), newBench(1, 4), newBench(2, 4)
+	trust := Trust{Notaries: slices.Concat(ours.Members, overlapping.Members), F: 1}
+	for _, test := range []struct {
+		name   string
+		doctor func(*Receipt, Verdict)
+		want   Refusal
+	}{
+		{"genuine", func(*Receipt, Verdict) {}, OK},
+		{"unanimous", func(r *Receipt, v Verdict) { r.Certificate = ours.certify(v, true, 4) }, OK},
+		{"another amount", func(r *Receipt, _ Verdict) { r.Details.Amount++ }, BadTerms},
+		{"another deadline", func(r *Receipt, _ Verdict) { r.Terms.Deadline++ }, BadSignature},
+		{"another receiver", func(r *Receipt, _ Verdict) { forged, _ := ours.receipt(testKey(99)); *r = *forged }, WrongReceiver},
+		{"a decline for a signature", func(r *Receipt, v Verdict) { r.Signature = receiver.Sign(v.Payment.Refusal()) }, BadSignature},
+		{"a bare signature", func(r *Receipt, _ Verdict) { r.Certificate = nil }, BadCertificate},
+		{"2f signers", func(r *Receipt, v Verdict) { r.Certificate = ours.certify(v, false, 2) }, BadCertificate},
+		{"unanimous but for one", func(r *Receipt, v Verdict) { r.Certificate = ours.certify(v, true, 3) }, BadCertificate},
+		{"observations passed off as the log's word", func(r *Receipt, v Verdict) {
+			r.Certificate = ours.certify(v, true, 3)
+			r.Certificate.Seal.Unanimous = false
+		}, BadCertificate},
+		{"one signer three times", func(r *Receipt, _ Verdict) {
+			r.Certificate.Seal.Votes = slices.Repeat(r.Certificate.Seal.Votes[:1], 3)
+		}, BadCertificate},
+		{"an abort", func(r *Receipt, v Verdict) { r.Certificate = ours.certify(Verdict{Payment: v.Payment}, false, 3) }, BadCertificate},
+		{"an overlapping committee's seal", func(r *Receipt, v Verdict) { r.Certificate = overlapping.certify(v, false, 3) }, BadCertificate},
+		{"an overlapping committee", func(r *Receipt, v Verdict) {
+			r.Committee, r.Certificate = &overlapping.Committee, overlapping.certify(v, false, 3)
+		}, BadCertificate},
+		{"strangers", func(r *Receipt, _ Verdict) { forged, _ := newBench(50, 4).receipt(receiver); *r = *forged }, UntrustedCommittee},
+		{"too small a committee", func(r *Receipt, _ Verdict) { forged, _ := newBench(2, 1).receipt(receiver); *r = *forged }, UntrustedCommittee},
+	} {
+		r, verdict := ours.receipt(receiver)
+		test.doctor(r, verdict)
+		var read Receipt
+		if text, err := json.Marshal(r); err != nil || json.Unmarshal(text, &read) != nil {
+			t.Fatalf("%s: %s does not survive JSON: %v", test.name, text, err)
+		}
+		if got := read.Verify(receiver.Public(), trust); got != test.want {
+			t.Errorf("%s: got %q, want %q", test.name, got, test.want)
+		}
+	}
+}
+
+func TestCharters(t *testing.T) {
+	b := newBench(1, 4)
+	trust, id := Trust{b.Members, 1}, b.ID()
+	charter := func(until Instant, founders, renewers int) Charter {
+		return Charter{b.Committee, b.votes(id.Founding(), founders), until, b.votes(id.Renewal(until), renewers)}
+	}
+	held, terms := Chartered{}, &Terms{Mode: Atomic, Committee: id, Deadline: 200}
+	stretched := charter(100, 4, 3)
+	stretched.Until = 300
+	for _, step := range []struct {
+		name    string
+		charter Charter
+		want    Refusal
+	}{
+		{"a founder short", charter(300, 3, 3), UntrustedCommittee},
+		{"a renewer short", charter(300, 4, 2), UntrustedCommittee},
+		{"stretched", stretched, UntrustedCommittee},
+		{"ends too soon", charter(199, 4, 3), NoCharter},
+		{"renewed", charter(200, 4, 3), OK},
+		{"an old one replayed", charter(199, 4, 3), OK},
+	} {
+		if held.Add(step.charter, trust); held.Check(terms, trust) != step.want {
+			t.Errorf("%s: got %q, want %q", step.name, held.Check(terms, trust), step.want)
+		}
+	}
+}
+
+func TestEveryLeafHasAPath(t *testing.T) {
+	var verdicts []Verdict
+	for n := range 20 {
+		verdicts = append(verdicts, Verdict{Payment: PaymentID{byte(n)}})
+		tree := NewTree(verdicts)
+		seal := Seal{Root: tree.Root()}
+		for i, v := range verdicts {
+			if !seal.Covers(v, tree.Path(i)) || seal.Covers(Verdict{Payment: v.Payment, Execute: true}, tree.Path(i)) {
+				t.Errorf("leaf %d of %d", i, n+1)
+			}
+		}
+	}
+}
+
+func TestALetterOpensOnlyWhereItWasSent(t *testing.T) {
+	wallet, connector, stranger := testKey(1), testKey(2), testKey(3)
+	sent := Leg{Out: Hop{Ledger: "B", Payee: "7", Amount: 5}}
+	escrow := func() *Escrow {
+		e := &Escrow{ID: EscrowID{1}, Prepare: Prepare{Terms: Terms{Mode: Universal, Deadline: 1}}}
+		e.Route.Letters = [][]byte{NewPostbox(wallet).Seal(connector.Public(), e.Terms.ID(), e.ID, &sent)}
+		return e
+	}
+	var read Leg
+	if !NewPostbox(connector).Open(wallet.Public(), escrow(), &read) || read != sent {
+		t.Fatalf("read %+v", read)
+	}
+	if NewPostbox(stranger).Open(wallet.Public(), escrow(), &read) || NewPostbox(connector).Open(stranger.Public(), escrow(), &read) ||
+		NewPostbox(wallet).Open(connector.Public(), escrow(), &read) {
+		t.Error("it opened for the wrong reader or writer")
+	}
+	for name, doctor := range map[string]func(*Escrow){
+		"another escrow": func(e *Escrow) { e.ID[0]++ },
+		"other terms":    func(e *Escrow) { e.Terms.Deadline++ },
+		"altered":        func(e *Escrow) { e.Route.Letters[0][nonceSize]++ },
+		"cut short":      func(e *Escrow) { e.Route.Letters[0] = []byte{1} },
+		"missing":        func(e *Escrow) { e.Route.Letters = nil },
+	} {
+		e := escrow()
+		if doctor(e); NewPostbox(connector).Open(wallet.Public(), e, new(Leg)) {
+			t.Errorf("%s: it opened", name)
+		}
+	}
+}
+
+func TestKeysNeverPrint(t *testing.T) {
+	key := testKey(1)
+	if text := fmt.Sprintf("%v %+v %#v %x", key, key, key, key); strings.Contains(text, Hash(key.Seed()).String()[:8]) {
+		t.Error(text)
+	}
+}
+
+func FuzzPrice(f *testing.F) {
+	f.Add(int64(1000), uint64(129559), uint64(1000), int64(258))
+	f.Add(int64(MaxAmount), uint64(math.MaxUint64), uint64(math.MaxUint64), int64(0))
+	f.Add(int64(MaxAmount), uint64(1), uint64(1), int64(1))
+	f.Add(int64(1), uint64(1), uint64(0), int64(1))
+	f.Add(int64(1), uint64(1), uint64(3), int64(math.MaxInt64))
+	f.Fuzz(func(t *testing.T, out int64, num, den uint64, fee int64) {
+		want := new(big.Int)
+		if out >= 0 && den > 0 && fee >= 0 {
+			d := new(big.Int).SetUint64(den)
+			want.Mul(big.NewInt(out), new(big.Int).SetUint64(num)).Add(want, d).Sub(want, big.NewInt(1))
+			want.Div(want, d).Add(want, big.NewInt(fee))
+		}
+		valid := want.IsInt64() && Amount(want.Int64()).Valid()
+		got, ok := (&Pair{Num: num, Den: den, Fee: Amount(fee)}).Price(Amount(out))
+		if ok != valid || ok && int64(got) != want.Int64() {
+			t.Errorf("got %d, %v; want %v", got, ok, want)
+		}
+	})
+}
+
+// Whatever decodes is canonical, and can be verified without a panic.
+func FuzzMessages(f *testing.F) {
+	b := newBench(1, 4)
+	r, verdict := b.receipt(testKey(0))
+	for _, m := range []wire.Value{
+		&Request{1, &Prepare{Terms: r.Terms, Route: Route{"w", [][]byte{make([]byte, 40)}}}},
+		&Escrow{Prepare: Prepare{Terms: r.Terms, Route: Route{"w", [][]byte{make([]byte, 40)}}}, Proof: r.Certificate},
+		&Charter{Committee: b.Committee, Founders: b.votes(b.ID().Founding(), 4)},
+		&Verdicts{r.Certificate.Seal, []Proven{{verdict, r.Certificate.Path}}},
+		&Listing{Pairs: make([]Pair, 2)}, &Changes{Escrows: make([]Escrow, 1)}, &Withdraw{}, &Propose{},
+	} {
+		f.Add(wire.Encode(wire.Message(&m)))
+	}
+	postbox := NewPostbox(testKey(0))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var message wire.Value
+		if wire.Decode(data, wire.Message(&message)) != nil {
+			return
+		}
+		if again := wire.Encode(wire.Message(&message)); !bytes.Equal(again, data) {
+			t.Errorf("%x decodes, but encodes as %x", data, again)
+		}
+		switch m := message.(type) {
+		case *Charter:
+			m.Genuine()
+		case *Escrow:
+			postbox.Open(b.Members[0], m, new(Leg))
+		case *Verdicts:
+			for _, p := range m.Proven {
+				if (&Certificate{m.Seal, p.Path}).Proves(p.Verdict, &b.Committee) && p.Verdict.Payment == verdict.Payment && p.Verdict != verdict {
+					t.Errorf("forged %+v", p.Verdict)
+				}
+			}
+		}
+	})
+}
+
+func FuzzReceipt(f *testing.F) {
+	b, receiver := newBench(1, 4), testKey(0)
+	genuine, _ := b.receipt(receiver)
+	text, _ := json.Marshal(genuine)
+	f.Add(text)
+	f.Fuzz(func(t *testing.T, text []byte) {
+		var r Receipt
+		if json.Unmarshal(text, &r) == nil && r.Verify(receiver.Public(), Trust{b.Members, 1}) == OK && r.Details != genuine.Details {
+			t.Errorf("forged %+v", r.Details)
+		}
+	})
+}

@@ -1,0 +1,75 @@
+package route
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"example.com/relay/internal/protocol"
+)
+
+// cheapestByBruteForce tries every route, and returns 0 if there is none.
+func cheapestByBruteForce(edges []Edge[int], q Query[int], visited []string) (best protocol.Amount) {
+	if q.Club != nil && !q.Club.Viable() || len(visited) == q.MaxHops || slices.Contains(visited, q.To) {
+		return 0
+	}
+	if q.To == q.From {
+		return q.Amount
+	}
+	for _, e := range edges {
+		if e.Pair.To != q.To || !q.Usable(&e, q.Amount) {
+			continue
+		}
+		rest := q
+		rest.To = e.Pair.From
+		rest.Amount, _ = e.Pair.Price(q.Amount)
+		if q.Club != nil {
+			rest.Club = new(q.Club.Join(e.Club))
+		}
+		if cost := cheapestByBruteForce(edges, rest, append(visited, q.To)); cost != 0 && (best == 0 || cost < best) {
+			best = cost
+		}
+	}
+	return best
+}
+
+func TestFindsWhatBruteForceFinds(t *testing.T) {
+	routed := 0
+	for seed := range uint64(2000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		ledger := func() string { return fmt.Sprint("L", random.IntN(7)) }
+		var g Graph[int]
+		edges := make([]Edge[int], 24)
+		for i := range edges {
+			edges[i] = Edge[int]{
+				Connector: i, Club: Club{random.Uint64() | random.Uint64() | random.Uint64(), random.IntN(3)},
+				Pair: protocol.Pair{From: ledger(), To: ledger(), Num: 1000 + random.Uint64N(90), Den: 1000, Fee: protocol.Amount(random.IntN(40))},
+			}
+			g.Add(edges[i])
+		}
+		q := Query[int]{
+			From: ledger(), To: ledger(), Amount: 1 + protocol.Amount(random.IntN(2000)), MaxHops: 2 + random.IntN(5),
+			Usable: func(e *Edge[int], out protocol.Amount) bool { return e.Connector%5 != 0 || out < 1000 },
+		}
+		if seed%3 != 0 {
+			q.Club = &Club{Notaries: 0xff, F: 1}
+		}
+		var got protocol.Amount
+		if r := g.Cheapest(q); r != nil {
+			got = r.Cost()
+			routed++
+			for i, e := range r.Edges {
+				if price, _ := e.Pair.Price(r.Amounts[i+1]); price != r.Amounts[i] || i > 0 && r.Edges[i-1].Pair.To != e.Pair.From {
+					t.Errorf("seed %d: hop %d does not follow from the next", seed, i)
+				}
+			}
+		}
+		if want := cheapestByBruteForce(edges, q, nil); got != want {
+			t.Errorf("seed %d: cost %d, want %d", seed, got, want)
+		}
+	}
+	if routed < 1000 {
+		t.Errorf("only %d queries had a route", routed)
+	}
+}

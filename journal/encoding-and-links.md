@@ -1,0 +1,28 @@
+# One encoding, on plain TLS
+
+**Problem.** Everything signed needs a canonical encoding. The starting design also had protobuf on gRPC streams for
+transport. That is two encodings of each type, and a layer that converts `[]byte` fields into IDs and checks their lengths.
+
+**Options.** Encode and decode one escrow with three letters (one core, three runs within 1%):
+
+| | Time | Bytes | Allocations | Canonical | Typed IDs and amounts |
+|---|---|---|---|---|---|
+| protobuf 1.36 | 1.32 µs | 480 | 16 | no | after a conversion, not timed |
+| CBOR (fxamacker, defaults) | 3.57 µs | 607 | 10 | can encode so; the decoder does not insist | yes |
+| a field list that both reads and writes | 1.17 µs | 465 | 10 | yes, and the decoder insists | yes |
+
+**Wrong guess.** We expected our own encoding to be several times faster than protobuf. It is 11% faster, which is
+nothing. Speed is not the reason for it.
+
+**Choice.** The field list (`internal/wire`, 260 lines). We needed it for signing anyway, each type costs one line, there
+is no generated code, and "whatever decodes encodes to the same bytes" is a property that a fuzzer can check. The price is
+that a field cannot be added compatibly: a change is a new message number or a new version in the TLS handshake.
+
+**Links.** The starting design measured raw TLS and a gRPC stream at the same CPU per message, so we did not race them. We
+chose TLS for what the cores need: one rule ("in order, or a `Down` first"), with 12,000 mostly idle links that cost one
+goroutine each. The mesh's bookkeeping runs on the core's own goroutine, because our first sketch, with a lock for each
+peer, had no simple way to order a `Down` against sends on the next connection.
+
+**No signatures on commands.** The link already proves the key that owns an account, and a ledger's replicas trust each
+other. Signing each command would add about 9 signatures and 9 checks to a payment, 0.65 ms at the measured 23 and 51 µs.
+What we give up: a ledger cannot prove to a third party that an owner ordered a debit.
