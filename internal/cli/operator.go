@@ -134,7 +134,7 @@ func (o *operator) move(verb, from, to string, words []string) error {
 		return err
 	}
 	o.key = cmp.Or(o.key, newKey())
-	slot := protocol.Slot{Payer: from, Key: protocol.Digest("relay/1 transfer key", &o.key)}
+	slot := protocol.Slot{Payer: from, Key: protocol.KeyOf(o.key)}
 	if err := o.do(&protocol.Transfer{Slot: slot, Payee: to, Amount: protocol.Amount(amount)}); err != nil {
 		return err
 	}

@@ -114,9 +114,9 @@ func (s *session) printOutcome(p client.Payment) {
 	case client.Paid:
 		s.say("%s %s got %s, and %s paid %s (%s).", green.of("Paid."), p.Receiver, bold.of(amount), p.Sender, bold.of(cost), p.Mode)
 	case client.Refunded:
-		s.say("%s %s has all its money back. %s", red.of("Refunded."), p.Sender, why(p.Failure))
+		s.say("%s %s has all its money back.%s", red.of("Refunded."), p.Sender, why(p.Failure))
 	case client.Refused:
-		s.say("%s No money was locked. %s", red.of("Refused."), why(p.Failure))
+		s.say("%s No money was locked.%s", red.of("Refused."), why(p.Failure))
 	default:
 		s.say("%s %s is on its way from %s to %s, which has until %s to sign.",
 			yellow.of("Pending."), amount, p.Sender, p.Receiver, p.Deadline.Local().Format(time.TimeOnly))
@@ -124,13 +124,10 @@ func (s *session) printOutcome(p client.Payment) {
 }
 
 func why(failure *client.Error) string {
-	switch {
-	case failure == nil:
+	if failure == nil {
 		return ""
-	case failure.By != "":
-		return fmt.Sprintf("Reason: %v (%s)", failure, failure.By)
 	}
-	return fmt.Sprintf("Reason: %v", failure)
+	return fmt.Sprintf("\nWhy: %s (%s).", failure.Message, failure.Code)
 }
 
 // memoOf quotes a stranger's text, so that it cannot steer the terminal.

@@ -29,6 +29,7 @@ type Injector interface {
 // A Stage is a network under load, as an Injector needs to see it.
 type Stage struct {
 	Network *local.Network
+	History history.Folder
 	Zero    protocol.Instant
 	Now     func() protocol.Instant // The history's clock.
 	// Leader names the replica that leads a ledger, or is empty if none is known to.

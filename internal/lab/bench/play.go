@@ -151,7 +151,7 @@ func (r *run) play(parent context.Context) (times history.Run, faults []history.
 	}
 	tasks.Go(func() {
 		defer stop()
-		faults, err = r.injector.Run(ctx, Stage{r.network, zero, now, r.leader, r.notaryLeader})
+		faults, err = r.injector.Run(ctx, Stage{r.network, r.folder, zero, now, r.leader, r.notaryLeader})
 	})
 	r.awaitEnd(ctx, zero)
 	times = history.Run{Format: history.Format, Zero: zero, End: now()}

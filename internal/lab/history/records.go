@@ -19,6 +19,7 @@ const (
 	DirectoryFile  = "directory.json"
 	RunFile        = "run.jsonl"
 	FaultsFile     = "faults.jsonl"
+	CheatsFile     = "cheats.jsonl"
 	CommitteesFile = "committees.jsonl"
 	SealsFile      = "seals.jsonl"
 )
@@ -135,10 +136,20 @@ type Replica struct {
 type Fault struct {
 	Event int              `json:"event"` // Its place in events.json, from 0.
 	Do    string           `json:"do"`
-	Nodes []string         `json:"nodes"` // Its targets, resolved. If they misbehave, they are dishonest meanwhile.
+	Nodes []string         `json:"nodes"`           // Its targets, resolved. If they misbehave, they are dishonest meanwhile.
+	Peers []string         `json:"peers,omitempty"` // Resolved, if the event names any.
 	From  protocol.Instant `json:"from"`
 	To    protocol.Instant `json:"to"`
 	// Evidence counts what the fault did, such as messages dropped or payments cheated on.
 	Evidence map[string]int64 `json:"evidence,omitempty"`
 	Note     string           `json:"note,omitempty"`
+}
+
+// A Cheat is a line of CheatsFile: a node's decision to cheat on one payment.
+type Cheat struct {
+	At      protocol.Instant   `json:"at"`
+	Event   int                `json:"event"`
+	Node    string             `json:"node"`
+	Payment protocol.PaymentID `json:"payment"`
+	How     string             `json:"how"`
 }
