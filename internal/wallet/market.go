@@ -14,6 +14,7 @@ type market struct {
 	listers  []*peer // Connectors and wallets, in the directory's order.
 	notaries []*peer // Those we trust, in the order of our trust. Nil if not in the directory.
 	unheard  int
+	surveyed bool // It has heard from everyone, whoever has gone since.
 
 	graph    *route.Graph[*peer] // Nil when a price list has changed.
 	founding map[protocol.CommitteeID]*founding
@@ -84,6 +85,7 @@ func (w *Wallet) watch(p *peer) {
 func (m *market) setLinked(p *peer, linked bool) {
 	if linked && !p.linked {
 		m.unheard--
+		m.surveyed = m.surveyed || m.unheard == 0
 	} else if p.linked && !linked {
 		m.unheard++
 	}

@@ -154,7 +154,7 @@ const surveyTime = 2 * time.Second
 
 // Serving reports whether the wallet has caught up enough to answer customers.
 func (w *Wallet) Serving() bool {
-	return w.rebuilt && (w.market.unheard == 0 || w.now.Sub(w.started).Abs() > surveyTime)
+	return w.rebuilt && (w.market.surveyed || w.now.Sub(w.started).Abs() > surveyTime)
 }
 
 // isCustomer finds out whether an account on our ledger is ours to act for.
