@@ -57,7 +57,7 @@ func newCast(t testing.TB, members int, address func() string) *cast {
 }
 
 func (c *cast) config(name string) *config.Node {
-	file := config.File{Name: name, Data: "/data", Listen: c.network.Member(name).Address}
+	file := config.File{Name: name, Listen: c.network.Member(name).Address}
 	return &config.Node{File: file, Key: c.keys[name], Network: c.network}
 }
 
@@ -82,6 +82,7 @@ type cluster struct {
 	*cast
 	t     testing.TB
 	disks []vfs.FS
+	dirs  []string
 	stops []func() error
 	world func(member int, w *node.World)
 
@@ -104,7 +105,7 @@ func newCluster(t testing.TB, members int) *cluster {
 	})
 	for _, l := range reserved {
 		l.Close()
-		c.disks = append(c.disks, vfs.NewCrashableMem())
+		c.disks, c.dirs = append(c.disks, vfs.NewCrashableMem()), append(c.dirs, "/data")
 	}
 	var err error
 	if c.mesh, err = link.New(t.Context(), c.keys["ledger"], c.network); err != nil {
@@ -128,7 +129,9 @@ func (c *cluster) start(members ...int) {
 		}
 		ctx, cancel := context.WithCancel(context.Background())
 		done := make(chan error, 1)
-		go func() { done <- notary.Run(ctx, c.config(c.names[i]), w) }()
+		settings := c.config(c.names[i])
+		settings.Data = c.dirs[i]
+		go func() { done <- notary.Run(ctx, settings, w) }()
 		stop := sync.OnceValue(func() error { cancel(); return <-done })
 		c.stops[i] = stop
 		c.t.Cleanup(func() { _ = stop() })
@@ -204,6 +207,7 @@ func (c *cluster) until(what string, say func(), done func() bool) {
 func (c *cluster) found() {
 	c.t.Helper()
 	c.until("a charter", func() {
+		c.send(&protocol.WatchVerdicts{}, c.everyone()...)
 		c.send(&protocol.WatchCharters{}, c.everyone()...)
 		c.send(&protocol.Found{Committee: c.committee}, c.everyone()...)
 	}, func() bool { return c.chartered })
