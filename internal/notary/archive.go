@@ -71,12 +71,15 @@ func (a archive) find(id protocol.PaymentID, deadline protocol.Instant) uint64 {
 	return number
 }
 
-// file returns the changes that add a page.
-func (a archive) file(p *page) []store.Change {
-	changes := []store.Change{{Key: store.Pages.Key(a.id, p.Number), Value: wire.Encode(&p.Record)}}
-	number := binary.AppendUvarint(nil, p.Number)
-	for _, l := range p.Lines {
-		changes = append(changes, store.Change{Key: a.key(store.Index, l.Verdict.Payment, l.Deadline), Value: number})
+// file returns the changes that add a page. A unanimous page may repeat a
+// verdict, and the index must name the first page to hold it.
+func (a archive) file(r *Record, first func(*line) bool) []store.Change {
+	changes := []store.Change{{Key: store.Pages.Key(a.id, r.Number), Value: wire.Encode(r)}}
+	number := binary.AppendUvarint(nil, r.Number)
+	for i := range r.Lines {
+		if l := &r.Lines[i]; first(l) {
+			changes = append(changes, store.Change{Key: a.key(store.Index, l.Verdict.Payment, l.Deadline), Value: number})
+		}
 	}
 	return changes
 }
@@ -91,7 +94,9 @@ func (a archive) load(number uint64) *page {
 	mustDecode(row, &r)
 	p := newPage(r.Seal, r.Lines)
 	p.Record = r
-	if row := a.disk.Get(store.Seals.Key(a.id, number)); row != nil {
+	if r.Seal.Unanimous {
+		p.seal = &p.Seal
+	} else if row := a.disk.Get(store.Seals.Key(a.id, number)); row != nil {
 		p.seal = new(protocol.Seal)
 		mustDecode(row, p.seal)
 	}

@@ -28,6 +28,7 @@ func BenchmarkCommittee(b *testing.B) {
 				c.disks[i], c.dirs[i] = vfs.Default, b.TempDir()
 			}
 			c.start(c.everyone()...)
+			time.Sleep(time.Second) // For them to start listening.
 			began := time.Now()
 			c.found()
 			b.ReportMetric(time.Since(began).Seconds()*1000, "founding-ms")

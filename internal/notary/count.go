@@ -1,6 +1,7 @@
 package notary
 
 import (
+	"maps"
 	"math/bits"
 	"slices"
 
@@ -16,6 +17,7 @@ const maxOpen = 1 << 15
 // verdicts, it is the same on every honest member at each height.
 type count struct {
 	Height  uint64
+	Epoch   uint64        // The last height at which a member began a life.
 	Pages   uint64        // How many pages of verdicts there are.
 	Last    protocol.Hash // The digest of the last.
 	Members []standing
@@ -27,10 +29,12 @@ type count struct {
 
 // A standing is what the log knows of one member.
 type standing struct {
-	Life  uint64
-	Nonce protocol.Hash // Of the entry that began this life.
-	Wish  protocol.Instant
-	Open  int
+	Life    uint64
+	Nonce   protocol.Hash // Of the entry that began this life.
+	Joined  uint64        // The epoch which that began.
+	Flushed uint64
+	Wish    protocol.Instant
+	Open    int
 }
 
 // A tally is the observations of an undecided payment.
@@ -42,18 +46,20 @@ type tally struct {
 	Yes, No  uint64 // Sets of members.
 }
 
-// A memory is what the count needs to know of its member. Neither answer depends on which member that is.
+// A memory is what the count needs to know of its member. It gives the same result with any member's.
 type memory interface {
 	// filed reports whether the payment is on one of the first pages.
 	filed(id protocol.PaymentID, deadline protocol.Instant, pages uint64) bool
 	// vouches reports, if it can, that a signature is known to be genuine.
 	vouches(id protocol.PaymentID, o *Observation) bool
+	vouchesSeal(seal *protocol.Seal) bool
 }
 
 // An outcome is what one block did.
 type outcome struct {
 	pages []*page
-	open  []*tally // Those that it added to without deciding them.
+	first map[protocol.PaymentID]*page // The one that decided each payment.
+	open  []*tally                     // Those that it added to without deciding them.
 }
 
 func newCount(c *protocol.Committee) *count {
@@ -79,21 +85,26 @@ type vote struct {
 }
 
 // apply counts a block. Whatever is wrong in it is skipped, and harms nothing beside it.
-func (c *count) apply(block [][]byte, m memory) (result outcome) {
+func (c *count) apply(block [][]byte, m memory) outcome {
 	c.Height++
+	result := outcome{first: map[protocol.PaymentID]*page{}}
+	undecided := func(id protocol.PaymentID, deadline protocol.Instant) bool {
+		return c.tallies[id] != nil || result.first[id] == nil && !m.filed(id, deadline, c.Pages-uint64(len(result.pages)))
+	}
 	var votes []vote
 	for _, e := range c.authentic(block) {
 		if !c.admit(e) {
 			continue
+		}
+		for i := range e.Sealed {
+			c.file(&result, c.unseal(&e.Sealed[i], m), undecided)
 		}
 		for i := range e.Observations {
 			o := &e.Observations[i]
 			votes = append(votes, vote{e.Member, o.Payment(c.id), o})
 		}
 	}
-	votes = slices.DeleteFunc(votes, func(v vote) bool {
-		return c.tallies[v.id] == nil && m.filed(v.id, v.Deadline, c.Pages)
-	})
+	votes = slices.DeleteFunc(votes, func(v vote) bool { return !undecided(v.id, v.Deadline) })
 
 	var lines []line
 	decided := map[protocol.PaymentID]bool{}
@@ -108,10 +119,45 @@ func (c *count) apply(block [][]byte, m memory) (result outcome) {
 		}
 	}
 	for some := range slices.Chunk(lines, maxPage) {
-		result.pages = append(result.pages, c.turn(newPage(protocol.Seal{Committee: c.id, Height: c.Height}, some)))
+		c.file(&result, newPage(protocol.Seal{Committee: c.id, Height: c.Height}, some), undecided)
 	}
 	result.open = slices.DeleteFunc(result.open, func(t *tally) bool { return decided[t.id] })
 	return result
+}
+
+// unseal returns the page of a unanimous seal, or nil if the seal is not good for it.
+func (c *count) unseal(s *Sealed, m memory) *page {
+	if !s.Seal.Unanimous || len(s.Observations) == 0 || len(s.Observations) > maxPage {
+		return nil
+	}
+	lines := make([]line, len(s.Observations))
+	for i, o := range s.Observations {
+		lines[i] = line{o.Deadline, o.Verdict(o.Payment(c.id))}
+	}
+	pg := newPage(s.Seal, lines)
+	if pg.Seal.Root != s.Seal.Root || !m.vouchesSeal(&s.Seal) && !s.Seal.Genuine(c.committee) {
+		return nil
+	}
+	return pg
+}
+
+// file makes a page the next in the archive, if it decides anything.
+func (c *count) file(result *outcome, pg *page, undecided func(protocol.PaymentID, protocol.Instant) bool) {
+	if pg == nil {
+		return
+	}
+	news := false
+	for _, l := range pg.Lines {
+		if id := l.Verdict.Payment; undecided(id, l.Deadline) {
+			c.close(id)
+			news, result.first[id] = true, pg
+		}
+	}
+	if news {
+		c.Pages++
+		pg.Number, pg.Previous = c.Pages, c.Last
+		c.Last, result.pages = pg.digest(), append(result.pages, pg)
+	}
 }
 
 // authentic returns the entries that a member of this committee signed.
@@ -137,11 +183,11 @@ func (c *count) admit(e *Entry) bool {
 	m := &c.Members[e.Member]
 	switch rejoin := e.Nonce != (protocol.Hash{}); {
 	case rejoin && e.Life == m.Life+1:
-		m.Life, m.Nonce = e.Life, e.Nonce
+		m.Life, m.Nonce, m.Joined, c.Epoch = e.Life, e.Nonce, c.Height, c.Height
 	case rejoin || e.Life != m.Life:
 		return false
 	}
-	m.Wish = max(m.Wish, e.Renew)
+	m.Wish, m.Flushed = max(m.Wish, e.Renew), max(m.Flushed, min(e.Flushed, c.Epoch))
 	return true
 }
 
@@ -207,10 +253,28 @@ func (c *count) close(id protocol.PaymentID) {
 	}
 }
 
-// turn makes a page the next in the archive.
-func (c *count) turn(p *page) *page {
-	c.Pages++
-	p.Number, p.Previous = c.Pages, c.Last
-	c.Last = p.digest()
-	return p
+func (c *count) sortedTallies() []*tally {
+	return slices.SortedFunc(maps.Values(c.tallies), func(a, b *tally) int {
+		return protocol.Hash(a.id).Compare(protocol.Hash(b.id))
+	})
 }
+
+// Code is the form of a checkpoint.
+func (c *count) Code(w *wire.Coder) {
+	var tallies []tally
+	for _, t := range c.sortedTallies() {
+		tallies = append(tallies, *t)
+	}
+	w.Fields(&c.Height, &c.Epoch, &c.Pages, &c.Last, wire.List(&c.Members), wire.List(&tallies))
+	if len(c.tallies) == 0 { // Any that there are now were just decoded.
+		for i := range tallies {
+			tallies[i].id = tallies[i].Evidence.Payment(c.id)
+			c.tallies[tallies[i].id] = &tallies[i]
+		}
+	}
+}
+
+func (m *standing) Code(c *wire.Coder) {
+	c.Fields(&m.Life, &m.Nonce, &m.Joined, &m.Flushed, &m.Wish, &m.Open)
+}
+func (t *tally) Code(c *wire.Coder) { c.Fields(&t.Evidence, &t.Yes, &t.No) }

@@ -20,10 +20,10 @@ const (
 	maxCached  = 1024
 	// loadCost is the quota taken by reading a page from disk.
 	loadCost = 10
-	// A member that is more than quietPages behind with its endorsements is given no duty.
-	quietPages = 3
+	// A member that has endorsed nothing of the last quietBlocks with ordinary pages is given no duty.
+	quietBlocks = 3
 	// maxAhead is how far ahead of this member's archive endorsements are kept.
-	maxAhead = 64
+	maxAhead = 256
 )
 
 // A duty is a member's part in pushing a page to the ledgers.
@@ -52,6 +52,7 @@ type deliveries struct {
 	pages      map[uint64]*page
 	early      map[uint64]votes // For pages that this member has yet to reach.
 	endorsed   []uint64         // The last page that each member endorsed.
+	recent     []*page          // The first ordinary page of each of the last few blocks with any.
 	ordered    []*page          // Those with orders.
 	nextBackup protocol.Instant
 }
@@ -126,13 +127,16 @@ func (s *seat) endorse(pg *page) {
 		pg.votes = make(votes, len(s.names))
 	}
 	s.cache(pg)
-	if !s.joined {
+	if !s.joined() {
 		return // These are old news, and it has not caught up.
 	}
 	s.broadcast(s.ownEndorsement(pg, false))
+	if n := len(s.recent); n == 0 || s.recent[n-1].Seal.Height < pg.Seal.Height {
+		s.recent = append(s.recent[max(n-quietBlocks, 0):], pg)
+	}
 	var active []int
 	for member, last := range s.endorsed {
-		if member == s.me || last+quietPages >= pg.Number {
+		if member == s.me || last >= s.recent[0].Number || len(s.recent) == 1 {
 			active = append(active, member)
 		}
 	}
@@ -157,7 +161,7 @@ func (s *seat) ownEndorsement(pg *page, reply bool) *Endorsement {
 }
 
 func (s *seat) endorsement(from int, m *Endorsement) {
-	s.endorsed[from] = max(s.endorsed[from], min(m.Page, s.count.Pages+1))
+	s.endorsed[from] = max(s.endorsed[from], m.Page)
 	if m.Page > s.count.Pages && m.Page <= s.count.Pages+maxAhead {
 		if s.early[m.Page] == nil {
 			s.early[m.Page] = make(votes, len(s.names))
@@ -173,7 +177,7 @@ func (s *seat) endorsement(from int, m *Endorsement) {
 		return
 	}
 	pg.votes[from] = &m.Signature
-	if m.Reply && s.joined {
+	if m.Reply && s.joined() {
 		s.out.Send(s.names[from], s.ownEndorsement(pg, false))
 	}
 }
@@ -274,7 +278,7 @@ func (s *seat) solicit(pg *page, chores bool) bool {
 	switch {
 	case s.pages[pg.Number] != pg:
 		pg.orders = nil
-	case s.joined && (pg.votes[s.me] == nil || chores && s.clock.Sub(pg.used) > choreEvery):
+	case s.joined() && (pg.votes[s.me] == nil || chores && s.clock.Sub(pg.used) > choreEvery):
 		s.broadcast(s.ownEndorsement(pg, true))
 		s.assemble(pg)
 	}

@@ -14,6 +14,11 @@ func init() {
 	wire.Register[Packet](113)
 	wire.Register[Entry](114)
 	wire.Register[Endorsement](115)
+	wire.Register[Batch](116)
+	wire.Register[Countersignature](117)
+	wire.Register[Outcome](118)
+	wire.Register[Fetch](119)
+	wire.Register[Piece](120)
 }
 
 // Within starts every message about a committee that is running.
@@ -121,7 +126,9 @@ type Entry struct {
 	Seen  uint64 // The author's height. It tells a second try from a late copy of the first.
 
 	Renew        protocol.Instant // How far the member would have the charter reach.
+	Flushed      uint64           // The log has counted all that the member had observed when this epoch began.
 	Observations []Observation
+	Sealed       []Sealed
 
 	Signature protocol.Signature
 }
@@ -134,7 +141,7 @@ func (e *Entry) Digest() protocol.Hash { return protocol.Digest("relay/1 entry",
 type unsigned Entry
 
 func (e *unsigned) Code(c *wire.Coder) {
-	c.Fields(&e.Within, &e.Member, &e.Life, &e.Nonce, &e.Seen, &e.Renew, wire.List(&e.Observations))
+	c.Fields(&e.Within, &e.Member, &e.Life, &e.Nonce, &e.Seen, &e.Renew, &e.Flushed, wire.List(&e.Observations), wire.List(&e.Sealed))
 }
 
 // An Endorsement is the sender's signature on the ordinary seal of a page.
@@ -146,3 +153,75 @@ type Endorsement struct {
 }
 
 func (m *Endorsement) Code(c *wire.Coder) { c.Fields(&m.Within, &m.Page, &m.Signature, &m.Reply) }
+
+// A Batch is the collector's request for every member's signature on some verdicts.
+type Batch struct {
+	Within
+	Epoch uint64
+	Hurry bool // Recent batches have failed, so the log should not wait for this one.
+	Items []Item
+}
+
+func (m *Batch) Code(c *wire.Coder) { c.Fields(&m.Within, &m.Epoch, &m.Hurry, wire.List(&m.Items)) }
+
+// An Item is a Submit, passed on.
+type Item struct {
+	Observation
+	Ledgers []string
+}
+
+func (i *Item) Code(c *wire.Coder) { c.Fields(&i.Observation, &i.Ledgers) }
+
+// A Countersignature answers a Batch with the sender's vote on its unanimous seal, or with none.
+type Countersignature struct {
+	Within
+	Root      protocol.Hash
+	Signed    bool
+	Signature protocol.Signature
+}
+
+func (m *Countersignature) Code(c *wire.Coder) { c.Fields(&m.Within, &m.Root, &m.Signed, &m.Signature) }
+
+// An Outcome is a Batch's seal. With no votes, it says that the collector has given up.
+type Outcome struct {
+	Within
+	Seal protocol.Seal
+}
+
+func (m *Outcome) Code(c *wire.Coder) { c.Fields(&m.Within, &m.Seal) }
+
+// Sealed is a unanimous seal with all that it covers, as it goes into the log.
+type Sealed struct {
+	Seal         protocol.Seal
+	Observations []Observation
+}
+
+func (s *Sealed) Code(c *wire.Coder) { c.Fields(&s.Seal, wire.List(&s.Observations)) }
+
+// A Fetch asks for a piece of a snapshot. With a Page, it asks for the pages
+// from that one down to the one above After; with a Height, for that checkpoint
+// from byte After on; with neither, for the list of checkpoints.
+type Fetch struct {
+	Within
+	Height, Page, After uint64
+}
+
+func (m *Fetch) Code(c *wire.Coder) { c.Fields(&m.Within, &m.Height, &m.Page, &m.After) }
+
+// A Piece answers a Fetch.
+type Piece struct {
+	Fetch
+	Checkpoints []Checkpoint
+	Data        [][]byte
+}
+
+func (m *Piece) Code(c *wire.Coder) { c.Fields(&m.Fetch, wire.List(&m.Checkpoints), &m.Data) }
+
+// A Checkpoint describes the encoding of the count at a height.
+type Checkpoint struct {
+	Height uint64
+	Size   int
+	Digest protocol.Hash
+}
+
+func (k *Checkpoint) Code(c *wire.Coder) { c.Fields(&k.Height, &k.Size, &k.Digest) }

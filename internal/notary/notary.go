@@ -177,6 +177,11 @@ func (n *Core) down(name string) {
 	if m := n.network.Member(name); m != nil && n.leaders[m.Ledger].name == name {
 		delete(n.leaders, m.Ledger)
 	}
+	for _, s := range n.seats {
+		if member := slices.Index(s.names, name); member >= 0 {
+			s.lost(member)
+		}
+	}
 }
 
 // A quota is a token bucket. One token buys one payment's worth of work.

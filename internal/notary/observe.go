@@ -1,7 +1,6 @@
 package notary
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -20,12 +19,6 @@ const (
 	maxRecipients = 16
 	// linger keeps a decided payment in memory for the messages that are still on their way.
 	linger = time.Second
-
-	entryGap      = 10 * time.Millisecond // The least time between a member's entries.
-	maxEntry      = 1024                  // The observations in one.
-	republishWait = time.Second
-
-	never protocol.Instant = math.MaxInt64
 )
 
 // A stage is how far a member's one observation of a payment has got.
@@ -47,6 +40,7 @@ type payment struct {
 	stage       stage
 	stored      bool             // The observation has a row.
 	due         protocol.Instant // When to publish the observation, or, once filed, to forget the payment.
+	urgent      bool             // It is not to be put off.
 	published   uint64           // The log's height when it last was published.
 
 	submitted bool // The receiver's wallet has been heard from.
@@ -63,6 +57,8 @@ type claim struct {
 	from    string
 	at      protocol.Instant
 	ledgers []string
+	relayed bool // By the collector, and not from the receiver's wallet.
+	genuine bool
 }
 
 // recall takes up the observations that the disk holds.
@@ -75,7 +71,7 @@ func (s *seat) recall() {
 			return
 		}
 		s.payments[p.id] = p
-		s.publishAfter(p, 0)
+		s.expedite(p)
 	})
 }
 
@@ -151,6 +147,8 @@ func (s *seat) vouches(id protocol.PaymentID, o *Observation) bool {
 	return t != nil && t.Evidence == *o
 }
 
+func (s *seat) vouchesSeal(seal *protocol.Seal) bool { return s.proven[sealDigest(seal)] }
+
 // filed implements memory. After a restart or half a snapshot the archive is ahead of the count.
 func (s *seat) filed(id protocol.PaymentID, deadline protocol.Instant, pages uint64) bool {
 	if p := s.payments[id]; p != nil {
@@ -173,22 +171,32 @@ func (s *seat) checkClaims() {
 
 // accept acts on a claim that is genuine.
 func (s *seat) accept(c *claim) {
+	c.genuine = true
 	p := s.payments[c.id]
 	if p == nil {
 		if pg, line := s.lookUp(c.from, c.id, c.Deadline); line != unknown {
-			s.push(pg, line, c.ledgers, false)
+			if !c.relayed {
+				s.push(pg, line, c.ledgers, false)
+			}
 			return
 		}
 		if p = s.track(c.id, c.Observation); p == nil {
 			return
 		}
 	}
-	if p.page != nil && p.submitted {
+	if p.page != nil && p.submitted && !c.relayed {
 		s.push(p.page, p.line, c.ledgers, false) // The wallet is still waiting, so someone has failed it.
 	} else if p.page != nil && p.ledgers == nil {
 		s.pushOnDuty(p.page, p.line, c.ledgers)
 	}
-	p.submitted, p.ledgers = true, remember(p.ledgers, c.ledgers...)
+	if p.submitted = p.submitted || !c.relayed; p.ledgers == nil {
+		p.ledgers = c.ledgers
+	} else {
+		p.ledgers = remember(slices.Clip(p.ledgers), c.ledgers...)
+	}
+	if s.me == collector && p.stage == waiting && s.patience(&c.Observation) > 0 {
+		s.collected = append(s.collected, c)
+	}
 	s.observe(p, c.Observation, c.at)
 }
 
@@ -201,7 +209,7 @@ func (s *seat) observe(p *payment, evidence Observation, at protocol.Instant) {
 		p.observation = evidence
 	}
 	p.stage, s.unsaved = held, append(s.unsaved, p)
-	s.publishAfter(p, 0)
+	s.publishAfter(p, s.patience(&p.observation))
 }
 
 // notice acts on observations in the log. Every member takes up a payment that
@@ -224,29 +232,13 @@ func (s *seat) notice(t *tally) {
 		}
 	case t.Evidence.Finding != Lapsed:
 		s.observe(p, t.Evidence, s.now)
+		s.expedite(p) // Someone has given up on unanimity.
 	}
 }
 
-func (s *seat) fireTimers() {
+func (s *seat) fireDeadlines() {
 	for p := range s.deadlines.Due(s.now) {
 		s.observe(p, p.observation, s.now)
-	}
-	for p := range s.timers.Due(s.clock) {
-		switch {
-		case p.due > s.clock:
-		case p.stage == filed:
-			delete(s.payments, p.id)
-		case p.stage == saved:
-			p.due, s.outgoing = never, append(s.outgoing, p)
-		}
-	}
-}
-
-// publishAfter sets when the observation goes into the log, if it is still needed then.
-func (s *seat) publishAfter(p *payment, wait time.Duration) {
-	if p.stage < counted {
-		p.due = s.clock.Add(wait)
-		s.timers.Add(p.due, p)
 	}
 }
 
@@ -272,38 +264,14 @@ func (s *seat) saveObservations() {
 	})
 }
 
-// publish sends the log whatever is due.
-func (s *seat) publish(chores bool) {
-	e := &Entry{Life: s.count.Members[s.me].Life}
-	if chores {
-		e.Renew = s.wish()
-	}
-	if e.Renew == 0 && (len(s.outgoing) == 0 || !s.due(s.nextEntry)) {
-		return
-	}
-	for _, p := range s.outgoing {
-		if p.stage != saved {
-			continue
-		}
-		// Until the log moves, the last copy is still in line.
-		if p.published < s.count.Height {
-			p.published, e.Observations = s.count.Height, append(e.Observations, p.observation)
-		}
-		s.publishAfter(p, republishWait)
-		if len(e.Observations) == maxEntry {
-			s.enter(e)
-			e = &Entry{Life: e.Life}
-		}
-	}
-	if e.Renew != 0 || len(e.Observations) > 0 {
-		s.enter(e)
-	}
-	s.outgoing, s.nextEntry = nil, s.clock.Add(entryGap)
-}
-
 // decided acts on a page that the log has added.
 func (s *seat) decided(pg *page) {
-	s.endorse(pg)
+	if pg.Seal.Unanimous {
+		delete(s.proven, sealDigest(&pg.Seal))
+		s.adopt(pg, &pg.Seal)
+	} else {
+		s.endorse(pg)
+	}
 	var rows []store.Change
 	for i, l := range pg.Lines {
 		p := s.payments[l.Verdict.Payment]

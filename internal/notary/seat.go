@@ -1,7 +1,6 @@
 package notary
 
 import (
-	"log/slog"
 	"slices"
 
 	"example.com/relay/internal/node"
@@ -20,13 +19,14 @@ type seat struct {
 	charter   protocol.Charter
 	renewals  []Renewal // The latest from each member.
 
-	log     Log
-	count   *count
-	archive archive
-	// A member is joined once the log has taken the entry that begins its
-	// present life, which shows that it has caught up.
-	joined  bool
-	greeted bool // It has asked to join.
+	log         Log
+	count       *count
+	archive     archive
+	checkpoints []Checkpoint
+	restore     *restore
+	flush       flush
+	greeted     bool // The member has asked to join.
+	serving     bool // It has been seen to catch up.
 
 	payments  map[protocol.PaymentID]*payment
 	claims    []*claim              // From this round, yet to be checked.
@@ -36,6 +36,7 @@ type seat struct {
 	timers    node.Timers[*payment]
 	nextEntry protocol.Instant
 
+	unanimity
 	deliveries
 }
 
@@ -55,8 +56,12 @@ func openSeat(n *Core, charter protocol.Charter) *seat {
 	s.me = slices.Index(s.committee.Members, n.key.Public())
 	s.renewals = make([]Renewal, len(s.names))
 	s.deliveries = newDeliveries(len(s.names))
-	s.count = newCount(s.committee)
+	s.proven = map[protocol.Hash]bool{}
+	s.loadCheckpoint()
 	s.recall()
+	for _, t := range s.count.sortedTallies() {
+		s.notice(t)
+	}
 	s.log = n.openLog(*s.committee, s.count.Height)
 	return s
 }
@@ -85,6 +90,22 @@ func (s *seat) step(from string, input any) {
 		s.log.Offer(member, wire.Encode(m))
 	case *Endorsement:
 		s.endorsement(member, m)
+	case *Batch:
+		if member == collector {
+			s.batch(m)
+		}
+	case *Countersignature:
+		if s.me == collector {
+			s.countersignature(member, m)
+		}
+	case *Outcome:
+		if member == collector {
+			s.outcome(m.Seal)
+		}
+	case *Fetch:
+		s.serveSnapshot(from, m)
+	case *Piece:
+		s.piece(member, m)
 	}
 }
 
@@ -100,6 +121,8 @@ func (s *seat) fromLog(input any) {
 		if m.Height == s.count.Height+1 {
 			s.apply(m.Entries)
 		}
+	case *Pruned:
+		s.startRestore()
 	}
 }
 
@@ -107,16 +130,26 @@ func (s *seat) fromLog(input any) {
 // they were stamped when they arrived.
 func (s *seat) ready(chores bool) {
 	s.checkClaims()
+	s.fireDeadlines()
+	s.saveObservations() // Before the batches, which are signed once these are synced.
+	for _, b := range s.arrived {
+		s.consider(b)
+	}
+	s.arrived = nil
+	s.collect()
+	s.expireBatches()
 	s.fireTimers()
-	s.saveObservations()
-	if s.joined {
+	if s.joined() {
+		s.flushObservations(chores)
 		s.signCharter(chores)
 		s.publish(chores)
+		s.logSeals()
 	} else if chores || !s.greeted {
 		s.greeted = true
-		s.enter(&Entry{Life: s.count.Members[s.me].Life + 1, Nonce: s.nonce, Renew: s.wish()})
+		s.askToJoin()
 	}
 	s.deliver(chores)
+	s.chaseRestore()
 	s.out.WakeAt(s.deadlines.Next())
 	s.wakeAt(s.timers.Next())
 }
@@ -124,30 +157,24 @@ func (s *seat) ready(chores bool) {
 // apply counts the next block, and acts on what it decided.
 func (s *seat) apply(entries [][]byte) {
 	result := s.count.apply(entries, s)
-	s.checkStanding()
-	for _, p := range result.pages {
-		s.disk.Write(s.archive.file(p)...)
-		s.decided(p)
+	for _, pg := range result.pages {
+		s.disk.Write(s.archive.file(&pg.Record, func(l *line) bool { return result.first[l.Verdict.Payment] == pg })...)
+		s.decided(pg)
 	}
 	for _, t := range result.open {
 		s.notice(t)
 	}
-}
-
-func (s *seat) checkStanding() {
-	joined := s.count.Members[s.me].Nonce == s.nonce
-	if joined && !s.joined {
-		slog.Info("caught up", "committee", s.id, "height", s.count.Height)
+	if s.count.Height%checkpointEvery == 0 {
+		s.saveCheckpoint()
 	}
-	s.joined = joined
 }
-
-// observing reports whether the member may make new observations.
-func (s *seat) observing() bool { return s.joined }
 
 // enter signs an entry and sends it on its way into the log.
 func (s *seat) enter(e *Entry) {
 	e.Within, e.Member, e.Seen = s.within, s.me, s.count.Height
+	if e.Life = s.count.Members[s.me].Life; e.Nonce == s.nonce {
+		e.Life++
+	}
 	e.Signature = s.key.Sign(e.Digest())
 	if s.disk.Err() == nil {
 		s.log.Offer(s.me, wire.Encode(e))

@@ -1,0 +1,226 @@
+package notary
+
+import (
+	"crypto/sha256"
+	"log/slog"
+	"slices"
+	"time"
+
+	"example.com/relay/internal/notary/store"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
+)
+
+// This file is checkpoints, and catching up from them. A snapshot is a
+// checkpoint of the count that f+1 members vouch for, and the pages that the
+// member lacks, fetched last first so that each vouches for the one before.
+
+const (
+	// A member stores the count every checkpointEvery blocks, and replays the rest
+	// at a restart. It keeps a few checkpoints, and the blocks since the first of them.
+	checkpointEvery = 64
+	checkpointsKept = 4
+
+	maxPiece     = 1 << 20
+	pieceCost    = 200 // The quota taken by sending one.
+	pieceTimeout = 500 * time.Millisecond
+)
+
+// A restore is a snapshot on its way.
+type restore struct {
+	offers [][]Checkpoint // By member.
+	target Checkpoint     // Zero until f+1 members agree on one.
+	data   []byte
+	count  *count // Nil until all its data is here.
+
+	next   uint64        // The page that is wanted next,
+	digest protocol.Hash // and what it must be.
+
+	source   int
+	asked    protocol.Instant
+	timeouts int // In a row.
+}
+
+// loadCheckpoint starts the count from the last one on disk.
+func (s *seat) loadCheckpoint() {
+	s.count = newCount(s.committee)
+	s.disk.Scan(store.Checkpoints.Key(s.id), func(row []byte) {
+		s.count = newCount(s.committee)
+		mustDecode(row, s.count)
+		s.checkpoints = append(s.checkpoints, Checkpoint{s.count.Height, len(row), sha256.Sum256(row)})
+	})
+}
+
+// saveCheckpoint needs no sync. The store keeps writes in order, so the log
+// cannot lose a block without the checkpoint that replaces it being there.
+func (s *seat) saveCheckpoint(changes ...store.Change) {
+	row := wire.Encode(s.count)
+	changes = append(changes, store.Change{Key: store.Checkpoints.Key(s.id, s.count.Height), Value: row})
+	s.checkpoints = append(s.checkpoints, Checkpoint{s.count.Height, len(row), sha256.Sum256(row)})
+	keep := uint64(0)
+	if len(s.checkpoints) > checkpointsKept {
+		changes = append(changes, store.Change{Key: store.Checkpoints.Key(s.id, s.checkpoints[0].Height)})
+		s.checkpoints = s.checkpoints[1:]
+		keep = s.checkpoints[0].Height
+	}
+	s.disk.Write(changes...)
+	s.log.Checkpoint(s.count.Height, keep)
+}
+
+func (s *seat) serveSnapshot(to string, m *Fetch) {
+	if !s.allow(to, pieceCost) {
+		return
+	}
+	reply := &Piece{Fetch: *m}
+	switch {
+	case m.Page != 0:
+		for number, size := m.Page, 0; number > m.After && size < maxPiece; number-- {
+			row := s.disk.Get(store.Pages.Key(s.id, number))
+			if row == nil {
+				break
+			}
+			reply.Data, size = append(reply.Data, row), size+len(row)
+		}
+	case m.Height != 0:
+		if row := s.disk.Get(store.Checkpoints.Key(s.id, m.Height)); m.After < uint64(len(row)) {
+			reply.Data = [][]byte{row[m.After:min(len(row), int(m.After)+maxPiece)]}
+		}
+	default:
+		reply.Checkpoints = slices.Clone(s.checkpoints)
+	}
+	s.out.Send(to, reply)
+}
+
+// startRestore costs little, so one member's word is enough for it. Blocks are applied meanwhile, if any come.
+func (s *seat) startRestore() {
+	if s.restore == nil {
+		s.restore = &restore{offers: make([][]Checkpoint, len(s.names)), asked: s.clock}
+		s.broadcast(&Fetch{Within: s.within})
+	}
+}
+
+// wanted is the piece that the restore needs next.
+func (s *seat) wanted() *Fetch {
+	switch r := s.restore; {
+	case r.target.Height == 0:
+		return &Fetch{Within: s.within}
+	case r.count == nil:
+		return &Fetch{Within: s.within, Height: r.target.Height, After: uint64(len(r.data))}
+	default:
+		return &Fetch{Within: s.within, Page: r.next, After: s.count.Pages}
+	}
+}
+
+func (s *seat) piece(from int, m *Piece) {
+	r := s.restore
+	if r == nil || r.target.Height != 0 && from != r.source {
+		return
+	}
+	if want := s.wanted(); m.Height != want.Height || m.Page != want.Page || m.Page == 0 && m.After != want.After {
+		return
+	}
+	var progress bool
+	switch {
+	case r.target.Height == 0:
+		progress = s.takeOffer(from, m.Checkpoints)
+	case r.count == nil:
+		progress = s.takeCheckpoint(m.Data)
+	default:
+		progress = s.takePages(m.Data)
+	}
+	switch {
+	case !progress || r.target.Height <= s.count.Height:
+	case r.count != nil && r.next <= s.count.Pages:
+		s.finishRestore()
+	default:
+		r.asked, r.timeouts = s.clock, 0
+		s.out.Send(s.names[r.source], s.wanted())
+	}
+}
+
+func (s *seat) takeOffer(from int, offer []Checkpoint) bool {
+	r := s.restore
+	r.offers[from] = offer[:min(len(offer), checkpointsKept)]
+	for _, c := range slices.Backward(r.offers[from]) {
+		vouchers := 0
+		for _, other := range r.offers {
+			if slices.Contains(other, c) {
+				vouchers++
+			}
+		}
+		if c.Height > s.count.Height && vouchers > s.committee.F() {
+			r.target, r.source = c, from
+			return true
+		}
+	}
+	return false
+}
+
+// takeCheckpoint insists on whole pieces, or a liar could send a byte at a time.
+func (s *seat) takeCheckpoint(data [][]byte) bool {
+	r := s.restore
+	if len(data) != 1 || len(data[0]) != min(maxPiece, r.target.Size-len(r.data)) {
+		return false
+	}
+	if r.data = append(r.data, data[0]...); len(r.data) < r.target.Size {
+		return true
+	}
+	restored := newCount(s.committee)
+	if sha256.Sum256(r.data) != r.target.Digest || wire.Decode(r.data, restored) != nil {
+		r.data = nil
+		return false
+	}
+	r.count, r.next, r.digest = restored, restored.Pages, restored.Last
+	return true
+}
+
+// takePages files pages at once: they are true whether or not the restore ends.
+// Less than a whole piece is no progress, unless it is the last.
+func (s *seat) takePages(rows [][]byte) bool {
+	r, size := s.restore, 0
+	for _, row := range rows {
+		var record Record
+		if r.next <= s.count.Pages || wire.Decode(row, &record) != nil || record.digest() != r.digest {
+			break
+		}
+		s.disk.Write(s.archive.file(&record, func(l *line) bool {
+			number := s.archive.find(l.Verdict.Payment, l.Deadline)
+			return number == 0 || number > record.Number
+		})...)
+		r.next, r.digest, size = r.next-1, record.Previous, size+len(row)
+	}
+	return size >= maxPiece || r.next <= s.count.Pages
+}
+
+func (s *seat) finishRestore() {
+	s.count, s.restore = s.restore.count, nil
+	var rows []store.Change
+	for _, p := range s.sortedPayments() {
+		if p.stage == filed || s.archive.find(p.id, p.observation.Deadline) != 0 {
+			rows, p.stage = append(rows, s.row(p, nil)), filed
+			delete(s.payments, p.id)
+		}
+	}
+	s.saveCheckpoint(rows...)
+	for _, t := range s.count.sortedTallies() {
+		s.notice(t)
+	}
+	slog.Info("restored a snapshot", "committee", s.id, "height", s.count.Height, "pages", s.count.Pages)
+}
+
+// chaseRestore turns to the next member when one is slow, and gives up when all have been.
+func (s *seat) chaseRestore() {
+	switch r := s.restore; {
+	case r == nil || s.clock.Sub(r.asked) < pieceTimeout:
+	case r.target.Height <= s.count.Height || r.timeouts > 2*len(s.names):
+		s.restore = nil // The log will say if a snapshot is still needed.
+	default:
+		if r.source = (r.source + 1) % len(s.names); r.source == s.me {
+			r.source = (r.source + 1) % len(s.names)
+		}
+		if r.asked, r.timeouts = s.clock, r.timeouts+1; r.count == nil {
+			r.data = nil // So that one liar cannot spoil what the next member sends.
+		}
+		s.out.Send(s.names[r.source], s.wanted())
+	}
+}

@@ -1,0 +1,312 @@
+package notary
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"example.com/relay/internal/protocol"
+)
+
+// This file is the unanimous path. If every member has durably made the same
+// observation, f+1 opposite ones can never exist, so their signatures are a
+// certificate already, and the log can follow at leisure. The collector gathers
+// those signatures. Nothing depends on it: each member publishes its observation
+// to the log once it has waited long enough for the next step.
+
+const (
+	collector = 0
+
+	// How long a member keeps an observation from the log while it waits
+	// for the collector's batch, for the seal, and for the log to take the seal.
+	batchWait = 100 * time.Millisecond
+	sealWait  = 400 * time.Millisecond
+	logWait   = 2 * time.Second
+	// collectWait is how long the collector waits for signatures: a round trip
+	// to a member 100 ms away, and its sync. Payments closer than sealWait to
+	// their deadline go straight to the log.
+	collectWait = 300 * time.Millisecond
+	// calmAfter is how long after a failed batch a sealed one ends the hurry.
+	calmAfter = time.Second
+	// logEvery is how long seals gather before they go into the log.
+	logEvery = 250 * time.Millisecond
+
+	// The wait between batches grows with their size, from minWindow to maxWindow.
+	// Each batch costs every member a sync, and every ledger a seal to check.
+	minWindow = 5 * time.Millisecond
+	maxWindow = 30 * time.Millisecond
+	// maxBatches bounds those that a member remembers.
+	maxBatches = 256
+)
+
+// A batch is a Batch in progress.
+type batch struct {
+	*page
+	claims   []*claim
+	expires  protocol.Instant
+	hurry    bool
+	payments []*payment // By line. Nil where there is no record.
+}
+
+// unanimity is the part of a seat that runs the unanimous path.
+type unanimity struct {
+	arrived []*batch // This round, with their claims yet to be checked.
+	batches []*batch // Waiting for a seal.
+	// proven holds the digests of the seals that have been checked, until the log takes them.
+	proven map[protocol.Hash]bool
+
+	// The rest is the collector's.
+	collected []*claim
+	nextBatch protocol.Instant
+	hurry     bool // Unanimity is not to be had, so nobody should wait for it.
+	failed    protocol.Instant
+	unlogged  []Sealed
+	nextLog   protocol.Instant
+}
+
+// patience is how long a new observation waits for a batch.
+func (s *seat) patience(o *Observation) time.Duration {
+	if o.Finding == Lapsed || o.Deadline.Sub(s.now) < sealWait {
+		return 0
+	}
+	return batchWait
+}
+
+// collect sends out what has been gathered, if the window has passed.
+func (s *seat) collect() {
+	if len(s.collected) == 0 || !s.due(s.nextBatch) {
+		return
+	}
+	for claims := range slices.Chunk(s.collected, maxPage) {
+		m := &Batch{Within: s.within, Epoch: s.count.Epoch, Hurry: s.hurry || !s.observing()}
+		for _, c := range claims {
+			m.Items = append(m.Items, Item{c.Observation, c.ledgers})
+		}
+		s.broadcast(m)
+		s.consider(s.newBatch(m, claims))
+	}
+	window := time.Duration(float64(minWindow) * math.Sqrt(float64(len(s.collected))))
+	s.collected, s.nextBatch = nil, s.clock.Add(min(window, maxWindow))
+}
+
+func (s *seat) newBatch(m *Batch, claims []*claim) *batch {
+	lines := make([]line, len(claims))
+	for i, c := range claims {
+		lines[i] = line{c.Deadline, c.Verdict(c.id)}
+	}
+	pg := newPage(protocol.Seal{Committee: s.id, Unanimous: true, Height: m.Epoch}, lines)
+	pg.votes = make(votes, len(s.names))
+	return &batch{page: pg, claims: claims, hurry: m.Hurry}
+}
+
+// batch takes the collector's batch. Its items count as if the receivers had sent them.
+func (s *seat) batch(m *Batch) {
+	if len(m.Items) == 0 || len(m.Items) > maxPage || len(s.payments) >= maxPayments {
+		return
+	}
+	var claims []*claim
+	for _, item := range m.Items {
+		if item.Finding == Lapsed {
+			return
+		}
+		claims = append(claims, &claim{
+			Observation: item.Observation, id: item.Payment(s.id), from: s.names[collector],
+			at: s.now, ledgers: s.knownLedgers(item.Ledgers), relayed: true,
+		})
+	}
+	s.claims, s.arrived = append(s.claims, claims...), append(s.arrived, s.newBatch(m, claims))
+}
+
+// consider takes up a batch whose claims have been acted on.
+func (s *seat) consider(b *batch) {
+	wait := sealWait
+	if b.hurry {
+		wait = 0
+	}
+	for _, c := range b.claims {
+		p := s.payments[c.id]
+		if b.payments = append(b.payments, p); p != nil {
+			s.postpone(p, wait)
+		}
+	}
+	if b.expires = s.clock.Add(logWait); s.me == collector {
+		b.expires = s.clock.Add(collectWait)
+	}
+	if len(s.batches) >= maxBatches {
+		s.abandon(s.batches[0])
+	}
+	s.batches = append(s.batches, b)
+	s.afterSync(func() { s.countersign(b) })
+}
+
+// countersign signs a batch if this member stands by all of it for good.
+func (s *seat) countersign(b *batch) {
+	// Signing for a past epoch would escape the flush that began this one.
+	m := &Countersignature{Within: s.within, Root: b.Seal.Root, Signed: s.observing() && b.Seal.Height == s.count.Epoch}
+	for i, c := range b.claims {
+		m.Signed = m.Signed && c.genuine && s.standsBy(b.payments[i], c.Finding == Accepted)
+	}
+	if m.Signed {
+		m.Signature = s.key.Sign(b.Seal.Statement())
+	} else {
+		s.release(b)
+	}
+	if s.me == collector {
+		s.countersignature(s.me, m)
+	} else {
+		s.out.Send(s.names[collector], m)
+	}
+}
+
+// standsBy reports whether nothing from this member can ever count the other way.
+// The log outranks the disk, which may have forgotten an earlier life.
+func (s *seat) standsBy(p *payment, execute bool) bool {
+	if p == nil {
+		return false
+	}
+	if p.stage == filed {
+		return p.page != nil && p.page.Lines[p.line].Verdict.Execute == execute
+	}
+	if t, me := s.count.tallies[p.id], uint64(1)<<s.me; t != nil && (t.Yes|t.No)&me != 0 {
+		return (t.Yes&me != 0) == execute
+	}
+	return p.stage == saved && (p.observation.Finding == Accepted) == execute
+}
+
+func (s *seat) openBatch(root protocol.Hash) *batch {
+	for _, b := range s.batches {
+		if b.Seal.Root == root {
+			return b
+		}
+	}
+	return nil
+}
+
+func (s *seat) countersignature(from int, m *Countersignature) {
+	b := s.openBatch(m.Root)
+	if b == nil {
+		return
+	}
+	if !m.Signed {
+		s.abandon(b)
+		return
+	}
+	b.votes[from] = &m.Signature
+	if slices.Contains(b.votes, nil) {
+		return
+	}
+	seal := b.Seal
+	if seal.Votes = b.votes.list(); !s.sealed(b, seal) {
+		s.abandon(b)
+		return
+	}
+	for member, name := range s.names {
+		if member != s.me {
+			s.out.SendLazily(name, &Outcome{s.within, seal})
+		}
+	}
+	entry := Sealed{Seal: seal}
+	for _, c := range b.claims {
+		entry.Observations = append(entry.Observations, c.Observation)
+	}
+	if len(s.unlogged) == 0 {
+		s.nextLog = s.clock.Add(logEvery)
+	}
+	s.unlogged = append(s.unlogged, entry)
+	s.hurry = s.hurry && s.clock.Sub(s.failed) < calmAfter
+}
+
+func (s *seat) outcome(seal protocol.Seal) {
+	if b := s.openBatch(seal.Root); b != nil && !s.sealed(b, seal) {
+		s.abandon(b)
+	}
+}
+
+// sealed delivers a batch's verdicts, if the seal is good.
+func (s *seat) sealed(b *batch, seal protocol.Seal) bool {
+	if !seal.Unanimous || !seal.Genuine(s.committee) {
+		return false
+	}
+	if len(s.proven) >= 4*maxBatches {
+		clear(s.proven)
+	}
+	s.proven[sealDigest(&seal)] = true
+	s.forget(b)
+	s.adopt(b.page, &seal)
+	for i, p := range b.payments {
+		if p != nil {
+			s.settle(p, b.page, i)
+			s.postpone(p, logWait)
+		}
+	}
+	return true
+}
+
+// adopt gives a page its unanimous seal. The collector pushes it, and one other member backs it up.
+func (s *seat) adopt(pg *page, seal *protocol.Seal) {
+	if pg.seal = seal; s.me == collector {
+		pg.duty = prompt
+	} else if s.me == 1+int(seal.Root[0])%(len(s.names)-1) {
+		pg.duty = backup
+	}
+}
+
+// abandon leaves a batch to the log.
+func (s *seat) abandon(b *batch) {
+	s.forget(b)
+	s.release(b)
+	if s.me == collector {
+		if s.hurry, s.failed = true, s.clock; !b.hurry {
+			s.broadcast(&Outcome{s.within, b.Seal})
+		}
+	}
+}
+
+func (s *seat) release(b *batch) {
+	for _, p := range b.payments {
+		if p != nil {
+			s.expedite(p)
+		}
+	}
+}
+
+func (s *seat) forget(b *batch) {
+	s.batches = slices.DeleteFunc(s.batches, func(other *batch) bool { return other == b })
+}
+
+// lost is for when a member's link has failed, and its signatures will not come.
+func (s *seat) lost(member int) {
+	if s.me == collector {
+		s.hurry, s.failed = true, s.clock
+	}
+	for (s.me == collector || member == collector) && len(s.batches) > 0 {
+		s.abandon(s.batches[0])
+	}
+}
+
+func (s *seat) expireBatches() {
+	for len(s.batches) > 0 && s.due(s.batches[0].expires) {
+		s.abandon(s.batches[0])
+	}
+}
+
+// logSeals hands seals to the log. If they are lost on the way, the members' own observations follow.
+func (s *seat) logSeals() {
+	if len(s.unlogged) == 0 || !s.due(s.nextLog) {
+		return
+	}
+	e, size := &Entry{}, 0
+	for i, sealed := range s.unlogged {
+		e.Sealed, size = append(e.Sealed, sealed), size+len(sealed.Observations)+len(sealed.Seal.Votes)
+		if size >= maxEntry || i == len(s.unlogged)-1 {
+			s.enter(e)
+			e, size = &Entry{}, 0
+		}
+	}
+	s.unlogged = nil
+}
+
+// sealDigest covers the votes too: the same root may come again with forged ones.
+func sealDigest(seal *protocol.Seal) protocol.Hash {
+	return protocol.Digest("relay/1 whole seal", seal)
+}
