@@ -71,7 +71,7 @@ type run struct {
 
 // Run runs the workload in a folder. A run that fails its marks is not an error.
 func Run(ctx context.Context, folder string, options Options) (*Report, error) {
-	r := &run{Options: options, proofs: history.NewProofs()}
+	r := &run{Options: options, proofs: history.NewProofs(), report: Report{Crashes: []string{}}}
 	if err := r.prepare(folder); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnusable, err)
 	}
@@ -87,7 +87,7 @@ func Run(ctx context.Context, folder string, options Options) (*Report, error) {
 	}
 	r.report.AuditS, r.report.Cores, r.report.Elsewhere = round(time.Since(began).Seconds()), runtime.NumCPU(), r.Net != ""
 	r.report.account(&r.meter, r.before, r.after)
-	return &r.report, r.report.write(r.Out)
+	return &r.report, errors.Join(r.report.write(r.Out), r.report.writePage(r.Out))
 }
 
 // prepare reads and checks all the input, and starts nothing.
