@@ -57,6 +57,14 @@ type item struct {
 	through int  // How many copies of an order may have been taken in.
 }
 
+func newCustomers(w *workload.Workload, p *progress, wallet *client.Client, log *history.Writer[history.Exchange]) *customers {
+	return &customers{
+		Workload: w, progress: p, wallet: wallet, log: log,
+		wake: make(chan struct{}, 1), quotes: make(chan struct{}, quotesInFlight),
+		orders: map[int]*item{}, offers: map[string]*item{},
+	}
+}
+
 // play starts each row at its time, whatever has become of earlier ones.
 func (c *customers) play(ctx context.Context, zero protocol.Instant) {
 	c.zero.Store(int64(zero))
@@ -260,8 +268,8 @@ func (c *customers) listen(ctx context.Context, listening func()) {
 	for cursor := uint64(0); ctx.Err() == nil; sleep(ctx, retryPause) {
 		stream, err := c.wallet.Events(ctx, cursor)
 		if err == nil {
-			listening()
 			c.resubmit()
+			listening()
 			for event := (client.Event{}); err == nil; {
 				if event, err = stream.Next(); err == nil {
 					cursor = max(cursor, event.Cursor)

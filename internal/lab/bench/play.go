@@ -35,7 +35,13 @@ func (r *run) record(ctx context.Context) (err error) {
 	observing, stop := context.WithCancelCause(ctx)
 	finish := sync.OnceValue(func() error { stop(nil); observers.Wait(); return r.closeLogs() })
 	defer finish()
-	if err := r.connect(observing, stop, &observers, starting); err != nil {
+	if err := r.connect(); err != nil {
+		return err
+	}
+	for _, o := range r.operators {
+		observers.Go(func() { stop(o.shell.Run(observing, o)) })
+	}
+	if err := r.awaitOperators(starting); err != nil {
 		return err
 	}
 	r.report.StartupS = round(time.Since(began).Seconds())
@@ -66,16 +72,14 @@ func (r *run) record(ctx context.Context) (err error) {
 	return history.Write(plain, history.RunFile, times)
 }
 
-// connect starts each ledger's operator, and makes its customers.
-func (r *run) connect(ctx context.Context, fail func(error), observers *sync.WaitGroup, starting context.Context) error {
+// connect makes each ledger's operator and customers.
+func (r *run) connect() error {
 	for _, l := range r.Network.Ledgers {
 		c, err := r.network.Config(local.Operator(l.ID))
 		if err != nil {
 			return err
 		}
-		o := newOperator(c, l.ID, r.folder, r.proofs, &r.progress)
-		r.operators = append(r.operators, o)
-		observers.Go(func() { fail(o.shell.Run(ctx, o)) })
+		r.operators = append(r.operators, newOperator(c, l.ID, r.folder, r.proofs, &r.progress))
 
 		wallet, err := r.network.Client(l.ID)
 		if err != nil {
@@ -85,21 +89,21 @@ func (r *run) connect(ctx context.Context, fail func(error), observers *sync.Wai
 			return r.injector.Dial(ctx, local.Wallet(l.ID), address)
 		}
 		wallet.HTTP = &http.Client{Transport: &http.Transport{DialContext: dial, MaxIdleConnsPerHost: inFlight + quotesInFlight, DisableCompression: true}}
-		r.customers = append(r.customers, &customers{
-			Workload: r.Workload, progress: &r.progress, wallet: wallet,
-			log:  history.Create[history.Exchange](r.folder, history.WalletFile(l.ID)),
-			wake: make(chan struct{}, 1), quotes: make(chan struct{}, quotesInFlight),
-			orders: map[int]*item{}, offers: map[string]*item{},
-		})
+		log := history.Create[history.Exchange](r.folder, history.WalletFile(l.ID))
+		r.customers = append(r.customers, newCustomers(r.Workload, &r.progress, wallet, log))
 	}
 	for i := range r.Rows {
 		c := r.customers[r.Rows[i].Sender.Ledger]
 		c.rows = append(c.rows, i)
 	}
+	return nil
+}
+
+func (r *run) awaitOperators(ctx context.Context) error {
 	for _, o := range r.operators {
 		for !o.look().live {
-			if !sleep(starting, 10*time.Millisecond) {
-				return fmt.Errorf("watching %s: %w", o.ledger.ID, starting.Err())
+			if !sleep(ctx, 10*time.Millisecond) {
+				return fmt.Errorf("watching %s: %w", o.ledger.ID, ctx.Err())
 			}
 		}
 		if o.look().cursor > 0 {
