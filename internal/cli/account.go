@@ -77,7 +77,7 @@ func (s *session) printHistory(account string, payments []client.Payment) {
 		rows = append(rows, []string{p.Updated.Local().Format(time.DateTime), stateOf(p.State), who,
 			s.money.format(p.Receiver, p.Amount), change, string(p.Mode), p.Key, memoOf(p.Memo)})
 	}
-	s.table("lllrrlll", []string{"when", "state", "who", "amount", "balance", "mode", "key", "memo"}, rows)
+	s.table("lllrrlll", []string{"when", "state", "who", "amount", "change", "mode", "key", "memo"}, rows)
 }
 
 // shortID is how many digits of an offer's ID are shown. Any unique start will do.

@@ -131,7 +131,7 @@ func (d *demo) crash() error {
 		d.Kill(demoVictim)
 		return d.signalMiddle(syscall.SIGCONT)
 	}
-	if _, err := d.pay(client.Atomic, 9000, 5*time.Second, kill, client.Refunded); err != nil {
+	if _, err := d.pay(client.Atomic, 9000, 10*time.Second, kill, client.Refunded); err != nil {
 		return err
 	}
 	after, err := d.wallet.Account(d.ctx, demoSender)

@@ -76,8 +76,3 @@ func (all currencies) parse(address string, words ...string) (int64, error) {
 	}
 	return c.parse(strings.Join(words, " "))
 }
-
-// refusal names a mistake as a wallet would, so that programs have one kind of error to read.
-func refusal(code protocol.Refusal, format string, args ...any) error {
-	return &client.Error{Code: string(code), Message: fmt.Sprintf(format, args...)}
-}

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -98,7 +97,7 @@ func payCommand() *cobra.Command {
 		if err == nil && !noWait {
 			p, err = s.finish(wallet, p)
 		}
-		if _, named := errors.AsType[*client.Error](err); err != nil && !named {
+		if code := codeOf(err); err != nil && (code == "" || code == protocol.Unavailable) {
 			return fmt.Errorf("%w\nThe payment may still go through. To find out: %s", err, s.pasteable("status", o.Sender, o.Key))
 		} else if err != nil {
 			return err
@@ -121,10 +120,13 @@ func newKey() string { return "pay-" + strings.ToLower(rand.Text()[:10]) }
 // start hands an order to its wallet, with a limit on its cost if it has none.
 func (s *session) start(wallet *client.Client, o client.Order) (client.Payment, error) {
 	// A repeat must be answered even if prices have moved or the route is gone.
-	if p, err := wallet.Payment(s.ctx, o.Sender, o.Key); err == nil {
-		if p.Receiver != o.Receiver || p.Amount != o.Amount || p.Memo != o.Memo {
-			return p, refusal(protocol.KeyReused, "%s has already used the key %s for another payment", o.Sender, o.Key)
-		}
+	switch p, err := wallet.Payment(s.ctx, o.Sender, o.Key); {
+	case codeOf(err) == protocol.NotFound:
+	case err != nil:
+		return p, err
+	case p.Receiver != o.Receiver || p.Amount != o.Amount || p.Memo != o.Memo:
+		return p, refusal(protocol.KeyReused, "%s has already used the key %s for another payment", o.Sender, o.Key)
+	default:
 		s.say("%s has already ordered %s, and will not pay twice.", o.Sender, o.Key)
 		return p, nil
 	}

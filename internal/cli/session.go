@@ -176,3 +176,16 @@ func quote(word string) string {
 	}
 	return word
 }
+
+// refusal names a mistake as a wallet would, so that programs have one kind of error to read.
+func refusal(code protocol.Refusal, format string, args ...any) error {
+	return &client.Error{Code: string(code), Message: fmt.Sprintf(format, args...)}
+}
+
+// codeOf is the name of an error, if it has one.
+func codeOf(err error) protocol.Refusal {
+	if named, ok := errors.AsType[*client.Error](err); ok {
+		return protocol.Refusal(named.Code)
+	}
+	return ""
+}
