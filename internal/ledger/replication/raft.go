@@ -114,8 +114,8 @@ func (g *Group) drainRaft() {
 		g.raft.Advance(ready)
 		for _, m := range ready.Messages {
 			if m.GetType() == pb.MsgSnap {
-				// Raft goes back to probing, and sends another if the follower still needs one.
-				g.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
+				// Raft goes on to probe at the checkpoint, and comes back here if that fails.
+				g.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFinish)
 			}
 		}
 	}
@@ -164,8 +164,9 @@ func (g *Group) stepRaft(from *peer, m *Raft) {
 	}
 	switch kind, current := m.kind(), m.Term >= g.Term(); {
 	case kind == pb.MsgSnap:
-		if current && !g.leading && g.Log.End().Behind(m.At) {
-			g.startCopy(from, m.At)
+		if current && !g.leading && m.At.Index > g.commit && !g.Log.Has(m.At) {
+			// Only an entry of the leader's own term shows that a log agrees with the leader's.
+			g.startCopy(from, raftlog.Position{Index: m.At.Index, Term: m.Term})
 		}
 		return
 	case kind == pb.MsgHeartbeat && current && m.Commit > g.Log.End().Index:

@@ -1,0 +1,554 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"hash"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
+)
+
+// This file is a small world for real replicas: a clock, links that keep the
+// mesh's promises, and disks that can crash. A seed decides all that happens in it.
+
+func TestMain(m *testing.M) {
+	slog.SetDefault(slog.New(slog.NewTextHandler(io.Discard, nil)))
+	os.Exit(m.Run())
+}
+
+const (
+	epoch   protocol.Instant = 1_800_000_000_000_000
+	ms                       = time.Millisecond
+	opening protocol.Amount  = 1_000_000
+)
+
+type cluster struct {
+	t         testing.TB
+	random    *rand.Rand
+	now       protocol.Instant
+	events    node.Timers[func()]
+	directory *config.Directory
+	genesis   config.LedgerSettings
+	options   Options
+	hosts     map[string]*host
+	replicas  []*host
+	links     map[[2]string]*wireLink
+	trace     hash.Hash
+
+	trip, sync time.Duration // The most that a message, or a job, takes.
+	ackDelay   time.Duration
+	leaders    map[uint64]string
+}
+
+// A host is one member's machine.
+type host struct {
+	name   string
+	key    protocol.PrivateKey
+	core   node.Core // Nil while it is down.
+	life   int
+	alarm  protocol.Instant
+	skew   time.Duration
+	paused protocol.Instant // Until when.
+	cut    bool             // Its links hold all that is sent on them.
+	err    error            // What stopped it.
+
+	replica *Replica
+	disk    *vfs.MemFS
+	wrap    func(vfs.FS) vfs.FS
+}
+
+// A wireLink is one direction of a link.
+type wireLink struct {
+	queue   []parcel
+	dialing bool
+}
+
+type parcel struct {
+	due   protocol.Instant
+	input any
+}
+
+func keyOf(name string) protocol.PrivateKey {
+	return protocol.KeyFromSeed(sha256.Sum256([]byte(name)))
+}
+
+func pub(name string) protocol.PublicKey { return keyOf(name).Public() }
+
+// newCluster makes a ledger whose customers 0 to 99 belong to "wallet". The
+// connector "carol" has an account, which "standby" watches. Nothing is started.
+func newCluster(t testing.TB, replicas int, seed uint64) *cluster {
+	c := &cluster{
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), now: epoch, trip: ms, sync: ms, trace: sha256.New(),
+		hosts: map[string]*host{}, links: map[[2]string]*wireLink{}, leaders: map[uint64]string{},
+		options:   Options{CheckpointBytes: 16 << 10, ChunkBytes: 4 << 10},
+		directory: &config.Directory{Format: config.Format},
+		genesis: config.LedgerSettings{Customers: 100, CustomerBalance: opening, CustomerOwner: pub("wallet"),
+			Accounts: []config.Account{{Name: "carol", Owner: pub("carol"), Watcher: new(pub("standby")), Balance: opening}}},
+	}
+	c.directory.Ledgers = []config.Ledger{{ID: "L", Operator: "operator", MessageMS: 100, SkewMS: 50, FailoverMS: 1500}}
+	add := func(role config.Role, names ...string) {
+		for _, name := range names {
+			c.hosts[name] = &host{name: name, key: keyOf(name)}
+			c.directory.Members = append(c.directory.Members, config.Member{Name: name, Role: role, Key: pub(name), Ledger: "L"})
+		}
+	}
+	for i := range replicas {
+		name := fmt.Sprint("L/", i)
+		add(config.Replica, name)
+		c.hosts[name].disk = vfs.NewCrashableMem()
+		c.replicas = append(c.replicas, c.hosts[name])
+	}
+	add(config.Wallet, "wallet")
+	add(config.Connector, "carol")
+	add(config.Client, "operator", "standby", "mallory")
+	add(config.Notary, "n0", "n1", "n2", "n3", "n4")
+	must(t, c.directory.Index())
+	t.Cleanup(func() {
+		for _, h := range c.replicas {
+			c.kill(h)
+		}
+	})
+	return c
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (c *cluster) upTo(d time.Duration) time.Duration {
+	return d/2 + time.Duration(c.random.Int64N(int64(d/2)+1))
+}
+
+func (c *cluster) after(d time.Duration, f func()) { c.events.Add(c.now.Add(d), f) }
+
+// until runs the world until done, and reports false if that takes longer than limit.
+func (c *cluster) until(limit time.Duration, done func() bool) bool {
+	end := c.now.Add(limit)
+	for !done() {
+		next := c.events.Next()
+		if next == 0 || next > end {
+			c.now = end
+			return false
+		}
+		c.now = max(c.now, next)
+		for event := range c.events.Due(c.now) {
+			event()
+			break
+		}
+	}
+	return true
+}
+
+func (c *cluster) pass(d time.Duration) { c.until(d, func() bool { return false }) }
+
+func (c *cluster) await(what string, limit time.Duration, done func() bool) {
+	c.t.Helper()
+	if !c.until(limit, done) {
+		c.t.Fatalf("waited %v for %s", limit, what)
+	}
+}
+
+func (c *cluster) open(h *host, o Options) (*Replica, error) {
+	for i := range o.Seed {
+		o.Seed[i] = byte(c.random.Uint32())
+	}
+	disk := vfs.FS(h.disk)
+	if h.wrap != nil {
+		disk = h.wrap(disk)
+	}
+	file := config.File{Name: h.name, Data: "/data", Ledger: new(c.genesis)}
+	return Open(&config.Node{File: file, Key: h.key, Network: c.directory}, disk, o)
+}
+
+func (c *cluster) start(h *host) { c.startWith(h, c.options) }
+
+func (c *cluster) startWith(h *host, o Options) {
+	c.t.Helper()
+	replica, err := c.open(h, o)
+	must(c.t, err)
+	h.replica, h.err = replica, nil
+	c.boot(h, replica)
+	life := h.life
+	var tick func()
+	tick = func() {
+		if h.life == life {
+			if c.after(TickEvery, tick); c.now >= h.paused {
+				c.round(h, "", node.Tick{})
+			}
+		}
+	}
+	c.after(c.upTo(TickEvery), tick)
+}
+
+// up starts every replica, and waits for them to serve.
+func (c *cluster) up() *cluster {
+	c.t.Helper()
+	for _, h := range c.replicas {
+		if h.core == nil {
+			c.start(h)
+		}
+	}
+	c.await("every replica to serve", 30*time.Second, func() bool {
+		return c.leader() != nil && !slices.ContainsFunc(c.replicas, func(h *host) bool { return !h.serving() })
+	})
+	return c
+}
+
+func (h *host) serving() bool { return h.core != nil && h.replica.group.Serving() }
+
+func (c *cluster) leader() (leader *host) {
+	for _, h := range c.replicas {
+		if h.core != nil && h.replica.leader != nil && (leader == nil || h.replica.leader.term > leader.replica.leader.term) {
+			leader = h
+		}
+	}
+	return leader
+}
+
+func (c *cluster) follower() *host {
+	return c.replicas[slices.IndexFunc(c.replicas, func(h *host) bool { return h.core != nil && h != c.leader() })]
+}
+
+func (c *cluster) boot(h *host, core node.Core) {
+	h.core, h.alarm, h.paused = core, 0, 0
+	c.round(h, "", nil)
+}
+
+// kill stops a member's process. Its disk keeps all that was written.
+func (c *cluster) kill(h *host) {
+	if h.core == nil {
+		return
+	}
+	h.core, h.life = nil, h.life+1
+	if h.replica != nil {
+		_ = h.replica.Close() // Some tests break its disk.
+	}
+	for _, m := range c.directory.Members {
+		c.hangUp(h, c.hosts[m.Name])
+	}
+}
+
+// powerOff is kill, but the disk keeps only a part of what was not synced.
+func (c *cluster) powerOff(h *host, percent int) {
+	disk := h.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: rand.New(rand.NewPCG(c.random.Uint64(), 0))})
+	c.kill(h)
+	h.disk = disk
+}
+
+// hangUp ends a link. What was on its way may or may not arrive before the Down.
+func (c *cluster) hangUp(a, b *host) {
+	if c.links[[2]string{a.name, b.name}] == nil {
+		return
+	}
+	for _, ends := range [][2]*host{{a, b}, {b, a}} {
+		l := c.link(ends[0], ends[1])
+		if l.queue = l.queue[:c.random.IntN(len(l.queue)+1)]; ends[1].core == nil {
+			l.queue = nil
+		} else {
+			c.post(ends[0], ends[1], c.upTo(c.trip), node.Down{})
+		}
+	}
+}
+
+func (c *cluster) link(from, to *host) *wireLink {
+	if c.links[[2]string{from.name, to.name}] == nil {
+		c.links[[2]string{from.name, to.name}], c.links[[2]string{to.name, from.name}] = new(wireLink), new(wireLink)
+	}
+	return c.links[[2]string{from.name, to.name}]
+}
+
+func (c *cluster) send(from, to *host, m wire.Value) {
+	if to.core == nil {
+		if l := c.link(from, to); !l.dialing {
+			l.dialing = true
+			c.after(2*c.trip+20*ms, func() {
+				if l.dialing = false; from.core != nil {
+					c.post(to, from, 0, node.Down{})
+				}
+			})
+		}
+		return
+	}
+	if c.link(from, to).dialing {
+		return
+	}
+	data := wire.Encode(wire.Message(&m))
+	fmt.Fprintf(c.trace, "%d %s %s %s", c.now, from.name, to.name, data)
+	var copied wire.Value
+	must(c.t, wire.Decode(data, wire.Message(&copied)))
+	c.post(from, to, c.upTo(c.trip), copied)
+}
+
+func (c *cluster) post(from, to *host, delay time.Duration, input any) {
+	l := c.link(from, to)
+	l.queue = append(l.queue, parcel{c.now.Add(delay), input})
+	if len(l.queue) > 1 {
+		return
+	}
+	var deliver func()
+	deliver = func() {
+		for len(l.queue) > 0 {
+			wait := max(l.queue[0].due, to.paused).Sub(c.now)
+			if from.cut && to.replica != nil || to.cut && from.replica != nil {
+				wait = 50 * ms
+			}
+			if wait > 0 {
+				c.after(wait, deliver)
+				return
+			}
+			input := l.queue[0].input
+			l.queue = l.queue[1:]
+			c.round(to, from.name, input)
+		}
+	}
+	c.after(delay, deliver)
+}
+
+// later runs f after a delay, unless the process has ended by then.
+func (c *cluster) later(h *host, d time.Duration, f func()) {
+	life := h.life
+	c.after(d, func() {
+		if h.life == life && c.now < h.paused {
+			c.later(h, h.paused.Sub(c.now), f)
+		} else if h.life == life {
+			f()
+		}
+	})
+}
+
+func (c *cluster) round(h *host, from string, input any) {
+	if h.core == nil {
+		return
+	}
+	now := c.now.Add(h.skew)
+	if input != nil {
+		h.core.Step(now, from, input)
+	}
+	effects := h.core.Ready(now)
+	if h.replica != nil && h.replica.leader != nil {
+		if term := h.replica.leader.term; c.leaders[term] != "" && c.leaders[term] != h.name {
+			c.t.Fatalf("%s and %s both led term %d", c.leaders[term], h.name, term)
+		}
+		c.leaders[h.replica.leader.term] = h.name
+	}
+	for _, e := range effects.Send {
+		if c.ackDelay > 0 && IsAcknowledgement(e.Message) {
+			c.later(h, c.ackDelay, func() { c.send(h, c.hosts[e.To], e.Message) })
+		} else {
+			c.send(h, c.hosts[e.To], e.Message)
+		}
+	}
+	for _, job := range effects.Jobs {
+		c.later(h, c.upTo(c.sync), func() {
+			result, err := job()
+			if h.err = err; err != nil {
+				c.kill(h)
+			} else {
+				c.later(h, c.upTo(c.sync/4), func() { c.round(h, "", result) })
+			}
+		})
+	}
+	if at := max(effects.Wake.Add(-h.skew), c.now); effects.Wake != 0 && (h.alarm == 0 || at < h.alarm) {
+		h.alarm = at
+		c.later(h, at.Sub(c.now), func() {
+			if h.alarm == at {
+				h.alarm = 0
+				c.round(h, "", nil)
+			}
+		})
+	}
+}
+
+// A member is an account holder or a notary that does as the test says.
+type member struct {
+	*cluster
+	host   *host
+	out    node.Outbox
+	client *ledgerclient.Client
+	heard  []any // Everything, in order.
+	hear   func(from string, input any)
+}
+
+func (c *cluster) member(name string) *member {
+	if m, ok := c.hosts[name].core.(*member); ok {
+		return m
+	}
+	m := &member{cluster: c, host: c.hosts[name]}
+	m.client = ledgerclient.New(c.directory.Ledger("L"), &m.out)
+	c.boot(m.host, m)
+	return m
+}
+
+func (m *member) Step(now protocol.Instant, from string, input any) {
+	if m.hear != nil {
+		m.hear(from, input)
+	} else {
+		m.heard = append(m.heard, input)
+	}
+	m.client.Step(now, from, input)
+}
+
+func (m *member) Ready(now protocol.Instant) node.Effects {
+	m.client.Ready(now)
+	return m.out.Take()
+}
+
+func (m *member) flush() { m.after(0, func() { m.round(m.host, "", nil) }) }
+
+func (m *member) do(body wire.Value, done func(*protocol.Reply)) {
+	m.client.Do(m.now, body, done)
+	m.flush()
+}
+
+// ask waits for the leader's reply.
+func (m *member) ask(body wire.Value) (reply *protocol.Reply) {
+	m.t.Helper()
+	m.do(body, func(r *protocol.Reply) { reply = r })
+	m.await(fmt.Sprintf("the reply to a %T", body), 30*time.Second, func() bool { return reply != nil })
+	return reply
+}
+
+func (m *member) want(refusal protocol.Refusal, body wire.Value) wire.Value {
+	m.t.Helper()
+	reply := m.ask(body)
+	if reply.Refusal != refusal {
+		m.t.Fatalf("%s sent %T%+v, and got %q instead of %q", m.host.name, body, body, reply.Refusal, refusal)
+	}
+	return reply.Body
+}
+
+func (m *member) ok(body wire.Value) wire.Value {
+	m.t.Helper()
+	return m.want(protocol.OK, body)
+}
+
+func (m *member) tell(to *host, message wire.Value) {
+	m.out.Send(to.name, message)
+	m.flush()
+}
+
+// watch returns the latest state of each escrow in a stream, and keeps that up to date.
+func (m *member) watch(w protocol.Watch, also func(*protocol.Changes)) map[protocol.EscrowID]protocol.Escrow {
+	seen := map[protocol.EscrowID]protocol.Escrow{}
+	m.client.Watch(w, func(changes *protocol.Changes) {
+		for _, e := range changes.Escrows {
+			if old, ok := seen[e.ID]; ok && old.State != protocol.Prepared && (old.State != e.State || old.Cursor != e.Cursor) {
+				m.t.Fatalf("%s was shown as %v at %d, and then as %v at %d", e.ID, old.State, old.Cursor, e.State, e.Cursor)
+			}
+			seen[e.ID] = e
+		}
+		if also != nil {
+			also(changes)
+		}
+	})
+	m.flush()
+	return seen
+}
+
+// export reads every escrow from one replica, as an auditor does.
+func (c *cluster) export(h *host) (escrows []protocol.Escrow) {
+	for page := (&protocol.Page{More: true}); page.More; escrows = append(escrows, page.Escrows...) {
+		reply := h.replica.inspect("operator", &protocol.Export{After: page.Next})
+		if reply.Refusal != protocol.OK {
+			c.t.Fatalf("%s refuses to export: %s", h.name, reply.Refusal)
+		}
+		page = reply.Body.(*protocol.Page)
+	}
+	return escrows
+}
+
+// A committee signs whatever the test wants.
+type committee struct {
+	protocol.Committee
+	keys []protocol.PrivateKey
+}
+
+func newCommittee(names ...string) *committee {
+	c := new(committee)
+	for _, name := range names {
+		c.keys = append(c.keys, keyOf(name))
+	}
+	slices.SortFunc(c.keys, func(a, b protocol.PrivateKey) int { return a.Public().Compare(b.Public()) })
+	for _, key := range c.keys {
+		c.Members = append(c.Members, key.Public())
+	}
+	return c
+}
+
+var (
+	ours        = newCommittee("n0", "n1", "n2", "n3")
+	overlapping = newCommittee("n1", "n2", "n3", "n4")
+)
+
+func (c *committee) sign(h protocol.Hash, n int) (votes []protocol.Vote) {
+	for i, key := range c.keys[:n] {
+		votes = append(votes, protocol.Vote{Member: i, Signature: key.Sign(h)})
+	}
+	return votes
+}
+
+func (c *committee) charter(until protocol.Instant) *protocol.Charter {
+	return &protocol.Charter{
+		Committee: c.Committee, Founders: c.sign(c.ID().Founding(), len(c.keys)),
+		Until: until, Renewers: c.sign(c.ID().Renewal(until), c.Quorum()),
+	}
+}
+
+func (c *committee) decide(execute bool, payments ...protocol.Terms) *protocol.Verdicts {
+	verdicts := make([]protocol.Verdict, len(payments))
+	for i, terms := range payments {
+		if verdicts[i] = (protocol.Verdict{Payment: terms.ID(), Execute: execute}); execute {
+			verdicts[i].Signature = accept(terms)
+		}
+	}
+	tree := protocol.NewTree(verdicts)
+	m := &protocol.Verdicts{Seal: protocol.Seal{Committee: c.ID(), Height: 1, Root: tree.Root()}}
+	m.Seal.Votes = c.sign(m.Seal.Statement(), c.Quorum())
+	for i, v := range verdicts {
+		m.Proven = append(m.Proven, protocol.Proven{Verdict: v, Path: tree.Path(i)})
+	}
+	return m
+}
+
+var receiver = keyOf("receiver")
+
+func accept(terms protocol.Terms) protocol.Signature { return receiver.Sign(terms.ID().Acceptance()) }
+
+func slot(payer string, key any) protocol.Slot {
+	return protocol.Slot{Payer: payer, Key: protocol.KeyOf(fmt.Sprint(key))}
+}
+
+// escrow is a Prepare of 10 units that is due at a time, with two letters and a note.
+func escrow(mode protocol.Mode, s protocol.Slot, payee string, due protocol.Instant) *protocol.Prepare {
+	p := &protocol.Prepare{
+		Slot: s, Payee: payee, Amount: 10, Note: []byte("note"),
+		Terms: protocol.Terms{Mode: mode, Deadline: due, Receiver: receiver.Public(), Details: s.Key},
+		Route: protocol.Route{Origin: "wallet", Letters: [][]byte{[]byte("first"), []byte("last")}},
+	}
+	if mode == protocol.Atomic {
+		p.Terms.Committee = ours.ID()
+	} else {
+		p.Expiry = due
+	}
+	return p
+}
+
+func claim(p *protocol.Prepare) *protocol.Claim {
+	return &protocol.Claim{Escrow: p.On("L"), Signature: accept(p.Terms)}
+}
