@@ -25,6 +25,9 @@ type Client struct {
 	now    protocol.Instant // Of the latest Step.
 	leader string           // Empty while none is known.
 	term   uint64
+	// turn counts changes of leader, and is the low byte of each tag as sent. A
+	// reply from an earlier turn is dropped: the Changes before it may have been.
+	turn uint8
 
 	tag     uint64
 	pending map[uint64]*request
@@ -145,12 +148,13 @@ func (c *Client) Ready(now protocol.Instant) {
 }
 
 func (c *Client) reply(now protocol.Instant, m *protocol.Reply) {
-	switch r := c.pending[m.Tag]; {
-	case r == nil:
+	tag := m.Tag >> 8
+	switch r := c.pending[tag]; {
+	case r == nil || uint8(m.Tag) != c.turn:
 	case m.Refusal == protocol.Busy:
-		c.again.Add(now.Add(busyPause), m.Tag)
+		c.again.Add(now.Add(busyPause), tag)
 	default:
-		delete(c.pending, m.Tag)
+		delete(c.pending, tag)
 		if took := now.Sub(r.sent); took > c.Ledger.Bounds().Worst() {
 			c.slowUntil = now.Add(min(took, c.Ledger.Bounds().Worst()))
 		}
@@ -162,12 +166,12 @@ func (c *Client) reply(now protocol.Instant, m *protocol.Reply) {
 
 func (c *Client) lose(replica string) {
 	if replica == c.leader {
-		c.leader, c.live = "", false
+		c.leader, c.live, c.turn = "", false, c.turn+1
 	}
 }
 
 func (c *Client) follow(leader string, term uint64) {
-	c.leader, c.term, c.live = leader, term, false
+	c.leader, c.term, c.live, c.turn = leader, term, false, c.turn+1
 	c.resume()
 	for _, tag := range slices.Sorted(maps.Keys(c.pending)) {
 		c.send(c.pending[tag])
@@ -184,6 +188,6 @@ func (c *Client) resume() {
 
 func (c *Client) send(r *request) {
 	if c.leader != "" {
-		c.out.Send(c.leader, &r.Request)
+		c.out.Send(c.leader, &protocol.Request{Tag: r.Tag<<8 | uint64(c.turn), Body: r.Body})
 	}
 }
