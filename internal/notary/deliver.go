@@ -199,7 +199,8 @@ func (s *seat) assemble(pg *page) {
 			s.disk.Write(store.Change{Key: store.Seals.Key(s.id, pg.Number), Value: wire.Encode(&seal)})
 			return
 		}
-		pg.votes[list[bad].Member], list = nil, slices.Delete(list, bad, bad+1)
+		pg.votes[list[bad].Member] = nil
+		list = slices.Delete(list, bad, bad+1)
 	}
 }
 
