@@ -1,6 +1,7 @@
 package cheats
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/relay/internal/config"
@@ -94,6 +95,8 @@ func (n *crookedNotary) sift(now protocol.Instant, from string, input any) any {
 			n.testify(how, &t, false, n.config.Key.Sign(t.ID().Acceptance()), []string{from})
 			return true
 		})}
+	case *notary.Batch:
+		return n.countersign(now, from, *m)
 	case *notary.Entry:
 		// What never reaches its log is missing from the blocks that it proposes.
 		if slices.ContainsFunc(m.Observations, func(o notary.Observation) bool {
@@ -104,6 +107,26 @@ func (n *crookedNotary) sift(now protocol.Instant, from string, input any) any {
 		}
 	}
 	return input
+}
+
+// countersign answers the collector as the batch's first cheat says, and returns
+// the rest of the batch for the core. The one that equivocates does sign, and so
+// helps to seal what it tells half of the members that it is against.
+func (n *crookedNotary) countersign(now protocol.Instant, collector string, m notary.Batch) *notary.Batch {
+	var first How
+	var verdicts []protocol.Verdict
+	m.Items = slices.DeleteFunc(slices.Clone(m.Items), func(item notary.Item) bool {
+		id := item.Payment(m.Committee)
+		how := n.how(now, id)
+		first, verdicts = cmp.Or(first, how), append(verdicts, item.Verdict(id))
+		return how != ""
+	})
+	if first == Lie || first == Equivocate {
+		seal := protocol.Seal{Committee: m.Committee, Unanimous: first == Equivocate, Height: m.Epoch, Root: protocol.NewTree(verdicts).Root()}
+		n.out.Send(collector, &notary.Countersignature{Within: m.Within, Root: seal.Root, Signed: true, Signature: n.config.Key.Sign(seal.Statement())})
+		n.will.Count("batches_signed_falsely")
+	}
+	return &m
 }
 
 // testify makes up observations for the other members, and verdicts for some ledgers' leaders.
@@ -144,7 +167,7 @@ func (n *crookedNotary) Ready(now protocol.Instant) node.Effects {
 	for _, s := range n.seats {
 		for half, observations := range s.unsent {
 			for some := range slices.Chunk(observations, 256) {
-				entry := n.entry(&s.latest, some)
+				entry := n.sign(notary.Entry{Within: s.latest.Within, Member: s.latest.Member, Life: s.latest.Life, Seen: s.latest.Seen}, some)
 				for i := half; i < len(s.peers); i += 2 {
 					n.out.Send(s.peers[i], entry)
 				}
@@ -174,11 +197,10 @@ func (n *crookedNotary) learn(peer string, entry *notary.Entry) {
 	}
 }
 
-// entry signs an entry like one of the core's, with other observations.
-func (n *crookedNotary) entry(like *notary.Entry, observations []notary.Observation) *notary.Entry {
-	e := &notary.Entry{Within: like.Within, Member: like.Member, Life: like.Life, Seen: like.Seen, Renew: like.Renew, Observations: observations}
+func (n *crookedNotary) sign(e notary.Entry, observations []notary.Observation) *notary.Entry {
+	e.Observations = observations
 	e.Signature = n.config.Key.Sign(e.Digest())
-	return e
+	return &e
 }
 
 // rewrite takes out of the core's message whatever it has learned from the log after all.
@@ -190,7 +212,7 @@ func (n *crookedNotary) rewrite(e node.Envelope) wire.Value {
 			return how != "" && (how != Censor || o.Finding == notary.Accepted)
 		})
 		if len(kept) < len(m.Observations) {
-			return n.entry(m, kept)
+			return n.sign(*m, kept)
 		}
 	case *protocol.Verdicts:
 		kept := slices.DeleteFunc(slices.Clone(m.Proven), func(p protocol.Proven) bool {
