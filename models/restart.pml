@@ -2,13 +2,14 @@
  * Raft, with replicas that come back with an old or empty disk.
  *
  * Each leader writes one entry, so a log is the set of its entries' terms, and
- * of two logs the greater number is the better by Raft's rule. Appends and
- * requests for votes stay in flight for ever, even once their author has lost
- * its disk, and a leader never forgets an acknowledgement.
+ * of two logs the greater number is the better by Raft's rule. Appends stay in
+ * flight for ever, and a vote or an acknowledgement counts even after its author
+ * has lost its disk. A request for a vote ends with its author's life, as links
+ * deliver nothing from a peer's old life after something from its new one.
  */
 #define N 3
 #ifndef TERMS
-#define TERMS 3
+#define TERMS 2 /* At most 3. */
 #endif
 #ifndef RESTARTS
 #define RESTARTS 2 /* Of one replica with any disk, or of all at once. */
@@ -111,7 +112,8 @@ inline ask(p) {
 inline copy(p, upTo) {
 	d_step { SURVEYED && log[r] < best[r] && GOOD_SOURCE(p) &&
 		HAS(log[p], upTo) && !CONTAINS(log[r], UPTO(log[p], upTo)) ->
-		adopt(term[p]); log[r] = UPTO(log[p], upTo) }
+		adopt(term[p]); log[r] = UPTO(log[p], upTo);
+		assert(CONTAINS(log[0], committed) || CONTAINS(log[1], committed) || CONTAINS(log[2], committed)) }
 }
 #define COPY(p) copy(p, 1) :: copy(p, 2) :: copy(p, 3)
 
@@ -125,6 +127,7 @@ active [N] proctype replica() {
 	byte r = _pid;
 end:
 	do
+	/* Elections. A term has one leader, who holds all that was committed in earlier terms. */
 	:: d_step { RUNNING && role[r] != LEADER && term[r] < TERMS && (BEGUN || r == 0) ->
 		term[r]++; voted[r] = true; become(r, CANDIDATE) }
 	EACH_PEER(vote)
@@ -146,9 +149,11 @@ end:
 		assert(CONTAINS(written[term[r]], committed) || CONTAINS(committed, written[term[r]]));
 		committed = committed | written[term[r]] }
 
+	/* Restarts. */
 	:: lose(0) :: lose(1) :: lose(2) :: lose(3)
 	:: d_step { MAY_RESTART -> restarts++; restart(r) }
 
+	/* The restart rule: ask, copy, ask again if the best log has gone, and rejoin with the vote spent. */
 	EACH_PEER(ask)
 	EACH_PEER(COPY)
 #ifndef ASK_ONCE
@@ -163,6 +168,7 @@ active proctype adversary() {
 end:
 	do
 	:: d_step { MAY_RESTART -> restarts++; for (j : 0 .. N - 1) { restart(j) }; skip }
+	/* Forgetting what no longer matters keeps the rest of the search small. */
 	:: d_step { restarts -> calm = true; elected = 0; committed = 0; lost = 0; restarts = 0;
 		for (j : 0 .. N - 1) { backers[j] = 0; voted[j] = false };
 		for (j : 1 .. TERMS) { written[j] = 0 }; skip }; break

@@ -48,14 +48,15 @@ byte yetToSign; /* Members still in the chosen epoch, whose signatures the seal 
 bool sealed;
 bool calm; /* The faults have stopped, and the liars have fallen silent. */
 
+/* The rules, each beside its broken variant. */
 #ifdef SIGN_BEFORE_SYNC
 #define DURABLE(m) true
 #else
-#define DURABLE(m) HAS(synced, m)
+#define DURABLE(m) (HAS(synced, m) || COUNTED(m))
 #endif
 #ifdef SEAL_WITHOUT_EPOCH
 #define SEEN_REJOIN(m, w) true
-#else
+#else /* While m can still sign in the chosen epoch, it has not flushed for a later one. */
 #define SEEN_REJOIN(m, w) (!HAS(yetToSign, m) || HAS(yetToSign, w))
 #endif
 #ifdef FLUSH_ONLY_WHEN_READY
@@ -71,7 +72,7 @@ bool calm; /* The faults have stopped, and the liars have fallen silent. */
 #define IN_LOG(m) (!observed[m] || COUNTED(m) || verdict)
 #endif
 
-/* Members sign and flush as soon as they may, which is the worst case. */
+/* Members sign, publish and flush as soon as they may, which is the worst case. */
 hidden byte j, w;
 inline settle() {
 	for (j : 0 .. HONEST - 1) {
@@ -105,6 +106,7 @@ inline restart() {
 	yetToSign = (HAS(yetToSign, m) -> 0 : yetToSign); settle()
 }
 
+/* An old disk may hold any observation. */
 inline lose(v) {
 	lost = lost | 1 << m; observed[m] = v;
 	synced = synced & ~(1 << m) | (v != NONE) << m; restart()
@@ -114,7 +116,7 @@ active [HONEST] proctype member() {
 #define MAY_LOSE (!calm && m < SHAKY && SIZE((lost | 1 << m)) <= LOSSES)
 end:
 	do
-	/* Publishing needs no sync. A NO from one that never restarts rules out the seal, so is skipped. */
+	/* A NO from a member that never restarts would rule out the seal, so it is left out. */
 	:: d_step { READY(m) && !observed[m] -> observe(YES) }
 	:: d_step { READY(m) && !observed[m] && m < SHAKY -> observe(NO) }
 	:: d_step { READY(m) && observed[m] && !HAS(synced, m) -> synced = synced | 1 << m; settle() }
@@ -151,9 +153,10 @@ end:
 
 active proctype adversary() {
 	do
+	/* Choose an epoch, or give up on it. */
 	:: d_step { !sealed && !yetToSign && !down -> yetToSign = ALL; settle() }
 	:: d_step { yetToSign -> yetToSign = 0; settle() }
-	:: d_step { TIPS(YES) -> decide(YES) }
+	:: d_step { TIPS(YES) || sealed && !verdict -> decide(YES) } /* The seal itself may go into the log. */
 	:: d_step { TIPS(NO) -> decide(NO) }
 	/* Flushes in flight may have died with their authors. */
 	:: d_step { !yetToSign -> calm = true; for (j : 0 .. HONEST - 1) { flushes[j] = 0 }; settle() }; break

@@ -32,10 +32,11 @@
 #ifndef CLOCK
 #define CLOCK SKEW
 #endif
-#define WORST (MESSAGE + COMMIT + FAILOVER + CLOCK)
-#ifndef GAP
-#define GAP (WORST + DOWNTIME + WORST)
+#ifndef SHORT_BY
+#define SHORT_BY 0
 #endif
+#define WORST (MESSAGE + COMMIT + FAILOVER + CLOCK)
+#define GAP (WORST + DOWNTIME + WORST - SHORT_BY)
 
 #define IN 0
 #define OUT 1
