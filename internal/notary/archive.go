@@ -11,18 +11,18 @@ import (
 // maxPage bounds the verdicts under one seal, and so the work of proving an old one.
 const maxPage = 1024
 
-// A Record is the verdicts under one seal, as they are kept for good. Each names
+// A record is the verdicts under one seal, as they are kept for good. Each names
 // the one before, so the digest of the last vouches for a committee's whole past.
-type Record struct {
+type record struct {
 	Number   uint64 // From 1.
 	Previous protocol.Hash
 	Seal     protocol.Seal // An ordinary one is kept without votes: members gather different ones.
 	Lines    []line
 }
 
-func (r *Record) Code(c *wire.Coder) { c.Fields(&r.Number, &r.Previous, &r.Seal, wire.List(&r.Lines)) }
+func (r *record) Code(c *wire.Coder) { c.Fields(&r.Number, &r.Previous, &r.Seal, wire.List(&r.Lines)) }
 
-func (r *Record) digest() protocol.Hash { return protocol.Digest("relay/1 page", r) }
+func (r *record) digest() protocol.Hash { return protocol.Digest("relay/1 page", r) }
 
 type line struct {
 	Deadline protocol.Instant
@@ -33,7 +33,7 @@ func (l *line) Code(c *wire.Coder) { c.Fields(&l.Deadline, &l.Verdict) }
 
 // A page is a record in use.
 type page struct {
-	Record
+	record
 	tree protocol.Tree
 	seal *protocol.Seal // Nil until there are enough votes.
 
@@ -48,7 +48,7 @@ func newPage(seal protocol.Seal, lines []line) *page {
 	for i := range lines {
 		verdicts[i] = lines[i].Verdict
 	}
-	p := &page{Record: Record{Seal: seal, Lines: lines}, tree: protocol.NewTree(verdicts)}
+	p := &page{record: record{Seal: seal, Lines: lines}, tree: protocol.NewTree(verdicts)}
 	p.Seal.Root = p.tree.Root()
 	return p
 }
@@ -73,7 +73,7 @@ func (a archive) find(id protocol.PaymentID, deadline protocol.Instant) uint64 {
 
 // file returns the changes that add a page. A unanimous page may repeat a
 // verdict, and the index must name the first page to hold it.
-func (a archive) file(r *Record, first func(*line) bool) []store.Change {
+func (a archive) file(r *record, first func(*line) bool) []store.Change {
 	changes := []store.Change{{Key: store.Pages.Key(a.id, r.Number), Value: wire.Encode(r)}}
 	number := binary.AppendUvarint(nil, r.Number)
 	for i := range r.Lines {
@@ -90,10 +90,10 @@ func (a archive) load(number uint64) *page {
 	if row == nil {
 		return nil
 	}
-	var r Record
+	var r record
 	mustDecode(row, &r)
 	p := newPage(r.Seal, r.Lines)
-	p.Record = r
+	p.record = r
 	if r.Seal.Unanimous {
 		p.seal = &p.Seal
 	} else if row := a.disk.Get(store.Seals.Key(a.id, number)); row != nil {

@@ -158,7 +158,7 @@ func (s *seat) ready(chores bool) {
 func (s *seat) apply(entries [][]byte) {
 	result := s.count.apply(entries, s)
 	for _, pg := range result.pages {
-		s.disk.Write(s.archive.file(&pg.Record, func(l *line) bool { return result.first[l.Verdict.Payment] == pg })...)
+		s.disk.Write(s.archive.file(&pg.record, func(l *line) bool { return result.first[l.Verdict.Payment] == pg })...)
 		s.decided(pg)
 	}
 	for _, t := range result.open {

@@ -179,15 +179,15 @@ func (s *seat) takeCheckpoint(data [][]byte) bool {
 func (s *seat) takePages(rows [][]byte) bool {
 	r, size := s.restore, 0
 	for _, row := range rows {
-		var record Record
-		if r.next <= s.count.Pages || wire.Decode(row, &record) != nil || record.digest() != r.digest {
+		var kept record
+		if r.next <= s.count.Pages || wire.Decode(row, &kept) != nil || kept.digest() != r.digest {
 			break
 		}
-		s.disk.Write(s.archive.file(&record, func(l *line) bool {
+		s.disk.Write(s.archive.file(&kept, func(l *line) bool {
 			number := s.archive.find(l.Verdict.Payment, l.Deadline)
-			return number == 0 || number > record.Number
+			return number == 0 || number > kept.Number
 		})...)
-		r.next, r.digest, size = r.next-1, record.Previous, size+len(row)
+		r.next, r.digest, size = r.next-1, kept.Previous, size+len(row)
 	}
 	return size >= maxPiece || r.next <= s.count.Pages
 }

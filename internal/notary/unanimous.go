@@ -52,6 +52,7 @@ type batch struct {
 type unanimity struct {
 	arrived []*batch // This round, with their claims yet to be checked.
 	batches []*batch // Waiting for a seal.
+	alone   bool     // The link to the collector has failed since its last batch.
 	// proven holds the digests of the seals that have been checked, until the log takes them.
 	proven map[protocol.Hash]bool
 
@@ -66,7 +67,7 @@ type unanimity struct {
 
 // patience is how long a new observation waits for a batch.
 func (s *seat) patience(o *Observation) time.Duration {
-	if o.Finding == Lapsed || o.Deadline.Sub(s.now) < sealWait {
+	if s.alone || o.Finding == Lapsed || o.Deadline.Sub(s.now) < sealWait {
 		return 0
 	}
 	return batchWait
@@ -104,6 +105,7 @@ func (s *seat) batch(m *Batch) {
 	if len(m.Items) == 0 || len(m.Items) > maxPage || len(s.payments) >= maxPayments {
 		return
 	}
+	s.alone = false
 	var claims []*claim
 	for _, item := range m.Items {
 		if item.Finding == Lapsed {
@@ -276,6 +278,7 @@ func (s *seat) forget(b *batch) {
 
 // lost is for when a member's link has failed, and its signatures will not come.
 func (s *seat) lost(member int) {
+	s.alone = s.alone || member == collector
 	if s.me == collector {
 		s.hurry, s.failed = true, s.clock
 	}

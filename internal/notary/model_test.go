@@ -1,0 +1,180 @@
+package notary_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/notary"
+	"example.com/relay/internal/notary/store"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
+)
+
+const (
+	dawn       protocol.Instant = 1_800_000_000_000_000
+	modelBlock                  = 20 * time.Millisecond
+)
+
+// A model is real cores over a modelled log, in which every message and every sync takes a millisecond.
+type model struct {
+	*cast
+	t       testing.TB
+	now     protocol.Instant
+	members []*member
+	starts  int
+
+	blocks  [][][]byte
+	pool    [][]byte
+	floor   uint64 // Blocks below this are pruned.
+	stalled bool
+	// The entries of censored members are hidden, and not put in the pool.
+	censored [protocol.MaxNotaries]bool
+	hidden   [][]byte
+
+	// tamper may change a message, or drop it by returning nil.
+	tamper func(from, to string, m wire.Value) wire.Value
+	heard  func(from string, m wire.Value) // By the ledger.
+}
+
+type member struct {
+	model *model
+	core  *notary.Core // Nil while it is down.
+	disk  *store.Memory
+	inbox []input
+	jobs  []node.Job
+	wake  protocol.Instant
+	skew  time.Duration
+	stuck bool // Its syncs do not finish.
+
+	seated    bool
+	delivered uint64
+}
+
+type input struct {
+	from string
+	what any
+}
+
+func (m *member) Offer(author int, entry []byte) {
+	if m.model.censored[author] {
+		m.model.hidden = append(m.model.hidden, entry)
+	} else if !slices.ContainsFunc(m.model.pool, func(e []byte) bool { return bytes.Equal(e, entry) }) {
+		m.model.pool = append(m.model.pool, entry)
+	}
+}
+
+func (*member) Receive(int, []byte) {}
+
+func (m *member) Checkpoint(applied, keep uint64) {
+	m.delivered, m.model.floor = max(m.delivered, applied), max(m.model.floor, keep)
+}
+
+// newModel returns a committee that has been founded and has gone quiet.
+func newModel(t testing.TB, members int) *model {
+	m := &model{cast: newCast(t, members, func() string { return "" }), t: t, now: dawn}
+	for i := range members {
+		m.members = append(m.members, &member{model: m})
+		m.start(i, store.NewMemory())
+		m.send("ledger", m.names[i], &protocol.Found{Committee: m.committee})
+	}
+	m.run(time.Second)
+	return m
+}
+
+func (m *model) start(i int, disk *store.Memory) {
+	m.starts++
+	it := m.members[i]
+	*it = member{model: m, disk: disk, wake: m.now}
+	it.core = notary.New(m.config(m.names[i]), disk, func(_ protocol.Committee, applied uint64) notary.Log {
+		it.seated, it.delivered = true, applied
+		return it
+	}, protocol.Digest("nonce", &m.starts))
+}
+
+func (m *model) kill(i int) {
+	m.members[i].core = nil
+	for _, other := range m.members {
+		other.inbox = append(other.inbox, input{m.names[i], node.Down{}})
+	}
+}
+
+func (m *model) send(from, to string, message wire.Value) {
+	if m.tamper != nil {
+		message = m.tamper(from, to, message)
+	}
+	var copied wire.Value
+	if err := wire.Decode(wire.Encode(wire.Message(&message)), wire.Message(&copied)); err != nil {
+		m.t.Fatal(err)
+	}
+	if i := slices.Index(m.names, to); i >= 0 && copied != nil {
+		m.members[i].inbox = append(m.members[i].inbox, input{from, copied})
+	} else if copied != nil && m.heard != nil {
+		m.heard(from, copied)
+	}
+}
+
+func (m *model) run(d time.Duration) {
+	for end := m.now.Add(d); m.now < end; m.now = m.now.Add(time.Millisecond) {
+		if m.now.Sub(dawn)%modelBlock == 0 && len(m.pool) > 0 && !m.stalled {
+			m.blocks, m.pool = append(m.blocks, m.pool), nil
+		}
+		inboxes := make([][]input, len(m.members))
+		for i, it := range m.members {
+			inboxes[i], it.inbox = append(it.inbox, m.fromLog(i)...), nil
+		}
+		for i, it := range m.members {
+			if it.core != nil {
+				m.round(i, inboxes[i])
+			}
+		}
+	}
+}
+
+func (m *model) fromLog(i int) (inputs []input) {
+	it, within := m.members[i], notary.Within{Committee: m.committee.ID()}
+	heartbeat := m.now.Sub(dawn)%(100*time.Millisecond) == 0
+	switch {
+	case !it.seated && heartbeat:
+		return []input{{m.names[(i+1)%len(m.names)], &notary.Packet{Within: within}}}
+	case it.seated && it.delivered+1 < m.floor && heartbeat:
+		return []input{{"", &notary.Pruned{Within: within}}}
+	}
+	for it.seated && it.delivered+1 >= m.floor && it.delivered < uint64(len(m.blocks)) {
+		it.delivered++
+		inputs = append(inputs, input{"", &notary.Block{Within: within, Height: it.delivered, Entries: m.blocks[it.delivered-1]}})
+	}
+	return inputs
+}
+
+func (m *model) round(i int, inbox []input) {
+	it := m.members[i]
+	for ; len(it.jobs) > 0 && !it.stuck; it.jobs = it.jobs[1:] {
+		result, err := it.jobs[0]()
+		if err != nil {
+			m.t.Fatal(err)
+		}
+		inbox = append(inbox, input{"", result})
+	}
+	now := m.now.Add(it.skew)
+	if len(inbox) == 0 && now < it.wake {
+		return
+	}
+	for _, in := range inbox {
+		it.core.Step(now, in.from, in.what)
+	}
+	effects := it.core.Ready(now)
+	it.wake, it.jobs = effects.Wake, append(it.jobs, effects.Jobs...)
+	for _, e := range effects.Send {
+		m.send(m.names[i], e.To, e.Message)
+	}
+}
+
+// forge returns an entry that a member has signed, for its first life.
+func (m *model) forge(member int, e notary.Entry) []byte {
+	e.Committee, e.Member, e.Life = m.committee.ID(), member, 1
+	e.Signature = m.keys[m.names[member]].Sign(e.Digest())
+	return wire.Encode(&e)
+}
