@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"hash"
-	"io"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -15,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
@@ -25,7 +23,7 @@ import (
 // mesh's promises, and disks that can crash. A seed decides all that happens in it.
 
 func TestMain(m *testing.M) {
-	slog.SetDefault(slog.New(slog.NewTextHandler(io.Discard, nil)))
+	slog.SetDefault(slog.New(slog.DiscardHandler))
 	os.Exit(m.Run())
 }
 
@@ -65,9 +63,11 @@ type host struct {
 	cut    bool             // Its links hold all that is sent on them.
 	err    error            // What stopped it.
 
-	replica *Replica
-	disk    *vfs.MemFS
-	wrap    func(vfs.FS) vfs.FS
+	replica  *Replica
+	disk     *vfs.MemFS
+	wrap     func(vfs.FS) vfs.FS
+	data     string
+	slowDisk time.Duration
 }
 
 // A wireLink is one direction of a link.
@@ -108,7 +108,7 @@ func newCluster(t testing.TB, replicas int, seed uint64) *cluster {
 	for i := range replicas {
 		name := fmt.Sprint("L/", i)
 		add(config.Replica, name)
-		c.hosts[name].disk = vfs.NewCrashableMem()
+		c.hosts[name].disk, c.hosts[name].data = vfs.NewCrashableMem(), "/data"
 		c.replicas = append(c.replicas, c.hosts[name])
 	}
 	add(config.Wallet, "wallet")
@@ -172,7 +172,7 @@ func (c *cluster) open(h *host, o Options) (*Replica, error) {
 	if h.wrap != nil {
 		disk = h.wrap(disk)
 	}
-	file := config.File{Name: h.name, Data: "/data", Ledger: new(c.genesis)}
+	file := config.File{Name: h.name, Data: h.data, Ledger: new(c.genesis)}
 	return Open(&config.Node{File: file, Key: h.key, Network: c.directory}, disk, o)
 }
 
@@ -278,7 +278,9 @@ func (c *cluster) send(from, to *host, m wire.Value) {
 		if l := c.link(from, to); !l.dialing {
 			l.dialing = true
 			c.after(2*c.trip+20*ms, func() {
-				if l.dialing = false; from.core != nil {
+				if l.dialing = false; to.core != nil {
+					c.hangUp(from, to)
+				} else if from.core != nil {
 					c.post(to, from, 0, node.Down{})
 				}
 			})
@@ -289,7 +291,9 @@ func (c *cluster) send(from, to *host, m wire.Value) {
 		return
 	}
 	data := wire.Encode(wire.Message(&m))
-	fmt.Fprintf(c.trace, "%d %s %s %s", c.now, from.name, to.name, data)
+	if c.trace != nil {
+		fmt.Fprintf(c.trace, "%d %s %s %s", c.now, from.name, to.name, data)
+	}
 	var copied wire.Value
 	must(c.t, wire.Decode(data, wire.Message(&copied)))
 	c.post(from, to, c.upTo(c.trip), copied)
@@ -355,7 +359,7 @@ func (c *cluster) round(h *host, from string, input any) {
 		}
 	}
 	for _, job := range effects.Jobs {
-		c.later(h, c.upTo(c.sync), func() {
+		c.later(h, c.upTo(c.sync)+h.slowDisk, func() {
 			result, err := job()
 			if h.err = err; err != nil {
 				c.kill(h)
@@ -373,182 +377,4 @@ func (c *cluster) round(h *host, from string, input any) {
 			}
 		})
 	}
-}
-
-// A member is an account holder or a notary that does as the test says.
-type member struct {
-	*cluster
-	host   *host
-	out    node.Outbox
-	client *ledgerclient.Client
-	heard  []any // Everything, in order.
-	hear   func(from string, input any)
-}
-
-func (c *cluster) member(name string) *member {
-	if m, ok := c.hosts[name].core.(*member); ok {
-		return m
-	}
-	m := &member{cluster: c, host: c.hosts[name]}
-	m.client = ledgerclient.New(c.directory.Ledger("L"), &m.out)
-	c.boot(m.host, m)
-	return m
-}
-
-func (m *member) Step(now protocol.Instant, from string, input any) {
-	if m.hear != nil {
-		m.hear(from, input)
-	} else {
-		m.heard = append(m.heard, input)
-	}
-	m.client.Step(now, from, input)
-}
-
-func (m *member) Ready(now protocol.Instant) node.Effects {
-	m.client.Ready(now)
-	return m.out.Take()
-}
-
-func (m *member) flush() { m.after(0, func() { m.round(m.host, "", nil) }) }
-
-func (m *member) do(body wire.Value, done func(*protocol.Reply)) {
-	m.client.Do(m.now, body, done)
-	m.flush()
-}
-
-// ask waits for the leader's reply.
-func (m *member) ask(body wire.Value) (reply *protocol.Reply) {
-	m.t.Helper()
-	m.do(body, func(r *protocol.Reply) { reply = r })
-	m.await(fmt.Sprintf("the reply to a %T", body), 30*time.Second, func() bool { return reply != nil })
-	return reply
-}
-
-func (m *member) want(refusal protocol.Refusal, body wire.Value) wire.Value {
-	m.t.Helper()
-	reply := m.ask(body)
-	if reply.Refusal != refusal {
-		m.t.Fatalf("%s sent %T%+v, and got %q instead of %q", m.host.name, body, body, reply.Refusal, refusal)
-	}
-	return reply.Body
-}
-
-func (m *member) ok(body wire.Value) wire.Value {
-	m.t.Helper()
-	return m.want(protocol.OK, body)
-}
-
-func (m *member) tell(to *host, message wire.Value) {
-	m.out.Send(to.name, message)
-	m.flush()
-}
-
-// watch returns the latest state of each escrow in a stream, and keeps that up to date.
-func (m *member) watch(w protocol.Watch, also func(*protocol.Changes)) map[protocol.EscrowID]protocol.Escrow {
-	seen := map[protocol.EscrowID]protocol.Escrow{}
-	m.client.Watch(w, func(changes *protocol.Changes) {
-		for _, e := range changes.Escrows {
-			if old, ok := seen[e.ID]; ok && old.State != protocol.Prepared && (old.State != e.State || old.Cursor != e.Cursor) {
-				m.t.Fatalf("%s was shown as %v at %d, and then as %v at %d", e.ID, old.State, old.Cursor, e.State, e.Cursor)
-			}
-			seen[e.ID] = e
-		}
-		if also != nil {
-			also(changes)
-		}
-	})
-	m.flush()
-	return seen
-}
-
-// export reads every escrow from one replica, as an auditor does.
-func (c *cluster) export(h *host) (escrows []protocol.Escrow) {
-	for page := (&protocol.Page{More: true}); page.More; escrows = append(escrows, page.Escrows...) {
-		reply := h.replica.inspect("operator", &protocol.Export{After: page.Next})
-		if reply.Refusal != protocol.OK {
-			c.t.Fatalf("%s refuses to export: %s", h.name, reply.Refusal)
-		}
-		page = reply.Body.(*protocol.Page)
-	}
-	return escrows
-}
-
-// A committee signs whatever the test wants.
-type committee struct {
-	protocol.Committee
-	keys []protocol.PrivateKey
-}
-
-func newCommittee(names ...string) *committee {
-	c := new(committee)
-	for _, name := range names {
-		c.keys = append(c.keys, keyOf(name))
-	}
-	slices.SortFunc(c.keys, func(a, b protocol.PrivateKey) int { return a.Public().Compare(b.Public()) })
-	for _, key := range c.keys {
-		c.Members = append(c.Members, key.Public())
-	}
-	return c
-}
-
-var (
-	ours        = newCommittee("n0", "n1", "n2", "n3")
-	overlapping = newCommittee("n1", "n2", "n3", "n4")
-)
-
-func (c *committee) sign(h protocol.Hash, n int) (votes []protocol.Vote) {
-	for i, key := range c.keys[:n] {
-		votes = append(votes, protocol.Vote{Member: i, Signature: key.Sign(h)})
-	}
-	return votes
-}
-
-func (c *committee) charter(until protocol.Instant) *protocol.Charter {
-	return &protocol.Charter{
-		Committee: c.Committee, Founders: c.sign(c.ID().Founding(), len(c.keys)),
-		Until: until, Renewers: c.sign(c.ID().Renewal(until), c.Quorum()),
-	}
-}
-
-func (c *committee) decide(execute bool, payments ...protocol.Terms) *protocol.Verdicts {
-	verdicts := make([]protocol.Verdict, len(payments))
-	for i, terms := range payments {
-		if verdicts[i] = (protocol.Verdict{Payment: terms.ID(), Execute: execute}); execute {
-			verdicts[i].Signature = accept(terms)
-		}
-	}
-	tree := protocol.NewTree(verdicts)
-	m := &protocol.Verdicts{Seal: protocol.Seal{Committee: c.ID(), Height: 1, Root: tree.Root()}}
-	m.Seal.Votes = c.sign(m.Seal.Statement(), c.Quorum())
-	for i, v := range verdicts {
-		m.Proven = append(m.Proven, protocol.Proven{Verdict: v, Path: tree.Path(i)})
-	}
-	return m
-}
-
-var receiver = keyOf("receiver")
-
-func accept(terms protocol.Terms) protocol.Signature { return receiver.Sign(terms.ID().Acceptance()) }
-
-func slot(payer string, key any) protocol.Slot {
-	return protocol.Slot{Payer: payer, Key: protocol.KeyOf(fmt.Sprint(key))}
-}
-
-// escrow is a Prepare of 10 units that is due at a time, with two letters and a note.
-func escrow(mode protocol.Mode, s protocol.Slot, payee string, due protocol.Instant) *protocol.Prepare {
-	p := &protocol.Prepare{
-		Slot: s, Payee: payee, Amount: 10, Note: []byte("note"),
-		Terms: protocol.Terms{Mode: mode, Deadline: due, Receiver: receiver.Public(), Details: s.Key},
-		Route: protocol.Route{Origin: "wallet", Letters: [][]byte{[]byte("first"), []byte("last")}},
-	}
-	if mode == protocol.Atomic {
-		p.Terms.Committee = ours.ID()
-	} else {
-		p.Expiry = due
-	}
-	return p
-}
-
-func claim(p *protocol.Prepare) *protocol.Claim {
-	return &protocol.Claim{Escrow: p.On("L"), Signature: accept(p.Terms)}
 }

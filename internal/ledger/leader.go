@@ -47,11 +47,9 @@ type caller struct {
 	isOwed  bool
 }
 
-// A reply must follow the changes up to its cursor.
 type reply struct {
 	*protocol.Reply
-	cursor uint64
-	lazy   bool
+	lazy bool
 }
 
 type proposal struct {
@@ -175,7 +173,7 @@ func (l *leader) apply(at raftlog.Position) bool {
 // reply answers a request, after any changes so far.
 func (l *leader) reply(c *caller, m *protocol.Reply, lazy bool) {
 	if !c.gone {
-		c.replies = append(c.replies, reply{m, l.book.Cursor(), lazy})
+		c.replies = append(c.replies, reply{m, lazy})
 		l.owe(c)
 	}
 }
@@ -193,17 +191,14 @@ func (l *leader) owe(c *caller) {
 
 func (l *leader) flush(c *caller) {
 	l.sendChanges(c)
-	sent := 0
-	for _, r := range c.replies {
-		if s := c.stream; s != nil && !s.current && s.cursor < r.cursor {
-			break
-		}
-		l.send(c, r.Reply, r.lazy)
-		sent++
+	if c.stream != nil && !c.stream.current {
+		return // The changes that the replies must follow are still to come.
 	}
-	rest := copy(c.replies, c.replies[sent:])
-	clear(c.replies[rest:])
-	c.replies = c.replies[:rest]
+	for _, r := range c.replies {
+		l.send(c, r.Reply, r.lazy)
+	}
+	clear(c.replies)
+	c.replies = c.replies[:0]
 }
 
 func (l *leader) send(c *caller, m wire.Value, lazy bool) {

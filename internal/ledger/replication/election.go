@@ -9,12 +9,16 @@ import (
 // Raft's own election timer draws on a global source of randomness, so only a
 // leader ticks raft, and the rest keep this timer. Ticks stop while a process is
 // starved or paused, so it does not then blame the leader.
+//
+// A split vote costs half a second, so followers stand in turn, and fall back on
+// chance only if that fails. Nothing in this file bears on safety.
 const (
 	heartbeatTicks = 2
-	silenceTicks   = 7  // After this long without a leader, a follower will help to elect another.
+	silenceTicks   = 7  // After this long without a leader, the first in turn stands.
+	turnTicks      = 2  // Each of the others waits this much longer.
 	quorumTicks    = 15 // A leader that hears from no majority for so long steps down.
-	voteTicks      = 5  // A candidate's wait for a round trip with a sync in it.
-	spreadTicks    = 3  // Each wait is longer by up to this much, at random.
+	voteTicks      = 5  // A candidate's wait for a round trip with two syncs in it.
+	spreadTicks    = 3  // A wait to try again is longer by less than this, at random.
 )
 
 type election struct {
@@ -24,22 +28,37 @@ type election struct {
 	downs     int    // How often its link has failed since.
 	standTick int    // When to stand next.
 	stoodTick int
+	asking    bool // It still wants the pre-votes that it last asked for.
+	yielded   bool // It has made way for a rival, which it does only once: the rival may be deaf.
 }
 
 func (g *Group) startElections(leaderless bool) {
 	g.election = election{heardTick: g.ticks, stoodTick: g.ticks - voteTicks}
-	if g.standIn(silenceTicks); leaderless {
+	if leaderless {
+		g.standInTurn(0, raft.None)
+	} else {
+		g.standInTurn(silenceTicks, raft.None)
+	}
+}
+
+func (g *Group) standInTurn(ticks int, leader uint64) {
+	turn := int(g.id) - 1
+	if leader != raft.None && leader < g.id {
+		turn--
+	}
+	if g.standTick = g.ticks + ticks + turn*turnTicks; g.standTick == g.ticks {
 		g.stand()
 	}
 }
 
-func (g *Group) standIn(ticks int) { g.standTick = g.ticks + ticks + g.Random.IntN(spreadTicks) }
+func (g *Group) standByChance(ticks int) { g.standTick = g.ticks + ticks + g.Random.IntN(spreadTicks) }
 
 // stand asks for pre-votes. That disturbs nobody, so it can be repeated often.
 func (g *Group) stand() {
-	g.stoodTick = g.ticks
-	g.standIn(1)
+	g.stoodTick, g.asking = g.ticks, true
+	g.standByChance(1)
 	_ = g.raft.Campaign() // It cannot fail.
+	g.drainRaft()
 }
 
 func (g *Group) tickRaft() {
@@ -47,29 +66,30 @@ func (g *Group) tickRaft() {
 	case g.raft == nil:
 	case g.leading:
 		g.raft.Tick()
+		g.drainRaft()
 	case g.ticks >= g.standTick:
 		g.stand()
-	case g.ticks-g.heardTick >= silenceTicks:
-		_ = g.raft.ForgetLeader() // Nor can this.
+	case g.ticks-g.heardTick >= silenceTicks-1:
+		g.forgetLeader()
 	}
-	g.drainRaft()
 }
 
 func (g *Group) changeRole(s *raft.SoftState) {
 	if s.Lead != g.leader && s.Lead != raft.None {
 		slog.Info("new leader", "leader", g.Replicas[s.Lead-1], "term", g.Term())
 	}
-	if s.RaftState == raft.StateCandidate || s.RaftState == raft.StateFollower && s.Lead == raft.None && g.leader == raft.None {
-		g.standIn(voteTicks) // An election is under way.
-	} else if g.leading {
-		g.standIn(silenceTicks)
+	if s.RaftState == raft.StateCandidate || g.leading {
+		g.standByChance(voteTicks)
 	}
 	g.role, g.leader, g.leading = s.RaftState, s.Lead, s.RaftState == raft.StateLeader
 }
 
-func (g *Group) hearLeader() {
-	g.heardTick, g.downs = g.ticks, 0
-	g.standIn(silenceTicks)
+func (g *Group) hearLeader(leader *peer) {
+	g.heardTick, g.downs, g.yielded = g.ticks, 0, false
+	g.standInTurn(silenceTicks, leader.id)
+	for _, p := range g.peers {
+		p.preVote = nil
+	}
 }
 
 // suspectLeader spares the wait for a leader whose process has died: its link
@@ -80,20 +100,51 @@ func (g *Group) suspectLeader(p *peer) {
 	}
 	if g.downs++; g.downs == 1 {
 		g.Out.Send(p.name, &Survey{})
-	} else {
-		g.stand()
+		return
+	}
+	g.standInTurn(0, p.id)
+	g.forgetLeader()
+}
+
+// forgetLeader frees this replica to vote, and answers those who asked too early.
+func (g *Group) forgetLeader() {
+	_ = g.raft.ForgetLeader() // It cannot fail.
+	g.drainRaft()
+	for _, p := range g.peers {
+		if m := p.preVote; m != nil {
+			p.preVote = nil
+			g.stepRaft(p, m)
+		}
 	}
 }
 
-// outranks keeps two replicas that stand at once from splitting the vote. If this
-// one has just stood, and has the better log or else the lower ID, it holds back
-// its pre-vote and asks again: the rival may have been loyal to the leader then.
-func (g *Group) outranks(rival *peer, m *Raft) bool {
+// hearPreVote settles which of two rivals goes on, and reports whether raft should see the request.
+func (g *Group) hearPreVote(rival *peer, m *Raft) bool {
 	end := g.Log.End()
-	if g.role != raft.StatePreCandidate || m.Term != g.Term()+1 || g.ticks-g.stoodTick > 1 ||
-		end.Behind(m.At) || end == m.At && rival.id < g.id {
+	justStood := g.role == raft.StatePreCandidate && g.asking && g.ticks-g.stoodTick < turnTicks
+	switch {
+	case g.leader != raft.None:
+		rival.preVote = m
+	case m.Term != g.Term()+1 || g.role == raft.StateCandidate:
+	case justStood && end == m.At && g.id < rival.id:
 		return false
+	case m.At.Behind(end):
+		if !justStood && !g.yielded {
+			g.stand() // Its turn has come, since the rival cannot have its vote.
+		}
+	case !g.yielded:
+		g.yielded, g.asking = true, false
+		g.standByChance(voteTicks - 1)
 	}
-	g.Out.Send(rival.name, &Raft{Type: m.Type, Term: m.Term, At: end})
 	return true
+}
+
+// hearVote gives a candidate time to win. If the two are splitting the vote, one of them soon tries again.
+func (g *Group) hearVote(rival *peer, m *Raft) {
+	switch end := g.Log.End(); {
+	case m.Term > g.Term() && !m.At.Behind(end):
+		g.standByChance(voteTicks)
+	case m.Term == g.Term() && g.role == raft.StateCandidate && (m.At.Behind(end) || m.At == end && g.id < rival.id):
+		g.standTick = min(g.standTick, g.ticks+turnTicks)
+	}
 }

@@ -181,10 +181,12 @@ func (g *Group) stepRaft(from *peer, m *Raft) {
 			}
 		})
 		return
-	case kind == pb.MsgPreVote && g.outranks(from, m):
+	case kind == pb.MsgPreVote && !g.hearPreVote(from, m), kind == pb.MsgPreVoteResp && !m.Reject && !g.asking:
 		return
+	case kind == pb.MsgVote:
+		g.hearVote(from, m)
 	case (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && current:
-		g.hearLeader()
+		g.hearLeader(from)
 	}
 	_ = g.raft.Step(m.toRaft(from.id, g.id)) // It refuses only what plausible has.
 	g.drainRaft()

@@ -88,7 +88,7 @@ func (s *Store) Receive(records [][]byte) (job func() error, last uint64, err er
 	return func() error {
 		batch := s.newBatch(history, nil)
 		writeHistory(batch, history)
-		if err := s.guard(func() error { return batch.Commit(pebble.NoSync) }); err != nil {
+		if err := s.guard(s.failed, func() error { return batch.Commit(pebble.NoSync) }); err != nil {
 			return fmt.Errorf("saving a snapshot: %w", err)
 		}
 		return batch.Close()

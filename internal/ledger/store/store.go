@@ -61,15 +61,17 @@ type Store struct {
 	byID    map[protocol.EscrowID]uint64
 	sources map[*Source]bool
 
-	once   sync.Once
-	failed chan struct{}
-	err    error
+	once, onceStuck sync.Once
+	err             error
+	failed          chan struct{} // Closed once err is set.
+	stuck           chan struct{} // Closed when Pebble can no longer even be closed.
 }
 
 // Open opens the store in a folder, or creates it.
 func Open(disk vfs.FS, dir string) (*Store, error) {
-	s := &Store{byID: map[protocol.EscrowID]uint64{}, sources: map[*Source]bool{}, failed: make(chan struct{})}
-	err := s.guard(func() (err error) {
+	s := &Store{byID: map[protocol.EscrowID]uint64{}, sources: map[*Source]bool{}}
+	s.failed, s.stuck = make(chan struct{}), make(chan struct{})
+	err := s.guard(s.stuck, func() (err error) {
 		s.db, err = pebble.Open(dir, s.options(disk))
 		return err
 	})
@@ -179,7 +181,7 @@ func (s *Store) commit(batch *pebble.Batch, mark Mark, live []Pair) error {
 		}
 	}
 	_ = batch.Set([]byte{markKey}, wire.Encode(&mark), nil)
-	err := s.guard(func() error {
+	err := s.guard(s.failed, func() error {
 		if err := batch.Commit(pebble.NoSync); err != nil {
 			return err
 		}
@@ -199,7 +201,7 @@ func (s *Store) Close() error {
 	if s.slots != nil {
 		s.check(s.slots.Close())
 	}
-	return s.guard(s.db.Close)
+	return s.guard(s.stuck, s.db.Close)
 }
 
 // Err is the first failure to read or write, after which nothing read can be trusted.
@@ -233,13 +235,13 @@ func (s *Store) check(err error) bool {
 }
 
 // guard makes a call that may never return once the disk has failed.
-func (s *Store) guard(call func() error) error {
+func (s *Store) guard(giveUp <-chan struct{}, call func() error) error {
 	done := make(chan error, 1)
 	go func() { done <- call() }()
 	select {
 	case err := <-done:
 		return err
-	case <-s.failed:
+	case <-giveUp:
 		return s.err
 	}
 }
@@ -300,5 +302,6 @@ func (l logger) Fatalf(format string, args ...any) {
 		}
 	}
 	l.store.fail(err)
+	l.store.onceStuck.Do(func() { close(l.store.stuck) })
 	select {} // Pebble must not go on, and guard does not wait for it.
 }

@@ -1,0 +1,297 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"example.com/relay/internal/ledger/replication"
+	"example.com/relay/internal/ledger/store"
+	"example.com/relay/internal/protocol"
+)
+
+// pay has carol paid n more units, one at a time.
+func (c *cluster) pay(n int) {
+	c.t.Helper()
+	for range n {
+		c.member("wallet").ok(&protocol.Transfer{Slot: slot("1", c.random.Uint64()), Payee: "carol", Amount: 1})
+	}
+}
+
+func (c *cluster) wantAgreement(escrows int) {
+	c.t.Helper()
+	c.up().pass(time.Second)
+	for _, h := range c.replicas {
+		if got := c.export(h); len(got) != escrows || !reflect.DeepEqual(got, c.export(c.leader())) {
+			c.t.Fatalf("%s has %d escrows, and should have the leader's %d", h.name, len(got), escrows)
+		}
+	}
+}
+
+// The case that stock raft gets wrong: the two that lack an entry are a majority.
+func TestAReplicaThatForgotAnEntryDoesNotHelpToLoseIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	leader, lagging := c.leader(), c.follower()
+	c.pay(1)
+	c.kill(lagging)
+	forgetful := c.follower()
+	c.start(lagging)
+	c.up()
+	old := forgetful.disk.CrashClone(vfs.CrashCloneCfg{})
+	lagging.cut = true
+	c.pay(1)
+	c.kill(leader)
+	c.kill(forgetful)
+	c.links[[2]string{leader.name, lagging.name}].queue = nil
+	lagging.cut, forgetful.disk = false, old
+	c.start(forgetful)
+	if c.pass(10 * time.Second); c.leader() != nil || forgetful.serving() {
+		t.Fatal("the ledger carried on without the one replica that has the entry")
+	}
+	if reply := forgetful.replica.inspect("operator", &protocol.Export{}); reply.Refusal != protocol.Unavailable {
+		t.Fatalf("a replica that has not caught up answers %+v", reply)
+	}
+	c.wantAgreement(2)
+}
+
+// Two followers can acknowledge an entry before their leader has synced it.
+func TestALeaderCommitsOnlyWhatItHasSynced(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	c.pay(1)
+	c.pass(time.Second)
+	c.leader().slowDisk = 2 * time.Second
+	c.member("wallet").do(&protocol.Transfer{Slot: slot("1", 1), Payee: "carol", Amount: 1}, nil)
+	c.pass(time.Second)
+	for _, h := range c.replicas {
+		if len(c.export(h)) != 1 {
+			t.Fatalf("%s has applied an entry that is not on the leader's disk", h.name)
+		}
+	}
+	c.pass(2 * time.Second)
+	c.wantAgreement(2)
+}
+
+func TestAReturningReplicaVotesOnlyInLaterTerms(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	h, term := c.follower(), c.leader().replica.group.Term()
+	c.kill(h)
+	h.disk = vfs.NewCrashableMem()
+	c.start(h)
+	c.up()
+	if got, vote := h.replica.log.Vote(); got != term || vote == 0 {
+		t.Fatalf("it is in term %d of %d with the vote %d, which it may have given before", got, term, vote)
+	}
+}
+
+func TestAnEmptyDiskCatchesUpWithNoLeader(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5, 0).up()
+	c.pay(400)
+	for i, h := range c.replicas {
+		if c.powerOff(h, 50); i < 2 {
+			h.disk = vfs.NewCrashableMem()
+		}
+	}
+	c.wantAgreement(400)
+	if c.replicas[0].replica.log.Base().Index == 0 {
+		t.Fatal("the log was never compacted, so no snapshot was tested")
+	}
+}
+
+func TestAFollowerThatFallsFarBehindGetsASnapshot(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	h, leader := c.follower(), c.leader()
+	h.cut = true
+	c.pay(400)
+	c.hangUp(h, leader)
+	c.links[[2]string{leader.name, h.name}].queue = nil
+	h.cut = false
+	c.pass(3 * time.Second)
+	if c.wantAgreement(400); c.leader() != leader {
+		t.Fatal("its return unseated the leader")
+	}
+}
+
+func TestAnOperatorCanVouchForADisk(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	c.pay(3)
+	c.kill(c.replicas[0])
+	c.kill(c.replicas[1])
+	c.start(c.replicas[1])
+	if c.pass(10 * time.Second); c.leader() != nil {
+		t.Fatal("a replica rejoined while another was down")
+	}
+	c.kill(c.replicas[1])
+	c.startWith(c.replicas[1], Options{Vouched: true})
+	c.pay(1)
+	c.wantBalance("carol", opening+4, 0)
+}
+
+// scribble damages the middle of each of a replica's files whose name has a suffix.
+func scribble(t *testing.T, h *host, dir, suffix string) {
+	names, err := h.disk.List(dir)
+	must(t, err)
+	for _, name := range names {
+		if strings.HasSuffix(name, suffix) {
+			file, err := h.disk.OpenReadWrite(dir+"/"+name, vfs.WriteCategoryUnspecified)
+			must(t, err)
+			_, err = file.WriteAt([]byte("not what was written"), 40)
+			must(t, errors.Join(err, file.Close()))
+		}
+	}
+}
+
+func TestACorruptDiskIsCopiedAfresh(t *testing.T) {
+	t.Parallel()
+	for _, files := range [][2]string{{"/data/replica/state", ".sst"}, {"/data/replica/state", ""}, {"/data/replica", "-0"}, {"/data/replica", "-1"}} {
+		c := newCluster(t, 3, 0).up()
+		c.pay(200)
+		h := c.leader()
+		c.kill(h)
+		scribble(t, h, files[0], files[1])
+		c.wantAgreement(200)
+		if _, err := h.disk.Stat("/data/" + asideDir); (err == nil) != strings.HasSuffix(files[0], stateDir) {
+			t.Fatalf("%v: looking for the data set aside: %v", files, err)
+		}
+	}
+}
+
+func TestALoneReplicaDoesNotStartAgainFromGenesis(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0).up()
+	c.pay(200)
+	h := c.replicas[0]
+	c.kill(h)
+	scribble(t, h, "/data/replica/state", ".sst")
+	if _, err := c.open(h, c.options); !errors.Is(err, store.ErrCorrupt) {
+		t.Fatalf("opening it gives %v", err)
+	}
+}
+
+func TestAFailingDiskStopsTheReplica(t *testing.T) {
+	t.Parallel()
+	for name, fails := range map[string]func(errorfs.Op) bool{
+		"log write": func(op errorfs.Op) bool { return op.Kind == errorfs.OpFileWriteAt },
+		"log sync": func(op errorfs.Op) bool {
+			return op.Kind == errorfs.OpFileSyncData && strings.Contains(op.Path, "log-")
+		},
+		"checkpoint": func(op errorfs.Op) bool { return op.Kind == errorfs.OpCreate },
+	} {
+		c := newCluster(t, 3, 0)
+		var full atomic.Bool
+		h := c.replicas[0]
+		h.wrap = func(fs vfs.FS) vfs.FS {
+			return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if full.Load() && fails(op) {
+					return syscall.ENOSPC
+				}
+				return nil
+			}))
+		}
+		c.up()
+		full.Store(true)
+		if c.pay(200); !errors.Is(h.err, syscall.ENOSPC) {
+			t.Fatalf("%s: the replica's error is %v", name, h.err)
+		}
+		h.wrap, h.disk = nil, h.disk.CrashClone(vfs.CrashCloneCfg{})
+		c.wantAgreement(200)
+	}
+}
+
+func TestReplicasMustShareAGenesis(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	c.pay(1)
+	h := c.follower()
+	c.kill(h)
+	c.genesis.Customers++
+	if _, err := c.open(h, c.options); err == nil || !strings.Contains(err.Error(), "settings") {
+		t.Fatalf("opening its disk under other settings gives %v", err)
+	}
+	h.disk = vfs.NewCrashableMem()
+	c.start(h)
+	if c.pay(1); !c.until(time.Second, func() bool { return errors.Is(h.err, replication.ErrGenesis) }) {
+		t.Fatalf("joining under other settings gives %v", h.err)
+	}
+}
+
+func TestOneBadClockDoesNotMoveTime(t *testing.T) {
+	t.Parallel()
+	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
+		for _, pick := range []func(*cluster) *host{(*cluster).leader, (*cluster).follower} {
+			c := newCluster(t, 3, 0).up()
+			p := escrow(protocol.Universal, slot("1", 1), "carol", c.now.Add(5*time.Second))
+			c.member("wallet").ok(p)
+			pick(c).skew = skew
+			c.pay(3)
+			c.wantState(p, protocol.Prepared)
+			c.pass(6 * time.Second)
+			if late := c.wantState(p, protocol.Refunded).SettledAt.Sub(p.Expiry); late > 250*ms {
+				t.Fatalf("with a clock %v out, the refund is %v late", skew, late)
+			}
+		}
+	}
+}
+
+// These times are simulated, so they are the protocol's and not the machine's.
+func TestFailoverIsQuick(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		trip, limit time.Duration
+		dies        bool
+	}{{ms, 400 * ms, true}, {ms, 1200 * ms, false}, {40 * ms, 800 * ms, true}, {40 * ms, 1500 * ms, false}} {
+		var worst time.Duration
+		for seed := range uint64(*seeds) {
+			c := newCluster(t, 3+2*int(seed%2), seed)
+			c.trip = test.trip
+			c.up().pay(1)
+			c.pass(c.upTo(time.Second))
+			start := c.now
+			if test.dies {
+				c.kill(c.leader())
+			} else {
+				c.leader().paused = c.now.Add(time.Hour)
+			}
+			c.pay(1)
+			worst = max(worst, c.now.Sub(start))
+		}
+		report := fmt.Sprintf("%+v: from losing the leader to a caller's next reply took up to %v", test, worst)
+		if t.Log(report); worst > test.limit {
+			t.Fail()
+		}
+	}
+}
+
+func TestSlowAcknowledgementsCostNeitherThroughputNorTheLead(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0)
+	c.trip = 100 * ms
+	c.up().pay(1)
+	term := c.leader().replica.group.Term()
+	c.ackDelay = 10 * time.Second
+	for i := range 4000 {
+		sent := c.now
+		c.member("wallet").do(&protocol.Transfer{Slot: slot("1", i), Payee: "carol", Amount: 1}, func(*protocol.Reply) {
+			if took := c.now.Sub(sent); took < c.ackDelay || took > c.ackDelay+500*ms {
+				t.Fatalf("transfer %d took %v", i, took)
+			}
+		})
+		c.pass(5 * ms)
+	}
+	if c.pass(11 * time.Second); c.member("wallet").client.Pending() > 0 || c.leader().replica.group.Term() != term {
+		t.Fatal("the leader did not see them all through")
+	}
+}
