@@ -62,6 +62,11 @@ func TestNoNodeOutlivesAParentThatIsKilled(test *testing.T) {
 	t.check(syscall.Kill(pid, syscall.SIGSTOP))
 	up.stop(syscall.SIGKILL)
 	t.eventually("every node to end", func() bool { return len(t.alive()) == 0 })
+
+	// Linux kills them itself. Other systems have only the end of their input to go by.
+	if output, status := t.try("RELAY_LIFELINE=1 relay notary relay-net/nodes/N1/node.toml </dev/null"); status != 1 || strings.Contains(output, "relay:") {
+		t.Errorf("exit status %d: %s", status, output)
+	}
 }
 
 func TestCommandsForPeople(test *testing.T) {
