@@ -1,0 +1,346 @@
+package sim
+
+import (
+	"encoding/json"
+	"slices"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
+)
+
+// An audit checks the promises as the run goes. It looks inside no core: it
+// knows only what nodes have sent, and what customers were told.
+type audit struct {
+	*world
+	*inspector
+
+	escrows  map[protocol.EscrowID]*entry
+	shown    []*entry // In the order in which they were first shown.
+	places   map[place]change
+	payments map[protocol.PaymentID]*facts
+
+	committees map[protocol.CommitteeID]*protocol.Committee
+	deeds      map[deed]bool   // The payments that a node chose to cheat on.
+	losses     []deed          // Those that were excused.
+	reported   map[deed]string // The cause that a connector gave for each.
+
+	// What the run has done to the world, which some promises assume it has not.
+	beyondBounds bool
+	untimely     bool // Any delay at all.
+	notaryFault  bool // A notary has been killed, or has had the wrong time.
+	maxSkew      protocol.Instant
+}
+
+// An entry is an escrow, as its ledger has shown it.
+type entry struct {
+	protocol.Escrow
+	ledger  string
+	payment *facts
+	in      *entry   // The escrow that this one forwards,
+	onward  []*entry // and those that forward this one.
+	order   *order
+}
+
+type (
+	place struct {
+		ledger string
+		cursor uint64
+	}
+	change struct {
+		escrow protocol.EscrowID
+		state  protocol.State
+	}
+	deed struct {
+		node    string
+		payment protocol.PaymentID
+	}
+)
+
+// facts are what is known of one set of terms.
+type facts struct {
+	id       protocol.PaymentID
+	hops     []*entry
+	verdict  *bool
+	accepted protocol.Instant // When the receiver's signature first left its wallet.
+	declined bool
+	inTime   []string // The notaries that got the signature before the deadline.
+}
+
+func newAudit(w *world) *audit {
+	return &audit{
+		world: w, escrows: map[protocol.EscrowID]*entry{}, places: map[place]change{}, payments: map[protocol.PaymentID]*facts{},
+		committees: map[protocol.CommitteeID]*protocol.Committee{}, deeds: map[deed]bool{}, reported: map[deed]string{},
+	}
+}
+
+func (a *audit) facts(id protocol.PaymentID) *facts {
+	if a.payments[id] == nil {
+		a.payments[id] = &facts{id: id}
+	}
+	return a.payments[id]
+}
+
+// overhear sees every message as it is sent, even one that will never arrive.
+func (a *audit) overhear(from *machine, message wire.Value) {
+	switch m := message.(type) {
+	case *protocol.Leading:
+		from.term = max(from.term, m.Term)
+	case *protocol.Changes:
+		a.seeAll(from.Ledger, m.Escrows)
+	case *protocol.Page:
+		a.seeAll(from.Ledger, m.Escrows)
+	case *protocol.Escrow:
+		a.see(from.Ledger, m)
+	case *protocol.Reply:
+		a.overhear(from, m.Body)
+	case *protocol.Request:
+		a.overhear(from, m.Body)
+	case *protocol.Verdicts:
+		for _, p := range m.Proven {
+			a.certified(p.Verdict, &protocol.Certificate{Seal: m.Seal, Path: p.Path})
+		}
+	case *protocol.Submit:
+		if f := a.facts(m.Terms.ID()); from.Role == config.Wallet && m.Accept {
+			a.signed(from, f)
+		} else if from.Role == config.Wallet {
+			f.declined = true
+		}
+	case *protocol.Claim:
+		if e := a.escrows[m.Escrow]; from.Role == config.Wallet && e != nil {
+			a.signed(from, e.payment)
+		}
+	}
+}
+
+// delivered sees every message as a core takes it.
+func (a *audit) delivered(to *machine, message wire.Value) {
+	if m, ok := message.(*protocol.Submit); ok && m.Accept && to.clock() <= m.Terms.Deadline {
+		f := a.facts(m.Terms.ID())
+		f.inTime = append(f.inTime, to.Name)
+	}
+}
+
+func (a *audit) seeAll(ledger string, escrows []protocol.Escrow) {
+	for i := range escrows {
+		a.see(ledger, &escrows[i])
+	}
+}
+
+// see takes a ledger's word that an escrow is committed.
+func (a *audit) see(ledger string, shown *protocol.Escrow) {
+	at, is := place{ledger, shown.Cursor}, change{shown.ID, shown.State}
+	if was, known := a.places[at]; known && was != is {
+		a.breach("what is committed stays", "change %d of %s was %.8s %s, and is now %.8s %s",
+			at.cursor, ledger, was.escrow, was.state, is.escrow, is.state)
+	}
+	a.places[at] = is
+	e := a.escrows[shown.ID]
+	switch {
+	case e == nil:
+		e = &entry{Escrow: *shown, ledger: ledger}
+		a.escrows[e.ID], a.shown = e, append(a.shown, e)
+		a.prepared(e)
+	case e.Payee != shown.Payee || e.Amount != shown.Amount || e.Terms != shown.Terms || e.Expiry != shown.Expiry ||
+		e.PreparedAt != shown.PreparedAt, e.State != protocol.Prepared && shown.State != protocol.Prepared && e.Cursor != shown.Cursor:
+		a.breach("what is committed stays", "%s showed %s, and now shows %s", ledger, describe(&e.Escrow), describe(shown))
+	case e.State != protocol.Prepared || shown.State == protocol.Prepared:
+		return
+	}
+	if e.Escrow = *shown; e.State == protocol.Executed || e.State == protocol.Refunded {
+		a.settled(e)
+	}
+}
+
+// prepared checks an escrow when it is first shown.
+func (a *audit) prepared(e *entry) {
+	e.payment = a.facts(e.Terms.ID())
+	payer := a.named[e.Payer]
+	if payer != nil {
+		if e.in = a.escrows[protocol.EscrowID(e.Key)]; e.in == nil {
+			a.breach("a connector pays only when paid", "%s forwards an escrow that no ledger has shown", e.Payer)
+		}
+		e.order, e.in.onward = e.in.order, append(e.in.onward, e)
+	} else {
+		payer = a.named[walletOf(e.ledger)]
+		e.order = a.orders[slices.IndexFunc(a.orders, func(o *order) bool { return protocol.KeyOf(o.Key) == e.Key })]
+	}
+	if e.State == protocol.Voided {
+		return
+	}
+	e.payment.hops = append(e.payment.hops, e)
+	a.counts["escrows"]++
+	switch {
+	case e.cheated(a):
+	case !a.trusts(payer, &e.Terms):
+		a.breach("money is locked only under trusted notaries", "%s does not trust the committee of %s", payer.Name, describe(&e.Escrow))
+	case e.in == nil && int64(e.Amount) > e.order.MaxCost:
+		a.breach("a sender pays at most max_cost", "%s allows %d, and locked %d", e.order.Key, e.order.MaxCost, e.Amount)
+	case e.in == nil && e.order.Mode != client.Auto && e.order.Mode != client.Mode(e.Terms.Mode.String()):
+		a.breach("a payment has the mode ordered", "%s is %s", e.order.Key, e.Terms.Mode)
+	case e.in == nil && e.Terms.Deadline != protocol.InstantOf(e.order.Deadline):
+		a.breach("a payment has the deadline ordered", "%s has %s", e.order.Key, e.Terms.Deadline.Time())
+	case e.in == nil:
+	case e.in.Terms != e.Terms || e.in.Payee != e.Payer || e.in.Amount < price(payer, e):
+		a.breach("a connector pays only when paid", "%s got %s, and gave %s", e.Payer, describe(&e.in.Escrow), describe(&e.Escrow))
+	}
+}
+
+func (e *entry) cheated(a *audit) bool { return e.in != nil && a.deeds[deed{e.Payer, e.in.payment.id}] }
+
+func (a *audit) trusts(m *machine, terms *protocol.Terms) bool {
+	if terms.Mode != protocol.Atomic {
+		return true
+	}
+	committee, trust := a.committees[terms.Committee], m.config.Trust
+	stranger := func(key protocol.PublicKey) bool { return trust.Notaries[a.directory.Holder(key).Name] != key }
+	return committee != nil && len(committee.Members) > 3*trust.F && !slices.ContainsFunc(committee.Members, stranger)
+}
+
+func price(connector *machine, out *entry) protocol.Amount {
+	p := connector.config.Connector.Pairs[0]
+	return protocol.Amount((uint64(out.Amount)*p.Rate[0]+p.Rate[1]-1)/p.Rate[1]) + p.Fee
+}
+
+// signed checks that the receiver may sign.
+func (a *audit) signed(wallet *machine, f *facts) {
+	if f.accepted != 0 {
+		return
+	}
+	f.accepted = a.now
+	i := slices.IndexFunc(f.hops, func(e *entry) bool { return e.ledger == wallet.Ledger && e.delivers() })
+	switch {
+	case i < 0:
+		a.breach("a receiver signs only for its money", "%s signed %.8s, which has no such escrow", wallet.Name, f.id)
+	case f.hops[i].order.action != accept && f.hops[i].order.action != deadline:
+		a.breach("a receiver signs only by choice", "%s signed %s", wallet.Name, f.hops[i].order.Key)
+	case !a.trusts(wallet, &f.hops[i].Terms):
+		a.breach("a receiver signs only under trusted notaries", "%s signed %s", wallet.Name, f.hops[i].order.Key)
+	}
+}
+
+// delivers reports whether the escrow pays the receiver what was ordered.
+func (e *entry) delivers() bool {
+	return e.order.Receiver == e.ledger+":"+e.Payee &&
+		slices.ContainsFunc(e.order.asked, func(o client.Order) bool { return o.Amount == int64(e.Amount) })
+}
+
+// certified takes note of a verdict, if its certificate is genuine.
+func (a *audit) certified(v protocol.Verdict, proof *protocol.Certificate) {
+	f, committee := a.facts(v.Payment), a.committees[proof.Seal.Committee]
+	if (f.verdict == nil || *f.verdict != v.Execute) && committee != nil && proof.Proves(v, committee) {
+		a.decided(f, v.Execute)
+	}
+}
+
+func (a *audit) decided(f *facts, execute bool) {
+	if f.verdict != nil && *f.verdict != execute {
+		a.breach("an atomic payment has one outcome", "%.8s has both", f.id)
+	}
+	f.verdict = &execute
+}
+
+// settled checks an escrow when it is first shown executed or refunded.
+func (a *audit) settled(e *entry) {
+	f, executed := e.payment, e.State == protocol.Executed
+	if executed && f.accepted == 0 {
+		a.breach("money moves only on the receiver's signature", "%s executed without one", describe(&e.Escrow))
+	}
+	if e.Terms.Mode == protocol.Atomic {
+		a.decided(f, executed)
+		absent := func(key protocol.PublicKey) bool { return !slices.Contains(f.inTime, a.directory.Holder(key).Name) }
+		switch {
+		case executed && f.accepted > e.Terms.Deadline+a.maxSkew:
+			a.breach("a late signature aborts", "%s was signed %v late", e.order.Key, f.accepted.Sub(e.Terms.Deadline))
+		case !executed && !f.declined && !a.notaryFault && !slices.ContainsFunc(a.committees[e.Terms.Committee].Members, absent):
+			a.breach("a timely signature executes", "every notary had that of %s", e.order.Key)
+		}
+	} else if executed && e.SettledAt >= e.Expiry {
+		a.breach("an expired escrow refunds", "%s", describe(&e.Escrow))
+	}
+	a.checkLoss(e)
+	for _, out := range e.onward {
+		a.checkLoss(out)
+	}
+	twin := func(other *entry) bool {
+		return other != e && other.order == e.order && other.State == protocol.Executed &&
+			(other.in == nil && e.in == nil || other.delivers() && e.delivers())
+	}
+	if executed && slices.ContainsFunc(a.shown, twin) {
+		a.breach("an order is paid once", "%s executed again on %s", e.order.Key, e.ledger)
+	}
+}
+
+func (a *audit) checkLoss(out *entry) {
+	switch {
+	case out.in == nil || out.State != protocol.Executed || out.in.State != protocol.Refunded || out.cheated(a):
+	case out.Terms.Mode == protocol.Universal && a.beyondBounds && out.in.SettledAt >= out.in.Expiry:
+		a.losses = append(a.losses, deed{out.Payer, out.payment.id})
+	default:
+		a.breach("an honest connector loses nothing", "%s paid %s, and lost %s", out.Payer, describe(&out.Escrow), describe(&out.in.Escrow))
+	}
+}
+
+// attempts lists the sender's slots under an order's key.
+func (a *audit) attempts(o *order) (slots []*entry) {
+	for _, e := range a.shown {
+		if e.order == o && e.in == nil {
+			slots = append(slots, e)
+		}
+	}
+	return slots
+}
+
+// told checks an answer to a sender against what the ledgers have shown.
+func (a *audit) told(o *order, answer client.Payment) {
+	if was := o.answer; was != nil && (was.Amount != answer.Amount ||
+		was.State.Final() && answer.State.Final() && (was.State != answer.State || was.ID != answer.ID || was.Cost != answer.Cost)) {
+		a.breach("an answer is final", "%s was %s for %d, and is now %s for %d", o.Key, was.State, was.Amount, answer.State, answer.Amount)
+	}
+	states := map[protocol.State]int{}
+	for _, e := range a.attempts(o) {
+		states[e.State]++
+	}
+	truth := client.Pending
+	switch {
+	case states[protocol.Executed] > 0:
+		truth = client.Paid
+	case states[protocol.Prepared] > 0 || states[protocol.Voided] == 0:
+	case states[protocol.Refunded] > 0:
+		truth = client.Refunded
+	default:
+		truth = client.Refused
+	}
+	if len(states) == 0 || answer.State.Final() && answer.State != truth {
+		a.breach("an answer is the ledger's", "%s is said to be %s, and its slots are %v", o.Key, answer.State, states)
+	}
+	if answer.State == client.Paid && (o.answer == nil || !slices.Equal(o.answer.Receipt, answer.Receipt)) {
+		a.checkReceipt(o, answer)
+	}
+	if f := answer.Failure; f != nil && f.Code == string(protocol.Stalled) && !a.untimely {
+		guilty := func(e *entry) bool { return e.order == o && a.deeds[deed{f.By, e.payment.id}] }
+		if !slices.ContainsFunc(a.shown, guilty) {
+			a.breach("only a cheat is blamed", "%s blames %s", o.Key, f.By)
+		}
+	}
+}
+
+func (a *audit) checkReceipt(o *order, answer client.Payment) {
+	var r protocol.Receipt
+	if err := json.Unmarshal(answer.Receipt, &r); err != nil {
+		a.breach("a paid sender has a receipt", "%s: %v", o.Key, err)
+	}
+	refusal := r.Verify(a.walletFor(o.Receiver).Key, a.walletFor(o.Sender).config.Trust.Keys())
+	if d := r.Details; refusal != protocol.OK || d.Memo != o.Memo || d.Receiver.String() != o.Receiver || int64(d.Amount) != answer.Amount {
+		a.breach("a paid sender has a receipt", "%s: %q, of %+v", o.Key, refusal, d)
+	}
+}
+
+// refused checks a wallet's refusal to take an order at all.
+func (a *audit) refused(o *order, refusal *client.Error) {
+	differs := func(other client.Order) bool { return other != o.asked[0] }
+	if refusal.Code != string(protocol.KeyReused) || !slices.ContainsFunc(o.asked, differs) {
+		a.breach("an order is safe to repeat", "%s: %v", o.Key, refusal)
+	}
+}

@@ -1,0 +1,134 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/connector"
+	"example.com/relay/internal/lab/cheats"
+	"example.com/relay/internal/ledger"
+	"example.com/relay/internal/notary"
+	"example.com/relay/internal/notary/store"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wallet"
+)
+
+// boot does what each kind of node's Run does before it starts its shell.
+func (p *process) boot() (err error) {
+	var nonce protocol.Hash
+	for i := range nonce {
+		nonce[i] = byte(p.rand.Uint32())
+	}
+	switch {
+	case p.Name == operator:
+		p.core = p.audit.open()
+	case p.Role == config.Replica:
+		var replica *ledger.Replica
+		replica, err = ledger.Open(p.config, p.disk.(*ledgerDisk).MemFS, ledger.Options{
+			Seed: nonce, CheckpointBytes: p.spec.checkpointBytes, ChunkBytes: p.spec.chunkBytes,
+		})
+		if err == nil {
+			p.core, p.tickEvery, p.close = cheats.SlowCommit(replica, p.commitDelay), ledger.TickEvery, func() { _ = replica.Close() }
+		}
+	case p.Role == config.Notary:
+		p.core = cheats.Notary(notary.New(p.config, p.disk.(*notaryDisk).Memory, p.openLog, nonce), p.config, p.will())
+	case p.Role == config.Wallet:
+		p.core, err = wallet.New(p.config, p.clock())
+	case p.Role == config.Connector:
+		p.core, err = connector.New(p.config, p.clock())
+		p.core = cheats.Connector(p.core, p.config, p.will())
+	default:
+		p.core, err = connector.NewStandby(p.config, p.clock())
+	}
+	return err
+}
+
+func (p *process) commitDelay(_ string, sending bool) time.Duration {
+	if !sending {
+		return 0
+	}
+	return p.slowCommit
+}
+
+func (p *process) will() cheats.Will {
+	return cheats.Will{
+		Seed:  p.rand.Uint64(),
+		Wants: func() []cheats.How { return p.cheats },
+		Decide: func(d cheats.Deed) {
+			p.say("%s will %s on %.8s", p.Name, d.How, d.Payment)
+			p.audit.deeds[deed{p.Name, d.Payment}] = true
+			p.counts["cheats, "+string(d.How)]++
+		},
+		Count: func(string) {},
+	}
+}
+
+// A fate is what a crash does to a disk.
+type fate string
+
+const (
+	kept   fate = "kept"
+	synced fate = "synced" // The machine lost power, and with it all that was not synced.
+	old    fate = "old"    // It is back at its last backup.
+	empty  fate = "empty"
+)
+
+// A disk belongs to a replica or a notary. Connectors and wallets lose all that
+// they know at every crash.
+type disk interface {
+	backUp()
+	crash(fate)
+}
+
+func newDisk(role config.Role) disk {
+	switch role {
+	case config.Replica:
+		return &ledgerDisk{vfs.NewCrashableMem(), vfs.NewCrashableMem()}
+	case config.Notary:
+		return &notaryDisk{store.NewMemory(), store.NewMemory()}
+	}
+	return nil
+}
+
+// A ledgerDisk holds a replica's real files. Pebble has goroutines of its own,
+// but what a core can read back does not depend on them.
+type ledgerDisk struct {
+	*vfs.MemFS
+	backup *vfs.MemFS
+}
+
+func (d *ledgerDisk) backUp() { d.backup = d.CrashClone(vfs.CrashCloneCfg{}) }
+
+func (d *ledgerDisk) crash(f fate) {
+	switch f {
+	case kept:
+		d.MemFS = d.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
+	case synced:
+		d.MemFS = d.CrashClone(vfs.CrashCloneCfg{})
+	case old:
+		d.MemFS = d.backup.CrashClone(vfs.CrashCloneCfg{})
+	case empty:
+		d.MemFS = vfs.NewCrashableMem()
+	}
+}
+
+type notaryDisk struct {
+	*store.Memory
+	backup *store.Memory
+}
+
+func (d *notaryDisk) backUp() { d.backup = d.Synced() }
+
+func (d *notaryDisk) crash(f fate) {
+	switch f {
+	case synced:
+		d.Memory = d.Synced()
+	case old:
+		d.Memory = d.backup.Synced()
+	case empty:
+		d.Memory = store.NewMemory()
+	}
+}
