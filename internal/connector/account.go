@@ -41,8 +41,8 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 		a.balance = m.Balance
 	}
 	for i := range m.Escrows {
-		switch e := &m.Escrows[i]; {
-		case e.Payer == c.config.Name:
+		e := &m.Escrows[i]
+		if e.Payer == c.config.Name {
 			if e.State == protocol.Prepared {
 				a.outgoing[e.ID] = true
 			} else {
@@ -51,7 +51,9 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 			if f := c.forwards[protocol.EscrowID(e.Key)]; f != nil && f.outID == e.ID {
 				c.outgoingChanged(f, e)
 			}
-		case e.Payee == c.config.Name:
+		}
+		// We are both payer and payee when a route takes two of our pairs in a row.
+		if e.Payee == c.config.Name {
 			c.incomingChanged(a, e)
 		}
 	}
