@@ -21,6 +21,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // A Client calls one wallet. It is safe for concurrent use.
@@ -111,6 +112,42 @@ func (c *Client) Token(ctx context.Context, account string) (string, error) {
 // History reads an account's ended payments from before a cursor, or the latest if that is zero.
 func (c *Client) History(ctx context.Context, account string, before uint64) (History, error) {
 	return call[History](ctx, c, "GET", accountPath(account)+"/history?before="+strconv.FormatUint(before, 10), nil)
+}
+
+// Statement writes, as CSV, an account's payments that ended from one time until
+// just before another. Either may be zero. After an error, what was written is incomplete.
+func (c *Client) Statement(ctx context.Context, account string, from, until time.Time, to io.Writer) error {
+	query := url.Values{"from": {from.Format(time.RFC3339Nano)}, "until": {until.Format(time.RFC3339Nano)}}
+	response, err := c.do(ctx, "GET", accountPath(account)+"/statement?"+query.Encode(), nil)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	_, err = io.Copy(to, response.Body)
+	return err
+}
+
+// PublishKey lets a key's holder act as an Open Payments client in an account's
+// name, and returns the account's wallet address. It gives no right to spend.
+func (c *Client) PublishKey(ctx context.Context, account, id string, key Key) (string, error) {
+	return call[string](ctx, c, "PUT", accountPath(account)+"/keys/"+url.PathEscape(id), key)
+}
+
+// WithdrawKey undoes PublishKey.
+func (c *Client) WithdrawKey(ctx context.Context, account, id string) error {
+	_, err := call[struct{}](ctx, c, "DELETE", accountPath(account)+"/keys/"+url.PathEscape(id), nil)
+	return err
+}
+
+// Grants lists the Open Payments grants that an account's holder has allowed.
+func (c *Client) Grants(ctx context.Context, account string) ([]Grant, error) {
+	return call[[]Grant](ctx, c, "GET", accountPath(account)+"/grants", nil)
+}
+
+// RevokeGrant ends a grant for good. Payments already under way go on.
+func (c *Client) RevokeGrant(ctx context.Context, account, id string) error {
+	_, err := call[struct{}](ctx, c, "DELETE", accountPath(account)+"/grants/"+url.PathEscape(id), nil)
+	return err
 }
 
 // Now, as a cursor, asks for no past events.

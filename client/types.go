@@ -2,11 +2,21 @@ package client
 
 import (
 	"encoding/json"
+	"fmt"
 	"time"
 )
 
 // Amounts are integers in the smallest unit of the ledger concerned. Accounts
 // are addresses such as "L03:1234".
+
+// Decimal writes an amount in whole units: 1250 at scale 2 is "12.50".
+func Decimal(amount int64, scale int) string {
+	digits := fmt.Sprintf("%0*d", scale+1, amount)
+	if point := len(digits) - scale; scale > 0 {
+		return digits[:point] + "." + digits[point:]
+	}
+	return digits
+}
 
 // A Mode is how a payment is secured.
 type Mode string
@@ -150,4 +160,24 @@ type Ledger struct {
 	ID    string `json:"id"`
 	Asset string `json:"asset"`
 	Scale int    `json:"scale"`
+}
+
+// A Key is an Ed25519 public key as a JSON Web Key. An Open Payments application signs with its private half.
+type Key struct {
+	Type  string `json:"kty"` // "OKP".
+	Curve string `json:"crv"` // "Ed25519".
+	X     string `json:"x"`   // The key, in unpadded base64url.
+
+	// The wallet fills these in.
+	ID        string `json:"kid,omitempty"`
+	Algorithm string `json:"alg,omitempty"`
+	Use       string `json:"use,omitempty"`
+}
+
+// A Grant is what an account's holder has allowed an Open Payments application to do.
+type Grant struct {
+	ID      string    `json:"id"`
+	Client  string    `json:"client"` // The application's wallet address.
+	Created time.Time `json:"created"`
+	Allows  []string  `json:"allows"` // In the words of the consent page.
 }

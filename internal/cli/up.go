@@ -33,6 +33,7 @@ L00/wallet, N03, C007), a ledger's replicas (L00/*), a site (site:a) or *.`,
 	}
 	cmd.Flags().StringArrayVar(&hosts, "host", nil, "`SELECTOR=HOST,...` deals the selected nodes out to the hosts in turn; later flags win")
 	cmd.Flags().BoolVar(&options.AutoAccept, "auto-accept", true, "wallets take incoming payments without asking")
+	cmd.Flags().BoolVar(&options.OpenPayments, "open-payments", false, "wallets speak Open Payments too")
 	return s.command(cmd, func(args []string) error {
 		spec, err := local.ReadSpec(args[0])
 		if err != nil {
@@ -88,6 +89,7 @@ Its keys, logs and data stay in its folder, and the next "relay up" carries on f
 	}
 	cmd.Flags().StringSliceVar(&only, "only", nil, "run only these `nodes`: L00/1, L00/*, site:a, C007/standby, or all those on a host")
 	cmd.Flags().BoolVar(&options.AutoAccept, "auto-accept", true, "a new network's wallets take incoming payments without asking")
+	cmd.Flags().BoolVar(&options.OpenPayments, "open-payments", false, "a new network's wallets speak Open Payments too")
 	return s.command(cmd, func(args []string) (err error) {
 		var n *local.Network
 		var spec *local.Spec

@@ -31,6 +31,13 @@ type File struct {
 	Notary    *NotarySettings    `toml:"notary,omitempty"`
 	Connector *ConnectorSettings `toml:"connector,omitempty"`
 	Wallet    *WalletSettings    `toml:"wallet,omitempty"`
+	Webhook   *Webhook           `toml:"webhook,omitempty" comment:"Where a wallet posts offers and outcomes, or a connector its warnings."`
+}
+
+// A Webhook is an endpoint of the firm's own.
+type Webhook struct {
+	URL        string `toml:"url"`
+	SecretFile string `toml:"secret_file" comment:"At least 24 random bytes in base64, with which each message is signed."`
 }
 
 // Trust pins notaries by key, so that whoever edits the directory cannot add one.
@@ -80,6 +87,8 @@ type ConnectorSettings struct {
 	Downtime Duration `toml:"downtime" comment:"The longest that it may be down, restart included, without risking money."`
 	MaxHold  Duration `toml:"max_hold" comment:"The longest that one payment may lock its money."`
 	Pairs    []Pair   `toml:"pairs" comment:"To escrow x on 'to', it requires ceil(x * rate[0] / rate[1]) + fee on 'from'."`
+
+	LowLiquidity map[string]protocol.Amount `toml:"low_liquidity,omitempty" comment:"By ledger, the balance below which its webhook is told."`
 }
 
 // A Pair is a price for one direction.
@@ -96,6 +105,10 @@ type WalletSettings struct {
 	TokenFile  string `toml:"token_file" comment:"The provider's secret token, which acts for every customer."`
 	Customers  int    `toml:"customers" comment:"Accounts 0 to customers-1 are known to be its own. It asks its ledger about others."`
 	AutoAccept bool   `toml:"auto_accept" comment:"Accept incoming offers at once, for customers who have not chosen."`
+
+	OpenPayments bool   `toml:"open_payments" comment:"Also speak Open Payments, under /op/ at its URL in the directory."`
+	CertFile     string `toml:"cert_file,omitempty" comment:"With a certificate chain and its key, in PEM, it serves HTTPS."`
+	CertKeyFile  string `toml:"cert_key_file,omitempty"`
 }
 
 // A Duration is written as "1.5s".

@@ -18,8 +18,9 @@ import (
 
 // Options are the choices that a network.json leaves open.
 type Options struct {
-	AutoAccept bool              // Wallets accept offers without asking.
-	Host       func(Node) string // Where each node will run. Loopback if nil or empty.
+	AutoAccept   bool              // Wallets accept offers without asking.
+	OpenPayments bool              // Wallets speak it.
+	Host         func(Node) string // Where each node will run. Loopback if nil or empty.
 }
 
 // What is published leaves room for the system's own queues, failovers and
@@ -136,7 +137,7 @@ func (c *creation) enrol(node Node) error {
 			return err
 		}
 		member.API = "http://" + api
-		file.Wallet = &config.WalletSettings{Listen: listen, TokenFile: tokenFile, AutoAccept: c.AutoAccept}
+		file.Wallet = &config.WalletSettings{Listen: listen, TokenFile: tokenFile, AutoAccept: c.AutoAccept, OpenPayments: c.OpenPayments}
 		if err := os.WriteFile(c.Path(node.Name, tokenFile), []byte(rand.Text()+rand.Text()+"\n"), 0o600); err != nil {
 			return err
 		}

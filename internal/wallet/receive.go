@@ -135,7 +135,7 @@ func (w *Wallet) received(e *protocol.Escrow) {
 		w.offers[id] = o
 		w.remindAfter(arrivalTime, o)
 		w.out.Notify(client.Event{Cursor: e.Cursor, Payment: w.incoming(e, in)})
-		if w.AutoAccepts(e.Payee) {
+		if w.AutoAccepts(e.Payee) && (w.NeverAutoAccept == nil || !w.NeverAutoAccept(in.Details.Memo)) {
 			w.Decide(id, "", true)
 		}
 	}

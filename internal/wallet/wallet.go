@@ -25,6 +25,10 @@ type Call func(*Wallet)
 // A Wallet is the core of one wallet. Its Effects notify a client.Event for
 // each change to a payment.
 type Wallet struct {
+	// NeverAutoAccept, if set before the first step, picks by their memos the
+	// offers that something else answers.
+	NeverAutoAccept func(memo string) bool
+
 	config  *config.Node
 	out     node.Outbox
 	now     protocol.Instant
@@ -34,7 +38,8 @@ type Wallet struct {
 
 	ledgers *ledgerclient.Set
 	home    *ledgerclient.Client
-	rebuilt bool // We have seen every escrow that was held when we started.
+	rebuilt bool   // We have seen every escrow that was held when we started.
+	cursor  uint64 // Of the latest change that we have seen.
 
 	market   market
 	charters protocol.Chartered // Of the committees that we would use.
@@ -138,8 +143,11 @@ func (w *Wallet) changed(m *protocol.Changes) {
 		}
 		w.received(e)
 	}
-	w.rebuilt = w.rebuilt || m.Live
+	w.rebuilt, w.cursor = w.rebuilt || m.Live, m.Cursor
 }
+
+// Cursor is how far we have followed our ledger.
+func (w *Wallet) Cursor() uint64 { return w.cursor }
 
 func (w *Wallet) record(charters []protocol.Charter) {
 	for _, c := range charters {

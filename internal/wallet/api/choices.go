@@ -45,23 +45,30 @@ func readChoices(disk vfs.FS, dir string, into *wallet.Wallet) (*choices, error)
 	return c, nil
 }
 
-// save replaces the file, durably and all at once.
 func (c *choices) save(account string, on bool) error {
 	next := &choices{Format: c.Format, AutoAccept: maps.Clone(c.AutoAccept)}
 	next.AutoAccept[account] = on
-	path := c.disk.PathJoin(c.dir, choicesFile)
-	file, err := c.disk.Create(path+".new", vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(json.NewEncoder(file).Encode(next), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := c.disk.Rename(path+".new", path); err != nil {
+	if err := replaceFile(c.disk, c.dir, choicesFile, next); err != nil {
 		return err
 	}
 	c.AutoAccept = next.AutoAccept
-	dir, err := c.disk.OpenDir(c.dir)
+	return nil
+}
+
+// replaceFile writes a value as JSON, durably and all at once.
+func replaceFile(disk vfs.FS, folder, name string, value any) error {
+	path := disk.PathJoin(folder, name)
+	file, err := disk.Create(path+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(json.NewEncoder(file).Encode(value), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := disk.Rename(path+".new", path); err != nil {
+		return err
+	}
+	dir, err := disk.OpenDir(folder)
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,8 @@ info:
 
     An error answer means that the call changed nothing. It does not say what became of an
     earlier call with the same key: only a payment's `state` does.
+
+    A wallet may also speak Open Payments 1.3 under /op/, which has a specification of its own.
 security: [{token: []}]
 paths:
   /v1/info:
@@ -157,6 +159,64 @@ paths:
       responses:
         "200": {description: The receipt., content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}/statement:
+    get:
+      summary: Get the payments that have ended as CSV, oldest first.
+      description: |
+        The columns are time, id, state, counterparty, debit, credit, asset, key, memo and failure.
+        Amounts are decimals in whole units. Text that a spreadsheet would take for a formula starts
+        with an added apostrophe. If the statement cannot be finished, the connection is broken.
+      parameters:
+        - $ref: "#/components/parameters/account"
+        - {name: from, in: query, schema: {type: string}, description: "A day in UTC, or an RFC 3339 time."}
+        - {name: until, in: query, schema: {type: string}, description: Likewise. It is not included.}
+      responses:
+        "200": {description: The statement., content: {text/csv: {schema: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}/keys/{id}:
+    parameters: [{$ref: "#/components/parameters/account"}, {$ref: "#/components/parameters/id"}]
+    put:
+      summary: Publish an Open Payments client's key at the account's wallet address. It gives no right to spend.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Key"}}}}
+      responses:
+        "200": {description: The wallet address., content: {application/json: {schema: {type: string, format: uri}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Withdraw a key.
+      responses:
+        "200": {description: It is gone.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}/grants:
+    get:
+      summary: List the Open Payments grants that the account's holder has allowed.
+      parameters: [{$ref: "#/components/parameters/account"}]
+      responses:
+        "200": {description: Oldest first., content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Grant"}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}/grants/{id}:
+    delete:
+      summary: Revoke a grant. Payments already under way go on.
+      parameters: [{$ref: "#/components/parameters/account"}, {$ref: "#/components/parameters/id"}]
+      responses:
+        "200": {description: The ledger has saved the revocation.}
+        default: {$ref: "#/components/responses/Error"}
+webhooks:
+  payment:
+    post:
+      summary: An offer or an outcome, posted to the endpoint in the wallet's configuration.
+      description: Signed as Standard Webhooks specifies. It may come twice, with the same webhook-id, and in any order.
+      security: []
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                type: {enum: [incoming.offered, incoming.paid, incoming.refunded, outgoing.paid, outgoing.refunded, outgoing.refused, transfer.paid]}
+                timestamp: {type: string, format: date-time}
+                data: {$ref: "#/components/schemas/Payment"}
+      responses:
+        2XX: {description: "Delivered. After any other answer, it is sent again."}
 components:
   securitySchemes:
     token: {type: http, scheme: bearer, description: "The provider's token, or one customer's."}
@@ -258,6 +318,23 @@ components:
         ledgers:
           type: array
           items: {type: object, properties: {id: {type: string}, asset: {type: string}, scale: {type: integer}}}
+    Key:
+      type: object
+      required: [kty, crv, x]
+      properties:
+        kty: {const: OKP}
+        crv: {const: Ed25519}
+        x: {type: string}
+        kid: {type: string, description: Taken from the path.}
+        alg: {const: EdDSA}
+        use: {const: sig}
+    Grant:
+      type: object
+      properties:
+        id: {type: string}
+        client: {type: string, description: The application's wallet address.}
+        created: {type: string, format: date-time}
+        allows: {type: array, items: {type: string}, description: In the words of the consent page.}
     Refusals: {type: object, additionalProperties: {$ref: "#/components/schemas/Error"}}
     Error:
       type: object

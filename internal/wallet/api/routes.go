@@ -8,6 +8,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/openpayments"
 )
 
 //go:embed openapi.yaml
@@ -30,6 +31,11 @@ func (s *server) handlers() map[string]handler {
 		"GET /v1/accounts/{account}/payments/{key}":         s.payment,
 		"GET /v1/accounts/{account}/payments/{key}/trace":   s.trace,
 		"GET /v1/accounts/{account}/payments/{key}/receipt": s.receipt,
+		"GET /v1/accounts/{account}/statement":              s.statement,
+		"PUT /v1/accounts/{account}/keys/{id}":              s.holder(s.publishKey),
+		"DELETE /v1/accounts/{account}/keys/{id}":           s.holder(s.withdrawKey),
+		"GET /v1/accounts/{account}/grants":                 s.holder(s.grants),
+		"DELETE /v1/accounts/{account}/grants/{id}":         s.holder(s.revokeGrant),
 	}
 }
 
@@ -45,6 +51,9 @@ func (s *server) routes() *http.ServeMux {
 		w.Header().Set("Content-Type", "application/yaml")
 		_, _ = w.Write(openAPI)
 	})
+	if s.openPayments != nil {
+		mux.Handle(openpayments.Prefix+"/", s.openPayments.Handler())
+	}
 	return mux
 }
 
@@ -72,11 +81,15 @@ func (s *server) pay(r *request) (any, *client.Error) {
 	if refusal != nil {
 		return nil, refusal
 	}
-	return ask(s, r, func(w *wallet.Wallet, done wallet.Answer[client.Payment]) {
+	return ask(s, r, paying(o))
+}
+
+func paying(o client.Order) func(*wallet.Wallet, wallet.Answer[client.Payment]) {
+	return func(w *wallet.Wallet, done wallet.Answer[client.Payment]) {
 		if refusal := w.Pay(o, done); refusal != nil {
 			done(client.Payment{}, refusal)
 		}
-	})
+	}
 }
 
 func (s *server) batch(r *request) (any, *client.Error) {

@@ -22,6 +22,7 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/openpayments"
 )
 
 const (
@@ -34,6 +35,8 @@ type server struct {
 	token   []byte // The provider's.
 	feed    feed
 	choices *choices
+
+	openPayments *openpayments.Server // Nil unless it is configured.
 }
 
 // Run is a wallet's whole life.
@@ -54,11 +57,15 @@ func Run(ctx context.Context, c *config.Node, world node.World) error {
 	if s.choices, err = readChoices(world.Disk, c.Resolve(c.Data), core); err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", c.Wallet.Listen)
+	listener, err := listen(c)
 	if err != nil {
 		return err
 	}
+	defer listener.Close()
 	group, ctx := errgroup.WithContext(ctx)
+	if err := s.startOptions(ctx, group, c, world, core); err != nil {
+		return err
+	}
 	web := &http.Server{
 		Handler: s.routes(), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
 		BaseContext: func(net.Listener) context.Context { return ctx },
@@ -170,29 +177,41 @@ func (r *request) decode(into any) *client.Error {
 
 // ask runs f in the core's turn, once the wallet is serving, and waits for its answer.
 func ask[T any](s *server, r *request, f func(*wallet.Wallet, wallet.Answer[T])) (T, *client.Error) {
-	return askAnyway(s, r, func(w *wallet.Wallet, done wallet.Answer[T]) {
+	return askAnyway(s, r, whenServing(f))
+}
+
+func whenServing[T any](f func(*wallet.Wallet, wallet.Answer[T])) func(*wallet.Wallet, wallet.Answer[T]) {
+	return func(w *wallet.Wallet, done wallet.Answer[T]) {
 		if w.Serving() {
 			f(w, done)
 		} else {
 			done(*new(T), wallet.Refuse(protocol.Unavailable, "the wallet is still catching up with its ledger"))
 		}
-	})
+	}
 }
 
 func askAnyway[T any](s *server, r *request, f func(*wallet.Wallet, wallet.Answer[T])) (T, *client.Error) {
+	result, refusal, err := await(r.Context(), s, f)
+	if err != nil {
+		// The request may yet take effect, so it must not be given a refusal.
+		panic(http.ErrAbortHandler)
+	}
+	return result, refusal
+}
+
+func await[T any](ctx context.Context, s *server, f func(*wallet.Wallet, wallet.Answer[T])) (T, *client.Error, error) {
 	type answer struct {
 		result  T
 		refusal *client.Error
 	}
 	answered := make(chan answer, 1)
-	_ = s.shell.Post(r.Context(), wallet.Call(func(w *wallet.Wallet) {
+	_ = s.shell.Post(ctx, wallet.Call(func(w *wallet.Wallet) {
 		f(w, func(result T, refusal *client.Error) { answered <- answer{result, refusal} })
 	}))
 	select {
 	case a := <-answered:
-		return a.result, a.refusal
-	case <-r.Context().Done():
-		// The request may yet take effect, so it must not be given a refusal.
-		panic(http.ErrAbortHandler)
+		return a.result, a.refusal, nil
+	case <-ctx.Done():
+		return *new(T), nil, ctx.Err()
 	}
 }

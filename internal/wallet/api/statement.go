@@ -1,0 +1,79 @@
+package api
+
+import (
+	"cmp"
+	"encoding/csv"
+	"net/http"
+	"strings"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wallet"
+)
+
+// statement streams an account's ended payments as CSV, oldest first.
+func (s *server) statement(r *request) (any, *client.Error) {
+	from, badFrom := r.instant("from")
+	until, badUntil := r.instant("until")
+	account, badAccount := s.balance(r)
+	if refusal := cmp.Or(badFrom, badUntil, badAccount); refusal != nil {
+		return nil, refusal
+	}
+	r.response.Header().Set("Content-Type", "text/csv; charset=utf-8")
+	out := csv.NewWriter(r.response)
+	_ = out.Write([]string{"time", "id", "state", "counterparty", "debit", "credit", "asset", "key", "memo", "failure"})
+	for page, refusal := (wallet.Page{More: true}), (*client.Error)(nil); page.More; {
+		page, refusal = s.page(r, account.Account, page.Next, false)
+		_ = http.NewResponseController(r.response).SetWriteDeadline(time.Now().Add(2 * heartbeat))
+		for _, e := range page.Events {
+			if p := &e.Payment; !until.IsZero() && !p.Updated.Before(until) {
+				page.More = false // The ledger's time never goes back.
+			} else if !p.Updated.Before(from) {
+				_ = out.Write(statementLine(p, account))
+			}
+		}
+		if out.Flush(); refusal != nil || out.Error() != nil {
+			panic(http.ErrAbortHandler) // Part of a statement must not pass for the whole.
+		}
+	}
+	return nil, nil
+}
+
+func statementLine(p *client.Payment, a client.Account) []string {
+	var debit, credit, failure string
+	counterparty := p.Receiver
+	if p.Incoming {
+		counterparty = p.Sender
+	}
+	switch {
+	case p.Failure != nil:
+		failure = p.Failure.Code
+	case p.State == client.Paid && p.Incoming:
+		credit = client.Decimal(p.Amount, a.Scale)
+	case p.State == client.Paid:
+		debit = client.Decimal(cmp.Or(p.Cost, p.Amount), a.Scale) // A plain transfer costs its amount.
+	}
+	return []string{
+		p.Updated.Format(time.RFC3339Nano), p.ID, string(p.State), inert(counterparty), debit, credit, a.Asset, inert(p.Key), inert(p.Memo), failure,
+	}
+}
+
+// inert keeps a spreadsheet from running a stranger's text as a formula.
+func inert(text string) string {
+	if strings.IndexAny(strings.TrimLeft(text, " "), "=+-@\t\r\n") == 0 {
+		return "'" + text
+	}
+	return text
+}
+
+// instant reads a query parameter, which is zero if absent.
+func (r *request) instant(name string) (time.Time, *client.Error) {
+	text := r.URL.Query().Get(name)
+	for _, layout := range []string{time.DateOnly, time.RFC3339} {
+		if t, err := time.Parse(layout, text); err == nil || text == "" {
+			return t, nil
+		}
+	}
+	return time.Time{}, wallet.Refuse(protocol.Malformed, "%s must be a day in UTC such as 2027-01-31, or an RFC 3339 time", name)
+}

@@ -1,0 +1,23 @@
+package wallet
+
+import (
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
+)
+
+// inscription starts a note that is not an attempt's: no noteFormat is this high.
+const inscription = 0xff
+
+// Inscribe has the ledger keep a short text under a name, unless it already has
+// one, and answers with the text that it has. With no text it only reads. This
+// is for the few facts besides payments that must outlive the wallet's disk.
+func (w *Wallet) Inscribe(address, name string, text []byte, done Answer[[]byte]) {
+	key := protocol.Digest("relay/1 inscription", &name) // Not a key that a customer can choose.
+	ask := func(account string) wire.Value {
+		if text == nil {
+			return &protocol.Find{Payer: account, Key: key}
+		}
+		return &protocol.Void{Slot: protocol.Slot{Payer: account, Key: key}, Note: append([]byte{inscription}, text...)}
+	}
+	read(w, address, ask, done, func(e *protocol.Escrow) { done(e.Note[min(1, len(e.Note)):], nil) })
+}

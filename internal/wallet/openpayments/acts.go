@@ -1,0 +1,112 @@
+package openpayments
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"example.com/relay/internal/protocol"
+)
+
+// This file keeps a grant's limit, and its revocation, safe from an old disk.
+//
+// Whatever is done under a grant that has an account holder's consent is an
+// act: a payment, or a change of token. Acts are numbered, and each is inscribed
+// on the ledger before it takes effect. The ledger takes one text for each
+// number, so a wallet that has forgotten an act, or is racing itself, is handed
+// that act in place of its own and has to think again.
+
+type act struct {
+	At      time.Time
+	Payment *outgoing `json:",omitempty"`
+	Token   string    `json:",omitempty"` // Without a payment or a token, the grant is revoked.
+}
+
+// commit makes the act that decide comes up with, given the grant as it stands.
+func (s *Server) commit(ctx context.Context, g *grant, decide func(*grant) (act, error)) error {
+	for {
+		a, err := decide(g)
+		if err != nil {
+			return err
+		}
+		ours, _ := json.Marshal(a) // Every field can be encoded.
+		var found []byte
+		if g, found, err = s.advance(ctx, g, ours); err != nil || bytes.Equal(found, ours) {
+			return err
+		}
+	}
+}
+
+// catchUp applies the acts that are on the ledger and not on our disk.
+func (s *Server) catchUp(ctx context.Context, g *grant) (*grant, error) {
+	for g.account() != "" && g.State != revoked {
+		next, _, err := s.advance(ctx, g, nil)
+		if refused(err, protocol.NotFound) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		g = next
+	}
+	return g, nil
+}
+
+// advance offers the ledger a text as the grant's next act, and applies whichever it has.
+func (s *Server) advance(ctx context.Context, g *grant, text []byte) (_ *grant, found []byte, err error) {
+	number := g.Acts
+	if found, err = s.wallet.Inscribe(ctx, s.address(g.account()), fmt.Sprintf("grant %s act %d", g.ID, number), text); err != nil {
+		return nil, nil, err
+	}
+	var a act
+	if err := json.Unmarshal(found, &a); err != nil {
+		return nil, nil, fmt.Errorf("reading act %d of grant %s: %w", number, g.ID, err)
+	}
+	g, err = edit(s.store, grants, g.ID, func(t *tx, g *grant) error {
+		if g.Acts == number {
+			g.Acts++
+			a.apply(t, g)
+		}
+		return nil
+	})
+	if a.Payment != nil {
+		select {
+		case s.unsent <- struct{}{}:
+		default:
+		}
+	}
+	return g, found, err
+}
+
+func (a *act) apply(t *tx, g *grant) {
+	p := a.Payment
+	if p == nil {
+		g.setToken(a.Token, a.At)
+		return
+	}
+	g.Spent = g.Spent.in(p.Period).plus(p)
+	// If two grants took up one quote, it is paid once. We cannot tell on whose
+	// word, so it counts against both.
+	if !t.get(outgoingPayments.key(p.ID), new(head)) {
+		t.put(p)
+		t.set("pending/"+p.ID, nil)
+	}
+	if q := new(quote); t.get(quotes.key(p.ID), q) {
+		q.Perishes = time.Time{}
+		t.put(q)
+	}
+}
+
+// changeToken replaces a grant's token, or ends the grant, if check passes.
+func (s *Server) changeToken(ctx context.Context, g *grant, token string, check func(*grant) error) error {
+	if g.account() != "" {
+		return s.commit(ctx, g, func(g *grant) (act, error) { return act{At: s.now(), Token: token}, check(g) })
+	}
+	_, err := edit(s.store, grants, g.ID, func(_ *tx, g *grant) error {
+		err := check(g)
+		g.setToken(token, s.now())
+		return err
+	})
+	return err
+}

@@ -1,0 +1,172 @@
+package openpayments
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wallet"
+)
+
+// This file is wallet addresses and their keys: ours, and those that we fetch.
+
+const (
+	maxKeys    = 16
+	maxURL     = 512
+	maxFetched = 64 << 10
+	fetchTime  = 2 * time.Second
+)
+
+// WalletAddress is the URL by which Open Payments knows an account.
+func (s *Server) WalletAddress(account string) string { return s.url("accounts", account) }
+
+func (s *Server) address(account string) string { return s.ledger.ID + ":" + account }
+
+// accountAt reads one of our wallet addresses. The account may not exist.
+func (s *Server) accountAt(walletAddress string) (string, error) {
+	account, ok := strings.CutPrefix(walletAddress, s.WalletAddress(""))
+	if !ok || !protocol.ValidName(account) {
+		return "", invalid("%q is not a wallet address here: those start with %s", walletAddress, s.WalletAddress(""))
+	}
+	return account, nil
+}
+
+func (s *Server) exists(ctx context.Context, account string) error {
+	_, err := s.wallet.Account(ctx, s.address(account))
+	return err
+}
+
+func (s *Server) walletAddress(r *request) (any, error) {
+	account := r.PathValue("account")
+	return object{
+		"id": s.WalletAddress(account), "publicName": s.address(account), "assetCode": s.ledger.Asset, "assetScale": s.ledger.Scale,
+		"authServer": s.url("auth"), "resourceServer": s.api + Prefix,
+	}, s.exists(r.ctx, account)
+}
+
+type keySet struct {
+	Keys []client.Key `json:"keys"`
+}
+
+func (s *Server) publishKeys(r *request) (any, error) {
+	if err := s.exists(r.ctx, r.PathValue("account")); err != nil {
+		return nil, err
+	}
+	return s.ownKeys(r.PathValue("account"))
+}
+
+func (s *Server) ownKeys(account string) (keySet, error) {
+	set := keySet{[]client.Key{}}
+	err := s.store.do(func(t *tx) error { t.get("keys/"+account, &set); return nil })
+	return set, err
+}
+
+// SetKey publishes a key at an account's wallet address, or withdraws it if key is nil.
+func (s *Server) SetKey(account, id string, key *client.Key) error {
+	return s.store.do(func(t *tx) error {
+		set := keySet{[]client.Key{}}
+		t.get("keys/"+account, &set)
+		set.Keys = slices.DeleteFunc(set.Keys, func(k client.Key) bool { return k.ID == id })
+		if key != nil {
+			key.ID, key.Algorithm, key.Use = id, "EdDSA", "sig"
+			if _, ok := publicKey(key); !ok || len(id) > maxURL || len(set.Keys) >= maxKeys {
+				return wallet.Refuse(protocol.Malformed, "an account has up to %d keys, each an Ed25519 public key as a JWK", maxKeys)
+			}
+			set.Keys = append(set.Keys, *key)
+		}
+		t.set("keys/"+account, set)
+		return nil
+	})
+}
+
+// keysOf asks afresh each time, so that a withdrawn key stops working at once.
+func (s *Server) keysOf(ctx context.Context, walletAddress string) (set keySet, err error) {
+	if account, err := s.accountAt(walletAddress); err == nil {
+		return s.ownKeys(account)
+	}
+	from := strangers
+	if l, account := s.listed(walletAddress, "accounts"); l != nil && protocol.ValidName(account) {
+		from = neighbours
+	} else if u, err := url.Parse(walletAddress); err != nil || u.Scheme != "https" || u.User != nil || strings.ContainsAny(walletAddress, "?#") {
+		return set, errors.New("not a plain https URL")
+	}
+	err = fetch(ctx, from, walletAddress+"/jwks.json", &set)
+	return set, err
+}
+
+// listed finds the ledger whose wallet, by the directory, serves a URL in one of its folders.
+func (s *Server) listed(url, folder string) (_ *config.Ledger, rest string) {
+	for i := range s.network.Ledgers {
+		l := &s.network.Ledgers[i]
+		if m := s.network.Member(l.Wallet); m != nil && m.API != "" {
+			if rest, ok := strings.CutPrefix(url, strings.TrimSuffix(m.API, "/")+Prefix+"/"+folder+"/"); ok {
+				return l, rest
+			}
+		}
+	}
+	return nil, ""
+}
+
+// A stranger chooses the URL of its keys, and must not be able to aim us at the
+// provider's own network. The check is on the address being dialled, so no
+// trick with names gets round it. Only the directory's wallets are exempt.
+var (
+	neighbours = fetcher(nil)
+	strangers  = fetcher(func(_, address string, _ syscall.RawConn) error {
+		if to, err := netip.ParseAddrPort(address); err != nil || !public(to.Addr()) {
+			return errors.New("not a public address")
+		}
+		return nil
+	})
+)
+
+func fetcher(control func(_, address string, _ syscall.RawConn) error) *http.Client {
+	return &http.Client{
+		Timeout:       fetchTime,
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		Transport: &http.Transport{
+			DialContext: (&net.Dialer{Control: control, Timeout: fetchTime}).DialContext, TLSHandshakeTimeout: fetchTime,
+			MaxIdleConns: 64, IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: maxFetched,
+		},
+	}
+}
+
+func public(ip netip.Addr) bool {
+	ip = ip.Unmap().WithZone("")
+	within := func(prefix string) bool { return netip.MustParsePrefix(prefix).Contains(ip) }
+	// Shared and reserved ranges, and the tunnels that can carry a private IPv4 address.
+	special := []string{"0.0.0.0/8", "100.64.0.0/10", "192.0.0.0/24", "198.18.0.0/15", "240.0.0.0/4", "2001::/32", "2002::/16"}
+	return ip.IsGlobalUnicast() && !ip.IsPrivate() && (ip.Is4() || within("2000::/3")) && !slices.ContainsFunc(special, within)
+}
+
+func fetch(ctx context.Context, from *http.Client, url string, into any) error {
+	request, err := http.NewRequestWithContext(ctx, "GET", url, nil)
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Accept", "application/json")
+	response, err := from.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	switch response.StatusCode {
+	case http.StatusOK:
+		return json.NewDecoder(io.LimitReader(response.Body, maxFetched)).Decode(into)
+	case http.StatusNotFound:
+		return wallet.Refuse(protocol.NotFound, "there is nothing at %s", url)
+	}
+	return errors.New(response.Status)
+}

@@ -1,0 +1,176 @@
+package openpayments
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	_ "embed"
+	"encoding/base64"
+	"fmt"
+	"html/template"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/relay/internal/protocol"
+)
+
+// The consent page has no cookie and no session. The holder's token comes with
+// each answer, so another site has nothing to ride on.
+
+//go:embed consent.html
+var consentHTML string
+
+type consentPage struct {
+	Message         string
+	Client, Account string // Empty unless there is a question to put.
+	Allows          []string
+}
+
+func (r *request) show(status int, page consentPage) (any, error) {
+	h := r.response.Header()
+	h.Set("Content-Type", "text/html; charset=utf-8")
+	h.Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; base-uri 'none'; frame-ancestors 'none'")
+	h.Set("Referrer-Policy", "same-origin")
+	r.response.WriteHeader(status)
+	_ = template.Must(template.New("").Parse(consentHTML)).Execute(r.response, page) // It fails only if the browser has gone.
+	return nil, nil
+}
+
+func (s *Server) question(g *grant, message string) consentPage {
+	return consentPage{message, g.Client, s.address(g.account()), g.inWords()}
+}
+
+func (s *Server) awaitsConsent(g *grant) bool { return g.State == asked && s.now().Before(g.Perishes) }
+
+var lapsed = consentPage{Message: "This request has lapsed, or already has its answer. Go back to the application."}
+
+func (s *Server) showConsent(r *request) (any, error) {
+	g, err := load[grant](s.store, grants, r.PathValue("id"))
+	if err != nil || !s.awaitsConsent(g) {
+		return r.show(http.StatusNotFound, lapsed)
+	}
+	return r.show(http.StatusOK, s.question(g, ""))
+}
+
+func (s *Server) takeConsent(r *request) (any, error) {
+	if new(http.CrossOriginProtection).Check(r.Request) != nil {
+		return r.show(http.StatusForbidden, consentPage{Message: "Another site tried to answer for you. Nothing was allowed."})
+	}
+	form, _ := url.ParseQuery(string(r.body))
+	reference := rand.Text()
+	g, err := edit(s.store, grants, r.PathValue("id"), func(_ *tx, g *grant) error {
+		switch {
+		case !s.awaitsConsent(g):
+			return notFound(grants)
+		case !s.wallet.ActsFor(strings.TrimSpace(form.Get("token")), s.address(g.account())):
+			return errNotHolder
+		case form.Get("answer") == "allow":
+			g.State, g.Reference, g.Perishes = approved, digest(reference), s.now().Add(consentTime)
+		default:
+			g.State = rejected
+		}
+		return nil
+	})
+	switch {
+	case err == errNotHolder:
+		return r.show(http.StatusForbidden, s.question(g, "That is not this account's token."))
+	case refused(err, protocol.NotFound):
+		return r.show(http.StatusNotFound, lapsed)
+	case err != nil:
+		return nil, err
+	case g.Finish == nil:
+		return r.show(http.StatusOK, consentPage{Message: fmt.Sprintf("You have %s the request. Go back to the application.", g.State)})
+	}
+	http.Redirect(r.response, r.Request, g.finishURL(reference), http.StatusSeeOther)
+	return nil, nil
+}
+
+var errNotHolder = forbidden("that is not the account's token")
+
+// finishURL carries a hash by which the client knows that this is the end of
+// the consent that it began. Open Payments pads its base64, where GNAP does not.
+func (g *grant) finishURL(reference string) string {
+	to, _ := url.Parse(g.Finish.URI) // It was checked with the request.
+	query := to.Query()
+	if g.State == approved {
+		hash := sha256.Sum256([]byte(strings.Join([]string{g.Finish.Nonce, g.Nonce, reference, g.Endpoint}, "\n")))
+		query.Set("hash", base64.StdEncoding.EncodeToString(hash[:]))
+		query.Set("interact_ref", reference)
+	} else {
+		query.Set("result", "grant_rejected")
+	}
+	to.RawQuery = query.Encode()
+	return to.String()
+}
+
+// inWords tells an account holder what a grant allows.
+func (g *grant) inWords() (lines []string) {
+	if g.Subject != nil {
+		lines = append(lines, "Learn that this account is yours.")
+	}
+	for _, a := range g.Access {
+		has := func(action string) bool { return slices.Contains(a.Actions, action) }
+		things := strings.ReplaceAll(string(a.Type), "-", " ") + "s"
+		if has("create") && a.Type == outgoingPayments {
+			lines = append(lines, g.limits().inWords())
+		} else if has("create") || has("complete") {
+			lines = append(lines, "Make and manage "+things+".")
+		}
+		if has("read-all") || has("list-all") {
+			lines = append(lines, "See all your "+things+", whichever application made them.")
+		} else if has("read") || has("list") {
+			lines = append(lines, "See the "+things+" that it has made.")
+		}
+	}
+	return lines
+}
+
+func (l limits) inWords() string {
+	var bounds []string
+	if l.Debit != nil {
+		bounds = append(bounds, "up to "+l.Debit.String())
+	}
+	if l.Receive != nil {
+		bounds = append(bounds, "whatever it costs to deliver up to "+l.Receive.String())
+	}
+	text, to := "Spend "+strings.Join(bounds, ", and "), "anybody"
+	if len(bounds) == 0 {
+		text = "Spend ANY AMOUNT"
+	}
+	if l.Receiver != "" {
+		to = l.Receiver
+	}
+	v, repeats := parseInterval(l.Interval)
+	if !repeats {
+		return text + " in all, on payments to " + to + "."
+	}
+	when := v.anchor.UTC().Format("2 January 2006 15:04 UTC")
+	if v.first < 0 {
+		when = "until " + when
+	} else {
+		when = "from " + when
+	}
+	if count := v.end - v.first; count < endless {
+		when += fmt.Sprintf(", for %d such periods", count)
+	} else if v.first == 0 {
+		when += ", with no end"
+	}
+	return fmt.Sprintf("%s every %s %s, on payments to %s.", text, v.length(), when, to)
+}
+
+func (v interval) length() string {
+	var parts []string
+	const day = 24 * 60 * 60
+	if v.months > 0 {
+		parts = append(parts, fmt.Sprintf("%d month(s)", v.months))
+	}
+	if v.seconds >= day {
+		parts = append(parts, fmt.Sprintf("%d day(s)", v.seconds/day))
+	}
+	if rest := v.seconds % day; rest > 0 {
+		parts = append(parts, (time.Duration(rest) * time.Second).String())
+	}
+	return strings.Join(parts, " and ")
+}

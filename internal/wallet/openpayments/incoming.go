@@ -1,0 +1,207 @@
+package openpayments
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/protocol"
+)
+
+const (
+	memoPrefix  = "open-payments/"
+	maxLifetime = 30 * 24 * time.Hour
+	maxAccepted = 256 // Offers under way to one incoming payment.
+)
+
+// Ours reports whether a memo names an incoming payment. The wallet must leave
+// the answer to such an offer to this package.
+func Ours(memo string) bool { return strings.HasPrefix(memo, memoPrefix) }
+
+// An incoming payment is an invitation to pay an account.
+type incoming struct {
+	head
+	Amount   *amount `json:",omitempty"`
+	Expires  time.Time
+	Metadata metadata `json:",omitempty"`
+
+	Completed bool
+	Received  int64
+	Accepted  map[string]int64 // The offers that we have signed for, until they end.
+}
+
+func (in *incoming) view(s *Server) object {
+	v := s.view(&in.head)
+	v["completed"], v["receivedAmount"], v["expiresAt"] = in.Completed, amount{in.Received, assetOf(s.ledger)}, in.Expires
+	if in.Amount != nil {
+		v["incomingAmount"] = in.Amount
+	}
+	if in.Metadata != nil {
+		v["metadata"] = in.Metadata
+	}
+	return v
+}
+
+// withMethods lists none: the only method in the specification is ILP's STREAM.
+func withMethods(v object, err error) (any, error) {
+	if err != nil {
+		return nil, err
+	}
+	v["methods"] = []object{}
+	return v, nil
+}
+
+func (s *Server) createIncoming(r *request) (any, error) {
+	var body struct {
+		WalletAddress  string
+		IncomingAmount *amount
+		ExpiresAt      time.Time
+		Metadata       metadata
+	}
+	g, account, err := s.creating(r, incomingPayments, &body, &body.WalletAddress)
+	if err == nil {
+		err = body.IncomingAmount.check("incomingAmount", assetOf(s.ledger))
+	}
+	if err == nil {
+		err = s.exists(r.ctx, account)
+	}
+	if err != nil {
+		return nil, err
+	}
+	in := &incoming{
+		head: s.newHead(incomingPayments, account, g.Client), Amount: body.IncomingAmount, Expires: body.ExpiresAt,
+		Metadata: body.Metadata, Accepted: map[string]int64{},
+	}
+	if in.Expires.IsZero() {
+		in.Expires = in.Created.Add(maxLifetime)
+	}
+	if life := in.Expires.Sub(in.Created); life <= 0 || life > maxLifetime {
+		return nil, invalid("expiresAt must be within the next 30 days")
+	}
+	in.Perishes = in.Expires.Add(grace)
+	return withMethods(in.view(s), s.store.add(in))
+}
+
+func (s *Server) listIncoming(r *request) (any, error) { return list[incoming](s, r, incomingPayments) }
+
+// An invoice is what a sender's wallet needs to know. Whoever has an incoming payment's URL may read it.
+type invoice struct {
+	Open bool  `json:"open"`
+	Due  int64 `json:"due,omitempty"` // Zero if any amount will do.
+}
+
+func (in *incoming) invoice(now time.Time) invoice {
+	v := invoice{Open: !in.Completed && now.Before(in.Expires)}
+	if v.Open && in.Amount != nil {
+		v.Due = in.Amount.Value - in.Received
+	}
+	return v
+}
+
+func (s *Server) getIncoming(r *request) (any, error) {
+	if r.token() != "" {
+		return withMethods(get[incoming](s, r, incomingPayments))
+	}
+	in, err := load[incoming](s.store, incomingPayments, r.PathValue("id"))
+	return object{"receivedAmount": amount{in.Received, assetOf(s.ledger)}, "authServer": s.url("auth"), "relay": in.invoice(s.now())}, err
+}
+
+func (s *Server) completeIncoming(r *request) (any, error) {
+	in, err := reach[incoming](s, r, incomingPayments, "complete")
+	if err != nil {
+		return nil, err
+	}
+	in, err = edit(s.store, incomingPayments, in.ID, func(_ *tx, in *incoming) error { in.Completed = true; return nil })
+	return in.view(s), err
+}
+
+// receive counts the payments that have ended, and then answers the offers that are open.
+func (s *Server) receive(ctx context.Context) error {
+	cursor := protocol.Present // A new store has nothing that could have been paid.
+	if err := s.store.do(func(t *tx) error { t.get("cursor", &cursor); return nil }); err != nil {
+		return err
+	}
+	for more := true; more; {
+		page, err := s.wallet.Ended(ctx, cursor)
+		if err == nil && page.Next != cursor {
+			err = s.store.do(func(t *tx) error {
+				for _, e := range page.Events {
+					s.count(t, &e.Payment)
+				}
+				t.set("cursor", page.Next)
+				return nil
+			})
+		}
+		if err != nil {
+			return err
+		}
+		cursor, more = page.Next, page.More
+	}
+	offers, err := s.wallet.Offers(ctx)
+	for _, e := range offers {
+		if Ours(e.Payment.Memo) && err == nil {
+			err = s.answer(ctx, &e.Payment)
+		}
+	}
+	return err
+}
+
+// paidBy returns nil unless a payment is to the incoming payment that its memo names.
+func (s *Server) paidBy(t *tx, p *client.Payment) *incoming {
+	id, ours := strings.CutPrefix(p.Memo, memoPrefix)
+	if in := new(incoming); ours && p.Incoming && p.Receiver == s.address(accountIn(id)) && t.get(incomingPayments.key(id), in) {
+		return in
+	}
+	return nil
+}
+
+func (s *Server) count(t *tx, p *client.Payment) {
+	in := s.paidBy(t, p)
+	if in == nil {
+		return
+	}
+	delete(in.Accepted, p.ID)
+	if p.State == client.Paid {
+		in.Received, in.Perishes = in.Received+p.Amount, time.Time{}
+		in.Completed = in.Completed || in.Amount != nil && in.Received >= in.Amount.Value
+	}
+	t.put(in)
+}
+
+// answer saves that it accepts an offer before it signs, so that a restart
+// cannot promise the same room to another.
+func (s *Server) answer(ctx context.Context, offer *client.Payment) error {
+	var accept, before bool
+	err := s.store.do(func(t *tx) error {
+		if in := s.paidBy(t, offer); in != nil {
+			_, before = in.Accepted[offer.ID]
+			if accept = before || in.fits(offer.Amount, s.now()); accept {
+				in.Accepted[offer.ID] = offer.Amount
+				t.put(in)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	switch err = s.wallet.Decide(ctx, offer.ID, accept); {
+	case refused(err, protocol.NotFound) && accept && !before: // Its end may have been counted already.
+		_, err = edit(s.store, incomingPayments, offer.Memo[len(memoPrefix):], func(_ *tx, in *incoming) error {
+			delete(in.Accepted, offer.ID)
+			return nil
+		})
+	case refused(err, protocol.NotFound), refused(err, protocol.KeyReused), refused(err, protocol.TooLittleTime):
+		return nil // It has ended, its receiver has answered it by hand, or it is about to expire.
+	}
+	return err
+}
+
+func (in *incoming) fits(more int64, now time.Time) bool {
+	for _, accepted := range in.Accepted {
+		more += accepted
+	}
+	v := in.invoice(now)
+	return v.Open && len(in.Accepted) < maxAccepted && (in.Amount == nil || more <= v.Due)
+}

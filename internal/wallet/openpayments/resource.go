@@ -1,0 +1,115 @@
+package openpayments
+
+import (
+	"cmp"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"strconv"
+)
+
+// This file is what the three kinds of resource have in common.
+
+const (
+	defaultPage = 20
+	maxPage     = 100
+)
+
+// metadata is the client's own, and is handed back as it came.
+type metadata map[string]json.RawMessage
+
+type resource[R any] interface {
+	*R
+	record
+	view(*Server) object
+}
+
+// creating authorizes and reads a request to make a resource at a wallet address.
+func (s *Server) creating(r *request, k kind, body any, walletAddress *string) (g *grant, account string, err error) {
+	r.status = http.StatusCreated
+	if g, err = s.authorize(r); err != nil {
+		return nil, "", err
+	}
+	if err = r.decode(body); err != nil {
+		return nil, "", err
+	}
+	if account, err = s.accountAt(*walletAddress); err != nil {
+		return nil, "", err
+	}
+	return g, account, s.permit(g, k, "create", account, g.Client)
+}
+
+// reach returns the resource that a request names, if its grant allows the action.
+func reach[R any, P resource[R]](s *Server, r *request, k kind, action string) (P, error) {
+	g, err := s.authorize(r)
+	if err != nil {
+		return nil, err
+	}
+	found, err := load[R](s.store, k, r.PathValue("id"))
+	if err != nil {
+		return nil, err
+	}
+	h := P(found).header()
+	return found, s.permit(g, k, action, h.account(), h.Client)
+}
+
+func get[R any, P resource[R]](s *Server, r *request, k kind) (object, error) {
+	found, err := reach[R, P](s, r, k, "read")
+	if err != nil {
+		return nil, err
+	}
+	return found.view(s), nil
+}
+
+// list pages through an account's resources, newest first.
+func list[R any, P resource[R]](s *Server, r *request, k kind) (any, error) {
+	g, err := s.authorize(r)
+	if err != nil {
+		return nil, err
+	}
+	query := r.URL.Query()
+	account, err := s.accountAt(query.Get("wallet-address"))
+	if err == nil {
+		err = s.permit(g, k, "list", account, g.Client)
+	}
+	if err != nil {
+		return nil, err
+	}
+	size, err := strconv.Atoi(cmp.Or(query.Get("first"), query.Get("last"), strconv.Itoa(defaultPage)))
+	if err != nil || size < 1 || size > maxPage || query.Has("first") && query.Has("last") {
+		return nil, invalid("give first or last, from 1 to %d", maxPage)
+	}
+	index, cursor, older := madeBy(g.Client), query.Get("cursor"), !query.Has("last")
+	if s.permit(g, k, "list", account, "") == nil {
+		index = ""
+	}
+	if cursor != "" {
+		cursor = index + k.key(cursor)
+	}
+	ids, views, more := []string{}, []object{}, false
+	err = s.store.do(func(t *tx) error {
+		for key := range t.scan(index+k.key(account+"."), cursor, older) {
+			if more = len(ids) == size; more {
+				break
+			}
+			if found := P(new(R)); t.get(key[len(index):], found) {
+				ids, views = append(ids, found.header().ID), append(views, found.view(s))
+			}
+		}
+		return nil
+	})
+	page := object{"hasNextPage": more, "hasPreviousPage": cursor != ""}
+	if !older {
+		slices.Reverse(ids)
+		slices.Reverse(views)
+		page = object{"hasNextPage": cursor != "", "hasPreviousPage": more}
+	}
+	if len(ids) > 0 {
+		page["startCursor"], page["endCursor"] = ids[0], ids[len(ids)-1]
+	}
+	return object{"pagination": page, "result": views}, err
+}
+
+func (s *Server) view(h *head) object {
+	return object{"id": s.url(string(h.Kind)+"s", h.ID), "walletAddress": s.WalletAddress(h.account()), "createdAt": h.Created}
+}

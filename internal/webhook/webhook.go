@@ -1,0 +1,121 @@
+// Package webhook tells a firm's own systems what its node has seen, in the
+// format of Standard Webhooks, for which most languages have a verifier.
+package webhook
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	standard "github.com/standard-webhooks/standard-webhooks/libraries/go"
+
+	"example.com/relay/internal/config"
+)
+
+const (
+	answerTime = 10 * time.Second
+	firstPause = 250 * time.Millisecond
+	lastPause  = 30 * time.Second
+	minSecret  = 32 // Characters of base64: the standard's least is 24 bytes.
+
+	// Parallel is how many messages a node has under way at once, of each sort.
+	Parallel = 16
+)
+
+// A Message may be delivered more than once, always with the same ID.
+type Message struct {
+	ID   string    `json:"-"`
+	Type string    `json:"type"`
+	Time time.Time `json:"timestamp"`
+	Data any       `json:"data"`
+}
+
+// An Endpoint is where one node's messages go.
+type Endpoint struct {
+	url    string
+	signer *standard.Webhook
+	http   *http.Client
+	now    func() time.Time
+}
+
+// Open returns nil if the configuration asks for no webhook.
+func Open(c *config.Node, now func() time.Time) (*Endpoint, error) {
+	if c.Webhook == nil {
+		return nil, nil
+	}
+	if u, err := url.Parse(c.Webhook.URL); err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" {
+		return nil, fmt.Errorf("%s: the webhook's url must start with http:// or https://", c.Path)
+	}
+	text, err := os.ReadFile(c.Resolve(c.Webhook.SecretFile))
+	if err != nil {
+		return nil, fmt.Errorf("reading the webhook's secret: %w", err)
+	}
+	secret := strings.TrimPrefix(strings.TrimSpace(string(text)), "whsec_")
+	signer, err := standard.NewWebhook(secret)
+	if err != nil || len(secret) < minSecret {
+		return nil, fmt.Errorf("%s must hold at least 24 random bytes in base64: try \"openssl rand -base64 32\"", c.Webhook.SecretFile)
+	}
+	return &Endpoint{c.Webhook.URL, signer, &http.Client{
+		Timeout:   answerTime,
+		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: 2 * Parallel, IdleConnTimeout: time.Minute},
+		// A redirect would turn the POST into a GET, and its answer would pass for delivery.
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}, now}, nil
+}
+
+// Deliver sends a message until the endpoint answers 2xx. It fails only when ctx ends.
+func (e *Endpoint) Deliver(ctx context.Context, m Message) error {
+	body, err := json.Marshal(m)
+	if err != nil {
+		panic(err)
+	}
+	for pause := firstPause; ; pause = min(2*pause, lastPause) {
+		if err = e.post(ctx, m.ID, body); err == nil {
+			return nil
+		} else if ctx.Err() == nil {
+			slog.Warn("a webhook will be sent again", "id", m.ID, "in", pause, "error", err)
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// post signs each try afresh, since verifiers refuse an old timestamp.
+func (e *Endpoint) post(ctx context.Context, id string, body []byte) error {
+	request, err := http.NewRequestWithContext(ctx, "POST", e.url, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	now := e.now()
+	signature, err := e.signer.Sign(id, now, body)
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set(standard.HeaderWebhookID, id)
+	request.Header.Set(standard.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
+	request.Header.Set(standard.HeaderWebhookSignature, signature)
+	response, err := e.http.Do(request)
+	if err != nil {
+		return errors.Unwrap(err) // Without the URL, which may hold a secret.
+	}
+	defer response.Body.Close()
+	_, _ = io.CopyN(io.Discard, response.Body, 4<<10) // So that the connection can be used again.
+	if response.StatusCode/100 != 2 {
+		return errors.New(response.Status)
+	}
+	return nil
+}
