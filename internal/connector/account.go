@@ -12,6 +12,7 @@ type account struct {
 	ledger   *ledgerclient.Client
 	balance  protocol.Amount // As of the latest change that we have seen.
 	reserved protocol.Amount // Promised out of the balance, and not yet in an escrow.
+	low      bool            // The operator has been warned.
 	outgoing map[protocol.EscrowID]bool
 
 	rebuilt bool       // We have seen every escrow that was held when we started.
@@ -39,6 +40,7 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 	}
 	if m.Live {
 		a.balance = m.Balance
+		c.warn(a)
 	}
 	for i := range m.Escrows {
 		e := &m.Escrows[i]

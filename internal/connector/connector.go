@@ -22,7 +22,13 @@ func Run(ctx context.Context, c *config.Node, world node.World) error {
 	if err != nil {
 		return err
 	}
-	return node.NewShell(c, world).Run(ctx, core)
+	shell := node.NewShell(c, world)
+	stop, err := postWarnings(c, world, shell)
+	if err != nil {
+		return err
+	}
+	defer stop()
+	return shell.Run(ctx, core)
 }
 
 // A Connector is the core of one connector.

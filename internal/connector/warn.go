@@ -1,0 +1,86 @@
+package connector
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/webhook"
+)
+
+// Liquidity is the news that a balance has fallen below the operator's mark, or has recovered.
+type Liquidity struct {
+	Connector string          `json:"connector"`
+	Ledger    string          `json:"ledger"`
+	Low       bool            `json:"-"`
+	Available protocol.Amount `json:"available"`
+	Mark      protocol.Amount `json:"mark"`
+	At        time.Time       `json:"-"`
+}
+
+// warn counts a balance as recovered only at a quarter above the mark, so that
+// one which hovers there does not make news with every payment. Nothing is
+// saved: a connector that starts low says so again.
+func (c *Connector) warn(a *account) {
+	ledger := a.ledger.Ledger.ID
+	mark := c.config.Connector.LowLiquidity[ledger]
+	if low := a.balance < mark || a.low && a.balance-mark < mark/4; low != a.low {
+		a.low = low
+		c.out.Notify(Liquidity{c.config.Name, ledger, low, a.balance, mark, c.now.Time()})
+	}
+}
+
+// postWarnings sends a shell's Liquidity news to the configured webhook, until
+// stop is called. While the endpoint is down, only a ledger's latest news waits
+// behind that which is being sent.
+func postWarnings(c *config.Node, world node.World, shell *node.Shell) (stop func(), err error) {
+	endpoint, err := webhook.Open(c, func() time.Time { return world.Now().Time() })
+	if endpoint == nil {
+		return func() {}, err
+	}
+	latest := map[string]chan Liquidity{}
+	for ledger := range c.Connector.LowLiquidity {
+		if c.Network.Ledger(ledger) == nil {
+			return nil, fmt.Errorf("%s: low_liquidity names %q, which is not a ledger of the directory", c.Path, ledger)
+		}
+		latest[ledger] = make(chan Liquidity, 1)
+	}
+	shell.Notify = func(news []any) {
+		for _, item := range news {
+			if l, ok := item.(Liquidity); ok {
+				select {
+				case <-latest[l.Ledger]:
+				default:
+				}
+				latest[l.Ledger] <- l
+			}
+		}
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var senders sync.WaitGroup
+	for _, news := range latest {
+		senders.Go(func() {
+			for ctx.Err() == nil {
+				select {
+				case l := <-news:
+					_ = endpoint.Deliver(ctx, l.message()) // It fails only when we are stopping.
+				case <-ctx.Done():
+				}
+			}
+		})
+	}
+	return func() { cancel(); senders.Wait() }, nil
+}
+
+func (l Liquidity) message() webhook.Message {
+	kind := "restored"
+	if l.Low {
+		kind = "low"
+	}
+	id := fmt.Sprintf("%s-%s-%s-%d", l.Connector, l.Ledger, kind, l.At.UnixMicro())
+	return webhook.Message{ID: id, Type: "liquidity." + kind, Time: l.At, Data: l}
+}
