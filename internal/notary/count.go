@@ -57,9 +57,10 @@ type memory interface {
 
 // An outcome is what one block did.
 type outcome struct {
-	pages []*page
-	first map[protocol.PaymentID]*page // The one that decided each payment.
-	open  []*tally                     // Those that it added to without deciding them.
+	entries []protocol.Signature // Of those that were in it.
+	pages   []*page
+	first   map[protocol.PaymentID]*page // The one that decided each payment.
+	open    []*tally                     // Those that it added to without deciding them.
 }
 
 func newCount(c *protocol.Committee) *count {
@@ -93,7 +94,7 @@ func (c *count) apply(block [][]byte, m memory) outcome {
 	}
 	var votes []vote
 	for _, e := range c.authentic(block) {
-		if !c.admit(e) {
+		if result.entries = append(result.entries, e.Signature); !c.admit(e) {
 			continue
 		}
 		for i := range e.Sealed {

@@ -18,7 +18,7 @@ const (
 	// maxRecipients bounds the ledgers, and the askers, that one payment remembers.
 	maxRecipients = 16
 	// linger keeps a decided payment in memory for the messages that are still on their way.
-	linger = time.Second
+	linger = 2 * time.Second
 )
 
 // A stage is how far a member's one observation of a payment has got.
@@ -41,7 +41,6 @@ type payment struct {
 	stored      bool             // The observation has a row.
 	due         protocol.Instant // When to publish the observation, or, once filed, to forget the payment.
 	urgent      bool             // It is not to be put off.
-	published   uint64           // The log's height when it last was published.
 
 	submitted bool // The receiver's wallet has been heard from.
 	ledgers   []string
@@ -194,7 +193,7 @@ func (s *seat) accept(c *claim) {
 	} else {
 		p.ledgers = remember(slices.Clip(p.ledgers), c.ledgers...)
 	}
-	if s.me == collector && p.stage == waiting && s.patience(&c.Observation) > 0 {
+	if s.me == collector && p.stage == waiting && c.Deadline.Sub(s.now) >= sealWait {
 		s.collected = append(s.collected, c)
 	}
 	s.observe(p, c.Observation, c.at)
@@ -209,7 +208,7 @@ func (s *seat) observe(p *payment, evidence Observation, at protocol.Instant) {
 		p.observation = evidence
 	}
 	p.stage, s.unsaved = held, append(s.unsaved, p)
-	s.publishAfter(p, s.patience(&p.observation))
+	s.publishAfter(p, s.patience(p.id, &p.observation))
 }
 
 // notice acts on observations in the log. Every member takes up a payment that

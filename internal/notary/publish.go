@@ -2,20 +2,45 @@ package notary
 
 import (
 	"math"
+	"slices"
 	"time"
 
+	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
 )
 
 // This file is when a member's observations go into the log.
 
 const (
-	entryGap      = 10 * time.Millisecond // The least time between a member's entries.
-	maxEntry      = 1024                  // The observations in one.
-	republishWait = time.Second
+	entryGap = 10 * time.Millisecond // The least time between a member's entries.
+	maxEntry = 1024                  // The observations in one.
+	// A member has only so many observations on their way into the log, and fewer
+	// if they are lapses. The rest wait here, where prompt payments can pass them
+	// and those that others have decided meanwhile cost nothing.
+	maxInFlight       = 16 * maxEntry
+	maxLapsesInFlight = 3 * maxEntry
+	// An entry counts as lost when the log has gone on for lostAfter without it.
+	lostAfter = 3 * time.Second
+	// spareWait holds back a lapse that f+1 other members should be publishing, and one that the log has skipped.
+	spareWait = 150 * time.Millisecond
 
 	never protocol.Instant = math.MaxInt64
 )
+
+// publishing is the part of a seat that feeds the log.
+type publishing struct {
+	timers         node.Timers[*payment]
+	prompt, lapses []*payment // Due to be published.
+	flights        []flight
+	nextEntry      protocol.Instant
+}
+
+// A flight is an entry of observations that is on its way into the log.
+type flight struct {
+	entry    *Entry
+	payments []*payment
+	lost     protocol.Instant
+}
 
 func (s *seat) fireTimers() {
 	for p := range s.timers.Due(s.clock) {
@@ -23,8 +48,10 @@ func (s *seat) fireTimers() {
 		case p.due > s.clock:
 		case p.stage == filed && s.payments[p.id] == p:
 			delete(s.payments, p.id)
+		case p.stage == saved && p.observation.Finding == Lapsed:
+			p.due, p.urgent, s.lapses = never, true, append(s.lapses, p)
 		case p.stage == saved:
-			p.due, p.urgent, s.outgoing = never, true, append(s.outgoing, p)
+			p.due, p.urgent, s.prompt = never, true, append(s.prompt, p)
 		}
 	}
 }
@@ -53,31 +80,49 @@ func (s *seat) expedite(p *payment) {
 	}
 }
 
-// publish sends the log whatever is due.
+// publish sends the log what is due, as far as there is room.
 func (s *seat) publish(chores bool) {
-	e := &Entry{}
-	if chores {
-		e.Renew = s.wish()
+	if chores && s.wish() != 0 {
+		s.enter(&Entry{Renew: s.wish()})
 	}
-	if e.Renew == 0 && (len(s.outgoing) == 0 || !s.due(s.nextEntry)) {
+	s.land(func(f flight) bool { return f.lost <= s.clock && f.entry.Seen < s.count.Height })
+	if len(s.prompt)+len(s.lapses) == 0 || !s.due(s.nextEntry) {
 		return
 	}
-	for _, p := range s.outgoing {
-		if p.stage != saved {
-			continue
-		}
-		// Until the log moves, the last copy is still in line.
-		if p.published < s.count.Height {
-			p.published, e.Observations = s.count.Height, append(e.Observations, p.observation)
-		}
-		s.publishAfter(p, republishWait)
-		if len(e.Observations) == maxEntry {
-			s.enter(e)
-			e = &Entry{}
+	flying := 0
+	for _, f := range s.flights {
+		flying += len(f.payments)
+	}
+	var chosen []*payment
+	take := func(queue *[]*payment, limit int) {
+		for ; len(*queue) > 0 && flying+len(chosen) < limit; *queue = (*queue)[1:] {
+			if p := (*queue)[0]; p.stage == saved {
+				chosen = append(chosen, p)
+			}
 		}
 	}
-	if e.Renew != 0 || len(e.Observations) > 0 {
+	take(&s.prompt, maxInFlight)
+	take(&s.lapses, len(chosen)+maxLapsesInFlight)
+	for some := range slices.Chunk(chosen, maxEntry) {
+		e := new(Entry)
+		for _, p := range some {
+			e.Observations = append(e.Observations, p.observation)
+		}
 		s.enter(e)
+		s.flights = append(s.flights, flight{e, some, s.clock.Add(lostAfter)})
+		s.nextEntry = s.clock.Add(entryGap)
 	}
-	s.outgoing, s.nextEntry = nil, s.clock.Add(entryGap)
+}
+
+// land ends some flights. Whatever the log has not counted from them goes again.
+func (s *seat) land(over func(flight) bool) {
+	s.flights = slices.DeleteFunc(s.flights, func(f flight) bool {
+		if !over(f) {
+			return false
+		}
+		for _, p := range f.payments {
+			s.publishAfter(p, spareWait)
+		}
+		return true
+	})
 }

@@ -36,8 +36,12 @@ func (s *seat) observing() bool {
 	return s.joined() && flushed >= 2*s.committee.F()
 }
 
-func (s *seat) askToJoin() {
-	s.enter(&Entry{Nonce: s.nonce, Renew: s.wish()})
+// askToJoin asks again whenever catching up shows that it guessed its life wrong.
+func (s *seat) askToJoin(chores bool) {
+	if next := s.count.Members[s.me].Life + 1; chores || next != s.asked {
+		s.asked = next
+		s.enter(&Entry{Nonce: s.nonce, Renew: s.wish()})
+	}
 }
 
 // flushObservations finishes one epoch's flush before it starts on the latest,

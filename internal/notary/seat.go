@@ -25,18 +25,16 @@ type seat struct {
 	checkpoints []Checkpoint
 	restore     *restore
 	flush       flush
-	greeted     bool // The member has asked to join.
-	serving     bool // It has been seen to catch up.
+	asked       uint64 // The life that the member last asked to begin.
+	serving     bool   // It has been seen to catch up.
 
 	payments  map[protocol.PaymentID]*payment
 	claims    []*claim              // From this round, yet to be checked.
 	unsaved   []*payment            // Observed, but not yet written.
-	outgoing  []*payment            // Due to go into the log.
 	deadlines node.Timers[*payment] // On the wall clock.
-	timers    node.Timers[*payment]
-	nextEntry protocol.Instant
 
 	unanimity
+	publishing
 	deliveries
 }
 
@@ -144,9 +142,8 @@ func (s *seat) ready(chores bool) {
 		s.signCharter(chores)
 		s.publish(chores)
 		s.logSeals()
-	} else if chores || !s.greeted {
-		s.greeted = true
-		s.askToJoin()
+	} else {
+		s.askToJoin(chores)
 	}
 	s.deliver(chores)
 	s.chaseRestore()
@@ -164,6 +161,7 @@ func (s *seat) apply(entries [][]byte) {
 	for _, t := range result.open {
 		s.notice(t)
 	}
+	s.land(func(f flight) bool { return slices.Contains(result.entries, f.entry.Signature) })
 	if s.count.Height%checkpointEvery == 0 {
 		s.saveCheckpoint()
 	}

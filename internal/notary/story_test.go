@@ -37,7 +37,7 @@ func TestMain(m *testing.M) {
 //	stick N… | unstick N…     their syncs hang, or finish
 //	skew N… BY                their clocks step
 //	drop KIND N… | heal       such messages from them are lost, or none are
-//	spoil N…                  the snapshots that they send are false
+//	spoil pages|checkpoints N…  those that they send are false, until a heal
 //	stall | resume            the log stops, or goes on
 //	censor N… | reveal        proposers hold back their entries until a heal, or include those held
 //	blocks COUNT | run WAIT   time passes
@@ -74,7 +74,6 @@ type story struct {
 	verdicts map[protocol.PaymentID]bool
 	copies   map[int]*store.Memory
 	dropped  map[string]bool
-	spoilers []string
 
 	began    protocol.Instant
 	reported map[protocol.PaymentID]bool
@@ -95,9 +94,10 @@ func (s *story) meddle(from, _ string, m wire.Value) wire.Value {
 	if s.dropped[reflect.TypeOf(m).Elem().Name()+from] {
 		return nil
 	}
-	if piece, ok := m.(*notary.Piece); ok && slices.Contains(s.spoilers, from) && len(piece.Data) > 0 {
+	piece, ok := m.(*notary.Piece)
+	if ok && len(piece.Data) > 0 && s.dropped[map[bool]string{true: "pages", false: "checkpoints"}[piece.Page != 0]+from] {
 		row := slices.Clone(piece.Data[0])
-		row[len(row)-1]++
+		row[len(row)-2]++
 		return &notary.Piece{Fetch: piece.Fetch, Data: append([][]byte{row}, piece.Data[1:]...)}
 	}
 	return m
@@ -186,10 +186,8 @@ func (s *story) doTo(i int, verb, first, last string, wait time.Duration) {
 		it.stuck = verb == "stick"
 	case "skew":
 		it.skew, it.wake = wait, 0
-	case "drop":
+	case "drop", "spoil":
 		s.dropped[first+name] = true
-	case "spoil":
-		s.spoilers = append(s.spoilers, name)
 	default:
 		s.t.Fatalf("no such verb: %s", verb)
 	}

@@ -65,9 +65,13 @@ type unanimity struct {
 	nextLog   protocol.Instant
 }
 
-// patience is how long a new observation waits for a batch.
-func (s *seat) patience(o *Observation) time.Duration {
-	if s.alone || o.Finding == Lapsed || o.Deadline.Sub(s.now) < sealWait {
+// patience is how long a new observation is kept from the log. Lapses never
+// come in a batch; f+1 decide one, so for each the other members wait a little.
+func (s *seat) patience(id protocol.PaymentID, o *Observation) time.Duration {
+	switch {
+	case o.Finding == Lapsed && (s.me+int(id[0]))%len(s.names) > s.committee.F():
+		return spareWait
+	case o.Finding == Lapsed || s.alone || o.Deadline.Sub(s.now) < sealWait:
 		return 0
 	}
 	return batchWait

@@ -9,6 +9,7 @@ import (
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/p2p"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
 	"example.com/relay/internal/wire"
@@ -225,17 +226,16 @@ func (l *Log) repeat() {
 	slices.Sort(rounds)
 	for _, round := range slices.Compact(rounds) {
 		for _, votes := range []*types.VoteSet{s.Votes.Prevotes(round), s.Votes.Precommits(round)} {
-			if votes == nil {
-				continue
-			}
 			// The claim lets a receiver count a vote whose author told it something else.
 			if block, ok := votes.TwoThirdsMajority(); ok {
 				claim := consensus.VoteSetMaj23Message{Height: s.Height, Round: round, BlockID: block}
-				claim.Type = votes.List()[0].Type
+				claim.Type = cmtproto.SignedMsgType(votes.Type())
 				items = append(items, encode(&claim))
 			}
-			for _, vote := range votes.List() {
-				items = append(items, encode(&consensus.VoteMessage{Vote: &vote}))
+			for i := range int32(votes.Size()) { // Unlike List, GetByIndex takes the set's lock.
+				if vote := votes.GetByIndex(i); vote != nil {
+					items = append(items, encode(&consensus.VoteMessage{Vote: vote}))
+				}
 			}
 		}
 	}
