@@ -13,6 +13,7 @@ package client
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -167,6 +168,9 @@ func (c *Client) Events(ctx context.Context, after uint64) (*Stream, error) {
 	}
 	lines := bufio.NewScanner(response.Body)
 	lines.Buffer(make([]byte, 32<<10), 1<<20)
+	lines.Split(func(data []byte, _ bool) (int, []byte, error) {
+		return bufio.ScanLines(data, false) // A line that was cut off is no event.
+	})
 	return &Stream{response.Body, lines}, nil
 }
 
@@ -178,15 +182,21 @@ type Stream struct {
 
 // Next waits for an event.
 func (s *Stream) Next() (e Event, err error) {
-	for s.lines.Scan() {
-		if data, ok := bytes.CutPrefix(s.lines.Bytes(), []byte("data: ")); ok {
-			return e, json.Unmarshal(data, &e)
-		}
-	}
-	if err = s.lines.Err(); err == nil {
-		err = io.ErrUnexpectedEOF
+	data, err := s.NextJSON()
+	if err == nil {
+		err = json.Unmarshal(data, &e)
 	}
 	return e, err
+}
+
+// NextJSON waits for an event, and returns it as it was sent. The next call overwrites it.
+func (s *Stream) NextJSON() ([]byte, error) {
+	for s.lines.Scan() {
+		if data, ok := bytes.CutPrefix(s.lines.Bytes(), []byte("data: ")); ok {
+			return data, nil
+		}
+	}
+	return nil, cmp.Or(s.lines.Err(), io.ErrUnexpectedEOF)
 }
 
 func accountPath(account string) string { return "/accounts/" + url.PathEscape(account) }

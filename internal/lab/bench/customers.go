@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -263,86 +262,9 @@ func (c *customers) end(row int, count *atomic.Int64) {
 	}
 }
 
-// listen follows the wallet's events until ctx ends. It calls listening each time the stream opens.
-func (c *customers) listen(ctx context.Context, listening func()) {
-	for cursor := uint64(0); ctx.Err() == nil; sleep(ctx, retryPause) {
-		stream, err := c.wallet.Events(ctx, cursor)
-		if err == nil {
-			c.resubmit()
-			listening()
-			for event := (client.Event{}); err == nil; {
-				if event, err = stream.Next(); err == nil {
-					cursor = max(cursor, event.Cursor)
-					c.hear(event)
-				}
-			}
-			stream.Close()
-		}
-		if ctx.Err() == nil {
-			c.broken(err)
-		}
-	}
-}
-
-// resubmit sends again each order with no outcome: the wallet may have forgotten it.
-func (c *customers) resubmit() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, it := range c.orders {
-		c.send(it, 0)
-	}
-}
-
-func (c *customers) hear(event client.Event) {
-	p, name := &event.Payment, event.Payment.Key
-	if p.Incoming || name == "" {
-		name = p.Memo
-	}
-	row, err := strconv.Atoi(name)
-	if err != nil || row < 0 || row >= len(c.Rows) {
-		row = history.NoRow
-	}
-	at := c.record(history.Exchange{Kind: history.Event, Row: row, Event: &event})
-
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	switch {
-	case row == history.NoRow:
-	case p.State == client.Offered:
-		c.answer(row, p.ID, at)
-	case !p.State.Final():
-	case p.Incoming:
-		delete(c.offers, p.ID)
-	case p.State == client.Paid:
-		c.end(row, &c.paid)
-	default:
-		c.end(row, &c.failed)
-	}
-}
-
-// answer does the receiver's action. An offer that is shown again is answered
-// again, but waited for only once. The caller holds mu.
-func (c *customers) answer(i int, offer string, seen protocol.Instant) {
-	row := &c.Rows[i]
-	if row.Action == workload.Never {
-		return
-	}
-	if it := c.offers[offer]; it != nil {
-		c.send(it, 0)
-		return
-	}
-	it := &item{Exchange: history.Exchange{Kind: history.Decline, Row: i, Offer: offer}}
-	if row.Action.Signs() {
-		it.Kind = history.Accept
-	}
-	c.offers[offer] = it
-	c.send(it, row.Due(protocol.Instant(c.zero.Load()), seen).Sub(now()))
-}
-
-func (c *customers) record(x history.Exchange) protocol.Instant {
+func (c *customers) record(x history.Exchange) {
 	x.At = now()
 	c.log.Add(&x)
-	return x.At
 }
 
 func (c *customers) broken(err error) {

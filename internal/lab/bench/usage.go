@@ -15,9 +15,12 @@ import (
 	"example.com/relay/internal/local"
 )
 
-// sweep is how often memory is sampled. The kernel walks a process's page
-// tables to find its PSS, so sampling is not free.
-const sweep = 4 * time.Second
+// The kernel walks a process's page tables to find its PSS: a third of a second
+// for 6 GB. A sweep of all the nodes is therefore slow, and slower still if they are large.
+const (
+	minSweep   = 2 * time.Second
+	sweepPerGB = 2 * time.Second
+)
 
 // A meter asks the operating system what a network's processes use. Without
 // Linux's /proc it sees no memory, and the CPU time only of those that have ended.
@@ -54,7 +57,7 @@ func (m *meter) watchMemory(ctx context.Context) {
 	m.peakByRole = map[config.Role]int64{}
 	for last := false; !last; {
 		last = ctx.Err() != nil
-		total, byRole := int64(0), map[config.Role]int64{}
+		total, byRole, sweep := int64(0), map[config.Role]int64{}, max(minSweep, time.Duration(m.peak>>30)*sweepPerGB)
 		for _, n := range m.nodes {
 			sleep(ctx, sweep/time.Duration(len(m.nodes)))
 			pss := pssOf(m.network.PID(n.Name))

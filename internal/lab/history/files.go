@@ -81,6 +81,17 @@ func (w *Writer[T]) Add(line *T) {
 	w.err = cmp.Or(w.err, w.encoder.Encode(line))
 }
 
+// Splice appends a line that is a JSON object already, but for one field's value.
+// Encoding that value again would cost a pass over it.
+func (w *Writer[T]) Splice(opening, value []byte) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	// The buffer keeps any error for Close.
+	_, _ = w.buffer.Write(opening)
+	_, _ = w.buffer.Write(value)
+	_, _ = w.buffer.WriteString("}\n")
+}
+
 // Close ends the file, and reports whether all of it was written.
 func (w *Writer[T]) Close() error {
 	w.mu.Lock()
