@@ -29,10 +29,18 @@ const (
 func DieWithParent() {
 	if os.Getenv(lifeline) != "" {
 		go func() {
-			_, _ = io.Copy(io.Discard, os.Stdin)
+			_, _ = io.Copy(io.Discard, Inherit(syscall.Stdin, "lifeline"))
 			os.Exit(1)
 		}()
 	}
+}
+
+// Inherit opens a pipe from the parent such that waiting on it parks a goroutine
+// and not a thread. In Go 1.26, a thread that enters a read just as the collector
+// stops the world can freeze the process until the read returns, or for a minute.
+func Inherit(fd int, name string) *os.File {
+	_ = syscall.SetNonblock(fd, true) // If fd is not open, using the file will say so.
+	return os.NewFile(uintptr(fd), name)
 }
 
 // A process is one run of a node.

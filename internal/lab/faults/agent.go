@@ -21,6 +21,7 @@ import (
 	"example.com/relay/internal/lab/faults/frail"
 	"example.com/relay/internal/lab/faults/tap"
 	"example.com/relay/internal/lab/history"
+	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
 )
@@ -33,7 +34,7 @@ func Command(runners map[config.Role]cli.Runner) *cobra.Command {
 	return &cobra.Command{
 		Use: "lab CONFIG", Short: "Run a node in a world with faults, for relay bench alone", Hidden: true, Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			in, out := os.NewFile(ordersFD, "orders"), os.NewFile(reportsFD, "reports")
+			in, out := local.Inherit(ordersFD, "orders"), local.Inherit(reportsFD, "reports")
 			if info, err := in.Stat(); err != nil || info.Mode()&os.ModeNamedPipe == 0 {
 				return errors.New("only relay bench can start this command")
 			}
