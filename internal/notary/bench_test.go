@@ -2,8 +2,6 @@ package notary_test
 
 import (
 	"fmt"
-	"io"
-	"log"
 	"slices"
 	"syscall"
 	"testing"
@@ -17,7 +15,6 @@ import (
 // BenchmarkCommittee offers a committee of seven a steady load for five seconds,
 // on real disks. The CPU is that of the whole process, the one client included.
 func BenchmarkCommittee(b *testing.B) {
-	log.SetOutput(io.Discard)
 	for _, load := range []struct{ rate, dead, lapsing int }{
 		{rate: 1}, {rate: 20}, {rate: 556}, {rate: 5556},
 		{rate: 556, dead: 1}, {rate: 556, dead: 2}, {rate: 5556, dead: 2}, {rate: 556, lapsing: 20_000},
@@ -102,4 +99,15 @@ func cpuTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It cannot fail for this process.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkIdle is what seven members cost together with nothing to do.
+func BenchmarkIdle(b *testing.B) {
+	c := newCluster(b, 7)
+	c.start(c.everyone()...)
+	c.found()
+	time.Sleep(time.Second)
+	cpu := cpuTime()
+	time.Sleep(5 * time.Second)
+	b.ReportMetric((cpuTime()-cpu).Seconds()/5, "cores")
 }

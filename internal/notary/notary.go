@@ -184,34 +184,6 @@ func (n *Core) down(name string) {
 	}
 }
 
-// A quota is a token bucket. One token buys one payment's worth of work.
-type quota struct {
-	spent int64
-	at    protocol.Instant
-}
-
-const (
-	quotaRate  = 10_000 // Tokens a second: more than any one wallet or ledger needs.
-	quotaBurst = 50_000 // Room for a ledger that finds a backlog of deadlines.
-)
-
-// allow charges a caller. Beyond its quota it is ignored, and will ask again.
-func (n *Core) allow(caller string, tokens int) bool {
-	q := n.quotas[caller]
-	if q == nil {
-		q = new(quota)
-		n.quotas[caller] = q
-	}
-	if earned := int64(n.clock.Sub(q.at) / (time.Second / quotaRate)); earned > 0 {
-		q.spent, q.at = max(q.spent-earned, 0), n.clock
-	}
-	if q.spent+int64(tokens) > quotaBurst {
-		return false
-	}
-	q.spent += int64(tokens)
-	return true
-}
-
 // mustDecode is for what this notary stored itself, under the store's checksums.
 func mustDecode(row []byte, v wire.Value) {
 	if err := wire.Decode(row, v); err != nil {

@@ -42,7 +42,8 @@ type payment struct {
 	due         protocol.Instant // When to publish the observation, or, once filed, to forget the payment.
 	urgent      bool             // It is not to be put off.
 
-	submitted bool // The receiver's wallet has been heard from.
+	quota     *quota // Of the caller that started it.
+	submitted bool   // The receiver's wallet has been heard from.
 	ledgers   []string
 	askers    []string
 	page      *page // Where the verdict is, once there is one.
@@ -78,14 +79,30 @@ func (s *seat) row(p *payment, value []byte) store.Change {
 	return store.Change{Key: s.archive.key(store.Observations, p.id, p.observation.Deadline), Value: value}
 }
 
-// track returns a new payment, or nil if there is no room. The caller has seen that it has no verdict.
-func (s *seat) track(id protocol.PaymentID, terms Observation) *payment {
-	if len(s.payments) >= maxPayments {
-		return nil
-	}
+// track returns a new payment, or nil if there is no room. One that comes from
+// the log has no caller, and always has room, since the count bounds those.
+func (s *seat) track(caller string, id protocol.PaymentID, terms Observation) *payment {
 	p := &payment{id: id, observation: terms.lapsed(), due: never}
+	if caller != "" {
+		if p.quota = s.quota(caller); p.quota.undecided >= maxUndecided || len(s.payments) >= maxPayments {
+			return nil
+		}
+		p.quota.undecided++
+	}
 	s.payments[id] = p
 	return p
+}
+
+// file notes that the log has a payment's verdict, and returns the change that drops its observation.
+func (s *seat) file(p *payment) (changes []store.Change) {
+	if p.quota != nil {
+		p.quota.undecided--
+	}
+	if p.stored {
+		changes = append(changes, s.row(p, nil))
+	}
+	p.stage, p.quota, p.stored = filed, nil, false
+	return changes
 }
 
 func (s *seat) submit(from string, m *protocol.Submit) {
@@ -107,7 +124,7 @@ func (s *seat) ask(from string, terms *protocol.Terms) {
 			s.order(pg, order{to: from, line: line})
 			return
 		} else if line == unknown && terms.Deadline.Sub(s.now) <= askEarly {
-			p = s.await(id, Observe(terms, Lapsed, protocol.Signature{}))
+			p = s.await(from, id, Observe(terms, Lapsed, protocol.Signature{}))
 		}
 	}
 	switch {
@@ -119,10 +136,10 @@ func (s *seat) ask(from string, terms *protocol.Terms) {
 	}
 }
 
-// await tracks a payment that will lapse unless its receiver is heard from.
-func (s *seat) await(id protocol.PaymentID, terms Observation) *payment {
-	p := s.track(id, terms)
-	if p != nil {
+// await tracks a payment. If its receiver has not been heard from, it lapses at its deadline.
+func (s *seat) await(caller string, id protocol.PaymentID, terms Observation) *payment {
+	p := s.track(caller, id, terms)
+	if p != nil && terms.Finding == Lapsed {
 		s.deadlines.Add(max(terms.Deadline, 0)+1, p)
 	}
 	return p
@@ -179,7 +196,7 @@ func (s *seat) accept(c *claim) {
 			}
 			return
 		}
-		if p = s.track(c.id, c.Observation); p == nil {
+		if p = s.track(c.from, c.id, c.Observation); p == nil {
 			return
 		}
 	}
@@ -215,10 +232,13 @@ func (s *seat) observe(p *payment, evidence Observation, at protocol.Instant) {
 // any has observed, or its tally could stay open for good.
 func (s *seat) notice(t *tally) {
 	p := s.payments[t.id]
-	if p == nil && s.archive.find(t.id, t.Evidence.Deadline) == 0 {
-		p = s.await(t.id, t.Evidence)
+	// A lapse long before its deadline is a lie, and is left to weigh on its author.
+	me := uint64(1) << s.me
+	premature := t.Evidence.Finding == Lapsed && t.No&me == 0 && t.Evidence.Deadline.Sub(s.now) > askEarly
+	if p == nil && !premature && s.archive.find(t.id, t.Evidence.Deadline) == 0 {
+		p = s.await("", t.id, t.Evidence)
 	}
-	switch me := uint64(1) << s.me; {
+	switch {
 	case p == nil:
 	case t.Yes&me != 0:
 		// The log's word is final, even if this is from a life that the disk has forgotten.
@@ -275,14 +295,9 @@ func (s *seat) decided(pg *page) {
 	for i, l := range pg.Lines {
 		p := s.payments[l.Verdict.Payment]
 		if p == nil {
-			if p = s.track(l.Verdict.Payment, Observation{Deadline: l.Deadline}); p == nil {
-				continue
-			}
+			p = s.track("", l.Verdict.Payment, Observation{Deadline: l.Deadline})
 		}
-		if p.stored {
-			rows = append(rows, s.row(p, nil))
-		}
-		p.stage, p.stored, p.due = filed, false, s.clock.Add(linger)
+		rows, p.due = append(rows, s.file(p)...), s.clock.Add(linger)
 		s.timers.Add(p.due, p)
 		s.settle(p, pg, i)
 	}

@@ -85,7 +85,9 @@ func (s *seat) step(from string, input any) {
 	case *Packet:
 		s.log.Receive(member, m.Data)
 	case *Entry:
-		s.log.Offer(member, wire.Encode(m))
+		if s.allow(from, 1+len(m.Observations)/2+len(m.Sealed)*4) { // If not, it waits for its author's turn.
+			s.log.Offer(member, wire.Encode(m))
+		}
 	case *Endorsement:
 		s.endorsement(member, m)
 	case *Batch:

@@ -197,7 +197,7 @@ func (s *seat) finishRestore() {
 	var rows []store.Change
 	for _, p := range s.sortedPayments() {
 		if p.stage == filed || s.archive.find(p.id, p.observation.Deadline) != 0 {
-			rows, p.stage = append(rows, s.row(p, nil)), filed
+			rows = append(rows, s.file(p)...)
 			delete(s.payments, p.id)
 		}
 	}

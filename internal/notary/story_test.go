@@ -97,6 +97,7 @@ func (s *story) meddle(from, _ string, m wire.Value) wire.Value {
 	piece, ok := m.(*notary.Piece)
 	if ok && len(piece.Data) > 0 && s.dropped[map[bool]string{true: "pages", false: "checkpoints"}[piece.Page != 0]+from] {
 		row := slices.Clone(piece.Data[0])
+		row[20]++ // In a digest.
 		row[len(row)-2]++
 		return &notary.Piece{Fetch: piece.Fetch, Data: append([][]byte{row}, piece.Data[1:]...)}
 	}

@@ -40,10 +40,10 @@ type payload struct{ entries [][]byte }
 
 func (p *payload) Code(c *wire.Coder) { c.Fields(&p.entries) }
 
-// entriesOf reads a block's transactions. What does not parse holds no entries.
+// entriesOf reads a block's transactions. One that breaks the rules holds no entries.
 func entriesOf(txs [][]byte) [][]byte {
 	var p payload
-	if len(txs) != 1 || wire.Decode(txs[0], &p) != nil {
+	if len(txs) != 1 || wire.Decode(txs[0], &p) != nil || len(p.entries) > maxEntries {
 		return nil
 	}
 	return p.entries

@@ -12,6 +12,8 @@ const (
 	// maxBlock bounds the entries in a block, and maxPooled those of one member that wait for one.
 	maxBlock  = 1 << 20
 	maxPooled = 8 << 20
+	// maxEntries bounds the number in a block, since each has a signature to check.
+	maxEntries = 512
 	// overhead is added to every size that is counted against a bound, so that tiny things count too.
 	overhead = 128
 	// remembered is how many committed entries are still recognised if they arrive late.
@@ -66,7 +68,7 @@ func (p *pool) pack(first int) (entries [][]byte) {
 		more = false
 		for i := range p.queues {
 			queue := p.queues[(first+i)%len(p.queues)]
-			if depth < len(queue) && len(queue[depth].entry)+overhead <= room {
+			if depth < len(queue) && len(queue[depth].entry)+overhead <= room && len(entries) < maxEntries {
 				entries, more = append(entries, queue[depth].entry), true
 				room -= len(queue[depth].entry) + overhead
 			}
