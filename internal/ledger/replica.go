@@ -29,12 +29,13 @@ type Replica struct {
 	directory *config.Directory
 	chunk     int
 
-	out     node.Outbox
-	book    *book.Book
-	group   *replication.Group
-	greeted map[string]bool
-	leader  *leader // Nil unless this replica leads.
-	stopped bool
+	out       node.Outbox
+	book      *book.Book
+	group     *replication.Group
+	greeted   map[string]bool
+	announced uint64  // The term in which the greeted were last told.
+	leader    *leader // Nil unless this replica leads.
+	stopped   bool
 }
 
 // Open reads a replica's disk, and returns it ready for its first round.
@@ -154,9 +155,11 @@ func (r *Replica) Ready(now protocol.Instant) node.Effects {
 
 func (r *Replica) checkLeading() {
 	leading := r.group.Leading()
-	if r.leader == nil && !leading || r.leader != nil && leading && r.leader.term == r.group.Term() {
+	// A follower announces each new term too: its callers' links to the winner may be dead.
+	if leading == (r.leader != nil) && r.announced == r.group.Term() {
 		return
 	}
+	r.announced = r.group.Term()
 	// All that a leader has in hand ends with its term. Its callers will ask again.
 	r.leader, r.book.OnChange, r.book.OnCharter = nil, nil, nil
 	if leading {

@@ -109,10 +109,14 @@ func (c *Client) Step(now protocol.Instant, from string, input any) {
 	c.now = now
 	switch m := input.(type) {
 	case node.Down:
+		if from == c.leader {
+			c.sound(from)
+		}
 		c.lose(from)
 		c.out.Send(from, &protocol.Hello{})
 	case *protocol.Leading:
 		if m.Term == 0 {
+			c.sound(from)
 			c.lose(from)
 		} else if m.Term >= c.term {
 			c.follow(from, m.Term)
@@ -160,6 +164,17 @@ func (c *Client) reply(now protocol.Instant, m *protocol.Reply) {
 		}
 		if r.done != nil {
 			r.done(m)
+		}
+	}
+}
+
+// sound writes to the other replicas at any sign of an election. One that lost
+// power and came back may win it, and a link on which we only listen would look
+// alive for longer than a failover may take. Written to, it ends at once.
+func (c *Client) sound(except string) {
+	for _, replica := range c.Ledger.Replicas {
+		if replica != except {
+			c.out.Send(replica, &protocol.Request{Body: &protocol.GetStatus{}})
 		}
 	}
 }
