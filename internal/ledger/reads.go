@@ -108,7 +108,7 @@ func sight(e *protocol.Escrow, payment protocol.PaymentID, now protocol.Instant)
 		Now: now, Found: true, State: e.State, Payee: e.Payee, Amount: e.Amount, Expiry: e.Expiry,
 		PreparedAt: e.PreparedAt, SettledAt: e.SettledAt,
 	}
-	if e.State == protocol.Prepared {
+	if e.State != protocol.Executed {
 		s.Route = e.Route.Digest()
 	}
 	return s

@@ -141,7 +141,7 @@ type Prepare struct {
 	Amount Amount
 	Terms  Terms
 	Expiry Instant // Universal mode only.
-	Route  Route   // Forgotten once settled, unless this is the last hop.
+	Route  Route   // Forgotten once executed, unless this is the last hop.
 	Note   []byte  // The payer's own, kept for good.
 }
 
@@ -214,7 +214,7 @@ type Sighting struct {
 	Payee      string
 	Amount     Amount
 	Expiry     Instant
-	Route      Hash // Its digest, while the escrow is held.
+	Route      Hash // Its digest, unless the escrow executed.
 	PreparedAt Instant
 	SettledAt  Instant
 }

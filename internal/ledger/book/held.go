@@ -99,7 +99,8 @@ func (b *Book) settle(h *held, state protocol.State, signature *protocol.Signatu
 	b.cursor++
 	r := &store.Record{Escrow: h.Escrow}
 	r.State, r.Cursor, r.SettledAt, r.Signature = state, b.cursor, b.now, signature
-	if len(r.Route.Letters) != 1 {
+	// A refunded escrow's route shows whether its payee was given a letter that it could read.
+	if state == protocol.Executed && len(r.Route.Letters) != 1 {
 		r.Route = protocol.Route{}
 	}
 	if p != nil && p.sealAt == r.Cursor {
