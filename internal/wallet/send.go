@@ -234,9 +234,17 @@ func (w *Wallet) inSlot(r *protocol.Reply) bool {
 		return false
 	}
 	n := w.noteOf(e)
-	if n != nil && e.State == protocol.Executed && e.Terms.Mode == protocol.Atomic && e.Proof == nil {
-		w.home.Do(w.now, &protocol.Find{Payer: e.Payer, Key: e.Key}, func(r *protocol.Reply) { w.inSlot(r) })
-	} else if n != nil {
+	switch {
+	case n == nil:
+	case e.State == protocol.Refunded, e.State == protocol.Executed && e.Terms.Mode == protocol.Atomic && e.Proof == nil:
+		// A later slot may have ended the payment, and a receipt needs its proof.
+		w.home.Do(w.now, &protocol.Find{Payer: e.Payer, Key: e.Key}, func(r *protocol.Reply) {
+			if latest, ok := r.Body.(*protocol.Escrow); ok && w.noteOf(latest) != nil {
+				e = latest
+			}
+			w.sent(e, w.noteOf(e))
+		})
+	default:
 		w.sent(e, n)
 	}
 	return n != nil
