@@ -20,11 +20,12 @@ const (
 
 // A pursuit is what we have learned since an attempt's first hop was prepared.
 type pursuit struct {
-	looks    int
-	quitters []string // Connectors that have said they will not forward.
-	culprit  string
+	looks     int
+	quitters  []string // Connectors that have said they will not forward.
+	culprit   string
+	delivered bool // Some hop has executed, so the receiver has been paid.
 	// outcome is the receiver's word that it will never sign: Withdrawn at our
-	// request, or Declined by its own wish.
+	// request, or Declined by its own wish. It is UnknownAccount if there is no such receiver.
 	outcome protocol.Refusal
 }
 
@@ -97,15 +98,37 @@ func (w *Wallet) investigate(p *payment) {
 	}
 	slot := p.slot
 	w.sight(p.Hops, p.escrows(), p.id, func(sightings []*protocol.Sighting) {
+		if p.slot != slot {
+			return
+		}
+		p.delivered = p.delivered || slices.ContainsFunc(sightings, executed)
+		if i := w.blame(p, sightings); i > 0 && p.culprit == "" {
+			w.accuse(p, i)
+		}
+	})
+}
+
+func executed(s *protocol.Sighting) bool { return s != nil && s.State == protocol.Executed }
+
+// accuse lays a hop that went wrong at the door of its payer, unless the ledger
+// has no such payee. That would be a way for a payee to frame whoever pays it.
+func (w *Wallet) accuse(p *payment, i int) {
+	slot, hop := p.slot, p.Hops[i]
+	w.ledgers.Of(hop.Ledger).Do(w.now, &protocol.GetBalance{Account: hop.Payee}, func(r *protocol.Reply) {
 		if p.slot != slot || p.culprit != "" {
 			return
 		}
-		culprit := w.market.peers[w.blame(p, sightings)]
+		culprit := w.market.peers[p.Hops[i-1].Payee]
+		if r.Refusal == protocol.UnknownAccount && i == len(p.Hops)-1 {
+			culprit, p.outcome = w.walletOf(hop.Ledger), protocol.UnknownAccount
+		} else if r.Refusal == protocol.UnknownAccount {
+			culprit = w.market.peers[hop.Payee]
+		}
 		if culprit == nil {
 			return
 		}
 		if w.now >= culprit.shunned {
-			slog.Warn("routing round a connector that did not do its part", "connector", culprit.Name, "payment", p.id)
+			slog.Warn("a party did not do its part, and will be avoided", "party", culprit.Name, "payment", p.id)
 		}
 		culprit.shun(w.now)
 		p.culprit, p.refused = culprit.Name, append(p.refused, culprit)
@@ -113,9 +136,9 @@ func (w *Wallet) investigate(p *payment) {
 	})
 }
 
-// blame names the first connector that was given what it agreed to, and did
-// not do the same for the next party. It names nobody while in doubt.
-func (w *Wallet) blame(p *payment, sightings []*protocol.Sighting) string {
+// blame finds the first hop whose payer was given what it agreed to, and did not
+// do the same for the next party. It returns zero while in doubt.
+func (w *Wallet) blame(p *payment, sightings []*protocol.Sighting) int {
 	route := w.route(p)
 	for i := 1; i < len(p.Hops) && sightings[i-1] != nil && sightings[i-1].Found && sightings[i] != nil; i++ {
 		in, out, want, connector := sightings[i-1], sightings[i], p.Hops[i], p.Hops[i-1].Payee
@@ -130,18 +153,18 @@ func (w *Wallet) blame(p *payment, sightings []*protocol.Sighting) string {
 			handedBack := in.State == protocol.Refunded && in.SettledAt < in.Expiry
 			inTime := in.PreparedAt.Add(allowed) < p.Deadline
 			if inTime && (handedBack || slices.Contains(p.quitters, connector) || end.Sub(in.PreparedAt) > allowed) {
-				return connector
+				return i
 			}
-			return ""
+			return 0
 		}
 		garbled := out.Route != protocol.Hash{} && out.Route != route.Digest()
 		unclaimed := p.Mode == protocol.Universal && out.State == protocol.Executed &&
-			in.State != protocol.Executed && in.Now.Sub(out.SettledAt) > allowed
+			(in.State == protocol.Refunded || in.State == protocol.Prepared && in.Now.Sub(out.SettledAt) > allowed)
 		if out.Payee != want.Payee || out.Amount != want.Amount || out.Expiry != want.Expiry || garbled || unclaimed {
-			return connector
+			return i
 		}
 	}
-	return ""
+	return 0
 }
 
 // callOff asks the receiver to decline, which brings the money back early.
@@ -153,13 +176,15 @@ func (w *Wallet) callOff(p *payment) {
 
 // reconsider decides what follows a refund. The refund means that this attempt
 // can no longer charge the sender. Another also needs the receiver's word that
-// it was not paid by this one, at some connector's expense.
+// it will not sign for this one, and no sign that it was paid at a connector's expense.
 func (w *Wallet) reconsider(p *payment) {
 	end := func(p *payment) {
 		why := failure{Refusal: protocol.Withdrawn}
 		switch {
 		case p.outcome == protocol.Declined:
 			why = failure{protocol.Declined, p.Order.Receiver.String()}
+		case p.outcome == protocol.UnknownAccount:
+			why = failure{protocol.UnknownAccount, p.culprit}
 		case p.culprit != "":
 			why = failure{protocol.Stalled, p.culprit}
 		case w.now >= p.Deadline:
@@ -169,7 +194,8 @@ func (w *Wallet) reconsider(p *payment) {
 		w.close(p, why)
 	}
 	switch {
-	case p.outcome == protocol.Declined || p.Deadline.Sub(w.now) < minRetryTime || p.slot.Attempt+1 >= maxAttempts:
+	case p.outcome == protocol.Declined, p.outcome == protocol.UnknownAccount, p.delivered,
+		p.Deadline.Sub(w.now) < minRetryTime, p.slot.Attempt+1 >= maxAttempts:
 		end(p)
 	case p.outcome == protocol.Withdrawn:
 		p.Failure = failure{protocol.Stalled, p.culprit}
