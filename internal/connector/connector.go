@@ -72,6 +72,12 @@ func New(c *config.Node, now protocol.Instant) (*Connector, error) {
 // Step implements node.Core.
 func (c *Connector) Step(now protocol.Instant, from string, input any) {
 	c.now = now
+	// A lapse matters only to the next input, so it is not worth waking for.
+	for h := range c.lapses.Due(now) {
+		if c.proposals[h.key] == h {
+			c.forget(h.key)
+		}
+	}
 	if c.ledgers.Step(now, from, input) || !c.config.Network.Is(from, config.Wallet) {
 		return
 	}
@@ -92,12 +98,6 @@ func (c *Connector) Step(now protocol.Instant, from string, input any) {
 
 // Ready implements node.Core.
 func (c *Connector) Ready(now protocol.Instant) node.Effects {
-	// A lapse matters only to the next proposal, so it is not worth waking for.
-	for h := range c.lapses.Due(now) {
-		if c.proposals[h.key] == h {
-			c.forget(h.key)
-		}
-	}
 	c.ledgers.Ready(now)
 	return c.out.Take()
 }
