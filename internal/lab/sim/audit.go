@@ -6,6 +6,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/lab/cheats"
 	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
 )
@@ -22,9 +23,9 @@ type audit struct {
 	payments map[protocol.PaymentID]*facts
 
 	committees map[protocol.CommitteeID]*protocol.Committee
-	deeds      map[deed]bool   // The payments that a node chose to cheat on.
-	losses     []deed          // Those that were excused.
-	reported   map[deed]string // The cause that a connector gave for each.
+	deeds      map[deed]cheats.How // The payments that a node chose to cheat on.
+	losses     []deed              // Those that were excused.
+	reported   map[deed]string     // The cause that a connector gave for each.
 
 	// What the run has done to the world, which some promises assume it has not.
 	beyondBounds bool
@@ -71,7 +72,7 @@ type facts struct {
 func newAudit(w *world) *audit {
 	return &audit{
 		world: w, escrows: map[protocol.EscrowID]*entry{}, places: map[place]change{}, payments: map[protocol.PaymentID]*facts{},
-		committees: map[protocol.CommitteeID]*protocol.Committee{}, deeds: map[deed]bool{}, reported: map[deed]string{},
+		committees: map[protocol.CommitteeID]*protocol.Committee{}, deeds: map[deed]cheats.How{}, reported: map[deed]string{},
 	}
 }
 
@@ -187,7 +188,9 @@ func (a *audit) prepared(e *entry) {
 	}
 }
 
-func (e *entry) cheated(a *audit) bool { return e.in != nil && a.deeds[deed{e.Payer, e.in.payment.id}] }
+func (e *entry) cheated(a *audit) bool {
+	return e.in != nil && a.deeds[deed{e.Payer, e.in.payment.id}] != ""
+}
 
 func (a *audit) trusts(m *machine, terms *protocol.Terms) bool {
 	if terms.Mode != protocol.Atomic {
@@ -244,7 +247,8 @@ func (a *audit) decided(f *facts, execute bool) {
 // settled checks an escrow when it is first shown executed or refunded.
 func (a *audit) settled(e *entry) {
 	f, executed := e.payment, e.State == protocol.Executed
-	if executed && f.accepted == 0 {
+	// A connector that made itself the receiver can sign for its own money.
+	if executed && f.accepted == 0 && a.directory.Holder(e.Terms.Receiver).Role == config.Wallet {
 		a.breach("money moves only on the receiver's signature", "%s executed without one", describe(&e.Escrow))
 	}
 	if e.Terms.Mode == protocol.Atomic {
@@ -319,7 +323,7 @@ func (a *audit) told(o *order, answer client.Payment) {
 		a.checkReceipt(o, answer)
 	}
 	if f := answer.Failure; f != nil && f.Code == string(protocol.Stalled) && !a.untimely {
-		guilty := func(e *entry) bool { return e.order == o && a.deeds[deed{f.By, e.payment.id}] }
+		guilty := func(e *entry) bool { return e.order == o && a.deeds[deed{f.By, e.payment.id}] != "" }
 		if !slices.ContainsFunc(a.shown, guilty) {
 			a.breach("only a cheat is blamed", "%s blames %s", o.Key, f.By)
 		}

@@ -72,7 +72,7 @@ func (w *world) place(o *order, request client.Order) {
 	w.walletFor(o.Sender).call(func(p *process, core *wallet.Wallet) {
 		w.say("%s orders %s: %+v", o.Sender, o.Key, request)
 		o.asked, o.refusal = append(o.asked, request), nil
-		over := false
+		over, known := false, o.answer != nil && o.answer.State.Final()
 		end := func() {
 			if !over {
 				over = true
@@ -91,6 +91,9 @@ func (w *world) place(o *order, request client.Order) {
 			}
 			if saved.Amount != request.Amount {
 				w.breach("a key has one order", "%s asked for %d, and was told of %d", o.Key, request.Amount, saved.Amount)
+			}
+			if known && !saved.State.Final() {
+				w.breach("an answer is final", "%s was %s, and is now %s", o.Key, o.answer.State, saved.State)
 			}
 			w.told(o, saved)
 			p.post(wallet.Call(func(core *wallet.Wallet) {

@@ -69,8 +69,8 @@ func ask[T wire.Value](replica *machine, question wire.Value, take func(T) bool)
 	repeat()
 }
 
-// finish waits for everything to end, once every fault has, and checks what is left.
-func (a *audit) finish() {
+// settle waits for every payment to end.
+func (a *audit) settle() {
 	var open string
 	healed := a.now
 	for !a.await(time.Second, func() bool { open = a.unfinished(); return open == "" }) {
@@ -78,6 +78,11 @@ func (a *audit) finish() {
 			a.breach("every payment ends", "%s", open)
 		}
 	}
+}
+
+// finish waits for everything to end, once every fault has, and checks what is left.
+func (a *audit) finish() {
+	a.settle()
 	a.checkReplicas()
 	unreported := func(d deed) bool { return a.reported[d] == "" }
 	if !a.await(recovery, func() bool { return !slices.ContainsFunc(a.losses, unreported) }) {
@@ -85,7 +90,7 @@ func (a *audit) finish() {
 		a.breach("a loss is reported", "%s said nothing of %.8s", loss.node, loss.payment)
 	}
 	for d := range a.reported {
-		if !a.deeds[d] && !slices.Contains(a.losses, d) {
+		if a.deeds[d] == "" && !slices.Contains(a.losses, d) {
 			a.breach("a loss is reported", "%s lost nothing on %.8s", d.node, d.payment)
 		}
 	}

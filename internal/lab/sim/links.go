@@ -109,7 +109,11 @@ func (p *process) peer(m *machine) *peer {
 }
 
 func (p *process) send(e node.Envelope) {
+	e.Message = p.mischief(e.Message)
 	p.audit.overhear(p.machine, e.Message)
+	if p.listener != nil {
+		p.listener(p.machine, e.Message)
+	}
 	if p.named[e.To] == nil {
 		return
 	}
@@ -264,7 +268,9 @@ func (c *conn) drop() {
 // close tells the other end, after a wait. The last of what was written may never arrive.
 func (c *conn) close(wait time.Duration) {
 	if c.closed = true; c.other != nil {
-		c.other.incoming = c.other.incoming[:c.owner.rand.IntN(len(c.other.incoming)+1)]
+		if c.owner.spec.lossy {
+			c.other.incoming = c.other.incoming[:c.owner.rand.IntN(len(c.other.incoming)+1)]
+		}
 		c.transmit(nil, wait)
 	}
 }

@@ -59,7 +59,7 @@ func (p *process) will() cheats.Will {
 		Wants: func() []cheats.How { return p.cheats },
 		Decide: func(d cheats.Deed) {
 			p.say("%s will %s on %.8s", p.Name, d.How, d.Payment)
-			p.audit.deeds[deed{p.Name, d.Payment}] = true
+			p.audit.deeds[deed{p.Name, d.Payment}] = d.How
 			p.counts["cheats, "+string(d.How)]++
 		},
 		Count: func(string) {},

@@ -88,7 +88,7 @@ func (p *plot) drawSpec() *spec {
 		downtime: pick(w, []time.Duration{time.Second, 3 * time.Second}),
 		latency:  pick(w, []time.Duration{ms, 4 * ms, 15 * ms}), busy: pick(w, []time.Duration{0, ms, 4 * ms}),
 		sync: pick(w, []time.Duration{ms, 5 * ms, 25 * ms}), block: pick(w, []time.Duration{10 * ms, 60 * ms}),
-		fickleLog:       p.weather != calm && w.oneIn(2),
+		lossy: true, fickleLog: p.weather != calm && w.oneIn(2),
 		checkpointBytes: pick(w, []int{0, 0, 0, 6000}), chunkBytes: pick(w, []int{0, 1500}),
 	}
 	f := pick(w, []int{1, 1, 1, 1, 1, 1, 1, 2})
@@ -148,7 +148,7 @@ func (p *plot) drawCheats() {
 	}
 	for _, m := range p.all(config.Connector) {
 		if p.cheating && p.oneIn(3) {
-			cheat(m, cheats.OfConnectors)
+			cheat(m, append([]cheats.How{garble, disown}, cheats.OfConnectors...))
 		}
 	}
 	for _, m := range p.suspects {

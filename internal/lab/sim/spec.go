@@ -24,6 +24,7 @@ type spec struct {
 	sync    time.Duration // Any job.
 	block   time.Duration // A turn in a committee's log.
 
+	lossy           bool // A connection that ends may lose the last of what was written.
 	fickleLog       bool // Even honest proposers meddle with blocks.
 	checkpointBytes int
 	chunkBytes      int

@@ -18,6 +18,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
 )
 
 // epoch is when every run begins: the start of 2030.
@@ -41,9 +42,10 @@ type world struct {
 	byKey     map[string]*order
 	audit     *audit
 
-	digest hash.Hash64 // Of every message, with its time.
-	trace  io.Writer   // Nil unless someone is reading.
-	counts map[string]int
+	digest   hash.Hash64 // Of every message, with its time.
+	trace    io.Writer   // Nil unless someone is reading.
+	counts   map[string]int
+	listener func(from *machine, message wire.Value) // For stories.
 }
 
 var crcTable = crc64.MakeTable(crc64.ECMA)
