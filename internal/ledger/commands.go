@@ -75,7 +75,8 @@ func (l *leader) admit(m *command) protocol.Refusal {
 }
 
 // takeCommands takes as many as fit in an entry, from each caller in turn.
-func (l *leader) takeCommands() (commands []*command, size int) {
+func (l *leader) takeCommands() (commands []*command) {
+	size := 0
 	for i := range l.lanes {
 		for lane := &l.lanes[i]; !lane.idle() && size < l.chunk; {
 			c := lane.turns[0]
@@ -87,7 +88,7 @@ func (l *leader) takeCommands() (commands []*command, size int) {
 			commands, size = append(commands, m), size+m.size
 		}
 	}
-	return commands, size
+	return commands
 }
 
 // finish answers a command, and frees its place.

@@ -23,6 +23,7 @@ type leader struct {
 	lanes     [2]lane
 	proposals []proposal       // In the log and not yet applied, in order.
 	paced     protocol.Instant // The entries so far are paid for, at one per entryGap, by then.
+	scratch   []byte
 	stamped   protocol.Instant // The latest time proposed.
 
 	reads    reads
@@ -142,7 +143,7 @@ func (l *leader) propose(now, logTime protocol.Instant) {
 		l.out.WakeAt(at)
 		return
 	}
-	commands, size := l.takeCommands()
+	commands := l.takeCommands()
 	if commands = l.verify(commands); len(commands) == 0 && !(expiring && expiry <= logTime) {
 		l.out.WakeAt(now.Add(time.Microsecond))
 		return
@@ -151,7 +152,8 @@ func (l *leader) propose(now, logTime protocol.Instant) {
 	for i, c := range commands {
 		batch.Commands[i] = c.Command
 	}
-	index := l.group.Propose(wire.Append(make([]byte, 0, size), &batch))
+	l.scratch = wire.Append(l.scratch[:0], &batch)
+	index := l.group.Propose(l.scratch)
 	l.proposals = append(l.proposals, proposal{index, logTime, commands})
 	l.paced, l.stamped = l.paced.Add(entryGap), max(l.stamped, logTime)
 }

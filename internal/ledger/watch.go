@@ -34,9 +34,10 @@ type stream struct {
 	cursor   uint64
 	current  bool
 
-	next   *protocol.Changes // What there is to send, or nil.
-	size   int
-	urgent bool
+	next    *protocol.Changes // What there is to send, or nil,
+	escrows []protocol.Escrow // except for these, which gather here to be copied once.
+	size    int
+	urgent  bool
 }
 
 // The states of stream.barrier.
@@ -113,8 +114,10 @@ func (l *leader) sendChanges(c *caller) {
 	if s.next.Cursor, s.next.Live = s.cursor, s.current && s.barrier == barrierPassed; s.next.Live {
 		s.next.Balance = l.book.Balance(s.Account).Available
 	}
+	s.next.Escrows = slices.Clone(s.escrows)
 	l.send(c, s.next, !s.urgent)
-	s.next, s.size, s.urgent = nil, 0, false
+	clear(s.escrows)
+	s.next, s.escrows, s.size, s.urgent = nil, s.escrows[:0], 0, false
 }
 
 // show adds an escrow to a caller's stream.
@@ -127,8 +130,8 @@ func (l *leader) show(c *caller, p party, e *protocol.Escrow) {
 	// signature. All its other news can share a wake-up.
 	urgent := !c.connector || p.payee && e.State == protocol.Prepared ||
 		p.payer && e.State != protocol.Prepared && e.Terms.Mode == protocol.Universal
-	m := l.changes(c, urgent)
-	m.Escrows, c.stream.size = append(m.Escrows, view), c.stream.size+book.Size(&view)
+	l.changes(c, urgent)
+	c.stream.escrows, c.stream.size = append(c.stream.escrows, view), c.stream.size+book.Size(e)
 }
 
 // publish gives a change to the current streams that should see it.

@@ -63,7 +63,7 @@ func (g *Group) leave() {
 	g.raft, g.leading = nil, false
 }
 
-// Propose appends an entry to the leader's log, and returns its index.
+// Propose appends a copy of an entry to the leader's log, and returns its index.
 func (g *Group) Propose(data []byte) uint64 {
 	if err := g.raft.Propose(data); err != nil {
 		panic(fmt.Sprintf("replication: the leader cannot propose: %v", err))

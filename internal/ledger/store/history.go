@@ -38,8 +38,8 @@ func summarize(r *Record, data []byte) settled {
 
 // Add appends a record to the history.
 func (s *Store) Add(r *Record) {
-	var scratch [1024]byte
-	s.recent = append(s.recent, summarize(r, bytes.Clone(wire.Append(scratch[:0], r))))
+	s.scratch = wire.Append(s.scratch[:0], r)
+	s.recent = append(s.recent, summarize(r, bytes.Clone(s.scratch)))
 	s.byID[r.ID] = r.Cursor
 }
 

@@ -59,6 +59,7 @@ type Store struct {
 
 	recent  []settled // History beyond the mark, in order of cursor.
 	byID    map[protocol.EscrowID]uint64
+	scratch []byte
 	sources map[*Source]bool
 
 	once, onceStuck sync.Once
