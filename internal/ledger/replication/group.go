@@ -77,8 +77,9 @@ type peer struct {
 	name string
 	id   uint64
 	clock
-	emptyTick int   // When it was last sent an append with no entries.
-	preVote   *Raft // What it asked while we were loyal to the leader.
+	emptyTick int    // When it was last sent an append with no entries.
+	counted   uint64 // The last entry that it acknowledged before that was committed.
+	preVote   *Raft  // What it asked while we were loyal to the leader.
 	standing  *Standing
 	lending   *lending
 	fetchTick int // When it last fetched.

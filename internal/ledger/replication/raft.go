@@ -138,7 +138,7 @@ func (g *Group) sendRaft(to *peer, m *Raft) {
 			to.emptyTick = g.ticks
 			g.Out.SendLazily(to.name, m)
 		}
-	case kind == pb.MsgHeartbeat && m.Reads == 0:
+	case kind == pb.MsgHeartbeat && m.Reads == 0, kind == pb.MsgApp && g.spare(to):
 		g.Out.SendLazily(to.name, m)
 	case kind == pb.MsgApp, kind == pb.MsgHeartbeat, kind == pb.MsgSnap:
 		g.Out.Send(to.name, m)
@@ -153,6 +153,19 @@ func (g *Group) sendRaft(to *peer, m *Raft) {
 			g.Out.Send(to.name, m)
 		})
 	}
+}
+
+// spare reports whether commits have lately done without a follower. Its
+// appends can then wait for company, and share a wake-up and a sync. If another
+// falters, this one's acknowledgement counts, and it is no longer spare.
+func (g *Group) spare(p *peer) bool {
+	ahead := 0
+	for _, other := range g.peers {
+		if other.counted > p.counted {
+			ahead++
+		}
+	}
+	return ahead >= len(g.Replicas)/2
 }
 
 func (g *Group) stepRaft(from *peer, m *Raft) {
@@ -183,6 +196,8 @@ func (g *Group) stepRaft(from *peer, m *Raft) {
 		return
 	case kind == pb.MsgPreVote && !g.hearPreVote(from, m), kind == pb.MsgPreVoteResp && !m.Reject && !g.asking:
 		return
+	case kind == pb.MsgAppResp && g.leading && !m.Reject && m.At.Index > g.commit:
+		from.counted = m.At.Index
 	case kind == pb.MsgVote:
 		g.hearVote(from, m)
 	case (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && current:
