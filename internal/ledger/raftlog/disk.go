@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 // other. Writing over old bytes spares a sync the file system's own journal.
 type disk struct {
 	files      [2]vfs.File
+	sizes      [2]int64
 	generation uint64 // The current file is files[generation%2].
 	offset     int64
 	checksum   uint32 // Each record's continues the last one's, so leftovers never pass.
@@ -42,7 +44,10 @@ func (r *record) Code(c *wire.Coder) {
 	c.Fields(&r.Generation, &r.Term, &r.Vote, &r.After, wire.List(&r.Entries))
 }
 
-const headerSize = 8
+const (
+	headerSize = 8
+	maxAhead   = 256 << 10
+)
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -64,7 +69,12 @@ func (l *Log) open(fs vfs.FS, dir string, checkpoint Position) (err error) {
 		if l.files[i], err = fs.OpenReadWrite(name, vfs.WriteCategoryUnspecified); err != nil {
 			return err
 		}
-		records, err := read(l.files[i])
+		info, err := l.files[i].Stat()
+		if err != nil {
+			return err
+		}
+		l.sizes[i] = info.Size()
+		records, err := read(l.files[i], info.Size())
 		if err != nil {
 			return err
 		}
@@ -89,12 +99,8 @@ func (l *Log) open(fs vfs.FS, dir string, checkpoint Position) (err error) {
 	return l.Sync()()
 }
 
-func read(file vfs.File) (records []record, err error) {
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	in, left := io.NewSectionReader(file, 0, info.Size()), info.Size()
+func read(file vfs.File, left int64) (records []record, err error) {
+	in := bufio.NewReader(io.NewSectionReader(file, 0, left))
 	for checksum := uint32(0); left >= headerSize; {
 		var header [headerSize]byte
 		if _, err := io.ReadFull(in, header[:]); err != nil {
@@ -138,7 +144,11 @@ func (l *Log) Sync() func() error {
 	binary.BigEndian.PutUint32(data[4:], l.checksum)
 
 	file, offset := l.files[l.generation%2], l.offset
-	l.offset += int64(len(data))
+	if l.offset += int64(len(data)); l.offset > l.sizes[l.generation%2] {
+		// A sync that lengthens a file must also write its inode, so let few of them.
+		ahead := min(l.offset, maxAhead)
+		data, l.sizes[l.generation%2] = append(data, make([]byte, ahead)...), l.offset+ahead
+	}
 	l.written, l.dirty, l.rewrite = l.End().Index, false, false
 	if cap(data) <= 256<<10 {
 		l.buffer = data
