@@ -72,8 +72,8 @@ type host struct {
 
 // A wireLink is one direction of a link.
 type wireLink struct {
-	queue   []parcel
-	dialing bool
+	queue         []parcel
+	dialing, held bool
 }
 
 type parcel struct {
@@ -309,7 +309,7 @@ func (c *cluster) post(from, to *host, delay time.Duration, input any) {
 	deliver = func() {
 		for len(l.queue) > 0 {
 			wait := max(l.queue[0].due, to.paused).Sub(c.now)
-			if from.cut && to.replica != nil || to.cut && from.replica != nil {
+			if l.held || from.cut && to.replica != nil || to.cut && from.replica != nil {
 				wait = 50 * ms
 			}
 			if wait > 0 {

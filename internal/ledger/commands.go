@@ -22,8 +22,16 @@ const (
 	laneLoad   = 128 << 20
 	// fairLoad is open to every caller even in a full lane, so a few cannot shut out the rest.
 	fairLoad   = 64 << 10
-	maxCommand = 2 << 20 // With a chunk of others, it still fits in a message.
+	maxCommand = 2 << 20 // With a chunk from each lane, it still fits in a message.
 	maxReplies = 1 << 16 // Held back for a caller whose stream is catching up.
+)
+
+// A forgery costs far more to check than to send. Each signature wasted adds to
+// its sender's debt, and a sender too deep in debt is Busy until that has run off.
+const (
+	maxDebt     = 256
+	debtPerTick = 32
+	sealDebt    = 8
 )
 
 type command struct {
@@ -74,11 +82,11 @@ func (l *leader) admit(m *command) protocol.Refusal {
 	return protocol.OK
 }
 
-// takeCommands takes as many as fit in an entry, from each caller in turn.
+// takeCommands takes as many as fit in an entry, from each caller in turn. Anyone
+// may send claims, so each lane has its own room, or a flood would stop all prepares.
 func (l *leader) takeCommands() (commands []*command) {
-	size := 0
 	for i := range l.lanes {
-		for lane := &l.lanes[i]; !lane.idle() && size < l.chunk; {
+		for lane, size := &l.lanes[i], 0; !lane.idle() && size < l.chunk; {
 			c := lane.turns[0]
 			m := c.queues[i][0]
 			c.queues[i][0], c.queues[i], lane.turns = nil, c.queues[i][1:], lane.turns[1:]
@@ -117,15 +125,18 @@ func (l *leader) verify(commands []*command) []*command {
 	forged := l.verifyClaims(commands)
 	return slices.DeleteFunc(commands, func(m *command) bool {
 		refusal, needed := protocol.OK, true
-		switch body := m.Body.(type) {
-		case *protocol.Claim:
-			if forged[m] {
-				refusal = protocol.BadSignature
-			}
-		case *protocol.Charter:
-			refusal, needed = l.verifyCharter(body)
-		case *protocol.Verdicts:
-			refusal, needed = l.verifyVerdicts(m, body)
+		if forged[m] {
+			refusal = protocol.BadSignature
+			l.debts[m.Caller]++
+		} else if l.debts[m.Caller] > maxDebt && !m.Verified {
+			refusal = protocol.Busy
+		} else if charter, ok := m.Body.(*protocol.Charter); ok {
+			refusal, needed = l.verifyCharter(charter)
+		} else if verdicts, ok := m.Body.(*protocol.Verdicts); ok {
+			refusal, needed = l.verifyVerdicts(m, verdicts)
+		}
+		if refusal == protocol.BadCertificate {
+			l.debts[m.Caller] += sealDebt
 		}
 		if refusal == protocol.OK && needed {
 			return false
@@ -139,8 +150,12 @@ func (l *leader) verifyClaims(commands []*command) (forged map[*command]bool) {
 	var claims []*command
 	var checks []protocol.Check
 	for _, m := range commands {
-		if claim, ok := m.Body.(*protocol.Claim); ok {
-			if e := l.book.Escrow(claim.Escrow, false); e != nil && e.Terms.Mode == protocol.Universal {
+		if claim, ok := m.Body.(*protocol.Claim); ok && l.debts[m.Caller] <= maxDebt {
+			switch e := l.book.Escrow(claim.Escrow, false); {
+			case e == nil || e.Terms.Mode != protocol.Universal:
+			case e.Signature != nil && *e.Signature == claim.Signature:
+				m.Verified = true
+			default:
 				claims = append(claims, m)
 				checks = append(checks, protocol.Check{Key: e.Terms.Receiver, Hash: e.Terms.ID().Acceptance(), Signature: claim.Signature})
 			}
@@ -151,6 +166,14 @@ func (l *leader) verifyClaims(commands []*command) (forged map[*command]bool) {
 		claims[i].Verified, forged[claims[i]] = valid, !valid
 	}
 	return forged
+}
+
+func (l *leader) tickDebts() {
+	for key, debt := range l.debts {
+		if l.debts[key] -= debtPerTick; debt <= debtPerTick {
+			delete(l.debts, key)
+		}
+	}
 }
 
 func (l *leader) verifyCharter(m *protocol.Charter) (_ protocol.Refusal, needed bool) {

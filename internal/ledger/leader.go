@@ -18,6 +18,7 @@ type leader struct {
 	ticks int
 
 	callers map[protocol.PublicKey]*caller
+	debts   map[protocol.PublicKey]int
 	owed    []*caller // Those with something to be sent.
 
 	lanes     [2]lane
@@ -60,7 +61,7 @@ type proposal struct {
 }
 
 func newLeader(r *Replica) *leader {
-	l := &leader{Replica: r, term: r.group.Term(), callers: map[protocol.PublicKey]*caller{}}
+	l := &leader{Replica: r, term: r.group.Term(), callers: map[protocol.PublicKey]*caller{}, debts: map[protocol.PublicKey]int{}}
 	r.book.OnChange, r.book.OnCharter = l.publish, l.adopted
 	l.startVerdicts()
 	return l
@@ -69,6 +70,7 @@ func newLeader(r *Replica) *leader {
 func (l *leader) step(from string, input any) {
 	if _, ok := input.(node.Tick); ok {
 		l.ticks++
+		l.tickDebts()
 		l.tickStreams()
 		l.tickVerdicts()
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	maxReads     = 4096 // Waiting, for each caller.
+	maxReads     = 4096 // The weight of those waiting, for each caller.
 	maxScan      = 2048 // Escrows looked at for one page, or for all the reads of one round.
 	maxBalances  = 16384
 	defaultLimit = 100
@@ -36,8 +36,19 @@ func (l *leader) queueRead(c *caller, m *protocol.Request) {
 		l.refuse(c, m.Tag, protocol.Busy)
 		return
 	}
-	c.reads++
+	c.reads += weigh(m)
 	l.reads.waiting = append(l.reads.waiting, read{c, m})
+}
+
+// weigh keeps one caller's long reads from holding up everyone's short ones.
+func weigh(m *protocol.Request) int {
+	switch history, ok := m.Body.(*protocol.History); {
+	case !ok:
+		return 1
+	case history.Account != "":
+		return maxReads / 128
+	}
+	return maxReads / 8
 }
 
 func (l *leader) serveReads(logTime protocol.Instant) {
@@ -57,7 +68,7 @@ func (l *leader) serveReads(logTime protocol.Instant) {
 				return
 			}
 			if next := r.behind[0]; next.request != nil && !next.caller.gone {
-				next.caller.reads--
+				next.caller.reads -= weigh(next.request)
 				reply := &protocol.Reply{Tag: next.request.Tag}
 				reply.Body, reply.Refusal = l.read(next.caller, next.request.Body, logTime, &work)
 				l.out.Send(next.caller.name, reply)

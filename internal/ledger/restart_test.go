@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -60,6 +61,48 @@ func TestAReplicaThatForgotAnEntryDoesNotHelpToLoseIt(t *testing.T) {
 	if reply := forgetful.replica.inspect("operator", &protocol.Export{}); reply.Refusal != protocol.Unavailable {
 		t.Fatalf("a replica that has not caught up answers %+v", reply)
 	}
+	c.wantAgreement(2)
+}
+
+// Never more than two disks are lost at once, yet all of one round's answers lack the entry.
+func TestFiveReplicasSurviveDisksLostInTurn(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5, 0).up()
+	c.pay(1)
+	c.pass(time.Second)
+	a, rest := c.leader(), slices.DeleteFunc(slices.Clone(c.replicas), func(h *host) bool { return h == c.leader() })
+	b, last, lagging := rest[0], rest[1], rest[2:]
+	hold := func(held bool, x *host, others ...*host) {
+		for _, y := range others {
+			c.link(x, y).held, c.link(y, x).held = held, held
+		}
+	}
+	wipe := func(h *host) {
+		c.kill(h)
+		h.disk = vfs.NewCrashableMem()
+		c.start(h)
+	}
+	hold(true, a, lagging...)
+	hold(true, last, lagging...)
+	c.pay(1)
+	end := a.replica.log.End()
+	for _, h := range lagging {
+		c.link(a, h).queue = nil
+	}
+	hold(false, a, lagging...)
+	hold(true, a, last)
+	wipe(b)
+	wipe(a)
+	c.await("the second to recover", time.Minute, func() bool { return b.replica.log.Synced() == end.Index })
+	hold(true, b, lagging...)
+	c.pass(time.Second)
+	wipe(last)
+	hold(false, a, last)
+	if c.pass(5 * time.Second); !a.replica.log.Has(end) {
+		t.Fatal("the first went on without an entry that it had committed")
+	}
+	hold(false, b, lagging...)
+	hold(false, last, lagging...)
 	c.wantAgreement(2)
 }
 

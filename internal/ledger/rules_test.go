@@ -365,6 +365,25 @@ func TestHistoryAndStreamsReadAcrossCheckpoints(t *testing.T) {
 	}
 }
 
+func TestAFloodOfForgeriesIsNotAllChecked(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	p := escrow(protocol.Universal, slot("1", 1), "carol", c.now.Add(time.Hour))
+	c.member("wallet").ok(p)
+	mallory, answers := c.member("mallory"), map[protocol.Refusal]int{}
+	for range 2000 {
+		mallory.tell(c.leader(), &protocol.Request{Body: &protocol.Claim{Escrow: p.On("L")}})
+	}
+	c.member("carol").ok(claim(p))
+	c.pass(time.Second)
+	for _, reply := range heard[*protocol.Reply](mallory) {
+		answers[reply.Refusal]++
+	}
+	if checked := answers[protocol.BadSignature]; checked > 2*maxDebt || checked+answers[protocol.Busy] != 2000 {
+		t.Fatalf("the answers are %v", answers)
+	}
+}
+
 func TestAFloodIsRefusedAndClaimsGoFirst(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 0)

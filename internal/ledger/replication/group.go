@@ -51,6 +51,7 @@ type Options struct {
 type Group struct {
 	Options
 	id    uint64
+	life  uint64
 	peers []*peer
 	now   protocol.Instant
 	ticks int
@@ -91,7 +92,7 @@ type finished func()
 // New starts a replica's part. The machine must be as of the store's checkpoint.
 func New(o Options) *Group {
 	mark := o.Store.Mark()
-	g := &Group{Options: o, applied: position(mark), commit: mark.Index}
+	g := &Group{Options: o, applied: position(mark), commit: mark.Index, life: o.Random.Uint64()}
 	for i, name := range o.Replicas {
 		if id := uint64(i + 1); name == o.Self {
 			g.id = id

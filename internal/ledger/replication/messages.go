@@ -98,13 +98,16 @@ func (m *Survey) Code(c *wire.Coder) { c.Fields(&m.Nonce) }
 // A Standing answers a Survey. What it reports is synced.
 type Standing struct {
 	Nonce   uint64
+	Life    uint64 // Chosen at random at each start.
 	Genesis protocol.Hash
 	Term    uint64
 	End     raftlog.Position
 	Leading bool
 }
 
-func (m *Standing) Code(c *wire.Coder) { c.Fields(&m.Nonce, &m.Genesis, &m.Term, &m.End, &m.Leading) }
+func (m *Standing) Code(c *wire.Coder) {
+	c.Fields(&m.Nonce, &m.Life, &m.Genesis, &m.Term, &m.End, &m.Leading)
+}
 
 // Fetch asks for the Stretch of log after a position. If the log no longer goes
 // back that far, the answer is the first part of a Snapshot.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 )
 
 // An old disk looks like any other, so every start is suspect. Whatever this
@@ -21,12 +22,18 @@ const (
 
 type survey struct {
 	nonce uint64
-	tick  int // When it began.
+	tick  int      // When it began.
+	lives []uint64 // Of the peers, in the round before.
 }
 
 func (g *Group) startSurvey() {
 	g.leave()
-	g.survey, g.copy = &survey{nonce: g.nonce(), tick: g.ticks}, nil
+	g.copy = nil
+	g.askAll(nil)
+}
+
+func (g *Group) askAll(lives []uint64) {
+	g.survey = &survey{g.nonce(), g.ticks, lives}
 	for _, p := range g.peers {
 		p.standing = nil
 		g.Out.Send(p.name, &Survey{g.survey.nonce})
@@ -54,7 +61,7 @@ func (g *Group) tickSurvey() {
 // answerSurvey answers even while this replica is itself starting, or a ledger
 // would never recover from a power cut.
 func (g *Group) answerSurvey(p *peer, m *Survey) {
-	standing := &Standing{Nonce: m.Nonce, Genesis: g.Genesis, Term: g.Term(), End: g.Log.End(), Leading: g.leading}
+	standing := &Standing{Nonce: m.Nonce, Life: g.life, Genesis: g.Genesis, Term: g.Term(), End: g.Log.End(), Leading: g.leading}
 	g.afterSync(func() { g.Out.Send(p.name, standing) })
 }
 
@@ -75,14 +82,23 @@ func (g *Group) hearStanding(p *peer, m *Standing) {
 func (g *Group) concludeSurvey() {
 	term, leaderless := g.Term(), true
 	var best *peer
+	var lives []uint64
 	for _, p := range g.peers {
 		if p.standing == nil {
 			return
 		}
 		term, leaderless = max(term, p.standing.Term), leaderless && !p.standing.Leading
+		lives = append(lives, p.standing.Life)
 		if best == nil || best.standing.End.Behind(p.standing.End) {
 			best = p
 		}
+	}
+	// Where two replicas may be empty at once, one peer can answer while empty and
+	// recover before the next is emptied. Two rounds with no restart between them
+	// show that there was a moment when all who answered were running.
+	if len(g.Replicas) > 3 && !slices.Equal(lives, g.survey.lives) {
+		g.askAll(lives)
+		return
 	}
 	g.adopt(term)
 	if best != nil && g.Log.End().Behind(best.standing.End) {
