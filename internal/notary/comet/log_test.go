@@ -48,8 +48,11 @@ func newGeneration(t testing.TB, generation uint64) *committee {
 	return c
 }
 
+// seatOf makes a fifth log, if there is one, the twin of the fourth.
+func seatOf(log int) int { return min(log, 3) }
+
 func (c *committee) start(i int) {
-	config := Config{Key: c.keys[i], Store: c.disks[i], Pruned: func() {}, Failed: func(err error) { c.t.Error(err) }}
+	config := Config{Key: c.keys[seatOf(i)], Store: c.disks[i], Pruned: func() {}, Failed: func(err error) { c.t.Error(err) }}
 	for _, key := range c.keys {
 		config.Committee.Members = append(config.Committee.Members, key.Public())
 	}
@@ -59,8 +62,9 @@ func (c *committee) start(i int) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		for j, other := range c.logs {
-			if c.logs[i] == log && other != nil && j != i && (to == j || to == Everyone) && (c.lose == nil || !c.lose(i, j, packet)) {
-				other.Receive(i, packet)
+			addressed := j != i && (to == seatOf(j) || to == Everyone)
+			if addressed && c.logs[i] == log && other != nil && (c.lose == nil || !c.lose(i, j, packet)) {
+				other.Receive(seatOf(i), packet)
 			}
 		}
 	}
@@ -176,6 +180,27 @@ func isPrecommit(item []byte) bool {
 	m, _, _ := decode(item)
 	vote, ok := m.(*consensus.VoteMessage)
 	return ok && vote.Vote.Type == cmtproto.PrecommitType
+}
+
+// Two logs share one key, and each talks to some of the others. To those, that
+// is a member who proposes and votes both ways.
+func TestAnEquivocatorSplitsNobody(t *testing.T) {
+	c := newCommittee(t)
+	c.mu.Lock()
+	c.logs, c.has = append(c.logs, nil), append(c.has, nil)
+	c.mu.Unlock()
+	c.disks, c.stops = append(c.disks, store.NewMemory()), append(c.stops, nil)
+	c.setLoss(func(from, to int, _ []byte) bool {
+		pair := [2]int{min(from, to), max(from, to)}
+		return pair == [2]int{2, 3} || pair == [2]int{0, 4} || pair == [2]int{3, 4}
+	})
+	c.start(4)
+	for i := range 16 {
+		for twin := 3; twin <= 4; twin++ {
+			c.logs[twin].Offer(3, fmt.Append(nil, "twin ", twin, " says ", i))
+		}
+		c.commit(fmt.Sprint(i))
+	}
 }
 
 func TestLostPacketsOnlyCostTime(t *testing.T) {

@@ -1,0 +1,134 @@
+package notary_test
+
+import (
+	"fmt"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/notary"
+	"example.com/relay/internal/protocol"
+)
+
+func TestCommitteesOfEachSizeGiveCertificates(t *testing.T) {
+	for _, members := range []int{1, 4, 7} {
+		t.Run(fmt.Sprint(members), func(t *testing.T) {
+			c := newCluster(t, members)
+			c.start(c.everyone()...)
+			c.found()
+			c.pay()
+			declined, silent := c.terms(in(time.Hour)), c.terms(in(100*time.Millisecond))
+			c.expect(declined, false, c.submit(declined, false), c.everyone()...)
+			c.expect(silent, false, ask(silent), 0)
+		})
+	}
+}
+
+func TestVerdictsOutliveAKillAWipedDiskAndAPowerCut(t *testing.T) {
+	c := newCluster(t, 4)
+	c.start(c.everyone()...)
+	c.found()
+	paid := []protocol.Terms{c.pay()}
+
+	c.kill(0)
+	paid = append(paid, c.pay(), c.pay())
+	c.disks[0] = vfs.NewCrashableMem()
+	c.start(0)
+	c.expect(paid[0], true, ask(paid[0]), 0)
+
+	c.kill(1) // No quorum is left without the member that was wiped.
+	paid = append(paid, c.pay())
+	c.start(1)
+
+	c.kill(c.everyone()...)
+	c.start(c.everyone()...)
+	for i, terms := range paid {
+		c.expect(terms, true, ask(terms), i)
+	}
+	c.pay()
+}
+
+func TestACorruptMemberCatchesUpFromASnapshot(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes hundreds of blocks to prune any")
+	}
+	c := newCluster(t, 4)
+	var height atomic.Uint64
+	var restored atomic.Bool
+	c.world = func(member int, w *node.World) {
+		w.Wrap = func(core node.Core) node.Core {
+			return spy{core, func(input any) {
+				switch m := input.(type) {
+				case *notary.Block:
+					height.Store(m.Height)
+				case *notary.Piece:
+					restored.Store(restored.Load() || m.Page != 0)
+				}
+			}}
+		}
+	}
+	c.start(c.everyone()...)
+	c.found()
+	paid := c.pay()
+	c.kill(3)
+	for height.Load() < 330 {
+		c.send(ask(c.terms(in(0))), 0, 1, 2)
+		c.listen(10*time.Millisecond, func() bool { return false })
+	}
+
+	files, _ := c.disks[3].List("/data/store")
+	for _, name := range files {
+		if strings.HasPrefix(name, "MANIFEST") {
+			file, _ := c.disks[3].OpenReadWrite("/data/store/"+name, vfs.WriteCategoryUnspecified)
+			_, _ = file.WriteAt([]byte("not a manifest"), 0)
+		}
+	}
+	c.start(3)
+	c.expect(paid, true, ask(paid), 3)
+	c.kill(0)
+	if c.pay(); !restored.Load() {
+		t.Error("no snapshot was fetched")
+	}
+}
+
+type spy struct {
+	node.Core
+	see func(any)
+}
+
+func (s spy) Step(now protocol.Instant, from string, input any) {
+	s.see(input)
+	s.Core.Step(now, from, input)
+}
+
+func TestAFailedSyncStopsTheNode(t *testing.T) {
+	c := newCluster(t, 4)
+	var broken, failed atomic.Bool
+	c.disks[1] = errorfs.Wrap(c.disks[1], errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if broken.Load() && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
+			failed.Store(true)
+			return errorfs.ErrInjected
+		}
+		return nil
+	}))
+	c.start(c.everyone()...)
+	c.found()
+	broken.Store(true)
+	c.until("the node to stop", func() { c.pay() }, func() bool {
+		conn, err := net.Dial("tcp", c.network.Member("n1").Address)
+		if err == nil {
+			conn.Close()
+		}
+		return err != nil
+	})
+	if err := c.stops[1](); !failed.Load() || err == nil || !strings.Contains(err.Error(), "the disk failed") {
+		t.Errorf("it stopped with %v", err)
+	}
+	c.pay()
+}
