@@ -87,6 +87,7 @@ type ConnectorSettings struct {
 	Downtime Duration `toml:"downtime" comment:"The longest that it may be down, restart included, without risking money."`
 	MaxHold  Duration `toml:"max_hold" comment:"The longest that one payment may lock its money."`
 	Pairs    []Pair   `toml:"pairs" comment:"To escrow x on 'to', it requires ceil(x * rate[0] / rate[1]) + fee on 'from'."`
+	Limits   Limits   `toml:"limits" comment:"How much of its money a corridor may lock, in percent of what is still free."`
 
 	LowLiquidity map[string]protocol.Amount `toml:"low_liquidity,omitempty" comment:"By ledger, the balance below which its webhook is told."`
 }
@@ -97,6 +98,8 @@ type Pair struct {
 	To   string          `toml:"to"`
 	Rate [2]uint64       `toml:"rate"`
 	Fee  protocol.Amount `toml:"fee"`
+	// A closed pair takes no new payments, and sees those under way to their end.
+	Closed bool `toml:"closed,omitempty"`
 }
 
 // WalletSettings describe a wallet's public API.

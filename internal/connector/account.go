@@ -3,6 +3,7 @@ package connector
 import (
 	"math/bits"
 
+	"example.com/relay/internal/connector/ration"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/protocol"
 )
@@ -14,6 +15,7 @@ type account struct {
 	reserved protocol.Amount // Promised out of the balance, and not yet in an escrow.
 	low      bool            // The operator has been warned.
 	outgoing map[protocol.EscrowID]bool
+	pool     *ration.Pool
 
 	rebuilt bool       // We have seen every escrow that was held when we started.
 	waiting []*forward // For that, to learn whether they were already forwarded.
@@ -23,12 +25,15 @@ type account struct {
 type hold struct {
 	key     proposalKey
 	account *account
-	in      protocol.Amount // The price agreed, which stands even if our list changes.
+	pair    *protocol.Pair // The price agreed, which stands even if our list changes.
 	out     protocol.Hop
+	claim   *ration.Claim
+	lapses  protocol.Instant // If it is for a proposal.
 }
 
 func (c *Connector) open(ledger string) {
 	a := &account{ledger: c.ledgers.Of(ledger), outgoing: map[protocol.EscrowID]bool{}}
+	a.pool = ration.New(c.settings.Limits)
 	c.accounts[ledger] = a
 	watch := protocol.Watch{After: protocol.Present, Held: true, Account: c.config.Name}
 	a.ledger.Watch(watch, func(m *protocol.Changes) { c.changed(a, m) })
@@ -71,13 +76,13 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 
 func (a *account) free() protocol.Amount { return max(a.balance-a.reserved, 0) }
 
-// room is the free money rounded down to a power of two: enough for a wallet to
-// steer by, and less than it could learn by making proposals.
-func (a *account) room() protocol.Amount { return 1 << bits.Len64(uint64(a.free())) >> 1 }
+// roughly rounds down to a power of two: enough for a wallet to steer by, and
+// less than it could learn by making proposals.
+func roughly(a protocol.Amount) protocol.Amount { return 1 << bits.Len64(uint64(a)) >> 1 }
 
-func (a *account) reserve(key proposalKey, in protocol.Amount, out protocol.Hop) *hold {
+func (a *account) reserve(key proposalKey, pair *protocol.Pair, out protocol.Hop, claim *ration.Claim) *hold {
 	a.reserved += out.Amount
-	return &hold{key, a, in, out}
+	return &hold{key: key, account: a, pair: pair, out: out, claim: claim}
 }
 
 func (h *hold) release() { h.account.reserved -= h.out.Amount }

@@ -22,6 +22,7 @@ func Run(ctx context.Context, c *config.Node, world node.World) error {
 	if err != nil {
 		return err
 	}
+	core.Recall(world.Disk)
 	shell := node.NewShell(c, world)
 	stop, err := postWarnings(c, world, shell)
 	if err != nil {
@@ -38,7 +39,9 @@ type Connector struct {
 	now     protocol.Instant
 	postbox *protocol.Postbox
 
-	listing  *protocol.Listing
+	settings *config.ConnectorSettings
+	listing  *protocol.Listing // Of every pair.
+	offered  *protocol.Listing // Of those that are open. Wallets see this one.
 	watchers map[string]bool
 	charters protocol.Chartered
 
@@ -48,23 +51,22 @@ type Connector struct {
 	proposals map[proposalKey]*hold
 	lapses    node.Timers[*hold]
 	forwards  map[protocol.EscrowID]*forward // By incoming escrow.
+
+	books   books
+	archive archive
 }
 
 // New returns a connector that knows only its configuration.
 func New(c *config.Node, now protocol.Instant) (*Connector, error) {
-	listing, err := newListing(c, now)
-	if err != nil {
-		return nil, err
-	}
 	cn := &Connector{
 		config: c, postbox: protocol.NewPostbox(c.Key),
-		listing: listing, watchers: map[string]bool{}, charters: protocol.Chartered{},
+		books: newBooks(now), listing: &protocol.Listing{}, watchers: map[string]bool{}, charters: protocol.Chartered{},
 		accounts:  map[string]*account{},
 		proposals: map[proposalKey]*hold{}, forwards: map[protocol.EscrowID]*forward{},
 	}
 	cn.ledgers = ledgerclient.NewSet(c.Network, &cn.out)
-	for _, ledger := range ledgersOf(listing) {
-		cn.open(ledger)
+	if err := cn.Configure(now, c.Connector); err != nil {
+		return nil, err
 	}
 	return cn, nil
 }
@@ -78,13 +80,16 @@ func (c *Connector) Step(now protocol.Instant, from string, input any) {
 			c.forget(h.key)
 		}
 	}
+	if _, ok := input.(archived); ok {
+		c.archive.busy = false
+	}
 	if c.ledgers.Step(now, from, input) || !c.config.Network.Is(from, config.Wallet) {
 		return
 	}
 	switch m := input.(type) {
 	case *protocol.WatchListing:
 		c.watchers[from] = true
-		c.out.Send(from, c.listing)
+		c.out.Send(from, c.offered)
 	case node.Down:
 		delete(c.watchers, from)
 	case *protocol.Charter:
@@ -98,6 +103,8 @@ func (c *Connector) Step(now protocol.Instant, from string, input any) {
 
 // Ready implements node.Core.
 func (c *Connector) Ready(now protocol.Instant) node.Effects {
+	c.now = now
+	c.saveRecords()
 	c.ledgers.Ready(now)
 	return c.out.Take()
 }
@@ -118,7 +125,6 @@ func newListing(c *config.Node, now protocol.Instant) (*protocol.Listing, error)
 			Gap: gap(in.Bounds(), out.Bounds(), c.Connector.Downtime.Duration),
 		})
 	}
-	listing.Signature = c.Key.Sign(listing.Statement())
 	return listing, nil
 }
 
@@ -138,8 +144,8 @@ func ledgersOf(listing *protocol.Listing) []string {
 }
 
 func (c *Connector) pair(from, to string) *protocol.Pair {
-	for i := range c.listing.Pairs {
-		if p := &c.listing.Pairs[i]; p.From == from && p.To == to {
+	for i := range c.offered.Pairs {
+		if p := &c.offered.Pairs[i]; p.From == from && p.To == to {
 			return p
 		}
 	}

@@ -3,6 +3,7 @@ package connector
 import (
 	"log/slog"
 
+	"example.com/relay/internal/connector/ration"
 	"example.com/relay/internal/protocol"
 )
 
@@ -11,9 +12,10 @@ import (
 type forward struct {
 	in       protocol.Escrow
 	from, to *account
-	out      protocol.Hop
+	leg      protocol.Leg
 	outID    protocol.EscrowID
-	hold     *hold // While our Prepare is on its way.
+	hold     *hold         // While our Prepare is on its way.
+	claim    *ration.Claim // While our money is locked, or about to be.
 }
 
 func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
@@ -30,7 +32,7 @@ func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
 		c.handBack(a, e) // We cannot ever have forwarded what we cannot read.
 		return
 	}
-	f := &forward{in: *e, from: a, to: c.accounts[leg.Out.Ledger], out: leg.Out}
+	f := &forward{in: *e, from: a, to: c.accounts[leg.Out.Ledger], leg: leg}
 	if f.to == nil {
 		return // Likewise, if that ledger has left our list.
 	}
@@ -52,6 +54,7 @@ func (f *forward) slot() protocol.Slot { return f.in.ID.Onward(f.in.Payee) }
 // outgoing slot first, because a claim may be due and a read is quicker than a commit.
 func (c *Connector) resume(f *forward) {
 	if f.to.outgoing[f.outID] {
+		c.adopt(f)
 		return
 	}
 	slot := f.slot()
@@ -66,13 +69,13 @@ func (c *Connector) forward(f *forward) {
 	e := &f.in
 	in := protocol.Hop{Ledger: f.from.ledger.Ledger.ID, Payee: e.Payee, Amount: e.Amount, Expiry: e.Expiry}
 	key := proposalKey{e.Route.Origin, e.Terms.ID(), in.Ledger}
-	if refusal := c.judge(&e.Terms, in, f.out, c.forget(key)); refusal != protocol.OK {
+	out := f.leg.Out
+	if refusal := c.secure(f, key, in); refusal != protocol.OK {
 		c.giveUp(f, refusal)
 		return
 	}
-	f.hold = f.to.reserve(key, in.Amount, f.out)
 	prepare := &protocol.Prepare{
-		Slot: f.slot(), Payee: f.out.Payee, Amount: f.out.Amount, Terms: e.Terms, Expiry: f.out.Expiry,
+		Slot: f.slot(), Payee: out.Payee, Amount: out.Amount, Terms: e.Terms, Expiry: out.Expiry,
 		Route: e.Route.Rest(),
 	}
 	f.to.ledger.Prepare(c.now, prepare, c.charters[e.Terms.Committee], func(r *protocol.Reply) {
@@ -83,9 +86,33 @@ func (c *Connector) forward(f *forward) {
 	})
 }
 
+// secure sets the money aside for a forward. What was agreed stands, and
+// anything else is judged as a new proposal would be.
+func (c *Connector) secure(f *forward, key proposalKey, in protocol.Hop) protocol.Refusal {
+	out, terms := f.leg.Out, &f.in.Terms
+	if h := c.proposals[key]; h != nil && h.out != out {
+		c.forget(key)
+	}
+	pair, agreed := c.pair(in.Ledger, out.Ledger), c.take(key)
+	if agreed != nil {
+		pair, f.claim = agreed.pair, agreed.claim
+	}
+	if refusal := c.judge(terms, in, out, pair, agreed != nil); refusal != protocol.OK || agreed == nil {
+		d := c.admit(key.payment, out.Ledger, c.request(key.origin, terms, &f.leg), refusal)
+		if d.refusal != protocol.OK {
+			return d.refusal
+		}
+		f.claim = d.Claim
+	}
+	f.claim.Lock(c.now)
+	f.hold = f.to.reserve(key, pair, out, f.claim)
+	return protocol.OK
+}
+
 // giveUp voids the outgoing slot. Until that commits we cannot hand back the
 // incoming escrow: a Prepare from before a crash might still fill the slot.
 func (c *Connector) giveUp(f *forward, why protocol.Refusal) {
+	c.endClaim(f, false)
 	f.to.ledger.Do(c.now, &protocol.Void{Slot: f.slot()}, func(r *protocol.Reply) {
 		if e, ok := r.Body.(*protocol.Escrow); ok && e.State == protocol.Voided {
 			c.out.Send(f.in.Route.Origin, &protocol.Progress{Payment: f.in.Terms.ID(), Refusal: why})
@@ -109,9 +136,12 @@ func (c *Connector) found(f *forward, r *protocol.Reply) bool {
 func (c *Connector) outgoingChanged(f *forward, e *protocol.Escrow) {
 	f.release()
 	if e.State == protocol.Prepared {
+		c.adopt(f)
 		return
 	}
 	delete(c.forwards, f.in.ID)
+	c.endClaim(f, e.State == protocol.Executed)
+	c.enter(f, e)
 	switch {
 	case f.in.Terms.Mode == protocol.Atomic:
 		// The verdict that settled this settles the incoming escrow too.

@@ -19,7 +19,7 @@ type Loss struct {
 func (c *Connector) reportLoss(from *account, in *protocol.Escrow, to *account, out *protocol.Escrow) {
 	loss := Loss{Payment: in.Terms.ID(), Ledger: from.ledger.Ledger.ID, Amount: in.Amount}
 	window := in.Expiry.Sub(out.SettledAt)
-	if started := c.listing.Issued; started > out.SettledAt {
+	if started := c.books.since; started > out.SettledAt {
 		loss.Cause = fmt.Sprintf("this connector was down until %v after its outgoing escrow executed, and had %v to claim",
 			started.Sub(out.SettledAt), window)
 	} else {

@@ -22,24 +22,27 @@ type proposalKey struct {
 func (c *Connector) propose(origin string, m *protocol.Propose) *protocol.Answer {
 	key := proposalKey{origin, m.Terms.ID(), m.In.Ledger}
 	c.forget(key) // A wallet proposes again when another part of its route changes.
-	answer := &protocol.Answer{Tag: m.Tag, Refusal: c.judge(&m.Terms, m.In, m.Leg.Out, nil)}
-	if answer.Refusal == protocol.OK && len(c.proposals) >= maxProposals {
-		answer.Refusal = protocol.Busy
+	answer := &protocol.Answer{Tag: m.Tag}
+	a, pair := c.accounts[m.Leg.Out.Ledger], c.pair(m.In.Ledger, m.Leg.Out.Ledger)
+	request := c.request(origin, &m.Terms, &m.Leg)
+	refusal := c.judge(&m.Terms, m.In, m.Leg.Out, pair, false)
+	if refusal == protocol.OK && len(c.proposals) >= maxProposals {
+		refusal = protocol.Busy
 	}
-	a := c.accounts[m.Leg.Out.Ledger]
-	if answer.Refusal == protocol.OK {
-		h := a.reserve(key, m.In.Amount, m.Leg.Out)
-		c.proposals[key] = h
-		c.lapses.Add(c.now.Add(holdTime), h)
+	d := c.admit(key.payment, m.Leg.Out.Ledger, request, refusal)
+	if answer.Refusal = d.refusal; d.refusal == protocol.OK {
+		h := a.reserve(key, pair, m.Leg.Out, d.Claim)
+		c.proposals[key], h.lapses = h, c.now.Add(holdTime)
+		c.lapses.Add(h.lapses, h)
 	}
 	if a != nil {
-		answer.Room = a.room()
+		answer.Room, answer.Share = roughly(a.free()), roughly(min(d.Share, a.free()))
 	}
 	return answer
 }
 
-// forget ends a proposal, and returns what it had agreed.
-func (c *Connector) forget(key proposalKey) *hold {
+// take ends a proposal and returns what it had agreed, with the claim still open.
+func (c *Connector) take(key proposalKey) *hold {
 	h := c.proposals[key]
 	if h != nil {
 		delete(c.proposals, key)
@@ -48,10 +51,16 @@ func (c *Connector) forget(key proposalKey) *hold {
 	return h
 }
 
-// judge decides whether to pay out one hop for another. It runs on the proposal
-// and again on the escrow that really arrives, with what was agreed, if anything.
-func (c *Connector) judge(terms *protocol.Terms, in, out protocol.Hop, agreed *hold) protocol.Refusal {
-	pair := c.pair(in.Ledger, out.Ledger)
+// forget ends a proposal that came to nothing.
+func (c *Connector) forget(key proposalKey) {
+	if h := c.take(key); h != nil {
+		h.claim.End(min(c.now, h.lapses), false)
+	}
+}
+
+// judge decides whether one hop is worth paying out for another. It runs on the
+// proposal, and again on the escrow that really arrives.
+func (c *Connector) judge(terms *protocol.Terms, in, out protocol.Hop, pair *protocol.Pair, agreed bool) protocol.Refusal {
 	if pair == nil {
 		return protocol.NoSuchPair
 	}
@@ -59,9 +68,6 @@ func (c *Connector) judge(terms *protocol.Terms, in, out protocol.Hop, agreed *h
 		return refusal
 	}
 	price, ok := pair.Price(out.Amount)
-	if agreed != nil && agreed.out == out {
-		price = agreed.in
-	}
 	universal, end := terms.Mode == protocol.Universal, max(terms.Deadline, out.Expiry)
 	from, to := c.accounts[in.Ledger], c.accounts[out.Ledger]
 	switch {
@@ -75,9 +81,9 @@ func (c *Connector) judge(terms *protocol.Terms, in, out protocol.Hop, agreed *h
 		return protocol.TooLittleTime
 	case universal && (out.Expiry <= c.now || in.Expiry.Sub(out.Expiry) < pair.Gap):
 		return protocol.TooLittleTime
-	case end.Sub(c.now) > c.config.Connector.MaxHold.Duration:
+	case end.Sub(c.now) > c.settings.MaxHold.Duration:
 		return protocol.TooMuchTime
-	case agreed == nil && (from.ledger.Slow(c.now) || to.ledger.Slow(c.now)):
+	case !agreed && (from.ledger.Slow(c.now) || to.ledger.Slow(c.now)):
 		return protocol.LedgerSlow
 	case out.Amount > to.free():
 		return protocol.NoLiquidity

@@ -27,7 +27,7 @@ type Liquidity struct {
 // saved: a connector that starts low says so again.
 func (c *Connector) warn(a *account) {
 	ledger := a.ledger.Ledger.ID
-	mark := c.config.Connector.LowLiquidity[ledger]
+	mark := c.settings.LowLiquidity[ledger]
 	if low := a.balance < mark || a.low && a.balance-mark < mark/4; low != a.low {
 		a.low = low
 		c.out.Notify(Liquidity{c.config.Name, ledger, low, a.balance, mark, c.now.Time()})
@@ -51,7 +51,7 @@ func postWarnings(c *config.Node, world node.World, shell *node.Shell) (stop fun
 	}
 	shell.Notify = func(news []any) {
 		for _, item := range news {
-			if l, ok := item.(Liquidity); ok {
+			if l, ok := item.(Liquidity); ok && latest[l.Ledger] != nil {
 				select {
 				case <-latest[l.Ledger]:
 				default:

@@ -177,6 +177,7 @@ func (c *creation) configureConnector(connector ConnectorSpec) {
 	settings := &config.ConnectorSettings{
 		Downtime: config.Duration{Duration: time.Duration(c.Spec.Bounds.DownMS)*time.Millisecond + restart},
 		MaxHold:  config.Duration{Duration: maxHold},
+		Limits:   config.Limits{}.OrDefaults(),
 	}
 	for _, p := range connector.Pairs {
 		settings.Pairs = append(settings.Pairs, config.Pair{From: p.From, To: p.To, Rate: [2]uint64(p.Rate), Fee: p.Fee})

@@ -100,9 +100,12 @@ type Answer struct {
 	// Room is roughly the most that a connector could pay out next on the same
 	// ledger, so that wallets can move on before it has to refuse them.
 	Room Amount
+	// Share is the part of Room that a newcomer could have, with the same
+	// destination and deadline. It does not depend on who this payment's parties are.
+	Share Amount
 }
 
-func (m *Answer) Code(c *wire.Coder) { c.Fields(&m.Tag, &m.Refusal, &m.Room) }
+func (m *Answer) Code(c *wire.Coder) { c.Fields(&m.Tag, &m.Refusal, &m.Room, &m.Share) }
 
 // Release tells a connector that a proposal it agreed to will not go ahead.
 type Release struct {

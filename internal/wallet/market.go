@@ -18,6 +18,7 @@ type market struct {
 
 	graph    *route.Graph[*peer] // Nil when a price list has changed.
 	founding map[protocol.CommitteeID]*founding
+	spurned  spurned
 }
 
 // A peer is a connector, a wallet or a notary.
@@ -31,12 +32,19 @@ type peer struct {
 	club    route.Club
 	shown   map[protocol.CommitteeID]protocol.Instant // The charters sent on this link.
 
-	rooms   map[string]room // By ledger.
+	rooms   map[lane]room
 	strikes int
 	shunned protocol.Instant // Until then, use it only if there is no other way.
 }
 
-// A room is a connector's latest word on how much it can pay out on a ledger.
+// A lane is a connector's account on a ledger or, with a destination, the part
+// of it that our newcomers share when they pay there with much the same deadline.
+type lane struct {
+	ledger, destination string
+	patience            int
+}
+
+// A room is a connector's latest word on how much it can pay out in a lane.
 type room struct {
 	amount protocol.Amount
 	until  protocol.Instant
@@ -55,7 +63,7 @@ func (w *Wallet) survey() {
 	m, network := &w.market, w.config.Network
 	m.peers, m.founding = map[string]*peer{}, map[protocol.CommitteeID]*founding{}
 	meet := func(member *config.Member) *peer {
-		p := &peer{Member: member, shown: map[protocol.CommitteeID]protocol.Instant{}, rooms: map[string]room{}}
+		p := &peer{Member: member, shown: map[protocol.CommitteeID]protocol.Instant{}, rooms: map[lane]room{}}
 		m.peers[p.Name] = p
 		m.unheard++
 		w.watch(p)
@@ -144,9 +152,20 @@ func (w *Wallet) graph() *route.Graph[*peer] {
 func (p *peer) reachable() bool { return p.linked && !p.silent }
 
 // promising reports whether we know of no reason for the connector to let us down.
-func (p *peer) promising(now protocol.Instant, ledger string, out protocol.Amount) bool {
-	r := p.rooms[ledger]
-	return now >= p.shunned && (now >= r.until || out <= r.amount)
+func (p *peer) promising(now protocol.Instant, l lane, out protocol.Amount) bool {
+	fits := func(r room) bool { return now >= r.until || out <= r.amount }
+	return now >= p.shunned && fits(p.rooms[lane{ledger: l.ledger}]) && fits(p.rooms[l])
+}
+
+// heed notes how much room a connector has. A refusal of one customer steers
+// no other, since neither number depends on who asked.
+func (p *peer) heed(now protocol.Instant, l lane, m *protocol.Answer) {
+	p.rooms[lane{ledger: l.ledger}] = room{m.Room, now.Add(roomTime)}
+	if m.Share < m.Room {
+		p.rooms[l] = room{m.Share, now.Add(roomTime)}
+	} else {
+		delete(p.rooms, l)
+	}
 }
 
 // shun avoids a connector that took an escrow and did not do its part, for

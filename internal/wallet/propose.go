@@ -3,6 +3,7 @@ package wallet
 import (
 	"encoding/binary"
 	"maps"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -21,13 +22,15 @@ const (
 
 // A proposal is one attempt's search for a route that everybody agrees to.
 type proposal struct {
-	plan   *plan
-	rounds int
-	giveUp protocol.Instant
-	tags   []uint64 // Of this round's questions.
-	open   int
-	failed bool    // Somebody has refused in this round.
-	away   []*peer // Connectors that refused for a passing reason.
+	plan     *plan
+	rounds   int
+	patience int // The logarithm of the time that it had at the start.
+	giveUp   protocol.Instant
+	tags     []uint64 // Of this round's questions.
+	open     int
+	failed   bool    // Somebody has refused in this round.
+	limited  bool    // Some connector had the money, but not for this payment.
+	away     []*peer // Connectors that refused for a passing reason.
 }
 
 // A question is a Propose, or an Invite if it is about the last hop.
@@ -37,9 +40,12 @@ type question struct {
 	hop     int
 }
 
+func (p *payment) lane(ledger string) lane { return lane{ledger, p.Order.Receiver.Ledger, p.patience} }
+
 // begin starts an attempt.
 func (w *Wallet) begin(p *payment) {
 	p.proposal = proposal{giveUp: w.now.Add(min(waitTime, p.Deadline.Sub(w.now)/2))}
+	p.patience = bits.Len64(uint64(max(p.Deadline.Sub(w.now), 0) / time.Second))
 	p.Nonce = w.config.Key.Secret("relay/1 nonce", &p.slot, &p.Order, &p.Deadline)
 	w.propose(p)
 }
@@ -50,6 +56,9 @@ func (w *Wallet) propose(p *payment) {
 	plan, why := w.choose(p)
 	w.release(p, plan)
 	if plan == nil {
+		if p.limited {
+			w.market.spurned.add(w.now, p.Order.Sender)
+		}
 		w.hesitate(p, why)
 		return
 	}
@@ -77,6 +86,9 @@ func (w *Wallet) choose(p *payment) (*plan, failure) {
 	if p.Deadline <= w.now {
 		return nil, failure{Refusal: protocol.TooLittleTime}
 	}
+	if p.limited && p.rounds >= fewRounds && w.market.spurned.has(w.now, o.Sender) {
+		return nil, failure{protocol.OverLimit, p.Failure.By}
+	}
 	var listed *plan
 	if p.Mode == protocol.Plain {
 		var refusal protocol.Refusal
@@ -91,7 +103,7 @@ func (w *Wallet) choose(p *payment) (*plan, failure) {
 		return e.Connector.reachable() && !slices.Contains(p.refused, e.Connector) && !slices.Contains(p.away, e.Connector)
 	}
 	promising := func(e *edge, out protocol.Amount) bool {
-		return possible(e, out) && e.Connector.promising(w.now, e.Pair.To, out)
+		return possible(e, out) && e.Connector.promising(w.now, p.lane(e.Pair.To), out)
 	}
 	if listed != nil && w.stands(listed, p.Mode, promising) {
 		return listed, failure{}
@@ -187,8 +199,9 @@ func (w *Wallet) answered(from *peer, m *protocol.Answer) {
 	}
 	isReceiver := q.hop == len(p.Hops)-1
 	if !isReceiver && !passing(m.Refusal) {
-		from.rooms[p.Hops[q.hop+1].Ledger] = room{m.Room, w.now.Add(roomTime)}
+		from.heed(w.now, p.lane(p.Hops[q.hop+1].Ledger), m)
 	}
+	p.limited = p.limited || m.Refusal == protocol.OverLimit
 	if m.Refusal != protocol.OK {
 		p.failed, p.Failure = true, failure{m.Refusal, from.Name}
 	}

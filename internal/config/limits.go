@@ -1,0 +1,36 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"time"
+)
+
+// Limits say how a connector rations its money on each ledger. A payment is
+// refused if its corridor would then hold more than a percentage of the money
+// that is still free. Which percentage depends on its parties. Zero means the default.
+type Limits struct {
+	Off      bool     `toml:"off" comment:"First come, first served: anyone can lock up everything."`
+	Brief    Duration `toml:"brief" comment:"Deadlines up to this are rationed apart from longer ones."`
+	Suspect  int      `toml:"suspect" comment:"The percentage for a receiver that has lately let payments time out."`
+	Heavy    int      `toml:"heavy" comment:"For a party without a record that holds, or asks for, a lot."`
+	Newcomer int      `toml:"newcomer" comment:"For other parties without a record."`
+	Known    int      `toml:"known" comment:"For a party whose record covers the worst that the payment could cost."`
+}
+
+// OrDefaults fills in what was left out.
+func (l Limits) OrDefaults() Limits {
+	l.Brief.Duration = cmp.Or(l.Brief.Duration, 20*time.Second)
+	l.Suspect, l.Heavy = cmp.Or(l.Suspect, 15), cmp.Or(l.Heavy, 50)
+	l.Newcomer, l.Known = cmp.Or(l.Newcomer, 100), cmp.Or(l.Known, 300)
+	return l
+}
+
+// Check reports limits that make no sense.
+func (l Limits) Check() error {
+	l = l.OrDefaults()
+	if l.Brief.Duration < 0 || l.Suspect < 0 || l.Suspect > l.Heavy || l.Heavy > l.Newcomer || l.Newcomer > l.Known || l.Known > 10_000 {
+		return errors.New("limits need a positive brief, and 0 < suspect <= heavy <= newcomer <= known <= 10000")
+	}
+	return nil
+}

@@ -1,0 +1,63 @@
+package connector
+
+import (
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/connector/ration"
+	"example.com/relay/internal/protocol"
+)
+
+// In universal mode our escrow outlasts the deadline by the later hops' gaps. Up
+// to this many are taken to be fair, and any more counts as the receiver's time.
+const onwardGaps = protocol.MaxHops - 2
+
+// request describes a payment to a pool. Names that are not in the directory
+// all count as one, so that inventing them gains nothing.
+func (c *Connector) request(origin string, terms *protocol.Terms, leg *protocol.Leg) ration.Request {
+	network := c.config.Network
+	r := ration.Request{Origin: origin, Sender: leg.Sender, Receiver: leg.Receiver, Amount: leg.Out.Amount}
+	if network.Ledger(leg.Destination) != nil {
+		r.Destination = leg.Destination
+	}
+	if network.Is(leg.Out.Payee, config.Connector) {
+		r.NextHop = leg.Out.Payee
+	}
+	r.Wait = max(terms.Deadline.Sub(c.now), 0)
+	if l := network.Ledger(leg.Out.Ledger); l != nil && leg.Out.Expiry != 0 {
+		onward := onwardGaps * gap(l.Bounds(), l.Bounds(), c.settings.Downtime.Duration)
+		r.Wait = max(r.Wait, leg.Out.Expiry.Sub(c.now)-onward)
+	}
+	return r
+}
+
+type admission struct {
+	ration.Decision
+	refusal protocol.Refusal
+}
+
+// admit asks a ledger's pool for the money, unless there is already a reason to refuse.
+func (c *Connector) admit(payment protocol.PaymentID, ledger string, r ration.Request, refusal protocol.Refusal) admission {
+	d := admission{ration.Decision{Share: protocol.MaxAmount}, refusal}
+	if refusal == protocol.OK {
+		a := c.accounts[ledger]
+		if d.Decision = a.pool.Admit(c.now, r, a.free()); d.Claim != nil {
+			return d
+		}
+		d.refusal = protocol.OverLimit
+	}
+	c.books.refused(c.now, payment, ledger, r, d)
+	return d
+}
+
+// adopt counts money that we locked before we started.
+func (c *Connector) adopt(f *forward) {
+	if f.claim == nil {
+		f.claim = f.to.pool.Adopt(f.in.PreparedAt, c.request(f.in.Route.Origin, &f.in.Terms, &f.leg))
+	}
+}
+
+func (c *Connector) endClaim(f *forward, executed bool) {
+	if f.claim != nil {
+		f.claim.End(c.now, executed)
+		f.claim = nil
+	}
+}

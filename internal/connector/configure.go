@@ -1,0 +1,72 @@
+package connector
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/protocol"
+)
+
+// Configure adopts prices and limits, and tells the wallets that are watching.
+// Proposals that we have agreed to keep their price. On an error nothing changes.
+func (c *Connector) Configure(now protocol.Instant, settings *config.ConnectorSettings) error {
+	next := *c.config
+	next.Connector = settings
+	listing, err := newListing(&next, now)
+	if err != nil {
+		return err
+	}
+	if err := settings.Limits.Check(); err != nil {
+		return fmt.Errorf("%s: %w", next.Path, err)
+	}
+	if err := c.checkDropped(listing); err != nil {
+		return fmt.Errorf("%s: %w", next.Path, err)
+	}
+	offered := &protocol.Listing{Issued: now, Trust: listing.Trust}
+	for i, pair := range listing.Pairs {
+		if !settings.Pairs[i].Closed {
+			offered.Pairs = append(offered.Pairs, pair)
+		}
+	}
+	offered.Signature = next.Key.Sign(offered.Statement())
+
+	c.now, c.settings, c.listing, c.offered = now, settings, listing, offered
+	for _, ledger := range ledgersOf(listing) {
+		if c.accounts[ledger] == nil {
+			c.open(ledger)
+		}
+		c.accounts[ledger].pool.SetLimits(settings.Limits)
+	}
+	for _, wallet := range slices.Sorted(maps.Keys(c.watchers)) {
+		c.out.Send(wallet, offered)
+	}
+	return nil
+}
+
+// checkDropped keeps a pair in the configuration while payments use it. After a
+// restart we would not look for them, and could miss a claim.
+func (c *Connector) checkDropped(listing *protocol.Listing) error {
+	busy := map[direction]bool{}
+	for _, f := range c.forwards {
+		busy[f.direction()] = true
+	}
+	for key, h := range c.proposals {
+		busy[direction{key.ledger, h.out.Ledger}] = true
+	}
+	for _, p := range listing.Pairs {
+		delete(busy, direction{p.From, p.To})
+	}
+	for _, p := range c.listing.Pairs {
+		if busy[direction{p.From, p.To}] {
+			return fmt.Errorf("payments are under way from %s to %s: set closed = true on that pair, "+
+				"and remove it when they have settled", p.From, p.To)
+		}
+	}
+	return nil
+}
+
+type direction struct{ from, to string }
+
+func (f *forward) direction() direction { return direction{f.from.ledger.Ledger.ID, f.leg.Out.Ledger} }

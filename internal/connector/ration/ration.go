@@ -1,0 +1,182 @@
+// Package ration decides who may lock a connector's money on one ledger.
+//
+// An abort refunds everything, so griefing cannot be priced, only bounded. The
+// bound is the one that switches put on a shared buffer: a crowd of payments
+// may hold no more than a multiple of what is still free. However many crowds
+// are greedy, something is left for the next. Within a crowd, parties are
+// turned away in order of their standing as it fills.
+package ration
+
+import (
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/protocol"
+)
+
+// A Request is all that a connector knows of a payment that wants its money.
+type Request struct {
+	Origin           string // The sender's wallet. The link or the letter proves it.
+	Destination      string // On the origin's word, as are the pseudonyms.
+	Sender, Receiver uint64
+	NextHop          string // Empty if we pay the receiver.
+	Amount           protocol.Amount
+	Wait             time.Duration // How long the receiver may take.
+}
+
+// A Kind is a way of grouping payments.
+type Kind uint8
+
+const (
+	Corridor Kind = iota
+	Origin
+	Destination
+	NextHop
+	Everyone
+	Proposals // Of one origin, and not yet backed by an escrow.
+	Sender
+	Receiver
+	kinds
+)
+
+var kindNames = [kinds]string{"corridor", "origin", "destination", "next_hop", "everyone", "proposals", "sender", "receiver"}
+
+func (k Kind) String() string { return kindNames[k] }
+
+// width is how much each kind of crowd may hold, in halves of a corridor's
+// limit. One full corridor must not fill the wider crowds that it is part of.
+var width = [...]uint64{Corridor: 2, Origin: 3, Destination: 3, NextHop: 3, Everyone: 4}
+
+// A key names a crowd or a party. Pseudonyms count only within their origin, so
+// a wallet that lies can harm none but its own customers.
+type key struct {
+	name, to  string
+	pseudonym uint64
+	kind      Kind
+	long      bool
+}
+
+func (p *Pool) keys(r *Request) [kinds]key {
+	long := r.Wait > p.limits.Brief.Duration
+	return [kinds]key{
+		Corridor:    {kind: Corridor, long: long, name: r.Origin, to: r.Destination},
+		Origin:      {kind: Origin, long: long, name: r.Origin},
+		Destination: {kind: Destination, long: long, name: r.Destination},
+		NextHop:     {kind: NextHop, long: long, name: r.NextHop},
+		Everyone:    {kind: Everyone, long: long},
+		Proposals:   {kind: Proposals, name: r.Origin},
+		Sender:      {kind: Sender, name: r.Origin, pseudonym: r.Sender},
+		Receiver:    {kind: Receiver, name: r.Origin, pseudonym: r.Receiver},
+	}
+}
+
+// A holding is what one crowd or party has now.
+type holding struct {
+	amount protocol.Amount
+	claims int
+	risk   float64 // The value × time that its claims could cost at worst.
+}
+
+// A Pool rations one account. It does not know the balance: callers say what is free.
+type Pool struct {
+	limits   config.Limits
+	holdings map[key]*holding // Bounded by the claims that are open.
+	spare    []*holding
+	records
+}
+
+// New returns a pool in which nobody has a record.
+func New(limits config.Limits) *Pool {
+	return &Pool{limits: limits.OrDefaults(), holdings: map[key]*holding{}, records: newRecords()}
+}
+
+// SetLimits changes the limits for requests from now on.
+func (p *Pool) SetLimits(limits config.Limits) { p.limits = limits.OrDefaults() }
+
+// A Decision is a pool's answer to a request.
+type Decision struct {
+	Claim    *Claim // Nil if refused.
+	Standing Standing
+	Full     Kind // If refused, the crowd that had no room.
+	// Share is the most that a newcomer could get in the same crowds. Nothing
+	// about the request's own two parties enters into it.
+	Share protocol.Amount
+}
+
+// maxProposals bounds one origin's open proposals, however small.
+const maxProposals = 4096
+
+// Admit decides on a request for some of the free money.
+func (p *Pool) Admit(now protocol.Instant, r Request, free protocol.Amount) Decision {
+	keys := p.keys(&r)
+	var held [kinds]holding
+	var found [kinds]*holding
+	for kind, k := range keys {
+		if found[kind] = p.holdings[k]; found[kind] != nil {
+			held[kind] = *found[kind]
+		}
+	}
+	d := Decision{Share: free}
+	if !p.limits.Off {
+		d = p.judge(now, &r, &keys, &held, free)
+		if d.Full != kinds {
+			p.asked.add(now, keys[Sender], float64(r.Amount))
+			return d
+		}
+	}
+	d.Claim = p.claim(now, &r, &keys, &found)
+	d.Claim.onSendersWord = d.Standing == knownSender
+	return d
+}
+
+func (p *Pool) judge(now protocol.Instant, r *Request, keys *[kinds]key, held *[kinds]holding, free protocol.Amount) Decision {
+	room := func(s Standing) (least protocol.Amount, full Kind) {
+		least = protocol.MaxAmount
+		for kind, w := range width {
+			if left := percent(free, p.percentage(s)*w/2) - held[kind].amount; left < least {
+				least, full = left, Kind(kind)
+			}
+		}
+		return least, full
+	}
+	heavy, _ := room(Heavy)
+	light, _ := room(Newcomer)
+	d := Decision{Share: max(heavy, min(light, free/lightness), 0), Standing: p.standing(now, r, keys, held, free)}
+	if !p.mayPropose(now, r, keys[Proposals], &held[Proposals], free) {
+		d.Full = Proposals
+		return d
+	}
+	left, full := room(d.Standing)
+	if r.Amount > left {
+		// A record is put at stake only when the payment needs it.
+		if s, ok := p.vouch(now, r, keys, held, d.Standing); ok {
+			d.Standing = s
+			left, full = room(s)
+		}
+	}
+	if d.Full = kinds; r.Amount > left {
+		d.Full = full
+	}
+	return d
+}
+
+// mayPropose bounds what a wallet can set aside without locking anything of its own.
+func (p *Pool) mayPropose(now protocol.Instant, r *Request, k key, h *holding, free protocol.Amount) bool {
+	s := Newcomer
+	if p.indebted(now, k, free) {
+		s = Suspect
+	}
+	return h.claims < maxProposals && h.amount+r.Amount <= percent(free, p.percentage(s))
+}
+
+func (p *Pool) percentage(s Standing) uint64 {
+	l := &p.limits
+	return uint64([...]int{Suspect: l.Suspect, Heavy: l.Heavy, Newcomer: l.Newcomer, knownSender: l.Known, knownReceiver: l.Known}[s])
+}
+
+func percent(a protocol.Amount, n uint64) protocol.Amount {
+	if scaled, ok := a.ScaleUp(n, 100); ok {
+		return scaled
+	}
+	return protocol.MaxAmount
+}

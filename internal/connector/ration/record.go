@@ -1,0 +1,108 @@
+package ration
+
+import (
+	"time"
+
+	"example.com/relay/internal/protocol"
+)
+
+// Standing is how a payment's parties rank when a crowd has little room.
+type Standing uint8
+
+const (
+	Newcomer Standing = iota
+	Suspect
+	Heavy
+	knownSender
+	knownReceiver
+)
+
+func (s Standing) String() string {
+	return [...]string{"newcomer", "suspect", "heavy", "known sender", "known receiver"}[s]
+}
+
+// Records are in value × seconds.
+const (
+	// earning is how long a party may keep money waiting for having paid as much
+	// through us. Payments cost fees, so this is the price of griefing with a record.
+	earning = 120.0
+	// penalty is how many times over a party pays for time that ends in a refund.
+	penalty = 4.0
+	// grace is the time that any payment takes, and that is held against nobody.
+	grace = time.Second
+	// A party is light while it has, or has just been refused, less than one
+	// part in lightness of the free money.
+	lightness = 32
+	// A debt counts once it is what a light party would owe after this many seconds.
+	tolerance = 5.0
+)
+
+// Each record is a table of its own, so that what is free to come by, a
+// refusal or a debt, cannot push out credit that was paid for.
+type records struct {
+	credit, debt tally
+	asked        tally // The value that each sender was just refused.
+	changed      bool  // Since the last snapshot.
+}
+
+func newRecords() records {
+	return records{credit: newTally(24 * time.Hour), debt: newTally(2 * time.Minute), asked: newTally(2 * time.Second)}
+}
+
+func (r *Request) risk() float64 { return penalty * float64(r.Amount) * r.Wait.Seconds() }
+
+// standing ranks a payment by what its parties have done wrong. Refusals count
+// only against the sender, since anyone can propose to pay a receiver.
+func (rs *records) standing(now protocol.Instant, r *Request, keys *[kinds]key, held *[kinds]holding, free protocol.Amount) Standing {
+	sender := float64(held[Sender].amount) + rs.asked.get(now, keys[Sender])
+	switch {
+	case rs.indebted(now, keys[Receiver], free):
+		return Suspect
+	case max(sender, float64(held[Receiver].amount)) > float64(free/lightness-r.Amount):
+		return Heavy
+	}
+	return Newcomer
+}
+
+func (rs *records) indebted(now protocol.Instant, k key, free protocol.Amount) bool {
+	return rs.debt.get(now, k) > penalty*tolerance*float64(free/lightness)
+}
+
+// vouch looks for a party whose credit covers the worst that this payment and
+// its others could cost. No sender's credit is spent on a suspect receiver.
+func (rs *records) vouch(now protocol.Instant, r *Request, keys *[kinds]key, held *[kinds]holding, s Standing) (Standing, bool) {
+	covers := func(party Kind) bool { return rs.credit.get(now, keys[party]) >= held[party].risk+r.risk() }
+	if covers(Receiver) {
+		return knownReceiver, true
+	}
+	return knownSender, s != Suspect && covers(Sender)
+}
+
+// enter records how a claim ended. It is the receiver that keeps a payment
+// waiting, so only a receiver can fall into debt. A sender loses at most the
+// credit that it staked, or a receiver could ruin everyone who pays it.
+func (rs *records) enter(now protocol.Instant, c *Claim, locked, executed bool) {
+	rs.changed = true
+	amount, took := float64(c.amount), max(now.Sub(c.since), 0)
+	if !locked {
+		rs.charge(now, c.keys[Proposals], penalty*amount*took.Seconds())
+		return
+	}
+	cost := amount * max(took-grace, 0).Seconds()
+	if !executed {
+		rs.charge(now, c.keys[Receiver], penalty*cost)
+		if c.onSendersWord {
+			rs.credit.take(now, c.keys[Sender], penalty*cost)
+		}
+		return
+	}
+	earned := max(amount*earning-cost, 0)
+	rs.credit.add(now, c.keys[Sender], earned)
+	for _, kind := range [...]Kind{Receiver, Proposals} {
+		rs.credit.add(now, c.keys[kind], rs.debt.take(now, c.keys[kind], earned))
+	}
+}
+
+func (rs *records) charge(now protocol.Instant, k key, cost float64) {
+	rs.debt.add(now, k, rs.credit.take(now, k, cost))
+}

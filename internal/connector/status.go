@@ -1,0 +1,191 @@
+package connector
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/relay/internal/connector/ration"
+	"example.com/relay/internal/protocol"
+)
+
+// Status is what a connector's operator can see. Counts are since it started.
+type Status struct {
+	Since    time.Time                   `json:"since"`
+	Accounts []AccountStatus             `json:"accounts"`
+	Earnings []Earnings                  `json:"earnings"`
+	Refusals map[protocol.Refusal]uint64 `json:"refusals"`
+	Recent   []Refused                   `json:"recent_refusals"` // Newest first.
+}
+
+// AccountStatus is the connector's money on one ledger.
+type AccountStatus struct {
+	Ledger   string          `json:"ledger"`
+	Free     protocol.Amount `json:"free"`
+	Reserved protocol.Amount `json:"reserved"` // For proposals, and for escrows on their way.
+	Locked   protocol.Amount `json:"locked"`
+	Payments int             `json:"payments"`
+	Holders  []Holder        `json:"holders"` // The largest few of each kind.
+}
+
+// A Holder is a corridor, next hop, sender or receiver that has money locked.
+type Holder struct {
+	Kind     string          `json:"kind"`
+	Name     string          `json:"name"`
+	Amount   protocol.Amount `json:"amount"`
+	Payments int             `json:"payments"`
+	Since    time.Time       `json:"since"` // When the oldest was prepared.
+	Until    time.Time       `json:"until"` // The latest deadline or expiry.
+}
+
+// Earnings are one pair's trade. The two amounts are in different assets.
+type Earnings struct {
+	From     string          `json:"from"`
+	To       string          `json:"to"`
+	Executed uint64          `json:"executed"`
+	Refunded uint64          `json:"refunded"`
+	Received protocol.Amount `json:"received"` // On From.
+	Paid     protocol.Amount `json:"paid"`     // On To.
+	// Margin is what was received beyond the worth of what was paid, on From. It
+	// takes the true rate to be midway between our two, and without a reverse
+	// pair it is only the fees.
+	Margin protocol.Amount `json:"margin"`
+}
+
+// Refused is one refusal, and its reason.
+type Refused struct {
+	At       time.Time          `json:"at"`
+	Payment  protocol.PaymentID `json:"payment"`
+	Ledger   string             `json:"ledger"`
+	Amount   protocol.Amount    `json:"amount"`
+	Corridor string             `json:"corridor"`
+	Sender   string             `json:"sender"`
+	Receiver string             `json:"receiver"`
+	Refusal  protocol.Refusal   `json:"refusal"`
+	Standing string             `json:"standing,omitempty"` // If over a limit: how its parties ranked,
+	Full     string             `json:"full,omitempty"`     // and which crowd had no room for such.
+}
+
+const (
+	maxRecent  = 64
+	maxHolders = 5
+)
+
+type books struct {
+	since    protocol.Instant
+	earnings map[direction]*Earnings
+	refusals map[protocol.Refusal]uint64
+	recent   [maxRecent]refusal
+	count    int
+}
+
+// A refusal is kept raw, since a griefer can cause many and few are read.
+type refusal struct {
+	at      protocol.Instant
+	payment protocol.PaymentID
+	ledger  string
+	ration.Request
+	admission
+}
+
+func newBooks(now protocol.Instant) books {
+	return books{since: now, earnings: map[direction]*Earnings{}, refusals: map[protocol.Refusal]uint64{}}
+}
+
+func (b *books) refused(now protocol.Instant, payment protocol.PaymentID, ledger string, r ration.Request, d admission) {
+	if !protocol.ValidName(ledger) {
+		ledger = ""
+	}
+	b.refusals[d.refusal]++
+	b.recent[b.count%maxRecent] = refusal{now, payment, ledger, r, d}
+	b.count++
+}
+
+// enter books a forward whose outgoing escrow has settled.
+func (c *Connector) enter(f *forward, out *protocol.Escrow) {
+	if out.State == protocol.Voided {
+		return
+	}
+	d := f.direction()
+	e := c.books.earnings[d]
+	if e == nil {
+		e = &Earnings{From: d.from, To: d.to}
+		c.books.earnings[d] = e
+	}
+	if out.State != protocol.Executed {
+		e.Refunded++
+		return
+	}
+	e.Executed++
+	e.Received, e.Paid = e.Received+f.in.Amount, e.Paid+out.Amount
+	if pair := c.pair(d.from, d.to); pair != nil {
+		worth, _ := out.Amount.ScaleUp(pair.Num, pair.Den)
+		if back := c.pair(d.to, d.from); back != nil {
+			bid, _ := out.Amount.ScaleUp(back.Den, back.Num)
+			worth = (worth + bid) / 2
+		}
+		e.Margin += f.in.Amount - worth
+	}
+}
+
+// Status takes time in proportion to the payments under way.
+func (c *Connector) Status() Status {
+	b := &c.books
+	s := Status{Since: b.since.Time(), Refusals: maps.Clone(b.refusals)}
+	for _, ledger := range slices.Sorted(maps.Keys(c.accounts)) {
+		s.Accounts = append(s.Accounts, c.accountStatus(c.accounts[ledger]))
+	}
+	for _, e := range b.earnings {
+		s.Earnings = append(s.Earnings, *e)
+	}
+	slices.SortFunc(s.Earnings, func(a, b Earnings) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To)) })
+	for i := b.count - 1; i >= max(b.count-maxRecent, 0); i-- {
+		r := &b.recent[i%maxRecent]
+		shown := Refused{
+			At: r.at.Time(), Payment: r.payment, Ledger: r.ledger, Amount: r.Amount, Refusal: r.refusal,
+			Corridor: corridor(r.Origin, r.Destination), Sender: party(r.Origin, r.Sender), Receiver: party(r.Origin, r.Receiver),
+		}
+		if r.refusal == protocol.OverLimit {
+			shown.Standing, shown.Full = r.Standing.String(), r.Full.String()
+		}
+		s.Recent = append(s.Recent, shown)
+	}
+	return s
+}
+
+func corridor(origin, destination string) string   { return origin + ">" + destination }
+func party(origin string, pseudonym uint64) string { return fmt.Sprintf("%s#%016x", origin, pseudonym) }
+
+func (c *Connector) accountStatus(a *account) AccountStatus {
+	s := AccountStatus{Ledger: a.ledger.Ledger.ID, Free: a.free(), Reserved: a.reserved}
+	kinds := [...]ration.Kind{ration.Corridor, ration.NextHop, ration.Sender, ration.Receiver}
+	holders := [len(kinds)]map[string]Holder{{}, {}, {}, {}}
+	for _, f := range c.forwards {
+		if f.to != a || f.claim == nil || f.hold != nil {
+			continue
+		}
+		r := c.request(f.in.Route.Origin, &f.in.Terms, &f.leg)
+		s.Locked, s.Payments = s.Locked+r.Amount, s.Payments+1
+		since, until := f.in.PreparedAt.Time(), max(f.in.Terms.Deadline, f.leg.Out.Expiry).Time()
+		for i, name := range [...]string{corridor(r.Origin, r.Destination), r.NextHop, party(r.Origin, r.Sender), party(r.Origin, r.Receiver)} {
+			h := holders[i][name]
+			if h.Payments == 0 || since.Before(h.Since) {
+				h.Since = since
+			}
+			if until.After(h.Until) {
+				h.Until = until
+			}
+			holders[i][name] = Holder{kinds[i].String(), name, h.Amount + r.Amount, h.Payments + 1, h.Since, h.Until}
+		}
+	}
+	for _, byName := range holders {
+		delete(byName, "") // We pay the receiver, and there is no next hop.
+		largest := slices.SortedFunc(maps.Values(byName), func(a, b Holder) int {
+			return cmp.Or(cmp.Compare(b.Amount, a.Amount), cmp.Compare(a.Name, b.Name))
+		})
+		s.Holders = append(s.Holders, largest[:min(len(largest), maxHolders)]...)
+	}
+	return s
+}
