@@ -43,6 +43,7 @@ type connectorSpec struct {
 	rate    [2]uint64
 	fee     protocol.Amount
 	money   protocol.Amount
+	limits  config.Limits
 	trust   trust
 	standby bool
 }
@@ -107,6 +108,7 @@ func (w *world) enrol() {
 
 func (s *spec) settings(c connectorSpec) *config.ConnectorSettings {
 	settings := &config.ConnectorSettings{Downtime: config.Duration{Duration: s.downtime}, MaxHold: config.Duration{Duration: 10 * time.Minute}}
+	settings.Limits = c.limits
 	for _, from := range c.ledgers {
 		for _, to := range c.ledgers {
 			if from != to {

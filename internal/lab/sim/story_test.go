@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/lab/cheats"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
@@ -138,10 +139,11 @@ func declare(s *spec, l line) {
 		}
 	case "ledger": // ID [replicas=3] [trust=(...)]
 		s.ledgers = append(s.ledgers, ledgerSpec{l.word(0), l.number("replicas", 3), t})
-	case "connector": // NAME on=(A,B) [rate=100] [fee=1] [money=100000] [trust=(...)] [standby]
+	case "connector": // NAME on=(A,B) [rate=100] [fee=1] [money=100000] [trust=(...)] [standby] [unlimited]
 		s.connectors = append(s.connectors, connectorSpec{
 			name: l.word(0), ledgers: l.list("on"), rate: [2]uint64{uint64(l.number("rate", 100)), 100}, trust: t, standby: l.has("standby"),
 			fee: protocol.Amount(l.number("fee", 1)), money: protocol.Amount(l.number("money", 100_000)),
+			limits: config.Limits{Off: l.has("unlimited")},
 		})
 	default:
 		l.t.Fatalf("cannot declare %q", l.verb)

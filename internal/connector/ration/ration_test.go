@@ -1,0 +1,229 @@
+package ration
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/protocol"
+)
+
+const capital = 100_000
+
+// An account is a pool with its money and a clock.
+type account struct {
+	*Pool
+	now   protocol.Instant
+	free  protocol.Amount
+	open  []*Claim
+	fresh uint64
+}
+
+func newAccount() *account { return &account{Pool: New(config.Limits{}), now: 1e15, free: capital} }
+
+// stranger is a payment between two accounts that have never been seen.
+func (a *account) stranger(origin, destination string, amount protocol.Amount) Request {
+	a.fresh++
+	return Request{Origin: origin, Destination: destination, Sender: a.fresh, Receiver: a.fresh, Amount: amount, Wait: 10 * time.Second}
+}
+
+func (a *account) propose(r Request) *Claim {
+	if r.Amount > a.free {
+		return nil
+	}
+	c := a.Admit(a.now, r, a.free).Claim
+	if c != nil {
+		a.free, a.open = a.free-r.Amount, append(a.open, c)
+	}
+	return c
+}
+
+func (a *account) lock(r Request) bool {
+	c := a.propose(r)
+	if c != nil {
+		c.Lock(a.now)
+	}
+	return c != nil
+}
+
+// fill locks all that it can, down to the last unit, and returns how much that was.
+func (a *account) fill(next func(protocol.Amount) Request) protocol.Amount {
+	before := a.free
+	for amount := protocol.Amount(256); amount > 0; amount /= 2 {
+		for a.lock(next(amount)) {
+		}
+	}
+	return before - a.free
+}
+
+func (a *account) besiege(origin, destination string) protocol.Amount {
+	return a.fill(func(amount protocol.Amount) Request { return a.stranger(origin, destination, amount) })
+}
+
+// settle ends every claim. What is paid out is replaced.
+func (a *account) settle(after time.Duration, executed bool) {
+	a.now = a.now.Add(after)
+	for _, c := range a.open {
+		c.End(a.now, executed)
+	}
+	a.open, a.free = nil, capital
+}
+
+func (a *account) expect(t *testing.T, admitted bool, what string, r Request) {
+	t.Helper()
+	if a.lock(r) != admitted {
+		t.Errorf("%s: admitted is %v", what, !admitted)
+	}
+}
+
+func near(t *testing.T, what string, got protocol.Amount, percent protocol.Amount) {
+	t.Helper()
+	if got/1000 < percent-1 || got/1000 > percent {
+		t.Errorf("%s got %d of %d, and should get %d%%", what, got, capital, percent)
+	}
+}
+
+func TestASiegeStaysInItsCorridor(t *testing.T) {
+	a := newAccount()
+	near(t, "fresh accounts", a.besiege("W", "L"), 50)
+	a.expect(t, false, "a newcomer on that corridor", a.stranger("W", "L", 100))
+	a.expect(t, true, "the same wallet, paying elsewhere", a.stranger("W", "M", 100))
+	a.expect(t, true, "another wallet, paying there", a.stranger("V", "L", 100))
+	slow := a.stranger("W", "L", 100)
+	slow.Wait = time.Minute
+	a.expect(t, true, "a long deadline on that corridor", slow)
+	if a.settle(0, false); len(a.holdings) != 0 {
+		t.Errorf("%d holdings outlived their claims", len(a.holdings))
+	}
+}
+
+func TestWiderCrowds(t *testing.T) {
+	for what, c := range map[string]struct {
+		request func(a *account, name string, amount protocol.Amount) Request
+		percent protocol.Amount
+	}{
+		"a wallet that invents destinations": {func(a *account, n string, v protocol.Amount) Request { return a.stranger("W", n, v) }, 60},
+		"one receiving wallet":               {func(a *account, n string, v protocol.Amount) Request { return a.stranger(n, "L", v) }, 60},
+		"all newcomers":                      {func(a *account, n string, v protocol.Amount) Request { return a.stranger(n, n, v) }, 67},
+		"one next hop": {func(a *account, n string, v protocol.Amount) Request {
+			r := a.stranger(n, n, v)
+			r.NextHop = "C"
+			return r
+		}, 60},
+	} {
+		a := newAccount()
+		near(t, what, a.fill(func(v protocol.Amount) Request { return c.request(a, string(rune('a'+a.fresh%26)), v) }), c.percent)
+	}
+}
+
+func TestAGangLeavesRoomInItsCorridor(t *testing.T) {
+	a := newAccount()
+	gang := func(amount protocol.Amount) Request {
+		r := a.stranger("W", "L", amount)
+		r.Sender, r.Receiver = 1<<32+r.Sender%4, 1<<32+r.Receiver%4
+		return r
+	}
+	near(t, "a gang of four", a.fill(gang), 34)
+	if share := a.Admit(a.now, gang(100), a.free).Share; share < 1000 {
+		t.Errorf("a griefer's refusal tells its wallet that newcomers can have only %d", share)
+	}
+	a.expect(t, true, "a newcomer beside it", a.stranger("W", "L", 1000))
+	a.settle(15*time.Second, false)
+	near(t, "the gang, once its payments have timed out,", a.fill(gang), 14)
+	a.settle(0, false)
+	a.now = a.now.Add(time.Hour)
+	near(t, "the gang, an hour later,", a.fill(gang), 34)
+}
+
+func regular(amount protocol.Amount, receiver uint64) Request {
+	return Request{Origin: "W", Destination: "L", Sender: 1 << 40, Receiver: 1<<40 + receiver, Amount: amount, Wait: 10 * time.Second}
+}
+
+func TestARecordIsGoodForWhatItCovers(t *testing.T) {
+	a := newAccount()
+	a.lock(regular(100, 0))
+	a.settle(0, true)
+	a.besiege("W", "L")
+	a.expect(t, false, "more than the record covers", regular(400, 1))
+	other := regular(100, 1)
+	other.Origin = "V"
+	a.besiege("V", "L")
+	a.expect(t, false, "the same pseudonym from another wallet", other)
+	a.expect(t, true, "a regular, under siege", regular(250, 1))
+	a.expect(t, false, "the same record twice over", regular(250, 2))
+	a.settle(11*time.Second, false)
+	a.besiege("W", "L")
+	a.expect(t, false, "a record that has been spent", regular(250, 3))
+}
+
+func TestASinkRuinsNoSender(t *testing.T) {
+	a := newAccount()
+	a.lock(regular(100, 0))
+	a.settle(0, true)
+	a.lock(regular(20_000, 1))
+	a.settle(15*time.Second, false)
+	a.besiege("W", "L")
+	a.expect(t, false, "paying the sink again", regular(100, 1))
+	a.expect(t, true, "paying another", regular(100, 2))
+}
+
+func TestProposalsThatComeToNothing(t *testing.T) {
+	a := newAccount()
+	flood := func() protocol.Amount {
+		for a.propose(a.stranger("W", string(rune('a'+a.fresh%26)), 100)) != nil {
+		}
+		defer a.settle(2*time.Second, false)
+		return capital - a.free
+	}
+	near(t, "a first flood", flood(), 50)
+	near(t, "the next", flood(), 13)
+	for a.propose(a.stranger("V", "L", 1)) != nil {
+	}
+	if len(a.open) != maxProposals {
+		t.Errorf("one wallet has %d proposals open", len(a.open))
+	}
+}
+
+func TestRecordsSurviveAndStayBounded(t *testing.T) {
+	a := newAccount()
+	a.lock(regular(100, 0))
+	a.settle(0, true)
+	for range 3 * maxEntries {
+		a.lock(a.stranger("W", "L", 1))
+		a.settle(time.Millisecond, true)
+	}
+	if n := len(a.credit.entries); n > maxEntries {
+		t.Errorf("%d entries", n)
+	}
+	snapshot := a.Snapshot()
+	data := snapshot.Encode()
+	if !bytes.Equal(data, snapshot.Encode()) || a.Snapshot() != nil {
+		t.Error("the same records were saved in two ways, or twice")
+	}
+	damaged := bytes.Clone(data)
+	damaged[len(data)/2] ^= 1
+	for _, saved := range [][]byte{data, damaged, data[:len(data)/2], nil} {
+		b, whole := newAccount(), bytes.Equal(saved, data)
+		b.now, b.fresh = a.now, a.fresh
+		if err := b.Restore(saved); (err == nil) != whole {
+			t.Errorf("restoring %d bytes: %v", len(saved), err)
+		}
+		b.besiege("W", "L")
+		b.expect(t, whole, "a regular, after dust and a restart", regular(100, 1))
+	}
+}
+
+// BenchmarkPayment is one payment's whole cost, among 10,000 regulars and with 100 others under way.
+func BenchmarkPayment(b *testing.B) {
+	a := newAccount()
+	var open [100]*Claim
+	for i := uint64(0); b.Loop(); i++ {
+		if a.now += 1000; open[i%100] != nil {
+			open[i%100].End(a.now, true)
+		}
+		r := Request{"L03/wallet", "L17", i * 7 % 10_000, i * 13 % 10_000, "C042", 10, 10 * time.Second}
+		open[i%100] = a.Admit(a.now, r, capital).Claim
+		open[i%100].Lock(a.now)
+	}
+}
