@@ -25,8 +25,8 @@ var scenarios = map[string]func(s *script){
 	// Griefers that know the policy.
 	"fresh":      func(s *script) { s.grief(4, 10_000, s.strangers) },
 	"fresh-long": func(s *script) { s.grief(4, 30_000, s.strangers) },
-	"fresh-2s":   func(s *script) { s.grief(4, 2_000, s.strangers) },
-	"fresh-wide": func(s *script) { s.grief(20, 10_000, s.strangers); s.grief(20, 30_000, s.strangers) },
+	"fresh-3s":   func(s *script) { s.grief(4, 3_000, s.strangers) },
+	"fresh-wide": func(s *script) { s.grief(12, 15_000, s.strangers); s.grief(12, 60_000, s.strangers) },
 	"hundred":    func(s *script) { s.grief(4, 10_000, s.gang(100)) },
 	"last-moment": func(s *script) {
 		s.grief(4, 10_000, func(p *payment) { s.gang(20)(p); p.Action, p.ActionMS = workload.AtDeadline, -500 })
@@ -45,7 +45,7 @@ var scenarios = map[string]func(s *script){
 		s.grief(4, 10_000, s.strangers)
 	},
 	"wallet": func(s *script) { s.grief(4, 10_000, func(p *payment) { p.invents = true }) },
-	"flood":  func(s *script) { s.grief(2, 2_000, func(p *payment) { p.invents, p.floods = true, true }) },
+	"flood":  func(s *script) { s.grief(1, 2_000, func(p *payment) { p.invents, p.floods = true, true }) },
 
 	// Honest traffic that looks like griefing.
 	"newcomers": func(s *script) {
@@ -120,9 +120,15 @@ func (s *script) gang(size int32) func(*payment) {
 	}
 }
 
-// grief tries to keep twice each corridor's thinnest link locked.
+// grief tries to keep eight times each corridor's thinnest link locked. The
+// honest prompt payments on those corridors are scored apart.
 func (s *script) grief(corridors int, deadline workload.Millis, shape func(*payment)) {
-	s.stream(corridors, begin, end, deadline, 2, func(p *payment) { p.hostile = true; shape(p) })
+	for i := range s.payments {
+		if p := &s.payments[i]; p.Class == "honest" && slices.Contains(s.corridors[:min(corridors, len(s.corridors))], corridorOf(p)) {
+			p.Class = "besieged"
+		}
+	}
+	s.stream(corridors, begin, end, deadline, 8, func(p *payment) { p.hostile = true; shape(p) })
 }
 
 // stream adds payments that come to a multiple of a corridor's thinnest link in
