@@ -173,6 +173,20 @@ func Load(path string) (*Node, error) {
 	return n, nil
 }
 
+// Set changes one setting, given as a line of TOML such as wallet.auto_accept=true.
+// It does nothing to a file that lacks the section.
+func (f *File) Set(line string) error {
+	if err := toml.NewDecoder(strings.NewReader(line)).DisallowUnknownFields().Decode(new(File)); err != nil {
+		return fmt.Errorf("the setting %s: %w", line, err)
+	}
+	section, _, _ := strings.Cut(line, ".")
+	data, err := toml.Marshal(f)
+	if err != nil || !strings.Contains(string(data), "\n["+section+"]") {
+		return err
+	}
+	return toml.Unmarshal([]byte(line), f)
+}
+
 // Write saves a configuration, with comments.
 func (f *File) Write(path string) error {
 	data, err := toml.Marshal(f)

@@ -21,6 +21,9 @@ type Options struct {
 	AutoAccept   bool              // Wallets accept offers without asking.
 	OpenPayments bool              // Wallets speak it.
 	Host         func(Node) string // Where each node will run. Loopback if nil or empty.
+	// Set holds lines of TOML such as connector.limits.off=true. Each applies to
+	// the nodes whose configuration has its section.
+	Set []string
 }
 
 // What is published leaves room for the system's own queues, failovers and
@@ -90,6 +93,11 @@ func (c *creation) run() error {
 		c.configureConnector(connector)
 	}
 	for name, file := range c.files {
+		for _, line := range c.Set {
+			if err := file.Set(line); err != nil {
+				return err
+			}
+		}
 		if err := file.Write(c.Path(name, ConfigFile)); err != nil {
 			return err
 		}

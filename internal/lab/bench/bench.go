@@ -45,6 +45,7 @@ type Options struct {
 	Net        string    // If set, the folder of a fresh network that is already running.
 	Executable string    // The relay program, if not this one.
 	Faults     Faults    // If nil, a workload with events is unusable.
+	Set        []string  // Settings for the nodes, as in local.Options.
 	KeepData   bool      // Leave the nodes' data in Out.
 	Profile    bool      // Write a CPU profile of the driver.
 	Progress   io.Writer // For people to watch.
@@ -71,7 +72,7 @@ type run struct {
 
 // Run runs the workload in a folder. A run that fails its marks is not an error.
 func Run(ctx context.Context, folder string, options Options) (*Report, error) {
-	r := &run{Options: options, proofs: history.NewProofs(), report: Report{Crashes: []string{}}}
+	r := &run{Options: options, proofs: history.NewProofs(), report: Report{Settings: options.Set, Crashes: []string{}}}
 	if err := r.prepare(folder); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnusable, err)
 	}
@@ -153,7 +154,7 @@ func (r *run) start(ctx context.Context) (err error) {
 		r.say("Waiting for the network of %s.", r.Net)
 		return r.network.WaitReady(ctx)
 	}
-	if r.network, err = local.Create(filepath.Join(r.Out, networkFolder), r.Network, local.Options{}); err != nil {
+	if r.network, err = local.Create(filepath.Join(r.Out, networkFolder), r.Network, local.Options{Set: r.Set}); err != nil {
 		return err
 	}
 	if r.Executable != "" {

@@ -20,13 +20,14 @@ import (
 // of the nodes are zero if they were started elsewhere.
 type Report struct {
 	Usage
-	DriverCPUMS float64 `json:"driver_cpu_ms_per_payment"`
-	Cores       int     `json:"cores"`
-	Elsewhere   bool    `json:"started_elsewhere"`
-	StartupS    float64 `json:"startup_s"`
-	RunS        float64 `json:"run_s"`
-	ExportS     float64 `json:"export_s"`
-	AuditS      float64 `json:"audit_s"`
+	DriverCPUMS float64  `json:"driver_cpu_ms_per_payment"`
+	Cores       int      `json:"cores"`
+	Elsewhere   bool     `json:"started_elsewhere"`
+	Settings    []string `json:"settings,omitempty"` // Those that were changed from the defaults.
+	StartupS    float64  `json:"startup_s"`
+	RunS        float64  `json:"run_s"`
+	ExportS     float64  `json:"export_s"`
+	AuditS      float64  `json:"audit_s"`
 
 	Kinds   map[config.Role]Usage `json:"kinds"`
 	Busiest []Busy                `json:"busiest"`
