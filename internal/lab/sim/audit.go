@@ -1,12 +1,12 @@
 package sim
 
 import (
-	"encoding/json"
 	"slices"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/lab/cheats"
+	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
 )
@@ -21,6 +21,7 @@ type audit struct {
 	shown    []*entry // In the order in which they were first shown.
 	places   map[place]change
 	payments map[protocol.PaymentID]*facts
+	probes   map[probe]protocol.State // What had been shown when each was sent.
 
 	committees map[protocol.CommitteeID]*protocol.Committee
 	deeds      map[deed]cheats.How // The payments that a node chose to cheat on.
@@ -53,6 +54,11 @@ type (
 		escrow protocol.EscrowID
 		state  protocol.State
 	}
+	probe struct {
+		from *process
+		to   string
+		tag  uint64
+	}
 	deed struct {
 		node    string
 		payment protocol.PaymentID
@@ -73,6 +79,7 @@ func newAudit(w *world) *audit {
 	return &audit{
 		world: w, escrows: map[protocol.EscrowID]*entry{}, places: map[place]change{}, payments: map[protocol.PaymentID]*facts{},
 		committees: map[protocol.CommitteeID]*protocol.Committee{}, deeds: map[deed]cheats.How{}, reported: map[deed]string{},
+		probes: map[probe]protocol.State{},
 	}
 }
 
@@ -116,10 +123,27 @@ func (a *audit) overhear(from *machine, message wire.Value) {
 }
 
 // delivered sees every message as a core takes it.
-func (a *audit) delivered(to *machine, message wire.Value) {
-	if m, ok := message.(*protocol.Submit); ok && m.Accept && to.clock() <= m.Terms.Deadline {
-		f := a.facts(m.Terms.ID())
-		f.inTime = append(f.inTime, to.Name)
+func (a *audit) delivered(to *process, from *machine, message wire.Value) {
+	switch m := message.(type) {
+	case *protocol.Submit:
+		if m.Accept && to.clock() <= m.Terms.Deadline {
+			f := a.facts(m.Terms.ID())
+			f.inTime = append(f.inTime, to.Name)
+		}
+	case *protocol.Reply:
+		s, sighted := m.Body.(*protocol.Sighting)
+		if was, ok := a.probes[probe{to, from.Name, m.Tag}]; ok && sighted && (!s.Found || was != protocol.Prepared && s.State != was) {
+			a.breach("a read is never stale", "%s tells %s of %s, which was %s before it asked", from.Name, to.Name, describe(s), was)
+		}
+	}
+}
+
+// asked notes what the answer to a probe must know.
+func (a *audit) asked(from *process, e node.Envelope) {
+	if r, ok := e.Message.(*protocol.Request); ok {
+		if m, ok := r.Body.(*protocol.Probe); ok && a.escrows[m.Escrow] != nil && a.escrows[m.Escrow].payment.id == m.Payment {
+			a.probes[probe{from, e.To, r.Tag}] = a.escrows[m.Escrow].State
+		}
 	}
 }
 
@@ -283,68 +307,5 @@ func (a *audit) checkLoss(out *entry) {
 		a.losses = append(a.losses, deed{out.Payer, out.payment.id})
 	default:
 		a.breach("an honest connector loses nothing", "%s paid %s, and lost %s", out.Payer, describe(&out.Escrow), describe(&out.in.Escrow))
-	}
-}
-
-// attempts lists the sender's slots under an order's key.
-func (a *audit) attempts(o *order) (slots []*entry) {
-	for _, e := range a.shown {
-		if e.order == o && e.in == nil {
-			slots = append(slots, e)
-		}
-	}
-	return slots
-}
-
-// told checks an answer to a sender against what the ledgers have shown.
-func (a *audit) told(o *order, answer client.Payment) {
-	if was := o.answer; was != nil && (was.Amount != answer.Amount ||
-		was.State.Final() && answer.State.Final() && (was.State != answer.State || was.ID != answer.ID || was.Cost != answer.Cost)) {
-		a.breach("an answer is final", "%s was %s for %d, and is now %s for %d", o.Key, was.State, was.Amount, answer.State, answer.Amount)
-	}
-	states := map[protocol.State]int{}
-	for _, e := range a.attempts(o) {
-		states[e.State]++
-	}
-	truth := client.Pending
-	switch {
-	case states[protocol.Executed] > 0:
-		truth = client.Paid
-	case states[protocol.Prepared] > 0 || states[protocol.Voided] == 0:
-	case states[protocol.Refunded] > 0:
-		truth = client.Refunded
-	default:
-		truth = client.Refused
-	}
-	if len(states) == 0 || answer.State.Final() && answer.State != truth {
-		a.breach("an answer is the ledger's", "%s is said to be %s, and its slots are %v", o.Key, answer.State, states)
-	}
-	if answer.State == client.Paid && (o.answer == nil || !slices.Equal(o.answer.Receipt, answer.Receipt)) {
-		a.checkReceipt(o, answer)
-	}
-	if f := answer.Failure; f != nil && f.Code == string(protocol.Stalled) && !a.untimely {
-		guilty := func(e *entry) bool { return e.order == o && a.deeds[deed{f.By, e.payment.id}] != "" }
-		if !slices.ContainsFunc(a.shown, guilty) {
-			a.breach("only a cheat is blamed", "%s blames %s", o.Key, f.By)
-		}
-	}
-}
-
-func (a *audit) checkReceipt(o *order, answer client.Payment) {
-	var r protocol.Receipt
-	if err := json.Unmarshal(answer.Receipt, &r); err != nil {
-		a.breach("a paid sender has a receipt", "%s: %v", o.Key, err)
-	}
-	refusal := r.Verify(a.walletFor(o.Receiver).Key, a.walletFor(o.Sender).config.Trust.Keys())
-	if d := r.Details; refusal != protocol.OK || d.Memo != o.Memo || d.Receiver.String() != o.Receiver || int64(d.Amount) != answer.Amount {
-		a.breach("a paid sender has a receipt", "%s: %q, of %+v", o.Key, refusal, d)
-	}
-}
-
-// refused checks a wallet's refusal to take an order at all.
-func (a *audit) refused(o *order, refusal *client.Error) {
-	differs := func(other client.Order) bool { return other != o.asked[0] }
-	if refusal.Code != string(protocol.KeyReused) || !slices.ContainsFunc(o.asked, differs) {
-		a.breach("an order is safe to repeat", "%s: %v", o.Key, refusal)
 	}
 }

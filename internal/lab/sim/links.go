@@ -111,6 +111,7 @@ func (p *process) peer(m *machine) *peer {
 func (p *process) send(e node.Envelope) {
 	e.Message = p.mischief(e.Message)
 	p.audit.overhear(p.machine, e.Message)
+	p.audit.asked(p, e)
 	if p.listener != nil {
 		p.listener(p.machine, e.Message)
 	}
@@ -243,7 +244,7 @@ func (c *conn) deliver(messages [][]byte) {
 		if err := wire.Decode(data, wire.Message(&message)); err != nil {
 			c.owner.breach("a message decodes", "from %s to %s: %x", c.peer.Name, c.owner.Name, data)
 		}
-		c.owner.audit.delivered(c.owner.machine, message)
+		c.owner.audit.delivered(c.owner, c.peer.machine, message)
 		c.owner.core.Step(c.owner.clock(), c.peer.Name, message)
 	}
 }

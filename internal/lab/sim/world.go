@@ -4,7 +4,7 @@
 // It replaces the shell (process.go), the links (links.go), the disks
 // (nodes.go) and the committees' logs (log.go). Everything else is the code
 // that runs in production. A seed chooses the network, the payments and the
-// faults (seed.go), and the same seed always gives the same run.
+// faults (seed.go, weather.go), and the same seed always gives the same run.
 package sim
 
 import (
@@ -45,7 +45,7 @@ type world struct {
 	digest   hash.Hash64 // Of every message, with its time.
 	trace    io.Writer   // Nil unless someone is reading.
 	counts   map[string]int
-	listener func(from *machine, message wire.Value) // For stories.
+	listener func(from *machine, message wire.Value) // Optional: hears each message as it is sent.
 }
 
 var crcTable = crc64.MakeTable(crc64.ECMA)
