@@ -6,6 +6,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/lab/cheats"
+	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
@@ -93,6 +94,8 @@ func (a *audit) facts(id protocol.PaymentID) *facts {
 // overhear sees every message as it is sent, even one that will never arrive.
 func (a *audit) overhear(from *machine, message wire.Value) {
 	switch m := message.(type) {
+	case *replication.Snapshot:
+		a.counts["parts of ledger snapshots"]++
 	case *protocol.Leading:
 		from.term = max(from.term, m.Term)
 	case *protocol.Changes:

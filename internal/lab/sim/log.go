@@ -123,6 +123,7 @@ func (c *chain) propose() {
 		block = c.meddle(block)
 	}
 	c.blocks = append(c.blocks, block)
+	c.blocks = append(c.blocks, make([][][]byte, c.rand.IntN(max(c.spec.idleBlocks, 1)))...)
 	c.say("log %.8s: block %d has %d entries", c.Committee, len(c.blocks), len(block))
 	c.rand.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
 	for _, e := range voters[:c.quorum] {
@@ -168,10 +169,11 @@ func (e *logEnd) fetch() {
 		switch {
 		case !e.owner.alive() || len(ends) < e.quorum:
 		case !slices.ContainsFunc(ends, has):
+			e.counts["notaries sent for a snapshot"]++
 			e.owner.post(&notary.Pruned{Within: e.Within})
 		default:
 			// A few at a time, so that a member can be caught half-way.
-			for n := 1 + e.rand.IntN(8); n > 0 && e.delivered < uint64(len(e.blocks)); n-- {
+			for n := 1 + e.rand.IntN(8+e.spec.idleBlocks); n > 0 && e.delivered < uint64(len(e.blocks)); n-- {
 				e.delivered++
 				e.owner.post(&notary.Block{Within: e.Within, Height: e.delivered, Entries: e.blocks[e.delivered-1]})
 			}

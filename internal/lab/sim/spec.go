@@ -26,6 +26,7 @@ type spec struct {
 
 	lossy           bool // A connection that ends may lose the last of what was written.
 	fickleLog       bool // Even honest proposers meddle with blocks.
+	idleBlocks      int  // Each block is followed by fewer empty ones than this, which makes members checkpoint and prune.
 	checkpointBytes int
 	chunkBytes      int
 }
