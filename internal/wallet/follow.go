@@ -20,10 +20,10 @@ const (
 
 // A pursuit is what we have learned since an attempt's first hop was prepared.
 type pursuit struct {
-	looks     int
-	quitters  []string // Connectors that have said they will not forward.
-	culprit   string
-	delivered bool // Some hop has executed, so the receiver has been paid.
+	looks    int
+	quitters []string // Connectors that have said they will not forward.
+	culprit  string
+	unpaid   bool // Since the refund, the last ledger has shown that the receiver was not paid.
 	// outcome is the receiver's word that it will never sign: Withdrawn at our
 	// request, or Declined by its own wish. It is UnknownAccount if there is no such receiver.
 	outcome protocol.Refusal
@@ -98,17 +98,14 @@ func (w *Wallet) investigate(p *payment) {
 	}
 	slot := p.slot
 	w.sight(p.Hops, p.escrows(), p.id, func(sightings []*protocol.Sighting) {
-		if p.slot != slot {
+		if p.slot != slot || p.culprit != "" {
 			return
 		}
-		p.delivered = p.delivered || slices.ContainsFunc(sightings, executed)
-		if i := w.blame(p, sightings); i > 0 && p.culprit == "" {
+		if i := w.blame(p, sightings); i > 0 {
 			w.accuse(p, i)
 		}
 	})
 }
-
-func executed(s *protocol.Sighting) bool { return s != nil && s.State == protocol.Executed }
 
 // accuse lays a hop that went wrong at the door of its payer, unless the ledger
 // has no such payee. That would be a way for a payee to frame whoever pays it.
@@ -176,7 +173,8 @@ func (w *Wallet) callOff(p *payment) {
 
 // reconsider decides what follows a refund. The refund means that this attempt
 // can no longer charge the sender. Another also needs the receiver's word that
-// it will not sign for this one, and no sign that it was paid at a connector's expense.
+// it will not sign for this one. In universal mode it may have been paid already
+// at some connector's expense, and have forgotten, so its ledger is asked too.
 func (w *Wallet) reconsider(p *payment) {
 	end := func(p *payment) {
 		why := failure{Refusal: protocol.Withdrawn}
@@ -194,9 +192,17 @@ func (w *Wallet) reconsider(p *payment) {
 		w.close(p, why)
 	}
 	switch {
-	case p.outcome == protocol.Declined, p.outcome == protocol.UnknownAccount, p.delivered,
-		p.Deadline.Sub(w.now) < minRetryTime, p.slot.Attempt+1 >= maxAttempts:
+	case p.outcome == protocol.Declined, p.outcome == protocol.UnknownAccount, p.Deadline.Sub(w.now) < minRetryTime, p.slot.Attempt+1 >= maxAttempts:
 		end(p)
+	case p.outcome == protocol.Withdrawn && p.Mode == protocol.Universal && !p.unpaid:
+		w.after(withdrawTime, p, end)
+		slot, last := p.slot, len(p.Hops)-1
+		w.sight(p.Hops[last:], p.escrows()[last:], p.id, func(seen []*protocol.Sighting) {
+			if s := seen[0]; p.slot == slot && p.stage == refunded && s != nil && (!s.Found || s.State == protocol.Refunded) {
+				p.unpaid = true
+				w.reconsider(p)
+			}
+		})
 	case p.outcome == protocol.Withdrawn:
 		p.Failure = failure{protocol.Stalled, p.culprit}
 		w.nextSlot(p)
