@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -54,7 +56,10 @@ func Node(role config.Role, short string, run Runner, variants ...Variant) *cobr
 func Serve(ctx context.Context, c *config.Node, level slog.Level, run Runner) error {
 	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})))
 	slog.Info("starting", "node", c.Name, "pid", os.Getpid(), "listen", c.Listen)
-	if err := run(ctx, c, node.Real()); err != nil {
+	world, hangUps := node.Real(), make(chan os.Signal, 1)
+	signal.Notify(hangUps, syscall.SIGHUP)
+	world.Reread = hangUps
+	if err := run(ctx, c, world); err != nil {
 		return fmt.Errorf("%s: %w", c.Name, err)
 	}
 	slog.Info("stopped", "node", c.Name)

@@ -3,7 +3,9 @@ package node
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"net"
+	"os"
 	"runtime"
 	"sync"
 	"time"
@@ -18,10 +20,11 @@ import (
 // A World is everything outside a node. The product only ever uses Real; the
 // test laboratory supplies worse ones.
 type World struct {
-	Now  func() protocol.Instant
-	Disk vfs.FS                                 // After a crash it holds at least what was synced.
-	Tap  func(peer string, c net.Conn) net.Conn // Optional: stands between the node and each peer.
-	Wrap func(Core) Core                        // Optional: stands between the shell and the core.
+	Now    func() protocol.Instant
+	Disk   vfs.FS                                 // After a crash it holds at least what was synced.
+	Tap    func(peer string, c net.Conn) net.Conn // Optional: stands between the node and each peer.
+	Reread <-chan os.Signal                       // Optional: says that the directory's file has changed.
+	Wrap   func(Core) Core                        // Optional: stands between the shell and the core.
 }
 
 // Real is the machine's own clock, disk and network.
@@ -90,6 +93,8 @@ func (s *Shell) Run(ctx context.Context, core Core) error {
 		case <-ticks:
 			now = s.world.Now()
 			step("", Tick{})
+		case <-s.world.Reread:
+			s.reread(mesh)
 		case <-alarm.C:
 		case err := <-failed:
 			return err
@@ -124,6 +129,20 @@ func (s *Shell) connect(ctx context.Context) (*link.Mesh, error) {
 		return nil, fmt.Errorf("opening links: %w", err)
 	}
 	return mesh, nil
+}
+
+// reread lets a replica move to another machine while its peers keep running.
+func (s *Shell) reread(mesh *link.Mesh) {
+	directory, err := config.ReadDirectory(s.config.Resolve(s.config.Directory))
+	if err == nil {
+		err = directory.Succeeds(s.config.Network)
+	}
+	if err != nil {
+		slog.Error("keeping the old directory", "cause", err)
+		return
+	}
+	mesh.SetDirectory(directory)
+	slog.Info("read the directory again")
 }
 
 // drain steps through the inputs that are already waiting.
