@@ -54,6 +54,32 @@ func BenchmarkEscrow(b *testing.B) {
 	}
 }
 
+// BenchmarkExpiries is how long three replicas together take to refund 20,000
+// escrows that expire at one instant, and to tell both parties.
+func BenchmarkExpiries(b *testing.B) {
+	c := newCluster(b, 3, 0)
+	c.options, c.trace = Options{}, nil
+	wallet := c.up().member("wallet")
+	for _, m := range []*member{wallet, c.member("carol")} {
+		m.hear = func(string, any) {}
+		m.client.Watch(protocol.Watch{}, func(*protocol.Changes) {})
+	}
+	for i := 0; b.Loop(); i++ {
+		b.StopTimer()
+		expiry := c.now.Add(5 * time.Second)
+		for j := range 20_000 {
+			wallet.client.Do(c.now, escrow(protocol.Universal, slot(fmt.Sprint(j%100), [2]int{i, j}), "carol", expiry), nil)
+		}
+		wallet.flush()
+		c.pass(4 * time.Second)
+		held := c.leader().replica.book.HeldCount()
+		b.StartTimer()
+		if c.pass(1500 * ms); held != 20_000 || c.follower().replica.book.HeldCount() > 0 {
+			b.Fatal("the escrows were not held and then refunded")
+		}
+	}
+}
+
 // A meter counts the bytes written, and skips their syncs.
 type meter struct {
 	vfs.FS

@@ -114,8 +114,6 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 	r.group.Step(now, from, input)
 	r.checkLeading()
 	switch m := input.(type) {
-	case *config.Directory:
-		r.directory = m
 	case node.Down:
 		delete(r.greeted, from)
 	case *protocol.Hello:

@@ -124,6 +124,40 @@ func TestALeaderCommitsOnlyWhatItHasSynced(t *testing.T) {
 	c.wantAgreement(2)
 }
 
+func TestAFollowerAcknowledgesOnlyWhatItHasSynced(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	for _, h := range c.replicas {
+		if h != c.leader() {
+			h.slowDisk = 2 * time.Second
+		}
+	}
+	start := c.now
+	if c.pay(1); c.now.Sub(start) < 2*time.Second {
+		t.Fatal("a transfer was confirmed with one copy on disk")
+	}
+}
+
+func TestADeposedLeaderAnswersNoReads(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	old, carol := c.leader(), c.member("carol")
+	old.cut = true
+	c.await("another leader", time.Minute, func() bool { return c.leader() != old })
+	if c.pay(1); old.replica.leader == nil {
+		t.Fatal("it has already stepped down, so this tests nothing")
+	}
+	carol.tell(old, &protocol.Request{Body: &protocol.GetBalance{Account: "carol"}})
+	if c.pass(5 * time.Second); old.replica.leader != nil {
+		t.Fatal("it never steps down")
+	}
+	for _, reply := range heard[*protocol.Reply](carol) {
+		if stale, ok := reply.Body.(*protocol.Balance); ok {
+			t.Fatalf("it answered %+v", stale)
+		}
+	}
+}
+
 func TestAReturningReplicaVotesOnlyInLaterTerms(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 0).up()
@@ -134,6 +168,22 @@ func TestAReturningReplicaVotesOnlyInLaterTerms(t *testing.T) {
 	c.up()
 	if got, vote := h.replica.log.Vote(); got != term || vote == 0 {
 		t.Fatalf("it is in term %d of %d with the vote %d, which it may have given before", got, term, vote)
+	}
+}
+
+// A candidate's term may be all that is left of a vote that was given and forgotten.
+func TestAReturningReplicaSpendsItsVoteInTheHighestTerm(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0)
+	returning, candidate, other := c.replicas[0], c.replicas[1], c.replicas[2]
+	c.link(candidate, other).held = true // This keeps the two of them from starting.
+	c.start(candidate)
+	candidate.replica.log.SetVote(7, 2)
+	c.start(other)
+	c.start(returning)
+	c.pass(time.Second)
+	if term, vote := returning.replica.log.Vote(); term != 7 || vote == 0 {
+		t.Fatalf("it is in term %d with the vote %d", term, vote)
 	}
 }
 
