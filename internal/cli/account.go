@@ -80,6 +80,24 @@ func (s *session) printHistory(account string, payments []client.Payment) {
 	s.table("lllrrlll", []string{"when", "state", "who", "amount", "change", "mode", "key", "memo"}, rows)
 }
 
+func statementCommand() *cobra.Command {
+	var s session
+	var from, until time.Time
+	cmd := &cobra.Command{Use: "statement ACCOUNT", Short: "Print an account's payments as CSV, oldest first", Args: cobra.ExactArgs(1)}
+	layouts := []string{time.DateOnly, time.RFC3339}
+	cmd.Flags().TimeVar(&from, "from", time.Time{}, layouts, "start with this `day` in UTC, such as 2027-01-01")
+	cmd.Flags().TimeVar(&until, "until", time.Time{}, layouts, "stop before this `day`")
+	s.customer(cmd, func(args []string) error {
+		wallet, err := s.wallet(args[0])
+		if err != nil {
+			return err
+		}
+		return wallet.Statement(s.ctx, args[0], from, until, s.out)
+	})
+	cmd.Flag("json").Hidden = true
+	return cmd
+}
+
 // shortID is how many digits of an offer's ID are shown. Any unique start will do.
 const shortID = 12
 

@@ -61,7 +61,7 @@ func Main(more ...*cobra.Command) int {
 		&cobra.Group{ID: GroupNodes, Title: "One node:"},
 	)
 	root.AddCommand(demoCommand(), upCommand(), initCommand(), statusCommand())
-	root.AddCommand(payCommand(), quoteCommand(), balanceCommand(), historyCommand())
+	root.AddCommand(payCommand(), quoteCommand(), balanceCommand(), historyCommand(), statementCommand())
 	root.AddCommand(offersCommand(), acceptCommand(), declineCommand(), autoAcceptCommand(), receiptCommand(), verifyCommand())
 	root.AddCommand(openCommand(), issueCommand(), redeemCommand(), transferCommand())
 	root.AddCommand(more...)
