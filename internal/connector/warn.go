@@ -67,7 +67,7 @@ func postWarnings(c *config.Node, world node.World, shell *node.Shell) (stop fun
 			for ctx.Err() == nil {
 				select {
 				case l := <-news:
-					_ = endpoint.Deliver(ctx, l.message()) // It fails only when we are stopping.
+					endpoint.Deliver(ctx, l.message())
 				case <-ctx.Done():
 				}
 			}

@@ -27,9 +27,7 @@ const (
 	firstPause = 250 * time.Millisecond
 	lastPause  = 30 * time.Second
 	minSecret  = 32 // Characters of base64: the standard's least is 24 bytes.
-
-	// Parallel is how many messages a node has under way at once, of each sort.
-	Parallel = 16
+	maxConns   = 64
 )
 
 // A Message may be delivered more than once, always with the same ID.
@@ -38,6 +36,8 @@ type Message struct {
 	Type string    `json:"type"`
 	Time time.Time `json:"timestamp"`
 	Data any       `json:"data"`
+
+	Stale <-chan struct{} `json:"-"` // Once this is closed, it is not tried again.
 }
 
 // An Endpoint is where one node's messages go.
@@ -67,28 +67,29 @@ func Open(c *config.Node, now func() time.Time) (*Endpoint, error) {
 	}
 	return &Endpoint{c.Webhook.URL, signer, &http.Client{
 		Timeout:   answerTime,
-		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: 2 * Parallel, IdleConnTimeout: time.Minute},
+		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, MaxConnsPerHost: maxConns, MaxIdleConnsPerHost: maxConns, IdleConnTimeout: time.Minute},
 		// A redirect would turn the POST into a GET, and its answer would pass for delivery.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}, now}, nil
 }
 
-// Deliver sends a message until the endpoint answers 2xx. It fails only when ctx ends.
-func (e *Endpoint) Deliver(ctx context.Context, m Message) error {
+// Deliver sends a message until the endpoint answers 2xx, the message is stale or ctx ends.
+func (e *Endpoint) Deliver(ctx context.Context, m Message) {
 	body, err := json.Marshal(m)
 	if err != nil {
 		panic(err)
 	}
 	for pause := firstPause; ; pause = min(2*pause, lastPause) {
-		if err = e.post(ctx, m.ID, body); err == nil {
-			return nil
-		} else if ctx.Err() == nil {
-			slog.Warn("a webhook will be sent again", "id", m.ID, "in", pause, "error", err)
+		if err = e.post(ctx, m.ID, body); err == nil || ctx.Err() != nil {
+			return
 		}
+		slog.Warn("a webhook will be sent again", "id", m.ID, "in", pause, "error", err)
 		select {
 		case <-time.After(pause):
+		case <-m.Stale:
+			return
 		case <-ctx.Done():
-			return ctx.Err()
+			return
 		}
 	}
 }

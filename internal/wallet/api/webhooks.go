@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,6 +21,7 @@ import (
 
 const (
 	cursorFile = "webhooks.json"
+	maxPosting = 16
 	gatherTime = 50 * time.Millisecond // Under load, one read of the ledger serves many outcomes.
 )
 
@@ -56,7 +58,12 @@ func (h hooks) postOutcomes(ctx context.Context, from core) {
 			pause(ctx, gatherTime)
 			continue
 		}
-		if h.post(ctx, page.Events); ctx.Err() == nil && page.Next != cursor {
+		var posting errgroup.Group
+		posting.SetLimit(maxPosting)
+		for _, e := range page.Events {
+			posting.Go(func() error { h.Deliver(ctx, h.message(e)); return nil })
+		}
+		if _ = posting.Wait(); ctx.Err() == nil && page.Next != cursor {
 			cursor = page.Next
 			if err := replaceFile(h.disk, h.dir, cursorFile, savedCursor{1, cursor}); err != nil {
 				slog.Warn("webhooks will be repeated after a restart", "error", err)
@@ -69,17 +76,27 @@ func (h hooks) postOutcomes(ctx context.Context, from core) {
 	}
 }
 
-// postOffers is apart from postOutcomes, since an offer cannot wait behind a backlog.
+// postOffers gives each offer a goroutine for as long as it is open. An offer
+// cannot wait behind a backlog, or behind another that the endpoint chokes on.
 func (h hooks) postOffers(ctx context.Context, from core) {
+	var posting sync.WaitGroup
+	defer posting.Wait()
 	from.untilServing(ctx)
-	for posted := uint64(0); ctx.Err() == nil; from.idle(ctx) {
-		offers, _ := from.Offers(ctx)
-		for len(offers) > 0 && offers[0].Cursor <= posted {
-			offers = offers[1:]
+	for before := map[uint64]chan struct{}{}; ctx.Err() == nil; from.idle(ctx) {
+		offers, _ := from.Offers(ctx) // It fails only when we are stopping.
+		open := map[uint64]chan struct{}{}
+		for _, e := range offers {
+			if open[e.Cursor] = before[e.Cursor]; open[e.Cursor] == nil {
+				m, stale := h.message(e), make(chan struct{})
+				m.Stale, open[e.Cursor] = stale, stale
+				posting.Go(func() { h.Deliver(ctx, m) })
+			}
+			delete(before, e.Cursor)
 		}
-		if h.post(ctx, offers); len(offers) > 0 {
-			posted = offers[len(offers)-1].Cursor
+		for _, stale := range before {
+			close(stale)
 		}
+		before = open
 	}
 }
 
@@ -92,26 +109,13 @@ func (c core) idle(ctx context.Context) {
 	}
 }
 
-// post returns when every event is delivered, or is an offer past its deadline.
-func (h hooks) post(ctx context.Context, events []client.Event) {
-	var group errgroup.Group
-	group.SetLimit(webhook.Parallel)
-	for _, e := range events {
-		group.Go(func() error {
-			ctx, p, kind := ctx, &e.Payment, "outgoing."
-			if p.State == client.Offered {
-				var cancel context.CancelFunc
-				ctx, cancel = context.WithDeadline(ctx, p.Deadline)
-				defer cancel()
-			}
-			if p.Incoming {
-				kind = "incoming."
-			} else if p.Key == "" {
-				kind = "transfer."
-			}
-			id := fmt.Sprintf("%s-%d-%s", h.ledger, e.Cursor, kind[:len(kind)-1])
-			return h.Deliver(ctx, webhook.Message{ID: id, Type: kind + string(p.State), Time: p.Updated, Data: p})
-		})
+func (h hooks) message(e client.Event) webhook.Message {
+	p, side := &e.Payment, "outgoing"
+	if p.Incoming {
+		side = "incoming"
+	} else if p.Key == "" {
+		side = "transfer"
 	}
-	_ = group.Wait()
+	id := fmt.Sprintf("%s-%d-%s", h.ledger, e.Cursor, side)
+	return webhook.Message{ID: id, Type: side + "." + string(p.State), Time: p.Updated, Data: p}
 }
