@@ -100,11 +100,20 @@ func (s *Server) keysOf(ctx context.Context, walletAddress string) (set keySet, 
 	if l, account := s.listed(walletAddress, "accounts"); l != nil && protocol.ValidName(account) {
 		from = neighbours
 	} else if u, err := url.Parse(walletAddress); err != nil || u.Scheme != "https" || u.User != nil || strings.ContainsAny(walletAddress, "?#") {
-		return set, errors.New("not a plain https URL")
+		return set, errNoKeys
 	}
+	// The answer must not tell a stranger which of our private names exist.
 	err = fetch(ctx, from, walletAddress+"/jwks.json", &set)
-	return set, err
+	if name, ok := errors.AsType[*net.DNSError](err); ok && name.IsNotFound || errors.Is(err, errNoKeys) || refused(err, protocol.NotFound) {
+		return set, errNoKeys
+	} else if err != nil {
+		// Not a refusal: a client that is repeating a payment would take that for its outcome.
+		return set, wallet.Refuse(protocol.Unavailable, "the client's keys cannot be fetched just now")
+	}
+	return set, nil
 }
+
+var errNoKeys = badClient("the client's wallet address must exist, at a wallet of this network or on a public https host")
 
 // listed finds the ledger whose wallet, by the directory, serves a URL in one of its folders.
 func (s *Server) listed(url, folder string) (_ *config.Ledger, rest string) {
@@ -126,7 +135,7 @@ var (
 	neighbours = fetcher(nil)
 	strangers  = fetcher(func(_, address string, _ syscall.RawConn) error {
 		if to, err := netip.ParseAddrPort(address); err != nil || !public(to.Addr()) {
-			return errors.New("not a public address")
+			return errNoKeys
 		}
 		return nil
 	})

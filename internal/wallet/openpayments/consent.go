@@ -163,12 +163,15 @@ func (l limits) inWords() string {
 func (v interval) length() string {
 	var parts []string
 	const day = 24 * 60 * 60
-	if v.months > 0 {
-		parts = append(parts, fmt.Sprintf("%d month(s)", v.months))
+	count := func(n int64, unit string) {
+		if n == 1 {
+			parts = append(parts, "1 "+unit)
+		} else if n > 1 {
+			parts = append(parts, fmt.Sprintf("%d %ss", n, unit))
+		}
 	}
-	if v.seconds >= day {
-		parts = append(parts, fmt.Sprintf("%d day(s)", v.seconds/day))
-	}
+	count(v.months, "month")
+	count(v.seconds/day, "day")
 	if rest := v.seconds % day; rest > 0 {
 		parts = append(parts, (time.Duration(rest) * time.Second).String())
 	}

@@ -91,12 +91,14 @@ func (s *Server) createOutgoing(r *request) (any, error) {
 		p.price, err = s.price(r.ctx, account, body.IncomingPayment, body.DebitAmount, nil)
 	case ours && accountIn(id) == account && body.DebitAmount == nil && body.IncomingPayment == "":
 		var q *quote
-		q, err = load[quote](s.store, quotes, id)
+		if q, err = load[quote](s.store, quotes, id); refused(err, protocol.NotFound) {
+			err = nil // An old disk may lack the quote of a payment that is being repeated.
+		}
 		p.ID, p.price, p.Quoted, expires = id, q.price, true, q.expires()
 	default:
 		err = invalid("give the quoteId of a quote for this wallet address, or else incomingPayment and debitAmount")
 	}
-	if err != nil && !refused(err, protocol.NotFound) {
+	if err != nil {
 		return nil, err
 	}
 	err = s.commit(r.ctx, g, func(g *grant) (act, error) {

@@ -99,7 +99,7 @@ func repeat(ctx context.Context, signal <-chan struct{}, f func() error) {
 	for ctx.Err() == nil {
 		pause := 10 * time.Second
 		if err := f(); err != nil && ctx.Err() == nil {
-			slog.Warn("Open Payments will try again", "error", err)
+			slog.Warn("Open Payments will try again", "error", err.Error())
 			pause = retryTime
 		}
 		select {
@@ -245,7 +245,9 @@ func problemOf(err error) *problem {
 	}
 	e, ok := errors.AsType[*client.Error](err)
 	if !ok {
-		slog.Warn("an Open Payments request was cut short", "error", err)
+		if !errors.Is(err, context.Canceled) {
+			slog.Warn("an Open Payments request was cut short", "error", err.Error())
+		}
 		return &problem{http.StatusGatewayTimeout, "outcome_unknown", "the request may yet take effect: repeat it to find out"}
 	}
 	p := &problem{http.StatusBadRequest, e.Code, e.Message}

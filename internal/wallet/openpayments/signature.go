@@ -70,8 +70,7 @@ func (s *Server) verify(r *request, p *party) error {
 	if p.Key != nil {
 		set.Keys = []client.Key{*p.Key}
 	} else if set, err = s.keysOf(r.ctx, p.WalletAddress); err != nil {
-		// The reason would tell a stranger what lies behind the URL.
-		return badClient("the client's keys could not be fetched: its wallet address must be on this network, or public and https")
+		return err
 	}
 	id, _ := param[string](input, "keyid")
 	if i := slices.IndexFunc(set.Keys, func(k client.Key) bool { return k.ID == id }); i >= 0 {

@@ -1,0 +1,54 @@
+package api
+
+import (
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"go.yaml.in/yaml/v3"
+
+	"example.com/relay/client"
+)
+
+func TestTheDocumentHasTheRoutesAndTheClientsFields(t *testing.T) {
+	var document struct {
+		Paths      map[string]map[string]any
+		Components struct {
+			Schemas map[string]struct{ Properties map[string]any }
+		}
+	}
+	if err := yaml.Unmarshal(openAPI, &document); err != nil {
+		t.Fatal(err)
+	}
+	agree := func(what string, code, documented []string) {
+		slices.Sort(code)
+		if slices.Sort(documented); !slices.Equal(code, documented) {
+			t.Errorf("%s:\nthe code has     %q\nthe document has %q", what, code, documented)
+		}
+	}
+
+	var routes []string
+	for path, methods := range document.Paths {
+		for method := range methods {
+			if method != "parameters" {
+				routes = append(routes, strings.ToUpper(method)+" "+path)
+			}
+		}
+	}
+	agree("routes", slices.Collect(maps.Keys(new(server).handlers())), routes)
+
+	for _, value := range []any{
+		client.Order{}, client.Quote{}, client.Hop{}, client.Payment{}, client.Event{},
+		client.Account{}, client.Info{}, client.Error{}, client.Key{}, client.Grant{},
+	} {
+		var names []string
+		kind := reflect.TypeOf(value)
+		for field := range kind.Fields() {
+			name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+			names = append(names, name)
+		}
+		agree(kind.Name(), names, slices.Collect(maps.Keys(document.Components.Schemas[kind.Name()].Properties)))
+	}
+}

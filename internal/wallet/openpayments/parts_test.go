@@ -1,0 +1,105 @@
+package openpayments
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/protocol"
+)
+
+func day(text string) time.Time {
+	t, _ := time.Parse(time.DateOnly, text)
+	return t
+}
+
+func TestIntervals(t *testing.T) {
+	for _, c := range [][3]string{
+		{"R/2027-01-31T00:00:00Z/P1M", "2027-01-30", "-1 false"},
+		{"R/2027-01-31T00:00:00Z/P1M", "2027-02-27", "0 true"},
+		{"R/2027-01-31T00:00:00Z/P1M", "2027-02-28", "1 true"},
+		{"R/2027-01-31T00:00:00Z/P1M", "2027-03-30", "1 true"},
+		{"R-1/2027-01-31T00:00:00Z/P1M", "2127-01-31", "1200 true"},
+		{"R2/2027-01-01T00:00:00Z/P1W", "2027-01-14", "1 true"},
+		{"R2/2027-01-01T00:00:00Z/P1W", "2027-01-15", "2 false"},
+		{"R/2027-01-01T00:00:00Z/2027-01-11T00:00:00Z", "2027-01-21", "2 true"},
+		{"R/0001-01-01T00:00:00Z/PT1S", "2027-01-01", "63934358400 true"},
+		{"R3/P1DT12H/2027-01-10T00:00:00Z", "2027-01-06", "-3 true"},
+		{"R3/P1DT12H/2027-01-10T00:00:00Z", "2027-01-05", "-4 false"},
+		{"R3/P1DT12H/2027-01-10T00:00:00Z", "2027-01-10", "0 false"},
+	} {
+		v, ok := parseInterval(c[0])
+		if !ok || fmt.Sprint(v.periodAt(day(c[1]))) != c[2] {
+			t.Errorf("%v: got %+v", c, v)
+		}
+	}
+	for _, text := range []string{"", "R/P1M/P1M", "R/2027-01-01T00:00:00Z/P", "R/2027-01-01T00:00:00Z/PT0S", "R/2027-01-02T00:00:00Z/2027-01-01T00:00:00Z"} {
+		if _, ok := parseInterval(text); ok {
+			t.Errorf("%q was read", text)
+		}
+	}
+}
+
+func TestALimitStartsAfreshOnlyInALaterPeriod(t *testing.T) {
+	g := &grant{Access: []access{{Type: outgoingPayments, Limits: &limits{Interval: "R/2027-01-01T00:00:00Z/P1M", Debit: &amount{Value: 100}}}}}
+	pay := func(date string, cost int64, allowed bool) *outgoing {
+		p := &outgoing{head: head{Created: day(date)}, price: price{Debit: amount{Value: cost}}}
+		if err := g.admit(p); (err == nil) != allowed {
+			t.Fatalf("%d on %s: %v", cost, date, err)
+		} else if allowed {
+			g.Spent = g.Spent.in(p.Period).plus(p)
+		}
+		return p
+	}
+	january := pay("2027-01-31", 100, true)
+	pay("2027-01-31", 1, false)
+	february := pay("2027-02-01", 100, true)
+	pay("2027-01-15", 1, false) // The clock went back.
+	january.Failure = &client.Error{}
+	g.Spent.settle(january)
+	pay("2027-02-01", 1, false)
+	february.Sent = 90
+	g.Spent.settle(february)
+	pay("2027-02-01", 11, false)
+	pay("2027-02-01", 10, true)
+}
+
+func TestWhatStrangersMakeIsBoundedAndPerishes(t *testing.T) {
+	s, err := openStore(vfs.NewMem(), "store")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.close()
+	s.room = 2
+	add := func(id, perishes string) error {
+		return s.add(&quote{head: head{Kind: quotes, ID: id, Perishes: day(perishes)}})
+	}
+	got := []error{add("a", "2027-01-01"), add("b", "2027-01-01"), add("b", "2027-01-03"), add("kept", "")}
+	if full := add("c", "2027-01-01"); !refused(full, protocol.Busy) {
+		t.Errorf("a full store said %v", full)
+	}
+	got = append(got, s.sweep(day("2027-01-02")), add("c", "2027-01-03"), s.sweep(day("2027-01-04")))
+	var left []string
+	got = append(got, s.do(func(t *tx) error { left = slices.Collect(t.scan("", "", false)); return nil }))
+	if !slices.Equal(got, make([]error, len(got))) || !slices.Equal(left, []string{"format", madeBy("") + "quote/kept", "quote/kept"}) {
+		t.Errorf("got %v, and left %q", got, left)
+	}
+}
+
+func TestPublicAddresses(t *testing.T) {
+	for want, addresses := range map[bool][]string{
+		true:  {"203.0.114.1", "2a00::1"},
+		false: {"127.0.0.1", "10.1.2.3", "169.254.169.254", "100.64.0.1", "0.0.0.0", "::1", "::ffff:10.0.0.1", "fd00::1", "64:ff9b::a00:1", "2002:a00:1::"},
+	} {
+		for _, address := range addresses {
+			if public(netip.MustParseAddr(address)) != want {
+				t.Errorf("%s: want %v", address, want)
+			}
+		}
+	}
+}
