@@ -1,7 +1,9 @@
 package notary_test
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"slices"
 	"syscall"
 	"testing"
@@ -9,20 +11,33 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
 )
 
 // BenchmarkCommittee offers a committee of seven a steady load for five seconds,
 // on real disks. The CPU is that of the whole process, the one client included.
 func BenchmarkCommittee(b *testing.B) {
-	for _, load := range []struct{ rate, dead, lapsing int }{
+	for _, load := range []struct {
+		rate, dead, lapsing int
+		far                 []string // Members that are 100 ms from the others.
+	}{
 		{rate: 1}, {rate: 20}, {rate: 556}, {rate: 5556},
 		{rate: 556, dead: 1}, {rate: 556, dead: 2}, {rate: 5556, dead: 2}, {rate: 556, lapsing: 20_000},
+		{rate: 556, far: []string{"n2", "n5"}}, {rate: 556, far: []string{"n0", "n2", "n5"}},
 	} {
-		b.Run(fmt.Sprintf("rate=%d/dead=%d/lapsing=%d", load.rate, load.dead, load.lapsing), func(b *testing.B) {
+		b.Run(fmt.Sprintf("rate=%d/dead=%d/lapsing=%d/far=%d", load.rate, load.dead, load.lapsing, len(load.far)), func(b *testing.B) {
 			c := newCluster(b, 7)
 			for i := range c.disks {
 				c.disks[i], c.dirs[i] = vfs.Default, b.TempDir()
+			}
+			c.world = func(member int, w *node.World) {
+				w.Tap = func(peer string, conn net.Conn) net.Conn {
+					if slices.Contains(load.far, peer) == slices.Contains(load.far, c.names[member]) {
+						return conn
+					}
+					return delayed(b.Context(), conn, 100*time.Millisecond)
+				}
 			}
 			c.start(c.everyone()...)
 			time.Sleep(time.Second) // For them to start listening.
@@ -93,6 +108,36 @@ func (c *cluster) offer(b *testing.B, rate, lapsing int) {
 			b.ReportMetric(times[len(times)*99/100].Seconds()*1000, name+"p99-ms")
 		}
 	}
+}
+
+type slowConn struct {
+	net.Conn
+	writes chan func()
+	delay  time.Duration
+}
+
+func delayed(ctx context.Context, conn net.Conn, delay time.Duration) net.Conn {
+	c := slowConn{conn, make(chan func(), 4096), delay}
+	go func() {
+		for {
+			select {
+			case write := <-c.writes:
+				write()
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return c
+}
+
+func (c slowConn) Write(data []byte) (int, error) {
+	data, due := slices.Clone(data), time.Now().Add(c.delay)
+	c.writes <- func() {
+		time.Sleep(time.Until(due))
+		_, _ = c.Conn.Write(data) // The reader will notice a failure.
+	}
+	return len(data), nil
 }
 
 func cpuTime() time.Duration {

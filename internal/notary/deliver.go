@@ -1,7 +1,6 @@
 package notary
 
 import (
-	"encoding/binary"
 	"maps"
 	"slices"
 	"time"
@@ -134,22 +133,23 @@ func (s *seat) endorse(pg *page) {
 	if n := len(s.recent); n == 0 || s.recent[n-1].Seal.Height < pg.Seal.Height {
 		s.recent = append(s.recent[max(n-quietBlocks, 0):], pg)
 	}
-	var active []int
-	for member, last := range s.endorsed {
-		if member == s.me || last >= s.recent[0].Number || len(s.recent) == 1 {
-			active = append(active, member)
-		}
-	}
-	first := pick(active, pg.Seal.Root[:8])
+	first := s.pick(pg.Seal.Root[0], -1)
 	if first == s.me {
 		pg.duty = prompt
-	} else if pick(slices.DeleteFunc(active, func(m int) bool { return m == first }), pg.Seal.Root[8:]) == s.me {
+	} else if s.pick(pg.Seal.Root[1], first) == s.me {
 		pg.duty = backup
 	}
 }
 
-func pick(members []int, random []byte) int {
-	return members[binary.BigEndian.Uint64(random)%uint64(len(members))]
+// pick goes round from a random member to the first that seems active. Members
+// who disagree about that may both push, but cannot each leave it to the other.
+func (s *seat) pick(random byte, but int) int {
+	for member := int(random); ; member++ {
+		member %= len(s.names)
+		if member != but && (member == s.me || len(s.recent) == 1 || s.endorsed[member] >= s.recent[0].Number) {
+			return member
+		}
+	}
 }
 
 func (s *seat) ownEndorsement(pg *page, reply bool) *Endorsement {

@@ -18,7 +18,7 @@ import (
 	"example.com/relay/internal/wire"
 )
 
-// A committee is four logs joined in memory. It fails the test if two ever differ.
+// A committee is some logs joined in memory. It fails the test if two ever differ.
 type committee struct {
 	t          testing.TB
 	generation uint64
@@ -33,10 +33,10 @@ type committee struct {
 	lose   func(from, to int, packet []byte) bool
 }
 
-func newCommittee(t testing.TB) *committee { return newGeneration(t, 0) }
+func newCommittee(t testing.TB) *committee { return newGeneration(t, 4, 0) }
 
-func newGeneration(t testing.TB, generation uint64) *committee {
-	c := &committee{t: t, generation: generation, blocks: map[uint64]string{}, logs: make([]*Log, 4), stops: make([]func(), 4)}
+func newGeneration(t testing.TB, members int, generation uint64) *committee {
+	c := &committee{t: t, generation: generation, blocks: map[uint64]string{}, logs: make([]*Log, members), stops: make([]func(), members)}
 	for i := range c.logs {
 		c.keys = append(c.keys, protocol.KeyFromSeed(sha256.Sum256([]byte{byte(i)})))
 		c.disks, c.has = append(c.disks, store.NewMemory()), append(c.has, map[string]bool{})
@@ -48,11 +48,11 @@ func newGeneration(t testing.TB, generation uint64) *committee {
 	return c
 }
 
-// seatOf makes a fifth log, if there is one, the twin of the fourth.
-func seatOf(log int) int { return min(log, 3) }
+// seatOf makes a spare log, if there is one, the twin of the last member.
+func (c *committee) seatOf(log int) int { return min(log, len(c.keys)-1) }
 
 func (c *committee) start(i int) {
-	config := Config{Key: c.keys[seatOf(i)], Store: c.disks[i], Pruned: func() {}, Failed: func(err error) { c.t.Error(err) }}
+	config := Config{Key: c.keys[c.seatOf(i)], Store: c.disks[i], Pruned: func() {}, Failed: func(err error) { c.t.Error(err) }}
 	for _, key := range c.keys {
 		config.Committee.Members = append(config.Committee.Members, key.Public())
 	}
@@ -62,9 +62,9 @@ func (c *committee) start(i int) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		for j, other := range c.logs {
-			addressed := j != i && (to == seatOf(j) || to == Everyone)
+			addressed := j != i && (to == c.seatOf(j) || to == Everyone)
 			if addressed && c.logs[i] == log && other != nil && (c.lose == nil || !c.lose(i, j, packet)) {
-				other.Receive(seatOf(i), packet)
+				other.Receive(c.seatOf(i), packet)
 			}
 		}
 	}
@@ -224,7 +224,7 @@ func TestAnIdleLogMakesNoBlocks(t *testing.T) {
 
 // FuzzPacket has one member send the others anything, with real packets as the seeds.
 func FuzzPacket(f *testing.F) {
-	seed := newGeneration(f, 1) // Or the seeds would hold honest members' votes for other blocks.
+	seed := newGeneration(f, 4, 1) // Or the seeds would hold honest members' votes for other blocks.
 	seen := map[[2]int][]byte{}
 	seed.setLoss(func(_, _ int, data []byte) bool {
 		seen[[2]int{int(data[0]), len(data) / 32}] = data

@@ -1,0 +1,78 @@
+package comet
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// These run on a simulated clock, so they measure the timeouts and not the machine.
+func TestEntriesWaitNoLongerThanTheTimeoutsAllow(t *testing.T) {
+	for _, world := range []struct {
+		dead, far int // How many members, on consecutive turns, are dead or 100 ms from the rest.
+		within    time.Duration
+	}{
+		{within: 50 * time.Millisecond},
+		{dead: 2, within: 700 * time.Millisecond},
+		{far: 2, within: 700 * time.Millisecond},
+		{far: 3, within: 700 * time.Millisecond},
+	} {
+		t.Run(fmt.Sprintf("dead=%d/far=%d", world.dead, world.far), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newGeneration(t, 7, 0)
+				c.commit("first")
+				turns := c.logs[0].chain.turns
+				c.cut(turns[:world.dead]...)
+				c.delay(turns[:world.far], 100*time.Millisecond)
+				waits := c.waits(turns[6], 200, 20*time.Millisecond)
+				t.Logf("median %v, worst %v", waits[len(waits)/2], slices.Max(waits))
+				if slices.Max(waits) > world.within {
+					t.Errorf("an entry took more than %v", world.within)
+				}
+			})
+		})
+	}
+}
+
+// delay holds back, in order, the packets between some members and the rest.
+func (c *committee) delay(far []int, by time.Duration) {
+	previous := map[[2]int]chan struct{}{}
+	c.setLoss(func(from, to int, packet []byte) bool {
+		if slices.Contains(far, from) == slices.Contains(far, to) {
+			return false
+		}
+		log, before, done := c.logs[to], previous[[2]int{from, to}], make(chan struct{})
+		previous[[2]int{from, to}] = done
+		time.AfterFunc(by, func() {
+			if before != nil {
+				<-before
+			}
+			log.Receive(from, packet)
+			close(done)
+		})
+		return true
+	})
+}
+
+// waits offers entries at a steady pace, and returns how long each took to reach one member, in order.
+func (c *committee) waits(member, entries int, every time.Duration) (waits []time.Duration) {
+	start := time.Now()
+	for offered := 0; len(waits) < entries; time.Sleep(time.Millisecond) {
+		if offered < entries && time.Since(start) >= time.Duration(offered)*every {
+			c.offer(fmt.Sprint(offered))
+			offered++
+		}
+		c.mu.Lock()
+		for c.has[member][fmt.Sprint(len(waits))] {
+			waits = append(waits, time.Since(start)-time.Duration(len(waits))*every)
+		}
+		c.mu.Unlock()
+		if time.Since(start) > time.Minute {
+			c.t.Fatal("the log has stalled")
+		}
+	}
+	slices.Sort(waits)
+	return waits
+}
