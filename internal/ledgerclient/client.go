@@ -130,10 +130,8 @@ func (c *Client) Step(now protocol.Instant, from string, input any) {
 		if m.Live {
 			c.live, c.watch.Held = true, false
 		}
-		// Until its first stream is live, the watcher lacks some held escrows.
-		if !c.watch.Held {
-			c.watch.After = m.Cursor
-		}
+		// Even before that, the watcher must hear what becomes of the escrows that it has been shown.
+		c.watch.After = m.Cursor
 		for _, charter := range m.Charters {
 			c.adopted[charter.Committee.ID()] = charter.Until
 		}

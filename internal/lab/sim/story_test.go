@@ -166,7 +166,8 @@ func (s *story) step(l line) {
 		s.runUntil(s.now.Add(l.duration(l.word(0))))
 	case "until": // NODE sends=TYPE. It returns at the end of the round that sends it.
 		clear(s.sent)
-		for end := s.now.Add(time.Minute); !s.sent[[2]string{l.word(0), l.text("sends", "")}]; s.runUntil(s.agenda.Next()) {
+		awaited := [2]string{s.nodes(l.word(0))[0].Name, l.text("sends", "")}
+		for end := s.now.Add(time.Minute); !s.sent[awaited]; s.runUntil(s.agenda.Next()) {
 			if s.now > end {
 				l.t.Fatalf("%s never sent that", l.word(0))
 			}
