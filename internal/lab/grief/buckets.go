@@ -84,10 +84,14 @@ func (c *bucketClaim) End(now protocol.Instant, executed bool) {
 	late := max(now.Sub(c.since)-time.Second, 0).Seconds()
 	change := -4 * late
 	if executed {
-		change = max(120-late, 0)
+		change += 120 / (1 + late)
 	}
 	for _, p := range c.parties {
-		if c.reputation[p] += change * float64(c.amount); c.reputation[p] > -1 && c.reputation[p] < 1 {
+		before := c.reputation[p]
+		if c.reputation[p] += change * float64(c.amount); executed {
+			c.reputation[p] = max(c.reputation[p], min(before, 0)) // Slowness is no offence.
+		}
+		if c.reputation[p] > -1 && c.reputation[p] < 1 {
 			c.reputation[p] = 0
 		}
 	}
