@@ -21,8 +21,8 @@ type Limits struct {
 // OrDefaults fills in what was left out.
 func (l Limits) OrDefaults() Limits {
 	l.Brief.Duration = cmp.Or(l.Brief.Duration, 20*time.Second)
-	l.Suspect, l.Heavy = cmp.Or(l.Suspect, 15), cmp.Or(l.Heavy, 50)
-	l.Newcomer, l.Known = cmp.Or(l.Newcomer, 100), cmp.Or(l.Known, 300)
+	l.Suspect, l.Heavy = cmp.Or(l.Suspect, 10), cmp.Or(l.Heavy, 35)
+	l.Newcomer, l.Known = cmp.Or(l.Newcomer, 60), cmp.Or(l.Known, 300)
 	return l
 }
 

@@ -45,7 +45,7 @@ func (k Kind) String() string { return kindNames[k] }
 
 // width is how much each kind of crowd may hold, in halves of a corridor's
 // limit. One full corridor must not fill the wider crowds that it is part of.
-var width = [...]uint64{Corridor: 2, Origin: 3, Destination: 3, NextHop: 3, Everyone: 4}
+var width = [...]uint64{Corridor: 2, Origin: 4, Destination: 4, NextHop: 4, Everyone: 5}
 
 // A key names a crowd or a party. Pseudonyms count only within their origin, so
 // a wallet that lies can harm none but its own customers.
@@ -141,7 +141,10 @@ func (p *Pool) judge(now protocol.Instant, r *Request, keys *[kinds]key, held *[
 	}
 	heavy, _ := room(Heavy)
 	light, _ := room(Newcomer)
-	d := Decision{Share: max(heavy, min(light, free/lightness), 0), Standing: p.standing(now, r, keys, held, free)}
+	if held[Corridor].claims > 0 {
+		light = min(light, free/lightness)
+	}
+	d := Decision{Share: max(heavy, light, 0), Standing: p.standing(now, r, keys, held, free)}
 	if !p.mayPropose(now, r, keys[Proposals], &held[Proposals], free) {
 		d.Full = Proposals
 		return d
@@ -163,7 +166,7 @@ func (p *Pool) judge(now protocol.Instant, r *Request, keys *[kinds]key, held *[
 // mayPropose bounds what a wallet can set aside without locking anything of its own.
 func (p *Pool) mayPropose(now protocol.Instant, r *Request, k key, h *holding, free protocol.Amount) bool {
 	s := Newcomer
-	if p.indebted(now, k, free) {
+	if p.debt.get(now, k) > penalty*lapses*float64(free) {
 		s = Suspect
 	}
 	return h.claims < maxProposals && h.amount+r.Amount <= percent(free, p.percentage(s))

@@ -86,7 +86,7 @@ func near(t *testing.T, what string, got protocol.Amount, percent protocol.Amoun
 
 func TestASiegeStaysInItsCorridor(t *testing.T) {
 	a := newAccount()
-	near(t, "fresh accounts", a.besiege("W", "L"), 50)
+	near(t, "fresh accounts", a.besiege("W", "L"), 37)
 	a.expect(t, false, "a newcomer on that corridor", a.stranger("W", "L", 100))
 	a.expect(t, true, "the same wallet, paying elsewhere", a.stranger("W", "M", 100))
 	a.expect(t, true, "another wallet, paying there", a.stranger("V", "L", 100))
@@ -103,14 +103,14 @@ func TestWiderCrowds(t *testing.T) {
 		request func(a *account, name string, amount protocol.Amount) Request
 		percent protocol.Amount
 	}{
-		"a wallet that invents destinations": {func(a *account, n string, v protocol.Amount) Request { return a.stranger("W", n, v) }, 60},
-		"one receiving wallet":               {func(a *account, n string, v protocol.Amount) Request { return a.stranger(n, "L", v) }, 60},
-		"all newcomers":                      {func(a *account, n string, v protocol.Amount) Request { return a.stranger(n, n, v) }, 67},
+		"a wallet that invents destinations": {func(a *account, n string, v protocol.Amount) Request { return a.stranger("W", n, v) }, 54},
+		"one receiving wallet":               {func(a *account, n string, v protocol.Amount) Request { return a.stranger(n, "L", v) }, 54},
+		"all newcomers":                      {func(a *account, n string, v protocol.Amount) Request { return a.stranger(n, n, v) }, 60},
 		"one next hop": {func(a *account, n string, v protocol.Amount) Request {
 			r := a.stranger(n, n, v)
 			r.NextHop = "C"
 			return r
-		}, 60},
+		}, 54},
 	} {
 		a := newAccount()
 		near(t, what, a.fill(func(v protocol.Amount) Request { return c.request(a, string(rune('a'+a.fresh%26)), v) }), c.percent)
@@ -124,16 +124,16 @@ func TestAGangLeavesRoomInItsCorridor(t *testing.T) {
 		r.Sender, r.Receiver = 1<<32+r.Sender%4, 1<<32+r.Receiver%4
 		return r
 	}
-	near(t, "a gang of four", a.fill(gang), 34)
+	near(t, "a gang of four", a.fill(gang), 26)
 	if share := a.Admit(a.now, gang(100), a.free).Share; share < 1000 {
 		t.Errorf("a griefer's refusal tells its wallet that newcomers can have only %d", share)
 	}
 	a.expect(t, true, "a newcomer beside it", a.stranger("W", "L", 1000))
 	a.settle(15*time.Second, false)
-	near(t, "the gang, once its payments have timed out,", a.fill(gang), 14)
+	near(t, "the gang, once its payments have timed out,", a.fill(gang), 9)
 	a.settle(0, false)
 	a.now = a.now.Add(time.Hour)
-	near(t, "the gang, an hour later,", a.fill(gang), 34)
+	near(t, "the gang, an hour later,", a.fill(gang), 26)
 }
 
 func regular(amount protocol.Amount, receiver uint64) Request {
@@ -157,6 +157,16 @@ func TestARecordIsGoodForWhatItCovers(t *testing.T) {
 	a.expect(t, false, "a record that has been spent", regular(250, 3))
 }
 
+func TestSigningAtTheLastMomentEarnsNoRecord(t *testing.T) {
+	a := newAccount()
+	for range 100 {
+		a.lock(regular(1000, 0))
+		a.settle(9*time.Second, true)
+	}
+	a.besiege("W", "L")
+	a.expect(t, false, "a pair that always signs late", regular(100, 0))
+}
+
 func TestASinkRuinsNoSender(t *testing.T) {
 	a := newAccount()
 	a.lock(regular(100, 0))
@@ -176,8 +186,11 @@ func TestProposalsThatComeToNothing(t *testing.T) {
 		defer a.settle(2*time.Second, false)
 		return capital - a.free
 	}
-	near(t, "a first flood", flood(), 50)
-	near(t, "the next", flood(), 13)
+	for range 2 {
+		near(t, "the start of a flood", flood(), 37)
+	}
+	flood()
+	near(t, "the rest of it", flood(), 9)
 	for a.propose(a.stranger("V", "L", 1)) != nil {
 	}
 	if len(a.open) != maxProposals {

@@ -26,15 +26,18 @@ const (
 	// earning is how long a party may keep money waiting for having paid as much
 	// through us. Payments cost fees, so this is the price of griefing with a record.
 	earning = 120.0
-	// penalty is how many times over a party pays for time that ends in a refund.
+	// penalty is how many times over a party pays for the time that it keeps money waiting.
 	penalty = 4.0
 	// grace is the time that any payment takes, and that is held against nobody.
 	grace = time.Second
 	// A party is light while it has, or has just been refused, less than one
 	// part in lightness of the free money.
 	lightness = 32
-	// A debt counts once it is what a light party would owe after this many seconds.
-	tolerance = 5.0
+	// A receiver's debt counts once it is what a light party would owe after this many seconds.
+	tolerance = 0.5
+	// A wallet's counts once its idle proposals come to all the free money for
+	// this many seconds. A slow ledger lets a few lapse through no fault of the wallet.
+	lapses = 2.0
 )
 
 // Each record is a table of its own, so that what is free to come by, a
@@ -56,16 +59,14 @@ func (r *Request) risk() float64 { return penalty * float64(r.Amount) * r.Wait.S
 func (rs *records) standing(now protocol.Instant, r *Request, keys *[kinds]key, held *[kinds]holding, free protocol.Amount) Standing {
 	sender := float64(held[Sender].amount) + rs.asked.get(now, keys[Sender])
 	switch {
-	case rs.indebted(now, keys[Receiver], free):
+	case rs.debt.get(now, keys[Receiver]) > penalty*tolerance*float64(free/lightness):
 		return Suspect
+	case held[Corridor].claims == 0 && sender == 0:
+		// With nobody to make way for, a payment is not held to be heavy by its size alone.
 	case max(sender, float64(held[Receiver].amount)) > float64(free/lightness-r.Amount):
 		return Heavy
 	}
 	return Newcomer
-}
-
-func (rs *records) indebted(now protocol.Instant, k key, free protocol.Amount) bool {
-	return rs.debt.get(now, k) > penalty*tolerance*float64(free/lightness)
 }
 
 // vouch looks for a party whose credit covers the worst that this payment and
@@ -88,19 +89,22 @@ func (rs *records) enter(now protocol.Instant, c *Claim, locked, executed bool) 
 		rs.charge(now, c.keys[Proposals], penalty*amount*took.Seconds())
 		return
 	}
-	cost := amount * max(took-grace, 0).Seconds()
+	cost := penalty * amount * max(took-grace, 0).Seconds()
+	if c.onSendersWord {
+		rs.credit.take(now, c.keys[Sender], cost)
+	}
 	if !executed {
-		rs.charge(now, c.keys[Receiver], penalty*cost)
-		if c.onSendersWord {
-			rs.credit.take(now, c.keys[Sender], penalty*cost)
-		}
+		rs.charge(now, c.keys[Receiver], cost)
 		return
 	}
-	earned := max(amount*earning-cost, 0)
-	rs.credit.add(now, c.keys[Sender], earned)
+	// A slow payment is no offence, but it earns less than it uses up. Otherwise
+	// signing at the last moment would pay for itself.
+	earned := amount * earning * float64(grace) / float64(max(took, grace))
+	rs.credit.add(now, c.keys[Sender], max(earned-cost, 0))
 	for _, kind := range [...]Kind{Receiver, Proposals} {
 		rs.credit.add(now, c.keys[kind], rs.debt.take(now, c.keys[kind], earned))
 	}
+	rs.credit.take(now, c.keys[Receiver], cost)
 }
 
 func (rs *records) charge(now protocol.Instant, k key, cost float64) {
