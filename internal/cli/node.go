@@ -4,12 +4,10 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"os"
-	"os/signal"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
+	"example.com/relay/internal/admin"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
 )
@@ -42,26 +40,15 @@ func Node(role config.Role, short string, run Runner, variants ...Variant) *cobr
 			if c.Self().Role != role {
 				return fmt.Errorf("%s: the directory lists %s as a %s, and this command is for a %s", args[0], c.Name, c.Self().Role, role)
 			}
-			return Serve(cmd.Context(), c, level, run)
+			if cmd.Flags().Changed("log") {
+				c.Log.Level = level
+			}
+			return admin.Serve(cmd.Context(), c, run)
 		},
 	}
-	cmd.Flags().TextVar(&level, "log", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
+	cmd.Flags().TextVar(&level, "log", slog.LevelInfo, "the least `level` to log until the first reload: debug, info, warn or error")
 	for _, v := range variants {
 		cmd.Flags().Bool(v.Flag, false, v.Usage)
 	}
 	return cmd
-}
-
-// Serve runs a node, with its log on standard error.
-func Serve(ctx context.Context, c *config.Node, level slog.Level, run Runner) error {
-	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})))
-	slog.Info("starting", "node", c.Name, "pid", os.Getpid(), "listen", c.Listen)
-	world, hangUps := node.Real(), make(chan os.Signal, 1)
-	signal.Notify(hangUps, syscall.SIGHUP)
-	world.Reread = hangUps
-	if err := run(ctx, c, world); err != nil {
-		return fmt.Errorf("%s: %w", c.Name, err)
-	}
-	slog.Info("stopped", "node", c.Name)
-	return nil
 }

@@ -4,7 +4,6 @@ package config
 
 import (
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -26,6 +25,8 @@ type File struct {
 	Data      string `toml:"data" comment:"The folder for all that it writes."`
 	Listen    string `toml:"listen,omitempty" comment:"Where other nodes reach it."`
 
+	Log       Log                `toml:"log"`
+	Admin     *Admin             `toml:"admin,omitempty" comment:"Health, status, metrics and reloading, for this node's operator."`
 	Trust     *Trust             `toml:"trust,omitempty" comment:"The notaries that this firm will lock money under."`
 	Ledger    *LedgerSettings    `toml:"ledger,omitempty"`
 	Notary    *NotarySettings    `toml:"notary,omitempty"`
@@ -152,11 +153,7 @@ func Load(path string) (*Node, error) {
 	defer file.Close()
 	n := &Node{Path: path}
 	if err := toml.NewDecoder(file).DisallowUnknownFields().Decode(&n.File); err != nil {
-		if at, ok := errors.AsType[*toml.DecodeError](err); ok {
-			line, _ := at.Position()
-			return nil, fmt.Errorf("%s:%d: %w\n%s", path, line, err, at.String())
-		}
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, located(path, err)
 	}
 	if n.Format != Format {
 		return nil, fmt.Errorf("%s: format is %d, and this program reads only %d", path, n.Format, Format)
@@ -200,12 +197,7 @@ func (f *File) Write(path string) error {
 func NewKey(path string) (protocol.PrivateKey, error) {
 	var seed protocol.Hash
 	rand.Read(seed[:])
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return protocol.PrivateKey{}, err
-	}
-	_, err = fmt.Fprintln(file, seed)
-	return protocol.KeyFromSeed(seed), errors.Join(err, file.Sync(), file.Close())
+	return protocol.KeyFromSeed(seed), writeSecret(path, seed.String())
 }
 
 // ReadKey reads a file that NewKey wrote.

@@ -3,11 +3,8 @@ package config
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
-	"reflect"
-	"slices"
 	"time"
 
 	"example.com/relay/internal/protocol"
@@ -128,21 +125,6 @@ func (d *Directory) add(m *Member) error {
 		return fmt.Errorf("ledger %s already has the wallet %s", l.ID, l.Wallet)
 	default:
 		l.Wallet = m.Name
-	}
-	return nil
-}
-
-// Succeeds checks that a running node can switch to this directory from another.
-// Only replicas' keys and addresses may differ, since cores know replicas by name.
-func (d *Directory) Succeeds(old *Directory) error {
-	same := func(a, b Member) bool {
-		if a.Role == Replica {
-			a.Key, a.Address = b.Key, b.Address
-		}
-		return a == b
-	}
-	if !slices.EqualFunc(d.Members, old.Members, same) || !reflect.DeepEqual(d.Ledgers, old.Ledgers) {
-		return errors.New("more has changed than replicas' keys and addresses, which takes a restart")
 	}
 	return nil
 }

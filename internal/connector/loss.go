@@ -27,6 +27,7 @@ func (c *Connector) reportLoss(from *account, in *protocol.Escrow, to *account, 
 			to.ledger.Ledger.ID, loss.Ledger, c.now.Sub(out.SettledAt), window)
 	}
 	slog.Error("lost money", "payment", loss.Payment, "ledger", loss.Ledger, "amount", loss.Amount, "cause", loss.Cause)
+	c.books.losses++
 	c.out.Notify(loss)
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/connector/ration"
+	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/protocol"
 )
 
@@ -17,6 +18,7 @@ type Status struct {
 	Accounts []AccountStatus             `json:"accounts"`
 	Earnings []Earnings                  `json:"earnings"`
 	Refusals map[protocol.Refusal]uint64 `json:"refusals"`
+	Losses   uint64                      `json:"losses"`          // Payments paid out and not claimed. The log says why.
 	Recent   []Refused                   `json:"recent_refusals"` // Newest first.
 }
 
@@ -79,6 +81,7 @@ type books struct {
 	refusals map[protocol.Refusal]uint64
 	recent   [maxRecent]refusal
 	count    int
+	losses   uint64
 }
 
 // A refusal is kept raw, since a griefer can cause many and few are read.
@@ -133,7 +136,7 @@ func (c *Connector) enter(f *forward, out *protocol.Escrow) {
 // Status takes time in proportion to the payments under way.
 func (c *Connector) Status() Status {
 	b := &c.books
-	s := Status{Since: b.since.Time(), Refusals: maps.Clone(b.refusals)}
+	s := Status{Since: b.since.Time(), Refusals: maps.Clone(b.refusals), Losses: b.losses}
 	for _, ledger := range slices.Sorted(maps.Keys(c.accounts)) {
 		s.Accounts = append(s.Accounts, c.accountStatus(c.accounts[ledger]))
 	}
@@ -188,4 +191,19 @@ func (c *Connector) accountStatus(a *account) AccountStatus {
 		s.Holders = append(s.Holders, largest[:min(len(largest), maxHolders)]...)
 	}
 	return s
+}
+
+// Unready says why the connector cannot trade on all its pairs, or is nil.
+func (c *Connector) Unready() error { return unready(c.ledgers, c.listing) }
+
+// Unready says why the standby could not claim, or is nil.
+func (s *Standby) Unready() error { return unready(s.ledgers, s.listing) }
+
+func unready(ledgers *ledgerclient.Set, listing *protocol.Listing) error {
+	for _, ledger := range ledgersOf(listing) {
+		if !ledgers.Of(ledger).Live() {
+			return fmt.Errorf("it has not caught up with ledger %s", ledger)
+		}
+	}
+	return nil
 }

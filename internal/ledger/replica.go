@@ -114,6 +114,8 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 	r.group.Step(now, from, input)
 	r.checkLeading()
 	switch m := input.(type) {
+	case node.Reload:
+		r.directory, r.ledger = m.Config.Network, m.Config.Network.Ledger(r.ledger.ID)
 	case node.Down:
 		delete(r.greeted, from)
 	case *protocol.Hello:

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -57,14 +56,18 @@ func TestADeadReplicaIsReplacedWhileTheLedgerRuns(t *testing.T) {
 		must(t, err)
 		must(t, os.WriteFile(path, data, 0o600))
 	}
-	var hangUps []chan os.Signal
+	var reloads []func(*config.Directory)
 	configure := func(member int, key string) (*config.Node, node.World) {
 		directory, err := config.ReadDirectory(path)
 		must(t, err)
 		m, world := members[member], node.Real()
-		hangUps = append(hangUps, make(chan os.Signal, 1))
-		world.Reread = hangUps[len(hangUps)-1]
 		file := config.File{Name: m.Name, Directory: path, Data: filepath.Join(folder, key), Listen: m.Address, Ledger: &model.genesis}
+		attached := make(chan *node.Shell, 1)
+		world.Attach = func(s *node.Shell) { attached <- s }
+		reloads = append(reloads, func(next *config.Directory) {
+			must(t, next.Succeeds(directory))
+			must(t, (<-attached).Reload(t.Context(), &config.Node{File: file, Key: keyOf(key), Network: next}))
+		})
 		return &config.Node{File: file, Key: keyOf(key), Network: directory}, world
 	}
 	run := func(f func(context.Context) error) (stop func()) {
@@ -109,8 +112,10 @@ func TestADeadReplicaIsReplacedWhileTheLedgerRuns(t *testing.T) {
 	pay(2, 2)
 
 	move(0, "new")
-	for _, hangUp := range hangUps {
-		hangUp <- syscall.SIGHUP
+	next, err := config.ReadDirectory(path)
+	must(t, err)
+	for _, reload := range reloads[1:] { // The first is the dead replica's.
+		reload(next)
 	}
 	start(0, "new")
 	for start := time.Now(); p.cursor.Load() < 2; time.Sleep(20 * ms) {

@@ -63,7 +63,7 @@ type peer struct {
 // An Event is news from a connection's goroutine.
 type Event struct {
 	conn     *conn
-	accepted bool
+	accepted *config.Member
 	ended    bool
 	messages []wire.Value
 }
@@ -76,17 +76,18 @@ func New(ctx context.Context, key protocol.PrivateKey, directory *config.Directo
 	return m, err
 }
 
-// SetDirectory changes who may connect, and ends the links of those who no longer may.
-func (m *Mesh) SetDirectory(directory *config.Directory) {
+// SetDirectory changes who may connect. The links of those who no longer may
+// end at once, so that nothing from an old key is taken for its successor's word.
+func (m *Mesh) SetDirectory(directory *config.Directory, deliver func(from string, message any)) {
 	old := m.directory.Swap(directory)
 	for name, p := range m.peers {
-		if was, is := old.Member(name), directory.Member(name); was == nil || is == nil || was.Key != is.Key {
-			for _, c := range p.conns {
-				c.close()
-			}
+		if was, is := old.Member(name), directory.Member(name); len(p.conns) > 0 && !same(was, is) {
+			p.drop(deliver)
 		}
 	}
 }
+
+func same(a, b *config.Member) bool { return a != nil && b != nil && a.Key == b.Key }
 
 // Events is the channel to wait on.
 func (m *Mesh) Events() <-chan Event { return m.events }
@@ -95,7 +96,9 @@ func (m *Mesh) Events() <-chan Event { return m.events }
 func (m *Mesh) Handle(e Event, deliver func(from string, message any)) {
 	p := m.peer(e.conn.peer)
 	switch {
-	case e.accepted:
+	case e.accepted != nil && !same(e.accepted, m.directory.Load().Member(p.name)):
+		e.conn.close() // The directory changed during its handshake.
+	case e.accepted != nil:
 		// A peer dials only when it has no link, so it has lost an earlier one.
 		if slices.ContainsFunc(p.conns, func(c *conn) bool { return c.inbound }) {
 			p.drop(deliver)

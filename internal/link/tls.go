@@ -96,7 +96,7 @@ func (m *Mesh) accept(raw net.Conn, handshakes chan struct{}) {
 		return
 	}
 	c := m.newConn(member.Name, true)
-	c.post(Event{accepted: true})
+	c.post(Event{accepted: member})
 	go c.serve(socket, raw) // On a new stack: the handshake has swollen this one.
 }
 

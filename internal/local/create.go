@@ -1,7 +1,6 @@
 package local
 
 import (
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"time"
 
 	"example.com/relay/internal/config"
@@ -139,6 +139,13 @@ func (c *creation) enrol(node Node) error {
 			return err
 		}
 	}
+	if node.Role != config.Client || strings.HasSuffix(node.Name, Standby("")) {
+		port, err := c.ports.next()
+		if err = errors.Join(err, config.NewToken(c.Path(node.Name, adminTokenFile))); err != nil {
+			return err
+		}
+		file.Admin = &config.Admin{Listen: net.JoinHostPort(loopback, strconv.Itoa(port)), TokenFile: adminTokenFile}
+	}
 	if node.Role == config.Wallet {
 		api, listen, err := c.address(node)
 		if err != nil {
@@ -146,7 +153,7 @@ func (c *creation) enrol(node Node) error {
 		}
 		member.API = "http://" + api
 		file.Wallet = &config.WalletSettings{Listen: listen, TokenFile: tokenFile, AutoAccept: c.AutoAccept, OpenPayments: c.OpenPayments}
-		if err := os.WriteFile(c.Path(node.Name, tokenFile), []byte(rand.Text()+rand.Text()+"\n"), 0o600); err != nil {
+		if err := config.NewToken(c.Path(node.Name, tokenFile)); err != nil {
 			return err
 		}
 	}

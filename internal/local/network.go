@@ -26,6 +26,8 @@ const (
 	LogFile    = "log"
 	keyFile    = "key"
 	tokenFile  = "token"
+
+	adminTokenFile = "admin-token"
 )
 
 // A Network is a folder that Create wrote, and the processes started from it.
@@ -79,6 +81,11 @@ func (n *Network) Path(member, file string) string {
 // Config loads a member's configuration and key.
 func (n *Network) Config(member string) (*config.Node, error) {
 	return config.Load(n.Path(member, ConfigFile))
+}
+
+// Admin returns the URL of a node's admin endpoint and its token, as an admin.Client takes them.
+func (n *Network) Admin(member string) (url, token string, err error) {
+	return config.ReadAdmin(n.Path(member, ConfigFile))
 }
 
 // API returns the URL of a ledger's wallet, and its provider's token.

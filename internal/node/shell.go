@@ -3,9 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
-	"log/slog"
 	"net"
-	"os"
 	"runtime"
 	"sync"
 	"time"
@@ -23,8 +21,8 @@ type World struct {
 	Now    func() protocol.Instant
 	Disk   vfs.FS                                 // After a crash it holds at least what was synced.
 	Tap    func(peer string, c net.Conn) net.Conn // Optional: stands between the node and each peer.
-	Reread <-chan os.Signal                       // Optional: says that the directory's file has changed.
 	Wrap   func(Core) Core                        // Optional: stands between the shell and the core.
+	Attach func(*Shell)                           // Optional: is given the shell as it starts to run.
 }
 
 // Real is the machine's own clock, disk and network.
@@ -71,9 +69,7 @@ func (s *Shell) Run(ctx context.Context, core Core) error {
 	if err != nil {
 		return err
 	}
-	if s.world.Wrap != nil {
-		core = s.world.Wrap(core)
-	}
+	core = s.operate(core, mesh)
 	var ticks <-chan time.Time
 	if s.TickEvery > 0 {
 		ticks = time.Tick(s.TickEvery)
@@ -93,8 +89,6 @@ func (s *Shell) Run(ctx context.Context, core Core) error {
 		case <-ticks:
 			now = s.world.Now()
 			step("", Tick{})
-		case <-s.world.Reread:
-			s.reread(mesh)
 		case <-alarm.C:
 		case err := <-failed:
 			return err
@@ -129,20 +123,6 @@ func (s *Shell) connect(ctx context.Context) (*link.Mesh, error) {
 		return nil, fmt.Errorf("opening links: %w", err)
 	}
 	return mesh, nil
-}
-
-// reread lets a replica move to another machine while its peers keep running.
-func (s *Shell) reread(mesh *link.Mesh) {
-	directory, err := config.ReadDirectory(s.config.Resolve(s.config.Directory))
-	if err == nil {
-		err = directory.Succeeds(s.config.Network)
-	}
-	if err != nil {
-		slog.Error("keeping the old directory", "cause", err)
-		return
-	}
-	mesh.SetDirectory(directory)
-	slog.Info("read the directory again")
 }
 
 // drain steps through the inputs that are already waiting.

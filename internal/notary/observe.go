@@ -297,6 +297,11 @@ func (s *seat) decided(pg *page) {
 		if p == nil {
 			p = s.track("", l.Verdict.Payment, Observation{Deadline: l.Deadline})
 		}
+		if p.stage != filed && l.Verdict.Execute {
+			s.executed++
+		} else if p.stage != filed {
+			s.aborted++
+		}
 		rows, p.due = append(rows, s.file(p)...), s.clock.Add(linger)
 		s.timers.Add(p.due, p)
 		s.settle(p, pg, i)

@@ -28,6 +28,8 @@ type seat struct {
 	asked       uint64 // The life that the member last asked to begin.
 	serving     bool   // It has been seen to catch up.
 
+	executed, aborted uint64 // Verdicts counted in this life.
+
 	payments  map[protocol.PaymentID]*payment
 	claims    []*claim              // From this round, yet to be checked.
 	unsaved   []*payment            // Observed, but not yet written.

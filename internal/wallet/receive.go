@@ -117,7 +117,9 @@ func (w *Wallet) received(e *protocol.Escrow) {
 			delete(w.offers, id)
 		}
 		if in != nil {
-			w.out.Notify(client.Event{Cursor: e.Cursor, Payment: w.incoming(e, in)})
+			view := w.incoming(e, in)
+			w.counts.received[view.State]++
+			w.out.Notify(client.Event{Cursor: e.Cursor, Payment: view})
 		}
 		return
 	}

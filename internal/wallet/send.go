@@ -48,7 +48,8 @@ type payment struct {
 	terms   protocol.Terms
 	id      protocol.PaymentID
 	stage   stage
-	saved   *client.Payment // As the ledger last showed it. Nil until it has.
+	ordered protocol.Instant // Zero if that was before we started.
+	saved   *client.Payment  // As the ledger last showed it. Nil until it has.
 	waiters []waiter
 	refused []*peer // Connectors not to ask again for this payment.
 
@@ -93,6 +94,7 @@ func (w *Wallet) Pay(in client.Order, saved Answer[client.Payment]) *client.Erro
 		return failure{Refusal: protocol.Busy}.explain()
 	case p == nil:
 		p = w.take(slot, note{Order: o, Deadline: o.deadline(w.now)})
+		p.ordered = w.now
 		defer w.begin(p)
 	case p.Order != o:
 		return failure{Refusal: protocol.KeyReused}.explain()
@@ -276,7 +278,9 @@ func (w *Wallet) sent(e *protocol.Escrow, n *note) {
 		w.enter(p, refunded)
 		w.reconsider(p)
 	default:
-		w.enter(p, ended)
+		if w.enter(p, ended); e.Cursor > w.cursor { // Otherwise this only answers a repeated order.
+			w.count(p)
+		}
 		delete(w.payments, paymentKey{e.Payer, e.Key})
 		delete(w.attempts, p.id)
 	}

@@ -49,6 +49,7 @@ type Wallet struct {
 
 	sending
 	receiving
+	counts     counts
 	customers  map[string]bool // Accounts beyond the numbered ones that we know to be ours.
 	autoAccept map[string]bool // The customers who have chosen.
 }
@@ -64,7 +65,7 @@ func New(c *config.Node, now protocol.Instant) (*Wallet, error) {
 	w := &Wallet{
 		config: c, now: now, started: now, postbox: protocol.NewPostbox(c.Key), listing: listing,
 		charters: protocol.Chartered{}, records: map[protocol.CommitteeID]*protocol.Committee{},
-		sending: newSending(), receiving: newReceiving(),
+		sending: newSending(), receiving: newReceiving(), counts: newCounts(),
 		customers: map[string]bool{}, autoAccept: map[string]bool{},
 	}
 	w.ledgers = ledgerclient.NewSet(c.Network, &w.out)

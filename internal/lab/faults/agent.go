@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/relay/internal/admin"
 	"example.com/relay/internal/cli"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/lab/cheats"
@@ -43,7 +43,7 @@ func Command(runners map[config.Role]cli.Runner) *cobra.Command {
 				return err
 			}
 			a := &agent{config: c, in: json.NewDecoder(in), out: json.NewEncoder(out)}
-			return cli.Serve(cmd.Context(), c, slog.LevelInfo, func(ctx context.Context, c *config.Node, world node.World) error {
+			return admin.Serve(cmd.Context(), c, func(ctx context.Context, c *config.Node, world node.World) error {
 				if err := a.worsen(&world); err != nil {
 					return err
 				}

@@ -1,0 +1,180 @@
+// Package admin is an operator's hand on one running node: its log, its health,
+// its status and metrics, and the reloading of its configuration.
+// docs/operations.md lists the endpoints.
+package admin
+
+import (
+	"context"
+	"crypto/subtle"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"os"
+	"os/signal"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/node"
+)
+
+// patience is how long a core may take to give its operator a turn.
+const patience = 5 * time.Second
+
+type server struct {
+	ctx     context.Context // The node's.
+	started time.Time
+	token   string
+	shell   atomic.Pointer[node.Shell] // Nil while the node is opening its disk.
+	config  atomic.Pointer[config.Node]
+
+	reloading    sync.Mutex
+	reloadFailed atomic.Pointer[string] // Why the latest reload changed nothing. Nil if it worked.
+}
+
+// Serve runs a node until ctx ends. It reloads it at SIGHUP, and serves its
+// endpoint if it has an [admin] section.
+func Serve(ctx context.Context, c *config.Node, run func(context.Context, *config.Node, node.World) error) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	s := &server{ctx: ctx, started: time.Now()}
+	s.adopt(c)
+	slog.Info("starting", "node", c.Name, "version", Version(), "pid", os.Getpid(), "listen", c.Listen)
+	if c.Admin != nil {
+		web, err := s.listen(c)
+		if err != nil {
+			return fmt.Errorf("opening the admin endpoint: %w", err)
+		}
+		defer web.Close()
+	}
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	world := node.Real()
+	world.Attach = func(shell *node.Shell) {
+		if s.shell.Swap(shell) == nil {
+			go s.reloadAt(hangups)
+		} else if s.config.Load() != c { // The node has begun again, from its first configuration.
+			go s.reload()
+		}
+	}
+	if err := run(ctx, c, world); err != nil {
+		return err
+	}
+	slog.Info("stopped", "node", c.Name)
+	return nil
+}
+
+func (s *server) adopt(c *config.Node) {
+	s.config.Store(c)
+	options := &slog.HandlerOptions{Level: c.Log.Level}
+	if c.Log.JSON {
+		slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, options)))
+	} else {
+		slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, options)))
+	}
+}
+
+func (s *server) reloadAt(hangups <-chan os.Signal) {
+	for {
+		select {
+		case <-hangups:
+			_ = s.reload() // It is logged.
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+var errStarting = errors.New("it is still starting")
+
+// reload waits for the core however long that takes, or we could not tell which configuration is running.
+func (s *server) reload() error {
+	s.reloading.Lock()
+	defer s.reloading.Unlock()
+	shell := s.shell.Load()
+	if shell == nil {
+		return errStarting
+	}
+	next, err := s.config.Load().Reread()
+	if err == nil {
+		err = shell.Reload(s.ctx, next)
+	}
+	if err != nil {
+		slog.Error("kept the old configuration", "cause", err)
+		s.reloadFailed.Store(new(err.Error()))
+		return err
+	}
+	s.adopt(next)
+	s.reloadFailed.Store(nil)
+	slog.Info("reloaded", "members", len(next.Network.Members))
+	return nil
+}
+
+func (s *server) listen(c *config.Node) (_ *http.Server, err error) {
+	if s.token, err = config.ReadToken(c.Resolve(c.Admin.TokenFile)); err != nil {
+		return nil, err
+	}
+	listener, err := net.Listen("tcp", c.Admin.Listen)
+	if err != nil {
+		return nil, err
+	}
+	web := &http.Server{Handler: s.routes(), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 8 << 10}
+	go web.Serve(listener)
+	return web, nil
+}
+
+func (s *server) routes() http.Handler {
+	open, private := http.NewServeMux(), http.NewServeMux()
+	open.HandleFunc("GET /healthz", func(w http.ResponseWriter, r *http.Request) {
+		// A node that is replaying its log is slow, and must not be killed for it.
+		if _, err := s.unready(r.Context()); err != errStarting {
+			answer(w, err, http.StatusServiceUnavailable)
+		}
+	})
+	open.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
+		why, err := s.unready(r.Context())
+		answer(w, errors.Join(why, err), http.StatusServiceUnavailable)
+	})
+	open.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+s.token)) == 1 {
+			private.ServeHTTP(w, r)
+		} else {
+			http.Error(w, "send the header Authorization: Bearer TOKEN, with this node's admin token", http.StatusUnauthorized)
+		}
+	})
+
+	private.HandleFunc("GET /status", s.showing(func(w http.ResponseWriter, _ *http.Request, status *Status) {
+		w.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(w).Encode(status) // It fails only if the caller has gone.
+	}))
+	private.HandleFunc("GET /metrics", s.showing(serveMetrics))
+	private.HandleFunc("POST /reload", func(w http.ResponseWriter, _ *http.Request) { answer(w, s.reload(), http.StatusConflict) })
+	private.HandleFunc("/debug/pprof/", pprof.Index)
+	private.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	private.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	return open
+}
+
+func (s *server) showing(show func(http.ResponseWriter, *http.Request, *Status)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if status, err := s.status(r.Context()); err != nil {
+			answer(w, err, http.StatusServiceUnavailable)
+		} else {
+			show(w, r, status)
+		}
+	}
+}
+
+func answer(w http.ResponseWriter, err error, code int) {
+	if err != nil {
+		http.Error(w, err.Error(), code)
+	} else {
+		fmt.Fprintln(w, "ok")
+	}
+}

@@ -1,0 +1,63 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	"example.com/relay/internal/config"
+)
+
+// A Client calls one node's admin endpoint.
+type Client struct{ URL, Token string }
+
+// ClientOf returns a client, on the same machine, of the node that a file configures.
+// It reads little else of the file, so that it can tell a node to judge a bad one.
+func ClientOf(path string) (*Client, error) {
+	url, token, err := config.ReadAdmin(path)
+	return &Client{url, token}, err
+}
+
+// Status asks the node how it is.
+func (c *Client) Status(ctx context.Context) (*Status, error) {
+	body, err := c.call(ctx, http.MethodGet, "/status")
+	if err != nil {
+		return nil, err
+	}
+	status := new(Status)
+	return status, json.Unmarshal(body, status)
+}
+
+// Ready returns nil if the node has caught up, and otherwise why not.
+func (c *Client) Ready(ctx context.Context) error {
+	_, err := c.call(ctx, http.MethodGet, "/readyz")
+	return err
+}
+
+// Reload returns nil once the node runs by what its files now say.
+func (c *Client) Reload(ctx context.Context) error {
+	_, err := c.call(ctx, http.MethodPost, "/reload")
+	return err
+}
+
+func (c *Client) call(ctx context.Context, method, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, c.URL+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+c.Token)
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil, fmt.Errorf("reaching the node: %w", err)
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, 16<<20))
+	if err == nil && response.StatusCode != http.StatusOK {
+		err = errors.New(strings.TrimSpace(string(body)))
+	}
+	return body, err
+}

@@ -1,0 +1,143 @@
+package admin
+
+import (
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"example.com/relay/internal/connector"
+	"example.com/relay/internal/ledger"
+	"example.com/relay/internal/notary"
+	"example.com/relay/internal/wallet"
+)
+
+// serveMetrics makes every metric from one Status. Cores keep plain counts, so
+// a node that nobody scrapes spends nothing on Prometheus.
+func serveMetrics(w http.ResponseWriter, r *http.Request, s *Status) {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(metrics(s), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}).ServeHTTP(w, r)
+}
+
+// A sheet is a list of metrics. Labels are given as name, value, name, value.
+type sheet []prometheus.Metric
+
+func (m *sheet) Describe(chan<- *prometheus.Desc) {}
+
+func (m *sheet) Collect(out chan<- prometheus.Metric) {
+	for _, metric := range *m {
+		out <- metric
+	}
+}
+
+func describe(name, help string, labels []string) *prometheus.Desc {
+	fixed := prometheus.Labels{}
+	for i := 0; i < len(labels); i += 2 {
+		fixed[labels[i]] = labels[i+1]
+	}
+	return prometheus.NewDesc("relay_"+name, help, nil, fixed)
+}
+
+func (m *sheet) gauge(name, help string, value float64, labels ...string) {
+	*m = append(*m, prometheus.MustNewConstMetric(describe(name, help, labels), prometheus.GaugeValue, value))
+}
+
+func (m *sheet) counter(name, help string, value uint64, labels ...string) {
+	*m = append(*m, prometheus.MustNewConstMetric(describe(name+"_total", help, labels), prometheus.CounterValue, float64(value)))
+}
+
+func (m *sheet) flag(name, help string, on bool, labels ...string) {
+	if on {
+		m.gauge(name, help, 1, labels...)
+	} else {
+		m.gauge(name, help, 0, labels...)
+	}
+}
+
+func metrics(s *Status) *sheet {
+	m := new(sheet)
+	m.gauge("info", "What this node is.", 1, "node", s.Name, "role", string(s.Role), "version", s.Version)
+	m.flag("ready", "Whether it has caught up.", s.Ready)
+	m.flag("reload_failed", "Whether it refused what its files say, and runs by older ones.", s.ReloadFailed != "")
+	m.gauge("clock_seconds", "Its wall clock.", float64(s.Now.UnixMicro())/1e6)
+	switch {
+	case s.Ledger != nil:
+		m.ledger(s.Ledger)
+	case s.Notary != nil:
+		m.notary(s.Notary)
+	case s.Connector != nil:
+		m.connector(s.Connector)
+	case s.Wallet != nil:
+		m.wallet(s.Wallet)
+	}
+	return m
+}
+
+func (m *sheet) ledger(s *ledger.Status) {
+	m.flag("ledger_leading", "Whether this replica leads.", s.Leading, "ledger", s.ID)
+	m.flag("ledger_conserved", "Whether what was issued is all either available or held.", s.Issued == s.Available+s.Held, "ledger", s.ID)
+	m.counter("ledger_terms", "Elections since genesis.", s.Term, "ledger", s.ID)
+	m.counter("ledger_changes", "Changes applied since genesis.", s.Cursor, "ledger", s.ID)
+	m.gauge("ledger_escrows", "Escrows held.", float64(s.Escrows), "ledger", s.ID)
+	m.gauge("ledger_issued", "Money issued and not redeemed, in the smallest unit.", float64(s.Issued), "ledger", s.ID)
+	m.gauge("ledger_held", "Money in escrow, in the smallest unit.", float64(s.Held), "ledger", s.ID)
+}
+
+func (m *sheet) notary(s *notary.Status) {
+	m.flag("notary_willing", "Whether it would take another seat.", s.Willing)
+	for _, seat := range s.Seats {
+		id := seat.Committee.String()
+		m.counter("notary_blocks", "Blocks since the committee's founding.", seat.Height, "committee", id)
+		m.gauge("notary_payments", "Payments undecided, or decided a moment ago.", float64(seat.Payments), "committee", id)
+		m.counter("notary_verdicts", "Verdicts counted.", seat.Executed, "committee", id, "verdict", "execute")
+		m.counter("notary_verdicts", "Verdicts counted.", seat.Aborted, "committee", id, "verdict", "abort")
+		if !seat.Charter.IsZero() {
+			m.gauge("notary_charter_seconds", "When the committee's charter runs out.", float64(seat.Charter.Unix()), "committee", id)
+		}
+	}
+}
+
+func (m *sheet) connector(s *connector.Status) {
+	const money = "Its money, in the ledger's smallest unit."
+	for _, a := range s.Accounts {
+		m.gauge("connector_money", money, float64(a.Free), "ledger", a.Ledger, "state", "free")
+		m.gauge("connector_money", money, float64(a.Reserved), "ledger", a.Ledger, "state", "reserved")
+		m.gauge("connector_money", money, float64(a.Locked), "ledger", a.Ledger, "state", "locked")
+		m.gauge("connector_payments", "Outgoing escrows held.", float64(a.Payments), "ledger", a.Ledger)
+	}
+	for _, e := range s.Earnings {
+		m.counter("connector_forwards", "Payments forwarded.", e.Executed, "from", e.From, "to", e.To, "outcome", "executed")
+		m.counter("connector_forwards", "Payments forwarded.", e.Refunded, "from", e.From, "to", e.To, "outcome", "refunded")
+		m.gauge("connector_margin", "What it has earned, in the smallest unit of 'from'.", float64(e.Margin), "from", e.From, "to", e.To)
+	}
+	for refusal, n := range s.Refusals {
+		m.counter("connector_refusals", "Payments refused.", n, "refusal", string(refusal))
+	}
+	m.gauge("connector_losses", "Payments that it paid out and could not claim, as far as it has found since it started.", float64(s.Losses))
+}
+
+func (m *sheet) wallet(s *wallet.Status) {
+	m.gauge("wallet_sending", "Outgoing payments under way.", float64(s.Sending))
+	m.gauge("wallet_offers", "Incoming payments under way.", float64(s.Offers))
+	m.gauge("wallet_unheard", "Members that it cannot reach.", float64(len(s.Unheard)))
+	m.gauge("wallet_avoiding", "Members that it avoids for having stalled.", float64(len(s.Avoiding)))
+	for state, n := range s.Sent {
+		m.counter("wallet_sent", "Outgoing payments that have ended.", n, "state", string(state))
+	}
+	for state, n := range s.Received {
+		m.counter("wallet_received", "Incoming payments that have ended.", n, "state", string(state))
+	}
+	for code, n := range s.Failures {
+		m.counter("wallet_failures", "Why outgoing payments were not made.", n, "code", code)
+	}
+	count, buckets := uint64(0), map[float64]uint64{}
+	for i, n := range s.Latency.Counts {
+		if count += n; i < len(s.Latency.Bounds) {
+			buckets[s.Latency.Bounds[i]] = count
+		}
+	}
+	latency := describe("wallet_latency_seconds", "From order to receipt.", nil)
+	*m = append(*m, prometheus.MustNewConstHistogram(latency, count, s.Latency.Sum, buckets))
+}

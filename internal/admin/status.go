@@ -1,0 +1,88 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"runtime/debug"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/connector"
+	"example.com/relay/internal/ledger"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/notary"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wallet"
+)
+
+// Status is one node's account of itself, all from the same turn of its core.
+type Status struct {
+	Name         string      `json:"name"`
+	Role         config.Role `json:"role"`
+	Version      string      `json:"version"`
+	Started      time.Time   `json:"started"`
+	Now          time.Time   `json:"now"` // By its own clock.
+	Ready        bool        `json:"ready"`
+	Unready      string      `json:"unready,omitempty"`       // Why not.
+	ReloadFailed string      `json:"reload_failed,omitempty"` // Why its files are not what is running.
+
+	// A standby has none of these, and any other node has one.
+	Ledger    *ledger.Status    `json:"ledger,omitempty"`
+	Notary    *notary.Status    `json:"notary,omitempty"`
+	Connector *connector.Status `json:"connector,omitempty"`
+	Wallet    *wallet.Status    `json:"wallet,omitempty"`
+}
+
+// Version names the source that this program was built from.
+func Version() string {
+	if build, ok := debug.ReadBuildInfo(); ok && build.Main.Version != "" {
+		return build.Main.Version
+	}
+	return "(devel)"
+}
+
+func (s *server) status(ctx context.Context) (*Status, error) {
+	c := s.config.Load()
+	status := &Status{Name: c.Name, Role: c.Self().Role, Version: Version(), Started: s.started, Ready: true}
+	if why := s.reloadFailed.Load(); why != nil {
+		status.ReloadFailed = *why
+	}
+	return inspect(ctx, s, func(now protocol.Instant, core node.Core) *Status {
+		status.Now = now.Time()
+		if why := unready(now, core); why != nil {
+			status.Ready, status.Unready = false, why.Error()
+		}
+		switch core := core.(type) {
+		case *ledger.Replica:
+			status.Ledger = new(core.Status())
+		case *notary.Core:
+			status.Notary = new(core.Status())
+		case *connector.Connector:
+			status.Connector = new(core.Status())
+		case *wallet.Wallet:
+			status.Wallet = new(core.Status(now))
+		}
+		return status
+	})
+}
+
+func (s *server) unready(ctx context.Context) (why, err error) { return inspect(ctx, s, unready) }
+
+func unready(_ protocol.Instant, core node.Core) error {
+	return core.(interface{ Unready() error }).Unready()
+}
+
+func inspect[T any](ctx context.Context, s *server, f func(protocol.Instant, node.Core) T) (none T, err error) {
+	shell := s.shell.Load()
+	if shell == nil {
+		return none, errStarting
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	defer context.AfterFunc(s.ctx, cancel)()
+	var result T
+	if err := shell.Inspect(ctx, func(now protocol.Instant, core node.Core) { result = f(now, core) }); err != nil {
+		return none, fmt.Errorf("its core is stopping, or has not taken a turn in %v", patience)
+	}
+	return result, nil
+}

@@ -1,0 +1,35 @@
+package ledger
+
+import (
+	"errors"
+
+	"example.com/relay/internal/protocol"
+)
+
+// Status is what a replica's operator can see.
+type Status struct {
+	ID      string `json:"id"`
+	Leading bool   `json:"leading"`
+	Term    uint64 `json:"term"`
+	Cursor  uint64 `json:"cursor"`  // How many changes it has applied.
+	Escrows int    `json:"escrows"` // How many are held.
+	// Conservation: Issued, net of what was redeemed, equals Available plus Held.
+	Issued    protocol.Amount `json:"issued"`
+	Available protocol.Amount `json:"available"`
+	Held      protocol.Amount `json:"held"`
+}
+
+// Status takes time in proportion to the accounts in use.
+func (r *Replica) Status() Status {
+	s := Status{ID: r.ledger.ID, Leading: r.leader != nil, Term: r.group.Term(), Cursor: r.book.Cursor(), Escrows: r.book.HeldCount()}
+	s.Issued, s.Available, s.Held = r.book.Totals()
+	return s
+}
+
+// Unready says why the replica cannot yet do its work, or is nil.
+func (r *Replica) Unready() error {
+	if r.stopped || !r.group.Serving() {
+		return errors.New("it has not caught up with the other replicas")
+	}
+	return nil
+}

@@ -1,0 +1,98 @@
+package node
+
+import (
+	"context"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/link"
+	"example.com/relay/internal/protocol"
+)
+
+// Reload gives a core its node's configuration, read afresh. What only a
+// restart can change is the same as before: see config.Node.Reread.
+type Reload struct {
+	Config  *config.Node
+	refusal *error
+}
+
+// Refuse is how a core that has changed nothing says why it keeps what it had.
+func (r Reload) Refuse(why error) {
+	if r.refusal != nil {
+		*r.refusal = why
+	}
+}
+
+// Inspect runs f in the core's turn, and waits for it. It must only read, and be brief.
+// If ctx ends first, f may still run.
+func (s *Shell) Inspect(ctx context.Context, f func(now protocol.Instant, core Core)) error {
+	return s.visit(ctx, func(now protocol.Instant, o *operated) { f(now, o.bare) })
+}
+
+// Reload offers the core a new configuration. Unless the core refuses it, the
+// links follow its directory from the same turn on.
+func (s *Shell) Reload(ctx context.Context, c *config.Node) error {
+	var refusal error
+	err := s.visit(ctx, func(now protocol.Instant, o *operated) {
+		if o.Core.Step(now, "", Reload{c, &refusal}); refusal == nil {
+			o.mesh.SetDirectory(c.Network, func(from string, input any) { o.Core.Step(now, from, input) })
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return refusal
+}
+
+// A visit is an input that the core never sees.
+type visit func(protocol.Instant, *operated)
+
+func (s *Shell) visit(ctx context.Context, v visit) error {
+	done := make(chan struct{})
+	_ = s.Post(ctx, visit(func(now protocol.Instant, o *operated) { v(now, o); close(done) }))
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// operated is a core as the shell drives it: open to its operator, and traced on request.
+type operated struct {
+	Core
+	bare    Core // Without the world's Wrap.
+	mesh    *link.Mesh
+	tracing bool
+}
+
+func (s *Shell) operate(core Core, mesh *link.Mesh) Core {
+	o := &operated{Core: core, bare: core, mesh: mesh}
+	if s.world.Wrap != nil {
+		o.Core = s.world.Wrap(core)
+	}
+	if s.world.Attach != nil {
+		s.world.Attach(s)
+	}
+	return o
+}
+
+func (o *operated) Step(now protocol.Instant, from string, input any) {
+	if v, ok := input.(visit); ok {
+		v(now, o)
+		return
+	}
+	if o.tracing && from != "" {
+		trace("from", from, input)
+	}
+	o.Core.Step(now, from, input)
+}
+
+func (o *operated) Ready(now protocol.Instant) Effects {
+	effects := o.Core.Ready(now)
+	if o.tracing = tracing(); o.tracing {
+		for _, e := range effects.Send {
+			trace("to", e.To, e.Message)
+		}
+	}
+	return effects
+}

@@ -1,0 +1,55 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+
+	"example.com/relay/internal/protocol"
+)
+
+func tracing() bool { return slog.Default().Enabled(context.Background(), slog.LevelDebug) }
+
+// trace logs a message once for each payment that it names. Every step of a
+// payment is a message, so cores need no logging of their own for ordinary
+// work. Signatures are left out: in universal mode one is as good as money.
+func trace(direction, peer string, message any) {
+	log := func(step string, payment protocol.PaymentID, more ...any) {
+		slog.Debug(step, append([]any{"payment", payment, direction, peer}, more...)...)
+	}
+	switch m := message.(type) {
+	case *protocol.Request:
+		trace(direction, peer, m.Body)
+	case *protocol.Propose:
+		log("propose", m.Terms.ID(), "tag", m.Tag, "mode", m.Terms.Mode, "in", m.In.Ledger, "out", m.Leg.Out.Ledger)
+	case *protocol.Invite:
+		log("invite", m.Terms.ID(), "tag", m.Tag, "mode", m.Terms.Mode)
+	case *protocol.Answer:
+		if m.Refusal != protocol.OK { // Its tag is that of the proposal or invitation.
+			slog.Debug("refuse", direction, peer, "tag", m.Tag, "refusal", m.Refusal)
+		}
+	case *protocol.Release:
+		log("release", m.Payment)
+	case *protocol.Prepare:
+		log("prepare", m.Terms.ID(), "payer", m.Payer, "payee", m.Payee, "amount", m.Amount)
+	case *protocol.Changes:
+		for i := range m.Escrows {
+			if e := &m.Escrows[i]; e.Terms.Mode != protocol.Plain {
+				log(e.State.String(), e.Terms.ID(), "escrow", e.ID)
+			}
+		}
+	case *protocol.Progress:
+		log("progress", m.Payment, "refusal", m.Refusal)
+	case *protocol.Withdraw:
+		log("withdraw", m.Terms.ID())
+	case *protocol.Submit:
+		log("submit", m.Terms.ID(), "accept", m.Accept)
+	case *protocol.Ask:
+		for i := range m.Payments {
+			log("ask", m.Payments[i].ID())
+		}
+	case *protocol.Verdicts:
+		for _, p := range m.Proven {
+			log("verdict", p.Verdict.Payment, "execute", p.Verdict.Execute)
+		}
+	}
+}

@@ -1,0 +1,55 @@
+package notary
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/relay/internal/protocol"
+)
+
+// Status is what a notary's operator can see. Counts are since it started.
+type Status struct {
+	Willing bool         `json:"willing"` // It would take another seat.
+	Seats   []SeatStatus `json:"seats"`
+}
+
+// SeatStatus is one committee, as this member has it.
+type SeatStatus struct {
+	Committee protocol.CommitteeID `json:"committee"`
+	Members   []string             `json:"members"` // One that has left the directory has no name.
+	F         int                  `json:"f"`
+	Charter   time.Time            `json:"charter_until,omitzero"`
+	CaughtUp  bool                 `json:"caught_up"`
+	Height    uint64               `json:"height"`
+	Payments  int                  `json:"payments"` // Undecided, or decided a moment ago.
+	Executed  uint64               `json:"executed"`
+	Aborted   uint64               `json:"aborted"`
+}
+
+// Status takes time in proportion to the seats.
+func (n *Core) Status() Status {
+	status := Status{Willing: n.willing(), Seats: []SeatStatus{}}
+	for _, s := range n.seats {
+		seat := SeatStatus{
+			Committee: s.id, Members: slices.Clone(s.names), F: s.committee.F(), CaughtUp: s.serving,
+			Height: s.count.Height, Payments: len(s.payments), Executed: s.executed, Aborted: s.aborted,
+		}
+		if s.charter.Until != 0 {
+			seat.Charter = s.charter.Until.Time()
+		}
+		status.Seats = append(status.Seats, seat)
+	}
+	return status
+}
+
+// Unready says why the notary cannot yet do its work, or is nil. A committee
+// whose charter has run out may never have a quorum again, and is not waited for.
+func (n *Core) Unready() error {
+	for _, s := range n.seats {
+		if !s.serving && (s.charter.Until == 0 || s.charter.Until > n.now) {
+			return fmt.Errorf("it has not caught up with committee %.8s", s.id)
+		}
+	}
+	return nil
+}
