@@ -1,15 +1,12 @@
 package openpayments
 
 import (
-	"cmp"
-	"context"
 	"crypto/rand"
 	"net/url"
 	"slices"
 	"strings"
 	"time"
 
-	"example.com/relay/client"
 	"example.com/relay/internal/protocol"
 )
 
@@ -248,119 +245,4 @@ func (s *Server) cancelGrant(r *request) (any, error) {
 		return nil, err
 	}
 	return r.noContent(s.revoke(r.ctx, g))
-}
-
-// rotateToken takes a token that has expired too.
-func (s *Server) rotateToken(r *request) (any, error) {
-	unknown := badRotation("there is no such token")
-	g, err := s.signedGrant(r, r.PathValue("id"), unknown)
-	if err != nil {
-		return nil, err
-	}
-	token := g.newToken()
-	return object{"access_token": s.accessToken(g, token)}, s.changeToken(r.ctx, g, digest(token), func(g *grant) error {
-		if g.Token != digest(r.token()) {
-			return unknown
-		}
-		return nil
-	})
-}
-
-func (s *Server) revokeToken(r *request) (any, error) {
-	unknown := badClient("there is no such token")
-	g, err := s.signedGrant(r, r.PathValue("id"), unknown)
-	if err != nil {
-		return nil, err
-	}
-	if g.State != revoked && g.Token != digest(r.token()) {
-		return nil, unknown
-	}
-	return r.noContent(s.revoke(r.ctx, g))
-}
-
-func (s *Server) revoke(ctx context.Context, g *grant) (err error) {
-	// Without consent, a stranger must not get to write on the ledger.
-	g, err = edit(s.store, grants, g.ID, func(_ *tx, g *grant) error {
-		if g.State == asked {
-			g.State = rejected
-		}
-		return nil
-	})
-	if err != nil || g.State == rejected || g.State == revoked {
-		return err
-	}
-	return s.changeToken(ctx, g, "", func(*grant) error { return nil })
-}
-
-// Grants lists what an account's holder has allowed and not revoked.
-func (s *Server) Grants(ctx context.Context, account string) ([]client.Grant, error) {
-	var live []*grant
-	err := s.store.do(func(t *tx) error {
-		for key := range t.scan(grants.key(account+"."), "", false) {
-			if g := new(grant); t.get(key, g) && (g.State == approved || g.State == issued) {
-				live = append(live, g)
-			}
-		}
-		return nil
-	})
-	list := []client.Grant{}
-	for _, g := range live {
-		if g, err = s.catchUp(ctx, g); err != nil {
-			return nil, err
-		}
-		if g.State != revoked {
-			list = append(list, client.Grant{ID: g.ID, Client: g.Client, Created: g.Created, Allows: g.inWords()})
-		}
-	}
-	return list, err
-}
-
-// Revoke ends a grant on its account holder's word.
-func (s *Server) Revoke(ctx context.Context, account, id string) error {
-	g, err := load[grant](s.store, grants, id)
-	if err != nil || g.account() != account {
-		return cmp.Or(err, notFound(grants))
-	}
-	if g, err = s.catchUp(ctx, g); err != nil {
-		return err
-	}
-	return s.revoke(ctx, g)
-}
-
-// authorize checks the signature and the access token of a request for a resource.
-func (s *Server) authorize(r *request) (*grant, error) {
-	id, _, _ := strings.Cut(r.token(), "~")
-	g, err := s.signedGrant(r, id, badToken("send the header Authorization: GNAP TOKEN, with an access token of this wallet"))
-	if err != nil {
-		return nil, err
-	}
-	return g, s.current(r, g)
-}
-
-func (s *Server) current(r *request, g *grant) error {
-	switch {
-	case g.Token != digest(r.token()):
-		return badToken("the access token was rotated or revoked")
-	case !s.now().Before(g.TokenExpires):
-		return badToken("the access token has expired: rotate it")
-	}
-	return nil
-}
-
-func (g *grant) access(k kind) access {
-	if i := slices.IndexFunc(g.Access, func(a access) bool { return a.Type == k }); i >= 0 {
-		return g.Access[i]
-	}
-	return access{}
-}
-
-// permit checks an action on an account. A plain action reaches only what the
-// client itself has made, and its -all form reaches what anybody has.
-func (s *Server) permit(g *grant, k kind, action, account, maker string) error {
-	a := g.access(k)
-	allowed := slices.Contains(a.Actions, action+"-all") || slices.Contains(a.Actions, action) && maker == g.Client
-	if !allowed || a.Identifier != "" && a.Identifier != s.WalletAddress(account) {
-		return forbidden("the grant does not allow %s on this %s", action, k)
-	}
-	return nil
 }
