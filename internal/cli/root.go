@@ -65,6 +65,7 @@ func Main(more ...*cobra.Command) int {
 	root.AddCommand(offersCommand(), acceptCommand(), declineCommand(), autoAcceptCommand(), receiptCommand(), verifyCommand())
 	root.AddCommand(openCommand(), issueCommand(), redeemCommand(), transferCommand())
 	root.AddCommand(more...)
+	root.AddCommand(liquidityCommand())
 
 	cmd, err := root.ExecuteContextC(ctx)
 	if err == nil {

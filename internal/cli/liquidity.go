@@ -1,0 +1,99 @@
+package cli
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/relay/internal/admin"
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/connector"
+	"example.com/relay/internal/protocol"
+)
+
+const shownRefusals = 10
+
+func liquidityCommand() *cobra.Command {
+	var s session
+	cmd := &cobra.Command{
+		Use: "liquidity CONNECTOR", Short: "Show who has a connector's money locked, what it earns, and what it refuses",
+		GroupID: GroupNodes, Args: cobra.ExactArgs(1),
+	}
+	return s.request(cmd, func(args []string) error {
+		n, err := s.network()
+		if err != nil {
+			return err
+		}
+		if !n.Directory.Is(args[0], config.Connector) {
+			return refusal(protocol.NotFound, "the network has no connector %q", args[0])
+		}
+		url, token, err := n.Admin(args[0])
+		if err != nil {
+			return err
+		}
+		status, err := (&admin.Client{URL: url, Token: token}).Status(s.ctx)
+		if err != nil {
+			return err
+		}
+		return s.answer(status.Connector, func() {
+			s.printAccounts(status.Connector.Accounts, status.Now)
+			s.printEarnings(status.Connector, status.Now)
+			s.printRefusals(status.Connector, status.Now)
+		})
+	})
+}
+
+func (s *session) printAccounts(accounts []connector.AccountStatus, now time.Time) {
+	for _, a := range accounts {
+		money := func(amount protocol.Amount) string { return s.money.format(a.Ledger, int64(amount)) }
+		s.say("%s %s free, %s promised, %s locked in %s.", bold.of(a.Ledger+":"),
+			money(a.Free), money(a.Reserved), money(a.Locked), count(a.Payments, "payment", "payments"))
+		var rows [][]string
+		for _, h := range a.Holders {
+			rows = append(rows, []string{
+				h.Kind, h.Name, money(h.Amount), strconv.Itoa(h.Payments), brief(max(now.Sub(h.Since), 0)), brief(max(h.Until.Sub(now), 0)),
+			})
+		}
+		if len(rows) > 0 {
+			s.table("llrrrr", []string{"held by", "", "amount", "payments", "oldest", "free within"}, rows)
+		}
+	}
+}
+
+func (s *session) printEarnings(c *connector.Status, now time.Time) {
+	var rows [][]string
+	for _, e := range c.Earnings {
+		rows = append(rows, []string{
+			e.From + " → " + e.To, fmt.Sprint(e.Executed), fmt.Sprint(e.Refunded),
+			s.money.format(e.From, int64(e.Received)), s.money.format(e.To, int64(e.Paid)), s.money.format(e.From, int64(e.Margin)),
+		})
+	}
+	if len(rows) > 0 {
+		s.say("\n%s in the %v since it started:", bold.of("Earnings"), now.Sub(c.Since).Round(time.Second))
+		s.table("lrrrrr", []string{"pair", "executed", "refunded", "received", "paid", "margin"}, rows)
+	}
+}
+
+func (s *session) printRefusals(c *connector.Status, now time.Time) {
+	if len(c.Recent) == 0 {
+		return
+	}
+	line := "\n" + bold.of("Refusals:")
+	for _, why := range slices.Sorted(maps.Keys(c.Refusals)) {
+		line += fmt.Sprintf(" %d %s,", c.Refusals[why], why)
+	}
+	s.say("%s of which the latest are:", line)
+	var rows [][]string
+	for _, r := range c.Recent[:min(len(c.Recent), shownRefusals)] {
+		why := string(r.Refusal)
+		if r.Full != "" {
+			why += fmt.Sprintf(" (%s is full for: %s)", r.Full, r.Standing)
+		}
+		rows = append(rows, []string{brief(now.Sub(r.At)), s.money.format(r.Ledger, int64(r.Amount)), r.Corridor, r.Sender, why})
+	}
+	s.table("rrlll", []string{"ago", "amount", "corridor", "sender", "why"}, rows)
+}
