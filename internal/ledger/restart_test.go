@@ -368,6 +368,23 @@ func TestFailoverIsQuick(t *testing.T) {
 	}
 }
 
+func TestSlowDisksNeitherUnseatALeaderNorPreventAnElection(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(*seeds) {
+		c := newCluster(t, 3+2*int(seed%2), seed)
+		c.trip = 100 * ms
+		leader := c.up().leader()
+		for _, h := range c.replicas {
+			h.slowDisk = time.Second
+		}
+		if c.pay(5); c.leader() != leader {
+			t.Fatal("the lead changed")
+		}
+		c.kill(leader)
+		c.pay(1)
+	}
+}
+
 func TestSlowAcknowledgementsCostNeitherThroughputNorTheLead(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 0)

@@ -24,6 +24,7 @@ const (
 type election struct {
 	role      raft.StateType
 	leader    uint64 // Zero if none is known.
+	ledTerm   uint64 // The last term known to have had one.
 	heardTick int    // When the leader was last heard from.
 	downs     int    // How often its link has failed since.
 	standTick int    // When to stand next.
@@ -33,7 +34,7 @@ type election struct {
 }
 
 func (g *Group) startElections(leaderless bool) {
-	g.election = election{heardTick: g.ticks, stoodTick: g.ticks - voteTicks}
+	g.election = election{ledTerm: g.Term(), heardTick: g.ticks, stoodTick: g.ticks - voteTicks}
 	if leaderless {
 		g.standInTurn(0, raft.None)
 	} else {
@@ -52,6 +53,10 @@ func (g *Group) standInTurn(ticks int, leader uint64) {
 }
 
 func (g *Group) standByChance(ticks int) { g.standTick = g.ticks + ticks + g.Random.IntN(spreadTicks) }
+
+// patience is how long to give the election for a term. It doubles with each that
+// has failed, or slow disks could keep every one from finishing.
+func (g *Group) patience(term uint64) int { return voteTicks << min(max(term-g.ledTerm, 1)-1, 4) }
 
 // stand asks for pre-votes. That disturbs nobody, so it can be repeated often.
 func (g *Group) stand() {
@@ -78,8 +83,11 @@ func (g *Group) changeRole(s *raft.SoftState) {
 	if s.Lead != g.leader && s.Lead != raft.None {
 		slog.Info("new leader", "leader", g.Replicas[s.Lead-1], "term", g.Term())
 	}
+	if s.Lead != raft.None {
+		g.ledTerm = g.Term()
+	}
 	if s.RaftState == raft.StateCandidate || g.leading {
-		g.standByChance(voteTicks)
+		g.standByChance(g.patience(g.Term()))
 	}
 	g.role, g.leader, g.leading = s.RaftState, s.Lead, s.RaftState == raft.StateLeader
 }
@@ -143,7 +151,7 @@ func (g *Group) hearPreVote(rival *peer, m *Raft) bool {
 func (g *Group) hearVote(rival *peer, m *Raft) {
 	switch end := g.Log.End(); {
 	case m.Term > g.Term() && !m.At.Behind(end):
-		g.standByChance(voteTicks)
+		g.standByChance(g.patience(m.Term))
 	case m.Term == g.Term() && g.role == raft.StateCandidate && (m.At.Behind(end) || m.At == end && g.id < rival.id):
 		g.standTick = min(g.standTick, g.ticks+turnTicks)
 	}
