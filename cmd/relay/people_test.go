@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/admin"
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
 )
 
@@ -81,7 +83,7 @@ func TestCommandsForPeople(test *testing.T) {
 	for _, part := range []struct {
 		name string
 		run  func(terminal)
-	}{{"paying", paying}, {"offers", offers}, {"operator", operating}, {"mistakes", mistakes}} {
+	}{{"paying", paying}, {"offers", offers}, {"operator", operating}, {"mistakes", mistakes}, {"connector", connecting}} {
 		t.Run(part.name, func(test *testing.T) { part.run(terminal{test, t.dir}) })
 	}
 }
@@ -146,6 +148,33 @@ func operating(t terminal) {
 	t.expect(1, "relay issue kenya:amina 1 --config relay-net/nodes/japan.operator/node.toml", "not_authorized")
 	t.run("relay pay kenya:amina japan:3 100", "Paid.")
 	t.run("relay balance kenya:amina", "99.50 KES")
+}
+
+func connecting(t terminal) {
+	t.run("relay auto-accept japan:4 off")
+	t.run("relay pay kenya:4 japan:4 7 --no-wait --deadline 5m", "Pending.")
+	t.await("relay liquidity C0", "7 JPY locked in 1 payment", "kenya/wallet>japan", "kenya → japan")
+
+	n := t.network()
+	c, err := n.Config("C0")
+	t.check(err)
+	url, token, err := n.Admin("C0")
+	t.check(err)
+	reload := func() error {
+		t.check(c.Write(c.Path))
+		return (&admin.Client{URL: url, Token: token}).Reload(t.Context())
+	}
+	pairs := c.Connector.Pairs
+	if c.Connector.Pairs = nil; reload() == nil {
+		t.Error("it dropped a pair with a payment under way")
+	}
+	c.Connector.Pairs, c.Connector.Limits = pairs, config.Limits{Suspect: 1, Heavy: 1, Newcomer: 1, Known: 1}
+	pairs[0].Fee += 100
+	t.check(reload())
+	t.await("relay quote kenya:1 japan:1 12 JPY", "14.00 KES")
+	t.run("relay issue kenya:5 300,000 KES")
+	t.expect(1, "relay pay kenya:5 japan:5 200,000", "over_limit")
+	t.Log(t.run("relay liquidity C0", "1 over_limit", "200,000 JPY"))
 }
 
 func mistakes(t terminal) {

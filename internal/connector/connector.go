@@ -80,8 +80,13 @@ func (c *Connector) Step(now protocol.Instant, from string, input any) {
 			c.forget(h.key)
 		}
 	}
-	if _, ok := input.(archived); ok {
+	switch m := input.(type) {
+	case archived:
 		c.archive.busy = false
+	case node.Reload:
+		if err := c.Configure(now, m.Config.Connector); err != nil {
+			m.Refuse(err)
+		}
 	}
 	if c.ledgers.Step(now, from, input) || !c.config.Network.Is(from, config.Wallet) {
 		return
