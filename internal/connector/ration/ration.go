@@ -47,6 +47,12 @@ func (k Kind) String() string { return kindNames[k] }
 // limit. One full corridor must not fill the wider crowds that it is part of.
 var width = [...]uint64{Corridor: 2, Origin: 4, Destination: 4, NextHop: 4, Everyone: 5}
 
+// A corridor is quiet while it holds less than one part in this many of the free
+// money. For it the wider crowds are twice as wide, or three besieged corridors,
+// or one huge payment, would shut every newcomer out. An origin gets less of
+// this than the rest, since it can invent destinations.
+var quiet = [...]protocol.Amount{Origin: 32, Destination: 8, NextHop: 8, Everyone: 8}
+
 // A key names a crowd or a party. Pseudonyms count only within their origin, so
 // a wallet that lies can harm none but its own customers.
 type key struct {
@@ -133,7 +139,12 @@ func (p *Pool) judge(now protocol.Instant, r *Request, keys *[kinds]key, held *[
 	room := func(s Standing) (least protocol.Amount, full Kind) {
 		least = protocol.MaxAmount
 		for kind, w := range width {
-			if left := percent(free, p.percentage(s)*w/2) - held[kind].amount; left < least {
+			limit := percent(free, p.percentage(s)*w/2)
+			left := limit - held[kind].amount
+			if Kind(kind) != Corridor {
+				left = max(left, min(left+limit, free/quiet[kind]-held[Corridor].amount))
+			}
+			if left < least {
 				least, full = left, Kind(kind)
 			}
 		}

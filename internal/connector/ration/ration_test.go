@@ -104,17 +104,29 @@ func TestWiderCrowds(t *testing.T) {
 		percent protocol.Amount
 	}{
 		"a wallet that invents destinations": {func(a *account, n string, v protocol.Amount) Request { return a.stranger("W", n, v) }, 54},
-		"one receiving wallet":               {func(a *account, n string, v protocol.Amount) Request { return a.stranger(n, "L", v) }, 54},
-		"all newcomers":                      {func(a *account, n string, v protocol.Amount) Request { return a.stranger(n, n, v) }, 60},
+		"one receiving wallet":               {func(a *account, n string, v protocol.Amount) Request { return a.stranger(n, "L", v) }, 70},
+		"all newcomers":                      {func(a *account, n string, v protocol.Amount) Request { return a.stranger(n, n, v) }, 75},
 		"one next hop": {func(a *account, n string, v protocol.Amount) Request {
 			r := a.stranger(n, n, v)
 			r.NextHop = "C"
 			return r
-		}, 54},
+		}, 70},
 	} {
 		a := newAccount()
 		near(t, what, a.fill(func(v protocol.Amount) Request { return c.request(a, string(rune('a'+a.fresh%26)), v) }), c.percent)
 	}
+}
+
+func TestQuietCorridorsGetPastFullCrowds(t *testing.T) {
+	a := newAccount()
+	a.expect(t, true, "one huge payment", a.stranger("W", "L", 60_000))
+	a.expect(t, true, "its wallet, paying elsewhere", a.stranger("W", "M", 1000))
+	a.expect(t, true, "another wallet", a.stranger("V", "L", 1000))
+	a = newAccount()
+	for _, name := range []string{"a", "b", "c", "d", "e"} {
+		a.besiege(name, name)
+	}
+	a.expect(t, true, "beside five sieges", a.stranger("W", "L", 1000))
 }
 
 func TestAGangLeavesRoomInItsCorridor(t *testing.T) {

@@ -27,7 +27,14 @@ var scenarios = map[string]func(s *script){
 	"fresh-long": func(s *script) { s.grief(4, 30_000, s.strangers) },
 	"fresh-3s":   func(s *script) { s.grief(4, 3_000, s.strangers) },
 	"fresh-wide": func(s *script) { s.grief(12, 15_000, s.strangers); s.grief(12, 60_000, s.strangers) },
-	"hundred":    func(s *script) { s.grief(4, 10_000, s.gang(100)) },
+	"whale": func(s *script) { // Large payments that may find a corridor idle, then small ones to mop up.
+		s.grief(4, 10_000, func(p *payment) {
+			if s.strangers(p); p.StartMS < begin+200 || s.random.IntN(4) == 0 {
+				p.Amount, p.MaxCost = 60*p.Amount, 60*p.MaxCost
+			}
+		})
+	},
+	"hundred": func(s *script) { s.grief(4, 10_000, s.gang(100)) },
 	"last-moment": func(s *script) {
 		s.grief(4, 10_000, func(p *payment) { s.gang(20)(p); p.Action, p.ActionMS = workload.AtDeadline, -500 })
 	},
