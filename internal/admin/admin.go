@@ -22,13 +22,19 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/protocol"
 )
 
-// patience is how long a core may take to give its operator a turn.
-const patience = 5 * time.Second
+const (
+	// patience is how long a core may take to give its operator a turn.
+	patience = 5 * time.Second
+	// windDown is how long a node that is told to stop may take to finish what it has in hand.
+	windDown = 2 * time.Second
+)
 
 type server struct {
 	ctx     context.Context // The node's.
+	stop    func()
 	started time.Time
 	token   string
 	shell   atomic.Pointer[node.Shell] // Nil while the node is opening its disk.
@@ -41,9 +47,12 @@ type server struct {
 // Serve runs a node until ctx ends. It reloads it at SIGHUP, and serves its
 // endpoint if it has an [admin] section.
 func Serve(ctx context.Context, c *config.Node, run func(context.Context, *config.Node, node.World) error) error {
-	ctx, stop := context.WithCancel(ctx)
+	asked, ask := context.WithCancel(ctx)
+	defer ask()
+	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
-	s := &server{ctx: ctx, started: time.Now()}
+	s := &server{ctx: ctx, stop: ask, started: time.Now()}
+	context.AfterFunc(asked, func() { s.quiesce(); stop() })
 	s.adopt(c)
 	slog.Info("starting", "node", c.Name, "version", Version(), "pid", os.Getpid(), "listen", c.Listen)
 	if c.Admin != nil {
@@ -68,6 +77,21 @@ func Serve(ctx context.Context, c *config.Node, run func(context.Context, *confi
 	}
 	slog.Info("stopped", "node", c.Name)
 	return nil
+}
+
+// quiesce is a courtesy to payments under way. No promise rests on it: killing a node is always safe.
+func (s *server) quiesce() {
+	ctx, cancel := context.WithTimeout(s.ctx, windDown)
+	defer cancel()
+	for ; ; time.Sleep(20 * time.Millisecond) {
+		busy, _ := inspect(ctx, s, func(_ protocol.Instant, core node.Core) bool {
+			c, ok := core.(interface{ Quiesce() bool })
+			return ok && !c.Quiesce()
+		})
+		if !busy || ctx.Err() != nil {
+			return
+		}
+	}
 }
 
 func (s *server) adopt(c *config.Node) {
@@ -155,6 +179,11 @@ func (s *server) routes() http.Handler {
 	}))
 	private.HandleFunc("GET /metrics", s.showing(serveMetrics))
 	private.HandleFunc("POST /reload", func(w http.ResponseWriter, _ *http.Request) { answer(w, s.reload(), http.StatusConflict) })
+	private.HandleFunc("POST /stop", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Length", "0") // So that the answer is whole before we go.
+		_ = http.NewResponseController(w).Flush()
+		s.stop()
+	})
 	private.HandleFunc("/debug/pprof/", pprof.Index)
 	private.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	private.HandleFunc("/debug/pprof/trace", pprof.Trace)

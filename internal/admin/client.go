@@ -44,6 +44,12 @@ func (c *Client) Reload(ctx context.Context) error {
 	return err
 }
 
+// Stop does what SIGTERM does, and does not wait for the end.
+func (c *Client) Stop(ctx context.Context) error {
+	_, err := c.call(ctx, http.MethodPost, "/stop")
+	return err
+}
+
 func (c *Client) call(ctx context.Context, method, path string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, method, c.URL+path, nil)
 	if err != nil {

@@ -24,6 +24,7 @@ type File struct {
 	Directory string `toml:"directory" comment:"The network's public keys and addresses."`
 	Data      string `toml:"data" comment:"The folder for all that it writes."`
 	Listen    string `toml:"listen,omitempty" comment:"Where other nodes reach it."`
+	Draining  bool   `toml:"draining,omitempty" comment:"A connector or notary that is leaving takes on nothing new, and finishes the rest."`
 
 	Log       Log                `toml:"log"`
 	Admin     *Admin             `toml:"admin,omitempty" comment:"Health, status, metrics and reloading, for this node's operator."`

@@ -44,6 +44,8 @@ func (d *Directory) Succeeds(old *Directory) error {
 			return fmt.Errorf("ledger %s is gone, and only a restart can forget a ledger", was.ID)
 		case is.Asset != was.Asset || is.Scale != was.Scale:
 			return fmt.Errorf("ledger %s has another asset or scale: that is a new ledger, and needs a new ID", was.ID)
+		case is.Operator != was.Operator:
+			return fmt.Errorf("ledger %s has another operator: keep the name %s, and replace its key", was.ID, was.Operator)
 		case !slices.Equal(slices.Sorted(slices.Values(is.Replicas)), slices.Sorted(slices.Values(was.Replicas))):
 			return fmt.Errorf("the replicas of ledger %s must keep their names, %v: give a replacement the name of the one it replaces",
 				was.ID, was.Replicas)

@@ -9,12 +9,11 @@ import (
 	"example.com/relay/internal/protocol"
 )
 
-// Configure adopts prices and limits, and tells the wallets that are watching.
+// Configure adopts prices, limits, trust and a directory, and tells the wallets that are watching.
 // Proposals that we have agreed to keep their price. On an error nothing changes.
-func (c *Connector) Configure(now protocol.Instant, settings *config.ConnectorSettings) error {
-	next := *c.config
-	next.Connector = settings
-	listing, err := newListing(&next, now)
+func (c *Connector) Configure(now protocol.Instant, next *config.Node) error {
+	settings := next.Connector
+	listing, err := newListing(next, now)
 	if err != nil {
 		return err
 	}
@@ -26,13 +25,14 @@ func (c *Connector) Configure(now protocol.Instant, settings *config.ConnectorSe
 	}
 	offered := &protocol.Listing{Issued: now, Trust: listing.Trust}
 	for i, pair := range listing.Pairs {
-		if !settings.Pairs[i].Closed {
+		if !settings.Pairs[i].Closed && !next.Draining {
 			offered.Pairs = append(offered.Pairs, pair)
 		}
 	}
 	offered.Signature = next.Key.Sign(offered.Statement())
 
-	c.now, c.settings, c.listing, c.offered = now, settings, listing, offered
+	c.now, c.config, c.settings, c.listing, c.offered = now, next, settings, listing, offered
+	c.ledgers.SetDirectory(next.Network)
 	for _, ledger := range ledgersOf(listing) {
 		if c.accounts[ledger] == nil {
 			c.open(ledger)
@@ -43,6 +43,20 @@ func (c *Connector) Configure(now protocol.Instant, settings *config.ConnectorSe
 		c.out.Send(wallet, offered)
 	}
 	return nil
+}
+
+// Quiesce refuses proposals for a passing reason, and reports whether nothing is under way.
+func (c *Connector) Quiesce() bool {
+	c.stopping = true
+	return c.underWay() == 0
+}
+
+func (c *Connector) underWay() int {
+	n := len(c.proposals) + len(c.forwards)
+	for _, a := range c.accounts {
+		n += a.ledger.Pending() // A claim outlasts its forward.
+	}
+	return n
 }
 
 // checkDropped keeps a pair in the configuration while payments use it. After a

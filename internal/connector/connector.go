@@ -34,10 +34,11 @@ func Run(ctx context.Context, c *config.Node, world node.World) error {
 
 // A Connector is the core of one connector.
 type Connector struct {
-	config  *config.Node
-	out     node.Outbox
-	now     protocol.Instant
-	postbox *protocol.Postbox
+	config   *config.Node
+	out      node.Outbox
+	now      protocol.Instant
+	postbox  *protocol.Postbox
+	stopping bool
 
 	settings *config.ConnectorSettings
 	listing  *protocol.Listing // Of every pair.
@@ -65,7 +66,7 @@ func New(c *config.Node, now protocol.Instant) (*Connector, error) {
 		proposals: map[proposalKey]*hold{}, forwards: map[protocol.EscrowID]*forward{},
 	}
 	cn.ledgers = ledgerclient.NewSet(c.Network, &cn.out)
-	if err := cn.Configure(now, c.Connector); err != nil {
+	if err := cn.Configure(now, c); err != nil {
 		return nil, err
 	}
 	return cn, nil
@@ -84,9 +85,7 @@ func (c *Connector) Step(now protocol.Instant, from string, input any) {
 	case archived:
 		c.archive.busy = false
 	case node.Reload:
-		if err := c.Configure(now, m.Config.Connector); err != nil {
-			m.Refuse(err)
-		}
+		m.Refuse(c.Configure(now, m.Config))
 	}
 	if c.ledgers.Step(now, from, input) || !c.config.Network.Is(from, config.Wallet) {
 		return

@@ -129,7 +129,9 @@ func (d *desk) execute(out protocol.Escrow) {
 }
 
 func (d *desk) configure(s *config.ConnectorSettings) error {
-	err := d.Configure(d.clock, s)
+	next := *d.config
+	next.Connector = s
+	err := d.Configure(d.clock, &next)
 	d.step("", nil)
 	return err
 }

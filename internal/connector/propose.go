@@ -28,6 +28,8 @@ func (c *Connector) propose(origin string, m *protocol.Propose) *protocol.Answer
 	refusal := c.judge(&m.Terms, m.In, m.Leg.Out, pair, false)
 	if refusal == protocol.OK && len(c.proposals) >= maxProposals {
 		refusal = protocol.Busy
+	} else if c.stopping {
+		refusal = protocol.Unavailable
 	}
 	d := c.admit(key.payment, m.Leg.Out.Ledger, request, refusal)
 	if answer.Refusal = d.refusal; d.refusal == protocol.OK {
@@ -64,7 +66,8 @@ func (c *Connector) judge(terms *protocol.Terms, in, out protocol.Hop, pair *pro
 	if pair == nil {
 		return protocol.NoSuchPair
 	}
-	if refusal := c.charters.Check(terms, c.listing.Trust); refusal != protocol.OK {
+	// What was agreed stands, even if our trust has changed since.
+	if refusal := c.charters.Check(terms, c.listing.Trust); refusal != protocol.OK && !agreed {
 		return refusal
 	}
 	price, ok := pair.Price(out.Amount)

@@ -28,24 +28,35 @@ type Standby struct {
 	out       node.Outbox
 	now       protocol.Instant
 	ledgers   *ledgerclient.Set
+	watched   map[string]bool // By ledger.
 }
 
 // NewStandby returns the core of a standby.
 func NewStandby(c *config.Node, now protocol.Instant) (*Standby, error) {
+	s := &Standby{connector: strings.TrimSuffix(c.Name, "/standby"), watched: map[string]bool{}}
+	s.ledgers = ledgerclient.NewSet(c.Network, &s.out)
+	return s, s.configure(now, c)
+}
+
+func (s *Standby) configure(now protocol.Instant, c *config.Node) error {
 	listing, err := newListing(c, now)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	s := &Standby{connector: strings.TrimSuffix(c.Name, "/standby"), listing: listing}
-	s.ledgers = ledgerclient.NewSet(c.Network, &s.out)
+	s.listing = listing
+	s.ledgers.SetDirectory(c.Network)
 	for _, ledger := range ledgersOf(listing) {
+		if s.watched[ledger] {
+			continue
+		}
+		s.watched[ledger] = true
 		s.ledgers.Of(ledger).Watch(protocol.Watch{After: protocol.Present, Held: true}, func(m *protocol.Changes) {
 			for i := range m.Escrows {
 				s.changed(ledger, &m.Escrows[i])
 			}
 		})
 	}
-	return s, nil
+	return nil
 }
 
 func (s *Standby) changed(ledger string, e *protocol.Escrow) {
@@ -89,6 +100,9 @@ func findOnward(now protocol.Instant, ledgers *ledgerclient.Set, listing *protoc
 // Step implements node.Core.
 func (s *Standby) Step(now protocol.Instant, from string, input any) {
 	s.now = now
+	if m, ok := input.(node.Reload); ok {
+		m.Refuse(s.configure(now, m.Config))
+	}
 	s.ledgers.Step(now, from, input)
 }
 

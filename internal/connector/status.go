@@ -15,6 +15,8 @@ import (
 // Status is what a connector's operator can see. Counts are since it started.
 type Status struct {
 	Since    time.Time                   `json:"since"`
+	Draining bool                        `json:"draining"`
+	UnderWay int                         `json:"under_way"` // Proposals, payments and claims. It may leave at zero.
 	Accounts []AccountStatus             `json:"accounts"`
 	Earnings []Earnings                  `json:"earnings"`
 	Refusals map[protocol.Refusal]uint64 `json:"refusals"`
@@ -136,7 +138,7 @@ func (c *Connector) enter(f *forward, out *protocol.Escrow) {
 // Status takes time in proportion to the payments under way.
 func (c *Connector) Status() Status {
 	b := &c.books
-	s := Status{Since: b.since.Time(), Refusals: maps.Clone(b.refusals), Losses: b.losses}
+	s := Status{Since: b.since.Time(), Draining: c.config.Draining, UnderWay: c.underWay(), Refusals: maps.Clone(b.refusals), Losses: b.losses}
 	for _, ledger := range slices.Sorted(maps.Keys(c.accounts)) {
 		s.Accounts = append(s.Accounts, c.accountStatus(c.accounts[ledger]))
 	}

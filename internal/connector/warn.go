@@ -42,36 +42,35 @@ func postWarnings(c *config.Node, world node.World, shell *node.Shell) (stop fun
 	if endpoint == nil {
 		return func() {}, err
 	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var senders sync.WaitGroup
 	latest := map[string]chan Liquidity{}
-	for ledger := range c.Connector.LowLiquidity {
-		if c.Network.Ledger(ledger) == nil {
-			return nil, fmt.Errorf("%s: low_liquidity names %q, which is not a ledger of the directory", c.Path, ledger)
+	queue := func(ledger string) chan Liquidity {
+		if latest[ledger] == nil {
+			news := make(chan Liquidity, 1)
+			latest[ledger] = news
+			senders.Go(func() {
+				for ctx.Err() == nil {
+					select {
+					case l := <-news:
+						endpoint.Deliver(ctx, l.message())
+					case <-ctx.Done():
+					}
+				}
+			})
 		}
-		latest[ledger] = make(chan Liquidity, 1)
+		return latest[ledger]
 	}
 	shell.Notify = func(news []any) {
 		for _, item := range news {
-			if l, ok := item.(Liquidity); ok && latest[l.Ledger] != nil {
+			if l, ok := item.(Liquidity); ok {
 				select {
-				case <-latest[l.Ledger]:
+				case <-queue(l.Ledger):
 				default:
 				}
-				latest[l.Ledger] <- l
+				queue(l.Ledger) <- l
 			}
 		}
-	}
-	ctx, cancel := context.WithCancel(context.Background())
-	var senders sync.WaitGroup
-	for _, news := range latest {
-		senders.Go(func() {
-			for ctx.Err() == nil {
-				select {
-				case l := <-news:
-					endpoint.Deliver(ctx, l.message())
-				case <-ctx.Done():
-				}
-			}
-		})
 	}
 	return func() { cancel(); senders.Wait() }, nil
 }

@@ -74,6 +74,9 @@ func (l *leader) step(from string, input any) {
 		l.tickStreams()
 		l.tickVerdicts()
 	}
+	if _, ok := input.(node.Reload); ok {
+		l.review()
+	}
 	member := l.directory.Member(from)
 	if member == nil {
 		return
@@ -110,6 +113,18 @@ func (l *leader) forget(m *config.Member) {
 		c.gone, c.replies = true, nil
 		l.unwatch(c)
 		delete(l.callers, m.Key)
+	}
+}
+
+// review brings what the leader knows of members into line with a new directory.
+func (l *leader) review() {
+	for key, c := range l.callers {
+		if m := l.directory.Holder(key); m == nil || m.Name != c.name {
+			l.forget(&config.Member{Key: key})
+		}
+	}
+	for _, charter := range l.book.Charters() {
+		l.meet(&charter.Committee)
 	}
 }
 

@@ -54,9 +54,6 @@ func (l *leader) watch(c *caller, m *protocol.Watch) {
 	if m.After == protocol.Present {
 		c.stream.cursor = l.book.Cursor()
 	}
-	if c.mayRead(m.Account, l.book) != protocol.OK {
-		c.stream.Account = ""
-	}
 	w := &l.watchers
 	if w.all, w.behind = append(w.all, c), append(w.behind, c); c.operator {
 		w.operator = c
@@ -112,7 +109,10 @@ func (l *leader) sendChanges(c *caller) {
 		s.cursor = l.book.Cursor()
 	}
 	if s.next.Cursor, s.next.Live = s.cursor, s.current && s.barrier == barrierPassed; s.next.Live {
-		s.next.Balance = l.book.Balance(s.Account).Available
+		// Asked each time, since a connector may be up before its account is opened.
+		if s.next.Balance = 0; c.mayRead(s.Account, l.book) == protocol.OK {
+			s.next.Balance = l.book.Balance(s.Account).Available
+		}
 	}
 	s.next.Escrows = slices.Clone(s.escrows)
 	l.send(c, s.next, !s.urgent)

@@ -19,6 +19,14 @@ func NewSet(network *config.Directory, out *node.Outbox) *Set {
 	return &Set{network: network, out: out, byID: map[string]*Client{}}
 }
 
+// SetDirectory follows a directory that succeeds the last: it has the same ledgers, and perhaps more.
+func (s *Set) SetDirectory(network *config.Directory) {
+	s.network = network
+	for _, c := range s.all {
+		c.Ledger = network.Ledger(c.Ledger.ID)
+	}
+}
+
 // Of returns the client of a ledger, which must be in the directory.
 func (s *Set) Of(ledger string) *Client {
 	c := s.byID[ledger]

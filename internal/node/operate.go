@@ -15,14 +15,14 @@ type Reload struct {
 	refusal *error
 }
 
-// Refuse is how a core that has changed nothing says why it keeps what it had.
+// Refuse is how a core that has changed nothing says why it keeps what it had. Nil is no refusal.
 func (r Reload) Refuse(why error) {
 	if r.refusal != nil {
 		*r.refusal = why
 	}
 }
 
-// Inspect runs f in the core's turn, and waits for it. It must only read, and be brief.
+// Inspect runs f in the core's turn, and waits for it. It must be brief.
 // If ctx ends first, f may still run.
 func (s *Shell) Inspect(ctx context.Context, f func(now protocol.Instant, core Core)) error {
 	return s.visit(ctx, func(now protocol.Instant, o *operated) { f(now, o.bare) })

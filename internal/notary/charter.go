@@ -1,6 +1,7 @@
 package notary
 
 import (
+	"slices"
 	"time"
 
 	"example.com/relay/internal/notary/store"
@@ -16,9 +17,11 @@ const (
 	charterStep = 5 * time.Minute
 )
 
-// wish is the charter to ask the log for, or zero.
+// wish is the charter to ask the log for, or zero. A committee retires once a
+// member has left the directory, and not on that member's word alone: a faulty
+// one could then end a committee that has no successor.
 func (s *seat) wish() protocol.Instant {
-	if s.count.Members[s.me].Wish.Sub(s.now) > charterLow {
+	if s.draining || slices.Contains(s.names, "") || s.count.Members[s.me].Wish.Sub(s.now) > charterLow {
 		return 0
 	}
 	until := s.now.Add(charterSpan + charterStep)
@@ -28,7 +31,7 @@ func (s *seat) wish() protocol.Instant {
 // signCharter signs what the log has agreed, if the charter falls short of it.
 func (s *seat) signCharter(again bool) {
 	until := s.count.until()
-	fresh := s.renewals[s.me].Until < until
+	fresh := s.renewals[s.me].Until < until && !s.draining
 	if fresh {
 		s.renewal(s.me, &Renewal{Within: s.within, Until: until, Signature: s.key.Sign(s.id.Renewal(until))})
 	}

@@ -53,7 +53,7 @@ func (n *Core) names(c *protocol.Committee) (names []string) {
 	return names
 }
 
-func (n *Core) willing() bool { return len(n.seats)+len(n.pledges) < n.maxSeats }
+func (n *Core) willing() bool { return !n.draining && len(n.seats)+len(n.pledges) < n.maxSeats }
 
 // found answers a request to start a committee.
 func (n *Core) found(caller string, c protocol.Committee) {
@@ -160,7 +160,7 @@ func (n *Core) watchCharters(name string) {
 }
 
 func (n *Core) charters() *protocol.Charters {
-	m := &protocol.Charters{Willing: n.willing()}
+	m := &protocol.Charters{Willing: n.willing(), Draining: n.draining}
 	for _, s := range n.seats {
 		if s.charter.Until != 0 {
 			m.Charters = append(m.Charters, s.charter)

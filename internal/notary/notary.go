@@ -26,6 +26,7 @@ type Core struct {
 	key      protocol.PrivateKey
 	network  *config.Directory
 	maxSeats int
+	draining bool
 	disk     store.Store
 	openLog  OpenLog
 	nonce    protocol.Hash
@@ -53,13 +54,11 @@ type synced struct{}
 // remembers. The nonce must be one that this notary has never used.
 func New(c *config.Node, disk store.Store, openLog OpenLog, nonce protocol.Hash) *Core {
 	n := &Core{
-		name: c.Name, key: c.Key, network: c.Network, maxSeats: defaultSeats,
+		name: c.Name, key: c.Key,
 		disk: disk, openLog: openLog, nonce: nonce, clock: 1,
 		leaders: map[string]leader{}, quotas: map[string]*quota{},
 	}
-	if c.Notary != nil {
-		n.maxSeats = c.Notary.MaxCommittees
-	}
+	n.configure(c)
 	disk.Scan([]byte{byte(store.Seats)}, func(row []byte) {
 		var charter protocol.Charter
 		mustDecode(row, &charter)
@@ -74,6 +73,8 @@ func (n *Core) Step(now protocol.Instant, from string, input any) {
 	switch m := input.(type) {
 	case node.Down:
 		n.down(from)
+	case node.Reload:
+		n.reload(m.Config)
 	case synced:
 		done := n.syncing
 		n.syncing = nil

@@ -46,13 +46,7 @@ func openSeat(n *Core, charter protocol.Charter) *seat {
 		Core: n, id: id, within: Within{id}, charter: charter, committee: &charter.Committee,
 		archive: archive{n.disk, id}, payments: map[protocol.PaymentID]*payment{},
 	}
-	for _, key := range s.committee.Members {
-		name := "" // A member that has left the directory is simply never heard from.
-		if member := n.network.Holder(key); member != nil {
-			name = member.Name
-		}
-		s.names = append(s.names, name)
-	}
+	s.learnNames()
 	s.me = slices.Index(s.committee.Members, n.key.Public())
 	s.renewals = make([]Renewal, len(s.names))
 	s.deliveries = newDeliveries(len(s.names))
@@ -64,6 +58,16 @@ func openSeat(n *Core, charter protocol.Charter) *seat {
 	}
 	s.log = n.openLog(*s.committee, s.count.Height)
 	return s
+}
+
+// learnNames gives no name to a member that has left the directory. It is simply never heard from.
+func (s *seat) learnNames() {
+	s.names = make([]string, len(s.committee.Members))
+	for i, key := range s.committee.Members {
+		if member := s.network.Holder(key); member != nil {
+			s.names[i] = member.Name
+		}
+	}
 }
 
 func (s *seat) step(from string, input any) {

@@ -10,8 +10,9 @@ import (
 
 // Status is what a notary's operator can see. Counts are since it started.
 type Status struct {
-	Willing bool         `json:"willing"` // It would take another seat.
-	Seats   []SeatStatus `json:"seats"`
+	Willing  bool         `json:"willing"` // It would take another seat.
+	Draining bool         `json:"draining"`
+	Seats    []SeatStatus `json:"seats"`
 }
 
 // SeatStatus is one committee, as this member has it.
@@ -29,7 +30,7 @@ type SeatStatus struct {
 
 // Status takes time in proportion to the seats.
 func (n *Core) Status() Status {
-	status := Status{Willing: n.willing(), Seats: []SeatStatus{}}
+	status := Status{Willing: n.willing(), Draining: n.draining, Seats: []SeatStatus{}}
 	for _, s := range n.seats {
 		seat := SeatStatus{
 			Committee: s.id, Members: slices.Clone(s.names), F: s.committee.F(), CaughtUp: s.serving,

@@ -25,9 +25,10 @@ func (*WatchCharters) Code(*wire.Coder) {}
 type Charters struct {
 	Charters []Charter
 	Willing  bool // The notary would take another seat.
+	Draining bool // It is leaving, so its committees are for want of any other.
 }
 
-func (m *Charters) Code(c *wire.Coder) { c.Fields(wire.List(&m.Charters), &m.Willing) }
+func (m *Charters) Code(c *wire.Coder) { c.Fields(wire.List(&m.Charters), &m.Willing, &m.Draining) }
 
 // Found asks each member of a committee to start it.
 type Found struct{ Committee Committee }

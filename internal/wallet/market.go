@@ -24,9 +24,10 @@ type market struct {
 // A peer is a connector, a wallet or a notary.
 type peer struct {
 	*config.Member
-	linked  bool // It has answered our watch, and the link has held since.
-	silent  bool // It let a proposal time out, and has said nothing since.
-	willing bool // A notary would take another seat.
+	linked   bool // It has answered our watch, and the link has held since.
+	silent   bool // It let a proposal time out, and has said nothing since.
+	willing  bool // A notary would take another seat.
+	draining bool // A notary is leaving.
 
 	listing *protocol.Listing // Kept while the peer is down.
 	club    route.Club
@@ -59,14 +60,20 @@ const (
 	forgiveness = 10 * time.Minute // Without offence, after which strikes start again.
 )
 
+// survey meets the directory's members, and keeps what it knows of those that it has met.
 func (w *Wallet) survey() {
-	m, network := &w.market, w.config.Network
+	m, network, known := &w.market, w.config.Network, w.market.peers
 	m.peers, m.founding = map[string]*peer{}, map[protocol.CommitteeID]*founding{}
+	m.listers, m.graph, m.unheard = nil, nil, 0
 	meet := func(member *config.Member) *peer {
-		p := &peer{Member: member, shown: map[protocol.CommitteeID]protocol.Instant{}, rooms: map[lane]room{}}
-		m.peers[p.Name] = p
-		m.unheard++
-		w.watch(p)
+		p := known[member.Name]
+		if p == nil {
+			p = &peer{Member: member, shown: map[protocol.CommitteeID]protocol.Instant{}, rooms: map[lane]room{}}
+			w.watch(p)
+		}
+		if m.peers[p.Name], p.Member = p, member; !p.linked {
+			m.unheard++
+		}
 		return p
 	}
 	for i := range network.Members {
@@ -115,6 +122,7 @@ func (w *Wallet) listed(p *peer, l *protocol.Listing) {
 		return
 	}
 	p.listing, p.club = l, route.ClubOf(l.Trust, w.listing.Trust.Notaries)
+	clear(p.shown) // It may have dropped a charter that it now trusts.
 	w.market.setLinked(p, true)
 	w.market.graph = nil
 }
@@ -123,7 +131,7 @@ func (w *Wallet) chartered(p *peer, m *protocol.Charters) {
 	if p.Role != config.Notary {
 		return
 	}
-	p.willing = m.Willing
+	p.willing, p.draining = m.Willing, m.Draining
 	w.market.setLinked(p, true)
 	for _, charter := range m.Charters {
 		w.charters.Add(charter, w.listing.Trust)

@@ -86,18 +86,34 @@ func (w *Wallet) search(o *order, mode protocol.Mode, deadline protocol.Instant,
 	}
 	up, willing := w.market.notariesUp()
 	ends := receiver.club.Join(route.Club{Notaries: ^uint64(0), F: w.listing.Trust.F})
-	for _, charter := range w.running(o) {
-		members := route.ClubOf(protocol.Trust{Notaries: charter.Committee.Members, F: charter.Committee.F()}, w.listing.Trust.Notaries)
-		quorate := usable == nil || bits.OnesCount64(members.Notaries&up) >= charter.Committee.Quorum()
-		if club := ends.Join(members); charter.Until >= deadline && quorate {
-			try(&club, charter)
+	leaving := w.market.notariesLeaving()
+	tryRunning := func(retiring bool) {
+		for _, charter := range w.running(o) {
+			members := route.ClubOf(protocol.Trust{Notaries: charter.Committee.Members, F: charter.Committee.F()}, w.listing.Trust.Notaries)
+			quorate := usable == nil || bits.OnesCount64(members.Notaries&up) >= charter.Committee.Quorum()
+			if club := ends.Join(members); charter.Until >= deadline && quorate && retiring == (members.Notaries&leaving != 0) {
+				try(&club, charter)
+			}
 		}
 	}
-	if best == nil {
-		if usable != nil {
-			ends.Notaries &= willing
-		}
-		try(&ends, nil)
+	if tryRunning(false); best != nil {
+		return best
+	}
+	founders := ends
+	if usable != nil {
+		founders.Notaries &= willing
+	}
+	if try(&founders, nil); leaving == 0 {
+		return best
+	}
+	// A committee that a member is leaving serves until its successor runs, so nobody waits for that.
+	successor := best
+	best = nil
+	if tryRunning(true); best == nil {
+		return successor
+	}
+	if successor != nil && usable != nil {
+		w.found(successor.Club)
 	}
 	return best
 }
@@ -125,6 +141,15 @@ func (m *market) notariesUp() (up, willing uint64) {
 		}
 	}
 	return up, willing
+}
+
+func (m *market) notariesLeaving() (leaving uint64) {
+	for i, p := range m.notaries {
+		if p == nil || p.draining {
+			leaving |= 1 << i
+		}
+	}
+	return leaving
 }
 
 // hops works out each escrow of a plan. In universal mode the last expires late

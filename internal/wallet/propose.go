@@ -38,6 +38,7 @@ type question struct {
 	payment *payment
 	to      *peer
 	hop     int
+	listing *protocol.Listing // The peer's, when we asked.
 }
 
 func (p *payment) lane(ledger string) lane { return lane{ledger, p.Order.Receiver.Ledger, p.patience} }
@@ -96,7 +97,9 @@ func (w *Wallet) choose(p *payment) (*plan, failure) {
 			return nil, failure{Refusal: refusal}
 		}
 	}
-	if receiver := w.walletOf(o.Receiver.Ledger); !receiver.reachable() {
+	if receiver := w.walletOf(o.Receiver.Ledger); receiver == nil {
+		return nil, failure{Refusal: protocol.UnknownLedger} // It has left since the order was priced.
+	} else if !receiver.reachable() {
 		return nil, failure{protocol.Unavailable, receiver.Name}
 	}
 	possible := func(e *edge, _ protocol.Amount) bool {
@@ -133,7 +136,7 @@ func (w *Wallet) stands(p *plan, mode protocol.Mode, usable filter) bool {
 		}
 	}
 	up, _ := w.market.notariesUp()
-	return mode == protocol.Universal || p.charter != nil && p.Club.Notaries&^up == 0
+	return mode == protocol.Universal || p.charter != nil && p.Club.Notaries&(^up|w.market.notariesLeaving()) == 0
 }
 
 // passing reports whether the same question may get another answer in a moment.
@@ -172,7 +175,7 @@ func (w *Wallet) ask(p *payment, to *peer, hop int) uint64 {
 		w.out.Send(to.Name, c)
 	}
 	w.tag++
-	w.questions[w.tag] = question{p, to, hop}
+	w.questions[w.tag] = question{p, to, hop, to.listing}
 	p.tags = append(p.tags, w.tag)
 	p.open++
 	return w.tag
@@ -207,6 +210,8 @@ func (w *Wallet) answered(from *peer, m *protocol.Answer) {
 	}
 	switch {
 	case m.Refusal == protocol.OK:
+	case q.listing != from.listing && p.rounds <= 2:
+		// Its new terms crossed our question, so plan again by them. It cannot keep that up.
 	case isReceiver:
 		w.release(p, nil)
 		p.away = nil

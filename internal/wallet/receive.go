@@ -78,6 +78,8 @@ func (w *Wallet) acceptable(origin string, terms *protocol.Terms, d *protocol.De
 		return protocol.TooLittleTime
 	case terms.Deadline.Sub(w.now) > maxDeadline+time.Minute:
 		return protocol.TooMuchTime
+	case w.now < w.formerUntil && w.charters.Check(terms, w.formerTrust) == protocol.OK:
+		return protocol.OK
 	}
 	return w.charters.Check(terms, w.listing.Trust)
 }

@@ -79,6 +79,9 @@ func (w *Wallet) Status(now protocol.Instant) Status {
 
 // Unready says why the wallet cannot answer customers, or is nil.
 func (w *Wallet) Unready() error {
+	if w.stopping {
+		return errors.New("it is stopping")
+	}
 	if !w.Serving() || !w.home.Live() {
 		return errors.New("it has not caught up with its ledger")
 	}

@@ -23,7 +23,7 @@ import (
 type Call func(*Wallet)
 
 // A Wallet is the core of one wallet. Its Effects notify a client.Event for
-// each change to a payment.
+// each change to a payment, and the *config.Directory at each reload.
 type Wallet struct {
 	// NeverAutoAccept, if set before the first step, picks by their memos the
 	// offers that something else answers.
@@ -35,6 +35,10 @@ type Wallet struct {
 	started protocol.Instant
 	postbox *protocol.Postbox
 	listing *protocol.Listing
+
+	formerTrust protocol.Trust
+	formerUntil protocol.Instant
+	stopping    bool
 
 	ledgers *ledgerclient.Set
 	home    *ledgerclient.Client
@@ -78,9 +82,11 @@ func New(c *config.Node, now protocol.Instant) (*Wallet, error) {
 // Step implements node.Core.
 func (w *Wallet) Step(now protocol.Instant, from string, input any) {
 	w.now = now
-	if call, ok := input.(Call); ok {
-		call(w)
-		return
+	switch m := input.(type) {
+	case Call:
+		m(w)
+	case node.Reload:
+		w.reload(m.Config)
 	}
 	p := w.market.peers[from]
 	if w.ledgers.Step(now, from, input) || p == nil {
@@ -163,7 +169,7 @@ const surveyTime = 2 * time.Second
 
 // Serving reports whether the wallet has caught up enough to answer customers.
 func (w *Wallet) Serving() bool {
-	return w.rebuilt && (w.market.surveyed || w.now.Sub(w.started).Abs() > surveyTime)
+	return w.rebuilt && !w.stopping && (w.market.surveyed || w.now.Sub(w.started).Abs() > surveyTime)
 }
 
 // isCustomer finds out whether an account on our ledger is ours to act for.

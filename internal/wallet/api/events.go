@@ -35,7 +35,10 @@ func (f *feed) publish(news []any) {
 	f.Lock()
 	defer f.Unlock()
 	for _, item := range news {
-		e := item.(client.Event)
+		e, ok := item.(client.Event)
+		if !ok {
+			continue
+		}
 		for to := range f.followers {
 			if len(to.backlog) <= maxBacklog && wallet.Concerns(&e.Payment, to.customer) {
 				to.backlog = append(to.backlog, &e)

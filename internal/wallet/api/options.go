@@ -40,6 +40,15 @@ func (s *server) startOptions(ctx context.Context, group *errgroup.Group, c *con
 		if s.openPayments, err = openpayments.Open(c, world, core); err != nil {
 			return err
 		}
+		notify := s.shell.Notify
+		s.shell.Notify = func(news []any) {
+			notify(news)
+			for _, item := range news {
+				if network, ok := item.(*config.Directory); ok {
+					s.openPayments.SetDirectory(network)
+				}
+			}
+		}
 		w.NeverAutoAccept = openpayments.Ours
 		group.Go(func() error {
 			core.untilServing(ctx)

@@ -115,11 +115,15 @@ func (s *Server) keysOf(ctx context.Context, walletAddress string) (set keySet, 
 
 var errNoKeys = badClient("the client's wallet address must exist, at a wallet of this network or on a public https host")
 
+// SetDirectory makes newly listed wallets known.
+func (s *Server) SetDirectory(network *config.Directory) { s.network.Store(network) }
+
 // listed finds the ledger whose wallet, by the directory, serves a URL in one of its folders.
 func (s *Server) listed(url, folder string) (_ *config.Ledger, rest string) {
-	for i := range s.network.Ledgers {
-		l := &s.network.Ledgers[i]
-		if m := s.network.Member(l.Wallet); m != nil && m.API != "" {
+	network := s.network.Load()
+	for i := range network.Ledgers {
+		l := &network.Ledgers[i]
+		if m := network.Member(l.Wallet); m != nil && m.API != "" {
 			if rest, ok := strings.CutPrefix(url, strings.TrimSuffix(m.API, "/")+Prefix+"/"+folder+"/"); ok {
 				return l, rest
 			}

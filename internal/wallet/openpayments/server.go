@@ -15,6 +15,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/relay/client"
@@ -58,7 +59,7 @@ const (
 // A Server is the Open Payments side of one wallet.
 type Server struct {
 	wallet   Wallet
-	network  *config.Directory
+	network  atomic.Pointer[config.Directory]
 	ledger   *config.Ledger
 	api      string // The wallet's public URL.
 	now      func() time.Time
@@ -77,11 +78,13 @@ func Open(c *config.Node, world node.World, w Wallet) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening the Open Payments store: %w", err)
 	}
-	return &Server{
-		wallet: w, network: c.Network, ledger: c.Network.Ledger(self.Ledger), api: strings.TrimSuffix(self.API, "/"),
+	s := &Server{
+		wallet: w, ledger: c.Network.Ledger(self.Ledger), api: strings.TrimSuffix(self.API, "/"),
 		now: func() time.Time { return world.Now().Time() }, store: store,
 		requests: make(chan struct{}, maxRequests), unsent: make(chan struct{}, 1),
-	}, nil
+	}
+	s.SetDirectory(c.Network)
+	return s, nil
 }
 
 // Run answers offers, sends payments and clears out what has perished, until ctx ends.
