@@ -16,7 +16,8 @@ type spec struct {
 	connectors []connectorSpec
 	notaries   []string
 	bounds     protocol.Bounds // What every ledger publishes.
-	downtime   time.Duration   // What every connector allows itself.
+	autoAccept bool
+	downtime   time.Duration // What every connector allows itself.
 
 	// Each is drawn afresh every time, up to this much.
 	latency time.Duration // One way.
@@ -92,7 +93,7 @@ func (w *world) enrol() {
 	}
 	for _, l := range s.ledgers {
 		wallet := add(walletOf(l.id), config.Wallet, l.id)
-		wallet.Wallet, wallet.Trust = &config.WalletSettings{Customers: customers}, w.pin(l.trust)
+		wallet.Wallet, wallet.Trust = &config.WalletSettings{Customers: customers, AutoAccept: s.autoAccept}, w.pin(l.trust)
 		for i := range l.replicas {
 			add(fmt.Sprintf("%s/%d", l.id, i), config.Replica, l.id).Ledger = w.genesis(l.id)
 		}

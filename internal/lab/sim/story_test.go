@@ -162,6 +162,8 @@ func (s *story) step(l line) {
 		s.place(o, request)
 	case "propose": // CONNECTOR [ledgers=(A,B)] [in=101] [out=100] [mode=universal] [deadline=10s] [gap=10s] [payee=0]
 		s.propose(l)
+	case "invite": // LEDGER [sender=A:0] [receiver=LEDGER:0] [key=its wallet's] [mode=universal] [deadline=10s] [margin=10s]
+		s.invite(l)
 	case "wait": // DURATION
 		s.runUntil(s.now.Add(l.duration(l.word(0))))
 	case "until": // NODE sends=TYPE. It returns at the end of the round that sends it.
@@ -230,7 +232,6 @@ func (s *story) pay(l line) {
 	s.place(o, o.Order)
 }
 
-// propose speaks in the first wallet's name, to say what it never would.
 func (s *story) propose(l line) {
 	ledgers, deadline := l.list("ledgers", "A", "B"), s.now.Add(l.duration(l.text("deadline", "10s")))
 	m := &protocol.Propose{
@@ -244,8 +245,25 @@ func (s *story) propose(l line) {
 	} else {
 		m.Leg.Out.Expiry, m.In.Expiry = deadline, deadline.Add(l.duration(l.text("gap", "10s")))
 	}
+	s.speak(l.word(0), m)
+}
+
+func (s *story) invite(l line) {
+	to, deadline := walletOf(l.word(0)), s.now.Add(l.duration(l.text("deadline", "10s")))
+	m := &protocol.Invite{Tag: ownTags, Details: protocol.Details{Amount: 100}, Expiry: deadline.Add(l.duration(l.text("margin", "10s")))}
+	m.Details.Sender, _ = protocol.ParseAddress(l.text("sender", "A:0"))
+	m.Details.Receiver, _ = protocol.ParseAddress(l.text("receiver", l.word(0)+":0"))
+	m.Terms = protocol.Terms{Mode: protocol.Universal, Deadline: deadline, Receiver: s.named[l.text("key", to)].Key, Details: m.Details.Digest()}
+	if l.text("mode", "") == "atomic" {
+		m.Terms.Mode, m.Terms.Committee = protocol.Atomic, protocol.CommitteeID{1}
+	}
+	s.speak(to, m)
+}
+
+// speak sends a message in the first wallet's name, to say what it never would.
+func (s *story) speak(to string, m wire.Value) {
 	p := s.named[walletOf(s.spec.ledgers[0].id)].process
-	p.receive(func() { p.send(node.Envelope{To: l.word(0), Message: m}) })
+	p.receive(func() { p.send(node.Envelope{To: to, Message: m}) })
 	s.runUntil(s.now.Add(50 * ms))
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/lab/cheats"
+	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/notary"
 	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
@@ -31,7 +32,7 @@ func (p *plot) during(limit time.Duration, near []*machine, fault func() (undo f
 }
 
 // An ambush is a fault that waits, for up to patience, until one of some
-// machines has just taken a step in a payment. Few random moments are as awkward.
+// machines has just taken a step in a payment or a recovery. Few random moments are as awkward.
 type ambush struct {
 	near   []*machine
 	strike func()
@@ -59,6 +60,8 @@ func momentous(message wire.Value) bool {
 	case *protocol.Changes:
 		return len(m.Escrows) > 0
 	case *protocol.Prepare, *protocol.Void, *protocol.Claim, *protocol.Submit, *protocol.Verdicts, *notary.Entry:
+		return true
+	case *replication.Fetch, *replication.Standing, *notary.Fetch:
 		return true
 	}
 	return false
@@ -111,9 +114,25 @@ func (p *plot) drawFaults() {
 	for range 1 + p.rand.IntN(12) {
 		p.drawFault(pick(p.world, pick(p.world, [][]*machine{group, group, p.others()})))
 	}
+	if group[0].Role == config.Replica && p.oneIn(2) {
+		p.hound(group)
+	}
 	if p.oneIn(3) {
 		victims := pick(p.world, [][]*machine{group, p.others()})
 		p.during(2*time.Second, victims, func() func() { return p.crash(synced, victims...) })
+	}
+}
+
+// hound gives one ledger a run of short outages and lost disks, so that each falls on the recovery from the last.
+func (p *plot) hound(replicas []*machine) {
+	for range 12 {
+		p.during(400*ms, replicas, func() func() {
+			m := pick(p.world, replicas)
+			if p.oneIn(4) {
+				return p.partition([]*machine{m}, replicas, p.oneIn(2))
+			}
+			return p.loseDisk(pick(p.world, []fate{old, empty, synced}), m)
+		})
 	}
 }
 
