@@ -35,6 +35,7 @@ func demoCommand() *cobra.Command {
 	var exit bool
 	cmd := &cobra.Command{Use: "demo", Short: "Start a small network, and watch payments cross it", GroupID: GroupNetwork, Args: cobra.NoArgs}
 	cmd.Flags().BoolVar(&exit, "exit", false, "stop after the show, and keep nothing unless --net is given")
+	d.consoleFlag(cmd)
 	return d.command(cmd, func([]string) error {
 		spec, err := local.ParseSpec(demoNetwork)
 		if err != nil {
@@ -57,6 +58,7 @@ func demoCommand() *cobra.Command {
 			d.suggest(
 				[]string{"pay", "europe:3", "kenya:4", "12.50", "KES", "--memo", "tea", "--receipt", receipt},
 				[]string{"verify", receipt}, []string{"balance", "kenya:4"}, []string{"history", demoSender}, []string{"status"})
+			err = d.serveConsole(everyCredential(d.Network), &d)
 		}
 		return d.stay(d.Network, err)
 	})
@@ -144,6 +146,25 @@ func (d *demo) crash() error {
 		return errors.New("the refund was not in full")
 	}
 	return d.revive()
+}
+
+// Ambush is the start of the third scene, for the console.
+func (d *demo) Ambush() (client.Payment, error) {
+	ctx, cancel := context.WithTimeout(d.ctx, 5*time.Second)
+	defer cancel()
+	o := client.Order{Key: newKey(), Sender: demoSender, Receiver: demoReceiver, Amount: 9000, Mode: client.Atomic, Deadline: time.Now().Add(10 * time.Second)}
+	q, err := d.wallet.Quote(ctx, o)
+	if err != nil {
+		return client.Payment{}, err
+	}
+	o.MaxCost = q.Cost
+	_ = d.signalMiddle(syscall.SIGSTOP) // A replica that is down is still enough.
+	defer func() { _ = d.signalMiddle(syscall.SIGCONT) }()
+	p, err := d.wallet.Pay(ctx, o)
+	if err == nil && !p.State.Final() {
+		d.Kill(demoVictim)
+	}
+	return p, err
 }
 
 func (d *demo) signalMiddle(signal os.Signal) (err error) {

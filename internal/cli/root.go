@@ -60,7 +60,7 @@ func Main(more ...*cobra.Command) int {
 		&cobra.Group{ID: GroupOperator, Title: "For a ledger's operator:"},
 		&cobra.Group{ID: GroupNodes, Title: "One node:"},
 	)
-	root.AddCommand(demoCommand(), upCommand(), initCommand(), statusCommand())
+	root.AddCommand(demoCommand(), upCommand(), consoleCommand(), initCommand(), statusCommand())
 	root.AddCommand(payCommand(), quoteCommand(), balanceCommand(), historyCommand(), statementCommand())
 	root.AddCommand(offersCommand(), acceptCommand(), declineCommand(), autoAcceptCommand(), receiptCommand(), verifyCommand())
 	root.AddCommand(openCommand(), issueCommand(), redeemCommand(), transferCommand())

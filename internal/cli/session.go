@@ -25,6 +25,7 @@ const defaultNet = "relay-net"
 // A session is what the commands for people share: where the network is, and how to answer.
 type session struct {
 	net, walletURL string
+	console        string // Where to serve one.
 	json           bool
 	timeout        time.Duration // For one command. Zero for none.
 

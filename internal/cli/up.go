@@ -90,6 +90,7 @@ Its keys, logs and data stay in its folder, and the next "relay up" carries on f
 	cmd.Flags().StringSliceVar(&only, "only", nil, "run only these `nodes`: L00/1, L00/*, site:a, C007/standby, or all those on a host")
 	cmd.Flags().BoolVar(&options.AutoAccept, "auto-accept", true, "a new network's wallets take incoming payments without asking")
 	cmd.Flags().BoolVar(&options.OpenPayments, "open-payments", false, "a new network's wallets speak Open Payments too")
+	s.consoleFlag(cmd)
 	return s.command(cmd, func(args []string) (err error) {
 		var n *local.Network
 		var spec *local.Spec
@@ -106,6 +107,7 @@ Its keys, logs and data stay in its folder, and the next "relay up" carries on f
 			err = s.startSome(n, only)
 		} else if err = s.startAll(n); err == nil {
 			s.suggest(examples(n.Spec)...)
+			err = s.serveConsole(everyCredential(n), nil)
 		}
 		return s.stay(n, err)
 	})

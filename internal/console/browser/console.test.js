@@ -1,0 +1,167 @@
+// Drives the console of a real demo network in headless Chromium.
+// $RELAY is the program. If $SHOTS names a folder, screenshots are left there.
+
+import assert from 'node:assert/strict'
+import {execFileSync, spawn} from 'node:child_process'
+import {once} from 'node:events'
+import {mkdtempSync, rmSync} from 'node:fs'
+import {tmpdir} from 'node:os'
+import {join} from 'node:path'
+import {after, afterEach, before, test} from 'node:test'
+import {chromium} from 'playwright-core'
+
+const {RELAY, SHOTS, CHROMIUM} = process.env
+const scratch = mkdtempSync(join(tmpdir(), 'relay-console-')), net = join(scratch, 'net')
+const children = [], complaints = []
+let browser, page, link
+
+// serve runs a command until it has printed a console's link.
+function serve(...args) {
+  const child = spawn(RELAY, [...args, '--net', net], {stdio: ['ignore', 'pipe', 'inherit']})
+  children.push(child)
+  return new Promise((resolve, reject) => {
+    let output = ''
+    child.stdout.on('data', data => {
+      const found = (output += data).match(/Console: (\S+)\n/)
+      if (found) resolve(found[1])
+    })
+    child.on('exit', () => reject(new Error(output)))
+  })
+}
+
+async function open(url) {
+  const page = await browser.newPage({viewport: {width: 1440, height: 900}})
+  page.setDefaultTimeout(90_000) // For a machine that is far too busy.
+  page.on('pageerror', error => complaints.push(error.stack))
+  page.on('console', message => /Content Security|Trusted/.test(message.text()) && complaints.push(message.text()))
+  page.on('request', r => new URL(r.url()).origin === new URL(url).origin || complaints.push('loaded ' + r.url()))
+  await page.goto(url)
+  return page
+}
+
+const see = (text, on = page) => on.getByText(text).first().waitFor()
+const press = name => page.getByRole('button', {name, exact: true}).click()
+const go = (name, on = page) => on.getByRole('link', {name, exact: true}).first().click()
+
+async function shoot(name, on = page) {
+  for (const colorScheme of SHOTS ? ['dark', 'light'] : []) {
+    await on.emulateMedia({colorScheme})
+    await on.screenshot({path: join(SHOTS, `${name}-${colorScheme}.png`), fullPage: true})
+  }
+}
+
+async function quote(amount, mode, memo = '') {
+  await go('Send a payment')
+  await page.getByLabel('From').fill('kenya:1')
+  await page.getByLabel('To', {exact: true}).fill('japan:2')
+  await page.getByLabel('Amount').fill(amount)
+  await page.getByLabel('Mode').selectOption(mode)
+  await page.getByLabel('Memo').fill(memo)
+  await press('Get a quote')
+}
+
+before(async () => {
+  link = await serve('demo')
+  browser = await chromium.launch({
+    executablePath: CHROMIUM ?? execFileSync('sh', ['-c', 'command -v chromium'], {encoding: 'utf8'}).trim(),
+    args: ['--disable-gpu', '--disable-quic'],
+  })
+  page = await open(link)
+})
+
+afterEach(() => assert.deepEqual(complaints.splice(0), []))
+
+after(async () => {
+  await browser?.close()
+  await Promise.all(children.filter(child => child.kill('SIGINT')).map(child => once(child, 'exit')))
+  rmSync(scratch, {recursive: true})
+})
+
+test('without its token the console shows nothing', async () => {
+  const stranger = await open(new URL(link).origin)
+  await see('Open the link that relay printed', stranger)
+  assert.doesNotMatch(await stranger.textContent('body'), /kenya/)
+  await stranger.close()
+})
+
+test('the pages show the network and the payments of the demo', async () => {
+  for (const text of ['All 18 nodes up', 'on 3 of 3 ledgers', '1,500 JPY', '2,400 JPY', '9,000 JPY']) await see(text)
+  assert.doesNotMatch(page.url(), /token/)
+  assert.equal(await page.locator('.map .ledger').count(), 3)
+  assert.equal(await page.locator('.map .corridor').count(), 2)
+  for (const [tab, text] of [['ledgers', '141,000,000.00 KES'], ['connectors', '159,996,100 JPY'], ['committees', 'can lose 1 more'], ['payments', 'pacific']]) {
+    await go(tab)
+    await see(text)
+    await shoot(tab)
+  }
+  await go('connectors')
+  await go('savanna')
+  await see('kenya → europe')
+  await shoot('connector')
+})
+
+test('a payment is quoted, paid once, drawn, and has a receipt that verifies', async () => {
+  const memo = '<img src=x onerror=alert(1)><b>rent</b>'
+  await quote('1,250', 'atomic', memo)
+  await see('5.00 KES')
+  await shoot('send')
+  await page.getByRole('button', {name: 'Pay japan:2'}).evaluate(button => { button.click(); button.click() })
+  await see(/Signed by .* of a committee of 4/)
+  await page.locator('.hop .good').nth(2).waitFor()
+  await see(memo)
+  await shoot('paid')
+  const [download] = await Promise.all([page.waitForEvent('download'), press('Download the receipt')])
+  assert.match(execFileSync(RELAY, ['verify', await download.path(), '--net', net], {encoding: 'utf8'}), /Valid.*1,250 JPY/)
+  assert.match(execFileSync(RELAY, ['balance', 'japan:2', '--net', net], {encoding: 'utf8'}), /105,150 JPY/)
+  await go('payments')
+  await see(memo)
+  assert.equal(await page.locator('main img').count(), 0)
+})
+
+test('a universal payment shows its expiries, and a bad order says why', async () => {
+  await quote('12,50', 'universal')
+  await see('Write the amount like')
+  await quote('300', 'universal')
+  await press('Pay japan:2')
+  await see('No notaries took part')
+  assert.equal(await page.getByText('with expiry at').count(), 3)
+  await shoot('universal')
+  await quote('900,000', 'atomic')
+  await press('Pay japan:2')
+  await see('No money was ever locked')
+  await shoot('refused')
+})
+
+test('a connector is killed, the money comes back, and the connector is restarted', async () => {
+  await go('overview')
+  await press('Kill pacific in mid-payment')
+  await see('pacific down')
+  await shoot('pending')
+  await see(/pacific stalled.*kenya:1 had all its money back at/)
+  await see('never locked')
+  await shoot('refunded')
+  await go('overview')
+  await press('Kill europe/1')
+  await see('europe/1, pacific down')
+  await shoot('broken')
+  await press('Restart pacific')
+  await press('Restart europe/1')
+  await see('All 18 nodes up')
+})
+
+test('traffic reaches the charts and the map', async () => {
+  await press('Start some traffic')
+  await page.locator('.corridor.accent').first().waitFor()
+  await see(/^p99 at most \d/)
+  await shoot('overview')
+  await press('Stop the traffic')
+})
+
+test('a firm’s console shows only what its credentials allow', async () => {
+  const firm = await open(await serve('console', join(net, 'nodes/europe.wallet/node.toml')))
+  await see('9 of 18 nodes seen', firm)
+  await shoot('firm', firm)
+  assert.doesNotMatch(await firm.textContent('body'), /Break something|Conserved|kenya:1 →/)
+  await firm.evaluate(() => { location.hash = '#/payment/kenya:1/any' })
+  await see('no token for the wallet of "kenya"', firm)
+})

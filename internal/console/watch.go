@@ -1,0 +1,100 @@
+package console
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/admin"
+)
+
+const (
+	round     = time.Second // Between questions to each node.
+	silence   = 3 * round   // A node that takes longer to answer counts as down.
+	maxStatus = 4 << 20
+)
+
+// A watch is what has been learned since somebody began to look.
+type watch struct {
+	Credentials
+
+	sync.Mutex
+	reports map[string]report // By node, once it has been asked.
+	tally   tally
+	recent  []client.Payment // Newest first.
+	failed  []client.Payment // The same, kept apart so that a busy network does not bury them.
+}
+
+// A report is what came of the latest question to a node.
+type report struct {
+	*admin.Status      // Nil if it gave none.
+	answered      bool // If only to say that it cannot yet.
+}
+
+func startWatch(ctx context.Context, c Credentials) *watch {
+	w := &watch{Credentials: c, reports: map[string]report{}, tally: newTally(time.Now())}
+	// The default transport keeps too few connections for a large network.
+	asker := &http.Client{Transport: &http.Transport{}, Timeout: silence}
+	var polling sync.WaitGroup
+	for name := range c.admins {
+		polling.Go(func() { w.poll(ctx, asker, name) })
+	}
+	for ledger := range c.wallets {
+		go w.follow(ctx, ledger)
+	}
+	go func() {
+		polling.Wait()
+		asker.CloseIdleConnections()
+	}()
+	return w
+}
+
+// poll asks at once, and then at the same point of every second. So the nodes
+// are not all woken together, and each answer accounts for one second of a chart.
+func (w *watch) poll(ctx context.Context, asker *http.Client, name string) {
+	offset := rand.N(round / 2)
+	var last *admin.Status
+	for ctx.Err() == nil {
+		asked := time.Now()
+		r := ask(ctx, asker, w.admins[name])
+		w.Lock()
+		w.reports[name] = r
+		if r.Status != nil {
+			w.tally.add(asked, last, r.Status)
+			last = r.Status
+		}
+		w.Unlock()
+		sleep(ctx, time.Until(time.Now().Truncate(round).Add(round+offset)))
+	}
+}
+
+func ask(ctx context.Context, asker *http.Client, node admin.Client) (r report) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.URL+"/status", nil)
+	if err != nil {
+		return r
+	}
+	request.Header.Set("Authorization", "Bearer "+node.Token)
+	response, err := asker.Do(request)
+	if err != nil {
+		return r
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxStatus))
+	if err != nil || response.StatusCode != http.StatusOK || json.Unmarshal(body, &r.Status) != nil {
+		return report{answered: response.StatusCode == http.StatusServiceUnavailable}
+	}
+	r.answered = true
+	return r
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}

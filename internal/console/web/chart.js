@@ -1,0 +1,34 @@
+import {h} from './dom.js'
+
+const width = 440, height = 150, left = 50, right = 6, top = 8, bottom = 22
+
+// ceiling is a round number, with a round half, that is at least n.
+function ceiling(n) {
+  const unit = 10 ** Math.floor(Math.log10(n))
+  return [1, 2, 3, 4, 6, 8, 10].find(step => step * unit >= n) * unit
+}
+
+// chart draws a line for each [colour, value of a second]. The first is shaded.
+export function chart(seconds, series, label) {
+  const span = Math.max(60, Math.ceil(seconds.length / 60) * 60), now = seconds.at(-1)?.time
+  const most = ceiling(Math.max(2, ...series.flatMap(([, of]) => seconds.map(s => of(s) ?? 0))))
+  const x = age => width - right - age / span * (width - left - right)
+  const y = value => height - bottom - value / most * (height - top - bottom)
+  return h('svg.chart', {viewBox: `0 0 ${width} ${height}`, role: 'img'},
+    [0, most / 2, most].map(value => [
+      h('line.grid', {x1: left, x2: x(0), y1: y(value), y2: y(value)}),
+      h('text.end', {x: left - 8, y: y(value) + 4}, value ? label(value) : '0')]),
+    h('text', {x: left, y: height - 4}, `${span / 60} min ago`),
+    h('text.end', {x: x(0), y: height - 4}, 'now'),
+    series.map(([colour, of], i) => runs(seconds, of).filter(run => i === 0 || run.some(of)).map(run => {
+      const d = 'M' + [run[0], ...run].map(s => `${x(now - s.time)} ${y(of(s))}`).join('L')
+      return h(`g.${colour}`, i === 0 && h('path.area', {d: `${d}V${y(0)}H${x(now - run[0].time)}Z`}), h('path.line', {d}))
+    })))
+}
+
+// runs splits the seconds wherever a value is missing.
+function runs(seconds, of) {
+  const all = [[]]
+  for (const s of seconds) of(s) === undefined ? all.push([]) : all.at(-1).push(s)
+  return all.filter(run => run.length)
+}

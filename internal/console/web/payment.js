@@ -1,0 +1,101 @@
+// One payment's page.
+
+import {h, card, badge, empty, table} from './dom.js'
+import {store, api, request, ledgerOf} from './store.js'
+import {money, duration, clock, list, rate, sentence} from './format.js'
+import {timeline, instant} from './timeline.js'
+
+let shown = {}
+
+const settled = p => p.state !== 'pending' && !p.hops?.some(hop => ['prepared', 'unknown'].includes(hop.state))
+
+// follow asks after a payment until nothing can change, or nobody is looking at it.
+async function follow(it) {
+  it.busy = true
+  try {
+    it.payment = await api('payment?' + it.query)
+    it.error = null
+  } catch (error) {
+    it.error = error
+  }
+  store.redraw()
+  setTimeout(() => { it.busy = false; if (!document.hidden) store.redraw() }, it.error ? 2000 : 250)
+}
+
+export function payment(sender = '', key = '') {
+  const query = new URLSearchParams({sender, key}).toString()
+  if (shown.query !== query) shown = {query}
+  const {payment: p, error} = shown
+  if (!shown.busy && !(p && settled(p))) follow(shown)
+  if (!p) return card('Payment', key, empty(error ? sentence(error.message) : 'Asking the wallet…'))
+  const facts = [['Key', p.key], ['Mode', p.mode], ['Deadline', p.deadline && clock(p.deadline)], ['Memo', p.memo],
+    ['Earlier attempts', p.attempt && `${p.attempt}, refunded in full`], ['ID', p.id && h('code', p.id)]]
+  return [
+    h('section.card.headline',
+      h('div', badge(p.state), h('h1', money(p.receiver, p.amount), h('span.muted', ` from ${p.sender} to ${p.receiver}`)),
+        h('p.story', story(p)), error && h('p.bad', sentence(error.message))),
+      p.state === 'paid' && h('button', {onclick: () => download(shown)}, 'Download the receipt')),
+    p.hops && card('Hops', 'Each as its own ledger tells it, by that ledger’s clock', timeline(p)),
+    h('div.halves',
+      p.hops && h('div.stack', card(p.mode === 'atomic' ? 'Verdict' : 'Signature', '', verdict(p)), p.hops.length > 1 && card('Fees', '', fees(p.hops))),
+      card('Details', '', h('dl', facts.filter(([, value]) => value).map(([name, value]) => [h('dt', name), h('dd', value)])))),
+  ]
+}
+
+function story(p) {
+  const first = p.hops?.[0], cost = money(p.sender, p.cost ?? 0)
+  const took = first?.settled_at && duration(instant(first.settled_at) - instant(first.prepared_at))
+  switch (p.state) {
+    case 'paid': return `${p.receiver} has the money. ${p.sender} paid ${cost}${took ? `, and it settled in ${took}` : ''}.`
+    case 'refused': return `${reason(p.failure)} No money was ever locked.`
+    case 'refunded': return `${reason(p.failure)} ${p.sender} had all its money back` +
+      (took ? ` at ${clock(first.settled_at)}, ${took} after it was locked.` : '.')
+  }
+  const next = p.hops.findIndex(hop => hop.state === 'absent')
+  const awaited = next > 0 ? `${p.hops[next - 1].payee} to pass it on` : `${p.receiver} to sign`
+  return first.state === 'refunded' ? `${p.sender} has its money back, and its wallet is deciding whether to try another route.`
+    : `${cost} is locked, waiting for ${awaited}. Without a signature by ${clock(p.deadline)}, it all comes back.`
+}
+
+function reason({code, message, by}) {
+  if (!by) return sentence(message)
+  const words = message.replace(by + ': ', '')
+  return code === 'stalled' ? `${by} stalled: it ${words}.` : code === 'declined' ? `${by} declined it.` : `${by} refused: ${words}.`
+}
+
+function verdict(p) {
+  if (p.state === 'pending') return h('p', 'None yet.')
+  if (p.mode !== 'atomic') {
+    return h('p', p.state === 'paid' ? `No notaries took part. The signature of ${p.receiver} released the last hop, and each connector used it to claim the hop before.`
+      : 'No signature reached the first hop, so it was refunded.')
+  }
+  if (p.state !== 'paid') return h('p', h('b', 'Abort.'), ' The committee’s verdict refunds every hop, and needs nothing from any connector.')
+  if (!p.signers) return h('p.bad', 'The wallet’s receipt does not prove a verdict to execute.')
+  return [
+    h('p', h('b', 'Execute.'), ` Signed by ${list(p.signers)}: ${p.signers.length} of a committee of ${p.committee.length}.`),
+    h('p.chips', p.committee.map(name => h(`span.badge.chip.${p.signers.includes(name) ? 'good' : 'none'}`, name))),
+  ]
+}
+
+// fees splits what each connector charged into a rate and a fee, if its price list still explains the amounts.
+export function fees(hops) {
+  return table(['Connector', '#Takes', '#Pays', '#Rate', '#Fee'], hops.slice(1).map((out, i) => {
+    const into = hops[i], explains = p => p.from === into.ledger && p.to === out.ledger &&
+      (BigInt(out.amount) * BigInt(p.num) + BigInt(p.den) - 1n) / BigInt(p.den) + BigInt(p.fee) === BigInt(into.amount)
+    const listed = store.net.connectors.find(c => c.name === into.payee)?.pairs?.find(explains)
+    const implied = ledgerOf(out.ledger) && {from: into.ledger, to: out.ledger, num: into.amount, den: out.amount}
+    return [into.payee, money(into.ledger, into.amount), money(out.ledger, out.amount),
+      implied && rate(listed ?? implied), listed ? money(into.ledger, listed.fee) : 'in the rate']
+  }))
+}
+
+async function download(it) {
+  try {
+    const href = URL.createObjectURL(await (await request('receipt?' + it.query)).blob())
+    h('a', {href, download: `receipt-${it.payment.id.slice(0, 8)}.json`}).click()
+    setTimeout(() => URL.revokeObjectURL(href), 60_000)
+    it.error = null
+  } catch (error) {
+    it.error = error
+  }
+}

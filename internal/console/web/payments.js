@@ -1,0 +1,30 @@
+import {h, card, table, badge, empty, path} from './dom.js'
+import {store} from './store.js'
+import {money, clock} from './format.js'
+
+export function paymentTable(list, detailed) {
+  if (!list.length) return empty('None yet.')
+  return table(['Time', 'From and to', '#Amount', '#Cost', 'Mode', 'Outcome', ...detailed ? ['Note'] : []], list.map(p => [
+    h('span.muted', clock(p.updated)), h('a', {href: path('payment', p.sender, p.key)}, `${p.sender} → ${p.receiver}`),
+    money(p.receiver, p.amount), p.state === 'paid' ? money(p.sender, p.cost) : '–', p.mode, badge(p.state),
+    ...detailed ? [h('span.note', p.failure?.message ?? p.memo)] : [],
+  ]))
+}
+
+function find(event) {
+  event.preventDefault()
+  const {sender, key} = Object.fromEntries(new FormData(event.target))
+  location.hash = path('payment', sender.trim(), key.trim())
+}
+
+export function payments() {
+  const {net} = store
+  if (!net.ledgers.some(l => l.may_pay)) return card('Payments', '', empty('Payments are shown only with a wallet’s token.'))
+  const search = h('form.inline', {onsubmit: find},
+    h('input', {name: 'sender', placeholder: 'Sender', 'aria-label': 'Sender', required: true}),
+    h('input', {name: 'key', placeholder: 'Key', 'aria-label': 'Key', required: true}), h('button', 'Find'))
+  return [
+    card('Latest payments', search, paymentTable(net.recent.slice(0, 15), true)),
+    card('Latest failures', 'Of a busy wallet, these lists show a sample', paymentTable(net.failed, true)),
+  ]
+}

@@ -1,0 +1,38 @@
+// What the pages know, and how they ask for more.
+
+const given = location.hash.match(/^#token=(\w+)$/)
+if (given) {
+  localStorage.token = given[1]
+  history.replaceState(null, '', '/')
+}
+
+export const store = {net: null, ledgers: new Map(), trouble: null, redraw() {}}
+
+export async function request(path, body) {
+  const response = await fetch('/api/' + path, {
+    method: body ? 'POST' : 'GET', body: JSON.stringify(body),
+    headers: {Authorization: 'Bearer ' + localStorage.token}, signal: AbortSignal.timeout(20_000),
+  })
+  if (!response.ok) throw await response.json()
+  return response
+}
+
+export const api = async (path, body) => (await request(path, body)).json()
+
+export async function refresh() {
+  try {
+    const lists = {ledgers: [], connectors: [], notaries: [], committees: [], seconds: [], flows: [], recent: [], failed: []}
+    store.net = {...lists, ...await api('state?detail=' + (location.hash.match(/^#\/connector\/(.*)/)?.[1] ?? ''))}
+    store.ledgers = new Map(store.net.ledgers.map(l => [l.id, l]))
+    store.trouble = null
+  } catch (error) {
+    store.trouble = error.code === 'unauthenticated' ? 'Open the link that relay printed: it carries this console’s token.'
+      : 'The console does not answer. What is shown may be out of date.'
+  }
+  store.redraw()
+}
+
+export const isUp = node => ['up', 'leader'].includes(store.net.nodes[node])
+export const isDown = node => store.net.nodes[node] === 'down'
+export const ledgerOf = address => store.ledgers.get(address.split(':')[0])
+export const newKey = () => 'pay-' + [...crypto.getRandomValues(new Uint32Array(2))].map(n => n.toString(36)).join('')
