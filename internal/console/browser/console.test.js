@@ -151,7 +151,8 @@ test('a connector is killed, the money comes back, and the connector is restarte
 
 test('traffic reaches the charts and the map', async () => {
   await press('Start some traffic')
-  await page.locator('.corridor.accent').first().waitFor()
+  await page.locator('.corridor').getByText(/^([2-9]|\d\d)[\d.]* a second/).first().waitFor()
+  await page.locator('.figure').getByText(/^\d{2,},\d{3} an hour/).waitFor()
   await see(/^p99 at most \d/)
   await shoot('overview')
   await press('Stop the traffic')

@@ -39,6 +39,6 @@ addEventListener('hashchange', () => {
 
 // A hidden tab asks nothing, and a console that is asked nothing goes to sleep.
 for (let pause = 300; ; pause = 1000) {
-  if (!document.hidden) await refresh()
+  if (!document.hidden) await refresh().catch(reportError)
   await new Promise(wake => setTimeout(wake, pause))
 }

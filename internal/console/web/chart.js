@@ -20,15 +20,10 @@ export function chart(seconds, series, label) {
       h('text.end', {x: left - 8, y: y(value) + 4}, value ? label(value) : '0')]),
     h('text', {x: left, y: height - 4}, `${span / 60} min ago`),
     h('text.end', {x: x(0), y: height - 4}, 'now'),
-    series.map(([colour, of], i) => runs(seconds, of).filter(run => i === 0 || run.some(of)).map(run => {
-      const d = 'M' + [run[0], ...run].map(s => `${x(now - s.time)} ${y(of(s))}`).join('L')
-      return h(`g.${colour}`, i === 0 && h('path.area', {d: `${d}V${y(0)}H${x(now - run[0].time)}Z`}), h('path.line', {d}))
-    })))
-}
-
-// runs splits the seconds wherever a value is missing.
-function runs(seconds, of) {
-  const all = [[]]
-  for (const s of seconds) of(s) === undefined ? all.push([]) : all.at(-1).push(s)
-  return all.filter(run => run.length)
+    series.map(([colour, of], i) => {
+      const known = seconds.filter(s => of(s) !== undefined), points = known.map(s => [x(now - s.time), y(of(s))])
+      const d = 'M' + points.map(p => p.join(' ')).join('L'), [cx, cy] = points.at(-1) ?? []
+      return (i === 0 ? known.length > 0 : known.some(of)) && h(`g.${colour}`, h('path.line', {d}),
+        i === 0 && [h('path.area', {d: `${d}V${y(0)}H${points[0][0]}Z`}), h('circle.mark', {cx, cy, r: 2.5})])
+    }).reverse())
 }

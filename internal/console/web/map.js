@@ -8,18 +8,19 @@ import {layout} from './layout.js'
 import {chip} from './members.js'
 
 let placed = {}
+const known = new Map() // Outlasts the payments that a corridor was learned from.
 
 // corridors are the pairs of ledgers that are known to be joined, and by whom.
 function corridors({connectors, recent, flows}) {
-  const all = new Map()
+  for (const c of known.values()) c.rate = 0
   const between = (...ends) => {
     const key = ends.sort().join()
-    return all.get(key) ?? all.set(key, {key, ends, names: new Set(), rate: 0}).get(key)
+    return known.get(key) ?? known.set(key, {key, ends, names: new Set(), rate: 0}).get(key)
   }
   for (const {name, pairs = []} of connectors) for (const p of pairs) between(p.from, p.to).names.add(name)
   for (const {hops = []} of recent) hops.slice(1).forEach((hop, i) => between(hops[i].ledger, hop.ledger).names.add(hops[i].payee))
   for (const flow of flows) between(flow.from, flow.to).rate += flow.rate
-  return [...all.values()].filter(c => c.ends.every(id => store.ledgers.has(id))).sort((a, b) => a.key.localeCompare(b.key))
+  return [...known.values()].filter(c => c.ends.every(id => store.ledgers.has(id))).sort((a, b) => a.key.localeCompare(b.key))
 }
 
 export function map() {

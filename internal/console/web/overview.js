@@ -10,15 +10,15 @@ const figure = (label, value, note, tone = '') => h('div.card.figure', h('h2', l
 
 export function overview() {
   const {net} = store, wallets = net.ledgers.filter(l => l.may_pay).length
-  const whose = wallets < net.ledgers.length ? `from ${count(wallets, 'wallet')} of ${net.ledgers.length}` : 'a second'
   const needsToken = !wallets && empty('Payments are shown only with a wallet’s token.')
   const legend = (...series) => series.map(([colour, label]) => h(`span.badge.${colour}`, label))
   return [
     h('div.figures', figures(net, wallets)),
     h('div.split',
-      card('Network', `${count(net.ledgers.length, 'ledger')} · ${count(net.connectors.length, 'connector')}`, map()),
+      card('Network', `${count(net.ledgers.length, 'ledger')} · ${count(net.connectors.length, 'connector')}` +
+        (net.connectors.every(c => c.pairs) ? '' : ' · other firms’ lines appear as your payments use them'), map()),
       h('div.stack',
-        card(`Payments ${whose}`, legend(['accent', 'paid'], ['bad', 'failed']), needsToken ||
+        card('Payments a second', legend(['accent', 'paid'], ['bad', 'failed']), needsToken ||
           chart(net.seconds, [['accent', s => s.paid], ['bad', s => s.refunded + s.refused]], n => number(n, 1))),
         card('From order to receipt', legend(['accent', 'mean'], ['none', 'p99 at most']), needsToken ||
           chart(net.seconds, [['accent', s => s.mean], ['none', s => s.p99]], duration)))),
@@ -35,9 +35,9 @@ function figures(net, wallets) {
   const audited = net.ledgers.filter(l => l.books), broken = audited.filter(l => !l.books.conserved)
   const answering = net.ledgers.filter(l => l.replicas.some(r => r.term))
   return [
-    figure('Paid a second', wallets ? number(perSecond, perSecond < 100 ? 1 : 0) : '–', wallets ? `${number(perSecond * 3600)} an hour` : 'needs a wallet’s token'),
+    figure('Paid a second', wallets ? number(perSecond, perSecond < 100 ? 1 : 0) : '–', wallets ? `${number(perSecond * 3600)} an hour, from ${count(wallets, 'wallet')}` : 'needs a wallet’s token'),
     figure('Mean time to a receipt', mean ? duration(mean) : '–', mean ? `p99 at most ${duration(Math.max(...timed.map(s => s.p99)))}` : 'nothing paid just now'),
-    figure('Failed, last 3 minutes', wallets ? number(refunded + refused) : '–', `${number(refunded)} refunded, ${number(refused)} refused`),
+    figure('Failed, last 3 minutes', wallets ? number(refunded + refused) : '–', wallets ? `${number(refunded)} refunded, ${number(refused)} refused` : 'needs a wallet’s token'),
     figure('Escrows held', answering.length ? number(sum(answering, l => Math.max(...l.replicas.map(r => r.escrows)))) : '–', answering.length ? `on ${count(answering.length, 'ledger')}` : 'needs a replica’s token'),
     broken.length ? figure('Money', 'Not conserved', 'on ' + broken.map(l => l.id).join(', '), 'bad')
       : audited.length ? figure('Money', 'Conserved', `on ${audited.length} of ${count(net.ledgers.length, 'ledger')}`, 'good')

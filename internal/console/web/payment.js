@@ -37,7 +37,7 @@ export function payment(sender = '', key = '') {
       p.state === 'paid' && h('button', {onclick: () => download(shown)}, 'Download the receipt')),
     p.hops && card('Hops', 'Each as its own ledger tells it, by that ledger’s clock', timeline(p)),
     h('div.halves',
-      p.hops && h('div.stack', card(p.mode === 'atomic' ? 'Verdict' : 'Signature', '', verdict(p)), p.hops.length > 1 && card('Fees', '', fees(p.hops))),
+      p.hops && h('div.stack', card(p.mode === 'atomic' ? 'Verdict' : 'Signature', '', verdict(p)), p.hops.length > 1 && card('Fees', p.state === 'refunded' && 'As quoted. Nothing was charged.', fees(p.hops))),
       card('Details', '', h('dl', facts.filter(([, value]) => value).map(([name, value]) => [h('dt', name), h('dd', value)])))),
   ]
 }
