@@ -22,9 +22,9 @@ const (
 	batchWait = 100 * time.Millisecond
 	sealWait  = 400 * time.Millisecond
 	logWait   = 2 * time.Second
-	// collectWait is how long the collector waits for signatures: a round trip
-	// to a member 100 ms away, and its sync. Payments closer than sealWait to
-	// their deadline go straight to the log.
+	// collectWait is how long the collector waits for the last signatures: a round
+	// trip to a member 100 ms away, and its sync. Payments closer than sealWait
+	// to their deadline go straight to the log.
 	collectWait = 300 * time.Millisecond
 	// calmAfter is how long after a failed batch a sealed one ends the hurry.
 	calmAfter = time.Second
@@ -135,9 +135,7 @@ func (s *seat) consider(b *batch) {
 			s.postpone(p, wait)
 		}
 	}
-	if b.expires = s.clock.Add(logWait); s.me == collector {
-		b.expires = s.clock.Add(collectWait)
-	}
+	b.expires = s.clock.Add(logWait)
 	if len(s.batches) >= maxBatches {
 		s.abandon(s.batches[0])
 	}
@@ -199,6 +197,10 @@ func (s *seat) countersignature(from int, m *Countersignature) {
 	}
 	b.votes[from] = &m.Signature
 	if slices.Contains(b.votes, nil) {
+		// Until a quorum has answered, everyone is slow, and the log would only add to their work.
+		if len(b.votes.list()) >= s.committee.Quorum() {
+			b.expires = min(b.expires, s.clock.Add(collectWait))
+		}
 		return
 	}
 	seal := b.Seal
