@@ -83,8 +83,8 @@ func (p *plot) drawSpec() *spec {
 	w := p.world
 	p.commit, p.uniform = pick(w, []time.Duration{0, 0, 400 * ms, 1500 * ms}), w.oneIn(2)
 	s := &spec{
-		// A new leader must itself commit before it serves, so slow commits make failovers slow too.
-		bounds:   protocol.Bounds{Message: 100 * ms, Commit: 250*ms + p.commit, Failover: 1500*ms + p.commit, Skew: 50 * ms},
+		// As "relay init" would publish them.
+		bounds:   protocol.Bounds{Message: 100 * ms, Commit: 250*ms + p.commit*5/4, Failover: 1500 * ms, Skew: 50 * ms},
 		downtime: pick(w, []time.Duration{time.Second, 3 * time.Second}),
 		latency:  pick(w, []time.Duration{ms, 4 * ms, 15 * ms}), busy: pick(w, []time.Duration{0, ms, 4 * ms}),
 		sync: pick(w, []time.Duration{ms, 5 * ms, 25 * ms}), block: pick(w, []time.Duration{10 * ms, 60 * ms}),
