@@ -2,6 +2,7 @@ package console
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
 	"io/fs"
 	"net/http"
@@ -213,6 +214,19 @@ func TestItWorksOnlyWhileSomebodyLooks(t *testing.T) {
 		time.Sleep(2 * round)
 		return asked.Load() == before
 	})
+}
+
+func TestABusyWalletIsOnlySampled(t *testing.T) {
+	c := firm(t, nil, "kenya/wallet")
+	c.standIn(t, "kenya/wallet", func(w http.ResponseWriter, _ *http.Request) {
+		for i, err := 0, error(nil); err == nil; i++ {
+			_, err = fmt.Fprintf(w, `data: {"payment": {"key": "%d", "state": "refused"}}`+"\n\n", i)
+		}
+	})
+	w := &watch{Credentials: c.Credentials}
+	if busy := w.read(t.Context(), "kenya", client.Now); !busy || len(w.recent) != maxListed || len(w.failed) != maxListed {
+		t.Errorf("busy is %v, with %d and %d listed", busy, len(w.recent), len(w.failed))
+	}
 }
 
 func TestSignersAreNamedOnlyIfTheySigned(t *testing.T) {

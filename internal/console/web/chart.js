@@ -1,6 +1,6 @@
 import {h} from './dom.js'
 
-const width = 440, height = 150, left = 50, right = 6, top = 8, bottom = 22
+const width = 440, left = 50, right = 6, top = 8, bottom = 22
 
 // ceiling is a round number, with a round half, that is at least n.
 function ceiling(n) {
@@ -9,7 +9,7 @@ function ceiling(n) {
 }
 
 // chart draws a line for each [colour, value of a second]. The first is shaded.
-export function chart(seconds, series, label) {
+export function chart(seconds, series, label, height) {
   const span = Math.max(60, Math.ceil(seconds.length / 60) * 60), now = seconds.at(-1)?.time
   const most = ceiling(Math.max(2, ...series.flatMap(([, of]) => seconds.map(s => of(s) ?? 0))))
   const x = age => width - right - age / span * (width - left - right)

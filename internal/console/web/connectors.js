@@ -30,7 +30,7 @@ function funds(a) {
   if (!a) return ['–', '–', muted('not shown')]
   const free = Math.max(a.free, 0), share = free / (free + a.tied || 1)
   return [money(a.ledger, free), money(a.ledger, a.tied), [
-    h('meter', {value: a.low ? 0 : share, low: 0.1, high: 0.3, optimum: 1}),
+    h(`meter.${a.low || share < 0.1 ? 'bad' : share < 0.3 ? 'warn' : 'accent'}`, {value: share}),
     a.low || !free ? badge('down', free ? 'below its mark' : 'dry') : muted(`${Math.round(share * 100)}%`)]]
 }
 

@@ -45,7 +45,7 @@ export function demo() {
     {'aria-label': `${isDown(node) ? 'Restart' : 'Kill'} ${node}`, onclick: () => toggle(node)}, label, isDown(node) && ' ↻')
   return card('Break something', 'Click a node to kill or restart it',
     h('dl.nodes',
-      ledgers.map(l => [h('dt', l.id), h('dd.chips', [...l.replicas.map(r => r.name), l.wallet].map(node => button(node, node.replace(l.id + '/', ''))))]),
+      ledgers.map(l => [h('dt', l.id), h('dd.chips', [...l.replicas.map(r => r.name), l.wallet].map(node => button(node, node === l.wallet ? 'wallet' : node.replace(l.id + '/', '#'))))]),
       h('dt', 'connectors'), h('dd.chips', connectors.map(c => button(c.name))),
       h('dt', 'notaries'), h('dd.chips', notaries.map(name => button(name)))),
     h('p.chips',

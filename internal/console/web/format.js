@@ -1,6 +1,9 @@
 import {ledgerOf} from './store.js'
 
-export const number = (n, digits = 0) => n.toLocaleString('en', {maximumFractionDigits: digits})
+const decimals = [0, 1].map(digits => new Intl.NumberFormat('en', {maximumFractionDigits: digits}))
+const significant = new Intl.NumberFormat('en', {maximumSignificantDigits: 5})
+
+export const number = (n, digits = 0) => decimals[digits].format(n)
 export const count = (n, one, many = one + 's') => `${number(n)} ${n === 1 ? one : many}`
 export const clock = time => new Date(time).toLocaleTimeString('en-GB')
 export const list = names => new Intl.ListFormat('en-GB').format(names)
@@ -15,7 +18,7 @@ export function duration(ms) {
 export function money(where, amount) {
   const {asset, scale} = ledgerOf(where) ?? {asset: '', scale: 0}
   const digits = String(Math.abs(amount)).padStart(scale + 1, '0'), point = digits.length - scale
-  return `${amount < 0 ? '−' : ''}${BigInt(digits.slice(0, point)).toLocaleString('en')}${scale ? '.' : ''}${digits.slice(point)} ${asset}`
+  return `${amount < 0 ? '−' : ''}${number(BigInt(digits.slice(0, point)))}${scale ? '.' : ''}${digits.slice(point)} ${asset}`
 }
 
 // parseMoney never rounds, and takes a comma only between thousands.
@@ -33,7 +36,7 @@ export function parseMoney(where, text) {
 export function rate(pair) {
   const from = ledgerOf(pair.from), to = ledgerOf(pair.to)
   const price = pair.num / pair.den * 10 ** (to.scale - from.scale)
-  return `${price.toLocaleString('en', {maximumSignificantDigits: 5})} ${from.asset} per ${to.asset}`
+  return `${significant.format(price)} ${from.asset} per ${to.asset}`
 }
 
 export const sentence = text => text.replace(/^./, first => first.toUpperCase()).replace(/\.?$/, '.')

@@ -26,7 +26,7 @@ function corridors({connectors, recent, flows}) {
 export function map() {
   const {net} = store, links = corridors(net), ids = net.ledgers.map(l => l.id), roomy = ids.length <= 8
   const zoom = Math.max(1, Math.sqrt(ids.length / 45)), frame = [880 * zoom, (ids.length <= 3 ? 300 : 500) * zoom]
-  const box = [Math.max(roomy ? 128 : 58, ...ids.map(id => id.length * (roomy ? 10 : 7) + 34)), roomy ? 92 : 30]
+  const box = [Math.max(roomy ? 128 : 62, ...ids.map(id => id.length * (roomy ? 10 : 7) + 40)), roomy ? 92 : 30]
   const shape = [ids, links.map(c => c.key)].join()
   if (placed.shape !== shape) {
     placed = {shape, at: layout(ids.length, links.map(c => c.ends.map(id => ids.indexOf(id))), frame, box.map(size => size + (roomy ? 50 : 14)))}
@@ -38,7 +38,7 @@ export function map() {
       net.ledgers.map(l => ledger(l, at(l.id), box, roomy))),
     h('footer.key',
       h('span.chips', net.notaries.length > 0 && 'Notaries', net.notaries.map(name => chip(name))),
-      h('span', '● replica  ◉ leader  ■ wallet')),
+      h('span', '● replica   ◉ leader   ■ wallet   ━ traffic')),
   ]
 }
 
@@ -47,7 +47,7 @@ const open = (...parts) => ({onclick: () => { location.hash = path(...parts) }})
 function corridor({ends, names, rate}, [[x1, y1], [x2, y2]], busiest, roomy) {
   const all = [...names], down = all.filter(isDown), cut = down.length > 0 && down.length === all.length
   const name = all.length === 1 ? all[0] : count(all.length, 'connector')
-  const label = roomy ? name + (cut ? ' is down' : down.length ? `, ${down.length} down` : '') : down.length > 0 && `${down.length}/${all.length}`
+  const label = roomy ? name + (cut ? ' is down' : down.length ? `, ${down.length} down` : '') : down.length > 0 && `${down.length} down`
   const half = label.length * (roomy ? 3.8 : 3) + (roomy ? 13 : 6), tall = roomy ? 26 : 16
   return h('g.corridor', {class: cut ? 'bad cut' : down.length ? 'bad' : rate ? 'accent' : 'idle', ...open('connectors', ...ends)},
     h('title', `${ends.join(' – ')}: ${name}, ${down.length} down, ${number(rate, 1)} payments a second`),
@@ -70,6 +70,6 @@ function ledger(l, [x, y], [width, height], roomy) {
     h('title', members.map(name => `${name}: ${nodes[name]}`).join('\n')),
     h('rect.box', {x: -width / 2, y: -height / 2, width, height, rx: roomy ? 12 : 6}),
     roomy ? [h('text.name', {y: -16}, l.id), h('text.note', {y: 4}, l.asset)]
-      : [h('text.name.end', {x: width / 2 - 29, y: -1}, l.id), h('text.note.end', {x: width / 2 - 5, y: -1}, l.asset)],
+      : [h('text.name.end', {x: width / 2 - 32, y: -1}, l.id), h('text.note.end', {x: width / 2 - 5, y: -1}, l.asset)],
     members.map(mark))
 }

@@ -11,6 +11,7 @@ const figure = (label, value, note, tone = '') => h('div.card.figure', h('h2', l
 export function overview() {
   const {net} = store, wallets = net.ledgers.filter(l => l.may_pay).length
   const needsToken = !wallets && empty('Payments are shown only with a wallet’s token.')
+  const height = net.ledgers.length <= 3 ? 135 : 215 // Two charts are as tall as the map.
   const legend = (...series) => series.map(([colour, label]) => h(`span.badge.${colour}`, label))
   return [
     h('div.figures', figures(net, wallets)),
@@ -19,9 +20,9 @@ export function overview() {
         (net.connectors.every(c => c.pairs) ? '' : ' · other firms’ lines appear as your payments use them'), map()),
       h('div.stack',
         card('Payments a second', legend(['accent', 'paid'], ['bad', 'failed']), needsToken ||
-          chart(net.seconds, [['accent', s => s.paid], ['bad', s => s.refunded + s.refused]], n => number(n, 1))),
+          chart(net.seconds, [['accent', s => s.paid], ['bad', s => s.refunded + s.refused]], n => number(n, 1), height)),
         card('From order to receipt', legend(['accent', 'mean'], ['none', 'p99 at most']), needsToken ||
-          chart(net.seconds, [['accent', s => s.mean], ['none', s => s.p99]], duration)))),
+          chart(net.seconds, [['accent', s => s.mean], ['none', s => s.p99]], duration, height)))),
     h(net.demo ? 'div.split' : 'div',
       card('Latest payments', h('a', {href: path('payments')}, 'More'), needsToken || paymentTable(net.recent.slice(0, 6))),
       net.demo && demo()),
