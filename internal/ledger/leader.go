@@ -155,8 +155,9 @@ func (l *leader) propose(now, logTime protocol.Instant) {
 	if l.group.Syncing() {
 		return // Its end brings another round.
 	}
-	l.paced = min(max(l.paced, now), now.Add(entryBurst*entryGap))
-	if at := l.paced.Add(-(entryBurst - 1) * entryGap); at > now {
+	gap := max(entryGap, roundsPerEntry*l.strain.Period())
+	l.paced = min(max(l.paced, now), now.Add(entryBurst*gap))
+	if at := l.paced.Add(-(entryBurst - 1) * gap); at > now {
 		l.out.WakeAt(at)
 		return
 	}
@@ -172,7 +173,7 @@ func (l *leader) propose(now, logTime protocol.Instant) {
 	l.scratch = wire.Append(l.scratch[:0], &batch)
 	index := l.group.Propose(l.scratch)
 	l.proposals = append(l.proposals, proposal{index, logTime, commands})
-	l.paced, l.stamped = l.paced.Add(entryGap), max(l.stamped, logTime)
+	l.paced, l.stamped = l.paced.Add(gap), max(l.stamped, logTime)
 }
 
 // apply carries out an entry, and answers its commands, if this leader proposed it.

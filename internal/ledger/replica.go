@@ -35,6 +35,7 @@ type Replica struct {
 	greeted   map[string]bool
 	announced uint64  // The term in which the greeted were last told.
 	leader    *leader // Nil unless this replica leads.
+	strain    node.Strain
 	stopped   bool
 }
 
@@ -116,6 +117,8 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 	switch m := input.(type) {
 	case node.Reload:
 		r.directory, r.ledger = m.Config.Network, m.Config.Network.Ledger(r.ledger.ID)
+	case node.Strain:
+		r.strain = m
 	case node.Down:
 		delete(r.greeted, from)
 	case *protocol.Hello:

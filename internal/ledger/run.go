@@ -41,9 +41,11 @@ const (
 	defaultChunkBytes      = 512 << 10
 
 	// An entry costs a sync and two wake-ups on every replica however little is
-	// in it. So a leader makes a short burst at once, and then one per entryGap.
-	entryGap   = 8 * time.Millisecond
-	entryBurst = 4
+	// in it. So a leader makes a short burst at once, and then one per entryGap,
+	// or fewer when the machine is short of CPU.
+	roundsPerEntry = 4
+	entryGap       = 4 * time.Millisecond
+	entryBurst     = 4
 )
 
 // Run runs a replica until ctx ends or its disk fails.

@@ -9,7 +9,6 @@ import (
 	"os/exec"
 	"runtime"
 	"slices"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -91,13 +90,8 @@ func (n *Network) command(name string) (*exec.Cmd, error) {
 	n.ports.keep(member.Address)
 	n.ports.keep(strings.TrimPrefix(member.API, "http://"))
 	cmd.Env = append(os.Environ(), lifeline+"=1")
-	if len(n.Directory.Members) > runtime.NumCPU() {
-		// Idle threads spin, which adds up when there are more processes than cores.
-		threads := 2
-		if member.Role == config.Connector || member.Role == config.Client {
-			threads = 1
-		}
-		cmd.Env = append(cmd.Env, "GOMAXPROCS="+strconv.Itoa(threads))
+	if n.crowded() {
+		cmd.Env = append(cmd.Env, "GOMAXPROCS=1") // Which also has the node pace itself.
 	}
 	// In a group of its own a child misses the terminal's Ctrl-C, and is stopped by us alone.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
@@ -105,10 +99,17 @@ func (n *Network) command(name string) (*exec.Cmd, error) {
 	return cmd, nil
 }
 
+// crowded reports whether there are more processes than cores. Threads that spin
+// or wake each other then cost more than the work.
+func (n *Network) crowded() bool { return len(n.Directory.Members) > runtime.NumCPU() }
+
 func (n *Network) run(name string, p *process, started chan<- error) {
 	// To Linux, a child's parent is the thread that started it.
+	// The child also inherits its scheduling, so the thread ends with this goroutine.
 	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
+	if n.crowded() {
+		shareCPU(n.Directory.Member(name).Role == config.Notary)
+	}
 	log := n.Path(name, LogFile)
 	err := p.start(log)
 	if started <- err; err != nil {

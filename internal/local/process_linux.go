@@ -1,6 +1,26 @@
 package local
 
-import "syscall"
+import (
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
 
 // killWithParent also reaches a child that is paused, or too stuck to read its lifeline.
 func killWithParent(attr *syscall.SysProcAttr) { attr.Pdeathsig = syscall.SIGKILL }
+
+// shareCPU schedules this thread's children for a crowded machine, as far as the
+// kernel allows. None takes the CPU from another just by waking, and loose timers
+// keep Go's monitor thread asleep. A notary handles every payment, so it needs
+// more than an equal share: the others give way.
+func shareCPU(notary bool) {
+	attr := &unix.SchedAttr{Policy: unix.SCHED_BATCH}
+	if now, err := unix.SchedGetAttr(0, 0); err == nil {
+		attr.Nice = now.Nice
+	}
+	if !notary {
+		attr.Nice = min(attr.Nice+5, 19)
+	}
+	_ = unix.SchedSetAttr(0, attr, 0)
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 250_000, 0, 0, 0)
+}

@@ -7,3 +7,5 @@ import "syscall"
 // killWithParent leaves it to the lifeline. A paused child cannot read that,
 // but the system hangs up on a stopped process group that has lost its parent.
 func killWithParent(*syscall.SysProcAttr) {}
+
+func shareCPU(bool) {}

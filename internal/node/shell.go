@@ -76,7 +76,7 @@ func (s *Shell) Run(ctx context.Context, core Core) error {
 	}
 	var now protocol.Instant
 	step := func(from string, input any) { core.Step(now, from, input) }
-	alarm, failed := time.NewTimer(0), make(chan error, 1)
+	alarm, failed, pacer := time.NewTimer(0), make(chan error, 1), newPacer()
 
 	for {
 		select {
@@ -98,11 +98,9 @@ func (s *Shell) Run(ctx context.Context, core Core) error {
 		runtime.Gosched() // Other links that are readable get into this round.
 		now = s.world.Now()
 		s.drain(mesh, step)
+		pacer.report(step)
 
 		effects := core.Ready(s.world.Now())
-		for _, job := range effects.Jobs {
-			jobs.Go(func() { s.do(ctx, job, failed) })
-		}
 		for _, e := range effects.Send {
 			mesh.Send(e.To, e.Message, e.Lazy)
 		}
@@ -110,6 +108,13 @@ func (s *Shell) Run(ctx context.Context, core Core) error {
 			s.Notify(effects.Notify)
 		}
 		alarm.Reset(s.sleep(effects.Wake, mesh.Flush()))
+		if len(effects.Jobs) > 0 {
+			runtime.Gosched() // On one thread, a sync would hold up the writes.
+		}
+		for _, job := range effects.Jobs {
+			jobs.Go(func() { s.do(ctx, job, failed) })
+		}
+		pacer.rest()
 	}
 }
 

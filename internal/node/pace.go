@@ -1,0 +1,69 @@
+package node
+
+import (
+	"runtime"
+	"time"
+)
+
+// Strain is an input that says how long this process has lately had to wait for
+// a CPU. It comes about ten times a second while the node has work, and only on
+// a machine that the node shares. A core may batch more, or take on less.
+type Strain time.Duration
+
+// Period is the time that the shell leaves between rounds under this strain.
+func (s Strain) Period() time.Duration { return min(periodPerWait*time.Duration(s), maxPeriod) }
+
+const (
+	periodPerWait = 6
+	// A six-hop payment waits for some forty rounds, and has a second.
+	maxPeriod    = 6 * time.Millisecond
+	burst        = 4 // Rounds that need not wait, so that a lone payment never does.
+	strainEvery  = 100 * time.Millisecond
+	sampleEvery  = 20 * time.Millisecond
+	strainMemory = 200 * time.Millisecond
+)
+
+// A pacer spaces a node's rounds when CPU is scarce. Waking a process costs far
+// more than handling a message, so between rounds the whole process sleeps and
+// messages gather in its sockets. How late it wakes is the measure of scarcity.
+type pacer struct {
+	shared            bool
+	strain            Strain
+	paid              time.Time // The rounds so far are paid for, at one a period, by then.
+	sampled, reported time.Time
+}
+
+// newPacer paces only a process that has been given a single thread: with more,
+// the others would go on waking for each message.
+func newPacer() *pacer { return &pacer{shared: runtime.GOMAXPROCS(0) == 1} }
+
+// rest ends a round.
+func (p *pacer) rest() {
+	if !p.shared {
+		return
+	}
+	runtime.Gosched() // The round's writes and jobs go first.
+	now, period := time.Now(), p.strain.Period()
+	if p.paid.Before(now) {
+		p.paid = now
+	}
+	p.paid = p.paid.Add(period)
+	d := p.paid.Sub(now) - burst*period
+	if d <= 0 && now.Sub(p.sampled) < sampleEvery {
+		return
+	}
+	d = min(max(d, time.Microsecond), period+time.Microsecond)
+	// A pause of the process, or of the machine, is not scarcity.
+	late := min(doze(d), 4*time.Duration(p.strain)+5*time.Millisecond)
+	weight := min(float64(now.Sub(p.sampled))/float64(strainMemory), 0.25)
+	p.strain += Strain(weight * float64(late-time.Duration(p.strain)))
+	p.sampled = now
+}
+
+// report gives the core its Strain, if that is due.
+func (p *pacer) report(step func(string, any)) {
+	if p.shared && p.sampled.Sub(p.reported) >= strainEvery {
+		p.reported = p.sampled
+		step("", p.strain)
+	}
+}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package node
+
+import "time"
+
+// doze finds no strain, so elsewhere nodes are not paced.
+func doze(time.Duration) (late time.Duration) { return 0 }
