@@ -41,6 +41,7 @@ type offer struct {
 	escrow *protocol.Escrow // Nil if withdrawn before it arrived.
 
 	answer   *protocol.Submit // Nil until the receiver has decided.
+	submits  int
 	reported bool
 	wake     protocol.Instant
 }
@@ -219,7 +220,9 @@ func (w *Wallet) submit(o *offer) {
 		}
 	}
 	if o.escrow != nil {
-		w.remindAfter(submitAgain, o)
+		// Notaries that are behind must not be buried in repeats.
+		w.remindAfter(submitAgain<<min(o.submits, 3), o)
+		o.submits++
 	}
 }
 

@@ -44,14 +44,15 @@ type paymentKey struct {
 
 type payment struct {
 	note
-	slot    protocol.Slot // Of the current attempt.
-	terms   protocol.Terms
-	id      protocol.PaymentID
-	stage   stage
-	ordered protocol.Instant // Zero if that was before we started.
-	saved   *client.Payment  // As the ledger last showed it. Nil until it has.
-	waiters []waiter
-	refused []*peer // Connectors not to ask again for this payment.
+	slot     protocol.Slot // Of the current attempt.
+	terms    protocol.Terms
+	id       protocol.PaymentID
+	stage    stage
+	inWindow bool
+	ordered  protocol.Instant // Zero if that was before we started.
+	saved    *client.Payment  // As the ledger last showed it. Nil until it has.
+	waiters  []waiter
+	refused  []*peer // Connectors not to ask again for this payment.
 
 	wake protocol.Instant
 	then func(*payment) // What to do at wake, if anything.
@@ -63,7 +64,8 @@ type payment struct {
 type stage uint8
 
 const (
-	proposing stage = iota
+	queued stage = iota
+	proposing
 	preparing
 	held
 	refunded // And we are finding out whether another attempt is safe and worthwhile.
@@ -95,7 +97,7 @@ func (w *Wallet) Pay(in client.Order, saved Answer[client.Payment]) *client.Erro
 	case p == nil:
 		p = w.take(slot, note{Order: o, Deadline: o.deadline(w.now)})
 		p.ordered = w.now
-		defer w.begin(p)
+		defer w.admit(p)
 	case p.Order != o:
 		return failure{Refusal: protocol.KeyReused}.explain()
 	}
@@ -281,6 +283,7 @@ func (w *Wallet) sent(e *protocol.Escrow, n *note) {
 		if w.enter(p, ended); e.Cursor > w.cursor { // Otherwise this only answers a repeated order.
 			w.count(p)
 		}
+		w.park(p)
 		delete(w.payments, paymentKey{e.Payer, e.Key})
 		delete(w.attempts, p.id)
 	}

@@ -52,6 +52,7 @@ type Wallet struct {
 	records map[protocol.CommitteeID]*protocol.Committee
 
 	sending
+	gate
 	receiving
 	counts     counts
 	customers  map[string]bool // Accounts beyond the numbered ones that we know to be ours.
@@ -69,7 +70,7 @@ func New(c *config.Node, now protocol.Instant) (*Wallet, error) {
 	w := &Wallet{
 		config: c, now: now, started: now, postbox: protocol.NewPostbox(c.Key), listing: listing,
 		charters: protocol.Chartered{}, records: map[protocol.CommitteeID]*protocol.Committee{},
-		sending: newSending(), receiving: newReceiving(), counts: newCounts(),
+		gate: gate{window: maxPayments}, sending: newSending(), receiving: newReceiving(), counts: newCounts(),
 		customers: map[string]bool{}, autoAccept: map[string]bool{},
 	}
 	w.ledgers = ledgerclient.NewSet(c.Network, &w.out)
@@ -87,6 +88,9 @@ func (w *Wallet) Step(now protocol.Instant, from string, input any) {
 		m(w)
 	case node.Reload:
 		w.reload(m.Config)
+	}
+	if strain, ok := input.(node.Strain); ok {
+		w.adjust(strain)
 	}
 	p := w.market.peers[from]
 	if w.ledgers.Step(now, from, input) || p == nil {
@@ -125,6 +129,7 @@ func (w *Wallet) Ready(now protocol.Instant) node.Effects {
 			then(p)
 		}
 	}
+	w.letIn()
 	for o := range w.offerTimers.Due(now) {
 		w.remind(o)
 	}

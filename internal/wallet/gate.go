@@ -1,0 +1,72 @@
+package wallet
+
+import (
+	"time"
+
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/protocol"
+)
+
+// A gate keeps an overloaded machine useful. Past its capacity, queues grow until
+// every timeout fires, and the repeats then take the CPU that would drain them.
+//
+// So while the machine is strained, a wallet keeps only as many payments moving
+// as it can finish in transitTime. The rest wait, having cost nobody anything. A
+// passing stall only delays them. If it lasts, the newest go first, so that those
+// which are paid are paid promptly, and the oldest are refused.
+type gate struct {
+	window   int
+	moving   int
+	queue    []*payment // Oldest first.
+	rate     float64    // Payments that stop moving, each second.
+	parked   int        // Since adjusted.
+	adjusted protocol.Instant
+}
+
+const (
+	overStrain  = node.Strain(3 * time.Millisecond)
+	transitTime = 400 * time.Millisecond
+	minWindow   = 16
+)
+
+func (w *Wallet) admit(p *payment) {
+	w.queue = append(w.queue, p)
+	if w.letIn(); p.stage == queued {
+		w.after(min(waitTime, p.Deadline.Sub(w.now)/2), p, func(p *payment) { w.close(p, failure{Refusal: protocol.Busy}) })
+	}
+}
+
+func (w *Wallet) letIn() {
+	for len(w.queue) > 0 && w.queue[0].stage != queued {
+		w.queue[0], w.queue = nil, w.queue[1:]
+	}
+	for last := len(w.queue) - 1; last >= 0 && w.moving < w.window; last-- {
+		p := w.queue[last]
+		if w.queue[last], w.queue = nil, w.queue[:last]; p.stage == queued {
+			p.inWindow = true
+			w.moving++
+			w.begin(p)
+		}
+	}
+}
+
+// park takes a payment out of the window: it has ended, or waits on its receiver.
+func (w *Wallet) park(p *payment) {
+	if p.inWindow {
+		p.inWindow = false
+		w.moving--
+		w.parked++
+	}
+}
+
+func (w *Wallet) adjust(strain node.Strain) {
+	if elapsed := w.now.Sub(w.adjusted).Seconds(); elapsed > 0 {
+		w.rate += (float64(w.parked)/elapsed - w.rate) * min(2*elapsed, 1)
+	}
+	w.adjusted, w.parked = w.now, 0
+	if strain > overStrain {
+		w.window = minWindow + int(w.rate*transitTime.Seconds())
+	} else {
+		w.window = min(w.window+w.window/4, maxPayments)
+	}
+}
