@@ -35,8 +35,8 @@ func Open(disk vfs.FS, dir string, failed func(error)) (*Pebble, error) {
 		FS:                 disk,
 		Logger:             logger{},
 		FormatMajorVersion: pebble.FormatNewest,
-		CacheSize:          16 << 20,
-		MemTableSize:       16 << 20,
+		CacheSize:          48 << 20, // Memtables are charged to it, and must leave room for filters.
+		MemTableSize:       8 << 20,
 		EventListener: &pebble.EventListener{
 			BackgroundError: p.fail,
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { p.fail(info.Details) },
