@@ -1,0 +1,13 @@
+#!/bin/bash
+# Profile every node of a running network at once: profile.sh NETWORK SECONDS FOLDER
+# Then, for instance: go tool pprof -top FOLDER/N*
+mkdir -p "$3"
+find "$1/nodes" -name admin-token | while read -r token; do
+  node=$(dirname "$token")
+  address=$(sed -n '/^\[admin\]/,$ s/.*listen = .\(.*\).$/\1/p' "$node"/*.toml | head -1)
+  echo "url = \"http://$address/debug/pprof/profile?seconds=$2\""
+  echo "header = \"Authorization: Bearer $(cat "$token")\""
+  echo "output = \"$3/$(basename "$node")\""
+  echo next
+done | sed '$d' > "$3/.requests"
+curl --no-progress-meter --parallel --parallel-immediate --parallel-max 300 --config "$3/.requests"
