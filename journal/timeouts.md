@@ -19,6 +19,11 @@ its claim meets a failover and a queue. The last expiry lets a signature made at
 The published commit is 1.25 times the world's plus 250 ms for our own queues, failover is 1.5 s, and downtime includes 1 s
 to restart. Doubling the commit bound would have been more comfortable, and does not fit: 89 s.
 
+**What the model added.** The sum is right to the tick, but only if the published failover covers an election, one commit and three
+messages, and the downtime covers seven messages as well as the outage. With quick commits both hold. With 3 s commits a flat
+1.5 s does not: by arithmetic the 12.3 s gap then covers one badly timed failover (11.8 s), and not one on each ledger (16.1 s). The
+larger gap does not fit the 75 s, so we kept the smaller. An operator whose commits are slow should publish the larger failover.
+
 **Options rejected.** A fixed second for each hop, as ILP uses, covers no failover. Gaps that follow measured delays would be
 shorter, and a lie: the delay that matters is the one that comes after the escrow is prepared.
 
