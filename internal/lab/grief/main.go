@@ -1,7 +1,7 @@
-// Grief compares defences of connectors' liquidity in seconds, on a model of a
-// workload's network. A scenario adds traffic of its own to the workload's honest payments.
+// Grief compares connectors' limits with having none, on a model of a workload's
+// network. A scenario adds traffic of its own to the workload's honest payments.
 //
-//	go run ./internal/lab/grief [-defences off,on] [-scenarios fresh,flood|all] FOLDER...
+//	go run ./internal/lab/grief [-newcomer 50] [-scenarios fresh,flood|all] FOLDER...
 package main
 
 import (
@@ -14,11 +14,12 @@ import (
 	"sync"
 	"time"
 
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/lab/workload"
 )
 
 func main() {
-	chosen := flag.String("defences", "off,on", "some of "+strings.Join(slices.Sorted(maps.Keys(defences)), ","))
+	var limits config.Limits
 	played := flag.String("scenarios", asIs, "all, or some of "+strings.Join(slices.Sorted(maps.Keys(scenarios)), ","))
 	jobs := flag.Int("jobs", 4, "runs at once")
 	flag.IntVar(&limits.Suspect, "suspect", 0, "as in a connector's limits")
@@ -38,13 +39,13 @@ func main() {
 			log.Fatal(err)
 		}
 		for _, s := range names {
-			for d := range strings.SplitSeq(*chosen, ",") {
-				if scenarios[s] == nil || defences[d] == nil {
-					log.Fatalf("there is no scenario %q, or no defence %q", s, d)
-				}
+			if scenarios[s] == nil {
+				log.Fatalf("there is no scenario %q", s)
+			}
+			for _, l := range []config.Limits{{Off: true}, limits} {
 				turns <- true
 				runs.Go(func() {
-					fmt.Printf("%s/%d/%gM %-11s %-9s %v\n", w.Name, w.Seed, float64(w.Rate)/1e6, s, d, play(w, s, d))
+					fmt.Printf("%s/%d/%gM %-11s off=%-5v %v\n", w.Name, w.Seed, float64(w.Rate)/1e6, s, l.Off, play(w, s, l))
 					<-turns
 				})
 			}
@@ -80,8 +81,8 @@ func (r result) String() (s string) {
 		r.worst, r.peak, r.rounds[0].percent()/100, r.rounds[1].percent()/100, r.missed)
 }
 
-func play(w *workload.Workload, scenario, defence string) result {
-	m := newModel(w, defences[defence])
+func play(w *workload.Workload, scenario string, limits config.Limits) result {
+	m := newModel(w, limits)
 	payments := m.script(scenario)
 	r := result{paid: map[string]*fraction{}}
 	sample := zero

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/connector/ration"
 	"example.com/relay/internal/lab/workload"
 	"example.com/relay/internal/node"
@@ -27,16 +28,6 @@ const (
 	sampleTime = time.Second
 )
 
-// A defence rations one account. It returns a nil claim to refuse.
-type defence interface {
-	admit(now protocol.Instant, r ration.Request, free protocol.Amount) (c claim, share protocol.Amount)
-}
-
-type claim interface {
-	Lock(now protocol.Instant)
-	End(now protocol.Instant, executed bool)
-}
-
 // A firm is a connector.
 type firm struct {
 	name     string
@@ -44,7 +35,7 @@ type firm struct {
 }
 
 type account struct {
-	defence
+	*ration.Pool
 	free, hostile, locked protocol.Amount // Locked includes hostile, and proposals.
 	attacked              bool
 }
@@ -86,7 +77,7 @@ type tricks struct {
 }
 
 type hold struct {
-	claim
+	*ration.Claim
 	account *account
 	amount  protocol.Amount
 	hostile bool
@@ -105,14 +96,14 @@ type model struct {
 	invented uint64
 }
 
-func newModel(w *workload.Workload, newDefence func() defence) *model {
+func newModel(w *workload.Workload, limits config.Limits) *model {
 	m := &model{Workload: w}
 	for _, c := range w.Network.Connectors {
 		f := &firm{c.ID, map[string]*account{}}
 		for _, p := range c.Pairs {
 			for _, ledger := range []string{p.From, p.To} {
 				if f.accounts[ledger] == nil {
-					f.accounts[ledger] = &account{defence: newDefence(), free: c.Accounts[ledger]}
+					f.accounts[ledger] = &account{Pool: ration.New(limits), free: c.Accounts[ledger]}
 					m.accounts = append(m.accounts, f.accounts[ledger])
 				}
 			}
@@ -233,17 +224,17 @@ func (m *model) ask(p *payment, i int) (share protocol.Amount) {
 	if r.Amount > a.free {
 		return a.free
 	}
-	c, share := a.admit(m.now, r, a.free)
-	if c == nil {
+	d := a.Admit(m.now, r, a.free)
+	if d.Claim == nil {
 		p.limited = true
-		return share
+		return d.Share
 	}
-	p.holds[i] = &hold{claim: c, account: a, amount: r.Amount, hostile: p.hostile}
+	p.holds[i] = &hold{Claim: d.Claim, account: a, amount: r.Amount, hostile: p.hostile}
 	a.free, a.locked = a.free-r.Amount, a.locked+r.Amount
 	if p.hostile {
 		a.hostile, a.attacked = a.hostile+r.Amount, true
 	}
-	return share
+	return d.Share
 }
 
 // commit is how long a ledger takes just now.
