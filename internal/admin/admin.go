@@ -55,6 +55,12 @@ func Serve(ctx context.Context, c *config.Node, run func(context.Context, *confi
 	context.AfterFunc(asked, func() { s.quiesce(); stop() })
 	s.adopt(c)
 	slog.Info("starting", "node", c.Name, "version", Version(), "pid", os.Getpid(), "listen", c.Listen)
+	for _, warning := range c.Warnings() {
+		slog.Warn("check the configuration", "cause", warning)
+	}
+	if err := claimData(c.Resolve(c.Data)); err != nil {
+		return err
+	}
 	if c.Admin != nil {
 		web, err := s.listen(c)
 		if err != nil {

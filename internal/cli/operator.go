@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"net"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -55,8 +56,13 @@ func (o *operator) load(ledger string) (err error) {
 	if o.config, err = config.Load(o.configFile); err != nil {
 		return err
 	}
-	if o.config.Self().Role != config.Client {
-		return refusal(protocol.NotAuthorized, "%s is a node, and a second link with its key would cut off its own", o.config.Name)
+	if o.config.Listen != "" { // A connector that has stopped may take its money out.
+		port, err := net.Listen("tcp", o.config.Listen)
+		if err != nil {
+			return refusal(protocol.NotAuthorized, "%s is a node, and while it runs a second link with its key would cut off its own", o.config.Name)
+		}
+		port.Close()
+		o.config.Listen = ""
 	}
 	if o.ledger = o.config.Network.Ledger(ledger); o.ledger == nil {
 		return refusal(protocol.UnknownLedger, "the network has no ledger %q", ledger)

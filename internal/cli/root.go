@@ -20,6 +20,7 @@ const (
 	GroupPayments = "payments"
 	GroupOperator = "operator"
 	GroupNodes    = "nodes"
+	GroupFirms    = "firms"
 )
 
 // ExitError is an error that chooses the exit status. Without one, a command
@@ -53,17 +54,18 @@ func Main(more ...*cobra.Command) int {
 		},
 	}
 	cobra.EnableCommandSorting = false
-	root.CompletionOptions.HiddenDefaultCmd = true
 	root.AddGroup(
 		&cobra.Group{ID: GroupNetwork, Title: "A network on this machine:"},
 		&cobra.Group{ID: GroupPayments, Title: "For customers:"},
 		&cobra.Group{ID: GroupOperator, Title: "For a ledger's operator:"},
+		&cobra.Group{ID: GroupFirms, Title: "For a firm with nodes of its own:"},
 		&cobra.Group{ID: GroupNodes, Title: "One node:"},
 	)
 	root.AddCommand(demoCommand(), upCommand(), consoleCommand(), initCommand(), statusCommand())
 	root.AddCommand(payCommand(), quoteCommand(), balanceCommand(), historyCommand(), statementCommand())
 	root.AddCommand(offersCommand(), acceptCommand(), declineCommand(), autoAcceptCommand(), receiptCommand(), verifyCommand())
 	root.AddCommand(openCommand(), issueCommand(), redeemCommand(), transferCommand())
+	root.AddCommand(keygenCommand(), directoryCommand(), checkCommand(), adminCommand(), versionCommand())
 	root.AddCommand(more...)
 	root.AddCommand(liquidityCommand())
 

@@ -27,6 +27,9 @@ type Log struct {
 
 const minToken = 16
 
+// ErrNoAdmin is ReadAdmin's answer for a node without an endpoint.
+var ErrNoAdmin = errors.New("it has no [admin] section")
+
 // NewToken saves a random secret in a new file that only its owner can read.
 func NewToken(path string) error { return writeSecret(path, rand.Text()+rand.Text()) }
 
@@ -63,18 +66,9 @@ func ReadAdmin(path string) (url, token string, err error) {
 		return "", "", located(path, err)
 	}
 	if file.Admin == nil {
-		return "", "", fmt.Errorf("%s has no [admin] section", path)
+		return "", "", ErrNoAdmin
 	}
 	host, port, _ := net.SplitHostPort(file.Admin.Listen)
 	token, err = ReadToken((&Node{Path: path}).Resolve(file.Admin.TokenFile))
 	return "http://" + net.JoinHostPort(cmp.Or(host, "127.0.0.1"), port), token, err
-}
-
-// located names the line of an error in a TOML file, and shows it.
-func located(path string, err error) error {
-	if at, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := at.Position()
-		return fmt.Errorf("%s:%d: %w\n%s", path, line, at, at.String())
-	}
-	return fmt.Errorf("%s: %w", path, err)
 }

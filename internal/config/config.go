@@ -3,6 +3,7 @@
 package config
 
 import (
+	"bytes"
 	"crypto/rand"
 	"fmt"
 	"os"
@@ -18,13 +19,14 @@ import (
 
 // A File is one node's configuration. Paths are relative to the file.
 type File struct {
-	Format    int    `toml:"format"`
-	Name      string `toml:"name" comment:"This node's name in the directory."`
-	KeyFile   string `toml:"key_file" comment:"Its private key. Paths are relative to this file."`
-	Directory string `toml:"directory" comment:"The network's public keys and addresses."`
-	Data      string `toml:"data" comment:"The folder for all that it writes."`
-	Listen    string `toml:"listen,omitempty" comment:"Where other nodes reach it."`
-	Draining  bool   `toml:"draining,omitempty" comment:"A connector or notary that is leaving takes on nothing new, and finishes the rest."`
+	Format    int      `toml:"format"`
+	Name      string   `toml:"name" comment:"This node's name in the directory."`
+	KeyFile   string   `toml:"key_file" comment:"Its private key. Paths are relative to this file."`
+	Directory string   `toml:"directory" comment:"The network's public keys and addresses."`
+	Data      string   `toml:"data" comment:"The folder for all that it writes."`
+	Listen    string   `toml:"listen,omitempty" comment:"Where other nodes reach it."`
+	Draining  bool     `toml:"draining,omitempty" comment:"A connector or notary that is leaving takes on nothing new, and finishes the rest."`
+	Retention Duration `toml:"retention,omitempty" comment:"How long a ledger's replica keeps payments' details and receipts. For ever if left out."`
 
 	Log       Log                `toml:"log"`
 	Admin     *Admin             `toml:"admin,omitempty" comment:"Health, status, metrics and reloading, for this node's operator."`
@@ -88,7 +90,7 @@ type NotarySettings struct {
 type ConnectorSettings struct {
 	Downtime Duration `toml:"downtime" comment:"The longest that it may be down, restart included, without risking money."`
 	MaxHold  Duration `toml:"max_hold" comment:"The longest that one payment may lock its money."`
-	Pairs    []Pair   `toml:"pairs" comment:"To escrow x on 'to', it requires ceil(x * rate[0] / rate[1]) + fee on 'from'."`
+	Pairs    []Pair   `toml:"pairs,omitempty" comment:"To escrow x on 'to', it requires ceil(x * rate[0] / rate[1]) + fee on 'from'."`
 	Limits   Limits   `toml:"limits" comment:"How much of its money a corridor may lock, in percent of what is still free."`
 
 	LowLiquidity map[string]protocol.Amount `toml:"low_liquidity,omitempty" comment:"By ledger, the balance below which its webhook is told."`
@@ -145,28 +147,27 @@ func (n *Node) Resolve(path string) string {
 	return filepath.Join(filepath.Dir(n.Path), path)
 }
 
-// Load reads a configuration file, its key and its directory.
+// Load reads a configuration file, its key and its directory, and checks them.
 func Load(path string) (*Node, error) {
-	file, err := os.Open(path)
+	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
 	n := &Node{Path: path}
-	if err := toml.NewDecoder(file).DisallowUnknownFields().Decode(&n.File); err != nil {
+	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&n.File); err != nil {
 		return nil, located(path, err)
 	}
 	if n.Format != Format {
-		return nil, fmt.Errorf("%s: format is %d, and this program reads only %d", path, n.Format, Format)
+		return nil, fmt.Errorf("%s:%d: format is %d, and this program reads only format = %d", path, lineOf(text, "format"), n.Format, Format)
 	}
 	if n.Key, err = ReadKey(n.Resolve(n.KeyFile)); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%s:%d: %w", path, lineOf(text, "key_file"), err)
 	}
 	if n.Network, err = ReadDirectory(n.Resolve(n.Directory)); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%s:%d: %w", path, lineOf(text, "directory"), err)
 	}
-	if self := n.Self(); self == nil || self.Key != n.Key.Public() {
-		return nil, fmt.Errorf("%s: the directory does not list %q with the key %s", path, n.Name, n.Key.Public())
+	if err := n.check(text); err != nil {
+		return nil, err
 	}
 	return n, nil
 }

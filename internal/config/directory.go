@@ -3,8 +3,10 @@ package config
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"example.com/relay/internal/protocol"
@@ -60,7 +62,7 @@ func (l *Ledger) Bounds() protocol.Bounds {
 // never changed once indexed: a new one takes its place.
 type Directory struct {
 	Format  int      `json:"format"`
-	Ledgers []Ledger `json:"ledgers"`
+	Ledgers []Ledger `json:"ledgers,omitempty"`
 	Members []Member `json:"members"`
 
 	ledgers map[string]*Ledger
@@ -70,20 +72,40 @@ type Directory struct {
 
 // ReadDirectory reads and indexes a directory file.
 func ReadDirectory(path string) (*Directory, error) {
-	data, err := os.ReadFile(path)
+	d, text, err := decodeDirectory(path)
 	if err != nil {
-		return nil, fmt.Errorf("reading the directory: %w", err)
+		return nil, err
 	}
-	d := new(Directory)
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err = decoder.Decode(d); err == nil {
-		err = d.Index()
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	if err := d.Index(); err != nil {
+		// Each of its errors begins by quoting the name of what is wrong.
+		_, rest, _ := strings.Cut(err.Error(), `"`)
+		name, _, _ := strings.Cut(rest, `"`)
+		at := max(bytes.LastIndex(text, []byte(`"name": "`+name+`"`)), bytes.LastIndex(text, []byte(`"id": "`+name+`"`)))
+		return nil, fmt.Errorf("%s:%d: %w", path, lineAt(text, at), err)
 	}
 	return d, nil
+}
+
+func decodeDirectory(path string) (*Directory, []byte, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, nil, fmt.Errorf("reading the directory: %w", err)
+	}
+	d := new(Directory)
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	err = decoder.Decode(d)
+	if e, ok := errors.AsType[*json.SyntaxError](err); ok {
+		path += fmt.Sprint(":", lineAt(text, int(e.Offset)-1))
+	} else if e, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		path += fmt.Sprint(":", lineAt(text, int(e.Offset)-1))
+	} else if err == nil && d.Format != Format {
+		err = fmt.Errorf("format is %d, and this program reads only %d", d.Format, Format)
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return d, text, nil
 }
 
 // Index checks the directory and makes it ready for look-ups.

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// version is agreed in the handshake, and covers every message.
-	version          = "relay/1"
+	// Version is agreed in the handshake, and covers every message.
+	Version          = "relay/1"
 	handshakeTimeout = 10 * time.Second
 	maxHandshakes    = 512 // At once, so that strangers cannot use up our memory.
 )
@@ -36,7 +36,7 @@ func newIdentity(key protocol.PrivateKey) (identity, error) {
 	der, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
 	return identity{&tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		NextProtos:                  []string{version},
+		NextProtos:                  []string{Version},
 		Certificates:                []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: private}},
 		ClientAuth:                  tls.RequireAnyClientCert,
 		InsecureSkipVerify:          true, // authenticate checks the key instead.
@@ -53,8 +53,8 @@ func (m *Mesh) authenticate(ctx context.Context, socket *tls.Conn) (*config.Memb
 		return nil, err
 	}
 	state := socket.ConnectionState()
-	if state.NegotiatedProtocol != version {
-		return nil, errors.New("the peer does not speak " + version)
+	if state.NegotiatedProtocol != Version {
+		return nil, errors.New("the peer does not speak " + Version)
 	}
 	if key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey); ok {
 		if member := m.directory.Load().Holder(protocol.PublicKey(key)); member != nil {

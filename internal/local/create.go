@@ -128,12 +128,12 @@ func (c *creation) enrol(node Node) error {
 	if err := os.MkdirAll(c.Path(node.Name, DataFolder), 0o700); err != nil {
 		return err
 	}
-	key, err := config.NewKey(c.Path(node.Name, keyFile))
+	key, err := config.NewKey(c.Path(node.Name, KeyFile))
 	if err != nil {
 		return err
 	}
 	member := config.Member{Name: node.Name, Role: node.Role, Key: key.Public(), Ledger: node.Ledger}
-	file := &config.File{Format: config.Format, Name: node.Name, KeyFile: keyFile, Directory: "../../" + DirectoryFile, Data: DataFolder}
+	file := &config.File{Format: config.Format, Name: node.Name, KeyFile: KeyFile, Directory: "../../" + DirectoryFile, Data: DataFolder}
 	if node.Role != config.Client {
 		if member.Address, file.Listen, err = c.address(node); err != nil {
 			return err
@@ -141,10 +141,10 @@ func (c *creation) enrol(node Node) error {
 	}
 	if node.Role != config.Client || strings.HasSuffix(node.Name, Standby("")) {
 		port, err := c.ports.next()
-		if err = errors.Join(err, config.NewToken(c.Path(node.Name, adminTokenFile))); err != nil {
+		if err = errors.Join(err, config.NewToken(c.Path(node.Name, AdminTokenFile))); err != nil {
 			return err
 		}
-		file.Admin = &config.Admin{Listen: net.JoinHostPort(loopback, strconv.Itoa(port)), TokenFile: adminTokenFile}
+		file.Admin = &config.Admin{Listen: net.JoinHostPort(loopback, strconv.Itoa(port)), TokenFile: AdminTokenFile}
 	}
 	if node.Role == config.Wallet {
 		api, listen, err := c.address(node)
@@ -152,8 +152,8 @@ func (c *creation) enrol(node Node) error {
 			return err
 		}
 		member.API = "http://" + api
-		file.Wallet = &config.WalletSettings{Listen: listen, TokenFile: tokenFile, AutoAccept: c.AutoAccept, OpenPayments: c.OpenPayments}
-		if err := config.NewToken(c.Path(node.Name, tokenFile)); err != nil {
+		file.Wallet = &config.WalletSettings{Listen: listen, TokenFile: TokenFile, AutoAccept: c.AutoAccept, OpenPayments: c.OpenPayments}
+		if err := config.NewToken(c.Path(node.Name, TokenFile)); err != nil {
 			return err
 		}
 	}

@@ -24,10 +24,10 @@ const (
 	ConfigFile = "node.toml"
 	DataFolder = "data"
 	LogFile    = "log"
-	keyFile    = "key"
-	tokenFile  = "token"
+	KeyFile    = "key"
+	TokenFile  = "token"
 
-	adminTokenFile = "admin-token"
+	AdminTokenFile = "admin-token"
 )
 
 // A Network is a folder that Create wrote, and the processes started from it.
@@ -94,7 +94,7 @@ func (n *Network) API(ledger string) (url, token string, err error) {
 	if wallet == nil {
 		return "", "", fmt.Errorf("the network has no ledger %q", ledger)
 	}
-	text, err := os.ReadFile(n.Path(wallet.Name, tokenFile))
+	text, err := os.ReadFile(n.Path(wallet.Name, TokenFile))
 	return wallet.API, strings.TrimSpace(string(text)), err
 }
 

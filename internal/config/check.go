@@ -1,0 +1,139 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"example.com/relay/internal/protocol"
+)
+
+// MinRetention keeps a payment whole for longer than it can be under way.
+const MinRetention = 24 * time.Hour
+
+// A review gathers all that is wrong with a configuration, so that one look is enough.
+type review struct {
+	*Node
+	text     []byte
+	problems []error
+}
+
+// need notes a problem with a setting, such as connector.pairs.0.fee, unless ok.
+func (r *review) need(ok bool, setting, format string, args ...any) bool {
+	if !ok {
+		r.problems = append(r.problems, fmt.Errorf("%s:%d: %s", r.Path, lineOf(r.text, setting), fmt.Sprintf(format, args...)))
+	}
+	return ok
+}
+
+func (n *Node) check(text []byte) error {
+	r, self := &review{Node: n, text: text}, n.Self()
+	if !r.need(self != nil, "name", "%s does not list %q: add its entry with \"relay directory add\"", n.Resolve(n.Directory), n.Name) ||
+		!r.need(self.Key == n.Key.Public(), "key_file", "this key is %s, and the directory lists %s for %s: "+
+			"use that key's file, or have the entry replaced", n.Key.Public(), self.Key, n.Name) {
+		return errors.Join(r.problems...)
+	}
+	r.need(n.Data != "", "data", "say where to write, as in data = 'data'")
+	if self.Role != Client {
+		r.address("listen", n.Listen)
+	}
+	if n.Admin != nil {
+		r.address("admin.listen", n.Admin.Listen)
+		r.token("admin.token_file", n.Admin.TokenFile)
+	}
+	for role, has := range map[Role]bool{Replica: n.Ledger != nil, Notary: n.Notary != nil, Connector: n.Connector != nil, Wallet: n.Wallet != nil} {
+		standby := role == Connector && self.Role == Client
+		r.need(has || role != self.Role || role == Notary, "name", "the directory lists %s as a %s, so add a [%[2]s] section", n.Name, role)
+		r.need(!has || role == self.Role || standby, string(role), "the directory lists %s as a %s, so remove the [%s] section", n.Name, self.Role, role)
+	}
+	r.need(!n.Draining || self.Role == Connector || self.Role == Notary, "draining", "only a connector or a notary can drain: remove this line")
+	r.need(n.Retention.Duration == 0 || self.Role == Replica && n.Retention.Duration >= MinRetention, "retention",
+		"only a ledger's replica has a retention, and it must be at least '24h': remove this line to keep everything")
+	if t := n.Trust; t != nil {
+		r.need(t.F >= 0, "trust.f", "f must not be negative: with f = 1, a committee has four members")
+		r.need(len(t.Notaries) <= protocol.MaxNotaries, "trust.notaries", "name at most %d notaries", protocol.MaxNotaries)
+	}
+	if n.Notary != nil {
+		r.need(n.Notary.MaxCommittees > 0, "notary.max_committees", "max_committees must be at least 1: to leave, set draining = true")
+	}
+	if n.Wallet != nil {
+		r.address("wallet.listen", n.Wallet.Listen)
+		r.token("wallet.token_file", n.Wallet.TokenFile)
+	}
+	if n.Connector != nil {
+		r.connector(n.Connector)
+	}
+	slices.SortFunc(r.problems, func(a, b error) int { return strings.Compare(a.Error(), b.Error()) })
+	return errors.Join(r.problems...)
+}
+
+func (r *review) address(setting, address string) {
+	r.need(validAddress(address), setting, "%s is %q: write HOST:PORT, such as '127.0.0.1:7000', or ':7000' for every interface", setting, address)
+}
+
+func validAddress(address string) bool {
+	_, port, _ := net.SplitHostPort(address)
+	_, err := strconv.ParseUint(port, 10, 16)
+	return err == nil
+}
+
+func (r *review) token(setting, path string) {
+	_, err := ReadToken(r.Resolve(path))
+	r.need(err == nil, setting, "%v: make one with \"openssl rand -hex 32\"", err)
+}
+
+func (r *review) connector(c *ConnectorSettings) {
+	r.need(c.Downtime.Duration >= 0, "connector.downtime", "downtime must not be negative: '5s' allows for a restart")
+	r.need(c.MaxHold.Duration > 0, "connector.max_hold", "say how long one payment may lock money, as in max_hold = '1h'")
+	r.need(len(c.Pairs) <= protocol.MaxPairs, "connector.pairs", "wallets ignore a list of more than %d pairs", protocol.MaxPairs)
+	err := c.Limits.Check()
+	r.need(err == nil, "connector.limits", "%v", err)
+	ledger := func(setting, id string) {
+		r.need(r.Network.Ledger(id) != nil, setting, "the directory has no ledger %q: correct the name, or add the ledger's entries", id)
+	}
+	for i, p := range c.Pairs {
+		at := fmt.Sprintf("connector.pairs.%d.", i)
+		ledger(at+"from", p.From)
+		ledger(at+"to", p.To)
+		twin := slices.ContainsFunc(c.Pairs[:i], func(q Pair) bool { return q.From == p.From && q.To == p.To })
+		r.need(p.From != p.To, at+"to", "a pair joins two different ledgers")
+		r.need(!twin, at+"from", "there is already a pair from %s to %s: keep one", p.From, p.To)
+		r.need(p.Rate[0] > 0 && p.Rate[1] > 0, at+"rate", "write two positive integers: rate = [3, 2] asks 3 on 'from' for every 2 on 'to'")
+		r.need(p.Fee >= 0, at+"fee", "the fee must not be negative")
+	}
+	for id := range c.LowLiquidity {
+		ledger("connector.low_liquidity."+id, id)
+	}
+}
+
+// Warnings lists what is allowed, and probably not meant. None stops a node,
+// since some can come of another firm's edit to the directory.
+func (n *Node) Warnings() []error {
+	text, _ := os.ReadFile(n.Path) // It is only for the lines.
+	r := &review{Node: n, text: text}
+	if info, err := os.Stat(n.Resolve(n.KeyFile)); err == nil {
+		r.need(info.Mode()&0o077 == 0, "key_file", "others can read the key: chmod 600 %s", n.Resolve(n.KeyFile))
+	}
+	if n.Admin != nil {
+		host, _, _ := net.SplitHostPort(n.Admin.Listen)
+		r.need(host == "localhost" || net.ParseIP(host).IsLoopback(), "admin.listen", "the admin token will cross the network in the clear")
+	}
+	if role := n.Self().Role; role == Connector || role == Wallet {
+		trust := n.Trust.Keys()
+		r.need(len(trust.Notaries) > 3*trust.F, "trust", "atomic payments will be refused: f = %d takes %d notaries, and %d are named",
+			trust.F, 3*trust.F+1, len(trust.Notaries))
+	}
+	if n.Trust != nil {
+		for _, name := range slices.Sorted(maps.Keys(n.Trust.Notaries)) {
+			holder := n.Network.Holder(n.Trust.Notaries[name])
+			r.need(holder != nil && holder.Role == Notary, "trust.notaries."+name, "no notary in the directory has the key given for %s", name)
+		}
+	}
+	return r.problems
+}
