@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -55,7 +56,8 @@ func (t terminal) check(err error) {
 func (t terminal) readLogs() {
 	logs, _ := filepath.Glob(filepath.Join(t.dir, "*", "nodes", "*", local.LogFile))
 	more, _ := filepath.Glob(filepath.Join(t.dir, "*", "*", "nodes", "*", local.LogFile))
-	for _, path := range append(logs, more...) {
+	firms, _ := filepath.Glob(filepath.Join(t.dir, "*", local.LogFile))
+	for _, path := range slices.Concat(logs, more, firms) {
 		log, _ := os.ReadFile(path)
 		if bytes.Contains(log, []byte("DATA RACE")) || bytes.Contains(log, []byte("panic:")) {
 			t.Errorf("%s:\n%s", path, log)

@@ -53,6 +53,8 @@ func Serve(ctx context.Context, c *config.Node, run func(context.Context, *confi
 	defer stop()
 	s := &server{ctx: ctx, stop: ask, started: time.Now()}
 	context.AfterFunc(asked, func() { s.quiesce(); stop() })
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
 	s.adopt(c)
 	slog.Info("starting", "node", c.Name, "version", Version(), "pid", os.Getpid(), "listen", c.Listen)
 	for _, warning := range c.Warnings() {
@@ -68,8 +70,6 @@ func Serve(ctx context.Context, c *config.Node, run func(context.Context, *confi
 		}
 		defer web.Close()
 	}
-	hangups := make(chan os.Signal, 1)
-	signal.Notify(hangups, syscall.SIGHUP)
 	world := node.Real()
 	world.Attach = func(shell *node.Shell) {
 		if s.shell.Swap(shell) == nil {
@@ -135,7 +135,9 @@ func (s *server) reload() error {
 	if err == nil {
 		err = shell.Reload(s.ctx, next)
 	}
-	if err != nil {
+	if s.ctx.Err() != nil {
+		return errors.New("it is stopping")
+	} else if err != nil {
 		slog.Error("kept the old configuration", "cause", err)
 		s.reloadFailed.Store(new(err.Error()))
 		return err

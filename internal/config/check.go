@@ -14,8 +14,8 @@ import (
 	"example.com/relay/internal/protocol"
 )
 
-// MinRetention keeps a payment whole for longer than it can be under way.
-const MinRetention = 24 * time.Hour
+// minRetention keeps a payment's evidence until long after anyone is looking for who stalled it.
+const minRetention = 24 * time.Hour
 
 // A review gathers all that is wrong with a configuration, so that one look is enough.
 type review struct {
@@ -52,8 +52,7 @@ func (n *Node) check(text []byte) error {
 		r.need(has || role != self.Role || role == Notary, "name", "the directory lists %s as a %s, so add a [%[2]s] section", n.Name, role)
 		r.need(!has || role == self.Role || standby, string(role), "the directory lists %s as a %s, so remove the [%s] section", n.Name, self.Role, role)
 	}
-	r.need(!n.Draining || self.Role == Connector || self.Role == Notary, "draining", "only a connector or a notary can drain: remove this line")
-	r.need(n.Retention.Duration == 0 || self.Role == Replica && n.Retention.Duration >= MinRetention, "retention",
+	r.need(n.Retention.Duration == 0 || self.Role == Replica && n.Retention.Duration >= minRetention, "retention",
 		"only a ledger's replica has a retention, and it must be at least '24h': remove this line to keep everything")
 	if t := n.Trust; t != nil {
 		r.need(t.F >= 0, "trust.f", "f must not be negative: with f = 1, a committee has four members")

@@ -25,8 +25,7 @@ type File struct {
 	Directory string   `toml:"directory" comment:"The network's public keys and addresses."`
 	Data      string   `toml:"data" comment:"The folder for all that it writes."`
 	Listen    string   `toml:"listen,omitempty" comment:"Where other nodes reach it."`
-	Draining  bool     `toml:"draining,omitempty" comment:"A connector or notary that is leaving takes on nothing new, and finishes the rest."`
-	Retention Duration `toml:"retention,omitempty" comment:"How long a ledger's replica keeps payments' details and receipts. For ever if left out."`
+	Retention Duration `toml:"retention,omitempty" comment:"How long a ledger's replica keeps the evidence that no receipt needs. For ever if left out."`
 
 	Log       Log                `toml:"log"`
 	Admin     *Admin             `toml:"admin,omitempty" comment:"Health, status, metrics and reloading, for this node's operator."`
@@ -82,12 +81,14 @@ type Account struct {
 
 // NotarySettings are a notary's limits.
 type NotarySettings struct {
-	MaxCommittees int `toml:"max_committees" comment:"The most committees that it will sit on."`
+	MaxCommittees int  `toml:"max_committees" comment:"The most committees that it will sit on."`
+	Draining      bool `toml:"draining" comment:"It is leaving: it founds and renews nothing, and still decides what it is asked."`
 }
 
 // ConnectorSettings are a connector's prices and limits. Its account on each
 // ledger has the connector's name.
 type ConnectorSettings struct {
+	Draining bool     `toml:"draining" comment:"It is leaving: it offers no prices, and sees the payments under way to their end."`
 	Downtime Duration `toml:"downtime" comment:"The longest that it may be down, restart included, without risking money."`
 	MaxHold  Duration `toml:"max_hold" comment:"The longest that one payment may lock its money."`
 	Pairs    []Pair   `toml:"pairs,omitempty" comment:"To escrow x on 'to', it requires ceil(x * rate[0] / rate[1]) + fee on 'from'."`

@@ -25,7 +25,7 @@ func (c *Connector) Configure(now protocol.Instant, next *config.Node) error {
 	}
 	offered := &protocol.Listing{Issued: now, Trust: listing.Trust}
 	for i, pair := range listing.Pairs {
-		if !settings.Pairs[i].Closed && !next.Draining {
+		if !settings.Pairs[i].Closed && !settings.Draining {
 			offered.Pairs = append(offered.Pairs, pair)
 		}
 	}

@@ -138,7 +138,7 @@ func (c *Connector) enter(f *forward, out *protocol.Escrow) {
 // Status takes time in proportion to the payments under way.
 func (c *Connector) Status() Status {
 	b := &c.books
-	s := Status{Since: b.since.Time(), Draining: c.config.Draining, UnderWay: c.underWay(), Refusals: maps.Clone(b.refusals), Losses: b.losses}
+	s := Status{Since: b.since.Time(), Draining: c.settings.Draining, UnderWay: c.underWay(), Refusals: maps.Clone(b.refusals), Losses: b.losses}
 	for _, ledger := range slices.Sorted(maps.Keys(c.accounts)) {
 		s.Accounts = append(s.Accounts, c.accountStatus(c.accounts[ledger]))
 	}

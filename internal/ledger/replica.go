@@ -53,6 +53,7 @@ func Open(c *config.Node, fs vfs.FS, o Options) (*Replica, error) {
 		_ = r.Close() // The first error is the one that matters.
 		return nil, fmt.Errorf("opening %s: %w", r.root, err)
 	}
+	r.store.Retention = c.Retention.Duration
 	if o.Vouched && r.log.End().Index == 0 {
 		slog.Warn("an empty disk cannot be vouched for")
 		o.Vouched = false
@@ -117,6 +118,7 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 	switch m := input.(type) {
 	case node.Reload:
 		r.directory, r.ledger = m.Config.Network, m.Config.Network.Ledger(r.ledger.ID)
+		r.store.Retention = m.Config.Retention.Duration
 	case node.Strain:
 		r.strain = m
 	case node.Down:

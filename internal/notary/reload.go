@@ -3,9 +3,9 @@ package notary
 import "example.com/relay/internal/config"
 
 func (n *Core) configure(c *config.Node) {
-	n.network, n.draining, n.maxSeats = c.Network, c.Draining, defaultSeats
+	n.network, n.draining, n.maxSeats = c.Network, false, defaultSeats
 	if c.Notary != nil {
-		n.maxSeats = c.Notary.MaxCommittees
+		n.draining, n.maxSeats = c.Notary.Draining, c.Notary.MaxCommittees
 	}
 }
 

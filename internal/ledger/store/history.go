@@ -27,13 +27,14 @@ func (r *Record) Code(c *wire.Coder) { c.Fields(&r.Escrow, &r.SealAt, wire.List(
 // settled is an encoded Record, and what the indexes need of it.
 type settled struct {
 	cursor       uint64
+	at           protocol.Instant
 	id           protocol.EscrowID
 	payer, payee string
 	data         []byte
 }
 
 func summarize(r *Record, data []byte) settled {
-	return settled{r.Cursor, r.ID, r.Payer, r.Payee, data}
+	return settled{r.Cursor, r.SettledAt, r.ID, r.Payer, r.Payee, data}
 }
 
 // Add appends a record to the history.
@@ -114,7 +115,10 @@ func (s *Store) Proof(r *Record) *protocol.Certificate {
 	}
 	first := s.at(r.SealAt)
 	if first == nil || first.Proof == nil {
-		s.Corrupt("a seal is missing from the history")
+		// A copy may have come partly from a replica that had pruned, and partly from one that had not.
+		if r.State == protocol.Executed && len(r.Note) > 0 {
+			s.Corrupt("a receipt's seal is missing from the history")
+		}
 		return nil
 	}
 	return &protocol.Certificate{Seal: first.Proof.Seal, Path: r.Path}

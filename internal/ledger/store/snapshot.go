@@ -9,7 +9,7 @@ import (
 	"example.com/relay/internal/wire"
 )
 
-// A Chunk is part of a snapshot. History never changes, so a snapshot leaves out
+// A Chunk is part of a snapshot. History only grows, so a snapshot leaves out
 // what its reader has, and costs little more than what the reader has missed.
 type Chunk struct {
 	Mark    Mark

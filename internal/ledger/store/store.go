@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -28,6 +29,7 @@ const (
 	accountKeys = 'i' // Account, 0, cursor: the account's cursors up to that one, since its last key.
 	liveKeys    = 'l' // Whatever the book saves at a checkpoint.
 	markKey     = 'm' // The Mark.
+	prunedKey   = 'p' // A Mark of how far this replica has pruned. It is in no snapshot.
 	slotKeys    = 's' // The first half of an escrow's ID: its cursor.
 )
 
@@ -53,6 +55,8 @@ func (p *Pair) Code(c *wire.Coder) { c.Fields(&p.Key, &p.Value) }
 // Reads report no errors, which keeps the money rules plain. A read that fails
 // finds nothing and sets Err, and the core checks Err before anything leaves it.
 type Store struct {
+	Retention time.Duration // If not zero, checkpoints prune the records that are older.
+
 	db    *pebble.DB
 	mark  Mark
 	slots *pebble.Iterator // Kept open between checkpoints: every Prepare uses it.
@@ -137,11 +141,15 @@ func (s *Store) Live(yield func(key, value []byte) bool) {
 // Checkpoint returns a job that saves the new history, the changes to live
 // state, and the mark. Call Saved when it is done, and start no other till then.
 func (s *Store) Checkpoint(mark Mark, changes []Pair) func() error {
-	history := s.recent
+	history, retention := s.recent, s.Retention
 	return func() error {
 		batch := s.newBatch(history, changes)
 		writeHistory(batch, history)
-		return s.commit(batch, mark, changes)
+		if err := s.commit(batch, mark, changes); err != nil || retention == 0 || len(history) == 0 {
+			return err
+		}
+		// Twice as fast as history grows, so that a backlog ends and no checkpoint is long.
+		return s.prune(mark, history[len(history)-1].at.Add(-retention), 2*len(history)+1024)
 	}
 }
 
@@ -182,13 +190,7 @@ func (s *Store) commit(batch *pebble.Batch, mark Mark, live []Pair) error {
 		}
 	}
 	_ = batch.Set([]byte{markKey}, wire.Encode(&mark), nil)
-	err := s.guard(s.failed, func() error {
-		if err := batch.Commit(pebble.NoSync); err != nil {
-			return err
-		}
-		return errors.Join(batch.Close(), s.db.Flush())
-	})
-	if err != nil {
+	if err := s.flush(batch); err != nil {
 		return fmt.Errorf("saving a checkpoint: %w", err)
 	}
 	return nil

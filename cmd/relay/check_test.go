@@ -1,0 +1,55 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestMistakesInFilesNameTheirLineAndTheirFix(test *testing.T) {
+	t := newTerminal(test)
+	t.run(`for L in A B; do
+		relay keygen operator $L/operator --asset X >$L.json && relay keygen ledger $L/0 --address 127.0.0.1:1 >$L.0.json
+	done
+	relay keygen notary N --address 127.0.0.1:1 >N.json && relay directory add *.json &&
+	relay keygen connector C --address 127.0.0.1:1 --trust N >C.json`)
+	t.expect(1, "relay check C/node.toml", "C/node.toml:3:", "relay directory add")
+	t.run("relay directory add C.json C.json && relay check C/node.toml", "C: ok", "f = 1 takes 4 notaries, and 1 are named")
+	t.expect(1, "cat C/key C/admin-token | grep -F -f - C.json directory.json C/node.toml")
+
+	starter, err := os.ReadFile(filepath.Join(t.dir, "C", "node.toml"))
+	t.check(err)
+	good := string(starter) + "[[connector.pairs]]\nfrom = 'A'\nto = 'B'\nrate = [1, 1]\n[[connector.pairs]]\nfrom = 'B'\nto = 'A'\nrate = [2, 1]\n"
+	for _, m := range []struct{ was, is, complaint string }{
+		{"format = 1", "format = 2", "reads only format = 1"},
+		{"key_file = 'key'", "key_file = '../N/key'", "the directory lists"},
+		{"data = 'data'", "retention = '1h'\ndata = 'data'", "only a ledger's replica"},
+		{"listen = '127.0.0.1:2'", "listen = '2'", "HOST:PORT"},
+		{"token_file = 'admin-token'", "token_file = 'none'", "openssl rand"},
+		{"[connector]", "[wallet]\n[connector]", "remove the [wallet] section"},
+		{"max_hold = '1h0m0s'", "max_hold = 'soon'", "soon"},
+		{"max_hold = '1h0m0s'", "max_hlod = '1h'", "max_hlod"},
+		{"to = 'A'", "to = 'Z'", `no ledger "Z"`},
+		{"rate = [2, 1]", "rate = [2, 0]", "two positive integers"},
+	} {
+		t.write("C/node.toml", strings.Replace(good, m.was, m.is, 1))
+		line := 1 + strings.Count(good[:strings.Index(good, m.was)], "\n")
+		for _, command := range []string{"check", "connector"} {
+			t.expect(1, "relay "+command+" C/node.toml", fmt.Sprintf("C/node.toml:%d: ", line), m.complaint)
+		}
+	}
+	t.write("C/node.toml", good)
+	t.write("C/data/format-2", "")
+	t.expect(1, "relay connector C/node.toml", "has format-2")
+
+	t.run("cp directory.json before")
+	t.expect(1, "relay keygen notary N --address 127.0.0.1:1", "never written over")
+	t.expect(1, "relay keygen notary N --address 127.0.0.1:1 --folder N2 >N2.json && relay directory add N2.json", "--replace")
+	t.expect(1, "relay directory add --replace N2.json", "cannot change its key")
+	t.expect(1, "relay keygen ledger A/1 --address 127.0.0.1:1 >A.1.json && relay directory add A.1.json", "must keep their names")
+	t.expect(1, "relay directory remove A/0", "must keep their names")
+	t.run("cmp directory.json before")
+	t.run("relay version && relay completion bash", "links: relay/1", "complete ")
+}

@@ -1,0 +1,72 @@
+# Prometheus rules for a firm's own nodes. Scrape each with its admin token:
+#
+#   - job_name: relay-kenya-a
+#     authorization: {credentials_file: /etc/relay/kenya.a/admin-token}
+#     static_configs: [{targets: ["127.0.0.1:7001"]}]
+groups:
+  - name: relay
+    rules:
+      - alert: RelayNodeDown
+        expr: up{job=~"relay.*"} == 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.job }} does not answer. While a replica is down, no other of its ledger can rejoin."}
+      - alert: RelayNodeNotReady
+        expr: relay_ready == 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.job }} has not caught up. Its /readyz says with what."}
+      - alert: RelayReloadRefused
+        expr: relay_reload_failed == 1
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.job }} refused its files, and may not start from them. Its status says why."}
+      - alert: RelayClockWrong
+        expr: abs(relay_clock_seconds - timestamp(relay_clock_seconds)) > 0.25
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The clock of {{ $labels.job }} differs from Prometheus's."}
+
+      - alert: RelayMoneyNotConserved
+        expr: relay_ledger_conserved == 0
+        labels: {severity: page}
+        annotations: {summary: "The accounts of {{ $labels.ledger }} do not add up to what was issued. Stop {{ $labels.job }}, and keep its disk."}
+      - alert: RelayLedgerWithoutLeader
+        expr: max by (ledger) (relay_ledger_leading) == 0
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.ledger }} has no leader, and is outside its published bounds."}
+      - alert: RelayLedgerKeepsElecting
+        expr: max by (ledger) (increase(relay_ledger_terms_total[10m])) > 5
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.ledger }} keeps changing leader. Look at its disks and links."}
+
+      - alert: RelayCommitteeStalled
+        expr: relay_notary_payments > 0 and increase(relay_notary_blocks_total[2m]) == 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "Committee {{ $labels.committee }} has payments and makes no blocks. Their money is locked until it does."}
+      - alert: RelayCharterRunningOut
+        expr: relay_notary_charter_seconds - time() > 0 < 3600
+        labels: {severity: ticket}
+        annotations: {summary: "Committee {{ $labels.committee }} has stopped renewing. That is right only if a member has left."}
+
+      - alert: RelayConnectorLostMoney
+        expr: relay_connector_losses > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.job }} paid out and could not claim. Its log says which bound was broken."}
+      - alert: RelayConnectorMostlyLocked
+        expr: relay_connector_money{state="locked"} > ignoring (state) 2 * relay_connector_money{state="free"}
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Two thirds of the money on {{ $labels.ledger }} is locked. The status shows by whom."}
+
+      - alert: RelayPaymentsSlow
+        expr: histogram_quantile(0.99, rate(relay_wallet_latency_seconds_bucket[5m])) > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "One payment in a hundred at {{ $labels.job }} takes over a second, counting receivers' time."}
+      - alert: RelayPaymentsFailing
+        expr: sum without (state) (rate(relay_wallet_sent_total{state!="paid"}[5m])) > 0.05 * sum without (state) (rate(relay_wallet_sent_total[5m]))
+        for: 10m
+        labels: {severity: page}
+        annotations: {summary: "Over 5% of payments at {{ $labels.job }} fail. Its failures are counted by code."}
