@@ -23,7 +23,7 @@ import (
 	"example.com/relay/internal/wire"
 )
 
-// The engine's timeouts. docs/notary.md derives the bound on a verdict from them.
+// The engine's timeouts, before its tempo stretches them. docs/notary.md derives the bound on a verdict from them.
 const (
 	// blockGap is the least time between blocks. Each costs every member milliseconds of CPU.
 	blockGap = 25 * time.Millisecond
@@ -60,11 +60,7 @@ func startEngine(l *Log) (*engine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the log's last block: %w", err)
 	}
-	e := &engine{log: l, work: make(chan struct{}, 1), config: &config.ConsensusConfig{
-		TimeoutCommit:  blockGap,
-		TimeoutPrevote: prevoteTimeout, TimeoutPrevoteDelta: roundDelta,
-		TimeoutPrecommit: precommitTimeout, TimeoutPrecommitDelta: roundDelta,
-	}}
+	e := &engine{log: l, work: make(chan struct{}, 1), config: &config.ConsensusConfig{TimeoutCommit: blockGap}}
 	blocks, evidence := &blockStore{log: l, commit: commit}, sm.EmptyEvidencePool{}
 	executor := sm.NewBlockExecutor(stateStore{members: state.Validators.Copy()}, cmtlog.NewNopLogger(),
 		application{log: l}, &mempool.NopMempool{}, evidence, blocks)
@@ -136,7 +132,11 @@ func (e *engine) stepped() {
 	if s.Step >= cstypes.RoundStepPropose {
 		next++
 	}
-	e.config.TimeoutPropose, e.config.TimeoutProposeDelta = proposeTimeout, roundDelta
+	l.tempo.step(time.Now(), s.Step, l.chain.proposer(s.Height, s.Round))
+	delta := l.tempo.stretch(roundDelta)
+	e.config.TimeoutPropose, e.config.TimeoutProposeDelta = l.tempo.stretch(proposeTimeout), delta
+	e.config.TimeoutPrevote, e.config.TimeoutPrevoteDelta = l.tempo.stretch(prevoteTimeout), delta
+	e.config.TimeoutPrecommit, e.config.TimeoutPrecommitDelta = l.tempo.stretch(precommitTimeout), delta
 	if int(next) < len(l.suspects) && l.suspects[l.chain.proposer(s.Height, next)].Load() {
 		e.config.TimeoutPropose, e.config.TimeoutProposeDelta = suspectTimeout, 0
 	}

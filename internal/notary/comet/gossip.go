@@ -206,7 +206,7 @@ func (l *Log) chase(now time.Time) (busy bool) {
 		}
 	}
 	voting := l.engine != nil && l.position.step > cstypes.RoundStepNewRound
-	if voting && min(still, now.Sub(l.repeated)) >= stallAfter {
+	if voting && min(still, now.Sub(l.repeated)) >= l.tempo.stretch(stallAfter) {
 		l.repeated = now
 		l.repeat()
 	}

@@ -48,6 +48,7 @@ type Log struct {
 	chain    *chain
 	pool     *pool
 	suspects []atomic.Bool // Members that let their last turn to propose go by.
+	tempo    tempo
 	poked    chan struct{}
 
 	mu      sync.Mutex
@@ -82,6 +83,7 @@ func New(c Config) *Log {
 		poked: make(chan struct{}, 1), waiting: make([]int, n), peers: make([]peer, n),
 		applied: c.Applied, seen: map[uint64]bool{},
 	}
+	l.tempo.voting = make([]time.Duration, n)
 	for i, member := range c.Committee.Members {
 		if member == c.Key.Public() {
 			l.me = i

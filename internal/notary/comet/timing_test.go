@@ -36,11 +36,30 @@ func TestEntriesWaitNoLongerThanTheTimeoutsAllow(t *testing.T) {
 	}
 }
 
+// Slow disks and starved processes look like this too.
+func TestTimeoutsFollowACommitteeThatIsSlowAllOver(t *testing.T) {
+	const delay = 600 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		c := newGeneration(t, 7, 0)
+		c.commit("first")
+		c.delayIf(func(int, int) bool { return true }, delay)
+		waits := c.waits(0, 200, 100*time.Millisecond)
+		t.Logf("median %v, worst %v", waits[len(waits)/2], slices.Max(waits))
+		if waits[len(waits)/2] > 7*delay { // Two heights, of three delays each, and a little.
+			t.Error("most entries waited for rounds that failed")
+		}
+	})
+}
+
 // delay holds back, in order, the packets between some members and the rest.
 func (c *committee) delay(far []int, by time.Duration) {
+	c.delayIf(func(from, to int) bool { return slices.Contains(far, from) != slices.Contains(far, to) }, by)
+}
+
+func (c *committee) delayIf(slow func(from, to int) bool, by time.Duration) {
 	previous := map[[2]int]chan struct{}{}
 	c.setLoss(func(from, to int, packet []byte) bool {
-		if slices.Contains(far, from) == slices.Contains(far, to) {
+		if !slow(from, to) {
 			return false
 		}
 		log, before, done := c.logs[to], previous[[2]int{from, to}], make(chan struct{})
