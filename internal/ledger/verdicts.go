@@ -11,7 +11,11 @@ import (
 // The leader sees to it that every atomic escrow gets its verdict, whoever else is down.
 
 const (
-	askAgain = 500 * time.Millisecond
+	// A notary remembers who asked, so repeats are only for questions that were lost.
+	// The more there could be, the rarer they are, or they would bury a committee that is behind.
+	askAgain   = 500 * time.Millisecond
+	askEach    = 2 * time.Millisecond
+	askAtLeast = 3 * time.Second
 	// Questions go out in rounds, of up to askLimit each, so that a storm of
 	// deadlines neither costs a wake-up apiece nor holds up prompt payments.
 	askGap   = 20 * time.Millisecond
@@ -100,8 +104,9 @@ func (l *leader) ask(now protocol.Instant) {
 func (l *leader) askOverdue(now protocol.Instant) {
 	var order []protocol.CommitteeID
 	overdue := map[protocol.CommitteeID][]protocol.Terms{}
+	again := now.Add(min(max(askAgain, askEach*time.Duration(l.book.Undecided())), askAtLeast))
 	for range askLimit {
-		terms := l.book.Overdue(now, now.Add(askAgain))
+		terms := l.book.Overdue(now, again)
 		if terms == nil {
 			break
 		}

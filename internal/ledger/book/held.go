@@ -141,6 +141,9 @@ func (b *Book) Awaits(payment protocol.PaymentID, committee protocol.CommitteeID
 // NextExpiry is when Advance will next refund something, or zero.
 func (b *Book) NextExpiry() protocol.Instant { return b.escrows.expiries.next() }
 
+// Undecided is the number of atomic escrows that are held.
+func (b *Book) Undecided() int { return len(b.escrows.deadlines) }
+
 // NextOverdue is when Overdue will next return something, or zero.
 func (b *Book) NextOverdue() protocol.Instant { return b.escrows.deadlines.next() }
 
