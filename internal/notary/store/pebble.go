@@ -47,6 +47,13 @@ func Open(disk vfs.FS, dir string, failed func(error)) (*Pebble, error) {
 		options.Levels[i].FilterPolicy = bloom.FilterPolicy(10)
 		options.Levels[i].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	}
+	// Each table gets files of its own. Pages only grow at the end, so compactions then need not rewrite them.
+	options.Experimental.SpanPolicyFunc = func(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+		if len(start) > 0 {
+			end = []byte{start[0] + 1}
+		}
+		return pebble.SpanPolicy{}, end, nil
+	}
 	p.use(func() (err error) {
 		p.db, err = pebble.Open(dir, options)
 		return err
