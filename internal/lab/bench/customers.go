@@ -19,6 +19,7 @@ const (
 	// meanwhile waits for the next, so batches grow with the load.
 	inFlight       = 2
 	quotesInFlight = 4
+	maxRest        = 20 * time.Millisecond
 	retryPause     = 50 * time.Millisecond
 	requestTimeout = 5 * time.Second
 )
@@ -179,7 +180,8 @@ func (c *customers) take() (items []*item) {
 	return items
 }
 
-// deliver sends batches, one at a time.
+// deliver sends batches, one at a time. A wallet that is slow to answer gets
+// fewer and larger ones. The wait counts towards the payments' latency.
 func (c *customers) deliver(ctx context.Context) {
 	for {
 		select {
@@ -187,8 +189,11 @@ func (c *customers) deliver(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		began := time.Now()
 		if items := c.take(); len(items) > 0 && !c.batch(ctx, items) {
 			sleep(ctx, retryPause)
+		} else if len(items) > 0 {
+			sleep(ctx, min(2*time.Since(began), maxRest))
 		}
 	}
 }
