@@ -90,7 +90,9 @@ func (n *Network) command(name string) (*exec.Cmd, error) {
 	n.ports.keep(member.Address)
 	n.ports.keep(strings.TrimPrefix(member.API, "http://"))
 	cmd.Env = append(os.Environ(), lifeline+"=1")
-	if n.crowded() {
+	if n.crowded() && member.Role == config.Notary {
+		cmd.Env = append(cmd.Env, "GOMAXPROCS=2") // It sees every payment, and its log must not wait for its core.
+	} else if n.crowded() {
 		cmd.Env = append(cmd.Env, "GOMAXPROCS=1") // Which also has the node pace itself.
 	}
 	// In a group of its own a child misses the terminal's Ctrl-C, and is stopped by us alone.

@@ -2,6 +2,7 @@ package local
 
 import (
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,9 +19,10 @@ func shareCPU(notary bool) {
 	if now, err := unix.SchedGetAttr(0, 0); err == nil {
 		attr.Nice = now.Nice
 	}
+	slack := 250 * time.Microsecond
 	if !notary {
-		attr.Nice = min(attr.Nice+5, 19)
+		attr.Nice, slack = min(attr.Nice+5, 19), 3*time.Millisecond
 	}
 	_ = unix.SchedSetAttr(0, attr, 0)
-	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 250_000, 0, 0, 0)
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0)
 }

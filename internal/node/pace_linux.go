@@ -7,13 +7,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// slack is how late the kernel may fire this process's timers even when idle.
-var slack, _ = unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
+// slack is how late the kernel may fire the timers of a thread that runs rounds.
+// Go's monitor thread runs none, and keeps the looser slack that it started with.
+const slack = 100 * time.Microsecond
 
 // doze sleeps without telling Go's scheduler, which would otherwise stay awake
 // to run other goroutines. It returns how long it then waited for a CPU.
 func doze(d time.Duration) (late time.Duration) {
+	_, _, _ = unix.RawSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(slack), 0)
 	start, interval := time.Now(), unix.NsecToTimespec(int64(d))
 	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&interval)), 0, 0) // A signal just ends it early.
-	return max(time.Since(start)-d-time.Duration(slack), 0)
+	return max(time.Since(start)-d-slack, 0)
 }
