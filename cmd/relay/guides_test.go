@@ -210,6 +210,11 @@ func TestFirmsAssembleAndChangeANetworkByTheGuides(test *testing.T) {
 	wantQuote(238, "savanna")
 	step("connector", "Start", "C=pacific PORT=7400")
 	wantQuote(188, "pacific")
+	// Killed, it would leave payments half made. Stopped, it finishes them.
+	t.run("relay admin stop pacific/node.toml")
+	c.carriesOn()
+	t.start("relay connector pacific/node.toml 2>>pacific/log", "")
+	t.run("relay admin wait pacific/node.toml")
 
 	step("ledger", "Replace a replica's machine")
 	// With another replica gone, nothing commits without the new one.

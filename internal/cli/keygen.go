@@ -137,22 +137,15 @@ func (s *starter) place(member *config.Member) error {
 	return nil
 }
 
-func (s *starter) pin() error {
-	s.file.Trust = &config.Trust{F: 1, Notaries: map[string]protocol.PublicKey{}}
-	if len(s.trust) == 0 {
-		return nil
+func (s *starter) pin() (err error) {
+	directory := new(config.Directory)
+	if len(s.trust) > 0 {
+		directory, err = config.ReadDirectory(s.directory)
 	}
-	directory, err := config.ReadDirectory(s.directory)
-	if err != nil {
-		return err
+	if err == nil {
+		s.file.Trust, err = pin(directory, s.trust)
 	}
-	for _, name := range s.trust {
-		if !directory.Is(name, config.Notary) {
-			return fmt.Errorf("%s lists no notary %q", s.directory, name)
-		}
-		s.file.Trust.Notaries[name] = directory.Member(name).Key
-	}
-	return nil
+	return err
 }
 
 // locate names the directory as the new folder sees it.
