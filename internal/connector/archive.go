@@ -2,7 +2,6 @@ package connector
 
 import (
 	"errors"
-	"io"
 	"io/fs"
 	"log/slog"
 	"time"
@@ -10,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/connector/ration"
+	"example.com/relay/internal/files"
 	"example.com/relay/internal/protocol"
 )
 
@@ -31,7 +31,7 @@ func (c *Connector) Recall(disk vfs.FS) {
 	stagger := time.Duration(c.config.Key.Public()[0]) * archiveEvery / 256
 	c.archive = archive{disk: disk, due: c.now.Add(archiveEvery/2 + stagger/2)}
 	for _, ledger := range ledgersOf(c.listing) {
-		data, err := readFile(disk, c.recordsPath(ledger))
+		data, err := files.Read(disk, c.recordsPath(ledger))
 		if err == nil {
 			err = c.accounts[ledger].pool.Restore(data)
 		}
@@ -58,40 +58,21 @@ func (c *Connector) saveRecords() {
 			paths, snapshots = append(paths, c.recordsPath(ledger)), append(snapshots, s)
 		}
 	}
-	if a.busy = len(paths) > 0; !a.busy {
+	if len(paths) == 0 {
 		return
 	}
+	a.busy = true
 	disk := a.disk
 	c.out.Do(func() (any, error) {
 		for i, path := range paths {
-			if err := replaceFile(disk, path, snapshots[i].Encode()); err != nil {
+			err := disk.MkdirAll(disk.PathDir(path), 0o700)
+			if err == nil {
+				err = files.ReplaceUnsynced(disk, path, snapshots[i].Encode())
+			}
+			if err != nil {
 				slog.Warn("could not save parties' records", "error", err)
 			}
 		}
 		return archived{}, nil
 	})
-}
-
-func readFile(disk vfs.FS, path string) ([]byte, error) {
-	file, err := disk.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	return io.ReadAll(file)
-}
-
-func replaceFile(disk vfs.FS, path string, data []byte) error {
-	if err := disk.MkdirAll(disk.PathDir(path), 0o700); err != nil {
-		return err
-	}
-	file, err := disk.Create(path+".new", vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(data)
-	if err = errors.Join(err, file.Close()); err != nil {
-		return err
-	}
-	return disk.Rename(path+".new", path)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/relay/internal/files"
 	"example.com/relay/internal/ledger/raftlog"
 	"example.com/relay/internal/ledger/store"
 )
@@ -40,7 +41,7 @@ func (d *disk) acquire() (err error) {
 	}
 	// MkdirAll may have made any of these. One that we may not read is not ours.
 	for dir := d.root; dir != d.fs.PathDir(dir); dir = d.fs.PathDir(dir) {
-		if err := raftlog.SyncDir(d.fs, d.fs.PathDir(dir)); err != nil && dir == d.root {
+		if err := files.SyncDir(d.fs, d.fs.PathDir(dir)); err != nil && dir == d.root {
 			return err
 		}
 	}
@@ -58,7 +59,7 @@ func (d *disk) open() (err error) {
 	if err := d.fs.MkdirAll(d.path(currentDir, stateDir), 0o700); err != nil {
 		return err
 	}
-	if err := raftlog.SyncDir(d.fs, d.root); err != nil {
+	if err := files.SyncDir(d.fs, d.root); err != nil {
 		return err
 	}
 	if d.store, err = store.Open(d.fs, d.path(currentDir, stateDir)); err != nil {
@@ -85,7 +86,7 @@ func (d *disk) markCorrupt() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Close(), raftlog.SyncDir(d.fs, d.path(currentDir)))
+	return errors.Join(file.Close(), files.SyncDir(d.fs, d.path(currentDir)))
 }
 
 func (d *disk) closeFiles() (err error) {

@@ -16,6 +16,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/connector"
+	"example.com/relay/internal/files"
 	"example.com/relay/internal/ledger"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
@@ -118,9 +119,7 @@ func (n *Network) Wipe(name string) {
 	path := one.Config.Resolve(one.Config.Data)
 	n.Check(one.Disk.MkdirAll(path, 0o700))
 	for ; path != filepath.Dir(path); path = filepath.Dir(path) {
-		parent, err := one.Disk.OpenDir(filepath.Dir(path))
-		n.Check(err)
-		n.Check(parent.Sync())
+		n.Check(files.SyncDir(one.Disk, filepath.Dir(path)))
 	}
 }
 

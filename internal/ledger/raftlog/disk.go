@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/relay/internal/files"
 	"example.com/relay/internal/wire"
 )
 
@@ -91,7 +92,7 @@ func (l *Log) open(fs vfs.FS, dir string, checkpoint Position) (err error) {
 	}
 	// What was read may be only in the page cache. It must be durable before the
 	// other file, which may be all that a power cut would leave, is written over.
-	if err := errors.Join(l.files[l.generation%2].Sync(), SyncDir(fs, dir)); err != nil {
+	if err := errors.Join(l.files[l.generation%2].Sync(), files.SyncDir(fs, dir)); err != nil {
 		return err
 	}
 	l.Checkpointed(checkpoint)
@@ -180,13 +181,4 @@ func (l *Log) Close() (err error) {
 		}
 	}
 	return err
-}
-
-// SyncDir makes the names in a folder durable.
-func SyncDir(fs vfs.FS, dir string) error {
-	folder, err := fs.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/files"
 	"example.com/relay/internal/webhook"
 )
 
@@ -46,11 +47,9 @@ func (h hooks) start(ctx context.Context, s *server, group *errgroup.Group) {
 
 func (h hooks) postOutcomes(ctx context.Context, from core) {
 	var saved savedCursor
-	if file, err := h.disk.Open(h.disk.PathJoin(h.dir, cursorFile)); err == nil {
-		if json.NewDecoder(file).Decode(&saved) != nil || saved.Format != 1 {
-			saved.Cursor = 0
-		}
-		file.Close()
+	path := h.disk.PathJoin(h.dir, cursorFile)
+	if data, err := files.Read(h.disk, path); err != nil || json.Unmarshal(data, &saved) != nil || saved.Format != 1 {
+		saved.Cursor = 0
 	}
 	for cursor := saved.Cursor; ctx.Err() == nil; {
 		page, err := from.Ended(ctx, cursor)
@@ -65,7 +64,8 @@ func (h hooks) postOutcomes(ctx context.Context, from core) {
 		}
 		if _ = posting.Wait(); ctx.Err() == nil && page.Next != cursor {
 			cursor = page.Next
-			if err := replaceFile(h.disk, h.dir, cursorFile, savedCursor{1, cursor}); err != nil {
+			data, _ := json.Marshal(savedCursor{1, cursor}) // Every field can be encoded.
+			if err := files.Replace(h.disk, path, data); err != nil {
 				slog.Warn("webhooks will be repeated after a restart", "error", err)
 			}
 		}

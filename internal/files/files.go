@@ -1,0 +1,53 @@
+// Package files reads and replaces small files on a node's disk, and says what a crash leaves of them.
+package files
+
+import (
+	"errors"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Read returns all of a file.
+func Read(disk vfs.FS, path string) ([]byte, error) {
+	file, err := disk.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
+}
+
+// Replace writes a file durably. A crash leaves all of the old data, or all of the new.
+func Replace(disk vfs.FS, path string, data []byte) error {
+	if err := replace(disk, path, data, vfs.File.Sync); err != nil {
+		return err
+	}
+	return SyncDir(disk, disk.PathDir(path))
+}
+
+// ReplaceUnsynced is for data that can be done without: a power cut may leave the file torn.
+func ReplaceUnsynced(disk vfs.FS, path string, data []byte) error {
+	return replace(disk, path, data, func(vfs.File) error { return nil })
+}
+
+func replace(disk vfs.FS, path string, data []byte, sync func(vfs.File) error) error {
+	file, err := disk.Create(path+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err := errors.Join(err, sync(file), file.Close()); err != nil {
+		return err
+	}
+	return disk.Rename(path+".new", path)
+}
+
+// SyncDir makes the names in a folder durable.
+func SyncDir(disk vfs.FS, dir string) error {
+	folder, err := disk.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}
