@@ -158,11 +158,11 @@ func connecting(t terminal) {
 	n := t.network()
 	c, err := n.Config("C0")
 	t.check(err)
-	url, token, err := n.Admin("C0")
+	endpoint, err := admin.ClientOf(n.Path("C0", local.ConfigFile))
 	t.check(err)
 	reload := func() error {
 		t.check(c.Write(c.Path))
-		return (&admin.Client{URL: url, Token: token}).Reload(t.Context())
+		return endpoint.Reload(t.Context())
 	}
 	pairs := c.Connector.Pairs
 	if c.Connector.Pairs = nil; reload() == nil {

@@ -1,9 +1,9 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,14 +12,27 @@ import (
 	"example.com/relay/internal/config"
 )
 
+const maxAnswer = 16 << 20
+
 // A Client calls one node's admin endpoint.
-type Client struct{ URL, Token string }
+type Client struct {
+	URL, Token string
+	HTTP       *http.Client // Nil for the default.
+}
+
+// An Error is a node's own word on why it cannot do as it was asked.
+type Error struct {
+	Code    int // The HTTP status.
+	Message string
+}
+
+func (e *Error) Error() string { return e.Message }
 
 // ClientOf returns a client, on the same machine, of the node that a file configures.
 // It reads little else of the file, so that it can tell a node to judge a bad one.
 func ClientOf(path string) (*Client, error) {
 	url, token, err := config.ReadAdmin(path)
-	return &Client{url, token}, err
+	return &Client{URL: url, Token: token}, err
 }
 
 // Status asks the node how it is.
@@ -56,14 +69,14 @@ func (c *Client) call(ctx context.Context, method, path string) ([]byte, error) 
 		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+c.Token)
-	response, err := http.DefaultClient.Do(request)
+	response, err := cmp.Or(c.HTTP, http.DefaultClient).Do(request)
 	if err != nil {
 		return nil, fmt.Errorf("reaching the node: %w", err)
 	}
 	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, 16<<20))
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxAnswer))
 	if err == nil && response.StatusCode != http.StatusOK {
-		err = errors.New(strings.TrimSpace(string(body)))
+		err = &Error{response.StatusCode, strings.TrimSpace(string(body))}
 	}
 	return body, err
 }

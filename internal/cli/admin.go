@@ -13,6 +13,7 @@ import (
 	"example.com/relay/internal/admin"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/link"
+	"example.com/relay/internal/node"
 )
 
 func checkCommand() *cobra.Command {
@@ -35,31 +36,22 @@ func checkCommand() *cobra.Command {
 	}
 }
 
+// An adminTask is done to one node. It returns a word for people, or else a value to print as JSON.
+type adminTask func(context.Context, *admin.Client) (any, error)
+
 func adminCommand() *cobra.Command {
 	var timeout time.Duration
 	group := &cobra.Command{Use: "admin", Short: "Ask after, reload or stop nodes on this machine", GroupID: GroupFirms}
 	group.PersistentFlags().DurationVar(&timeout, "timeout", 2*time.Minute, "how long to wait for each node")
-	add := func(name, short string, run func(context.Context, *admin.Client) (any, error)) {
+	add := func(name, short string, task adminTask) {
 		group.AddCommand(&cobra.Command{
 			Use: name + " CONFIG...", Short: short, Args: cobra.MinimumNArgs(1),
 			RunE: func(cmd *cobra.Command, paths []string) (failures error) {
-				s := session{out: cmd.OutOrStdout()}
+				s := session{ctx: cmd.Context(), out: cmd.OutOrStdout(), timeout: timeout}
 				for _, path := range paths {
-					ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
-					var result any
-					node, err := admin.ClientOf(path)
-					if err == nil {
-						result, err = run(ctx, node)
-					}
-					cancel()
-					if errors.Is(err, config.ErrNoAdmin) && len(paths) > 1 {
-						continue // A pattern may take in an operator's file.
-					} else if words, ok := result.(string); err == nil && ok {
-						s.say("%s: %s", path, words)
-					} else if err == nil {
-						err = s.printJSON(result)
-					}
-					if err != nil {
+					err := s.administer(path, task)
+					skipped := errors.Is(err, config.ErrNoAdmin) && len(paths) > 1 // A pattern may take in an operator's file.
+					if err != nil && !skipped {
 						failures = errors.Join(failures, fmt.Errorf("%s: %w", path, err))
 					}
 				}
@@ -67,37 +59,65 @@ func adminCommand() *cobra.Command {
 			},
 		})
 	}
-	add("status", "Print a node's status, as JSON", func(ctx context.Context, node *admin.Client) (any, error) { return node.Status(ctx) })
-	add("wait", "Wait until a node has caught up", func(ctx context.Context, node *admin.Client) (any, error) {
-		return "ready", until(ctx, node.Ready)
-	})
-	add("reload", "Have a node read its configuration and directory again", func(ctx context.Context, node *admin.Client) (any, error) {
-		if err := node.Reload(ctx); !absent(err) {
-			return "reloaded", err
-		}
-		return "not running", nil
-	})
-	add("drained", "Wait until a draining connector has nothing under way", func(ctx context.Context, node *admin.Client) (any, error) {
-		if s, err := node.Status(ctx); err != nil || s.Connector == nil || !s.Connector.Draining {
-			return nil, errors.Join(err, errors.New("it must be a connector that has been reloaded with draining = true"))
-		}
-		return "drained", until(ctx, func(ctx context.Context) error {
-			s, err := node.Status(ctx)
-			if err == nil && (s.Connector.UnderWay > 0 || !s.Ready) {
-				err = fmt.Errorf("%d are under way, or it cannot see all its ledgers", s.Connector.UnderWay)
-			}
-			return err
-		})
-	})
-	add("stop", "Stop a node as SIGTERM does, and wait until it has", func(ctx context.Context, node *admin.Client) (any, error) {
-		return "stopped", until(ctx, func(ctx context.Context) error {
-			if err := node.Stop(ctx); !absent(err) {
-				return errors.Join(err, errors.New("it is still running"))
-			}
-			return nil
-		})
-	})
+	add("status", "Print a node's status, as JSON", getStatus)
+	add("wait", "Wait until a node has caught up", awaitReady)
+	add("reload", "Have a node read its configuration and directory again", reload)
+	add("drained", "Wait until a draining connector has nothing under way", awaitDrained)
+	add("stop", "Stop a node as SIGTERM does, and wait until it has", stopNode)
 	return group
+}
+
+func (s *session) administer(path string, task adminTask) error {
+	endpoint, err := admin.ClientOf(path)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, s.timeout)
+	defer cancel()
+	result, err := task(ctx, endpoint)
+	if err != nil {
+		return err
+	}
+	if word, ok := result.(string); ok {
+		s.say("%s: %s", path, word)
+		return nil
+	}
+	return s.printJSON(result)
+}
+
+func getStatus(ctx context.Context, endpoint *admin.Client) (any, error) { return endpoint.Status(ctx) }
+
+func awaitReady(ctx context.Context, endpoint *admin.Client) (any, error) {
+	return "ready", until(ctx, endpoint.Ready)
+}
+
+func reload(ctx context.Context, endpoint *admin.Client) (any, error) {
+	if err := endpoint.Reload(ctx); !absent(err) {
+		return "reloaded", err
+	}
+	return "not running", nil
+}
+
+func awaitDrained(ctx context.Context, endpoint *admin.Client) (any, error) {
+	if s, err := endpoint.Status(ctx); err != nil || s.Connector == nil || !s.Connector.Draining {
+		return nil, errors.Join(err, errors.New("it must be a connector that has been reloaded with draining = true"))
+	}
+	return "drained", until(ctx, func(ctx context.Context) error {
+		s, err := endpoint.Status(ctx)
+		if err == nil && (s.Connector.UnderWay > 0 || !s.Ready) {
+			err = fmt.Errorf("%d are under way, or it cannot see all its ledgers", s.Connector.UnderWay)
+		}
+		return err
+	})
+}
+
+func stopNode(ctx context.Context, endpoint *admin.Client) (any, error) {
+	return "stopped", until(ctx, func(ctx context.Context) error {
+		if err := endpoint.Stop(ctx); !absent(err) {
+			return errors.Join(err, errors.New("it is still running"))
+		}
+		return nil
+	})
 }
 
 func absent(err error) bool { return errors.Is(err, syscall.ECONNREFUSED) }
@@ -109,10 +129,8 @@ func until(ctx context.Context, try func(context.Context) error) error {
 		if err == nil {
 			return nil
 		}
-		select {
-		case <-ctx.Done():
+		if !node.Sleep(ctx, 100*time.Millisecond) {
 			return fmt.Errorf("gave up waiting: %w", err)
-		case <-time.After(100 * time.Millisecond):
 		}
 	}
 }
@@ -121,8 +139,11 @@ func versionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "version", Short: "Print the versions of this program and of its formats", Args: cobra.NoArgs,
 		Run: func(cmd *cobra.Command, _ []string) {
-			fmt.Fprintf(cmd.OutOrStdout(), "relay %s, built with %s\nlinks: %s\nconfiguration and directory: format %d\ndata folders: format %d\n",
-				admin.Version(), runtime.Version(), link.Version, config.Format, admin.DataFormat)
+			out := cmd.OutOrStdout()
+			fmt.Fprintf(out, "relay %s, built with %s\n", admin.Version(), runtime.Version())
+			fmt.Fprintf(out, "links: %s\n", link.Version)
+			fmt.Fprintf(out, "configuration and directory: format %d\n", config.Format)
+			fmt.Fprintf(out, "data folders: format %d\n", admin.DataFormat)
 		},
 	}
 }

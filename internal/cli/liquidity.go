@@ -12,6 +12,7 @@ import (
 	"example.com/relay/internal/admin"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/connector"
+	"example.com/relay/internal/local"
 	"example.com/relay/internal/protocol"
 )
 
@@ -31,11 +32,11 @@ func liquidityCommand() *cobra.Command {
 		if !n.Directory.Is(args[0], config.Connector) {
 			return refusal(protocol.NotFound, "the network has no connector %q", args[0])
 		}
-		url, token, err := n.Admin(args[0])
+		endpoint, err := admin.ClientOf(n.Path(args[0], local.ConfigFile))
 		if err != nil {
 			return err
 		}
-		status, err := (&admin.Client{URL: url, Token: token}).Status(s.ctx)
+		status, err := endpoint.Status(s.ctx)
 		if err != nil {
 			return err
 		}

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"fmt"
 	"regexp"
 	"strconv"
 	"strings"
@@ -14,14 +13,10 @@ import (
 type currency client.Ledger
 
 func (c currency) format(amount int64) string {
-	digits := fmt.Sprintf("%0*d", c.Scale+1, amount)
-	point := len(digits) - c.Scale
-	text := digits[:point]
-	for i := point - 3; i > 0; i -= 3 {
+	text := client.Decimal(amount, c.Scale)
+	whole, _, _ := strings.Cut(text, ".")
+	for i := len(whole) - 3; i > 0; i -= 3 {
 		text = text[:i] + "," + text[i:]
-	}
-	if c.Scale > 0 {
-		text += "." + digits[point:]
 	}
 	return strings.TrimSpace(text + " " + c.Asset)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/node"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 
 // follow lists a wallet's outgoing payments, or a sample of them, until the watch ends.
 func (w *watch) follow(ctx context.Context, ledger string) {
-	sleep(ctx, round/4) // For the replicas to tell their cursors.
+	node.Sleep(ctx, round/4) // For the replicas to tell their cursors.
 	for after := w.cursor(ledger); ctx.Err() == nil; {
 		busy := w.read(ctx, ledger, after)
 		w.Lock()
@@ -28,10 +29,10 @@ func (w *watch) follow(ctx context.Context, ledger string) {
 		w.recent = slices.DeleteFunc(w.recent, func(p client.Payment) bool { return !p.State.Final() && strings.HasPrefix(p.Sender, ledger+":") })
 		w.Unlock()
 		if busy {
-			sleep(ctx, rest)
+			node.Sleep(ctx, rest)
 			after = client.Now
 		} else {
-			sleep(ctx, round)
+			node.Sleep(ctx, round)
 			after = w.cursor(ledger)
 		}
 	}

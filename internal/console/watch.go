@@ -2,8 +2,7 @@ package console
 
 import (
 	"context"
-	"encoding/json"
-	"io"
+	"errors"
 	"math/rand/v2"
 	"net/http"
 	"sync"
@@ -11,12 +10,12 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/admin"
+	"example.com/relay/internal/node"
 )
 
 const (
-	round     = time.Second // Between questions to each node.
-	silence   = 3 * round   // A node that takes longer to answer counts as down.
-	maxStatus = 4 << 20
+	round   = time.Second // Between questions to each node.
+	silence = 3 * round   // A node that takes longer to answer counts as down.
 )
 
 // A watch is what has been learned since somebody began to look.
@@ -57,11 +56,12 @@ func startWatch(ctx context.Context, c Credentials) *watch {
 // poll asks at once, and then at the same point of every second. So the nodes
 // are not all woken together, and each answer accounts for one second of a chart.
 func (w *watch) poll(ctx context.Context, asker *http.Client, name string) {
-	offset := rand.N(round / 2)
+	endpoint, offset := w.admins[name], rand.N(round/2)
+	endpoint.HTTP = asker
 	var last *admin.Status
 	for ctx.Err() == nil {
 		asked := time.Now()
-		r := ask(ctx, asker, w.admins[name])
+		r := ask(ctx, endpoint)
 		w.Lock()
 		w.reports[name] = r
 		if r.Status != nil {
@@ -69,32 +69,15 @@ func (w *watch) poll(ctx context.Context, asker *http.Client, name string) {
 			last = r.Status
 		}
 		w.Unlock()
-		sleep(ctx, time.Until(time.Now().Truncate(round).Add(round+offset)))
+		node.Sleep(ctx, time.Until(time.Now().Truncate(round).Add(round+offset)))
 	}
 }
 
-func ask(ctx context.Context, asker *http.Client, node admin.Client) (r report) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.URL+"/status", nil)
+func ask(ctx context.Context, endpoint admin.Client) report {
+	status, err := endpoint.Status(ctx)
 	if err != nil {
-		return r
+		refusal, ok := errors.AsType[*admin.Error](err)
+		return report{answered: ok && refusal.Code == http.StatusServiceUnavailable}
 	}
-	request.Header.Set("Authorization", "Bearer "+node.Token)
-	response, err := asker.Do(request)
-	if err != nil {
-		return r
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxStatus))
-	if err != nil || response.StatusCode != http.StatusOK || json.Unmarshal(body, &r.Status) != nil {
-		return report{answered: response.StatusCode == http.StatusServiceUnavailable}
-	}
-	r.answered = true
-	return r
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
+	return report{status, true}
 }

@@ -105,7 +105,7 @@ func (c *creation) run() error {
 	return errors.Join(
 		c.verifier().Write(filepath.Join(c.Dir, TrustFile)),
 		writeJSON(filepath.Join(c.Dir, specFile), c.Spec),
-		writeJSON(filepath.Join(c.Dir, DirectoryFile), c.Directory))
+		c.Directory.Write(filepath.Join(c.Dir, DirectoryFile)))
 }
 
 // verifier believes whatever any party of the network does.

@@ -13,6 +13,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/node"
 )
 
 // The files of a network's folder, and of each member's folder under nodes/.
@@ -42,13 +43,11 @@ type Network struct {
 	// Launch, if set, may change each command before it starts, all but its
 	// Stdin. The command's ExtraFiles are closed once the child has them.
 	Launch func(name string, cmd *exec.Cmd) error
-	// Crashed, if set, hears of each process that ends without Kill or Stop.
-	// Once processes are running, set it with OnCrash.
-	Crashed func(name string, err error)
 
 	mu        sync.Mutex
 	ports     ports
 	processes map[string]*process
+	crashed   func(name string, err error)
 	closed    bool
 }
 
@@ -83,19 +82,14 @@ func (n *Network) Config(member string) (*config.Node, error) {
 	return config.Load(n.Path(member, ConfigFile))
 }
 
-// Admin returns the URL of a node's admin endpoint and its token, as an admin.Client takes them.
-func (n *Network) Admin(member string) (url, token string, err error) {
-	return config.ReadAdmin(n.Path(member, ConfigFile))
-}
-
 // API returns the URL of a ledger's wallet, and its provider's token.
 func (n *Network) API(ledger string) (url, token string, err error) {
 	wallet := n.Directory.Member(Wallet(ledger))
 	if wallet == nil {
 		return "", "", fmt.Errorf("the network has no ledger %q", ledger)
 	}
-	text, err := os.ReadFile(n.Path(wallet.Name, TokenFile))
-	return wallet.API, strings.TrimSpace(string(text)), err
+	token, err = config.ReadToken(n.Path(wallet.Name, TokenFile))
+	return wallet.API, token, err
 }
 
 // Client returns a client that acts for all of a ledger's customers.
@@ -117,17 +111,17 @@ func (n *Network) Select(selector string) (names []string, err error) {
 	return names, nil
 }
 
-// OnCrash sets Crashed.
+// OnCrash has a function hear of each process that ends without Kill or Stop.
 func (n *Network) OnCrash(crashed func(name string, err error)) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.Crashed = crashed
+	n.crashed = crashed
 }
 
 // Up starts every node, and waits until the network is ready for payments.
 func (n *Network) Up(ctx context.Context) error {
-	for _, node := range n.Spec.Nodes() {
-		if err := n.Start(node.Name); err != nil {
+	for _, member := range n.Spec.Nodes() {
+		if err := n.Start(member.Name); err != nil {
 			return err
 		}
 	}
@@ -146,10 +140,8 @@ func (n *Network) WaitReady(ctx context.Context) error {
 			if err := n.Err(); err != nil {
 				return err
 			}
-			select {
-			case <-ctx.Done():
+			if !node.Sleep(ctx, 50*time.Millisecond) {
 				return fmt.Errorf("waiting for %s (%v): %w", Wallet(l.ID), why, ctx.Err())
-			case <-time.After(50 * time.Millisecond):
 			}
 		}
 	}

@@ -123,7 +123,7 @@ func (n *Network) run(name string, p *process, started chan<- error) {
 	}
 	close(p.done)
 	n.mu.Lock()
-	crashed := n.Crashed
+	crashed := n.crashed
 	n.mu.Unlock()
 	if p.crash != nil && crashed != nil {
 		crashed(name, p.crash)

@@ -30,6 +30,17 @@ func Real() World {
 	return World{Now: func() protocol.Instant { return protocol.InstantOf(time.Now()) }, Disk: vfs.Default}
 }
 
+// Sleep waits for d or for the end of ctx, and reports whether ctx is still alive. It is not for cores.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	if d > 0 {
+		select {
+		case <-time.After(d):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
+
 // A Shell runs one core.
 type Shell struct {
 	TickEvery time.Duration // If set before Run, the core gets a Tick this often.
@@ -107,7 +118,7 @@ func (s *Shell) Run(ctx context.Context, core Core) error {
 		if len(effects.Notify) > 0 && s.Notify != nil {
 			s.Notify(effects.Notify)
 		}
-		alarm.Reset(s.sleep(effects.Wake, mesh.Flush()))
+		alarm.Reset(s.idleFor(effects.Wake, mesh.Flush()))
 		if len(effects.Jobs) > 0 {
 			runtime.Gosched() // On one thread, a sync would hold up the writes.
 		}
@@ -156,9 +167,9 @@ func (s *Shell) do(ctx context.Context, job Job, failed chan<- error) {
 	}
 }
 
-// sleep is how long to wait for input. A core that is waiting for a time looks
+// idleFor is how long to wait for input. A core that is waiting for a time looks
 // at the wall clock every second, in case that has been stepped.
-func (s *Shell) sleep(wake protocol.Instant, flush time.Time) time.Duration {
+func (s *Shell) idleFor(wake protocol.Instant, flush time.Time) time.Duration {
 	d := time.Hour
 	if wake != 0 {
 		d = min(wake.Sub(s.world.Now()), time.Second)

@@ -11,6 +11,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/lab/history"
 	"example.com/relay/internal/lab/workload"
+	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
 )
 
@@ -75,7 +76,7 @@ func (c *customers) play(ctx context.Context, zero protocol.Instant) {
 	}
 	for _, i := range c.rows {
 		row := &c.Rows[i]
-		if !sleep(ctx, row.StartMS.After(zero).Sub(now())) {
+		if !node.Sleep(ctx, row.StartMS.After(zero).Sub(now())) {
 			return
 		}
 		c.started.Add(1)
@@ -93,7 +94,7 @@ func (c *customers) play(ctx context.Context, zero protocol.Instant) {
 
 // quoteThenOrder lets the sender learn the mode before any money is locked.
 func (c *customers) quoteThenOrder(ctx context.Context, row int, order client.Order) {
-	for ; ; sleep(ctx, retryPause) {
+	for ; ; node.Sleep(ctx, retryPause) {
 		select {
 		case c.quotes <- struct{}{}:
 		case <-ctx.Done():
@@ -191,9 +192,9 @@ func (c *customers) deliver(ctx context.Context) {
 		}
 		began := time.Now()
 		if items := c.take(); len(items) > 0 && !c.batch(ctx, items) {
-			sleep(ctx, retryPause)
+			node.Sleep(ctx, retryPause)
 		} else if len(items) > 0 {
-			sleep(ctx, min(2*time.Since(began), maxRest))
+			node.Sleep(ctx, min(2*time.Since(began), maxRest))
 		}
 	}
 }

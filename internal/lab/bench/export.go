@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/lab/history"
+	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
 )
 
@@ -59,7 +60,7 @@ func (o *operator) create(folder history.Folder, suffix string) (*history.Writer
 // awaitRest waits until all replicas serve and stay at one cursor.
 func (o *operator) awaitRest(ctx context.Context) []*protocol.Status {
 	var last []uint64
-	for limit := time.Now().Add(patience); ; sleep(ctx, 100*time.Millisecond) {
+	for limit := time.Now().Add(patience); ; node.Sleep(ctx, 100*time.Millisecond) {
 		statuses := o.statuses(ctx)
 		at := cursors(statuses)
 		resting := !slices.Contains(statuses, nil) && slices.Min(at) == slices.Max(at) && slices.Equal(at, last)

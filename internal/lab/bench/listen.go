@@ -11,12 +11,13 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/lab/history"
 	"example.com/relay/internal/lab/workload"
+	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
 )
 
 // listen follows the wallet's events until ctx ends. It calls listening each time the stream opens.
 func (c *customers) listen(ctx context.Context, listening func()) {
-	for cursor := uint64(0); ctx.Err() == nil; sleep(ctx, retryPause) {
+	for cursor := uint64(0); ctx.Err() == nil; node.Sleep(ctx, retryPause) {
 		stream, err := c.wallet.Events(ctx, cursor)
 		if err == nil {
 			c.resubmit()

@@ -136,7 +136,7 @@ func (o *operator) look() view {
 // ask puts a question to one replica, again and again until it is answered or ctx ends.
 func ask[T any](ctx context.Context, o *operator, replica string, body wire.Value) (*T, error) {
 	why := "it did not answer"
-	for ; ctx.Err() == nil; sleep(ctx, retryPause) {
+	for ; ctx.Err() == nil; node.Sleep(ctx, retryPause) {
 		q := &question{replica, body, make(chan *protocol.Reply, 1)}
 		if o.shell.Post(ctx, q) != nil {
 			break

@@ -18,6 +18,7 @@ import (
 
 	"example.com/relay/internal/lab/history"
 	"example.com/relay/internal/local"
+	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
 )
 
@@ -102,7 +103,7 @@ func (r *run) connect() error {
 func (r *run) awaitOperators(ctx context.Context) error {
 	for _, o := range r.operators {
 		for !o.look().live {
-			if !sleep(ctx, 10*time.Millisecond) {
+			if !node.Sleep(ctx, 10*time.Millisecond) {
 				return fmt.Errorf("watching %s: %w", o.ledger.ID, ctx.Err())
 			}
 		}
@@ -210,7 +211,7 @@ func (r *run) awaitEnd(ctx context.Context, zero protocol.Instant) {
 	blind := func(o *operator) bool { return !o.look().live }
 
 	const tick, ticksPerLine = 100 * time.Millisecond, 50
-	for n, busy := 1, zero; now() <= end && sleep(ctx, tick); n++ {
+	for n, busy := 1, zero; now() <= end && node.Sleep(ctx, tick); n++ {
 		started, paid, failed := r.started.Load(), r.paid.Load(), r.failed.Load()
 		if n%ticksPerLine == 0 {
 			r.say("%5.0f s  %9d started  %9d paid  %7d not paid  %7d open  %7d escrows held",

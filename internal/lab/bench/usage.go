@@ -13,6 +13,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
+	"example.com/relay/internal/node"
 )
 
 // The kernel walks a process's page tables to find its PSS: a third of a second
@@ -59,7 +60,7 @@ func (m *meter) watchMemory(ctx context.Context) {
 		last = ctx.Err() != nil
 		total, byRole, sweep := int64(0), map[config.Role]int64{}, max(minSweep, time.Duration(m.peak>>30)*sweepPerGB)
 		for _, n := range m.nodes {
-			sleep(ctx, sweep/time.Duration(len(m.nodes)))
+			node.Sleep(ctx, sweep/time.Duration(len(m.nodes)))
 			pss := pssOf(m.network.PID(n.Name))
 			total, byRole[n.Role] = total+pss, byRole[n.Role]+pss
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wallet"
 )
@@ -48,19 +49,9 @@ func call[T any](ctx context.Context, c core, f func(*wallet.Wallet, wallet.Answ
 // untilServing returns once the wallet has caught up, or ctx has ended.
 func (c core) untilServing(ctx context.Context) {
 	for {
-		if _, err := c.Offers(ctx); err == nil || !pause(ctx, 50*time.Millisecond) {
+		if _, err := c.Offers(ctx); err == nil || !node.Sleep(ctx, 50*time.Millisecond) {
 			return
 		}
-	}
-}
-
-// pause reports whether ctx outlasted it.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }
 

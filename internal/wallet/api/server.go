@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"os"
 	"strings"
 	"time"
 
@@ -25,10 +24,7 @@ import (
 	"example.com/relay/internal/wallet/openpayments"
 )
 
-const (
-	maxBody  = 1 << 20
-	minToken = 16
-)
+const maxBody = 1 << 20
 
 type server struct {
 	shell   *node.Shell
@@ -45,14 +41,11 @@ func Run(ctx context.Context, c *config.Node, world node.World) error {
 	if err != nil {
 		return err
 	}
-	token, err := os.ReadFile(c.Resolve(c.Wallet.TokenFile))
+	token, err := config.ReadToken(c.Resolve(c.Wallet.TokenFile))
 	if err != nil {
 		return fmt.Errorf("reading the provider's token: %w", err)
 	}
-	s := &server{shell: node.NewShell(c, world), token: []byte(strings.TrimSpace(string(token)))}
-	if len(s.token) < minToken {
-		return fmt.Errorf("%s: the provider's token must have at least %d characters", c.Wallet.TokenFile, minToken)
-	}
+	s := &server{shell: node.NewShell(c, world), token: []byte(token)}
 	s.shell.Notify = s.feed.publish
 	if s.choices, err = readChoices(world.Disk, c.Resolve(c.Data), core); err != nil {
 		return err

@@ -13,6 +13,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/files"
+	"example.com/relay/internal/node"
 	"example.com/relay/internal/webhook"
 )
 
@@ -54,7 +55,7 @@ func (h hooks) postOutcomes(ctx context.Context, from core) {
 	for cursor := saved.Cursor; ctx.Err() == nil; {
 		page, err := from.Ended(ctx, cursor)
 		if err != nil {
-			pause(ctx, gatherTime)
+			node.Sleep(ctx, gatherTime)
 			continue
 		}
 		var posting errgroup.Group
@@ -71,7 +72,7 @@ func (h hooks) postOutcomes(ctx context.Context, from core) {
 		}
 		if !page.More {
 			from.idle(ctx)
-			pause(ctx, gatherTime)
+			node.Sleep(ctx, gatherTime)
 		}
 	}
 }

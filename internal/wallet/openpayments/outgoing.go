@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
 )
 
@@ -152,10 +153,7 @@ func (s *Server) send(ctx context.Context) {
 				work.Go(func() {
 					defer running.Delete(id)
 					for s.pursue(ctx, id) != nil && ctx.Err() == nil {
-						select { // The wallet is busy.
-						case <-time.After(retryTime):
-						case <-ctx.Done():
-						}
+						node.Sleep(ctx, retryTime) // The wallet is busy.
 					}
 				})
 			}
