@@ -113,6 +113,7 @@ type WalletSettings struct {
 	TokenFile  string `toml:"token_file" comment:"The provider's secret token, which acts for every customer."`
 	Customers  int    `toml:"customers" comment:"Accounts 0 to customers-1 are known to be its own. It asks its ledger about others."`
 	AutoAccept bool   `toml:"auto_accept" comment:"Accept incoming offers at once, for customers who have not chosen."`
+	FoundAhead bool   `toml:"found_ahead" comment:"If no committee that it trusts is running when it starts, ask for one before any payment needs it."`
 
 	OpenPayments bool   `toml:"open_payments" comment:"Also speak Open Payments, under /op/ at its URL in the directory."`
 	CertFile     string `toml:"cert_file,omitempty" comment:"With a certificate chain and its key, in PEM, it serves HTTPS."`

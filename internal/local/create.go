@@ -152,7 +152,7 @@ func (c *creation) enrol(node Node) error {
 			return err
 		}
 		member.API = "http://" + api
-		file.Wallet = &config.WalletSettings{Listen: listen, TokenFile: TokenFile, AutoAccept: c.AutoAccept, OpenPayments: c.OpenPayments}
+		file.Wallet = &config.WalletSettings{Listen: listen, TokenFile: TokenFile, AutoAccept: c.AutoAccept, FoundAhead: true, OpenPayments: c.OpenPayments}
 		if err := config.NewToken(c.Path(node.Name, TokenFile)); err != nil {
 			return err
 		}

@@ -18,6 +18,7 @@ type market struct {
 
 	graph    *route.Graph[*peer] // Nil when a price list has changed.
 	founding map[protocol.CommitteeID]*founding
+	provided bool // It needs no committee founded ahead.
 	spurned  spurned
 }
 

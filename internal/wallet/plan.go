@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wallet/route"
 )
@@ -208,6 +209,33 @@ func (w *Wallet) found(club route.Club) {
 		}
 		return
 	}
+}
+
+// lacksCommittee reports whether a first committee is still to be founded ahead.
+func (w *Wallet) lacksCommittee() bool {
+	return w.config.Wallet.FoundAhead && w.market.surveyed && !w.market.provided && len(w.charters) == 0
+}
+
+// foundAhead asks for a first committee before any payment needs it. Founding
+// takes every member, so it is best done while all are up: with no notary to
+// spare, one that died before the first payment would stop atomic mode.
+func (w *Wallet) foundAhead() {
+	if !w.lacksCommittee() {
+		return
+	}
+	for _, p := range w.market.listers {
+		if p.Role != config.Wallet || p.listing == nil || p.Name == w.config.Name {
+			continue
+		}
+		o := order{Receiver: protocol.Address{Ledger: p.Ledger}, Amount: 1, MaxCost: protocol.MaxAmount}
+		if plan := w.search(&o, protocol.Atomic, w.now, func(*edge, protocol.Amount) bool { return true }); plan != nil {
+			w.found(plan.Club)
+			w.out.WakeAt(w.now.Add(foundAgain))
+			w.market.provided = w.now.Sub(w.started).Abs() > 3*foundingTime // Payments will ask again.
+			return
+		}
+	}
+	w.market.provided = true
 }
 
 func (w *Wallet) committeeOf(members []*peer) (c protocol.Committee) {

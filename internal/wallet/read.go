@@ -16,7 +16,7 @@ const (
 
 // Info describes the wallet.
 func (w *Wallet) Info() client.Info {
-	info := client.Info{Ledger: w.home.Ledger.ID, Ready: w.Serving() && w.home.Live(), Unheard: w.market.unheard}
+	info := client.Info{Ledger: w.home.Ledger.ID, Ready: w.Serving() && w.home.Live() && !w.lacksCommittee(), Unheard: w.market.unheard}
 	for _, l := range w.config.Network.Ledgers {
 		info.Ledgers = append(info.Ledgers, client.Ledger{ID: l.ID, Asset: l.Asset, Scale: l.Scale})
 	}

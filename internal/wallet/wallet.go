@@ -130,6 +130,7 @@ func (w *Wallet) Ready(now protocol.Instant) node.Effects {
 		}
 	}
 	w.letIn()
+	w.foundAhead()
 	for o := range w.offerTimers.Due(now) {
 		w.remind(o)
 	}
