@@ -409,3 +409,19 @@ func TestAFloodIsRefusedAndClaimsGoFirst(t *testing.T) {
 		t.Fatal("none of the flood was refused")
 	}
 }
+
+func TestAClockThatWasAheadDoesNotPutOffTheQuestion(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	wallet, notary := c.member("wallet"), c.member("n3")
+	wallet.ok(ours.charter(c.now.Add(time.Hour)))
+	wallet.ok(escrow(protocol.Atomic, slot("1", 1), "carol", c.now.Add(10*time.Second)))
+	leader := c.leader()
+	leader.skew = time.Hour
+	c.pass(2 * time.Second) // It asks, far too early for an answer.
+	leader.skew, notary.heard = 0, nil
+	c.pass(10 * time.Second)
+	if len(heard[*protocol.Ask](notary)) == 0 {
+		t.Fatal("the deadline has passed, and the ledger has not asked")
+	}
+}

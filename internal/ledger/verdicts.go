@@ -44,6 +44,7 @@ type notary struct {
 
 func (l *leader) startVerdicts() {
 	l.verdicts = verdicts{proposed: map[protocol.PaymentID]bool{}, seals: map[protocol.Hash]bool{}}
+	l.book.ResetOverdue()
 	for _, charter := range l.book.Charters() {
 		l.meet(&charter.Committee)
 	}
@@ -81,12 +82,16 @@ func (n *notary) sweeping() bool { return n.swept < n.through && n.through != pr
 // ask sends a round of questions, if one is due.
 func (l *leader) ask(now protocol.Instant) {
 	v := &l.verdicts
+	if now < v.asked { // Our clock has been put back, and repeats were timed by it.
+		v.asked = now
+		l.book.ResetOverdue()
+	}
 	due := func() protocol.Instant {
 		next := l.book.NextOverdue()
 		if slices.ContainsFunc(v.notaries, (*notary).sweeping) {
 			next = now
 		}
-		if v.asked = min(v.asked, now); next == 0 {
+		if next == 0 {
 			return 0
 		}
 		return max(next, v.asked.Add(askGap))

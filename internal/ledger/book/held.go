@@ -159,6 +159,14 @@ func (b *Book) Overdue(now, again protocol.Instant) *protocol.Terms {
 	return &h.Terms
 }
 
+// ResetOverdue forgets when Overdue last returned each escrow.
+func (b *Book) ResetOverdue() {
+	for _, h := range b.escrows.deadlines {
+		h.due = h.Terms.Deadline
+	}
+	heap.Init(&b.escrows.deadlines)
+}
+
 // A queue is a heap. Ties go by cursor, so that the order does not depend on how
 // the heap was built, which differs from replica to replica.
 type queue []*held
