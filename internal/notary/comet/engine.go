@@ -125,7 +125,7 @@ func (e *engine) stepped() {
 	l, s := e.log, &e.state.RoundState
 	if s.Step == cstypes.RoundStepPrevote && s.Proposal == nil {
 		if missed := l.chain.proposer(s.Height, s.Round); missed != l.me {
-			l.suspects[missed].Store(true)
+			l.suspect(missed)
 		}
 	}
 	next := s.Round
@@ -140,8 +140,26 @@ func (e *engine) stepped() {
 	if int(next) < len(l.suspects) && l.suspects[l.chain.proposer(s.Height, next)].Load() {
 		e.config.TimeoutPropose, e.config.TimeoutProposeDelta = suspectTimeout, 0
 	}
+	if s.Step == cstypes.RoundStepPropose && int(s.Round) > l.Committee.F()+1 {
+		slog.Warn("the committee's rounds keep failing", "height", s.Height, "round", s.Round, "timeout", l.tempo.stretch(proposeTimeout))
+	}
 	e.position.Store(&position{s.Height, s.Round, s.Step})
 	l.poke()
+}
+
+// suspect notes a missed turn. If more than f have missed theirs the fault is
+// not theirs, and to hurry them would only make more rounds fail.
+func (l *Log) suspect(member int) {
+	l.suspects[member].Store(true)
+	count := 0
+	for i := range l.suspects {
+		if l.suspects[i].Load() {
+			count++
+		}
+	}
+	for i := 0; count > l.Committee.F() && i < len(l.suspects); i++ {
+		l.suspects[i].Store(false)
+	}
 }
 
 // The types below are as much of CometBFT's application and stores as its state
