@@ -17,7 +17,9 @@ const (
 	arrivalTime = 300 * time.Millisecond
 	submitAgain = 500 * time.Millisecond
 	// With less time than this to the deadline, every notary gets the signature at once.
-	hurry        = 2 * time.Second
+	hurry = 2 * time.Second
+	// verdictTime is how long a committee may take, before its ledger's own delays.
+	verdictTime  = 1500 * time.Millisecond
 	maxWithdrawn = 1 << 14 // For each sender's wallet.
 )
 
@@ -25,10 +27,13 @@ type receiving struct {
 	offers      map[protocol.PaymentID]*offer
 	offerTimers node.Timers[*offer]
 	withdrawn   map[string]int // How many offers each origin has withdrawn before they arrived.
+	// overdue counts the answers that each committee has left too long without a
+	// verdict. While there are any, more payments would only add to its backlog.
+	overdue map[protocol.CommitteeID]int
 }
 
 func newReceiving() receiving {
-	return receiving{offers: map[protocol.PaymentID]*offer{}, withdrawn: map[string]int{}}
+	return receiving{offers: map[protocol.PaymentID]*offer{}, withdrawn: map[string]int{}, overdue: map[protocol.CommitteeID]int{}}
 }
 
 // An offer is an incoming payment whose escrow we have read from our ledger, or
@@ -41,6 +46,8 @@ type offer struct {
 	escrow *protocol.Escrow // Nil if withdrawn before it arrived.
 
 	answer   *protocol.Submit // Nil until the receiver has decided.
+	answered protocol.Instant
+	overdue  bool
 	submits  int
 	reported bool
 	wake     protocol.Instant
@@ -55,6 +62,8 @@ func (w *Wallet) invited(from string, m *protocol.Invite) {
 		answer(protocol.TooLittleTime)
 	case !w.rebuilt || w.home.Slow(w.now):
 		answer(protocol.LedgerSlow)
+	case w.overdue[m.Terms.Committee] > 0:
+		answer(protocol.Unavailable)
 	case w.home.Pending() > maxStarting:
 		answer(protocol.Busy)
 	default:
@@ -118,6 +127,9 @@ func (w *Wallet) received(e *protocol.Escrow) {
 	if e.State != protocol.Prepared {
 		if mine {
 			delete(w.offers, id)
+		}
+		if mine && o.overdue {
+			w.overdue[o.terms.Committee]--
 		}
 		if in != nil {
 			view := w.incoming(e, in)
@@ -194,7 +206,12 @@ func (w *Wallet) decide(o *offer, accept bool, orElse protocol.Refusal) {
 		statement = o.id.Refusal()
 		w.out.Send(o.origin, &protocol.Progress{Payment: o.id, Refusal: orElse})
 	}
-	o.answer = &protocol.Submit{Terms: o.terms, Accept: accept, Signature: w.config.Key.Sign(statement), Ledgers: o.Ledgers}
+	ledgers := o.Ledgers
+	if home := w.home.Ledger.ID; !slices.Contains(ledgers[:min(len(ledgers), protocol.MaxHops)], home) {
+		ledgers = []string{home} // The sender must not be able to keep the verdict from us.
+	}
+	o.answer = &protocol.Submit{Terms: o.terms, Accept: accept, Signature: w.config.Key.Sign(statement), Ledgers: ledgers}
+	o.answered = w.now
 	switch {
 	case o.terms.Mode == protocol.Atomic:
 		w.submit(o)
@@ -271,6 +288,10 @@ func (w *Wallet) remind(o *offer) {
 			w.out.SendLazily(o.origin, &protocol.Progress{Payment: o.id})
 		}
 		if o.answer != nil && !claiming {
+			if !o.overdue && w.now.Sub(o.answered) > verdictTime+w.home.Ledger.Bounds().Worst() {
+				o.overdue = true
+				w.overdue[o.terms.Committee]++
+			}
 			w.submit(o)
 		}
 	}
