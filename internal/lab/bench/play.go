@@ -223,6 +223,21 @@ func (r *run) awaitEnd(ctx context.Context, zero protocol.Instant) {
 			return
 		}
 	}
+	if r.held.Load() > 0 {
+		r.overtime(ctx)
+	}
+}
+
+// overtime is for a run that has failed already, by holding escrows to its end.
+// Ledgers read while those settle would seem to breach every other rule too.
+func (r *run) overtime(ctx context.Context) {
+	const stillness = 5 * time.Second
+	r.say("%d escrows are overdue. Waiting for the ledgers to be still.", r.held.Load())
+	for limit := now().Add(patience); now() < limit && now().Sub(protocol.Instant(r.changed.Load())) < stillness; {
+		if !node.Sleep(ctx, time.Second) {
+			return
+		}
+	}
 }
 
 func (r *run) leader(ledger string) string {
