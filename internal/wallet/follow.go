@@ -60,7 +60,7 @@ func (w *Wallet) progressed(from *peer, m *protocol.Progress) {
 	case m.Refusal == protocol.OK:
 		if p.stage == held {
 			p.then = nil // It has arrived. The receiver may take its time.
-			w.park(p)
+			w.arrived(p)
 		}
 	case p.outcome == protocol.OK:
 		if p.outcome = protocol.Declined; m.Refusal == protocol.Withdrawn && p.culprit != "" {

@@ -18,6 +18,7 @@ type gate struct {
 	window   int
 	moving   int
 	queue    []*payment // Oldest first.
+	through  []*payment // Those lately let in, in that order.
 	rate     float64    // Payments that stop moving, each second.
 	parked   int        // Since adjusted.
 	adjusted protocol.Instant
@@ -27,6 +28,7 @@ const (
 	overStrain  = node.Strain(3 * time.Millisecond)
 	transitTime = 400 * time.Millisecond
 	minWindow   = 16
+	maxTransit  = 2 * time.Second
 )
 
 func (w *Wallet) admit(p *payment) {
@@ -37,13 +39,14 @@ func (w *Wallet) admit(p *payment) {
 }
 
 func (w *Wallet) letIn() {
+	w.parkOlder(w.now.Add(-maxTransit))
 	for len(w.queue) > 0 && w.queue[0].stage != queued {
 		w.queue[0], w.queue = nil, w.queue[1:]
 	}
 	for last := len(w.queue) - 1; last >= 0 && w.moving < w.window; last-- {
 		p := w.queue[last]
 		if w.queue[last], w.queue = nil, w.queue[:last]; p.stage == queued {
-			p.inWindow = true
+			p.letIn, w.through = w.now, append(w.through, p)
 			w.moving++
 			w.begin(p)
 		}
@@ -52,10 +55,27 @@ func (w *Wallet) letIn() {
 
 // park takes a payment out of the window: it has ended, or waits on its receiver.
 func (w *Wallet) park(p *payment) {
-	if p.inWindow {
-		p.inWindow = false
+	if p.letIn != 0 {
+		p.letIn = 0
 		w.moving--
 		w.parked++
+	}
+}
+
+// arrived parks a payment that has reached its receiver, and those that it has
+// overtaken by far. They wait on a slow ledger or a staller, not on the machine,
+// and must not keep out payments that go another way.
+func (w *Wallet) arrived(p *payment) {
+	if p.letIn != 0 {
+		w.parkOlder(p.letIn.Add(-transitTime))
+	}
+	w.park(p)
+}
+
+func (w *Wallet) parkOlder(than protocol.Instant) {
+	for len(w.through) > 0 && w.through[0].letIn < than {
+		w.park(w.through[0])
+		w.through[0], w.through = nil, w.through[1:]
 	}
 }
 

@@ -44,15 +44,15 @@ type paymentKey struct {
 
 type payment struct {
 	note
-	slot     protocol.Slot // Of the current attempt.
-	terms    protocol.Terms
-	id       protocol.PaymentID
-	stage    stage
-	inWindow bool
-	ordered  protocol.Instant // Zero if that was before we started.
-	saved    *client.Payment  // As the ledger last showed it. Nil until it has.
-	waiters  []waiter
-	refused  []*peer // Connectors not to ask again for this payment.
+	slot    protocol.Slot // Of the current attempt.
+	terms   protocol.Terms
+	id      protocol.PaymentID
+	stage   stage
+	letIn   protocol.Instant // Zero unless it is in the gate's window.
+	ordered protocol.Instant // Zero if that was before we started.
+	saved   *client.Payment  // As the ledger last showed it. Nil until it has.
+	waiters []waiter
+	refused []*peer // Connectors not to ask again for this payment.
 
 	wake protocol.Instant
 	then func(*payment) // What to do at wake, if anything.
@@ -282,6 +282,9 @@ func (w *Wallet) sent(e *protocol.Escrow, n *note) {
 	default:
 		if w.enter(p, ended); e.Cursor > w.cursor { // Otherwise this only answers a repeated order.
 			w.count(p)
+		}
+		if e.State == protocol.Executed {
+			w.arrived(p)
 		}
 		w.park(p)
 		delete(w.payments, paymentKey{e.Payer, e.Key})

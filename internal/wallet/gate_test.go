@@ -1,0 +1,26 @@
+package wallet
+
+import (
+	"testing"
+	"time"
+
+	"example.com/relay/internal/protocol"
+)
+
+func TestPaymentsThatAreStuckLeaveTheWindow(t *testing.T) {
+	w := &Wallet{now: protocol.Instant(time.Hour)}
+	letIn := func(after time.Duration) *payment {
+		w.now = w.now.Add(after)
+		p := &payment{letIn: w.now}
+		w.through, w.moving = append(w.through, p), w.moving+1
+		return p
+	}
+	stuck, longer, prompt := letIn(0), letIn(transitTime), letIn(transitTime/2)
+	if w.arrived(prompt); stuck.letIn != 0 || longer.letIn == 0 || w.moving != 1 {
+		t.Fatalf("%d are moving; want only the one that was barely overtaken", w.moving)
+	}
+	w.now = w.now.Add(maxTransit)
+	if w.letIn(); w.moving != 0 {
+		t.Fatal("with nothing to overtake it, a payment keeps its place for good")
+	}
+}
