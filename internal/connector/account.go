@@ -23,12 +23,12 @@ type account struct {
 
 // A hold keeps money aside from a proposal until it is in an escrow.
 type hold struct {
-	key     proposalKey
-	account *account
-	pair    *protocol.Pair // The price agreed, which stands even if our list changes.
-	out     protocol.Hop
-	claim   *ration.Claim
-	lapses  protocol.Instant // If it is for a proposal.
+	key       proposalKey
+	account   *account
+	pair      *protocol.Pair // The price agreed, which stands even if our list changes.
+	out       protocol.Hop
+	allotment *ration.Allotment
+	lapses    protocol.Instant // If it is for a proposal.
 }
 
 func (c *Connector) open(ledger string) {
@@ -80,9 +80,9 @@ func (a *account) free() protocol.Amount { return max(a.balance-a.reserved, 0) }
 // less than it could learn by making proposals.
 func roughly(a protocol.Amount) protocol.Amount { return 1 << bits.Len64(uint64(a)) >> 1 }
 
-func (a *account) reserve(key proposalKey, pair *protocol.Pair, out protocol.Hop, claim *ration.Claim) *hold {
+func (a *account) reserve(key proposalKey, pair *protocol.Pair, out protocol.Hop, allotment *ration.Allotment) *hold {
 	a.reserved += out.Amount
-	return &hold{key: key, account: a, pair: pair, out: out, claim: claim}
+	return &hold{key: key, account: a, pair: pair, out: out, allotment: allotment}
 }
 
 func (h *hold) release() { h.account.reserved -= h.out.Amount }

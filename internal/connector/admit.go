@@ -39,7 +39,7 @@ func (c *Connector) admit(payment protocol.PaymentID, ledger string, r ration.Re
 	d := admission{ration.Decision{Share: protocol.MaxAmount}, refusal}
 	if refusal == protocol.OK {
 		a := c.accounts[ledger]
-		if d.Decision = a.pool.Admit(c.now, r, a.free()); d.Claim != nil {
+		if d.Decision = a.pool.Admit(c.now, r, a.free()); d.Allotment != nil {
 			return d
 		}
 		d.refusal = protocol.OverLimit
@@ -50,14 +50,14 @@ func (c *Connector) admit(payment protocol.PaymentID, ledger string, r ration.Re
 
 // adopt counts money that we locked before we started.
 func (c *Connector) adopt(f *forward) {
-	if f.claim == nil {
-		f.claim = f.to.pool.Adopt(f.in.PreparedAt, c.request(f.in.Route.Origin, &f.in.Terms, &f.leg))
+	if f.allotment == nil {
+		f.allotment = f.to.pool.Adopt(f.in.PreparedAt, c.request(f.in.Route.Origin, &f.in.Terms, &f.leg))
 	}
 }
 
-func (c *Connector) endClaim(f *forward, executed bool) {
-	if f.claim != nil {
-		f.claim.End(c.now, executed)
-		f.claim = nil
+func (c *Connector) endAllotment(f *forward, executed bool) {
+	if f.allotment != nil {
+		f.allotment.End(c.now, executed)
+		f.allotment = nil
 	}
 }

@@ -10,12 +10,12 @@ import (
 // A forward is an escrow that pays us, and what we are doing about it. It lasts
 // until the outgoing slot is settled, since only then do we know what we are owed.
 type forward struct {
-	in       protocol.Escrow
-	from, to *account
-	leg      protocol.Leg
-	outID    protocol.EscrowID
-	hold     *hold         // While our Prepare is on its way.
-	claim    *ration.Claim // While our money is locked, or about to be.
+	in        protocol.Escrow
+	from, to  *account
+	leg       protocol.Leg
+	outID     protocol.EscrowID
+	hold      *hold             // While our Prepare is on its way.
+	allotment *ration.Allotment // While our money is locked, or about to be.
 }
 
 func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
@@ -95,24 +95,24 @@ func (c *Connector) secure(f *forward, key proposalKey, in protocol.Hop) protoco
 	}
 	pair, agreed := c.pair(in.Ledger, out.Ledger), c.take(key)
 	if agreed != nil {
-		pair, f.claim = agreed.pair, agreed.claim
+		pair, f.allotment = agreed.pair, agreed.allotment
 	}
 	if refusal := c.judge(terms, in, out, pair, agreed != nil); refusal != protocol.OK || agreed == nil {
 		d := c.admit(key.payment, out.Ledger, c.request(key.origin, terms, &f.leg), refusal)
 		if d.refusal != protocol.OK {
 			return d.refusal
 		}
-		f.claim = d.Claim
+		f.allotment = d.Allotment
 	}
-	f.claim.Lock(c.now)
-	f.hold = f.to.reserve(key, pair, out, f.claim)
+	f.allotment.Lock(c.now)
+	f.hold = f.to.reserve(key, pair, out, f.allotment)
 	return protocol.OK
 }
 
 // giveUp voids the outgoing slot. Until that commits we cannot hand back the
 // incoming escrow: a Prepare from before a crash might still fill the slot.
 func (c *Connector) giveUp(f *forward, why protocol.Refusal) {
-	c.endClaim(f, false)
+	c.endAllotment(f, false)
 	f.to.ledger.Do(c.now, &protocol.Void{Slot: f.slot()}, func(r *protocol.Reply) {
 		if e, ok := r.Body.(*protocol.Escrow); ok && e.State == protocol.Voided {
 			c.out.Send(f.in.Route.Origin, &protocol.Progress{Payment: f.in.Terms.ID(), Refusal: why})
@@ -140,7 +140,7 @@ func (c *Connector) outgoingChanged(f *forward, e *protocol.Escrow) {
 		return
 	}
 	delete(c.forwards, f.in.ID)
-	c.endClaim(f, e.State == protocol.Executed)
+	c.endAllotment(f, e.State == protocol.Executed)
 	c.enter(f, e)
 	switch {
 	case f.in.Terms.Mode == protocol.Atomic:

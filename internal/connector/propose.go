@@ -33,7 +33,7 @@ func (c *Connector) propose(origin string, m *protocol.Propose) *protocol.Answer
 	}
 	d := c.admit(key.payment, m.Leg.Out.Ledger, request, refusal)
 	if answer.Refusal = d.refusal; d.refusal == protocol.OK {
-		h := a.reserve(key, pair, m.Leg.Out, d.Claim)
+		h := a.reserve(key, pair, m.Leg.Out, d.Allotment)
 		c.proposals[key], h.lapses = h, c.now.Add(holdTime)
 		c.lapses.Add(h.lapses, h)
 	}
@@ -43,7 +43,7 @@ func (c *Connector) propose(origin string, m *protocol.Propose) *protocol.Answer
 	return answer
 }
 
-// take ends a proposal and returns what it had agreed, with the claim still open.
+// take ends a proposal and returns what it had agreed, with the allotment still open.
 func (c *Connector) take(key proposalKey) *hold {
 	h := c.proposals[key]
 	if h != nil {
@@ -56,7 +56,7 @@ func (c *Connector) take(key proposalKey) *hold {
 // forget ends a proposal that came to nothing.
 func (c *Connector) forget(key proposalKey) {
 	if h := c.take(key); h != nil {
-		h.claim.End(min(c.now, h.lapses), false)
+		h.allotment.End(min(c.now, h.lapses), false)
 	}
 }
 

@@ -168,7 +168,7 @@ func (c *Connector) accountStatus(a *account) AccountStatus {
 	kinds := [...]ration.Kind{ration.Corridor, ration.NextHop, ration.Sender, ration.Receiver}
 	holders := [len(kinds)]map[string]Holder{{}, {}, {}, {}}
 	for _, f := range c.forwards {
-		if f.to != a || f.claim == nil || f.hold != nil {
+		if f.to != a || f.allotment == nil || f.hold != nil {
 			continue
 		}
 		r := c.request(f.in.Route.Origin, &f.in.Terms, &f.leg)

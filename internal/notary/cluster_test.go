@@ -70,7 +70,7 @@ func (c *cast) terms(deadline protocol.Instant) protocol.Terms {
 }
 
 func (c *cast) submit(terms protocol.Terms, accept bool) *protocol.Submit {
-	statement := terms.ID().Refusal()
+	statement := terms.ID().Decline()
 	if accept {
 		statement = terms.ID().Acceptance()
 	}

@@ -111,7 +111,7 @@ func (o *Observation) check(id protocol.PaymentID) protocol.Check {
 	if o.Finding == Accepted {
 		return protocol.Check{Key: o.Receiver, Hash: id.Acceptance(), Signature: o.Signature}
 	}
-	return protocol.Check{Key: o.Receiver, Hash: id.Refusal(), Signature: o.Signature}
+	return protocol.Check{Key: o.Receiver, Hash: id.Decline(), Signature: o.Signature}
 }
 
 // An Entry is what one member puts into the log. It goes to every member, so

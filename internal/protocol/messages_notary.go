@@ -39,7 +39,7 @@ func (m *Found) Code(c *wire.Coder) { c.Fields(&m.Committee) }
 type Submit struct {
 	Terms     Terms
 	Accept    bool
-	Signature Signature // Of the payment's Acceptance, or else of its Refusal.
+	Signature Signature // Of the payment's Acceptance, or else of its Decline.
 	// Ledgers says where to push the verdict. It only saves time: a ledger
 	// left out asks when the deadline passes.
 	Ledgers []string

@@ -66,8 +66,8 @@ func (t *Terms) Valid() bool {
 // Acceptance is what a receiver signs to take the payment.
 func (id PaymentID) Acceptance() Hash { return Digest("relay/1 accept", &id) }
 
-// Refusal is what a receiver signs to decline the payment.
-func (id PaymentID) Refusal() Hash { return Digest("relay/1 decline", &id) }
+// Decline is what a receiver signs to send the payment back.
+func (id PaymentID) Decline() Hash { return Digest("relay/1 decline", &id) }
 
 // MaxMemo bounds a payment's memo, in bytes.
 const MaxMemo = 256

@@ -69,7 +69,7 @@ func TestReceipts(t *testing.T) {
 		{"another amount", func(r *Receipt, _ Verdict) { r.Details.Amount++ }, BadTerms},
 		{"another deadline", func(r *Receipt, _ Verdict) { r.Terms.Deadline++ }, BadSignature},
 		{"another receiver", func(r *Receipt, _ Verdict) { forged, _ := ours.receipt(testKey(99)); *r = *forged }, WrongReceiver},
-		{"a decline for a signature", func(r *Receipt, v Verdict) { r.Signature = receiver.Sign(v.Payment.Refusal()) }, BadSignature},
+		{"a decline for a signature", func(r *Receipt, v Verdict) { r.Signature = receiver.Sign(v.Payment.Decline()) }, BadSignature},
 		{"a bare signature", func(r *Receipt, _ Verdict) { r.Certificate = nil }, BadCertificate},
 		{"2f signers", func(r *Receipt, v Verdict) { r.Certificate = ours.certify(v, false, 2) }, BadCertificate},
 		{"unanimous but for one", func(r *Receipt, v Verdict) { r.Certificate = ours.certify(v, true, 3) }, BadCertificate},

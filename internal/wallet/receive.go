@@ -203,7 +203,7 @@ func (w *Wallet) Decide(id protocol.PaymentID, receiver string, accept bool) *cl
 func (w *Wallet) decide(o *offer, accept bool, orElse protocol.Refusal) {
 	statement := o.id.Acceptance()
 	if !accept {
-		statement = o.id.Refusal()
+		statement = o.id.Decline()
 		w.out.Send(o.origin, &protocol.Progress{Payment: o.id, Refusal: orElse})
 	}
 	ledgers := o.Ledgers

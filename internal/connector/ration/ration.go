@@ -78,15 +78,15 @@ func (p *Pool) keys(r *Request) [kinds]key {
 
 // A holding is what one crowd or party has now.
 type holding struct {
-	amount protocol.Amount
-	claims int
-	risk   float64 // The value × time that its claims could cost at worst.
+	amount     protocol.Amount
+	allotments int
+	risk       float64 // The value × time that its allotments could cost at worst.
 }
 
 // A Pool rations one account. It does not know the balance: callers say what is free.
 type Pool struct {
 	limits   config.Limits
-	holdings map[key]*holding // Bounded by the claims that are open.
+	holdings map[key]*holding // Bounded by the allotments that are open.
 	spare    []*holding
 	records
 }
@@ -101,9 +101,9 @@ func (p *Pool) SetLimits(limits config.Limits) { p.limits = limits.OrDefaults() 
 
 // A Decision is a pool's answer to a request.
 type Decision struct {
-	Claim    *Claim // Nil if refused.
-	Standing Standing
-	Full     Kind // If refused, the crowd that had no room.
+	Allotment *Allotment // Nil if refused.
+	Standing  Standing
+	Full      Kind // If refused, the crowd that had no room.
 	// Share is the most that a newcomer could get in the same crowds. Nothing
 	// about the request's own two parties enters into it.
 	Share protocol.Amount
@@ -130,8 +130,8 @@ func (p *Pool) Admit(now protocol.Instant, r Request, free protocol.Amount) Deci
 			return d
 		}
 	}
-	d.Claim = p.claim(now, &r, &keys, &found)
-	d.Claim.onSendersWord = d.Standing == knownSender
+	d.Allotment = p.allot(now, &r, &keys, &found)
+	d.Allotment.onSendersWord = d.Standing == knownSender
 	return d
 }
 
@@ -152,7 +152,7 @@ func (p *Pool) judge(now protocol.Instant, r *Request, keys *[kinds]key, held *[
 	}
 	heavy, _ := room(Heavy)
 	light, _ := room(Newcomer)
-	if held[Corridor].claims > 0 {
+	if held[Corridor].allotments > 0 {
 		light = min(light, free/lightness)
 	}
 	d := Decision{Share: max(heavy, light, 0), Standing: p.standing(now, r, keys, held, free)}
@@ -180,7 +180,7 @@ func (p *Pool) mayPropose(now protocol.Instant, r *Request, k key, h *holding, f
 	if p.debt.get(now, k) > penalty*lapses*float64(free) {
 		s = Suspect
 	}
-	return h.claims < maxProposals && h.amount+r.Amount <= percent(free, p.percentage(s))
+	return h.allotments < maxProposals && h.amount+r.Amount <= percent(free, p.percentage(s))
 }
 
 func (p *Pool) percentage(s Standing) uint64 {

@@ -16,7 +16,7 @@ type account struct {
 	*Pool
 	now   protocol.Instant
 	free  protocol.Amount
-	open  []*Claim
+	open  []*Allotment
 	fresh uint64
 }
 
@@ -28,11 +28,11 @@ func (a *account) stranger(origin, destination string, amount protocol.Amount) R
 	return Request{Origin: origin, Destination: destination, Sender: a.fresh, Receiver: a.fresh, Amount: amount, Wait: 10 * time.Second}
 }
 
-func (a *account) propose(r Request) *Claim {
+func (a *account) propose(r Request) *Allotment {
 	if r.Amount > a.free {
 		return nil
 	}
-	c := a.Admit(a.now, r, a.free).Claim
+	c := a.Admit(a.now, r, a.free).Allotment
 	if c != nil {
 		a.free, a.open = a.free-r.Amount, append(a.open, c)
 	}
@@ -61,7 +61,7 @@ func (a *account) besiege(origin, destination string) protocol.Amount {
 	return a.fill(func(amount protocol.Amount) Request { return a.stranger(origin, destination, amount) })
 }
 
-// settle ends every claim. What is paid out is replaced.
+// settle ends every allotment. What is paid out is replaced.
 func (a *account) settle(after time.Duration, executed bool) {
 	a.now = a.now.Add(after)
 	for _, c := range a.open {
@@ -94,7 +94,7 @@ func TestASiegeStaysInItsCorridor(t *testing.T) {
 	slow.Wait = time.Minute
 	a.expect(t, true, "a long deadline on that corridor", slow)
 	if a.settle(0, false); len(a.holdings) != 0 {
-		t.Errorf("%d holdings outlived their claims", len(a.holdings))
+		t.Errorf("%d holdings outlived their allotments", len(a.holdings))
 	}
 }
 
@@ -242,13 +242,13 @@ func TestRecordsSurviveAndStayBounded(t *testing.T) {
 // BenchmarkPayment is one payment's whole cost, among 10,000 regulars and with 100 others under way.
 func BenchmarkPayment(b *testing.B) {
 	a := newAccount()
-	var open [100]*Claim
+	var open [100]*Allotment
 	for i := uint64(0); b.Loop(); i++ {
 		if a.now += 1000; open[i%100] != nil {
 			open[i%100].End(a.now, true)
 		}
 		r := Request{"L03/wallet", "L17", i * 7 % 10_000, i * 13 % 10_000, "C042", 10, 10 * time.Second}
-		open[i%100] = a.Admit(a.now, r, capital).Claim
+		open[i%100] = a.Admit(a.now, r, capital).Allotment
 		open[i%100].Lock(a.now)
 	}
 }

@@ -61,7 +61,7 @@ func (rs *records) standing(now protocol.Instant, r *Request, keys *[kinds]key, 
 	switch {
 	case rs.debt.get(now, keys[Receiver]) > penalty*tolerance*float64(free/lightness):
 		return Suspect
-	case held[Corridor].claims == 0 && sender == 0:
+	case held[Corridor].allotments == 0 && sender == 0:
 		// With nobody to make way for, a payment is not held to be heavy by its size alone.
 	case max(sender, float64(held[Receiver].amount)) > float64(free/lightness-r.Amount):
 		return Heavy
@@ -79,32 +79,32 @@ func (rs *records) vouch(now protocol.Instant, r *Request, keys *[kinds]key, hel
 	return knownSender, s != Suspect && covers(Sender)
 }
 
-// enter records how a claim ended. It is the receiver that keeps a payment
+// enter records how an allotment ended. It is the receiver that keeps a payment
 // waiting, so only a receiver can fall into debt. A sender loses at most the
 // credit that it staked, or a receiver could ruin everyone who pays it.
-func (rs *records) enter(now protocol.Instant, c *Claim, locked, executed bool) {
+func (rs *records) enter(now protocol.Instant, a *Allotment, locked, executed bool) {
 	rs.changed = true
-	amount, took := float64(c.amount), max(now.Sub(c.since), 0)
+	amount, took := float64(a.amount), max(now.Sub(a.since), 0)
 	if !locked {
-		rs.charge(now, c.keys[Proposals], penalty*amount*took.Seconds())
+		rs.charge(now, a.keys[Proposals], penalty*amount*took.Seconds())
 		return
 	}
 	cost := penalty * amount * max(took-grace, 0).Seconds()
-	if c.onSendersWord {
-		rs.credit.take(now, c.keys[Sender], cost)
+	if a.onSendersWord {
+		rs.credit.take(now, a.keys[Sender], cost)
 	}
 	if !executed {
-		rs.charge(now, c.keys[Receiver], cost)
+		rs.charge(now, a.keys[Receiver], cost)
 		return
 	}
 	// A slow payment is no offence, but it earns less than it uses up. Otherwise
 	// signing at the last moment would pay for itself.
 	earned := amount * earning * float64(grace) / float64(max(took, grace))
-	rs.credit.add(now, c.keys[Sender], max(earned-cost, 0))
+	rs.credit.add(now, a.keys[Sender], max(earned-cost, 0))
 	for _, kind := range [...]Kind{Receiver, Proposals} {
-		rs.credit.add(now, c.keys[kind], rs.debt.take(now, c.keys[kind], earned))
+		rs.credit.add(now, a.keys[kind], rs.debt.take(now, a.keys[kind], earned))
 	}
-	rs.credit.take(now, c.keys[Receiver], cost)
+	rs.credit.take(now, a.keys[Receiver], cost)
 }
 
 func (rs *records) charge(now protocol.Instant, k key, cost float64) {

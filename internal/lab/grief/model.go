@@ -77,7 +77,7 @@ type tricks struct {
 }
 
 type hold struct {
-	*ration.Claim
+	*ration.Allotment
 	account *account
 	amount  protocol.Amount
 	hostile bool
@@ -225,11 +225,11 @@ func (m *model) ask(p *payment, i int) (share protocol.Amount) {
 		return a.free
 	}
 	d := a.Admit(m.now, r, a.free)
-	if d.Claim == nil {
+	if d.Allotment == nil {
 		p.limited = true
 		return d.Share
 	}
-	p.holds[i] = &hold{Claim: d.Claim, account: a, amount: r.Amount, hostile: p.hostile}
+	p.holds[i] = &hold{Allotment: d.Allotment, account: a, amount: r.Amount, hostile: p.hostile}
 	a.free, a.locked = a.free-r.Amount, a.locked+r.Amount
 	if p.hostile {
 		a.hostile, a.attacked = a.hostile+r.Amount, true

@@ -24,8 +24,8 @@ type act struct {
 	Token   string    `json:",omitempty"` // Without a payment or a token, the grant is revoked.
 }
 
-// commit makes the act that decide comes up with, given the grant as it stands.
-func (s *Server) commit(ctx context.Context, g *grant, decide func(*grant) (act, error)) error {
+// enact makes the act that decide comes up with, given the grant as it stands.
+func (s *Server) enact(ctx context.Context, g *grant, decide func(*grant) (act, error)) error {
 	for {
 		a, err := decide(g)
 		if err != nil {
@@ -101,7 +101,7 @@ func (a *act) apply(t *tx, g *grant) {
 // changeToken replaces a grant's token, or ends the grant, if check passes.
 func (s *Server) changeToken(ctx context.Context, g *grant, token string, check func(*grant) error) error {
 	if g.account() != "" {
-		return s.commit(ctx, g, func(g *grant) (act, error) { return act{At: s.now(), Token: token}, check(g) })
+		return s.enact(ctx, g, func(g *grant) (act, error) { return act{At: s.now(), Token: token}, check(g) })
 	}
 	_, err := edit(s.store, grants, g.ID, func(_ *tx, g *grant) error {
 		err := check(g)

@@ -102,7 +102,7 @@ func (s *Server) createOutgoing(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = s.commit(r.ctx, g, func(g *grant) (act, error) {
+	err = s.enact(r.ctx, g, func(g *grant) (act, error) {
 		if err := s.current(r, g); err != nil {
 			return act{}, err
 		}

@@ -1,0 +1,80 @@
+package ration
+
+import "example.com/relay/internal/protocol"
+
+// An Allotment is one payment's part of a pool, from its proposal until it settles.
+type Allotment struct {
+	pool          *Pool
+	keys          [kinds]key
+	holdings      [kinds]*holding // Nil where it does not count, or no longer.
+	amount        protocol.Amount
+	risk          float64
+	since         protocol.Instant
+	onSendersWord bool
+}
+
+// Adopt counts an escrow that was prepared before we started.
+func (p *Pool) Adopt(preparedAt protocol.Instant, r Request) *Allotment {
+	keys := p.keys(&r)
+	a := p.allot(preparedAt, &r, &keys, &[kinds]*holding{})
+	a.Lock(preparedAt)
+	return a
+}
+
+func (p *Pool) allot(now protocol.Instant, r *Request, keys *[kinds]key, found *[kinds]*holding) *Allotment {
+	a := &Allotment{pool: p, keys: *keys, amount: r.Amount, risk: r.risk(), since: now}
+	for kind, h := range found {
+		if Kind(kind) == NextHop && r.NextHop == "" {
+			continue
+		}
+		if h == nil {
+			h = p.holding(keys[kind])
+		}
+		h.amount, h.allotments, h.risk = h.amount+a.amount, h.allotments+1, h.risk+a.risk
+		a.holdings[kind] = h
+	}
+	return a
+}
+
+func (p *Pool) holding(k key) *holding {
+	h := p.holdings[k]
+	if h != nil {
+		return h
+	}
+	if last := len(p.spare) - 1; last >= 0 {
+		h, p.spare = p.spare[last], p.spare[:last]
+	} else {
+		h = new(holding)
+	}
+	p.holdings[k] = h
+	return h
+}
+
+func (a *Allotment) leave(kind Kind) {
+	h := a.holdings[kind]
+	if h == nil {
+		return
+	}
+	a.holdings[kind] = nil
+	h.amount, h.allotments, h.risk = h.amount-a.amount, h.allotments-1, h.risk-a.risk
+	if h.allotments == 0 {
+		*h = holding{}
+		delete(a.pool.holdings, a.keys[kind])
+		a.pool.spare = append(a.pool.spare, h)
+	}
+}
+
+// Lock notes that the proposal's escrow has come.
+func (a *Allotment) Lock(now protocol.Instant) {
+	a.leave(Proposals)
+	a.since = now
+}
+
+// End gives the allotment up, and enters the outcome in the records.
+func (a *Allotment) End(now protocol.Instant, executed bool) {
+	locked := a.holdings[Proposals] == nil
+	for kind := range kinds {
+		a.leave(kind)
+	}
+	a.pool.enter(now, a, locked, executed)
+}
