@@ -16,7 +16,9 @@ func main() {
 	ctx := context.Background()
 	sender := client.New(os.Getenv("SENDER_WALLET"), os.Getenv("SENDER_TOKEN"))
 	receiver := client.New(os.Getenv("RECEIVER_WALLET"), os.Getenv("RECEIVER_TOKEN"))
-	order := client.Order{Key: rand.Text(), Sender: os.Getenv("SENDER"), Receiver: os.Getenv("RECEIVER"), Amount: 1200, Memo: "invoice 17"}
+	order := client.Order{
+		Key: rand.Text(), Sender: os.Getenv("SENDER"), Receiver: os.Getenv("RECEIVER"), Amount: 1200, Memo: "invoice 17",
+	}
 
 	check(receiver.SetAutoAccept(ctx, order.Receiver, false))
 	defer receiver.SetAutoAccept(ctx, order.Receiver, true)
@@ -40,7 +42,8 @@ func main() {
 	if payment.State != client.Paid {
 		log.Fatalf("%s: %v", payment.State, payment.Failure)
 	}
-	fmt.Printf("Paid over %d hops in %s mode, for %d. The receipt has %d bytes.\n", len(payment.Hops), payment.Mode, payment.Cost, len(payment.Receipt))
+	fmt.Printf("Paid over %d hops in %s mode, for %d. The receipt has %d bytes.\n",
+		len(payment.Hops), payment.Mode, payment.Cost, len(payment.Receipt))
 }
 
 func check(err error) {

@@ -115,7 +115,8 @@ func (m *sheet) connector(s *connector.Status) {
 	for refusal, n := range s.Refusals {
 		m.counter("connector_refusals", "Payments refused.", n, "refusal", string(refusal))
 	}
-	m.gauge("connector_losses", "Payments that it paid out and could not claim, as far as it has found since it started.", float64(s.Losses))
+	m.gauge("connector_losses", "Payments that it paid out and could not claim, as far as it has found since it started.",
+		float64(s.Losses))
 }
 
 func (m *sheet) wallet(s *wallet.Status) {

@@ -190,7 +190,10 @@ func (s *session) answerOffer(wallet *client.Client, offer client.Payment, accep
 
 func autoAcceptCommand() *cobra.Command {
 	var s session
-	cmd := &cobra.Command{Use: "auto-accept ACCOUNT on|off", Short: "Choose whether to take incoming payments without asking", Args: cobra.ExactArgs(2)}
+	cmd := &cobra.Command{
+		Use: "auto-accept ACCOUNT on|off", Short: "Choose whether to take incoming payments without asking",
+		Args: cobra.ExactArgs(2),
+	}
 	return s.customer(cmd, func(args []string) error {
 		if args[1] != "on" && args[1] != "off" {
 			return refusal(protocol.Malformed, "say on or off, not %q", args[1])

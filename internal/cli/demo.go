@@ -33,7 +33,10 @@ type demo struct {
 func demoCommand() *cobra.Command {
 	var d demo
 	var exit bool
-	cmd := &cobra.Command{Use: "demo", Short: "Start a small network, and watch payments cross it", GroupID: GroupNetwork, Args: cobra.NoArgs}
+	cmd := &cobra.Command{
+		Use: "demo", Short: "Start a small network, and watch payments cross it",
+		GroupID: GroupNetwork, Args: cobra.NoArgs,
+	}
 	cmd.Flags().BoolVar(&exit, "exit", false, "stop after the show, and keep nothing unless --net is given")
 	d.consoleFlag(cmd)
 	return d.command(cmd, func([]string) error {
@@ -94,7 +97,7 @@ func (d *demo) atomic() error {
 	d.scene("1. An atomic payment",
 		"Money is locked hop by hop. The receiver signs, and one verdict from a committee",
 		"of notaries releases every hop, or none.")
-	p, err := d.pay(client.Atomic, 1500, 30*time.Second, nil, client.Paid)
+	p, err := d.pay(demoOrder(client.Atomic, 1500, 30*time.Second), nil, client.Paid)
 	if err != nil {
 		return err
 	}
@@ -110,7 +113,7 @@ func (d *demo) universal() error {
 	d.scene("2. A universal payment",
 		"No notaries. The receiver's signature releases the last hop, and travels back.",
 		"Each hop expires later than the next, so that each connector has time to claim.")
-	_, err := d.pay(client.Universal, 2400, 30*time.Second, nil, client.Paid)
+	_, err := d.pay(demoOrder(client.Universal, 2400, 30*time.Second), nil, client.Paid)
 	return err
 }
 
@@ -129,11 +132,12 @@ func (d *demo) crash() error {
 		return err
 	}
 	kill := func(p client.Payment) error {
-		d.say("%s with %s locked on kenya: kill -9 %d (%s)", red.of("Now,"), d.money.format(p.Sender, p.Cost), d.PID(demoVictim), demoVictim)
+		d.say("%s with %s locked on kenya: kill -9 %d (%s)",
+			red.of("Now,"), d.money.format(p.Sender, p.Cost), d.PID(demoVictim), demoVictim)
 		d.Kill(demoVictim)
 		return d.signalMiddle(syscall.SIGCONT)
 	}
-	if _, err := d.pay(client.Atomic, 9000, 10*time.Second, kill, client.Refunded); err != nil {
+	if _, err := d.pay(demoOrder(client.Atomic, 9000, 10*time.Second), kill, client.Refunded); err != nil {
 		return err
 	}
 	after, err := d.wallet.Account(d.ctx, demoSender)
@@ -152,7 +156,7 @@ func (d *demo) crash() error {
 func (d *demo) Ambush() (client.Payment, error) {
 	ctx, cancel := context.WithTimeout(d.ctx, 5*time.Second)
 	defer cancel()
-	o := client.Order{Key: newKey(), Sender: demoSender, Receiver: demoReceiver, Amount: 9000, Mode: client.Atomic, Deadline: time.Now().Add(10 * time.Second)}
+	o := demoOrder(client.Atomic, 9000, 10*time.Second)
 	q, err := d.wallet.Quote(ctx, o)
 	if err != nil {
 		return client.Payment{}, err
@@ -187,12 +191,16 @@ func (d *demo) revive() error {
 	return nil
 }
 
+func demoOrder(mode client.Mode, amount int64, within time.Duration) client.Order {
+	return client.Order{
+		Key: newKey(), Sender: demoSender, Receiver: demoReceiver, Amount: amount, Mode: mode, Deadline: time.Now().Add(within),
+	}
+}
+
 // pay makes and shows a payment, which must end as the scene says. Meanwhile,
 // unless nil, is called once the first hop is locked.
-func (d *demo) pay(mode client.Mode, amount int64, within time.Duration, meanwhile func(client.Payment) error, want client.State) (client.Payment, error) {
-	p, err := d.start(d.wallet, client.Order{
-		Key: newKey(), Sender: demoSender, Receiver: demoReceiver, Amount: amount, Mode: mode, Deadline: time.Now().Add(within),
-	})
+func (d *demo) pay(o client.Order, meanwhile func(client.Payment) error, want client.State) (client.Payment, error) {
+	p, err := d.start(d.wallet, o)
 	if err == nil && meanwhile != nil && !p.State.Final() {
 		err = meanwhile(p)
 	}

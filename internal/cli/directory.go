@@ -52,7 +52,8 @@ func directoryCommand() *cobra.Command {
 		return err
 	}
 	add := &cobra.Command{
-		Use: "add ENTRY...", Short: "Add the entries that keygen printed; a ledger's operator and replicas go in together", Args: cobra.MinimumNArgs(1),
+		Use: "add ENTRY...", Short: "Add the entries that keygen printed; a ledger's operator and replicas go in together",
+		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) (err error) {
 			entries := make([]*config.Directory, len(paths))
 			for i, path := range paths {

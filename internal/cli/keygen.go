@@ -55,7 +55,8 @@ for its operator. A wallet takes the one after that for its API.`,
 			if err := s.write(); err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.ErrOrStderr(), "Wrote %s, and its key. Read it before you start the node.\n", filepath.Join(s.folder, local.ConfigFile))
+			fmt.Fprintf(cmd.ErrOrStderr(), "Wrote %s, and its key. Read it before you start the node.\n",
+				filepath.Join(s.folder, local.ConfigFile))
 			return (&session{out: cmd.OutOrStdout()}).printJSON(&s.entry)
 		},
 	}
@@ -63,7 +64,8 @@ for its operator. A wallet takes the one after that for its API.`,
 	flags.StringVar(&s.address, "address", "", "the `host:port` at which other nodes will reach it")
 	flags.StringVar(&s.folder, "folder", "", "the `folder` to make (default: NAME, with a dot for its slash)")
 	flags.StringVar(&s.directory, "directory", local.DirectoryFile, "the `file` that holds, or will hold, your copy of the directory")
-	flags.StringSliceVar(&s.trust, "trust", nil, "the `notaries` that a wallet or connector trusts; their keys are copied from the directory")
+	flags.StringSliceVar(&s.trust, "trust", nil,
+		"the `notaries` that a wallet or connector trusts; their keys are copied from the directory")
 	flags.StringVar(&s.asset, "asset", "", "the ledger's currency, such as KES")
 	flags.IntVar(&s.scale, "scale", 2, "the ledger's decimal places")
 	return cmd
@@ -104,7 +106,8 @@ func (s *starter) plan(kind, name string) (err error) {
 	}
 	if kind == "connector" || kind == "standby" {
 		s.file.Connector = &config.ConnectorSettings{
-			Downtime: config.Duration{Duration: 5 * time.Second}, MaxHold: config.Duration{Duration: time.Hour}, Limits: config.Limits{}.OrDefaults(),
+			Downtime: config.Duration{Duration: 5 * time.Second}, MaxHold: config.Duration{Duration: time.Hour},
+			Limits: config.Limits{}.OrDefaults(),
 		}
 	}
 	if member.Role != config.Client {

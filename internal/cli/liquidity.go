@@ -56,7 +56,8 @@ func (s *session) printAccounts(accounts []connector.AccountStatus, now time.Tim
 		var rows [][]string
 		for _, h := range a.Holders {
 			rows = append(rows, []string{
-				h.Kind, h.Name, money(h.Amount), strconv.Itoa(h.Payments), brief(max(now.Sub(h.Since), 0)), brief(max(h.Until.Sub(now), 0)),
+				h.Kind, h.Name, money(h.Amount), strconv.Itoa(h.Payments),
+				brief(max(now.Sub(h.Since), 0)), brief(max(h.Until.Sub(now), 0)),
 			})
 		}
 		if len(rows) > 0 {

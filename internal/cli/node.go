@@ -43,7 +43,8 @@ func Node(role config.Role, short string, run Runner, variants ...Variant) *cobr
 				return err
 			}
 			if c.Self().Role != role {
-				return fmt.Errorf("%s: the directory lists %s as a %s, and this command is for a %s", args[0], c.Name, c.Self().Role, role)
+				return fmt.Errorf("%s: the directory lists %s as a %s, and this command is for a %s",
+					args[0], c.Name, c.Self().Role, role)
 			}
 			if cmd.Flags().Changed("log") {
 				c.Log.Level = level

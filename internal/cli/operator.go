@@ -29,7 +29,8 @@ type operator struct {
 // command completes one whose first argument is an account.
 func (o *operator) command(cmd *cobra.Command, run func(account string, rest []string) error) *cobra.Command {
 	cmd.GroupID = GroupOperator
-	cmd.Flags().StringVar(&o.configFile, "config", "", "act as the member configured in this `file` (default: the ledger's operator in --net)")
+	cmd.Flags().StringVar(&o.configFile, "config", "",
+		"act as the member configured in this `file` (default: the ledger's operator in --net)")
 	return o.request(cmd, func(args []string) error {
 		address, err := parseAddress(args[0])
 		if err == nil {
@@ -59,7 +60,8 @@ func (o *operator) load(ledger string) (err error) {
 	if o.config.Listen != "" { // A connector that has stopped may take its money out.
 		port, err := net.Listen("tcp", o.config.Listen)
 		if err != nil {
-			return refusal(protocol.NotAuthorized, "%s is a node, and while it runs a second link with its key would cut off its own", o.config.Name)
+			return refusal(protocol.NotAuthorized,
+				"%s is a node, and while it runs a second link with its key would cut off its own", o.config.Name)
 		}
 		port.Close()
 		o.config.Listen = ""
@@ -92,7 +94,9 @@ func openCommand() *cobra.Command {
 			return err
 		}
 		address := o.ledger.ID + ":" + account
-		return o.answer(map[string]any{"account": address, "owner": owner}, func() { o.say("%s is open, and %s owns it.", address, owner) })
+		return o.answer(map[string]any{"account": address, "owner": owner}, func() {
+			o.say("%s is open, and %s owns it.", address, owner)
+		})
 	})
 }
 
@@ -111,13 +115,19 @@ func issueCommand() *cobra.Command {
 
 func redeemCommand() *cobra.Command {
 	var o operator
-	cmd := &cobra.Command{Use: "redeem ACCOUNT AMOUNT", Short: "Destroy money in an account that the operator owns", Args: cobra.RangeArgs(2, 3)}
+	cmd := &cobra.Command{
+		Use: "redeem ACCOUNT AMOUNT", Short: "Destroy money in an account that the operator owns",
+		Args: cobra.RangeArgs(2, 3),
+	}
 	return o.mover(cmd, func(account string, amount []string) error { return o.move("Redeemed", account, protocol.Mint, amount) })
 }
 
 func transferCommand() *cobra.Command {
 	var o operator
-	cmd := &cobra.Command{Use: "transfer FROM TO AMOUNT", Short: "Move money out of an account that you own, within its ledger", Args: cobra.RangeArgs(3, 4)}
+	cmd := &cobra.Command{
+		Use: "transfer FROM TO AMOUNT", Short: "Move money out of an account that you own, within its ledger",
+		Args: cobra.RangeArgs(3, 4),
+	}
 	return o.mover(cmd, func(from string, rest []string) error {
 		to, err := parseAddress(rest[0])
 		if err != nil {
@@ -169,7 +179,8 @@ func (o *operator) do(command wire.Value) error {
 	case err != nil:
 		return err
 	case reply == nil && o.key != "":
-		return refusal(protocol.Unavailable, "%s did not answer, and may or may not have done it: repeat the command with --key %s", o.ledger.ID, o.key)
+		return refusal(protocol.Unavailable,
+			"%s did not answer, and may or may not have done it: repeat the command with --key %s", o.ledger.ID, o.key)
 	case reply == nil:
 		return refusal(protocol.Unavailable, "%s did not answer: it is safe to repeat the command", o.ledger.ID)
 	case reply.Refusal != protocol.OK:

@@ -198,7 +198,8 @@ func (s *session) saveReceipt(wallet *client.Client, sender, key, path string) e
 		err = os.WriteFile(path, append(receipt, '\n'), 0o644)
 	}
 	if err != nil {
-		return fmt.Errorf("the payment was made, but its receipt was not saved: %w\nTo get it: %s", err, s.pasteable("receipt", sender, key))
+		return fmt.Errorf("the payment was made, but its receipt was not saved: %w\nTo get it: %s",
+			err, s.pasteable("receipt", sender, key))
 	}
 	s.say("The receipt is in %s.", path)
 	return nil

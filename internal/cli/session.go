@@ -78,7 +78,8 @@ func (s *session) explain(err error) error {
 func (s *session) network() (*local.Network, error) {
 	n, err := local.Open(s.net)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("there is no network in %s: start one with \"relay demo\" or \"relay up network.json\", or point --net at one", s.net)
+		return nil, fmt.Errorf("there is no network in %s: "+
+			"start one with \"relay demo\" or \"relay up network.json\", or point --net at one", s.net)
 	} else if err != nil {
 		return nil, err
 	}

@@ -128,7 +128,8 @@ func (s *session) printNetwork(n *local.Network, statuses []nodeStatus) {
 		replicas, escrows := "", "?"
 		for _, name := range l.Replicas {
 			status := byName[name]
-			replicas += fmt.Sprintf("%s %s", faint.of(strings.TrimPrefix(name, l.ID+"/")), status) + strings.Repeat(" ", 9-len(status.State))
+			padding := strings.Repeat(" ", 9-len(status.State))
+			replicas += fmt.Sprintf("%s %s%s", faint.of(strings.TrimPrefix(name, l.ID+"/")), status, padding)
 			if status.State == "leader" {
 				escrows = fmt.Sprint(status.Escrows)
 			}

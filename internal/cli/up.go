@@ -31,7 +31,8 @@ L00/wallet, N03, C007), a ledger's replicas (L00/*), a site (site:a) or *.`,
 		Example: "  relay init network.json --host '*=alpha,beta,gamma' --host N00=delta",
 		GroupID: GroupNetwork, Args: cobra.ExactArgs(1),
 	}
-	cmd.Flags().StringArrayVar(&hosts, "host", nil, "`SELECTOR=HOST,...` deals the selected nodes out to the hosts in turn; later flags win")
+	cmd.Flags().StringArrayVar(&hosts, "host", nil,
+		"`SELECTOR=HOST,...` deals the selected nodes out to the hosts in turn; later flags win")
 	cmd.Flags().BoolVar(&options.AutoAccept, "auto-accept", true, "wallets take incoming payments without asking")
 	cmd.Flags().BoolVar(&options.OpenPayments, "open-payments", false, "wallets speak Open Payments too")
 	return s.command(cmd, func(args []string) error {
@@ -188,8 +189,10 @@ func census(spec *local.Spec) string {
 	for _, l := range spec.Ledgers {
 		replicas += l.Replicas
 	}
-	return fmt.Sprintf("%s (%s), %s, %s and %s", count(len(spec.Ledgers), "ledger", "ledgers"), count(replicas, "replica", "replicas"),
-		count(len(spec.Notaries), "notary", "notaries"), count(len(spec.Connectors), "connector", "connectors"), count(len(spec.Ledgers), "wallet", "wallets"))
+	return fmt.Sprintf("%s (%s), %s, %s and %s",
+		count(len(spec.Ledgers), "ledger", "ledgers"), count(replicas, "replica", "replicas"),
+		count(len(spec.Notaries), "notary", "notaries"), count(len(spec.Connectors), "connector", "connectors"),
+		count(len(spec.Ledgers), "wallet", "wallets"))
 }
 
 // examples are commands that work on any network: a small payment over its first pair, if it has one.
@@ -207,7 +210,8 @@ func examples(spec *local.Spec) [][]string {
 				for round*10 <= amount {
 					round *= 10
 				}
-				pay := append([]string{"pay", from.ID + ":0", to.ID + ":0"}, strings.Fields(currency{Asset: to.Asset, Scale: to.Scale}.format(round))...)
+				words := strings.Fields(currency{Asset: to.Asset, Scale: to.Scale}.format(round))
+				pay := append([]string{"pay", from.ID + ":0", to.ID + ":0"}, words...)
 				return [][]string{pay, {"balance", to.ID + ":0"}, {"history", from.ID + ":0"}, {"status"}}
 			}
 		}

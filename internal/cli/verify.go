@@ -73,7 +73,8 @@ func (s *session) verify(text []byte, trustFile string) error {
 	result := map[string]any{"valid": true, "id": r.Terms.ID(), "mode": r.Terms.Mode, "details": d}
 	return s.answer(result, func() {
 		amount := currency{Asset: ledger.Asset, Scale: int(ledger.Scale)}.format(int64(d.Amount))
-		s.say("%s %s signed for %s from %s.", green.of("Valid."), d.Receiver, bold.of(amount), strings.TrimSpace(d.Sender.String()+" "+memoOf(d.Memo)))
+		from := strings.TrimSpace(d.Sender.String() + " " + memoOf(d.Memo))
+		s.say("%s %s signed for %s from %s.", green.of("Valid."), d.Receiver, bold.of(amount), from)
 		if r.Terms.Mode == protocol.Atomic {
 			s.say("The verdict to execute is signed by %s, of a committee of %d.", signers(&r, verifier), len(r.Committee.Members))
 		}

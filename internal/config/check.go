@@ -47,10 +47,13 @@ func (n *Node) check(text []byte) error {
 		r.address("admin.listen", n.Admin.Listen)
 		r.token("admin.token_file", n.Admin.TokenFile)
 	}
-	for role, has := range map[Role]bool{Replica: n.Ledger != nil, Notary: n.Notary != nil, Connector: n.Connector != nil, Wallet: n.Wallet != nil} {
+	sections := map[Role]bool{Replica: n.Ledger != nil, Notary: n.Notary != nil, Connector: n.Connector != nil, Wallet: n.Wallet != nil}
+	for role, has := range sections {
 		standby := role == Connector && self.Role == Client
-		r.need(has || role != self.Role || role == Notary, "name", "the directory lists %s as a %s, so add a [%[2]s] section", n.Name, role)
-		r.need(!has || role == self.Role || standby, string(role), "the directory lists %s as a %s, so remove the [%s] section", n.Name, self.Role, role)
+		r.need(has || role != self.Role || role == Notary, "name",
+			"the directory lists %s as a %s, so add a [%[2]s] section", n.Name, role)
+		r.need(!has || role == self.Role || standby, string(role),
+			"the directory lists %s as a %s, so remove the [%s] section", n.Name, self.Role, role)
 	}
 	r.need(n.Retention.Duration == 0 || self.Role == Replica && n.Retention.Duration >= minRetention, "retention",
 		"only a ledger's replica has a retention, and it must be at least '24h': remove this line to keep everything")
@@ -73,7 +76,8 @@ func (n *Node) check(text []byte) error {
 }
 
 func (r *review) address(setting, address string) {
-	r.need(validAddress(address), setting, "%s is %q: write HOST:PORT, such as '127.0.0.1:7000', or ':7000' for every interface", setting, address)
+	r.need(validAddress(address), setting,
+		"%s is %q: write HOST:PORT, such as '127.0.0.1:7000', or ':7000' for every interface", setting, address)
 }
 
 func validAddress(address string) bool {
@@ -103,7 +107,8 @@ func (r *review) connector(c *ConnectorSettings) {
 		twin := slices.ContainsFunc(c.Pairs[:i], func(q Pair) bool { return q.From == p.From && q.To == p.To })
 		r.need(p.From != p.To, at+"to", "a pair joins two different ledgers")
 		r.need(!twin, at+"from", "there is already a pair from %s to %s: keep one", p.From, p.To)
-		r.need(p.Rate[0] > 0 && p.Rate[1] > 0, at+"rate", "write two positive integers: rate = [3, 2] asks 3 on 'from' for every 2 on 'to'")
+		r.need(p.Rate[0] > 0 && p.Rate[1] > 0, at+"rate",
+			"write two positive integers: rate = [3, 2] asks 3 on 'from' for every 2 on 'to'")
 		r.need(p.Fee >= 0, at+"fee", "the fee must not be negative")
 	}
 	for id := range c.LowLiquidity {
@@ -121,7 +126,8 @@ func (n *Node) Warnings() []error {
 	}
 	if n.Admin != nil {
 		host, _, _ := net.SplitHostPort(n.Admin.Listen)
-		r.need(host == "localhost" || net.ParseIP(host).IsLoopback(), "admin.listen", "the admin token will cross the network in the clear")
+		r.need(host == "localhost" || net.ParseIP(host).IsLoopback(), "admin.listen",
+			"the admin token will cross the network in the clear")
 	}
 	if role := n.Self().Role; role == Connector || role == Wallet {
 		trust := n.Trust.Keys()
@@ -131,7 +137,8 @@ func (n *Node) Warnings() []error {
 	if n.Trust != nil {
 		for _, name := range slices.Sorted(maps.Keys(n.Trust.Notaries)) {
 			holder := n.Network.Holder(n.Trust.Notaries[name])
-			r.need(holder != nil && holder.Role == Notary, "trust.notaries."+name, "no notary in the directory has the key given for %s", name)
+			r.need(holder != nil && holder.Role == Notary, "trust.notaries."+name,
+				"no notary in the directory has the key given for %s", name)
 		}
 	}
 	return r.problems

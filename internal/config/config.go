@@ -160,7 +160,8 @@ func Load(path string) (*Node, error) {
 		return nil, located(path, err)
 	}
 	if n.Format != Format {
-		return nil, fmt.Errorf("%s:%d: format is %d, and this program reads only format = %d", path, lineOf(text, "format"), n.Format, Format)
+		return nil, fmt.Errorf("%s:%d: format is %d, and this program reads only format = %d",
+			path, lineOf(text, "format"), n.Format, Format)
 	}
 	if n.Key, err = ReadKey(n.Resolve(n.KeyFile)); err != nil {
 		return nil, fmt.Errorf("%s:%d: %w", path, lineOf(text, "key_file"), err)

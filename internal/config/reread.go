@@ -58,7 +58,8 @@ func (d *Directory) Succeeds(old *Directory) error {
 			return fmt.Errorf("%s has another role or ledger: give the newcomer a name of its own", was.Name)
 		case is.Key != was.Key && was.Role != Replica && was.Role != Client:
 			// Its key is in accounts, committees and the letters of payments under way.
-			return fmt.Errorf("%s has another key, and a %s cannot change its key: let it leave, and join under a new name", was.Name, was.Role)
+			return fmt.Errorf("%s has another key, and a %s cannot change its key: let it leave, and join under a new name",
+				was.Name, was.Role)
 		}
 	}
 	return nil

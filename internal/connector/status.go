@@ -138,7 +138,9 @@ func (c *Connector) enter(f *forward, out *protocol.Escrow) {
 // Status takes time in proportion to the payments under way.
 func (c *Connector) Status() Status {
 	b := &c.books
-	s := Status{Since: b.since.Time(), Draining: c.settings.Draining, UnderWay: c.underWay(), Refusals: maps.Clone(b.refusals), Losses: b.losses}
+	s := Status{
+		Since: b.since.Time(), Draining: c.settings.Draining, UnderWay: c.underWay(), Refusals: maps.Clone(b.refusals), Losses: b.losses,
+	}
 	for _, ledger := range slices.Sorted(maps.Keys(c.accounts)) {
 		s.Accounts = append(s.Accounts, c.accountStatus(c.accounts[ledger]))
 	}
@@ -174,7 +176,8 @@ func (c *Connector) accountStatus(a *account) AccountStatus {
 		r := c.request(f.in.Route.Origin, &f.in.Terms, &f.leg)
 		s.Locked, s.Payments = s.Locked+r.Amount, s.Payments+1
 		since, until := f.in.PreparedAt.Time(), max(f.in.Terms.Deadline, f.leg.Out.Expiry).Time()
-		for i, name := range [...]string{corridor(r.Origin, r.Destination), r.NextHop, party(r.Origin, r.Sender), party(r.Origin, r.Receiver)} {
+		names := [...]string{corridor(r.Origin, r.Destination), r.NextHop, party(r.Origin, r.Sender), party(r.Origin, r.Receiver)}
+		for i, name := range names {
 			h := holders[i][name]
 			if h.Payments == 0 || since.Before(h.Since) {
 				h.Since = since

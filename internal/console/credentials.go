@@ -22,7 +22,9 @@ type Credentials struct {
 // ReadCredentials takes the tokens that some nodes' configurations name, and
 // the directory that the first does.
 func ReadCredentials(paths []string) (Credentials, error) {
-	c := Credentials{admins: map[string]admin.Client{}, wallets: map[string]*client.Client{}, prices: map[string]*config.ConnectorSettings{}}
+	c := Credentials{
+		admins: map[string]admin.Client{}, wallets: map[string]*client.Client{}, prices: map[string]*config.ConnectorSettings{},
+	}
 	for _, path := range paths {
 		if err := c.add(path); err != nil {
 			return c, fmt.Errorf("reading the console's credentials from %s: %w", path, err)

@@ -156,7 +156,8 @@ func (c *Console) trace(wallet *client.Client, ctx context.Context, sender, key 
 		return t, err
 	}
 	t.Committee = names(c.directory, r.Committee.Members)
-	if r.Terms.ID().String() == t.ID && r.Certificate.Proves(protocol.Verdict{Payment: r.Terms.ID(), Execute: true, Signature: r.Signature}, r.Committee) {
+	verdict := protocol.Verdict{Payment: r.Terms.ID(), Execute: true, Signature: r.Signature}
+	if verdict.Payment.String() == t.ID && r.Certificate.Proves(verdict, r.Committee) {
 		for _, vote := range r.Certificate.Seal.Votes {
 			t.Signers = append(t.Signers, t.Committee[vote.Member])
 		}

@@ -26,7 +26,9 @@ func (w *watch) follow(ctx context.Context, ledger string) {
 		busy := w.read(ctx, ledger, after)
 		w.Lock()
 		// Their ends may now be missed.
-		w.recent = slices.DeleteFunc(w.recent, func(p client.Payment) bool { return !p.State.Final() && strings.HasPrefix(p.Sender, ledger+":") })
+		w.recent = slices.DeleteFunc(w.recent, func(p client.Payment) bool {
+			return !p.State.Final() && strings.HasPrefix(p.Sender, ledger+":")
+		})
 		w.Unlock()
 		if busy {
 			node.Sleep(ctx, rest)

@@ -65,12 +65,15 @@ func Open(c *config.Node, now func() time.Time) (*Endpoint, error) {
 	if err != nil || len(secret) < minSecret {
 		return nil, fmt.Errorf("%s must hold at least 24 random bytes in base64: try \"openssl rand -base64 32\"", c.Webhook.SecretFile)
 	}
-	return &Endpoint{c.Webhook.URL, signer, &http.Client{
-		Timeout:   answerTime,
-		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, MaxConnsPerHost: maxConns, MaxIdleConnsPerHost: maxConns, IdleConnTimeout: time.Minute},
+	poster := &http.Client{
+		Timeout: answerTime,
+		Transport: &http.Transport{
+			Proxy: http.ProxyFromEnvironment, MaxConnsPerHost: maxConns, MaxIdleConnsPerHost: maxConns, IdleConnTimeout: time.Minute,
+		},
 		// A redirect would turn the POST into a GET, and its answer would pass for delivery.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}, now}, nil
+	}
+	return &Endpoint{c.Webhook.URL, signer, poster, now}, nil
 }
 
 // Deliver sends a message until the endpoint answers 2xx, the message is stale or ctx ends.

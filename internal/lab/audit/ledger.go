@@ -159,7 +159,8 @@ func (a *auditor) moves(l *ledger, accounts map[string]*history.Balance) (moves 
 }
 
 // checkReplicas returns the first replica that the files are true of.
-func (a *auditor) checkReplicas(l *ledger, replicas []history.Replica, issued protocol.Amount, escrows, balances protocol.Hash) history.Replica {
+func (a *auditor) checkReplicas(l *ledger, replicas []history.Replica,
+	issued protocol.Amount, escrows, balances protocol.Hash) history.Replica {
 	var agreeing []history.Replica
 	for n := range l.Replicas {
 		name := local.Replica(l.ID, n)
@@ -173,7 +174,8 @@ func (a *auditor) checkReplicas(l *ledger, replicas []history.Replica, issued pr
 		case r.Escrows != escrows || r.Balances != balances:
 			a.breaches.add(ReplicasDisagree, "%s, at cursor %d, holds other escrows or balances than the history", name, r.Cursor)
 		case r.Issued != issued || r.Available+r.Held != issued:
-			a.breaches.add(NotConserved, "%s has issued %d and holds %d + %d, but began with %d", name, r.Issued, r.Available, r.Held, issued)
+			a.breaches.add(NotConserved, "%s has issued %d and holds %d + %d, but began with %d",
+				name, r.Issued, r.Available, r.Held, issued)
 			fallthrough
 		default:
 			agreeing = append(agreeing, r)

@@ -81,7 +81,8 @@ func (c *customers) play(ctx context.Context, zero protocol.Instant) {
 		}
 		c.started.Add(1)
 		order := client.Order{
-			Key: workload.Key(i), Memo: workload.Key(i), Sender: c.Address(row.Sender).String(), Receiver: c.Address(row.Receiver).String(),
+			Key: workload.Key(i), Memo: workload.Key(i),
+			Sender: c.Address(row.Sender).String(), Receiver: c.Address(row.Receiver).String(),
 			Amount: int64(row.Amount), MaxCost: int64(row.MaxCost), Mode: row.Mode, Deadline: row.Deadline(zero).Time(),
 		}
 		if row.Mode == client.Auto {
@@ -222,7 +223,9 @@ func (c *customers) batch(ctx context.Context, items []*item) bool {
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	refusals := map[history.Kind]map[int]*client.Error{history.Order: result.Orders, history.Accept: result.Accept, history.Decline: result.Decline}
+	refusals := map[history.Kind]map[int]*client.Error{
+		history.Order: result.Orders, history.Accept: result.Accept, history.Decline: result.Decline,
+	}
 	places := map[history.Kind]int{}
 	for _, it := range items {
 		refusal := refusals[it.Kind][places[it.Kind]]

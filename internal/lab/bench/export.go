@@ -47,7 +47,9 @@ func (o *operator) export(ctx context.Context, folder history.Folder) error {
 				_, failures[i] = o.read(ctx, r.Name, statuses[i], escrows, balances)
 			}
 		}
-		return errors.Join(append(failures, ctx.Err(), history.Write(history.Folder{Path: folder.Path}, history.ReplicasFile(o.ledger.ID), replicas...))...)
+		failures = append(failures, ctx.Err())
+		written := history.Write(history.Folder{Path: folder.Path}, history.ReplicasFile(o.ledger.ID), replicas...)
+		return errors.Join(append(failures, written)...)
 	}
 }
 

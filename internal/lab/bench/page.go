@@ -99,10 +99,12 @@ func (p *page) markFaults() {
 	}
 	for _, f := range p.Faults {
 		what := f.Do + " " + strings.Join(f.Nodes, ", ")
-		mark(span{Label: fmt.Sprint(f.Event), What: what, Class: "fault", From: f.From.Sub(p.Zero).Seconds(), To: f.To.Sub(p.Zero).Seconds()})
+		mark(span{Label: fmt.Sprint(f.Event), What: what, Class: "fault",
+			From: f.From.Sub(p.Zero).Seconds(), To: f.To.Sub(p.Zero).Seconds()})
 	}
 	for _, window := range p.Excused {
-		mark(span{Label: "E", What: "excused", Class: "excused", From: window[0].Duration().Seconds(), To: window[1].Duration().Seconds()})
+		mark(span{Label: "E", What: "excused", Class: "excused",
+			From: window[0].Duration().Seconds(), To: window[1].Duration().Seconds()})
 	}
 	p.Margin = laneHeight*float64(len(lanes)) + 10
 	p.Height, p.Shade = p.Margin+plotHeight+22, round(min(0.1, 0.2/float64(len(lanes)+1)))

@@ -89,7 +89,9 @@ func (r *run) connect() error {
 		dial := func(ctx context.Context, _, address string) (net.Conn, error) {
 			return r.injector.Dial(ctx, local.Wallet(l.ID), address)
 		}
-		wallet.HTTP = &http.Client{Transport: &http.Transport{DialContext: dial, MaxIdleConnsPerHost: inFlight + quotesInFlight, DisableCompression: true}}
+		wallet.HTTP = &http.Client{Transport: &http.Transport{
+			DialContext: dial, MaxIdleConnsPerHost: inFlight + quotesInFlight, DisableCompression: true,
+		}}
 		log := history.Create[history.Exchange](r.folder, history.WalletFile(l.ID))
 		r.customers = append(r.customers, newCustomers(r.Workload, &r.progress, wallet, log))
 	}

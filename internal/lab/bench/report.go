@@ -62,7 +62,8 @@ func (r *Report) account(m *meter, from, to reading) {
 				u.Processes, cpu, disk = u.Processes+1, cpu+to.cpu[i]-from.cpu[i], disk+to.disk[i]-from.disk[i]
 			}
 		}
-		u.CPUMS, u.DiskBytes, u.PeakMemoryMB = each(1000*cpu.Seconds()), math.Round(each(float64(disk))), math.Round(float64(memory)/(1<<20))
+		u.CPUMS, u.DiskBytes = each(1000*cpu.Seconds()), math.Round(each(float64(disk)))
+		u.PeakMemoryMB = math.Round(float64(memory) / (1 << 20))
 		return u
 	}
 	r.Usage, r.DriverCPUMS, r.Kinds = usage("", m.peak), each(1000*(to.driver-from.driver).Seconds()), map[config.Role]Usage{}

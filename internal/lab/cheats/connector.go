@@ -109,7 +109,9 @@ func (c *connector) forge(leader string, e *protocol.Escrow) {
 	try("verdicts_forged", &protocol.Verdicts{Seal: seal, Proven: []protocol.Proven{{Verdict: verdict}}})
 	if old := c.proven; old != nil {
 		verdict.Signature = *old.Signature
-		try("verdicts_replayed", &protocol.Verdicts{Seal: old.Proof.Seal, Proven: []protocol.Proven{{Verdict: verdict, Path: old.Proof.Path}}})
+		try("verdicts_replayed", &protocol.Verdicts{
+			Seal: old.Proof.Seal, Proven: []protocol.Proven{{Verdict: verdict, Path: old.Proof.Path}},
+		})
 	}
 }
 

@@ -122,8 +122,12 @@ func (n *crookedNotary) countersign(now protocol.Instant, collector string, m no
 		return how != ""
 	})
 	if first == Lie || first == Equivocate {
-		seal := protocol.Seal{Committee: m.Committee, Unanimous: first == Equivocate, Height: m.Epoch, Root: protocol.NewTree(verdicts).Root()}
-		n.out.Send(collector, &notary.Countersignature{Within: m.Within, Root: seal.Root, Signed: true, Signature: n.config.Key.Sign(seal.Statement())})
+		seal := protocol.Seal{
+			Committee: m.Committee, Unanimous: first == Equivocate, Height: m.Epoch, Root: protocol.NewTree(verdicts).Root(),
+		}
+		n.out.Send(collector, &notary.Countersignature{
+			Within: m.Within, Root: seal.Root, Signed: true, Signature: n.config.Key.Sign(seal.Statement()),
+		})
 		n.will.Count("batches_signed_falsely")
 	}
 	return &m
@@ -167,7 +171,8 @@ func (n *crookedNotary) Ready(now protocol.Instant) node.Effects {
 	for _, s := range n.seats {
 		for half, observations := range s.unsent {
 			for some := range slices.Chunk(observations, 256) {
-				entry := n.sign(notary.Entry{Within: s.latest.Within, Member: s.latest.Member, Life: s.latest.Life, Seen: s.latest.Seen}, some)
+				latest := s.latest
+				entry := n.sign(notary.Entry{Within: latest.Within, Member: latest.Member, Life: latest.Life, Seen: latest.Seen}, some)
 				for i := half; i < len(s.peers); i += 2 {
 					n.out.Send(s.peers[i], entry)
 				}

@@ -133,7 +133,9 @@ func (a *agent) will() cheats.Will {
 			a.mu.Lock()
 			defer a.mu.Unlock()
 			at := protocol.InstantOf(time.Now()) // The node's own clock may be wrong.
-			a.unsent.Cheats = append(a.unsent.Cheats, history.Cheat{At: at, Event: l.Event, Node: a.config.Name, Payment: d.Payment, How: l.How})
+			a.unsent.Cheats = append(a.unsent.Cheats, history.Cheat{
+				At: at, Event: l.Event, Node: a.config.Name, Payment: d.Payment, How: l.How,
+			})
 		},
 		Count: func(what string) { a.count(licences[len(licences)-1].Event, what, 1) },
 	}

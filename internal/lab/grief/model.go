@@ -107,7 +107,8 @@ func newModel(w *workload.Workload, limits config.Limits) *model {
 					m.accounts = append(m.accounts, f.accounts[ledger])
 				}
 			}
-			m.graph.Add(route.Edge[*firm]{Connector: f, Pair: protocol.Pair{From: p.From, To: p.To, Num: p.Rate[0], Den: p.Rate[1], Fee: p.Fee}})
+			pair := protocol.Pair{From: p.From, To: p.To, Num: p.Rate[0], Den: p.Rate[1], Fee: p.Fee}
+			m.graph.Add(route.Edge[*firm]{Connector: f, Pair: pair})
 		}
 	}
 	for range w.Network.Ledgers {

@@ -109,7 +109,9 @@ func (w *world) enrol() {
 }
 
 func (s *spec) settings(c connectorSpec) *config.ConnectorSettings {
-	settings := &config.ConnectorSettings{Downtime: config.Duration{Duration: s.downtime}, MaxHold: config.Duration{Duration: 10 * time.Minute}}
+	settings := &config.ConnectorSettings{
+		Downtime: config.Duration{Duration: s.downtime}, MaxHold: config.Duration{Duration: 10 * time.Minute},
+	}
 	settings.Limits = c.limits
 	for _, from := range c.ledgers {
 		for _, to := range c.ledgers {

@@ -15,7 +15,8 @@ import (
 func (s *server) holder(h func(r *request, account string) (any, error)) handler {
 	return func(r *request) (any, *client.Error) {
 		if s.openPayments == nil {
-			return nil, wallet.Refuse(protocol.NotFound, "this wallet does not speak Open Payments: its configuration needs open_payments = true")
+			return nil, wallet.Refuse(protocol.NotFound,
+				"this wallet does not speak Open Payments: its configuration needs open_payments = true")
 		}
 		account, refusal := s.balance(r)
 		if refusal != nil {

@@ -55,7 +55,8 @@ func statementLine(p *client.Payment, a client.Account) []string {
 		debit = client.Decimal(cmp.Or(p.Cost, p.Amount), a.Scale) // A plain transfer costs its amount.
 	}
 	return []string{
-		p.Updated.Format(time.RFC3339Nano), p.ID, string(p.State), inert(counterparty), debit, credit, a.Asset, inert(p.Key), inert(p.Memo), failure,
+		p.Updated.Format(time.RFC3339Nano), p.ID, string(p.State), inert(counterparty),
+		debit, credit, a.Asset, inert(p.Key), inert(p.Memo), failure,
 	}
 }
 

@@ -99,18 +99,24 @@ func (s *Server) keysOf(ctx context.Context, walletAddress string) (set keySet, 
 	from := strangers
 	if l, account := s.listed(walletAddress, "accounts"); l != nil && protocol.ValidName(account) {
 		from = neighbours
-	} else if u, err := url.Parse(walletAddress); err != nil || u.Scheme != "https" || u.User != nil || strings.ContainsAny(walletAddress, "?#") {
+	} else if !plainHTTPS(walletAddress) {
 		return set, errNoKeys
 	}
 	// The answer must not tell a stranger which of our private names exist.
 	err = fetch(ctx, from, walletAddress+"/jwks.json", &set)
-	if name, ok := errors.AsType[*net.DNSError](err); ok && name.IsNotFound || errors.Is(err, errNoKeys) || refused(err, protocol.NotFound) {
+	name, ok := errors.AsType[*net.DNSError](err)
+	if ok && name.IsNotFound || errors.Is(err, errNoKeys) || refused(err, protocol.NotFound) {
 		return set, errNoKeys
 	} else if err != nil {
 		// Not a refusal: a client that is repeating a payment would take that for its outcome.
 		return set, wallet.Refuse(protocol.Unavailable, "the client's keys cannot be fetched just now")
 	}
 	return set, nil
+}
+
+func plainHTTPS(address string) bool {
+	u, err := url.Parse(address)
+	return err == nil && u.Scheme == "https" && u.User == nil && !strings.ContainsAny(address, "?#")
 }
 
 var errNoKeys = badClient("the client's wallet address must exist, at a wallet of this network or on a public https host")

@@ -101,7 +101,8 @@ func (g *grant) admit(p *outgoing) error {
 	case l.Debit != nil && after.Debit > l.Debit.Value:
 		return forbidden("the payment costs %v, and the grant has %v left", p.Debit, amount{l.Debit.Value - spent.Debit, l.Debit.asset})
 	case l.Receive != nil && (p.Receive.asset != l.Receive.asset || after.Receive.Value > l.Receive.Value):
-		return forbidden("the payment delivers %v, and the grant has %v left", p.Receive, amount{l.Receive.Value - spent.Receive.Value, l.Receive.asset})
+		return forbidden("the payment delivers %v, and the grant has %v left",
+			p.Receive, amount{l.Receive.Value - spent.Receive.Value, l.Receive.asset})
 	}
 	p.Period = spent.Period
 	return nil

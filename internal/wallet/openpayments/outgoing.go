@@ -10,6 +10,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wallet"
 )
 
 const paymentTime = 30 * time.Second
@@ -180,7 +181,7 @@ func (s *Server) pursue(ctx context.Context, id string) error {
 	}
 	if end.Receiver != o.Receiver || end.Amount != o.Amount || end.Memo != o.Memo || end.Cost > o.MaxCost {
 		// The account's holder can use any key. That must not pass for this payment.
-		end.State, end.Failure = client.Refused, &client.Error{Code: string(protocol.KeyReused), Message: "another payment has taken its key"}
+		end.State, end.Failure = client.Refused, wallet.Refuse(protocol.KeyReused, "another payment has taken its key")
 	}
 	_, err = edit(s.store, outgoingPayments, id, func(t *tx, p *outgoing) error {
 		if p.State.Final() {
