@@ -30,6 +30,8 @@ func (c *Connector) Configure(now protocol.Instant, next *config.Node) error {
 		}
 	}
 	offered.Signature = next.Key.Sign(offered.Statement())
+	// A new directory makes every connector reload at once, and most have nothing to tell.
+	news := c.offered == nil || !slices.Equal(offered.Pairs, c.offered.Pairs) || !offered.Trust.Equal(c.offered.Trust)
 
 	c.now, c.config, c.settings, c.listing, c.offered = now, next, settings, listing, offered
 	c.ledgers.SetDirectory(next.Network)
@@ -40,7 +42,9 @@ func (c *Connector) Configure(now protocol.Instant, next *config.Node) error {
 		c.accounts[ledger].pool.SetLimits(settings.Limits)
 	}
 	for _, wallet := range slices.Sorted(maps.Keys(c.watchers)) {
-		c.out.Send(wallet, offered)
+		if news {
+			c.out.Send(wallet, offered)
+		}
 	}
 	return nil
 }

@@ -77,6 +77,11 @@ type Trust struct {
 
 func (t *Trust) Code(c *wire.Coder) { c.Fields(wire.List(&t.Notaries), &t.F) }
 
+// Equal reports whether two name the same notaries, in the same order, and the same f.
+func (t Trust) Equal(other Trust) bool {
+	return t.F == other.F && slices.Equal(t.Notaries, other.Notaries)
+}
+
 // Accepts reports whether the party would lock money under a committee.
 func (t Trust) Accepts(c *Committee) bool {
 	stranger := func(member PublicKey) bool { return !slices.Contains(t.Notaries, member) }

@@ -20,7 +20,7 @@ func (w *Wallet) reload(c *config.Node) {
 	w.config = c
 	w.ledgers.SetDirectory(c.Network)
 	trust, old := c.Trust.Keys(), w.listing.Trust
-	changed := trust.F != old.F || !slices.Equal(trust.Notaries, old.Notaries)
+	changed := !trust.Equal(old)
 	if changed {
 		w.formerTrust, w.formerUntil = old, w.now.Add(trustGrace)
 		w.listing = &protocol.Listing{Issued: w.now, Trust: trust}
