@@ -1,0 +1,195 @@
+"""Senders, receivers and thieves at the wallets' API. Everything that they send and get back is recorded."""
+
+import asyncio
+import datetime
+import json
+import random
+
+from network import connect, http, now
+
+FINAL = ("paid", "refunded", "refused")
+ACTIONS = dict(accept=70, slow=5, edge=10, decline=5, silence=5, both=5)
+STYLES = dict(single=30, batch=30, together=10, again=8, rival=10, once=12)
+
+
+def stamp(micros):
+    return (datetime.datetime(1970, 1, 1) + datetime.timedelta(microseconds=micros)).isoformat() + "Z"
+
+
+def micros(text):
+    return round(datetime.datetime.fromisoformat(text).timestamp() * 1e6)
+
+
+def draw(rng, weights):
+    return rng.choices(list(weights), weights.values())[0]
+
+
+class Customers:
+    def __init__(self, net, record, seed):
+        self.record, self.seed, self.rng = record, seed, random.Random(f"{seed} orders")
+        self.wallets = {w.ledger: w for w in net.select("wallet")}
+        self.provider = {id: (w.folder / "token").read_text().strip() for id, w in self.wallets.items()}
+        self.accounts = [f"{l['id']}:{i}" for l in record["network"]["ledgers"] for i in range(l["customers"])]
+        self.tokens, self.ended, self.tasks = {}, set(), set()
+        self.outbox = {id: [] for id in self.wallets}
+
+    def spawn(self, work):
+        task = asyncio.create_task(work)
+        self.tasks.add(task)
+        task.add_done_callback(lambda t: t.cancelled() or t.exception() or self.tasks.remove(t))
+        return task
+
+    async def call(self, kind, account, method, path, body=None, by=None, **notes):
+        """Calls the wallet of an account, or of a ledger, with the provider's token or that of customer `by`."""
+        ledger = account.split(":")[0]
+        call = dict(kind=kind, account=account, path=path, body=body, by=by, sent=now(), status=0, answer=None, **notes)
+        self.record["calls"].append(call)
+        status, answer = await http(self.wallets[ledger].api, self.tokens[by] if by else self.provider[ledger], method, "/v1" + path, body)
+        call.update(status=status, answer=answer, got=now())
+        return status, answer
+
+    async def insist(self, *args, tries=30, **notes):
+        for _ in range(tries):
+            status, answer = await self.call(*args, **notes)
+            if status not in (0, 429, 503):
+                break
+            await asyncio.sleep(1)
+        return status, answer
+
+    def own(self, account):
+        return account if int(account.split(":")[1]) % 2 else None
+
+    def neighbour(self, account):
+        ledger, number = account.split(":")
+        return f"{ledger}:{int(number) ^ 1}"
+
+    async def start(self):
+        for account in self.accounts:
+            self.tokens[account] = (await self.insist("token", account, "GET", f"/accounts/{account}/token"))[1]
+        return [asyncio.create_task(work) for id in self.wallets
+                for work in (self.follow(id), self.follow(id, f"{id}:5"), self.send_batches(id))]
+
+    # Senders.
+
+    def order(self, key, sender, receiver, amount, mode, seconds, action="accept"):
+        order = dict(key=key, memo=key, sender=sender, receiver=receiver, amount=amount, max_cost=2 * amount + 100,
+                     mode=mode, deadline=stamp(now() + int(seconds * 1e6)))
+        self.record["orders"][key] = dict(versions=[order], action=action)
+        return order
+
+    async def pay(self, order, tries=30):
+        return await self.insist("pay", order["sender"], "POST", "/payments", order, by=self.own(order["sender"]), tries=tries)
+
+    async def sender(self, key, rng):
+        sender, receiver = rng.sample(self.accounts, 2)
+        short = int(sender.split(":")[1]) < 2  # These spend more than they have.
+        order = self.order(key, sender, receiver, rng.randint(100_000, 400_000) if short else rng.randint(1, 3000),
+                           rng.choice(["atomic", "universal", "auto"]), rng.choice([2, 4, 4, 6, 8, 15]), draw(rng, ACTIONS))
+        if rng.random() < 0.05:
+            order["max_cost"] = int(order["amount"] * rng.uniform(0.95, 1.15)) + 1
+        style = draw(rng, STYLES)
+        if style == "batch":
+            for _ in range(8):
+                if key not in self.ended:
+                    self.outbox[sender.split(":")[0]].append(("orders", order))
+                    await asyncio.sleep(5)
+        elif style == "once":
+            await self.pay(order, tries=1)
+        elif style == "together":
+            await asyncio.gather(*(self.pay(order) for _ in range(3)))
+        elif style == "rival":
+            rival = order | rng.choice([dict(amount=order["amount"] + 1), dict(receiver=self.neighbour(receiver)), dict(memo=key + " b"),
+                                        dict(max_cost=order["max_cost"] + 1), dict(mode="universal" if order["mode"] == "atomic" else "atomic")])
+            self.record["orders"][key]["versions"].append(rival)
+            first = self.spawn(self.pay(order))
+            await asyncio.sleep(rng.choice([0, 0, 0.01, 1, 12]))
+            await asyncio.gather(first, self.pay(rival))
+        else:
+            await self.pay(order)
+            if style == "again":
+                await asyncio.sleep(rng.uniform(0, 15))
+                await self.pay(order)
+        if rng.random() < 0.3:
+            kind, suffix = rng.choice([("read", ""), ("wait", "?wait=true"), ("read", "/trace"), ("receipt", "/receipt")])
+            await self.call(kind, sender, "GET", f"/accounts/{sender}/payments/{key}{suffix}", by=self.own(sender), key=key)
+        if rng.random() < 0.3:
+            account = rng.choice([sender, receiver])
+            await self.call("balance", account, "GET", f"/accounts/{account}", by=self.own(account))
+        if rng.random() < 0.01:
+            await self.call("history", sender, "GET", f"/accounts/{sender}/history", by=self.own(sender))
+        if rng.random() < 0.03:
+            method, path, body = rng.choice([("POST", "/payments", order | dict(key="theft-" + key)), ("GET", f"/accounts/{sender}", None)] + [
+                ("GET", f"/accounts/{sender}/{what}", None) for what in ("token", "history", "statement", f"payments/{key}")])
+            await self.call("theft", sender, method, path, body, by=self.neighbour(sender))
+
+    async def load(self, rate):
+        due = now()
+        while True:
+            due += self.rng.expovariate(rate) * 1e6
+            await asyncio.sleep((due - now()) / 1e6)
+            self.spawn(self.sender(f"p{self.rng.getrandbits(48):012x}", random.Random(self.rng.random())))
+
+    async def send_batches(self, ledger):
+        while True:
+            await asyncio.sleep(0.1)
+            items, self.outbox[ledger], body = self.outbox[ledger][:1000], self.outbox[ledger][1000:], {}
+            for kind, item in items:
+                body.setdefault(kind, []).append(item)
+            if body:
+                self.spawn(self.call("batch", ledger, "POST", "/batch", body))
+
+    async def probe(self, sender, receiver, mode):
+        """Once the network is whole, payments must flow again."""
+        for i in range(10):
+            order = self.order(f"probe-{sender}-{receiver}-{mode}-{i}", sender, receiver, 10, mode, 5)
+            await self.pay(order)
+            _, p = await self.insist("wait", sender, "GET", f"/accounts/{sender}/payments/{order['key']}?wait=true", key=order["key"], tries=3)
+            if isinstance(p, dict) and p.get("state") == "paid":
+                return
+            await asyncio.sleep(2)
+
+    # Receivers.
+
+    async def follow(self, ledger, by=None):
+        """Follows events, and hangs up at random, between any two of them, to resume from the highest cursor seen."""
+        cursor, rng = 0, random.Random(f"{self.seed} {ledger} {by}")
+        while True:
+            try:
+                async with connect(self.wallets[ledger].api, self.tokens[by] if by else self.provider[ledger], "GET", f"/v1/events?after={cursor}") as reader:
+                    while (line := await reader.readline()).endswith(b"\n"):
+                        if line.startswith(b"data:"):
+                            event = json.loads(line[5:])
+                            cursor, p = max(cursor, event.get("cursor", 0)), event["payment"]
+                            self.record["events"].append(event | dict(ledger=ledger, by=by, got=now()))
+                            if not by and p["state"] == "offered":
+                                self.spawn(self.receiver(p))
+                            elif not by and p["state"] in FINAL:
+                                self.ended.add(p.get("key"))
+                            if rng.random() < 0.005:
+                                break
+            except OSError:
+                pass
+            await asyncio.sleep(rng.uniform(0.05, 0.4))
+
+    async def receiver(self, offer):
+        key, account = offer["memo"].split()[0], offer["receiver"]
+        action, rng = self.record["orders"][key]["action"], random.Random(key)
+        left = (micros(offer["deadline"]) - now()) / 1e6
+        await asyncio.sleep(dict(slow=left * rng.random(), edge=left + rng.gauss(0, rng.choice([0.01, 0.3]))).get(action, 0))
+        if action == "silence":
+            await self.call("theft", account, "POST", f"/offers/{offer['id']}/accept", by=self.neighbour(account))
+            return
+        for answer in dict(decline=["decline"], both=rng.sample(["accept", "decline"], 2)).get(action, ["accept"]):
+            if rng.random() < 0.3:
+                self.outbox[account.split(":")[0]].append((answer, offer["id"]))
+            else:
+                self.spawn(self.insist(answer, account, "POST", f"/offers/{offer['id']}/{answer}", by=self.own(account), offer=offer["id"], tries=3))
+
+    async def read_books(self, account):
+        path, events, page = f"/accounts/{account}", [], dict(before=None)
+        while "before" in page:
+            status, page = await self.insist("history", account, "GET", f"{path}/history" + (f"?before={page['before']}" if page["before"] else ""), tries=5)
+            page = page if status == 200 else {}
+            events += page.get("events") or []
+        self.record["books"][account] = dict(history=events, balance=(await self.insist("balance", account, "GET", path, tries=5))[1],
+                                             statement=(await self.insist("statement", account, "GET", path + "/statement", tries=5))[1])

@@ -1,0 +1,148 @@
+"""Real processes, and the things that can be done to them."""
+
+import asyncio
+import collections
+import contextlib
+import json
+import os
+import pathlib
+import re
+import resource
+import signal
+import subprocess
+import sys
+import time
+
+HERE = pathlib.Path(__file__).parent
+
+
+def now():
+    return time.time_ns() // 1000
+
+
+async def http(address, token, method, path, body=None, timeout=8):
+    """Returns the status and the answer. Status 0 means that there was none, and the call may have had its effect."""
+    try:
+        async with asyncio.timeout(timeout), connect(address, token, method, path, body) as reader:
+            head, _, text = (await reader.read()).partition(b"\r\n\r\n")
+            return int(head.split()[1]), json.loads(text) if b"application/json" in head else text.decode()
+    except (OSError, ValueError, IndexError):
+        return 0, None
+
+
+@contextlib.asynccontextmanager
+async def connect(address, token, method, path, body=None):
+    reader, writer = await asyncio.open_connection(*address.split(":"))
+    try:
+        text = "" if body is None else json.dumps(body)
+        writer.write(f"{method} {path} HTTP/1.0\r\nHost: {address}\r\nAuthorization: Bearer {token}\r\n"
+                     f"Content-Length: {len(text)}\r\n\r\n{text}".encode())
+        yield reader
+    finally:
+        writer.transport.abort()
+
+
+class Node:
+    def __init__(self, member, net):
+        self.name, self.role, self.ledger = member["name"], member["role"], member.get("ledger")
+        self.address, self.api = member["address"], member.get("api", "").removeprefix("http://")
+        self.folder = net / "nodes" / self.name.replace("/", ".")
+        self.admin = re.search(r"\[admin\].*?listen = '(.*?)'", (self.folder / "node.toml").read_text(), re.S)[1]
+        self.process = None
+        self.kept_down = 0
+        self.rotten = False  # Its disk may hold damage that it has yet to find.
+
+    async def status(self):
+        code, status = await http(self.admin, (self.folder / "admin-token").read_text().strip(), "GET", "/status", timeout=1)
+        return status if code == 200 else {}
+
+    def kill(self):
+        if self.process:
+            self.process.kill()
+            self.process.wait()
+            self.process = None
+
+    @contextlib.contextmanager
+    def dead(self):
+        self.kept_down += 1
+        self.kill()
+        try:
+            yield
+        finally:
+            self.kept_down -= 1
+
+    @contextlib.contextmanager
+    def paused(self):
+        process = self.process
+        if process:
+            process.send_signal(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            if process:
+                process.send_signal(signal.SIGCONT)
+
+
+class Network:
+    def __init__(self, binary, out, record):
+        self.binary, self.record, self.folder, self.cuts = binary, record, out / "net", []
+        resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+        subprocess.run([binary, "init", HERE / "network.json", "--net", self.folder, "--auto-accept=false"],
+                       check=True, stdout=subprocess.DEVNULL)
+        # Loopback addresses of our own, so that nothing else takes a dead node's port.
+        subnet = f"127.{1 + os.getpid() % 250}"
+        for path in [self.folder / "directory.json", *self.folder.glob("nodes/*/node.toml")]:
+            path.write_text(path.read_text().replace("127.0.0.1", subnet + ".0.1").replace("../../directory", "directory"))
+        directory = (self.folder / "directory.json").read_text()
+        record["directory"] = json.loads(directory)
+        self.nodes = [Node(m, self.folder) for m in record["directory"]["members"] if "address" in m]
+
+        links = []
+        for i, caller in enumerate(self.nodes, 1):
+            own = directory
+            for j, callee in enumerate(self.nodes, 1):
+                if callee is not caller:
+                    links.append([caller.name, callee.name, f"{subnet}.{i}.{j}:9021", callee.address])
+                    own = own.replace(f'"{callee.address}"', f'"{links[-1][2]}"')
+            (caller.folder / "directory.json").write_text(own)
+        self.proxy = subprocess.Popen([sys.executable, HERE / "proxy.py"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        print(json.dumps(links), file=self.proxy.stdin, flush=True)
+        assert self.proxy.stdout.readline(), "the proxy did not start"
+
+    def select(self, role, ledger=None):
+        return [n for n in self.nodes if n.role == role and ledger in (None, n.ledger)]
+
+    async def supervise(self):
+        """Starts every node that is not being kept down, and notes those that ended unasked."""
+        not_before = collections.Counter()
+        while True:
+            for n in self.nodes:
+                if n.process and n.process.poll() is not None:
+                    log = (n.folder / "log").read_text(errors="replace")
+                    self.record["crashes"].append(dict(node=n.name, at=now(), rotten=n.rotten, log=log[-2000:]))
+                    n.process, not_before[n] = None, now() + 500_000
+                if not n.process and not n.kept_down and now() > not_before[n]:
+                    with open(n.folder / "log", "a") as log:
+                        n.process = subprocess.Popen([self.binary, n.role, n.folder / "node.toml"], stdin=subprocess.DEVNULL,
+                                                     stdout=log, stderr=log, env=os.environ | {"GOMAXPROCS": "1"})
+            asleep = now()
+            await asyncio.sleep(0.05)
+            if now() - asleep > 1_000_000:  # The machine stalled us, and so perhaps everyone.
+                self.record["faults"].append(dict(do="stall", nodes=[n.name for n in self.nodes], severe=True, start=asleep, end=now()))
+
+    @contextlib.contextmanager
+    def cut(self, held=(), reset=()):
+        def tell():
+            print(json.dumps([[way for cut in self.cuts for way in cut[i]] for i in (0, 1)]), file=self.proxy.stdin, flush=True)
+        self.cuts.append((held, reset))
+        tell()
+        try:
+            yield
+        finally:
+            self.cuts.remove((held, reset))
+            tell()
+
+    def stop(self):
+        for n in self.nodes:
+            n.kill()
+        self.proxy.kill()

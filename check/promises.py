@@ -1,0 +1,325 @@
+"""The promises. Each check takes the indexed record, and yields (kind, evidence) for every breach."""
+
+import bisect
+import collections
+import csv
+import decimal
+import io
+
+import wire
+from customers import FINAL, micros
+from record import SECOND
+
+SETTLE = 5 * SECOND   # From a deadline or an expiry until the money is free.
+TIMELY = 2 * SECOND   # An acceptance this long before the deadline must count.
+CHECKS = []
+
+
+def check(function):
+    CHECKS.append(function)
+    return function
+
+
+def possible_modes(network, a, b):
+    """Every link has a connector that asks no more than the ledgers beside it, so only the ends matter."""
+    x, y = (network["trust"][l["trust"]] for id in (a, b) for l in network["ledgers"] if l["id"] == id)
+    return ["universal"] + ["atomic"] * (len(set(x["notaries"]) & set(y["notaries"])) > 3 * max(x["f"], y["f"]))
+
+
+def covered(spans, start, end):
+    total = 0
+    for a, b in spans:
+        total, start = total + max(0, min(b, end) - max(a, start)), max(start, b)
+    return total
+
+
+@check
+def one_outcome(r):
+    for id, hops in r.hops.items():
+        if hops[0]["terms"]["mode"] == "atomic" and {"executed", "refunded"} <= {e["state"] for e in hops}:
+            yield "mixed", id
+
+
+@check
+def settled_by_proof(r):
+    for e in r.escrows:
+        terms, executed = e["terms"], e["state"] == "executed"
+        if executed != bool(e["signature"]) or executed and not wire.accepted(terms, e["signature"]):
+            yield "signature", e
+        if terms["mode"] == "universal":
+            if executed and e["settled"] >= e["expiry"]:
+                yield "executed after expiry", e
+        elif e["state"] != "prepared" and not wire.certifies(e["proof"], r.committees.get(terms["committee"]), terms, e["signature"]):
+            yield "certificate", e
+
+
+@check
+def trusted_committee(r):
+    for e in r.escrows:
+        for party in (e["payer"], e["payee"]) if e["terms"]["mode"] == "atomic" else ():
+            trust = r.network["trust"][r.connectors.get(party, r.ledgers[e["ledger"]])["trust"]]
+            members = set(r.committees[e["terms"]["committee"]]["members"])
+            if not members <= {r.members[n]["key"] for n in trust["notaries"]} or len(members) <= 3 * trust["f"]:
+                yield "distrusted", (party, e)
+
+
+@check
+def connectors_whole(r):
+    r.excused = 0
+    for out in r.onward.values():
+        name, into = out["payer"], r.slots.get(out["key"])
+        pair = into and next((p for p in r.connectors[name]["pairs"] if (p["from"], p["to"]) == (into["ledger"], out["ledger"])), None)
+        if not pair or into["payee"] != name or into["terms"] != out["terms"] or out["attempt"]:
+            yield "no matching incoming escrow", out
+            continue
+        if into["amount"] < -(-out["amount"] * pair["rate"][0] // pair["rate"][1]) + pair["fee"]:
+            yield "under its price", out
+        universal = out["terms"]["mode"] == "universal"
+        if universal and into["expiry"] - out["expiry"] < r.worst[into["ledger"]] + r.downtime + r.worst[out["ledger"]]:
+            yield "gap too short", out
+        if out["state"] == "executed" and into["state"] != "executed":
+            # Only faults that outlast its stated downtime excuse this, and an early hand-back never.
+            spans = r.troubles(lambda m, f: m["name"] == name or f["severe"] and m["role"] == "ledger" and m["ledger"] in (into["ledger"], out["ledger"]))
+            if universal and into["settled"] >= into["expiry"] and covered(spans, out["settled"], into["expiry"]) > r.downtime:
+                r.excused += 1
+            else:
+                yield "lost money", (into, out)
+            if out["payment"] not in r.losses_logged[name]:
+                yield "loss not logged", (name, out["payment"])
+
+
+@check
+def money_conserved(r):
+    lines = r.timelines()
+    for (ledger, account), line in lines.items():
+        if list(line[-1][1:]) != r.final[ledger]["balances"].get(account, list(line[0][1:])):
+            yield "balance is not the sum of its escrows", (ledger, account, line[-1])
+        if min(available for _, available, _ in {step[0]: step for step in line}.values()) < 0:
+            yield "overdrawn", (ledger, account)
+    for ledger, x in r.final.items():
+        yield from (("unknown account", (ledger, a)) for a, money in x["balances"].items() if (ledger, a) not in lines and any(money))
+
+
+@check
+def commits_kept(r):
+    for name, x in r.replicas.items():
+        if not x or any(x[part] != r.final[name.split("/")[0]][part] for part in ("escrows", "balances")):
+            yield "replica differs or cannot be read", name
+    for shown in r.shown:
+        fields = ["payer", "key", "attempt", "payee", "amount", "terms", "expiry", "prepared"]
+        fields += ["state", "cursor", "settled", "signature"] * (shown["state"] != "prepared")
+        if any(shown[f] != r.slots.get(shown["id"], {}).get(f) for f in fields):
+            yield "lost or changed", shown
+
+
+@check
+def once_per_key(r):
+    for key, slots in r.attempts.items():
+        if any(a["state"] != "refunded" or b["prepared"] < a["settled"] for a, b in zip(slots, slots[1:])):
+            yield "attempt while the last could still charge", key
+        if len({str(c["body"]) for c in r.pays[key] if c["status"] == 200}) > 1:
+            yield "two orders taken under one key", r.pays[key]
+        if len(r.orders[key]["versions"]) == 1 and any(c["status"] == 409 for c in r.pays[key]):
+            yield "a plain repeat was called key_reused", key
+    ordered = {e["id"] for slots in r.attempts.values() for e in slots}
+    yield from (("escrow that nobody ordered", e) for e in r.escrows if e["payer"] not in r.connectors and e["id"] not in ordered)
+
+
+@check
+def errors_change_nothing(r):
+    for key, calls in r.pays.items():
+        if calls and all(c["status"] >= 400 for c in calls) and any(e["state"] != "voided" for e in r.attempts[key]):
+            yield "money moved though every answer was an error", (key, r.outcome(key), calls[0])
+    for id, e in r.last.items():
+        if e["state"] == "executed" and (calls := r.answers["accept", id]) and all(c["status"] >= 400 for c in calls):
+            yield "paid though every accept was refused", calls[0]
+
+
+@check
+def as_ordered(r):
+    for key, slots in r.attempts.items():
+        for first in (e for e in slots if e["state"] != "voided"):
+            terms, last = first["terms"], r.last.get(first["payment"])
+            if not any(first["amount"] <= o["max_cost"] and o["mode"] in ("auto", terms["mode"]) and micros(o["deadline"]) == terms["deadline"]
+                       and terms["receiver"] == r.members[o["receiver"].split(":")[0] + "/wallet"]["key"]
+                       and (not last or (f"{last['ledger']}:{last['payee']}", last["amount"]) == (o["receiver"], o["amount"]))
+                       for o in r.versions(key)):
+                yield "other terms", (r.versions(key), first)
+            if last and terms["mode"] == "universal" and last["expiry"] < terms["deadline"]:
+                yield "expires before the deadline", last
+            if first["state"] == "executed" and not (last and last["state"] == "executed"):
+                yield "charged for nothing", key
+
+
+@check
+def auto_prefers_atomic(r):
+    for key, slots in r.attempts.items():
+        o, *rivals = r.orders[key]["versions"]
+        if (o["mode"] == "auto" and not rivals and o["max_cost"] > 2 * o["amount"] and any(e["terms"]["mode"] == "universal" for e in slots)
+                and "atomic" in possible_modes(r.network, o["sender"].split(":")[0], o["receiver"].split(":")[0])):
+            yield "universal though a committee fits", (o, slots[0]["prepared"])
+
+
+@check
+def receiver_decides(r):
+    spans = {(id, atomic): r.troubles(lambda m, f: m["name"] == id + "/wallet" or f["severe"] and (
+        m["role"] == "notary" if atomic else m["role"] == "ledger" and m["ledger"] == id)) for id in r.ledgers for atomic in (False, True)}
+    for id, hops in r.hops.items():
+        deadline, atomic = hops[0]["terms"]["deadline"], hops[0]["terms"]["mode"] == "atomic"
+        accepts = r.answers["accept", id]
+        if any(e["state"] == "executed" for e in hops):
+            if not accepts or accepts[0]["sent"] > min(e["settled"] for e in hops if e["state"] == "executed") + SECOND:
+                yield "executed without an accept", id
+            elif atomic and accepts[0]["sent"] > deadline:
+                yield "executed on a late accept", id
+        elif not r.answers["decline", id]:
+            for c in accepts:
+                if c["status"] == 200 and c["got"] < deadline - TIMELY and not covered(spans[c["account"].split(":")[0], atomic], c["sent"], deadline):
+                    yield "refunded despite a timely accept", (id, hops[0]["terms"], c["sent"])
+                    break
+
+
+@check
+def receipts(r):
+    held = [(p["key"], p.get("receipt")) for p, _, _ in r.views() if not p.get("incoming") and (p["state"] == "paid" or "receipt" in p)]
+    held += [(c["key"], c["answer"]) for c in r.calls if c["kind"] == "receipt" and c["status"] == 200]
+    good = {}
+    for key, receipt in held:
+        if not receipt or good.get(key) != receipt and not wire.valid_receipt(receipt):
+            yield "missing or invalid", (key, receipt)
+            continue
+        good[key], last = receipt, r.last.get(wire.payment_id(receipt["terms"]))
+        if not any(all(receipt["details"][f] == o[f] for f in ("sender", "receiver", "amount", "memo")) for o in r.versions(key)):
+            yield "for another order", key
+        if not last or last["state"] != "executed":
+            yield "the receiver was not paid", key
+    for key, slots in r.attempts.items():
+        for e in (e for e in slots if e["state"] != "voided"):
+            if key not in good and (e["state"] == "executed" or e["terms"]["mode"] == "atomic" and r.last.get(e["payment"], e)["state"] == "executed"):
+                yield "paid without a receipt", key
+
+
+@check
+def told_the_truth(r):
+    for p, got, via in r.views():
+        state = p["state"]
+        if p.get("incoming"):
+            e = r.last.get(p["id"])
+            true = e and (f"{e['ledger']}:{e['payee']}", e["amount"]) == (p["receiver"], p["amount"]) and (
+                state == "offered" or e["state"] == dict(paid="executed", refunded="refunded").get(state))
+        elif p.get("key") not in r.orders:
+            true = False
+        else:
+            e = next((e for e in r.attempts[p["key"]] if e.get("payment") == p.get("id", "")), None)
+            true = any(all(p.get(f) == o[f] for f in ("sender", "receiver", "amount", "memo")) for o in r.versions(p["key"]))
+            if state in FINAL:
+                true &= state == r.outcome(p["key"]) and (state != "paid" or bool(e) and (e["state"], e["amount"]) == ("executed", p["cost"]))
+            else:  # A read may find an order that is still being proposed; an answer to paying says that it was saved.
+                true &= via == "read" or via != "wait" and bool(e)
+            on = {x["ledger"]: x["state"] for x in r.hops.get(p.get("id"), [])}
+            true &= all(h["state"] == on.get(h["ledger"]) for h in p.get("hops", []) if h.get("state") in ("executed", "refunded"))
+        if not true:
+            yield f"{via} said {state}", (got, p | dict(receipt=None))
+    for c in r.calls:
+        if c["status"] == 404 and "key" in c and any(p["status"] == 200 and p["got"] < c["sent"] and (
+                c["kind"] != "receipt" or p["answer"]["state"] == "paid") for p in r.pays[c["key"]]):
+            yield "forgot a payment that it had confirmed", c
+
+
+@check
+def balances_linearizable(r):
+    lines, seen = r.timelines(), {id: [(0, 0)] for id in r.ledgers}
+    for e in r.shown:
+        seen[e["ledger"]].append((e["got"], max(seen[e["ledger"]][-1][1], e["prepared"], e["settled"])))
+    for c in r.calls:
+        if c["kind"] == "balance" and c["status"] == 200:
+            ledger, account = c["account"].split(":")
+            floor, line = seen[ledger][bisect.bisect(seen[ledger], (c["sent"],)) - 1][1], lines[ledger, account]
+            since = line[bisect.bisect(line, floor - 1, key=lambda step: step[0]) - 1:]
+            if not any(at <= c["got"] + SECOND and money == [c["answer"]["available"], c["answer"]["held"]] for at, *money in since):
+                yield "stale or impossible", c
+
+
+def endings(r):
+    """What each customer must be told, as (account, incoming, key or ID, state)."""
+    ends = {(r.orders[key]["versions"][0]["sender"], False, key, r.outcome(key)) for key in r.orders if r.outcome(key) in FINAL}
+    return ends | {(f"{e['ledger']}:{e['payee']}", True, id, "paid") for id, e in r.last.items() if e["state"] == "executed"}
+
+
+def ending(p):
+    return (p["receiver"], True, p["id"], p["state"]) if p.get("incoming") else (p["sender"], False, p.get("key"), p["state"])
+
+
+@check
+def streams_complete(r):
+    ends = endings(r)
+    for by in [None] + [f"{id}:5" for id in r.ledgers]:
+        told = {ending(e["payment"]) for e in r.events if e["by"] == by}
+        yield from (("never told", (by, end)) for end in ends - told if by in (None, end[0]))
+
+
+@check
+def books_agree(r):
+    listed = collections.Counter(ending(e["payment"]) for book in r.books.values() for e in book["history"])
+    yield from (("not once in history", end) for end in endings(r) if listed[end] != 1)
+    for account, book in r.books.items():
+        (ledger, number), cursors = account.split(":"), [e["cursor"] for e in book["history"]]
+        start, unit = r.ledgers[ledger]["balance"], 10 ** r.ledgers[ledger]["scale"]
+        moved = sum(p["amount"] if p.get("incoming") else -p["cost"] for p in (e["payment"] for e in book["history"]) if p["state"] == "paid")
+        stated = sum(decimal.Decimal(row["credit"] or 0) - decimal.Decimal(row["debit"] or 0) for row in csv.DictReader(io.StringIO(str(book["statement"]))))
+        if not start + moved == start + stated * unit == (book["balance"] or {}).get("available") == r.final[ledger]["balances"].get(number, [start])[0]:
+            yield "history, statement, balance and ledger differ", account
+        if cursors != sorted(cursors, reverse=True):
+            yield "history out of order", account
+
+
+@check
+def tokens_confined(r):
+    for c in r.calls:
+        if c["kind"] == "theft" and c["status"] == 200:
+            yield "acted for another account", c
+        if c["kind"] != "theft" and c["status"] in (401, 403):
+            yield "a good token was refused", c
+    yield from (("saw another's payment", e) for e in r.events if e["by"] and ending(e["payment"])[0] != e["by"])
+
+
+@check
+def nothing_stranded(r):
+    # No fault of a connector or a wallet excuses anything here, nor one of a minority of replicas or of one notary.
+    spans = {(id, mode): r.troubles(lambda m, f: f["severe"] and (m["role"] == "ledger" and m["ledger"] == id or m["role"] == "notary" and mode == "atomic"))
+             for id in r.ledgers for mode in wire.MODES}
+    for e in r.escrows:
+        due = e["expiry"] or e["terms"]["deadline"]
+        for start, end in spans[e["ledger"], e["terms"]["mode"]]:
+            due = max(due, end) if start < due + SETTLE else due
+        if e["state"] == "prepared" or e["settled"] > due + SETTLE:
+            yield "held too long", (f"{(e['settled'] - due) / SECOND:.1f} s", e | dict(proof=None))
+    yield from (("never ended", key) for key in r.orders if r.outcome(key) == "pending")
+
+
+@check
+def recovers(r):
+    yield from (("did not come back", s) for s in r.stuck)
+    yield from (("crashed with a sound disk", c) for c in r.crashes if not c["rotten"])
+    probes = collections.defaultdict(list)
+    for key in r.orders:
+        if key.startswith("probe"):
+            probes[key.rsplit("-", 1)[0]].append(r.outcome(key))
+    yield from (("no payment got through after healing", probe) for probe, outcomes in probes.items() if "paid" not in outcomes)
+
+
+def report(r):
+    passed = True
+    for function in CHECKS:
+        breaches = collections.defaultdict(list)
+        for kind, evidence in function(r):
+            breaches[kind].append(evidence)
+        passed &= not breaches
+        print("BREACH" if breaches else "ok    ", function.__name__)
+        for kind, found in breaches.items():
+            print(f"         {len(found)} x {kind}, such as {str(found[0])[:1200]}")
+    print("faults:  ", dict(collections.Counter(f["do"] for f in r.faults)), sum(f["severe"] for f in r.faults), "severe")
+    print("payments:", dict(collections.Counter(r.outcome(key) or "never taken in" for key in r.orders)))
+    print(f"record:   {len(r.calls)} calls, {len(r.events)} events, {len(r.escrows)} escrows, {len(r.committees)} committees;",
+          f"{r.excused} universal hops lost by connectors beyond their bounds; {len(r.crashes)} exits")
+    return passed

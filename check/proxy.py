@@ -1,0 +1,64 @@
+"""A process through which every link between two nodes passes, so that it can be cut.
+
+The first line of input lists [caller, callee, address to listen on, the callee's real address]. Each later line
+gives the [from, to] directions in which bytes are now held back, and the pairs whose connections are reset.
+"""
+
+import asyncio
+import json
+import sys
+
+ends, held, reset = set(), set(), set()
+
+
+class End(asyncio.Protocol):
+    def __init__(self, way, other=None, target=None):
+        self.way, self.other, self.target = way, other, target
+
+    def connection_made(self, transport):
+        self.transport = transport
+        ends.add(self)
+        if self.other:
+            self.other.other = self
+            self.other.obey()
+        elif self.way not in reset:
+            self.dialling = asyncio.create_task(self.dial())
+        self.obey()
+
+    async def dial(self):
+        try:
+            await asyncio.get_running_loop().create_connection(lambda: End(self.way[::-1], self), *self.target)
+        except OSError:
+            self.transport.abort()
+
+    def obey(self):
+        if self.way in reset or self.other and self.other not in ends:
+            self.transport.abort()
+        elif self.way in held or not self.other:
+            self.transport.pause_reading()
+        else:
+            self.transport.resume_reading()
+
+    def data_received(self, data):
+        if not self.other.transport.is_closing():
+            self.other.transport.write(data)
+
+    def connection_lost(self, _):
+        ends.discard(self)
+        if self.other:
+            self.other.transport.close()
+
+
+async def main():
+    global held, reset
+    loop = asyncio.get_running_loop()
+    for caller, callee, listen, target in json.loads(sys.stdin.readline()):
+        await loop.create_server(lambda w=(caller, callee), t=target.split(":"): End(w, target=t), *listen.split(":"))
+    print("ready", flush=True)
+    while line := await asyncio.to_thread(sys.stdin.readline):
+        held, reset = ({tuple(way) for way in ways} for ways in json.loads(line))
+        for end in list(ends):
+            end.obey()
+
+
+asyncio.run(main())

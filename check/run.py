@@ -1,0 +1,144 @@
+#!/usr/bin/env python3
+"""Runs a network under load and faults, and checks the record against every promise. See README.md."""
+
+import argparse
+import asyncio
+import collections
+import contextlib
+import gc
+import itertools
+import json
+import pathlib
+import random
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+
+sys.dont_write_bytecode = True
+import doctor
+import faults
+import promises
+import wire
+from customers import Customers
+from network import HERE, Network, now
+from record import Index
+
+BROKEN = (OSError, EOFError)
+
+
+async def watch(replica, context, shown, cursors, rng):
+    """Notes what a ledger shows as committed. Now and then it tries to settle an escrow that is not its own."""
+    ledger, signature = replica.ledger, "00" * 64
+    while True:
+        with contextlib.suppress(*BROKEN):
+            async with wire.Link(replica.address, context) as link:
+                async for escrows in link.watch(lambda: cursors[ledger]):
+                    for e in escrows:
+                        cursors[ledger], signature = max(cursors[ledger], e["cursor"]), e["signature"] or signature
+                        shown.append(e | dict(ledger=ledger, got=now(), proof=None))
+                        if e["state"] == "prepared" and rng.random() < 0.02:
+                            id = wire.raw(e["id"])
+                            link.send(wire.uint(3), wire.uint(1), rng.choice([wire.uint(14) + id + wire.raw(signature), wire.uint(15) + id]))
+        await asyncio.sleep(0.2)
+
+
+async def export(replica, context):
+    for _ in range(3):
+        try:
+            async with asyncio.timeout(20), wire.Link(replica.address, context) as link:
+                return await link.export()
+        except BROKEN as error:
+            print(f"reading {replica.name}: {error!r}", flush=True)
+            await asyncio.sleep(1)
+
+
+async def until_still(replicas):
+    """Waits, for longer than any escrow may be held, until none is and each ledger's replicas are level."""
+    before = None
+    for _ in range(50):
+        states = [(await r.status()).get("ledger", {}) for r in replicas]
+        cursors = {(s.get("id"), s.get("cursor"), s.get("held")) for s in states}
+        if cursors == before and len(cursors) == len({r.ledger for r in replicas}) and all(s.get("held") == 0 for s in states):
+            return
+        before = cursors
+        await asyncio.sleep(1.5)
+
+
+async def play(net, record, args):
+    def say(text):
+        print(f"{(now() - record['start']) / 1e6:4.0f} s  {text}", flush=True)
+
+    replicas, customers, cursors = net.select("ledger"), Customers(net, record, args.seed), collections.Counter()
+    operators = {id: wire.tls_context(net.folder / "nodes" / f"{id}.operator") for id in customers.wallets}
+    background = [asyncio.create_task(net.supervise())]
+    assert await faults.recover(net, net.nodes), "the network did not start"
+    background += [asyncio.create_task(watch(r, operators[r.ledger], record["shown"], cursors, random.Random(args.seed))) for r in replicas]
+    background += await customers.start()
+
+    say(f"{len(net.nodes)} nodes are up: load and faults")
+    load = asyncio.create_task(customers.load(args.rate))
+    await asyncio.sleep(4)
+    await faults.run(net, args.seed, args.seconds)
+    await faults.recover(net, net.nodes)
+    load.cancel()
+    say("healed: probing, and letting everything settle")
+    await asyncio.gather(*(customers.probe(f"{a}:9", f"{b}:8", mode) for a, b in itertools.permutations(customers.wallets, 2)
+                           for mode in promises.possible_modes(record["network"], a, b)))
+    while customers.tasks:
+        await asyncio.gather(*customers.tasks)
+        await asyncio.sleep(0.2)
+    await until_still(replicas)
+
+    say("reading every account and replica")
+    for accounts in zip(*[iter(customers.accounts)] * 5):
+        await asyncio.gather(*map(customers.read_books, accounts))
+    for task in background:  # Before exporting, since a replica keeps only one link from each key.
+        if task.done():
+            task.result()  # A fault of ours must not pass for a quiet run.
+        task.cancel()
+    for r in replicas:
+        record["replicas"][r.name] = await export(r, operators[r.ledger])
+    record["losses_logged"] = {n.name: re.findall(r'msg="lost money" payment=(\w+)', (n.folder / "log").read_text()) for n in net.select("connector")}
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--seconds", type=int, default=90, help="of faults")
+    parser.add_argument("--rate", type=float, default=110, help="payments a second")
+    parser.add_argument("--relay", help="the binary; built from this tree if absent")
+    parser.add_argument("--out", type=pathlib.Path, help="a new folder for the record and logs; a temporary one is kept only on failure")
+    parser.add_argument("--judge", type=pathlib.Path, help="check the record in this folder again, and run nothing")
+    args = parser.parse_args()
+    gc.disable()  # The record only grows, and collecting it would stall the customers.
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+
+    out = args.judge or args.out or pathlib.Path(tempfile.mkdtemp(prefix=f"relay-check-{args.seed}-"))
+    if args.judge:
+        record = json.loads((out / "record.json").read_text())
+    else:
+        out.mkdir(parents=True, exist_ok=True)
+        if not args.relay:
+            subprocess.run(["go", "build", "-o", out.resolve() / "relay", "./cmd/relay"], cwd=HERE.parent, check=True)
+        record = dict(seed=args.seed, start=now(), network=json.loads((HERE / "network.json").read_text()), orders={}, calls=[],
+                      events=[], shown=[], faults=[], crashes=[], stuck=[], books={}, replicas={})
+        net = Network(args.relay or out / "relay", out, record)
+        try:
+            asyncio.run(play(net, record, args))
+        finally:
+            net.stop()
+            (out / "record.json").write_text(json.dumps(record))
+
+    index = Index(record)
+    passed = promises.report(index) & doctor.report(index)
+    if passed and not (args.out or args.judge):
+        shutil.rmtree(out)
+    print(f"seed {record['seed']}:", "passed" if passed else f"FAILED; the record is in {out}")
+    return 0 if passed else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
