@@ -4,6 +4,7 @@ package files
 import (
 	"errors"
 	"io"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -50,4 +51,12 @@ func SyncDir(disk vfs.FS, dir string) error {
 		return err
 	}
 	return errors.Join(folder.Sync(), folder.Close())
+}
+
+// Damaged reports whether a store failed to open because of what is in its
+// files, or is missing from them. Pebble does not label all the ways in which
+// they can be wrong, but the system labels all the ways in which a disk can fail.
+func Damaged(err error) bool {
+	errno, ok := errors.AsType[syscall.Errno](err)
+	return err != nil && (!ok || errno == syscall.ENOENT)
 }

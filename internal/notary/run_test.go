@@ -132,3 +132,19 @@ func TestAFailedSyncStopsTheNode(t *testing.T) {
 	}
 	c.pay()
 }
+
+func TestAMemberWithAFileMissingStartsAfresh(t *testing.T) {
+	c := newCluster(t, 4)
+	c.start(c.everyone()...)
+	c.found()
+	paid := c.pay()
+	c.kill(3)
+	files, _ := c.disks[3].List("/data/store")
+	for _, name := range files {
+		if strings.HasPrefix(name, "MANIFEST") {
+			_ = c.disks[3].Remove("/data/store/" + name)
+		}
+	}
+	c.start(3)
+	c.expect(paid, true, ask(paid), 3)
+}

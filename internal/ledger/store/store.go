@@ -12,13 +12,13 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/relay/internal/files"
 	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
 )
@@ -81,9 +81,7 @@ func Open(disk vfs.FS, dir string) (*Store, error) {
 		return err
 	})
 	if err != nil {
-		// Pebble does not label all the ways in which its files can be wrong, but
-		// the operating system labels all the ways in which a disk can fail.
-		if errno, ok := errors.AsType[syscall.Errno](err); !ok || errno == syscall.ENOENT {
+		if files.Damaged(err) {
 			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 		}
 		return nil, err

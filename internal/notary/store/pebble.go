@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/internal/files"
 )
 
 var (
@@ -56,6 +58,9 @@ func Open(disk vfs.FS, dir string, failed func(error)) (*Pebble, error) {
 	}
 	p.use(func() (err error) {
 		p.db, err = pebble.Open(dir, options)
+		if files.Damaged(err) {
+			p.err.CompareAndSwap(nil, new(fmt.Errorf("%w: %w", ErrCorrupt, err)))
+		}
 		return err
 	})
 	if err := p.Err(); err != nil {
