@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -105,8 +106,12 @@ func (s *server) events(r *request) (any, *client.Error) {
 	if after != protocol.Present {
 		out.cursor = after
 	}
-	for page := (wallet.Page{Next: after, More: after != protocol.Present}); page.More; {
-		if page, refusal = s.page(r, r.customer, page.Next, false); refusal != nil || !out.add(page.Events...).flush() {
+	// A payment between two of our customers has two events with one cursor, the
+	// incoming one second. The last stream may have broken between them.
+	seen := func(e client.Event) bool { return e.Cursor == after && !e.Payment.Incoming }
+	for page := (wallet.Page{Next: max(after, 1) - 1, More: after != protocol.Present}); page.More; {
+		page, refusal = s.page(r, r.customer, page.Next, false)
+		if refusal != nil || !out.add(slices.DeleteFunc(page.Events, seen)...).flush() {
 			return nil, nil
 		}
 	}

@@ -271,7 +271,9 @@ components:
         incoming: {type: boolean}
         state:
           enum: [pending, offered, paid, refunded, refused]
-          description: The last three are final. Refunded money was locked and all came back; refused money was never locked.
+          description: |
+            The last three are final. Refunded money was locked and all came back; refused money was never locked.
+            In universal mode a connector may have paid the receiver all the same, at its own expense.
         sender: {type: string}
         receiver: {type: string}
         amount: {type: integer}

@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"cmp"
+	"context"
 	"crypto/x509"
 	"encoding/csv"
 	"encoding/json"
@@ -212,5 +213,26 @@ func TestOpenPaymentsOpensNothingUnlessConfigured(t *testing.T) {
 	}
 	if _, err := n.Wallet("B").Grants(t.Context(), "B:2"); err == nil || !strings.Contains(err.Error(), "open_payments = true") {
 		t.Errorf("grants: %v", err)
+	}
+}
+
+func TestAStreamResumesBetweenTheTwoEndsOfAPayment(t *testing.T) {
+	n := pocket.New(t, local.Options{AutoAccept: true})
+	pay(n, "next door", "A:1", "A:2", 10)
+	firstPaid := func(after uint64) client.Event {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		stream, err := n.Wallet("A").Events(ctx, after)
+		n.Check(err)
+		defer stream.Close()
+		for {
+			e, err := stream.Next()
+			if n.Check(err); e.Payment.State == client.Paid {
+				return e
+			}
+		}
+	}
+	if sent := firstPaid(0); sent.Payment.Incoming || !firstPaid(sent.Cursor).Payment.Incoming {
+		t.Error("want the sender's event, and after its cursor the receiver's")
 	}
 }
