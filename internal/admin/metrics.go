@@ -135,7 +135,8 @@ func (m *sheet) wallet(s *wallet.Status) {
 	}
 	count, buckets := uint64(0), map[float64]uint64{}
 	for i, n := range s.Latency.Counts {
-		if count += n; i < len(s.Latency.Bounds) {
+		count += n
+		if i < len(s.Latency.Bounds) {
 			buckets[s.Latency.Bounds[i]] = count
 		}
 	}

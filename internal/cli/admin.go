@@ -23,7 +23,8 @@ func checkCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, paths []string) (problems error) {
 			for _, path := range paths {
 				c, err := config.Load(path)
-				if problems = errors.Join(problems, err); err != nil {
+				problems = errors.Join(problems, err)
+				if err != nil {
 					continue
 				}
 				for _, warning := range c.Warnings() {

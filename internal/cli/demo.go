@@ -54,9 +54,11 @@ func demoCommand() *cobra.Command {
 			return err
 		}
 		defer d.Close()
-		if err = d.show(); exit {
+		err = d.show()
+		if exit {
 			return err
-		} else if err == nil {
+		}
+		if err == nil {
 			receipt := filepath.Join(d.net, "receipt.json")
 			d.suggest(
 				[]string{"pay", "europe:3", "kenya:4", "12.50", "KES", "--memo", "tea", "--receipt", receipt},

@@ -80,7 +80,8 @@ func (s *starter) plan(kind, name string) (err error) {
 	want := owner + "/" + kind
 	switch kind {
 	case "operator":
-		if member.Role = config.Client; s.asset == "" {
+		member.Role = config.Client
+		if s.asset == "" {
 			return errors.New("say what the ledger holds, as in --asset KES")
 		}
 		s.entry.Ledgers = []config.Ledger{{
@@ -153,7 +154,8 @@ func (s *starter) pin() (err error) {
 
 // locate names the directory as the new folder sees it.
 func (s *starter) locate() error {
-	if s.file.Directory = s.directory; filepath.IsAbs(s.directory) {
+	s.file.Directory = s.directory
+	if filepath.IsAbs(s.directory) {
 		return nil
 	}
 	from, err := filepath.Abs(s.folder)

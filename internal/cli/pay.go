@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -90,9 +91,7 @@ func payCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if o.Key, o.Memo = key, memo; key == "" {
-			o.Key = newKey()
-		}
+		o.Key, o.Memo = cmp.Or(key, newKey()), memo
 		p, err := s.start(wallet, o)
 		if err == nil && !noWait {
 			p, err = s.finish(wallet, p)

@@ -71,7 +71,8 @@ func (s *session) networkStatus() error {
 		}
 	}
 	answers, err := n.Statuses(s.ctx, replicas, statusPatience)
-	if asking.Wait(); err != nil {
+	asking.Wait()
+	if err != nil {
 		return err
 	}
 	for i := range statuses {
@@ -146,7 +147,8 @@ func tally(title string, role config.Role, statuses []nodeStatus) []string {
 	var down []string
 	for _, status := range statuses {
 		if status.Role == role {
-			if all++; status.State == "down" {
+			all++
+			if status.State == "down" {
 				down = append(down, status.Name)
 			}
 		}

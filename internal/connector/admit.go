@@ -39,7 +39,8 @@ func (c *Connector) admit(payment protocol.PaymentID, ledger string, r ration.Re
 	d := admission{ration.Decision{Share: protocol.MaxAmount}, refusal}
 	if refusal == protocol.OK {
 		a := c.accounts[ledger]
-		if d.Decision = a.pool.Admit(c.now, r, a.free()); d.Allotment != nil {
+		d.Decision = a.pool.Admit(c.now, r, a.free())
+		if d.Allotment != nil {
 			return d
 		}
 		d.refusal = protocol.OverLimit

@@ -32,7 +32,8 @@ func (c *Connector) propose(origin string, m *protocol.Propose) *protocol.Answer
 		refusal = protocol.Unavailable
 	}
 	d := c.admit(key.payment, m.Leg.Out.Ledger, request, refusal)
-	if answer.Refusal = d.refusal; d.refusal == protocol.OK {
+	answer.Refusal = d.refusal
+	if d.refusal == protocol.OK {
 		h := a.reserve(key, pair, m.Leg.Out, d.Allotment)
 		c.proposals[key], h.lapses = h, c.now.Add(holdTime)
 		c.lapses.Add(h.lapses, h)

@@ -98,7 +98,8 @@ func (s *second) summarize() {
 		all += n
 	}
 	for _, most := range slices.Sorted(maps.Keys(s.buckets)) {
-		if seen += s.buckets[most]; seen*100 >= all*99 {
+		seen += s.buckets[most]
+		if seen*100 >= all*99 {
 			s.Mean, s.P99 = 1000*s.took/float64(all), 1000*most
 			return
 		}

@@ -106,7 +106,8 @@ func (d *disk) Close() (err error) {
 	if d.store != nil && errors.Is(d.store.Err(), store.ErrCorrupt) {
 		err = d.markCorrupt()
 	}
-	if err = errors.Join(err, d.closeFiles()); d.lock != nil {
+	err = errors.Join(err, d.closeFiles())
+	if d.lock != nil {
 		err = errors.Join(err, d.lock.Close())
 	}
 	return err

@@ -144,7 +144,8 @@ func (r *Replica) Ready(now protocol.Instant) node.Effects {
 		return node.Effects{}
 	}
 	r.group.Advance(now)
-	if r.checkLeading(); r.leader != nil {
+	r.checkLeading()
+	if r.leader != nil {
 		r.leader.ready(now)
 	}
 	r.group.Flush()

@@ -55,7 +55,8 @@ func (l *leader) watch(c *caller, m *protocol.Watch) {
 		c.stream.cursor = l.book.Cursor()
 	}
 	w := &l.watchers
-	if w.all, w.behind = append(w.all, c), append(w.behind, c); c.operator {
+	w.all, w.behind = append(w.all, c), append(w.behind, c)
+	if c.operator {
 		w.operator = c
 	}
 	if !queued {
@@ -108,9 +109,11 @@ func (l *leader) sendChanges(c *caller) {
 	if s.current {
 		s.cursor = l.book.Cursor()
 	}
-	if s.next.Cursor, s.next.Live = s.cursor, s.current && s.barrier == barrierPassed; s.next.Live {
+	s.next.Cursor, s.next.Live = s.cursor, s.current && s.barrier == barrierPassed
+	if s.next.Live {
 		// Asked each time, since a connector may be up before its account is opened.
-		if s.next.Balance = 0; c.mayRead(s.Account, l.book) == protocol.OK {
+		s.next.Balance = 0
+		if c.mayRead(s.Account, l.book) == protocol.OK {
 			s.next.Balance = l.book.Balance(s.Account).Available
 		}
 	}
@@ -160,7 +163,8 @@ func (l *leader) adopted(charter *protocol.Charter) {
 			s.charters = append(s.charters, *charter)
 		} else {
 			m := l.changes(c, false)
-			if m.Charters, s.size = append(m.Charters, *charter), s.size+book.Size(charter); s.size >= l.chunk {
+			m.Charters, s.size = append(m.Charters, *charter), s.size+book.Size(charter)
+			if s.size >= l.chunk {
 				l.sendChanges(c)
 			}
 		}
@@ -185,7 +189,8 @@ func (l *leader) catchUp(now protocol.Instant) {
 		w.paged = now
 		for turns, work := len(w.behind), 0; turns > 0 && work < 2*maxScan; turns-- {
 			c := w.behind[0]
-			if c.stream.current, w.behind = l.readOn(c, &work), w.behind[1:]; !c.stream.current {
+			c.stream.current, w.behind = l.readOn(c, &work), w.behind[1:]
+			if !c.stream.current {
 				w.behind = append(w.behind, c)
 			}
 			l.changes(c, true)
@@ -218,7 +223,8 @@ func (l *leader) readOn(c *caller, work *int) bool {
 			if e.Cursor > s.cursor {
 				break
 			}
-			if passed++; passed%cheaper == 0 {
+			passed++
+			if passed%cheaper == 0 {
 				scanned++
 			}
 			if s.size >= l.chunk || scanned >= maxScan {
@@ -232,7 +238,8 @@ func (l *leader) readOn(c *caller, work *int) bool {
 		s.Held = false
 	}
 	for r := range l.book.Changes(s.cursor) {
-		if scanned++; s.size >= l.chunk || scanned > maxScan {
+		scanned++
+		if s.size >= l.chunk || scanned > maxScan {
 			return false
 		}
 		if p := c.party(&r.Escrow, l.book); p.any() {

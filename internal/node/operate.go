@@ -33,7 +33,8 @@ func (s *Shell) Inspect(ctx context.Context, f func(now protocol.Instant, core C
 func (s *Shell) Reload(ctx context.Context, c *config.Node) error {
 	var refusal error
 	err := s.visit(ctx, func(now protocol.Instant, o *operated) {
-		if o.Core.Step(now, "", Reload{c, &refusal}); refusal == nil {
+		o.Core.Step(now, "", Reload{c, &refusal})
+		if refusal == nil {
 			o.mesh.SetDirectory(c.Network, func(from string, input any) { o.Core.Step(now, from, input) })
 		}
 	})

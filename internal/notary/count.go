@@ -94,7 +94,8 @@ func (c *count) apply(block [][]byte, m memory) outcome {
 	}
 	var votes []vote
 	for _, e := range c.authentic(block) {
-		if result.entries = append(result.entries, e.Signature); !c.admit(e) {
+		result.entries = append(result.entries, e.Signature)
+		if !c.admit(e) {
 			continue
 		}
 		for i := range e.Sealed {

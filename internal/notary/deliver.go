@@ -273,7 +273,8 @@ func (s *seat) deliver(chores bool) {
 // solicit reports whether the page's seal can be had now. It asks for the
 // votes of an old page at once, and for those of a new one when they are overdue.
 func (s *seat) solicit(pg *page, chores bool) bool {
-	if s.assemble(pg); pg.seal != nil {
+	s.assemble(pg)
+	if pg.seal != nil {
 		return true
 	}
 	switch {

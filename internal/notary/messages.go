@@ -77,7 +77,8 @@ type Observation struct {
 
 func (o *Observation) Code(c *wire.Coder) {
 	c.Fields(&o.Deadline, &o.Receiver, &o.Details)
-	if wire.Enum(c, &o.Finding, Declined); o.Finding != Lapsed {
+	wire.Enum(c, &o.Finding, Declined)
+	if o.Finding != Lapsed {
 		c.Fields(&o.Signature)
 	}
 }

@@ -205,7 +205,8 @@ func (s *seat) accept(c *claim) {
 	} else if p.page != nil && p.ledgers == nil {
 		s.pushOnDuty(p.page, p.line, c.ledgers)
 	}
-	if p.submitted = p.submitted || !c.relayed; p.ledgers == nil {
+	p.submitted = p.submitted || !c.relayed
+	if p.ledgers == nil {
 		p.ledgers = c.ledgers
 	} else {
 		p.ledgers = remember(slices.Clip(p.ledgers), c.ledgers...)
@@ -242,11 +243,13 @@ func (s *seat) notice(t *tally) {
 	case p == nil:
 	case t.Yes&me != 0:
 		// The log's word is final, even if this is from a life that the disk has forgotten.
-		if p.stage = counted; p.observation.Finding != Accepted {
+		p.stage = counted
+		if p.observation.Finding != Accepted {
 			p.observation = t.Evidence
 		}
 	case t.No&me != 0:
-		if p.stage = counted; p.observation.Finding == Accepted {
+		p.stage = counted
+		if p.observation.Finding == Accepted {
 			p.observation = p.observation.lapsed()
 		}
 	case t.Evidence.Finding != Lapsed:
@@ -276,7 +279,8 @@ func (s *seat) saveObservations() {
 	s.disk.Write(changes...)
 	s.afterSync(func() {
 		for _, p := range batch {
-			if p.stage = max(p.stage, saved); p.due <= s.clock {
+			p.stage = max(p.stage, saved)
+			if p.due <= s.clock {
 				s.publishAfter(p, 0)
 			}
 		}

@@ -178,7 +178,8 @@ func (s *seat) apply(entries [][]byte) {
 // enter signs an entry and sends it on its way into the log.
 func (s *seat) enter(e *Entry) {
 	e.Within, e.Member, e.Seen = s.within, s.me, s.count.Height
-	if e.Life = s.count.Members[s.me].Life; e.Nonce == s.nonce {
+	e.Life = s.count.Members[s.me].Life
+	if e.Nonce == s.nonce {
 		e.Life++
 	}
 	e.Signature = s.key.Sign(e.Digest())

@@ -218,7 +218,8 @@ func (s *seat) chaseRestore() {
 		if r.source = (r.source + 1) % len(s.names); r.source == s.me {
 			r.source = (r.source + 1) % len(s.names)
 		}
-		if r.asked, r.timeouts = s.clock, r.timeouts+1; r.count == nil {
+		r.asked, r.timeouts = s.clock, r.timeouts+1
+		if r.count == nil {
 			r.data = nil // So that one liar cannot spoil what the next member sends.
 		}
 		s.out.Send(s.names[r.source], s.wanted())

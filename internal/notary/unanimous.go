@@ -131,7 +131,8 @@ func (s *seat) consider(b *batch) {
 	}
 	for _, c := range b.claims {
 		p := s.payments[c.id]
-		if b.payments = append(b.payments, p); p != nil {
+		b.payments = append(b.payments, p)
+		if p != nil {
 			s.postpone(p, wait)
 		}
 	}
@@ -204,7 +205,8 @@ func (s *seat) countersignature(from int, m *Countersignature) {
 		return
 	}
 	seal := b.Seal
-	if seal.Votes = b.votes.list(); !s.sealed(b, seal) {
+	seal.Votes = b.votes.list()
+	if !s.sealed(b, seal) {
 		s.abandon(b)
 		return
 	}
@@ -252,7 +254,8 @@ func (s *seat) sealed(b *batch, seal protocol.Seal) bool {
 
 // adopt gives a page its unanimous seal. The collector pushes it, and one other member backs it up.
 func (s *seat) adopt(pg *page, seal *protocol.Seal) {
-	if pg.seal = seal; s.me == collector {
+	pg.seal = seal
+	if s.me == collector {
 		pg.duty = prompt
 	} else if s.me == 1+int(seal.Root[0])%(len(s.names)-1) {
 		pg.duty = backup
@@ -264,7 +267,8 @@ func (s *seat) abandon(b *batch) {
 	s.forget(b)
 	s.release(b)
 	if s.me == collector {
-		if s.hurry, s.failed = true, s.clock; !b.hurry {
+		s.hurry, s.failed = true, s.clock
+		if !b.hurry {
 			s.broadcast(&Outcome{s.within, b.Seal})
 		}
 	}

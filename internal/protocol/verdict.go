@@ -14,7 +14,8 @@ type Verdict struct {
 }
 
 func (v *Verdict) Code(c *wire.Coder) {
-	if c.Fields(&v.Payment, &v.Execute); v.Execute {
+	c.Fields(&v.Payment, &v.Execute)
+	if v.Execute {
 		c.Fields(&v.Signature)
 	}
 }
@@ -94,7 +95,8 @@ func NewTree(verdicts []Verdict) Tree {
 	for len(level) > 1 {
 		next := make([]Hash, (len(level)+1)/2)
 		for i := range next {
-			if next[i] = level[2*i]; 2*i+1 < len(level) {
+			next[i] = level[2*i]
+			if 2*i+1 < len(level) {
 				next[i] = parent(level[2*i], level[2*i+1])
 			}
 		}

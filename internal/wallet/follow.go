@@ -63,7 +63,8 @@ func (w *Wallet) progressed(from *peer, m *protocol.Progress) {
 			w.arrived(p)
 		}
 	case p.outcome == protocol.OK:
-		if p.outcome = protocol.Declined; m.Refusal == protocol.Withdrawn && p.culprit != "" {
+		p.outcome = protocol.Declined
+		if m.Refusal == protocol.Withdrawn && p.culprit != "" {
 			p.outcome = protocol.Withdrawn
 		}
 		if p.stage == refunded {

@@ -33,7 +33,8 @@ const (
 
 func (w *Wallet) admit(p *payment) {
 	w.queue = append(w.queue, p)
-	if w.letIn(); p.stage == queued {
+	w.letIn()
+	if p.stage == queued {
 		w.after(min(waitTime, p.Deadline.Sub(w.now)/2), p, func(p *payment) { w.close(p, failure{Refusal: protocol.Busy}) })
 	}
 }
@@ -45,7 +46,8 @@ func (w *Wallet) letIn() {
 	}
 	for last := len(w.queue) - 1; last >= 0 && w.moving < w.window; last-- {
 		p := w.queue[last]
-		if w.queue[last], w.queue = nil, w.queue[:last]; p.stage == queued {
+		w.queue[last], w.queue = nil, w.queue[:last]
+		if p.stage == queued {
 			p.letIn, w.through = w.now, append(w.through, p)
 			w.moving++
 			w.begin(p)

@@ -72,7 +72,8 @@ func (w *Wallet) survey() {
 			p = &peer{Member: member, shown: map[protocol.CommitteeID]protocol.Instant{}, rooms: map[lane]room{}}
 			w.watch(p)
 		}
-		if m.peers[p.Name], p.Member = p, member; !p.linked {
+		m.peers[p.Name], p.Member = p, member
+		if !p.linked {
 			m.unheard++
 		}
 		return p

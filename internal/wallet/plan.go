@@ -97,20 +97,23 @@ func (w *Wallet) search(o *order, mode protocol.Mode, deadline protocol.Instant,
 			}
 		}
 	}
-	if tryRunning(false); best != nil {
+	tryRunning(false)
+	if best != nil {
 		return best
 	}
 	founders := ends
 	if usable != nil {
 		founders.Notaries &= willing
 	}
-	if try(&founders, nil); leaving == 0 {
+	try(&founders, nil)
+	if leaving == 0 {
 		return best
 	}
 	// A committee that a member is leaving serves until its successor runs, so nobody waits for that.
 	successor := best
 	best = nil
-	if tryRunning(true); best == nil {
+	tryRunning(true)
+	if best == nil {
 		return successor
 	}
 	if successor != nil && usable != nil {

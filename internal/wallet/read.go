@@ -120,7 +120,8 @@ func (w *Wallet) Trace(sender, key string, done Answer[client.Payment]) {
 	w.find(sender, key, done, func(e *protocol.Escrow, n *note) {
 		view := w.outgoing(e, n)
 		t, id := &payment{note: *n, slot: e.Slot}, e.Terms.ID()
-		if t.slot.Attempt = view.Attempt; e.State == protocol.Voided {
+		t.slot.Attempt = view.Attempt
+		if e.State == protocol.Voided {
 			id = n.Last
 		}
 		if len(view.Hops) == 0 {

@@ -119,7 +119,8 @@ func (p *payment) wait(wt waiter) {
 		wt.done(client.Payment{}, failure{Refusal: protocol.Busy}.explain())
 		return
 	}
-	if p.waiters = append(p.waiters, wt); p.saved != nil {
+	p.waiters = append(p.waiters, wt)
+	if p.saved != nil {
 		p.answer()
 	}
 }
@@ -280,7 +281,8 @@ func (w *Wallet) sent(e *protocol.Escrow, n *note) {
 		w.enter(p, refunded)
 		w.reconsider(p)
 	default:
-		if w.enter(p, ended); e.Cursor > w.cursor { // Otherwise this only answers a repeated order.
+		w.enter(p, ended)
+		if e.Cursor > w.cursor { // Otherwise this only answers a repeated order.
 			w.count(p)
 		}
 		if e.State == protocol.Executed {

@@ -137,7 +137,8 @@ type optional[T any, P Pointer[T]] struct{ v **T }
 
 func (o optional[T, P]) Code(c *Coder) {
 	present := *o.v != nil
-	if c.bool(&present); !present {
+	c.bool(&present)
+	if !present {
 		return
 	}
 	if c.reading {
@@ -177,7 +178,8 @@ func (c *Coder) bool(v *bool) {
 	if *v {
 		n = 1
 	}
-	if Enum(c, &n, 1); c.reading {
+	Enum(c, &n, 1)
+	if c.reading {
 		*v = n == 1
 	}
 }
@@ -192,7 +194,8 @@ func (c *Coder) bytes(v *[]byte) {
 
 func (c *Coder) length(have int) int {
 	n := uint64(have)
-	if c.uint(&n); c.reading && !c.require(n <= uint64(len(c.buf))) {
+	c.uint(&n)
+	if c.reading && !c.require(n <= uint64(len(c.buf))) {
 		return 0
 	}
 	return int(n)

@@ -35,7 +35,8 @@ func (m message) Code(c *Coder) {
 			panic(fmt.Sprintf("wire: %T is not registered", *m.v))
 		}
 	}
-	if c.uint(&kind); kind == 0 {
+	c.uint(&kind)
+	if kind == 0 {
 		return
 	}
 	if c.reading {

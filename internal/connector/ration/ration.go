@@ -168,7 +168,8 @@ func (p *Pool) judge(now protocol.Instant, r *Request, keys *[kinds]key, held *[
 			left, full = room(s)
 		}
 	}
-	if d.Full = kinds; r.Amount > left {
+	d.Full = kinds
+	if r.Amount > left {
 		d.Full = full
 	}
 	return d

@@ -38,7 +38,8 @@ func (t *tally) add(now protocol.Instant, k key, value float64) {
 	if value <= 0 {
 		return
 	}
-	if t.entries[k] = (entry{t.get(now, k) + value, now}); len(t.entries) > maxEntries {
+	t.entries[k] = entry{t.get(now, k) + value, now}
+	if len(t.entries) > maxEntries {
 		t.thin(now)
 	}
 }

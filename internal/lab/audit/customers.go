@@ -67,13 +67,15 @@ func (a *auditor) readSender(x *history.Exchange) {
 		}
 	}
 	failed := func(t *protocol.Instant, why *client.Error) {
-		if first(t); why != nil {
+		first(t)
+		if why != nil {
 			s.failure = cmp.Or(s.failure, why.Code)
 		}
 	}
 	switch {
 	case x.Order != nil:
-		if first(&s.asked); x.At < row.StartMS.After(a.Zero) || !a.asksFor(x.Order, x.Row) {
+		first(&s.asked)
+		if x.At < row.StartMS.After(a.Zero) || !a.asksFor(x.Order, x.Row) {
 			a.breaches.add(DriverStrayed, "row %d was ordered early, or on other terms", x.Row)
 		}
 	case x.Quote != nil:
@@ -88,7 +90,8 @@ func (a *auditor) readSender(x *history.Exchange) {
 		case client.Refunded:
 			failed(&s.toldRefunded, p.Failure)
 		case client.Paid:
-			if first(&s.toldPaid); len(p.Receipt) > 0 {
+			first(&s.toldPaid)
+			if len(p.Receipt) > 0 {
 				a.readReceipt(x.Row, x.At, p.Receipt)
 			}
 		}
@@ -155,7 +158,8 @@ func (a *auditor) readReceiver(x *history.Exchange) {
 	case x.Event == nil:
 	case x.Event.Payment.State == client.Offered:
 		p := &x.Event.Payment
-		if o.at = cmp.Or(o.at, x.At); p.Amount != int64(row.Amount) || p.Receiver != a.Address(row.Receiver).String() {
+		o.at = cmp.Or(o.at, x.At)
+		if p.Amount != int64(row.Amount) || p.Receiver != a.Address(row.Receiver).String() {
 			a.breaches.add(FalseOffer, "row %d: %s was offered %d", x.Row, p.Receiver, p.Amount)
 		}
 	case x.Event.Payment.State == client.Paid:

@@ -72,7 +72,8 @@ func (a *auditor) readEscrow(l *ledger, e *history.Escrow) {
 		a.breaches.add(BadRecord, "%s is listed twice, or is not in its own slot", h)
 		return
 	}
-	if l.hops[e.ID] = h; e.State == protocol.Voided {
+	l.hops[e.ID] = h
+	if e.State == protocol.Voided {
 		return
 	}
 	h.terms, h.signature = a.note(&e.Terms, e.State, e.Signature)
@@ -108,7 +109,8 @@ func (a *auditor) replay(l *ledger, exported map[string]history.Balance) (issued
 	}
 
 	for _, m := range a.moves(l, accounts) {
-		if m.account.Available += m.amount; m.amount < 0 && m.account.Available < 0 {
+		m.account.Available += m.amount
+		if m.amount < 0 && m.account.Available < 0 {
 			a.breaches.add(NegativeBalance, "%s:%s was left with %d", l.ID, m.account.Account, m.account.Available)
 		}
 	}
@@ -207,7 +209,8 @@ func (a *auditor) checkShown(l *ledger, s *history.Shown) {
 		a.breaches.add(CommitLost, "%s was shown as %+v, and is now %+v", h, s.Change, kept)
 		return
 	}
-	if h.seen = min(h.seen, s.At); s.State != protocol.Prepared {
+	h.seen = min(h.seen, s.At)
+	if s.State != protocol.Prepared {
 		h.seenSettled = min(h.seenSettled, s.At)
 	}
 }

@@ -86,7 +86,8 @@ func (p *payment) follow(before *step, l *ledger, slot protocol.Slot) (found []*
 			p.breach(AttemptsOverlap, "%s was prepared before the attempt before it had refunded", h)
 		}
 		s := &step{hop: h, before: before}
-		if s.first = s; before != nil {
+		s.first = s
+		if before != nil {
 			s.first = before.first
 		}
 		h.claimed.Store(true)
@@ -148,7 +149,8 @@ func (p *payment) fate() fate {
 		last := p.delivery(first.terms.id)
 		paid := p.receipt(first)
 		for s := last; s != nil; s = s.before {
-			if paid = max(paid, s.seenSettled); !s.executed() {
+			paid = max(paid, s.seenSettled)
+			if !s.executed() {
 				paid = never
 			}
 		}

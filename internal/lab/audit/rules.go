@@ -139,7 +139,8 @@ func (p *payment) checkCharges() {
 		if !first.executed() {
 			continue
 		}
-		if charged += first.amount; charged > p.MaxCost {
+		charged += first.amount
+		if charged > p.MaxCost {
 			p.loss(first, OverMaxCost, "the sender was charged %d, and allowed %d", charged, p.MaxCost)
 		}
 		if p.receipt(first) == never {
@@ -160,7 +161,8 @@ func (p *payment) checkDeliveries() {
 		if !last.executed() || !p.delivers(last) {
 			continue
 		}
-		if deliveries++; deliveries == 2 {
+		deliveries++
+		if deliveries == 2 {
 			p.breach(PaidTwice, "the receiver was paid more than once")
 		}
 		if last.amount != p.Amount {
@@ -172,7 +174,8 @@ func (p *payment) checkDeliveries() {
 			if slices.Contains(route, s.ledger) {
 				p.breach(BadRoute, "its route crosses %s twice", s.ledger.ID)
 			}
-			if route = append(route, s.ledger); s.executed() && (signed == never || signed > s.seenSettled) {
+			route = append(route, s.ledger)
+			if s.executed() && (signed == never || signed > s.seenSettled) {
 				p.breach(PaidUnsigned, "%s executed before the receiver signed", s)
 			}
 		}

@@ -110,7 +110,8 @@ func tally(fates []fate) Tally {
 			t.Split++
 		}
 	}
-	if slices.Sort(latencies); t.Paid > 0 {
+	slices.Sort(latencies)
+	if t.Paid > 0 {
 		rank := func(percent int) float64 {
 			return math.Round(latencies[(t.Paid*percent+99)/100-1].Seconds()*1e4) / 10
 		}
@@ -134,7 +135,8 @@ func scoreMark(mark workload.Mark, rows []workload.Row, fates []fate) MarkResult
 		}
 		part := &parts[len(parts)-1]
 		hit := f.outcome == mark.Outcome || mark.Outcome == workload.PaidAtomic && f.outcome == workload.Paid && f.atomic
-		if part.Rows++; hit && (mark.WithinMS == nil || f.latency <= mark.WithinMS.Duration()) {
+		part.Rows++
+		if hit && (mark.WithinMS == nil || f.latency <= mark.WithinMS.Duration()) {
 			part.Hits++
 		}
 	}

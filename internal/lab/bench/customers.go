@@ -170,7 +170,8 @@ func (c *customers) take() (items []*item) {
 	for q := range c.queue {
 		n := min(len(c.queue[q]), client.MaxBatch-len(items))
 		for _, it := range c.queue[q][:n] {
-			if it.waiting = false; !it.ended {
+			it.waiting = false
+			if !it.ended {
 				it.through++
 				items = append(items, it)
 			}

@@ -66,7 +66,8 @@ func (o *operator) awaitRest(ctx context.Context) []*protocol.Status {
 		statuses := o.statuses(ctx)
 		at := cursors(statuses)
 		resting := !slices.Contains(statuses, nil) && slices.Min(at) == slices.Max(at) && slices.Equal(at, last)
-		if last = at; resting || time.Now().After(limit) || ctx.Err() != nil {
+		last = at
+		if resting || time.Now().After(limit) || ctx.Err() != nil {
 			return statuses
 		}
 	}
@@ -121,7 +122,8 @@ func (o *operator) readEscrows(ctx context.Context, replica string, to *history.
 		request, cancel := context.WithTimeout(ctx, patience)
 		var err error
 		page, err = ask[protocol.Page](request, o, replica, &protocol.Export{After: page.Next})
-		if cancel(); err != nil {
+		cancel()
+		if err != nil {
 			return err
 		}
 		for _, charter := range page.Charters {
@@ -138,7 +140,8 @@ func (o *operator) readBalances(ctx context.Context, replica string, to *history
 	for after, more := "", true; more; {
 		request, cancel := context.WithTimeout(ctx, patience)
 		page, err := ask[protocol.Balances](request, o, replica, &protocol.ExportBalances{After: after})
-		if cancel(); err != nil {
+		cancel()
+		if err != nil {
 			return err
 		}
 		for _, b := range page.Accounts {

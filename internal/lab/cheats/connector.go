@@ -57,13 +57,15 @@ func (c *connector) Step(now protocol.Instant, from string, input any) {
 func (c *connector) sift(now protocol.Instant, leader string, m protocol.Changes) *protocol.Changes {
 	for _, charter := range m.Charters {
 		id := charter.Committee.ID()
-		if c.committees[id] = charter.Committee; id != c.recent[0] {
+		c.committees[id] = charter.Committee
+		if id != c.recent[0] {
 			c.recent = [2]protocol.CommitteeID{id, c.recent[0]}
 		}
 	}
 	m.Escrows = slices.DeleteFunc(slices.Clone(m.Escrows), func(e protocol.Escrow) bool {
 		if e.Signature != nil {
-			if c.signature = e.Signature; e.Proof != nil {
+			c.signature = e.Signature
+			if e.Proof != nil {
 				c.proven = &e
 			}
 		}
@@ -76,7 +78,8 @@ func (c *connector) sift(now protocol.Instant, leader string, m protocol.Changes
 			delete(c.incoming, e.ID)
 		case e.State == protocol.Prepared && !known:
 			how = c.will.choose(now, e.Terms.ID())
-			if c.incoming[e.ID] = how; how == Forge {
+			c.incoming[e.ID] = how
+			if how == Forge {
 				c.forge(leader, &e)
 			}
 		}

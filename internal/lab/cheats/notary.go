@@ -197,7 +197,8 @@ func (n *crookedNotary) learn(peer string, entry *notary.Entry) {
 		s = new(seat)
 		n.seats = append(n.seats, s)
 	}
-	if s.latest = *entry; !slices.Contains(s.peers, peer) {
+	s.latest = *entry
+	if !slices.Contains(s.peers, peer) {
 		s.peers = append(s.peers, peer)
 	}
 }

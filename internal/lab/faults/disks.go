@@ -65,7 +65,8 @@ func (in *injector) copyDisks(f *fault) error {
 		began := time.Now()
 		in.pause(in.nodes[name], +1)
 		err := copyStill(in.network.Path(name, local.DataFolder), in.copyOf(f, name))
-		if in.pause(in.nodes[name], -1); err != nil {
+		in.pause(in.nodes[name], -1)
+		if err != nil {
 			return err
 		}
 		in.count(f.record.Event, "ms_paused_to_copy", time.Since(began).Milliseconds())

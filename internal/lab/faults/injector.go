@@ -75,7 +75,8 @@ func (in *injector) Run(ctx context.Context, stage bench.Stage) ([]history.Fault
 		if f.Do == "kill" && f.Disk == old {
 			steps = append(steps, step{max(f.AtMS-f.AgeMS, 0), in.copyDisks, f})
 		}
-		if steps = append(steps, step{f.AtMS, in.begin, f}); f.ForMS != nil {
+		steps = append(steps, step{f.AtMS, in.begin, f})
+		if f.ForMS != nil {
 			steps = append(steps, step{f.Over(), in.undo, f})
 		}
 	}
@@ -98,7 +99,8 @@ func (in *injector) begin(f *fault) error {
 	// The selectors were checked when they were planned.
 	f.record.Nodes, _ = in.selectAll(f.Target, in.leadsNow)
 	f.record.Peers, _ = in.selectAll(f.Peers, in.leadsNow)
-	if f.peers = f.record.Peers; len(f.Peers) == 0 {
+	f.peers = f.record.Peers
+	if len(f.Peers) == 0 {
 		f.peers = without(namesOf(in.spec.Nodes()), f.record.Nodes...)
 	}
 	f.lasting, f.record.From = true, in.stage.Now()
@@ -174,7 +176,8 @@ func (in *injector) restart(f *fault, s *subject) error {
 	if err := in.damage(f, s); err != nil {
 		return err
 	}
-	if s.killed--; s.killed > 0 {
+	s.killed--
+	if s.killed > 0 {
 		return nil
 	}
 	if err := in.network.Start(s.Name); err != nil {
@@ -188,7 +191,8 @@ func (in *injector) restart(f *fault, s *subject) error {
 // pause counts a reason more or less for a node to be paused, and reports whether it got the signal.
 func (in *injector) pause(s *subject, change int) bool {
 	signal := syscall.SIGCONT
-	if s.paused += change; s.paused > 0 {
+	s.paused += change
+	if s.paused > 0 {
 		signal = syscall.SIGSTOP
 	}
 	return in.network.Signal(s.Name, signal) == nil

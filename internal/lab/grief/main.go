@@ -66,7 +66,8 @@ type result struct {
 type fraction struct{ hits, of int }
 
 func (f *fraction) add(hit bool) {
-	if f.of++; hit {
+	f.of++
+	if hit {
 		f.hits++
 	}
 }

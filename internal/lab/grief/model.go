@@ -176,7 +176,8 @@ func (m *model) propose(p *payment) {
 		a := e.Connector.accounts[e.Pair.To]
 		share := m.ask(p, i)
 		w.rooms[lane{account: a}] = room{roughly(a.free), m.now.Add(roomTime)}
-		if delete(w.rooms, p.lane(a)); roughly(share) < roughly(a.free) {
+		delete(w.rooms, p.lane(a))
+		if roughly(share) < roughly(a.free) {
 			w.rooms[p.lane(a)] = room{roughly(share), m.now.Add(roomTime)}
 		}
 		if p.holds[i] == nil {
@@ -294,7 +295,8 @@ func (m *model) release(p *payment, executed bool) {
 func (m *model) end(h *hold, executed bool) *hold {
 	h.End(m.now, executed)
 	a := h.account
-	if a.locked -= h.amount; h.hostile {
+	a.locked -= h.amount
+	if h.hostile {
 		a.hostile -= h.amount
 	}
 	if !executed || h.hostile { // A griefer that pays itself sends the money back at once.

@@ -29,7 +29,8 @@ var scenarios = map[string]func(s *script){
 	"fresh-wide": func(s *script) { s.grief(12, 15_000, s.strangers); s.grief(12, 60_000, s.strangers) },
 	"whale": func(s *script) { // Large payments that may find a corridor idle, then small ones to mop up.
 		s.grief(4, 10_000, func(p *payment) {
-			if s.strangers(p); p.StartMS < begin+200 || s.random.IntN(4) == 0 {
+			s.strangers(p)
+			if p.StartMS < begin+200 || s.random.IntN(4) == 0 {
 				p.Amount, p.MaxCost = 60*p.Amount, 60*p.MaxCost
 			}
 		})

@@ -73,7 +73,8 @@ func New(t *testing.T, options local.Options) *Network {
 
 // Check ends the test if there is an error.
 func (n *Network) Check(err error) {
-	if n.Helper(); err != nil {
+	n.Helper()
+	if err != nil {
 		n.Fatal(err)
 	}
 }
@@ -125,7 +126,8 @@ func (n *Network) Wipe(name string) {
 
 // Restart stops a node, lets change do what it likes if it is not nil, and waits until the network is ready again.
 func (n *Network) Restart(name string, change func(*Node)) {
-	if n.Stop(name); change != nil {
+	n.Stop(name)
+	if change != nil {
 		change(n.Nodes[name])
 	}
 	n.Start(name)

@@ -176,7 +176,8 @@ func (a *audit) see(ledger string, shown *protocol.Escrow) {
 	case e.State != protocol.Prepared || shown.State == protocol.Prepared:
 		return
 	}
-	if e.Escrow = *shown; e.State == protocol.Executed || e.State == protocol.Refunded {
+	e.Escrow = *shown
+	if e.State == protocol.Executed || e.State == protocol.Refunded {
 		a.settled(e)
 	}
 }

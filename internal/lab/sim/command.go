@@ -77,12 +77,14 @@ func sweep(ctx context.Context, out io.Writer, first, count uint64, parallel, fa
 		for what, n := range r.Counts {
 			counts[what] += n
 		}
-		if ran++; ran%10_000 == 0 {
+		ran++
+		if ran%10_000 == 0 {
 			fmt.Fprintf(out, "%d seeds so far\n", ran)
 		}
 		if r.Err != nil {
 			fmt.Fprintf(out, "seed %d: %v\n", r.Seed, r.Err)
-			if failed++; failed >= failures {
+			failed++
+			if failed >= failures {
 				stop()
 			}
 		}

@@ -157,7 +157,8 @@ func (w *world) offered(o *order, offer client.Payment) {
 		wait += protocol.InstantOf(offer.Deadline).Sub(w.now)
 	}
 	var id protocol.PaymentID
-	if _ = id.UnmarshalText([]byte(offer.ID)); o.action == never {
+	_ = id.UnmarshalText([]byte(offer.ID))
+	if o.action == never {
 		return
 	}
 	w.after(max(wait, 0), func() {

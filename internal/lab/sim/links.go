@@ -122,7 +122,8 @@ func (p *process) send(e node.Envelope) {
 	if len(to.batch) == 0 {
 		p.unsent, to.due = append(p.unsent, to), p.now.Add(link.LazyDelay)
 	}
-	if to.batch = append(to.batch, data); !e.Lazy {
+	to.batch = append(to.batch, data)
+	if !e.Lazy {
 		to.due = 0
 	}
 	p.digest.Write(binary.BigEndian.AppendUint64(nil, uint64(p.now)))
@@ -268,7 +269,8 @@ func (c *conn) drop() {
 
 // close tells the other end, after a wait. The last of what was written may never arrive.
 func (c *conn) close(wait time.Duration) {
-	if c.closed = true; c.other != nil {
+	c.closed = true
+	if c.other != nil {
 		if c.owner.spec.lossy {
 			c.other.incoming = c.other.incoming[:c.owner.rand.IntN(len(c.other.incoming)+1)]
 		}

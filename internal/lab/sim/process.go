@@ -171,7 +171,8 @@ func (p *process) do(job node.Job) {
 			return
 		}
 		result, err := job()
-		if job = nil; err != nil {
+		job = nil
+		if err != nil {
 			p.breach("a node keeps running", "%s: %v", p.Name, err)
 		} else if result != nil {
 			p.post(result)

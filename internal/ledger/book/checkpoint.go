@@ -46,7 +46,8 @@ func (b *Book) Save() []store.Pair {
 	for _, name := range b.unsaved.accounts {
 		a := b.accounts[name]
 		saved := savedAccount{a.Holders, a.available, a.held}
-		if a.unsaved = false; a.Holders == b.customers {
+		a.unsaved = false
+		if a.Holders == b.customers {
 			saved.Holders = nil
 		}
 		pairs = append(pairs, store.Pair{Key: append([]byte{accountKey}, name...), Value: wire.Append(nil, &saved)})

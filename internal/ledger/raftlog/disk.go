@@ -108,7 +108,8 @@ func read(file vfs.File, left int64) (records []record, err error) {
 			return nil, err
 		}
 		size := int64(binary.BigEndian.Uint32(header[:]))
-		if left -= headerSize + size; left < 0 {
+		left -= headerSize + size
+		if left < 0 {
 			break
 		}
 		data := make([]byte, size)
@@ -145,7 +146,8 @@ func (l *Log) Sync() func() error {
 	binary.BigEndian.PutUint32(data[4:], l.checksum)
 
 	file, offset := l.files[l.generation%2], l.offset
-	if l.offset += int64(len(data)); l.offset > l.sizes[l.generation%2] {
+	l.offset += int64(len(data))
+	if l.offset > l.sizes[l.generation%2] {
 		// A sync that lengthens a file must also write its inode, so let few of them.
 		ahead := min(l.offset, maxAhead)
 		data, l.sizes[l.generation%2] = append(data, make([]byte, ahead)...), l.offset+ahead

@@ -165,7 +165,8 @@ func (l *Log) Entries(low, high, size uint64) ([]*pb.Entry, error) {
 	}
 	entries, sum := l.entries[low-l.base.Index-1:high-l.base.Index-1], uint64(0)
 	for i, e := range entries {
-		if sum += uint64(Size(e.Data)); sum > size && i > 0 {
+		sum += uint64(Size(e.Data))
+		if sum > size && i > 0 {
 			return entries[:i:i], nil
 		}
 	}

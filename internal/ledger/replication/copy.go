@@ -150,13 +150,15 @@ func (g *Group) install(c *copying, mark store.Mark) {
 func (g *Group) lend(p *peer, m *Fetch) {
 	p.fetchTick = g.ticks
 	if m.Part == 0 {
-		if p.stopLending(); m.After.Index < g.Log.Base().Index {
+		p.stopLending()
+		if m.After.Index < g.Log.Base().Index {
 			p.lending = &lending{Source: g.Store.Snapshot(m.Cursor)}
 		}
 	}
 	if l := p.lending; l != nil && l.part == m.Part {
 		chunk := l.Next(g.ChunkBytes)
-		if l.part++; chunk.Last {
+		l.part++
+		if chunk.Last {
 			p.stopLending()
 		}
 		g.Out.Send(p.name, &Snapshot{m.Nonce, chunk})

@@ -106,7 +106,8 @@ func (g *Group) suspectLeader(p *peer) {
 	if p.id != g.leader {
 		return
 	}
-	if g.downs++; g.downs == 1 {
+	g.downs++
+	if g.downs == 1 {
 		g.Out.Send(p.name, &Survey{})
 		return
 	}

@@ -32,14 +32,16 @@ func (s *Store) prune(mark Mark, before protocol.Instant, limit int) error {
 			return false
 		}
 		if len(together) == 0 || r.SettledAt != together[0].SettledAt {
-			if finish(); r.SettledAt >= before || limit <= 0 {
+			finish()
+			if r.SettledAt >= before || limit <= 0 {
 				return false
 			}
 		}
 		together, limit, done.Cursor = append(together, r), limit-1, r.Cursor
 		return true
 	})
-	if finish(); done.Cursor == from || s.Err() != nil { // A read that failed may have hidden a receipt.
+	finish()
+	if done.Cursor == from || s.Err() != nil { // A read that failed may have hidden a receipt.
 		return errors.Join(batch.Close(), s.Err())
 	}
 	_ = batch.Set([]byte{prunedKey}, wire.Encode(&done), nil)

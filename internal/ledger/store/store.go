@@ -181,7 +181,8 @@ func (s *Store) newBatch(history []settled, live []Pair) *pebble.Batch {
 func (s *Store) commit(batch *pebble.Batch, mark Mark, live []Pair) error {
 	key := []byte{liveKeys}
 	for _, p := range live {
-		if key = append(key[:1], p.Key...); len(p.Value) == 0 {
+		key = append(key[:1], p.Key...)
+		if len(p.Value) == 0 {
 			_ = batch.Delete(key, nil)
 		} else {
 			_ = batch.Set(key, p.Value, nil)

@@ -81,7 +81,8 @@ func startEngine(l *Log) (*engine, error) {
 		return nil, fmt.Errorf("starting the log's engine: %w", err)
 	}
 	go func() {
-		if e.state.Wait(); !e.stopping.Load() {
+		e.state.Wait()
+		if !e.stopping.Load() {
 			l.Failed(errors.New("the log's engine stopped"))
 		}
 	}()

@@ -33,7 +33,8 @@ func (s *server) statement(r *request) (any, *client.Error) {
 				_ = out.Write(statementLine(p, account))
 			}
 		}
-		if out.Flush(); refusal != nil || out.Error() != nil {
+		out.Flush()
+		if refusal != nil || out.Error() != nil {
 			panic(http.ErrAbortHandler) // Part of a statement must not pass for the whole.
 		}
 	}

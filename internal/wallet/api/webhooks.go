@@ -63,7 +63,8 @@ func (h hooks) postOutcomes(ctx context.Context, from core) {
 		for _, e := range page.Events {
 			posting.Go(func() error { h.Deliver(ctx, h.message(e)); return nil })
 		}
-		if _ = posting.Wait(); ctx.Err() == nil && page.Next != cursor {
+		_ = posting.Wait()
+		if ctx.Err() == nil && page.Next != cursor {
 			cursor = page.Next
 			data, _ := json.Marshal(savedCursor{1, cursor}) // Every field can be encoded.
 			if err := files.Replace(h.disk, path, data); err != nil {

@@ -34,7 +34,8 @@ func parseInterval(text string) (v interval, ok bool) {
 		count = endless
 	}
 	from, to := parts[2], parts[3]
-	if v.end = max(count, 1); strings.HasPrefix(from, "P") {
+	v.end = max(count, 1)
+	if strings.HasPrefix(from, "P") {
 		from, to, v.first, v.end = to, from, -v.end, 0
 	}
 	if v.anchor, err = time.Parse(time.RFC3339, from); err != nil {

@@ -187,7 +187,8 @@ func (s *Server) pursue(ctx context.Context, id string) error {
 		if p.State.Final() {
 			return nil
 		}
-		if p.State, p.Failure = end.State, end.Failure; end.State == client.Paid {
+		p.State, p.Failure = end.State, end.Failure
+		if end.State == client.Paid {
 			p.Sent = end.Cost
 		}
 		if g := new(grant); t.get(grants.key(p.Grant), g) {

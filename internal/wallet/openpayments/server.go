@@ -169,7 +169,8 @@ func (s *Server) serve(h handler) http.HandlerFunc {
 		result, err := s.admit(call, h)
 		if err != nil {
 			p := problemOf(err)
-			if call.status, result = p.status, (object{"error": p}); p.status == http.StatusUnauthorized {
+			call.status, result = p.status, object{"error": p}
+			if p.status == http.StatusUnauthorized {
 				w.Header().Set("WWW-Authenticate", "GNAP as_uri="+s.url("auth"))
 			}
 		}

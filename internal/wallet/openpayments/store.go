@@ -172,7 +172,8 @@ func (t *tx) delete(key string) { t.note(t.batch.Delete([]byte(key), nil)) }
 func (t *tx) scan(prefix, beyond string, backward bool) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		it, err := t.batch.NewIter(&pebble.IterOptions{LowerBound: []byte(prefix), UpperBound: []byte(prefix + "\xff")})
-		if t.note(err); err != nil {
+		t.note(err)
+		if err != nil {
 			return
 		}
 		defer func() { t.note(it.Close()) }()

@@ -133,7 +133,8 @@ func (g *Graph[C]) Cheapest(q Query[C]) *Route[C] {
 	best := slices.MinFunc(g.at[from], func(a, b int) int { return int(g.labels[a].cost - g.labels[b].cost) })
 	r := &Route[C]{Club: g.labels[best].club}
 	for l := g.labels[best]; ; l = g.labels[l.next] {
-		if r.Amounts = append(r.Amounts, l.cost); l.edge == nil {
+		r.Amounts = append(r.Amounts, l.cost)
+		if l.edge == nil {
 			return r
 		}
 		r.Edges = append(r.Edges, l.edge)

@@ -211,7 +211,8 @@ type file struct {
 
 func (f *file) Read(p []byte) (int, error) {
 	n, err := f.File.ReadAt(p, f.offset)
-	if f.offset += int64(n); n > 0 && err == io.EOF {
+	f.offset += int64(n)
+	if n > 0 && err == io.EOF {
 		err = nil
 	}
 	return n, err
@@ -270,7 +271,8 @@ func (f *file) sync(sync func() error) error {
 func (f *file) Close() error {
 	f.disk.mu.Lock()
 	defer f.disk.mu.Unlock()
-	if f.users--; f.users == 0 && !f.dirty {
+	f.users--
+	if f.users == 0 && !f.dirty {
 		delete(f.disk.contents, f.inode)
 		os.Remove(f.note + link)
 	}

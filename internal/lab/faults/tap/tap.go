@@ -137,7 +137,8 @@ func (c *conn) Read(b []byte) (int, error) {
 			return n, err
 		}
 		p.data, c.in.queue = bytes.Clone(p.data), make(chan parcel, window)
-		if c.in.queue <- p; err == nil {
+		c.in.queue <- p
+		if err == nil {
 			go c.receive()
 		}
 	}
@@ -182,7 +183,8 @@ func (c *conn) receive() {
 
 // SetWriteDeadline bounds the wait for room in the window, and not for the bytes to arrive.
 func (c *conn) SetWriteDeadline(t time.Time) error {
-	if c.deadline = t; c.out.queue != nil {
+	c.deadline = t
+	if c.out.queue != nil {
 		return nil
 	}
 	return c.Conn.SetWriteDeadline(t)
