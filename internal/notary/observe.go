@@ -50,8 +50,8 @@ type payment struct {
 	line      int
 }
 
-// A claim says that the receiver signed. Claims are checked a round at a time.
-type claim struct {
+// A submission says that the receiver signed. They are checked a round at a time.
+type submission struct {
 	Observation
 	id      protocol.PaymentID
 	from    string
@@ -110,7 +110,7 @@ func (s *seat) submit(from string, m *protocol.Submit) {
 	if m.Accept {
 		finding = Accepted
 	}
-	s.claims = append(s.claims, &claim{
+	s.submissions = append(s.submissions, &submission{
 		Observation: Observe(&m.Terms, finding, m.Signature), id: m.Terms.ID(),
 		from: from, at: s.now, ledgers: s.knownLedgers(m.Ledgers),
 	})
@@ -174,47 +174,47 @@ func (s *seat) filed(id protocol.PaymentID, deadline protocol.Instant, pages uin
 	return number != 0 && number <= pages
 }
 
-func (s *seat) checkClaims() {
-	votes := make([]vote, len(s.claims))
-	for i, c := range s.claims {
-		votes[i] = vote{i, c.id, &c.Observation}
+func (s *seat) checkSubmissions() {
+	votes := make([]vote, len(s.submissions))
+	for i, sub := range s.submissions {
+		votes[i] = vote{i, sub.id, &sub.Observation}
 	}
 	for _, v := range genuine(votes, s) {
-		s.accept(s.claims[v.member])
+		s.accept(s.submissions[v.member])
 	}
-	s.claims = nil
+	s.submissions = nil
 }
 
-// accept acts on a claim that is genuine.
-func (s *seat) accept(c *claim) {
-	c.genuine = true
-	p := s.payments[c.id]
+// accept acts on a submission that is genuine.
+func (s *seat) accept(sub *submission) {
+	sub.genuine = true
+	p := s.payments[sub.id]
 	if p == nil {
-		if pg, line := s.lookUp(c.from, c.id, c.Deadline); line != unknown {
-			if !c.relayed {
-				s.push(pg, line, c.ledgers, false)
+		if pg, line := s.lookUp(sub.from, sub.id, sub.Deadline); line != unknown {
+			if !sub.relayed {
+				s.push(pg, line, sub.ledgers, false)
 			}
 			return
 		}
-		if p = s.track(c.from, c.id, c.Observation); p == nil {
+		if p = s.track(sub.from, sub.id, sub.Observation); p == nil {
 			return
 		}
 	}
-	if p.page != nil && p.submitted && !c.relayed {
-		s.push(p.page, p.line, c.ledgers, false) // The wallet is still waiting, so someone has failed it.
+	if p.page != nil && p.submitted && !sub.relayed {
+		s.push(p.page, p.line, sub.ledgers, false) // The wallet is still waiting, so someone has failed it.
 	} else if p.page != nil && p.ledgers == nil {
-		s.pushOnDuty(p.page, p.line, c.ledgers)
+		s.pushOnDuty(p.page, p.line, sub.ledgers)
 	}
-	p.submitted = p.submitted || !c.relayed
+	p.submitted = p.submitted || !sub.relayed
 	if p.ledgers == nil {
-		p.ledgers = c.ledgers
+		p.ledgers = sub.ledgers
 	} else {
-		p.ledgers = remember(slices.Clip(p.ledgers), c.ledgers...)
+		p.ledgers = remember(slices.Clip(p.ledgers), sub.ledgers...)
 	}
-	if s.me == collector && p.stage == waiting && c.Deadline.Sub(s.now) >= sealWait {
-		s.collected = append(s.collected, c)
+	if s.me == collector && p.stage == waiting && sub.Deadline.Sub(s.now) >= sealWait {
+		s.collected = append(s.collected, sub)
 	}
-	s.observe(p, c.Observation, c.at)
+	s.observe(p, sub.Observation, sub.at)
 }
 
 // observe makes the member's observation, if it has none, from what it held at a time.

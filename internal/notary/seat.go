@@ -30,10 +30,10 @@ type seat struct {
 
 	executed, aborted uint64 // Verdicts counted in this life.
 
-	payments  map[protocol.PaymentID]*payment
-	claims    []*claim              // From this round, yet to be checked.
-	unsaved   []*payment            // Observed, but not yet written.
-	deadlines node.Timers[*payment] // On the wall clock.
+	payments    map[protocol.PaymentID]*payment
+	submissions []*submission         // From this round, yet to be checked.
+	unsaved     []*payment            // Observed, but not yet written.
+	deadlines   node.Timers[*payment] // On the wall clock.
 
 	unanimity
 	publishing
@@ -132,10 +132,10 @@ func (s *seat) fromLog(input any) {
 	}
 }
 
-// ready does the round's batched work. Claims come before deadlines, since
+// ready does the round's batched work. Submissions come before deadlines, since
 // they were stamped when they arrived.
 func (s *seat) ready(chores bool) {
-	s.checkClaims()
+	s.checkSubmissions()
 	s.fireDeadlines()
 	s.saveObservations() // Before the batches, which are signed once these are synced.
 	for _, b := range s.arrived {

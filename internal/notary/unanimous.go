@@ -42,22 +42,22 @@ const (
 // A batch is a Batch in progress.
 type batch struct {
 	*page
-	claims   []*claim
-	expires  protocol.Instant
-	hurry    bool
-	payments []*payment // By line. Nil where there is no record.
+	submissions []*submission
+	expires     protocol.Instant
+	hurry       bool
+	payments    []*payment // By line. Nil where there is no record.
 }
 
 // unanimity is the part of a seat that runs the unanimous path.
 type unanimity struct {
-	arrived []*batch // This round, with their claims yet to be checked.
+	arrived []*batch // This round, with their submissions yet to be checked.
 	batches []*batch // Waiting for a seal.
 	alone   bool     // The link to the collector has failed since its last batch.
 	// proven holds the digests of the seals that have been checked, until the log takes them.
 	proven map[protocol.Hash]bool
 
 	// The rest is the collector's.
-	collected []*claim
+	collected []*submission
 	nextBatch protocol.Instant
 	hurry     bool // Unanimity is not to be had, so nobody should wait for it.
 	failed    protocol.Instant
@@ -82,26 +82,26 @@ func (s *seat) collect() {
 	if len(s.collected) == 0 || !s.due(s.nextBatch) {
 		return
 	}
-	for claims := range slices.Chunk(s.collected, maxPage) {
+	for submissions := range slices.Chunk(s.collected, maxPage) {
 		m := &Batch{Within: s.within, Epoch: s.count.Epoch, Hurry: s.hurry || !s.observing()}
-		for _, c := range claims {
-			m.Items = append(m.Items, Item{c.Observation, c.ledgers})
+		for _, sub := range submissions {
+			m.Items = append(m.Items, Item{sub.Observation, sub.ledgers})
 		}
 		s.broadcast(m)
-		s.consider(s.newBatch(m, claims))
+		s.consider(s.newBatch(m, submissions))
 	}
 	window := time.Duration(float64(minWindow) * math.Sqrt(float64(len(s.collected))))
 	s.collected, s.nextBatch = nil, s.clock.Add(min(window, maxWindow))
 }
 
-func (s *seat) newBatch(m *Batch, claims []*claim) *batch {
-	lines := make([]line, len(claims))
-	for i, c := range claims {
-		lines[i] = line{c.Deadline, c.Verdict(c.id)}
+func (s *seat) newBatch(m *Batch, submissions []*submission) *batch {
+	lines := make([]line, len(submissions))
+	for i, sub := range submissions {
+		lines[i] = line{sub.Deadline, sub.Verdict(sub.id)}
 	}
 	pg := newPage(protocol.Seal{Committee: s.id, Unanimous: true, Height: m.Epoch}, lines)
 	pg.votes = make(votes, len(s.names))
-	return &batch{page: pg, claims: claims, hurry: m.Hurry}
+	return &batch{page: pg, submissions: submissions, hurry: m.Hurry}
 }
 
 // batch takes the collector's batch. Its items count as if the receivers had sent them.
@@ -110,27 +110,27 @@ func (s *seat) batch(m *Batch) {
 		return
 	}
 	s.alone = false
-	var claims []*claim
+	var submissions []*submission
 	for _, item := range m.Items {
 		if item.Finding == Lapsed {
 			return
 		}
-		claims = append(claims, &claim{
+		submissions = append(submissions, &submission{
 			Observation: item.Observation, id: item.Payment(s.id), from: s.names[collector],
 			at: s.now, ledgers: s.knownLedgers(item.Ledgers), relayed: true,
 		})
 	}
-	s.claims, s.arrived = append(s.claims, claims...), append(s.arrived, s.newBatch(m, claims))
+	s.submissions, s.arrived = append(s.submissions, submissions...), append(s.arrived, s.newBatch(m, submissions))
 }
 
-// consider takes up a batch whose claims have been acted on.
+// consider takes up a batch whose submissions have been acted on.
 func (s *seat) consider(b *batch) {
 	wait := sealWait
 	if b.hurry {
 		wait = 0
 	}
-	for _, c := range b.claims {
-		p := s.payments[c.id]
+	for _, sub := range b.submissions {
+		p := s.payments[sub.id]
 		b.payments = append(b.payments, p)
 		if p != nil {
 			s.postpone(p, wait)
@@ -148,8 +148,8 @@ func (s *seat) consider(b *batch) {
 func (s *seat) countersign(b *batch) {
 	// Signing for a past epoch would escape the flush that began this one.
 	m := &Countersignature{Within: s.within, Root: b.Seal.Root, Signed: s.observing() && b.Seal.Height == s.count.Epoch}
-	for i, c := range b.claims {
-		m.Signed = m.Signed && c.genuine && s.standsBy(b.payments[i], c.Finding == Accepted)
+	for i, sub := range b.submissions {
+		m.Signed = m.Signed && sub.genuine && s.standsBy(b.payments[i], sub.Finding == Accepted)
 	}
 	if m.Signed {
 		m.Signature = s.key.Sign(b.Seal.Statement())
@@ -216,8 +216,8 @@ func (s *seat) countersignature(from int, m *Countersignature) {
 		}
 	}
 	entry := Sealed{Seal: seal}
-	for _, c := range b.claims {
-		entry.Observations = append(entry.Observations, c.Observation)
+	for _, sub := range b.submissions {
+		entry.Observations = append(entry.Observations, sub.Observation)
 	}
 	if len(s.unlogged) == 0 {
 		s.nextLog = s.clock.Add(logEvery)
