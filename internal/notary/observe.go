@@ -40,7 +40,8 @@ type payment struct {
 	stage       stage
 	stored      bool             // The observation has a row.
 	due         protocol.Instant // When to publish the observation, or, once filed, to forget the payment.
-	urgent      bool             // It is not to be put off.
+	urgent      bool             // It is not to be put off, unless it gets a seal.
+	spared      protocol.Instant // It has a seal, which the log is given until then to take instead.
 
 	quota     *quota // Of the caller that started it.
 	submitted bool   // The receiver's wallet has been heard from.

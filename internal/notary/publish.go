@@ -16,8 +16,8 @@ const (
 	maxEntry = 1024                  // The observations in one.
 	// A member has only so many observations on their way into the log, and fewer
 	// if they are lapses. The rest wait here, where prompt payments can pass them
-	// and those that others have decided meanwhile cost nothing.
-	maxInFlight       = 16 * maxEntry
+	// and those that are sealed or decided meanwhile cost nothing.
+	maxInFlight       = 5 * maxEntry
 	maxLapsesInFlight = 3 * maxEntry
 	// An entry counts as lost when the log has gone on for lostAfter without it.
 	lostAfter = 3 * time.Second
@@ -30,7 +30,7 @@ const (
 // publishing is the part of a seat that feeds the log.
 type publishing struct {
 	timers         node.Timers[*payment]
-	prompt, lapses []*payment // Due to be published.
+	prompt, lapses []*payment // Due to be published. Those that have a seal wait with the lapses.
 	flights        []flight
 	nextEntry      protocol.Instant
 }
@@ -48,7 +48,7 @@ func (s *seat) fireTimers() {
 		case p.due > s.clock:
 		case p.stage == filed && s.payments[p.id] == p:
 			delete(s.payments, p.id)
-		case p.stage == saved && p.observation.Finding == Lapsed:
+		case p.stage == saved && (p.observation.Finding == Lapsed || p.page != nil):
 			p.due, p.urgent, s.lapses = never, true, append(s.lapses, p)
 		case p.stage == saved:
 			p.due, p.urgent, s.prompt = never, true, append(s.prompt, p)
@@ -96,7 +96,12 @@ func (s *seat) publish(chores bool) {
 	var chosen []*payment
 	take := func(queue *[]*payment, limit int) {
 		for ; len(*queue) > 0 && flying+len(chosen) < limit; *queue = (*queue)[1:] {
-			if p := (*queue)[0]; p.stage == saved {
+			switch p := (*queue)[0]; {
+			case p.stage != saved:
+			case s.clock < p.spared && len(s.flush.pending) == 0:
+				p.urgent = false
+				s.publishAfter(p, p.spared.Sub(s.clock))
+			default:
 				chosen = append(chosen, p)
 			}
 		}

@@ -21,7 +21,9 @@ const (
 	// for the collector's batch, for the seal, and for the log to take the seal.
 	batchWait = 100 * time.Millisecond
 	sealWait  = 400 * time.Millisecond
-	logWait   = 2 * time.Second
+	logWait   = 5 * time.Second
+	// batchLife is how long a seal is still welcome.
+	batchLife = 2 * time.Second
 	// collectWait is how long the collector waits for the last signatures: a round
 	// trip to a member 100 ms away, and its sync. Payments closer than sealWait
 	// to their deadline go straight to the log.
@@ -136,7 +138,7 @@ func (s *seat) consider(b *batch) {
 			s.postpone(p, wait)
 		}
 	}
-	b.expires = s.clock.Add(logWait)
+	b.expires = s.clock.Add(batchLife)
 	if len(s.batches) >= maxBatches {
 		s.abandon(s.batches[0])
 	}
@@ -246,6 +248,7 @@ func (s *seat) sealed(b *batch, seal protocol.Seal) bool {
 	for i, p := range b.payments {
 		if p != nil {
 			s.settle(p, b.page, i)
+			p.spared = s.clock.Add(logWait)
 			s.postpone(p, logWait)
 		}
 	}
