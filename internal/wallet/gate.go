@@ -25,7 +25,7 @@ type gate struct {
 }
 
 const (
-	overStrain  = node.Strain(3 * time.Millisecond)
+	overStrain  = node.Strain(time.Millisecond) // Beyond this, rounds are as far apart as they get.
 	transitTime = 400 * time.Millisecond
 	minWindow   = 16
 	maxTransit  = 2 * time.Second
