@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"os"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -13,9 +11,6 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
 )
-
-// gcPercent trades memory for CPU: a node's heap is small, and nearly all of it is short-lived.
-const gcPercent = 200
 
 // A Runner runs one kind of node until its context ends.
 type Runner = func(context.Context, *config.Node, node.World) error
@@ -48,9 +43,6 @@ func Node(role config.Role, short string, run Runner, variants ...Variant) *cobr
 			}
 			if cmd.Flags().Changed("log") {
 				c.Log.Level = level
-			}
-			if os.Getenv("GOGC") == "" {
-				debug.SetGCPercent(gcPercent)
 			}
 			return admin.Serve(cmd.Context(), c, run)
 		},
