@@ -90,7 +90,7 @@ func (s *session) printHops(sender string, hops []client.Hop) {
 		row := []string{hop.Ledger, payer + " → " + payee, s.money.format(hop.Ledger, hop.Amount), "", "", ""}
 		switch hop.State {
 		case "":
-		case "absent", "voided":
+		case "absent":
 			row[3] = faint.of("never locked")
 		case "unknown":
 			row[3] = yellow.of("no answer")

@@ -1,0 +1,14 @@
+# The journal
+
+One page for each decision: the problem, what was tried, and what was measured. A page records how things were when it was
+written; [docs/](../docs/architecture.md) says how they are. Designs that lost are in the commits that the pages name.
+
+| On | |
+|---|---|
+| Payments | [Two modes, one escrow](two-modes.md) · [Timeouts in universal mode](timeouts.md) · [Choosing a route and a committee](notary-selection.md) · [One encoding, on plain TLS](encoding-and-links.md) |
+| Ledgers | [The engine and its storage](ledger-engine.md) · [The restart rule](restart-rule.md) |
+| Notaries | [Embedding CometBFT](notary-engine.md) · [The unanimous path](unanimous-path.md) |
+| Connectors | [Rationing their money](liquidity.md) |
+| Speed | [Sleeping between rounds](pacing.md) |
+| Running it | [Changing a running network](operations.md) · [Open Payments on an old disk](open-payments.md) · [The console](console.md) |
+| Checking it | [The driver and the audit](bench-and-audit.md) · [Faults on real processes](faults.md) · [Model checking](model-checking.md) |
