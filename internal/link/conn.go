@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/relay/internal/wire"
@@ -17,6 +18,11 @@ const (
 	headerSize = 4 // Each message follows its length, big-endian.
 	// writeTimeout ends a link whose peer has stopped reading.
 	writeTimeout = 20 * time.Second
+	// A connection is not read while this Weight of its messages waits for the
+	// mesh's owner. That is all that a flood can put ahead of other peers, and no
+	// peer has two large messages in memory, where they take many times their size.
+	window        = 128 << 10
+	messageWeight = 64
 )
 
 // A conn is one connection. It always has a goroutine reading, and has one
@@ -29,6 +35,9 @@ type conn struct {
 	close   context.CancelFunc
 	wake    chan struct{} // Cuts short the pause before dialling.
 
+	waiting atomic.Int64  // The Weight of what has been read and not yet handled.
+	handled chan struct{} // Says that this is back within the window.
+
 	mu           sync.Mutex
 	socket       net.Conn // Nil until the handshake is done.
 	queue, spare []byte
@@ -36,14 +45,14 @@ type conn struct {
 }
 
 func (m *Mesh) newConn(peer string, inbound bool) *conn {
-	c := &conn{mesh: m, peer: peer, inbound: inbound, wake: make(chan struct{}, 1)}
+	c := &conn{mesh: m, peer: peer, inbound: inbound, wake: make(chan struct{}, 1), handled: make(chan struct{}, 1)}
 	c.ctx, c.close = context.WithCancel(m.ctx)
 	return c
 }
 
-func (c *conn) hurry() {
+func signal(c chan struct{}) {
 	select {
-	case c.wake <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }
@@ -88,7 +97,16 @@ func (c *conn) read(socket net.Conn) error {
 			return err
 		}
 		if len(messages) > 0 {
-			c.post(Event{messages: messages})
+			weight := len(buf) - len(rest) + messageWeight*len(messages)
+			c.waiting.Add(int64(weight))
+			c.post(Event{Weight: weight, messages: messages})
+		}
+		for c.waiting.Load() >= window {
+			select {
+			case <-c.handled:
+			case <-c.ctx.Done():
+				return c.ctx.Err()
+			}
 		}
 		full := len(buf) == cap(buf)
 		if len(rest) < len(buf) {

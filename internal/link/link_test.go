@@ -1,10 +1,13 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
+	"os"
 	"reflect"
 	"testing"
 	"time"
@@ -158,4 +161,49 @@ func TestCutsOffAReaderThatNeverReads(t *testing.T) {
 		t.Error("it is still queueing")
 	}
 	server.expect("client", Down{})
+}
+
+func TestStrangersCannotSitOnEveryHandshake(t *testing.T) {
+	d := directory(t)
+	server := start(t, "server", d, true)
+	var first net.Conn
+	for range maxHandshakes + 1 {
+		socket, err := net.Dial("tcp", d.Member("server").Address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer socket.Close()
+		first = cmp.Or(first, socket)
+	}
+	_ = first.SetReadDeadline(time.Now().Add(handshakeTimeout / 2))
+	if _, err := first.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("the oldest handshake did not make way")
+	}
+	start(t, "client", d, false).send("server", &protocol.Hello{})
+	server.expect("client", &protocol.Hello{})
+}
+
+func TestAFloodWaitsInItsSendersSocket(t *testing.T) {
+	d := directory(t)
+	server, client := start(t, "server", d, true), start(t, "client", d, false)
+	large := &protocol.Void{Note: make([]byte, window)}
+	client.send("server", large, large, large, large)
+	server.expect("client", large)
+	time.Sleep(200 * time.Millisecond) // For it to read more than it should.
+	if n := len(server.events); n > 1 {
+		t.Errorf("%d large messages wait in memory", n)
+	}
+	server.expect("client", large, large, large)
+}
+
+func TestAnswersDoNotPileUpWithinARound(t *testing.T) {
+	client := start(t, "client", directory(t), false)
+	for range 2 * maxQueue >> 20 {
+		client.Send("server", &protocol.Void{Note: make([]byte, 1<<20)}, false)
+	}
+	if n := len(client.peers["server"].batch); n > maxQueue+MaxMessage {
+		t.Errorf("the batch has %d bytes", n)
+	}
+	client.Flush()
+	client.expect("server", Down{})
 }

@@ -62,6 +62,8 @@ type peer struct {
 
 // An Event is news from a connection's goroutine.
 type Event struct {
+	Weight int // Roughly the work in its messages: their bytes, and something for each.
+
 	conn     *conn
 	accepted *config.Member
 	ended    bool
@@ -94,6 +96,9 @@ func (m *Mesh) Events() <-chan Event { return m.events }
 
 // Handle passes on an event's messages, and any Down, to deliver.
 func (m *Mesh) Handle(e Event, deliver func(from string, message any)) {
+	if e.conn.waiting.Add(-int64(e.Weight))+int64(e.Weight) >= window {
+		signal(e.conn.handled)
+	}
 	p := m.peer(e.conn.peer)
 	switch {
 	case e.accepted != nil && !same(e.accepted, m.directory.Load().Member(p.name)):
@@ -104,7 +109,7 @@ func (m *Mesh) Handle(e Event, deliver func(from string, message any)) {
 			p.drop(deliver)
 		}
 		for _, c := range p.conns {
-			c.hurry()
+			signal(c.wake)
 		}
 		p.conns = append(p.conns, e.conn)
 	case !slices.Contains(p.conns, e.conn):
@@ -142,6 +147,9 @@ func (m *Mesh) Send(to string, message wire.Value, lazy bool) {
 		p.due = time.Time{}
 	}
 	start := len(p.batch)
+	if start > maxQueue {
+		return // Flush will end the link. Short questions must not buy answers without end.
+	}
 	m.outgoing = message
 	p.batch = wire.Append(append(p.batch, 0, 0, 0, 0), wire.Message(&m.outgoing))
 	size := len(p.batch) - start - headerSize

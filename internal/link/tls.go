@@ -19,7 +19,9 @@ const (
 	// Version is agreed in the handshake, and covers every message.
 	Version          = "relay/1"
 	handshakeTimeout = 10 * time.Second
-	maxHandshakes    = 512 // At once, so that strangers cannot use up our memory.
+	// A handshake ends once this many newer connections have come. So strangers can
+	// neither use up our memory, nor keep members out by sitting on every place.
+	maxHandshakes = 1024
 )
 
 // keepAlive finds a peer that lost power while the link was idle.
@@ -72,24 +74,27 @@ func (m *Mesh) Listen(address string) error {
 	}
 	context.AfterFunc(m.ctx, func() { listener.Close() })
 	go func() {
-		handshakes := make(chan struct{}, maxHandshakes)
-		for m.ctx.Err() == nil {
+		var latest [maxHandshakes]context.CancelFunc
+		for i := 0; m.ctx.Err() == nil; {
 			raw, err := listener.Accept()
 			if err != nil {
 				time.Sleep(minBackoff) // Out of descriptors, most likely.
 				continue
 			}
-			handshakes <- struct{}{}
-			go m.accept(raw, handshakes)
+			if i = (i + 1) % maxHandshakes; latest[i] != nil {
+				latest[i]()
+			}
+			ctx, cancel := context.WithCancel(m.ctx)
+			latest[i] = cancel
+			go m.accept(ctx, raw)
 		}
 	}()
 	return nil
 }
 
-func (m *Mesh) accept(raw net.Conn, handshakes chan struct{}) {
+func (m *Mesh) accept(handshake context.Context, raw net.Conn) {
 	socket := tls.Server(raw, m.identity.Config)
-	member, err := m.authenticate(m.ctx, socket)
-	<-handshakes
+	member, err := m.authenticate(handshake, socket)
 	if err != nil {
 		slog.Debug("refused a connection", "from", raw.RemoteAddr(), "cause", err)
 		raw.Close()

@@ -51,9 +51,12 @@ type Shell struct {
 	posted chan any
 }
 
-// maxRound bounds the batches of input in one round, so that a flood cannot
-// hold back the answers to what came before it.
-const maxRound = 512
+// These bound the batches of input in one round, and their weight, so that a
+// flood cannot hold back the answers to what came before it.
+const (
+	maxRound       = 512
+	maxRoundWeight = 256 << 10
+)
 
 // NewShell returns a shell for the configured node.
 func NewShell(c *config.Node, world World) *Shell {
@@ -143,9 +146,10 @@ func (s *Shell) connect(ctx context.Context) (*link.Mesh, error) {
 
 // drain steps through the inputs that are already waiting.
 func (s *Shell) drain(mesh *link.Mesh, step func(string, any)) {
-	for range maxRound {
+	for n, weight := 0, 0; n < maxRound && weight < maxRoundWeight; n++ {
 		select {
 		case e := <-mesh.Events():
+			weight += e.Weight
 			mesh.Handle(e, step)
 		case input := <-s.posted:
 			step("", input)
