@@ -16,3 +16,10 @@ func TestSet(t *testing.T) {
 		t.Errorf("the setting left %+v and %+v", c, wallet.Connector)
 	}
 }
+
+// A ledger writes zeros for the watcher of an account that has none.
+func TestNoMemberHasAKeyOfZeros(t *testing.T) {
+	if d := (Directory{Format: Format, Members: []Member{{Name: "mallory", Role: Client}}}); d.Index() == nil {
+		t.Error("it could read every account")
+	}
+}

@@ -134,6 +134,9 @@ func (d *Directory) add(m *Member) error {
 	if m.Name == "" || len(m.Name) > protocol.MaxName || d.byName[m.Name] != nil || d.byKey[m.Key] != nil {
 		return fmt.Errorf("it needs a name of up to %d bytes and a key, both its own", protocol.MaxName)
 	}
+	if m.Key == (protocol.PublicKey{}) {
+		return errors.New("a key of zeros stands for nobody, and anybody can sign for it")
+	}
 	d.byName[m.Name], d.byKey[m.Key] = m, m
 	switch l := d.ledgers[m.Ledger]; {
 	case m.Role == Notary || m.Role == Connector || m.Role == Client:
