@@ -40,7 +40,10 @@ func (p *payer) Step(now protocol.Instant, from string, input any) {
 	p.client.Step(now, from, input)
 }
 
-func (p *payer) Ready(protocol.Instant) node.Effects { return p.out.Take() }
+func (p *payer) Ready(now protocol.Instant) node.Effects {
+	p.client.Ready(now)
+	return p.out.Take()
+}
 
 // This test has real sockets and real files.
 func TestADeadReplicaIsReplacedWhileTheLedgerRuns(t *testing.T) {

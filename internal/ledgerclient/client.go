@@ -33,6 +33,9 @@ type Client struct {
 	pending map[uint64]*request
 	oldest  uint64 // No pending request has a lower tag.
 	again   node.Timers[uint64]
+	// unsent says that a new leader is owed all that is pending. That waits for the
+	// round's end, or each few bytes from a hostile ledger would cost us all of it.
+	unsent bool
 
 	watch     *protocol.Watch
 	onChanges func(*protocol.Changes)
@@ -139,8 +142,14 @@ func (c *Client) Step(now protocol.Instant, from string, input any) {
 	}
 }
 
-// Ready repeats the requests that were refused as Busy.
+// Ready repeats the requests that a new leader lacks, and those refused as Busy.
 func (c *Client) Ready(now protocol.Instant) {
+	if c.unsent {
+		c.unsent = false
+		for _, tag := range slices.Sorted(maps.Keys(c.pending)) {
+			c.send(c.pending[tag])
+		}
+	}
 	for tag := range c.again.Due(now) {
 		if r := c.pending[tag]; r != nil {
 			c.send(r)
@@ -186,9 +195,7 @@ func (c *Client) lose(replica string) {
 func (c *Client) follow(leader string, term uint64) {
 	c.leader, c.term, c.live, c.turn = leader, term, false, c.turn+1
 	c.resume()
-	for _, tag := range slices.Sorted(maps.Keys(c.pending)) {
-		c.send(c.pending[tag])
-	}
+	c.unsent = true
 }
 
 func (c *Client) resume() {
@@ -200,7 +207,7 @@ func (c *Client) resume() {
 }
 
 func (c *Client) send(r *request) {
-	if c.leader != "" {
+	if c.leader != "" && !c.unsent {
 		c.out.Send(c.leader, &protocol.Request{Tag: r.Tag<<8 | uint64(c.turn), Body: r.Body})
 	}
 }
