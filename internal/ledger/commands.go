@@ -99,6 +99,18 @@ func (l *leader) takeCommands() (commands []*command) {
 	return commands
 }
 
+// dropCommands forgets those queued on a link before last. Their sender has had
+// time to repeat them, and would otherwise gain a turn and a load with each new link.
+func (l *leader) dropCommands(c *caller) {
+	for i := range l.lanes {
+		for _, m := range c.queues[i] {
+			l.finish(m, book.Result{})
+		}
+		c.queues[i] = nil
+		l.lanes[i].turns = slices.DeleteFunc(l.lanes[i].turns, func(other *caller) bool { return other == c })
+	}
+}
+
 // finish answers a command, and frees its place.
 func (l *leader) finish(m *command, result book.Result) {
 	m.caller.load[m.lane] -= m.size

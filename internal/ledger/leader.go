@@ -18,6 +18,7 @@ type leader struct {
 	ticks int
 
 	callers map[protocol.PublicKey]*caller
+	left    map[protocol.PublicKey]*caller // The last to go. What it had queued is still carried out.
 	debts   map[protocol.PublicKey]int
 	owed    []*caller // Those with something to be sent.
 
@@ -62,6 +63,7 @@ type proposal struct {
 
 func newLeader(r *Replica) *leader {
 	l := &leader{Replica: r, term: r.group.Term(), callers: map[protocol.PublicKey]*caller{}, debts: map[protocol.PublicKey]int{}}
+	l.left = map[protocol.PublicKey]*caller{}
 	r.book.OnChange, r.book.OnCharter = l.publish, l.adopted
 	l.startVerdicts()
 	return l
@@ -112,6 +114,10 @@ func (l *leader) forget(m *config.Member) {
 	if c := l.callers[m.Key]; c != nil {
 		c.gone, c.replies = true, nil
 		l.unwatch(c)
+		if earlier := l.left[m.Key]; earlier != nil {
+			l.dropCommands(earlier)
+		}
+		l.left[m.Key] = c
 		delete(l.callers, m.Key)
 	}
 }

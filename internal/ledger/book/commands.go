@@ -34,8 +34,9 @@ type Result struct {
 	Escrow  *protocol.Escrow // Or nil.
 }
 
-// maxSeats bounds the charters that name any one notary. Every member signs a
-// founding, so a notary that founds committees without end crowds out only itself.
+// A new charter must have a member that is named in fewer than maxSeats, which
+// bounds them all. If every member had to be, a faulty notary could found committees
+// of its own without end, and so shut out each honest committee that it sits on.
 const maxSeats = 256
 
 // Advance moves the time in the log forward, and refunds what has expired by then.
@@ -222,7 +223,7 @@ func (b *Book) adopt(m *protocol.Charter) protocol.Refusal {
 	switch existing := b.charters[id]; {
 	case existing != nil && existing.Until >= m.Until:
 		return protocol.OK
-	case existing == nil && slices.ContainsFunc(m.Committee.Members, b.seatsFull):
+	case existing == nil && !slices.ContainsFunc(m.Committee.Members, b.hasSeatLeft):
 		return protocol.OverLimit
 	}
 	b.charters[id] = m
@@ -235,14 +236,14 @@ func (b *Book) adopt(m *protocol.Charter) protocol.Refusal {
 	return protocol.OK
 }
 
-func (b *Book) seatsFull(notary protocol.PublicKey) bool {
+func (b *Book) hasSeatLeft(notary protocol.PublicKey) bool {
 	seats := 0
 	for _, charter := range b.charters {
 		if slices.Contains(charter.Committee.Members, notary) {
 			seats++
 		}
 	}
-	return seats >= maxSeats
+	return seats < maxSeats
 }
 
 // decide settles every escrow that waits for one of the verdicts.

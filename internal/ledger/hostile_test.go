@@ -1,0 +1,32 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/protocol"
+)
+
+func TestAFaultyNotaryCannotShutOutItsCommittees(t *testing.T) {
+	c := newCluster(t, 1, 0).up()
+	due, alone := epoch.Add(time.Hour), newCommittee("n3")
+	for ; alone.Generation < 256; alone.Generation++ {
+		c.member("n3").ok(alone.charter(due))
+	}
+	c.member("n3").want(protocol.OverLimit, alone.charter(due))
+	c.member("wallet").ok(ours.charter(due))
+}
+
+func TestNewLinksGainNoTurns(t *testing.T) {
+	c := newCluster(t, 1, 0).up()
+	r := c.leader().replica
+	for range 100 {
+		r.Step(c.now, "mallory", &protocol.Request{Body: &protocol.Claim{}})
+		r.Step(c.now, "mallory", node.Down{})
+	}
+	if lane := r.leader.lanes[settling]; len(lane.turns) != 1 || lane.load != lane.turns[0].load[settling] {
+		t.Errorf("one member has %d turns and a load of %d", len(lane.turns), lane.load)
+	}
+	c.pay(1)
+}
