@@ -21,7 +21,7 @@ import (
 )
 
 // A cast is some notaries, named in the order of their keys, and one replica,
-// "ledger", which also does the talking for the receiver.
+// "ledger", which also does the talking for the receiver. "wallet" founds committees.
 type cast struct {
 	network   *config.Directory
 	keys      map[string]protocol.PrivateKey
@@ -37,7 +37,10 @@ func newCast(t testing.TB, members int, address func() string) *cast {
 	c := &cast{keys: map[string]protocol.PrivateKey{"ledger": keyOf("ledger")}, receiver: keyOf("receiver")}
 	c.network = &config.Directory{
 		Format: config.Format, Ledgers: []config.Ledger{{ID: "L"}},
-		Members: []config.Member{{Name: "ledger", Role: config.Replica, Ledger: "L", Key: keyOf("ledger").Public()}},
+		Members: []config.Member{
+			{Name: "ledger", Role: config.Replica, Ledger: "L", Key: keyOf("ledger").Public()},
+			{Name: "wallet", Role: config.Wallet, Ledger: "L", Key: keyOf("wallet").Public()},
+		},
 	}
 	var keys []protocol.PrivateKey
 	for i := range members {
@@ -206,10 +209,16 @@ func (c *cluster) until(what string, say func(), done func() bool) {
 
 func (c *cluster) found() {
 	c.t.Helper()
+	ctx, hangUp := context.WithCancel(c.t.Context())
+	defer hangUp()
 	c.until("a charter", func() {
 		c.send(&protocol.WatchVerdicts{}, c.everyone()...)
 		c.send(&protocol.WatchCharters{}, c.everyone()...)
-		c.send(&protocol.Found{Committee: c.committee}, c.everyone()...)
+		wallet, _ := link.New(ctx, keyOf("wallet"), c.network) // Afresh, since nobody follows its links.
+		for _, name := range c.names {
+			wallet.Send(name, &protocol.Found{Committee: c.committee}, false)
+		}
+		wallet.Flush()
 	}, func() bool { return c.chartered })
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/internal/protocol"
@@ -37,7 +38,7 @@ func TestTheCharterIsRenewedLongBeforeItLapses(t *testing.T) {
 func TestFoundingNeedsEveryMemberAndAFreeSeat(t *testing.T) {
 	m := newModel(t, 4)
 	found := func(c protocol.Committee) int {
-		m.send("ledger", "n0", &protocol.Found{Committee: c})
+		m.send("wallet", "n0", &protocol.Found{Committee: c})
 		m.run(100 * time.Millisecond)
 		seats := 0
 		m.members[0].disk.Scan([]byte{byte(store.Seats)}, func([]byte) { seats++ })
@@ -67,6 +68,37 @@ func TestFoundingNeedsEveryMemberAndAFreeSeat(t *testing.T) {
 	}
 	if m.members[0].core = roomy; found(protocol.Committee{Members: members[:1]}) != 2 {
 		t.Error("a notary with room took no second seat")
+	}
+}
+
+func TestNobodyCanTakeEverySeat(t *testing.T) {
+	m := newModel(t, 4)
+	seats := func() (n int) {
+		m.run(100 * time.Millisecond)
+		m.members[0].disk.Scan([]byte{byte(store.Seats)}, func([]byte) { n++ })
+		return n
+	}
+	alone := protocol.Committee{Members: m.committee.Members[:1]}
+	m.send("ledger", "n0", &protocol.Found{Committee: alone})
+	if seats() != 1 {
+		t.Error("a ledger founded a committee")
+	}
+
+	// The first member of a new committee hears of it only from the rest.
+	fresh := notary.New(m.config("n0"), store.NewMemory(), nil, protocol.Hash{1})
+	for i, name := range m.names[1:] {
+		vote := protocol.Vote{Member: i + 1, Signature: m.keys[name].Sign(m.committee.ID().Founding())}
+		fresh.Step(m.now, name, &notary.Founding{Committee: m.committee, Founders: []protocol.Vote{vote}})
+	}
+	if sent := fresh.Ready(m.now).Send; len(sent) > 0 {
+		t.Errorf("notaries had another sign a founding: %+v", sent)
+	}
+
+	two := m.config("n0")
+	two.Notary = &config.NotarySettings{MaxCommittees: 2}
+	m.members[0].core.Step(m.now, "", node.Reload{Config: two})
+	if m.send("wallet", "n0", &protocol.Found{Committee: alone}); seats() != 1 {
+		t.Error("one wallet took both seats")
 	}
 }
 

@@ -1,6 +1,7 @@
 package notary
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"time"
@@ -18,10 +19,11 @@ const (
 	foundingCost = 100
 )
 
-// A pledge is a committee that this notary has signed for, but not yet every member.
+// A pledge is a committee that some members have signed for, but not yet all.
 type pledge struct {
 	id      protocol.CommitteeID
 	caller  string
+	founder string // The wallet at whose request this notary signed. Empty until one has asked.
 	expires protocol.Instant
 	votes   votes
 }
@@ -55,17 +57,27 @@ func (n *Core) names(c *protocol.Committee) (names []string) {
 
 func (n *Core) willing() bool { return !n.draining && len(n.seats)+len(n.pledges) < n.maxSeats }
 
-// found answers a request to start a committee.
+// found answers a request to start a committee. Seats are for good, so only a
+// wallet's own request gets a signature: not a stranger's, nor a faulty member's.
 func (n *Core) found(caller string, c protocol.Committee) {
 	names := n.names(&c)
-	if names == nil || !n.allow(caller, foundingCost) {
+	if names == nil || !n.network.Is(caller, config.Wallet) || !n.allow(caller, foundingCost) {
 		return
 	}
 	if n.seat(c.ID()) != nil {
 		n.out.Send(caller, n.charters())
+	} else if !n.hasShare(caller) {
+		return
 	} else if p := n.pledge(caller, c); p != nil {
+		p.founder = cmp.Or(p.founder, caller)
 		n.signFounding(p, c, names)
 	}
+}
+
+// hasShare reports whether a wallet has founded fewer of our seats, in this life,
+// than are still free. So no wallet can take more than half of them.
+func (n *Core) hasShare(wallet string) bool {
+	return n.founded[wallet] < n.maxSeats-len(n.seats)
 }
 
 // pledge returns this notary's pledge to a committee, making one if its limits allow.
@@ -113,11 +125,7 @@ func (n *Core) founding(from string, m *Founding) {
 			return
 		}
 		p.votes[m.Founders[0].Member] = &m.Founders[0].Signature
-		if p.votes[slices.Index(names, n.name)] == nil {
-			n.signFounding(p, c, names)
-		} else {
-			n.sit(c, p.votes.list())
-		}
+		n.sit(c, p.votes.list())
 	}
 }
 
@@ -138,7 +146,10 @@ func (n *Core) sit(c protocol.Committee, founders []protocol.Vote) {
 	s := openSeat(n, protocol.Charter{Committee: c, Founders: founders})
 	s.saveCharter()
 	n.seats = append(n.seats, s)
-	n.pledges = slices.DeleteFunc(n.pledges, func(p *pledge) bool { return p.id == s.id })
+	if i := slices.IndexFunc(n.pledges, func(p *pledge) bool { return p.id == s.id }); i >= 0 {
+		n.founded[n.pledges[i].founder]++
+		n.pledges = slices.Delete(n.pledges, i, i+1)
+	}
 	slog.Info("took a seat", "committee", s.id, "members", s.names)
 }
 

@@ -78,7 +78,7 @@ func newModel(t testing.TB, members int) *model {
 	for i := range members {
 		m.members = append(m.members, &member{model: m})
 		m.start(i, store.NewMemory())
-		m.send("ledger", m.names[i], &protocol.Found{Committee: m.committee})
+		m.send("wallet", m.names[i], &protocol.Found{Committee: m.committee})
 	}
 	m.run(time.Second)
 	return m

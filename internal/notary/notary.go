@@ -39,6 +39,7 @@ type Core struct {
 
 	seats    []*seat
 	pledges  []*pledge
+	founded  map[string]int    // Seats, by the wallet that asked for them.
 	watchers []string          // Of charters.
 	leaders  map[string]leader // By ledger.
 	quotas   map[string]*quota // By caller.
@@ -56,7 +57,7 @@ func New(c *config.Node, disk store.Store, openLog OpenLog, nonce protocol.Hash)
 	n := &Core{
 		name: c.Name, key: c.Key,
 		disk: disk, openLog: openLog, nonce: nonce, clock: 1,
-		leaders: map[string]leader{}, quotas: map[string]*quota{},
+		leaders: map[string]leader{}, quotas: map[string]*quota{}, founded: map[string]int{},
 	}
 	n.configure(c)
 	disk.Scan([]byte{byte(store.Seats)}, func(row []byte) {
