@@ -45,6 +45,7 @@ type Connector struct {
 	offered  *protocol.Listing // Of those that are open. Wallets see this one.
 	watchers map[string]bool
 	charters protocol.Chartered
+	forged   map[string]protocol.Instant // When each wallet last sent a forged charter.
 
 	ledgers  *ledgerclient.Set
 	accounts map[string]*account // By ledger.
@@ -62,7 +63,7 @@ func New(c *config.Node, now protocol.Instant) (*Connector, error) {
 	cn := &Connector{
 		config: c, postbox: protocol.NewPostbox(c.Key),
 		books: newBooks(now), listing: &protocol.Listing{}, watchers: map[string]bool{}, charters: protocol.Chartered{},
-		accounts:  map[string]*account{},
+		accounts: map[string]*account{}, forged: map[string]protocol.Instant{},
 		proposals: map[proposalKey]*hold{}, forwards: map[protocol.EscrowID]*forward{},
 	}
 	cn.ledgers = ledgerclient.NewSet(c.Network, &cn.out)
@@ -97,7 +98,10 @@ func (c *Connector) Step(now protocol.Instant, from string, input any) {
 	case node.Down:
 		delete(c.watchers, from)
 	case *protocol.Charter:
-		c.charters.Add(*m, c.listing.Trust)
+		// A forgery costs far more to check than to send, so a wallet gets one a second.
+		if now.Sub(c.forged[from]).Abs() > time.Second && c.charters.Add(*m, c.listing.Trust) {
+			c.forged[from] = now
+		}
 	case *protocol.Propose:
 		c.out.Send(from, c.propose(from, m))
 	case *protocol.Release:

@@ -26,10 +26,11 @@ type desk struct {
 	postbox  *protocol.Postbox
 	proposed uint64
 
-	streams map[string]uint64
-	answer  *protocol.Answer
-	shown   *protocol.Listing
-	prepare *protocol.Prepare
+	streams  map[string]uint64
+	answer   *protocol.Answer
+	shown    *protocol.Listing
+	prepare  *protocol.Prepare
+	requests []*protocol.Request
 }
 
 func settings(fee protocol.Amount) *config.ConnectorSettings {
@@ -73,6 +74,7 @@ func (d *desk) step(from string, input any) {
 		case *protocol.Listing:
 			d.shown = m
 		case *protocol.Request:
+			d.requests = append(d.requests, m)
 			if p, ok := m.Body.(*protocol.Prepare); ok {
 				d.prepare = p
 			}

@@ -24,17 +24,17 @@ func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
 	}
 	var leg protocol.Leg
 	origin := c.config.Network.Member(e.Route.Origin)
-	if origin == nil {
-		// It may have left the directory since we forwarded this, so leave it be.
-		return
-	}
-	if !c.postbox.Open(origin.Key, e, &leg) {
-		c.handBack(a, e) // We cannot ever have forwarded what we cannot read.
+	if origin == nil || !c.postbox.Open(origin.Key, e, &leg) {
+		if !a.rebuilt {
+			c.trace(a, *e)
+		} else if origin != nil {
+			c.handBack(a, e) // It is new, so we cannot have forwarded it.
+		}
 		return
 	}
 	f := &forward{in: *e, from: a, to: c.accounts[leg.Out.Ledger], leg: leg}
 	if f.to == nil {
-		return // Likewise, if that ledger has left our list.
+		return // That ledger may have left our list since we forwarded this, so leave it be.
 	}
 	f.outID = f.slot().On(leg.Out.Ledger)
 	c.forwards[e.ID] = f
@@ -45,6 +45,25 @@ func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
 		c.resume(f)
 	default:
 		c.forward(f)
+	}
+}
+
+// trace takes up an escrow that arrived before we started, and that we cannot read.
+// We may have forwarded it before its origin changed its key or left the directory,
+// so we never hand it back unseen, and look for it wherever it could have gone.
+func (c *Connector) trace(a *account, e protocol.Escrow) {
+	for _, pair := range c.listing.Pairs {
+		if pair.From != a.ledger.Ledger.ID {
+			continue
+		}
+		f := &forward{in: e, from: a, to: c.accounts[pair.To]}
+		f.to.ledger.Do(c.now, &protocol.Find{Payer: e.Payee, Key: protocol.Hash(e.ID)}, func(r *protocol.Reply) {
+			if out, ok := r.Body.(*protocol.Escrow); ok && out.State != protocol.Voided && c.forwards[e.ID] == nil {
+				f.outID, f.leg.Out = out.ID, protocol.Hop{Ledger: pair.To, Payee: out.Payee, Amount: out.Amount, Expiry: out.Expiry}
+				c.forwards[e.ID] = f
+				c.outgoingChanged(f, out)
+			}
+		})
 	}
 }
 

@@ -117,12 +117,18 @@ func (c *Charter) Genuine() bool {
 // Chartered holds the latest genuine charter of each committee that one party accepts.
 type Chartered map[CommitteeID]*Charter
 
-// Add keeps a charter if it is news, trusted and genuine.
-func (t Chartered) Add(c Charter, trust Trust) {
+// Add keeps a charter if it is news, trusted and genuine. It reports a forgery
+// that it went to the cost of checking.
+func (t Chartered) Add(c Charter, trust Trust) (forged bool) {
 	id := c.Committee.ID()
-	if old := t[id]; (old == nil || old.Until < c.Until) && trust.Accepts(&c.Committee) && c.Genuine() {
-		t[id] = &c
+	if old := t[id]; old != nil && old.Until >= c.Until || !trust.Accepts(&c.Committee) {
+		return false
 	}
+	if !c.Genuine() {
+		return true
+	}
+	t[id] = &c
+	return false
 }
 
 // Check reports whether the party would lock money under some terms.

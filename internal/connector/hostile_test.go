@@ -1,0 +1,60 @@
+package connector
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/internal/protocol"
+)
+
+// An origin can have its key replaced, or leave, after we have forwarded its payment.
+func TestAnEscrowThatWeCanNoLongerReadIsStillClaimed(t *testing.T) {
+	for _, origin := range []string{wallet, "departed"} {
+		d := newDesk(t, vfs.NewMem())
+		var err error
+		if d.Connector, err = New(d.config, d.clock); err != nil {
+			t.Fatal(err)
+		}
+		d.step("A/0", &protocol.Leading{Term: 1})
+		d.step("B/0", &protocol.Leading{Term: 1})
+		d.show("B")
+		in := protocol.Escrow{ID: protocol.EscrowID{1}, Prepare: protocol.Prepare{
+			Payee: "C", Amount: 102, Terms: protocol.Terms{Mode: protocol.Universal},
+			Route: protocol.Route{Origin: origin, Letters: [][]byte{[]byte("sealed under the old key")}},
+		}}
+		d.show("A", in)
+		out := protocol.Escrow{ID: in.ID.Onward("C").On("B"), Prepare: protocol.Prepare{Slot: in.ID.Onward("C"), Payee: "1", Amount: 100}}
+		if find := asked[*protocol.Find](d); find != nil {
+			d.step("B/0", &protocol.Reply{Tag: find.Tag, Body: &out})
+		}
+		out.Signature = new(protocol.Signature)
+		if d.execute(out); asked[*protocol.HandBack](d) != nil || asked[*protocol.Claim](d) == nil {
+			t.Errorf("from %s: we paid out, and will not be paid", origin)
+		}
+	}
+}
+
+func asked[T any](d *desk) *protocol.Request {
+	for _, r := range d.requests {
+		if _, ok := r.Body.(T); ok {
+			return r
+		}
+	}
+	return nil
+}
+
+func TestAForgersChartersAreIgnoredForAWhile(t *testing.T) {
+	d, notary := newDesk(t, vfs.NewMem()), protocol.KeyFromSeed([32]byte{1})
+	genuine := protocol.Charter{Committee: protocol.Committee{Members: []protocol.PublicKey{notary.Public()}}}
+	d.listing.Trust.Notaries = genuine.Committee.Members
+	d.step(wallet, new(genuine))
+	genuine.Founders = []protocol.Vote{{Signature: notary.Sign(genuine.Committee.ID().Founding())}}
+	genuine.Renewers = []protocol.Vote{{Signature: notary.Sign(genuine.Committee.ID().Renewal(0))}}
+	for want := range 2 {
+		if d.step(wallet, &genuine); len(d.charters) != want {
+			t.Errorf("it has %d charters, and should have %d", len(d.charters), want)
+		}
+		d.clock = d.clock.Add(holdTime)
+	}
+}
