@@ -62,6 +62,8 @@ func (w *Wallet) parse(in client.Order) (order, *client.Error) {
 		return o, Refuse(protocol.BadAmount, "amount and max_cost must be from 1 to %d", protocol.MaxAmount)
 	case o.Mode != client.Auto && o.Mode != client.Atomic && o.Mode != client.Universal:
 		return o, Refuse(protocol.Malformed, "mode must be atomic, universal or auto")
+	case o.Deadline < 0: // The year 0 in some zones is one that JSON cannot say, and would spoil the provider's events.
+		return o, Refuse(protocol.Malformed, "the deadline is before 1970")
 	case o.Deadline.Sub(w.now) > maxDeadline:
 		return o, Refuse(protocol.TooMuchTime, "the deadline must be within %v", maxDeadline)
 	}
@@ -111,10 +113,14 @@ func (n *note) Code(c *wire.Coder) {
 	}
 }
 
-// noteOf returns nil unless the escrow is one of our attempts.
+// noteOf returns nil unless the escrow is one of our attempts. We also see the
+// notes of any account that we were made the watcher of, and those are a stranger's.
 func (w *Wallet) noteOf(e *protocol.Escrow) *note {
 	n := new(note)
 	if len(e.Note) == 0 || wire.Decode(e.Note, n) != nil || n.Order.Sender != e.Payer {
+		return nil
+	}
+	if e.State != protocol.Voided && (len(n.Hops) == 0 || e.State == protocol.Executed && e.Signature == nil) {
 		return nil
 	}
 	return n

@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,12 +25,18 @@ import (
 	"example.com/relay/internal/wallet/openpayments"
 )
 
-const maxBody = 1 << 20
+const (
+	maxBody = 1 << 20
+	// maxCalls bounds one customer's calls and streams at once. All customers share
+	// our streams, and the reads that our ledger allows us.
+	maxCalls = 64
+)
 
 type server struct {
 	shell   *node.Shell
 	token   []byte // The provider's.
 	feed    feed
+	calls   calls
 	choices *choices
 
 	openPayments *openpayments.Server // Nil unless it is configured.
@@ -94,6 +101,12 @@ func (s *server) serve(h handler) http.HandlerFunc {
 		if account := r.PathValue("account"); refusal == nil && account != "" {
 			refusal = call.mayUse(account)
 		}
+		if refusal == nil && call.customer != "" {
+			defer s.calls.add(call.customer, -1)
+			if s.calls.add(call.customer, 1) > maxCalls {
+				refusal = wallet.Refuse(protocol.Busy, "this token has %d calls open already", maxCalls)
+			}
+		}
 		if refusal == nil {
 			if result, refusal = h(call); result == nil && refusal == nil {
 				return
@@ -106,6 +119,24 @@ func (s *server) serve(h handler) http.HandlerFunc {
 		}
 		_ = json.NewEncoder(w).Encode(result) // It fails only if the caller has gone.
 	}
+}
+
+// calls counts those that each customer has open.
+type calls struct {
+	sync.Mutex
+	open map[string]int
+}
+
+func (c *calls) add(customer string, n int) int {
+	c.Lock()
+	defer c.Unlock()
+	if c.open == nil {
+		c.open = map[string]int{}
+	}
+	if c.open[customer] += n; c.open[customer] == 0 {
+		delete(c.open, customer)
+	}
+	return c.open[customer]
 }
 
 const unauthenticated protocol.Refusal = "unauthenticated"
