@@ -98,9 +98,9 @@ func (w *Wallet) investigate(p *payment) {
 		w.callOff(p)
 		return
 	}
-	slot := p.slot
+	same := p.sameAttempt()
 	w.sight(p.Hops, p.escrows(), p.id, func(sightings []*protocol.Sighting) {
-		if p.slot != slot || p.culprit != "" {
+		if !same() || p.culprit != "" {
 			return
 		}
 		if i := w.blame(p, sightings); i > 0 {
@@ -112,9 +112,9 @@ func (w *Wallet) investigate(p *payment) {
 // accuse lays a hop that went wrong at the door of its payer, unless the ledger
 // has no such payee. That would be a way for a payee to frame whoever pays it.
 func (w *Wallet) accuse(p *payment, i int) {
-	slot, hop := p.slot, p.Hops[i]
+	same, hop := p.sameAttempt(), p.Hops[i]
 	w.ledgers.Of(hop.Ledger).Do(w.now, &protocol.GetBalance{Account: hop.Payee}, func(r *protocol.Reply) {
-		if p.slot != slot || p.culprit != "" {
+		if !same() || p.culprit != "" {
 			return
 		}
 		culprit := w.market.peers[p.Hops[i-1].Payee]

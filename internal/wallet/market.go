@@ -37,6 +37,10 @@ type peer struct {
 	rooms   map[lane]room
 	strikes int
 	shunned protocol.Instant // Until then, use it only if there is no other way.
+
+	listings, withdrawals allowance
+	forged                protocol.Instant // When it last sent a forged charter.
+	lookups               int              // Accounts that it has named, and our ledger has yet to answer about.
 }
 
 // A lane is a connector's account on a ledger or, with a destination, the part
@@ -120,13 +124,17 @@ func (w *Wallet) lost(p *peer) {
 
 func (w *Wallet) listed(p *peer, l *protocol.Listing) {
 	tooLong := len(l.Pairs) > protocol.MaxPairs || len(l.Trust.Notaries) > protocol.MaxNotaries
-	if p.Role == config.Notary || tooLong || !p.Key.Signed(l.Statement(), l.Signature) {
+	switch {
+	case p.Role == config.Notary || tooLong:
 		return
+	case p.listing != nil && p.listing.Signature == l.Signature: // We asked again.
+	case !p.listings.take(w.now, listingEvery, listingBurst) || !p.Key.Signed(l.Statement(), l.Signature):
+		return
+	default:
+		p.listing, p.club, w.market.graph = l, route.ClubOf(l.Trust, w.listing.Trust.Notaries), nil
 	}
-	p.listing, p.club = l, route.ClubOf(l.Trust, w.listing.Trust.Notaries)
 	clear(p.shown) // It may have dropped a charter that it now trusts.
 	w.market.setLinked(p, true)
-	w.market.graph = nil
 }
 
 func (w *Wallet) chartered(p *peer, m *protocol.Charters) {
@@ -136,7 +144,14 @@ func (w *Wallet) chartered(p *peer, m *protocol.Charters) {
 	p.willing, p.draining = m.Willing, m.Draining
 	w.market.setLinked(p, true)
 	for _, charter := range m.Charters {
-		w.charters.Add(charter, w.listing.Trust)
+		w.shown(p, charter)
+	}
+}
+
+// shown takes a charter from a peer, unless that has just wasted our time with a forgery.
+func (w *Wallet) shown(p *peer, c protocol.Charter) {
+	if w.now.Sub(p.forged).Abs() > time.Second && w.charters.Add(c, w.listing.Trust) {
+		p.forged = w.now
 	}
 }
 
@@ -147,7 +162,8 @@ func (w *Wallet) graph() *route.Graph[*peer] {
 	}
 	m.graph = new(route.Graph[*peer])
 	for _, p := range m.listers {
-		if p.Role != config.Connector || p.listing == nil {
+		// A connector's accounts have its name, so it must have one that an account can.
+		if p.Role != config.Connector || p.listing == nil || !protocol.ValidName(p.Name) || p.Name == protocol.Mint {
 			continue
 		}
 		for _, pair := range p.listing.Pairs {

@@ -53,9 +53,9 @@ type offer struct {
 	wake     protocol.Instant
 }
 
-func (w *Wallet) invited(from string, m *protocol.Invite) {
-	answer := func(r protocol.Refusal) { w.out.Send(from, &protocol.Answer{Tag: m.Tag, Refusal: r}) }
-	switch refusal := w.acceptable(from, &m.Terms, &m.Details, m.Expiry); {
+func (w *Wallet) invited(from *peer, m *protocol.Invite) {
+	answer := func(r protocol.Refusal) { w.out.Send(from.Name, &protocol.Answer{Tag: m.Tag, Refusal: r}) }
+	switch refusal := w.acceptable(from.Name, &m.Terms, &m.Details, m.Expiry); {
 	case refusal != protocol.OK:
 		answer(refusal)
 	case m.Terms.Deadline <= w.now:
@@ -64,11 +64,12 @@ func (w *Wallet) invited(from string, m *protocol.Invite) {
 		answer(protocol.LedgerSlow)
 	case w.overdue[m.Terms.Committee] > 0:
 		answer(protocol.Unavailable)
-	case w.home.Pending() > maxStarting:
+	case w.home.Pending() > maxStarting, from.lookups >= maxLookups && !w.knownCustomer(m.Details.Receiver.Account):
 		answer(protocol.Busy)
 	default:
+		from.lookups++
 		w.isCustomer(m.Details.Receiver.Account, func(ours bool) {
-			if ours {
+			if from.lookups--; ours {
 				answer(protocol.OK)
 			} else {
 				answer(protocol.UnknownAccount)
@@ -106,7 +107,7 @@ func (w *Wallet) genuine(origin string, terms *protocol.Terms, d *protocol.Detai
 // of our customers, just as its sender meant it to be.
 func (w *Wallet) invitationIn(e *protocol.Escrow) *protocol.Invitation {
 	origin, in := w.market.peers[e.Route.Origin], new(protocol.Invitation)
-	if origin == nil || len(e.Route.Letters) != 1 || !w.postbox.Open(origin.Key, e, in) {
+	if origin == nil || len(e.Route.Letters) != 1 || e.State == protocol.Voided || !w.postbox.Open(origin.Key, e, in) {
 		return nil
 	}
 	d := &in.Details
@@ -118,8 +119,8 @@ func (w *Wallet) invitationIn(e *protocol.Escrow) *protocol.Invitation {
 
 // received acts on a change to an escrow, if it pays one of our customers.
 func (w *Wallet) received(e *protocol.Escrow) {
-	if e.Route.Origin == "" || len(e.Note) > 0 && w.market.peers[e.Payee] != nil {
-		return
+	if e.Route.Origin == "" {
+		return // The ledger shows a route only to the payee.
 	}
 	id, in := e.Terms.ID(), w.invitationIn(e)
 	o := w.offers[id]
@@ -249,11 +250,14 @@ func (w *Wallet) handBack(e *protocol.Escrow) {
 	}
 }
 
-func (w *Wallet) withdraw(from string, m *protocol.Withdraw) {
-	id := m.Terms.ID()
+func (w *Wallet) withdraw(origin *peer, m *protocol.Withdraw) {
+	from, id := origin.Name, m.Terms.ID()
+	// We keep these names, and send them to every notary.
+	invalid := func(ledger string) bool { return !protocol.ValidName(ledger) }
 	expiry := m.Terms.Deadline.Add(w.home.Ledger.Bounds().Worst())
-	if !w.rebuilt || len(m.Invitation.Ledgers) > protocol.MaxHops ||
-		w.acceptable(from, &m.Terms, &m.Invitation.Details, expiry) != protocol.OK {
+	if !w.rebuilt || len(m.Invitation.Ledgers) > protocol.MaxHops || slices.ContainsFunc(m.Invitation.Ledgers, invalid) ||
+		w.acceptable(from, &m.Terms, &m.Invitation.Details, expiry) != protocol.OK ||
+		!origin.withdrawals.take(w.now, withdrawalEvery, withdrawalBurst) {
 		return
 	}
 	switch o := w.offers[id]; {

@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"slices"
 	"time"
 
 	"example.com/relay/client"
@@ -28,12 +29,14 @@ type sending struct {
 	questions     map[uint64]question // Proposals that await an answer, by tag.
 	tag           uint64
 	starting      int
+	startingBy    map[string]int // By sender.
 	paymentTimers node.Timers[*payment]
 }
 
 func newSending() sending {
 	return sending{
 		payments: map[paymentKey]*payment{}, attempts: map[protocol.PaymentID]*payment{}, questions: map[uint64]question{},
+		startingBy: map[string]int{},
 	}
 }
 
@@ -92,7 +95,7 @@ func (w *Wallet) Pay(in client.Order, saved Answer[client.Payment]) *client.Erro
 	slot := protocol.Slot{Payer: o.Sender, Key: protocol.KeyOf(o.Key)}
 	p := w.payments[paymentKey{slot.Payer, slot.Key}]
 	switch {
-	case p == nil && (len(w.payments) >= maxPayments || w.starting >= maxStarting):
+	case p == nil && !w.roomFor(o.Sender):
 		return failure{Refusal: protocol.Busy}.explain()
 	case p == nil:
 		p = w.take(slot, note{Order: o, Deadline: o.deadline(w.now)})
@@ -107,10 +110,17 @@ func (w *Wallet) Pay(in client.Order, saved Answer[client.Payment]) *client.Erro
 	return nil
 }
 
+// roomFor lets no sender have more payments unsaved than there is room left for,
+// so that one customer's flood does not make the wallet busy for all.
+func (w *Wallet) roomFor(sender string) bool {
+	return len(w.payments) < maxPayments && w.startingBy[sender] < maxStarting-w.starting
+}
+
 func (w *Wallet) take(slot protocol.Slot, n note) *payment {
 	p := &payment{note: n, slot: slot}
 	w.payments[paymentKey{slot.Payer, slot.Key}] = p
 	w.starting++
+	w.startingBy[slot.Payer]++
 	return p
 }
 
@@ -170,10 +180,38 @@ func (w *Wallet) prepare(p *payment) {
 			return // The ledger's changes tell the rest.
 		}
 		w.release(p, nil)
-		if !w.inSlot(r) {
+		if r.Refusal == protocol.UnknownAccount && len(p.Hops) > 1 {
+			w.noAccount(p)
+		} else if !w.inSlot(r) {
 			w.close(p, failure{r.Refusal, w.home.Ledger.ID})
 		}
 	})
+}
+
+// noAccount finds out which end of the first hop has no account. If it is the
+// connector, we route round it: any member can list the best price on our ledger,
+// and could otherwise fail all our payments. Only one Prepare can fill the slot.
+func (w *Wallet) noAccount(p *payment) {
+	same := p.sameAttempt()
+	w.isCustomer(p.Order.Sender, func(ours bool) {
+		if p.stage != preparing || !same() {
+			return
+		}
+		if connector := w.market.peers[p.Hops[0].Payee]; ours && connector != nil {
+			connector.shun(w.now)
+			p.Failure, p.refused = failure{protocol.NoSuchPair, connector.Name}, append(p.refused, connector)
+			w.propose(p)
+		} else {
+			w.close(p, failure{protocol.UnknownAccount, w.home.Ledger.ID})
+		}
+	})
+}
+
+// sameAttempt returns a test of whether the payment is still in this slot, on this
+// route. The slot may turn out to hold another route, from before we started.
+func (p *payment) sameAttempt() func() bool {
+	slot, hops := p.slot, p.Hops
+	return func() bool { return p.slot == slot && slices.Equal(p.Hops, hops) }
 }
 
 // route writes each payee's letter.
@@ -265,6 +303,9 @@ func (w *Wallet) sent(e *protocol.Escrow, n *note) {
 	}
 	if p.saved == nil {
 		w.starting--
+		if w.startingBy[e.Payer]--; w.startingBy[e.Payer] == 0 {
+			delete(w.startingBy, e.Payer)
+		}
 	}
 	view := w.outgoing(e, n)
 	p.note, p.slot, p.saved = *n, e.Slot, &view

@@ -112,11 +112,11 @@ func (w *Wallet) Step(now protocol.Instant, from string, input any) {
 	case *protocol.WatchListing:
 		w.out.Send(from, w.listing)
 	case *protocol.Charter:
-		w.charters.Add(*m, w.listing.Trust)
+		w.shown(p, *m)
 	case *protocol.Invite:
-		w.invited(from, m)
+		w.invited(p, m)
 	case *protocol.Withdraw:
-		w.withdraw(from, m)
+		w.withdraw(p, m)
 	}
 }
 
@@ -178,10 +178,14 @@ func (w *Wallet) Serving() bool {
 	return w.rebuilt && !w.stopping && (w.market.surveyed || w.now.Sub(w.started).Abs() > surveyTime)
 }
 
+func (w *Wallet) knownCustomer(account string) bool {
+	n, err := strconv.Atoi(account)
+	return w.customers[account] || err == nil && 0 <= n && n < w.config.Wallet.Customers && strconv.Itoa(n) == account
+}
+
 // isCustomer finds out whether an account on our ledger is ours to act for.
 func (w *Wallet) isCustomer(account string, done func(bool)) {
-	n, err := strconv.Atoi(account)
-	if w.customers[account] || err == nil && 0 <= n && n < w.config.Wallet.Customers && strconv.Itoa(n) == account {
+	if w.knownCustomer(account) {
 		done(true)
 		return
 	}
