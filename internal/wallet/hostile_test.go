@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -187,6 +188,19 @@ func TestWithdrawalsAreBounded(t *testing.T) {
 	}
 	if c.step(""); len(sent[*protocol.Submit](c)) != withdrawalBurst {
 		t.Errorf("it spent %d of its quota with the notary", len(sent[*protocol.Submit](c)))
+	}
+}
+
+func TestASenderCannotKeepTheVerdictFromOurLedger(t *testing.T) {
+	c := newCounter(t)
+	c.step("B/wallet", charter(clock.Add(time.Hour)))
+	c.SetAutoAccept("0", true)
+	terms, details := madeUp("0")
+	e := protocol.Escrow{Prepare: protocol.Prepare{Payee: "0", Amount: details.Amount, Terms: terms}}
+	letter := protocol.NewPostbox(key("B/wallet")).Seal(terms.Receiver, terms.ID(), e.ID, &protocol.Invitation{Details: details})
+	e.Route = protocol.Route{Origin: "B/wallet", Letters: [][]byte{letter}}
+	if c.show(e); !slices.Contains(sent[*protocol.Submit](c)[0].Ledgers, "A") {
+		t.Error("the notaries are not asked to tell it")
 	}
 }
 
