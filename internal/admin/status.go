@@ -55,7 +55,7 @@ func (s *server) status(ctx context.Context) (*Status, error) {
 		switch core := core.(type) {
 		case *ledger.Replica:
 			status.Ledger = new(core.Status())
-		case *notary.Core:
+		case *notary.Notary:
 			status.Notary = new(core.Status())
 		case *connector.Connector:
 			status.Connector = new(core.Status())

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/lab/memstore"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/store"
@@ -85,7 +86,7 @@ func TestNobodyCanTakeEverySeat(t *testing.T) {
 	}
 
 	// The first member of a new committee hears of it only from the rest.
-	fresh := notary.New(m.config("n0"), store.NewMemory(), nil, protocol.Hash{1})
+	fresh := notary.New(m.config("n0"), memstore.New(), nil, protocol.Hash{1})
 	for i, name := range m.names[1:] {
 		vote := protocol.Vote{Member: i + 1, Signature: m.keys[name].Sign(m.committee.ID().Founding())}
 		fresh.Step(m.now, name, &notary.Founding{Committee: m.committee, Founders: []protocol.Vote{vote}})
@@ -135,7 +136,7 @@ func FuzzHostileMember(f *testing.F) {
 	seed.send("ledger", "n0", seed.submit(seed.terms(seed.now.Add(time.Minute)), true))
 	seed.send("ledger", "n0", ask(seed.terms(seed.now)))
 	seed.run(time.Second)
-	seed.start(1, store.NewMemory())
+	seed.start(1, memstore.New())
 	seed.floor = 2
 	seed.run(time.Second)
 

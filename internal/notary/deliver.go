@@ -60,13 +60,13 @@ func newDeliveries(members int) deliveries {
 	return deliveries{pages: map[uint64]*page{}, early: map[uint64]votes{}, endorsed: make([]uint64, members)}
 }
 
-func (n *Core) watchVerdicts(from string, term uint64) {
+func (n *Notary) watchVerdicts(from string, term uint64) {
 	if m := n.network.Member(from); m != nil && m.Role == config.Replica && term >= n.leaders[m.Ledger].term {
 		n.leaders[m.Ledger] = leader{from, term}
 	}
 }
 
-func (n *Core) knownLedgers(hints []string) (ledgers []string) {
+func (n *Notary) knownLedgers(hints []string) (ledgers []string) {
 	for _, id := range hints[:min(len(hints), maxRecipients)] {
 		if l := n.network.Ledger(id); l != nil {
 			ledgers = remember(ledgers, l.ID)

@@ -41,7 +41,7 @@ func (v votes) list() (list []protocol.Vote) {
 }
 
 // names returns the members' names, if this notary is one and all are notaries.
-func (n *Core) names(c *protocol.Committee) (names []string) {
+func (n *Notary) names(c *protocol.Committee) (names []string) {
 	if !c.Valid() || !slices.Contains(c.Members, n.key.Public()) {
 		return nil
 	}
@@ -55,11 +55,11 @@ func (n *Core) names(c *protocol.Committee) (names []string) {
 	return names
 }
 
-func (n *Core) willing() bool { return !n.draining && len(n.seats)+len(n.pledges) < n.maxSeats }
+func (n *Notary) willing() bool { return !n.draining && len(n.seats)+len(n.pledges) < n.maxSeats }
 
 // found answers a request to start a committee. Seats are for good, so only a
 // wallet's own request gets a signature: not a stranger's, nor a faulty member's.
-func (n *Core) found(caller string, c protocol.Committee) {
+func (n *Notary) found(caller string, c protocol.Committee) {
 	names := n.names(&c)
 	if names == nil || !n.network.Is(caller, config.Wallet) || !n.allow(caller, foundingCost) {
 		return
@@ -76,12 +76,12 @@ func (n *Core) found(caller string, c protocol.Committee) {
 
 // hasShare reports whether a wallet has founded fewer of our seats, in this life,
 // than are still free. So no wallet can take more than half of them.
-func (n *Core) hasShare(wallet string) bool {
+func (n *Notary) hasShare(wallet string) bool {
 	return n.founded[wallet] < n.maxSeats-len(n.seats)
 }
 
 // pledge returns this notary's pledge to a committee, making one if its limits allow.
-func (n *Core) pledge(caller string, c protocol.Committee) *pledge {
+func (n *Notary) pledge(caller string, c protocol.Committee) *pledge {
 	id, held := c.ID(), 0
 	for _, p := range n.pledges {
 		if p.id == id {
@@ -99,7 +99,7 @@ func (n *Core) pledge(caller string, c protocol.Committee) *pledge {
 	return p
 }
 
-func (n *Core) signFounding(p *pledge, c protocol.Committee, names []string) {
+func (n *Notary) signFounding(p *pledge, c protocol.Committee, names []string) {
 	own := protocol.Vote{Member: slices.Index(names, n.name), Signature: n.key.Sign(p.id.Founding())}
 	p.votes[own.Member] = &own.Signature
 	for _, name := range names {
@@ -110,7 +110,7 @@ func (n *Core) signFounding(p *pledge, c protocol.Committee, names []string) {
 	n.sit(c, p.votes.list())
 }
 
-func (n *Core) founding(from string, m *Founding) {
+func (n *Notary) founding(from string, m *Founding) {
 	c, id, names := m.Committee, m.Committee.ID(), n.names(&m.Committee)
 	switch s := n.seat(id); {
 	case !slices.Contains(names, from) || !n.allow(from, foundingCost):
@@ -132,14 +132,14 @@ func (n *Core) founding(from string, m *Founding) {
 // askAbout is how a notary that lost its disk finds its seats: the other
 // members' logs keep calling. It never decides alone that a committee is new,
 // for its log votes only once it is level with a quorum.
-func (n *Core) askAbout(member string, id protocol.CommitteeID) {
+func (n *Notary) askAbout(member string, id protocol.CommitteeID) {
 	if len(n.seats) < n.maxSeats && n.allow(member, quotaRate/10) {
 		n.out.Send(member, &Stranger{Within{id}})
 	}
 }
 
 // sit takes a seat, if every member has signed.
-func (n *Core) sit(c protocol.Committee, founders []protocol.Vote) {
+func (n *Notary) sit(c protocol.Committee, founders []protocol.Vote) {
 	if len(founders) < len(c.Members) || len(n.seats) >= n.maxSeats {
 		return
 	}
@@ -153,7 +153,7 @@ func (n *Core) sit(c protocol.Committee, founders []protocol.Vote) {
 	slog.Info("took a seat", "committee", s.id, "members", s.names)
 }
 
-func (n *Core) expirePledges() {
+func (n *Notary) expirePledges() {
 	was := n.willing()
 	n.pledges = slices.DeleteFunc(n.pledges, func(p *pledge) bool { return p.expires <= n.clock })
 	if n.willing() != was {
@@ -161,7 +161,7 @@ func (n *Core) expirePledges() {
 	}
 }
 
-func (n *Core) watchCharters(name string) {
+func (n *Notary) watchCharters(name string) {
 	if !slices.Contains(n.watchers, name) {
 		n.watchers = append(n.watchers, name)
 	}
@@ -170,7 +170,7 @@ func (n *Core) watchCharters(name string) {
 	}
 }
 
-func (n *Core) charters() *protocol.Charters {
+func (n *Notary) charters() *protocol.Charters {
 	m := &protocol.Charters{Willing: n.willing(), Draining: n.draining}
 	for _, s := range n.seats {
 		if s.charter.Until != 0 {
@@ -180,7 +180,7 @@ func (n *Core) charters() *protocol.Charters {
 	return m
 }
 
-func (n *Core) announceCharters() {
+func (n *Notary) announceCharters() {
 	m := n.charters()
 	for _, name := range n.watchers {
 		n.out.Send(name, m)

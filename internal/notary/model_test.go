@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/internal/lab/memstore"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
-	"example.com/relay/internal/notary/store"
 	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
 )
@@ -41,8 +41,8 @@ type model struct {
 
 type member struct {
 	model *model
-	core  *notary.Core // Nil while it is down.
-	disk  *store.Memory
+	core  *notary.Notary // Nil while it is down.
+	disk  *memstore.Store
 	inbox []input
 	jobs  []node.Job
 	wake  protocol.Instant
@@ -77,14 +77,14 @@ func newModel(t testing.TB, members int) *model {
 	m := &model{cast: newCast(t, members, func() string { return "" }), t: t, now: dawn}
 	for i := range members {
 		m.members = append(m.members, &member{model: m})
-		m.start(i, store.NewMemory())
+		m.start(i, memstore.New())
 		m.send("wallet", m.names[i], &protocol.Found{Committee: m.committee})
 	}
 	m.run(time.Second)
 	return m
 }
 
-func (m *model) start(i int, disk *store.Memory) {
+func (m *model) start(i int, disk *memstore.Store) {
 	m.starts++
 	it := m.members[i]
 	*it = member{model: m, disk: disk, wake: m.now}

@@ -3,7 +3,7 @@
 // puts the members' observations in order, and the first side to reach f+1 is
 // the verdict. docs/notary.md has the whole protocol.
 //
-// Core makes every decision. Package comet is the log and package store the disk.
+// A Notary makes every decision. Package comet is the log and package store the disk.
 package notary
 
 import (
@@ -20,8 +20,8 @@ import (
 // choreEvery is how often a notary repeats whatever may have been lost.
 const choreEvery = 250 * time.Millisecond
 
-// Core is a notary's state machine.
-type Core struct {
+// A Notary is the core of one notary.
+type Notary struct {
 	name     string
 	key      protocol.PrivateKey
 	network  *config.Directory
@@ -53,8 +53,8 @@ type synced struct{}
 
 // New returns the core of the configured notary, with the seats that its disk
 // remembers. The nonce must be one that this notary has never used.
-func New(c *config.Node, disk store.Store, openLog OpenLog, nonce protocol.Hash) *Core {
-	n := &Core{
+func New(c *config.Node, disk store.Store, openLog OpenLog, nonce protocol.Hash) *Notary {
+	n := &Notary{
 		name: c.Name, key: c.Key,
 		disk: disk, openLog: openLog, nonce: nonce, clock: 1,
 		leaders: map[string]leader{}, quotas: map[string]*quota{}, founded: map[string]int{},
@@ -69,7 +69,7 @@ func New(c *config.Node, disk store.Store, openLog OpenLog, nonce protocol.Hash)
 }
 
 // Step implements node.Core.
-func (n *Core) Step(now protocol.Instant, from string, input any) {
+func (n *Notary) Step(now protocol.Instant, from string, input any) {
 	n.advance(now)
 	switch m := input.(type) {
 	case node.Down:
@@ -110,7 +110,7 @@ func (n *Core) Step(now protocol.Instant, from string, input any) {
 }
 
 // Ready implements node.Core.
-func (n *Core) Ready(now protocol.Instant) node.Effects {
+func (n *Notary) Ready(now protocol.Instant) node.Effects {
 	n.advance(now)
 	chores := n.due(n.nextChores)
 	if chores {
@@ -133,7 +133,7 @@ func (n *Core) Ready(now protocol.Instant) node.Effects {
 	return effects
 }
 
-func (n *Core) advance(now protocol.Instant) {
+func (n *Notary) advance(now protocol.Instant) {
 	if n.now != 0 && now > n.now {
 		n.clock += now - n.now
 	}
@@ -141,23 +141,23 @@ func (n *Core) advance(now protocol.Instant) {
 }
 
 // due reports whether clock has reached t, and if not asks for a round then.
-func (n *Core) due(t protocol.Instant) bool {
+func (n *Notary) due(t protocol.Instant) bool {
 	if t > n.clock {
 		n.wakeAt(t)
 	}
 	return t <= n.clock
 }
 
-func (n *Core) wakeAt(t protocol.Instant) {
+func (n *Notary) wakeAt(t protocol.Instant) {
 	if t != 0 {
 		n.out.WakeAt(n.now + t - n.clock)
 	}
 }
 
 // afterSync runs then once all that has been written is durable.
-func (n *Core) afterSync(then func()) { n.unsynced = append(n.unsynced, then) }
+func (n *Notary) afterSync(then func()) { n.unsynced = append(n.unsynced, then) }
 
-func (n *Core) seat(id protocol.CommitteeID) *seat {
+func (n *Notary) seat(id protocol.CommitteeID) *seat {
 	for _, s := range n.seats {
 		if s.id == id {
 			return s
@@ -167,14 +167,14 @@ func (n *Core) seat(id protocol.CommitteeID) *seat {
 }
 
 // seatFor returns the seat that decides a payment, if the caller has quota left.
-func (n *Core) seatFor(caller string, terms *protocol.Terms) *seat {
+func (n *Notary) seatFor(caller string, terms *protocol.Terms) *seat {
 	if !terms.Valid() || !n.allow(caller, 1) {
 		return nil
 	}
 	return n.seat(terms.Committee)
 }
 
-func (n *Core) down(name string) {
+func (n *Notary) down(name string) {
 	n.watchers = slices.DeleteFunc(n.watchers, func(w string) bool { return w == name })
 	if m := n.network.Member(name); m != nil && n.leaders[m.Ledger].name == name {
 		delete(n.leaders, m.Ledger)

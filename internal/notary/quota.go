@@ -21,7 +21,7 @@ type quota struct {
 	undecided int
 }
 
-func (n *Core) quota(caller string) *quota {
+func (n *Notary) quota(caller string) *quota {
 	if n.quotas[caller] == nil {
 		n.quotas[caller] = new(quota)
 	}
@@ -29,7 +29,7 @@ func (n *Core) quota(caller string) *quota {
 }
 
 // allow charges a caller. Beyond its quota it is ignored, and will ask again.
-func (n *Core) allow(caller string, tokens int) bool {
+func (n *Notary) allow(caller string, tokens int) bool {
 	q := n.quota(caller)
 	if earned := int64(n.clock.Sub(q.at) / (time.Second / quotaRate)); earned > 0 {
 		q.spent, q.at = max(q.spent-earned, 0), n.clock

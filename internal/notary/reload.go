@@ -2,7 +2,7 @@ package notary
 
 import "example.com/relay/internal/config"
 
-func (n *Core) configure(c *config.Node) {
+func (n *Notary) configure(c *config.Node) {
 	n.network, n.draining, n.maxSeats = c.Network, false, defaultSeats
 	if c.Notary != nil {
 		n.draining, n.maxSeats = c.Notary.Draining, c.Notary.MaxCommittees
@@ -10,7 +10,7 @@ func (n *Core) configure(c *config.Node) {
 }
 
 // reload adopts a new directory and limits. It gives up no seat, whatever they say.
-func (n *Core) reload(c *config.Node) {
+func (n *Notary) reload(c *config.Node) {
 	n.configure(c)
 	for _, s := range n.seats {
 		was := s.names

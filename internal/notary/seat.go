@@ -10,7 +10,7 @@ import (
 
 // A seat is this notary's part in one committee.
 type seat struct {
-	*Core
+	*Notary
 	id        protocol.CommitteeID
 	within    Within
 	committee *protocol.Committee
@@ -40,10 +40,10 @@ type seat struct {
 	deliveries
 }
 
-func openSeat(n *Core, charter protocol.Charter) *seat {
+func openSeat(n *Notary, charter protocol.Charter) *seat {
 	id := charter.Committee.ID()
 	s := &seat{
-		Core: n, id: id, within: Within{id}, charter: charter, committee: &charter.Committee,
+		Notary: n, id: id, within: Within{id}, charter: charter, committee: &charter.Committee,
 		archive: archive{n.disk, id}, payments: map[protocol.PaymentID]*payment{},
 	}
 	s.learnNames()

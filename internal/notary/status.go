@@ -29,7 +29,7 @@ type SeatStatus struct {
 }
 
 // Status takes time in proportion to the seats.
-func (n *Core) Status() Status {
+func (n *Notary) Status() Status {
 	status := Status{Willing: n.willing(), Draining: n.draining, Seats: []SeatStatus{}}
 	for _, s := range n.seats {
 		seat := SeatStatus{
@@ -46,7 +46,7 @@ func (n *Core) Status() Status {
 
 // Unready says why the notary cannot yet do its work, or is nil. A committee
 // whose charter has run out may never have a quorum again, and is not waited for.
-func (n *Core) Unready() error {
+func (n *Notary) Unready() error {
 	for _, s := range n.seats {
 		if !s.serving && (s.charter.Until == 0 || s.charter.Until > n.now) {
 			return fmt.Errorf("it has not caught up with committee %.8s", s.id)

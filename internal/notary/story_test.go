@@ -13,8 +13,8 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
+	"example.com/relay/internal/lab/memstore"
 	"example.com/relay/internal/notary"
-	"example.com/relay/internal/notary/store"
 	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
 )
@@ -72,7 +72,7 @@ type story struct {
 	named    map[string]protocol.Terms
 	labels   map[protocol.PaymentID]string
 	verdicts map[protocol.PaymentID]bool
-	copies   map[int]*store.Memory
+	copies   map[int]*memstore.Store
 	dropped  map[string]bool
 
 	began    protocol.Instant
@@ -83,7 +83,7 @@ type story struct {
 func newStory(t testing.TB, members int) *story {
 	s := &story{
 		model: newModel(t, members), named: map[string]protocol.Terms{}, labels: map[protocol.PaymentID]string{},
-		verdicts: map[protocol.PaymentID]bool{}, copies: map[int]*store.Memory{}, dropped: map[string]bool{},
+		verdicts: map[protocol.PaymentID]bool{}, copies: map[int]*memstore.Store{}, dropped: map[string]bool{},
 		reported: map[protocol.PaymentID]bool{},
 	}
 	s.heard, s.tamper = s.hear, s.meddle
@@ -180,7 +180,7 @@ func (s *story) doTo(i int, verb, first, last string, wait time.Duration) {
 	case "copy":
 		s.copies[i] = it.disk.Synced()
 	case "start":
-		s.start(i, map[string]*store.Memory{"synced": it.disk.Synced(), "empty": store.NewMemory(), "old": s.copies[i]}[last])
+		s.start(i, map[string]*memstore.Store{"synced": it.disk.Synced(), "empty": memstore.New(), "old": s.copies[i]}[last])
 	case "censor":
 		s.censored[i] = true
 	case "stick", "unstick":

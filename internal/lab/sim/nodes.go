@@ -9,9 +9,9 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/connector"
 	"example.com/relay/internal/lab/cheats"
+	"example.com/relay/internal/lab/memstore"
 	"example.com/relay/internal/ledger"
 	"example.com/relay/internal/notary"
-	"example.com/relay/internal/notary/store"
 	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wallet"
 )
@@ -34,7 +34,7 @@ func (p *process) boot() (err error) {
 			p.core, p.tickEvery, p.close = cheats.SlowCommit(replica, p.commitDelay), ledger.TickEvery, func() { _ = replica.Close() }
 		}
 	case p.Role == config.Notary:
-		p.core = cheats.Notary(notary.New(p.config, p.disk.(*notaryDisk).Memory, p.openLog, nonce), p.config, p.will())
+		p.core = cheats.Notary(notary.New(p.config, p.disk.(*notaryDisk).Store, p.openLog, nonce), p.config, p.will())
 	case p.Role == config.Wallet:
 		p.core, err = wallet.New(p.config, p.clock())
 	case p.Role == config.Connector:
@@ -88,7 +88,7 @@ func newDisk(role config.Role) disk {
 	case config.Replica:
 		return &ledgerDisk{vfs.NewCrashableMem(), vfs.NewCrashableMem()}
 	case config.Notary:
-		return &notaryDisk{store.NewMemory(), store.NewMemory()}
+		return &notaryDisk{memstore.New(), memstore.New()}
 	}
 	return nil
 }
@@ -116,8 +116,8 @@ func (d *ledgerDisk) crash(f fate) {
 }
 
 type notaryDisk struct {
-	*store.Memory
-	backup *store.Memory
+	*memstore.Store
+	backup *memstore.Store
 }
 
 func (d *notaryDisk) backUp() { d.backup = d.Synced() }
@@ -125,10 +125,10 @@ func (d *notaryDisk) backUp() { d.backup = d.Synced() }
 func (d *notaryDisk) crash(f fate) {
 	switch f {
 	case synced:
-		d.Memory = d.Synced()
+		d.Store = d.Synced()
 	case old:
-		d.Memory = d.backup.Synced()
+		d.Store = d.backup.Synced()
 	case empty:
-		d.Memory = store.NewMemory()
+		d.Store = memstore.New()
 	}
 }

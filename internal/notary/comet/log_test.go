@@ -13,7 +13,7 @@ import (
 	"github.com/cometbft/cometbft/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
-	"example.com/relay/internal/notary/store"
+	"example.com/relay/internal/lab/memstore"
 	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
 )
@@ -23,7 +23,7 @@ type committee struct {
 	t          testing.TB
 	generation uint64
 	keys       []protocol.PrivateKey
-	disks      []*store.Memory
+	disks      []*memstore.Store
 	stops      []func()
 
 	mu     sync.Mutex
@@ -39,7 +39,7 @@ func newGeneration(t testing.TB, members int, generation uint64) *committee {
 	c := &committee{t: t, generation: generation, blocks: map[uint64]string{}, logs: make([]*Log, members), stops: make([]func(), members)}
 	for i := range c.logs {
 		c.keys = append(c.keys, protocol.KeyFromSeed(sha256.Sum256([]byte{byte(i)})))
-		c.disks, c.has = append(c.disks, store.NewMemory()), append(c.has, map[string]bool{})
+		c.disks, c.has = append(c.disks, memstore.New()), append(c.has, map[string]bool{})
 	}
 	slices.SortFunc(c.keys, func(a, b protocol.PrivateKey) int { return a.Public().Compare(b.Public()) })
 	for i := range c.logs {
@@ -189,7 +189,7 @@ func TestAnEquivocatorSplitsNobody(t *testing.T) {
 	c.mu.Lock()
 	c.logs, c.has = append(c.logs, nil), append(c.has, nil)
 	c.mu.Unlock()
-	c.disks, c.stops = append(c.disks, store.NewMemory()), append(c.stops, nil)
+	c.disks, c.stops = append(c.disks, memstore.New()), append(c.stops, nil)
 	c.setLoss(func(from, to int, _ []byte) bool {
 		pair := [2]int{min(from, to), max(from, to)}
 		return pair == [2]int{2, 3} || pair == [2]int{0, 4} || pair == [2]int{3, 4}

@@ -3,10 +3,6 @@ package store
 
 import (
 	"encoding/binary"
-	"maps"
-	"slices"
-	"strings"
-	"sync"
 
 	"example.com/relay/internal/protocol"
 )
@@ -50,71 +46,3 @@ func (t Table) Key(committee protocol.CommitteeID, numbers ...uint64) []byte {
 	}
 	return key
 }
-
-// Memory is a Store for simulations.
-type Memory struct {
-	mu       sync.Mutex
-	rows     map[string][]byte
-	unsynced []Change // How to undo each change since the last Sync.
-}
-
-// NewMemory returns an empty store.
-func NewMemory() *Memory { return &Memory{rows: map[string][]byte{}} }
-
-// Synced returns a copy of what a power cut would leave.
-func (m *Memory) Synced() *Memory {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	left := &Memory{rows: maps.Clone(m.rows)}
-	for _, undo := range slices.Backward(m.unsynced) {
-		left.set(undo)
-	}
-	return left
-}
-
-func (m *Memory) Get(key []byte) []byte {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.rows[string(key)]
-}
-
-func (m *Memory) Scan(prefix []byte, visit func([]byte)) {
-	var keys []string
-	m.mu.Lock()
-	for key := range m.rows {
-		if strings.HasPrefix(key, string(prefix)) {
-			keys = append(keys, key)
-		}
-	}
-	m.mu.Unlock()
-	slices.Sort(keys)
-	for _, key := range keys {
-		visit(m.Get([]byte(key)))
-	}
-}
-
-func (m *Memory) Write(changes ...Change) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for _, c := range changes {
-		m.unsynced = append(m.unsynced, Change{c.Key, m.rows[string(c.Key)]})
-		m.set(c)
-	}
-}
-
-func (m *Memory) set(c Change) {
-	if c.Value == nil {
-		delete(m.rows, string(c.Key))
-	} else {
-		m.rows[string(c.Key)] = c.Value
-	}
-}
-
-func (m *Memory) Sync() error {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.unsynced = nil
-	return nil
-}
-
-func (m *Memory) Err() error { return nil }
