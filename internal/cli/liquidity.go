@@ -22,7 +22,7 @@ func liquidityCommand() *cobra.Command {
 	var s session
 	cmd := &cobra.Command{
 		Use: "liquidity CONNECTOR", Short: "Show who has a connector's money locked, what it earns, and what it refuses",
-		GroupID: GroupNodes, Args: cobra.ExactArgs(1),
+		GroupID: GroupFirms, Args: cobra.ExactArgs(1),
 	}
 	return s.request(cmd, func(args []string) error {
 		n, err := s.network()

@@ -65,9 +65,8 @@ func Main(more ...*cobra.Command) int {
 	root.AddCommand(payCommand(), quoteCommand(), balanceCommand(), historyCommand(), statementCommand())
 	root.AddCommand(offersCommand(), acceptCommand(), declineCommand(), autoAcceptCommand(), receiptCommand(), verifyCommand())
 	root.AddCommand(openCommand(), issueCommand(), redeemCommand(), transferCommand())
-	root.AddCommand(keygenCommand(), directoryCommand(), checkCommand(), adminCommand(), versionCommand())
+	root.AddCommand(keygenCommand(), directoryCommand(), checkCommand(), adminCommand(), liquidityCommand(), versionCommand())
 	root.AddCommand(more...)
-	root.AddCommand(liquidityCommand())
 
 	cmd, err := root.ExecuteContextC(ctx)
 	if err == nil {

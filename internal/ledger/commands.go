@@ -182,7 +182,8 @@ func (l *leader) verifyClaims(commands []*command) (forged map[*command]bool) {
 
 func (l *leader) tickDebts() {
 	for key, debt := range l.debts {
-		if l.debts[key] -= debtPerTick; debt <= debtPerTick {
+		l.debts[key] -= debtPerTick
+		if debt <= debtPerTick {
 			delete(l.debts, key)
 		}
 	}

@@ -137,7 +137,8 @@ func (l *leader) sweep(n *notary) {
 	from, seen := n.swept, 0
 	n.swept = n.through
 	for e := range l.book.Held(from) {
-		if seen++; e.Cursor > n.through {
+		seen++
+		if e.Cursor > n.through {
 			break
 		} else if seen > askLimit {
 			n.swept = e.Cursor - 1
@@ -197,7 +198,8 @@ func (l *leader) verifyVerdicts(c *command, m *protocol.Verdicts) (_ protocol.Re
 	case slices.ContainsFunc(m.Proven, stray) || !l.verdicts.genuine(&m.Seal, &charter.Committee):
 		return protocol.BadCertificate, false
 	}
-	if c.Body, c.Verified = m, c.bare; c.bare {
+	c.Body, c.Verified = m, c.bare
+	if c.bare {
 		for _, p := range m.Proven {
 			l.verdicts.proposed[p.Verdict.Payment] = true
 		}

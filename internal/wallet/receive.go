@@ -69,7 +69,8 @@ func (w *Wallet) invited(from *peer, m *protocol.Invite) {
 	default:
 		from.lookups++
 		w.isCustomer(m.Details.Receiver.Account, func(ours bool) {
-			if from.lookups--; ours {
+			from.lookups--
+			if ours {
 				answer(protocol.OK)
 			} else {
 				answer(protocol.UnknownAccount)

@@ -303,7 +303,8 @@ func (w *Wallet) sent(e *protocol.Escrow, n *note) {
 	}
 	if p.saved == nil {
 		w.starting--
-		if w.startingBy[e.Payer]--; w.startingBy[e.Payer] == 0 {
+		w.startingBy[e.Payer]--
+		if w.startingBy[e.Payer] == 0 {
 			delete(w.startingBy, e.Payer)
 		}
 	}

@@ -133,7 +133,8 @@ func (c *calls) add(customer string, n int) int {
 	if c.open == nil {
 		c.open = map[string]int{}
 	}
-	if c.open[customer] += n; c.open[customer] == 0 {
+	c.open[customer] += n
+	if c.open[customer] == 0 {
 		delete(c.open, customer)
 	}
 	return c.open[customer]
