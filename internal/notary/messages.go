@@ -158,12 +158,15 @@ func (m *Endorsement) Code(c *wire.Coder) { c.Fields(&m.Within, &m.Page, &m.Sign
 // A Batch is the collector's request for every member's signature on some verdicts.
 type Batch struct {
 	Within
-	Epoch uint64
-	Hurry bool // Recent batches have failed, so the log should not wait for this one.
-	Items []Item
+	Epoch  uint64
+	Hurry  bool // Recent batches have failed, so the log should not wait for this one.
+	Deputy int  // The member who also gathers the signatures, or 0 for none.
+	Items  []Item
 }
 
-func (m *Batch) Code(c *wire.Coder) { c.Fields(&m.Within, &m.Epoch, &m.Hurry, wire.List(&m.Items)) }
+func (m *Batch) Code(c *wire.Coder) {
+	c.Fields(&m.Within, &m.Epoch, &m.Hurry, &m.Deputy, wire.List(&m.Items))
+}
 
 // An Item is a Submit, passed on.
 type Item struct {

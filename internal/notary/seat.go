@@ -36,6 +36,7 @@ type seat struct {
 	deadlines   node.Timers[*payment] // On the wall clock.
 
 	unanimity
+	deputising
 	publishing
 	deliveries
 }
@@ -103,6 +104,8 @@ func (s *seat) step(from string, input any) {
 	case *Countersignature:
 		if s.me == collector {
 			s.countersignature(member, m)
+		} else {
+			s.deputise(member, m)
 		}
 	case *Outcome:
 		if member == collector {

@@ -47,7 +47,9 @@ type batch struct {
 	submissions []*submission
 	expires     protocol.Instant
 	hurry       bool
-	payments    []*payment // By line. Nil where there is no record.
+	deputy      int
+	signed      protocol.Instant // When the collector had its own signature.
+	payments    []*payment       // By line. Nil where there is no record.
 }
 
 // unanimity is the part of a seat that runs the unanimous path.
@@ -75,6 +77,8 @@ func (s *seat) patience(id protocol.PaymentID, o *Observation) time.Duration {
 		return spareWait
 	case o.Finding == Lapsed || s.alone || o.Deadline.Sub(s.now) < sealWait:
 		return 0
+	case s.deputy != collector:
+		return batchWait + collectWait // To a collector that is far away, and back.
 	}
 	return batchWait
 }
@@ -85,7 +89,7 @@ func (s *seat) collect() {
 		return
 	}
 	for submissions := range slices.Chunk(s.collected, maxPage) {
-		m := &Batch{Within: s.within, Epoch: s.count.Epoch, Hurry: s.hurry || !s.observing()}
+		m := &Batch{Within: s.within, Epoch: s.count.Epoch, Hurry: s.hurry || !s.observing(), Deputy: s.deputy}
 		for _, sub := range submissions {
 			m.Items = append(m.Items, Item{sub.Observation, sub.ledgers})
 		}
@@ -103,15 +107,15 @@ func (s *seat) newBatch(m *Batch, submissions []*submission) *batch {
 	}
 	pg := newPage(protocol.Seal{Committee: s.id, Unanimous: true, Height: m.Epoch}, lines)
 	pg.votes = make(votes, len(s.names))
-	return &batch{page: pg, submissions: submissions, hurry: m.Hurry}
+	return &batch{page: pg, submissions: submissions, hurry: m.Hurry, deputy: m.Deputy}
 }
 
 // batch takes the collector's batch. Its items count as if the receivers had sent them.
 func (s *seat) batch(m *Batch) {
-	if len(m.Items) == 0 || len(m.Items) > maxPage || len(s.payments) >= maxPayments {
+	if len(m.Items) == 0 || len(m.Items) > maxPage || len(s.payments) >= maxPayments || m.Deputy < 0 || m.Deputy >= len(s.names) {
 		return
 	}
-	s.alone = false
+	s.alone, s.deputy = false, m.Deputy
 	var submissions []*submission
 	for _, item := range m.Items {
 		if item.Finding == Lapsed {
@@ -158,6 +162,7 @@ func (s *seat) countersign(b *batch) {
 	} else {
 		s.release(b)
 	}
+	s.depute(b, m)
 	if s.me == collector {
 		s.countersignature(s.me, m)
 	} else {
@@ -199,6 +204,7 @@ func (s *seat) countersignature(from int, m *Countersignature) {
 		return
 	}
 	b.votes[from] = &m.Signature
+	s.gauge(b, from)
 	if slices.Contains(b.votes, nil) {
 		// Until a quorum has answered, everyone is slow, and the log would only add to their work.
 		if len(b.votes.list()) >= s.committee.Quorum() {
@@ -245,6 +251,9 @@ func (s *seat) sealed(b *batch, seal protocol.Seal) bool {
 	s.proven[sealDigest(&seal)] = true
 	s.forget(b)
 	s.adopt(b.page, &seal)
+	if s.me == b.deputy {
+		b.duty = prompt
+	}
 	for i, p := range b.payments {
 		if p != nil {
 			s.settle(p, b.page, i)
