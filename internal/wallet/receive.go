@@ -212,11 +212,6 @@ func (w *Wallet) decide(o *offer, accept bool, orElse protocol.Refusal) {
 	if home := w.home.Ledger.ID; !slices.Contains(ledgers[:min(len(ledgers), protocol.MaxHops)], home) {
 		ledgers = []string{home} // The sender must not be able to keep the verdict from us.
 	}
-	// The sender names the ledgers. If it left ours out, the verdict would not come
-	// before the deadline, and we would take the committee for dead and refuse everyone.
-	if home := w.home.Ledger.ID; len(o.Ledgers) > protocol.MaxHops || !slices.Contains(o.Ledgers, home) {
-		o.Ledgers = []string{home}
-	}
 	o.answer = &protocol.Submit{Terms: o.terms, Accept: accept, Signature: w.config.Key.Sign(statement), Ledgers: ledgers}
 	o.answered = w.now
 	switch {
