@@ -53,6 +53,7 @@ type Connector struct {
 	proposals map[proposalKey]*hold
 	lapses    node.Timers[*hold]
 	forwards  map[protocol.EscrowID]*forward // By incoming escrow.
+	carried   map[string]int                 // Their size, by origin.
 
 	books   books
 	archive archive
@@ -64,7 +65,7 @@ func New(c *config.Node, now protocol.Instant) (*Connector, error) {
 		config: c, postbox: protocol.NewPostbox(c.Key),
 		books: newBooks(now), listing: &protocol.Listing{}, watchers: map[string]bool{}, charters: protocol.Chartered{},
 		accounts: map[string]*account{}, forged: map[string]protocol.Instant{},
-		proposals: map[proposalKey]*hold{}, forwards: map[protocol.EscrowID]*forward{},
+		proposals: map[proposalKey]*hold{}, forwards: map[protocol.EscrowID]*forward{}, carried: map[string]int{},
 	}
 	cn.ledgers = ledgerclient.NewSet(c.Network, &cn.out)
 	if err := cn.Configure(now, c); err != nil {

@@ -37,7 +37,7 @@ func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
 		return // That ledger may have left our list since we forwarded this, so leave it be.
 	}
 	f.outID = f.slot().On(leg.Out.Ledger)
-	c.forwards[e.ID] = f
+	c.track(f)
 	switch {
 	case !f.to.rebuilt:
 		f.to.waiting = append(f.to.waiting, f)
@@ -60,10 +60,39 @@ func (c *Connector) trace(a *account, e protocol.Escrow) {
 		f.to.ledger.Do(c.now, &protocol.Find{Payer: e.Payee, Key: protocol.Hash(e.ID)}, func(r *protocol.Reply) {
 			if out, ok := r.Body.(*protocol.Escrow); ok && out.State != protocol.Voided && c.forwards[e.ID] == nil {
 				f.outID, f.leg.Out = out.ID, protocol.Hop{Ledger: pair.To, Payee: out.Payee, Amount: out.Amount, Expiry: out.Expiry}
-				c.forwards[e.ID] = f
+				c.track(f)
 				c.outgoingChanged(f, out)
 			}
 		})
+	}
+}
+
+// maxCarried bounds the bytes of one origin's payments: some 90,000 ordinary ones. A
+// ledger holds only so much for each payer, and limits on value do not stop dust.
+const maxCarried = 96 << 20
+
+func (f *forward) size() int {
+	size := 640
+	for _, letter := range f.in.Route.Letters {
+		size += len(letter)
+	}
+	return size
+}
+
+func (c *Connector) track(f *forward) {
+	c.forwards[f.in.ID] = f
+	c.carried[f.in.Route.Origin] += f.size()
+}
+
+func (c *Connector) untrack(f *forward) {
+	if c.forwards[f.in.ID] != f {
+		return
+	}
+	delete(c.forwards, f.in.ID)
+	origin := f.in.Route.Origin
+	c.carried[origin] -= f.size()
+	if c.carried[origin] == 0 {
+		delete(c.carried, origin)
 	}
 }
 
@@ -109,6 +138,9 @@ func (c *Connector) forward(f *forward) {
 // anything else is judged as a new proposal would be.
 func (c *Connector) secure(f *forward, key proposalKey, in protocol.Hop) protocol.Refusal {
 	out, terms := f.leg.Out, &f.in.Terms
+	if c.carried[key.origin] > maxCarried {
+		return protocol.OverLimit
+	}
 	if h := c.proposals[key]; h != nil && h.out != out {
 		c.forget(key)
 	}
@@ -138,7 +170,7 @@ func (c *Connector) giveUp(f *forward, why protocol.Refusal) {
 		}
 		if !c.found(f, r) {
 			slog.Error("the ledger will not let us void our own slot", "payment", f.in.Terms.ID(), "refusal", r.Refusal)
-			delete(c.forwards, f.in.ID)
+			c.untrack(f)
 		}
 	})
 }
@@ -158,7 +190,7 @@ func (c *Connector) outgoingChanged(f *forward, e *protocol.Escrow) {
 		c.adopt(f)
 		return
 	}
-	delete(c.forwards, f.in.ID)
+	c.untrack(f)
 	c.endAllotment(f, e.State == protocol.Executed)
 	c.enter(f, e)
 	switch {

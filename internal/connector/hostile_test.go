@@ -35,6 +35,28 @@ func TestAnEscrowThatWeCanNoLongerReadIsStillClaimed(t *testing.T) {
 	}
 }
 
+func TestDustCannotFillOurPlaceOnALedger(t *testing.T) {
+	d, padding := newDesk(t, vfs.NewMem()), make([]byte, maxCarried/4)
+	send := func() *protocol.Prepare {
+		m := d.propose(1, 3, 1, protocol.OK)
+		in := protocol.Escrow{ID: protocol.EscrowID(m.Terms.ID()), Prepare: protocol.Prepare{Payee: "C", Amount: 3, Terms: m.Terms, Expiry: m.In.Expiry}}
+		letter := d.postbox.Seal(d.config.Key.Public(), m.Terms.ID(), in.ID, &m.Leg)
+		in.Route, d.prepare = protocol.Route{Origin: wallet, Letters: [][]byte{letter, padding}}, nil
+		d.show("A", in)
+		return d.prepare
+	}
+	held := []*protocol.Prepare{send(), send(), send()}
+	if send() != nil {
+		t.Error("one origin has more than its share forwarded")
+	}
+	for _, out := range held {
+		d.execute(protocol.Escrow{ID: out.On("B"), Prepare: *out})
+	}
+	if send() == nil {
+		t.Error("its share did not come back")
+	}
+}
+
 func asked[T any](d *desk) *protocol.Request {
 	for _, r := range d.requests {
 		if _, ok := r.Body.(T); ok {
