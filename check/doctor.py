@@ -86,7 +86,8 @@ def lies(r):
     yield P.tokens_confined, "a good token was refused", (pay, dict(status=401))
     yield P.tokens_confined, "saw another's payment", (event("paid", by=True), dict(by="A:6"))
     yield P.nothing_stranded, "held too long", (aborted, dict(settled=aborted["terms"]["deadline"] + P.SETTLE + 1)), calm
-    yield P.nothing_stranded, "never ended", (retried[-1], dict(state="prepared"))
+    yield P.every_payment_ends, "never ended", (retried[-1], dict(state="prepared"))
+    yield P.every_payment_ends, "left pending after its refund", (retried[-1], dict(settled=retried[-1]["settled"] + 30 * P.SECOND)), calm
     yield P.recovers, "did not come back", (r.__dict__, dict(stuck=[dict(node="N0")]))
     yield P.recovers, "crashed with a sound disk", (r.__dict__, dict(crashes=[dict(node="N0", rotten=False)]))
     yield P.recovers, "no payment got through after healing", (r.attempts, {by_choice["key"]: []})

@@ -8,7 +8,7 @@ import shutil
 from network import now
 
 DISK = ["old", "empty", "corrupt"]
-KINDS = ["kill", "pause", "hold", "mute", "deaf", "reset", *DISK]
+KINDS = ["kill", "pause", "hold", "mute", "deaf", "reset", "hidden", *DISK]
 PATIENCE = 40  # Seconds for a node to be ready again, once its fault is over.
 
 
@@ -71,10 +71,13 @@ async def inject(net, nodes, do, seconds, severe, rng):
     fault = note(do, severe)
     out = [(n.name, other.name) for n in nodes for other in net.nodes if other not in nodes]
     back = [way[::-1] for way in out]
-    cuts = dict(hold=dict(held=out + back), mute=dict(held=out), deaf=dict(held=back), reset=dict(reset=out + back))
+    cuts = dict(hold=dict(held=out + back), mute=dict(held=out), deaf=dict(held=back), reset=dict(reset=out + back),
+                hidden=dict(barred=back))
     with contextlib.ExitStack() as undo:
         if do in cuts:
             undo.enter_context(net.cut(**cuts[do]))
+            for n in nodes if do == "hidden" else ():  # It restarts and dials out, while dials to it are failing.
+                n.kill()
         else:
             for n in nodes:
                 undo.enter_context(n.paused() if do == "pause" else n.dead())

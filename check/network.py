@@ -97,7 +97,8 @@ class Network:
         record["directory"] = json.loads(directory)
         self.nodes = [Node(m, self.folder) for m in record["directory"]["members"] if "address" in m]
 
-        links = []
+        self.echo = ["us", "us", f"{subnet}.0.2:9021", f"{subnet}.0.3:9021"]
+        links = [self.echo]
         for i, caller in enumerate(self.nodes, 1):
             own = directory
             for j, callee in enumerate(self.nodes, 1):
@@ -125,21 +126,32 @@ class Network:
                     with open(n.folder / "log", "a") as log:
                         n.process = subprocess.Popen([self.binary, n.role, n.folder / "node.toml"], stdin=subprocess.DEVNULL,
                                                      stdout=log, stderr=log, env=os.environ | {"GOMAXPROCS": "1"})
-            asleep = now()
             await asyncio.sleep(0.05)
-            if now() - asleep > 1_000_000:  # The machine stalled us, and so perhaps everyone.
-                self.record["faults"].append(dict(do="stall", nodes=[n.name for n in self.nodes], severe=True, start=asleep, end=now()))
+
+    async def sound(self):
+        """Notes when the machine itself is so busy that a message through the proxy takes twice its published bound."""
+        arrivals = asyncio.Queue()
+        await asyncio.start_server(lambda *ends: arrivals.put_nowait(ends), *self.echo[3].split(":"))
+        _, writer = await asyncio.open_connection(*self.echo[2].split(":"))
+        reader, _far_end = await arrivals.get()
+        while True:
+            sent = now()
+            writer.write(b".")
+            await reader.readexactly(1)
+            await asyncio.sleep(0.05)
+            if now() - sent > 50_000 + 2000 * self.record["network"]["bounds"]["message_ms"]:
+                self.record["faults"].append(dict(do="stall", nodes=[n.name for n in self.nodes], severe=True, start=sent, end=now()))
 
     @contextlib.contextmanager
-    def cut(self, held=(), reset=()):
+    def cut(self, held=(), reset=(), barred=()):
         def tell():
-            print(json.dumps([[way for cut in self.cuts for way in cut[i]] for i in (0, 1)]), file=self.proxy.stdin, flush=True)
-        self.cuts.append((held, reset))
+            print(json.dumps([[way for cut in self.cuts for way in cut[i]] for i in range(3)]), file=self.proxy.stdin, flush=True)
+        self.cuts.append((held, reset, barred))
         tell()
         try:
             yield
         finally:
-            self.cuts.remove((held, reset))
+            self.cuts.remove((held, reset, barred))
             tell()
 
     def stop(self):

@@ -33,6 +33,12 @@ def covered(spans, start, end):
     return total
 
 
+def put_off(due, spans):
+    for start, end in spans:
+        due = max(due, end) if start < due + SETTLE else due
+    return due
+
+
 @check
 def one_outcome(r):
     for id, hops in r.hops.items():
@@ -289,12 +295,21 @@ def nothing_stranded(r):
     spans = {(id, mode): r.troubles(lambda m, f: f["severe"] and (m["role"] == "ledger" and m["ledger"] == id or m["role"] == "notary" and mode == "atomic"))
              for id in r.ledgers for mode in wire.MODES}
     for e in r.escrows:
-        due = e["expiry"] or e["terms"]["deadline"]
-        for start, end in spans[e["ledger"], e["terms"]["mode"]]:
-            due = max(due, end) if start < due + SETTLE else due
+        due = put_off(e["expiry"] or e["terms"]["deadline"], spans[e["ledger"], e["terms"]["mode"]])
         if e["state"] == "prepared" or e["settled"] > due + SETTLE:
             yield "held too long", (f"{(e['settled'] - due) / SECOND:.1f} s", e | dict(proof=None))
-    yield from (("never ended", key) for key in r.orders if r.outcome(key) == "pending")
+
+
+@check
+def every_payment_ends(r):
+    spans = {id: r.troubles(lambda m, f: m.get("ledger") == id and (f["severe"] or m["role"] == "wallet")) for id in r.ledgers}
+    for key, slots in r.attempts.items():
+        if r.outcome(key) == "pending":
+            yield "never ended", key
+        elif r.outcome(key) == "refunded":
+            refund, void = slots[-2:]
+            if void["settled"] > put_off(max(refund["settled"], refund["terms"]["deadline"]), spans[void["ledger"]]) + SETTLE:
+                yield "left pending after its refund", (key, f"{(void['settled'] - refund['settled']) / SECOND:.0f} s")
 
 
 @check
@@ -318,7 +333,8 @@ def report(r):
         print("BREACH" if breaches else "ok    ", function.__name__)
         for kind, found in breaches.items():
             print(f"         {len(found)} x {kind}, such as {str(found[0])[:1200]}")
-    print("faults:  ", dict(collections.Counter(f["do"] for f in r.faults)), sum(f["severe"] for f in r.faults), "severe")
+    print("faults:  ", dict(collections.Counter(f["do"] for f in r.faults if f["do"] not in ("stall", "copy"))))
+    print(f"machine:  too busy to keep the published bounds for {sum(f['end'] - f['start'] for f in r.faults if f['do'] == 'stall') / SECOND:.0f} s")
     print("payments:", dict(collections.Counter(r.outcome(key) or "never taken in" for key in r.orders)))
     print(f"record:   {len(r.calls)} calls, {len(r.events)} events, {len(r.escrows)} escrows, {len(r.committees)} committees;",
           f"{r.excused} universal hops lost by connectors beyond their bounds; {len(r.crashes)} exits")

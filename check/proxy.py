@@ -1,14 +1,15 @@
 """A process through which every link between two nodes passes, so that it can be cut.
 
 The first line of input lists [caller, callee, address to listen on, the callee's real address]. Each later line
-gives the [from, to] directions in which bytes are now held back, and the pairs whose connections are reset.
+gives three lists of [from, to]: where bytes are now held back, connections are reset, and new ones hang and then fail.
 """
 
 import asyncio
 import json
+import random
 import sys
 
-ends, held, reset = set(), set(), set()
+ends, held, reset, barred = set(), set(), set(), set()
 
 
 class End(asyncio.Protocol):
@@ -21,6 +22,8 @@ class End(asyncio.Protocol):
         if self.other:
             self.other.other = self
             self.other.obey()
+        elif self.way in barred:
+            asyncio.get_running_loop().call_later(random.random(), transport.abort)
         elif self.way not in reset:
             self.dialling = asyncio.create_task(self.dial())
         self.obey()
@@ -50,13 +53,13 @@ class End(asyncio.Protocol):
 
 
 async def main():
-    global held, reset
+    global held, reset, barred
     loop = asyncio.get_running_loop()
     for caller, callee, listen, target in json.loads(sys.stdin.readline()):
         await loop.create_server(lambda w=(caller, callee), t=target.split(":"): End(w, target=t), *listen.split(":"))
     print("ready", flush=True)
     while line := await asyncio.to_thread(sys.stdin.readline):
-        held, reset = ({tuple(way) for way in ways} for ways in json.loads(line))
+        held, reset, barred = ({tuple(way) for way in ways} for ways in json.loads(line))
         for end in list(ends):
             end.obey()
 

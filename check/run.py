@@ -73,7 +73,7 @@ async def play(net, record, args):
 
     replicas, customers, cursors = net.select("ledger"), Customers(net, record, args.seed), collections.Counter()
     operators = {id: wire.tls_context(net.folder / "nodes" / f"{id}.operator") for id in customers.wallets}
-    background = [asyncio.create_task(net.supervise())]
+    background = [asyncio.create_task(net.supervise()), asyncio.create_task(net.sound())]
     assert await faults.recover(net, net.nodes), "the network did not start"
     background += [asyncio.create_task(watch(r, operators[r.ledger], record["shown"], cursors, random.Random(args.seed))) for r in replicas]
     background += await customers.start()
