@@ -76,7 +76,8 @@ func directoryCommand() *cobra.Command {
 
 func pinCommand(path *string) *cobra.Command {
 	return &cobra.Command{
-		Use: "pin FILE NOTARY...", Short: "Write the keys of some notaries and of every wallet, for \"relay verify --trust\"", Args: cobra.MinimumNArgs(1),
+		Use: "pin FILE NOTARY...", Short: "Write the keys of some notaries and of every wallet, for \"relay verify --trust\"",
+		Args: cobra.MinimumNArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
 			directory, err := config.ReadDirectory(*path)
 			if err != nil {

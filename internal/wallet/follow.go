@@ -194,7 +194,8 @@ func (w *Wallet) reconsider(p *payment) {
 		w.close(p, why)
 	}
 	switch {
-	case p.outcome == protocol.Declined, p.outcome == protocol.UnknownAccount, p.Deadline.Sub(w.now) < minRetryTime, p.slot.Attempt+1 >= maxAttempts:
+	case p.outcome == protocol.Declined, p.outcome == protocol.UnknownAccount,
+		p.Deadline.Sub(w.now) < minRetryTime, p.slot.Attempt+1 >= maxAttempts:
 		end(p)
 	case p.outcome == protocol.Withdrawn && p.Mode == protocol.Universal && !p.unpaid:
 		w.after(withdrawTime, p, end)
