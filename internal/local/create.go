@@ -21,6 +21,7 @@ type Options struct {
 	AutoAccept   bool              // Wallets accept offers without asking.
 	OpenPayments bool              // Wallets speak it.
 	Host         func(Node) string // Where each node will run. Loopback if nil or empty.
+	FirstPort    int               // If set, ports count up from here. Otherwise they are ones that are free on this machine.
 	// Set holds lines of TOML such as connector.limits.off=true. Each applies to
 	// the nodes whose configuration has its section.
 	Set []string
@@ -48,6 +49,7 @@ func Create(dir string, spec *Spec, options Options) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.ports.fixed = options.FirstPort
 	c := creation{n, options, map[string]*config.File{}}
 	if err := c.run(); err != nil {
 		n.Close()

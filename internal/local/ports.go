@@ -2,6 +2,8 @@ package local
 
 import (
 	"errors"
+	"fmt"
+	"math"
 	"math/rand/v2"
 	"net"
 	"strconv"
@@ -22,10 +24,14 @@ const (
 type ports struct {
 	locks map[int]net.Listener // By block.
 	spare []int
+	fixed int // If set, the next port. Those of other machines cannot be tried from here.
 }
 
 // next reserves a port.
 func (p *ports) next() (int, error) {
+	if p.fixed != 0 {
+		return p.count()
+	}
 	for {
 		if len(p.spare) == 0 && !p.grow() {
 			return 0, errors.New("no ports are left: too many networks are running on this machine")
@@ -36,6 +42,18 @@ func (p *ports) next() (int, error) {
 			return port, l.Close()
 		}
 	}
+}
+
+// count takes ports in order, all but the locks.
+func (p *ports) count() (int, error) {
+	if p.fixed%blockSize == 0 {
+		p.fixed++
+	}
+	port := p.fixed
+	if p.fixed++; port < 1 || port > math.MaxUint16 {
+		return 0, fmt.Errorf("%d is not a port", port)
+	}
+	return port, nil
 }
 
 // grow picks a block at random, so that a network that is stopped is likely to find its own free again.

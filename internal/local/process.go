@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net"
 	"os"
 	"os/exec"
 	"runtime"
@@ -90,9 +91,9 @@ func (n *Network) command(name string) (*exec.Cmd, error) {
 	n.ports.keep(member.Address)
 	n.ports.keep(strings.TrimPrefix(member.API, "http://"))
 	cmd.Env = append(os.Environ(), lifeline+"=1")
-	if n.crowded() && member.Role == config.Notary {
+	if n.crowded(name) && member.Role == config.Notary {
 		cmd.Env = append(cmd.Env, "GOMAXPROCS=2") // It sees every payment, and its log must not wait for its core.
-	} else if n.crowded() {
+	} else if n.crowded(name) {
 		cmd.Env = append(cmd.Env, "GOMAXPROCS=1") // Which also has the node pace itself.
 	}
 	// In a group of its own a child misses the terminal's Ctrl-C, and is stopped by us alone.
@@ -101,15 +102,19 @@ func (n *Network) command(name string) (*exec.Cmd, error) {
 	return cmd, nil
 }
 
-// crowded reports whether there are more processes than cores. Threads that spin
-// or wake each other then cost more than the work.
-func (n *Network) crowded() bool { return len(n.Directory.Members) > runtime.NumCPU() }
+// crowded reports whether a node's host has more nodes than this machine has cores.
+// Threads that spin or wake each other then cost more than the work.
+func (n *Network) crowded(name string) bool {
+	host, _, _ := net.SplitHostPort(n.Directory.Member(strings.TrimSuffix(name, Standby(""))).Address)
+	neighbours, _ := n.Select(host)
+	return len(neighbours) > runtime.NumCPU()
+}
 
 func (n *Network) run(name string, p *process, started chan<- error) {
 	// To Linux, a child's parent is the thread that started it.
 	// The child also inherits its scheduling, so the thread ends with this goroutine.
 	runtime.LockOSThread()
-	if n.crowded() {
+	if n.crowded(name) {
 		shareCPU(n.Directory.Member(name).Role == config.Notary)
 	}
 	log := n.Path(name, LogFile)
