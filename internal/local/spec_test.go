@@ -1,6 +1,8 @@
 package local
 
 import (
+	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 )
@@ -84,5 +86,27 @@ func TestNetworksShareNoPortEvenWithEveryNodeDown(t *testing.T) {
 			t.Fatalf("port %d: taken %v, error %v", port, taken[port], err)
 		}
 		taken[port] = true
+	}
+}
+
+func TestCrowdingIsJudgedByHostAndPortsCountUp(t *testing.T) {
+	spec, err := ParseSpec([]byte(small))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i := range runtime.NumCPU() {
+		spec.Notaries = append(spec.Notaries, NotarySpec{ID: fmt.Sprint("spare", i)})
+	}
+	hosts := map[bool]string{true: "alone", false: "shared"}
+	n, err := Create(t.TempDir(), spec, Options{FirstPort: 2 * blockSize, Host: func(n Node) string { return hosts[n.Name == "N00"] }})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer n.Close()
+	if n.crowded("N00") || !n.crowded("C000") || !n.crowded(Standby("C000")) {
+		t.Error("only the shared host is crowded")
+	}
+	if address := n.Directory.Member("L00/0").Address; address != "shared:129" {
+		t.Errorf("the first node is at %s, and not on the port after the lock", address)
 	}
 }
