@@ -60,6 +60,7 @@ type host struct {
 	alarm  protocol.Instant
 	skew   time.Duration
 	paused protocol.Instant // Until when.
+	deaf   bool             // Its links hold what replicas send to it.
 	cut    bool             // Its links hold all that is sent on them.
 	err    error            // What stopped it.
 
@@ -309,7 +310,7 @@ func (c *cluster) post(from, to *host, delay time.Duration, input any) {
 	deliver = func() {
 		for len(l.queue) > 0 {
 			wait := max(l.queue[0].due, to.paused).Sub(c.now)
-			if l.held || from.cut && to.replica != nil || to.cut && from.replica != nil {
+			if l.held || from.cut && to.replica != nil || (to.cut || to.deaf) && from.replica != nil {
 				wait = 50 * ms
 			}
 			if wait > 0 {

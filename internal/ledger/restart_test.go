@@ -368,6 +368,21 @@ func TestFailoverIsQuick(t *testing.T) {
 	}
 }
 
+func TestADeafLeaderIsReplacedAsQuickly(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(*seeds) {
+		c := newCluster(t, 3+2*int(seed%2), seed)
+		c.up().pay(1)
+		c.pass(c.upTo(time.Second))
+		start := c.now
+		c.leader().deaf = true
+		c.pay(1)
+		if took := c.now.Sub(start); took > 1500*ms {
+			t.Errorf("seed %d: the next reply took %v", seed, took)
+		}
+	}
+}
+
 func TestSlowDisksNeitherUnseatALeaderNorPreventAnElection(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(*seeds) {

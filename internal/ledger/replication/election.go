@@ -16,7 +16,8 @@ const (
 	heartbeatTicks = 2
 	silenceTicks   = 7  // After this long without a leader, the first in turn stands.
 	turnTicks      = 2  // Each of the others waits this much longer.
-	quorumTicks    = 15 // A leader that hears from no majority for so long steps down.
+	deafTicks      = 5  // A leader that hears from no majority for so long falls silent.
+	quorumTicks    = 15 // After this long it steps down.
 	voteTicks      = 5  // A candidate's wait for a round trip with two syncs in it.
 	spreadTicks    = 3  // A wait to try again is longer by less than this, at random.
 )
@@ -77,6 +78,18 @@ func (g *Group) tickRaft() {
 	case g.ticks-g.heardTick >= silenceTicks-1:
 		g.forgetLeader()
 	}
+}
+
+// deaf reports whether this replica leads and has stopped hearing from a majority.
+// Its messages may still arrive, and would keep the others from replacing it.
+func (g *Group) deaf() bool {
+	heard := 1
+	for _, p := range g.peers {
+		if g.ticks-p.spokeTick < deafTicks {
+			heard++
+		}
+	}
+	return g.leading && 2*heard <= len(g.Replicas)
 }
 
 func (g *Group) changeRole(s *raft.SoftState) {

@@ -78,6 +78,7 @@ type peer struct {
 	name string
 	id   uint64
 	clock
+	spokeTick int    // When a message of raft's last came from it.
 	emptyTick int    // When it was last sent an append with no entries.
 	counted   uint64 // The last entry that it acknowledged before that was committed.
 	preVote   *Raft  // What it asked while we were loyal to the leader.

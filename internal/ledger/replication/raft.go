@@ -130,6 +130,7 @@ func (g *Group) peer(id uint64) *peer {
 
 func (g *Group) sendRaft(to *peer, m *Raft) {
 	switch kind := m.kind(); {
+	case (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && g.deaf():
 	case kind == pb.MsgApp && len(m.Entries) == 0:
 		// Raft sends one at each commit, which would double the followers'
 		// wake-ups for news that the next append brings. A few are needed, to
@@ -172,6 +173,7 @@ func (g *Group) stepRaft(from *peer, m *Raft) {
 	if g.raft == nil || !g.plausible(m) {
 		return
 	}
+	from.spokeTick = g.ticks
 	if m.Clock != 0 {
 		from.clock = clock{m.Clock, g.now, g.ticks}
 	}
