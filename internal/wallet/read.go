@@ -97,7 +97,9 @@ func (w *Wallet) Payment(sender, key string, final bool, done Answer[client.Paym
 		return
 	}
 	w.find(sender, key, done, func(e *protocol.Escrow, n *note) {
-		w.pickUp(e, n)
+		if e.State == protocol.Refunded && w.payments[under] == nil {
+			w.sent(e, n) // The sweep has yet to reach it.
+		}
 		if view := w.outgoing(e, n); view.State.Final() || !final {
 			done(view, nil)
 		} else if p := w.payments[under]; p != nil {
@@ -106,13 +108,6 @@ func (w *Wallet) Payment(sender, key string, final bool, done Answer[client.Paym
 			w.Payment(sender, key, final, done) // It ended, or began, while we were asking.
 		}
 	})
-}
-
-// pickUp ends a payment whose attempt was refunded while we were down.
-func (w *Wallet) pickUp(e *protocol.Escrow, n *note) {
-	if e.State == protocol.Refunded && w.payments[paymentKey{e.Payer, e.Key}] == nil {
-		w.sent(e, n)
-	}
 }
 
 // Trace reads a payment, and asks each ledger of its latest attempt about its hop.
@@ -169,9 +164,6 @@ func (w *Wallet) History(address string, from uint64, backward bool, done Answer
 		page := Page{Next: m.Next, More: m.More}
 		for i := range m.Escrows {
 			e := &m.Escrows[i]
-			if n := w.noteOf(e); n != nil && !backward {
-				w.pickUp(e, n)
-			}
 			for _, p := range w.ends(e) {
 				if p.Mode == "" && p.Receiver == address {
 					p.Incoming = true

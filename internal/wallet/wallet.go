@@ -156,6 +156,9 @@ func (w *Wallet) changed(m *protocol.Changes) {
 		}
 		w.received(e)
 	}
+	if m.Live && !w.rebuilt {
+		w.sweep(&sweep{from: m.Cursor + 1, later: map[paymentKey]bool{}})
+	}
 	w.rebuilt, w.cursor = w.rebuilt || m.Live, m.Cursor
 }
 

@@ -42,10 +42,11 @@ type Network struct {
 	Nodes map[string]*Node
 }
 
-// A Node's Config and Disk may be changed while it is stopped.
+// A Node's Config, Disk and Wrap may be changed while it is stopped.
 type Node struct {
 	Config *config.Node
 	Disk   *vfs.MemFS
+	Wrap   func(node.Core) node.Core
 	Ahead  atomic.Int64 // How far its clock is ahead, as a time.Duration.
 
 	stop func()
@@ -86,6 +87,7 @@ func (n *Network) Start(name string) {
 		config.Replica: ledger.Run, config.Connector: connector.Run, config.Wallet: api.Run,
 	}[one.Config.Self().Role]
 	world := node.World{Disk: one.Disk, Now: func() protocol.Instant { return node.Real().Now().Add(time.Duration(one.Ahead.Load())) }}
+	world.Wrap = one.Wrap
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan struct{})
 	go func() {

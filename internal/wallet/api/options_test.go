@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,6 +26,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/lab/pocket"
 	"example.com/relay/internal/local"
+	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
 )
 
@@ -235,4 +237,39 @@ func TestAStreamResumesBetweenTheTwoEndsOfAPayment(t *testing.T) {
 	if sent := firstPaid(0); sent.Payment.Incoming || !firstPaid(sent.Cursor).Payment.Incoming {
 		t.Error("want the sender's event, and after its cursor the receiver's")
 	}
+}
+
+// A voidless wallet never gets a Void out, as if it were killed just before.
+type voidless struct {
+	node.Core
+	tried *atomic.Bool
+}
+
+func (v voidless) Ready(now protocol.Instant) node.Effects {
+	effects := v.Core.Ready(now)
+	effects.Send = slices.DeleteFunc(effects.Send, func(e node.Envelope) (void bool) {
+		if r, ok := e.Message.(*protocol.Request); ok {
+			_, void = r.Body.(*protocol.Void)
+		}
+		v.tried.CompareAndSwap(false, void)
+		return void
+	})
+	return effects
+}
+
+func TestARefundThatWasLeftPendingEndsUnasked(t *testing.T) {
+	n, tried := pocket.New(t, local.Options{}), new(atomic.Bool)
+	n.Restart("A/wallet", func(w *pocket.Node) { w.Wrap = func(c node.Core) node.Core { return voidless{c, tried} } })
+	_, err := n.Wallet("A").Pay(t.Context(), client.Order{Key: "k", Sender: "A:1", Receiver: "B:2", Amount: 1, MaxCost: 3})
+	n.Check(err)
+	n.Eventually("the decline", func() bool {
+		offers, _ := n.Wallet("B").Offers(t.Context())
+		return len(offers) > 0 && n.Wallet("B").Decline(t.Context(), offers[0].ID) == nil
+	})
+	n.Eventually("the refund", tried.Load)
+	n.Restart("A/wallet", func(w *pocket.Node) { w.Wrap = nil })
+	n.Eventually("the ending", func() bool {
+		history, _ := n.Wallet("A").History(t.Context(), "A:1", 0)
+		return len(history.Events) == 1 && history.Events[0].Payment.State == client.Refunded
+	})
 }
