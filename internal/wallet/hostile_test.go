@@ -211,10 +211,11 @@ func TestMadeUpReceiversCostFewReads(t *testing.T) {
 		terms, details := madeUp(receiver)
 		c.step("B/wallet", &protocol.Invite{Terms: terms, Details: details})
 	}
+	before := c.home.Pending() // The starting wallet's read of its history.
 	for i := range 2 * maxLookups {
 		invite(fmt.Sprint("nobody", i))
 	}
-	if invite("0"); c.home.Pending() != maxLookups || sent[*protocol.Answer](c)[0].Refusal != protocol.OK {
+	if invite("0"); c.home.Pending() != before+maxLookups || sent[*protocol.Answer](c)[0].Refusal != protocol.OK {
 		t.Errorf("%d reads are waiting, and a real customer gets %+v", c.home.Pending(), c.sent[0])
 	}
 }
