@@ -15,7 +15,7 @@ binary with a flag that makes a notary lie is a liability, and the tests must ne
 
 **Losing unsynced writes.** SIGKILL loses nothing: the kernel has the data. Keeping unsynced writes in the process's
 memory would lose them, but every read would have to look there too, and names are harder still. So writes go straight
-through, and a note says how to take each back until a sync removes it. A hard link beside the note finds the file
+through, and a note says how to take each back until a sync voids it. A hard link beside the note finds the file
 whatever it has been renamed to. It bites less often than I expected, because the nodes buffer in memory until they
 sync: in a 60 s `chaos` at 1 million an hour, killing 8 leaders lost 0 bytes, and killing one whole ledger lost 811.
 

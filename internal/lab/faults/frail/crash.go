@@ -31,8 +31,8 @@ func Crash(notes string) (loss Loss, err error) {
 		note, err := os.ReadFile(path)
 		switch old := strings.TrimSuffix(path, kind) + link; {
 		case err != nil:
-		case kind == bytesNote && len(note) >= 8:
-			err = loss.restoreBytes(old, note)
+		case kind == bytesNote && len(note) >= 8 && binary.BigEndian.Uint64(note) > 0:
+			err = loss.restoreBytes(old, note[8:][:binary.BigEndian.Uint64(note)])
 		case kind == nameNote && len(note) > 0:
 			err = loss.restoreName(old, string(note))
 		}
@@ -68,9 +68,6 @@ func (loss *Loss) restoreBytes(path string, note []byte) error {
 	var stretches []stretch
 	for len(note) >= 16 {
 		offset, length := number(), number()
-		if length > int64(len(note)) {
-			break
-		}
 		stretches, note = append(stretches, stretch{offset, note[:length]}), note[length:]
 	}
 	for _, s := range slices.Backward(stretches) {

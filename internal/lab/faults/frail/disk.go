@@ -23,8 +23,9 @@ import (
 // Each note is a file, beside a hard link that finds what it is about whatever
 // that is called by now.
 const (
-	// A bytes note holds the synced size, and then the offset, length and old
-	// bytes of each stretch that was overwritten.
+	// A bytes note holds its own length; the synced size; and then the offset, length
+	// and old bytes of each stretch that was overwritten. It is written over in place,
+	// since making and removing a file for each sync costs more than the sync.
 	bytesNote = ".bytes"
 	// A name note holds a path. If it has no link, nothing was there.
 	nameNote = ".name"
@@ -180,9 +181,30 @@ type content struct {
 	note  string
 	users int // Guarded by the disk.
 
-	mu     sync.Mutex
-	dirty  bool
-	synced int64 // Its size before it was dirty.
+	mu       sync.Mutex
+	dirty    bool
+	synced   int64    // Its size before it was dirty.
+	noted    int64    // The length of its bytes note.
+	noteFile *os.File // Of that note, once there has been one.
+}
+
+// add lengthens the bytes note. What it adds counts only once it is all there.
+func (c *content) add(note []byte) (err error) {
+	if c.noteFile == nil {
+		if c.noteFile, err = os.OpenFile(c.note+bytesNote, os.O_WRONLY|os.O_CREATE, 0o600); err != nil {
+			return err
+		}
+	}
+	if _, err := c.noteFile.WriteAt(note, 8+c.noted); err != nil {
+		return err
+	}
+	return c.setNoted(c.noted + int64(len(note)))
+}
+
+func (c *content) setNoted(length int64) error {
+	c.noted = length
+	_, err := c.noteFile.WriteAt(binary.BigEndian.AppendUint64(nil, uint64(length)), 0)
+	return err
 }
 
 func (d *Disk) contentOf(path string) (*content, error) {
@@ -245,7 +267,7 @@ func (f *file) WriteAt(p []byte, offset int64) (int, error) {
 		note = append(note, old...)
 	}
 	if len(note) > 0 {
-		if err := appendTo(f.note+bytesNote, note); err != nil {
+		if err := f.add(note); err != nil {
 			return 0, err
 		}
 	}
@@ -265,7 +287,7 @@ func (f *file) sync(sync func() error) error {
 		return err
 	}
 	f.dirty = false
-	return os.Remove(f.note + bytesNote)
+	return f.setNoted(0)
 }
 
 func (f *file) Close() error {
@@ -274,6 +296,8 @@ func (f *file) Close() error {
 	f.users--
 	if f.users == 0 && !f.dirty {
 		delete(f.disk.contents, f.inode)
+		f.noteFile.Close()
+		os.Remove(f.note + bytesNote)
 		os.Remove(f.note + link)
 	}
 	return f.File.Close()
