@@ -16,10 +16,11 @@ type market struct {
 	unheard  int
 	surveyed bool // It has heard from everyone, whoever has gone since.
 
-	graph    *route.Graph[*peer] // Nil when a price list has changed.
-	founding map[protocol.CommitteeID]*founding
-	provided bool // It needs no committee founded ahead.
-	spurned  spurned
+	graph      *route.Graph[*peer] // Nil when a price list has changed.
+	founding   map[protocol.CommitteeID]*founding
+	provided   bool             // It needs no committee founded ahead.
+	notaryLost protocol.Instant // When a link to one last failed.
+	spurned    spurned
 }
 
 // A peer is a connector, a wallet or a notary.
@@ -117,6 +118,9 @@ func (w *Wallet) lost(p *peer) {
 	if p.linked {
 		w.market.setLinked(p, false)
 		w.unanswered(p)
+		if p.Role == config.Notary {
+			w.market.notaryLost = w.now
+		}
 	}
 	clear(p.shown)
 	w.watch(p)

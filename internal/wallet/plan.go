@@ -214,6 +214,22 @@ func (w *Wallet) found(club route.Club) {
 	}
 }
 
+// awaitsQuorum reports whether a committee is short of members that may be just
+// about to come back, as after a power cut. One founded in its place would stay for good.
+func (w *Wallet) awaitsQuorum() bool {
+	if w.now.Sub(max(w.started, w.market.notaryLost)).Abs() > foundingTime {
+		return false
+	}
+	up, _ := w.market.notariesUp()
+	for _, charter := range w.charters {
+		members := route.ClubOf(protocol.Trust{Notaries: charter.Committee.Members}, w.listing.Trust.Notaries)
+		if bits.OnesCount64(members.Notaries&up) < charter.Committee.Quorum() {
+			return true
+		}
+	}
+	return false
+}
+
 // lacksCommittee reports whether a first committee is still to be founded ahead.
 func (w *Wallet) lacksCommittee() bool {
 	return w.config.Wallet.FoundAhead && w.market.surveyed && !w.market.provided && len(w.charters) == 0

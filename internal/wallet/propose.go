@@ -117,7 +117,9 @@ func (w *Wallet) choose(p *payment) (*plan, failure) {
 		} else if p.Mode == protocol.Universal || plan.charter != nil {
 			return plan, failure{}
 		} else {
-			w.found(plan.Club)
+			if !w.awaitsQuorum() {
+				w.found(plan.Club)
+			}
 			return nil, failure{Refusal: protocol.NoCharter}
 		}
 	}
