@@ -1,7 +1,7 @@
 # A simulator, and what it found
 
 **The problem.** The bugs that lose money need two or three faults within milliseconds of one step of a payment. Real
-processes try a few hundred such moments an hour, and cannot show one twice.
+processes seldom meet such a moment, and cannot show one twice.
 
 **How much to keep real.** I expected Pebble and Ed25519 to be too slow, and Pebble's goroutines to spoil the replay, and
 planned a memory store and a cache of verifications. Neither was built. The first profile did show 200 ms a seed, 40% of it
@@ -66,4 +66,4 @@ many it took.
 | `verdict-of-f` | 39 | a timely signature executes |
 | `vote-before-catching-up` | 6 | every replica catches up |
 
-The slice in `go test` is 120 seeds, which is too few for 11 of these. Run thousands after any change to a core.
+The slice in `go test` is 120 seeds, which is too few for 10 of these. Run thousands after any change to a core.
