@@ -65,8 +65,8 @@ def lies(r):
     yield P.as_ordered, "charged for nothing", (r.last[universal["payment"]], dict(state="refunded"))
     yield P.auto_prefers_atomic, "universal though a committee fits", (by_choice, dict(mode="auto")), calm
     yield P.receiver_decides, "executed without an accept", (r.answers, {("accept", accept["offer"]): []})
-    yield P.receiver_decides, "executed on a late accept", (accept, dict(sent=accepted["terms"]["deadline"] + 1)), (accepted, dict(settled=2**62)), (
-        r.hops, {accept["offer"]: [accepted]})
+    yield P.receiver_decides, "executed on a late accept", (accept, dict(sent=accepted["terms"]["deadline"] + 1)), (r.__dict__, dict(shown=[]))
+    yield P.receiver_decides, "executed without an accept", (accept, dict(sent=r.shown[-1]["got"] + 1))
     yield P.receiver_decides, "refunded despite a timely accept", (r.hops, {accept["offer"]: [accepted | dict(state="refunded")]}), calm
     yield P.receipts, "missing or invalid", (paid["receipt"]["details"], dict(nonce=wire.ZERO))
     yield P.receipts, "for another order", (paid, dict(key=by_choice["key"]))

@@ -170,11 +170,12 @@ def auto_prefers_atomic(r):
 def receiver_decides(r):
     spans = {(id, atomic): r.troubles(lambda m, f: m["name"] == id + "/wallet" or f["severe"] and (
         m["role"] == "notary" if atomic else m["role"] == "ledger" and m["ledger"] == id)) for id in r.ledgers for atomic in (False, True)}
+    seen = {e["id"]: e["got"] for e in reversed(r.shown) if e["state"] == "executed"}  # A log's own time can lag.
     for id, hops in r.hops.items():
         deadline, atomic = hops[0]["terms"]["deadline"], hops[0]["terms"]["mode"] == "atomic"
         accepts = r.answers["accept", id]
         if any(e["state"] == "executed" for e in hops):
-            if not accepts or accepts[0]["sent"] > min(e["settled"] for e in hops if e["state"] == "executed") + SECOND:
+            if not accepts or accepts[0]["sent"] > min(seen.get(e["id"], 2**62) for e in hops):
                 yield "executed without an accept", id
             elif atomic and accepts[0]["sent"] > deadline:
                 yield "executed on a late accept", id
