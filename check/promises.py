@@ -242,7 +242,7 @@ def balances_linearizable(r):
         if c["kind"] == "balance" and c["status"] == 200:
             ledger, account = c["account"].split(":")
             floor, line = seen[ledger][bisect.bisect(seen[ledger], (c["sent"],)) - 1][1], lines[ledger, account]
-            since = line[bisect.bisect(line, floor - 1, key=lambda step: step[0]) - 1:]
+            since = line[bisect.bisect(line, floor - 1, lo=1, key=lambda step: step[0]) - 1:]
             if not any(at <= c["got"] + SECOND and money == [c["answer"]["available"], c["answer"]["held"]] for at, *money in since):
                 yield "stale or impossible", c
 

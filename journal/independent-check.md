@@ -1,0 +1,64 @@
+# An independent check
+
+The audit and the simulator share the nodes' encodings, and their authors' reading of the promises. So [`check/`](../check) was
+written by someone who had read only the documents. It tests them too: its verifier and its ledger client, written from
+protocol.md, worked at the first try. Only a receipt's JSON, which was then unspecified, broke it.
+
+## Every run
+
+The machine's 32 cores had a load of 200 to 560 from other work throughout, so up to half of the orders were refused, and no time
+here says anything about speed. *Slow* is how long the machine could not pass a message within twice the published bound, which
+excuses lateness. Runs with much of it test safety fully, and the time limits only weakly. A commit is as it was before any rebase.
+
+| Seed | Code | Paid, refunded, refused | Slow | Result |
+|---|---|---|---|---|
+| 1 | a21814e | not judged | | **A.** The checker then failed to read the replicas: its own two links with one key kept ending each other. |
+| 2 | a21814e | 3,389, 1,325, 2,264 | | **B**, 4 times. |
+| 3 | fea76e6 | 5,531, 2,152, 5,550 | | **B**, 10 times; **C**, twice; 27 escrows late (*i*). |
+| 4 | ca3c946 | 3,657, 3,598, 6,342 | | **B**, 3 times; **D**, 5 escrows late. |
+| 5 | c3fafb0 | 7,318, 1,661, 2,396 | 8 s | Passed. |
+| 1 | 43f905f | 5,678, 1,757, 4,576 | 56 s | **E**, 6 times. The record passes the corrected check (*ii*). |
+| 3 | cb99329 | 4,001, 1,682, 6,583 | 100 s | Passed. |
+| 2 | b9d6392 | 4,050, 1,800, 6,536 | 75 s | One false alarm. The record passes the corrected check (*iii*). |
+| 4 | b9d6392 | 4,465, 2,074, 5,793 | 92 s | Passed. |
+| 7 | b9d6392 | 6,739, 1,585, 3,061 | 11 s | Passed. |
+
+The first two had 60 s and 40 s of faults, and the rest 90 s. No run split an atomic payment, paid a key twice, lost a commit or
+misplaced a unit of money. Connectors lost up to 16 universal hops in a run, each when faults had outlasted their stated downtime.
+
+## What it found
+
+| | | Fixed in |
+|---|---|---|
+| A | A notary whose store had lost a file exited at every start, and never set the store aside. | 928e2df |
+| B | A payment within one ledger made two events with one cursor. A stream that broke between them never told the receiver. | b573821 |
+| C | A wallet killed between a refund and its last record left the payment `pending` until someone read it, 116 s later. | ff1d4f8 |
+| D | A leader that could send but not hear kept its followers from standing: 4.7 s, against a published failover of 1.5 s. | 003082f |
+| E | After all of a ledger's replicas are paused, its first entry is dated from before the pause. That acts like a slow commit. | |
+| F | The README promised of both modes what holds only in atomic mode. In universal mode a sender can be refunded and the receiver paid. | b413474 |
+
+## Where the checker was wrong
+
+1. It excused lateness only when its own loop had stalled for a second. In seed 3 all three committees were late at once, while
+   a ledger's news took a median of 0.7 to 2.4 s to arrive. The bound on verdicts assumes prompt messages, so it now measures
+   their delay. The 5 s limit is unchanged, but this excuses more on a busy machine. On an idle one it should excuse nothing.
+2. It took a log's time for the time of an execution, with a second's slack. It now uses when that was first seen, with none.
+3. It mishandled a balance read before the ledger's first change.
+
+## Can it see a real bug?
+
+Each check fails on a doctored record in every run. We also built the nodes with three of the simulator's
+[planted bugs](../internal/lab/sim/bugs), unread, and ran seed 6 with 45 s of faults, once each.
+
+| Bug | Caught by |
+|---|---|
+| `no-claim-after-restart` | `connectors_whole`: 1 loss within the bounds, and 25 not logged |
+| `refusal-from-memory` | `told_the_truth`, `once_per_key`, `as_ordered` |
+| `verdict-forgotten` | `one_outcome` (7 payments), `connectors_whole`, `receipts` and five more |
+
+## Two changes to the ledger's tests, reviewed
+
+- **A failed dial is reported to both ends** (29c66c7). No assertion, seed or limit of the harness changed with it, and it is true to
+  life. We made a real replica's dial hang and dialled in as that peer: when its dial failed, it closed our connection too.
+- **Adopting the highest term** (11eb193). The older test is kept, so nothing is lost. The new one would also pass if the vote went
+  to the candidate, or the term were not synced.
