@@ -20,6 +20,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -157,6 +158,7 @@ const Now = ^uint64(0)
 // Events opens the stream of changes to the payments that the token may see. It
 // starts with those that ended after a cursor, and with every open offer. An
 // event may come twice. To resume after a break, pass the highest cursor seen.
+// A stream that misses three heartbeats breaks: a wallet that loses power closes nothing.
 func (c *Client) Events(ctx context.Context, after uint64) (*Stream, error) {
 	path := "/events"
 	if after != Now {
@@ -166,12 +168,27 @@ func (c *Client) Events(ctx context.Context, after uint64) (*Stream, error) {
 	if err != nil {
 		return nil, err
 	}
-	lines := bufio.NewScanner(response.Body)
+	lines := bufio.NewScanner(impatient{response.Body})
 	lines.Buffer(make([]byte, 32<<10), 1<<20)
 	lines.Split(func(data []byte, _ bool) (int, []byte, error) {
 		return bufio.ScanLines(data, false) // A line that was cut off is no event.
 	})
 	return &Stream{response.Body, lines}, nil
+}
+
+// Heartbeat is the longest that a wallet leaves a stream without a line.
+const Heartbeat = time.Second
+
+// impatient gives up a read that has waited for three heartbeats.
+type impatient struct{ io.ReadCloser }
+
+func (r impatient) Read(p []byte) (int, error) {
+	alarm := time.AfterFunc(3*Heartbeat, func() { r.Close() })
+	n, err := r.ReadCloser.Read(p)
+	if !alarm.Stop() {
+		err = fmt.Errorf("the wallet has fallen silent: %w", os.ErrDeadlineExceeded)
+	}
+	return n, err
 }
 
 // A Stream is a sequence of events. Close it when done.

@@ -17,7 +17,7 @@ import (
 const (
 	maxFollowers = 4096
 	maxBacklog   = 1 << 15 // Events that a follower may fall behind, before it is cut off to resume later.
-	heartbeat    = 15 * time.Second
+	writeTimeout = 30 * time.Second
 )
 
 // A feed hands the core's events to those who follow them.
@@ -116,7 +116,7 @@ func (s *server) events(r *request) (any, *client.Error) {
 		}
 	}
 	out.add(offers...)
-	for ticks := time.Tick(heartbeat); out.flush(); {
+	for ticks := time.Tick(client.Heartbeat); out.flush(); {
 		select {
 		case <-to.wake:
 		case <-ticks:
@@ -157,7 +157,7 @@ func (s *stream) add(events ...client.Event) *stream {
 // flush reports whether the follower is still reading.
 func (s *stream) flush() bool {
 	control := http.NewResponseController(s.to)
-	_ = control.SetWriteDeadline(time.Now().Add(2 * heartbeat))
+	_ = control.SetWriteDeadline(time.Now().Add(writeTimeout))
 	_, err := s.WriteTo(s.to)
 	return err == nil && control.Flush() == nil
 }

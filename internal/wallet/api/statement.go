@@ -25,7 +25,7 @@ func (s *server) statement(r *request) (any, *client.Error) {
 	_ = out.Write([]string{"time", "id", "state", "counterparty", "debit", "credit", "asset", "key", "memo", "failure"})
 	for page, refusal := (wallet.Page{More: true}), (*client.Error)(nil); page.More; {
 		page, refusal = s.page(r, account.Account, page.Next, false)
-		_ = http.NewResponseController(r.response).SetWriteDeadline(time.Now().Add(2 * heartbeat))
+		_ = http.NewResponseController(r.response).SetWriteDeadline(time.Now().Add(writeTimeout))
 		for _, e := range page.Events {
 			if p := &e.Payment; !until.IsZero() && !p.Updated.Before(until) {
 				page.More = false // The ledger's time never goes back.
