@@ -33,7 +33,7 @@ def lies(r):
     retried = next(slots for key, slots in r.attempts.items() if r.outcome(key) == "refunded")
     by_choice = next(o["versions"][0] for key, o in r.orders.items() if key.startswith("probe-A:9-B:8-universal") and r.outcome(key) == "paid")
     late = next(c for c in reversed(r.calls) if c["kind"] == "balance" and c["status"] == 200 and c["answer"]["available"] != 10**6)
-    calm = (r.__dict__, dict(faults=[]))
+    calm, unseen = (r.__dict__, dict(faults=[])), (r.__dict__, dict(shown=[]))
 
     yield P.one_outcome, "mixed", (atomic, dict(state="refunded"))
     yield P.settled_by_proof, "signature", (universal, dict(signature=FALSE))
@@ -65,7 +65,9 @@ def lies(r):
     yield P.as_ordered, "charged for nothing", (r.last[universal["payment"]], dict(state="refunded"))
     yield P.auto_prefers_atomic, "universal though a committee fits", (by_choice, dict(mode="auto")), calm
     yield P.receiver_decides, "executed without an accept", (r.answers, {("accept", accept["offer"]): []})
-    yield P.receiver_decides, "executed on a late accept", (accept, dict(sent=accepted["terms"]["deadline"] + 1)), (r.__dict__, dict(shown=[]))
+    yield P.receiver_decides, "executed on a late accept", (accept, dict(sent=accepted["terms"]["deadline"] + 1)), unseen, (
+        r.hops, {accept["offer"]: [accepted | dict(settled=2**62)]})
+    yield P.receiver_decides, "executed without an accept", (accept, dict(sent=accepted["settled"] + P.SECOND + 1)), unseen, calm
     yield P.receiver_decides, "executed without an accept", (accept, dict(sent=r.shown[-1]["got"] + 1))
     yield P.receiver_decides, "refunded despite a timely accept", (r.hops, {accept["offer"]: [accepted | dict(state="refunded")]}), calm
     yield P.receipts, "missing or invalid", (paid["receipt"]["details"], dict(nonce=wire.ZERO))

@@ -126,10 +126,13 @@ class Network:
                     with open(n.folder / "log", "a") as log:
                         n.process = subprocess.Popen([self.binary, n.role, n.folder / "node.toml"], stdin=subprocess.DEVNULL,
                                                      stdout=log, stderr=log, env=os.environ | {"GOMAXPROCS": "1"})
+            asleep = now()
             await asyncio.sleep(0.05)
+            if now() - asleep > 1_000_000:  # The machine stalled us, and so perhaps everyone.
+                self.record["faults"].append(dict(do="stall", nodes=[n.name for n in self.nodes], severe=True, start=asleep, end=now()))
 
     async def sound(self):
-        """Notes when the machine itself is so busy that a message through the proxy takes twice its published bound."""
+        """Notes when a message through the proxy takes twice its published bound. That may explain a breach, but excuses none."""
         arrivals = asyncio.Queue()
         await asyncio.start_server(lambda *ends: arrivals.put_nowait(ends), *self.echo[3].split(":"))
         _, writer = await asyncio.open_connection(*self.echo[2].split(":"))
@@ -140,7 +143,7 @@ class Network:
             await reader.readexactly(1)
             await asyncio.sleep(0.05)
             if now() - sent > 50_000 + 2000 * self.record["network"]["bounds"]["message_ms"]:
-                self.record["faults"].append(dict(do="stall", nodes=[n.name for n in self.nodes], severe=True, start=sent, end=now()))
+                self.record["faults"].append(dict(do="slow", nodes=[], severe=False, start=sent, end=now()))
 
     @contextlib.contextmanager
     def cut(self, held=(), reset=(), barred=()):

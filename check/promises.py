@@ -170,12 +170,17 @@ def auto_prefers_atomic(r):
 def receiver_decides(r):
     spans = {(id, atomic): r.troubles(lambda m, f: m["name"] == id + "/wallet" or f["severe"] and (
         m["role"] == "notary" if atomic else m["role"] == "ledger" and m["ledger"] == id)) for id in r.ledgers for atomic in (False, True)}
-    seen = {e["id"]: e["got"] for e in reversed(r.shown) if e["state"] == "executed"}  # A log's own time can lag.
+    seen = {e["id"]: e["got"] for e in reversed(r.shown) if e["state"] == "executed"}
+    outages = {id: r.troubles(lambda m, f: f["severe"] and m["role"] == "ledger" and m["ledger"] == id) for id in r.ledgers}
+
+    def executed_before(e, time):  # A log's own time lags after an outage of its ledger.
+        return seen.get(e["id"], time) < time or e["settled"] + SECOND < time and not covered(outages[e["ledger"]], e["settled"], time)
+
     for id, hops in r.hops.items():
         deadline, atomic = hops[0]["terms"]["deadline"], hops[0]["terms"]["mode"] == "atomic"
         accepts = r.answers["accept", id]
         if any(e["state"] == "executed" for e in hops):
-            if not accepts or accepts[0]["sent"] > min(seen.get(e["id"], 2**62) for e in hops):
+            if not accepts or any(executed_before(e, accepts[0]["sent"]) for e in hops if e["state"] == "executed"):
                 yield "executed without an accept", id
             elif atomic and accepts[0]["sent"] > deadline:
                 yield "executed on a late accept", id
@@ -334,8 +339,9 @@ def report(r):
         print("BREACH" if breaches else "ok    ", function.__name__)
         for kind, found in breaches.items():
             print(f"         {len(found)} x {kind}, such as {str(found[0])[:1200]}")
-    print("faults:  ", dict(collections.Counter(f["do"] for f in r.faults if f["do"] not in ("stall", "copy"))))
-    print(f"machine:  too busy to keep the published bounds for {sum(f['end'] - f['start'] for f in r.faults if f['do'] == 'stall') / SECOND:.0f} s")
+    print("faults:  ", dict(collections.Counter(f["do"] for f in r.faults if f["do"] not in ("stall", "slow", "copy"))))
+    slow, stalled = (sum(f["end"] - f["start"] for f in r.faults if f["do"] == do) / SECOND for do in ("slow", "stall"))
+    print(f"machine:  too busy to keep the published bounds for {slow:.0f} s; stalled, which alone excuses lateness, for {stalled:.0f} s")
     print("payments:", dict(collections.Counter(r.outcome(key) or "never taken in" for key in r.orders)))
     print(f"record:   {len(r.calls)} calls, {len(r.events)} events, {len(r.escrows)} escrows, {len(r.committees)} committees;",
           f"{r.excused} universal hops lost by connectors beyond their bounds; {len(r.crashes)} exits")
