@@ -174,16 +174,21 @@ func TestAReturningReplicaVotesOnlyInLaterTerms(t *testing.T) {
 // A candidate's term may be all that is left of a vote that was given and forgotten.
 func TestAReturningReplicaSpendsItsVoteInTheHighestTerm(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 3, 0)
-	returning, candidate, other := c.replicas[0], c.replicas[1], c.replicas[2]
-	c.link(candidate, other).held = true // This keeps the two of them from starting.
-	c.start(candidate)
-	candidate.replica.log.SetVote(7, 2)
-	c.start(other)
-	c.start(returning)
-	c.pass(time.Second)
-	if term, vote := returning.replica.log.Vote(); term != 7 || vote == 0 {
-		t.Fatalf("it is in term %d with the vote %d", term, vote)
+	for _, place := range []int{1, 2} {
+		c := newCluster(t, 3, 0)
+		returning, candidate, other := c.replicas[0], c.replicas[place], c.replicas[3-place]
+		c.link(candidate, other).held = true // This keeps the two of them from starting.
+		c.link(other, candidate).held = true
+		c.start(candidate)
+		candidate.replica.log.SetVote(7, uint64(place+1))
+		c.start(other)
+		c.start(returning)
+		c.pass(time.Second)
+		c.powerOff(returning, 0)
+		c.start(returning) // No time passes, so it knows only what it had synced.
+		if term, vote := returning.replica.log.Vote(); term != 7 || vote != 1 {
+			t.Errorf("with %s ahead, it is in term %d with the vote %d; want 7, and its own ID", candidate.name, term, vote)
+		}
 	}
 }
 
