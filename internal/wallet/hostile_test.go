@@ -211,7 +211,7 @@ func TestMadeUpReceiversCostFewReads(t *testing.T) {
 		terms, details := madeUp(receiver)
 		c.step("B/wallet", &protocol.Invite{Terms: terms, Details: details})
 	}
-	before := c.home.Pending() // The starting wallet's read of its history.
+	const before = 1 // The starting wallet's read of its history.
 	for i := range 2 * maxLookups {
 		invite(fmt.Sprint("nobody", i))
 	}
