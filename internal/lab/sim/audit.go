@@ -220,6 +220,16 @@ func (e *entry) cheated(a *audit) bool {
 	return e.in != nil && a.deeds[deed{e.Payer, e.in.payment.id}] != ""
 }
 
+// signedByTamperer reports whether a cheat on this route made itself the receiver, and signed for its own money.
+func (e *entry) signedByTamperer(a *audit) bool {
+	for hop := e; hop != nil; hop = hop.in {
+		if hop.cheated(a) && a.directory.Holder(e.Terms.Receiver).Name == hop.Payer {
+			return e.Signature != nil && e.Terms.Receiver.Signed(e.payment.id.Acceptance(), *e.Signature)
+		}
+	}
+	return false
+}
+
 func (a *audit) trusts(m *machine, terms *protocol.Terms) bool {
 	if terms.Mode != protocol.Atomic {
 		return true
@@ -275,8 +285,7 @@ func (a *audit) decided(f *facts, execute bool) {
 // settled checks an escrow when it is first shown executed or refunded.
 func (a *audit) settled(e *entry) {
 	f, executed := e.payment, e.State == protocol.Executed
-	// A connector that made itself the receiver can sign for its own money.
-	if executed && f.accepted == 0 && a.directory.Holder(e.Terms.Receiver).Role == config.Wallet {
+	if executed && f.accepted == 0 && !e.signedByTamperer(a) {
 		a.breach("money moves only on the receiver's signature", "%s executed without one", describe(&e.Escrow))
 	}
 	if e.Terms.Mode == protocol.Atomic {
