@@ -1,0 +1,82 @@
+# Full runs under faults
+
+Every full-length run of the fault workloads, in order, at 2 million payments an hour with 470 processes. **None had a quiet
+machine:** three runs shared its 32 cores, at raised priority, with other work. Three networks also saturate its one disk (syncs took
+40 to 140 ms), so after the first few runs only one at a time used it. The others kept their data in memory, where a sync is free.
+`amnesia` and `treachery` come from [bench/faults.py](../bench/faults.py); their marks were set before any run, and not changed.
+
+Latency is in ms, of all paid payments, and includes slow ledgers and outages. CPU is ms for each paid payment, and falls as the
+machine gets busier, since nodes then [sleep more](pacing.md). A starred run was of a change before it was rebased: the nearest commit
+is named. Keys are new in each run, so a seed does not fix which notaries sit on the committee. "Far collector" is `race` with the
+collector delayed as well, which `race` itself does three times in ten.
+
+| Workload | Seed | Commit | Data | Result | p50 | p99 | CPU | What was missed, and why |
+|---|---|---|---|---|---|---|---|---|
+| chaos | 1 | 435cb6c | disk | none |  | |  | did not start: another network had taken its ports |
+| slow-ledger | 1 | 435cb6c | disk | **failed** | 1,090 | 18,393 | 10.1 | bystanders 69% within 1 s, and 0.1% at the end: saturated disk |
+| race | 1 | 435cb6c | disk | **failed** | 1,127 | 22,103 | 21.7 | all marks of honest and in-time payments; 36,842 held too long: (1); the rest (6) |
+| chaos | 1 | 435cb6c | disk | **failed** | 761 | 7,148 | 21.4 | all marks of honest payments; no verdict in the last 110 s, so 118,367 held too long: (1), (2) |
+| amnesia | 1 | 435cb6c | disk | none |  | |  | stopped at 243 s, as the committee had stalled at 65 s: (1), (2) |
+| race | 1 | 634a847* | memory | **failed** | 428 | 2,368 | 16.4 | 99.5% paid, 93% within 1 s, 99.4% of in-time: starved of CPU, by five runs at once |
+| chaos | 1 | 634a847* | disk | none |  | |  | stopped at 286 s, as the committee had stalled at 130 s: (2) |
+| amnesia | 1 | 634a847* | memory | **failed** | 552 | 6,850 | 12.7 | 97.2% paid, 68% within 1 s, 78% in the worst slice: starved of CPU |
+| slow-ledger | 1 | 634a847* | memory | passed | 275 | 16,140 | 9.8 |  |
+| chaos | 1 | 634a847* | disk | none |  | |  | stopped at 5 s: the wrong binary |
+| chaos | 1 | 3d693c9* | disk | passed | 254 | 920 | 15.4 |  |
+| race | 1 | 85bf4a6* | memory | passed | 405 | 867 | 17.9 |  |
+| treachery | 1 | 85bf4a6* | memory | passed | 239 | 2,140 | 10.2 |  |
+| inflight | 1 | 85bf4a6* | memory | **failed** | 240 | 1,895 | 15.2 | 97.0% within 1 s, 62% in the worst slice: starved of CPU, it seems, for 15 s with four runs at once. No fix but (3) |
+| grief | 2 | fea76e6 | disk | passed | 242 | 501 | 13.8 |  |
+| race, far collector | 3 | fea76e6 | memory | **failed** | 631 | 1,902 | 16.3 | 85% within 1 s, 36% in the worst slice: (4) |
+| universal | 1 | fea76e6 | memory | passed | 131 | 350 | 9.1 |  |
+| race | 2 | fea76e6 | disk | passed | 302 | 667 | 21.9 |  |
+| amnesia | 1 | 6797ce6 | disk | **failed** | 434 | 4,264 | 20.6 | 88% within 1 s at the end: (5) |
+| race, far collector | 3 | 6797ce6 | memory | passed | 327 | 1,050 | 18.3 |  |
+| inflight | 1 | 6797ce6 | memory | passed | 173 | 349 | 16.0 |  |
+| grief | 3 | 6797ce6 | memory | passed | 182 | 341 | 12.5 |  |
+| slow-ledger | 2 | 6797ce6 | disk | passed | 95 | 16,462 | 13.1 |  |
+| slow-ledger | 3 | 1142b47 | memory | passed | 103 | 18,073 | 10.5 |  |
+| chaos | 2 | 1142b47 | memory | passed | 128 | 578 | 12.5 |  |
+| amnesia | 1 | 1142b47 | disk | passed | 103 | 5,991 | 15.1 |  |
+
+## What they found
+
+No run lost money or gave two verdicts. What failed was recovery: a committee that fell behind stayed behind.
+
+1. **The log's timeouts were fixed.** With slow syncs each height began with rounds that had to fail, at 25 ms more a round, and
+   their blocks slowed the disk further. We inferred that, and then showed it on a simulated clock: with members 600 ms apart an
+   entry waited 19.4 s (median). With timeouts that follow the time of a round's votes (634a847) it waits 3.1 s.
+2. **We took that for the whole cause, and the next run stalled on a healthy disk.** A profile showed the members spending about 70% of
+   their CPU on ledgers' repeated questions. Those now slow down as they grow (fc94a2b), no more than f proposers are hurried at once
+   (cc1ece7), and receivers refuse new payments under a committee that is far behind (3d693c9). No committee has stalled since. These
+   went in together with a second thread for notaries (5f9ba95), so we cannot say how much each did.
+3. **Stuck payments filled a strained wallet's window,** and kept out those that went another way. One that has been overtaken now
+   leaves it (85bf4a6). This came from reading the code after `busy` refusals in `slow-ledger`, and was not measured alone.
+4. **A far collector cost four crossings.** With a deputy (6797ce6) the median payment under the delay took about 440 ms, where it
+   had taken 700 or more. Moving the collector's role would save no more, and needs agreement on who has it.
+5. **The power cut was dear twice over.** The injector made and removed a file for each sync, so replicas cost 12.4 ms a payment
+   against 7.3 in `chaos` (d20018a). And a wallet that came back before the committee's quorum founded a second one (1142b47). The
+   machine was also less busy when the run was repeated.
+6. **The driver read ledgers that were still moving,** once a run had outlived its end, and the audit saw torn copies as lost money.
+   It now waits for them (52b554a). An earlier starved run of `tiny` with 24 breaches may have been the same. Its history was not
+   kept, and `tiny` on one core at the lowest priority passed, so we do not know.
+
+## Small networks, other weather
+
+Six or seven ledgers and 7 to 12 notaries, 200,000 payments an hour in both modes for 60 s, with data in memory. One run each.
+
+| World | Result |
+|---|---|
+| Five replicas, two at a time wiped, restored from old disks, cut off or dead | passed |
+| Three sites, 40 ms or 100 ms apart | passed: p99 511 and 1,009 ms |
+| Replicas, wallets and connectors 100 ms from everything | passed: p99 2,454 ms |
+| A site cut off; wallets paused, cut off and wiped; a committee without a quorum for 12 s | passed, each |
+| The collector silent, censoring, lying, equivocating, paused and cut off in turn | passed: p99 501 ms |
+| Five kinds of trust, needing several committees, with a member wiped and one lying | passed |
+| Clocks 1 s out; 2,000 payments in a second to one receiver; atomic mode on slow ledgers | passed, each |
+| Deadlines of 300 ms to 2 s | passed: 4 of 3,336 refused |
+| Exactly 3f+1 notaries, one dead from time 0 and one silent | **failed**: no committee could be founded. Passed once wallets found one at their start (1dc2f98). A second committee still needs all its members up. |
+| One clock at a time an hour out | **failed**: a ledger's leader put off its next question by the hour, and held an escrow. Fixed in ed7308a. |
+| Partial cuts: a ledger's leader from only the notaries, the connectors or its wallet | **failed**, and not fixed: payments wait for the cut to end. 2.8% were not paid, and one escrow was held 1.1 s too long. |
+
+The runs that timed failover and verdicts passed too; their figures are in [ledger.md](../docs/ledger.md) and [notary.md](../docs/notary.md).
