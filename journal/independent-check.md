@@ -7,8 +7,8 @@ protocol.md, worked at the first try. Only a receipt's JSON, which was then unsp
 ## Every run
 
 The machine's 32 cores had a load of 200 to 560 from other work throughout, so up to half of the orders were refused, and no time
-here says anything about speed. *Slow* is how long the machine could not pass a message within twice the published bound, which
-excuses lateness. Runs with much of it test safety fully, and the time limits only weakly. A commit is as it was before any rebase.
+here says anything about speed. *Slow* is how long the machine could not pass a message within twice the published bound. In these
+runs that excused lateness, so those with much of it test the time limits only weakly. It [no longer does](#a-second-reading). A commit is as it was before any rebase.
 
 | Seed | Code | Paid, refunded, refused | Slow | Result |
 |---|---|---|---|---|
@@ -34,7 +34,7 @@ misplaced a unit of money. Connectors lost up to 16 universal hops in a run, eac
 | B | A payment within one ledger made two events with one cursor. A stream that broke between them never told the receiver. | b573821 |
 | C | A wallet killed between a refund and its last record left the payment `pending` until someone read it, 116 s later. | ff1d4f8 |
 | D | A leader that could send but not hear kept its followers from standing: 4.7 s, against a published failover of 1.5 s. | 003082f |
-| E | After all of a ledger's replicas are paused, its first entry is dated from before the pause. That acts like a slow commit. | |
+| E | After all of a ledger's replicas are paused, its first entry is dated from before the pause. That acts like a slow commit. | Not fixed; in [ledger.md](../docs/ledger.md) |
 | F | The README promised of both modes what holds only in atomic mode. In universal mode a sender can be refunded and the receiver paid. | b413474 |
 
 ## Where the checker was wrong
@@ -62,3 +62,23 @@ Each check fails on a doctored record in every run. We also built the nodes with
   life. We made a real replica's dial hang and dialled in as that peer: when its dial failed, it closed our connection too.
 - **Adopting the highest term** (11eb193). The older test is kept, so nothing is lost. The new one would also pass if the vote went
   to the candidate, or the term were not synced.
+
+## A second reading
+
+Someone who had written none of it then read the changes to tests and checkers. Was the old one wrong, and is the new as strict?
+
+| Change | Old one wrong? | As strict? | Now |
+|---|---|---|---|
+| (*i*) Slow messages excuse lateness | Arguably: the bounds assume prompt messages. | **No.** One message of 200 ms gave every open escrow 5 s more, and the nodes' own traffic can slow the proxy. | The first rule is back, and *slow* is only reported (080247d). With no excuse for the machine, the last records of seeds 1, 2 and 7 still pass; **that of seed 4 has 6 escrows held too long.** |
+| (*ii*) An execution is timed when first seen | Yes, after a pause. | **No.** Up to 103 executions in a run were first seen over 1 s after their log time, which could hide an early one. | Both rules apply, and only a severe fault of that ledger waives the log's time (080247d). Those four records pass. |
+| (*iii*) A balance read before any change | Yes: an index of -1. | Yes. | |
+| The simulator lets a cheat sign as receiver | In principle; but the old rule also passed 3,613 seeds. | **No.** It excused any receiver but a wallet, signed or not. | Only a cheat on that route, whose signature verifies (6e4be97). It passed 3,482 seeds. |
+| Replacing a replica calls `Shell.Reload` (37ebf8f) | Its hook was removed. | Yes. The test of the guides covers the files and the signal. | |
+| Reads for made-up receivers (6bb5b46) | Yes: a wallet now starts with one read. | Nearly: it allowed any number at the start. | Exactly one (d8e6b5c). |
+| The driver waits for a failed run's ledgers (52b554a) | Yes. | Yes. Each escrow is still judged by when it was seen to settle. | |
+| The driver rests between batches (bcf59c9) | No; it saves CPU. | Yes. The rest, up to 20 ms, counts as latency, and a signature is judged by when it was sent. | |
+| A frail disk's notes are written in place (d20018a) | It was slow. | Yes. A power cut loses the same writes. | |
+| `bench/derive.py` (6ceb15f) | No. | **No.** Another script was written over it, and `amnesia` and `treachery` were gone. | Back as `bench/faults.py`, marks unchanged (65d5bb0). |
+
+The test of adopting the highest term now cuts the power, and wants the replica's own ID as the vote, with either peer ahead (7deffdf).
+It fails if the vote goes to the candidate, or is never synced. The audit's rules were only reformatted.
