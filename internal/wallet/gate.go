@@ -22,6 +22,12 @@ type gate struct {
 	rate     float64    // Payments that stop moving, each second.
 	parked   int        // Since adjusted.
 	adjusted protocol.Instant
+
+	// A wallet that comes back finds all the orders that waited for it, and after a
+	// power cut so does every other. Until warm it lets in no more than ramp, which
+	// grows with each payment that arrives promptly.
+	ramp int
+	warm protocol.Instant
 }
 
 const (
@@ -29,6 +35,8 @@ const (
 	transitTime = 400 * time.Millisecond
 	minWindow   = 16
 	maxTransit  = 2 * time.Second
+	firstRamp   = 64
+	warmUp      = 15 * time.Second
 )
 
 func (w *Wallet) admit(p *payment) {
@@ -44,7 +52,11 @@ func (w *Wallet) letIn() {
 	for len(w.queue) > 0 && w.queue[0].stage != queued {
 		w.queue[0], w.queue = nil, w.queue[1:]
 	}
-	for last := len(w.queue) - 1; last >= 0 && w.moving < w.window; last-- {
+	window := w.window
+	if w.now < w.warm {
+		window = min(window, w.ramp)
+	}
+	for last := len(w.queue) - 1; last >= 0 && w.moving < window; last-- {
 		p := w.queue[last]
 		w.queue[last], w.queue = nil, w.queue[:last]
 		if p.stage == queued {
@@ -69,6 +81,9 @@ func (w *Wallet) park(p *payment) {
 // and must not keep out payments that go another way.
 func (w *Wallet) arrived(p *payment) {
 	if p.letIn != 0 {
+		if w.now < w.warm && w.now.Sub(p.letIn) < transitTime && 2*w.moving > w.ramp {
+			w.ramp++
+		}
 		w.parkOlder(p.letIn.Add(-transitTime))
 	}
 	w.park(p)
