@@ -28,6 +28,10 @@ type gate struct {
 	// grows with each payment that arrives promptly.
 	ramp int
 	warm protocol.Instant
+
+	// When each payment that waits for a passing obstacle looks again, and how many do.
+	hesitations node.Timers[struct{}]
+	hesitating  int
 }
 
 const (

@@ -18,6 +18,9 @@ const (
 	// attempt looks again every pause, for up to waitTime or half its time.
 	pause    = 100 * time.Millisecond
 	waitTime = 5 * time.Second
+	// Those that wait all go at once when the way clears. Too many would block it
+	// again, and as many more would gather behind them, without end.
+	maxHesitating = 1024
 )
 
 // A proposal is one attempt's search for a route that everybody agrees to.
@@ -148,7 +151,10 @@ func passing(r protocol.Refusal) bool {
 
 // hesitate waits for a passing obstacle, and otherwise ends the payment.
 func (w *Wallet) hesitate(p *payment, why failure) {
-	if !passing(why.Refusal) && len(p.away) == 0 || w.now >= p.giveUp {
+	for range w.hesitations.Due(w.now) {
+		w.hesitating--
+	}
+	if !passing(why.Refusal) && len(p.away) == 0 || w.now >= p.giveUp || w.hesitating >= maxHesitating {
 		w.close(p, why)
 		return
 	}
@@ -156,6 +162,8 @@ func (w *Wallet) hesitate(p *payment, why failure) {
 	p.away, p.rounds = nil, 0
 	// The longer it has waited, the less often it asks.
 	w.after(max(pause, (waitTime-p.giveUp.Sub(w.now))/4), p, w.propose)
+	w.hesitations.Add(p.wake, struct{}{})
+	w.hesitating++
 }
 
 // leg is the part of the connector that is paid by the i-th hop.
