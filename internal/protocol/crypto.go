@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"runtime"
+	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
@@ -75,7 +77,24 @@ type Check struct {
 }
 
 // VerifyEach reports which checks pass, at about half the cost of doing them one by one.
+// It spreads many checks over the process's spare threads, which changes no answer.
 func VerifyEach(checks []Check) []bool {
+	const leastPart = 24 // Smaller batches cost more for each check.
+	parts := min(len(checks)/leastPart, runtime.GOMAXPROCS(0)-1)
+	if parts < 2 {
+		return verifyBatch(checks)
+	}
+	valid := make([]bool, len(checks))
+	var helpers sync.WaitGroup
+	for i := range parts {
+		from, to := i*len(checks)/parts, (i+1)*len(checks)/parts
+		helpers.Go(func() { copy(valid[from:], verifyBatch(checks[from:to])) })
+	}
+	helpers.Wait()
+	return valid
+}
+
+func verifyBatch(checks []Check) []bool {
 	switch len(checks) {
 	case 0:
 		return nil
