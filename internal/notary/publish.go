@@ -23,6 +23,9 @@ const (
 	lostAfter = 3 * time.Second
 	// spareWait holds back a lapse that f+1 other members should be publishing, and one that the log has skipped.
 	spareWait = 150 * time.Millisecond
+	// spareLag is how far back in the queue a prompt observation starts, if f+1 other
+	// members put it first. Only in a backlog does that delay it, and mostly it is then never needed.
+	spareLag = time.Second
 
 	never protocol.Instant = math.MaxInt64
 )
@@ -30,7 +33,7 @@ const (
 // publishing is the part of a seat that feeds the log.
 type publishing struct {
 	timers         node.Timers[*payment]
-	prompt, lapses []*payment // Due to be published. Those that have a seal wait with the lapses.
+	prompt, lapses node.Timers[*payment] // Due to be published, in this order. Those that have a seal wait with the lapses.
 	flights        []flight
 	nextEntry      protocol.Instant
 }
@@ -49,11 +52,22 @@ func (s *seat) fireTimers() {
 		case p.stage == filed && s.payments[p.id] == p:
 			delete(s.payments, p.id)
 		case p.stage == saved && (p.observation.Finding == Lapsed || p.page != nil):
-			p.due, p.urgent, s.lapses = never, true, append(s.lapses, p)
+			p.due, p.urgent = never, true
+			s.lapses.Add(s.clock, p)
 		case p.stage == saved:
-			p.due, p.urgent, s.prompt = never, true, append(s.prompt, p)
+			place := s.clock
+			if s.spare(p.id) {
+				place = place.Add(spareLag)
+			}
+			p.due, p.urgent = never, true
+			s.prompt.Add(place, p)
 		}
 	}
+}
+
+// spare reports whether this member is not among the f+1 that speak first of a payment.
+func (s *seat) spare(id protocol.PaymentID) bool {
+	return (s.me+int(id[0]))%len(s.names) > s.committee.F()
 }
 
 // publishAfter sets when the observation goes into the log, if it is still needed then.
@@ -86,7 +100,7 @@ func (s *seat) publish(chores bool) {
 		s.enter(&Entry{Renew: s.wish()})
 	}
 	s.land(func(f flight) bool { return f.lost <= s.clock && f.entry.Seen < s.count.Height })
-	if len(s.prompt)+len(s.lapses) == 0 || !s.due(s.nextEntry) {
+	if s.prompt.Next() == 0 && s.lapses.Next() == 0 || !s.due(s.nextEntry) {
 		return
 	}
 	flying := 0
@@ -94,15 +108,21 @@ func (s *seat) publish(chores bool) {
 		flying += len(f.payments)
 	}
 	var chosen []*payment
-	take := func(queue *[]*payment, limit int) {
-		for ; len(*queue) > 0 && flying+len(chosen) < limit; *queue = (*queue)[1:] {
-			switch p := (*queue)[0]; {
+	take := func(queue *node.Timers[*payment], limit int) {
+		if flying+len(chosen) >= limit {
+			return
+		}
+		for p := range queue.Due(never) {
+			switch {
 			case p.stage != saved:
 			case s.clock < p.spared && len(s.flush.pending) == 0:
 				p.urgent = false
 				s.publishAfter(p, p.spared.Sub(s.clock))
 			default:
 				chosen = append(chosen, p)
+			}
+			if flying+len(chosen) == limit {
+				return
 			}
 		}
 	}
