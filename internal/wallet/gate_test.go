@@ -24,3 +24,13 @@ func TestPaymentsThatAreStuckLeaveTheWindow(t *testing.T) {
 		t.Fatal("with nothing to overtake it, a payment keeps its place for good")
 	}
 }
+
+func TestOnlyPromptPaymentsWidenTheRamp(t *testing.T) {
+	w := &Wallet{now: protocol.Instant(time.Hour)}
+	w.ramp, w.warm, w.moving = firstRamp, w.now.Add(warmUp), firstRamp
+	w.arrived(&payment{letIn: w.now.Add(-2 * transitTime)})
+	w.arrived(&payment{letIn: w.now.Add(-transitTime / 2)})
+	if w.ramp != firstRamp+1 {
+		t.Fatalf("the ramp is %d, after one slow payment and one prompt", w.ramp)
+	}
+}
