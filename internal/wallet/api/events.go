@@ -109,14 +109,15 @@ func (s *server) events(r *request) (any, *client.Error) {
 	// A payment between two of our customers has two events with one cursor, the
 	// incoming one second. The last stream may have broken between them.
 	seen := func(e client.Event) bool { return e.Cursor == after && !e.Payment.Incoming }
+	ticks := time.Tick(client.Heartbeat)
 	for page := (wallet.Page{Next: max(after, 1) - 1, More: after != protocol.Present}); page.More; {
-		page, refusal = s.page(r, r.customer, page.Next, false)
+		out.beatWhile(ticks, func() { page, refusal = s.page(r, r.customer, page.Next, false) })
 		if refusal != nil || !out.add(slices.DeleteFunc(page.Events, seen)...).flush() {
 			return nil, nil
 		}
 	}
 	out.add(offers...)
-	for ticks := time.Tick(client.Heartbeat); out.flush(); {
+	for out.flush() {
 		select {
 		case <-to.wake:
 		case <-ticks:
@@ -152,6 +153,22 @@ func (s *stream) add(events ...client.Event) *stream {
 		}
 	}
 	return s
+}
+
+// beatWhile keeps the stream alive during work. A busy ledger's history can go
+// on for long with nothing to show, and a follower that gave up would only start it again.
+func (s *stream) beatWhile(ticks <-chan time.Time, work func()) {
+	done := make(chan struct{})
+	go func() { work(); close(done) }()
+	for {
+		select {
+		case <-done:
+			return
+		case <-ticks:
+			s.WriteString(":\n\n")
+			s.flush() // The next flush reports a failure.
+		}
+	}
 }
 
 // flush reports whether the follower is still reading.
