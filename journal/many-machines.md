@@ -1,0 +1,122 @@
+# On many machines
+
+**Problem.** Everything had run on loopback. What limits Meridian when each ledger's replicas and each committee's members
+are on different machines, and what do real power cuts and partitions do to it?
+
+**Setting.** Virtual machines with AMD EPYC processors of varying speed. All traffic went through a software tunnel, one
+thread on each machine, whose CPU is not counted under "nodes". Cores include the driver's machine, which had 8. Each run is
+`meridian`, seed 1, for 60 s unless said, and was made **once**. CPU is from each machine's `/proc`, over some 40 s in the middle
+of the run, divided by the rate offered. After the first run, nodes were dealt out by their measured CPU, heaviest first, and
+the committee's members had machines to themselves. The code changed between runs, as noted.
+
+## Finding the rate
+
+| # | Cores | Notaries + other machines | Rate | Result | p50, p99 (ms) | Nodes' CPU (ms) |
+|---|---|---|---|---|---|---|
+| 1 | 64 | 7 × 8 cores, shared | 30M/h | **collapsed**: 27% paid | 1411, 57342 | 3.6 |
+| 2 | 78 | 7 × 2 + 7 × 8 | 30M/h | passed | 77, 203 | 2.7 |
+| 3 | 78 | the same | 50M/h | **collapsed**: 43% paid | 519, 38450 | 2.7 |
+| 4 | 62 | 7 × 2 + 10 × 4 | 40M/h | failed: 81% paid, no breach | 1085, 10618 | 2.2 |
+| 5 | 78 | 7 × 2 + 7 × 8 | 40M/h | failed: 89% paid, 9,865 escrows held too long | 3302, 14218 | 3.2 |
+| 6 | 62 | 7 × 2 + 10 × 4 | 30M/h | passed | 167, 468 | 2.4 |
+| 7 | 124 | 7 × 4 + 22 × 4 | 50M/h | passed | 96, 402 | 2.1 |
+| 8 | 124 | the same | 70M/h | passed | 139, 678 | 1.7 |
+| 9 | 128 | 7 × 4 + 23 × 4 | 85M/h | failed: all paid, 98.6% within a second | 173, 1188 | 1.5 |
+| 10 | 256 | 7 × 4 + 55 × 4 | 100M/h | passed | 190, 504 | 1.5 |
+
+Two more runs never began, each because one machine could not be reached. Nothing above 100M/h was tried.
+
+**The collapses (1, 3).** The committee fell behind and never came back: 430,000 escrows were held, and 600 a second settled.
+Wallets held back only when their own machine was strained, so they went on locking money. Ledgers repeated every overdue
+question twice a second, and a profile showed notaries spending half their time on those. And each member sent the log the same
+16,384 observations. The audit also reported disagreeing replicas and missing claims in these two runs. The ledgers were still
+settling while they were read (see 52b554a), which would explain that, and no later run showed any such breach; but those two
+histories prove nothing either way.
+
+The same three causes were found on one machine at the same time, and those fixes are the ones kept (3d693c9, fc94a2b, 2eba33f).
+Runs 5 and 6, the three sites and the first fault run used our own versions of the first two. Runs 7, 8 and 10 had an
+early form of d04f83b; run 9 did not.
+
+**A wrong guess.** We expected the single driver to be the limit. It took 3.6 of its 8 cores at 100M/h. We also began with
+large machines, but the tunnel's one thread saturated there at 0.8 of a core, with cores idle and so no pacing. Four-core
+machines have twice as many tunnels. At 100M/h only 83 of 256 cores were busy. What is nearly full is the collector's deciding
+thread: 69% at 70M/h, of which 45% was signature checks. 85bdcb6 spreads those over threads; its gain has not been measured alone.
+
+## Three sites, 80 ms apart
+
+62 cores, 20M/h, `commit_ms` 100. Each ledger had a replica at each site, the committee was split 3, 2, 2, and the driver was
+at the first. Every honest payment was paid, with no breach, at p50 858 ms and p99 1,286 ms. So it **missed** the latency marks:
+77% were within a second. Hops are prepared one after another, and each crosses between sites to commit, and mostly to be asked for.
+
+## Power cuts and partitions
+
+A power cut here kills a machine's programs without closing their connections, and drops what was not synced. Each run is 180 s:
+
+| At | Fault |
+|---|---|
+| 20 s | Power cut on a machine with replicas, wallets and connectors; started again after 5 s |
+| 45 s | The same on the collector's machine |
+| 70 s | One machine cut off for 8 s |
+| 95 s | About a third of the machines cut off for 8 s, with two notaries and one replica of every ledger |
+| 121 s | Power cut on every machine but the driver's (in the first run, notaries a second later); started again at 125 s |
+
+Set before the first run and never changed: `down_ms` 15,000 and `settle_ms` 10,000, as in `chaos`; only 119 s to 132 s excused;
+99% paid within a second from 5 s to 17 s, and again from 160 s; 80% paid of those before 110 s; no declined payment paid.
+
+| Run | Cores, rate | Paid | Within 1 s, from 160 s | Breaches |
+|---|---|---|---|---|
+| First | 62, 25M/h | 83% | 100% | none: **passed** |
+| At 6a6f9f9 | 124, 55M/h | 79% | 62% | 27,623 held too long |
+| With heartbeats (bc4242e) | the same | 77% | 20% | 64,567 held too long |
+| With b62cc80 to d04f83b | the same | 88% | not audited | not audited: stopped to fix what it showed |
+| With 5d305f6 too | the same | 88% | 66% | 118,225 held too long |
+
+**At 55M/h this test still fails.** No audited run lost or misdirected money: every breach is of the time to settle. In the last
+run the network was paying 97% of new orders 20 s after the restart, but one hub's wallet refused with `ledger_slow` until the load
+stopped, and the late escrows that the audit listed were on that hub. Senders were getting receipts promptly while the audit
+found a third of payments late. So we suspect that the hub's watchers, its wallet and the driver, resumed from an old cursor and
+never caught up with its changes, perhaps behind the history reads of a restarted wallet. That is not confirmed. Start there.
+
+What the runs did show is that recovery feeds on itself:
+
+1. **A follower did not notice that its wallet had lost power.** It only reads, so it learned from TCP's keep-alive, after 15 s.
+   Meanwhile the restarted wallet took payments whose receivers never saw the offer. A killed process closes its sockets, so no
+   test on one machine could show this. Streams now beat each second, and the client gives up after three. One machine's power
+   cut then left 2,700 payments unpaid in the next 15 s, in place of 6,600 with 27,000 still open.
+2. **Every wallet let in all its waiting orders at once.** A wallet that restarts now starts slowly (b62cc80).
+3. **Payments that waited for an obstacle all went when it cleared,** and blocked it again. At most 1,024 now wait (d9f74cf).
+4. **Without its collector the committee's log only just carries 55M/h:** it kept up in one run and not in the next. In a backlog,
+   different members now speak first of each payment (d04f83b). That was not measured alone.
+5. **Our fix for 1 had a fault of its own.** A hub's stream was silent while it caught up, so its follower gave up and began
+   again for a minute. It now beats then too.
+
+A shorter trial compared 1 to 3: 128 cores, 60M/h, a power cut everywhere at about 4 s, for 4 s, and nothing excused.
+
+| With | Paid | Escrows held at the peak | Held too long |
+|---|---|---|---|
+| None of them | 60% | 396,000 | 955 |
+| 3 | 63% | 380,000 | 103,963 |
+| 1 and 3 | 86% | 306,000 | 2,354 |
+| 1 and 2 | 90% | 198,000 | 0 |
+
+Not run here: universal mode, lost disks and cheats.
+
+## Four times the network
+
+[multiply.py](../internal/lab/workload/multiply.py) joins four copies of Meridian in a ring, so routes keep their lengths and each
+ledger its load. 22% of payments end in another copy. Trust differs by copy, and five committees were founded. Notaries shared
+machines with the rest, one to each. Both runs passed.
+
+| | Ordinary | Four times | Ratio |
+|---|---|---|---|
+| Ledgers, connectors, notaries | 40, 300, 10 | 160, 1,200, 40 | |
+| Four-core machines; rate | 10; 10M/h | 40; 40M/h | |
+| Nodes' CPU a payment (ms) | 4.05 | 4.11 | 1.01 |
+| Ledgers, notaries, connectors, wallets | 1.74, 0.76, 0.64, 0.91 | 1.85, 0.80, 0.60, 0.87 | |
+| All CPU on those machines, with tunnels and kernel (ms) | 8.2 | 8.7 | 1.06 |
+| p50, p99 (ms) | 72, 235 | 102, 234 | |
+| Resident memory of a wallet; of a connector (MB) | 64; 38 | 126; 44 | |
+
+**Every wallet links to every connector:** 12,000 links became 192,000, of 241,000 connections in all. Idle links cost no CPU that
+we could see, but about 60 kB at the wallet and 50 kB at the connector: 1.3 GB became 21 GB. A short profile of one wallet had
+the route search at a tenth of its time. This workload is kind in one way: each ledger pays about as many others as before.
