@@ -38,10 +38,21 @@ collector delayed as well, which `race` itself does three times in ten.
 | slow-ledger | 3 | 1142b47 | memory | passed | 103 | 18,073 | 10.5 |  |
 | chaos | 2 | 1142b47 | memory | passed | 128 | 578 | 12.5 |  |
 | amnesia | 1 | 1142b47 | disk | passed | 103 | 5,991 | 15.1 |  |
+| grief, defence off | 2 | 32874c2 | memory | **failed** | 189 | 564 | 15.5 | as it should: 94.8% of honest payments within 1 s, and 79% paid in the worst slice |
+| grief | 4 | 32874c2 | memory | passed | 154 | 343 | 13.2 |  |
+| chaos | 3 | 32874c2 | disk | passed | 124 | 503 | 15.3 |  |
+| universal | 2 | 32874c2 | memory | passed | 32 | 200 | 10.5 |  |
+| race | 3 | 32874c2 | disk | passed | 115 | 336 | 23.4 |  |
+| slow-ledger | 4 | e6fc507 | memory | passed | 63 | 15,369 | 11.0 |  |
+| treachery | 2 | e6fc507 | disk | passed | 60 | 446 | 13.4 |  |
+| race | 4 | e6fc507 | memory | passed | 239 | 906 | 21.6 |  |
+| meridian | 1 | e6fc507 | memory | passed | 143 | 280 | 12.1 |  |
+| amnesia | 2 | e6fc507 | memory | passed | 166 | 4,912 | 13.9 |  |
+| chaos | 4 | e6fc507 | disk | passed | 124 | 614 | 14.9 |  |
 
 ## What they found
 
-No run lost money or gave two verdicts. What failed was recovery: a committee that fell behind stayed behind.
+No audit found two verdicts or, but for (6), lost money. What failed was recovery: a committee that fell behind stayed behind.
 
 1. **The log's timeouts were fixed.** With slow syncs each height began with rounds that had to fail, at 25 ms more a round, and
    their blocks slowed the disk further. We inferred that, and then showed it on a simulated clock: with members 600 ms apart an
@@ -58,6 +69,7 @@ No run lost money or gave two verdicts. What failed was recovery: a committee th
    against 7.3 in `chaos` (d20018a). And a wallet that came back before the committee's quorum founded a second one (1142b47). The
    machine was also less busy when the run was repeated.
 6. **The driver read ledgers that were still moving,** once a run had outlived its end, and the audit saw torn copies as lost money.
+   So we judge from the first `race`, whose examples of that were all in its last 20 s; we did not prove it row by row.
    It now waits for them (52b554a). An earlier starved run of `tiny` with 24 breaches may have been the same. Its history was not
    kept, and `tiny` on one core at the lowest priority passed, so we do not know.
 
@@ -76,7 +88,7 @@ Six or seven ledgers and 7 to 12 notaries, 200,000 payments an hour in both mode
 | Clocks 1 s out; 2,000 payments in a second to one receiver; atomic mode on slow ledgers | passed, each |
 | Deadlines of 300 ms to 2 s | passed: 4 of 3,336 refused |
 | Exactly 3f+1 notaries, one dead from time 0 and one silent | **failed**: no committee could be founded. Passed once wallets found one at their start (1dc2f98). A second committee still needs all its members up. |
-| One clock at a time an hour out | **failed**: a ledger's leader put off its next question by the hour, and held an escrow. Fixed in ed7308a. |
+| One clock at a time an hour out | **failed**: a ledger's leader put off its next question by the hour, and held an escrow. Passed with ed7308a. |
 | Partial cuts: a ledger's leader from only the notaries, the connectors or its wallet | **failed**, and not fixed: payments wait for the cut to end. 2.8% were not paid, and one escrow was held 1.1 s too long. |
 
 The runs that timed failover and verdicts passed too; their figures are in [ledger.md](../docs/ledger.md) and [notary.md](../docs/notary.md).
