@@ -158,11 +158,17 @@ func (s *stream) add(events ...client.Event) *stream {
 // beatWhile keeps the stream alive during work. A busy ledger's history can go
 // on for long with nothing to show, and a follower that gave up would only start it again.
 func (s *stream) beatWhile(ticks <-chan time.Time, work func()) {
-	done := make(chan struct{})
-	go func() { work(); close(done) }()
+	done := make(chan any)
+	go func() {
+		defer func() { done <- recover() }()
+		work()
+	}()
 	for {
 		select {
-		case <-done:
+		case aborted := <-done:
+			if aborted != nil {
+				panic(aborted) // The server recovers only on the handler's own goroutine.
+			}
 			return
 		case <-ticks:
 			s.WriteString(":\n\n")

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
@@ -19,4 +20,13 @@ func TestAStreamBeatsWhileItCatchesUp(t *testing.T) {
 			t.Fatalf("the follower got %d heartbeats in five seconds", beats)
 		}
 	})
+}
+
+func TestAFollowerThatHangsUpEndsOnlyItsOwnStream(t *testing.T) {
+	defer func() {
+		if aborted := recover(); aborted != http.ErrAbortHandler {
+			t.Errorf("the handler ended with %v", aborted)
+		}
+	}()
+	new(stream).beatWhile(nil, func() { panic(http.ErrAbortHandler) })
 }
