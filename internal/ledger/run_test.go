@@ -33,7 +33,7 @@ func (p *payer) Step(now protocol.Instant, from string, input any) {
 	case node.Tick:
 		p.out.Send(p.watched, &protocol.Request{Body: &protocol.GetStatus{}})
 	case *protocol.Reply:
-		if status, ok := m.Body.(*protocol.Status); ok && status.Serving {
+		if status, ok := m.Body.(*protocol.Status); ok && status.Serving && from == p.watched {
 			p.cursor.Store(status.Cursor)
 		}
 	}
