@@ -1,0 +1,74 @@
+# From 14 to 25 million an hour
+
+**Problem.** With [pacing](pacing.md), a short run passed at 14 million an hour on a busy machine. Nothing had run at full length or
+under overload. Every run below was on a quiet 32-core VM, of `meridian` unless it says otherwise. A star marks the first run on
+a fresh VM. Those were always slower; we think that memory is dear when first touched, but did not prove it.
+
+| Commit | Million/h, s, seed | Result | p50, p99 ms | CPU ms | MiB |
+|---|---|---|---|---|---|
+| 8489e53 | 20, 40, 101* | **collapsed**: 4% paid, 244,953 escrows held too long | 6,951, 53,731 | | 28,031 |
+| | 16, 60, 102 | passed | 204, 519 | 4.93 | 10,764 |
+| … `GOGC=300` | 20, 40, 101 | passed | 188, 403 | 4.18 | 15,647 |
+| 5f9ba95 (`GOGC=200`) | 20, 40, 103* | **failed**: 94% paid, 184,059 held too long | 1,559, 30,199 | 5.48 | 21,566 |
+| | 40, 25, 104 | **failed**: 73% paid, 302,314 held too long | 1,918, 27,036 | 4.40 | 24,365 |
+| … one thread a notary | 20, 40, 103 | passed | 135, 295 | 4.02 | 13,087 |
+| | 20, 120, 105 | passed | 130, 314 | 4.06 | 16,439 |
+| 6ceb15f | 20, 40, 106* | passed | 216, 540 | 4.01 | 10,430 |
+| | 20, 40, 106 | passed, with a notary paused that sat on no committee | 122, 259 | 4.10 | 10,268 |
+| | 27, 35, 108 | passed | 210, 378 | 3.07 | 10,708 |
+| | 50, 22, 107 | overload: 79% paid, 58% within 1 s, no breach | 762, 4,924 | 2.33 | 12,510 |
+| | `lone`, 20, 109 | passed | 12, 43 | | 4,933 |
+| | `storm` 2, 25, 110 | passed: the last refund 692 ms after its deadline | 31, 301 | | 8,544 |
+| cb99329 | 30, 300, 115 | **failed**: 99.93% paid, 98.2% within 1 s, 83% in the worst slice | 382, 1,234 | 2.81 | 15,448 |
+| | 60, 25, 116 | overload: 58% paid, 36% within 1 s, no breach | 870, 4,994 | 2.81 | 14,091 |
+| | 20, 30, 117 | passed, with the busiest notary paused for 3 s | 162, 954 | 4.09 | 10,199 |
+| bc4242e | `inflight` 10, 72, 118* | passed, beside four generators; prompt p99 295 | 93, 270 | 8.40 | 12,715 |
+| | 10, 50, 118 | passed | 66, 149 | 6.92 | 8,998 |
+| | **25, 300, 119** | **passed** | 230, 684 | 3.36 | 14,474 |
+| | `universal` 25, 300, 120 | passed | 115, 394 | 3.20 | 12,661 |
+| | `race` 10, 120, 122 | passed | 147, 388 | 10.53 | 11,455 |
+| 5882c44 | 20, 25, 123* | passed | 195, 456 | 4.07 | 9,612 |
+| | `inflight` 10, 72, 118 | passed, with 53,000 open; prompt p99 209 | 65, 194 | 8.65 | 12,619 |
+| | 25, 25, 124 | passed | 166, 325 | 3.36 | 10,019 |
+
+**The baseline,** f144b35, by turns with cb99329, at 2 million for 30 s. Up to three generators ran beside them. All passed.
+
+| Seed | Baseline: p50, p99, CPU ms | cb99329 |
+|---|---|---|
+| 111 | 139*, 309, 31.3 | 31, 59, 16.4 |
+| 112 | 124, 216, 32.3 | 28, 50, 15.7 |
+| 113 | 101, 186, 33.6 | 27, 54, 15.7 |
+
+The baseline also passed 20 s at 5 million (seed 114: 186, 483, 16.3). We did not look for its limit.
+
+## The limit was feedback, not cost
+
+The same workload passed or collapsed depending on its first second. Several changes went in between runs, so the table does not
+separate their effects.
+
+1. **Questions.** Ledgers asked every notary about every overdue escrow twice a second: by arithmetic, 490,000 questions a second
+   each. Repeats now thin out as more escrows are held (fc94a2b). The next failure paid 94% instead of 4%.
+2. **Observations.** Under overload, notaries spent a quarter of their time counting blocks. Once the log was 2 s behind, each
+   member also published every payment that already had a seal, seven copies in all, ahead of those that needed the log. Now a
+   seal excuses an observation for 5 s, even one that is queued, and afterwards it waits behind prompt ones (2eba33f).
+3. **The gate** closed at 3 ms of strain, and at 40 million it still let in 11,000 a second. It now closes at 1 ms (5aa5801).
+
+No run after these had a breach.
+
+## Smaller things
+
+- **`GOGC`. A wrong guess.** At 200 (5f9ba95) against 100, CPU was 4.02–4.06 against 4.01–4.10 ms, for about 3 GiB more. Removed in 7266cd1.
+- **Go's monitor thread** now keeps 3 ms of timer slack, and threads that run rounds 0.1 ms. With the other changes in 5f9ba95, the
+  machine switched context about 310,000 times a second instead of 407,000.
+- **A second thread for notaries** costs about 0.15 ms a payment, and was not by itself the cure we hoped for. It stays because
+  the busiest notary averages over 0.8 of a core at 25 million.
+- **Notaries' compactions** took 26% of a profile that included the idle end of a run, and 6–9% under load once each table had files of its own.
+
+## What stands in the way
+
+- **Above 25 million,** mean latency nears the gate's 400 ms, and the gate itself delays and refuses: 1,834 payments at 30 million.
+  Ledgers' compactions grow from 6% of their CPU (20 million, after 90 s) to 15% (30 million, after 255 s). Notaries spend 28%
+  checking signatures.
+- **50,000 in flight** leaves the median as it was, and raises p99 by 1.4 to 2 times, over the 1.25 allowed. We suspect the
+  collection and checkpointing of 234,000 held escrows on one thread, but have neither profiled it nor tried a design against it.
+- **Memory.** 300 connectors take 2.8 GiB when idle, and 5.3 GiB after 300 s at 25 million.
