@@ -82,3 +82,30 @@ Someone who had written none of it then read the changes to tests and checkers. 
 
 The test of adopting the highest term now cuts the power, and wants the replica's own ID as the vote, with either peer ahead (7deffdf).
 It fails if the vote goes to the candidate, or is never synced. The audit's rules were only reformatted.
+
+The story `backlog` later lost one repeated refusal (32c677d). It is as strict: the step before still demands the refusal.
+
+## The final check
+
+Three new seeds ran at once, with the stricter checker, on a machine with a load of 50 to 130. They ran again after the one fix, with
+the checker unchanged. The README and promises.md held no promise that check/README.md does not list as checked or as not covered,
+once we had added vouching and a connector's refusals on a slow ledger to the latter. **Four of the six runs failed.** None split an
+atomic payment, paid a key twice, misplaced money or held an escrow too long.
+
+| Seed | Code | Paid, refunded, refused | Slow, stalled | Result |
+|---|---|---|---|---|
+| 101 | 5882c44 | 6,479, 1,769, 3,496 | 30 s, 1 s | **Failed: G**, 16 times. |
+| 102 | 5882c44 | 6,416, 1,567, 3,702 | 31 s, 0 s | Passed. |
+| 103 | 5882c44 | 6,945, 1,744, 2,458 | 31 s, 1 s | **Failed: H**, once. |
+| 101 | 4fa89e2 | 6,278, 1,356, 3,180 | 1 s, 0 s | **Failed: G**, 15 times. |
+| 102 | 4fa89e2 | 5,875, 1,282, 3,652 | 5 s, 0 s | Passed. |
+| 103 | 4fa89e2 | 7,123, 1,517, 2,243 | 4 s, 0 s | **Failed: I**, once. No wallet crashed. |
+
+- **G, open. An outage can turn `auto` into universal.** Two wallets restarted while K2 and K3 could hear nothing. Every such payment
+  went through K4, the other connector on that link, which shares no committee with ledger D. The API says that `auto` is atomic if a
+  route with a committee fits, and does not say that the route must be in reach. A sender who needs atomic mode must ask for it.
+- **H, fixed in 4fa89e2. A follower that hung up while its stream caught up crashed the wallet.** The heartbeats of 5d305f6 had moved
+  that work to a goroutine which the HTTP server does not guard.
+- **I, open, in the checker. A replica could not be read.** It first met a bit that had been flipped in its store during the final
+  reading, and stopped, as it should. By then the checker no longer restarts nodes. Started by hand on the same disks, it set the store
+  aside, copied a snapshot, and held the same 5,867 records and the same balances as the other four.
