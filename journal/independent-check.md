@@ -84,6 +84,7 @@ The test of adopting the highest term now cuts the power, and wants the replica'
 It fails if the vote goes to the candidate, or is never synced. The audit's rules were only reformatted.
 
 The story `backlog` later lost one repeated refusal (32c677d). It is as strict: the step before still demands the refusal.
+The test of replacing a replica now waits for that replica's own status (f0a8ca7). It had taken any replica's, so this is stricter.
 
 ## The final check
 
