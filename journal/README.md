@@ -11,4 +11,4 @@ written; [docs/](../docs/architecture.md) says how they are. Designs that lost a
 | Connectors | [Rationing their money](liquidity.md) |
 | Speed | [Sleeping between rounds](pacing.md) · [From 14 to 25 million an hour](speed.md) · [On many machines](many-machines.md) |
 | Running it | [Changing a running network](operations.md) · [Open Payments on an old disk](open-payments.md) · [The console](console.md) |
-| Checking it | [The driver and the audit](bench-and-audit.md) · [Faults on real processes](faults.md) · [Model checking](model-checking.md) · [An independent check](independent-check.md) · [Reading it as an attacker](attack-review.md) · [Full runs under faults](acceptance.md) |
+| Checking it | [The driver and the audit](bench-and-audit.md) · [Faults on real processes](faults.md) · [Model checking](model-checking.md) · [The simulator](simulator.md) · [An independent check](independent-check.md) · [Reading it as an attacker](attack-review.md) · [Full runs under faults](acceptance.md) |

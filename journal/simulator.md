@@ -32,8 +32,10 @@ commit before it serves. 8,000 rough seeds with commits of 1.5 and 3 s lost none
 own escrow; that is a gift. And a sender cannot tell a ledger beyond its bounds from a connector that stalls, so it may
 shun an honest one for a few seconds.
 
-**The long run.** On a21814e, seeds 1 to 100,000 were started on a machine with a load of 250 to 600 from other work. When
-this was written, 40,000 had finished and none had failed. On 6a6f9f9, 3,435 seeds from 100,001 passed.
+**The long run.** Seeds 1 to 100,000 on 32c677d took 15 minutes on a busy machine, with 1.4 million escrows and 465,000 kills. One
+failed. In seed 50043 a connector lost a universal payment while a ledger was down beyond its bounds, which is allowed, and did not
+report it, which is not: it read one page of its history at start, and the page was short. It now reads on, and that seed passes.
+Two earlier runs, on a21814e and 6a6f9f9, passed 50,000 and 3,435 seeds before they were stopped.
 
 **Planted bugs.** `internal/lab/sim/bugs/check` caught all 25, on b071803 and a21814e. Seeds run from 1, so the number is how
 many it took.

@@ -70,7 +70,7 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 			c.resume(f)
 		}
 		a.waiting = nil
-		c.lookForLosses(a)
+		c.lookForLosses(a, protocol.Present, lossHistory)
 	}
 }
 

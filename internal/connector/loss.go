@@ -31,10 +31,13 @@ func (c *Connector) reportLoss(from *account, in *protocol.Escrow, to *account, 
 	c.out.Notify(loss)
 }
 
-// lookForLosses reads an account's latest history for escrows that expired
+// lossHistory is how many of an account's latest escrows a starting connector looks through.
+const lossHistory = 1000
+
+// lookForLosses reads an account's history, back from a cursor, for escrows that expired
 // while we were down, which no change will ever tell us of.
-func (c *Connector) lookForLosses(a *account) {
-	history := &protocol.History{Account: c.config.Name, From: protocol.Present, Backward: true, Limit: 1000}
+func (c *Connector) lookForLosses(a *account, from uint64, limit int) {
+	history := &protocol.History{Account: c.config.Name, From: from, Backward: true, Limit: limit}
 	a.ledger.Do(c.now, history, func(r *protocol.Reply) {
 		page, ok := r.Body.(*protocol.Page)
 		if !ok {
@@ -48,6 +51,9 @@ func (c *Connector) lookForLosses(a *account) {
 					c.reportLoss(a, in, c.accounts[ledger], out)
 				})
 			}
+		}
+		if left := limit - max(len(page.Escrows), 1); page.More && left > 0 {
+			c.lookForLosses(a, page.Next, left)
 		}
 	})
 }

@@ -47,3 +47,12 @@ func TestASeedReplaysExactly(t *testing.T) {
 		t.Errorf("16 seeds, played twice, gave %d different runs", len(digests))
 	}
 }
+
+// The loss lay on the second page of the connector's history.
+func TestASeedThatOnceHidALoss(t *testing.T) {
+	Sweep(t.Context(), 50043, 1, 1, func(r Result) {
+		if r.Err != nil {
+			t.Error(r.Err)
+		}
+	})
+}
