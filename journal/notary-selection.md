@@ -24,4 +24,6 @@ a wallet takes the first 3f+1 willing notaries in order of key. Forty wallets th
 it has no charter in 3 s, some member is not cooperating, and the wallet moves one place along the list.
 
 **The mode of `auto` depends on prices and trust alone,** not on who is up or has money. Otherwise a quote could say
-atomic and the payment go universal.
+atomic and the payment go universal. The independent check found the hole in that: a wallet that starts while a connector is cut
+off lacks its prices, and fell back to universal. It now waits, and then refuses, unless the two ends share no committee anyway. The
+cost is that one listed connector which is never up stops that fallback until it is removed; `universal` can still be ordered.

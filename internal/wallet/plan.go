@@ -45,6 +45,9 @@ func (w *Wallet) price(o *order, deadline protocol.Instant) (protocol.Mode, *pla
 			return protocol.Atomic, p, protocol.OK
 		}
 	}
+	if o.Mode == client.Auto && w.mayLackAtomicRoute(receiver) {
+		return protocol.Plain, nil, protocol.Unavailable
+	}
 	if p := w.search(o, protocol.Universal, deadline, nil); p != nil && o.Mode != client.Atomic {
 		return protocol.Universal, p, protocol.OK
 	}
@@ -57,6 +60,18 @@ func (w *Wallet) price(o *order, deadline protocol.Instant) (protocol.Mode, *pla
 		return protocol.Plain, nil, protocol.NoCommittee
 	}
 	return protocol.Plain, nil, protocol.TooExpensive
+}
+
+// mayLackAtomicRoute reports whether a connector that we have never heard from
+// could make a payment atomic. Falling back then would let an outage weaken it.
+func (w *Wallet) mayLackAtomicRoute(receiver *peer) bool {
+	unknown := func(p *peer) bool { return p.Role == config.Connector && p.listing == nil }
+	return w.withUs(receiver).Viable() && slices.ContainsFunc(w.market.listers, unknown)
+}
+
+// withUs is the club of a payment's two ends.
+func (w *Wallet) withUs(receiver *peer) route.Club {
+	return receiver.club.Join(route.Club{Notaries: ^uint64(0), F: w.listing.Trust.F})
 }
 
 // walletOf returns the wallet that serves a ledger, or nil.
@@ -86,7 +101,7 @@ func (w *Wallet) search(o *order, mode protocol.Mode, deadline protocol.Instant,
 		return best
 	}
 	up, willing := w.market.notariesUp()
-	ends := receiver.club.Join(route.Club{Notaries: ^uint64(0), F: w.listing.Trust.F})
+	ends := w.withUs(receiver)
 	leaving := w.market.notariesLeaving()
 	tryRunning := func(retiring bool) {
 		for _, charter := range w.running(o) {
