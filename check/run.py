@@ -45,14 +45,17 @@ async def watch(replica, context, shown, cursors, rng):
         await asyncio.sleep(0.2)
 
 
-async def export(replica, context):
+async def export(net, replica, context):
     for _ in range(3):
+        began = now()
         try:
             async with asyncio.timeout(20), wire.Link(replica.address, context) as link:
                 return await link.export()
         except BROKEN as error:
             print(f"reading {replica.name}: {error!r}", flush=True)
             await asyncio.sleep(1)
+            if any(c["node"] == replica.name and c["at"] > began for c in net.record["crashes"]):
+                await faults.recover(net, [replica])  # Reading may uncover damage. The crash is judged like any other.
 
 
 async def until_still(replicas):
@@ -73,7 +76,7 @@ async def play(net, record, args):
 
     replicas, customers, cursors = net.select("ledger"), Customers(net, record, args.seed), collections.Counter()
     operators = {id: wire.tls_context(net.folder / "nodes" / f"{id}.operator") for id in customers.wallets}
-    background = [asyncio.create_task(net.supervise()), asyncio.create_task(net.sound())]
+    supervisor, background = asyncio.create_task(net.supervise()), [asyncio.create_task(net.sound())]
     assert await faults.recover(net, net.nodes), "the network did not start"
     background += [asyncio.create_task(watch(r, operators[r.ledger], record["shown"], cursors, random.Random(args.seed))) for r in replicas]
     background += await customers.start()
@@ -100,7 +103,9 @@ async def play(net, record, args):
             task.result()  # A fault of ours must not pass for a quiet run.
         task.cancel()
     for r in replicas:
-        record["replicas"][r.name] = await export(r, operators[r.ledger])
+        record["replicas"][r.name] = await export(net, r, operators[r.ledger])
+    if supervisor.done():
+        supervisor.result()
     record["losses_logged"] = {n.name: re.findall(r'msg="lost money" payment=(\w+)', (n.folder / "log").read_text()) for n in net.select("connector")}
 
 
