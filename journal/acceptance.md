@@ -49,6 +49,8 @@ collector delayed as well, which `race` itself does three times in ten.
 | meridian | 1 | e6fc507 | memory | passed | 143 | 280 | 12.1 |  |
 | amnesia | 2 | e6fc507 | memory | passed | 166 | 4,912 | 13.9 |  |
 | chaos | 4 | e6fc507 | disk | passed | 124 | 614 | 14.9 |  |
+| chaos | 91 | 5882c44 | disk | passed | 48 | 427 | 17.8 |  |
+| race | 91 | 5882c44 | disk | passed | 77 | 309 | 32.1 |  |
 
 ## What they found
 
