@@ -102,11 +102,35 @@ atomic payment, paid a key twice, misplaced money or held an escrow too long.
 | 102 | 4fa89e2 | 5,875, 1,282, 3,652 | 5 s, 0 s | Passed. |
 | 103 | 4fa89e2 | 7,123, 1,517, 2,243 | 4 s, 0 s | **Failed: I**, once. No wallet crashed. |
 
-- **G, open. An outage can turn `auto` into universal.** Two wallets restarted while K2 and K3 could hear nothing. Every such payment
+- **G, fixed in 5aa971b. An outage can turn `auto` into universal.** Two wallets restarted while K2 and K3 could hear nothing. Every such payment
   went through K4, the other connector on that link, which shares no committee with ledger D. The API says that `auto` is atomic if a
   route with a committee fits, and does not say that the route must be in reach. A sender who needs atomic mode must ask for it.
 - **H, fixed in 4fa89e2. A follower that hung up while its stream caught up crashed the wallet.** The heartbeats of 5d305f6 had moved
   that work to a goroutine which the HTTP server does not guard.
-- **I, open, in the checker. A replica could not be read.** It first met a bit that had been flipped in its store during the final
+- **I, in the checker, closed in 25b28ba. A replica could not be read.** It first met a bit that had been flipped in its store during the final
   reading, and stopped, as it should. By then the checker no longer restarts nodes. Started by hand on the same disks, it set the store
   aside, copied a snapshot, and held the same 5,867 records and the same balances as the other four.
+
+## After the last fixes
+
+Someone else who had not read the Go code closed I (25b28ba). Nodes are now restarted during the final reading too. A replica that
+exits while it is read has the usual 40 s to be ready, and is read again, within the same three tries. An exit on a sound disk is
+still a breach. Then the two seeds that had failed and two new ones ran at once, once each, under a load of 20 to 27. **All four
+passed,** and each caught all 59 lies.
+
+| Seed | Code | Paid, refunded, refused | Slow, stalled | Universal hops lost beyond the bounds | Result |
+|---|---|---|---|---|---|
+| 101 | 25b28ba | 6,383, 1,416, 3,193 | 0 s, 0 s | 1 | Passed. |
+| 103 | 25b28ba | 6,782, 1,504, 2,131 | 0 s, 0 s | 0 | Passed. |
+| 104 | 25b28ba | 6,745, 1,449, 2,650 | 0 s, 0 s | 0 | Passed. |
+| 105 | 25b28ba | 6,505, 1,493, 3,103 | 0 s, 0 s | 5 | Passed. |
+
+Seed 101 met G's outage again: wallets B and D restarted at 11 s, while K2 and K3 were deaf from 9 s to 18 s. The machine was much
+quieter than for the six runs before.
+
+No node exited unasked in these four, so seed 103 did not meet I again, and its pass says nothing about that change. One more run
+tested the change itself (seed 1, 5 s of faults, 25b28ba). Two replicas were killed just before they were read, one of them marked as
+damaged. Both came back and equalled their peers, and the run failed as it should: `recovers` reported the sound one, and only that.
+
+README.md and promises.md were compared with check/README.md again. Three details were neither checked nor listed as not covered, and
+are now listed: the cause logged with a loss, a waiting replica's saying for whom, and routes of six ledgers.
