@@ -134,3 +134,5 @@ damaged. Both came back and equalled their peers, and the run failed as it shoul
 
 README.md and promises.md were compared with check/README.md again. Three details were neither checked nor listed as not covered, and
 are now listed: the cause logged with a loss, a waiting replica's saying for whom, and routes of six ledgers.
+
+The change for I has since had a second reader: it excuses nothing, and a crash while being read is judged like any other.

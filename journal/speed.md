@@ -40,6 +40,7 @@ a fresh VM. Those were always slower; we think that memory is dear when first to
 | 113 | 101, 186, 33.6 | 27, 54, 15.7 |
 
 The baseline also passed 20 s at 5 million (seed 114: 186, 483, 16.3). We did not look for its limit.
+It passed the full 300 s at 2 million too, on another 32-core machine (seed 1: p50 90, p99 162, 33.9 ms of CPU, 8.2 GiB).
 
 ## The limit was feedback, not cost
 
