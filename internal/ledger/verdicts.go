@@ -207,10 +207,9 @@ func (l *leader) verifyVerdicts(c *command, m *protocol.Verdicts) (_ protocol.Re
 	return protocol.OK, true
 }
 
-// genuine remembers a seal by its votes as well as its root, because the votes
-// are what is stored and shown.
+// genuine checks a seal, unless it has lately checked the very same.
 func (v *verdicts) genuine(seal *protocol.Seal, committee *protocol.Committee) bool {
-	digest := protocol.Digest("relay/1 whole seal", seal)
+	digest := seal.Digest()
 	if v.seals[digest] {
 		return true
 	}

@@ -256,9 +256,7 @@ func (c *count) close(id protocol.PaymentID) {
 }
 
 func (c *count) sortedTallies() []*tally {
-	return slices.SortedFunc(maps.Values(c.tallies), func(a, b *tally) int {
-		return protocol.Hash(a.id).Compare(protocol.Hash(b.id))
-	})
+	return slices.SortedFunc(maps.Values(c.tallies), func(a, b *tally) int { return a.id.Compare(b.id) })
 }
 
 // Code is the form of a checkpoint.

@@ -164,7 +164,7 @@ func (s *seat) vouches(id protocol.PaymentID, o *Observation) bool {
 	return t != nil && t.Evidence == *o
 }
 
-func (s *seat) vouchesSeal(seal *protocol.Seal) bool { return s.proven[sealDigest(seal)] }
+func (s *seat) vouchesSeal(seal *protocol.Seal) bool { return s.proven[seal.Digest()] }
 
 // filed implements memory. After a restart or half a snapshot the archive is ahead of the count.
 func (s *seat) filed(id protocol.PaymentID, deadline protocol.Instant, pages uint64) bool {
@@ -291,7 +291,7 @@ func (s *seat) saveObservations() {
 // decided acts on a page that the log has added.
 func (s *seat) decided(pg *page) {
 	if pg.Seal.Unanimous {
-		delete(s.proven, sealDigest(&pg.Seal))
+		delete(s.proven, pg.Seal.Digest())
 		s.adopt(pg, &pg.Seal)
 	} else {
 		s.endorse(pg)

@@ -4,8 +4,6 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-
-	"example.com/relay/internal/protocol"
 )
 
 // This file is how a member comes back. An old disk looks valid, and a member
@@ -71,7 +69,5 @@ func (s *seat) flushObservations(chores bool) {
 }
 
 func (s *seat) sortedPayments() []*payment {
-	return slices.SortedFunc(maps.Values(s.payments), func(a, b *payment) int {
-		return protocol.Hash(a.id).Compare(protocol.Hash(b.id))
-	})
+	return slices.SortedFunc(maps.Values(s.payments), func(a, b *payment) int { return a.id.Compare(b.id) })
 }

@@ -248,7 +248,7 @@ func (s *seat) sealed(b *batch, seal protocol.Seal) bool {
 	if len(s.proven) >= 4*maxBatches {
 		clear(s.proven)
 	}
-	s.proven[sealDigest(&seal)] = true
+	s.proven[seal.Digest()] = true
 	s.forget(b)
 	s.adopt(b.page, &seal)
 	if s.me == b.deputy {
@@ -329,9 +329,4 @@ func (s *seat) logSeals() {
 		}
 	}
 	s.unlogged = nil
-}
-
-// sealDigest covers the votes too: the same root may come again with forged ones.
-func sealDigest(seal *protocol.Seal) protocol.Hash {
-	return protocol.Digest("relay/1 whole seal", seal)
 }

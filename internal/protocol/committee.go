@@ -13,6 +13,7 @@ const MaxNotaries = 64
 type CommitteeID Hash
 
 func (id *CommitteeID) Code(c *wire.Coder)              { c.Array(id[:]) }
+func (id CommitteeID) Compare(other CommitteeID) int    { return Hash(id).Compare(Hash(other)) }
 func (id CommitteeID) String() string                   { return Hash(id).String() }
 func (id CommitteeID) MarshalText() ([]byte, error)     { return Hash(id).MarshalText() }
 func (id *CommitteeID) UnmarshalText(text []byte) error { return unhex(id[:], text) }

@@ -36,6 +36,7 @@ func parseName[T ~uint8](into *T, names []string, text []byte) error {
 type PaymentID Hash
 
 func (id *PaymentID) Code(c *wire.Coder)              { c.Array(id[:]) }
+func (id PaymentID) Compare(other PaymentID) int      { return Hash(id).Compare(Hash(other)) }
 func (id PaymentID) String() string                   { return Hash(id).String() }
 func (id PaymentID) MarshalText() ([]byte, error)     { return Hash(id).MarshalText() }
 func (id *PaymentID) UnmarshalText(text []byte) error { return unhex(id[:], text) }

@@ -44,6 +44,10 @@ func (s *Seal) Statement() Hash {
 	return Digest("relay/1 seal", &s.Committee, &s.Unanimous, &s.Height, &s.Root)
 }
 
+// Digest names a seal that has been checked. It covers the votes too, since the
+// same root may come again with forged ones.
+func (s *Seal) Digest() Hash { return Digest("relay/1 whole seal", s) }
+
 // Genuine reports whether enough members of this very committee signed.
 func (s *Seal) Genuine(c *Committee) bool {
 	need := c.Quorum()

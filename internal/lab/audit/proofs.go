@@ -14,7 +14,7 @@ type proofs struct {
 	committees map[protocol.CommitteeID]*protocol.Committee
 	seals      []protocol.Seal
 	sealed     []bool   // Whether each of seals is genuine.
-	genuine    sync.Map // The same by history.SealName, for receipts too.
+	genuine    sync.Map // The same by digest, for receipts too.
 	shards     [256]struct {
 		sync.Mutex
 		conditions map[protocol.PaymentID]*condition
@@ -58,7 +58,7 @@ func (p *proofs) sealedBy(seal *protocol.Seal, c *protocol.Committee) bool {
 	if c == nil || c.ID() != seal.Committee {
 		return false
 	}
-	name := history.SealName(seal)
+	name := seal.Digest()
 	genuine, known := p.genuine.Load(name)
 	if !known {
 		genuine = seal.Genuine(c)

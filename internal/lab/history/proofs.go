@@ -32,7 +32,7 @@ func (p *Proofs) Escrow(e *protocol.Escrow) *Escrow {
 	if e.Proof == nil {
 		return line
 	}
-	name := SealName(&e.Proof.Seal)
+	name := e.Proof.Seal.Digest()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.lines[name] == 0 {
@@ -42,9 +42,6 @@ func (p *Proofs) Escrow(e *protocol.Escrow) *Escrow {
 	line.Seal, line.Path = p.lines[name], e.Proof.Path
 	return line
 }
-
-// SealName is the same for two seals only if their very signatures are.
-func SealName(s *protocol.Seal) protocol.Hash { return protocol.Digest("relay/1 history seal", s) }
 
 // Committee keeps a committee.
 func (p *Proofs) Committee(c protocol.Committee) {
@@ -64,8 +61,7 @@ func (p *Proofs) Write(f Folder) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	var committees []Committee
-	byID := func(a, b protocol.CommitteeID) int { return protocol.Hash(a).Compare(protocol.Hash(b)) }
-	for _, id := range slices.SortedFunc(maps.Keys(p.committees), byID) {
+	for _, id := range slices.SortedFunc(maps.Keys(p.committees), protocol.CommitteeID.Compare) {
 		committees = append(committees, Committee{id, p.committees[id]})
 	}
 	return errors.Join(Write(f, SealsFile, p.seals...), Write(Folder{Path: f.Path}, CommitteesFile, committees...))

@@ -74,8 +74,7 @@ func (b *Book) Changes(after uint64) iter.Seq[*store.Record] {
 // Charters returns the latest of every committee, in order of ID.
 func (b *Book) Charters() []protocol.Charter {
 	charters := make([]protocol.Charter, 0, len(b.charters))
-	byID := func(x, y protocol.CommitteeID) int { return protocol.Hash(x).Compare(protocol.Hash(y)) }
-	for _, id := range slices.SortedFunc(maps.Keys(b.charters), byID) {
+	for _, id := range slices.SortedFunc(maps.Keys(b.charters), protocol.CommitteeID.Compare) {
 		charters = append(charters, *b.charters[id])
 	}
 	return charters
