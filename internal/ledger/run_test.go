@@ -3,7 +3,6 @@ package ledger
 import (
 	"context"
 	"encoding/json"
-	"net"
 	"os"
 	"path/filepath"
 	"sync"
@@ -12,6 +11,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/lab/loopback"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
@@ -51,10 +51,7 @@ func TestADeadReplicaIsReplacedWhileTheLedgerRuns(t *testing.T) {
 	model, folder := newCluster(t, 3, 0), t.TempDir()
 	members, path := model.directory.Members[:4], filepath.Join(folder, "directory.json")
 	move := func(replica int, key string) {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		must(t, err)
-		members[replica].Address, members[replica].Key = listener.Addr().String(), pub(key)
-		must(t, listener.Close())
+		members[replica].Address, members[replica].Key = loopback.Address(t), pub(key)
 		data, err := json.Marshal(config.Directory{Format: config.Format, Ledgers: model.directory.Ledgers, Members: members})
 		must(t, err)
 		must(t, os.WriteFile(path, data, 0o600))

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/lab/loopback"
 	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
 )
@@ -21,13 +22,8 @@ func key(name string) protocol.PrivateKey { return protocol.KeyFromSeed(protocol
 
 // directory lists a server, and a client that listens nowhere.
 func directory(t *testing.T) *config.Directory {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer listener.Close()
 	d := &config.Directory{Format: config.Format, Members: []config.Member{
-		{Name: "server", Role: config.Connector, Key: key("server").Public(), Address: listener.Addr().String()},
+		{Name: "server", Role: config.Connector, Key: key("server").Public(), Address: loopback.Address(t)},
 		{Name: "client", Role: config.Client, Key: key("client").Public()},
 	}}
 	if err := d.Index(); err != nil {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/local/ports"
 	"example.com/relay/internal/protocol"
 )
 
@@ -49,7 +50,7 @@ func Create(dir string, spec *Spec, options Options) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.ports.fixed = options.FirstPort
+	n.ports.Fixed = options.FirstPort
 	c := creation{n, options, map[string]*config.File{}}
 	if err := c.run(); err != nil {
 		n.Close()
@@ -142,11 +143,11 @@ func (c *creation) enrol(node Node) error {
 		}
 	}
 	if node.Role != config.Client || strings.HasSuffix(node.Name, Standby("")) {
-		port, err := c.ports.next()
+		port, err := c.ports.Next()
 		if err = errors.Join(err, config.NewToken(c.Path(node.Name, AdminTokenFile))); err != nil {
 			return err
 		}
-		file.Admin = &config.Admin{Listen: net.JoinHostPort(loopback, strconv.Itoa(port)), TokenFile: AdminTokenFile}
+		file.Admin = &config.Admin{Listen: net.JoinHostPort(ports.Loopback, strconv.Itoa(port)), TokenFile: AdminTokenFile}
 	}
 	if node.Role == config.Wallet {
 		api, listen, err := c.address(node)
@@ -166,12 +167,12 @@ func (c *creation) enrol(node Node) error {
 // address returns where others reach a node, and where it listens. A named
 // host listens on every interface: its name may mean loopback to itself.
 func (c *creation) address(node Node) (public, listen string, err error) {
-	number, err := c.ports.next()
+	number, err := c.ports.Next()
 	port := strconv.Itoa(number)
 	if c.Host != nil && c.Host(node) != "" {
 		return net.JoinHostPort(c.Host(node), port), ":" + port, err
 	}
-	return net.JoinHostPort(loopback, port), net.JoinHostPort(loopback, port), err
+	return net.JoinHostPort(ports.Loopback, port), net.JoinHostPort(ports.Loopback, port), err
 }
 
 func (c *creation) configureLedger(l LedgerSpec) {

@@ -13,6 +13,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/local/ports"
 	"example.com/relay/internal/node"
 )
 
@@ -45,7 +46,7 @@ type Network struct {
 	Launch func(name string, cmd *exec.Cmd) error
 
 	mu        sync.Mutex
-	ports     ports
+	ports     ports.Range
 	processes map[string]*process
 	crashed   func(name string, err error)
 	closed    bool
@@ -174,5 +175,5 @@ func (n *Network) Close() {
 	stopping.Wait()
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.ports.release()
+	n.ports.Release()
 }

@@ -88,8 +88,8 @@ func (n *Network) command(name string) (*exec.Cmd, error) {
 	default:
 		return nil, errors.New("the network has no such node")
 	}
-	n.ports.keep(member.Address)
-	n.ports.keep(strings.TrimPrefix(member.API, "http://"))
+	n.ports.Keep(member.Address)
+	n.ports.Keep(strings.TrimPrefix(member.API, "http://"))
 	cmd.Env = append(os.Environ(), lifeline+"=1")
 	if n.crowded(name) && member.Role == config.Notary {
 		cmd.Env = append(cmd.Env, "GOMAXPROCS=2") // It sees every payment, and its log must not wait for its core.

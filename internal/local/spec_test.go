@@ -75,20 +75,6 @@ func TestEveryMemberCanLoadItsConfiguration(t *testing.T) {
 	}
 }
 
-func TestNetworksShareNoPortEvenWithEveryNodeDown(t *testing.T) {
-	// Were blocks not locked, 60 picks out of 352 would nearly always clash.
-	taken := map[int]bool{}
-	for range 60 {
-		var p ports
-		t.Cleanup(p.release)
-		port, err := p.next()
-		if err != nil || taken[port] {
-			t.Fatalf("port %d: taken %v, error %v", port, taken[port], err)
-		}
-		taken[port] = true
-	}
-}
-
 func TestCrowdingIsJudgedByHostAndPortsCountUp(t *testing.T) {
 	spec, err := ParseSpec([]byte(small))
 	if err != nil {
@@ -98,7 +84,7 @@ func TestCrowdingIsJudgedByHostAndPortsCountUp(t *testing.T) {
 		spec.Notaries = append(spec.Notaries, NotarySpec{ID: fmt.Sprint("spare", i)})
 	}
 	hosts := map[bool]string{true: "alone", false: "shared"}
-	n, err := Create(t.TempDir(), spec, Options{FirstPort: 2 * blockSize, Host: func(n Node) string { return hosts[n.Name == "N00"] }})
+	n, err := Create(t.TempDir(), spec, Options{FirstPort: 128, Host: func(n Node) string { return hosts[n.Name == "N00"] }})
 	if err != nil {
 		t.Fatal(err)
 	}

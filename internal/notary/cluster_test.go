@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"net"
 	"slices"
 	"sync"
 	"testing"
@@ -13,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/lab/loopback"
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
@@ -96,18 +96,9 @@ type cluster struct {
 }
 
 func newCluster(t testing.TB, members int) *cluster {
-	var reserved []net.Listener
 	c := &cluster{t: t, stops: make([]func() error, members), verdicts: map[protocol.PaymentID]bool{}}
-	c.cast = newCast(t, members, func() string {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		reserved = append(reserved, l)
-		return l.Addr().String()
-	})
-	for _, l := range reserved {
-		l.Close()
+	c.cast = newCast(t, members, func() string { return loopback.Address(t) })
+	for range members {
 		c.disks, c.dirs = append(c.disks, vfs.NewCrashableMem()), append(c.dirs, "/data")
 	}
 	var err error

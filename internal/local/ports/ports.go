@@ -1,4 +1,9 @@
-package local
+// Package ports reserves loopback ports for nodes that are yet to start.
+//
+// A port is free while its node is down, so finding it free proves nothing.
+// Ports are therefore taken in blocks, and their holder listens on the first
+// port of each: a lock that works between users and ends with its holder.
+package ports
 
 import (
 	"errors"
@@ -9,27 +14,28 @@ import (
 	"strconv"
 )
 
-// A port is free while its node is down, so finding it free proves nothing.
-// Ports are therefore taken in blocks, and a network listens on the first port
-// of each of its blocks for as long as it is open: a lock that works between
-// users and ends with its holder. All blocks lie below the ports that Linux
-// (from 32768) and macOS (from 49152) give to outgoing connections.
+// All blocks lie below the ports that Linux (from 32768) and macOS (from 49152) give to outgoing connections.
 const (
 	firstPort = 10240
 	blockSize = 64
 	blocks    = (32768 - firstPort) / blockSize
-	loopback  = "127.0.0.1"
 )
 
-type ports struct {
+// Loopback is the host on which ports are reserved.
+const Loopback = "127.0.0.1"
+
+// A Range is the ports of one holder. The zero Range has none yet.
+type Range struct {
+	// Fixed, if set, is the next port. Those of other machines cannot be tried from here.
+	Fixed int
+
 	locks map[int]net.Listener // By block.
 	spare []int
-	fixed int // If set, the next port. Those of other machines cannot be tried from here.
 }
 
-// next reserves a port.
-func (p *ports) next() (int, error) {
-	if p.fixed != 0 {
+// Next reserves a port.
+func (p *Range) Next() (int, error) {
+	if p.Fixed != 0 {
 		return p.count()
 	}
 	for {
@@ -45,19 +51,19 @@ func (p *ports) next() (int, error) {
 }
 
 // count takes ports in order, all but the locks.
-func (p *ports) count() (int, error) {
-	if p.fixed%blockSize == 0 {
-		p.fixed++
+func (p *Range) count() (int, error) {
+	if p.Fixed%blockSize == 0 {
+		p.Fixed++
 	}
-	port := p.fixed
-	if p.fixed++; port < 1 || port > math.MaxUint16 {
+	port := p.Fixed
+	if p.Fixed++; port < 1 || port > math.MaxUint16 {
 		return 0, fmt.Errorf("%d is not a port", port)
 	}
 	return port, nil
 }
 
 // grow picks a block at random, so that a network that is stopped is likely to find its own free again.
-func (p *ports) grow() bool {
+func (p *Range) grow() bool {
 	for _, block := range rand.Perm(blocks) {
 		if p.lock(block) {
 			for i := 1; i < blockSize; i++ {
@@ -69,9 +75,9 @@ func (p *ports) grow() bool {
 	return false
 }
 
-// keep reserves the block of an address that was chosen earlier, if it can.
+// Keep reserves the block of an address that was chosen earlier, if it can.
 // It may be held already, for another part of the same network.
-func (p *ports) keep(address string) {
+func (p *Range) Keep(address string) {
 	_, text, _ := net.SplitHostPort(address)
 	port, _ := strconv.Atoi(text)
 	if block := (port - firstPort) / blockSize; port >= firstPort && block < blocks && p.locks[block] == nil {
@@ -79,7 +85,7 @@ func (p *ports) keep(address string) {
 	}
 }
 
-func (p *ports) lock(block int) bool {
+func (p *Range) lock(block int) bool {
 	l, err := listen(firstPort + block*blockSize)
 	if err != nil {
 		return false
@@ -91,13 +97,14 @@ func (p *ports) lock(block int) bool {
 	return true
 }
 
-func (p *ports) release() {
+// Release gives up every port.
+func (p *Range) Release() {
 	for _, l := range p.locks {
 		l.Close()
 	}
-	*p = ports{}
+	*p = Range{}
 }
 
 func listen(port int) (net.Listener, error) {
-	return net.Listen("tcp", net.JoinHostPort(loopback, strconv.Itoa(port)))
+	return net.Listen("tcp", net.JoinHostPort(Loopback, strconv.Itoa(port)))
 }
