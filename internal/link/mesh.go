@@ -44,6 +44,7 @@ type Mesh struct {
 	ctx       context.Context
 	identity  identity
 	directory atomic.Pointer[config.Directory]
+	unlisten  func() // Nil unless it listens.
 	events    chan Event
 	peers     map[string]*peer
 	unsent    []*peer

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"sync"
 	"time"
 
 	"example.com/relay/internal/config"
@@ -72,7 +73,8 @@ func (m *Mesh) Listen(address string) error {
 	if err != nil {
 		return err
 	}
-	context.AfterFunc(m.ctx, func() { listener.Close() })
+	m.unlisten = sync.OnceFunc(func() { listener.Close() })
+	context.AfterFunc(m.ctx, m.unlisten)
 	go func() {
 		var latest [maxHandshakes]context.CancelFunc
 		for i := 0; m.ctx.Err() == nil; {
@@ -90,6 +92,13 @@ func (m *Mesh) Listen(address string) error {
 		}
 	}()
 	return nil
+}
+
+// StopListening returns once the address is free. The end of the mesh's context frees it too, but only soon.
+func (m *Mesh) StopListening() {
+	if m.unlisten != nil {
+		m.unlisten()
+	}
 }
 
 func (m *Mesh) accept(handshake context.Context, raw net.Conn) {

@@ -73,7 +73,7 @@ func (s *Shell) Post(ctx context.Context, input any) error {
 	}
 }
 
-// Run drives the core until ctx ends or a job fails. When it returns, no job is running.
+// Run drives the core until ctx ends or a job fails. When it returns, no job is running, and its port is free.
 func (s *Shell) Run(ctx context.Context, core Core) error {
 	var jobs sync.WaitGroup
 	defer jobs.Wait()
@@ -83,6 +83,7 @@ func (s *Shell) Run(ctx context.Context, core Core) error {
 	if err != nil {
 		return err
 	}
+	defer mesh.StopListening()
 	core = s.operate(core, mesh)
 	var ticks <-chan time.Time
 	if s.TickEvery > 0 {

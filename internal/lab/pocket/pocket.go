@@ -5,7 +5,6 @@ package pocket
 
 import (
 	"context"
-	"net"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -104,10 +103,6 @@ func (n *Network) Stop(name string) {
 	one, synced := n.Nodes[name], n.Backup(name)
 	one.stop()
 	one.Disk = synced
-	n.Eventually(name+" to give up its port", func() bool {
-		conn, err := net.Dial("tcp", one.Config.Listen)
-		return err != nil || conn.Close() != nil
-	})
 }
 
 // Backup copies what a node has synced.
