@@ -4,8 +4,9 @@
 processes, `grief` paid 78.9% of honest payments in its worst ten seconds. The easy answers are barred by honest traffic:
 most senders are new, nobody has a record at time zero, and 60% of `inflight` is honest and waits for minutes.
 
-**Method.** `internal/lab/grief` plays a workload through the real policy and the real route search, on virtual time, with
-a copy of the wallet's steering. Ledgers and notaries are only delays. It agrees with the real network, seed 1 at 2M/h:
+**Method.** A model played a workload through the real policy and the real route search, on virtual time, with a copy of the
+wallet's steering. Ledgers and notaries were only delays. It was removed once the design was chosen, since nothing kept that
+copy true; commit 76ace98 has it, as `internal/lab/grief`. It agreed with the real network, seed 1 at 2M/h:
 
 | `grief` | Verdict | Honest paid within 1 s | Worst 10 s (model) | Slow paid (model) |
 |---|---|---|---|---|

@@ -103,7 +103,7 @@ Not run here: universal mode, lost disks and cheats.
 
 ## Four times the network
 
-[multiply.py](../internal/lab/workload/multiply.py) joins four copies of Meridian in a ring, so routes keep their lengths and each
+[multiply.py](../bench/multiply.py) joins four copies of Meridian in a ring, so routes keep their lengths and each
 ledger its load. 22% of payments end in another copy. Trust differs by copy, and five committees were founded. Notaries shared
 machines with the rest, one to each. Both runs passed.
 
