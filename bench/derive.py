@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""Two more workloads on Meridian's network: derive.py GENERATOR NAME FOLDER [the generator's options]"""
+"""More workloads on Meridian's network: derive.py GENERATOR NAME FOLDER [the generator's options]"""
 
 import importlib.util
 import sys
+from collections import Counter
 
 sys.dont_write_bytecode = True
 spec = importlib.util.spec_from_file_location("generate", sys.argv.pop(1))
@@ -37,4 +38,15 @@ def storm(world):
     world.mark("storm", "refused", max_percent=0)
 
 
-generate.main({"lone": (lone, 14_400, 40), "storm": (storm, 2_000_000, 50)})
+def soak(world):
+    """The peak hour for 30 minutes, in which the busiest node of each kind is restarted six times."""
+    generate.meridian(world)
+    (home, _), = Counter(p.sender[0] for p in world.payments).most_common(1)
+    down = {f"{world.busiest_ledgers()[0]}/follower": 5, "notaries/leader": 5,
+            world.busiest_connectors()[0]: 0.2, f"{home}/wallet": 0.2}  # These two have no stand-in.
+    for first in range(60, 1800, 325):
+        for i, (node, seconds) in enumerate(down.items()):
+            world.event(first + 25 * i, seconds, "kill", node, disk="kept")
+
+
+generate.main({"lone": (lone, 14_400, 40), "storm": (storm, 2_000_000, 50), "soak": (soak, 2_000_000, 1800)})

@@ -1,11 +1,13 @@
 #!/bin/bash
 # Profile every node of a running network at once: profile.sh NETWORK SECONDS FOLDER
+# With "heap" for SECONDS it profiles their memory.
 # Then, for instance: go tool pprof -top FOLDER/N*
 mkdir -p "$3"
+[ "$2" = heap ] && profile="heap?gc=1" || profile="profile?seconds=$2"
 find "$1/nodes" -name admin-token | while read -r token; do
   node=$(dirname "$token")
   address=$(sed -n '/^\[admin\]/,$ s/.*listen = .\(.*\).$/\1/p' "$node"/*.toml | head -1)
-  echo "url = \"http://$address/debug/pprof/profile?seconds=$2\""
+  echo "url = \"http://$address/debug/pprof/$profile\""
   echo "header = \"Authorization: Bearer $(cat "$token")\""
   echo "output = \"$3/$(basename "$node")\""
   echo next

@@ -3,7 +3,9 @@
 
 import json
 import sys
+from collections import defaultdict
 from pathlib import Path
+from statistics import median
 
 r = json.loads((Path(sys.argv[1]) / "report.json").read_text())
 print("{workload} {rate}/h {seconds} s seed {seed}: passed {passed}, breaches {breaches}, paid {paid} of {payments},"
@@ -23,3 +25,28 @@ slices = [r["series"][i:i + step] for i in range(0, len(r["series"]), step)]
 print(f"every {step} s, mean p50:", *(round(sum(s["p50_ms"] for s in part) / len(part)) for part in slices))
 print("worst p99:", *(round(max(s["p99_ms"] for s in part)) for part in slices))
 print("paid/s:", *(sum(s["paid"] for s in part) // len(part) for part in slices))
+
+
+def row(title, values):
+    print(f"{title:24}", *(f"{value:6.0f}" for value in values))
+
+
+if r["seconds"] >= 100:  # Long enough to ask whether it stays flat.
+    edges = [r["seconds"] * i // 10 for i in range(11)]
+    tenths = [r["series"][a:b] for a, b in zip(edges, edges[1:])]
+    marks = [min(r["samples"], key=lambda s: abs(s["at_s"] - edge)) for edge in edges]
+    print()
+    row("tenth ending at, s", edges[1:])
+    for key in ("p50_ms", "p99_ms"):
+        row(f"median second's {key}", (median(s[key] for s in part) for part in tenths))
+    for kind in r["kinds"]:
+        row(f"{kind} MB", (s["kinds"][kind]["memory_kb"] / 1024 for s in marks[1:]))
+    for kind in r["kinds"]:
+        row(f"{kind} % of a core", ((b["kinds"][kind]["cpu_ms"] - a["kinds"][kind]["cpu_ms"]) / 10 / max(b["at_s"] - a["at_s"], 1)
+                                    for a, b in zip(marks, marks[1:])))
+restarts = defaultdict(list)
+for fault in r["faults"] or []:
+    if fault.get("evidence", {}).get("restarted"):
+        restarts[fault["nodes"][0]].append(f"{fault['evidence'].get('ready_ms', 'never')} ms at {(fault['to'] - r['zero']) / 1e6:.0f} s")
+for node, times in restarts.items():
+    print(node, "ready after", ", ".join(times))

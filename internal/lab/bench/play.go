@@ -152,7 +152,7 @@ func (r *run) play(parent context.Context) (times history.Run, faults []history.
 	r.meter = meter{network: r.network, nodes: r.Network.Nodes()}
 	r.before = r.meter.read()
 	zero := now().Add(10*time.Millisecond) / 1000 * 1000
-	tasks.Go(func() { r.meter.watchMemory(ctx) })
+	tasks.Go(func() { r.meter.watch(ctx, zero) })
 	for _, c := range r.customers {
 		tasks.Go(func() { c.play(ctx, zero) })
 	}

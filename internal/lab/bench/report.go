@@ -32,6 +32,7 @@ type Report struct {
 	Kinds   map[config.Role]Usage `json:"kinds"`
 	Busiest []Busy                `json:"busiest"`
 	Crashes []string              `json:"crashes"` // Processes that ended when no event told them to.
+	Samples []Sample              `json:"samples"`
 	*audit.Result
 }
 
@@ -54,7 +55,7 @@ var roles = []config.Role{config.Replica, config.Notary, config.Connector, confi
 // account works out the costs between two readings.
 func (r *Report) account(m *meter, from, to reading) {
 	each := func(total float64) float64 { return round(total / float64(max(r.Paid, 1))) }
-	usage := func(role config.Role, memory int64) (u Usage) {
+	usage := func(role config.Role) (u Usage) {
 		var cpu time.Duration
 		var disk int64
 		for i, n := range m.nodes {
@@ -63,13 +64,16 @@ func (r *Report) account(m *meter, from, to reading) {
 			}
 		}
 		u.CPUMS, u.DiskBytes = each(1000*cpu.Seconds()), math.Round(each(float64(disk)))
-		u.PeakMemoryMB = math.Round(float64(memory) / (1 << 20))
+		for _, s := range m.samples {
+			u.PeakMemoryMB = max(u.PeakMemoryMB, math.Round(float64(s.memoryKB(role))/1024))
+		}
 		return u
 	}
-	r.Usage, r.DriverCPUMS, r.Kinds = usage("", m.peak), each(1000*(to.driver-from.driver).Seconds()), map[config.Role]Usage{}
+	r.Usage, r.DriverCPUMS, r.Kinds = usage(""), each(1000*(to.driver-from.driver).Seconds()), map[config.Role]Usage{}
 	for _, role := range roles {
-		r.Kinds[role] = usage(role, m.peakByRole[role])
+		r.Kinds[role] = usage(role)
 	}
+	r.Samples = m.samples
 	for i, n := range m.nodes {
 		r.Busiest = append(r.Busiest, Busy{n.Name, round((to.cpu[i] - from.cpu[i]).Seconds() / r.RunS)})
 	}

@@ -14,6 +14,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/protocol"
 )
 
 // The kernel walks a process's page tables to find its PSS: a third of a second
@@ -28,9 +29,29 @@ const (
 type meter struct {
 	network *local.Network
 	nodes   []local.Node
+	samples []Sample
+}
 
-	peak       int64
-	peakByRole map[config.Role]int64
+// A Sample is one sweep of all the nodes.
+type Sample struct {
+	AtS   float64               `json:"at_s"` // When it ended.
+	Kinds map[config.Role]Level `json:"kinds"`
+}
+
+// A Level is what some nodes hold, and the CPU time that they have had since they were first started.
+type Level struct {
+	MemoryKB int64 `json:"memory_kb"`
+	CPUMS    int64 `json:"cpu_ms"`
+}
+
+// memoryKB is that of one kind of node, or of all if role is empty.
+func (s Sample) memoryKB(role config.Role) (total int64) {
+	for r, level := range s.Kinds {
+		if role == "" || r == role {
+			total += level.MemoryKB
+		}
+	}
+	return total
 }
 
 // A reading is what has been used so far.
@@ -44,8 +65,8 @@ func (m *meter) read() (r reading) {
 	var self syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &self) // It fails only for bad arguments.
 	r.driver = time.Duration(self.Utime.Nano() + self.Stime.Nano())
-	for _, n := range m.nodes {
-		r.cpu = append(r.cpu, m.network.SpentCPU(n.Name)+cpuOf(m.network.PID(n.Name)))
+	for i := range m.nodes {
+		r.cpu = append(r.cpu, m.cpu(i))
 	}
 	for _, n := range m.nodes {
 		r.disk = append(r.disk, sizeOf(m.network.Path(n.Name, local.DataFolder)))
@@ -53,22 +74,26 @@ func (m *meter) read() (r reading) {
 	return r
 }
 
-// watchMemory keeps the peaks until ctx ends, and looks once more then.
-func (m *meter) watchMemory(ctx context.Context) {
-	m.peakByRole = map[config.Role]int64{}
-	for last := false; !last; {
+// watch takes samples until ctx ends, and one more then.
+func (m *meter) watch(ctx context.Context, zero protocol.Instant) {
+	for last, sweep := false, minSweep; !last; {
 		last = ctx.Err() != nil
-		total, byRole, sweep := int64(0), map[config.Role]int64{}, max(minSweep, time.Duration(m.peak>>30)*sweepPerGB)
-		for _, n := range m.nodes {
+		s := Sample{Kinds: map[config.Role]Level{}}
+		for i, n := range m.nodes {
 			node.Sleep(ctx, sweep/time.Duration(len(m.nodes)))
-			pss := pssOf(m.network.PID(n.Name))
-			total, byRole[n.Role] = total+pss, byRole[n.Role]+pss
+			level := s.Kinds[n.Role]
+			level.MemoryKB += pssOf(m.network.PID(n.Name)) >> 10
+			level.CPUMS += m.cpu(i).Milliseconds()
+			s.Kinds[n.Role] = level
 		}
-		m.peak = max(m.peak, total)
-		for role, pss := range byRole {
-			m.peakByRole[role] = max(m.peakByRole[role], pss)
-		}
+		s.AtS = round(now().Sub(zero).Seconds())
+		m.samples = append(m.samples, s)
+		sweep = max(sweep, time.Duration(s.memoryKB("")>>20)*sweepPerGB)
 	}
+}
+
+func (m *meter) cpu(i int) time.Duration {
+	return m.network.SpentCPU(m.nodes[i].Name) + cpuOf(m.network.PID(m.nodes[i].Name))
 }
 
 // cpuOf is the user and system time of all of a process's threads.

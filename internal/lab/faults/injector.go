@@ -12,11 +12,13 @@ import (
 	"syscall"
 	"time"
 
+	"example.com/relay/internal/admin"
 	"example.com/relay/internal/lab/bench"
 	"example.com/relay/internal/lab/faults/tap"
 	"example.com/relay/internal/lab/history"
 	"example.com/relay/internal/lab/workload"
 	"example.com/relay/internal/local"
+	"example.com/relay/internal/node"
 )
 
 // An injector takes one step at a time, in the goroutine of Run.
@@ -24,6 +26,8 @@ type injector struct {
 	spec      *local.Spec
 	network   *local.Network
 	stage     bench.Stage
+	ctx       context.Context // Run's.
+	timing    sync.WaitGroup  // Of restarts.
 	nodes     map[string]*subject
 	faults    []*fault
 	customers *tap.Board // The driver's end of its connections to wallets.
@@ -69,7 +73,7 @@ type step struct {
 }
 
 func (in *injector) Run(ctx context.Context, stage bench.Stage) ([]history.Fault, error) {
-	in.stage = stage
+	in.ctx, in.stage = ctx, stage
 	var steps []step
 	for _, f := range in.faults {
 		if f.Do == "kill" && f.Disk == old {
@@ -141,6 +145,7 @@ func (in *injector) finish() (records []history.Fault, err error) {
 		}
 	}
 	err = errors.Join(err, in.each(namesOf(in.spec.Nodes()), in.order), in.dropCopies())
+	in.timing.Wait()
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for _, f := range in.faults {
@@ -185,6 +190,26 @@ func (in *injector) restart(f *fault, s *subject) error {
 	}
 	in.count(f.record.Event, "restarted", 1)
 	in.pause(s, 0)
+	return in.timeRestart(f, s)
+}
+
+// timeRestart notes how long a node takes to say that it has caught up, if it does so before the run ends.
+func (in *injector) timeRestart(f *fault, s *subject) error {
+	began := time.Now()
+	client, err := admin.ClientOf(in.network.Path(s.Name, local.ConfigFile))
+	if err != nil {
+		return err
+	}
+	in.timing.Go(func() {
+		for client.Ready(in.ctx) != nil {
+			if !node.Sleep(in.ctx, 10*time.Millisecond) {
+				return
+			}
+		}
+		in.mu.Lock()
+		defer in.mu.Unlock()
+		f.record.Evidence["ready_ms"] = max(f.record.Evidence["ready_ms"], time.Since(began).Milliseconds())
+	})
 	return nil
 }
 
