@@ -20,3 +20,23 @@ func TestALedgerCannotHaveEverythingRepeatedForEachWord(t *testing.T) {
 		t.Error("a round did not send each request just once")
 	}
 }
+
+// The Changes that went before such a reply are dropped too, so it would come ahead of what it caused.
+func TestADeposedLeadersReplyIsDropped(t *testing.T) {
+	var out node.Outbox
+	c := New(&config.Ledger{Replicas: []string{"L/0", "L/1"}}, &out)
+	follow := func(leader string, term uint64) *protocol.Reply {
+		c.Step(1, leader, &protocol.Leading{Term: term})
+		c.Ready(1)
+		sent := out.Take().Send
+		return &protocol.Reply{Tag: sent[len(sent)-1].Message.(*protocol.Request).Tag}
+	}
+	c.Do(1, &protocol.Probe{}, nil)
+	stale, fresh := follow("L/0", 1), follow("L/1", 2)
+	if c.Step(1, "L/0", stale); c.Pending() != 1 {
+		t.Error("it took the old leader's reply")
+	}
+	if c.Step(1, "L/1", fresh); c.Pending() != 0 {
+		t.Error("it did not take the new leader's")
+	}
+}

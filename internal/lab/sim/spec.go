@@ -17,6 +17,7 @@ type spec struct {
 	notaries   []string
 	bounds     protocol.Bounds // What every ledger publishes.
 	autoAccept bool
+	foundAhead bool
 	downtime   time.Duration // What every connector allows itself.
 
 	// Each is drawn afresh every time, up to this much.
@@ -93,7 +94,8 @@ func (w *world) enrol() {
 	}
 	for _, l := range s.ledgers {
 		wallet := add(walletOf(l.id), config.Wallet, l.id)
-		wallet.Wallet, wallet.Trust = &config.WalletSettings{Customers: customers, AutoAccept: s.autoAccept}, w.pin(l.trust)
+		wallet.Wallet = &config.WalletSettings{Customers: customers, AutoAccept: s.autoAccept, FoundAhead: s.foundAhead}
+		wallet.Trust = w.pin(l.trust)
 		for i := range l.replicas {
 			add(fmt.Sprintf("%s/%d", l.id, i), config.Replica, l.id).Ledger = w.genesis(l.id)
 		}

@@ -137,6 +137,8 @@ func declare(s *spec, l line) {
 		for i := range l.args {
 			s.notaries = append(s.notaries, l.word(i))
 		}
+	case "found-ahead":
+		s.foundAhead = true
 	case "ledger": // ID [replicas=3] [trust=(...)]
 		s.ledgers = append(s.ledgers, ledgerSpec{l.word(0), l.number("replicas", 3), t})
 	case "connector": // NAME on=(A,B) [rate=100] [fee=1] [money=100000] [trust=(...)] [standby] [unlimited]
@@ -199,6 +201,12 @@ func (s *story) step(l line) {
 			undo()
 		}
 		s.undo = nil
+	case "committees": // Tells the members of each.
+		var all []string
+		for _, log := range s.logs {
+			all = append(all, fmt.Sprint("a committee of ", log.members))
+		}
+		s.heard = append(s.heard, slices.Sorted(slices.Values(all))...)
 	case "beyond-bounds": // From here on, a reported loss is no breach.
 		s.audit.beyondBounds = true
 	default:

@@ -3,9 +3,12 @@ package comet
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"example.com/relay/internal/protocol"
 )
 
 // These run on a simulated clock, so they measure the timeouts and not the machine.
@@ -94,4 +97,22 @@ func (c *committee) waits(member, entries int, every time.Duration) (waits []tim
 	}
 	slices.Sort(waits)
 	return waits
+}
+
+// When more than f miss their turns the fault is not theirs, and hurried rounds would only fail too.
+func TestNoMoreThanFProposersAreHurried(t *testing.T) {
+	l := &Log{suspects: make([]atomic.Bool, 7)}
+	l.Committee.Members = make([]protocol.PublicKey, 7)
+	for member, want := range []int{1, 2, 0, 1, 2, 0} {
+		l.suspect(member)
+		hurried := 0
+		for i := range l.suspects {
+			if l.suspects[i].Load() {
+				hurried++
+			}
+		}
+		if hurried != want {
+			t.Errorf("after %d missed turns, %d are hurried", member+1, hurried)
+		}
+	}
 }

@@ -1,0 +1,97 @@
+package notary_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/relay/internal/notary"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
+)
+
+// These tests are of a committee that is behind, and must not add to its own work.
+
+// backlog stalls the log, and gives every member more payments than it may have on
+// their way there at once. They are too near their deadlines for the unanimous path.
+func (m *model) backlog(payments int) {
+	m.stalled = true
+	for range payments {
+		m.tell(m.submit(m.terms(m.now.Add(300*time.Millisecond)), true), m.names...)
+	}
+	m.run(50 * time.Millisecond)
+}
+
+func (m *model) tell(message wire.Value, members ...string) {
+	for _, name := range members {
+		m.send("ledger", name, message)
+	}
+}
+
+func TestInABacklogMembersSpeakFirstOfDifferentPayments(t *testing.T) {
+	const payments = 6000
+	s := newStory(t, 4)
+	s.heard = func(_ string, m wire.Value) {
+		for _, p := range m.(*protocol.Verdicts).Proven {
+			s.verdicts[p.Verdict.Payment] = true
+		}
+	}
+	s.backlog(payments)
+	s.do("censor", []string{"all"}) // So that only their first entries count.
+	s.stalled = false
+	if s.run(100 * time.Millisecond); len(s.verdicts) != payments {
+		t.Errorf("the first block decided %d of %d", len(s.verdicts), payments)
+	}
+}
+
+func TestALateSealSparesTheLogWhatStillWaitsForIt(t *testing.T) {
+	m := newModel(t, 4)
+	m.backlog(6000)
+	late := m.terms(m.now.Add(time.Minute))
+	sealed, published := false, 0
+	m.tamper = func(_, _ string, message wire.Value) wire.Value {
+		switch message := message.(type) {
+		case *notary.Outcome:
+			sealed = len(message.Seal.Votes) > 0
+		case *notary.Entry:
+			if slices.ContainsFunc(message.Observations, func(o notary.Observation) bool { return o.Details == late.Details }) {
+				published++
+			}
+		}
+		return message
+	}
+	m.tell(m.submit(late, true), m.names[1:]...)
+	m.run(200 * time.Millisecond) // They give up on the collector, and queue their observations.
+	m.tell(m.submit(late, true), m.names[0])
+	m.run(20 * time.Millisecond)
+	m.stalled = false
+	if m.run(time.Second); !sealed || published > 0 {
+		t.Errorf("sealed: %v; its observations were sent %d times", sealed, published)
+	}
+}
+
+func TestAForgedEndorsementCostsNoGoodOne(t *testing.T) {
+	m := newModel(t, 4)
+	var slow wire.Value
+	m.tamper = func(from, to string, message wire.Value) wire.Value {
+		switch e, ok := message.(*notary.Endorsement); {
+		case ok && from == "n1":
+			return &notary.Endorsement{Within: e.Within, Page: e.Page}
+		case ok && from == "n3" && to == "n0" && slow == nil:
+			slow = e
+			return nil
+		}
+		return message
+	}
+	m.tell(ask(m.terms(m.now)), m.names...)
+	for slow == nil {
+		m.run(time.Millisecond)
+	}
+	m.run(5 * time.Millisecond) // n0 has its own, n2's and the forgery.
+	answered := false
+	m.heard = func(from string, _ wire.Value) { answered = answered || from == "n0" }
+	m.send("n3", "n0", slow)
+	if m.run(time.Millisecond); !answered {
+		t.Error("n0 has had three good endorsements, and has no seal")
+	}
+}

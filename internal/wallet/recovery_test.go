@@ -1,0 +1,47 @@
+package wallet
+
+import (
+	"fmt"
+	"testing"
+
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/protocol"
+)
+
+func TestAPeerThatIsLostJustAfterTheStartStopsNothing(t *testing.T) {
+	c := newCounter(t)
+	for _, name := range []string{"A/wallet", "cheap", "1"} {
+		c.list(name)
+	}
+	c.step("N", &protocol.Charters{})
+	if c.step("cheap", node.Down{}); !c.Serving() {
+		t.Error("it had heard from everyone, and no longer serves")
+	}
+}
+
+func TestOnlySoManyPaymentsWaitForAPeerToComeBack(t *testing.T) {
+	c := newCounter(t)
+	c.step("B/wallet", node.Down{})
+	refused := 0
+	for i := range maxHesitating + 10 {
+		c.pay(fmt.Sprint("A:", i%10), fmt.Sprint(i), "B:0")
+		c.step("")
+		refused += len(sent[*protocol.Request](c))
+		c.park(c.payments[paymentKey{fmt.Sprint(i % 10), protocol.KeyOf(fmt.Sprint(i))}])
+	}
+	if refused != 10 {
+		t.Errorf("%d slots were closed; want only those of the 10 too many", refused)
+	}
+}
+
+func TestAWalletThatComesBackStartsSlowly(t *testing.T) {
+	c := newCounter(t)
+	c.rebuilt = false
+	c.step("A/0", &protocol.Changes{Stream: 1, Live: true, Cursor: 1})
+	for i := range 2 * firstRamp {
+		c.pay(fmt.Sprint("A:", i%10), fmt.Sprint(i), "B:0")
+	}
+	if c.step(""); len(sent[*protocol.Invite](c)) != firstRamp {
+		t.Errorf("it began %d payments at once", len(sent[*protocol.Invite](c)))
+	}
+}
