@@ -80,14 +80,12 @@ func (c *Client) Offers(ctx context.Context) ([]Payment, error) {
 
 // Accept signs for an offer. The money has arrived only when an event says Paid.
 func (c *Client) Accept(ctx context.Context, id string) error {
-	_, err := call[struct{}](ctx, c, "POST", "/offers/"+url.PathEscape(id)+"/accept", nil)
-	return err
+	return c.tell(ctx, "POST", "/offers/"+segment(id)+"/accept", nil)
 }
 
 // Decline refuses an offer.
 func (c *Client) Decline(ctx context.Context, id string) error {
-	_, err := call[struct{}](ctx, c, "POST", "/offers/"+url.PathEscape(id)+"/decline", nil)
-	return err
+	return c.tell(ctx, "POST", "/offers/"+segment(id)+"/decline", nil)
 }
 
 // Batch hands over many orders and answers at once.
@@ -102,8 +100,7 @@ func (c *Client) Account(ctx context.Context, account string) (Account, error) {
 
 // SetAutoAccept chooses whether an account's offers are accepted without asking.
 func (c *Client) SetAutoAccept(ctx context.Context, account string, on bool) error {
-	_, err := call[struct{}](ctx, c, "PUT", accountPath(account)+"/auto-accept", on)
-	return err
+	return c.tell(ctx, "PUT", accountPath(account)+"/auto-accept", on)
 }
 
 // Token returns a token that acts for one account only. It needs the provider's token.
@@ -132,13 +129,12 @@ func (c *Client) Statement(ctx context.Context, account string, from, until time
 // PublishKey lets a key's holder act as an Open Payments client in an account's
 // name, and returns the account's wallet address. It gives no right to spend.
 func (c *Client) PublishKey(ctx context.Context, account, id string, key Key) (string, error) {
-	return call[string](ctx, c, "PUT", accountPath(account)+"/keys/"+url.PathEscape(id), key)
+	return call[string](ctx, c, "PUT", accountPath(account)+"/keys/"+segment(id), key)
 }
 
 // WithdrawKey undoes PublishKey.
 func (c *Client) WithdrawKey(ctx context.Context, account, id string) error {
-	_, err := call[struct{}](ctx, c, "DELETE", accountPath(account)+"/keys/"+url.PathEscape(id), nil)
-	return err
+	return c.tell(ctx, "DELETE", accountPath(account)+"/keys/"+segment(id), nil)
 }
 
 // Grants lists the Open Payments grants that an account's holder has allowed.
@@ -148,8 +144,7 @@ func (c *Client) Grants(ctx context.Context, account string) ([]Grant, error) {
 
 // RevokeGrant ends a grant for good. Payments already under way go on.
 func (c *Client) RevokeGrant(ctx context.Context, account, id string) error {
-	_, err := call[struct{}](ctx, c, "DELETE", accountPath(account)+"/grants/"+url.PathEscape(id), nil)
-	return err
+	return c.tell(ctx, "DELETE", accountPath(account)+"/grants/"+segment(id), nil)
 }
 
 // Now, as a cursor, asks for no past events.
@@ -216,10 +211,13 @@ func (s *Stream) NextJSON() ([]byte, error) {
 	return nil, cmp.Or(s.lines.Err(), io.ErrUnexpectedEOF)
 }
 
-func accountPath(account string) string { return "/accounts/" + url.PathEscape(account) }
+// segment escapes dots too, or a key of ".." would ask for something else altogether.
+func segment(text string) string { return strings.ReplaceAll(url.PathEscape(text), ".", "%2E") }
+
+func accountPath(account string) string { return "/accounts/" + segment(account) }
 
 func paymentPath(sender, key string) string {
-	return accountPath(sender) + "/payments/" + url.PathEscape(key)
+	return accountPath(sender) + "/payments/" + segment(key)
 }
 
 func call[T any](ctx context.Context, c *Client, method, path string, body any) (result T, err error) {
@@ -233,6 +231,12 @@ func call[T any](ctx context.Context, c *Client, method, path string, body any) 
 		err = json.Unmarshal(data, &result)
 	}
 	return result, err
+}
+
+// tell is call for an answer that says nothing.
+func (c *Client) tell(ctx context.Context, method, path string, body any) error {
+	_, err := call[struct{}](ctx, c, method, path, body)
+	return err
 }
 
 func (c *Client) do(ctx context.Context, method, path string, body any) (*http.Response, error) {

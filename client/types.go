@@ -11,7 +11,7 @@ import (
 
 // Decimal writes an amount in whole units: 1250 at scale 2 is "12.50".
 func Decimal(amount int64, scale int) string {
-	digits := fmt.Sprintf("%0*d", scale+1, amount)
+	digits := fmt.Sprintf("%.*d", scale+1, amount)
 	if point := len(digits) - scale; scale > 0 {
 		return digits[:point] + "." + digits[point:]
 	}
