@@ -29,6 +29,8 @@ func TestMistakesInFilesNameTheirLineAndTheirFix(test *testing.T) {
 		{"listen = '127.0.0.1:2'", "listen = '2'", "HOST:PORT"},
 		{"token_file = 'admin-token'", "token_file = 'none'", "openssl rand"},
 		{"[connector]", "[wallet]\n[connector]", "remove the [wallet] section"},
+		{"[connector]", "[webhook]\nurl = 'https://hooks.example'\n[connector]", "openssl rand -base64"},
+		{"[connector]", "[webhook]\nsecret_file = 'key'\n[connector]", "must start with http"},
 		{"max_hold = '1h0m0s'", "max_hold = 'soon'", "soon"},
 		{"max_hold = '1h0m0s'", "max_hlod = '1h'", "max_hlod"},
 		{"to = 'A'", "to = 'Z'", `no ledger "Z"`},
@@ -43,6 +45,9 @@ func TestMistakesInFilesNameTheirLineAndTheirFix(test *testing.T) {
 	t.write("C/node.toml", good)
 	t.write("C/data/format-2", "")
 	t.expect(1, "relay connector C/node.toml", "has format-2")
+
+	t.run("relay keygen wallet A/wallet --address 127.0.0.1:1 >A.wallet.json && relay directory add A.wallet.json")
+	t.expect(1, `echo "cert_file = 'none'" >>A.wallet/node.toml && relay check A.wallet/node.toml`, "A.wallet/node.toml:", "HTTPS needs")
 
 	t.run("cp directory.json before")
 	t.expect(1, "relay keygen notary N --address 127.0.0.1:1", "never written over")

@@ -2,13 +2,10 @@ package config
 
 import (
 	"cmp"
-	"crypto/rand"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"os"
-	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 )
@@ -25,32 +22,8 @@ type Log struct {
 	JSON  bool       `toml:"json"`
 }
 
-const minToken = 16
-
 // ErrNoAdmin is ReadAdmin's answer for a node without an endpoint.
 var ErrNoAdmin = errors.New("it has no [admin] section")
-
-// NewToken saves a random secret in a new file that only its owner can read.
-func NewToken(path string) error { return writeSecret(path, rand.Text()+rand.Text()) }
-
-func writeSecret(path, secret string) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = fmt.Fprintln(file, secret)
-	return errors.Join(err, file.Sync(), file.Close())
-}
-
-// ReadToken reads a file that holds a secret.
-func ReadToken(path string) (string, error) {
-	text, err := os.ReadFile(path)
-	token := strings.TrimSpace(string(text))
-	if err == nil && len(token) < minToken {
-		err = fmt.Errorf("%s must hold at least %d random characters", path, minToken)
-	}
-	return token, err
-}
 
 // ReadAdmin returns how to call a node's admin endpoint from its own machine.
 // It reads nothing else of the configuration.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"net/url"
 	"os"
 	"slices"
 	"strconv"
@@ -65,8 +66,10 @@ func (n *Node) check(text []byte) error {
 		r.need(n.Notary.MaxCommittees > 0, "notary.max_committees", "max_committees must be at least 1: to leave, set draining = true")
 	}
 	if n.Wallet != nil {
-		r.address("wallet.listen", n.Wallet.Listen)
-		r.token("wallet.token_file", n.Wallet.TokenFile)
+		r.wallet(n.Wallet)
+	}
+	if n.Webhook != nil {
+		r.webhook(n.Webhook)
 	}
 	if n.Connector != nil {
 		r.connector(n.Connector)
@@ -89,6 +92,24 @@ func validAddress(address string) bool {
 func (r *review) token(setting, path string) {
 	_, err := ReadToken(r.Resolve(path))
 	r.need(err == nil, setting, "%v: make one with \"openssl rand -hex 32\"", err)
+}
+
+func (r *review) wallet(w *WalletSettings) {
+	r.address("wallet.listen", w.Listen)
+	r.token("wallet.token_file", w.TokenFile)
+	_, err := r.Certificate()
+	r.need(err == nil, "wallet.cert_file", "%v", err)
+	r.need(!w.OpenPayments || r.Self().API != "", "wallet.open_payments",
+		"Open Payments needs this wallet's public URL: add it to the directory, as \"api\"")
+}
+
+func (r *review) webhook(w *Webhook) {
+	r.need(r.Wallet != nil || r.Connector != nil, "webhook", "only a wallet or a connector has news to post: remove the [webhook] section")
+	u, err := url.Parse(w.URL)
+	r.need(err == nil && (u.Scheme == "http" || u.Scheme == "https") && u.Host != "", "webhook.url",
+		"the webhook's url must start with http:// or https://")
+	_, err = r.WebhookSecret()
+	r.need(err == nil, "webhook.secret_file", "%v: make one with \"openssl rand -base64 32\"", err)
 }
 
 func (r *review) connector(c *ConnectorSettings) {

@@ -4,7 +4,6 @@ package config
 
 import (
 	"bytes"
-	"crypto/rand"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -196,24 +195,4 @@ func (f *File) Write(path string) error {
 		return err
 	}
 	return os.WriteFile(path, data, 0o644)
-}
-
-// NewKey makes a key and saves it in a new file that only its owner can read.
-func NewKey(path string) (protocol.PrivateKey, error) {
-	var seed protocol.Hash
-	rand.Read(seed[:])
-	return protocol.KeyFromSeed(seed), writeSecret(path, seed.String())
-}
-
-// ReadKey reads a file that NewKey wrote.
-func ReadKey(path string) (protocol.PrivateKey, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return protocol.PrivateKey{}, fmt.Errorf("reading the key: %w", err)
-	}
-	var seed protocol.Hash
-	if seed.UnmarshalText([]byte(strings.TrimSpace(string(text)))) != nil {
-		return protocol.PrivateKey{}, fmt.Errorf("%s is not a key file: it must hold 64 hex digits", path)
-	}
-	return protocol.KeyFromSeed(seed), nil
 }

@@ -38,7 +38,7 @@ func (c *Connector) warn(a *account) {
 // stop is called. While the endpoint is down, only a ledger's latest news waits
 // behind that which is being sent.
 func postWarnings(c *config.Node, world node.World, shell *node.Shell) (stop func(), err error) {
-	endpoint, err := webhook.Open(c, func() time.Time { return world.Now().Time() })
+	endpoint, err := webhook.Open(c, world)
 	if endpoint == nil {
 		return func() {}, err
 	}

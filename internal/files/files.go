@@ -3,8 +3,11 @@ package files
 
 import (
 	"errors"
+	"fmt"
 	"io"
+	"log/slog"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -59,4 +62,15 @@ func SyncDir(disk vfs.FS, dir string) error {
 func Damaged(err error) bool {
 	errno, ok := errors.AsType[syscall.Errno](err)
 	return err != nil && (!ok || errno == syscall.ENOENT)
+}
+
+// SetAside moves a damaged file or folder out of the way, so that the node can
+// carry on as if it were lost. It is kept, for whoever can make something of it.
+func SetAside(disk vfs.FS, path string, cause error) error {
+	aside := fmt.Sprintf("%s.corrupt.%d", path, time.Now().UnixMicro())
+	slog.Error("carrying on without "+disk.PathBase(path), "cause", cause, "kept", aside)
+	if err := disk.Rename(path, aside); err != nil {
+		return errors.Join(cause, err)
+	}
+	return SyncDir(disk, disk.PathDir(path))
 }

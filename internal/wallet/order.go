@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"errors"
 	"fmt"
 	"time"
 	"unicode/utf8"
@@ -56,6 +57,8 @@ func (w *Wallet) parse(in client.Order) (order, *client.Error) {
 		return o, Refuse(protocol.Malformed, "the sender and the receiver are the same account")
 	case o.Key == "" || len(o.Key) > maxKey || !utf8.ValidString(o.Key):
 		return o, Refuse(protocol.Malformed, "key must be 1 to %d bytes of text", maxKey)
+	case o.Key == "." || o.Key == ".." || o.Key == "/": // Nobody could ask what became of the payment.
+		return o, Refuse(protocol.Malformed, "key must not be %q, which cannot be part of a URL's path", o.Key)
 	case len(o.Memo) > protocol.MaxMemo || !utf8.ValidString(o.Memo):
 		return o, Refuse(protocol.Malformed, "memo must be at most %d bytes of text", protocol.MaxMemo)
 	case !o.Amount.Valid() || !o.MaxCost.Valid():
@@ -140,6 +143,14 @@ type failure struct {
 // Refuse makes a named error.
 func Refuse(code protocol.Refusal, format string, args ...any) *client.Error {
 	return &client.Error{Code: string(code), Message: fmt.Sprintf(format, args...)}
+}
+
+// RefusalOf returns the name of an error, or protocol.OK if it is not a refusal.
+func RefusalOf(err error) protocol.Refusal {
+	if refusal, ok := errors.AsType[*client.Error](err); ok {
+		return protocol.Refusal(refusal.Code)
+	}
+	return protocol.OK
 }
 
 // explain puts a failure in plain words.

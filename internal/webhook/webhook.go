@@ -7,26 +7,23 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
-	"net/url"
-	"os"
 	"strconv"
-	"strings"
 	"time"
 
 	standard "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/protocol"
 )
 
 const (
 	answerTime = 10 * time.Second
 	firstPause = 250 * time.Millisecond
 	lastPause  = 30 * time.Second
-	minSecret  = 32 // Characters of base64: the standard's least is 24 bytes.
 	maxConns   = 64
 )
 
@@ -45,25 +42,21 @@ type Endpoint struct {
 	url    string
 	signer *standard.Webhook
 	http   *http.Client
-	now    func() time.Time
+	now    func() protocol.Instant
 }
 
 // Open returns nil if the configuration asks for no webhook.
-func Open(c *config.Node, now func() time.Time) (*Endpoint, error) {
+func Open(c *config.Node, world node.World) (*Endpoint, error) {
 	if c.Webhook == nil {
 		return nil, nil
 	}
-	if u, err := url.Parse(c.Webhook.URL); err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" {
-		return nil, fmt.Errorf("%s: the webhook's url must start with http:// or https://", c.Path)
-	}
-	text, err := os.ReadFile(c.Resolve(c.Webhook.SecretFile))
+	secret, err := c.WebhookSecret()
 	if err != nil {
-		return nil, fmt.Errorf("reading the webhook's secret: %w", err)
+		return nil, err
 	}
-	secret := strings.TrimPrefix(strings.TrimSpace(string(text)), "whsec_")
-	signer, err := standard.NewWebhook(secret)
-	if err != nil || len(secret) < minSecret {
-		return nil, fmt.Errorf("%s must hold at least 24 random bytes in base64: try \"openssl rand -base64 32\"", c.Webhook.SecretFile)
+	signer, err := standard.NewWebhookRaw(secret)
+	if err != nil {
+		return nil, err
 	}
 	poster := &http.Client{
 		Timeout: answerTime,
@@ -73,7 +66,7 @@ func Open(c *config.Node, now func() time.Time) (*Endpoint, error) {
 		// A redirect would turn the POST into a GET, and its answer would pass for delivery.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
-	return &Endpoint{c.Webhook.URL, signer, poster, now}, nil
+	return &Endpoint{c.Webhook.URL, signer, poster, world.Now}, nil
 }
 
 // Deliver sends a message until the endpoint answers 2xx, the message is stale or ctx ends.
@@ -103,7 +96,7 @@ func (e *Endpoint) post(ctx context.Context, id string, body []byte) error {
 	if err != nil {
 		return err
 	}
-	now := e.now()
+	now := e.now().Time()
 	signature, err := e.signer.Sign(id, now, body)
 	if err != nil {
 		return err

@@ -3,7 +3,6 @@ package api
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io/fs"
 	"maps"
 	"sync"
@@ -11,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/files"
-	"example.com/relay/internal/wallet"
 )
 
 // choices are the customers' settings. No money depends on them: after a lost
@@ -27,21 +25,19 @@ type choices struct {
 
 const choicesFile = "choices.json"
 
-func readChoices(disk vfs.FS, dir string, into *wallet.Wallet) (*choices, error) {
-	path := disk.PathJoin(dir, choicesFile)
-	c := &choices{Format: 1, AutoAccept: map[string]bool{}, disk: disk, path: path}
-	data, err := files.Read(disk, path)
+func readChoices(disk vfs.FS, dir string) (*choices, error) {
+	c := &choices{Format: 1, AutoAccept: map[string]bool{}, disk: disk, path: disk.PathJoin(dir, choicesFile)}
+	data, err := files.Read(disk, c.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return c, disk.MkdirAll(dir, 0o700)
 	} else if err != nil {
 		return nil, err
 	}
-	if err := json.Unmarshal(data, c); err != nil || c.Format != 1 {
-		return nil, fmt.Errorf("%s is damaged; remove it to put every customer back at the default", path)
+	var saved choices
+	if json.Unmarshal(data, &saved) != nil || saved.Format != c.Format {
+		return c, files.SetAside(disk, c.path, errors.New("it cannot be read, so every customer is back at the default"))
 	}
-	for account, on := range c.AutoAccept {
-		into.SetAutoAccept(account, on)
-	}
+	maps.Copy(c.AutoAccept, saved.AutoAccept)
 	return c, nil
 }
 

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"net/http"
 	"time"
 
 	"example.com/relay/client"
@@ -11,39 +10,48 @@ import (
 	"example.com/relay/internal/wallet"
 )
 
-// A core is the wallet's core as plain calls, for Open Payments and webhooks.
-type core struct {
-	*server
-	changed chan struct{}
-}
+// A core is the wallet's core as plain calls. A refusal is a *client.Error.
+// After any other error, the call may yet take effect.
+type core struct{ shell *node.Shell }
 
-// watch returns a core whose Changed signals for the payments that matter. It must be called before the shell runs.
-func (s *server) watch(matters func(*client.Payment) bool) core {
-	c, notify := core{s, make(chan struct{}, 1)}, s.shell.Notify
-	s.shell.Notify = func(news []any) {
-		notify(news)
-		for _, item := range news {
-			if e, ok := item.(client.Event); ok && matters(&e.Payment) {
-				select {
-				case c.changed <- struct{}{}:
-				default:
-				}
-				return
-			}
+// ask runs f in the core's turn, if the wallet is serving, and waits for its answer.
+func ask[T any](ctx context.Context, c core, f func(*wallet.Wallet, wallet.Answer[T])) (T, error) {
+	return askAnyway(ctx, c, func(w *wallet.Wallet, done wallet.Answer[T]) {
+		if w.Serving() {
+			f(w, done)
+		} else {
+			done(*new(T), wallet.Refuse(protocol.Unavailable, "the wallet is catching up with its ledger, or stopping"))
 		}
-	}
-	return c
+	})
 }
 
-func (c core) Changed() <-chan struct{} { return c.changed }
-
-// call is ask without a request: if ctx ends first, it returns that error.
-func call[T any](ctx context.Context, c core, f func(*wallet.Wallet, wallet.Answer[T])) (T, error) {
-	result, refusal, err := await(ctx, c.server, whenServing(f))
-	if refusal != nil {
-		return result, refusal
+func askAnyway[T any](ctx context.Context, c core, f func(*wallet.Wallet, wallet.Answer[T])) (none T, _ error) {
+	type answer struct {
+		result  T
+		refusal *client.Error
 	}
-	return result, err
+	answered := make(chan answer, 1)
+	call := wallet.Call(func(w *wallet.Wallet) {
+		f(w, func(result T, refusal *client.Error) { answered <- answer{result, refusal} })
+	})
+	if err := c.shell.Post(ctx, call); err != nil {
+		return none, err
+	}
+	select {
+	case a := <-answered:
+		if a.refusal != nil {
+			return none, a.refusal
+		}
+		return a.result, nil
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
+}
+
+// do is ask for a change that is made, or refused, at once.
+func (c core) do(ctx context.Context, f func(*wallet.Wallet) *client.Error) error {
+	_, err := ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[struct{}]) { done(struct{}{}, f(w)) })
+	return err
 }
 
 // untilServing returns once the wallet has caught up, or ctx has ended.
@@ -55,50 +63,60 @@ func (c core) untilServing(ctx context.Context) {
 	}
 }
 
-func (c core) ActsFor(token, address string) bool {
-	r := &request{Request: &http.Request{Header: http.Header{"Authorization": {"Bearer " + token}}}}
-	return c.authenticate(r) == nil && r.mayUse(address) == nil
-}
-
 func (c core) Account(ctx context.Context, address string) (client.Account, error) {
-	return call(ctx, c, func(w *wallet.Wallet, done wallet.Answer[client.Account]) { w.Account(address, done) })
+	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[client.Account]) { w.Account(address, done) })
 }
 
 func (c core) Quote(ctx context.Context, o client.Order) (client.Quote, error) {
-	return call(ctx, c, func(w *wallet.Wallet, done wallet.Answer[client.Quote]) { done(w.Quote(o)) })
+	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[client.Quote]) { done(w.Quote(o)) })
 }
 
 func (c core) Pay(ctx context.Context, o client.Order) (client.Payment, error) {
-	return call(ctx, c, paying(o))
+	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[client.Payment]) {
+		if refusal := w.Pay(o, done); refusal != nil {
+			done(client.Payment{}, refusal)
+		}
+	})
 }
 
-func (c core) Wait(ctx context.Context, sender, key string) (client.Payment, error) {
-	return call(ctx, c, func(w *wallet.Wallet, done wallet.Answer[client.Payment]) { w.Payment(sender, key, true, done) })
+func (c core) Payment(ctx context.Context, sender, key string, final bool) (client.Payment, error) {
+	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[client.Payment]) { w.Payment(sender, key, final, done) })
+}
+
+func (c core) Trace(ctx context.Context, sender, key string) (client.Payment, error) {
+	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[client.Payment]) { w.Trace(sender, key, done) })
 }
 
 func (c core) Offers(ctx context.Context) ([]client.Event, error) {
-	return call(ctx, c, func(w *wallet.Wallet, done wallet.Answer[[]client.Event]) { done(w.Offers(), nil) })
+	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[[]client.Event]) { done(w.Offers(), nil) })
 }
 
-func (c core) Decide(ctx context.Context, offer string, accept bool) error {
-	_, err := call(ctx, c, func(w *wallet.Wallet, done wallet.Answer[struct{}]) {
-		done(struct{}{}, new(request).decide(w, offer, accept))
-	})
-	return err
+// Decide answers an offer for a customer, or for whichever it is made to if that is empty.
+func (c core) Decide(ctx context.Context, offer, customer string, accept bool) error {
+	return c.do(ctx, func(w *wallet.Wallet) *client.Error { return decide(w, offer, customer, accept) })
+}
+
+func decide(w *wallet.Wallet, offer, customer string, accept bool) *client.Error {
+	var id protocol.PaymentID
+	if err := id.UnmarshalText([]byte(offer)); err != nil {
+		return wallet.Refuse(protocol.Malformed, "the offer's ID: %v", err)
+	}
+	return w.Decide(id, customer, accept)
+}
+
+func (c core) History(ctx context.Context, address string, from uint64, backward bool) (wallet.Page, error) {
+	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[wallet.Page]) { w.History(address, from, backward, done) })
 }
 
 // Ended reads every account's payments that ended after a cursor. After
 // protocol.Present there are none, and the page says where the present is.
 func (c core) Ended(ctx context.Context, after uint64) (wallet.Page, error) {
-	return call(ctx, c, func(w *wallet.Wallet, done wallet.Answer[wallet.Page]) {
-		if after == protocol.Present {
-			done(wallet.Page{Next: w.Cursor()}, nil)
-		} else {
-			w.History("", after, false, done)
-		}
-	})
+	if after != protocol.Present {
+		return c.History(ctx, "", after, false)
+	}
+	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[wallet.Page]) { done(wallet.Page{Next: w.Cursor()}, nil) })
 }
 
 func (c core) Inscribe(ctx context.Context, address, name string, text []byte) ([]byte, error) {
-	return call(ctx, c, func(w *wallet.Wallet, done wallet.Answer[[]byte]) { w.Inscribe(address, name, text, done) })
+	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[[]byte]) { w.Inscribe(address, name, text, done) })
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wallet"
 )
@@ -18,6 +20,7 @@ const (
 	maxFollowers = 4096
 	maxBacklog   = 1 << 15 // Events that a follower may fall behind, before it is cut off to resume later.
 	writeTimeout = 30 * time.Second
+	heartbeat    = ":\n\n" // A comment, which followers skip.
 )
 
 // A feed hands the core's events to those who follow them.
@@ -29,7 +32,7 @@ type feed struct {
 type follower struct {
 	customer string
 	backlog  []*client.Event
-	wake     chan struct{}
+	wake     node.Bell
 }
 
 func (f *feed) publish(news []any) {
@@ -43,10 +46,7 @@ func (f *feed) publish(news []any) {
 		for to := range f.followers {
 			if len(to.backlog) <= maxBacklog && wallet.Concerns(&e.Payment, to.customer) {
 				to.backlog = append(to.backlog, &e)
-				select {
-				case to.wake <- struct{}{}:
-				default:
-				}
+				to.wake.Ring()
 			}
 		}
 	}
@@ -62,7 +62,7 @@ func (f *feed) follow(customer string) *follower {
 	if f.followers == nil {
 		f.followers = map[*follower]bool{}
 	}
-	to := &follower{customer: customer, wake: make(chan struct{}, 1)}
+	to := &follower{customer: customer, wake: node.NewBell()}
 	f.followers[to] = true
 	return to
 }
@@ -82,22 +82,19 @@ func (f *feed) take(to *follower) (events []*client.Event) {
 
 // events streams server-sent events. It follows the feed first and reads the
 // past second, so an event may come twice but none falls between the two.
-func (s *server) events(r *request) (any, *client.Error) {
-	if id := r.Header.Get("Last-Event-ID"); id != "" {
-		r.URL.RawQuery = "after=" + id
-	}
-	after, refusal := r.cursor("after")
-	if refusal != nil {
-		return nil, refusal
+func (s *server) events(r *request) (any, error) {
+	after, err := parseCursor("after", cmp.Or(r.Header.Get("Last-Event-ID"), r.query("after")))
+	if err != nil {
+		return nil, err
 	}
 	to := s.feed.follow(r.customer)
 	if to == nil {
 		return nil, wallet.Refuse(protocol.Busy, "too many streams are open")
 	}
 	defer s.feed.leave(to)
-	offers, refusal := ask(s, r, func(w *wallet.Wallet, done wallet.Answer[[]client.Event]) { done(w.Offers(), nil) })
-	if refusal != nil {
-		return nil, refusal
+	offers, err := s.core.Offers(r.Context())
+	if err != nil {
+		return nil, err
 	}
 
 	r.response.Header().Set("Content-Type", "text/event-stream")
@@ -111,8 +108,8 @@ func (s *server) events(r *request) (any, *client.Error) {
 	seen := func(e client.Event) bool { return e.Cursor == after && !e.Payment.Incoming }
 	ticks := time.Tick(client.Heartbeat)
 	for page := (wallet.Page{Next: max(after, 1) - 1, More: after != protocol.Present}); page.More; {
-		out.beatWhile(ticks, func() { page, refusal = s.page(r, r.customer, page.Next, false) })
-		if refusal != nil || !out.add(slices.DeleteFunc(page.Events, seen)...).flush() {
+		out.beatWhile(ticks, func() { page, err = s.core.History(r.Context(), r.customer, page.Next, false) })
+		if err != nil || !out.add(slices.DeleteFunc(page.Events, seen)...).flush() {
 			return nil, nil
 		}
 	}
@@ -121,7 +118,7 @@ func (s *server) events(r *request) (any, *client.Error) {
 		select {
 		case <-to.wake:
 		case <-ticks:
-			out.WriteString(":\n\n")
+			out.WriteString(heartbeat)
 		case <-r.Context().Done():
 			return nil, nil
 		}
@@ -158,20 +155,17 @@ func (s *stream) add(events ...client.Event) *stream {
 // beatWhile keeps the stream alive during work. A busy ledger's history can go
 // on for long with nothing to show, and a follower that gave up would only start it again.
 func (s *stream) beatWhile(ticks <-chan time.Time, work func()) {
-	done := make(chan any)
+	done := make(chan struct{})
 	go func() {
-		defer func() { done <- recover() }()
+		defer close(done)
 		work()
 	}()
 	for {
 		select {
-		case aborted := <-done:
-			if aborted != nil {
-				panic(aborted) // The server recovers only on the handler's own goroutine.
-			}
+		case <-done:
 			return
 		case <-ticks:
-			s.WriteString(":\n\n")
+			s.WriteString(heartbeat)
 			s.flush() // The next flush reports a failure.
 		}
 	}

@@ -1,7 +1,6 @@
 package api_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -9,6 +8,7 @@ import (
 	"example.com/relay/internal/lab/pocket"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wallet"
 )
 
 func customer(n *pocket.Network, address string) *client.Client {
@@ -19,10 +19,7 @@ func customer(n *pocket.Network, address string) *client.Client {
 	return client.New(url, token)
 }
 
-func refused(err error, code protocol.Refusal) bool {
-	refusal, ok := errors.AsType[*client.Error](err)
-	return ok && refusal.Code == string(code)
-}
+func refused(err error, code protocol.Refusal) bool { return wallet.RefusalOf(err) == code }
 
 func TestAHostileCustomer(t *testing.T) {
 	n := pocket.New(t, local.Options{})

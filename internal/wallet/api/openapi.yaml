@@ -240,7 +240,7 @@ components:
       additionalProperties: false
       required: [sender, receiver, amount]
       properties:
-        key: {type: string, maxLength: 128, description: A sender pays at most once for each key. Required to pay.}
+        key: {type: string, maxLength: 128, description: 'A sender pays at most once for each key. Required to pay. Any text but ".", ".." and "/".'}
         sender: {type: string, examples: ["L00:7"]}
         receiver: {type: string, examples: ["L03:12"]}
         amount: {type: integer, minimum: 1, maximum: 9007199254740991, description: Exactly what the receiver gets.}

@@ -8,23 +8,23 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wallet"
 )
 
 // statement streams an account's ended payments as CSV, oldest first.
-func (s *server) statement(r *request) (any, *client.Error) {
-	from, badFrom := r.instant("from")
-	until, badUntil := r.instant("until")
-	account, badAccount := s.balance(r)
-	if refusal := cmp.Or(badFrom, badUntil, badAccount); refusal != nil {
-		return nil, refusal
+func (s *server) statement(r *request) (any, error) {
+	from, badFrom := parseTime("from", r.query("from"))
+	until, badUntil := parseTime("until", r.query("until"))
+	account, badAccount := s.core.Account(r.Context(), r.PathValue("account"))
+	if err := cmp.Or(badFrom, badUntil, badAccount); err != nil {
+		return nil, err
 	}
 	r.response.Header().Set("Content-Type", "text/csv; charset=utf-8")
 	out := csv.NewWriter(r.response)
 	_ = out.Write([]string{"time", "id", "state", "counterparty", "debit", "credit", "asset", "key", "memo", "failure"})
-	for page, refusal := (wallet.Page{More: true}), (*client.Error)(nil); page.More; {
-		page, refusal = s.page(r, account.Account, page.Next, false)
+	for page := (wallet.Page{More: true}); page.More; {
+		var err error
+		page, err = s.core.History(r.Context(), account.Account, page.Next, false)
 		_ = http.NewResponseController(r.response).SetWriteDeadline(time.Now().Add(writeTimeout))
 		for _, e := range page.Events {
 			if p := &e.Payment; !until.IsZero() && !p.Updated.Before(until) {
@@ -34,7 +34,7 @@ func (s *server) statement(r *request) (any, *client.Error) {
 			}
 		}
 		out.Flush()
-		if refusal != nil || out.Error() != nil {
+		if err != nil || out.Error() != nil {
 			panic(http.ErrAbortHandler) // Part of a statement must not pass for the whole.
 		}
 	}
@@ -67,15 +67,4 @@ func inert(text string) string {
 		return "'" + text
 	}
 	return text
-}
-
-// instant reads a query parameter, which is zero if absent.
-func (r *request) instant(name string) (time.Time, *client.Error) {
-	text := r.URL.Query().Get(name)
-	for _, layout := range []string{time.DateOnly, time.RFC3339} {
-		if t, err := time.Parse(layout, text); err == nil || text == "" {
-			return t, nil
-		}
-	}
-	return time.Time{}, wallet.Refuse(protocol.Malformed, "%s must be a day in UTC such as 2027-01-31, or an RFC 3339 time", name)
 }

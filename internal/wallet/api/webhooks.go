@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/files"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/webhook"
@@ -25,13 +26,17 @@ const (
 	cursorFile = "webhooks.json"
 	maxPosting = 16
 	gatherTime = 50 * time.Millisecond // Under load, one read of the ledger serves many outcomes.
+	idleTime   = 2 * time.Second       // We look this often even without news: a plain transfer makes none.
 )
 
 type hooks struct {
-	*webhook.Endpoint
-	ledger string
-	disk   vfs.FS
-	dir    string
+	endpoint *webhook.Endpoint
+	core     core
+	ledger   string
+	disk     vfs.FS
+	path     string // Of the saved cursor.
+
+	ended, offered node.Bell
 }
 
 type savedCursor struct {
@@ -39,21 +44,43 @@ type savedCursor struct {
 	Cursor uint64 `json:"cursor"`
 }
 
-func (h hooks) start(ctx context.Context, s *server, group *errgroup.Group) {
-	outcomes := s.watch(func(p *client.Payment) bool { return p.State.Final() })
-	offers := s.watch(func(p *client.Payment) bool { return p.State == client.Offered })
-	group.Go(func() error { h.postOutcomes(ctx, outcomes); return nil })
-	group.Go(func() error { h.postOffers(ctx, offers); return nil })
+// openHooks returns nil if the configuration asks for no webhook.
+func openHooks(c *config.Node, world node.World, from core) (*hooks, error) {
+	endpoint, err := webhook.Open(c, world)
+	if endpoint == nil {
+		return nil, err
+	}
+	return &hooks{
+		endpoint: endpoint, core: from, ledger: c.Self().Ledger, disk: world.Disk, path: world.Disk.PathJoin(c.Resolve(c.Data), cursorFile),
+		ended: node.NewBell(), offered: node.NewBell(),
+	}, nil
 }
 
-func (h hooks) postOutcomes(ctx context.Context, from core) {
+func (h *hooks) notify(news []any) {
+	for _, item := range news {
+		switch e, _ := item.(client.Event); {
+		case e.Payment.State.Final():
+			h.ended.Ring()
+		case e.Payment.State == client.Offered:
+			h.offered.Ring()
+		}
+	}
+}
+
+func (h *hooks) run(ctx context.Context) {
+	var work sync.WaitGroup
+	work.Go(func() { h.postOutcomes(ctx) })
+	work.Go(func() { h.postOffers(ctx) })
+	work.Wait()
+}
+
+func (h *hooks) postOutcomes(ctx context.Context) {
 	var saved savedCursor
-	path := h.disk.PathJoin(h.dir, cursorFile)
-	if data, err := files.Read(h.disk, path); err != nil || json.Unmarshal(data, &saved) != nil || saved.Format != 1 {
+	if data, err := files.Read(h.disk, h.path); err != nil || json.Unmarshal(data, &saved) != nil || saved.Format != 1 {
 		saved.Cursor = 0
 	}
 	for cursor := saved.Cursor; ctx.Err() == nil; {
-		page, err := from.Ended(ctx, cursor)
+		page, err := h.core.Ended(ctx, cursor)
 		if err != nil {
 			node.Sleep(ctx, gatherTime)
 			continue
@@ -61,18 +88,18 @@ func (h hooks) postOutcomes(ctx context.Context, from core) {
 		var posting errgroup.Group
 		posting.SetLimit(maxPosting)
 		for _, e := range page.Events {
-			posting.Go(func() error { h.Deliver(ctx, h.message(e)); return nil })
+			posting.Go(func() error { h.endpoint.Deliver(ctx, h.message(e)); return nil })
 		}
 		_ = posting.Wait()
 		if ctx.Err() == nil && page.Next != cursor {
 			cursor = page.Next
 			data, _ := json.Marshal(savedCursor{1, cursor}) // Every field can be encoded.
-			if err := files.Replace(h.disk, path, data); err != nil {
+			if err := files.Replace(h.disk, h.path, data); err != nil {
 				slog.Warn("webhooks will be repeated after a restart", "error", err)
 			}
 		}
 		if !page.More {
-			from.idle(ctx)
+			h.ended.Await(ctx, idleTime)
 			node.Sleep(ctx, gatherTime)
 		}
 	}
@@ -80,18 +107,18 @@ func (h hooks) postOutcomes(ctx context.Context, from core) {
 
 // postOffers gives each offer a goroutine for as long as it is open. An offer
 // cannot wait behind a backlog, or behind another that the endpoint chokes on.
-func (h hooks) postOffers(ctx context.Context, from core) {
+func (h *hooks) postOffers(ctx context.Context) {
 	var posting sync.WaitGroup
 	defer posting.Wait()
-	from.untilServing(ctx)
-	for before := map[uint64]chan struct{}{}; ctx.Err() == nil; from.idle(ctx) {
-		offers, _ := from.Offers(ctx) // It fails only when we are stopping.
+	h.core.untilServing(ctx)
+	for before := map[uint64]chan struct{}{}; ctx.Err() == nil; h.offered.Await(ctx, idleTime) {
+		offers, _ := h.core.Offers(ctx) // It fails only when we are stopping.
 		open := map[uint64]chan struct{}{}
 		for _, e := range offers {
 			if open[e.Cursor] = before[e.Cursor]; open[e.Cursor] == nil {
 				m, stale := h.message(e), make(chan struct{})
 				m.Stale, open[e.Cursor] = stale, stale
-				posting.Go(func() { h.Deliver(ctx, m) })
+				posting.Go(func() { h.endpoint.Deliver(ctx, m) })
 			}
 			delete(before, e.Cursor)
 		}
@@ -102,16 +129,7 @@ func (h hooks) postOffers(ctx context.Context, from core) {
 	}
 }
 
-// idle waits for a change, but not for ever: a plain transfer makes no event.
-func (c core) idle(ctx context.Context) {
-	select {
-	case <-c.changed:
-	case <-time.After(2 * time.Second):
-	case <-ctx.Done():
-	}
-}
-
-func (h hooks) message(e client.Event) webhook.Message {
+func (h *hooks) message(e client.Event) webhook.Message {
 	p, side := &e.Payment, "outgoing"
 	if p.Incoming {
 		side = "incoming"

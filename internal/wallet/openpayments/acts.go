@@ -71,10 +71,7 @@ func (s *Server) advance(ctx context.Context, g *grant, text []byte) (_ *grant, 
 		return nil
 	})
 	if a.Payment != nil {
-		select {
-		case s.unsent <- struct{}{}:
-		default:
-		}
+		s.unsent.Ring()
 	}
 	return g, found, err
 }

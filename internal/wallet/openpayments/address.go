@@ -2,17 +2,11 @@ package openpayments
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
-	"io"
 	"net"
-	"net/http"
-	"net/netip"
 	"net/url"
 	"slices"
 	"strings"
-	"syscall"
-	"time"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
@@ -23,10 +17,8 @@ import (
 // This file is wallet addresses and their keys: ours, and those that we fetch.
 
 const (
-	maxKeys    = 16
-	maxURL     = 512
-	maxFetched = 64 << 10
-	fetchTime  = 2 * time.Second
+	maxKeys = 16
+	maxURL  = 512
 )
 
 // WalletAddress is the URL by which Open Payments knows an account.
@@ -121,9 +113,6 @@ func plainHTTPS(address string) bool {
 
 var errNoKeys = badClient("the client's wallet address must exist, at a wallet of this network or on a public https host")
 
-// SetDirectory makes newly listed wallets known.
-func (s *Server) SetDirectory(network *config.Directory) { s.network.Store(network) }
-
 // listed finds the ledger whose wallet, by the directory, serves a URL in one of its folders.
 func (s *Server) listed(url, folder string) (_ *config.Ledger, rest string) {
 	network := s.network.Load()
@@ -136,56 +125,4 @@ func (s *Server) listed(url, folder string) (_ *config.Ledger, rest string) {
 		}
 	}
 	return nil, ""
-}
-
-// A stranger chooses the URL of its keys, and must not be able to aim us at the
-// provider's own network. The check is on the address being dialled, so no
-// trick with names gets round it. Only the directory's wallets are exempt.
-var (
-	neighbours = fetcher(nil)
-	strangers  = fetcher(func(_, address string, _ syscall.RawConn) error {
-		if to, err := netip.ParseAddrPort(address); err != nil || !public(to.Addr()) {
-			return errNoKeys
-		}
-		return nil
-	})
-)
-
-func fetcher(control func(_, address string, _ syscall.RawConn) error) *http.Client {
-	return &http.Client{
-		Timeout:       fetchTime,
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		Transport: &http.Transport{
-			DialContext: (&net.Dialer{Control: control, Timeout: fetchTime}).DialContext, TLSHandshakeTimeout: fetchTime,
-			MaxIdleConns: 64, IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: maxFetched,
-		},
-	}
-}
-
-func public(ip netip.Addr) bool {
-	ip = ip.Unmap().WithZone("")
-	within := func(prefix string) bool { return netip.MustParsePrefix(prefix).Contains(ip) }
-	// Shared and reserved ranges, and the tunnels that can carry a private IPv4 address.
-	special := []string{"0.0.0.0/8", "100.64.0.0/10", "192.0.0.0/24", "198.18.0.0/15", "240.0.0.0/4", "2001::/32", "2002::/16"}
-	return ip.IsGlobalUnicast() && !ip.IsPrivate() && (ip.Is4() || within("2000::/3")) && !slices.ContainsFunc(special, within)
-}
-
-func fetch(ctx context.Context, from *http.Client, url string, into any) error {
-	request, err := http.NewRequestWithContext(ctx, "GET", url, nil)
-	if err != nil {
-		return err
-	}
-	request.Header.Set("Accept", "application/json")
-	response, err := from.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	switch response.StatusCode {
-	case http.StatusOK:
-		return json.NewDecoder(io.LimitReader(response.Body, maxFetched)).Decode(into)
-	case http.StatusNotFound:
-		return wallet.Refuse(protocol.NotFound, "there is nothing at %s", url)
-	}
-	return errors.New(response.Status)
 }

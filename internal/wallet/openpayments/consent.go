@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"example.com/relay/internal/protocol"
@@ -21,6 +22,8 @@ import (
 
 //go:embed consent.html
 var consentHTML string
+
+var consentTemplate = sync.OnceValue(func() *template.Template { return template.Must(template.New("").Parse(consentHTML)) })
 
 type consentPage struct {
 	Message         string
@@ -34,7 +37,7 @@ func (r *request) show(status int, page consentPage) (any, error) {
 	h.Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; base-uri 'none'; frame-ancestors 'none'")
 	h.Set("Referrer-Policy", "same-origin")
 	r.response.WriteHeader(status)
-	_ = template.Must(template.New("").Parse(consentHTML)).Execute(r.response, page) // It fails only if the browser has gone.
+	_ = consentTemplate().Execute(r.response, page) // It fails only if the browser has gone.
 	return nil, nil
 }
 
@@ -64,7 +67,7 @@ func (s *Server) takeConsent(r *request) (any, error) {
 		switch {
 		case !s.awaitsConsent(g):
 			return notFound(grants)
-		case !s.wallet.ActsFor(strings.TrimSpace(form.Get("token")), s.address(g.account())):
+		case !s.actsFor(strings.TrimSpace(form.Get("token")), s.address(g.account())):
 			return errNotHolder
 		case form.Get("answer") == "allow":
 			g.State, g.Reference, g.Perishes = approved, digest(reference), s.now().Add(consentTime)

@@ -186,7 +186,7 @@ func (s *Server) answer(ctx context.Context, offer *client.Payment) error {
 	if err != nil {
 		return err
 	}
-	switch err = s.wallet.Decide(ctx, offer.ID, accept); {
+	switch err = s.wallet.Decide(ctx, offer.ID, offer.Receiver, accept); {
 	case refused(err, protocol.NotFound) && accept && !before: // Its end may have been counted already.
 		_, err = edit(s.store, incomingPayments, offer.Memo[len(memoPrefix):], func(_ *tx, in *incoming) error {
 			delete(in.Accepted, offer.ID)

@@ -69,7 +69,7 @@ func (s *Server) getReceipt(r *request) (any, error) {
 		return nil, notFound("receipt")
 	}
 	o := p.order(s)
-	paid, err := s.wallet.Wait(r.ctx, o.Sender, o.Key)
+	paid, err := s.wallet.Payment(r.ctx, o.Sender, o.Key, true)
 	return paid.Receipt, err
 }
 
@@ -170,10 +170,10 @@ func (s *Server) pursue(ctx context.Context, id string) error {
 		return err
 	}
 	o := p.order(s)
-	end, err := s.wallet.Wait(ctx, o.Sender, o.Key)
+	end, err := s.wallet.Payment(ctx, o.Sender, o.Key, true)
 	if refused(err, protocol.NotFound) {
 		if end, err = s.wallet.Pay(ctx, o); err == nil && !end.State.Final() {
-			end, err = s.wallet.Wait(ctx, o.Sender, o.Key)
+			end, err = s.wallet.Payment(ctx, o.Sender, o.Key, true)
 		}
 	}
 	if err != nil {

@@ -1,15 +1,19 @@
 package openpayments
 
 import (
+	"crypto/rand"
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/files"
 	"example.com/relay/internal/protocol"
 )
 
@@ -88,6 +92,41 @@ func TestWhatStrangersMakeIsBoundedAndPerishes(t *testing.T) {
 	got = append(got, s.do(func(t *tx) error { left = slices.Collect(t.scan("", "", false)); return nil }))
 	if !slices.Equal(got, make([]error, len(got))) || !slices.Equal(left, []string{"format", madeBy("") + "quote/kept", "quote/kept"}) {
 		t.Errorf("got %v, and left %q", got, left)
+	}
+}
+
+func TestAStoreThatAReadFindsCorruptIsSetAsideAtTheNextStart(t *testing.T) {
+	check := func(err error) {
+		if t.Helper(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	disk := vfs.NewMem()
+	s, err := openStore(disk, "store")
+	check(err)
+	for i := range 1000 {
+		check(s.add(&grant{head: head{Kind: grants, ID: fmt.Sprint(i)}, Token: rand.Text()}))
+	}
+	check(errors.Join(s.db.Flush(), s.close()))
+	names, err := disk.List("store")
+	check(err)
+	table := "store/" + names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") })]
+	data, err := files.Read(disk, table)
+	check(err)
+	data[len(data)/3]++
+	check(files.Replace(disk, table, data))
+
+	count := func() (n int, err error) {
+		s, err := openStore(disk, "store")
+		check(err)
+		err = s.do(func(t *tx) error { n = len(slices.Collect(t.scan("grant/", "", false))); return nil })
+		return n, errors.Join(err, s.close())
+	}
+	if n, err := count(); err == nil {
+		t.Errorf("it read %d grants from a corrupt table", n)
+	}
+	if n, err := count(); n != 0 || err != nil {
+		t.Errorf("after a restart: %d grants, %v", n, err)
 	}
 }
 

@@ -8,7 +8,6 @@ package openpayments
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -29,16 +28,12 @@ import (
 // after any other error the call may yet take effect.
 type Wallet interface {
 	Account(ctx context.Context, address string) (client.Account, error)
-	ActsFor(token, address string) bool
-
 	Quote(ctx context.Context, o client.Order) (client.Quote, error)
 	Pay(ctx context.Context, o client.Order) (client.Payment, error)
-	Wait(ctx context.Context, sender, key string) (client.Payment, error)
+	Payment(ctx context.Context, sender, key string, final bool) (client.Payment, error)
 
-	// Changed signals after each change to an incoming payment whose memo is Ours.
-	Changed() <-chan struct{}
 	Offers(ctx context.Context) ([]client.Event, error)
-	Decide(ctx context.Context, offer string, accept bool) error
+	Decide(ctx context.Context, offer, customer string, accept bool) error
 	// Ended reads on from a cursor. From protocol.Present, it only says where that is.
 	Ended(ctx context.Context, after uint64) (wallet.Page, error)
 
@@ -59,57 +54,66 @@ const (
 // A Server is the Open Payments side of one wallet.
 type Server struct {
 	wallet   Wallet
+	actsFor  func(token, address string) bool
 	network  atomic.Pointer[config.Directory]
 	ledger   *config.Ledger
 	api      string // The wallet's public URL.
 	now      func() time.Time
 	store    *store
 	requests chan struct{}
-	unsent   chan struct{} // Signals that there is a new outgoing payment.
+	unsent   node.Bell // There is a new outgoing payment.
+	received node.Bell // An offer to one of our incoming payments has come, or has ended.
 }
 
-// Open opens the store. Run closes it.
-func Open(c *config.Node, world node.World, w Wallet) (*Server, error) {
+// Open opens the store, which Run closes. Only a token that actsFor an address can consent for it.
+func Open(c *config.Node, world node.World, w Wallet, actsFor func(token, address string) bool) (*Server, error) {
 	self := c.Self()
-	if self.API == "" {
-		return nil, fmt.Errorf("%s: Open Payments needs this wallet's public URL, as \"api\" in the directory", c.Path)
-	}
 	store, err := openStore(world.Disk, world.Disk.PathJoin(c.Resolve(c.Data), "open-payments"))
 	if err != nil {
 		return nil, fmt.Errorf("opening the Open Payments store: %w", err)
 	}
 	s := &Server{
-		wallet: w, ledger: c.Network.Ledger(self.Ledger), api: strings.TrimSuffix(self.API, "/"),
+		wallet: w, actsFor: actsFor, ledger: c.Network.Ledger(self.Ledger), api: strings.TrimSuffix(self.API, "/"),
 		now: func() time.Time { return world.Now().Time() }, store: store,
-		requests: make(chan struct{}, maxRequests), unsent: make(chan struct{}, 1),
+		requests: make(chan struct{}, maxRequests), unsent: node.NewBell(), received: node.NewBell(),
 	}
-	s.SetDirectory(c.Network)
+	s.network.Store(c.Network)
 	return s, nil
+}
+
+// Notify takes the news of the wallet's core, and does not block.
+func (s *Server) Notify(news []any) {
+	for _, item := range news {
+		switch item := item.(type) {
+		case *config.Directory:
+			s.network.Store(item)
+		case client.Event:
+			if item.Payment.Incoming && Ours(item.Payment.Memo) {
+				s.received.Ring()
+			}
+		}
+	}
 }
 
 // Run answers offers, sends payments and clears out what has perished, until ctx ends.
 func (s *Server) Run(ctx context.Context) error {
 	var work sync.WaitGroup
 	work.Go(func() { s.send(ctx) })
-	work.Go(func() { repeat(ctx, s.wallet.Changed(), func() error { return s.receive(ctx) }) })
+	work.Go(func() { repeat(ctx, s.received, func() error { return s.receive(ctx) }) })
 	work.Go(func() { repeat(ctx, nil, func() error { return s.store.sweep(s.now()) }) })
 	work.Wait()
 	return s.store.close()
 }
 
-// repeat runs f at each signal, and now and then without one.
-func repeat(ctx context.Context, signal <-chan struct{}, f func() error) {
+// repeat runs f at each ring, and now and then without one.
+func repeat(ctx context.Context, bell node.Bell, f func() error) {
 	for ctx.Err() == nil {
 		pause := 10 * time.Second
 		if err := f(); err != nil && ctx.Err() == nil {
 			slog.Warn("Open Payments will try again", "error", err.Error())
 			pause = retryTime
 		}
-		select {
-		case <-signal:
-		case <-time.After(pause):
-		case <-ctx.Done():
-		}
+		bell.Await(ctx, pause)
 	}
 }
 
@@ -211,80 +215,3 @@ func (r *request) noContent(err error) (any, error) {
 }
 
 func (s *Server) url(path ...string) string { return s.api + Prefix + "/" + strings.Join(path, "/") }
-
-// A problem is a refusal as Open Payments writes it.
-type problem struct {
-	status      int
-	Code        string `json:"code"`
-	Description string `json:"description"`
-}
-
-func (p *problem) Error() string { return p.Code + ": " + p.Description }
-
-func problems(status int, code string) func(format string, args ...any) error {
-	return func(format string, args ...any) error { return &problem{status, code, fmt.Sprintf(format, args...)} }
-}
-
-var (
-	invalid         = problems(http.StatusBadRequest, "invalid_request")
-	badClient       = problems(http.StatusUnauthorized, "invalid_client")
-	badToken        = problems(http.StatusUnauthorized, "invalid_token")
-	badContinuation = problems(http.StatusUnauthorized, "invalid_continuation")
-	denied          = problems(http.StatusUnauthorized, "request_denied")
-	badRotation     = problems(http.StatusNotFound, "invalid_rotation")
-	forbidden       = problems(http.StatusForbidden, "insufficient_grant")
-	quoteUsed       = problems(http.StatusConflict, "quote_used")
-)
-
-func notFound(kind kind) error { return wallet.Refuse(protocol.NotFound, "there is no such %s", kind) }
-
-func refused(err error, code protocol.Refusal) bool {
-	e, ok := errors.AsType[*client.Error](err)
-	return ok && e.Code == string(code)
-}
-
-func problemOf(err error) *problem {
-	if p, ok := errors.AsType[*problem](err); ok {
-		return p
-	}
-	e, ok := errors.AsType[*client.Error](err)
-	if !ok {
-		if !errors.Is(err, context.Canceled) {
-			slog.Warn("an Open Payments request was cut short", "error", err.Error())
-		}
-		return &problem{http.StatusGatewayTimeout, "outcome_unknown", "the request may yet take effect: repeat it to find out"}
-	}
-	p := &problem{http.StatusBadRequest, e.Code, e.Message}
-	switch protocol.Refusal(e.Code) {
-	case protocol.NotFound, protocol.UnknownAccount, protocol.NotAuthorized:
-		p.status = http.StatusNotFound
-	case protocol.Busy:
-		p.status = http.StatusTooManyRequests
-	case protocol.Unavailable:
-		p.status = http.StatusServiceUnavailable
-	}
-	return p
-}
-
-// An amount is money as Open Payments writes it.
-type amount struct {
-	Value int64 `json:"value,string"`
-	asset
-}
-
-type asset struct {
-	Code  string `json:"assetCode"`
-	Scale int    `json:"assetScale"`
-}
-
-func assetOf(l *config.Ledger) asset { return asset{l.Asset, l.Scale} }
-
-// check passes an amount that is absent.
-func (a *amount) check(field string, want asset) error {
-	if a != nil && (a.asset != want || !protocol.Amount(a.Value).Valid()) {
-		return invalid("%s must be from 1 to %d, in %s at scale %d", field, protocol.MaxAmount, want.Code, want.Scale)
-	}
-	return nil
-}
-
-func (a amount) String() string { return client.Decimal(a.Value, a.Scale) + " " + a.Code }

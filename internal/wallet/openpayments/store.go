@@ -1,21 +1,18 @@
 package openpayments
 
 import (
-	"crypto/rand"
-	"crypto/sha256"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
 	"log/slog"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/relay/internal/files"
 	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wallet"
 )
@@ -38,47 +35,6 @@ const (
 	grace         = 24 * time.Hour // How long they can still be read after their last use.
 )
 
-type kind string
-
-const (
-	grants           kind = "grant"
-	incomingPayments kind = "incoming-payment"
-	outgoingPayments kind = "outgoing-payment"
-	quotes           kind = "quote"
-)
-
-func (k kind) key(id string) string { return string(k) + "/" + id }
-
-// A head starts every record.
-type head struct {
-	Kind     kind
-	ID       string // ACCOUNT.TIME-SECRET, so that an account's records lie together in order.
-	Client   string // Who made it: see party.name.
-	Created  time.Time
-	Perishes time.Time `json:",omitzero"`
-}
-
-func (s *Server) newHead(k kind, account, client string) head {
-	now := s.now()
-	return head{Kind: k, ID: fmt.Sprintf("%s.%014x-%s", account, now.UnixMicro(), rand.Text()), Client: client, Created: now}
-}
-
-func (h *head) header() *head   { return h }
-func (h *head) account() string { return accountIn(h.ID) }
-
-func accountIn(id string) string {
-	account, _, _ := strings.Cut(id, ".")
-	return account
-}
-
-func madeBy(client string) string     { return "of/" + digest(client) + "/" }
-func perishingAt(at time.Time) string { return fmt.Sprintf("perishes/%016x/", at.Unix()) }
-
-func digest(text string) string {
-	sum := sha256.Sum256([]byte(text))
-	return hex.EncodeToString(sum[:])
-}
-
 type store struct {
 	mu         sync.Mutex // Held across the sync, so that nobody reads what a crash could take back.
 	db         *pebble.DB
@@ -90,9 +46,40 @@ type quiet struct{ pebble.Logger }
 
 func (quiet) Infof(format string, args ...any) { slog.Debug(fmt.Sprintf(format, args...)) }
 
+// damageMark is a file that we leave in a store once a read has found it corrupt.
+const damageMark = "CORRUPT"
+
+var errCorrupt = errors.New("the store is corrupt")
+
+// openStore takes a corrupt store for a lost one: all that guards money is on the ledger too.
 func openStore(disk vfs.FS, dir string) (*store, error) {
-	db, err := pebble.Open(dir, &pebble.Options{FS: disk, Logger: quiet{pebble.DefaultLogger}})
-	if err != nil {
+	s, err := openSound(disk, dir)
+	if !errors.Is(err, errCorrupt) && !pebble.IsCorruptionError(err) {
+		return s, err
+	}
+	if err := files.SetAside(disk, dir, err); err != nil {
+		return nil, err
+	}
+	return openSound(disk, dir)
+}
+
+func openSound(disk vfs.FS, dir string) (*store, error) {
+	mark := disk.PathJoin(dir, damageMark)
+	if _, err := disk.Stat(mark); err == nil {
+		return nil, errCorrupt
+	}
+	// By default Pebble would end the process, and with it the payments that need no store.
+	var once sync.Once
+	events := &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
+		once.Do(func() {
+			slog.Error("the Open Payments store is corrupt: restart the wallet to set it aside",
+				"cause", errors.Join(info.Details, files.Replace(disk, mark, nil)))
+		})
+	}}
+	db, err := pebble.Open(dir, &pebble.Options{FS: disk, Logger: quiet{pebble.DefaultLogger}, EventListener: events})
+	if files.Damaged(err) {
+		return nil, fmt.Errorf("%w: %w", errCorrupt, err)
+	} else if err != nil {
 		return nil, err
 	}
 	s := &store{db: db, room: maxPerishable}
@@ -187,67 +174,4 @@ func (t *tx) scan(prefix, beyond string, backward bool) iter.Seq[string] {
 			ok = step()
 		}
 	}
-}
-
-type record interface{ header() *head }
-
-// put saves a record, and keeps the indexes true.
-func (t *tx) put(r record) {
-	h := r.header()
-	key := h.Kind.key(h.ID)
-	t.remove(key)
-	t.set(key, r)
-	t.set(madeBy(h.Client)+key, nil)
-	if !h.Perishes.IsZero() {
-		t.set(perishingAt(h.Perishes)+key, nil)
-		t.perishable++
-	}
-}
-
-func (t *tx) remove(key string) {
-	var h head
-	if !t.get(key, &h) {
-		return
-	}
-	t.delete(key)
-	t.delete(madeBy(h.Client) + key)
-	if !h.Perishes.IsZero() {
-		t.delete(perishingAt(h.Perishes) + key)
-		t.perishable--
-	}
-}
-
-func (s *store) add(r record) error {
-	return s.do(func(t *tx) error { t.put(r); return nil })
-}
-
-func load[R any](s *store, k kind, id string) (*R, error) { return edit[R](s, k, id, nil) }
-
-// edit returns a record, after saving what change does to it.
-func edit[R any](s *store, k kind, id string, change func(*tx, *R) error) (*R, error) {
-	r := new(R)
-	return r, s.do(func(t *tx) error {
-		if !t.get(k.key(id), r) {
-			return notFound(k)
-		}
-		if change == nil {
-			return nil
-		}
-		err := change(t, r)
-		t.put(any(r).(record))
-		return err
-	})
-}
-
-func (s *store) sweep(now time.Time) error {
-	return s.do(func(t *tx) error {
-		due := perishingAt(now)
-		for key := range t.scan("perishes/", "", false) {
-			if key >= due {
-				break
-			}
-			t.remove(key[len(due):])
-		}
-		return nil
-	})
 }

@@ -1,0 +1,97 @@
+package api
+
+import (
+	"cmp"
+	"fmt"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wallet"
+)
+
+func (s *server) account(r *request) (any, error) {
+	return s.core.Account(r.Context(), r.PathValue("account"))
+}
+
+// ownAccount returns the address in a request's path, if we act for such an account.
+func (s *server) ownAccount(r *request) (protocol.Address, error) {
+	account, err := s.core.Account(r.Context(), r.PathValue("account"))
+	if err != nil {
+		return protocol.Address{}, err
+	}
+	return protocol.ParseAddress(account.Account)
+}
+
+func (s *server) history(r *request) (any, error) {
+	before, err := parseCursor("before", r.query("before"))
+	if err != nil {
+		return nil, err
+	}
+	page, err := s.core.History(r.Context(), r.PathValue("account"), cmp.Or(before, protocol.Present), true)
+	history := client.History{Events: append([]client.Event{}, page.Events...)}
+	if page.More {
+		history.Before = page.Next
+	}
+	return history, err
+}
+
+func (s *server) issueToken(r *request) (any, error) {
+	address, err := s.ownAccount(r)
+	return s.tokens.of(address.String()), err
+}
+
+func (s *server) setAutoAccept(r *request) (any, error) {
+	var on bool
+	if err := r.decode(&on); err != nil {
+		return nil, err
+	}
+	address, err := s.ownAccount(r)
+	if err != nil {
+		return nil, err
+	}
+	s.choices.Lock()
+	defer s.choices.Unlock()
+	if err := s.choices.save(address.Account, on); err != nil {
+		return nil, fmt.Errorf("saving a choice: %w", err)
+	}
+	// It is saved, so it is too late to refuse it.
+	return askAnyway(r.Context(), s.core, func(w *wallet.Wallet, done wallet.Answer[struct{}]) {
+		w.SetAutoAccept(address.Account, on)
+		done(struct{}{}, nil)
+	})
+}
+
+// forHolder runs a call on an account holder's side of Open Payments: its keys, and the grants that it has allowed.
+func (s *server) forHolder(h func(r *request, account string) (any, error)) handler {
+	return func(r *request) (any, error) {
+		if s.openPayments == nil {
+			return nil, wallet.Refuse(protocol.NotFound,
+				"this wallet does not speak Open Payments: its configuration needs open_payments = true")
+		}
+		address, err := s.ownAccount(r)
+		if err != nil {
+			return nil, err
+		}
+		return h(r, address.Account)
+	}
+}
+
+func (s *server) publishKey(r *request, account string) (any, error) {
+	var key client.Key
+	if err := r.decode(&key); err != nil {
+		return nil, err
+	}
+	return s.openPayments.WalletAddress(account), s.openPayments.SetKey(account, r.PathValue("id"), &key)
+}
+
+func (s *server) withdrawKey(r *request, account string) (any, error) {
+	return struct{}{}, s.openPayments.SetKey(account, r.PathValue("id"), nil)
+}
+
+func (s *server) grants(r *request, account string) (any, error) {
+	return s.openPayments.Grants(r.Context(), account)
+}
+
+func (s *server) revokeGrant(r *request, account string) (any, error) {
+	return struct{}{}, s.openPayments.Revoke(r.Context(), account, r.PathValue("id"))
+}

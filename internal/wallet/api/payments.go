@@ -1,0 +1,91 @@
+package api
+
+import (
+	"example.com/relay/client"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wallet"
+)
+
+func (s *server) quote(r *request) (any, error) {
+	o, err := r.order()
+	if err != nil {
+		return nil, err
+	}
+	return s.core.Quote(r.Context(), o)
+}
+
+func (s *server) pay(r *request) (any, error) {
+	o, err := r.order()
+	if err != nil {
+		return nil, err
+	}
+	return s.core.Pay(r.Context(), o)
+}
+
+func (s *server) batch(r *request) (any, error) {
+	var b client.Batch
+	if err := r.decode(&b); err != nil {
+		return nil, err
+	}
+	if len(b.Orders)+len(b.Accept)+len(b.Decline) > client.MaxBatch {
+		return nil, wallet.Refuse(protocol.Malformed, "a batch holds at most %d items", client.MaxBatch)
+	}
+	return ask(r.Context(), s.core, func(w *wallet.Wallet, done wallet.Answer[client.BatchResult]) {
+		var result client.BatchResult
+		// Settling goes ahead of preparing.
+		result.Accept = refusals(b.Accept, func(id string) *client.Error { return decide(w, id, r.customer, true) })
+		result.Decline = refusals(b.Decline, func(id string) *client.Error { return decide(w, id, r.customer, false) })
+		result.Orders = refusals(b.Orders, func(o client.Order) *client.Error {
+			if refusal := r.mayUse(o.Sender); refusal != nil {
+				return refusal
+			}
+			return w.Pay(o, nil)
+		})
+		done(result, nil)
+	})
+}
+
+func refusals[T any](items []T, do func(T) *client.Error) map[int]*client.Error {
+	refused := map[int]*client.Error{}
+	for i, item := range items {
+		if refusal := do(item); refusal != nil {
+			refused[i] = refusal
+		}
+	}
+	return refused
+}
+
+func (s *server) offers(r *request) (any, error) {
+	all, err := s.core.Offers(r.Context())
+	offers := []client.Payment{}
+	for _, e := range all {
+		if wallet.Concerns(&e.Payment, r.customer) {
+			offers = append(offers, e.Payment)
+		}
+	}
+	return offers, err
+}
+
+func (s *server) decide(accept bool) handler {
+	return func(r *request) (any, error) {
+		return struct{}{}, s.core.Decide(r.Context(), r.PathValue("id"), r.customer, accept)
+	}
+}
+
+func (s *server) find(r *request) (client.Payment, error) {
+	return s.core.Payment(r.Context(), r.PathValue("account"), r.PathValue("key"), r.query("wait") == "true")
+}
+
+func (s *server) payment(r *request) (any, error) { return s.find(r) }
+
+func (s *server) receipt(r *request) (any, error) {
+	p, err := s.find(r)
+	if err == nil && p.State != client.Paid {
+		return nil, wallet.Refuse(protocol.NotFound, "there is no receipt: the payment is %s", p.State)
+	}
+	return p.Receipt, err
+}
+
+func (s *server) trace(r *request) (any, error) {
+	return s.core.Trace(r.Context(), r.PathValue("account"), r.PathValue("key"))
+}

@@ -1,0 +1,128 @@
+// Package api runs a wallet: its core, the HTTP/JSON API that openapi.yaml
+// describes and, if they are configured, Open Payments and webhooks.
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/openpayments"
+)
+
+// Run is a wallet's whole life.
+func Run(ctx context.Context, c *config.Node, world node.World) error {
+	w, err := wallet.New(c, world.Now())
+	if err != nil {
+		return err
+	}
+	listener, err := listen(c)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	s, err := newServer(c, world, w)
+	if err != nil {
+		return err
+	}
+
+	group, ctx := errgroup.WithContext(ctx)
+	web := webServer(ctx, s.routes())
+	group.Go(func() error {
+		defer web.Close()
+		return s.core.shell.Run(ctx, w)
+	})
+	group.Go(func() error {
+		if err := web.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			return err
+		}
+		return nil
+	})
+	if s.openPayments != nil {
+		group.Go(func() error {
+			s.core.untilServing(ctx)
+			return s.openPayments.Run(ctx)
+		})
+	}
+	if s.hooks != nil {
+		group.Go(func() error { s.hooks.run(ctx); return nil })
+	}
+	return group.Wait()
+}
+
+// A server is all that stands round a wallet's core.
+type server struct {
+	core    core
+	tokens  tokens
+	feed    feed
+	calls   calls
+	choices *choices
+
+	// These are nil unless they are configured.
+	openPayments *openpayments.Server
+	hooks        *hooks
+}
+
+// newServer must be called before the wallet's first step.
+func newServer(c *config.Node, world node.World, w *wallet.Wallet) (*server, error) {
+	token, err := config.ReadToken(c.Resolve(c.Wallet.TokenFile))
+	if err != nil {
+		return nil, fmt.Errorf("reading the provider's token: %w", err)
+	}
+	s := &server{core: core{node.NewShell(c, world)}, tokens: tokens{[]byte(token)}}
+	s.core.shell.Notify = s.notify
+	if s.choices, err = readChoices(world.Disk, c.Resolve(c.Data)); err != nil {
+		return nil, err
+	}
+	for account, on := range s.choices.AutoAccept {
+		w.SetAutoAccept(account, on)
+	}
+	if s.hooks, err = openHooks(c, world, s.core); err != nil {
+		return nil, err
+	}
+	if c.Wallet.OpenPayments {
+		w.NeverAutoAccept = openpayments.Ours
+		s.openPayments, err = openpayments.Open(c, world, s.core, s.tokens.actFor)
+	}
+	return s, err
+}
+
+// notify runs in the core's turn, and must not block.
+func (s *server) notify(news []any) {
+	s.feed.publish(news)
+	if s.openPayments != nil {
+		s.openPayments.Notify(news)
+	}
+	if s.hooks != nil {
+		s.hooks.notify(news)
+	}
+}
+
+func listen(c *config.Node) (net.Listener, error) {
+	certificate, err := c.Certificate()
+	if err != nil {
+		return nil, err
+	}
+	if certificate == nil {
+		return net.Listen("tcp", c.Wallet.Listen)
+	}
+	return tls.Listen("tcp", c.Wallet.Listen, &tls.Config{Certificates: []tls.Certificate{*certificate}})
+}
+
+// webServer bounds the time to send a request, or a stranger could hold a
+// connection for ever by promising a body. An answer may take as long as it likes.
+func webServer(ctx context.Context, handler http.Handler) *http.Server {
+	return &http.Server{
+		Handler: handler, BaseContext: func(net.Listener) context.Context { return ctx },
+		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
+	}
+}

@@ -1,0 +1,128 @@
+package api_test
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	standard "github.com/standard-webhooks/standard-webhooks/libraries/go"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/lab/pocket"
+	"example.com/relay/internal/local"
+	"example.com/relay/internal/protocol"
+)
+
+// An endpoint takes webhooks. It fails the first try of each, one poisonous offer always, and all while it is down.
+type endpoint struct {
+	*pocket.Network
+	hook *config.Webhook
+
+	sync.Mutex
+	down      bool
+	tried     map[string]bool     // By ID.
+	delivered map[string][]string // The IDs, by type and memo or ledger.
+}
+
+func newEndpoint(n *pocket.Network) *endpoint {
+	const secret = "whsec_MDEyMzQ1Njc4OTAxMjM0NTY3ODkwMTIzNDU2Nzg5"
+	verifier, _ := standard.NewWebhook(secret)
+	e := &endpoint{Network: n, tried: map[string]bool{}, delivered: map[string][]string{}}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var m struct {
+			Type string
+			Data struct{ ID, Memo, Ledger string }
+		}
+		body, _ := io.ReadAll(r.Body)
+		if err := errors.Join(verifier.Verify(body, r.Header), json.Unmarshal(body, &m)); err != nil {
+			n.Errorf("%s: %v", body, err)
+		}
+		e.Lock()
+		defer e.Unlock()
+		id, what := r.Header.Get("webhook-id"), m.Type+" "+cmp.Or(m.Data.Memo, m.Data.Ledger)
+		if e.down || !e.tried[id] || what == "incoming.offered poison" {
+			e.tried[id] = true
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		e.delivered[what] = append(e.delivered[what], id)
+		if m.Type == "incoming.offered" {
+			_ = n.Wallet("B").Accept(r.Context(), m.Data.ID)
+		}
+	}))
+	n.Cleanup(server.Close)
+	e.hook = &config.Webhook{URL: server.URL, SecretFile: write(n, []byte(secret+"\n"))}
+	return e
+}
+
+// await returns the IDs under which a message has been delivered, once there are some.
+func (e *endpoint) await(what string, times int) (ids []string) {
+	e.Helper()
+	e.Eventually(what, func() bool {
+		e.Lock()
+		defer e.Unlock()
+		ids = slices.Clone(e.delivered[what])
+		return len(ids) >= times
+	})
+	return ids
+}
+
+func (e *endpoint) setDown(down bool) {
+	e.Lock()
+	defer e.Unlock()
+	e.down = down
+}
+
+func TestWebhooksOutlastFailuresAndRestarts(t *testing.T) {
+	n := pocket.New(t, local.Options{})
+	e := newEndpoint(n)
+	for _, wallet := range []string{"A/wallet", "B/wallet"} {
+		n.Restart(wallet, func(node *pocket.Node) { node.Config.Webhook = e.hook })
+	}
+	_, err := n.Wallet("A").Pay(t.Context(), client.Order{
+		Key: "poison", Sender: "A:1", Receiver: "B:2", Amount: 1, MaxCost: 3, Memo: "poison", Deadline: time.Now().Add(5 * time.Minute),
+	})
+	n.Check(err)
+	n.Eventually("the first try", func() bool { e.Lock(); defer e.Unlock(); return len(e.tried) > 0 })
+	pay(n, "first", "A:1", "B:2", 10) // Nothing but the webhook accepts it.
+	e.await("incoming.paid first", 1)
+	e.await("outgoing.paid first", 1)
+	pay(n, "second", "A:1", "B:nobody", 10)
+	e.await("outgoing.refused second", 1) // So the cursor past the first was saved.
+
+	e.setDown(true)
+	pay(n, "third", "A:1", "B:nobody", 10)
+	n.Restart("A/wallet", nil)
+	e.setDown(false)
+	e.await("outgoing.refused third", 1)
+	pay(n, "fourth", "A:1", "B:nobody", 10)
+	e.await("outgoing.refused fourth", 1)
+	if ids := e.await("outgoing.paid first", 1); len(ids) != 1 {
+		t.Errorf("a restart went back to the beginning: %q", ids)
+	}
+
+	n.Restart("A/wallet", func(*pocket.Node) { n.Wipe("A/wallet") })
+	if ids := e.await("outgoing.paid first", 2); ids[0] != ids[1] {
+		t.Errorf("a repeat has a new ID: %q", ids)
+	}
+}
+
+func TestAConnectorWarnsOfLowLiquidity(t *testing.T) {
+	n := pocket.New(t, local.Options{AutoAccept: true})
+	e := newEndpoint(n)
+	n.Restart("AB", func(node *pocket.Node) {
+		node.Config.Webhook, node.Config.Connector.LowLiquidity = e.hook, map[string]protocol.Amount{"A": 100, "B": 999_900}
+	})
+	e.await("liquidity.low A", 1)
+	pay(n, "one", "A:1", "B:2", 150)
+	e.await("liquidity.low B", 1)
+	e.await("liquidity.restored A", 1)
+}

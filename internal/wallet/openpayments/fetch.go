@@ -1,0 +1,74 @@
+package openpayments
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/netip"
+	"slices"
+	"syscall"
+	"time"
+
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wallet"
+)
+
+const (
+	maxFetched = 64 << 10
+	fetchTime  = 2 * time.Second
+)
+
+// A stranger chooses the URL of its keys, and must not be able to aim us at the
+// provider's own network. The check is on the address being dialled, so no
+// trick with names gets round it. Only the directory's wallets are exempt.
+var (
+	neighbours = fetcher(nil)
+	strangers  = fetcher(func(_, address string, _ syscall.RawConn) error {
+		if to, err := netip.ParseAddrPort(address); err != nil || !public(to.Addr()) {
+			return errNoKeys
+		}
+		return nil
+	})
+)
+
+func fetcher(control func(_, address string, _ syscall.RawConn) error) *http.Client {
+	return &http.Client{
+		Timeout:       fetchTime,
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		Transport: &http.Transport{
+			DialContext: (&net.Dialer{Control: control, Timeout: fetchTime}).DialContext, TLSHandshakeTimeout: fetchTime,
+			MaxIdleConns: 64, IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: maxFetched,
+		},
+	}
+}
+
+func public(ip netip.Addr) bool {
+	ip = ip.Unmap().WithZone("")
+	within := func(prefix string) bool { return netip.MustParsePrefix(prefix).Contains(ip) }
+	// Shared and reserved ranges, and the tunnels that can carry a private IPv4 address.
+	special := []string{"0.0.0.0/8", "100.64.0.0/10", "192.0.0.0/24", "198.18.0.0/15", "240.0.0.0/4", "2001::/32", "2002::/16"}
+	return ip.IsGlobalUnicast() && !ip.IsPrivate() && (ip.Is4() || within("2000::/3")) && !slices.ContainsFunc(special, within)
+}
+
+func fetch(ctx context.Context, from *http.Client, url string, into any) error {
+	request, err := http.NewRequestWithContext(ctx, "GET", url, nil)
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Accept", "application/json")
+	response, err := from.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	switch response.StatusCode {
+	case http.StatusOK:
+		return json.NewDecoder(io.LimitReader(response.Body, maxFetched)).Decode(into)
+	case http.StatusNotFound:
+		return wallet.Refuse(protocol.NotFound, "there is nothing at %s", url)
+	}
+	return errors.New(response.Status)
+}
