@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
@@ -353,7 +354,7 @@ func (c *cluster) round(h *host, from string, input any) {
 		c.leaders[h.replica.leader.term] = h.name
 	}
 	for _, e := range effects.Send {
-		if c.ackDelay > 0 && IsAcknowledgement(e.Message) {
+		if c.ackDelay > 0 && replication.IsAcknowledgement(e.Message) {
 			c.later(h, c.ackDelay, func() { c.send(h, c.hosts[e.To], e.Message) })
 		} else {
 			c.send(h, c.hosts[e.To], e.Message)

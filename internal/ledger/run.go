@@ -71,7 +71,3 @@ func run(ctx context.Context, c *config.Node, w node.World, o Options) error {
 	}
 	return replica.Close()
 }
-
-// IsAcknowledgement reports whether a message is a follower's word that it has
-// synced some entries. Delaying just those slows commits and nothing else.
-func IsAcknowledgement(message any) bool { return replication.IsAcknowledgement(message) }

@@ -55,8 +55,8 @@ type memory interface {
 	vouchesSeal(seal *protocol.Seal) bool
 }
 
-// An outcome is what one block did.
-type outcome struct {
+// An effect is what one block did.
+type effect struct {
 	entries []protocol.Signature // Of those that were in it.
 	pages   []*page
 	first   map[protocol.PaymentID]*page // The one that decided each payment.
@@ -78,21 +78,21 @@ func (c *count) until() protocol.Instant {
 	return wishes[len(wishes)-1-c.committee.F()]
 }
 
-// A vote is one observation in a block.
-type vote struct {
+// A testimony is one member's observation in a block.
+type testimony struct {
 	member int
 	id     protocol.PaymentID
 	*Observation
 }
 
 // apply counts a block. Whatever is wrong in it is skipped, and harms nothing beside it.
-func (c *count) apply(block [][]byte, m memory) outcome {
+func (c *count) apply(block [][]byte, m memory) effect {
 	c.Height++
-	result := outcome{first: map[protocol.PaymentID]*page{}}
+	result := effect{first: map[protocol.PaymentID]*page{}}
 	undecided := func(id protocol.PaymentID, deadline protocol.Instant) bool {
 		return c.tallies[id] != nil || result.first[id] == nil && !m.filed(id, deadline, c.Pages-uint64(len(result.pages)))
 	}
-	var votes []vote
+	var said []testimony
 	for _, e := range c.authentic(block) {
 		result.entries = append(result.entries, e.Signature)
 		if !c.admit(e) {
@@ -103,14 +103,14 @@ func (c *count) apply(block [][]byte, m memory) outcome {
 		}
 		for i := range e.Observations {
 			o := &e.Observations[i]
-			votes = append(votes, vote{e.Member, o.Payment(c.id), o})
+			said = append(said, testimony{e.Member, o.Payment(c.id), o})
 		}
 	}
-	votes = slices.DeleteFunc(votes, func(v vote) bool { return !undecided(v.id, v.Deadline) })
+	said = slices.DeleteFunc(said, func(v testimony) bool { return !undecided(v.id, v.Deadline) })
 
 	var lines []line
 	decided := map[protocol.PaymentID]bool{}
-	for _, v := range genuine(votes, m) {
+	for _, v := range genuine(said, m) {
 		if decided[v.id] {
 			continue
 		}
@@ -144,7 +144,7 @@ func (c *count) unseal(s *Sealed, m memory) *page {
 }
 
 // file makes a page the next in the archive, if it decides anything.
-func (c *count) file(result *outcome, pg *page, undecided func(protocol.PaymentID, protocol.Instant) bool) {
+func (c *count) file(result *effect, pg *page, undecided func(protocol.PaymentID, protocol.Instant) bool) {
 	if pg == nil {
 		return
 	}
@@ -193,12 +193,12 @@ func (c *count) admit(e *Entry) bool {
 	return true
 }
 
-// genuine drops the votes that show a signature which the receiver never made.
-func genuine(votes []vote, m memory) []vote {
+// genuine drops whatever shows a signature which the receiver never made.
+func genuine(said []testimony, m memory) []testimony {
 	var checks []protocol.Check
-	places := make([]int, len(votes))
+	places := make([]int, len(said))
 	known := map[Observation]int{}
-	for i, v := range votes {
+	for i, v := range said {
 		if v.Finding == Lapsed || m.vouches(v.id, v.Observation) {
 			continue
 		}
@@ -207,8 +207,8 @@ func genuine(votes []vote, m memory) []vote {
 			places[i], known[*v.Observation] = len(checks), len(checks)
 		}
 	}
-	valid, kept := protocol.VerifyEach(checks), votes[:0]
-	for i, v := range votes {
+	valid, kept := protocol.VerifyEach(checks), said[:0]
+	for i, v := range said {
 		if places[i] == 0 || valid[places[i]-1] {
 			kept = append(kept, v)
 		}
@@ -217,7 +217,7 @@ func genuine(votes []vote, m memory) []vote {
 }
 
 // add counts a member's first observation of a payment, and returns the verdict if that decides it.
-func (c *count) add(v vote) (*tally, *protocol.Verdict) {
+func (c *count) add(v testimony) (*tally, *protocol.Verdict) {
 	t, member := c.tallies[v.id], uint64(1)<<v.member
 	if t == nil {
 		t = &tally{id: v.id, Evidence: *v.Observation}

@@ -28,18 +28,6 @@ type pledge struct {
 	votes   votes
 }
 
-// votes holds at most one signature for each member of a committee.
-type votes []*protocol.Signature
-
-func (v votes) list() (list []protocol.Vote) {
-	for member, signature := range v {
-		if signature != nil {
-			list = append(list, protocol.Vote{Member: member, Signature: *signature})
-		}
-	}
-	return list
-}
-
 // names returns the members' names, if this notary is one and all are notaries.
 func (n *Notary) names(c *protocol.Committee) (names []string) {
 	if !c.Valid() || !slices.Contains(c.Members, n.key.Public()) {

@@ -3,7 +3,16 @@
 // puts the members' observations in order, and the first side to reach f+1 is
 // the verdict. docs/notary.md has the whole protocol.
 //
-// A Notary makes every decision. Package comet is the log and package store the disk.
+// A Notary makes every decision, nearly all of them as one of its seats. In the order of a payment's life:
+//
+//	founding, charter   taking a seat, and keeping its committee open for payments
+//	observe             the member's one observation
+//	unanimous, deputy   the usual way to a seal, ahead of the log
+//	publish, count      putting observations into the log, and counting them there
+//	archive, deliver    keeping verdicts for good, and getting them to the ledgers
+//	rejoin, snapshot    coming back
+//
+// Only run.go does I/O, with package comet as the log and package store as the disk.
 package notary
 
 import (

@@ -176,11 +176,11 @@ func (s *seat) filed(id protocol.PaymentID, deadline protocol.Instant, pages uin
 }
 
 func (s *seat) checkSubmissions() {
-	votes := make([]vote, len(s.submissions))
+	said := make([]testimony, len(s.submissions))
 	for i, sub := range s.submissions {
-		votes[i] = vote{i, sub.id, &sub.Observation}
+		said[i] = testimony{i, sub.id, &sub.Observation} // Its place stands in for a member.
 	}
-	for _, v := range genuine(votes, s) {
+	for _, v := range genuine(said, s) {
 		s.accept(s.submissions[v.member])
 	}
 	s.submissions = nil

@@ -41,6 +41,18 @@ type seat struct {
 	deliveries
 }
 
+// votes holds at most one signature for each member of a committee.
+type votes []*protocol.Signature
+
+func (v votes) list() (list []protocol.Vote) {
+	for member, signature := range v {
+		if signature != nil {
+			list = append(list, protocol.Vote{Member: member, Signature: *signature})
+		}
+	}
+	return list
+}
+
 func openSeat(n *Notary, charter protocol.Charter) *seat {
 	id := charter.Committee.ID()
 	s := &seat{

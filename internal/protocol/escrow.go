@@ -22,7 +22,7 @@ func (id *EscrowID) UnmarshalText(text []byte) error { return unhex(id[:], text)
 // which is what keeps a payer that has forgotten everything from paying twice.
 //
 // A sender's key is the digest of its idempotency key, and each attempt needs
-// the one before it refunded. A connector's key is its incoming escrow's ID.
+// the one before it refunded or voided. A connector's key is its incoming escrow's ID.
 type Slot struct {
 	Payer   string `json:"payer"`
 	Key     Hash   `json:"key"`

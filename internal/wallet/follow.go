@@ -29,8 +29,8 @@ type pursuit struct {
 	outcome protocol.Refusal
 }
 
-// allowance is how long the connector between two hops may take.
-func (w *Wallet) allowance(in, out protocol.Hop) time.Duration {
+// leeway is how long the connector between two hops may take.
+func (w *Wallet) leeway(in, out protocol.Hop) time.Duration {
 	d := reaction
 	for _, id := range []string{in.Ledger, out.Ledger} {
 		if l := w.config.Network.Ledger(id); l != nil {
@@ -42,7 +42,7 @@ func (w *Wallet) allowance(in, out protocol.Hop) time.Duration {
 
 // patience is how long to leave an attempt alone before asking after it.
 func (w *Wallet) patience(p *payment) time.Duration {
-	return (w.allowance(p.Hops[0], p.Hops[len(p.Hops)-1]) + pause) << min(p.looks, 4)
+	return (w.leeway(p.Hops[0], p.Hops[len(p.Hops)-1]) + pause) << min(p.looks, 4)
 }
 
 func (w *Wallet) progressed(from *peer, m *protocol.Progress) {
@@ -142,7 +142,7 @@ func (w *Wallet) blame(p *payment, sightings []*protocol.Sighting) int {
 	for i := 1; i < len(p.Hops) && sightings[i-1] != nil && sightings[i-1].Found && sightings[i] != nil; i++ {
 		in, out, want, connector := sightings[i-1], sightings[i], p.Hops[i], p.Hops[i-1].Payee
 		route = route.Rest()
-		allowed := w.allowance(p.Hops[i-1], want)
+		allowed := w.leeway(p.Hops[i-1], want)
 		if !out.Found || out.State == protocol.Voided {
 			// An early abort, which a receiver can bring about, stops the connector's clock.
 			end := out.Now

@@ -140,9 +140,7 @@ func (w *Wallet) search(o *order, mode protocol.Mode, deadline protocol.Instant,
 // running lists the charters, starting at a place that depends on the order, so
 // that payments spread over committees that serve them equally well.
 func (w *Wallet) running(o *order) []*protocol.Charter {
-	ids := slices.SortedFunc(maps.Keys(w.charters), func(a, b protocol.CommitteeID) int {
-		return protocol.Hash(a).Compare(protocol.Hash(b))
-	})
+	ids := slices.SortedFunc(maps.Keys(w.charters), protocol.CommitteeID.Compare)
 	charters, first := make([]*protocol.Charter, len(ids)), int(protocol.KeyOf(o.Key)[0])
 	for i := range ids {
 		charters[i] = w.charters[ids[(first+i)%len(ids)]]

@@ -24,9 +24,9 @@ const (
 // A notary's cheats.
 const (
 	Silent     How = "silent"     // It says nothing of the payment.
-	Lie        How = "lie"        // It backs execute with no timely receipt, and abort with one.
+	Lie        How = "lie"        // It backs execute with no timely acceptance, and abort with one.
 	Equivocate How = "equivocate" // It backs execute to half of those it talks to, and abort to the rest.
-	Censor     How = "censor"     // It ignores the receipt.
+	Censor     How = "censor"     // It ignores the acceptance.
 )
 
 // The cheats that each kind of node has.

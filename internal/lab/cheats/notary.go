@@ -83,7 +83,7 @@ func (n *crookedNotary) sift(now protocol.Instant, from string, input any) any {
 				ledgers = append(ledgers, leader)
 			}
 		}
-		n.will.Count("receipts_ignored")
+		n.will.Count("answers_ignored")
 		n.testify(how, &m.Terms, m.Accept && now <= m.Terms.Deadline, m.Signature, ledgers)
 		return nil
 	case *protocol.Ask:

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/relay/internal/ledger"
+	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
 )
@@ -33,7 +33,7 @@ func (r *slowReplica) Step(now protocol.Instant, from string, input any) {
 	if _, down := input.(node.Down); down {
 		r.links[from]++
 	}
-	if !ledger.IsAcknowledgement(input) || !r.hold(now, acknowledgement{peer: from, in: input}) {
+	if !replication.IsAcknowledgement(input) || !r.hold(now, acknowledgement{peer: from, in: input}) {
 		r.core.Step(now, from, input)
 	}
 }
@@ -60,7 +60,7 @@ func (r *slowReplica) Ready(now protocol.Instant) node.Effects {
 	}
 	effects := r.core.Ready(now)
 	effects.Send = append(late, slices.DeleteFunc(effects.Send, func(e node.Envelope) bool {
-		return ledger.IsAcknowledgement(e.Message) && r.hold(now, acknowledgement{peer: e.To, out: e})
+		return replication.IsAcknowledgement(e.Message) && r.hold(now, acknowledgement{peer: e.To, out: e})
 	})...)
 	if next := r.held.Next(); next != 0 && (effects.Wake == 0 || next < effects.Wake) {
 		effects.Wake = next

@@ -41,7 +41,7 @@ type Network struct {
 	Nodes map[string]*Node
 }
 
-// A Node's Config, Disk and Wrap may be changed while it is stopped.
+// A Node is one member. Its Config, Disk and Wrap may be changed while it is stopped.
 type Node struct {
 	Config *config.Node
 	Disk   *vfs.MemFS

@@ -254,7 +254,7 @@ func (a *audit) signed(wallet *machine, f *facts) {
 	switch {
 	case i < 0:
 		a.breach("a receiver signs only for its money", "%s signed %.8s, which has no such escrow", wallet.Name, f.id)
-	case f.hops[i].order.action != accept && f.hops[i].order.action != deadline:
+	case !f.hops[i].order.action.Signs():
 		a.breach("a receiver signs only by choice", "%s signed %s", wallet.Name, f.hops[i].order.Key)
 	case !a.trusts(wallet, &f.hops[i].Terms):
 		a.breach("a receiver signs only under trusted notaries", "%s signed %s", wallet.Name, f.hops[i].order.Key)

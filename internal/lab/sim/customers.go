@@ -6,28 +6,19 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/connector"
+	"example.com/relay/internal/lab/workload"
 	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wallet"
-)
-
-// An action is what a receiver does with an offer.
-type action string
-
-const (
-	accept   action = "accept"   // After its wait.
-	deadline action = "deadline" // It accepts at the deadline plus its wait, which may be negative.
-	decline  action = "decline"
-	never    action = "never"
 )
 
 // An order is one idempotency key, as its sender and its receiver live it. The
 // key is also the memo, which is how the receiver knows it.
 type order struct {
 	client.Order
-	action action
-	wait   time.Duration
-	fickle bool // After a crash the sender may ask again with another amount.
-	sure   bool // Nothing in this run may keep it from being paid.
+	action workload.Action
+	wait   time.Duration // As a row's ActionMS.
+	fickle bool          // After a crash the sender may ask again with another amount.
+	sure   bool          // Nothing in this run may keep it from being paid.
 
 	asked   []client.Order
 	answer  *client.Payment // The latest, and once final the only one.
@@ -153,17 +144,17 @@ func (w *world) told(o *order, answer client.Payment) {
 
 func (w *world) offered(o *order, offer client.Payment) {
 	wait := o.wait
-	if o.action == deadline {
+	if o.action == workload.AtDeadline {
 		wait += protocol.InstantOf(offer.Deadline).Sub(w.now)
 	}
 	var id protocol.PaymentID
 	_ = id.UnmarshalText([]byte(offer.ID))
-	if o.action == never {
+	if o.action == workload.Never {
 		return
 	}
 	w.after(max(wait, 0), func() {
 		w.walletFor(o.Receiver).call(func(_ *process, core *wallet.Wallet) {
-			refusal := core.Decide(id, o.Receiver, o.action != decline)
+			refusal := core.Decide(id, o.Receiver, o.action.Signs())
 			w.say("%s does %s on %s: %v", o.Receiver, o.action, o.Key, refusal)
 		})
 	})

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/lab/workload"
 	"example.com/relay/internal/protocol"
 )
 
@@ -145,17 +146,17 @@ func (p *plot) drawOrders() {
 				MaxCost: 5000, Mode: pick(w, []client.Mode{client.Atomic, client.Universal, client.Auto}),
 				Deadline: w.now.Add(start + left).Time(),
 			},
-			action: accept, fickle: w.oneIn(3),
+			action: workload.Accept, fickle: w.oneIn(3),
 		}
 		switch w.rand.IntN(12) {
 		case 0:
-			o.action, o.wait = decline, w.between(0, 500*ms)
+			o.action, o.wait = workload.Decline, w.between(0, 500*ms)
 		case 1:
-			o.action = never
+			o.action = workload.Never
 		case 2, 3: // A race with the notaries' clocks.
-			o.action, o.wait = deadline, w.between(-3*p.spec.latency, p.spec.latency)
+			o.action, o.wait = workload.AtDeadline, w.between(-3*p.spec.latency, p.spec.latency)
 		case 4, 5: // A race with the last hop's expiry.
-			o.action, o.wait = deadline, p.spec.bounds.Worst()-w.between(100*ms, 400*ms)
+			o.action, o.wait = workload.AtDeadline, p.spec.bounds.Worst()-w.between(100*ms, 400*ms)
 		case 6:
 			o.wait = w.between(0, left)
 		case 7:
@@ -164,7 +165,7 @@ func (p *plot) drawOrders() {
 			o.sure = p.weather == calm && p.uniform && !p.cheating && left > 2*time.Second
 		}
 		if p.spec.autoAccept {
-			o.action, o.wait = accept, 0
+			o.action, o.wait = workload.Accept, 0
 		}
 		if o.Sender == o.Receiver {
 			continue

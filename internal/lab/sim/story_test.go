@@ -17,6 +17,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/lab/cheats"
+	"example.com/relay/internal/lab/workload"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
@@ -235,7 +236,7 @@ func (s *story) pay(l line) {
 			Amount: int64(l.number("amount", 100)), MaxCost: int64(l.number("max", 10*customerBalance)),
 			Mode: client.Mode(l.text("mode", "atomic")), Deadline: s.now.Add(l.duration(l.text("deadline", "10s"))).Time(),
 		},
-		action: action(l.text("receiver", "accept")), wait: l.duration(l.text("after", "0s")),
+		action: workload.Action(l.text("receiver", "accept")), wait: l.duration(l.text("after", "0s")),
 	}
 	s.place(o, o.Order)
 }

@@ -61,7 +61,7 @@ type Customer struct{ Ledger, Number int32 }
 // Account is the account's name on its ledger.
 func (c Customer) Account() string { return strconv.Itoa(int(c.Number)) }
 
-// Deadline is the receipt's deadline in a run that began at zero.
+// Deadline is the payment's deadline in a run that began at zero.
 func (r *Row) Deadline(zero protocol.Instant) protocol.Instant {
 	return (r.StartMS + r.DeadlineMS).After(zero)
 }

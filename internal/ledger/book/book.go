@@ -56,13 +56,14 @@ func New(ledger string, genesis *config.LedgerSettings, s *store.Store) (*Book, 
 		ledger: ledger, genesis: genesis, customers: &Holders{Owner: genesis.CustomerOwner}, store: s,
 		accounts: map[string]*account{}, charters: map[protocol.CommitteeID]*protocol.Charter{}, escrows: newEscrows(),
 	}
-	if err := b.found(); err != nil {
+	if err := b.openAccounts(); err != nil {
 		return nil, fmt.Errorf("the ledger's genesis: %w", err)
 	}
 	return b, b.load()
 }
 
-func (b *Book) found() error {
+// openAccounts makes the book as it is at genesis.
+func (b *Book) openAccounts() error {
 	g, tooMuch := b.genesis, errors.New("balances must not be negative, and their sum must fit in 63 bits")
 	if g.Customers < 0 || g.CustomerBalance < 0 || g.Customers > 0 && int64(g.CustomerBalance) > math.MaxInt64/int64(g.Customers) {
 		return tooMuch
