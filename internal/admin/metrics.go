@@ -81,6 +81,8 @@ func (m *sheet) ledger(s *ledger.Status) {
 	m.counter("ledger_terms", "Elections since genesis.", s.Term, "ledger", s.ID)
 	m.counter("ledger_changes", "Changes applied since genesis.", s.Cursor, "ledger", s.ID)
 	m.gauge("ledger_escrows", "Escrows held.", float64(s.Escrows), "ledger", s.ID)
+	m.gauge("ledger_watchers_behind", "Callers that are still catching up with its changes.", float64(s.Behind), "ledger", s.ID)
+	m.gauge("ledger_watchers_lag", "Changes that the last of them lacks.", float64(s.Lag), "ledger", s.ID)
 	m.gauge("ledger_issued", "Money issued and not redeemed, in the smallest unit.", float64(s.Issued), "ledger", s.ID)
 	m.gauge("ledger_held", "Money in escrow, in the smallest unit.", float64(s.Held), "ledger", s.ID)
 }

@@ -13,6 +13,9 @@ type Status struct {
 	Term    uint64 `json:"term"`
 	Cursor  uint64 `json:"cursor"`  // How many changes it has applied.
 	Escrows int    `json:"escrows"` // How many are held.
+	// How many callers are still catching up with its changes, and how many changes the last of them lacks.
+	Behind int    `json:"behind"`
+	Lag    uint64 `json:"lag"`
 	// Conservation: Issued, net of what was redeemed, equals Available plus Held.
 	Issued    protocol.Amount `json:"issued"`
 	Available protocol.Amount `json:"available"`
@@ -23,6 +26,11 @@ type Status struct {
 func (r *Replica) Status() Status {
 	s := Status{ID: r.ledger.ID, Leading: r.leader != nil, Term: r.group.Term(), Cursor: r.book.Cursor(), Escrows: r.book.HeldCount()}
 	s.Issued, s.Available, s.Held = r.book.Totals()
+	if r.leader != nil {
+		for _, c := range r.leader.watchers.behind {
+			s.Behind, s.Lag = s.Behind+1, max(s.Lag, s.Cursor-min(c.stream.cursor, s.Cursor))
+		}
+	}
 	return s
 }
 

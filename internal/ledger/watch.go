@@ -1,21 +1,16 @@
 package ledger
 
 import (
+	"iter"
 	"slices"
-	"time"
 
 	"example.com/relay/internal/ledger/book"
 	"example.com/relay/internal/protocol"
 )
 
-const (
-	// Streams that are behind take turns, a page at a time. The gap leaves time
-	// for payments, and keeps the pages from piling up on the link.
-	pageGap = 10 * time.Millisecond
-	// A quiet stream is told the cursor now and then, so that it has little to
-	// catch up on after a failover.
-	quietCursors = 2 * maxScan
-)
+// A quiet stream is told the cursor now and then, so that it has little to
+// catch up on after a failover.
+const quietCursors = 2 * maxScan
 
 type watchers struct {
 	all      []*caller
@@ -33,6 +28,7 @@ type stream struct {
 	held     uint64             // With Held: the escrows held up to this cursor have been sent.
 	cursor   uint64
 	current  bool
+	sharing  bool // In the page that is being read.
 
 	next    *protocol.Changes // What there is to send, or nil,
 	escrows []protocol.Escrow // except for these, which gather here to be copied once.
@@ -137,21 +133,33 @@ func (l *leader) show(c *caller, p party, e *protocol.Escrow) {
 	c.stream.escrows, c.stream.size = append(c.stream.escrows, view), c.stream.size+book.Size(e)
 }
 
-// publish gives a change to the current streams that should see it.
-func (l *leader) publish(e *protocol.Escrow, payer, payee *book.Holders) {
-	callers := append(make([]*caller, 0, 5), l.watchers.operator)
-	for _, h := range []*book.Holders{payer, payee} {
-		if h != nil {
-			callers = append(callers, l.callers[h.Owner], l.callers[h.Watcher])
+// audience yields the callers with streams that should see an escrow, and what each is to it.
+func (l *leader) audience(payer, payee *book.Holders) iter.Seq2[*caller, party] {
+	return func(yield func(*caller, party) bool) {
+		callers := append(make([]*caller, 0, 5), l.watchers.operator)
+		for _, h := range []*book.Holders{payer, payee} {
+			if h != nil {
+				callers = append(callers, l.callers[h.Owner], l.callers[h.Watcher])
+			}
+		}
+		for i, c := range callers {
+			if c == nil || c.stream == nil || slices.Contains(callers[:i], c) {
+				continue
+			}
+			if !yield(c, party{c.operator || payer.Include(c.key), c.operator || payee.Include(c.key)}) {
+				return
+			}
 		}
 	}
-	for i, c := range callers {
-		if c == nil || c.stream == nil || !c.stream.current || slices.Contains(callers[:i], c) {
-			continue
-		}
-		l.show(c, party{c.operator || payer.Include(c.key), c.operator || payee.Include(c.key)}, e)
-		if c.stream.size >= l.chunk {
-			l.sendChanges(c)
+}
+
+// publish gives a change to the current streams that should see it.
+func (l *leader) publish(e *protocol.Escrow, payer, payee *book.Holders) {
+	for c, p := range l.audience(payer, payee) {
+		if c.stream.current {
+			if l.show(c, p, e); c.stream.size >= l.chunk {
+				l.sendChanges(c)
+			}
 		}
 	}
 }
@@ -177,78 +185,4 @@ func (l *leader) tickStreams() {
 			l.changes(c, false)
 		}
 	}
-}
-
-// catchUp reads the book for the streams that are behind.
-func (l *leader) catchUp(now protocol.Instant) {
-	w := &l.watchers
-	if len(w.behind) == 0 {
-		return
-	}
-	if w.paged = min(w.paged, now); now >= w.paged.Add(pageGap) {
-		w.paged = now
-		for turns, work := len(w.behind), 0; turns > 0 && work < 2*maxScan; turns-- {
-			c := w.behind[0]
-			c.stream.current, w.behind = l.readOn(c, &work), w.behind[1:]
-			if !c.stream.current {
-				w.behind = append(w.behind, c)
-			}
-			l.changes(c, true)
-		}
-	}
-	if len(w.behind) > 0 {
-		l.out.WakeAt(w.paged.Add(pageGap))
-	}
-}
-
-// readOn adds a page to a stream, and reports whether that makes it current.
-func (l *leader) readOn(c *caller, work *int) bool {
-	s, scanned := c.stream, 0
-	defer func() { *work += scanned }()
-	for ; len(s.charters) > 0; s.charters = s.charters[1:] {
-		if s.size >= l.chunk {
-			return false
-		}
-		m := l.changes(c, true)
-		m.Charters, s.size = append(m.Charters, s.charters[0]), s.size+book.Size(&s.charters[0])
-	}
-	if s.cursor > l.book.Cursor() {
-		return false // Either the cursor is wrong or we no longer lead. The barrier will tell.
-	}
-	if s.Held {
-		// These are in memory, and cheap to pass over.
-		const cheaper = 32
-		passed := 0
-		for e := range l.book.Held(s.held) {
-			if e.Cursor > s.cursor {
-				break
-			}
-			passed++
-			if passed%cheaper == 0 {
-				scanned++
-			}
-			if s.size >= l.chunk || scanned >= maxScan {
-				return false
-			}
-			if p := c.party(e, l.book); p.any() {
-				l.show(c, p, e)
-			}
-			s.held = e.Cursor
-		}
-		s.Held = false
-	}
-	for r := range l.book.Changes(s.cursor) {
-		scanned++
-		if s.size >= l.chunk || scanned > maxScan {
-			return false
-		}
-		if p := c.party(&r.Escrow, l.book); p.any() {
-			if p.payer && s.Proofs {
-				r.Proof = l.store.Proof(r)
-			}
-			l.show(c, p, &r.Escrow)
-		}
-		s.cursor = r.Cursor
-	}
-	return true
 }

@@ -1,0 +1,111 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"example.com/relay/internal/ledger/book"
+	"example.com/relay/internal/protocol"
+)
+
+// Streams that are behind take turns, a page at a time. The gap leaves time
+// for payments, and keeps the pages from piling up on the link.
+const pageGap = 10 * time.Millisecond
+
+// catchUp reads the book for the streams that are behind.
+func (l *leader) catchUp(now protocol.Instant) {
+	w := &l.watchers
+	if len(w.behind) == 0 {
+		return
+	}
+	if w.paged = min(w.paged, now); now >= w.paged.Add(pageGap) {
+		w.paged = now
+		for turns, work := len(w.behind), 0; turns > 0 && len(w.behind) > 0 && work < 2*maxScan; turns-- {
+			c := w.behind[0]
+			w.behind = append(w.behind[1:], c)
+			if l.showCharters(c) && l.showHeld(c, &work) {
+				l.showChanges(c.stream, &work)
+			}
+			l.changes(c, true)
+			w.behind = slices.DeleteFunc(w.behind, func(c *caller) bool { return c.stream.current })
+		}
+	}
+	if len(w.behind) > 0 {
+		l.out.WakeAt(w.paged.Add(pageGap))
+	}
+}
+
+// showCharters reports whether a stream has now had them all.
+func (l *leader) showCharters(c *caller) bool {
+	s := c.stream
+	for ; len(s.charters) > 0 && s.size < l.chunk; s.charters = s.charters[1:] {
+		m := l.changes(c, true)
+		m.Charters, s.size = append(m.Charters, s.charters[0]), s.size+book.Size(&s.charters[0])
+	}
+	return len(s.charters) == 0
+}
+
+// showHeld reports whether a stream has now had all the held escrows that it asked for.
+func (l *leader) showHeld(c *caller, work *int) bool {
+	const cheaper = 32 // These are in memory, and cheap to pass over.
+	s, passed := c.stream, 0
+	defer func() { *work += passed / cheaper }()
+	if s.cursor > l.book.Cursor() {
+		return false // Either the cursor is wrong or we no longer lead. The barrier will tell.
+	}
+	if !s.Held {
+		return true
+	}
+	for e := range l.book.Held(s.held) {
+		if e.Cursor > s.cursor {
+			break
+		}
+		if passed++; s.size >= l.chunk || passed >= cheaper*maxScan {
+			return false
+		}
+		if p := c.party(e, l.book); p.any() {
+			l.show(c, p, e)
+		}
+		s.held = e.Cursor
+	}
+	s.Held = false
+	return true
+}
+
+// showChanges reads a page for one stream, and shares it with every other whose
+// cursor it passes. After a failover all are behind at once. If each read for
+// itself, a busy ledger with many callers would change faster than they gained on it.
+func (l *leader) showChanges(first *stream, work *int) {
+	through, scanned, more := first.cursor, 0, false
+	for _, c := range l.watchers.behind {
+		s := c.stream
+		s.sharing = len(s.charters) == 0 && !s.Held && first.cursor <= s.cursor && s.cursor <= l.book.Cursor()
+	}
+	for r := range l.book.Changes(through) {
+		if more = first.size >= l.chunk || scanned >= maxScan; more {
+			break
+		}
+		for c, p := range l.audience(l.book.Holders(r.Payer), l.book.Holders(r.Payee)) {
+			switch s := c.stream; {
+			case !s.sharing || r.Cursor <= s.cursor:
+			case s.size >= l.chunk:
+				s.sharing, s.cursor = false, max(s.cursor, through)
+			default:
+				if p.payer && s.Proofs {
+					r.Proof = l.store.Proof(r)
+				}
+				l.show(c, p, &r.Escrow)
+			}
+		}
+		through, scanned = r.Cursor, scanned+1
+	}
+	*work += scanned
+	for _, c := range l.watchers.behind {
+		if s := c.stream; s.sharing {
+			s.sharing, s.cursor, s.current = false, max(s.cursor, through), !more
+			if s.current {
+				l.changes(c, true)
+			}
+		}
+	}
+}
