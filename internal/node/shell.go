@@ -129,6 +129,9 @@ func (s *Shell) Run(ctx context.Context, core Core) error {
 		for _, job := range effects.Jobs {
 			jobs.Go(func() { s.do(ctx, job, failed) })
 		}
+		// The outbox uses these again, and would keep a whole checkpoint alive until the next.
+		clear(effects.Jobs)
+		clear(effects.Send)
 		pacer.rest()
 	}
 }
