@@ -218,8 +218,12 @@ func TestRecordsSurviveAndStayBounded(t *testing.T) {
 		a.lock(a.stranger("W", "L", 1))
 		a.settle(time.Millisecond, true)
 	}
-	if n := len(a.credit.entries); n > maxEntries {
-		t.Errorf("%d entries", n)
+	n := 0
+	for _, entries := range a.credit.origins {
+		n += len(entries)
+	}
+	if n > maxEntries || n != a.credit.size {
+		t.Errorf("%d entries, counted as %d", n, a.credit.size)
 	}
 	snapshot := a.Snapshot()
 	data := snapshot.Encode()

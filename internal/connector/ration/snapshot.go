@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"errors"
-	"maps"
 	"math"
 	"slices"
 
@@ -13,7 +12,31 @@ import (
 )
 
 // A Snapshot is a copy of a pool's lasting records. Any goroutine may encode it.
-type Snapshot struct{ credit, debt map[key]entry }
+type Snapshot struct{ credit, debt []sheet }
+
+func (s *Snapshot) Code(c *wire.Coder) { c.Fields(wire.List(&s.credit), wire.List(&s.debt)) }
+
+// A sheet is one origin's part of a tally.
+type sheet struct {
+	origin
+	lines []line
+}
+
+func (s *sheet) Code(c *wire.Coder) {
+	wire.Enum(c, &s.kind, Receiver)
+	c.Fields(&s.name, wire.List(&s.lines))
+}
+
+type line struct {
+	pseudonym uint64
+	entry
+}
+
+func (l *line) Code(c *wire.Coder) {
+	value := math.Float64bits(l.value)
+	c.Fields(&l.pseudonym, &value, &l.at)
+	l.value = math.Float64frombits(value)
+}
 
 // Snapshot returns nil if no payment has ended since the last one.
 func (p *Pool) Snapshot() *Snapshot {
@@ -21,37 +44,29 @@ func (p *Pool) Snapshot() *Snapshot {
 		return nil
 	}
 	p.changed = false
-	return &Snapshot{maps.Clone(p.credit.entries), maps.Clone(p.debt.entries)}
+	return &Snapshot{p.credit.sheets(), p.debt.sheets()}
 }
 
-type line struct {
-	key
-	entry
+func (t *tally) sheets() (sheets []sheet) {
+	for o, entries := range t.origins {
+		lines := make([]line, 0, len(entries))
+		for pseudonym, e := range entries {
+			lines = append(lines, line{pseudonym, e})
+		}
+		sheets = append(sheets, sheet{o, lines})
+	}
+	return sheets
 }
-
-func (l *line) Code(c *wire.Coder) {
-	value := math.Float64bits(l.value)
-	wire.Enum(c, &l.kind, Receiver)
-	c.Fields(&l.name, &l.pseudonym, &value, &l.at)
-	l.value = math.Float64frombits(value)
-}
-
-type file struct{ credit, debt []line }
-
-func (f *file) Code(c *wire.Coder) { c.Fields(wire.List(&f.credit), wire.List(&f.debt)) }
 
 // Encode returns the records in order, followed by their checksum.
 func (s *Snapshot) Encode() []byte {
-	list := func(entries map[key]entry) (lines []line) {
-		for k, e := range entries {
-			lines = append(lines, line{k, e})
+	for _, sheets := range [][]sheet{s.credit, s.debt} {
+		slices.SortFunc(sheets, func(a, b sheet) int { return cmp.Or(cmp.Compare(a.name, b.name), cmp.Compare(a.kind, b.kind)) })
+		for _, sheet := range sheets {
+			slices.SortFunc(sheet.lines, func(a, b line) int { return cmp.Compare(a.pseudonym, b.pseudonym) })
 		}
-		slices.SortFunc(lines, func(a, b line) int {
-			return cmp.Or(cmp.Compare(a.pseudonym, b.pseudonym), cmp.Compare(a.kind, b.kind), cmp.Compare(a.name, b.name))
-		})
-		return lines
 	}
-	data := wire.Encode(&file{list(s.credit), list(s.debt)})
+	data := wire.Encode(s)
 	sum := sha256.Sum256(data)
 	return append(data, sum[:]...)
 }
@@ -62,15 +77,19 @@ func (p *Pool) Restore(data []byte) error {
 	if sum := sha256.Sum256(data[:end]); !bytes.Equal(sum[:], data[end:]) {
 		return errors.New("the checksum is wrong")
 	}
-	var f file
-	if err := wire.Decode(data[:end], &f); err != nil {
+	var s Snapshot
+	if err := wire.Decode(data[:end], &s); err != nil {
 		return err
 	}
-	for _, l := range f.credit {
-		p.credit.entries[l.key] = l.entry
-	}
-	for _, l := range f.debt {
-		p.debt.entries[l.key] = l.entry
-	}
+	p.credit.restore(s.credit)
+	p.debt.restore(s.debt)
 	return nil
+}
+
+func (t *tally) restore(sheets []sheet) {
+	for _, s := range sheets {
+		for _, l := range s.lines {
+			t.set(s.origin, l.pseudonym, l.entry)
+		}
+	}
 }
