@@ -102,20 +102,11 @@ func (w *Workload) Copy(folder string) error {
 func (w *Workload) Customer(address string) (Customer, bool) {
 	id, account, _ := strings.Cut(address, ":")
 	ledger, known := w.ledgers[id]
-	if !known {
+	number, err := strconv.ParseUint(account, 10, 31)
+	if !known || err != nil || account[0] == '0' && len(account) > 1 {
 		return Customer{}, false
 	}
-	number, ok := CustomerNumber(&w.Network.Ledgers[ledger], account)
-	return Customer{ledger, int32(number)}, ok
-}
-
-// CustomerNumber reports whether an account is one of a ledger's customers, and which.
-func CustomerNumber(l *local.LedgerSpec, account string) (int, bool) {
-	if account == "" || account[0] < '0' || account[0] > '9' || account[0] == '0' && len(account) > 1 {
-		return 0, false
-	}
-	number, err := strconv.ParseInt(account, 10, 32)
-	return int(number), err == nil && int(number) < l.Customers
+	return Customer{ledger, int32(number)}, int(number) < w.Network.Ledgers[ledger].Customers
 }
 
 // Ledger is a customer's ledger.

@@ -8,6 +8,7 @@ package comet
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -84,11 +85,7 @@ func New(c Config) *Log {
 		applied: c.Applied, seen: map[uint64]bool{},
 	}
 	l.tempo.voting = make([]time.Duration, n)
-	for i, member := range c.Committee.Members {
-		if member == c.Key.Public() {
-			l.me = i
-		}
-	}
+	l.me = slices.Index(c.Committee.Members, c.Key.Public())
 	l.chain = openChain(&c.Committee, c.Store)
 	return l
 }
