@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Turn a calm workload into one with faults.
 
-    bench/faults.py amnesia|treachery CALM OUT
+    bench/faults.py amnesia|treachery|cuts|tangle CALM OUT
 
 CALM is a workload with no events, such as meridian. Its network and payments are kept,
 and its marks replaced. Faults fall on the busiest nodes. The timeline is written for
@@ -155,8 +155,44 @@ def treachery(w):
     w.mark("last-moment", min_percent=95)
 
 
+def partial(w):
+    """What the two workloads of partial cuts share. No window is excused."""
+    for row in w.rows[::3]:
+        row["mode"] = "universal"
+    w.fund(3)
+    w.mark("honest", min_percent=99.5)
+    w.mark("honest", within_ms=3_000, min_percent=95, every_ms=10_000)
+
+
+def cuts(w):
+    """A ledger's leader is cut off from one kind of node at a time, and still reaches its followers."""
+    partial(w)
+    first, second, last = w.ledgers[0], w.ledgers[1], w.ledgers[-1]
+    w.event(15, 30, "partition", [f"{first}/leader"], peers=w.notaries)
+    w.event(60, 30, "partition", [f"{second}/leader"], peers=[c["id"] for c in w.network["connectors"]])
+    w.event(105, 30, "partition", [f"{first}/leader"], one_way=True)
+    w.event(150, 30, "partition", [f"{first}/leader"], peers=[f"{first}/follower"])
+    w.event(195, 30, "partition", ["notaries/leader"], peers=each(w.ledgers, "*"))
+    w.event(240, 30, "partition", [f"{last}/wallet"], peers=[f"{last}/leader"])
+
+
+def tangle(w):
+    """Cuts that no choice of leader would get round, cuts in one direction, and cuts among the other nodes."""
+    partial(w)
+    firms, wallets, leaders = [c["id"] for c in w.network["connectors"]], each(w.ledgers, "wallet"), each(w.ledgers, "leader")
+    for replica, peers in enumerate([w.notaries, firms, wallets]):
+        w.event(10, 30, "partition", each(w.ledgers, replica), peers=peers)
+    w.event(50, 30, "partition", leaders, peers=w.notaries + firms + wallets, one_way=True)
+    w.event(90, 30, "partition", w.notaries + firms + wallets, peers=leaders, one_way=True)
+    w.event(105, 10, "kill", each(w.ledgers[:2], "follower"), disk="kept")
+    w.event(130, 30, "partition", wallets, peers=["notaries/leader", w.notaries[-1]])
+    w.event(170, 30, "partition", wallets, peers=w.connectors[:3])
+    w.event(210, 30, "partition", w.notaries[:1], peers=w.notaries[1::2])
+    w.event(250, 30, "partition", w.notaries[:2], peers=w.notaries[2:4])
+
+
 def main():
-    recipes = {recipe.__name__: recipe for recipe in (amnesia, treachery)}
+    recipes = {recipe.__name__: recipe for recipe in (amnesia, treachery, cuts, tangle)}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("name", choices=recipes)
     parser.add_argument("calm", type=Path)
