@@ -135,8 +135,11 @@ func (l *leader) review() {
 }
 
 func (l *leader) ready(now protocol.Instant) {
+	known := l.group.KnowsTime()
 	logTime := max(l.group.Time(now), l.book.Now())
-	l.propose(now, logTime)
+	if known {
+		l.propose(now, logTime)
+	}
 	l.serveReads(logTime)
 	l.ask(now)
 	l.catchUp(now)

@@ -344,6 +344,26 @@ func TestOneBadClockDoesNotMoveTime(t *testing.T) {
 	}
 }
 
+func TestAPauseOfEveryReplicaDoesNotPutOffAnExpiry(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(*seeds) {
+		c := newCluster(t, 1+2*int(seed%3), seed)
+		c.trip = 40 * ms // So that some reports of the time are on their way.
+		p := escrow(protocol.Universal, slot("1", 1), "carol", c.up().now.Add(5*time.Second))
+		carol := c.member("carol")
+		c.member("wallet").ok(p)
+		c.pass(c.upTo(time.Second))
+		for _, h := range c.replicas {
+			h.paused = c.now.Add(10*time.Second + c.upTo(100*ms))
+		}
+		c.pass(9 * time.Second)
+		if carol.ask(claim(p)).Refusal == protocol.OK {
+			t.Fatalf("seed %d: a claim that was sent after the expiry succeeded", seed)
+		}
+		c.wantState(p, protocol.Refunded)
+	}
+}
+
 // These times are simulated, so they are the protocol's and not the machine's.
 func TestFailoverIsQuick(t *testing.T) {
 	t.Parallel()

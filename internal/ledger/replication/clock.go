@@ -14,6 +14,27 @@ type clock struct {
 	tick     int              // and by our ticks.
 }
 
+// stall is a silence that ticks would have broken, had the process been running.
+const stall = 3 * TickEvery
+
+func (g *Group) setNow(now protocol.Instant) {
+	if g.now != 0 && now.Sub(g.now) > stall {
+		g.stalled, g.barriers.dating = true, 0
+	}
+	g.now = now
+}
+
+// KnowsTime reports whether a leader may use Time. A pause looks like a step of
+// its clock, which Time ignores, so after either it asks a majority afresh.
+// Reports that merely arrive afterwards may have been waiting in its links.
+func (g *Group) KnowsTime() bool {
+	if g.stalled && g.barriers.dating == 0 {
+		g.barriers.dating = g.Barrier()
+	}
+	g.stalled = g.stalled && g.barriers.confirmed < g.barriers.dating
+	return !g.stalled
+}
+
 // Time is the time for a leader to write in the log: one that a majority of the
 // replicas' clocks have reached, give or take ClockSlack.
 func (g *Group) Time(now protocol.Instant) protocol.Instant {

@@ -55,6 +55,8 @@ type Group struct {
 	peers []*peer
 	now   protocol.Instant
 	ticks int
+	// stalled says that the peers' reports of the time may be from before a pause.
+	stalled bool
 
 	raft *raft.RawNode // Nil while catching up.
 	election
@@ -129,7 +131,7 @@ func (g *Group) Leading() bool { return g.leading && g.applied.Term == g.Term() 
 // Step takes a Tick, the result of one of the group's jobs, or an input from a
 // replica. It ignores anything else.
 func (g *Group) Step(now protocol.Instant, from string, input any) {
-	g.now = now
+	g.setNow(now)
 	if i := slices.IndexFunc(g.peers, func(p *peer) bool { return p.name == from }); i >= 0 {
 		g.hear(g.peers[i], input)
 		return
@@ -179,7 +181,7 @@ func (g *Group) lose(p *peer) {
 
 // Advance does what raft asks for, and applies what is committed.
 func (g *Group) Advance(now protocol.Instant) {
-	g.now = now
+	g.setNow(now)
 	g.drainRaft()
 	for g.raft != nil && g.applied.Index < min(g.commit, g.Log.Synced()) {
 		e := g.Log.Entry(g.applied.Index + 1)

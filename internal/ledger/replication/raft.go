@@ -76,6 +76,7 @@ func (g *Group) Propose(data []byte) uint64 {
 type barriers struct {
 	raised, confirmed uint64
 	index             uint64 // The commit index when the last one confirmed was raised.
+	dating            uint64 // The first raised since a stall, or zero.
 }
 
 // Barrier has the leader check that it still leads, and returns a number for Passed.
