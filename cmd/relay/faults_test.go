@@ -79,6 +79,17 @@ func TestPromisesHoldUnderCrashesAndBadNetworks(test *testing.T) {
 	}, "atomic", "universal")
 }
 
+// The cuts never end, and no choice of leaders would get round them.
+func TestPaymentsGoRoundPartialCuts(test *testing.T) {
+	newTerminal(test).inject(8, 30_000, []trial{
+		{`{"at_ms": 0, "do": "partition", "target": ["A/leader"], "peers": ["A/wallet"]}`, "bytes_held"},
+		{`{"at_ms": 0, "do": "partition", "target": ["C/leader"], "peers": ["N0", "N1", "N2", "N3", "BC"], "one_way": true}`, "bytes_held"},
+		{`{"at_ms": 0, "do": "partition", "target": ["B/0"], "peers": ["N0", "N1", "N2", "N3"]}`, ""},
+		{`{"at_ms": 0, "do": "partition", "target": ["B/1"], "peers": ["AB"]}`, ""},
+		{`{"at_ms": 0, "do": "partition", "target": ["B/2"], "peers": ["BC"]}`, ""},
+	}, "atomic", "universal")
+}
+
 func TestPromisesHoldAmongCheats(test *testing.T) {
 	t := newTerminal(test)
 	folder := t.inject(12, 10_000, []trial{

@@ -71,6 +71,7 @@ func (s *Shell) operate(core Core, mesh *link.Mesh) Core {
 	if s.world.Wrap != nil {
 		o.Core = s.world.Wrap(core)
 	}
+	o.Core = WithDetours(s.config, o.Core)
 	if s.world.Attach != nil {
 		s.world.Attach(s)
 	}

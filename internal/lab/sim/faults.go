@@ -62,6 +62,25 @@ func (w *world) partition(a, b []*machine, oneWay bool) (undo func()) {
 	return w.disturb(&trouble{from: a, to: b, cut: true}, &trouble{from: b, to: a, cut: true})
 }
 
+// tangle cuts each outsider off from some of a ledger's replicas, in one direction or both, but never from all.
+func (w *world) tangle(ledger string) (undo func()) {
+	w.counts["tangles"]++
+	var cuts []*trouble
+	replicas := w.replicas(ledger)
+	for _, outsider := range w.others(replicas...) {
+		spared := pick(w, replicas)
+		for _, replica := range replicas {
+			for _, ends := range [][]*machine{{outsider, replica}, {replica, outsider}} {
+				if replica != spared && outsider.Role != config.Replica && w.oneIn(2) {
+					w.say("%s is cut off from %s (one way)", ends[0], ends[1])
+					cuts = append(cuts, &trouble{from: ends[:1], to: ends[1:], cut: true})
+				}
+			}
+		}
+	}
+	return w.disturb(cuts...)
+}
+
 func (w *world) delay(a, b []*machine, d time.Duration) (undo func()) {
 	w.say("%v are %v further from %v", a, d, b)
 	return w.disturb(&trouble{from: a, to: b, delay: d}, &trouble{from: b, to: a, delay: d})

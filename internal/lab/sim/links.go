@@ -109,12 +109,6 @@ func (p *process) peer(m *machine) *peer {
 }
 
 func (p *process) send(e node.Envelope) {
-	e.Message = p.mischief(e.Message)
-	p.audit.overhear(p.machine, e.Message)
-	p.audit.asked(p, e)
-	if p.listener != nil {
-		p.listener(p.machine, e.Message)
-	}
 	if p.named[e.To] == nil {
 		return
 	}
@@ -245,8 +239,7 @@ func (c *conn) deliver(messages [][]byte) {
 		if err := wire.Decode(data, wire.Message(&message)); err != nil {
 			c.owner.breach("a message decodes", "from %s to %s: %x", c.peer.Name, c.owner.Name, data)
 		}
-		c.owner.audit.delivered(c.owner, c.peer.machine, message)
-		c.owner.core.Step(c.owner.clock(), c.peer.Name, message)
+		c.owner.detours.Step(c.owner.clock(), c.peer.Name, message)
 	}
 }
 
@@ -264,7 +257,7 @@ func (c *conn) drop() {
 	}
 	to.conns, to.batch = nil, nil
 	to.backoff = min(max(2*to.backoff, minBackoff), maxBackoff)
-	p.core.Step(p.clock(), to.Name, node.Down{})
+	p.detours.Step(p.clock(), to.Name, node.Down{})
 }
 
 // close tells the other end, after a wait. The last of what was written may never arrive.

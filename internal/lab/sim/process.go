@@ -7,6 +7,7 @@ import (
 	"example.com/relay/internal/lab/cheats"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
 )
 
 // A machine is one member of the directory, with all that outlasts a crash.
@@ -31,6 +32,7 @@ type machine struct {
 type process struct {
 	*machine
 	core      node.Core
+	detours   node.Core // Around the core, as in the shell.
 	tickEvery time.Duration
 	close     func()
 
@@ -41,6 +43,30 @@ type process struct {
 	unsent  []*peer
 	logs    []*logEnd
 	hangUps []func() // What its customers do when it dies.
+}
+
+// overheard is a process's core, with the audit listening to its messages before any detour hides them.
+type overheard struct{ *process }
+
+func (o overheard) Step(now protocol.Instant, from string, input any) {
+	if message, ok := input.(wire.Value); ok && from != "" {
+		o.audit.delivered(o.process, o.named[from], message)
+	}
+	o.core.Step(now, from, input)
+}
+
+func (o overheard) Ready(now protocol.Instant) node.Effects {
+	effects := o.core.Ready(now)
+	for i := range effects.Send {
+		e := &effects.Send[i]
+		e.Message = o.mischief(e.Message)
+		o.audit.overhear(o.machine, e.Message)
+		o.audit.asked(o.process, *e)
+		if o.listener != nil {
+			o.listener(o.machine, e.Message)
+		}
+	}
+	return effects
 }
 
 func (m *machine) clock() protocol.Instant { return m.now.Add(m.skew) }
@@ -57,6 +83,7 @@ func (m *machine) start() {
 	if err := p.boot(); err != nil {
 		m.breach("a node starts", "%s: %v", m.Name, err)
 	}
+	p.detours = node.WithDetours(m.config, overheard{p})
 	if p.tickEvery > 0 {
 		m.after(m.between(0, p.tickEvery), p.tick)
 	}
@@ -113,7 +140,7 @@ func (p *process) tick() {
 }
 
 // post gives the core a local input.
-func (p *process) post(input any) { p.receive(func() { p.core.Step(p.clock(), "", input) }) }
+func (p *process) post(input any) { p.receive(func() { p.detours.Step(p.clock(), "", input) }) }
 
 // receive queues something for the next round, which is late enough that other inputs may join it.
 func (p *process) receive(step func()) {
@@ -141,7 +168,7 @@ func (p *process) round() {
 	for _, step := range inbox {
 		step()
 	}
-	effects := p.core.Ready(p.clock())
+	effects := p.detours.Ready(p.clock())
 	for _, job := range effects.Jobs {
 		p.do(job)
 	}

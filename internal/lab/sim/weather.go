@@ -117,6 +117,10 @@ func (p *plot) drawFaults() {
 	if group[0].Role == config.Replica && p.oneIn(2) {
 		p.hound(group)
 	}
+	if p.oneIn(2) {
+		id := pick(p.world, p.spec.ledgers).id
+		p.during(12*time.Second, p.replicas(id), func() func() { return p.tangle(id) })
+	}
 	if p.oneIn(3) {
 		victims := pick(p.world, [][]*machine{group, p.others()})
 		p.during(2*time.Second, victims, func() func() { return p.crash(synced, victims...) })
@@ -194,13 +198,15 @@ func (p *plot) drawBoundedFaults() {
 		}
 		p.during(5*time.Second, w.replicas(l.id), func() func() {
 			m := pick(w, []*machine{w.leader(l.id), pick(w, w.replicas(l.id))})
-			switch w.rand.IntN(4) {
+			switch w.rand.IntN(6) {
 			case 0:
 				return w.freeze(m)
 			case 1:
 				return w.partition([]*machine{m}, w.others(m), false)
 			case 2:
 				return w.loseDisk(pick(w, []fate{old, empty}), m)
+			case 3, 4:
+				return w.tangle(l.id)
 			}
 			return w.crash(pick(w, []fate{kept, synced}), m)
 		})

@@ -1,0 +1,183 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
+)
+
+// A ledger's leader may be cut off from a notary or a caller, and still lead.
+// The two then talk by way of another replica, which both trust as they do the
+// leader. Their cores see only a Down, as when any link is made again.
+//
+// This file carries the messages, and path.go chooses the route.
+
+// Relayed messages share a link with the ledger's log, so each outsider has an
+// allowance, in bytes a second. What is beyond it is lost, as in a cut.
+const (
+	allowance   = 16 << 20
+	messageCost = 512
+	turnCost    = 256 << 10 // A Turn is cheap to send, and a Down dear to take.
+)
+
+// Detours stands between a core and its links.
+type Detours struct {
+	core      Core
+	self      *config.Member
+	directory *config.Directory
+	out       Outbox
+
+	// Waits are measured on clock, which follows now but never goes back.
+	now, clock protocol.Instant
+	next       protocol.Instant // No path needs tending before then. Zero if none will.
+
+	named map[string]*path // Nil for a member that cannot be reached by a detour.
+	paths []*path
+	spent map[string]protocol.Instant // When each outsider's allowance will be whole again.
+}
+
+// WithDetours wraps the core of the configured node.
+func WithDetours(c *config.Node, core Core) *Detours {
+	return &Detours{
+		core: core, self: c.Self(), directory: c.Network, clock: protocol.Instant(time.Hour / time.Microsecond),
+		named: map[string]*path{}, spent: map[string]protocol.Instant{},
+	}
+}
+
+// Step implements Core.
+func (d *Detours) Step(now protocol.Instant, from string, input any) {
+	d.advance(now)
+	switch m := input.(type) {
+	case Reload:
+		if d.core.Step(now, from, input); m.refusal == nil || *m.refusal == nil {
+			d.reload(m.Config.Network)
+		}
+		return
+	case *protocol.Relayed:
+		d.relayed(from, m)
+		return
+	case Down:
+		for _, p := range d.paths {
+			if p.via == from {
+				p.turn("", 0)
+			}
+		}
+	}
+	if p := d.path(from); p != nil {
+		p.hear("", input, true)
+	} else {
+		d.core.Step(now, from, input)
+	}
+}
+
+// Ready implements Core.
+func (d *Detours) Ready(now protocol.Instant) Effects {
+	d.advance(now)
+	if d.next != 0 && d.next <= d.clock {
+		for _, p := range d.paths {
+			p.tend()
+		}
+	}
+	effects := d.core.Ready(now)
+	for _, e := range effects.Send {
+		if p := d.path(e.To); p != nil {
+			p.send(e.Message, e.Lazy)
+		} else {
+			d.out.effects.Send = append(d.out.effects.Send, e)
+		}
+	}
+	if d.next == changed || d.next != 0 && d.next <= d.clock {
+		d.next = 0
+		for _, p := range d.paths {
+			if due := p.due(); due != 0 && (d.next == 0 || due < d.next) {
+				d.next = due
+			}
+		}
+	}
+	if d.out.WakeAt(effects.Wake); d.next != 0 {
+		d.out.WakeAt(now + d.next - d.clock)
+	}
+	ours := d.out.Take()
+	effects.Send, effects.Wake = ours.Send, ours.Wake
+	return effects
+}
+
+// changed, as Detours.next, has every path looked at in this round.
+const changed = 1
+
+func (d *Detours) advance(now protocol.Instant) {
+	if d.now != 0 && now > d.now {
+		d.clock += now - d.now
+	}
+	d.now = now
+}
+
+// path returns nil unless one of the two is a replica with others beside it, and the other is an outsider.
+func (d *Detours) path(name string) *path {
+	p, known := d.named[name]
+	if known {
+		return p
+	}
+	peer := d.directory.Member(name)
+	if peer != nil && d.self != nil && (peer.Role == config.Replica) != (d.self.Role == config.Replica) {
+		replica, outsider := d.self, peer
+		if peer.Role == config.Replica {
+			replica, outsider = peer, d.self
+		}
+		others := slices.DeleteFunc(slices.Clone(d.directory.Ledger(replica.Ledger).Replicas), func(r string) bool { return r == replica.Name })
+		if len(others) > 0 {
+			p = &path{Detours: d, peer: peer, outsider: outsider.Name, others: others, open: true, patience: minPatience}
+			d.paths = append(d.paths, p)
+		}
+	}
+	d.named[name] = p
+	return p
+}
+
+// reload ends the detours of members who have gone or changed their keys, as the mesh does their links.
+func (d *Detours) reload(directory *config.Directory) {
+	d.directory = directory
+	clear(d.named)
+	d.paths = slices.DeleteFunc(d.paths, func(p *path) bool {
+		if m := directory.Member(p.peer.Name); m != nil && m.Key == p.peer.Key {
+			d.named[m.Name] = p
+		} else if p.via != "" {
+			d.core.Step(d.now, p.peer.Name, Down{})
+		}
+		return d.named[p.peer.Name] == nil
+	})
+}
+
+// relayed takes a message that has come round, or passes it on.
+func (d *Detours) relayed(by string, m *protocol.Relayed) {
+	from, to := d.directory.Holder(m.From), d.directory.Holder(m.To)
+	beside := func(m *config.Member) bool {
+		return d.self.Role == config.Replica && m.Role == config.Replica && m.Ledger == d.self.Ledger
+	}
+	switch {
+	case from == nil || to == nil:
+	case to.Name == d.self.Name:
+		var message wire.Value
+		p := d.path(from.Name)
+		if p != nil && slices.Contains(p.others, by) && wire.Decode(m.Message, wire.Message(&message)) == nil && message != nil {
+			p.hear(by, message, m.Session == p.session && m.Place == p.got+1)
+		}
+	case from.Name != by:
+	case beside(from) && to.Role != config.Replica,
+		beside(to) && from.Role != config.Replica && d.spend(by, messageCost+len(m.Message)):
+		d.out.Send(to.Name, m)
+	}
+}
+
+// spend reports whether an outsider's allowance covers some more bytes.
+func (d *Detours) spend(outsider string, bytes int) bool {
+	whole := max(d.spent[outsider], d.clock).Add(time.Duration(bytes) * time.Second / allowance)
+	if whole.Sub(d.clock) > time.Second {
+		return false
+	}
+	d.spent[outsider] = whole
+	return true
+}

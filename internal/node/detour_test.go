@@ -1,0 +1,201 @@
+package node
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
+)
+
+func init() { slog.SetDefault(slog.New(slog.DiscardHandler)) }
+
+// A counter is a core that sends its partner 1, 2, 3 and so on, and checks that
+// what it hears has no gap without a Down.
+type counter struct {
+	*Detours
+	t            *testing.T
+	out          Outbox
+	sent, last   uint64
+	heard, downs int
+	excused      bool
+}
+
+type counterCore struct {
+	*counter
+	partner string
+}
+
+func (c counterCore) Step(_ protocol.Instant, from string, input any) {
+	if from != c.partner {
+		return
+	}
+	switch m := input.(type) {
+	case Down:
+		c.downs, c.excused = c.downs+1, true
+	case *protocol.Leading:
+		if m.Term <= c.last || m.Term > c.last+1 && !c.excused {
+			c.t.Fatalf("from %s, %d follows %d", from, m.Term, c.last)
+		}
+		c.last, c.heard, c.excused = m.Term, c.heard+1, false
+	}
+}
+
+func (c counterCore) Ready(protocol.Instant) Effects { return c.out.Take() }
+
+type pair = [2]string
+
+// A triangle is a ledger and a wallet that talks to L/0. A cut holds messages back.
+type triangle struct {
+	now       protocol.Instant
+	directory *config.Directory
+	nodes     map[string]*counter
+	queues    map[pair][]wire.Value
+	cut       map[pair]bool
+	pace      map[pair]int // If not zero, how many messages a link delivers in a step.
+	messages  int
+}
+
+var names = []string{"L/0", "L/1", "L/2", "wallet", "mallory"}
+
+const step = 10 * time.Millisecond
+
+func newTriangle(t *testing.T) *triangle {
+	w := &triangle{
+		now: 1e15, directory: &config.Directory{Format: config.Format, Ledgers: []config.Ledger{{ID: "L", Operator: "mallory"}}},
+		nodes: map[string]*counter{}, queues: map[pair][]wire.Value{}, cut: map[pair]bool{}, pace: map[pair]int{},
+	}
+	for i, role := range []config.Role{config.Replica, config.Replica, config.Replica, config.Wallet, config.Client} {
+		key := protocol.KeyFromSeed([32]byte{byte(i)}).Public()
+		w.directory.Members = append(w.directory.Members, config.Member{Name: names[i], Role: role, Key: key, Ledger: "L"})
+	}
+	if err := w.directory.Index(); err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range names {
+		c := &counter{t: t}
+		c.Detours = WithDetours(&config.Node{File: config.File{Name: name}, Network: w.directory}, counterCore{c, partner(name)})
+		w.nodes[name] = c
+	}
+	return w
+}
+
+func partner(name string) string { return map[string]string{"L/0": "wallet", "wallet": "L/0"}[name] }
+
+// run passes some time, in which each talker sends a message in every step.
+func (w *triangle) run(d time.Duration, talkers ...string) {
+	for range d / step {
+		w.now = w.now.Add(step)
+		for _, name := range talkers {
+			c := w.nodes[name]
+			c.sent++
+			c.out.Send(partner(name), &protocol.Leading{Term: c.sent})
+		}
+		for _, to := range names {
+			for _, from := range names {
+				link := pair{from, to}
+				for n := 0; !w.cut[link] && len(w.queues[link]) > 0 && (w.pace[link] == 0 || n < w.pace[link]); n++ {
+					w.nodes[to].Step(w.now, from, w.queues[link][0])
+					w.queues[link] = w.queues[link][1:]
+				}
+			}
+			for _, e := range w.nodes[to].Ready(w.now).Send {
+				w.queues[pair{to, e.To}] = append(w.queues[pair{to, e.To}], e.Message)
+				w.messages++
+			}
+		}
+	}
+}
+
+func (w *triangle) hangUp(a, b string) {
+	for _, link := range []pair{{a, b}, {b, a}} {
+		w.queues[link] = nil
+		w.nodes[link[0]].Step(w.now, link[1], Down{})
+	}
+}
+
+// flowing reports whether the two now hear all that they say.
+func (w *triangle) flowing() bool {
+	replica, wallet := w.nodes["L/0"], w.nodes["wallet"]
+	heard := replica.heard + wallet.heard
+	w.run(10*step, "L/0", "wallet")
+	return replica.heard+wallet.heard-heard == 20 && wallet.sent-replica.last < 5 && replica.sent-wallet.last < 5
+}
+
+func TestMessagesKeepTheirOrderAndFindAnyRouteThatIsLeft(t *testing.T) {
+	routes := [][]pair{{{"wallet", "L/0"}}, {{"wallet", "L/1"}, {"L/1", "L/0"}}, {{"wallet", "L/2"}, {"L/2", "L/0"}}}
+	links := slices.Concat(routes...)
+	for seed := range uint64(200) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w, random := newTriangle(t), rand.New(rand.NewPCG(seed, 0))
+			for range 20 {
+				link := links[random.IntN(len(links))]
+				if random.IntN(4) == 0 {
+					w.hangUp(link[0], link[1])
+				}
+				w.cut[link], w.cut[pair{link[1], link[0]}] = random.IntN(2) == 0, random.IntN(2) == 0
+				w.run(time.Duration(random.IntN(300))*step/time.Duration(1+random.IntN(8)), []string{"L/0", "wallet"}[random.IntN(2):]...)
+			}
+			for _, link := range routes[random.IntN(len(routes))] {
+				w.cut[link], w.cut[pair{link[1], link[0]}] = false, false
+			}
+			if w.run(20*time.Second, "L/0", "wallet"); !w.flowing() {
+				t.Fatal("a route is open, and is not used")
+			}
+			clear(w.cut)
+			if w.run(10*time.Second, "L/0", "wallet"); !w.flowing() || len(w.queues[pair{"wallet", "L/0"}]) == 0 {
+				t.Fatal("the cuts have ended, and the direct route is not used")
+			}
+		})
+	}
+}
+
+func TestALinkThatIsOnlyBehindIsKept(t *testing.T) {
+	for _, link := range []pair{{"wallet", "L/0"}, {"L/0", "wallet"}} {
+		w := newTriangle(t)
+		w.pace[link] = 1
+		w.run(10*time.Second, "L/0", "wallet", link[0], link[0])
+		if downs := w.nodes["wallet"].downs; downs > 0 {
+			t.Errorf("with a queue from %s, the link was given up %d times", link[0], downs)
+		}
+	}
+}
+
+func TestAnIdleLinkCostsNothing(t *testing.T) {
+	w := newTriangle(t)
+	w.run(time.Second, "L/0", "wallet")
+	w.run(2 * time.Second)
+	w.messages = 0
+	if w.run(time.Minute); w.messages > 0 {
+		t.Errorf("%d messages were sent", w.messages)
+	}
+}
+
+func TestOnlyAReplicaMayVouchForASender(t *testing.T) {
+	w := newTriangle(t)
+	forged := &protocol.Relayed{From: w.directory.Member("wallet").Key, To: w.directory.Member("L/0").Key, Message: encode(&protocol.Turn{Session: 2})}
+	for _, to := range []string{"L/0", "L/1"} {
+		w.queues[pair{"mallory", to}] = []wire.Value{forged}
+	}
+	if w.run(time.Second); w.nodes["L/0"].downs > 0 {
+		t.Fatal("mallory has spoken for the wallet")
+	}
+	w.queues[pair{"wallet", "L/1"}] = []wire.Value{forged}
+	if w.run(time.Second); w.nodes["L/0"].downs == 0 {
+		t.Fatal("the wallet itself is not heard either")
+	}
+}
+
+func TestAFloodIsNotRelayed(t *testing.T) {
+	w := newTriangle(t)
+	large := &protocol.Relayed{From: w.directory.Member("mallory").Key, To: w.directory.Member("L/0").Key, Message: make([]byte, 1<<20)}
+	w.queues[pair{"mallory", "L/1"}] = slices.Repeat([]wire.Value{large}, 100)
+	if w.run(step); w.messages == 0 || w.messages > allowance>>20 {
+		t.Errorf("%d MB were put on the ledger's own link", w.messages)
+	}
+}

@@ -1,0 +1,230 @@
+package node
+
+import (
+	"log/slog"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
+)
+
+// A cut is silent, so whoever sends follows it with a Ping. If that goes
+// unanswered it seeks the peer by every route, and turns to one that answers.
+//
+// The same repairs everything else. After a gap, a restart or a lost Turn, one
+// end discards what the other sends, and so leaves its pings unanswered.
+const (
+	// A ping goes with another message if it can, and alone only if the link has fallen idle.
+	pingEvery = 400 * time.Millisecond
+	pingAlone = time.Second
+	// The wait for an answer is three times what the last one took, within these limits.
+	minPatience = 250 * time.Millisecond
+	maxPatience = time.Second
+	// minGrace is the least by which another route must beat the present one.
+	minGrace = 100 * time.Millisecond
+	// redial is how long a peer that has restarted may take to be dialled again.
+	redial = 600 * time.Millisecond
+	// minStay is how long a detour lasts before the direct route is tried again.
+	minStay = 5 * time.Second
+	// A detour is given up after this many searches in vain, so that the core hears of a peer that has died.
+	maxSearches = 3
+)
+
+// A path is the state of a conversation that could take a detour.
+type path struct {
+	*Detours
+	peer     *config.Member
+	outsider string   // Whichever of the two is not the replica.
+	others   []string // The ledger's other replicas.
+
+	via       string // Empty for the direct route.
+	session   uint64
+	open      bool   // The peer has turned too, so what now comes by this route is of this session.
+	sent, got uint64 // Messages in the session.
+	turned    protocol.Instant
+	heard     protocol.Instant
+
+	number   uint64 // Of the last Ping or Seek.
+	pinged   protocol.Instant
+	unproven bool // Something has been sent since.
+	patience time.Duration
+	wait
+}
+
+// A wait lasts from a ping until its answer.
+type wait struct {
+	awaited  uint64 // The ping's number, or zero.
+	since    protocol.Instant
+	until    protocol.Instant
+	searches int
+	ended    bool           // The link has ended meanwhile,
+	moot     bool           // and the core has sent nothing since.
+	excused  bool           // It has had its time to be made again.
+	found    *protocol.Seek // An answer to the last search,
+	foundVia string         // and its route.
+}
+
+// send carries a message of the core's.
+func (p *path) send(m wire.Value, lazy bool) {
+	p.carry(m, lazy)
+	switch p.moot = false; {
+	case lazy:
+	case p.awaited == 0 && p.clock.Sub(p.pinged) >= pingEvery:
+		p.ping()
+	case !p.unproven:
+		p.unproven, p.next = true, changed
+	}
+}
+
+// carry sends a message in the session.
+func (p *path) carry(m wire.Value, lazy bool) {
+	p.sent++
+	p.post(p.via, p.sent, m, lazy)
+}
+
+func (p *path) post(via string, place uint64, m wire.Value, lazy bool) {
+	to := p.peer.Name
+	if via != "" {
+		data := encode(m)
+		if !p.spend(p.outsider, messageCost+len(data)) {
+			return
+		}
+		to, m = via, &protocol.Relayed{From: p.self.Key, To: p.peer.Key, Session: p.session, Place: place, Message: data}
+	}
+	p.out.effects.Send = append(p.out.effects.Send, Envelope{to, m, lazy})
+}
+
+// encode keeps the allocation off the direct route.
+//
+//go:noinline
+func encode(m wire.Value) []byte { return wire.Encode(wire.Message(&m)) }
+
+func (p *path) ping() {
+	p.number++
+	p.pinged, p.unproven, p.next = p.clock, false, changed
+	p.carry(&protocol.Ping{Number: p.number}, false)
+	if p.awaited != 0 {
+		return
+	}
+	p.wait = wait{awaited: p.number, since: p.clock, until: p.clock.Add(p.patience)}
+	if p.via != "" && p.clock.Sub(p.turned) >= minStay {
+		p.post("", 0, &protocol.Seek{Number: p.number}, false)
+	}
+}
+
+// due is when the path next needs tending, or zero. A detour is always watched,
+// since it has no connection of its own to end.
+func (p *path) due() protocol.Instant {
+	switch {
+	case p.awaited != 0:
+		return p.until
+	case p.unproven || p.via != "":
+		return p.pinged.Add(pingAlone)
+	}
+	return 0
+}
+
+func (p *path) tend() {
+	switch due := p.due(); {
+	case due == 0 || due > p.clock:
+	case p.awaited == 0:
+		p.ping()
+	case p.moot:
+		p.wait = wait{}
+	case p.found != nil && !(p.found.Hearing && p.hearing()):
+		// With messages getting through both ways, the ping is only at the back of a queue.
+		p.turn(p.foundVia, p.found.Session)
+	case p.found == nil && p.via != "" && p.searches >= maxSearches:
+		p.turn("", 0)
+	default:
+		p.search()
+	}
+}
+
+func (p *path) hearing() bool { return p.clock.Sub(p.heard) < minPatience }
+
+func (p *path) search() {
+	p.ping() // The first may have been lost with a connection.
+	p.until, p.found = p.clock.Add(p.patience<<min(p.searches, 2)), nil
+	p.searches++
+	seek := &protocol.Seek{Number: p.number}
+	p.post("", 0, seek, false)
+	for _, via := range p.others {
+		p.post(via, 0, seek, false)
+	}
+}
+
+// hear takes an input that came from the peer by some route. If that is a
+// detour, inOrder says that it is the session's next message.
+func (p *path) hear(via string, input any, inOrder bool) {
+	switch m := input.(type) {
+	case *protocol.Seek:
+		p.sought(via, m)
+		return
+	case *protocol.Turn:
+		if m.Session > p.session && p.spend(p.peer.Name, turnCost) {
+			p.begin(via, m.Session)
+		}
+		p.open = p.open || m.Session == p.session && via == p.via
+		return
+	case Down:
+		if p.via == "" { // Nothing stale can come on a new connection.
+			p.open, p.ended, p.moot, p.unproven = true, true, true, false
+			p.core.Step(p.now, p.peer.Name, m)
+		}
+		return
+	}
+	if via != p.via || !p.open || !inOrder {
+		return
+	}
+	p.got, p.heard = p.got+1, p.clock
+	switch m, ping := input.(*protocol.Ping); {
+	case !ping:
+		p.core.Step(p.now, p.peer.Name, input)
+	case !m.Answer:
+		p.carry(&protocol.Ping{Number: m.Number, Answer: true}, true)
+	case p.awaited != 0 && m.Number >= p.awaited:
+		p.patience = min(max(3*p.clock.Sub(p.since), minPatience), maxPatience)
+		p.wait, p.next = wait{}, changed
+	}
+}
+
+func (p *path) sought(via string, m *protocol.Seek) {
+	took := p.clock.Sub(p.pinged)
+	switch {
+	case !m.Answer:
+		p.post(via, 0, &protocol.Seek{Number: m.Number, Answer: true, Session: p.session, Hearing: p.hearing()}, false)
+	case m.Number != p.number:
+	case p.searches == 0:
+		if via == "" && p.via != "" && took < minPatience {
+			p.turn("", m.Session) // The cut has ended.
+		}
+	case p.ended && !p.excused:
+		p.excused, p.until, p.next = true, p.clock.Add(redial), changed
+		p.number++ // This search is over.
+	case p.found == nil:
+		p.found, p.foundVia, p.until, p.next = m, via, p.clock.Add(max(took, minGrace)), changed
+	case via == "":
+		p.foundVia = ""
+	}
+}
+
+// turn begins a session with a number that is above the peer's, and that the peer could not have picked.
+func (p *path) turn(via string, above uint64) {
+	session := max(p.session, above) + 1
+	if (session%2 == 1) != (p.self.Role == config.Replica) {
+		session++
+	}
+	p.begin(via, session)
+}
+
+func (p *path) begin(via string, session uint64) {
+	if via != p.via {
+		slog.Info("changing route", "peer", p.peer.Name, "via", via)
+	}
+	p.via, p.session, p.open, p.sent, p.got, p.turned, p.wait = via, session, false, 0, 0, p.clock, wait{}
+	p.post(via, 0, &protocol.Turn{Session: session}, false)
+	p.ping()
+	p.core.Step(p.now, p.peer.Name, Down{})
+}

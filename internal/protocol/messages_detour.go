@@ -1,0 +1,49 @@
+package protocol
+
+import "example.com/relay/internal/wire"
+
+// This file is how a ledger's replica and a member outside the ledger find out
+// that they are cut off from each other, and go round by another of its replicas.
+
+func init() {
+	wire.Register[Ping](60)
+	wire.Register[Seek](61)
+	wire.Register[Turn](62)
+	wire.Register[Relayed](63)
+}
+
+// A Ping travels among the other messages, and its answer shows that they arrive.
+type Ping struct {
+	Number uint64
+	Answer bool
+}
+
+func (m *Ping) Code(c *wire.Coder) { c.Fields(&m.Number, &m.Answer) }
+
+// A Seek tries a route, and is answered by the same route.
+type Seek struct {
+	Number uint64
+	Answer bool
+	// The rest is the answerer's: its session, and whether it has lately heard anything in it.
+	Session uint64
+	Hearing bool
+}
+
+func (m *Seek) Code(c *wire.Coder) { c.Fields(&m.Number, &m.Answer, &m.Session, &m.Hearing) }
+
+// A Turn begins a session on the route that it comes by, if the number is higher
+// than the last. It is answered in kind. A replica picks odd numbers, and others even.
+type Turn struct{ Session uint64 }
+
+func (m *Turn) Code(c *wire.Coder) { c.Fields(&m.Session) }
+
+// Relayed is a message that goes by way of a replica, to or from another of the
+// same ledger. That replica vouches for From.
+type Relayed struct {
+	From, To PublicKey
+	Session  uint64
+	Place    uint64 // Among the session's messages, from 1. Zero for a Seek or a Turn.
+	Message  []byte
+}
+
+func (m *Relayed) Code(c *wire.Coder) { c.Fields(&m.From, &m.To, &m.Session, &m.Place, &m.Message) }
