@@ -211,8 +211,13 @@ func (s *Stream) NextJSON() ([]byte, error) {
 	return nil, cmp.Or(s.lines.Err(), io.ErrUnexpectedEOF)
 }
 
-// segment escapes dots too, or a key of ".." would ask for something else altogether.
-func segment(text string) string { return strings.ReplaceAll(url.PathEscape(text), ".", "%2E") }
+// segment escapes one part of a path. Left as it is, ".." would ask for something else altogether.
+func segment(text string) string {
+	if text == "." || text == ".." {
+		return strings.Repeat("%2E", len(text))
+	}
+	return url.PathEscape(text)
+}
 
 func accountPath(account string) string { return "/accounts/" + segment(account) }
 
