@@ -58,7 +58,7 @@ groups:
         expr: relay_connector_money{state="locked"} > ignoring (state) 2 * relay_connector_money{state="free"}
         for: 5m
         labels: {severity: ticket}
-        annotations: {summary: "Two thirds of the money on {{ $labels.ledger }} is locked. The status shows by whom."}
+        annotations: {summary: "Two thirds of the money on {{ $labels.ledger }} is locked. relay liquidity shows by whom."}
 
       - alert: RelayPaymentsSlow
         expr: histogram_quantile(0.99, rate(relay_wallet_latency_seconds_bucket[5m])) > 1

@@ -55,6 +55,9 @@ func TestMistakesInFilesNameTheirLineAndTheirFix(test *testing.T) {
 	t.expect(1, "relay directory add --replace N2.json", "cannot change its key")
 	t.expect(1, "relay keygen ledger A/1 --address 127.0.0.1:1 >A.1.json && relay directory add A.1.json", "must keep their names")
 	t.expect(1, "relay directory remove A/0", "must keep their names")
+	t.expect(2, "relay keygen operator Z/operator --asset X --scale -1", "decimal places")
+	t.expect(2, "relay keygen ledger A/../1 --address 127.0.0.1:1", "letters, digits")
+	t.expect(2, "relay admin relaod C/node.toml", "unknown command")
 	t.run("cmp directory.json before")
 	t.run("relay version && relay completion bash", "links: relay/1", "complete ")
 }

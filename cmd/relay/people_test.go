@@ -79,6 +79,7 @@ func TestCommandsForPeople(test *testing.T) {
 	t.await("relay status", "leader", "down", "0 of 4 listening")
 	t.start("relay up --only 127.0.0.1,C0/standby", "Started 10 processes")
 	t.check(t.network().WaitReady(t.Context()))
+	t.start("relay console relay-net/nodes/*/node.toml", "Console: http")
 
 	for _, part := range []struct {
 		name string
@@ -202,6 +203,7 @@ func mistakes(t terminal) {
 		t.expect(1, line, name)
 	}
 	t.expect(2, "relay pay kenya:4", "Usage")
+	t.expect(2, "relay pay kenya:4 japan:4 5 --no-wait --receipt never.json", "Usage")
 	t.run("relay balance kenya:4", "1,000.00 KES.")
 }
 

@@ -5,14 +5,9 @@ package admin
 
 import (
 	"context"
-	"crypto/subtle"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
-	"net/http"
-	"net/http/pprof"
 	"os"
 	"os/signal"
 	"sync"
@@ -146,72 +141,4 @@ func (s *server) reload() error {
 	s.reloadFailed.Store(nil)
 	slog.Info("reloaded", "members", len(next.Network.Members))
 	return nil
-}
-
-func (s *server) listen(c *config.Node) (_ *http.Server, err error) {
-	if s.token, err = config.ReadToken(c.Resolve(c.Admin.TokenFile)); err != nil {
-		return nil, err
-	}
-	listener, err := net.Listen("tcp", c.Admin.Listen)
-	if err != nil {
-		return nil, err
-	}
-	web := &http.Server{Handler: s.routes(), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 8 << 10}
-	go web.Serve(listener)
-	return web, nil
-}
-
-func (s *server) routes() http.Handler {
-	open, private := http.NewServeMux(), http.NewServeMux()
-	open.HandleFunc("GET /healthz", func(w http.ResponseWriter, r *http.Request) {
-		// A node that is replaying its log is slow, and must not be killed for it.
-		if _, err := s.unready(r.Context()); err != errStarting {
-			answer(w, err, http.StatusServiceUnavailable)
-		}
-	})
-	open.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
-		why, err := s.unready(r.Context())
-		answer(w, errors.Join(why, err), http.StatusServiceUnavailable)
-	})
-	open.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+s.token)) == 1 {
-			private.ServeHTTP(w, r)
-		} else {
-			http.Error(w, "send the header Authorization: Bearer TOKEN, with this node's admin token", http.StatusUnauthorized)
-		}
-	})
-
-	private.HandleFunc("GET /status", s.showing(func(w http.ResponseWriter, _ *http.Request, status *Status) {
-		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(status) // It fails only if the caller has gone.
-	}))
-	private.HandleFunc("GET /metrics", s.showing(serveMetrics))
-	private.HandleFunc("POST /reload", func(w http.ResponseWriter, _ *http.Request) { answer(w, s.reload(), http.StatusConflict) })
-	private.HandleFunc("POST /stop", func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Content-Length", "0") // So that the answer is whole before we go.
-		_ = http.NewResponseController(w).Flush()
-		s.stop()
-	})
-	private.HandleFunc("/debug/pprof/", pprof.Index)
-	private.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	private.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	return open
-}
-
-func (s *server) showing(show func(http.ResponseWriter, *http.Request, *Status)) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		if status, err := s.status(r.Context()); err != nil {
-			answer(w, err, http.StatusServiceUnavailable)
-		} else {
-			show(w, r, status)
-		}
-	}
-}
-
-func answer(w http.ResponseWriter, err error, code int) {
-	if err != nil {
-		http.Error(w, err.Error(), code)
-	} else {
-		fmt.Fprintln(w, "ok")
-	}
 }

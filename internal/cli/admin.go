@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"syscall"
 	"time"
 
@@ -12,37 +11,19 @@ import (
 
 	"example.com/relay/internal/admin"
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/link"
 	"example.com/relay/internal/node"
 )
-
-func checkCommand() *cobra.Command {
-	return &cobra.Command{
-		Use: "check CONFIG...", Short: "Check a node's configuration, key and directory, as it does when it starts", GroupID: GroupFirms,
-		Args: cobra.MinimumNArgs(1),
-		RunE: func(cmd *cobra.Command, paths []string) (problems error) {
-			for _, path := range paths {
-				c, err := config.Load(path)
-				problems = errors.Join(problems, err)
-				if err != nil {
-					continue
-				}
-				for _, warning := range c.Warnings() {
-					fmt.Fprintln(cmd.OutOrStdout(), "warning:", warning)
-				}
-				fmt.Fprintf(cmd.OutOrStdout(), "%s: ok\n", c.Name)
-			}
-			return problems
-		},
-	}
-}
 
 // An adminTask is done to one node. It returns a word for people, or else a value to print as JSON.
 type adminTask func(context.Context, *admin.Client) (any, error)
 
 func adminCommand() *cobra.Command {
 	var timeout time.Duration
-	group := &cobra.Command{Use: "admin", Short: "Ask after, reload or stop nodes on this machine", GroupID: GroupFirms}
+	group := &cobra.Command{
+		Use: "admin", Short: "Ask after, reload or stop nodes on this machine", GroupID: GroupFirms,
+		// Without these, a misspelt task would do nothing and pass for success.
+		Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
 	group.PersistentFlags().DurationVar(&timeout, "timeout", 2*time.Minute, "how long to wait for each node")
 	add := func(name, short string, task adminTask) {
 		group.AddCommand(&cobra.Command{
@@ -100,8 +81,10 @@ func reload(ctx context.Context, endpoint *admin.Client) (any, error) {
 }
 
 func awaitDrained(ctx context.Context, endpoint *admin.Client) (any, error) {
-	if s, err := endpoint.Status(ctx); err != nil || s.Connector == nil || !s.Connector.Draining {
-		return nil, errors.Join(err, errors.New("it must be a connector that has been reloaded with draining = true"))
+	if s, err := endpoint.Status(ctx); err != nil {
+		return nil, err
+	} else if s.Connector == nil || !s.Connector.Draining {
+		return nil, errors.New("it must be a connector that has been reloaded with draining = true")
 	}
 	return "drained", until(ctx, func(ctx context.Context) error {
 		s, err := endpoint.Status(ctx)
@@ -133,18 +116,5 @@ func until(ctx context.Context, try func(context.Context) error) error {
 		if !node.Sleep(ctx, 100*time.Millisecond) {
 			return fmt.Errorf("gave up waiting: %w", err)
 		}
-	}
-}
-
-func versionCommand() *cobra.Command {
-	return &cobra.Command{
-		Use: "version", Short: "Print the versions of this program and of its formats", Args: cobra.NoArgs,
-		Run: func(cmd *cobra.Command, _ []string) {
-			out := cmd.OutOrStdout()
-			fmt.Fprintf(out, "relay %s, built with %s\n", admin.Version(), runtime.Version())
-			fmt.Fprintf(out, "links: %s\n", link.Version)
-			fmt.Fprintf(out, "configuration and directory: format %d\n", config.Format)
-			fmt.Fprintf(out, "data folders: format %d\n", admin.DataFormat)
-		},
 	}
 }

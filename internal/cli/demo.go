@@ -54,6 +54,7 @@ func demoCommand() *cobra.Command {
 			return err
 		}
 		defer d.Close()
+		d.money = currenciesOf(d.Directory)
 		err = d.show()
 		if exit {
 			return err
@@ -203,17 +204,21 @@ func demoOrder(mode client.Mode, amount int64, within time.Duration) client.Orde
 // unless nil, is called once the first hop is locked.
 func (d *demo) pay(o client.Order, meanwhile func(client.Payment) error, want client.State) (client.Payment, error) {
 	p, err := d.start(d.wallet, o)
-	if err == nil && meanwhile != nil && !p.State.Final() {
-		err = meanwhile(p)
+	if err != nil {
+		return p, err
 	}
-	if err == nil {
-		p, err = d.finish(d.wallet, p)
+	if meanwhile != nil && !p.State.Final() {
+		if err := meanwhile(p); err != nil {
+			return p, err
+		}
 	}
-	if err == nil {
-		err = d.printPayment(p)
+	if p, err = d.finish(d.wallet, p); err != nil {
+		return p, err
 	}
-	if err == nil && p.State != want {
-		err = fmt.Errorf("the payment should have been %s", want)
+	d.printHops(p.Sender, p.Hops)
+	d.printOutcome(p)
+	if p.State != want {
+		return p, fmt.Errorf("the payment should have been %s", want)
 	}
-	return p, err
+	return p, nil
 }

@@ -10,7 +10,6 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
-	"example.com/relay/internal/protocol"
 )
 
 func directoryCommand() *cobra.Command {
@@ -83,29 +82,11 @@ func pinCommand(path *string) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			trust, err := pin(directory, args[1:])
+			v, err := directory.Verifier(defaultF, args[1:])
 			if err != nil {
 				return err
-			}
-			v := config.Verifier{Trust: *trust, Ledgers: map[string]config.PinnedLedger{}}
-			for _, l := range directory.Ledgers {
-				if wallet := directory.Member(l.Wallet); wallet != nil {
-					v.Ledgers[l.ID] = config.PinnedLedger{Wallet: wallet.Key, Asset: l.Asset, Scale: uint8(l.Scale)}
-				}
 			}
 			return v.Write(args[0])
 		},
 	}
-}
-
-// pin copies notaries' keys out of the directory, where they could later be changed.
-func pin(directory *config.Directory, notaries []string) (*config.Trust, error) {
-	trust := &config.Trust{F: 1, Notaries: map[string]protocol.PublicKey{}}
-	for _, name := range notaries {
-		if !directory.Is(name, config.Notary) {
-			return nil, fmt.Errorf("the directory lists no notary %q", name)
-		}
-		trust.Notaries[name] = directory.Member(name).Key
-	}
-	return trust, nil
 }

@@ -18,6 +18,9 @@ import (
 	"example.com/relay/internal/protocol"
 )
 
+// defaultF is the fewest faulty members that a new party asks a committee to tolerate.
+const defaultF = 1
+
 // A starter is a new member of some firm's own: its files, and its public entry.
 type starter struct {
 	folder, directory, address, asset string
@@ -81,8 +84,8 @@ func (s *starter) plan(kind, name string) (err error) {
 	switch kind {
 	case "operator":
 		member.Role = config.Client
-		if s.asset == "" {
-			return errors.New("say what the ledger holds, as in --asset KES")
+		if s.asset == "" || s.scale < 0 || s.scale > config.MaxScale {
+			return fmt.Errorf("say what the ledger holds, with 0 to %d decimal places, as in --asset KES --scale 2", config.MaxScale)
 		}
 		s.entry.Ledgers = []config.Ledger{{
 			ID: owner, Asset: s.asset, Scale: s.scale, Operator: name, MessageMS: 250, CommitMS: 500, FailoverMS: 1500, SkewMS: 100,
@@ -92,7 +95,7 @@ func (s *starter) plan(kind, name string) (err error) {
 	case "wallet":
 		member.Ledger, s.file.Wallet = owner, &config.WalletSettings{TokenFile: local.TokenFile}
 	case "notary":
-		s.file.Notary, want = &config.NotarySettings{MaxCommittees: 16}, owner
+		s.file.Notary, want = config.NewNotarySettings(), owner
 	case "connector":
 		want = owner
 	case "standby":
@@ -100,16 +103,13 @@ func (s *starter) plan(kind, name string) (err error) {
 	default:
 		return fmt.Errorf("%q is not operator, ledger, wallet, notary, connector or standby", kind)
 	}
-	if !protocol.ValidName(owner) {
-		return fmt.Errorf("%q must be made of letters, digits, - and _", owner)
+	if !protocol.ValidName(owner) || part != "" && !protocol.ValidName(part) {
+		return fmt.Errorf("%q must be made of letters, digits, - and _", name)
 	} else if name != want {
 		return fmt.Errorf("name it %s", want)
 	}
 	if kind == "connector" || kind == "standby" {
-		s.file.Connector = &config.ConnectorSettings{
-			Downtime: config.Duration{Duration: 5 * time.Second}, MaxHold: config.Duration{Duration: time.Hour},
-			Limits: config.Limits{}.OrDefaults(),
-		}
+		s.file.Connector = config.NewConnectorSettings(5 * time.Second)
 	}
 	if member.Role != config.Client {
 		err = s.place(&member)
@@ -147,7 +147,7 @@ func (s *starter) pin() (err error) {
 		directory, err = config.ReadDirectory(s.directory)
 	}
 	if err == nil {
-		s.file.Trust, err = pin(directory, s.trust)
+		s.file.Trust, err = directory.Pin(defaultF, s.trust)
 	}
 	return err
 }
@@ -173,16 +173,10 @@ func (s *starter) write() error {
 	if files, _ := os.ReadDir(s.folder); len(files) > 0 {
 		return fmt.Errorf("%s is not empty, and a key is never written over: choose another --folder", s.folder)
 	}
-	key, err := config.NewKey(filepath.Join(s.folder, local.KeyFile))
+	key, err := s.file.NewSecrets(s.folder)
 	if err != nil {
 		return err
 	}
-	s.entry.Members[0].Key = key.Public()
-	if s.file.Admin != nil {
-		err = config.NewToken(filepath.Join(s.folder, local.AdminTokenFile))
-	}
-	if s.file.Wallet != nil {
-		err = errors.Join(err, config.NewToken(filepath.Join(s.folder, local.TokenFile)))
-	}
-	return errors.Join(err, s.file.Write(filepath.Join(s.folder, local.ConfigFile)))
+	s.entry.Members[0].Key = key
+	return s.file.Write(filepath.Join(s.folder, local.ConfigFile))
 }

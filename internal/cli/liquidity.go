@@ -21,18 +21,12 @@ const shownRefusals = 10
 func liquidityCommand() *cobra.Command {
 	var s session
 	cmd := &cobra.Command{
-		Use: "liquidity CONNECTOR", Short: "Show who has a connector's money locked, what it earns, and what it refuses",
+		Use: "liquidity CONFIG|CONNECTOR", Short: "Show who has a connector's money locked, what it earns, and what it refuses",
+		Example: "  relay liquidity savanna/node.toml\n  relay liquidity savanna    # One of the network in --net.",
 		GroupID: GroupFirms, Args: cobra.ExactArgs(1),
 	}
 	return s.request(cmd, func(args []string) error {
-		n, err := s.network()
-		if err != nil {
-			return err
-		}
-		if !n.Directory.Is(args[0], config.Connector) {
-			return refusal(protocol.NotFound, "the network has no connector %q", args[0])
-		}
-		endpoint, err := admin.ClientOf(n.Path(args[0], local.ConfigFile))
+		endpoint, err := s.connector(args[0])
 		if err != nil {
 			return err
 		}
@@ -40,12 +34,35 @@ func liquidityCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if status.Connector == nil {
+			return refusal(protocol.NotFound, "%s is not a connector", status.Name)
+		}
 		return s.answer(status.Connector, func() {
 			s.printAccounts(status.Connector.Accounts, status.Now)
 			s.printEarnings(status.Connector, status.Now)
 			s.printRefusals(status.Connector, status.Now)
 		})
 	})
+}
+
+// connector reaches one by the path of its configuration, or by its name in the network's folder.
+func (s *session) connector(which string) (*admin.Client, error) {
+	if protocol.ValidName(which) {
+		n, err := s.network()
+		if err != nil {
+			return nil, err
+		}
+		if !n.Directory.Is(which, config.Connector) {
+			return nil, refusal(protocol.NotFound, "the network has no connector %q", which)
+		}
+		return admin.ClientOf(n.Path(which, local.ConfigFile))
+	}
+	c, err := config.Load(which)
+	if err != nil {
+		return nil, err
+	}
+	s.money = currenciesOf(c.Network)
+	return admin.ClientOf(which)
 }
 
 func (s *session) printAccounts(accounts []connector.AccountStatus, now time.Time) {
@@ -57,7 +74,7 @@ func (s *session) printAccounts(accounts []connector.AccountStatus, now time.Tim
 		for _, h := range a.Holders {
 			rows = append(rows, []string{
 				h.Kind, h.Name, money(h.Amount), strconv.Itoa(h.Payments),
-				brief(max(now.Sub(h.Since), 0)), brief(max(h.Until.Sub(now), 0)),
+				brief(now.Sub(h.Since)), brief(h.Until.Sub(now)),
 			})
 		}
 		if len(rows) > 0 {

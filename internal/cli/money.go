@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/protocol"
 )
 
@@ -15,7 +16,7 @@ type currency client.Ledger
 func (c currency) format(amount int64) string {
 	text := client.Decimal(amount, c.Scale)
 	whole, _, _ := strings.Cut(text, ".")
-	for i := len(whole) - 3; i > 0; i -= 3 {
+	for i := len(whole) - 3; i > 0 && text[i-1] != '-'; i -= 3 {
 		text = text[:i] + "," + text[i:]
 	}
 	return strings.TrimSpace(text + " " + c.Asset)
@@ -46,6 +47,13 @@ func (c currency) parse(text string) (int64, error) {
 
 // currencies are those of a network's ledgers.
 type currencies []client.Ledger
+
+func currenciesOf(d *config.Directory) (all currencies) {
+	for _, l := range d.Ledgers {
+		all = append(all, client.Ledger{ID: l.ID, Asset: l.Asset, Scale: l.Scale})
+	}
+	return all
+}
 
 // of takes a ledger, or the address of an account on it.
 func (all currencies) of(address string) (currency, error) {

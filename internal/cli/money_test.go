@@ -32,6 +32,12 @@ func TestAmountsAsPeopleWriteThem(t *testing.T) {
 			t.Errorf("%q: got %d, %v; want %s", text, amount, err, want)
 		}
 	}
+	// A connector's margin can be negative.
+	for amount, want := range map[int64]string{-5: "-0.05 KES", -50000: "-500.00 KES", -123456: "-1,234.56 KES", 0: "0.00 KES"} {
+		if got := shillings.format(amount); got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
 	if got := (currency{Asset: "JPY"}).format(1500); got != "1,500 JPY" {
 		t.Errorf("got %s", got)
 	}

@@ -2,8 +2,8 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"log/slog"
 
 	"github.com/spf13/cobra"
 
@@ -24,7 +24,6 @@ type Variant struct {
 
 // Node returns the command that runs one kind of node, in the real world and no other.
 func Node(role config.Role, short string, run Runner, variants ...Variant) *cobra.Command {
-	var level slog.Level
 	cmd := &cobra.Command{
 		Use: string(role) + " CONFIG", Short: short, GroupID: GroupNodes, Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -41,15 +40,32 @@ func Node(role config.Role, short string, run Runner, variants ...Variant) *cobr
 				return fmt.Errorf("%s: the directory lists %s as a %s, and this command is for a %s",
 					args[0], c.Name, c.Self().Role, role)
 			}
-			if cmd.Flags().Changed("log") {
-				c.Log.Level = level
-			}
 			return admin.Serve(cmd.Context(), c, run)
 		},
 	}
-	cmd.Flags().TextVar(&level, "log", slog.LevelInfo, "the least `level` to log until the first reload: debug, info, warn or error")
 	for _, v := range variants {
 		cmd.Flags().Bool(v.Flag, false, v.Usage)
 	}
 	return cmd
+}
+
+func checkCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "check CONFIG...", Short: "Check a node's configuration, key and directory, as it does when it starts", GroupID: GroupFirms,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, paths []string) (problems error) {
+			for _, path := range paths {
+				c, err := config.Load(path)
+				problems = errors.Join(problems, err)
+				if err != nil {
+					continue
+				}
+				for _, warning := range c.Warnings() {
+					fmt.Fprintln(cmd.OutOrStdout(), "warning:", warning)
+				}
+				fmt.Fprintf(cmd.OutOrStdout(), "%s: ok\n", c.Name)
+			}
+			return problems
+		},
+	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/local"
@@ -33,10 +32,10 @@ func (o *operator) command(cmd *cobra.Command, run func(account string, rest []s
 		"act as the member configured in this `file` (default: the ledger's operator in --net)")
 	return o.request(cmd, func(args []string) error {
 		address, err := parseAddress(args[0])
-		if err == nil {
-			err = o.load(address.Ledger)
-		}
 		if err != nil {
+			return err
+		}
+		if err := o.load(address.Ledger); err != nil {
 			return err
 		}
 		return run(address.Account, args[1:])
@@ -45,10 +44,7 @@ func (o *operator) command(cmd *cobra.Command, run func(account string, rest []s
 
 func (o *operator) load(ledger string) (err error) {
 	if o.configFile == "" {
-		n, err := o.network()
-		if err == nil {
-			_, err = o.money.of(ledger)
-		}
+		n, err := o.networkOf(ledger)
 		if err != nil {
 			return err
 		}
@@ -66,11 +62,9 @@ func (o *operator) load(ledger string) (err error) {
 		port.Close()
 		o.config.Listen = ""
 	}
-	if o.ledger = o.config.Network.Ledger(ledger); o.ledger == nil {
-		return refusal(protocol.UnknownLedger, "the network has no ledger %q", ledger)
-	}
-	o.money = currencies{client.Ledger{ID: ledger, Asset: o.ledger.Asset, Scale: o.ledger.Scale}}
-	return nil
+	o.ledger, o.money = o.config.Network.Ledger(ledger), currenciesOf(o.config.Network)
+	_, err = o.money.of(ledger)
+	return err
 }
 
 func openCommand() *cobra.Command {
@@ -84,13 +78,15 @@ func openCommand() *cobra.Command {
 	cmd.Flags().StringVar(&watcher, "watcher", "", "a `member` that may read it")
 	return o.command(cmd, func(account string, _ []string) (err error) {
 		open, owner := &protocol.Open{Account: account}, cmp.Or(owner, o.ledger.Wallet)
-		if open.Owner, err = o.keyOf(owner); err == nil && watcher != "" {
-			open.Watcher, err = o.keyOf(watcher)
+		if open.Owner, err = o.keyOf(owner); err != nil {
+			return err
 		}
-		if err == nil {
-			err = o.do(open)
+		if watcher != "" {
+			if open.Watcher, err = o.keyOf(watcher); err != nil {
+				return err
+			}
 		}
-		if err != nil {
+		if err := o.do(open); err != nil {
 			return err
 		}
 		address := o.ledger.ID + ":" + account

@@ -4,14 +4,16 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
-	"os"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
 )
 
@@ -29,22 +31,21 @@ func (f *orderFlags) addTo(cmd *cobra.Command) {
 }
 
 // order reads SENDER RECEIVER AMOUNT.
-func (s *session) order(args []string, f orderFlags) (wallet *client.Client, o client.Order, err error) {
-	o = client.Order{Sender: args[0], Receiver: args[1], Mode: client.Mode(f.mode)}
+func (s *session) order(args []string, f orderFlags) (o client.Order, err error) {
+	o = client.Order{Sender: args[0], Receiver: args[1], Mode: client.Mode(f.mode), Deadline: time.Now().Add(f.within)}
 	if o.Mode != client.Atomic && o.Mode != client.Universal && o.Mode != client.Auto {
-		return nil, o, refusal(protocol.Malformed, "the mode is atomic, universal or auto, not %q", f.mode)
+		return o, refusal(protocol.Malformed, "the mode is atomic, universal or auto, not %q", f.mode)
 	}
-	if _, err = parseAddress(o.Receiver); err == nil {
-		wallet, err = s.wallet(o.Sender)
+	if _, err = parseAddress(o.Receiver); err != nil {
+		return o, err
 	}
-	if err == nil {
-		o.Amount, err = s.money.parse(o.Receiver, args[2:]...)
+	if o.Amount, err = s.money.parse(o.Receiver, args[2:]...); err != nil {
+		return o, err
 	}
-	if err == nil && f.maxCost != "" {
+	if f.maxCost != "" {
 		o.MaxCost, err = s.money.parse(o.Sender, f.maxCost)
 	}
-	o.Deadline = time.Now().Add(f.within)
-	return wallet, o, err
+	return o, err
 }
 
 func quoteCommand() *cobra.Command {
@@ -52,8 +53,8 @@ func quoteCommand() *cobra.Command {
 	var flags orderFlags
 	cmd := &cobra.Command{Use: "quote SENDER RECEIVER AMOUNT", Short: "Show what a payment would cost, and lock nothing"}
 	flags.addTo(cmd)
-	return s.customer(cmd, func(args []string) error {
-		wallet, o, err := s.order(args, flags)
+	return s.account(cmd, func(wallet *client.Client, args []string) error {
+		o, err := s.order(args, flags)
 		if err != nil {
 			return err
 		}
@@ -86,8 +87,9 @@ func payCommand() *cobra.Command {
 	cmd.Flags().StringVar(&memo, "memo", "", "a note for the receiver, which becomes part of the receipt")
 	cmd.Flags().StringVar(&receipt, "receipt", "", "save the receipt in this `file`")
 	cmd.Flags().BoolVar(&noWait, "no-wait", false, "return once the payment has started")
-	return s.customer(cmd, func(args []string) error {
-		wallet, o, err := s.order(args, flags)
+	cmd.MarkFlagsMutuallyExclusive("no-wait", "receipt")
+	return s.account(cmd, func(wallet *client.Client, args []string) error {
+		o, err := s.order(args, flags)
 		if err != nil {
 			return err
 		}
@@ -96,7 +98,7 @@ func payCommand() *cobra.Command {
 		if err == nil && !noWait {
 			p, err = s.finish(wallet, p)
 		}
-		if code := codeOf(err); err != nil && (code == "" || code == protocol.Unavailable) {
+		if _, named := errors.AsType[*client.Error](err); err != nil && !named || refused(err, protocol.Unavailable) {
 			return fmt.Errorf("%w\nThe payment may still go through. To find out: %s", err, s.pasteable("status", o.Sender, o.Key))
 		} else if err != nil {
 			return err
@@ -120,7 +122,7 @@ func newKey() string { return "pay-" + strings.ToLower(rand.Text()[:10]) }
 func (s *session) start(wallet *client.Client, o client.Order) (client.Payment, error) {
 	// A repeat must be answered even if prices have moved or the route is gone.
 	switch p, err := wallet.Payment(s.ctx, o.Sender, o.Key); {
-	case codeOf(err) == protocol.NotFound:
+	case refused(err, protocol.NotFound):
 	case err != nil:
 		return p, err
 	case p.Receiver != o.Receiver || p.Amount != o.Amount || p.Memo != o.Memo:
@@ -152,54 +154,15 @@ func (s *session) finish(wallet *client.Client, p client.Payment) (client.Paymen
 	// moment. The outcome is known, so a ledger that is slow to say is not waited for.
 	ctx, cancel := context.WithTimeout(s.ctx, 2*time.Second)
 	defer cancel()
-	for held := len(p.Hops) > 0; held; {
+	held := func(hop client.Hop) bool { return hop.State == "prepared" }
+	for {
 		traced, err := wallet.Trace(ctx, p.Sender, p.Key)
 		if err != nil {
 			break
 		}
-		p, held = traced, false
-		for _, hop := range p.Hops {
-			held = held || hop.State == "prepared"
-		}
-		if held {
-			time.Sleep(20 * time.Millisecond)
+		if p = traced; !slices.ContainsFunc(p.Hops, held) || !node.Sleep(ctx, 20*time.Millisecond) {
+			break
 		}
 	}
 	return p, nil
-}
-
-func (s *session) printPayment(p client.Payment) error {
-	return s.answer(p, func() {
-		s.printHops(p.Sender, p.Hops)
-		s.printOutcome(p)
-	})
-}
-
-func receiptCommand() *cobra.Command {
-	var s session
-	cmd := &cobra.Command{Use: "receipt SENDER KEY", Short: "Print the receipt of a payment", Args: cobra.ExactArgs(2)}
-	return s.customer(cmd, func(args []string) error {
-		wallet, err := s.wallet(args[0])
-		if err != nil {
-			return err
-		}
-		receipt, err := wallet.Receipt(s.ctx, args[0], args[1])
-		if err != nil {
-			return err
-		}
-		return s.printJSON(receipt)
-	})
-}
-
-func (s *session) saveReceipt(wallet *client.Client, sender, key, path string) error {
-	receipt, err := wallet.Receipt(s.ctx, sender, key)
-	if err == nil {
-		err = os.WriteFile(path, append(receipt, '\n'), 0o644)
-	}
-	if err != nil {
-		return fmt.Errorf("the payment was made, but its receipt was not saved: %w\nTo get it: %s",
-			err, s.pasteable("receipt", sender, key))
-	}
-	s.say("The receipt is in %s.", path)
-	return nil
 }

@@ -76,13 +76,20 @@ func (s *session) table(align string, header []string, rows [][]string) {
 	}
 }
 
+func (s *session) printPayment(p client.Payment) error {
+	return s.answer(p, func() {
+		s.printHops(p.Sender, p.Hops)
+		s.printOutcome(p)
+	})
+}
+
 // printHops shows a route, and what each ledger says has become of its hop.
 // Times count from the first lock, each by its own ledger's clock.
 func (s *session) printHops(sender string, hops []client.Hop) {
 	var rows [][]string
 	payer := sender
 	for i, hop := range hops {
-		since := func(t time.Time) string { return "+" + brief(max(t.Sub(hops[0].PreparedAt), 0)) }
+		since := func(t time.Time) string { return "+" + brief(t.Sub(hops[0].PreparedAt)) }
 		payee := hop.Payee
 		if i == len(hops)-1 && !strings.Contains(payee, ":") {
 			payee = hop.Ledger + ":" + payee
@@ -138,9 +145,10 @@ func memoOf(memo string) string {
 	return fmt.Sprintf("%q", memo)
 }
 
+// brief shows no time as less than none, though clocks differ.
 func brief(d time.Duration) string {
 	if d < time.Second {
-		return fmt.Sprintf("%d ms", d.Milliseconds())
+		return fmt.Sprintf("%d ms", max(d, 0).Milliseconds())
 	}
 	return fmt.Sprintf("%.1f s", d.Seconds())
 }

@@ -7,10 +7,14 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
+	"example.com/relay/internal/admin"
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/link"
 	"example.com/relay/internal/local"
 )
 
@@ -48,7 +52,7 @@ func Main(more ...*cobra.Command) int {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
-			err := cmd.ValidateRequiredFlags()
+			err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
 			understood = err == nil
 			return err
 		},
@@ -84,4 +88,17 @@ func Main(more ...*cobra.Command) int {
 		fmt.Fprintln(os.Stderr, "relay:", err)
 	}
 	return exit.Status
+}
+
+func versionCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "version", Short: "Print the versions of this program and of its formats", Args: cobra.NoArgs,
+		Run: func(cmd *cobra.Command, _ []string) {
+			out := cmd.OutOrStdout()
+			fmt.Fprintf(out, "relay %s, built with %s\n", admin.Version(), runtime.Version())
+			fmt.Fprintf(out, "links: %s\n", link.Version)
+			fmt.Fprintf(out, "configuration and directory: format %d\n", config.Format)
+			fmt.Fprintf(out, "data folders: format %d\n", admin.DataFormat)
+		},
+	}
 }

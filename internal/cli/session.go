@@ -10,7 +10,6 @@ import (
 	"io/fs"
 	"net/url"
 	"os"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,6 +17,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wallet"
 )
 
 const defaultNet = "relay-net"
@@ -63,6 +63,17 @@ func (s *session) customer(cmd *cobra.Command, run func(args []string) error) *c
 	return s.request(cmd, run)
 }
 
+// account is customer for one whose first argument is an account, and reaches its wallet first.
+func (s *session) account(cmd *cobra.Command, run func(wallet *client.Client, args []string) error) *cobra.Command {
+	return s.customer(cmd, func(args []string) error {
+		wallet, err := s.wallet(args[0])
+		if err != nil {
+			return err
+		}
+		return run(wallet, args)
+	})
+}
+
 // explain gives a program its error as JSON too.
 func (s *session) explain(err error) error {
 	if _, shown := errors.AsType[*ExitError](err); err == nil || shown || !s.json {
@@ -83,15 +94,18 @@ func (s *session) network() (*local.Network, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	s.learn(n)
+	s.money = currenciesOf(n.Directory)
 	return n, nil
 }
 
-func (s *session) learn(n *local.Network) {
-	s.money = nil
-	for _, l := range n.Directory.Ledgers {
-		s.money = append(s.money, client.Ledger{ID: l.ID, Asset: l.Asset, Scale: l.Scale})
+// networkOf is network for a command that concerns one of its ledgers.
+func (s *session) networkOf(ledger string) (*local.Network, error) {
+	n, err := s.network()
+	if err != nil {
+		return nil, err
 	}
+	_, err = s.money.of(ledger)
+	return n, err
 }
 
 // wallet reaches the wallet that acts for an account.
@@ -102,14 +116,11 @@ func (s *session) wallet(account string) (*client.Client, error) {
 	}
 	wallet := client.New(s.walletURL, os.Getenv("RELAY_TOKEN"))
 	if s.walletURL == "" {
-		n, err := s.network()
-		if err == nil {
-			_, err = s.money.of(account)
-		}
-		if err == nil {
-			wallet, err = n.Client(address.Ledger)
-		}
+		n, err := s.networkOf(address.Ledger)
 		if err != nil {
+			return nil, err
+		}
+		if wallet, err = n.Client(address.Ledger); err != nil {
 			return nil, err
 		}
 	}
@@ -151,43 +162,9 @@ func (s *session) say(format string, args ...any) {
 	}
 }
 
-// pasteable writes a command so that it works as it stands, in this folder.
-func (s *session) pasteable(args ...string) string {
-	if s.walletURL != "" {
-		args = append(args, "--wallet", s.walletURL)
-	} else if s.net != defaultNet {
-		args = append(args, "--net", s.net)
-	}
-	return commandLine(args...)
-}
-
-func commandLine(args ...string) string {
-	line := quote(os.Args[0])
-	if strings.Contains(line, "go-build") {
-		line = "go run ./cmd/relay"
-	}
-	for _, arg := range args {
-		line += " " + quote(arg)
-	}
-	return line
-}
-
-func quote(word string) string {
-	if strings.ContainsAny(word, " \t\n'\"\\$`&|;<>()*?[]{}#~!") {
-		return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
-	}
-	return word
-}
-
 // refusal names a mistake as a wallet would, so that programs have one kind of error to read.
 func refusal(code protocol.Refusal, format string, args ...any) error {
-	return &client.Error{Code: string(code), Message: fmt.Sprintf(format, args...)}
+	return wallet.Refuse(code, format, args...)
 }
 
-// codeOf is the name of an error, if it has one.
-func codeOf(err error) protocol.Refusal {
-	if named, ok := errors.AsType[*client.Error](err); ok {
-		return protocol.Refusal(named.Code)
-	}
-	return ""
-}
+func refused(err error, code protocol.Refusal) bool { return wallet.RefusalOf(err) == code }

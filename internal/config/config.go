@@ -3,15 +3,9 @@
 package config
 
 import (
-	"bytes"
-	"fmt"
-	"os"
-	"path/filepath"
+	"log/slog"
 	"slices"
-	"strings"
 	"time"
-
-	"github.com/pelletier/go-toml/v2"
 
 	"example.com/relay/internal/protocol"
 )
@@ -34,6 +28,18 @@ type File struct {
 	Connector *ConnectorSettings `toml:"connector,omitempty"`
 	Wallet    *WalletSettings    `toml:"wallet,omitempty"`
 	Webhook   *Webhook           `toml:"webhook,omitempty" comment:"Where a wallet posts offers and outcomes, or a connector its warnings."`
+}
+
+// Admin is a node's endpoint for its own operator.
+type Admin struct {
+	Listen    string `toml:"listen" comment:"It is plain HTTP: keep it on loopback, or behind a proxy of your own."`
+	TokenFile string `toml:"token_file" comment:"The secret that all but /healthz and /readyz require."`
+}
+
+// Log says what a node writes to its standard error.
+type Log struct {
+	Level slog.Level `toml:"level" comment:"DEBUG, INFO, WARN or ERROR. DEBUG follows every payment by its ID."`
+	JSON  bool       `toml:"json"`
 }
 
 // A Webhook is an endpoint of the firm's own.
@@ -84,6 +90,9 @@ type NotarySettings struct {
 	Draining      bool `toml:"draining" comment:"It is leaving: it founds and renews nothing, and still decides what it is asked."`
 }
 
+// NewNotarySettings are those that a notary starts out with.
+func NewNotarySettings() *NotarySettings { return &NotarySettings{MaxCommittees: 16} }
+
 // ConnectorSettings are a connector's prices and limits. Its account on each
 // ledger has the connector's name.
 type ConnectorSettings struct {
@@ -94,6 +103,11 @@ type ConnectorSettings struct {
 	Limits   Limits   `toml:"limits" comment:"How much of its money a corridor may lock, in percent of what is still free."`
 
 	LowLiquidity map[string]protocol.Amount `toml:"low_liquidity,omitempty" comment:"By ledger, the balance below which its webhook is told."`
+}
+
+// NewConnectorSettings are those that a connector starts out with, before it has prices.
+func NewConnectorSettings(downtime time.Duration) *ConnectorSettings {
+	return &ConnectorSettings{Downtime: Duration{downtime}, MaxHold: Duration{time.Hour}, Limits: Limits{}.OrDefaults()}
 }
 
 // A Pair is a price for one direction.
@@ -129,70 +143,5 @@ func (d *Duration) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
-// A Node is a configuration with the key and the directory that it names.
-type Node struct {
-	File
-	Path    string
-	Key     protocol.PrivateKey
-	Network *Directory
-}
-
-// Self is the node's own entry in the directory.
-func (n *Node) Self() *Member { return n.Network.Member(n.Name) }
-
-// Resolve turns a path in the file into one that can be opened.
-func (n *Node) Resolve(path string) string {
-	if filepath.IsAbs(path) {
-		return path
-	}
-	return filepath.Join(filepath.Dir(n.Path), path)
-}
-
-// Load reads a configuration file, its key and its directory, and checks them.
-func Load(path string) (*Node, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	n := &Node{Path: path}
-	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&n.File); err != nil {
-		return nil, located(path, err)
-	}
-	if n.Format != Format {
-		return nil, fmt.Errorf("%s:%d: format is %d, and this program reads only format = %d",
-			path, lineOf(text, "format"), n.Format, Format)
-	}
-	if n.Key, err = ReadKey(n.Resolve(n.KeyFile)); err != nil {
-		return nil, fmt.Errorf("%s:%d: %w", path, lineOf(text, "key_file"), err)
-	}
-	if n.Network, err = ReadDirectory(n.Resolve(n.Directory)); err != nil {
-		return nil, fmt.Errorf("%s:%d: %w", path, lineOf(text, "directory"), err)
-	}
-	if err := n.check(text); err != nil {
-		return nil, err
-	}
-	return n, nil
-}
-
-// Set changes one setting, given as a line of TOML such as wallet.auto_accept=true.
-// It does nothing to a file that lacks the section.
-func (f *File) Set(line string) error {
-	if err := toml.NewDecoder(strings.NewReader(line)).DisallowUnknownFields().Decode(new(File)); err != nil {
-		return fmt.Errorf("the setting %s: %w", line, err)
-	}
-	section, _, _ := strings.Cut(line, ".")
-	data, err := toml.Marshal(f)
-	if err != nil || !strings.Contains(string(data), "\n["+section+"]") {
-		return err
-	}
-	return toml.Unmarshal([]byte(line), f)
-}
-
 // Write saves a configuration, with comments.
-func (f *File) Write(path string) error {
-	data, err := toml.Marshal(f)
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(path, data, 0o644)
-}
+func (f *File) Write(path string) error { return writeTOML(path, f) }

@@ -1,25 +1,35 @@
 package config
 
-import "testing"
-
-func TestSet(t *testing.T) {
-	connector, wallet := File{Connector: &ConnectorSettings{Pairs: []Pair{{From: "A"}}, Limits: Limits{Heavy: 7}}}, File{}
-	for _, f := range []*File{&connector, &wallet} {
-		if err := f.Set("connector.limits.off=true"); err != nil {
-			t.Fatal(err)
-		}
-		if f.Set("connector.limits.of=true") == nil {
-			t.Error("a misspelt setting was taken")
-		}
-	}
-	if c := connector.Connector; c.Limits != (Limits{Off: true, Heavy: 7}) || len(c.Pairs) != 1 || wallet.Connector != nil {
-		t.Errorf("the setting left %+v and %+v", c, wallet.Connector)
-	}
-}
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
 
 // A ledger writes zeros for the watcher of an account that has none.
 func TestNoMemberHasAKeyOfZeros(t *testing.T) {
 	if d := (Directory{Format: Format, Members: []Member{{Name: "mallory", Role: Client}}}); d.Index() == nil {
 		t.Error("it could read every account")
+	}
+}
+
+func TestMistakesInADirectoryNameTheirLine(t *testing.T) {
+	const good = `{"format": 1, "members": [],
+"ledgers": [{"id": "A", "scale": 2, "commit_ms": 500}]}`
+	for _, m := range []struct{ was, is, complaint string }{
+		{`"scale": 2`, `"scale": -2`, "line 2: ledger \"A\": the scale"},
+		{`"scale": 2`, `"scale": "2"`, "line 2"},
+		{"500", "-500", "line 2: ledger \"A\": no bound"},
+		{"}]}", "}]}\n" + good, "line 3: there is more text"}, // Two entries in one file: the second must not be passed over.
+		{good, "", "it is empty"},
+	} {
+		path := filepath.Join(t.TempDir(), "directory.json")
+		if err := os.WriteFile(path, []byte(strings.Replace(good, m.was, m.is, 1)), 0o644); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := ReadDirectory(path); err == nil || !strings.Contains(err.Error(), m.complaint) {
+			t.Errorf("with %s: got %v, want %q", m.is, err, m.complaint)
+		}
 	}
 }

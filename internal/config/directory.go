@@ -2,11 +2,9 @@ package config
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
-	"strings"
 	"time"
 
 	"example.com/relay/internal/protocol"
@@ -35,6 +33,9 @@ type Member struct {
 	Ledger  string             `json:"ledger,omitempty"`  // Of a replica or a wallet.
 	API     string             `json:"api,omitempty"`     // The URL of a wallet's public API.
 }
+
+// MaxScale is the most decimal places that a ledger can have.
+const MaxScale = 18
 
 // A Ledger is what a ledger's operator publishes.
 type Ledger struct {
@@ -76,14 +77,12 @@ func ReadDirectory(path string) (*Directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := d.Index(); err != nil {
-		// Each of its errors begins by quoting the name of what is wrong.
-		_, rest, _ := strings.Cut(err.Error(), `"`)
-		name, _, _ := strings.Cut(rest, `"`)
-		at := max(bytes.LastIndex(text, []byte(`"name": "`+name+`"`)), bytes.LastIndex(text, []byte(`"id": "`+name+`"`)))
-		return nil, fmt.Errorf("%s:%d: %w", path, lineAt(text, at), err)
+	err = d.Index()
+	if f, ok := errors.AsType[*flaw](err); ok {
+		at := bytes.LastIndex(text, fmt.Appendf(nil, "%q: %q", f.field, f.name))
+		return nil, fmt.Errorf("%s: line %d: %w", path, lineAt(text, at), err)
 	}
-	return d, nil
+	return d, err
 }
 
 func decodeDirectory(path string) (*Directory, []byte, error) {
@@ -92,45 +91,53 @@ func decodeDirectory(path string) (*Directory, []byte, error) {
 		return nil, nil, fmt.Errorf("reading the directory: %w", err)
 	}
 	d := new(Directory)
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	err = decoder.Decode(d)
-	if e, ok := errors.AsType[*json.SyntaxError](err); ok {
-		path += fmt.Sprint(":", lineAt(text, int(e.Offset)-1))
-	} else if e, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
-		path += fmt.Sprint(":", lineAt(text, int(e.Offset)-1))
-	} else if err == nil && d.Format != Format {
-		err = fmt.Errorf("format is %d, and this program reads only %d", d.Format, Format)
-	}
-	if err != nil {
+	if err := DecodeJSON(text, d); err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if d.Format != Format {
+		return nil, nil, fmt.Errorf("%s: format is %d, and this program reads only %d", path, d.Format, Format)
 	}
 	return d, text, nil
 }
 
+// A flaw is what is wrong with one ledger or member, whose JSON has its name in a field.
+type flaw struct {
+	kind, field, name string
+	err               error
+}
+
+func (f *flaw) Error() string { return fmt.Sprintf("%s %q: %v", f.kind, f.name, f.err) }
+
 // Index checks the directory and makes it ready for look-ups.
 func (d *Directory) Index() error {
-	if d.Format != Format {
-		return fmt.Errorf("format is %d, and this program reads only %d", d.Format, Format)
-	}
 	d.ledgers, d.byName, d.byKey = map[string]*Ledger{}, map[string]*Member{}, map[protocol.PublicKey]*Member{}
 	for i := range d.Ledgers {
-		l := &d.Ledgers[i]
-		if !protocol.ValidName(l.ID) || d.ledgers[l.ID] != nil {
-			return fmt.Errorf("ledger %q: the ID must be unique, and made of letters, digits, - and _", l.ID)
+		if err := d.addLedger(&d.Ledgers[i]); err != nil {
+			return &flaw{"ledger", "id", d.Ledgers[i].ID, err}
 		}
-		l.Replicas, l.Wallet = nil, ""
-		d.ledgers[l.ID] = l
 	}
 	for i := range d.Members {
-		if err := d.add(&d.Members[i]); err != nil {
-			return fmt.Errorf("member %q: %w", d.Members[i].Name, err)
+		if err := d.addMember(&d.Members[i]); err != nil {
+			return &flaw{"member", "name", d.Members[i].Name, err}
 		}
 	}
 	return nil
 }
 
-func (d *Directory) add(m *Member) error {
+func (d *Directory) addLedger(l *Ledger) error {
+	switch {
+	case !protocol.ValidName(l.ID) || d.ledgers[l.ID] != nil:
+		return errors.New("the ID must be unique, and made of letters, digits, - and _")
+	case l.Scale < 0 || l.Scale > MaxScale:
+		return fmt.Errorf("the scale must be from 0 to %d", MaxScale)
+	case min(l.MessageMS, l.CommitMS, l.FailoverMS, l.SkewMS) < 0: // It would come off the time that connectors have to claim.
+		return errors.New("no bound can be negative")
+	}
+	l.Replicas, l.Wallet, d.ledgers[l.ID] = nil, "", l
+	return nil
+}
+
+func (d *Directory) addMember(m *Member) error {
 	if m.Name == "" || len(m.Name) > protocol.MaxName || d.byName[m.Name] != nil || d.byKey[m.Key] != nil {
 		return fmt.Errorf("it needs a name of up to %d bytes and a key, both its own", protocol.MaxName)
 	}

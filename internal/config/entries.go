@@ -4,8 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 )
 
@@ -59,20 +57,34 @@ func (d *Directory) Without(names ...string) (*Directory, error) {
 	return next, next.Index()
 }
 
-// Write replaces the file in one step, so that no node ever reads half of it.
-func (d *Directory) Write(path string) error {
-	data, err := json.MarshalIndent(d, "", "  ")
-	if err != nil {
-		return err
+// Succeeds checks that a running node can move to d from an older directory.
+func (d *Directory) Succeeds(old *Directory) error {
+	for _, was := range old.Ledgers {
+		switch is := d.Ledger(was.ID); {
+		case is == nil:
+			return fmt.Errorf("ledger %s is gone, and only a restart can forget a ledger", was.ID)
+		case is.Asset != was.Asset || is.Scale != was.Scale:
+			return fmt.Errorf("ledger %s has another asset or scale: that is a new ledger, and needs a new ID", was.ID)
+		case is.Operator != was.Operator:
+			return fmt.Errorf("ledger %s has another operator: keep the name %s, and replace its key", was.ID, was.Operator)
+		case !slices.Equal(slices.Sorted(slices.Values(is.Replicas)), slices.Sorted(slices.Values(was.Replicas))):
+			return fmt.Errorf("the replicas of ledger %s must keep their names, %v: give a replacement the name of the one it replaces",
+				was.ID, was.Replicas)
+		}
 	}
-	file, err := os.CreateTemp(filepath.Dir(path), ".directory")
-	if err != nil {
-		return err
+	for _, was := range old.Members {
+		switch is := d.Member(was.Name); {
+		case is == nil:
+		case is.Role != was.Role || is.Ledger != was.Ledger:
+			return fmt.Errorf("%s has another role or ledger: give the newcomer a name of its own", was.Name)
+		case is.Key != was.Key && was.Role != Replica && was.Role != Client:
+			// Its key is in accounts, committees and the letters of payments under way.
+			return fmt.Errorf("%s has another key, and a %s cannot change its key: let it leave, and join under a new name",
+				was.Name, was.Role)
+		}
 	}
-	defer os.Remove(file.Name())
-	_, err = file.Write(append(data, '\n'))
-	if err := errors.Join(err, file.Chmod(0o644), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return os.Rename(file.Name(), path)
+	return nil
 }
+
+// Write replaces the directory's file.
+func (d *Directory) Write(path string) error { return WriteJSON(path, d) }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"example.com/relay/internal/protocol"
@@ -17,15 +18,24 @@ const (
 	minWebhookSecret = 24 // Bytes, which is the standard's least.
 )
 
-// NewKey makes a key and saves it in a new file that only its owner can read.
-func NewKey(path string) (protocol.PrivateKey, error) {
+// NewSecrets makes the key and the tokens that a new configuration names, in
+// files that only their owner can read. It never writes over one.
+func (f *File) NewSecrets(folder string) (protocol.PublicKey, error) {
 	var seed protocol.Hash
 	rand.Read(seed[:])
-	return protocol.KeyFromSeed(seed), writeSecret(path, seed.String())
+	err := writeSecret(filepath.Join(folder, f.KeyFile), seed.String())
+	if f.Admin != nil {
+		err = errors.Join(err, writeSecret(filepath.Join(folder, f.Admin.TokenFile), newToken()))
+	}
+	if f.Wallet != nil {
+		err = errors.Join(err, writeSecret(filepath.Join(folder, f.Wallet.TokenFile), newToken()))
+	}
+	return protocol.KeyFromSeed(seed).Public(), err
 }
 
-// ReadKey reads a file that NewKey wrote.
-func ReadKey(path string) (protocol.PrivateKey, error) {
+func newToken() string { return rand.Text() + rand.Text() }
+
+func readKey(path string) (protocol.PrivateKey, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return protocol.PrivateKey{}, fmt.Errorf("reading the key: %w", err)
@@ -36,9 +46,6 @@ func ReadKey(path string) (protocol.PrivateKey, error) {
 	}
 	return protocol.KeyFromSeed(seed), nil
 }
-
-// NewToken saves a random secret in a new file that only its owner can read.
-func NewToken(path string) error { return writeSecret(path, rand.Text()+rand.Text()) }
 
 func writeSecret(path, secret string) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)

@@ -2,9 +2,6 @@ package config
 
 import (
 	"fmt"
-	"os"
-
-	"github.com/pelletier/go-toml/v2"
 
 	"example.com/relay/internal/protocol"
 )
@@ -22,25 +19,41 @@ type PinnedLedger struct {
 	Scale  uint8              `toml:"scale"`
 }
 
+// Pin copies notaries' keys out of the directory, where they could later be changed.
+func (d *Directory) Pin(f int, notaries []string) (*Trust, error) {
+	trust := &Trust{F: f, Notaries: map[string]protocol.PublicKey{}}
+	for _, name := range notaries {
+		if !d.Is(name, Notary) {
+			return nil, fmt.Errorf("the directory lists no notary %q", name)
+		}
+		trust.Notaries[name] = d.Member(name).Key
+	}
+	return trust, nil
+}
+
+// Verifier believes some notaries, and every wallet that is listed now.
+func (d *Directory) Verifier(f int, notaries []string) (*Verifier, error) {
+	trust, err := d.Pin(f, notaries)
+	if err != nil {
+		return nil, err
+	}
+	v := &Verifier{Trust: *trust, Ledgers: map[string]PinnedLedger{}}
+	for _, l := range d.Ledgers {
+		if wallet := d.Member(l.Wallet); wallet != nil {
+			v.Ledgers[l.ID] = PinnedLedger{Wallet: wallet.Key, Asset: l.Asset, Scale: uint8(l.Scale)}
+		}
+	}
+	return v, nil
+}
+
 // ReadVerifier reads a file that Write wrote.
 func ReadVerifier(path string) (*Verifier, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, fmt.Errorf("reading the trusted keys: %w", err)
-	}
-	defer file.Close()
 	v := new(Verifier)
-	if err := toml.NewDecoder(file).DisallowUnknownFields().Decode(v); err != nil {
-		return nil, fmt.Errorf("%s is not a file of trusted keys: %w", path, err)
+	if _, err := readTOML(path, v); err != nil {
+		return nil, fmt.Errorf("reading the trusted keys: %w", err)
 	}
 	return v, nil
 }
 
 // Write saves the keys, with comments.
-func (v *Verifier) Write(path string) error {
-	data, err := toml.Marshal(v)
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(path, data, 0o644)
-}
+func (v *Verifier) Write(path string) error { return writeTOML(path, v) }

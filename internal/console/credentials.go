@@ -1,10 +1,8 @@
 package console
 
 import (
+	"errors"
 	"fmt"
-	"os"
-
-	"github.com/pelletier/go-toml/v2"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/admin"
@@ -30,30 +28,39 @@ func ReadCredentials(paths []string) (Credentials, error) {
 			return c, fmt.Errorf("reading the console's credentials from %s: %w", path, err)
 		}
 	}
+	if len(c.admins) == 0 {
+		return c, errors.New("a console needs the node.toml of a replica, a notary, a connector or a wallet")
+	}
 	return c, nil
 }
 
 func (c *Credentials) add(path string) error {
-	n := config.Node{Path: path}
-	text, err := os.ReadFile(path)
-	if err == nil {
-		err = toml.Unmarshal(text, &n.File)
-	}
-	if err == nil && c.directory == nil {
-		c.directory, err = config.ReadDirectory(n.Resolve(n.Directory))
-	}
+	n, err := config.ReadSettings(path)
 	if err != nil {
 		return err
 	}
-	self := c.directory.Member(n.Name)
-	if self == nil || self.Role == config.Client {
-		return fmt.Errorf("%q is not one of the directory's replicas, notaries, connectors or wallets", n.Name)
+	if c.directory == nil {
+		if c.directory, err = config.ReadDirectory(n.Resolve(n.Directory)); err != nil {
+			return err
+		}
 	}
-	url, token, err := config.ReadAdmin(path)
-	c.admins[n.Name], c.prices[n.Name] = admin.Client{URL: url, Token: token}, n.Connector
-	if err == nil && n.Wallet != nil {
-		token, err = config.ReadToken(n.Resolve(n.Wallet.TokenFile))
+	self := c.directory.Member(n.Name)
+	if self == nil {
+		return fmt.Errorf("the directory does not list %q", n.Name)
+	} else if self.Role == config.Client {
+		return nil // A pattern may take in an operator's file, or a standby's.
+	}
+	endpoint, err := admin.ClientOf(path)
+	if err != nil {
+		return err
+	}
+	c.admins[n.Name], c.prices[n.Name] = *endpoint, n.Connector
+	if n.Wallet != nil {
+		token, err := config.ReadToken(n.Resolve(n.Wallet.TokenFile))
+		if err != nil {
+			return err
+		}
 		c.wallets[self.Ledger] = client.New(self.API, token)
 	}
-	return err
+	return nil
 }

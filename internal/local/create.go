@@ -1,16 +1,16 @@
 package local
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"net"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/pelletier/go-toml/v2"
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/local/ports"
@@ -31,11 +31,9 @@ type Options struct {
 // What is published leaves room for the system's own queues, failovers and
 // restarts, above what the world may add.
 const (
-	failoverMS    = 1500
-	queueingMS    = 250
-	restart       = time.Second
-	maxHold       = time.Hour
-	maxCommittees = 16
+	failoverMS = 1500
+	queueingMS = 250
+	restart    = time.Second
 )
 
 // Create writes a new network into a folder that is empty or does not exist, and starts nothing.
@@ -90,14 +88,14 @@ func (c *creation) run() error {
 		c.configureLedger(l)
 	}
 	for _, notary := range c.Spec.Notaries {
-		c.files[notary.ID].Notary = &config.NotarySettings{MaxCommittees: maxCommittees}
+		c.files[notary.ID].Notary = config.NewNotarySettings()
 	}
 	for _, connector := range c.Spec.Connectors {
 		c.configureConnector(connector)
 	}
 	for name, file := range c.files {
 		for _, line := range c.Set {
-			if err := file.Set(line); err != nil {
+			if err := set(file, line); err != nil {
 				return err
 			}
 		}
@@ -106,45 +104,40 @@ func (c *creation) run() error {
 		}
 	}
 	return errors.Join(
-		c.verifier().Write(filepath.Join(c.Dir, TrustFile)),
-		writeJSON(filepath.Join(c.Dir, specFile), c.Spec),
+		c.writeVerifier(),
+		config.WriteJSON(filepath.Join(c.Dir, specFile), c.Spec),
 		c.Directory.Write(filepath.Join(c.Dir, DirectoryFile)))
 }
 
-// verifier believes whatever any party of the network does.
-func (c *creation) verifier() *config.Verifier {
-	v := &config.Verifier{
-		Trust:   config.Trust{F: protocol.MaxNotaries, Notaries: map[string]protocol.PublicKey{}},
-		Ledgers: map[string]config.PinnedLedger{},
-	}
+// writeVerifier writes one that believes whatever any ledger's customers do.
+func (c *creation) writeVerifier() error {
+	f, notaries := protocol.MaxNotaries, []string{}
 	for _, l := range c.Spec.Ledgers {
-		trust := c.trust(l.Trust)
-		v.Trust.F = min(v.Trust.F, trust.F)
-		maps.Copy(v.Trust.Notaries, trust.Notaries)
-		v.Ledgers[l.ID] = config.PinnedLedger{Wallet: c.key(Wallet(l.ID)), Asset: l.Asset, Scale: uint8(l.Scale)}
+		trust := c.Spec.Trust[l.Trust]
+		f, notaries = min(f, trust.F), append(notaries, trust.Notaries...)
 	}
-	return v
-}
-
-// enrol gives a member its folder, its key and its addresses.
-func (c *creation) enrol(node Node) error {
-	if err := os.MkdirAll(c.Path(node.Name, DataFolder), 0o700); err != nil {
-		return err
-	}
-	key, err := config.NewKey(c.Path(node.Name, KeyFile))
+	verifier, err := c.Directory.Verifier(f, notaries)
 	if err != nil {
 		return err
 	}
-	member := config.Member{Name: node.Name, Role: node.Role, Key: key.Public(), Ledger: node.Ledger}
+	return verifier.Write(filepath.Join(c.Dir, TrustFile))
+}
+
+// enrol gives a member its folder, its key and its addresses.
+func (c *creation) enrol(node Node) (err error) {
+	if err := os.MkdirAll(c.Path(node.Name, DataFolder), 0o700); err != nil {
+		return err
+	}
+	member := config.Member{Name: node.Name, Role: node.Role, Ledger: node.Ledger}
 	file := &config.File{Format: config.Format, Name: node.Name, KeyFile: KeyFile, Directory: "../../" + DirectoryFile, Data: DataFolder}
 	if node.Role != config.Client {
 		if member.Address, file.Listen, err = c.address(node); err != nil {
 			return err
 		}
 	}
-	if node.Role != config.Client || strings.HasSuffix(node.Name, Standby("")) {
+	if node.Role != config.Client || isStandby(node.Name) {
 		port, err := c.ports.Next()
-		if err = errors.Join(err, config.NewToken(c.Path(node.Name, AdminTokenFile))); err != nil {
+		if err != nil {
 			return err
 		}
 		file.Admin = &config.Admin{Listen: net.JoinHostPort(ports.Loopback, strconv.Itoa(port)), TokenFile: AdminTokenFile}
@@ -155,10 +148,12 @@ func (c *creation) enrol(node Node) error {
 			return err
 		}
 		member.API = "http://" + api
-		file.Wallet = &config.WalletSettings{Listen: listen, TokenFile: TokenFile, AutoAccept: c.AutoAccept, FoundAhead: true, OpenPayments: c.OpenPayments}
-		if err := config.NewToken(c.Path(node.Name, TokenFile)); err != nil {
-			return err
+		file.Wallet = &config.WalletSettings{
+			Listen: listen, TokenFile: TokenFile, AutoAccept: c.AutoAccept, FoundAhead: true, OpenPayments: c.OpenPayments,
 		}
+	}
+	if member.Key, err = file.NewSecrets(c.Path(node.Name, "")); err != nil {
+		return err
 	}
 	c.Directory.Members, c.files[node.Name] = append(c.Directory.Members, member), file
 	return nil
@@ -192,11 +187,7 @@ func (c *creation) configureLedger(l LedgerSpec) {
 }
 
 func (c *creation) configureConnector(connector ConnectorSpec) {
-	settings := &config.ConnectorSettings{
-		Downtime: config.Duration{Duration: time.Duration(c.Spec.Bounds.DownMS)*time.Millisecond + restart},
-		MaxHold:  config.Duration{Duration: maxHold},
-		Limits:   config.Limits{}.OrDefaults(),
-	}
+	settings := config.NewConnectorSettings(time.Duration(c.Spec.Bounds.DownMS)*time.Millisecond + restart)
 	for _, p := range connector.Pairs {
 		settings.Pairs = append(settings.Pairs, config.Pair{From: p.From, To: p.To, Rate: [2]uint64(p.Rate), Fee: p.Fee})
 	}
@@ -206,19 +197,21 @@ func (c *creation) configureConnector(connector ConnectorSpec) {
 }
 
 func (c *creation) trust(name string) *config.Trust {
-	trust := &config.Trust{F: c.Spec.Trust[name].F, Notaries: map[string]protocol.PublicKey{}}
-	for _, notary := range c.Spec.Trust[name].Notaries {
-		trust.Notaries[notary] = c.key(notary)
-	}
+	trust, _ := c.Directory.Pin(c.Spec.Trust[name].F, c.Spec.Trust[name].Notaries) // The spec was checked.
 	return trust
 }
 
 func (c *creation) key(name string) protocol.PublicKey { return c.Directory.Member(name).Key }
 
-func writeJSON(path string, v any) error {
-	data, err := json.MarshalIndent(v, "", "  ")
-	if err != nil {
+// set changes one setting, given as a line of TOML. It does nothing to a file that lacks the section.
+func set(f *config.File, line string) error {
+	if err := toml.NewDecoder(strings.NewReader(line)).DisallowUnknownFields().Decode(new(config.File)); err != nil {
+		return fmt.Errorf("the setting %s: %w", line, err)
+	}
+	section, _, _ := strings.Cut(line, ".")
+	text, err := toml.Marshal(f)
+	if err != nil || !strings.Contains(string(text), "\n["+section+"]") {
 		return err
 	}
-	return os.WriteFile(path, append(data, '\n'), 0o644)
+	return toml.Unmarshal([]byte(line), f)
 }

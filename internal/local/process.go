@@ -83,7 +83,7 @@ func (n *Network) command(name string) (*exec.Cmd, error) {
 	switch {
 	case member != nil && member.Role != config.Client:
 		cmd = exec.Command(n.Executable, string(member.Role), path)
-	case member != nil && strings.HasSuffix(name, Standby("")):
+	case member != nil && isStandby(name):
 		cmd = exec.Command(n.Executable, "connector", "--standby", path)
 	default:
 		return nil, errors.New("the network has no such node")

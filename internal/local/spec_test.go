@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+
+	"example.com/relay/internal/config"
 )
 
 const small = `{"format": 1, "bounds": {"message_ms": 100, "commit_ms": 3000, "skew_ms": 50, "down_ms": 500},
@@ -94,5 +96,21 @@ func TestCrowdingIsJudgedByHostAndPortsCountUp(t *testing.T) {
 	}
 	if address := n.Directory.Member("L00/0").Address; address != "shared:129" {
 		t.Errorf("the first node is at %s, and not on the port after the lock", address)
+	}
+}
+
+func TestSet(t *testing.T) {
+	connector := config.File{Connector: &config.ConnectorSettings{Pairs: []config.Pair{{From: "A"}}, Limits: config.Limits{Heavy: 7}}}
+	var wallet config.File
+	for _, f := range []*config.File{&connector, &wallet} {
+		if err := set(f, "connector.limits.off=true"); err != nil {
+			t.Fatal(err)
+		}
+		if set(f, "connector.limits.of=true") == nil {
+			t.Error("a misspelt setting was taken")
+		}
+	}
+	if c := connector.Connector; c.Limits != (config.Limits{Off: true, Heavy: 7}) || len(c.Pairs) != 1 || wallet.Connector != nil {
+		t.Errorf("the setting left %+v and %+v", c, wallet.Connector)
 	}
 }

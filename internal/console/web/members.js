@@ -10,7 +10,6 @@ export function chip(node, label = node) {
   return h(`span.badge.chip.${tone(state)}`, {title: `${node}: ${state}`}, label, state === 'down' && ' down')
 }
 
-
 export function ledgers(id) {
   const one = store.ledgers.get(id), {nodes} = store.net
   const rows = (one ? [one] : store.net.ledgers).map(l => [

@@ -1,9 +1,8 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/json"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -12,10 +11,36 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/protocol"
 )
+
+func receiptCommand() *cobra.Command {
+	var s session
+	cmd := &cobra.Command{Use: "receipt SENDER KEY", Short: "Print the receipt of a payment", Args: cobra.ExactArgs(2)}
+	return s.account(cmd, func(wallet *client.Client, args []string) error {
+		receipt, err := wallet.Receipt(s.ctx, args[0], args[1])
+		if err != nil {
+			return err
+		}
+		return s.printJSON(receipt)
+	})
+}
+
+func (s *session) saveReceipt(wallet *client.Client, sender, key, path string) error {
+	receipt, err := wallet.Receipt(s.ctx, sender, key)
+	if err == nil {
+		err = os.WriteFile(path, append(receipt, '\n'), 0o644)
+	}
+	if err != nil {
+		return fmt.Errorf("the payment was made, but its receipt was not saved: %w\nTo get it: %s",
+			err, s.pasteable("receipt", sender, key))
+	}
+	s.say("The receipt is in %s.", path)
+	return nil
+}
 
 func verifyCommand() *cobra.Command {
 	var s session
@@ -55,12 +80,8 @@ func (s *session) verify(text []byte, trustFile string) error {
 		return err
 	}
 	var r protocol.Receipt
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&r); err != nil {
+	if err := config.DecodeJSON(text, &r); err != nil {
 		return refusal(protocol.Malformed, "this is not a receipt: %v", err)
-	} else if decoder.More() {
-		return refusal(protocol.Malformed, "there is more text after the receipt")
 	}
 	d := r.Details
 	ledger, ok := verifier.Ledgers[d.Receiver.Ledger]

@@ -1,0 +1,118 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"reflect"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"example.com/relay/internal/protocol"
+)
+
+// A Node is a configuration with the key and the directory that it names.
+type Node struct {
+	File
+	Path    string
+	Key     protocol.PrivateKey
+	Network *Directory
+}
+
+// Self is the node's own entry in the directory.
+func (n *Node) Self() *Member { return n.Network.Member(n.Name) }
+
+// Resolve turns a path in the file into one that can be opened.
+func (n *Node) Resolve(path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(filepath.Dir(n.Path), path)
+}
+
+// Load reads a configuration file, its directory and its key, and checks them.
+func Load(path string) (*Node, error) {
+	n := &Node{Path: path}
+	text, err := readTOML(path, &n.File)
+	if err != nil {
+		return nil, err
+	}
+	if n.Format != Format {
+		return nil, fmt.Errorf("%s:%d: format is %d, and this program reads only format = %d",
+			path, lineOf(text, "format"), n.Format, Format)
+	}
+	if n.Key, err = readKey(n.Resolve(n.KeyFile)); err != nil {
+		return nil, fmt.Errorf("%s:%d: %w", path, lineOf(text, "key_file"), err)
+	}
+	if n.Network, err = ReadDirectory(n.Resolve(n.Directory)); err != nil {
+		return nil, fmt.Errorf("%s:%d: %w", path, lineOf(text, "directory"), err)
+	}
+	if err := n.check(text); err != nil {
+		return nil, err
+	}
+	return n, nil
+}
+
+// Reread loads the node's files again. It refuses any change that only a
+// restart can make, so that what the files say is always what is running.
+func (n *Node) Reread() (*Node, error) {
+	next, err := Load(n.Path)
+	if err != nil {
+		return nil, err
+	}
+	for _, fixed := range []struct {
+		setting string
+		was, is any
+	}{
+		{"name", n.Name, next.Name},
+		{"the key", n.Key.Public(), next.Key.Public()},
+		{"data", n.Data, next.Data},
+		{"listen", n.Listen, next.Listen},
+		{"[admin]", n.Admin, next.Admin},
+		{"[ledger]", n.Ledger, next.Ledger},
+		{"[wallet]", n.Wallet, next.Wallet},
+		{"[webhook]", n.Webhook, next.Webhook},
+	} {
+		if !reflect.DeepEqual(fixed.was, fixed.is) {
+			return nil, fmt.Errorf("%s: %s has changed, which takes a restart", n.Path, fixed.setting)
+		}
+	}
+	if err := next.Network.Succeeds(n.Network); err != nil {
+		return nil, fmt.Errorf("%s: %w", next.Resolve(next.Directory), err)
+	}
+	return next, nil
+}
+
+// ReadSettings reads a configuration file alone: the Node has no key and no directory.
+func ReadSettings(path string) (*Node, error) {
+	n := &Node{Path: path}
+	_, err := readTOML(path, &n.File)
+	return n, err
+}
+
+// ErrNoAdmin is ReadAdmin's answer for a node without an endpoint.
+var ErrNoAdmin = errors.New("it has no [admin] section")
+
+// ReadAdmin returns how to call a node's admin endpoint from its own machine.
+// It reads nothing else of the configuration.
+func ReadAdmin(path string) (url, token string, err error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return "", "", err
+	}
+	var file struct {
+		Admin *Admin `toml:"admin"`
+	}
+	if err := toml.Unmarshal(text, &file); err != nil {
+		return "", "", located(path, err)
+	}
+	if file.Admin == nil {
+		return "", "", ErrNoAdmin
+	}
+	host, port, _ := net.SplitHostPort(file.Admin.Listen)
+	token, err = ReadToken((&Node{Path: path}).Resolve(file.Admin.TokenFile))
+	return "http://" + net.JoinHostPort(cmp.Or(host, "127.0.0.1"), port), token, err
+}
