@@ -4,7 +4,7 @@
 # Then, for instance: go tool pprof -top FOLDER/N*
 mkdir -p "$3"
 [ "$2" = heap ] && profile="heap?gc=1" || profile="profile?seconds=$2"
-find "$1/nodes" -name admin-token | while read -r token; do
+find "$1/nodes" -name admin-token -not -path '*standby*' | while read -r token; do
   node=$(dirname "$token")
   address=$(sed -n '/^\[admin\]/,$ s/.*listen = .\(.*\).$/\1/p' "$node"/*.toml | head -1)
   echo "url = \"http://$address/debug/pprof/$profile\""

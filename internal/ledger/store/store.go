@@ -10,12 +10,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"log/slog"
 	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/files"
@@ -58,6 +56,7 @@ type Store struct {
 	Retention time.Duration // If not zero, checkpoints prune the records that are older.
 
 	db    *pebble.DB
+	cache cache
 	mark  Mark
 	slots *pebble.Iterator // Kept open between checkpoints: every Prepare uses it.
 
@@ -76,6 +75,8 @@ type Store struct {
 func Open(disk vfs.FS, dir string) (*Store, error) {
 	s := &Store{byID: map[protocol.EscrowID]uint64{}, sources: map[*Source]bool{}}
 	s.failed, s.stuck = make(chan struct{}), make(chan struct{})
+	s.cache = newCache()
+	defer s.cache.Unref() // Pebble takes its own reference.
 	err := s.guard(s.stuck, func() (err error) {
 		s.db, err = pebble.Open(dir, s.options(disk))
 		return err
@@ -93,38 +94,6 @@ func Open(disk vfs.FS, dir string) (*Store, error) {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
-}
-
-func (s *Store) options(disk vfs.FS) *pebble.Options {
-	o := &pebble.Options{
-		FS:                 disk,
-		FormatMajorVersion: pebble.FormatNewest,
-		DisableWAL:         true,
-		CacheSize:          8 << 20,
-		MemTableSize:       256 << 10, // A checkpoint is larger, and goes round it.
-		MaxOpenFiles:       256,
-		// Each compaction of level 0 rewrites the slot index below it, so have few.
-		L0CompactionThreshold: 12,
-		L0StopWritesThreshold: 1000,
-		Logger:                logger{s},
-		EventListener: &pebble.EventListener{
-			// Pebble would try again for ever, on a full disk too.
-			BackgroundError: s.fail,
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.fail(fmt.Errorf("%w: %w", ErrCorrupt, info.Details)) },
-		},
-	}
-	o.Levels[0] = pebble.LevelOptions{BlockSize: 8 << 10, FilterPolicy: bloom.FilterPolicy(10)}
-	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	o.Experimental.ReadSamplingMultiplier = -1
-	o.Experimental.FileCacheShards = 1
-	// History gets files of its own. They never overlap, so compactions need not rewrite them.
-	o.Experimental.SpanPolicyFunc = func(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
-		if len(start) == 0 || start[0] <= historyKeys {
-			end = []byte{historyKeys + 1}
-		}
-		return pebble.SpanPolicy{}, end, nil
-	}
-	return o
 }
 
 // Mark describes the last checkpoint. It is zero if there has been none.
@@ -158,6 +127,7 @@ func (s *Store) Saved(mark Mark) {
 		delete(s.byID, r.id)
 	}
 	s.mark, s.recent = mark, append([]settled(nil), s.recent[n:]...)
+	s.cache.fit(mark.Cursor)
 	if s.slots != nil {
 		s.check(s.slots.Close())
 	}
@@ -286,24 +256,4 @@ func (s *Store) scan(low, high []byte, backward bool, yield func(key, value []by
 
 func historyKey(cursor uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 9), historyKeys), cursor)
-}
-
-// A logger turns Pebble's fatal errors into the store's own.
-type logger struct{ store *Store }
-
-func (logger) Infof(string, ...any) {}
-func (logger) Errorf(format string, args ...any) {
-	slog.Error("pebble: " + fmt.Sprintf(format, args...))
-}
-
-func (l logger) Fatalf(format string, args ...any) {
-	err := fmt.Errorf(format, args...)
-	for _, arg := range args {
-		if cause, ok := arg.(error); ok {
-			err = errors.Join(err, cause)
-		}
-	}
-	l.store.fail(err)
-	l.store.onceStuck.Do(func() { close(l.store.stuck) })
-	select {} // Pebble must not go on, and guard does not wait for it.
 }

@@ -1,0 +1,98 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// This file sets Pebble up. History is most of the bytes, but it is written in
+// order and costs the same at any size. The slot index is what gets dearer: its
+// keys are random, and every Prepare must find that its own is not among them.
+
+func (s *Store) options(disk vfs.FS) *pebble.Options {
+	o := &pebble.Options{
+		FS:                 disk,
+		FormatMajorVersion: pebble.FormatNewest,
+		DisableWAL:         true,
+		DisableTableStats:  true, // Or each start would open every file of the history.
+		Cache:              s.cache.Cache,
+		MemTableSize:       256 << 10, // A checkpoint is larger, and goes round it.
+		MaxOpenFiles:       1024,
+		// Each compaction of level 0 rewrites all the slots in the level
+		// below it. So have few, and keep that level small.
+		L0CompactionThreshold: 12,
+		LBaseMaxBytes:         4 << 20,
+		L0StopWritesThreshold: 1000,
+		Logger:                logger{s},
+		EventListener: &pebble.EventListener{
+			// Pebble would try again for ever, on a full disk too.
+			BackgroundError: s.fail,
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.fail(fmt.Errorf("%w: %w", ErrCorrupt, info.Details)) },
+		},
+	}
+	o.Levels[0] = pebble.LevelOptions{BlockSize: 8 << 10, FilterPolicy: bloom.FilterPolicy(10)}
+	// A file's filter is read and cached whole, so files do not get larger from level to level.
+	for level := range o.TargetFileSizes {
+		o.TargetFileSizes[level] = 4 << 20
+	}
+	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	o.Experimental.ReadSamplingMultiplier = -1
+	o.Experimental.FileCacheShards = 1
+	// History gets files of its own. They never overlap, so compactions of one level at a time only move them.
+	o.Experimental.MultiLevelCompactionHeuristic = pebble.NoMultiLevel{}
+	o.Experimental.SpanPolicyFunc = func(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+		if len(start) == 0 || start[0] <= historyKeys {
+			end = []byte{historyKeys + 1}
+		}
+		return pebble.SpanPolicy{}, end, nil
+	}
+	return o
+}
+
+// A cache grows with the history, because a look-up costs many times more once
+// the slots' filters do not fit. It is not large from the start, because
+// other blocks would fill it: what is not yet needed is reserved, which takes no memory.
+type cache struct {
+	*pebble.Cache
+	release func()
+}
+
+const (
+	cachePerThread = 8 << 20   // Pebble divides it by the threads, and a filter must fit in each part.
+	maxCache       = 256 << 20 // Enough for 100 million escrows.
+)
+
+func newCache() cache { return cache{pebble.NewCache(maxCache), func() {}} }
+
+// fit allows a byte for each change. An escrow changes twice, and takes ten bits of a filter.
+func (c *cache) fit(cursor uint64) {
+	size := min(uint64(runtime.GOMAXPROCS(0))*cachePerThread+min(cursor, maxCache), maxCache)
+	c.release()
+	c.release = c.Reserve(int(maxCache - size))
+}
+
+// A logger turns Pebble's fatal errors into the store's own.
+type logger struct{ store *Store }
+
+func (logger) Infof(string, ...any) {}
+func (logger) Errorf(format string, args ...any) {
+	slog.Error("pebble: " + fmt.Sprintf(format, args...))
+}
+
+func (l logger) Fatalf(format string, args ...any) {
+	err := fmt.Errorf(format, args...)
+	for _, arg := range args {
+		if cause, ok := arg.(error); ok {
+			err = errors.Join(err, cause)
+		}
+	}
+	l.store.fail(err)
+	l.store.onceStuck.Do(func() { close(l.store.stuck) })
+	select {} // Pebble must not go on, and guard does not wait for it.
+}
