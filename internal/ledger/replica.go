@@ -105,7 +105,7 @@ func (r *Replica) loadBook(genesis protocol.Hash) (err error) {
 	}
 	mark.Genesis = genesis
 	defer r.store.Saved(mark)
-	return r.store.Checkpoint(mark, nil)()
+	return r.store.Checkpoint(mark)(nil)
 }
 
 // Step implements node.Core.
@@ -202,7 +202,7 @@ func (m machine) Apply(at raftlog.Position, data []byte) {
 	}
 }
 
-func (m machine) Save() (uint64, []store.Pair) { return m.book.Cursor(), m.book.Save() }
+func (m machine) Save() (uint64, func() []store.Pair) { return m.book.Cursor(), m.book.Save() }
 
 func (m machine) Load() {
 	// Genesis passed at start, so any error is the store's, and Ready will find it.

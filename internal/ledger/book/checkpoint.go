@@ -2,6 +2,7 @@ package book
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"example.com/relay/internal/ledger/store"
 	"example.com/relay/internal/protocol"
@@ -40,7 +41,9 @@ type totals struct{ *Book }
 func (t totals) Code(c *wire.Coder) { c.Fields(&t.now, &t.issued) }
 
 // Save returns the changes to live state since it was last called, for a checkpoint.
-func (b *Book) Save() []store.Pair {
+// They are fixed now, and finished by the function, which may run beside the book:
+// a held escrow never changes, and encoding thousands would hold up payments.
+func (b *Book) Save() func() []store.Pair {
 	pairs := []store.Pair{{Key: []byte{totalsKey}, Value: wire.Encode(totals{b})}}
 	cursorKey := func(cursor uint64) []byte { return binary.BigEndian.AppendUint64([]byte{escrowKey}, cursor) }
 	for _, name := range b.unsaved.accounts {
@@ -58,11 +61,14 @@ func (b *Book) Save() []store.Pair {
 	for _, cursor := range b.unsaved.released {
 		pairs = append(pairs, store.Pair{Key: cursorKey(cursor)})
 	}
-	for e := range b.Held(b.unsaved.after) {
-		pairs = append(pairs, store.Pair{Key: cursorKey(e.Cursor), Value: wire.Append(make([]byte, 0, Size(e)), e)})
-	}
+	held := slices.Collect(b.Held(b.unsaved.after))
 	b.unsaved = unsaved{after: b.cursor}
-	return pairs
+	return func() []store.Pair {
+		for _, e := range held {
+			pairs = append(pairs, store.Pair{Key: cursorKey(e.Cursor), Value: wire.Append(make([]byte, 0, Size(e)), e)})
+		}
+		return pairs
+	}
 }
 
 func (b *Book) load() error {

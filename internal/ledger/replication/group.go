@@ -24,7 +24,7 @@ type Machine interface {
 	// Apply carries out a committed entry. A new leader's first has no data.
 	Apply(at raftlog.Position, data []byte)
 	// Save returns the cursor, and the changes to live state since the last Save or Load.
-	Save() (cursor uint64, changes []store.Pair)
+	Save() (cursor uint64, changes func() []store.Pair)
 	// Load replaces the state with the store's checkpoint.
 	Load()
 }
@@ -240,7 +240,12 @@ func (g *Group) checkpoint() {
 	cursor, changes := g.Machine.Save()
 	mark := store.Mark{Genesis: g.Genesis, Index: g.applied.Index, Term: g.applied.Term, Cursor: cursor}
 	g.storing, g.unsaved, g.checkpointTick = true, 0, g.ticks
-	g.do(g.Store.Checkpoint(mark, changes), func() {
+	save := g.Store.Checkpoint(mark)
+	g.do(func() error {
+		node.BorrowThread()
+		defer node.ReturnThread()
+		return save(changes())
+	}, func() {
 		g.storing = false
 		g.Store.Saved(mark)
 		g.Log.Checkpointed(position(mark))

@@ -28,7 +28,7 @@ func TestCacheGrowsWithHistory(t *testing.T) {
 		s.Add(r)
 	}
 	cachedAt := func(cursor uint64) int64 {
-		if err := s.Checkpoint(Mark{Cursor: cursor}, nil)(); err != nil {
+		if err := s.Checkpoint(Mark{Cursor: cursor})(nil); err != nil {
 			t.Fatal(err)
 		}
 		s.Saved(Mark{Cursor: cursor})
@@ -86,7 +86,7 @@ func grow(b *testing.B, accounts int) {
 		}
 		if done%perCheckpoint == 0 {
 			mark := Mark{Cursor: cursor}
-			if err := s.Checkpoint(mark, changes)(); err != nil {
+			if err := s.Checkpoint(mark)(changes); err != nil {
 				b.Fatal(err)
 			}
 			// A real ledger has a second until the next, in which compactions end.

@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/internal/node"
 )
 
 // This file sets Pebble up. History is most of the bytes, but it is written in
@@ -33,6 +35,8 @@ func (s *Store) options(disk vfs.FS) *pebble.Options {
 		EventListener: &pebble.EventListener{
 			// Pebble would try again for ever, on a full disk too.
 			BackgroundError: s.fail,
+			CompactionBegin: func(pebble.CompactionInfo) { node.BorrowThread() },
+			CompactionEnd:   func(pebble.CompactionInfo) { node.ReturnThread() },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.fail(fmt.Errorf("%w: %w", ErrCorrupt, info.Details)) },
 		},
 	}

@@ -107,9 +107,9 @@ func (s *Store) Live(yield func(key, value []byte) bool) {
 
 // Checkpoint returns a job that saves the new history, the changes to live
 // state, and the mark. Call Saved when it is done, and start no other till then.
-func (s *Store) Checkpoint(mark Mark, changes []Pair) func() error {
+func (s *Store) Checkpoint(mark Mark) func(changes []Pair) error {
 	history, retention := s.recent, s.Retention
-	return func() error {
+	return func(changes []Pair) error {
 		batch := s.newBatch(history, changes)
 		writeHistory(batch, history)
 		if err := s.commit(batch, mark, changes); err != nil || retention == 0 || len(history) == 0 {
