@@ -115,7 +115,7 @@ func (n *Network) run(name string, p *process, started chan<- error) {
 	// The child also inherits its scheduling, so the thread ends with this goroutine.
 	runtime.LockOSThread()
 	if n.crowded(name) {
-		shareCPU(n.Directory.Member(name).Role == config.Notary)
+		shareCPU(n.Directory.Member(name).Role)
 	}
 	log := n.Path(name, LogFile)
 	err := p.start(log)

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"example.com/relay/internal/config"
 )
 
 // killWithParent also reaches a child that is paused, or too stuck to read its lifeline.
@@ -14,14 +16,21 @@ func killWithParent(attr *syscall.SysProcAttr) { attr.Pdeathsig = syscall.SIGKIL
 // kernel allows. None takes the CPU from another just by waking, and loose timers
 // keep Go's monitor thread asleep. A notary handles every payment, so it needs
 // more than an equal share: the others give way.
-func shareCPU(notary bool) {
+func shareCPU(role config.Role) {
 	attr := &unix.SchedAttr{Policy: unix.SCHED_BATCH}
 	if now, err := unix.SchedGetAttr(0, 0); err == nil {
 		attr.Nice = now.Nice
 	}
-	slack := 250 * time.Microsecond
-	if !notary {
-		attr.Nice, slack = min(attr.Nice+5, 19), 3*time.Millisecond
+	if role != config.Notary {
+		attr.Nice = min(attr.Nice+5, 19)
+	}
+	// The monitor frees a node's thread from a sync, so those that sync need it soon.
+	slack := 25 * time.Millisecond
+	switch role {
+	case config.Notary:
+		slack = 250 * time.Microsecond
+	case config.Replica:
+		slack = 3 * time.Millisecond
 	}
 	_ = unix.SchedSetAttr(0, attr, 0)
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0)
