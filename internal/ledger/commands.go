@@ -38,7 +38,7 @@ type command struct {
 	book.Command
 	caller *caller
 	tag    uint64
-	bare   bool // Verdicts that came outside a Request, and get no reply.
+	bare   bool // Verdicts that came outside a Request. They are verified already, and get no reply.
 	lane   int
 	size   int
 }
@@ -115,7 +115,7 @@ func (l *leader) dropCommands(c *caller) {
 func (l *leader) finish(m *command, result book.Result) {
 	m.caller.load[m.lane] -= m.size
 	l.lanes[m.lane].load -= m.size
-	if v, ok := m.Body.(*protocol.Verdicts); ok && m.Verified {
+	if v, ok := m.Body.(*protocol.Verdicts); ok && m.bare {
 		l.verdicts.release(v)
 	}
 	if m.bare {
@@ -136,6 +136,9 @@ func (l *leader) finish(m *command, result book.Result) {
 func (l *leader) verify(commands []*command) []*command {
 	forged := l.verifyClaims(commands)
 	return slices.DeleteFunc(commands, func(m *command) bool {
+		if m.bare {
+			return false
+		}
 		refusal, needed := protocol.OK, true
 		if forged[m] {
 			refusal = protocol.BadSignature
@@ -145,7 +148,7 @@ func (l *leader) verify(commands []*command) []*command {
 		} else if charter, ok := m.Body.(*protocol.Charter); ok {
 			refusal, needed = l.verifyCharter(charter)
 		} else if verdicts, ok := m.Body.(*protocol.Verdicts); ok {
-			refusal, needed = l.verifyVerdicts(m, verdicts)
+			refusal = l.verifyVerdicts(verdicts)
 		}
 		if refusal == protocol.BadCertificate {
 			l.debts[m.Caller] += sealDebt

@@ -28,7 +28,7 @@ const (
 type verdicts struct {
 	notaries []*notary
 	asked    protocol.Instant
-	proposed map[protocol.PaymentID]bool
+	queued   map[protocol.PaymentID]bool
 	seals    map[protocol.Hash]bool // Digests of those verified lately.
 }
 
@@ -43,7 +43,7 @@ type notary struct {
 }
 
 func (l *leader) startVerdicts() {
-	l.verdicts = verdicts{proposed: map[protocol.PaymentID]bool{}, seals: map[protocol.Hash]bool{}}
+	l.verdicts = verdicts{queued: map[protocol.PaymentID]bool{}, seals: map[protocol.Hash]bool{}}
 	l.book.ResetOverdue()
 	for _, charter := range l.book.Charters() {
 		l.meet(&charter.Committee)
@@ -162,9 +162,19 @@ func (l *leader) sendAsk(n *notary, payments []protocol.Terms) {
 }
 
 // hearVerdicts takes verdicts that came bare. Any that are dropped will be asked for.
+// They are verified before they queue, so that the other members' copies need not:
+// in a backlog those would fill the entries, and more verdicts would become overdue.
 func (l *leader) hearVerdicts(c *caller, m *protocol.Verdicts) {
-	if m = l.wanted(m); m != nil && book.Check(m) == protocol.OK {
-		l.admit(&command{Command: book.Command{Body: m}, caller: c, bare: true})
+	if m = l.wanted(m); m == nil || book.Check(m) != protocol.OK || l.debts[c.key] > maxDebt {
+		return
+	}
+	switch refusal := l.verifyVerdicts(m); {
+	case refusal == protocol.BadCertificate:
+		l.debts[c.key] += sealDebt
+	case refusal == protocol.OK && l.admit(&command{Command: book.Command{Body: m}, caller: c, bare: true}) == protocol.OK:
+		for _, p := range m.Proven {
+			l.verdicts.queued[p.Verdict.Payment] = true
+		}
 	}
 }
 
@@ -173,7 +183,7 @@ func (l *leader) hearVerdicts(c *caller, m *protocol.Verdicts) {
 func (l *leader) wanted(m *protocol.Verdicts) *protocol.Verdicts {
 	var proven []protocol.Proven
 	for _, p := range m.Proven {
-		if l.book.Awaits(p.Verdict.Payment, m.Seal.Committee) && !l.verdicts.proposed[p.Verdict.Payment] {
+		if l.book.Awaits(p.Verdict.Payment, m.Seal.Committee) && !l.verdicts.queued[p.Verdict.Payment] {
 			proven = append(proven, p)
 		}
 	}
@@ -183,28 +193,16 @@ func (l *leader) wanted(m *protocol.Verdicts) *protocol.Verdicts {
 	return &protocol.Verdicts{Seal: m.Seal, Proven: proven}
 }
 
-// verifyVerdicts checks all that came in a Request, whose sender is told of a forgery.
-func (l *leader) verifyVerdicts(c *command, m *protocol.Verdicts) (_ protocol.Refusal, needed bool) {
-	if c.bare {
-		if m = l.wanted(m); m == nil {
-			return protocol.OK, false
-		}
-	}
+func (l *leader) verifyVerdicts(m *protocol.Verdicts) protocol.Refusal {
 	charter := l.book.Charter(m.Seal.Committee)
 	stray := func(p protocol.Proven) bool { return !m.Seal.Covers(p.Verdict, p.Path) }
 	switch {
 	case charter == nil:
-		return protocol.NoCharter, false
+		return protocol.NoCharter
 	case slices.ContainsFunc(m.Proven, stray) || !l.verdicts.genuine(&m.Seal, &charter.Committee):
-		return protocol.BadCertificate, false
+		return protocol.BadCertificate
 	}
-	c.Body, c.Verified = m, c.bare
-	if c.bare {
-		for _, p := range m.Proven {
-			l.verdicts.proposed[p.Verdict.Payment] = true
-		}
-	}
-	return protocol.OK, true
+	return protocol.OK
 }
 
 // genuine checks a seal, unless it has lately checked the very same.
@@ -223,9 +221,9 @@ func (v *verdicts) genuine(seal *protocol.Seal, committee *protocol.Committee) b
 	return true
 }
 
-// release takes note that proposed verdicts have been applied.
+// release takes note that queued verdicts have been applied, or dropped.
 func (v *verdicts) release(m *protocol.Verdicts) {
 	for _, p := range m.Proven {
-		delete(v.proposed, p.Verdict.Payment)
+		delete(v.queued, p.Verdict.Payment)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/internal/ledger/book"
 	"example.com/relay/internal/protocol"
 )
 
@@ -24,4 +25,34 @@ func TestQuestionsThinOutWhenManyEscrowsAreOverdue(t *testing.T) {
 	if asked != 2*escrows {
 		t.Errorf("%d questions in 5 s; want one for each escrow at its deadline, and one 3 s later", asked)
 	}
+}
+
+// Every member answers every question, and after a power cut there are many.
+func TestCopiesOfAVerdictDoNotQueue(t *testing.T) {
+	t.Parallel()
+	const escrows = 200
+	c := newCluster(t, 1, 0).up()
+	wallet, leader := c.member("wallet"), c.leader()
+	wallet.ok(ours.charter(c.now.Add(time.Hour)))
+	var verdicts []*protocol.Verdicts
+	for i := range escrows {
+		p := escrow(protocol.Atomic, slot("1", i), "carol", c.now.Add(time.Minute))
+		wallet.ok(p)
+		verdicts = append(verdicts, ours.decide(true, p.Terms))
+	}
+	// A forgery that comes first must not pass for the real thing.
+	forged := with(new(*verdicts[0]), func(m *protocol.Verdicts) { m.Seal.Votes = overlapping.sign(m.Seal.Statement(), 3) })
+	leader.core.Step(c.now, "n4", forged)
+	once := 0
+	for _, m := range verdicts {
+		once += book.Size(m)
+		for _, name := range []string{"n0", "n1", "n2", "n3"} {
+			leader.core.Step(c.now, name, m)
+		}
+	}
+	if load := leader.replica.leader.lanes[settling].load; load != once {
+		t.Errorf("%d bytes wait for the log, and one copy of each is %d", load, once)
+	}
+	c.pass(time.Second)
+	c.wantBalance("carol", opening+10*escrows, 0)
 }
