@@ -12,6 +12,9 @@ import (
 const (
 	pageSize  = 200
 	traceTime = 2 * time.Second // After this, a ledger that has not answered is "unknown".
+	// Reads are bounded apart from orders. A customer that cannot learn what became
+	// of its orders sends them again.
+	maxReading = 4096
 )
 
 // Info describes the wallet.
@@ -52,11 +55,13 @@ func read[R wire.Value, T any](w *Wallet, address string, ask func(account strin
 		done(none, refusal)
 		return
 	}
-	if w.home.Pending() > maxStarting {
+	if w.reading >= maxReading {
 		done(none, failure{Refusal: protocol.Busy}.explain())
 		return
 	}
+	w.reading++
 	w.home.Do(w.now, ask(account), func(r *protocol.Reply) {
+		w.reading--
 		if body, ok := r.Body.(R); ok {
 			use(body)
 		} else {

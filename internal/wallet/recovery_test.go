@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"example.com/relay/client"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
 )
@@ -43,5 +44,20 @@ func TestAWalletThatComesBackStartsSlowly(t *testing.T) {
 	}
 	if c.step(""); len(sent[*protocol.Invite](c)) != firstRamp {
 		t.Errorf("it began %d payments at once", len(sent[*protocol.Invite](c)))
+	}
+}
+
+// A follower that could not resume would send all its orders again, and so keep the wallet full.
+func TestAWalletThatIsFullOfOrdersStillReads(t *testing.T) {
+	c := newCounter(t)
+	for range maxStarting + 1 {
+		c.home.Do(clock, &protocol.Void{}, nil)
+	}
+	refused := 0
+	for range maxReading + 1 {
+		c.History("", 0, false, func(Page, *client.Error) { refused++ })
+	}
+	if refused != 1 {
+		t.Errorf("%d reads were refused; want only the one too many", refused)
 	}
 }

@@ -44,6 +44,7 @@ type Wallet struct {
 	home    *ledgerclient.Client
 	rebuilt bool   // We have seen every escrow that was held when we started.
 	cursor  uint64 // Of the latest change that we have seen.
+	reading int    // Customers' reads that our ledger has yet to answer.
 
 	market   market
 	charters protocol.Chartered // Of the committees that we would use.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -92,7 +93,7 @@ func (s *server) events(r *request) (any, error) {
 		return nil, wallet.Refuse(protocol.Busy, "too many streams are open")
 	}
 	defer s.feed.leave(to)
-	offers, err := s.core.Offers(r.Context())
+	news, err := s.core.Offers(r.Context())
 	if err != nil {
 		return nil, err
 	}
@@ -102,18 +103,12 @@ func (s *server) events(r *request) (any, error) {
 	out := &stream{to: r.response, customer: r.customer}
 	if after != protocol.Present {
 		out.cursor = after
-	}
-	// A payment between two of our customers has two events with one cursor, the
-	// incoming one second. The last stream may have broken between them.
-	seen := func(e client.Event) bool { return e.Cursor == after && !e.Payment.Incoming }
-	ticks := time.Tick(client.Heartbeat)
-	for page := (wallet.Page{Next: max(after, 1) - 1, More: after != protocol.Present}); page.More; {
-		out.beatWhile(ticks, func() { page, err = s.core.History(r.Context(), r.customer, page.Next, false) })
-		if err != nil || !out.add(slices.DeleteFunc(page.Events, seen)...).flush() {
+		if news, err = s.replay(r, out, to, news); err != nil {
 			return nil, nil
 		}
 	}
-	out.add(offers...)
+	out.add(news...)
+	ticks := time.Tick(client.Heartbeat)
 	for out.flush() {
 		select {
 		case <-to.wake:
@@ -133,6 +128,32 @@ func (s *server) events(r *request) (any, error) {
 	return nil, nil
 }
 
+var errBroken = errors.New("the follower has stopped reading, or fallen too far behind")
+
+// replay shows the payments that ended beyond the stream's cursor, until it meets
+// the feed. It returns the news that has yet to be shown.
+func (s *server) replay(r *request, out *stream, to *follower, news []client.Event) ([]client.Event, error) {
+	present, err := s.core.Ended(r.Context(), protocol.Present)
+	// A payment between two of our customers has two events with one cursor, the
+	// incoming one second. The last stream may have broken between them.
+	after, ticks := out.cursor, time.Tick(client.Heartbeat)
+	seen := func(e client.Event) bool { return e.Cursor == after && !e.Payment.Incoming }
+	for page := (wallet.Page{Next: max(after, 1) - 1}); err == nil; {
+		out.beatWhile(ticks, func() { page, err = s.core.History(r.Context(), r.customer, page.Next, false) })
+		if out.add(slices.DeleteFunc(page.Events, seen)...); !page.More || page.Next >= present.Next {
+			break
+		}
+		events := s.feed.take(to)
+		for _, e := range events {
+			news = append(news, *e)
+		}
+		if news = out.addOffers(news); !out.flush() || max(len(events), len(news)) > maxBacklog {
+			err = errBroken
+		}
+	}
+	return news, err
+}
+
 type stream struct {
 	bytes.Buffer
 	to       http.ResponseWriter
@@ -150,6 +171,19 @@ func (s *stream) add(events ...client.Event) *stream {
 		}
 	}
 	return s
+}
+
+// addOffers lets offers overtake the past, since money is held until they are
+// answered. They must not move the cursor. It returns the other events.
+func (s *stream) addOffers(events []client.Event) []client.Event {
+	return slices.DeleteFunc(events, func(e client.Event) bool {
+		if e.Payment.State != client.Offered {
+			return false
+		}
+		e.Cursor = min(e.Cursor, s.cursor)
+		s.add(e)
+		return true
+	})
 }
 
 // beatWhile keeps the stream alive during work. A busy ledger's history can go

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -207,4 +208,39 @@ func TestARefundThatWasLeftPendingEndsUnasked(t *testing.T) {
 		history, _ := n.Wallet("A").History(t.Context(), "A:1", 0)
 		return len(history.Events) == 1 && history.Events[0].Payment.State == client.Refunded
 	})
+}
+
+func TestAnOfferDoesNotWaitForALongPast(t *testing.T) {
+	const past = 450 // More than two pages.
+	n := pocket.New(t, local.Options{})
+	var batch client.Batch
+	for i := range past {
+		batch.Orders = append(batch.Orders, client.Order{Key: strconv.Itoa(i), Sender: "B:1", Receiver: "A:1", Amount: 100, MaxCost: 1})
+	}
+	_, err := n.Wallet("B").Batch(t.Context(), batch)
+	n.Check(err)
+	for _, o := range batch.Orders {
+		_, err = n.Wallet("B").Wait(t.Context(), o.Sender, o.Key)
+		n.Check(err)
+	}
+	_, err = n.Wallet("A").Pay(t.Context(), client.Order{Key: "k", Sender: "A:1", Receiver: "B:2", Amount: 1, MaxCost: 3})
+	n.Check(err)
+	n.Eventually("the offer", func() bool { offers, _ := n.Wallet("B").Offers(t.Context()); return len(offers) > 0 })
+
+	stream, err := n.Wallet("B").Events(n.Context(), 0)
+	n.Check(err)
+	defer stream.Close()
+	offered, resume := false, uint64(0)
+	for ended := 0; ended < past; {
+		e, err := stream.Next()
+		if n.Check(err); e.Payment.State == client.Offered {
+			offered = true
+		} else if ended++; e.Cursor <= resume {
+			t.Fatalf("a follower that resumed from %d would have missed %d", resume, e.Cursor)
+		}
+		resume = max(resume, e.Cursor)
+	}
+	if !offered {
+		t.Error("the whole past came first")
+	}
 }
