@@ -123,13 +123,12 @@ func (c *chain) state() (sm.State, *types.Commit, error) {
 func (c *chain) verify(data []byte) (*types.Block, *types.Commit, error) {
 	var (
 		d         decided
-		rawBlock  cmtproto.Block
 		rawCommit cmtproto.Commit
 	)
-	if err := errors.Join(wire.Decode(data, &d), rawBlock.Unmarshal(d.block), rawCommit.Unmarshal(d.commit)); err != nil {
+	if err := errors.Join(wire.Decode(data, &d), rawCommit.Unmarshal(d.commit)); err != nil {
 		return nil, nil, err
 	}
-	block, err := types.BlockFromProto(&rawBlock)
+	block, err := decodeBlock(d.block)
 	if err != nil {
 		return nil, nil, err
 	}

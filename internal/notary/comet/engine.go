@@ -211,13 +211,14 @@ func (b *blockStore) LoadSeenCommit(int64) *types.Commit   { return b.commit }
 func (b *blockStore) LoadBlockMeta(int64) *types.BlockMeta { return &types.BlockMeta{} }
 
 func (b *blockStore) SaveBlock(block *types.Block, _ *types.PartSet, commit *types.Commit) {
-	d := decided{sure(sure(block.ToProto()).Marshal()), sure(commit.ToProto().Marshal())}
-	b.log.keepBlock(block, wire.Encode(&d))
+	b.log.keepBlock(block, commit)
 }
 
-func (l *Log) keepBlock(block *types.Block, data []byte) {
+// keepBlock encodes it afresh: a liar may have padded it, until too large to pass on.
+func (l *Log) keepBlock(block *types.Block, commit *types.Commit) {
+	d := decided{sure(sure(block.ToProto()).Marshal()), sure(commit.ToProto().Marshal())}
 	l.pool.remove(entriesOf(block.Txs.ToSliceOfBytes()))
-	l.chain.save(uint64(block.Height), data)
+	l.chain.save(uint64(block.Height), wire.Encode(&d))
 	l.poke()
 }
 

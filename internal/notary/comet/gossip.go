@@ -57,6 +57,7 @@ type peer struct {
 	fed    int
 	early  [][]byte // Its messages for a round or height that the engine has not reached.
 	held   int      // Their size.
+	block  assembly
 	served time.Time
 }
 
@@ -113,7 +114,11 @@ func (l *Log) feed(from int, item []byte) {
 	case *consensus.ProposalMessage:
 		_ = state.SetProposal(m.Proposal, name) // These only queue the message.
 	case *consensus.BlockPartMessage:
-		_ = state.AddProposalBlockPart(m.Height, m.Round, m.Part, name)
+		if whole := sender.block.add(m.Part); whole != nil {
+			for _, part := range l.chain.canonical(whole) {
+				_ = state.AddProposalBlockPart(m.Height, m.Round, part, name)
+			}
+		}
 	case *consensus.VoteMessage:
 		_, _ = state.AddVote(m.Vote, name)
 	case *consensus.VoteSetMaj23Message:
@@ -275,7 +280,7 @@ func (l *Log) adopt(from int, p packet) {
 		l.Pruned()
 	}
 	for _, data := range p.items {
-		block, _, err := l.chain.verify(data)
+		block, commit, err := l.chain.verify(data)
 		if err != nil {
 			return
 		}
@@ -283,7 +288,7 @@ func (l *Log) adopt(from int, p packet) {
 			l.stopEngine() // Which may just have decided this very block.
 		}
 		if uint64(block.Height) == l.have()+1 {
-			l.keepBlock(block, data)
+			l.keepBlock(block, commit)
 			l.fetched = time.Time{}
 		}
 	}
