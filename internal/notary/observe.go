@@ -41,6 +41,7 @@ type payment struct {
 	stored      bool             // The observation has a row.
 	due         protocol.Instant // When to publish the observation, or, once filed, to forget the payment.
 	urgent      bool             // It is not to be put off, unless it gets a seal.
+	batched     bool             // It has been put off for a batch.
 	spared      protocol.Instant // It has a seal, which the log is given until then to take instead.
 
 	quota     *quota // Of the caller that started it.

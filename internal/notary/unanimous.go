@@ -138,7 +138,9 @@ func (s *seat) consider(b *batch) {
 	for _, sub := range b.submissions {
 		p := s.payments[sub.id]
 		b.payments = append(b.payments, p)
-		if p != nil {
+		// Only once, or a faulty collector could keep it from the log by repeating its batch.
+		if p != nil && (!p.batched || b.hurry) {
+			p.batched = true
 			s.postpone(p, wait)
 		}
 	}
