@@ -86,8 +86,9 @@ type Account struct {
 
 // NotarySettings are a notary's limits.
 type NotarySettings struct {
-	MaxCommittees int  `toml:"max_committees" comment:"The most committees that it will sit on."`
-	Draining      bool `toml:"draining" comment:"It is leaving: it founds and renews nothing, and still decides what it is asked."`
+	MaxCommittees int      `toml:"max_committees" comment:"It founds no committee once it sits on this many."`
+	Founders      []string `toml:"founders,omitempty" comment:"The wallets at whose request it founds one. Any, if there are none."`
+	Draining      bool     `toml:"draining" comment:"It is leaving: it founds and renews nothing, and still decides what it is asked."`
 }
 
 // NewNotarySettings are those that a notary starts out with.

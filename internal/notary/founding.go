@@ -23,7 +23,6 @@ const (
 type pledge struct {
 	id      protocol.CommitteeID
 	caller  string
-	founder string // The wallet at whose request this notary signed. Empty until one has asked.
 	expires protocol.Instant
 	votes   votes
 }
@@ -53,19 +52,32 @@ func (n *Notary) found(caller string, c protocol.Committee) {
 		return
 	}
 	if n.seat(c.ID()) != nil {
-		n.out.Send(caller, n.charters())
-	} else if !n.hasShare(caller) {
+		n.out.Send(caller, n.charters(caller))
+	} else if !n.foundsFor(caller) || n.signed[c.ID()] == "" && !n.hasShare(caller) {
 		return
 	} else if p := n.pledge(caller, c); p != nil {
-		p.founder = cmp.Or(p.founder, caller)
+		n.signed[p.id] = cmp.Or(n.signed[p.id], caller)
 		n.signFounding(p, c, names)
 	}
 }
 
+func (n *Notary) foundsFor(wallet string) bool {
+	return len(n.founders) == 0 || slices.Contains(n.founders, wallet)
+}
+
 // hasShare reports whether a wallet has founded fewer of our seats, in this life,
-// than are still free. So no wallet can take more than half of them.
+// than are still free. So no wallet can take more than half of them. Foundings that
+// came to nothing are bounded too: a faulty member can still complete any of them.
 func (n *Notary) hasShare(wallet string) bool {
-	return n.founded[wallet] < n.maxSeats-len(n.seats)
+	var seated, open int
+	for id, founder := range n.signed {
+		if founder == wallet && n.seat(id) != nil {
+			seated++
+		} else if founder == wallet {
+			open++
+		}
+	}
+	return seated < n.maxSeats-len(n.seats) && open < n.maxSeats
 }
 
 // pledge returns this notary's pledge to a committee, making one if its limits allow.
@@ -121,23 +133,22 @@ func (n *Notary) founding(from string, m *Founding) {
 // members' logs keep calling. It never decides alone that a committee is new,
 // for its log votes only once it is level with a quorum.
 func (n *Notary) askAbout(member string, id protocol.CommitteeID) {
-	if len(n.seats) < n.maxSeats && n.allow(member, quotaRate/10) {
+	if n.allow(member, quotaRate/10) {
 		n.out.Send(member, &Stranger{Within{id}})
 	}
 }
 
-// sit takes a seat, if every member has signed.
+// sit takes a seat, if every member has signed. This notary is one, and keeps its word
+// even beyond its limit: the others may lock money under the committee without it, and
+// a faulty one could then strand that money by falling silent.
 func (n *Notary) sit(c protocol.Committee, founders []protocol.Vote) {
-	if len(founders) < len(c.Members) || len(n.seats) >= n.maxSeats {
+	if len(founders) < len(c.Members) {
 		return
 	}
 	s := openSeat(n, protocol.Charter{Committee: c, Founders: founders})
 	s.saveCharter()
 	n.seats = append(n.seats, s)
-	if i := slices.IndexFunc(n.pledges, func(p *pledge) bool { return p.id == s.id }); i >= 0 {
-		n.founded[n.pledges[i].founder]++
-		n.pledges = slices.Delete(n.pledges, i, i+1)
-	}
+	n.pledges = slices.DeleteFunc(n.pledges, func(p *pledge) bool { return p.id == s.id })
 	slog.Info("took a seat", "committee", s.id, "members", s.names)
 }
 
@@ -154,12 +165,12 @@ func (n *Notary) watchCharters(name string) {
 		n.watchers = append(n.watchers, name)
 	}
 	if n.allow(name, foundingCost) {
-		n.out.Send(name, n.charters())
+		n.out.Send(name, n.charters(name))
 	}
 }
 
-func (n *Notary) charters() *protocol.Charters {
-	m := &protocol.Charters{Willing: n.willing(), Draining: n.draining}
+func (n *Notary) charters(to string) *protocol.Charters {
+	m := &protocol.Charters{Willing: n.willing() && n.foundsFor(to), Draining: n.draining}
 	for _, s := range n.seats {
 		if s.charter.Until != 0 {
 			m.Charters = append(m.Charters, s.charter)
@@ -169,8 +180,7 @@ func (n *Notary) charters() *protocol.Charters {
 }
 
 func (n *Notary) announceCharters() {
-	m := n.charters()
 	for _, name := range n.watchers {
-		n.out.Send(name, m)
+		n.out.Send(name, n.charters(name))
 	}
 }

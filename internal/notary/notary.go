@@ -35,6 +35,7 @@ type Notary struct {
 	key      protocol.PrivateKey
 	network  *config.Directory
 	maxSeats int
+	founders []string // The wallets that may have a committee founded. Empty for all.
 	draining bool
 	disk     store.Store
 	openLog  OpenLog
@@ -48,10 +49,10 @@ type Notary struct {
 
 	seats    []*seat
 	pledges  []*pledge
-	founded  map[string]int    // Seats, by the wallet that asked for them.
-	watchers []string          // Of charters.
-	leaders  map[string]leader // By ledger.
-	quotas   map[string]*quota // By caller.
+	signed   map[protocol.CommitteeID]string // The foundings of this life, with the wallet that first asked for each.
+	watchers []string                        // Of charters.
+	leaders  map[string]leader               // By ledger.
+	quotas   map[string]*quota               // By caller.
 
 	// What must wait for the sync under way, and for the one after it.
 	syncing, unsynced []func()
@@ -66,7 +67,7 @@ func New(c *config.Node, disk store.Store, openLog OpenLog, nonce protocol.Hash)
 	n := &Notary{
 		name: c.Name, key: c.Key,
 		disk: disk, openLog: openLog, nonce: nonce, clock: 1,
-		leaders: map[string]leader{}, quotas: map[string]*quota{}, founded: map[string]int{},
+		leaders: map[string]leader{}, quotas: map[string]*quota{}, signed: map[protocol.CommitteeID]string{},
 	}
 	n.configure(c)
 	disk.Scan([]byte{byte(store.Seats)}, func(row []byte) {

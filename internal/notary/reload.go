@@ -3,9 +3,9 @@ package notary
 import "example.com/relay/internal/config"
 
 func (n *Notary) configure(c *config.Node) {
-	n.network, n.draining, n.maxSeats = c.Network, false, defaultSeats
+	n.network, n.draining, n.maxSeats, n.founders = c.Network, false, defaultSeats, nil
 	if c.Notary != nil {
-		n.draining, n.maxSeats = c.Notary.Draining, c.Notary.MaxCommittees
+		n.draining, n.maxSeats, n.founders = c.Notary.Draining, c.Notary.MaxCommittees, c.Notary.Founders
 	}
 }
 

@@ -1,0 +1,109 @@
+package notary_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/lab/memstore"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/notary"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
+)
+
+// A candidate is n0 of four, alone and with an empty disk.
+type candidate struct {
+	*model
+	*notary.Notary
+}
+
+func newCandidate(t *testing.T, settings config.NotarySettings) candidate {
+	m := newModel(t, 4)
+	c := m.config("n0")
+	c.Notary = &settings
+	return candidate{m, notary.New(c, memstore.New(), func(protocol.Committee, uint64) notary.Log { return m.members[0] }, protocol.Hash{1})}
+}
+
+// answers reports whether a message, after any pledge has lapsed, gets one of some kind in return.
+func answers[M wire.Value](c candidate, from string, m wire.Value) bool {
+	c.now = c.now.Add(time.Minute)
+	c.Ready(c.now)
+	c.Step(c.now, from, m)
+	return slices.ContainsFunc(c.Ready(c.now).Send, func(e node.Envelope) bool { _, ok := e.Message.(M); return ok })
+}
+
+// A faulty member holds back its signature until n0 is full, and then starts the committee.
+func TestANotarySitsWhereverItHasSigned(t *testing.T) {
+	c := newCandidate(t, config.NotarySettings{MaxCommittees: 1})
+	if !answers[*notary.Founding](c, "wallet", &protocol.Found{Committee: c.committee}) {
+		t.Fatal("it did not sign")
+	}
+	alone := protocol.Committee{Members: c.committee.Members[:1]}
+	founded := func(committee protocol.Committee) *notary.Founding {
+		m := &notary.Founding{Committee: committee}
+		for i := range committee.Members {
+			m.Founders = append(m.Founders, protocol.Vote{Member: i, Signature: c.keys[c.names[i]].Sign(committee.ID().Founding())})
+		}
+		return m
+	}
+	if c.Step(c.now, "n0", founded(alone)); c.Status().Willing {
+		t.Fatal("it is not full")
+	}
+	if !answers[*notary.Stranger](c, "n1", &notary.Packet{Within: notary.Within{Committee: c.committee.ID()}}) {
+		t.Error("it did not ask about a committee that calls it")
+	}
+	if c.Step(c.now, "n1", founded(c.committee)); len(c.Status().Seats) != 2 {
+		t.Error("it left a committee that it had founded a member short")
+	}
+}
+
+func TestAWalletCannotHoardSignatures(t *testing.T) {
+	c := newCandidate(t, config.NotarySettings{MaxCommittees: 3})
+	for _, generation := range []uint64{0, 1, 2, 3, 4, 2} {
+		committee := protocol.Committee{Members: c.committee.Members, Generation: generation}
+		if signed := answers[*notary.Founding](c, "wallet", &protocol.Found{Committee: committee}); signed != (generation < 3) {
+			t.Errorf("generation %d was signed: %v", generation, signed)
+		}
+	}
+}
+
+func TestOnlyListedFoundersTakeSeats(t *testing.T) {
+	for _, founder := range []string{"wallet", "another"} {
+		c := newCandidate(t, config.NotarySettings{MaxCommittees: 3, Founders: []string{founder}})
+		c.Step(c.now, "wallet", &protocol.WatchCharters{})
+		willing := c.Ready(c.now).Send[0].Message.(*protocol.Charters).Willing
+		signed := answers[*notary.Founding](c, "wallet", &protocol.Found{Committee: c.committee})
+		if listed := founder == "wallet"; willing != listed || signed != listed {
+			t.Errorf("with %s listed, willing is %v and signed %v", founder, willing, signed)
+		}
+	}
+}
+
+func TestACollectorGainsNoTimeByRepeatingItsBatch(t *testing.T) {
+	s := newStory(t, 4)
+	terms := s.terms(s.now.Add(time.Minute))
+	var batch wire.Value
+	s.tamper = func(from, _ string, m wire.Value) wire.Value {
+		if _, ok := m.(*notary.Batch); ok {
+			batch = m
+		} else if from == "n0" {
+			return nil
+		}
+		return m
+	}
+	s.censored[0] = true
+	for _, name := range s.names {
+		s.send("ledger", name, s.submit(terms, true))
+	}
+	for range 7 { // As long as when it says nothing: see liars.txt.
+		s.run(100 * time.Millisecond)
+		for _, name := range s.names[1:] {
+			s.send("n0", name, batch)
+		}
+	}
+	if !s.verdicts[terms.ID()] {
+		t.Error("the payment is still waiting")
+	}
+}
