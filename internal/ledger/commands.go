@@ -23,6 +23,7 @@ const (
 	// fairLoad is open to every caller even in a full lane, so a few cannot shut out the rest.
 	fairLoad   = 64 << 10
 	maxCommand = 2 << 20 // With a chunk from each lane, it still fits in a message.
+	turnBytes  = 64 << 10
 	maxReplies = 1 << 16 // Held back for a caller whose stream is catching up.
 )
 
@@ -88,12 +89,16 @@ func (l *leader) takeCommands() (commands []*command) {
 	for i := range l.lanes {
 		for lane, size := &l.lanes[i], 0; !lane.idle() && size < l.chunk; {
 			c := lane.turns[0]
-			m := c.queues[i][0]
-			c.queues[i][0], c.queues[i], lane.turns = nil, c.queues[i][1:], lane.turns[1:]
-			if len(c.queues[i]) > 0 {
+			// A turn is measured in bytes. Were it one command, any member could fill each
+			// entry with a single large one, and leave a connector one claim in each.
+			for end := min(size+turnBytes, l.chunk); size < end && len(c.queues[i]) > 0; {
+				m := c.queues[i][0]
+				c.queues[i][0], c.queues[i] = nil, c.queues[i][1:]
+				commands, size = append(commands, m), size+m.size
+			}
+			if lane.turns = lane.turns[1:]; len(c.queues[i]) > 0 {
 				lane.turns = append(lane.turns, c)
 			}
-			commands, size = append(commands, m), size+m.size
 		}
 	}
 	return commands

@@ -30,3 +30,23 @@ func TestNewLinksGainNoTurns(t *testing.T) {
 	}
 	c.pay(1)
 }
+
+// A claim that waits too long is a connector's loss.
+func TestLargeCommandsDoNotThrottleOthersClaims(t *testing.T) {
+	c := newCluster(t, 1, 0)
+	c.options.ChunkBytes = defaultChunkBytes
+	r := c.up().leader().replica
+	const claims = 1000
+	for range 20 {
+		r.Step(c.now, "mallory", &protocol.Request{Body: &protocol.Verdicts{Proven: make([]protocol.Proven, defaultChunkBytes/128)}})
+	}
+	for range claims {
+		r.Step(c.now, "carol", &protocol.Request{Body: &protocol.Claim{}})
+	}
+	for range 15 {
+		r.leader.takeCommands()
+	}
+	if left := len(r.leader.callers[pub("carol")].queues[settling]); left > 0 {
+		t.Errorf("after 15 entries, %d of %d claims still wait", left, claims)
+	}
+}
