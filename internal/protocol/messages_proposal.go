@@ -19,6 +19,8 @@ func init() {
 	wire.Register[Release](55)
 	wire.Register[Withdraw](56)
 	wire.Register[Progress](57)
+	wire.Register[Inquiry](58)
+	wire.Register[Hearsay](59)
 }
 
 // WatchListing asks a connector or a wallet for its Listing, now and at every change.
@@ -45,6 +47,19 @@ func (m *Listing) Code(c *wire.Coder) {
 func (m *Listing) Statement() Hash {
 	return Digest("relay/1 listing", &m.Issued, &m.Trust, wire.List(&m.Pairs))
 }
+
+// An Inquiry asks another wallet for the listings of connectors that have never answered.
+type Inquiry struct{ Connectors []string }
+
+func (m *Inquiry) Code(c *wire.Coder) { c.Fields(&m.Connectors) }
+
+// Hearsay answers an Inquiry, once for each listing that the wallet has.
+type Hearsay struct {
+	Connector string
+	Listing   Listing
+}
+
+func (m *Hearsay) Code(c *wire.Coder) { c.Fields(&m.Connector, &m.Listing) }
 
 // A Pair is a connector's price for one direction.
 type Pair struct {

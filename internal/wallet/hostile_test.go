@@ -246,3 +246,18 @@ func TestOneSenderCannotMakeTheWalletBusy(t *testing.T) {
 		t.Error(refusal)
 	}
 }
+
+func TestHearsayIsNeitherForgedNorRolledBack(t *testing.T) {
+	c := newCounter(t)
+	for _, told := range []struct {
+		signer       string
+		issued, want protocol.Instant
+	}{{"cheap", 2, 2}, {"cheap", 1, 2}, {"B/wallet", 4, 2}, {"cheap", 3, 3}} {
+		l := protocol.Listing{Issued: told.issued}
+		l.Signature = key(told.signer).Sign(l.Statement())
+		c.step("B/wallet", &protocol.Hearsay{Connector: "cheap", Listing: l})
+		if p := c.market.peers["cheap"]; p.listing.Issued != told.want || p.reachable() {
+			t.Errorf("after %v, it has listing %d, and the connector is reachable: %v", told, p.listing.Issued, p.reachable())
+		}
+	}
+}

@@ -21,6 +21,7 @@ type market struct {
 	provided   bool             // It needs no committee founded ahead.
 	notaryLost protocol.Instant // When a link to one last failed.
 	spurned    spurned
+	inquired   protocol.Instant // When we last looked for connectors to ask about. Zero if none is unknown.
 }
 
 // A peer is a connector, a wallet or a notary.
@@ -33,15 +34,16 @@ type peer struct {
 
 	listing *protocol.Listing // Kept while the peer is down.
 	club    route.Club
+	sought  int                                       // How often we have asked other wallets for its listing.
 	shown   map[protocol.CommitteeID]protocol.Instant // The charters sent on this link.
 
 	rooms   map[lane]room
 	strikes int
 	shunned protocol.Instant // Until then, use it only if there is no other way.
 
-	listings, withdrawals allowance
-	forged                protocol.Instant // When it last sent a forged charter.
-	lookups               int              // Accounts that it has named, and our ledger has yet to answer about.
+	listings, withdrawals, inquiries allowance
+	forged                           protocol.Instant // When it last sent a forged charter.
+	lookups                          int              // Accounts that it has named, and our ledger has yet to answer about.
 }
 
 // A lane is a connector's account on a ledger or, with a destination, the part
@@ -70,7 +72,7 @@ const (
 func (w *Wallet) survey() {
 	m, network, known := &w.market, w.config.Network, w.market.peers
 	m.peers, m.founding = map[string]*peer{}, map[protocol.CommitteeID]*founding{}
-	m.listers, m.graph, m.unheard = nil, nil, 0
+	m.listers, m.graph, m.unheard, m.inquired = nil, nil, 0, w.now
 	meet := func(member *config.Member) *peer {
 		p := known[member.Name]
 		if p == nil {
@@ -127,18 +129,25 @@ func (w *Wallet) lost(p *peer) {
 }
 
 func (w *Wallet) listed(p *peer, l *protocol.Listing) {
+	if w.takeListing(p, p, l) {
+		clear(p.shown) // It may have dropped a charter that it now trusts.
+		w.market.setLinked(p, true)
+	}
+}
+
+// takeListing reports whether a listing is good. The check is charged to whoever sent it.
+func (w *Wallet) takeListing(from, of *peer, l *protocol.Listing) bool {
 	tooLong := len(l.Pairs) > protocol.MaxPairs || len(l.Trust.Notaries) > protocol.MaxNotaries
 	switch {
-	case p.Role == config.Notary || tooLong:
-		return
-	case p.listing != nil && p.listing.Signature == l.Signature: // We asked again.
-	case !p.listings.take(w.now, listingEvery, listingBurst) || !p.Key.Signed(l.Statement(), l.Signature):
-		return
+	case of.Role == config.Notary || tooLong:
+		return false
+	case of.listing != nil && of.listing.Signature == l.Signature: // We asked again.
+	case !from.listings.take(w.now, listingEvery, listingBurst) || !of.Key.Signed(l.Statement(), l.Signature):
+		return false
 	default:
-		p.listing, p.club, w.market.graph = l, route.ClubOf(l.Trust, w.listing.Trust.Notaries), nil
+		of.listing, of.club, w.market.graph = l, route.ClubOf(l.Trust, w.listing.Trust.Notaries), nil
 	}
-	clear(p.shown) // It may have dropped a charter that it now trusts.
-	w.market.setLinked(p, true)
+	return true
 }
 
 func (w *Wallet) chartered(p *peer, m *protocol.Charters) {

@@ -62,11 +62,10 @@ func (w *Wallet) price(o *order, deadline protocol.Instant) (protocol.Mode, *pla
 	return protocol.Plain, nil, protocol.TooExpensive
 }
 
-// mayLackAtomicRoute reports whether a connector that we have never heard from
+// mayLackAtomicRoute reports whether a connector whose prices we still await
 // could make a payment atomic. Falling back then would let an outage weaken it.
 func (w *Wallet) mayLackAtomicRoute(receiver *peer) bool {
-	unknown := func(p *peer) bool { return p.Role == config.Connector && p.listing == nil }
-	return w.withUs(receiver).Viable() && slices.ContainsFunc(w.market.listers, unknown)
+	return w.withUs(receiver).Viable() && slices.ContainsFunc(w.market.listers, (*peer).awaited)
 }
 
 // withUs is the club of a payment's two ends.

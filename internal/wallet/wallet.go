@@ -103,6 +103,10 @@ func (w *Wallet) Step(now protocol.Instant, from string, input any) {
 		w.lost(p)
 	case *protocol.Listing:
 		w.listed(p, m)
+	case *protocol.Inquiry:
+		w.inquired(p, m)
+	case *protocol.Hearsay:
+		w.overheard(p, m)
 	case *protocol.Charters:
 		w.chartered(p, m)
 	case *protocol.Answer:
@@ -132,6 +136,7 @@ func (w *Wallet) Ready(now protocol.Instant) node.Effects {
 	}
 	w.letIn()
 	w.foundAhead()
+	w.inquire()
 	for o := range w.offerTimers.Due(now) {
 		w.remind(o)
 	}
