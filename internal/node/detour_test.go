@@ -166,6 +166,16 @@ func TestALinkThatIsOnlyBehindIsKept(t *testing.T) {
 	}
 }
 
+func TestALinkThatIsReadLateIsKept(t *testing.T) {
+	w, link := newTriangle(t), pair{"L/0", "wallet"}
+	w.cut[link] = true
+	w.run(minPatience+minGrace+5*step, "wallet")
+	w.cut[link] = false
+	if w.run(time.Second, "wallet"); w.nodes["wallet"].downs > 0 {
+		t.Error("one search was enough to give the link up")
+	}
+}
+
 func TestAnIdleLinkCostsNothing(t *testing.T) {
 	w := newTriangle(t)
 	w.run(time.Second, "L/0", "wallet")

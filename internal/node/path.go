@@ -21,8 +21,9 @@ const (
 	// The wait for an answer is three times what the last one took, within these limits.
 	minPatience = 250 * time.Millisecond
 	maxPatience = time.Second
-	// minGrace is the least by which another route must beat the present one.
-	minGrace = 100 * time.Millisecond
+	// minGrace is the least by which another route must beat the present one. It must do so
+	// twice, since a process that is short of CPU may not have read the answer that it has.
+	minGrace = 50 * time.Millisecond
 	// redial is how long a peer that has restarted may take to be dialled again.
 	redial = 600 * time.Millisecond
 	// minStay is how long a detour lasts before the direct route is tried again.
@@ -61,6 +62,7 @@ type wait struct {
 	ended    bool           // The link has ended meanwhile,
 	moot     bool           // and the core has sent nothing since.
 	excused  bool           // It has had its time to be made again.
+	beaten   bool           // Another route has done better once.
 	found    *protocol.Seek // An answer to the last search,
 	foundVia string         // and its route.
 }
@@ -132,13 +134,16 @@ func (p *path) tend() {
 		p.ping()
 	case p.moot:
 		p.wait = wait{}
-	case p.found != nil && !(p.found.Hearing && p.hearing()):
-		// With messages getting through both ways, the ping is only at the back of a queue.
-		p.turn(p.foundVia, p.found.Session)
 	case p.found == nil && p.via != "" && p.searches >= maxSearches:
 		p.turn("", 0)
-	default:
+	case p.found == nil, p.found.Hearing && p.hearing():
+		// With messages getting through both ways, the ping is only at the back of a queue.
 		p.search()
+	case !p.beaten:
+		p.beaten = true
+		p.search()
+	default:
+		p.turn(p.foundVia, p.found.Session)
 	}
 }
 
