@@ -410,6 +410,22 @@ func TestAFloodIsRefusedAndClaimsGoFirst(t *testing.T) {
 	}
 }
 
+func TestAClockThatIsBehindNeitherPutsOffTheQuestionNorRepeatsIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0)
+	c.trip = 80 * ms // So that the followers' time, as the leader has it, goes to and fro.
+	wallet, notary := c.up().member("wallet"), c.member("n3")
+	wallet.ok(ours.charter(c.now.Add(time.Hour)))
+	deadline := c.now.Add(3 * time.Second)
+	wallet.ok(escrow(protocol.Atomic, slot("1", 1), "carol", deadline))
+	c.pass(2 * time.Second)
+	c.leader().skew, notary.heard = -20*time.Second, nil
+	c.pass(deadline.Sub(c.now) + 10*askAgain)
+	if n := len(heard[*protocol.Ask](notary)); n < 5 || n > 11 {
+		t.Fatalf("the ledger has asked %d times, and should have about 10", n)
+	}
+}
+
 func TestAClockThatWasAheadDoesNotPutOffTheQuestion(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 0).up()

@@ -79,10 +79,11 @@ func (l *leader) tickVerdicts() {
 
 func (n *notary) sweeping() bool { return n.swept < n.through && n.through != protocol.Present }
 
-// ask sends a round of questions, if one is due.
-func (l *leader) ask(now protocol.Instant) {
-	v := &l.verdicts
-	if now < v.asked { // Our clock has been put back, and repeats were timed by it.
+// ask sends a round of questions, if one is due by our clock or by the majority's.
+func (l *leader) ask(own protocol.Instant) {
+	v, now := &l.verdicts, max(own, l.group.Time(own))
+	// A clock has been put back, and repeats were timed by it. The majority's always wavers a little.
+	if v.asked.Sub(now) > askAgain {
 		v.asked = now
 		l.book.ResetOverdue()
 	}
@@ -103,7 +104,9 @@ func (l *leader) ask(now protocol.Instant) {
 			l.sweep(n)
 		}
 	}
-	l.out.WakeAt(due())
+	if at := due(); at != 0 {
+		l.out.WakeAt(own.Add(at.Sub(now)))
+	}
 }
 
 func (l *leader) askOverdue(now protocol.Instant) {
