@@ -1,6 +1,8 @@
 package wallet
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -159,8 +161,11 @@ func TestAConnectorCannotTakeACustomersName(t *testing.T) {
 	c.list("A/wallet")
 	c.pay("A:0", "k", "A:1")
 	_, prepare := c.agree()
-	if c.show(protocol.Escrow{ID: prepare.On("A"), Prepare: *prepare}); len(c.Offers()) != 1 {
+	if c.show(protocol.Escrow{ID: prepare.On("A"), Prepare: *prepare}); len(c.Offers("A:1")) != 1 {
 		t.Error("the customer got no offer")
+	}
+	if len(c.Offers("A:0")) > 0 {
+		t.Error("another customer's call makes a view of it")
 	}
 }
 
@@ -259,5 +264,23 @@ func TestHearsayIsNeitherForgedNorRolledBack(t *testing.T) {
 		if p := c.market.peers["cheap"]; p.listing.Issued != told.want || p.reachable() {
 			t.Errorf("after %v, it has listing %d, and the connector is reachable: %v", told, p.listing.Issued, p.reachable())
 		}
+	}
+}
+
+func TestAnotherLedgerCannotSpoilATrace(t *testing.T) {
+	c := newCounter(t)
+	c.pay("A:0", "k", "B:0")
+	_, prepare := c.agree()
+	err := errors.New("no answer")
+	c.Trace("A:0", "k", func(p client.Payment, _ *client.Error) { _, err = json.Marshal(p) })
+	c.step("")
+	answer := func(ledger string, body wire.Value) {
+		c.step(ledger, &protocol.Reply{Tag: sent[*protocol.Request](c)[0].Tag, Body: body})
+	}
+	answer("A/0", &protocol.Escrow{Prepare: *prepare})
+	answer("A/0", &protocol.Sighting{Found: true})
+	c.step("B/0", &protocol.Leading{Term: 1})
+	if answer("B/0", &protocol.Sighting{Found: true, PreparedAt: 1 << 62, SettledAt: -1 << 62}); err != nil {
+		t.Error(err)
 	}
 }

@@ -171,11 +171,13 @@ func (w *Wallet) AutoAccepts(account string) bool {
 // SetAutoAccept records a customer's choice for future offers.
 func (w *Wallet) SetAutoAccept(account string, on bool) { w.autoAccept[account] = on }
 
-// Offers lists the incoming payments that have no answer yet, oldest first.
-func (w *Wallet) Offers() []client.Event {
+// Offers lists the incoming payments that have no answer yet, oldest first: those to
+// one address, or all if it is empty. A customer's call must not cost a view of everyone's.
+func (w *Wallet) Offers(address string) []client.Event {
+	receiver, _ := protocol.ParseAddress(address)
 	var events []client.Event
 	for o := range maps.Values(w.offers) {
-		if o.answer == nil {
+		if o.answer == nil && (address == "" || o.Details.Receiver == receiver) {
 			events = append(events, client.Event{Cursor: o.escrow.Cursor, Payment: w.incoming(o.escrow, &o.Invitation)})
 		}
 	}

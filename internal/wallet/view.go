@@ -77,8 +77,9 @@ func hopViews(hops []protocol.Hop) []client.Hop {
 
 func updated(e *protocol.Escrow) time.Time { return max(e.PreparedAt, e.SettledAt).Time() }
 
+// timeOf also drops a time that JSON cannot write, as another firm's ledger may report.
 func timeOf(t protocol.Instant) time.Time {
-	if t == 0 {
+	if t <= 0 || t.Time().Year() > 9999 {
 		return time.Time{}
 	}
 	return t.Time()

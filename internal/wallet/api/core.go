@@ -87,8 +87,10 @@ func (c core) Trace(ctx context.Context, sender, key string) (client.Payment, er
 	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[client.Payment]) { w.Trace(sender, key, done) })
 }
 
-func (c core) Offers(ctx context.Context) ([]client.Event, error) {
-	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[[]client.Event]) { done(w.Offers(), nil) })
+func (c core) Offers(ctx context.Context) ([]client.Event, error) { return c.offersTo(ctx, "") }
+
+func (c core) offersTo(ctx context.Context, address string) ([]client.Event, error) {
+	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[[]client.Event]) { done(w.Offers(address), nil) })
 }
 
 // Decide answers an offer for a customer, or for whichever it is made to if that is empty.

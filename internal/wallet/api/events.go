@@ -93,7 +93,7 @@ func (s *server) events(r *request) (any, error) {
 		return nil, wallet.Refuse(protocol.Busy, "too many streams are open")
 	}
 	defer s.feed.leave(to)
-	news, err := s.core.Offers(r.Context())
+	news, err := s.core.offersTo(r.Context(), r.customer)
 	if err != nil {
 		return nil, err
 	}

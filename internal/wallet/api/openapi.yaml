@@ -246,7 +246,7 @@ components:
         receiver: {type: string, examples: ["L03:12"]}
         amount: {type: integer, minimum: 1, maximum: 9007199254740991, description: Exactly what the receiver gets.}
         max_cost: {type: integer, minimum: 1, maximum: 9007199254740991, description: The most that the sender pays. Required to pay.}
-        mode: {enum: [atomic, universal, auto], default: auto, description: "Auto is atomic if a route with a committee fits max_cost. A quote says which. It is refused as unavailable, rather than made universal, while the wallet lacks the prices of a connector that might offer one."}
+        mode: {enum: [atomic, universal, auto], default: auto, description: "Auto is atomic if a route with a committee fits max_cost. A quote says which. It is refused as unavailable, rather than made universal, while the wallet lacks the prices of a connector that might offer one. A connector that no wallet has heard from is given up after 30 s."}
         deadline: {type: string, format: date-time, description: "For the receiver's signature: within an hour, and in 30 s if absent."}
         memo: {type: string, maxLength: 256}
     Quote:

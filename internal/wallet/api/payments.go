@@ -56,12 +56,10 @@ func refusals[T any](items []T, do func(T) *client.Error) map[int]*client.Error 
 }
 
 func (s *server) offers(r *request) (any, error) {
-	all, err := s.core.Offers(r.Context())
+	all, err := s.core.offersTo(r.Context(), r.customer)
 	offers := []client.Payment{}
 	for _, e := range all {
-		if wallet.Concerns(&e.Payment, r.customer) {
-			offers = append(offers, e.Payment)
-		}
+		offers = append(offers, e.Payment)
 	}
 	return offers, err
 }

@@ -49,7 +49,8 @@ func problemOf(err error) *problem {
 		if !errors.Is(err, context.Canceled) {
 			slog.Warn("an Open Payments request was cut short", "error", err.Error())
 		}
-		return &problem{http.StatusGatewayTimeout, "outcome_unknown", "the request may yet take effect: repeat it to find out"}
+		return &problem{http.StatusGatewayTimeout, "outcome_unknown",
+			"the request may yet take effect: repeat it to find out, unless it is a payment with no quote, which would be made twice"}
 	}
 	p := &problem{http.StatusBadRequest, e.Code, e.Message}
 	switch protocol.Refusal(e.Code) {
