@@ -58,3 +58,48 @@ anything.** The machine was busy, and they ran at idle priority for 150 to 350 s
 
 `internal/lab/hostile` sets a connector, a wallet and a notary, with their real keys, on a network of real processes. Before
 the second fix above, its first payment was refused.
+
+# A second reading
+
+By somebody else again, of what the first passed over or came too early for: the log's engine, the unanimous path, founding,
+snapshots, retries, streams, webhooks, Open Payments, the console and the admin endpoint. Again all was found by reading, this time of
+CometBFT too. **Nothing was found that steals or pays twice with every assumption kept; one attack could strand money.**
+
+| Who | Could | Now | Test |
+|---|---|---|---|
+| One faulty notary, on its turn to propose | **Stop any other member, and so the committee.** A block's hash covers neither its encoding nor its last commit's round. Given a second form of the block that the rest decide, CometBFT panics. | The engine sees only whole blocks, encoded afresh, with the last commit checked. | `TestATraitorInsideConsensusOnlyCostsTime` |
+| The same | Have a member keep a block of 690 bytes as 3 MB, and pass it on so. | Encoded afresh. | `TestAFetchedBlockIsKeptInItsOwnForm` |
+| One faulty notary and a wallet | **Strand money.** Hold back a founding until one honest member is full, start the committee without it, and fall silent once money is locked. | A signature is a seat, whatever the limit. Signatures are bounded instead. | `TestANotarySitsWhereverItHasSigned`, `TestAWalletCannotHoardSignatures` |
+| Any member | Fill each of a ledger's entries with one large command, leaving a connector **one claim in each**. In universal mode a late claim is a loss. | A turn is 64 KB, not one command. | `TestLargeCommandsDoNotThrottleOthersClaims` |
+| A faulty collector | Hold every payment for 2 s, by repeating its batch. | A batch puts an observation off once. | `TestACollectorGainsNoTimeByRepeatingItsBatch` |
+| A silent connector | Stop every fallback of `auto`, for good. | See below. | `auto.txt` |
+| A few wallets | Take every seat. | Only if the notary lists no `founders`. | `TestOnlyListedFoundersTakeSeats` |
+| A customer | Have the core build and sort a view of everyone's offers, with each call. | Only its own. | `TestAConnectorCannotTakeACustomersName` |
+| Another firm's ledger | Spoil a trace, with a date that JSON cannot write. | Dropped. | `TestAnotherLedgerCannotSpoilATrace` |
+
+Open Payments also told a client whose request timed out to repeat it, which for a payment with no quote pays twice. The words are changed.
+
+## `auto` and a silent connector
+
+A wallet cannot tell a connector that offers nothing from one that is down and offers the only atomic route. A time limit alone
+brings back the weakening, for longer outages: with the other wallets' answers ignored, the story `auto.txt` pays universal.
+Keeping listings on disk fails with the disk. But listings are signed, so a wallet asks the others, and gives up only on a connector
+of which six rounds, each to at least half of them, brought nothing. What remains is every wallet restarting during one long outage.
+
+## Seats
+
+We found no rule that is sound by default. A seat reserved for each wallet breaks the operator's limit. Giving up an unused seat
+needs proof that no money is locked under it, which a notary does not have. So the operator may name whom it serves.
+
+## Tried, and found sound
+
+**Against the real engine,** a member that votes differently to different members, dates its votes in 2200, and proposes garbage,
+an empty block, two transactions, too many bytes, evidence with no fields, or a different block to each. We had guessed that the
+evidence, or a vote with no body, would panic a decoder; neither does in this version. `FuzzDecoders` found nothing in 314,538 runs. The fault runs' liars still vote honestly there.
+
+**By reading only.** A seal's lines reordered or repeated; a forged item in a batch; a false deputy; a withheld entry from a member's
+earlier life; a member that rejoins without end; a false checkpoint or page; a count that differs during a restore. Withdrawing a payment
+that has arrived; a second escrow for a paid one; putting a connector in debt to its ledger so that its claims are refused; a replaced
+replica's old link. In Open Payments: another client's grant, quote or name, a limit outrun by racing or by its periods, consent from
+another site. A customer's stream or history showing another's payment. Escapes in a memo, in the terminal or a spreadsheet. The
+console from another origin or name, and the admin endpoint without its token.

@@ -26,4 +26,4 @@ it has no charter in 3 s, some member is not cooperating, and the wallet moves o
 **The mode of `auto` depends on prices and trust alone,** not on who is up or has money. Otherwise a quote could say
 atomic and the payment go universal. The independent check found the hole in that: a wallet that starts while a connector is cut
 off lacks its prices, and fell back to universal. It now waits, and then refuses, unless the two ends share no committee anyway. The
-cost is that one listed connector which is never up stops that fallback until it is removed; `universal` can still be ordered.
+cost was that one listed connector which was never up stopped that fallback for good. [Wallets now ask each other](attack-review.md#auto-and-a-silent-connector).
