@@ -25,6 +25,8 @@ def draw(rng, weights):
 
 
 class Customers:
+    styles, curiosity, hang_up = STYLES, 0.3, 0.005
+
     def __init__(self, net, record, seed):
         self.record, self.seed, self.rng = record, seed, random.Random(f"{seed} orders")
         self.wallets = {w.ledger: w for w in net.select("wallet")}
@@ -42,6 +44,11 @@ class Customers:
     async def call(self, kind, account, method, path, body=None, by=None, **notes):
         """Calls the wallet of an account, or of a ledger, with the provider's token or that of customer `by`."""
         ledger = account.split(":")[0]
+        if by and by not in self.tokens:
+            status, token = await self.call("token", by, "GET", f"/accounts/{by}/token")
+            if status != 200:
+                return status, None
+            self.tokens[by] = token
         call = dict(kind=kind, account=account, path=path, body=body, by=by, sent=now(), status=0, answer=None, **notes)
         self.record["calls"].append(call)
         status, answer = await http(self.wallets[ledger].api, self.tokens[by] if by else self.provider[ledger], method, "/v1" + path, body)
@@ -71,9 +78,12 @@ class Customers:
 
     # Senders.
 
-    def order(self, key, sender, receiver, amount, mode, seconds, action="accept"):
-        order = dict(key=key, memo=key, sender=sender, receiver=receiver, amount=amount, max_cost=2 * amount + 100,
-                     mode=mode, deadline=stamp(now() + int(seconds * 1e6)))
+    def deadline(self, key, seconds):
+        return now() + int(seconds * 1e6)
+
+    def order(self, key, sender, receiver, amount, mode, seconds, action="accept", max_cost=None):
+        order = dict(key=key, memo=key, sender=sender, receiver=receiver, amount=amount, max_cost=max_cost or 2 * amount + 100,
+                     mode=mode, deadline=stamp(self.deadline(key, seconds)))
         self.record["orders"][key] = dict(versions=[order], action=action)
         return order
 
@@ -87,7 +97,10 @@ class Customers:
                            rng.choice(["atomic", "universal", "auto"]), rng.choice([2, 4, 4, 6, 8, 15]), draw(rng, ACTIONS))
         if rng.random() < 0.05:
             order["max_cost"] = int(order["amount"] * rng.uniform(0.95, 1.15)) + 1
-        style = draw(rng, STYLES)
+        await self.place(order, rng)
+
+    async def place(self, order, rng):
+        key, sender, receiver, style = order["key"], order["sender"], order["receiver"], draw(rng, self.styles)
         if style == "batch":
             for _ in range(8):
                 if key not in self.ended:
@@ -109,15 +122,15 @@ class Customers:
             if style == "again":
                 await asyncio.sleep(rng.uniform(0, 15))
                 await self.pay(order)
-        if rng.random() < 0.3:
+        if rng.random() < self.curiosity:
             kind, suffix = rng.choice([("read", ""), ("wait", "?wait=true"), ("read", "/trace"), ("receipt", "/receipt")])
             await self.call(kind, sender, "GET", f"/accounts/{sender}/payments/{key}{suffix}", by=self.own(sender), key=key)
-        if rng.random() < 0.3:
-            account = rng.choice([sender, receiver])
+        if rng.random() < self.curiosity:
+            account = rng.choice([a for a in (sender, receiver) if a.split(":")[0] in self.wallets])
             await self.call("balance", account, "GET", f"/accounts/{account}", by=self.own(account))
-        if rng.random() < 0.01:
+        if rng.random() < self.curiosity / 30:
             await self.call("history", sender, "GET", f"/accounts/{sender}/history", by=self.own(sender))
-        if rng.random() < 0.03:
+        if rng.random() < self.curiosity / 10:
             method, path, body = rng.choice([("POST", "/payments", order | dict(key="theft-" + key)), ("GET", f"/accounts/{sender}", None)] + [
                 ("GET", f"/accounts/{sender}/{what}", None) for what in ("token", "history", "statement", f"payments/{key}")])
             await self.call("theft", sender, method, path, body, by=self.neighbour(sender))
@@ -138,10 +151,10 @@ class Customers:
             if body:
                 self.spawn(self.call("batch", ledger, "POST", "/batch", body))
 
-    async def probe(self, sender, receiver, mode):
+    async def probe(self, sender, receiver, mode, amount=10, max_cost=None):
         """Once the network is whole, payments must flow again."""
         for i in range(10):
-            order = self.order(f"probe-{sender}-{receiver}-{mode}-{i}", sender, receiver, 10, mode, 5)
+            order = self.order(f"probe-{sender}-{receiver}-{mode}-{i}", sender, receiver, amount, mode, 5, max_cost=max_cost)
             await self.pay(order)
             _, p = await self.insist("wait", sender, "GET", f"/accounts/{sender}/payments/{order['key']}?wait=true", key=order["key"], tries=3)
             if isinstance(p, dict) and p.get("state") == "paid":
@@ -165,22 +178,25 @@ class Customers:
                                 self.spawn(self.receiver(p))
                             elif not by and p["state"] in FINAL:
                                 self.ended.add(p.get("key"))
-                            if rng.random() < 0.005:
+                            if rng.random() < self.hang_up:
                                 break
             except OSError:
                 pass
             await asyncio.sleep(rng.uniform(0.05, 0.4))
 
+    def action(self, key):
+        return self.record["orders"][key]["action"]
+
     async def receiver(self, offer):
         key, account = offer["memo"].split()[0], offer["receiver"]
-        action, rng = self.record["orders"][key]["action"], random.Random(key)
+        action, rng = self.action(key), random.Random(key)
         left = (micros(offer["deadline"]) - now()) / 1e6
         await asyncio.sleep(dict(slow=left * rng.random(), edge=left + rng.gauss(0, rng.choice([0.01, 0.3]))).get(action, 0))
         if action == "silence":
             await self.call("theft", account, "POST", f"/offers/{offer['id']}/accept", by=self.neighbour(account))
             return
         for answer in dict(decline=["decline"], both=rng.sample(["accept", "decline"], 2)).get(action, ["accept"]):
-            if rng.random() < 0.3:
+            if rng.random() < self.styles["batch"] / sum(self.styles.values()):
                 self.outbox[account.split(":")[0]].append((answer, offer["id"]))
             else:
                 self.spawn(self.insist(answer, account, "POST", f"/offers/{offer['id']}/{answer}", by=self.own(account), offer=offer["id"], tries=3))

@@ -6,33 +6,39 @@ import wire
 FALSE = "11" * 64
 
 
-def lies(r):
+def escrow(r, mode, state, where=lambda e: True):
+    return next(e for e in r.escrows if (e["terms"]["mode"], e["state"]) == (mode, state) and where(e))
+
+
+def call(r, kind, status=200, where=lambda c: True):
+    return next(c for c in r.calls if (c["kind"], c["status"]) == (kind, status) and where(c))
+
+
+def event(r, state, incoming=False, by=False):
+    return next(e for e in r.events if (e["payment"]["state"], "incoming" in e["payment"], bool(e["by"])) == (state, incoming, by))
+
+
+def payment_lies(r):
     """Yields the check, the kind of breach that it must report, and the fields to change in a part of the record."""
-    def escrow(mode, state, where=lambda e: True):
-        return next(e for e in r.escrows if (e["terms"]["mode"], e["state"]) == (mode, state) and where(e))
-
-    def call(kind, status=200, where=lambda c: True):
-        return next(c for c in r.calls if (c["kind"], c["status"]) == (kind, status) and where(c))
-
-    def event(state, incoming=False, by=False):
-        return next(e for e in r.events if (e["payment"]["state"], "incoming" in e["payment"], bool(e["by"])) == (state, incoming, by))
-
     def forwarded(e):
         return e["id"] in r.onward and e["payer"] not in r.connectors
 
-    atomic, universal = escrow("atomic", "executed", forwarded), escrow("universal", "executed", forwarded)
-    aborted, onward = escrow("atomic", "refunded"), r.onward[universal["id"]]
-    seal, paid = atomic["proof"]["seal"], event("paid")["payment"]
-    pay = call("pay", where=lambda c: len(r.pays[c["body"]["key"]]) == len(r.orders[c["body"]["key"]]["versions"]) == 1
+    atomic, universal = escrow(r, "atomic", "executed", forwarded), escrow(r, "universal", "executed", forwarded)
+    aborted, onward = escrow(r, "atomic", "refunded"), r.onward[universal["id"]]
+    seal, paid = atomic["proof"]["seal"], event(r, "paid")["payment"]
+    pay = call(r, "pay", where=lambda c: len(r.pays[c["body"]["key"]]) == len(r.orders[c["body"]["key"]]["versions"]) == 1
                and r.outcome(c["body"]["key"]) == "paid" and c["body"]["mode"] == "atomic" and len(c["answer"]["hops"]) > 1)
     order, first = pay["body"], r.attempts[pay["body"]["key"]][-1]
-    accept = call("accept", where=lambda c: len(r.answers["accept", c["offer"]]) == 1 and not r.answers["decline", c["offer"]]
-                  and (r.last[c["offer"]]["state"], r.last[c["offer"]]["terms"]["mode"]) == ("executed", "atomic")
-                  and c["got"] + P.TIMELY < r.last[c["offer"]]["terms"]["deadline"])
-    accepted, book = r.last[accept["offer"]], next(b for b in r.books.values() if len(b["history"]) > 2)
+    batched = next(key for key, calls in r.batched.items() if len(calls) == 1 and r.outcome(key) == "paid")
+    accept = next(c for (kind, id), calls in list(r.answers.items()) for c in calls
+                  if (kind, c["status"], len(calls)) == ("accept", 200, 1) and not r.answers["decline", id]
+                  and (r.last[id]["state"], r.last[id]["terms"]["mode"]) == ("executed", "atomic") and c["got"] + P.TIMELY < r.last[id]["terms"]["deadline"])
+    accepted, trust = r.last[accept["offer"]], r.network["trust"][r.ledgers[atomic["ledger"]]["trust"]]
     retried = next(slots for key, slots in r.attempts.items() if r.outcome(key) == "refunded")
-    by_choice = next(o["versions"][0] for key, o in r.orders.items() if key.startswith("probe-A:9-B:8-universal") and r.outcome(key) == "paid")
-    late = next(c for c in reversed(r.calls) if c["kind"] == "balance" and c["status"] == 200 and c["answer"]["available"] != 10**6)
+    by_choice = next(o for key, placed in r.orders.items() for o in placed["versions"] if len(placed["versions"]) == 1 and key != paid["key"]
+                     and (o["mode"], r.outcome(key)) == ("universal", "paid")
+                     and "atomic" in P.possible_modes(r.network, o["sender"].split(":")[0], o["receiver"].split(":")[0]))
+    forgot = dict(kind="read", status=404, key=order["key"], sent=pay["got"] + 1)
     calm, unseen = (r.__dict__, dict(faults=[])), (r.__dict__, dict(shown=[]))
 
     yield P.one_outcome, "mixed", (atomic, dict(state="refunded"))
@@ -41,31 +47,27 @@ def lies(r):
     yield P.settled_by_proof, "certificate", (seal, dict(votes=seal["votes"][1:3]))
     yield P.settled_by_proof, "certificate", (seal["votes"][0], dict(signature=FALSE))
     yield P.settled_by_proof, "certificate", (aborted, dict(proof=atomic["proof"]))
-    yield P.trusted_committee, "distrusted", (r.network["trust"]["all"], dict(f=3))
-    yield P.trusted_committee, "distrusted", (r.network["trust"]["west"], dict(notaries=["N0", "N1", "N2"]))
+    yield P.trusted_committee, "distrusted", (trust, dict(f=4))
+    yield P.trusted_committee, "distrusted", (trust, dict(notaries=trust["notaries"][:3]))
     yield P.connectors_whole, "no matching incoming escrow", (onward, dict(terms=atomic["terms"]))
     yield P.connectors_whole, "under its price", (universal, dict(amount=universal["amount"] - 1))
     yield P.connectors_whole, "gap too short", (onward, dict(expiry=universal["expiry"] - P.SECOND))
     yield P.connectors_whole, "lost money", (universal, dict(state="refunded", settled=universal["expiry"])), calm
     yield P.connectors_whole, "loss not logged", (universal, dict(state="refunded"))
-    yield P.money_conserved, "balance is not the sum of its escrows", (r.final["A"]["balances"], dict(K0=[1, 0]))
-    yield P.money_conserved, "overdrawn", (aborted, dict(amount=10**12, prepared=aborted["settled"] - 1))
-    yield P.money_conserved, "unknown account", (r.final["A"]["balances"], dict(nobody=[1, 0]))
-    yield P.commits_kept, "replica differs or cannot be read", (r.replicas["B/4"], dict(escrows={}))
-    yield P.commits_kept, "lost or changed", (r.shown[0], dict(id=wire.ZERO))
     yield P.once_per_key, "attempt while the last could still charge", (retried[0], dict(state="executed"))
     yield P.once_per_key, "two orders taken under one key", (r.pays, {order["key"]: [pay, pay | dict(body=order | dict(amount=0))]})
     yield P.once_per_key, "a plain repeat was called key_reused", (pay, dict(status=409))
     yield P.once_per_key, "escrow that nobody ordered", (r.attempts, {order["key"]: []})
     yield P.errors_change_nothing, "money moved though every answer was an error", (pay, dict(status=503))
+    yield P.errors_change_nothing, "money moved though every answer was an error", (r.batched[batched][0], dict(status=422))
     yield P.errors_change_nothing, "paid though every accept was refused", (accept, dict(status=503))
     for change in dict(max_cost=first["amount"] - 1), dict(amount=order["amount"] + 1), dict(mode="universal"), dict(deadline="2001-01-01T00:00:00Z"):
         yield P.as_ordered, "other terms", (order, change)
     yield P.as_ordered, "expires before the deadline", (r.last[universal["payment"]], dict(expiry=1))
     yield P.as_ordered, "charged for nothing", (r.last[universal["payment"]], dict(state="refunded"))
-    yield P.auto_prefers_atomic, "universal though a committee fits", (by_choice, dict(mode="auto")), calm
+    yield P.auto_prefers_atomic, "universal though a committee fits", (by_choice, dict(mode="auto", max_cost=3 * by_choice["amount"])), calm
     yield P.receiver_decides, "executed without an accept", (r.answers, {("accept", accept["offer"]): []})
-    yield P.receiver_decides, "executed on a late accept", (accept, dict(sent=accepted["terms"]["deadline"] + 1)), unseen, (
+    yield P.receiver_decides, "executed on a late accept", (accept, dict(sent=accepted["terms"]["deadline"] + r.skew + 1)), unseen, (
         r.hops, {accept["offer"]: [accepted | dict(settled=2**62)]})
     yield P.receiver_decides, "executed without an accept", (accept, dict(sent=accepted["settled"] + P.SECOND + 1)), unseen, calm
     yield P.receiver_decides, "executed without an accept", (accept, dict(sent=r.shown[-1]["got"] + 1))
@@ -75,38 +77,64 @@ def lies(r):
     yield P.receipts, "the receiver was not paid", (r.last[paid["id"]], dict(state="refunded"))
     yield P.receipts, "paid without a receipt", (retried[0], dict(state="executed"))
     yield P.told_the_truth, "event said refunded", (paid, dict(state="refunded"))
-    yield P.told_the_truth, "event said paid", (event("refunded", incoming=True)["payment"], dict(state="paid"))
-    yield P.told_the_truth, "event said offered", (event("offered", incoming=True)["payment"], dict(id=wire.ZERO))
+    yield P.told_the_truth, "event said paid", (event(r, "refunded", incoming=True)["payment"], dict(state="paid"))
+    yield P.told_the_truth, "event said offered", (event(r, "offered", incoming=True)["payment"], dict(id=wire.ZERO))
     yield P.told_the_truth, "pay said refused", (pay["answer"], dict(state="refused"))
-    yield P.told_the_truth, "forgot a payment that it had confirmed", (late, dict(status=404, key=order["key"]))
-    yield P.balances_linearizable, "stale or impossible", (late["answer"], dict(available=10**6, held=0))
-    yield P.streams_complete, "never told", (r.__dict__, dict(events=[e for e in r.events if e["payment"].get("key") != order["key"]]))
-    yield P.books_agree, "not once in history", (book, dict(history=book["history"] * 2))
-    yield P.books_agree, "history out of order", (book, dict(history=book["history"][::-1]))
-    yield P.books_agree, "history, statement, balance and ledger differ", (book, dict(statement=book["statement"] + ",,,,0.01,\n"))
-    yield P.tokens_confined, "acted for another account", (call("theft", 403), dict(status=200))
-    yield P.tokens_confined, "a good token was refused", (pay, dict(status=401))
-    yield P.tokens_confined, "saw another's payment", (event("paid", by=True), dict(by="A:6"))
+    yield P.told_the_truth, "forgot a payment that it had confirmed", (r.__dict__, dict(calls=r.calls + [forgot]))
     yield P.nothing_stranded, "held too long", (aborted, dict(settled=aborted["terms"]["deadline"] + P.SETTLE + 1)), calm
     yield P.every_payment_ends, "never ended", (retried[-1], dict(state="prepared"))
     yield P.every_payment_ends, "left pending after its refund", (retried[-1], dict(settled=retried[-1]["settled"] + 30 * P.SECOND)), calm
+
+
+def ledger_lies(r):
+    """Likewise, for the checks that need all of a ledger."""
+    id, ledger = next(iter(r.ledgers.items()))
+    balances, book = r.final[id]["balances"], next(b for b in r.books.values() if len(b["history"]) > 2)
+    aborted, pay, paid = escrow(r, "atomic", "refunded"), call(r, "pay"), event(r, "paid")["payment"]
+    late = next(c for c in reversed(r.calls) if c["kind"] == "balance" and c["status"] == 200
+                and c["account"].startswith(id + ":") and c["answer"]["available"] != ledger["balance"])
+    probe = next(key for key in r.orders if key.startswith("probe") and r.outcome(key) == "paid")
+    at = [e["got"] for e in r.shown if e["ledger"] == id and e["payer"] in r.connectors and e["state"] == "prepared"][9] + 1
+    fault = dict(nodes=[id + "/0"], severe=False, start=at, undone=at + 10 * P.SECOND, end=at + 10 * P.SECOND)
+
+    yield P.money_conserved, "balance is not the sum of its escrows", (balances, {"0": [1, 1]})
+    yield P.money_conserved, "overdrawn", (aborted, dict(amount=10**12, prepared=aborted["settled"] - 1))
+    yield P.money_conserved, "unknown account", (balances, dict(nobody=[1, 0]))
+    yield P.commits_kept, "replica differs or cannot be read", (r.replicas, {id + "/2": r.final[id] | dict(escrows={})})
+    yield P.commits_kept, "lost or changed", (r.shown[0], dict(id=wire.ZERO))
+    yield P.balances_linearizable, "stale or impossible", (late["answer"], dict(available=ledger["balance"], held=0))
+    yield P.streams_complete, "never told", (r.__dict__, dict(events=[e for e in r.events if e["payment"].get("key") != paid["key"]]))
+    yield P.books_agree, "not once in history", (book, dict(history=book["history"] * 2))
+    yield P.books_agree, "history out of order", (book, dict(history=book["history"][::-1]))
+    yield P.books_agree, "history, statement, balance and ledger differ", (book, dict(statement=book["statement"] + ",,,,1,\n"))
+    yield P.tokens_confined, "acted for another account", (call(r, "theft", 403), dict(status=200))
+    yield P.tokens_confined, "a good token was refused", (pay, dict(status=401))
+    yield P.tokens_confined, "saw another's payment", (event(r, "paid", by=True), dict(by="nobody"))
     yield P.recovers, "did not come back", (r.__dict__, dict(stuck=[dict(node="N0")]))
     yield P.recovers, "crashed with a sound disk", (r.__dict__, dict(crashes=[dict(node="N0", rotten=False)]))
-    yield P.recovers, "no payment got through after healing", (r.attempts, {by_choice["key"]: []})
+    yield P.recovers, "no payment got through after healing", (r.attempts, {probe: []})
+    yield P.goes_round_a_cut, "stopped serving", (r.__dict__, dict(faults=[fault | dict(peers=["connector"])], shown=[
+        e | dict(got=at - 1) for e in r.shown if e["got"] < at]))
+    yield P.time_holds, "the log ran ahead", (r.shown[0], dict(prepared=r.shown[0]["got"] + P.SECOND))
+    yield P.stops_on_a_failed_disk, "ran on", (r.__dict__, dict(faults=[fault | dict(ran_on=fault["nodes"], start=0)]))
 
 
-def report(r):
-    tried, missed = [], []
+def tell(r, lies):
+    """Returns the check and the kind of breach for each lie, and whether it was caught."""
+    told = []
     for check, kind, *changes in lies(r):
         before = [(part, part.copy()) for part, _ in changes]
         for part, fields in changes:
             part.update(fields)
-        tried.append(check)
-        if not any(found == kind for found, _ in check(r)):
-            missed.append(f"{check.__name__}: {kind}")
+        told.append((check.__name__, kind, any(found == kind for found, _ in check(r))))
         for part, was in before:
             part.clear()
             part.update(was)
-    missed += [f"{check.__name__} has no lie" for check in P.CHECKS if check not in tried]
-    print(f"doctored: {len(tried)} lies;", f"NOT CAUGHT: {missed}" if missed else "all caught")
+    return told
+
+
+def report(told):
+    missed = [f"{check}: {kind}" for check, kind, caught in told if not caught]
+    missed += [f"{check.__name__} has no lie" for check in P.CHECKS if check.__name__ not in {name for name, _, _ in told}]
+    print(f"doctored: {len(told)} lies;", f"NOT CAUGHT: {missed}" if missed else "all caught")
     return not missed

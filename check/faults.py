@@ -34,12 +34,12 @@ async def recover(net, nodes):
 
 
 def spoil(node, do, rng):
-    data = node.folder / "data"
+    data = node.disk / "data"
     files = sorted(p for p in data.rglob("*") if p.is_file() and p.stat().st_size and ".corrupt" not in str(p))
     if do != "corrupt":
         shutil.rmtree(data, ignore_errors=True)
         if do == "old":
-            (node.folder / "copy").rename(data)
+            (node.disk / "copy").rename(data)
         node.rotten &= do == "old"
     elif files:
         node.rotten, path, how = True, rng.choice(files), rng.choice(["flip", "zero", "truncate", "delete"])
@@ -64,7 +64,7 @@ async def inject(net, nodes, do, seconds, severe, rng):
         for n in nodes:
             with n.paused():
                 await asyncio.sleep(0.05)
-                await asyncio.to_thread(shutil.copytree, n.folder / "data", n.folder / "copy")
+                await asyncio.to_thread(shutil.copytree, n.disk / "data", n.disk / "copy")
         copying["end"] = now()
         await asyncio.sleep(rng.uniform(1, 8))
 
@@ -82,7 +82,7 @@ async def inject(net, nodes, do, seconds, severe, rng):
             for n in nodes:
                 undo.enter_context(n.paused() if do == "pause" else n.dead())
         if do in DISK:
-            fault["damage"] = [spoil(n, do, rng) for n in nodes]
+            fault["damage"] = [await asyncio.to_thread(spoil, n, do, rng) for n in nodes]
         await asyncio.sleep(seconds)
     await asyncio.sleep(0.3)
     recovered = await recover(net, nodes)
@@ -90,11 +90,11 @@ async def inject(net, nodes, do, seconds, severe, rng):
     return recovered
 
 
-async def lane(net, groups, until, rng):
+async def lane(net, groups, until, rng, menu=KINDS, inject=inject):
     """Each group is its nodes, and how many of them may lose a disk or be away without that excusing anything."""
     kinds = []
     while now() < until:
-        kinds = kinds or rng.sample(KINDS, len(KINDS))
+        kinds = kinds or rng.sample(menu, len(menu))
         (group, spare), do = rng.choice(groups), kinds.pop()
         nodes = rng.sample(group, len(group))
         severe = do not in DISK and rng.random() < 0.15

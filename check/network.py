@@ -47,6 +47,7 @@ class Node:
         self.name, self.role, self.ledger = member["name"], member["role"], member.get("ledger")
         self.address, self.api = member["address"], member.get("api", "").removeprefix("http://")
         self.folder = net / "nodes" / self.name.replace("/", ".")
+        self.disk = self.folder  # Holds its data.
         self.admin = re.search(r"\[admin\].*?listen = '(.*?)'", (self.folder / "node.toml").read_text(), re.S)[1]
         self.process = None
         self.kept_down = 0
@@ -113,6 +114,11 @@ class Network:
     def select(self, role, ledger=None):
         return [n for n in self.nodes if n.role == role and ledger in (None, n.ledger)]
 
+    def start(self, n, before=(), **env):
+        with open(n.folder / "log", "a") as log:
+            n.process = subprocess.Popen([*before, self.binary, n.role, n.folder / "node.toml"], stdin=subprocess.DEVNULL,
+                                         stdout=log, stderr=log, env=os.environ | {"GOMAXPROCS": "1"} | env)
+
     async def supervise(self):
         """Starts every node that is not being kept down, and notes those that ended unasked."""
         not_before = collections.Counter()
@@ -123,9 +129,7 @@ class Network:
                     self.record["crashes"].append(dict(node=n.name, at=now(), rotten=n.rotten, log=log[-2000:]))
                     n.process, not_before[n] = None, now() + 500_000
                 if not n.process and not n.kept_down and now() > not_before[n]:
-                    with open(n.folder / "log", "a") as log:
-                        n.process = subprocess.Popen([self.binary, n.role, n.folder / "node.toml"], stdin=subprocess.DEVNULL,
-                                                     stdout=log, stderr=log, env=os.environ | {"GOMAXPROCS": "1"})
+                    self.start(n)
             asleep = now()
             await asyncio.sleep(0.05)
             if now() - asleep > 1_000_000:  # The machine stalled us, and so perhaps everyone.
@@ -144,6 +148,9 @@ class Network:
             await asyncio.sleep(0.05)
             if now() - sent > 50_000 + 2000 * self.record["network"]["bounds"]["message_ms"]:
                 self.record["faults"].append(dict(do="slow", nodes=[], severe=False, start=sent, end=now()))
+
+    def losses_logged(self):
+        return {n.name: re.findall(r'msg="lost money" payment=(\w+)', (n.folder / "log").read_text()) for n in self.select("connector")}
 
     @contextlib.contextmanager
     def cut(self, held=(), reset=(), barred=()):

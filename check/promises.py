@@ -133,7 +133,8 @@ def once_per_key(r):
 
 @check
 def errors_change_nothing(r):
-    for key, calls in r.pays.items():
+    for key in r.orders:
+        calls = r.pays[key] + r.batched[key]
         if calls and all(c["status"] >= 400 for c in calls) and any(e["state"] != "voided" for e in r.attempts[key]):
             yield "money moved though every answer was an error", (key, r.outcome(key), calls[0])
     for id, e in r.last.items():
@@ -182,7 +183,7 @@ def receiver_decides(r):
         if any(e["state"] == "executed" for e in hops):
             if not accepts or any(executed_before(e, accepts[0]["sent"]) for e in hops if e["state"] == "executed"):
                 yield "executed without an accept", id
-            elif atomic and accepts[0]["sent"] > deadline:
+            elif atomic and accepts[0]["sent"] > deadline + r.skew:
                 yield "executed on a late accept", id
         elif not r.answers["decline", id]:
             for c in accepts:
@@ -273,7 +274,7 @@ def streams_complete(r):
 @check
 def books_agree(r):
     listed = collections.Counter(ending(e["payment"]) for book in r.books.values() for e in book["history"])
-    yield from (("not once in history", end) for end in endings(r) if listed[end] != 1)
+    yield from (("not once in history", end) for end in endings(r) if end[0] in r.books and listed[end] != 1)
     for account, book in r.books.items():
         (ledger, number), cursors = account.split(":"), [e["cursor"] for e in book["history"]]
         start, unit = r.ledgers[ledger]["balance"], 10 ** r.ledgers[ledger]["scale"]
@@ -319,6 +320,38 @@ def every_payment_ends(r):
 
 
 @check
+def goes_round_a_cut(r):
+    """While a minority of replicas is cut off, from everyone or from some, the ledger still serves each kind of peer."""
+    serves = dict(wallet=lambda e: e["payer"] not in r.connectors and e["state"] in ("prepared", "voided"),
+                  connector=lambda e: e["payer"] in r.connectors and e["state"] == "prepared",
+                  notary=lambda e: e["terms"]["mode"] == "atomic" and e["state"] in ("executed", "refunded"))
+    for cut in (f for f in r.faults if "peers" in f and not f["severe"] and r.members[f["nodes"][0]]["role"] == "ledger"):
+        id, start, end = r.members[cut["nodes"][0]]["ledger"], cut["start"] + SETTLE, cut["undone"]
+        own = {name for name, c in r.connectors.items() if id in c["accounts"]}
+        others = r.troubles(lambda m, f: m["name"] == id + "/wallet" or 2 * len(own.intersection(f["nodes"])) >= len(own)
+                            or f["severe"] and (m["role"] == "notary" or m["role"] == "ledger" and m["ledger"] in r.beside(id)))
+        if id in r.ledgers and end - start - covered([(a, b + 2 * SECOND) for a, b in others], start, end) > 3 * SECOND:
+            for peer, served in serves.items():
+                times = [e["got"] for e in r.shown if e["ledger"] == id and served(e)]
+                if sum(cut["start"] - SETTLE < t < cut["start"] for t in times) >= 10 and not any(start < t < end for t in times):
+                    yield "stopped serving", (peer, cut)
+
+
+@check
+def time_holds(r):
+    slack = {l["id"]: 1000 * (l["message_ms"] + 2 * l["skew_ms"] + 100) + r.skew for l in r.directory["ledgers"]}
+    yield from (("the log ran ahead", e) for e in r.shown if max(e["prepared"], e["settled"]) > e["got"] + slack[e["ledger"]])
+
+
+@check
+def stops_on_a_failed_disk(r):
+    for f in r.faults:
+        for name in f.get("ran_on", []):
+            if any(e["ledger"] == r.members[name]["ledger"] and f["start"] + SECOND < e["got"] < f["undone"] - 2 * SECOND for e in r.shown):
+                yield "ran on", (name, f)
+
+
+@check
 def recovers(r):
     yield from (("did not come back", s) for s in r.stuck)
     yield from (("crashed with a sound disk", c) for c in r.crashes if not c["rotten"])
@@ -329,20 +362,28 @@ def recovers(r):
     yield from (("no payment got through after healing", probe) for probe, outcomes in probes.items() if "paid" not in outcomes)
 
 
-def report(r):
-    passed = True
-    for function in CHECKS:
-        breaches = collections.defaultdict(list)
+def breaches(r, checks):
+    """By check and kind of breach: how many there are, and the first one's evidence."""
+    found = {}
+    for function in checks:
         for kind, evidence in function(r):
-            breaches[kind].append(evidence)
-        passed &= not breaches
-        print("BREACH" if breaches else "ok    ", function.__name__)
-        for kind, found in breaches.items():
-            print(f"         {len(found)} x {kind}, such as {str(found[0])[:1200]}")
-    print("faults:  ", dict(collections.Counter(f["do"] for f in r.faults if f["do"] not in ("stall", "slow", "copy"))))
-    slow, stalled = (sum(f["end"] - f["start"] for f in r.faults if f["do"] == do) / SECOND for do in ("slow", "stall"))
-    print(f"machine:  too busy to keep the published bounds for {slow:.0f} s; stalled, which alone excuses lateness, for {stalled:.0f} s")
-    print("payments:", dict(collections.Counter(r.outcome(key) or "never taken in" for key in r.orders)))
-    print(f"record:   {len(r.calls)} calls, {len(r.events)} events, {len(r.escrows)} escrows, {len(r.committees)} committees;",
-          f"{r.excused} universal hops lost by connectors beyond their bounds; {len(r.crashes)} exits")
-    return passed
+            found.setdefault((function.__name__, kind), [0, str(evidence)[:1500]])[0] += 1
+    return found
+
+
+def count(r):
+    outcomes = collections.Counter(r.outcome(key) or "never taken in" for key in r.orders)
+    return outcomes + collections.Counter({"calls": len(r.calls), "events": len(r.events), "escrows": len(r.escrows),
+                                           "universal hops lost by connectors beyond their bounds": r.excused})
+
+
+def report(record, found, counts):
+    for name in (function.__name__ for function in CHECKS):
+        mine = [f"\n         {n} x {kind}, such as {evidence}" for (check, kind), (n, evidence) in found.items() if check == name]
+        print("BREACH" if mine else "ok    ", name + "".join(mine))
+    faults = record["faults"]
+    print("faults:  ", dict(collections.Counter(f["do"] for f in faults if f["do"] not in ("stall", "slow", "copy"))), f"and {len(record['crashes'])} exits")
+    slow, stalled = (sum(f["end"] - f["start"] for f in faults if f["do"] == do) / SECOND for do in ("slow", "stall"))
+    print(f"machine:  stalled, which alone excuses lateness, for {stalled:.0f} s" + f"; too busy to keep the published bounds for {slow:.0f} s" * (slow > 0))
+    print("record:  ", dict(counts))
+    return not found

@@ -7,10 +7,20 @@ import wire
 SECOND = 1_000_000
 
 
+def items(batch):
+    """A batch, as a call for each thing in it."""
+    for kind in ("orders", "accept", "decline"):
+        refused = batch["status"] == 200 and batch["answer"].get(kind) or {}
+        for i, item in enumerate(batch["body"].get(kind, [])):
+            call = dict(kind=kind, account=batch["account"], sent=batch["sent"], got=batch.get("got"), status=422 if str(i) in refused else batch["status"])
+            yield call | dict(kind="order", body=item) if kind == "orders" else call | dict(offer=item)
+
+
 class Index:
     """The record, with the ledgers as their first readable replicas hold them."""
 
     def __init__(self, record):
+        self.skew = 0  # How wrong a sound clock was made.
         self.__dict__.update(record)
         self.ledgers = {l["id"]: l for l in self.network["ledgers"]}
         self.connectors = {c["id"]: c for c in self.network["connectors"]}
@@ -34,17 +44,12 @@ class Index:
             while e := self.slots.get(wire.escrow_id(ledger, payer, digest, len(slots))):
                 slots.append(e)
             self.attempts[key] = slots
-        self.pays, self.answers = collections.defaultdict(list), collections.defaultdict(list)
-        for c in self.calls:
-            if c["kind"] == "pay":
-                self.pays[c["body"]["key"]].append(c)
+        self.pays, self.batched, self.answers = (collections.defaultdict(list) for _ in range(3))
+        for c in (c for call in self.calls for c in (items(call) if call["kind"] == "batch" else [call])):
+            if c["kind"] in ("pay", "order"):
+                (self.pays if c["kind"] == "pay" else self.batched)[c["body"]["key"]].append(c)
             elif c["kind"] in ("accept", "decline"):
                 self.answers[c["kind"], c["offer"]].append(c)
-            elif c["kind"] == "batch":
-                for kind in ("accept", "decline"):
-                    for i, id in enumerate(c["body"].get(kind, [])):
-                        refused = c["status"] == 200 and str(i) in (c["answer"].get(kind) or {})
-                        self.answers[kind, id].append(c | dict(status=422) if refused else c)
 
     def views(self):
         """Every payment that a customer was shown: when, and by what."""
@@ -68,6 +73,10 @@ class Index:
     def troubles(self, matters):
         return sorted((f["start"], f["end"]) for f in self.faults if any(matters(self.members[n], f) for n in f["nodes"]))
 
+    def beside(self, ledger):
+        """This ledger, and those that a connector trades it with."""
+        return {ledger} | {p["to"] for c in self.connectors.values() for p in c["pairs"] if p["from"] == ledger}
+
     def timelines(self):
         """By (ledger, account): (time, available, held) after each change, replayed from genesis."""
         changes = collections.defaultdict(list)
@@ -78,7 +87,7 @@ class Index:
                 changes[payer].append((e["settled"], turn, 0, -amount))
                 changes[(e["ledger"], e["payee"]) if e["state"] == "executed" else payer].append((e["settled"], turn, amount, 0))
         lines = {(id, str(i)): [(0, l["balance"], 0)] for id, l in self.ledgers.items() for i in range(l["customers"])}
-        lines |= {(l, id): [(0, money, 0)] for id, c in self.connectors.items() for l, money in c["accounts"].items()}
+        lines |= {(l, id): [(0, money, 0)] for id, c in self.connectors.items() for l, money in c["accounts"].items() if l in self.ledgers}
         for account, line in lines.items():
             for at, _, available, held in sorted(changes[account]):
                 line.append((at, line[-1][1] + available, line[-1][2] + held))

@@ -10,7 +10,6 @@ import itertools
 import json
 import pathlib
 import random
-import re
 import shutil
 import signal
 import subprocess
@@ -29,7 +28,13 @@ from record import Index
 BROKEN = (OSError, EOFError)
 
 
-async def watch(replica, context, shown, cursors, rng):
+def steal(escrow, signature, rng):
+    """A request to claim an escrow with another payment's signature, or to hand it back."""
+    id = wire.raw(escrow["id"])
+    return rng.choice([wire.uint(14) + id + wire.raw(signature), wire.uint(15) + id])
+
+
+async def watch(replica, context, shown, cursors, rng, cheat=steal, often=0.02):
     """Notes what a ledger shows as committed. Now and then it tries to settle an escrow that is not its own."""
     ledger, signature = replica.ledger, "00" * 64
     while True:
@@ -39,9 +44,8 @@ async def watch(replica, context, shown, cursors, rng):
                     for e in escrows:
                         cursors[ledger], signature = max(cursors[ledger], e["cursor"]), e["signature"] or signature
                         shown.append(e | dict(ledger=ledger, got=now(), proof=None))
-                        if e["state"] == "prepared" and rng.random() < 0.02:
-                            id = wire.raw(e["id"])
-                            link.send(wire.uint(3), wire.uint(1), rng.choice([wire.uint(14) + id + wire.raw(signature), wire.uint(15) + id]))
+                        if e["state"] == "prepared" and rng.random() < often:
+                            link.send(wire.uint(3), wire.uint(1), cheat(e, signature, rng))
         await asyncio.sleep(0.2)
 
 
@@ -106,7 +110,7 @@ async def play(net, record, args):
         record["replicas"][r.name] = await export(net, r, operators[r.ledger])
     if supervisor.done():
         supervisor.result()
-    record["losses_logged"] = {n.name: re.findall(r'msg="lost money" payment=(\w+)', (n.folder / "log").read_text()) for n in net.select("connector")}
+    record["losses_logged"] = net.losses_logged()
 
 
 def main():
@@ -138,7 +142,8 @@ def main():
             (out / "record.json").write_text(json.dumps(record))
 
     index = Index(record)
-    passed = promises.report(index) & doctor.report(index)
+    found = promises.breaches(index, promises.CHECKS)
+    passed = promises.report(record, found, promises.count(index)) & doctor.report(doctor.tell(index, doctor.payment_lies) + doctor.tell(index, doctor.ledger_lies))
     if passed and not (args.out or args.judge):
         shutil.rmtree(out)
     print(f"seed {record['seed']}:", "passed" if passed else f"FAILED; the record is in {out}")

@@ -131,9 +131,9 @@ class Reader:
         return committee
 
     def certificate(self):
-        seal = dict(committee=self.hash(), unanimous=bool(self.uint()), height=self.uint(), root=self.hash(),
-                    votes=self.list(self.vote))
-        return dict(seal=seal, path=self.list(self.hash))
+        start = self.at
+        self.take(33), self.uint(), self.take(32), self.take(65 * self.uint())  # A member's place is below 64, so one byte.
+        return dict(seal=seal(self.data[start:self.at]), path=self.list(self.hash))
 
     def escrow(self):
         e = dict(id=self.hash(), payer=self.string(), key=self.hash(), attempt=self.int(), payee=self.string(),
@@ -146,9 +146,20 @@ class Reader:
                         signature=self.maybe(self.sig), proof=self.maybe(self.certificate))
 
 
+@functools.cache
+def seal(data):
+    """Decoded once, since many escrows share it."""
+    r = Reader(data)
+    return dict(committee=r.hash(), unanimous=bool(r.uint()), height=r.uint(), root=r.hash(), votes=r.list(r.vote))
+
+
+def private_key(folder):
+    return Ed25519PrivateKey.from_private_bytes(raw((folder / "key").read_text().strip()))
+
+
 def tls_context(folder):
     """The client's end of a link, as the member whose key is in this folder."""
-    key = Ed25519PrivateKey.from_private_bytes(raw((folder / "key").read_text().strip()))
+    key = private_key(folder)
     name, now, day = x509.Name([]), datetime.datetime.now(), datetime.timedelta(days=2)
     certificate = x509.CertificateBuilder(name, name, key.public_key(), 1, now - day, now + day).sign(key, None)
     pem = serialization.Encoding.PEM

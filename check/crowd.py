@@ -1,0 +1,110 @@
+"""At peak load each ledger has a process of its own here: its customers, and its operator, who watches it and cheats."""
+
+import asyncio
+import collections
+import random
+
+import faults
+import promises
+import run
+import slices
+import wire
+from customers import Customers, draw
+from network import now
+
+MODES = dict(atomic=75, universal=20, auto=5)
+ACTIONS = dict(accept=970, slow=5, edge=10, decline=5, silence=5, both=5)
+
+
+class Crowd(Customers):
+    styles, curiosity, hang_up = dict(batch=960, single=20, together=5, again=5, rival=5, once=5), 0.01, 0.0001
+
+    def __init__(self, net, record, ledger):
+        super().__init__(net, record | dict(network=dict(ledgers=[])), f"{record['seed']} {ledger}")
+        self.record, self.wallets, self.accounts = record, {ledger: self.wallets[ledger]}, [f"{ledger}:5"]
+
+    def deadline(self, key, seconds):
+        return slices.mark(super().deadline(key, seconds), key, self.record["slices"])
+
+    def action(self, key):
+        """The sender is in another process, so the key decides."""
+        return "accept" if key.startswith("probe") else draw(random.Random(f"{key} action"), ACTIONS)
+
+    async def play(self, rows):
+        for at, sender, receiver, amount, max_cost in rows:
+            if (early := self.record["zero"] + at - now()) > 0:
+                await asyncio.sleep(max(early / 1e6, 0.02))
+            self.record["lag"] = max(self.record["lag"], -early)
+            key = f"p{self.rng.getrandbits(64):016x}"
+            if self.rng.random() < 0.01 and receiver != self.accounts[0]:  # The customer who follows a stream of its own.
+                sender = self.accounts[0]
+            if self.rng.random() < 0.001:
+                max_cost = max_cost * 9 // 10 + 1
+            order = self.order(key, sender, receiver, amount, draw(self.rng, MODES), self.rng.choice([4, 10, 10, 10]), max_cost=max_cost)
+            self.spawn(self.place(order, self.rng))
+
+
+async def forger(net, extra):
+    """Returns a cheat that aborts escrows with the notaries' real keys, but with one true signature too few, unless it has extra."""
+    keys = {n.name: wire.private_key(n.folder) for n in net.select("notary")}
+    seats = {s["committee"]: [keys[name] for name in s["members"]] for n in net.select("notary") for s in await faults.seats(n)}
+
+    def cheat(escrow, signature, rng):
+        if not (members := seats.get(escrow["terms"]["committee"])) or rng.random() < 0.3:
+            return run.steal(escrow, signature, rng)
+        unanimous, verdict = rng.randrange(2), wire.raw(wire.payment_id(escrow["terms"])) + b"\0"
+        seal = wire.raw(escrow["terms"]["committee"]) + wire.uint(unanimous) + wire.uint(rng.getrandbits(30)) + wire.raw(wire.H("verdict", verdict))
+        true = (len(members) - 1 if unanimous else len(members) // 3 * 2) + extra
+        signers = members[:true] + members[:rng.randrange(2) * (not extra)]  # The first may sign again, in another's place.
+        votes = b"".join(wire.sint(i) + key.sign(wire.raw(wire.H("seal", seal))) for i, key in enumerate(signers))
+        return wire.uint(47) + seal + wire.uint(len(signers)) + votes + wire.uint(1) + verdict + wire.uint(0)
+    return cheat
+
+
+async def export(net, replica, context):
+    for _ in range(3):
+        try:
+            async with asyncio.timeout(90), wire.Link(replica.address, context) as link:
+                return await link.export()
+        except run.BROKEN as error:
+            print(f"reading {replica.name}: {error!r}", flush=True)
+            await asyncio.sleep(1)
+            await faults.recover(net, [replica])  # Reading may uncover damage. The crash is judged like any other.
+
+
+async def main(net, ledger, rows, pipe, args):
+    async def meet():
+        pipe.send(None)
+        return await asyncio.to_thread(pipe.recv)
+
+    record = net.record
+    record.update(orders={}, calls=[], events=[], shown=[], books={}, replicas={}, lag=0)
+    crowd, replicas, cursors = Crowd(net, record, ledger), net.select("ledger", ledger), collections.Counter()
+    operator = wire.tls_context(net.folder / "nodes" / f"{ledger}.operator")
+    await meet()
+    cheat, often = await forger(net, args.traitors), min(0.02, 50 / (1 + len(rows)) + 0.002)
+    background = [asyncio.create_task(run.watch(r, operator, record["shown"], cursors, crowd.rng, cheat, often)) for r in replicas]
+    background += await crowd.start()
+    record["zero"] = await meet()
+    await crowd.play(rows)
+
+    await meet()  # The network is whole again.
+    corridors = {receiver.split(":")[0]: (sender, receiver, amount, max_cost) for _, sender, receiver, amount, max_cost in sorted(rows, key=lambda row: -row[3])}
+    await asyncio.gather(*(crowd.probe(sender, receiver, mode, amount, max_cost) for to, (sender, receiver, amount, max_cost) in corridors.items()
+                           for mode in promises.possible_modes(record["network"], ledger, to)))
+    while crowd.tasks:
+        await asyncio.gather(*crowd.tasks)
+        await asyncio.sleep(0.2)
+
+    await meet()  # The ledgers are still.
+    busy = collections.Counter(promises.ending(e["payment"])[0] for e in record["events"])
+    await asyncio.gather(*map(crowd.read_books, {a for a, _ in busy.most_common(1)} | set(crowd.rng.sample(sorted(busy), min(len(busy), 20)))))
+    for task in background:
+        if task.done():
+            task.result()
+        task.cancel()
+    for r in replicas:
+        copy = await export(net, r, operator)
+        record["replicas"][r.name] = next((same for same in record["replicas"].values() if same == copy), copy)  # To save memory.
+    slices.save(args.out / f"{ledger}.record", {part: record[part] for part in slices.PARTS})
+    await meet()
