@@ -21,7 +21,7 @@ def event(r, state, incoming=False, by=False):
 def payment_lies(r):
     """Yields the check, the kind of breach that it must report, and the fields to change in a part of the record."""
     def forwarded(e):
-        return e["id"] in r.onward and e["payer"] not in r.connectors
+        return e["id"] in r.onward and e["payer"] not in r.connectors and all(hop["payee"] not in r.cheats for hop in r.hops[e["payment"]])
 
     atomic, universal = escrow(r, "atomic", "executed", forwarded), escrow(r, "universal", "executed", forwarded)
     aborted, onward = escrow(r, "atomic", "refunded"), r.onward[universal["id"]]

@@ -17,6 +17,7 @@ import sys
 import tempfile
 
 sys.dont_write_bytecode = True
+import cheat
 import crowd
 import faults
 import machine
@@ -41,7 +42,7 @@ def read_rows(network, args):
     return by_ledger
 
 
-async def conduct(net, lanes, pipes, record):
+async def conduct(net, lanes, pipes, cheats, record):
     async def meet(text, value=lambda: None):
         """Waits for every crowd to finish a step, and starts them on the next."""
         for pipe in pipes:
@@ -66,6 +67,9 @@ async def conduct(net, lanes, pipes, record):
     await asyncio.sleep(6)
     await storm.run(net, lanes, record["seed"], record["zero"] + (record["seconds"] - LAST_FAULT) * 1e6)
     say(f"blackout, {(now() - record['zero']) / 1e6:.0f} s into {record['seconds']:.0f} s of load")
+    for process in cheats:  # They never come back.
+        assert process.is_alive(), "a fault of ours"
+        process.kill()
     await storm.blackout(net, record["seed"])
     await faults.recover(net, net.nodes)
     say("healed")
@@ -80,6 +84,12 @@ async def conduct(net, lanes, pipes, record):
     record["losses_logged"] = net.losses_logged()
 
 
+def fork(work, *args):
+    process = multiprocessing.get_context("fork").Process(target=lambda: asyncio.run(work(*args)), daemon=True)
+    process.start()
+    return process
+
+
 def play(args):
     network = json.loads(args.network.read_text())
     rows = read_rows(network, args)
@@ -88,14 +98,15 @@ def play(args):
                   rows=count, seconds=max(own[-1][0] for own in rows.values()) / 1e6, slices=count // 8000 + 1,
                   doctored=min((id for id in rows if len(rows[id]) >= count / len(rows)), key=lambda id: len(rows[id])))
     net, pipes = machine.Machine(args.network, args.out, record), []
+    cheats = [fork(cheat.main, net, node) for node in cheat.choose(net)]
     lanes = storm.plan(net, args.seed)
     for id in (l["id"] for l in network["ledgers"]):
         near, far = multiprocessing.Pipe()
-        multiprocessing.get_context("fork").Process(target=lambda: asyncio.run(crowd.main(net, id, rows[id], far, args)), daemon=True).start()
+        fork(crowd.main, net, id, rows[id], far, args)
         far.close()
         pipes.append(near)
     try:
-        asyncio.run(conduct(net, lanes, pipes, record))
+        asyncio.run(conduct(net, lanes, pipes, cheats, record))
     finally:
         net.stop()
         (args.out / "run.json").write_text(json.dumps(record))

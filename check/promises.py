@@ -72,7 +72,7 @@ def trusted_committee(r):
 @check
 def connectors_whole(r):
     r.excused = 0
-    for out in r.onward.values():
+    for out in (e for e in r.onward.values() if e["payer"] not in r.cheats):
         name, into = out["payer"], r.slots.get(out["key"])
         pair = into and next((p for p in r.connectors[name]["pairs"] if (p["from"], p["to"]) == (into["ledger"], out["ledger"])), None)
         if not pair or into["payee"] != name or into["terms"] != out["terms"] or out["attempt"]:
@@ -149,7 +149,8 @@ def as_ordered(r):
             terms, last = first["terms"], r.last.get(first["payment"])
             if not any(first["amount"] <= o["max_cost"] and o["mode"] in ("auto", terms["mode"]) and micros(o["deadline"]) == terms["deadline"]
                        and terms["receiver"] == r.members[o["receiver"].split(":")[0] + "/wallet"]["key"]
-                       and (not last or (f"{last['ledger']}:{last['payee']}", last["amount"]) == (o["receiver"], o["amount"]))
+                       and (not last or last["payer"] in r.cheats and last["state"] == "refunded"
+                            or (f"{last['ledger']}:{last['payee']}", last["amount"]) == (o["receiver"], o["amount"]))
                        for o in r.versions(key)):
                 yield "other terms", (r.versions(key), first)
             if last and terms["mode"] == "universal" and last["expiry"] < terms["deadline"]:
@@ -374,7 +375,9 @@ def breaches(r, checks):
 def count(r):
     outcomes = collections.Counter(r.outcome(key) or "never taken in" for key in r.orders)
     return outcomes + collections.Counter({"calls": len(r.calls), "events": len(r.events), "escrows": len(r.escrows),
-                                           "universal hops lost by connectors beyond their bounds": r.excused})
+                                           "universal hops lost by connectors beyond their bounds": r.excused,
+                                           "escrows paid to cheats": sum(e["payee"] in r.cheats for e in r.escrows),
+                                           "passed on by them": sum(e["payer"] in r.cheats for e in r.escrows)})
 
 
 def report(record, found, counts):

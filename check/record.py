@@ -20,7 +20,7 @@ class Index:
     """The record, with the ledgers as their first readable replicas hold them."""
 
     def __init__(self, record):
-        self.skew = 0  # How wrong a sound clock was made.
+        self.skew, self.cheats = 0, []  # How wrong a sound clock was made, and the connectors that we played ourselves.
         self.__dict__.update(record)
         self.ledgers = {l["id"]: l for l in self.network["ledgers"]}
         self.connectors = {c["id"]: c for c in self.network["connectors"]}

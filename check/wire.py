@@ -41,9 +41,12 @@ def escrow_id(ledger, payer, key, attempt):
     return H("escrow", string(ledger), string(payer), raw(key), sint(attempt))
 
 
+def terms(t):
+    return uint(MODES.index(t["mode"])) + raw(t.get("committee", ZERO)) + sint(t["deadline"]) + raw(t["receiver"]) + raw(t["details"])
+
+
 def payment_id(t):
-    return H("terms", uint(MODES.index(t["mode"])), raw(t.get("committee", ZERO)), sint(t["deadline"]),
-             raw(t["receiver"]), raw(t["details"]))
+    return H("terms", terms(t))
 
 
 def details_hash(d):
@@ -135,13 +138,14 @@ class Reader:
         self.take(33), self.uint(), self.take(32), self.take(65 * self.uint())  # A member's place is below 64, so one byte.
         return dict(seal=seal(self.data[start:self.at]), path=self.list(self.hash))
 
-    def escrow(self):
+    def escrow(self, private=False):
         e = dict(id=self.hash(), payer=self.string(), key=self.hash(), attempt=self.int(), payee=self.string(),
                  amount=self.int(),
                  terms=dict(mode=MODES[self.uint()], committee=self.hash(), deadline=self.int(), receiver=self.hash(),
                             details=self.hash()),
                  expiry=self.int())
-        self.string(), self.list(self.bytes), self.bytes()  # The route and the note are private.
+        route, _note = dict(origin=self.string(), letters=self.list(self.bytes)), self.bytes()
+        e |= route if private else {}
         return e | dict(state=STATES[self.uint()], cursor=self.uint(), prepared=self.int(), settled=self.int(),
                         signature=self.maybe(self.sig), proof=self.maybe(self.certificate))
 
@@ -157,15 +161,15 @@ def private_key(folder):
     return Ed25519PrivateKey.from_private_bytes(raw((folder / "key").read_text().strip()))
 
 
-def tls_context(folder):
-    """The client's end of a link, as the member whose key is in this folder."""
+def tls_context(folder, side=ssl.PROTOCOL_TLS_CLIENT):
+    """One end of a link, as the member whose key is in this folder."""
     key = private_key(folder)
     name, now, day = x509.Name([]), datetime.datetime.now(), datetime.timedelta(days=2)
     certificate = x509.CertificateBuilder(name, name, key.public_key(), 1, now - day, now + day).sign(key, None)
     pem = serialization.Encoding.PEM
     (folder / "key.pem").write_bytes(certificate.public_bytes(pem) + key.private_bytes(
         pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()))
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context = ssl.SSLContext(side)
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
     context.set_alpn_protocols(["relay/1"])
     context.load_cert_chain(folder / "key.pem")
@@ -173,7 +177,7 @@ def tls_context(folder):
 
 
 class Link:
-    """One connection to a replica, as its ledger's operator."""
+    """One connection, most often to a replica as its ledger's operator."""
 
     def __init__(self, address, context):
         self.address, self.context = address, context
@@ -222,13 +226,13 @@ class Link:
             after = page[-1][0] if page else after
         return dict(committees=committees, escrows=escrows, balances=balances, cursor=cursor)
 
-    async def watch(self, after):
+    async def watch(self, after, account=""):
         """Yields the escrows that this replica shows as committed, whenever it leads."""
         self.send(uint(1))
         while True:
             number, r = await self.receive()
             if number == 2 and r.uint():
-                self.send(uint(5), uint(1), uint(after()), uint(0), uint(0), string(""))
+                self.send(uint(5), uint(1), uint(after()), uint(0), uint(0), string(account))
             elif number == 6:
                 r.uint(), r.list(r.charter)
-                yield r.list(r.escrow)
+                yield r.list(lambda: r.escrow(private=bool(account)))
