@@ -104,7 +104,6 @@ async def main(net, ledger, rows, pipe, args):
             task.result()
         task.cancel()
     for r in replicas:
-        copy = await export(net, r, operator)
-        record["replicas"][r.name] = next((same for same in record["replicas"].values() if same == copy), copy)  # To save memory.
+        record["replicas"][r.name] = await export(net, r, operator)
     slices.save(args.out / f"{ledger}.record", {part: record[part] for part in slices.PARTS})
     await meet()

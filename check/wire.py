@@ -14,6 +14,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 MODES = ["plain", "atomic", "universal"]
 STATES = ["prepared", "executed", "refunded", "voided"]
 ZERO = "00" * 32
+PAGES = {}  # Decoded, by digest, since replicas send the same ones.
 raw = bytes.fromhex
 
 
@@ -215,9 +216,10 @@ class Link:
         committees, escrows, balances, after, more = {}, {}, {}, 0, True
         while more:
             r = await self.request(33, uint(25), uint(after))
-            committees |= {committee_id(c): c for c in r.list(r.charter)}
-            escrows |= {e["id"]: e for e in r.list(r.escrow)}
-            after, more = r.uint(), r.uint()
+            digest = hashlib.sha256(r.data).digest()
+            PAGES[digest] = charters, page, after, more = PAGES.get(digest) or (r.list(r.charter), r.list(r.escrow), r.uint(), r.uint())
+            committees |= {committee_id(c): c for c in charters}
+            escrows |= {e["id"]: e for e in page}
         after, more = "", True
         while more:
             r = await self.request(35, uint(26), string(after))
