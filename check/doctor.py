@@ -122,7 +122,11 @@ def ledger_lies(r):
 def tell(r, lies):
     """Returns the check and the kind of breach for each lie, and whether it was caught."""
     told = []
-    for check, kind, *changes in lies(r):
+    try:
+        lies = list(lies(r))
+    except (RuntimeError, LookupError) as error:  # This fails the run, but must not hide its breaches.
+        return [(lies.__name__, f"the record is too thin or too broken to doctor: {error!r}", False)]
+    for check, kind, *changes in lies:
         before = [(part, part.copy()) for part, _ in changes]
         for part, fields in changes:
             part.update(fields)
