@@ -84,7 +84,7 @@ class Machine(Network):
     def start(self, n):
         """With the threads, priority and timer slack that `relay up` gives it on a crowded machine."""
         notary, prctl = n.role == "notary", ctypes.CDLL(None).prctl
-        prctl(29, ctypes.c_ulong(250_000 if notary else 3_000_000))
+        prctl(29, ctypes.c_ulong(dict(notary=250_000, ledger=3_000_000).get(n.role, 25_000_000)))
         super().start(n, ["chrt", "--batch", "0", "nice", "-n", "0" if notary else "5"], GOMAXPROCS="2" if notary else "1", CHECK_CLOCK=str(n.folder / "clock"))
         prctl(29, ctypes.c_ulong(0))
 
