@@ -48,6 +48,7 @@ func TestMistakesInFilesNameTheirLineAndTheirFix(test *testing.T) {
 
 	t.run("relay keygen wallet A/wallet --address 127.0.0.1:1 >A.wallet.json && relay directory add A.wallet.json")
 	t.expect(1, `echo "cert_file = 'none'" >>A.wallet/node.toml && relay check A.wallet/node.toml`, "A.wallet/node.toml:", "HTTPS needs")
+	t.expect(1, "sed -i.bak 's/^customers = 0/customers = 5/' A.0/node.toml && relay check A.0/node.toml", "the key of the ledger's wallet")
 
 	t.run("cp directory.json before")
 	t.expect(1, "relay keygen notary N --address 127.0.0.1:1", "never written over")

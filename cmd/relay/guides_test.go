@@ -188,6 +188,7 @@ func TestFirmsAssembleAndChangeANetworkByTheGuides(test *testing.T) {
 	t.follow("ledger", "Start", "L=japan ASSET=JPY SCALE=0 PORT=7200")
 	t.follow("connector", "Start")
 	t.follow("connector", "Pay through it")
+	t.follow("connector", "Run a standby")
 	c := t.crowd()
 	step := func(guide, heading string, firstLine ...string) {
 		t.Helper()

@@ -47,7 +47,8 @@ KIND and NAME are one of:
   standby   CONNECTOR/standby
 
 A node takes the port of --address for its peers, and the next one, on loopback,
-for its operator. A wallet takes the one after that for its API.`,
+for its operator. A wallet takes the one after that for its API. A standby has
+no peers that call it, and takes only the operator's.`,
 		Example: "  relay keygen notary accra --address accra.example:7000 > accra.json",
 		Args:    cobra.ExactArgs(2), ValidArgs: []string{"operator", "ledger", "wallet", "notary", "connector", "standby"},
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -111,7 +112,7 @@ func (s *starter) plan(kind, name string) (err error) {
 	if kind == "connector" || kind == "standby" {
 		s.file.Connector = config.NewConnectorSettings(5 * time.Second)
 	}
-	if member.Role != config.Client {
+	if kind != "operator" {
 		err = s.place(&member)
 	}
 	if err == nil && (kind == "connector" || kind == "wallet") {
@@ -125,15 +126,18 @@ func (s *starter) place(member *config.Member) error {
 	host, text, _ := net.SplitHostPort(s.address)
 	port, err := strconv.Atoi(text)
 	if err != nil || host == "" || port < 1 || port > 65533 {
-		return errors.New("say where other nodes will reach it, as in --address node.example:7000")
+		return errors.New("say where it will run, as in --address node.example:7000")
 	}
 	at := func(host string, offset int) string { return net.JoinHostPort(host, strconv.Itoa(port+offset)) }
+	s.file.Admin = &config.Admin{Listen: at("127.0.0.1", 1), TokenFile: local.AdminTokenFile}
+	if member.Role == config.Client {
+		return nil
+	}
 	bind := "" // A public name may not be an address of the machine's own.
 	if host == "localhost" || net.ParseIP(host).IsLoopback() {
 		bind = host
 	}
 	member.Address, s.file.Listen = s.address, at(bind, 0)
-	s.file.Admin = &config.Admin{Listen: at("127.0.0.1", 1), TokenFile: local.AdminTokenFile}
 	if s.file.Wallet != nil {
 		// Until it has a certificate, its tokens must not cross a network.
 		s.file.Wallet.Listen, member.API = at("127.0.0.1", 2), "http://"+at(host, 2)

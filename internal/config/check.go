@@ -62,6 +62,10 @@ func (n *Node) check(text []byte) error {
 		r.need(t.F >= 0, "trust.f", "f must not be negative: with f = 1, a committee has four members")
 		r.need(len(t.Notaries) <= protocol.MaxNotaries, "trust.notaries", "name at most %d notaries", protocol.MaxNotaries)
 	}
+	if l := n.Ledger; l != nil {
+		r.need(l.Customers == 0 || l.CustomerOwner != protocol.PublicKey{}, "ledger.customer_owner",
+			"nobody could ever spend from the customers' accounts: give the key of the ledger's wallet")
+	}
 	if n.Notary != nil {
 		r.need(n.Notary.MaxCommittees > 0, "notary.max_committees", "max_committees must be at least 1: to leave, set draining = true")
 	}
