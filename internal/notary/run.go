@@ -5,10 +5,10 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"log/slog"
 	"sync"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/files"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary/comet"
 	"example.com/relay/internal/notary/store"
@@ -23,10 +23,8 @@ func Run(ctx context.Context, c *config.Node, w node.World) error {
 		return err
 	}
 	// The other members have all that matters, so a corrupt disk is no worse than an empty one.
-	aside := fmt.Sprintf("%s.corrupt.%d", dir, w.Now())
-	slog.Error("starting again from an empty store", "cause", err, "kept", aside)
-	if failed := w.Disk.Rename(dir, aside); failed != nil {
-		return errors.Join(err, failed)
+	if err := files.SetAside(w.Disk, dir, err); err != nil {
+		return err
 	}
 	return run(ctx, c, w, dir)
 }

@@ -46,8 +46,8 @@ type quiet struct{ pebble.Logger }
 
 func (quiet) Infof(format string, args ...any) { slog.Debug(fmt.Sprintf(format, args...)) }
 
-// damageMark is a file that we leave in a store once a read has found it corrupt.
-const damageMark = "CORRUPT"
+// corruptMark is a file that we leave in a store once a read has found it corrupt.
+const corruptMark = "CORRUPT"
 
 var errCorrupt = errors.New("the store is corrupt")
 
@@ -64,7 +64,7 @@ func openStore(disk vfs.FS, dir string) (*store, error) {
 }
 
 func openSound(disk vfs.FS, dir string) (*store, error) {
-	mark := disk.PathJoin(dir, damageMark)
+	mark := disk.PathJoin(dir, corruptMark)
 	if _, err := disk.Stat(mark); err == nil {
 		return nil, errCorrupt
 	}
