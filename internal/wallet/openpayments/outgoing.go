@@ -16,6 +16,7 @@ import (
 const paymentTime = 30 * time.Second
 
 // An outgoing payment has the ID of its quote, and so has its idempotency key.
+// Without a quote the ID comes from the signed request, so a replay is a repeat too.
 type outgoing struct {
 	head
 	price
@@ -88,9 +89,11 @@ func (s *Server) createOutgoing(r *request) (any, error) {
 	}
 	p := &outgoing{head: s.newHead(outgoingPayments, account, g.Client), Grant: g.ID, State: client.Pending}
 	expires := p.Created.Add(quoteTime)
+	var unpriced error // No answer to a repeat: the first try may be what closed the incoming payment.
 	switch id, ours := strings.CutPrefix(body.QuoteID, s.url("quotes/")); {
 	case body.QuoteID == "" && body.DebitAmount != nil:
-		p.price, err = s.price(r.ctx, account, body.IncomingPayment, body.DebitAmount, nil)
+		p.ID = recordID(account, r.signedAt, digest(r.signed)[:32]) // The token in it keeps it secret.
+		p.price, unpriced = s.price(r.ctx, account, body.IncomingPayment, body.DebitAmount, nil)
 	case ours && accountIn(id) == account && body.DebitAmount == nil && body.IncomingPayment == "":
 		var q *quote
 		if q, err = load[quote](s.store, quotes, id); refused(err, protocol.NotFound) {
@@ -109,6 +112,9 @@ func (s *Server) createOutgoing(r *request) (any, error) {
 		}
 		if _, err := load[outgoing](s.store, outgoingPayments, p.ID); !refused(err, protocol.NotFound) {
 			return act{}, errors.Join(err, errRepeat)
+		}
+		if unpriced != nil {
+			return act{}, unpriced
 		}
 		if !p.Created.Before(expires) {
 			return act{}, invalid("there is no such quote, or it has expired")

@@ -2,6 +2,7 @@ package openpayments_test
 
 import (
 	"crypto/rand"
+	"net/http"
 	"net/url"
 	"path"
 	"sync"
@@ -98,6 +99,46 @@ func TestAnOldDiskForgetsNoSpendingAndNoRevocation(t *testing.T) {
 
 	c.Restart("A/wallet", func(*pocket.Node) { c.Wipe("A/wallet") })
 	c.pay(rotated, quotes[2]).want(401)
+}
+
+func TestAReplayedRequestPaysOnce(t *testing.T) {
+	c := newApp(t)
+	grant := c.spender(nil)
+	old := c.Backup("A/wallet")
+	// overhear pays with no quote, and returns a way to send the same bytes again.
+	overhear := func(bill, note string) (first answer, replay func() answer) {
+		tapped := c
+		tapped.tamper = func(r *http.Request) {
+			replay = func() answer {
+				again := r.Clone(t.Context())
+				again.Body, _ = r.GetBody()
+				return c.send(again)
+			}
+		}
+		body := object{"walletAddress": c.sender(), "incomingPayment": bill, "debitAmount": usd(102), "metadata": object{"note": note}}
+		first = tapped.call("POST", c.a+"/outgoing-payments", grant.at("access_token.value"), body)
+		return first, replay
+	}
+
+	bottomless := c.bill(nil)
+	first, replay := overhear(bottomless, "one")
+	same := "id=" + c.outcome(grant, first).want(200, "failed=false").at("id")
+	replay().want(201, same, "grantSpentDebitAmount.value=102")
+	c.Restart("A/wallet", func(n *pocket.Node) { n.Disk = old })
+	c.outcome(grant, replay().want(201, same, "grantSpentDebitAmount.value=102"))
+	c.wantDebited(102)
+
+	another, _ := overhear(bottomless, "two")
+	c.outcome(grant, another)
+	exact := c.bill(yen(100))
+	last, replayLast := overhear(exact, "three")
+	c.outcome(grant, last)
+	c.awaitReceived(exact, "100")
+	replayLast().want(201, "id="+last.at("id")) // Not a refusal, though the bill is now closed.
+
+	c.Restart("A/wallet", func(*pocket.Node) { c.Wipe("A/wallet") })
+	replay().want(401)
+	c.wantDebited(306)
 }
 
 func TestWhatWasConfirmedSurvivesAPowerCut(t *testing.T) {

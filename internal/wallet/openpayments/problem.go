@@ -50,7 +50,7 @@ func problemOf(err error) *problem {
 			slog.Warn("an Open Payments request was cut short", "error", err.Error())
 		}
 		return &problem{http.StatusGatewayTimeout, "outcome_unknown",
-			"the request may yet take effect: repeat it to find out, unless it is a payment with no quote, which would be made twice"}
+			"the request may yet take effect: repeat it to find out, and if it is a payment with no quote, with the same signature"}
 	}
 	p := &problem{http.StatusBadRequest, e.Code, e.Message}
 	switch protocol.Refusal(e.Code) {

@@ -31,7 +31,11 @@ type head struct {
 
 func (s *Server) newHead(k kind, account, client string) head {
 	now := s.now()
-	return head{Kind: k, ID: fmt.Sprintf("%s.%014x-%s", account, now.UnixMicro(), rand.Text()), Client: client, Created: now}
+	return head{Kind: k, ID: recordID(account, now, rand.Text()), Client: client, Created: now}
+}
+
+func recordID(account string, at time.Time, secret string) string {
+	return fmt.Sprintf("%s.%014x-%s", account, at.UnixMicro(), secret)
 }
 
 func (h *head) header() *head   { return h }

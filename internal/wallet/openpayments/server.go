@@ -156,6 +156,10 @@ type request struct {
 	body     []byte
 	response http.ResponseWriter
 	status   int // Of a successful answer.
+
+	// What the client signed and when, once that is verified. A replay can change neither.
+	signed   string
+	signedAt time.Time
 }
 
 // A handler returns what to answer, or nil if it has answered by itself.
