@@ -211,9 +211,11 @@ func (l *Log) chase(now time.Time) (busy bool) {
 		}
 	}
 	voting := l.engine != nil && l.position.step > cstypes.RoundStepNewRound
-	if voting && min(still, now.Sub(l.repeated)) >= l.tempo.stretch(stallAfter) {
+	// Repeats ignore the tempo, which counts the wait for them: each loss would make the next
+	// cost more. But every copy of a block burdens a slow disk, so only its proposer hurries with that.
+	if voting && min(still, now.Sub(l.repeated)) >= stallAfter {
 		l.repeated = now
-		l.repeat()
+		l.repeat(still >= l.tempo.stretch(stallAfter) || l.chain.proposer(l.position.height, l.position.round) == l.me)
 	}
 	return busy || voting || l.engine == nil
 }
@@ -224,7 +226,7 @@ func (l *Log) have() uint64 { return max(l.chain.height()+1, l.delivered) - 1 }
 
 // repeat sends all that could let the others reach this member's round and
 // share its lock, whoever said it first: a faulty member may have told only some.
-func (l *Log) repeat() {
+func (l *Log) repeat(withBlock bool) {
 	s := l.engine.state.GetRoundState()
 	var items [][]byte
 	rounds := []int32{s.LockedRound, s.ValidRound, s.Round - 1, s.Round}
@@ -247,7 +249,7 @@ func (l *Log) repeat() {
 	if s.Proposal != nil {
 		items = append(items, encode(&consensus.ProposalMessage{Proposal: s.Proposal}))
 	}
-	for i := 0; s.ProposalBlock != nil && i < int(s.ProposalBlockParts.Total()); i++ {
+	for i := 0; withBlock && s.ProposalBlock != nil && i < int(s.ProposalBlockParts.Total()); i++ {
 		part := consensus.BlockPartMessage{Height: s.Height, Round: s.Round, Part: s.ProposalBlockParts.GetPart(i)}
 		items = append(items, encode(&part))
 	}

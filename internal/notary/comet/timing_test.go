@@ -2,6 +2,7 @@ package comet
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -115,4 +116,21 @@ func TestNoMoreThanFProposersAreHurried(t *testing.T) {
 			t.Errorf("after %d missed turns, %d are hurried", member+1, hurried)
 		}
 	}
+}
+
+// A wait for a repeat counts as slow voting. If slow voting put off repeats, each loss would make the next cost more.
+func TestLossesDoNotCompound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const entries = 100
+		c, random := newCommittee(t), rand.New(rand.NewPCG(1, 2))
+		c.setLoss(func(int, int, []byte) bool { return random.IntN(4) == 0 })
+		start := time.Now()
+		for i := range entries {
+			c.commit(fmt.Sprint(i))
+		}
+		mean := time.Since(start) / entries
+		if t.Logf("mean %v", mean); mean > 10*stallAfter {
+			t.Error("losses have stretched the timeouts")
+		}
+	})
 }
