@@ -3,6 +3,8 @@ package api
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"os"
@@ -18,6 +20,8 @@ import (
 
 const (
 	maxBody = 1 << 20
+	// maxValues leaves room for every field of a full batch.
+	maxValues = 16 * client.MaxBatch
 	// maxCalls bounds one customer's calls and streams at once. All customers share
 	// our streams, and the reads that our ledger allows us.
 	maxCalls = 64
@@ -126,7 +130,7 @@ func (r *request) mayUse(address string) *client.Error {
 }
 
 func (r *request) decode(into any) error {
-	decoder := json.NewDecoder(http.MaxBytesReader(r.response, r.Body, maxBody))
+	decoder := json.NewDecoder(&fewValues{from: http.MaxBytesReader(r.response, r.Body, maxBody)})
 	decoder.DisallowUnknownFields()
 	switch err := decoder.Decode(into); {
 	case errors.Is(err, os.ErrDeadlineExceeded): // It may be we who were slow.
@@ -137,6 +141,34 @@ func (r *request) decode(into any) error {
 		return wallet.Refuse(protocol.Malformed, "the body goes on after its JSON value")
 	}
 	return nil
+}
+
+// fewValues refuses JSON that has too many values, before any is decoded. A bound
+// on bytes is not enough: three bytes make an order, and cost us hundreds.
+type fewValues struct {
+	from            io.Reader
+	commas          int
+	quoted, escaped bool
+}
+
+func (f *fewValues) Read(p []byte) (int, error) {
+	n, err := f.from.Read(p)
+	for _, b := range p[:n] {
+		switch {
+		case f.escaped:
+			f.escaped = false
+		case b == '\\':
+			f.escaped = true
+		case b == '"':
+			f.quoted = !f.quoted
+		case b == ',' && !f.quoted:
+			f.commas++
+		}
+	}
+	if f.commas > maxValues {
+		return 0, fmt.Errorf("it has more than %d values", maxValues)
+	}
+	return n, err
 }
 
 func (r *request) order() (o client.Order, err error) {
