@@ -89,7 +89,7 @@ func (s *Server) keysOf(ctx context.Context, walletAddress string) (set keySet, 
 		return s.ownKeys(account)
 	}
 	from := strangers
-	if l, account := s.listed(walletAddress, "accounts"); l != nil && protocol.ValidName(account) {
+	if s.isListedAccount(walletAddress) {
 		from = neighbours
 	} else if !plainHTTPS(walletAddress) {
 		return set, errNoKeys
@@ -112,6 +112,11 @@ func plainHTTPS(address string) bool {
 }
 
 var errNoKeys = badClient("the client's wallet address must exist, at a wallet of this network or on a public https host")
+
+func (s *Server) isListedAccount(walletAddress string) bool {
+	l, account := s.listed(walletAddress, "accounts")
+	return l != nil && protocol.ValidName(account)
+}
 
 // listed finds the ledger whose wallet, by the directory, serves a URL in one of its folders.
 func (s *Server) listed(url, folder string) (_ *config.Ledger, rest string) {

@@ -70,7 +70,7 @@ func (s *Server) createIncoming(r *request) (any, error) {
 		return nil, err
 	}
 	in := &incoming{
-		head: s.newHead(incomingPayments, account, g.Client), Amount: body.IncomingAmount, Expires: body.ExpiresAt,
+		head: s.newHead(incomingPayments, account, g.Client), Amount: body.IncomingAmount, Expires: body.ExpiresAt.UTC(),
 		Metadata: body.Metadata, Accepted: map[string]int64{},
 	}
 	if in.Expires.IsZero() {
@@ -80,7 +80,7 @@ func (s *Server) createIncoming(r *request) (any, error) {
 		return nil, invalid("expiresAt must be within the next 30 days")
 	}
 	in.Perishes = in.Expires.Add(grace)
-	return withMethods(in.view(s), s.store.add(in))
+	return withMethods(in.view(s), s.add(in))
 }
 
 func (s *Server) listIncoming(r *request) (any, error) { return list[incoming](s, r, incomingPayments) }

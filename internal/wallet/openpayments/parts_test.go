@@ -13,9 +13,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/files"
 	"example.com/relay/internal/protocol"
 )
+
+func (s *store) add(r record) error {
+	return s.do(func(t *tx) error { t.put(r); return nil })
+}
 
 func day(text string) time.Time {
 	t, _ := time.Parse(time.DateOnly, text)
@@ -92,6 +97,40 @@ func TestWhatStrangersMakeIsBoundedAndPerishes(t *testing.T) {
 	got = append(got, s.do(func(t *tx) error { left = slices.Collect(t.scan("", "", false)); return nil }))
 	if !slices.Equal(got, make([]error, len(got))) || !slices.Equal(left, []string{"format", madeBy("") + "quote/kept", "quote/kept"}) {
 		t.Errorf("got %v, and left %q", got, left)
+	}
+}
+
+func TestStrangersLeaveRoomForAccountHolders(t *testing.T) {
+	store, err := openStore(vfs.NewMem(), "store")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer store.close()
+	store.room = 10
+	s := &Server{store: store}
+	network := &config.Directory{
+		Ledgers: []config.Ledger{{ID: "B"}},
+		Members: []config.Member{
+			{Name: "B/0", Role: config.Replica, Ledger: "B", Key: protocol.PublicKey{1}},
+			{Name: "B/wallet", Role: config.Wallet, Ledger: "B", Key: protocol.PublicKey{2}, API: "https://b.example"},
+		},
+	}
+	if err := network.Index(); err != nil {
+		t.Fatal(err)
+	}
+	s.network.Store(network)
+	fill := func(client string) (made int) {
+		for s.add(&quote{head: head{Kind: quotes, ID: rand.Text(), Client: client, Perishes: day("2027-01-01")}}) == nil {
+			made++
+		}
+		return made
+	}
+	got := []int{
+		fill("key one"), fill("key two"), fill("https://elsewhere.example/op/accounts/1"),
+		fill("https://b.example/op/accounts/../1"), fill("https://b.example/op/accounts/1"),
+	}
+	if want := []int{5, 0, 0, 0, 5}; !slices.Equal(got, want) {
+		t.Errorf("they made %v, want %v", got, want)
 	}
 }
 

@@ -199,6 +199,13 @@ func TestOffersToAnIncomingPayment(t *testing.T) {
 	c.call("GET", bill, token, nil).want(200, "completed=true")
 }
 
+// JSON can read this zone, but not write it.
+func TestAnExpiryInAnyZoneIsKept(t *testing.T) {
+	c, at := newApp(t), time.Now().UTC().Add(time.Hour)
+	body := object{"walletAddress": c.receiver(), "expiresAt": at.Add(24*time.Hour).Format("2006-01-02T15:04:05") + "+24:00"}
+	c.call("POST", c.b+"/incoming-payments", c.token(c.b, "incoming-payment", "create"), body).want(201, "expiresAt="+at.Format(time.RFC3339))
+}
+
 func TestLists(t *testing.T) {
 	c := newApp(t)
 	bills := []string{c.bill(nil), c.bill(nil), c.bill(nil)}

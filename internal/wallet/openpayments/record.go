@@ -7,6 +7,9 @@ import (
 	"fmt"
 	"strings"
 	"time"
+
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wallet"
 )
 
 type kind string
@@ -82,8 +85,16 @@ func (t *tx) remove(key string) {
 	}
 }
 
-func (s *store) add(r record) error {
-	return s.do(func(t *tx) error { t.put(r); return nil })
+// add saves what a client has made. A stranger can have any number of keys, so a share for
+// each would bound nothing. Together they get half the room, and the rest is for account holders.
+func (s *Server) add(r record) error {
+	stranger := !s.isListedAccount(r.header().Client)
+	return s.store.do(func(t *tx) error {
+		if t.put(r); stranger && t.perishable > s.store.room/2 {
+			return wallet.Refuse(protocol.Busy, "the room that is left is for clients with a wallet address in this network")
+		}
+		return nil
+	})
 }
 
 func load[R any](s *store, k kind, id string) (*R, error) { return edit[R](s, k, id, nil) }
