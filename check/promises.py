@@ -376,6 +376,7 @@ def count(r):
     outcomes = collections.Counter(r.outcome(key) or "never taken in" for key in r.orders)
     return outcomes + collections.Counter({"calls": len(r.calls), "events": len(r.events), "escrows": len(r.escrows),
                                            "universal hops lost by connectors beyond their bounds": r.excused,
+                                           "escrows settled late, excused or not": sum(e["settled"] > (e["expiry"] or e["terms"]["deadline"]) + SETTLE for e in r.escrows),
                                            "escrows paid to cheats": sum(e["payee"] in r.cheats for e in r.escrows),
                                            "passed on by them": sum(e["payer"] in r.cheats for e in r.escrows)})
 
