@@ -73,7 +73,28 @@ No audit found two verdicts or, but for (6), lost money. What failed was recover
 6. **The driver read ledgers that were still moving,** once a run had outlived its end, and the audit saw torn copies as lost money.
    So we judge from the first `race`, whose examples of that were all in its last 20 s; we did not prove it row by row.
    It now waits for them (52b554a). An earlier starved run of `tiny` with 24 breaches may have been the same. Its history was not
-   kept, and `tiny` on one core at the lowest priority passed, so we do not know.
+   kept, and `tiny` on one core at the lowest priority passed, so we do not know. The next section tries again.
+
+## Starved on purpose
+
+`tiny` for 30 s, with all 33 nodes and the driver on one core of a busy machine, and then with busy loops on that core too, from 6 s on.
+Every run missed its marks. The last two rows are of the code before 52b554a, whose driver did not wait.
+
+| Seed | An hour | Busy loops | Paid | `held_too_long` | `connector_lost` | Any other breach |
+|---|---|---|---|---|---|---|
+| 4, 1, 2, 3 | 1, 2, 4, 8 million | 0 | 67%, 40%, 23%, 12% | 0 | 0 | 0 |
+| 4 | 1 million | 30 | 17% | 160 | 0 | 0 |
+| 1 | 2 million | 80 | 3% | 701 | 14 | 0 |
+| 4, old driver | 1 million | 30 | 13% | 42 | 0 | 0 |
+| 1, old driver | 2 million | 80 | 7% | 177 | 14 | 0 |
+
+**Starving does lose connectors' money, and that is no fault of the driver's.** We followed all 28 losses through the history. Each is a
+universal payment whose outgoing escrow executed between 6 and 16 s, and whose incoming one, on L03 in 21 cases, then expired unclaimed.
+In each the ledgers were far outside their published 1.9 s. In the first run L03 went through 33 terms, and showed at 21 s what it had
+executed at 7 s; in the second it refunded only at 36 s what had expired from 18 s on. Each loss is in its connector's log, with its cause.
+That is [promise 2](../docs/promises.md) beyond its bounds. No atomic payment was mixed, and in all eight runs the replicas agreed and
+conserved money. So money breaches in a starved run need no torn copy to explain them. We could not produce a breach by replicas, even
+with the old driver, so (6) is still not proved.
 
 ## Small networks, other weather
 
@@ -91,6 +112,6 @@ Six or seven ledgers and 7 to 12 notaries, 200,000 payments an hour in both mode
 | Deadlines of 300 ms to 2 s | passed: 4 of 3,336 refused |
 | Exactly 3f+1 notaries, one dead from time 0 and one silent | **failed**: no committee could be founded. Passed once wallets found one at their start (1dc2f98). A second committee still needs all its members up. |
 | One clock at a time an hour out | **failed**: a ledger's leader put off its next question by the hour, and held an escrow. Passed with ed7308a. |
-| Partial cuts: a ledger's leader from only the notaries, the connectors or its wallet | **failed**, and not fixed: payments wait for the cut to end. 2.8% were not paid, and one escrow was held 1.1 s too long. |
+| Partial cuts: a ledger's leader from only the notaries, the connectors or its wallet | **failed**: payments waited for the cut to end. 2.8% were not paid, and one escrow was held 1.1 s too long. Passed with [detours](partial-cuts.md) (20dfa0c). |
 
 The runs that timed failover and verdicts passed too; their figures are in [ledger.md](../docs/ledger.md) and [notary.md](../docs/notary.md).

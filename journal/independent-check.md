@@ -34,7 +34,7 @@ misplaced a unit of money. Connectors lost up to 16 universal hops in a run, eac
 | B | A payment within one ledger made two events with one cursor. A stream that broke between them never told the receiver. | b573821 |
 | C | A wallet killed between a refund and its last record left the payment `pending` until someone read it, 116 s later. | ff1d4f8 |
 | D | A leader that could send but not hear kept its followers from standing: 4.7 s, against a published failover of 1.5 s. | 003082f |
-| E | After all of a ledger's replicas are paused, its first entry is dated from before the pause. That acts like a slow commit. | Not fixed; in [ledger.md](../docs/ledger.md) |
+| E | After all of a ledger's replicas are paused, its first entry is dated from before the pause. That acts like a slow commit. | bdecc2f |
 | F | The README promised of both modes what holds only in atomic mode. In universal mode a sender can be refunded and the receiver paid. | b413474 |
 
 ## Where the checker was wrong
