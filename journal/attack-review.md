@@ -77,7 +77,7 @@ CometBFT too. **Nothing was found that steals or pays twice with every assumptio
 | A customer | Have the core build and sort a view of everyone's offers, with each call. | Only its own. | `TestAConnectorCannotTakeACustomersName` |
 | Another firm's ledger | Spoil a trace, with a date that JSON cannot write. | Dropped. | `TestAnotherLedgerCannotSpoilATrace` |
 
-Open Payments also told a client whose request timed out to repeat it, which for a payment with no quote pays twice. The words are changed.
+Open Payments also told a client whose request timed out to repeat it, which for a payment with no quote paid twice: see the third part.
 
 ## `auto` and a silent connector
 
@@ -103,3 +103,37 @@ that has arrived; a second escrow for a paid one; putting a connector in debt to
 replica's old link. In Open Payments: another client's grant, quote or name, a limit outrun by racing or by its periods, consent from
 another site. A customer's stream or history showing another's payment. Escapes in a memo, in the terminal or a spreadsheet. The
 console from another origin or name, and the admin endpoint without its token.
+
+# Against a running network
+
+A script sent the demo network 1,026 requests, as a stranger and as one customer against another: 15 wrong tokens on every call,
+18 spellings of another's account, others' offers and streams, path tricks, foreign hosts and origins, broken signatures, and
+huge bodies. Chromium opened payments whose keys and memos were markup. **None read or moved what was not its own, and no
+script ran.** Requests left unfinished were dropped within 60 s, and 900 of them kept nobody else waiting. These were fixed:
+
+| Who | Could | Now | Test |
+|---|---|---|---|
+| A customer | **Take a wallet to 2.6 GB** with 16 batches of empty orders, 1 MB each. | Values are counted before decoding: 40 MB. | `TestABodyCannotSwellWhenDecoded` |
+| Whoever reads a signed request | **Have a payment with no quote made again** (known from the second reading). | Its idempotency key comes from what was signed. | `TestAReplayedRequestPaysOnce` |
+| A stranger | Use up all of Open Payments' places (known too). | Half. Keys are free, so a share for each would bound nothing. | `TestStrangersLeaveRoomForAccountHolders` |
+| Any client | Get a 504 for an expiry in the zone +24:00, which JSON reads but cannot write. | Kept in UTC. | `TestAnExpiryInAnyZoneIsKept` |
+
+A request that is signed afresh is a new payment: nothing tells it from a second that was meant. **Webhooks are as they were.**
+To let outcomes overtake a refused one we must remember it, in a table that needs a bound, and whoever can make one such
+outcome can make enough to fill it. To drop it after a 4xx would lose outcomes whenever an endpoint is misconfigured.
+
+## Lost packets in a committee's log
+
+`TestLostPacketsOnlyCostTime` took from 8 to 120 s, and the fault was the log's. Its tempo counted the wait for a repeat as slow
+voting, and then put the next repeat off 3.6 times as long, so a few losses took every timeout to its ceiling. On a
+simulated clock, with four members and a quarter of packets lost, in six runs of 100 entries (20 for the last row):
+
+| Repeated after 300 ms, whatever the tempo | Mean time for an entry |
+|---|---|
+| Nothing | 12 to 16 s |
+| Votes | 1.6 to 2.5 s |
+| Votes, and the block by every member | 0.6 to 0.8 s |
+| Votes, and the block by its proposer | 0.8 to 1.2 s |
+
+We chose the last, because each copy of a block is written to disk, and slow disks are why the tempo exists. The test is unchanged. It
+took 4 to 13 s in 12 runs on a busy machine, and at worst 15 s in 400 on the simulated clock. `TestLossesDoNotCompound` guards this.
