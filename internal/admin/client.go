@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"time"
 
 	"example.com/relay/internal/config"
 )
@@ -43,6 +44,17 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 	}
 	status := new(Status)
 	return status, json.Unmarshal(body, status)
+}
+
+// Usage reads the CPU time and resident memory of the node's process from its metrics.
+func (c *Client) Usage(ctx context.Context) (cpu time.Duration, memory int64, err error) {
+	body, err := c.call(ctx, http.MethodGet, "/metrics")
+	metric := func(name string) (value float64) {
+		_, rest, _ := strings.Cut(string(body), "\n"+name+" ")
+		_, _ = fmt.Sscan(rest, &value) // Zero on a system that does not tell.
+		return value
+	}
+	return time.Duration(metric("process_cpu_seconds_total") * float64(time.Second)), int64(metric("process_resident_memory_bytes")), err
 }
 
 // Ready returns nil if the node has caught up, and otherwise why not.

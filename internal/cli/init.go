@@ -26,6 +26,7 @@ L00/wallet, N03, C007), a ledger's replicas (L00/*), a site (site:a) or *.`,
 	}
 	cmd.Flags().StringArrayVar(&hosts, "host", nil,
 		"`SELECTOR=HOST,...` deals the selected nodes out to the hosts in turn; later flags win")
+	cmd.Flags().BoolVar(&options.OpenAdmin, "open-admin", false, "let other machines reach the admin endpoints, which are plain HTTP")
 	cmd.Flags().IntVar(&options.FirstPort, "first-port", 0, "count up from this `port`, instead of choosing ports that are free here")
 	cmd.Flags().BoolVar(&options.AutoAccept, "auto-accept", true, "wallets take incoming payments without asking")
 	cmd.Flags().BoolVar(&options.OpenPayments, "open-payments", false, "wallets speak Open Payments too")

@@ -21,6 +21,7 @@ import (
 type Options struct {
 	AutoAccept   bool              // Wallets accept offers without asking.
 	OpenPayments bool              // Wallets speak it.
+	OpenAdmin    bool              // Admin endpoints listen wherever their nodes do, and not only on loopback.
 	Host         func(Node) string // Where each node will run. Loopback if nil or empty.
 	FirstPort    int               // If set, ports count up from here. Otherwise they are ones that are free on this machine.
 	// Set holds lines of TOML such as connector.limits.off=true. Each applies to
@@ -141,6 +142,9 @@ func (c *creation) enrol(node Node) (err error) {
 			return err
 		}
 		file.Admin = &config.Admin{Listen: net.JoinHostPort(ports.Loopback, strconv.Itoa(port)), TokenFile: AdminTokenFile}
+		if c.OpenAdmin && strings.HasPrefix(file.Listen, ":") {
+			file.Admin.Listen = ":" + strconv.Itoa(port)
+		}
 	}
 	if node.Role == config.Wallet {
 		api, listen, err := c.address(node)

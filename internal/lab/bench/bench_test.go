@@ -114,6 +114,9 @@ func TestNetworkStartedElsewhere(t *testing.T) {
 	if report.Explain(t.Output()); report.Passed || report.Breaches > 0 || report.Paid != 6 || report.Marks[3].Met {
 		t.Error("want 6 paid, no breach, and the fourth mark missed")
 	}
+	if runtime.GOOS == "linux" && (report.CPUMS == 0 || report.PeakMemoryMB == 0) {
+		t.Errorf("the nodes were not asked what they used: %+v", report.Usage)
+	}
 	relay(t, 1, "MISSED  too-dear paid", "audit", out)
 	relay(t, 2, "has been used already", "bench", folder, "--out", out, "--net", n.Dir)
 }

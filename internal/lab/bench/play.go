@@ -150,6 +150,9 @@ func (r *run) play(parent context.Context) (times history.Run, faults []history.
 	defer restore()
 
 	r.meter = meter{network: r.network, nodes: r.Network.Nodes()}
+	if r.Net != "" {
+		r.meter.remotes = remotes(r.network)
+	}
 	r.before = r.meter.read()
 	zero := now().Add(10*time.Millisecond) / 1000 * 1000
 	tasks.Go(func() { r.meter.watch(ctx, zero) })

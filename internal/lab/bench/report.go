@@ -16,8 +16,8 @@ import (
 )
 
 // A Report is report.json: the audit's result, and what the run cost. Costs are
-// from time zero to the end of the run, for each payment that was paid. Those
-// of the nodes are zero if they were started elsewhere.
+// from time zero to the end of the run, for each payment that was paid. Nodes
+// that were started elsewhere count only if they can all be asked.
 type Report struct {
 	Usage
 	DriverCPUMS float64  `json:"driver_cpu_ms_per_payment"`
@@ -93,7 +93,7 @@ func (r *Report) write(folder string) error {
 
 // Explain writes the report out for people, and ends with its Summary.
 func (r *Report) Explain(w io.Writer) {
-	if !r.Elsewhere {
+	if r.Measured() {
 		fmt.Fprintf(w, "\n%-10s %9s %15s %10s %19s\n", "", "processes", "CPU ms/payment", "peak MB", "disk bytes/payment")
 		for _, role := range roles {
 			u := r.Kinds[role]
@@ -113,9 +113,12 @@ func (r *Report) Explain(w io.Writer) {
 	fmt.Fprintln(w, r.Summary())
 }
 
+// Measured reports whether the nodes' costs are known.
+func (r *Report) Measured() bool { return !r.Elsewhere || r.PeakMemoryMB > 0 }
+
 // Summary is the report in one line.
 func (r *Report) Summary() string {
-	if r.Elsewhere {
+	if !r.Measured() {
 		return r.Result.Summary()
 	}
 	return fmt.Sprintf("%s, CPU %.2f ms/payment, memory %.0f MB", r.Result.Summary(), r.CPUMS, r.PeakMemoryMB)

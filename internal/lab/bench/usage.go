@@ -29,6 +29,7 @@ const (
 type meter struct {
 	network *local.Network
 	nodes   []local.Node
+	remotes []*remote // By node, if they were started elsewhere and can be asked.
 	samples []Sample
 }
 
@@ -81,10 +82,8 @@ func (m *meter) watch(ctx context.Context, zero protocol.Instant) {
 		s := Sample{Kinds: map[config.Role]Level{}}
 		for i, n := range m.nodes {
 			node.Sleep(ctx, sweep/time.Duration(len(m.nodes)))
-			level := s.Kinds[n.Role]
-			level.MemoryKB += pssOf(m.network.PID(n.Name)) >> 10
-			level.CPUMS += m.cpu(i).Milliseconds()
-			s.Kinds[n.Role] = level
+			cpu, memory := m.usage(i)
+			s.Kinds[n.Role] = Level{s.Kinds[n.Role].MemoryKB + memory>>10, s.Kinds[n.Role].CPUMS + cpu.Milliseconds()}
 		}
 		s.AtS = round(now().Sub(zero).Seconds())
 		m.samples = append(m.samples, s)
@@ -92,7 +91,18 @@ func (m *meter) watch(ctx context.Context, zero protocol.Instant) {
 	}
 }
 
+func (m *meter) usage(i int) (cpu time.Duration, memory int64) {
+	if m.remotes != nil {
+		return m.remotes[i].usage()
+	}
+	return m.cpu(i), pssOf(m.network.PID(m.nodes[i].Name))
+}
+
 func (m *meter) cpu(i int) time.Duration {
+	if m.remotes != nil {
+		cpu, _ := m.usage(i)
+		return cpu
+	}
 	return m.network.SpentCPU(m.nodes[i].Name) + cpuOf(m.network.PID(m.nodes[i].Name))
 }
 

@@ -1,0 +1,53 @@
+package bench
+
+import (
+	"context"
+	"net"
+	"net/url"
+	"sync"
+	"time"
+
+	"example.com/relay/internal/admin"
+	"example.com/relay/internal/local"
+)
+
+// A remote is a node that was started elsewhere, and is asked what it uses.
+type remote struct {
+	*admin.Client
+	mu          sync.Mutex
+	ended, life time.Duration // The CPU time of its earlier processes, as last seen, and of this one.
+}
+
+// remotes returns nil unless every node's admin endpoint answers from here.
+func remotes(network *local.Network) (all []*remote) {
+	for _, n := range network.Spec.Nodes() {
+		c, err := admin.ClientOf(network.Path(n.Name, local.ConfigFile))
+		endpoint, _ := url.Parse(c.URL)
+		if err != nil || endpoint == nil {
+			return nil
+		}
+		host, _, _ := net.SplitHostPort(network.Directory.Member(n.Name).Address)
+		c.URL = "http://" + net.JoinHostPort(host, endpoint.Port())
+		r := &remote{Client: c}
+		if _, memory := r.usage(); memory == 0 {
+			return nil
+		}
+		all = append(all, r)
+	}
+	return all
+}
+
+// usage counts no memory for a node that does not answer.
+func (r *remote) usage() (cpu time.Duration, memory int64) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if life, resident, err := r.Usage(ctx); err == nil {
+		if life < r.life {
+			r.ended += r.life
+		}
+		r.life, memory = life, resident
+	}
+	return r.ended + r.life, memory
+}
