@@ -10,10 +10,10 @@ import (
 // A gate keeps an overloaded machine useful. Past its capacity, queues grow until
 // every timeout fires, and the repeats then take the CPU that would drain them.
 //
-// So while the machine is strained, a wallet keeps only as many payments moving
-// as it can finish in transitTime. The rest wait, having cost nobody anything. A
-// passing stall only delays them. If it lasts, the newest go first, so that those
-// which are paid are paid promptly, and the oldest are refused.
+// So while the machine is strained, or the wallet is behind with its own input, it
+// keeps only as many payments moving as it can finish in transitTime. The rest wait,
+// having cost nobody anything. A passing stall only delays them. If it lasts, the newest
+// go first, so that those which are paid are paid promptly, and the oldest are refused.
 type gate struct {
 	window   int
 	moving   int
@@ -22,6 +22,8 @@ type gate struct {
 	rate     float64    // Payments that stop moving, each second.
 	parked   int        // Since adjusted.
 	adjusted protocol.Instant
+	began    protocol.Instant // This round's first step. Zero between rounds.
+	swamped  time.Duration    // Spent in long rounds, since adjusted.
 
 	// A wallet that comes back finds all the orders that waited for it, and after a
 	// power cut so does every other. Until warm it lets in no more than ramp, which
@@ -37,6 +39,7 @@ type gate struct {
 const (
 	overStrain  = node.Strain(time.Millisecond) // Beyond this, rounds are as far apart as they get.
 	transitTime = 400 * time.Millisecond
+	longRound   = 50 * time.Millisecond // A round takes all that is waiting, so a long one means a backlog.
 	minWindow   = 16
 	maxTransit  = 2 * time.Second
 	firstRamp   = 64
@@ -100,12 +103,22 @@ func (w *Wallet) parkOlder(than protocol.Instant) {
 	}
 }
 
+// timeRound notices a wallet that has more to do than its one thread can. Strain
+// does not show that: it may get a CPU at once, and still be seconds behind.
+func (w *Wallet) timeRound() {
+	if took := w.now.Sub(w.began); w.began != 0 && took > longRound {
+		w.swamped += took
+	}
+	w.began = 0
+}
+
 func (w *Wallet) adjust(strain node.Strain) {
 	if elapsed := w.now.Sub(w.adjusted).Seconds(); elapsed > 0 {
 		w.rate += (float64(w.parked)/elapsed - w.rate) * min(2*elapsed, 1)
 	}
-	w.adjusted, w.parked = w.now, 0
-	if strain > overStrain {
+	swamped := 3*w.swamped > w.now.Sub(w.adjusted)
+	w.adjusted, w.parked, w.swamped = w.now, 0, 0
+	if strain > overStrain || swamped {
 		w.window = minWindow + int(w.rate*transitTime.Seconds())
 	} else {
 		w.window = min(w.window+w.window/4, maxPayments)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
 )
 
@@ -32,5 +33,22 @@ func TestOnlyPromptPaymentsWidenTheRamp(t *testing.T) {
 	w.arrived(&payment{letIn: w.now.Add(-transitTime / 2)})
 	if w.ramp != firstRamp+1 {
 		t.Fatalf("the ramp is %d, after one slow payment and one prompt", w.ramp)
+	}
+}
+
+func TestLongRoundsNarrowTheWindow(t *testing.T) {
+	c, now := newCounter(t), clock
+	windowAfter := func(round time.Duration) int {
+		for end := now.Add(time.Second); now < end; now = now.Add(round) {
+			c.Step(now, "", node.Strain(0))
+			c.Ready(now.Add(round))
+		}
+		return c.window
+	}
+	if window := windowAfter(longRound / 2); window != maxPayments {
+		t.Errorf("the window is %d, though it keeps up", window)
+	}
+	if window := windowAfter(2 * longRound); window != minWindow {
+		t.Errorf("the window is %d, though it is behind and finishes nothing", window)
 	}
 }

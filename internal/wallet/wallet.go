@@ -7,6 +7,7 @@
 package wallet
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"time"
@@ -83,7 +84,7 @@ func New(c *config.Node, now protocol.Instant) (*Wallet, error) {
 
 // Step implements node.Core.
 func (w *Wallet) Step(now protocol.Instant, from string, input any) {
-	w.now = now
+	w.now, w.began = now, cmp.Or(w.began, now)
 	switch m := input.(type) {
 	case Call:
 		m(w)
@@ -128,6 +129,7 @@ func (w *Wallet) Step(now protocol.Instant, from string, input any) {
 // Ready implements node.Core.
 func (w *Wallet) Ready(now protocol.Instant) node.Effects {
 	w.now = now
+	w.timeRound()
 	for p := range w.paymentTimers.Due(now) {
 		if then := p.then; then != nil && p.wake <= now {
 			p.then = nil
