@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/wire"
 )
 
@@ -30,6 +31,7 @@ const (
 type conn struct {
 	mesh    *Mesh
 	peer    string
+	events  chan<- Event
 	inbound bool
 	ctx     context.Context
 	close   context.CancelFunc
@@ -45,7 +47,10 @@ type conn struct {
 }
 
 func (m *Mesh) newConn(peer string, inbound bool) *conn {
-	c := &conn{mesh: m, peer: peer, inbound: inbound, wake: make(chan struct{}, 1), handled: make(chan struct{}, 1)}
+	c := &conn{mesh: m, peer: peer, events: m.events, inbound: inbound, wake: make(chan struct{}, 1), handled: make(chan struct{}, 1)}
+	if d := m.directory.Load(); d.Is(peer, config.Replica) || d.Is(peer, config.Notary) {
+		c.events = m.urgent
+	}
 	c.ctx, c.close = context.WithCancel(m.ctx)
 	return c
 }
@@ -60,7 +65,7 @@ func signal(c chan struct{}) {
 func (c *conn) post(e Event) {
 	e.conn = c
 	select {
-	case c.mesh.events <- e:
+	case c.events <- e:
 	case <-c.mesh.ctx.Done():
 	}
 }

@@ -25,6 +25,7 @@ func directory(t *testing.T) *config.Directory {
 	d := &config.Directory{Format: config.Format, Members: []config.Member{
 		{Name: "server", Role: config.Connector, Key: key("server").Public(), Address: loopback.Address(t)},
 		{Name: "client", Role: config.Client, Key: key("client").Public()},
+		{Name: "notary", Role: config.Notary, Key: key("notary").Public()},
 	}}
 	if err := d.Index(); err != nil {
 		t.Fatal(err)
@@ -190,6 +191,23 @@ func TestAFloodWaitsInItsSendersSocket(t *testing.T) {
 		t.Errorf("%d large messages wait in memory", n)
 	}
 	server.expect("client", large, large, large)
+}
+
+func TestAVerdictDoesNotQueueBehindCallers(t *testing.T) {
+	d := directory(t)
+	server := start(t, "server", d, true)
+	for len(server.events) < cap(server.events) {
+		server.events <- Event{}
+	}
+	start(t, "notary", d, false).send("server", &protocol.Verdicts{})
+	for heard := false; !heard; {
+		select {
+		case e := <-server.Urgent():
+			server.Handle(e, func(_ string, m any) { _, heard = m.(*protocol.Verdicts) })
+		case <-time.After(time.Minute):
+			t.Fatal("it is still waiting for room")
+		}
+	}
 }
 
 func TestAnswersDoNotPileUpWithinARound(t *testing.T) {

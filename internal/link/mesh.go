@@ -36,7 +36,7 @@ const (
 type Down struct{}
 
 // A Mesh is one member's links. One goroutine owns it, and passes every value
-// from Events to Handle.
+// from Urgent and Events to Handle.
 type Mesh struct {
 	// Tap, if set before Listen or Send, wraps each connection once its peer is known.
 	Tap func(peer string, c net.Conn) net.Conn
@@ -45,6 +45,7 @@ type Mesh struct {
 	identity  identity
 	directory atomic.Pointer[config.Directory]
 	unlisten  func() // Nil unless it listens.
+	urgent    chan Event
 	events    chan Event
 	peers     map[string]*peer
 	unsent    []*peer
@@ -74,7 +75,7 @@ type Event struct {
 // New returns a mesh whose connections last no longer than ctx.
 func New(ctx context.Context, key protocol.PrivateKey, directory *config.Directory) (*Mesh, error) {
 	id, err := newIdentity(key)
-	m := &Mesh{ctx: ctx, identity: id, events: make(chan Event, 64), peers: map[string]*peer{}}
+	m := &Mesh{ctx: ctx, identity: id, urgent: make(chan Event, 64), events: make(chan Event, 64), peers: map[string]*peer{}}
 	m.directory.Store(directory)
 	return m, err
 }
@@ -92,7 +93,11 @@ func (m *Mesh) SetDirectory(directory *config.Directory, deliver func(from strin
 
 func same(a, b *config.Member) bool { return a != nil && b != nil && a.Key == b.Key }
 
-// Events is the channel to wait on.
+// Urgent has the events of links to replicas and notaries. They are few, and
+// carry the logs and the verdicts, which must not queue behind every caller's new payments.
+func (m *Mesh) Urgent() <-chan Event { return m.urgent }
+
+// Events has those of all other links.
 func (m *Mesh) Events() <-chan Event { return m.events }
 
 // Handle passes on an event's messages, and any Down, to deliver.

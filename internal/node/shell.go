@@ -51,8 +51,8 @@ type Shell struct {
 	posted chan any
 }
 
-// These bound the batches of input in one round, and their weight, so that a
-// flood cannot hold back the answers to what came before it.
+// These bound the batches of input in one round, urgent and other counted apart,
+// and their weight, so that a flood cannot hold back the answers to what came before it.
 const (
 	maxRound       = 512
 	maxRoundWeight = 256 << 10
@@ -95,6 +95,9 @@ func (s *Shell) Run(ctx context.Context, core Core) error {
 
 	for {
 		select {
+		case e := <-mesh.Urgent():
+			now = s.world.Now()
+			mesh.Handle(e, step)
 		case e := <-mesh.Events():
 			now = s.world.Now()
 			mesh.Handle(e, step)
@@ -112,7 +115,8 @@ func (s *Shell) Run(ctx context.Context, core Core) error {
 		}
 		runtime.Gosched() // Other links that are readable get into this round.
 		now = s.world.Now()
-		s.drain(mesh, step)
+		s.drain(mesh, mesh.Urgent(), step)
+		s.drain(mesh, mesh.Events(), step)
 		pacer.report(step)
 
 		effects := core.Ready(s.world.Now())
@@ -149,10 +153,10 @@ func (s *Shell) connect(ctx context.Context) (*link.Mesh, error) {
 }
 
 // drain steps through the inputs that are already waiting.
-func (s *Shell) drain(mesh *link.Mesh, step func(string, any)) {
+func (s *Shell) drain(mesh *link.Mesh, events <-chan link.Event, step func(string, any)) {
 	for n, weight := 0, 0; n < maxRound && weight < maxRoundWeight; n++ {
 		select {
-		case e := <-mesh.Events():
+		case e := <-events:
 			weight += e.Weight
 			mesh.Handle(e, step)
 		case input := <-s.posted:

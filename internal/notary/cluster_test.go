@@ -157,7 +157,7 @@ func (c *cluster) listen(d time.Duration, done func() bool) {
 	c.mesh.Flush()
 	for timeout := time.After(d); !done(); {
 		select {
-		case e := <-c.mesh.Events():
+		case e := <-c.mesh.Urgent():
 			c.mesh.Handle(e, c.receive)
 		case <-timeout:
 			return

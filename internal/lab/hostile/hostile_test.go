@@ -113,7 +113,7 @@ func balances(ctx context.Context, operator *config.Node, ledger string) string 
 	var list []string
 	select {
 	case <-ctx.Done():
-	case e := <-mesh.Events():
+	case e := <-mesh.Urgent():
 		mesh.Handle(e, func(_ string, m any) {
 			for _, b := range m.(*protocol.Reply).Body.(*protocol.Balances).Accounts {
 				list = append(list, fmt.Sprintf("%s=%d", b.Account, b.Available))
@@ -131,6 +131,8 @@ func attack(ctx context.Context, c *config.Node) {
 		select {
 		case <-ctx.Done():
 			return
+		case e := <-mesh.Urgent():
+			mesh.Handle(e, func(string, any) {})
 		case e := <-mesh.Events():
 			mesh.Handle(e, func(from string, m any) {
 				if m, ok := m.(*protocol.Propose); ok {
