@@ -64,6 +64,7 @@ func (s *Store) options(disk vfs.FS) *pebble.Options {
 // other blocks would fill it: what is not yet needed is reserved, which takes no memory.
 type cache struct {
 	*pebble.Cache
+	least   uint64
 	release func()
 }
 
@@ -72,11 +73,13 @@ const (
 	maxCache       = 256 << 20 // Enough for 100 million escrows.
 )
 
-func newCache() cache { return cache{pebble.NewCache(maxCache), func() {}} }
+func newCache() cache {
+	return cache{pebble.NewCache(maxCache), uint64(runtime.GOMAXPROCS(0)) * cachePerThread, func() {}}
+}
 
 // fit allows a byte for each change. An escrow changes twice, and takes ten bits of a filter.
 func (c *cache) fit(cursor uint64) {
-	size := min(uint64(runtime.GOMAXPROCS(0))*cachePerThread+min(cursor, maxCache), maxCache)
+	size := min(c.least+min(cursor, maxCache), maxCache)
 	c.release()
 	c.release = c.Reserve(int(maxCache - size))
 }
