@@ -7,6 +7,7 @@ import hashlib
 import random
 import ssl
 
+from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
@@ -78,7 +79,8 @@ async def main(net, node):
                         for e in escrows:
                             cursors[replica.ledger] = max(cursors[replica.ledger], e["cursor"])
                             if (e["payee"], e["state"]) == (node.name, "prepared") and e["letters"]:
-                                forward(e)
+                                with contextlib.suppress(InvalidTag):  # Another cheat has tampered with it.
+                                    forward(e)
             await asyncio.sleep(0.2)
 
     context = wire.tls_context(node.folder)

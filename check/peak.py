@@ -11,10 +11,12 @@ import multiprocessing
 import os
 import pathlib
 import random
+import selectors
 import shutil
 import subprocess
 import sys
 import tempfile
+import time
 
 sys.dont_write_bytecode = True
 import cheat
@@ -84,8 +86,17 @@ async def conduct(net, lanes, pipes, cheats, record):
     record["losses_logged"] = net.losses_logged()
 
 
+class Drowsy(selectors.DefaultSelector):
+    """Lets messages gather whenever it has nothing to do, since waking for each would cost more CPU than the rest of our work."""
+
+    def select(self, timeout=None):
+        if timeout != 0:
+            time.sleep(0.01)
+        return super().select(timeout and max(timeout - 0.01, 0))
+
+
 def fork(work, *args):
-    process = multiprocessing.get_context("fork").Process(target=lambda: asyncio.run(work(*args)), daemon=True)
+    process = multiprocessing.get_context("fork").Process(target=lambda: asyncio.SelectorEventLoop(Drowsy()).run_until_complete(work(*args)), daemon=True)
     process.start()
     return process
 
