@@ -12,7 +12,8 @@ an hour, on seed 210.
 **30 minutes, before the changes below (1adc489): failed.** From 345 to 445 s the shared disk all but stopped, and a 100-byte sync
 from another process took 0.2 to 2.4 s. There was a shorter stall at 275 s. 5% of payments were refused or refunded, and 28,678
 escrows were held too long; no other rule was broken. Payments flowed again with the disk. The run says little about latency, which
-followed the machine's load. Restart times followed it too:
+followed the machine's load.
+Restart times followed it too (those within the stall, left out here, took up to 35 s):
 
 | At about, s | 100 | 750 | 1,075 | 1,400 | 1,725 |
 |---|---|---|---|---|---|
@@ -60,7 +61,7 @@ There were two causes. Level 0 was compacted into a level of 64 MB, all of whose
 million, against 4.4 GB now. And past five million the filters outgrew the 8 MB cache, so that each look-up read a whole filter:
 148 µs, against 9. A hub would have reached that in seven hours at 2 million an hour.
 
-| Tried, over 3 million; about 27 µs before | Mean µs | |
+| Tried, over 3 million; 23 µs before | Mean µs | |
 |---|---|---|
 | A first level of 2 MB | 16.6 | Kept, at 4 MB. |
 | … compacted half as often | 17.7 | Look-ups pass through more files. |
