@@ -26,6 +26,7 @@ const (
 	// A reply to a fetch stops after this many bytes or blocks.
 	maxFetchBytes  = 1 << 20
 	maxFetchBlocks = 64
+	maxFetchWait   = time.Second // Before another member is asked.
 )
 
 type kind uint8
@@ -59,6 +60,7 @@ type peer struct {
 	held   int      // Their size.
 	block  assembly
 	served time.Time
+	asked  time.Time // For blocks. Zero once it has answered.
 }
 
 func (l *Log) send(to int, k kind, height uint64, items ...[]byte) {
@@ -81,7 +83,7 @@ func (l *Log) receive(now time.Time, from int, data []byte) {
 	case fetchPacket:
 		l.serve(now, from, p.height)
 	case blocksPacket:
-		l.adopt(from, p)
+		l.adopt(now, from, p)
 	}
 }
 
@@ -204,8 +206,8 @@ func (l *Log) chase(now time.Time) (busy bool) {
 			continue
 		}
 		busy = true
-		if (l.engine == nil || still >= lagAfter || ahead > have+2) && now.Sub(l.fetched) >= lagAfter {
-			l.source, l.fetched = next, now
+		if (l.engine == nil || still >= lagAfter || ahead > have+2) && now.Sub(l.fetched) >= max(lagAfter, l.fetchWait) {
+			l.source, l.fetched, l.peers[next].asked = next, now, now
 			l.send(next, fetchPacket, have)
 			break
 		}
@@ -273,11 +275,14 @@ func (l *Log) serve(now time.Time, to int, after uint64) {
 	l.send(to, blocksPacket, last, blocks...)
 }
 
-// adopt takes blocks that were decided without this member.
-func (l *Log) adopt(from int, p packet) {
-	if from != l.source || len(p.items) > maxFetchBlocks {
+// adopt takes blocks that were decided without this member. A late answer is as
+// good as any, and slows the asking: more answers would only make each other later.
+func (l *Log) adopt(now time.Time, from int, p packet) {
+	sender := &l.peers[from]
+	if sender.asked.IsZero() || len(p.items) > maxFetchBlocks {
 		return
 	}
+	l.fetchWait, sender.asked = min(2*now.Sub(sender.asked), maxFetchWait), time.Time{}
 	if len(p.items) == 0 {
 		l.Pruned()
 	}

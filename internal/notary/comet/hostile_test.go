@@ -134,9 +134,9 @@ func TestAFetchedBlockIsKeptInItsOwnForm(t *testing.T) {
 
 	config.Store = memstore.New()
 	l := New(config)
-	l.source = traitor
 	for _, forged := range [][]byte{withHollowEvidence(&block), append(d.block, slices.Repeat(padding, 1<<20)...)} {
-		l.adopt(traitor, packet{items: [][]byte{wire.Encode(&decided{forged, d.commit})}})
+		l.peers[traitor].asked = time.Now()
+		l.adopt(time.Now(), traitor, packet{items: [][]byte{wire.Encode(&decided{forged, d.commit})}})
 	}
 	// A block that was kept as it came would be too large to pass on.
 	if kept := l.chain.load(1); !slices.Equal(kept, honest) {

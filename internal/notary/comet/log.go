@@ -68,6 +68,7 @@ type Log struct {
 	repeated  time.Time
 	announced time.Time
 	fetched   time.Time
+	fetchWait time.Duration
 	source    int // Who was last asked for blocks.
 }
 

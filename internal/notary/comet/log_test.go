@@ -249,3 +249,20 @@ func FuzzPacket(f *testing.F) {
 		}
 	})
 }
+
+// A member that is behind is often swamped too, and hears every answer late.
+func TestLateBlocksAreStillTaken(t *testing.T) {
+	c := newCommittee(t)
+	c.cut(3)
+	for i := range 5 {
+		c.commit(fmt.Sprint(i))
+	}
+	c.setLoss(func(from, to int, packet []byte) bool {
+		if log := c.logs[to]; to == 3 {
+			time.AfterFunc(lagAfter*7/4, func() { log.Receive(from, packet) })
+		}
+		return to == 3
+	})
+	c.start(3)
+	c.commit("4")
+}
