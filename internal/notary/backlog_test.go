@@ -70,6 +70,25 @@ func TestALateSealSparesTheLogWhatStillWaitsForIt(t *testing.T) {
 	}
 }
 
+func TestPromptPaymentsDoNotPassALapseForEver(t *testing.T) {
+	m := newModel(t, 4)
+	m.backlog(4000)
+	lapses := map[string]bool{}
+	m.tamper = func(from, _ string, message wire.Value) wire.Value {
+		if e, ok := message.(*notary.Entry); ok && slices.ContainsFunc(e.Observations, func(o notary.Observation) bool { return o.Finding == notary.Lapsed }) {
+			lapses[from] = true
+		}
+		return message
+	}
+	m.tell(ask(m.terms(m.now)), m.names...)
+	for range 30 {
+		m.backlog(1)
+	}
+	if len(lapses) != len(m.names) {
+		t.Errorf("only %d members have published it, after 1.5 s", len(lapses))
+	}
+}
+
 func TestAForgedEndorsementCostsNoGoodOne(t *testing.T) {
 	m := newModel(t, 4)
 	var slow wire.Value

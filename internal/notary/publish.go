@@ -19,6 +19,9 @@ const (
 	// and those that are sealed or decided meanwhile cost nothing.
 	maxInFlight       = 5 * maxEntry
 	maxLapsesInFlight = 3 * maxEntry
+	// Under load the prompt ones never end. Lapses that they have passed for so long get a share of each turn.
+	maxPassed  = time.Second
+	lapseShare = maxEntry / 4
 	// An entry counts as lost when the log has gone on for lostAfter without it.
 	lostAfter = 3 * time.Second
 	// spareWait holds back a lapse that f+1 other members should be publishing, and one that the log has skipped.
@@ -125,6 +128,9 @@ func (s *seat) publish(chores bool) {
 				return
 			}
 		}
+	}
+	if oldest := s.lapses.Next(); oldest != 0 && s.clock.Sub(oldest) > maxPassed && s.prompt.Next() != 0 {
+		take(&s.lapses, min(flying+lapseShare, maxInFlight))
 	}
 	take(&s.prompt, maxInFlight)
 	take(&s.lapses, len(chosen)+maxLapsesInFlight)
