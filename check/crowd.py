@@ -43,6 +43,15 @@ class Crowd(Customers):
             order = self.order(key, sender, receiver, amount, draw(self.rng, MODES), self.rng.choice([4, 10, 10, 10]), max_cost=max_cost)
             self.spawn(self.place(order, self.rng))
 
+    async def probe_corridors(self, rows):
+        """Repeats the smallest order of each corridor in each mode, from the accounts that have paid least often."""
+        (ledger,), network = self.wallets, self.record["network"]
+        smallest = {row[2].split(":")[0]: row[2:] for row in sorted(rows, key=lambda row: -row[3])}
+        used = collections.Counter([row[1] for row in rows] + [row[0] for row in smallest.values()] * 1000 + self.accounts * 1000)
+        senders = iter(sorted((f"{ledger}:{i}" for l in network["ledgers"] if l["id"] == ledger for i in range(l["customers"])), key=used.__getitem__))
+        await asyncio.gather(*(self.probe(next(senders), receiver, mode, amount, max_cost) for to, (receiver, amount, max_cost) in smallest.items()
+                               for mode in promises.possible_modes(network, ledger, to)))
+
 
 async def forger(net, extra):
     """Returns a cheat that aborts escrows with the notaries' real keys, but with one true signature too few, unless it has extra."""
@@ -89,9 +98,7 @@ async def main(net, ledger, rows, pipe, args):
     await crowd.play(rows)
 
     await meet()  # The network is whole again.
-    corridors = {receiver.split(":")[0]: (sender, receiver, amount, max_cost) for _, sender, receiver, amount, max_cost in sorted(rows, key=lambda row: -row[3])}
-    await asyncio.gather(*(crowd.probe(sender, receiver, mode, amount, max_cost) for to, (sender, receiver, amount, max_cost) in corridors.items()
-                           for mode in promises.possible_modes(record["network"], ledger, to)))
+    await crowd.probe_corridors(rows)
     while crowd.tasks:
         await asyncio.gather(*crowd.tasks)
         await asyncio.sleep(0.2)

@@ -119,7 +119,7 @@ class Machine(Network):
         n.frail, n.disk = True, n.folder / "disk"
         n.disk.mkdir()
         sh("mkfs.ext4", "-q", "-N", 20000, "-J", "size=16", n.folder / "image", "4G")
-        sh("mount", "-o", "loop", n.folder / "image", n.disk)
+        sh("mount", "-o", "loop,discard", n.folder / "image", n.disk)
         (n.folder / "data").rename(n.folder / "unused")
         sh("cp", "-a", n.folder / "unused", n.disk / "data")
         sh("sync", "-f", n.disk)
@@ -133,7 +133,7 @@ class Machine(Network):
 
     def plug_in(self, n):
         sh("umount", n.disk)
-        sh("mount", "-o", "loop", n.folder / "image", n.disk)
+        sh("mount", "-o", "loop,discard", n.folder / "image", n.disk)
 
     def stop(self):
         for n in self.nodes:

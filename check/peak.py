@@ -91,8 +91,8 @@ class Drowsy(selectors.DefaultSelector):
 
     def select(self, timeout=None):
         if timeout != 0:
-            time.sleep(0.01)
-        return super().select(timeout and max(timeout - 0.01, 0))
+            time.sleep(0.02)
+        return super().select(timeout and max(timeout - 0.02, 0))
 
 
 def fork(work, *args):
