@@ -48,8 +48,10 @@ paid, and 95% within 3 s in every 10 s.
 
 Six earlier runs at 2 million **failed** their marks, with no breach, at load averages of 130 to 150: wallets refused 15% to 65% of
 payments as `busy`. We blame the machine because a run with no events, beside the last of them, failed alike (87.6% paid, against 85.3%),
-and the two in the table ran at a load average of about 45. At 8 million `tangle` paid 82.9%, mostly failing while leaders were cut off, and the
-same payments with no events paid 74%, so that rate is not shown either way.
+and the two in the table ran at a load average of about 45. At 8 million no whole run had the machine to itself, and all three
+of `tangle` **failed**, with no breach: 83%, 90% and 31% paid. With no events 74% were. The second was already refusing before its first
+cut, and paid all but a few from 11 s on, with every leader cut off twice. The first cut alone, moved to 12 s in a run of 25 s on a quieter
+machine, passed with all paid and a p99 of 305 ms. A whole run at that rate, and any on Meridian, is still to be shown.
 
 **The cost** with no cut, from pairs of runs side by side, in CPU for each payment: 2.9%, 2.7%, −0.1%, 3.8% and 1.7% more at 200,000 an
 hour, where a link carries so little that a ping's answer travels alone; 0.3% more at 2 million (one pair). The machine was so busy that in two
