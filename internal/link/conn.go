@@ -24,6 +24,9 @@ const (
 	// peer has two large messages in memory, where they take many times their size.
 	window        = 128 << 10
 	messageWeight = 64
+	// UrgentShare is how many times as much an urgent link may have waiting. Verdicts come
+	// from a few links, several times over, and must outpace the escrows that all the rest ask for.
+	UrgentShare = 4
 )
 
 // A conn is one connection. It always has a goroutine reading, and has one
@@ -32,6 +35,7 @@ type conn struct {
 	mesh    *Mesh
 	peer    string
 	events  chan<- Event
+	window  int64
 	inbound bool
 	ctx     context.Context
 	close   context.CancelFunc
@@ -47,9 +51,9 @@ type conn struct {
 }
 
 func (m *Mesh) newConn(peer string, inbound bool) *conn {
-	c := &conn{mesh: m, peer: peer, events: m.events, inbound: inbound, wake: make(chan struct{}, 1), handled: make(chan struct{}, 1)}
+	c := &conn{mesh: m, peer: peer, events: m.events, window: window, inbound: inbound, wake: make(chan struct{}, 1), handled: make(chan struct{}, 1)}
 	if d := m.directory.Load(); d.Is(peer, config.Replica) || d.Is(peer, config.Notary) {
-		c.events = m.urgent
+		c.events, c.window = m.urgent, UrgentShare*window
 	}
 	c.ctx, c.close = context.WithCancel(m.ctx)
 	return c
@@ -106,7 +110,7 @@ func (c *conn) read(socket net.Conn) error {
 			c.waiting.Add(int64(weight))
 			c.post(Event{Weight: weight, messages: messages})
 		}
-		for c.waiting.Load() >= window {
+		for c.waiting.Load() >= c.window {
 			select {
 			case <-c.handled:
 			case <-c.ctx.Done():

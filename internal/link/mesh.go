@@ -102,7 +102,7 @@ func (m *Mesh) Events() <-chan Event { return m.events }
 
 // Handle passes on an event's messages, and any Down, to deliver.
 func (m *Mesh) Handle(e Event, deliver func(from string, message any)) {
-	if e.conn.waiting.Add(-int64(e.Weight))+int64(e.Weight) >= window {
+	if e.conn.waiting.Add(-int64(e.Weight))+int64(e.Weight) >= e.conn.window {
 		signal(e.conn.handled)
 	}
 	p := m.peer(e.conn.peer)

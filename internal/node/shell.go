@@ -115,8 +115,8 @@ func (s *Shell) Run(ctx context.Context, core Core) error {
 		}
 		runtime.Gosched() // Other links that are readable get into this round.
 		now = s.world.Now()
-		s.drain(mesh, mesh.Urgent(), step)
-		s.drain(mesh, mesh.Events(), step)
+		s.drain(mesh, mesh.Urgent(), link.UrgentShare*maxRoundWeight, step)
+		s.drain(mesh, mesh.Events(), maxRoundWeight, step)
 		pacer.report(step)
 
 		effects := core.Ready(s.world.Now())
@@ -153,8 +153,8 @@ func (s *Shell) connect(ctx context.Context) (*link.Mesh, error) {
 }
 
 // drain steps through the inputs that are already waiting.
-func (s *Shell) drain(mesh *link.Mesh, events <-chan link.Event, step func(string, any)) {
-	for n, weight := 0, 0; n < maxRound && weight < maxRoundWeight; n++ {
+func (s *Shell) drain(mesh *link.Mesh, events <-chan link.Event, maxWeight int, step func(string, any)) {
+	for n, weight := 0, 0; n < maxRound && weight < maxWeight; n++ {
 		select {
 		case e := <-events:
 			weight += e.Weight
