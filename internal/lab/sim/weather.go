@@ -184,7 +184,7 @@ func (p *plot) drawFault(m *machine) {
 }
 
 // drawBoundedFaults takes ledgers and connectors close to their bounds: slow for
-// the whole run, with one failover for each ledger and one outage for each connector.
+// the whole run, with one failover or tangle for each ledger and one outage for each connector.
 func (p *plot) drawBoundedFaults() {
 	w, b := p.world, p.spec.bounds
 	w.delay(w.all(config.Connector), w.all(config.Replica), pick(w, []time.Duration{0, b.Message - p.spec.latency - p.spec.busy}))
@@ -193,20 +193,25 @@ func (p *plot) drawBoundedFaults() {
 		for _, m := range w.replicas(l.id) {
 			w.skewClock(w.between(-b.Skew, b.Skew), m)
 		}
-		if l.replicas == 1 || w.oneIn(3) {
+		if l.replicas == 1 {
+			continue
+		}
+		if w.oneIn(3) {
+			// Never with a failover, which could take someone's only route.
+			if !w.oneIn(3) {
+				p.during(5*time.Second, w.replicas(l.id), func() func() { return w.tangle(l.id) })
+			}
 			continue
 		}
 		p.during(5*time.Second, w.replicas(l.id), func() func() {
 			m := pick(w, []*machine{w.leader(l.id), pick(w, w.replicas(l.id))})
-			switch w.rand.IntN(6) {
+			switch w.rand.IntN(4) {
 			case 0:
 				return w.freeze(m)
 			case 1:
 				return w.partition([]*machine{m}, w.others(m), false)
 			case 2:
 				return w.loseDisk(pick(w, []fate{old, empty}), m)
-			case 3, 4:
-				return w.tangle(l.id)
 			}
 			return w.crash(pick(w, []fate{kept, synced}), m)
 		})
