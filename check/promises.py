@@ -275,7 +275,7 @@ def streams_complete(r):
 @check
 def books_agree(r):
     listed = collections.Counter(ending(e["payment"]) for book in r.books.values() for e in book["history"])
-    yield from (("not once in history", end) for end in endings(r) if end[0] in r.books and listed[end] != 1)
+    yield from (("not once in history", end) for end in endings(r) if (end[0] in r.books or not r.slices) and listed[end] != 1)
     for account, book in r.books.items():
         (ledger, number), cursors = account.split(":"), [e["cursor"] for e in book["history"]]
         start, unit = r.ledgers[ledger]["balance"], 10 ** r.ledgers[ledger]["scale"]

@@ -21,6 +21,7 @@ class Index:
 
     def __init__(self, record):
         self.skew, self.cheats = 0, []  # How wrong a sound clock was made, and the connectors that we played ourselves.
+        self.slices = 0  # Only a record that is cut into slices has the books of just some accounts.
         self.__dict__.update(record)
         self.ledgers = {l["id"]: l for l in self.network["ledgers"]}
         self.connectors = {c["id"]: c for c in self.network["connectors"]}

@@ -136,3 +136,19 @@ README.md and promises.md were compared with check/README.md again. Three detail
 are now listed: the cause logged with a loss, a waiting replica's saying for whom, and routes of six ledgers.
 
 The change for I has since had a second reader: it excuses nothing, and a crash while being read is judged like any other.
+
+## A third reading
+
+Someone who had written none of it read each change to an existing test or check from 76ace98 to b7bef17.
+
+| Change | As strict? | Now |
+|---|---|---|
+| Partial cuts in the simulator's rough weather (20dfa0c) | **No.** They took the place of a third of the failovers. | Failovers are as frequent as before, and cuts fall on ledgers that have none. 1,500 seeds pass. |
+| A wait of 2 s after the go-between dies, in `partial-cuts` | **No.** It hid one passing refusal, `ledger_slow`. | The story pays at once and shows that refusal. A later payment must meet none. |
+| `books_agree` skips accounts whose books were not read | **No,** though only the run at peak load needs that. | It skips them only there. |
+| The test of a follower that hangs up uses a real wallet | Yes. With the old panic put back, it fails. | |
+| `backlog` has its repeated refusal again (20dfa0c) | Yes. The steps and the outcomes are the same. | |
+| Planted bugs get 1,500 seeds, and then the stories (1f42111) | No: two bugs are now caught by stories written for them, which says nothing of the random search. | Kept, since the output says which caught each. |
+| Our cheat ignores a letter that another has spoilt; lateness is counted | Yes. No rule changed. | |
+| Customers at peak load rest for 20 ms | Nearly: they see answers that much later, which widens each window of time. | Kept. `run.py` does not rest. |
+| Tests' ports; tests that moved; the removal of `lab/grief` | Yes. No assertion was lost, and `lab/grief` had no tests. | |
