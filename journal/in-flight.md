@@ -1,0 +1,43 @@
+# The slowest 1% with 50,000 in flight
+
+**Problem.** With 50,000 payments waiting on their receivers, prompt ones had the same median as in `meridian`, and a p99 of
+1.4 to 2 times its. The limit is 1.25.
+
+**Wrong guess.** We had blamed the collection of garbage among 234,000 held escrows. A trace of the busiest replica at 10 million
+an hour showed collections of 40 to 130 ms, but in slices of at most 10 ms, with the core running between them.
+
+**What the trace did show** was each checkpoint taking the replica's only thread for 35 to 55 ms at a stretch: 13 ms in the core,
+encoding held escrows, and the rest in a job that builds and sorts Pebble's batch. We had thought of a job as running beside the
+core. On one thread it does not: Go gives it 10 ms each time the core yields, and hardly looks at the sockets while anything is
+runnable. All of a ledger's replicas checkpoint at the same entry, and a payment meets four or five ledgers twice each, so several
+payments in a hundred met one. In `meridian` nearly every escrow settles between two checkpoints. With slow receivers most are
+written twice, and the stall is longer.
+
+**Options.**
+
+- *Smaller checkpoints* shorten each stall and multiply level 0's files, which [history.md](history.md) shows to be dear. Not built.
+- *Two threads for good* was measured in [pacing.md](pacing.md): the process then wakes for every message.
+- *A job that sleeps now and then* would need a hook inside Pebble's sort. Not built.
+- **A second thread, borrowed** for a checkpoint or a compaction and then given back (e707933). Changing `GOMAXPROCS` stops the
+  world about as briefly as a collection does. Held escrows never change, so their encoding moved into the job too.
+
+**Measured** by turns on a quiet 32-core VM, at 10 million an hour: `meridian` for 50 s, then `inflight` for 72 s. Figures are p99 in
+ms of prompt payments that start after the first 10 s, as the marks count them, from `bench/stages.py`.
+
+| Seed | fa9f3d0: `meridian`, `inflight` | | 02f8b60 | |
+|---|---|---|---|---|
+| 211 | 204, 353 (the VM's first run) | 1.73x | 142, 150 | 1.06x |
+| 212 | 170, 238 | 1.40x | 131, 144 | 1.10x |
+| 213 | 168, 229 | 1.36x | 124, 142 | 1.15x |
+
+The slowest 1% had spent 69 to 75 ms between their first and last hop's execution, which is one stalled ledger; now they spend 11 to 14.
+
+**What it cost.** Ledgers' CPU in `inflight` went from 3.76–3.98 to 3.99–4.04 ms a payment. Counting the first 10 s, two of the three
+new `meridian` runs were worse (p99 276 and 237 ms, against 162 and 169), from a slow first second or three that we did not explain.
+
+The same commits let the monitor thread of a wallet or a connector sleep for 25 ms instead of 3, since neither waits on a sync
+(93d86d0). At 2 million an hour that thread had been 8% and 13% of their CPU. Connectors went from 1.17–1.27 to 1.04–1.06 ms a payment
+in `meridian`, and wallets from 1.59–1.64 to 1.49–1.51.
+
+**Left.** Most of the remaining tenth is probably liquidity: with so much money held, about one proposal in 30 meets a connector's limit,
+and the payment must ask another.
