@@ -200,9 +200,11 @@ func (in *injector) timeRestart(f *fault, s *subject) error {
 	if err != nil {
 		return err
 	}
+	// Asking hundreds of nodes often would take the CPU that they need to start.
+	pause := time.Duration(len(f.record.Nodes)) * 10 * time.Millisecond
 	in.timing.Go(func() {
 		for client.Ready(in.ctx) != nil {
-			if !node.Sleep(in.ctx, 10*time.Millisecond) {
+			if !node.Sleep(in.ctx, pause) {
 				return
 			}
 		}
