@@ -104,10 +104,21 @@ func (n *Network) command(name string) (*exec.Cmd, error) {
 
 // crowded reports whether a node's host has more nodes than this machine has cores.
 // Threads that spin or wake each other then cost more than the work.
-func (n *Network) crowded(name string) bool {
+func (n *Network) crowded(name string) bool { return n.neighbours(name) > runtime.NumCPU() }
+
+// neighbours counts the nodes on a node's host.
+func (n *Network) neighbours(name string) int {
 	host, _, _ := net.SplitHostPort(n.Directory.Member(strings.TrimSuffix(name, Standby(""))).Address)
 	neighbours, _ := n.Select(host)
-	return len(neighbours) > runtime.NumCPU()
+	return len(neighbours)
+}
+
+// favoured reports whether a node needs more than an equal share of a crowded host.
+// A notary handles every payment. A hub's replica handles a third, and wallets on
+// other machines cannot feel that it is short of CPU, and so do not hold back.
+func (n *Network) favoured(name string) bool {
+	role := n.Directory.Member(name).Role
+	return role == config.Notary || role == config.Replica && n.neighbours(name) < len(n.Spec.Nodes())
 }
 
 func (n *Network) run(name string, p *process, started chan<- error) {
@@ -115,7 +126,7 @@ func (n *Network) run(name string, p *process, started chan<- error) {
 	// The child also inherits its scheduling, so the thread ends with this goroutine.
 	runtime.LockOSThread()
 	if n.crowded(name) {
-		shareCPU(n.Directory.Member(name).Role)
+		shareCPU(n.Directory.Member(name).Role, n.favoured(name))
 	}
 	log := n.Path(name, LogFile)
 	err := p.start(log)

@@ -14,14 +14,13 @@ func killWithParent(attr *syscall.SysProcAttr) { attr.Pdeathsig = syscall.SIGKIL
 
 // shareCPU schedules this thread's children for a crowded machine, as far as the
 // kernel allows. None takes the CPU from another just by waking, and loose timers
-// keep Go's monitor thread asleep. A notary handles every payment, so it needs
-// more than an equal share: the others give way.
-func shareCPU(role config.Role) {
+// keep Go's monitor thread asleep. Those that are not favoured give way.
+func shareCPU(role config.Role, favoured bool) {
 	attr := &unix.SchedAttr{Policy: unix.SCHED_BATCH}
 	if now, err := unix.SchedGetAttr(0, 0); err == nil {
 		attr.Nice = now.Nice
 	}
-	if role != config.Notary {
+	if !favoured {
 		attr.Nice = min(attr.Nice+5, 19)
 	}
 	// The monitor frees a node's thread from a sync, so those that sync need it soon.

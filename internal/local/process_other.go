@@ -12,4 +12,4 @@ import (
 // but the system hangs up on a stopped process group that has lost its parent.
 func killWithParent(*syscall.SysProcAttr) {}
 
-func shareCPU(config.Role) {}
+func shareCPU(config.Role, bool) {}

@@ -114,3 +114,15 @@ func TestSet(t *testing.T) {
 		t.Errorf("the setting left %+v and %+v", c, wallet.Connector)
 	}
 }
+
+func TestReplicasAreFavouredOnlyOnSeveralMachines(t *testing.T) {
+	alone := create(t)
+	apart, err := Create(t.TempDir(), alone.Spec, Options{FirstPort: 3000, Host: func(n Node) string { return "host" + n.Ledger }})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer apart.Close()
+	if alone.favoured("L00/0") || !alone.favoured("N00") || !apart.favoured("L00/0") || apart.favoured("L00/wallet") {
+		t.Error("want notaries always, replicas only on several machines, and wallets never")
+	}
+}
