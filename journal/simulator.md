@@ -69,3 +69,8 @@ many it took.
 | `vote-before-catching-up` | 6 | every replica catches up |
 
 The slice in `go test` is 120 seeds, which is too few for 10 of these. Run thousands after any change to a core.
+
+**A wrong guess: that 20,000 seeds would always do.** Any change to a core deals the seeds afresh. `hand-back-before-void` took 6,050
+on 220fa75, and on af09751 20,000 missed it; `read-without-barrier` took 15,395. Each now has a story (`rare.txt`) that breaks the
+same promise, and the check tries the stories after 1,500 seeds. On 1f42111, which itself passes those seeds, they caught 20 bugs
+and the stories the other five.
