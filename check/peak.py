@@ -128,6 +128,7 @@ def main():
     parser.add_argument("network", type=pathlib.Path, nargs="?", default=machine.HERE / "network.json")
     parser.add_argument("payments", type=pathlib.Path, nargs="?", help="a payments.csv, for who pays whom how much, and when; else 200 a second at random")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--least", type=float, default=0, help="fail unless this many million payments an hour are paid, faults and all")
     parser.add_argument("--traitors", action="store_true", help="forge with a whole quorum's keys, so that the run must fail")
     parser.add_argument("--out", type=pathlib.Path, help="a new folder for the record, logs and disks; a temporary one is kept only on failure")
     parser.add_argument("--judge", type=pathlib.Path, help="check the record in this folder again, and run nothing")
@@ -141,7 +142,7 @@ def main():
         out.mkdir(parents=True, exist_ok=True)
         machine.build(out)
         subprocess.run(["unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc", sys.executable, *sys.argv, "--out", out], check=True)
-    passed = slices.judge(out)
+    passed = slices.judge(out, args.least)
     print(f"took:     {(now() - began) / 1e6:.0f} s, and left {machine.sh('du', '-sh', out).split()[0]} on disk")
     if passed and not (args.out or args.judge):
         shutil.rmtree(out)

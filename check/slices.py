@@ -91,7 +91,7 @@ def judge_slice(i):
     return found, [] if i else doctor.tell(r, doctor.payment_lies), P.count(r), collections.Counter((at - r.zero) // (10 * SECOND) for at in paid.values())
 
 
-def judge(out):
+def judge(out, least):
     run = json.loads((out / "run.json").read_text())
     shared.update(run=run, out=out)
     ids = sorted((l["id"] for l in run["network"]["ledgers"]), key=lambda id: -(out / f"{id}.record").stat().st_size)
@@ -111,4 +111,6 @@ def judge(out):
     print(f"load:     {run['rows']} orders in {run['seconds']:.0f} s, or {run['rows'] * 0.0036 / run['seconds']:.2f} million an hour;",
           f"none left over {max(result[3] for result in ledgers) / SECOND:.1f} s late")
     print("paid:     millions an hour, in each 10 s:", *(f"{paid[i] * 0.00036:.1f}" for i in range(int(run["seconds"] / 10) + 1)))
-    return passed
+    rate = counts["paid"] * 0.0036 / run["seconds"]
+    print(f"          {rate:.2f} on average" + f", which is TOO FEW to call this peak load: {least} were asked for" * (rate < least))
+    return passed and rate >= least
