@@ -1,5 +1,6 @@
 """A network of any size in namespaces of its own, where the kernel drops packets and loses writes, and each node has its own clock."""
 
+import asyncio
 import contextlib
 import ctypes
 import fcntl
@@ -12,7 +13,7 @@ import resource
 import struct
 import subprocess
 
-from network import HERE, Network, Node
+from network import HERE, Network, Node, now
 
 ROLES = dict(ledger=1 << 9, notary=2 << 9, connector=3 << 9, wallet=4 << 9)  # A node's number is this, plus its place in the role.
 ROLE, NODE = 7 << 9, 4095  # Masks for such a number.
@@ -59,6 +60,9 @@ class Machine(Network):
         sh("ip", "link", "set", "lo", "up")  # The only interface here.
         sh("tc", "qdisc", "add", "dev", "lo", "clsact")
         sh(self.binary, "init", file, "--net", self.folder, "--auto-accept=false", "--first-port", 10000)
+        self.images = out / "images"  # In memory: on the disk, a sync through two file systems took three times as long as a plain one.
+        self.images.mkdir()
+        sh("mount", "-t", "tmpfs", "images", self.images)
         directory = (self.folder / "directory.json").read_text()
         record["directory"] = json.loads(directory)
         self.nodes = [Node(m, self.folder) for m in record["directory"]["members"] if "address" in m]
@@ -114,12 +118,22 @@ class Machine(Network):
             self.cuts.remove(ways)
             tell()
 
+    async def sound(self):
+        """Notes when one sync takes longer than a whole commit may. That may explain a breach, but excuses none."""
+        with open(self.folder / "sounding", "wb", buffering=0) as file:
+            while True:
+                sent = now()
+                await asyncio.to_thread(lambda: (file.write(b"."), os.fdatasync(file)))
+                if now() - sent > 1000 * min(l["commit_ms"] for l in self.record["directory"]["ledgers"]):
+                    self.record["faults"].append(dict(do="slow", nodes=[], severe=False, start=sent, end=now()))
+                await asyncio.sleep(0.1)
+
     def make_frail(self, n):
         """Gives a node a file system of its own."""
         n.frail, n.disk = True, n.folder / "disk"
         n.disk.mkdir()
-        sh("mkfs.ext4", "-q", "-N", 20000, "-J", "size=16", n.folder / "image", "4G")
-        sh("mount", "-o", "loop,discard", n.folder / "image", n.disk)
+        sh("mkfs.ext4", "-q", "-N", 20000, "-J", "size=16", self.images / n.folder.name, "4G")
+        sh("mount", "-o", "loop,discard", self.images / n.folder.name, n.disk)
         (n.folder / "data").rename(n.folder / "unused")
         sh("cp", "-a", n.folder / "unused", n.disk / "data")
         sh("sync", "-f", n.disk)
@@ -133,7 +147,7 @@ class Machine(Network):
 
     def plug_in(self, n):
         sh("umount", n.disk)
-        sh("mount", "-o", "loop,discard", n.folder / "image", n.disk)
+        sh("mount", "-o", "loop,discard", self.images / n.folder.name, n.disk)
 
     def stop(self):
         for n in self.nodes:

@@ -58,7 +58,7 @@ async def conduct(net, lanes, pipes, cheats, record):
     def say(text):
         print(f"{(now() - record['start']) / 1e6:4.0f} s  {text}", flush=True)
 
-    supervisor = asyncio.create_task(net.supervise())
+    background = [asyncio.create_task(net.supervise()), asyncio.create_task(net.sound())]
     assert await faults.recover(net, net.nodes), "the network did not start"
     for _ in range(100):  # The forgers need to know the committees.
         if any([await faults.seats(n) for n in net.select("notary")]):
@@ -81,8 +81,8 @@ async def conduct(net, lanes, pipes, cheats, record):
     await run.until_still(net.select("ledger"))
     await meet("reading accounts, and every replica")
     await meet("checking")
-    if supervisor.done():
-        supervisor.result()
+    for task in (task for task in background if task.done()):
+        task.result()  # A fault of ours must not pass for a quiet run.
     record["losses_logged"] = net.losses_logged()
 
 
