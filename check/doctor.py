@@ -107,7 +107,7 @@ def ledger_lies(r):
     yield P.books_agree, "not once in history", (book, dict(history=book["history"] * 2))
     yield P.books_agree, "history out of order", (book, dict(history=book["history"][::-1]))
     yield P.books_agree, "history, statement, balance and ledger differ", (book, dict(statement=book["statement"] + ",,,,1,\n"))
-    yield P.tokens_confined, "acted for another account", (call(r, "theft", 403), dict(status=200))
+    yield P.tokens_confined, "acted for another account", (next(c for c in r.calls if c["kind"] == "theft"), dict(status=200))
     yield P.tokens_confined, "a good token was refused", (pay, dict(status=401))
     yield P.tokens_confined, "saw another's payment", (event(r, "paid", by=True), dict(by="nobody"))
     yield P.recovers, "did not come back", (r.__dict__, dict(stuck=[dict(node="N0")]))
