@@ -152,3 +152,53 @@ Someone who had written none of it read each change to an existing test or check
 | Our cheat ignores a letter that another has spoilt; lateness is counted | Yes. No rule changed. | |
 | Customers at peak load rest for 20 ms | Nearly: they see answers that much later, which widens each window of time. | Kept. `run.py` does not rest. |
 | Tests' ports; tests that moved; the removal of `lab/grief` | Yes. No assertion was lost, and `lab/grief` had no tests. | |
+
+## At peak load
+
+A third person who had not read the Go code listed the promises afresh. The check lacked load, and the faults that need more than a
+proxy: lost unsynced writes, wrong clocks, partial cuts and liars. [`peak.py`](../check/README.md#at-peak-load) adds them, and runs the
+same checks. Three checks are new, and `errors_change_nothing` now covers batches. A Python proxy cannot carry 470 nodes, so the
+kernel drops the packets; one process cannot hold the record, so it is checked in slices. Two notaries with one key were considered
+as an equivocator, and not built: each would reach only half the members, and so never catch up.
+
+**25b28ba, read again.** It is as strict, with one edge. A node counts as damaged until it is wiped, so *any* exit of such a node is
+excused; that already held during the run, and now holds while it is read.
+
+Every run follows. The machine had a load of 20 to 510 from other work, mostly over 100. Rates are in millions an hour, offered.
+On the small network one order in six has no committee, and must be refused.
+
+| Seed | Network, rate, load | Code | Paid, refunded, refused | Result |
+|---|---|---|---|---|
+| 11 | small, 0.7, 120 s | 76ace98 | 15,076, 556, 8,405 | **Failed: J** in four checks, and **K**. |
+| 12 | `run.py` | 6e3b609 | 6,249, 1,920, 3,558 | Passed. |
+| 13 | small, 0.7, 120 s | bb7b9a5 | 16,487, 541, 7,005 | **Failed: K**, 3 escrows. |
+| 14 | `tiny`, 2, 55 s, `--traitors` | bb7b9a5 | 25,397, 868, 4,306 | Failed as it should: 538 payments split. Also **K**, 7 escrows. |
+| 15 | `tiny`, 1, 55 s, the planted bug `log-never-synced`, unread | 369a462 | 7,495, 178, 2,736 | Failed as it should: 27,001 changes lost, and eight more checks. |
+| 13 | small, 0.7, 120 s | 6c8cb6e | 16,636, 645, 6,748 | Passed. |
+| 11 | small, 0.7, 120 s | 6c8cb6e | 17,036, 780, 6,219 | Passed. |
+| 17 | small, 0.7, 120 s | 55d3672 | 16,639, 889, 6,506 | Passed. |
+| 18 | small, 0.7, 120 s | 55d3672 | 16,820, 668, 6,544 | Passed. |
+| 16 | `meridian`, 2.5, 120 s | cc35b5c | not judged | Our cheat crashed on another cheat's tampering. |
+| 16 | `meridian`, 2.5, 120 s | e816551 | 76,347, 2,863, 7,290 | Passed. |
+| 19 | `meridian`, 3, 45 s | 443ad52 | 36,718, 755, 3,120 | Failed, by the checker's fault (*iv*): 11 probes. |
+| 19 | `meridian`, 3, 45 s | 3e240db | 25,721, 1,384, 13,712 | Passed. |
+| 20 | `tiny`, 3.5, 120 s | 3b84ca5 | 19,957, 2,047, 94,579 | Passed, but with so few paid that we added `--least`. |
+| 21 | `meridian`, 3, 120 s | 52d7022 | 24,811, 3,971, 75,545 | **Failed: L.** |
+| 21 | `meridian`, 3, 120 s | 033d3ad | 74,579, 3,997, 24,768 | **Failed: M.** The lies also found no theft to doctor (*v*). |
+| 22 | `run.py` | e8dd4a2 | 6,607, 1,507, 3,370 | Passed. |
+
+Apart from the two runs that were meant to, none split an atomic payment, paid a key twice, misplaced money or gave a false answer.
+
+- **J, fixed in 20dfa0c.** The known gap: a leader cut off from only some kinds of peer served none of them.
+- **K, fixed in 7a8fb8e. A leader whose clock was behind did not ask for verdicts.** Escrows stayed held until the clock was put right.
+- **L, cause not separated.** 34,340 escrows were held too long, by up to 48 s, and a notary had not caught up after 40 s. Two other large
+  networks shared the disk, the load was 300 to 510, and the notaries' file systems were images on that disk. Measured afterwards, a sync
+  there took 4.7 ms against 1.5 ms, and 1.2 ms with the image in memory. So the images are now in memory, and slow syncs are reported.
+  That makes life easier for those nodes; no limit changed.
+- **M, not fixed.** A committee had no quorum for 11 s, and its collector's disk failed 2 s after that. The last 145 escrows of the backlog
+  settled 5.5 to 5.9 s after the quorum returned, where 5 s are allowed; one of them waited 10 s more, since its ledger was then cut off.
+  The load was 160 to 210.
+- (*iv*) The probes were sent from customers who had spent all their money. They now come from those who have paid least often.
+- (*v*) It looked only for a theft answered with 403. With any theft, that record catches all 63 lies.
+
+Those two corrections, and moving the images, followed failures, and have had no second reader.
