@@ -173,7 +173,7 @@ On the small network one order in six has no committee, and must be refused.
 | 12 | `run.py` | 6e3b609 | 6,249, 1,920, 3,558 | Passed. |
 | 13 | small, 0.7, 120 s | bb7b9a5 | 16,487, 541, 7,005 | **Failed: K**, 3 escrows. |
 | 14 | `tiny`, 2, 55 s, `--traitors` | bb7b9a5 | 25,397, 868, 4,306 | Failed as it should: 538 payments split. Also **K**, 7 escrows. |
-| 15 | `tiny`, 1, 55 s, the planted bug `log-never-synced`, unread | 369a462 | 7,495, 178, 2,736 | Failed as it should: 27,001 changes lost, and eight more checks. |
+| 15 | `tiny`, 1, 55 s, the planted bug `log-never-synced`, unread | 369a462 | 7,495, 178, 2,736 | Failed as it should: 27,001 changes lost, and nine more checks. |
 | 13 | small, 0.7, 120 s | 6c8cb6e | 16,636, 645, 6,748 | Passed. |
 | 11 | small, 0.7, 120 s | 6c8cb6e | 17,036, 780, 6,219 | Passed. |
 | 17 | small, 0.7, 120 s | 55d3672 | 16,639, 889, 6,506 | Passed. |
