@@ -37,13 +37,15 @@ type gate struct {
 }
 
 const (
-	overStrain  = node.Strain(time.Millisecond) // Beyond this, rounds are as far apart as they get.
-	transitTime = 400 * time.Millisecond
-	longRound   = 50 * time.Millisecond // A round takes all that is waiting, so a long one means a backlog.
-	minWindow   = 16
-	maxTransit  = 2 * time.Second
-	firstRamp   = 64
-	warmUp      = 15 * time.Second
+	overStrain      = node.Strain(time.Millisecond) // Beyond this, rounds are as far apart as they get.
+	transitTime     = 400 * time.Millisecond
+	overloadTransit = 170 * time.Millisecond
+	overloadWait    = 3 * time.Second
+	longRound       = 50 * time.Millisecond // A round takes all that is waiting, so a long one means a backlog.
+	minWindow       = 16
+	maxTransit      = 2 * time.Second
+	firstRamp       = 64
+	warmUp          = 15 * time.Second
 )
 
 func (w *Wallet) admit(p *payment) {
@@ -119,8 +121,18 @@ func (w *Wallet) adjust(strain node.Strain) {
 	swamped := 3*w.swamped > w.now.Sub(w.adjusted)
 	w.adjusted, w.parked, w.swamped = w.now, 0, 0
 	if strain > overStrain || swamped {
-		w.window = minWindow + int(w.rate*transitTime.Seconds())
+		w.window = minWindow + int(w.rate*w.transit().Seconds())
 	} else {
 		w.window = min(w.window+w.window/4, maxPayments)
 	}
+}
+
+// transit is how long the payments in the window may take. A wide window clears a
+// backlog soonest. One that will not clear must be refused anyway, and then a
+// narrow window keeps the others prompt.
+func (w *Wallet) transit() time.Duration {
+	if len(w.queue) > 0 && w.now >= w.warm && w.now.Sub(w.queue[0].ordered) > overloadWait {
+		return overloadTransit
+	}
+	return transitTime
 }
