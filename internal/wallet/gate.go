@@ -39,7 +39,7 @@ type gate struct {
 const (
 	overStrain      = node.Strain(time.Millisecond) // Beyond this, rounds are as far apart as they get.
 	transitTime     = 400 * time.Millisecond
-	overloadTransit = 170 * time.Millisecond
+	overloadTransit = 260 * time.Millisecond
 	overloadWait    = 3 * time.Second
 	longRound       = 50 * time.Millisecond // A round takes all that is waiting, so a long one means a backlog.
 	minWindow       = 16
