@@ -52,3 +52,16 @@ func TestLongRoundsNarrowTheWindow(t *testing.T) {
 		t.Errorf("the window is %d, though it is behind and finishes nothing", window)
 	}
 }
+
+func TestABacklogThatWillNotClearNarrowsTheWindow(t *testing.T) {
+	windowAfter := func(wait time.Duration, warm protocol.Instant) int {
+		w := &Wallet{now: clock}
+		w.adjusted, w.rate, w.warm, w.queue = clock, 1000, warm, []*payment{{ordered: clock.Add(-wait)}}
+		w.adjust(2 * overStrain)
+		return w.window
+	}
+	passing, lasting, restarted := windowAfter(overloadWait/2, 0), windowAfter(2*overloadWait, 0), windowAfter(2*overloadWait, clock+1)
+	if lasting >= passing || restarted != passing {
+		t.Errorf("the window is %d in a passing backlog, %d in a lasting one, and %d in that of a restart", passing, lasting, restarted)
+	}
+}
