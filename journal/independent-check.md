@@ -201,4 +201,21 @@ Apart from the two runs that were meant to, none split an atomic payment, paid a
 - (*iv*) The probes were sent from customers who had spent all their money. They now come from those who have paid least often.
 - (*v*) It looked only for a theft answered with 403. With any theft, that record catches all 63 lies.
 
-Those two corrections, and moving the images, followed failures, and have had no second reader.
+Those two corrections, and moving the images, followed failures. They are read below.
+
+## A fourth reading
+
+Someone who had written none of it, and had not read the product's code, read the changes that had had no second reader.
+
+| Change | Old one wrong? | As strict? |
+|---|---|---|
+| Restarts are polled less often (d60db55) | Yes: the polling starved the nodes. | Yes. Nothing passes or fails by `ready_ms`, and it can only read higher: by 4.7 s with 470 nodes. |
+| Cuts beside failovers; paying as the go-between dies (5d6c679) | Yes. | Yes, stricter. A ledger has a failover two times in three, as at first, and a tangle two in nine, as before. |
+| `books_agree` skips unread books only at peak load (87e1e04) | Yes. | Yes, stricter. |
+| Any theft is doctored (e8dd4a2) | Yes: a small ledger may have only thefts of offers, which get 404. | Yes. The rule and the lie are the same. |
+| Probes come from the idlest accounts (92892a6) | Yes: a spent account is rightly refused. | **Nearly.** Corridors, modes and tries are the same, but a busy sender that alone stayed shut out would be missed. |
+| The disks that lose power are in memory (869e572) | In part: their syncs took three times too long. | **No.** Notaries now sync faster than on a plain disk, and never queue for it, so the time limits are easier; and it followed a failure. We tried such a disk by hand: it still loses what was not synced. |
+| A disk that we put back is synced (b39ef94) | Yes: a power cut could take back our own writes. | **No.** The sync comes after the node has caught up, and so covers the node's writes too. It belongs before the node starts. |
+
+The last three are unchanged, so that seed 21 could run again as it had, and check/README.md lists them as not covered. So it now does a dozen
+lesser promises of docs/ that were neither checked nor listed.
