@@ -1,4 +1,4 @@
-# From 14 to 25 million an hour
+# From 14 to 30 million an hour
 
 **Problem.** With [pacing](pacing.md), a short run passed at 14 million an hour on a busy machine. Nothing had run at full length or
 under overload. Every run below was on a quiet 32-core VM, of `meridian` unless it says otherwise. A star marks the first run on
@@ -65,11 +65,41 @@ No run after these had a breach.
   the busiest notary averages over 0.8 of a core at 25 million.
 - **Notaries' compactions** took 26% of a profile that included the idle end of a run, and 6–9% under load once each table had files of its own.
 
+## From 25 to 30 million
+
+Two causes were removed: the slot index's growth ([history.md](history.md)), and the stall at each checkpoint
+([in-flight.md](in-flight.md)). By turns, at 30 million for 35 s:
+
+| Seed | 76ace98: p50, p99 ms, CPU ms, MiB | 1f42111 |
+|---|---|---|
+| 221* | **failed**, 94.9% paid: 499, 3,122, 2.90, 11,754 | **failed**, 98.5% paid: 423, 1,383, 2.73, 10,975 |
+| 222 | 266, 479, 2.79, 11,236 | 231, 382, 2.82, 10,409 |
+| 223 | 266, 530, 2.84, 11,301 | 233, 445, 2.82, 10,496 |
+
+In both runs of seed 221 the VM waited over 70 s for its host's CPUs, against about 1 s in the others. CPU a payment did not fall: a
+paced machine spends whatever it saves on smaller batches.
+
+## Overload: how wide to leave the gate
+
+Offered 60 million for 20 s, the machine paid about 37 million an hour, but nearly half of those took over a second. The gate's window
+is what a wallet can bring to the receiver in 400 ms, and settling then takes as long again. Narrowing it for good would refuse
+payments after every stall. So it narrows only once the oldest order has waited 3 s, and not while a restarted wallet is warming up.
+
+| Window, once overloaded | Paid within 1 s, millions an hour: seeds 221, 222, 223 | p50, ms |
+|---|---|---|
+| 400 ms, 76ace98 | 26.8, 25.0, 26.6 | 740–866 |
+| 400 ms, 1f42111 | 22.0, 23.2, 25.5 | 821–911 |
+| 170 ms, b70d114 | 27.8, 31.0, 28.4 | 419–460 |
+| **260 ms, 9e65725** | **29.6, 31.9, 31.3** | 523–558 |
+
+The first two rows ran by turns on one VM, and the last two on another. Rates are of the last 10 s, and so include the last 2 s, in
+which the queue has begun to drain. At 170 ms batches are too small: 2.75–3.12 ms of CPU a payment against 2.60–2.82. With the wide
+window notaries took 0.76 ms and 2 GiB, against 0.61 and 1.1; we take it that batches missed their time and went through the log.
+About one paid payment in ten is still late, having waited at the gate. We did not build refusing those sooner, since the
+backlog of a passing fault looks the same.
+
 ## What stands in the way
 
-- **Above 25 million,** mean latency nears the gate's 400 ms, and the gate itself delays and refuses: 1,834 payments at 30 million.
-  Ledgers' compactions grow from 6% of their CPU (20 million, after 90 s) to 15% (30 million, after 255 s). Notaries spend 28%
-  checking signatures.
-- **50,000 in flight** leaves the median as it was, and raises p99 by 1.4 to 2 times, over the 1.25 allowed. We suspect the
-  collection and checkpointing of 234,000 held escrows on one thread, but have neither profiled it nor tried a design against it.
-- **Memory.** 300 connectors take 2.8 GiB when idle, and 5.3 GiB after 300 s at 25 million.
+- **Above 30 million** the machine is out of CPU. Profiles at 10 million are flat: system calls take a fifth to a third of a
+  ledger's, wallet's or connector's time, and signatures a fifth of a notary's. The collector has one deciding thread.
+- **Memory.** 300 connectors take 2.8 GiB when idle, so the aim of 10 GiB leaves 7 for all that payments need.
