@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import random
 import shutil
+import subprocess
 
 from network import now
 
@@ -83,6 +84,8 @@ async def inject(net, nodes, do, seconds, severe, rng):
                 undo.enter_context(n.paused() if do == "pause" else n.dead())
         if do in DISK:
             fault["damage"] = [await asyncio.to_thread(spoil, n, do, rng) for n in nodes]
+            for n in (n for n in nodes if getattr(n, "frail", False)):  # A later power cut must not take back what we wrote.
+                await asyncio.to_thread(subprocess.run, ["sync", "-f", n.disk], check=True)
         await asyncio.sleep(seconds)
     await asyncio.sleep(0.3)
     recovered = await recover(net, nodes)

@@ -60,9 +60,6 @@ class Machine(Network):
         sh("ip", "link", "set", "lo", "up")  # The only interface here.
         sh("tc", "qdisc", "add", "dev", "lo", "clsact")
         sh(self.binary, "init", file, "--net", self.folder, "--auto-accept=false", "--first-port", 10000)
-        self.images = out / "images"  # In memory: on the disk, a sync through two file systems took three times as long as a plain one.
-        self.images.mkdir()
-        sh("mount", "-t", "tmpfs", "images", self.images)
         directory = (self.folder / "directory.json").read_text()
         record["directory"] = json.loads(directory)
         self.nodes = [Node(m, self.folder) for m in record["directory"]["members"] if "address" in m]
@@ -132,8 +129,8 @@ class Machine(Network):
         """Gives a node a file system of its own."""
         n.frail, n.disk = True, n.folder / "disk"
         n.disk.mkdir()
-        sh("mkfs.ext4", "-q", "-N", 20000, "-J", "size=16", self.images / n.folder.name, "4G")
-        sh("mount", "-o", "loop,discard", self.images / n.folder.name, n.disk)
+        sh("mkfs.ext4", "-q", "-N", 20000, "-J", "size=16", n.folder / "image", "4G")
+        sh("mount", "-o", "loop,discard", n.folder / "image", n.disk)
         (n.folder / "data").rename(n.folder / "unused")
         sh("cp", "-a", n.folder / "unused", n.disk / "data")
         sh("sync", "-f", n.disk)
@@ -147,7 +144,7 @@ class Machine(Network):
 
     def plug_in(self, n):
         sh("umount", n.disk)
-        sh("mount", "-o", "loop,discard", self.images / n.folder.name, n.disk)
+        sh("mount", "-o", "loop,discard", n.folder / "image", n.disk)
 
     def stop(self):
         for n in self.nodes:

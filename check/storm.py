@@ -6,7 +6,7 @@ import random
 import signal
 
 import faults
-from machine import NODE, ROLE, ROLES, sh
+from machine import NODE, ROLE, ROLES
 from network import now
 
 CUTS = ["cut", "mute", "partial"]
@@ -43,10 +43,7 @@ async def fail_disks(net, nodes, fault):
 
 async def inject(net, nodes, do, seconds, severe, rng, start=None):
     if do in ("kill", "pause", *faults.DISK):
-        recovered = await faults.inject(net, nodes, do, seconds, severe, rng)
-        for n in (n for n in nodes if n.frail and do in faults.DISK):  # A later power cut must not take back what we wrote.
-            await asyncio.to_thread(sh, "sync", "-f", n.disk)
-        return recovered
+        return await faults.inject(net, nodes, do, seconds, severe, rng)
     fault = dict(do=do, nodes=[n.name for n in nodes], severe=severe, start=start or now(), end=2**62)
     net.record["faults"].append(fault)
     with contextlib.ExitStack() as undo:

@@ -217,5 +217,5 @@ Someone who had written none of it, and had not read the product's code, read th
 | The disks that lose power are in memory (869e572) | In part: their syncs took three times too long. | **No.** Notaries now sync faster than on a plain disk, and never queue for it, so the time limits are easier; and it followed a failure. We tried such a disk by hand: it still loses what was not synced. |
 | A disk that we put back is synced (b39ef94) | Yes: a power cut could take back our own writes. | **No.** The sync comes after the node has caught up, and so covers the node's writes too. It belongs before the node starts. |
 
-The last three are unchanged, so that seed 21 could run again as it had, and check/README.md lists them as not covered. So it now does a dozen
-lesser promises of docs/ that were neither checked nor listed.
+The two that were looser have been undone: the images are on the real disk again, and a disk that we put back is synced before its node starts.
+check/README.md lists the probes' gap, and a dozen lesser promises of docs/ that were neither checked nor listed.
