@@ -42,11 +42,44 @@ large machines, but the tunnel's one thread saturated there at 0.8 of a core, wi
 machines have twice as many tunnels. At 100M/h only 83 of 256 cores were busy. What is nearly full is the collector's deciding
 thread: 69% at 70M/h, of which 45% was signature checks. 85bdcb6 spreads those over threads; its gain has not been measured alone.
 
+## Again, on the final code
+
+Other machines, on which the hosts at times took back much of the CPU ("stolen", from `/proc/stat`: the mean, and the worst machine).
+Twice we also ran 76ace98, from before the changes to recovery, on the same machines a few minutes later. Every run is here.
+
+| Cores | Rate | Code | Paid | p50, p99 (ms) | Held too long | Stolen |
+|---|---|---|---|---|---|---|
+| 62 | 30M/h | f8818a4 | all: **passed** | 166, 363 | 0 | 2%, 9% |
+| 124 | 70M/h | f8818a4 | 72% | 887, 7589 | 0 | 6%, 36% |
+| 124 | 70M/h | 76ace98 | 43% | 1385, 40295 | 99,519 | 8%, 51% |
+| 124 | 85M/h | f8818a4 | 42% | 5132, 11779 | 469 | 7%, 44% |
+| 256 | 85M/h | f8818a4 | 90% | 201, 7779 | 0 | none |
+| 256 | 100M/h | f8818a4 | 59% | 5140, 11361 | 0 | none |
+| 256 | 100M/h | 76ace98 | 82% | 463, 8415 | 0 | none |
+
+**Runs 8 and 10 were not repeated, by either code.** On 256 cores no machine was full. The committee kept up for a while, fell behind,
+and never regained its pace: its log alone decided some 50M/h, and wallets refused the rest as `unavailable`. That took 35 s at 85M/h,
+and at 100M/h under 10 s for the final code and 30 s for the earlier. One run of each cannot say whether that difference is the code's.
+Where we looked, one member was near two cores and lagging in the log, which ends the unanimous path for all. The way up is a
+second committee, or a path that does not need the slowest member.
+
 ## Three sites, 80 ms apart
 
 62 cores, 20M/h, `commit_ms` 100. Each ledger had a replica at each site, the committee was split 3, 2, 2, and the driver was
 at the first. Every honest payment was paid, with no breach, at p50 858 ms and p99 1,286 ms. So it **missed** the latency marks:
 77% were within a second. Hops are prepared one after another, and each crosses between sites to commit, and mostly to be asked for.
+
+Six hops, a fifth of Meridian's payments, need nine round trips one after another: the proposal, six prepares, the committee's batch,
+and the settling. That is 720 ms. There are also 19 single messages in line, of 40 ms if they change site: the order, two for each hop,
+the offer and its answer, the signature, the verdict, its notice and the receipt. A second has room for seven, and no work. None of
+the round trips can simply go: a connector must see its escrow committed, and preparing during the proposal would lock money for
+payments that are then refused.
+
+**Placement did not help.** Replica 0 usually leads (39 of 40 here), so we put it and the wallet at a site chosen by the ledger's hub,
+and each connector where most of its accounts were. On 124 cores at a905c10 that gave p50 885 ms and p99 1,534 ms, with no breach. The
+driver, still at one site, adds up to four crossings. And only 97.7% of honest payments were paid: half the ledgers were at one site, where a
+wallet refused 4,800 as `busy`. A strained wallet keeps only what it can finish in 400 ms, which at this distance is almost nothing.
+A run with the nodes dealt out as before was stopped while its ledgers were still being read, so there is no like-for-like figure.
 
 ## Power cuts and partitions
 
@@ -71,11 +104,9 @@ Set before the first run and never changed: `down_ms` 15,000 and `settle_ms` 10,
 | With b62cc80 to d04f83b | the same | 88% | not audited | not audited: stopped to fix what it showed |
 | With 5d305f6 too | the same | 88% | 66% | 118,225 held too long |
 
-**At 55M/h this test still fails.** No audited run lost or misdirected money: every breach is of the time to settle. In the last
-run the network was paying 97% of new orders 20 s after the restart, but one hub's wallet refused with `ledger_slow` until the load
-stopped, and the late escrows that the audit listed were on that hub. Senders were getting receipts promptly while the audit
-found a third of payments late. So we suspect that the hub's watchers, its wallet and the driver, resumed from an old cursor and
-never caught up with its changes, perhaps behind the history reads of a restarted wallet. That is not confirmed. Start there.
+No audited run lost or misdirected money: every breach is of the time to settle. After the last run's final cut, one hub lagged until
+the load stopped. We suspected the history reads of its restarted wallet, which was mostly wrong: [recovery.md](recovery.md) has
+the causes, and nine more runs.
 
 What the runs did show is that recovery feeds on itself:
 
