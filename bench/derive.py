@@ -25,6 +25,16 @@ def lone(world):
         world.mark(mode, min_percent=100)
 
 
+def crowd(world):
+    """Four in five receivers wait for 150 s. At the default rate, that keeps 500,000 payments in flight."""
+    corridors = generate.meridian_network(world, "atomic")
+    world.traffic(corridors, world.starts(0.2), "atomic")
+    world.traffic(corridors, world.starts(0.8), "atomic", "slow", lambda: ("accept", world.rng.randint(145_000, 155_000)), 165_000)
+    world.fund()
+    world.standard_marks()
+    world.standard_marks("slow")
+
+
 def storm(world):
     """The peak hour, and 20,000 unanswered payments whose deadlines all fall in one second."""
     corridors, rng = generate.everyday(world, "atomic"), world.rng
@@ -49,4 +59,4 @@ def soak(world):
             world.event(first + 25 * i, seconds, "kill", node, disk="kept")
 
 
-generate.main({"lone": (lone, 14_400, 40), "storm": (storm, 2_000_000, 50), "soak": (soak, 2_000_000, 1800)})
+generate.main({"lone": (lone, 14_400, 40), "crowd": (crowd, 15_000_000, 190), "storm": (storm, 2_000_000, 50), "soak": (soak, 2_000_000, 1800)})

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Where the time of a run's prompt payments went, on average and for the slowest 1%: stages.py OUT"""
+"""Where the time of a run's prompt payments went, on average and for the slowest 1%: stages.py OUT [FROM_SECOND]"""
 
 import collections
 import csv
@@ -8,7 +8,7 @@ import json
 import sys
 from pathlib import Path
 
-history = Path(sys.argv[1]) / "history"
+history, begin = Path(sys.argv[1]) / "history", 1000 * int(sys.argv[2] if sys.argv[2:] else 10)
 
 
 def lines(pattern):
@@ -32,7 +32,7 @@ for x in lines("ledgers/*/shown*"):
 names = "order", "first hop", "other hops", "offer", "accept", "first executed", "all executed"
 times = []
 for row, at in seen.items():
-    if "paid" in at and rows[row]["action_ms"] == "0" and int(rows[row]["start_ms"]) >= 10_000:
+    if "paid" in at and rows[row]["action_ms"] == "0" and int(rows[row]["start_ms"]) >= begin:
         locked, freed = prepared[ids[row]], executed[ids[row]]
         marks = [zero + 1000 * int(rows[row]["start_ms"]), at["order"], min(locked), max(locked), at["offered"], at["accept"],
                  min(freed), max(*freed, at["paid"])]
