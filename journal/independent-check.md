@@ -219,3 +219,26 @@ Someone who had written none of it, and had not read the product's code, read th
 
 The two that were looser have been undone: the images are on the real disk again, and a disk that we put back is synced before its node starts.
 check/README.md lists the probes' gap, and a dozen lesser promises of docs/ that were neither checked nor listed.
+The same reader read that undoing (ddc776e). It is stricter on both counts, and no limit, seed or draw changed with it.
+
+## On the final code
+
+Each ran once, on the Go code of f8818a4 and the checker of ddc776e. **All four passed,** and each caught all 63 lies. The first two had
+the machine to themselves, and its real disk. The last two ran together, in memory, beside a timed run of `meridian`.
+
+| Seed | Network, rate, load | Paid, refunded, refused | Rate paid | Stalled | Universal hops lost beyond the bounds | Result |
+|---|---|---|---|---|---|---|
+| 21 | `meridian`, 3, 120 s | 82,446, 4,254, 16,627 | 2.47 | 6 s | 1 | Passed. |
+| 302 | `meridian`, 10, 120 s | 175,989, 9,313, 152,357 | 5.28 | 7 s | 6 | Passed. |
+| 303 | small, 0.7, 120 s | 16,003, 760, 7,267 | 0.48 | 0 s | 0 | Passed. |
+| 304 | `run.py` | 6,155, 1,573, 3,044 | | 0 s | 6 | Passed. |
+
+- **L and M did not recur.** Seed 21 had their workload and limits, and L's disks, which are harder than M's. It met M's faults again: the same
+  four notaries were paused, and the collector's disk failed 1.9 s after they were ready. The backlog had settled 1.2 s after they were
+  ready, where M took 5.9 s. That points to the busy machine, but is one run, and the wallet's gate had changed too. Nothing was
+  done about M: on a starved machine a backlog may still outlast the 5 s.
+- **Seed 302 shows that the promises hold under overload, not that 10 million an hour are carried through these faults.** With the checker
+  on the same cores, 45% of orders were refused, nine in ten of them as `busy`. In the 16 s of load after the blackout began, about 1.6 million
+  an hour were paid, so the run does not show a return to the full rate. Its latest escrow took 2.6 s of the 5.
+- Both stalls were the checker's own, while it carried out the blackout, which excuses that time anyway.
+- Few power cuts find anything unsynced. Files were shorter after two of seed 302's, both of all the notaries, and after none of seed 21's.
