@@ -52,6 +52,29 @@ collector delayed as well, which `race` itself does three times in ten.
 | chaos | 91 | 5882c44 | disk | passed | 48 | 427 | 17.8 |  |
 | race | 91 | 5882c44 | disk | passed | 77 | 309 | 32.1 |  |
 
+### The final code
+
+All with data on the real disk, two networks at a time on the same machine, and each run once. Those on seed 231 came before the last changes.
+
+| Workload | Seed | Commit | Result | p50 | p99 | CPU |
+|---|---|---|---|---|---|---|
+| amnesia | 231 | 1f42111 | **failed**: three marks, and 207 escrows held too long. See below. | 341 | 6,091 | 20.3 |
+| chaos | 231 | 1f42111 | passed | 344 | 1,588 | |
+| slow-ledger, treachery | 231 | 1f42111 | none: stopped at 213 s and 198 s, as a third network had saturated the disk | | | |
+| amnesia | 231 | d60db55 | passed | 140 | 4,680 | 24.1 |
+| chaos | 241, 242, 243 | f8818a4 | passed, each | 218–245 | 1,074–1,140 | 19.4–20.9 |
+| race | 241, 242, 243 | f8818a4 | passed, each | 242–382 | 681–1,164 | 29.6–37.0 |
+| slow-ledger | 241, 242, 243 | f8818a4 | passed, each | 118–185 | 15,701–18,028 | 17.1–19.5 |
+| amnesia | 244 | f8818a4 | passed | 186 | 4,372 | 21.3 |
+| treachery | 244 | f8818a4 | passed | 110 | 1,013 | 19.3 |
+| tiny, at its own rate | 246 | f8818a4 | passed | 20 | 44 | |
+
+In the failed run the power was out for 30 s instead of 5: the injector took that long to start the last of 470 processes, because it had
+begun to ask each of them a hundred times a second whether it was ready (fixed in d60db55). The one escrow that we traced settled 2 s after its
+ledger's last replica was started and it had a leader. A third network shared the machine too, which we take to be why a mark was missed before
+the cut. The second run had the fix and a quieter machine, so it does not separate the two. The same workloads at 10 million are in [speed.md](speed.md).
+`tangle` has not been run on Meridian; the [independent check](independent-check.md) makes such cuts there.
+
 ## What they found
 
 No audit found two verdicts or, but for (6), lost money. What failed was recovery: a committee that fell behind stayed behind.

@@ -34,6 +34,32 @@ Restart times followed it too (those within the stall, left out here, took up to
 
 The stall enlarged buffers, so some of the difference is not our doing.
 
+## Two more, of 30 minutes
+
+**Beside the fault runs (869e572): failed** one mark, with 93.2% within a second in its worst 10 s, where 95% are needed. Every honest payment
+was paid, with no breach. Its median went from 39 to 139 ms when a second network started on the machine, so it says little about history.
+
+**Alone (f8818a4): passed,** with every honest payment paid, p50 42 and p99 147 ms. Other checks ran beside its first three minutes.
+
+| Tenth ending at, s | 180 | 360 | 540 | 900 | 1,260 | 1,620 | 1,800 |
+|---|---|---|---|---|---|---|---|
+| The median second's p50, ms | 51 | 43 | 40 | 44 | 41 | 44 | 43 |
+| … and p99 | 100 | 80 | 76 | 82 | 76 | 78 | 78 |
+| Connectors, MB | 2,948 | 2,973 | 3,042 | 3,164 | 3,247 | 3,276 | 3,351 |
+| Ledgers | 3,685 | 4,094 | 4,173 | 4,509 | 4,652 | 4,819 | 4,878 |
+| Notaries and wallets | 1,434 | 1,458 | 1,479 | 1,494 | 1,506 | 1,512 | 1,514 |
+
+| Ready again, ms, in order | | | | | | |
+|---|---|---|---|---|---|---|
+| Follower | 405 | 467 | 589 | 389 | 637 | 807 |
+| Notary | 1,037 | 1,215 | 828 | 953 | 1,163 | 1,077 |
+| Connector | 70 | 125 | 104 | 102 | 115 | 102 |
+| Wallet | 935 | 699 | 644 | 331 | 836 | 601 |
+
+Latency is flat, and so are restarts, unless the follower's last two are a trend. Memory still rose 6% in the second half. What we found
+growing has a bound (below), but no run has been long enough to show it level off. CPU was 28 ms a payment, against 14 to 16 in 30 s of
+`meridian` on another machine; we have not found out why.
+
 ## Memory
 
 Heap profiles of all 470 nodes, 24 minutes apart, showed no table without a bound. They showed these:

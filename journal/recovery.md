@@ -1,7 +1,7 @@
 # Recovering under load
 
 **Problem.** [The test of power cuts and partitions](many-machines.md#power-cuts-and-partitions) failed at 55M/h on 124 cores: one hub
-never recovered. We made its workload, faults and marks again from that record, and sampled every node's status every 2 s. Nodes kept the
+never recovered. We made its workload, faults and marks again from that record (a second reader found the marks the same), and sampled every node's status every 2 s. Nodes kept the
 same places in all the runs. Each run had the changes of those before it, and whatever else had been committed meanwhile.
 
 | # | With | Paid | Within 1 s, 5 to 17 s (99%) | Paid, to 110 s (80%) | Within 1 s, from 160 s (99%) | Held too long | CPU stolen |

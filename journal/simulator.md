@@ -35,7 +35,7 @@ shun an honest one for a few seconds.
 **The long run.** Seeds 1 to 100,000 on 32c677d took 15 minutes on a busy machine, with 1.4 million escrows and 465,000 kills. One
 failed. In seed 50043 a connector lost a universal payment while a ledger was down beyond its bounds, which is allowed, and did not
 report it, which is not: it read one page of its history at start, and the page was short. It now reads on, and that seed passes.
-Two earlier runs, on a21814e and 6a6f9f9, passed 50,000 and 3,435 seeds before they were stopped.
+Two earlier runs, on a21814e and 6a6f9f9, passed 50,000 and 3,435 seeds before they were stopped. The final code, f8818a4, passed 30,000.
 
 **Planted bugs.** `internal/lab/sim/bugs/check` caught all 25, on b071803 and a21814e. Seeds run from 1, so the number is how
 many it took.

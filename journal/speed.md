@@ -95,8 +95,37 @@ payments after every stall. So it narrows only once the oldest order has waited 
 The first two rows ran by turns on one VM, and the last two on another. Rates are of the last 10 s, and so include the last 2 s, in
 which the queue has begun to drain. At 170 ms batches are too small: 2.75–3.12 ms of CPU a payment against 2.60–2.82. With the wide
 window notaries took 0.76 ms and 2 GiB, against 0.61 and 1.1; we take it that batches missed their time and went through the log.
-About one paid payment in ten is still late, having waited at the gate. We did not build refusing those sooner, since the
+About one paid payment in seven is still late, probably from waiting at the gate. We did not build refusing those sooner, since the
 backlog of a passing fault looks the same.
+
+## The final code
+
+f8818a4, on two VMs whose memory had been written beforehand. Runs are of full length unless one is given.
+
+| Workload, million/h, seed | Result | p50, p99 ms | CPU ms | MiB |
+|---|---|---|---|---|
+| `meridian` 2, 251–253, 30 s: the baseline, by turns | passed | 90, 139; 84, 144; 87, 180 | 34.6, 30.9, 32.1 | 6,047–6,079 |
+| … and the final code | passed | 25, 45; 23, 42; 23, 40 | 15.7, 14.3, 14.1 | 6,131–6,166 |
+| `lone`, 260, 20 s | passed | 14, 75 | | 4,920 |
+| `storm` 2, 261, 25 s | passed | 32, 265 | | 8,291 |
+| `meridian` 10, 257, 60 s | passed | 67, 126 | 7.24 | 8,963 |
+| **`meridian` 30, 254** | **passed**: 99.56% within 1 s in the worst slice | 301, 595 | 2.83 | 12,431 |
+| `universal` 30, 256 | passed | 137, 286 | 2.69 | 10,661 |
+| `inflight` 10, 257 | passed; prompt p99 127 | 62, 121 | 7.73 | 13,740 |
+| `chaos` 10, 258 | passed | 68, 564 | 7.31 | 10,856 |
+| `grief` 10, 259 | passed | 64, 127 | 7.45 | 10,737 |
+| `race` 10, 262 | passed | 141, 536 | 10.15 | 10,509 |
+| `slow-ledger` 10, 264 | passed | 46, 18,058 | 6.42 | 11,929 |
+| `meridian` 60, 263, 265, 266, 20 s | overload: 63–64% paid, 53–55% within 1 s, no breach | 523–579, about 4,900 | 2.51–2.56 | 11,520–11,697 |
+| `meridian` 15, 271, 40 s, a third VM's first run | passed | 180, 334 | 4.76 | 9,147 |
+| `crowd` 15, 271: by arithmetic 500,000 in flight from 150 s | passed; prompt p99 306 | 95, 255 | 7.35 | 32,469 |
+| `meridian` 35, 272 | **failed**: 77.5% paid, 75.5% within 1 s, no breach | 416, 1,396 | 3.15 | 13,309 |
+
+At 35 million only 27 were paid, which is less than passes. That VM may have been slower, 157,000 payments were refused for want of
+liquidity, and the narrowed gate may hold a machine below what it can carry. We have not separated those.
+
+What the changes cost under faults: at 10 million, 76ace98 passed `chaos` with p99 593 ms and 7.37 ms of CPU (seed 203), and 150 s each of
+`grief` with 188 and 7.60 (204) and `slow-ledger` with 6.23 (205). Those are other seeds and single runs, and show no cost that we can tell from noise.
 
 ## What stands in the way
 
