@@ -67,13 +67,14 @@ All with data on the real disk, two networks at a time on the same machine, and 
 | slow-ledger | 241, 242, 243 | f8818a4 | passed, each | 118–185 | 15,701–18,028 | 17.1–19.5 |
 | amnesia | 244 | f8818a4 | passed | 186 | 4,372 | 21.3 |
 | treachery | 244 | f8818a4 | passed | 110 | 1,013 | 19.3 |
+| tangle | 244 | f8818a4 | passed, with every honest payment paid | 117 | 640 | 20.7 |
+| grief | 245 | f8818a4 | passed | 107 | 428 | 20.8 |
 | tiny, at its own rate | 246 | f8818a4 | passed | 20 | 44 | |
 
 In the failed run the power was out for 30 s instead of 5: the injector took that long to start the last of 470 processes, because it had
 begun to ask each of them a hundred times a second whether it was ready (fixed in d60db55). The one escrow that we traced settled 2 s after its
 ledger's last replica was started and it had a leader. A third network shared the machine too, which we take to be why a mark was missed before
 the cut. The second run had the fix and a quieter machine, so it does not separate the two. The same workloads at 10 million are in [speed.md](speed.md).
-`tangle` has not been run on Meridian; the [independent check](independent-check.md) makes such cuts there.
 
 ## What they found
 
