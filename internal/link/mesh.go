@@ -140,7 +140,8 @@ func (p *peer) drop(deliver func(string, any)) {
 }
 
 // Send adds a message to the peer's batch. It leaves at the next Flush, or, if
-// lazy, with the next message that is not or after LazyDelay.
+// lazy, with the next message that is not or after LazyDelay. A peer with no
+// address cannot be dialled, so it gets nothing from its Down until it next speaks.
 func (m *Mesh) Send(to string, message wire.Value, lazy bool) {
 	p := m.peer(to)
 	if len(p.batch) == 0 {

@@ -209,3 +209,18 @@ func TestAFloodIsNotRelayed(t *testing.T) {
 		t.Errorf("%d MB were put on the ledger's own link", w.messages)
 	}
 }
+
+// The direct route has no numbers, so only its Turn says that messages went another way meanwhile.
+func TestATurnBeyondTheAllowanceHidesNoGap(t *testing.T) {
+	w := newTriangle(t)
+	replica, wallet := w.nodes["L/0"], w.nodes["wallet"]
+	w.run(time.Second, "wallet")
+	w.cut[pair{"wallet", "L/1"}] = true
+	wallet.path("L/0").turn("L/1", 0)
+	w.run(5*step, "wallet")
+	replica.spent["wallet"] = replica.clock.Add(2 * time.Second)
+	w.hangUp("wallet", "L/1") // The wallet turns back, and what it sent that way is lost.
+	if w.run(5*time.Second, "L/0", "wallet"); !w.flowing() {
+		t.Error("the allowance is whole again, and the two do not talk")
+	}
+}

@@ -168,8 +168,11 @@ func (p *path) hear(via string, input any, inOrder bool) {
 		p.sought(via, m)
 		return
 	case *protocol.Turn:
-		if m.Session > p.session && p.spend(p.peer.Name, turnCost) {
-			p.begin(via, m.Session)
+		if m.Session > p.session {
+			p.open = false // Even if we cannot follow yet: what comes next may come after a gap.
+			if p.spend(p.peer.Name, turnCost) {
+				p.begin(via, m.Session)
+			}
 		}
 		p.open = p.open || m.Session == p.session && via == p.via
 		return
