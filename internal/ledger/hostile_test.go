@@ -1,11 +1,14 @@
 package ledger
 
 import (
+	"reflect"
+	"slices"
 	"testing"
 	"time"
 
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
 )
 
 func TestAFaultyNotaryCannotShutOutItsCommittees(t *testing.T) {
@@ -48,5 +51,40 @@ func TestLargeCommandsDoNotThrottleOthersClaims(t *testing.T) {
 	}
 	if left := len(r.leader.callers[pub("carol")].queues[settling]); left > 0 {
 		t.Errorf("after 15 entries, %d of %d claims still wait", left, claims)
+	}
+}
+
+// The ledger keeps the first copy of a verdict and drops the rest, so the first must be prompt whoever brought it.
+func TestAVerdictDoesNotWaitBehindWhatItsBearerQueued(t *testing.T) {
+	for name, padding := range map[string]func(*protocol.Verdicts) []wire.Value{
+		"commands": func(*protocol.Verdicts) []wire.Value {
+			return slices.Repeat([]wire.Value{&protocol.Request{Body: &protocol.Claim{}}}, 1000)
+		},
+		"another verdict, repeated": func(m *protocol.Verdicts) []wire.Value {
+			return []wire.Value{&protocol.Verdicts{Seal: m.Seal, Proven: slices.Repeat(m.Proven, 1000)}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, 0).up()
+			wallet, r := c.member("wallet"), c.leader().replica
+			wallet.ok(ours.charter(c.now.Add(time.Hour)))
+			decide := func(i int) *protocol.Verdicts {
+				p := escrow(protocol.Atomic, slot("1", i), "carol", c.now.Add(time.Minute))
+				wallet.ok(p)
+				return ours.decide(true, p.Terms)
+			}
+			other, verdict := decide(0), decide(1)
+			for _, m := range append(padding(other), verdict) {
+				r.Step(c.now, "n3", m)
+			}
+			r.Step(c.now, "n0", verdict)
+			next := r.leader.takeCommands()
+			if name == "commands" {
+				next = append(next, r.leader.takeCommands()...) // The first entry is their turn.
+			}
+			if !slices.ContainsFunc(next, func(m *command) bool { return reflect.DeepEqual(m.Body, verdict) }) {
+				t.Error("it is still waiting")
+			}
+		})
 	}
 }

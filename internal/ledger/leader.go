@@ -90,7 +90,7 @@ func (l *leader) step(from string, input any) {
 	case *protocol.Watch:
 		l.watch(l.caller(member), m)
 	case *protocol.Verdicts:
-		l.hearVerdicts(l.caller(member), m)
+		l.hearVerdicts(l.bearer(member), m)
 	case *protocol.Request:
 		switch c := l.caller(member); m.Body.(type) {
 		case *protocol.GetBalance, *protocol.Find, *protocol.Probe, *protocol.History:

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/book"
 	"example.com/relay/internal/protocol"
 )
@@ -30,6 +31,7 @@ type verdicts struct {
 	asked    protocol.Instant
 	queued   map[protocol.PaymentID]bool
 	seals    map[protocol.Hash]bool // Digests of those verified lately.
+	bearers  map[protocol.PublicKey]*caller
 }
 
 // A notary is a member of some committee with an adopted charter.
@@ -43,7 +45,7 @@ type notary struct {
 }
 
 func (l *leader) startVerdicts() {
-	l.verdicts = verdicts{queued: map[protocol.PaymentID]bool{}, seals: map[protocol.Hash]bool{}}
+	l.verdicts = verdicts{queued: map[protocol.PaymentID]bool{}, seals: map[protocol.Hash]bool{}, bearers: map[protocol.PublicKey]*caller{}}
 	l.book.ResetOverdue()
 	for _, charter := range l.book.Charters() {
 		l.meet(&charter.Committee)
@@ -164,6 +166,15 @@ func (l *leader) sendAsk(n *notary, payments []protocol.Terms) {
 	}
 }
 
+// bearer is the caller under which a member's bare verdicts queue. Only the first copy of a verdict
+// is kept, so its sender must not be able to put it behind commands of its own, or drop it with its link.
+func (l *leader) bearer(m *config.Member) *caller {
+	if l.verdicts.bearers[m.Key] == nil {
+		l.verdicts.bearers[m.Key] = &caller{name: m.Name, key: m.Key}
+	}
+	return l.verdicts.bearers[m.Key]
+}
+
 // hearVerdicts takes verdicts that came bare. Any that are dropped will be asked for.
 // They are verified before they queue, so that the other members' copies need not:
 // in a backlog those would fill the entries, and more verdicts would become overdue.
@@ -174,9 +185,10 @@ func (l *leader) hearVerdicts(c *caller, m *protocol.Verdicts) {
 	switch refusal := l.verifyVerdicts(m); {
 	case refusal == protocol.BadCertificate:
 		l.debts[c.key] += sealDebt
-	case refusal == protocol.OK && l.admit(&command{Command: book.Command{Body: m}, caller: c, bare: true}) == protocol.OK:
-		for _, p := range m.Proven {
-			l.verdicts.queued[p.Verdict.Payment] = true
+	case refusal == protocol.OK:
+		l.verdicts.reserve(m)
+		if l.admit(&command{Command: book.Command{Body: m}, caller: c, bare: true}) != protocol.OK {
+			l.verdicts.release(m)
 		}
 	}
 }
@@ -222,6 +234,15 @@ func (v *verdicts) genuine(seal *protocol.Seal, committee *protocol.Committee) b
 	}
 	v.seals[digest] = true
 	return true
+}
+
+// reserve takes note that verdicts are queued. It drops any that the message repeats, which would be padding.
+func (v *verdicts) reserve(m *protocol.Verdicts) {
+	m.Proven = slices.DeleteFunc(m.Proven, func(p protocol.Proven) bool {
+		repeated := v.queued[p.Verdict.Payment]
+		v.queued[p.Verdict.Payment] = true
+		return repeated
+	})
 }
 
 // release takes note that queued verdicts have been applied, or dropped.
