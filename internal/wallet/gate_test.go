@@ -26,19 +26,83 @@ func TestPaymentsThatAreStuckLeaveTheWindow(t *testing.T) {
 	}
 }
 
-func TestOnlyPromptPaymentsWidenTheRamp(t *testing.T) {
-	w := &Wallet{now: protocol.Instant(time.Hour)}
-	w.ramp, w.warm, w.moving = firstRamp, w.now.Add(warmUp), firstRamp
-	w.arrived(&payment{letIn: w.now.Add(-2 * transitTime)})
-	w.arrived(&payment{letIn: w.now.Add(-transitTime / 2)})
-	if w.ramp != firstRamp+1 {
-		t.Fatalf("the ramp is %d, after one slow payment and one prompt", w.ramp)
+// A mill is a machine on which a payment takes a fixed time, and longer for each other that is moving.
+type mill struct {
+	*counter
+	base, each time.Duration
+	strain     node.Strain
+	inside     []*payment
+	due        []protocol.Instant
+}
+
+func newMill(t *testing.T, base, each time.Duration, strain node.Strain) *mill {
+	m := &mill{counter: newCounter(t), base: base, each: each, strain: strain}
+	m.now = clock
+	return m
+}
+
+// run offers so many payments each 10 ms. It returns how many were never let in, and the last one's transit.
+func (m *mill) run(d time.Duration, offered int) (waiting int, transit time.Duration) {
+	for tick := range int(d / (10 * time.Millisecond)) {
+		m.now = m.now.Add(10 * time.Millisecond)
+		if tick%10 == 0 {
+			m.adjust(m.strain)
+		}
+		for len(m.due) > 0 && m.due[0] <= m.now {
+			m.arrived(m.inside[0])
+			m.inside, m.due = m.inside[1:], m.due[1:]
+		}
+		for range offered {
+			m.queue = append(m.queue, &payment{ordered: m.now})
+		}
+		for p := m.next(); p != nil; p = m.next() {
+			transit = m.base + m.each*time.Duration(len(m.inside))
+			m.inside, m.due = append(m.inside, p), append(m.due, m.now.Add(transit))
+		}
+	}
+	return len(m.queue), transit
+}
+
+func TestABurstOnAStrainedMachineIsNotHeldBackForLong(t *testing.T) {
+	m := newMill(t, 200*time.Millisecond, 0, 2*overStrain)
+	m.run(time.Second, 0)
+	if waiting, _ := m.run(1500*time.Millisecond, 10); waiting > 0 {
+		t.Errorf("%d still wait, though all that were let in were prompt", waiting)
+	}
+}
+
+func TestOverloadKeepsThoseLetInPrompt(t *testing.T) {
+	m := newMill(t, 100*time.Millisecond, time.Millisecond, 2*overStrain) // At most 1,000 a second.
+	if waiting, transit := m.run(overloadWait, 20); waiting == 0 || transit < overloadTransit*3/2 || transit > transitTime*5/4 {
+		t.Errorf("in a passing backlog %d wait, and the others take %v", waiting, transit)
+	}
+	if _, transit := m.run(5*time.Second, 20); transit < overloadTransit*3/4 || transit > overloadTransit*5/4 {
+		t.Errorf("in a lasting backlog they take %v", transit)
+	}
+}
+
+func TestSlowPaymentsDoNotCloseTheGateOfAnIdleMachine(t *testing.T) {
+	m := newMill(t, 2*transitTime, 0, 0)
+	if waiting, _ := m.run(10*time.Second, 10); waiting > 0 {
+		t.Errorf("%d wait", waiting)
+	}
+}
+
+func TestAWalletThatComesBackWidensOnlyForPromptPayments(t *testing.T) {
+	windowAfter := func(transit time.Duration) float64 {
+		m := newMill(t, transit, 0, 0)
+		m.startSlowly()
+		m.run(5*time.Second, 20)
+		return m.window
+	}
+	if slow, prompt := windowAfter(2*transitTime), windowAfter(transitTime/2); slow > headroom || prompt < 4*headroom {
+		t.Errorf("the window is %.0f after slow payments, and %.0f after prompt ones", slow, prompt)
 	}
 }
 
 func TestLongRoundsNarrowTheWindow(t *testing.T) {
 	c, now := newCounter(t), clock
-	windowAfter := func(round time.Duration) int {
+	windowAfter := func(round time.Duration) float64 {
 		for end := now.Add(time.Second); now < end; now = now.Add(round) {
 			c.Step(now, "", node.Strain(0))
 			c.Ready(now.Add(round))
@@ -46,22 +110,9 @@ func TestLongRoundsNarrowTheWindow(t *testing.T) {
 		return c.window
 	}
 	if window := windowAfter(longRound / 2); window != maxPayments {
-		t.Errorf("the window is %d, though it keeps up", window)
+		t.Errorf("the window is %.0f, though it keeps up", window)
 	}
-	if window := windowAfter(2 * longRound); window != minWindow {
-		t.Errorf("the window is %d, though it is behind and finishes nothing", window)
-	}
-}
-
-func TestABacklogThatWillNotClearNarrowsTheWindow(t *testing.T) {
-	windowAfter := func(wait time.Duration, warm protocol.Instant) int {
-		w := &Wallet{now: clock}
-		w.adjusted, w.rate, w.warm, w.queue = clock, 1000, warm, []*payment{{ordered: clock.Add(-wait)}}
-		w.adjust(2 * overStrain)
-		return w.window
-	}
-	passing, lasting, restarted := windowAfter(overloadWait/2, 0), windowAfter(2*overloadWait, 0), windowAfter(2*overloadWait, clock+1)
-	if lasting >= passing || restarted != passing {
-		t.Errorf("the window is %d in a passing backlog, %d in a lasting one, and %d in that of a restart", passing, lasting, restarted)
+	if window := windowAfter(2 * longRound); window != headroom {
+		t.Errorf("the window is %.0f, though it is behind and has nothing moving", window)
 	}
 }

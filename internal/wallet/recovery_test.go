@@ -39,10 +39,10 @@ func TestAWalletThatComesBackStartsSlowly(t *testing.T) {
 	c := newCounter(t)
 	c.rebuilt = false
 	c.step("A/0", &protocol.Changes{Stream: 1, Live: true, Cursor: 1})
-	for i := range 2 * firstRamp {
+	for i := range 2 * headroom {
 		c.pay(fmt.Sprint("A:", i%10), fmt.Sprint(i), "B:0")
 	}
-	if c.step(""); len(sent[*protocol.Invite](c)) != firstRamp {
+	if c.step(""); len(sent[*protocol.Invite](c)) != headroom {
 		t.Errorf("it began %d payments at once", len(sent[*protocol.Invite](c)))
 	}
 }

@@ -167,7 +167,7 @@ func (w *Wallet) changed(m *protocol.Changes) {
 	if m.Live && !w.rebuilt {
 		w.sweep(&sweep{from: m.Cursor + 1, later: map[paymentKey]bool{}})
 		if m.Cursor > 0 { // Otherwise the ledger is new, and nobody has been waiting.
-			w.ramp, w.warm = firstRamp, w.now.Add(warmUp)
+			w.startSlowly()
 		}
 	}
 	w.rebuilt, w.cursor = w.rebuilt || m.Live, m.Cursor
