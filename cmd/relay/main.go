@@ -17,6 +17,7 @@ import (
 )
 
 func main() {
+	travelLight()
 	os.Exit(cli.Main(
 		cli.Node(config.Replica, "Run one replica of a ledger", ledger.Run, cli.Variant{
 			Flag: "vouch", Role: config.Replica, Run: ledger.RunVouched,
