@@ -33,7 +33,7 @@ type hold struct {
 
 func (c *Connector) open(ledger string) {
 	a := &account{ledger: c.ledgers.Of(ledger), outgoing: map[protocol.EscrowID]bool{}}
-	a.pool = ration.New(c.settings.Limits)
+	a.pool = ration.New(c.settings.Limits, c.config.Key.Secret("records"))
 	c.accounts[ledger] = a
 	watch := protocol.Watch{After: protocol.Present, Held: true, Account: c.config.Name}
 	a.ledger.Watch(watch, func(m *protocol.Changes) { c.changed(a, m) })

@@ -91,9 +91,9 @@ type Pool struct {
 	records
 }
 
-// New returns a pool in which nobody has a record.
-func New(limits config.Limits) *Pool {
-	return &Pool{limits: limits.OrDefaults(), holdings: map[key]*holding{}, records: newRecords()}
+// New returns a pool in which nobody has a record. Records that it saves are good only under the same secret.
+func New(limits config.Limits, secret protocol.Hash) *Pool {
+	return &Pool{limits: limits.OrDefaults(), holdings: map[key]*holding{}, records: newRecords(secret)}
 }
 
 // SetLimits changes the limits for requests from now on.

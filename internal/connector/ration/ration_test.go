@@ -2,6 +2,7 @@ package ration
 
 import (
 	"bytes"
+	"math"
 	"testing"
 	"time"
 
@@ -20,7 +21,9 @@ type account struct {
 	fresh uint64
 }
 
-func newAccount() *account { return &account{Pool: New(config.Limits{}), now: 1e15, free: capital} }
+func newAccount() *account {
+	return &account{Pool: New(config.Limits{}, protocol.Hash{1}), now: 1e15, free: capital}
+}
 
 // stranger is a payment between two accounts that have never been seen.
 func (a *account) stranger(origin, destination string, amount protocol.Amount) Request {
@@ -214,18 +217,14 @@ func TestRecordsSurviveAndStayBounded(t *testing.T) {
 	a := newAccount()
 	a.lock(regular(100, 0))
 	a.settle(0, true)
-	for range 3 * maxEntries {
+	for range 3 * pages * perPage {
 		a.lock(a.stranger("W", "L", 1))
 		a.settle(time.Millisecond, true)
 	}
-	n := 0
-	for _, entries := range a.credit.origins {
-		n += len(entries)
-	}
-	if n > maxEntries || n != a.credit.size {
-		t.Errorf("%d entries, counted as %d", n, a.credit.size)
-	}
 	snapshot := a.Snapshot()
+	if n := len(snapshot.credit.lines); n > pages*perPage || n < pages*perPage/3 {
+		t.Errorf("%d parties have credit", n)
+	}
 	data := snapshot.Encode()
 	if !bytes.Equal(data, snapshot.Encode()) || a.Snapshot() != nil {
 		t.Error("the same records were saved in two ways, or twice")
@@ -240,6 +239,25 @@ func TestRecordsSurviveAndStayBounded(t *testing.T) {
 		}
 		b.besiege("W", "L")
 		b.expect(t, whole, "a regular, after dust and a restart", regular(100, 1))
+	}
+}
+
+func TestNumbersFadeAndAreThenForgotten(t *testing.T) {
+	fading, start := tally{halfLife: time.Second}, protocol.Instant(1e15)
+	old, busy := key{kind: Sender, pseudonym: 1}, key{kind: Receiver, pseudonym: 1}
+	fading.add(start, old, 1<<20)
+	for i := range 18 {
+		now, want := start.Add(time.Duration(i)*time.Second), float64(int(1)<<(20-i))
+		fading.add(now, busy, 100)
+		if rest := fading.take(now, busy, 130); math.Abs(rest-30) > 0.01 {
+			t.Errorf("after %d s, taking 130 from 100 left %v to pay", i, rest)
+		}
+		if got := fading.get(now, old); math.Abs(got/want-1) > 1e-5 {
+			t.Errorf("after %d s: %v, and should be %v", i, got, want)
+		}
+	}
+	if fading.age(start.Add(time.Minute)); fading.pages != [pages]*page{} {
+		t.Error("what has faded away still takes memory")
 	}
 }
 

@@ -48,8 +48,12 @@ type records struct {
 	changed      bool  // Since the last snapshot.
 }
 
-func newRecords() records {
-	return records{credit: newTally(24 * time.Hour), debt: newTally(2 * time.Minute), asked: newTally(2 * time.Second)}
+func newRecords(secret protocol.Hash) records {
+	return records{
+		credit: tally{secret: secret, halfLife: 24 * time.Hour},
+		debt:   tally{secret: secret, halfLife: 2 * time.Minute},
+		asked:  tally{secret: secret, halfLife: 2 * time.Second},
+	}
 }
 
 func (r *Request) risk() float64 { return penalty * float64(r.Amount) * r.Wait.Seconds() }
@@ -84,6 +88,7 @@ func (rs *records) vouch(now protocol.Instant, r *Request, keys *[kinds]key, hel
 // credit that it staked, or a receiver could ruin everyone who pays it.
 func (rs *records) enter(now protocol.Instant, a *Allotment, locked, executed bool) {
 	rs.changed = true
+	rs.asked.age(now) // Refusals may have stopped.
 	amount, took := float64(a.amount), max(now.Sub(a.since), 0)
 	if !locked {
 		rs.charge(now, a.keys[Proposals], penalty*amount*took.Seconds())

@@ -2,41 +2,34 @@ package ration
 
 import (
 	"bytes"
-	"cmp"
+	"crypto/hmac"
 	"crypto/sha256"
 	"errors"
 	"math"
-	"slices"
 
+	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
 )
 
 // A Snapshot is a copy of a pool's lasting records. Any goroutine may encode it.
-type Snapshot struct{ credit, debt []sheet }
+type Snapshot struct {
+	secret       protocol.Hash // It is not encoded.
+	credit, debt sheet
+}
 
-func (s *Snapshot) Code(c *wire.Coder) { c.Fields(wire.List(&s.credit), wire.List(&s.debt)) }
+func (s *Snapshot) Code(c *wire.Coder) { c.Fields(&s.credit, &s.debt) }
 
-// A sheet is one origin's part of a tally.
+// A sheet is a copy of one tally.
 type sheet struct {
-	origin
+	at    protocol.Instant
 	lines []line
 }
 
-func (s *sheet) Code(c *wire.Coder) {
-	wire.Enum(c, &s.kind, Receiver)
-	c.Fields(&s.name, wire.List(&s.lines))
-}
+func (s *sheet) Code(c *wire.Coder) { c.Fields(&s.at, wire.List(&s.lines)) }
 
-type line struct {
-	pseudonym uint64
-	entry
-}
+type line struct{ party, value uint64 }
 
-func (l *line) Code(c *wire.Coder) {
-	value := math.Float64bits(l.value)
-	c.Fields(&l.pseudonym, &value, &l.at)
-	l.value = math.Float64frombits(value)
-}
+func (l *line) Code(c *wire.Coder) { c.Fields(&l.party, &l.value) }
 
 // Snapshot returns nil if no payment has ended since the last one.
 func (p *Pool) Snapshot() *Snapshot {
@@ -44,37 +37,36 @@ func (p *Pool) Snapshot() *Snapshot {
 		return nil
 	}
 	p.changed = false
-	return &Snapshot{p.credit.sheets(), p.debt.sheets()}
+	return &Snapshot{p.credit.secret, p.credit.sheet(), p.debt.sheet()}
 }
 
-func (t *tally) sheets() (sheets []sheet) {
-	for o, entries := range t.origins {
-		lines := make([]line, 0, len(entries))
-		for pseudonym, e := range entries {
-			lines = append(lines, line{pseudonym, e})
+func (t *tally) sheet() sheet {
+	s := sheet{at: t.at}
+	for _, p := range t.pages {
+		for i := 0; p != nil && i < perPage && p.parties[i] != 0; i++ {
+			s.lines = append(s.lines, line{p.parties[i], uint64(math.Float32bits(p.values[i]))})
 		}
-		sheets = append(sheets, sheet{o, lines})
 	}
-	return sheets
+	return s
 }
 
-// Encode returns the records in order, followed by their checksum.
+// Encode returns the records, followed by their checksum.
 func (s *Snapshot) Encode() []byte {
-	for _, sheets := range [][]sheet{s.credit, s.debt} {
-		slices.SortFunc(sheets, func(a, b sheet) int { return cmp.Or(cmp.Compare(a.name, b.name), cmp.Compare(a.kind, b.kind)) })
-		for _, sheet := range sheets {
-			slices.SortFunc(sheet.lines, func(a, b line) int { return cmp.Compare(a.pseudonym, b.pseudonym) })
-		}
-	}
 	data := wire.Encode(s)
-	sum := sha256.Sum256(data)
-	return append(data, sum[:]...)
+	return append(data, checksum(s.secret, data)...)
 }
 
-// Restore takes up encoded records, or none of them if they are damaged.
+// checksum depends on the secret, since under another the records would name nobody.
+func checksum(secret protocol.Hash, data []byte) []byte {
+	h := hmac.New(sha256.New, secret[:])
+	h.Write(data)
+	return h.Sum(nil)
+}
+
+// Restore gives a new pool encoded records, or none of them if they are damaged.
 func (p *Pool) Restore(data []byte) error {
 	end := max(len(data)-sha256.Size, 0)
-	if sum := sha256.Sum256(data[:end]); !bytes.Equal(sum[:], data[end:]) {
+	if !bytes.Equal(checksum(p.credit.secret, data[:end]), data[end:]) {
 		return errors.New("the checksum is wrong")
 	}
 	var s Snapshot
@@ -86,10 +78,9 @@ func (p *Pool) Restore(data []byte) error {
 	return nil
 }
 
-func (t *tally) restore(sheets []sheet) {
-	for _, s := range sheets {
-		for _, l := range s.lines {
-			t.set(s.origin, l.pseudonym, l.entry)
-		}
+func (t *tally) restore(s sheet) {
+	t.at = s.at
+	for _, l := range s.lines {
+		t.insert(l.party, math.Float32frombits(uint32(l.value)))
 	}
 }

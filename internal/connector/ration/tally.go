@@ -1,6 +1,8 @@
 package ration
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"math"
 	"slices"
 	"time"
@@ -8,63 +10,116 @@ import (
 	"example.com/relay/internal/protocol"
 )
 
-// maxEntries bounds a tally. When it is full, the smaller half is forgotten.
-const maxEntries = 1 << 15
+// A tally has this many pages, of this many parties: 384 kB at most. When a page
+// is full, its smaller half is forgotten.
+const pages, perPage = 128, 256
 
 // A tally keeps a number for each party, which fades with time. The numbers
 // rank parties and are never money, so they need not be exact.
 type tally struct {
+	secret   protocol.Hash // Or a wallet could choose pseudonyms that crowd one page.
 	halfLife time.Duration
-	origins  map[origin]map[uint64]entry // By pseudonym. Under whole keys they took three times the memory.
-	size     int
+	at       protocol.Instant // Each value is kept as what it would have been then.
+	pages    [pages]*page
 }
 
-// An origin is what the keys of one wallet's senders, or of its receivers, have in common.
-type origin struct {
-	name string
-	kind Kind
+// A page's lines are used from the first, and end at the first party that is zero.
+type page struct {
+	parties [perPage]uint64
+	values  [perPage]float32
 }
 
-func (k key) origin() origin { return origin{k.name, k.kind} }
-
-type entry struct {
-	value float64
-	at    protocol.Instant
+func (t *tally) party(k key) uint64 {
+	data := append(make([]byte, 0, 128), t.secret[:]...)
+	data = binary.BigEndian.AppendUint64(append(data, byte(k.kind)), k.pseudonym)
+	sum := sha256.Sum256(append(data, k.name...))
+	return max(binary.BigEndian.Uint64(sum[:]), 1)
 }
 
-func newTally(halfLife time.Duration) tally {
-	return tally{halfLife: halfLife, origins: map[origin]map[uint64]entry{}}
+// worth is what is left by now of a value of one.
+func (t *tally) worth(now protocol.Instant) float64 {
+	return math.Exp2(-float64(max(now.Sub(t.at), 0)) / float64(t.halfLife))
 }
 
-func (t *tally) faded(now protocol.Instant, e entry) float64 {
-	if e.value == 0 || now <= e.at {
-		return e.value
+// find returns a party's value, or nil.
+func (t *tally) find(party uint64) *float32 {
+	if p := t.pages[party%pages]; p != nil {
+		for i, other := range &p.parties {
+			if other == party {
+				return &p.values[i]
+			} else if other == 0 {
+				break
+			}
+		}
 	}
-	return e.value * math.Exp2(-float64(now.Sub(e.at))/float64(t.halfLife))
+	return nil
+}
+
+func (t *tally) insert(party uint64, value float32) {
+	p := t.pages[party%pages]
+	if p == nil {
+		p = new(page)
+		t.pages[party%pages] = p
+	}
+	i := slices.Index(p.parties[:], 0)
+	if i < 0 {
+		sorted := p.values
+		slices.Sort(sorted[:])
+		i = p.keepAbove(sorted[perPage/2])
+	}
+	p.parties[i], p.values[i] = party, value
+}
+
+// keepAbove forgets the other parties, and returns how many are left.
+func (p *page) keepAbove(least float32) (n int) {
+	for i, value := range p.values {
+		if value > least {
+			p.parties[n], p.values[n] = p.parties[i], value
+			n++
+		}
+	}
+	clear(p.parties[n:])
+	clear(p.values[n:])
+	return n
+}
+
+// age brings the values up to date once in a few half-lives, and forgets those that have faded away.
+func (t *tally) age(now protocol.Instant) {
+	if now.Sub(t.at).Abs() < 4*t.halfLife { // The clock may have been put back.
+		return
+	}
+	worth := float32(t.worth(now))
+	t.at = now
+	for i, p := range t.pages {
+		if p == nil {
+			continue
+		}
+		for j := range p.values {
+			p.values[j] *= worth
+		}
+		if p.keepAbove(1) == 0 {
+			t.pages[i] = nil
+		}
+	}
 }
 
 func (t *tally) get(now protocol.Instant, k key) float64 {
-	return t.faded(now, t.origins[k.origin()][k.pseudonym])
-}
-
-func (t *tally) set(o origin, pseudonym uint64, e entry) {
-	entries := t.origins[o]
-	if entries == nil {
-		entries = map[uint64]entry{}
-		t.origins[o] = entries
+	if v := t.find(t.party(k)); v != nil {
+		return float64(*v) * t.worth(now)
 	}
-	before := len(entries)
-	entries[pseudonym] = e
-	t.size += len(entries) - before
+	return 0
 }
 
 func (t *tally) add(now protocol.Instant, k key, value float64) {
 	if value <= 0 {
 		return
 	}
-	t.set(k.origin(), k.pseudonym, entry{t.get(now, k) + value, now})
-	if t.size > maxEntries {
-		t.thin(now)
+	t.age(now)
+	party, more := t.party(k), float32(value/t.worth(now))
+	if v := t.find(party); v != nil {
+		*v += more
+	} else {
+		t.insert(party, more)
 	}
 }
 
@@ -73,35 +128,13 @@ func (t *tally) take(now protocol.Instant, k key, value float64) (rest float64) 
 	if value <= 0 {
 		return 0
 	}
-	has := t.get(now, k)
-	if has > value {
-		t.set(k.origin(), k.pseudonym, entry{has - value, now})
-		return 0
+	t.age(now)
+	v := t.find(t.party(k))
+	if v == nil {
+		return value
 	}
-	if has > 0 {
-		delete(t.origins[k.origin()], k.pseudonym)
-		t.size--
-	}
-	return value - has
-}
-
-// thin drops all that is not above the median, whatever order the maps are in.
-// It makes new maps, since a map never gives memory back.
-func (t *tally) thin(now protocol.Instant) {
-	values := make([]float64, 0, t.size)
-	for _, entries := range t.origins {
-		for _, e := range entries {
-			values = append(values, t.faded(now, e))
-		}
-	}
-	slices.Sort(values)
-	kept := newTally(t.halfLife)
-	for o, entries := range t.origins {
-		for pseudonym, e := range entries {
-			if t.faded(now, e) > values[len(values)/2] {
-				kept.set(o, pseudonym, e)
-			}
-		}
-	}
-	*t = kept
+	worth := t.worth(now)
+	has := float64(*v) * worth
+	*v = float32(max(has-value, 0) / worth)
+	return max(value-has, 0)
 }
