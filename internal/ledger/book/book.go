@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"strconv"
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/store"
@@ -30,31 +29,19 @@ type Book struct {
 	now      protocol.Instant
 	cursor   uint64
 	issued   protocol.Amount
-	accounts map[string]*account // Customers appear when first used.
+	accounts map[string]*account
+	pages    map[int]*[perPage]funds // The customers'.
 	charters map[protocol.CommitteeID]*protocol.Charter
 	escrows  escrows
 	unsaved  unsaved
-}
-
-// Holders are the keys with authority over an account.
-type Holders struct{ Owner, Watcher protocol.PublicKey }
-
-// Include reports whether a key may read the account.
-func (h *Holders) Include(key protocol.PublicKey) bool {
-	return h != nil && (key == h.Owner || key == h.Watcher)
-}
-
-type account struct {
-	*Holders
-	available, held protocol.Amount
-	unsaved         bool
 }
 
 // New returns the book as of the store's last checkpoint, or else at genesis.
 func New(ledger string, genesis *config.LedgerSettings, s *store.Store) (*Book, error) {
 	b := &Book{
 		ledger: ledger, genesis: genesis, customers: &Holders{Owner: genesis.CustomerOwner}, store: s,
-		accounts: map[string]*account{}, charters: map[protocol.CommitteeID]*protocol.Charter{}, escrows: newEscrows(),
+		accounts: map[string]*account{}, pages: map[int]*[perPage]funds{},
+		charters: map[protocol.CommitteeID]*protocol.Charter{}, escrows: newEscrows(),
 	}
 	if err := b.openAccounts(); err != nil {
 		return nil, fmt.Errorf("the ledger's genesis: %w", err)
@@ -81,59 +68,12 @@ func (b *Book) openAccounts() error {
 		if b.issued, ok = b.issued.Plus(a.Balance); !ok {
 			return tooMuch
 		}
-		b.accounts[a.Name] = &account{Holders: holders, available: a.Balance}
+		b.accounts[a.Name] = &account{holders, funds{available: a.Balance}}
 	}
 	return nil
 }
 
 func validAccount(name string) bool { return protocol.ValidName(name) && name != protocol.Mint }
-
-func (b *Book) isCustomer(name string) bool {
-	if name == "" || name[0] < '0' || name[0] > '9' || name[0] == '0' && len(name) > 1 {
-		return false
-	}
-	n, err := strconv.Atoi(name)
-	return err == nil && n < b.genesis.Customers
-}
-
-// Holders returns nil if there is no such account.
-func (b *Book) Holders(name string) *Holders {
-	if a := b.accounts[name]; a != nil {
-		return a.Holders
-	}
-	if b.isCustomer(name) {
-		return b.customers
-	}
-	return nil
-}
-
-// Balance returns zeros if there is no such account.
-func (b *Book) Balance(name string) protocol.Balance {
-	balance := protocol.Balance{Account: name}
-	if a := b.accounts[name]; a != nil {
-		balance.Available, balance.Held = a.available, a.held
-	} else if b.isCustomer(name) {
-		balance.Available = b.genesis.CustomerBalance
-	}
-	return balance
-}
-
-// adjust changes the balances of an account that exists. No sum can overflow,
-// because none is more than was issued.
-func (b *Book) adjust(name string, available, held protocol.Amount) {
-	a := b.accounts[name]
-	if a == nil {
-		a = &account{Holders: b.customers, available: b.genesis.CustomerBalance}
-		b.accounts[name] = a
-	}
-	a.available, a.held = a.available+available, a.held+held
-	if a.available < 0 || a.held < 0 {
-		panic(fmt.Sprintf("book: account %s has %d available and %d held", name, a.available, a.held))
-	}
-	if !a.unsaved {
-		a.unsaved, b.unsaved.accounts = true, append(b.unsaved.accounts, name)
-	}
-}
 
 // Now is the time in the log.
 func (b *Book) Now() protocol.Instant { return b.now }

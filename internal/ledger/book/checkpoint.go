@@ -47,10 +47,10 @@ func (b *Book) Save() func() []store.Pair {
 	pairs := []store.Pair{{Key: []byte{totalsKey}, Value: wire.Encode(totals{b})}}
 	cursorKey := func(cursor uint64) []byte { return binary.BigEndian.AppendUint64([]byte{escrowKey}, cursor) }
 	for _, name := range b.unsaved.accounts {
-		a := b.accounts[name]
-		saved := savedAccount{a.Holders, a.available, a.held}
-		a.unsaved = false
-		if a.Holders == b.customers {
+		f := b.use(name)
+		saved := savedAccount{b.Holders(name), f.available, f.held}
+		f.unsaved = false
+		if saved.Holders == b.customers {
 			saved.Holders = nil
 		}
 		pairs = append(pairs, store.Pair{Key: append([]byte{accountKey}, name...), Value: wire.Append(nil, &saved)})
@@ -90,12 +90,14 @@ func (b *Book) restore(kind byte, name, value []byte) bool {
 	switch kind {
 	case accountKey:
 		var saved savedAccount
-		err := wire.Decode(value, &saved)
-		if saved.Holders == nil {
-			saved.Holders = b.customers
+		if _, customer := b.customer(string(name)); wire.Decode(value, &saved) != nil || customer != (saved.Holders == nil) {
+			return false
+		} else if !customer {
+			b.accounts[string(name)] = &account{Holders: saved.Holders}
 		}
-		b.accounts[string(name)] = &account{Holders: saved.Holders, available: saved.Available, held: saved.Held}
-		return err == nil
+		f := b.use(string(name))
+		f.available, f.held = saved.Available, saved.Held
+		return true
 	case charterKey:
 		charter := new(protocol.Charter)
 		err := wire.Decode(value, charter)
@@ -103,10 +105,10 @@ func (b *Book) restore(kind byte, name, value []byte) bool {
 		return err == nil
 	case escrowKey:
 		h := new(held)
-		if wire.Decode(value, &h.Escrow) != nil || b.accounts[h.Payer] == nil {
+		if wire.Decode(value, &h.Escrow) != nil || b.Holders(h.Payer) == nil {
 			return false
 		}
-		b.escrows.add(h, b.accounts[h.Payer].Owner)
+		b.escrows.add(h, b.Holders(h.Payer).Owner)
 		return true
 	}
 	return kind == totalsKey && wire.Decode(value, totals{b}) == nil

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"strconv"
 
 	"example.com/relay/internal/ledger/store"
 	"example.com/relay/internal/protocol"
@@ -83,12 +84,11 @@ func (b *Book) Charters() []protocol.Charter {
 // Balances returns up to limit accounts after a name, in order. It leaves out
 // customers whose accounts have never been used.
 func (b *Book) Balances(after string, limit int) *protocol.Balances {
-	var names []string
-	for name := range b.accounts {
-		if name > after {
-			names = append(names, name)
-		}
+	names := slices.Collect(maps.Keys(b.accounts))
+	for n := range b.usedCustomers {
+		names = append(names, strconv.Itoa(n))
 	}
+	names = slices.DeleteFunc(names, func(name string) bool { return name <= after })
 	slices.Sort(names)
 	page := &protocol.Balances{Cursor: b.cursor, More: len(names) > limit}
 	for _, name := range names[:min(limit, len(names))] {
@@ -105,9 +105,9 @@ func (b *Book) Totals() (issued, available, held protocol.Amount) {
 	unused := b.genesis.Customers
 	for _, a := range b.accounts {
 		available, held = available+a.available, held+a.held
-		if a.Holders == b.customers {
-			unused--
-		}
+	}
+	for _, f := range b.usedCustomers {
+		available, held, unused = available+f.available, held+f.held, unused-1
 	}
 	return b.issued, available + protocol.Amount(unused)*b.genesis.CustomerBalance, held
 }
