@@ -222,6 +222,18 @@ func TestAFollowerThatFallsFarBehindGetsASnapshot(t *testing.T) {
 	}
 }
 
+func TestAQuietLedgerDoesNotPileUpItsLog(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0)
+	c.options = Options{}
+	log := c.up().leader().replica.log
+	c.pay(100)
+	before := log.Size()
+	if c.pass(121 * time.Second); log.Size() > before*2/3 {
+		t.Errorf("two minutes later it keeps %d bytes of %d", log.Size(), before)
+	}
+}
+
 func TestAnOperatorCanVouchForADisk(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 0).up()

@@ -178,12 +178,13 @@ func (p *peer) stopLending() {
 	}
 }
 
-// retain is how much log to keep in memory after a checkpoint, for followers that lag.
-func (g *Group) retain() int {
+// retain is how much log to keep in memory, for followers that lag, after a
+// checkpoint of so many bytes. On a quiet ledger that is the last minute's.
+func (g *Group) retain(saved int) int {
 	for _, p := range g.peers {
 		if g.ticks-p.fetchTick < lendTicks {
 			return lendBytes
 		}
 	}
-	return g.CheckpointBytes / 2
+	return min(saved, g.CheckpointBytes) / 2
 }

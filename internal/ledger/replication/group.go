@@ -239,8 +239,8 @@ func (g *Group) checkpoint() {
 	}
 	cursor, changes := g.Machine.Save()
 	mark := store.Mark{Genesis: g.Genesis, Index: g.applied.Index, Term: g.applied.Term, Cursor: cursor}
+	save, saved := g.Store.Checkpoint(mark), g.unsaved
 	g.storing, g.unsaved, g.checkpointTick = true, 0, g.ticks
-	save := g.Store.Checkpoint(mark)
 	g.do(func() error {
 		node.BorrowThread()
 		defer node.ReturnThread()
@@ -249,7 +249,7 @@ func (g *Group) checkpoint() {
 		g.storing = false
 		g.Store.Saved(mark)
 		g.Log.Checkpointed(position(mark))
-		g.Log.Trim(g.retain())
+		g.Log.Trim(g.retain(saved))
 		g.fetch()
 	})
 }

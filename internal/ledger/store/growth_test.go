@@ -22,7 +22,7 @@ func TestCacheGrowsWithHistory(t *testing.T) {
 	}
 	defer s.Close()
 	const note = 2 << 10
-	for cursor := range uint64(3 * cachePerThread / note) {
+	for cursor := range uint64(24 << 20 / note) {
 		r := new(Record)
 		r.Cursor, r.Note = cursor+1, make([]byte, note)
 		s.Add(r)
@@ -43,8 +43,40 @@ func TestCacheGrowsWithHistory(t *testing.T) {
 	if n := cachedAt(1 << 20); n > cachePerThread+2<<20 {
 		t.Errorf("a young ledger caches %d bytes", n)
 	}
-	if n := cachedAt(1 << 40); n < 2*cachePerThread {
+	if n := cachedAt(1 << 40); n < 16<<20 {
 		t.Errorf("an old ledger caches %d bytes", n)
+	}
+}
+
+func TestACheckpointLeavesNothingInMemory(t *testing.T) {
+	s, err := Open(vfs.Default, t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	live := func() int {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.GC() // The first only ages what is in pools.
+		runtime.ReadMemStats(&m)
+		return int(m.HeapAlloc)
+	}
+	const records, note = 4096, 2 << 10
+	before, cursor := live(), uint64(0)
+	for range 4 {
+		for range records {
+			cursor++
+			r := new(Record)
+			r.Cursor, r.Note = cursor, make([]byte, note)
+			s.Add(r)
+		}
+		if err := s.Checkpoint(Mark{Cursor: cursor})(nil); err != nil {
+			t.Fatal(err)
+		}
+		s.Saved(Mark{Cursor: cursor})
+		if kept := live() - before; kept > records*note/2 {
+			t.Errorf("%d bytes are still in memory", kept)
+		}
 	}
 }
 

@@ -69,7 +69,8 @@ type cache struct {
 }
 
 const (
-	cachePerThread = 8 << 20   // Pebble divides it by the threads, and a filter must fit in each part.
+	cachePerThread = 3 << 19   // Pebble divides it by the threads, and a filter must fit in each part.
+	batchRoom      = 8 << 20   // Pebble takes a checkpoint's size from the cache, while it is being saved.
 	maxCache       = 256 << 20 // Enough for 100 million escrows.
 )
 

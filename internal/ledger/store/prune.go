@@ -82,6 +82,7 @@ func (s *Store) flush(batch *pebble.Batch) error {
 		if err := batch.Commit(pebble.NoSync); err != nil {
 			return err
 		}
-		return errors.Join(batch.Close(), s.db.Flush())
+		// Pebble holds on to a large batch until the flush after its own.
+		return errors.Join(batch.Close(), s.db.Flush(), s.db.Flush())
 	})
 }

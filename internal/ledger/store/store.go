@@ -109,6 +109,7 @@ func (s *Store) Live(yield func(key, value []byte) bool) {
 // state, and the mark. Call Saved when it is done, and start no other till then.
 func (s *Store) Checkpoint(mark Mark) func(changes []Pair) error {
 	history, retention := s.recent, s.Retention
+	s.cache.fit(mark.Cursor + batchRoom)
 	return func(changes []Pair) error {
 		batch := s.newBatch(history, changes)
 		writeHistory(batch, history)
