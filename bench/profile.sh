@@ -1,6 +1,6 @@
 #!/bin/bash
 # Profile every node of a running network at once: profile.sh NETWORK SECONDS FOLDER
-# With "heap" for SECONDS it profiles their memory.
+# With "heap" for SECONDS it profiles their memory, if they were started with GODEBUG=memprofilerate=524288.
 # Then, for instance: go tool pprof -top FOLDER/N*
 mkdir -p "$3"
 [ "$2" = heap ] && profile="heap?gc=1" || profile="profile?seconds=$2"
