@@ -13,6 +13,8 @@ type Log interface {
 	Offer(member int, entry []byte)
 	// Receive takes what another member's log sent as an Outgoing.
 	Receive(member int, data []byte)
+	// Lost says that the link to a member has ended, so that it may not be worth waiting for.
+	Lost(member int)
 	// Checkpoint says that the effect of every block up to applied is in the
 	// store, so those need not be delivered, and that those below keep may go.
 	Checkpoint(applied, keep uint64)

@@ -67,6 +67,7 @@ func (m *member) Offer(author int, entry []byte) {
 }
 
 func (*member) Receive(int, []byte) {}
+func (*member) Lost(int)            {}
 
 func (m *member) Checkpoint(applied, keep uint64) {
 	m.delivered, m.model.floor = max(m.delivered, applied), max(m.model.floor, keep)

@@ -192,6 +192,7 @@ func (n *Notary) down(name string) {
 	for _, s := range n.seats {
 		if member := slices.Index(s.names, name); member >= 0 {
 			s.lost(member)
+			s.log.Lost(member)
 		}
 	}
 }

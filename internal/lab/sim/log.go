@@ -59,6 +59,9 @@ func (e *logEnd) Offer(_ int, entry []byte) {
 // Receive implements notary.Log.
 func (e *logEnd) Receive(int, []byte) {}
 
+// Lost implements notary.Log.
+func (e *logEnd) Lost(int) {}
+
 // Checkpoint implements notary.Log.
 func (e *logEnd) Checkpoint(applied, keep uint64) {
 	e.delivered, e.keep = max(e.delivered, applied), keep

@@ -30,6 +30,8 @@ const (
 	// proposeTimeout covers a proposer that is 100 ms away: it hears of the last
 	// block that much later, and its own takes as long to arrive.
 	proposeTimeout = 250 * time.Millisecond
+	// fullBlockTime is added for a block of the largest size. A round that fails has sent it for nothing.
+	fullBlockTime = 750 * time.Millisecond
 	// suspectTimeout is all the time given to a proposer that missed its last turn.
 	suspectTimeout   = 5 * time.Millisecond
 	prevoteTimeout   = 50 * time.Millisecond
@@ -135,11 +137,17 @@ func (e *engine) stepped() {
 	}
 	l.tempo.step(time.Now(), s.Step, l.chain.proposer(s.Height, s.Round))
 	delta := l.tempo.stretch(roundDelta)
-	e.config.TimeoutPropose, e.config.TimeoutProposeDelta = l.tempo.stretch(proposeTimeout), delta
 	e.config.TimeoutPrevote, e.config.TimeoutPrevoteDelta = l.tempo.stretch(prevoteTimeout), delta
 	e.config.TimeoutPrecommit, e.config.TimeoutPrecommitDelta = l.tempo.stretch(precommitTimeout), delta
-	if int(next) < len(l.suspects) && l.suspects[l.chain.proposer(s.Height, next)].Load() {
+	switch proposer, firstTurn := l.chain.proposer(s.Height, next), int(next) < len(l.suspects); {
+	case firstTurn && l.suspects[proposer].Load():
 		e.config.TimeoutPropose, e.config.TimeoutProposeDelta = suspectTimeout, 0
+	case firstTurn && proposer != l.me && l.spoke[proposer].Load() < s.Height-1:
+		// Extra time is for one that is slow like the rest. This one is dead, or too far behind to use it.
+		e.config.TimeoutPropose, e.config.TimeoutProposeDelta = proposeTimeout, roundDelta
+	default:
+		forSize := proposeTimeout + time.Duration(l.pool.fullness()*float64(fullBlockTime))
+		e.config.TimeoutPropose, e.config.TimeoutProposeDelta = max(l.tempo.stretch(proposeTimeout), forSize), delta
 	}
 	if s.Step == cstypes.RoundStepPropose && int(s.Round) > l.Committee.F()+1 {
 		slog.Warn("the committee's rounds keep failing", "height", s.Height, "round", s.Round, "timeout", l.tempo.stretch(proposeTimeout))

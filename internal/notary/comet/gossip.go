@@ -37,6 +37,7 @@ const (
 	consensusPacket      // Each item is a proposal, a part of a block, a vote or a claim of a quorum.
 	fetchPacket          // Asks for the blocks after Height.
 	blocksPacket         // Each item is a decided block. None means that they were pruned.
+	lackPacket           // Asks for the block that is being voted on.
 )
 
 type packet struct {
@@ -46,7 +47,7 @@ type packet struct {
 }
 
 func (p *packet) Code(c *wire.Coder) {
-	wire.Enum(c, &p.kind, blocksPacket)
+	wire.Enum(c, &p.kind, lackPacket)
 	c.Fields(&p.height, &p.items)
 }
 
@@ -60,6 +61,7 @@ type peer struct {
 	held   int      // Their size.
 	block  assembly
 	served time.Time
+	lent   position  // The last round whose block it asked for, and got.
 	asked  time.Time // For blocks. Zero once it has answered.
 }
 
@@ -84,6 +86,8 @@ func (l *Log) receive(now time.Time, from int, data []byte) {
 		l.serve(now, from, p.height)
 	case blocksPacket:
 		l.adopt(now, from, p)
+	case lackPacket:
+		l.lend(from, p.height)
 	}
 }
 
@@ -94,6 +98,7 @@ func (l *Log) feed(from int, item []byte) {
 	if _, ok := message.(*consensus.ProposalMessage); ok && l.chain.proposer(height, round) == from {
 		l.suspects[from].Store(false)
 	}
+	l.spoke[from].Store(max(l.spoke[from].Load(), min(height, at.height)))
 	_, isVote := message.(*consensus.VoteMessage) // Votes of a later round are how the engine learns of it.
 	running := l.engine != nil && at.height > 0
 	switch {
@@ -213,11 +218,10 @@ func (l *Log) chase(now time.Time) (busy bool) {
 		}
 	}
 	voting := l.engine != nil && l.position.step > cstypes.RoundStepNewRound
-	// Repeats ignore the tempo, which counts the wait for them: each loss would make the next
-	// cost more. But every copy of a block burdens a slow disk, so only its proposer hurries with that.
+	// Repeats ignore the tempo, which counts the wait for them: each loss would make the next cost more.
 	if voting && min(still, now.Sub(l.repeated)) >= stallAfter {
 		l.repeated = now
-		l.repeat(still >= l.tempo.stretch(stallAfter) || l.chain.proposer(l.position.height, l.position.round) == l.me)
+		l.repeat()
 	}
 	return busy || voting || l.engine == nil
 }
@@ -228,7 +232,10 @@ func (l *Log) have() uint64 { return max(l.chain.height()+1, l.delivered) - 1 }
 
 // repeat sends all that could let the others reach this member's round and
 // share its lock, whoever said it first: a faulty member may have told only some.
-func (l *Log) repeat(withBlock bool) {
+//
+// The block is left out, and whoever lacks it asks one member at a time. A stall mostly means
+// that members are slow to read, and copies of a block would bury the votes that end it.
+func (l *Log) repeat() {
 	s := l.engine.state.GetRoundState()
 	var items [][]byte
 	rounds := []int32{s.LockedRound, s.ValidRound, s.Round - 1, s.Round}
@@ -251,11 +258,30 @@ func (l *Log) repeat(withBlock bool) {
 	if s.Proposal != nil {
 		items = append(items, encode(&consensus.ProposalMessage{Proposal: s.Proposal}))
 	}
-	for i := 0; withBlock && s.ProposalBlock != nil && i < int(s.ProposalBlockParts.Total()); i++ {
+	l.send(Everyone, consensusPacket, uint64(s.Height-1), items...)
+	if s.ProposalBlock == nil && s.ProposalBlockParts != nil {
+		l.lender = (l.lender + 1) % (len(l.peers) - 1)
+		l.send((l.me+1+l.lender)%len(l.peers), lackPacket, uint64(s.Height-1))
+	}
+}
+
+// lend sends a member the block that is being voted on, once in a round.
+func (l *Log) lend(to int, after uint64) {
+	if l.engine == nil {
+		return
+	}
+	s := l.engine.state.GetRoundState()
+	round := position{height: s.Height, round: s.Round}
+	if s.ProposalBlock == nil || uint64(s.Height-1) != after || l.peers[to].lent == round {
+		return
+	}
+	l.peers[to].lent = round
+	var items [][]byte
+	for i := range int(s.ProposalBlockParts.Total()) {
 		part := consensus.BlockPartMessage{Height: s.Height, Round: s.Round, Part: s.ProposalBlockParts.GetPart(i)}
 		items = append(items, encode(&part))
 	}
-	l.send(Everyone, consensusPacket, uint64(s.Height-1), items...)
+	l.send(to, consensusPacket, after, items...)
 }
 
 func (l *Log) serve(now time.Time, to int, after uint64) {

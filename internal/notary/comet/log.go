@@ -48,7 +48,8 @@ type Log struct {
 	me       int
 	chain    *chain
 	pool     *pool
-	suspects []atomic.Bool // Members that let their last turn to propose go by.
+	suspects []atomic.Bool  // Members that let their last turn to propose go by.
+	spoke    []atomic.Int64 // The last height at which each member was heard to vote, since its link was last lost.
 	tempo    tempo
 	poked    chan struct{}
 
@@ -69,7 +70,8 @@ type Log struct {
 	announced time.Time
 	fetched   time.Time
 	fetchWait time.Duration
-	source    int // Who was last asked for blocks.
+	source    int // Who was last asked for blocks,
+	lender    int // and for the one being voted on, counting on from this member.
 }
 
 type arrival struct {
@@ -82,7 +84,7 @@ func New(c Config) *Log {
 	n := len(c.Committee.Members)
 	l := &Log{
 		Config: c, id: c.Committee.ID(), pool: newPool(n), suspects: make([]atomic.Bool, n),
-		poked: make(chan struct{}, 1), waiting: make([]int, n), peers: make([]peer, n),
+		spoke: make([]atomic.Int64, n), poked: make(chan struct{}, 1), waiting: make([]int, n), peers: make([]peer, n),
 		applied: c.Applied, seen: map[uint64]bool{},
 	}
 	l.tempo.voting = make([]time.Duration, n)
@@ -108,6 +110,9 @@ func (l *Log) Receive(member int, packet []byte) {
 		l.poke()
 	}
 }
+
+// Lost says that the link to a member has ended.
+func (l *Log) Lost(member int) { l.spoke[member].Store(0) }
 
 // Checkpoint says that the caller has stored the effect of all blocks up to
 // applied, and that those below keep may be dropped.
