@@ -21,9 +21,11 @@ const (
 	checkpointEvery = 64
 	checkpointsKept = 4
 
-	maxPiece     = 1 << 20
-	pieceCost    = 200 // The quota taken by sending one.
-	pieceTimeout = 500 * time.Millisecond
+	maxPiece  = 1 << 20
+	pieceCost = 200 // The quota taken by sending one.
+	// The wait for a piece doubles whenever it runs out. A member that is behind is often swamped too, and hears every answer late.
+	minPieceWait = 500 * time.Millisecond
+	maxPieceWait = 4 * time.Second
 )
 
 // A restore is a snapshot on its way.
@@ -38,7 +40,8 @@ type restore struct {
 
 	source   int
 	asked    protocol.Instant
-	timeouts int // In a row.
+	wait     time.Duration
+	failures int // In a row.
 }
 
 // loadCheckpoint starts the count from the last one on disk.
@@ -94,7 +97,7 @@ func (s *seat) serveSnapshot(to string, m *Fetch) {
 // startRestore costs little, so one member's word is enough for it. Blocks are applied meanwhile, if any come.
 func (s *seat) startRestore() {
 	if s.restore == nil {
-		s.restore = &restore{offers: make([][]Checkpoint, len(s.names)), asked: s.clock}
+		s.restore = &restore{offers: make([][]Checkpoint, len(s.names)), asked: s.clock, wait: minPieceWait}
 		s.broadcast(&Fetch{Within: s.within})
 	}
 }
@@ -129,11 +132,13 @@ func (s *seat) piece(from int, m *Piece) {
 		progress = s.takePages(m.Data)
 	}
 	switch {
-	case !progress || r.target.Height <= s.count.Height:
+	case r.target.Height <= s.count.Height:
+	case !progress:
+		s.nextSource()
 	case r.count != nil && r.next <= s.count.Pages:
 		s.finishRestore()
 	default:
-		r.asked, r.timeouts = s.clock, 0
+		r.asked, r.failures = s.clock, 0
 		s.out.Send(s.names[r.source], s.wanted())
 	}
 }
@@ -208,20 +213,28 @@ func (s *seat) finishRestore() {
 	slog.Info("restored a snapshot", "committee", s.id, "height", s.count.Height, "pages", s.count.Pages)
 }
 
-// chaseRestore turns to the next member when one is slow, and gives up when all have been.
 func (s *seat) chaseRestore() {
-	switch r := s.restore; {
-	case r == nil || s.clock.Sub(r.asked) < pieceTimeout:
-	case r.target.Height <= s.count.Height || r.timeouts > 2*len(s.names):
-		s.restore = nil // The log will say if a snapshot is still needed.
-	default:
-		if r.source = (r.source + 1) % len(s.names); r.source == s.me {
-			r.source = (r.source + 1) % len(s.names)
+	if r := s.restore; r != nil && s.clock.Sub(r.asked) >= r.wait {
+		if r.target.Height != 0 { // Offers are taken however late.
+			r.wait = min(2*r.wait, maxPieceWait)
 		}
-		r.asked, r.timeouts = s.clock, r.timeouts+1
-		if r.count == nil {
-			r.data = nil // So that one liar cannot spoil what the next member sends.
-		}
-		s.out.Send(s.names[r.source], s.wanted())
+		s.nextSource()
 	}
+}
+
+// nextSource turns to the next member when one is slow or of no use, and gives up when all have been.
+func (s *seat) nextSource() {
+	r := s.restore
+	if r.target.Height <= s.count.Height || r.failures > 2*len(s.names) {
+		s.restore = nil // The log will say if a snapshot is still needed.
+		return
+	}
+	if r.source = (r.source + 1) % len(s.names); r.source == s.me {
+		r.source = (r.source + 1) % len(s.names)
+	}
+	r.asked, r.failures = s.clock, r.failures+1
+	if r.count == nil {
+		r.data = nil // So that one liar cannot spoil what the next member sends.
+	}
+	s.out.Send(s.names[r.source], s.wanted())
 }
