@@ -46,7 +46,7 @@ func TestInABacklogMembersSpeakFirstOfDifferentPayments(t *testing.T) {
 
 func TestALateSealSparesTheLogWhatStillWaitsForIt(t *testing.T) {
 	m := newModel(t, 4)
-	m.backlog(6000)
+	m.backlog(12_000)
 	late := m.terms(m.now.Add(time.Minute))
 	sealed, published := false, 0
 	m.tamper = func(_, _ string, message wire.Value) wire.Value {
@@ -72,7 +72,7 @@ func TestALateSealSparesTheLogWhatStillWaitsForIt(t *testing.T) {
 
 func TestPromptPaymentsDoNotPassALapseForEver(t *testing.T) {
 	m := newModel(t, 4)
-	m.backlog(4000)
+	m.backlog(8000)
 	lapses := map[string]bool{}
 	m.tamper = func(from, _ string, message wire.Value) wire.Value {
 		if e, ok := message.(*notary.Entry); ok && slices.ContainsFunc(e.Observations, func(o notary.Observation) bool { return o.Finding == notary.Lapsed }) {
@@ -86,6 +86,80 @@ func TestPromptPaymentsDoNotPassALapseForEver(t *testing.T) {
 	}
 	if len(lapses) != len(m.names) {
 		t.Errorf("only %d members have published it, after 1.5 s", len(lapses))
+	}
+}
+
+// published counts the observations that members send to the log.
+func (m *model) published() *int {
+	count := new(int)
+	m.tamper = func(from, to string, message wire.Value) wire.Value {
+		if e, ok := message.(*notary.Entry); ok && to == m.names[(e.Member+1)%len(m.names)] {
+			*count += len(e.Observations)
+		}
+		return message
+	}
+	return count
+}
+
+func TestABacklogCostsLittleMoreThanTheObservationsThatDecideIt(t *testing.T) {
+	const payments = 4000
+	for dead := range 2 {
+		m := newModel(t, 4)
+		if dead > 0 {
+			m.kill(3)
+			for range 4 { // The others notice.
+				m.tell(ask(m.terms(m.now)), m.names...)
+				m.run(200 * time.Millisecond)
+			}
+		}
+		published := m.published()
+		m.backlog(payments)
+		m.run(2 * time.Second)
+		m.stalled = false
+		m.run(time.Second)
+		if decided := m.members[0].core.Status().Seats[0].Executed; decided != payments || *published > payments*11/4 {
+			t.Errorf("with %d dead, %d observations decided %d payments", dead, *published, decided)
+		}
+	}
+}
+
+func TestEntriesThatWaitTheirTurnAreNotSentAgain(t *testing.T) {
+	m := newModel(t, 4)
+	published := m.published()
+	for range 6 {
+		m.backlog(1)
+	}
+	sent, waiting := *published, m.pool
+	for round := range slices.Chunk(waiting, len(m.names)) { // A block a second, with one entry from each.
+		m.blocks = append(m.blocks, round)
+		m.run(time.Second)
+	}
+	if *published != sent {
+		t.Errorf("%d observations were sent again", *published-sent)
+	}
+}
+
+func TestASnapshotIsTakenThoughEveryPieceIsLate(t *testing.T) {
+	const delay = 1200 * time.Millisecond
+	s := newStory(t, 4)
+	s.kill(1)
+	s.tell(ask(s.terms(s.now)), s.names...)
+	s.do("blocks", []string{"400"})
+	late := map[protocol.Instant][]input{}
+	s.tamper = func(from, _ string, m wire.Value) wire.Value {
+		if _, ok := m.(*notary.Piece); ok {
+			late[s.now.Add(delay)] = append(late[s.now.Add(delay)], input{from, m})
+			return nil
+		}
+		return m
+	}
+	s.do("start", []string{"n1", "empty"})
+	for range 10_000 {
+		s.members[1].inbox = append(s.members[1].inbox, late[s.now]...)
+		s.run(time.Millisecond)
+	}
+	if err := s.members[1].core.Unready(); err != nil {
+		t.Errorf("after 10 s %v", err)
 	}
 }
 

@@ -58,6 +58,7 @@ type memory interface {
 // An effect is what one block did.
 type effect struct {
 	entries []protocol.Signature // Of those that were in it.
+	spoke   uint64               // The set of members whose observations were.
 	pages   []*page
 	first   map[protocol.PaymentID]*page // The one that decided each payment.
 	open    []*tally                     // Those that it added to without deciding them.
@@ -104,6 +105,7 @@ func (c *count) apply(block [][]byte, m memory) effect {
 		for i := range e.Observations {
 			o := &e.Observations[i]
 			said = append(said, testimony{e.Member, o.Payment(c.id), o})
+			result.spoke |= 1 << e.Member
 		}
 	}
 	said = slices.DeleteFunc(said, func(v testimony) bool { return !undecided(v.id, v.Deadline) })

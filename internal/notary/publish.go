@@ -1,6 +1,7 @@
 package notary
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -22,30 +23,36 @@ const (
 	// Under load the prompt ones never end. Lapses that they have passed for so long get a share of each turn.
 	maxPassed  = time.Second
 	lapseShare = maxEntry / 4
-	// An entry counts as lost when the log has gone on for lostAfter without it.
+	// An entry counts as lost when the log has gone on for lostAfter without it, or any that is ahead of it.
 	lostAfter = 3 * time.Second
 	// spareWait holds back a lapse that f+1 other members should be publishing, and one that the log has skipped.
 	spareWait = 150 * time.Millisecond
-	// spareLag is how far back in the queue a prompt observation starts, if f+1 other
-	// members put it first. Only in a backlog does that delay it, and mostly it is then never needed.
-	spareLag = time.Second
+	// A prompt observation is a spare if f+1 other members speak first of it, and mostly it is then never
+	// needed. With more than maxCalm on their way, it waits until the log has carried what this member
+	// had to say spareLag later, or a multiple of that for each spare that comes before it.
+	maxCalm  = maxEntry / 2
+	spareLag = 250 * time.Millisecond
 
 	never protocol.Instant = math.MaxInt64
 )
 
 // publishing is the part of a seat that feeds the log.
 type publishing struct {
-	timers         node.Timers[*payment]
-	prompt, lapses node.Timers[*payment] // Due to be published, in this order. Those that have a seal wait with the lapses.
-	flights        []flight
-	nextEntry      protocol.Instant
+	timers                 node.Timers[*payment]
+	prompt, spares, lapses node.Timers[*payment] // Due to be published, in this order. Those that have a seal wait with the lapses.
+	flights                []flight
+	nextEntry              protocol.Instant
+	silent                 [protocol.MaxNotaries]int // For how many blocks in a row each member has left observing to the others.
 }
 
 // A flight is an entry of observations that is on its way into the log.
 type flight struct {
 	entry    *Entry
 	payments []*payment
-	lost     protocol.Instant
+	place    protocol.Instant // No later than that of the first of them in the prompt queue.
+	// It is lost if the log gets beyond both of these without it.
+	lost   protocol.Instant
+	height uint64
 }
 
 func (s *seat) fireTimers() {
@@ -58,19 +65,26 @@ func (s *seat) fireTimers() {
 			p.due, p.urgent = never, true
 			s.lapses.Add(s.clock, p)
 		case p.stage == saved:
-			place := s.clock
-			if s.spare(p.id) {
-				place = place.Add(spareLag)
-			}
 			p.due, p.urgent = never, true
-			s.prompt.Add(place, p)
+			if rank := s.rank(p.id); rank > 0 {
+				s.spares.Add(s.clock.Add(spareLag*time.Duration(rank)), p)
+			} else {
+				s.prompt.Add(s.clock, p)
+			}
 		}
 	}
 }
 
-// spare reports whether this member is not among the f+1 that speak first of a payment.
-func (s *seat) spare(id protocol.PaymentID) bool {
-	return (s.me+int(id[0]))%len(s.names) > s.committee.F()
+// rank is zero for the f+1 members that speak first of a payment, and counts up
+// through the spares. Members that have fallen silent are passed over.
+func (s *seat) rank(id protocol.PaymentID) int {
+	n, ahead := len(s.names), 0
+	for member := (n - int(id[0])%n) % n; member != s.me; member = (member + 1) % n {
+		if s.silent[member] < quietBlocks {
+			ahead++
+		}
+	}
+	return max(ahead-s.committee.F(), 0)
 }
 
 // publishAfter sets when the observation goes into the log, if it is still needed then.
@@ -102,20 +116,21 @@ func (s *seat) publish(chores bool) {
 	if chores && s.wish() != 0 {
 		s.enter(&Entry{Renew: s.wish()})
 	}
-	s.land(func(f flight) bool { return f.lost <= s.clock && f.entry.Seen < s.count.Height })
-	if s.prompt.Next() == 0 && s.lapses.Next() == 0 || !s.due(s.nextEntry) {
+	s.land(func(f flight) bool { return f.lost <= s.clock && f.height < s.count.Height })
+	if s.prompt.Next() == 0 && s.spares.Next() == 0 && s.lapses.Next() == 0 || !s.due(s.nextEntry) {
 		return
 	}
-	flying := 0
+	flying, place := 0, cmp.Or(s.prompt.Next(), s.clock)
+	carried := place // The log has carried all that was queued before this.
 	for _, f := range s.flights {
-		flying += len(f.payments)
+		flying, carried = flying+len(f.payments), min(carried, f.place)
 	}
 	var chosen []*payment
-	take := func(queue *node.Timers[*payment], limit int) {
+	take := func(queue *node.Timers[*payment], until protocol.Instant, limit int) {
 		if flying+len(chosen) >= limit {
 			return
 		}
-		for p := range queue.Due(never) {
+		for p := range queue.Due(until) {
 			switch {
 			case p.stage != saved:
 			case s.clock < p.spared && len(s.flush.pending) == 0:
@@ -130,19 +145,39 @@ func (s *seat) publish(chores bool) {
 		}
 	}
 	if oldest := s.lapses.Next(); oldest != 0 && s.clock.Sub(oldest) > maxPassed && s.prompt.Next() != 0 {
-		take(&s.lapses, min(flying+lapseShare, maxInFlight))
+		take(&s.lapses, never, min(flying+lapseShare, maxInFlight))
 	}
-	take(&s.prompt, maxInFlight)
-	take(&s.lapses, len(chosen)+maxLapsesInFlight)
+	take(&s.spares, carried, maxInFlight)
+	take(&s.prompt, never, maxInFlight)
+	take(&s.spares, never, maxCalm)
+	take(&s.lapses, never, len(chosen)+maxLapsesInFlight)
 	for some := range slices.Chunk(chosen, maxEntry) {
 		e := new(Entry)
 		for _, p := range some {
 			e.Observations = append(e.Observations, p.observation)
 		}
 		s.enter(e)
-		s.flights = append(s.flights, flight{e, some, s.clock.Add(lostAfter)})
+		s.flights = append(s.flights, flight{e, some, place, s.clock.Add(lostAfter), s.count.Height})
 		s.nextEntry = s.clock.Add(entryGap)
 	}
+}
+
+// carried takes note of whose entries a block held.
+func (s *seat) carried(block effect) {
+	for member := range s.names {
+		if block.spoke&(1<<member) != 0 {
+			s.silent[member] = 0
+		} else if block.spoke != 0 {
+			s.silent[member]++
+		}
+	}
+	// The log takes a member's entries in order, so those behind one that has landed are only waiting.
+	// To send them again would lengthen the very queue that they wait in.
+	landed := func(f flight) bool { return slices.Contains(block.entries, f.entry.Signature) }
+	for i := slices.IndexFunc(s.flights, landed); 0 <= i && i < len(s.flights); i++ {
+		s.flights[i].lost, s.flights[i].height = s.clock.Add(lostAfter), s.count.Height
+	}
+	s.land(landed)
 }
 
 // land ends some flights. Whatever the log has not counted from them goes again.

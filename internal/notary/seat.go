@@ -184,7 +184,7 @@ func (s *seat) apply(entries [][]byte) {
 	for _, t := range result.open {
 		s.notice(t)
 	}
-	s.land(func(f flight) bool { return slices.Contains(result.entries, f.entry.Signature) })
+	s.carried(result)
 	if s.count.Height%checkpointEvery == 0 {
 		s.saveCheckpoint()
 	}

@@ -73,7 +73,7 @@ type unanimity struct {
 // come in a batch; f+1 decide one, so for each the other members wait a little.
 func (s *seat) patience(id protocol.PaymentID, o *Observation) time.Duration {
 	switch {
-	case o.Finding == Lapsed && s.spare(id):
+	case o.Finding == Lapsed && s.rank(id) > 0:
 		return spareWait
 	case o.Finding == Lapsed || s.alone || o.Deadline.Sub(s.now) < sealWait:
 		return 0
