@@ -44,6 +44,23 @@ func TestInABacklogMembersSpeakFirstOfDifferentPayments(t *testing.T) {
 	}
 }
 
+func TestANotarySaysThatItIsBehindUntilItHasCaughtUp(t *testing.T) {
+	m := newModel(t, 4)
+	behindAfter := func(d time.Duration) bool {
+		m.run(d)
+		return m.charters(1).Behind
+	}
+	if m.backlog(1000); behindAfter(300 * time.Millisecond) {
+		t.Error("it is behind with a few payments")
+	}
+	if m.backlog(4000); !behindAfter(300 * time.Millisecond) {
+		t.Error("it is not behind with many")
+	}
+	if m.stalled = false; behindAfter(4 * time.Second) {
+		t.Error("it is still behind when all are decided")
+	}
+}
+
 func TestALateSealSparesTheLogWhatStillWaitsForIt(t *testing.T) {
 	m := newModel(t, 4)
 	m.backlog(12_000)

@@ -210,6 +210,7 @@ func (s *seat) settle(p *payment, pg *page, line int) {
 		return
 	}
 	p.page, p.line = pg, line
+	s.owe(p, false)
 	s.pushOnDuty(pg, line, p.ledgers)
 	for _, asker := range p.askers {
 		s.order(pg, order{to: asker, line: line})

@@ -170,7 +170,7 @@ func (n *Notary) watchCharters(name string) {
 }
 
 func (n *Notary) charters(to string) *protocol.Charters {
-	m := &protocol.Charters{Willing: n.willing() && n.foundsFor(to), Draining: n.draining}
+	m := &protocol.Charters{Willing: n.willing() && n.foundsFor(to), Draining: n.draining, Behind: n.behindUntil != 0}
 	for _, s := range n.seats {
 		if s.charter.Until != 0 {
 			m.Charters = append(m.Charters, s.charter)

@@ -11,6 +11,7 @@
 //	publish, count      putting observations into the log, and counting them there
 //	archive, deliver    keeping verdicts for good, and getting them to the ledgers
 //	rejoin, snapshot    coming back
+//	behind              asking wallets to hold back
 //
 // Only run.go does I/O, with package comet as the log and package store as the disk.
 package notary
@@ -44,8 +45,9 @@ type Notary struct {
 
 	// now is the wall clock, and is only for deadlines and charters. Every wait
 	// is measured on clock, which follows it but never goes back.
-	now, clock protocol.Instant
-	nextChores protocol.Instant
+	now, clock  protocol.Instant
+	nextChores  protocol.Instant
+	behindUntil protocol.Instant // Zero unless it is behind.
 
 	seats    []*seat
 	pledges  []*pledge
@@ -127,6 +129,7 @@ func (n *Notary) Ready(now protocol.Instant) node.Effects {
 		n.nextChores = n.clock.Add(choreEvery)
 		n.wakeAt(n.nextChores)
 		n.expirePledges()
+		n.weighBacklog()
 	}
 	for _, s := range n.seats {
 		s.ready(chores)

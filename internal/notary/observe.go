@@ -38,6 +38,7 @@ type payment struct {
 	id          protocol.PaymentID
 	observation Observation // While waiting, just the terms.
 	stage       stage
+	owed        bool             // It counts as the seat's backlog.
 	stored      bool             // The observation has a row.
 	due         protocol.Instant // When to publish the observation, or, once filed, to forget the payment.
 	urgent      bool             // It is not to be put off, unless it gets a seal.
@@ -103,6 +104,7 @@ func (s *seat) file(p *payment) (changes []store.Change) {
 	if p.stored {
 		changes = append(changes, s.row(p, nil))
 	}
+	s.owe(p, false)
 	p.stage, p.quota, p.stored = filed, nil, false
 	return changes
 }
@@ -228,6 +230,7 @@ func (s *seat) observe(p *payment, evidence Observation, at protocol.Instant) {
 		p.observation = evidence
 	}
 	p.stage, s.unsaved = held, append(s.unsaved, p)
+	s.owe(p, p.page == nil)
 	s.publishAfter(p, s.patience(p.id, &p.observation))
 }
 

@@ -27,6 +27,7 @@ type seat struct {
 	flush       flush
 	asked       uint64 // The life that the member last asked to begin.
 	serving     bool   // It has been seen to catch up.
+	owed        int    // Payments that it has observed, and has no verdict on.
 
 	executed, aborted uint64 // Verdicts counted in this life.
 

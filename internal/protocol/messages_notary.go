@@ -26,9 +26,12 @@ type Charters struct {
 	Charters []Charter
 	Willing  bool // The notary would take another seat.
 	Draining bool // It is leaving, so its committees are for want of any other.
+	Behind   bool // It owes many verdicts, so wallets should take care.
 }
 
-func (m *Charters) Code(c *wire.Coder) { c.Fields(wire.List(&m.Charters), &m.Willing, &m.Draining) }
+func (m *Charters) Code(c *wire.Coder) {
+	c.Fields(wire.List(&m.Charters), &m.Willing, &m.Draining, &m.Behind)
+}
 
 // Found asks each member of a committee to start it.
 type Found struct{ Committee Committee }

@@ -140,11 +140,12 @@ type Withdraw struct {
 func (m *Withdraw) Code(c *wire.Coder) { c.Fields(&m.Terms, &m.Invitation) }
 
 // Progress is news for the sender's wallet. From a connector, it says why it
-// will not forward. From the receiver, OK says that the escrow has arrived and
-// awaits an answer, and a refusal says that the receiver will never sign.
+// will not forward. From the receiver, OK says that the escrow has arrived,
+// and a refusal says that the receiver will never sign.
 type Progress struct {
-	Payment PaymentID
-	Refusal Refusal
+	Payment  PaymentID
+	Refusal  Refusal
+	Answered bool // It has arrived, and now waits for the committee, not for the receiver.
 }
 
-func (m *Progress) Code(c *wire.Coder) { c.Fields(&m.Payment, &m.Refusal) }
+func (m *Progress) Code(c *wire.Coder) { c.Fields(&m.Payment, &m.Refusal, &m.Answered) }

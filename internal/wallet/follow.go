@@ -60,6 +60,8 @@ func (w *Wallet) progressed(from *peer, m *protocol.Progress) {
 	case m.Refusal == protocol.OK:
 		if p.stage == held {
 			p.then = nil // It has arrived. The receiver may take its time.
+		}
+		if p.stage == held && !m.Answered {
 			w.arrived(p)
 		}
 	case p.outcome == protocol.OK:

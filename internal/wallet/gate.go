@@ -22,6 +22,7 @@ type gate struct {
 	through []*payment // Those lately let in, in that order.
 
 	adjusted protocol.Instant
+	strain   node.Strain
 	began    protocol.Instant // This round's first step. Zero between rounds.
 	swamped  time.Duration    // Spent in long rounds, since adjusted.
 	warm     protocol.Instant
@@ -32,15 +33,16 @@ type gate struct {
 }
 
 const (
-	transitTime     = 600 * time.Millisecond
-	overloadTransit = 330 * time.Millisecond
+	transitTime     = 700 * time.Millisecond
+	overloadTransit = 450 * time.Millisecond
 	overloadWait    = 3 * time.Second
 	maxTransit      = 2 * time.Second
+	adjustEvery     = 100 * time.Millisecond
 
 	headroom = 64 // How far a careful wallet's window may exceed its use.
 	share    = 16 // What a window gains in each transit, so that longer routes are not starved.
 
-	// The reasons for care.
+	// The reasons for care, besides notaries that are behind.
 	overStrain = node.Strain(time.Millisecond) // Beyond this, rounds are as far apart as they get.
 	longRound  = 50 * time.Millisecond         // A round takes all that is waiting, so a long one means a backlog.
 	warmUp     = 15 * time.Second
@@ -57,6 +59,9 @@ func (w *Wallet) admit(p *payment) {
 func (w *Wallet) letIn() {
 	for p := w.next(); p != nil; p = w.next() {
 		w.begin(p)
+	}
+	if len(w.queue) > 0 {
+		w.out.WakeAt(w.adjusted.Add(adjustEvery))
 	}
 }
 
@@ -136,12 +141,27 @@ func (w *Wallet) timeRound() {
 }
 
 // adjust takes away the room that a careful wallet is not using, and lets any other open up.
-func (w *Wallet) adjust(strain node.Strain) {
-	swamped := 3*w.swamped > w.now.Sub(w.adjusted)
+func (w *Wallet) adjust() {
+	elapsed := w.now.Sub(w.adjusted).Abs()
+	if elapsed < adjustEvery {
+		return
+	}
+	swamped := 3*w.swamped > elapsed
 	w.adjusted, w.swamped = w.now, 0
-	if strain > overStrain || swamped || w.now < w.warm {
+	if w.strain > overStrain || swamped || w.notariesBehind() || w.now < w.warm {
 		w.window = min(w.window, float64(w.moving+headroom))
 	} else {
 		w.window = min(1.25*w.window, maxPayments)
 	}
+}
+
+// notariesBehind reports whether so many say so that one of them must be honest.
+func (w *Wallet) notariesBehind() bool {
+	behind := 0
+	for _, p := range w.market.notaries {
+		if p != nil && p.linked && p.behind {
+			behind++
+		}
+	}
+	return behind > w.listing.Trust.F
 }

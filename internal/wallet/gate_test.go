@@ -30,24 +30,21 @@ func TestPaymentsThatAreStuckLeaveTheWindow(t *testing.T) {
 type mill struct {
 	*counter
 	base, each time.Duration
-	strain     node.Strain
 	inside     []*payment
 	due        []protocol.Instant
 }
 
 func newMill(t *testing.T, base, each time.Duration, strain node.Strain) *mill {
-	m := &mill{counter: newCounter(t), base: base, each: each, strain: strain}
-	m.now = clock
+	m := &mill{counter: newCounter(t), base: base, each: each}
+	m.now, m.strain = clock, strain
 	return m
 }
 
 // run offers so many payments each 10 ms. It returns how many were never let in, and the last one's transit.
 func (m *mill) run(d time.Duration, offered int) (waiting int, transit time.Duration) {
-	for tick := range int(d / (10 * time.Millisecond)) {
+	for range int(d / (10 * time.Millisecond)) {
 		m.now = m.now.Add(10 * time.Millisecond)
-		if tick%10 == 0 {
-			m.adjust(m.strain)
-		}
+		m.adjust()
 		for len(m.due) > 0 && m.due[0] <= m.now {
 			m.arrived(m.inside[0])
 			m.inside, m.due = m.inside[1:], m.due[1:]
@@ -73,7 +70,7 @@ func TestABurstOnAStrainedMachineIsNotHeldBackForLong(t *testing.T) {
 
 func TestOverloadKeepsThoseLetInPrompt(t *testing.T) {
 	m := newMill(t, 100*time.Millisecond, time.Millisecond, 2*overStrain) // At most 1,000 a second.
-	if waiting, transit := m.run(overloadWait, 20); waiting == 0 || transit < overloadTransit*3/2 || transit > transitTime*5/4 {
+	if waiting, transit := m.run(overloadWait, 20); waiting == 0 || transit < overloadTransit*5/4 || transit > transitTime*5/4 {
 		t.Errorf("in a passing backlog %d wait, and the others take %v", waiting, transit)
 	}
 	if _, transit := m.run(5*time.Second, 20); transit < overloadTransit*3/4 || transit > overloadTransit*5/4 {
@@ -85,6 +82,32 @@ func TestSlowPaymentsDoNotCloseTheGateOfAnIdleMachine(t *testing.T) {
 	m := newMill(t, 2*transitTime, 0, 0)
 	if waiting, _ := m.run(10*time.Second, 10); waiting > 0 {
 		t.Errorf("%d wait", waiting)
+	}
+}
+
+func TestNotariesThatAreBehindCloseItIfOneMustBeHonest(t *testing.T) {
+	waiting := func(f int) int {
+		m := newMill(t, 100*time.Millisecond, time.Millisecond, 0)
+		m.listing.Trust.F = f
+		m.step("N", &protocol.Charters{Behind: true})
+		waiting, _ := m.run(5*time.Second, 20)
+		return waiting
+	}
+	if honest, doubtful := waiting(0), waiting(1); honest == 0 || doubtful > 0 {
+		t.Errorf("%d wait on an honest notary's word, and %d on one that may be lying", honest, doubtful)
+	}
+}
+
+func TestAPaymentKeepsItsPlaceWhileItWaitsForItsVerdict(t *testing.T) {
+	for _, answered := range []bool{false, true} {
+		c := newCounter(t)
+		c.pay("A:0", "key", "B:0")
+		_, prepare := c.agree()
+		c.show(protocol.Escrow{Prepare: *prepare, State: protocol.Prepared, Cursor: 1})
+		c.step("B/wallet", &protocol.Progress{Payment: prepare.Terms.ID(), Answered: answered})
+		if (c.moving == 1) != answered {
+			t.Errorf("answered: %v, and %d are moving", answered, c.moving)
+		}
 	}
 }
 
@@ -104,7 +127,7 @@ func TestLongRoundsNarrowTheWindow(t *testing.T) {
 	c, now := newCounter(t), clock
 	windowAfter := func(round time.Duration) float64 {
 		for end := now.Add(time.Second); now < end; now = now.Add(round) {
-			c.Step(now, "", node.Strain(0))
+			c.Step(now, "", nil)
 			c.Ready(now.Add(round))
 		}
 		return c.window

@@ -31,6 +31,7 @@ type peer struct {
 	silent   bool // It let a proposal time out, and has said nothing since.
 	willing  bool // A notary would take another seat.
 	draining bool // A notary is leaving.
+	behind   bool // A notary owes many verdicts.
 
 	listing *protocol.Listing // Kept while the peer is down.
 	club    route.Club
@@ -154,7 +155,7 @@ func (w *Wallet) chartered(p *peer, m *protocol.Charters) {
 	if p.Role != config.Notary {
 		return
 	}
-	p.willing, p.draining = m.Willing, m.Draining
+	p.willing, p.draining, p.behind = m.Willing, m.Draining, m.Behind
 	w.market.setLinked(p, true)
 	for _, charter := range m.Charters {
 		w.shown(p, charter)

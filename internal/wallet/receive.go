@@ -292,7 +292,7 @@ func (w *Wallet) remind(o *offer) {
 		claiming := o.answer != nil && o.terms.Mode == protocol.Universal
 		if !o.reported && !claiming {
 			o.reported = true
-			w.out.SendLazily(o.origin, &protocol.Progress{Payment: o.id})
+			w.out.SendLazily(o.origin, &protocol.Progress{Payment: o.id, Answered: o.answer != nil})
 		}
 		if o.answer != nil && !claiming {
 			if !o.overdue && w.now.Sub(o.answered) > verdictTime+w.home.Ledger.Bounds().Worst() {

@@ -90,9 +90,8 @@ func (w *Wallet) Step(now protocol.Instant, from string, input any) {
 		m(w)
 	case node.Reload:
 		w.reload(m.Config)
-	}
-	if strain, ok := input.(node.Strain); ok {
-		w.adjust(strain)
+	case node.Strain:
+		w.strain = m
 	}
 	p := w.market.peers[from]
 	if w.ledgers.Step(now, from, input) || p == nil {
@@ -130,6 +129,7 @@ func (w *Wallet) Step(now protocol.Instant, from string, input any) {
 func (w *Wallet) Ready(now protocol.Instant) node.Effects {
 	w.now = now
 	w.timeRound()
+	w.adjust()
 	for p := range w.paymentTimers.Due(now) {
 		if then := p.then; then != nil && p.wake <= now {
 			p.then = nil
