@@ -221,3 +221,14 @@ func TestAnswersDoNotPileUpWithinARound(t *testing.T) {
 	client.Flush()
 	client.expect("server", Down{})
 }
+
+func TestAMessageThatIsSentAgainIsEncodedAfreshAfterAFlush(t *testing.T) {
+	d := directory(t)
+	server, client := start(t, "server", d, true), start(t, "client", d, false)
+	m := &protocol.Leading{Term: 1}
+	client.send("server", m, m, &protocol.Leading{Term: 2}, m)
+	m.Term = 3
+	client.send("server", m)
+	first := &protocol.Leading{Term: 1}
+	server.expect("client", first, first, &protocol.Leading{Term: 2}, first, m)
+}

@@ -49,7 +49,8 @@ type Mesh struct {
 	events    chan Event
 	peers     map[string]*peer
 	unsent    []*peer
-	outgoing  wire.Value // Lives here so that Send does not allocate.
+	outgoing  wire.Value // The last message since a Flush,
+	framed    []byte     // and its bytes: one for many peers is encoded once.
 }
 
 // A peer has two connections if both ends dialled at once. Each end sends on
@@ -142,6 +143,7 @@ func (p *peer) drop(deliver func(string, any)) {
 // Send adds a message to the peer's batch. It leaves at the next Flush, or, if
 // lazy, with the next message that is not or after LazyDelay. A peer with no
 // address cannot be dialled, so it gets nothing from its Down until it next speaks.
+// A message must not change until that Flush, if it is sent again.
 func (m *Mesh) Send(to string, message wire.Value, lazy bool) {
 	p := m.peer(to)
 	if len(p.batch) == 0 {
@@ -157,6 +159,10 @@ func (m *Mesh) Send(to string, message wire.Value, lazy bool) {
 	if start > maxQueue {
 		return // Flush will end the link. Short questions must not buy answers without end.
 	}
+	if m.framed != nil && message == m.outgoing {
+		p.batch = append(p.batch, m.framed...)
+		return
+	}
 	m.outgoing = message
 	p.batch = wire.Append(append(p.batch, 0, 0, 0, 0), wire.Message(&m.outgoing))
 	size := len(p.batch) - start - headerSize
@@ -164,12 +170,14 @@ func (m *Mesh) Send(to string, message wire.Value, lazy bool) {
 		slog.Error("a message is too large, and its peer will hang up", "to", to, "bytes", size)
 	}
 	binary.BigEndian.PutUint32(p.batch[start:], uint32(size))
+	m.framed = p.batch[start:]
 }
 
 // Flush starts sending the batches that are due, and never blocks. It returns
 // when to call it again, or the zero time if nothing is waiting.
 func (m *Mesh) Flush() (next time.Time) {
 	now := time.Now()
+	m.outgoing, m.framed = nil, nil
 	m.unsent = slices.DeleteFunc(m.unsent, func(p *peer) bool {
 		if len(p.batch) > 0 && p.due.After(now) {
 			if next.IsZero() || p.due.Before(next) {
