@@ -112,7 +112,8 @@ func (c *count) apply(block [][]byte, m memory) effect {
 
 	var lines []line
 	decided := map[protocol.PaymentID]bool{}
-	for _, v := range genuine(said, m) {
+	doubts := doubt(said, m)
+	for _, v := range doubts.resolve(protocol.VerifyEach(doubts.checks)) {
 		if decided[v.id] {
 			continue
 		}
@@ -195,23 +196,32 @@ func (c *count) admit(e *Entry) bool {
 	return true
 }
 
-// genuine drops whatever shows a signature which the receiver never made.
-func genuine(said []testimony, m memory) []testimony {
-	var checks []protocol.Check
-	places := make([]int, len(said))
-	known := map[Observation]int{}
+// doubts are the signatures that must be checked before some testimony is believed.
+type doubts struct {
+	said   []testimony
+	checks []protocol.Check
+	places []int // Of each testimony's check, from 1. Zero if it needs none.
+}
+
+func doubt(said []testimony, m memory) doubts {
+	d, known := doubts{said: said, places: make([]int, len(said))}, map[Observation]int{}
 	for i, v := range said {
 		if v.Finding == Lapsed || m.vouches(v.id, v.Observation) {
 			continue
 		}
-		if places[i] = known[*v.Observation]; places[i] == 0 {
-			checks = append(checks, v.check(v.id))
-			places[i], known[*v.Observation] = len(checks), len(checks)
+		if d.places[i] = known[*v.Observation]; d.places[i] == 0 {
+			d.checks = append(d.checks, v.check(v.id))
+			d.places[i], known[*v.Observation] = len(d.checks), len(d.checks)
 		}
 	}
-	valid, kept := protocol.VerifyEach(checks), said[:0]
-	for i, v := range said {
-		if places[i] == 0 || valid[places[i]-1] {
+	return d
+}
+
+// resolve drops whatever shows a signature which the receiver never made.
+func (d doubts) resolve(valid []bool) []testimony {
+	kept := d.said[:0]
+	for i, v := range d.said {
+		if d.places[i] == 0 || valid[d.places[i]-1] {
 			kept = append(kept, v)
 		}
 	}

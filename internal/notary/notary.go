@@ -6,7 +6,7 @@
 // A Notary makes every decision, nearly all of them as one of its seats. In the order of a payment's life:
 //
 //	founding, charter   taking a seat, and keeping its committee open for payments
-//	observe             the member's one observation
+//	check, observe      the receiver's signature, and the member's one observation
 //	unanimous, deputy   the usual way to a seal, ahead of the log
 //	publish, count      putting observations into the log, and counting them there
 //	archive, deliver    keeping verdicts for good, and getting them to the ledgers

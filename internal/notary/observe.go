@@ -53,7 +53,7 @@ type payment struct {
 	line      int
 }
 
-// A submission says that the receiver signed. They are checked a round at a time.
+// A submission says that the receiver signed.
 type submission struct {
 	Observation
 	id      protocol.PaymentID
@@ -114,7 +114,7 @@ func (s *seat) submit(from string, m *protocol.Submit) {
 	if m.Accept {
 		finding = Accepted
 	}
-	s.submissions = append(s.submissions, &submission{
+	s.unchecked.submissions = append(s.unchecked.submissions, &submission{
 		Observation: Observe(&m.Terms, finding, m.Signature), id: m.Terms.ID(),
 		from: from, at: s.now, ledgers: s.knownLedgers(m.Ledgers),
 	})
@@ -160,7 +160,9 @@ func remember(names []string, more ...string) []string {
 
 // vouches implements memory.
 func (s *seat) vouches(id protocol.PaymentID, o *Observation) bool {
-	if p := s.payments[id]; p != nil && p.observation == *o {
+	switch p := s.payments[id]; {
+	case p == nil:
+	case p.observation == *o, p.page != nil && o.Finding == Accepted && p.page.Lines[p.line].Verdict == o.Verdict(id):
 		return true
 	}
 	t := s.count.tallies[id]
@@ -176,17 +178,6 @@ func (s *seat) filed(id protocol.PaymentID, deadline protocol.Instant, pages uin
 	}
 	number := s.archive.find(id, deadline)
 	return number != 0 && number <= pages
-}
-
-func (s *seat) checkSubmissions() {
-	said := make([]testimony, len(s.submissions))
-	for i, sub := range s.submissions {
-		said[i] = testimony{i, sub.id, &sub.Observation} // Its place stands in for a member.
-	}
-	for _, v := range genuine(said, s) {
-		s.accept(s.submissions[v.member])
-	}
-	s.submissions = nil
 }
 
 // accept acts on a submission that is genuine.
@@ -260,12 +251,6 @@ func (s *seat) notice(t *tally) {
 	case t.Evidence.Finding != Lapsed:
 		s.observe(p, t.Evidence, s.now)
 		s.expedite(p) // Someone has given up on unanimity.
-	}
-}
-
-func (s *seat) fireDeadlines() {
-	for p := range s.deadlines.Due(s.now) {
-		s.observe(p, p.observation, s.now)
 	}
 }
 

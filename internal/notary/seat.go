@@ -31,11 +31,11 @@ type seat struct {
 
 	executed, aborted uint64 // Verdicts counted in this life.
 
-	payments    map[protocol.PaymentID]*payment
-	submissions []*submission         // From this round, yet to be checked.
-	unsaved     []*payment            // Observed, but not yet written.
-	deadlines   node.Timers[*payment] // On the wall clock.
+	payments  map[protocol.PaymentID]*payment
+	unsaved   []*payment            // Observed, but not yet written.
+	deadlines node.Timers[*payment] // On the wall clock.
 
+	checking
 	unanimity
 	deputising
 	publishing
@@ -86,7 +86,7 @@ func (s *seat) learnNames() {
 
 func (s *seat) step(from string, input any) {
 	if from == "" {
-		s.fromLog(input)
+		s.local(input)
 		return
 	}
 	member := slices.Index(s.names, from)
@@ -131,7 +131,8 @@ func (s *seat) step(from string, input any) {
 	}
 }
 
-func (s *seat) fromLog(input any) {
+// local takes an input from the log, or from a job.
+func (s *seat) local(input any) {
 	switch m := input.(type) {
 	case *Outgoing:
 		if m.To < 0 {
@@ -145,19 +146,20 @@ func (s *seat) fromLog(input any) {
 		}
 	case *Pruned:
 		s.startRestore()
+	case *checked:
+		s.beside.valid = m.valid
 	}
 }
 
 // ready does the round's batched work. Submissions come before deadlines, since
 // they were stamped when they arrived.
 func (s *seat) ready(chores bool) {
-	s.checkSubmissions()
+	batches := s.checkSubmissions()
 	s.fireDeadlines()
 	s.saveObservations() // Before the batches, which are signed once these are synced.
-	for _, b := range s.arrived {
+	for _, b := range batches {
 		s.consider(b)
 	}
-	s.arrived = nil
 	s.collect()
 	s.expireBatches()
 	s.fireTimers()
@@ -171,7 +173,9 @@ func (s *seat) ready(chores bool) {
 	}
 	s.deliver(chores)
 	s.chaseRestore()
-	s.out.WakeAt(s.deadlines.Next())
+	if s.beside == nil { // Otherwise the end of its job brings a round.
+		s.out.WakeAt(s.deadlines.Next())
+	}
 	s.wakeAt(s.timers.Next())
 }
 

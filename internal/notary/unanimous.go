@@ -54,7 +54,6 @@ type batch struct {
 
 // unanimity is the part of a seat that runs the unanimous path.
 type unanimity struct {
-	arrived []*batch // This round, with their submissions yet to be checked.
 	batches []*batch // Waiting for a seal.
 	alone   bool     // The link to the collector has failed since its last batch.
 	// proven holds the digests of the seals that have been checked, until the log takes them.
@@ -126,7 +125,8 @@ func (s *seat) batch(m *Batch) {
 			at: s.now, ledgers: s.knownLedgers(item.Ledgers), relayed: true,
 		})
 	}
-	s.submissions, s.arrived = append(s.submissions, submissions...), append(s.arrived, s.newBatch(m, submissions))
+	q := &s.unchecked
+	q.submissions, q.batches = append(q.submissions, submissions...), append(q.batches, s.newBatch(m, submissions))
 }
 
 // consider takes up a batch whose submissions have been acted on.
