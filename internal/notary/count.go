@@ -9,8 +9,8 @@ import (
 	"example.com/relay/internal/wire"
 )
 
-// maxOpen bounds one member's observations that are counted but not decided.
-// Beyond it they are skipped, and an honest member sends them again.
+// A member with maxOpen observations counted but not decided may open no more tallies, and if honest
+// tries again. It may still add to those that are open, or members that were all full would stay so.
 const maxOpen = 1 << 15
 
 // A count is the state machine that runs on the log. With the archive of
@@ -246,7 +246,7 @@ func (c *count) add(v testimony) (*tally, *protocol.Verdict) {
 		c.close(v.id)
 		verdict := v.Verdict(v.id)
 		return nil, &verdict
-	case c.Members[v.member].Open >= maxOpen:
+	case t.Yes|t.No == 0 && c.Members[v.member].Open >= maxOpen:
 		return nil, nil
 	}
 	if v.Finding != Lapsed && t.Yes == 0 {
