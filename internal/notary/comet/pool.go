@@ -37,6 +37,8 @@ type pooled struct {
 	entry []byte
 }
 
+func (e pooled) size() int { return len(e.entry) + overhead }
+
 func newPool(members int) *pool {
 	return &pool{queues: make([][]pooled, members), sizes: make([]int, members), known: map[uint64]bool{}}
 }
@@ -49,7 +51,7 @@ func (p *pool) add(member int, entry []byte) bool {
 		return false
 	}
 	p.queues[member] = append(p.queues[member], e)
-	p.sizes[member] += len(entry) + overhead
+	p.sizes[member] += e.size()
 	return true
 }
 
@@ -68,20 +70,26 @@ func (p *pool) fullness() float64 {
 	return min(float64(len(sorted)*sorted[len(sorted)*2/3])/maxBlock, 1)
 }
 
-// pack fills a block from each member in turn, so that none can crowd out the others.
+// pack fills a block. The turn goes to the member with the fewest bytes in it so
+// far, so that none can crowd out the others, with many entries or with large ones.
 func (p *pool) pack(first int) (entries [][]byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	room := maxBlock
-	for depth, more := 0, true; more; depth++ {
-		more = false
-		for i := range p.queues {
-			queue := p.queues[(first+i)%len(p.queues)]
-			if depth < len(queue) && len(queue[depth].entry)+overhead <= room && len(entries) < maxEntries {
-				entries, more = append(entries, queue[depth].entry), true
-				room -= len(queue[depth].entry) + overhead
+	room, left, taken := maxBlock, slices.Clone(p.queues), make([]int, len(p.queues))
+	for len(entries) < maxEntries {
+		next := -1
+		for i := range left {
+			member := (first + i) % len(left)
+			if len(left[member]) > 0 && left[member][0].size() <= room && (next < 0 || taken[member] < taken[next]) {
+				next = member
 			}
 		}
+		if next < 0 {
+			break
+		}
+		e := left[next][0]
+		entries, left[next] = append(entries, e.entry), left[next][1:]
+		room, taken[next] = room-e.size(), taken[next]+e.size()
 	}
 	return entries
 }
@@ -98,7 +106,7 @@ func (p *pool) remove(committed [][]byte) {
 	for member, queue := range p.queues {
 		p.queues[member] = slices.DeleteFunc(queue, func(e pooled) bool {
 			if p.known[e.print] {
-				p.sizes[member] -= len(e.entry) + overhead
+				p.sizes[member] -= e.size()
 			}
 			return p.known[e.print]
 		})
