@@ -173,9 +173,7 @@ func (m *model) round(i int, inbox []input) {
 	}
 }
 
-// forge returns an entry that a member has signed, for its first life.
+// forge returns a signed entry as it is in the log.
 func (m *model) forge(member int, e notary.Entry) []byte {
-	e.Committee, e.Member, e.Life = m.committee.ID(), member, 1
-	e.Signature = m.keys[m.names[member]].Sign(e.Digest())
-	return wire.Encode(&e)
+	return wire.Encode(m.signed(member, e))
 }

@@ -9,6 +9,7 @@
 //	check, observe      the receiver's signature, and the member's one observation
 //	unanimous, deputy   the usual way to a seal, ahead of the log
 //	publish, count      putting observations into the log, and counting them there
+//	rumour, quota       keeping made-up payments from crowding out real ones
 //	archive, deliver    keeping verdicts for good, and getting them to the ledgers
 //	rejoin, snapshot    coming back
 //	behind              asking wallets to hold back
@@ -180,8 +181,9 @@ func (n *Notary) seat(id protocol.CommitteeID) *seat {
 }
 
 // seatFor returns the seat that decides a payment, if the caller has quota left.
+// A notary is no caller: that would be a way round the pace of its rumours.
 func (n *Notary) seatFor(caller string, terms *protocol.Terms) *seat {
-	if !terms.Valid() || !n.allow(caller, 1) {
+	if !terms.Valid() || n.network.Is(caller, config.Notary) || !n.allow(caller, 1) {
 		return nil
 	}
 	return n.seat(terms.Committee)

@@ -1,6 +1,7 @@
 package notary
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -47,6 +48,8 @@ type payment struct {
 
 	quota     *quota // Of the caller that started it.
 	submitted bool   // The receiver's wallet has been heard from.
+	rumour    bool   // Only a member has spoken of it,
+	teller    int    // and this is the one.
 	ledgers   []string
 	askers    []string
 	page      *page // Where the verdict is, once there is one.
@@ -110,6 +113,7 @@ func (s *seat) file(p *payment) (changes []store.Change) {
 }
 
 func (s *seat) submit(from string, m *protocol.Submit) {
+	s.back(1)
 	finding := Declined
 	if m.Accept {
 		finding = Accepted
@@ -137,6 +141,7 @@ func (s *seat) ask(from string, terms *protocol.Terms) {
 		s.order(p.page, order{to: from, line: p.line})
 	default:
 		p.askers = remember(p.askers, from)
+		s.believe(p)
 	}
 }
 
@@ -194,6 +199,9 @@ func (s *seat) accept(sub *submission) {
 		if p = s.track(sub.from, sub.id, sub.Observation); p == nil {
 			return
 		}
+		p.rumour, p.teller = sub.relayed, collector
+	} else if !sub.relayed {
+		s.believe(p)
 	}
 	if p.page != nil && p.submitted && !sub.relayed {
 		s.push(p.page, p.line, sub.ledgers, false) // The wallet is still waiting, so someone has failed it.
@@ -221,7 +229,7 @@ func (s *seat) observe(p *payment, evidence Observation, at protocol.Instant) {
 		p.observation = evidence
 	}
 	p.stage, s.unsaved = held, append(s.unsaved, p)
-	s.owe(p, p.page == nil)
+	s.owe(p, p.page == nil && !p.rumour)
 	s.publishAfter(p, s.patience(p.id, &p.observation))
 }
 
@@ -234,6 +242,7 @@ func (s *seat) notice(t *tally) {
 	premature := t.Evidence.Finding == Lapsed && t.No&me == 0 && t.Evidence.Deadline.Sub(s.now) > askEarly
 	if p == nil && !premature && s.archive.find(t.id, t.Evidence.Deadline) == 0 {
 		p = s.await("", t.id, t.Evidence)
+		p.rumour, p.teller = true, bits.TrailingZeros64(t.Yes|t.No)
 	}
 	switch {
 	case p == nil:

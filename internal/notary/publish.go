@@ -61,6 +61,8 @@ func (s *seat) fireTimers() {
 		case p.due > s.clock:
 		case p.stage == filed && s.payments[p.id] == p:
 			delete(s.payments, p.id)
+		case p.stage == saved && p.rumour:
+			s.withhold(p)
 		case p.stage == saved && (p.observation.Finding == Lapsed || p.page != nil):
 			p.due, p.urgent = never, true
 			s.lapses.Add(s.clock, p)

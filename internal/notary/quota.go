@@ -28,6 +28,18 @@ func (n *Notary) quota(caller string) *quota {
 	return n.quotas[caller]
 }
 
+// entryCost is the tokens for putting another member's entry in line. Only the
+// collector has seals to log, so anyone else's are padding, and cost by their size.
+func entryCost(member int, e *Entry) int {
+	observations := len(e.Observations)
+	for _, sealed := range e.Sealed {
+		if member != collector {
+			observations += len(sealed.Observations) + len(sealed.Seal.Votes)
+		}
+	}
+	return 1 + observations/2 + 4*len(e.Sealed)
+}
+
 // allow charges a caller. Beyond its quota it is ignored, and will ask again.
 func (n *Notary) allow(caller string, tokens int) bool {
 	q := n.quota(caller)

@@ -39,6 +39,7 @@ type seat struct {
 	unanimity
 	deputising
 	publishing
+	rumours
 	deliveries
 }
 
@@ -63,6 +64,7 @@ func openSeat(n *Notary, charter protocol.Charter) *seat {
 	s.learnNames()
 	s.me = slices.Index(s.committee.Members, n.key.Public())
 	s.renewals = make([]Renewal, len(s.names))
+	s.withheld = make([][]*payment, len(s.names))
 	s.deliveries = newDeliveries(len(s.names))
 	s.proven = map[protocol.Hash]bool{}
 	s.loadCheckpoint()
@@ -105,13 +107,13 @@ func (s *seat) step(from string, input any) {
 	case *Packet:
 		s.log.Receive(member, m.Data)
 	case *Entry:
-		if s.allow(from, 1+len(m.Observations)/2+len(m.Sealed)*4) { // If not, it waits for its author's turn.
+		if s.allow(from, entryCost(member, m)) { // If not, it waits for its author's turn.
 			s.log.Offer(member, wire.Encode(m))
 		}
 	case *Endorsement:
 		s.endorsement(member, m)
 	case *Batch:
-		if member == collector {
+		if member == collector && s.entertain(len(m.Items)) {
 			s.batch(m)
 		}
 	case *Countersignature:
@@ -163,6 +165,7 @@ func (s *seat) ready(chores bool) {
 	s.collect()
 	s.expireBatches()
 	s.fireTimers()
+	s.releaseRumours(chores)
 	if s.joined() {
 		s.flushObservations(chores)
 		s.signCharter(chores)

@@ -1,0 +1,267 @@
+package notary_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/notary"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
+)
+
+// A flood is a way for a faulty member to make work of payments that it has made up.
+type flood func(c *cast, member int, madeUp []*protocol.Submit) []wire.Value
+
+var floods = map[string]flood{
+	"entries": func(c *cast, member int, madeUp []*protocol.Submit) []wire.Value {
+		return []wire.Value{c.signed(member, notary.Entry{Observations: observations(madeUp)})}
+	},
+	"forgeries": func(c *cast, member int, madeUp []*protocol.Submit) []wire.Value {
+		forged := observations(madeUp)
+		for i := range forged {
+			forged[i].Details[0]++
+		}
+		return []wire.Value{c.signed(member, notary.Entry{Observations: forged})}
+	},
+	"padding": func(c *cast, member int, madeUp []*protocol.Submit) []wire.Value {
+		junk := notary.Sealed{Observations: observations(madeUp)}
+		for len(junk.Observations) < 3800 {
+			junk.Observations = append(junk.Observations, junk.Observations[0])
+		}
+		return []wire.Value{c.signed(member, notary.Entry{Sealed: []notary.Sealed{junk}})}
+	},
+	"batches": func(c *cast, _ int, madeUp []*protocol.Submit) []wire.Value {
+		m := &notary.Batch{Within: notary.Within{Committee: c.committee.ID()}, Hurry: true}
+		for _, o := range observations(madeUp) {
+			m.Items = append(m.Items, notary.Item{Observation: o})
+		}
+		return []wire.Value{m}
+	},
+	"submits": func(_ *cast, _ int, madeUp []*protocol.Submit) (messages []wire.Value) {
+		for _, m := range madeUp {
+			messages = append(messages, m)
+		}
+		return messages
+	},
+}
+
+func observations(submits []*protocol.Submit) (list []notary.Observation) {
+	for _, m := range submits {
+		list = append(list, notary.Observe(&m.Terms, notary.Accepted, m.Signature))
+	}
+	return list
+}
+
+// signed returns an entry that a member has signed, for its first life.
+func (c *cast) signed(member int, e notary.Entry) *notary.Entry {
+	e.Committee, e.Member, e.Life = c.committee.ID(), member, 1
+	e.Signature = c.keys[c.names[member]].Sign(e.Digest())
+	return &e
+}
+
+func (c *cast) makeUp(payments int, deadline protocol.Instant) (madeUp []*protocol.Submit) {
+	for range payments {
+		m := c.submit(c.terms(deadline), true)
+		m.Ledgers = nil
+		madeUp = append(madeUp, m)
+	}
+	return madeUp
+}
+
+// passedOn counts the observations that n1 sends to the log from now on.
+func (m *model) passedOn() *int {
+	count := new(int)
+	m.tamper = func(from, to string, message wire.Value) wire.Value {
+		if e, ok := message.(*notary.Entry); ok && from == "n1" && to == "n2" {
+			*count += len(e.Observations)
+		}
+		return message
+	}
+	return count
+}
+
+func TestMadeUpPaymentsReachTheLogSlowly(t *testing.T) {
+	const madeUp = 2000
+	for _, name := range []string{"entries", "batches", "submits"} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t, 4)
+			published := s.passedOn()
+			for some := range slices.Chunk(s.makeUp(madeUp, s.now.Add(time.Hour)), 1000) {
+				s.flood(name, some)
+			}
+			if s.run(500 * time.Millisecond); *published > madeUp/4+10 {
+				t.Errorf("n1 has passed on %d in half a second", *published)
+			}
+			// Otherwise they would stay in memory, and hold up the next flush, for good.
+			if s.run(2 * time.Second); name != "submits" && s.members[1].core.Status().Seats[0].Executed != madeUp {
+				t.Errorf("they were not all decided in the end: %+v", s.members[1].core.Status().Seats[0])
+			}
+		})
+	}
+}
+
+// flood has n0 send the others some payments.
+func (m *model) flood(name string, payments []*protocol.Submit) {
+	for _, message := range floods[name](m.cast, 0, payments) {
+		for _, to := range m.names[1:] {
+			m.send("n0", to, message)
+		}
+	}
+}
+
+// The collector passes a real payment on behind its own, and then falls silent.
+func TestARealPaymentDoesNotWaitAmongMadeUpOnes(t *testing.T) {
+	for _, outsider := range []string{"wallet", "ledger"} {
+		s := newStory(t, 4)
+		s.kill(0)
+		honest := s.submit(s.terms(s.now.Add(time.Minute)), true)
+		s.flood("batches", append(s.makeUp(1000, honest.Terms.Deadline), honest))
+		s.run(20 * time.Millisecond)
+		s.tell(map[string]wire.Value{"wallet": honest, "ledger": ask(honest.Terms)}[outsider], s.names...)
+		if s.run(50 * time.Millisecond); !s.verdicts[honest.Terms.ID()] {
+			t.Errorf("the %s is still waiting", outsider)
+		}
+	}
+}
+
+func TestAMemberShortOfRoomHelpsTheOthersAtOnce(t *testing.T) {
+	m := newModel(t, 4)
+	open := make([]notary.Observation, 1<<14) // So far from their deadlines that nobody else takes them up.
+	for i := range open {
+		open[i] = notary.Observe(new(m.terms(m.now.Add(time.Hour))), notary.Lapsed, protocol.Signature{})
+	}
+	m.pool = append(m.pool, m.forge(1, notary.Entry{Observations: open}))
+	published := m.passedOn()
+	m.flood("entries", m.makeUp(500, m.now.Add(time.Hour)))
+	if m.run(100 * time.Millisecond); *published != 500 {
+		t.Errorf("n1 has passed on %d of 500", *published)
+	}
+}
+
+func TestACollectorCannotPassOnMuchMoreThanWalletsSubmit(t *testing.T) {
+	m := newModel(t, 4)
+	one, answers := m.makeUp(1, m.now.Add(time.Hour)), 0
+	m.tamper = func(_, _ string, message wire.Value) wire.Value {
+		if _, ok := message.(*notary.Countersignature); ok {
+			answers++
+		}
+		return message
+	}
+	taken := func(batches int) int {
+		answers = 0
+		for range batches {
+			m.send("n0", "n1", floods["batches"](m.cast, 0, slices.Repeat(one, 1024))[0])
+		}
+		m.run(5 * time.Millisecond)
+		return answers
+	}
+	if n := taken(40); n != 32 {
+		t.Errorf("with nothing submitted, %d full batches were taken", n)
+	}
+	for range 3 * 1024 {
+		m.tell(one[0], "n1")
+	}
+	if n := taken(8); n != 3 {
+		t.Errorf("with three batches' worth submitted, %d more were taken", n)
+	}
+	if m.run(1300 * time.Millisecond); taken(8) != 1 {
+		t.Error("a member that missed some Submits never takes a batch again")
+	}
+}
+
+// Wallets hold payments back when a committee says that it is behind.
+func TestRumoursAreNoBacklog(t *testing.T) {
+	m := newModel(t, 4)
+	m.kill(0)
+	m.stalled = true
+	payments := m.makeUp(5000, m.now.Add(time.Hour))
+	for some := range slices.Chunk(payments, 1000) {
+		m.send("n0", "n1", floods["batches"](m.cast, 0, some)[0])
+	}
+	if m.run(300 * time.Millisecond); m.charters(1).Behind {
+		t.Error("the collector's word was enough")
+	}
+	for _, p := range payments {
+		m.tell(p, "n1")
+	}
+	m.heard = nil
+	if m.run(300 * time.Millisecond); !m.charters(1).Behind {
+		t.Error("the wallets' word was not enough")
+	}
+}
+
+func TestSealsAreNoCheapPadding(t *testing.T) {
+	m := newModel(t, 4)
+	m.stalled = true
+	for range 100 {
+		m.send("n3", "n1", floods["padding"](m.cast, 3, m.makeUp(1, m.now))[0])
+	}
+	if m.run(time.Millisecond); len(m.pool) > 30 {
+		t.Errorf("%d entries of half a megabyte wait for a block", len(m.pool))
+	}
+}
+
+// A flooder is n0's core. It does no collecting, and sends the others what it is given.
+type flooder struct {
+	node.Core
+	others   []string
+	messages <-chan []wire.Value
+}
+
+func (f flooder) Step(now protocol.Instant, from string, input any) {
+	if _, ok := input.(*protocol.Submit); !ok {
+		f.Core.Step(now, from, input)
+	}
+}
+
+func (f flooder) Ready(now protocol.Instant) node.Effects {
+	effects := f.Core.Ready(now)
+	select {
+	case messages := <-f.messages:
+		for _, to := range f.others {
+			for _, m := range messages {
+				effects.Send = append(effects.Send, node.Envelope{To: to, Message: m})
+			}
+		}
+	default:
+	}
+	return effects
+}
+
+// BenchmarkFlood is BenchmarkCommittee with four members, whose collector makes up 20,000 payments a second.
+func BenchmarkFlood(b *testing.B) {
+	for _, name := range []string{"none", "entries", "forgeries", "padding", "batches", "submits"} {
+		b.Run(name, func(b *testing.B) {
+			c, messages := newCluster(b, 4), make(chan []wire.Value)
+			for i := range c.disks {
+				c.disks[i], c.dirs[i] = vfs.Default, b.TempDir()
+			}
+			c.world = func(member int, w *node.World) {
+				if member == 0 {
+					w.Wrap = func(core node.Core) node.Core { return flooder{core, c.names[1:], messages} }
+				}
+			}
+			c.start(c.everyone()...)
+			c.found()
+			c.pay()
+			var all [][]wire.Value
+			for len(all) < 120 && floods[name] != nil {
+				all = append(all, floods[name](c.cast, 0, c.makeUp(1000, in(time.Hour))))
+			}
+			go func() {
+				for _, some := range all {
+					select {
+					case messages <- some:
+						time.Sleep(50 * time.Millisecond)
+					case <-b.Context().Done():
+					}
+				}
+			}()
+			c.offer(b, 556, 500)
+		})
+	}
+}
