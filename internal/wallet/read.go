@@ -183,6 +183,12 @@ func (w *Wallet) History(address string, from uint64, backward bool, done Answer
 }
 
 // Concerns reports whether a view of a payment is for an account. All are for the empty address.
-func Concerns(p *client.Payment, address string) bool {
-	return address == "" || p.Incoming && p.Receiver == address || !p.Incoming && p.Sender == address
+func Concerns(p *client.Payment, address string) bool { return address == "" || address == Party(p) }
+
+// Party is the account that a view of a payment is for.
+func Party(p *client.Payment) string {
+	if p.Incoming {
+		return p.Receiver
+	}
+	return p.Sender
 }

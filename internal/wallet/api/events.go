@@ -27,7 +27,8 @@ const (
 // A feed hands the core's events to those who follow them.
 type feed struct {
 	sync.Mutex
-	followers map[*follower]bool
+	followers map[string][]*follower // By customer. The provider's are under "".
+	count     int
 }
 
 type follower struct {
@@ -36,19 +37,25 @@ type follower struct {
 	wake     node.Bell
 }
 
+// publish runs in the core's turn, so an event must cost nothing for the followers whom it does not concern.
 func (f *feed) publish(news []any) {
 	f.Lock()
 	defer f.Unlock()
 	for _, item := range news {
-		e, ok := item.(client.Event)
-		if !ok {
-			continue
-		}
-		for to := range f.followers {
-			if len(to.backlog) <= maxBacklog && wallet.Concerns(&e.Payment, to.customer) {
-				to.backlog = append(to.backlog, &e)
-				to.wake.Ring()
+		if e, ok := item.(client.Event); ok {
+			f.hand(&e, "")
+			if customer := wallet.Party(&e.Payment); customer != "" {
+				f.hand(&e, customer)
 			}
+		}
+	}
+}
+
+func (f *feed) hand(e *client.Event, customer string) {
+	for _, to := range f.followers[customer] {
+		if len(to.backlog) <= maxBacklog {
+			to.backlog = append(to.backlog, e)
+			to.wake.Ring()
 		}
 	}
 }
@@ -57,21 +64,26 @@ func (f *feed) publish(news []any) {
 func (f *feed) follow(customer string) *follower {
 	f.Lock()
 	defer f.Unlock()
-	if len(f.followers) >= maxFollowers && customer != "" {
+	if f.count >= maxFollowers && customer != "" {
 		return nil
 	}
 	if f.followers == nil {
-		f.followers = map[*follower]bool{}
+		f.followers = map[string][]*follower{}
 	}
 	to := &follower{customer: customer, wake: node.NewBell()}
-	f.followers[to] = true
+	f.followers[customer] = append(f.followers[customer], to)
+	f.count++
 	return to
 }
 
 func (f *feed) leave(to *follower) {
 	f.Lock()
 	defer f.Unlock()
-	delete(f.followers, to)
+	f.count--
+	f.followers[to.customer] = slices.DeleteFunc(f.followers[to.customer], func(other *follower) bool { return other == to })
+	if len(f.followers[to.customer]) == 0 {
+		delete(f.followers, to.customer)
+	}
 }
 
 func (f *feed) take(to *follower) (events []*client.Event) {

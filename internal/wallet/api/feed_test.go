@@ -1,0 +1,43 @@
+package api
+
+import (
+	"fmt"
+	"testing"
+
+	"example.com/relay/client"
+)
+
+func crowd(f *feed) (followers []*follower) {
+	for i := range maxFollowers {
+		followers = append(followers, f.follow(fmt.Sprint("A:", i/2)))
+	}
+	return followers
+}
+
+func TestAnEventGoesToItsCustomerAndTheProvider(t *testing.T) {
+	var f feed
+	followers := append(crowd(&f), f.follow(""))
+	if f.follow("A:1") != nil {
+		t.Error("there is no limit")
+	}
+	f.leave(followers[2])
+	f.publish([]any{client.Event{Payment: client.Payment{Sender: "A:0", Receiver: "A:1", Incoming: true}}})
+	for i, to := range followers {
+		if got, want := len(f.take(to)), map[int]int{3: 1, maxFollowers: 1}[i]; got != want {
+			t.Errorf("follower %d, of %q, got %d events", i, to.customer, got)
+		}
+	}
+	if f.leave(followers[3]); f.follow("A:1") == nil {
+		t.Error("those who left made no room")
+	}
+}
+
+// BenchmarkPublish is what an event costs the core while others have all the streams open that they may.
+func BenchmarkPublish(b *testing.B) {
+	var f feed
+	crowd(&f)
+	news := []any{client.Event{Payment: client.Payment{Sender: "A:someone"}}}
+	for b.Loop() {
+		f.publish(news)
+	}
+}
