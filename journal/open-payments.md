@@ -26,7 +26,7 @@ Such a grant also stops working while the ledger is down, when it could not pay 
 ledger, or any stranger could write to it. **A ledger that prunes its history must keep voided slots and their notes.**
 
 **The receiver's side** counts payments from the ledger's history, from a cursor saved with the counts, so an old disk
-recounts by itself. Webhooks use the history as their queue in the same way. Neither has a backlog of its own to bound or lose.
+recounts by itself. Webhooks use the history as their queue in the same way. Neither has a backlog that only it could lose.
 
 **What was wrong at first.**
 

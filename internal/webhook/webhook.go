@@ -25,6 +25,9 @@ const (
 	firstPause = 250 * time.Millisecond
 	lastPause  = 30 * time.Second
 	maxConns   = 64
+	// Messages that keep have two lanes of this width, one for first tries and one for the rest. So those
+	// that the endpoint chokes on take no place from new ones, and a backlog none from those that go stale.
+	laneWidth = 16
 )
 
 // A Message may be delivered more than once, always with the same ID.
@@ -43,6 +46,8 @@ type Endpoint struct {
 	signer *standard.Webhook
 	http   *http.Client
 	now    func() protocol.Instant
+
+	firsts, repeats chan struct{}
 }
 
 // Open returns nil if the configuration asks for no webhook.
@@ -66,7 +71,7 @@ func Open(c *config.Node, world node.World) (*Endpoint, error) {
 		// A redirect would turn the POST into a GET, and its answer would pass for delivery.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
-	return &Endpoint{c.Webhook.URL, signer, poster, world.Now}, nil
+	return &Endpoint{c.Webhook.URL, signer, poster, world.Now, make(chan struct{}, laneWidth), make(chan struct{}, laneWidth)}, nil
 }
 
 // Deliver sends a message until the endpoint answers 2xx, the message is stale or ctx ends.
@@ -75,8 +80,15 @@ func (e *Endpoint) Deliver(ctx context.Context, m Message) {
 	if err != nil {
 		panic(err)
 	}
-	for pause := firstPause; ; pause = min(2*pause, lastPause) {
-		if err = e.post(ctx, m.ID, body); err == nil || ctx.Err() != nil {
+	for lane, pause := e.firsts, firstPause; ; lane, pause = e.repeats, min(2*pause, lastPause) {
+		if m.Stale == nil {
+			lane <- struct{}{} // Whoever holds a place gives it up when ctx ends.
+		}
+		err = e.post(ctx, m.ID, body)
+		if m.Stale == nil {
+			<-lane
+		}
+		if err == nil || ctx.Err() != nil {
 			return
 		}
 		slog.Warn("a webhook will be sent again", "id", m.ID, "in", pause, "error", err)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,11 +21,14 @@ import (
 
 // The ledger's history is the queue of outcomes, so an endpoint can be down for
 // as long as it likes and cost the wallet nothing. All that we keep is how far
-// it has got. Without that we start from the beginning, and skip nothing.
+// it has got, and which outcomes it is still owed. Without that we start from the
+// beginning, and skip nothing.
 
 const (
-	cursorFile = "webhooks.json"
-	maxPosting = 16
+	progressFile   = "webhooks.json"
+	progressFormat = 1
+	// With maxOwed outcomes that the endpoint has not taken, later ones wait in the history.
+	maxOwed    = 1024
 	gatherTime = 50 * time.Millisecond // Under load, one read of the ledger serves many outcomes.
 	idleTime   = 2 * time.Second       // We look this often even without news: a plain transfer makes none.
 )
@@ -34,14 +38,17 @@ type hooks struct {
 	core     core
 	ledger   string
 	disk     vfs.FS
-	path     string // Of the saved cursor.
+	path     string // Of the saved progress.
 
+	owed           sync.Map // The cursor of each *client.Event that is being posted.
 	ended, offered node.Bell
 }
 
-type savedCursor struct {
-	Format int    `json:"format"`
-	Cursor uint64 `json:"cursor"`
+// A progress says that every outcome up to a cursor has been delivered, but for some.
+type progress struct {
+	Format int      `json:"format"`
+	Cursor uint64   `json:"cursor"`
+	Owed   []uint64 `json:"owed,omitempty"` // Their cursors, in order.
 }
 
 // openHooks returns nil if the configuration asks for no webhook.
@@ -51,7 +58,7 @@ func openHooks(c *config.Node, world node.World, from core) (*hooks, error) {
 		return nil, err
 	}
 	return &hooks{
-		endpoint: endpoint, core: from, ledger: c.Self().Ledger, disk: world.Disk, path: world.Disk.PathJoin(c.Resolve(c.Data), cursorFile),
+		endpoint: endpoint, core: from, ledger: c.Self().Ledger, disk: world.Disk, path: world.Disk.PathJoin(c.Resolve(c.Data), progressFile),
 		ended: node.NewBell(), offered: node.NewBell(),
 	}, nil
 }
@@ -74,34 +81,69 @@ func (h *hooks) run(ctx context.Context) {
 	work.Wait()
 }
 
+// postOutcomes gives each outcome a goroutine until it is delivered, so that later ones can overtake it.
 func (h *hooks) postOutcomes(ctx context.Context) {
-	var saved savedCursor
-	if data, err := files.Read(h.disk, h.path); err != nil || json.Unmarshal(data, &saved) != nil || saved.Format != 1 {
-		saved.Cursor = 0
-	}
-	for cursor := saved.Cursor; ctx.Err() == nil; {
-		page, err := h.core.Ended(ctx, cursor)
+	var posting errgroup.Group
+	posting.SetLimit(maxOwed)
+	defer func() { _ = posting.Wait() }() // They return no errors.
+	saved := h.load()
+	cursor, unread := saved.Cursor, saved.Owed // The last life's debts come first.
+	for ctx.Err() == nil {
+		from := cursor
+		if len(unread) > 0 {
+			from = unread[0] - 1
+		}
+		page, err := h.core.Ended(ctx, from)
 		if err != nil {
 			node.Sleep(ctx, gatherTime)
 			continue
 		}
-		var posting errgroup.Group
-		posting.SetLimit(maxPosting)
 		for _, e := range page.Events {
-			posting.Go(func() error { h.endpoint.Deliver(ctx, h.message(e)); return nil })
-		}
-		_ = posting.Wait()
-		if ctx.Err() == nil && page.Next != cursor {
-			cursor = page.Next
-			data, _ := json.Marshal(savedCursor{1, cursor}) // Every field can be encoded.
-			if err := files.Replace(h.disk, h.path, data); err != nil {
-				slog.Warn("webhooks will be repeated after a restart", "error", err)
+			if e.Cursor > cursor || slices.Contains(unread, e.Cursor) {
+				h.owed.Store(&e, e.Cursor)
+				posting.Go(func() error { h.postOutcome(ctx, &e); return nil })
 			}
+		}
+		cursor = max(cursor, page.Next)
+		unread = slices.DeleteFunc(slices.Clone(unread), func(c uint64) bool { return c <= page.Next })
+		if now := h.progress(cursor, unread); now.Cursor != saved.Cursor || !slices.Equal(now.Owed, saved.Owed) {
+			saved = now
+			h.save(saved)
 		}
 		if !page.More {
 			h.ended.Await(ctx, idleTime)
 			node.Sleep(ctx, gatherTime)
 		}
+	}
+}
+
+func (h *hooks) postOutcome(ctx context.Context, e *client.Event) {
+	if h.endpoint.Deliver(ctx, h.message(*e)); ctx.Err() == nil {
+		h.owed.Delete(e)
+		h.ended.Ring() // To have that saved.
+	}
+}
+
+func (h *hooks) progress(cursor uint64, unread []uint64) progress {
+	owed := slices.Clone(unread)
+	for _, c := range h.owed.Range {
+		owed = append(owed, c.(uint64))
+	}
+	slices.Sort(owed)
+	return progress{progressFormat, cursor, owed}
+}
+
+func (h *hooks) load() (p progress) {
+	if data, err := files.Read(h.disk, h.path); err != nil || json.Unmarshal(data, &p) != nil || p.Format != progressFormat {
+		return progress{}
+	}
+	return p
+}
+
+func (h *hooks) save(p progress) {
+	data, _ := json.Marshal(p) // Every field can be encoded.
+	if err := files.Replace(h.disk, h.path, data); err != nil {
+		slog.Warn("webhooks will be repeated after a restart", "error", err)
 	}
 }
 

@@ -21,13 +21,15 @@ import (
 	"example.com/relay/internal/protocol"
 )
 
-// An endpoint takes webhooks. It fails the first try of each, one poisonous offer always, and all while it is down.
+// An endpoint takes webhooks. It fails the first try of each, and all while it is down.
+// Until it is cured it also fails those whose memo is "poison", and never answers "hang".
 type endpoint struct {
 	*pocket.Network
 	hook *config.Webhook
 
 	sync.Mutex
 	down      bool
+	cured     bool
 	tried     map[string]bool     // By ID.
 	delivered map[string][]string // The IDs, by type and memo or ledger.
 }
@@ -48,7 +50,13 @@ func newEndpoint(n *pocket.Network) *endpoint {
 		e.Lock()
 		defer e.Unlock()
 		id, what := r.Header.Get("webhook-id"), m.Type+" "+cmp.Or(m.Data.Memo, m.Data.Ledger)
-		if e.down || !e.tried[id] || what == "incoming.offered poison" {
+		if m.Data.Memo == "hang" && !e.cured {
+			e.Unlock()
+			<-r.Context().Done()
+			e.Lock()
+			return
+		}
+		if e.down || !e.tried[id] || m.Data.Memo == "poison" && !e.cured {
 			e.tried[id] = true
 			w.WriteHeader(http.StatusServiceUnavailable)
 			return
@@ -112,6 +120,26 @@ func TestWebhooksOutlastFailuresAndRestarts(t *testing.T) {
 	n.Restart("A/wallet", func(*pocket.Node) { n.Wipe("A/wallet") })
 	if ids := e.await("outgoing.paid first", 2); ids[0] != ids[1] {
 		t.Errorf("a repeat has a new ID: %q", ids)
+	}
+}
+
+func TestOutcomesOvertakeThoseThatTheEndpointChokesOn(t *testing.T) {
+	n := pocket.New(t, local.Options{})
+	e := newEndpoint(n)
+	n.Restart("A/wallet", func(node *pocket.Node) { node.Config.Webhook = e.hook })
+	for _, memo := range []string{"poison", "hang", "first"} {
+		pay(n, memo, "A:1", "B:nobody", 10)
+		n.Eventually("a try", func() bool { e.Lock(); defer e.Unlock(); return len(e.tried) > 0 })
+	}
+	e.await("outgoing.refused first", 1)
+	pay(n, "second", "A:1", "B:nobody", 10)
+	e.await("outgoing.refused second", 1) // So the cursor past the first was saved.
+
+	n.Restart("A/wallet", func(*pocket.Node) { e.Lock(); defer e.Unlock(); e.cured = true })
+	e.await("outgoing.refused poison", 1)
+	e.await("outgoing.refused hang", 1)
+	if ids := e.await("outgoing.refused first", 1); len(ids) != 1 {
+		t.Errorf("a restart went back to the first that was owed, and repeated all since: %q", ids)
 	}
 }
 
