@@ -118,9 +118,8 @@ script ran.** Requests left unfinished were dropped within 60 s, and 900 of them
 | A stranger | Use up all of Open Payments' places (known too). | Half. Keys are free, so a share for each would bound nothing. | `TestStrangersLeaveRoomForAccountHolders` |
 | Any client | Get a 504 for an expiry in the zone +24:00, which JSON reads but cannot write. | Kept in UTC. | `TestAnExpiryInAnyZoneIsKept` |
 
-A request that is signed afresh is a new payment: nothing tells it from a second that was meant. **Webhooks are as they were.**
-To let outcomes overtake a refused one we must remember it, in a table that needs a bound, and whoever can make one such
-outcome can make enough to fill it. To drop it after a 4xx would lose outcomes whenever an endpoint is misconfigured.
+A request that is signed afresh is a new payment: nothing tells it from a second that was meant. Webhooks were left for
+[later](#what-had-been-left).
 
 ## Lost packets in a committee's log
 
@@ -137,3 +136,51 @@ simulated clock, with four members and a quarter of packets lost, in six runs of
 
 We chose the last, because each copy of a block is written to disk, and slow disks are why the tempo exists. The test is unchanged. It
 took 4 to 13 s in 12 runs on a busy machine, and at worst 15 s in 400 on the simulated clock. `TestLossesDoNotCompound` guards this.
+
+# What had been left
+
+We went back to what the readings had listed as undefended. Working out how to slow a flood turned up something worse, the first row.
+We saw each test fail without its fix; the last row has a benchmark instead.
+
+| Who | Could | Now | Test |
+|---|---|---|---|
+| Any member | **Stop a committee's log deciding, for good,** if f ≥ 2, and so lock money. Tell each member of 32,768 payments of its own: all run out of room in the count, and a second observation needed room too. | Only the first needs room. | `TestMembersWithNoRoomStillDecideWhatIsOpen` |
+| A faulty notary | Delay every verdict by seconds, with made-up payments. | See below. | `flood_test.go` |
+| The same | Leave the others one entry each in a block, with two large ones that cost it 10 tokens. | A block is shared by bytes, and only the collector's seals are cheap. | `TestLargeEntriesDoNotCrowdOutSmallOnes`, `TestSealsAreNoCheapPadding` |
+| Whoever is first with a verdict | Put it behind 32 MB of its own commands, or of one verdict repeated, while the ledger dropped all other copies. | Verdicts queue apart, each once. | `TestAVerdictDoesNotWaitBehindWhatItsBearerQueued` |
+| A busy or hostile peer | Have its messages arrive with a gap and no `Down`, when its turn back from a detour was beyond its allowance. | That turn still ends the old session. | `TestATurnBeyondTheAllowanceHidesNoGap` |
+| Whoever finds a memo that an endpoint chokes on | Stop all later webhooks, with one payment. | It takes 1,024. | `TestOutcomesOvertakeThoseThatTheEndpointChokesOn` |
+| 64 customers | Make each event cost the wallet's core 49 µs, by opening every stream. | 0.5 µs: streams are indexed by customer. | `BenchmarkPublish` |
+
+We played the first on seven real cores over the modelled log, asking each about 49,152 payments. With IDs at random, all were
+decided. With IDs that each member would speak of first, **none was in 4 s**; with the fix, all were in 1.2 s.
+
+## Made-up payments
+
+`BenchmarkFlood` has four real members, 556 honest payments a second, and a collector that makes up 20,000 a second and seals
+nothing. These are the honest payments' times in ms, one 5 s run each, at idle priority on a very busy machine. The last column also has
+other changes to the log, made meanwhile.
+
+| The collector sends them | Median, p99 before | With rumours paced | And batches bounded |
+|---|---|---|---|
+| Not at all | 145, 322 | 145, 341 | 148, 332 |
+| In batches | 2,969, 4,774 | 939, 2,407 | 154, 348 |
+| As `Submit`s | 954, 1,740 | 151, 354 | 145, 344 |
+| In entries | 354, 535 | 232, 514 | 207, 417 |
+| In entries, with forged signatures | 246, 576 | 291, 606 | 224, 445 |
+| As false seals of 500 KB | 183, 405 | 171, 379 | 163, 342 |
+
+We had expected the trouble to be the liar's share of each block. It was the honest members, who each took up its payments and
+queued them with the real ones. They cannot just ignore them: a tally that nobody joins stays open, and an honest member's may look
+the same. So they join slowly, until a wallet or a ledger speaks. That was not enough for batches, probably because checking 20,000
+signatures a second filled the core, so the collector may now be only so far ahead of the wallets.
+
+The honest log is no slower. With one of seven dead and 5,556 payments a second, in four runs by turns on the same busy machine, a
+payment took 1.02 to 1.12 ms of CPU without the pace and 1.02 to 1.10 with it; p99 was 456 to 821 ms, and 438 to 680.
+We did not try two flooders, or a flood on a committee that is already full. A wallet's flood would need a queue for each caller, which we did not build.
+
+## Webhooks
+
+To drop an outcome after a 4xx would lose outcomes whenever an endpoint is misconfigured. To remember those that are owed needs a
+bound, and whoever can make one such outcome can make enough to reach it. We had taken that as a reason to do nothing. But the likelier
+cause is an accident, one odd memo, and that need not stop a provider. Only cursors are saved; the ledger's history has the rest.
