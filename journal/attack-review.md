@@ -146,7 +146,7 @@ We saw each test fail without its fix; the last row has a benchmark instead.
 |---|---|---|---|
 | Any member | **Stop a committee's log deciding, for good,** if f ≥ 2, and so lock money. Tell each member of 32,768 payments of its own: all run out of room in the count, and a second observation needed room too. | Only the first needs room. | `TestMembersWithNoRoomStillDecideWhatIsOpen` |
 | A faulty notary | Delay every verdict by seconds, with made-up payments. | See below. | `flood_test.go` |
-| The same | Leave the others one entry each in a block, with two large ones that cost it 10 tokens. | A block is shared by bytes, and only the collector's seals are cheap. | `TestLargeEntriesDoNotCrowdOutSmallOnes`, `TestSealsAreNoCheapPadding` |
+| The same | Leave the others an entry or two each in a block, with two large ones that cost it 10 tokens. | A block is shared by bytes, and only the collector's seals are cheap. | `TestLargeEntriesDoNotCrowdOutSmallOnes`, `TestSealsAreNoCheapPadding` |
 | Whoever is first with a verdict | Put it behind 32 MB of its own commands, or of one verdict repeated, while the ledger dropped all other copies. | Verdicts queue apart, each once. | `TestAVerdictDoesNotWaitBehindWhatItsBearerQueued` |
 | A busy or hostile peer | Have its messages arrive with a gap and no `Down`, when its turn back from a detour was beyond its allowance. | That turn still ends the old session. | `TestATurnBeyondTheAllowanceHidesNoGap` |
 | Whoever finds a memo that an endpoint chokes on | Stop all later webhooks, with one payment. | It takes 1,024. | `TestOutcomesOvertakeThoseThatTheEndpointChokesOn` |
