@@ -89,23 +89,20 @@ func (s *Shell) Run(ctx context.Context, core Core) error {
 	if s.TickEvery > 0 {
 		ticks = time.Tick(s.TickEvery)
 	}
-	var now protocol.Instant
-	step := func(from string, input any) { core.Step(now, from, input) }
+	// Each input is stamped afresh. A round can last seconds if the process is starved or paused,
+	// and with the time of its start a signature that came late would pass for timely.
+	step := func(from string, input any) { core.Step(s.world.Now(), from, input) }
 	alarm, failed, pacer := time.NewTimer(0), make(chan error, 1), newPacer()
 
 	for {
 		select {
 		case e := <-mesh.Urgent():
-			now = s.world.Now()
 			mesh.Handle(e, step)
 		case e := <-mesh.Events():
-			now = s.world.Now()
 			mesh.Handle(e, step)
 		case input := <-s.posted:
-			now = s.world.Now()
 			step("", input)
 		case <-ticks:
-			now = s.world.Now()
 			step("", Tick{})
 		case <-alarm.C:
 		case err := <-failed:
@@ -114,7 +111,6 @@ func (s *Shell) Run(ctx context.Context, core Core) error {
 			return nil
 		}
 		runtime.Gosched() // Other links that are readable get into this round.
-		now = s.world.Now()
 		s.drain(mesh, mesh.Urgent(), link.UrgentShare*maxRoundWeight, step)
 		s.drain(mesh, mesh.Events(), maxRoundWeight, step)
 		pacer.report(step)
