@@ -52,7 +52,7 @@ type conn struct {
 
 func (m *Mesh) newConn(peer string, inbound bool) *conn {
 	c := &conn{mesh: m, peer: peer, events: m.events, window: window, inbound: inbound, wake: make(chan struct{}, 1), handled: make(chan struct{}, 1)}
-	if d := m.directory.Load(); d.Is(peer, config.Replica) || d.Is(peer, config.Notary) {
+	if d := m.directory.Load(); d.Is(peer, config.Notary) || d.Is(peer, config.Replica) && !m.notary {
 		c.events, c.window = m.urgent, UrgentShare*window
 	}
 	c.ctx, c.close = context.WithCancel(m.ctx)

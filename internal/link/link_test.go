@@ -232,3 +232,20 @@ func TestAMessageThatIsSentAgainIsEncodedAfreshAfterAFlush(t *testing.T) {
 	first := &protocol.Leading{Term: 1}
 	server.expect("client", first, first, &protocol.Leading{Term: 2}, first, m)
 }
+
+func TestALedgersQuestionsDoNotQueueWithACommitteesVotes(t *testing.T) {
+	d := directory(t)
+	d.Ledgers = []config.Ledger{{ID: "L"}}
+	d.Members[0].Role = config.Notary
+	d.Members[1].Role, d.Members[1].Ledger = config.Replica, "L"
+	if err := d.Index(); err != nil {
+		t.Fatal(err)
+	}
+	server := start(t, "server", d, true)
+	start(t, "client", d, false).send("server", &protocol.Ask{})
+	select {
+	case <-server.Events():
+	case <-server.Urgent():
+		t.Error("the notary takes a replica's link for urgent")
+	}
+}

@@ -43,6 +43,7 @@ type Mesh struct {
 
 	ctx       context.Context
 	identity  identity
+	notary    bool // Whether its own member is one.
 	directory atomic.Pointer[config.Directory]
 	unlisten  func() // Nil unless it listens.
 	urgent    chan Event
@@ -78,6 +79,9 @@ func New(ctx context.Context, key protocol.PrivateKey, directory *config.Directo
 	id, err := newIdentity(key)
 	m := &Mesh{ctx: ctx, identity: id, urgent: make(chan Event, 64), events: make(chan Event, 64), peers: map[string]*peer{}}
 	m.directory.Store(directory)
+	if self := directory.Holder(key.Public()); self != nil {
+		m.notary = self.Role == config.Notary
+	}
 	return m, err
 }
 
@@ -96,6 +100,7 @@ func same(a, b *config.Member) bool { return a != nil && b != nil && a.Key == b.
 
 // Urgent has the events of links to replicas and notaries. They are few, and
 // carry the logs and the verdicts, which must not queue behind every caller's new payments.
+// To a notary, though, replicas are callers: their questions can be answered only once its log has moved.
 func (m *Mesh) Urgent() <-chan Event { return m.urgent }
 
 // Events has those of all other links.
