@@ -14,6 +14,7 @@ import (
 const (
 	// A notary remembers who asked, so repeats are only for questions that were lost.
 	// The more there could be, the rarer they are, or they would bury a committee that is behind.
+	// One ledger sees only its own share of them, so they also grow rarer as the escrow grows later.
 	askAgain   = 500 * time.Millisecond
 	askEach    = 2 * time.Millisecond
 	askAtLeast = 3 * time.Second
@@ -114,7 +115,8 @@ func (l *leader) ask(own protocol.Instant) {
 func (l *leader) askOverdue(now protocol.Instant) {
 	var order []protocol.CommitteeID
 	overdue := map[protocol.CommitteeID][]protocol.Terms{}
-	again := now.Add(min(max(askAgain, askEach*time.Duration(l.book.Undecided())), askAtLeast))
+	least := max(askAgain, askEach*time.Duration(l.book.Undecided()))
+	again := func(late time.Duration) time.Duration { return min(max(least, late), askAtLeast) }
 	for range askLimit {
 		terms := l.book.Overdue(now, again)
 		if terms == nil {

@@ -56,3 +56,16 @@ func TestCopiesOfAVerdictDoNotQueue(t *testing.T) {
 	c.pass(time.Second)
 	c.wantBalance("carol", opening+10*escrows, 0)
 }
+
+// A committee that is behind is asked by every ledger at once, though each may have few to ask about.
+func TestQuestionsThinOutAsAnEscrowGrowsLate(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0).up()
+	wallet, notary, deadline := c.member("wallet"), c.member("n3"), c.now.Add(time.Second)
+	wallet.ok(ours.charter(c.now.Add(time.Hour)))
+	wallet.ok(escrow(protocol.Atomic, slot("1", 0), "carol", deadline))
+	c.pass(deadline.Sub(c.now) + 11*time.Second)
+	if asked := len(heard[*protocol.Ask](notary)); asked != 7 {
+		t.Errorf("%d questions; want them 0, 0.5, 1, 2, 4, 7 and 10 s after the deadline", asked)
+	}
+}

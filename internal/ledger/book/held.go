@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/heap"
 	"slices"
+	"time"
 
 	"example.com/relay/internal/ledger/store"
 	"example.com/relay/internal/protocol"
@@ -148,13 +149,13 @@ func (b *Book) Undecided() int { return len(b.escrows.deadlines) }
 func (b *Book) NextOverdue() protocol.Instant { return b.escrows.deadlines.next() }
 
 // Overdue returns the terms of an atomic escrow that is still held past its
-// deadline, or nil. It will not return that one again until the time given.
-func (b *Book) Overdue(now, again protocol.Instant) *protocol.Terms {
+// deadline, or nil. It will not return that one again for as long as wait says, given how late it is.
+func (b *Book) Overdue(now protocol.Instant, wait func(late time.Duration) time.Duration) *protocol.Terms {
 	h := b.escrows.deadlines.first()
 	if h == nil || h.due > now {
 		return nil
 	}
-	h.due = again
+	h.due = now.Add(wait(now.Sub(h.Terms.Deadline)))
 	heap.Fix(&b.escrows.deadlines, 0)
 	return &h.Terms
 }
