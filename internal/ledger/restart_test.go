@@ -16,6 +16,7 @@ import (
 
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/ledger/store"
+	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
 )
 
@@ -455,5 +456,29 @@ func TestSlowAcknowledgementsCostNeitherThroughputNorTheLead(t *testing.T) {
 	}
 	if c.pass(11 * time.Second); c.member("wallet").client.Pending() > 0 || c.leader().replica.group.Term() != term {
 		t.Fatal("the leader did not see them all through")
+	}
+}
+
+func TestALeaderIsGivenLongerWhileTheMachineIsStarved(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	deposed := func() bool {
+		c.pass(time.Second)
+		was := c.leader()
+		was.paused = c.now.Add(1500 * ms)
+		c.pass(2 * time.Second)
+		return c.leader() != was
+	}
+	for _, h := range c.replicas {
+		c.round(h, "", node.Strain(20*ms))
+	}
+	if deposed() {
+		t.Error("one long round cost the leader its place")
+	}
+	for _, h := range c.replicas {
+		c.round(h, "", node.Strain(ms))
+	}
+	if c.pass(15 * time.Second); !deposed() {
+		t.Error("it is still given longer, when the machine is only busy")
 	}
 }

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"log/slog"
+	"time"
 
 	"go.etcd.io/raft/v3"
 )
@@ -20,6 +21,12 @@ const (
 	quorumTicks    = 15 // After this long it steps down.
 	voteTicks      = 5  // A candidate's wait for a round trip with two syncs in it.
 	spreadTicks    = 3  // A wait to try again is longer by less than this, at random.
+
+	// On a starved machine a busy leader's rounds can last over a second, and a new one would only have
+	// the same work to do again. So each millisecond of strain beyond usualStrain adds a tick of slack.
+	usualStrain   = 2 * time.Millisecond
+	maxSlackTicks = 15
+	easeTicks     = 10 // Slack goes by a tick in so many.
 )
 
 type election struct {
@@ -75,9 +82,13 @@ func (g *Group) tickRaft() {
 		g.drainRaft()
 	case g.ticks >= g.standTick:
 		g.stand()
-	case g.ticks-g.heardTick >= silenceTicks-1:
+	case g.ticks-g.heardTick >= silenceTicks+g.slack-1:
 		g.forgetLeader()
 	}
+}
+
+func (g *Group) strained(wait time.Duration) {
+	g.slack = min(max(g.slack, int((wait-usualStrain)/time.Millisecond)), maxSlackTicks)
 }
 
 // deaf reports whether this replica leads and has stopped hearing from a majority.
@@ -85,7 +96,7 @@ func (g *Group) tickRaft() {
 func (g *Group) deaf() bool {
 	heard := 1
 	for _, p := range g.peers {
-		if g.ticks-p.spokeTick < deafTicks {
+		if g.ticks-p.spokeTick < deafTicks+g.slack {
 			heard++
 		}
 	}
@@ -107,7 +118,7 @@ func (g *Group) changeRole(s *raft.SoftState) {
 
 func (g *Group) hearLeader(leader *peer) {
 	g.heardTick, g.downs, g.yielded = g.ticks, 0, false
-	g.standInTurn(silenceTicks, leader.id)
+	g.standInTurn(silenceTicks+g.slack, leader.id)
 	for _, p := range g.peers {
 		p.preVote = nil
 	}

@@ -55,6 +55,7 @@ type Group struct {
 	peers []*peer
 	now   protocol.Instant
 	ticks int
+	slack int // Ticks added to the waits for others, on a machine that is short of CPU.
 	// stalled says that the peers' reports of the time may be from before a pause.
 	stalled bool
 
@@ -138,10 +139,14 @@ func (g *Group) Step(now protocol.Instant, from string, input any) {
 	}
 	switch m := input.(type) {
 	case node.Tick:
-		g.ticks++
+		if g.ticks++; g.ticks%easeTicks == 0 {
+			g.slack = max(g.slack-1, 0)
+		}
 		g.tickRaft()
 		g.tickSurvey()
 		g.tickCopies()
+	case node.Strain:
+		g.strained(time.Duration(m))
 	case finished:
 		m()
 	}
