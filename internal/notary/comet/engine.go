@@ -30,8 +30,6 @@ const (
 	// proposeTimeout covers a proposer that is 100 ms away: it hears of the last
 	// block that much later, and its own takes as long to arrive.
 	proposeTimeout = 250 * time.Millisecond
-	// fullBlockTime is added for a block of the largest size. A round that fails has sent it for nothing.
-	fullBlockTime = 750 * time.Millisecond
 	// suspectTimeout is all the time given to a proposer that missed its last turn.
 	suspectTimeout   = 5 * time.Millisecond
 	prevoteTimeout   = 50 * time.Millisecond
@@ -136,9 +134,9 @@ func (e *engine) stepped() {
 		next++
 	}
 	l.tempo.step(time.Now(), s.Step, l.chain.proposer(s.Height, s.Round))
-	delta := l.tempo.stretch(roundDelta)
-	e.config.TimeoutPrevote, e.config.TimeoutPrevoteDelta = l.tempo.stretch(prevoteTimeout), delta
-	e.config.TimeoutPrecommit, e.config.TimeoutPrecommitDelta = l.tempo.stretch(precommitTimeout), delta
+	delta := l.stretch(roundDelta)
+	e.config.TimeoutPrevote, e.config.TimeoutPrevoteDelta = l.stretch(prevoteTimeout), delta
+	e.config.TimeoutPrecommit, e.config.TimeoutPrecommitDelta = l.stretch(precommitTimeout), delta
 	switch proposer, firstTurn := l.chain.proposer(s.Height, next), int(next) < len(l.suspects); {
 	case firstTurn && l.suspects[proposer].Load():
 		e.config.TimeoutPropose, e.config.TimeoutProposeDelta = suspectTimeout, 0
@@ -146,11 +144,10 @@ func (e *engine) stepped() {
 		// Extra time is for one that is slow like the rest. This one is dead, or too far behind to use it.
 		e.config.TimeoutPropose, e.config.TimeoutProposeDelta = proposeTimeout, roundDelta
 	default:
-		forSize := proposeTimeout + time.Duration(l.pool.fullness()*float64(fullBlockTime))
-		e.config.TimeoutPropose, e.config.TimeoutProposeDelta = max(l.tempo.stretch(proposeTimeout), forSize), delta
+		e.config.TimeoutPropose, e.config.TimeoutProposeDelta = l.stretch(proposeTimeout), delta
 	}
 	if s.Step == cstypes.RoundStepPropose && int(s.Round) > l.Committee.F()+1 {
-		slog.Warn("the committee's rounds keep failing", "height", s.Height, "round", s.Round, "timeout", l.tempo.stretch(proposeTimeout))
+		slog.Warn("the committee's rounds keep failing", "height", s.Height, "round", s.Round, "timeout", l.stretch(proposeTimeout))
 	}
 	e.position.Store(&position{s.Height, s.Round, s.Step})
 	l.poke()

@@ -197,6 +197,7 @@ func (l *Log) follow(now time.Time) {
 // chase makes up for lost messages, and reports whether to look again soon.
 func (l *Log) chase(now time.Time) (busy bool) {
 	have, still := l.have(), now.Sub(l.since)
+	lag := min(l.stretch(lagAfter), maxFetchWait) // The block may be on its way, and a second copy would delay it.
 	if l.engine == nil && now.Sub(l.announced) >= lagAfter {
 		l.announced = now
 		l.send(Everyone, helloPacket, l.chain.height())
@@ -211,7 +212,7 @@ func (l *Log) chase(now time.Time) (busy bool) {
 			continue
 		}
 		busy = true
-		if (l.engine == nil || still >= lagAfter || ahead > have+2) && now.Sub(l.fetched) >= max(lagAfter, l.fetchWait) {
+		if (l.engine == nil || still >= lag || ahead > have+2) && now.Sub(l.fetched) >= max(lag, l.fetchWait) {
 			l.source, l.fetched, l.peers[next].asked = next, now, now
 			l.send(next, fetchPacket, have)
 			break
@@ -221,7 +222,7 @@ func (l *Log) chase(now time.Time) (busy bool) {
 	// Repeats ignore the tempo, which counts the wait for them: each loss would make the next cost more.
 	if voting && min(still, now.Sub(l.repeated)) >= stallAfter {
 		l.repeated = now
-		l.repeat()
+		l.repeat(now)
 	}
 	return busy || voting || l.engine == nil
 }
@@ -235,7 +236,7 @@ func (l *Log) have() uint64 { return max(l.chain.height()+1, l.delivered) - 1 }
 //
 // The block is left out, and whoever lacks it asks one member at a time. A stall mostly means
 // that members are slow to read, and copies of a block would bury the votes that end it.
-func (l *Log) repeat() {
+func (l *Log) repeat(now time.Time) {
 	s := l.engine.state.GetRoundState()
 	var items [][]byte
 	rounds := []int32{s.LockedRound, s.ValidRound, s.Round - 1, s.Round}
@@ -259,7 +260,8 @@ func (l *Log) repeat() {
 		items = append(items, encode(&consensus.ProposalMessage{Proposal: s.Proposal}))
 	}
 	l.send(Everyone, consensusPacket, uint64(s.Height-1), items...)
-	if s.ProposalBlock == nil && s.ProposalBlockParts != nil {
+	if s.ProposalBlock == nil && s.ProposalBlockParts != nil && min(now.Sub(l.since), now.Sub(l.lacked)) >= l.stretch(stallAfter) {
+		l.lacked = now
 		l.lender = (l.lender + 1) % (len(l.peers) - 1)
 		l.send((l.me+1+l.lender)%len(l.peers), lackPacket, uint64(s.Height-1))
 	}

@@ -67,6 +67,7 @@ type Log struct {
 	since     time.Time // and from when.
 	seen      map[uint64]bool
 	repeated  time.Time
+	lacked    time.Time
 	announced time.Time
 	fetched   time.Time
 	fetchWait time.Duration

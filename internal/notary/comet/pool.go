@@ -61,13 +61,13 @@ func (p *pool) empty() bool {
 	return slices.Max(p.sizes) == 0
 }
 
-// fullness is how much of a block is waiting, from 0 to 1. It goes by the
-// (f+1)-th longest queue, so that faulty members cannot raise it.
-func (p *pool) fullness() float64 {
+// fullness is how much of a block is waiting, from 0 to 1. It goes by this member's
+// queue or the (f+1)-th longest, so that faulty members cannot raise it.
+func (p *pool) fullness(me int) float64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	sorted := slices.Sorted(slices.Values(p.sizes))
-	return min(float64(len(sorted)*sorted[len(sorted)*2/3])/maxBlock, 1)
+	return min(float64(len(sorted)*max(p.sizes[me], sorted[len(sorted)*2/3]))/maxBlock, 1)
 }
 
 // pack fills a block. The turn goes to the member with the fewest bytes in it so

@@ -12,6 +12,8 @@ const (
 	// A proposer is given this many times as long as a round's votes take.
 	votesPerProposal = 3
 	maxStretch       = 32
+	// fullStretch is the stretch while a whole block is waiting. A round that fails has sent one for nothing.
+	fullStretch = 8
 )
 
 // A tempo stretches the timeouts of a committee that is slow all over, as when
@@ -40,8 +42,9 @@ func (t *tempo) step(now time.Time, step cstypes.RoundStepType, proposer int) {
 	}
 }
 
-// stretch may be called from any goroutine.
-func (t *tempo) stretch(timeout time.Duration) time.Duration {
-	by := votesPerProposal * float64(t.usual.Load()) / float64(proposeTimeout)
-	return time.Duration(float64(timeout) * min(max(by, 1), maxStretch))
+// stretch lengthens a wait by the tempo, or by the backlog, which gives warning before
+// any round has failed. It may be called from any goroutine.
+func (l *Log) stretch(timeout time.Duration) time.Duration {
+	slow := votesPerProposal * float64(l.tempo.usual.Load()) / float64(proposeTimeout)
+	return time.Duration(float64(timeout) * min(max(1, slow, fullStretch*l.pool.fullness(l.me)), maxStretch))
 }
