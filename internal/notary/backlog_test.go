@@ -205,3 +205,24 @@ func TestAForgedEndorsementCostsNoGoodOne(t *testing.T) {
 		t.Error("n0 has had three good endorsements, and has no seal")
 	}
 }
+
+func TestAVerdictOutwaitsSlowEndorsements(t *testing.T) {
+	m := newModel(t, 4)
+	var slow []input
+	m.tamper = func(from, to string, message wire.Value) wire.Value {
+		if _, ok := message.(*notary.Endorsement); !ok {
+			return message
+		} else if to == "n0" {
+			slow = append(slow, input{from, message})
+		}
+		return nil
+	}
+	answered := false
+	m.heard = func(string, wire.Value) { answered = true }
+	m.tell(ask(m.terms(m.now)), m.names...)
+	m.run(3 * time.Second)
+	m.members[0].inbox = append(m.members[0].inbox, slow...)
+	if m.run(10 * time.Millisecond); !answered {
+		t.Error("n0 has forgotten that it was asked")
+	}
+}

@@ -17,6 +17,8 @@ const (
 	// pageLinger keeps a page in memory after its last use, and maxCached bounds how many.
 	pageLinger = 2 * time.Second
 	maxCached  = 1024
+	// orderLinger keeps one that someone is waiting for. In a slow committee its endorsements can take seconds.
+	orderLinger = 10 * time.Second
 	// loadCost is the quota taken by reading a page from disk.
 	loadCost = 10
 	// A member that has endorsed nothing of the last quietBlocks with ordinary pages is given no duty.
@@ -110,14 +112,17 @@ func (s *seat) page(caller string, number uint64) *page {
 
 func (s *seat) cache(pg *page) {
 	if len(s.pages) >= maxCached {
-		s.evict(s.clock)
+		clear(s.pages) // Whoever was waiting on one asks again.
 	}
 	pg.used, s.pages[pg.Number] = s.clock, pg
 }
 
-// evict drops the pages last used before a time. Whoever was waiting on one asks again.
-func (s *seat) evict(before protocol.Instant) {
-	maps.DeleteFunc(s.pages, func(_ uint64, pg *page) bool { return pg.used <= before })
+// evict drops the pages that have not been used lately.
+func (s *seat) evict() {
+	maps.DeleteFunc(s.pages, func(_ uint64, pg *page) bool {
+		idle := s.clock.Sub(pg.used)
+		return idle >= orderLinger || idle >= pageLinger && len(pg.orders) == 0
+	})
 }
 
 // endorse signs the ordinary seal of a page that the log has just decided.
@@ -266,7 +271,7 @@ func (s *seat) deliver(chores bool) {
 		s.wakeAt(s.nextBackup)
 	}
 	if chores {
-		s.evict(s.clock.Add(-pageLinger))
+		s.evict()
 		maps.DeleteFunc(s.early, func(number uint64, _ votes) bool { return number <= s.count.Pages })
 	}
 }
