@@ -3,7 +3,7 @@
 # The nodes share them with so many busy loops, each as important as a notary. The checker comes first, so that its record is sound.
 loops=$1 bin=$(mktemp -d) pids=
 shift
-trap 'kill $pids; rm -r "$bin"' EXIT
+trap '[ -z "$pids" ] || kill $pids; rm -r "$bin"' EXIT
 trap 'exit 1' INT TERM
 
 # peak.py starts each node through chrt. This one takes back the checker's priority.
