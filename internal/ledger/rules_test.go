@@ -257,7 +257,7 @@ func TestTheLedgerFetchesVerdicts(t *testing.T) {
 
 	// However late it gets, only a verdict releases them.
 	c.pass(first.Terms.Deadline.Sub(c.now) + 10*time.Second)
-	wantAsks(18, 21)
+	wantAsks(6, 7) // At longer and longer intervals, up to 3 s.
 	c.wantState(first, protocol.Prepared)
 	other := escrow(protocol.Atomic, slot("1", 2), "carol", c.now).Terms
 	notary.tell(c.leader(), ours.decide(true, other, first.Terms))
