@@ -7,7 +7,7 @@ import (
 	"example.com/relay/internal/protocol"
 )
 
-// A gate keeps an overloaded machine useful. Past its capacity, queues grow until
+// A gate keeps an overloaded network useful. Past its capacity, queues grow until
 // every timeout fires, and the repeats then take the CPU that would drain them.
 //
 // So a wallet that has reason for care keeps only as many payments moving as it can
@@ -33,11 +33,10 @@ type gate struct {
 }
 
 const (
-	transitTime     = 700 * time.Millisecond
-	overloadTransit = 450 * time.Millisecond
-	overloadWait    = 3 * time.Second
-	maxTransit      = 2 * time.Second
-	adjustEvery     = 100 * time.Millisecond
+	// Much shorter makes batches too small for a full machine, and much longer leaves the slowest no room in their second.
+	transitTime = 600 * time.Millisecond
+	maxTransit  = 2 * time.Second
+	adjustEvery = 100 * time.Millisecond
 
 	headroom = 64 // How far a careful wallet's window may exceed its use.
 	share    = 16 // What a window gains in each transit, so that longer routes are not starved.
@@ -83,8 +82,8 @@ func (w *Wallet) next() *payment {
 	return nil
 }
 
-// arrived parks a payment that has reached its receiver, and those that it has
-// overtaken by far. They wait on a slow ledger or a staller, not on the machine,
+// arrived parks a payment that is paid or waits on its receiver, and those that it
+// has overtaken by far. They wait on a slow ledger or a staller, not on the machine,
 // and must not keep out payments that go another way.
 func (w *Wallet) arrived(p *payment) {
 	if p.letIn != 0 {
@@ -97,22 +96,12 @@ func (w *Wallet) arrived(p *payment) {
 // learn adjusts the window by one payment's time. A whole window of late payments
 // shrinks it in proportion, and a window of prompt ones at most doubles it.
 func (w *Wallet) learn(took time.Duration) {
-	target, took := w.target(), max(took, 0)
-	spare := float64(target-took) / float64(max(target, took))
+	took = max(took, 0)
+	spare := float64(transitTime-took) / float64(max(transitTime, took))
 	w.window = max(w.window+spare+share/w.window, share)
 }
 
-// target is how long the payments in the window may take. A wide window makes big
-// batches, and clears a backlog soonest. One that will not clear must be refused
-// anyway, and then a narrow window keeps the others prompt.
-func (w *Wallet) target() time.Duration {
-	if len(w.queue) > 0 && w.now >= w.warm && w.now.Sub(w.queue[0].ordered) > overloadWait {
-		return overloadTransit
-	}
-	return transitTime
-}
-
-// park takes a payment out of the window: it has ended, or waits on its receiver.
+// park takes a payment out of the window.
 func (w *Wallet) park(p *payment) {
 	if p.letIn != 0 {
 		p.letIn = 0

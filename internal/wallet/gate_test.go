@@ -50,7 +50,7 @@ func (m *mill) run(d time.Duration, offered int) (waiting int, transit time.Dura
 			m.inside, m.due = m.inside[1:], m.due[1:]
 		}
 		for range offered {
-			m.queue = append(m.queue, &payment{ordered: m.now})
+			m.queue = append(m.queue, &payment{})
 		}
 		for p := m.next(); p != nil; p = m.next() {
 			transit = m.base + m.each*time.Duration(len(m.inside))
@@ -70,11 +70,8 @@ func TestABurstOnAStrainedMachineIsNotHeldBackForLong(t *testing.T) {
 
 func TestOverloadKeepsThoseLetInPrompt(t *testing.T) {
 	m := newMill(t, 100*time.Millisecond, time.Millisecond, 2*overStrain) // At most 1,000 a second.
-	if waiting, transit := m.run(overloadWait, 20); waiting == 0 || transit < overloadTransit*5/4 || transit > transitTime*5/4 {
-		t.Errorf("in a passing backlog %d wait, and the others take %v", waiting, transit)
-	}
-	if _, transit := m.run(5*time.Second, 20); transit < overloadTransit*3/4 || transit > overloadTransit*5/4 {
-		t.Errorf("in a lasting backlog they take %v", transit)
+	if waiting, transit := m.run(8*time.Second, 20); waiting == 0 || transit < transitTime*3/4 || transit > transitTime*5/4 {
+		t.Errorf("%d wait, and the others take %v", waiting, transit)
 	}
 }
 
