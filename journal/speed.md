@@ -81,6 +81,8 @@ paced machine spends whatever it saves on smaller batches.
 
 ## Overload: how wide to leave the gate
 
+This gate has since been [replaced](gate.md).
+
 Offered 60 million for 20 s, the machine paid about 37 million an hour, but nearly half of those took over a second. The gate's window
 is what a wallet can bring to the receiver in 400 ms, and settling then takes as long again. Narrowing it for good would refuse
 payments after every stall. So it narrows only once the oldest order has waited 3 s, and not while a restarted wallet is warming up.
