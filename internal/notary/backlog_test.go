@@ -1,6 +1,7 @@
 package notary_test
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -224,5 +225,45 @@ func TestAVerdictOutwaitsSlowEndorsements(t *testing.T) {
 	m.members[0].inbox = append(m.members[0].inbox, slow...)
 	if m.run(10 * time.Millisecond); !answered {
 		t.Error("n0 has forgotten that it was asked")
+	}
+}
+
+// A full block gives each member an equal share, and the seals need more than one.
+func TestMembersTakeTurnsToLogSeals(t *testing.T) {
+	m := newModel(t, 4)
+	logged, observations := map[string]int{}, 0
+	m.tamper = func(from, to string, message wire.Value) wire.Value {
+		if e, ok := message.(*notary.Entry); ok && to == m.names[(e.Member+1)%4] {
+			logged[from], observations = logged[from]+len(e.Sealed), observations+len(e.Observations)
+		}
+		return message
+	}
+	for range 40 {
+		m.tell(m.submit(m.terms(m.now.Add(time.Minute)), true), m.names...)
+		m.run(50 * time.Millisecond)
+	}
+	m.run(10 * time.Second)
+	if want := map[string]int{"n0": 10, "n1": 10, "n2": 10, "n3": 10}; !maps.Equal(logged, want) || observations > 0 {
+		t.Errorf("they logged %v seals, and %d observations", logged, observations)
+	}
+}
+
+func TestASealThatTheLogHasOvertakenIsNotLogged(t *testing.T) {
+	m := newModel(t, 4)
+	sealed, logged := false, false
+	m.tamper = func(_, _ string, message wire.Value) wire.Value {
+		switch message := message.(type) {
+		case *notary.Batch:
+			message.Hurry = true
+		case *notary.Outcome:
+			sealed = len(message.Seal.Votes) > 0
+		case *notary.Entry:
+			logged = logged || len(message.Sealed) > 0
+		}
+		return message
+	}
+	m.tell(m.submit(m.terms(m.now.Add(time.Minute)), true), m.names...)
+	if m.run(time.Second); !sealed || logged {
+		t.Errorf("sealed: %v; logged: %v", sealed, logged)
 	}
 }

@@ -161,11 +161,12 @@ type Batch struct {
 	Epoch  uint64
 	Hurry  bool // Recent batches have failed, so the log should not wait for this one.
 	Deputy int  // The member who also gathers the signatures, or 0 for none.
+	Scribe int  // The member who hands the seal to the log.
 	Items  []Item
 }
 
 func (m *Batch) Code(c *wire.Coder) {
-	c.Fields(&m.Within, &m.Epoch, &m.Hurry, &m.Deputy, wire.List(&m.Items))
+	c.Fields(&m.Within, &m.Epoch, &m.Hurry, &m.Deputy, &m.Scribe, wire.List(&m.Items))
 }
 
 // An Item is a Submit, passed on.

@@ -28,14 +28,11 @@ func (n *Notary) quota(caller string) *quota {
 	return n.quotas[caller]
 }
 
-// entryCost is the tokens for putting another member's entry in line. Only the
-// collector has seals to log, so anyone else's are padding, and cost by their size.
-func entryCost(member int, e *Entry) int {
+// entryCost is the tokens for putting another member's entry in line.
+func entryCost(e *Entry) int {
 	observations := len(e.Observations)
 	for _, sealed := range e.Sealed {
-		if member != collector {
-			observations += len(sealed.Observations) + len(sealed.Seal.Votes)
-		}
+		observations += len(sealed.Observations) + len(sealed.Seal.Votes)
 	}
 	return 1 + observations/2 + 4*len(e.Sealed)
 }

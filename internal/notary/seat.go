@@ -107,7 +107,7 @@ func (s *seat) step(from string, input any) {
 	case *Packet:
 		s.log.Receive(member, m.Data)
 	case *Entry:
-		if s.allow(from, entryCost(member, m)) { // If not, it waits for its author's turn.
+		if s.allow(from, entryCost(m)) { // If not, it waits for its author's turn.
 			s.log.Offer(member, wire.Encode(m))
 		}
 	case *Endorsement:

@@ -48,6 +48,7 @@ type batch struct {
 	expires     protocol.Instant
 	hurry       bool
 	deputy      int
+	scribe      int
 	signed      protocol.Instant // When the collector had its own signature.
 	payments    []*payment       // By line. Nil where there is no record.
 }
@@ -58,14 +59,15 @@ type unanimity struct {
 	alone   bool     // The link to the collector has failed since its last batch.
 	// proven holds the digests of the seals that have been checked, until the log takes them.
 	proven map[protocol.Hash]bool
+	// unlogged are the seals of which this member is the scribe.
+	unlogged []*batch
+	nextLog  protocol.Instant
 
 	// The rest is the collector's.
 	collected []*submission
 	nextBatch protocol.Instant
 	hurry     bool // Unanimity is not to be had, so nobody should wait for it.
 	failed    protocol.Instant
-	unlogged  []Sealed
-	nextLog   protocol.Instant
 }
 
 // patience is how long a new observation is kept from the log. Lapses never
@@ -88,7 +90,7 @@ func (s *seat) collect() {
 		return
 	}
 	for submissions := range slices.Chunk(s.collected, maxPage) {
-		m := &Batch{Within: s.within, Epoch: s.count.Epoch, Hurry: s.hurry || !s.observing(), Deputy: s.deputy}
+		m := &Batch{Within: s.within, Epoch: s.count.Epoch, Hurry: s.hurry || !s.observing(), Deputy: s.deputy, Scribe: s.scribe()}
 		for _, sub := range submissions {
 			m.Items = append(m.Items, Item{sub.Observation, sub.ledgers})
 		}
@@ -106,7 +108,7 @@ func (s *seat) newBatch(m *Batch, submissions []*submission) *batch {
 	}
 	pg := newPage(protocol.Seal{Committee: s.id, Unanimous: true, Height: m.Epoch}, lines)
 	pg.votes = make(votes, len(s.names))
-	return &batch{page: pg, submissions: submissions, hurry: m.Hurry, deputy: m.Deputy}
+	return &batch{page: pg, submissions: submissions, hurry: m.Hurry, deputy: m.Deputy, scribe: m.Scribe}
 }
 
 // batch takes the collector's batch. Its items count as if the receivers had sent them.
@@ -225,14 +227,6 @@ func (s *seat) countersignature(from int, m *Countersignature) {
 			s.out.SendLazily(name, &Outcome{s.within, seal})
 		}
 	}
-	entry := Sealed{Seal: seal}
-	for _, sub := range b.submissions {
-		entry.Observations = append(entry.Observations, sub.Observation)
-	}
-	if len(s.unlogged) == 0 {
-		s.nextLog = s.clock.Add(logEvery)
-	}
-	s.unlogged = append(s.unlogged, entry)
 	s.hurry = s.hurry && s.clock.Sub(s.failed) < calmAfter
 }
 
@@ -255,6 +249,12 @@ func (s *seat) sealed(b *batch, seal protocol.Seal) bool {
 	s.adopt(b.page, &seal)
 	if s.me == b.deputy {
 		b.duty = prompt
+	}
+	if s.me == b.scribe {
+		if len(s.unlogged) == 0 {
+			s.nextLog = s.clock.Add(logEvery)
+		}
+		s.unlogged = append(s.unlogged, b)
 	}
 	for i, p := range b.payments {
 		if p != nil {
@@ -317,15 +317,27 @@ func (s *seat) expireBatches() {
 	}
 }
 
-// logSeals hands seals to the log. If they are lost on the way, the members' own observations follow.
+// scribe is the member whose turn it is to hand seals to the log. A full block is shared equally
+// among the members, and one share is too small for the seals: they would come so late that
+// every member published its own observations as well, and the blocks would stay full for good.
+func (s *seat) scribe() int { return int(s.clock.Sub(0)/logEvery) % len(s.names) }
+
+// logSeals hands the log those that it still needs. If they are lost on the way, the members' own observations follow.
 func (s *seat) logSeals() {
 	if len(s.unlogged) == 0 || !s.due(s.nextLog) {
 		return
 	}
+	needed := slices.DeleteFunc(s.unlogged, func(b *batch) bool {
+		return !slices.ContainsFunc(b.payments, func(p *payment) bool { return p == nil || p.stage != filed })
+	})
 	e, size := &Entry{}, 0
-	for i, sealed := range s.unlogged {
+	for i, b := range needed {
+		sealed := Sealed{Seal: *b.seal}
+		for _, sub := range b.submissions {
+			sealed.Observations = append(sealed.Observations, sub.Observation)
+		}
 		e.Sealed, size = append(e.Sealed, sealed), size+len(sealed.Observations)+len(sealed.Seal.Votes)
-		if size >= maxEntry || i == len(s.unlogged)-1 {
+		if size >= maxEntry || i == len(needed)-1 {
 			s.enter(e)
 			e, size = &Entry{}, 0
 		}
