@@ -12,6 +12,7 @@ import re
 import resource
 import struct
 import subprocess
+import time
 
 from network import HERE, Network, Node, now
 
@@ -143,7 +144,12 @@ class Machine(Network):
         os.close(fd)
 
     def plug_in(self, n):
-        sh("umount", n.disk)
+        for _ in range(100):  # A process that we were starting while unplug had the disk open may still hold it.
+            if subprocess.run(["umount", n.disk]).returncode == 0:
+                break
+            time.sleep(0.02)
+        else:
+            raise OSError(f"{n.disk} is still in use")
         sh("mount", "-o", "loop,discard", n.folder / "image", n.disk)
 
     def stop(self):
