@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import itertools
 import random
 
 import faults
@@ -9,11 +10,12 @@ import promises
 import run
 import slices
 import wire
-from customers import Customers, draw
+from customers import Customers, draw, micros
 from network import now
 
 MODES = dict(atomic=75, universal=20, auto=5)
 ACTIONS = dict(accept=970, slow=5, edge=10, decline=5, silence=5, both=5)
+BUSIEST = 10  # How many of a ledger's busiest senders must be able to pay again.
 
 
 class Crowd(Customers):
@@ -51,6 +53,36 @@ class Crowd(Customers):
         senders = iter(sorted((f"{ledger}:{i}" for l in network["ledgers"] if l["id"] == ledger for i in range(l["customers"])), key=used.__getitem__))
         await asyncio.gather(*(self.probe(next(senders), receiver, mode, amount, max_cost) for to, (receiver, amount, max_cost) in smallest.items()
                                for mode in promises.possible_modes(network, ledger, to)))
+
+    async def probe_senders(self, rows):
+        """Repeats the smallest order of each corridor, and of each of the busiest senders, from its own sender if that has the money."""
+        (ledger,), network, rows = self.wallets, self.record["network"], [row[1:] for row in sorted(rows, key=lambda row: -row[3])]
+        corridors, own = {row[1].split(":")[0]: row for row in rows}, {row[0]: row for row in rows}
+        owed, tried = collections.Counter(), {}
+        for key, order in self.record["orders"].items():  # These may yet take their money.
+            if key not in self.ended and micros(order["versions"][0]["deadline"]) > now():
+                owed[order["versions"][0]["sender"]] += max(version["max_cost"] for version in order["versions"])
+
+        async def attempt(sender, receiver, amount, max_cost):
+            modes = promises.possible_modes(network, ledger, receiver.split(":")[0])
+            needed = owed[sender] = owed[sender] + max_cost * len(modes)
+            status, balance = await self.call("balance", sender, "GET", f"/accounts/{sender}")
+            if status == 200 and balance["available"] < needed:  # No other answer excuses it.
+                return False
+            for mode in modes:
+                self.spawn(self.probe(sender, receiver, mode, amount, max_cost, promises.BUSY_PROBE))
+            return True
+
+        def once(row):
+            if row[:2] not in tried:
+                tried[row[:2]] = self.spawn(attempt(*row))
+            return tried[row[:2]]
+
+        for row in corridors.values():
+            once(row)
+        busiest, wanted = (own[sender] for sender, _ in collections.Counter(row[0] for row in rows).most_common()), BUSIEST
+        while some := list(itertools.islice(busiest, wanted)):
+            wanted -= sum(await asyncio.gather(*map(once, some)))
 
 
 async def forger(net, extra):
@@ -98,7 +130,7 @@ async def main(net, ledger, rows, pipe, args):
     await crowd.play(rows)
 
     await meet()  # The network is whole again.
-    await crowd.probe_corridors(rows)
+    await asyncio.gather(crowd.probe_corridors(rows), crowd.probe_senders(rows))
     while crowd.tasks:
         await asyncio.gather(*crowd.tasks)
         await asyncio.sleep(0.2)

@@ -151,10 +151,10 @@ class Customers:
             if body:
                 self.spawn(self.call("batch", ledger, "POST", "/batch", body))
 
-    async def probe(self, sender, receiver, mode, amount=10, max_cost=None):
+    async def probe(self, sender, receiver, mode, amount=10, max_cost=None, name="probe"):
         """Once the network is whole, payments must flow again."""
         for i in range(10):
-            order = self.order(f"probe-{sender}-{receiver}-{mode}-{i}", sender, receiver, amount, mode, 5, max_cost=max_cost)
+            order = self.order(f"{name}-{sender}-{receiver}-{mode}-{i}", sender, receiver, amount, mode, 5, max_cost=max_cost)
             await self.pay(order)
             _, p = await self.insist("wait", sender, "GET", f"/accounts/{sender}/payments/{order['key']}?wait=true", key=order["key"], tries=3)
             if isinstance(p, dict) and p.get("state") == "paid":

@@ -12,6 +12,7 @@ from record import SECOND
 
 SETTLE = 5 * SECOND   # From a deadline or an expiry until the money is free.
 TIMELY = 2 * SECOND   # An acceptance this long before the deadline must count.
+BUSY_PROBE = "probe-busy"
 CHECKS = []
 
 

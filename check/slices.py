@@ -19,6 +19,7 @@ from record import SECOND, Index, items
 PARTS = ["orders", "calls", "events", "shown", "books", "replicas", "stuck", "lag"]
 BY_LEDGER = [P.money_conserved, P.commits_kept, P.balances_linearizable, P.streams_complete, P.books_agree, P.tokens_confined,
              P.goes_round_a_cut, P.time_holds, P.stops_on_a_failed_disk, P.recovers]
+EXTRA = "paid as probes of busy senders"
 shared = {}  # What the workers inherit.
 
 
@@ -88,7 +89,9 @@ def judge_slice(i):
     r = Index(record)
     found = P.breaches(r, [check for check in P.CHECKS if check not in BY_LEDGER])
     paid = {e["payment"]["key"]: e["got"] for e in reversed(r.events) if e["payment"]["state"] == "paid" and "key" in e["payment"]}
-    return found, [] if i else doctor.tell(r, doctor.payment_lies), P.count(r), collections.Counter((at - r.zero) // (10 * SECOND) for at in paid.values())
+    extra = {key for key in r.orders if key.startswith(P.BUSY_PROBE) and r.outcome(key) == "paid"}  # They do not count towards the rate.
+    tens = collections.Counter((at - r.zero) // (10 * SECOND) for key, at in paid.items() if key not in extra)
+    return found, [] if i else doctor.tell(r, doctor.payment_lies), P.count(r) + collections.Counter({EXTRA: len(extra)}), tens
 
 
 def judge(out, least):
@@ -111,6 +114,6 @@ def judge(out, least):
     print(f"load:     {run['rows']} orders in {run['seconds']:.0f} s, or {run['rows'] * 0.0036 / run['seconds']:.2f} million an hour;",
           f"none left over {max(result[3] for result in ledgers) / SECOND:.1f} s late")
     print("paid:     millions an hour, in each 10 s:", *(f"{paid[i] * 0.00036:.1f}" for i in range(int(run["seconds"] / 10) + 1)))
-    rate = counts["paid"] * 0.0036 / run["seconds"]
+    rate = (counts["paid"] - counts[EXTRA]) * 0.0036 / run["seconds"]
     print(f"          {rate:.2f} on average" + f", which is TOO FEW to call this peak load: {least} were asked for" * (rate < least))
     return passed and rate >= least
