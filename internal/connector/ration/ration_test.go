@@ -3,6 +3,7 @@ package ration
 import (
 	"bytes"
 	"math"
+	"reflect"
 	"testing"
 	"time"
 
@@ -222,7 +223,7 @@ func TestRecordsSurviveAndStayBounded(t *testing.T) {
 		a.settle(time.Millisecond, true)
 	}
 	snapshot := a.Snapshot()
-	if n := len(snapshot.credit.lines); n > pages*perPage || n < pages*perPage/3 {
+	if n := len(snapshot.credit.lines) / lineSize; n > pages*perPage || n < pages*perPage/3 {
 		t.Errorf("%d parties have credit", n)
 	}
 	data := snapshot.Encode()
@@ -256,7 +257,7 @@ func TestNumbersFadeAndAreThenForgotten(t *testing.T) {
 			t.Errorf("after %d s: %v, and should be %v", i, got, want)
 		}
 	}
-	if fading.age(start.Add(time.Minute)); fading.pages != [pages]*page{} {
+	if fading.age(start.Add(time.Minute)); !reflect.DeepEqual(fading.pages, [pages]page{}) {
 		t.Error("what has faded away still takes memory")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"math"
 
@@ -22,14 +23,12 @@ func (s *Snapshot) Code(c *wire.Coder) { c.Fields(&s.credit, &s.debt) }
 // A sheet is a copy of one tally.
 type sheet struct {
 	at    protocol.Instant
-	lines []line
+	lines []byte // Each is a party and its value.
 }
 
-func (s *sheet) Code(c *wire.Coder) { c.Fields(&s.at, wire.List(&s.lines)) }
+const lineSize = 8 + 4
 
-type line struct{ party, value uint64 }
-
-func (l *line) Code(c *wire.Coder) { c.Fields(&l.party, &l.value) }
+func (s *sheet) Code(c *wire.Coder) { c.Fields(&s.at, &s.lines) }
 
 // Snapshot returns nil if no payment has ended since the last one.
 func (p *Pool) Snapshot() *Snapshot {
@@ -41,18 +40,23 @@ func (p *Pool) Snapshot() *Snapshot {
 }
 
 func (t *tally) sheet() sheet {
-	s := sheet{at: t.at}
+	n := 0
 	for _, p := range t.pages {
-		for i := 0; p != nil && i < perPage && p.parties[i] != 0; i++ {
-			s.lines = append(s.lines, line{p.parties[i], uint64(math.Float32bits(p.values[i]))})
+		n += len(p.parties)
+	}
+	lines := make([]byte, 0, n*lineSize)
+	for _, p := range t.pages {
+		for i, party := range p.parties {
+			lines = binary.BigEndian.AppendUint64(lines, party)
+			lines = binary.BigEndian.AppendUint32(lines, math.Float32bits(p.values[i]))
 		}
 	}
-	return s
+	return sheet{t.at, lines}
 }
 
 // Encode returns the records, followed by their checksum.
 func (s *Snapshot) Encode() []byte {
-	data := wire.Encode(s)
+	data := wire.Append(make([]byte, 0, len(s.credit.lines)+len(s.debt.lines)+128), s)
 	return append(data, checksum(s.secret, data)...)
 }
 
@@ -80,7 +84,7 @@ func (p *Pool) Restore(data []byte) error {
 
 func (t *tally) restore(s sheet) {
 	t.at = s.at
-	for _, l := range s.lines {
-		t.insert(l.party, math.Float32frombits(uint32(l.value)))
+	for l := s.lines; len(l) >= lineSize; l = l[lineSize:] {
+		t.insert(binary.BigEndian.Uint64(l), math.Float32frombits(binary.BigEndian.Uint32(l[8:])))
 	}
 }

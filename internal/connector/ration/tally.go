@@ -12,7 +12,7 @@ import (
 
 // A tally has this many pages, of this many parties: 384 kB at most. When a page
 // is full, its smaller half is forgotten.
-const pages, perPage = 128, 256
+const pages, perPage = 64, 512
 
 // A tally keeps a number for each party, which fades with time. The numbers
 // rank parties and are never money, so they need not be exact.
@@ -20,20 +20,19 @@ type tally struct {
 	secret   protocol.Hash // Or a wallet could choose pseudonyms that crowd one page.
 	halfLife time.Duration
 	at       protocol.Instant // Each value is kept as what it would have been then.
-	pages    [pages]*page
+	pages    [pages]page
 }
 
-// A page's lines are used from the first, and end at the first party that is zero.
 type page struct {
-	parties [perPage]uint64
-	values  [perPage]float32
+	parties []uint64
+	values  []float32
 }
 
 func (t *tally) party(k key) uint64 {
 	data := append(make([]byte, 0, 128), t.secret[:]...)
 	data = binary.BigEndian.AppendUint64(append(data, byte(k.kind)), k.pseudonym)
 	sum := sha256.Sum256(append(data, k.name...))
-	return max(binary.BigEndian.Uint64(sum[:]), 1)
+	return binary.BigEndian.Uint64(sum[:])
 }
 
 // worth is what is left by now of a value of one.
@@ -43,44 +42,32 @@ func (t *tally) worth(now protocol.Instant) float64 {
 
 // find returns a party's value, or nil.
 func (t *tally) find(party uint64) *float32 {
-	if p := t.pages[party%pages]; p != nil {
-		for i, other := range &p.parties {
-			if other == party {
-				return &p.values[i]
-			} else if other == 0 {
-				break
-			}
-		}
+	p := &t.pages[party%pages]
+	if i := slices.Index(p.parties, party); i >= 0 {
+		return &p.values[i]
 	}
 	return nil
 }
 
 func (t *tally) insert(party uint64, value float32) {
-	p := t.pages[party%pages]
-	if p == nil {
-		p = new(page)
-		t.pages[party%pages] = p
+	p := &t.pages[party%pages]
+	if p.parties == nil {
+		*p = page{make([]uint64, 0, perPage), make([]float32, 0, perPage)}
+	} else if len(p.parties) == perPage {
+		p.keepAbove(slices.Sorted(slices.Values(p.values))[perPage/2])
 	}
-	i := slices.Index(p.parties[:], 0)
-	if i < 0 {
-		sorted := p.values
-		slices.Sort(sorted[:])
-		i = p.keepAbove(sorted[perPage/2])
-	}
-	p.parties[i], p.values[i] = party, value
+	p.parties, p.values = append(p.parties, party), append(p.values, value)
 }
 
-// keepAbove forgets the other parties, and returns how many are left.
-func (p *page) keepAbove(least float32) (n int) {
+// keepAbove forgets the other parties.
+func (p *page) keepAbove(least float32) {
+	kept := page{p.parties[:0], p.values[:0]}
 	for i, value := range p.values {
 		if value > least {
-			p.parties[n], p.values[n] = p.parties[i], value
-			n++
+			kept = page{append(kept.parties, p.parties[i]), append(kept.values, value)}
 		}
 	}
-	clear(p.parties[n:])
-	clear(p.values[n:])
-	return n
+	*p = kept
 }
 
 // age brings the values up to date once in a few half-lives, and forgets those that have faded away.
@@ -90,15 +77,13 @@ func (t *tally) age(now protocol.Instant) {
 	}
 	worth := float32(t.worth(now))
 	t.at = now
-	for i, p := range t.pages {
-		if p == nil {
-			continue
-		}
+	for i := range t.pages {
+		p := &t.pages[i]
 		for j := range p.values {
 			p.values[j] *= worth
 		}
-		if p.keepAbove(1) == 0 {
-			t.pages[i] = nil
+		if p.keepAbove(1); len(p.parties) == 0 {
+			*p = page{}
 		}
 	}
 }
