@@ -95,6 +95,8 @@ func (n *Network) command(name string) (*exec.Cmd, error) {
 		cmd.Env = append(cmd.Env, "GOMAXPROCS=2") // It sees every payment, and its log must not wait for its core.
 	} else if n.crowded(name) {
 		cmd.Env = append(cmd.Env, "GOMAXPROCS=1") // Which also has the node pace itself.
+		// Pebble's blocks come from malloc, which would keep the most that each thread ever had.
+		cmd.Env = append(cmd.Env, "MALLOC_ARENA_MAX=1")
 	}
 	// In a group of its own a child misses the terminal's Ctrl-C, and is stopped by us alone.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}

@@ -43,6 +43,9 @@ func TestCacheGrowsWithHistory(t *testing.T) {
 	if n := cachedAt(1 << 20); n > cachePerThread+2<<20 {
 		t.Errorf("a young ledger caches %d bytes", n)
 	}
+	if s.Saved(Mark{Cursor: 1 << 20}); s.cache.Size() > 1<<20 {
+		t.Errorf("after a checkpoint it still caches %d bytes", s.cache.Size())
+	}
 	if n := cachedAt(1 << 40); n < 16<<20 {
 		t.Errorf("an old ledger caches %d bytes", n)
 	}

@@ -40,7 +40,9 @@ func (s *Store) options(disk vfs.FS) *pebble.Options {
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.fail(fmt.Errorf("%w: %w", ErrCorrupt, info.Details)) },
 		},
 	}
-	o.Levels[0] = pebble.LevelOptions{BlockSize: 8 << 10, FilterPolicy: bloom.FilterPolicy(10)}
+	// A look-up passes every file of level 0, so their filters must be wrong less often.
+	o.Levels[0] = pebble.LevelOptions{BlockSize: 8 << 10, FilterPolicy: bloom.FilterPolicy(20)}
+	o.Levels[1].FilterPolicy = bloom.FilterPolicy(10) // And so on down.
 	// A file's filter is read and cached whole, so files do not get larger from level to level.
 	for level := range o.TargetFileSizes {
 		o.TargetFileSizes[level] = 4 << 20
@@ -64,7 +66,7 @@ func (s *Store) options(disk vfs.FS) *pebble.Options {
 // other blocks would fill it: what is not yet needed is reserved, which takes no memory.
 type cache struct {
 	*pebble.Cache
-	least   uint64
+	room    uint64
 	release func()
 }
 
@@ -78,11 +80,18 @@ func newCache() cache {
 	return cache{pebble.NewCache(maxCache), uint64(runtime.GOMAXPROCS(0)) * cachePerThread, func() {}}
 }
 
-// fit allows a byte for each change. An escrow changes twice, and takes ten bits of a filter.
-func (c *cache) fit(cursor uint64) {
-	size := min(c.least+min(cursor, maxCache), maxCache)
+// fit allows a byte for each change, and some room. An escrow changes twice, and takes ten bits of a filter.
+func (c *cache) fit(cursor, room uint64) {
+	size := min(min(cursor, maxCache)+room, maxCache)
 	c.release()
 	c.release = c.Reserve(int(maxCache - size))
+}
+
+// sweep drops the blocks that are read least, until there is little but filters.
+// Or a quiet ledger would go on for hours filling its room with what it read once.
+func (c *cache) sweep(cursor uint64) {
+	c.fit(cursor, 0)
+	c.fit(cursor, c.room)
 }
 
 // A logger turns Pebble's fatal errors into the store's own.

@@ -109,7 +109,7 @@ func (s *Store) Live(yield func(key, value []byte) bool) {
 // state, and the mark. Call Saved when it is done, and start no other till then.
 func (s *Store) Checkpoint(mark Mark) func(changes []Pair) error {
 	history, retention := s.recent, s.Retention
-	s.cache.fit(mark.Cursor + batchRoom)
+	s.cache.fit(mark.Cursor, s.cache.room+batchRoom)
 	return func(changes []Pair) error {
 		batch := s.newBatch(history, changes)
 		writeHistory(batch, history)
@@ -128,7 +128,7 @@ func (s *Store) Saved(mark Mark) {
 		delete(s.byID, r.id)
 	}
 	s.mark, s.recent = mark, append([]settled(nil), s.recent[n:]...)
-	s.cache.fit(mark.Cursor)
+	s.cache.sweep(mark.Cursor)
 	if s.slots != nil {
 		s.check(s.slots.Close())
 	}
