@@ -267,3 +267,25 @@ func TestASealThatTheLogHasOvertakenIsNotLogged(t *testing.T) {
 		t.Errorf("sealed: %v; logged: %v", sealed, logged)
 	}
 }
+
+func TestASlowMemberIsWaitedForOnlyWhileTheLogIsNoQuicker(t *testing.T) {
+	for _, c := range []struct {
+		backlog   int
+		sinceSeal time.Duration
+		waits     bool
+	}{{6000, 0, true}, {0, 0, false}, {6000, 3 * time.Second, false}} {
+		s := newStory(t, 4)
+		s.backlog(c.backlog)
+		s.crowd(1, "1m", "accept")
+		s.run(500*time.Millisecond + c.sinceSeal)
+		s.expect(1, "execute unanimously")
+
+		s.do("stick", []string{"n3"})
+		s.crowd(1, "1m", "accept")
+		s.run(500 * time.Millisecond)
+		s.do("unstick", []string{"n3"})
+		if s.run(100 * time.Millisecond); (len(s.told) == 2) != c.waits {
+			t.Errorf("%+v: %q", c, s.told)
+		}
+	}
+}

@@ -28,6 +28,9 @@ const (
 	// trip to a member 100 ms away, and its sync. Payments closer than sealWait
 	// to their deadline go straight to the log.
 	collectWait = 300 * time.Millisecond
+	// backlogGrace is added to those waits while the log is behind, if a seal has beaten it within gracePeriod.
+	backlogGrace = 400 * time.Millisecond
+	gracePeriod  = 2 * time.Second
 	// calmAfter is how long after a failed batch a sealed one ends the hurry.
 	calmAfter = time.Second
 	// logEvery is how long seals gather before they go into the log.
@@ -55,8 +58,9 @@ type batch struct {
 
 // unanimity is the part of a seat that runs the unanimous path.
 type unanimity struct {
-	batches []*batch // Waiting for a seal.
-	alone   bool     // The link to the collector has failed since its last batch.
+	batches []*batch         // Waiting for a seal.
+	alone   bool             // The link to the collector has failed since its last batch.
+	useful  protocol.Instant // When a seal last brought most of its verdicts before the log did.
 	// proven holds the digests of the seals that have been checked, until the log takes them.
 	proven map[protocol.Hash]bool
 	// unlogged are the seals of which this member is the scribe.
@@ -81,7 +85,16 @@ func (s *seat) patience(id protocol.PaymentID, o *Observation) time.Duration {
 	case s.deputy != collector:
 		return batchWait + collectWait // To a collector that is far away, and back.
 	}
-	return batchWait
+	return batchWait + s.grace()/2
+}
+
+// grace is the extra time that the unanimous path gets in a backlog. Full blocks slow
+// every member, and to give up on a slow one would keep them full, for no gain.
+func (s *seat) grace() time.Duration {
+	if s.behindUntil != 0 && s.clock.Sub(s.useful) < gracePeriod {
+		return backlogGrace
+	}
+	return 0
 }
 
 // collect sends out what has been gathered, if the window has passed.
@@ -133,7 +146,7 @@ func (s *seat) batch(m *Batch) {
 
 // consider takes up a batch whose submissions have been acted on.
 func (s *seat) consider(b *batch) {
-	wait := sealWait
+	wait := sealWait + s.grace()
 	if b.hurry {
 		wait = 0
 	}
@@ -212,7 +225,7 @@ func (s *seat) countersignature(from int, m *Countersignature) {
 	if slices.Contains(b.votes, nil) {
 		// Until a quorum has answered, everyone is slow, and the log would only add to their work.
 		if len(b.votes.list()) >= s.committee.Quorum() {
-			b.expires = min(b.expires, s.clock.Add(collectWait))
+			b.expires = min(b.expires, s.clock.Add(collectWait+s.grace()))
 		}
 		return
 	}
@@ -256,12 +269,20 @@ func (s *seat) sealed(b *batch, seal protocol.Seal) bool {
 		}
 		s.unlogged = append(s.unlogged, b)
 	}
+	news := 0
 	for i, p := range b.payments {
-		if p != nil {
-			s.settle(p, b.page, i)
-			p.spared = s.clock.Add(logWait)
-			s.postpone(p, logWait)
+		if p == nil {
+			continue
 		}
+		if p.page == nil {
+			news++
+		}
+		s.settle(p, b.page, i)
+		p.spared = s.clock.Add(logWait)
+		s.postpone(p, logWait)
+	}
+	if 2*news > len(b.payments) {
+		s.useful = s.clock
 	}
 	return true
 }
