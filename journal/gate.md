@@ -52,3 +52,15 @@ verdicts itself, but not tell a full committee from a far one. A notary can: it 
 - With a reason for care *and* payments that take over 600 ms for another, a wallet lets in only 16 ÷ (their time − 600 ms) a second.
 - The busiest wallets are refused first. That unbalances corridors, so a long overload also ends in refusals for want of liquidity, each
   of which costs several proposals: 3% of the orders in those 300 s.
+
+## By turns
+
+f8818a4 against 9a8b041, which has this gate and the changes made beside it, at 32M/h for 30 s. The host was taking the VM's CPUs
+in all but the last pair, and more from the old code's runs, so this shows no loss rather than a gain.
+
+| Seed | Old: paid, within 1 s, p50 ms, MiB, seconds waited for the host | New |
+|---|---|---|
+| 311 | **failed:** 72.7, 68.8, 425, 10,385, 208 | **failed:** 98.3, 91.1, 549, 9,911, 68 |
+| 312 | **failed:** 64.0, 56.9, 555, 10,356, 381 | **failed:** 72.6, 56.6, 761, 9,708, 314 |
+| 313 | **failed:** 71.4, 67.6, 416, 10,406, 228 | **failed:** 91.5, 83.9, 604, 9,856, 116 |
+| 314 | passed: 100, 100, 286, 10,519, 1 | passed: 100, 100, 294, 9,466, 18 |
