@@ -56,6 +56,8 @@ type Shell struct {
 const (
 	maxRound       = 512
 	maxRoundWeight = 256 << 10
+	// A starved process takes seconds over that much, and a commit needs several rounds.
+	maxRoundTime = 150 * time.Millisecond
 )
 
 // NewShell returns a shell for the configured node.
@@ -150,7 +152,8 @@ func (s *Shell) connect(ctx context.Context) (*link.Mesh, error) {
 
 // drain steps through the inputs that are already waiting.
 func (s *Shell) drain(mesh *link.Mesh, events <-chan link.Event, maxWeight int, step func(string, any)) {
-	for n, weight := 0, 0; n < maxRound && weight < maxWeight; n++ {
+	began := s.world.Now()
+	for n, weight := 0, 0; n < maxRound && weight < maxWeight && s.world.Now().Sub(began) < maxRoundTime; n++ {
 		select {
 		case e := <-events:
 			weight += e.Weight

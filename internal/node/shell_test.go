@@ -33,28 +33,52 @@ func TestAShellThatHasStoppedHasGivenUpItsPort(t *testing.T) {
 	}
 }
 
-// A dawdler is a core that is held up for a second at each input.
+// A dawdler is a core that is held up at each input, on a clock of its own.
 type dawdler struct {
 	quitter
-	clock  *protocol.Instant
-	behind *time.Duration
+	each, behind time.Duration
+	clock        protocol.Instant
+	inputs       int
 }
 
-func (d dawdler) Step(now protocol.Instant, _ string, _ any) {
-	*d.behind = max(*d.behind, d.clock.Sub(now))
-	*d.clock = d.clock.Add(time.Second)
+func (d *dawdler) Step(now protocol.Instant, _ string, input any) {
+	if _, ours := input.(int); ours && d.quitter != nil {
+		d.behind, d.clock, d.inputs = max(d.behind, d.clock.Sub(now)), d.clock.Add(d.each), d.inputs+1
+	}
+}
+
+func (d *dawdler) Ready(protocol.Instant) Effects {
+	if d.quitter != nil {
+		d.quitter()
+		d.quitter = nil
+	}
+	return Effects{}
+}
+
+// dawdle returns a dawdler that has had one round, with ten inputs waiting.
+func dawdle(t *testing.T, each time.Duration) *dawdler {
+	ctx, stop := context.WithCancel(t.Context())
+	core, world := &dawdler{quitter: quitter(stop), each: each}, Real()
+	world.Now = func() protocol.Instant { return core.clock }
+	shell := NewShell(&config.Node{Key: protocol.KeyFromSeed([32]byte{}), Network: &config.Directory{}}, world)
+	for i := range 10 {
+		_ = shell.Post(ctx, i)
+	}
+	if err := shell.Run(ctx, core); err != nil {
+		t.Fatal(err)
+	}
+	return core
 }
 
 // An input may have come since the round began. With the earlier time, a late signature would pass for timely.
 func TestAnInputIsNotStampedWithTheStartOfItsRound(t *testing.T) {
-	ctx, stop := context.WithCancel(t.Context())
-	core, world := dawdler{quitter(stop), new(protocol.Instant), new(time.Duration)}, Real()
-	world.Now = func() protocol.Instant { return *core.clock }
-	shell := NewShell(&config.Node{Key: protocol.KeyFromSeed([32]byte{}), Network: &config.Directory{}}, world)
-	for i := range 3 {
-		_ = shell.Post(ctx, i)
+	if d := dawdle(t, time.Millisecond); d.behind > 0 || d.inputs != 10 {
+		t.Errorf("of %d inputs, one was stamped %v early", d.inputs, d.behind)
 	}
-	if err := shell.Run(ctx, core); err != nil || *core.behind > 0 || *core.clock == 0 {
-		t.Errorf("an input was stamped %v early (%v)", *core.behind, err)
+}
+
+func TestASlowRoundLeavesInputForTheNext(t *testing.T) {
+	if d := dawdle(t, time.Second); d.inputs > 3 { // The one that woke it, and one from each queue.
+		t.Errorf("the round went on for %d s", d.inputs)
 	}
 }
