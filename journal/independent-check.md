@@ -191,11 +191,11 @@ Apart from the two runs that were meant to, none split an atomic payment, paid a
 
 - **J, fixed in 20dfa0c.** The known gap: a leader cut off from only some kinds of peer served none of them.
 - **K, fixed in 7a8fb8e. A leader whose clock was behind did not ask for verdicts.** Escrows stayed held until the clock was put right.
-- **L, cause not separated.** 34,340 escrows were held too long, by up to 48 s, and a notary had not caught up after 40 s. Two other large
+- **L, [traced later](starvation.md) to a starved committee's log, and not to the disk.** 34,340 escrows were held too long, by up to 48 s, and a notary had not caught up after 40 s. Two other large
   networks shared the disk, the load was 300 to 510, and the notaries' file systems were images on that disk. Measured afterwards, a sync
   there took 4.7 ms against 1.5 ms, and 1.2 ms with the image in memory. So the images are now in memory, and slow syncs are reported.
   That makes life easier for those nodes; no limit changed.
-- **M, not fixed.** A committee had no quorum for 11 s, and its collector's disk failed 2 s after that. The last 145 escrows of the backlog
+- **M, [traced later](starvation.md) to failed rounds and stretched timeouts.** A committee had no quorum for 11 s, and its collector's disk failed 2 s after that. The last 145 escrows of the backlog
   settled 5.5 to 5.9 s after the quorum returned, where 5 s are allowed; one of them waited 10 s more, since its ledger was then cut off.
   The load was 160 to 210.
 - (*iv*) The probes were sent from customers who had spent all their money. They now come from those who have paid least often.
@@ -235,8 +235,8 @@ the machine to themselves, and its real disk. The last two ran together, in memo
 
 - **L and M did not recur.** Seed 21 had their workload and limits, and L's disks, which are harder than M's. It met M's faults again: the same
   four notaries were paused, and the collector's disk failed 1.9 s after they were ready. The backlog had settled 1.2 s after they were
-  ready, where M took 5.9 s. That points to the busy machine, but is one run, and the wallet's gate had changed too. Nothing was
-  done about M: on a starved machine a backlog may still outlast the 5 s.
+  ready, where M took 5.9 s. That points to the busy machine, but is one run, and the wallet's gate had changed too. Nothing had
+  then been done about M. [starvation.md](starvation.md) has what was, and the runs on 12 cores, which still fail.
 - **Seed 302 shows that the promises hold under overload, not that 10 million an hour are carried through these faults.** With the checker
   on the same cores, 45% of orders were refused, nine in ten of them as `busy`. In the 16 s of load after the blackout began, about 1.6 million
   an hour were paid, so the run does not show a return to the full rate. Its latest escrow took 2.6 s of the 5.

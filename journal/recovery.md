@@ -48,7 +48,8 @@ machines, wallets and connectors now give way to replicas.
 - **Run 9 missed a mark before any fault.** The committee's members kept level, but the network was still clearing a backlog from its first
   seconds. These machines have little to spare at 55M/h. It also paid less than run 8: it had more CPU stolen, and a gate that narrows further
   under a lasting backlog (b70d114). We did not separate the two.
-- **A notary that comes back under this load catches up slowly,** since it also takes every new signature: 50 s in run 9. Until then it is
-  one of the f, and cutting off two more stops the committee. A snapshot, like a block before F, is dropped if it comes late (500 ms).
+- **A notary that came back under this load took 50 s to catch up** in run 9. Until then it is one of the f, and cutting off two more stops
+  the committee. It must wait for the log's backlog, which [now clears twice as fast](starvation.md), and a snapshot's late pieces are now taken.
+  It still takes every new signature meanwhile: nearly out of CPU, it needed 12 s to make up 14.
 - **A strained wallet's gate nearly closes** when payments take over 400 ms for any reason: to 20 a second, of 1,000.
 - **Hubs still change leader** two or three times in the 15 s after a power cut everywhere.

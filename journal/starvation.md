@@ -1,0 +1,76 @@
+# On a starved machine
+
+**Problem.** Two runs of [the peak check](independent-check.md#at-peak-load), L and M, held escrows too long on a swamped machine.
+We found and fixed the causes below. **The check on 12 cores still fails:** in its last run no escrow was late, but two payments stayed pending too long.
+
+    generate.py meridian W --seed 21 --rate 3000000 --seconds 120
+    sudo taskset -c 0-11 check/peak.py W/network.json W/payments.csv --seed 21
+
+That is L's and M's workload, seed and limits. The time from one hop to the next says how starved a run was: its median and 90th
+percentile were 0.04 and 0.11 s in M, 0.2 and 0.3 s in L, and are about 0.1 and 0.4 s on 12 cores, so those are harsher than M.
+
+## What their records showed
+
+- **M.** One height took five rounds after the pause, and the members that had not been paused logged timeouts of 1.8 to 2.7 s. The collector died
+  half a second later, and settling nearly stopped for two seconds. That fits its turn to propose, though rounds were not logged.
+- **L was not the disk,** as we had thought. Ledgers with the same kind of image took 0.17 s a hop, like the others. But the committees made
+  about 50 and 12 blocks in the whole run, up to 16 s apart, and a member cannot rejoin without blocks.
+
+We then logged each step of the log, and each long round of a core, in throwaway builds. Each fix has a test that we saw fail without it.
+
+| Cause | Seen | Now |
+|---|---|---|
+| While a height stalled, members repeated its block to all, every 300 ms. The copies buried the votes. | One height took 24 s, and the timeouts went to 8 s. | Whoever lacks it asks one member (5cee63f). 65 s became 0.3 in `TestAPauseLeavesLittleToBeRead`. |
+| A full block got the same 250 ms as an empty one. | Under load about half the rounds failed. | Waits stretch with the backlog (5cee63f, 7519ca2). |
+| A dead proposer got the stretched timeout. | M, probably. | Only one that is voting does (5cee63f). |
+| Spare observations all went into the log, and entries that had waited 3 s were sent again. | 5 or 6 observations a payment, where 3 decide it. | About 3.5 (e5751ad). On a core each, the log carried 6,000 payments a second, not 3,000. |
+| Forty ledgers, each within its limit, repeated their questions, and were read as urgently as votes. | Rounds of a second with 9,000 questions; no verdict for 16 s after the pause. | Repeats back off (49b2c67), and members are read first (02fa126). |
+| A snapshot's piece was dropped after 500 ms, and a page's orders after 2 s. | By reading. | Both wait (6bd34f4, 6398e57). |
+| A hub's leader was deposed for one long round. | Ten terms in 20 s, with no fault. | Strain adds patience (524086c). |
+| A hub's leader gets 4% of a core, its equal share. Its rounds took over a second, and a commit needs several. | Hubs settled nothing for 6 to 10 s. | A round stops reading a queue after 150 ms (6e386f7). |
+
+**And one wrong verdict.** Three runs executed a payment whose receiver accepted after the deadline, by 0.1 and 0.2 s in the two that we read.
+The shell stamped every input with the start of its round, and a round that is starved or paused takes in what arrives much later. Each input is now stamped
+when it is taken (f4b94bf). No run has shown it since.
+
+## Old against new
+
+Other work shared the machine's memory and disk, and runs of one build differ widely.
+
+**Seven notaries alone** on three cores beside busy loops, at 625 payments a second. Three are paused for 9 s, and the collector is killed 2 s after
+that. This is the longest wait for a verdict, in seconds from their return. The driver was a throwaway; the third figure in a cell is from a run made to read its steps.
+
+| | Old (1e28251) | New (6a59157) |
+|---|---|---|
+| 6 loops | 17.1, 8.7 | 5.4, 3.4, 5.8 |
+| 12 loops | 11.5, 9.7 | 8.5, 6.6 |
+| 6 loops, and syncs of 150 ms on average | 19.2, 10.2 | 8.5, 10.4, 9.3 |
+
+In the two that we read one round failed, apart from the dead collector's. The rest is work: a quarter of a core clears some 2,000 payments a second.
+With a core each and 5,500 a second, which nearly fills it, a member that had been away for 14 s was level in 12.
+
+**The peak check** on 12 cores. All failed. Late accepts are those that executed, and timely ones those that did not.
+
+| Code | Disk, and more | Held too long | Pending too long | Late, timely accepts | Connectors' losses | Paid, M/h | Checker stalled |
+|---|---|---|---|---|---|---|---|
+| b70ca4d, old | memory; nodes on 9 cores with 18 loops | 3,684, to 15 s | 67 | 0, 1 | 7 | 0.58 | 40 s |
+| e5751ad, half new | memory; 18 loops; checker first | 12,069, to 28 s | 75 | 1, 5 | 1 | 0.69 | 29 s |
+| 1e28251, old | memory; checker first | 1,244, to 34 s | 3 | 1, 0 | 1 | 1.29 | 18 s |
+| 6a59157, new | memory; checker first | 8, to 6 s | 17 | 0, 1 | 0 | 1.18 | 29 s |
+| 6a59157, new | memory; steps logged | 190, to 5.3 s | 20 | 0, 0 | 0 | 1.43 | 17 s |
+| 1e28251, old | real | 1,443, to 16 s | 10 | 1, 0 | 1 | 1.23 | 11 s |
+| e822cf5, new | real | 367, to 10 s | 58 | 0, 3 | 2 | 1.16 | 16 s |
+| 6e386f7, newest | real | 0 | 2 | 0, 0 | 0 | 1.74 | 10 s |
+
+A stall of the checker excuses lateness, so these counts are too low. One more run was stopped early, to change its set-up. Putting the checker first
+(`check/starve.sh`, db298d4) did not end its stalls, and was removed.
+
+## What is left
+
+- **The last row is one run,** and from its 30th second it was less starved than the others (0.06 and 0.2 s a hop). The change may have done that, or
+  the machine. Its two payments were voided 5.5 and 5.8 s after their hub's wallet came back from the blackout, where 5 s are allowed. We did not trace them.
+- **No run of 6a59157 or later was late just after the pause,** which was M. But with e822cf5 some 80 escrows were up to 3 s late on ledgers that are not
+  all hubs, also untraced. In that run a hub's stall cost a connector two universal hops.
+- **A notary that comes back takes 3 to 25 s** on 12 cores. It must replay the blocks, and wait for the others' backlog to be counted.
+- **A starved node takes needless detours,** 90 to 180 changes of route after one pause, and each makes a ledger ask about all its escrows again.
+- The peak check was not run with a disk slowed on purpose, and none of these runs was as mild as M.
