@@ -69,9 +69,54 @@ Heap profiles of all 470 nodes, 24 minutes apart, showed no table without a boun
 - **A second copy of them,** 267 MB more, was the last snapshot. The outbox reuses its slices, and so kept each node's last job alive,
   a replica's last checkpoint included (b1e98f4).
 - **Ledgers** take five minutes to fill their logs and caches. After that they gain the accounts that are used for the first time: 56 MB.
-- Pebble keeps the last checkpoint's batch, 2.5 MB in each replica. A second flush frees it, but costs a sync, and it does not grow. We left it.
 - **A wrong guess:** after the changes, replicas seemed to leak 0.3 MB a second in the shell's `select`. Go always samples the first
   allocation on a new thread, and counts it as 512 kB, and a replica borrows a thread for each checkpoint.
+
+## Levelling off
+
+Having a bound was not enough: several tables would have taken hours to reach theirs. Heap profiles missed two of them, which are
+outside the heap, so we also summed each process's mappings by kind.
+
+| What grew, or was only large | Now |
+|---|---|
+| Connectors' records: 1.6 million entries in maps after 330,000 payments, with faded debts and refusals kept. | 12 bytes a party, in 64 pages of a fixed size (7d631f2, 45707f1). The bound and the rule for forgetting are the same, page by page. A busy account soon has all its pages, so in the first minutes this takes more than the maps did. |
+| Customers' accounts, each a map entry from its first use. | 24 bytes, in pages by number (81fc78a). |
+| Pebble's cache, filling its 8 MB with blocks read for a filter's false positives. | Swept at each checkpoint, with 1.5 MB of room and better filters in level 0 (ba2b1a6). |
+| malloc, which kept a high-water mark in each of a replica's four busy arenas. | One arena on a crowded machine (ba2b1a6). |
+| Go's heap profile, which touches another page of a 1.4 MB table at each new call stack. | Off unless asked for (2cec7f6). |
+| A quiet ledger's log, piling up to 2 MB. | It keeps the last minute's (7356493). |
+| The last checkpoint's batch, held by Pebble: 389 MB in all. | A second flush frees it, for one more sync a checkpoint (7356493). |
+| Descriptors that CometBFT's messages register: about 1 MB in every process. | Dropped at start (2cec7f6). |
+
+**A wrong guess:** that a smaller cache would do. With 1.5 MB and no sweep, the replicas' malloc still grew by 11 MB a minute, to 251 MB
+at 17 minutes. With the sweep and one arena it was 90 MB then, and 106 at the end. In `BenchmarkGrowth`, side by side on a busy machine,
+an escrow cost 22.2 µs against 19.9 before.
+
+**The soak, on 12 of the 32 cores (seed 402, data in memory, the rest of the machine busy): failed** one mark. At 870 s everything slowed
+for some seconds, and 70% were paid within a second; we did not find out why. Every honest payment was paid, with no breach.
+
+| MB in the tenth ending at, s | 180 | 360 | 540 | 720 | 900 | 1,080 | 1,260 | 1,440 | 1,620 | 1,800 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Connectors | 2,859 | 2,878 | 2,897 | 2,918 | 2,926 | 2,938 | 2,940 | 2,945 | 2,952 | 2,952 |
+| Ledgers | 3,124 | 3,181 | 3,254 | 3,221 | 3,314 | 3,379 | 3,325 | 3,375 | 3,441 | 3,459 |
+| Notaries and wallets | 1,366 | 1,385 | 1,400 | 1,401 | 1,449 | 1,399 | 1,455 | 1,456 | 1,469 | 1,472 |
+| All | 7,349 | 7,444 | 7,551 | 7,540 | 7,689 | 7,716 | 7,720 | 7,776 | 7,862 | 7,883 |
+
+From 9 to 30 minutes memory rose 4.4%, where it had risen 12%, and it ends 19% lower. We had aimed at 2%. About 115 MB of the 332 came in
+one step at the slow spell and stayed: probably buffers and maps, which keep the size of their largest burst. Connectors end at about 1 MB
+a minute. Ledgers gained about 100 MB in the last 12 minutes, and move by 50 from one reading to the next with the phase of their checkpoints;
+malloc explains 16 MB of that, and the rest is not explained.
+
+At 5 million an hour for 45 s, which is all that 12 cores can carry, old and new by turns took 7.68, 7.68, 7.97 and 8.80 ms of CPU a payment,
+and 7,777, 7,027, 7,774 and 7,419 MB. Only the second run met its marks, and the last, of the new code, refused 11%.
+
+**Restarts.** The follower took 842, 724, 1,040, 498, 819 and 922 ms. Opening a store and reading 10,000 accounts took 8 to 26 ms of CPU,
+from 20,000 escrows to 1.2 million, and 11 ms at the end. In the earlier soak, the two restarts of 589 and 807 ms were those that needed a
+snapshot, because the others had made a checkpoint while it was down. That is chance, and not history.
+
+**CPU** was 17 ms a payment on 12 cores, against 28 on 32, and 7.4 at 5 million an hour. That fits [pacing](pacing.md): nodes batch only as much
+as they must. It stayed within 8% from the second tenth to the ninth, and was 10% higher in the last. So near the limit of the cores, a rise
+with history would partly show as latency instead; the median second's p50 moved between 137 and 197 ms.
 
 ## The slot index
 
