@@ -36,7 +36,7 @@ type mill struct {
 
 func newMill(t *testing.T, base, each time.Duration, strain node.Strain) *mill {
 	m := &mill{counter: newCounter(t), base: base, each: each}
-	m.now, m.strain = clock, strain
+	m.step("", strain)
 	return m
 }
 
@@ -117,6 +117,19 @@ func TestAWalletThatComesBackWidensOnlyForPromptPayments(t *testing.T) {
 	}
 	if slow, prompt := windowAfter(2*transitTime), windowAfter(transitTime/2); slow > headroom || prompt < 4*headroom {
 		t.Errorf("the window is %.0f after slow payments, and %.0f after prompt ones", slow, prompt)
+	}
+}
+
+func TestOnePromptPaymentWidensTheWindowByOneAtMost(t *testing.T) {
+	gain := func(took time.Duration) float64 {
+		w := &Wallet{now: clock}
+		w.startSlowly()
+		w.moving = headroom
+		w.arrived(&payment{letIn: clock.Add(-took)})
+		return w.window - headroom
+	}
+	if slow, prompt := gain(2*transitTime), gain(transitTime/2); slow > 0 || prompt <= 0 || prompt > 1 {
+		t.Errorf("a slow payment widened it by %.2f, and a prompt one by %.2f", slow, prompt)
 	}
 }
 
