@@ -68,7 +68,8 @@ A stall of the checker excuses lateness, so these counts are too low. One more r
 ## What is left
 
 - **The last row is one run,** and from its 30th second it was less starved than the others (0.06 and 0.2 s a hop). The change may have done that, or
-  the machine. Its two payments were voided 5.5 and 5.8 s after their hub's wallet came back from the blackout, where 5 s are allowed. We did not trace them.
+  the machine. Its two payments were voided 5.5 and 5.9 s after their wallet came back from the blackout, where 5 s are allowed. While 470
+  processes restarted on those 12 cores, their ledger's followers twice lost its leader, and it settled nothing for the wallet for about 7 s. The voids followed within 2 s of its next commits.
 - **No run of 6a59157 or later was late just after the pause,** which was M. But with e822cf5 some 80 escrows were up to 3 s late on ledgers that are not
   all hubs, also untraced. In that run a hub's stall cost a connector two universal hops.
 - **A notary that comes back takes 3 to 25 s** on 12 cores. It must replay the blocks, and wait for the others' backlog to be counted.
