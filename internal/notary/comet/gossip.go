@@ -197,7 +197,7 @@ func (l *Log) follow(now time.Time) {
 // chase makes up for lost messages, and reports whether to look again soon.
 func (l *Log) chase(now time.Time) (busy bool) {
 	have, still := l.have(), now.Sub(l.since)
-	lag := min(l.stretch(lagAfter), maxFetchWait) // The block may be on its way, and a second copy would delay it.
+	lag := l.laden(lagAfter) // The block may be on its way, and a second copy would delay it.
 	if l.engine == nil && now.Sub(l.announced) >= lagAfter {
 		l.announced = now
 		l.send(Everyone, helloPacket, l.chain.height())
@@ -260,7 +260,7 @@ func (l *Log) repeat(now time.Time) {
 		items = append(items, encode(&consensus.ProposalMessage{Proposal: s.Proposal}))
 	}
 	l.send(Everyone, consensusPacket, uint64(s.Height-1), items...)
-	if s.ProposalBlock == nil && s.ProposalBlockParts != nil && min(now.Sub(l.since), now.Sub(l.lacked)) >= l.stretch(stallAfter) {
+	if s.ProposalBlock == nil && s.ProposalBlockParts != nil && min(now.Sub(l.since), now.Sub(l.lacked)) >= l.laden(stallAfter) {
 		l.lacked = now
 		l.lender = (l.lender + 1) % (len(l.peers) - 1)
 		l.send((l.me+1+l.lender)%len(l.peers), lackPacket, uint64(s.Height-1))

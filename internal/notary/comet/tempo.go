@@ -46,5 +46,10 @@ func (t *tempo) step(now time.Time, step cstypes.RoundStepType, proposer int) {
 // any round has failed. It may be called from any goroutine.
 func (l *Log) stretch(timeout time.Duration) time.Duration {
 	slow := votesPerProposal * float64(l.tempo.usual.Load()) / float64(proposeTimeout)
-	return time.Duration(float64(timeout) * min(max(1, slow, fullStretch*l.pool.fullness(l.me)), maxStretch))
+	return max(time.Duration(float64(timeout)*min(slow, maxStretch)), l.laden(timeout))
+}
+
+// laden lengthens a wait by the backlog alone. It is for making up losses, whose cost the tempo includes.
+func (l *Log) laden(wait time.Duration) time.Duration {
+	return time.Duration(float64(wait) * max(1, fullStretch*l.pool.fullness(l.me)))
 }
