@@ -242,3 +242,37 @@ the machine to themselves, and its real disk. The last two ran together, in memo
   an hour were paid, so the run does not show a return to the full rate. Its latest escrow took 2.6 s of the 5.
 - Both stalls were the checker's own, while it carried out the blackout, which excuses that time anyway.
 - Few power cuts find anything unsynced. Files were shorter after two of seed 302's, both of all the notaries, and after none of seed 21's.
+
+## A fifth reading
+
+Someone who had written none of it read the changes to tests and checks from b70ca4d to dc2c3b8. No limit of a fault test changed.
+
+| Change | As strict? |
+|---|---|
+| The gate's tests, replaced with its design | Yes, but for the narrower window in a lasting backlog, which is gone; the narrowest window is now 64, not 16. Each of five faults put into the gate failed a test. |
+| A ledger asks 6 or 7 times in 10 s, not 18 to 21 (49b2c67) | The test follows the design, and a new one pins the times. A lost question can now cost a late escrow 3 s, where it cost 0.5. |
+| Two notary tests have twice the backlog (e5751ad) | Yes. Each still fails without the rule that it guards. |
+| `starve.sh`, since removed | Yes. It changed only priorities. |
+
+The reader made two changes to `peak.py`. It probes from busy senders again (5edca7d), which closes the fourth reading's gap. That passed on `tiny`
+(seed 500), where a sender doctored to be shut out was caught. A first try of that run died on a busy `umount`, unjudged, so that is now retried (b80bbbb).
+
+## On dc2c3b8
+
+Each ran once, on the real disk, and caught all 63 lies. **One of the six failed.** The counts include some 3,600 new probes on `meridian`; the rates do not.
+
+| Seed | Network, rate, cores | Paid, refunded, refused | Rate paid | Stalled | Universal hops lost beyond the bounds | Result |
+|---|---|---|---|---|---|---|
+| 21 | `meridian`, 3, 20 | 88,353, 4,117, 14,828 | 2.54 | 5 s | 1 | Passed. |
+| 21 | `meridian`, 3, 16 | 87,718, 3,743, 15,919 | 2.52 | 4 s | 1 | Passed. |
+| 501 | `meridian`, 5, 32 | 153,010, 5,467, 15,394 | 4.48 | 5 s | 5 | Passed. |
+| 502 | `meridian`, 10, 32 | 198,141, 16,576, 126,627 | 5.83 | 9 s | 28 | **Failed: N**, 3 payments. |
+| 503 | `run.py` | 6,519, 1,490, 2,809 | | 0 s | 0 | Passed. |
+| 504 | `run.py` | 6,969, 1,539, 3,016 | | 0 s | 0 | Passed. |
+
+- **N. After the blackout, three refunded payments stayed pending for 6.6 s,** where 5 are allowed. Their ledger, a hub, was ready at 116.4 s. Its commits then took
+  2.7, 1.5 and 1.3 s, and at 122.5 s it changed leader with no fault on it. The refunds are dated 117.6 and were first shown at 120.4; the voids are dated
+  124.3. The money was already back, and every answer was true. The record does not say why the leader was so slow; every node had just restarted, under overload.
+- **Only the run on 20 cores met M's outage.** Other work shared the machine for its first two minutes, and a hop took 0.05 and 0.15 s before the pause, against M's 0.04 and 0.11.
+  No escrow was held too long. On 16 cores a hop took about as long as in M, but verdicts went on through the pause: the seed does not fix who sits on the committee.
+- The old code was not run on 16 or 20 cores. The run on 12, which [failed on this Go code](starvation.md), was not repeated.
