@@ -64,7 +64,7 @@ func run(ctx context.Context, c *config.Node, w node.World, o Options) error {
 		return err
 	}
 	shell := node.NewShell(c, w)
-	shell.TickEvery = TickEvery
+	shell.TickEvery, shell.Bottleneck = TickEvery, true
 	if err = shell.Run(ctx, replica); err != nil {
 		_ = replica.Close() // It would only say the same again.
 		return err

@@ -45,6 +45,8 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 type Shell struct {
 	TickEvery time.Duration // If set before Run, the core gets a Tick this often.
 	Notify    func([]any)   // If set before Run, it gets each round's Notify. It must not block.
+	// Bottleneck says that many others wait on this node, so that on a crowded machine it may take more than its share.
+	Bottleneck bool
 
 	config *config.Node
 	world  World
@@ -95,6 +97,8 @@ func (s *Shell) Run(ctx context.Context, core Core) error {
 	// and with the time of its start a signature that came late would pass for timely.
 	step := func(from string, input any) { core.Step(s.world.Now(), from, input) }
 	alarm, failed, pacer := time.NewTimer(0), make(chan error, 1), newPacer()
+	var loan loan
+	defer loan.end()
 
 	for {
 		select {
@@ -112,6 +116,7 @@ func (s *Shell) Run(ctx context.Context, core Core) error {
 		case <-ctx.Done():
 			return nil
 		}
+		began := time.Now()
 		runtime.Gosched() // Other links that are readable get into this round.
 		s.drain(mesh, mesh.Urgent(), link.UrgentShare*maxRoundWeight, step)
 		s.drain(mesh, mesh.Events(), maxRoundWeight, step)
@@ -135,6 +140,9 @@ func (s *Shell) Run(ctx context.Context, core Core) error {
 		clear(effects.Jobs)
 		clear(effects.Send)
 		pacer.rest()
+		if s.Bottleneck {
+			loan.review(began, time.Now())
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package node
 import (
 	"runtime"
 	"sync"
+	"time"
 )
 
 // single says that the process was given one thread, as nodes are on a crowded machine.
@@ -29,4 +30,32 @@ func borrow(change int) {
 	defer borrowed.Unlock()
 	borrowed.count += change
 	runtime.GOMAXPROCS(1 + min(borrowed.count, 1))
+}
+
+// A loan is a thread that is borrowed while rounds are long. A full machine gives each thread
+// an equal share, which can be a fifth of what a hub needs. Its links are half of its work.
+type loan struct{ until time.Time }
+
+const (
+	longRound = 75 * time.Millisecond
+	loanTime  = 2 * time.Second
+)
+
+// review takes note of a round.
+func (l *loan) review(began, ended time.Time) {
+	if ended.Sub(began) > longRound {
+		if l.until.IsZero() {
+			BorrowThread()
+		}
+		l.until = ended.Add(loanTime)
+	} else if ended.After(l.until) {
+		l.end()
+	}
+}
+
+func (l *loan) end() {
+	if !l.until.IsZero() {
+		l.until = time.Time{}
+		ReturnThread()
+	}
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"runtime"
 	"testing"
+	"time"
 )
 
 func TestASecondThreadLastsUntilTheLastBorrowerReturnsIt(t *testing.T) {
@@ -18,6 +19,24 @@ func TestASecondThreadLastsUntilTheLastBorrowerReturnsIt(t *testing.T) {
 			if got := runtime.GOMAXPROCS(0); got != want {
 				t.Errorf("single %v, step %d: %d threads, want %d", single, i, got, want)
 			}
+		}
+	}
+}
+
+func TestALoanLastsWhileRoundsAreLong(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	defer func(was bool) { single = was }(single)
+	single = true
+	var l loan
+	now := time.Now()
+	for i, round := range []struct {
+		idle, took time.Duration
+		threads    int
+	}{{0, longRound / 2, 1}, {0, 2 * longRound, 2}, {0, 2 * longRound, 2}, {loanTime / 2, 0, 2}, {loanTime, 0, 1}} {
+		began := now.Add(round.idle)
+		now = began.Add(round.took)
+		if l.review(began, now); runtime.GOMAXPROCS(0) != round.threads {
+			t.Errorf("after round %d it has %d threads", i, runtime.GOMAXPROCS(0))
 		}
 	}
 }
