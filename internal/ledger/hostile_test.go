@@ -34,6 +34,22 @@ func TestNewLinksGainNoTurns(t *testing.T) {
 	c.pay(1)
 }
 
+func TestReadsLeaveEachRoundShort(t *testing.T) {
+	c := newCluster(t, 1, 0).up()
+	r := c.leader().replica
+	for range 1000 {
+		r.Step(c.now, "wallet", &protocol.Request{Body: &protocol.Find{Payer: "1"}})
+	}
+	most, answered := 0, 0
+	for range 20 {
+		replies := len(r.Ready(c.now).Send)
+		most, answered = max(most, replies), answered+replies
+	}
+	if answered != 1000 || most > 250 {
+		t.Errorf("%d were answered, and %d in one round", answered, most)
+	}
+}
+
 // A claim that waits too long is a connector's loss.
 func TestLargeCommandsDoNotThrottleOthersClaims(t *testing.T) {
 	c := newCluster(t, 1, 0)

@@ -12,9 +12,11 @@ import (
 
 const (
 	maxReads     = 4096 // The weight of those waiting, for each caller.
-	maxScan      = 2048 // Escrows looked at for one page, or for all the reads of one round.
+	maxScan      = 2048 // Escrows looked at for one page.
 	maxBalances  = 16384
 	defaultLimit = 100
+	// roundScan ends a round's reads. After a power cut each goes to the disk, while commits and heartbeats wait.
+	roundScan = 200
 )
 
 // reads wait for a barrier, which shows that no other leader has committed
@@ -63,7 +65,7 @@ func (l *leader) serveReads(logTime protocol.Instant) {
 		}
 		l.confirmStreams(true)
 		for ; len(r.behind) > 0; r.behind = r.behind[1:] {
-			if work >= maxScan {
+			if work >= roundScan {
 				l.out.WakeAt(1) // Commands get their turn first.
 				return
 			}
