@@ -66,7 +66,9 @@ func (w *Wallet) letIn() {
 
 // next moves the newest payment that waits into the window, if there is room.
 func (w *Wallet) next() *payment {
-	w.parkOlder(w.now.Add(-maxTransit))
+	for range w.parkOlder(w.now.Add(-maxTransit)) {
+		w.learn(maxTransit) // Nothing has overtaken it, so everything is slow.
+	}
 	for len(w.queue) > 0 && w.queue[0].stage != queued {
 		w.queue[0], w.queue = nil, w.queue[1:]
 	}
@@ -109,11 +111,13 @@ func (w *Wallet) park(p *payment) {
 	}
 }
 
-func (w *Wallet) parkOlder(than protocol.Instant) {
+func (w *Wallet) parkOlder(than protocol.Instant) (parked int) {
+	moving := w.moving
 	for len(w.through) > 0 && w.through[0].letIn < than {
 		w.park(w.through[0])
 		w.through[0], w.through = nil, w.through[1:]
 	}
+	return moving - w.moving
 }
 
 // startSlowly is for a wallet that comes back. It finds all the orders that

@@ -75,6 +75,13 @@ func TestOverloadKeepsThoseLetInPrompt(t *testing.T) {
 	}
 }
 
+func TestPaymentsThatNeverArriveNarrowTheWindow(t *testing.T) {
+	m := newMill(t, time.Hour, 0, 2*overStrain)
+	if m.run(4*maxTransit, 10); m.window > headroom/2 {
+		t.Errorf("the window is still %.0f", m.window)
+	}
+}
+
 func TestSlowPaymentsDoNotCloseTheGateOfAnIdleMachine(t *testing.T) {
 	m := newMill(t, 2*transitTime, 0, 0)
 	if waiting, _ := m.run(10*time.Second, 10); waiting > 0 {
