@@ -276,3 +276,25 @@ Each ran once, on the real disk, and caught all 63 lies. **One of the six failed
 - **Only the run on 20 cores met M's outage.** Other work shared the machine for its first two minutes, and a hop took 0.05 and 0.15 s before the pause, against M's 0.04 and 0.11.
   No escrow was held too long. On 16 cores a hop took about as long as in M, but verdicts went on through the pause: the seed does not fix who sits on the committee.
 - The old code was not run on 16 or 20 cores. The run on 12, which [failed on this Go code](starvation.md), was not repeated.
+
+## On eeef940
+
+The check was repeated after the changes made for N (1547ecf, 840f14c, eeef940), with the checker unchanged. Each ran once, on the real disk, and caught
+all 63 lies. **One of the five failed: the run on 12 cores.** Seeds 506 and 507 ran beside it, on other cores and the same disk.
+
+| Seed | Network, rate, cores | Paid, refunded, refused | Rate paid | Stalled | Universal hops lost beyond the bounds | Slowest commit after the blackout | Result |
+|---|---|---|---|---|---|---|---|
+| 502 | `meridian`, 10, 32 | 215,149, 14,947, 111,254 | 6.35 | 7 s | 10 | 0.76 s | Passed. |
+| 21 | `meridian`, 3, 12 | 61,422, 6,360, 42,591 | 1.73 | 10 s | 7 | 1.60 s | **Failed: O**, 328 escrows. |
+| 505 | `meridian`, 10, 32 | 272,067, 8,941, 60,352 | 8.05 | 6 s | 1 | 0.97 s | Passed. |
+| 506 | `run.py` | 6,628, 1,540, 3,342 | | 0 s | 0 | | Passed. |
+| 507 | `run.py` | 7,006, 1,544, 2,524 | | 0 s | 0 | | Passed. |
+
+- **N did not recur.** The slowest commit is that of the five busiest ledgers; in N's run it took 2.71 s. That hub's replicas logged a new leader 3 times, which is one
+  election, against 9. It is one run of each, and a seed does not fix the timing: this time the nodes were also ready sooner, 8 to 10 s after the blackout against 11 to 14.
+- **O. On 12 cores, 328 atomic escrows settled up to 6.9 s after they were due,** where 5 are allowed. All were under one committee of seven, and settled between 89 and 97 s.
+  Two of its members, one its collector, lost their disks at 85 s and were not ready until 112 s, so it needed all five others. It settled no payment from 86 to 88 s, nor from
+  91 to 93. The other committee lost one of the two, and had no late escrow. The five logged no reason, and the cause is not traced. A hop then took 0.16 and 0.44 s, against M's 0.04 and 0.11.
+  Nothing else was breached, and no payment stayed pending, as two did in [the last run on 12 cores](starvation.md). That one had no late escrow, but most before it had.
+- Two replicas exited in seed 505, each on a disk that we had corrupted.
+- The documents' changes since b70ca4d promise nothing that is neither checked nor listed as not covered.
