@@ -42,7 +42,7 @@ large machines, but the tunnel's one thread saturated there at 0.8 of a core, wi
 machines have twice as many tunnels. At 100M/h only 83 of 256 cores were busy. What is nearly full is the collector's deciding
 thread: 69% at 70M/h, of which 45% was signature checks. 85bdcb6 spreads those over threads; its gain has not been measured alone.
 
-## Again, on the final code
+## Again, at f8818a4
 
 Other machines, on which the hosts at times took back much of the CPU ("stolen", from `/proc/stat`: the mean, and the worst machine).
 Twice we also ran 76ace98, from before the changes to recovery, on the same machines a few minutes later. Every run is here.
@@ -59,9 +59,53 @@ Twice we also ran 76ace98, from before the changes to recovery, on the same mach
 
 **Runs 8 and 10 were not repeated, by either code.** On 256 cores no machine was full. The committee kept up for a while, fell behind,
 and never regained its pace: its log alone decided some 50M/h, and wallets refused the rest as `unavailable`. That took 35 s at 85M/h,
-and at 100M/h under 10 s for the final code and 30 s for the earlier. One run of each cannot say whether that difference is the code's.
-Where we looked, one member was near two cores and lagging in the log, which ends the unanimous path for all. The way up is a
-second committee, or a path that does not need the slowest member.
+and at 100M/h under 10 s for f8818a4 and 30 s for 76ace98. One run of each cannot say whether that difference is the code's.
+Where we looked, one member was near two cores and lagging in the log, which ends the unanimous path for all.
+
+## Why a committee never regained its pace
+
+We counted what each member sent the log, and why. These runs were stopped after 25 to 45 s, and not audited. "Starved" means that a
+real-time loop took that share of each of the machine's cores. The hosts took up to half of some machines too.
+
+1. **The seals could not get into the log.** A full block is shared equally, so the collector had a seventh, some 7,000 payments a second.
+   At 100M/h, 27,000 were sealed each second and the log filed 18,000. A seal that is 5 s late has every member publish its observation,
+   so the blocks stayed full of what was already decided. Members now take turns to log seals (0ba45d6).
+2. **Full blocks slow every member, and giving up on the slowest kept them full.** While the log is behind and seals still beat it,
+   members now wait up to 400 ms longer (3079207).
+3. **Signature checks were on the deciding thread,** two fifths of its time. They now run beside it (6df4da0), and a message for many is
+   encoded once. That was never measured alone.
+
+None changes what counts as a verdict: the count, and the model, already took a seal from anyone.
+
+| Cores, rate | Code | Starved | Result |
+|---|---|---|---|
+| 124, 70M/h | f8818a4 | A member, 55% for 10 s | Fell behind before that, its collector 20 to 37% stolen, and stayed so: 73% paid |
+| 124, 70M/h | 3, and [fewer copies in the log](starvation.md) | The collector, 60% for 10 s | All paid; back to its pace 15 s later |
+| 256, 100M/h | e3114d8, which has those | | Fell behind in 10 s: 63% paid |
+| 256, 100M/h | With 1 | | Kept up. We had replaced one machine, which lost 40% to its host |
+| 256, 100M/h | With 1, and longer waits at any high load | | Fell behind at 20 s, with a member 30% stolen. Dropped |
+| 256, 100M/h | With 1 | A member, 70% for 10 s | Never regained: 65% paid |
+| 256, 85M/h | With 1 | The collector, the same | Never regained: 75% paid. We then replaced that other member's machine |
+| 256, 85M/h | With 1 | A member, 70% for 8 s | Never regained: 83% paid |
+| 256, 85M/h | With 1, and blocks of 2 MiB | The same | Never regained: 87% paid |
+| 256, 85M/h | With 1 and 2 | The same | **Regained** in 15 s: 93% paid |
+| 256, 85M/h | With 1 and 2, and blocks of 2 MiB | The same | Regained in 13 s: 95% paid. Too little gain for doubling what a faulty proposer can send |
+
+While a member is out the log alone decides 55 to 70M/h, and wallets refuse the rest as `busy`. That is still the limit to plan on.
+
+**Had f8818a4 regressed?** We see no sign of it. By turns at 85M/h on 124 cores, for 30 s, 76ace98 fell behind twice, each time as one
+host took 30 to 40% of a ledgers' machine. f8818a4 kept up once, and fell behind once, with its collector 17% stolen. 3079207 kept up twice.
+
+## At dc2c3b8
+
+One audited run each, with no breach, and every honest payment paid. No machine was replaced.
+
+| Cores | Rate | Result | p50, p99 (ms) | Nodes' CPU (ms) | Stolen |
+|---|---|---|---|---|---|
+| 62 | 30M/h | passed | 213, 450 | 2.5 | 3%, 18% |
+| 124 | 70M/h | passed | 156, 362 | 2.0 | 1%, 6% |
+| 124 | 85M/h | passed | 215, 476 | 1.8 | 2%, 15% |
+| 256 | 100M/h | passed | 148, 334 | 1.7 | 1%, 12% |
 
 ## Three sites, 80 ms apart
 
@@ -80,6 +124,9 @@ and each connector where most of its accounts were. On 124 cores at a905c10 that
 driver, still at one site, adds up to four crossings. And only 97.7% of honest payments were paid: half the ledgers were at one site, where a
 wallet refused 4,800 as `busy`. A strained wallet keeps only what it can finish in 400 ms, which at this distance is almost nothing.
 A run with the nodes dealt out as before was stopped while its ledgers were still being read, so there is no like-for-like figure.
+
+**At dc2c3b8 it missed again,** on 62 cores: all paid and no breach, p50 994 ms, p99 1,340 ms, and 52% within a second. That is worse than the first
+run, but not for the code's sake: f8818a4, next on the same machines, had 1,027 ms, 1,893 ms and 45%, and refused 2% as `busy`.
 
 ## Power cuts and partitions
 
@@ -106,7 +153,7 @@ Set before the first run and never changed: `down_ms` 15,000 and `settle_ms` 10,
 
 No audited run lost or misdirected money: every breach is of the time to settle. After the last run's final cut, one hub lagged until
 the load stopped. We suspected the history reads of its restarted wallet, which was mostly wrong: [recovery.md](recovery.md) has
-the causes, and nine more runs.
+the causes, and twelve more runs.
 
 What the runs did show is that recovery feeds on itself:
 

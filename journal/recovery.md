@@ -14,7 +14,13 @@ same places in all the runs. Each run had the changes of those before it, and wh
 | 6 | F, G | 73% | | about 69% | | not audited | 3.3% |
 | 7 | H | 75% | | about 70% | | not audited | 1.3% |
 | 8 | I: **passed** | 90% | 100% | 92% | 99.9% | 0 | 0.8% |
-| 9 | f8818a4, the final code: **failed** | 78% | **94.4%** | 85% | 99.7% | 0 | 4.0% |
+| 9 | f8818a4: **failed** | 78% | **94.4%** | 85% | 99.7% | 0 | 4.0% |
+| 10 | dc2ae83, [after run 9](#why-run-9-failed): passed | 89% | 100% | 90% | 100% | 0 | |
+| 11 | dc2c3b8: passed | 91% | 100% | 90% | 100% | 0 | 0.6% |
+| 12 | eeef940: **passed** | 85% | 100% | 88% | 100% | 0 | 0.8% |
+
+Runs 10 to 12 were each on other machines, with the nodes dealt out afresh, once. Run 10's faults came 0.9 s early, and one of its machines lost
+40 to 50% through the first mark. Run 12's machines seem to have been slower: a payment cost 2.55 ms against 2.06, and the notaries, whose code had hardly changed, rose with the rest.
 
 No audited run had any other breach. Runs 4, 6 and 7 had plainly missed a mark; their figures are the driver's. "Stolen" is what the hosts took back, as
 a mean over the machines. In run 5 four lost 29 to 47%, one of them a notary's, and we then replaced those four. A 50 s trial of D, with only
@@ -43,13 +49,34 @@ settled it. Links to replicas and notaries are now read first. That alone left 3
 **I. A hub's leader got a third of a core** (a905c10), its equal share of a full machine, and 38% of payments queued behind it. On several
 machines, wallets and connectors now give way to replicas.
 
+## Why run 9 failed
+
+We suspected the narrower gate, and a cold start. It was neither. We played the first 20 s alone, by turns, while a real-time loop took
+a share of each core of some machine. The figure is the mark's: paid within a second, from 5 to 17 s. Each is one run.
+
+| Taken | a905c10 | f8818a4 | 6df4da0 | With e5751ad | 3079207 |
+|---|---|---|---|---|---|
+| Nothing | 100% | 100%, twice; once on fresh machines | | | |
+| 35% of the collector's machine | **61%** | **59%** | **42%** | | 100% |
+| 60% of it | | **61%** | | 100% | **95%** |
+| 60% of another member's | **85%** (a) | **85%** (b) | | | |
+| 55% of a hub's | | | | 100% | |
+| 60% of one for the whole run, and of all for 3 s | | **43%** (a) | | | 100% |
+
+The hosts also took (a) 20 to 35% of the collector's machine, or (b) 45% of a hub's. The last column, and f8818a4's 61%, are from a second set of machines.
+
+**The collector had no slack, and neither had the log.** At 55M/h its deciding thread was two thirds busy, and waited for helpers besides. Once it was 100 ms late the others turned to the
+log, which took five copies of each observation and so carried just about 55M/h: the backlog neither grew nor cleared. The other machines were 60% busy.
+Run 9's own samples by machine were not kept, so this reproduces its miss, and does not prove that it was the same.
+What helped most was [fewer copies in the log](starvation.md) (e5751ad); taking signature checks off that thread (6df4da0) was not enough alone.
+[Two more changes](many-machines.md#why-a-committee-never-regained-its-pace) keep a committee on the unanimous path, and bring it back there.
+
 ## What is left
 
-- **Run 9 missed a mark before any fault.** The committee's members kept level, but the network was still clearing a backlog from its first
-  seconds. These machines have little to spare at 55M/h. It also paid less than run 8: it had more CPU stolen, and a gate that narrows further
-  under a lasting backlog (b70d114). We did not separate the two.
+- **A collector that loses 60% of its machine can still cost the first mark.** The log alone then has, we estimate, 4,500 payments in hand, and above 4,096 members
+  tell wallets to hold back. That may be why an earlier build did better; we have not tested it.
+- **Cutting off a third of the machines stops 95% of payments,** and they take some 10 s to resume once it heals.
 - **A notary that came back under this load took 50 s to catch up** in run 9. Until then it is one of the f, and cutting off two more stops
   the committee. It must wait for the log's backlog, which [now clears twice as fast](starvation.md), and a snapshot's late pieces are now taken.
   It still takes every new signature meanwhile: nearly out of CPU, it needed 12 s to make up 14.
-- **A strained wallet's gate nearly closes** when payments take over 400 ms for any reason: to 20 a second, of 1,000.
-- **Hubs still change leader** two or three times in the 15 s after a power cut everywhere.
+- **Hubs still change leader** two or three times in the 15 s after a power cut everywhere. That was not counted again after run 9.
