@@ -14,7 +14,7 @@ set its window to a measured rate times 400 ms, or 260 ms in a lasting backlog, 
 
 ## Options
 
-Each arrival now moves the window by up to one, by how much sooner or later than the target it came. That also does the ramp's work.
+Each arrival now moves the window by up to one, by how much sooner or later than the target it came. One that has not come in 2 s counts as late. That also does the ramp's work.
 These are single runs of `meridian`, of 30 s near capacity and 20 s in overload, on two 32-core VMs. Figures are percent of honest payments.
 
 | Gate | Target, ms | Near capacity: paid, within 1 s | p50, ms | At 60M/h: paid, within 1 s | p50, ms |

@@ -75,3 +75,28 @@ A stall of the checker excuses lateness, so these counts are too low. One more r
 - **A notary that comes back takes 3 to 25 s** on 12 cores. It must replay the blocks, and wait for the others' backlog to be counted.
 - **A starved node takes needless detours,** 90 to 180 changes of route after one pause, and each makes a ledger ask about all its escrows again.
 - The peak check was not run with a disk slowed on purpose, and none of these runs was as mild as M.
+
+## After a blackout
+
+**Problem.** On dc2c3b8 the peak check failed on all 32 cores, with seed 502 at 10 million an hour: three payments were voided 6.6 s after their
+refunds. Everything had just restarted, and one hub's commits took up to 2.7 s. The last row above looks the same.
+
+We ran the first half of that workload with the scheduler sampled and a profile, and again with the core's stack logged in each long round.
+
+| Seen | Now |
+|---|---|
+| Hubs' leaders were nearly always runnable, and got 0.2 to 0.4 of a core. The profile was flat, and the core's own goroutine was only 53% of it. | A replica whose round takes over 75 ms borrows a second thread, and so a second share. |
+| A round of 0.4 s was spent waiting for the disk, for history. Up to ten pages were read in a round, and the failed hub had lost its page cache with its power. | One page a round. |
+| By reading: only arrivals narrowed [the gate](gate.md), so it stood still when every payment took over 2 s. | Those count as late. |
+
+| Code, seconds of load | Four hubs' longest commits after the blackout, s | Paid, M/h | |
+|---|---|---|---|
+| dc2c3b8, 120 | 2.7, 1.6, 1.3, 0.9 | 5.8 | **failed** |
+| fc8f2cf, 60, beside a profiler and two small networks | 2.1, 0.9, 0.6, 0.5 | 6.0 | passed |
+| … with the thread and the gate | 2.0, 1.1, 0.8, 0.7 | 8.1 | passed |
+| eeef940, with all three, 120 | at most 0.8 | 6.4 | passed |
+
+These are single runs, and the three changes were not measured apart. The thread alone did not help the hub that had lost its cache.
+
+**A regression on the way.** Stretching the waits for a missing block (5cee63f) made `TestLossesDoNotCompound` fail in two runs of three: the tempo
+counts those waits, so losses fed on themselves. Its mean commit had gone from 0.8–1.0 s to 2.4–5.6. They now stretch with the backlog alone, and it is 1.1–1.3 (fc8f2cf).
