@@ -1,7 +1,7 @@
 # On a starved machine
 
 **Problem.** Two runs of [the peak check](independent-check.md#at-peak-load), L and M, held escrows too long on a swamped machine.
-We found and fixed the causes below. **The check on 12 cores still fails:** in its last run no escrow was late, but two payments stayed pending too long.
+We found and fixed the causes below. **The check on 12 cores still fails:** in one run two payments stayed pending too long, and in [a later one](#two-members-lost-at-once) escrows were late.
 
     generate.py meridian W --seed 21 --rate 3000000 --seconds 120
     sudo taskset -c 0-11 check/peak.py W/network.json W/payments.csv --seed 21
@@ -64,6 +64,32 @@ With a core each and 5,500 a second, which nearly fills it, a member that had be
 
 A stall of the checker excuses lateness, so these counts are too low. One more run was stopped early, to change its set-up. Putting the checker first
 (`check/starve.sh`, db298d4) did not end its stalls, and was removed.
+
+## Two members lost at once
+
+The check failed again on 12 cores with eeef940: 328 escrows of one committee settled up to 6.9 s after their deadline. **This is not fixed.**
+Its collector and one more member were killed at 85.0 s, and came back empty at 88.2. A survivor's disk still held the blocks, with their
+rounds and signers. The latest lapse in a block shows roughly when it was proposed.
+
+| Height | Rounds | Size | Proposed | Settled |
+|---|---|---|---|---|
+| 308 | one | 103 kB | 84.1 | 85.1 |
+| 309 | a dead member's, then one | 316 kB | 86.6 | 89.1 |
+| 310 | one | 129 kB | 88.3 | 90.4 |
+| 311 | the dead collector's, then one | 507 kB | 91.9 | 94.5 |
+| 312 | one | 119 kB | 93.1 | 95.3 |
+
+No living member's round failed. But each step needed all five survivors, and three of those also sat on a second committee, which had lost its
+collector too. They made a third as many entries as the other two in block 311. A good round went from 0.5 s to 1.2 to 1.7, and a dead member's took about 2.
+The worst escrow just missed block 310, and so waited for that, a dead turn, block 311, and 1.3 s of counting and delivery. The record does not
+show where those three spent their time. Votes pass through the core, so they may have waited while it counted the last block.
+
+On the simulated clock, with 500 ms for each message and the same two turns dead, an entry waits up to 4.3 s, against 3.0 with all alive. It is 4.3 too
+if the two come back and stay behind, so they are not taken for alive. Hurrying a proposer as soon as its link ends, and not stretching the wait
+after precommits, made it 4.0. That is 0.3 s of the 1.9 needed, and we left it out. Seven notaries beside busy loops, on a machine busy with other work,
+told us nothing: the longest wait ranged from 2 to 14 s with the fault, and from 2 to 9 without it.
+
+Not tried: a path for votes that does not go through the core, and an order of turns that passes over the dead.
 
 ## What is left
 
