@@ -110,7 +110,17 @@ malloc explains 16 MB of that, and the rest is not explained.
 At 5 million an hour for 45 s, which is all that 12 cores can carry, old and new by turns took 7.68, 7.68, 7.97 and 8.80 ms of CPU a payment,
 and 7,777, 7,027, 7,774 and 7,419 MB. Only the second run met its marks, and the last, of the new code, refused 11%.
 
-**Restarts.** The follower took 842, 724, 1,040, 498, 819 and 922 ms. Opening a store and reading 10,000 accounts took 8 to 26 ms of CPU,
+**The soak again, on eeef940 (seed 210, the real disk, 26 cores, light work on the rest): passed,** with every honest payment paid, p50 44 and p99 183 ms.
+
+| Tenth ending at, s | 360 | 540 | 720 | 900 | 1,080 | 1,260 | 1,440 | 1,620 | 1,800 |
+|---|---|---|---|---|---|---|---|---|---|
+| All nodes' mean, MB | 7,216 | 7,312 | 7,343 | 7,363 | 7,381 | 7,429 | 7,445 | 7,450 | 7,438 |
+| The median second's p99, ms | 102 | 106 | 87 | 65 | 77 | 85 | 79 | 69 | 86 |
+
+That is 1.7% from 9 to 30 minutes, and nothing in the last nine. A notary restarted in 0.8 to 1.3 s, a connector in 0.1 and a wallet in 0.4 to 0.7. The
+follower took 387, 428, 431, 580 (with a snapshot), 597 and 692 ms. That looks like a trend, as in the last quiet soak, and the figures below do not explain it.
+
+**Restarts.** On 12 cores the follower took 842, 724, 1,040, 498, 819 and 922 ms. Opening a store and reading 10,000 accounts took 8 to 26 ms of CPU,
 from 20,000 escrows to 1.2 million, and 11 ms at the end. In the earlier soak, the two restarts of 589 and 807 ms were those that needed a
 snapshot, because the others had made a checkpoint while it was down. That is chance, and not history.
 

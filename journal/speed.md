@@ -100,7 +100,7 @@ window notaries took 0.76 ms and 2 GiB, against 0.61 and 1.1; we take it that ba
 About one paid payment in seven is still late, probably from waiting at the gate. We did not build refusing those sooner, since the
 backlog of a passing fault looks the same.
 
-## The final code
+## At f8818a4
 
 f8818a4, on two VMs whose memory had been written beforehand. Runs are of full length unless one is given.
 
@@ -128,6 +128,30 @@ liquidity, and the narrowed gate may hold a machine below what it can carry. We 
 
 What the changes cost under faults: at 10 million, 76ace98 passed `chaos` with p99 593 ms and 7.37 ms of CPU (seed 203), and 150 s each of
 `grief` with 188 and 7.60 (204) and `slow-ledger` with 6.23 (205). Those are other seeds and single runs, and show no cost that we can tell from noise.
+
+## The final code
+
+After [the gate](gate.md), [memory](history.md#levelling-off), [starvation](starvation.md) and [the committee](many-machines.md). dc2c3b8 was to be the
+last commit. Two fault tests then failed, and their fixes made eeef940. Each had a VM of its own, and the second's host was taking back its CPUs.
+
+| Workload, million/h, seed | Result | p50, p99 ms | CPU ms | MiB | Waited for the host, s |
+|---|---|---|---|---|---|
+| *dc2c3b8* | | | | | |
+| **`meridian` 30, 324** | **passed**, the slowest in 909 ms | 269, 506 | 2.84 | 9,781 | 5 |
+| `universal` 30, 326 | passed | 134, 258 | 2.70 | 8,129 | 4 |
+| `meridian` 10, 327, 60 s | passed | 56, 99 | 7.02 | 7,729 | |
+| `inflight` 10, 327 | passed; prompt p99 133 | 65, 127 | 7.74 | 11,495 | 10 |
+| `chaos` 10, 328 | passed | 66, 542 | 7.33 | 8,807 | 6 |
+| `race` 10, 332 | passed | 125, 351 | 10.55 | 9,046 | 2 |
+| `meridian` 60, 341–343, 20 s | overload: 68–71% paid, 45–51% within 1 s, no breach | 797–839, about 4,900 | 2.30–2.38 | 10,943–11,004 | 3 |
+| *eeef940* | | | | | |
+| `meridian` 2, 321–323, 30 s: the baseline, by turns | passed | 107, 234; 105, 192; 105, 188 | 35.2, 36.4, 35.2 | 6,063–6,094 | |
+| … and eeef940 | passed | 30, 51; 27, 47; 28, 51 | 17.5, 16.8, 17.5 | 5,759–5,782 | |
+| `lone`, 330, 20 s | passed | 16, 59 | | 4,561 | |
+| `storm` 2, 331, 25 s | passed | 42, 413 | | 7,753 | |
+| `chaos` 10, 338 | passed | 94, 504 | 7.62 | 8,904 | 148 |
+| `slow-ledger` 10, 334 | passed | 56, 16,171 | 6.70 | 10,481 | 105 |
+| **`meridian` 30, 336** | **failed**: 95.7% paid, 87.3% within 1 s, no breach | 506, 3,306 | 2.86 | 11,306 | 482 |
 
 ## What stands in the way
 
