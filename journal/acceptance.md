@@ -52,7 +52,7 @@ collector delayed as well, which `race` itself does three times in ten.
 | chaos | 91 | 5882c44 | disk | passed | 48 | 427 | 17.8 |  |
 | race | 91 | 5882c44 | disk | passed | 77 | 309 | 32.1 |  |
 
-### The final code
+### At f8818a4
 
 All with data on the real disk, two networks at a time on the same machine, and each run once. Those on seed 231 came before the last changes.
 
@@ -75,6 +75,19 @@ In the failed run the power was out for 30 s instead of 5: the injector took tha
 begun to ask each of them a hundred times a second whether it was ready (fixed in d60db55). The one escrow that we traced settled 2 s after its
 ledger's last replica was started and it had a leader. A third network shared the machine too, which we take to be why a mark was missed before
 the cut. The second run had the fix and a quieter machine, so it does not separate the two. The same workloads at 10 million are in [speed.md](speed.md).
+
+### The final code
+
+eeef940, on the real disk, once each, mostly two networks at a time. The other workloads ran at 10 million or more: see [speed.md](speed.md#the-final-code).
+`amnesia`, `treachery` and `tangle` were not run again.
+
+| Workload | Seed | Result | p50 | p99 | CPU |
+|---|---|---|---|---|---|
+| universal | 351 | passed | 76 | 413 | 16.1 |
+| inflight | 352 | passed | 96 | 362 | 28.2 |
+| tiny, at its own rate | 353 | passed | 18 | 42 | |
+| race | 354 | passed | 257 | 757 | 34.5 |
+| grief | 355 | passed | 41 | 168 | 29.5 |
 
 ## What they found
 

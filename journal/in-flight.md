@@ -41,3 +41,16 @@ in `meridian`, and wallets from 1.59–1.64 to 1.49–1.51.
 
 **Left.** Most of the remaining tenth is probably liquidity: with so much money held, about one proposal in 30 meets a connector's limit,
 and the payment must ask another.
+
+## Again, on the final code
+
+On a quiet VM, dc2c3b8 had a prompt p99 of 133 ms in a full `inflight`, and 99 ms in 60 s of `meridian`: **1.34x, which misses the limit.** At f8818a4 those were 127
+and 126. So it is `meridian` that has moved, by one run of each. We then ran eeef940 by turns as above, but had no quiet machine. These are p99s of whole runs, all of which passed.
+
+| Seed | 361 | 362 | 363 | 364 | 365 | 366 |
+|---|---|---|---|---|---|---|
+| `meridian`, `inflight`'s prompt payments, ms | 254, 405 | 336, 133 | 695, 496 | 338, 374 | 601, 508 | 868, 609 |
+| Seconds waited for the host's CPUs | 141, 441 | 306, 11 | 626, 1,084 | not known | | |
+
+They say nothing about the ratio. The one quiet run among them had 133 ms again. The last three pairs were on another VM, and we do not know why they
+were so slow; a replica's [second thread](starvation.md#after-a-blackout), which is new, has not been ruled out.

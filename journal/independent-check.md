@@ -294,7 +294,7 @@ all 63 lies. **One of the five failed: the run on 12 cores.** Seeds 506 and 507 
   election, against 9. It is one run of each, and a seed does not fix the timing: this time the nodes were also ready sooner, 8 to 10 s after the blackout against 11 to 14.
 - **O. On 12 cores, 328 atomic escrows settled up to 6.9 s after they were due,** where 5 are allowed. All were under one committee of seven, and settled between 89 and 97 s.
   Two of its members, one its collector, lost their disks at 85 s and were not ready until 112 s, so it needed all five others. It settled no payment from 86 to 88 s, nor from
-  91 to 93. The other committee lost one of the two, and had no late escrow. The five logged no reason, and the cause is not traced. A hop then took 0.16 and 0.44 s, against M's 0.04 and 0.11.
+  91 to 93. The other committee lost one of the two, and had no late escrow. The five logged no reason, but [their blocks](starvation.md#two-members-lost-at-once) show slow rounds and two dead turns. A hop then took 0.16 and 0.44 s, against M's 0.04 and 0.11.
   Nothing else was breached, and no payment stayed pending, as two did in [the last run on 12 cores](starvation.md). That one had no late escrow, but most before it had.
 - Two replicas exited in seed 505, each on a disk that we had corrupted.
 - The documents' changes since b70ca4d promise nothing that is neither checked nor listed as not covered.

@@ -65,7 +65,7 @@ a share of each core of some machine. The figure is the mark's: paid within a se
 
 The hosts also took (a) 20 to 35% of the collector's machine, or (b) 45% of a hub's. The last column, and f8818a4's 61%, are from a second set of machines.
 
-**The collector had no slack, and neither had the log.** At 55M/h its deciding thread was two thirds busy, and waited for helpers besides. Once it was 100 ms late the others turned to the
+**The collector had no slack, and neither had the log.** At 55M/h its deciding thread was two thirds busy, and waited for the checking threads besides. Once it was 100 ms late the others turned to the
 log, which took five copies of each observation and so carried just about 55M/h: the backlog neither grew nor cleared. The other machines were 60% busy.
 Run 9's own samples by machine were not kept, so this reproduces its miss, and does not prove that it was the same.
 What helped most was [fewer copies in the log](starvation.md) (e5751ad); taking signature checks off that thread (6df4da0) was not enough alone.

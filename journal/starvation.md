@@ -60,7 +60,8 @@ With a core each and 5,500 a second, which nearly fills it, a member that had be
 | 6a59157, new | memory; steps logged | 190, to 5.3 s | 20 | 0, 0 | 0 | 1.43 | 17 s |
 | 1e28251, old | real | 1,443, to 16 s | 10 | 1, 0 | 1 | 1.23 | 11 s |
 | e822cf5, new | real | 367, to 10 s | 58 | 0, 3 | 2 | 1.16 | 16 s |
-| 6e386f7, newest | real | 0 | 2 | 0, 0 | 0 | 1.74 | 10 s |
+| 6e386f7 | real | 0 | 2 | 0, 0 | 0 | 1.74 | 10 s |
+| eeef940, final | real | 328, to 6.9 s | 0 | 0, 0 | 0 | 1.73 | 10 s |
 
 A stall of the checker excuses lateness, so these counts are too low. One more run was stopped early, to change its set-up. Putting the checker first
 (`check/starve.sh`, db298d4) did not end its stalls, and was removed.
@@ -93,19 +94,19 @@ Not tried: a path for votes that does not go through the core, and an order of t
 
 ## What is left
 
-- **The last row is one run,** and from its 30th second it was less starved than the others (0.06 and 0.2 s a hop). The change may have done that, or
+- **6e386f7's row is one run,** and from its 30th second it was less starved than the others (0.06 and 0.2 s a hop). The change may have done that, or
   the machine. Its two payments were voided 5.5 and 5.9 s after their wallet came back from the blackout, where 5 s are allowed. While 470
   processes restarted on those 12 cores, their ledger's followers twice lost its leader, and it settled nothing for the wallet for about 7 s. The voids followed within 2 s of its next commits.
 - **No run of 6a59157 or later was late just after the pause,** which was M. But with e822cf5 some 80 escrows were up to 3 s late on ledgers that are not
   all hubs, also untraced. In that run a hub's stall cost a connector two universal hops.
 - **A notary that comes back takes 3 to 25 s** on 12 cores. It must replay the blocks, and wait for the others' backlog to be counted.
 - **A starved node takes needless detours,** 90 to 180 changes of route after one pause, and each makes a ledger ask about all its escrows again.
-- The peak check was not run with a disk slowed on purpose, and none of these runs was as mild as M.
+- The peak check was not run with a disk slowed on purpose, and none of these runs was as mild as M. On 16 and 20 cores dc2c3b8 [passed](independent-check.md); the old code was not run there.
 
 ## After a blackout
 
 **Problem.** On dc2c3b8 the peak check failed on all 32 cores, with seed 502 at 10 million an hour: three payments were voided 6.6 s after their
-refunds. Everything had just restarted, and one hub's commits took up to 2.7 s. The last row above looks the same.
+refunds. Everything had just restarted, and one hub's commits took up to 2.7 s. 6e386f7's run on 12 cores looks the same.
 
 We ran the first half of that workload with the scheduler sampled and a profile, and again with the core's stack logged in each long round.
 
