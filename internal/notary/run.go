@@ -57,8 +57,8 @@ func run(parent context.Context, c *config.Node, w node.World, dir string) error
 
 	stop(shell.Run(ctx, New(c, disk, openLog, nonce)))
 	logs.Wait()
-	if parent.Err() != nil {
-		return nil
+	if cause := context.Cause(ctx); !errors.Is(cause, context.Cause(parent)) {
+		return cause // Even if it has since been asked to stop.
 	}
-	return context.Cause(ctx)
+	return nil
 }
