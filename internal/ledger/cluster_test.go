@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/lab/memdisk"
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
@@ -66,7 +67,7 @@ type host struct {
 	err    error            // What stopped it.
 
 	replica  *Replica
-	disk     *vfs.MemFS
+	disk     *memdisk.Disk
 	wrap     func(vfs.FS) vfs.FS
 	data     string
 	slowDisk time.Duration
@@ -110,7 +111,7 @@ func newCluster(t testing.TB, replicas int, seed uint64) *cluster {
 	for i := range replicas {
 		name := fmt.Sprint("L/", i)
 		add(config.Replica, name)
-		c.hosts[name].disk, c.hosts[name].data = vfs.NewCrashableMem(), "/data"
+		c.hosts[name].disk, c.hosts[name].data = memdisk.New(), "/data"
 		c.replicas = append(c.replicas, c.hosts[name])
 	}
 	add(config.Wallet, "wallet")

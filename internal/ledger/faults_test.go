@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/relay/internal/lab/memdisk"
 	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
 )
@@ -28,7 +29,7 @@ type storm struct {
 	decided   map[protocol.PaymentID]bool
 	streams   map[string]map[protocol.EscrowID]protocol.Escrow
 
-	backups map[*host]*vfs.MemFS
+	backups map[*host]*memdisk.Disk
 	amnesic map[*host]bool // Has lost its disk, and has not served since.
 }
 
@@ -52,7 +53,7 @@ func runStorm(t *testing.T, seed uint64) (trace []byte) {
 	s := &storm{
 		cluster: newCluster(t, []int{3, 5, 3, 1}[seed%4], seed), confirmed: map[protocol.EscrowID]*protocol.Prepare{},
 		decided: map[protocol.PaymentID]bool{}, streams: map[string]map[protocol.EscrowID]protocol.Escrow{},
-		backups: map[*host]*vfs.MemFS{}, amnesic: map[*host]bool{},
+		backups: map[*host]*memdisk.Disk{}, amnesic: map[*host]bool{},
 	}
 	s.trip = []time.Duration{ms, 10 * ms, 60 * ms}[s.random.IntN(3)]
 	s.sync = []time.Duration{ms, 10 * ms, 80 * ms}[s.random.IntN(3)]
@@ -204,7 +205,7 @@ func (s *storm) loseDisk(h *host) {
 		return
 	}
 	s.kill(h)
-	h.disk, s.amnesic[h] = vfs.NewCrashableMem(), true
+	h.disk, s.amnesic[h] = memdisk.New(), true
 	if old := s.backups[h]; old != nil && s.random.IntN(3) > 0 {
 		h.disk = old.CrashClone(vfs.CrashCloneCfg{})
 	}

@@ -6,8 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"example.com/relay/internal/lab/memdisk"
 	"example.com/relay/internal/protocol"
 )
 
@@ -69,7 +68,7 @@ func TestPruningKeepsEverySlotAndEveryReceipt(t *testing.T) {
 	// A replica that copies pruned history prunes it again.
 	h := c.follower()
 	c.kill(h)
-	h.disk = vfs.NewCrashableMem()
+	h.disk = memdisk.New()
 	c.up()
 	check(h)
 

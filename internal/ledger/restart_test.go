@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"example.com/relay/internal/lab/memdisk"
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/ledger/store"
 	"example.com/relay/internal/node"
@@ -80,7 +81,7 @@ func TestFiveReplicasSurviveDisksLostInTurn(t *testing.T) {
 	}
 	wipe := func(h *host) {
 		c.kill(h)
-		h.disk = vfs.NewCrashableMem()
+		h.disk = memdisk.New()
 		c.start(h)
 	}
 	hold(true, a, lagging...)
@@ -164,7 +165,7 @@ func TestAReturningReplicaVotesOnlyInLaterTerms(t *testing.T) {
 	c := newCluster(t, 3, 0).up()
 	h, term := c.follower(), c.leader().replica.group.Term()
 	c.kill(h)
-	h.disk = vfs.NewCrashableMem()
+	h.disk = memdisk.New()
 	c.start(h)
 	c.up()
 	if got, vote := h.replica.log.Vote(); got != term || vote == 0 {
@@ -199,7 +200,7 @@ func TestAnEmptyDiskCatchesUpWithNoLeader(t *testing.T) {
 	c.pay(400)
 	for i, h := range c.replicas {
 		if c.powerOff(h, 50); i < 2 {
-			h.disk = vfs.NewCrashableMem()
+			h.disk = memdisk.New()
 		}
 	}
 	c.wantAgreement(400)
@@ -332,7 +333,7 @@ func TestReplicasMustShareAGenesis(t *testing.T) {
 	if _, err := c.open(h, c.options); err == nil || !strings.Contains(err.Error(), "settings") {
 		t.Fatalf("opening its disk under other settings gives %v", err)
 	}
-	h.disk = vfs.NewCrashableMem()
+	h.disk = memdisk.New()
 	c.start(h)
 	if c.pay(1); !c.until(time.Second, func() bool { return errors.Is(h.err, replication.ErrGenesis) }) {
 		t.Fatalf("joining under other settings gives %v", h.err)

@@ -13,6 +13,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/lab/loopback"
+	"example.com/relay/internal/lab/memdisk"
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
@@ -99,7 +100,7 @@ func newCluster(t testing.TB, members int) *cluster {
 	c := &cluster{t: t, stops: make([]func() error, members), verdicts: map[protocol.PaymentID]bool{}}
 	c.cast = newCast(t, members, func() string { return loopback.Address(t) })
 	for range members {
-		c.disks, c.dirs = append(c.disks, vfs.NewCrashableMem()), append(c.dirs, "/data")
+		c.disks, c.dirs = append(c.disks, memdisk.New()), append(c.dirs, "/data")
 	}
 	var err error
 	if c.mesh, err = link.New(t.Context(), c.keys["ledger"], c.network); err != nil {
@@ -135,7 +136,7 @@ func (c *cluster) start(members ...int) {
 // kill cuts the power: the disks keep only what was synced by then.
 func (c *cluster) kill(members ...int) {
 	for _, i := range members {
-		if disk, ok := c.disks[i].(*vfs.MemFS); ok {
+		if disk, ok := c.disks[i].(*memdisk.Disk); ok {
 			c.disks[i] = disk.CrashClone(vfs.CrashCloneCfg{})
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"example.com/relay/internal/lab/memdisk"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
 	"example.com/relay/internal/protocol"
@@ -38,7 +39,7 @@ func TestVerdictsOutliveAKillAWipedDiskAndAPowerCut(t *testing.T) {
 
 	c.kill(0)
 	paid = append(paid, c.pay(), c.pay())
-	c.disks[0] = vfs.NewCrashableMem()
+	c.disks[0] = memdisk.New()
 	c.start(0)
 	c.expect(paid[0], true, ask(paid[0]), 0)
 

@@ -16,6 +16,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/connector"
 	"example.com/relay/internal/files"
+	"example.com/relay/internal/lab/memdisk"
 	"example.com/relay/internal/ledger"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
@@ -44,7 +45,7 @@ type Network struct {
 // A Node is one member. Its Config, Disk and Wrap may be changed while it is stopped.
 type Node struct {
 	Config *config.Node
-	Disk   *vfs.MemFS
+	Disk   *memdisk.Disk
 	Wrap   func(node.Core) node.Core
 	Ahead  atomic.Int64 // How far its clock is ahead, as a time.Duration.
 
@@ -106,14 +107,14 @@ func (n *Network) Stop(name string) {
 }
 
 // Backup copies what a node has synced.
-func (n *Network) Backup(name string) *vfs.MemFS {
+func (n *Network) Backup(name string) *memdisk.Disk {
 	return n.Nodes[name].Disk.CrashClone(vfs.CrashCloneCfg{})
 }
 
 // Wipe gives a node an empty data folder.
 func (n *Network) Wipe(name string) {
 	one := n.Nodes[name]
-	one.Disk = vfs.NewCrashableMem()
+	one.Disk = memdisk.New()
 	path := one.Config.Resolve(one.Config.Data)
 	n.Check(one.Disk.MkdirAll(path, 0o700))
 	for ; path != filepath.Dir(path); path = filepath.Dir(path) {

@@ -9,6 +9,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/connector"
 	"example.com/relay/internal/lab/cheats"
+	"example.com/relay/internal/lab/memdisk"
 	"example.com/relay/internal/lab/memstore"
 	"example.com/relay/internal/ledger"
 	"example.com/relay/internal/notary"
@@ -27,7 +28,7 @@ func (p *process) boot() (err error) {
 		p.core = p.audit.open()
 	case p.Role == config.Replica:
 		var replica *ledger.Replica
-		replica, err = ledger.Open(p.config, p.disk.(*ledgerDisk).MemFS, ledger.Options{
+		replica, err = ledger.Open(p.config, p.disk.(*ledgerDisk).Disk, ledger.Options{
 			Seed: nonce, CheckpointBytes: p.spec.checkpointBytes, ChunkBytes: p.spec.chunkBytes,
 		})
 		if err == nil {
@@ -86,7 +87,7 @@ type disk interface {
 func newDisk(role config.Role) disk {
 	switch role {
 	case config.Replica:
-		return &ledgerDisk{vfs.NewCrashableMem(), vfs.NewCrashableMem()}
+		return &ledgerDisk{memdisk.New(), memdisk.New()}
 	case config.Notary:
 		return &notaryDisk{memstore.New(), memstore.New()}
 	}
@@ -96,8 +97,8 @@ func newDisk(role config.Role) disk {
 // A ledgerDisk holds a replica's real files. Pebble has goroutines of its own,
 // but what a core can read back does not depend on them.
 type ledgerDisk struct {
-	*vfs.MemFS
-	backup *vfs.MemFS
+	*memdisk.Disk
+	backup *memdisk.Disk
 }
 
 func (d *ledgerDisk) backUp() { d.backup = d.CrashClone(vfs.CrashCloneCfg{}) }
@@ -105,13 +106,13 @@ func (d *ledgerDisk) backUp() { d.backup = d.CrashClone(vfs.CrashCloneCfg{}) }
 func (d *ledgerDisk) crash(f fate) {
 	switch f {
 	case kept:
-		d.MemFS = d.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
+		d.Disk = d.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
 	case synced:
-		d.MemFS = d.CrashClone(vfs.CrashCloneCfg{})
+		d.Disk = d.CrashClone(vfs.CrashCloneCfg{})
 	case old:
-		d.MemFS = d.backup.CrashClone(vfs.CrashCloneCfg{})
+		d.Disk = d.backup.CrashClone(vfs.CrashCloneCfg{})
 	case empty:
-		d.MemFS = vfs.NewCrashableMem()
+		d.Disk = memdisk.New()
 	}
 }
 
