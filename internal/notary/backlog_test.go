@@ -157,6 +157,21 @@ func TestEntriesThatWaitTheirTurnAreNotSentAgain(t *testing.T) {
 	}
 }
 
+func TestASlowLogGetsFewerEntries(t *testing.T) {
+	const payments = 200
+	m := newModel(t, 4)
+	published := m.published()
+	m.stalled = true
+	for range payments {
+		m.tell(m.submit(m.terms(m.now.Add(300*time.Millisecond)), true), m.names...)
+		m.run(10 * time.Millisecond)
+	}
+	m.run(100 * time.Millisecond)
+	if entries := len(m.pool) / len(m.names); entries > payments/4 || *published != payments*len(m.names) {
+		t.Errorf("each member made %d entries, with %d observations in all", entries, *published)
+	}
+}
+
 func TestASnapshotIsTakenThoughEveryPieceIsLate(t *testing.T) {
 	const delay = 1200 * time.Millisecond
 	s := newStory(t, 4)

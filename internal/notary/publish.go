@@ -13,8 +13,12 @@ import (
 // This file is when a member's observations go into the log.
 
 const (
-	entryGap = 10 * time.Millisecond // The least time between a member's entries.
-	maxEntry = 1024                  // The observations in one.
+	// Each entry costs every member a wake-up and a signature to check, and gains nothing by
+	// leaving long before its block. So the gap between them grows with the wait for one.
+	minEntryGap = 10 * time.Millisecond
+	maxEntryGap = 100 * time.Millisecond
+	gapsPerWait = 6
+	maxEntry    = 1024 // The observations in one.
 	// A member has only so many observations on their way into the log, and fewer
 	// if they are lapses. The rest wait here, where prompt payments can pass them
 	// and those that are sealed or decided meanwhile cost nothing.
@@ -49,6 +53,7 @@ type publishing struct {
 type flight struct {
 	entry    *Entry
 	payments []*payment
+	sent     protocol.Instant
 	place    protocol.Instant // No later than that of the first of them in the prompt queue.
 	// It is lost if the log gets beyond both of these without it.
 	lost   protocol.Instant
@@ -159,8 +164,8 @@ func (s *seat) publish(chores bool) {
 			e.Observations = append(e.Observations, p.observation)
 		}
 		s.enter(e)
-		s.flights = append(s.flights, flight{e, some, place, s.clock.Add(lostAfter), s.count.Height})
-		s.nextEntry = s.clock.Add(entryGap)
+		s.flights = append(s.flights, flight{e, some, s.clock, place, s.clock.Add(lostAfter), s.count.Height})
+		s.nextEntry = s.clock.Add(min(max(s.clock.Sub(s.flights[0].sent)/gapsPerWait, minEntryGap), maxEntryGap))
 	}
 }
 
