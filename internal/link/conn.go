@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
 )
 
@@ -34,6 +35,7 @@ const (
 type conn struct {
 	mesh    *Mesh
 	peer    string
+	key     protocol.PublicKey
 	events  chan<- Event
 	window  int64
 	inbound bool
@@ -41,6 +43,7 @@ type conn struct {
 	close   context.CancelFunc
 	wake    chan struct{} // Cuts short the pause before dialling.
 
+	heard   bool          // A message has been read.
 	waiting atomic.Int64  // The Weight of what has been read and not yet handled.
 	handled chan struct{} // Says that this is back within the window.
 
@@ -50,9 +53,12 @@ type conn struct {
 	writing      bool
 }
 
-func (m *Mesh) newConn(peer string, inbound bool) *conn {
-	c := &conn{mesh: m, peer: peer, events: m.events, window: window, inbound: inbound, wake: make(chan struct{}, 1), handled: make(chan struct{}, 1)}
-	if d := m.directory.Load(); d.Is(peer, config.Notary) || d.Is(peer, config.Replica) && !m.notary {
+func (m *Mesh) newConn(peer *config.Member, inbound bool) *conn {
+	c := &conn{
+		mesh: m, peer: peer.Name, key: peer.Key, events: m.events, window: window, inbound: inbound,
+		wake: make(chan struct{}, 1), handled: make(chan struct{}, 1),
+	}
+	if peer.Role == config.Notary || peer.Role == config.Replica && !m.notary {
 		c.events, c.window = m.urgent, UrgentShare*window
 	}
 	c.ctx, c.close = context.WithCancel(m.ctx)
@@ -100,15 +106,14 @@ func (c *conn) read(socket net.Conn) error {
 			return err
 		}
 		buf = buf[:len(buf)+n]
-		messages, rest, err := split(buf)
+		e, rest, err := c.split(buf)
 		if err != nil {
 			slog.Warn("hanging up", "peer", c.peer, "cause", err)
 			return err
 		}
-		if len(messages) > 0 {
-			weight := len(buf) - len(rest) + messageWeight*len(messages)
-			c.waiting.Add(int64(weight))
-			c.post(Event{Weight: weight, messages: messages})
+		if len(e.messages) > 0 {
+			c.waiting.Add(int64(e.Weight))
+			c.post(e)
 		}
 		for c.waiting.Load() >= c.window {
 			select {
@@ -127,24 +132,30 @@ func (c *conn) read(socket net.Conn) error {
 	}
 }
 
-// split decodes the whole messages at the start of buf.
-func split(buf []byte) (messages []wire.Value, rest []byte, err error) {
+// split decodes the whole messages at the start of buf, and returns those that are for the mesh's owner.
+func (c *conn) split(buf []byte) (e Event, rest []byte, err error) {
 	for len(buf) >= headerSize {
 		size := int(binary.BigEndian.Uint32(buf))
 		if size > MaxMessage {
-			return nil, nil, fmt.Errorf("a message of %d bytes is too large", size)
+			return Event{}, nil, fmt.Errorf("a message of %d bytes is too large", size)
 		}
 		if len(buf) < headerSize+size {
 			break
 		}
-		messages = append(messages, nil)
-		message := &messages[len(messages)-1]
+		e.messages = append(e.messages, nil)
+		message := &e.messages[len(e.messages)-1]
 		if wire.Decode(buf[headerSize:headerSize+size], wire.Message(message)) != nil || *message == nil {
-			return nil, nil, wire.ErrMalformed
+			return Event{}, nil, wire.ErrMalformed
 		}
-		buf = buf[headerSize+size:]
+		// The owner gets a connection's first, which tells it that the peer is back.
+		if take := c.mesh.Shortcut; c.heard && take != nil && take(c.key, *message) {
+			e.messages = e.messages[:len(e.messages)-1]
+		} else {
+			e.Weight += headerSize + size + messageWeight
+		}
+		c.heard, buf = true, buf[headerSize+size:]
 	}
-	return messages, buf, nil
+	return e, buf, nil
 }
 
 func (c *conn) write(batch []byte) {

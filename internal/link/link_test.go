@@ -249,3 +249,35 @@ func TestALedgersQuestionsDoNotQueueWithACommitteesVotes(t *testing.T) {
 		t.Error("the notary takes a replica's link for urgent")
 	}
 }
+
+func TestAShortcutNeedsNeitherOwner(t *testing.T) {
+	d := directory(t)
+	server, client := start(t, "server", d, false), start(t, "client", d, false)
+	taken := make(chan wire.Value, 1)
+	server.Shortcut = func(from protocol.PublicKey, m wire.Value) bool {
+		_, wanted := m.(*protocol.Void)
+		if wanted && from == key("client").Public() {
+			taken <- m
+		}
+		return wanted
+	}
+	if err := server.Listen(d.Member("server").Address); err != nil {
+		t.Fatal(err)
+	}
+	to, large := key("server").Public(), &protocol.Void{Note: make([]byte, window)}
+	if client.SendNow(to, large) {
+		t.Error("it was sent with no link")
+	}
+	client.send("server", &protocol.Hello{})
+	for range 4 { // More than may wait for the owner.
+		if !client.SendNow(to, large) || !reflect.DeepEqual(<-taken, large) {
+			t.Fatal("it did not arrive")
+		}
+	}
+	client.send("server", &protocol.Leading{})
+	server.expect("client", &protocol.Hello{}, &protocol.Leading{})
+	server.stop()
+	if client.expect("server", Down{}); client.SendNow(to, large) {
+		t.Error("it was sent on a link that has ended")
+	}
+}

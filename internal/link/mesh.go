@@ -8,10 +8,12 @@ package link
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -40,6 +42,8 @@ type Down struct{}
 type Mesh struct {
 	// Tap, if set before Listen or Send, wraps each connection once its peer is known.
 	Tap func(peer string, c net.Conn) net.Conn
+	// Shortcut, if set before Listen or Send, has the first look at what arrives.
+	Shortcut Shortcut
 
 	ctx       context.Context
 	identity  identity
@@ -49,6 +53,7 @@ type Mesh struct {
 	urgent    chan Event
 	events    chan Event
 	peers     map[string]*peer
+	sending   sync.Map // Each peer's first connection, by its key.
 	unsent    []*peer
 	outgoing  wire.Value // The last message since a Flush,
 	framed    []byte     // and its bytes: one for many peers is encoded once.
@@ -82,6 +87,9 @@ func New(ctx context.Context, key protocol.PrivateKey, directory *config.Directo
 	if self := directory.Holder(key.Public()); self != nil {
 		m.notary = self.Role == config.Notary
 	}
+	if m.notary {
+		m.urgent = make(chan Event, 1024) // A link that waits for room here holds up its shortcut too.
+	}
 	return m, err
 }
 
@@ -91,7 +99,7 @@ func (m *Mesh) SetDirectory(directory *config.Directory, deliver func(from strin
 	old := m.directory.Swap(directory)
 	for name, p := range m.peers {
 		if was, is := old.Member(name), directory.Member(name); len(p.conns) > 0 && !same(was, is) {
-			p.drop(deliver)
+			m.drop(p, deliver)
 		}
 	}
 }
@@ -118,16 +126,16 @@ func (m *Mesh) Handle(e Event, deliver func(from string, message any)) {
 	case e.accepted != nil:
 		// A peer dials only when it has no link, so it has lost an earlier one.
 		if slices.ContainsFunc(p.conns, func(c *conn) bool { return c.inbound }) {
-			p.drop(deliver)
+			m.drop(p, deliver)
 		}
 		for _, c := range p.conns {
 			signal(c.wake)
 		}
-		p.conns = append(p.conns, e.conn)
+		m.add(p, e.conn)
 	case !slices.Contains(p.conns, e.conn):
 		// Left over from a link whose end was already reported.
 	case e.ended:
-		p.drop(deliver)
+		m.drop(p, deliver)
 	default:
 		p.backoff = 0
 		for _, message := range e.messages {
@@ -136,8 +144,14 @@ func (m *Mesh) Handle(e Event, deliver func(from string, message any)) {
 	}
 }
 
-func (p *peer) drop(deliver func(string, any)) {
+func (m *Mesh) add(p *peer, c *conn) {
+	p.conns = append(p.conns, c)
+	m.sending.Store(p.conns[0].key, p.conns[0])
+}
+
+func (m *Mesh) drop(p *peer, deliver func(string, any)) {
 	for _, c := range p.conns {
+		m.sending.Delete(c.key)
 		c.close()
 	}
 	p.conns, p.batch = nil, nil
@@ -169,13 +183,19 @@ func (m *Mesh) Send(to string, message wire.Value, lazy bool) {
 		return
 	}
 	m.outgoing = message
-	p.batch = wire.Append(append(p.batch, 0, 0, 0, 0), wire.Message(&m.outgoing))
-	size := len(p.batch) - start - headerSize
-	if size > MaxMessage {
-		slog.Error("a message is too large, and its peer will hang up", "to", to, "bytes", size)
-	}
-	binary.BigEndian.PutUint32(p.batch[start:], uint32(size))
+	p.batch = appendFrame(p.batch, &m.outgoing)
 	m.framed = p.batch[start:]
+}
+
+func appendFrame(batch []byte, message *wire.Value) []byte {
+	start := len(batch)
+	batch = wire.Append(append(batch, 0, 0, 0, 0), wire.Message(message))
+	size := len(batch) - start - headerSize
+	if size > MaxMessage {
+		slog.Error("a message is too large, and its peer will hang up", "type", fmt.Sprintf("%T", *message), "bytes", size)
+	}
+	binary.BigEndian.PutUint32(batch[start:], uint32(size))
+	return batch
 }
 
 // Flush starts sending the batches that are due, and never blocks. It returns
@@ -208,8 +228,8 @@ func (m *Mesh) connect(p *peer) bool {
 	if member == nil || member.Address == "" {
 		return false
 	}
-	c := m.newConn(p.name, false)
-	p.conns = []*conn{c}
+	c := m.newConn(member, false)
+	m.add(p, c)
 	go c.dial(member, p.backoff/2+rand.N(p.backoff/2+1))
 	return true
 }

@@ -109,7 +109,7 @@ func (m *Mesh) accept(handshake context.Context, raw net.Conn) {
 		raw.Close()
 		return
 	}
-	c := m.newConn(member.Name, true)
+	c := m.newConn(member, true)
 	c.post(Event{accepted: member})
 	go c.serve(socket, raw) // On a new stack: the handshake has swollen this one.
 }

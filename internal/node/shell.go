@@ -6,6 +6,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,6 +14,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
 )
 
 // A World is everything outside a node. The product only ever uses Real; the
@@ -47,10 +49,14 @@ type Shell struct {
 	Notify    func([]any)   // If set before Run, it gets each round's Notify. It must not block.
 	// Bottleneck says that many others wait on this node, so that on a crowded machine it may take more than its share.
 	Bottleneck bool
+	// Shortcut, if set before Run, takes messages for something that runs beside the core.
+	// A World with a Wrap must see every message, so there it gets none, and SendNow sends none.
+	Shortcut link.Shortcut
 
 	config *config.Node
 	world  World
 	posted chan any
+	direct atomic.Pointer[link.Mesh] // For SendNow.
 }
 
 // These bound the batches of input in one round, urgent and other counted apart,
@@ -75,6 +81,12 @@ func (s *Shell) Post(ctx context.Context, input any) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// SendNow sends a message without waiting for the core, if there is a link for it. Any goroutine may call it.
+func (s *Shell) SendNow(to protocol.PublicKey, message wire.Value) bool {
+	mesh := s.direct.Load()
+	return mesh != nil && mesh.SendNow(to, message)
 }
 
 // Run drives the core until ctx ends or a job fails. When it returns, no job is running, and its port is free.
@@ -149,6 +161,10 @@ func (s *Shell) Run(ctx context.Context, core Core) error {
 func (s *Shell) connect(ctx context.Context) (*link.Mesh, error) {
 	mesh, err := link.New(ctx, s.config.Key, s.config.Network)
 	mesh.Tap = s.world.Tap
+	if s.world.Wrap == nil {
+		mesh.Shortcut = s.Shortcut
+		s.direct.Store(mesh)
+	}
 	if err == nil && s.config.Listen != "" {
 		err = mesh.Listen(s.config.Listen)
 	}

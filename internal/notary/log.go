@@ -30,7 +30,7 @@ type Block struct {
 	Entries [][]byte
 }
 
-// Outgoing is an input: a log's message to another member, or to all if To is negative.
+// Outgoing is an input: a log's message to another member.
 type Outgoing struct {
 	Packet
 	To int

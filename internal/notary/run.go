@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"example.com/relay/internal/config"
@@ -13,6 +14,7 @@ import (
 	"example.com/relay/internal/notary/comet"
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
 )
 
 // Run is a notary, until ctx ends or its disk fails.
@@ -38,27 +40,64 @@ func run(parent context.Context, c *config.Node, w node.World, dir string) error
 	}
 	defer disk.Close()
 
-	var logs sync.WaitGroup
-	shell := node.NewShell(c, w)
-	post := func(input any) { _ = shell.Post(ctx, input) } // It fails only when the node is stopping.
-	openLog := func(committee protocol.Committee, applied uint64) Log {
-		within := Within{committee.ID()}
-		log := comet.New(comet.Config{
-			Committee: committee, Key: c.Key, Store: disk, Applied: applied, Failed: stop,
-			Send:    func(to int, data []byte) { post(&Outgoing{Packet{within, data}, to}) },
-			Deliver: func(height uint64, entries [][]byte) { post(&Block{within, height, entries}) },
-			Pruned:  func() { post(&Pruned{within}) },
-		})
-		logs.Go(func() { log.Run(ctx) })
-		return log
-	}
+	logs := &logs{shell: node.NewShell(c, w), key: c.Key, disk: disk, ctx: ctx, failed: stop}
+	logs.shell.Shortcut = logs.receive
 	var nonce protocol.Hash
 	rand.Read(nonce[:])
 
-	stop(shell.Run(ctx, New(c, disk, openLog, nonce)))
-	logs.Wait()
+	stop(logs.shell.Run(ctx, New(c, disk, logs.open, nonce)))
+	logs.running.Wait()
 	if cause := context.Cause(ctx); !errors.Is(cause, context.Cause(parent)) {
 		return cause // Even if it has since been asked to stop.
 	}
 	return nil
+}
+
+// logs runs a notary's logs beside its core. Their packets go round the core when they
+// can: it is busiest while it counts a block, which is just when the next is proposed.
+type logs struct {
+	ctx    context.Context
+	failed func(error)
+	shell  *node.Shell
+	key    protocol.PrivateKey
+	disk   store.Store
+
+	byID    sync.Map
+	running sync.WaitGroup
+}
+
+func (l *logs) open(committee protocol.Committee, applied uint64) Log {
+	within := Within{committee.ID()}
+	post := func(input any) { _ = l.shell.Post(l.ctx, input) } // It fails only when the node is stopping.
+	log := comet.New(comet.Config{
+		Committee: committee, Key: l.key, Store: l.disk, Applied: applied, Failed: l.failed,
+		Send: func(to int, data []byte) {
+			if packet := (Packet{within, data}); !l.shell.SendNow(committee.Members[to], &packet) {
+				post(&Outgoing{packet, to}) // Which makes the link.
+			}
+		},
+		Deliver: func(height uint64, entries [][]byte) { post(&Block{within, height, entries}) },
+		Pruned:  func() { post(&Pruned{within}) },
+	})
+	l.byID.Store(within.Committee, log)
+	l.running.Go(func() { log.Run(l.ctx) })
+	return log
+}
+
+// receive takes a member's packet for one of the logs.
+func (l *logs) receive(from protocol.PublicKey, message wire.Value) bool {
+	packet, ok := message.(*Packet)
+	if !ok {
+		return false
+	}
+	found, _ := l.byID.Load(packet.Committee)
+	log, ok := found.(*comet.Log)
+	if !ok {
+		return false
+	}
+	member := slices.Index(log.Committee.Members, from)
+	if member >= 0 {
+		log.Receive(member, packet.Data)
+	}
+	return member >= 0
 }

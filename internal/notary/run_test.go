@@ -149,3 +149,26 @@ func TestAMemberWithAFileMissingStartsAfresh(t *testing.T) {
 	c.start(3)
 	c.expect(paid, true, ask(paid), 3)
 }
+
+func TestAMemberVotesWhileItsCoreIsBusy(t *testing.T) {
+	c := newCluster(t, 4)
+	var shells [4]atomic.Pointer[node.Shell]
+	c.world = func(member int, w *node.World) { w.Attach = shells[member].Store }
+	c.start(c.everyone()...)
+	c.found()
+	c.kill(3)
+	c.pay()
+
+	busy := make(chan struct{})
+	go func() {
+		_ = shells[1].Load().Inspect(t.Context(), func(protocol.Instant, node.Core) { close(busy); <-t.Context().Done() })
+	}()
+	<-busy
+	silent, counted := c.terms(in(0)), false
+	c.until("a block", func() {
+		c.send(ask(silent), 0, 2)
+		_ = shells[0].Load().Inspect(t.Context(), func(_ protocol.Instant, core node.Core) {
+			counted = core.(*notary.Notary).Status().Seats[0].Aborted > 0
+		})
+	}, func() bool { return counted })
+}

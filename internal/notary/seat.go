@@ -137,11 +137,7 @@ func (s *seat) step(from string, input any) {
 func (s *seat) local(input any) {
 	switch m := input.(type) {
 	case *Outgoing:
-		if m.To < 0 {
-			s.broadcast(&m.Packet)
-		} else {
-			s.out.Send(s.names[m.To], &m.Packet)
-		}
+		s.out.Send(s.names[m.To], &m.Packet)
 	case *Block:
 		if m.Height == s.count.Height+1 {
 			s.apply(m.Entries)

@@ -65,8 +65,16 @@ type peer struct {
 	asked  time.Time // For blocks. Zero once it has answered.
 }
 
+// everyone stands for all the other members.
+const everyone = -1
+
 func (l *Log) send(to int, k kind, height uint64, items ...[]byte) {
-	l.Send(to, wire.Encode(&packet{k, height, items}))
+	data := wire.Encode(&packet{k, height, items})
+	for member := range l.Committee.Members {
+		if member != l.me && (to == member || to == everyone) {
+			l.Send(member, data)
+		}
+	}
 }
 
 func (l *Log) receive(now time.Time, from int, data []byte) {
@@ -200,10 +208,10 @@ func (l *Log) chase(now time.Time) (busy bool) {
 	lag := l.laden(lagAfter) // The block may be on its way, and a second copy would delay it.
 	if l.engine == nil && now.Sub(l.announced) >= lagAfter {
 		l.announced = now
-		l.send(Everyone, helloPacket, l.chain.height())
+		l.send(everyone, helloPacket, l.chain.height())
 	} else if now.Sub(l.announced) >= heartbeat {
 		l.announced = now
-		l.send(Everyone, statusPacket, l.chain.height())
+		l.send(everyone, statusPacket, l.chain.height())
 	}
 	for i := range l.peers {
 		next := (l.source + 1 + i) % len(l.peers)
@@ -259,7 +267,7 @@ func (l *Log) repeat(now time.Time) {
 	if s.Proposal != nil {
 		items = append(items, encode(&consensus.ProposalMessage{Proposal: s.Proposal}))
 	}
-	l.send(Everyone, consensusPacket, uint64(s.Height-1), items...)
+	l.send(everyone, consensusPacket, uint64(s.Height-1), items...)
 	if s.ProposalBlock == nil && s.ProposalBlockParts != nil && min(now.Sub(l.since), now.Sub(l.lacked)) >= l.laden(stallAfter) {
 		l.lacked = now
 		l.lender = (l.lender + 1) % (len(l.peers) - 1)

@@ -67,7 +67,7 @@ func (j *journal) Write(m consensus.WALMessage) error {
 // WriteSync is given the member's own proposals and votes, which sign has already made safe to send.
 func (j *journal) WriteSync(m consensus.WALMessage) error {
 	if own := sure(consensus.WALToProto(m)).GetMsgInfo(); own != nil {
-		j.engine.log.send(Everyone, consensusPacket, uint64(j.height-1), sure(own.Msg.Marshal()))
+		j.engine.log.send(everyone, consensusPacket, uint64(j.height-1), sure(own.Msg.Marshal()))
 	}
 	return j.Write(m)
 }

@@ -17,9 +17,6 @@ import (
 	"example.com/relay/internal/protocol"
 )
 
-// Everyone stands for all the other members.
-const Everyone = -1
-
 // Config is one member's view of a log. Its functions are called from several
 // goroutines, and may block.
 type Config struct {

@@ -62,7 +62,7 @@ func (c *committee) start(i int) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		for j, other := range c.logs {
-			addressed := j != i && (to == c.seatOf(j) || to == Everyone)
+			addressed := j != i && to == c.seatOf(j)
 			if addressed && c.logs[i] == log && other != nil && (c.lose == nil || !c.lose(i, j, packet)) {
 				other.Receive(c.seatOf(i), packet)
 			}
