@@ -99,13 +99,14 @@ type note struct {
 	Deadline protocol.Instant
 	Nonce    protocol.Hash
 	Hops     []protocol.Hop
+	Tidy     uint64 // Every refund up to this cursor, of any payment, had its sequel.
 	// A voided slot ends a payment. Its note says why, and names the last attempt.
 	Failure failure
 	Last    protocol.PaymentID
 }
 
 // noteFormat starts every note.
-const noteFormat = 1
+const noteFormat = 2
 
 func (n *note) Code(c *wire.Coder) {
 	format := uint8(noteFormat)
@@ -113,6 +114,9 @@ func (n *note) Code(c *wire.Coder) {
 	c.Fields(&n.Order, &n.Mode, &n.Deadline, &n.Nonce, wire.List(&n.Hops), &n.Failure.Refusal)
 	if n.Failure.Refusal != protocol.OK {
 		c.Fields(&n.Failure.By, &n.Last)
+	}
+	if format > 1 {
+		c.Fields(&n.Tidy)
 	}
 }
 

@@ -173,7 +173,7 @@ func (w *Wallet) prepare(p *payment) {
 	first, slot := p.Hops[0], p.slot
 	prepare := &protocol.Prepare{
 		Slot: slot, Payee: first.Payee, Amount: first.Amount, Terms: p.terms, Expiry: first.Expiry,
-		Route: w.route(p), Note: wire.Encode(&p.note),
+		Route: w.route(p), Note: w.noteFor(p),
 	}
 	w.home.Prepare(w.now, prepare, p.plan.charter, func(r *protocol.Reply) {
 		if p.stage != preparing || p.slot != slot || r.Refusal == protocol.OK && r.Body == nil {
@@ -257,7 +257,7 @@ func (w *Wallet) close(p *payment, why failure) {
 	w.enter(p, closing)
 	p.Failure = why
 	slot := p.slot
-	w.home.Do(w.now, &protocol.Void{Slot: slot, Note: wire.Encode(&p.note)}, func(r *protocol.Reply) {
+	w.home.Do(w.now, &protocol.Void{Slot: slot, Note: w.noteFor(p)}, func(r *protocol.Reply) {
 		if p.stage != closing || p.slot != slot || w.inSlot(r) {
 			return
 		}
@@ -315,12 +315,14 @@ func (w *Wallet) sent(e *protocol.Escrow, n *note) {
 	}
 	w.out.Notify(client.Event{Cursor: e.Cursor, Payment: view})
 	p.answer()
+	delete(w.loose, paymentKey{e.Payer, e.Key})
 	switch e.State {
 	case protocol.Prepared:
 		w.enter(p, held)
 		w.after(w.patience(p), p, w.investigate)
 	case protocol.Refunded:
 		w.enter(p, refunded)
+		w.loose[paymentKey{e.Payer, e.Key}] = e.Cursor
 		w.reconsider(p)
 	default:
 		w.enter(p, ended)

@@ -1,22 +1,32 @@
 package wallet
 
 import (
+	"time"
+
 	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
 )
 
 // A refunded attempt is not an ending: the wallet has yet to make another, or to
 // void the next slot. One that was refunded while we were down, or just before,
-// would stay pending until its sender asked. So a starting wallet reads its
-// history backwards, to well before the last attempt that it made.
+// would stay pending until its sender asked. So each note says up to which cursor
+// every refund has its sequel, and a starting wallet reads its history back to there.
+type sweeping struct {
+	loose  map[paymentKey]uint64 // The cursors of refunds that have no sequel yet.
+	swept  bool                  // It holds those from before we started, too.
+	tidy   uint64                // For the notes.
+	tidied protocol.Instant
+}
+
+// A sweep is that reading, as far as it has come.
 type sweep struct {
-	from    uint64
-	pages   int
-	lastAct protocol.Instant    // The latest that we are seen to have filled a slot.
-	later   map[paymentKey]bool // Keys whose latest slot has been passed.
+	from  uint64
+	pages int
+	later map[paymentKey]bool // Keys whose latest slot has been passed.
 }
 
 const (
-	sweepMargin = 3 * (withdrawTime + waitTime) // More than any refund waits for its sequel.
+	tidyEvery = time.Second
 	// maxSweep is in pages, for a wallet that only receives. Beyond it, a payment ends when it is read.
 	maxSweep = 500
 )
@@ -29,19 +39,38 @@ func (w *Wallet) sweep(s *sweep) {
 		}
 		for i := range page.Escrows {
 			e := &page.Escrows[i]
-			if e.SettledAt < s.lastAct.Add(-sweepMargin) {
+			if w.swept = e.Cursor <= w.tidy; w.swept {
 				return
 			}
-			if key := (paymentKey{e.Payer, e.Key}); w.noteOf(e) != nil && !s.later[key] {
-				s.later[key], s.lastAct = true, max(s.lastAct, e.PreparedAt)
-				if e.State == protocol.Refunded && w.payments[key] == nil {
-					w.inSlot(&protocol.Reply{Body: e}) // Which looks for a slot filled since we started.
+			if key, n := (paymentKey{e.Payer, e.Key}), w.noteOf(e); n != nil && !s.later[key] {
+				s.later[key], w.tidy = true, max(w.tidy, n.Tidy)
+				if e.State == protocol.Refunded {
+					w.resume(key, e)
 				}
 			}
 		}
 		s.from, s.pages = page.Next, s.pages+1
-		if page.More && s.pages < maxSweep {
+		if w.swept = !page.More || s.pages == maxSweep; !w.swept {
 			w.sweep(s)
 		}
 	})
+}
+
+func (w *Wallet) resume(key paymentKey, refund *protocol.Escrow) {
+	w.loose[key] = refund.Cursor
+	if w.payments[key] == nil {
+		w.inSlot(&protocol.Reply{Body: refund}) // Which looks for a slot filled since we started.
+	}
+}
+
+// noteFor is what the ledger is to keep with a payment's next slot.
+func (w *Wallet) noteFor(p *payment) []byte {
+	if w.swept && w.now.Sub(w.tidied).Abs() >= tidyEvery {
+		w.tidy, w.tidied = w.cursor, w.now
+		for _, cursor := range w.loose {
+			w.tidy = min(w.tidy, cursor-1)
+		}
+	}
+	p.Tidy = w.tidy
+	return wire.Encode(&p.note)
 }

@@ -54,6 +54,7 @@ type Wallet struct {
 	records map[protocol.CommitteeID]*protocol.Committee
 
 	sending
+	sweeping
 	gate
 	receiving
 	counts     counts
@@ -73,7 +74,7 @@ func New(c *config.Node, now protocol.Instant) (*Wallet, error) {
 		config: c, now: now, started: now, postbox: protocol.NewPostbox(c.Key), listing: listing,
 		charters: protocol.Chartered{}, records: map[protocol.CommitteeID]*protocol.Committee{},
 		gate: gate{window: maxPayments}, sending: newSending(), receiving: newReceiving(), counts: newCounts(),
-		customers: map[string]bool{}, autoAccept: map[string]bool{},
+		sweeping: sweeping{loose: map[paymentKey]uint64{}}, customers: map[string]bool{}, autoAccept: map[string]bool{},
 	}
 	w.ledgers = ledgerclient.NewSet(c.Network, &w.out)
 	w.home = w.ledgers.Of(c.Self().Ledger)
