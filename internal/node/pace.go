@@ -35,7 +35,7 @@ type pacer struct {
 
 // newPacer paces only a process that has been given a single thread: with more,
 // the others would go on waking for each message.
-func newPacer() *pacer { return &pacer{shared: single} }
+func newPacer() *pacer { return &pacer{shared: ration == 1} }
 
 // rest ends a round.
 func (p *pacer) rest() {

@@ -6,15 +6,20 @@ import (
 	"time"
 )
 
-// single says that the process was given one thread, as nodes are on a crowded machine.
-var single = runtime.GOMAXPROCS(0) == 1
+// ration is the threads that the process was given on a crowded machine: one, or two for a notary. Elsewhere it is zero.
+var ration = func() int {
+	if given := runtime.GOMAXPROCS(0); given == 1 || given == 2 && runtime.NumCPU() > 2 {
+		return given
+	}
+	return 0
+}()
 
 var borrowed struct {
 	sync.Mutex
 	count int
 }
 
-// BorrowThread gives a process that has one thread a second, until ReturnThread.
+// BorrowThread doubles a process's ration, until ReturnThread.
 // It is for long work beside the core, such as a checkpoint. Go would let that keep
 // the only thread for 10 ms at every turn, and would meanwhile hardly look at the sockets.
 func BorrowThread() { borrow(1) }
@@ -23,17 +28,17 @@ func BorrowThread() { borrow(1) }
 func ReturnThread() { borrow(-1) }
 
 func borrow(change int) {
-	if !single {
+	if ration == 0 {
 		return
 	}
 	borrowed.Lock()
 	defer borrowed.Unlock()
 	borrowed.count += change
-	runtime.GOMAXPROCS(1 + min(borrowed.count, 1))
+	runtime.GOMAXPROCS(ration * (1 + min(borrowed.count, 1)))
 }
 
 // A loan is a thread that is borrowed while rounds are long. A full machine gives each thread
-// an equal share, which can be a fifth of what a hub needs. Its links are half of its work.
+// an equal share, which can be a fifth of what a hub or a notary needs. Its links are half of its work.
 type loan struct{ until time.Time }
 
 const (

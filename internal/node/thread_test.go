@@ -8,16 +8,16 @@ import (
 
 func TestASecondThreadLastsUntilTheLastBorrowerReturnsIt(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	defer func(was bool) { single = was }(single)
-	for _, single = range []bool{false, true} {
+	defer func(was int) { ration = was }(ration)
+	for ration = range 3 {
 		for i, step := range []func(){BorrowThread, BorrowThread, ReturnThread, ReturnThread} {
 			step()
-			want := 1
-			if single && i < 3 {
-				want = 2
+			want := max(ration, 1)
+			if ration > 0 && i < 3 {
+				want = 2 * ration
 			}
 			if got := runtime.GOMAXPROCS(0); got != want {
-				t.Errorf("single %v, step %d: %d threads, want %d", single, i, got, want)
+				t.Errorf("ration %d, step %d: %d threads, want %d", ration, i, got, want)
 			}
 		}
 	}
@@ -25,8 +25,8 @@ func TestASecondThreadLastsUntilTheLastBorrowerReturnsIt(t *testing.T) {
 
 func TestALoanLastsWhileRoundsAreLong(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	defer func(was bool) { single = was }(single)
-	single = true
+	defer func(was int) { ration = was }(ration)
+	ration = 1
 	var l loan
 	now := time.Now()
 	for i, round := range []struct {

@@ -41,7 +41,7 @@ func run(parent context.Context, c *config.Node, w node.World, dir string) error
 	defer disk.Close()
 
 	logs := &logs{shell: node.NewShell(c, w), key: c.Key, disk: disk, ctx: ctx, failed: stop}
-	logs.shell.Shortcut = logs.receive
+	logs.shell.Shortcut, logs.shell.Bottleneck = logs.receive, true
 	var nonce protocol.Hash
 	rand.Read(nonce[:])
 
