@@ -19,7 +19,7 @@ type market struct {
 	graph      *route.Graph[*peer] // Nil when a price list has changed.
 	founding   map[protocol.CommitteeID]*founding
 	provided   bool             // It needs no committee founded ahead.
-	notaryLost protocol.Instant // When a link to one last failed.
+	notaryNews protocol.Instant // When a link to one was last made or lost.
 	spurned    spurned
 	inquired   protocol.Instant // When we last looked for connectors to ask about. Zero if none is unknown.
 }
@@ -122,7 +122,7 @@ func (w *Wallet) lost(p *peer) {
 		w.market.setLinked(p, false)
 		w.unanswered(p)
 		if p.Role == config.Notary {
-			w.market.notaryLost = w.now
+			w.market.notaryNews = w.now
 		}
 	}
 	clear(p.shown)
@@ -154,6 +154,9 @@ func (w *Wallet) takeListing(from, of *peer, l *protocol.Listing) bool {
 func (w *Wallet) chartered(p *peer, m *protocol.Charters) {
 	if p.Role != config.Notary {
 		return
+	}
+	if !p.linked {
+		w.market.notaryNews = w.now
 	}
 	p.willing, p.draining, p.behind = m.Willing, m.Draining, m.Behind
 	w.market.setLinked(p, true)

@@ -229,7 +229,7 @@ func (w *Wallet) found(club route.Club) {
 // awaitsQuorum reports whether a committee is short of members that may be just
 // about to come back, as after a power cut. One founded in its place would stay for good.
 func (w *Wallet) awaitsQuorum() bool {
-	if w.now.Sub(max(w.started, w.market.notaryLost)).Abs() > foundingTime {
+	if w.now.Sub(max(w.started, w.market.notaryNews)).Abs() > foundingTime {
 		return false
 	}
 	up, _ := w.market.notariesUp()

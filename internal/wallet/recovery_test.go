@@ -61,3 +61,16 @@ func TestAWalletThatIsFullOfOrdersStillReads(t *testing.T) {
 		t.Errorf("%d reads were refused; want only the one too many", refused)
 	}
 }
+
+func TestNoCommitteeIsReplacedWhileLinksAreStillComing(t *testing.T) {
+	c := newCounter(t)
+	four := protocol.Committee{Members: []protocol.PublicKey{key("N").Public(), {1}, {2}, {3}}}
+	c.charters[four.ID()] = &protocol.Charter{Committee: four}
+	slowStart := clock.Add(3 * foundingTime)
+	if c.Step(slowStart, "N", &protocol.Charters{}); !c.awaitsQuorum() {
+		t.Error("it does not wait for the others, though the first has only just answered")
+	}
+	if c.Step(slowStart.Add(2*foundingTime), "N", &protocol.Charters{}); c.awaitsQuorum() {
+		t.Error("it waits for ever")
+	}
+}
