@@ -99,7 +99,7 @@ type note struct {
 	Deadline protocol.Instant
 	Nonce    protocol.Hash
 	Hops     []protocol.Hop
-	Tidy     uint64 // Every refund up to this cursor, of any payment, had its sequel.
+	Tidy     mark // Every refund up to here, of any payment, had its sequel.
 	// A voided slot ends a payment. Its note says why, and names the last attempt.
 	Failure failure
 	Last    protocol.PaymentID

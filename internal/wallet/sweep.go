@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"encoding/binary"
 	"time"
 
 	"example.com/relay/internal/protocol"
@@ -14,8 +15,18 @@ import (
 type sweeping struct {
 	loose  map[paymentKey]uint64 // The cursors of refunds that have no sequel yet.
 	swept  bool                  // It holds those from before we started, too.
-	tidy   uint64                // For the notes.
+	tidy   mark
 	tidied protocol.Instant
+}
+
+// A mark is such a cursor. We also see the notes of accounts that we only watch, so it shows who made it.
+type mark struct{ Cursor, Secret uint64 }
+
+func (m *mark) Code(c *wire.Coder) { c.Fields(&m.Cursor, &m.Secret) }
+
+func (w *Wallet) mark(cursor uint64) mark {
+	secret := w.config.Key.Secret("relay/1 tidy", &cursor)
+	return mark{cursor, binary.BigEndian.Uint64(secret[:])}
 }
 
 // A sweep is that reading, as far as it has come.
@@ -39,11 +50,14 @@ func (w *Wallet) sweep(s *sweep) {
 		}
 		for i := range page.Escrows {
 			e := &page.Escrows[i]
-			if w.swept = e.Cursor <= w.tidy; w.swept {
+			if w.swept = e.Cursor <= w.tidy.Cursor; w.swept {
 				return
 			}
 			if key, n := (paymentKey{e.Payer, e.Key}), w.noteOf(e); n != nil && !s.later[key] {
-				s.later[key], w.tidy = true, max(w.tidy, n.Tidy)
+				s.later[key] = true
+				if n.Tidy.Cursor > w.tidy.Cursor && n.Tidy == w.mark(n.Tidy.Cursor) {
+					w.tidy = n.Tidy
+				}
 				if e.State == protocol.Refunded {
 					w.resume(key, e)
 				}
@@ -66,10 +80,11 @@ func (w *Wallet) resume(key paymentKey, refund *protocol.Escrow) {
 // noteFor is what the ledger is to keep with a payment's next slot.
 func (w *Wallet) noteFor(p *payment) []byte {
 	if w.swept && w.now.Sub(w.tidied).Abs() >= tidyEvery {
-		w.tidy, w.tidied = w.cursor, w.now
+		tidy := w.cursor
 		for _, cursor := range w.loose {
-			w.tidy = min(w.tidy, cursor-1)
+			tidy = min(tidy, cursor-1)
 		}
+		w.tidy, w.tidied = w.mark(tidy), w.now
 	}
 	p.Tidy = w.tidy
 	return wire.Encode(&p.note)

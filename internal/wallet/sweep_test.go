@@ -96,10 +96,20 @@ func TestASweepEndsWhereAllWasTidy(t *testing.T) {
 	}
 }
 
+func TestAStrangersNoteCannotEndASweep(t *testing.T) {
+	var p past
+	p.refund("old")
+	forged := note{Order: order{Sender: "watched"}, Tidy: mark{Cursor: 1 << 62}}
+	p.add(protocol.Slot{Payer: "watched"}, wire.Encode(&forged), protocol.Voided, clock)
+	if _, read := p.restart(t); read() != 1 {
+		t.Error("it believed the note")
+	}
+}
+
 func TestANoteOfTheFirstFormatIsStillRead(t *testing.T) {
 	want := note{Order: order{Key: "k"}, Deadline: clock}
 	data := wire.Encode(&want)
-	data[0], data = 1, data[:len(data)-1]
+	data[0], data = 1, data[:len(data)-2]
 	var got note
 	if err := wire.Decode(data, &got); err != nil || got.Order != want.Order || got.Deadline != clock {
 		t.Errorf("got %+v, %v", got, err)
