@@ -268,14 +268,15 @@ func TestAShortcutNeedsNeitherOwner(t *testing.T) {
 	if client.SendNow(to, large) {
 		t.Error("it was sent with no link")
 	}
-	client.send("server", &protocol.Hello{})
+	first := &protocol.Void{Note: []byte("goes to the owner")}
+	client.send("server", first)
 	for range 4 { // More than may wait for the owner.
 		if !client.SendNow(to, large) || !reflect.DeepEqual(<-taken, large) {
 			t.Fatal("it did not arrive")
 		}
 	}
 	client.send("server", &protocol.Leading{})
-	server.expect("client", &protocol.Hello{}, &protocol.Leading{})
+	server.expect("client", first, &protocol.Leading{})
 	server.stop()
 	if client.expect("server", Down{}); client.SendNow(to, large) {
 		t.Error("it was sent on a link that has ended")

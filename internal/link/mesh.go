@@ -3,6 +3,7 @@
 //
 // Messages to a peer arrive in order, or not at all. Whenever any may have been
 // lost, in either direction, a Down is delivered before anything newer.
+// The one exception is in shortcut.go.
 package link
 
 import (

@@ -125,7 +125,7 @@ func (c *conn) dial(want *config.Member, pause time.Duration) {
 	if err == nil {
 		socket := tls.Client(raw, c.mesh.identity.Config)
 		var member *config.Member
-		if member, err = c.mesh.authenticate(c.ctx, socket); err == nil && member.Name == want.Name {
+		if member, err = c.mesh.authenticate(c.ctx, socket); err == nil && member.Name == want.Name && same(member, want) {
 			go c.serve(socket, raw)
 			return
 		}

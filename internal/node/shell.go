@@ -49,8 +49,7 @@ type Shell struct {
 	Notify    func([]any)   // If set before Run, it gets each round's Notify. It must not block.
 	// Bottleneck says that many others wait on this node, so that on a crowded machine it may take more than its share.
 	Bottleneck bool
-	// Shortcut, if set before Run, takes messages for something that runs beside the core.
-	// A World with a Wrap must see every message, so there it gets none, and SendNow sends none.
+	// Shortcut, if set before Run, takes messages for something that runs beside the core, unseen by any Wrap.
 	Shortcut link.Shortcut
 
 	config *config.Node
@@ -160,11 +159,8 @@ func (s *Shell) Run(ctx context.Context, core Core) error {
 
 func (s *Shell) connect(ctx context.Context) (*link.Mesh, error) {
 	mesh, err := link.New(ctx, s.config.Key, s.config.Network)
-	mesh.Tap = s.world.Tap
-	if s.world.Wrap == nil {
-		mesh.Shortcut = s.Shortcut
-		s.direct.Store(mesh)
-	}
+	mesh.Tap, mesh.Shortcut = s.world.Tap, s.Shortcut
+	s.direct.Store(mesh)
 	if err == nil && s.config.Listen != "" {
 		err = mesh.Listen(s.config.Listen)
 	}

@@ -1,14 +1,15 @@
 package node
 
 import (
+	"os"
 	"runtime"
 	"sync"
 	"time"
 )
 
-// ration is the threads that the process was given on a crowded machine: one, or two for a notary. Elsewhere it is zero.
+// ration is the threads that a process is given on a crowded machine: one, or two for a notary. Otherwise it is zero.
 var ration = func() int {
-	if given := runtime.GOMAXPROCS(0); given == 1 || given == 2 && runtime.NumCPU() > 2 {
+	if given := runtime.GOMAXPROCS(0); given == 1 || os.Getenv("GOMAXPROCS") == "2" {
 		return given
 	}
 	return 0
