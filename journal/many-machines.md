@@ -107,6 +107,22 @@ One audited run each, with no breach, and every honest payment paid. No machine 
 | 124 | 85M/h | passed | 215, 476 | 1.8 | 2%, 15% |
 | 256 | 100M/h | passed | 148, 334 | 1.7 | 1%, 12% |
 
+## At 3a38217
+
+One audited run at 85M/h on 124 cores, with the same placement, on the machines that had just [passed the power cuts](recovery.md). It **failed**, and was
+not repeated. There was no breach, but 93.2% of honest payments were paid (99.9% needed), and 87.7% within a second (99%): 66% in the worst 10 s (95%).
+p50 was 377 ms and p99 2,280 ms; the nodes' CPU was 1.7 ms.
+
+**The collector's host took 29 to 44% of its machine from 31 s to 55 s,** just after another member's had taken up to 39%. In dc2c3b8's run the collector
+lost at most 3%. From 4 s to 29 s, each second's p99 had been 270 to 810 ms, and nothing was refused. Then the committee fell to 14,000 to 17,500 payments a second, of
+23,600 offered, and from 37 s wallets refused 96,000 as `busy`. The other machines were under 80% busy, and no node crashed. The collector ended 82 blocks behind; it was level
+6 s after the load stopped, and idle 10 s later. This is the limit [found before](#why-a-committee-never-regained-its-pace), so the changes to the notary have not removed it.
+
+One run cannot say whether they moved it. Two things differed from dc2c3b8's run, on other machines, and we have traced neither:
+
+- Payments begun from 1 s to 4 s had a p99 of 2.2 to 4.2 s, against 0.4. One machine of ledgers and wallets was then losing a quarter to its host, but so was one in the earlier run.
+- While it kept up, the log made 12.7 blocks a second against 8.3, and the members used 10.7 cores against 10.3.
+
 ## Three sites, 80 ms apart
 
 62 cores, 20M/h, `commit_ms` 100. Each ledger had a replica at each site, the committee was split 3, 2, 2, and the driver was
@@ -153,7 +169,7 @@ Set before the first run and never changed: `down_ms` 15,000 and `settle_ms` 10,
 
 No audited run lost or misdirected money: every breach is of the time to settle. After the last run's final cut, one hub lagged until
 the load stopped. We suspected the history reads of its restarted wallet, which was mostly wrong: [recovery.md](recovery.md) has
-the causes, and twelve more runs.
+the causes, and thirteen more runs.
 
 What the runs did show is that recovery feeds on itself:
 

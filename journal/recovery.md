@@ -17,10 +17,13 @@ same places in all the runs. Each run had the changes of those before it, and wh
 | 9 | f8818a4: **failed** | 78% | **94.4%** | 85% | 99.7% | 0 | 4.0% |
 | 10 | dc2ae83, [after run 9](#why-run-9-failed): passed | 89% | 100% | 90% | 100% | 0 | |
 | 11 | dc2c3b8: passed | 91% | 100% | 90% | 100% | 0 | 0.6% |
-| 12 | eeef940: **passed** | 85% | 100% | 88% | 100% | 0 | 0.8% |
+| 12 | eeef940: passed | 85% | 100% | 88% | 100% | 0 | 0.8% |
+| 13 | 3a38217: **passed** | 91% | 100% | 89% | 100% | 0 | 0.7% |
 
-Runs 10 to 12 were each on other machines, with the nodes dealt out afresh, once. Run 10's faults came 0.9 s early, and one of its machines lost
+Runs 10 to 13 were each on other machines, with the nodes dealt out afresh, once. Run 10's faults came 0.9 s early, and one of its machines lost
 40 to 50% through the first mark. Run 12's machines seem to have been slower: a payment cost 2.55 ms against 2.06, and the notaries, whose code had hardly changed, rose with the rest.
+Run 13 (2.01 ms) was made by someone who had written none of the code. The list of faults had not been kept, so it was read back from the samples of runs 11 and 12,
+which agree with each other and with the test's table. Each fault began within 0.1 s of its time. Payments were back at their pace 10 s after the last restart.
 
 No audited run had any other breach. Runs 4, 6 and 7 had plainly missed a mark; their figures are the driver's. "Stolen" is what the hosts took back, as
 a mean over the machines. In run 5 four lost 29 to 47%, one of them a notary's, and we then replaced those four. A 50 s trial of D, with only
