@@ -298,3 +298,33 @@ all 63 lies. **One of the five failed: the run on 12 cores.** Seeds 506 and 507 
   Nothing else was breached, and no payment stayed pending, as two did in [the last run on 12 cores](starvation.md). That one had no late escrow, but most before it had.
 - Two replicas exited in seed 505, each on a disk that we had corrupted.
 - The documents' changes since b70ca4d promise nothing that is neither checked nor listed as not covered.
+
+## On 3a38217
+
+Someone who had written none of it repeated the check after the last changes to the notary and the wallet, with the checker unchanged. Each ran once, on the real disk, and caught
+all 63 lies. Only the last two ran together; one process at idle priority read the earlier records meanwhile. **Three of the six failed, all on time limits.**
+None split an atomic payment, paid a key twice, misplaced money or gave a false answer.
+
+| Seed | Network, rate, cores | Paid, refunded, refused | Rate paid | Stalled | Universal hops lost beyond the bounds | Result |
+|---|---|---|---|---|---|---|
+| 21 | `meridian`, 3, 12 | 42,716, 6,982, 64,004 | 1.17 | 22 s | 37 | **Failed: P**, 12 escrows and 1 payment. |
+| 502 | `meridian`, 10, 32 | 137,442, 11,440, 192,592 | 4.01 | 8 s | 15 | **Failed: Q**, 1 payment. |
+| 621 | `meridian`, 10, 32 | 187,538, 10,723, 142,776 | 5.52 | 7 s | 40 | Passed. |
+| 622 | `meridian`, 3, 12 | 40,931, 7,821, 63,243 | 1.12 | 12 s | 18 | **Failed: R**, 1 payment. |
+| 623 | `run.py` | 7,191, 1,616, 2,502 | | 0 s | 0 | Passed. |
+| 624 | `run.py` | 6,311, 1,620, 3,394 | | 0 s | 0 | Passed. |
+
+- **P. A hub's log stood still for 5.3 s when its leader was killed,** at 18.2 s. A new leader came at 20.2 s, two terms later, and its first entry is dated 23.1. Twelve escrows
+  settled up to 6.0 s after they were due, where 5 are allowed, though any other hops of their payments had been refunded by 18.6 s. One payment stayed pending for 5.8 s.
+  Other hubs went on committing, and the logs do not say what the new leader was doing. The same fault cost 1.0 s on eeef940.
+- **Q. After the blackout, a refunded payment stayed pending for 10.3 s** from when its ledger and wallet were ready, at 114.2 s. Its refund was in the last entry before the
+  blackout, so the wallet had to read its history to find it. The ledger, a hub, went on committing, in 0.3 to 2 s, and changed leader with no fault on it, as in N. But no call that
+  needs a read was answered from 113 to 124 s, and the void came within 0.5 s of the first that was. The likely cause is that all callers' reads share one queue,
+  of which a round serves 200, or one page (840f14c). No log confirms that.
+- **R. A refunded payment stayed pending for 6.6 s.** Its wallet reported the refund 1.7 s after its date, just as the ledger's leader was muted. The election took 2.5 s, and the
+  wallet's waiting commands reached the log 2.4 s after that.
+- **O did not recur,** but seed 21 ran so much slower that it reached the blackout without O's fault: no two members lost their disks. Two notaries did in seed 622, and no escrow was held too long.
+- **Every large run paid less than on eeef940,** by about a third on the two seeds that they share, and connectors lost more. We do not know how much of that is the code's and how much the
+  machine's: on 12 cores the nodes took 14 and 15 s to start, against 10, before any load. The old code was not run again for comparison.
+- One replica exited in seed 621, on a disk that we had corrupted.
+- The documents' changes since eeef940 make a few lesser promises that are not checked, and check/README.md now lists them. No changed test is less strict.
