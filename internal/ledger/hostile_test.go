@@ -50,6 +50,32 @@ func TestReadsLeaveEachRoundShort(t *testing.T) {
 	}
 }
 
+func TestAnAccountIsReadAheadOfABacklogOfProbes(t *testing.T) {
+	c := newCluster(t, 1, 0).up()
+	r := c.leader().replica
+	for range 10 * 200 {
+		r.Step(c.now, "wallet", &protocol.Request{Body: &protocol.Probe{}})
+	}
+	r.Ready(c.now)
+	r.Step(c.now, "wallet", &protocol.Request{Tag: 1, Body: &protocol.Find{Payer: "1"}})
+	r.Step(c.now, "wallet", &protocol.Request{Tag: 2, Body: &protocol.History{}})
+	r.Step(c.now, "wallet", &protocol.Watch{Stream: 9, After: protocol.Present})
+	answered, live := 0, false
+	for range 3 {
+		for _, e := range r.Ready(c.now).Send {
+			switch m := e.Message.(type) {
+			case *protocol.Reply:
+				answered += min(int(m.Tag), 1)
+			case *protocol.Changes:
+				live = live || m.Stream == 9 && m.Live
+			}
+		}
+	}
+	if answered != 2 || !live {
+		t.Errorf("after three rounds %d of 2 are answered; the stream is live: %v", answered, live)
+	}
+}
+
 // A claim that waits too long is a connector's loss.
 func TestLargeCommandsDoNotThrottleOthersClaims(t *testing.T) {
 	c := newCluster(t, 1, 0)

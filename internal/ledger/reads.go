@@ -25,12 +25,29 @@ type reads struct {
 	waiting []read // For the next barrier.
 	behind  []read // For this one.
 	barrier uint64
+	turns   []*readQueue // The queues of those that have passed theirs.
 }
 
 // A read with no request is a stream's wait to be live.
 type read struct {
 	caller  *caller
 	request *protocol.Request
+}
+
+// A readQueue is one caller's reads of one kind. The queues take turns: after an outage
+// everybody probes every escrow, and a wallet must still be able to read its own accounts.
+type readQueue []read
+
+const readKinds = 3
+
+func (r read) queue() *readQueue {
+	switch r.request.Body.(type) {
+	case *protocol.Probe:
+		return &r.caller.reading[0]
+	case *protocol.History:
+		return &r.caller.reading[1]
+	}
+	return &r.caller.reading[2]
 }
 
 func (l *leader) queueRead(c *caller, m *protocol.Request) {
@@ -54,8 +71,31 @@ func weigh(m *protocol.Request) int {
 }
 
 func (l *leader) serveReads(logTime protocol.Instant) {
+	l.passBarriers()
 	r := &l.reads
-	for work := 0; ; {
+	for work := 0; len(r.turns) > 0; {
+		if work >= roundScan {
+			l.out.WakeAt(1) // Commands get their turn first.
+			return
+		}
+		q := r.turns[0]
+		next := (*q)[0]
+		(*q)[0], *q, r.turns = read{}, (*q)[1:], r.turns[1:]
+		if len(*q) > 0 {
+			r.turns = append(r.turns, q)
+		}
+		if !next.caller.gone {
+			next.caller.reads -= weigh(next.request)
+			reply := &protocol.Reply{Tag: next.request.Tag}
+			reply.Body, reply.Refusal = l.read(next.caller, next.request.Body, logTime, &work)
+			l.out.Send(next.caller.name, reply)
+		}
+	}
+}
+
+// passBarriers does not wait for earlier reads to be served, or a stream could not go live behind them.
+func (l *leader) passBarriers() {
+	for r := &l.reads; ; r.behind = nil {
 		if len(r.behind) == 0 && len(r.waiting) > 0 {
 			r.behind, r.waiting, r.barrier = r.waiting, nil, l.group.Barrier()
 			l.confirmStreams(false)
@@ -64,16 +104,13 @@ func (l *leader) serveReads(logTime protocol.Instant) {
 			return
 		}
 		l.confirmStreams(true)
-		for ; len(r.behind) > 0; r.behind = r.behind[1:] {
-			if work >= roundScan {
-				l.out.WakeAt(1) // Commands get their turn first.
-				return
+		for _, next := range r.behind {
+			if next.request == nil {
+				continue
 			}
-			if next := r.behind[0]; next.request != nil && !next.caller.gone {
-				next.caller.reads -= weigh(next.request)
-				reply := &protocol.Reply{Tag: next.request.Tag}
-				reply.Body, reply.Refusal = l.read(next.caller, next.request.Body, logTime, &work)
-				l.out.Send(next.caller.name, reply)
+			q := next.queue()
+			if *q = append(*q, next); len(*q) == 1 {
+				r.turns = append(r.turns, q)
 			}
 		}
 	}
