@@ -328,3 +328,27 @@ None split an atomic payment, paid a key twice, misplaced money or gave a false 
   machine's: on 12 cores the nodes took 14 and 15 s to start, against 10, before any load. The old code was not run again for comparison.
 - One replica exited in seed 621, on a disk that we had corrupted.
 - The documents' changes since eeef940 make a few lesser promises that are not checked, and check/README.md now lists them. No changed test is less strict.
+
+## On 55e16fd
+
+Someone who had not written it repeated the three failed runs after the change for Q, which lets reads take turns, with the checker unchanged. Each ran once, on the real disk, and caught
+all 63 lies. The last two ran together, on separate cores, while the second's record was read on others. **Both runs on 12 cores failed again, on one time limit:** refunded payments stayed pending.
+Their money was already back. No escrow was held too long, and nothing else was breached.
+
+| Seed | Network, rate, cores | Paid, refunded, refused | Rate paid | Stalled | Universal hops lost beyond the bounds | Result |
+|---|---|---|---|---|---|---|
+| 502 | `meridian`, 10, 32 | 234,643, 14,312, 92,421 | 6.93 | 5 s | 18 | Passed. |
+| 21 | `meridian`, 3, 12 | 54,882, 5,476, 49,178 | 1.54 | 9 s | 18 | **Failed: S**, 16 payments, **and T**, 4. |
+| 622 | `meridian`, 3, 12 | 51,596, 7,973, 53,191 | 1.44 | 9 s | 29 | **Failed: T**, 22 payments. |
+| 651 | `run.py` | 6,388, 1,660, 3,145 | | 0 s | 0 | Passed. |
+
+- **The change addressed only Q,** so a pass on 12 cores would not have shown P or R fixed. Q's seed passed, but that is one run, and it passed on eeef940 too.
+- **S is Q again, shorter.** After the blackout, 16 payments on a hub stayed pending for 6.3 s from when their wallet was ready, at 115.6 s, where 5 are allowed. The wallet had to read its
+  history, and then each slot. Its commands were committed from 116.7 s on, mostly within a second, but calls that need a read, sent at 116 s, were answered from 119.9 to 121.6. The voids are dated 121.9. No log says where the reads waited.
+- **T. After a hub's leader was killed, its wallet heard nothing for 5 to 6 s,** and refunds stayed pending for up to 6.9 s. In seed 622 the kill came at 47.2 s and a new leader at 48.3. It committed the wallet's
+  commands from 49.3 and answered its reads by 50.0, but the wallet's events and the answers to its orders resumed only at 52.5; the voids are dated 53.8. Seed 21 went the same way from 19.1 s, at P's fault, and its log also stood
+  still from 22.4 to 25.7. That fits a stream that is not yet current, since a leader holds a caller's replies until it is. Streams catch up in turn, once a round, and rounds were long. This is inferred from the code; no log confirms it.
+- **A second reading of the change** found reads still behind the right barrier, and streams live no sooner than they should be. It found two weaknesses, neither tried:
+  - Turns are counted in reads, not in work, and a full page ends a round. While anyone keeps a page waiting, every other queue gets one read a round. A wallet's `Find`s and balances share one queue, which may be part of S.
+  - The reads of a caller that is gone are dropped one a turn. A member that reconnects can leave 4,096 behind each time, for as many rounds if pages are waiting.
+- The documents' one new promise since 3a38217, that reads take turns, is not checked here. Its unit test has only one caller.
