@@ -76,6 +76,30 @@ func TestAnAccountIsReadAheadOfABacklogOfProbes(t *testing.T) {
 	}
 }
 
+func TestPagesDoNotThrottleShortReads(t *testing.T) {
+	c := newCluster(t, 1, 0)
+	c.options.ChunkBytes = defaultChunkBytes
+	c.up().pay(200) // A whole page of history.
+	r := c.leader().replica
+	for range 4 {
+		r.Step(c.now, "wallet", &protocol.Request{Body: &protocol.History{Limit: 200}})
+	}
+	for range 300 {
+		r.Step(c.now, "wallet", &protocol.Request{Tag: 1, Body: &protocol.Find{Payer: "1"}})
+	}
+	var answered [2]uint64
+	for range 3 {
+		for _, e := range r.Ready(c.now).Send {
+			if m, ok := e.Message.(*protocol.Reply); ok {
+				answered[m.Tag]++
+			}
+		}
+	}
+	if pages, short := answered[0], answered[1]; pages == 0 || pages > 3 || short != 300 {
+		t.Errorf("three rounds served %d pages and %d short reads", pages, short)
+	}
+}
+
 // A claim that waits too long is a connector's loss.
 func TestLargeCommandsDoNotThrottleOthersClaims(t *testing.T) {
 	c := newCluster(t, 1, 0)

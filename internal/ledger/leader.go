@@ -45,10 +45,11 @@ type caller struct {
 	queues  [2][]*command // By lane.
 	load    [2]int        // Bytes of commands, queued or proposed.
 	reads   int           // The weight of those unanswered.
-	reading [readKinds]readQueue
 	stream  *stream
 	replies []reply
 	isOwed  bool
+
+	lookUps, probes, pages readQueue
 }
 
 type reply struct {

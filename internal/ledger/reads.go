@@ -25,7 +25,8 @@ type reads struct {
 	waiting []read // For the next barrier.
 	behind  []read // For this one.
 	barrier uint64
-	turns   []*readQueue // The queues of those that have passed theirs.
+	// Those that have passed theirs. Pages have a share of their own, since one would use up the others'.
+	short, pages turns
 }
 
 // A read with no request is a stream's wait to be live.
@@ -38,16 +39,13 @@ type read struct {
 // everybody probes every escrow, and a wallet must still be able to read its own accounts.
 type readQueue []read
 
-const readKinds = 3
+// turns is the queues that are not empty, the next first.
+type turns []*readQueue
 
-func (r read) queue() *readQueue {
-	switch r.request.Body.(type) {
-	case *protocol.Probe:
-		return &r.caller.reading[0]
-	case *protocol.History:
-		return &r.caller.reading[1]
+func (t *turns) add(q *readQueue, r read) {
+	if *q = append(*q, r); len(*q) == 1 {
+		*t = append(*t, q)
 	}
-	return &r.caller.reading[2]
 }
 
 func (l *leader) queueRead(c *caller, m *protocol.Request) {
@@ -72,24 +70,29 @@ func weigh(m *protocol.Request) int {
 
 func (l *leader) serveReads(logTime protocol.Instant) {
 	l.passBarriers()
-	r := &l.reads
-	for work := 0; len(r.turns) > 0; {
+	l.takeTurns(&l.reads.short, logTime)
+	l.takeTurns(&l.reads.pages, logTime)
+}
+
+func (l *leader) takeTurns(t *turns, logTime protocol.Instant) {
+	for work := 0; len(*t) > 0; *t = (*t)[1:] {
 		if work >= roundScan {
 			l.out.WakeAt(1) // Commands get their turn first.
 			return
 		}
-		q := r.turns[0]
+		q := (*t)[0]
 		next := (*q)[0]
-		(*q)[0], *q, r.turns = read{}, (*q)[1:], r.turns[1:]
-		if len(*q) > 0 {
-			r.turns = append(r.turns, q)
+		if next.caller.gone {
+			*q = nil
+			continue
 		}
-		if !next.caller.gone {
-			next.caller.reads -= weigh(next.request)
-			reply := &protocol.Reply{Tag: next.request.Tag}
-			reply.Body, reply.Refusal = l.read(next.caller, next.request.Body, logTime, &work)
-			l.out.Send(next.caller.name, reply)
+		if (*q)[0], *q = (read{}), (*q)[1:]; len(*q) > 0 {
+			*t = append(*t, q)
 		}
+		next.caller.reads -= weigh(next.request)
+		reply := &protocol.Reply{Tag: next.request.Tag}
+		reply.Body, reply.Refusal = l.read(next.caller, next.request.Body, logTime, &work)
+		l.out.Send(next.caller.name, reply)
 	}
 }
 
@@ -108,9 +111,13 @@ func (l *leader) passBarriers() {
 			if next.request == nil {
 				continue
 			}
-			q := next.queue()
-			if *q = append(*q, next); len(*q) == 1 {
-				r.turns = append(r.turns, q)
+			switch c := next.caller; next.request.Body.(type) {
+			case *protocol.History:
+				r.pages.add(&c.pages, next)
+			case *protocol.Probe:
+				r.short.add(&c.probes, next)
+			default:
+				r.short.add(&c.lookUps, next)
 			}
 		}
 	}
