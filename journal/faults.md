@@ -38,3 +38,9 @@ The demo pauses the middle ledger until the first hop is locked and the connecto
 **Ports.** A port is free while its node is down, so asking the system for a free one lets another network, or an
 outgoing connection, take it during a restart. Networks lock blocks of 64 below the ephemeral range by listening on the
 first port of each. Meridian's 470 processes were ready in 5.1 s, on 32 cores that were busy with other work.
+
+## A test that hung
+
+CI once hung in the notary's tests, and kept only the end of its output. We first blamed the one loop that has no time limit, and ran that test 48 times for nothing. The goroutines' numbers then pointed to
+`TestVerdictsOutliveAKillAWipedDiskAndAPowerCut`, and 70 copies at once made it hang again. Pebble's disk in memory takes its read lock twice in three methods, and deadlocks if the power is cut in between.
+`lab/memdisk` keeps those apart (38436b3), for all four harnesses. The same hunt showed that a notary could hide a failed disk if it was told to stop just after, 6 times in 1,400 (1332583).

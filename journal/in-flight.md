@@ -54,3 +54,30 @@ and 126. So it is `meridian` that has moved, by one run of each. We then ran eee
 
 They say nothing about the ratio. The one quiet run among them had 133 ms again. The last three pairs were on another VM, and we do not know why they
 were so slow; a replica's [second thread](starvation.md#after-a-blackout), which is new, has not been ruled out.
+
+## Runs of equal length
+
+Those slow pairs were on a slower processor, and the second thread [costs nothing that we can see](speed.md#round-the-core). The 1.34x had also set 360 s against 60. So we ran 3a38217 for 100 s of each, by turns, at 10 million an hour.
+The figures are p99s in ms of prompt payments from the 40th second, when 50,000 are in flight.
+
+| Seed | `meridian` | `inflight` | | Seconds waited for the host |
+|---|---|---|---|---|
+| 631 | 150 | 232 | 1.55x | 191, 442 |
+| 632 | 91 | 128 | **1.41x** | 1, 4 |
+| 633 | 120 | 127 | 1.06x | 3, 6 |
+
+**One quiet pair misses the limit, and one meets it.** On a quiet VM `inflight` has always had 127 to 133 ms since f8818a4. It is `meridian` that ranges from 91 to 126. To be safe `inflight` would need about 113.
+
+We then tried three more designs, one run of 80 s each on 55e16fd (seed 635). **That VM was short of CPU, and most of all in the runs without them, so this shows their costs and not their gains.**
+
+| For replicas | p99 | Ledgers' CPU, ms | Ledgers' memory, MiB | Waited, s |
+|---|---|---|---|---|
+| As they are (`meridian` had 315, and waited 554 s) | 328 | 3.82 | 5,394 | 112 |
+| A third as many collections (`GOGC=300`) | 165 | 3.92 | 9,502 | 88 |
+| A quarter as many checkpoints (16 MB) | 156 | 3.79 | 9,063 | 40 |
+| Two threads for good | 141 | 4.56 | 5,676 | 39 |
+
+None came near 113, and each costs 3.6 GiB or more, or a fifth of the ledgers' CPU. We kept none. Each is a change of one line, and was not committed.
+
+**What seems to stand in the way** is no single stall. In the quiet pairs a payment cost 17 to 18% more CPU with 50,000 in flight, and every kind of node paid part of it: ledgers 14 to 17%, notaries 19%, connectors 26 to 29%, wallets 13%.
+Some of that is the run's tail, when the slow payments end. The median is 9 to 11 ms longer, and the slowest 1% lose most between their first hop and their last, as they do in `meridian`.

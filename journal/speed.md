@@ -153,6 +153,22 @@ last commit. Two fault tests then failed, and their fixes made eeef940. Each had
 | `slow-ledger` 10, 334 | passed | 56, 16,171 | 6.70 | 10,481 | 105 |
 | **`meridian` 30, 336** | **failed**: 95.7% paid, 87.3% within 1 s, no breach | 506, 3,306 | 2.86 | 11,306 | 482 |
 
+## Round the core
+
+eeef940's failure at 30 million left a doubt about borrowed threads. We ran 3a38217, which has those and [the notary's changes](starvation.md#round-the-core), by turns with dc2c3b8, which has neither.
+All passed, and they do not differ.
+
+| `meridian` at 30 million/h for 30 s | dc2c3b8: p50, p99 ms; CPU ms | 3a38217 | Seconds waited for the host |
+|---|---|---|---|
+| 631 | 266, 509; 2.75 | 226, 377; 2.79 | 42, 2 |
+| 632 | 223, 394; 2.82 | 215, 348; 2.82 | 1, 1 |
+| 633 | 221, 371; 2.82 | 270, 518; 2.76 | 1, 14 |
+
+**Its full run of 300 s then passed** (seed 634): p50 244 ms, p99 452, the slowest 819, 2.82 ms of CPU and 9,755 MiB, with 21 s waited for the host.
+
+On a slower machine, which 10 million an hour nearly fills, three runs each of 30 s had medians of 164 to 203 ms before those changes, 146 to 204 after, and 125 to 204 with no borrowing at all. One run there with
+every node being profiled failed, with a p99 of 1,347 ms. So did a full `meridian` at 2 million (seed 611) beside a second network on the same disk: all were paid, but only 88% within a second in its worst 10 s.
+
 ## What stands in the way
 
 - **Above 30 million** the machine is out of CPU. Profiles at 10 million are flat: system calls take a fifth to a third of a

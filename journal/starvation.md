@@ -1,7 +1,7 @@
 # On a starved machine
 
 **Problem.** Two runs of [the peak check](independent-check.md#at-peak-load), L and M, held escrows too long on a swamped machine.
-We found and fixed the causes below. **The check on 12 cores still fails:** in one run two payments stayed pending too long, and in [a later one](#two-members-lost-at-once) escrows were late.
+We found and fixed the causes below. **The check on 12 cores still fails.** The committee's part is [much better](#round-the-core), and what fails now is [a hub after a failover](#hubs-again).
 
     generate.py meridian W --seed 21 --rate 3000000 --seconds 120
     sudo taskset -c 0-11 check/peak.py W/network.json W/payments.csv --seed 21
@@ -68,7 +68,7 @@ A stall of the checker excuses lateness, so these counts are too low. One more r
 
 ## Two members lost at once
 
-The check failed again on 12 cores with eeef940: 328 escrows of one committee settled up to 6.9 s after their deadline. **This is not fixed.**
+The check failed again on 12 cores with eeef940: 328 escrows of one committee settled up to 6.9 s after their deadline. [The next section](#round-the-core) has what we did.
 Its collector and one more member were killed at 85.0 s, and came back empty at 88.2. A survivor's disk still held the blocks, with their
 rounds and signers. The latest lapse in a block shows roughly when it was proposed.
 
@@ -90,9 +90,58 @@ if the two come back and stay behind, so they are not taken for alive. Hurrying 
 after precommits, made it 4.0. That is 0.3 s of the 1.9 needed, and we left it out. Seven notaries beside busy loops, on a machine busy with other work,
 told us nothing: the longest wait ranged from 2 to 14 s with the fault, and from 2 to 9 without it.
 
-Not tried: a path for votes that does not go through the core, and an order of turns that passes over the dead.
+## Round the core
 
-## What is left
+We logged each step of the engine, each part of a block, each long round and the kernel's own counts, in a throwaway build.
+
+- **A notary ran for 0.24 s in each second, and its threads waited 1.85 s for a CPU.** Counting a block of 500 entries took up to half a second of the clock.
+- **The next block is proposed just then,** and its parts waited behind that count. In one height they left at 14.05 s, and reached three members' logs at 14.46, 14.70 and 15.09.
+  They had 350 to 510 ms, since the last block had just emptied the backlog that stretches the timeout. So the round failed, the next block was larger, and the same happened again.
+- Those blocks held 300 to 512 entries, most of them tiny, each with a signature to check.
+
+So the log's packets now go round the core (8893dc7), entries are further apart while they are waiting for a block (8341f7f), and a notary with long rounds
+borrows two more threads (bfd4aa6). We compared these, and other ways to share the CPU, on seed 21: three networks at once, on **10 cores** each, with their disks in memory.
+That is harsher than the check. Each row is one run, and the rule between groups is a new set of three. The counts are escrows settled so long after they were due, with the checker's stalls of under 3 s not excused.
+
+| Code | Niceness of replicas, connectors, wallets; and more | Over 2 s | Over 3 s | Paid, M/h | The check |
+|---|---|---|---|---|---|
+| Old | 5, 5, 5 | 3,992 | 946 | 1.05 | failed |
+| Old | 7, 12, 12 | 1,860 | 372 | 1.03 | passed |
+| Old | 5, 5, 5; notaries preempt, with short slices | 7,224 | 1,939 | 0.94 | failed |
+| | | | | | |
+| Round the core, fewer entries | 5, 5, 5 | 1,578 | 529 | 1.22 | failed: one escrow, 5.5 s |
+| … | 7, 12, 12 | 28 | 0 | 0.95 | failed: wallets too slow |
+| … | 10, 10, 10 | 140 | 85 | 0.90 | failed: wallets too slow |
+| | | | | | |
+| … and four threads for good | 5, 5, 5 | 24 | 3 | 1.03 | passed |
+| … and wallets borrow one | 5, 5, 5 | 985 | 162 | 1.05 | failed, and [found a bug](refunds-after-a-restart.md) |
+| … with three threads | 7, 10, 7 | 196 | 108 | 0.72 | failed |
+| | | | | | |
+| Old (b9bc627) | 5, 5, 5 | 2,936 | 1,255 | 1.16 | failed |
+| 3a38217 without the borrowed threads | 5, 5, 5 | 1,251 | 185 | 0.82 | failed |
+| **3a38217** | 5, 5, 5 | **164** | **77** | 1.13 | passed |
+
+Lower priorities help the committee, and move the trouble to wallets and hubs. Borrowing costs nothing until it is needed, so we chose that. On a quiet VM at 30 million an hour
+the new code [costs the same](speed.md#round-the-core). Two runs on 12 cores with their disks in memory passed, on seeds 21 and 602. **No later run drew the very fault above,** two members lost from
+two committees, so that is not shown to be fixed.
+
+**What went wrong on the way.** Our first set of three shared one real disk, and all collapsed: syncs took 0.3 to 1 s, and blocks were up to 40 s apart. The old code with only the logging passed once on
+12 cores, so one pass says little. We did not build an order of turns that passes over the dead: it learns two blocks late, and with f of 3 or more faulty proposers could hand the turn to each other.
+
+Seed 602 ended with seven committees. Six were founded within a second, with no notary down, just after three wallets had restarted. We infer that their links to notaries took longer than the 3 s that
+they waited. Each new link now starts that wait again (f44f723).
+
+## Hubs again
+
+On the real disk [the check failed](independent-check.md) in five of its next seven large runs, always on a hub's time limits, and never on a committee's. Those runs paid a third less than before,
+which the last three rows above put down to the machine.
+
+Reads were one cause. They waited in one line, and the next barrier waited for all of them, so a stream could not even go live. Now callers take turns, and so do each one's probes and other reads (55e16fd).
+That first version let one waiting page hold every other queue to one read a round, which its second reader saw, and pages now have their own share (619c45d).
+
+**Not fixed:** after a failover a starved hub takes 2 to 4 s to commit commands, or to bring its wallet's stream up to date, and it holds that wallet's replies until then. We have not logged its rounds in such a run.
+
+## What else is left
 
 - **6e386f7's row is one run,** and from its 30th second it was less starved than the others (0.06 and 0.2 s a hop). The change may have done that, or
   the machine. Its two payments were voided 5.5 and 5.9 s after their wallet came back from the blackout, where 5 s are allowed. While 470
