@@ -152,3 +152,20 @@ Six or seven ledgers and 7 to 12 notaries, 200,000 payments an hour in both mode
 | Partial cuts: a ledger's leader from only the notaries, the connectors or its wallet | **failed**: payments waited for the cut to end. 2.8% were not paid, and one escrow was held 1.1 s too long. Passed with [detours](partial-cuts.md) (20dfa0c). |
 
 The runs that timed failover and verdicts passed too; their figures are in [ledger.md](../docs/ledger.md) and [notary.md](../docs/notary.md).
+
+## On 55e16fd
+
+All eight, one at a time, on new seeds and the slower of our two kinds of machine. **They are shortened runs,** at the workloads' own rates, so `inflight` had only some 6,000 in flight. All passed, with no breach.
+
+| Workload | Seed | Seconds | p50, p99 ms |
+|---|---|---|---|
+| `meridian` | 641 | 40 | 45, 96 |
+| `universal` | 642 | 40 | 30, 82 |
+| `inflight` | 643 | 40 | 37, 116 |
+| `race` | 644 | 40 | 126, 372 |
+| `slow-ledger` | 645 | 60 | 29, 5,616 |
+| `grief` | 646 | 60 | 32, 126 |
+| `chaos` | 647 | 120 | 58, 573 |
+| `tiny` | 648 | 30 | 18, 35 |
+
+Before that we began full runs of 3a38217, two at a time. [`meridian` failed a latency mark](speed.md#round-the-core), with the disk they shared swamped, and we stopped `inflight` and `universal` unfinished.

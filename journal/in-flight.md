@@ -79,5 +79,5 @@ We then tried three more designs, one run of 80 s each on 55e16fd (seed 635). **
 
 None came near 113, and each costs 3.6 GiB or more, or a fifth of the ledgers' CPU. We kept none. Each is a change of one line, and was not committed.
 
-**What seems to stand in the way** is no single stall. In the quiet pairs a payment cost 17 to 18% more CPU with 50,000 in flight, and every kind of node paid part of it: ledgers 14 to 17%, notaries 19%, connectors 26 to 29%, wallets 13%.
+**What seems to stand in the way** is no single stall. In the quiet pairs a payment cost 17 to 18% more CPU with 50,000 in flight, and every kind of node paid part of it: ledgers 14 to 17%, notaries 19%, connectors 26 to 29%, wallets 13 to 14%.
 Some of that is the run's tail, when the slow payments end. The median is 9 to 11 ms longer, and the slowest 1% lose most between their first hop and their last, as they do in `meridian`.

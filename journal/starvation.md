@@ -101,7 +101,7 @@ We logged each step of the engine, each part of a block, each long round and the
 
 So the log's packets now go round the core (8893dc7), entries are further apart while they are waiting for a block (8341f7f), and a notary with long rounds
 borrows two more threads (bfd4aa6). We compared these, and other ways to share the CPU, on seed 21: three networks at once, on **10 cores** each, with their disks in memory.
-That is harsher than the check. Each row is one run, and the rule between groups is a new set of three. The counts are escrows settled so long after they were due, with the checker's stalls of under 3 s not excused.
+That is harsher than the check. Each row is one run, and a blank row starts the next three. The counts are escrows settled so long after they were due, with the checker's stalls of under 3 s not excused.
 
 | Code | Niceness of replicas, connectors, wallets; and more | Over 2 s | Over 3 s | Paid, M/h | The check |
 |---|---|---|---|---|---|
@@ -122,8 +122,8 @@ That is harsher than the check. Each row is one run, and the rule between groups
 | **3a38217** | 5, 5, 5 | **164** | **77** | 1.13 | passed |
 
 Lower priorities help the committee, and move the trouble to wallets and hubs. Borrowing costs nothing until it is needed, so we chose that. On a quiet VM at 30 million an hour
-the new code [costs the same](speed.md#round-the-core). Two runs on 12 cores with their disks in memory passed, on seeds 21 and 602. **No later run drew the very fault above,** two members lost from
-two committees, so that is not shown to be fixed.
+the new code [costs the same](speed.md#round-the-core). Two runs on 12 cores with their disks in memory passed, on seeds 21 and 602. **No run of the code that we kept is known to have drawn the very fault above,** two members lost while
+others sat on two committees, so that is not shown to be fixed.
 
 **What went wrong on the way.** Our first set of three shared one real disk, and all collapsed: syncs took 0.3 to 1 s, and blocks were up to 40 s apart. The old code with only the logging passed once on
 12 cores, so one pass says little. We did not build an order of turns that passes over the dead: it learns two blocks late, and with f of 3 or more faulty proposers could hand the turn to each other.
