@@ -352,3 +352,23 @@ Their money was already back. No escrow was held too long, and nothing else was 
   - Turns are counted in reads, not in work, and a full page ends a round. While anyone keeps a page waiting, every other queue gets one read a round. A wallet's `Find`s and balances share one queue, which may be part of S.
   - The reads of a caller that is gone are dropped one a turn. A member that reconnects can leave 4,096 behind each time, for as many rounds if pages are waiting.
 - The documents' one new promise since 3a38217, that reads take turns, is not checked here. Its unit test has only one caller.
+
+## On 619c45d
+
+Someone who had not written it repeated the check after pages got their own share of a round's reads, with the checker unchanged. Each ran once, on the real disk, and caught
+all 63 lies. The last two ran together, on separate cores. **All three passed.** Seed 622, which failed on 3a38217 and 55e16fd, was not repeated.
+
+| Seed | Network, rate, cores | Paid, refunded, refused | Rate paid | Stalled | Universal hops lost beyond the bounds | Result |
+|---|---|---|---|---|---|---|
+| 502 | `meridian`, 10, 32 | 273,290, 14,952, 53,159 | 8.09 | 4 s | 13 | Passed. |
+| 21 | `meridian`, 3, 12 | 51,837, 5,722, 54,634 | 1.45 | 13 s | 6 | Passed. |
+| 661 | `run.py` | 7,218, 1,708, 2,007 | | 0 s | 0 | Passed. |
+
+- **The change does not address P, R or T, so the pass on 12 cores does not show them fixed.** S did not recur, but that is one run, and a seed does not fix the timing.
+  That run keeps both time limits on escrows and payments even if its stalls excuse nothing.
+- **A second reading of the change** found no defect, and both weaknesses of 55e16fd gone. A read still joins a queue only after its barrier, each caller's bound is the same, and
+  neither pages nor short reads can starve the other. What remains, none of it tried:
+  - A round may now do 200 short reads more than before, beside its pages.
+  - All queues of short reads share those 200 equally, and all callers share about one full page a round. On a hub that many are probing, a wallet still gets few.
+  - The new test has one caller. No test covers turns between callers, or dropping the reads of one that is gone.
+- The documents make no new promise. That reads take turns is now listed as not covered.
