@@ -1,7 +1,7 @@
 # On a starved machine
 
 **Problem.** Two runs of [the peak check](independent-check.md#at-peak-load), L and M, held escrows too long on a swamped machine.
-We found and fixed the causes below. **The check on 12 cores still fails.** The committee's part is [much better](#round-the-core), and what fails now is [a hub after a failover](#hubs-again).
+We found and fixed the causes below. **The check on 12 cores still fails more often than not.** The committee's part is [much better](#round-the-core), and what fails now is [a hub after a failover](#hubs-again).
 
     generate.py meridian W --seed 21 --rate 3000000 --seconds 120
     sudo taskset -c 0-11 check/peak.py W/network.json W/payments.csv --seed 21
@@ -138,6 +138,7 @@ which the last three rows above put down to the machine.
 
 Reads were one cause. They waited in one line, and the next barrier waited for all of them, so a stream could not even go live. Now callers take turns, and so do each one's probes and other reads (55e16fd).
 That first version let one waiting page hold every other queue to one read a round, which its second reader saw, and pages now have their own share (619c45d).
+Seeds 502 and 21 then passed, once each. Seed 622, which had failed twice, was not run again, since nothing was done for its cause.
 
 **Not fixed:** after a failover a starved hub takes 2 to 4 s to commit commands, or to bring its wallet's stream up to date, and it holds that wallet's replies until then. We have not logged its rounds in such a run.
 
