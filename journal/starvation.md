@@ -125,7 +125,10 @@ Lower priorities help the committee, and move the trouble to wallets and hubs. B
 the new code [costs the same](speed.md#round-the-core). Two runs on 12 cores with their disks in memory passed, on seeds 21 and 602. **No run of the code that we kept is known to have drawn the very fault above,** two members lost while
 others sat on two committees, so that is not shown to be fixed.
 
-**What went wrong on the way.** Our first set of three shared one real disk, and all collapsed: syncs took 0.3 to 1 s, and blocks were up to 40 s apart. The old code with only the logging passed once on
+**What went wrong on the way.** Four of the 10-core runs also refunded a payment, or a few, whose receiver had accepted over 2 s before the deadline: three of the old code, and the new with 7, 12, 12.
+We did not trace them; a starved wallet is our guess. No run of the code that we kept, at the usual priorities, showed it.
+
+Our first set of three shared one real disk, and all collapsed: syncs took 0.3 to 1 s, and blocks were up to 40 s apart. The old code with only the logging passed once on
 12 cores, so one pass says little. We did not build an order of turns that passes over the dead: it learns two blocks late, and with f of 3 or more faulty proposers could hand the turn to each other.
 
 Seed 602 ended with seven committees. Six were founded within a second, with no notary down, just after three wallets had restarted. We infer that their links to notaries took longer than the 3 s that
