@@ -12,6 +12,7 @@ package ledger
 import (
 	"context"
 	"crypto/rand"
+	"os"
 	"time"
 
 	"example.com/relay/internal/config"
@@ -59,6 +60,9 @@ func RunVouched(ctx context.Context, c *config.Node, w node.World) error {
 
 func run(ctx context.Context, c *config.Node, w node.World, o Options) error {
 	rand.Read(o.Seed[:])
+	if os.Getenv("RELAY_TRIAL") == "checkpoints" {
+		o.CheckpointBytes = 4 * defaultCheckpointBytes
+	}
 	replica, err := Open(c, w.Disk, o)
 	if err != nil {
 		return err
