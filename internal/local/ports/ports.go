@@ -11,10 +11,11 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 )
 
-// All blocks lie below the ports that Linux (from 32768) and macOS (from 49152) give to outgoing connections.
+// All blocks lie below the ports that Linux (from 32768) and macOS (from 49152) usually give to outgoing connections.
 const (
 	firstPort = 10240
 	blockSize = 64
@@ -64,7 +65,7 @@ func (p *Range) count() (int, error) {
 
 // grow picks a block at random, so that a network that is stopped is likely to find its own free again.
 func (p *Range) grow() bool {
-	for _, block := range rand.Perm(blocks) {
+	for _, block := range choices(outgoing()) {
 		if p.lock(block) {
 			for i := 1; i < blockSize; i++ {
 				p.spare = append(p.spare, firstPort+block*blockSize+i)
@@ -73,6 +74,27 @@ func (p *Range) grow() bool {
 		}
 	}
 	return false
+}
+
+// choices shuffles the blocks. Those that overlap the given ports come last,
+// since one node's connection could take another's port before that has started.
+func choices(low, high int) []int {
+	var safe, risky []int
+	for _, block := range rand.Perm(blocks) {
+		if first := firstPort + block*blockSize; first+blockSize <= low || first > high {
+			safe = append(safe, block)
+		} else {
+			risky = append(risky, block)
+		}
+	}
+	return append(safe, risky...)
+}
+
+// outgoing returns the ports that Linux gives to outgoing connections, and zeros elsewhere.
+func outgoing() (low, high int) {
+	text, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	_, _ = fmt.Sscan(string(text), &low, &high)
+	return low, high
 }
 
 // Keep reserves the block of an address that was chosen earlier, if it can.
