@@ -5,6 +5,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/book"
+	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/protocol"
 )
 
@@ -42,6 +43,8 @@ type command struct {
 	bare   bool // Verdicts that came outside a Request. They are verified already, and get no reply.
 	lane   int
 	size   int
+
+	arrival replication.Moment
 }
 
 type lane struct {
@@ -75,12 +78,26 @@ func (l *leader) admit(m *command) protocol.Refusal {
 	case load > callerLoad, load > fairLoad && lane.load > laneLoad, len(c.replies) >= maxReplies:
 		return protocol.Busy
 	}
-	if len(c.queues[m.lane]) == 0 {
-		lane.turns = append(lane.turns, c)
-	}
-	c.queues[m.lane] = append(c.queues[m.lane], m)
 	c.load[m.lane], lane.load = load, lane.load+m.size
+	m.arrival, l.arrived = l.group.Moment(), append(l.arrived, m)
+	l.enterLanes()
 	return protocol.OK
+}
+
+// enterLanes keeps an entry from being dated before its commands arrived, which would let a late claim pass for timely.
+func (l *leader) enterLanes() {
+	entered := 0
+	for _, m := range l.arrived {
+		if !l.group.Reached(m.arrival) {
+			break
+		}
+		queue := &m.caller.queues[m.lane]
+		if len(*queue) == 0 {
+			l.lanes[m.lane].turns = append(l.lanes[m.lane].turns, m.caller)
+		}
+		*queue, entered = append(*queue, m), entered+1
+	}
+	l.arrived = slices.Delete(l.arrived, 0, entered)
 }
 
 // takeCommands takes as many as fit in an entry, from each caller in turn. Anyone

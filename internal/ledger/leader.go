@@ -22,6 +22,7 @@ type leader struct {
 	debts   map[protocol.PublicKey]int
 	owed    []*caller // Those with something to be sent.
 
+	arrived   []*command // Those that the time in the log may not have caught up with.
 	lanes     [2]lane
 	proposals []proposal       // In the log and not yet applied, in order.
 	paced     protocol.Instant // The entries so far are paid for, at one per entryGap, by then.
@@ -137,11 +138,9 @@ func (l *leader) review() {
 }
 
 func (l *leader) ready(now protocol.Instant) {
-	known := l.group.KnowsTime()
 	logTime := max(l.group.Time(now), l.book.Now())
-	if known {
-		l.propose(now, logTime)
-	}
+	l.enterLanes()
+	l.propose(now, logTime)
 	l.serveReads(logTime)
 	l.ask(now)
 	l.catchUp(now)

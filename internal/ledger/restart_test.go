@@ -483,3 +483,17 @@ func TestALeaderIsGivenLongerWhileTheMachineIsStarved(t *testing.T) {
 		t.Error("it is still given longer, when the machine is only busy")
 	}
 }
+
+func TestALeaderWhoseEveryRoundIsLongStillCommits(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	leader, answered := c.leader(), 0
+	for i := range 20 {
+		leader.paused = c.now.Add(400 * ms)
+		c.member("wallet").do(&protocol.Transfer{Slot: slot("1", i), Payee: "carol", Amount: 1}, func(*protocol.Reply) { answered++ })
+		c.pass(400 * ms)
+	}
+	if c.leader() != leader || answered < 14 {
+		t.Errorf("%d of 20 were answered; it still leads: %v", answered, c.leader() == leader)
+	}
+}

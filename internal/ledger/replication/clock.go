@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -24,15 +25,32 @@ func (g *Group) setNow(now protocol.Instant) {
 	g.now = now
 }
 
-// KnowsTime reports whether a leader may use Time. A pause looks like a step of
-// its clock, which Time ignores, so after either it asks a majority afresh.
+// A Moment is a point in a term. The zero Moment is long past.
+type Moment struct{ barrier uint64 }
+
+// Moment returns the present one.
+func (g *Group) Moment() Moment {
+	if !g.stalled {
+		return Moment{}
+	}
+	return Moment{cmp.Or(g.barriers.dating, g.barriers.raised+1)}
+}
+
+// Reached reports whether Time has reached a moment. A pause looks like a step of the
+// leader's clock, which Time ignores, so after either it asks a majority afresh.
 // Reports that merely arrive afterwards may have been waiting in its links.
-func (g *Group) KnowsTime() bool {
-	if g.stalled && g.barriers.dating == 0 {
+// A later pause does not undo this: on a starved machine every round looks like one.
+func (g *Group) Reached(m Moment) bool { return m.barrier <= g.barriers.confirmed }
+
+// askTime does that asking.
+func (g *Group) askTime() {
+	if !g.stalled || !g.Leading() {
+		return
+	}
+	if g.barriers.dating == 0 {
 		g.barriers.dating = g.Barrier()
 	}
-	g.stalled = g.stalled && g.barriers.confirmed < g.barriers.dating
-	return !g.stalled
+	g.stalled = g.barriers.confirmed < g.barriers.dating
 }
 
 // Time is the time for a leader to write in the log: one that a majority of the

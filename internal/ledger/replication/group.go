@@ -194,6 +194,7 @@ func (g *Group) Advance(now protocol.Instant) {
 		g.unsaved += raftlog.Size(e.Data)
 		g.Machine.Apply(g.applied, e.Data)
 	}
+	g.askTime()
 }
 
 // Flush ends a round, by starting the round's sync and any checkpoint that is due.
