@@ -77,9 +77,13 @@ func (l *leader) showHeld(c *caller, work *int) bool {
 // itself, a busy ledger with many callers would change faster than they gained on it.
 func (l *leader) showChanges(first *stream, work *int) {
 	through, scanned, more := first.cursor, 0, false
+	// A page that can reach the present goes back for all whom it can bring there.
+	oldest := min(first.cursor, l.book.Cursor()-min(l.book.Cursor(), maxScan))
 	for _, c := range l.watchers.behind {
 		s := c.stream
-		s.sharing = len(s.charters) == 0 && !s.Held && first.cursor <= s.cursor && s.cursor <= l.book.Cursor()
+		if s.sharing = len(s.charters) == 0 && !s.Held && oldest <= s.cursor && s.cursor <= l.book.Cursor(); s.sharing {
+			through = min(through, s.cursor)
+		}
 	}
 	for r := range l.book.Changes(through) {
 		if more = first.size >= l.chunk || scanned >= maxScan; more {

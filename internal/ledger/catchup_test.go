@@ -73,3 +73,18 @@ func TestManyStreamsCatchUpWithABusyLedger(t *testing.T) {
 		}
 	}
 }
+
+func TestAfterAFailoverOneRoundBringsEveryStreamUpToDate(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0)
+	c.options, c.trace = Options{}, nil
+	c.up().pay(maxScan)
+	r := c.leader().replica
+	// Each is further behind than the last, so none gains from a page that begins at an earlier one's cursor.
+	for i, name := range []string{"n0", "n1", "n2", "n3", "n4", "mallory"} {
+		r.Step(c.now, name, &protocol.Watch{After: uint64(10 - i)})
+	}
+	if r.Ready(c.now); r.Status().Behind > 0 {
+		t.Errorf("%d are still behind", r.Status().Behind)
+	}
+}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"maps"
 	"reflect"
 	"slices"
 	"testing"
@@ -152,5 +153,24 @@ func TestAVerdictDoesNotWaitBehindWhatItsBearerQueued(t *testing.T) {
 				t.Error("it is still waiting")
 			}
 		})
+	}
+}
+
+func TestCallersTakeTurnsToReadAndProbesLeaveARoundShort(t *testing.T) {
+	c := newCluster(t, 1, 0).up()
+	r := c.leader().replica
+	for _, name := range []string{"wallet", "mallory", "carol"} {
+		for range 1000 {
+			r.Step(c.now, name, &protocol.Request{Body: &protocol.Probe{}})
+		}
+	}
+	r.Ready(c.now)
+	r.Step(c.now, "mallory", node.Down{})
+	answered := map[string]int{}
+	for _, e := range r.Ready(c.now).Send {
+		answered[e.To]++
+	}
+	if want := map[string]int{"wallet": roundProbes / 2, "carol": roundProbes / 2}; !maps.Equal(answered, want) {
+		t.Errorf("one round answered %v", answered)
 	}
 }

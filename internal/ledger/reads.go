@@ -17,6 +17,8 @@ const (
 	defaultLimit = 100
 	// roundScan ends a round's reads. After a power cut each goes to the disk, while commits and heartbeats wait.
 	roundScan = 200
+	// Probes come in floods just when a ledger is late, and a commit takes several rounds.
+	roundProbes = 32
 )
 
 // reads wait for a barrier, which shows that no other leader has committed
@@ -25,8 +27,8 @@ type reads struct {
 	waiting []read // For the next barrier.
 	behind  []read // For this one.
 	barrier uint64
-	// Those that have passed theirs. Pages have a share of their own, since one would use up the others'.
-	short, pages turns
+	// Those that have passed theirs. Each kind has its own share of a round.
+	lookUps, probes, pages turns
 }
 
 // A read with no request is a stream's wait to be live.
@@ -36,7 +38,7 @@ type read struct {
 }
 
 // A readQueue is one caller's reads of one kind. The queues take turns: after an outage
-// everybody probes every escrow, and a wallet must still be able to read its own accounts.
+// every connector looks up its escrows, and a wallet must still be able to read its own accounts.
 type readQueue []read
 
 // turns is the queues that are not empty, the next first.
@@ -70,13 +72,14 @@ func weigh(m *protocol.Request) int {
 
 func (l *leader) serveReads(logTime protocol.Instant) {
 	l.passBarriers()
-	l.takeTurns(&l.reads.short, logTime)
-	l.takeTurns(&l.reads.pages, logTime)
+	l.takeTurns(&l.reads.lookUps, roundScan, logTime)
+	l.takeTurns(&l.reads.probes, roundProbes, logTime)
+	l.takeTurns(&l.reads.pages, roundScan, logTime)
 }
 
-func (l *leader) takeTurns(t *turns, logTime protocol.Instant) {
+func (l *leader) takeTurns(t *turns, share int, logTime protocol.Instant) {
 	for work := 0; len(*t) > 0; *t = (*t)[1:] {
-		if work >= roundScan {
+		if work >= share {
 			l.out.WakeAt(1) // Commands get their turn first.
 			return
 		}
@@ -115,9 +118,9 @@ func (l *leader) passBarriers() {
 			case *protocol.History:
 				r.pages.add(&c.pages, next)
 			case *protocol.Probe:
-				r.short.add(&c.probes, next)
+				r.probes.add(&c.probes, next)
 			default:
-				r.short.add(&c.lookUps, next)
+				r.lookUps.add(&c.lookUps, next)
 			}
 		}
 	}

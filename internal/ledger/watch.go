@@ -8,9 +8,8 @@ import (
 	"example.com/relay/internal/protocol"
 )
 
-// A quiet stream is told the cursor now and then, so that it has little to
-// catch up on after a failover.
-const quietCursors = 2 * maxScan
+// A quiet stream is told the cursor now and then, so that after a failover one page brings it up to date.
+const quietCursors = maxScan / 2
 
 type watchers struct {
 	all      []*caller
