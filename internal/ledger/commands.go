@@ -56,6 +56,9 @@ func (l *lane) idle() bool { return len(l.turns) == 0 }
 
 func (l *leader) queueCommand(c *caller, m *protocol.Request) {
 	refusal := book.Check(m.Body)
+	if _, bar := m.Body.(*protocol.Bar); bar && !c.wallet {
+		refusal = protocol.NotAuthorized // A bar costs its maker nothing, so a stranger could use them all up.
+	}
 	if refusal == protocol.OK {
 		refusal = l.admit(&command{Command: book.Command{Body: m.Body}, caller: c, tag: m.Tag})
 	}

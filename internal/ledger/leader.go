@@ -41,6 +41,7 @@ type caller struct {
 	key       protocol.PublicKey
 	operator  bool
 	connector bool
+	wallet    bool // This ledger's own.
 	gone      bool
 
 	queues  [2][]*command // By lane.
@@ -108,6 +109,7 @@ func (l *leader) caller(m *config.Member) *caller {
 	c := l.callers[m.Key]
 	if c == nil {
 		c = &caller{name: m.Name, key: m.Key, operator: m.Name == l.ledger.Operator, connector: m.Role == config.Connector}
+		c.wallet = m.Role == config.Wallet && m.Ledger == l.ledger.ID
 		l.callers[m.Key] = c
 	}
 	return c

@@ -143,7 +143,7 @@ func (l *leader) read(c *caller, request wire.Value, now protocol.Instant, work 
 		}
 		return nil, protocol.NotFound
 	case *protocol.Probe:
-		return sight(l.book.Escrow(m.Escrow, false), m.Payment, now), protocol.OK
+		return sight(l.book, m, now), protocol.OK
 	case *protocol.History:
 		if refusal := c.mayRead(m.Account, l.book); m.Account != "" && refusal != protocol.OK {
 			return nil, refusal
@@ -160,8 +160,12 @@ func (l *leader) read(c *caller, request wire.Value, now protocol.Instant, work 
 	return nil, protocol.Malformed
 }
 
-func sight(e *protocol.Escrow, payment protocol.PaymentID, now protocol.Instant) *protocol.Sighting {
-	if e == nil || e.Terms.Mode == protocol.Plain || e.Terms.ID() != payment {
+func sight(b *book.Book, m *protocol.Probe, now protocol.Instant) *protocol.Sighting {
+	e := b.Escrow(m.Escrow, false)
+	if e == nil || e.Terms.Mode == protocol.Plain || e.Terms.ID() != m.Payment {
+		if b.Barred(m.Payment) {
+			return &protocol.Sighting{Now: now, State: protocol.Voided}
+		}
 		return &protocol.Sighting{Now: now}
 	}
 	s := &protocol.Sighting{

@@ -151,6 +151,45 @@ func TestEveryRefusalChangesNothing(t *testing.T) {
 	c.wantBalance("carol", opening+10, 0)
 }
 
+func TestABarOutlastsRestartsAndThenRunsOut(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	paying := func(receiver string) *protocol.Prepare {
+		p := escrow(protocol.Universal, slot("carol", receiver), "1", epoch.Add(time.Hour))
+		p.Terms.Receiver = pub(receiver)
+		return p
+	}
+	p, until := paying("wallet"), c.now.Add(5*time.Minute)
+	for _, caller := range []string{"wallet", "mallory"} { // One is not the receiver, and the other is no wallet.
+		if got := c.member(caller).ask(&protocol.Bar{Terms: paying("mallory").Terms, Until: until}).Refusal; got != protocol.NotAuthorized {
+			t.Errorf("%s got %q", caller, got)
+		}
+	}
+	c.member("carol").ok(paying("mallory"))
+	c.member("wallet").ok(&protocol.Bar{Terms: p.Terms, Until: until})
+	c.member("wallet").ok(&protocol.Bar{Terms: p.Terms, Until: c.now}) // It cannot be shortened.
+
+	restart := func() {
+		c.pay(200) // Past a checkpoint.
+		for _, h := range c.replicas {
+			c.powerOff(h, 0)
+		}
+		c.up()
+	}
+	c.pass(2 * time.Minute)
+	restart()
+	if got := c.member("carol").ask(p).Refusal; got != protocol.Withdrawn {
+		t.Errorf("the barred payment got %q", got)
+	}
+	probe := &protocol.Probe{Escrow: p.On("L"), Payment: p.Terms.ID()}
+	if s := c.member("mallory").ok(probe).(*protocol.Sighting); s.Found || s.State != protocol.Voided {
+		t.Errorf("its sender would see %+v", s)
+	}
+	c.pass(4 * time.Minute)
+	restart()
+	c.member("carol").ok(p)
+}
+
 func TestTheOperatorIssuesAndRedeems(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 0)

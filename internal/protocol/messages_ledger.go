@@ -19,6 +19,7 @@ func init() {
 	wire.Register[Void](13)
 	wire.Register[Claim](14)
 	wire.Register[HandBack](15)
+	wire.Register[Bar](16)
 
 	wire.Register[GetBalance](20)
 	wire.Register[Find](21)
@@ -172,6 +173,14 @@ type HandBack struct{ Escrow EscrowID }
 
 func (m *HandBack) Code(c *wire.Coder) { c.Fields(&m.Escrow) }
 
+// Bar is the command of a payment's receiver to refuse any new escrow of it, at least until a time.
+type Bar struct {
+	Terms Terms
+	Until Instant
+}
+
+func (m *Bar) Code(c *wire.Coder) { c.Fields(&m.Terms, &m.Until) }
+
 // A *Charter is also a command: it has the ledger adopt the charter, if it is
 // later than the one held. An atomic Prepare needs one that covers its deadline.
 
@@ -209,8 +218,8 @@ func (m *Probe) Code(c *wire.Coder) { c.Fields(&m.Escrow, &m.Payment) }
 // A Sighting is what a ledger tells those who follow a payment.
 type Sighting struct {
 	Now        Instant
-	Found      bool // The slot holds an escrow of this payment. If not, the rest is zero.
-	State      State
+	Found      bool  // The slot holds an escrow of this payment. If not, the rest is zero,
+	State      State // except that this is Voided if the receiver has barred the payment.
 	Payee      string
 	Amount     Amount
 	Expiry     Instant

@@ -145,7 +145,10 @@ func (w *Wallet) blame(p *payment, sightings []*protocol.Sighting) int {
 		in, out, want, connector := sightings[i-1], sightings[i], p.Hops[i], p.Hops[i-1].Payee
 		route = route.Rest()
 		allowed := w.leeway(p.Hops[i-1], want)
-		if !out.Found || out.State == protocol.Voided {
+		if out.State == protocol.Voided {
+			return 0 // The receiver has barred the way.
+		}
+		if !out.Found {
 			// An early abort, which a receiver can bring about, stops the connector's clock.
 			end := out.Now
 			if in.State != protocol.Prepared {

@@ -37,7 +37,7 @@ func newReceiving() receiving {
 }
 
 // An offer is an incoming payment whose escrow we have read from our ledger, or
-// one that we have promised not to take if it ever comes.
+// one that its sender has withdrawn before it came.
 type offer struct {
 	id     protocol.PaymentID
 	origin string
@@ -144,11 +144,10 @@ func (w *Wallet) received(e *protocol.Escrow) {
 	case mine:
 	case in == nil || o != nil && o.escrow != nil || w.acceptable(e.Route.Origin, &e.Terms, &in.Details, e.Expiry) != protocol.OK:
 		w.handBack(e)
-	case o != nil: // It was withdrawn, and has come after all.
-		w.withdrawn[o.origin]--
-		o.escrow = e
-		w.decide(o, false, protocol.Withdrawn)
 	default:
+		if o != nil { // It was being withdrawn, and has come ahead of the bar.
+			w.withdrawn[o.origin]--
+		}
 		escrow := *e
 		o = &offer{id: id, origin: e.Route.Origin, terms: e.Terms, Invitation: *in, escrow: &escrow}
 		w.offers[id] = o
@@ -177,7 +176,7 @@ func (w *Wallet) Offers(address string) []client.Event {
 	receiver, _ := protocol.ParseAddress(address)
 	var events []client.Event
 	for o := range maps.Values(w.offers) {
-		if o.answer == nil && (address == "" || o.Details.Receiver == receiver) {
+		if o.escrow != nil && o.answer == nil && (address == "" || o.Details.Receiver == receiver) {
 			events = append(events, client.Event{Cursor: o.escrow.Cursor, Payment: w.incoming(o.escrow, &o.Invitation)})
 		}
 	}
@@ -264,16 +263,21 @@ func (w *Wallet) withdraw(origin *peer, m *protocol.Withdraw) {
 		return
 	}
 	switch o := w.offers[id]; {
-	case o != nil && (o.answer == nil || o.answer.Accept):
+	case o != nil && o.escrow != nil && (o.answer == nil || o.answer.Accept):
 		w.out.Send(from, &protocol.Progress{Payment: id}) // It has arrived, so the choice is the receiver's.
-	case o != nil && o.escrow == nil:
+	case o != nil && o.escrow == nil && o.answer != nil:
 		w.decide(o, false, protocol.Withdrawn)
 	case o == nil && w.withdrawn[from] < maxWithdrawn:
 		o = &offer{id: id, origin: from, terms: m.Terms, Invitation: m.Invitation}
 		w.offers[id] = o
 		w.withdrawn[from]++
 		w.remindAfter(expiry.Sub(w.now), o)
-		w.decide(o, false, protocol.Withdrawn)
+		// The ledger keeps the promise for us. We could forget it in a restart, and offer a payment that we had declined.
+		w.home.Do(w.now, &protocol.Bar{Terms: m.Terms, Until: expiry}, func(r *protocol.Reply) {
+			if r.Refusal == protocol.OK && w.offers[id] == o {
+				w.decide(o, false, protocol.Withdrawn)
+			}
+		})
 	}
 }
 

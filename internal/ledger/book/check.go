@@ -28,6 +28,8 @@ func Check(command wire.Value) protocol.Refusal {
 		return unless(m.Terms.Valid() && m.Expiry >= 0 && (m.Terms.Mode == protocol.Atomic) == (m.Expiry == 0), protocol.BadTerms)
 	case *protocol.Void:
 		return unless(validSlot(m.Slot, m.Note), protocol.Malformed)
+	case *protocol.Bar:
+		return unless(m.Terms.Valid() && m.Until > 0, protocol.BadTerms)
 	case *protocol.Charter:
 		n := len(m.Committee.Members)
 		return unless(m.Committee.Valid() && len(m.Founders) <= n && len(m.Renewers) <= n, protocol.BadCertificate)

@@ -12,6 +12,7 @@ import (
 // The keys of the live state. Accounts sort, and so load, before the escrows that name them.
 const (
 	accountKey = 'a' // Name: a savedAccount.
+	barKey     = 'b' // Payment ID: until when it is barred.
 	charterKey = 'c' // Committee ID: its Charter.
 	escrowKey  = 'e' // Cursor: a held Escrow.
 	totalsKey  = 't' // The totals.
@@ -22,6 +23,7 @@ const (
 type unsaved struct {
 	after    uint64 // The checkpoint's cursor.
 	accounts []string
+	bars     []protocol.PaymentID // Made or lifted.
 	charters []protocol.CommitteeID
 	released []uint64 // The cursors of escrows that it has as held.
 }
@@ -54,6 +56,14 @@ func (b *Book) Save() func() []store.Pair {
 			saved.Holders = nil
 		}
 		pairs = append(pairs, store.Pair{Key: append([]byte{accountKey}, name...), Value: wire.Append(nil, &saved)})
+	}
+	slices.SortFunc(b.unsaved.bars, protocol.PaymentID.Compare)
+	for _, id := range slices.Compact(b.unsaved.bars) {
+		pair := store.Pair{Key: append([]byte{barKey}, id[:]...)}
+		if b.Barred(id) {
+			pair.Value = binary.BigEndian.AppendUint64(nil, uint64(b.bars[id]))
+		}
+		pairs = append(pairs, pair)
 	}
 	for _, id := range b.unsaved.charters {
 		pairs = append(pairs, store.Pair{Key: append([]byte{charterKey}, id[:]...), Value: wire.Encode(b.charters[id])})
@@ -97,6 +107,12 @@ func (b *Book) restore(kind byte, name, value []byte) bool {
 		}
 		f := b.use(string(name))
 		f.available, f.held = saved.Available, saved.Held
+		return true
+	case barKey:
+		if len(name) != len(protocol.PaymentID{}) || len(value) != 8 {
+			return false
+		}
+		b.bars[protocol.PaymentID(name)] = protocol.Instant(binary.BigEndian.Uint64(value))
 		return true
 	case charterKey:
 		charter := new(protocol.Charter)

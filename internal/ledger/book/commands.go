@@ -41,6 +41,7 @@ const maxSeats = 256
 
 // Advance moves the time in the log forward, and refunds what has expired by then.
 func (b *Book) Advance(now protocol.Instant) {
+	b.liftBars(now)
 	b.now = max(b.now, now)
 	for h := b.escrows.expiries.first(); h != nil && h.Expiry <= b.now; h = b.escrows.expiries.first() {
 		b.settle(h, protocol.Refunded, nil, nil)
@@ -62,6 +63,8 @@ func (b *Book) Apply(c *Command) Result {
 		return Result{Refusal: b.claim(c, m)}
 	case *protocol.HandBack:
 		return Result{Refusal: b.handBack(c, m)}
+	case *protocol.Bar:
+		return Result{Refusal: b.bar(c, m)}
 	case *protocol.Charter:
 		return Result{Refusal: b.adopt(m)}
 	case *protocol.Verdicts:
@@ -169,6 +172,8 @@ func (b *Book) prepare(c *Command, m *protocol.Prepare) Result {
 		return Result{Refusal: protocol.UnknownAccount}
 	case atomic && b.now > m.Terms.Deadline, !atomic && b.now >= m.Expiry:
 		return Result{Refusal: protocol.Expired}
+	case len(b.bars) > 0 && b.Barred(m.Terms.ID()):
+		return Result{Refusal: protocol.Withdrawn}
 	case atomic && (charter == nil || charter.Until < m.Terms.Deadline):
 		return Result{Refusal: protocol.NoCharter}
 	case b.Balance(m.Payer).Available < m.Amount:
