@@ -31,13 +31,15 @@ func (c *Connector) reportLoss(from *account, in *protocol.Escrow, to *account, 
 	c.out.Notify(loss)
 }
 
-// lossHistory is how many of an account's latest escrows a starting connector looks through.
-const lossHistory = 1000
+const (
+	lossHistory = 1000 // How many of an account's latest escrows a starting connector looks through.
+	lossPage    = 50   // Payments wait while the ledger reads one, and nothing waits for these.
+)
 
 // lookForLosses reads an account's history, back from a cursor, for escrows that expired
 // while we were down, which no change will ever tell us of.
 func (c *Connector) lookForLosses(a *account, from uint64, limit int) {
-	history := &protocol.History{Account: c.config.Name, From: from, Backward: true, Limit: limit}
+	history := &protocol.History{Account: c.config.Name, From: from, Backward: true, Limit: min(limit, lossPage)}
 	a.ledger.Do(c.now, history, func(r *protocol.Reply) {
 		page, ok := r.Body.(*protocol.Page)
 		if !ok {

@@ -170,7 +170,24 @@ func TestCallersTakeTurnsToReadAndProbesLeaveARoundShort(t *testing.T) {
 	for _, e := range r.Ready(c.now).Send {
 		answered[e.To]++
 	}
-	if want := map[string]int{"wallet": roundProbes / 2, "carol": roundProbes / 2}; !maps.Equal(answered, want) {
+	if want := map[string]int{"wallet": shares[probe] / 2, "carol": shares[probe] / 2}; !maps.Equal(answered, want) {
 		t.Errorf("one round answered %v", answered)
+	}
+}
+
+func TestAWalletsPageDoesNotWaitBehindOthers(t *testing.T) {
+	c := newCluster(t, 1, 0)
+	c.options.ChunkBytes = defaultChunkBytes
+	c.up().pay(200)
+	r := c.leader().replica
+	for _, name := range []string{"carol", "standby", "operator", "wallet"} {
+		r.Step(c.now, name, &protocol.Request{Body: &protocol.History{Limit: 200}})
+	}
+	var answered []string
+	for _, e := range r.Ready(c.now).Send {
+		answered = append(answered, e.To)
+	}
+	if !slices.Equal(answered, []string{"wallet", "carol"}) {
+		t.Errorf("the first round answered %v", answered)
 	}
 }

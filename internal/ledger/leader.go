@@ -51,7 +51,7 @@ type caller struct {
 	replies []reply
 	isOwed  bool
 
-	lookUps, probes, pages readQueue
+	readQueues [readKinds]readQueue
 }
 
 type reply struct {

@@ -15,11 +15,20 @@ const (
 	maxScan      = 2048 // Escrows looked at for one page.
 	maxBalances  = 16384
 	defaultLimit = 100
-	// roundScan ends a round's reads. After a power cut each goes to the disk, while commits and heartbeats wait.
-	roundScan = 200
-	// Probes come in floods just when a ledger is late, and a commit takes several rounds.
-	roundProbes = 32
 )
+
+// The kinds of read.
+const (
+	lookUp = iota
+	probe
+	walletPage // A payment may be waiting for it.
+	otherPage
+	readKinds
+)
+
+// shares are how many escrows each kind may read in a round, of which a commit takes several. After a power cut
+// each goes to the disk. Probes come in floods just when a ledger is late, and pages when its connectors restart.
+var shares = [readKinds]int{lookUp: 200, probe: 32, walletPage: 200, otherPage: 32}
 
 // reads wait for a barrier, which shows that no other leader has committed
 // anything that this one lacks. One barrier serves all that came before it.
@@ -27,14 +36,26 @@ type reads struct {
 	waiting []read // For the next barrier.
 	behind  []read // For this one.
 	barrier uint64
-	// Those that have passed theirs. Each kind has its own share of a round.
-	lookUps, probes, pages turns
+	passed  [readKinds]turns
 }
 
 // A read with no request is a stream's wait to be live.
 type read struct {
 	caller  *caller
 	request *protocol.Request
+}
+
+func (r read) kind() int {
+	switch r.request.Body.(type) {
+	case *protocol.Probe:
+		return probe
+	case *protocol.History:
+		if r.caller.wallet {
+			return walletPage
+		}
+		return otherPage
+	}
+	return lookUp
 }
 
 // A readQueue is one caller's reads of one kind. The queues take turns: after an outage
@@ -72,9 +93,9 @@ func weigh(m *protocol.Request) int {
 
 func (l *leader) serveReads(logTime protocol.Instant) {
 	l.passBarriers()
-	l.takeTurns(&l.reads.lookUps, roundScan, logTime)
-	l.takeTurns(&l.reads.probes, roundProbes, logTime)
-	l.takeTurns(&l.reads.pages, roundScan, logTime)
+	for kind, share := range shares {
+		l.takeTurns(&l.reads.passed[kind], share, logTime)
+	}
 }
 
 func (l *leader) takeTurns(t *turns, share int, logTime protocol.Instant) {
@@ -111,16 +132,9 @@ func (l *leader) passBarriers() {
 		}
 		l.confirmStreams(true)
 		for _, next := range r.behind {
-			if next.request == nil {
-				continue
-			}
-			switch c := next.caller; next.request.Body.(type) {
-			case *protocol.History:
-				r.pages.add(&c.pages, next)
-			case *protocol.Probe:
-				r.probes.add(&c.probes, next)
-			default:
-				r.lookUps.add(&c.lookUps, next)
+			if next.request != nil {
+				kind := next.kind()
+				r.passed[kind].add(&next.caller.readQueues[kind], next)
 			}
 		}
 	}
