@@ -12,7 +12,6 @@ package ledger
 import (
 	"context"
 	"crypto/rand"
-	"os"
 	"time"
 
 	"example.com/relay/internal/config"
@@ -60,9 +59,6 @@ func RunVouched(ctx context.Context, c *config.Node, w node.World) error {
 
 func run(ctx context.Context, c *config.Node, w node.World, o Options) error {
 	rand.Read(o.Seed[:])
-	if os.Getenv("RELAY_TRIAL") == "checkpoints" {
-		o.CheckpointBytes = 4 * defaultCheckpointBytes
-	}
 	replica, err := Open(c, w.Disk, o)
 	if err != nil {
 		return err

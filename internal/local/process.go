@@ -98,12 +98,6 @@ func (n *Network) command(name string) (*exec.Cmd, error) {
 		// Pebble's blocks come from malloc, which would keep the most that each thread ever had.
 		cmd.Env = append(cmd.Env, "MALLOC_ARENA_MAX=1")
 	}
-	switch trial := os.Getenv("RELAY_TRIAL"); {
-	case trial == "collections":
-		cmd.Env = append(cmd.Env, "GOGC=300")
-	case trial == "threads" && member.Role == config.Replica:
-		cmd.Env = append(cmd.Env, "GOMAXPROCS=2")
-	}
 	// In a group of its own a child misses the terminal's Ctrl-C, and is stopped by us alone.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	killWithParent(cmd.SysProcAttr)
