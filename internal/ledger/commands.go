@@ -127,6 +127,12 @@ func (l *leader) takeCommands() (commands []*command) {
 // dropCommands forgets those queued on a link before last. Their sender has had
 // time to repeat them, and would otherwise gain a turn and a load with each new link.
 func (l *leader) dropCommands(c *caller) {
+	l.arrived = slices.DeleteFunc(l.arrived, func(m *command) bool {
+		if m.caller == c {
+			l.finish(m, book.Result{})
+		}
+		return m.caller == c
+	})
 	for i := range l.lanes {
 		for _, m := range c.queues[i] {
 			l.finish(m, book.Result{})

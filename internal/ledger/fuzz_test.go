@@ -30,7 +30,7 @@ func FuzzMessage(f *testing.F) {
 		&protocol.HandBack{Escrow: universal.On("L")}, overlapping.charter(due), overlapping.decide(false, atomic.Terms),
 		&protocol.GetBalance{Account: "1"}, &protocol.Find{Payer: "1", Key: atomic.Key}, &protocol.Probe{Escrow: atomic.On("L")},
 		&protocol.History{Account: "1", Backward: true}, &protocol.GetStatus{}, &protocol.Export{}, &protocol.ExportBalances{},
-		&protocol.Bar{Terms: atomic.Terms, Until: due},
+		&protocol.Bar{Terms: atomic.Terms},
 	} {
 		samples = append(samples, &protocol.Request{Body: body})
 	}

@@ -35,6 +35,18 @@ func TestNewLinksGainNoTurns(t *testing.T) {
 	c.pay(1)
 }
 
+func TestNewLinksGainNoLoadAfterAPause(t *testing.T) {
+	c := newCluster(t, 3, 0).up()
+	r, later := c.leader().replica, c.now.Add(time.Second)
+	for range 100 {
+		r.Step(later, "mallory", &protocol.Request{Body: &protocol.Claim{}})
+		r.Step(later, "mallory", node.Down{})
+	}
+	if waiting := r.leader.arrived; len(waiting) != 1 || r.leader.lanes[settling].load != waiting[0].size {
+		t.Errorf("one member has %d commands waiting, and a load of %d", len(waiting), r.leader.lanes[settling].load)
+	}
+}
+
 func TestReadsLeaveEachRoundShort(t *testing.T) {
 	c := newCluster(t, 1, 0).up()
 	r := c.leader().replica

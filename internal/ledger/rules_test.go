@@ -156,18 +156,17 @@ func TestABarOutlastsRestartsAndThenRunsOut(t *testing.T) {
 	c := newCluster(t, 3, 0).up()
 	paying := func(receiver string) *protocol.Prepare {
 		p := escrow(protocol.Universal, slot("carol", receiver), "1", epoch.Add(time.Hour))
-		p.Terms.Receiver = pub(receiver)
+		p.Terms.Receiver, p.Terms.Deadline = pub(receiver), epoch.Add(90*time.Second)
 		return p
 	}
-	p, until := paying("wallet"), c.now.Add(5*time.Minute)
+	p := paying("wallet")
 	for _, caller := range []string{"wallet", "mallory"} { // One is not the receiver, and the other is no wallet.
-		if got := c.member(caller).ask(&protocol.Bar{Terms: paying("mallory").Terms, Until: until}).Refusal; got != protocol.NotAuthorized {
+		if got := c.member(caller).ask(&protocol.Bar{Terms: paying("mallory").Terms}).Refusal; got != protocol.NotAuthorized {
 			t.Errorf("%s got %q", caller, got)
 		}
 	}
 	c.member("carol").ok(paying("mallory"))
-	c.member("wallet").ok(&protocol.Bar{Terms: p.Terms, Until: until})
-	c.member("wallet").ok(&protocol.Bar{Terms: p.Terms, Until: c.now}) // It cannot be shortened.
+	c.member("wallet").ok(&protocol.Bar{Terms: p.Terms})
 
 	restart := func() {
 		c.pay(200) // Past a checkpoint.
@@ -176,7 +175,7 @@ func TestABarOutlastsRestartsAndThenRunsOut(t *testing.T) {
 		}
 		c.up()
 	}
-	c.pass(2 * time.Minute)
+	c.pass(140 * time.Second)
 	restart()
 	if got := c.member("carol").ask(p).Refusal; got != protocol.Withdrawn {
 		t.Errorf("the barred payment got %q", got)
@@ -185,8 +184,11 @@ func TestABarOutlastsRestartsAndThenRunsOut(t *testing.T) {
 	if s := c.member("mallory").ok(probe).(*protocol.Sighting); s.Found || s.State != protocol.Voided {
 		t.Errorf("its sender would see %+v", s)
 	}
-	c.pass(4 * time.Minute)
+	c.pass(protocol.BarTime)
 	restart()
+	if got := c.member("wallet").ask(&protocol.Bar{Terms: p.Terms}).Refusal; got != protocol.Expired {
+		t.Errorf("a bar after the deadline got %q", got)
+	}
 	c.member("carol").ok(p)
 }
 

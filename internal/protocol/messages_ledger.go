@@ -1,6 +1,10 @@
 package protocol
 
-import "example.com/relay/internal/wire"
+import (
+	"time"
+
+	"example.com/relay/internal/wire"
+)
 
 // This file is the conversation between a ledger and its account holders. The
 // link proves who is speaking, and that is the authority for every command.
@@ -173,13 +177,13 @@ type HandBack struct{ Escrow EscrowID }
 
 func (m *HandBack) Code(c *wire.Coder) { c.Fields(&m.Escrow) }
 
-// Bar is the command of a payment's receiver to refuse any new escrow of it, at least until a time.
-type Bar struct {
-	Terms Terms
-	Until Instant
-}
+// Bar is the command of a payment's receiver to refuse any new escrow of it.
+type Bar struct{ Terms Terms }
 
-func (m *Bar) Code(c *wire.Coder) { c.Fields(&m.Terms, &m.Until) }
+// BarTime is how long a bar outlasts its payment's deadline, at least. It is gone after twice that.
+const BarTime = time.Minute
+
+func (m *Bar) Code(c *wire.Coder) { c.Fields(&m.Terms) }
 
 // A *Charter is also a command: it has the ledger adopt the charter, if it is
 // later than the one held. An atomic Prepare needs one that covers its deadline.

@@ -23,6 +23,7 @@ type pursuit struct {
 	looks    int
 	quitters []string // Connectors that have said they will not forward.
 	culprit  string
+	barred   bool // The last ledger has shown that the receiver keeps this attempt out.
 	unpaid   bool // Since the refund, the last ledger has shown that the receiver was not paid.
 	// outcome is the receiver's word that it will never sign: Withdrawn at our
 	// request, or Declined by its own wish. It is UnknownAccount if there is no such receiver.
@@ -64,9 +65,12 @@ func (w *Wallet) progressed(from *peer, m *protocol.Progress) {
 		if p.stage == held && !m.Answered {
 			w.arrived(p)
 		}
-	case p.outcome == protocol.OK:
+	case p.outcome != protocol.OK:
+	case m.Refusal == protocol.Withdrawn && p.culprit == "" && !p.barred:
+		// If we asked for that before a restart, the last ledger will show it.
+	default:
 		p.outcome = protocol.Declined
-		if m.Refusal == protocol.Withdrawn && p.culprit != "" {
+		if m.Refusal == protocol.Withdrawn {
 			p.outcome = protocol.Withdrawn
 		}
 		if p.stage == refunded {
@@ -96,14 +100,20 @@ func (w *Wallet) investigate(p *payment) {
 		w.after(w.patience(p), p, w.investigate)
 		p.looks++
 	}
-	if p.culprit != "" {
+	if p.culprit != "" || p.barred {
 		w.callOff(p)
+	}
+	if p.culprit != "" {
 		return
 	}
 	same := p.sameAttempt()
 	w.sight(p.Hops, p.escrows(), p.id, func(sightings []*protocol.Sighting) {
 		if !same() || p.culprit != "" {
 			return
+		}
+		if last := sightings[len(sightings)-1]; last != nil && last.State == protocol.Voided && !p.barred {
+			p.barred = true
+			w.callOff(p)
 		}
 		if i := w.blame(p, sightings); i > 0 {
 			w.accuse(p, i)
@@ -145,8 +155,8 @@ func (w *Wallet) blame(p *payment, sightings []*protocol.Sighting) int {
 		in, out, want, connector := sightings[i-1], sightings[i], p.Hops[i], p.Hops[i-1].Payee
 		route = route.Rest()
 		allowed := w.leeway(p.Hops[i-1], want)
-		if out.State == protocol.Voided {
-			return 0 // The receiver has barred the way.
+		if p.barred && i == len(p.Hops)-1 {
+			return 0 // Or a receiver could frame whoever pays it.
 		}
 		if !out.Found {
 			// An early abort, which a receiver can bring about, stops the connector's clock.
@@ -212,7 +222,9 @@ func (w *Wallet) reconsider(p *payment) {
 			}
 		})
 	case p.outcome == protocol.Withdrawn:
-		p.Failure = failure{protocol.Stalled, p.culprit}
+		if p.Failure = (failure{protocol.Stalled, p.culprit}); p.culprit == "" {
+			p.Failure.Refusal = protocol.Withdrawn
+		}
 		w.nextSlot(p)
 		w.begin(p)
 	default:

@@ -188,39 +188,23 @@ func TestWithdrawalsAreBounded(t *testing.T) {
 	if c.step("B/wallet", &protocol.Withdraw{Terms: terms, Invitation: huge}); len(c.sent)+len(c.offers) > 0 {
 		t.Error("it kept a megabyte, and passed it on")
 	}
-	for i := range 2 * withdrawalBurst {
-		terms.Deadline = clock.Add(time.Minute + time.Duration(i)*time.Microsecond)
-		c.Step(clock, "B/wallet", &protocol.Withdraw{Terms: terms, Invitation: protocol.Invitation{Details: details}})
+	withdraw := &protocol.Withdraw{Terms: terms, Invitation: protocol.Invitation{Details: details}}
+	c.step("B/wallet", withdraw)
+	c.answerBars(protocol.OK)
+	submits := len(sent[*protocol.Submit](c))
+	for range 2 * withdrawalBurst {
+		c.Step(clock, "B/wallet", withdraw)
 	}
-	c.step("")
-	if c.answerBars(protocol.OK); len(sent[*protocol.Submit](c)) != withdrawalBurst {
-		t.Errorf("it spent %d of its quota with the notary", len(sent[*protocol.Submit](c)))
+	if c.step(""); submits+len(sent[*protocol.Submit](c)) != withdrawalBurst {
+		t.Errorf("it spent %d of its quota with the notary", submits+len(sent[*protocol.Submit](c)))
 	}
 }
 
-func (c *counter) answerBars(refusal protocol.Refusal) {
-	var replies []any
-	for _, r := range sent[*protocol.Request](c) {
-		if _, ok := r.Body.(*protocol.Bar); ok {
-			replies = append(replies, &protocol.Reply{Tag: r.Tag, Refusal: refusal})
-		}
-	}
-	c.step("A/0", replies...)
-}
-
-func TestAWithdrawnPaymentIsDeclinedOnlyOnceItIsBarred(t *testing.T) {
-	for refusal, want := range map[protocol.Refusal]int{protocol.OK: 1, protocol.OverLimit: 0} {
-		c := newCounter(t)
-		c.step("B/wallet", charter(clock.Add(time.Hour)))
-		terms, details := madeUp("0")
-		withdraw := &protocol.Withdraw{Terms: terms, Invitation: protocol.Invitation{Details: details}}
-		if c.step("B/wallet", withdraw, withdraw); len(c.sent) != 1 || len(c.Offers("")) > 0 {
-			t.Errorf("before the ledger answered, it sent %d messages and offered %d payments", len(c.sent), len(c.Offers("")))
-		}
-		if c.answerBars(refusal); len(sent[*protocol.Submit](c)) != want || len(sent[*protocol.Progress](c)) != want {
-			t.Errorf("on %q it sent %d messages", refusal, len(c.sent))
-		}
-	}
+func lastHop(terms protocol.Terms, details protocol.Details) protocol.Escrow {
+	e := protocol.Escrow{Prepare: protocol.Prepare{Payee: "0", Amount: details.Amount, Terms: terms}}
+	letter := protocol.NewPostbox(key("B/wallet")).Seal(terms.Receiver, terms.ID(), e.ID, &protocol.Invitation{Details: details})
+	e.Route = protocol.Route{Origin: "B/wallet", Letters: [][]byte{letter}}
+	return e
 }
 
 func TestASenderCannotKeepTheVerdictFromOurLedger(t *testing.T) {
@@ -228,10 +212,7 @@ func TestASenderCannotKeepTheVerdictFromOurLedger(t *testing.T) {
 	c.step("B/wallet", charter(clock.Add(time.Hour)))
 	c.SetAutoAccept("0", true)
 	terms, details := madeUp("0")
-	e := protocol.Escrow{Prepare: protocol.Prepare{Payee: "0", Amount: details.Amount, Terms: terms}}
-	letter := protocol.NewPostbox(key("B/wallet")).Seal(terms.Receiver, terms.ID(), e.ID, &protocol.Invitation{Details: details})
-	e.Route = protocol.Route{Origin: "B/wallet", Letters: [][]byte{letter}}
-	if c.show(e); !slices.Contains(sent[*protocol.Submit](c)[0].Ledgers, "A") {
+	if c.show(lastHop(terms, details)); !slices.Contains(sent[*protocol.Submit](c)[0].Ledgers, "A") {
 		t.Error("the notaries are not asked to tell it")
 	}
 }
@@ -310,20 +291,4 @@ func TestAnotherLedgerCannotSpoilATrace(t *testing.T) {
 	if answer("B/0", &protocol.Sighting{Found: true, PreparedAt: 1 << 62, SettledAt: -1 << 62}); err != nil {
 		t.Error(err)
 	}
-}
-
-func TestAReceiverCannotFrameAConnectorWithABar(t *testing.T) {
-	c := newCounter(t)
-	c.pay("A:0", "k", "B:0")
-	c.agree()
-	for _, p := range c.payments {
-		in := &protocol.Sighting{Found: true, PreparedAt: clock}
-		for state, want := range map[protocol.State]int{0: 1, protocol.Voided: 0} {
-			if got := c.blame(p, []*protocol.Sighting{in, {Now: clock.Add(time.Minute), State: state}}); got != want {
-				t.Errorf("with the last hop missing and %v, it blames hop %d", state, got)
-			}
-		}
-		return
-	}
-	t.Fatal("there is no payment")
 }

@@ -45,6 +45,7 @@ type peer struct {
 	listings, withdrawals, inquiries allowance
 	forged                           protocol.Instant // When it last sent a forged charter.
 	lookups                          int              // Accounts that it has named, and our ledger has yet to answer about.
+	barring                          int              // Payments that it has withdrawn, likewise.
 }
 
 // A lane is a connector's account on a ledger or, with a destination, the part

@@ -20,7 +20,8 @@ const (
 	hurry = 2 * time.Second
 	// verdictTime is how long a committee may take, before its ledger's own delays.
 	verdictTime  = 1500 * time.Millisecond
-	maxWithdrawn = 1 << 14 // For each sender's wallet.
+	maxWithdrawn = 1 << 14 // For each sender's wallet,
+	maxBarring   = 256     // and how many of those may be waiting for our ledger.
 )
 
 type receiving struct {
@@ -142,11 +143,11 @@ func (w *Wallet) received(e *protocol.Escrow) {
 	}
 	switch {
 	case mine:
-	case in == nil || o != nil && o.escrow != nil || w.acceptable(e.Route.Origin, &e.Terms, &in.Details, e.Expiry) != protocol.OK:
+	case in == nil || o != nil && (o.escrow != nil || o.answer != nil) || w.acceptable(e.Route.Origin, &e.Terms, &in.Details, e.Expiry) != protocol.OK:
 		w.handBack(e)
 	default:
 		if o != nil { // It was being withdrawn, and has come ahead of the bar.
-			w.withdrawn[o.origin]--
+			w.forgetWithdrawn(o)
 		}
 		escrow := *e
 		o = &offer{id: id, origin: e.Route.Origin, terms: e.Terms, Invitation: *in, escrow: &escrow}
@@ -267,18 +268,32 @@ func (w *Wallet) withdraw(origin *peer, m *protocol.Withdraw) {
 		w.out.Send(from, &protocol.Progress{Payment: id}) // It has arrived, so the choice is the receiver's.
 	case o != nil && o.escrow == nil && o.answer != nil:
 		w.decide(o, false, protocol.Withdrawn)
-	case o == nil && w.withdrawn[from] < maxWithdrawn:
-		o = &offer{id: id, origin: from, terms: m.Terms, Invitation: m.Invitation}
-		w.offers[id] = o
-		w.withdrawn[from]++
-		w.remindAfter(expiry.Sub(w.now), o)
-		// The ledger keeps the promise for us. We could forget it in a restart, and offer a payment that we had declined.
-		w.home.Do(w.now, &protocol.Bar{Terms: m.Terms, Until: expiry}, func(r *protocol.Reply) {
-			if r.Refusal == protocol.OK && w.offers[id] == o {
-				w.decide(o, false, protocol.Withdrawn)
-			}
-		})
+	case o == nil && w.now < m.Terms.Deadline && w.withdrawn[from] < maxWithdrawn && origin.barring < maxBarring:
+		w.bar(origin, &offer{id: id, origin: from, terms: m.Terms, Invitation: m.Invitation})
 	}
+}
+
+// bar has the ledger keep our promise before we give it. We could forget it
+// in a restart, and then offer a payment that we had declined.
+func (w *Wallet) bar(origin *peer, o *offer) {
+	w.offers[o.id] = o
+	w.withdrawn[o.origin]++
+	w.remindAfter(o.terms.Deadline.Add(2*protocol.BarTime).Sub(w.now), o)
+	origin.barring++
+	w.home.Do(w.now, &protocol.Bar{Terms: o.terms}, func(r *protocol.Reply) {
+		switch origin.barring--; {
+		case w.offers[o.id] != o: // The escrow came first.
+		case r.Refusal == protocol.OK:
+			w.decide(o, false, protocol.Withdrawn)
+		default:
+			w.forgetWithdrawn(o)
+		}
+	})
+}
+
+func (w *Wallet) forgetWithdrawn(o *offer) {
+	delete(w.offers, o.id)
+	w.withdrawn[o.origin]--
 }
 
 func (w *Wallet) remindAfter(d time.Duration, o *offer) {
@@ -290,8 +305,7 @@ func (w *Wallet) remind(o *offer) {
 	switch {
 	case w.offers[o.id] != o || o.wake > w.now:
 	case o.escrow == nil:
-		delete(w.offers, o.id)
-		w.withdrawn[o.origin]--
+		w.forgetWithdrawn(o)
 	default:
 		claiming := o.answer != nil && o.terms.Mode == protocol.Universal
 		if !o.reported && !claiming {

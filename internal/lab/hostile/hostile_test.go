@@ -206,7 +206,7 @@ func arsenal(c *config.Node, round int) []wire.Value {
 		&protocol.Transfer{Slot: theirs, Payee: "H", Amount: 1}, &protocol.Transfer{Slot: protocol.Slot{Payer: protocol.Mint, Key: fresh}, Payee: "H", Amount: 1},
 		&protocol.Prepare{Slot: protocol.Slot{Payer: "C", Key: fresh}, Payee: "H", Amount: 1, Terms: mine},
 		&protocol.Claim{Escrow: theirs.On("A")}, &protocol.HandBack{Escrow: theirs.On("A")}, &protocol.History{}, &protocol.Export{},
-		&protocol.Bar{Terms: mine, Until: mine.Deadline},
+		&protocol.Bar{Terms: mine},
 	} {
 		messages = append(messages, &protocol.Request{Body: command})
 	}

@@ -6,13 +6,13 @@ import (
 	"example.com/relay/internal/protocol"
 )
 
-// bars are the payments that their receiver has turned away, and until when.
+// bars are the payments that their receiver has turned away, with their deadlines.
 type bars map[protocol.PaymentID]protocol.Instant
 
 const (
 	maxBars = 1 << 20 // Only the ledger's own wallet makes them.
-	// Those that have run out are lifted as each minute begins, which is at the same entry on every replica.
-	liftEvery = protocol.Instant(time.Minute / time.Microsecond)
+	// Those that have run out are lifted at whole multiples of this, and so at the same entry on every replica.
+	liftEvery = protocol.Instant(protocol.BarTime / time.Microsecond)
 )
 
 // Barred reports whether new escrows of a payment are refused.
@@ -23,11 +23,14 @@ func (b *Book) bar(c *Command, m *protocol.Bar) protocol.Refusal {
 	switch {
 	case c.Caller != m.Terms.Receiver:
 		return protocol.NotAuthorized
-	case !b.Barred(id) && len(b.bars) >= maxBars:
+	case b.Barred(id):
+		return protocol.OK
+	case m.Terms.Deadline < b.now:
+		return protocol.Expired // It might be lifted before the sender has seen it.
+	case len(b.bars) >= maxBars:
 		return protocol.OverLimit
-	case m.Until > b.bars[id]:
-		b.bars[id], b.unsaved.bars = m.Until, append(b.unsaved.bars, id)
 	}
+	b.bars[id], b.unsaved.bars = m.Terms.Deadline, append(b.unsaved.bars, id)
 	return protocol.OK
 }
 
@@ -35,8 +38,8 @@ func (b *Book) liftBars(now protocol.Instant) {
 	if now/liftEvery <= b.now/liftEvery {
 		return
 	}
-	for id, until := range b.bars {
-		if until < now {
+	for id, deadline := range b.bars {
+		if deadline < now.Add(-protocol.BarTime) {
 			delete(b.bars, id)
 			b.unsaved.bars = append(b.unsaved.bars, id)
 		}

@@ -29,7 +29,7 @@ func Check(command wire.Value) protocol.Refusal {
 	case *protocol.Void:
 		return unless(validSlot(m.Slot, m.Note), protocol.Malformed)
 	case *protocol.Bar:
-		return unless(m.Terms.Valid() && m.Until > 0, protocol.BadTerms)
+		return unless(m.Terms.Valid(), protocol.BadTerms)
 	case *protocol.Charter:
 		n := len(m.Committee.Members)
 		return unless(m.Committee.Valid() && len(m.Founders) <= n && len(m.Renewers) <= n, protocol.BadCertificate)

@@ -12,7 +12,7 @@ import (
 // The keys of the live state. Accounts sort, and so load, before the escrows that name them.
 const (
 	accountKey = 'a' // Name: a savedAccount.
-	barKey     = 'b' // Payment ID: until when it is barred.
+	barKey     = 'b' // The ID of a barred payment: its deadline.
 	charterKey = 'c' // Committee ID: its Charter.
 	escrowKey  = 'e' // Cursor: a held Escrow.
 	totalsKey  = 't' // The totals.
