@@ -134,8 +134,9 @@ func (s *Shell) Run(ctx context.Context, core Core) error {
 		pacer.report(step)
 
 		effects := core.Ready(s.world.Now())
+		brisk := time.Since(began) < longRound // What is lazy waits for a later round, which on a starved machine can be seconds.
 		for _, e := range effects.Send {
-			mesh.Send(e.To, e.Message, e.Lazy)
+			mesh.Send(e.To, e.Message, e.Lazy && brisk)
 		}
 		if len(effects.Notify) > 0 && s.Notify != nil {
 			s.Notify(effects.Notify)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -80,5 +81,58 @@ func TestAnInputIsNotStampedWithTheStartOfItsRound(t *testing.T) {
 func TestASlowRoundLeavesInputForTheNext(t *testing.T) {
 	if d := dawdle(t, time.Second); d.inputs > 3 { // The one that woke it, and one from each queue.
 		t.Errorf("the round went on for %d s", d.inputs)
+	}
+}
+
+// A script is a core that is two functions.
+type script struct {
+	step  func(input any)
+	ready func() Effects
+}
+
+func (s script) Step(_ protocol.Instant, _ string, input any) { s.step(input) }
+func (s script) Ready(protocol.Instant) Effects               { return s.ready() }
+
+// A receiver's signature goes lazily to most notaries, and on a starved machine the next round can be too late.
+func TestALazyMessageFromALongRoundDoesNotWaitForTheNext(t *testing.T) {
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	network, nodes := &config.Directory{Format: config.Format}, map[string]*config.Node{}
+	for _, name := range []string{"slow", "waiting"} {
+		c := &config.Node{File: config.File{Name: name, Listen: loopback.Address(t)}, Key: protocol.KeyFromSeed(protocol.KeyOf(name)), Network: network}
+		network.Members = append(network.Members, config.Member{Name: name, Role: config.Connector, Key: c.Key.Public(), Address: c.Listen})
+		nodes[name] = c
+	}
+	if err := network.Index(); err != nil {
+		t.Fatal(err)
+	}
+	listening, rounds := make(chan struct{}), 0
+	slow := script{func(any) {}, func() Effects {
+		if rounds++; rounds > 1 {
+			<-ctx.Done()
+			return Effects{}
+		}
+		<-listening
+		time.Sleep(2 * longRound)
+		return Effects{Send: []Envelope{{To: "waiting", Message: &protocol.Hello{}, Lazy: true}}}
+	}}
+	listen := sync.OnceFunc(func() { close(listening) })
+	waiting := script{func(input any) {
+		if _, ok := input.(*protocol.Hello); ok {
+			stop()
+		}
+	}, func() Effects { listen(); return Effects{} }}
+
+	var shells sync.WaitGroup
+	for name, core := range map[string]Core{"slow": slow, "waiting": waiting} {
+		shells.Go(func() {
+			if err := NewShell(nodes[name], Real()).Run(ctx, core); err != nil {
+				t.Error(err)
+			}
+			listen()
+		})
+	}
+	if shells.Wait(); ctx.Err() != context.Canceled {
+		t.Error("it never came")
 	}
 }
