@@ -372,3 +372,29 @@ all 63 lies. The last two ran together, on separate cores. **All three passed.**
   - All queues of short reads share those 200 equally, and all callers share about one full page a round. On a hub that many are probing, a wallet still gets few.
   - The new test has one caller. No test covers turns between callers, or dropping the reads of one that is gone.
 - The documents make no new promise. That reads take turns is now listed as not covered.
+
+## On 9c90845
+
+Someone who had not written it repeated the check after the changes to a ledger's rounds and [to withdrawals](withdrawals.md), with the checker unchanged. Each ran once, on the real disk, and caught
+all 63 lies. The last two ran together, on separate cores. During the first and fifth, short tests ran or records were read on four other cores. **All seven passed,** among them the three seeds that failed on 3a38217.
+
+| Seed | Network, rate, cores | Paid, refunded, refused | Rate paid | Stalled | Universal hops lost beyond the bounds | Orders tried again | Result |
+|---|---|---|---|---|---|---|---|
+| 622 | `meridian`, 3, 12 | 78,307, 6,037, 24,000 | 2.24 | 4 s | 1 | 1,541 | Passed. |
+| 21 | `meridian`, 3, 12 | 54,250, 5,229, 50,687 | 1.52 | 10 s | 6 | 1,393 | Passed. |
+| 502 | `meridian`, 10, 32 | 241,271, 14,914, 85,173 | 7.13 | 6 s | 27 | 4,311 | Passed. |
+| 721 | `meridian`, 10, 32 | 261,584, 9,723, 70,017 | 7.74 | 7 s | 10 | 5,590 | Passed. |
+| 722 | `meridian`, 3, 12 | 67,189, 4,571, 37,142 | 1.91 | 13 s | 1 | 2,159 | Passed. |
+| 723 | `run.py` | 6,790, 1,565, 2,903 | | 0 s | 1 | | Passed. |
+| 724 | `run.py` | 7,403, 1,530, 2,506 | | 0 s | 0 | | Passed. |
+
+- **No pass needs the stalls.** With none excused, the five large runs still keep `nothing_stranded`, `every_payment_ends`, `receiver_decides` and `connectors_whole`.
+  It is one run of each, and a seed does not fix the timing: 21 and 502 passed on 619c45d too.
+- **The large runs used `Bar`.** The record shows no bar, but a sender tries again only once its receiver has answered a withdrawal, which now follows one.
+  We did not look for the race that failed seed 622 on 7e50dbe, so the evidence for that fix is the stories.
+- One replica exited in seed 721, on a disk that we had corrupted.
+- **A second reading of c4a4830 and 9c90845** found the earlier reader's defects gone, and no new one. One weakness, not tried: a wallet counts each sender's bars only in its memory,
+  and they last up to an hour, so across its restarts fewer than 64 hostile wallets could use them up.
+- **The changed tests of withdrawals are as strict as on 7e50dbe.** `TestWithdrawalsAreBounded` fails without the meter. The stories *forgotten* and *late* fail if the ledger ignores bars, and *asked* if the sender does.
+  *Forgotten* no longer reaches the sender's look at the last ledger before a second universal attempt, but *disown* fails without that.
+- The documents' new promises since 619c45d are about bars, the shares of reads and a second jump of a leader's clock. check/README.md lists what is not checked.
