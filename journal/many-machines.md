@@ -123,6 +123,33 @@ One run cannot say whether they moved it. Two things differed from dc2c3b8's run
 - Payments begun from 1 s to 4 s had a p99 of 2.2 to 4.2 s, against 0.4. One machine of ledgers and wallets was then losing a quarter to its host, but so was one in the earlier run.
 - While it kept up, the log made 12.7 blocks a second against 8.3, and the members used 10.7 cores against 10.3.
 
+## At 9c90845
+
+One audited run of the same workload and placement, on the machines that had just [failed the power cuts](recovery.md#why-run-14-failed). It **failed** all three marks for honest
+payments, and was not repeated. To tell the code from the machines we then ran 619c45d on them, once. It differs from 3a38217 only in how a ledger takes its reads. Neither had a breach.
+
+| Code | Machines | Honest paid (99.9%) | Within 1 s (99%); worst 10 s (95%) | p50, p99 (ms) | Nodes' CPU (ms) | Stolen: mean, worst, collector's |
+|---|---|---|---|---|---|---|
+| 3a38217 | Earlier | 93.2% | 88%; 66% | 377, 2280 | 1.7 | 2%, 21%, 21% |
+| 9c90845 | These | 79.1% | 47%; 12% | 848, 6027 | 3.0 | 3%, 26%, 1% |
+| 619c45d | These | 82.2% | 58%; 47% | 774, 4824 | 2.6 | 4%, 16%, 0% |
+
+**Neither code kept up on these machines, from the first seconds.** At 55M/h both had cost a quarter more CPU here than 3a38217 on the earlier ones. This time the collector
+lost almost nothing, and no member fell behind in the log. But the host of the wallet with the most payments open took 21 to 31% of its machine throughout. That wallet had 6,000 open by 10 s, and from
+about 6 s wallets refused payments as `busy`. Until 42 s about 20,000 a second were paid, of 23,600 offered. With 619c45d that machine lost 6%, others more, and the pace was the same.
+
+| p99 (s) of payments begun in second | 0 | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|---|
+| 3a38217 | 1.0 | 4.2 | 2.6 | 2.2 | 0.8 | 0.7 | 0.5 |
+| 9c90845 | 1.0 | 1.7 | 1.8 | 4.8 | 4.3 | 3.5 | 2.1 |
+| 619c45d | 0.9 | 1.2 | 4.3 | 2.5 | 1.6 | 4.2 | 5.5 |
+
+Here the slow start never ended, so these runs do not explain 3a38217's.
+
+**From about 43 s, 9c90845 fell further, and 619c45d did not in the same way.** Wallets went from 11 cores to 14 and connectors from 7.7 to 8.9, while the pace dropped to 12,000 a second. The hosts' mean
+share rose only from 2% to 4%. In all, 86,000 payments ended `unavailable`, 24,000 `deadline_passed` and 18,000 `ledger_slow`. 619c45d's wallets stayed under 11 cores, its pace dipped to 14,500,
+and none ended in those ways. We took no profile, and one run of each cannot say that this is the code's doing. One suspect, not tested, is that 9c90845 stops holding messages back for company once a round is long.
+
 ## Three sites, 80 ms apart
 
 62 cores, 20M/h, `commit_ms` 100. Each ledger had a replica at each site, the committee was split 3, 2, 2, and the driver was
@@ -169,7 +196,7 @@ Set before the first run and never changed: `down_ms` 15,000 and `settle_ms` 10,
 
 No audited run lost or misdirected money: every breach is of the time to settle. After the last run's final cut, one hub lagged until
 the load stopped. We suspected the history reads of its restarted wallet, which was mostly wrong: [recovery.md](recovery.md) has
-the causes, and thirteen more runs.
+the causes, and fourteen more runs.
 
 What the runs did show is that recovery feeds on itself:
 

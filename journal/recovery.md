@@ -19,8 +19,9 @@ same places in all the runs. Each run had the changes of those before it, and wh
 | 11 | dc2c3b8: passed | 91% | 100% | 90% | 100% | 0 | 0.6% |
 | 12 | eeef940: passed | 85% | 100% | 88% | 100% | 0 | 0.8% |
 | 13 | 3a38217: **passed** | 91% | 100% | 89% | 100% | 0 | 0.7% |
+| 14 | 9c90845: [**failed**](#why-run-14-failed) | 86% | 100% | 88% | **98.2%** | 0 | 2.8% |
 
-Runs 10 to 13 were each on other machines, with the nodes dealt out afresh, once. Run 10's faults came 0.9 s early, and one of its machines lost
+Runs 10 to 14 were each on other machines, with the nodes dealt out afresh, once. Run 10's faults came 0.9 s early, and one of its machines lost
 40 to 50% through the first mark. Run 12's machines seem to have been slower: a payment cost 2.55 ms against 2.06, and the notaries, whose code had hardly changed, rose with the rest.
 Run 13 (2.01 ms) was made by someone who had written none of the code. The list of faults had not been kept, so it was read back from the samples of runs 11 and 12,
 which agree with each other and with the test's table. Each fault began within 0.1 s of its time. Payments were back at their pace 10 s after the last restart.
@@ -73,6 +74,27 @@ log, which took five copies of each observation and so carried just about 55M/h:
 Run 9's own samples by machine were not kept, so this reproduces its miss, and does not prove that it was the same.
 What helped most was [fewer copies in the log](starvation.md) (e5751ad); taking signature checks off that thread (6df4da0) was not enough alone.
 [Two more changes](many-machines.md#why-a-committee-never-regained-its-pace) keep a committee on the unanimous path, and bring it back there.
+
+## Why run 14 failed
+
+It had run 13's workload, faults, marks and placement, and each fault began within 0.1 s of its time. It was not repeated. There was no breach, and
+payments were back at their pace some 12 s after the last restart. But of the 306,369 begun from 160 s, 5,610 were not paid within a second; 3,063 are allowed.
+
+**Verdicts stopped for 0.3 to 0.4 s, at 160 s and at 172 s,** as they had at 144 s. The six busy ledgers that we looked at went on preparing and executed nothing. Each time the
+committee then decided by its log, for some 20 blocks, and payments took up to 2.3 s. In the mark's other 15 seconds, p99 was 370 to 680 ms. **We do not know why the
+unanimous path stopped.** No member logged anything, and in those seconds the hosts took at most 2% of the collector's machine and 11% of another member's. Run 13 had no such pause:
+from 134 s nothing took over 700 ms.
+
+**These machines were slower,** which left less room. From 5 s to 17 s, before any fault:
+
+| Code | Machines | Nodes' cores | Payments open in wallets | Stolen, over the whole load |
+|---|---|---|---|---|
+| 3a38217 | Run 13's | 34 | about 1,500 | 1.1% |
+| 9c90845 | Run 14's | 43 | about 2,600 | 2.8% |
+| 619c45d, for comparison: 60 s, no faults, not audited | Run 14's | 42 | about 3,400 | 4.2% |
+
+The notaries, whose own code had not changed, rose with the rest, from 8.2 cores to 10.2. So the higher cost is not from the changes since 619c45d. The comparison
+had no restart, so it does not say whether the pauses are. Run 13's 1.1% is worked out here as run 14's was; the first table keeps the figure recorded at the time.
 
 ## What is left
 
