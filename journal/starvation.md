@@ -1,7 +1,7 @@
 # On a starved machine
 
 **Problem.** Two runs of [the peak check](independent-check.md#at-peak-load), L and M, held escrows too long on a swamped machine.
-We found and fixed the causes below. **The check on 12 cores still fails more often than not.** The committee's part is [much better](#round-the-core), and what fails now is [a hub after a failover](#hubs-again).
+We found and fixed the causes below. The last were [in the committee](#round-the-core) and [in a hub after a failover](#a-hubs-rounds-logged).
 
     generate.py meridian W --seed 21 --rate 3000000 --seconds 120
     sudo taskset -c 0-11 check/peak.py W/network.json W/payments.csv --seed 21
@@ -143,7 +143,50 @@ Reads were one cause. They waited in one line, and the next barrier waited for a
 That first version let one waiting page hold every other queue to one read a round, which its second reader saw, and pages now have their own share (619c45d).
 Seeds 502 and 21 then passed, once each. Seed 622, which had failed twice, was not run again, since nothing was done for its cause.
 
-**Not fixed:** after a failover a starved hub takes 2 to 4 s to commit commands, or to bring its wallet's stream up to date, and it holds that wallet's replies until then. We have not logged its rounds in such a run.
+That left a starved hub taking 2 to 4 s after a failover to commit commands, or to bring its wallet's stream up to date.
+
+## A hub's rounds, logged
+
+We ran seed 622 on 12 cores again, twice, in a throwaway build of 7e50dbe that logged each long round and the leader's queues. Both failed. One found [a forgotten decline](withdrawals.md).
+The other repeated T: two refunds at 46.6 s, voided at 51.8. The hub's leader got 5 to 10% of a core, so a round of 30 ms took half a second.
+
+| Seen | Why | Now |
+|---|---|---|
+| **No entry from 49.1 to 51.8 s,** with 700 kB of commands waiting | A gap of 300 ms looks like a pause, after which a leader asks a majority for the time. Every round was such a gap, and voided the last question. | A command waits only for the first question asked after it arrived (abcab87). In a test where every round takes 400 ms, the old code answered none of 20. |
+| The wallet's stream took 1.8 s to catch up by 900 changes | Quiet streams could be 4,096 behind, and each read its own page in turn. | They are at most about 1,024 behind, and one page serves all that are near the present (5fd053c). |
+| Rounds of 200 to 760 ms that applied nothing | Senders probe a ledger that is late, and a round answered 200. | Probes have a share of 32. |
+| After the blackout, six seconds of 300 ms rounds, with the wallet's page waiting among 53 (a later run) | Every connector reads 1,000 escrows to report its losses. | It reads 50 at a time, and the wallet's pages have their own share (18f1153). |
+
+**Our guess had been wrong.** From the code we had blamed the streams, which were the smaller part. The first row is a livelock, and it fits P and R too, though those runs were not logged.
+
+We thought of two other ways out of it. Allowing longer gaps on a starved machine would let a real pause date a late claim as timely. A steady clock from the shell would save the question altogether,
+but a new leader has nothing yet to tie it to, and that is just when its rounds are longest. Neither was built.
+
+With the first three changes, seeds 622 and 21 passed side by side on 12 cores. The longest that a wallet's stream stayed behind was 1.3 and 0.9 s, against 2.6 and 2.4 s in the two runs before.
+
+### On 10 cores
+
+To see what gives way next we ran three networks at once, on 10 cores each, so that the whole machine was full. All but one had their disks in memory. The counts are as above, and take in the blackout's own delay in some runs.
+
+| Code | Seed | Over 2 s | Over 3 s | Paid, M/h | The check |
+|---|---|---|---|---|---|
+| ddc5c27, logging, beside a build and its tests | 622 | 969 | 191 | 0.85 | **failed:** 9 escrows late, 1 timely accept refunded |
+| … | 21 | 279 | 67 | 0.83 | **failed:** 34 payments pending, 5 timely accepts refunded |
+| … | 711 | | | 0.75 | **failed:** 1,091 escrows late, 20 payments pending |
+| | | | | | |
+| Old (7e50dbe) | 21 | 566 | 141 | 0.90 | **failed:** 38 escrows late, 2 payments pending |
+| 7e6e4b8 | 21 | 154 | 3 | 1.08 | **failed:** 37 payments pending, for up to 6 s |
+| … and wallets borrow a thread | 21 | 468 | 110 | 0.92 | passed |
+| | | | | | |
+| **9c90845** | 711 | 92 | 24 | 1.44 | passed |
+| … and wallets borrow a thread | 711 | | | 1.20 | passed |
+| … and wallets borrow a thread | 622 | 485 | 261 | 0.99 | passed |
+
+- **Wallets give way next.** In the third run one had 55 ms of CPU in a round of 3.3 s. The fifth run's payments were all on two ledgers, during the checker's last burst, which looks the same. We have no fix for that:
+  with a borrowed thread those runs passed, but they paid a sixth less and the checker stalled more, which excuses more. We did not keep it.
+- **The timely accepts** were not withdrawn. Five had each taken a second to be answered. A signature goes lazily to all notaries but one, and what is lazy waits for a later round, so we think that it left too late.
+  Nothing is lazy now in a long round (9c90845). We did not log that, and a wallet that gets no CPU can still be late.
+- The escrows of the third run were late while two notaries were coming back from being muted. We did not trace that.
 
 ## What else is left
 
