@@ -172,14 +172,14 @@ To see what gives way next we ran three networks at once, on 10 cores each, so t
 |---|---|---|---|---|---|
 | ddc5c27, logging, beside a build and its tests | 622 | 969 | 191 | 0.85 | **failed:** 9 escrows late, 1 timely accept refunded |
 | … | 21 | 279 | 67 | 0.83 | **failed:** 34 payments pending, 5 timely accepts refunded |
-| … | 711 | | | 0.75 | **failed:** 1,091 escrows late, 20 payments pending |
+| … | 711 | 3,850 | 2,494 | 0.75 | **failed:** 1,091 escrows late, 20 payments pending |
 | | | | | | |
 | Old (7e50dbe) | 21 | 566 | 141 | 0.90 | **failed:** 38 escrows late, 2 payments pending |
 | 7e6e4b8 | 21 | 154 | 3 | 1.08 | **failed:** 37 payments pending, for up to 6 s |
 | … and wallets borrow a thread | 21 | 468 | 110 | 0.92 | passed |
 | | | | | | |
 | **9c90845** | 711 | 92 | 24 | 1.44 | passed |
-| … and wallets borrow a thread | 711 | | | 1.20 | passed |
+| … and wallets borrow a thread | 711 | 403 | 26 | 1.20 | passed |
 | … and wallets borrow a thread | 622 | 485 | 261 | 0.99 | passed |
 
 - **Wallets give way next.** In the third run one had 55 ms of CPU in a round of 3.3 s. The fifth run's payments were all on two ledgers, during the checker's last burst, which looks the same. We have no fix for that:
