@@ -168,7 +168,7 @@ func TestAVerdictDoesNotWaitBehindWhatItsBearerQueued(t *testing.T) {
 	}
 }
 
-func TestCallersTakeTurnsToReadAndProbesLeaveARoundShort(t *testing.T) {
+func TestCallersTakeTurnsToReadAndProbesGiveWayUnderStrain(t *testing.T) {
 	c := newCluster(t, 1, 0).up()
 	r := c.leader().replica
 	for _, name := range []string{"wallet", "mallory", "carol"} {
@@ -178,12 +178,15 @@ func TestCallersTakeTurnsToReadAndProbesLeaveARoundShort(t *testing.T) {
 	}
 	r.Ready(c.now)
 	r.Step(c.now, "mallory", node.Down{})
-	answered := map[string]int{}
-	for _, e := range r.Ready(c.now).Send {
-		answered[e.To]++
-	}
-	if want := map[string]int{"wallet": shares[probe] / 2, "carol": shares[probe] / 2}; !maps.Equal(answered, want) {
-		t.Errorf("one round answered %v", answered)
+	for strain, each := range map[time.Duration]int{0: fullShare / 2, 20 * ms: smallShare / 2} {
+		r.Step(c.now, "", node.Strain(strain))
+		answered := map[string]int{}
+		for _, e := range r.Ready(c.now).Send {
+			answered[e.To]++
+		}
+		if want := map[string]int{"wallet": each, "carol": each}; !maps.Equal(answered, want) {
+			t.Errorf("with a strain of %v, one round answered %v", strain, answered)
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package ledger
 import (
 	"iter"
 	"slices"
+	"time"
 
 	"example.com/relay/internal/ledger/book"
 	"example.com/relay/internal/ledger/store"
@@ -26,9 +27,23 @@ const (
 	readKinds
 )
 
-// shares are how many escrows each kind may read in a round, of which a commit takes several. After a power cut
-// each goes to the disk. Probes come in floods just when a ledger is late, and pages when its connectors restart.
-var shares = [readKinds]int{lookUp: 200, probe: 32, walletPage: 200, otherPage: 32}
+// How many escrows each kind may read in a round, of which a commit takes several. After a power cut each goes to the disk.
+const (
+	fullShare  = 200
+	smallShare = 32
+)
+
+// share holds back the floods: of pages when a ledger's connectors restart, and of probes when it is late.
+// Probes are held back only while CPU is scarce. Those that pile up are refused and repeated, which costs more than answering.
+func (l *leader) share(kind int) int {
+	switch kind {
+	case otherPage:
+		return smallShare
+	case probe:
+		return max(int(fullShare*time.Millisecond/max(time.Duration(l.strain), time.Millisecond)), smallShare)
+	}
+	return fullShare
+}
 
 // reads wait for a barrier, which shows that no other leader has committed
 // anything that this one lacks. One barrier serves all that came before it.
@@ -93,8 +108,8 @@ func weigh(m *protocol.Request) int {
 
 func (l *leader) serveReads(logTime protocol.Instant) {
 	l.passBarriers()
-	for kind, share := range shares {
-		l.takeTurns(&l.reads.passed[kind], share, logTime)
+	for kind := range readKinds {
+		l.takeTurns(&l.reads.passed[kind], l.share(kind), logTime)
 	}
 }
 
