@@ -398,3 +398,30 @@ all 63 lies. The last two ran together, on separate cores. During the first and 
 - **The changed tests of withdrawals are as strict as on 7e50dbe.** `TestWithdrawalsAreBounded` fails without the meter. The stories *forgotten* and *late* fail if the ledger ignores bars, and *asked* if the sender does.
   *Forgotten* no longer reaches the sender's look at the last ledger before a second universal attempt, but *disown* fails without that.
 - The documents' new promises since 619c45d are about bars, the shares of reads and a second jump of a leader's clock. check/README.md lists what is not checked.
+
+## On 3a5a8db
+
+Someone who had not written it repeated the check after probes got a larger share of a round while CPU is not scarce, with the checker unchanged. Each ran once, on the real disk, and caught
+all 63 lies. The last two ran together, on separate cores. During the first, second and fifth, short tests ran or records were read on four other cores. **All six passed.**
+
+| Seed | Network, rate, cores | Paid, refunded, refused | Rate paid | Stalled | Universal hops lost beyond the bounds | Orders tried again | Result |
+|---|---|---|---|---|---|---|---|
+| 622 | `meridian`, 3, 12 | 57,147, 7,711, 46,415 | 1.61 | 12 s | 11 | 1,470 | Passed. |
+| 21 | `meridian`, 3, 12 | 48,897, 5,640, 56,799 | 1.36 | 11 s | 14 | 1,116 | Passed. |
+| 502 | `meridian`, 10, 32 | 198,057, 12,446, 130,846 | 5.83 | 6 s | 15 | 3,937 | Passed. |
+| 725 | `meridian`, 10, 32 | 237,359, 14,122, 89,824 | 7.01 | 5 s | 45 | 5,261 | Passed. |
+| 726 | `meridian`, 3, 12 | 64,248, 5,619, 39,453 | 1.82 | 11 s | 8 | 1,391 | Passed. |
+| 727 | `run.py` | 6,708, 1,397, 3,091 | | 0 s | 0 | | Passed. |
+
+- **Two passes need the stalls,** where none did on 9c90845. With none excused, each has one atomic escrow refunded later than the 5 s allowed after its deadline. We did not trace either.
+  Otherwise the five large runs still keep `nothing_stranded`, `every_payment_ends`, `receiver_decides` and `connectors_whole`.
+  - Seed 21: from 5.1 to 10.4 s. The checker stalled for 1.8 s of that, and a replica of its ledger was cut off from 6.6.
+  - Seed 726: from 6.2 to 11.3 s. The checker stalled for 3.8 s of that, two notaries were killed at 6.9, and a replica of its ledger was paused from 7.6.
+- **All three repeated seeds paid less than on 9c90845:** 622 by 28%, 21 by 11% and 502 by 18%. One run of each cannot say whether the change did that.
+  In the three sections above, seed 502 paid from 6.93 to 8.09, seed 21 from 1.45 to 1.54, and seed 622 from 1.44 to 2.24.
+- **A second reading of the change** found no defect. Barriers, turns and each caller's bound are untouched. The share is 200 up to a strain of 1 ms, and falls to 32 at about 6. Two weaknesses, neither tried:
+  - Only a replica with a single thread measures strain. Any other always answers 200 probes a round, however starved. Every replica in this check has a single thread.
+  - Strain does not measure a slow disk, so after a power cut a round may again read 200 escrows from disk for probes.
+- **The changed test is as strict as before.** It asks for the same exact counts under strain, and for the new ones without. It fails if the share is always 32, always 200 or has no floor,
+  if callers do not take turns, or if one that is gone is answered. It tries no strain between 0 and 20 ms, and passes if the share starts to fall at 3 ms.
+- The documents make no new promise since 9c90845. The shares of reads are still not checked here.
