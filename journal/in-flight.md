@@ -81,3 +81,20 @@ None came near 113, and each costs 3.6 GiB or more, or a fifth of the ledgers' C
 
 **What seems to stand in the way** is no single stall. In the quiet pairs a payment cost 17 to 18% more CPU with 50,000 in flight, and every kind of node paid part of it: ledgers 14 to 17%, notaries 19%, connectors 26 to 29%, wallets 13 to 14%.
 Some of that is the run's tail, when the slow payments end. The median is 9 to 11 ms longer, and the slowest 1% lose most between their first hop and their last, as they do in `meridian`.
+
+## At the workloads' own rate
+
+All of the above is at 10 million an hour. We had never compared the two at the 2 million for which they were written, where receivers wait 2 to 3 minutes.
+These are full runs, by turns, on the slower of our two kinds of machine. `inflight`'s figure is from the 200th second, when 50,000 are in flight, and `meridian`'s from the 10th.
+
+| Code, seed | `meridian`: p50, p99 | `inflight`'s prompt payments | | Median second's p99, in the best and worst tenth of each |
+|---|---|---|---|---|
+| 9c90845, 731 | 40, 128 | 35, 96 | 0.75x | 57–95; 55–81 |
+| 3a5a8db, 732 | 43, 157 | 35, 102 | 0.65x | 54–119; 48–74 |
+
+**The limit is met there.** Holding money does not make payments faster: `meridian` ran first in both pairs, just after a peak check, and had the slower stretches. Their best tenths are alike, so
+we read this as no difference that this machine can show. With half its cores idle, the extra collecting and checkpointing delay nobody.
+
+**At 10 million an hour the limit is still not shown,** and the three designs above have still not been compared fairly. They are now in 372f36b. We began that on six machines of 8 cores, at
+2 million an hour, and gave up after one run of each workload on each: those machines were full. `meridian`'s p99 ranged from 466 to 2,179 ms among them, and two of its six runs missed their marks, as did three of `inflight`'s.
+None had a breach. That try did find that no large network could start where the kernel's outgoing ports begin at 16384 (4ec0fe4).

@@ -154,7 +154,7 @@ The other repeated T: two refunds at 46.6 s, voided at 51.8. The hub's leader go
 |---|---|---|
 | **No entry from 49.1 to 51.8 s,** with 700 kB of commands waiting | A gap of 300 ms looks like a pause, after which a leader asks a majority for the time. Every round was such a gap, and voided the last question. | A command waits only for the first question asked after it arrived (abcab87). In a test where every round takes 400 ms, the old code answered none of 20. |
 | The wallet's stream took 1.8 s to catch up by 900 changes | Quiet streams could be 4,096 behind, and each read its own page in turn. | They are at most about 1,024 behind, and one page serves all that are near the present (5fd053c). |
-| Rounds of 200 to 760 ms that applied nothing | Senders probe a ledger that is late, and a round answered 200. | Probes have a share of 32. |
+| Rounds of 200 to 760 ms that applied nothing | Senders probe a ledger that is late, and a round answered 200. | Probes have a share of their own, which falls to 32 as CPU gets scarce. At first it was 32 everywhere, which [may have hurt](many-machines.md#at-9c90845) an overloaded network (3a5a8db). |
 | After the blackout, six seconds of 300 ms rounds, with the wallet's page waiting among 53 (a later run) | Every connector reads 1,000 escrows to report its losses. | It reads 50 at a time, and the wallet's pages have their own share (18f1153). |
 
 **Our guess had been wrong.** From the code we had blamed the streams, which were the smaller part. The first row is a livelock, and it fits P and R too, though those runs were not logged.
@@ -163,6 +163,7 @@ We thought of two other ways out of it. Allowing longer gaps on a starved machin
 but a new leader has nothing yet to tie it to, and that is just when its rounds are longest. Neither was built.
 
 With the first three changes, seeds 622 and 21 passed side by side on 12 cores. The longest that a wallet's stream stayed behind was 1.3 and 0.9 s, against 2.6 and 2.4 s in the two runs before.
+[The independent check](independent-check.md#on-9c90845) then passed all six of its runs on 12 cores, on 9c90845 and 3a5a8db. Two of the latter each had one escrow just over its 5 s, which the checker's own stalls excused.
 
 ### On 10 cores
 
