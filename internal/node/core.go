@@ -3,8 +3,6 @@
 package node
 
 import (
-	"container/heap"
-
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
@@ -81,62 +79,4 @@ func (o *Outbox) Take() Effects {
 	e := o.effects
 	o.effects = Effects{Send: e.Send[:0], Jobs: e.Jobs[:0], Notify: e.Notify[:0]}
 	return e
-}
-
-// Timers is a queue of things that fall due. There is no cancelling: whoever
-// takes an item checks that it still matters. Ties keep their order.
-type Timers[T any] struct {
-	queue timerHeap[T]
-	added uint64
-}
-
-type timer[T any] struct {
-	at    protocol.Instant
-	order uint64
-	item  T
-}
-
-// Add makes an item fall due at a time.
-func (t *Timers[T]) Add(at protocol.Instant, item T) {
-	t.added++
-	t.queue = append(t.queue, timer[T]{at, t.added, item})
-	heap.Fix(&t.queue, len(t.queue)-1)
-}
-
-// Next is when the first item falls due, or zero.
-func (t *Timers[T]) Next() protocol.Instant {
-	if len(t.queue) == 0 {
-		return 0
-	}
-	return t.queue[0].at
-}
-
-// Due removes and yields each item that is due.
-func (t *Timers[T]) Due(now protocol.Instant) func(yield func(T) bool) {
-	return func(yield func(T) bool) {
-		for len(t.queue) > 0 && t.queue[0].at <= now {
-			item := t.queue[0].item
-			heap.Pop(&t.queue)
-			if !yield(item) {
-				return
-			}
-		}
-	}
-}
-
-type timerHeap[T any] []timer[T]
-
-func (h timerHeap[T]) Len() int      { return len(h) }
-func (h timerHeap[T]) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
-func (h *timerHeap[T]) Push(x any)   { *h = append(*h, x.(timer[T])) }
-
-func (h timerHeap[T]) Less(i, j int) bool {
-	return h[i].at < h[j].at || h[i].at == h[j].at && h[i].order < h[j].order
-}
-
-// Pop returns nothing, which spares an allocation: Due has already read the item.
-func (h *timerHeap[T]) Pop() any {
-	last := len(*h) - 1
-	(*h)[last], *h = timer[T]{}, (*h)[:last]
-	return nil
 }

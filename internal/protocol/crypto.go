@@ -26,8 +26,13 @@ type (
 // Digest hashes a domain tag and some fields, in the wire encoding. Each use
 // has its own tag, so that nothing hashed or signed for one serves another.
 func Digest(tag string, fields ...any) Hash {
-	return sha256.Sum256(wire.Append(make([]byte, 0, 192), &tagged{tag, fields}))
+	buf := scratch.Get().(*[]byte)
+	defer scratch.Put(buf)
+	*buf = wire.Append((*buf)[:0], &tagged{tag, fields})
+	return sha256.Sum256(*buf)
 }
+
+var scratch = sync.Pool{New: func() any { return new([]byte) }}
 
 type tagged struct {
 	tag    string
