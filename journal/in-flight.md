@@ -95,6 +95,24 @@ These are full runs, by turns, on the slower of our two kinds of machine. `infli
 **The limit is met there.** Holding money does not make payments faster: `meridian` ran first in both pairs, just after a peak check, and had the slower stretches. Their best tenths are alike, so
 we read this as no difference that this machine can show. With half its cores idle, the extra collecting and checkpointing delay nobody.
 
-**At 10 million an hour the limit is still not shown,** and the three designs above have still not been compared fairly. They are now in 372f36b. We began that on six machines of 8 cores, at
+The three designs above are in 372f36b. We began to compare them on six machines of 8 cores, at
 2 million an hour, and gave up after one run of each workload on each: those machines were full. `meridian`'s p99 ranged from 466 to 2,179 ms among them, and two of its six runs missed their marks, as did three of `inflight`'s.
 None had a breach. That try did find that no large network could start where the kernel's outgoing ports begin at 16384 (4ec0fe4).
+
+## The three designs, by turns
+
+A quiet machine at last let us compare them: f018e4b with 372f36b's switch, 100 s at 10 million an hour, in another order for each seed. The figures are p99s in ms of prompt payments from
+the 40th second. All thirteen runs passed, and none waited more than 17 s for the host.
+
+| | Seed 741 | 742 | 743 | Ledgers' CPU, ms | All memory, GiB | Disk a payment, kB |
+|---|---|---|---|---|---|---|
+| `meridian` | 113 | 90 | 90 | 2.6–2.7 | 7.7–7.8 | 15–16 |
+| **`inflight`, as it is** | **119, 1.05x** | **108, 1.20x** | **84, 0.93x** | 3.0–3.2 | 10.7–10.8 | 17–18 |
+| … a third as many collections, in every node | 116 | 120 | not run | 3.2 | 17.7–17.8 | 17–18 |
+| … two threads for each replica | 115 | 112 | not run | 3.7 | 11.0 | 17–18 |
+| … a quarter as many checkpoints | 88 | 95 | 88 | 3.0–3.1 | 14.8–15.1 | 22 |
+
+**The limit is met in all three pairs, and the aim of 1.05x in two.** Nothing was done for it since the pair that had 1.41x, so we credit this machine, on which a payment costs a fifth less. On a fuller one it may be missed again.
+
+Collections and threads change nothing, so what is left of the difference is the checkpoints. Fewer of them took 31 and 13 ms off, and once added 4. They cost 4 GiB, a quarter more disk over these 100 s, and up to four times the log to replay
+at a restart. **We kept the code as it is.**
