@@ -196,7 +196,7 @@ Set before the first run and never changed: `down_ms` 15,000 and `settle_ms` 10,
 
 No audited run lost or misdirected money: every breach is of the time to settle. After the last run's final cut, one hub lagged until
 the load stopped. We suspected the history reads of its restarted wallet, which was mostly wrong: [recovery.md](recovery.md) has
-the causes, and fourteen more runs.
+the causes, and fifteen more runs.
 
 What the runs did show is that recovery feeds on itself:
 

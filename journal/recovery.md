@@ -20,8 +20,9 @@ same places in all the runs. Each run had the changes of those before it, and wh
 | 12 | eeef940: passed | 85% | 100% | 88% | 100% | 0 | 0.8% |
 | 13 | 3a38217: **passed** | 91% | 100% | 89% | 100% | 0 | 0.7% |
 | 14 | 9c90845: [**failed**](#why-run-14-failed) | 86% | 100% | 88% | **98.2%** | 0 | 2.8% |
+| 15 | f018e4b, logging: [**failed**](#why-run-15-failed) | 88% | 100% | 91% | **98.7%** | 0 | 1.2% |
 
-Runs 10 to 14 were each on other machines, with the nodes dealt out afresh, once. Run 10's faults came 0.9 s early, and one of its machines lost
+Runs 10 to 15 were each on other machines, with the nodes dealt out afresh, once. Run 10's faults came 0.9 s early, and one of its machines lost
 40 to 50% through the first mark. Run 12's machines seem to have been slower: a payment cost 2.55 ms against 2.06, and the notaries, whose code had hardly changed, rose with the rest.
 Run 13 (2.01 ms) was made by someone who had written none of the code. The list of faults had not been kept, so it was read back from the samples of runs 11 and 12,
 which agree with each other and with the test's table. Each fault began within 0.1 s of its time. Payments were back at their pace 10 s after the last restart.
@@ -95,6 +96,27 @@ from 134 s nothing took over 700 ms.
 
 The notaries, whose own code had not changed, rose with the rest, from 8.2 cores to 10.2. So the higher cost is not from the changes since 619c45d. The comparison
 had no restart, so it does not say whether the pauses are. Run 13's 1.1% is worked out here as run 14's was; the first table keeps the figure recorded at the time.
+
+## Why run 15 failed
+
+A member that is briefly late costs less when the committee has room, so we [took a seventh off its deciding thread](speed.md#on-a-faster-machine), and logged its long rounds, slow writes and missing votes.
+An earlier try at this, on 3a5a8db, lost its records before anyone had read them.
+
+**The driver passed run 15, and we do not.** By our mistake every fault came 2.3 s early, which gave it that much longer to recover. With the marks moved to match, the last had 98.7%, and not 99.5%.
+
+**The committee never paused** after the last restart, and Pebble never stalled. So run 14's pauses are still unexplained, and one run does not show them cured. This time one machine of four cores was 85 to 90% busy, 5 to 9% of it stolen,
+until 163 s. It held a hub's leader and three wallets, and 98% of the last slow payments touched one of those. We had dealt that replica out as a follower.
+
+**A wrong guess:** that wallets give way too far to replicas (I, above). We kept that placement, took 20 or 23% of that machine's cores, and changed the priorities by turns in windows of 12 or 20 s, without faults. These are medians of the windows at 23%:
+
+| | As it is | Wallets as high as replicas |
+|---|---|---|
+| Paid within 1 s | 99.86% | 99.94% |
+| p99 to or from those wallets, ms | 979 | 875 |
+| p99 of others through the hub, ms | 587 | 769 |
+
+That moves the wait and does not remove it. It won four of ten pairs, where we had asked for eight beforehand. (Those ten were added when six windows of each at 20% had shown no difference.) Lowering the connectors did no better.
+**So we have no fix, and did not run the test again.** 55 million an hour leaves 124 such cores too little slack, unless a hub's replicas, any of which may lead, are kept apart from busy wallets. Having a strained leader hand over might do that by itself. We tried neither.
 
 ## What is left
 
