@@ -425,3 +425,30 @@ all 63 lies. The last two ran together, on separate cores. During the first, sec
 - **The changed test is as strict as before.** It asks for the same exact counts under strain, and for the new ones without. It fails if the share is always 32, always 200 or has no floor,
   if callers do not take turns, or if one that is gone is answered. It tries no strain between 0 and 20 ms, and passes if the share starts to fall at 3 ms.
 - The documents make no new promise since 9c90845. The shares of reads are still not checked here.
+
+## On f018e4b
+
+Someone who had not written it repeated the check after timers and digests were made cheaper, with the checker unchanged. Each ran once, and caught all 63 lies. The large runs were on the real disk, one at a time.
+Seed 784 ran in memory, beside 782 on other cores. During seeds 21 and 782, short tests ran or records were read on other cores. **All six passed.**
+
+| Seed | Network, rate, cores | Paid, refunded, refused | Rate paid | Stalled | Universal hops lost beyond the bounds | Result |
+|---|---|---|---|---|---|---|
+| 781 | `meridian`, 10, 32 | 313,071, 8,562, 19,562 | 9.29 | 3 s | 6 | Passed. |
+| 502 | `meridian`, 10, 32 | 288,936, 13,173, 39,284 | 8.56 | 3 s | 16 | Passed. |
+| 21 | `meridian`, 3, 12 | 88,627, 3,818, 14,872 | 2.55 | 3 s | 0 | Passed. |
+| 782 | `meridian`, 3, 12 | 92,069, 4,235, 10,800 | 2.65 | 3 s | 1 | Passed. |
+| 784 | `run.py` | 7,228, 1,477, 2,715 | | 0 s | 0 | Passed. |
+| 783 | `meridian`, 20, 32 | 560,162, 23,175, 92,848 | 16.70 | 4 s | 17 | Passed. |
+
+- **No pass needs the stalls.** Each large run had one, at the blackout. With none excused, all five still keep every promise.
+- **This was another machine,** so the higher rates say nothing about the change. Seed 21 starved it less, and so does not clear up the two late escrows on 3a5a8db.
+- Four replicas exited, each on a disk that we had corrupted: two in seed 781, and one each in 21 and 783. The last met the damage only when we read it at the end, then copied from its peers and matched them.
+- **`peak.py` can miscount the hops lost.** It takes one slice's count after writing lies into that slice. It printed 5 for seed 781 and 0 for 782; the table's counts are from judging again without lies.
+  No verdict uses that count, but earlier tables may be a little off.
+- **A second reading of the change** found no defect. The old and new timers agreed on 20,000 random scripts, which add during `Due`, stop early and nest. `Digest` agreed with the old one when nested,
+  on 32 goroutines and after a panic, under the race detector. Both now keep a little more memory, within bounds:
+  - A timer that has been taken stays referenced until the rest of its instant has been. Timers at different instants each cost a map entry.
+  - A pooled buffer stays as large as the largest thing that it has hashed, for as long as it is in steady use. One of 4 MiB outlived 20 collections. There is about one for each thread.
+- **The new test fails on 10 of 13 mistakes that we tried.** It passes if the first instant is removed without mending the heap, if an item is removed only after it is yielded, or if a whole instant is taken at once,
+  so that an earlier timer added meanwhile waits. No test in `protocol` fails if `Digest` gives its buffer back too soon.
+- The documents make no new promise since 3a5a8db. A few old ones were neither checked nor listed, chiefly about who may connect and call what. check/README.md now lists them as not covered.
