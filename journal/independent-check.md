@@ -444,11 +444,11 @@ Seed 784 ran in memory, beside 782 on other cores. During seeds 21 and 782, shor
 - **This was another machine,** so the higher rates say nothing about the change. Seed 21 starved it less, and so does not clear up the two late escrows on 3a5a8db.
 - Four replicas exited, each on a disk that we had corrupted: two in seed 781, and one each in 21 and 783. The last met the damage only when we read it at the end, then copied from its peers and matched them.
 - **`peak.py` can miscount the hops lost.** It takes one slice's count after writing lies into that slice. It printed 5 for seed 781 and 0 for 782; the table's counts are from judging again without lies.
-  No verdict uses that count, but earlier tables may be a little off.
+  No verdict uses that count, but earlier tables may be a little off. It now counts first.
 - **A second reading of the change** found no defect. The old and new timers agreed on 20,000 random scripts, which add during `Due`, stop early and nest. `Digest` agreed with the old one when nested,
   on 32 goroutines and after a panic, under the race detector. Both now keep a little more memory, within bounds:
   - A timer that has been taken stays referenced until the rest of its instant has been. Timers at different instants each cost a map entry.
   - A pooled buffer stays as large as the largest thing that it has hashed, for as long as it is in steady use. One of 4 MiB outlived 20 collections. There is about one for each thread.
 - **The new test fails on 10 of 13 mistakes that we tried.** It passes if the first instant is removed without mending the heap, if an item is removed only after it is yielded, or if a whole instant is taken at once,
-  so that an earlier timer added meanwhile waits. No test in `protocol` fails if `Digest` gives its buffer back too soon.
+  so that an earlier timer added meanwhile waits. The reader's own test, now added, catches those. No test in `protocol` fails if `Digest` gives its buffer back too soon.
 - The documents make no new promise since 3a5a8db. A few old ones were neither checked nor listed, chiefly about who may connect and call what. check/README.md now lists them as not covered.

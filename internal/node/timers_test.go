@@ -3,6 +3,8 @@ package node
 import (
 	"slices"
 	"testing"
+
+	"example.com/relay/internal/protocol"
 )
 
 func TestTimersFallDueByTimeAndThenInOrder(t *testing.T) {
@@ -28,5 +30,21 @@ func TestTimersFallDueByTimeAndThenInOrder(t *testing.T) {
 	timers.Add(1, "again")
 	if got = slices.Collect(timers.Due(3)); !slices.Equal(got, []string{"again", "f"}) || timers.Next() != 0 || len(timers.items) > 0 {
 		t.Errorf("got %v, and %v are left", got, timers.items)
+	}
+}
+
+func TestTimersAddedWhileFallingDueTakeTheirPlace(t *testing.T) {
+	var timers Timers[int]
+	for _, at := range []int{5, 2, 7, 2, 6, 3, 4} {
+		timers.Add(protocol.Instant(at), at)
+	}
+	var got []int
+	for at := range timers.Due(7) {
+		if got = append(got, at); len(got) == 1 {
+			timers.Add(1, 1) // Ahead of the rest of this instant.
+		}
+	}
+	if !slices.Equal(got, []int{2, 1, 2, 3, 4, 5, 6, 7}) {
+		t.Errorf("got %v", got)
 	}
 }
