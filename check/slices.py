@@ -91,7 +91,8 @@ def judge_slice(i):
     paid = {e["payment"]["key"]: e["got"] for e in reversed(r.events) if e["payment"]["state"] == "paid" and "key" in e["payment"]}
     extra = {key for key in r.orders if key.startswith(P.BUSY_PROBE) and r.outcome(key) == "paid"}  # They do not count towards the rate.
     tens = collections.Counter((at - r.zero) // (10 * SECOND) for key, at in paid.items() if key not in extra)
-    return found, [] if i else doctor.tell(r, doctor.payment_lies), P.count(r) + collections.Counter({EXTRA: len(extra)}), tens
+    counts = P.count(r) + collections.Counter({EXTRA: len(extra)})  # Before the lies, which change them.
+    return found, [] if i else doctor.tell(r, doctor.payment_lies), counts, tens
 
 
 def judge(out, least):
