@@ -169,3 +169,20 @@ All eight, one at a time, on new seeds and the slower of our two kinds of machin
 | `tiny` | 648 | 30 | 18, 35 |
 
 Before that we began full runs of 3a38217, two at a time. [`meridian` failed a latency mark](speed.md#round-the-core), with the disk they shared swamped, and we stopped `inflight` and `universal` unfinished.
+
+## On f018e4b
+
+All eight at full length and their own rates, one at a time, once each, on new seeds and the real disk. **All passed, with no breach.**
+
+| Workload | Seed | p50, p99 ms | CPU ms | MiB | Seconds waited for the host |
+|---|---|---|---|---|---|
+| `meridian` | 771 | 20, 35 | 14.1 | 7,225 | 45 |
+| `universal` | 772 | 18, 41 | 10.9 | 6,518 | 131 |
+| `inflight` | 773 | 19, 37 | 18.6 | 10,043 | 121 |
+| `race` | 774 | 60, 800 | 26.9 | 7,283 | 99 |
+| `slow-ledger` | 775 | 20, 17,046 | 12.9 | 7,932 | 104 |
+| `grief` | 776 | 23, 44 | 16.9 | 7,298 | 228 |
+| `chaos` | 777 | 26, 437 | 16.7 | 7,343 | 266 |
+| `tiny` | 778 | 8, 15 | | 332 | 0 |
+
+We had begun the same on 3a5a8db. `meridian` and `inflight` passed (seed 732), and the machine was shut down before the others' results were read (seeds 733 to 736, 738 and 740). A `chaos` on 9c90845 (737) we stopped unfinished, when the code changed.

@@ -116,3 +116,5 @@ the 40th second. All thirteen runs passed, and none waited more than 17 s for th
 
 Collections and threads change nothing, so what is left of the difference is the checkpoints. Fewer of them took 31 and 13 ms off, and once added 4. They cost 4 GiB, a quarter more disk over these 100 s, and up to four times the log to replay
 at a restart. **We kept the code as it is.**
+
+At 2 million an hour, the same code's full runs (seeds 771, 773) had 35 ms, and 43 from the 200th second: 1.23x.

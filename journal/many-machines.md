@@ -150,6 +150,22 @@ Here the slow start never ended, so these runs do not explain 3a38217's.
 share rose only from 2% to 4%. In all, 86,000 payments ended `unavailable`, 24,000 `deadline_passed` and 18,000 `ledger_slow`. 619c45d's wallets stayed under 11 cores, its pace dipped to 14,500,
 and none ended in those ways. We took no profile, and one run of each cannot say that this is the code's doing. One suspect, not tested, is that 9c90845 stops holding messages back for company once a round is long.
 
+## Old and new, by turns
+
+f018e4b **failed** the same way on other machines (seed 762, audited, no breach): 73% paid, 24% within a second, and 250,000 `unavailable`. Hosts took 5% on average, 27% of one machine and 14% of a member's.
+So we ran it by turns with 619c45d, on one more set of machines, with the same placement and workload. **All six runs missed the marks.** They were not audited.
+
+| In this order | f018e4b | 619c45d | 619c45d | f018e4b | f018e4b | 619c45d |
+|---|---|---|---|---|---|---|
+| Honest paid, % | 77.6 | 70.7 | 60.0 | 55.8 | 66.4 | 63.1 |
+| Within 1 s, % | 46 | 34 | 24 | 14 | 19 | 18 |
+| `unavailable`, thousands | 66 | 242 | 199 | 435 | 328 | 398 |
+| Wallets' cores | 10.7 | 12.3 | 13.7 | 14.2 | 13.8 | 14.4 |
+| Stolen, %: mean, worst | 6, 20 | 7, 28 | 7, 26 | 8, 25 | 7, 24 | 7, 32 |
+
+**Our suspicion was wrong:** the old code falls in the same way, and runs differ far more than the codes. What both show is that overload on uneven machines is handled less well than on one. Nearly every `unavailable` names the
+receiver's wallet. The gate feels only the sender's own machine and the committee, so we think that it does not hold back for a receiver that is starved. We have not traced that.
+
 ## Three sites, 80 ms apart
 
 62 cores, 20M/h, `commit_ms` 100. Each ledger had a replica at each site, the committee was split 3, 2, 2, and the driver was
