@@ -169,8 +169,46 @@ All passed, and they do not differ.
 On a slower machine, which 10 million an hour nearly fills, three runs each of 30 s had medians of 164 to 203 ms before those changes, 146 to 204 after, and 125 to 204 with no borrowing at all. One run there with
 every node being profiled failed, with a p99 of 1,347 ms. So did a full `meridian` at 2 million (seed 611) beside a second network on the same disk: all were paid, but only 88% within a second in its worst 10 s.
 
+## On a faster machine
+
+A newer EPYC, on which a payment costs a fifth less at 10 million an hour. We first asked whether the ledger's changes since 619c45d had cost anything in overload. Offered 60 million for 40 s, by turns (seeds 751 to 753),
+3a5a8db paid 78, 80 and 78% of honest payments, and 619c45d 87, 80 and 77%. The first of those six runs was the VM's first.
+
+A profile at 42 million was flat but for one thing: a seventh of a notary's deciding thread went on taking timers from a heap, four for each payment. We tried five small things, judging each by one profile or run.
+
+| | Seen | |
+|---|---|---|
+| Timers of one instant share a place in the heap | Firing them went from 2.8 s to 0.7, and the deciding threads from 19.4 s to 16.5 | **kept** |
+| Digests use their buffer again | 8.0 s to 6.0, of all nodes' 190 | **kept** |
+| So do encoders and decoders | About 1 s of 190, which is noise | no |
+| Sorting a notary's writes | The sort cost what it saved | no |
+| Building with that profile (`-pgo`) | 1.98 ms a payment against 1.96, and everything is compiled twice | no |
+
+The last three were a few lines or a flag, and were not committed. By turns, at 42 million for 40 s, all passed:
+
+| Seed | 3a5a8db: p50, p99 ms; notaries' CPU, all CPU | f018e4b |
+|---|---|---|
+| 756 | 247, 465; 0.48, 2.00 | 210, 371; 0.45, 1.96 |
+| 757 | 289, 492; 0.46, 1.89 | 197, 461; 0.45, 2.00 |
+| 755 | 256, 460; 0.46, 1.94 | 251, 409; 0.43, 1.89 |
+
+Notaries are a twentieth cheaper and payments a little quicker. CPU in all did not move. Five more such runs, with profiles or logging, passed too, with p99s from 376 to 836 ms.
+
+**Short runs flattered it.** At full length, f018e4b has:
+
+| Million/h, seed | Result | p50, p99 ms | CPU ms | MiB |
+|---|---|---|---|---|
+| 40, 758 | **failed**: 99.6% paid, 95.6% within 1 s, no breach | 260, 1,827 | 2.07 | 11,887 |
+| 35, 791 | **failed**: 99.87% paid, 97.3% within 1 s, no breach | 176, 1,902 | 2.33 | 11,728 |
+| **30, 792** | **passed**, the slowest in 916 ms | 152, 439 | 2.68 | 9,767 |
+
+Both failures kept their marks but for one stretch of 40 to 60 s, which began after about 1.8 million payments. At 30 million the slowest stretch comes there too. At 35 we watched the disk: it took some 500 MB/s throughout, and in that stretch
+waiting for it rose from a tenth of the CPUs' time to between a fifth and a third. We suspect that many stores reach a large compaction together, and have not shown it.
+
+Also on f018e4b: `lone` (785) had medians of 11.1 and 11.9 ms, `storm` (786) made its last refund after 230 ms, and of 80 million offered for 20 s (790) it paid 70%, and 50% within a second.
+
 ## What stands in the way
 
-- **Above 30 million** the machine is out of CPU. Profiles at 10 million are flat: system calls take a fifth to a third of a
+- **Above 30 million** the faster machine waits for its disk, and the others are out of CPU. Profiles at 10 million are flat: system calls take a fifth to a third of a
   ledger's, wallet's or connector's time, and signatures a fifth of a notary's. The collector has one deciding thread.
 - **Memory.** 300 connectors take 2.8 GiB when idle, so the aim of 10 GiB leaves 7 for all that payments need.
