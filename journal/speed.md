@@ -192,7 +192,7 @@ The last three were a few lines or a flag, and were not committed. By turns, at 
 | 757 | 289, 492; 0.46, 1.89 | 197, 461; 0.45, 2.00 |
 | 755 | 256, 460; 0.46, 1.94 | 251, 409; 0.43, 1.89 |
 
-Notaries are a twentieth cheaper and payments a little quicker. CPU in all did not move. Five more such runs, with profiles or logging, passed too, with p99s from 376 to 836 ms.
+Notaries are a twentieth cheaper and payments a little quicker. CPU in all did not move. Six more such runs, with profiles, logging or the changes above, passed too, with p99s from 367 to 836 ms.
 
 **Short runs flattered it.** At full length, f018e4b has:
 
