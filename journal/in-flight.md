@@ -112,7 +112,7 @@ the 40th second. All thirteen runs passed, and none waited more than 17 s for th
 | … two threads for each replica | 115 | 112 | not run | 3.7 | 11.0 | 17–18 |
 | … a quarter as many checkpoints | 88 | 95 | 88 | 3.0–3.1 | 14.8–15.1 | 22 |
 
-**The limit is met in all three pairs, and the aim of 1.05x in two.** Nothing was done for it since the pair that had 1.41x, so we credit this machine, on which a payment costs a fifth less. On a fuller one it may be missed again.
+**The limit is met in all three pairs, and the aim of 1.05x in two, once only by rounding.** Nothing was done for it since the pair that had 1.41x, so we credit this machine, on which a payment costs a fifth less. On a fuller one it may be missed again.
 
 Collections and threads change nothing, so what is left of the difference is the checkpoints. Fewer of them took 31 and 13 ms off, and once added 4. They cost 4 GiB, a quarter more disk over these 100 s, and up to four times the log to replay
 at a restart. **We kept the code as it is.**

@@ -99,7 +99,7 @@ had no restart, so it does not say whether the pauses are. Run 13's 1.1% is work
 
 ## Why run 15 failed
 
-A member that is briefly late costs less when the committee has room, so we [took a seventh off its deciding thread](speed.md#on-a-faster-machine), and logged its long rounds, slow writes and missing votes.
+A member that is briefly late costs less when the committee has room, so we [made its deciding thread cheaper](speed.md#on-a-faster-machine), and logged its long rounds, slow writes and missing votes.
 An earlier try at this, on 3a5a8db, lost its records before anyone had read them.
 
 **The driver passed run 15, and we do not.** By our mistake every fault came 2.3 s early, which gave it that much longer to recover. With the marks moved to match, the last had 98.7%, and not 99.5%.

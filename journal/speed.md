@@ -178,7 +178,7 @@ A profile at 42 million was flat but for one thing: a seventh of a notary's deci
 
 | | Seen | |
 |---|---|---|
-| Timers of one instant share a place in the heap | Firing them went from 2.8 s to 0.7, and the deciding threads from 19.4 s to 16.5 | **kept** |
+| Timers of one instant share a place in the heap | Firing them went from 2.8 s to 0.7, and the deciding threads from 19.4 s to 16.5. The next profile, with the third and fourth changes too, had 18.2 | **kept** |
 | Digests use their buffer again | 8.0 s to 6.0, of all nodes' 190 | **kept** |
 | So do encoders and decoders | About 1 s of 190, which is noise | no |
 | Sorting a notary's writes | The sort cost what it saved | no |
