@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -10,6 +11,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/lab/history"
+	"example.com/relay/internal/local"
 	"example.com/relay/internal/protocol"
 )
 
@@ -99,7 +101,7 @@ var doctorings = []struct {
 	{"a certificate is replayed", "bad_certificate", func(s *story) { s.hop(atomicRow, 1).Proof = s.hop(autoRow, 1).Proof }},
 	{"the committee gives both verdicts", "mixed_outcome connector_lost", func(s *story) { s.settle(s.hop(atomicRow, 1), protocol.Refunded) }},
 	{"no receipt in atomic mode", "receipt_missing charged_without_receipt", func(s *story) { s.news(atomicRow, false).Receipt = nil }},
-	{"a receipt, and nothing paid", "receipt_unearned told_wrong", func(s *story) {
+	{"a receipt, and nothing paid", "receipt_unearned told_wrong timely_unpaid", func(s *story) {
 		for n := range 3 {
 			s.settle(s.hop(atomicRow, n), protocol.Refunded)
 		}
@@ -121,8 +123,9 @@ var doctorings = []struct {
 	{"no window excuses atomic mode", "connector_lost", func(s *story) { s.hop(atomicRow, 0).Amount--; s.marks = `"excused": [[0, 9000]]` }},
 	{"the sender is overcharged", "over_max_cost", func(s *story) { s.hop(atomicRow, 0).Amount++ }},
 	{"no receipt in universal mode", "charged_without_receipt", func(s *story) { s.news(universalRow, false).Receipt = nil }},
-	{"the sender pays and the receiver does not get it", "charged_for_nothing", dropLastHop},
+	{"the sender pays and the receiver does not get it", "charged_for_nothing timely_unpaid", dropLastHop},
 	{"the receiver had signed too late", "", func(s *story) {
+		s.editRow(universalRow, "accept,0", "accept,2500")
 		s.redo(attempt{row: universalRow, mode: protocol.Universal, wait: 2500})
 		dropLastHop(s)
 	}},
@@ -151,6 +154,74 @@ var doctorings = []struct {
 	{"a window gives more time", "", func(s *story) { s.hop(declinedRow, 1).SettledAt, s.marks = at(8000), `"excused": [[4500, 7000]]` }},
 	{"but only so much", "held_too_long", func(s *story) { s.hop(declinedRow, 1).SettledAt, s.marks = at(8001), `"excused": [[4500, 7000]]` }},
 	{"and not if it was overdue before", "held_too_long", func(s *story) { s.hop(declinedRow, 1).SettledAt, s.marks = at(6000), `"excused": [[5500, 7000]]` }},
+
+	// Rule 6. The atomic row's offer comes at 40 ms and its deadline at 2000; lost has it signed at 1000.
+	{"a timely signature is not paid", "timely_unpaid", func(s *story) { lost(s) }},
+	{"nor in universal mode", "timely_unpaid", func(s *story) { unpaid(s, universalRow, protocol.Universal, 0) }},
+	{"it is paid at a second attempt", "", func(s *story) {
+		unpaid(s, atomicRow, protocol.Atomic, 0)
+		s.news(atomicRow, false).State = client.Pending
+		s.pay(attempt{row: atomicRow, number: 1, mode: protocol.Atomic, begins: 500})
+	}},
+	{"it was 500 ms early", "timely_unpaid", func(s *story) { unpaid(s, atomicRow, protocol.Atomic, 1460) }},
+	{"it was 499 ms early", "", func(s *story) { unpaid(s, atomicRow, protocol.Atomic, 1461) }},
+	{"it was just early enough for the bounds", "timely_unpaid", func(s *story) {
+		s.network.Bounds = local.Bounds{MessageMS: 200, SkewMS: 50, CommitMS: 100, DownMS: 300}
+		unpaid(s, atomicRow, protocol.Atomic, 1360)
+	}},
+	{"it was not early enough for the bounds", "", func(s *story) {
+		s.network.Bounds = local.Bounds{MessageMS: 200, SkewMS: 50, CommitMS: 100}
+		unpaid(s, atomicRow, protocol.Atomic, 1361)
+	}},
+	{"a slow wallet kept the signature waiting", "timely_unpaid", func(s *story) { lost(s).find(atomicRow, history.Accept).At = at(1999) }},
+	{"the payment was open in an excused window", "", func(s *story) { lost(s).marks = `"excused": [[10, 20]]` }},
+	{"it had closed before the window", "timely_unpaid", func(s *story) { lost(s).marks = `"excused": [[1031, 5000]]` }},
+	{"the wallet was down at the signing", "", func(s *story) { lost(s).suffer("kill", 0, 1000, "L02/wallet", "") }},
+	{"the wallet was paused at the deadline", "", func(s *story) { lost(s).suffer("pause", 2000, 2100, "L02/wallet", "") }},
+	{"the wallet was back before the signing", "timely_unpaid", func(s *story) { lost(s).suffer("kill", 0, 999, "L02/wallet", "") }},
+	{"the wallet went after the deadline", "timely_unpaid", func(s *story) { lost(s).suffer("kill", 2001, 9000, "L02/wallet", "") }},
+	{"all but that wallet were down", "timely_unpaid", func(s *story) { lost(s).suffer("kill", 0, 9000, "L00/wallet L02/0 C001 N00", "") }},
+	{"the wallet was only slow", "timely_unpaid", func(s *story) { lost(s).suffer("delay", 0, 9000, "L02/wallet", "") }},
+	{"a notary and a connector cheated", "timely_unpaid", func(s *story) { lost(s).suffer("misbehave", 0, 9000, "N00 C001", "") }},
+	{"the wallet was cut off", "", func(s *story) { lost(s).suffer("partition", 1500, 1600, "L02/wallet", "") }},
+	{"its site was cut off", "", func(s *story) { lost(s).suffer("partition", 1500, 1600, "L02/wallet L02/0 N00 N01 N02", "") }},
+	{"it was cut off from its ledger", "", func(s *story) { lost(s).suffer("partition", 0, 9000, "L02/0 L02/1 L02/2", "L02/wallet") }},
+	{"it was cut off from one replica", "timely_unpaid", func(s *story) { lost(s).suffer("partition", 0, 9000, "L02/0", "") }},
+	{"it was cut off from connectors", "timely_unpaid", func(s *story) { lost(s).suffer("partition", 0, 9000, "L02/wallet", "C000 C001") }},
+	{"it was cut off from half of the committee", "timely_unpaid", func(s *story) { lost(s).suffer("partition", 0, 9000, "L02/wallet", "N00 N01") }},
+	{"two cuts left it one notary", "", func(s *story) {
+		lost(s).suffer("partition", 0, 1500, "L02/wallet", "N00 N01")
+		s.suffer("partition", 1500, 9000, "N02", "")
+	}},
+	{"the two cuts came by turns", "timely_unpaid", func(s *story) {
+		lost(s).suffer("partition", 0, 1499, "L02/wallet", "N00 N01")
+		s.suffer("partition", 1500, 9000, "N02", "")
+	}},
+
+	// Rule 7. The story's expiries are 1000 ms apart.
+	{"the gaps are just enough", "", func(s *story) {
+		s.network.Bounds = local.Bounds{MessageMS: 100, CommitMS: 200, SkewMS: 50, DownMS: 300}
+	}},
+	{"the gaps are 1 ms short", "short_gap", func(s *story) {
+		s.network.Bounds = local.Bounds{MessageMS: 100, CommitMS: 200, SkewMS: 50, DownMS: 301}
+	}},
+	{"an expiry rises", "short_gap", riseExpiry},
+	{"an expiry stays level on a perfect network", "short_gap", func(s *story) {
+		s.network.Bounds, s.hop(universalRow, 2).Expiry = local.Bounds{}, s.hop(universalRow, 1).Expiry
+	}},
+	{"it rises at a cheat", "", func(s *story) { riseExpiry(s); s.misbehave("C001", 0, 9000) }},
+	{"it rises after a cheat", "short_gap", func(s *story) { riseExpiry(s); s.misbehave("C000", 0, 9000) }},
+	{"it rises in an excused window", "short_gap", func(s *story) { riseExpiry(s); s.marks = `"excused": [[0, 9000]]` }},
+	{"told refused, but money was locked", "refused_but_locked", func(s *story) { s.news(declinedRow, false).State = client.Refused }},
+	{"told busy, but money was locked", "refused_but_locked", func(s *story) {
+		s.say(2500, history.Exchange{Kind: history.Refused, Row: declinedRow})
+		s.marks = `"excused": [[0, 9000]]`
+	}},
+	{"never told", "unanswered", func(s *story) { s.news(refusedRow, false).State = client.Pending }},
+	{"never told, whatever went wrong", "unanswered", func(s *story) {
+		s.news(declinedRow, false).State, s.marks = client.Pending, `"excused": [[0, 9000]]`
+		s.suffer("kill", 0, 9000, "L00/wallet", "")
+	}},
 
 	// What was asked and told.
 	{"the deadline is moved", "wrong_terms", func(s *story) {
@@ -185,17 +256,15 @@ var doctorings = []struct {
 	}},
 	{"an offer has no escrow", "false_offer", func(s *story) { s.escrows = slices.DeleteFunc(s.escrows, is(s.hop(declinedRow, 2))) }},
 	{"told refunded, but charged", "told_wrong", func(s *story) { s.tell(9000, atomicRow, client.Payment{State: client.Refunded}) }},
-	{"told busy, but charged", "told_wrong", func(s *story) { s.say(5, history.Exchange{Kind: history.Refused, Row: atomicRow}) }},
+	{"told busy, but charged", "told_wrong refused_but_locked", func(s *story) { s.say(5, history.Exchange{Kind: history.Refused, Row: atomicRow}) }},
 	{"told paid, but refunded", "told_wrong", func(s *story) { s.news(declinedRow, false).State = client.Paid }},
 	{"the receiver is told paid, but was not", "told_wrong", func(s *story) { s.news(declinedRow, true).State = client.Paid }},
-	{"told refused, but money was locked", "?refused_but_locked", func(s *story) { s.news(declinedRow, false).State = client.Refused }},
-	{"never told", "?unanswered", func(s *story) { s.news(refusedRow, false).State = client.Pending }},
 
 	// The driver itself.
 	{"an order goes early", "driver_strayed", func(s *story) { s.find(universalRow, history.Order).At-- }},
 	{"an order allows more than its row", "driver_strayed", func(s *story) { s.find(universalRow, history.Order).Order.MaxCost++ }},
 	{"a receiver does not wait", "driver_strayed", func(s *story) { s.find(autoRow, history.Accept).At-- }},
-	{"a cheat is made up", "driver_strayed", func(s *story) { s.misbehave("C000", 0, 1); s.events = "[]" }},
+	{"a cheat is made up", "driver_strayed", func(s *story) { s.misbehave("C000", 0, 1); s.events = nil }},
 	{"an event is skipped", "event_missed", func(s *story) { s.misbehave("C000", 0, 1); s.faults = nil }},
 }
 
@@ -219,6 +288,20 @@ func dropLastHop(s *story) {
 	s.settle(s.hop(universalRow, 2), protocol.Refunded)
 	s.news(universalRow, true).State = client.Refunded
 }
+
+// unpaid has a row's receiver sign some ms after the offer, and every hop refund.
+func unpaid(s *story, row int, mode protocol.Mode, wait int) {
+	s.editRow(row, "accept,0", fmt.Sprint("accept,", wait))
+	s.redo(attempt{row: row, mode: mode, wait: wait, declined: true})
+	s.find(row, history.Decline).Kind = history.Accept
+}
+
+func lost(s *story) *story {
+	unpaid(s, atomicRow, protocol.Atomic, 960)
+	return s
+}
+
+func riseExpiry(s *story) { s.hop(universalRow, 2).Expiry = s.hop(universalRow, 1).Expiry + 1 }
 
 // tamper has C000 change the deadline, and C001 go no further.
 func tamper(s *story) {

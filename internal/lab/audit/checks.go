@@ -52,6 +52,16 @@ const (
 // Rule 5: money is not held for long.
 const HeldTooLong Check = "held_too_long"
 
+// Rule 6: a receiver that signs in good time is paid.
+const TimelyUnpaid Check = "timely_unpaid"
+
+// Rule 7: universal expiries leave time to claim, and every sender gets a true final answer.
+const (
+	ShortGap         Check = "short_gap"
+	Unanswered       Check = "unanswered"
+	RefusedButLocked Check = "refused_but_locked"
+)
+
 // What was asked for is what was done, and what customers were told is true.
 const (
 	WrongTerms      Check = "wrong_terms"
@@ -69,12 +79,8 @@ const (
 	EventMissed   Check = "event_missed"
 )
 
-// These are only ever warnings. So is a breach of rule 3 that is excused.
-const (
-	ReplicaUnread    Check = "replica_unread"
-	Unanswered       Check = "unanswered"
-	RefusedButLocked Check = "refused_but_locked"
-)
+// ReplicaUnread is only ever a warning. So is a breach of rule 3 that is excused.
+const ReplicaUnread Check = "replica_unread"
 
 // A Finding is all the failures of one check.
 type Finding struct {

@@ -54,6 +54,8 @@ func (a *auditor) judge(row int) fate {
 	}
 	p.checkCharges()
 	p.checkDeliveries()
+	p.checkTimely()
+	p.checkAnswer()
 	p.checkNews()
 	return p.fate()
 }
@@ -98,6 +100,11 @@ func (p *payment) follow(before *step, l *ledger, slot protocol.Slot) (found []*
 // delivers reports whether an escrow is the receiver's.
 func (p *payment) delivers(s *step) bool {
 	return s.ledger.LedgerSpec == p.a.Ledger(p.Receiver) && s.payee == p.Receiver.Account()
+}
+
+// delivered reports whether any attempt paid the receiver.
+func (p *payment) delivered() bool {
+	return slices.ContainsFunc(p.steps, func(s *step) bool { return s.executed() && p.delivers(s) })
 }
 
 // delivery returns the escrow that paid the receiver under some terms, or nil.

@@ -96,6 +96,7 @@ func (p *payment) checkStep(s *step) {
 	}
 	if len(s.onward) > 0 && p.honest(s) {
 		p.checkConnector(s)
+		p.checkGaps(s)
 	}
 }
 
@@ -188,16 +189,11 @@ func (p *payment) checkDeliveries() {
 // checkNews compares what the two ends were told with what the ledgers did.
 func (p *payment) checkNews() {
 	charged := slices.ContainsFunc(p.attempts, func(s *step) bool { return s.executed() })
-	delivered := slices.ContainsFunc(p.steps, func(s *step) bool { return s.executed() && p.delivers(s) })
 	switch {
 	case charged && (p.toldRefused != 0 || p.toldRefunded != 0):
 		p.breach(ToldWrong, "the sender was told that it had failed, and was charged")
-	case p.toldPaid != 0 && !charged && !delivered:
+	case p.toldPaid != 0 && !charged && !p.delivered():
 		p.breach(ToldWrong, "the sender was told that it was paid, and it was not")
-	case p.toldRefused != 0 && len(p.steps) > 0:
-		p.warn(RefusedButLocked, "the sender was told that no money was ever locked, and some was")
-	case p.toldPaid == 0 && p.toldRefused == 0 && p.toldRefunded == 0:
-		p.warn(Unanswered, "the sender was never told how it ended")
 	}
 	for _, r := range p.receipts {
 		if !r.signature.genuine {

@@ -25,7 +25,7 @@ type story struct {
 	network *local.Spec
 	rows    []string
 	marks   string
-	events  string
+	events  []workload.Event
 	faults  []history.Fault
 
 	committee protocol.Committee
@@ -83,7 +83,7 @@ func honest(t *testing.T) *story {
 		t.Fatal(err)
 	}
 	s := &story{
-		t: t, network: network, events: "[]", committee: committeeOf("N00", "N01", "N02", "N03"),
+		t: t, network: network, committee: committeeOf("N00", "N01", "N02", "N03"),
 		marks: `"excused": [], "marks": [{"class": "good", "outcome": "paid", "min_percent": 100}]`,
 		rows: []string{
 			"0,L00:0,L02:0,100,150,atomic,2000,accept,0,good,3",
@@ -227,9 +227,12 @@ func (s *story) editRow(row int, old, new string) {
 	s.rows[row] = strings.Replace(s.rows[row], old, new, 1)
 }
 
-func (s *story) misbehave(node string, from, to int) {
-	s.events = `[{"at_ms": 0, "do": "misbehave", "target": ["` + node + `"], "how": ["withhold"]}]`
-	s.faults = []history.Fault{{Do: "misbehave", Nodes: []string{node}, From: at(from), To: at(to)}}
+func (s *story) misbehave(node string, from, to int) { s.suffer("misbehave", from, to, node, "") }
+
+// suffer adds an event that took effect. Its nodes, and its peers, are separated by spaces.
+func (s *story) suffer(do string, from, to int, nodes, peers string) {
+	f := history.Fault{Event: len(s.events), Do: do, Nodes: strings.Fields(nodes), Peers: strings.Fields(peers), From: at(from), To: at(to)}
+	s.events, s.faults = append(s.events, workload.Event{Do: do, Target: f.Nodes, Peers: f.Peers}), append(s.faults, f)
 }
 
 func (s *story) check(err error) {
@@ -252,9 +255,9 @@ func (s *story) write(zip bool) history.Folder {
 	plain, input := history.Folder{Path: f.Path}, history.Folder{Path: filepath.Join(f.Path, history.WorkloadFolder)}
 	s.check(history.Write(plain, history.DirectoryFile, directory))
 	s.check(history.Write(input, workload.NetworkFile, s.network))
+	s.check(history.Write(input, workload.EventsFile, s.events))
 	for name, text := range map[string]string{
 		workload.PaymentsFile: "start_ms,sender,receiver,amount,max_cost,mode,deadline_ms,action,action_ms,class,min_hops\n" + strings.Join(s.rows, "\n"),
-		workload.EventsFile:   s.events,
 		workload.MarksFile:    `{"settle_ms": {"atomic": 1000, "universal": 4000}, ` + s.marks + `}`,
 	} {
 		s.check(os.WriteFile(filepath.Join(input.Path, name), []byte(text), 0o644))
