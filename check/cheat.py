@@ -64,7 +64,7 @@ async def main(net, node):
 
     def forward(e):
         (letter, *rest), way = e["letters"], draw(rng, WAYS)
-        leg = wire.Reader(opener(e["origin"]).decrypt(letter[:12], letter[12:], raw(wire.payment_id(e["terms"]) + e["id"])))
+        leg = wire.Reader(opener(e["origin"]).decrypt(letter[:12], letter[32:], raw(wire.payment_id(e["terms"]) + e["id"])))
         ledger, payee, amount, expiry = leg.string(), leg.string(), leg.int(), leg.int()
         terms = e["terms"] | (dict(receiver=keys[node.name].hex()) if way == "tamper" else {})
         for link in (link for replica, link in links.items() if replica.ledger == ledger and way != "stall" and not link.writer.is_closing()):

@@ -4,21 +4,17 @@ import (
 	"math/bits"
 
 	"example.com/relay/internal/connector/ration"
-	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/protocol"
 )
 
 // An account is the connector's money on one ledger.
 type account struct {
-	ledger   *ledgerclient.Client
-	balance  protocol.Amount // As of the latest change that we have seen.
-	reserved protocol.Amount // Promised out of the balance, and not yet in an escrow.
-	low      bool            // The operator has been warned.
-	outgoing map[protocol.EscrowID]bool
+	venue
+	balance  protocol.Amount            // As of the latest change that we have seen.
+	reserved protocol.Amount            // Promised out of the balance, and not yet in an escrow.
+	low      bool                       // The operator has been warned.
+	outgoing map[protocol.EscrowID]bool // The incoming escrows for which one is held here.
 	pool     *ration.Pool
-
-	rebuilt bool       // We have seen every escrow that was held when we started.
-	waiting []*forward // For that, to learn whether they were already forwarded.
 }
 
 // A hold keeps money aside from a proposal until it is in an escrow.
@@ -31,12 +27,17 @@ type hold struct {
 	lapses    protocol.Instant // If it is for a proposal.
 }
 
-func (c *Connector) open(ledger string) {
-	a := &account{ledger: c.ledgers.Of(ledger), outgoing: map[protocol.EscrowID]bool{}}
+// open returns our account on a ledger, which is watched from then on.
+func (c *Connector) open(ledger string) *account {
+	if a := c.accounts[ledger]; a != nil {
+		return a
+	}
+	a := &account{venue: venue{ledger: c.ledgers.Of(ledger)}, outgoing: map[protocol.EscrowID]bool{}}
 	a.pool = ration.New(c.settings.Limits, c.config.Key.Secret("records"))
 	c.accounts[ledger] = a
 	watch := protocol.Watch{After: protocol.Present, Held: true, Account: c.config.Name}
 	a.ledger.Watch(watch, func(m *protocol.Changes) { c.changed(a, m) })
+	return a
 }
 
 func (c *Connector) changed(a *account, m *protocol.Changes) {
@@ -50,13 +51,16 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 	for i := range m.Escrows {
 		e := &m.Escrows[i]
 		if e.Payer == c.config.Name {
+			in := protocol.EscrowID(e.Key)
 			if e.State == protocol.Prepared {
-				a.outgoing[e.ID] = true
+				a.outgoing[in] = true
 			} else {
-				delete(a.outgoing, e.ID)
+				delete(a.outgoing, in)
 			}
-			if f := c.forwards[protocol.EscrowID(e.Key)]; f != nil && f.outID == e.ID {
+			if f := c.forwards[in]; f != nil && f.outID == e.ID {
 				c.outgoingChanged(f, e)
+			} else {
+				c.venues.claim(c.now, &a.venue, e) // A claim rests on no letter.
 			}
 		}
 		// We are both payer and payee when a route takes two of our pairs in a row.
@@ -65,11 +69,7 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 		}
 	}
 	if m.Live && !a.rebuilt {
-		a.rebuilt = true
-		for _, f := range a.waiting {
-			c.resume(f)
-		}
-		a.waiting = nil
+		a.setRebuilt()
 		c.lookForLosses(a, protocol.Present, lossHistory)
 	}
 }

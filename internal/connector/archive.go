@@ -25,11 +25,14 @@ type archive struct {
 
 type archived struct{}
 
-// Recall reads the records that an earlier run saved, and has them saved from now on.
+// Recall reads the ledgers and records that an earlier run saved, and has them saved from now on.
 func (c *Connector) Recall(disk vfs.FS) {
 	// Connectors that start together should not all write together.
 	stagger := time.Duration(c.config.Key.Public()[0]) * archiveEvery / 256
 	c.archive = archive{disk: disk, due: c.now.Add(archiveEvery/2 + stagger/2)}
+	for _, ledger := range c.venues.recall(disk, c.config) {
+		c.venues.add(&c.open(ledger).venue)
+	}
 	for _, ledger := range ledgersOf(c.listing) {
 		data, err := files.Read(disk, c.recordsPath(ledger))
 		if err == nil {

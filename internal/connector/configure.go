@@ -36,10 +36,9 @@ func (c *Connector) Configure(now protocol.Instant, next *config.Node) error {
 	c.now, c.config, c.settings, c.listing, c.offered = now, next, settings, listing, offered
 	c.ledgers.SetDirectory(next.Network)
 	for _, ledger := range ledgersOf(listing) {
-		if c.accounts[ledger] == nil {
-			c.open(ledger)
-		}
-		c.accounts[ledger].pool.SetLimits(settings.Limits)
+		a := c.open(ledger)
+		a.pool.SetLimits(settings.Limits)
+		c.venues.add(&a.venue)
 	}
 	for _, wallet := range slices.Sorted(maps.Keys(c.watchers)) {
 		if news {
@@ -59,12 +58,17 @@ func (c *Connector) underWay() int {
 	n := len(c.proposals) + len(c.forwards)
 	for _, a := range c.accounts {
 		n += a.ledger.Pending() // A claim outlasts its forward.
+		for in := range a.outgoing {
+			if c.forwards[in] == nil { // We can no longer read its letter.
+				n++
+			}
+		}
 	}
 	return n
 }
 
-// checkDropped keeps a pair in the configuration while payments use it. After a
-// restart we would not look for them, and could miss a claim.
+// checkDropped keeps a pair in the configuration while payments use it. If we
+// then lost our disk we would not look for them, and could miss a claim.
 func (c *Connector) checkDropped(listing *protocol.Listing) error {
 	busy := map[direction]bool{}
 	for _, f := range c.forwards {

@@ -49,6 +49,7 @@ type Connector struct {
 
 	ledgers  *ledgerclient.Set
 	accounts map[string]*account // By ledger.
+	venues   venues
 
 	proposals map[proposalKey]*hold
 	lapses    node.Timers[*hold]
@@ -114,6 +115,7 @@ func (c *Connector) Step(now protocol.Instant, from string, input any) {
 func (c *Connector) Ready(now protocol.Instant) node.Effects {
 	c.now = now
 	c.saveRecords()
+	c.venues.save(&c.out)
 	c.ledgers.Ready(now)
 	return c.out.Take()
 }

@@ -28,6 +28,7 @@ type desk struct {
 
 	streams  map[string]uint64
 	answer   *protocol.Answer
+	progress *protocol.Progress
 	shown    *protocol.Listing
 	prepare  *protocol.Prepare
 	requests []*protocol.Request
@@ -71,6 +72,8 @@ func (d *desk) step(from string, input any) {
 			d.streams[e.To] = m.Stream
 		case *protocol.Answer:
 			d.answer = m
+		case *protocol.Progress:
+			d.progress = m
 		case *protocol.Listing:
 			d.shown = m
 		case *protocol.Request:

@@ -22,48 +22,36 @@ func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
 	if e.State != protocol.Prepared || c.forwards[e.ID] != nil {
 		return
 	}
-	var leg protocol.Leg
+	f := &forward{in: *e, from: a}
 	origin := c.config.Network.Member(e.Route.Origin)
-	if origin == nil || !c.postbox.Open(origin.Key, e, &leg) {
-		if !a.rebuilt {
-			c.trace(a, *e)
-		} else if origin != nil {
-			c.handBack(a, e) // It is new, so we cannot have forwarded it.
+	opened := origin != nil && c.postbox.Open(origin.Key, e, &f.leg)
+	if !opened {
+		f.leg = protocol.Leg{}
+	}
+	onward := f.leg.Out.Ledger
+	if !a.rebuilt && c.accounts[onward] == nil && c.config.Network.Ledger(onward) != nil {
+		c.open(onward) // We may have had a pair to it, and lost the disk that said so.
+	}
+	switch to := c.accounts[onward]; {
+	case to == nil && !a.rebuilt:
+		// We may have forwarded it before its origin changed its key or left the directory.
+		c.trace(f, func(bool) {})
+	case to == nil:
+		// It is new, so we have not forwarded it. A later run might read the letter, and
+		// forward it while our HandBack is on its way. The slot that we void here stops that.
+		why := protocol.NoSuchPair
+		if !opened {
+			why = protocol.BadLetter
 		}
-		return
-	}
-	f := &forward{in: *e, from: a, to: c.accounts[leg.Out.Ledger], leg: leg}
-	if f.to == nil {
-		return // That ledger may have left our list since we forwarded this, so leave it be.
-	}
-	f.outID = f.slot().On(leg.Out.Ledger)
-	c.track(f)
-	switch {
-	case !f.to.rebuilt:
-		f.to.waiting = append(f.to.waiting, f)
-	case !a.rebuilt:
-		c.resume(f)
+		c.track(f, a)
+		c.giveUp(f, why)
 	default:
-		c.forward(f)
-	}
-}
-
-// trace takes up an escrow that arrived before we started, and that we cannot read.
-// We may have forwarded it before its origin changed its key or left the directory,
-// so we never hand it back unseen, and look for it wherever it could have gone.
-func (c *Connector) trace(a *account, e protocol.Escrow) {
-	for _, pair := range c.listing.Pairs {
-		if pair.From != a.ledger.Ledger.ID {
-			continue
+		c.track(f, to)
+		if a.rebuilt && to.rebuilt {
+			c.forward(f)
+		} else {
+			to.whenRebuilt(func() { c.resume(f) })
 		}
-		f := &forward{in: e, from: a, to: c.accounts[pair.To]}
-		f.to.ledger.Do(c.now, &protocol.Find{Payer: e.Payee, Key: protocol.Hash(e.ID)}, func(r *protocol.Reply) {
-			if out, ok := r.Body.(*protocol.Escrow); ok && out.State != protocol.Voided && c.forwards[e.ID] == nil {
-				f.outID, f.leg.Out = out.ID, protocol.Hop{Ledger: pair.To, Payee: out.Payee, Amount: out.Amount, Expiry: out.Expiry}
-				c.track(f)
-				c.outgoingChanged(f, out)
-			}
-		})
 	}
 }
 
@@ -79,7 +67,8 @@ func (f *forward) size() int {
 	return size
 }
 
-func (c *Connector) track(f *forward) {
+func (c *Connector) track(f *forward, to *account) {
+	f.to, f.outID = to, f.slot().On(to.ledger.Ledger.ID)
 	c.forwards[f.in.ID] = f
 	c.carried[f.in.Route.Origin] += f.size()
 }
@@ -101,16 +90,52 @@ func (f *forward) slot() protocol.Slot { return f.in.ID.Onward(f.in.Payee) }
 // resume takes up an escrow that arrived before we started. It reads the
 // outgoing slot first, because a claim may be due and a read is quicker than a commit.
 func (c *Connector) resume(f *forward) {
-	if f.to.outgoing[f.outID] {
+	if f.to.outgoing[f.in.ID] {
 		c.adopt(f)
 		return
 	}
-	slot := f.slot()
-	f.to.ledger.Do(c.now, &protocol.Find{Payer: slot.Payer, Key: slot.Key}, func(r *protocol.Reply) {
-		if !c.found(f, r) {
-			c.forward(f)
+	f.to.findOnward(&c.now, &f.in, func(out *protocol.Escrow) {
+		if out != nil && out.State != protocol.Voided {
+			c.found(f, out)
+			return
 		}
+		c.trace(f, func(elsewhere bool) {
+			switch {
+			case c.forwards[f.in.ID] != f || f.allotment != nil: // A Prepare from before we started has come in.
+			case elsewhere:
+				c.untrack(f)
+			case !c.found(f, out):
+				c.forward(f)
+			}
+		})
 	})
+}
+
+// trace looks for an old escrow's outgoing slot on every ledger but the one that its
+// letter names, and claims if that has executed. It tells done whether any was filled.
+// Such an escrow is never handed back, or one ledger's lie could cost us money on two others.
+func (c *Connector) trace(f *forward, done func(elsewhere bool)) {
+	unanswered, elsewhere := 1, false
+	answered := func() {
+		unanswered--
+		if unanswered == 0 {
+			done(elsewhere)
+		}
+	}
+	for _, v := range c.venues.all {
+		if f.to != nil && v == &f.to.venue {
+			continue
+		}
+		unanswered++
+		v.findOnward(&c.now, &f.in, func(out *protocol.Escrow) {
+			elsewhere = elsewhere || out != nil
+			if claimable(out) {
+				c.claim(f, v, out)
+			}
+			answered()
+		})
+	}
+	answered()
 }
 
 func (c *Connector) forward(f *forward) {
@@ -128,7 +153,7 @@ func (c *Connector) forward(f *forward) {
 	}
 	f.to.ledger.Prepare(c.now, prepare, c.charters[e.Terms.Committee], func(r *protocol.Reply) {
 		f.release()
-		if !c.found(f, r) && r.Refusal != protocol.OK {
+		if e, _ := r.Body.(*protocol.Escrow); !c.found(f, e) && r.Refusal != protocol.OK {
 			c.giveUp(f, r.Refusal)
 		}
 	})
@@ -165,23 +190,23 @@ func (c *Connector) secure(f *forward, key proposalKey, in protocol.Hop) protoco
 func (c *Connector) giveUp(f *forward, why protocol.Refusal) {
 	c.endAllotment(f, false)
 	f.to.ledger.Do(c.now, &protocol.Void{Slot: f.slot()}, func(r *protocol.Reply) {
-		if e, ok := r.Body.(*protocol.Escrow); ok && e.State == protocol.Voided {
+		e, _ := r.Body.(*protocol.Escrow)
+		if e != nil && e.State == protocol.Voided && c.config.Network.Member(f.in.Route.Origin) != nil {
 			c.out.Send(f.in.Route.Origin, &protocol.Progress{Payment: f.in.Terms.ID(), Refusal: why})
 		}
-		if !c.found(f, r) {
+		if !c.found(f, e) {
 			slog.Error("the ledger will not let us void our own slot", "payment", f.in.Terms.ID(), "refusal", r.Refusal)
 			c.untrack(f)
 		}
 	})
 }
 
-// found acts on the outgoing escrow, if the reply holds it.
-func (c *Connector) found(f *forward, r *protocol.Reply) bool {
-	e, ok := r.Body.(*protocol.Escrow)
-	if ok && c.forwards[f.in.ID] == f {
+// found acts on the outgoing escrow, and reports whether there is one.
+func (c *Connector) found(f *forward, e *protocol.Escrow) bool {
+	if e != nil && c.forwards[f.in.ID] == f {
 		c.outgoingChanged(f, e)
 	}
-	return ok
+	return e != nil
 }
 
 func (c *Connector) outgoingChanged(f *forward, e *protocol.Escrow) {
@@ -194,29 +219,26 @@ func (c *Connector) outgoingChanged(f *forward, e *protocol.Escrow) {
 	c.endAllotment(f, e.State == protocol.Executed)
 	c.enter(f, e)
 	switch {
-	case f.in.Terms.Mode == protocol.Atomic:
+	case f.in.Terms.Mode != protocol.Universal:
 		// The verdict that settled this settles the incoming escrow too.
 	case e.State != protocol.Executed:
-		c.handBack(f.from, &f.in)
+		f.from.ledger.Do(c.now, &protocol.HandBack{Escrow: f.in.ID}, nil)
 	case e.Signature != nil:
-		f.from.ledger.Do(c.now, &protocol.Claim{Escrow: f.in.ID, Signature: *e.Signature}, func(r *protocol.Reply) {
-			if r.Refusal != protocol.OK {
-				c.reportLoss(f.from, &f.in, f.to, e)
-			}
-		})
+		c.claim(f, &f.to.venue, e)
 	}
+}
+
+func (c *Connector) claim(f *forward, paidOn *venue, out *protocol.Escrow) {
+	f.from.ledger.Do(c.now, &protocol.Claim{Escrow: f.in.ID, Signature: *out.Signature}, func(r *protocol.Reply) {
+		if r.Refusal != protocol.OK {
+			c.reportLoss(f.from, &f.in, paidOn, out)
+		}
+	})
 }
 
 func (f *forward) release() {
 	if f.hold != nil {
 		f.hold.release()
 		f.hold = nil
-	}
-}
-
-// handBack refunds an incoming escrow early, in the one mode that allows it.
-func (c *Connector) handBack(a *account, e *protocol.Escrow) {
-	if e.Terms.Mode == protocol.Universal {
-		a.ledger.Do(c.now, &protocol.HandBack{Escrow: e.ID}, nil)
 	}
 }

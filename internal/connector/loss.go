@@ -16,7 +16,7 @@ type Loss struct {
 	Cause   string
 }
 
-func (c *Connector) reportLoss(from *account, in *protocol.Escrow, to *account, out *protocol.Escrow) {
+func (c *Connector) reportLoss(from *account, in *protocol.Escrow, to *venue, out *protocol.Escrow) {
 	loss := Loss{Payment: in.Terms.ID(), Ledger: from.ledger.Ledger.ID, Amount: in.Amount}
 	window := in.Expiry.Sub(out.SettledAt)
 	if started := c.books.since; started > out.SettledAt {
@@ -48,10 +48,14 @@ func (c *Connector) lookForLosses(a *account, from uint64, limit int) {
 		for i := range page.Escrows {
 			in := &page.Escrows[i]
 			expired := in.Terms.Mode == protocol.Universal && in.State == protocol.Refunded && in.SettledAt >= in.Expiry
-			if expired && in.Payee == c.config.Name {
-				findOnward(c.now, c.ledgers, c.listing, a.ledger.Ledger.ID, in, func(ledger string, out *protocol.Escrow) {
-					c.reportLoss(a, in, c.accounts[ledger], out)
-				})
+			for _, v := range c.venues.all {
+				if expired && in.Payee == c.config.Name && v != &a.venue {
+					v.findOnward(&c.now, in, func(out *protocol.Escrow) {
+						if out != nil && out.State == protocol.Executed {
+							c.reportLoss(a, in, v, out)
+						}
+					})
+				}
 			}
 		}
 		if left := limit - max(len(page.Escrows), 1); page.More && left > 0 {

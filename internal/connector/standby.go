@@ -4,6 +4,8 @@ import (
 	"context"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
@@ -17,6 +19,7 @@ func RunStandby(ctx context.Context, c *config.Node, world node.World) error {
 	if err != nil {
 		return err
 	}
+	core.Recall(c, world.Disk)
 	return node.NewShell(c, world).Run(ctx, core)
 }
 
@@ -29,6 +32,7 @@ type Standby struct {
 	now       protocol.Instant
 	ledgers   *ledgerclient.Set
 	watched   map[string]bool // By ledger.
+	venues    venues
 }
 
 // NewStandby returns the core of a standby.
@@ -46,54 +50,52 @@ func (s *Standby) configure(now protocol.Instant, c *config.Node) error {
 	s.listing = listing
 	s.ledgers.SetDirectory(c.Network)
 	for _, ledger := range ledgersOf(listing) {
-		if s.watched[ledger] {
-			continue
-		}
-		s.watched[ledger] = true
-		s.ledgers.Of(ledger).Watch(protocol.Watch{After: protocol.Present, Held: true}, func(m *protocol.Changes) {
-			for i := range m.Escrows {
-				s.changed(ledger, &m.Escrows[i])
-			}
-		})
+		s.watch(ledger)
 	}
 	return nil
 }
 
-func (s *Standby) changed(ledger string, e *protocol.Escrow) {
+// Recall watches the ledgers that an earlier run did, and has ours saved from now on.
+func (s *Standby) Recall(c *config.Node, disk vfs.FS) {
+	for _, ledger := range s.venues.recall(disk, c) {
+		s.watch(ledger)
+	}
+}
+
+func (s *Standby) watch(ledger string) {
+	if s.watched[ledger] {
+		return
+	}
+	s.watched[ledger] = true
+	v := &venue{ledger: s.ledgers.Of(ledger)}
+	s.venues.add(v)
+	v.ledger.Watch(protocol.Watch{After: protocol.Present, Held: true}, func(m *protocol.Changes) {
+		for i := range m.Escrows {
+			s.changed(v, &m.Escrows[i])
+		}
+		if m.Live {
+			v.setRebuilt()
+		}
+	})
+}
+
+func (s *Standby) changed(at *venue, e *protocol.Escrow) {
 	switch {
 	case e.Terms.Mode != protocol.Universal:
 	case e.Payer == s.connector && e.State == protocol.Executed:
-		// The key names the incoming escrow but not its ledger, so try each.
-		for _, pair := range s.listing.Pairs {
-			if pair.To == ledger {
-				s.claim(pair.From, e)
-			}
-		}
+		s.venues.claim(s.now, at, e)
 	case e.Payee == s.connector && e.State == protocol.Prepared:
 		// It may have been forwarded and executed before we began to watch.
-		findOnward(s.now, s.ledgers, s.listing, ledger, e, func(_ string, out *protocol.Escrow) { s.claim(ledger, out) })
-	}
-}
-
-func (s *Standby) claim(ledger string, out *protocol.Escrow) {
-	if out.Signature != nil {
-		s.ledgers.Of(ledger).Do(s.now, &protocol.Claim{Escrow: protocol.EscrowID(out.Key), Signature: *out.Signature}, nil)
-	}
-}
-
-// findOnward looks wherever an incoming escrow could have been forwarded, and
-// calls executed if it was and the outgoing escrow has executed.
-func findOnward(now protocol.Instant, ledgers *ledgerclient.Set, listing *protocol.Listing,
-	ledger string, in *protocol.Escrow, executed func(ledger string, out *protocol.Escrow)) {
-	for _, pair := range listing.Pairs {
-		if pair.From != ledger {
-			continue
-		}
-		ledgers.Of(pair.To).Do(now, &protocol.Find{Payer: in.Payee, Key: protocol.Hash(in.ID)}, func(r *protocol.Reply) {
-			if out, ok := r.Body.(*protocol.Escrow); ok && out.State == protocol.Executed {
-				executed(pair.To, out)
+		for _, v := range s.venues.all {
+			if v == at {
+				continue
 			}
-		})
+			v.findOnward(&s.now, e, func(out *protocol.Escrow) {
+				if claimable(out) {
+					at.ledger.Do(s.now, &protocol.Claim{Escrow: e.ID, Signature: *out.Signature}, nil)
+				}
+			})
+		}
 	}
 }
 
@@ -108,6 +110,7 @@ func (s *Standby) Step(now protocol.Instant, from string, input any) {
 
 // Ready implements node.Core.
 func (s *Standby) Ready(now protocol.Instant) node.Effects {
+	s.venues.save(&s.out)
 	s.ledgers.Ready(now)
 	return s.out.Take()
 }

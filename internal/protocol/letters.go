@@ -3,6 +3,7 @@ package protocol
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/subtle"
 	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
@@ -14,6 +15,10 @@ import (
 // write a payee's letter and only the payee can read it, so a payee needs no
 // memory of the proposal and takes nothing on the previous hop's word. A letter
 // opens only in the one escrow, with the exact terms, that it was written for.
+//
+// AES-GCM alone lets a writer make one letter that opens, differently, under two
+// keys. So a letter begins with a hash of its key and of all that is sealed. That is
+// also its nonce, which therefore repeats only when the letter does.
 type Postbox struct {
 	key    PrivateKey
 	shared map[[2]PublicKey]*letterKey // By writer and reader.
@@ -21,7 +26,11 @@ type Postbox struct {
 
 type letterKey struct {
 	cipher.AEAD
-	nonces Hash
+	secret Hash // Derived from the key.
+}
+
+func (k *letterKey) commitment(payment PaymentID, escrow EscrowID, plain []byte) Hash {
+	return Digest("relay/1 letter commitment", &k.secret, &payment, &escrow, &plain)
 }
 
 const nonceSize = 12
@@ -35,22 +44,22 @@ func (p *Postbox) Seal(to PublicKey, payment PaymentID, escrow EscrowID, content
 	if k == nil {
 		return nil
 	}
-	// The nonce depends on all that is sealed, so it repeats only when the letter does.
 	plain := wire.Encode(content)
-	nonce := Digest("relay/1 letter nonce", &k.nonces, &payment, &escrow, &plain)
-	letter := append(make([]byte, 0, nonceSize+len(plain)+k.Overhead()), nonce[:nonceSize]...)
-	return k.Seal(letter, nonce[:nonceSize], plain, slices.Concat(payment[:], escrow[:]))
+	commitment := k.commitment(payment, escrow, plain)
+	letter := append(make([]byte, 0, len(commitment)+len(plain)+k.Overhead()), commitment[:]...)
+	return k.Seal(letter, commitment[:nonceSize], plain, slices.Concat(payment[:], escrow[:]))
 }
 
 // Open reads the first letter of an escrow's route, and reports whether it is genuine.
 func (p *Postbox) Open(from PublicKey, e *Escrow, content wire.Value) bool {
 	k := p.between(from, p.key.Public(), from)
-	if k == nil || len(e.Route.Letters) == 0 || len(e.Route.Letters[0]) < nonceSize {
+	if k == nil || len(e.Route.Letters) == 0 || len(e.Route.Letters[0]) < len(Hash{}) {
 		return false
 	}
 	letter, payment := e.Route.Letters[0], e.Terms.ID()
-	plain, err := k.Open(nil, letter[:nonceSize], letter[nonceSize:], slices.Concat(payment[:], e.ID[:]))
-	return err == nil && wire.Decode(plain, content) == nil
+	plain, err := k.Open(nil, letter[:nonceSize], letter[len(Hash{}):], slices.Concat(payment[:], e.ID[:]))
+	commitment := k.commitment(payment, e.ID, plain)
+	return err == nil && subtle.ConstantTimeCompare(commitment[:], letter[:len(commitment)]) == 1 && wire.Decode(plain, content) == nil
 }
 
 // between returns nil if the peer's key is not one that anybody can hold.
@@ -69,7 +78,7 @@ func (p *Postbox) between(writer, reader, peer PublicKey) *letterKey {
 	key := Digest("relay/1 letter key", &secret, &writer, &reader)
 	block, _ := aes.NewCipher(key[:]) // Neither can fail with a 32-byte key.
 	aead, _ := cipher.NewGCM(block)
-	k := &letterKey{aead, Digest("relay/1 letter nonces", &key)}
+	k := &letterKey{aead, Digest("relay/1 letter secret", &key)}
 	p.shared[[2]PublicKey{writer, reader}] = k
 	return k
 }

@@ -48,6 +48,7 @@ const (
 	TooMuchTime        Refusal = "too_much_time"
 	LedgerSlow         Refusal = "ledger_slow"
 	Unavailable        Refusal = "unavailable"
+	BadLetter          Refusal = "bad_letter" // An escrow came with a letter that does not open.
 )
 
 // Reasons that a payment failed, beyond those above.

@@ -1,0 +1,188 @@
+package connector
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/protocol"
+)
+
+// truthfulLedgers hold one connector's escrows, and answer a core that has just started.
+type truthfulLedgers struct {
+	core     node.Core
+	now      protocol.Instant
+	escrows  map[string]*protocol.Escrow // One for each ledger, and under "A slot" a second for A.
+	streams  map[string]uint64
+	commands []string // As "A Claim".
+}
+
+func (l *truthfulLedgers) step(from string, input any) {
+	l.core.Step(l.now, from, input)
+	effects := l.core.Ready(l.now)
+	for _, job := range slices.Clone(effects.Jobs) {
+		job()
+	}
+	for _, sent := range slices.Clone(effects.Send) {
+		ledger, _, _ := strings.Cut(sent.To, "/")
+		e := l.escrows[ledger]
+		switch m := sent.Message.(type) {
+		case *protocol.Hello:
+			l.step(sent.To, &protocol.Leading{Term: 1})
+		case *protocol.Watch:
+			l.streams[ledger] = m.Stream
+			held := &protocol.Changes{Stream: m.Stream, Live: true, Balance: money}
+			if e != nil && e.State == protocol.Prepared {
+				held.Escrows = append(held.Escrows, *e)
+			}
+			l.step(sent.To, held)
+		case *protocol.Request:
+			reply := &protocol.Reply{Tag: m.Tag}
+			switch body := m.Body.(type) {
+			case *protocol.History:
+			case *protocol.Find:
+				for _, e := range []*protocol.Escrow{e, l.escrows[ledger+" slot"]} {
+					if e != nil && e.Key == body.Key {
+						reply.Body = new(*e)
+					}
+				}
+			case *protocol.Void:
+				l.commands = append(l.commands, ledger+" Void")
+				reply.Body = &protocol.Escrow{ID: body.On(ledger), Prepare: protocol.Prepare{Slot: body.Slot}, State: protocol.Voided}
+			default:
+				l.commands = append(l.commands, ledger+" "+strings.TrimPrefix(fmt.Sprintf("%T", body), "*protocol."))
+			}
+			l.step(sent.To, reply)
+		}
+	}
+}
+
+func (l *truthfulLedgers) change(ledger string, e protocol.Escrow) {
+	l.escrows[ledger] = &e
+	if stream, ok := l.streams[ledger]; ok {
+		l.step(ledger+"/0", &protocol.Changes{Stream: stream, Live: true, Balance: money, Escrows: []protocol.Escrow{e}})
+	}
+}
+
+// start runs a connector or its standby until it has nothing more to ask.
+func start(t *testing.T, c *config.Node, standby bool, disk vfs.FS, now protocol.Instant, escrows map[string]*protocol.Escrow) *truthfulLedgers {
+	l := &truthfulLedgers{now: now, escrows: escrows, streams: map[string]uint64{}}
+	if err := c.Network.Index(); err != nil {
+		t.Fatal(err)
+	}
+	if standby {
+		s, err := NewStandby(c, now)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.Recall(c, disk)
+		l.core = s
+	} else {
+		cn, err := New(c, now)
+		if err != nil {
+			t.Fatal(err)
+		}
+		cn.Recall(disk)
+		l.core = cn
+	}
+	l.step("", nil)
+	return l
+}
+
+func TestAForwardedEscrowIsClaimedWhateverChangedMeanwhile(t *testing.T) {
+	type world struct {
+		*desk
+		in   *protocol.Escrow
+		disk vfs.FS
+	}
+	pairs := func(w *world, from, to string) {
+		w.config.Connector.Pairs = []config.Pair{{From: from, To: to, Rate: [2]uint64{1, 1}}}
+	}
+	rekey := func(w *world) { w.config.Network.Member(wallet).Key = protocol.KeyFromSeed([32]byte{9}).Public() }
+	rewrite := func(w *world, ledger string) {
+		leg := &protocol.Leg{Out: protocol.Hop{Ledger: ledger, Payee: "1", Amount: 100, Expiry: w.in.Terms.Deadline}}
+		w.in.Route.Letters = [][]byte{w.postbox.Seal(w.config.Key.Public(), w.in.Terms.ID(), w.in.ID, leg)}
+	}
+	for name, change := range map[string]func(*world){
+		"nothing":                         func(*world) {},
+		"the origin's key":                rekey,
+		"the origin has left":             func(w *world) { w.config.Network.Member(wallet).Name = "successor" },
+		"the letter names its own ledger": func(w *world) { rewrite(w, "A") },
+		"the letter names another pair":   func(w *world) { pairs(w, "A", "D"); rewrite(w, "D") },
+		"the letter names no ledger":      func(w *world) { rewrite(w, "Z") },
+		"the price":                       func(w *world) { w.config.Connector = settings(1000) },
+		"the key, and the pair is gone":   func(w *world) { rekey(w); pairs(w, "B", "A") },
+		"the outgoing ledger is gone":     func(w *world) { rekey(w); pairs(w, "A", "D") },
+		"the incoming ledger is gone":     func(w *world) { pairs(w, "D", "B") },
+		"a ledger and the disk are gone":  func(w *world) { pairs(w, "A", "D"); w.disk = vfs.NewMem() },
+	} {
+		for _, standby := range []bool{false, true} {
+			for _, whileDown := range []bool{false, true} {
+				if standby && name == "a ledger and the disk are gone" {
+					continue // A standby cannot read letters, so nothing could tell it of that ledger.
+				}
+				t.Run(fmt.Sprintf("%s/standby=%v/executed while down=%v", name, standby, whileDown), func(t *testing.T) {
+					w := &world{disk: vfs.NewMem()}
+					w.desk = newDesk(t, w.disk)
+					m := w.propose(1, 102, 100, protocol.OK)
+					out := w.fund(m)
+					w.in = new(w.forwards[protocol.EscrowID(out.Key)].in)
+					network := w.config.Network
+					network.Ledgers = append(network.Ledgers, config.Ledger{ID: "D"})
+					network.Members = append(network.Members, config.Member{Name: "D/0", Role: config.Replica, Key: protocol.PublicKey{1}, Ledger: "D"})
+					network.Index()
+					change(w)
+
+					executed := out
+					executed.State, executed.Signature = protocol.Executed, new(protocol.Signature)
+					if whileDown {
+						out = executed
+					}
+					l := start(t, w.config, standby, w.disk, w.clock, map[string]*protocol.Escrow{"A": w.in, "B": &out})
+					if !whileDown {
+						if c, ok := l.core.(*Connector); ok && c.underWay() == 0 {
+							t.Error("it would say that it has drained")
+						}
+						l.change("B", executed)
+					}
+					harmful := func(command string) bool { return !strings.HasSuffix(command, " Claim") }
+					if slices.ContainsFunc(l.commands, harmful) || !slices.Contains(l.commands, "A Claim") {
+						t.Errorf("it has paid out on B, and its commands are %q", l.commands)
+					}
+				})
+			}
+		}
+	}
+}
+
+// An origin seals a letter with the key that it is about to have. We hand the escrow back, and
+// restart with the new directory before the ledger has our HandBack.
+func TestAnEscrowThatWeMayHaveHandedBackIsNeverForwarded(t *testing.T) {
+	disk, next := vfs.NewMem(), protocol.KeyFromSeed([32]byte{9})
+	d := newDesk(t, disk)
+	m := d.propose(1, 102, 100, protocol.OK)
+	in := protocol.Escrow{ID: protocol.EscrowID{1}, Prepare: protocol.Prepare{Payee: "C", Amount: 102, Terms: m.Terms, Expiry: m.In.Expiry}}
+	letter := protocol.NewPostbox(next).Seal(d.config.Key.Public(), m.Terms.ID(), in.ID, &m.Leg)
+	in.Route = protocol.Route{Origin: wallet, Letters: [][]byte{letter}}
+	d.show("A", in)
+	var voided *protocol.Escrow
+	if void := asked[*protocol.Void](d); void != nil {
+		slot := void.Body.(*protocol.Void).Slot
+		voided = &protocol.Escrow{ID: slot.On("A"), Prepare: protocol.Prepare{Slot: slot}, State: protocol.Voided}
+		d.step("A/0", &protocol.Reply{Tag: void.Tag, Body: voided})
+	}
+	if asked[*protocol.HandBack](d) == nil {
+		t.Fatal("it keeps an escrow that it cannot read")
+	}
+
+	d.config.Network.Member(wallet).Key = next.Public()
+	l := start(t, d.config, false, disk, d.clock, map[string]*protocol.Escrow{"A": &in, "A slot": voided})
+	if slices.Contains(l.commands, "B Prepare") {
+		t.Error("it pays out for an escrow that is about to be refunded")
+	}
+}

@@ -1,0 +1,118 @@
+package connector
+
+import (
+	"errors"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/files"
+	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/protocol"
+)
+
+// A venue is a ledger on which a connector's escrows are watched.
+type venue struct {
+	ledger  *ledgerclient.Client
+	rebuilt bool     // We have seen every escrow that was held when we started.
+	waiting []func() // For that.
+}
+
+// whenRebuilt runs f once the watch can miss nothing. Before that, an escrow could
+// be read as prepared, and then execute before the place from which the watch begins.
+func (v *venue) whenRebuilt(f func()) {
+	if v.rebuilt {
+		f()
+	} else {
+		v.waiting = append(v.waiting, f)
+	}
+}
+
+func (v *venue) setRebuilt() {
+	waiting := v.waiting
+	v.rebuilt, v.waiting = true, nil
+	for _, f := range waiting {
+		f()
+	}
+}
+
+// findOnward reads the slot in which an incoming escrow is forwarded here. It gives nil for an empty one.
+func (v *venue) findOnward(now *protocol.Instant, in *protocol.Escrow, done func(out *protocol.Escrow)) {
+	v.whenRebuilt(func() {
+		v.ledger.Do(*now, &protocol.Find{Payer: in.Payee, Key: protocol.Hash(in.ID)}, func(r *protocol.Reply) {
+			out, _ := r.Body.(*protocol.Escrow)
+			done(out)
+		})
+	})
+}
+
+// venues are the ledgers on which a connector has, or ever had, a pair. What it
+// is owed is looked for on all of them, since pairs can change while it is down.
+// Each is remembered by an empty file.
+type venues struct {
+	all    []*venue
+	disk   vfs.FS // Nil if none is remembered.
+	folder string
+	saved  int // How many of all have their file.
+}
+
+const venueFile = "ledger-"
+
+func (vs *venues) add(v *venue) {
+	if !slices.Contains(vs.all, v) {
+		vs.all = append(vs.all, v)
+	}
+}
+
+// claim takes the signature in an executed outgoing escrow to the incoming one.
+// The outgoing slot's key names that escrow but not its ledger, so it tries each.
+func (vs *venues) claim(now protocol.Instant, paidOn *venue, out *protocol.Escrow) {
+	for _, v := range vs.all {
+		if v != paidOn && claimable(out) {
+			v.ledger.Do(now, &protocol.Claim{Escrow: protocol.EscrowID(out.Key), Signature: *out.Signature}, nil)
+		}
+	}
+}
+
+// claimable reports whether an outgoing escrow has executed, and no verdict will pay us for it.
+func claimable(out *protocol.Escrow) bool {
+	return out != nil && out.State == protocol.Executed && out.Signature != nil && out.Terms.Mode != protocol.Atomic
+}
+
+// recall returns the ledgers that earlier runs used, and has ours saved from now on.
+func (vs *venues) recall(disk vfs.FS, c *config.Node) (ledgers []string) {
+	vs.disk, vs.folder = disk, c.Resolve(c.Data)
+	names, err := disk.List(vs.folder)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		slog.Warn("starting with only the ledgers of the present pairs", "error", err)
+	}
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		if ledger, ok := strings.CutPrefix(name, venueFile); ok && c.Network.Ledger(ledger) != nil {
+			ledgers = append(ledgers, ledger)
+		}
+	}
+	return ledgers
+}
+
+func (vs *venues) save(out *node.Outbox) {
+	for ; vs.disk != nil && vs.saved < len(vs.all); vs.saved++ {
+		disk, folder, ledger := vs.disk, vs.folder, vs.all[vs.saved].ledger.Ledger.ID
+		out.Do(func() (any, error) {
+			path := disk.PathJoin(folder, venueFile+ledger)
+			if _, err := disk.Stat(path); err == nil {
+				return venueSaved{}, nil
+			}
+			if err := errors.Join(disk.MkdirAll(folder, 0o700), files.Replace(disk, path, nil)); err != nil {
+				slog.Warn("could not note a ledger in use: keep its pairs until their payments have settled", "ledger", ledger, "error", err)
+			}
+			return venueSaved{}, nil
+		})
+	}
+}
+
+type venueSaved struct{}
