@@ -150,7 +150,9 @@ func (w *Wallet) accuse(p *payment, i int) {
 // blame finds the first hop whose payer was given what it agreed to, and did not
 // do the same for the next party. It returns zero while in doubt.
 func (w *Wallet) blame(p *payment, sightings []*protocol.Sighting) int {
+	// A payee's key may have changed since we wrote its letter, and then we cannot write the same again.
 	route := w.route(p)
+	intact := sightings[0] != nil && sightings[0].Route == route.Digest()
 	for i := 1; i < len(p.Hops) && sightings[i-1] != nil && sightings[i-1].Found && sightings[i] != nil; i++ {
 		in, out, want, connector := sightings[i-1], sightings[i], p.Hops[i], p.Hops[i-1].Payee
 		route = route.Rest()
@@ -171,7 +173,7 @@ func (w *Wallet) blame(p *payment, sightings []*protocol.Sighting) int {
 			}
 			return 0
 		}
-		garbled := out.Route != protocol.Hash{} && out.Route != route.Digest()
+		garbled := intact && out.Route != protocol.Hash{} && out.Route != route.Digest()
 		unclaimed := p.Mode == protocol.Universal && out.State == protocol.Executed &&
 			(in.State == protocol.Refunded || in.State == protocol.Prepared && in.Now.Sub(out.SettledAt) > allowed)
 		if out.Payee != want.Payee || out.Amount != want.Amount || out.Expiry != want.Expiry || garbled || unclaimed {

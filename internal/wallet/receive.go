@@ -130,6 +130,7 @@ func (w *Wallet) received(e *protocol.Escrow) {
 	if e.State != protocol.Prepared {
 		if mine {
 			delete(w.offers, id)
+			in = &o.Invitation // The letter no longer opens if its origin has changed its key, or left.
 		}
 		if mine && o.overdue {
 			w.overdue[o.terms.Committee]--
