@@ -45,6 +45,10 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations: {summary: "Committee {{ $labels.committee }} has payments and makes no blocks. Their money is locked until it does."}
+      - alert: RelayCommitteeForked
+        expr: relay_notary_halted == 1 or relay_notary_forked_members > 0
+        labels: {severity: page}
+        annotations: {summary: "The log of committee {{ $labels.committee }} has forked, or a member lies about it. Payments may stay undecided. Keep every disk, and see 'If the log forks' in docs/notary.md."}
       - alert: RelayCharterRunningOut
         expr: relay_notary_charter_seconds - time() > 0 < 3600
         labels: {severity: ticket}

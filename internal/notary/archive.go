@@ -1,6 +1,7 @@
 package notary
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"example.com/relay/internal/notary/store"
@@ -17,10 +18,15 @@ type record struct {
 	Number   uint64 // From 1.
 	Previous protocol.Hash
 	Seal     protocol.Seal // An ordinary one is kept without votes: members gather different ones.
-	Lines    []line
+	// History is the digest of the log up to the seal's height. It is the last leaf under the
+	// root, so that signatures made on different branches of a forked log never add up.
+	History protocol.Hash
+	Lines   []line
 }
 
-func (r *record) Code(c *wire.Coder) { c.Fields(&r.Number, &r.Previous, &r.Seal, wire.List(&r.Lines)) }
+func (r *record) Code(c *wire.Coder) {
+	c.Fields(&r.Number, &r.Previous, &r.Seal, &r.History, wire.List(&r.Lines))
+}
 
 func (r *record) digest() protocol.Hash { return protocol.Digest("relay/1 page", r) }
 
@@ -43,12 +49,12 @@ type page struct {
 	used   protocol.Instant
 }
 
-func newPage(seal protocol.Seal, lines []line) *page {
+func newPage(seal protocol.Seal, history protocol.Hash, lines []line) *page {
 	verdicts := make([]protocol.Verdict, len(lines))
 	for i := range lines {
 		verdicts[i] = lines[i].Verdict
 	}
-	p := &page{record: record{Seal: seal, Lines: lines}, tree: protocol.NewTree(verdicts)}
+	p := &page{record: record{Seal: seal, History: history, Lines: lines}, tree: protocol.NewTree(verdicts, history)}
 	p.Seal.Root = p.tree.Root()
 	return p
 }
@@ -71,6 +77,12 @@ func (a archive) find(id protocol.PaymentID, deadline protocol.Instant) uint64 {
 	return number
 }
 
+// holds reports whether a payment is on one of the first pages.
+func (a archive) holds(id protocol.PaymentID, deadline protocol.Instant, pages uint64) bool {
+	number := a.find(id, deadline)
+	return number != 0 && number <= pages
+}
+
 // file returns the changes that add a page. A unanimous page may repeat a
 // verdict, and the index must name the first page to hold it.
 func (a archive) file(r *record, first func(*line) bool) []store.Change {
@@ -84,6 +96,20 @@ func (a archive) file(r *record, first func(*line) bool) []store.Change {
 	return changes
 }
 
+// contradicts reports whether the archive has another page under the record's number.
+func (a archive) contradicts(r *record) bool {
+	row := a.disk.Get(store.Pages.Key(a.id, r.Number))
+	return row != nil && !bytes.Equal(row, wire.Encode(r))
+}
+
+// digest returns that of a page, or zero if there is no such page.
+func (a archive) digest(number uint64) protocol.Hash {
+	if pg := a.load(number); pg != nil {
+		return pg.digest()
+	}
+	return protocol.Hash{}
+}
+
 // load returns nil if there is no such page.
 func (a archive) load(number uint64) *page {
 	row := a.disk.Get(store.Pages.Key(a.id, number))
@@ -92,7 +118,7 @@ func (a archive) load(number uint64) *page {
 	}
 	var r record
 	mustDecode(row, &r)
-	p := newPage(r.Seal, r.Lines)
+	p := newPage(r.Seal, r.History, r.Lines)
 	p.record = r
 	if r.Seal.Unanimous {
 		p.seal = &p.Seal

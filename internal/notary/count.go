@@ -13,11 +13,21 @@ import (
 // tries again. It may still add to those that are open, or members that were all full would stay so.
 const maxOpen = 1 << 15
 
+// recentBlocks is how far behind the log an entry's author may be. One that is further
+// would soon need a snapshot. Its entry is skipped, and it says the same again.
+const recentBlocks = checkpointEvery * checkpointsKept
+
 // A count is the state machine that runs on the log. With the archive of
 // verdicts, it is the same on every honest member at each height.
 type count struct {
-	Height  uint64
-	Epoch   uint64        // The last height at which a member began a life.
+	Height uint64
+	// Recent holds the digests of the whole log up to each of the last few heights, oldest first.
+	Recent       []protocol.Hash
+	Epoch        uint64        // The last height at which a member began a life,
+	EpochHistory protocol.Hash // and the digest of the log up to there.
+	// Marker is the number of the last page without verdicts. A block in which a member
+	// began a life or flushed gets one, so that it can be kept and sealed as a verdict is.
+	Marker  uint64
 	Pages   uint64        // How many pages of verdicts there are.
 	Last    protocol.Hash // The digest of the last.
 	Members []standing
@@ -68,6 +78,14 @@ func newCount(c *protocol.Committee) *count {
 	return &count{committee: c, id: c.ID(), Members: make([]standing, len(c.Members)), tallies: map[protocol.PaymentID]*tally{}}
 }
 
+// history returns the digest of the log up to a height. It is zero unless that is recent.
+func (c *count) history(height uint64) protocol.Hash {
+	if height > c.Height || c.Height-height >= uint64(len(c.Recent)) {
+		return protocol.Hash{}
+	}
+	return c.Recent[len(c.Recent)-1-int(c.Height-height)]
+}
+
 // until is how far the charter may reach: as far as one honest member at least has asked.
 func (c *count) until() protocol.Instant {
 	var buffer [protocol.MaxNotaries]protocol.Instant
@@ -88,7 +106,11 @@ type testimony struct {
 
 // apply counts a block. Whatever is wrong in it is skipped, and harms nothing beside it.
 func (c *count) apply(block [][]byte, m memory) effect {
+	history := c.history(c.Height)
+	history = protocol.Digest("relay/1 history", &history, &block)
 	c.Height++
+	c.Recent = append(c.Recent[max(len(c.Recent)+1-recentBlocks, 0):], history)
+	ordinary, before := protocol.Seal{Committee: c.id, Height: c.Height}, slices.Clone(c.Members)
 	result := effect{first: map[protocol.PaymentID]*page{}}
 	undecided := func(id protocol.PaymentID, deadline protocol.Instant) bool {
 		return c.tallies[id] != nil || result.first[id] == nil && !m.filed(id, deadline, c.Pages-uint64(len(result.pages)))
@@ -124,7 +146,11 @@ func (c *count) apply(block [][]byte, m memory) effect {
 		}
 	}
 	for some := range slices.Chunk(lines, maxPage) {
-		c.file(&result, newPage(protocol.Seal{Committee: c.id, Height: c.Height}, some), undecided)
+		c.file(&result, newPage(ordinary, history, some), undecided)
+	}
+	if !slices.EqualFunc(before, c.Members, func(a, b standing) bool { return a.Life == b.Life && a.Flushed == b.Flushed }) {
+		c.append(&result, newPage(ordinary, history, nil))
+		c.Marker = c.Pages
 	}
 	result.open = slices.DeleteFunc(result.open, func(t *tally) bool { return decided[t.id] })
 	return result
@@ -139,7 +165,7 @@ func (c *count) unseal(s *Sealed, m memory) *page {
 	for i, o := range s.Observations {
 		lines[i] = line{o.Deadline, o.Verdict(o.Payment(c.id))}
 	}
-	pg := newPage(s.Seal, lines)
+	pg := newPage(s.Seal, s.History, lines)
 	if pg.Seal.Root != s.Seal.Root || !m.vouchesSeal(&s.Seal) && !s.Seal.Genuine(c.committee) {
 		return nil
 	}
@@ -159,10 +185,14 @@ func (c *count) file(result *effect, pg *page, undecided func(protocol.PaymentID
 		}
 	}
 	if news {
-		c.Pages++
-		pg.Number, pg.Previous = c.Pages, c.Last
-		c.Last, result.pages = pg.digest(), append(result.pages, pg)
+		c.append(result, pg)
 	}
+}
+
+func (c *count) append(result *effect, pg *page) {
+	c.Pages++
+	pg.Number, pg.Previous = c.Pages, c.Last
+	c.Last, result.pages = pg.digest(), append(result.pages, pg)
 }
 
 // authentic returns the entries that a member of this committee signed.
@@ -183,12 +213,15 @@ func (c *count) authentic(block [][]byte) (entries []*Entry) {
 	return slices.DeleteFunc(entries, func(e *Entry) bool { return e == nil })
 }
 
-// admit reports whether an entry is of its author's present life, and notes its standing.
+// admit reports whether an entry is of this log and of its author's present life, and notes its standing.
 func (c *count) admit(e *Entry) bool {
-	m := &c.Members[e.Member]
-	switch rejoin := e.Nonce != (protocol.Hash{}); {
+	m, rejoin := &c.Members[e.Member], e.Nonce != protocol.Hash{}
+	switch {
+	case e.History != protocol.Hash{} && e.History != c.history(e.Seen):
+		return false // On another branch the same number is another life, and a flush is of other tallies.
 	case rejoin && e.Life == m.Life+1:
-		m.Life, m.Nonce, m.Joined, c.Epoch = e.Life, e.Nonce, c.Height, c.Height
+		m.Life, m.Nonce, m.Joined = e.Life, e.Nonce, c.Height
+		c.Epoch, c.EpochHistory = c.Height, c.history(c.Height)
 	case rejoin || e.Life != m.Life:
 		return false
 	}
@@ -277,7 +310,7 @@ func (c *count) Code(w *wire.Coder) {
 	for _, t := range c.sortedTallies() {
 		tallies = append(tallies, *t)
 	}
-	w.Fields(&c.Height, &c.Epoch, &c.Pages, &c.Last, wire.List(&c.Members), wire.List(&tallies))
+	w.Fields(&c.Height, wire.List(&c.Recent), &c.Epoch, &c.EpochHistory, &c.Marker, &c.Pages, &c.Last, wire.List(&c.Members), wire.List(&tallies))
 	if len(c.tallies) == 0 { // Any that there are now were just decoded.
 		for i := range tallies {
 			tallies[i].id = tallies[i].Evidence.Payment(c.id)

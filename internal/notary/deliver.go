@@ -1,6 +1,7 @@
 package notary
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -55,6 +56,7 @@ type deliveries struct {
 	endorsed   []uint64         // The last page that each member endorsed.
 	recent     []*page          // The first ordinary page of each of the last few blocks with any.
 	ordered    []*page          // Those with orders.
+	synced     uint64           // No page up to this one can be lost to a power cut, and the count has matched them all.
 	nextBackup protocol.Instant
 }
 
@@ -134,7 +136,12 @@ func (s *seat) endorse(pg *page) {
 	if !s.joined() {
 		return // These are old news, and it has not caught up.
 	}
-	s.broadcast(s.ownEndorsement(pg, false))
+	s.afterSync(func() {
+		s.synced = max(s.synced, pg.Number)
+		if s.mayEndorse(pg) {
+			s.broadcast(s.ownEndorsement(pg, false))
+		}
+	})
 	if n := len(s.recent); n == 0 || s.recent[n-1].Seal.Height < pg.Seal.Height {
 		s.recent = append(s.recent[max(n-quietBlocks, 0):], pg)
 	}
@@ -157,12 +164,22 @@ func (s *seat) pick(random byte, but int) int {
 	}
 }
 
+// mayEndorse is the rule for every signature on an ordinary seal. A page on the disk stops the member
+// from following any branch without it. A page from before this life may have lost out to one that
+// the member has forgotten signing, so that waits until it has caught up.
+func (s *seat) mayEndorse(pg *page) bool {
+	return s.joined() && pg.Number <= s.synced && (s.serving || pg.Seal.Height >= s.count.Members[s.me].Joined)
+}
+
 func (s *seat) ownEndorsement(pg *page, reply bool) *Endorsement {
+	if !s.mayEndorse(pg) {
+		panic(fmt.Sprintf("endorsing page %d, with %d synced", pg.Number, s.synced))
+	}
 	if pg.votes[s.me] == nil {
 		signature := s.key.Sign(pg.Seal.Statement())
 		pg.votes[s.me] = &signature
 	}
-	return &Endorsement{s.within, pg.Number, *pg.votes[s.me], reply}
+	return &Endorsement{s.within, pg.Number, *pg.votes[s.me], reply, pg.Seal.Height, pg.History}
 }
 
 func (s *seat) endorsement(from int, m *Endorsement) {
@@ -182,9 +199,17 @@ func (s *seat) endorsement(from int, m *Endorsement) {
 		return
 	}
 	pg.votes[from] = &m.Signature
-	if m.Reply && s.joined() {
+	if m.Reply && s.mayEndorse(pg) {
 		s.out.Send(s.names[from], s.ownEndorsement(pg, false))
 	}
+}
+
+// certified reports whether a page has its seal, or the votes for one.
+func (s *seat) certified(pg *page) bool {
+	if pg.seal == nil {
+		s.assemble(pg)
+	}
+	return pg.seal != nil
 }
 
 // assemble makes a page's seal if it has the votes. Only a member that has
@@ -279,14 +304,13 @@ func (s *seat) deliver(chores bool) {
 // solicit reports whether the page's seal can be had now. It asks for the
 // votes of an old page at once, and for those of a new one when they are overdue.
 func (s *seat) solicit(pg *page, chores bool) bool {
-	s.assemble(pg)
-	if pg.seal != nil {
+	if s.certified(pg) {
 		return true
 	}
 	switch {
 	case s.pages[pg.Number] != pg:
 		pg.orders = nil
-	case s.joined() && (pg.votes[s.me] == nil || chores && s.clock.Sub(pg.used) > choreEvery):
+	case s.mayEndorse(pg) && (pg.votes[s.me] == nil || chores && s.clock.Sub(pg.used) > choreEvery):
 		s.broadcast(s.ownEndorsement(pg, true))
 		s.assemble(pg)
 	}

@@ -124,7 +124,10 @@ type Entry struct {
 	// life, and no entry of an earlier one counts after that.
 	Life  uint64
 	Nonce protocol.Hash
-	Seen  uint64 // The author's height. It tells a second try from a late copy of the first.
+	// Seen is the author's height, and History the digest of its log up to there. The entry counts
+	// only in a log that began so. The digest of an empty log is zero, and every log began with that.
+	Seen    uint64
+	History protocol.Hash
 
 	Renew        protocol.Instant // How far the member would have the charter reach.
 	Flushed      uint64           // The log has counted all that the member had observed when this epoch began.
@@ -142,7 +145,7 @@ func (e *Entry) Digest() protocol.Hash { return protocol.Digest("relay/1 entry",
 type unsigned Entry
 
 func (e *unsigned) Code(c *wire.Coder) {
-	c.Fields(&e.Within, &e.Member, &e.Life, &e.Nonce, &e.Seen, &e.Renew, &e.Flushed, wire.List(&e.Observations), wire.List(&e.Sealed))
+	c.Fields(&e.Within, &e.Member, &e.Life, &e.Nonce, &e.Seen, &e.History, &e.Renew, &e.Flushed, wire.List(&e.Observations), wire.List(&e.Sealed))
 }
 
 // An Endorsement is the sender's signature on the ordinary seal of a page.
@@ -151,22 +154,28 @@ type Endorsement struct {
 	Page      uint64
 	Signature protocol.Signature
 	Reply     bool // The sender lacks the others' signatures.
+	// The page's own, so that a member that has another can tell why the signature is of no use.
+	Height  uint64
+	History protocol.Hash
 }
 
-func (m *Endorsement) Code(c *wire.Coder) { c.Fields(&m.Within, &m.Page, &m.Signature, &m.Reply) }
+func (m *Endorsement) Code(c *wire.Coder) {
+	c.Fields(&m.Within, &m.Page, &m.Signature, &m.Reply, &m.Height, &m.History)
+}
 
 // A Batch is the collector's request for every member's signature on some verdicts.
 type Batch struct {
 	Within
-	Epoch  uint64
-	Hurry  bool // Recent batches have failed, so the log should not wait for this one.
-	Deputy int  // The member who also gathers the signatures, or 0 for none.
-	Scribe int  // The member who hands the seal to the log.
-	Items  []Item
+	Epoch   uint64
+	History protocol.Hash // The digest of the log up to the epoch.
+	Hurry   bool          // Recent batches have failed, so the log should not wait for this one.
+	Deputy  int           // The member who also gathers the signatures, or 0 for none.
+	Scribe  int           // The member who hands the seal to the log.
+	Items   []Item
 }
 
 func (m *Batch) Code(c *wire.Coder) {
-	c.Fields(&m.Within, &m.Epoch, &m.Hurry, &m.Deputy, &m.Scribe, wire.List(&m.Items))
+	c.Fields(&m.Within, &m.Epoch, &m.History, &m.Hurry, &m.Deputy, &m.Scribe, wire.List(&m.Items))
 }
 
 // An Item is a Submit, passed on.
@@ -198,10 +207,11 @@ func (m *Outcome) Code(c *wire.Coder) { c.Fields(&m.Within, &m.Seal) }
 // Sealed is a unanimous seal with all that it covers, as it goes into the log.
 type Sealed struct {
 	Seal         protocol.Seal
+	History      protocol.Hash // Of its Batch.
 	Observations []Observation
 }
 
-func (s *Sealed) Code(c *wire.Coder) { c.Fields(&s.Seal, wire.List(&s.Observations)) }
+func (s *Sealed) Code(c *wire.Coder) { c.Fields(&s.Seal, &s.History, wire.List(&s.Observations)) }
 
 // A Fetch asks for a piece of a snapshot. With a Page, it asks for the pages
 // from that one down to the one above After; with a Height, for that checkpoint

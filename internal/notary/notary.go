@@ -12,6 +12,7 @@
 //	rumour, quota       keeping made-up payments from crowding out real ones
 //	archive, deliver    keeping verdicts for good, and getting them to the ledgers
 //	rejoin, snapshot    coming back
+//	fork                keeping to one branch, should the log ever fork
 //	behind              asking wallets to hold back
 //
 // Only run.go does I/O, with package comet as the log and package store as the disk.

@@ -40,6 +40,7 @@ type payment struct {
 	observation Observation // While waiting, just the terms.
 	stage       stage
 	owed        bool             // It counts as the seat's backlog.
+	stood       bool             // It was saved or counted before the payment was filed.
 	stored      bool             // The observation has a row.
 	due         protocol.Instant // When to publish the observation, or, once filed, to forget the payment.
 	urgent      bool             // It is not to be put off, unless it gets a seal.
@@ -67,17 +68,20 @@ type submission struct {
 	genuine bool
 }
 
-// recall takes up the observations that the disk holds.
+// recall takes up the observations that the disk holds, unless the count has reached their verdicts.
 func (s *seat) recall() {
 	s.disk.Scan(store.Observations.Key(s.id), func(row []byte) {
 		p := &payment{stage: saved, stored: true}
 		mustDecode(row, &p.observation)
-		if p.id = p.observation.Payment(s.id); s.archive.find(p.id, p.observation.Deadline) != 0 {
+		p.id = p.observation.Payment(s.id)
+		switch {
+		case s.payments[p.id] != nil:
+		case s.archive.holds(p.id, p.observation.Deadline, s.count.Pages):
 			s.disk.Write(s.row(p, nil))
-			return
+		default:
+			s.payments[p.id] = p
+			s.expedite(p)
 		}
-		s.payments[p.id] = p
-		s.expedite(p)
 	})
 }
 
@@ -108,6 +112,7 @@ func (s *seat) file(p *payment) (changes []store.Change) {
 		changes = append(changes, s.row(p, nil))
 	}
 	s.owe(p, false)
+	p.stood = p.stood || p.stage == saved || p.stage == counted
 	p.stage, p.quota, p.stored = filed, nil, false
 	return changes
 }
@@ -181,8 +186,7 @@ func (s *seat) filed(id protocol.PaymentID, deadline protocol.Instant, pages uin
 	if p := s.payments[id]; p != nil {
 		return p.stage == filed
 	}
-	number := s.archive.find(id, deadline)
-	return number != 0 && number <= pages
+	return s.archive.holds(id, deadline, pages)
 }
 
 // accept acts on a submission that is genuine.
@@ -278,7 +282,7 @@ func (s *seat) saveObservations() {
 	s.disk.Write(changes...)
 	s.afterSync(func() {
 		for _, p := range batch {
-			p.stage = max(p.stage, saved)
+			p.stage, p.stood = max(p.stage, saved), true
 			if p.due <= s.clock {
 				s.publishAfter(p, 0)
 			}

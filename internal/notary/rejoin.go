@@ -10,7 +10,20 @@ import (
 // that forgot a yes could say no against a unanimous seal. So every start puts
 // an entry into the log that begins a new epoch, at which each member flushes
 // its observations into the log. Once 2f others have, f+1 of them honest, every
-// payment sealed before has its verdict there, and the member may observe again.
+// payment sealed before has its verdict there.
+//
+// The log's word for that is not enough, since it may have forked. So the member then has a
+// quorum seal a page that follows those flushes. All sealed pages lie on one branch (fork.go),
+// so its archive now holds every page that has a seal from an earlier life, and no other can
+// get one. Only then does it observe again, or endorse a page from before this life.
+
+// rejoining is the part of a seat that brings this member back, and helps the others to come back.
+type rejoining struct {
+	flush   flush
+	asked   uint64 // The life that the member last asked to begin.
+	awaited *page  // The one whose seal will show that it has caught up.
+	serving bool   // It has.
+}
 
 // A flush is the observations that a member held when an epoch began, and that the log has yet to count.
 type flush struct {
@@ -19,19 +32,45 @@ type flush struct {
 	sent    bool
 }
 
-// joined reports whether the log has taken the entry that begins this life,
-// which shows that the member has caught up.
-func (s *seat) joined() bool { return s.count.Members[s.me].Nonce == s.nonce }
+// joined reports whether the log has taken the entry that begins this life.
+// That files a page, so the count has by then matched every page on the disk.
+func (s *seat) joined() bool { return s.count.Members[s.me].Nonce == s.nonce && !s.fork.halted }
 
 // observing reports whether the member may make new observations.
-func (s *seat) observing() bool {
+func (s *seat) observing() bool { return s.serving && !s.fork.halted }
+
+// flushed reports whether enough others have flushed since this life began.
+func (s *seat) flushed() bool {
 	flushed := 0
 	for member, m := range s.count.Members {
 		if member != s.me && m.Flushed >= s.count.Members[s.me].Joined {
 			flushed++
 		}
 	}
-	return s.joined() && flushed >= 2*s.committee.F()
+	return flushed >= 2*s.committee.F()
+}
+
+// catchUp gathers the seal of the page that marks those flushes.
+func (s *seat) catchUp(chores bool) {
+	if s.serving || !s.flushed() {
+		return
+	}
+	if s.awaited == nil || s.pages[s.awaited.Number] != s.awaited {
+		s.awaited = s.page(s.name, s.count.Marker)
+	}
+	pg := s.awaited
+	if pg == nil || !s.mayEndorse(pg) {
+		return
+	}
+	pg.used = s.clock
+	if chores || pg.votes[s.me] == nil {
+		s.broadcast(s.ownEndorsement(pg, true))
+	}
+	if s.certified(pg) {
+		s.serving, s.awaited = true, nil
+		s.wakeAt(s.clock) // For the observations that have waited.
+		slog.Info("caught up", "committee", s.id, "height", s.count.Height)
+	}
 }
 
 // askToJoin asks again whenever catching up shows that it guessed its life wrong.
@@ -61,10 +100,6 @@ func (s *seat) flushObservations(chores bool) {
 	if f.epoch > done && len(f.pending) == 0 && (chores || !f.sent) {
 		f.sent = true
 		s.enter(&Entry{Flushed: f.epoch})
-	}
-	if !s.serving && s.observing() {
-		s.serving = true
-		slog.Info("caught up", "committee", s.id, "height", s.count.Height)
 	}
 }
 

@@ -24,10 +24,8 @@ type seat struct {
 	archive     archive
 	checkpoints []Checkpoint
 	restore     *restore
-	flush       flush
-	asked       uint64 // The life that the member last asked to begin.
-	serving     bool   // It has been seen to catch up.
-	owed        int    // Payments that it has observed, and has no verdict on.
+	fork        fork
+	owed        int // Payments that it has observed, and has no verdict on.
 
 	executed, aborted uint64 // Verdicts counted in this life.
 
@@ -35,6 +33,7 @@ type seat struct {
 	unsaved   []*payment            // Observed, but not yet written.
 	deadlines node.Timers[*payment] // On the wall clock.
 
+	rejoining
 	checking
 	unanimity
 	deputising
@@ -107,10 +106,12 @@ func (s *seat) step(from string, input any) {
 	case *Packet:
 		s.log.Receive(member, m.Data)
 	case *Entry:
+		s.compare(member, m.Seen, m.History)
 		if s.allow(from, entryCost(m)) { // If not, it waits for its author's turn.
 			s.log.Offer(member, wire.Encode(m))
 		}
 	case *Endorsement:
+		s.compare(member, m.Height, m.History)
 		s.endorsement(member, m)
 	case *Batch:
 		if member == collector && s.entertain(len(m.Items)) {
@@ -139,7 +140,7 @@ func (s *seat) local(input any) {
 	case *Outgoing:
 		s.out.Send(s.names[m.To], &m.Packet)
 	case *Block:
-		if m.Height == s.count.Height+1 {
+		if m.Height == s.count.Height+1 && !s.fork.halted {
 			s.apply(m.Entries)
 		}
 	case *Pruned:
@@ -164,10 +165,11 @@ func (s *seat) ready(chores bool) {
 	s.releaseRumours(chores)
 	if s.joined() {
 		s.flushObservations(chores)
+		s.catchUp(chores)
 		s.signCharter(chores)
 		s.publish(chores)
 		s.logSeals()
-	} else {
+	} else if !s.fork.halted {
 		s.askToJoin(chores)
 	}
 	s.deliver(chores)
@@ -181,6 +183,10 @@ func (s *seat) ready(chores bool) {
 // apply counts the next block, and acts on what it decided.
 func (s *seat) apply(entries [][]byte) {
 	result := s.count.apply(entries, s)
+	if slices.ContainsFunc(result.pages, func(pg *page) bool { return s.archive.contradicts(&pg.record) }) {
+		s.halt("a block")
+		return
+	}
 	for _, pg := range result.pages {
 		s.disk.Write(s.archive.file(&pg.record, func(l *line) bool { return result.first[l.Verdict.Payment] == pg })...)
 		s.decided(pg)
@@ -196,7 +202,8 @@ func (s *seat) apply(entries [][]byte) {
 
 // enter signs an entry and sends it on its way into the log.
 func (s *seat) enter(e *Entry) {
-	e.Within, e.Member, e.Seen = s.within, s.me, s.count.Height
+	e.Within, e.Member = s.within, s.me
+	e.Seen, e.History = s.count.Height, s.count.history(s.count.Height)
 	e.Life = s.count.Members[s.me].Life
 	if e.Nonce == s.nonce {
 		e.Life++

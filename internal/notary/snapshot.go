@@ -56,9 +56,9 @@ func (s *seat) loadCheckpoint() {
 
 // saveCheckpoint needs no sync. The store keeps writes in order, so the log
 // cannot lose a block without the checkpoint that replaces it being there.
-func (s *seat) saveCheckpoint(changes ...store.Change) {
+func (s *seat) saveCheckpoint() {
 	row := wire.Encode(s.count)
-	changes = append(changes, store.Change{Key: store.Checkpoints.Key(s.id, s.count.Height), Value: row})
+	changes := []store.Change{{Key: store.Checkpoints.Key(s.id, s.count.Height), Value: row}}
 	s.checkpoints = append(s.checkpoints, Checkpoint{s.count.Height, len(row), sha256.Sum256(row)})
 	keep := uint64(0)
 	if len(s.checkpoints) > checkpointsKept {
@@ -96,7 +96,7 @@ func (s *seat) serveSnapshot(to string, m *Fetch) {
 
 // startRestore costs little, so one member's word is enough for it. Blocks are applied meanwhile, if any come.
 func (s *seat) startRestore() {
-	if s.restore == nil {
+	if s.restore == nil && !s.fork.halted {
 		s.restore = &restore{offers: make([][]Checkpoint, len(s.names)), asked: s.clock, wait: minPieceWait}
 		s.broadcast(&Fetch{Within: s.within})
 	}
@@ -132,7 +132,7 @@ func (s *seat) piece(from int, m *Piece) {
 		progress = s.takePages(m.Data)
 	}
 	switch {
-	case r.target.Height <= s.count.Height:
+	case s.fork.halted, r.target.Height <= s.count.Height:
 	case !progress:
 		s.nextSource()
 	case r.count != nil && r.next <= s.count.Pages:
@@ -179,7 +179,7 @@ func (s *seat) takeCheckpoint(data [][]byte) bool {
 	return true
 }
 
-// takePages files pages at once: they are true whether or not the restore ends.
+// takePages files pages at once. None is endorsed unless the count reaches it.
 // Less than a whole piece is no progress, unless it is the last.
 func (s *seat) takePages(rows [][]byte) bool {
 	r, size := s.restore, 0
@@ -187,6 +187,10 @@ func (s *seat) takePages(rows [][]byte) bool {
 		var kept record
 		if r.next <= s.count.Pages || wire.Decode(row, &kept) != nil || kept.digest() != r.digest {
 			break
+		}
+		if s.archive.contradicts(&kept) {
+			s.halt("a snapshot")
+			return false
 		}
 		s.disk.Write(s.archive.file(&kept, func(l *line) bool {
 			number := s.archive.find(l.Verdict.Payment, l.Deadline)
@@ -198,15 +202,23 @@ func (s *seat) takePages(rows [][]byte) bool {
 }
 
 func (s *seat) finishRestore() {
-	s.count, s.restore = s.restore.count, nil
-	var rows []store.Change
+	r := s.restore
+	if r.count.Pages < s.count.Pages || s.archive.digest(r.next) != r.digest {
+		s.halt("a snapshot")
+		return
+	}
+	pages := r.count.Pages
+	s.count, s.restore, s.flush = r.count, nil, flush{}
+	// Blocks since the last page may have been of another branch, so what they counted is taken from the disk again.
 	for _, p := range s.sortedPayments() {
-		if p.stage == filed || s.archive.find(p.id, p.observation.Deadline) != 0 {
-			rows = append(rows, s.file(p)...)
+		if p.stage >= counted || s.archive.holds(p.id, p.observation.Deadline, s.count.Pages) {
+			s.file(p)
 			delete(s.payments, p.id)
 		}
 	}
-	s.saveCheckpoint(rows...)
+	s.saveCheckpoint()
+	s.recall()
+	s.afterSync(func() { s.synced = max(s.synced, pages) })
 	for _, t := range s.count.sortedTallies() {
 		s.notice(t)
 	}

@@ -22,6 +22,8 @@ type SeatStatus struct {
 	F         int                  `json:"f"`
 	Charter   time.Time            `json:"charter_until,omitzero"`
 	CaughtUp  bool                 `json:"caught_up"`
+	Halted    bool                 `json:"halted,omitempty"` // Its log contradicts its disk, so it signs nothing.
+	Forked    []string             `json:"forked,omitempty"` // The members that have spoken from another branch of the log.
 	Height    uint64               `json:"height"`
 	Payments  int                  `json:"payments"` // Undecided, or decided a moment ago.
 	Executed  uint64               `json:"executed"`
@@ -33,7 +35,8 @@ func (n *Notary) Status() Status {
 	status := Status{Willing: n.willing(), Draining: n.draining, Seats: []SeatStatus{}}
 	for _, s := range n.seats {
 		seat := SeatStatus{
-			Committee: s.id, Members: slices.Clone(s.names), F: s.committee.F(), CaughtUp: s.serving,
+			Committee: s.id, Members: slices.Clone(s.names), F: s.committee.F(), CaughtUp: s.observing(),
+			Halted: s.fork.halted, Forked: s.dissenters(),
 			Height: s.count.Height, Payments: len(s.payments), Executed: s.executed, Aborted: s.aborted,
 		}
 		if s.charter.Until != 0 {
@@ -48,6 +51,9 @@ func (n *Notary) Status() Status {
 // whose charter has run out may never have a quorum again, and is not waited for.
 func (n *Notary) Unready() error {
 	for _, s := range n.seats {
+		if s.fork.halted {
+			return fmt.Errorf("the log of committee %.8s has forked from its disk", s.id)
+		}
 		if !s.serving && (s.charter.Until == 0 || s.charter.Until > n.now) {
 			return fmt.Errorf("it has not caught up with committee %.8s", s.id)
 		}

@@ -103,7 +103,10 @@ func (s *seat) collect() {
 		return
 	}
 	for submissions := range slices.Chunk(s.collected, maxPage) {
-		m := &Batch{Within: s.within, Epoch: s.count.Epoch, Hurry: s.hurry || !s.observing(), Deputy: s.deputy, Scribe: s.scribe()}
+		m := &Batch{
+			Within: s.within, Epoch: s.count.Epoch, History: s.count.EpochHistory,
+			Hurry: s.hurry || !s.observing(), Deputy: s.deputy, Scribe: s.scribe(),
+		}
 		for _, sub := range submissions {
 			m.Items = append(m.Items, Item{sub.Observation, sub.ledgers})
 		}
@@ -119,7 +122,7 @@ func (s *seat) newBatch(m *Batch, submissions []*submission) *batch {
 	for i, sub := range submissions {
 		lines[i] = line{sub.Deadline, sub.Verdict(sub.id)}
 	}
-	pg := newPage(protocol.Seal{Committee: s.id, Unanimous: true, Height: m.Epoch}, lines)
+	pg := newPage(protocol.Seal{Committee: s.id, Unanimous: true, Height: m.Epoch}, m.History, lines)
 	pg.votes = make(votes, len(s.names))
 	return &batch{page: pg, submissions: submissions, hurry: m.Hurry, deputy: m.Deputy, scribe: m.Scribe}
 }
@@ -170,7 +173,8 @@ func (s *seat) consider(b *batch) {
 // countersign signs a batch if this member stands by all of it for good.
 func (s *seat) countersign(b *batch) {
 	// Signing for a past epoch would escape the flush that began this one.
-	m := &Countersignature{Within: s.within, Root: b.Seal.Root, Signed: s.observing() && b.Seal.Height == s.count.Epoch}
+	current := b.Seal.Height == s.count.Epoch && b.History == s.count.EpochHistory
+	m := &Countersignature{Within: s.within, Root: b.Seal.Root, Signed: s.observing() && current}
 	for i, sub := range b.submissions {
 		m.Signed = m.Signed && sub.genuine && s.standsBy(b.payments[i], sub.Finding == Accepted)
 	}
@@ -194,7 +198,9 @@ func (s *seat) standsBy(p *payment, execute bool) bool {
 		return false
 	}
 	if p.stage == filed {
-		return p.page != nil && p.page.Lines[p.line].Verdict.Execute == execute
+		// A page with no seal may be on a branch that loses, and the member's observation count on the one that wins.
+		agreed := p.stood && (p.observation.Finding == Accepted) == execute
+		return p.page != nil && p.page.Lines[p.line].Verdict.Execute == execute && (agreed || s.certified(p.page))
 	}
 	if t, me := s.count.tallies[p.id], uint64(1)<<s.me; t != nil && (t.Yes|t.No)&me != 0 {
 		return (t.Yes&me != 0) == execute
@@ -353,7 +359,7 @@ func (s *seat) logSeals() {
 	})
 	e, size := &Entry{}, 0
 	for i, b := range needed {
-		sealed := Sealed{Seal: *b.seal}
+		sealed := Sealed{Seal: *b.seal, History: b.History}
 		for _, sub := range b.submissions {
 			sealed.Observations = append(sealed.Observations, sub.Observation)
 		}

@@ -89,12 +89,13 @@ func (s *Seal) Covers(v Verdict, path []Hash) bool {
 // node out moves up unchanged.
 type Tree [][]Hash
 
-// NewTree builds the tree of one or more verdicts.
-func NewTree(verdicts []Verdict) Tree {
-	level := make([]Hash, len(verdicts))
+// NewTree builds the tree of some verdicts, followed by any other leaves. It needs one leaf at least.
+func NewTree(verdicts []Verdict, others ...Hash) Tree {
+	level := make([]Hash, len(verdicts), len(verdicts)+len(others))
 	for i := range verdicts {
 		level[i] = verdicts[i].Leaf()
 	}
+	level = append(level, others...)
 	tree := Tree{level}
 	for len(level) > 1 {
 		next := make([]Hash, (len(level)+1)/2)

@@ -123,7 +123,7 @@ func (n *crookedNotary) countersign(now protocol.Instant, collector string, m no
 	})
 	if first == Lie || first == Equivocate {
 		seal := protocol.Seal{
-			Committee: m.Committee, Unanimous: first == Equivocate, Height: m.Epoch, Root: protocol.NewTree(verdicts).Root(),
+			Committee: m.Committee, Unanimous: first == Equivocate, Height: m.Epoch, Root: protocol.NewTree(verdicts, m.History).Root(),
 		}
 		n.out.Send(collector, &notary.Countersignature{
 			Within: m.Within, Root: seal.Root, Signed: true, Signature: n.config.Key.Sign(seal.Statement()),

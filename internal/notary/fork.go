@@ -1,0 +1,60 @@
+package notary
+
+import (
+	"log/slog"
+
+	"example.com/relay/internal/protocol"
+)
+
+// No payment gets two verdicts even if the log forks, whatever the engine does wrong:
+//
+//   - A member counts the signed observations itself, and one branch of the log gives a payment one verdict.
+//   - Whatever it signs names its branch: the root of a page, and each entry, cover the digest of the log.
+//   - It endorses a page only once that is on its disk, and never follows a branch without it.
+//   - A member that may have lost its disk finds the sealed branch from its peers (rejoin.go).
+//
+// Two quorums share a member that keeps these rules, so all sealed pages lie on one branch.
+// If that branch has a quorum it goes on deciding. This file is what the members do on
+// finding that they have parted. models/fork.pml checks the rules.
+
+// fork is what a member knows of other branches.
+type fork struct {
+	halted bool
+	// apart holds, for each member on another branch, the height at which it last showed that.
+	apart  [protocol.MaxNotaries]uint64
+	logged [protocol.MaxNotaries]bool
+}
+
+// halt is for when the log would replace a page on the disk. The count is of no more use,
+// so the seat signs nothing until the next start. It still hands out the seals that it has.
+func (s *seat) halt(cause string) {
+	s.fork.halted, s.restore = true, nil
+	slog.Error("the committee's log has forked from this member's disk, so it will sign nothing more",
+		"committee", s.id, "shown_by", cause, "height", s.count.Height)
+}
+
+// compare takes note of a member's digest of the log up to some height. It only raises an alarm, since the member may lie.
+func (s *seat) compare(member int, height uint64, history protocol.Hash) {
+	f, own := &s.fork, s.count.history(height)
+	switch {
+	case history == protocol.Hash{}, own == protocol.Hash{}, height < f.apart[member]:
+	case history == own:
+		f.apart[member] = 0
+	default:
+		f.apart[member] = height
+		if !f.logged[member] {
+			f.logged[member] = true
+			slog.Error("a member is on another branch of the committee's log, or lies; payments may stay undecided",
+				"committee", s.id, "member", s.names[member], "height", height, "theirs", history, "ours", own)
+		}
+	}
+}
+
+func (s *seat) dissenters() (names []string) {
+	for member, name := range s.names {
+		if s.fork.apart[member] != 0 {
+			names = append(names, name)
+		}
+	}
+	return names
+}
