@@ -74,7 +74,8 @@ func directoryCommand() *cobra.Command {
 }
 
 func pinCommand(path *string) *cobra.Command {
-	return &cobra.Command{
+	var f int
+	cmd := &cobra.Command{
 		Use: "pin FILE NOTARY...", Short: "Write the keys of some notaries and of every wallet, for \"relay verify --trust\"",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
@@ -82,11 +83,13 @@ func pinCommand(path *string) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			v, err := directory.Verifier(defaultF, args[1:])
+			v, err := directory.Verifier(f, args[1:])
 			if err != nil {
 				return err
 			}
 			return v.Write(args[0])
 		},
 	}
+	cmd.Flags().IntVar(&f, "f", config.DefaultF, aboutF)
+	return cmd
 }

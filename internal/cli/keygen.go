@@ -18,13 +18,12 @@ import (
 	"example.com/relay/internal/protocol"
 )
 
-// defaultF is the fewest faulty members that a new party asks a committee to tolerate.
-const defaultF = 1
+const aboutF = "how many faulty members a committee must tolerate; with 0, one notary can decide alone"
 
 // A starter is a new member of some firm's own: its files, and its public entry.
 type starter struct {
 	folder, directory, address, asset string
-	scale                             int
+	scale, f                          int
 	trust                             []string
 
 	file  config.File
@@ -70,6 +69,7 @@ no peers that call it, and takes only the operator's.`,
 	flags.StringVar(&s.directory, "directory", local.DirectoryFile, "the `file` that holds, or will hold, your copy of the directory")
 	flags.StringSliceVar(&s.trust, "trust", nil,
 		"the `notaries` that a wallet or connector trusts; their keys are copied from the directory")
+	flags.IntVar(&s.f, "f", config.DefaultF, aboutF)
 	flags.StringVar(&s.asset, "asset", "", "the ledger's currency, such as KES")
 	flags.IntVar(&s.scale, "scale", 2, "the ledger's decimal places")
 	return cmd
@@ -151,7 +151,7 @@ func (s *starter) pin() (err error) {
 		directory, err = config.ReadDirectory(s.directory)
 	}
 	if err == nil {
-		s.file.Trust, err = directory.Pin(defaultF, s.trust)
+		s.file.Trust, err = directory.Pin(s.f, s.trust)
 	}
 	return err
 }

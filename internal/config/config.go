@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pelletier/go-toml/v2"
+
 	"example.com/relay/internal/protocol"
 )
 
@@ -48,10 +50,22 @@ type Webhook struct {
 	SecretFile string `toml:"secret_file" comment:"At least 24 random bytes in base64, with which each message is signed."`
 }
 
+// DefaultF is the f of a party that does not state one. With 0 a single notary
+// could decide a payment, so that must be written out.
+const DefaultF = 1
+
 // Trust pins notaries by key, so that whoever edits the directory cannot add one.
 type Trust struct {
-	F        int                           `toml:"f" comment:"A committee must tolerate at least this many faulty members."`
+	F        int                           `toml:"f" comment:"A committee must tolerate at least this many faulty members. It is 1 if left out; with 0, one notary can decide alone."`
 	Notaries map[string]protocol.PublicKey `toml:"notaries"`
+}
+
+// fillIn gives f its default if the file that the trust was read from leaves it out.
+func (t *Trust) fillIn(text []byte) {
+	var stated struct{ Trust struct{ F *int } }
+	if t != nil && (toml.Unmarshal(text, &stated) != nil || stated.Trust.F == nil) {
+		t.F = DefaultF
+	}
 }
 
 // Keys returns the trust as the protocol states it. No section means no trust.

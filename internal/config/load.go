@@ -40,6 +40,7 @@ func Load(path string) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.Trust.fillIn(text)
 	if n.Format != Format {
 		return nil, fmt.Errorf("%s:%d: format is %d, and this program reads only format = %d",
 			path, lineOf(text, "format"), n.Format, Format)
@@ -89,7 +90,8 @@ func (n *Node) Reread() (*Node, error) {
 // ReadSettings reads a configuration file alone: the Node has no key and no directory.
 func ReadSettings(path string) (*Node, error) {
 	n := &Node{Path: path}
-	_, err := readTOML(path, &n.File)
+	text, err := readTOML(path, &n.File)
+	n.Trust.fillIn(text)
 	return n, err
 }
 

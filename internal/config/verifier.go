@@ -1,6 +1,7 @@
 package config
 
 import (
+	"errors"
 	"fmt"
 
 	"example.com/relay/internal/protocol"
@@ -21,6 +22,9 @@ type PinnedLedger struct {
 
 // Pin copies notaries' keys out of the directory, where they could later be changed.
 func (d *Directory) Pin(f int, notaries []string) (*Trust, error) {
+	if f < 0 {
+		return nil, errors.New("f must not be negative")
+	}
 	trust := &Trust{F: f, Notaries: map[string]protocol.PublicKey{}}
 	for _, name := range notaries {
 		if !d.Is(name, Notary) {
@@ -49,8 +53,13 @@ func (d *Directory) Verifier(f int, notaries []string) (*Verifier, error) {
 // ReadVerifier reads a file that Write wrote.
 func ReadVerifier(path string) (*Verifier, error) {
 	v := new(Verifier)
-	if _, err := readTOML(path, v); err != nil {
+	text, err := readTOML(path, v)
+	if err != nil {
 		return nil, fmt.Errorf("reading the trusted keys: %w", err)
+	}
+	v.Trust.fillIn(text)
+	if v.Trust.F < 0 {
+		return nil, fmt.Errorf("%s:%d: f must not be negative", path, lineOf(text, "trust.f"))
 	}
 	return v, nil
 }

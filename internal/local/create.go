@@ -114,8 +114,9 @@ func (c *creation) run() error {
 func (c *creation) writeVerifier() error {
 	f, notaries := protocol.MaxNotaries, []string{}
 	for _, l := range c.Spec.Ledgers {
-		trust := c.Spec.Trust[l.Trust]
-		f, notaries = min(f, trust.F), append(notaries, trust.Notaries...)
+		if trust := c.Spec.Trust[l.Trust]; len(trust.Notaries) > 0 {
+			f, notaries = min(f, trust.F), append(notaries, trust.Notaries...)
+		}
 	}
 	verifier, err := c.Directory.Verifier(f, notaries)
 	if err != nil {

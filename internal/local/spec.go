@@ -3,6 +3,7 @@
 package local
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"strconv"
@@ -51,7 +52,7 @@ type NotarySpec struct {
 // A TrustSpec is a choice of notaries that parties refer to by name.
 type TrustSpec struct {
 	Notaries []string `json:"notaries"`
-	F        int      `json:"f"`
+	F        int      `json:"f"` // config.DefaultF if left out.
 }
 
 // A ConnectorSpec is a connector, its starting balances and its prices.
@@ -149,6 +150,13 @@ func ParseSpec(data []byte) (*Spec, error) {
 	s := new(Spec)
 	if err := config.DecodeJSON(data, s); err != nil {
 		return nil, err
+	}
+	var stated struct{ Trust map[string]struct{ F *int } }
+	_ = json.Unmarshal(data, &stated) // It has just been read.
+	for name, t := range s.Trust {
+		if stated.Trust[name].F == nil {
+			s.Trust[name] = TrustSpec{t.Notaries, config.DefaultF}
+		}
 	}
 	return s, s.Check()
 }

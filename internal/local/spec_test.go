@@ -1,7 +1,11 @@
 package local
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"testing"
@@ -124,5 +128,38 @@ func TestReplicasAreFavouredOnlyOnSeveralMachines(t *testing.T) {
 	defer apart.Close()
 	if alone.favoured("L00/0") || !alone.favoured("N00") || !apart.favoured("L00/0") || apart.favoured("L00/wallet") {
 		t.Error("want notaries always, replicas only on several machines, and wallets never")
+	}
+}
+
+func TestFIsZeroOnlyByChoice(t *testing.T) {
+	for stated, want := range map[string]int{``: 1, `, "f": null`: 1, `, "f": 0`: 0, `, "f": 2`: 2} {
+		spec, err := ParseSpec([]byte(strings.Replace(small, `, "f": 0`, stated, 1)))
+		if err != nil || spec.Trust["all"].F != want {
+			t.Errorf("network.json with %q: got %+v (%v), want f = %d", stated, spec.Trust, err, want)
+		}
+	}
+
+	n := create(t)
+	wallet, err := n.Config("L00/wallet")
+	if err != nil {
+		t.Fatal(err)
+	}
+	verifierPath := filepath.Join(n.Dir, TrustFile)
+	for want := range 2 {
+		node, err1 := config.Load(wallet.Path)
+		settings, err2 := config.ReadSettings(wallet.Path)
+		verifier, err3 := config.ReadVerifier(verifierPath)
+		if err := errors.Join(err1, err2, err3); err != nil {
+			t.Fatal(err)
+		}
+		if got := [...]int{node.Trust.Keys().F, settings.Trust.Keys().F, verifier.Trust.Keys().F}; got != [...]int{want, want, want} {
+			t.Errorf("a node, its settings and a verifier have f = %v, want %d", got, want)
+		}
+		for _, path := range []string{wallet.Path, verifierPath} {
+			text, err := os.ReadFile(path)
+			if err := errors.Join(err, os.WriteFile(path, bytes.Replace(text, []byte("\nf = 0\n"), []byte("\n"), 1), 0o644)); err != nil {
+				t.Fatal(err)
+			}
+		}
 	}
 }
