@@ -186,3 +186,23 @@ func TestHeavyUsersLeaveRoomForALightOne(t *testing.T) {
 		t.Error("what was freed cannot be used")
 	}
 }
+
+func TestANamesPartOfARoomIsSharedWithinIt(t *testing.T) {
+	r := Room{Size: 1000}
+	fill := func(name, account string) (taken int) {
+		for ; r.Fits(name, 1, account); taken++ {
+			r.Take(name, 1, account)
+		}
+		return taken
+	}
+	if first, second := fill("wallet", "1"), fill("wallet", "2"); first != 250 || second != 125 || r.Held("wallet") != 375 {
+		t.Errorf("two accounts took %d and %d", first, second)
+	}
+	r.Free("wallet", 250, "1")
+	if again := fill("wallet", "1"); again != 187 {
+		t.Errorf("the first took %d of what the second left", again)
+	}
+	if other := fill("other", "1"); other != 172 {
+		t.Errorf("another wallet's account took %d", other)
+	}
+}

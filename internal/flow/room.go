@@ -6,40 +6,76 @@ import "fmt"
 // leaves free: one alone gets half, and n together leave a part in n+1. So heavy
 // users are refused while there is still room for a light one. These are the
 // dynamic thresholds with which network switches share their buffers (Choudhury and Hahne).
+//
+// A name's part is shared in the same way among any names within it, such as a
+// wallet's accounts. Give those last, and give the same ones to Take and to Free.
 type Room struct {
 	Size int
 
-	held  map[string]int
 	total int
+	parts map[string]*Room // Their sizes are not kept, since they depend on all the others.
 }
 
 // Fits reports whether a name may take n more.
-func (r *Room) Fits(name string, n int) bool { return r.held[name]+n <= r.Size-r.total-n }
+func (r *Room) Fits(name string, n int, within ...string) bool {
+	size, part := r.half(r.Size, name)
+	for _, name := range within {
+		size, part = part.half(size, name)
+	}
+	return part.Total()+n <= size
+}
+
+// half returns the most that a name may hold, which is half of what the others leave, and its part.
+func (r *Room) half(size int, name string) (int, *Room) {
+	if r == nil {
+		return size / 2, nil
+	}
+	return (size - r.total + r.Held(name)) / 2, r.parts[name]
+}
 
 // Take gives a name n more, whether or not that fits.
-func (r *Room) Take(name string, n int) {
-	if r.held == nil {
-		r.held = map[string]int{}
+func (r *Room) Take(name string, n int, within ...string) {
+	if n == 0 {
+		return
 	}
-	r.held[name] += n
+	part := r.parts[name]
+	if part == nil {
+		if r.parts == nil {
+			r.parts = map[string]*Room{}
+		}
+		part = new(Room)
+		r.parts[name] = part
+	}
 	r.total += n
+	if len(within) > 0 {
+		part.Take(within[0], n, within[1:]...)
+	} else {
+		part.total += n
+	}
 }
 
 // Free takes back n that a name holds.
-func (r *Room) Free(name string, n int) {
-	switch held := r.held[name]; {
+func (r *Room) Free(name string, n int, within ...string) {
+	switch held := r.Held(name); {
 	case n > held:
 		panic(fmt.Sprintf("flow: %q holds %d, and frees %d", name, held, n))
 	case n == held:
-		delete(r.held, name)
+		delete(r.parts, name)
+	case len(within) > 0:
+		r.parts[name].Free(within[0], n, within[1:]...)
 	default:
-		r.held[name] -= n
+		r.parts[name].total -= n
 	}
 	r.total -= n
 }
 
 // Held is what a name holds.
-func (r *Room) Held(name string) int { return r.held[name] }
+func (r *Room) Held(name string) int { return r.parts[name].Total() }
 
 // Total is what all names hold.
-func (r *Room) Total() int { return r.total }
+func (r *Room) Total() int {
+	if r == nil {
+		return 0
+	}
+	return r.total
+}
