@@ -43,6 +43,7 @@ func TestDustCannotFillOurPlaceOnALedger(t *testing.T) {
 		letter := d.postbox.Seal(d.config.Key.Public(), m.Terms.ID(), in.ID, &m.Leg)
 		in.Route, d.prepare = protocol.Route{Origin: wallet, Letters: [][]byte{letter, padding}}, nil
 		d.show("A", in)
+		d.step("B/0", &protocol.Reply{Tag: d.requests[len(d.requests)-1].Tag})
 		return d.prepare
 	}
 	held := []*protocol.Prepare{send(), send(), send()}

@@ -4,6 +4,7 @@
 package ledgerclient
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -30,8 +31,9 @@ type Client struct {
 	turn uint8
 
 	tag     uint64
-	pending map[uint64]*request
-	oldest  uint64 // No pending request has a lower tag.
+	lanes   [lanes]lane
+	pending map[uint64]*request // Those in their lanes' windows.
+	oldest  uint64              // No pending request has a lower tag.
 	again   node.Timers[uint64]
 	// unsent says that a new leader is owed all that is pending. That waits for the
 	// round's end, or each few bytes from a hostile ledger would cost us all of it.
@@ -47,8 +49,9 @@ type Client struct {
 
 type request struct {
 	protocol.Request
-	sent protocol.Instant
-	done func(*protocol.Reply)
+	lane, cost int
+	sent       protocol.Instant // When it entered the window.
+	done       func(*protocol.Reply)
 }
 
 // New greets a ledger's replicas.
@@ -70,21 +73,45 @@ func (c *Client) Watch(w protocol.Watch, onChanges func(*protocol.Changes)) {
 func (c *Client) Live() bool { return c.live }
 
 // Do sends a request until it is answered, and then calls done, unless that is nil.
+// If it must queue, it does so as the account that it names. Use DoFor for a request
+// that names none, such as a Claim, or that somebody else has caused.
 func (c *Client) Do(now protocol.Instant, body wire.Value, done func(*protocol.Reply)) {
+	c.DoFor(now, Party{Account: accountIn(body)}, body, done)
+}
+
+// DoFor is Do on a party's behalf. However many requests a party has, it delays others only by its turn.
+func (c *Client) DoFor(now protocol.Instant, party Party, body wire.Value, done func(*protocol.Reply)) {
+	r := &request{Request: protocol.Request{Body: body}, done: done}
+	r.lane, r.cost = classify(body)
+	if l := &c.lanes[r.lane]; l.waiting.Len() > 0 || l.sent >= window {
+		l.waiting.Push(r, r.cost, party.Member, party.Account)
+	} else {
+		c.start(now, r)
+	}
+}
+
+// start puts a request in its lane's window.
+func (c *Client) start(now protocol.Instant, r *request) {
 	c.tag++
-	r := &request{protocol.Request{Tag: c.tag, Body: body}, now, done}
-	c.pending[c.tag] = r
+	r.Tag, r.sent = c.tag, now
+	c.pending[r.Tag] = r
+	c.lanes[r.lane].sent += r.cost
 	c.send(r)
 }
 
 // Prepare is Do for a Prepare. It first has the ledger adopt the charter, if
 // the escrow needs that.
 func (c *Client) Prepare(now protocol.Instant, p *protocol.Prepare, charter *protocol.Charter, done func(*protocol.Reply)) {
+	c.PrepareFor(now, Party{Account: p.Payer}, p, charter, done)
+}
+
+// PrepareFor is Prepare on a party's behalf.
+func (c *Client) PrepareFor(now protocol.Instant, party Party, p *protocol.Prepare, charter *protocol.Charter, done func(*protocol.Reply)) {
 	if charter == nil || c.adopted[p.Terms.Committee] >= p.Terms.Deadline {
-		c.Do(now, p, done)
+		c.DoFor(now, party, p, done)
 		return
 	}
-	c.Do(now, charter, func(*protocol.Reply) { c.Do(c.now, p, done) })
+	c.DoFor(now, party, charter, func(*protocol.Reply) { c.DoFor(c.now, party, p, done) })
 }
 
 // Slow reports whether the ledger is out of reach, is close to breaking its
@@ -95,9 +122,19 @@ func (c *Client) Slow(now protocol.Instant) bool {
 }
 
 // Pending is the number of requests not yet answered.
-func (c *Client) Pending() int { return len(c.pending) }
+func (c *Client) Pending() int { return len(c.pending) + c.Queued() }
 
-// Delay is how long the oldest unanswered request has waited.
+// Queued is the number of requests that wait for room in a window: all of them,
+// those of a party's Member, or those of a Member and an Account.
+func (c *Client) Queued(party ...string) (n int) {
+	for i := range c.lanes {
+		n += c.lanes[i].waiting.Len(party...)
+	}
+	return n
+}
+
+// Delay is how long the ledger has had the oldest request that it has not answered.
+// Time in our own queue does not count, or one party's flood would make the ledger slow for all.
 func (c *Client) Delay(now protocol.Instant) time.Duration {
 	for ; c.oldest <= c.tag; c.oldest++ {
 		if r := c.pending[c.oldest]; r != nil {
@@ -142,17 +179,25 @@ func (c *Client) Step(now protocol.Instant, from string, input any) {
 	}
 }
 
-// Ready repeats the requests that a new leader lacks, and those refused as Busy.
+// Ready repeats the requests that a new leader lacks, claims first, and those
+// refused as Busy. Then it fills the windows.
 func (c *Client) Ready(now protocol.Instant) {
 	if c.unsent {
 		c.unsent = false
-		for _, tag := range slices.Sorted(maps.Keys(c.pending)) {
-			c.send(c.pending[tag])
+		byLane := func(a, b *request) int { return cmp.Or(cmp.Compare(a.lane, b.lane), cmp.Compare(a.Tag, b.Tag)) }
+		for _, r := range slices.SortedFunc(maps.Values(c.pending), byLane) {
+			c.send(r)
 		}
 	}
 	for tag := range c.again.Due(now) {
 		if r := c.pending[tag]; r != nil {
 			c.send(r)
+		}
+	}
+	for i := range c.lanes {
+		for l := &c.lanes[i]; l.sent < window && l.waiting.Len() > 0; {
+			r, _ := l.waiting.Pop()
+			c.start(now, r)
 		}
 	}
 	c.out.WakeAt(c.again.Next())
@@ -166,6 +211,7 @@ func (c *Client) reply(now protocol.Instant, m *protocol.Reply) {
 		c.again.Add(now.Add(busyPause), tag)
 	default:
 		delete(c.pending, tag)
+		c.lanes[r.lane].sent -= r.cost
 		if took := now.Sub(r.sent); took > c.Ledger.Bounds().Worst() {
 			c.slowUntil = now.Add(min(took, c.Ledger.Bounds().Worst()))
 		}

@@ -40,3 +40,44 @@ func TestADeposedLeadersReplyIsDropped(t *testing.T) {
 		t.Error("it did not take the new leader's")
 	}
 }
+
+func TestOneAccountsFloodDelaysNeitherClaimsNorOtherAccounts(t *testing.T) {
+	var out node.Outbox
+	c := New(&config.Ledger{Replicas: []string{"L/0", "L/1"}}, &out)
+	round := func() (sent []*protocol.Request) {
+		c.Ready(1)
+		for _, e := range out.Take().Send {
+			if r, ok := e.Message.(*protocol.Request); ok {
+				sent = append(sent, r)
+			}
+		}
+		return sent
+	}
+	c.Step(1, "L/0", &protocol.Leading{Term: 1})
+	const flood = 50_000
+	for range flood {
+		c.Do(1, &protocol.Void{Slot: protocol.Slot{Payer: "dust"}}, nil)
+		c.Do(1, &protocol.HandBack{}, nil)
+	}
+	if n := len(round()); n > flood/2 || c.Pending() != 2*flood {
+		t.Fatalf("%d requests are in the link, and %d are pending", n, c.Pending())
+	}
+	claim, void := &protocol.Claim{}, &protocol.Void{Slot: protocol.Slot{Payer: "honest"}}
+	c.Do(1, void, nil)
+	c.Do(1, claim, nil)
+	if sent := round(); len(sent) != 1 || sent[0].Body != claim {
+		t.Fatal("the claim did not leave at once")
+	}
+
+	c.Step(1, "L/1", &protocol.Leading{Term: 2})
+	again := round()
+	if again[0].Body != claim {
+		t.Error("the claim was not the first to be repeated")
+	}
+	for _, r := range again[len(again)-2:] {
+		c.Step(1, "L/1", &protocol.Reply{Tag: r.Tag})
+	}
+	if sent := round(); len(sent) != 2 || sent[0].Body != void && sent[1].Body != void {
+		t.Error("the other account did not get one of the next two places")
+	}
+}

@@ -95,6 +95,14 @@ func (r *Route) Code(c *wire.Coder) { c.Fields(&r.Origin, &r.Letters) }
 // Digest lets a sender see whether a route was passed on intact.
 func (r *Route) Digest() Hash { return Digest("relay/1 route", r) }
 
+// Size is the bytes in its letters.
+func (r *Route) Size() (size int) {
+	for _, letter := range r.Letters {
+		size += len(letter)
+	}
+	return size
+}
+
 // Rest is the route that the payee passes on.
 func (r *Route) Rest() Route { return Route{r.Origin, r.Letters[1:]} }
 

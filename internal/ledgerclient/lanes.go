@@ -1,0 +1,69 @@
+package ledgerclient
+
+import (
+	"example.com/relay/internal/flow"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
+)
+
+// A Party is whoever a request is made for. Members take turns, and within its
+// turn so do a member's accounts. Either name may be empty.
+type Party struct{ Member, Account string }
+
+// Each kind of request has a lane, with a window of its own, so that no number
+// of the others can keep a claim from leaving at once.
+const (
+	claims = iota
+	handBacks
+	commands
+	reads
+	lanes
+)
+
+// window bounds the cost of a lane's unanswered requests. The link is one ordered
+// stream, so this is also the most that a lane can put ahead of a claim. It is
+// some 4,000 ordinary escrows, which is 10,000 a second if a commit takes 400 ms.
+const window = 4 << 20
+
+type lane struct {
+	waiting flow.Queue[*request]
+	sent    int // The cost of those in the window.
+}
+
+// classify gives a request's lane, and its cost: about the bytes of it and its answer.
+func classify(body wire.Value) (lane, cost int) {
+	const small, record, page = 640, 2 << 10, 512 << 10
+	switch m := body.(type) {
+	case *protocol.Claim:
+		return claims, small
+	case *protocol.HandBack:
+		return handBacks, small
+	case *protocol.Prepare:
+		return commands, small + len(m.Note) + m.Route.Size()
+	case *protocol.Void:
+		return commands, small + len(m.Note)
+	case *protocol.GetBalance, *protocol.Find, *protocol.Probe:
+		return reads, record
+	case *protocol.History:
+		return reads, page
+	}
+	return commands, small
+}
+
+func accountIn(body wire.Value) string {
+	switch m := body.(type) {
+	case *protocol.Prepare:
+		return m.Payer
+	case *protocol.Void:
+		return m.Payer
+	case *protocol.Transfer:
+		return m.Payer
+	case *protocol.Find:
+		return m.Payer
+	case *protocol.GetBalance:
+		return m.Account
+	case *protocol.History:
+		return m.Account
+	}
+	return ""
+}
