@@ -40,7 +40,8 @@ func BenchmarkEscrow(b *testing.B) {
 		p := escrow(protocol.Atomic, slot(payer, i), payee, c.now.Add(time.Minute))
 		p.Route.Letters = letters
 		m.client.Do(c.now, p, nil)
-		if undecided = append(undecided, protocol.Verdict{Payment: p.Terms.ID(), Execute: true}); len(undecided) == batch {
+		undecided = append(undecided, protocol.Verdict{Payment: p.Terms.ID(), Execute: true, Signature: accept(p.Terms)})
+		if len(undecided) == batch {
 			wallet.flush()
 			carol.flush()
 			c.pass(batch * time.Second / 2000)

@@ -179,7 +179,7 @@ func (l *leader) verify(commands []*command) []*command {
 		} else if charter, ok := m.Body.(*protocol.Charter); ok {
 			refusal, needed = l.verifyCharter(charter)
 		} else if verdicts, ok := m.Body.(*protocol.Verdicts); ok {
-			refusal = l.verifyVerdicts(verdicts)
+			refusal = l.verifyVerdicts(m.Caller, verdicts)
 		}
 		if refusal == protocol.BadCertificate {
 			l.debts[m.Caller] += sealDebt

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"log/slog"
 	"slices"
 	"time"
 
@@ -184,7 +185,7 @@ func (l *leader) hearVerdicts(c *caller, m *protocol.Verdicts) {
 	if m = l.wanted(m); m == nil || book.Check(m) != protocol.OK || l.debts[c.key] > maxDebt {
 		return
 	}
-	switch refusal := l.verifyVerdicts(m); {
+	switch refusal := l.verifyVerdicts(c.key, m); {
 	case refusal == protocol.BadCertificate:
 		l.debts[c.key] += sealDebt
 	case refusal == protocol.OK:
@@ -210,7 +211,8 @@ func (l *leader) wanted(m *protocol.Verdicts) *protocol.Verdicts {
 	return &protocol.Verdicts{Seal: m.Seal, Proven: proven}
 }
 
-func (l *leader) verifyVerdicts(m *protocol.Verdicts) protocol.Refusal {
+// verifyVerdicts leaves in the message only what may be logged.
+func (l *leader) verifyVerdicts(sender protocol.PublicKey, m *protocol.Verdicts) protocol.Refusal {
 	charter := l.book.Charter(m.Seal.Committee)
 	stray := func(p protocol.Proven) bool { return !m.Seal.Covers(p.Verdict, p.Path) }
 	switch {
@@ -218,6 +220,17 @@ func (l *leader) verifyVerdicts(m *protocol.Verdicts) protocol.Refusal {
 		return protocol.NoCharter
 	case slices.ContainsFunc(m.Proven, stray) || !l.verdicts.genuine(&m.Seal, &charter.Committee):
 		return protocol.BadCertificate
+	}
+	// The rest still settle. An escrow whose verdict is dropped stays held, and is asked about as before.
+	var forged int
+	m.Proven, forged = l.book.Sift(m)
+	if forged > 0 {
+		l.debts[sender] += sealDebt * forged
+		slog.Error("a committee has sealed execute verdicts that their receivers never signed, so more than f of it are faulty",
+			"committee", m.Seal.Committee, "height", m.Seal.Height, "verdicts", forged)
+	}
+	if forged > 0 && len(m.Proven) == 0 {
+		return protocol.BadSignature
 	}
 	return protocol.OK
 }

@@ -16,7 +16,7 @@ type Batch struct {
 func (b *Batch) Code(c *wire.Coder) { c.Fields(&b.Now, wire.List(&b.Commands)) }
 
 // A Command is a request that passed Check, with what the leader found out about
-// it. The leader has verified the signatures on every charter and verdict.
+// it. The leader has verified the signatures on every charter and verdict, the receiver's too.
 type Command struct {
 	Caller   protocol.PublicKey
 	Operator bool

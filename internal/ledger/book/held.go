@@ -20,6 +20,8 @@ type held struct {
 	payment protocol.PaymentID // Atomic mode only.
 	due     protocol.Instant   // Its expiry, or when next to ask for its verdict.
 	place   int                // In its queue.
+	// acceptance is the receiver's, if this replica has checked it in a verdict. It only saves doing so again.
+	acceptance *protocol.Signature
 }
 
 // escrows are the held escrows, in each order in which they are needed.
