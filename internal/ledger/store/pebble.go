@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/relay/internal/files"
 	"example.com/relay/internal/node"
 )
 
@@ -19,7 +20,7 @@ import (
 
 func (s *Store) options(disk vfs.FS) *pebble.Options {
 	o := &pebble.Options{
-		FS:                 disk,
+		FS:                 files.ForPebble(disk),
 		FormatMajorVersion: pebble.FormatNewest,
 		DisableWAL:         true,
 		DisableTableStats:  true, // Or each start would open every file of the history.

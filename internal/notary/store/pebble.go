@@ -34,7 +34,7 @@ type Pebble struct {
 func Open(disk vfs.FS, dir string, failed func(error)) (*Pebble, error) {
 	p := &Pebble{failed: failed}
 	options := &pebble.Options{
-		FS:                 disk,
+		FS:                 files.ForPebble(disk),
 		Logger:             logger{},
 		FormatMajorVersion: pebble.FormatNewest,
 		CacheSize:          48 << 20, // Memtables are charged to it, and must leave room for filters.
