@@ -42,11 +42,16 @@ type trial struct{ event, evidence string }
 
 // inject runs a workload, which must pass the audit, and returns its history.
 func (t terminal) inject(seconds, deadlineMS int, trials []trial, modes ...string) history.Folder {
+	return t.injectInto(chain, seconds, deadlineMS, trials, modes...)
+}
+
+func (t terminal) injectInto(network string, seconds, deadlineMS int, trials []trial, modes ...string) history.Folder {
 	var events []string
 	for _, trial := range trials {
 		events = append(events, trial.event)
 	}
 	t.workload(seconds, deadlineMS, events, modes...)
+	t.write("w/network.json", network)
 	t.run("relay bench w --out out")
 	folder := history.Folder{Path: filepath.Join(t.dir, "out", "history")}
 	faults, err := history.Read[history.Fault](folder, history.FaultsFile)
@@ -77,6 +82,22 @@ func TestPromisesHoldUnderCrashesAndBadNetworks(test *testing.T) {
 		{`{"at_ms": 8000, "for_ms": 1500, "do": "partition", "target": ["B/*"], "peers": ["B/follower"], "one_way": true}`, "bytes_held"},
 		{`{"at_ms": 10000, "for_ms": 500, "do": "kill", "target": ["A/*", "N0", "N1", "N2", "N3"], "disk": "synced"}`, "killed restarted"},
 	}, "atomic", "universal")
+}
+
+// The middle ledger has one replica, so nobody could give it back what it lost.
+func TestNothingIsLostWhenEveryDiskIsTornAtOnce(test *testing.T) {
+	t := newTerminal(test)
+	var trials []trial
+	for i := range 6 {
+		trials = append(trials, trial{fmt.Sprintf(`{"at_ms": %d, "for_ms": 200, "do": "kill", "disk": "synced",
+			"target": ["A/*", "B/*", "C/*", "N0", "N1", "N2", "N3"]}`, 1500+2500*i), "killed restarted"})
+	}
+	lone := strings.Replace(chain, `"BBB", "scale": 0, "replicas": 3`, `"BBB", "scale": 0, "replicas": 1`, 1)
+	faults, err := history.Read[history.Fault](t.injectInto(lone, 16, 30_000, trials, "atomic", "universal"), history.FaultsFile)
+	t.check(err)
+	if !slices.ContainsFunc(faults, func(f history.Fault) bool { return f.Evidence["unsynced_bytes_kept"] > 0 }) {
+		t.Error("no power cut kept any of an unsynced write")
+	}
 }
 
 // The cuts never end, and no choice of leaders would get round them.

@@ -110,6 +110,9 @@ func (a *auditor) checkEvents() {
 		}
 	}
 	for _, f := range a.faults {
+		if f.Evidence[history.DisksDiscarded] > 0 {
+			a.breaches.add(DiskDiscarded, "after event %d, a torn write was taken for corruption: %s", f.Event, f.Note)
+		}
 		if f.Event < 0 || f.Event >= len(a.Events) || a.Events[f.Event].Do != f.Do {
 			a.breaches.add(DriverStrayed, "the workload has no event %d that does %s", f.Event, f.Do)
 		}

@@ -76,6 +76,10 @@ var doctorings = []struct {
 			return shown
 		}
 	}},
+	{"a replica throws its disk away after a power cut", "disk_discarded", func(s *story) {
+		s.suffer("kill", 0, 1, "L00/0", "")
+		s.faults[0].Evidence = map[string]int64{history.DisksDiscarded: 1}
+	}},
 	{"a customer's money is locked unasked", "stray_escrow", func(s *story) { stray(s, 0) }},
 	{"a cheat locks its own money", "", func(s *story) { stray(s, 1); s.misbehave("C000", 0, 9000) }},
 	{"a cheat's own money stays locked", "held_too_long", func(s *story) {

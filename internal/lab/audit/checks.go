@@ -19,6 +19,7 @@ const (
 	NotConserved     Check = "not_conserved"
 	NegativeBalance  Check = "negative_balance"
 	CommitLost       Check = "commit_lost"
+	DiskDiscarded    Check = "disk_discarded"
 	StrayEscrow      Check = "stray_escrow"
 )
 

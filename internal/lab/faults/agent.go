@@ -60,6 +60,7 @@ type agent struct {
 	in     *json.Decoder
 	out    *json.Encoder
 	board  *tap.Board
+	disk   *frail.Disk // Nil without that gear.
 	orders atomic.Pointer[orders]
 
 	mu     sync.Mutex
@@ -83,7 +84,8 @@ func (a *agent) worsen(world *node.World) (err error) {
 		world.Wrap = a.wrap
 	}
 	if g.Frail {
-		world.Disk, err = frail.New(a.config.Resolve(notesFolder))
+		a.disk, err = frail.New(a.config.Resolve(notesFolder))
+		world.Disk = a.disk
 	}
 	return err
 }
@@ -148,6 +150,9 @@ func (a *agent) obey() error {
 	}
 	a.orders.Store(o)
 	a.board.Set(o.Rules)
+	if o.Stall && a.disk != nil {
+		a.disk.Stall()
+	}
 	return nil
 }
 

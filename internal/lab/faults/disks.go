@@ -5,14 +5,18 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
 
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/lab/faults/frail"
+	"example.com/relay/internal/lab/history"
 	"example.com/relay/internal/local"
+	"example.com/relay/internal/protocol"
 )
 
 // Folders beside a node's data.
@@ -36,9 +40,14 @@ func (in *injector) damage(f *fault, s *subject) error {
 		} else if len(escaped) > 0 {
 			in.note(f, "%s kept its unsynced writes in %s.", s.Name, strings.Join(escaped, ", "))
 		}
-		loss, err := frail.Crash(notes)
-		in.count(event, "unsynced_bytes_lost", loss.Bytes)
-		in.count(event, "unsynced_names_lost", loss.Names)
+		dice := protocol.Digest("relay/lab power cut", &in.seed, &event, &s.Name)
+		damage, err := frail.Crash(notes, rand.New(rand.NewChaCha8(dice)))
+		in.count(event, "unsynced_bytes_lost", damage.BytesLost)
+		in.count(event, "unsynced_bytes_kept", damage.BytesKept)
+		in.count(event, "unsynced_names_lost", damage.NamesLost)
+		in.count(event, "unsynced_names_kept", damage.NamesKept)
+		in.count(event, "sectors_garbled", damage.SectorsGarbled)
+		in.count(event, "files_torn", damage.FilesTorn)
 		return err
 	case empty, old:
 		files, err := list(data)
@@ -53,6 +62,18 @@ func (in *injector) damage(f *fault, s *subject) error {
 		return errors.Join(err, os.Rename(in.copyOf(f, s.Name), data))
 	}
 	return nil
+}
+
+// noteDiscards finds the replicas and notaries that have set their data aside.
+// A power cut corrupts nothing, so they took a torn write for corruption.
+func (in *injector) noteDiscards(f *fault) {
+	for _, name := range f.record.Nodes {
+		aside, _ := filepath.Glob(filepath.Join(in.network.Path(name, local.DataFolder), "*.corrupt*"))
+		if role := in.nodes[name].Role; len(aside) > 0 && (role == config.Replica || role == config.Notary) {
+			in.count(f.record.Event, history.DisksDiscarded, 1)
+			in.note(f, "%s set aside %s.", name, filepath.Base(aside[0]))
+		}
+	}
 }
 
 // copyDisks copies the disk of every node that a later kill might fall on. It

@@ -21,9 +21,13 @@ import (
 	"example.com/relay/internal/node"
 )
 
+// stallTime is how long before a power cut its disks stop finishing syncs.
+const stallTime = 30 * time.Millisecond
+
 // An injector takes one step at a time, in the goroutine of Run.
 type injector struct {
 	spec      *local.Spec
+	seed      int64
 	network   *local.Network
 	stage     bench.Stage
 	ctx       context.Context // Run's.
@@ -110,6 +114,12 @@ func (in *injector) begin(f *fault) error {
 	f.lasting, f.record.From = true, in.stage.Now()
 	switch f.Do {
 	case "kill":
+		if f.Disk == synced {
+			if err := in.each(f.record.Nodes, in.order); err != nil {
+				return err
+			}
+			time.Sleep(stallTime)
+		}
 		return in.each(f.record.Nodes, func(s *subject) error { return in.kill(f, s) })
 	case "pause":
 		for _, name := range f.record.Nodes {
@@ -146,6 +156,11 @@ func (in *injector) finish() (records []history.Fault, err error) {
 	}
 	err = errors.Join(err, in.each(namesOf(in.spec.Nodes()), in.order), in.dropCopies())
 	in.timing.Wait()
+	for _, f := range in.faults {
+		if f.Disk == synced {
+			in.noteDiscards(f)
+		}
+	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for _, f := range in.faults {
@@ -260,6 +275,8 @@ func (in *injector) ordersFor(name string) (o orders) {
 				rule.From = without(f.peers, targets...)
 			}
 			o.Rules = append(o.Rules, rule)
+		case "kill":
+			o.Stall = o.Stall || f.Disk == synced
 		case "slow_commit":
 			// Likewise a target holds the acknowledgements that it gets, and those that it sends to others.
 			o.Slow = append(o.Slow, slowness{event, f.MS.Duration(), targets})

@@ -27,6 +27,7 @@ type orders struct {
 	Slow   []slowness
 	Skews  []skew
 	Cheats []licence
+	Stall  bool // The power is about to fail.
 }
 
 type slowness struct {

@@ -29,7 +29,7 @@ const (
 
 // New checks a workload's events, and returns their injector.
 func New(w *workload.Workload) (bench.Injector, error) {
-	in := &injector{spec: w.Network, nodes: map[string]*subject{}}
+	in := &injector{spec: w.Network, seed: w.Seed, nodes: map[string]*subject{}}
 	for _, n := range w.Network.Nodes() {
 		in.nodes[n.Name] = &subject{Node: n}
 	}

@@ -145,6 +145,9 @@ type Fault struct {
 	Note     string           `json:"note,omitempty"`
 }
 
+// DisksDiscarded is the Evidence of nodes that set their data aside as corrupt after a mere power cut.
+const DisksDiscarded = "disks_discarded"
+
 // A Cheat is a line of CheatsFile: a node's decision to cheat on one payment.
 type Cheat struct {
 	At      protocol.Instant   `json:"at"`

@@ -1,20 +1,22 @@
-// Package frail is a disk that really loses what was not synced.
+// Package frail is a disk that really loses, or tears, what was not synced.
 //
 // SIGKILL alone loses nothing, since the kernel still has every write. So
 // before each change a Disk notes how to take it back, and a sync throws the
-// notes away. After the kill, Crash takes back whatever is still noted.
+// notes away. After the kill, Crash takes back some of what is still noted.
 package frail
 
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strconv"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,7 +29,8 @@ const (
 	// and old bytes of each stretch that was overwritten. It is written over in place,
 	// since making and removing a file for each sync costs more than the sync.
 	bytesNote = ".bytes"
-	// A name note holds a path. If it has no link, nothing was there.
+	// A name note holds the paths of one change, a line each. Each path has a
+	// numbered link to what it named before, unless that was nothing.
 	nameNote = ".name"
 	link     = ".link"
 	// seenFile lists the folders that were written through the Disk.
@@ -40,70 +43,93 @@ const (
 // synced, and its name once its folder is. Changes to whole folders are safe at once.
 type Disk struct {
 	vfs.FS
-	notes string
+	notes   string
+	stalled atomic.Bool
 
 	mu       sync.Mutex
 	count    int
-	names    map[string]map[string]string // The note for each unsynced path, by folder.
-	contents map[uint64]*content          // By inode.
+	renames  []rename            // Those that are unsynced, in order.
+	seen     map[string]bool     // The folders in seenFile.
+	contents map[uint64]*content // By inode.
 }
 
 // New returns a disk that keeps its notes in a new folder on the same file system.
 func New(notes string) (*Disk, error) {
-	d := &Disk{FS: vfs.Default, notes: notes, names: map[string]map[string]string{}, contents: map[uint64]*content{}}
+	d := &Disk{FS: vfs.Default, notes: notes, seen: map[string]bool{}, contents: map[uint64]*content{}}
 	return d, errors.Join(os.RemoveAll(notes), os.MkdirAll(notes, 0o700), appendTo(filepath.Join(notes, bornFile), nil))
 }
 
+// Stall makes every later sync wait for ever, as if the power were about to fail.
+// Otherwise a kill would seldom find a quick disk between a write and its sync.
+func (d *Disk) Stall() { d.stalled.Store(true) }
+
+func (d *Disk) waitIfStalled() {
+	if d.stalled.Load() {
+		select {}
+	}
+}
+
+// newNote names notes so that they sort in the order in which they were made.
 func (d *Disk) newNote() string {
 	d.count++
-	return filepath.Join(d.notes, strconv.Itoa(d.count))
+	return filepath.Join(d.notes, fmt.Sprintf("%012d", d.count))
 }
+
+// A rename is one change to what some paths name. A crash keeps all of it or none.
+type rename struct {
+	note  string
+	paths []string
+}
+
+func linkOf(note string, path int) string { return fmt.Sprint(note, ".", path, link) }
 
 // rename makes a change to what some paths name, once it is noted.
 func (d *Disk) rename(change func() error, paths ...string) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	r := rename{note: d.newNote()}
 	for _, path := range paths {
-		if err := d.noteName(absolute(path)); err != nil {
-			return err
+		path = absolute(path)
+		if info, err := os.Lstat(path); err == nil && info.IsDir() {
+			d.forget(func(other string) bool { return strings.HasPrefix(other, path+"/") })
+			return change()
 		}
+		r.paths = append(r.paths, path)
+	}
+	if err := d.noteRename(r); err != nil {
+		return err
 	}
 	return change()
 }
 
-func (d *Disk) noteName(path string) error {
-	if info, err := os.Lstat(path); err == nil && info.IsDir() {
-		for folder := range d.names {
-			if strings.HasPrefix(folder+"/", path+"/") {
-				d.forgetNames(folder)
+func (d *Disk) noteRename(r rename) error {
+	for i, path := range r.paths {
+		if folder := filepath.Dir(path); !d.seen[folder] {
+			d.seen[folder] = true
+			if err := appendTo(filepath.Join(d.notes, seenFile), []byte(folder+"\n")); err != nil {
+				return err
 			}
 		}
-		return nil
-	}
-	folder := filepath.Dir(path)
-	if d.names[folder] == nil {
-		d.names[folder] = map[string]string{}
-		if err := appendTo(filepath.Join(d.notes, seenFile), []byte(folder+"\n")); err != nil {
+		if err := os.Link(path, linkOf(r.note, i)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
-	if d.names[folder][path] != "" {
-		return nil
-	}
-	note := d.newNote()
-	if err := os.Link(path, note+link); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	d.names[folder][path] = note
-	return appendTo(note+nameNote, []byte(path))
+	d.renames = append(d.renames, r)
+	return appendTo(r.note+nameNote, []byte(strings.Join(r.paths, "\n")))
 }
 
-func (d *Disk) forgetNames(folder string) {
-	for _, note := range d.names[folder] {
-		os.Remove(note + nameNote)
-		os.Remove(note + link)
-	}
-	clear(d.names[folder])
+// forget throws away the notes of the renames that have made some path safe.
+func (d *Disk) forget(safe func(path string) bool) {
+	d.renames = slices.DeleteFunc(d.renames, func(r rename) bool {
+		if !slices.ContainsFunc(r.paths, safe) {
+			return false
+		}
+		os.Remove(r.note + nameNote)
+		for i := range r.paths {
+			os.Remove(linkOf(r.note, i))
+		}
+		return true
+	})
 }
 
 func (d *Disk) Link(oldname, newname string) error {
@@ -166,11 +192,12 @@ type folder struct {
 }
 
 func (f *folder) Sync() error {
+	f.disk.waitIfStalled()
 	f.disk.mu.Lock()
 	defer f.disk.mu.Unlock()
 	err := f.File.Sync()
 	if err == nil {
-		f.disk.forgetNames(f.path)
+		f.disk.forget(func(path string) bool { return filepath.Dir(path) == f.path })
 	}
 	return err
 }
@@ -281,6 +308,7 @@ func (f *file) SyncData() error { return f.sync(f.File.SyncData) }
 func (f *file) SyncTo(int64) (fullSync bool, err error) { return false, nil }
 
 func (f *file) sync(sync func() error) error {
+	f.disk.waitIfStalled()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if err := sync(); err != nil || !f.dirty {

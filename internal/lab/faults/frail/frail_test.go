@@ -1,9 +1,10 @@
 package frail
 
 import (
-	"fmt"
+	"bytes"
 	"io"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -60,7 +61,7 @@ func TestACrashKeepsExactlyWhatWasSynced(t *testing.T) {
 	if escaped := must(Escaped(notes, data)); !slices.Equal(escaped, []string{"other"}) {
 		t.Errorf("escaped: %q", escaped)
 	}
-	loss := must(Crash(notes))
+	loss := must(Crash(notes, nil))
 	got := map[string]string{}
 	for _, entry := range must(os.ReadDir(data)) {
 		if !entry.IsDir() {
@@ -69,7 +70,45 @@ func TestACrashKeepsExactlyWhatWasSynced(t *testing.T) {
 	}
 	want := map[string]string{"tail": "kept", "scribbled": "abcdef", "removed": "back again",
 		"replaced": "old", "recycled": "ab23456789", "never synced": ""}
-	if !maps.Equal(got, want) || fmt.Sprint(loss) != "{23 5}" {
+	if !maps.Equal(got, want) || loss != (Damage{BytesLost: 23, NamesLost: 7}) {
 		t.Errorf("after losing %+v the disk holds %q", loss, got)
+	}
+}
+
+func TestATornWriteTakesEveryShapeAndSparesWhatWasSynced(t *testing.T) {
+	synced, unsynced := bytes.Repeat([]byte("s"), 700), bytes.Repeat([]byte("u"), 2000)
+	seen := map[string]bool{}
+	for seed := range uint64(100) {
+		data, notes := t.TempDir(), filepath.Join(t.TempDir(), "notes")
+		disk := must(New(notes))
+		at := func(name string) string { return filepath.Join(data, name) }
+		exists := func(name string) bool { _, err := os.Stat(at(name)); return err == nil }
+		log, folder := must(disk.Create(at("log"), "")), must(disk.OpenDir(data))
+		must(log.Write(synced))
+		check(log.Sync(), must(disk.Create(at("from"), "")).Close(), folder.Sync(), folder.Close())
+		must(log.Write(unsynced))
+		check(log.Close(), must(disk.Create(at("first"), "")).Close(), disk.Rename(at("from"), at("to")))
+
+		must(Crash(notes, rand.New(rand.NewPCG(seed, 0))))
+		tail, ok := bytes.CutPrefix(must(os.ReadFile(at("log"))), synced)
+		if !ok || exists("from") == exists("to") {
+			t.Fatalf("seed %d lost what was synced, or split a rename", seed)
+		}
+		for shape, is := range map[string]bool{
+			"nothing":                     len(tail) == 0,
+			"everything":                  bytes.Equal(tail, unsynced),
+			"a prefix":                    len(tail) > 0 && len(tail) < len(unsynced) && bytes.HasPrefix(unsynced, tail),
+			"a sector after a hole":       bytes.Contains(tail, []byte("\x00\x00uu")),
+			"garbage":                     bytes.ContainsAny(tail, "abc"),
+			"the earlier of two names":    exists("first") && exists("from"),
+			"only the later of two names": !exists("first") && exists("to"),
+		} {
+			seen[shape] = seen[shape] || is
+		}
+	}
+	for shape, was := range seen {
+		if !was {
+			t.Errorf("no crash kept %s", shape)
+		}
 	}
 }
