@@ -43,7 +43,7 @@ func (p *payload) Code(c *wire.Coder) { c.Fields(&p.entries) }
 // entriesOf reads a block's transactions. One that breaks the rules holds no entries.
 func entriesOf(txs [][]byte) [][]byte {
 	var p payload
-	if len(txs) != 1 || wire.Decode(txs[0], &p) != nil || len(p.entries) > maxEntries {
+	if len(txs) != 1 || count(txs[0], 0) > maxEntries || wire.Decode(txs[0], &p) != nil {
 		return nil
 	}
 	return p.entries
@@ -119,16 +119,21 @@ func (c *chain) state() (sm.State, *types.Commit, error) {
 	return state, commit, nil
 }
 
+func (c *chain) maxCommit() int { return int(types.MaxCommitBytes(len(c.turns))) }
+
 // verify decodes a block, if a quorum has committed it.
 func (c *chain) verify(data []byte) (*types.Block, *types.Commit, error) {
 	var (
 		d         decided
 		rawCommit cmtproto.Commit
 	)
-	if err := errors.Join(wire.Decode(data, &d), rawCommit.Unmarshal(d.commit)); err != nil {
+	if wire.Decode(data, &d) != nil || len(d.commit) > c.maxCommit() {
+		return nil, nil, wire.ErrMalformed
+	}
+	if err := rawCommit.Unmarshal(d.commit); err != nil {
 		return nil, nil, err
 	}
-	block, err := decodeBlock(d.block)
+	block, err := c.decodeBlock(d.block)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"reflect"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmtlog "github.com/cometbft/cometbft/libs/log"
 	"github.com/cometbft/cometbft/mempool"
+	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/proxy"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
@@ -37,6 +39,9 @@ const (
 	roundDelta       = 25 * time.Millisecond // Added to each timeout with each round.
 )
 
+// window is how many messages may wait for the engine before the log stops reading packets.
+const window = 8
+
 // An engine is one run of CometBFT's state machine. To skip to a later block,
 // the log stops it and starts another.
 type engine struct {
@@ -45,6 +50,7 @@ type engine struct {
 	config   *config.ConsensusConfig
 	work     chan struct{}
 	stats    reflect.Value
+	queued   atomic.Int32 // Messages that it has been given, and has not begun on.
 	position atomic.Pointer[position]
 	stopping atomic.Bool
 }
@@ -72,13 +78,20 @@ func startEngine(l *Log) (*engine, error) {
 	must(errors.Join(bus.Start(), bus.Stop()))
 	e.state.SetEventBus(bus)
 
-	journal := openJournal(e, state.LastBlockHeight+1)
-	e.state.SetPrivValidator(signer{journal})
-	e.private("wal").Set(reflect.ValueOf(journal))
+	journal := openJournal(e)
+	votes, err := journal.restore(&e.state.RoundState)
+	if err != nil {
+		return nil, err
+	}
+	e.state.SetPrivValidator(journal)
+	e.private("wal").Set(reflect.ValueOf(tap{e}))
 	e.stats = e.private("statsMsgQueue")
 	e.stepped()
 	if err := e.state.Start(); err != nil {
 		return nil, fmt.Errorf("starting the log's engine: %w", err)
+	}
+	for _, vote := range votes {
+		e.give(&consensus.VoteMessage{Vote: vote}, "journal")
 	}
 	go func() {
 		e.state.Wait()
@@ -90,18 +103,64 @@ func startEngine(l *Log) (*engine, error) {
 }
 
 // private reaches a field for which CometBFT has no accessor. There are two: the
-// write-ahead log, which is otherwise a file of its own with five syncs a block,
+// write-ahead log, whose place the tap takes,
 // and a queue of statistics that blocks the engine unless its gossip drains it.
 func (e *engine) private(name string) reflect.Value {
 	field := reflect.ValueOf(e.state).Elem().FieldByName(name)
 	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem()
 }
 
-func (e *engine) drainStats() {
-	for e.stats.Len() > 0 {
-		e.stats.Recv()
+// give queues a message for the engine.
+func (e *engine) give(message consensus.Message, from p2p.ID) {
+	if m, ok := message.(*consensus.VoteSetMaj23Message); ok {
+		if s := e.state.GetRoundState(); s.Height == m.Height {
+			_ = s.Votes.SetPeerMaj23(m.Round, m.Type, from, m.BlockID) // A false claim is only ignored.
+		}
+		return
+	}
+	e.queued.Add(1)
+	switch m := message.(type) {
+	case *consensus.ProposalMessage:
+		must(e.state.SetProposal(m.Proposal, from))
+	case *consensus.BlockPartMessage:
+		must(e.state.AddProposalBlockPart(m.Height, m.Round, m.Part, from))
+	case *consensus.VoteMessage:
+		sure(e.state.AddVote(m.Vote, from))
 	}
 }
+
+// A tap stands where the engine expects its write-ahead log, and so is shown each step
+// and each message, on the engine's goroutine. It keeps nothing: see journal.
+type tap struct{ *engine }
+
+func (t tap) Write(m consensus.WALMessage) error {
+	for t.stats.Len() > 0 {
+		t.stats.Recv()
+	}
+	if _, ok := m.(types.EventDataRoundState); ok {
+		t.stepped()
+	} else if reflect.TypeOf(m).Name() == "msgInfo" && t.queued.Add(-1) == window-1 { // The type is private.
+		t.log.poke()
+	}
+	return nil
+}
+
+// WriteSync is given the member's own proposals and votes, which the journal has already made safe to send.
+func (t tap) WriteSync(m consensus.WALMessage) error {
+	if own := sure(consensus.WALToProto(m)).GetMsgInfo(); own != nil {
+		t.log.send(everyone, consensusPacket, t.log.chain.height(), sure(own.Msg.Marshal()))
+	}
+	return nil
+}
+
+func (tap) SearchForEndHeight(int64, *consensus.WALSearchOptions) (io.ReadCloser, bool, error) {
+	return nil, false, nil
+}
+
+func (tap) FlushAndSync() error { return nil }
+func (tap) Start() error        { return nil }
+func (tap) Stop() error         { return nil }
+func (tap) Wait()               {}
 
 func (e *engine) stop() {
 	e.stopping.Store(true)

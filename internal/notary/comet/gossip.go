@@ -1,17 +1,19 @@
 package comet
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/cometbft/cometbft/consensus"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/p2p"
-	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
+	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
 )
 
@@ -20,49 +22,34 @@ const (
 	// to have more. After stallAfter it repeats what it knows of its height.
 	lagAfter   = 100 * time.Millisecond
 	stallAfter = 300 * time.Millisecond
-	// maxFed bounds the bytes that one member can give the engine in one step,
-	// and those kept for a later round or height.
-	maxFed = 4 << 20
-	// A reply to a fetch stops after this many bytes or blocks.
-	maxFetchBytes  = 1 << 20
-	maxFetchBlocks = 64
-	maxFetchWait   = time.Second // Before another member is asked.
+	// These bound what is kept of one member's messages for a later round or height.
+	maxEarly      = 64
+	maxEarlyBytes = 4 << 20
+	// A reply to a fetch stops after this many bytes.
+	maxFetchBytes = 1 << 20
+	maxFetchWait  = time.Second // Before another member is asked.
+	// answerRate is the bytes a second of blocks that one member is sent because it asks.
+	answerRate = 8 << 20
 )
-
-type kind uint8
-
-const (
-	statusPacket    kind = iota
-	helloPacket          // A status that asks for one in return.
-	consensusPacket      // Each item is a proposal, a part of a block, a vote or a claim of a quorum.
-	fetchPacket          // Asks for the blocks after Height.
-	blocksPacket         // Each item is a decided block. None means that they were pruned.
-	lackPacket           // Asks for the block that is being voted on.
-)
-
-type packet struct {
-	kind   kind
-	height uint64 // Of the sender's last block.
-	items  [][]byte
-}
-
-func (p *packet) Code(c *wire.Coder) {
-	wire.Enum(c, &p.kind, lackPacket)
-	c.Fields(&p.height, &p.items)
-}
 
 // A peer is what is known of another member.
 type peer struct {
 	heard  bool
 	height uint64
-	level  bool // Since this member started, it has been as far as that one said it was.
-	fed    int
-	early  [][]byte // Its messages for a round or height that the engine has not reached.
-	held   int      // Their size.
+	level  bool    // Since this member started, it has been as far as that one said it was.
+	early  []input // What it sent for a round or height that the engine has not reached.
+	held   int     // The size of that.
 	block  assembly
-	served time.Time
-	lent   position  // The last round whose block it asked for, and got.
-	asked  time.Time // For blocks. Zero once it has answered.
+	asked  time.Time     // For blocks. Zero once it has answered.
+	took   time.Duration // To answer, the last time.
+}
+
+// An input is a message for the engine, which its sender has paid for.
+type input struct {
+	message consensus.Message
+	height  int64
+	round   int32
+	block   []byte // The whole block, if the message is its last part.
 }
 
 // everyone stands for all the other members.
@@ -88,91 +75,65 @@ func (l *Log) receive(now time.Time, from int, data []byte) {
 		l.send(from, statusPacket, l.chain.height())
 	case consensusPacket:
 		for _, item := range p.items {
-			l.feed(from, item)
+			l.hear(now, from, item)
 		}
 	case fetchPacket:
 		l.serve(now, from, p.height)
 	case blocksPacket:
 		l.adopt(now, from, p)
 	case lackPacket:
-		l.lend(from, p.height)
+		l.lend(now, from, p)
+	}
+}
+
+// hear decodes a message, and charges its sender for the signatures in it.
+func (l *Log) hear(now time.Time, from int, item []byte) {
+	message, height, round := decode(item)
+	if _, ok := message.(*consensus.ProposalMessage); ok && l.chain.proposer(height, round) == from {
+		l.suspects[from].Store(false)
+	}
+	l.spoke[from].Store(max(l.spoke[from].Load(), min(height, l.position.height)))
+	if message == nil || height < l.position.height {
+		return
+	}
+	in, checks := input{message: message, height: height, round: round}, 1
+	if m, ok := message.(*consensus.BlockPartMessage); ok {
+		in.block, checks = l.peers[from].block.add(m.Part), 2+len(l.peers) // Its last commit, and its header's hashes.
+		if in.block == nil {
+			return
+		}
+	}
+	if l.inbox.charge(now, from, time.Duration(checks)*checkCost) {
+		l.feed(from, in)
 	}
 }
 
 // feed gives the engine a message, or keeps it if the engine would drop it as early.
-func (l *Log) feed(from int, item []byte) {
-	message, height, round := decode(item)
-	at, sender, cost := l.position, &l.peers[from], len(item)+overhead*16
-	if _, ok := message.(*consensus.ProposalMessage); ok && l.chain.proposer(height, round) == from {
-		l.suspects[from].Store(false)
-	}
-	l.spoke[from].Store(max(l.spoke[from].Load(), min(height, at.height)))
-	_, isVote := message.(*consensus.VoteMessage) // Votes of a later round are how the engine learns of it.
+func (l *Log) feed(from int, in input) {
+	at, sender := l.position, &l.peers[from]
+	_, isVote := in.message.(*consensus.VoteMessage) // Votes of a later round are how the engine learns of it.
 	running := l.engine != nil && at.height > 0
 	switch {
-	case message == nil || height < at.height || running && height > at.height+2:
+	case in.height < at.height || running && in.height > at.height+2:
 		return
-	case !running || height > at.height || round > at.round && !isVote:
-		if sender.held+cost <= maxFed {
-			sender.early, sender.held = append(sender.early, item), sender.held+cost
+	case !running || in.height > at.height || in.round > at.round && !isVote:
+		if len(sender.early) < maxEarly && sender.held+len(in.block) <= maxEarlyBytes {
+			sender.early, sender.held = append(sender.early, in), sender.held+len(in.block)
 		}
 		return
 	}
-	mark := fingerprint(item) + uint64(from)
-	if l.seen[mark] || sender.fed+cost > maxFed {
-		return
-	}
-	l.seen[mark], sender.fed = true, sender.fed+cost
 	// The engine follows each name into only two later rounds, so names change with the round.
-	name, state := p2p.ID(fmt.Sprint(from, "/", at.round)), l.engine.state
-	switch m := message.(type) {
-	case *consensus.ProposalMessage:
-		_ = state.SetProposal(m.Proposal, name) // These only queue the message.
-	case *consensus.BlockPartMessage:
-		if whole := sender.block.add(m.Part); whole != nil {
-			for _, part := range l.chain.canonical(whole) {
-				_ = state.AddProposalBlockPart(m.Height, m.Round, part, name)
-			}
-		}
-	case *consensus.VoteMessage:
-		_, _ = state.AddVote(m.Vote, name)
-	case *consensus.VoteSetMaj23Message:
-		if s := state.GetRoundState(); s.Height == m.Height {
-			_ = s.Votes.SetPeerMaj23(m.Round, m.Type, name, m.BlockID) // A false claim is only ignored.
+	name := p2p.ID(fmt.Sprint(from, "/", at.round))
+	if in.block == nil {
+		l.engine.give(in.message, name)
+	} else {
+		for _, part := range l.chain.canonical(in.block) {
+			l.engine.give(&consensus.BlockPartMessage{Height: in.height, Round: in.round, Part: part}, name)
 		}
 	}
 	if at.step <= cstypes.RoundStepNewRound {
 		l.engine.wake()
 	}
-}
-
-func decode(item []byte) (message consensus.Message, height int64, round int32) {
-	var raw cmtcons.Message
-	if len(item) > 2*int(types.BlockPartSizeBytes) || raw.Unmarshal(item) != nil {
-		return nil, 0, 0
-	}
-	inner, err := raw.Unwrap()
-	if err == nil {
-		message, err = consensus.MsgFromProto(inner)
-	}
-	switch m := message.(type) {
-	case *consensus.ProposalMessage:
-		height, round = m.Proposal.Height, m.Proposal.Round
-	case *consensus.BlockPartMessage:
-		height, round = m.Height, m.Round
-	case *consensus.VoteMessage:
-		height, round = m.Vote.Height, m.Vote.Round
-	case *consensus.VoteSetMaj23Message:
-		height, round = m.Height, m.Round
-	}
-	if err != nil || height < 1 || height > 1<<60 {
-		return nil, 0, 0
-	}
-	return message, height, round
-}
-
-func encode(m consensus.Message) []byte {
-	return sure(sure(consensus.MsgToProto(m)).(p2p.Wrapper).Wrap().(*cmtcons.Message).Marshal())
 }
 
 // follow notices that the engine has moved, and gives it what it is now ready for.
@@ -183,17 +144,13 @@ func (l *Log) follow(now time.Time) {
 	was, at := l.position, *l.engine.position.Load()
 	if at != was {
 		l.position, l.since = at, now
-		clear(l.seen)
-		for i := range l.peers {
-			l.peers[i].fed = 0
-		}
 	}
 	if at.height != was.height || at.round != was.round {
 		for i := range l.peers {
 			early := l.peers[i].early
 			l.peers[i].early, l.peers[i].held = nil, 0
-			for _, item := range early {
-				l.feed(i, item)
+			for _, in := range early {
+				l.feed(i, in)
 			}
 		}
 	}
@@ -220,7 +177,7 @@ func (l *Log) chase(now time.Time) (busy bool) {
 			continue
 		}
 		busy = true
-		if (l.engine == nil || still >= lag || ahead > have+2) && now.Sub(l.fetched) >= max(lag, l.fetchWait) {
+		if (l.engine == nil || still >= lag || ahead > have+2) && now.Sub(l.fetched) >= max(lag, l.fetchWait()) {
 			l.source, l.fetched, l.peers[next].asked = next, now, now
 			l.send(next, fetchPacket, have)
 			break
@@ -235,6 +192,18 @@ func (l *Log) chase(now time.Time) (busy bool) {
 	return busy || voting || l.engine == nil
 }
 
+// fetchWait is how long an answer to a fetch is given. Late answers slow the asking,
+// since more answers would only make each other later. It goes by the
+// (f+1)-th slowest member, so that faulty ones cannot hold up a member that is behind.
+func (l *Log) fetchWait() time.Duration {
+	var took []time.Duration
+	for i := range l.peers {
+		took = append(took, l.peers[i].took)
+	}
+	slices.Sort(took)
+	return min(2*took[len(took)-1-l.Committee.F()], maxFetchWait)
+}
+
 // have is the height after which blocks are wanted. After a snapshot that
 // includes the snapshot's own, for the engine to start from.
 func (l *Log) have() uint64 { return max(l.chain.height()+1, l.delivered) - 1 }
@@ -247,82 +216,105 @@ func (l *Log) have() uint64 { return max(l.chain.height()+1, l.delivered) - 1 }
 func (l *Log) repeat(now time.Time) {
 	s := l.engine.state.GetRoundState()
 	var items [][]byte
-	rounds := []int32{s.LockedRound, s.ValidRound, s.Round - 1, s.Round}
-	slices.Sort(rounds)
-	for _, round := range slices.Compact(rounds) {
-		for _, votes := range []*types.VoteSet{s.Votes.Prevotes(round), s.Votes.Precommits(round)} {
-			// The claim lets a receiver count a vote whose author told it something else.
-			if block, ok := votes.TwoThirdsMajority(); ok {
-				claim := consensus.VoteSetMaj23Message{Height: s.Height, Round: round, BlockID: block}
-				claim.Type = cmtproto.SignedMsgType(votes.Type())
-				items = append(items, encode(&claim))
-			}
-			for i := range int32(votes.Size()) { // Unlike List, GetByIndex takes the set's lock.
-				if vote := votes.GetByIndex(i); vote != nil {
-					items = append(items, encode(&consensus.VoteMessage{Vote: vote}))
-				}
-			}
+	for _, votes := range justification(s) {
+		// The claim lets a receiver count a vote whose author told it something else.
+		if block, ok := votes.TwoThirdsMajority(); ok {
+			claim := consensus.VoteSetMaj23Message{Height: s.Height, Round: votes.GetRound(), BlockID: block}
+			claim.Type = cmtproto.SignedMsgType(votes.Type())
+			items = append(items, encode(&claim))
 		}
+		items = append(items, encodeVotes(votes)...)
 	}
 	if s.Proposal != nil {
 		items = append(items, encode(&consensus.ProposalMessage{Proposal: s.Proposal}))
 	}
-	l.send(everyone, consensusPacket, uint64(s.Height-1), items...)
+	for some := range slices.Chunk(items, maxItems) {
+		l.send(everyone, consensusPacket, uint64(s.Height-1), some...)
+	}
 	if s.ProposalBlock == nil && s.ProposalBlockParts != nil && min(now.Sub(l.since), now.Sub(l.lacked)) >= l.laden(stallAfter) {
 		l.lacked = now
 		l.lender = (l.lender + 1) % (len(l.peers) - 1)
-		l.send((l.me+1+l.lender)%len(l.peers), lackPacket, uint64(s.Height-1))
+		l.send((l.me+1+l.lender)%len(l.peers), lackPacket, uint64(s.Height-1), s.ProposalBlockParts.Hash())
 	}
 }
 
-// lend sends a member the block that is being voted on, once in a round.
-func (l *Log) lend(to int, after uint64) {
-	if l.engine == nil {
+// justification is the votes that brought the engine to its round, and gave it its lock.
+func justification(s *cstypes.RoundState) (sets []*types.VoteSet) {
+	rounds := []int32{s.LockedRound, s.ValidRound, s.CommitRound, s.Round - 1, s.Round}
+	slices.Sort(rounds)
+	for _, round := range slices.Compact(rounds) {
+		if round >= 0 {
+			sets = append(sets, s.Votes.Prevotes(round), s.Votes.Precommits(round))
+		}
+	}
+	return sets
+}
+
+// lend sends a member a block that is being voted on.
+func (l *Log) lend(now time.Time, to int, p packet) {
+	if l.engine == nil || len(p.items) != 1 {
 		return
 	}
 	s := l.engine.state.GetRoundState()
-	round := position{height: s.Height, round: s.Round}
-	if s.ProposalBlock == nil || uint64(s.Height-1) != after || l.peers[to].lent == round {
+	held := []*types.PartSet{s.LockedBlockParts, s.ValidBlockParts}
+	if s.ProposalBlock != nil {
+		held = append(held, s.ProposalBlockParts)
+	}
+	i := slices.IndexFunc(held, func(parts *types.PartSet) bool { return parts != nil && bytes.Equal(parts.Hash(), p.items[0]) })
+	if i < 0 || !l.answer(now, to, int(held[i].ByteSize())) {
 		return
 	}
-	l.peers[to].lent = round
 	var items [][]byte
-	for i := range int(s.ProposalBlockParts.Total()) {
-		part := consensus.BlockPartMessage{Height: s.Height, Round: s.Round, Part: s.ProposalBlockParts.GetPart(i)}
-		items = append(items, encode(&part))
+	for j := range int(held[i].Total()) { // With no round, they suit whichever the member is in.
+		items = append(items, encode(&consensus.BlockPartMessage{Height: s.Height, Part: held[i].GetPart(j)}))
 	}
-	l.send(to, consensusPacket, after, items...)
+	l.send(to, consensusPacket, uint64(s.Height-1), items...)
+}
+
+// answer reports whether a member may be sent a block that it has asked for, and charges it.
+func (l *Log) answer(now time.Time, to, size int) bool {
+	const lookup = 4 << 10 // Finding a block costs about as much as sending this many bytes.
+	at, name := protocol.InstantOf(now), strconv.Itoa(to)
+	if l.answers.Wait(at, name, 0) > 0 {
+		return false
+	}
+	l.answers.Charge(at, name, size+lookup)
+	return true
 }
 
 func (l *Log) serve(now time.Time, to int, after uint64) {
 	last := l.chain.height()
-	if after >= last || now.Sub(l.peers[to].served) < time.Millisecond {
+	if after >= last || !l.answer(now, to, 0) {
 		return
 	}
-	l.peers[to].served = now
 	var blocks [][]byte
-	for size := 0; after < last && size < maxFetchBytes && len(blocks) < maxFetchBlocks; after++ {
+	for size := 0; after < last && size < maxFetchBytes && len(blocks) < maxItems; after++ {
 		block := l.chain.load(after + 1)
 		if block == nil {
 			break
 		}
 		blocks, size = append(blocks, block), size+len(block)
+		if !l.answer(now, to, len(block)) {
+			break
+		}
 	}
 	l.send(to, blocksPacket, last, blocks...)
 }
 
-// adopt takes blocks that were decided without this member. A late answer is as
-// good as any, and slows the asking: more answers would only make each other later.
+// adopt takes blocks that were decided without this member. A late answer is as good as any.
 func (l *Log) adopt(now time.Time, from int, p packet) {
 	sender := &l.peers[from]
-	if sender.asked.IsZero() || len(p.items) > maxFetchBlocks {
+	if sender.asked.IsZero() {
 		return
 	}
-	l.fetchWait, sender.asked = min(2*now.Sub(sender.asked), maxFetchWait), time.Time{}
+	sender.took, sender.asked = now.Sub(sender.asked), time.Time{}
 	if len(p.items) == 0 {
 		l.Pruned()
 	}
 	for _, data := range p.items {
+		if !l.inbox.charge(now, from, time.Duration(2+len(l.peers))*checkCost) {
+			return
+		}
 		block, commit, err := l.chain.verify(data)
 		if err != nil {
 			return

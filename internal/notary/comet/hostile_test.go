@@ -134,11 +134,11 @@ func TestAFetchedBlockIsKeptInItsOwnForm(t *testing.T) {
 
 	config.Store = memstore.New()
 	l := New(config)
-	for _, forged := range [][]byte{withHollowEvidence(&block), append(d.block, slices.Repeat(padding, 1<<20)...)} {
+	for _, forged := range [][]byte{withHollowEvidence(&block), slices.Concat(d.block, slices.Repeat(padding, 1<<20)), slices.Concat(d.block, padding)} {
 		l.peers[traitor].asked = time.Now()
 		l.adopt(time.Now(), traitor, packet{items: [][]byte{wire.Encode(&decided{forged, d.commit})}})
 	}
-	// A block that was kept as it came would be too large to pass on.
+	// A block that was kept as it came would not match its commit, and might be too large to pass on.
 	if kept := l.chain.load(1); !slices.Equal(kept, honest) {
 		t.Errorf("a block of %d bytes was kept as %d", len(honest), len(kept))
 	}

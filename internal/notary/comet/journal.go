@@ -1,13 +1,14 @@
 package comet
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 
 	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/crypto"
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -19,125 +20,135 @@ import (
 	"example.com/relay/internal/wire"
 )
 
-// A journal is the engine's write-ahead log. Replaying it restores the engine's
-// lock, which is what lets a whole committee survive a power cut. Only what led
-// to a signature matters, so it is written with each signature, in one sync.
+// A journal holds the member's key, and releases no signature until the disk has
+// what that commits the member to: never to sign another at that step or before
+// it, and to keep its lock.
 //
-// The engine shows it every step and every message of its own, so this is also
-// where the log learns of those.
+// It records the engine's state, where CometBFT would record its inputs and replay
+// them. A replay restores the lock only if it misses nothing that the engine ever
+// acted on, and its size is for the other members to choose.
 type journal struct {
-	engine  *engine
-	key     ed25519.PrivKey
-	height  int64
-	unsaved []consensus.WALMessage
-	last    signed
+	engine *engine
+	key    ed25519.PrivKey
+	last   signed
+	locked *types.Block // The block that is on disk.
 }
+
+// The journal's rows.
+const (
+	votedRow = iota
+	lockedBlockRow
+)
 
 // signed is the last thing that the member signed.
 type signed struct {
-	height, round, step int64
+	height, round, step int64 // A proposal is step 0, and a vote's step is its type.
 	digest              protocol.Hash
-	chunks              uint64 // How many rows of the journal are for this height.
 }
 
-func (s *signed) Code(c *wire.Coder) { c.Fields(&s.height, &s.round, &s.step, &s.digest, &s.chunks) }
+func (s *signed) Code(c *wire.Coder) { c.Fields(&s.height, &s.round, &s.step, &s.digest) }
 
-func openJournal(e *engine, height int64) *journal {
+// voted is the engine's state as it signed its last vote.
+type voted struct {
+	signed
+	lockedRound int64 // Negative if it held no lock.
+	// That vote, and those that justify its round and its lock. After a power
+	// cut at every member, nobody else may have them.
+	votes [][]byte
+}
+
+func (v *voted) Code(c *wire.Coder) { c.Fields(&v.signed, &v.lockedRound, &v.votes) }
+
+func openJournal(e *engine) *journal {
 	seed := e.log.Key.Seed()
-	j := &journal{engine: e, key: ed25519.PrivKey(voi.NewKeyFromSeed(seed[:])), height: height}
+	j := &journal{engine: e, key: ed25519.PrivKey(voi.NewKeyFromSeed(seed[:]))}
 	if data := e.log.Store.Get(store.LastSigned.Key(e.log.id)); data != nil {
 		must(wire.Decode(data, &j.last))
 	}
 	return j
 }
 
-func (j *journal) Write(m consensus.WALMessage) error {
-	j.engine.drainStats()
-	switch m := m.(type) {
-	case types.EventDataRoundState:
-		j.engine.stepped()
-	case consensus.EndHeightMessage:
-		j.height, j.unsaved = m.Height+1, nil
-	default:
-		j.unsaved = append(j.unsaved, m)
+// restore puts an engine that has not started where it was at its last vote, and
+// returns the votes that it held. The round matters as much as the lock: a
+// quorum of prevotes from an earlier round would release it.
+func (j *journal) restore(s *cstypes.RoundState) (votes []*types.Vote, err error) {
+	l := j.engine.log
+	var v voted
+	if data := l.Store.Get(store.Journal.Key(l.id, votedRow)); data != nil {
+		must(wire.Decode(data, &v))
 	}
+	if v.height != s.Height {
+		return nil, l.Store.Err()
+	}
+	s.Round, s.Step = int32(v.round), cstypes.RoundStepPrevote
+	if v.step == int64(cmtproto.PrecommitType) {
+		s.Step = cstypes.RoundStepPrecommit
+	}
+	s.Validators = l.chain.validators(s.Height + v.round)
+	s.Votes.SetRound(s.Round + 1)
+	if v.lockedRound >= 0 {
+		data := l.Store.Get(store.Journal.Key(l.id, lockedBlockRow))
+		j.locked, err = l.chain.decodeBlock(data)
+		if err != nil {
+			return nil, fmt.Errorf("reading the locked block: %w", errors.Join(err, l.Store.Err()))
+		}
+		parts := types.NewPartSetFromData(data, types.BlockPartSizeBytes)
+		s.LockedRound, s.LockedBlock, s.LockedBlockParts = int32(v.lockedRound), j.locked, parts
+		s.ValidRound, s.ValidBlock, s.ValidBlockParts = int32(v.lockedRound), j.locked, parts
+	}
+	for _, item := range v.votes {
+		message, _, _ := decode(item)
+		votes = append(votes, message.(*consensus.VoteMessage).Vote)
+	}
+	return votes, nil
+}
+
+func (j *journal) GetPubKey() (crypto.PubKey, error) { return j.key.PubKey(), nil }
+
+func (j *journal) SignProposal(chain string, p *cmtproto.Proposal) error {
+	message := types.ProposalSignBytes(chain, p)
+	if err := j.save(signed{p.Height, int64(p.Round), 0, sha256.Sum256(message)}); err != nil {
+		return err
+	}
+	p.Signature = sure(j.key.Sign(message))
 	return nil
 }
 
-// WriteSync is given the member's own proposals and votes, which sign has already made safe to send.
-func (j *journal) WriteSync(m consensus.WALMessage) error {
-	if own := sure(consensus.WALToProto(m)).GetMsgInfo(); own != nil {
-		j.engine.log.send(everyone, consensusPacket, uint64(j.height-1), sure(own.Msg.Marshal()))
-	}
-	return j.Write(m)
-}
+// SignVote runs on the engine's goroutine, after the engine has taken the lock that the vote implies.
+// The engine's messages are longer than a Hash, so they cannot pass for the protocol's own.
+func (j *journal) SignVote(chain string, v *cmtproto.Vote) error {
+	v.Timestamp = blockTime(v.Height + 1)
+	l, s, message := j.engine.log, &j.engine.state.RoundState, types.VoteSignBytes(chain, v)
+	own := sure(types.VoteFromProto(v))
+	own.Signature = sure(j.key.Sign(message))
 
-func (j *journal) SearchForEndHeight(height int64, _ *consensus.WALSearchOptions) (io.ReadCloser, bool, error) {
-	if height != j.height-1 {
-		return nil, false, nil
+	state := voted{signed: signed{v.Height, int64(v.Round), int64(v.Type), sha256.Sum256(message)}, lockedRound: int64(s.LockedRound)}
+	for _, set := range justification(s) {
+		state.votes = append(state.votes, encodeVotes(set)...)
 	}
-	l := j.engine.log
-	var saved bytes.Buffer
-	for i := uint64(0); j.last.height == j.height && i < j.last.chunks; i++ {
-		saved.Write(l.Store.Get(store.Journal.Key(l.id, i)))
+	state.votes = append(state.votes, encode(&consensus.VoteMessage{Vote: own}))
+	changes := []store.Change{{Key: store.Journal.Key(l.id, votedRow), Value: wire.Encode(&state)}}
+	if s.LockedBlock != nil && s.LockedBlock != j.locked {
+		block := sure(io.ReadAll(s.LockedBlockParts.GetReader()))
+		changes = append(changes, store.Change{Key: store.Journal.Key(l.id, lockedBlockRow), Value: block})
 	}
-	return io.NopCloser(&saved), true, nil
+	if err := j.save(state.signed, changes...); err != nil {
+		return err
+	}
+	j.locked, v.Signature = s.LockedBlock, own.Signature
+	return nil
 }
-
-func (*journal) FlushAndSync() error { return nil }
-func (*journal) Start() error        { return nil }
-func (*journal) Stop() error         { return nil }
-func (*journal) Wait()               {}
 
 var errSignedOther = errors.New("something else was signed at or after this step")
 
-// sign never signs two things at one step, nor goes back a step. The engine's
-// messages are longer than a Hash, so they cannot pass for the protocol's own.
-func (j *journal) sign(next signed, message []byte) ([]byte, error) {
-	next.digest = sha256.Sum256(message)
-	switch cmp.Or(cmp.Compare(next.height, j.last.height), cmp.Compare(next.round, j.last.round), cmp.Compare(next.step, j.last.step)) {
-	case -1:
-		return nil, errSignedOther
-	case 0:
-		if next.digest != j.last.digest {
-			return nil, errSignedOther
-		}
-	case 1:
-		j.save(next)
-	}
-	if err := j.engine.log.Store.Sync(); err != nil {
-		return nil, err
-	}
-	return j.key.Sign(message)
-}
-
-func (j *journal) save(next signed) {
-	if next.height == j.last.height {
-		next.chunks = j.last.chunks
-	}
-	var chunk bytes.Buffer
-	for _, m := range j.unsaved {
-		must(consensus.NewWALEncoder(&chunk).Encode(&consensus.TimedWALMessage{Msg: m}))
+// save makes a signature safe to release, in one write and one sync.
+func (j *journal) save(next signed, changes ...store.Change) error {
+	order := cmp.Or(cmp.Compare(next.height, j.last.height), cmp.Compare(next.round, j.last.round), cmp.Compare(next.step, j.last.step))
+	if order < 0 || order == 0 && next.digest != j.last.digest {
+		return errSignedOther
 	}
 	l := j.engine.log
-	row := store.Journal.Key(l.id, next.chunks)
-	next.chunks++
-	l.Store.Write(store.Change{Key: row, Value: chunk.Bytes()}, store.Change{Key: store.LastSigned.Key(l.id), Value: wire.Encode(&next)})
-	j.last, j.unsaved = next, nil
-}
-
-// A signer is the member's key, as the engine wants it.
-type signer struct{ *journal }
-
-func (s signer) GetPubKey() (crypto.PubKey, error) { return s.key.PubKey(), nil }
-
-func (s signer) SignProposal(chain string, p *cmtproto.Proposal) (err error) {
-	p.Signature, err = s.sign(signed{height: p.Height, round: int64(p.Round)}, types.ProposalSignBytes(chain, p))
-	return err
-}
-
-func (s signer) SignVote(chain string, v *cmtproto.Vote) (err error) {
-	v.Timestamp = blockTime(v.Height + 1)
-	v.Signature, err = s.sign(signed{height: v.Height, round: int64(v.Round), step: int64(v.Type)}, types.VoteSignBytes(chain, v))
-	return err
+	l.Store.Write(append(changes, store.Change{Key: store.LastSigned.Key(l.id), Value: wire.Encode(&next)})...)
+	j.last = next
+	return l.Store.Sync()
 }

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/relay/internal/flow"
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/internal/protocol"
 )
@@ -34,8 +35,6 @@ type Config struct {
 const (
 	busyTick  = 50 * time.Millisecond
 	heartbeat = time.Second
-	// maxInbox bounds the bytes of one member's packets that wait to be read.
-	maxInbox = 16 << 20
 )
 
 // A Log is one member's copy. Its methods never block.
@@ -48,11 +47,10 @@ type Log struct {
 	suspects []atomic.Bool  // Members that let their last turn to propose go by.
 	spoke    []atomic.Int64 // The last height at which each member was heard to vote, since its link was last lost.
 	tempo    tempo
+	inbox    *inbox
 	poked    chan struct{}
 
 	mu      sync.Mutex
-	inbox   []arrival
-	waiting []int // Bytes in the inbox, by member.
 	applied uint64
 	keep    uint64
 
@@ -62,19 +60,13 @@ type Log struct {
 	delivered uint64
 	position  position  // Where the engine was when last looked at,
 	since     time.Time // and from when.
-	seen      map[uint64]bool
+	answers   flow.Limit
 	repeated  time.Time
 	lacked    time.Time
 	announced time.Time
 	fetched   time.Time
-	fetchWait time.Duration
 	source    int // Who was last asked for blocks,
 	lender    int // and for the one being voted on, counting on from this member.
-}
-
-type arrival struct {
-	from int
-	data []byte
 }
 
 // New returns a log, which does nothing until it is Run.
@@ -82,8 +74,8 @@ func New(c Config) *Log {
 	n := len(c.Committee.Members)
 	l := &Log{
 		Config: c, id: c.Committee.ID(), pool: newPool(n), suspects: make([]atomic.Bool, n),
-		spoke: make([]atomic.Int64, n), poked: make(chan struct{}, 1), waiting: make([]int, n), peers: make([]peer, n),
-		applied: c.Applied, seen: map[uint64]bool{},
+		spoke: make([]atomic.Int64, n), poked: make(chan struct{}, 1), inbox: newInbox(), peers: make([]peer, n),
+		applied: c.Applied, answers: flow.Limit{PerSecond: answerRate, Burst: 2 * maxFetchBytes},
 	}
 	l.tempo.voting = make([]time.Duration, n)
 	l.me = slices.Index(c.Committee.Members, c.Key.Public())
@@ -100,11 +92,7 @@ func (l *Log) Offer(member int, entry []byte) {
 
 // Receive takes a packet that a member's log sent to this one.
 func (l *Log) Receive(member int, packet []byte) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if cost := len(packet) + overhead; l.waiting[member]+cost <= maxInbox {
-		l.waiting[member] += cost
-		l.inbox = append(l.inbox, arrival{member, packet})
+	if l.inbox.add(time.Now(), member, packet) {
 		l.poke()
 	}
 }
@@ -140,17 +128,13 @@ func (l *Log) Run(ctx context.Context) {
 			return
 		}
 		l.mu.Lock()
-		inbox, applied, keep := l.inbox, l.applied, l.keep
-		l.inbox = nil
-		clear(l.waiting)
+		applied, keep := l.applied, l.keep
 		l.mu.Unlock()
 
 		now := time.Now()
 		l.delivered = max(l.delivered, applied)
 		l.follow(now)
-		for _, a := range inbox {
-			l.receive(now, a.from, a.data)
-		}
+		l.read(now)
 		l.deliver()
 		l.chain.prune(keep)
 		l.startEngine()
@@ -161,6 +145,22 @@ func (l *Log) Run(ctx context.Context) {
 			alarm.Reset(heartbeat)
 		}
 	}
+}
+
+// read takes a packet for each member, or fewer if the engine has enough to do. Its
+// own queue is first come, first served, so packets must wait their turn here.
+func (l *Log) read(now time.Time) {
+	for range l.peers {
+		if l.engine != nil && l.engine.queued.Load() >= window {
+			return
+		}
+		a, ok := l.inbox.next()
+		if !ok {
+			return
+		}
+		l.receive(now, a.from, a.data)
+	}
+	l.poke()
 }
 
 func (l *Log) deliver() {

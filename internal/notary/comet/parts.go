@@ -37,7 +37,7 @@ func (a *assembly) add(part *types.Part) (whole []byte) {
 
 // canonical returns the parts that an honest proposer would make of a block, or none.
 func (c *chain) canonical(data []byte) (parts []*types.Part) {
-	block, err := decodeBlock(data)
+	block, err := c.decodeBlock(data)
 	if err != nil {
 		return nil
 	}
@@ -53,7 +53,10 @@ func (c *chain) canonical(data []byte) (parts []*types.Part) {
 	return parts
 }
 
-func decodeBlock(data []byte) (*types.Block, error) {
+func (c *chain) decodeBlock(data []byte) (*types.Block, error) {
+	if len(data)-bulk(data, 2, 1) > maxFraming+c.maxCommit() { // data.txs
+		return nil, errors.New("the block is large, and not for its payload")
+	}
 	var raw cmtproto.Block
 	if err := raw.Unmarshal(data); err != nil {
 		return nil, err

@@ -34,7 +34,7 @@ const (
 	Checkpoints  Table = 'c' // The state of the count, by height.
 	Blocks       Table = 'b' // The log's recent blocks, by height.
 	Ends         Table = 'n' // The heights of the first and last of those.
-	Journal      Table = 'j' // What the engine has heard at its present height.
+	Journal      Table = 'j' // The engine's round, lock and votes as of its last vote.
 	LastSigned   Table = 'l' // What it last signed.
 )
 
