@@ -39,6 +39,10 @@ type Order struct {
 	Mode     Mode      `json:"mode,omitempty"`     // Auto if empty.
 	Deadline time.Time `json:"deadline,omitzero"`  // For the receiver's signature. In 30 s if empty.
 	Memo     string    `json:"memo,omitempty"`     // Shown to the receiver, and part of the receipt.
+
+	// MaxLockMS limits how long after the deadline a universal payment can keep the
+	// sender's money locked, on any attempt. The wallet chooses if it is zero, as a rule 2 minutes.
+	MaxLockMS int64 `json:"max_lock_ms,omitempty"`
 }
 
 // A Quote is what an order would cost now.
@@ -46,6 +50,11 @@ type Quote struct {
 	Mode Mode  `json:"mode"`
 	Cost int64 `json:"cost"`
 	Hops []Hop `json:"hops"`
+
+	// In universal mode, the longest that the sender's money can stay locked after the deadline:
+	// on this route, and on any other that the order allows. Atomic escrows wait for the verdict.
+	LockMS    int64 `json:"lock_ms,omitempty"`
+	MaxLockMS int64 `json:"max_lock_ms,omitempty"`
 }
 
 // A Hop is one escrow of a route.

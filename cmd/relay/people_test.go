@@ -91,6 +91,8 @@ func TestCommandsForPeople(test *testing.T) {
 
 func paying(t terminal) {
 	t.run("relay quote kenya:1 japan:1 12 JPY", "13.00 KES")
+	t.run("relay quote kenya:1 japan:1 12 JPY --mode universal --max-lock 90s", "after the deadline, or 1m30s on another route")
+	t.expect(1, "relay pay kenya:1 japan:1 12 JPY --mode universal --max-lock 1s", "lock_too_long")
 	t.run("relay pay kenya:1 japan:1 12 JPY --mode atomic --key rent --memo flat --receipt r.json", "Paid.", "13.00 KES", "atomic")
 	t.run("relay pay kenya:1 japan:1 12 JPY --mode atomic --key rent --memo flat", "will not pay twice", "Paid.")
 	t.expect(1, "relay pay kenya:1 japan:1 13 JPY --key rent", "key_reused")

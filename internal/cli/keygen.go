@@ -94,7 +94,9 @@ func (s *starter) plan(kind, name string) (err error) {
 	case "ledger":
 		member.Ledger, s.file.Ledger, want = owner, new(config.LedgerSettings), owner+"/"+cmp.Or(part, "0")
 	case "wallet":
-		member.Ledger, s.file.Wallet = owner, &config.WalletSettings{TokenFile: local.TokenFile}
+		member.Ledger, s.file.Wallet = owner, &config.WalletSettings{
+			TokenFile: local.TokenFile, MaxLock: config.Duration{Duration: config.DefaultMaxLock},
+		}
 	case "notary":
 		s.file.Notary, want = config.NewNotarySettings(), owner
 	case "connector":

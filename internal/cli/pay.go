@@ -19,8 +19,8 @@ import (
 
 // orderFlags are what pay and quote ask beyond their arguments.
 type orderFlags struct {
-	mode, maxCost string
-	within        time.Duration
+	mode, maxCost   string
+	within, maxLock time.Duration
 }
 
 func (f *orderFlags) addTo(cmd *cobra.Command) {
@@ -28,6 +28,8 @@ func (f *orderFlags) addTo(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.mode, "mode", "auto", "atomic, universal, or auto: atomic if possible")
 	cmd.Flags().StringVar(&f.maxCost, "max-cost", "", "the most to pay, an `amount` in the sender's asset (default: the quote plus 1%)")
 	cmd.Flags().DurationVar(&f.within, "deadline", 30*time.Second, "how long the receiver has to sign")
+	cmd.Flags().DurationVar(&f.maxLock, "max-lock", 0,
+		"how long after the deadline a universal payment may keep the money locked (default: the wallet's limit)")
 }
 
 // order reads SENDER RECEIVER AMOUNT.
@@ -36,6 +38,10 @@ func (s *session) order(args []string, f orderFlags) (o client.Order, err error)
 	if o.Mode != client.Atomic && o.Mode != client.Universal && o.Mode != client.Auto {
 		return o, refusal(protocol.Malformed, "the mode is atomic, universal or auto, not %q", f.mode)
 	}
+	if f.maxLock != 0 && f.maxLock < time.Millisecond {
+		return o, refusal(protocol.Malformed, "--max-lock must be at least 1ms")
+	}
+	o.MaxLockMS = f.maxLock.Milliseconds()
 	if _, err = parseAddress(o.Receiver); err != nil {
 		return o, err
 	}
@@ -66,6 +72,10 @@ func quoteCommand() *cobra.Command {
 			s.say("%s for %s would cost %s %s (%s).",
 				s.money.format(o.Receiver, o.Amount), o.Receiver, o.Sender, bold.of(s.money.format(o.Sender, q.Cost)), q.Mode)
 			s.printHops(o.Sender, q.Hops)
+			if q.Mode == client.Universal {
+				s.say("If a connector stalls, the money is back at most %v after the deadline, or %v on another route.",
+					time.Duration(q.LockMS)*time.Millisecond, time.Duration(q.MaxLockMS)*time.Millisecond)
+			}
 		})
 	})
 }

@@ -101,6 +101,7 @@ func (r *review) token(setting, path string) {
 func (r *review) wallet(w *WalletSettings) {
 	r.address("wallet.listen", w.Listen)
 	r.token("wallet.token_file", w.TokenFile)
+	r.need(0 <= w.MaxLock.Duration && w.MaxLock.Duration <= LongestLock, "wallet.max_lock", "max_lock must be positive, and at most '1h'")
 	_, err := r.Certificate()
 	r.need(err == nil, "wallet.cert_file", "%v", err)
 	r.need(!w.OpenPayments || r.Self().API != "", "wallet.open_payments",

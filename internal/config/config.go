@@ -135,6 +135,15 @@ type Pair struct {
 	Closed bool `toml:"closed,omitempty"`
 }
 
+const (
+	// MaxRoute is the most hops that a wallet plans. Each adds a connector's gap to the sender's lock.
+	MaxRoute = 6
+	// DefaultMaxLock allows that many hops with commits of 3 s, or with connectors that may be down for 15 s.
+	DefaultMaxLock = 2 * time.Minute
+	// LongestLock is the most that a wallet or an order can allow instead.
+	LongestLock = time.Hour
+)
+
 // WalletSettings describe a wallet's public API.
 type WalletSettings struct {
 	Listen     string `toml:"listen" comment:"Where customers' applications reach it."`
@@ -142,6 +151,8 @@ type WalletSettings struct {
 	Customers  int    `toml:"customers" comment:"Accounts 0 to customers-1 are known to be its own. It asks its ledger about others."`
 	AutoAccept bool   `toml:"auto_accept" comment:"Accept incoming offers at once, for customers who have not chosen."`
 	FoundAhead bool   `toml:"found_ahead" comment:"If no committee that it trusts is running when it starts, ask for one before any payment needs it."`
+
+	MaxLock Duration `toml:"max_lock,omitempty" comment:"How long after its deadline a universal payment may keep a sender's money locked, unless the order says. '2m' if left out."`
 
 	OpenPayments bool   `toml:"open_payments" comment:"Also speak Open Payments, under /op/ at its URL in the directory."`
 	CertFile     string `toml:"cert_file,omitempty" comment:"With a certificate chain and its key, in PEM, it serves HTTPS."`

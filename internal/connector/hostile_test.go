@@ -1,7 +1,9 @@
 package connector
 
 import (
+	"math"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -79,5 +81,24 @@ func TestAForgersChartersAreIgnoredForAWhile(t *testing.T) {
 			t.Errorf("it has %d charters, and should have %d", len(d.charters), want)
 		}
 		d.clock = d.clock.Add(holdTime)
+	}
+}
+
+// Whatever was proposed, it is the escrow and its letter that say how long our money is locked.
+func TestNobodyCanLockOurMoneyBeyondMaxHold(t *testing.T) {
+	for name, stretch := range map[string]func(*protocol.Propose){
+		"a later expiry":   func(m *protocol.Propose) { m.Leg.Out.Expiry = m.Leg.Out.Expiry.Add(time.Hour) },
+		"a later deadline": func(m *protocol.Propose) { m.Terms.Deadline = m.Terms.Deadline.Add(time.Hour) },
+		"the end of time":  func(m *protocol.Propose) { m.Leg.Out.Expiry = math.MaxInt64 - 1<<40 },
+		"no expiry":        func(m *protocol.Propose) { m.Leg.Out.Expiry = 0 },
+	} {
+		d := newDesk(t, vfs.NewMem())
+		m := d.propose(1, 102, 100, protocol.OK)
+		stretch(m)
+		in := protocol.Escrow{ID: protocol.EscrowID{1}, Prepare: protocol.Prepare{Payee: "C", Amount: 102, Terms: m.Terms, Expiry: math.MaxInt64}}
+		in.Route = protocol.Route{Origin: wallet, Letters: [][]byte{d.postbox.Seal(d.config.Key.Public(), m.Terms.ID(), in.ID, &m.Leg)}}
+		if d.show("A", in); d.prepare != nil || asked[*protocol.Void](d) == nil {
+			t.Errorf("with %s, it did not refuse: %+v", name, d.prepare)
+		}
 	}
 }

@@ -155,6 +155,7 @@ func (c *creation) enrol(node Node) (err error) {
 		member.API = "http://" + api
 		file.Wallet = &config.WalletSettings{
 			Listen: listen, TokenFile: TokenFile, AutoAccept: c.AutoAccept, FoundAhead: true, OpenPayments: c.OpenPayments,
+			MaxLock: config.Duration{Duration: c.maxLock()},
 		}
 	}
 	if member.Key, err = file.NewSecrets(c.Path(node.Name, "")); err != nil {
@@ -192,13 +193,27 @@ func (c *creation) configureLedger(l LedgerSpec) {
 }
 
 func (c *creation) configureConnector(connector ConnectorSpec) {
-	settings := config.NewConnectorSettings(time.Duration(c.Spec.Bounds.DownMS)*time.Millisecond + restart)
+	settings := config.NewConnectorSettings(c.downtime())
 	for _, p := range connector.Pairs {
 		settings.Pairs = append(settings.Pairs, config.Pair{From: p.From, To: p.To, Rate: [2]uint64(p.Rate), Fee: p.Fee})
 	}
 	for _, name := range []string{connector.ID, Standby(connector.ID)} {
 		c.files[name].Connector, c.files[name].Trust = settings, c.trust(connector.Trust)
 	}
+}
+
+func (c *creation) downtime() time.Duration {
+	return time.Duration(c.Spec.Bounds.DownMS)*time.Millisecond + restart
+}
+
+// maxLock is the usual default, unless the network's bounds need more for the longest route.
+func (c *creation) maxLock() time.Duration {
+	var worst time.Duration
+	for _, l := range c.Directory.Ledgers {
+		worst = max(worst, l.Bounds().Worst())
+	}
+	needed := worst + (config.MaxRoute-1)*(2*worst+c.downtime())
+	return min(max(needed, config.DefaultMaxLock), config.LongestLock)
 }
 
 func (c *creation) trust(name string) *config.Trust {

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/relay/internal/config"
 )
@@ -160,6 +161,25 @@ func TestFIsZeroOnlyByChoice(t *testing.T) {
 			if err := errors.Join(err, os.WriteFile(path, bytes.Replace(text, []byte("\nf = 0\n"), []byte("\n"), 1), 0o644)); err != nil {
 				t.Fatal(err)
 			}
+		}
+	}
+}
+
+func TestWalletsAllowTheLockThatSixHopsNeed(t *testing.T) {
+	for bounds, want := range map[Bounds]time.Duration{
+		{MessageMS: 100, CommitMS: 3000, SkewMS: 50}:                 config.DefaultMaxLock,
+		{MessageMS: 100, SkewMS: 50, DownMS: 15_000}:                 config.DefaultMaxLock,
+		{MessageMS: 100, CommitMS: 3000, SkewMS: 50, DownMS: 59_000}: 11*5650*time.Millisecond + 5*time.Minute,
+	} {
+		spec, _ := ParseSpec([]byte(small))
+		spec.Bounds = bounds
+		n, err := Create(t.TempDir(), spec, Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer n.Close()
+		if c, err := n.Config("L00/wallet"); err != nil || c.Wallet.MaxLock.Duration != want {
+			t.Errorf("with %+v: got %+v (%v), want a max_lock of %v", bounds, c.Wallet, err, want)
 		}
 	}
 }

@@ -57,6 +57,7 @@ const (
 	NoRoute        Refusal = "no_route"
 	NoCommittee    Refusal = "no_committee"
 	TooExpensive   Refusal = "too_expensive"
+	LockTooLong    Refusal = "lock_too_long"
 	Declined       Refusal = "declined"
 	Withdrawn      Refusal = "withdrawn"
 	Stalled        Refusal = "stalled"

@@ -63,7 +63,6 @@ type room struct {
 
 const (
 	roomTime = 2 * time.Second
-	maxGap   = 5 * time.Minute // A longer one would let a connector hold a sender's money hostage.
 
 	firstShun   = 4 * time.Second
 	maxShun     = 10 * time.Minute
@@ -185,7 +184,7 @@ func (w *Wallet) graph() *route.Graph[*peer] {
 			continue
 		}
 		for _, pair := range p.listing.Pairs {
-			if network.Ledger(pair.From) != nil && network.Ledger(pair.To) != nil && 0 <= pair.Gap && pair.Gap <= maxGap {
+			if network.Ledger(pair.From) != nil && network.Ledger(pair.To) != nil && 0 <= pair.Gap && pair.Gap <= config.LongestLock {
 				m.graph.Add(route.Edge[*peer]{Connector: p, Pair: pair, Club: p.club})
 			}
 		}

@@ -1,12 +1,14 @@
 package wallet
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
 	"unicode/utf8"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
 )
@@ -24,6 +26,7 @@ type order struct {
 	Receiver protocol.Address
 	Amount   protocol.Amount
 	MaxCost  protocol.Amount
+	MaxLock  time.Duration // How long after the deadline a universal escrow may expire. Zero if the customer left it to us.
 	Mode     client.Mode
 	Deadline protocol.Instant // Zero if the customer left it to us.
 	Memo     string
@@ -39,6 +42,7 @@ func (w *Wallet) parse(in client.Order) (order, *client.Error) {
 	o := order{
 		Key: in.Key, Amount: protocol.Amount(in.Amount), MaxCost: protocol.Amount(in.MaxCost), Mode: in.Mode, Memo: in.Memo,
 	}
+	o.MaxLock = time.Duration(in.MaxLockMS) * time.Millisecond
 	if o.Mode == "" {
 		o.Mode = client.Auto
 	}
@@ -65,6 +69,8 @@ func (w *Wallet) parse(in client.Order) (order, *client.Error) {
 		return o, Refuse(protocol.BadAmount, "amount and max_cost must be from 1 to %d", protocol.MaxAmount)
 	case o.Mode != client.Auto && o.Mode != client.Atomic && o.Mode != client.Universal:
 		return o, Refuse(protocol.Malformed, "mode must be atomic, universal or auto")
+	case in.MaxLockMS < 0 || in.MaxLockMS > config.LongestLock.Milliseconds():
+		return o, Refuse(protocol.Malformed, "max_lock_ms must be from 1 to %d", config.LongestLock.Milliseconds())
 	case o.Deadline < 0: // The year 0 in some zones is one that JSON cannot say, and would spoil the provider's events.
 		return o, Refuse(protocol.Malformed, "the deadline is before 1970")
 	case o.Deadline.Sub(w.now) > maxDeadline:
@@ -92,11 +98,25 @@ func (o *order) deadline(now protocol.Instant) protocol.Instant {
 	return o.Deadline
 }
 
+// newNote settles what an order has left to us.
+func (w *Wallet) newNote(o order) note {
+	return note{Order: o, Deadline: o.deadline(w.now), MaxLock: cmp.Or(o.MaxLock, w.config.Wallet.MaxLock.Duration, config.DefaultMaxLock)}
+}
+
+// limits is the order with the limit on its lock filled in. That is in the note, so that a
+// later attempt keeps to it even after a restart with another default.
+func (n *note) limits() *order {
+	o := n.Order
+	o.MaxLock = cmp.Or(n.MaxLock, config.DefaultMaxLock)
+	return &o
+}
+
 // A note is all that we need to know of an attempt. The ledger keeps it for us.
 type note struct {
 	Order    order
 	Mode     protocol.Mode
 	Deadline protocol.Instant
+	MaxLock  time.Duration
 	Nonce    protocol.Hash
 	Hops     []protocol.Hop
 	Tidy     mark // Every refund up to here, of any payment, had its sequel.
@@ -106,7 +126,7 @@ type note struct {
 }
 
 // noteFormat starts every note.
-const noteFormat = 2
+const noteFormat = 3
 
 func (n *note) Code(c *wire.Coder) {
 	format := uint8(noteFormat)
@@ -117,6 +137,9 @@ func (n *note) Code(c *wire.Coder) {
 	}
 	if format > 1 {
 		c.Fields(&n.Tidy)
+	}
+	if format > 2 {
+		c.Fields(&n.Order.MaxLock, &n.MaxLock)
 	}
 }
 
@@ -179,6 +202,7 @@ var explanations = map[protocol.Refusal]string{
 	protocol.NoRoute:            "no chain of connectors joins the two ledgers",
 	protocol.NoCommittee:        "no route's parties trust enough of the same notaries",
 	protocol.TooExpensive:       "every route costs more than max_cost",
+	protocol.LockTooLong:        "every route within max_cost could lock the money for longer than max_lock_ms after the deadline",
 	protocol.NoSuchPair:         "does not trade between those ledgers",
 	protocol.PriceTooLow:        "asks more than was offered",
 	protocol.NoLiquidity:        "has too little money free on the next ledger",

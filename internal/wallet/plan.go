@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"maps"
+	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -12,9 +13,7 @@ import (
 	"example.com/relay/internal/wallet/route"
 )
 
-// maxHops bounds how long a universal payment can lock the sender's money:
-// each hop adds a connector's gap.
-const maxHops = 6
+const noLimit = time.Duration(math.MaxInt64)
 
 type (
 	edge   = route.Edge[*peer]
@@ -51,13 +50,17 @@ func (w *Wallet) price(o *order, deadline protocol.Instant) (protocol.Mode, *pla
 	if p := w.search(o, protocol.Universal, deadline, nil); p != nil && o.Mode != client.Atomic {
 		return protocol.Universal, p, protocol.OK
 	}
-	anyCost := *o
+	anyLock := *o
+	anyLock.MaxLock = noLimit
+	anyCost := anyLock
 	anyCost.MaxCost = protocol.MaxAmount
 	switch {
 	case w.search(&anyCost, protocol.Universal, deadline, nil) == nil:
 		return protocol.Plain, nil, protocol.NoRoute
 	case o.Mode == client.Atomic && w.search(&anyCost, protocol.Atomic, deadline, nil) == nil:
 		return protocol.Plain, nil, protocol.NoCommittee
+	case o.Mode != client.Atomic && w.search(&anyLock, protocol.Universal, deadline, nil) != nil:
+		return protocol.Plain, nil, protocol.LockTooLong
 	}
 	return protocol.Plain, nil, protocol.TooExpensive
 }
@@ -81,21 +84,23 @@ func (w *Wallet) walletOf(ledger string) *peer {
 	return nil
 }
 
-// search returns the cheapest plan within the order's cost, or nil. Each
+// search returns the cheapest plan within the order's limits, or nil. Each
 // committee has a fixed cost, so a running one is preferred to a cheaper route.
 // With a filter it counts only on notaries that are up.
 func (w *Wallet) search(o *order, mode protocol.Mode, deadline protocol.Instant, usable filter) *plan {
 	receiver := w.walletOf(o.Receiver.Ledger)
 	var best *plan
+	var maxGaps *time.Duration
 	try := func(club *route.Club, charter *protocol.Charter) {
 		r := w.graph().Cheapest(route.Query[*peer]{
-			From: w.home.Ledger.ID, To: o.Receiver.Ledger, Amount: o.Amount, MaxHops: maxHops, Club: club, Usable: usable,
+			From: w.home.Ledger.ID, To: o.Receiver.Ledger, Amount: o.Amount, MaxHops: config.MaxRoute, Club: club, MaxGaps: maxGaps, Usable: usable,
 		})
 		if r != nil && r.Cost() <= o.MaxCost && (best == nil || r.Cost() < best.Cost()) {
 			best = &plan{r, receiver, charter}
 		}
 	}
 	if mode == protocol.Universal {
+		maxGaps = new(o.MaxLock - w.config.Network.Ledger(o.Receiver.Ledger).Bounds().Worst())
 		try(nil, nil)
 		return best
 	}

@@ -86,7 +86,7 @@ func (w *Wallet) propose(p *payment) {
 
 // choose returns a plan that can be proposed now, or why there is none.
 func (w *Wallet) choose(p *payment) (*plan, failure) {
-	o := &p.Order
+	o := p.limits()
 	if p.Deadline <= w.now {
 		return nil, failure{Refusal: protocol.TooLittleTime}
 	}

@@ -38,13 +38,18 @@ func (w *Wallet) Quote(in client.Order) (client.Quote, *client.Error) {
 	if refusal != nil {
 		return client.Quote{}, refusal
 	}
-	deadline := o.deadline(w.now)
-	mode, plan, why := w.price(&o, deadline)
+	n := w.newNote(o)
+	mode, plan, why := w.price(n.limits(), n.Deadline)
 	if plan == nil {
 		return client.Quote{}, failure{Refusal: why}.explain()
 	}
-	hops := hopViews(w.hops(plan, &o, mode, deadline))
-	return client.Quote{Mode: client.Mode(mode.String()), Cost: int64(plan.Cost()), Hops: hops}, nil
+	hops := w.hops(plan, &o, mode, n.Deadline)
+	q := client.Quote{Mode: client.Mode(mode.String()), Cost: int64(plan.Cost()), Hops: hopViews(hops)}
+	if mode == protocol.Universal {
+		q.LockMS = (hops[0].Expiry.Sub(n.Deadline) + time.Millisecond - 1).Milliseconds()
+		q.MaxLockMS = n.MaxLock.Milliseconds()
+	}
+	return q, nil
 }
 
 // read asks our ledger something about an account, and passes on a reply of the right kind.

@@ -98,7 +98,7 @@ func (w *Wallet) Pay(in client.Order, saved Answer[client.Payment]) *client.Erro
 	case p == nil && !w.roomFor(o.Sender):
 		return failure{Refusal: protocol.Busy}.explain()
 	case p == nil:
-		p = w.take(slot, note{Order: o, Deadline: o.deadline(w.now)})
+		p = w.take(slot, w.newNote(o))
 		p.ordered = w.now
 		defer w.admit(p)
 	case p.Order != o:

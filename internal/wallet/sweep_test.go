@@ -109,7 +109,7 @@ func TestAStrangersNoteCannotEndASweep(t *testing.T) {
 func TestANoteOfTheFirstFormatIsStillRead(t *testing.T) {
 	want := note{Order: order{Key: "k"}, Deadline: clock}
 	data := wire.Encode(&want)
-	data[0], data = 1, data[:len(data)-2]
+	data[0], data = 1, data[:len(data)-4] // Without the mark, and the limits on the lock.
 	var got note
 	if err := wire.Decode(data, &got); err != nil || got.Order != want.Order || got.Deadline != clock {
 		t.Errorf("got %+v, %v", got, err)

@@ -33,7 +33,7 @@ type outgoing struct {
 func (p *outgoing) order(s *Server) client.Order {
 	return client.Order{
 		Key: memoPrefix + p.ID, Sender: s.address(p.account()), Receiver: p.Address, Memo: p.Memo,
-		Amount: p.Receive.Value, MaxCost: p.Debit.Value, Mode: p.Mode, Deadline: p.Created.Add(paymentTime),
+		Amount: p.Receive.Value, MaxCost: p.Debit.Value, MaxLockMS: p.MaxLockMS, Mode: p.Mode, Deadline: p.Created.Add(paymentTime),
 	}
 }
 
@@ -42,6 +42,9 @@ func (p *outgoing) view(s *Server) object {
 	v, ours := s.view(&p.head), object{"state": p.State, "mode": p.Mode}
 	v["receiver"], v["debitAmount"], v["receiveAmount"] = p.Receiver, p.Debit, p.Receive
 	v["sentAmount"], v["failed"] = amount{p.Sent, p.Debit.asset}, p.Failure != nil
+	if p.MaxLockMS != 0 {
+		ours["maxLockMs"] = p.MaxLockMS
+	}
 	if p.Quoted {
 		v["quoteId"] = s.url("quotes", p.ID)
 	}

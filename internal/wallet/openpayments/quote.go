@@ -24,6 +24,7 @@ type price struct {
 	Address, Memo  string // How to pay it.
 	Mode           client.Mode
 	Debit, Receive amount
+	MaxLockMS      int64 `json:",omitempty"` // In universal mode.
 }
 
 func (q *quote) expires() time.Time { return q.Created.Add(quoteTime) }
@@ -101,7 +102,9 @@ func (s *Server) price(ctx context.Context, account, receiver string, debit, rec
 		o.MaxCost = debit.Value
 	}
 	q, err := s.wallet.Quote(ctx, o)
-	return price{receiver, o.Receiver, memoPrefix + id, q.Mode, amount{q.Cost, assetOf(s.ledger)}, amount{o.Amount, assetOf(ledger)}}, err
+	return price{
+		receiver, o.Receiver, memoPrefix + id, q.Mode, amount{q.Cost, assetOf(s.ledger)}, amount{o.Amount, assetOf(ledger)}, q.MaxLockMS,
+	}, err
 }
 
 // mostFor finds by bisection the most that a budget delivers, since a wallet
@@ -120,7 +123,7 @@ func (s *Server) mostFor(ctx context.Context, o client.Order, budget int64) (int
 		switch _, err := s.wallet.Quote(ctx, o); {
 		case err == nil:
 			fits = o.Amount
-		case refused(err, protocol.TooExpensive), refused(err, protocol.NoRoute), refused(err, protocol.NoCommittee):
+		case refused(err, protocol.TooExpensive), refused(err, protocol.LockTooLong), refused(err, protocol.NoRoute), refused(err, protocol.NoCommittee):
 			exceeds = o.Amount
 		default:
 			return 0, err

@@ -5,6 +5,7 @@ package route
 import (
 	"math/bits"
 	"slices"
+	"time"
 
 	"example.com/relay/internal/protocol"
 )
@@ -55,6 +56,7 @@ type Graph[C any] struct {
 type label[C any] struct {
 	ledger, hops int
 	cost         protocol.Amount
+	gaps         time.Duration // Zero unless the query limits them.
 	club         Club
 	edge         *Edge[C] // Nil at the destination.
 	next         int
@@ -63,6 +65,14 @@ type label[C any] struct {
 
 // maxLabels bounds the search at one ledger, whatever trust connectors claim.
 const maxLabels = 64
+
+// One connector can list hundreds of ways that each trade a little cost for a little
+// time, which would fill those places and keep honest ways out. So once a ledger has
+// fewLabels, gaps are compared only in steps, of which the query's limit has gapSteps.
+const (
+	fewLabels = 8
+	gapSteps  = 12
+)
 
 // Add adds an edge.
 func (g *Graph[C]) Add(e Edge[C]) {
@@ -90,6 +100,8 @@ type Query[C any] struct {
 	MaxHops  int
 	// Club, unless nil, must stay viable as the route's connectors join it.
 	Club *Club
+	// MaxGaps, unless nil, limits the sum of the pairs' gaps.
+	MaxGaps *time.Duration
 	// Usable, unless nil, says whether an edge may be used to pay out an amount.
 	Usable func(e *Edge[C], out protocol.Amount) bool
 }
@@ -107,10 +119,13 @@ func (r *Route[C]) Cost() protocol.Amount { return r.Amounts[0] }
 // Cheapest returns the best route, or nil.
 //
 // Prices compose from the receiver's end, so it searches backwards, a hop at a
-// time. The cheapest way from a ledger may use up hops or trust that the rest of
+// time. The cheapest way from a ledger may use up hops, trust or time that the rest of
 // the route needs, so it keeps each way that no other beats on all counts.
 func (g *Graph[C]) Cheapest(q Query[C]) *Route[C] {
 	from, to := g.index(q.From), g.index(q.To)
+	if q.MaxGaps != nil && *q.MaxGaps < 0 {
+		return nil
+	}
 	start := label[C]{ledger: to, hops: 1, cost: q.Amount}
 	if q.Club != nil {
 		if start.club = *q.Club; !start.club.Viable() {
@@ -121,7 +136,7 @@ func (g *Graph[C]) Cheapest(q Query[C]) *Route[C] {
 	for i := range g.at {
 		g.at[i] = g.at[i][:0]
 	}
-	g.keep(start)
+	g.keep(start, 1)
 	for i := 0; i < len(g.labels); i++ {
 		if l := g.labels[i]; !l.beaten && l.ledger != from && l.hops < q.MaxHops {
 			g.extend(&q, i, from)
@@ -153,21 +168,32 @@ func (g *Graph[C]) extend(q *Query[C], i, source int) {
 				continue
 			}
 		}
+		step := time.Duration(1)
+		if q.MaxGaps != nil {
+			if e.Pair.Gap > *q.MaxGaps-l.gaps {
+				continue
+			}
+			next.gaps = l.gaps + e.Pair.Gap
+			if len(g.at[e.from]) >= fewLabels {
+				step += *q.MaxGaps / gapSteps
+			}
+		}
 		var ok bool
-		if next.cost, ok = e.Pair.Price(l.cost); ok && !g.beaten(&next) && !g.visits(i, e.from) &&
+		if next.cost, ok = e.Pair.Price(l.cost); ok && !g.beaten(&next, step) && !g.visits(i, e.from) &&
 			(q.Usable == nil || q.Usable(e, l.cost)) {
-			g.keep(next)
+			g.keep(next, step)
 		}
 	}
 }
 
-func (l *label[C]) beats(other *label[C]) bool {
-	return l.cost <= other.cost && l.hops <= other.hops && other.club.Join(l.club) == other.club
+func (l *label[C]) beats(other *label[C], step time.Duration) bool {
+	return l.cost <= other.cost && l.hops <= other.hops && other.club.Join(l.club) == other.club &&
+		(l.gaps <= other.gaps || l.gaps/step == other.gaps/step)
 }
 
-func (g *Graph[C]) beaten(l *label[C]) bool {
+func (g *Graph[C]) beaten(l *label[C], step time.Duration) bool {
 	for _, i := range g.at[l.ledger] {
-		if g.labels[i].beats(l) {
+		if g.labels[i].beats(l, step) {
 			return true
 		}
 	}
@@ -183,9 +209,9 @@ func (g *Graph[C]) visits(i, ledger int) bool {
 	return true
 }
 
-func (g *Graph[C]) keep(l label[C]) {
+func (g *Graph[C]) keep(l label[C], step time.Duration) {
 	rest := slices.DeleteFunc(g.at[l.ledger], func(i int) bool {
-		g.labels[i].beaten = l.beats(&g.labels[i])
+		g.labels[i].beaten = l.beats(&g.labels[i], step)
 		return g.labels[i].beaten
 	})
 	if len(rest) < maxLabels {

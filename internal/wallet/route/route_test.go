@@ -5,13 +5,14 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"example.com/relay/internal/protocol"
 )
 
 // cheapestByBruteForce tries every route, and returns 0 if there is none.
 func cheapestByBruteForce(edges []Edge[int], q Query[int], visited []string) (best protocol.Amount) {
-	if q.Club != nil && !q.Club.Viable() || len(visited) == q.MaxHops || slices.Contains(visited, q.To) {
+	if q.Club != nil && !q.Club.Viable() || q.MaxGaps != nil && *q.MaxGaps < 0 || len(visited) == q.MaxHops || slices.Contains(visited, q.To) {
 		return 0
 	}
 	if q.To == q.From {
@@ -26,6 +27,9 @@ func cheapestByBruteForce(edges []Edge[int], q Query[int], visited []string) (be
 		rest.Amount, _ = e.Pair.Price(q.Amount)
 		if q.Club != nil {
 			rest.Club = new(q.Club.Join(e.Club))
+		}
+		if q.MaxGaps != nil {
+			rest.MaxGaps = new(*q.MaxGaps - e.Pair.Gap)
 		}
 		if cost := cheapestByBruteForce(edges, rest, append(visited, q.To)); cost != 0 && (best == 0 || cost < best) {
 			best = cost
@@ -71,5 +75,49 @@ func TestFindsWhatBruteForceFinds(t *testing.T) {
 	}
 	if routed < 1000 {
 		t.Errorf("only %d queries had a route", routed)
+	}
+}
+
+func TestFindsTheCheapestRouteWithinTheGaps(t *testing.T) {
+	dearer := 0
+	for seed := range uint64(2000) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		ledger := func() string { return fmt.Sprint("L", random.IntN(7)) }
+		var g Graph[int]
+		edges := make([]Edge[int], 30)
+		for i := range edges {
+			edges[i].Pair = protocol.Pair{
+				From: ledger(), To: ledger(), Num: 1, Den: 1, Fee: protocol.Amount(random.IntN(40)), Gap: time.Duration(random.IntN(60)),
+			}
+			g.Add(edges[i])
+		}
+		q := Query[int]{From: ledger(), To: ledger(), Amount: 100, MaxHops: 6, Usable: func(*Edge[int], protocol.Amount) bool { return true }}
+		unlimited := cheapestByBruteForce(edges, q, nil)
+		q.MaxGaps = new(time.Duration(random.IntN(100)))
+		var got protocol.Amount
+		if r := g.Cheapest(q); r != nil {
+			got = r.Cost()
+		}
+		if want := cheapestByBruteForce(edges, q, nil); got != want {
+			t.Errorf("seed %d: cost %d, want %d", seed, got, want)
+		} else if got > unlimited {
+			dearer++
+		}
+	}
+	if dearer < 100 {
+		t.Errorf("the limit made only %d routes dearer", dearer)
+	}
+}
+
+func TestManySlowWaysCannotCrowdOutAQuickOne(t *testing.T) {
+	var g Graph[int]
+	for i := range protocol.MaxPairs {
+		gap := 2*time.Minute - time.Duration(i)*time.Millisecond
+		g.Add(Edge[int]{Pair: protocol.Pair{From: "B", To: "C", Num: 1, Den: 1, Fee: protocol.Amount(i), Gap: gap}})
+	}
+	g.Add(Edge[int]{Pair: protocol.Pair{From: "B", To: "C", Num: 1, Den: 1, Fee: 1000, Gap: 5 * time.Second}})
+	g.Add(Edge[int]{Pair: protocol.Pair{From: "A", To: "B", Num: 1, Den: 1, Gap: 5 * time.Second}})
+	if g.Cheapest(Query[int]{From: "A", To: "C", Amount: 1, MaxHops: 6, MaxGaps: new(2 * time.Minute)}) == nil {
+		t.Error("it found no route")
 	}
 }
