@@ -11,12 +11,6 @@ const (
 	// A new listing costs a signature check and a new graph.
 	listingEvery = 100 * time.Millisecond
 	listingBurst = 32
-	// A withdrawal costs a signature, and some of our own quota with the notaries,
-	// which our customers' acceptances need.
-	withdrawalEvery = time.Millisecond
-	withdrawalBurst = 2048
-	// A lookup takes some of the reads that our ledger allows us.
-	maxLookups = 128
 )
 
 // An allowance is a token bucket, kept as the time at which it will be full again.

@@ -79,16 +79,19 @@ func (w *Wallet) progressed(from *peer, m *protocol.Progress) {
 	}
 }
 
-// sight asks each hop's ledger about it, and calls seen with what is known so
-// far as each answers.
-func (w *Wallet) sight(hops []protocol.Hop, ids []protocol.EscrowID, payment protocol.PaymentID, seen func([]*protocol.Sighting)) {
+// sight asks the ledger of each hop, from the first given, about it. As each answers,
+// it calls seen with what is known so far.
+func (w *Wallet) sight(p *payment, first int, seen func([]*protocol.Sighting)) {
+	hops, ids, sender := p.Hops[first:], p.escrows()[first:], p.Order.Sender
 	sightings := make([]*protocol.Sighting, len(hops))
 	for i, hop := range hops {
-		// Questions for a ledger that is down must not pile up without end.
-		if w.config.Network.Ledger(hop.Ledger) == nil || w.ledgers.Of(hop.Ledger).Pending() > maxStarting {
+		probes := w.shares.probesOf(hop.Ledger)
+		if w.config.Network.Ledger(hop.Ledger) == nil || !probes.Fits(sender, 1) {
 			continue
 		}
-		w.ledgers.Of(hop.Ledger).Do(w.now, &protocol.Probe{Escrow: ids[i], Payment: payment}, func(r *protocol.Reply) {
+		probes.Take(sender, 1)
+		w.ledgers.Of(hop.Ledger).DoFor(w.now, p.party(), &protocol.Probe{Escrow: ids[i], Payment: p.id}, func(r *protocol.Reply) {
+			probes.Free(sender, 1)
 			sightings[i], _ = r.Body.(*protocol.Sighting)
 			seen(sightings)
 		})
@@ -107,7 +110,7 @@ func (w *Wallet) investigate(p *payment) {
 		return
 	}
 	same := p.sameAttempt()
-	w.sight(p.Hops, p.escrows(), p.id, func(sightings []*protocol.Sighting) {
+	w.sight(p, 0, func(sightings []*protocol.Sighting) {
 		if !same() || p.culprit != "" {
 			return
 		}
@@ -125,7 +128,7 @@ func (w *Wallet) investigate(p *payment) {
 // has no such payee. That would be a way for a payee to frame whoever pays it.
 func (w *Wallet) accuse(p *payment, i int) {
 	same, hop := p.sameAttempt(), p.Hops[i]
-	w.ledgers.Of(hop.Ledger).Do(w.now, &protocol.GetBalance{Account: hop.Payee}, func(r *protocol.Reply) {
+	w.ledgers.Of(hop.Ledger).DoFor(w.now, p.party(), &protocol.GetBalance{Account: hop.Payee}, func(r *protocol.Reply) {
 		if !same() || p.culprit != "" {
 			return
 		}
@@ -138,10 +141,10 @@ func (w *Wallet) accuse(p *payment, i int) {
 		if culprit == nil {
 			return
 		}
-		if w.now >= culprit.shunned {
+		if !culprit.avoided(w.now, p.Order.Sender) {
 			slog.Warn("a party did not do its part, and will be avoided", "party", culprit.Name, "payment", p.id)
 		}
-		culprit.shun(w.now)
+		culprit.shun(w.now, p.Order.Sender)
 		p.culprit, p.refused = culprit.Name, append(p.refused, culprit)
 		w.callOff(p)
 	})
@@ -217,7 +220,7 @@ func (w *Wallet) reconsider(p *payment) {
 	case p.outcome == protocol.Withdrawn && p.Mode == protocol.Universal && !p.unpaid:
 		w.after(withdrawTime, p, end)
 		slot, last := p.slot, len(p.Hops)-1
-		w.sight(p.Hops[last:], p.escrows()[last:], p.id, func(seen []*protocol.Sighting) {
+		w.sight(p, last, func(seen []*protocol.Sighting) {
 			if s := seen[0]; p.slot == slot && p.stage == refunded && s != nil && (!s.Found || s.State == protocol.Refunded) {
 				p.unpaid = true
 				w.reconsider(p)

@@ -3,6 +3,7 @@ package wallet
 import (
 	"time"
 
+	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
 )
@@ -15,11 +16,17 @@ import (
 // arrives later narrows it. The rest wait, having cost nobody anything. A passing stall
 // only delays them. If it lasts, the newest go first, so that those which are paid are
 // paid promptly, and the oldest are refused.
+//
+// No account gets more than a part of the window, however wide that is. Its other payments
+// wait in a line of its own, and go when nobody else is waiting. So a flood puts only so
+// many payments ahead of anyone else's, in every queue of the network.
 type gate struct {
 	window  float64
 	moving  int
-	queue   []*payment // Oldest first.
-	through []*payment // Those lately let in, in that order.
+	queue   []*payment        // Oldest first.
+	through []*payment        // Those lately let in, in that order.
+	lines   map[string]*line  // By sender.
+	turns   flow.Queue[*line] // The lines that may have a payment to let in.
 
 	adjusted protocol.Instant
 	strain   node.Strain
@@ -27,9 +34,15 @@ type gate struct {
 	swamped  time.Duration    // Spent in long rounds, since adjusted.
 	warm     protocol.Instant
 
-	// When each payment that waits for a passing obstacle looks again, and how many do.
-	hesitations node.Timers[struct{}]
-	hesitating  int
+	// The sender of each payment that waits for a passing obstacle, until it looks again.
+	hesitations node.Timers[string]
+}
+
+// A line is one account's part of the gate.
+type line struct {
+	sender  string
+	moving  int
+	waiting []*payment // Oldest first.
 }
 
 const (
@@ -40,6 +53,8 @@ const (
 
 	headroom = 64 // How far a careful wallet's window may exceed its use.
 	share    = 16 // What a window gains in each transit, so that longer routes are not starved.
+	// One account's part is half the window, up to this. The network works through so many in a tenth of a second.
+	maxPart = 256
 
 	// The reasons for care, besides notaries that are behind.
 	overStrain = node.Strain(time.Millisecond) // Beyond this, rounds are as far apart as they get.
@@ -50,16 +65,18 @@ const (
 func (w *Wallet) admit(p *payment) {
 	w.queue = append(w.queue, p)
 	w.letIn()
-	if p.stage == queued {
-		w.after(min(waitTime, p.Deadline.Sub(w.now)/2), p, func(p *payment) { w.close(p, failure{Refusal: protocol.Busy}) })
+	if p.stage == queued && p.then == nil {
+		w.after(min(waitTime, p.Deadline.Sub(w.now)/2), p, w.turnAway)
 	}
 }
+
+func (w *Wallet) turnAway(p *payment) { w.close(p, failure{Refusal: protocol.Busy}) }
 
 func (w *Wallet) letIn() {
 	for p := w.next(); p != nil; p = w.next() {
 		w.begin(p)
 	}
-	if len(w.queue) > 0 {
+	if len(w.queue)+w.turns.Len() > 0 {
 		w.out.WakeAt(w.adjusted.Add(adjustEvery))
 	}
 }
@@ -75,13 +92,68 @@ func (w *Wallet) next() *payment {
 	for last := len(w.queue) - 1; last >= 0 && w.moving < int(w.window); last-- {
 		p := w.queue[last]
 		w.queue[last], w.queue = nil, w.queue[:last]
-		if p.stage == queued {
-			p.letIn, w.through = w.now, append(w.through, p)
-			w.moving++
-			return p
+		if p.stage != queued {
+			continue
 		}
+		l := w.lineOf(p.Order.Sender)
+		if len(l.waiting) == 0 && l.moving < w.part() {
+			return w.move(p, l)
+		}
+		// It waits only for its sender's own, so it may wait longer than for a full network.
+		l.waiting = append(l.waiting, p)
+		w.after(p.Deadline.Sub(w.now)/2, p, w.turnAway)
+		w.review(l)
 	}
-	return nil
+	return w.nextInLine()
+}
+
+// nextInLine moves the oldest payment of the line whose turn it is.
+func (w *Wallet) nextInLine() (p *payment) {
+	for p == nil && w.turns.Len() > 0 && w.moving < int(w.window) {
+		l, _ := w.turns.Pop()
+		if len(l.waiting) > 0 && l.moving < w.part() {
+			first := l.waiting[0]
+			l.waiting[0], l.waiting = nil, l.waiting[1:]
+			if first.stage == queued {
+				p = w.move(first, l)
+			}
+		}
+		w.review(l)
+	}
+	return p
+}
+
+func (w *Wallet) part() int { return min(int(w.window)/2, maxPart) }
+
+func (w *Wallet) move(p *payment, l *line) *payment {
+	p.letIn, w.through = w.now, append(w.through, p)
+	w.moving++
+	l.moving++
+	return p
+}
+
+func (w *Wallet) lineOf(sender string) *line {
+	if w.lines == nil {
+		w.lines = map[string]*line{}
+	}
+	if w.lines[sender] == nil {
+		w.lines[sender] = &line{sender: sender}
+	}
+	return w.lines[sender]
+}
+
+// review follows each change to a line. It gives the line a turn if it can use one, and forgets it once it is empty.
+func (w *Wallet) review(l *line) {
+	for len(l.waiting) > 0 && l.waiting[0].stage != queued {
+		l.waiting[0], l.waiting = nil, l.waiting[1:]
+	}
+	switch {
+	case w.turns.Len(l.sender) > 0:
+	case len(l.waiting) > 0 && l.moving < w.part():
+		w.turns.Push(l, 1, l.sender)
+	case len(l.waiting) == 0 && l.moving == 0:
+		delete(w.lines, l.sender)
+	}
 }
 
 // arrived parks a payment that is paid or waits on its receiver, and those that it
@@ -108,6 +180,9 @@ func (w *Wallet) park(p *payment) {
 	if p.letIn != 0 {
 		p.letIn = 0
 		w.moving--
+		l := w.lines[p.Order.Sender]
+		l.moving--
+		w.review(l)
 	}
 }
 

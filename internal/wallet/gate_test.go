@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -12,9 +13,7 @@ func TestPaymentsThatAreStuckLeaveTheWindow(t *testing.T) {
 	w := &Wallet{now: protocol.Instant(time.Hour)}
 	letIn := func(after time.Duration) *payment {
 		w.now = w.now.Add(after)
-		p := &payment{letIn: w.now}
-		w.through, w.moving = append(w.through, p), w.moving+1
-		return p
+		return w.move(&payment{}, w.lineOf(""))
 	}
 	stuck, longer, prompt := letIn(0), letIn(transitTime), letIn(transitTime/2)
 	if w.arrived(prompt); stuck.letIn != 0 || longer.letIn == 0 || w.moving != 1 {
@@ -30,6 +29,7 @@ func TestPaymentsThatAreStuckLeaveTheWindow(t *testing.T) {
 type mill struct {
 	*counter
 	base, each time.Duration
+	senders    int // Each payment has its own.
 	inside     []*payment
 	due        []protocol.Instant
 }
@@ -50,7 +50,8 @@ func (m *mill) run(d time.Duration, offered int) (waiting int, transit time.Dura
 			m.inside, m.due = m.inside[1:], m.due[1:]
 		}
 		for range offered {
-			m.queue = append(m.queue, &payment{})
+			m.senders++
+			m.queue = append(m.queue, &payment{note: note{Order: order{Sender: strconv.Itoa(m.senders)}}})
 		}
 		for p := m.next(); p != nil; p = m.next() {
 			transit = m.base + m.each*time.Duration(len(m.inside))
@@ -132,7 +133,9 @@ func TestOnePromptPaymentWidensTheWindowByOneAtMost(t *testing.T) {
 		w := &Wallet{now: clock}
 		w.startSlowly()
 		w.moving = headroom
-		w.arrived(&payment{letIn: clock.Add(-took)})
+		p := w.move(&payment{}, w.lineOf(""))
+		p.letIn = clock.Add(-took)
+		w.arrived(p)
 		return w.window - headroom
 	}
 	if slow, prompt := gain(2*transitTime), gain(transitTime/2); slow > 0 || prompt <= 0 || prompt > 1 {

@@ -16,6 +16,7 @@ const (
 	inquireEvery = 5 * time.Second
 	maxSought    = 6
 	maxInquiry   = 256 // Connectors.
+	inquiryCost  = 3   // In seconds, until its sender may ask again.
 )
 
 func (p *peer) unknown() bool { return p.Role == config.Connector && p.listing == nil }
@@ -60,10 +61,11 @@ func (w *Wallet) askAround() {
 }
 
 func (w *Wallet) inquired(from *peer, m *protocol.Inquiry) {
-	if from.Role != config.Wallet || !from.inquiries.take(w.now, inquireEvery/2, 2) {
+	if from.Role != config.Wallet || !w.market.inquiries.Allow(w.now, from.Name, inquiryCost) {
 		return
 	}
-	for _, name := range m.Connectors[:min(len(m.Connectors), maxInquiry)] {
+	names := slices.Sorted(slices.Values(m.Connectors[:min(len(m.Connectors), maxInquiry)]))
+	for _, name := range slices.Compact(names) {
 		if p := w.market.peers[name]; p != nil && p.listing != nil {
 			w.out.SendLazily(from.Name, &protocol.Hearsay{Connector: name, Listing: *p.listing})
 		}

@@ -193,10 +193,11 @@ func TestWithdrawalsAreBounded(t *testing.T) {
 	c.answerBars(protocol.OK)
 	submits := len(sent[*protocol.Submit](c))
 	for range 2 * withdrawalBurst {
-		c.Step(clock, "B/wallet", withdraw)
+		c.step("B/wallet", withdraw)
+		submits += len(sent[*protocol.Submit](c))
 	}
-	if c.step(""); submits+len(sent[*protocol.Submit](c)) != withdrawalBurst {
-		t.Errorf("it spent %d of its quota with the notary", submits+len(sent[*protocol.Submit](c)))
+	if submits != withdrawalBurst/2 {
+		t.Errorf("for one sender, it spent %d of its quota with the notary", submits)
 	}
 }
 
@@ -228,7 +229,7 @@ func TestMadeUpReceiversCostFewReads(t *testing.T) {
 	for i := range 2 * maxLookups {
 		invite(fmt.Sprint("nobody", i))
 	}
-	if invite("0"); c.home.Pending() != before+maxLookups || sent[*protocol.Answer](c)[0].Refusal != protocol.OK {
+	if invite("0"); c.home.Pending() != before+maxLookups/2 || sent[*protocol.Answer](c)[0].Refusal != protocol.OK {
 		t.Errorf("%d reads are waiting, and a real customer gets %+v", c.home.Pending(), c.sent[0])
 	}
 }

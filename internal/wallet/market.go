@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/flow"
 	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wallet/route"
 )
@@ -16,11 +17,11 @@ type market struct {
 	unheard  int
 	surveyed bool // It has heard from everyone, whoever has gone since.
 
+	inquiries  flow.Limit          // By the wallet that asks.
 	graph      *route.Graph[*peer] // Nil when a price list has changed.
 	founding   map[protocol.CommitteeID]*founding
 	provided   bool             // It needs no committee founded ahead.
 	notaryNews protocol.Instant // When a link to one was last made or lost.
-	spurned    spurned
 	inquired   protocol.Instant // When we last looked for connectors to ask about. Zero if none is unknown.
 }
 
@@ -38,14 +39,13 @@ type peer struct {
 	sought  int                                       // How often we have asked other wallets for its listing.
 	shown   map[protocol.CommitteeID]protocol.Instant // The charters sent on this link.
 
-	rooms   map[lane]room
-	strikes int
-	shunned protocol.Instant // Until then, use it only if there is no other way.
+	rooms map[lane]room
+	// Use it only if there is no other way: for everybody's payments, or for those of the last sender whom it let down.
+	shunned, shunnedByWitness shunning
+	witness                   string
 
-	listings, withdrawals, inquiries allowance
-	forged                           protocol.Instant // When it last sent a forged charter.
-	lookups                          int              // Accounts that it has named, and our ledger has yet to answer about.
-	barring                          int              // Payments that it has withdrawn, likewise.
+	listings allowance
+	forged   protocol.Instant // When it last sent a forged charter.
 }
 
 // A lane is a connector's account on a ledger or, with a destination, the part
@@ -194,10 +194,15 @@ func (w *Wallet) graph() *route.Graph[*peer] {
 
 func (p *peer) reachable() bool { return p.linked && !p.silent }
 
-// promising reports whether we know of no reason for the connector to let us down.
+// avoided reports whether a sender should use the connector only if there is no other way.
+func (p *peer) avoided(now protocol.Instant, sender string) bool {
+	return now < p.shunned.until || now < p.shunnedByWitness.until && sender == p.witness
+}
+
+// promising reports whether the connector has room, as far as we know.
 func (p *peer) promising(now protocol.Instant, l lane, out protocol.Amount) bool {
 	fits := func(r room) bool { return now >= r.until || out <= r.amount }
-	return now >= p.shunned && fits(p.rooms[lane{ledger: l.ledger}]) && fits(p.rooms[l])
+	return fits(p.rooms[lane{ledger: l.ledger}]) && fits(p.rooms[l])
 }
 
 // heed notes how much room a connector has. A refusal of one customer steers
@@ -211,16 +216,32 @@ func (p *peer) heed(now protocol.Instant, l lane, m *protocol.Answer) {
 	}
 }
 
-// shun avoids a connector that took an escrow and did not do its part, for
-// twice as long each time. The payments that were already on their way through
-// it count as one offence.
-func (p *peer) shun(now protocol.Instant) {
-	if now < p.shunned {
+// shun avoids a connector that took an escrow and did not do its part. One sender's word
+// steers only its own payments: a connector may rightly serve a flood last, or turn it away.
+func (p *peer) shun(now protocol.Instant, sender string) {
+	if sender != p.witness {
+		if now.Sub(p.shunnedByWitness.until) <= forgiveness {
+			p.shunned.strike(now)
+		}
+		p.witness, p.shunnedByWitness = sender, shunning{}
+	}
+	p.shunnedByWitness.strike(now)
+}
+
+// A shunning lasts twice as long at each offence.
+type shunning struct {
+	until   protocol.Instant
+	strikes int
+}
+
+// strike counts the payments that were already on their way as one offence.
+func (s *shunning) strike(now protocol.Instant) {
+	if now < s.until {
 		return
 	}
-	if now.Sub(p.shunned) > forgiveness {
-		p.strikes = 0
+	if now.Sub(s.until) > forgiveness {
+		s.strikes = 0
 	}
-	p.shunned = now.Add(min(firstShun<<p.strikes, maxShun))
-	p.strikes = min(p.strikes+1, 10)
+	s.until = now.Add(min(firstShun<<s.strikes, maxShun))
+	s.strikes = min(s.strikes+1, 10)
 }

@@ -13,14 +13,12 @@ import (
 const (
 	answerTime = 750 * time.Millisecond
 	maxRounds  = 32
+	fewRounds  = 3 // For a sender that is spurned.
 
 	// While a party is briefly away, or a committee is being founded, an
 	// attempt looks again every pause, for up to waitTime or half its time.
 	pause    = 100 * time.Millisecond
 	waitTime = 5 * time.Second
-	// Those that wait all go at once when the way clears. Too many would block it
-	// again, and as many more would gather behind them, without end.
-	maxHesitating = 1024
 )
 
 // A proposal is one attempt's search for a route that everybody agrees to.
@@ -58,10 +56,15 @@ func (w *Wallet) begin(p *payment) {
 func (w *Wallet) propose(p *payment) {
 	w.enter(p, proposing)
 	plan, why := w.choose(p)
+	if plan != nil && w.needsCover(p, plan) {
+		w.release(p, nil)
+		w.checkFunds(p, plan.Cost())
+		return
+	}
 	w.release(p, plan)
 	if plan == nil {
 		if p.limited {
-			w.market.spurned.add(w.now, p.Order.Sender)
+			w.shares.spurned.add(w.now, p.Order.Sender)
 		}
 		w.hesitate(p, why)
 		return
@@ -90,7 +93,7 @@ func (w *Wallet) choose(p *payment) (*plan, failure) {
 	if p.Deadline <= w.now {
 		return nil, failure{Refusal: protocol.TooLittleTime}
 	}
-	if p.limited && p.rounds >= fewRounds && w.market.spurned.has(w.now, o.Sender) {
+	if p.limited && p.rounds >= fewRounds && w.shares.spurned.has(w.now, o.Sender) {
 		return nil, failure{protocol.OverLimit, p.Failure.By}
 	}
 	var listed *plan
@@ -109,7 +112,7 @@ func (w *Wallet) choose(p *payment) (*plan, failure) {
 		return e.Connector.reachable() && !slices.Contains(p.refused, e.Connector) && !slices.Contains(p.away, e.Connector)
 	}
 	promising := func(e *edge, out protocol.Amount) bool {
-		return possible(e, out) && e.Connector.promising(w.now, p.lane(e.Pair.To), out)
+		return possible(e, out) && !e.Connector.avoided(w.now, o.Sender) && e.Connector.promising(w.now, p.lane(e.Pair.To), out)
 	}
 	if listed != nil && w.stands(listed, p.Mode, promising) {
 		return listed, failure{}
@@ -151,10 +154,11 @@ func passing(r protocol.Refusal) bool {
 
 // hesitate waits for a passing obstacle, and otherwise ends the payment.
 func (w *Wallet) hesitate(p *payment, why failure) {
-	for range w.hesitations.Due(w.now) {
-		w.hesitating--
+	w.doubt(p)
+	for sender := range w.hesitations.Due(w.now) {
+		w.shares.hesitating.Free(sender, 1)
 	}
-	if !passing(why.Refusal) && len(p.away) == 0 || w.now >= p.giveUp || w.hesitating >= maxHesitating {
+	if !passing(why.Refusal) && len(p.away) == 0 || w.now >= p.giveUp || !w.shares.hesitating.Fits(p.Order.Sender, 1) {
 		w.close(p, why)
 		return
 	}
@@ -162,8 +166,8 @@ func (w *Wallet) hesitate(p *payment, why failure) {
 	p.away, p.rounds = nil, 0
 	// The longer it has waited, the less often it asks.
 	w.after(max(pause, (waitTime-p.giveUp.Sub(w.now))/4), p, w.propose)
-	w.hesitations.Add(p.wake, struct{}{})
-	w.hesitating++
+	w.hesitations.Add(p.wake, p.Order.Sender)
+	w.shares.hesitating.Take(p.Order.Sender, 1)
 }
 
 // leg is the part of the connector that is paid by the i-th hop.
@@ -243,7 +247,7 @@ func (w *Wallet) timedOut(p *payment) {
 	for _, tag := range p.tags {
 		if q, ok := w.questions[tag]; ok {
 			q.to.silent = true
-			q.to.shunned = max(q.to.shunned, w.now.Add(time.Second))
+			q.to.shunned.until = max(q.to.shunned.until, w.now.Add(time.Second))
 			p.Failure = failure{protocol.Unavailable, q.to.Name}
 			w.watch(q.to) // Gives it something to say when it is back.
 		}

@@ -12,9 +12,7 @@ import (
 const (
 	pageSize  = 200
 	traceTime = 2 * time.Second // After this, a ledger that has not answered is "unknown".
-	// Reads are bounded apart from orders. A customer that cannot learn what became
-	// of its orders sends them again.
-	maxReading = 4096
+
 )
 
 // Info describes the wallet.
@@ -60,13 +58,13 @@ func read[R wire.Value, T any](w *Wallet, address string, ask func(account strin
 		done(none, refusal)
 		return
 	}
-	if w.reading >= maxReading {
+	if !w.shares.reading.Fits(account, 1) {
 		done(none, failure{Refusal: protocol.Busy}.explain())
 		return
 	}
-	w.reading++
+	w.shares.reading.Take(account, 1)
 	w.home.Do(w.now, ask(account), func(r *protocol.Reply) {
-		w.reading--
+		w.shares.reading.Free(account, 1)
 		if body, ok := r.Body.(R); ok {
 			use(body)
 		} else {
@@ -124,10 +122,10 @@ func (w *Wallet) Payment(sender, key string, final bool, done Answer[client.Paym
 func (w *Wallet) Trace(sender, key string, done Answer[client.Payment]) {
 	w.find(sender, key, done, func(e *protocol.Escrow, n *note) {
 		view := w.outgoing(e, n)
-		t, id := &payment{note: *n, slot: e.Slot}, e.Terms.ID()
+		t := &payment{note: *n, slot: e.Slot, id: e.Terms.ID()}
 		t.slot.Attempt = view.Attempt
 		if e.State == protocol.Voided {
-			id = n.Last
+			t.id = n.Last
 		}
 		if len(view.Hops) == 0 {
 			done(view, nil)
@@ -138,7 +136,7 @@ func (w *Wallet) Trace(sender, key string, done Answer[client.Payment]) {
 		}
 		finish := func(*payment) { t.then = nil; done(view, nil) }
 		w.after(traceTime, t, finish)
-		w.sight(t.Hops, t.escrows(), id, func(sightings []*protocol.Sighting) {
+		w.sight(t, 0, func(sightings []*protocol.Sighting) {
 			if t.then == nil {
 				return
 			}

@@ -2,11 +2,12 @@ package wallet
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/flow"
+	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
 )
@@ -19,22 +20,30 @@ const (
 	// With less time than this to the deadline, every notary gets the signature at once.
 	hurry = 2 * time.Second
 	// verdictTime is how long a committee may take, before its ledger's own delays.
-	verdictTime  = 1500 * time.Millisecond
-	maxWithdrawn = 1 << 14 // For each sender's wallet,
-	maxBarring   = 256     // and how many of those may be waiting for our ledger.
+	verdictTime = 1500 * time.Millisecond
+
+	// A notary allows us only so many answers. We keep within that, so that it is we who choose whose wait.
+	submitRate  = 10_000
+	submitBurst = 25_000
+
+	maxHandingBack = 4096 // For one payer and origin.
 )
 
 type receiving struct {
 	offers      map[protocol.PaymentID]*offer
+	undecided   map[string]map[*offer]bool // By receiver.
 	offerTimers node.Timers[*offer]
-	withdrawn   map[string]int // How many offers each origin has withdrawn before they arrived.
-	// overdue counts the answers that each committee has left too long without a
-	// verdict. While there are any, more payments would only add to its backlog.
-	overdue map[protocol.CommitteeID]int
+	// chores are the signatures, submissions and reports that others can cause in bulk, by origin and sender.
+	chores  flow.Queue[func()]
+	submits flow.Limit
+	origins origins
 }
 
 func newReceiving() receiving {
-	return receiving{offers: map[protocol.PaymentID]*offer{}, withdrawn: map[string]int{}, overdue: map[protocol.CommitteeID]int{}}
+	return receiving{
+		offers: map[protocol.PaymentID]*offer{}, undecided: map[string]map[*offer]bool{},
+		submits: flow.Limit{PerSecond: submitRate, Burst: submitBurst}, origins: origins{},
+	}
 }
 
 // An offer is an incoming payment whose escrow we have read from our ledger, or
@@ -46,16 +55,25 @@ type offer struct {
 	protocol.Invitation
 	escrow *protocol.Escrow // Nil if withdrawn before it arrived.
 
-	answer   *protocol.Submit // Nil until the receiver has decided.
-	answered protocol.Instant
-	overdue  bool
-	submits  int
-	reported bool
-	wake     protocol.Instant
+	answer    *protocol.Submit // Nil until the receiver has decided.
+	answered  protocol.Instant
+	overdue   bool
+	submits   int
+	reported  bool
+	declining bool // It is withdrawn, and our decline is waiting for its turn.
+	wake      protocol.Instant
+}
+
+func (o *offer) sender() string { return o.Details.Sender.Account }
+
+// party is whose turn an offer's requests to our ledger take.
+func (o *offer) party() ledgerclient.Party {
+	return ledgerclient.Party{Member: o.origin, Account: o.sender()}
 }
 
 func (w *Wallet) invited(from *peer, m *protocol.Invite) {
 	answer := func(r protocol.Refusal) { w.out.Send(from.Name, &protocol.Answer{Tag: m.Tag, Refusal: r}) }
+	origin, sender := w.origins.of(from.Name), m.Details.Sender.Account
 	switch refusal := w.acceptable(from.Name, &m.Terms, &m.Details, m.Expiry); {
 	case refusal != protocol.OK:
 		answer(refusal)
@@ -63,14 +81,16 @@ func (w *Wallet) invited(from *peer, m *protocol.Invite) {
 		answer(protocol.TooLittleTime)
 	case !w.rebuilt || w.home.Slow(w.now):
 		answer(protocol.LedgerSlow)
-	case w.overdue[m.Terms.Committee] > 0:
+	case origin.backlogged(m.Terms.Committee, sender):
 		answer(protocol.Unavailable)
-	case w.home.Pending() > maxStarting, from.lookups >= maxLookups && !w.knownCustomer(m.Details.Receiver.Account):
+	case w.knownCustomer(m.Details.Receiver.Account):
+		answer(protocol.OK)
+	case !origin.lookups.Fits(sender, 1):
 		answer(protocol.Busy)
 	default:
-		from.lookups++
-		w.isCustomer(m.Details.Receiver.Account, func(ours bool) {
-			from.lookups--
+		origin.lookups.Take(sender, 1)
+		w.isCustomer(ledgerclient.Party{Member: from.Name, Account: sender}, m.Details.Receiver.Account, func(ours bool) {
+			origin.lookups.Free(sender, 1)
 			if ours {
 				answer(protocol.OK)
 			} else {
@@ -131,9 +151,10 @@ func (w *Wallet) received(e *protocol.Escrow) {
 		if mine {
 			delete(w.offers, id)
 			in = &o.Invitation // The letter no longer opens if its origin has changed its key, or left.
+			w.unlistOffer(o)
 		}
 		if mine && o.overdue {
-			w.overdue[o.terms.Committee]--
+			w.origins.of(o.origin).countOverdue(o, -1)
 		}
 		if in != nil {
 			view := w.incoming(e, in)
@@ -144,7 +165,7 @@ func (w *Wallet) received(e *protocol.Escrow) {
 	}
 	switch {
 	case mine:
-	case in == nil || o != nil && (o.escrow != nil || o.answer != nil) || w.acceptable(e.Route.Origin, &e.Terms, &in.Details, e.Expiry) != protocol.OK:
+	case in == nil || o != nil && (o.escrow != nil || o.answer != nil || o.declining) || w.acceptable(e.Route.Origin, &e.Terms, &in.Details, e.Expiry) != protocol.OK:
 		w.handBack(e)
 	default:
 		if o != nil { // It was being withdrawn, and has come ahead of the bar.
@@ -156,8 +177,16 @@ func (w *Wallet) received(e *protocol.Escrow) {
 		w.remindAfter(arrivalTime, o)
 		w.out.Notify(client.Event{Cursor: e.Cursor, Payment: w.incoming(e, in)})
 		if w.AutoAccepts(e.Payee) && (w.NeverAutoAccept == nil || !w.NeverAutoAccept(in.Details.Memo)) {
-			w.Decide(id, "", true)
+			w.inTurn(o, func() { w.acceptUnasked(o) })
+		} else {
+			w.listOffer(o)
 		}
+	}
+}
+
+func (w *Wallet) acceptUnasked(o *offer) {
+	if w.Decide(o.id, "", true) != nil && o.answer == nil {
+		w.listOffer(o) // It is too late to accept, but the receiver may still decline.
 	}
 }
 
@@ -173,17 +202,45 @@ func (w *Wallet) AutoAccepts(account string) bool {
 func (w *Wallet) SetAutoAccept(account string, on bool) { w.autoAccept[account] = on }
 
 // Offers lists the incoming payments that have no answer yet, oldest first: those to
-// one address, or all if it is empty. A customer's call must not cost a view of everyone's.
+// one address, or all if it is empty. A customer's call must not cost a look at everyone's.
 func (w *Wallet) Offers(address string) []client.Event {
-	receiver, _ := protocol.ParseAddress(address)
 	var events []client.Event
-	for o := range maps.Values(w.offers) {
-		if o.escrow != nil && o.answer == nil && (address == "" || o.Details.Receiver == receiver) {
+	list := func(offers map[*offer]bool) {
+		for o := range offers {
 			events = append(events, client.Event{Cursor: o.escrow.Cursor, Payment: w.incoming(o.escrow, &o.Invitation)})
 		}
 	}
+	if address == "" {
+		for _, offers := range w.undecided {
+			list(offers)
+		}
+	} else if account, refusal := w.account(address); refusal == nil {
+		list(w.undecided[account])
+	}
 	slices.SortFunc(events, func(a, b client.Event) int { return cmp.Compare(a.Cursor, b.Cursor) })
 	return events
+}
+
+// CountOffers is how many Offers would list for an address.
+func (w *Wallet) CountOffers(address string) int {
+	receiver, _ := protocol.ParseAddress(address)
+	return len(w.undecided[receiver.Account])
+}
+
+func (w *Wallet) listOffer(o *offer) {
+	receiver := o.Details.Receiver.Account
+	if w.undecided[receiver] == nil {
+		w.undecided[receiver] = map[*offer]bool{}
+	}
+	w.undecided[receiver][o] = true
+}
+
+func (w *Wallet) unlistOffer(o *offer) {
+	receiver := o.Details.Receiver.Account
+	delete(w.undecided[receiver], o)
+	if len(w.undecided[receiver]) == 0 {
+		delete(w.undecided, receiver)
+	}
 }
 
 // Decide accepts or declines an offer, which must be to the receiver's address
@@ -212,16 +269,17 @@ func (w *Wallet) decide(o *offer, accept bool, orElse protocol.Refusal) {
 		w.out.Send(o.origin, &protocol.Progress{Payment: o.id, Refusal: orElse})
 	}
 	ledgers := o.Ledgers
-	if home := w.home.Ledger.ID; !slices.Contains(ledgers[:min(len(ledgers), protocol.MaxHops)], home) {
+	if home := w.home.Ledger.ID; !fitToSubmit(ledgers) || !slices.Contains(ledgers, home) {
 		ledgers = []string{home} // The sender must not be able to keep the verdict from us.
 	}
 	o.answer = &protocol.Submit{Terms: o.terms, Accept: accept, Signature: w.config.Key.Sign(statement), Ledgers: ledgers}
 	o.answered = w.now
+	w.unlistOffer(o)
 	switch {
 	case o.terms.Mode == protocol.Atomic:
 		w.submit(o)
 	case accept:
-		w.home.Do(w.now, &protocol.Claim{Escrow: o.escrow.ID, Signature: o.answer.Signature}, nil)
+		w.home.DoFor(w.now, o.party(), &protocol.Claim{Escrow: o.escrow.ID, Signature: o.answer.Signature}, nil)
 	case o.escrow != nil:
 		w.handBack(o.escrow)
 	}
@@ -230,6 +288,7 @@ func (w *Wallet) decide(o *offer, accept bool, orElse protocol.Refusal) {
 // submit sends the receiver's answer to every member of the committee. The first
 // passes it on to the others, so as a rule their own copies can wait for company.
 func (w *Wallet) submit(o *offer) {
+	w.submits.Charge(w.now, "", 1)
 	for i, key := range w.charters[o.terms.Committee].Committee.Members {
 		member := w.config.Network.Holder(key)
 		if member == nil {
@@ -248,53 +307,99 @@ func (w *Wallet) submit(o *offer) {
 	}
 }
 
+// handBack is charged first to the escrow's payer, since that can name any origin.
+// It is a courtesy: an escrow that we leave alone expires.
 func (w *Wallet) handBack(e *protocol.Escrow) {
-	if e.Terms.Mode == protocol.Universal {
-		w.home.Do(w.now, &protocol.HandBack{Escrow: e.ID}, nil)
+	party := ledgerclient.Party{Member: e.Payer, Account: e.Route.Origin}
+	if e.Terms.Mode == protocol.Universal && w.home.Queued(party.Member, party.Account) < maxHandingBack {
+		w.home.DoFor(w.now, party, &protocol.HandBack{Escrow: e.ID}, nil)
 	}
 }
 
-func (w *Wallet) withdraw(origin *peer, m *protocol.Withdraw) {
-	from, id := origin.Name, m.Terms.ID()
-	// We keep these names, and send them to every notary.
+// fitToSubmit reports whether we can keep a sender's list of ledgers, and send it to every notary.
+func fitToSubmit(ledgers []string) bool {
 	invalid := func(ledger string) bool { return !protocol.ValidName(ledger) }
+	return len(ledgers) <= protocol.MaxHops && !slices.ContainsFunc(ledgers, invalid)
+}
+
+func (w *Wallet) withdraw(peer *peer, m *protocol.Withdraw) {
+	from, sender := peer.Name, m.Invitation.Details.Sender.Account
+	origin := w.origins.of(from)
 	expiry := m.Terms.Deadline.Add(w.home.Ledger.Bounds().Worst())
-	if !w.rebuilt || len(m.Invitation.Ledgers) > protocol.MaxHops || slices.ContainsFunc(m.Invitation.Ledgers, invalid) ||
-		w.acceptable(from, &m.Terms, &m.Invitation.Details, expiry) != protocol.OK ||
-		!origin.withdrawals.take(w.now, withdrawalEvery, withdrawalBurst) {
+	if !w.rebuilt || !fitToSubmit(m.Invitation.Ledgers) || w.acceptable(from, &m.Terms, &m.Invitation.Details, expiry) != protocol.OK ||
+		!origin.mayWithdraw(w.now, sender) {
 		return
 	}
+	id := m.Terms.ID()
 	switch o := w.offers[id]; {
 	case o != nil && o.escrow != nil && (o.answer == nil || o.answer.Accept):
 		w.out.Send(from, &protocol.Progress{Payment: id}) // It has arrived, so the choice is the receiver's.
 	case o != nil && o.escrow == nil && o.answer != nil:
-		w.decide(o, false, protocol.Withdrawn)
-	case o == nil && w.now < m.Terms.Deadline && w.withdrawn[from] < maxWithdrawn && origin.barring < maxBarring:
+		w.declineWithdrawn(o)
+	case o == nil && w.now < m.Terms.Deadline && origin.withdrawn.Fits(sender, 1) && origin.barring.Fits(sender, 1):
 		w.bar(origin, &offer{id: id, origin: from, terms: m.Terms, Invitation: m.Invitation})
 	}
 }
 
 // bar has the ledger keep our promise before we give it. We could forget it
 // in a restart, and then offer a payment that we had declined.
-func (w *Wallet) bar(origin *peer, o *offer) {
+func (w *Wallet) bar(origin *origin, o *offer) {
 	w.offers[o.id] = o
-	w.withdrawn[o.origin]++
+	origin.withdrawn.Take(o.sender(), 1)
 	w.remindAfter(o.terms.Deadline.Add(2*protocol.BarTime).Sub(w.now), o)
-	origin.barring++
-	w.home.Do(w.now, &protocol.Bar{Terms: o.terms}, func(r *protocol.Reply) {
-		switch origin.barring--; {
+	origin.barring.Take(o.sender(), 1)
+	w.home.DoFor(w.now, o.party(), &protocol.Bar{Terms: o.terms}, func(r *protocol.Reply) {
+		origin.barring.Free(o.sender(), 1)
+		switch {
 		case w.offers[o.id] != o: // The escrow came first.
 		case r.Refusal == protocol.OK:
-			w.decide(o, false, protocol.Withdrawn)
+			w.declineWithdrawn(o)
 		default:
 			w.forgetWithdrawn(o)
 		}
 	})
 }
 
+func (w *Wallet) declineWithdrawn(o *offer) {
+	if !o.declining {
+		o.declining = true
+		w.inTurn(o, func() {
+			o.declining = false
+			w.decide(o, false, protocol.Withdrawn)
+		})
+	}
+}
+
 func (w *Wallet) forgetWithdrawn(o *offer) {
 	delete(w.offers, o.id)
-	w.withdrawn[o.origin]--
+	w.origins.of(o.origin).withdrawn.Free(o.sender(), 1)
+}
+
+// inTurn does a chore for an offer in its sender's turn, unless the offer has ended by then.
+func (w *Wallet) inTurn(o *offer, chore func()) {
+	w.chores.Push(func() {
+		if w.offers[o.id] == o {
+			chore()
+		}
+	}, 1, o.origin, o.sender())
+}
+
+// attendOffers does a round's worth of chores, as far as our quota with the notaries goes.
+func (w *Wallet) attendOffers() {
+	for o := range w.offerTimers.Due(w.now) {
+		if w.offers[o.id] == o {
+			w.inTurn(o, func() { w.remind(o) })
+		}
+	}
+	if w.chores.Len() > 0 && w.submits.Wait(w.now, "", 0) == 0 {
+		for range min(w.chores.Len(), maxChores) {
+			chore, _ := w.chores.Pop()
+			chore()
+		}
+	}
+	if w.chores.Len() > 0 {
+		w.out.WakeAt(w.now.Add(w.submits.Wait(w.now, "", 0).Round(time.Microsecond) + time.Microsecond))
+	}
 }
 
 func (w *Wallet) remindAfter(d time.Duration, o *offer) {
@@ -304,7 +409,7 @@ func (w *Wallet) remindAfter(d time.Duration, o *offer) {
 
 func (w *Wallet) remind(o *offer) {
 	switch {
-	case w.offers[o.id] != o || o.wake > w.now:
+	case o.wake > w.now:
 	case o.escrow == nil:
 		w.forgetWithdrawn(o)
 	default:
@@ -316,7 +421,7 @@ func (w *Wallet) remind(o *offer) {
 		if o.answer != nil && !claiming {
 			if !o.overdue && w.now.Sub(o.answered) > verdictTime+w.home.Ledger.Bounds().Worst() {
 				o.overdue = true
-				w.overdue[o.terms.Committee]++
+				w.origins.of(o.origin).countOverdue(o, 1)
 			}
 			w.submit(o)
 		}

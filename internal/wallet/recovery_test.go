@@ -24,11 +24,11 @@ func TestOnlySoManyPaymentsWaitForAPeerToComeBack(t *testing.T) {
 	c := newCounter(t)
 	c.step("B/wallet", node.Down{})
 	refused := 0
-	for i := range maxHesitating + 10 {
-		c.pay(fmt.Sprint("A:", i%10), fmt.Sprint(i), "B:0")
+	for i := range maxHesitating/2 + 10 { // One sender has half the room.
+		c.pay("A:0", fmt.Sprint(i), "B:0")
 		c.step("")
 		refused += len(sent[*protocol.Request](c))
-		c.park(c.payments[paymentKey{fmt.Sprint(i % 10), protocol.KeyOf(fmt.Sprint(i))}])
+		c.park(c.payments[paymentKey{"0", protocol.KeyOf(fmt.Sprint(i))}])
 	}
 	if refused != 10 {
 		t.Errorf("%d slots were closed; want only those of the 10 too many", refused)
@@ -54,7 +54,7 @@ func TestAWalletThatIsFullOfOrdersStillReads(t *testing.T) {
 		c.home.Do(clock, &protocol.Void{}, nil)
 	}
 	refused := 0
-	for range maxReading + 1 {
+	for range maxReading/2 + 1 { // One account has half the room.
 		c.History("", 0, false, func(Page, *client.Error) { refused++ })
 	}
 	if refused != 1 {

@@ -50,7 +50,7 @@ func (w *Wallet) reload(c *config.Node) {
 // Quiesce stops taking customers' calls, and reports whether every payment under way has ended.
 func (w *Wallet) Quiesce() bool {
 	w.stopping = true
-	return len(w.payments) == 0 && w.home.Pending() == 0 && !slices.ContainsFunc(slices.Collect(maps.Values(w.offers)), (*offer).answering)
+	return len(w.payments) == 0 && w.chores.Len() == 0 && w.home.Pending() == 0 && !slices.ContainsFunc(slices.Collect(maps.Values(w.offers)), (*offer).answering)
 }
 
 func (o *offer) answering() bool { return o.escrow != nil && o.answer != nil }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/flow"
+	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
@@ -17,9 +19,7 @@ import (
 // from what the ledger has in those slots, never from our own memory.
 
 const (
-	maxPayments = 1 << 20 // Under way.
-	maxStarting = 8192    // Of those, not yet saved by the ledger.
-	maxWaiters  = 64      // On one payment.
+	maxWaiters  = 64 // On one payment.
 	maxAttempts = 4
 )
 
@@ -28,15 +28,15 @@ type sending struct {
 	attempts      map[protocol.PaymentID]*payment
 	questions     map[uint64]question // Proposals that await an answer, by tag.
 	tag           uint64
-	starting      int
-	startingBy    map[string]int // By sender.
+	covered       map[string]protocol.Amount // The sum of payment.covered, by sender.
 	paymentTimers node.Timers[*payment]
+	woken         flow.Queue[*payment] // Those whose timers have fired, by sender.
 }
 
 func newSending() sending {
 	return sending{
 		payments: map[paymentKey]*payment{}, attempts: map[protocol.PaymentID]*payment{}, questions: map[uint64]question{},
-		startingBy: map[string]int{},
+		covered: map[string]protocol.Amount{},
 	}
 }
 
@@ -53,6 +53,7 @@ type payment struct {
 	stage   stage
 	letIn   protocol.Instant // Zero unless it is in the gate's window.
 	ordered protocol.Instant // Zero if that was before we started.
+	covered protocol.Amount  // Of the sender's balance, until the ledger has locked it. Zero unless we looked.
 	saved   *client.Payment  // As the ledger last showed it. Nil until it has.
 	waiters []waiter
 	refused []*peer // Connectors not to ask again for this payment.
@@ -63,6 +64,9 @@ type payment struct {
 	proposal
 	pursuit
 }
+
+// party is whose turn a payment's requests to ledgers take.
+func (p *payment) party() ledgerclient.Party { return ledgerclient.Party{Account: p.Order.Sender} }
 
 type stage uint8
 
@@ -95,7 +99,7 @@ func (w *Wallet) Pay(in client.Order, saved Answer[client.Payment]) *client.Erro
 	slot := protocol.Slot{Payer: o.Sender, Key: protocol.KeyOf(o.Key)}
 	p := w.payments[paymentKey{slot.Payer, slot.Key}]
 	switch {
-	case p == nil && !w.roomFor(o.Sender):
+	case p == nil && !w.shares.roomFor(o.Sender):
 		return failure{Refusal: protocol.Busy}.explain()
 	case p == nil:
 		p = w.take(slot, w.newNote(o))
@@ -110,17 +114,10 @@ func (w *Wallet) Pay(in client.Order, saved Answer[client.Payment]) *client.Erro
 	return nil
 }
 
-// roomFor lets no sender have more payments unsaved than there is room left for,
-// so that one customer's flood does not make the wallet busy for all.
-func (w *Wallet) roomFor(sender string) bool {
-	return len(w.payments) < maxPayments && w.startingBy[sender] < maxStarting-w.starting
-}
-
 func (w *Wallet) take(slot protocol.Slot, n note) *payment {
 	p := &payment{note: n, slot: slot}
 	w.payments[paymentKey{slot.Payer, slot.Key}] = p
-	w.starting++
-	w.startingBy[slot.Payer]++
+	w.shares.opened(slot.Payer)
 	return p
 }
 
@@ -155,10 +152,33 @@ func (w *Wallet) after(d time.Duration, p *payment, then func(*payment)) {
 	w.paymentTimers.Add(p.wake, p)
 }
 
+// wakePayments serves the timers that are due, each sender's in turn: one may have thousands due at once.
+func (w *Wallet) wakePayments() {
+	due := func(p *payment) bool { return p.then != nil && p.wake <= w.now }
+	for p := range w.paymentTimers.Due(w.now) {
+		if due(p) {
+			w.woken.Push(p, 1, p.Order.Sender)
+		}
+	}
+	for range min(w.woken.Len(), maxChores) {
+		if p, _ := w.woken.Pop(); due(p) {
+			then := p.then
+			p.then = nil
+			then(p)
+		}
+	}
+	if w.woken.Len() > 0 {
+		w.out.WakeAt(w.now)
+	}
+}
+
 // enter moves a payment on, and ends whatever it was waiting for.
 func (w *Wallet) enter(p *payment, s stage) {
 	p.stage, p.then = s, nil
 	w.hangUp(p)
+	if s > preparing {
+		w.cover(p, 0)
+	}
 }
 
 func (w *Wallet) setTerms(p *payment, terms protocol.Terms) {
@@ -183,6 +203,7 @@ func (w *Wallet) prepare(p *payment) {
 		if r.Refusal == protocol.UnknownAccount && len(p.Hops) > 1 {
 			w.noAccount(p)
 		} else if !w.inSlot(r) {
+			w.doubt(p)
 			w.close(p, failure{r.Refusal, w.home.Ledger.ID})
 		}
 	})
@@ -193,15 +214,16 @@ func (w *Wallet) prepare(p *payment) {
 // and could otherwise fail all our payments. Only one Prepare can fill the slot.
 func (w *Wallet) noAccount(p *payment) {
 	same := p.sameAttempt()
-	w.isCustomer(p.Order.Sender, func(ours bool) {
+	w.isCustomer(p.party(), p.Order.Sender, func(ours bool) {
 		if p.stage != preparing || !same() {
 			return
 		}
 		if connector := w.market.peers[p.Hops[0].Payee]; ours && connector != nil {
-			connector.shun(w.now)
+			connector.shun(w.now, p.Order.Sender)
 			p.Failure, p.refused = failure{protocol.NoSuchPair, connector.Name}, append(p.refused, connector)
 			w.propose(p)
 		} else {
+			w.doubt(p)
 			w.close(p, failure{protocol.UnknownAccount, w.home.Ledger.ID})
 		}
 	})
@@ -302,11 +324,7 @@ func (w *Wallet) sent(e *protocol.Escrow, n *note) {
 		return
 	}
 	if p.saved == nil {
-		w.starting--
-		w.startingBy[e.Payer]--
-		if w.startingBy[e.Payer] == 0 {
-			delete(w.startingBy, e.Payer)
-		}
+		w.shares.saved(e.Payer)
 	}
 	view := w.outgoing(e, n)
 	p.note, p.slot, p.saved = *n, e.Slot, &view
@@ -333,6 +351,7 @@ func (w *Wallet) sent(e *protocol.Escrow, n *note) {
 			w.arrived(p)
 		}
 		w.park(p)
+		w.shares.ended(e.Payer)
 		delete(w.payments, paymentKey{e.Payer, e.Key})
 		delete(w.attempts, p.id)
 	}

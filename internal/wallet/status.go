@@ -70,7 +70,7 @@ func (w *Wallet) Status(now protocol.Instant) Status {
 	for _, member := range w.config.Network.Members {
 		if p := w.market.peers[member.Name]; p != nil && !p.reachable() {
 			s.Unheard = append(s.Unheard, p.Name)
-		} else if p != nil && now < p.shunned {
+		} else if p != nil && p.avoided(now, p.witness) {
 			s.Avoiding = append(s.Avoiding, p.Name)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
@@ -45,7 +46,6 @@ type Wallet struct {
 	home    *ledgerclient.Client
 	rebuilt bool   // We have seen every escrow that was held when we started.
 	cursor  uint64 // Of the latest change that we have seen.
-	reading int    // Customers' reads that our ledger has yet to answer.
 
 	market   market
 	charters protocol.Chartered // Of the committees that we would use.
@@ -57,6 +57,7 @@ type Wallet struct {
 	sweeping
 	gate
 	receiving
+	shares     shares
 	counts     counts
 	customers  map[string]bool // Accounts beyond the numbered ones that we know to be ours.
 	autoAccept map[string]bool // The customers who have chosen.
@@ -73,7 +74,8 @@ func New(c *config.Node, now protocol.Instant) (*Wallet, error) {
 	w := &Wallet{
 		config: c, now: now, started: now, postbox: protocol.NewPostbox(c.Key), listing: listing,
 		charters: protocol.Chartered{}, records: map[protocol.CommitteeID]*protocol.Committee{},
-		gate: gate{window: maxPayments}, sending: newSending(), receiving: newReceiving(), counts: newCounts(),
+		market: market{inquiries: flow.Limit{PerSecond: 1, Burst: 2 * inquiryCost}},
+		gate:   gate{window: maxPayments}, sending: newSending(), receiving: newReceiving(), shares: newShares(), counts: newCounts(),
 		sweeping: sweeping{loose: map[paymentKey]uint64{}}, customers: map[string]bool{}, autoAccept: map[string]bool{},
 	}
 	w.ledgers = ledgerclient.NewSet(c.Network, &w.out)
@@ -131,18 +133,11 @@ func (w *Wallet) Ready(now protocol.Instant) node.Effects {
 	w.now = now
 	w.timeRound()
 	w.adjust()
-	for p := range w.paymentTimers.Due(now) {
-		if then := p.then; then != nil && p.wake <= now {
-			p.then = nil
-			then(p)
-		}
-	}
+	w.wakePayments()
 	w.letIn()
 	w.foundAhead()
 	w.inquire()
-	for o := range w.offerTimers.Due(now) {
-		w.remind(o)
-	}
+	w.attendOffers()
 	w.out.WakeAt(coarse(w.paymentTimers.Next()))
 	w.out.WakeAt(coarse(w.offerTimers.Next()))
 	w.ledgers.Ready(now)
@@ -199,12 +194,12 @@ func (w *Wallet) knownCustomer(account string) bool {
 }
 
 // isCustomer finds out whether an account on our ledger is ours to act for.
-func (w *Wallet) isCustomer(account string, done func(bool)) {
+func (w *Wallet) isCustomer(asker ledgerclient.Party, account string, done func(bool)) {
 	if w.knownCustomer(account) {
 		done(true)
 		return
 	}
-	w.home.Do(w.now, &protocol.GetBalance{Account: account}, func(r *protocol.Reply) {
+	w.home.DoFor(w.now, asker, &protocol.GetBalance{Account: account}, func(r *protocol.Reply) {
 		if r.Refusal == protocol.OK {
 			w.customers[account] = true
 		}

@@ -49,8 +49,8 @@ func TestAnEscrowThatIsAheadOfItsBarIsOffered(t *testing.T) {
 	bar := c.sent
 	c.show(lastHop(m.Terms, m.Invitation.Details))
 	c.sent = bar
-	if c.answerBars(protocol.OK); len(c.sent) > 0 || len(c.Offers("")) != 1 || c.withdrawn["B/wallet"] != 0 {
-		t.Errorf("it sent %d messages, offers %d payments and counts %v as withdrawn", len(c.sent), len(c.Offers("")), c.withdrawn)
+	if c.answerBars(protocol.OK); len(c.sent) > 0 || len(c.Offers("")) != 1 || c.origins.of("B/wallet").withdrawn.Total() != 0 {
+		t.Errorf("it sent %d messages, offers %d payments and counts %v as withdrawn", len(c.sent), len(c.Offers("")), c.origins.of("B/wallet").withdrawn.Total())
 	}
 }
 
@@ -68,7 +68,7 @@ func TestWithdrawalsDoNotPileUpOnOurLedger(t *testing.T) {
 	if n := withdraw(-time.Microsecond); n > 0 {
 		t.Errorf("it would bar %d payments that are past their deadlines", n)
 	}
-	if n := 1 + withdraw(time.Microsecond); n != maxBarring {
+	if n := 1 + withdraw(time.Microsecond); n != maxBarring/2 { // One sender has half the room.
 		t.Errorf("%d bars are waiting", n)
 	}
 }
