@@ -22,12 +22,20 @@ func (s *server) ownAccount(r *request) (protocol.Address, error) {
 	return protocol.ParseAddress(account.Account)
 }
 
+// page reads a page of history, once the caller has paid for it.
+func (s *server) page(r *request, address string, from uint64, backward bool) (wallet.Page, error) {
+	if err := r.spend(pageCost); err != nil {
+		return wallet.Page{}, err
+	}
+	return s.core.History(r.Context(), address, from, backward)
+}
+
 func (s *server) history(r *request) (any, error) {
 	before, err := parseCursor("before", r.query("before"))
 	if err != nil {
 		return nil, err
 	}
-	page, err := s.core.History(r.Context(), r.PathValue("account"), cmp.Or(before, protocol.Present), true)
+	page, err := s.page(r, r.PathValue("account"), cmp.Or(before, protocol.Present), true)
 	history := client.History{Events: append([]client.Event{}, page.Events...)}
 	if page.More {
 		history.Before = page.Next
@@ -46,6 +54,9 @@ func (s *server) setAutoAccept(r *request) (any, error) {
 		return nil, err
 	}
 	address, err := s.ownAccount(r)
+	if err == nil {
+		err = r.spend(choiceCost)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -69,6 +80,9 @@ func (s *server) forHolder(h func(r *request, account string) (any, error)) hand
 				"this wallet does not speak Open Payments: its configuration needs open_payments = true")
 		}
 		address, err := s.ownAccount(r)
+		if err == nil {
+			err = r.spend(choiceCost)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wallet"
@@ -28,7 +29,7 @@ const (
 type feed struct {
 	sync.Mutex
 	followers map[string][]*follower // By customer. The provider's are under "".
-	count     int
+	room      flow.Room
 }
 
 type follower struct {
@@ -64,22 +65,22 @@ func (f *feed) hand(e *client.Event, customer string) {
 func (f *feed) follow(customer string) *follower {
 	f.Lock()
 	defer f.Unlock()
-	if f.count >= maxFollowers && customer != "" {
-		return nil
-	}
 	if f.followers == nil {
-		f.followers = map[string][]*follower{}
+		f.followers, f.room = map[string][]*follower{}, flow.Room{Size: maxFollowers}
+	}
+	if customer != "" && !f.room.Fits(customer, 1) {
+		return nil
 	}
 	to := &follower{customer: customer, wake: node.NewBell()}
 	f.followers[customer] = append(f.followers[customer], to)
-	f.count++
+	f.room.Take(customer, 1)
 	return to
 }
 
 func (f *feed) leave(to *follower) {
 	f.Lock()
 	defer f.Unlock()
-	f.count--
+	f.room.Free(to.customer, 1)
 	f.followers[to.customer] = slices.DeleteFunc(f.followers[to.customer], func(other *follower) bool { return other == to })
 	if len(f.followers[to.customer]) == 0 {
 		delete(f.followers, to.customer)
@@ -105,7 +106,7 @@ func (s *server) events(r *request) (any, error) {
 		return nil, wallet.Refuse(protocol.Busy, "too many streams are open")
 	}
 	defer s.feed.leave(to)
-	news, err := s.core.offersTo(r.Context(), r.customer)
+	news, err := s.openOffers(r)
 	if err != nil {
 		return nil, err
 	}
@@ -130,7 +131,7 @@ func (s *server) events(r *request) (any, error) {
 			return nil, nil
 		}
 		events := s.feed.take(to)
-		if len(events) > maxBacklog {
+		if len(events) > maxBacklog || r.spend(eventCost*len(events)) != nil {
 			break
 		}
 		for _, e := range events {
@@ -151,7 +152,7 @@ func (s *server) replay(r *request, out *stream, to *follower, news []client.Eve
 	after, ticks := out.cursor, time.Tick(client.Heartbeat)
 	seen := func(e client.Event) bool { return e.Cursor == after && !e.Payment.Incoming }
 	for page := (wallet.Page{Next: max(after, 1) - 1}); err == nil; {
-		out.beatWhile(ticks, func() { page, err = s.core.History(r.Context(), r.customer, page.Next, false) })
+		out.beatWhile(ticks, func() { page, err = s.page(r, r.customer, page.Next, false) })
 		if out.add(slices.DeleteFunc(page.Events, seen)...); !page.More || page.Next >= present.Next {
 			break
 		}

@@ -7,27 +7,40 @@ import (
 	"example.com/relay/client"
 )
 
+// crowd has customers open all the streams that they may, two each for as long as there is room.
 func crowd(f *feed) (followers []*follower) {
-	for i := range maxFollowers {
-		followers = append(followers, f.follow(fmt.Sprint("A:", i/2)))
+	for i := range 2 * maxFollowers {
+		if to := f.follow(fmt.Sprint("A:", i/2)); to != nil {
+			followers = append(followers, to)
+		}
 	}
 	return followers
+}
+
+func TestAFewCustomersCannotTakeEveryStream(t *testing.T) {
+	var f feed
+	for i := range maxFollowers {
+		f.follow(fmt.Sprint("A:", i/maxCalls))
+	}
+	if f.follow("A:newcomer") == nil {
+		t.Error("there is none left")
+	}
 }
 
 func TestAnEventGoesToItsCustomerAndTheProvider(t *testing.T) {
 	var f feed
 	followers := append(crowd(&f), f.follow(""))
-	if f.follow("A:1") != nil {
+	if f.follow("A:newcomer") != nil {
 		t.Error("there is no limit")
 	}
 	f.leave(followers[2])
 	f.publish([]any{client.Event{Payment: client.Payment{Sender: "A:0", Receiver: "A:1", Incoming: true}}})
 	for i, to := range followers {
-		if got, want := len(f.take(to)), map[int]int{3: 1, maxFollowers: 1}[i]; got != want {
+		if got, want := len(f.take(to)), map[int]int{3: 1, len(followers) - 1: 1}[i]; got != want {
 			t.Errorf("follower %d, of %q, got %d events", i, to.customer, got)
 		}
 	}
-	if f.leave(followers[3]); f.follow("A:1") == nil {
+	if f.leave(followers[3]); f.follow("A:newcomer") == nil {
 		t.Error("those who left made no room")
 	}
 }

@@ -7,7 +7,7 @@ import (
 )
 
 func (s *server) quote(r *request) (any, error) {
-	o, err := r.order()
+	o, err := r.order(quoteCost)
 	if err != nil {
 		return nil, err
 	}
@@ -15,7 +15,7 @@ func (s *server) quote(r *request) (any, error) {
 }
 
 func (s *server) pay(r *request) (any, error) {
-	o, err := r.order()
+	o, err := r.order(orderCost)
 	if err != nil {
 		return nil, err
 	}
@@ -29,6 +29,9 @@ func (s *server) batch(r *request) (any, error) {
 	}
 	if len(b.Orders)+len(b.Accept)+len(b.Decline) > client.MaxBatch {
 		return nil, wallet.Refuse(protocol.Malformed, "a batch holds at most %d items", client.MaxBatch)
+	}
+	if err := r.spend(orderCost*len(b.Orders) + eventCost*(len(b.Accept)+len(b.Decline))); err != nil {
+		return nil, err
 	}
 	return ask(r.Context(), s.core, func(w *wallet.Wallet, done wallet.Answer[client.BatchResult]) {
 		var result client.BatchResult
@@ -55,8 +58,20 @@ func refusals[T any](items []T, do func(T) *client.Error) map[int]*client.Error 
 	return refused
 }
 
+// openOffers lists the caller's offers, once it has paid for them.
+func (s *server) openOffers(r *request) ([]client.Event, error) {
+	count, err := ask(r.Context(), s.core, func(w *wallet.Wallet, done wallet.Answer[int]) { done(w.CountOffers(r.customer), nil) })
+	if err == nil {
+		err = r.spend(eventCost * count)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.core.offersTo(r.Context(), r.customer)
+}
+
 func (s *server) offers(r *request) (any, error) {
-	all, err := s.core.offersTo(r.Context(), r.customer)
+	all, err := s.openOffers(r)
 	offers := []client.Payment{}
 	for _, e := range all {
 		offers = append(offers, e.Payment)
@@ -85,5 +100,8 @@ func (s *server) receipt(r *request) (any, error) {
 }
 
 func (s *server) trace(r *request) (any, error) {
+	if err := r.spend(traceCost); err != nil {
+		return nil, err
+	}
 	return s.core.Trace(r.Context(), r.PathValue("account"), r.PathValue("key"))
 }

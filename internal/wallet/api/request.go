@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,7 +11,6 @@ import (
 	"os"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"example.com/relay/client"
@@ -22,9 +22,6 @@ const (
 	maxBody = 1 << 20
 	// maxValues leaves room for every field of a full batch.
 	maxValues = 16 * client.MaxBatch
-	// maxCalls bounds one customer's calls and streams at once. All customers share
-	// our streams, and the reads that our ledger allows us.
-	maxCalls = 64
 
 	unauthenticated protocol.Refusal = "unauthenticated"
 )
@@ -33,6 +30,7 @@ const (
 type request struct {
 	*http.Request
 	response http.ResponseWriter
+	usage    *usage
 	customer string // The one address that the caller may act for. Empty for the provider.
 }
 
@@ -41,7 +39,7 @@ type handler func(*request) (any, error)
 
 func (s *server) serve(h handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		result, err := s.admit(&request{Request: r, response: w}, h)
+		result, err := s.admit(&request{Request: r, response: w, usage: s.usage}, h)
 		switch refusal, refused := errors.AsType[*client.Error](err); {
 		case refused:
 			answer(w, status(refusal), refusal)
@@ -60,21 +58,46 @@ func (s *server) serve(h handler) http.HandlerFunc {
 // admit runs a handler, if the caller's token allows it.
 func (s *server) admit(r *request, h handler) (any, error) {
 	var genuine bool
-	if r.customer, genuine = s.tokens.holder(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")); !genuine {
+	r.customer, genuine = s.tokens.holder(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
+	if !genuine {
+		s.usage.trySpend(r.Context(), sourceOf(r.RemoteAddr), strangerCost)
 		return nil, wallet.Refuse(unauthenticated, "send the header Authorization: Bearer TOKEN, with a token of this wallet")
+	}
+	s.conns.claim(r.Request, r.customer)
+	if r.customer != "" {
+		defer s.usage.countCall(r.customer, -1)
+		if s.usage.countCall(r.customer, 1) > maxCalls {
+			s.usage.trySpend(r.Context(), r.customer, callCost)
+			return nil, wallet.Refuse(protocol.Busy, "this token has %d calls open already", maxCalls)
+		}
+	}
+	if err := r.spend(callCost); err != nil {
+		return nil, err
 	}
 	if account := r.PathValue("account"); account != "" {
 		if refusal := r.mayUse(account); refusal != nil {
 			return nil, refusal
 		}
 	}
-	if r.customer != "" {
-		defer s.calls.add(r.customer, -1)
-		if s.calls.add(r.customer, 1) > maxCalls {
-			return nil, wallet.Refuse(protocol.Busy, "this token has %d calls open already", maxCalls)
+	return h(r)
+}
+
+// forStrangers charges each call of a handler that needs no token to its source.
+func (s *server) forStrangers(h func(w http.ResponseWriter, r *http.Request, source string)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout)) // Unread answers take the kernel's memory.
+		source := sourceOf(r.RemoteAddr)
+		switch paid := s.usage.trySpend(r.Context(), source, strangerCost); {
+		case r.Context().Err() != nil: // We are stopping, which is no refusal.
+			panic(http.ErrAbortHandler)
+		case paid:
+			h(w, r, source)
+		default: // Open Payments wraps its errors like this.
+			answer(w, http.StatusTooManyRequests, map[string]any{"error": map[string]any{
+				"code": protocol.Busy, "description": "too many calls have come from this address",
+			}})
 		}
 	}
-	return h(r)
 }
 
 func answer(w http.ResponseWriter, status int, v any) {
@@ -103,24 +126,8 @@ func status(refusal *client.Error) int {
 	return http.StatusUnprocessableEntity
 }
 
-// calls counts those that each customer has open.
-type calls struct {
-	sync.Mutex
-	open map[string]int
-}
-
-func (c *calls) add(customer string, n int) int {
-	c.Lock()
-	defer c.Unlock()
-	if c.open == nil {
-		c.open = map[string]int{}
-	}
-	c.open[customer] += n
-	if c.open[customer] == 0 {
-		delete(c.open, customer)
-	}
-	return c.open[customer]
-}
+// spend makes the caller wait until it has paid for some work.
+func (r *request) spend(units int) error { return r.usage.spend(r.Context(), r.customer, units) }
 
 func (r *request) mayUse(address string) *client.Error {
 	if r.customer != "" && r.customer != address {
@@ -130,11 +137,20 @@ func (r *request) mayUse(address string) *client.Error {
 }
 
 func (r *request) decode(into any) error {
-	decoder := json.NewDecoder(&fewValues{from: http.MaxBytesReader(r.response, r.Body, maxBody)})
-	decoder.DisallowUnknownFields()
-	switch err := decoder.Decode(into); {
-	case errors.Is(err, os.ErrDeadlineExceeded): // It may be we who were slow.
+	var body bytes.Buffer
+	_, err := body.ReadFrom(&fewValues{from: http.MaxBytesReader(r.response, r.Body, maxBody)})
+	if errors.Is(err, os.ErrDeadlineExceeded) { // It may be we who were slow.
 		return err
+	}
+	if err := r.spend(body.Len() / bytesPerUnit); err != nil {
+		return err
+	}
+	decoder := json.NewDecoder(&body)
+	decoder.DisallowUnknownFields()
+	if err == nil {
+		err = decoder.Decode(into)
+	}
+	switch {
 	case err != nil:
 		return wallet.Refuse(protocol.Malformed, "the body is not the JSON that this call takes: %v", err)
 	case decoder.More():
@@ -171,14 +187,15 @@ func (f *fewValues) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (r *request) order() (o client.Order, err error) {
+// order reads an order, and charges for what is to be done with it.
+func (r *request) order(cost int) (o client.Order, err error) {
 	if err := r.decode(&o); err != nil {
 		return o, err
 	}
 	if refusal := r.mayUse(o.Sender); refusal != nil {
 		return o, refusal
 	}
-	return o, nil
+	return o, r.spend(cost)
 }
 
 // parseCursor reads a parameter, which is the present if absent.

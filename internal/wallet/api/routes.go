@@ -49,12 +49,13 @@ func (s *server) routes() *http.ServeMux {
 	mux.Handle("/v1/", s.serve(func(r *request) (any, error) {
 		return nil, wallet.Refuse(protocol.NotFound, "there is no %s %s: see /v1/openapi.yaml", r.Method, r.URL.Path)
 	}))
-	mux.HandleFunc("GET /v1/openapi.yaml", func(w http.ResponseWriter, _ *http.Request) {
+	mux.Handle("/", s.forStrangers(func(w http.ResponseWriter, r *http.Request, _ string) { http.NotFound(w, r) }))
+	mux.Handle("GET /v1/openapi.yaml", s.forStrangers(func(w http.ResponseWriter, _ *http.Request, _ string) {
 		w.Header().Set("Content-Type", "application/yaml")
 		_, _ = w.Write(openAPI)
-	})
+	}))
 	if s.openPayments != nil {
-		mux.Handle(openpayments.Prefix+"/", s.openPayments.Handler())
+		mux.Handle(openpayments.Prefix+"/", s.forStrangers(s.openPayments.Handler()))
 	}
 	return mux
 }

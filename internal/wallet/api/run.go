@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
@@ -37,12 +38,13 @@ func Run(ctx context.Context, c *config.Node, world node.World) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	web := webServer(ctx, s.routes())
+	web.ConnContext, web.ConnState = s.conns.opened, s.conns.changed
 	group.Go(func() error {
 		defer web.Close()
 		return s.core.shell.Run(ctx, w)
 	})
 	group.Go(func() error {
-		if err := web.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		if err := web.Serve(pacedListener{listener, rate.NewLimiter(acceptRate, acceptRate)}); !errors.Is(err, http.ErrServerClosed) {
 			return err
 		}
 		return nil
@@ -64,7 +66,8 @@ type server struct {
 	core    core
 	tokens  tokens
 	feed    feed
-	calls   calls
+	usage   *usage
+	conns   *conns
 	choices *choices
 
 	// These are nil unless they are configured.
@@ -78,7 +81,7 @@ func newServer(c *config.Node, world node.World, w *wallet.Wallet) (*server, err
 	if err != nil {
 		return nil, fmt.Errorf("reading the provider's token: %w", err)
 	}
-	s := &server{core: core{node.NewShell(c, world)}, tokens: tokens{[]byte(token)}}
+	s := &server{core: core{node.NewShell(c, world)}, tokens: tokens{[]byte(token)}, usage: newUsage(), conns: newConns(maxConns)}
 	s.core.shell.Notify = s.notify
 	if s.choices, err = readChoices(world.Disk, c.Resolve(c.Data)); err != nil {
 		return nil, err

@@ -24,7 +24,7 @@ func (s *server) statement(r *request) (any, error) {
 	_ = out.Write([]string{"time", "id", "state", "counterparty", "debit", "credit", "asset", "key", "memo", "failure"})
 	for page := (wallet.Page{More: true}); page.More; {
 		var err error
-		page, err = s.core.History(r.Context(), account.Account, page.Next, false)
+		page, err = s.page(r, account.Account, page.Next, false)
 		_ = http.NewResponseController(r.response).SetWriteDeadline(time.Now().Add(writeTimeout))
 		for _, e := range page.Events {
 			if p := &e.Payment; !until.IsZero() && !p.Updated.Before(until) {

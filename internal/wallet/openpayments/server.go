@@ -19,6 +19,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wallet"
@@ -60,9 +61,11 @@ type Server struct {
 	api      string // The wallet's public URL.
 	now      func() time.Time
 	store    *store
-	requests chan struct{}
 	unsent   node.Bell // There is a new outgoing payment.
 	received node.Bell // An offer to one of our incoming payments has come, or has ended.
+
+	mu       sync.Mutex
+	requests flow.Room // By source.
 }
 
 // Open opens the store, which Run closes. Only a token that actsFor an address can consent for it.
@@ -75,7 +78,7 @@ func Open(c *config.Node, world node.World, w Wallet, actsFor func(token, addres
 	s := &Server{
 		wallet: w, actsFor: actsFor, ledger: c.Network.Ledger(self.Ledger), api: strings.TrimSuffix(self.API, "/"),
 		now: func() time.Time { return world.Now().Time() }, store: store,
-		requests: make(chan struct{}, maxRequests), unsent: node.NewBell(), received: node.NewBell(),
+		requests: flow.Room{Size: maxRequests}, unsent: node.NewBell(), received: node.NewBell(),
 	}
 	s.network.Store(c.Network)
 	return s, nil
@@ -117,8 +120,8 @@ func repeat(ctx context.Context, bell node.Bell, f func() error) {
 	}
 }
 
-// Handler serves the paths under Prefix.
-func (s *Server) Handler() http.Handler {
+// Handler serves the paths under Prefix. The source is who to charge for a request.
+func (s *Server) Handler() func(w http.ResponseWriter, r *http.Request, source string) {
 	mux := http.NewServeMux()
 	for pattern, h := range map[string]handler{
 		"GET /op/accounts/{account}":           s.walletAddress,
@@ -147,8 +150,14 @@ func (s *Server) Handler() http.Handler {
 	} {
 		mux.Handle(pattern, s.serve(h))
 	}
-	return mux
+	return func(w http.ResponseWriter, r *http.Request, source string) {
+		mux.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), sourceKey{}, source)))
+	}
 }
+
+type sourceKey struct{}
+
+func (r *request) source() string { return r.ctx.Value(sourceKey{}).(string) }
 
 type request struct {
 	*http.Request
@@ -195,13 +204,27 @@ func (s *Server) admit(r *request, h handler) (_ any, err error) {
 	if r.body, err = io.ReadAll(http.MaxBytesReader(r.response, r.Body, maxBody)); err != nil {
 		return nil, invalid("the body must be at most %d bytes", maxBody)
 	}
-	select {
-	case s.requests <- struct{}{}:
-		defer func() { <-s.requests }()
-		return h(r)
-	default:
+	if !s.enter(r.source()) {
 		return nil, wallet.Refuse(protocol.Busy, "too many requests are under way")
 	}
+	defer s.leave(r.source())
+	return h(r)
+}
+
+func (s *Server) enter(source string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	fits := s.requests.Fits(source, 1)
+	if fits {
+		s.requests.Take(source, 1)
+	}
+	return fits
+}
+
+func (s *Server) leave(source string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.requests.Free(source, 1)
 }
 
 func (r *request) decode(into any) error {

@@ -1,0 +1,117 @@
+package api
+
+import (
+	"container/list"
+	"context"
+	"net"
+	"net/http"
+	"net/netip"
+	"sync"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// maxConns leaves descriptors for the wallet's links, which settle payments.
+	maxConns = 8192
+	// Taking a connection costs far more than a call on one, and comes before we know who to charge.
+	acceptRate = 2000
+)
+
+// Conns bounds the open connections. When there are too many, whoever has most loses its
+// oldest, so nobody can keep a newcomer out. The provider's are not counted.
+type conns struct {
+	max int
+
+	mu       sync.Mutex
+	byHolder map[string]*list.List // Of net.Conn, oldest first.
+	places   map[net.Conn]place
+}
+
+type place struct {
+	holder string
+	*list.Element
+}
+
+type connKey struct{}
+
+func newConns(max int) *conns {
+	return &conns{max: max, byHolder: map[string]*list.List{}, places: map[net.Conn]place{}}
+}
+
+// opened is the server's ConnContext. A connection is its source's until it shows a token.
+func (c *conns) opened(ctx context.Context, conn net.Conn) context.Context {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.add(conn, sourceOf(conn.RemoteAddr().String()))
+	if len(c.places) > c.max {
+		var most *list.List
+		for _, held := range c.byHolder {
+			if most == nil || held.Len() > most.Len() {
+				most = held
+			}
+		}
+		oldest := most.Front().Value.(net.Conn)
+		c.remove(oldest)
+		go oldest.Close() // Over TLS, that writes.
+	}
+	return context.WithValue(ctx, connKey{}, conn)
+}
+
+// changed is the server's ConnState.
+func (c *conns) changed(conn net.Conn, state http.ConnState) {
+	if state == http.StateClosed {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.remove(conn)
+	}
+}
+
+// claim gives a request's connection to the holder of its token.
+func (c *conns) claim(r *http.Request, customer string) {
+	conn, _ := r.Context().Value(connKey{}).(net.Conn)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.remove(conn) && customer != "" {
+		c.add(conn, customer)
+	}
+}
+
+func (c *conns) add(conn net.Conn, holder string) {
+	if c.byHolder[holder] == nil {
+		c.byHolder[holder] = list.New()
+	}
+	c.places[conn] = place{holder, c.byHolder[holder].PushBack(conn)}
+}
+
+func (c *conns) remove(conn net.Conn) bool {
+	p, counted := c.places[conn]
+	if !counted {
+		return false
+	}
+	delete(c.places, conn)
+	c.byHolder[p.holder].Remove(p.Element)
+	if c.byHolder[p.holder].Len() == 0 {
+		delete(c.byHolder, p.holder)
+	}
+	return true
+}
+
+// sourceOf names a stranger by its IP address, or by its IPv6 network, in which it may have every address.
+func sourceOf(remote string) string {
+	from, _ := netip.ParseAddrPort(remote)
+	ip := from.Addr().Unmap()
+	network, _ := ip.Prefix(min(ip.BitLen(), 64))
+	return "from " + network.String()
+}
+
+// A pacedListener leaves a flood of new connections to wait in the kernel.
+type pacedListener struct {
+	net.Listener
+	pace *rate.Limiter
+}
+
+func (l pacedListener) Accept() (net.Conn, error) {
+	_ = l.pace.Wait(context.Background()) // It fails only if the context ends.
+	return l.Listener.Accept()
+}

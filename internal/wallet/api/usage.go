@@ -1,0 +1,80 @@
+package api
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"example.com/relay/internal/flow"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/protocol"
+)
+
+// What callers pay, before the work is done. A unit is some 10 µs of the wallet's time, so
+// one caller can have about a tenth of it. The provider pays nothing: the wallet is its own.
+const (
+	unitsPerSecond = 10_000
+	unitsAtOnce    = 20_000
+
+	callCost     = 10
+	strangerCost = 20 // For a call with no token of ours, which may have a signature to check.
+	bytesPerUnit = 64 // Of a body.
+	orderCost    = 8
+	quoteCost    = 20
+	traceCost    = 50
+	pageCost     = 1000 // Of history.
+	choiceCost   = 1000 // For a setting, which is synced.
+	eventCost    = 1
+
+	// maxCalls bounds one customer's calls and streams at once.
+	maxCalls = 64
+	// A caller that is further in debt than this, and is to be refused, waits this long to hear it.
+	// If refusals came at once, asking again would be the cheapest way to keep us busy.
+	maxPause = time.Second
+)
+
+// Usage shares the API among its callers: customers, and strangers by their sources.
+type usage struct {
+	mu    sync.Mutex
+	work  flow.Limit
+	calls map[string]int // Those open.
+}
+
+func newUsage() *usage {
+	return &usage{work: flow.Limit{PerSecond: unitsPerSecond, Burst: unitsAtOnce}, calls: map[string]int{}}
+}
+
+// spend charges a caller, and returns once it has paid or ctx has ended.
+func (u *usage) spend(ctx context.Context, caller string, units int) error {
+	if caller == "" {
+		return nil
+	}
+	u.mu.Lock()
+	wait := u.work.Charge(protocol.InstantOf(time.Now()), caller, units)
+	u.mu.Unlock()
+	node.Sleep(ctx, wait)
+	return ctx.Err()
+}
+
+// trySpend is spend, unless the caller is so far in debt that it should be refused.
+func (u *usage) trySpend(ctx context.Context, caller string, units int) bool {
+	u.mu.Lock()
+	wait := u.work.Wait(protocol.InstantOf(time.Now()), caller, units)
+	u.mu.Unlock()
+	if wait > maxPause {
+		node.Sleep(ctx, maxPause)
+		return false
+	}
+	return u.spend(ctx, caller, units) == nil
+}
+
+// countCall notes that a customer's call has begun or ended, and returns how many it has open.
+func (u *usage) countCall(customer string, n int) int {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.calls[customer] += n
+	if u.calls[customer] == 0 {
+		delete(u.calls, customer)
+	}
+	return u.calls[customer]
+}

@@ -1,0 +1,56 @@
+package api
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestACallerWaitsOnlyForItsOwnWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		u := newUsage()
+		took := func(caller string, units int) time.Duration {
+			began := time.Now()
+			_ = u.spend(t.Context(), caller, units)
+			return time.Since(began).Round(time.Millisecond)
+		}
+		const flood = unitsAtOnce + 5*unitsPerSecond
+		if d := took("A:0", flood); d != 5*time.Second {
+			t.Errorf("a flood waited %v", d)
+		}
+		go took("A:0", flood)
+		synctest.Wait()
+		if other, provider := took("A:1", pageCost), took("", flood); other+provider > 0 {
+			t.Errorf("another customer waited %v, and the provider %v", other, provider)
+		}
+		if began := time.Now(); u.trySpend(t.Context(), "A:0", callCost) || time.Since(began) != maxPause {
+			t.Error("the flood should be refused, and slowly")
+		}
+	})
+}
+
+func TestWhoeverHasMostConnectionsLosesItsOldest(t *testing.T) {
+	c := newConns(4)
+	dial := func(customer string) net.Conn {
+		ours, theirs := net.Pipe()
+		c.claim(new(http.Request).WithContext(c.opened(context.Background(), ours)), customer)
+		return theirs
+	}
+	_, _, oldest, _, _ := dial(""), dial("A:0"), dial("A:1"), dial("A:1"), dial("A:1")
+	dial("A:2")
+	_ = oldest.SetReadDeadline(time.Now().Add(time.Minute))
+	if _, err := oldest.Read(make([]byte, 1)); err != io.EOF || len(c.places) != 4 || len(c.byHolder) != 3 {
+		t.Errorf("it reads %v, and %d holders have %d connections", err, len(c.byHolder), len(c.places))
+	}
+}
+
+func TestAStrangerIsKnownByItsAddressOrItsIPv6Network(t *testing.T) {
+	if sourceOf("192.0.2.1:1") != sourceOf("[::ffff:192.0.2.1]:2") || sourceOf("192.0.2.1:1") == sourceOf("192.0.2.2:1") ||
+		sourceOf("[2001:db8::1]:1") != sourceOf("[2001:db8::2]:1") {
+		t.Error(sourceOf("192.0.2.1:1"), sourceOf("[2001:db8::1]:1"))
+	}
+}
