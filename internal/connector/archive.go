@@ -11,16 +11,18 @@ import (
 	"example.com/relay/internal/connector/ration"
 	"example.com/relay/internal/files"
 	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
 )
 
 const archiveEvery = time.Minute
 
-// The archive keeps parties' records across a restart. No payment waits for it,
+// The archive keeps parties' records, and our listing's date, across a restart. No payment waits for it,
 // and nothing is synced: without it, everybody is a newcomer again.
 type archive struct {
-	disk vfs.FS // Nil if records are not kept.
-	due  protocol.Instant
-	busy bool
+	disk   vfs.FS // Nil if records are not kept.
+	due    protocol.Instant
+	busy   bool
+	issued protocol.Instant // The date of our latest listing, as saved.
 }
 
 type archived struct{}
@@ -30,6 +32,11 @@ func (c *Connector) Recall(disk vfs.FS) {
 	// Connectors that start together should not all write together.
 	stagger := time.Duration(c.config.Key.Public()[0]) * archiveEvery / 256
 	c.archive = archive{disk: disk, due: c.now.Add(archiveEvery/2 + stagger/2)}
+	var issued protocol.Instant
+	if data, err := files.Read(disk, c.dataPath("issued")); err == nil && wire.Decode(data, &issued) == nil && issued >= c.issued {
+		c.issued = issued
+		c.issue(new(*c.offered))
+	}
 	for _, ledger := range c.venues.recall(disk, c.config) {
 		c.venues.add(&c.open(ledger).venue)
 	}
@@ -44,8 +51,25 @@ func (c *Connector) Recall(disk vfs.FS) {
 	}
 }
 
-func (c *Connector) recordsPath(ledger string) string {
-	return c.archive.disk.PathJoin(c.config.Resolve(c.config.Data), "records-"+ledger)
+func (c *Connector) dataPath(name string) string {
+	return c.archive.disk.PathJoin(c.config.Resolve(c.config.Data), name)
+}
+
+func (c *Connector) recordsPath(ledger string) string { return c.dataPath("records-" + ledger) }
+
+func (c *Connector) saveIssued() {
+	a := &c.archive
+	if a.disk == nil || a.busy || a.issued == c.issued {
+		return
+	}
+	a.busy, a.issued = true, c.issued
+	disk, path, data := a.disk, c.dataPath("issued"), wire.Encode(&a.issued)
+	c.out.Do(func() (any, error) {
+		if err := errors.Join(disk.MkdirAll(disk.PathDir(path), 0o700), files.ReplaceUnsynced(disk, path, data)); err != nil {
+			slog.Warn("could not save the date of the price list", "error", err)
+		}
+		return archived{}, nil
+	})
 }
 
 func (c *Connector) saveRecords() {

@@ -23,17 +23,17 @@ func (c *Connector) Configure(now protocol.Instant, next *config.Node) error {
 	if err := c.checkDropped(listing); err != nil {
 		return fmt.Errorf("%s: %w", next.Path, err)
 	}
-	offered := &protocol.Listing{Issued: now, Trust: listing.Trust}
+	offered := &protocol.Listing{Trust: listing.Trust}
 	for i, pair := range listing.Pairs {
 		if !settings.Pairs[i].Closed && !settings.Draining {
 			offered.Pairs = append(offered.Pairs, pair)
 		}
 	}
-	offered.Signature = next.Key.Sign(offered.Statement())
 	// A new directory makes every connector reload at once, and most have nothing to tell.
 	news := c.offered == nil || !slices.Equal(offered.Pairs, c.offered.Pairs) || !offered.Trust.Equal(c.offered.Trust)
 
-	c.now, c.config, c.settings, c.listing, c.offered = now, next, settings, listing, offered
+	c.now, c.config, c.settings, c.listing = now, next, settings, listing
+	c.issue(offered)
 	c.ledgers.SetDirectory(next.Network)
 	for _, ledger := range ledgersOf(listing) {
 		a := c.open(ledger)
@@ -46,6 +46,15 @@ func (c *Connector) Configure(now protocol.Instant, next *config.Node) error {
 		}
 	}
 	return nil
+}
+
+// issue dates a listing later than all before it, even if the clock was set back.
+// Wallets that pass listings on have only that date to tell the latest by.
+func (c *Connector) issue(l *protocol.Listing) {
+	c.issued = max(c.now, c.issued+1)
+	l.Issued = c.issued
+	l.Signature = c.config.Key.Sign(l.Statement())
+	c.offered = l
 }
 
 // Quiesce refuses proposals for a passing reason, and reports whether nothing is under way.

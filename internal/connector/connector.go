@@ -43,6 +43,7 @@ type Connector struct {
 	settings *config.ConnectorSettings
 	listing  *protocol.Listing // Of every pair.
 	offered  *protocol.Listing // Of those that are open. Wallets see this one.
+	issued   protocol.Instant  // The latest date that we have put on one.
 	watchers map[string]bool
 	charters protocol.Chartered
 	forged   map[string]protocol.Instant // When each wallet last sent a forged charter.
@@ -114,6 +115,7 @@ func (c *Connector) Step(now protocol.Instant, from string, input any) {
 // Ready implements node.Core.
 func (c *Connector) Ready(now protocol.Instant) node.Effects {
 	c.now = now
+	c.saveIssued()
 	c.saveRecords()
 	c.venues.save(&c.out)
 	c.ledgers.Ready(now)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -184,5 +185,21 @@ func TestAnEscrowThatWeMayHaveHandedBackIsNeverForwarded(t *testing.T) {
 	l := start(t, d.config, false, disk, d.clock, map[string]*protocol.Escrow{"A": &in, "A slot": voided})
 	if slices.Contains(l.commands, "B Prepare") {
 		t.Error("it pays out for an escrow that is about to be refunded")
+	}
+}
+
+func TestListingsAreDatedInOrderThoughTheClockGoesBack(t *testing.T) {
+	disk := vfs.NewMem()
+	d := newDesk(t, disk)
+	for fee := range protocol.Amount(2) {
+		last := d.shown.Issued
+		d.clock = d.clock.Add(time.Hour - 2*time.Hour*time.Duration(fee))
+		if err := d.configure(settings(2 + fee)); err != nil || d.shown.Issued <= last {
+			t.Errorf("a change of price is dated %v before the last (%v)", last.Sub(d.shown.Issued), err)
+		}
+	}
+	l := newDesk(t, disk).shown
+	if l.Issued <= d.shown.Issued || !d.config.Key.Public().Signed(l.Statement(), l.Signature) {
+		t.Errorf("after a restart, its listing is unsigned, or dated %v before the last", d.shown.Issued.Sub(l.Issued))
 	}
 }

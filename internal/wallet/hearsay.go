@@ -15,13 +15,17 @@ import (
 const (
 	inquireEvery = 5 * time.Second
 	maxSought    = 6
-	maxInquiry   = 256 // Connectors.
-	inquiryCost  = 3   // In seconds, until its sender may ask again.
+	// One wallet may show an old listing, so hearsay counts only when the rest have had an inquiry's time to answer.
+	minSought   = 2
+	maxInquiry  = 256 // Connectors.
+	inquiryCost = 3   // In seconds, until its sender may ask again.
 )
 
-func (p *peer) unknown() bool { return p.Role == config.Connector && p.listing == nil }
+func (p *peer) unknown() bool { return p.Role == config.Connector && !p.firstHand }
 
-func (p *peer) awaited() bool { return p.unknown() && p.sought < maxSought }
+func (p *peer) awaited() bool {
+	return p.unknown() && (p.sought < minSought || p.listing == nil && p.sought < maxSought)
+}
 
 func (w *Wallet) inquire() {
 	m := &w.market
@@ -75,7 +79,8 @@ func (w *Wallet) inquired(from *peer, m *protocol.Inquiry) {
 // overheard takes the latest listing that anyone shows, until the connector speaks for itself.
 func (w *Wallet) overheard(from *peer, m *protocol.Hearsay) {
 	p := w.market.peers[m.Connector]
-	if p != nil && p.Role == config.Connector && !p.linked && (p.listing == nil || p.listing.Issued < m.Listing.Issued) {
-		w.takeListing(from, p, &m.Listing)
+	news := p != nil && p.unknown() && (p.listing == nil || p.listing.Issued < m.Listing.Issued)
+	if news && from.Role == config.Wallet && wellFormed(&m.Listing) && w.market.listings.hearsay.Allow(w.now, from.Name, 1) {
+		w.adopt(p, &m.Listing)
 	}
 }

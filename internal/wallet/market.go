@@ -17,7 +17,8 @@ type market struct {
 	unheard  int
 	surveyed bool // It has heard from everyone, whoever has gone since.
 
-	inquiries  flow.Limit          // By the wallet that asks.
+	inquiries  flow.Limit // By the wallet that asks.
+	listings   listings
 	graph      *route.Graph[*peer] // Nil when a price list has changed.
 	founding   map[protocol.CommitteeID]*founding
 	provided   bool             // It needs no committee founded ahead.
@@ -34,18 +35,19 @@ type peer struct {
 	draining bool // A notary is leaving.
 	behind   bool // A notary owes many verdicts.
 
-	listing *protocol.Listing // Kept while the peer is down.
-	club    route.Club
-	sought  int                                       // How often we have asked other wallets for its listing.
-	shown   map[protocol.CommitteeID]protocol.Instant // The charters sent on this link.
+	listing   *protocol.Listing // Kept while the peer is down.
+	unread    *protocol.Listing // A later one, which waits its turn.
+	firstHand bool              // The listing is not hearsay.
+	club      route.Club
+	sought    int                                       // How often we have asked other wallets for its listing.
+	shown     map[protocol.CommitteeID]protocol.Instant // The charters sent on this link.
 
 	rooms map[lane]room
 	// Use it only if there is no other way: for everybody's payments, or for those of the last sender whom it let down.
 	shunned, shunnedByWitness shunning
 	witness                   string
 
-	listings allowance
-	forged   protocol.Instant // When it last sent a forged charter.
+	forged protocol.Instant // When it last sent a forged charter.
 }
 
 // A lane is a connector's account on a ledger or, with a destination, the part
@@ -127,28 +129,6 @@ func (w *Wallet) lost(p *peer) {
 	}
 	clear(p.shown)
 	w.watch(p)
-}
-
-func (w *Wallet) listed(p *peer, l *protocol.Listing) {
-	if w.takeListing(p, p, l) {
-		clear(p.shown) // It may have dropped a charter that it now trusts.
-		w.market.setLinked(p, true)
-	}
-}
-
-// takeListing reports whether a listing is good. The check is charged to whoever sent it.
-func (w *Wallet) takeListing(from, of *peer, l *protocol.Listing) bool {
-	tooLong := len(l.Pairs) > protocol.MaxPairs || len(l.Trust.Notaries) > protocol.MaxNotaries
-	switch {
-	case of.Role == config.Notary || tooLong:
-		return false
-	case of.listing != nil && of.listing.Signature == l.Signature: // We asked again.
-	case !from.listings.take(w.now, listingEvery, listingBurst) || !of.Key.Signed(l.Statement(), l.Signature):
-		return false
-	default:
-		of.listing, of.club, w.market.graph = l, route.ClubOf(l.Trust, w.listing.Trust.Notaries), nil
-	}
-	return true
 }
 
 func (w *Wallet) chartered(p *peer, m *protocol.Charters) {

@@ -231,7 +231,7 @@ func (w *Wallet) answered(from *peer, m *protocol.Answer) {
 		p.away = nil
 		w.hesitate(p, p.Failure)
 		return
-	case passing(m.Refusal):
+	case passing(m.Refusal), from.unread != nil:
 		p.away = append(p.away, from)
 	default:
 		p.refused = append(p.refused, from)

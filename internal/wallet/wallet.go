@@ -81,6 +81,7 @@ func New(c *config.Node, now protocol.Instant) (*Wallet, error) {
 	w.ledgers = ledgerclient.NewSet(c.Network, &w.out)
 	w.home = w.ledgers.Of(c.Self().Ledger)
 	w.home.Watch(protocol.Watch{After: protocol.Present, Held: true, Proofs: true}, w.changed)
+	w.market.listings = newListings()
 	w.survey()
 	return w, nil
 }
@@ -132,6 +133,7 @@ func (w *Wallet) Step(now protocol.Instant, from string, input any) {
 func (w *Wallet) Ready(now protocol.Instant) node.Effects {
 	w.now = now
 	w.timeRound()
+	w.readListings()
 	w.adjust()
 	w.wakePayments()
 	w.letIn()
