@@ -145,7 +145,7 @@ class Reader:
                  terms=dict(mode=MODES[self.uint()], committee=self.hash(), deadline=self.int(), receiver=self.hash(),
                             details=self.hash()),
                  expiry=self.int())
-        route, _note = dict(origin=self.string(), letters=self.list(self.bytes)), self.bytes()
+        route, _note, _sender = dict(origin=self.string(), letters=self.list(self.bytes)), self.bytes(), self.uint()
         e |= route if private else {}
         return e | dict(state=STATES[self.uint()], cursor=self.uint(), prepared=self.int(), settled=self.int(),
                         signature=self.maybe(self.sig), proof=self.maybe(self.certificate))

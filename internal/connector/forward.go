@@ -138,6 +138,9 @@ func (c *Connector) trace(f *forward, done func(elsewhere bool)) {
 	answered()
 }
 
+// senderBuckets is enough to keep senders apart in a ledger's queues, and too few for it to follow one of them.
+const senderBuckets = 1 << 14
+
 func (c *Connector) forward(f *forward) {
 	e := &f.in
 	in := protocol.Hop{Ledger: f.from.ledger.Ledger.ID, Payee: e.Payee, Amount: e.Amount, Expiry: e.Expiry}
@@ -149,7 +152,7 @@ func (c *Connector) forward(f *forward) {
 	}
 	prepare := &protocol.Prepare{
 		Slot: f.slot(), Payee: out.Payee, Amount: out.Amount, Terms: e.Terms, Expiry: out.Expiry,
-		Route: e.Route.Rest(),
+		Route: e.Route.Rest(), Sender: f.leg.Sender % senderBuckets,
 	}
 	f.to.ledger.Prepare(c.now, prepare, c.charters[e.Terms.Committee], func(r *protocol.Reply) {
 		f.release()

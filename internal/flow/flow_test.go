@@ -206,3 +206,29 @@ func TestANamesPartOfARoomIsSharedWithinIt(t *testing.T) {
 		t.Errorf("another wallet's account took %d", other)
 	}
 }
+
+func TestAPathThatIsNotReadyKeepsItsItemsAndEarnsNothing(t *testing.T) {
+	var q Queue[string]
+	for range 100 {
+		q.Push("held", 1, "caller", "held")
+		q.Push("free", 1, "caller", "free")
+	}
+	served := 0
+	for item := range q.Serve(func(item string) bool { return item == "free" }) {
+		if served++; item != "free" || served == 50 {
+			break
+		}
+	}
+	if served != 50 || q.Len("caller", "held") != 100 || q.Cost() != 150 {
+		t.Fatalf("%d were served, %d are held back, and %d wait", served, q.Len("caller", "held"), q.Cost())
+	}
+	held := 0
+	for range 20 {
+		if item, _ := q.Pop(); item == "held" {
+			held++
+		}
+	}
+	if held < 9 || held > 11 {
+		t.Errorf("once ready, it got %d turns of 20", held)
+	}
+}

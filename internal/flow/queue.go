@@ -10,6 +10,7 @@ import (
 	"container/heap"
 	"fmt"
 	"iter"
+	"slices"
 )
 
 // Urgent, as a name in a path, gets urgentShare times the share of its
@@ -55,20 +56,26 @@ type entry[T any] struct {
 // Push adds an item.
 func (q *Queue[T]) Push(item T, cost int, path ...string) {
 	cost = max(cost, 1)
+	c := q.grow(1, cost, path)
+	c.items = append(c.items, entry[T]{item, cost})
+}
+
+// grow counts some more items along a path, and returns its end.
+func (q *Queue[T]) grow(items, cost int, path []string) *class[T] {
 	c := &q.root
-	c.len, c.cost = c.len+1, c.cost+cost
+	c.len, c.cost = c.len+items, c.cost+cost
 	for _, name := range path {
 		parent := c
 		c = parent.child(name)
 		if c.len == 0 {
 			parent.busy++
 		}
-		c.len, c.cost = c.len+1, c.cost+cost
+		c.len, c.cost = c.len+items, c.cost+cost
 	}
 	if c.children != nil {
 		panic("flow: a path is a prefix of another")
 	}
-	c.items = append(c.items, entry[T]{item, cost})
+	return c
 }
 
 // Pop takes the item whose turn it is, and charges its path.
@@ -90,6 +97,37 @@ func (q *Queue[T]) Round(quantum int) iter.Seq[T] {
 		for q.root.len > 0 && q.root.next().turn < end && yield(q.root.pop().item) {
 		}
 	}
+}
+
+// Serve pops items in turn, and passes over any path whose first item is not ready.
+// That path keeps its items, and earns nothing by waiting. The loop must not push.
+func (q *Queue[T]) Serve(ready func(T) bool) iter.Seq[T] {
+	return func(yield func(T) bool) {
+		var passed []aside[T]
+		var path []string
+		for q.root.len > 0 {
+			c := &q.root
+			for path = path[:0]; c.children != nil; path = append(path, c.name) {
+				c = c.next()
+			}
+			if !ready(c.items[0].item) {
+				passed = append(passed, aside[T]{slices.Clone(path), c.items, c.cost})
+				q.Drop(path...)
+			} else if !yield(q.root.pop().item) {
+				break
+			}
+		}
+		for _, a := range passed {
+			q.grow(len(a.items), a.cost, a.path).items = a.items
+		}
+	}
+}
+
+// An aside is the items of a path that Serve has passed over.
+type aside[T any] struct {
+	path  []string
+	items []entry[T]
+	cost  int
 }
 
 // Charge adds a cost that was not known when an item was pushed.

@@ -3,6 +3,7 @@ package ledger
 import (
 	"log/slog"
 	"slices"
+	"strconv"
 	"time"
 
 	"example.com/relay/internal/config"
@@ -13,16 +14,16 @@ import (
 // The leader sees to it that every atomic escrow gets its verdict, whoever else is down.
 
 const (
-	// A notary remembers who asked, so repeats are only for questions that were lost.
-	// The more there could be, the rarer they are, or they would bury a committee that is behind.
-	// One ledger sees only its own share of them, so they also grow rarer as the escrow grows later.
-	askAgain   = 500 * time.Millisecond
-	askEach    = 2 * time.Millisecond
-	askAtLeast = 3 * time.Second
 	// Questions go out in rounds, of up to askLimit each, so that a storm of
 	// deadlines neither costs a wake-up apiece nor holds up prompt payments.
 	askGap   = 20 * time.Millisecond
 	askLimit = 2048
+	// sortLimit bounds the escrows that one round of the core finds overdue. The next follows at once.
+	sortLimit = 16 << 10
+	// A sweep's questions go ahead of later ones in the link, so they are fewer. It leaves out escrows
+	// within sweepMargin of their deadlines: a notary would start on those, out of their payers' turn.
+	sweepLimit  = 1024
+	sweepMargin = 3 * time.Second
 	// quietTicks without a Down is taken to mean that a notary's link is up again.
 	quietTicks = 10
 	maxSeals   = 1024
@@ -31,6 +32,7 @@ const (
 type verdicts struct {
 	notaries []*notary
 	asked    protocol.Instant
+	overdue  []*questions
 	queued   map[protocol.PaymentID]bool
 	seals    map[protocol.Hash]bool // Digests of those verified lately.
 	bearers  map[protocol.PublicKey]*caller
@@ -89,10 +91,17 @@ func (l *leader) ask(own protocol.Instant) {
 	// A clock has been put back, and repeats were timed by it. The majority's always wavers a little.
 	if v.asked.Sub(now) > askAgain {
 		v.asked = now
+		v.overdue = nil
 		l.book.ResetOverdue()
 	}
+	l.sortOverdue(now)
 	due := func() protocol.Instant {
 		next := l.book.NextOverdue()
+		for _, qs := range v.overdue {
+			if at := qs.next(now); at != 0 && (next == 0 || at < next) {
+				next = at
+			}
+		}
 		if slices.ContainsFunc(v.notaries, (*notary).sweeping) {
 			next = now
 		}
@@ -105,7 +114,7 @@ func (l *leader) ask(own protocol.Instant) {
 		v.asked = now
 		l.askOverdue(now)
 		for _, n := range v.notaries {
-			l.sweep(n)
+			l.sweep(now, n)
 		}
 	}
 	if at := due(); at != 0 {
@@ -113,31 +122,62 @@ func (l *leader) ask(own protocol.Instant) {
 	}
 }
 
-func (l *leader) askOverdue(now protocol.Instant) {
-	var order []protocol.CommitteeID
-	overdue := map[protocol.CommitteeID][]protocol.Terms{}
-	least := max(askAgain, askEach*time.Duration(l.book.Undecided()))
-	again := func(late time.Duration) time.Duration { return min(max(least, late), askAtLeast) }
-	for range askLimit {
-		terms := l.book.Overdue(now, again)
-		if terms == nil {
-			break
+// sortOverdue puts escrows that have passed their deadlines in their payers' queues.
+func (l *leader) sortOverdue(now protocol.Instant) {
+	for range sortLimit {
+		e := l.book.Overdue(now)
+		if e == nil {
+			return
 		}
-		if overdue[terms.Committee] == nil {
-			order = append(order, terms.Committee)
+		qs := l.verdicts.under(e.Terms.Committee)
+		if qs == nil {
+			qs = newQuestions(e.Terms.Committee)
+			l.verdicts.overdue = append(l.verdicts.overdue, qs)
 		}
-		overdue[terms.Committee] = append(overdue[terms.Committee], *terms)
-	}
-	for _, id := range order {
-		for _, n := range l.verdicts.notaries {
-			if l.sits(n, id) {
-				l.sendAsk(n, overdue[id])
-			}
-		}
+		qs.add(e, l.payerOf(e))
 	}
 }
 
-func (l *leader) sweep(n *notary) {
+// payerOf says on whose account an escrow is asked about: the payer's key, and within that the sender.
+// A connector says who that is, but whatever it says can only divide its own share.
+func (l *leader) payerOf(e *protocol.Escrow) []string {
+	owner := l.book.Holders(e.Payer).Owner
+	if m := l.directory.Holder(owner); m != nil && m.Role == config.Connector {
+		return []string{m.Name, e.Route.Origin, strconv.FormatUint(e.Sender, 36)}
+	}
+	return []string{string(owner[:]), "", e.Payer}
+}
+
+func (v *verdicts) under(committee protocol.CommitteeID) *questions {
+	for _, qs := range v.overdue {
+		if qs.committee == committee {
+			return qs
+		}
+	}
+	return nil
+}
+
+// settled takes note of a change to an escrow.
+func (v *verdicts) settled(e *protocol.Escrow) {
+	if qs := v.under(e.Terms.Committee); qs != nil && e.State != protocol.Prepared {
+		qs.answered(v.asked, e.ID)
+	}
+}
+
+func (l *leader) askOverdue(now protocol.Instant) {
+	for _, qs := range l.verdicts.overdue {
+		few, bulk := qs.take(now, l.book.Holds)
+		for _, n := range l.verdicts.notaries {
+			if len(few)+len(bulk) > 0 && l.sits(n, qs.committee) {
+				l.sendAsk(n, few, false)
+				l.sendAsk(n, bulk, true)
+			}
+		}
+	}
+	l.verdicts.overdue = slices.DeleteFunc(l.verdicts.overdue, (*questions).idle)
+}
+
+func (l *leader) sweep(now protocol.Instant, n *notary) {
 	if !n.sweeping() {
 		return
 	}
@@ -148,24 +188,24 @@ func (l *leader) sweep(n *notary) {
 		seen++
 		if e.Cursor > n.through {
 			break
-		} else if seen > askLimit {
+		} else if seen > sweepLimit {
 			n.swept = e.Cursor - 1
 			break
 		}
-		if e.Terms.Mode == protocol.Atomic && l.sits(n, e.Terms.Committee) {
+		if e.Terms.Mode == protocol.Atomic && e.Terms.Deadline.Sub(now) > sweepMargin && l.sits(n, e.Terms.Committee) {
 			payments = append(payments, e.Terms)
 		}
 	}
-	l.sendAsk(n, payments)
+	l.sendAsk(n, payments, true)
 }
 
 func (l *leader) sits(n *notary, id protocol.CommitteeID) bool {
 	return slices.Contains(l.book.Charter(id).Committee.Members, n.key)
 }
 
-func (l *leader) sendAsk(n *notary, payments []protocol.Terms) {
+func (l *leader) sendAsk(n *notary, payments []protocol.Terms, bulk bool) {
 	for some := range slices.Chunk(payments, protocol.MaxAsk) {
-		l.out.Send(n.name, &protocol.Ask{Payments: some})
+		l.out.Send(n.name, &protocol.Ask{Payments: some, Bulk: bulk})
 	}
 }
 

@@ -1,21 +1,43 @@
 package notary
 
-import "example.com/relay/internal/protocol"
+import (
+	"slices"
+
+	"example.com/relay/internal/flow"
+	"example.com/relay/internal/protocol"
+)
 
 // This file is checking the receivers' signatures. It is two fifths of a member's work,
 // and every member must keep up for unanimity, so under load it is done beside the core.
+// Callers take turns at it.
 
 const (
 	// fewChecks take less time than handing them over would.
 	fewChecks = 16
-	// With maxUnchecked waiting, the core checks them itself, and so reads no more until it has.
-	maxUnchecked = 4 * maxPage
+	// maxChecks bounds one job, since whoever comes next waits for it. It is some 50 ms of one thread.
+	maxChecks = 2 * maxPage
+	// maxUnchecked bounds one caller's submissions that wait. It is 3 s of its rate limit.
+	maxUnchecked = 1 << 15
+	// Each item of a batch costs a signature to check, so the collector may be only so far
+	// ahead of the wallets' own Submits: over 2 s, at 50 million payments an hour.
+	maxUnbacked = 1 << 15
+	// forgiven is taken off that with each round of chores, for Submits that were lost.
+	forgiven = 250
 )
 
 // checking is the part of a seat that checks submissions.
 type checking struct {
-	unchecked inquiry
-	beside    *inquiry // Being checked by a job.
+	unchecked flow.Queue[checkable] // By caller.
+	// timely holds the Submits that came by their deadlines and are not yet checked, one from each caller.
+	timely   map[protocol.PaymentID][]*submission
+	beside   *inquiry // Being checked by a job.
+	unbacked int      // The collector's items, less the Submits since.
+}
+
+// A checkable is a Submit or a batch.
+type checkable struct {
+	submission *submission
+	batch      *batch
 }
 
 // An inquiry is some submissions that are checked together, and the batches that are among them.
@@ -32,44 +54,136 @@ type checked struct {
 	valid []bool
 }
 
+// queueSubmission puts a Submit in line, unless its caller has too many there, or no room for its payment.
+func (s *seat) queueSubmission(sub *submission) {
+	s.back(1)
+	others := s.timely[sub.id]
+	switch {
+	case s.unchecked.Cost(sub.from) >= maxUnchecked:
+		return
+	case !s.undecided.Fits(sub.from, 1) && s.payments[sub.id] == nil:
+		return
+	case slices.ContainsFunc(others, func(o *submission) bool { return o.from == sub.from }):
+		return
+	}
+	if sub.at <= sub.Deadline {
+		s.timely[sub.id] = append(others, sub)
+	}
+	s.unchecked.Push(checkable{submission: sub}, 1, sub.from)
+}
+
+// entertain reports whether to look at a batch of so many items.
+func (s *seat) entertain(items int) bool {
+	if s.unbacked+items > maxUnbacked || s.unchecked.Cost(s.names[collector]) >= maxUnchecked {
+		return false
+	}
+	s.unbacked += items
+	return true
+}
+
+// back notes that so many of the collector's items are accounted for.
+func (s *seat) back(items int) { s.unbacked = max(s.unbacked-items, 0) }
+
+// mayBeTimely reports whether a payment past its deadline must wait for a signature to be checked. That is then
+// done in the turn of whoever wants the verdict, or a forger could put its forgery behind thousands more.
+func (s *seat) mayBeTimely(p *payment) bool {
+	for _, sub := range s.timely[p.id] {
+		for _, by := range p.sources[sub.promoted:] {
+			s.unchecked.Push(checkable{submission: sub}, 1, by.name)
+			s.wakeAt(s.clock)
+		}
+		sub.promoted = len(p.sources)
+	}
+	return len(s.timely[p.id]) > 0
+}
+
 // checkSubmissions accepts those that have been found genuine, and returns the batches that may now be considered.
 func (s *seat) checkSubmissions() (batches []*batch) {
 	if s.beside != nil && s.beside.valid != nil {
 		batches, s.beside = s.conclude(s.beside), nil
 	}
 	// Most submissions come twice, from the collector and the wallet. A copy that waits here needs no check.
-	q := s.unchecked
-	if len(q.submissions) == 0 || s.beside != nil && len(q.submissions) < maxUnchecked {
+	if s.unchecked.Len() == 0 || s.beside != nil {
 		return batches
 	}
-	said := make([]testimony, len(q.submissions))
-	for i, sub := range q.submissions {
-		said[i] = testimony{i, sub.id, &sub.Observation} // Its place stands in for a member.
-	}
-	s.unchecked, q.doubts = inquiry{}, doubt(said, s)
-	if checks, within := q.doubts.checks, s.within; s.beside == nil && len(checks) > fewChecks {
-		s.beside = &q
+	q := s.nextInquiry()
+	if checks, within := q.doubts.checks, s.within; len(checks) > fewChecks {
+		s.beside = q
 		s.out.Do(func() (any, error) { return &checked{within, protocol.VerifyEach(checks)}, nil })
 		return batches
 	}
+	if s.unchecked.Len() > 0 {
+		s.wakeAt(s.clock)
+	}
 	q.valid = protocol.VerifyEach(q.doubts.checks)
-	return append(batches, s.conclude(&q)...)
+	return append(batches, s.conclude(q)...)
+}
+
+// nextInquiry takes a job's worth of submissions, from each caller in turn.
+func (s *seat) nextInquiry() *inquiry {
+	q := new(inquiry)
+	var said []testimony
+	checks := 0
+	take := func(sub *submission) {
+		if sub.taken {
+			return
+		}
+		sub.taken = true
+		said = append(said, testimony{len(said), sub.id, &sub.Observation}) // Its place stands in for a member.
+		q.submissions = append(q.submissions, sub)
+		if !s.vouches(sub.id, &sub.Observation) {
+			checks++
+		}
+	}
+	for checks < maxChecks && s.unchecked.Len() > 0 {
+		next, _ := s.unchecked.Pop()
+		if next.batch == nil {
+			take(next.submission)
+			continue
+		}
+		q.batches = append(q.batches, next.batch)
+		for _, sub := range next.batch.submissions {
+			take(sub)
+		}
+	}
+	q.doubts = doubt(said, s)
+	return q
 }
 
 func (s *seat) conclude(q *inquiry) []*batch {
 	for _, v := range q.doubts.resolve(q.valid) {
-		s.accept(q.submissions[v.member])
+		q.submissions[v.member].genuine = true
+	}
+	for _, sub := range q.submissions {
+		if rest := slices.DeleteFunc(s.timely[sub.id], func(o *submission) bool { return o == sub }); len(rest) > 0 {
+			s.timely[sub.id] = rest
+		} else {
+			delete(s.timely, sub.id)
+		}
+		if sub.genuine {
+			s.accept(sub)
+		} else {
+			s.reject(sub)
+		}
 	}
 	return q.batches
 }
 
-// fireDeadlines goes no further than the arrival of a submission that is yet to be checked: it may be in time.
-func (s *seat) fireDeadlines() {
-	until := s.now
-	if s.beside != nil {
-		until = min(until, s.beside.submissions[0].at)
+// reject acts on a forgery, which may have been holding back a lapse.
+func (s *seat) reject(sub *submission) {
+	if sub.relayed {
+		s.unbacked += forgeryCost
+	} else {
+		s.limits.calls.Charge(s.clock, sub.from, forgeryCost)
 	}
-	for p := range s.deadlines.Due(until) {
+	s.unchecked.Charge(forgeryCost, sub.from)
+	if p := s.payments[sub.id]; p != nil && p.stage == waiting && sub.Deadline < s.now {
+		s.lapseAtDeadline(p)
+	}
+}
+
+func (s *seat) fireDeadlines() {
+	for p := range s.deadlines.Due(s.now) {
 		s.observe(p, p.observation, s.now)
 	}
 }

@@ -47,14 +47,18 @@ func TestASignatureIsInTimeHoweverLongItsCheckTakes(t *testing.T) {
 	s.expect(100, "execute by the log")
 }
 
-func TestChecksHoldUpTheCoreOnlyWhenTooManyWait(t *testing.T) {
+// Whoever could make the core check signatures itself would hold up everyone.
+func TestChecksNeverHoldUpTheCore(t *testing.T) {
 	s := newStory(t, 4)
 	s.do("stick", []string{"all"})
-	for _, step := range []struct{ submitted, accepted int }{{50, 0}, {50, 0}, {5000, 5050}} {
-		s.crowd(step.submitted, "1m", "accept")
+	for _, submitted := range []int{50, 50, 5000} {
+		s.crowd(submitted, "1m", "accept")
 		s.run(2 * time.Millisecond)
-		if got := s.members[0].core.Status().Seats[0].Payments; got != step.accepted {
-			t.Errorf("after %d more it has checked %d itself, want %d", step.submitted, got, step.accepted)
+		if got := s.members[0].core.Status().Seats[0].Payments; got != 0 {
+			t.Errorf("after %d more it has checked %d itself", submitted, got)
 		}
 	}
+	s.do("unstick", []string{"all"})
+	s.run(time.Second)
+	s.expect(5100, "execute")
 }

@@ -20,8 +20,6 @@ const (
 	maxCached  = 1024
 	// orderLinger keeps one that someone is waiting for. In a slow committee its endorsements can take seconds.
 	orderLinger = 10 * time.Second
-	// loadCost is the quota taken by reading a page from disk.
-	loadCost = 10
 	// A member that has endorsed nothing of the last quietBlocks with ordinary pages is given no duty.
 	quietBlocks = 3
 	// maxAhead is how far ahead of this member's archive endorsements are kept.
@@ -100,7 +98,7 @@ func (s *seat) lookUp(caller string, id protocol.PaymentID, deadline protocol.In
 
 func (s *seat) page(caller string, number uint64) *page {
 	pg := s.pages[number]
-	if pg == nil && s.allow(caller, loadCost) {
+	if pg == nil && s.limits.loads.Allow(s.clock, caller, 1) {
 		if pg = s.archive.load(number); pg != nil {
 			pg.votes = make(votes, len(s.names))
 			s.cache(pg)
@@ -240,10 +238,12 @@ func (s *seat) settle(p *payment, pg *page, line int) {
 		return
 	}
 	p.page, p.line = pg, line
-	s.owe(p, false)
+	s.discharge(p)
 	s.pushOnDuty(pg, line, p.ledgers)
-	for _, asker := range p.askers {
-		s.order(pg, order{to: asker, line: line})
+	for _, by := range p.sources {
+		if by.lane != answers {
+			s.order(pg, order{to: by.name, line: line})
+		}
 	}
 }
 

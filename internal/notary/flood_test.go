@@ -128,20 +128,6 @@ func TestARealPaymentDoesNotWaitAmongMadeUpOnes(t *testing.T) {
 	}
 }
 
-func TestAMemberShortOfRoomHelpsTheOthersAtOnce(t *testing.T) {
-	m := newModel(t, 4)
-	open := make([]notary.Observation, 1<<14) // So far from their deadlines that nobody else takes them up.
-	for i := range open {
-		open[i] = notary.Observe(new(m.terms(m.now.Add(time.Hour))), notary.Lapsed, protocol.Signature{})
-	}
-	m.pool = append(m.pool, m.forge(1, notary.Entry{Observations: open}))
-	published := m.passedOn()
-	m.flood("entries", m.makeUp(500, m.now.Add(time.Hour)))
-	if m.run(100 * time.Millisecond); *published != 500 {
-		t.Errorf("n1 has passed on %d of 500", *published)
-	}
-}
-
 func TestACollectorCannotPassOnMuchMoreThanWalletsSubmit(t *testing.T) {
 	m := newModel(t, 4)
 	one, answers := m.makeUp(1, m.now.Add(time.Hour)), 0

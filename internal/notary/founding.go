@@ -133,7 +133,7 @@ func (n *Notary) founding(from string, m *Founding) {
 // members' logs keep calling. It never decides alone that a committee is new,
 // for its log votes only once it is level with a quorum.
 func (n *Notary) askAbout(member string, id protocol.CommitteeID) {
-	if n.allow(member, quotaRate/10) {
+	if n.allow(member, callRate/10) {
 		n.out.Send(member, &Stranger{Within{id}})
 	}
 }

@@ -9,7 +9,7 @@
 //	check, observe      the receiver's signature, and the member's one observation
 //	unanimous, deputy   the usual way to a seal, ahead of the log
 //	publish, count      putting observations into the log, and counting them there
-//	rumour, quota       keeping made-up payments from crowding out real ones
+//	limits              how fast each sender may make work
 //	archive, deliver    keeping verdicts for good, and getting them to the ledgers
 //	rejoin, snapshot    coming back
 //	fork                keeping to one branch, should the log ever fork
@@ -56,7 +56,7 @@ type Notary struct {
 	signed   map[protocol.CommitteeID]string // The foundings of this life, with the wallet that first asked for each.
 	watchers []string                        // Of charters.
 	leaders  map[string]leader               // By ledger.
-	quotas   map[string]*quota               // By caller.
+	limits   limits
 
 	// What must wait for the sync under way, and for the one after it.
 	syncing, unsynced []func()
@@ -71,7 +71,7 @@ func New(c *config.Node, disk store.Store, openLog OpenLog, nonce protocol.Hash)
 	n := &Notary{
 		name: c.Name, key: c.Key,
 		disk: disk, openLog: openLog, nonce: nonce, clock: 1,
-		leaders: map[string]leader{}, quotas: map[string]*quota{}, signed: map[protocol.CommitteeID]string{},
+		leaders: map[string]leader{}, limits: newLimits(), signed: map[protocol.CommitteeID]string{},
 	}
 	n.configure(c)
 	disk.Scan([]byte{byte(store.Seats)}, func(row []byte) {
@@ -105,15 +105,11 @@ func (n *Notary) Step(now protocol.Instant, from string, input any) {
 	case *protocol.WatchVerdicts:
 		n.watchVerdicts(from, m.Term)
 	case *protocol.Submit:
-		if s := n.seatFor(from, &m.Terms); s != nil {
+		if s := n.seatFor(&m.Terms); s != nil && n.maySubmit(from) {
 			s.submit(from, m)
 		}
 	case *protocol.Ask:
-		for i := range m.Payments[:min(len(m.Payments), protocol.MaxAsk)] {
-			if s := n.seatFor(from, &m.Payments[i]); s != nil {
-				s.ask(from, &m.Payments[i])
-			}
-		}
+		n.ask(from, m)
 	case interface{ within() protocol.CommitteeID }:
 		if s := n.seat(m.within()); s != nil {
 			s.step(from, input)
@@ -181,13 +177,27 @@ func (n *Notary) seat(id protocol.CommitteeID) *seat {
 	return nil
 }
 
-// seatFor returns the seat that decides a payment, if the caller has quota left.
-// A notary is no caller: that would be a way round the pace of its rumours.
-func (n *Notary) seatFor(caller string, terms *protocol.Terms) *seat {
-	if !terms.Valid() || n.network.Is(caller, config.Notary) || !n.allow(caller, 1) {
+// seatFor returns the seat that decides a payment, or nil.
+func (n *Notary) seatFor(terms *protocol.Terms) *seat {
+	if !terms.Valid() {
 		return nil
 	}
 	return n.seat(terms.Committee)
+}
+
+func (n *Notary) ask(from string, m *protocol.Ask) {
+	payments, by := m.Payments[:min(len(m.Payments), protocol.MaxAsk)], source{from, questions}
+	if m.Bulk {
+		by.lane = bulk
+	}
+	if !n.mayAsk(from, len(payments)) {
+		return
+	}
+	for i := range payments {
+		if s := n.seatFor(&payments[i]); s != nil {
+			s.ask(by, &payments[i])
+		}
+	}
 }
 
 func (n *Notary) down(name string) {

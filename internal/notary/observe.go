@@ -1,7 +1,6 @@
 package notary
 
 import (
-	"math/bits"
 	"slices"
 	"time"
 
@@ -16,7 +15,9 @@ const (
 	askEarly = 2 * time.Second
 	// maxPayments bounds the payments in memory. It is reached only while the log is stalled.
 	maxPayments = 1 << 19
-	// maxRecipients bounds the ledgers, and the askers, that one payment remembers.
+	// undecidedRoom is shared among the callers' payments that have no verdict. One alone may have half.
+	undecidedRoom = 1 << 16
+	// maxRecipients bounds the ledgers that one payment remembers.
 	maxRecipients = 16
 	// linger keeps a decided payment in memory for the messages that are still on their way.
 	linger = 2 * time.Second
@@ -44,15 +45,17 @@ type payment struct {
 	stored      bool             // The observation has a row.
 	due         protocol.Instant // When to publish the observation, or, once filed, to forget the payment.
 	urgent      bool             // It is not to be put off, unless it gets a seal.
+	queued      bool             // It is waiting for its turn in an entry.
+	deferred    protocol.Instant // When it was first put off as a spare.
 	batched     bool             // It has been put off for a batch.
 	spared      protocol.Instant // It has a seal, which the log is given until then to take instead.
 
-	quota     *quota // Of the caller that started it.
-	submitted bool   // The receiver's wallet has been heard from.
-	rumour    bool   // Only a member has spoken of it,
-	teller    int    // and this is the one.
+	sources   []source // The callers that want its verdict. With none, it is a rumour.
+	tellers   uint64   // The set of members that have spoken of it.
+	starter   string   // Who holds room for it among the undecided,
+	publisher string   // and among the published.
+	submitted bool     // The receiver's wallet has been heard from.
 	ledgers   []string
-	askers    []string
 	page      *page // Where the verdict is, once there is one.
 	line      int
 }
@@ -60,12 +63,14 @@ type payment struct {
 // A submission says that the receiver signed.
 type submission struct {
 	Observation
-	id      protocol.PaymentID
-	from    string
-	at      protocol.Instant
-	ledgers []string
-	relayed bool // By the collector, and not from the receiver's wallet.
-	genuine bool
+	id       protocol.PaymentID
+	from     string
+	at       protocol.Instant
+	ledgers  []string
+	relayed  bool // By the collector, and not from the receiver's wallet.
+	taken    bool // For checking.
+	promoted int  // How many of its payment's sources it also queues under.
+	genuine  bool
 }
 
 // recall takes up the observations that the disk holds, unless the count has reached their verdicts.
@@ -79,7 +84,7 @@ func (s *seat) recall() {
 		case s.archive.holds(p.id, p.observation.Deadline, s.count.Pages):
 			s.disk.Write(s.row(p, nil))
 		default:
-			s.payments[p.id] = p
+			s.payments[p.id], p.sources = p, []source{{s.name, answers}}
 			s.expedite(p)
 		}
 	})
@@ -94,10 +99,11 @@ func (s *seat) row(p *payment, value []byte) store.Change {
 func (s *seat) track(caller string, id protocol.PaymentID, terms Observation) *payment {
 	p := &payment{id: id, observation: terms.lapsed(), due: never}
 	if caller != "" {
-		if p.quota = s.quota(caller); p.quota.undecided >= maxUndecided || len(s.payments) >= maxPayments {
+		if !s.undecided.Fits(caller, 1) || len(s.payments) >= maxPayments {
 			return nil
 		}
-		p.quota.undecided++
+		s.undecided.Take(caller, 1)
+		p.starter = caller
 	}
 	s.payments[id] = p
 	return p
@@ -105,32 +111,40 @@ func (s *seat) track(caller string, id protocol.PaymentID, terms Observation) *p
 
 // file notes that the log has a payment's verdict, and returns the change that drops its observation.
 func (s *seat) file(p *payment) (changes []store.Change) {
-	if p.quota != nil {
-		p.quota.undecided--
+	if p.publisher != "" {
+		s.published.Free(p.publisher, 1)
 	}
 	if p.stored {
 		changes = append(changes, s.row(p, nil))
 	}
-	s.owe(p, false)
+	s.discharge(p)
 	p.stood = p.stood || p.stage == saved || p.stage == counted
-	p.stage, p.quota, p.stored = filed, nil, false
+	p.stage, p.publisher, p.stored = filed, "", false
 	return changes
 }
 
+// discharge notes that a payment has a verdict, and so is no longer anyone's backlog.
+func (s *seat) discharge(p *payment) {
+	if p.starter != "" {
+		s.undecided.Free(p.starter, 1)
+		p.starter = ""
+	}
+	s.owe(p, false)
+}
+
 func (s *seat) submit(from string, m *protocol.Submit) {
-	s.back(1)
 	finding := Declined
 	if m.Accept {
 		finding = Accepted
 	}
-	s.unchecked.submissions = append(s.unchecked.submissions, &submission{
+	s.queueSubmission(&submission{
 		Observation: Observe(&m.Terms, finding, m.Signature), id: m.Terms.ID(),
 		from: from, at: s.now, ledgers: s.knownLedgers(m.Ledgers),
 	})
 }
 
-func (s *seat) ask(from string, terms *protocol.Terms) {
-	id := terms.ID()
+func (s *seat) ask(by source, terms *protocol.Terms) {
+	id, from := terms.ID(), by.name
 	p := s.payments[id]
 	if p == nil {
 		if pg, line := s.lookUp(from, id, terms.Deadline); pg != nil {
@@ -145,8 +159,10 @@ func (s *seat) ask(from string, terms *protocol.Terms) {
 	case p.page != nil:
 		s.order(p.page, order{to: from, line: p.line})
 	default:
-		p.askers = remember(p.askers, from)
-		s.believe(p)
+		s.want(p, by)
+		if p.stage == waiting && terms.Deadline < s.now && len(s.timely[id]) > 0 {
+			s.lapseAtDeadline(p) // The signatures that hold it back may now go in this caller's turn.
+		}
 	}
 }
 
@@ -154,10 +170,12 @@ func (s *seat) ask(from string, terms *protocol.Terms) {
 func (s *seat) await(caller string, id protocol.PaymentID, terms Observation) *payment {
 	p := s.track(caller, id, terms)
 	if p != nil && terms.Finding == Lapsed {
-		s.deadlines.Add(max(terms.Deadline, 0)+1, p)
+		s.lapseAtDeadline(p)
 	}
 	return p
 }
+
+func (s *seat) lapseAtDeadline(p *payment) { s.deadlines.Add(max(p.observation.Deadline, 0)+1, p) }
 
 func remember(names []string, more ...string) []string {
 	for _, name := range more {
@@ -191,7 +209,6 @@ func (s *seat) filed(id protocol.PaymentID, deadline protocol.Instant, pages uin
 
 // accept acts on a submission that is genuine.
 func (s *seat) accept(sub *submission) {
-	sub.genuine = true
 	p := s.payments[sub.id]
 	if p == nil {
 		if pg, line := s.lookUp(sub.from, sub.id, sub.Deadline); line != unknown {
@@ -203,9 +220,11 @@ func (s *seat) accept(sub *submission) {
 		if p = s.track(sub.from, sub.id, sub.Observation); p == nil {
 			return
 		}
-		p.rumour, p.teller = sub.relayed, collector
-	} else if !sub.relayed {
-		s.believe(p)
+	}
+	if sub.relayed {
+		s.hear(p, 1<<collector)
+	} else {
+		s.want(p, source{sub.from, answers})
 	}
 	if p.page != nil && p.submitted && !sub.relayed {
 		s.push(p.page, p.line, sub.ledgers, false) // The wallet is still waiting, so someone has failed it.
@@ -231,9 +250,11 @@ func (s *seat) observe(p *payment, evidence Observation, at protocol.Instant) {
 	}
 	if at <= evidence.Deadline || evidence.Finding == Declined {
 		p.observation = evidence
+	} else if s.mayBeTimely(p) {
+		return
 	}
 	p.stage, s.unsaved = held, append(s.unsaved, p)
-	s.owe(p, p.page == nil && !p.rumour)
+	s.owe(p, p.page == nil && len(p.sources) > 0)
 	s.publishAfter(p, s.patience(p.id, &p.observation))
 }
 
@@ -246,7 +267,9 @@ func (s *seat) notice(t *tally) {
 	premature := t.Evidence.Finding == Lapsed && t.No&me == 0 && t.Evidence.Deadline.Sub(s.now) > askEarly
 	if p == nil && !premature && s.archive.find(t.id, t.Evidence.Deadline) == 0 {
 		p = s.await("", t.id, t.Evidence)
-		p.rumour, p.teller = true, bits.TrailingZeros64(t.Yes|t.No)
+	}
+	if p != nil {
+		s.hear(p, t.Yes|t.No)
 	}
 	switch {
 	case p == nil:

@@ -6,11 +6,18 @@ import (
 	"slices"
 	"time"
 
+	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
 )
 
-// This file is when a member's observations go into the log.
+// This file is when a member's observations go into the log. The log is first come, first served, so a
+// member keeps little on its way there. The rest waits here, where those who caused it take turns, and
+// where whatever is sealed or decided meanwhile costs nothing.
+//
+// An observation waits under every caller that wants its verdict, so nobody can bury another's payment
+// among its own. It also waits under every member that has spoken of it, as a rumour. Rumours must be
+// decided like any other payment, but they are the costliest to make up, and go at a slow pace.
 
 const (
 	// Each entry costs every member a wake-up and a signature to check, and gains nothing by
@@ -19,42 +26,75 @@ const (
 	maxEntryGap = 100 * time.Millisecond
 	gapsPerWait = 6
 	maxEntry    = 1024 // The observations in one.
-	// A member has only so many observations on their way into the log, and fewer
-	// if they are lapses. The rest wait here, where prompt payments can pass them
-	// and those that are sealed or decided meanwhile cost nothing.
-	maxInFlight       = 5 * maxEntry
-	maxLapsesInFlight = 3 * maxEntry
-	// Under load the prompt ones never end. Lapses that they have passed for so long get a share of each turn.
-	maxPassed  = time.Second
-	lapseShare = maxEntry / 4
+	// blockLoad is what all members together keep on its way into the log: one block of lapses.
+	blockLoad = 14 * maxEntry
+	// A caller with no more than few waiting need not wait for that to land, and has a reserve beyond it.
+	few     = 32
+	reserve = 256
+	// publishedRoom is shared among the callers' payments that are published and undecided. One that tells each
+	// member of different payments soon fills its part, and then goes at the pace of the members' rumours.
+	publishedRoom = 1 << 13
+	rumourRate    = 800 // For each member, in a second.
+	// In a flush a member is waiting for them, so they go this many times as fast.
+	flushSpeed = 8
 	// An entry counts as lost when the log has gone on for lostAfter without it, or any that is ahead of it.
 	lostAfter = 3 * time.Second
 	// spareWait holds back a lapse that f+1 other members should be publishing, and one that the log has skipped.
 	spareWait = 150 * time.Millisecond
-	// A prompt observation is a spare if f+1 other members speak first of it, and mostly it is then never
-	// needed. With more than maxCalm on their way, it waits until the log has carried what this member
-	// had to say spareLag later, or a multiple of that for each spare that comes before it.
+	// A signature is a spare if f+1 other members speak first of it, and mostly it is then never needed. With more than
+	// maxCalm on their way, a busy caller's spare joins the queue spareLag later, and as much again for each spare before it.
 	maxCalm  = maxEntry / 2
 	spareLag = 250 * time.Millisecond
 
 	never protocol.Instant = math.MaxInt64
 )
 
+// A source is a party on whose account an observation is published, and which of its queues that takes.
+type source struct{ name, lane string }
+
+// The lanes of a source.
+const (
+	answers   = flow.Urgent // Submits.
+	questions = "questions"
+	bulk      = "bulk" // Questions that say so, and observations that already have a seal.
+	rumours   = "rumours"
+)
+
+// A turn is a payment's place in one source's queue.
+type turn struct {
+	*payment
+	source
+}
+
+func (t turn) stale() bool { return !t.queued || t.stage != saved }
+
 // publishing is the part of a seat that feeds the log.
 type publishing struct {
-	timers                 node.Timers[*payment]
-	prompt, spares, lapses node.Timers[*payment] // Due to be published, in this order. Those that have a seal wait with the lapses.
-	flights                []flight
-	nextEntry              protocol.Instant
-	silent                 [protocol.MaxNotaries]int // For how many blocks in a row each member has left observing to the others.
+	timers    node.Timers[*payment]
+	turns     flow.Queue[turn]
+	published flow.Room
+	pace      flow.Limit // Of rumours.
+	flights   []flight
+	flying    int // The observations in them.
+	nextEntry protocol.Instant
+	silent    [protocol.MaxNotaries]int // For how many blocks in a row each member has left observing to the others.
 }
+
+func newPublishing() publishing {
+	return publishing{
+		published: flow.Room{Size: publishedRoom},
+		pace:      flow.Limit{PerSecond: rumourRate * flushSpeed, Burst: rumourRate * flushSpeed / 8},
+	}
+}
+
+// window is how many observations one member of a committee keeps on their way into the log.
+func window(c *protocol.Committee) int { return blockLoad / max(len(c.Members), 4) }
 
 // A flight is an entry of observations that is on its way into the log.
 type flight struct {
 	entry    *Entry
 	payments []*payment
 	sent     protocol.Instant
-	place    protocol.Instant // No later than that of the first of them in the prompt queue.
 	// It is lost if the log gets beyond both of these without it.
 	lost   protocol.Instant
 	height uint64
@@ -66,18 +106,66 @@ func (s *seat) fireTimers() {
 		case p.due > s.clock:
 		case p.stage == filed && s.payments[p.id] == p:
 			delete(s.payments, p.id)
-		case p.stage == saved && p.rumour:
-			s.withhold(p)
-		case p.stage == saved && (p.observation.Finding == Lapsed || p.page != nil):
-			p.due, p.urgent = never, true
-			s.lapses.Add(s.clock, p)
-		case p.stage == saved:
-			p.due, p.urgent = never, true
-			if rank := s.rank(p.id); rank > 0 {
-				s.spares.Add(s.clock.Add(spareLag*time.Duration(rank)), p)
-			} else {
-				s.prompt.Add(s.clock, p)
+		case p.stage != saved || p.queued:
+		case s.canWait(p):
+			p.deferred, p.urgent = cmp.Or(p.deferred, s.clock), true
+			s.publishAfter(p, spareLag*time.Duration(s.rank(p.id)))
+		default:
+			p.due, p.urgent, p.queued = never, true, true
+			for _, by := range p.sources {
+				s.queue(p, by)
 			}
+			s.queueRumour(p, p.tellers)
+		}
+	}
+}
+
+// canWait reports whether an observation is a spare, in a backlog of its own callers' making.
+// Once put off, it waits again only if the log has yet to carry what this member had to say then.
+func (s *seat) canWait(p *payment) bool {
+	light := func(by source) bool { return s.published.Held(by.name)+s.turns.Len(by.name) <= few }
+	switch {
+	case p.observation.Finding == Lapsed, s.flying+s.turns.Len() <= maxCalm:
+		return false
+	case p.deferred != 0 && (len(s.flights) == 0 || s.flights[0].sent > p.deferred):
+		return false
+	}
+	return s.rank(p.id) > 0 && !slices.ContainsFunc(p.sources, light)
+}
+
+// want notes that a caller wants a payment's verdict.
+func (s *seat) want(p *payment, by source) {
+	if slices.Contains(p.sources, by) {
+		return
+	}
+	p.sources = append(p.sources, by)
+	s.owe(p, waiting < p.stage && p.stage < filed && p.page == nil)
+	if p.queued {
+		s.queue(p, by)
+	} else if p.deferred != 0 && p.stage == saved && p.due != never {
+		s.publishAfter(p, 0) // This caller may not be a busy one.
+	}
+}
+
+// hear notes that a set of members have spoken of a payment.
+func (s *seat) hear(p *payment, members uint64) {
+	if p.queued {
+		s.queueRumour(p, members&^p.tellers)
+	}
+	p.tellers |= members
+}
+
+func (s *seat) queue(p *payment, by source) {
+	if p.page != nil && by.lane != rumours {
+		by.lane = bulk
+	}
+	s.turns.Push(turn{p, by}, 1, by.name, by.lane)
+}
+
+func (s *seat) queueRumour(p *payment, tellers uint64) {
+	for member, name := range s.names {
+		if tellers&(1<<member) != 0 && member != s.me {
+			s.queue(p, source{name, rumours})
 		}
 	}
 }
@@ -124,49 +212,70 @@ func (s *seat) publish(chores bool) {
 		s.enter(&Entry{Renew: s.wish()})
 	}
 	s.land(func(f flight) bool { return f.lost <= s.clock && f.height < s.count.Height })
-	if s.prompt.Next() == 0 && s.spares.Next() == 0 && s.lapses.Next() == 0 || !s.due(s.nextEntry) {
+	if s.turns.Len() == 0 || !s.due(s.nextEntry) {
 		return
 	}
-	flying, place := 0, cmp.Or(s.prompt.Next(), s.clock)
-	carried := place // The log has carried all that was queued before this.
-	for _, f := range s.flights {
-		flying, carried = flying+len(f.payments), min(carried, f.place)
-	}
-	var chosen []*payment
-	take := func(queue *node.Timers[*payment], until protocol.Instant, limit int) {
-		if flying+len(chosen) >= limit {
-			return
-		}
-		for p := range queue.Due(until) {
-			switch {
-			case p.stage != saved:
-			case s.clock < p.spared && len(s.flush.pending) == 0:
-				p.urgent = false
-				s.publishAfter(p, p.spared.Sub(s.clock))
-			default:
-				chosen = append(chosen, p)
-			}
-			if flying+len(chosen) == limit {
-				return
-			}
-		}
-	}
-	if oldest := s.lapses.Next(); oldest != 0 && s.clock.Sub(oldest) > maxPassed && s.prompt.Next() != 0 {
-		take(&s.lapses, never, min(flying+lapseShare, maxInFlight))
-	}
-	take(&s.spares, carried, maxInFlight)
-	take(&s.prompt, never, maxInFlight)
-	take(&s.spares, never, maxCalm)
-	take(&s.lapses, never, len(chosen)+maxLapsesInFlight)
-	for some := range slices.Chunk(chosen, maxEntry) {
+	s.nextEntry = s.clock.Add(minEntryGap)
+	for some := range slices.Chunk(s.choose(), maxEntry) {
 		e := new(Entry)
 		for _, p := range some {
 			e.Observations = append(e.Observations, p.observation)
 		}
 		s.enter(e)
-		s.flights = append(s.flights, flight{e, some, s.clock, place, s.clock.Add(lostAfter), s.count.Height})
+		s.flights = append(s.flights, flight{e, some, s.clock, s.clock.Add(lostAfter), s.count.Height})
 		s.nextEntry = s.clock.Add(min(max(s.clock.Sub(s.flights[0].sent)/gapsPerWait, minEntryGap), maxEntryGap))
 	}
+	if s.turns.Len() > 0 {
+		s.wakeAt(s.nextEntry)
+	}
+}
+
+// choose takes observations from each source in turn.
+func (s *seat) choose() (chosen []*payment) {
+	var spared []*payment
+	for t := range s.turns.Serve(s.mayGo) {
+		if t.stale() {
+			continue
+		}
+		p := t.payment
+		p.queued = false
+		if s.spares(p) {
+			spared = append(spared, p)
+			continue
+		}
+		if t.lane != rumours && p.page == nil && p.publisher == "" {
+			s.published.Take(t.name, 1)
+			p.publisher = t.name
+		}
+		chosen = append(chosen, p)
+		s.flying++
+	}
+	for _, p := range spared {
+		p.urgent = false
+		s.publishAfter(p, p.spared.Sub(s.clock))
+	}
+	return chosen
+}
+
+// spares reports whether the log may yet take a payment's seal in place of its observations.
+func (s *seat) spares(p *payment) bool { return s.clock < p.spared && len(s.flush.pending) == 0 }
+
+// mayGo reports whether the first in a queue may leave it. A rumour pays for that here.
+func (s *seat) mayGo(t turn) bool {
+	full, light := window(s.committee), t.lane != rumours && s.turns.Len(t.name, t.lane) <= few
+	switch {
+	case t.stale() || s.spares(t.payment):
+		return true
+	case s.flying >= full+reserve, s.flying >= full && !light:
+		return false
+	case t.lane == rumours && len(s.flush.pending) > 0:
+		return s.pace.Allow(s.clock, t.name, 1)
+	case t.lane == rumours:
+		return s.pace.Allow(s.clock, t.name, flushSpeed)
+	case t.page != nil || t.publisher != "":
+		return true // It takes no more room.
+	}
+	return s.published.Fits(t.name, 1) || light && s.published.Held(t.name) < publishedRoom/2+reserve
 }
 
 // carried takes note of whose entries a block held.
@@ -193,6 +302,7 @@ func (s *seat) land(over func(flight) bool) {
 		if !over(f) {
 			return false
 		}
+		s.flying -= len(f.payments)
 		for _, p := range f.payments {
 			s.publishAfter(p, spareWait)
 		}

@@ -3,6 +3,7 @@ package notary
 import (
 	"slices"
 
+	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
@@ -30,6 +31,7 @@ type seat struct {
 	executed, aborted uint64 // Verdicts counted in this life.
 
 	payments  map[protocol.PaymentID]*payment
+	undecided flow.Room             // Those without a verdict, by the caller that started them.
 	unsaved   []*payment            // Observed, but not yet written.
 	deadlines node.Timers[*payment] // On the wall clock.
 
@@ -38,7 +40,6 @@ type seat struct {
 	unanimity
 	deputising
 	publishing
-	rumours
 	deliveries
 }
 
@@ -63,7 +64,8 @@ func openSeat(n *Notary, charter protocol.Charter) *seat {
 	s.learnNames()
 	s.me = slices.Index(s.committee.Members, n.key.Public())
 	s.renewals = make([]Renewal, len(s.names))
-	s.withheld = make([][]*payment, len(s.names))
+	s.undecided.Size, s.publishing = undecidedRoom, newPublishing()
+	s.timely = map[protocol.PaymentID][]*submission{}
 	s.deliveries = newDeliveries(len(s.names))
 	s.proven = map[protocol.Hash]bool{}
 	s.loadCheckpoint()
@@ -107,7 +109,7 @@ func (s *seat) step(from string, input any) {
 		s.log.Receive(member, m.Data)
 	case *Entry:
 		s.compare(member, m.Seen, m.History)
-		if s.allow(from, entryCost(m)) { // If not, it waits for its author's turn.
+		if s.limits.entries.Allow(s.clock, from, entryCost(m)) { // If not, it waits for its author's turn.
 			s.log.Offer(member, wire.Encode(m))
 		}
 	case *Endorsement:
@@ -162,7 +164,9 @@ func (s *seat) ready(chores bool) {
 	s.collect()
 	s.expireBatches()
 	s.fireTimers()
-	s.releaseRumours(chores)
+	if chores {
+		s.back(forgiven)
+	}
 	if s.joined() {
 		s.flushObservations(chores)
 		s.catchUp(chores)
@@ -174,9 +178,7 @@ func (s *seat) ready(chores bool) {
 	}
 	s.deliver(chores)
 	s.chaseRestore()
-	if s.beside == nil { // Otherwise the end of its job brings a round.
-		s.out.WakeAt(s.deadlines.Next())
-	}
+	s.out.WakeAt(s.deadlines.Next())
 	s.wakeAt(s.timers.Next())
 }
 

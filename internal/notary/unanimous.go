@@ -143,8 +143,7 @@ func (s *seat) batch(m *Batch) {
 			at: s.now, ledgers: s.knownLedgers(item.Ledgers), relayed: true,
 		})
 	}
-	q := &s.unchecked
-	q.submissions, q.batches = append(q.submissions, submissions...), append(q.batches, s.newBatch(m, submissions))
+	s.unchecked.Push(checkable{batch: s.newBatch(m, submissions)}, len(submissions), s.names[collector])
 }
 
 // consider takes up a batch whose submissions have been acted on.
@@ -329,6 +328,7 @@ func (s *seat) forget(b *batch) {
 
 // lost is for when a member's link has failed, and its signatures will not come.
 func (s *seat) lost(member int) {
+	s.endorsed[member] = 0 // So it gets no duty until it endorses again.
 	s.alone = s.alone || member == collector
 	if s.me == collector {
 		s.hurry, s.failed = true, s.clock

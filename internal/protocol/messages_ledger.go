@@ -148,10 +148,13 @@ type Prepare struct {
 	Expiry Instant // Universal mode only.
 	Route  Route   // Forgotten once executed, unless this is the last hop.
 	Note   []byte  // The payer's own, kept for good.
+	// Sender tells apart the senders for whom a connector pays, so that the ledger can serve them in turn.
+	// It is a number of the connector's choosing, and says nothing about who they are.
+	Sender uint64
 }
 
 func (m *Prepare) Code(c *wire.Coder) {
-	c.Fields(&m.Slot, &m.Payee, &m.Amount, &m.Terms, &m.Expiry, &m.Route, &m.Note)
+	c.Fields(&m.Slot, &m.Payee, &m.Amount, &m.Terms, &m.Expiry, &m.Route, &m.Note, &m.Sender)
 }
 
 // Void closes a slot if it is still empty. The reply's body is the Escrow in

@@ -62,9 +62,13 @@ const MaxAsk = 1024
 // Ask asks a member for Verdicts. It sends those that exist. For a payment
 // whose deadline has passed or is about to, it sets about reaching one and
 // sends that when it exists. Of any other it keeps no trace.
-type Ask struct{ Payments []Terms }
+type Ask struct {
+	Payments []Terms
+	// Bulk lets the asker's other questions go first. A ledger sets it for payers that have many overdue.
+	Bulk bool
+}
 
-func (m *Ask) Code(c *wire.Coder) { c.Fields(wire.List(&m.Payments)) }
+func (m *Ask) Code(c *wire.Coder) { c.Fields(wire.List(&m.Payments), &m.Bulk) }
 
 // Verdicts are some of the verdicts under one seal. Anyone may send them to a
 // ledger's leader, bare or as a Request.

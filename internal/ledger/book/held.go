@@ -3,8 +3,8 @@ package book
 import (
 	"cmp"
 	"container/heap"
+	"math"
 	"slices"
-	"time"
 
 	"example.com/relay/internal/ledger/store"
 	"example.com/relay/internal/protocol"
@@ -14,11 +14,13 @@ import (
 // some 400,000 ordinary ones.
 const maxHeld = 384 << 20
 
+const never protocol.Instant = math.MaxInt64
+
 // held is an escrow that has yet to settle.
 type held struct {
 	protocol.Escrow
 	payment protocol.PaymentID // Atomic mode only.
-	due     protocol.Instant   // Its expiry, or when next to ask for its verdict.
+	due     protocol.Instant   // Its expiry, or its deadline until Overdue has returned it.
 	place   int                // In its queue.
 	// acceptance is the receiver's, if this replica has checked it in a verdict. It only saves doing so again.
 	acceptance *protocol.Signature
@@ -144,25 +146,29 @@ func (b *Book) Awaits(payment protocol.PaymentID, committee protocol.CommitteeID
 // NextExpiry is when Advance will next refund something, or zero.
 func (b *Book) NextExpiry() protocol.Instant { return b.escrows.expiries.next() }
 
-// Undecided is the number of atomic escrows that are held.
-func (b *Book) Undecided() int { return len(b.escrows.deadlines) }
-
 // NextOverdue is when Overdue will next return something, or zero.
-func (b *Book) NextOverdue() protocol.Instant { return b.escrows.deadlines.next() }
+func (b *Book) NextOverdue() protocol.Instant {
+	if next := b.escrows.deadlines.next(); next != never {
+		return next
+	}
+	return 0
+}
 
-// Overdue returns the terms of an atomic escrow that is still held past its
-// deadline, or nil. It will not return that one again for as long as wait says, given how late it is.
-func (b *Book) Overdue(now protocol.Instant, wait func(late time.Duration) time.Duration) *protocol.Terms {
+// Overdue returns an atomic escrow that is still held past its deadline, or nil. It returns each one once.
+func (b *Book) Overdue(now protocol.Instant) *protocol.Escrow {
 	h := b.escrows.deadlines.first()
 	if h == nil || h.due > now {
 		return nil
 	}
-	h.due = now.Add(wait(now.Sub(h.Terms.Deadline)))
+	h.due = never
 	heap.Fix(&b.escrows.deadlines, 0)
-	return &h.Terms
+	return &h.Escrow
 }
 
-// ResetOverdue forgets when Overdue last returned each escrow.
+// Holds reports whether an escrow has yet to settle.
+func (b *Book) Holds(id protocol.EscrowID) bool { return b.escrows.byID[id] != nil }
+
+// ResetOverdue forgets which escrows Overdue has returned.
 func (b *Book) ResetOverdue() {
 	for _, h := range b.escrows.deadlines {
 		h.due = h.Terms.Deadline

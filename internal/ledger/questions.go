@@ -1,0 +1,135 @@
+package ledger
+
+import (
+	"strings"
+	"time"
+
+	"example.com/relay/internal/flow"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/protocol"
+)
+
+const (
+	// questionRoom is shared among the payers' open questions to one committee. The rest wait here,
+	// where a payer with one overdue escrow passes a payer with a million, and not at the notaries.
+	questionRoom = 8192
+	// A payer with more than fewQuestions overdue is asked about in bulk.
+	fewQuestions = 32
+	// A notary remembers who asked, so repeats are only for questions that were lost. The more a payer has,
+	// the rarer they are, or they would bury a committee that is behind. They also grow rarer as the escrow grows later.
+	askAgain   = 500 * time.Millisecond
+	askEach    = 2 * time.Millisecond
+	askAtLeast = 3 * time.Second
+	// A committee that has answered nothing for silentAfter may never answer. Until it does, it gets only a few repeats at a time.
+	silentAfter = 10 * time.Second
+)
+
+// questions are a leader's overdue escrows under one committee.
+type questions struct {
+	committee protocol.CommitteeID
+	waiting   flow.Queue[*question]
+	stirred   bool // Some of those may now have room.
+	room      flow.Room
+	open      map[protocol.EscrowID]*question
+	repeats   node.Timers[*question]
+	heard     protocol.Instant // When it last answered, or had nothing to answer.
+	repeated  protocol.Instant
+}
+
+type question struct {
+	*protocol.Escrow
+	path  []string // Whose it is, from the payer's key down to the sender.
+	payer string   // The same, as one name.
+}
+
+func newQuestions(committee protocol.CommitteeID) *questions {
+	return &questions{committee: committee, room: flow.Room{Size: questionRoom}, open: map[protocol.EscrowID]*question{}}
+}
+
+// add takes an escrow that has become overdue.
+func (qs *questions) add(e *protocol.Escrow, path []string) {
+	qs.waiting.Push(&question{e, path, strings.Join(path, "/")}, 1, path...)
+	qs.stirred = true
+}
+
+// answered takes an escrow that has settled.
+func (qs *questions) answered(now protocol.Instant, id protocol.EscrowID) {
+	if q := qs.open[id]; q != nil {
+		delete(qs.open, id)
+		qs.room.Free(q.payer, 1)
+		qs.heard, qs.stirred = now, true
+	}
+}
+
+func (qs *questions) idle() bool { return len(qs.open) == 0 && qs.waiting.Len() == 0 }
+
+func (qs *questions) silent(now protocol.Instant) bool { return now.Sub(qs.heard) > silentAfter }
+
+// next is when take may next return something, or zero.
+func (qs *questions) next(now protocol.Instant) protocol.Instant {
+	switch next := qs.repeats.Next(); {
+	case qs.stirred && qs.waiting.Len() > 0:
+		return now
+	case next != 0 && qs.silent(now):
+		return max(next, qs.repeated.Add(askAgain))
+	default:
+		return next
+	}
+}
+
+// take returns what to ask now: the questions of payers that have few, and the rest.
+func (qs *questions) take(now protocol.Instant, held func(protocol.EscrowID) bool) (few, bulk []protocol.Terms) {
+	if len(qs.open) == 0 {
+		qs.heard = now
+	}
+	for _, q := range append(qs.fresh(held), qs.overdue(now)...) {
+		owed := qs.room.Held(q.payer) + qs.waiting.Len(q.path...)
+		wait := max(askAgain, askEach*time.Duration(owed), now.Sub(q.Terms.Deadline))
+		qs.repeats.Add(now.Add(min(wait, askAtLeast)), q)
+		if owed <= fewQuestions {
+			few = append(few, q.Terms)
+		} else {
+			bulk = append(bulk, q.Terms)
+		}
+	}
+	return few, bulk
+}
+
+// fresh opens questions for each payer in turn, as far as there is room.
+func (qs *questions) fresh(held func(protocol.EscrowID) bool) (opened []*question) {
+	if !qs.stirred {
+		return nil
+	}
+	qs.stirred = false
+	for q := range qs.waiting.Serve(func(q *question) bool { return qs.room.Fits(q.payer, 1) }) {
+		if held(q.ID) {
+			qs.room.Take(q.payer, 1)
+			qs.open[q.ID], opened = q, append(opened, q)
+		}
+		if full := !qs.room.Fits("", 1); full || len(opened) == askLimit {
+			qs.stirred = !full
+			break
+		}
+	}
+	return opened
+}
+
+// overdue returns open questions that are due to be repeated.
+func (qs *questions) overdue(now protocol.Instant) (due []*question) {
+	limit := askLimit
+	if qs.silent(now) {
+		limit = fewQuestions
+		if now.Sub(qs.repeated) < askAgain {
+			return nil
+		}
+	}
+	for q := range qs.repeats.Due(now) {
+		if qs.open[q.ID] == q {
+			due, qs.repeated = append(due, q), now
+		}
+		if len(due) == limit {
+			break
+		}
+	}
+	return due
+}

@@ -1,0 +1,67 @@
+package notary
+
+import (
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/flow"
+)
+
+// limits are the rates at which each sender may make work. Beyond one it is ignored, and asks
+// again. They are kept apart because others can make an honest member use up its share of loads.
+type limits struct {
+	calls   flow.Limit // A token buys one payment's worth of work.
+	entries flow.Limit // Of a member, towards our proposals.
+	loads   flow.Limit // Old pages, read from the disk.
+}
+
+const (
+	callRate = 10_000 // More than any one wallet needs.
+	// oddCost is the price of a payment from a caller whose role gives it no cause to send many.
+	oddCost = 10
+	// forgeryCost is charged for a false signature, which spoils the batch that it is checked in.
+	forgeryCost = 20
+)
+
+func newLimits() limits {
+	return limits{
+		calls:   flow.Limit{PerSecond: callRate, Burst: 5 * callRate},
+		entries: flow.Limit{PerSecond: callRate, Burst: 5 * callRate},
+		loads:   flow.Limit{PerSecond: 1000, Burst: 2 * maxCached},
+	}
+}
+
+// allow charges a caller, if it can pay.
+func (n *Notary) allow(caller string, tokens int) bool {
+	return n.limits.calls.Allow(n.clock, caller, tokens)
+}
+
+// maySubmit charges for a Submit. A notary is no caller: that would be a way round the pace of its rumours.
+func (n *Notary) maySubmit(caller string) bool {
+	switch m := n.network.Member(caller); {
+	case m == nil || m.Role == config.Notary:
+		return false
+	case m.Role == config.Wallet || m.Role == config.Replica:
+		return n.allow(caller, 1)
+	}
+	return n.allow(caller, oddCost)
+}
+
+// mayAsk charges for an Ask. A ledger asks for all its customers, so a limit on its rate would let one
+// of them shut out the rest. It has only so many questions open, and a seat's room holds it to that.
+func (n *Notary) mayAsk(caller string, payments int) bool {
+	switch m := n.network.Member(caller); {
+	case m == nil || m.Role == config.Notary:
+		return false
+	case m.Role == config.Replica:
+		return true
+	}
+	return n.allow(caller, payments*oddCost)
+}
+
+// entryCost is the tokens for putting another member's entry in line.
+func entryCost(e *Entry) int {
+	observations := len(e.Observations)
+	for _, sealed := range e.Sealed {
+		observations += len(sealed.Observations) + len(sealed.Seal.Votes)
+	}
+	return 1 + observations/2 + 4*len(e.Sealed)
+}
