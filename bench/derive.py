@@ -2,6 +2,7 @@
 """More workloads on Meridian's network: derive.py GENERATOR NAME FOLDER [the generator's options]"""
 
 import importlib.util
+import json
 import sys
 from collections import Counter
 
@@ -59,4 +60,38 @@ def soak(world):
             world.event(first + 25 * i, seconds, "kill", node, disk="kept")
 
 
-generate.main({"lone": (lone, 14_400, 40), "crowd": (crowd, 15_000_000, 190), "storm": (storm, 2_000_000, 50), "soak": (soak, 2_000_000, 1800)})
+def flood(world):
+    """The peak hour, half of it universal, while a customer, a wallet, a connector and f notaries flood, by turns and then together."""
+    corridors, net, rng = generate.meridian_network(world, "atomic"), world.net, world.rng
+    for mode in ("atomic", "universal"):
+        world.traffic(corridors, world.starts(0.5), mode)
+    for start in world.starts(0.02):
+        source, dest = corridors.draw(rng)
+        world.pay(start, world.outsider(source, 1 + rng.randrange(400)), world.outsider(dest, 1 + rng.randrange(400)),
+                  world.cents(), "atomic", "unanswered", ("never", 0), rng.randint(2_000, 5_000))
+    world.fund()
+
+    # The customer shares its wallet with the most others. The wallet is the busiest ledger's, and so is the connector.
+    (home, _), = Counter(p.sender[0] for p in world.payments).most_common(1)
+    hub = world.busiest_ledgers()[0]
+    for ledger in (home, hub):
+        net.ledgers[ledger]["balance"] = max(net.ledgers[ledger]["balance"], net.amount(ledger, 10_000_000))
+    connector = next(c for c in world.busiest_connectors() if hub in net.connectors[c]["accounts"])
+    turns = [["%s:%d" % world.outsider(home, 0)], [f"{hub}/wallet"], [connector], ["notaries/leader", "notaries/follower"]]
+    for i, attackers in enumerate(turns + [sum(turns, [])]):
+        begin = 10 + 40 * i
+        for attacker in attackers:
+            world.event(begin, 30, "flood", attacker)
+        world.mark("honest", begin=begin, end=begin + 30, bystanders=True, within_ms=1_000, min_percent=99)
+        world.mark("unanswered", "refunded", begin=begin, end=begin + 30, bystanders=True, min_percent=90)
+    world.mark("honest", begin=10, bystanders=True, within_ms=1_000, min_percent=99)
+
+    def write(folder, write=world.write):
+        write(folder)
+        marks = json.loads((folder / "marks.json").read_text())
+        (folder / "marks.json").write_text(json.dumps({**marks, "refund_ms": 2_000}, indent=1) + "\n")
+    world.write = write
+
+
+generate.main({"flood": (flood, 2_000_000, 210),
+               "lone": (lone, 14_400, 40), "crowd": (crowd, 15_000_000, 190), "storm": (storm, 2_000_000, 50), "soak": (soak, 2_000_000, 1800)})

@@ -10,6 +10,7 @@ import (
 	"example.com/relay/internal/connector"
 	"example.com/relay/internal/lab/bench"
 	"example.com/relay/internal/lab/faults"
+	"example.com/relay/internal/lab/flood"
 	"example.com/relay/internal/lab/sim"
 	"example.com/relay/internal/ledger"
 	"example.com/relay/internal/notary"
@@ -33,6 +34,7 @@ func main() {
 		bench.Command(faults.New),
 		bench.AuditCommand(),
 		sim.Command(),
+		flood.Command(),
 		faults.Command(map[config.Role]cli.Runner{
 			config.Replica: ledger.Run, config.Notary: notary.Run, config.Connector: connector.Run, config.Wallet: api.Run,
 		}),

@@ -64,6 +64,7 @@ func Audit(path string) (*Result, error) {
 
 	fates := make([]fate, len(a.Rows))
 	inParallel(len(fates), func(row int) { fates[row] = a.judge(row) })
+	a.checkFloods()
 	inParallel(len(ledgers), func(i int) { a.findStrays(a.ledgers[ledgers[i].ID]) })
 	a.checkEvents()
 	return a.score(fates), nil

@@ -16,10 +16,12 @@ import (
 )
 
 // Each doctoring lists exactly what the audit must find. A "?" marks a warning.
-var doctorings = []struct {
+type doctoring struct {
 	name, want string
 	doctor     func(*story)
-}{
+}
+
+var doctorings = []doctoring{
 	{"nothing", "", func(*story) {}},
 
 	// Rule 1.

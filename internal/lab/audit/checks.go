@@ -51,7 +51,10 @@ const (
 )
 
 // Rule 5: money is not held for long.
-const HeldTooLong Check = "held_too_long"
+const (
+	HeldTooLong Check = "held_too_long"
+	RefundLate  Check = "refund_late"
+)
 
 // Rule 6: a receiver that signs in good time is paid.
 const TimelyUnpaid Check = "timely_unpaid"
@@ -77,6 +80,7 @@ const (
 // The run was a run of this workload.
 const (
 	DriverStrayed Check = "driver_strayed"
+	AttackMissed  Check = "attack_missed"
 	EventMissed   Check = "event_missed"
 )
 

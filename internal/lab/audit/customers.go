@@ -40,6 +40,7 @@ func (a *auditor) readWallet(ledger int32) error {
 	_, err := history.Scan(a.folder, history.WalletFile(id), func(x *history.Exchange) {
 		incoming := x.Offer != "" || x.Event != nil && x.Event.Payment.Incoming
 		switch {
+		case x.Row == history.NoRow && x.Event != nil && a.flooding(x.Event.Payment.Sender, a.Zero, x.At) != nil:
 		case x.Row == history.NoRow && x.Event != nil && x.Event.Payment.State == client.Offered:
 			a.breaches.add(FalseOffer, "%s showed the offer %s, which is of no row", id, x.Event.Payment.ID)
 		case x.Row == history.NoRow:

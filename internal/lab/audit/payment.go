@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/lab/history"
 	"example.com/relay/internal/lab/workload"
 	"example.com/relay/internal/protocol"
 )
@@ -34,9 +35,10 @@ type step struct {
 
 // A fate is what became of a row.
 type fate struct {
-	outcome workload.Outcome
-	atomic  bool
-	latency time.Duration // Until paid, less the receiver's wait; otherwise until it ended.
+	outcome  workload.Outcome
+	atomic   bool
+	involved bool          // One of its own parties was flooding.
+	latency  time.Duration // Until paid, less the receiver's wait; otherwise until it ended.
 }
 
 func (a *auditor) judge(row int) fate {
@@ -57,13 +59,20 @@ func (a *auditor) judge(row int) fate {
 	p.checkTimely()
 	p.checkAnswer()
 	p.checkNews()
-	return p.fate()
+	p.checkRefunds()
+	f := p.fate()
+	f.involved = !p.bystander()
+	return f
 }
 
 // trace follows the money: each escrow's ID is the key of the next one's slot.
 func (p *payment) trace() {
 	from := p.a.ledgers[p.a.Ledger(p.Sender).ID]
 	p.attempts = p.follow(nil, from, protocol.Slot{Payer: p.Sender.Account(), Key: protocol.KeyOf(workload.Key(p.number))})
+	p.traceOnward()
+}
+
+func (p *payment) traceOnward() {
 	for i := 0; i < len(p.steps); i++ {
 		s := p.steps[i]
 		p.closed = max(p.closed, s.seenSettled)
@@ -141,7 +150,7 @@ func (p *payment) honest(s *step) bool {
 	for _, next := range s.onward {
 		until = max(until, next.seen)
 	}
-	return !p.a.dishonest(s.payee, p.start, until)
+	return !p.a.dishonest(s.payee, p.start, until) && p.a.flooding(s.payee, p.start, until) == nil
 }
 
 // excused reports whether the payment was open during an excused window.
@@ -168,7 +177,7 @@ func (p *payment) fate() fate {
 		if o := p.a.offer(p.number, first.terms.id); o != nil && o.at != 0 {
 			latency -= p.Due(p.a.Zero, o.at).Sub(o.at)
 		}
-		return fate{workload.Paid, first.terms.Mode == protocol.Atomic, latency}
+		return fate{outcome: workload.Paid, atomic: first.terms.Mode == protocol.Atomic, latency: latency}
 	}
 	f := fate{outcome: workload.Refunded}
 	toldNo := cmp.Or(p.toldRefused, p.toldRefunded, never)
@@ -181,12 +190,19 @@ func (p *payment) fate() fate {
 	return f
 }
 
+func (p *payment) name() string {
+	if p.number == history.NoRow {
+		return "an attacker's payment"
+	}
+	return fmt.Sprint("row ", p.number)
+}
+
 func (p *payment) breach(check Check, format string, args ...any) {
-	p.a.breaches.add(check, "row %d: %s", p.number, fmt.Sprintf(format, args...))
+	p.a.breaches.add(check, "%s: %s", p.name(), fmt.Sprintf(format, args...))
 }
 
 func (p *payment) warn(check Check, format string, args ...any) {
-	p.a.warnings.add(check, "row %d: %s", p.number, fmt.Sprintf(format, args...))
+	p.a.warnings.add(check, "%s: %s", p.name(), fmt.Sprintf(format, args...))
 }
 
 // loss reports a breach of rule 3, which is the only kind that can be excused.

@@ -123,7 +123,7 @@ func tally(fates []fate) Tally {
 func scoreMark(mark workload.Mark, rows []workload.Row, fates []fate) MarkResult {
 	var parts []MarkResult
 	for i, f := range fates {
-		if !mark.Takes(&rows[i]) {
+		if !mark.Takes(&rows[i]) || mark.Bystanders && f.involved {
 			continue
 		}
 		from := mark.FromMS

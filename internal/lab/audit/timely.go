@@ -40,7 +40,7 @@ func (p *payment) walletWasOut(o *offer, signed protocol.Instant) bool {
 		case f.Do == "partition":
 			return p.cutOff(wallet, o, max(f.From, signed))
 		}
-		return (f.Do == "kill" || f.Do == "pause") && slices.Contains(f.Nodes, wallet)
+		return (f.Do == "kill" || f.Do == "pause" || f.Do == "flood") && slices.Contains(f.Nodes, wallet)
 	})
 }
 

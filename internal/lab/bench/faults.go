@@ -37,6 +37,10 @@ type Stage struct {
 	// NotaryLeader names the first member of the committees that have had the
 	// most escrows, or is empty if there has been none.
 	NotaryLeader func() string
+	// Committee is the one that has had the most escrows. It has no members if there has been none.
+	Committee func() protocol.Committee
+	// Busiest lists the ledgers, the one with the most changes first.
+	Busiest func() []string
 }
 
 // calm is the Injector of a workload without events.

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -161,7 +162,7 @@ func (r *run) play(parent context.Context) (times history.Run, faults []history.
 	}
 	tasks.Go(func() {
 		defer stop()
-		faults, err = r.injector.Run(ctx, Stage{r.network, r.folder, zero, now, r.leader, r.notaryLeader})
+		faults, err = r.injector.Run(ctx, Stage{r.network, r.folder, zero, now, r.leader, r.notaryLeader, r.committee, r.busiest})
 	})
 	r.awaitEnd(ctx, zero)
 	times = history.Run{Format: history.Format, Zero: zero, End: now()}
@@ -270,4 +271,27 @@ func (r *run) notaryLeader() (leader string) {
 		}
 	}
 	return leader
+}
+
+func (r *run) committee() (busiest protocol.Committee) {
+	escrows := map[protocol.CommitteeID]int{}
+	for _, o := range r.operators {
+		v := o.look()
+		for id, committee := range v.committees {
+			escrows[id] += v.escrows[id]
+			if escrows[id] > escrows[busiest.ID()] {
+				busiest = committee
+			}
+		}
+	}
+	return busiest
+}
+
+func (r *run) busiest() (ledgers []string) {
+	changes := map[string]uint64{}
+	for _, o := range r.operators {
+		ledgers, changes[o.ledger.ID] = append(ledgers, o.ledger.ID), o.look().cursor
+	}
+	slices.SortStableFunc(ledgers, func(a, b string) int { return cmp.Compare(changes[b], changes[a]) })
+	return ledgers
 }

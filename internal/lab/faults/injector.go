@@ -26,6 +26,7 @@ const stallTime = 30 * time.Millisecond
 
 // An injector takes one step at a time, in the goroutine of Run.
 type injector struct {
+	workload  *workload.Workload
 	spec      *local.Spec
 	seed      int64
 	network   *local.Network
@@ -52,6 +53,7 @@ type fault struct {
 	workload.Event
 	candidates []string // Every node that its targets might turn out to be.
 	peers      []string
+	await      func() error // Waits for the attacker of a flood to end.
 	lasting    bool
 	record     history.Fault
 }
@@ -104,6 +106,9 @@ func (in *injector) Run(ctx context.Context, stage bench.Stage) ([]history.Fault
 }
 
 func (in *injector) begin(f *fault) error {
+	if f.Do == "flood" {
+		return in.beginFlood(f)
+	}
 	// The selectors were checked when they were planned.
 	f.record.Nodes, _ = in.selectAll(f.Target, in.leadsNow)
 	f.record.Peers, _ = in.selectAll(f.Peers, in.leadsNow)
@@ -133,6 +138,9 @@ func (in *injector) begin(f *fault) error {
 }
 
 func (in *injector) undo(f *fault) error {
+	if f.Do == "flood" {
+		return in.endFlood(f)
+	}
 	f.lasting = false
 	defer func() { f.record.To = in.stage.Now() }()
 	switch f.Do {

@@ -29,7 +29,7 @@ const (
 
 // New checks a workload's events, and returns their injector.
 func New(w *workload.Workload) (bench.Injector, error) {
-	in := &injector{spec: w.Network, seed: w.Seed, nodes: map[string]*subject{}}
+	in := &injector{workload: w, spec: w.Network, seed: w.Seed, nodes: map[string]*subject{}}
 	for _, n := range w.Network.Nodes() {
 		in.nodes[n.Name] = &subject{Node: n}
 	}
@@ -46,6 +46,9 @@ func New(w *workload.Workload) (bench.Injector, error) {
 
 // plan checks an event, and equips every node that it might fall on.
 func (in *injector) plan(f *fault) (err error) {
+	if f.Do == "flood" {
+		return in.planFlood(f)
+	}
 	if f.candidates, err = in.selectAll(f.Target, in.mightLead); err != nil {
 		return err
 	}
@@ -103,11 +106,11 @@ func (in *injector) selectAll(selectors []string, pick func(group []string, lead
 	for _, selector := range selectors {
 		var selected []string
 		switch group, part, _ := strings.Cut(selector, "/"); {
-		case selector == "notaries/leader" && len(in.spec.Notaries) > 0:
+		case group == "notaries" && (part == "leader" || part == "follower") && len(in.spec.Notaries) > 0:
 			for _, n := range in.spec.Notaries {
 				selected = append(selected, n.ID)
 			}
-			selected = pick(selected, true)
+			selected = pick(selected, part == "leader")
 		case part == "leader" || part == "follower":
 			if selected, err = in.spec.Select(group + "/*"); err != nil || part == "follower" && len(selected) < 2 {
 				return nil, fmt.Errorf("%q selects no node of this network", selector)
@@ -132,6 +135,8 @@ func (in *injector) leadsNow(group []string, wantLeader bool) []string {
 	var leader string
 	if ledger := in.nodes[group[0]].Ledger; ledger != "" {
 		leader = in.stage.Leader(ledger)
+	} else if members := in.stage.Committee().Members; !wantLeader && len(members) > 1 {
+		return []string{in.network.Directory.Holder(members[1]).Name}
 	} else {
 		leader = in.stage.NotaryLeader()
 	}

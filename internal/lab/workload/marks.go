@@ -19,8 +19,10 @@ type Marks struct {
 		Atomic    Millis `json:"atomic"`
 		Universal Millis `json:"universal"`
 	} `json:"settle_ms"`
-	Excused [][2]Millis `json:"excused"`
-	Marks   []Mark      `json:"marks"`
+	// RefundMS, if set, is how soon after its deadline every bystander's atomic escrow must be refunded.
+	RefundMS Millis      `json:"refund_ms,omitempty"`
+	Excused  [][2]Millis `json:"excused"`
+	Marks    []Mark      `json:"marks"`
 }
 
 // An Outcome is what became of a payment.
@@ -42,6 +44,7 @@ type Mark struct {
 	ToMS       *Millis     `json:"to_ms,omitempty"`
 	WithinMS   *Millis     `json:"within_ms,omitempty"`
 	EveryMS    Millis      `json:"every_ms,omitempty"`
+	Bystanders bool        `json:"bystanders,omitempty"` // Leave out the payments whose own parties were flooding.
 	MinPercent json.Number `json:"min_percent,omitempty"`
 	MaxPercent json.Number `json:"max_percent,omitempty"`
 }
@@ -66,6 +69,9 @@ func (m *Mark) Slack(hits, rows int) *big.Rat {
 
 func (m Mark) String() string {
 	s := m.Class + " " + string(m.Outcome)
+	if m.Bystanders {
+		s = "bystanders: " + s
+	}
 	if m.WithinMS != nil {
 		s += fmt.Sprintf(" within %d ms", *m.WithinMS)
 	}
@@ -90,6 +96,9 @@ func (m Mark) String() string {
 func (m *Marks) check() error {
 	if s := m.SettleMS; !s.Atomic.valid() || !s.Universal.valid() || s.Atomic == 0 || s.Universal == 0 {
 		return errors.New("settle_ms needs a time above 0 for atomic and for universal")
+	}
+	if !m.RefundMS.valid() {
+		return errors.New("refund_ms is out of range")
 	}
 	slices.SortFunc(m.Excused, func(a, b [2]Millis) int { return cmp.Compare(a[0], b[0]) })
 	for _, window := range m.Excused {
