@@ -195,17 +195,14 @@ func (in *injector) cheapest(from, to string) (best flood.Leg) {
 	for _, c := range in.spec.Connectors {
 		for _, p := range c.Pairs {
 			dearer := best.Den != 0 && float64(p.Rate[0])/float64(p.Rate[1]) >= float64(best.Num)/float64(best.Den)
-			if p.From != from || p.To != to || dearer || in.floods(c.ID) {
-				continue
+			if p.From == from && p.To == to && !dearer && !in.floods(c.ID) {
+				best = flood.Leg{Connector: c.ID, Pair: protocol.Pair{From: from, To: to, Num: p.Rate[0], Den: p.Rate[1], Fee: p.Fee}}
 			}
-			settings, err := in.network.Config(c.ID)
-			if err != nil {
-				continue
-			}
-			d := in.network.Directory
-			gap := d.Ledger(from).Bounds().Worst() + settings.Connector.Downtime.Duration + d.Ledger(to).Bounds().Worst()
-			best = flood.Leg{Connector: c.ID, Pair: protocol.Pair{From: from, To: to, Num: p.Rate[0], Den: p.Rate[1], Fee: p.Fee, Gap: gap}}
 		}
+	}
+	if settings, err := in.network.Config(best.Connector); err == nil { // Its gap is in its price list, and so is public.
+		d := in.network.Directory
+		best.Gap = d.Ledger(from).Bounds().Worst() + settings.Connector.Downtime.Duration + d.Ledger(to).Bounds().Worst()
 	}
 	return best
 }

@@ -12,6 +12,7 @@ import (
 	"net"
 	"time"
 
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
@@ -108,8 +109,8 @@ func (m *member) accept(ctx context.Context, listener net.Listener) {
 func (m *member) write(c *conn, traffic string, b burst) bool {
 	n, err := c.Write(b.bytes)
 	m.add(traffic, "bytes", n)
-	if err == nil {
-		m.add(traffic, "messages", b.messages)
+	if n > 0 {
+		m.add(traffic, "messages", max(1, b.messages*n/len(b.bytes)))
 	}
 	return err == nil
 }
@@ -117,9 +118,16 @@ func (m *member) write(c *conn, traffic string, b burst) bool {
 // read decodes only what is small. Large answers are bought for what they cost to make.
 func (m *member) read(c *conn) {
 	defer c.hangUp()
-	const small = 4 << 10
-	from, header := bufio.NewReaderSize(c, 2*small), make([]byte, 4)
-	for {
+	from, header, counts := bufio.NewReaderSize(c, 32<<10), make([]byte, 4), map[[2]string]int{}
+	defer m.merge(counts)
+	for n := 0; ; n++ {
+		if from.Buffered() == 0 || n%1024 == 0 {
+			m.merge(counts)
+		}
+		small := 256
+		if m.verdicts.Load() == nil && m.Network.Is(c.peer, config.Notary) {
+			small = 4 << 10
+		}
 		if _, err := io.ReadFull(from, header); err != nil {
 			return
 		}
@@ -131,6 +139,10 @@ func (m *member) read(c *conn) {
 		if _, err := from.Discard(size); err != nil {
 			return
 		}
-		m.hear(c, message, size)
+		if traffic, what := m.hear(c, message); what != "" {
+			counts[[2]string{traffic, what}]++
+		} else if traffic != "" {
+			counts[[2]string{traffic, "bytes_back"}] += size
+		}
 	}
 }

@@ -84,10 +84,11 @@ func Command() *cobra.Command {
 			defer stop()
 			e := &evidence{counts: map[string]int64{}}
 			if plan.Role == Customer {
-				newCustomer(&plan, e).run(ctx)
-			} else if err := runMember(ctx, &plan, e); err != nil {
+				go newCustomer(&plan, e).run(ctx)
+			} else if err := startMember(ctx, &plan, e); err != nil {
 				return err
 			}
+			<-ctx.Done() // The end of the process is the end of all that it does.
 			return json.NewEncoder(cmd.OutOrStdout()).Encode(e.all())
 		},
 	}
@@ -106,11 +107,21 @@ func (e *evidence) add(traffic, what string, n int) {
 }
 
 func (e *evidence) answer(traffic string, refusal protocol.Refusal, n int) {
+	e.add(traffic, outcome(refusal), n)
+}
+
+func outcome(refusal protocol.Refusal) string {
 	if refusal == protocol.OK {
-		e.add(traffic, "accepted", n)
-	} else {
-		e.add(traffic, "refused."+string(refusal), n)
+		return "accepted"
 	}
+	return "refused." + string(refusal)
+}
+
+func (e *evidence) merge(counts map[[2]string]int) {
+	for name, n := range counts {
+		e.add(name[0], name[1], n)
+	}
+	clear(counts)
 }
 
 func (e *evidence) all() map[string]int64 {

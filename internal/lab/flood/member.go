@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -27,15 +28,17 @@ type member struct {
 	serial    atomic.Uint64
 	forgery   protocol.Signature // Well formed, so that only the whole check can tell.
 	accepted  acceptances
+	made      sync.Map // By traffic, the bursts that are the same for every victim.
 
 	// What it has heard.
-	sending  sync.Map // The name of the traffic that each victim is getting.
-	leaders  sync.Map // The term of each replica that says that it leads, or 0.
-	height   atomic.Uint64
-	verdicts atomic.Pointer[protocol.Verdicts]
+	sending   sync.Map // The name of the traffic that each victim is getting.
+	leaders   sync.Map // The term of each replica that says that it leads, or 0.
+	height    atomic.Uint64
+	forwarded atomic.Bool // The last of the theft's escrows is there to be claimed.
+	verdicts  atomic.Pointer[protocol.Verdicts]
 }
 
-func runMember(ctx context.Context, p *Plan, e *evidence) (err error) {
+func startMember(ctx context.Context, p *Plan, e *evidence) (err error) {
 	m := &member{Plan: p, evidence: e, committee: p.Committee.ID()}
 	if m.Node, err = config.Load(p.Config); err != nil {
 		return err
@@ -47,7 +50,6 @@ func runMember(ctx context.Context, p *Plan, e *evidence) (err error) {
 	if err != nil {
 		return err
 	}
-	defer listener.Close()
 	go m.accept(ctx, listener)
 	m.forgery = m.Key.Sign(protocol.Hash{})
 
@@ -56,12 +58,15 @@ func runMember(ctx context.Context, p *Plan, e *evidence) (err error) {
 		victims = append(victims, m.Network.Holder(key).Name)
 	}
 	victims = slices.DeleteFunc(victims, func(name string) bool { return name == m.Name })
-	together(len(victims), func(i int) { m.attack(ctx, victims[i]) })
+	theft := m.planTheft(ctx)
+	for _, victim := range victims {
+		go m.attack(ctx, victim, theft)
+	}
 	return nil
 }
 
 // attack sends a member, or a ledger's leader, each kind of traffic in turn and then a mixture.
-func (m *member) attack(ctx context.Context, victim string) {
+func (m *member) attack(ctx context.Context, victim string, theft *theft) {
 	role := config.Replica
 	if m.Network.Ledger(victim) == nil {
 		role = m.Network.Member(victim).Role
@@ -84,20 +89,18 @@ func (m *member) attack(ctx context.Context, victim string) {
 	rotate := func(ctx context.Context) {
 		byTurns(ctx, turns, func(ctx context.Context, turn []*traffic) { m.flood(ctx, victim, turn) })
 	}
-	if victim != m.Home || !m.sends("dust") && !m.sends("theft") {
+	switch {
+	case victim != m.Home || theft == nil:
 		rotate(ctx)
-		return
+	case theft.begins <= now():
+		m.steal(ctx, theft)
+		rotate(ctx)
+	default:
+		before, stop := context.WithDeadline(ctx, theft.begins.Time())
+		defer stop()
+		rotate(before)
+		m.steal(ctx, theft)
 	}
-	// When a wallet and a connector attack together, each steals while the other floods.
-	halves := []func(context.Context){m.steal, rotate}
-	if m.Role == config.Connector {
-		slices.Reverse(halves)
-	}
-	first, stop := part(ctx, 0.5)
-	defer stop()
-	halves[0](first)
-	<-first.Done()
-	halves[1](ctx)
 }
 
 // flood writes until its turn ends, and calls again whenever the victim hangs up.
@@ -117,6 +120,7 @@ func (m *member) flood(ctx context.Context, victim string, turn []*traffic) {
 				i := n % len(turn)
 				m.sending.Store(c.peer, turn[i].name)
 				open = m.write(c, turn[i].name, sources[i]()) && first.callers == 0
+				runtime.Gosched() // A victim that reads quickly must not keep our threads from the others.
 			}
 			if first.callers > 0 {
 				node.Sleep(c.ctx, time.Millisecond) // For the victim to read it.
@@ -174,23 +178,23 @@ func (c *conn) say(m wire.Value) {
 	_, _ = c.Write(burstOf(m).bytes) // The flood finds out if the link has ended.
 }
 
-// hear takes a message, which is nil if it was large.
-func (m *member) hear(c *conn, message wire.Value, size int) {
+// hear takes a message, which is nil if it was large. It returns the traffic that this answers, if any, and what the answer is, if it says.
+func (m *member) hear(c *conn, message wire.Value) (traffic, what string) {
 	switch h := message.(type) {
 	case *protocol.Ping:
 		if !h.Answer {
 			go c.say(&protocol.Ping{Number: h.Number, Answer: true})
-			return
+			return "", ""
 		}
 	case *protocol.Leading:
 		m.leaders.Store(c.peer, h.Term)
-		return
+		return "", ""
 	case *protocol.WatchCharters: // A notary that seems to be down loses its committee's work.
 		go c.say(&protocol.Charters{Willing: true})
-		return
+		return "", ""
 	case *protocol.WatchListing:
 		go c.say(m.listing(0))
-		return
+		return "", ""
 	case *notary.Packet:
 		if len(h.Data) > 1 {
 			height, _ := binary.Uvarint(h.Data[1:])
@@ -199,18 +203,19 @@ func (m *member) hear(c *conn, message wire.Value, size int) {
 	case *protocol.Verdicts:
 		m.verdicts.Store(h)
 	case *protocol.Progress:
-		m.add("onward", "refused."+string(h.Refusal), 1)
-		return
+		return "onward", outcome(h.Refusal)
 	case *protocol.Reply:
-		m.answer(trafficOf(h.Tag), h.Refusal, 1)
-		return
+		if s, ok := h.Body.(*protocol.Sighting); ok && h.Tag == tagOf("theft") {
+			m.forwarded.Store(s.Found)
+			return "", ""
+		}
+		return trafficOf(h.Tag), outcome(h.Refusal)
 	case *protocol.Answer:
-		m.answer(trafficOf(h.Tag), h.Refusal, 1)
-		return
+		return trafficOf(h.Tag), outcome(h.Refusal)
 	}
-	if traffic, ok := m.sending.Load(c.peer); ok {
-		m.add(traffic.(string), "bytes_back", size)
-	}
+	sending, _ := m.sending.Load(c.peer)
+	traffic, _ = sending.(string)
+	return traffic, ""
 }
 
 // fresh returns a hash that has not been used in this run.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
 )
@@ -16,36 +17,60 @@ const (
 	claimEarly = 700 * time.Millisecond
 )
 
-// steal pays itself in universal mode through two honest connectors, and buries the second in
-// dust that all expires just before it claims. If the news is held up for long enough, that
-// connector pays out and is not paid.
-func (m *member) steal(ctx context.Context) {
-	lasts := left(ctx)
-	expiry := now().Add(lasts * 3 / 4)
-	var prepares burst
-	var claims []*protocol.Claim
-	claimAt := func(i int) protocol.Instant { return expiry.Add(lasts / 4 * time.Duration(i) / thefts) }
-	for i := 0; i < thefts && m.sends("theft"); i++ {
-		prepare, claim := m.roundTrip(claimAt(i).Add(claimEarly))
-		prepares.add(&protocol.Request{Tag: tagOf("theft"), Body: prepare})
-		claims = append(claims, claim)
-	}
-	if c := m.call(ctx, m.Home, "theft"); c != nil {
-		m.write(c, "theft", prepares)
-		node.Sleep(ctx, 300*time.Millisecond) // They must not wait behind our own dust.
-		c.hangUp()
-	}
+// A theft pays the attacker itself in universal mode, through two honest connectors, and buries
+// the second in dust that all expires just before the claims. If the news of one is held up for
+// long enough, that connector pays out and is not paid. It takes half of the attack's time.
+type theft struct {
+	begins protocol.Instant
+	lasts  time.Duration
+	claims []*protocol.Claim
+}
 
-	// It stops early, so that the ledger has forgiven it by the time that it claims.
-	dusting, stop := context.WithDeadline(ctx, expiry.Add(-lasts/8).Time())
+func (t *theft) dustExpiry() protocol.Instant { return t.begins.Add(t.lasts * 3 / 4) }
+
+func (t *theft) claimAt(i int) protocol.Instant {
+	return t.dustExpiry().Add(t.lasts / 4 * time.Duration(i) / thefts)
+}
+
+// planTheft makes the payments, while the connectors have no reason yet to refuse them. It returns nil if there is to be none.
+func (m *member) planTheft(ctx context.Context) *theft {
+	if !m.sends("dust") && !m.sends("theft") {
+		return nil
+	}
+	t := &theft{begins: now(), lasts: left(ctx) / 2}
+	if m.Role == config.Connector { // When both attack, each steals while the other floods.
+		t.begins = t.begins.Add(t.lasts)
+	}
+	ctx, stop := context.WithTimeout(ctx, t.lasts/4)
+	defer stop()
+	c := m.call(ctx, m.Home, "theft")
+	if c == nil || !m.sends("theft") {
+		return t
+	}
+	var probe protocol.Probe
+	for i := range thefts {
+		prepare, claim := m.roundTrip(t.claimAt(i).Add(claimEarly))
+		m.write(c, "theft", burstOf(&protocol.Request{Tag: tagOf("theft"), Body: prepare}))
+		t.claims, probe = append(t.claims, claim), protocol.Probe{Escrow: claim.Escrow, Payment: prepare.Terms.ID()}
+	}
+	for !m.forwarded.Load() && node.Sleep(ctx, 20*time.Millisecond) {
+		c.say(&protocol.Request{Tag: tagOf("theft"), Body: &probe})
+	}
+	return t
+}
+
+func (m *member) steal(ctx context.Context, t *theft) {
+	ctx, stop := context.WithDeadline(ctx, t.begins.Add(t.lasts).Time())
+	defer stop()
+	// The dust stops early, so that the claims do not wait behind it.
+	dusting, stop := context.WithDeadline(ctx, t.dustExpiry().Add(-t.lasts/8).Time())
 	defer stop()
 	if m.sends("dust") {
-		m.flood(dusting, m.Home, []*traffic{{name: "dust", next: func(a *aim) source { return a.dust(expiry) }}})
+		m.flood(dusting, m.Home, []*traffic{{name: "dust", next: func(a *aim) source { return a.dust(t.dustExpiry()) }}})
 	}
-	<-dusting.Done()
 	c := m.call(ctx, m.Home, "theft")
-	for i := 0; c != nil && i < len(claims) && node.Sleep(ctx, claimAt(i).Sub(now())); i++ {
-		m.write(c, "theft", burstOf(&protocol.Request{Tag: tagOf("theft"), Body: claims[i]}))
+	for i := 0; c != nil && i < len(t.claims) && node.Sleep(ctx, t.claimAt(i).Sub(now())); i++ {
+		m.write(c, "theft", burstOf(&protocol.Request{Tag: tagOf("theft"), Body: t.claims[i]}))
 	}
 	<-ctx.Done()
 }

@@ -2,6 +2,8 @@ package flood
 
 import (
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/link"
@@ -91,14 +93,14 @@ func (a *aim) request(body wire.Value) wire.Value {
 
 // replay sends the same bursts round and round, which costs the attacker nothing to make.
 func replay(bursts ...burst) source {
-	if len(bursts) == 1 {
-		return func() burst { return bursts[0] }
-	}
-	n := 0
-	return func() burst {
-		n++
-		return bursts[n%len(bursts)]
-	}
+	var n atomic.Int64
+	return func() burst { return bursts[int(n.Add(1)-1)%len(bursts)] }
+}
+
+// once replays bursts that are costly to make, and are the same for every victim.
+func (a *aim) once(bursts func() []burst) source {
+	made, _ := a.made.LoadOrStore(a.traffic.name, sync.OnceValue(bursts))
+	return replay(made.(func() []burst)()...)
 }
 
 // anew sends messages that have never been seen before.
@@ -125,23 +127,27 @@ func (a *aim) questions() source {
 }
 
 // empties are lists whose items take a byte to send, and many to hold. The shorter ones may pass a decoder that refuses the longest.
-func (a *aim) empties() source {
-	var bursts []burst
+func (a *aim) empties() source { return a.once(a.emptyLists) }
+
+func (a *aim) emptyLists() (bursts []burst) {
 	for _, n := range []int{1 << 8, 1 << 12, 1 << 16, largest} {
 		bursts = append(bursts,
 			cycle(&protocol.Inquiry{Connectors: make([]string, n)}),
 			cycle(a.request(&protocol.Prepare{Route: protocol.Route{Letters: make([][]byte, n)}})),
 			cycle(&protocol.Changes{Charters: make([]protocol.Charter, n/5)}))
 	}
-	return replay(bursts...)
+	return bursts
 }
 
 // giants are as large as a message may be.
 func (a *aim) giants() source {
-	return replay(
-		burstOf(&notary.Packet{Within: a.within(), Data: make([]byte, largest)}),
-		burstOf(&protocol.Ask{Payments: make([]protocol.Terms, largest/100)}),
-		burstOf(a.request(&protocol.Void{Note: make([]byte, largest)})))
+	return a.once(func() []burst {
+		return []burst{
+			burstOf(&notary.Packet{Within: a.within(), Data: make([]byte, largest)}),
+			burstOf(&protocol.Ask{Payments: make([]protocol.Terms, largest/100)}),
+			burstOf(a.request(&protocol.Void{Note: make([]byte, largest)})),
+		}
+	})
 }
 
 // greetings are what a new link may ask for at once.

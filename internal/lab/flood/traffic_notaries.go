@@ -144,10 +144,13 @@ func (a *aim) validatorIndex(member int) (index int) {
 
 // packets are lists of empty consensus messages.
 func (a *aim) packets() source {
-	return replay(
-		cycle(a.packet(consensusPacket, 0, make([][]byte, 1<<8)...)),
-		cycle(a.packet(consensusPacket, 0, make([][]byte, 1<<14)...)),
-		burstOf(a.packet(consensusPacket, 0, make([][]byte, largest)...)))
+	return a.once(func() []burst {
+		return []burst{
+			cycle(a.packet(consensusPacket, 0, make([][]byte, 1<<8)...)),
+			cycle(a.packet(consensusPacket, 0, make([][]byte, 1<<14)...)),
+			burstOf(a.packet(consensusPacket, 0, make([][]byte, largest)...)),
+		}
+	})
 }
 
 // fetches ask for old blocks, pages, snapshots and signatures.
