@@ -2,7 +2,6 @@ package audit
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"example.com/relay/client"
@@ -146,14 +145,10 @@ func (a *auditor) checkAttack(f *history.Fault, h haul) {
 		missed("it was cut short")
 	}
 	for _, kind := range flood.Kinds(role, e.How) {
-		answered := false
-		for what, n := range f.Evidence {
-			answered = answered || n > 0 && (what == kind.Name+".accepted" || strings.HasPrefix(what, kind.Name+".refused."))
-		}
 		switch {
 		case f.Evidence[kind.Name+".messages"] == 0 || f.Evidence[kind.Name+".bytes"] == 0:
 			missed("it sent no " + kind.Name)
-		case kind.Answered && !answered:
+		case kind.Answered && !flood.Answered(f.Evidence, kind.Name):
 			missed("none of its " + kind.Name + " was accepted or refused")
 		case kind.Name == "dust" && h.escrows == 0:
 			missed("no ledger has any of its dust")

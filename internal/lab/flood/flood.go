@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -128,6 +129,16 @@ func (e *evidence) all() map[string]int64 {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	return maps.Clone(e.counts)
+}
+
+// Answered reports whether evidence shows that any of some traffic was accepted or refused.
+func Answered(evidence map[string]int64, traffic string) bool {
+	for what, n := range evidence {
+		if n > 0 && (what == traffic+".accepted" || strings.HasPrefix(what, traffic+".refused.")) {
+			return true
+		}
+	}
+	return false
 }
 
 // part returns a context that ends once a fraction of the time left in its parent has passed.

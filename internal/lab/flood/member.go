@@ -87,7 +87,18 @@ func (m *member) attack(ctx context.Context, victim string, theft *theft) {
 		turns = append(turns, mixture)
 	}
 	rotate := func(ctx context.Context) {
-		byTurns(ctx, turns, func(ctx context.Context, turn []*traffic) { m.flood(ctx, victim, turn) })
+		byTurns(ctx, turns, func(planned context.Context, turn []*traffic) {
+			// A victim that is behind is given twice as long again to answer. The later turns pay for that.
+			extended, stop := context.WithTimeout(ctx, 3*left(planned))
+			defer stop()
+			go func() {
+				<-planned.Done()
+				for turn[0].answered && !Answered(m.all(), turn[0].name) && node.Sleep(extended, 10*time.Millisecond) {
+				}
+				stop()
+			}()
+			m.flood(extended, victim, turn, now().Add(left(planned)))
+		})
 	}
 	switch {
 	case victim != m.Home || theft == nil:
@@ -104,10 +115,10 @@ func (m *member) attack(ctx context.Context, victim string, theft *theft) {
 }
 
 // flood writes until its turn ends, and calls again whenever the victim hangs up.
-func (m *member) flood(ctx context.Context, victim string, turn []*traffic) {
+func (m *member) flood(ctx context.Context, victim string, turn []*traffic, end protocol.Instant) {
 	var sources []source
 	for _, t := range turn {
-		sources = append(sources, t.next(&aim{m, t, victim, now().Add(left(ctx))}))
+		sources = append(sources, t.next(&aim{m, t, victim, end}))
 	}
 	first := turn[0]
 	together(max(first.callers, 1), func(int) {

@@ -66,7 +66,7 @@ func (m *member) steal(ctx context.Context, t *theft) {
 	dusting, stop := context.WithDeadline(ctx, t.dustExpiry().Add(-t.lasts/8).Time())
 	defer stop()
 	if m.sends("dust") {
-		m.flood(dusting, m.Home, []*traffic{{name: "dust", next: func(a *aim) source { return a.dust(t.dustExpiry()) }}})
+		m.flood(dusting, m.Home, []*traffic{{name: "dust", next: func(a *aim) source { return a.dust(t.dustExpiry()) }}}, t.dustExpiry())
 	}
 	c := m.call(ctx, m.Home, "theft")
 	for i := 0; c != nil && i < len(t.claims) && node.Sleep(ctx, t.claimAt(i).Sub(now())); i++ {
