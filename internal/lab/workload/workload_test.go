@@ -22,7 +22,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		{PaymentsFile, "accept,500", "accept,-1", "line 5: action_ms"},
 		{PaymentsFile, "\n200,", "\n99,", "line 4: rows must be in order"},
 		{PaymentsFile, "honest,3", "honest", "wrong number of fields"},
-		{EventsFile, "[]", `[{"do": "flood", "target": ["N00"]}]`, `event 0: do is "flood"`},
+		{EventsFile, "[]", `[{"do": "melt", "target": ["N00"]}]`, `event 0: do is "melt"`},
 		{EventsFile, "[]", `[{"do": "kill", "target": ["N00"], "gently": true}]`, `unknown field "gently"`},
 		{EventsFile, "[]", `[{"do": "kill"}]`, "no target"},
 		{MarksFile, `"paid-atomic"`, `"happy"`, `mark 1: the outcome "happy"`},
