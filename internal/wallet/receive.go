@@ -227,7 +227,21 @@ func (w *Wallet) CountOffers(address string) int {
 	return len(w.undecided[receiver.Account])
 }
 
+// An OfferChange is news that an offer has begun to wait for its receiver's answer, or has ceased to.
+// It spares those who follow every offer from listing them all again, which dust would make slow.
+type OfferChange struct {
+	client.Event
+	Waiting bool
+}
+
+func (w *Wallet) notifyOffer(o *offer, waiting bool) {
+	if w.NotifyOffers {
+		w.out.Notify(OfferChange{client.Event{Cursor: o.escrow.Cursor, Payment: w.incoming(o.escrow, &o.Invitation)}, waiting})
+	}
+}
+
 func (w *Wallet) listOffer(o *offer) {
+	w.notifyOffer(o, true)
 	receiver := o.Details.Receiver.Account
 	if w.undecided[receiver] == nil {
 		w.undecided[receiver] = map[*offer]bool{}
@@ -237,6 +251,10 @@ func (w *Wallet) listOffer(o *offer) {
 
 func (w *Wallet) unlistOffer(o *offer) {
 	receiver := o.Details.Receiver.Account
+	if !w.undecided[receiver][o] {
+		return
+	}
+	w.notifyOffer(o, false)
 	delete(w.undecided[receiver], o)
 	if len(w.undecided[receiver]) == 0 {
 		delete(w.undecided, receiver)

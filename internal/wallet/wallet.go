@@ -30,6 +30,8 @@ type Wallet struct {
 	// NeverAutoAccept, if set before the first step, picks by their memos the
 	// offers that something else answers.
 	NeverAutoAccept func(memo string) bool
+	// NotifyOffers, if set before the first step, has each OfferChange notified too.
+	NotifyOffers bool
 
 	config  *config.Node
 	out     node.Outbox

@@ -24,10 +24,7 @@ const (
 	answerTime = 10 * time.Second
 	firstPause = 250 * time.Millisecond
 	lastPause  = 30 * time.Second
-	maxConns   = 64
-	// Messages that keep have two lanes of this width, one for first tries and one for the rest. So those
-	// that the endpoint chokes on take no place from new ones, and a backlog none from those that go stale.
-	laneWidth = 16
+	maxConns   = 3 * laneWidth
 )
 
 // A Message may be delivered more than once, always with the same ID.
@@ -38,6 +35,7 @@ type Message struct {
 	Data any       `json:"data"`
 
 	Stale <-chan struct{} `json:"-"` // Once this is closed, it is not tried again.
+	Cause []string        `json:"-"` // Whose doing it is, such as a ledger and then an account. At most five names.
 }
 
 // An Endpoint is where one node's messages go.
@@ -47,7 +45,9 @@ type Endpoint struct {
 	http   *http.Client
 	now    func() protocol.Instant
 
-	firsts, repeats chan struct{}
+	// Messages that keep have two lanes, one for first tries and one for the rest. So those that the
+	// endpoint chokes on take no place from new ones, and a backlog none from those that go stale.
+	firsts, repeats, fleeting lane
 }
 
 // Open returns nil if the configuration asks for no webhook.
@@ -71,7 +71,7 @@ func Open(c *config.Node, world node.World) (*Endpoint, error) {
 		// A redirect would turn the POST into a GET, and its answer would pass for delivery.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
-	return &Endpoint{c.Webhook.URL, signer, poster, world.Now, make(chan struct{}, laneWidth), make(chan struct{}, laneWidth)}, nil
+	return &Endpoint{url: c.Webhook.URL, signer: signer, http: poster, now: world.Now}, nil
 }
 
 // Deliver sends a message until the endpoint answers 2xx, the message is stale or ctx ends.
@@ -80,15 +80,12 @@ func (e *Endpoint) Deliver(ctx context.Context, m Message) {
 	if err != nil {
 		panic(err)
 	}
-	for lane, pause := e.firsts, firstPause; ; lane, pause = e.repeats, min(2*pause, lastPause) {
-		if m.Stale == nil {
-			lane <- struct{}{} // Whoever holds a place gives it up when ctx ends.
-		}
-		err = e.post(ctx, m.ID, body)
-		if m.Stale == nil {
-			<-lane
-		}
-		if err == nil || ctx.Err() != nil {
+	first, again := &e.firsts, &e.repeats
+	if m.Stale != nil {
+		first, again = &e.fleeting, &e.fleeting
+	}
+	for lane, pause := first, firstPause; ; lane, pause = again, min(2*pause, lastPause) {
+		if !lane.pass(ctx, &m, func() { err = e.post(ctx, m.ID, body) }) || err == nil || ctx.Err() != nil {
 			return
 		}
 		slog.Warn("a webhook will be sent again", "id", m.ID, "in", pause, "error", err)

@@ -57,7 +57,7 @@ func (c core) do(ctx context.Context, f func(*wallet.Wallet) *client.Error) erro
 // untilServing returns once the wallet has caught up, or ctx has ended.
 func (c core) untilServing(ctx context.Context) {
 	for {
-		if _, err := c.Offers(ctx); err == nil || !node.Sleep(ctx, 50*time.Millisecond) {
+		if _, err := c.Ended(ctx, protocol.Present); err == nil || !node.Sleep(ctx, 50*time.Millisecond) {
 			return
 		}
 	}
@@ -86,8 +86,6 @@ func (c core) Payment(ctx context.Context, sender, key string, final bool) (clie
 func (c core) Trace(ctx context.Context, sender, key string) (client.Payment, error) {
 	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[client.Payment]) { w.Trace(sender, key, done) })
 }
-
-func (c core) Offers(ctx context.Context) ([]client.Event, error) { return c.offersTo(ctx, "") }
 
 func (c core) offersTo(ctx context.Context, address string) ([]client.Event, error) {
 	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[[]client.Event]) { done(w.Offers(address), nil) })

@@ -92,6 +92,7 @@ func newServer(c *config.Node, world node.World, w *wallet.Wallet) (*server, err
 	if s.hooks, err = openHooks(c, world, s.core); err != nil {
 		return nil, err
 	}
+	w.NotifyOffers = s.hooks != nil || c.Wallet.OpenPayments
 	if c.Wallet.OpenPayments {
 		w.NeverAutoAccept = openpayments.Ours
 		s.openPayments, err = openpayments.Open(c, world, s.core, s.tokens.actFor)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/files"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/webhook"
 )
 
@@ -42,6 +44,9 @@ type hooks struct {
 
 	owed           sync.Map // The cursor of each *client.Event that is being posted.
 	ended, offered node.Bell
+
+	mu      sync.Mutex
+	changes []wallet.OfferChange // Those that postOffers has yet to see.
 }
 
 // A progress says that every outcome up to a cursor has been delivered, but for some.
@@ -65,13 +70,25 @@ func openHooks(c *config.Node, world node.World, from core) (*hooks, error) {
 
 func (h *hooks) notify(news []any) {
 	for _, item := range news {
-		switch e, _ := item.(client.Event); {
-		case e.Payment.State.Final():
-			h.ended.Ring()
-		case e.Payment.State == client.Offered:
+		switch item := item.(type) {
+		case client.Event:
+			if item.Payment.State.Final() {
+				h.ended.Ring()
+			}
+		case wallet.OfferChange:
+			h.mu.Lock()
+			h.changes = append(h.changes, item)
+			h.mu.Unlock()
 			h.offered.Ring()
 		}
 	}
+}
+
+func (h *hooks) takeChanges() (changes []wallet.OfferChange) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	changes, h.changes = h.changes, nil
+	return changes
 }
 
 func (h *hooks) run(ctx context.Context) {
@@ -153,21 +170,19 @@ func (h *hooks) postOffers(ctx context.Context) {
 	var posting sync.WaitGroup
 	defer posting.Wait()
 	h.core.untilServing(ctx)
-	for before := map[uint64]chan struct{}{}; ctx.Err() == nil; h.offered.Await(ctx, idleTime) {
-		offers, _ := h.core.Offers(ctx) // It fails only when we are stopping.
-		open := map[uint64]chan struct{}{}
-		for _, e := range offers {
-			if open[e.Cursor] = before[e.Cursor]; open[e.Cursor] == nil {
-				m, stale := h.message(e), make(chan struct{})
-				m.Stale, open[e.Cursor] = stale, stale
-				posting.Go(func() { h.endpoint.Deliver(ctx, m) })
+	for open := map[string]chan struct{}{}; ctx.Err() == nil; h.offered.Await(ctx, idleTime) {
+		for _, change := range h.takeChanges() {
+			id := change.Payment.ID
+			if !change.Waiting {
+				close(open[id])
+				delete(open, id)
+				continue
 			}
-			delete(before, e.Cursor)
+			m := h.message(change.Event)
+			open[id] = make(chan struct{})
+			m.Stale = open[id]
+			posting.Go(func() { h.endpoint.Deliver(ctx, m) })
 		}
-		for _, stale := range before {
-			close(stale)
-		}
-		before = open
 	}
 }
 
@@ -179,5 +194,5 @@ func (h *hooks) message(e client.Event) webhook.Message {
 		side = "transfer"
 	}
 	id := fmt.Sprintf("%s-%d-%s", h.ledger, e.Cursor, side)
-	return webhook.Message{ID: id, Type: side + "." + string(p.State), Time: p.Updated, Data: p}
+	return webhook.Message{ID: id, Type: side + "." + string(p.State), Time: p.Updated, Data: p, Cause: strings.SplitN(p.Sender, ":", 2)}
 }

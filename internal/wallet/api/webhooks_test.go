@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -28,10 +29,11 @@ type endpoint struct {
 	hook *config.Webhook
 
 	sync.Mutex
-	down      bool
-	cured     bool
-	tried     map[string]bool     // By ID.
-	delivered map[string][]string // The IDs, by type and memo or ledger.
+	down                 bool
+	cured                bool
+	hanging, mostHanging int
+	tried                map[string]bool     // By ID.
+	delivered            map[string][]string // The IDs, by type and memo or ledger.
 }
 
 func newEndpoint(n *pocket.Network) *endpoint {
@@ -51,9 +53,12 @@ func newEndpoint(n *pocket.Network) *endpoint {
 		defer e.Unlock()
 		id, what := r.Header.Get("webhook-id"), m.Type+" "+cmp.Or(m.Data.Memo, m.Data.Ledger)
 		if m.Data.Memo == "hang" && !e.cured {
+			e.hanging++
+			e.mostHanging = max(e.mostHanging, e.hanging)
 			e.Unlock()
 			<-r.Context().Done()
 			e.Lock()
+			e.hanging--
 			return
 		}
 		if e.down || !e.tried[id] || m.Data.Memo == "poison" && !e.cured {
@@ -140,6 +145,29 @@ func TestOutcomesOvertakeThoseThatTheEndpointChokesOn(t *testing.T) {
 	e.await("outgoing.refused hang", 1)
 	if ids := e.await("outgoing.refused first", 1); len(ids) != 1 {
 		t.Errorf("a restart went back to the first that was owed, and repeated all since: %q", ids)
+	}
+}
+
+func TestOffersThatTheEndpointHangsOnDelayOnlyTheirSenders(t *testing.T) {
+	n := pocket.New(t, local.Options{})
+	e := newEndpoint(n)
+	n.Restart("B/wallet", func(node *pocket.Node) { node.Config.Webhook = e.hook })
+	t.Cleanup(func() { n.Stop("B/wallet") }) // Before the endpoint, which waits for what hangs.
+	var dust client.Batch
+	for i := range client.MaxBatch {
+		dust.Orders = append(dust.Orders, client.Order{
+			Key: strconv.Itoa(i), Sender: "A:5", Receiver: "B:2", Amount: 1, MaxCost: 3, Memo: "hang", Deadline: time.Now().Add(5 * time.Minute),
+		})
+	}
+	_, err := n.Wallet("A").Batch(t.Context(), dust)
+	n.Check(err)
+	n.Eventually("the dust", func() bool { offers, _ := n.Wallet("B").Offers(t.Context()); return len(offers) == client.MaxBatch })
+	pay(n, "prompt", "A:1", "B:2", 10) // Nothing but the webhook accepts it.
+	e.await("incoming.paid prompt", 1)
+	e.Lock()
+	defer e.Unlock()
+	if e.mostHanging > 2*8 { // We may not yet have noticed that the last 8 gave up.
+		t.Errorf("one sender had %d places at once", e.mostHanging)
 	}
 }
 

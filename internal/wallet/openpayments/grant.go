@@ -108,7 +108,7 @@ func (s *Server) requestGrant(r *request) (any, error) {
 		g.Finish, g.Endpoint, g.Nonce = in.Interact.Finish, s.api+r.RequestURI, rand.Text()
 		answer["interact"] = object{"redirect": s.url("auth/consent", g.ID), "finish": g.Nonce}
 	}
-	return answer, s.add(g)
+	return answer, s.add(g, r.source())
 }
 
 // checkRequest returns the account whose holder must consent, if any must. Anybody

@@ -13,6 +13,7 @@ const (
 	memoPrefix  = "open-payments/"
 	maxLifetime = 30 * 24 * time.Hour
 	maxAccepted = 256 // Offers under way to one incoming payment.
+	maxAnswers  = 256 // Before we count what has ended again.
 )
 
 // Ours reports whether a memo names an incoming payment. The wallet must leave
@@ -80,7 +81,7 @@ func (s *Server) createIncoming(r *request) (any, error) {
 		return nil, invalid("expiresAt must be within the next 30 days")
 	}
 	in.Perishes = in.Expires.Add(grace)
-	return withMethods(in.view(s), s.add(in))
+	return withMethods(in.view(s), s.add(in, r.source()))
 }
 
 func (s *Server) listIncoming(r *request) (any, error) { return list[incoming](s, r, incomingPayments) }
@@ -138,13 +139,18 @@ func (s *Server) receive(ctx context.Context) error {
 		}
 		cursor, more = page.Next, page.More
 	}
-	offers, err := s.wallet.Offers(ctx)
-	for _, e := range offers {
-		if Ours(e.Payment.Memo) && err == nil {
-			err = s.answer(ctx, &e.Payment)
+	for range maxAnswers {
+		offer := s.offers.next()
+		if offer == nil {
+			return nil
+		}
+		if err := s.answer(ctx, offer); err != nil {
+			s.offers.add(offer)
+			return err
 		}
 	}
-	return err
+	s.received.Ring()
+	return nil
 }
 
 // paidBy returns nil unless a payment is to the incoming payment that its memo names.

@@ -15,6 +15,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/files"
+	"example.com/relay/internal/flow"
 	"example.com/relay/internal/protocol"
 )
 
@@ -84,11 +85,13 @@ func TestWhatStrangersMakeIsBoundedAndPerishes(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer s.close()
-	s.room = 2
+	s.room.Size = 8 // Of which one source has a quarter.
+	server := &Server{store: s}
+	server.network.Store(new(config.Directory))
 	add := func(id, perishes string) error {
-		return s.add(&quote{head: head{Kind: quotes, ID: id, Perishes: day(perishes)}})
+		return server.add(&quote{head: head{Kind: quotes, ID: id, Perishes: day(perishes)}}, "source")
 	}
-	got := []error{add("a", "2027-01-01"), add("b", "2027-01-01"), add("b", "2027-01-03"), add("kept", "")}
+	got := []error{add("kept", ""), add("b", "2027-01-01"), add("b", "2027-01-03"), add("a", "2027-01-01")}
 	if full := add("c", "2027-01-01"); !refused(full, protocol.Busy) {
 		t.Errorf("a full store said %v", full)
 	}
@@ -100,14 +103,18 @@ func TestWhatStrangersMakeIsBoundedAndPerishes(t *testing.T) {
 	}
 }
 
-func TestStrangersLeaveRoomForAccountHolders(t *testing.T) {
-	store, err := openStore(vfs.NewMem(), "store")
-	if err != nil {
-		t.Fatal(err)
+func TestNoClientCanTakeTheRoomOfOthers(t *testing.T) {
+	disk := vfs.NewMem()
+	s := new(Server)
+	open := func() {
+		var err error
+		if s.store, err = openStore(disk, "store"); err != nil {
+			t.Fatal(err)
+		}
+		s.store.room.Size = 64
 	}
-	defer store.close()
-	store.room = 10
-	s := &Server{store: store}
+	open()
+	defer func() { s.store.close() }()
 	network := &config.Directory{
 		Ledgers: []config.Ledger{{ID: "B"}},
 		Members: []config.Member{
@@ -119,17 +126,20 @@ func TestStrangersLeaveRoomForAccountHolders(t *testing.T) {
 		t.Fatal(err)
 	}
 	s.network.Store(network)
-	fill := func(client string) (made int) {
-		for s.add(&quote{head: head{Kind: quotes, ID: rand.Text(), Client: client, Perishes: day("2027-01-01")}}) == nil {
+	fill := func(client, source string) (made int) {
+		for s.add(&quote{head: head{Kind: quotes, ID: rand.Text(), Client: client, Perishes: day("2027-01-01")}}, source) == nil {
 			made++
 		}
 		return made
 	}
 	got := []int{
-		fill("key one"), fill("key two"), fill("https://elsewhere.example/op/accounts/1"),
-		fill("https://b.example/op/accounts/../1"), fill("https://b.example/op/accounts/1"),
+		fill("key one", "here"), fill("key two", "here"), fill("https://elsewhere.example/op/accounts/1", "here"),
+		fill("https://b.example/op/accounts/../1", "here"), fill("key three", "there"), fill("https://b.example/op/accounts/1", "here"),
 	}
-	if want := []int{5, 0, 0, 0, 5}; !slices.Equal(got, want) {
+	s.store.close()
+	open()
+	got = append(got, fill("key four", "here"), fill("https://b.example/op/accounts/1", "there"), fill("https://b.example/op/accounts/2", "here"))
+	if want := []int{16, 0, 0, 0, 8, 10, 0, 0, 5}; !slices.Equal(got, want) {
 		t.Errorf("they made %v, want %v", got, want)
 	}
 }
@@ -179,5 +189,31 @@ func TestPublicAddresses(t *testing.T) {
 				t.Errorf("%s: want %v", address, want)
 			}
 		}
+	}
+}
+
+func TestOffersAreAnsweredInTheirSendersTurns(t *testing.T) {
+	var o offers
+	for _, id := range []string{"ended", "dust", "more dust", "yet more"} {
+		o.add(&client.Payment{ID: id, Sender: "B:flood"})
+	}
+	o.add(&client.Payment{ID: "other", Sender: "B:other"})
+	o.remove("ended")
+	var order []string
+	for p := o.next(); p != nil; p = o.next() {
+		order = append(order, p.ID)
+	}
+	if !slices.Equal(order, []string{"other", "dust", "more dust", "yet more"}) {
+		t.Errorf("they were answered in the order %q", order)
+	}
+}
+
+func TestOneSourceCannotTakeEveryPlaceForRequests(t *testing.T) {
+	s := &Server{requests: flow.Room{Size: maxRequests}}
+	for range maxRequests {
+		s.enter("here")
+	}
+	if s.enter("here") || !s.enter("there") {
+		t.Error("the flood should be refused, and nobody else")
 	}
 }

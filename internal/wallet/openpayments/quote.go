@@ -58,7 +58,7 @@ func (s *Server) createQuote(r *request) (any, error) {
 	if q.price, err = s.price(r.ctx, account, body.Receiver, body.DebitAmount, body.ReceiveAmount); err != nil {
 		return nil, err
 	}
-	return q.view(s), s.add(q)
+	return q.view(s), s.add(q, r.source())
 }
 
 var idSyntax = regexp.MustCompile(`^[\w-]{1,64}\.[\w-]{1,64}$`)

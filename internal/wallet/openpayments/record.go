@@ -30,7 +30,11 @@ type head struct {
 	Client   string // Who made it: see party.name.
 	Created  time.Time
 	Perishes time.Time `json:",omitzero"`
+	Holder   holder    `json:",omitzero"`
 }
+
+// A holder is whose room a perishable record takes: an account on a ledger, or with no ledger a stranger's source.
+type holder struct{ Ledger, Name string }
 
 func (s *Server) newHead(k kind, account, client string) head {
 	now := s.now()
@@ -67,8 +71,8 @@ func (t *tx) put(r record) {
 	t.set(key, r)
 	t.set(madeBy(h.Client)+key, nil)
 	if !h.Perishes.IsZero() {
-		t.set(perishingAt(h.Perishes)+key, nil)
-		t.perishable++
+		t.set(perishingAt(h.Perishes)+key, h.Holder)
+		t.taken = append(t.taken, h.Holder)
 	}
 }
 
@@ -81,18 +85,23 @@ func (t *tx) remove(key string) {
 	t.delete(madeBy(h.Client) + key)
 	if !h.Perishes.IsZero() {
 		t.delete(perishingAt(h.Perishes) + key)
-		t.perishable--
+		t.freed = append(t.freed, h.Holder)
 	}
 }
 
-// add saves what a client has made. A stranger can have any number of keys, so a share for
-// each would bound nothing. Together they get half the room, and the rest is for account holders.
-func (s *Server) add(r record) error {
-	stranger := !s.isListedAccount(r.header().Client)
+// add saves what a client has made, if there is room. A client with a wallet address in this network has a
+// part of its wallet's. A stranger can have any number of keys, so it has a part of all strangers' by its source.
+func (s *Server) add(r record, source string) error {
+	h := r.header()
+	h.Holder = holder{Name: source}
+	if ledger, account := s.listed(h.Client, "accounts"); s.isListedAccount(h.Client) {
+		h.Holder = holder{ledger.ID, account}
+	}
 	return s.store.do(func(t *tx) error {
-		if t.put(r); stranger && t.perishable > s.store.room/2 {
-			return wallet.Refuse(protocol.Busy, "the room that is left is for clients with a wallet address in this network")
+		if !s.store.room.Fits(h.Holder.Ledger, 1, h.Holder.Name) {
+			return wallet.Refuse(protocol.Busy, "too many of this client's grants, quotes and unpaid incoming payments are open")
 		}
+		t.put(r)
 		return nil
 	})
 }
@@ -115,15 +124,21 @@ func edit[R any](s *store, k kind, id string, change func(*tx, *R) error) (*R, e
 	})
 }
 
-func (s *store) sweep(now time.Time) error {
-	return s.do(func(t *tx) error {
-		due := perishingAt(now)
-		for key := range t.scan("perishes/", "", false) {
-			if key >= due {
-				break
+// sweep clears out what has perished, a few records at a time: a client can make thousands perish at once.
+func (s *store) sweep(now time.Time) (err error) {
+	due := perishingAt(now)
+	for swept := maxScan; swept == maxScan && err == nil; {
+		swept = 0
+		err = s.do(func(t *tx) error {
+			for key := range t.scan("perishes/", "", false) {
+				if key >= due || swept == maxScan {
+					break
+				}
+				t.remove(key[len(due):])
+				swept++
 			}
-			t.remove(key[len(due):])
-		}
-		return nil
-	})
+			return nil
+		})
+	}
+	return err
 }

@@ -33,7 +33,6 @@ type Wallet interface {
 	Pay(ctx context.Context, o client.Order) (client.Payment, error)
 	Payment(ctx context.Context, sender, key string, final bool) (client.Payment, error)
 
-	Offers(ctx context.Context) ([]client.Event, error)
 	Decide(ctx context.Context, offer, customer string, accept bool) error
 	// Ended reads on from a cursor. From protocol.Present, it only says where that is.
 	Ended(ctx context.Context, after uint64) (wallet.Page, error)
@@ -61,6 +60,7 @@ type Server struct {
 	api      string // The wallet's public URL.
 	now      func() time.Time
 	store    *store
+	offers   offers
 	unsent   node.Bell // There is a new outgoing payment.
 	received node.Bell // An offer to one of our incoming payments has come, or has ended.
 
@@ -90,6 +90,13 @@ func (s *Server) Notify(news []any) {
 		switch item := item.(type) {
 		case *config.Directory:
 			s.network.Store(item)
+		case wallet.OfferChange:
+			if item.Waiting && Ours(item.Payment.Memo) {
+				s.offers.add(&item.Payment)
+				s.received.Ring()
+			} else {
+				s.offers.remove(item.Payment.ID)
+			}
 		case client.Event:
 			if item.Payment.Incoming && Ours(item.Payment.Memo) {
 				s.received.Ring()

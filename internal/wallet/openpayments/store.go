@@ -13,15 +13,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/files"
-	"example.com/relay/internal/protocol"
-	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/flow"
 )
 
 // The store's keys. Values are JSON.
 //
 //	KIND/ID                a record
 //	of/CLIENT/KIND/ID      an index of what each client has made
-//	perishes/TIME/KIND/ID  an index of what is to be cleared out
+//	perishes/TIME/KIND/ID  an index of what is to be cleared out, with its holder
 //	pending/ID             an index of outgoing payments that have not ended
 //	keys/ACCOUNT           an account's public keys
 //	cursor                 how far the ledger's history has been counted
@@ -31,15 +30,17 @@ const (
 
 	// Anybody can make records that no account holder has consented to and no
 	// money has touched. Those perish, and there are only so many at a time.
-	maxPerishable = 100_000
+	// One client may have a quarter of them.
+	maxPerishable = 200_000
 	grace         = 24 * time.Hour // How long they can still be read after their last use.
+
+	maxScan = 256 // Records in one turn, for which everybody else waits.
 )
 
 type store struct {
-	mu         sync.Mutex // Held across the sync, so that nobody reads what a crash could take back.
-	db         *pebble.DB
-	perishable int
-	room       int
+	mu   sync.Mutex // Held across the sync, so that nobody reads what a crash could take back.
+	db   *pebble.DB
+	room flow.Room // Of perishable records, by their holders.
 }
 
 type quiet struct{ pebble.Logger }
@@ -82,10 +83,12 @@ func openSound(disk vfs.FS, dir string) (*store, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	s := &store{db: db, room: maxPerishable}
+	s := &store{db: db, room: flow.Room{Size: maxPerishable}}
 	err = s.do(func(t *tx) error {
-		for range t.scan("perishes/", "", false) {
-			t.perishable++
+		for key := range t.scan("perishes/", "", false) {
+			var h holder
+			t.get(key, &h)
+			t.taken = append(t.taken, h)
 		}
 		if format := 0; t.get("format", &format) && format != storeFormat {
 			return fmt.Errorf("its format is %d, and this program reads only %d", format, storeFormat)
@@ -109,9 +112,9 @@ func (s *store) close() error {
 
 // A tx is one turn at the store. A failure of the disk spoils the whole turn.
 type tx struct {
-	batch      *pebble.Batch
-	perishable int
-	err        error
+	batch        *pebble.Batch
+	taken, freed []holder // Of places in the room.
+	err          error
 }
 
 // do runs f alone. Its changes are all synced when do returns nil, and all dropped if f fails.
@@ -121,18 +124,24 @@ func (s *store) do(f func(*tx) error) error {
 	if s.db == nil {
 		return pebble.ErrClosed
 	}
-	t := &tx{batch: s.db.NewIndexedBatch(), perishable: s.perishable}
+	t := &tx{batch: s.db.NewIndexedBatch()}
 	defer t.batch.Close()
 	switch err := f(t); {
 	case t.err != nil:
 		return t.err
 	case err != nil || t.batch.Empty():
 		return err
-	case t.perishable > max(s.room, s.perishable):
-		return wallet.Refuse(protocol.Busy, "too many grants, quotes and unpaid incoming payments are open")
 	}
-	s.perishable = t.perishable
-	return t.batch.Commit(pebble.Sync)
+	if err := t.batch.Commit(pebble.Sync); err != nil {
+		return err
+	}
+	for _, h := range t.taken {
+		s.room.Take(h.Ledger, 1, h.Name)
+	}
+	for _, h := range t.freed {
+		s.room.Free(h.Ledger, 1, h.Name)
+	}
+	return nil
 }
 
 func (t *tx) note(err error) { t.err = errors.Join(t.err, err) }

@@ -56,14 +56,26 @@ func (s *Server) revoke(ctx context.Context, g *grant) (err error) {
 // Grants lists what an account's holder has allowed and not revoked.
 func (s *Server) Grants(ctx context.Context, account string) ([]client.Grant, error) {
 	var live []*grant
-	err := s.store.do(func(t *tx) error {
-		for key := range t.scan(grants.key(account+"."), "", false) {
-			if g := new(grant); t.get(key, g) && (g.State == approved || g.State == issued) {
-				live = append(live, g)
+	var err error
+	// Anyone can ask for grants on an account, so there may be very many to look through.
+	for last, seen := "", maxScan; seen == maxScan && err == nil; {
+		seen = 0
+		err = s.store.do(func(t *tx) error {
+			for key := range t.scan(grants.key(account+"."), last, false) {
+				if g := new(grant); t.get(key, g) && (g.State == approved || g.State == issued) {
+					live = append(live, g)
+				}
+				last, seen = key, seen+1
+				if seen == maxScan {
+					break
+				}
 			}
-		}
-		return nil
-	})
+			return nil
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
 	list := []client.Grant{}
 	for _, g := range live {
 		if g, err = s.catchUp(ctx, g); err != nil {
