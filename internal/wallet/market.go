@@ -46,6 +46,7 @@ type peer struct {
 	// Use it only if there is no other way: for everybody's payments, or for those of the last sender whom it let down.
 	shunned, shunnedByWitness shunning
 	witness                   string
+	conduct
 
 	forged protocol.Instant // When it last sent a forged charter.
 }
@@ -176,7 +177,7 @@ func (p *peer) reachable() bool { return p.linked && !p.silent }
 
 // avoided reports whether a sender should use the connector only if there is no other way.
 func (p *peer) avoided(now protocol.Instant, sender string) bool {
-	return now < p.shunned.until || now < p.shunnedByWitness.until && sender == p.witness
+	return now < max(p.shunned.until, p.resting) || now < p.shunnedByWitness.until && sender == p.witness
 }
 
 // promising reports whether the connector has room, as far as we know.

@@ -32,6 +32,9 @@ type proposal struct {
 	failed   bool    // Somebody has refused in this round.
 	limited  bool    // Some connector had the money, but not for this payment.
 	away     []*peer // Connectors that refused for a passing reason.
+
+	invited  protocol.Instant // When the receiver answered in this round, if it has.
+	suspects map[*peer]int    // Connectors that may have made others refuse, and in which round.
 }
 
 // A question is a Propose, or an Invite if it is about the last hop.
@@ -71,6 +74,7 @@ func (w *Wallet) propose(p *payment) {
 	}
 	p.plan, p.Hops, p.failed = plan, w.hops(plan, &p.Order, p.Mode, p.Deadline), false
 	p.rounds++
+	p.invited = 0
 	details := w.details(&p.note)
 	terms := protocol.Terms{Mode: p.Mode, Deadline: p.Deadline, Receiver: plan.receiver.Key, Details: details.Digest()}
 	if plan.charter != nil {
@@ -111,13 +115,17 @@ func (w *Wallet) choose(p *payment) (*plan, failure) {
 	possible := func(e *edge, _ protocol.Amount) bool {
 		return e.Connector.reachable() && !slices.Contains(p.refused, e.Connector) && !slices.Contains(p.away, e.Connector)
 	}
+	reliable := func(e *edge, out protocol.Amount) bool {
+		_, suspect := p.suspects[e.Connector]
+		return possible(e, out) && !suspect && !e.Connector.avoided(w.now, o.Sender)
+	}
 	promising := func(e *edge, out protocol.Amount) bool {
-		return possible(e, out) && !e.Connector.avoided(w.now, o.Sender) && e.Connector.promising(w.now, p.lane(e.Pair.To), out)
+		return reliable(e, out) && e.Connector.promising(w.now, p.lane(e.Pair.To), out)
 	}
 	if listed != nil && w.stands(listed, p.Mode, promising) {
 		return listed, failure{}
 	}
-	for _, usable := range []filter{promising, possible} {
+	for _, usable := range []filter{promising, reliable, possible} {
 		if plan := w.search(o, p.Mode, p.Deadline, usable); plan == nil || p.rounds >= maxRounds {
 			continue
 		} else if p.Mode == protocol.Universal || plan.charter != nil {
@@ -129,6 +137,7 @@ func (w *Wallet) choose(p *payment) (*plan, failure) {
 			return nil, failure{Refusal: protocol.NoCharter}
 		}
 	}
+	w.unquote(p, possible)
 	if p.Failure.Refusal == protocol.OK {
 		return nil, failure{Refusal: protocol.Unavailable}
 	}
@@ -215,10 +224,16 @@ func (w *Wallet) answered(from *peer, m *protocol.Answer) {
 		m.Refusal = protocol.Malformed // Not a stranger's words in our customer's record.
 	}
 	isReceiver := q.hop == len(p.Hops)-1
-	if !isReceiver && !passing(m.Refusal) {
+	if isReceiver {
+		p.invited = w.now
+	} else {
+		w.timeAnswer(p, from)
+	}
+	suspect := p.suspect(q.hop, m.Refusal)
+	if !isReceiver && !passing(m.Refusal) && suspect == nil {
 		from.heed(w.now, p.lane(p.Hops[q.hop+1].Ledger), m)
 	}
-	p.limited = p.limited || m.Refusal == protocol.OverLimit
+	p.limited = p.limited || m.Refusal == protocol.OverLimit && suspect == nil
 	if m.Refusal != protocol.OK {
 		p.failed, p.Failure = true, failure{m.Refusal, from.Name}
 	}
@@ -233,6 +248,8 @@ func (w *Wallet) answered(from *peer, m *protocol.Answer) {
 		return
 	case passing(m.Refusal), from.unread != nil:
 		p.away = append(p.away, from)
+	case suspect != nil:
+		p.setSuspect(suspect)
 	default:
 		p.refused = append(p.refused, from)
 	}
@@ -247,7 +264,8 @@ func (w *Wallet) timedOut(p *payment) {
 	for _, tag := range p.tags {
 		if q, ok := w.questions[tag]; ok {
 			q.to.silent = true
-			q.to.shunned.until = max(q.to.shunned.until, w.now.Add(time.Second))
+			q.to.resting = w.now.Add(restTime)
+			w.timeAnswer(p, q.to)
 			p.Failure = failure{protocol.Unavailable, q.to.Name}
 			w.watch(q.to) // Gives it something to say when it is back.
 		}

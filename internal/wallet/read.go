@@ -41,6 +41,7 @@ func (w *Wallet) Quote(in client.Order) (client.Quote, *client.Error) {
 	if plan == nil {
 		return client.Quote{}, failure{Refusal: why}.explain()
 	}
+	plan = w.quotable(n.limits(), mode, n.Deadline, plan)
 	hops := w.hops(plan, &o, mode, n.Deadline)
 	q := client.Quote{Mode: client.Mode(mode.String()), Cost: int64(plan.Cost()), Hops: hopViews(hops)}
 	if mode == protocol.Universal {

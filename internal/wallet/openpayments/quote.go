@@ -116,14 +116,14 @@ func (s *Server) mostFor(ctx context.Context, o client.Order, budget int64) (int
 	if err != nil {
 		return 0, err
 	}
-	o.Mode, o.MaxCost = q.Mode, budget
+	o.Mode = q.Mode // With a max_cost, a quote would fall back on a price that it has reason to doubt.
 	fits, exceeds := int64(1), int64(protocol.MaxAmount)+1
 	for exceeds-fits > 1 {
 		o.Amount = fits + (exceeds-fits)/2
-		switch _, err := s.wallet.Quote(ctx, o); {
-		case err == nil:
+		switch q, err := s.wallet.Quote(ctx, o); {
+		case err == nil && q.Cost <= budget:
 			fits = o.Amount
-		case refused(err, protocol.TooExpensive), refused(err, protocol.LockTooLong), refused(err, protocol.NoRoute), refused(err, protocol.NoCommittee):
+		case err == nil, refused(err, protocol.LockTooLong), refused(err, protocol.NoRoute), refused(err, protocol.NoCommittee):
 			exceeds = o.Amount
 		default:
 			return 0, err
