@@ -34,6 +34,7 @@ func (c *Connector) open(ledger string) *account {
 	}
 	a := &account{venue: venue{ledger: c.ledgers.Of(ledger)}, outgoing: map[protocol.EscrowID]bool{}}
 	a.pool = ration.New(c.settings.Limits, c.config.Key.Secret("records"))
+	a.poll = poll{account: c.config.Name, executed: func(e *protocol.Escrow) { c.paid(a, e) }}
 	c.accounts[ledger] = a
 	watch := protocol.Watch{After: protocol.Present, Held: true, Account: c.config.Name}
 	a.ledger.Watch(watch, func(m *protocol.Changes) { c.changed(a, m) })
@@ -51,17 +52,7 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 	for i := range m.Escrows {
 		e := &m.Escrows[i]
 		if e.Payer == c.config.Name {
-			in := protocol.EscrowID(e.Key)
-			if e.State == protocol.Prepared {
-				a.outgoing[in] = true
-			} else {
-				delete(a.outgoing, in)
-			}
-			if f := c.forwards[in]; f != nil && f.outID == e.ID {
-				c.outgoingChanged(f, e)
-			} else {
-				c.venues.claim(c.now, &a.venue, e) // A claim rests on no letter.
-			}
+			c.paid(a, e)
 		}
 		// We are both payer and payee when a route takes two of our pairs in a row.
 		if e.Payee == c.config.Name {
@@ -71,6 +62,21 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 	if m.Live && !a.rebuilt {
 		a.setRebuilt()
 		c.lookForLosses(a, protocol.Present, lossHistory)
+	}
+}
+
+// paid acts on a change to one of our outgoing escrows.
+func (c *Connector) paid(a *account, e *protocol.Escrow) {
+	in := protocol.EscrowID(e.Key)
+	if e.State == protocol.Prepared {
+		a.outgoing[in] = true
+	} else {
+		delete(a.outgoing, in)
+	}
+	if f := c.forwards[in]; f != nil && f.outID == e.ID {
+		c.outgoingChanged(f, e)
+	} else {
+		c.venues.claim(&a.venue, e) // A claim rests on no letter.
 	}
 }
 

@@ -54,9 +54,22 @@ func (c *Connector) adopt(f *forward) {
 	if f.allotment == nil {
 		f.allotment = f.to.pool.Adopt(f.in.PreparedAt, c.request(f.in.Route.Origin, &f.in.Terms, &f.leg))
 	}
+	c.carry(f)
+}
+
+// carry counts a payment against its sender's room.
+func (c *Connector) carry(f *forward) {
+	if !f.carried {
+		f.carried = true
+		c.room.take(f.place)
+	}
 }
 
 func (c *Connector) endAllotment(f *forward, executed bool) {
+	if f.carried {
+		f.carried = false
+		c.room.free(f.place)
+	}
 	if f.allotment != nil {
 		f.allotment.End(c.now, executed)
 		f.allotment = nil

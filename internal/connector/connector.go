@@ -55,7 +55,7 @@ type Connector struct {
 	proposals map[proposalKey]*hold
 	lapses    node.Timers[*hold]
 	forwards  map[protocol.EscrowID]*forward // By incoming escrow.
-	carried   map[string]int                 // Their size, by origin.
+	room      room
 
 	books   books
 	archive archive
@@ -67,7 +67,7 @@ func New(c *config.Node, now protocol.Instant) (*Connector, error) {
 		config: c, postbox: protocol.NewPostbox(c.Key),
 		books: newBooks(now), listing: &protocol.Listing{}, watchers: map[string]bool{}, charters: protocol.Chartered{},
 		accounts: map[string]*account{}, forged: map[string]protocol.Instant{},
-		proposals: map[proposalKey]*hold{}, forwards: map[protocol.EscrowID]*forward{}, carried: map[string]int{},
+		proposals: map[proposalKey]*hold{}, forwards: map[protocol.EscrowID]*forward{}, room: newRoom(),
 	}
 	cn.ledgers = ledgerclient.NewSet(c.Network, &cn.out)
 	if err := cn.Configure(now, c); err != nil {
@@ -118,6 +118,7 @@ func (c *Connector) Ready(now protocol.Instant) node.Effects {
 	c.saveIssued()
 	c.saveRecords()
 	c.venues.save(&c.out)
+	c.venues.ready(&c.now, c.listing, &c.out)
 	c.ledgers.Ready(now)
 	return c.out.Take()
 }

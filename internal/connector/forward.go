@@ -16,6 +16,8 @@ type forward struct {
 	outID     protocol.EscrowID
 	hold      *hold             // While our Prepare is on its way.
 	allotment *ration.Allotment // While our money is locked, or about to be.
+	place     place
+	carried   bool // It has that place in the room, for as long as it has an allotment.
 }
 
 func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
@@ -25,8 +27,9 @@ func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
 	f := &forward{in: *e, from: a}
 	origin := c.config.Network.Member(e.Route.Origin)
 	opened := origin != nil && c.postbox.Open(origin.Key, e, &f.leg)
+	f.place = placeOf(e.Route.Origin, &f.leg, escrowSize+e.Route.Size())
 	if !opened {
-		f.leg = protocol.Leg{}
+		f.leg, f.place = protocol.Leg{}, place{Party: stranger(e)}
 	}
 	onward := f.leg.Out.Ledger
 	if !a.rebuilt && c.accounts[onward] == nil && c.config.Network.Ledger(onward) != nil {
@@ -36,6 +39,8 @@ func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
 	case to == nil && !a.rebuilt:
 		// We may have forwarded it before its origin changed its key or left the directory.
 		c.trace(f, func(bool) {})
+	case to == nil && a.swamped(f.place.Party), to != nil && a.rebuilt && to.swamped(f.place.Party):
+		// It is new, so we have not forwarded it, and can leave it be.
 	case to == nil:
 		// It is new, so we have not forwarded it. A later run might read the letter, and
 		// forward it while our HandBack is on its way. The slot that we void here stops that.
@@ -55,33 +60,14 @@ func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
 	}
 }
 
-// maxCarried bounds the bytes of one origin's payments: some 90,000 ordinary ones. A
-// ledger holds only so much for each payer, and limits on value do not stop dust.
-const maxCarried = 96 << 20
-
-func (f *forward) size() int {
-	size := 640
-	for _, letter := range f.in.Route.Letters {
-		size += len(letter)
-	}
-	return size
-}
-
 func (c *Connector) track(f *forward, to *account) {
 	f.to, f.outID = to, f.slot().On(to.ledger.Ledger.ID)
 	c.forwards[f.in.ID] = f
-	c.carried[f.in.Route.Origin] += f.size()
 }
 
 func (c *Connector) untrack(f *forward) {
-	if c.forwards[f.in.ID] != f {
-		return
-	}
-	delete(c.forwards, f.in.ID)
-	origin := f.in.Route.Origin
-	c.carried[origin] -= f.size()
-	if c.carried[origin] == 0 {
-		delete(c.carried, origin)
+	if c.forwards[f.in.ID] == f {
+		delete(c.forwards, f.in.ID)
 	}
 }
 
@@ -154,7 +140,7 @@ func (c *Connector) forward(f *forward) {
 		Slot: f.slot(), Payee: out.Payee, Amount: out.Amount, Terms: e.Terms, Expiry: out.Expiry,
 		Route: e.Route.Rest(), Sender: f.leg.Sender % senderBuckets,
 	}
-	f.to.ledger.Prepare(c.now, prepare, c.charters[e.Terms.Committee], func(r *protocol.Reply) {
+	f.to.ledger.PrepareFor(c.now, f.place.Party, prepare, c.charters[e.Terms.Committee], func(r *protocol.Reply) {
 		f.release()
 		if e, _ := r.Body.(*protocol.Escrow); !c.found(f, e) && r.Refusal != protocol.OK {
 			c.giveUp(f, r.Refusal)
@@ -166,7 +152,7 @@ func (c *Connector) forward(f *forward) {
 // anything else is judged as a new proposal would be.
 func (c *Connector) secure(f *forward, key proposalKey, in protocol.Hop) protocol.Refusal {
 	out, terms := f.leg.Out, &f.in.Terms
-	if c.carried[key.origin] > maxCarried {
+	if !c.room.fits(f.place) {
 		return protocol.OverLimit
 	}
 	if h := c.proposals[key]; h != nil && h.out != out {
@@ -184,6 +170,7 @@ func (c *Connector) secure(f *forward, key proposalKey, in protocol.Hop) protoco
 		f.allotment = d.Allotment
 	}
 	f.allotment.Lock(c.now)
+	c.carry(f)
 	f.hold = f.to.reserve(key, pair, out, f.allotment)
 	return protocol.OK
 }
@@ -192,7 +179,8 @@ func (c *Connector) secure(f *forward, key proposalKey, in protocol.Hop) protoco
 // incoming escrow: a Prepare from before a crash might still fill the slot.
 func (c *Connector) giveUp(f *forward, why protocol.Refusal) {
 	c.endAllotment(f, false)
-	f.to.ledger.Do(c.now, &protocol.Void{Slot: f.slot()}, func(r *protocol.Reply) {
+	f.in.Route.Letters = nil // Junk may wait long for its turn.
+	f.to.ledger.DoFor(c.now, f.place.Party, &protocol.Void{Slot: f.slot()}, func(r *protocol.Reply) {
 		e, _ := r.Body.(*protocol.Escrow)
 		if e != nil && e.State == protocol.Voided && c.config.Network.Member(f.in.Route.Origin) != nil {
 			c.out.Send(f.in.Route.Origin, &protocol.Progress{Payment: f.in.Terms.ID(), Refusal: why})
@@ -225,14 +213,16 @@ func (c *Connector) outgoingChanged(f *forward, e *protocol.Escrow) {
 	case f.in.Terms.Mode != protocol.Universal:
 		// The verdict that settled this settles the incoming escrow too.
 	case e.State != protocol.Executed:
-		f.from.ledger.Do(c.now, &protocol.HandBack{Escrow: f.in.ID}, nil)
+		if !f.from.swamped(f.place.Party) {
+			f.from.ledger.DoFor(c.now, f.place.Party, &protocol.HandBack{Escrow: f.in.ID}, nil)
+		}
 	case e.Signature != nil:
 		c.claim(f, &f.to.venue, e)
 	}
 }
 
 func (c *Connector) claim(f *forward, paidOn *venue, out *protocol.Escrow) {
-	f.from.ledger.Do(c.now, &protocol.Claim{Escrow: f.in.ID, Signature: *out.Signature}, func(r *protocol.Reply) {
+	f.from.claim(out, func(r *protocol.Reply) {
 		if r.Refusal != protocol.OK {
 			c.reportLoss(f.from, &f.in, paidOn, out)
 		}

@@ -30,6 +30,8 @@ func (c *Connector) propose(origin string, m *protocol.Propose) *protocol.Answer
 		refusal = protocol.Busy
 	} else if c.stopping {
 		refusal = protocol.Unavailable
+	} else if refusal == protocol.OK && !c.room.fits(placeOf(origin, &m.Leg, escrowSize)) {
+		refusal = protocol.OverLimit
 	}
 	d := c.admit(key.payment, m.Leg.Out.Ledger, request, refusal)
 	answer.Refusal = d.refusal

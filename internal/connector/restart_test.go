@@ -45,7 +45,7 @@ func (l *truthfulLedgers) step(from string, input any) {
 		case *protocol.Request:
 			reply := &protocol.Reply{Tag: m.Tag}
 			switch body := m.Body.(type) {
-			case *protocol.History:
+			case *protocol.History, *protocol.Executions:
 			case *protocol.Find:
 				for _, e := range []*protocol.Escrow{e, l.escrows[ledger+" slot"]} {
 					if e != nil && e.Key == body.Key {

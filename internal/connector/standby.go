@@ -33,6 +33,7 @@ type Standby struct {
 	ledgers   *ledgerclient.Set
 	watched   map[string]bool // By ledger.
 	venues    venues
+	began     protocol.Instant // When the last of the watches first went live.
 }
 
 // NewStandby returns the core of a standby.
@@ -68,12 +69,14 @@ func (s *Standby) watch(ledger string) {
 	}
 	s.watched[ledger] = true
 	v := &venue{ledger: s.ledgers.Of(ledger)}
+	v.poll = poll{account: s.connector, executed: func(e *protocol.Escrow) { s.venues.claim(v, e) }}
 	s.venues.add(v)
 	v.ledger.Watch(protocol.Watch{After: protocol.Present, Held: true}, func(m *protocol.Changes) {
 		for i := range m.Escrows {
 			s.changed(v, &m.Escrows[i])
 		}
-		if m.Live {
+		if m.Live && !v.rebuilt {
+			s.began = s.now
 			v.setRebuilt()
 		}
 	})
@@ -83,16 +86,16 @@ func (s *Standby) changed(at *venue, e *protocol.Escrow) {
 	switch {
 	case e.Terms.Mode != protocol.Universal:
 	case e.Payer == s.connector && e.State == protocol.Executed:
-		s.venues.claim(s.now, at, e)
+		s.venues.claim(at, e)
 	case e.Payee == s.connector && e.State == protocol.Prepared:
 		// It may have been forwarded and executed before we began to watch.
 		for _, v := range s.venues.all {
-			if v == at {
+			if v == at || v.rebuilt && e.PreparedAt > s.began.Add(lookBack(s.listing)) {
 				continue
 			}
 			v.findOnward(&s.now, e, func(out *protocol.Escrow) {
 				if claimable(out) {
-					at.ledger.Do(s.now, &protocol.Claim{Escrow: e.ID, Signature: *out.Signature}, nil)
+					at.claim(out, nil)
 				}
 			})
 		}
@@ -110,7 +113,9 @@ func (s *Standby) Step(now protocol.Instant, from string, input any) {
 
 // Ready implements node.Core.
 func (s *Standby) Ready(now protocol.Instant) node.Effects {
+	s.now = now
 	s.venues.save(&s.out)
+	s.venues.ready(&s.now, s.listing, &s.out)
 	s.ledgers.Ready(now)
 	return s.out.Take()
 }

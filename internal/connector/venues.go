@@ -21,6 +21,10 @@ type venue struct {
 	ledger  *ledgerclient.Client
 	rebuilt bool     // We have seen every escrow that was held when we started.
 	waiting []func() // For that.
+
+	claims   node.Timers[*claim] // Those yet to be sent, by their outgoing escrows' expiry.
+	claiming int
+	poll     poll
 }
 
 // whenRebuilt runs f once the watch can miss nothing. Before that, an escrow could
@@ -44,7 +48,7 @@ func (v *venue) setRebuilt() {
 // findOnward reads the slot in which an incoming escrow is forwarded here. It gives nil for an empty one.
 func (v *venue) findOnward(now *protocol.Instant, in *protocol.Escrow, done func(out *protocol.Escrow)) {
 	v.whenRebuilt(func() {
-		v.ledger.Do(*now, &protocol.Find{Payer: in.Payee, Key: protocol.Hash(in.ID)}, func(r *protocol.Reply) {
+		v.ledger.DoFor(*now, stranger(in), &protocol.Find{Payer: in.Payee, Key: protocol.Hash(in.ID)}, func(r *protocol.Reply) {
 			out, _ := r.Body.(*protocol.Escrow)
 			done(out)
 		})
@@ -71,11 +75,20 @@ func (vs *venues) add(v *venue) {
 
 // claim takes the signature in an executed outgoing escrow to the incoming one.
 // The outgoing slot's key names that escrow but not its ledger, so it tries each.
-func (vs *venues) claim(now protocol.Instant, paidOn *venue, out *protocol.Escrow) {
+func (vs *venues) claim(paidOn *venue, out *protocol.Escrow) {
 	for _, v := range vs.all {
 		if v != paidOn && claimable(out) {
-			v.ledger.Do(now, &protocol.Claim{Escrow: protocol.EscrowID(out.Key), Signature: *out.Signature}, nil)
+			v.claim(out, nil)
 		}
+	}
+}
+
+// ready does what is due on each ledger to get claims made. It is called before the clients' own.
+func (vs *venues) ready(now *protocol.Instant, listing *protocol.Listing, out *node.Outbox) {
+	since := now.Add(-lookBack(listing))
+	for _, v := range vs.all {
+		out.WakeAt(v.pollExecutions(now, since))
+		v.sendClaims(*now)
 	}
 }
 

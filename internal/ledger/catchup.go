@@ -12,6 +12,13 @@ import (
 // for payments, and keeps the pages from piling up on the link.
 const pageGap = 10 * time.Millisecond
 
+// Anyone can watch again and again from the beginning. A caller that has had
+// this many escrows read for it sits out its turns, though it still shares others' pages.
+const (
+	scanBurst      = 1 << 20
+	scansPerSecond = 32 << 10
+)
+
 // catchUp reads the book for the streams that are behind.
 func (l *leader) catchUp(now protocol.Instant) {
 	w := &l.watchers
@@ -23,9 +30,14 @@ func (l *leader) catchUp(now protocol.Instant) {
 		for turns, work := len(w.behind), 0; turns > 0 && len(w.behind) > 0 && work < 2*maxScan; turns-- {
 			c := w.behind[0]
 			w.behind = append(w.behind[1:], c)
+			if l.full(c.stream) || !c.operator && w.scans.Wait(now, c.name, 0) > 0 {
+				continue
+			}
+			before := work
 			if l.showCharters(c) && l.showHeld(c, &work) {
 				l.showChanges(c.stream, &work)
 			}
+			w.scans.Charge(now, c.name, work-before)
 			l.changes(c, true)
 			w.behind = slices.DeleteFunc(w.behind, func(c *caller) bool { return c.stream.current })
 		}
@@ -60,11 +72,12 @@ func (l *leader) showHeld(c *caller, work *int) bool {
 		if e.Cursor > s.cursor {
 			break
 		}
-		if passed++; s.size >= l.chunk || passed >= cheaper*maxScan {
+		if passed++; l.full(s) || passed >= cheaper*maxScan {
 			return false
 		}
 		if p := c.party(e, l.book); p.any() {
-			l.show(c, p, e)
+			l.offer(c, p, e)
+			passed += cheaper / 4
 		}
 		s.held = e.Cursor
 	}
@@ -86,19 +99,19 @@ func (l *leader) showChanges(first *stream, work *int) {
 		}
 	}
 	for r := range l.book.Changes(through) {
-		if more = first.size >= l.chunk || scanned >= maxScan; more {
+		if more = l.full(first) || scanned >= maxScan; more {
 			break
 		}
 		for c, p := range l.audience(l.book.Holders(r.Payer), l.book.Holders(r.Payee)) {
 			switch s := c.stream; {
 			case !s.sharing || r.Cursor <= s.cursor:
-			case s.size >= l.chunk:
+			case l.full(s):
 				s.sharing, s.cursor = false, max(s.cursor, through)
 			default:
 				if p.payer && s.Proofs {
 					r.Proof = l.store.Proof(r)
 				}
-				l.show(c, p, &r.Escrow)
+				l.offer(c, p, &r.Escrow)
 			}
 		}
 		through, scanned = r.Cursor, scanned+1

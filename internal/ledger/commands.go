@@ -2,62 +2,82 @@ package ledger
 
 import (
 	"slices"
+	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledger/book"
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/protocol"
 )
 
-// Commands that release money have a lane of their own, which goes first and
-// which commands that lock money cannot fill.
 const (
-	settling = iota
-	ordinary
-)
-
-// Bounds on the bytes of commands, queued or proposed, in each lane. A busy
-// wallet's share lasts through ten seconds of slow commits.
-const (
-	callerLoad = 32 << 20
-	laneLoad   = 128 << 20
-	// fairLoad is open to every caller even in a full lane, so a few cannot shut out the rest.
-	fairLoad   = 64 << 10
-	maxCommand = 2 << 20 // With a chunk from each lane, it still fits in a message.
-	turnBytes  = 64 << 10
+	// laneRoom bounds the bytes of one lane's commands, queued or in the log. One caller may
+	// have half, which is twice a client's window. What is in the log can no longer be overtaken,
+	// so this is also the most that slow followers can put ahead of a claim.
+	laneRoom   = 16 << 20
+	maxCommand = 2 << 20 // With a chunk of others, it still fits in a message.
 	maxReplies = 1 << 16 // Held back for a caller whose stream is catching up.
+	// checkCost is what a command pays for each signature, before that is checked:
+	// the bytes that take as long to log and apply.
+	checkCost = 2 << 10
+	// expiredPerRound keeps a round short when many escrows expire at once.
+	expiredPerRound = 4096
 )
 
-// A forgery costs far more to check than to send. Each signature wasted adds to
-// its sender's debt, and a sender too deep in debt is Busy until that has run off.
+// A forgery also spoils the batch that it is checked in, so beyond this many
+// signatures a caller is Busy for whatever needs checking.
 const (
-	maxDebt     = 256
-	debtPerTick = 32
-	sealDebt    = 8
+	forgeriesPerSecond = 320
+	forgeryBurst       = 256
+	sealForgery        = 8 // What a bad certificate counts as.
 )
+
+// The lanes of a caller's commands. Each has its own room, so that none can fill another's.
+const (
+	claims = iota
+	releases
+	ordinary
+	lanes
+)
+
+var laneNames = [lanes]string{claims: flow.Urgent, releases: "release", ordinary: "ordinary"}
 
 type command struct {
 	book.Command
-	caller *caller
+	caller *caller // Nil for an expiry.
 	tag    uint64
-	bare   bool // Verdicts that came outside a Request. They are verified already, and get no reply.
+	bare   bool // It came in no Request: an expiry, or verdicts that are verified already. It gets no reply.
 	lane   int
 	size   int
+	cost   int // Its size, and the work that it asks for, in bytes.
 
 	arrival replication.Moment
 }
 
-type lane struct {
-	turns []*caller // Those with commands queued.
-	load  int
+// intake holds the commands that have yet to be applied.
+type intake struct {
+	arrived   []*command           // Those that the time in the log may not have caught up with.
+	queue     flow.Queue[*command] // By caller, then lane, then account.
+	rooms     [lanes]flow.Room     // By caller's name, so that a new link gains nothing.
+	forgeries flow.Limit
 }
 
-func (l *lane) idle() bool { return len(l.turns) == 0 }
+func newIntake() intake {
+	in := intake{forgeries: flow.Limit{PerSecond: forgeriesPerSecond, Burst: forgeryBurst}}
+	for i := range in.rooms {
+		in.rooms[i].Size = laneRoom
+	}
+	return in
+}
 
 func (l *leader) queueCommand(c *caller, m *protocol.Request) {
 	refusal := book.Check(m.Body)
 	if _, bar := m.Body.(*protocol.Bar); bar && !c.wallet {
 		refusal = protocol.NotAuthorized // A bar costs its maker nothing, so a stranger could use them all up.
+	}
+	if refusal == protocol.OK && l.crowds(c, m.Body) {
+		refusal = protocol.OverLimit
 	}
 	if refusal == protocol.OK {
 		refusal = l.admit(&command{Command: book.Command{Body: m.Body}, caller: c, tag: m.Tag})
@@ -71,81 +91,128 @@ func (l *leader) admit(m *command) protocol.Refusal {
 	c := m.caller
 	m.Caller, m.Operator, m.size, m.lane = c.key, c.operator, book.Size(m.Body), ordinary
 	switch m.Body.(type) {
-	case *protocol.Claim, *protocol.HandBack, *protocol.Verdicts:
-		m.lane = settling
+	case *protocol.Claim:
+		m.lane = claims
+	case *protocol.HandBack, *protocol.Verdicts:
+		m.lane = releases
 	}
-	lane, load := &l.lanes[m.lane], c.load[m.lane]+m.size
+	room := &l.intake.rooms[m.lane]
 	switch {
 	case m.size > maxCommand:
 		return protocol.Malformed
-	case load > callerLoad, load > fairLoad && lane.load > laneLoad, len(c.replies) >= maxReplies:
+	case !room.Fits(m.holder(), m.size), len(c.replies) >= maxReplies:
 		return protocol.Busy
 	}
-	c.load[m.lane], lane.load = load, lane.load+m.size
-	m.arrival, l.arrived = l.group.Moment(), append(l.arrived, m)
-	l.enterLanes()
+	room.Take(m.holder(), m.size)
+	m.arrival, l.intake.arrived = l.group.Moment(), append(l.intake.arrived, m)
+	l.enterQueue()
 	return protocol.OK
 }
 
-// enterLanes keeps an entry from being dated before its commands arrived, which would let a late claim pass for timely.
-func (l *leader) enterLanes() {
-	entered := 0
-	for _, m := range l.arrived {
+// holder is whose room a command takes. Bare verdicts must not find their bearer's full.
+func (m *command) holder() string {
+	if m.bare {
+		return m.caller.name + " as bearer"
+	}
+	return m.caller.name
+}
+
+// enterQueue keeps an entry from being dated before its commands arrived, which would let a late claim pass for timely.
+func (l *leader) enterQueue() {
+	in, entered := &l.intake, 0
+	for _, m := range in.arrived {
 		if !l.group.Reached(m.arrival) {
 			break
 		}
-		queue := &m.caller.queues[m.lane]
-		if len(*queue) == 0 {
-			l.lanes[m.lane].turns = append(l.lanes[m.lane].turns, m.caller)
+		account, work := l.appraise(m)
+		m.cost, entered = m.size+work, entered+1
+		if m.bare {
+			in.queue.Push(m, m.cost, flow.Urgent, m.caller.name)
+		} else {
+			in.queue.Push(m, m.cost, m.caller.name, laneNames[m.lane], account)
 		}
-		*queue, entered = append(*queue, m), entered+1
 	}
-	l.arrived = slices.Delete(l.arrived, 0, entered)
+	in.arrived = slices.Delete(in.arrived, 0, entered)
 }
 
-// takeCommands takes as many as fit in an entry, from each caller in turn. Anyone
-// may send claims, so each lane has its own room, or a flood would stop all prepares.
-func (l *leader) takeCommands() (commands []*command) {
-	for i := range l.lanes {
-		for lane, size := &l.lanes[i], 0; !lane.idle() && size < l.chunk; {
-			c := lane.turns[0]
-			// A turn is measured in bytes. Were it one command, any member could fill each
-			// entry with a single large one, and leave a connector one claim in each.
-			for end := min(size+turnBytes, l.chunk); size < end && len(c.queues[i]) > 0; {
-				m := c.queues[i][0]
-				c.queues[i][0], c.queues[i] = nil, c.queues[i][1:]
-				commands, size = append(commands, m), size+m.size
-			}
-			if lane.turns = lane.turns[1:]; len(c.queues[i]) > 0 {
-				lane.turns = append(lane.turns, c)
-			}
+// appraise finds whom a command is for, among those that its caller serves, and the work that it asks for beyond its bytes.
+func (l *leader) appraise(m *command) (account string, work int) {
+	switch body := m.Body.(type) {
+	case *protocol.Prepare:
+		return m.caller.client(body), 0
+	case *protocol.Transfer:
+		return body.Payer, 0
+	case *protocol.Void:
+		return body.Payer, 0
+	case *protocol.Claim:
+		if e := l.book.HeldEscrow(body.Escrow); e != nil {
+			account = e.Payee
 		}
+		return account, checkCost
+	case *protocol.HandBack:
+		if e := l.book.HeldEscrow(body.Escrow); e != nil {
+			return e.Payer, book.Size(e)
+		}
+	case *protocol.Charter:
+		return "", checkCost * (len(body.Founders) + len(body.Renewers))
+	case *protocol.Verdicts:
+		for _, p := range body.Proven {
+			work += l.book.Awaiting(p.Verdict.Payment)
+		}
+		if !m.bare {
+			work += checkCost * (len(body.Seal.Votes) + len(body.Proven))
+		}
+	}
+	return "", work
+}
+
+// client is whom a caller prepares an escrow for: a connector acts for wallets, and anyone else for its accounts.
+func (c *caller) client(p *protocol.Prepare) string {
+	if c.connector {
+		return p.Route.Origin
+	}
+	return p.Payer
+}
+
+// queueExpired has what has expired refunded, in turn with all the other commands. Were it
+// refunded all at once, anyone could stall the ledger by having many escrows expire together.
+func (l *leader) queueExpired(now, logTime protocol.Instant) {
+	for range expiredPerRound {
+		e := l.book.Expired(logTime)
+		if e == nil {
+			break
+		}
+		back := &protocol.HandBack{Escrow: e.ID}
+		m := &command{Command: book.Command{Body: back}, bare: true, size: book.Size(back), cost: book.Size(e)}
+		l.intake.queue.Push(m, m.cost, "!expired", string(l.book.Holders(e.Payer).Owner[:]), e.Payer, e.Route.Origin)
+		l.earliest = max(l.earliest, e.Expiry)
+	}
+	if next := l.book.NextExpiry(); next != 0 {
+		l.out.WakeAt(now.Add(max(next.Sub(logTime), time.Microsecond)))
+	}
+}
+
+// takeCommands takes the next entry's: a chunk of bytes, or what takes as long as two.
+func (l *leader) takeCommands() (commands []*command) {
+	for size, cost := 0, 0; size < l.chunk && cost < 2*l.chunk && l.intake.queue.Len() > 0; {
+		m, _ := l.intake.queue.Pop()
+		commands, size, cost = append(commands, m), size+m.size, cost+m.cost
 	}
 	return commands
 }
 
-// dropCommands forgets those queued on a link before last. Their sender has had
-// time to repeat them, and would otherwise gain a turn and a load with each new link.
-func (l *leader) dropCommands(c *caller) {
-	l.arrived = slices.DeleteFunc(l.arrived, func(m *command) bool {
-		if m.caller == c {
-			l.finish(m, book.Result{})
-		}
-		return m.caller == c
-	})
-	for i := range l.lanes {
-		for _, m := range c.queues[i] {
-			l.finish(m, book.Result{})
-		}
-		c.queues[i] = nil
-		l.lanes[i].turns = slices.DeleteFunc(l.lanes[i].turns, func(other *caller) bool { return other == c })
-	}
-}
-
 // finish answers a command, and frees its place.
 func (l *leader) finish(m *command, result book.Result) {
-	m.caller.load[m.lane] -= m.size
-	l.lanes[m.lane].load -= m.size
+	if m.caller == nil {
+		return
+	}
+	l.intake.rooms[m.lane].Free(m.holder(), m.size)
+	switch result.Refusal {
+	case protocol.BadSignature:
+		l.forged(m.caller, 1)
+	case protocol.BadCertificate:
+		l.forged(m.caller, sealForgery)
+	}
 	if v, ok := m.Body.(*protocol.Verdicts); ok && m.bare {
 		l.verdicts.release(v)
 	}
@@ -155,6 +222,9 @@ func (l *leader) finish(m *command, result book.Result) {
 	reply := &protocol.Reply{Tag: m.tag, Refusal: result.Refusal}
 	if result.Escrow != nil {
 		reply.Body = new(m.caller.view(result.Escrow, l.book))
+	}
+	if claim, ok := m.Body.(*protocol.Claim); ok && l.overtake(m.caller, claim.Escrow, reply) {
+		return
 	}
 	// No payment waits for a connector to hear that its command simply worked, unless
 	// that was to adopt a charter.
@@ -173,16 +243,12 @@ func (l *leader) verify(commands []*command) []*command {
 		refusal, needed := protocol.OK, true
 		if forged[m] {
 			refusal = protocol.BadSignature
-			l.debts[m.Caller]++
-		} else if l.debts[m.Caller] > maxDebt && !m.Verified {
+		} else if m.signed() && !m.Verified && l.forging(m.caller) {
 			refusal = protocol.Busy
 		} else if charter, ok := m.Body.(*protocol.Charter); ok {
 			refusal, needed = l.verifyCharter(charter)
 		} else if verdicts, ok := m.Body.(*protocol.Verdicts); ok {
-			refusal = l.verifyVerdicts(m.Caller, verdicts)
-		}
-		if refusal == protocol.BadCertificate {
-			l.debts[m.Caller] += sealDebt
+			refusal = l.verifyVerdicts(m.caller, verdicts)
 		}
 		if refusal == protocol.OK && needed {
 			return false
@@ -196,7 +262,7 @@ func (l *leader) verifyClaims(commands []*command) (forged map[*command]bool) {
 	var claims []*command
 	var checks []protocol.Check
 	for _, m := range commands {
-		if claim, ok := m.Body.(*protocol.Claim); ok && l.debts[m.Caller] <= maxDebt {
+		if claim, ok := m.Body.(*protocol.Claim); ok && !l.forging(m.caller) {
 			switch e := l.book.Escrow(claim.Escrow, false); {
 			case e == nil || e.Terms.Mode != protocol.Universal:
 			case e.Signature != nil && *e.Signature == claim.Signature:
@@ -214,14 +280,22 @@ func (l *leader) verifyClaims(commands []*command) (forged map[*command]bool) {
 	return forged
 }
 
-func (l *leader) tickDebts() {
-	for key, debt := range l.debts {
-		l.debts[key] -= debtPerTick
-		if debt <= debtPerTick {
-			delete(l.debts, key)
-		}
+// signed reports whether a command has signatures to check.
+func (m *command) signed() bool {
+	switch m.Body.(type) {
+	case *protocol.Claim, *protocol.Charter, *protocol.Verdicts:
+		return true
 	}
+	return false
 }
+
+// forged charges a caller for signatures that were checked in vain.
+func (l *leader) forged(c *caller, signatures int) {
+	l.intake.forgeries.Charge(l.now, c.name, signatures)
+}
+
+// forging reports whether a caller has had too many of those lately.
+func (l *leader) forging(c *caller) bool { return l.intake.forgeries.Wait(l.now, c.name, 0) > 0 }
 
 func (l *leader) verifyCharter(m *protocol.Charter) (_ protocol.Refusal, needed bool) {
 	if adopted := l.book.Charter(m.Committee.ID()); adopted != nil && adopted.Until >= m.Until {

@@ -16,18 +16,17 @@ type leader struct {
 	*Replica
 	term  uint64
 	ticks int
+	now   protocol.Instant // Of the latest input or round, by our own clock.
 
 	callers map[protocol.PublicKey]*caller
-	left    map[protocol.PublicKey]*caller // The last to go. What it had queued is still carried out.
-	debts   map[protocol.PublicKey]int
 	owed    []*caller // Those with something to be sent.
 
-	arrived   []*command // Those that the time in the log may not have caught up with.
-	lanes     [2]lane
+	intake    intake
 	proposals []proposal       // In the log and not yet applied, in order.
 	paced     protocol.Instant // The entries so far are paid for, at one per entryGap, by then.
+	applying  *caller          // Whose command is being applied.
 	scratch   []byte
-	stamped   protocol.Instant // The latest time proposed.
+	earliest  protocol.Instant // No entry may be dated before this, the latest expiry that has been queued.
 
 	reads    reads
 	watchers watchers
@@ -44,14 +43,9 @@ type caller struct {
 	wallet    bool // This ledger's own.
 	gone      bool
 
-	queues  [2][]*command // By lane.
-	load    [2]int        // Bytes of commands, queued or proposed.
-	reads   int           // The weight of those unanswered.
 	stream  *stream
 	replies []reply
 	isOwed  bool
-
-	readQueues [readKinds]readQueue
 }
 
 type reply struct {
@@ -66,17 +60,17 @@ type proposal struct {
 }
 
 func newLeader(r *Replica) *leader {
-	l := &leader{Replica: r, term: r.group.Term(), callers: map[protocol.PublicKey]*caller{}, debts: map[protocol.PublicKey]int{}}
-	l.left = map[protocol.PublicKey]*caller{}
+	l := &leader{Replica: r, term: r.group.Term(), callers: map[protocol.PublicKey]*caller{}, intake: newIntake(), watchers: newWatchers()}
+	r.book.ResetExpired()
 	r.book.OnChange, r.book.OnCharter = l.publish, l.adopted
 	l.startVerdicts()
 	return l
 }
 
-func (l *leader) step(from string, input any) {
+func (l *leader) step(now protocol.Instant, from string, input any) {
+	l.now = now
 	if _, ok := input.(node.Tick); ok {
 		l.ticks++
-		l.tickDebts()
 		l.tickStreams()
 		l.tickVerdicts()
 	}
@@ -93,11 +87,13 @@ func (l *leader) step(from string, input any) {
 		l.loseNotary(from)
 	case *protocol.Watch:
 		l.watch(l.caller(member), m)
+	case *protocol.Taken:
+		l.taken(l.caller(member), m)
 	case *protocol.Verdicts:
 		l.hearVerdicts(l.bearer(member), m)
 	case *protocol.Request:
 		switch c := l.caller(member); m.Body.(type) {
-		case *protocol.GetBalance, *protocol.Find, *protocol.Probe, *protocol.History:
+		case *protocol.GetBalance, *protocol.Find, *protocol.Probe, *protocol.History, *protocol.Executions:
 			l.queueRead(c, m)
 		default:
 			l.queueCommand(c, m)
@@ -119,10 +115,8 @@ func (l *leader) forget(m *config.Member) {
 	if c := l.callers[m.Key]; c != nil {
 		c.gone, c.replies = true, nil
 		l.unwatch(c)
-		if earlier := l.left[m.Key]; earlier != nil {
-			l.dropCommands(earlier)
-		}
-		l.left[m.Key] = c
+		l.reads.queue.Drop(c.name)
+		l.reads.queue.Drop(pages, c.name)
 		delete(l.callers, m.Key)
 	}
 }
@@ -141,11 +135,14 @@ func (l *leader) review() {
 
 func (l *leader) ready(now protocol.Instant) {
 	logTime := max(l.group.Time(now), l.book.Now())
-	l.enterLanes()
-	l.propose(now, logTime)
+	l.now = now
+	l.enterQueue()
+	l.queueExpired(now, logTime)
+	l.propose(now, max(logTime, l.earliest))
 	l.serveReads(logTime)
 	l.ask(now)
 	l.catchUp(now)
+	l.drainBacklogs()
 	for _, c := range l.owed {
 		c.isOwed = false
 		l.flush(c)
@@ -153,15 +150,9 @@ func (l *leader) ready(now protocol.Instant) {
 	l.owed = l.owed[:0]
 }
 
-// propose puts the waiting commands in one entry. It also makes one, with none
-// if need be, to move the time in the log past an expiry.
+// propose puts the next commands in one entry.
 func (l *leader) propose(now, logTime protocol.Instant) {
-	expiry := l.book.NextExpiry()
-	expiring := expiry > l.stamped
-	if l.lanes[settling].idle() && l.lanes[ordinary].idle() && !(expiring && expiry <= logTime) {
-		if expiring {
-			l.out.WakeAt(now.Add(expiry.Sub(logTime)))
-		}
+	if l.intake.queue.Len() == 0 {
 		return
 	}
 	if l.group.Syncing() {
@@ -174,7 +165,7 @@ func (l *leader) propose(now, logTime protocol.Instant) {
 		return
 	}
 	commands := l.takeCommands()
-	if commands = l.verify(commands); len(commands) == 0 && !(expiring && expiry <= logTime) {
+	if commands = l.verify(commands); len(commands) == 0 {
 		l.out.WakeAt(now.Add(time.Microsecond))
 		return
 	}
@@ -185,7 +176,7 @@ func (l *leader) propose(now, logTime protocol.Instant) {
 	l.scratch = wire.Append(l.scratch[:0], &batch)
 	index := l.group.Propose(l.scratch)
 	l.proposals = append(l.proposals, proposal{index, logTime, commands})
-	l.paced, l.stamped = l.paced.Add(gap), max(l.stamped, logTime)
+	l.paced = l.paced.Add(gap)
 }
 
 // apply carries out an entry, and answers its commands, if this leader proposed it.
@@ -197,8 +188,10 @@ func (l *leader) apply(at raftlog.Position) bool {
 	l.proposals[0], l.proposals = proposal{}, l.proposals[1:]
 	l.book.Advance(p.now)
 	for _, c := range p.commands {
+		l.applying = c.caller
 		l.finish(c, l.book.Apply(&c.Command))
 	}
+	l.applying = nil
 	return true
 }
 
@@ -223,7 +216,7 @@ func (l *leader) owe(c *caller) {
 
 func (l *leader) flush(c *caller) {
 	l.sendChanges(c)
-	if c.stream != nil && !c.stream.current {
+	if c.stream != nil && c.stream.catchingUp() {
 		return // The changes that the replies must follow are still to come.
 	}
 	for _, r := range c.replies {

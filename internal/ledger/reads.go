@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledger/book"
 	"example.com/relay/internal/ledger/store"
 	"example.com/relay/internal/protocol"
@@ -12,38 +13,20 @@ import (
 )
 
 const (
-	maxReads     = 4096 // The weight of those waiting, for each caller.
-	maxScan      = 2048 // Escrows looked at for one page.
+	maxReads     = 4096 // The cost of those waiting, for each caller and kind.
+	maxScan      = 2048 // Escrows looked at for one page of a stream or an export,
+	maxPage      = 512  // and for one that any member can ask for.
 	maxBalances  = 16384
 	defaultLimit = 100
+	// readsPerRound is how many escrows are read in a round, of which a commit takes several. After a power cut each goes to the disk.
+	readsPerRound = 240
+	pageCost      = 32 // What a page pays in advance.
+	maxProbeCost  = 8
 )
 
-// The kinds of read.
-const (
-	lookUp = iota
-	probe
-	walletPage // A payment may be waiting for it.
-	otherPage
-	readKinds
-)
-
-// How many escrows each kind may read in a round, of which a commit takes several. After a power cut each goes to the disk.
-const (
-	fullShare  = 200
-	smallShare = 32
-)
-
-// share holds back the floods: of pages when a ledger's connectors restart, and of probes when it is late.
-// Probes are held back only while CPU is scarce. Those that pile up are refused and repeated, which costs more than answering.
-func (l *leader) share(kind int) int {
-	switch kind {
-	case otherPage:
-		return smallShare
-	case probe:
-		return max(int(fullShare*time.Millisecond/max(time.Duration(l.strain), time.Millisecond)), smallShare)
-	}
-	return fullShare
-}
+// pages is the turn that all pages share, but the wallet's own. A payment may be waiting
+// for one of those, and every connector asks for its history at once after a power cut.
+const pages = "!pages"
 
 // reads wait for a barrier, which shows that no other leader has committed
 // anything that this one lacks. One barrier serves all that came before it.
@@ -51,87 +34,61 @@ type reads struct {
 	waiting []read // For the next barrier.
 	behind  []read // For this one.
 	barrier uint64
-	passed  [readKinds]turns
+	early   flow.Room        // Counts both of those, by caller and kind.
+	queue   flow.Queue[read] // Those that have passed theirs, by caller, then kind, then account.
 }
 
 // A read with no request is a stream's wait to be live.
 type read struct {
 	caller  *caller
 	request *protocol.Request
-}
-
-func (r read) kind() int {
-	switch r.request.Body.(type) {
-	case *protocol.Probe:
-		return probe
-	case *protocol.History:
-		if r.caller.wallet {
-			return walletPage
-		}
-		return otherPage
-	}
-	return lookUp
-}
-
-// A readQueue is one caller's reads of one kind. The queues take turns: after an outage
-// every connector looks up its escrows, and a wallet must still be able to read its own accounts.
-type readQueue []read
-
-// turns is the queues that are not empty, the next first.
-type turns []*readQueue
-
-func (t *turns) add(q *readQueue, r read) {
-	if *q = append(*q, r); len(*q) == 1 {
-		*t = append(*t, q)
-	}
+	path    [3]string
+	cost    int // In escrows read.
 }
 
 func (l *leader) queueRead(c *caller, m *protocol.Request) {
-	if c.reads >= maxReads {
+	who, what, account, cost := c.name, "slot", "", 1
+	switch body := m.Body.(type) {
+	case *protocol.GetBalance:
+		account = body.Account
+	case *protocol.Find:
+		account = body.Payer
+	case *protocol.Probe:
+		what = "probe"
+	case *protocol.History:
+		what, account, cost = "page", body.Account, pageCost
+		if !c.wallet {
+			who, what = pages, c.name
+		}
+	case *protocol.Executions:
+		what, cost = flow.Urgent, pageCost
+	}
+	switch {
+	case len(account) > protocol.MaxName:
+		l.refuse(c, m.Tag, protocol.UnknownAccount)
+	case l.reads.early.Held(who+" "+what)+l.reads.queue.Cost(who, what) >= maxReads:
 		l.refuse(c, m.Tag, protocol.Busy)
-		return
+	default:
+		l.reads.early.Take(who+" "+what, cost)
+		l.reads.waiting = append(l.reads.waiting, read{c, m, [3]string{who, what, account}, cost})
 	}
-	c.reads += weigh(m)
-	l.reads.waiting = append(l.reads.waiting, read{c, m})
-}
-
-// weigh keeps one caller's long reads from holding up everyone's short ones.
-func weigh(m *protocol.Request) int {
-	switch history, ok := m.Body.(*protocol.History); {
-	case !ok:
-		return 1
-	case history.Account != "":
-		return maxReads / 128
-	}
-	return maxReads / 8
 }
 
 func (l *leader) serveReads(logTime protocol.Instant) {
 	l.passBarriers()
-	for kind := range readKinds {
-		l.takeTurns(&l.reads.passed[kind], l.share(kind), logTime)
-	}
-}
-
-func (l *leader) takeTurns(t *turns, share int, logTime protocol.Instant) {
-	for work := 0; len(*t) > 0; *t = (*t)[1:] {
-		if work >= share {
+	for spent := 0; l.reads.queue.Len() > 0; {
+		if spent >= readsPerRound {
 			l.out.WakeAt(1) // Commands get their turn first.
 			return
 		}
-		q := (*t)[0]
-		next := (*q)[0]
-		if next.caller.gone {
-			*q = nil
-			continue
+		r, _ := l.reads.queue.Pop()
+		reply, work := &protocol.Reply{Tag: r.request.Tag}, 0
+		reply.Body, reply.Refusal = l.read(r.caller, r.request.Body, logTime, &work)
+		l.out.Send(r.caller.name, reply)
+		if work > r.cost {
+			l.reads.queue.Charge(work-r.cost, r.path[:]...)
 		}
-		if (*q)[0], *q = (read{}), (*q)[1:]; len(*q) > 0 {
-			*t = append(*t, q)
-		}
-		next.caller.reads -= weigh(next.request)
-		reply := &protocol.Reply{Tag: next.request.Tag}
-		reply.Body, reply.Refusal = l.read(next.caller, next.request.Body, logTime, &work)
-		l.out.Send(next.caller.name, reply)
+		spent += max(work, r.cost)
 	}
 }
 
@@ -147,9 +104,12 @@ func (l *leader) passBarriers() {
 		}
 		l.confirmStreams(true)
 		for _, next := range r.behind {
-			if next.request != nil {
-				kind := next.kind()
-				r.passed[kind].add(&next.caller.readQueues[kind], next)
+			if next.request == nil {
+				continue
+			}
+			r.early.Free(next.path[0]+" "+next.path[1], next.cost)
+			if !next.caller.gone {
+				r.queue.Push(next, next.cost, next.path[:]...)
 			}
 		}
 	}
@@ -168,10 +128,14 @@ func (l *leader) read(c *caller, request wire.Value, now protocol.Instant, work 
 			return nil, refusal
 		}
 		if e := l.book.Latest(m.Payer, m.Key); e != nil {
+			*work += e.Attempt
 			return new(c.view(e, l.book)), protocol.OK
 		}
 		return nil, protocol.NotFound
 	case *protocol.Probe:
+		// Probes come in floods when a ledger is late. They give way only while CPU is scarce:
+		// those that pile up are refused and repeated, which costs more than answering.
+		*work += min(max(int(time.Duration(l.strain)/time.Millisecond), 1), maxProbeCost) - 1
 		return sight(l.book, m, now), protocol.OK
 	case *protocol.History:
 		if refusal := c.mayRead(m.Account, l.book); m.Account != "" && refusal != protocol.OK {
@@ -184,9 +148,31 @@ func (l *leader) read(c *caller, request wire.Value, now protocol.Instant, work 
 		if limit <= 0 {
 			limit = defaultLimit
 		}
-		return l.page(c, l.store.History(m.Account, from, m.Backward), from, limit, work), protocol.OK
+		return l.page(c, l.store.History(m.Account, from, m.Backward), from, limit, maxPage, work), protocol.OK
+	case *protocol.Executions:
+		if refusal := c.mayRead(m.Account, l.book); refusal != protocol.OK {
+			return nil, refusal
+		}
+		return l.executions(m, work), protocol.OK
 	}
 	return nil, protocol.Malformed
+}
+
+// executions reads an index of its own, so that nothing paid to the account lengthens it.
+func (l *leader) executions(m *protocol.Executions, work *int) *protocol.Page {
+	page := new(protocol.Page)
+	for r := range l.store.Executions(m.Account, m.Before) {
+		if r.Cursor <= m.After || r.SettledAt < m.Since {
+			break
+		}
+		if len(page.Escrows) >= min(maxScan, l.chunk/256) {
+			page.More = true
+			break
+		}
+		page.Escrows, page.Next = append(page.Escrows, party{}.view(&r.Escrow)), r.Cursor
+	}
+	*work += len(page.Escrows)
+	return page
 }
 
 func sight(b *book.Book, m *protocol.Probe, now protocol.Instant) *protocol.Sighting {
@@ -230,17 +216,17 @@ func (r *Replica) inspect(from string, request wire.Value) *protocol.Reply {
 	case !r.group.Serving():
 		return &protocol.Reply{Refusal: protocol.Unavailable}
 	case escrows:
-		return &protocol.Reply{Body: r.page(&caller{operator: true}, r.book.Changes(m.After), m.After, maxScan, new(0))}
+		return &protocol.Reply{Body: r.page(&caller{operator: true}, r.book.Changes(m.After), m.After, maxScan, maxScan, new(0))}
 	}
 	return &protocol.Reply{Body: r.book.Balances(request.(*protocol.ExportBalances).After, maxBalances)}
 }
 
 // page takes what a caller may see of some records, with proofs.
-func (r *Replica) page(c *caller, records iter.Seq[*store.Record], from uint64, limit int, work *int) *protocol.Page {
+func (r *Replica) page(c *caller, records iter.Seq[*store.Record], from uint64, limit, scan int, work *int) *protocol.Page {
 	page, size, scanned := &protocol.Page{Next: from}, 0, 0
 	var committees []protocol.CommitteeID
 	for record := range records {
-		if page.More = len(page.Escrows) >= limit || size >= r.chunk || scanned >= maxScan; page.More {
+		if page.More = len(page.Escrows) >= limit || size >= r.chunk || scanned >= scan; page.More {
 			break
 		}
 		page.Next, scanned = record.Cursor, scanned+1
@@ -254,7 +240,7 @@ func (r *Replica) page(c *caller, records iter.Seq[*store.Record], from uint64, 
 			committees, page.Charters, size = append(committees, id), append(page.Charters, *charter), size+book.Size(charter)
 		}
 	}
-	*work += scanned
+	*work += scanned + size>>12
 	return page
 }
 

@@ -134,7 +134,7 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 		}
 	}
 	if r.leader != nil {
-		r.leader.step(from, input)
+		r.leader.step(now, from, input)
 	}
 }
 

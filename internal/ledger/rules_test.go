@@ -390,14 +390,16 @@ func TestHistoryAndStreamsReadAcrossCheckpoints(t *testing.T) {
 	for watch, want := range map[protocol.Watch]int{
 		{}: 330, {After: 110}: 220, {After: 110, Held: true}: 230, {After: protocol.Present, Held: true}: 30, {After: 999}: 0,
 	} {
-		live, cursor := false, uint64(0)
+		live, through, shown := false, uint64(0), map[uint64]bool{}
 		seen := carol.watch(watch, func(m *protocol.Changes) {
+			cursor := uint64(0)
 			for _, e := range m.Escrows {
-				if e.Cursor <= cursor {
-					t.Fatalf("%+v: cursor %d follows %d", watch, e.Cursor, cursor)
+				if older := watch.Held && e.Cursor <= watch.After; e.Cursor <= cursor || shown[e.Cursor] || e.Cursor <= through && !older {
+					t.Fatalf("%+v: cursor %d follows %d, in a stream that had come through %d", watch, e.Cursor, cursor, through)
 				}
-				cursor = e.Cursor
+				cursor, shown[e.Cursor] = e.Cursor, true
 			}
+			through = m.Cursor
 			live = m.Live
 		})
 		if c.await("the stream to be live", time.Minute, func() bool { return live }); len(seen) != want {
@@ -420,7 +422,7 @@ func TestAFloodOfForgeriesIsNotAllChecked(t *testing.T) {
 	for _, reply := range heard[*protocol.Reply](mallory) {
 		answers[reply.Refusal]++
 	}
-	if checked := answers[protocol.BadSignature]; checked > 2*maxDebt || checked+answers[protocol.Busy] != 2000 {
+	if checked := answers[protocol.BadSignature]; checked > 2*forgeryBurst || checked+answers[protocol.Busy] != 2000 {
 		t.Fatalf("the answers are %v", answers)
 	}
 }

@@ -222,12 +222,12 @@ func (l *leader) bearer(m *config.Member) *caller {
 // They are verified before they queue, so that the other members' copies need not:
 // in a backlog those would fill the entries, and more verdicts would become overdue.
 func (l *leader) hearVerdicts(c *caller, m *protocol.Verdicts) {
-	if m = l.wanted(m); m == nil || book.Check(m) != protocol.OK || l.debts[c.key] > maxDebt {
+	if m = l.wanted(m); m == nil || book.Check(m) != protocol.OK || l.forging(c) {
 		return
 	}
-	switch refusal := l.verifyVerdicts(c.key, m); {
+	switch refusal := l.verifyVerdicts(c, m); {
 	case refusal == protocol.BadCertificate:
-		l.debts[c.key] += sealDebt
+		l.forged(c, sealForgery)
 	case refusal == protocol.OK:
 		l.verdicts.reserve(m)
 		if l.admit(&command{Command: book.Command{Body: m}, caller: c, bare: true}) != protocol.OK {
@@ -252,7 +252,7 @@ func (l *leader) wanted(m *protocol.Verdicts) *protocol.Verdicts {
 }
 
 // verifyVerdicts leaves in the message only what may be logged.
-func (l *leader) verifyVerdicts(sender protocol.PublicKey, m *protocol.Verdicts) protocol.Refusal {
+func (l *leader) verifyVerdicts(sender *caller, m *protocol.Verdicts) protocol.Refusal {
 	charter := l.book.Charter(m.Seal.Committee)
 	stray := func(p protocol.Proven) bool { return !m.Seal.Covers(p.Verdict, p.Path) }
 	switch {
@@ -265,7 +265,7 @@ func (l *leader) verifyVerdicts(sender protocol.PublicKey, m *protocol.Verdicts)
 	var forged int
 	m.Proven, forged = l.book.Sift(m)
 	if forged > 0 {
-		l.debts[sender] += sealDebt * forged
+		l.forged(sender, sealForgery*forged)
 		slog.Error("a committee has sealed execute verdicts that their receivers never signed, so more than f of it are faulty",
 			"committee", m.Seal.Committee, "height", m.Seal.Height, "verdicts", forged)
 	}

@@ -50,7 +50,7 @@ func TestCopiesOfAVerdictDoNotQueue(t *testing.T) {
 			leader.core.Step(c.now, name, m)
 		}
 	}
-	if load := leader.replica.leader.lanes[settling].load; load != once {
+	if load := leader.replica.leader.intake.rooms[releases].Total(); load != once {
 		t.Errorf("%d bytes wait for the log, and one copy of each is %d", load, once)
 	}
 	c.pass(time.Second)

@@ -1,9 +1,11 @@
 package ledger
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
+	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledger/book"
 	"example.com/relay/internal/protocol"
 )
@@ -16,6 +18,11 @@ type watchers struct {
 	behind   []*caller // Those whose streams are not current, in turn.
 	operator *caller
 	paged    protocol.Instant
+	scans    flow.Limit // Of the escrows read for each.
+}
+
+func newWatchers() watchers {
+	return watchers{scans: flow.Limit{PerSecond: scansPerSecond, Burst: scanBurst}}
 }
 
 // A stream is one Watch. It reads the book until it is current, and from then on
@@ -28,11 +35,17 @@ type stream struct {
 	cursor   uint64
 	current  bool
 	sharing  bool // In the page that is being read.
+	// present is the cursor at which it was first both current and past its barrier, plus one.
+	// It is live once its backlog has nothing from before that.
+	present uint64
+	backlog backlog
 
 	next    *protocol.Changes // What there is to send, or nil,
 	escrows []protocol.Escrow // except for these, which gather here to be copied once.
 	size    int
 	urgent  bool
+
+	overtaking []*protocol.Reply // These follow it.
 }
 
 // The states of stream.barrier.
@@ -47,7 +60,7 @@ func (l *leader) watch(c *caller, m *protocol.Watch) {
 	l.unwatch(c)
 	c.stream = &stream{Watch: *m, barrier: barrierWanted, charters: l.book.Charters(), cursor: m.After}
 	if m.After == protocol.Present {
-		c.stream.cursor = l.book.Cursor()
+		c.stream.After, c.stream.cursor = l.book.Cursor(), l.book.Cursor()
 	}
 	w := &l.watchers
 	w.all, w.behind = append(w.all, c), append(w.behind, c)
@@ -104,7 +117,10 @@ func (l *leader) sendChanges(c *caller) {
 	if s.current {
 		s.cursor = l.book.Cursor()
 	}
-	s.next.Cursor, s.next.Live = s.cursor, s.current && s.barrier == barrierPassed
+	if s.present == 0 && s.current && s.barrier == barrierPassed {
+		s.present = s.cursor + 1
+	}
+	s.next.Cursor, s.next.Live = s.through(), s.present != 0 && !s.catchingUp()
 	if s.next.Live {
 		// Asked each time, since a connector may be up before its account is opened.
 		s.next.Balance = 0
@@ -113,13 +129,23 @@ func (l *leader) sendChanges(c *caller) {
 		}
 	}
 	s.next.Escrows = slices.Clone(s.escrows)
+	slices.SortFunc(s.next.Escrows, func(a, b protocol.Escrow) int { return cmp.Compare(a.Cursor, b.Cursor) })
+	s.next.Escrows = slices.CompactFunc(s.next.Escrows, func(a, b protocol.Escrow) bool { return a.Cursor == b.Cursor })
 	l.send(c, s.next, !s.urgent)
+	for _, reply := range s.overtaking {
+		l.out.Send(c.name, reply)
+	}
+	s.overtaking = nil
+	if b := &s.backlog; b.windowed && b.sent-b.marked >= uint64(l.chunk/2) {
+		b.marked = b.sent
+		l.out.Send(c.name, &protocol.Taken{Stream: s.Stream, Bytes: b.sent})
+	}
 	clear(s.escrows)
 	s.next, s.escrows, s.size, s.urgent = nil, s.escrows[:0], 0, false
 }
 
-// show adds an escrow to a caller's stream.
-func (l *leader) show(c *caller, p party, e *protocol.Escrow) {
+// show adds an escrow to a caller's next message, and returns its size.
+func (l *leader) show(c *caller, p party, e *protocol.Escrow) int {
 	view := p.view(e)
 	if !p.payer || !c.stream.Proofs {
 		view.Proof = nil
@@ -129,7 +155,9 @@ func (l *leader) show(c *caller, p party, e *protocol.Escrow) {
 	urgent := !c.connector || p.payee && e.State == protocol.Prepared ||
 		p.payer && e.State != protocol.Prepared && e.Terms.Mode == protocol.Universal
 	l.changes(c, urgent)
-	c.stream.escrows, c.stream.size = append(c.stream.escrows, view), c.stream.size+book.Size(e)
+	size := book.Size(&view)
+	c.stream.escrows, c.stream.size = append(c.stream.escrows, view), c.stream.size+size
+	return size
 }
 
 // audience yields the callers with streams that should see an escrow, and what each is to it.
@@ -156,10 +184,22 @@ func (l *leader) audience(payer, payee *book.Holders) iter.Seq2[*caller, party] 
 func (l *leader) publish(e *protocol.Escrow, payer, payee *book.Holders) {
 	l.verdicts.settled(e)
 	for c, p := range l.audience(payer, payee) {
-		if c.stream.current {
-			if l.show(c, p, e); c.stream.size >= l.chunk {
-				l.sendChanges(c)
-			}
+		switch s := c.stream; {
+		case !s.current:
+			continue
+		case c == l.applying, p.payer && !c.wallet && e.State == protocol.Executed && e.Terms.Mode == protocol.Universal:
+			// These go ahead of the backlog and the window, since nobody else can make many of them. The caller has either
+			// caused this itself, or forwarded the payment and must now claim, and that news costs far less than a claim.
+			l.show(c, p, e)
+		case len(s.backlog.order) >= maxBacklog:
+			s.current, s.present, s.cursor = false, 0, e.Cursor-1
+			l.watchers.behind = append(l.watchers.behind, c)
+			l.changes(c, true)
+		default:
+			l.offer(c, p, e)
+		}
+		if c.stream.size >= l.chunk {
+			l.sendChanges(c)
 		}
 	}
 }

@@ -42,6 +42,7 @@ type Client struct {
 	watch     *protocol.Watch
 	onChanges func(*protocol.Changes)
 	live      bool
+	ahead     ahead
 
 	adopted   map[protocol.CommitteeID]protocol.Instant // How far the ledger's charters reach.
 	slowUntil protocol.Instant
@@ -71,6 +72,9 @@ func (c *Client) Watch(w protocol.Watch, onChanges func(*protocol.Changes)) {
 
 // Live reports whether the stream is connected and has caught up.
 func (c *Client) Live() bool { return c.live }
+
+// Cursor is how far the stream has come, with no change missing.
+func (c *Client) Cursor() uint64 { return c.watch.After }
 
 // Do sends a request until it is answered, and then calls done, unless that is nil.
 // If it must queue, it does so as the account that it names. Use DoFor for a request
@@ -167,15 +171,17 @@ func (c *Client) Step(now protocol.Instant, from string, input any) {
 		if c.watch == nil || from != c.leader || m.Stream != c.watch.Stream {
 			return
 		}
-		if m.Live {
-			c.live, c.watch.Held = true, false
-		}
+		c.live, c.watch.Held = m.Live, c.watch.Held && !m.Live
 		// Even before that, the watcher must hear what becomes of the escrows that it has been shown.
 		c.watch.After = m.Cursor
 		for _, charter := range m.Charters {
 			c.adopted[charter.Committee.ID()] = charter.Until
 		}
-		c.onChanges(m)
+		c.onChanges(c.ahead.sift(m))
+	case *protocol.Taken:
+		if from == c.leader {
+			c.out.Send(from, m)
+		}
 	}
 }
 
@@ -249,6 +255,7 @@ func (c *Client) resume() {
 		c.watch.Stream++
 		w := *c.watch
 		c.out.Send(c.leader, &w)
+		c.out.Send(c.leader, &protocol.Taken{Stream: w.Stream})
 	}
 }
 

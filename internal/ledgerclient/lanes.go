@@ -13,7 +13,8 @@ type Party struct{ Member, Account string }
 // Each kind of request has a lane, with a window of its own, so that no number
 // of the others can keep a claim from leaving at once.
 const (
-	claims = iota
+	executions = iota
+	claims
 	handBacks
 	commands
 	reads
@@ -36,8 +37,10 @@ func classify(body wire.Value) (lane, cost int) {
 	switch m := body.(type) {
 	case *protocol.Claim:
 		return claims, small
+	case *protocol.Executions:
+		return executions, page
 	case *protocol.HandBack:
-		return handBacks, small
+		return handBacks, protocol.MaxHops * protocol.MaxLetter // Its change may have that much route.
 	case *protocol.Prepare:
 		return commands, small + len(m.Note) + m.Route.Size()
 	case *protocol.Void:

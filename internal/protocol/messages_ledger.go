@@ -16,6 +16,7 @@ func init() {
 	wire.Register[Reply](4)
 	wire.Register[Watch](5)
 	wire.Register[Changes](6)
+	wire.Register[Taken](7)
 
 	wire.Register[Open](10)
 	wire.Register[Transfer](11)
@@ -32,6 +33,7 @@ func init() {
 	wire.Register[GetStatus](24)
 	wire.Register[Export](25)
 	wire.Register[ExportBalances](26)
+	wire.Register[Executions](27)
 
 	wire.Register[Escrow](30)
 	wire.Register[Balance](31)
@@ -98,10 +100,10 @@ func (m *Watch) Code(c *wire.Coder) { c.Fields(&m.Stream, &m.After, &m.Held, &m.
 type Changes struct {
 	Stream   uint64
 	Charters []Charter // All of them at first, then each as it is adopted.
-	Escrows  []Escrow  // In order of Cursor.
+	Escrows  []Escrow  // In order of Cursor. See Taken for the order between messages.
 	Cursor   uint64    // A later Watch can resume from here, with Held unless Live.
 	// Live means that the stream has caught up with all that was committed
-	// before the Watch. Only then does Balance count: it is as of Cursor.
+	// before the Watch. Only then does Balance count: it is as of when this was sent.
 	Live    bool
 	Balance Amount
 }
@@ -109,6 +111,17 @@ type Changes struct {
 func (m *Changes) Code(c *wire.Coder) {
 	c.Fields(&m.Stream, wire.List(&m.Charters), wire.List(&m.Escrows), &m.Cursor, &m.Live, &m.Balance)
 }
+
+// Taken is a stream's flow control. A caller turns that on by sending one, with
+// no Bytes, after its Watch. The ledger then puts one in the stream now and then,
+// the caller sends each back, and only a small window of changes is ever in the link.
+//
+// The changes beyond the window wait at the ledger, where those who caused them
+// take turns. So they may come out of order, though never for one escrow, and
+// Changes.Cursor stays before the first that has yet to come.
+type Taken struct{ Stream, Bytes uint64 }
+
+func (m *Taken) Code(c *wire.Coder) { c.Fields(&m.Stream, &m.Bytes) }
 
 // Open is the operator's command to create an account.
 type Open struct {
@@ -248,6 +261,17 @@ type History struct {
 }
 
 func (m *History) Code(c *wire.Coder) { c.Fields(&m.Account, &m.From, &m.Backward, &m.Limit) }
+
+// Executions reads a Page of the universal escrows that an account paid and that
+// executed, the latest first, without their notes or routes. It is how a connector
+// whose stream is behind learns what to claim.
+type Executions struct {
+	Account       string
+	After, Before uint64  // Their cursors are between these,
+	Since         Instant // and they settled no earlier than this.
+}
+
+func (m *Executions) Code(c *wire.Coder) { c.Fields(&m.Account, &m.After, &m.Before, &m.Since) }
 
 // A Page is some escrows, and where to go on from.
 type Page struct {

@@ -159,7 +159,7 @@ func (w *Wallet) received(e *protocol.Escrow) {
 		if in != nil {
 			view := w.incoming(e, in)
 			w.counts.received[view.State]++
-			w.out.Notify(client.Event{Cursor: e.Cursor, Payment: view})
+			w.announce(e, view)
 		}
 		return
 	}
@@ -175,7 +175,7 @@ func (w *Wallet) received(e *protocol.Escrow) {
 		o = &offer{id: id, origin: e.Route.Origin, terms: e.Terms, Invitation: *in, escrow: &escrow}
 		w.offers[id] = o
 		w.remindAfter(arrivalTime, o)
-		w.out.Notify(client.Event{Cursor: e.Cursor, Payment: w.incoming(e, in)})
+		w.announce(e, w.incoming(e, in))
 		if w.AutoAccepts(e.Payee) && (w.NeverAutoAccept == nil || !w.NeverAutoAccept(in.Details.Memo)) {
 			w.inTurn(o, func() { w.acceptUnasked(o) })
 		} else {

@@ -331,7 +331,7 @@ func (w *Wallet) sent(e *protocol.Escrow, n *note) {
 	if e.State != protocol.Voided && p.terms != e.Terms {
 		w.setTerms(p, e.Terms)
 	}
-	w.out.Notify(client.Event{Cursor: e.Cursor, Payment: view})
+	w.announce(e, view)
 	p.answer()
 	delete(w.loose, paymentKey{e.Payer, e.Key})
 	switch e.State {

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"time"
 
+	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledgerclient"
@@ -171,6 +172,12 @@ func (w *Wallet) changed(m *protocol.Changes) {
 		}
 	}
 	w.rebuilt, w.cursor = w.rebuilt || m.Live, m.Cursor
+}
+
+// announce tells the front end of a change. A customer resumes from the highest cursor that
+// it has seen, so a change that has come before its turn must not move that.
+func (w *Wallet) announce(e *protocol.Escrow, view client.Payment) {
+	w.out.Notify(client.Event{Cursor: min(e.Cursor, w.home.Cursor()), Payment: view})
 }
 
 // Cursor is how far we have followed our ledger.

@@ -66,11 +66,7 @@ func Size(v wire.Value) int {
 	case *protocol.Void:
 		return fixed + len(m.Note)
 	case *protocol.Prepare:
-		size := fixed + len(m.Note)
-		for _, letter := range m.Route.Letters {
-			size += len(letter)
-		}
-		return size
+		return fixed + len(m.Note) + m.Route.Size()
 	case *protocol.Escrow:
 		if m.Proof != nil {
 			return Size(&m.Prepare) + 2*hash + vote*len(m.Proof.Seal.Votes) + hash*len(m.Proof.Path)

@@ -39,11 +39,15 @@ type Result struct {
 // of its own without end, and so shut out each honest committee that it sits on.
 const maxSeats = 256
 
-// Advance moves the time in the log forward, and refunds what has expired by then.
+// Advance moves the time in the log forward.
 func (b *Book) Advance(now protocol.Instant) {
 	b.liftBars(now)
 	b.now = max(b.now, now)
-	for h := b.escrows.expiries.first(); h != nil && h.Expiry <= b.now; h = b.escrows.expiries.first() {
+}
+
+// expire refunds an escrow if it has expired. Every command that could release it does this first.
+func (b *Book) expire(id protocol.EscrowID) {
+	if h := b.escrows.byID[id]; h != nil && h.Terms.Mode == protocol.Universal && h.Expiry <= b.now {
 		b.settle(h, protocol.Refunded, nil, nil)
 	}
 }
@@ -178,8 +182,10 @@ func (b *Book) prepare(c *Command, m *protocol.Prepare) Result {
 		return Result{Refusal: protocol.NoCharter}
 	case b.Balance(m.Payer).Available < m.Amount:
 		return Result{Refusal: protocol.InsufficientFunds}
-	case b.escrows.memory[c.Caller]+Size(m) > maxHeld:
+	case !b.escrows.room.Fits(string(c.Caller[:]), Size(m), m.Payer):
 		return Result{Refusal: protocol.OverLimit}
+	case atomic && b.hopsOf(c.Caller, &m.Terms) >= protocol.MaxHops:
+		return Result{Refusal: protocol.OverLimit} // One verdict settles them all at once.
 	}
 	b.adjust(m.Payer, -m.Amount, m.Amount)
 	b.cursor++
@@ -190,6 +196,7 @@ func (b *Book) prepare(c *Command, m *protocol.Prepare) Result {
 }
 
 func (b *Book) claim(c *Command, m *protocol.Claim) protocol.Refusal {
+	b.expire(m.Escrow)
 	switch e := b.Escrow(m.Escrow, false); {
 	case e == nil || e.State == protocol.Voided:
 		return protocol.NotFound
@@ -207,6 +214,7 @@ func (b *Book) claim(c *Command, m *protocol.Claim) protocol.Refusal {
 }
 
 func (b *Book) handBack(c *Command, m *protocol.HandBack) protocol.Refusal {
+	b.expire(m.Escrow)
 	switch e := b.Escrow(m.Escrow, false); {
 	case e == nil || e.State == protocol.Voided:
 		return protocol.NotFound

@@ -6,14 +6,16 @@ import (
 	"math"
 	"slices"
 
+	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledger/store"
 	"example.com/relay/internal/protocol"
 )
 
-// maxHeld bounds the memory taken by the escrows that any one key has prepared:
-// some 400,000 ordinary ones.
-const maxHeld = 384 << 20
+// heldRoom bounds the memory taken by held escrows. Keys share it, and so do each key's
+// accounts: one account alone may hold a quarter, which is some 400,000 ordinary escrows.
+const heldRoom = 1536 << 20
 
+// never is when an escrow is due once Expired or Overdue has returned it.
 const never protocol.Instant = math.MaxInt64
 
 // held is an escrow that has yet to settle.
@@ -31,9 +33,9 @@ type escrows struct {
 	byID      map[protocol.EscrowID]*held
 	byPayment map[protocol.PaymentID][]*held // The atomic ones.
 	byCursor  []cursorEntry
-	expiries  queue // The universal ones.
-	deadlines queue // The atomic ones. Its order decides nothing in the book.
-	memory    map[protocol.PublicKey]int
+	expiries  queue     // The universal ones,
+	deadlines queue     // and the atomic ones. Their order decides nothing in the book.
+	room      flow.Room // By the payer's key, and then the payer.
 }
 
 // A cursorEntry outlasts its escrow for a while, which makes removal cheap.
@@ -44,14 +46,14 @@ type cursorEntry struct {
 
 func newEscrows() escrows {
 	return escrows{
-		byID: map[protocol.EscrowID]*held{}, byPayment: map[protocol.PaymentID][]*held{}, memory: map[protocol.PublicKey]int{},
+		byID: map[protocol.EscrowID]*held{}, byPayment: map[protocol.PaymentID][]*held{}, room: flow.Room{Size: heldRoom},
 	}
 }
 
 func (s *escrows) add(h *held, owner protocol.PublicKey) {
 	s.byID[h.ID] = h
 	s.byCursor = append(s.byCursor, cursorEntry{h.Cursor, h})
-	s.memory[owner] += Size(&h.Prepare)
+	s.room.Take(string(owner[:]), Size(&h.Prepare), h.Payer)
 	if h.Terms.Mode == protocol.Atomic {
 		h.payment, h.due = h.Terms.ID(), h.Terms.Deadline
 		s.byPayment[h.payment] = append(s.byPayment[h.payment], h)
@@ -68,7 +70,7 @@ func (s *escrows) remove(h *held, owner protocol.PublicKey) {
 	if len(s.byCursor) > 2*len(s.byID)+1024 {
 		s.byCursor = slices.DeleteFunc(s.byCursor, func(e cursorEntry) bool { return e.held == nil })
 	}
-	s.memory[owner] -= Size(&h.Prepare)
+	s.room.Free(string(owner[:]), Size(&h.Prepare), h.Payer)
 	if h.Terms.Mode == protocol.Atomic {
 		delete(s.byPayment, h.payment) // A payment's escrows all settle together.
 		heap.Remove(&s.deadlines, h.place)
@@ -143,8 +145,51 @@ func (b *Book) Awaits(payment protocol.PaymentID, committee protocol.CommitteeID
 	return len(waiting) > 0 && waiting[0].Terms.Committee == committee
 }
 
-// NextExpiry is when Advance will next refund something, or zero.
-func (b *Book) NextExpiry() protocol.Instant { return b.escrows.expiries.next() }
+// Awaiting is the size of the escrows that a payment's verdict would settle.
+func (b *Book) Awaiting(payment protocol.PaymentID) (size int) {
+	for _, h := range b.escrows.byPayment[payment] {
+		size += Size(&h.Prepare)
+	}
+	return size
+}
+
+// hopsOf counts the atomic escrows that a key has prepared for a payment.
+func (b *Book) hopsOf(owner protocol.PublicKey, terms *protocol.Terms) (n int) {
+	for _, h := range b.escrows.byPayment[terms.ID()] {
+		if b.Holders(h.Payer).Owner == owner {
+			n++
+		}
+	}
+	return n
+}
+
+// NextExpiry is when Expired will next return something, or zero.
+func (b *Book) NextExpiry() protocol.Instant {
+	if next := b.escrows.expiries.next(); next != never {
+		return next
+	}
+	return 0
+}
+
+// Expired returns a universal escrow that is still held past its expiry, or nil.
+// It returns each only once. Anyone's HandBack will refund it.
+func (b *Book) Expired(now protocol.Instant) *protocol.Escrow {
+	h := b.escrows.expiries.first()
+	if h == nil || h.due > now {
+		return nil
+	}
+	h.due = never
+	heap.Fix(&b.escrows.expiries, 0)
+	return &h.Escrow
+}
+
+// ResetExpired forgets which escrows Expired has returned.
+func (b *Book) ResetExpired() {
+	for _, h := range b.escrows.expiries {
+		h.due = h.Expiry
+	}
+	heap.Init(&b.escrows.expiries)
+}
 
 // NextOverdue is when Overdue will next return something, or zero.
 func (b *Book) NextOverdue() protocol.Instant {

@@ -28,6 +28,14 @@ func (b *Book) Escrow(id protocol.EscrowID, withProof bool) *protocol.Escrow {
 	return &r.Escrow
 }
 
+// HeldEscrow returns the one with an ID if it is held, and otherwise nil. It reads no disk.
+func (b *Book) HeldEscrow(id protocol.EscrowID) *protocol.Escrow {
+	if h := b.escrows.byID[id]; h != nil {
+		return &h.Escrow
+	}
+	return nil
+}
+
 // Latest returns a payer's last attempt under a key, with its proof, or nil.
 func (b *Book) Latest(payer string, key protocol.Hash) (latest *protocol.Escrow) {
 	for attempt := range protocol.MaxAttempts {

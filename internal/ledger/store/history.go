@@ -7,6 +7,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -30,11 +31,12 @@ type settled struct {
 	at           protocol.Instant
 	id           protocol.EscrowID
 	payer, payee string
+	claimed      bool // It is a universal escrow that executed.
 	data         []byte
 }
 
 func summarize(r *Record, data []byte) settled {
-	return settled{r.Cursor, r.SettledAt, r.ID, r.Payer, r.Payee, data}
+	return settled{r.Cursor, r.SettledAt, r.ID, r.Payer, r.Payee, r.State == protocol.Executed && r.Terms.Mode == protocol.Universal, data}
 }
 
 // Add appends a record to the history.
@@ -53,6 +55,9 @@ func writeHistory(batch *pebble.Batch, history []settled) {
 		_ = batch.Set(key, r.data, nil)
 		_ = batch.Set(slotKey(r.id), binary.AppendUvarint(nil, r.cursor), nil)
 		cursors[r.payer] = append(cursors[r.payer], key[1:]...)
+		if r.claimed {
+			cursors[r.payer+executions] = append(cursors[r.payer+executions], key[1:]...)
+		}
 		if r.payee != r.payer && r.payee != "" {
 			cursors[r.payee] = append(cursors[r.payee], key[1:]...)
 		}
@@ -135,14 +140,23 @@ func (s *Store) History(account string, from uint64, backward bool) iter.Seq[*Re
 	}
 }
 
+// executions, after an account's name, names the index of the universal escrows that it paid and that executed.
+const executions = "!"
+
+// Executions yields the universal escrows that an account paid and that executed, back from a cursor.
+func (s *Store) Executions(payer string, before uint64) iter.Seq[*Record] {
+	return s.History(payer+executions, before, true)
+}
+
 func (s *Store) inMemory(account string, from uint64, backward bool, yield func(*Record) bool) bool {
+	payer, onlyClaimed := strings.CutSuffix(account, executions)
 	i := s.search(from)
 	records := slices.All(s.recent[i:])
 	if backward {
 		records = slices.Backward(s.recent[:i])
 	}
 	for _, r := range records {
-		if r.cursor != from && (account == "" || account == r.payer || account == r.payee) {
+		if r.cursor != from && (account == "" || account == r.payer || account == r.payee || onlyClaimed && r.claimed && payer == r.payer) {
 			if record := new(Record); !s.decode(r.data, record) || !yield(record) {
 				return false
 			}

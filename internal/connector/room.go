@@ -1,0 +1,83 @@
+package connector
+
+import (
+	"strconv"
+	"time"
+
+	"example.com/relay/internal/flow"
+	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/protocol"
+)
+
+// Limits on value do not stop dust, so the number of payments is shared out too: among
+// origins, and within each among its senders. One origin may have half, and one sender a quarter.
+const (
+	// maxCarried is that quarter, in bytes: some 45,000 ordinary payments. All the
+	// origins together stay well within what a ledger holds for one account.
+	maxCarried = 40 << 20
+	// maxExpiring bounds the outgoing escrows that expire in any one second. Each may execute
+	// at its last instant, so we must be able to claim at this rate, which is a third of what a ledger can check.
+	maxExpiring = 8192
+	// maxQueued bounds a sender's requests that wait for a ledger. An origin may have four times as many.
+	maxQueued = 4096
+	// escrowSize is about the bytes of an escrow, without its letters.
+	escrowSize = 640
+)
+
+// A room is what a connector has taken on.
+type room struct {
+	carried  flow.Room
+	expiring map[protocol.Instant]*flow.Room // By second.
+}
+
+func newRoom() room {
+	return room{carried: flow.Room{Size: 4 * maxCarried}, expiring: map[protocol.Instant]*flow.Room{}}
+}
+
+// A place is one payment's part of a room.
+type place struct {
+	ledgerclient.Party
+	size   int
+	second protocol.Instant // Of the outgoing escrow's expiry. Zero in atomic mode.
+}
+
+func placeOf(origin string, leg *protocol.Leg, size int) place {
+	sender := ledgerclient.Party{Member: origin, Account: strconv.FormatUint(leg.Sender, 36)}
+	return place{sender, size, leg.Out.Expiry / protocol.Instant(time.Second/time.Microsecond)}
+}
+
+func (r *room) fits(p place) bool {
+	expiring := r.expiring[p.second]
+	return r.carried.Fits(p.Member, p.size, p.Account) && (expiring == nil || expiring.Fits(p.Member, 1, p.Account))
+}
+
+func (r *room) take(p place) {
+	r.carried.Take(p.Member, p.size, p.Account)
+	if p.second == 0 {
+		return
+	}
+	if r.expiring[p.second] == nil {
+		r.expiring[p.second] = &flow.Room{Size: maxExpiring}
+	}
+	r.expiring[p.second].Take(p.Member, 1, p.Account)
+}
+
+func (r *room) free(p place) {
+	r.carried.Free(p.Member, p.size, p.Account)
+	if p.second == 0 {
+		return
+	}
+	r.expiring[p.second].Free(p.Member, 1, p.Account)
+	if r.expiring[p.second].Total() == 0 {
+		delete(r.expiring, p.second)
+	}
+}
+
+// stranger is whom an escrow is charged to until its letter has shown who sent it.
+func stranger(in *protocol.Escrow) ledgerclient.Party { return ledgerclient.Party{Account: in.Payer} }
+
+// swamped reports whether a party has so many requests waiting for this ledger that
+// we do no more for it. Its escrows then come back at their deadline or expiry.
+func (v *venue) swamped(p ledgerclient.Party) bool {
+	return v.ledger.Queued(p.Member, p.Account) >= maxQueued || v.ledger.Queued(p.Member) >= 4*maxQueued
+}

@@ -1,0 +1,170 @@
+package ledger
+
+import (
+	"example.com/relay/internal/flow"
+	"example.com/relay/internal/ledger/book"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
+)
+
+// A link is one ordered stream, and anyone can pay a watcher. So only a window of
+// changes is in the link, and the rest wait here, where those who caused them take turns.
+
+const (
+	// windowChunks is 2 MB, which is 10 MB a second across a round trip of 200 ms.
+	windowChunks = 4
+	// maxBacklog is in changes. A stream with more reads the rest from the book, in order.
+	maxBacklog = 1 << 20
+)
+
+// crowded is how many bytes may wait under each level of a path before its payer may add no more.
+var crowded = [...]int{256 << 20, 64 << 20, 16 << 20, 4 << 20}
+
+// A backlog is the changes that a stream has yet to be sent.
+type backlog struct {
+	windowed            bool   // The caller has asked for flow control.
+	sent, marked, taken uint64 // In bytes: all so far, those followed by a Taken, and those whose Taken has come back.
+
+	queue flow.Queue[*change]
+	order []*change // By cursor. The first has not been sent.
+}
+
+// A change names an escrow, which is read again when its turn comes.
+type change struct {
+	id     protocol.EscrowID
+	cursor uint64
+	party  party
+	sent   bool
+}
+
+// path says whom the news of an escrow is charged to, in its payee's stream. The origin is on the payer's word.
+func path(owner protocol.PublicKey, p *protocol.Prepare) []string {
+	return []string{string(owner[:]), p.Payer, p.Route.Origin, p.Payee}
+}
+
+func (b *backlog) push(c *caller, p party, e *protocol.Escrow, payer *book.Holders) {
+	next := &change{id: e.ID, cursor: e.Cursor, party: p}
+	b.order = append(b.order, next)
+	switch {
+	case p.payer:
+		b.queue.Push(next, book.Size(e), flow.Urgent, c.client(&e.Prepare)) // An account's attempts keep their order.
+	case payer == nil:
+		b.queue.Push(next, book.Size(e), protocol.Mint)
+	default:
+		b.queue.Push(next, book.Size(e), path(payer.Owner, &e.Prepare)...)
+	}
+}
+
+func (b *backlog) pop() *change {
+	next, _ := b.queue.Pop()
+	next.sent = true
+	for len(b.order) > 0 && b.order[0].sent {
+		b.order[0], b.order = nil, b.order[1:]
+	}
+	return next
+}
+
+// oldest is the cursor of the first change that has yet to be sent.
+func (b *backlog) oldest() uint64 {
+	if len(b.order) == 0 {
+		return protocol.Present
+	}
+	return b.order[0].cursor
+}
+
+// taken moves a stream's window. The operator's stream has none, since an audit wants every change in order.
+func (l *leader) taken(c *caller, m *protocol.Taken) {
+	if s := c.stream; s != nil && s.Stream == m.Stream && !c.operator {
+		s.backlog.windowed, s.backlog.taken = true, min(max(s.backlog.taken, m.Bytes), s.backlog.sent)
+	}
+}
+
+// open reports whether a windowed stream's next message and its link have room.
+func (l *leader) open(s *stream) bool {
+	return s.size < l.chunk && s.backlog.sent-s.backlog.taken < uint64(windowChunks*l.chunk)
+}
+
+// full reports whether a stream that is catching up can take no more for now.
+func (l *leader) full(s *stream) bool {
+	if s.backlog.windowed {
+		return len(s.backlog.order) >= maxBacklog
+	}
+	return s.size >= l.chunk
+}
+
+// offer sends a change if it can, and otherwise adds it to the backlog.
+func (l *leader) offer(c *caller, p party, e *protocol.Escrow) {
+	if b := &c.stream.backlog; !b.windowed || b.queue.Len() == 0 && l.open(c.stream) {
+		b.sent += uint64(l.show(c, p, e))
+	} else {
+		b.push(c, p, e, l.book.Holders(e.Payer))
+	}
+}
+
+// overtake answers a claim at once, with its change, if the caller's stream is behind, and
+// reports whether it did. The caller's next claims wait for that answer.
+func (l *leader) overtake(c *caller, id protocol.EscrowID, reply *protocol.Reply) bool {
+	s := c.stream
+	if s == nil || !s.backlog.windowed || s.current && s.backlog.queue.Len() == 0 {
+		return false
+	}
+	if e := l.book.Escrow(id, false); e != nil && e.State != protocol.Prepared && e.Cursor > s.through() && c.party(e, l.book).any() {
+		l.show(c, c.party(e, l.book), e)
+	}
+	l.changes(c, true)
+	s.overtaking = append(s.overtaking, reply)
+	return true
+}
+
+// through is the cursor before which a stream has had every change.
+func (s *stream) through() uint64 { return min(s.cursor, max(s.backlog.oldest()-1, s.After)) }
+
+// catchingUp reports whether a stream has yet to be sent changes from before it was current.
+func (s *stream) catchingUp() bool {
+	return !s.current || s.backlog.queue.Len() > 0 && (s.present == 0 || s.backlog.oldest() < s.present)
+}
+
+// drainBacklogs reads a chunk for each stream that has room.
+func (l *leader) drainBacklogs() {
+	for _, c := range l.watchers.all {
+		s := c.stream
+		for read := 0; s.backlog.queue.Len() > 0 && l.open(s) && read < maxPage; read++ {
+			next := s.backlog.pop()
+			l.changes(c, true)
+			// If it has changed again, that change has been sent or is still to come.
+			if e := l.book.Escrow(next.id, next.party.payer && s.Proofs); e != nil && e.Cursor == next.cursor {
+				s.backlog.sent += uint64(l.show(c, next.party, e))
+			}
+			l.out.WakeAt(1)
+		}
+	}
+}
+
+// crowds reports whether a command would pay someone who has yet to hear of too much from the same
+// source. Refusing it keeps the backlog short at the cost of that source alone.
+func (l *leader) crowds(c *caller, command wire.Value) bool {
+	var p *protocol.Prepare
+	switch m := command.(type) {
+	case *protocol.Prepare:
+		p = m
+	case *protocol.Transfer:
+		p = &protocol.Prepare{Slot: m.Slot, Payee: m.Payee}
+	default:
+		return false
+	}
+	holders := l.book.Holders(p.Payee)
+	if holders == nil {
+		return false
+	}
+	payee := l.callers[holders.Owner]
+	if payee == nil || payee.stream == nil || payee.stream.backlog.queue.Len() == 0 {
+		return false
+	}
+	source := path(c.key, p)
+	for level, most := range crowded {
+		if payee.stream.backlog.queue.Cost(source[:level+1]...) > most {
+			return true
+		}
+	}
+	return false
+}
