@@ -28,6 +28,7 @@ type Coder struct {
 	reading bool
 	bad     bool
 	depth   int
+	items   int // How many more items of lists it may read.
 }
 
 // Append adds the encoding of v to buf.
@@ -41,8 +42,14 @@ func Append(buf []byte, v Value) []byte {
 func Encode(v Value) []byte { return Append(make([]byte, 0, 128), v) }
 
 // Decode fills the zero value v from all of data, and keeps no reference to data.
-func Decode(data []byte, v Value) error {
-	c := Coder{buf: data, reading: true}
+func Decode(data []byte, v Value) error { return decode(data, v, len(data)) }
+
+// DecodeUntrusted is Decode for what another party sent. It also refuses lists of very
+// many tiny items, which take far more time and memory to decode than to send.
+func DecodeUntrusted(data []byte, v Value) error { return decode(data, v, 1<<16+len(data)/16) }
+
+func decode(data []byte, v Value, items int) error {
+	c := Coder{buf: data, reading: true, items: items}
 	v.Code(&c)
 	if c.bad || len(c.buf) > 0 {
 		return ErrMalformed
@@ -149,7 +156,8 @@ func (o optional[T, P]) Code(c *Coder) {
 
 func each[T any](c *Coder, items *[]T, code func(*T)) {
 	n := c.length(len(*items))
-	if c.reading && n > 0 {
+	if c.reading && n > 0 && c.require(n <= c.items) {
+		c.items -= n
 		// The length is a stranger's claim: grow only as items really decode.
 		*items = make([]T, 0, min(n, 16))
 	}

@@ -26,6 +26,15 @@ func Register[T any, P Pointer[T]](kind uint64) {
 // as the type's number and then the value; nil is the number 0.
 func Message(v *Value) Value { return message{v} }
 
+// DecodeMessage returns the one message in what another party sent.
+func DecodeMessage(data []byte) (Value, error) {
+	var v Value
+	if DecodeUntrusted(data, Message(&v)) != nil || v == nil {
+		return nil, ErrMalformed
+	}
+	return v, nil
+}
+
 type message struct{ v *Value }
 
 func (m message) Code(c *Coder) {

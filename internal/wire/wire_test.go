@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"math"
 	"reflect"
+	"slices"
 	"testing"
 )
 
@@ -61,6 +62,20 @@ func TestRefusesAllButTheOneEncoding(t *testing.T) {
 	} {
 		if Decode(data, new(sample)) == nil {
 			t.Errorf("%s: accepted", name)
+		}
+	}
+}
+
+func TestAPeerCannotSendMillionsOfEmptyItems(t *testing.T) {
+	wide := &sample{Parts: make([][]byte, 1<<20)}
+	nested := &sample{Kids: slices.Repeat([]sample{{Parts: make([][]byte, 1<<10)}}, 1<<10)}
+	for _, s := range []Value{wide, nested} {
+		data := Encode(Message(&s))
+		if _, err := DecodeMessage(data); err == nil {
+			t.Error("accepted from a peer")
+		}
+		if err := Decode(data, Message(new(Value))); err != nil {
+			t.Errorf("refused from our own disk: %v", err)
 		}
 	}
 }
