@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/flow"
 	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
 )
@@ -20,14 +21,14 @@ const (
 	headerSize = 4 // Each message follows its length, big-endian.
 	// writeTimeout ends a link whose peer has stopped reading.
 	writeTimeout = 20 * time.Second
-	// A connection is not read while this Weight of its messages waits for the
-	// mesh's owner. That is all that a flood can put ahead of other peers, and no
-	// peer has two large messages in memory, where they take many times their size.
+	// A connection is not read while this weight of its messages waits for the mesh's
+	// owner. So a flood waits in its sender's socket, and no peer has two large messages
+	// in memory. A message weighs its bytes and messageWeight.
 	window        = 128 << 10
+	urgentWindow  = 4 * window
 	messageWeight = 64
-	// UrgentShare is how many times as much an urgent link may have waiting. Verdicts come
-	// from a few links, several times over, and must outpace the escrows that all the rest ask for.
-	UrgentShare = 4
+	// shortcutRate is the weight a second that a connection may send by the shortcut, where no window holds it back.
+	shortcutRate = 32 << 20
 )
 
 // A conn is one connection. It always has a goroutine reading, and has one
@@ -44,7 +45,8 @@ type conn struct {
 	wake    chan struct{} // Cuts short the pause before dialling.
 
 	heard   bool          // A message has been read.
-	waiting atomic.Int64  // The Weight of what has been read and not yet handled.
+	limit   flow.Limit    // Of what takes the shortcut.
+	waiting atomic.Int64  // The weight of what has been read and not yet handled.
 	handled chan struct{} // Says that this is back within the window.
 
 	mu           sync.Mutex
@@ -57,9 +59,10 @@ func (m *Mesh) newConn(peer *config.Member, inbound bool) *conn {
 	c := &conn{
 		mesh: m, peer: peer.Name, key: peer.Key, events: m.events, window: window, inbound: inbound,
 		wake: make(chan struct{}, 1), handled: make(chan struct{}, 1),
+		limit: flow.Limit{PerSecond: shortcutRate, Burst: 2 * MaxMessage},
 	}
 	if peer.Role == config.Notary || peer.Role == config.Replica && !m.notary {
-		c.events, c.window = m.urgent, UrgentShare*window
+		c.events, c.window = m.urgent, urgentWindow
 	}
 	c.ctx, c.close = context.WithCancel(m.ctx)
 	return c
@@ -96,8 +99,7 @@ func (c *conn) serve(socket, raw net.Conn) {
 	c.post(Event{ended: true})
 }
 
-// read blocks while the mesh's owner is behind, so a flood slows only its
-// sender, and peers are served in turn.
+// read blocks while the mesh's owner is behind, so a flood slows only its sender.
 func (c *conn) read(socket net.Conn) error {
 	buf := make([]byte, 0, 512)
 	for {
@@ -112,7 +114,7 @@ func (c *conn) read(socket net.Conn) error {
 			return err
 		}
 		if len(e.messages) > 0 {
-			c.waiting.Add(int64(e.Weight))
+			c.waiting.Add(int64(e.Weight()))
 			c.post(e)
 		}
 		for c.waiting.Load() >= c.window {
@@ -142,16 +144,16 @@ func (c *conn) split(buf []byte) (e Event, rest []byte, err error) {
 		if len(buf) < headerSize+size {
 			break
 		}
-		e.messages = append(e.messages, nil)
-		message := &e.messages[len(e.messages)-1]
-		if wire.Decode(buf[headerSize:headerSize+size], wire.Message(message)) != nil || *message == nil {
-			return Event{}, nil, wire.ErrMalformed
+		value, err := wire.DecodeMessage(buf[headerSize : headerSize+size])
+		if err != nil {
+			return Event{}, nil, err
 		}
+		weight := headerSize + size + messageWeight
 		// The owner gets a connection's first, which tells it that the peer is back.
-		if take := c.mesh.Shortcut; c.heard && take != nil && take(c.key, *message) {
-			e.messages = e.messages[:len(e.messages)-1]
+		if take := c.mesh.Shortcut; c.heard && take != nil && take(c.key, value) {
+			time.Sleep(c.limit.Charge(protocol.InstantOf(time.Now()), "", weight))
 		} else {
-			e.Weight += headerSize + size + messageWeight
+			e.messages = append(e.messages, message{value, weight})
 		}
 		c.heard, buf = true, buf[headerSize+size:]
 	}

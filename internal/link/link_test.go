@@ -282,3 +282,18 @@ func TestAShortcutNeedsNeitherOwner(t *testing.T) {
 		t.Error("it was sent on a link that has ended")
 	}
 }
+
+func TestDiallingAgainGainsAFloodNoRoom(t *testing.T) {
+	d := directory(t)
+	server := start(t, "server", d, true)
+	start(t, "client", d, false).send("server", &protocol.Hello{})
+	for len(server.events) < 2 {
+		time.Sleep(time.Millisecond)
+	}
+	again := start(t, "client", d, false)
+	again.send("server", &protocol.Hello{})
+	again.expect("server", Down{})
+	server.expect("client", &protocol.Hello{})
+	again.send("server", &protocol.Leading{})
+	server.expect("client", Down{}, &protocol.Leading{})
+}

@@ -39,7 +39,7 @@ const (
 type Down struct{}
 
 // A Mesh is one member's links. One goroutine owns it, and passes every value
-// from Urgent and Events to Handle.
+// from Urgent and Events to Handle, keeping each peer's in order.
 type Mesh struct {
 	// Tap, if set before Listen or Send, wraps each connection once its peer is known.
 	Tap func(peer string, c net.Conn) net.Conn
@@ -55,6 +55,7 @@ type Mesh struct {
 	events    chan Event
 	peers     map[string]*peer
 	sending   sync.Map // Each peer's first connection, by its key.
+	arriving  sync.Map // The names of peers with a connection that the owner has yet to hear of.
 	unsent    []*peer
 	outgoing  wire.Value // The last message since a Flush,
 	framed    []byte     // and its bytes: one for many peers is encoded once.
@@ -72,12 +73,37 @@ type peer struct {
 
 // An Event is news from a connection's goroutine.
 type Event struct {
-	Weight int // Roughly the work in its messages: their bytes, and something for each.
-
 	conn     *conn
 	accepted *config.Member
 	ended    bool
-	messages []wire.Value
+	messages []message
+}
+
+type message struct {
+	value  wire.Value
+	weight int
+}
+
+// From names the peer, and says whether its link is urgent.
+func (e Event) From() (peer string, urgent bool) { return e.conn.peer, e.conn.window == urgentWindow }
+
+// Weight is roughly the work of reading the event's messages: their bytes, and something for each.
+func (e Event) Weight() (weight int) {
+	for _, m := range e.messages {
+		weight += m.weight
+	}
+	return weight
+}
+
+// Split yields events that together are the same as e, and have at most one message each.
+func (e Event) Split(yield func(Event) bool) {
+	for len(e.messages) > 1 {
+		if !yield(Event{conn: e.conn, messages: e.messages[:1]}) {
+			return
+		}
+		e.messages = e.messages[1:]
+	}
+	yield(e)
 }
 
 // New returns a mesh whose connections last no longer than ctx.
@@ -117,8 +143,11 @@ func (m *Mesh) Events() <-chan Event { return m.events }
 
 // Handle passes on an event's messages, and any Down, to deliver.
 func (m *Mesh) Handle(e Event, deliver func(from string, message any)) {
-	if e.conn.waiting.Add(-int64(e.Weight))+int64(e.Weight) >= e.conn.window {
+	if weight := int64(e.Weight()); e.conn.waiting.Add(-weight)+weight >= e.conn.window {
 		signal(e.conn.handled)
+	}
+	if e.accepted != nil {
+		m.arriving.Delete(e.conn.peer)
 	}
 	p := m.peer(e.conn.peer)
 	switch {
@@ -140,7 +169,7 @@ func (m *Mesh) Handle(e Event, deliver func(from string, message any)) {
 	default:
 		p.backoff = 0
 		for _, message := range e.messages {
-			deliver(p.name, message)
+			deliver(p.name, message.value)
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/flow"
 	"example.com/relay/internal/protocol"
 )
 
@@ -23,6 +24,11 @@ const (
 	// A handshake ends once this many newer connections have come. So strangers can
 	// neither use up our memory, nor keep members out by sitting on every place.
 	maxHandshakes = 1024
+	// A handshake costs a third of a millisecond before we know whose it is, so each host has a rate
+	// limit. Its connections wait their turn, but for no longer than their diallers would.
+	handshakeRate    = 400
+	handshakeBurst   = 256
+	maxHandshakeWait = 2 * time.Second
 )
 
 // keepAlive finds a peer that lost power while the link was idle.
@@ -75,23 +81,32 @@ func (m *Mesh) Listen(address string) error {
 	}
 	m.unlisten = sync.OnceFunc(func() { listener.Close() })
 	context.AfterFunc(m.ctx, m.unlisten)
-	go func() {
-		var latest [maxHandshakes]context.CancelFunc
-		for i := 0; m.ctx.Err() == nil; {
-			raw, err := listener.Accept()
-			if err != nil {
-				time.Sleep(minBackoff) // Out of descriptors, most likely.
-				continue
-			}
-			if i = (i + 1) % maxHandshakes; latest[i] != nil {
-				latest[i]()
-			}
-			ctx, cancel := context.WithCancel(m.ctx)
-			latest[i] = cancel
-			go m.accept(ctx, raw)
-		}
-	}()
+	go m.listen(listener)
 	return nil
+}
+
+func (m *Mesh) listen(listener net.Listener) {
+	var latest [maxHandshakes]context.CancelFunc
+	limit := flow.Limit{PerSecond: handshakeRate, Burst: handshakeBurst}
+	for i := 0; m.ctx.Err() == nil; {
+		raw, err := listener.Accept()
+		if err != nil {
+			time.Sleep(minBackoff) // Out of descriptors, most likely.
+			continue
+		}
+		now, host := protocol.InstantOf(time.Now()), raw.RemoteAddr().(*net.TCPAddr).IP.String()
+		if limit.Wait(now, host, 1) > maxHandshakeWait {
+			raw.Close()
+			continue
+		}
+		i = (i + 1) % maxHandshakes
+		if latest[i] != nil {
+			latest[i]()
+		}
+		ctx, cancel := context.WithCancel(m.ctx)
+		latest[i] = cancel
+		go m.accept(ctx, raw, limit.Charge(now, host, 1))
+	}
 }
 
 // StopListening returns once the address is free. The end of the mesh's context frees it too, but only soon.
@@ -101,11 +116,20 @@ func (m *Mesh) StopListening() {
 	}
 }
 
-func (m *Mesh) accept(handshake context.Context, raw net.Conn) {
+func (m *Mesh) accept(handshake context.Context, raw net.Conn, wait time.Duration) {
+	select {
+	case <-time.After(wait):
+	case <-handshake.Done():
+	}
 	socket := tls.Server(raw, m.identity.Config)
 	member, err := m.authenticate(handshake, socket)
 	if err != nil {
 		slog.Debug("refused a connection", "from", raw.RemoteAddr(), "cause", err)
+		raw.Close()
+		return
+	}
+	// Each connection has its own window, so a peer must not open them faster than we take them.
+	if _, waiting := m.arriving.LoadOrStore(member.Name, true); waiting {
 		raw.Close()
 		return
 	}

@@ -11,7 +11,7 @@ import (
 // A Core is a node's state machine. It reads no clock, opens no socket and
 // starts no goroutine, so the same inputs always give the same Effects.
 //
-// It is driven in rounds: a Step for each input that is waiting, then Ready.
+// It is driven in rounds: a Step for each input in the round (see Inbox), then Ready.
 // The first round may have no inputs. Work that gains from batching belongs in Ready.
 type Core interface {
 	// Step takes one input: a message or a Down from the named member, or,

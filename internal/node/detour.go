@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/flow"
 	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
 )
@@ -15,10 +16,10 @@ import (
 //
 // This file carries the messages, and path.go chooses the route.
 
-// Relayed messages share a link with the ledger's log, so each outsider has an
-// allowance, in bytes a second. What is beyond it is lost, as in a cut.
+// Relayed messages share a link with the ledger's log, so each outsider has a
+// rate limit, in bytes a second. What is beyond it is lost, as in a cut.
 const (
-	allowance   = 16 << 20
+	relayRate   = 16 << 20
 	messageCost = 512
 	turnCost    = 256 << 10 // A Turn is cheap to send, and a Down dear to take.
 )
@@ -36,14 +37,14 @@ type Detours struct {
 
 	named map[string]*path // Nil for a member that cannot be reached by a detour.
 	paths []*path
-	spent map[string]protocol.Instant // When each outsider's allowance will be whole again.
+	limit flow.Limit // Of each outsider.
 }
 
 // WithDetours wraps the core of the configured node.
 func WithDetours(c *config.Node, core Core) *Detours {
 	return &Detours{
 		core: core, self: c.Self(), directory: c.Network, clock: protocol.Instant(time.Hour / time.Microsecond),
-		named: map[string]*path{}, spent: map[string]protocol.Instant{},
+		named: map[string]*path{}, limit: flow.Limit{PerSecond: relayRate, Burst: relayRate},
 	}
 }
 
@@ -160,24 +161,16 @@ func (d *Detours) relayed(by string, m *protocol.Relayed) {
 	switch {
 	case from == nil || to == nil:
 	case to.Name == d.self.Name:
-		var message wire.Value
 		p := d.path(from.Name)
-		if p != nil && slices.Contains(p.others, by) && wire.Decode(m.Message, wire.Message(&message)) == nil && message != nil {
+		if p == nil || !slices.Contains(p.others, by) {
+			return
+		}
+		if message, err := wire.DecodeMessage(m.Message); err == nil {
 			p.hear(by, message, m.Session == p.session && m.Place == p.got+1)
 		}
 	case from.Name != by:
 	case beside(from) && to.Role != config.Replica,
-		beside(to) && from.Role != config.Replica && d.spend(by, messageCost+len(m.Message)):
+		beside(to) && from.Role != config.Replica && d.limit.Allow(d.clock, by, messageCost+len(m.Message)):
 		d.out.Send(to.Name, m)
 	}
-}
-
-// spend reports whether an outsider's allowance covers some more bytes.
-func (d *Detours) spend(outsider string, bytes int) bool {
-	whole := max(d.spent[outsider], d.clock).Add(time.Duration(bytes) * time.Second / allowance)
-	if whole.Sub(d.clock) > time.Second {
-		return false
-	}
-	d.spent[outsider] = whole
-	return true
 }

@@ -205,7 +205,7 @@ func TestAFloodIsNotRelayed(t *testing.T) {
 	w := newTriangle(t)
 	large := &protocol.Relayed{From: w.directory.Member("mallory").Key, To: w.directory.Member("L/0").Key, Message: make([]byte, 1<<20)}
 	w.queues[pair{"mallory", "L/1"}] = slices.Repeat([]wire.Value{large}, 100)
-	if w.run(step); w.messages == 0 || w.messages > allowance>>20 {
+	if w.run(step); w.messages == 0 || w.messages > relayRate>>20 {
 		t.Errorf("%d MB were put on the ledger's own link", w.messages)
 	}
 }
@@ -218,7 +218,7 @@ func TestATurnBeyondTheAllowanceHidesNoGap(t *testing.T) {
 	w.cut[pair{"wallet", "L/1"}] = true
 	wallet.path("L/0").turn("L/1", 0)
 	w.run(5*step, "wallet")
-	replica.spent["wallet"] = replica.clock.Add(2 * time.Second)
+	replica.limit.Charge(replica.clock, "wallet", 2*relayRate)
 	w.hangUp("wallet", "L/1") // The wallet turns back, and what it sent that way is lost.
 	if w.run(5*time.Second, "L/0", "wallet"); !w.flowing() {
 		t.Error("the allowance is whole again, and the two do not talk")

@@ -89,7 +89,7 @@ func (p *path) post(via string, place uint64, m wire.Value, lazy bool) {
 	to := p.peer.Name
 	if via != "" {
 		data := encode(m)
-		if !p.spend(p.outsider, messageCost+len(data)) {
+		if !p.limit.Allow(p.clock, p.outsider, messageCost+len(data)) {
 			return
 		}
 		to, m = via, &protocol.Relayed{From: p.self.Key, To: p.peer.Key, Session: p.session, Place: place, Message: data}
@@ -170,7 +170,7 @@ func (p *path) hear(via string, input any, inOrder bool) {
 	case *protocol.Turn:
 		if m.Session > p.session {
 			p.open = false // Even if we cannot follow yet: what comes next may come after a gap.
-			if p.spend(p.peer.Name, turnCost) {
+			if p.limit.Allow(p.clock, p.peer.Name, turnCost) {
 				p.begin(via, m.Session)
 			}
 		}

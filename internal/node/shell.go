@@ -55,21 +55,22 @@ type Shell struct {
 	config *config.Node
 	world  World
 	posted chan any
+	inbox  Inbox[input]
 	direct atomic.Pointer[link.Mesh] // For SendNow.
 }
 
-// These bound the batches of input in one round, urgent and other counted apart,
-// and their weight, so that a flood cannot hold back the answers to what came before it.
-const (
-	maxRound       = 512
-	maxRoundWeight = 256 << 10
-	// A starved process takes seconds over that much, and a commit needs several rounds.
-	maxRoundTime = 150 * time.Millisecond
-)
+// An input is an event of a link, or else something local.
+type input struct {
+	event link.Event
+	local any
+}
+
+// maxPosted bounds the local inputs that wait to be taken into the inbox, and those in it.
+const maxPosted = 256
 
 // NewShell returns a shell for the configured node.
 func NewShell(c *config.Node, world World) *Shell {
-	return &Shell{config: c, world: world, posted: make(chan any, 256)}
+	return &Shell{config: c, world: world, posted: make(chan any, maxPosted)}
 }
 
 // Post gives the core a local input. It waits while the core is behind.
@@ -114,11 +115,11 @@ func (s *Shell) Run(ctx context.Context, core Core) error {
 	for {
 		select {
 		case e := <-mesh.Urgent():
-			mesh.Handle(e, step)
+			s.admit(e)
 		case e := <-mesh.Events():
-			mesh.Handle(e, step)
-		case input := <-s.posted:
-			step("", input)
+			s.admit(e)
+		case local := <-s.posts():
+			s.admitLocal(local)
 		case <-ticks:
 			step("", Tick{})
 		case <-alarm.C:
@@ -129,8 +130,16 @@ func (s *Shell) Run(ctx context.Context, core Core) error {
 		}
 		began := time.Now()
 		runtime.Gosched() // Other links that are readable get into this round.
-		s.drain(mesh, mesh.Urgent(), link.UrgentShare*maxRoundWeight, step)
-		s.drain(mesh, mesh.Events(), maxRoundWeight, step)
+		s.gather(mesh)
+		s.inbox.Round(func(in input) time.Duration {
+			start := s.world.Now()
+			if in.local != nil {
+				step("", in.local)
+			} else {
+				mesh.Handle(in.event, step)
+			}
+			return s.world.Now().Sub(start)
+		})
 		pacer.report(step)
 
 		effects := core.Ready(s.world.Now())
@@ -151,6 +160,9 @@ func (s *Shell) Run(ctx context.Context, core Core) error {
 		// The outbox uses these again, and would keep a whole checkpoint alive until the next.
 		clear(effects.Jobs)
 		clear(effects.Send)
+		if s.inbox.Len() > 0 {
+			alarm.Reset(0)
+		}
 		pacer.rest()
 		if s.Bottleneck {
 			loan.review(began, time.Now())
@@ -171,20 +183,37 @@ func (s *Shell) connect(ctx context.Context) (*link.Mesh, error) {
 	return mesh, nil
 }
 
-// drain steps through the inputs that are already waiting.
-func (s *Shell) drain(mesh *link.Mesh, events <-chan link.Event, maxWeight int, step func(string, any)) {
-	began := s.world.Now()
-	for n, weight := 0, 0; n < maxRound && weight < maxWeight && s.world.Now().Sub(began) < maxRoundTime; n++ {
+// gather moves all that is waiting into the inbox. Each link's window bounds what it can add.
+func (s *Shell) gather(mesh *link.Mesh) {
+	for {
 		select {
-		case e := <-events:
-			weight += e.Weight
-			mesh.Handle(e, step)
-		case input := <-s.posted:
-			step("", input)
+		case e := <-mesh.Urgent():
+			s.admit(e)
+		case e := <-mesh.Events():
+			s.admit(e)
+		case local := <-s.posts():
+			s.admitLocal(local)
 		default:
 			return
 		}
 	}
+}
+
+func (s *Shell) admit(event link.Event) {
+	from, urgent := event.From()
+	for e := range event.Split {
+		s.inbox.Add(input{event: e}, from, urgent, e.Weight())
+	}
+}
+
+func (s *Shell) admitLocal(local any) { s.inbox.Add(input{local: local}, "", true, 0) }
+
+// posts is where local inputs come from, while the inbox has room for them.
+func (s *Shell) posts() <-chan any {
+	if s.inbox.Len("") >= maxPosted {
+		return nil
+	}
+	return s.posted
 }
 
 func (s *Shell) do(ctx context.Context, job Job, failed chan<- error) {

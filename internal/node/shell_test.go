@@ -73,13 +73,13 @@ func dawdle(t *testing.T, each time.Duration) *dawdler {
 
 // An input may have come since the round began. With the earlier time, a late signature would pass for timely.
 func TestAnInputIsNotStampedWithTheStartOfItsRound(t *testing.T) {
-	if d := dawdle(t, time.Millisecond); d.behind > 0 || d.inputs != 10 {
+	if d := dawdle(t, quantum/10); d.behind > 0 || d.inputs != 10 {
 		t.Errorf("of %d inputs, one was stamped %v early", d.inputs, d.behind)
 	}
 }
 
 func TestASlowRoundLeavesInputForTheNext(t *testing.T) {
-	if d := dawdle(t, time.Second); d.inputs > 3 { // The one that woke it, and one from each queue.
+	if d := dawdle(t, time.Second); d.inputs > 1 {
 		t.Errorf("the round went on for %d s", d.inputs)
 	}
 }
@@ -134,5 +134,40 @@ func TestALazyMessageFromALongRoundDoesNotWaitForTheNext(t *testing.T) {
 	}
 	if shells.Wait(); ctx.Err() != context.Canceled {
 		t.Error("it never came")
+	}
+}
+
+// floodedRounds has two peers flood an inbox, and returns the longest that a third's input waited for them.
+func floodedRounds(size int, each time.Duration) (longest time.Duration) {
+	var inbox Inbox[string]
+	for range 10_000 {
+		inbox.Add("flood", "wallet", false, size)
+		inbox.Add("flood", "notary", true, size)
+	}
+	for range 100 {
+		var round time.Duration
+		inbox.Add("claim", "connector", false, 200)
+		inbox.Round(func(input string) time.Duration {
+			if input == "flood" {
+				round += each
+				return each
+			}
+			return 0
+		})
+		if inbox.Len("connector") > 0 {
+			return time.Hour
+		}
+		longest = max(longest, round)
+	}
+	return longest
+}
+
+func TestAFloodTakesOnlyItsPartOfARound(t *testing.T) {
+	for _, each := range []time.Duration{50 * time.Microsecond, time.Millisecond, 20 * time.Millisecond} {
+		for _, size := range []int{64, 4 << 20} {
+			if got, most := floodedRounds(size, each), 2*(1+urgentShare)*(quantum+each); got > most {
+				t.Errorf("with inputs of %d bytes that take %v, a claim waited %v", size, each, got)
+			}
+		}
 	}
 }

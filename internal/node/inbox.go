@@ -1,0 +1,51 @@
+package node
+
+import (
+	"time"
+
+	"example.com/relay/internal/flow"
+)
+
+const (
+	// quantum is how much of a round one sender may take. Each flood lengthens every
+	// round by this much, and a payment waits for several rounds at each node.
+	quantum = 2 * time.Millisecond
+	// urgentShare is how many quanta an urgent sender gets. Logs and verdicts come from
+	// a few peers, and must outpace the escrows that all the others ask for.
+	urgentShare = 3
+	// byteTime is charged for each byte of an input before its turn. It covers decrypting and decoding.
+	byteTime = 4 * time.Nanosecond
+)
+
+// An Inbox holds a core's inputs, and deals them out in rounds in which their
+// senders take turns. Each sender's inputs keep their order. So an input waits
+// for its own sender's backlog, and for at most a quantum and one input of each other's.
+// The shell and the simulator share it.
+type Inbox[T any] struct{ queue flow.Queue[arrival[T]] }
+
+type arrival[T any] struct {
+	input T
+	from  string
+	share int
+}
+
+// Add takes an input of some size in bytes. The node's own inputs are from nobody, and urgent.
+func (b *Inbox[T]) Add(input T, from string, urgent bool, size int) {
+	a := arrival[T]{input, from, 1}
+	if urgent {
+		a.share = urgentShare
+	}
+	b.queue.Push(a, size*int(byteTime)/a.share, from)
+}
+
+// Round gives step one round's inputs. It returns the time that each took, which its sender is charged.
+func (b *Inbox[T]) Round(step func(T) time.Duration) {
+	for a := range b.queue.Round(int(quantum)) {
+		// An overrun ends its sender's round, and no more: the cause may be that the process lost its CPU.
+		took := min(max(step(a.input), 0)/time.Duration(a.share), quantum)
+		b.queue.Charge(int(took), a.from)
+	}
+}
+
+// Len is the number of inputs that are waiting: those of one sender, or with none, all.
+func (b *Inbox[T]) Len(from ...string) int { return b.queue.Len(from...) }
