@@ -10,6 +10,7 @@ import (
 	"example.com/relay/internal/connector"
 	"example.com/relay/internal/ledger"
 	"example.com/relay/internal/notary"
+	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wallet"
 )
 
@@ -62,6 +63,7 @@ func metrics(s *Status) *sheet {
 	m.flag("ready", "Whether it has caught up.", s.Ready)
 	m.flag("reload_failed", "Whether it refused what its files say, and runs by older ones.", s.ReloadFailed != "")
 	m.gauge("clock_seconds", "Its wall clock.", float64(s.Now.UnixMicro())/1e6)
+	m.counter("signatures_checked", "Signatures that it has checked.", protocol.SignaturesChecked())
 	switch {
 	case s.Ledger != nil:
 		m.ledger(s.Ledger)

@@ -61,7 +61,7 @@ func (m *Mesh) newConn(peer *config.Member, inbound bool) *conn {
 		wake: make(chan struct{}, 1), handled: make(chan struct{}, 1),
 		limit: flow.Limit{PerSecond: shortcutRate, Burst: 2 * MaxMessage},
 	}
-	if peer.Role == config.Notary || peer.Role == config.Replica && !m.notary {
+	if IsUrgent(m.role, peer.Role) {
 		c.events, c.window = m.urgent, urgentWindow
 	}
 	c.ctx, c.close = context.WithCancel(m.ctx)

@@ -48,7 +48,7 @@ type Mesh struct {
 
 	ctx       context.Context
 	identity  identity
-	notary    bool // Whether its own member is one.
+	role      config.Role // Of its own member.
 	directory atomic.Pointer[config.Directory]
 	unlisten  func() // Nil unless it listens.
 	urgent    chan Event
@@ -109,13 +109,10 @@ func (e Event) Split(yield func(Event) bool) {
 // New returns a mesh whose connections last no longer than ctx.
 func New(ctx context.Context, key protocol.PrivateKey, directory *config.Directory) (*Mesh, error) {
 	id, err := newIdentity(key)
-	m := &Mesh{ctx: ctx, identity: id, urgent: make(chan Event, 64), events: make(chan Event, 64), peers: map[string]*peer{}}
+	m := &Mesh{ctx: ctx, identity: id, urgent: make(chan Event, 1024), events: make(chan Event, 64), peers: map[string]*peer{}}
 	m.directory.Store(directory)
 	if self := directory.Holder(key.Public()); self != nil {
-		m.notary = self.Role == config.Notary
-	}
-	if m.notary {
-		m.urgent = make(chan Event, 1024) // A link that waits for room here holds up its shortcut too.
+		m.role = self.Role
 	}
 	return m, err
 }
@@ -133,9 +130,13 @@ func (m *Mesh) SetDirectory(directory *config.Directory, deliver func(from strin
 
 func same(a, b *config.Member) bool { return a != nil && b != nil && a.Key == b.Key }
 
-// Urgent has the events of links to replicas and notaries. They are few, and
-// carry the logs and the verdicts, which must not queue behind every caller's new payments.
+// IsUrgent reports whether a peer's link is urgent. Those of replicas and notaries are few, and carry the logs and the verdicts.
 // To a notary, though, replicas are callers: their questions can be answered only once its log has moved.
+func IsUrgent(own, peer config.Role) bool {
+	return peer == config.Notary || peer == config.Replica && own != config.Notary
+}
+
+// Urgent has the events of urgent links. It is long, since a link that waits for room here holds up its shortcut too.
 func (m *Mesh) Urgent() <-chan Event { return m.urgent }
 
 // Events has those of all other links.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
@@ -69,8 +70,14 @@ var (
 	verifier = cache.NewVerifier(cache.NewLRUCache(1024))
 )
 
+var checked atomic.Uint64
+
+// SignaturesChecked counts the signatures that this program has checked. They are most of a node's work.
+func SignaturesChecked() uint64 { return checked.Load() }
+
 // Signed reports whether sig is k's signature of h.
 func (k PublicKey) Signed(h Hash, sig Signature) bool {
+	checked.Add(1)
 	return verifier.VerifyWithOptions(k[:], h[:], sig[:], zip215)
 }
 
@@ -106,6 +113,7 @@ func verifyBatch(checks []Check) []bool {
 	case 1:
 		return []bool{checks[0].Key.Signed(checks[0].Hash, checks[0].Signature)}
 	}
+	checked.Add(uint64(len(checks)))
 	batch := ed25519.NewBatchVerifierWithCapacity(len(checks))
 	for i := range checks {
 		c := &checks[i]

@@ -10,16 +10,6 @@ import (
 
 // This file is the audit of what senders are told.
 
-// attempts lists the sender's slots under an order's key.
-func (a *audit) attempts(o *order) (slots []*entry) {
-	for _, e := range a.shown {
-		if e.order == o && e.in == nil {
-			slots = append(slots, e)
-		}
-	}
-	return slots
-}
-
 // told checks an answer to a sender against what the ledgers have shown.
 func (a *audit) told(o *order, answer client.Payment) {
 	if was := o.answer; was != nil && (was.Amount != answer.Amount ||
@@ -27,7 +17,7 @@ func (a *audit) told(o *order, answer client.Payment) {
 		a.breach("an answer is final", "%s was %s for %d, and is now %s for %d", o.Key, was.State, was.Amount, answer.State, answer.Amount)
 	}
 	states := map[protocol.State]int{}
-	for _, e := range a.attempts(o) {
+	for _, e := range o.slots {
 		states[e.State]++
 	}
 	truth := client.Pending
@@ -68,7 +58,8 @@ func (a *audit) checkReceipt(o *order, answer client.Payment) {
 // refused checks a wallet's refusal to take an order at all.
 func (a *audit) refused(o *order, refusal *client.Error) {
 	differs := func(other client.Order) bool { return other != o.asked[0] }
-	if refusal.Code != string(protocol.KeyReused) || !slices.ContainsFunc(o.asked, differs) {
+	reused := refusal.Code == string(protocol.KeyReused) && slices.ContainsFunc(o.asked, differs)
+	if !reused && !o.dust {
 		a.breach("an order is safe to repeat", "%s: %v", o.Key, refusal)
 	}
 }

@@ -129,7 +129,7 @@ func (a *audit) overhear(from *machine, message wire.Value) {
 func (a *audit) delivered(to *process, from *machine, message wire.Value) {
 	switch m := message.(type) {
 	case *protocol.Submit:
-		if m.Accept && to.clock() <= m.Terms.Deadline {
+		if m.Accept && from.Name != flooder && to.clock() <= m.Terms.Deadline {
 			f := a.facts(m.Terms.ID())
 			f.inTime = append(f.inTime, to.Name)
 		}
@@ -185,6 +185,10 @@ func (a *audit) see(ledger string, shown *protocol.Escrow) {
 // prepared checks an escrow when it is first shown.
 func (a *audit) prepared(e *entry) {
 	e.payment = a.facts(e.Terms.ID())
+	if e.Payer == flooder {
+		e.order = &order{dust: true}
+		return
+	}
 	payer := a.named[e.Payer]
 	if payer != nil {
 		if e.in = a.escrows[protocol.EscrowID(e.Key)]; e.in == nil {
@@ -193,7 +197,8 @@ func (a *audit) prepared(e *entry) {
 		e.order, e.in.onward = e.in.order, append(e.in.onward, e)
 	} else {
 		payer = a.named[walletOf(e.ledger)]
-		e.order = a.orders[slices.IndexFunc(a.orders, func(o *order) bool { return protocol.KeyOf(o.Key) == e.Key })]
+		e.order = a.bySlot[e.Key]
+		e.order.slots = append(e.order.slots, e)
 	}
 	if e.State == protocol.Voided {
 		return
@@ -296,6 +301,8 @@ func (a *audit) settled(e *entry) {
 			a.breach("a late signature aborts", "%s was signed %v late", e.order.Key, f.accepted.Sub(e.Terms.Deadline))
 		case !executed && !f.declined && !a.notaryFault && !slices.ContainsFunc(a.committees[e.Terms.Committee].Members, absent):
 			a.breach("a timely signature executes", "every notary had that of %s", e.order.Key)
+		case a.spec.flooded && !e.order.dust && e.SettledAt.Sub(e.Terms.Deadline) > refundBound:
+			a.breach("no flood delays a refund", "%s settled %v after its deadline", e.order.Key, e.SettledAt.Sub(e.Terms.Deadline))
 		}
 	} else if executed && e.SettledAt >= e.Expiry {
 		a.breach("an expired escrow refunds", "%s", describe(&e.Escrow))

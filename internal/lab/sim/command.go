@@ -20,14 +20,14 @@ import (
 )
 
 // Sweep runs count seeds from first, some at a time, until ctx ends. It calls each with one result at a time.
-func Sweep(ctx context.Context, first, count uint64, parallel int, each func(Result)) {
+func Sweep(ctx context.Context, run func(uint64, io.Writer) Result, first, count uint64, parallel int, each func(Result)) {
 	var next atomic.Uint64
 	var workers sync.WaitGroup
 	var mu sync.Mutex
 	for range parallel {
 		workers.Go(func() {
 			for n := next.Add(1); n <= count && ctx.Err() == nil; n = next.Add(1) {
-				result := Run(first+n-1, nil)
+				result := run(first+n-1, nil)
 				mu.Lock()
 				each(result)
 				mu.Unlock()
@@ -41,7 +41,7 @@ func Sweep(ctx context.Context, first, count uint64, parallel int, each func(Res
 func Command() *cobra.Command {
 	var first, count uint64
 	var parallel, failures int
-	var trace bool
+	var trace, flooded bool
 	cmd := &cobra.Command{
 		Use: "sim", Short: "Run whole networks on virtual time, under seeded faults and cheats",
 		Long: `Run whole networks of real cores on virtual time, and check every promise. Each seed
@@ -53,12 +53,16 @@ The exit status is 0 if every seed passes, and 1 if any does not.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			slog.SetDefault(slog.New(slog.DiscardHandler))
 			debug.SetGCPercent(800)
+			run := Run
+			if flooded {
+				run, parallel = RunFlood, 1
+			}
 			if trace {
 				out := bufio.NewWriter(cmd.OutOrStdout())
 				defer out.Flush()
-				return Run(first, out).Err
+				return run(first, out).Err
 			}
-			return sweep(cmd.Context(), cmd.OutOrStdout(), first, count, max(parallel, 1), failures)
+			return sweep(cmd.Context(), cmd.OutOrStdout(), run, first, count, max(parallel, 1), failures)
 		},
 	}
 	cmd.Flags().Uint64Var(&first, "seed", 1, "the first seed")
@@ -66,14 +70,15 @@ The exit status is 0 if every seed passes, and 1 if any does not.`,
 	cmd.Flags().IntVar(&parallel, "parallel", runtime.GOMAXPROCS(0), "how many to run at a time")
 	cmd.Flags().IntVar(&failures, "failures", 10, "stop after this many have failed")
 	cmd.Flags().BoolVar(&trace, "trace", false, "run only the first seed, and print all that happens")
+	cmd.Flags().BoolVar(&flooded, "flood", false, "give work a cost, and have some parties send all that they can; one seed at a time")
 	return cmd
 }
 
-func sweep(ctx context.Context, out io.Writer, first, count uint64, parallel, failures int) error {
+func sweep(ctx context.Context, out io.Writer, run func(uint64, io.Writer) Result, first, count uint64, parallel, failures int) error {
 	sweeping, stop := context.WithCancel(ctx)
 	defer stop()
 	began, counts, ran, failed := time.Now(), map[string]int{}, 0, 0
-	Sweep(sweeping, first, count, parallel, func(r Result) {
+	Sweep(sweeping, run, first, count, parallel, func(r Result) {
 		for what, n := range r.Counts {
 			counts[what] += n
 		}

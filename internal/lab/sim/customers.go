@@ -19,8 +19,10 @@ type order struct {
 	wait   time.Duration // As a row's ActionMS.
 	fickle bool          // After a crash the sender may ask again with another amount.
 	sure   bool          // Nothing in this run may keep it from being paid.
+	dust   bool          // It is part of a flood, and may be turned away.
 
 	asked   []client.Order
+	slots   []*entry        // The sender's, as its ledger has shown them.
 	answer  *client.Payment // The latest, and once final the only one.
 	refusal *client.Error   // Of the latest request, if the wallet did not take it.
 	waiting int             // Requests that have yet to get a final answer.
@@ -45,7 +47,7 @@ func (m *machine) call(do func(*process, *wallet.Wallet)) {
 	check = func() {
 		switch {
 		case done:
-		case p != nil && p.alive() && len(p.inbox) > 0:
+		case p != nil && p.alive() && p.inbox.Len("") > 0:
 			m.after(100*ms, check)
 		default:
 			m.call(do)
@@ -57,7 +59,7 @@ func (m *machine) call(do func(*process, *wallet.Wallet)) {
 // place sends an order, and sends it again after each crash until the answer is final.
 func (w *world) place(o *order, request client.Order) {
 	if w.byKey[o.Key] == nil {
-		w.orders, w.byKey[o.Key] = append(w.orders, o), o
+		w.orders, w.byKey[o.Key], w.bySlot[protocol.KeyOf(o.Key)] = append(w.orders, o), o, o
 	}
 	o.waiting++
 	w.walletFor(o.Sender).call(func(p *process, core *wallet.Wallet) {

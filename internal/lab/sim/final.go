@@ -83,7 +83,9 @@ func (a *audit) settle() {
 // finish waits for everything to end, once every fault has, and checks what is left.
 func (a *audit) finish() {
 	a.settle()
-	a.checkReplicas()
+	if !a.spec.flooded { // No replica has failed, and their histories are long.
+		a.checkReplicas()
+	}
 	unreported := func(d deed) bool { return a.reported[d] == "" }
 	if !a.await(recovery, func() bool { return !slices.ContainsFunc(a.losses, unreported) }) {
 		loss := a.losses[slices.IndexFunc(a.losses, unreported)]

@@ -113,6 +113,9 @@ func (p *process) send(e node.Envelope) {
 		return
 	}
 	to, data := p.peer(p.named[e.To]), wire.Encode(wire.Message(&e.Message))
+	if to.Name != operator {
+		p.work(len(data), func() {})
+	}
 	if len(to.batch) == 0 {
 		p.unsent, to.due = append(p.unsent, to), p.now.Add(link.LazyDelay)
 	}
@@ -167,10 +170,10 @@ func (c *conn) knock(timeout protocol.Instant) {
 			p := to.process
 			other := &conn{owner: p, peer: p.peer(from), inbound: true, other: c}
 			c.other = other
-			p.receive(other.accepted)
+			other.receive(0, other.accepted)
 			c.write(c.queue)
 		case to.process == nil || w.now >= timeout:
-			c.owner.receive(c.ended)
+			c.receive(0, c.ended)
 		default:
 			w.after(250*ms, func() { c.knock(timeout) })
 		}
@@ -194,7 +197,7 @@ func (c *conn) write(messages [][]byte) {
 	case c.other == nil:
 		c.queue = append(c.queue, messages...)
 	default:
-		c.transmit(messages, 0)
+		c.transmit(messages, c.owner.busyFor())
 	}
 }
 
@@ -222,25 +225,27 @@ func (c *conn) pump() {
 		case !c.owner.alive() && c.owner.process != nil && messages != nil:
 			c.other.reset() // The machine is back, and knows of no such connection.
 		case messages == nil:
-			c.owner.receive(c.ended)
+			c.receive(0, c.ended)
 		default:
-			c.owner.receive(func() { c.deliver(messages) })
+			for _, data := range messages {
+				c.receive(len(data), func() { c.deliver(data) })
+			}
 		}
 	}
 }
 
-func (c *conn) deliver(messages [][]byte) {
+func (c *conn) receive(size int, step func()) { c.owner.receive(c.peer, size, step) }
+
+func (c *conn) deliver(data []byte) {
 	if c.closed {
 		return
 	}
 	c.peer.backoff = 0
-	for _, data := range messages {
-		var message wire.Value
-		if err := wire.Decode(data, wire.Message(&message)); err != nil {
-			c.owner.breach("a message decodes", "from %s to %s: %x", c.peer.Name, c.owner.Name, data)
-		}
-		c.owner.detours.Step(c.owner.clock(), c.peer.Name, message)
+	message, err := wire.DecodeMessage(data)
+	if err != nil {
+		c.owner.breach("a message decodes", "from %s to %s: %.100x", c.peer.Name, c.owner.Name, data)
 	}
+	c.owner.detours.Step(c.owner.clock(), c.peer.Name, message)
 }
 
 func (c *conn) ended() {
@@ -274,7 +279,7 @@ func (c *conn) close(wait time.Duration) {
 // reset breaks a connection from outside. The other end finds out later.
 func (c *conn) reset() {
 	c.incoming = nil
-	c.owner.receive(c.ended)
+	c.receive(0, c.ended)
 }
 
 // conns lists the process's connections, in an order that does not vary.

@@ -26,6 +26,8 @@ func (p *process) boot() (err error) {
 	switch {
 	case p.Name == operator:
 		p.core = p.audit.open()
+	case p.Name == flooder:
+		p.core = sink{}
 	case p.Role == config.Replica:
 		var replica *ledger.Replica
 		replica, err = ledger.Open(p.config, p.disk.(*ledgerDisk).Disk, ledger.Options{

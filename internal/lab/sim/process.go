@@ -5,6 +5,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/lab/cheats"
+	"example.com/relay/internal/link"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
@@ -36,7 +37,8 @@ type process struct {
 	tickEvery time.Duration
 	close     func()
 
-	inbox   []func()
+	inbox   node.Inbox[func() time.Duration]
+	freeAt  protocol.Instant // When it will have done the work that it has begun.
 	roundAt protocol.Instant // When the next round is due, or zero.
 	jobs    []*node.Job      // Started, and not yet done.
 	peers   map[string]*peer
@@ -63,7 +65,7 @@ func (o overheard) Ready(now protocol.Instant) node.Effects {
 		o.audit.overhear(o.machine, e.Message)
 		o.audit.asked(o.process, *e)
 		if o.listener != nil {
-			o.listener(o.machine, e.Message)
+			o.listener(o.machine, *e)
 		}
 	}
 	return effects
@@ -140,18 +142,26 @@ func (p *process) tick() {
 }
 
 // post gives the core a local input.
-func (p *process) post(input any) { p.receive(func() { p.detours.Step(p.clock(), "", input) }) }
+func (p *process) post(input any) {
+	p.receive(nil, 0, func() { p.detours.Step(p.clock(), "", input) })
+}
 
-// receive queues something for the next round, which is late enough that other inputs may join it.
-func (p *process) receive(step func()) {
-	if p.alive() {
-		p.inbox = append(p.inbox, step)
-		p.roundBy(p.now.Add(p.between(0, p.spec.busy)))
+// receive queues something of a size, from a peer or from nobody. The next round is late enough that other inputs may join it.
+func (p *process) receive(from *peer, size int, step func()) {
+	if !p.alive() {
+		return
 	}
+	name, urgent := "", true
+	if from != nil {
+		name, urgent = from.Name, link.IsUrgent(p.Role, from.Role)
+	}
+	p.inbox.Add(func() time.Duration { return p.work(size, step) }, name, urgent, size)
+	p.roundBy(p.now.Add(p.between(0, p.spec.busy)))
 }
 
 func (p *process) roundBy(t protocol.Instant) {
-	if t = max(t, p.now); p.roundAt != 0 && p.roundAt <= t {
+	t = max(t, p.now, p.freeAt)
+	if p.roundAt != 0 && p.roundAt <= t {
 		return
 	}
 	p.roundAt = t
@@ -163,12 +173,10 @@ func (p *process) roundBy(t protocol.Instant) {
 }
 
 func (p *process) round() {
-	inbox := p.inbox
-	p.inbox, p.roundAt = nil, 0
-	for _, step := range inbox {
-		step()
-	}
-	effects := p.detours.Ready(p.clock())
+	p.roundAt = 0
+	p.inbox.Round(func(step func() time.Duration) time.Duration { return step() })
+	var effects node.Effects
+	p.work(0, func() { effects = p.detours.Ready(p.clock()) })
 	for _, job := range effects.Jobs {
 		p.do(job)
 	}
@@ -180,6 +188,9 @@ func (p *process) round() {
 	}
 	if next := p.flush(); next != 0 {
 		p.roundBy(next)
+	}
+	if p.inbox.Len() > 0 {
+		p.roundBy(p.now)
 	}
 	if effects.Wake != 0 {
 		// A round takes time, so even a core that always asks for another lets the world go on.
@@ -193,11 +204,13 @@ func (p *process) do(job node.Job) {
 		p.jobs = p.jobs[1:]
 	}
 	p.jobs = append(p.jobs, &job)
-	p.after(p.between(p.spec.sync/4, p.spec.sync)+p.slowDisk, func() {
+	p.after(p.busyFor()+p.between(p.spec.sync/4, p.spec.sync)+p.slowDisk, func() {
 		if !p.alive() {
 			return
 		}
-		result, err := job()
+		var result any
+		var err error
+		p.work(0, func() { result, err = job() })
 		job = nil
 		if err != nil {
 			p.breach("a node keeps running", "%s: %v", p.Name, err)

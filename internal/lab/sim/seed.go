@@ -28,6 +28,7 @@ const (
 	calm  weather = "calm"  // No faults, though nodes may cheat.
 	rough weather = "rough" // Ledgers and connectors stay within their bounds, so nobody honest may lose money.
 	storm weather = "storm" // Anything but too many liars and lost disks.
+	flood weather = "flood" // No faults, but work takes time, and some parties send all that they can.
 )
 
 // A plot is the part of a run that its seed makes up.
@@ -47,22 +48,29 @@ type plot struct {
 const warmUp = 1500 * ms
 
 // Run plays one seed. It writes all that happens to trace, unless that is nil.
-func Run(seed uint64, trace io.Writer) (result Result) {
+func Run(seed uint64, trace io.Writer) Result {
+	return play(seed, trace, func(p *plot) {
+		p.weather = pick(p.world, []weather{calm, rough, rough, rough, storm, storm, storm, storm})
+		p.span = p.between(time.Second, 6*time.Second)
+		p.listener = p.spring
+		p.open(p.drawSpec())
+		p.runUntil(p.now.Add(warmUp))
+		p.drawCheats()
+		p.drawFaults()
+		p.drawOrders()
+	})
+}
+
+// play has draw make up a run, and sees it through.
+func play(seed uint64, trace io.Writer, draw func(*plot)) (result Result) {
 	p := &plot{world: newWorld(rand.New(rand.NewPCG(seed, 0)), trace)}
 	defer func() {
 		result = Result{Seed: seed, Err: asError(recover()), Digest: p.digest.Sum64(), Counts: p.counts}
 		p.close()
 	}()
-	p.weather = pick(p.world, []weather{calm, rough, rough, rough, storm, storm, storm, storm})
-	p.span = p.between(time.Second, 6*time.Second)
+	draw(p)
 	p.counts["runs, "+string(p.weather)]++
-	p.listener = p.spring
-	p.open(p.drawSpec())
 	p.say("%s weather on %+v", p.weather, *p.spec)
-	p.runUntil(p.now.Add(warmUp))
-	p.drawCheats()
-	p.drawFaults()
-	p.drawOrders()
 	p.runUntil(p.end)
 	p.say("all is healed")
 	p.audit.finish()
@@ -83,6 +91,9 @@ func asError(panicked any) error {
 func (p *plot) drawSpec() *spec {
 	w := p.world
 	p.commit, p.uniform = pick(w, []time.Duration{0, 0, 400 * ms, 1500 * ms}), w.oneIn(2)
+	if p.weather == flood {
+		p.commit, p.uniform = 0, true
+	}
 	s := &spec{
 		// As "relay init" would publish them.
 		bounds:   protocol.Bounds{Message: 100 * ms, Commit: 250*ms + p.commit*5/4, Failover: 1500 * ms, Skew: 50 * ms},

@@ -15,7 +15,7 @@ func TestMain(m *testing.M) {
 // Every promise holds on the first seeds, and they are not idle ones.
 func TestSeeds(t *testing.T) {
 	counts := map[string]int{}
-	Sweep(t.Context(), 1, 120, runtime.GOMAXPROCS(0), func(r Result) {
+	Sweep(t.Context(), Run, 1, 120, runtime.GOMAXPROCS(0), func(r Result) {
 		if r.Err != nil {
 			t.Errorf("%v\nTo see it: go run ./cmd/relay sim --trace --seed %d", r.Err, r.Seed)
 		}
@@ -36,7 +36,7 @@ func TestSeeds(t *testing.T) {
 func TestASeedReplaysExactly(t *testing.T) {
 	digests := map[uint64]uint64{}
 	for range 2 {
-		Sweep(t.Context(), 1001, 16, runtime.GOMAXPROCS(0), func(r Result) {
+		Sweep(t.Context(), Run, 1001, 16, runtime.GOMAXPROCS(0), func(r Result) {
 			if seed, seen := digests[r.Digest]; seen && seed != r.Seed {
 				t.Errorf("seeds %d and %d gave the same run", seed, r.Seed)
 			}
@@ -50,7 +50,7 @@ func TestASeedReplaysExactly(t *testing.T) {
 
 // The loss lay on the second page of the connector's history.
 func TestASeedThatOnceHidALoss(t *testing.T) {
-	Sweep(t.Context(), 50043, 1, 1, func(r Result) {
+	Sweep(t.Context(), Run, 50043, 1, 1, func(r Result) {
 		if r.Err != nil {
 			t.Error(r.Err)
 		}

@@ -26,6 +26,9 @@ type spec struct {
 	sync    time.Duration // Any job.
 	block   time.Duration // A turn in a committee's log.
 
+	costs   costs
+	flooded bool // The flooder is a member.
+
 	lossy           bool // A connection that ends may lose the last of what was written.
 	fickleLog       bool // Even honest proposers meddle with blocks.
 	idleBlocks      int  // Each block is followed by fewer empty ones than this, which makes members checkpoint and prune.
@@ -81,6 +84,9 @@ func (w *world) enrol() {
 		return c
 	}
 	add(operator, config.Client, "")
+	if s.flooded {
+		add(flooder, config.Connector, "")
+	}
 	for _, name := range s.notaries {
 		add(name, config.Notary, "")
 	}
@@ -135,6 +141,9 @@ func (w *world) pin(t trust) *config.Trust {
 
 func (w *world) genesis(ledger string) *config.LedgerSettings {
 	g := &config.LedgerSettings{Customers: customers, CustomerBalance: customerBalance, CustomerOwner: w.named[walletOf(ledger)].Key}
+	if w.spec.flooded {
+		g.Accounts = append(g.Accounts, config.Account{Name: flooder, Owner: w.named[flooder].Key, Balance: customerBalance})
+	}
 	for _, c := range w.spec.connectors {
 		if slices.Contains(c.ledgers, ledger) {
 			account := config.Account{Name: c.name, Owner: w.named[c.name].Key, Balance: c.money}

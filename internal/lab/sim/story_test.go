@@ -124,7 +124,8 @@ func newStory(t *testing.T, declarations []line) *story {
 	for _, l := range declarations {
 		declare(network, l)
 	}
-	s.listener, s.audit.untimely = s.listen, true
+	s.listener = func(from *machine, e node.Envelope) { s.listen(from, e.Message) }
+	s.audit.untimely = true
 	s.open(network)
 	s.runUntil(s.now.Add(warmUp))
 	return s
@@ -272,7 +273,7 @@ func (s *story) invite(l line) {
 // speak sends a message in the first wallet's name, to say what it never would.
 func (s *story) speak(to string, m wire.Value) {
 	p := s.named[walletOf(s.spec.ledgers[0].id)].process
-	p.receive(func() { p.send(node.Envelope{To: to, Message: m}) })
+	p.receive(nil, 0, func() { p.send(node.Envelope{To: to, Message: m}) })
 	s.runUntil(s.now.Add(50 * ms))
 }
 
@@ -341,7 +342,7 @@ func (s *story) tell(o *order) string {
 			hops(next, indent+"  ")
 		}
 	}
-	for _, e := range s.audit.attempts(o) {
+	for _, e := range o.slots {
 		hops(e, "  ")
 	}
 	return text

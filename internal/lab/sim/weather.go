@@ -8,6 +8,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/lab/cheats"
 	"example.com/relay/internal/ledger/replication"
+	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
 	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
@@ -40,8 +41,8 @@ type ambush struct {
 
 const patience = time.Second
 
-func (p *plot) spring(from *machine, message wire.Value) {
-	if len(p.ambushes) == 0 || !momentous(message) {
+func (p *plot) spring(from *machine, e node.Envelope) {
+	if len(p.ambushes) == 0 || !momentous(e.Message) {
 		return
 	}
 	p.ambushes = slices.DeleteFunc(p.ambushes, func(a ambush) bool {

@@ -18,7 +18,6 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
-	"example.com/relay/internal/wire"
 )
 
 // epoch is when every run begins: the start of 2030.
@@ -40,12 +39,13 @@ type world struct {
 	logs      map[protocol.CommitteeID]*chain
 	orders    []*order
 	byKey     map[string]*order
+	bySlot    map[protocol.Hash]*order
 	audit     *audit
 
 	digest   hash.Hash64 // Of every message, with its time.
 	trace    io.Writer   // Nil unless someone is reading.
 	counts   map[string]int
-	listener func(from *machine, message wire.Value) // Optional: hears each message as it is sent.
+	listener func(from *machine, e node.Envelope) // Optional: hears each message as it is sent.
 }
 
 var crcTable = crc64.MakeTable(crc64.ECMA)
@@ -53,7 +53,8 @@ var crcTable = crc64.MakeTable(crc64.ECMA)
 func newWorld(random *rand.Rand, trace io.Writer) *world {
 	w := &world{
 		now: epoch, rand: random, named: map[string]*machine{}, logs: map[protocol.CommitteeID]*chain{},
-		byKey: map[string]*order{}, digest: crc64.New(crcTable), trace: trace, counts: map[string]int{},
+		byKey: map[string]*order{}, bySlot: map[protocol.Hash]*order{},
+		digest: crc64.New(crcTable), trace: trace, counts: map[string]int{},
 	}
 	w.audit = newAudit(w)
 	return w
