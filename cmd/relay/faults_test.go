@@ -133,6 +133,14 @@ func TestPromisesHoldAmongCheats(test *testing.T) {
 	}
 }
 
+// The first member of a committee is its collector, and it is that which the selector finds once payments have begun.
+func TestPromisesHoldWithACheatingCollector(test *testing.T) {
+	newTerminal(test).inject(16, 10_000, []trial{
+		{`{"at_ms": 4000, "do": "misbehave", "target": ["notaries/leader"], "how": ["silent", "lie", "equivocate", "censor"]}`,
+			"batches_made_up batches_split batches_refused seals_withheld seals_leaked consensus_messages_withheld votes_made_up votes_equivocated blocks_censored"},
+	}, "atomic")
+}
+
 func TestAnEventThatCannotBeInjectedIsUnusable(test *testing.T) {
 	t := newTerminal(test)
 	for event, complaint := range map[string]string{

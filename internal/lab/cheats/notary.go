@@ -13,7 +13,7 @@ import (
 
 // Notary makes a notary's core cheat. The core is kept from hearing of a
 // payment, and whatever is said of it is made up here and signed with the
-// notary's key. The core goes on taking part in the log itself.
+// notary's key. The core goes on taking part in the log, unless Consensus sees to that.
 func Notary(core node.Core, c *config.Node, will Will) node.Core {
 	return &crookedNotary{core: core, config: c, will: will, payments: map[protocol.PaymentID]How{}, leaders: map[string]string{}}
 }
@@ -31,9 +31,10 @@ type crookedNotary struct {
 
 // A seat is what the core's own entries give away about its place on a committee.
 type seat struct {
-	latest notary.Entry
-	peers  []string
-	unsent [2][]notary.Observation // For each half of the peers.
+	latest    notary.Entry
+	peers     []string
+	unsent    [2][]notary.Observation // For each half of the peers.
+	collector *collector              // Nil unless the place is the first.
 }
 
 func (n *crookedNotary) seat(id protocol.CommitteeID) *seat {
@@ -84,8 +85,15 @@ func (n *crookedNotary) sift(now protocol.Instant, from string, input any) any {
 			}
 		}
 		n.will.Count("answers_ignored")
-		n.testify(how, &m.Terms, m.Accept && now <= m.Terms.Deadline, m.Signature, ledgers)
-		return nil
+		timely := m.Accept && now <= m.Terms.Deadline
+		n.testify(how, &m.Terms, timely, m.Signature, ledgers)
+		if s := n.seat(m.Terms.Committee); s == nil || s.collector == nil || !s.collector.take(now, how, answer{m, timely, ledgers}) {
+			return nil
+		}
+	case *notary.Countersignature:
+		if s := n.seat(m.Committee); s != nil && s.collector != nil {
+			s.collector.count(n.place(s, from), len(s.peers)+1, m)
+		}
 	case *protocol.Ask:
 		return &protocol.Ask{Payments: slices.DeleteFunc(slices.Clone(m.Payments), func(t protocol.Terms) bool {
 			how := n.how(now, t.ID())
@@ -107,6 +115,17 @@ func (n *crookedNotary) sift(now protocol.Instant, from string, input any) any {
 		}
 	}
 	return input
+}
+
+// place is a peer's on a committee whose first member this notary is. Members are in the order of their keys.
+func (n *crookedNotary) place(s *seat, peer string) int {
+	place, key := 1, n.config.Network.Member(peer).Key
+	for _, other := range s.peers {
+		if n.config.Network.Member(other).Key.Compare(key) < 0 {
+			place++
+		}
+	}
+	return place
 }
 
 // countersign answers the collector as the batch's first cheat says, and returns
@@ -161,8 +180,13 @@ func (n *crookedNotary) testify(how How, t *protocol.Terms, timely bool, signatu
 func (n *crookedNotary) Ready(now protocol.Instant) node.Effects {
 	effects, honest := n.core.Ready(now), n.honest()
 	for _, e := range effects.Send {
-		if entry, ok := e.Message.(*notary.Entry); ok {
-			n.learn(e.To, entry)
+		switch m := e.Message.(type) {
+		case *notary.Entry:
+			n.learn(e.To, m)
+		case *notary.Batch:
+			if s := n.seat(m.Committee); s != nil {
+				s.collector.model = m
+			}
 		}
 	}
 	if honest {
@@ -180,6 +204,9 @@ func (n *crookedNotary) Ready(now protocol.Instant) node.Effects {
 			}
 		}
 		s.unsent = [2][]notary.Observation{}
+		if s.collector != nil {
+			s.collector.flush(now, s.peers)
+		}
 	}
 	send := slices.Clone(n.out.Take().Send)
 	for _, e := range effects.Send {
@@ -196,6 +223,9 @@ func (n *crookedNotary) learn(peer string, entry *notary.Entry) {
 	if s == nil {
 		s = new(seat)
 		n.seats = append(n.seats, s)
+		if entry.Member == 0 {
+			s.collector = &collector{key: n.config.Key, will: &n.will, out: &n.out}
+		}
 	}
 	s.latest = *entry
 	if !slices.Contains(s.peers, peer) {
@@ -232,6 +262,10 @@ func (n *crookedNotary) rewrite(e node.Envelope) wire.Value {
 			return nil
 		}
 		return &protocol.Verdicts{Seal: m.Seal, Proven: kept}
+	case *notary.Batch:
+		if slices.ContainsFunc(m.Items, func(item notary.Item) bool { return n.payments[item.Payment(m.Committee)] != "" }) {
+			return nil // It was only wanted as a model.
+		}
 	case *notary.Endorsement:
 		return n.endorse(e.To, *m)
 	}

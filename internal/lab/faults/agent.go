@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"os"
 	"slices"
 	"sync"
@@ -42,7 +43,7 @@ func Command(runners map[config.Role]cli.Runner) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			a := &agent{config: c, in: json.NewDecoder(in), out: json.NewEncoder(out)}
+			a := &agent{config: c, seed: rand.Uint64(), in: json.NewDecoder(in), out: json.NewEncoder(out)}
 			return admin.Serve(cmd.Context(), c, func(ctx context.Context, c *config.Node, world node.World) error {
 				if err := a.worsen(&world); err != nil {
 					return err
@@ -57,6 +58,7 @@ func Command(runners map[config.Role]cli.Runner) *cobra.Command {
 // An agent is the injector's hand inside a node's process.
 type agent struct {
 	config *config.Node
+	seed   uint64 // Of its cheats.
 	in     *json.Decoder
 	out    *json.Encoder
 	board  *tap.Board
@@ -82,6 +84,15 @@ func (a *agent) worsen(world *node.World) (err error) {
 	}
 	if g.Wrap {
 		world.Wrap = a.wrap
+	}
+	if g.Wrap && a.config.Self().Role == config.Notary {
+		world.Tap = func(peer string, c net.Conn) net.Conn {
+			c = a.board.Tap(peer, c)
+			if m := a.config.Network.Member(peer); m == nil || m.Role != config.Notary {
+				return c
+			}
+			return cheats.Consensus(c, peer, a.config.Key, a.will())
+		}
 	}
 	if g.Frail {
 		a.disk, err = frail.New(a.config.Resolve(notesFolder))
@@ -121,7 +132,7 @@ func (a *agent) ackDelay(peer string, sending bool) (by time.Duration) {
 func (a *agent) will() cheats.Will {
 	var licences []licence // The latest that there were: a cheat may finish after its event.
 	return cheats.Will{
-		Seed: rand.Uint64(),
+		Seed: a.seed,
 		Wants: func() (wants []cheats.How) {
 			current := a.orders.Load().Cheats
 			for _, l := range current {
