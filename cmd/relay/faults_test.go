@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/relay/internal/lab/faults/drop"
 	"example.com/relay/internal/lab/history"
 )
 
@@ -48,6 +49,9 @@ func (t terminal) inject(seconds, deadlineMS int, trials []trial, modes ...strin
 func (t terminal) injectInto(network string, seconds, deadlineMS int, trials []trial, modes ...string) history.Folder {
 	var events []string
 	for _, trial := range trials {
+		if strings.Contains(trial.event, `"partition"`) && !drop.Possible {
+			t.Skip("a partition needs Linux")
+		}
 		events = append(events, trial.event)
 	}
 	t.workload(seconds, deadlineMS, events, modes...)
@@ -78,8 +82,8 @@ func TestPromisesHoldUnderCrashesAndBadNetworks(test *testing.T) {
 		{`{"at_ms": 4000, "for_ms": 500, "do": "kill", "target": ["notaries/leader"], "disk": "empty"}`, "killed disk_bytes_lost"},
 		{`{"at_ms": 5000, "for_ms": 500, "do": "kill", "target": ["A/follower", "A/wallet"], "disk": "empty"}`, "killed disk_bytes_lost"},
 		{`{"at_ms": 6000, "for_ms": 1500, "do": "pause", "target": ["B/leader"]}`, "paused"},
-		{`{"at_ms": 7000, "for_ms": 1500, "do": "partition", "target": ["C/leader"]}`, "bytes_held"},
-		{`{"at_ms": 8000, "for_ms": 1500, "do": "partition", "target": ["B/*"], "peers": ["B/follower"], "one_way": true}`, "bytes_held"},
+		{`{"at_ms": 7000, "for_ms": 1500, "do": "partition", "target": ["C/leader"]}`, "packets_dropped"},
+		{`{"at_ms": 8000, "for_ms": 1500, "do": "partition", "target": ["B/*"], "peers": ["B/follower"], "one_way": true}`, "packets_dropped"},
 		{`{"at_ms": 10000, "for_ms": 500, "do": "kill", "target": ["A/*", "N0", "N1", "N2", "N3"], "disk": "synced"}`, "killed restarted"},
 	}, "atomic", "universal")
 }
@@ -103,8 +107,8 @@ func TestNothingIsLostWhenEveryDiskIsTornAtOnce(test *testing.T) {
 // The cuts never end, and no choice of leaders would get round them.
 func TestPaymentsGoRoundPartialCuts(test *testing.T) {
 	newTerminal(test).inject(8, 30_000, []trial{
-		{`{"at_ms": 0, "do": "partition", "target": ["A/leader"], "peers": ["A/wallet"]}`, "bytes_held"},
-		{`{"at_ms": 0, "do": "partition", "target": ["C/leader"], "peers": ["N0", "N1", "N2", "N3", "BC"], "one_way": true}`, "bytes_held"},
+		{`{"at_ms": 0, "do": "partition", "target": ["A/leader"], "peers": ["A/wallet"]}`, "packets_dropped"},
+		{`{"at_ms": 0, "do": "partition", "target": ["C/leader"], "peers": ["N0", "N1", "N2", "N3", "BC"], "one_way": true}`, "packets_dropped"},
 		{`{"at_ms": 0, "do": "partition", "target": ["B/0"], "peers": ["N0", "N1", "N2", "N3"]}`, ""},
 		{`{"at_ms": 0, "do": "partition", "target": ["B/1"], "peers": ["AB"]}`, ""},
 		{`{"at_ms": 0, "do": "partition", "target": ["B/2"], "peers": ["BC"]}`, ""},

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"example.com/relay/internal/config"
@@ -43,6 +44,8 @@ type Down struct{}
 type Mesh struct {
 	// Tap, if set before Listen or Send, wraps each connection once its peer is known.
 	Tap func(peer string, c net.Conn) net.Conn
+	// Socket, if set before Listen or Send, is given each socket before it dials, or once its caller is known.
+	Socket func(peer string, c syscall.RawConn)
 	// Shortcut, if set before Listen or Send, has the first look at what arrives.
 	Shortcut Shortcut
 

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	"example.com/relay/internal/config"
@@ -133,9 +134,19 @@ func (m *Mesh) accept(handshake context.Context, raw net.Conn, wait time.Duratio
 		raw.Close()
 		return
 	}
+	if fd, err := raw.(*net.TCPConn).SyscallConn(); err == nil {
+		m.setUp(member.Name, fd)
+	}
 	c := m.newConn(member, true)
 	c.post(Event{accepted: member})
 	go c.serve(socket, raw) // On a new stack: the handshake has swollen this one.
+}
+
+// setUp prepares the socket of a link with a peer.
+func (m *Mesh) setUp(peer string, fd syscall.RawConn) {
+	if m.Socket != nil {
+		m.Socket(peer, fd)
+	}
 }
 
 func (c *conn) dial(want *config.Member, pause time.Duration) {
@@ -145,6 +156,10 @@ func (c *conn) dial(want *config.Member, pause time.Duration) {
 	case <-c.ctx.Done():
 	}
 	dialer := net.Dialer{Timeout: 2 * time.Second, KeepAliveConfig: keepAlive}
+	dialer.Control = func(_, _ string, fd syscall.RawConn) error {
+		c.mesh.setUp(want.Name, fd)
+		return nil
+	}
 	raw, err := dialer.DialContext(c.ctx, "tcp", want.Address)
 	if err == nil {
 		socket := tls.Client(raw, c.mesh.identity.Config)

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,6 +24,7 @@ type World struct {
 	Now    func() protocol.Instant
 	Disk   vfs.FS                                 // After a crash it holds at least what was synced.
 	Tap    func(peer string, c net.Conn) net.Conn // Optional: stands between the node and each peer.
+	Socket func(peer string, c syscall.RawConn)   // Optional: is given the socket of each link.
 	Wrap   func(Core) Core                        // Optional: stands between the shell and the core.
 	Attach func(*Shell)                           // Optional: is given the shell as it starts to run.
 }
@@ -172,7 +174,7 @@ func (s *Shell) Run(ctx context.Context, core Core) error {
 
 func (s *Shell) connect(ctx context.Context) (*link.Mesh, error) {
 	mesh, err := link.New(ctx, s.config.Key, s.config.Network)
-	mesh.Tap, mesh.Shortcut = s.world.Tap, s.Shortcut
+	mesh.Tap, mesh.Socket, mesh.Shortcut = s.world.Tap, s.world.Socket, s.Shortcut
 	s.direct.Store(mesh)
 	if err == nil && s.config.Listen != "" {
 		err = mesh.Listen(s.config.Listen)

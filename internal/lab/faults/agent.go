@@ -19,6 +19,7 @@ import (
 	"example.com/relay/internal/cli"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/lab/cheats"
+	"example.com/relay/internal/lab/faults/drop"
 	"example.com/relay/internal/lab/faults/frail"
 	"example.com/relay/internal/lab/faults/tap"
 	"example.com/relay/internal/lab/history"
@@ -57,13 +58,14 @@ func Command(runners map[config.Role]cli.Runner) *cobra.Command {
 
 // An agent is the injector's hand inside a node's process.
 type agent struct {
-	config *config.Node
-	seed   uint64 // Of its cheats.
-	in     *json.Decoder
-	out    *json.Encoder
-	board  *tap.Board
-	disk   *frail.Disk // Nil without that gear.
-	orders atomic.Pointer[orders]
+	config  *config.Node
+	seed    uint64 // Of its cheats.
+	in      *json.Decoder
+	out     *json.Encoder
+	board   *tap.Board
+	sockets *drop.Board
+	disk    *frail.Disk // Nil without that gear.
+	orders  atomic.Pointer[orders]
 
 	mu     sync.Mutex
 	unsent report
@@ -73,11 +75,15 @@ type agent struct {
 func (a *agent) worsen(world *node.World) (err error) {
 	var g gear
 	a.board = tap.NewBoard(func(event, bytes int) { a.count(event, "bytes_held", int64(bytes)) })
+	a.sockets = drop.NewBoard(a.count)
 	if err := errors.Join(a.in.Decode(&g), a.obey()); err != nil {
 		return fmt.Errorf("reading orders: %w", err)
 	}
 	if now := world.Now; g.Clock {
 		world.Now = func() protocol.Instant { return now().Add(a.skew()) }
+	}
+	if g.Drop {
+		world.Socket = a.sockets.Add
 	}
 	if g.Tap {
 		world.Tap = a.board.Tap
@@ -161,6 +167,7 @@ func (a *agent) obey() error {
 	}
 	a.orders.Store(o)
 	a.board.Set(o.Rules)
+	a.sockets.Set(o.Cuts)
 	if o.Stall && a.disk != nil {
 		a.disk.Stall()
 	}

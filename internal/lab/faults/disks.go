@@ -40,7 +40,7 @@ func (in *injector) damage(f *fault, s *subject) error {
 		} else if len(escaped) > 0 {
 			in.note(f, "%s kept its unsynced writes in %s.", s.Name, strings.Join(escaped, ", "))
 		}
-		dice := protocol.Digest("relay/lab power cut", &in.seed, &event, &s.Name)
+		dice := protocol.Digest("relay/lab power cut", &in.workload.Seed, &event, &s.Name)
 		damage, err := frail.Crash(notes, rand.New(rand.NewChaCha8(dice)))
 		in.count(event, "unsynced_bytes_lost", damage.BytesLost)
 		in.count(event, "unsynced_bytes_kept", damage.BytesKept)

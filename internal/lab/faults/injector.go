@@ -14,6 +14,7 @@ import (
 
 	"example.com/relay/internal/admin"
 	"example.com/relay/internal/lab/bench"
+	"example.com/relay/internal/lab/faults/drop"
 	"example.com/relay/internal/lab/faults/tap"
 	"example.com/relay/internal/lab/history"
 	"example.com/relay/internal/lab/workload"
@@ -26,16 +27,19 @@ const stallTime = 30 * time.Millisecond
 
 // An injector takes one step at a time, in the goroutine of Run.
 type injector struct {
-	workload  *workload.Workload
-	spec      *local.Spec
-	seed      int64
-	network   *local.Network
-	stage     bench.Stage
-	ctx       context.Context // Run's.
-	timing    sync.WaitGroup  // Of restarts.
-	nodes     map[string]*subject
-	faults    []*fault
-	customers *tap.Board // The driver's end of its connections to wallets.
+	workload *workload.Workload
+	spec     *local.Spec
+	network  *local.Network
+	stage    bench.Stage
+	ctx      context.Context // Run's.
+	timing   sync.WaitGroup  // Of restarts.
+	nodes    map[string]*subject
+	faults   []*fault
+
+	// The driver's end of its connections to wallets. A wallet's API has no
+	// board to drop what customers send, so that is held back here instead.
+	customers *tap.Board
+	sockets   *drop.Board
 
 	mu     sync.Mutex // For the evidence, and the cheats.
 	cheats []history.Cheat
@@ -45,6 +49,7 @@ type injector struct {
 type subject struct {
 	local.Node
 	gear           gear
+	remote         bool // Some event comes between it and customers.
 	killed, paused int
 	line           *line // To its latest process, if that has gear.
 }
@@ -61,13 +66,21 @@ type fault struct {
 func (in *injector) Prepare(n *local.Network) error {
 	in.network, n.Launch = n, in.launch
 	in.customers = tap.NewBoard(func(event, bytes int) { in.count(event, "customer_bytes_held", int64(bytes)) })
+	in.sockets = drop.NewBoard(func(event int, what string, n int64) { in.count(event, "customer_"+what, n) })
 	return nil
 }
 
 func (in *injector) Dial(ctx context.Context, wallet, address string) (net.Conn, error) {
-	c, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-	if err != nil || !in.nodes[wallet].gear.Tap {
-		return c, err
+	if !in.nodes[wallet].remote {
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}
+	dialer := net.Dialer{Control: func(_, _ string, c syscall.RawConn) error {
+		in.sockets.Add(wallet, c)
+		return nil
+	}}
+	c, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
 	}
 	return in.customers.Tap(wallet, c), nil
 }
@@ -248,38 +261,63 @@ func (in *injector) pause(s *subject, change int) bool {
 	return in.network.Signal(s.Name, signal) == nil
 }
 
-// brief tells an event's targets, and the customers, that it has begun or ended.
+// brief tells the nodes that have a part in an event, and the customers, that it has begun or ended.
 func (in *injector) brief(f *fault) error {
 	var rules []tap.Rule
+	var cuts []drop.Cut
 	for _, f := range in.faults {
-		if f.lasting && f.onNetwork() && len(f.Peers) == 0 {
-			rule := tap.Rule{ID: f.record.Event, From: f.record.Nodes, Cut: f.Do == "partition", Delay: f.MS.Duration()}
+		event, targets := f.record.Event, f.record.Nodes
+		switch {
+		case !f.lasting || len(f.Peers) > 0:
+		case f.Do == "delay":
+			rules = append(rules, tap.Rule{ID: event, To: targets, From: targets, Delay: f.MS.Duration()})
+		case f.Do == "partition":
+			cuts = append(cuts, drop.Cut{ID: event, Deaf: targets})
 			if !f.OneWay {
-				rule.To = rule.From
+				rules = append(rules, tap.Rule{ID: event, To: targets, Cut: true})
 			}
-			rules = append(rules, rule)
 		}
 	}
 	in.customers.Set(rules)
+	in.sockets.Set(cuts)
+	if f.Do == "partition" {
+		return in.each(append(without(f.peers, f.record.Nodes...), f.record.Nodes...), in.order)
+	}
 	return in.each(f.record.Nodes, in.order)
+}
+
+// cutFor is a node's part in a partition, as a target, a peer or both.
+func (f *fault) cutFor(name string) drop.Cut {
+	cut := drop.Cut{ID: f.record.Event}
+	if slices.Contains(f.record.Nodes, name) {
+		cut.Mute = f.peers
+	}
+	if slices.Contains(f.peers, name) {
+		cut.Deaf = f.record.Nodes
+	}
+	if !f.OneWay {
+		cut.Deaf, cut.Mute = slices.Concat(cut.Deaf, cut.Mute), nil
+	}
+	return cut
 }
 
 func (f *fault) onNetwork() bool { return f.Do == "partition" || f.Do == "delay" }
 
-// ordersFor sums up the events that a node is a target of just now.
+// ordersFor sums up the events that a node has a part in just now.
 func (in *injector) ordersFor(name string) (o orders) {
 	for _, f := range in.faults {
 		targets, event := f.record.Nodes, f.record.Event
+		if f.lasting && f.Do == "partition" {
+			o.Cuts = append(o.Cuts, f.cutFor(name))
+		}
 		if !f.lasting || !slices.Contains(targets, name) {
 			continue
 		}
 		switch f.Do {
-		case "partition", "delay":
+		case "delay":
 			// A target does the work for both directions, unless its peer does the same for it.
-			rule := tap.Rule{ID: event, To: f.peers, From: f.peers, Cut: f.Do == "partition", Delay: f.MS.Duration()}
-			if f.OneWay {
-				rule.From = nil
-			} else if slices.Contains(f.peers, name) {
+			rule := tap.Rule{ID: event, To: f.peers, From: f.peers, Delay: f.MS.Duration()}
+			if slices.Contains(f.peers, name) {
 				rule.From = without(f.peers, targets...)
 			}
 			o.Rules = append(o.Rules, rule)

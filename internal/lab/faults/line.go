@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"time"
 
+	"example.com/relay/internal/lab/faults/drop"
 	"example.com/relay/internal/lab/faults/tap"
 	"example.com/relay/internal/lab/history"
 	"example.com/relay/internal/local"
@@ -18,11 +19,12 @@ const ordersFD, reportsFD = 3, 4
 
 // gear is the parts of its World that a node swaps for worse ones. A node that
 // needs none is started by its production command.
-type gear struct{ Clock, Frail, Tap, Wrap bool }
+type gear struct{ Clock, Drop, Frail, Tap, Wrap bool }
 
 // orders are all the faults that a node is under. Each replaces the last.
 type orders struct {
 	Serial int
+	Cuts   []drop.Cut
 	Rules  []tap.Rule
 	Slow   []slowness
 	Skews  []skew

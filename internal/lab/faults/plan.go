@@ -15,6 +15,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/lab/bench"
 	"example.com/relay/internal/lab/cheats"
+	"example.com/relay/internal/lab/faults/drop"
 	"example.com/relay/internal/lab/workload"
 	"example.com/relay/internal/local"
 )
@@ -29,7 +30,7 @@ const (
 
 // New checks a workload's events, and returns their injector.
 func New(w *workload.Workload) (bench.Injector, error) {
-	in := &injector{workload: w, spec: w.Network, seed: w.Seed, nodes: map[string]*subject{}}
+	in := &injector{workload: w, spec: w.Network, nodes: map[string]*subject{}}
 	for _, n := range w.Network.Nodes() {
 		in.nodes[n.Name] = &subject{Node: n}
 	}
@@ -52,12 +53,15 @@ func (in *injector) plan(f *fault) (err error) {
 	if f.candidates, err = in.selectAll(f.Target, in.mightLead); err != nil {
 		return err
 	}
-	if _, err := in.selectAll(f.Peers, in.mightLead); err != nil {
+	peers, err := in.selectAll(f.Peers, in.mightLead)
+	if err != nil {
 		return err
 	}
 	switch {
 	case len(f.Peers) > 0 && f.Do != "partition" && f.Do != "delay":
 		return errors.New("only a partition or a delay has peers")
+	case f.Do == "partition" && !drop.Possible:
+		return errors.New("a partition needs Linux")
 	case f.OneWay && f.Do != "partition":
 		return errors.New("only a partition can be one_way")
 	case f.Do == "kill" && !slices.Contains([]string{"", kept, synced, empty, old}, f.Disk):
@@ -66,6 +70,11 @@ func (in *injector) plan(f *fault) (err error) {
 		return errors.New("ms is out of range")
 	case f.Do == "misbehave" && len(f.How) == 0:
 		return errors.New("it does not say how")
+	}
+	for name, s := range in.nodes {
+		if f.Do == "partition" && (len(f.Peers) == 0 || slices.Contains(peers, name)) {
+			s.gear.Drop = true // A peer drops what the targets send.
+		}
 	}
 	for _, name := range f.candidates {
 		if err := in.nodes[name].equip(f); err != nil {
@@ -76,10 +85,13 @@ func (in *injector) plan(f *fault) (err error) {
 }
 
 func (s *subject) equip(f *fault) error {
+	s.remote = s.remote || f.onNetwork() && len(f.Peers) == 0
 	switch f.Do {
 	case "kill":
 		s.gear.Frail = s.gear.Frail || f.Disk == synced
-	case "partition", "delay":
+	case "partition":
+		s.gear.Drop = true
+	case "delay":
 		s.gear.Tap = true
 	case "skew":
 		s.gear.Clock = true
