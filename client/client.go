@@ -153,14 +153,18 @@ const Now = ^uint64(0)
 // Events opens the stream of changes to the payments that the token may see. It
 // starts with those that ended after a cursor, and with every open offer. An
 // event may come twice. To resume after a break, pass the highest cursor seen.
-// A stream that misses three heartbeats breaks: a wallet that loses power closes nothing.
+// A stream that misses three heartbeats breaks, also while it opens: a wallet that loses power closes nothing.
 func (c *Client) Events(ctx context.Context, after uint64) (*Stream, error) {
 	path := "/events"
 	if after != Now {
 		path += "?after=" + strconv.FormatUint(after, 10)
 	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	alarm := time.AfterFunc(3*Heartbeat, func() { cancel(errSilent) })
 	response, err := c.do(ctx, "GET", path, nil)
+	alarm.Stop()
 	if err != nil {
+		cancel(err)
 		return nil, err
 	}
 	lines := bufio.NewScanner(impatient{response.Body})
@@ -168,11 +172,13 @@ func (c *Client) Events(ctx context.Context, after uint64) (*Stream, error) {
 	lines.Split(func(data []byte, _ bool) (int, []byte, error) {
 		return bufio.ScanLines(data, false) // A line that was cut off is no event.
 	})
-	return &Stream{response.Body, lines}, nil
+	return &Stream{response.Body, lines, cancel}, nil
 }
 
 // Heartbeat is the longest that a wallet leaves a stream without a line.
 const Heartbeat = time.Second
+
+var errSilent = fmt.Errorf("the wallet has fallen silent: %w", os.ErrDeadlineExceeded)
 
 // impatient gives up a read that has waited for three heartbeats.
 type impatient struct{ io.ReadCloser }
@@ -181,15 +187,22 @@ func (r impatient) Read(p []byte) (int, error) {
 	alarm := time.AfterFunc(3*Heartbeat, func() { r.Close() })
 	n, err := r.ReadCloser.Read(p)
 	if !alarm.Stop() {
-		err = fmt.Errorf("the wallet has fallen silent: %w", os.ErrDeadlineExceeded)
+		err = errSilent
 	}
 	return n, err
 }
 
 // A Stream is a sequence of events. Close it when done.
 type Stream struct {
-	io.Closer
-	lines *bufio.Scanner
+	body   io.Closer
+	lines  *bufio.Scanner
+	cancel context.CancelCauseFunc
+}
+
+// Close ends the stream.
+func (s *Stream) Close() error {
+	defer s.cancel(nil)
+	return s.body.Close()
 }
 
 // Next waits for an event.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -37,6 +38,19 @@ func TestAStreamOutlastsQuietButNotSilence(t *testing.T) {
 		}
 		if _, err := stream.Next(); !errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Fatalf("a silent stream ended with %v", err)
+		}
+	})
+}
+
+func TestAStreamThatDoesNotOpenBreaks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := New("http://wallet", "")
+		c.HTTP = &http.Client{Transport: transport(func(r *http.Request) (*http.Response, error) {
+			<-r.Context().Done() // The request went into a partition.
+			return nil, context.Cause(r.Context())
+		})}
+		if _, err := c.Events(t.Context(), Now); !errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Fatalf("it ended with %v", err)
 		}
 	})
 }

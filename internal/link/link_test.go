@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/lab/faults/drop"
 	"example.com/relay/internal/lab/loopback"
 	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
@@ -296,4 +297,25 @@ func TestDiallingAgainGainsAFloodNoRoom(t *testing.T) {
 	server.expect("client", &protocol.Hello{})
 	again.send("server", &protocol.Leading{})
 	server.expect("client", Down{}, &protocol.Leading{})
+}
+
+// Without ackTimeout, TCP would go on sending into the partition for a quarter of an hour.
+func TestALinkEndsInAPartitionAndIsDialledAfterIt(t *testing.T) {
+	if !drop.Possible {
+		t.Skip("a partition needs Linux")
+	}
+	t.Parallel()
+	d := directory(t)
+	server, client := start(t, "server", d, true), start(t, "client", d, false)
+	board := drop.NewBoard(func(int, string, int64) {})
+	client.Socket = board.Add
+	client.send("server", &protocol.Leading{Term: 1})
+	server.expect("client", &protocol.Leading{Term: 1})
+
+	board.Set([]drop.Cut{{Deaf: []string{"server"}}})
+	client.send("server", &protocol.Leading{Term: 2}) // It arrives, but no acknowledgement does.
+	client.expect("server", Down{})
+	board.Set(nil)
+	client.send("server", &protocol.Leading{Term: 3})
+	server.expect("client", &protocol.Leading{Term: 2}, Down{}, &protocol.Leading{Term: 3})
 }

@@ -32,6 +32,11 @@ const (
 	maxHandshakeWait = 2 * time.Second
 )
 
+// ackTimeout ends a link whose data the peer's kernel has not taken for so long. TCP doubles
+// its wait with each retransmission, so a link that outlived a partition would stay
+// silent for up to as long again. Dialling afresh finds the end of one much sooner.
+const ackTimeout = 3 * time.Second
+
 // keepAlive finds a peer that lost power while the link was idle.
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: time.Second, Count: 5}
 
@@ -144,6 +149,7 @@ func (m *Mesh) accept(handshake context.Context, raw net.Conn, wait time.Duratio
 
 // setUp prepares the socket of a link with a peer.
 func (m *Mesh) setUp(peer string, fd syscall.RawConn) {
+	_ = fd.Control(limitSilence) // It fails only if the socket is closed.
 	if m.Socket != nil {
 		m.Socket(peer, fd)
 	}
