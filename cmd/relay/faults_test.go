@@ -88,6 +88,16 @@ func TestPromisesHoldUnderCrashesAndBadNetworks(test *testing.T) {
 	}, "atomic", "universal")
 }
 
+// Each partition leaves no way round, and lasts until its connections have timed out.
+func TestPaymentsResumeAfterConnectionsTimeOut(test *testing.T) {
+	const links = "packets_dropped connections_lost dials_blocked"
+	newTerminal(test).inject(8, 30_000, []trial{
+		{`{"at_ms": 2000, "for_ms": 7000, "do": "partition", "target": ["B/*"]}`, links},
+		{`{"at_ms": 3000, "for_ms": 7000, "do": "partition", "target": ["site:a"]}`,
+			"packets_dropped customer_packets_dropped customer_connections_lost customer_dials_blocked"},
+	}, "atomic")
+}
+
 // The middle ledger has one replica, so nobody could give it back what it lost.
 func TestNothingIsLostWhenEveryDiskIsTornAtOnce(test *testing.T) {
 	t := newTerminal(test)

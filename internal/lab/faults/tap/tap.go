@@ -1,4 +1,4 @@
-// Package tap slows and cuts a process's connections.
+// Package tap slows a process's connections, or holds them still. Package drop cuts them.
 //
 // It holds bytes back and never drops any from a live stream, as with TCP: after
 // a partition, all that was sent arrives late, unless the connection has ended.
