@@ -14,18 +14,22 @@ import (
 type Store struct {
 	mu       sync.Mutex
 	rows     map[string][]byte
-	unsynced []store.Change // How to undo each change since the last Sync.
+	unsynced [][]store.Change // How to undo each Write since the last Sync.
 }
 
 // New returns an empty store.
 func New() *Store { return &Store{rows: map[string][]byte{}} }
 
-// Synced returns a copy of what a power cut would leave.
-func (m *Store) Synced() *Store {
+// Synced returns a copy of the least that a power cut would leave.
+func (m *Store) Synced() *Store { return m.Torn(0) }
+
+// Torn is like Synced, but the copy also has the first few writes that were not synced. Luck says how many.
+func (m *Store) Torn(luck uint64) *Store {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	left := &Store{rows: maps.Clone(m.rows)}
-	for _, undo := range slices.Backward(m.unsynced) {
+	kept := luck % uint64(len(m.unsynced)+1)
+	for _, undo := range slices.Backward(slices.Concat(m.unsynced[kept:]...)) {
 		left.set(undo)
 	}
 	return left
@@ -55,10 +59,12 @@ func (m *Store) Scan(prefix []byte, visit func([]byte)) {
 func (m *Store) Write(changes ...store.Change) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	var undo []store.Change
 	for _, c := range changes {
-		m.unsynced = append(m.unsynced, store.Change{Key: c.Key, Value: m.rows[string(c.Key)]})
+		undo = append(undo, store.Change{Key: c.Key, Value: m.rows[string(c.Key)]})
 		m.set(c)
 	}
+	m.unsynced = append(m.unsynced, undo)
 }
 
 func (m *Store) set(c store.Change) {

@@ -74,7 +74,7 @@ type fate string
 
 const (
 	kept   fate = "kept"
-	synced fate = "synced" // The machine lost power, and with it all that was not synced.
+	synced fate = "synced" // The machine lost power, and with it some or all that was not synced.
 	old    fate = "old"    // It is back at its last backup.
 	empty  fate = "empty"
 )
@@ -83,7 +83,7 @@ const (
 // they know at every crash.
 type disk interface {
 	backUp()
-	crash(fate)
+	crash(f fate, luck uint64)
 }
 
 func newDisk(role config.Role) disk {
@@ -105,7 +105,8 @@ type ledgerDisk struct {
 
 func (d *ledgerDisk) backUp() { d.backup = d.CrashClone(vfs.CrashCloneCfg{}) }
 
-func (d *ledgerDisk) crash(f fate) {
+// crash tears nothing: a replica writes and syncs in one job, which a kill runs or does not.
+func (d *ledgerDisk) crash(f fate, _ uint64) {
 	switch f {
 	case kept:
 		d.Disk = d.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
@@ -125,10 +126,10 @@ type notaryDisk struct {
 
 func (d *notaryDisk) backUp() { d.backup = d.Synced() }
 
-func (d *notaryDisk) crash(f fate) {
+func (d *notaryDisk) crash(f fate, luck uint64) {
 	switch f {
 	case synced:
-		d.Store = d.Synced()
+		d.Store = d.Torn(luck)
 	case old:
 		d.Store = d.backup.Synced()
 	case empty:

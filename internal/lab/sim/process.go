@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"example.com/relay/internal/config"
@@ -107,7 +108,7 @@ func (m *machine) kill(fate fate) {
 		}
 	}
 	if m.disk != nil {
-		m.disk.crash(fate)
+		m.disk.crash(fate, rand.NewPCG(uint64(m.now), 0).Uint64())
 	}
 	m.process, m.paused = nil, false
 	p.close()
