@@ -1,7 +1,7 @@
 package attacks_test
 
-// H is an ordinary member with an account on each of two ledgers. Everything else is honest, up and
-// unhindered, and C's standby runs too. H parks one-cent escrows payable to C, which all expire just before
+// H is an ordinary member with an account on each of two ledgers. Everything else is honest, and up and
+// unhindered when it matters, and C's standby runs too. H parks one-cent escrows payable to C, which all expire just before
 // H claims a large universal payment through C. C hears of the claim only after it has read them all.
 
 import (
@@ -70,7 +70,7 @@ func (h *holder) do(ledger string, m wire.Value) (reply *protocol.Reply) {
 }
 
 func TestAMemberRobsAConnector(t *testing.T) {
-	dust := 35_000 // At 10.9 KB each, just within the 384 MB that a ledger holds for one key.
+	dust := 35_000 // At 10.9 KB each, just within the 384 MB that a ledger holds for one account.
 	if s := os.Getenv("DUST"); s != "" {
 		dust = must(strconv.Atoi(s))
 	}
@@ -87,7 +87,7 @@ func TestAMemberRobsAConnector(t *testing.T) {
 	}
 	before := total(h, "H")
 	gap := 2*c.Network.Ledger("A").Bounds().Worst() + time.Second
-	expiry := now().Add(40 * time.Second)
+	expiry := now().Add(45 * time.Second)
 
 	// 1. A payment from H on A to H on B, through C. It is in order in every way.
 	const amount = 30_000_000
@@ -109,7 +109,9 @@ func TestAMemberRobsAConnector(t *testing.T) {
 		}
 	}
 
-	// 2. Dust for C on B, at a gentle pace, from an origin that nobody knows: C leaves that be.
+	// 2. Dust for C on B, at a gentle pace, from an origin that nobody knows. C would hand that back,
+	// but leaves be what came while it was down, so H waits for a restart.
+	n.Kill("C")
 	began, junk, parked, open := time.Now(), protocol.Route{Origin: "nobody"}, 0, 0
 	for range protocol.MaxHops {
 		junk.Letters = append(junk.Letters, make([]byte, protocol.MaxLetter))
@@ -127,6 +129,11 @@ func TestAMemberRobsAConnector(t *testing.T) {
 	}
 	h.until(func() bool { return open == 0 })
 	t.Logf("parked %d one-cent escrows in %v; the gap is %v", parked, time.Since(began).Round(time.Second), gap)
+	must(0, n.Start("C"))
+	h.until(func() bool { return now() >= expiry.Add(-4*time.Second) })
+	if held := h.do("B", &protocol.GetBalance{Account: "H"}).Body.(*protocol.Balance).Held; int(held) != dust {
+		t.Fatalf("only %d of the dust is still parked", held)
+	}
 
 	// 3. They expire. H claims in good time.
 	h.until(func() bool { return now() >= expiry.Add(-1200*time.Millisecond) })
