@@ -110,6 +110,13 @@ func (s *server) events(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	through, err := ask(r.Context(), s.core, func(w *wallet.Wallet, done wallet.Answer[uint64]) { done(w.Cursor(), nil) })
+	if err != nil {
+		return nil, err
+	}
+	for i := range news {
+		news[i].Cursor = min(news[i].Cursor, through) // The ledger may have shown an offer before its turn.
+	}
 
 	r.response.Header().Set("Content-Type", "text/event-stream")
 	r.response.Header().Set("Cache-Control", "no-store")
