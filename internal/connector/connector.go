@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
@@ -46,7 +47,7 @@ type Connector struct {
 	issued   protocol.Instant  // The latest date that we have put on one.
 	watchers map[string]bool
 	charters protocol.Chartered
-	forged   map[string]protocol.Instant // When each wallet last sent a forged charter.
+	forged   flow.Limit // Of each wallet's forged charters.
 
 	ledgers  *ledgerclient.Set
 	accounts map[string]*account // By ledger.
@@ -66,7 +67,7 @@ func New(c *config.Node, now protocol.Instant) (*Connector, error) {
 	cn := &Connector{
 		config: c, postbox: protocol.NewPostbox(c.Key),
 		books: newBooks(now), listing: &protocol.Listing{}, watchers: map[string]bool{}, charters: protocol.Chartered{},
-		accounts: map[string]*account{}, forged: map[string]protocol.Instant{},
+		accounts: map[string]*account{}, forged: flow.Limit{PerSecond: 1, Burst: 1},
 		proposals: map[proposalKey]*hold{}, forwards: map[protocol.EscrowID]*forward{}, room: newRoom(),
 	}
 	cn.ledgers = ledgerclient.NewSet(c.Network, &cn.out)
@@ -102,8 +103,8 @@ func (c *Connector) Step(now protocol.Instant, from string, input any) {
 		delete(c.watchers, from)
 	case *protocol.Charter:
 		// A forgery costs far more to check than to send, so a wallet gets one a second.
-		if now.Sub(c.forged[from]).Abs() > time.Second && c.charters.Add(*m, c.listing.Trust) {
-			c.forged[from] = now
+		if c.forged.Wait(now, from, 1) == 0 && c.charters.Add(*m, c.listing.Trust) {
+			c.forged.Charge(now, from, 1)
 		}
 	case *protocol.Propose:
 		c.out.Send(from, c.propose(from, m))

@@ -152,9 +152,6 @@ func (c *Connector) forward(f *forward) {
 // anything else is judged as a new proposal would be.
 func (c *Connector) secure(f *forward, key proposalKey, in protocol.Hop) protocol.Refusal {
 	out, terms := f.leg.Out, &f.in.Terms
-	if !c.room.fits(f.place) {
-		return protocol.OverLimit
-	}
 	if h := c.proposals[key]; h != nil && h.out != out {
 		c.forget(key)
 	}
@@ -162,7 +159,11 @@ func (c *Connector) secure(f *forward, key proposalKey, in protocol.Hop) protoco
 	if agreed != nil {
 		pair, f.allotment = agreed.pair, agreed.allotment
 	}
-	if refusal := c.judge(terms, in, out, pair, agreed != nil); refusal != protocol.OK || agreed == nil {
+	refusal := c.judge(terms, in, out, pair, agreed != nil)
+	if refusal == protocol.OK && !c.room.fits(f.place) {
+		refusal = protocol.OverLimit
+	}
+	if refusal != protocol.OK || agreed == nil {
 		d := c.admit(key.payment, out.Ledger, c.request(key.origin, terms, &f.leg), refusal)
 		if d.refusal != protocol.OK {
 			return d.refusal

@@ -26,7 +26,7 @@ func (c *Connector) propose(origin string, m *protocol.Propose) *protocol.Answer
 	a, pair := c.accounts[m.Leg.Out.Ledger], c.pair(m.In.Ledger, m.Leg.Out.Ledger)
 	request := c.request(origin, &m.Terms, &m.Leg)
 	refusal := c.judge(&m.Terms, m.In, m.Leg.Out, pair, false)
-	if refusal == protocol.OK && len(c.proposals) >= maxProposals {
+	if refusal == protocol.OK && !c.room.proposed.Fits(origin, 1) {
 		refusal = protocol.Busy
 	} else if c.stopping {
 		refusal = protocol.Unavailable
@@ -38,6 +38,7 @@ func (c *Connector) propose(origin string, m *protocol.Propose) *protocol.Answer
 	if d.refusal == protocol.OK {
 		h := a.reserve(key, pair, m.Leg.Out, d.Allotment)
 		c.proposals[key], h.lapses = h, c.now.Add(holdTime)
+		c.room.proposed.Take(origin, 1)
 		c.lapses.Add(h.lapses, h)
 	}
 	if a != nil {
@@ -51,6 +52,7 @@ func (c *Connector) take(key proposalKey) *hold {
 	h := c.proposals[key]
 	if h != nil {
 		delete(c.proposals, key)
+		c.room.proposed.Free(key.origin, 1)
 		h.release()
 	}
 	return h

@@ -26,12 +26,13 @@ const (
 
 // A room is what a connector has taken on.
 type room struct {
+	proposed flow.Room // By origin.
 	carried  flow.Room
 	expiring map[protocol.Instant]*flow.Room // By second.
 }
 
 func newRoom() room {
-	return room{carried: flow.Room{Size: 4 * maxCarried}, expiring: map[protocol.Instant]*flow.Room{}}
+	return room{proposed: flow.Room{Size: maxProposals}, carried: flow.Room{Size: 4 * maxCarried}, expiring: map[protocol.Instant]*flow.Room{}}
 }
 
 // A place is one payment's part of a room.
