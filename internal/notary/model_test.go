@@ -33,6 +33,8 @@ type model struct {
 	// The entries of censored members are hidden, and not put in the pool.
 	censored [protocol.MaxNotaries]bool
 	hidden   [][]byte
+	// deliver, if set, replaces the one log that every member follows.
+	deliver func(member int) []input
 
 	// tamper may change a message, or drop it by returning nil.
 	tamper func(from, to string, m wire.Value) wire.Value
@@ -140,6 +142,8 @@ func (m *model) fromLog(i int) (inputs []input) {
 	switch {
 	case !it.seated && heartbeat:
 		return []input{{m.names[(i+1)%len(m.names)], &notary.Packet{Within: within}}}
+	case m.deliver != nil:
+		return m.deliver(i)
 	case it.seated && it.delivered+1 < m.floor && heartbeat:
 		return []input{{"", &notary.Pruned{Within: within}}}
 	}

@@ -1,0 +1,245 @@
+package notary_test
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/relay/internal/lab/memstore"
+	"example.com/relay/internal/notary"
+	"example.com/relay/internal/notary/store"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
+)
+
+const nobody = -1
+
+// A forest is real cores over a log that forks at will. It fails the test if all the signatures that
+// were ever sent, whether or not they arrived, would with the liar's make both certificates of a payment.
+type forest struct {
+	*story
+	branches []*branch
+	on       []*branch // The one that each member's log follows.
+	pruned   []bool    // The member's log sends it for a snapshot.
+	// carries reports whether an entry gets into a branch. At first, only those of its own members do.
+	carries func(b *branch, author int) bool
+
+	// The liar has no core. It flushes for everyone, and signs whatever anyone else does.
+	liar      int
+	ballots   map[protocol.Hash]*ballot // By statement.
+	proven    map[protocol.PaymentID]bool
+	overheard []*notary.Endorsement // The first for each ballot.
+}
+
+type branch struct{ blocks [][][]byte }
+
+// A ballot is a seal that someone was asked to sign.
+type ballot struct {
+	seal     protocol.Seal
+	verdicts []protocol.Verdict
+	signers  uint64
+}
+
+func newForest(t testing.TB, members, liar int) *forest {
+	f := &forest{
+		story: newStory(t, members), pruned: make([]bool, members), liar: liar,
+		ballots: map[protocol.Hash]*ballot{}, proven: map[protocol.PaymentID]bool{},
+	}
+	f.branches = []*branch{{f.blocks}}
+	f.on = slices.Repeat(f.branches, members)
+	f.carries = func(b *branch, author int) bool { return f.on[author] == b }
+	f.stalled, f.deliver = true, f.follow
+	f.tamper = func(from, to string, m wire.Value) wire.Value {
+		f.overhear(slices.Index(f.names, from), m)
+		return f.meddle(from, to, m)
+	}
+	if liar != nobody {
+		f.kill(liar)
+	}
+	return f
+}
+
+func (f *forest) follow(i int) (inputs []input) {
+	it, within := f.members[i], notary.Within{Committee: f.committee.ID()}
+	if f.pruned[i] && f.now.Sub(dawn)%(100*time.Millisecond) == 0 {
+		return []input{{"", &notary.Pruned{Within: within}}}
+	}
+	for it.seated && !f.pruned[i] && it.delivered < uint64(len(f.on[i].blocks)) {
+		it.delivered++
+		inputs = append(inputs, input{"", &notary.Block{Within: within, Height: it.delivered, Entries: f.on[i].blocks[it.delivered-1]}})
+	}
+	return inputs
+}
+
+// grow lets time pass, in which every branch makes blocks.
+func (f *forest) grow(d time.Duration) {
+	for ; d > 0; d -= modelBlock {
+		for _, b := range f.branches {
+			block := slices.DeleteFunc(slices.Clone(f.pool), func(data []byte) bool {
+				var e notary.Entry
+				return wire.Decode(data, &e) != nil || !f.carries(b, e.Member)
+			})
+			if len(block) > 0 && f.liar != nobody {
+				block = append(block, f.forge(f.liar, notary.Entry{Flushed: math.MaxUint64}))
+			}
+			if len(block) > 0 {
+				b.blocks = append(b.blocks, block)
+			}
+		}
+		f.pool = nil
+		f.run(modelBlock)
+	}
+}
+
+// split starts a branch from another, less its last few blocks, and has some members follow it.
+func (f *forest) split(from *branch, less int, members ...int) *branch {
+	b := &branch{slices.Clone(from.blocks[:max(len(from.blocks)-less, 1)])}
+	f.branches = append(f.branches, b)
+	for _, i := range members {
+		f.on[i] = b
+	}
+	return b
+}
+
+// restart cuts a member's power, and starts it on a branch. A nil disk is its own.
+func (f *forest) restart(i int, b *branch, disk *memstore.Store) {
+	if disk == nil {
+		disk = f.members[i].disk.Synced()
+	}
+	f.kill(i)
+	f.on[i] = b
+	f.start(i, disk)
+}
+
+// answer gives the receiver's answer to some members.
+func (f *forest) answer(terms protocol.Terms, accept bool, members ...int) {
+	for _, i := range members {
+		f.send("ledger", f.names[i], f.submit(terms, accept))
+	}
+}
+
+// lie puts the liar's observation into a branch.
+func (f *forest) lie(b *branch, terms protocol.Terms, yes bool) {
+	o := notary.Observe(&terms, notary.Lapsed, protocol.Signature{})
+	if yes {
+		o = notary.Observe(&terms, notary.Accepted, f.submit(terms, true).Signature)
+	}
+	b.blocks = append(b.blocks, [][]byte{f.forge(f.liar, notary.Entry{Observations: []notary.Observation{o}})})
+}
+
+// collect has the liar, as collector, ask for a unanimous seal in the epoch at which a page may have been filed.
+func (f *forest) collect(terms protocol.Terms, accept bool, epoch *notary.Endorsement) {
+	o := notary.Observe(&terms, map[bool]notary.Finding{true: notary.Accepted, false: notary.Declined}[accept], f.submit(terms, accept).Signature)
+	for _, name := range f.names[1:] {
+		f.send(f.names[0], name, &notary.Batch{Within: epoch.Within, Epoch: epoch.Height, History: epoch.History, Items: []notary.Item{{Observation: o}}})
+	}
+}
+
+// harvest asks every member, as another, to endorse its pages from some number on.
+func (f *forest) harvest(as int, first uint64) {
+	for i, it := range f.members {
+		for page := first; i != as && it.disk.Get(store.Pages.Key(f.committee.ID(), page)) != nil; page++ {
+			f.send(f.names[as], f.names[i], &notary.Endorsement{Within: notary.Within{Committee: f.committee.ID()}, Page: page, Reply: true})
+		}
+	}
+}
+
+func (f *forest) seat(i int) (seat notary.SeatStatus) {
+	if core := f.members[i].core; core != nil && len(core.Status().Seats) > 0 {
+		seat = core.Status().Seats[0]
+	}
+	return seat
+}
+
+// A storedPage is the start of a page's row, and its verdicts.
+type storedPage struct {
+	seal  protocol.Seal
+	lines []storedLine
+}
+
+type storedLine struct{ protocol.Verdict }
+
+func (p *storedPage) Code(c *wire.Coder) {
+	c.Fields(new(uint64), new(protocol.Hash), &p.seal, new(protocol.Hash), wire.List(&p.lines))
+}
+
+func (l *storedLine) Code(c *wire.Coder) { c.Fields(new(protocol.Instant), &l.Verdict) }
+
+func (f *forest) overhear(from int, message wire.Value) {
+	switch m := message.(type) {
+	case *notary.Endorsement:
+		if from == f.liar || m.Signature == (protocol.Signature{}) {
+			return
+		}
+		var page storedPage
+		if err := wire.Decode(f.members[from].disk.Get(store.Pages.Key(m.Committee, m.Page)), &page); err != nil {
+			f.t.Fatalf("n%d endorsed page %d, which it has not written: %v", from, m.Page, err)
+		}
+		statement := page.seal.Statement()
+		if f.ballots[statement] == nil {
+			f.ballots[statement], f.overheard = &ballot{seal: page.seal}, append(f.overheard, m)
+			for _, l := range page.lines {
+				f.ballots[statement].verdicts = append(f.ballots[statement].verdicts, l.Verdict)
+			}
+		}
+		if f.tally(statement, from, m.Signature) && f.liar != nobody {
+			echo := *m
+			echo.Signature, echo.Reply = f.keys[f.names[f.liar]].Sign(statement), false
+			f.send(f.names[f.liar], f.names[from], &echo)
+		}
+	case *notary.Batch:
+		b := new(ballot)
+		for _, item := range m.Items {
+			b.verdicts = append(b.verdicts, item.Verdict(item.Payment(m.Committee)))
+		}
+		b.seal = protocol.Seal{Committee: m.Committee, Unanimous: true, Height: m.Epoch, Root: protocol.NewTree(b.verdicts, m.History).Root()}
+		if f.ballots[b.seal.Statement()] != nil {
+			return
+		}
+		f.ballots[b.seal.Statement()], f.ballots[b.seal.Root] = b, b
+		if f.liar > 0 {
+			signature := f.keys[f.names[f.liar]].Sign(b.seal.Statement())
+			f.send(f.names[f.liar], f.names[0], &notary.Countersignature{Within: m.Within, Root: b.seal.Root, Signed: true, Signature: signature})
+		}
+	case *notary.Countersignature:
+		if m.Signed && from != f.liar {
+			f.tally(f.ballots[m.Root].seal.Statement(), from, m.Signature)
+		}
+	case *notary.Outcome: // The collector's own signature leaves it only in a seal.
+		for _, v := range m.Seal.Votes {
+			f.tally(m.Seal.Statement(), v.Member, v.Signature)
+		}
+	}
+}
+
+// tally counts a signature, and reports whether it is new.
+func (f *forest) tally(statement protocol.Hash, member int, signature protocol.Signature) bool {
+	b := f.ballots[statement]
+	if b.signers&(1<<member) != 0 {
+		return false
+	}
+	if !f.committee.Members[member].Signed(statement, signature) {
+		f.t.Fatalf("n%d signed something else", member)
+	}
+	b.signers |= 1 << member
+	signers, need := b.signers, f.committee.Quorum()
+	if f.liar != nobody {
+		signers |= 1 << f.liar
+	}
+	if b.seal.Unanimous {
+		need = len(f.names)
+	}
+	for _, v := range b.verdicts {
+		before, known := f.proven[v.Payment]
+		switch {
+		case bits.OnesCount64(signers) < need:
+		case known && before != v.Execute:
+			f.t.Fatalf("%s has both certificates", f.labels[v.Payment])
+		default:
+			f.proven[v.Payment] = v.Execute
+		}
+	}
+	return true
+}
