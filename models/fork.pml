@@ -1,0 +1,305 @@
+/*
+ * A committee over a log that forks at will.
+ *
+ * The log is a tree of blocks, numbered as they are made. The adversary may add a block
+ * anywhere, with any of the entries that were ever signed, and show a member any branch.
+ * Every block stands for a page. A signature is never lost, and a liar needs no process:
+ * it has signed everything. Members sign, flush and catch up as soon as they may, which is the worst case.
+ *
+ * Without PAYMENT the blocks hold only rejoins, and the claim is that all sealed pages lie on
+ * one branch. With it there is also one payment, whose receiver has signed both ways, and both
+ * ways to a certificate. The two verdicts are alike, so only a unanimous YES is followed.
+ */
+#ifndef F
+#define F 1
+#endif
+#ifndef LIARS
+#define LIARS 0
+#endif
+#ifndef LOSSES
+#define LOSSES (F - LIARS) /* Members with an old or empty disk, at any one time. */
+#endif
+#ifndef BLOCKS
+#define BLOCKS 3 /* Beyond block 0, at which every member has caught up. At most 4. */
+#endif
+#ifndef QUORUM
+#define QUORUM (2 * F + 1)
+#endif
+#ifndef EVIDENCE
+#define EVIDENCE (F + 1)
+#endif
+#ifndef FLUSHES
+#define FLUSHES (2 * F)
+#endif
+#define HONEST (3 * F + 1 - LIARS)
+#define ALL ((1 << HONEST) - 1)
+#ifndef SHAKY
+#define SHAKY HONEST /* How many of the members ever restart. The rest sync at once. */
+#endif
+
+#define NONE 0
+#define YES 1
+#define NO 2
+#define HAS(set, j) ((set) >> (j) & 1)
+#define SIZE(s) (HAS(s, 0) + HAS(s, 1) + HAS(s, 2) + HAS(s, 3) + HAS(s, 4) + HAS(s, 5) + HAS(s, 6))
+#define ADD(set, j) set = set | 1 << (j)
+#define DROP(set, j) set = set & ~(1 << (j))
+
+/* The log up to one block. All but epoch and verdict are sets. */
+typedef Block {
+	byte past;    /* This block and those before it. */
+	byte lives;   /* Members whose present life has begun. */
+	byte signers; /* Those that have endorsed its page. */
+#ifdef PAYMENT
+	byte epoch, verdict;
+	byte yes, no;       /* Counted. */
+	byte mayYes, mayNo; /* Signed, and would count in the next block. */
+	byte voters;        /* Signed the unanimous YES in the epoch that it begins, */
+	byte recanted;      /* and later observed NO. */
+#endif
+}
+Block log[BLOCKS + 1];
+byte last;
+#define EXTENDS(a, b) HAS(log[a].past, b)
+#define SEALED(b) (SIZE(log[b].signers) + LIARS >= QUORUM)
+
+byte at[HONEST], disk[HONEST]; /* The last block that each member has counted, and synced. */
+byte serving, lost;
+#define JOINED(m) HAS(log[at[m]].lives, m)
+#ifdef PAYMENT
+byte observed[HONEST];
+byte flushed[HONEST * HONEST]; /* For one member, by another: the blocks that its flushes name. */
+#define COUNTED(m, b) (HAS(log[b].yes, m) * YES + HAS(log[b].no, m) * NO)
+#endif
+
+/* Whether it matters that a member's disk may be behind its count. */
+#if defined(PAYMENT) || defined(ENDORSE_BEFORE_SYNC)
+#define LAGS(m) (m < SHAKY)
+#else
+#define LAGS(m) false
+#endif
+
+/* The rules, each beside its broken variant. */
+#ifdef ENDORSE_BEFORE_SYNC
+#define KEPT(m) at[m]
+#else
+#define KEPT(m) disk[m]
+#endif
+#ifdef REPLACE_PAGES
+#define FOLLOWS(m, b) (EXTENDS(b, at[m]) || !JOINED(m))
+#else
+#define FOLLOWS(m, b) EXTENDS(b, at[m])
+#endif
+#ifdef ENDORSE_OLD_PAGES
+#define MAY_ENDORSE(m, b) JOINED(m)
+#else
+#define MAY_ENDORSE(m, b) (HAS(serving, m) || HAS(log[b].lives, m))
+#endif
+#ifdef TRUST_THE_LOG
+#define CONFIRMED(m) true
+#else
+#define CONFIRMED(m) (disk[m] == at[m] && SEALED(at[m]))
+#endif
+#ifdef ENTRIES_NAME_NO_BRANCH
+#define NAMED(b) ((1 << (BLOCKS + 1)) - 1)
+#else
+#define NAMED(b) log[b].past
+#endif
+#ifdef STAND_ON_UNSEALED
+#define GROUND(b) true
+#else
+#define GROUND(b) SEALED(b)
+#endif
+#ifdef PAGES_NAME_NO_BRANCH /* Then two blocks at one height may file the very same page. */
+#define SAME_PAGE(a, b) (a == b || a == 3 && b == 1 && SIZE(log[a].past) == SIZE(log[b].past))
+#else
+#define SAME_PAGE(a, b) (a == b)
+#endif
+#ifdef EPOCHS_NAME_NO_BRANCH
+#define SAME_EPOCH(a, b) (log[a].epoch == a && SIZE(log[a].past) == SIZE(log[b].past))
+#else
+#define SAME_EPOCH(a, b) (a == b)
+#endif
+
+hidden byte i, j, a, b, certified, flushers, serves;
+
+inline forget(m) {
+#ifdef PAYMENT
+	for (j : 0 .. HONEST - 1) { flushed[m * HONEST + j] = 0 };
+#endif
+	skip
+}
+
+#ifdef PAYMENT
+#define VERDICT(m) log[at[m]].verdict
+#define STANDS_BY_YES(m) (observed[m] == YES && VERDICT(m) != NO || VERDICT(m) == YES && GROUND(at[m]))
+
+inline speak(i) {
+	/* The log outranks the disk. */
+	observed[i] = (JOINED(i) && COUNTED(i, at[i]) -> COUNTED(i, at[i]) : observed[i]);
+	for (a : 0 .. last) {
+		if
+		:: last < BLOCKS && JOINED(i) && !VERDICT(i) && HAS(NAMED(a), at[i]) && HAS(log[a].lives, i) && !log[a].verdict && !COUNTED(i, a) ->
+			log[a].mayYes = log[a].mayYes | (observed[i] == YES) << i;
+			log[a].mayNo = log[a].mayNo | (observed[i] == NO) << i
+		:: else
+		fi;
+		log[a].voters = log[a].voters | (HAS(serving, i) && SAME_EPOCH(a, log[at[i]].epoch) && STANDS_BY_YES(i)) << i
+	};
+	for (j : 0 .. HONEST - 1) {
+		if
+		:: j != i && !HAS(serving, j) && JOINED(i) && HAS(log[at[i]].lives, j) && !(flushed[j * HONEST + i] & log[at[i]].past) &&
+		   (!observed[i] || COUNTED(i, at[i]) || VERDICT(i)) ->
+			ADD(flushed[j * HONEST + i], at[i])
+		:: else
+		fi
+	}
+}
+#endif
+
+inline sign() {
+	for (i : 0 .. HONEST - 1) {
+		for (a : 1 .. last) {
+			for (b : 1 .. last) {
+				log[b].signers = log[b].signers | (EXTENDS(KEPT(i), a) && MAY_ENDORSE(i, a) && SAME_PAGE(a, b)) << i
+			}
+		}
+	};
+	for (a : 1 .. last) { log[a].signers = (SEALED(a) -> ALL : log[a].signers) };
+#ifdef PAYMENT
+	for (i : 0 .. HONEST - 1) { speak(i) };
+#endif
+}
+
+inline catchUp(i) {
+	flushers = LIARS;
+#ifdef PAYMENT
+	for (j : 0 .. HONEST - 1) { flushers = flushers + (flushed[i * HONEST + j] & NAMED(at[i]) -> 1 : 0) };
+#else
+	flushers = FLUSHES;
+#endif
+	if
+	:: JOINED(i) && flushers >= FLUSHES && CONFIRMED(i) -> ADD(serving, i); DROP(lost, i); forget(i)
+	:: else
+	fi
+}
+
+inline settle() {
+	do
+	:: serves = serving; sign();
+		for (i : 0 .. HONEST - 1) { catchUp(i) };
+		if :: serves == serving -> break :: else fi
+	od;
+#ifdef PAYMENT
+	certified = 0;
+	for (a : 0 .. last) {
+		certified = certified | (SEALED(a) -> log[a].verdict : NONE) | (log[a].voters == ALL -> YES : NONE);
+		/* With more members, one that recanted and the liars would be enough for NO. */
+		assert(log[a].voters != ALL || !log[a].recanted)
+	};
+	assert(certified != (YES | NO))
+#else
+	for (a : 1 .. last) {
+		for (b : 1 .. last) { assert(!SEALED(a) || !SEALED(b) || EXTENDS(a, b) || EXTENDS(b, a) || SAME_PAGE(a, b) || SAME_PAGE(b, a)) }
+	};
+	skip
+#endif
+}
+
+#define NEW log[last]
+inline grow(parent) {
+	last++;
+	NEW.past = log[parent].past | 1 << last; NEW.lives = log[parent].lives;
+#ifdef PAYMENT
+	NEW.epoch = log[parent].epoch; NEW.verdict = log[parent].verdict;
+	NEW.yes = log[parent].yes; NEW.no = log[parent].no; NEW.mayYes = log[parent].mayYes; NEW.mayNo = log[parent].mayNo
+#endif
+}
+
+/* Its join voids its older entries. */
+inline join(m) {
+	ADD(NEW.lives, m);
+#ifdef PAYMENT
+	NEW.epoch = last; DROP(NEW.mayYes, m); DROP(NEW.mayNo, m)
+#endif
+}
+
+/* A member can do nothing between a restart and its first join, so the two are one step. */
+inline restart(m) {
+	d_step {
+		at[m] = disk[m]; DROP(serving, m); forget(m);
+		for (a : 0 .. last) { DROP(log[a].lives, m) };
+		join(m)
+	}
+}
+
+/* A liar's observation is counted when it tips the scale. */
+#define TIPS(side) (!NEW.verdict && SIZE(side) + LIARS >= EVIDENCE)
+#define TIPPED(side) (!NEW.verdict && SIZE(side) >= EVIDENCE)
+inline decide(v) { NEW.verdict = v; NEW.yes = 0; NEW.no = 0; NEW.mayYes = 0; NEW.mayNo = 0 }
+inline count(side, v, m) {
+	ADD(side, m); DROP(NEW.mayYes, m); DROP(NEW.mayNo, m);
+	if :: TIPPED(side) -> decide(v) :: else fi
+}
+
+active proctype adversary() {
+	byte m, k;
+	d_step { serving = ALL; log[0].past = 1; log[0].lives = ALL };
+end:
+	do
+	:: atomic {
+		last < BLOCKS -> select (k : 0 .. last); grow(k);
+		for (m : 0 .. HONEST - 1) {
+			if
+			:: !HAS(NEW.lives, m) -> join(m)
+			:: m < SHAKY -> restart(m)
+			/* An old disk can do no more than an empty one, but for the observation that it may hold. */
+			:: m < SHAKY && SIZE(lost | 1 << m) <= LOSSES -> ADD(lost, m); disk[m] = 0; restart(m);
+#ifdef PAYMENT
+				if :: observed[m] = NONE :: observed[m] fi
+			:: HAS(NEW.mayYes, m) -> count(NEW.yes, YES, m)
+			:: HAS(NEW.mayNo, m) -> count(NEW.no, NO, m)
+#endif
+			:: true
+			fi
+		};
+#ifdef PAYMENT
+		if
+		:: TIPS(NEW.yes) -> decide(YES)
+		:: TIPS(NEW.no) -> decide(NO)
+		:: true
+		fi;
+#endif
+		d_step {
+#ifdef PAYMENT
+			for (a : 0 .. last) { log[a].mayYes = log[a].mayYes * (last < BLOCKS); log[a].mayNo = log[a].mayNo * (last < BLOCKS) };
+#endif
+			settle(); m = 0; k = 0
+		}
+	}
+	od
+}
+
+#define me (_pid - 1)
+inline follow(k) {
+	k <= last && k != at[me] && HAS(log[k].lives, me) && FOLLOWS(me, k) ->
+	at[me] = k; disk[me] = (LAGS(me) -> disk[me] : k); settle()
+}
+
+active [HONEST] proctype member() {
+end:
+	do
+	:: d_step { follow(1) }
+	:: d_step { follow(2) }
+	:: d_step { follow(3) }
+	:: d_step { follow(4) }
+	:: d_step { disk[me] != at[me] -> disk[me] = at[me]; settle() }
+#ifdef PAYMENT
+#define MAY_OBSERVE (HAS(serving, me) && !observed[me] && !VERDICT(me))
+	:: d_step { MAY_OBSERVE -> observed[me] = YES; settle() }
+	/* A NO from a member that never restarts would rule out the unanimous seal, unless a liar helps. */
+	:: d_step { MAY_OBSERVE && (me < SHAKY || LIARS) -> observed[me] = NO;
+		for (a : 0 .. last) { log[a].recanted = log[a].recanted | HAS(log[a].voters, me) }; settle() }
+#endif
+	od
+}
