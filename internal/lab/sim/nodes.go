@@ -37,7 +37,8 @@ func (p *process) boot() (err error) {
 			p.core, p.tickEvery, p.close = cheats.SlowCommit(replica, p.commitDelay), ledger.TickEvery, func() { _ = replica.Close() }
 		}
 	case p.Role == config.Notary:
-		p.core = cheats.Notary(notary.New(p.config, p.disk.(*notaryDisk).Store, p.openLog, nonce), p.config, p.will())
+		p.notary = notary.New(p.config, p.disk.(*notaryDisk).Store, p.openLog, nonce)
+		p.core = cheats.Notary(p.notary, p.config, p.will())
 	case p.Role == config.Wallet:
 		p.core, err = wallet.New(p.config, p.clock())
 	case p.Role == config.Connector:

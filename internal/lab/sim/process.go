@@ -8,6 +8,7 @@ import (
 	"example.com/relay/internal/lab/cheats"
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/notary"
 	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
 )
@@ -34,7 +35,8 @@ type machine struct {
 type process struct {
 	*machine
 	core      node.Core
-	detours   node.Core // Around the core, as in the shell.
+	detours   node.Core      // Around the core, as in the shell.
+	notary    *notary.Notary // Within the core, if it is one. Only for its status.
 	tickEvery time.Duration
 	close     func()
 

@@ -25,10 +25,11 @@ type Result struct {
 type weather string
 
 const (
-	calm  weather = "calm"  // No faults, though nodes may cheat.
-	rough weather = "rough" // Ledgers and connectors stay within their bounds, so nobody honest may lose money.
-	storm weather = "storm" // Anything but too many liars and lost disks.
-	flood weather = "flood" // No faults, but work takes time, and some parties send all that they can.
+	calm   weather = "calm"   // No faults, though nodes may cheat.
+	rough  weather = "rough"  // Ledgers and connectors stay within their bounds, so nobody honest may lose money.
+	storm  weather = "storm"  // Anything but too many liars and lost disks.
+	flood  weather = "flood"  // No faults, but work takes time, and some parties send all that they can.
+	forked weather = "forked" // The committees' logs fork.
 )
 
 // A plot is the part of a run that its seed makes up.
@@ -73,7 +74,17 @@ func play(seed uint64, trace io.Writer, draw func(*plot)) (result Result) {
 	p.say("%s weather on %+v", p.weather, *p.spec)
 	p.runUntil(p.end)
 	p.say("all is healed")
-	p.audit.finish()
+	if p.weather == forked {
+		p.runUntil(max(p.now, p.audit.lastDue()).Add(recovery))
+	}
+	switch {
+	case !p.alarmed():
+		p.audit.finish()
+	case p.weather == forked:
+		p.counts["runs with an alarm"]++
+	default:
+		p.audit.breach("only a fork raises its alarm", "no log has forked")
+	}
 	return result
 }
 

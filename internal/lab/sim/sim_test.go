@@ -33,6 +33,19 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+func TestForkedSeeds(t *testing.T) {
+	alarms := 0
+	Sweep(t.Context(), RunFork, 1, 40, runtime.GOMAXPROCS(0), func(r Result) {
+		if r.Err != nil {
+			t.Errorf("%v\nTo see it: go run ./cmd/relay sim --fork --trace --seed %d", r.Err, r.Seed)
+		}
+		alarms += r.Counts["runs with an alarm"]
+	})
+	if alarms == 0 {
+		t.Error("no fork was noticed")
+	}
+}
+
 func TestASeedReplaysExactly(t *testing.T) {
 	digests := map[uint64]uint64{}
 	for range 2 {
