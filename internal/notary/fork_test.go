@@ -155,34 +155,40 @@ func fork(t *testing.T, voteTwice bool) {
 		mesh.Send(c.names[to], &notary.Packet{Within: within, Data: wire.Encode(&logPacket{kind, 0, items})}, false)
 	}
 	precommits := map[int]*types.Vote{} // The last for a block, in the first part.
-	signed, done := [2]map[int]protocol.Signature{{}, {}}, [2]bool{}
+	signed, done := map[protocol.Hash]map[int]protocol.Signature{}, [2]bool{}
 	hear := func(name string, message any) {
 		from := slices.Index(c.names, name)
 		switch m := message.(type) {
 		case *notary.Endorsement: // L adds its own to any that it can get.
 			for i, verdict := range verdicts {
-				for height := range uint64(40) {
-					seal := protocol.Seal{Committee: id, Height: height, Root: verdict.Leaf()}
-					if !c.committee.Members[from].Signed(seal.Statement(), m.Signature) {
-						continue
+				tree := protocol.NewTree([]protocol.Verdict{verdict}, m.History)
+				seal := protocol.Seal{Committee: id, Height: m.Height, Root: tree.Root()}
+				if !c.committee.Members[from].Signed(seal.Statement(), m.Signature) {
+					continue
+				}
+				if from == memberY && verdict.Execute {
+					agreed.Store(true)
+				}
+				if done[i] {
+					continue
+				}
+				if signed[seal.Statement()] == nil {
+					signed[seal.Statement()] = map[int]protocol.Signature{memberL: key.Sign(seal.Statement())}
+				}
+				signers := signed[seal.Statement()]
+				signers[from] = m.Signature
+				own := *m
+				own.Signature, own.Reply = signers[memberL], true
+				for member := range 4 {
+					if s, ok := signers[member]; ok {
+						seal.Votes = append(seal.Votes, protocol.Vote{Member: member, Signature: s})
+					} else if member != memberX {
+						mesh.Send(c.names[member], &own, false)
 					}
-					if from == memberY && verdict.Execute {
-						agreed.Store(true)
-					}
-					if done[i] {
-						continue
-					}
-					signed[i][from], signed[i][memberL] = m.Signature, key.Sign(seal.Statement())
-					for member := range 4 {
-						if s, ok := signed[i][member]; ok {
-							seal.Votes = append(seal.Votes, protocol.Vote{Member: member, Signature: s})
-						} else if member != memberX {
-							mesh.Send(c.names[member], &notary.Endorsement{Within: within, Page: m.Page, Signature: signed[i][memberL], Reply: true}, false)
-						}
-					}
-					if done[i] = len(seal.Votes) >= 3; done[i] {
-						certificates <- protocol.Certificate{Seal: seal}
-					}
+				}
+				done[i] = len(seal.Votes) >= 3
+				if done[i] {
+					certificates <- protocol.Certificate{Seal: seal, Path: tree.Path(0)}
 				}
 			}
 		case *notary.Packet:
