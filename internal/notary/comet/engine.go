@@ -33,10 +33,14 @@ const (
 	// block that much later, and its own takes as long to arrive.
 	proposeTimeout = 250 * time.Millisecond
 	// suspectTimeout is all the time given to a proposer that missed its last turn.
-	suspectTimeout   = 5 * time.Millisecond
-	prevoteTimeout   = 50 * time.Millisecond
+	suspectTimeout = 5 * time.Millisecond
+	prevoteTimeout = 50 * time.Millisecond
+	// precommitTimeout is never stretched. Late precommits still decide a block, and a
+	// proposer that lingered longer than the rest would miss its turn in the next round.
 	precommitTimeout = 5 * time.Millisecond
-	roundDelta       = 25 * time.Millisecond // Added to each timeout with each round.
+	// roundDelta is added to each timeout with each round, and is never stretched. Members wait for
+	// each other's timeouts, so long ones in late rounds would pass for slowness and keep themselves long.
+	roundDelta = 25 * time.Millisecond
 )
 
 // window is how many messages may wait for the engine before the log stops reading packets.
@@ -90,8 +94,11 @@ func startEngine(l *Log) (*engine, error) {
 	if err := e.state.Start(); err != nil {
 		return nil, fmt.Errorf("starting the log's engine: %w", err)
 	}
+	if len(votes) > 0 { // The last is its own, and the power may have failed before that was sent.
+		l.send(everyone, consensusPacket, l.chain.height(), encode(votes[len(votes)-1]))
+	}
 	for _, vote := range votes {
-		e.give(&consensus.VoteMessage{Vote: vote}, "journal")
+		e.give(vote, "journal")
 	}
 	go func() {
 		e.state.Wait()
@@ -183,6 +190,7 @@ func (e *engine) wake() {
 // height, suspicion is set aside, so that it cannot keep the log from moving.
 func (e *engine) stepped() {
 	l, s := e.log, &e.state.RoundState
+	release(s)
 	if s.Step == cstypes.RoundStepPrevote && s.Proposal == nil {
 		if missed := l.chain.proposer(s.Height, s.Round); missed != l.me {
 			l.suspect(missed)
@@ -192,10 +200,8 @@ func (e *engine) stepped() {
 	if s.Step >= cstypes.RoundStepPropose {
 		next++
 	}
-	l.tempo.step(time.Now(), s.Step, l.chain.proposer(s.Height, s.Round))
-	delta := l.stretch(roundDelta)
-	e.config.TimeoutPrevote, e.config.TimeoutPrevoteDelta = l.stretch(prevoteTimeout), delta
-	e.config.TimeoutPrecommit, e.config.TimeoutPrecommitDelta = l.stretch(precommitTimeout), delta
+	l.tempo.step(time.Now(), s, l.chain.proposer(s.Height, s.Round))
+	e.config.TimeoutPrevote = l.stretch(prevoteTimeout)
 	switch proposer, firstTurn := l.chain.proposer(s.Height, next), int(next) < len(l.suspects); {
 	case firstTurn && l.suspects[proposer].Load():
 		e.config.TimeoutPropose, e.config.TimeoutProposeDelta = suspectTimeout, 0
@@ -203,13 +209,25 @@ func (e *engine) stepped() {
 		// Extra time is for one that is slow like the rest. This one is dead, or too far behind to use it.
 		e.config.TimeoutPropose, e.config.TimeoutProposeDelta = proposeTimeout, roundDelta
 	default:
-		e.config.TimeoutPropose, e.config.TimeoutProposeDelta = l.stretch(proposeTimeout), delta
+		e.config.TimeoutPropose, e.config.TimeoutProposeDelta = l.stretch(proposeTimeout), roundDelta
 	}
 	if s.Step == cstypes.RoundStepPropose && int(s.Round) > l.Committee.F()+1 {
 		slog.Warn("the committee's rounds keep failing", "height", s.Height, "round", s.Round, "timeout", l.stretch(proposeTimeout))
 	}
 	e.position.Store(&position{s.Height, s.Round, s.Step})
 	l.poke()
+}
+
+// release gives up a lock if a quorum has prevoted something else in a later round that the
+// engine has reached. This is CometBFT's own rule, but it looks only as a prevote arrives,
+// and so misses a quorum that was complete before it reached that round. Two members
+// could then hold different locks, and with f others silent no round would ever succeed.
+func release(s *cstypes.RoundState) {
+	for round := s.Round; s.LockedBlock != nil && round > s.LockedRound; round-- {
+		if block, ok := s.Votes.Prevotes(round).TwoThirdsMajority(); ok && !s.LockedBlock.HashesTo(block.Hash) {
+			s.LockedRound, s.LockedBlock, s.LockedBlockParts = -1, nil, nil
+		}
+	}
 }
 
 // suspect notes a missed turn. If more than f have missed theirs the fault is

@@ -71,7 +71,7 @@ func openJournal(e *engine) *journal {
 // restore puts an engine that has not started where it was at its last vote, and
 // returns the votes that it held. The round matters as much as the lock: a
 // quorum of prevotes from an earlier round would release it.
-func (j *journal) restore(s *cstypes.RoundState) (votes []*types.Vote, err error) {
+func (j *journal) restore(s *cstypes.RoundState) (votes []consensus.Message, err error) {
 	l := j.engine.log
 	var v voted
 	if data := l.Store.Get(store.Journal.Key(l.id, votedRow)); data != nil {
@@ -98,7 +98,7 @@ func (j *journal) restore(s *cstypes.RoundState) (votes []*types.Vote, err error
 	}
 	for _, item := range v.votes {
 		message, _, _ := decode(item)
-		votes = append(votes, message.(*consensus.VoteMessage).Vote)
+		votes = append(votes, message)
 	}
 	return votes, nil
 }

@@ -21,24 +21,29 @@ const (
 // whose blocks slow the disks further.
 //
 // It times the voting in each proposer's latest round, and goes by the (f+1)-th
-// longest, so that faulty members cannot buy themselves time.
+// longest, so that faulty members cannot buy themselves time. It counts only the waits
+// for a quorum. If it counted the timeouts that it stretches, it would feed on itself.
 type tempo struct {
 	voting   []time.Duration // By proposer.
 	proposer int
-	began    time.Time // Zero unless this member has prevoted in that proposer's round.
+	waited   time.Duration // So far in that proposer's round.
+	began    time.Time     // Zero unless this member is waiting for a quorum.
 	usual    atomic.Int64
 }
 
 // step is told of each of the engine's steps.
-func (t *tempo) step(now time.Time, step cstypes.RoundStepType, proposer int) {
-	voting := cstypes.RoundStepPrevote <= step && step < cstypes.RoundStepCommit
-	if !t.began.IsZero() && (!voting || proposer != t.proposer) {
-		t.voting[t.proposer], t.began = now.Sub(t.began), time.Time{}
+func (t *tempo) step(now time.Time, s *cstypes.RoundState, proposer int) {
+	if !t.began.IsZero() {
+		t.waited, t.began = t.waited+now.Sub(t.began), time.Time{}
+	}
+	voting := cstypes.RoundStepPrevote <= s.Step && s.Step < cstypes.RoundStepCommit
+	if t.waited > 0 && (!voting || proposer != t.proposer) {
+		t.voting[t.proposer], t.waited = t.waited, 0
 		sorted := slices.Sorted(slices.Values(t.voting))
 		t.usual.Store(int64(sorted[len(sorted)*2/3]))
 	}
-	if voting && t.began.IsZero() {
-		t.proposer, t.began = proposer, now
+	if voting && s.Step != cstypes.RoundStepPrevoteWait && !s.TriggeredTimeoutPrecommit {
+		t.proposer, t.began, t.waited = proposer, now, max(t.waited, 1)
 	}
 }
 
