@@ -13,6 +13,10 @@ import (
 // tries again. It may still add to those that are open, or members that were all full would stay so.
 const maxOpen = 1 << 15
 
+// An honest member never shows a false signature, and one spoils the batch that it is checked in.
+// So the signatures that its author shows are skipped, unchecked, for the next distrustBlocks.
+const distrustBlocks = 1024
+
 // recentBlocks is how far behind the log an entry's author may be. One that is further
 // would soon need a snapshot. Its entry is skipped, and it says the same again.
 const recentBlocks = checkpointEvery * checkpointsKept
@@ -39,12 +43,13 @@ type count struct {
 
 // A standing is what the log knows of one member.
 type standing struct {
-	Life    uint64
-	Nonce   protocol.Hash // Of the entry that began this life.
-	Joined  uint64        // The epoch which that began.
-	Flushed uint64
-	Wish    protocol.Instant
-	Open    int
+	Life       uint64
+	Nonce      protocol.Hash // Of the entry that began this life.
+	Joined     uint64        // The epoch which that began.
+	Flushed    uint64
+	Wish       protocol.Instant
+	Open       int
+	Distrusted uint64 // Up to this height.
 }
 
 // A tally is the observations of an undecided payment.
@@ -104,7 +109,7 @@ type testimony struct {
 	*Observation
 }
 
-// apply counts a block. Whatever is wrong in it is skipped, and harms nothing beside it.
+// apply counts a block. Whatever is wrong in it is skipped, and harms nobody but its author.
 func (c *count) apply(block [][]byte, m memory) effect {
 	history := c.history(c.Height)
 	history = protocol.Digest("relay/1 history", &history, &block)
@@ -116,13 +121,22 @@ func (c *count) apply(block [][]byte, m memory) effect {
 		return c.tallies[id] != nil || result.first[id] == nil && !m.filed(id, deadline, c.Pages-uint64(len(result.pages)))
 	}
 	var said []testimony
+	falseSeal := make([]bool, len(c.Members)) // Whose seals are not worth checking, in the rest of this block.
 	for _, e := range c.authentic(block) {
 		result.entries = append(result.entries, e.Signature)
 		if !c.admit(e) {
 			continue
 		}
 		for i := range e.Sealed {
-			c.file(&result, c.unseal(&e.Sealed[i], m), undecided)
+			pg := c.unseal(&e.Sealed[i])
+			switch {
+			case pg == nil || falseSeal[e.Member]:
+			case !slices.ContainsFunc(pg.Lines, func(l line) bool { return undecided(l.Verdict.Payment, l.Deadline) }):
+			case m.vouchesSeal(&pg.Seal) || pg.Seal.Genuine(c.committee):
+				c.file(&result, pg, undecided)
+			default:
+				falseSeal[e.Member] = true
+			}
 		}
 		for i := range e.Observations {
 			o := &e.Observations[i]
@@ -130,12 +144,20 @@ func (c *count) apply(block [][]byte, m memory) effect {
 			result.spoke |= 1 << e.Member
 		}
 	}
-	said = slices.DeleteFunc(said, func(v testimony) bool { return !undecided(v.id, v.Deadline) })
+	said = slices.DeleteFunc(said, func(v testimony) bool {
+		return v.Finding != Lapsed && c.Height <= c.Members[v.member].Distrusted || !undecided(v.id, v.Deadline)
+	})
 
 	var lines []line
 	decided := map[protocol.PaymentID]bool{}
 	doubts := doubt(said, m)
-	for _, v := range doubts.resolve(protocol.VerifyEach(doubts.checks)) {
+	valid := protocol.VerifyEach(doubts.checks)
+	for i, v := range said {
+		if place := doubts.places[i]; place > 0 && !valid[place-1] {
+			c.Members[v.member].Distrusted = c.Height + distrustBlocks
+		}
+	}
+	for _, v := range doubts.resolve(valid) {
 		if decided[v.id] {
 			continue
 		}
@@ -156,8 +178,8 @@ func (c *count) apply(block [][]byte, m memory) effect {
 	return result
 }
 
-// unseal returns the page of a unanimous seal, or nil if the seal is not good for it.
-func (c *count) unseal(s *Sealed, m memory) *page {
+// unseal returns the page of a unanimous seal, or nil if the seal is for another. It checks no signature.
+func (c *count) unseal(s *Sealed) *page {
 	if !s.Seal.Unanimous || len(s.Observations) == 0 || len(s.Observations) > maxPage {
 		return nil
 	}
@@ -166,7 +188,7 @@ func (c *count) unseal(s *Sealed, m memory) *page {
 		lines[i] = line{o.Deadline, o.Verdict(o.Payment(c.id))}
 	}
 	pg := newPage(s.Seal, s.History, lines)
-	if pg.Seal.Root != s.Seal.Root || !m.vouchesSeal(&s.Seal) && !s.Seal.Genuine(c.committee) {
+	if pg.Seal.Root != s.Seal.Root {
 		return nil
 	}
 	return pg
@@ -174,9 +196,6 @@ func (c *count) unseal(s *Sealed, m memory) *page {
 
 // file makes a page the next in the archive, if it decides anything.
 func (c *count) file(result *effect, pg *page, undecided func(protocol.PaymentID, protocol.Instant) bool) {
-	if pg == nil {
-		return
-	}
 	news := false
 	for _, l := range pg.Lines {
 		if id := l.Verdict.Payment; undecided(id, l.Deadline) {
@@ -320,6 +339,6 @@ func (c *count) Code(w *wire.Coder) {
 }
 
 func (m *standing) Code(c *wire.Coder) {
-	c.Fields(&m.Life, &m.Nonce, &m.Joined, &m.Flushed, &m.Wish, &m.Open)
+	c.Fields(&m.Life, &m.Nonce, &m.Joined, &m.Flushed, &m.Wish, &m.Open, &m.Distrusted)
 }
 func (t *tally) Code(c *wire.Coder) { c.Fields(&t.Evidence, &t.Yes, &t.No) }

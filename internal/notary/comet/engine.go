@@ -70,10 +70,13 @@ func startEngine(l *Log) (*engine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the log's last block: %w", err)
 	}
-	e := &engine{log: l, work: make(chan struct{}, 1), config: &config.ConsensusConfig{TimeoutCommit: blockGap}}
+	e := &engine{log: l, work: make(chan struct{}, 1), config: &config.ConsensusConfig{
+		TimeoutCommit: blockGap, TimeoutPrevoteDelta: roundDelta,
+		TimeoutPrecommit: precommitTimeout, TimeoutPrecommitDelta: roundDelta,
+	}}
 	blocks, evidence := &blockStore{log: l, commit: commit}, sm.EmptyEvidencePool{}
 	executor := sm.NewBlockExecutor(stateStore{members: state.Validators.Copy()}, cmtlog.NewNopLogger(),
-		application{log: l}, &mempool.NopMempool{}, evidence, blocks)
+		application{engine: e}, &mempool.NopMempool{}, evidence, blocks)
 	e.state = consensus.NewState(e.config, state, executor, blocks, e, evidence)
 	e.state.SetLogger(logger{cmtlog.NewNopLogger()})
 
@@ -250,16 +253,18 @@ func (l *Log) suspect(member int) {
 
 type application struct {
 	proxy.AppConnConsensus
-	log *Log
+	*engine
 }
 
 func (a application) PrepareProposal(_ context.Context, r *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
-	block := payload{a.log.pool.pack(int(r.Height % int64(len(a.log.suspects))))}
-	return &abci.ResponsePrepareProposal{Txs: [][]byte{wire.Encode(&block)}}, nil
+	block := a.log.space.fill(time.Now(), a.log.pool, int(r.Height%int64(len(a.log.suspects))))
+	return &abci.ResponsePrepareProposal{Txs: [][]byte{block}}, nil
 }
 
-func (application) ProcessProposal(_ context.Context, r *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
-	if len(r.Txs) != 1 {
+// ProcessProposal goes by the round's proposer, since a block's header may name anyone.
+func (a application) ProcessProposal(_ context.Context, r *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
+	proposer := a.log.chain.proposer(r.Height, a.state.Round)
+	if len(r.Txs) != 1 || !a.log.space.allow(time.Now(), proposer, len(r.Txs[0])) {
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
 	}
 	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil

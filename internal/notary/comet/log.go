@@ -47,6 +47,7 @@ type Log struct {
 	suspects []atomic.Bool  // Members that let their last turn to propose go by.
 	spoke    []atomic.Int64 // The last height at which each member was heard to vote, since its link was last lost.
 	tempo    tempo
+	space    space
 	inbox    *inbox
 	poked    chan struct{}
 
@@ -74,7 +75,7 @@ func New(c Config) *Log {
 	n := len(c.Committee.Members)
 	l := &Log{
 		Config: c, id: c.Committee.ID(), pool: newPool(n), suspects: make([]atomic.Bool, n),
-		spoke: make([]atomic.Int64, n), poked: make(chan struct{}, 1), inbox: newInbox(), peers: make([]peer, n),
+		spoke: make([]atomic.Int64, n), poked: make(chan struct{}, 1), inbox: newInbox(), space: newSpace(n), peers: make([]peer, n),
 		applied: c.Applied, answers: flow.Limit{PerSecond: answerRate, Burst: 2 * maxFetchBytes},
 	}
 	l.tempo.voting = make([]time.Duration, n)

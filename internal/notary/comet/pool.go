@@ -70,12 +70,12 @@ func (p *pool) fullness(me int) float64 {
 	return min(float64(len(sorted)*max(p.sizes[me], sorted[len(sorted)*2/3]))/maxBlock, 1)
 }
 
-// pack fills a block. The turn goes to the member with the fewest bytes in it so
+// pack fills a block of some size. The turn goes to the member with the fewest bytes in it so
 // far, so that none can crowd out the others, with many entries or with large ones.
-func (p *pool) pack(first int) (entries [][]byte) {
+func (p *pool) pack(first, room int, allow func(member, size int) bool) (entries [][]byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	room, left, taken := maxBlock, slices.Clone(p.queues), make([]int, len(p.queues))
+	left, taken := slices.Clone(p.queues), make([]int, len(p.queues))
 	for len(entries) < maxEntries {
 		next := -1
 		for i := range left {
@@ -88,6 +88,10 @@ func (p *pool) pack(first int) (entries [][]byte) {
 			break
 		}
 		e := left[next][0]
+		if !allow(next, e.size()) {
+			left[next] = nil
+			continue
+		}
 		entries, left[next] = append(entries, e.entry), left[next][1:]
 		room, taken[next] = room-e.size(), taken[next]+e.size()
 	}

@@ -11,7 +11,7 @@ func TestLargeEntriesDoNotCrowdOutSmallOnes(t *testing.T) {
 	}
 	for first := range 4 {
 		small := 0
-		for _, entry := range p.pack(first) {
+		for _, entry := range p.pack(first, maxBlock, func(int, int) bool { return true }) {
 			if len(entry) < 10_000 {
 				small++
 			}

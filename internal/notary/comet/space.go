@@ -1,0 +1,60 @@
+package comet
+
+import (
+	"strconv"
+	"time"
+
+	"example.com/relay/internal/flow"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
+)
+
+const (
+	// blockRate is the bytes a second that each member may propose, and that the others will propose for it.
+	// That is 14,000 receivers' signatures, which take about a third of a core to count.
+	blockRate = 2 * maxBlock
+	// A smallBlock needs no allowance, so that light members' entries never wait for one.
+	smallBlock = 32 << 10
+)
+
+// space shares the log among the members, since each must count all that is in it. A faulty one
+// can fill its own blocks with entries that no quota has seen, and give each other
+// proposer different entries. It belongs to the engine's goroutine.
+type space struct {
+	authors flow.Limit // In this member's proposals.
+	own     flow.Limit // All of those together.
+	seen    flow.Limit // By proposer. It is more lenient, since blocks may arrive closer together than they were sent.
+}
+
+func newSpace(members int) space {
+	return space{
+		authors: flow.Limit{PerSecond: blockRate / members, Burst: maxBlock / 2},
+		own:     flow.Limit{PerSecond: blockRate, Burst: 2 * maxBlock},
+		seen:    flow.Limit{PerSecond: blockRate, Burst: 4 * maxBlock},
+	}
+}
+
+// fill returns the payload of a block that no honest member will find too large.
+func (s *space) fill(now time.Time, from *pool, first int) []byte {
+	at, room := protocol.InstantOf(now), maxBlock
+	if s.own.Wait(at, "", 0) > 0 {
+		room = smallBlock - overhead
+	}
+	block := wire.Encode(&payload{from.pack(first, room, func(author, size int) bool {
+		name := strconv.Itoa(author)
+		if s.authors.Wait(at, name, 0) > 0 {
+			return false
+		}
+		s.authors.Charge(at, name, size)
+		return true
+	})})
+	if len(block) > smallBlock {
+		s.own.Charge(at, "", len(block))
+	}
+	return block
+}
+
+// allow reports whether a proposer may have a vote for a block, and charges it.
+func (s *space) allow(now time.Time, proposer, size int) bool {
+	return size <= smallBlock || s.seen.Allow(protocol.InstantOf(now), strconv.Itoa(proposer), size)
+}
