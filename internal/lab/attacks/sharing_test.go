@@ -17,7 +17,10 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/link"
 	"example.com/relay/internal/local"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
 )
 
 const siegeTime = 6 * time.Second
@@ -27,6 +30,7 @@ type siege struct {
 	*client.Client
 	url, token string
 	keys       *atomic.Int64
+	pause      time.Duration // After each batch.
 	work       sync.WaitGroup
 }
 
@@ -49,6 +53,7 @@ func (s *siege) orders(ctx context.Context, o client.Order) {
 			b.Orders[i].Key, b.Orders[i].Sender = fmt.Sprint(s.keys.Add(1)), "A:5"
 		}
 		_, _ = s.Batch(ctx, b)
+		time.Sleep(s.pause)
 	})
 }
 
@@ -98,6 +103,10 @@ func TestOneCustomerCannotSlowTheOthers(t *testing.T) {
 			s.orders(ctx, cent("B:6", time.Now().Add(siegeTime-2*time.Second)))
 		}},
 		{"orders to nobody", func(ctx context.Context, s *siege) { s.orders(ctx, cent("B:nobody", time.Time{})) }},
+		{"orders that its provider passes on unchecked", func(ctx context.Context, s *siege) {
+			s.Client, s.pause = must(n.Client("A")), 600*time.Millisecond // Some 6,000 a second.
+			s.orders(ctx, cent("B:2", time.Time{}))
+		}},
 		{"quotes, traces and statements", func(ctx context.Context, s *siege) {
 			s.repeat(ctx, 10, func() {
 				_, _ = s.Quote(ctx, client.Order{Sender: "A:5", Receiver: "B:6", Amount: 1, Mode: client.Auto})
@@ -120,6 +129,65 @@ func TestOneCustomerCannotSlowTheOthers(t *testing.T) {
 			attack.run(ctx, s)
 			others.payUntil(ctx)
 		})
+	}
+}
+
+// The wallet of a third ledger sends A's some 100,000 messages a second, each made up to cost as much as it can.
+func TestOneWalletCannotSlowAnothersCustomers(t *testing.T) {
+	const third = `"ledgers": [{"id": "Z", "asset": "USD", "scale": 2, "replicas": 1, "customers": 1, "balance": 1, "trust": "all"},`
+	n := start(t, strings.Replace(spec, `"ledgers": [`, third, 1))
+	must(0, must(n.Client("B")).SetAutoAccept(t.Context(), "B:2", true))
+	n.Kill("Z/wallet")
+	ctx, stop := context.WithTimeout(t.Context(), siegeTime)
+	var work sync.WaitGroup
+	defer work.Wait()
+	defer stop()
+
+	var committee protocol.Committee
+	for i := range 4 {
+		committee.Members = append(committee.Members, n.Directory.Member(fmt.Sprint("N", i)).Key)
+	}
+	slices.SortFunc(committee.Members, protocol.PublicKey.Compare)
+	c := must(n.Config("Z/wallet"))
+	mesh := must(link.New(ctx, c.Key, c.Network))
+	send := func(m wire.Value) { mesh.Send("A/wallet", m, false) }
+	inquiry := &protocol.Inquiry{Connectors: slices.Repeat([]string{"C"}, 256)}
+	madeUp := func(i int) {
+		name := fmt.Sprint("nobody", i)
+		d := protocol.Details{Sender: protocol.Address{Ledger: "Z", Account: name}, Receiver: protocol.Address{Ledger: "A", Account: name}, Amount: 1}
+		terms := protocol.Terms{
+			Mode: protocol.Atomic, Committee: committee.ID(), Deadline: protocol.InstantOf(time.Now().Add(time.Minute)),
+			Receiver: n.Directory.Member("A/wallet").Key, Details: d.Digest(),
+		}
+		send(&protocol.Invite{Tag: uint64(i), Terms: terms, Details: d})
+		send(&protocol.Withdraw{Terms: terms, Invitation: protocol.Invitation{Details: d, Ledgers: []string{"A", "B"}}})
+		send(&protocol.Progress{Payment: terms.ID()})
+		send(&protocol.Listing{Issued: terms.Deadline, Signature: protocol.Signature{1, byte(i)}})
+		send(inquiry)
+	}
+	var answers atomic.Int64
+	work.Go(func() {
+		count := func(_ string, input any) {
+			if _, ok := input.(*protocol.Answer); ok {
+				answers.Add(1)
+			}
+		}
+		for i, ticks := 0, time.Tick(10*time.Millisecond); ctx.Err() == nil; mesh.Flush() {
+			select {
+			case e := <-mesh.Urgent():
+				mesh.Handle(e, count)
+			case e := <-mesh.Events():
+				mesh.Handle(e, count)
+			case <-ticks:
+				for end := i + 200; i < end; i++ {
+					madeUp(i)
+				}
+			}
+		}
+	})
+	newBystanders(t, n).payUntil(ctx)
+	if answers.Load() == 0 {
+		t.Error("the attack never reached the wallet")
 	}
 }
 
@@ -161,10 +229,11 @@ func (b bystanders) payUntil(ctx context.Context) {
 		failures = map[string]int{}
 		payments sync.WaitGroup
 	)
-	for i, ticks := 0, time.Tick(25*time.Millisecond); ctx.Err() == nil; i++ {
+	total := 0
+	for ticks := time.Tick(25 * time.Millisecond); ctx.Err() == nil; total++ {
 		o := client.Order{
-			Key: fmt.Sprint(b.Name(), i), Sender: "A:0", Receiver: []string{"B:2", "A:1"}[i%2], Amount: 100, MaxCost: 200,
-			Mode: []client.Mode{client.Atomic, client.Universal}[i/2%2], Deadline: time.Now().Add(10 * time.Second),
+			Key: fmt.Sprint(b.Name(), total), Sender: "A:0", Receiver: []string{"B:2", "A:1"}[total%2], Amount: 100, MaxCost: 200,
+			Mode: []client.Mode{client.Atomic, client.Universal}[total/2%2], Deadline: time.Now().Add(10 * time.Second),
 		}
 		payments.Go(func() {
 			began := time.Now()
@@ -182,12 +251,7 @@ func (b bystanders) payUntil(ctx context.Context) {
 		})
 		<-ticks
 	}
-	total := 0
 	payments.Wait()
-	for _, n := range failures {
-		total += n
-	}
-	total += len(times)
 	slices.Sort(times)
 	prompt, _ := slices.BinarySearch(times, time.Second)
 	if len(times) > 0 {
