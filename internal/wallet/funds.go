@@ -11,7 +11,7 @@ import (
 // money could keep all of that taken. Reading the balance first would slow every payment.
 // We do it only for a sender that asks for much of a connector's money, or whose proposals have lately come to nothing.
 
-// much is one part in this many of what a connector last said that it had free.
+// much is one part in this many of what a connector last said that it had free. If it has yet to say, any amount is much.
 const much = 8
 
 // doubt notes that a payment's proposal, if any connector has had one, led to no escrow.
@@ -22,7 +22,8 @@ func (w *Wallet) doubt(p *payment) {
 }
 
 func (w *Wallet) needsCover(p *payment, plan *plan) bool {
-	if len(plan.Edges) == 0 || p.covered >= plan.Cost() {
+	// A second attempt has just had its money back.
+	if len(plan.Edges) == 0 || p.slot.Attempt > 0 || p.covered >= plan.Cost() {
 		return false
 	}
 	atOnce := protocol.Amount(1)
@@ -30,7 +31,7 @@ func (w *Wallet) needsCover(p *payment, plan *plan) bool {
 		atOnce = protocol.Amount(max(l.moving, 1))
 	}
 	for i, e := range plan.Edges {
-		if free, known := e.Connector.rooms[lane{ledger: e.Pair.To}]; known && plan.Amounts[i+1] > free.amount/much/atOnce {
+		if free := e.Connector.rooms[lane{ledger: e.Pair.To}].amount; plan.Amounts[i+1] > free/much/atOnce {
 			return true
 		}
 	}

@@ -74,6 +74,7 @@ func (c *counter) list(name string, pairs ...protocol.Pair) {
 	l := &protocol.Listing{Pairs: pairs}
 	l.Signature = key(name).Sign(l.Statement())
 	c.step(name, l)
+	c.market.peers[name].rooms[lane{ledger: "B"}] = room{amount: 1 << 40} // So that no payment waits for a look at its balance.
 }
 
 func sent[T wire.Value](c *counter) (messages []T) {
