@@ -127,7 +127,14 @@ func status(refusal *client.Error) int {
 }
 
 // spend makes the caller wait until it has paid for some work.
-func (r *request) spend(units int) error { return r.usage.spend(r.Context(), r.customer, units) }
+func (r *request) spend(units int) error {
+	payer := r.customer
+	// Others can send a customer so many offers that it is in debt for reading them. Its answers must not wait for that.
+	if payer != "" && strings.HasPrefix(r.Pattern, "POST /v1/offers/") {
+		payer += " answering"
+	}
+	return r.usage.spend(r.Context(), payer, units)
+}
 
 func (r *request) mayUse(address string) *client.Error {
 	if r.customer != "" && r.customer != address {

@@ -27,6 +27,10 @@ func TestACallerWaitsOnlyForItsOwnWork(t *testing.T) {
 		if other, provider := took("A:1", pageCost), took("", flood); other+provider > 0 {
 			t.Errorf("another customer waited %v, and the provider %v", other, provider)
 		}
+		accept := &request{Request: &http.Request{Pattern: "POST /v1/offers/{id}/accept"}, usage: u, customer: "A:0"}
+		if began := time.Now(); accept.spend(callCost) != nil || time.Since(began) > 0 {
+			t.Error("its own acceptance waited behind its reading")
+		}
 		if began := time.Now(); u.trySpend(t.Context(), "A:0", callCost) || time.Since(began) != maxPause {
 			t.Error("the flood should be refused, and slowly")
 		}
