@@ -150,6 +150,8 @@ func TestOneWalletCannotSlowAnothersCustomers(t *testing.T) {
 	slices.SortFunc(committee.Members, protocol.PublicKey.Compare)
 	c := must(n.Config("Z/wallet"))
 	mesh := must(link.New(ctx, c.Key, c.Network))
+	must(0, mesh.Listen(c.Listen))
+	defer mesh.StopListening()
 	send := func(m wire.Value) { mesh.Send("A/wallet", m, false) }
 	inquiry := &protocol.Inquiry{Connectors: slices.Repeat([]string{"C"}, 256)}
 	madeUp := func(i int) {
