@@ -10,6 +10,11 @@ info:
     An error answer means that the call changed nothing. It does not say what became of an
     earlier call with the same key: only a payment's `state` does.
 
+    A customer's token is paced: its calls wait once it asks for more than some 900 orders, 300
+    quotes or 10 pages of history a second. It may have 64 calls and streams open. With any token,
+    one account may have some 8,400 payments under way, 4,096 of them not yet saved. Beyond those
+    bounds the answer is `busy`. Other accounts are not affected.
+
     A wallet may also speak Open Payments 1.3 under /op/, which has a specification of its own.
 security: [{token: []}]
 paths:
