@@ -46,6 +46,8 @@ type page struct {
 	votes  votes // Towards an ordinary seal. Not yet checked.
 	duty   duty
 	orders []order
+	wanted map[string]*[maxPage]duty // How soon each node is to get each line, by those orders.
+	old    bool                      // It was read back from the disk.
 	used   protocol.Instant
 }
 

@@ -121,6 +121,7 @@ func (c *count) apply(block [][]byte, m memory) effect {
 		return c.tallies[id] != nil || result.first[id] == nil && !m.filed(id, deadline, c.Pages-uint64(len(result.pages)))
 	}
 	var said []testimony
+	taken := make([]int, len(c.Members))
 	falseSeal := make([]bool, len(c.Members)) // Whose seals are not worth checking, in the rest of this block.
 	for _, e := range c.authentic(block) {
 		result.entries = append(result.entries, e.Signature)
@@ -138,15 +139,15 @@ func (c *count) apply(block [][]byte, m memory) effect {
 				falseSeal[e.Member] = true
 			}
 		}
-		for i := range e.Observations {
+		// No honest member has more on their way, so a faulty one cannot make a block long to count.
+		for i := 0; i < len(e.Observations) && taken[e.Member] < window(c.committee)+reserve; i++ {
 			o := &e.Observations[i]
 			said = append(said, testimony{e.Member, o.Payment(c.id), o})
 			result.spoke |= 1 << e.Member
+			taken[e.Member]++
 		}
 	}
-	said = slices.DeleteFunc(said, func(v testimony) bool {
-		return v.Finding != Lapsed && c.Height <= c.Members[v.member].Distrusted || !undecided(v.id, v.Deadline)
-	})
+	said = slices.DeleteFunc(said, func(v testimony) bool { return c.futile(v) || !undecided(v.id, v.Deadline) })
 
 	var lines []line
 	decided := map[protocol.PaymentID]bool{}
@@ -176,6 +177,18 @@ func (c *count) apply(block [][]byte, m memory) effect {
 	}
 	result.open = slices.DeleteFunc(result.open, func(t *tally) bool { return decided[t.id] })
 	return result
+}
+
+// futile reports whether testimony would not be counted, and so is not worth checking.
+func (c *count) futile(v testimony) bool {
+	switch t, m := c.tallies[v.id], &c.Members[v.member]; {
+	case v.Finding != Lapsed && c.Height <= m.Distrusted:
+		return true
+	case t == nil:
+		return m.Open >= maxOpen
+	default:
+		return (t.Yes|t.No)&(1<<v.member) != 0
+	}
 }
 
 // unseal returns the page of a unanimous seal, or nil if the seal is for another. It checks no signature.

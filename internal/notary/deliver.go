@@ -100,7 +100,7 @@ func (s *seat) page(caller string, number uint64) *page {
 	pg := s.pages[number]
 	if pg == nil && s.limits.loads.Allow(s.clock, caller, 1) {
 		if pg = s.archive.load(number); pg != nil {
-			pg.votes = make(votes, len(s.names))
+			pg.votes, pg.old = make(votes, len(s.names)), true
 			s.cache(pg)
 		}
 	}
@@ -110,9 +110,14 @@ func (s *seat) page(caller string, number uint64) *page {
 	return pg
 }
 
+// cache makes room at the expense of old pages, which anyone can have loaded, before it
+// touches those that are gathering endorsements. Whoever was waiting on one asks again.
 func (s *seat) cache(pg *page) {
 	if len(s.pages) >= maxCached {
-		clear(s.pages) // Whoever was waiting on one asks again.
+		maps.DeleteFunc(s.pages, func(_ uint64, pg *page) bool { return pg.old })
+		if len(s.pages) > maxCached/2 {
+			clear(s.pages)
+		}
 	}
 	pg.used, s.pages[pg.Number] = s.clock, pg
 }
@@ -267,12 +272,25 @@ func (s *seat) push(pg *page, line int, ledgers []string, lazy bool) {
 }
 
 func (s *seat) order(pg *page, o order) {
-	if pg == nil || len(pg.orders) >= maxPage*maxRecipients {
+	if pg == nil {
 		return
 	}
 	if len(pg.orders) == 0 {
-		s.ordered = append(s.ordered, pg)
+		s.ordered, pg.wanted = append(s.ordered, pg), map[string]*[maxPage]duty{}
 	}
+	// Each is kept once, so that no number of repeats can crowd out another's.
+	lines, urgency := pg.wanted[o.to], prompt
+	if o.lazy {
+		urgency = backup
+	}
+	if lines == nil {
+		lines = new([maxPage]duty)
+		pg.wanted[o.to] = lines
+	}
+	if lines[o.line] >= urgency {
+		return
+	}
+	lines[o.line] = urgency
 	pg.orders = append(pg.orders, o)
 }
 
@@ -330,9 +348,7 @@ func (s *seat) send(pg *page) {
 		if paths[o.line] == nil {
 			paths[o.line] = pg.tree.Path(o.line)
 		}
-		if len(m.Proven) < 2*maxPage {
-			m.Proven = append(m.Proven, protocol.Proven{Verdict: pg.Lines[o.line].Verdict, Path: paths[o.line]})
-		}
+		m.Proven = append(m.Proven, protocol.Proven{Verdict: pg.Lines[o.line].Verdict, Path: paths[o.line]})
 	}
-	pg.orders = nil
+	pg.orders, pg.wanted = nil, nil
 }

@@ -10,6 +10,7 @@ import (
 type limits struct {
 	calls   flow.Limit // A token buys one payment's worth of work.
 	entries flow.Limit // Of a member, towards our proposals.
+	pushes  flow.Limit // Verdicts sent to ledgers again, at a wallet's request.
 	loads   flow.Limit // Old pages, read from the disk.
 }
 
@@ -25,6 +26,7 @@ func newLimits() limits {
 	return limits{
 		calls:   flow.Limit{PerSecond: callRate, Burst: 5 * callRate},
 		entries: flow.Limit{PerSecond: callRate, Burst: 5 * callRate},
+		pushes:  flow.Limit{PerSecond: callRate, Burst: 5 * callRate},
 		loads:   flow.Limit{PerSecond: 1000, Burst: 2 * maxCached},
 	}
 }
@@ -63,5 +65,5 @@ func entryCost(e *Entry) int {
 	for _, sealed := range e.Sealed {
 		observations += len(sealed.Observations) + len(sealed.Seal.Votes)
 	}
-	return 1 + observations/2 + 4*len(e.Sealed)
+	return 10 + observations/2 + 4*len(e.Sealed)
 }

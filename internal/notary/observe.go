@@ -213,7 +213,7 @@ func (s *seat) accept(sub *submission) {
 	if p == nil {
 		if pg, line := s.lookUp(sub.from, sub.id, sub.Deadline); line != unknown {
 			if !sub.relayed {
-				s.push(pg, line, sub.ledgers, false)
+				s.pushAgain(sub, pg, line)
 			}
 			return
 		}
@@ -227,20 +227,28 @@ func (s *seat) accept(sub *submission) {
 		s.want(p, source{sub.from, answers})
 	}
 	if p.page != nil && p.submitted && !sub.relayed {
-		s.push(p.page, p.line, sub.ledgers, false) // The wallet is still waiting, so someone has failed it.
-	} else if p.page != nil && p.ledgers == nil {
+		s.pushAgain(sub, p.page, p.line)
+	} else if p.page != nil && !p.submitted && !slices.Equal(p.ledgers, sub.ledgers) {
 		s.pushOnDuty(p.page, p.line, sub.ledgers)
 	}
-	p.submitted = p.submitted || !sub.relayed
-	if p.ledgers == nil {
+	if !p.submitted { // The wallet's list replaces the collector's, which may be false.
 		p.ledgers = sub.ledgers
-	} else {
+	} else if !sub.relayed {
 		p.ledgers = remember(slices.Clip(p.ledgers), sub.ledgers...)
 	}
+	p.submitted = p.submitted || !sub.relayed
 	if s.me == collector && p.stage == waiting && sub.Deadline.Sub(s.now) >= sealWait {
 		s.collected = append(s.collected, sub)
 	}
 	s.observe(p, sub.Observation, sub.at)
+}
+
+// pushAgain answers a repeated Submit: the wallet is still waiting, so someone has failed it.
+// Every member does so, to every ledger named, and the caller pays for that.
+func (s *seat) pushAgain(sub *submission, pg *page, line int) {
+	if s.limits.pushes.Allow(s.clock, sub.from, len(sub.ledgers)) {
+		s.push(pg, line, sub.ledgers, false)
+	}
 }
 
 // observe makes the member's observation, if it has none, from what it held at a time.
