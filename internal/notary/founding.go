@@ -1,7 +1,6 @@
 package notary
 
 import (
-	"cmp"
 	"log/slog"
 	"slices"
 	"time"
@@ -42,7 +41,9 @@ func (n *Notary) names(c *protocol.Committee) (names []string) {
 	return names
 }
 
-func (n *Notary) willing() bool { return !n.draining && len(n.seats)+len(n.pledges) < n.maxSeats }
+func (n *Notary) willing() bool {
+	return !n.draining && n.seating.taken(n.seats, n.maxSeats)+len(n.pledges) < n.maxSeats
+}
 
 // found answers a request to start a committee. Seats are for good, so only a
 // wallet's own request gets a signature: not a stranger's, nor a faulty member's.
@@ -53,31 +54,16 @@ func (n *Notary) found(caller string, c protocol.Committee) {
 	}
 	if n.seat(c.ID()) != nil {
 		n.out.Send(caller, n.charters(caller))
-	} else if !n.foundsFor(caller) || n.signed[c.ID()] == "" && !n.hasShare(caller) {
+	} else if !n.foundsFor(caller) || !n.seating.hasShare(caller, c.ID(), n.seats, n.maxSeats) {
 		return
 	} else if p := n.pledge(caller, c); p != nil {
-		n.signed[p.id] = cmp.Or(n.signed[p.id], caller)
+		n.seating.sign(p.id, caller)
 		n.signFounding(p, c, names)
 	}
 }
 
 func (n *Notary) foundsFor(wallet string) bool {
 	return len(n.founders) == 0 || slices.Contains(n.founders, wallet)
-}
-
-// hasShare reports whether a wallet has founded fewer of our seats, in this life,
-// than are still free. So no wallet can take more than half of them. Foundings that
-// came to nothing are bounded too: a faulty member can still complete any of them.
-func (n *Notary) hasShare(wallet string) bool {
-	var seated, open int
-	for id, founder := range n.signed {
-		if founder == wallet && n.seat(id) != nil {
-			seated++
-		} else if founder == wallet {
-			open++
-		}
-	}
-	return seated < n.maxSeats-len(n.seats) && open < n.maxSeats
 }
 
 // pledge returns this notary's pledge to a committee, making one if its limits allow.

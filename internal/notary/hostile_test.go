@@ -107,3 +107,46 @@ func TestACollectorGainsNoTimeByRepeatingItsBatch(t *testing.T) {
 		t.Error("the payment is still waiting")
 	}
 }
+
+// A faulty member completes every founding that one wallet has had signed, and the notary restarts again and again.
+func TestOneWalletCannotKeepOthersFromFounding(t *testing.T) {
+	const seats = 4
+	c, disk := newCandidate(t, config.NotarySettings{}), memstore.New()
+	c.network.Members = append(c.network.Members, config.Member{Name: "other", Role: config.Wallet, Ledger: "M", Key: keyOf("other").Public()})
+	c.network.Ledgers = append(c.network.Ledgers, config.Ledger{ID: "M"})
+	if err := c.network.Index(); err != nil {
+		t.Fatal(err)
+	}
+	restart := func() {
+		settings := c.config("n0")
+		settings.Notary = &config.NotarySettings{MaxCommittees: seats}
+		c.Notary = notary.New(settings, disk, func(protocol.Committee, uint64) notary.Log { return c.members[0] }, protocol.Hash{1})
+	}
+	var hoard []protocol.Committee
+	for generation := range uint64(100) {
+		if generation%seats == 0 {
+			restart()
+		}
+		committee := protocol.Committee{Members: c.committee.Members, Generation: generation}
+		if answers[*notary.Founding](c, "wallet", &protocol.Found{Committee: committee}) {
+			hoard = append(hoard, committee)
+		}
+	}
+	if len(hoard) != 4*seats {
+		t.Errorf("it has had %d foundings signed", len(hoard))
+	}
+	for _, committee := range hoard {
+		m := &notary.Founding{Committee: committee}
+		for i, name := range c.names {
+			m.Founders = append(m.Founders, protocol.Vote{Member: i, Signature: c.keys[name].Sign(committee.ID().Founding())})
+		}
+		c.Step(c.now, "n1", m)
+	}
+	restart()
+	for _, wallet := range []string{"wallet", "other"} {
+		answers[*notary.Founding](c, wallet, &protocol.Found{Committee: protocol.Committee{Members: c.committee.Members[:1]}})
+		if founded := len(c.Status().Seats) > len(hoard); founded != (wallet == "other") {
+			t.Errorf("%s has founded a committee: %v", wallet, founded)
+		}
+	}
+}

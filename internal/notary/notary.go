@@ -5,7 +5,8 @@
 //
 // A Notary makes every decision, nearly all of them as one of its seats. In the order of a payment's life:
 //
-//	founding, charter   taking a seat, and keeping its committee open for payments
+//	founding, seating   taking a seat, and sharing the seats among wallets
+//	charter             keeping its committee open for payments
 //	check, observe      the receiver's signature, and the member's one observation
 //	unanimous, deputy   the usual way to a seal, ahead of the log
 //	publish, count      putting observations into the log, and counting them there
@@ -53,9 +54,9 @@ type Notary struct {
 
 	seats    []*seat
 	pledges  []*pledge
-	signed   map[protocol.CommitteeID]string // The foundings of this life, with the wallet that first asked for each.
-	watchers []string                        // Of charters.
-	leaders  map[string]leader               // By ledger.
+	seating  seating
+	watchers []string          // Of charters.
+	leaders  map[string]leader // By ledger.
 	limits   limits
 
 	// What must wait for the sync under way, and for the one after it.
@@ -71,7 +72,7 @@ func New(c *config.Node, disk store.Store, openLog OpenLog, nonce protocol.Hash)
 	n := &Notary{
 		name: c.Name, key: c.Key,
 		disk: disk, openLog: openLog, nonce: nonce, clock: 1,
-		leaders: map[string]leader{}, limits: newLimits(), signed: map[protocol.CommitteeID]string{},
+		leaders: map[string]leader{}, limits: newLimits(), seating: openSeating(disk),
 	}
 	n.configure(c)
 	disk.Scan([]byte{byte(store.Seats)}, func(row []byte) {

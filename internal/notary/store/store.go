@@ -27,6 +27,7 @@ type Table byte
 
 const (
 	Seats        Table = 's' // The charter of each committee.
+	Foundings    Table = 'f' // The wallet for which it signed each founding.
 	Observations Table = 'o' // This member's own, until the log has decided.
 	Pages        Table = 'p' // Verdicts, by page number.
 	Seals        Table = 'e' // Assembled seals, by page number.
