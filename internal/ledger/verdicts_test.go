@@ -69,3 +69,85 @@ func TestQuestionsThinOutAsAnEscrowGrowsLate(t *testing.T) {
 		t.Errorf("%d questions; want them 0, 0.5, 1, 2, 4, 7 and 10 s after the deadline", asked)
 	}
 }
+
+// questionsTo returns the payments that a notary has been asked about, and whether each was in bulk.
+func questionsTo(notary *member) map[protocol.PaymentID]bool {
+	asked := map[protocol.PaymentID]bool{}
+	for _, m := range heard[*protocol.Ask](notary) {
+		for _, terms := range m.Payments {
+			asked[terms.ID()] = m.Bulk
+		}
+	}
+	return asked
+}
+
+func TestDustDelaysNobodyElsesQuestion(t *testing.T) {
+	t.Parallel()
+	const dust = questionRoom/2 + 500
+	for name, payer := range map[string]struct {
+		owner  string
+		dust   func(*protocol.Prepare)
+		victim string
+	}{
+		"another account": {"wallet", func(p *protocol.Prepare) { p.Payer = "2" }, "1"},
+		"another origin":  {"carol", func(p *protocol.Prepare) { p.Route.Origin = "other" }, "carol"},
+		"another sender":  {"carol", func(p *protocol.Prepare) { p.Sender = 7 }, "carol"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 1, 0)
+			c.options.CheckpointBytes = 1 << 30
+			owner, notary, deadline := c.up().member(payer.owner), c.member("n3"), c.now.Add(time.Minute)
+			owner.ok(ours.charter(c.now.Add(time.Hour)))
+			var first []protocol.Terms
+			for i := range dust {
+				p := escrow(protocol.Atomic, slot(payer.victim, i), "3", deadline)
+				p.Amount = 1
+				payer.dust(p)
+				owner.ok(p)
+				first = append(first, p.Terms)
+			}
+			victim := escrow(protocol.Atomic, slot(payer.victim, "victim"), "3", deadline.Add(100*time.Millisecond))
+			owner.ok(victim)
+			c.pass(deadline.Sub(c.now) + 150*time.Millisecond)
+			asked := questionsTo(notary)
+			if bulk, ok := asked[victim.Terms.ID()]; !ok || bulk || !asked[first[0].ID()] || len(asked) != questionRoom/2+1 {
+				t.Fatalf("of %d questions the victim's was one: %v; in bulk: %v", len(asked), ok, bulk)
+			}
+			owner.ok(ours.decide(false, first[:600]...))
+			if c.pass(100 * time.Millisecond); len(questionsTo(notary)) != dust+1 {
+				t.Errorf("answers made room for only %d questions in all", len(questionsTo(notary)))
+			}
+		})
+	}
+}
+
+func TestACommitteeThatNeverAnswersIsAskedLittleUntilItDoes(t *testing.T) {
+	t.Parallel()
+	const escrows = 1000
+	c := newCluster(t, 1, 0).up()
+	wallet, notary, deadline := c.member("wallet"), c.member("n3"), c.now.Add(10*time.Second)
+	wallet.ok(ours.charter(c.now.Add(time.Hour)))
+	var last protocol.Terms
+	for i := range escrows {
+		p := escrow(protocol.Atomic, slot("1", i), "carol", deadline)
+		wallet.ok(p)
+		last = p.Terms
+	}
+	askedIn := func(d time.Duration) (asked int) {
+		before := len(heard[*protocol.Ask](notary))
+		c.pass(d)
+		for _, m := range heard[*protocol.Ask](notary)[before:] {
+			asked += len(m.Payments)
+		}
+		return asked
+	}
+	askedIn(deadline.Sub(c.now) + 15*time.Second)
+	if asked := askedIn(10 * time.Second); asked == 0 || asked > escrows {
+		t.Errorf("%d questions in 10 s", asked)
+	}
+	wallet.ok(ours.decide(false, last))
+	if asked := askedIn(100 * time.Millisecond); asked < escrows/2 {
+		t.Errorf("%d questions once it has answered", asked)
+	}
+}

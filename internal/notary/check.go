@@ -38,6 +38,7 @@ type checking struct {
 type checkable struct {
 	submission *submission
 	batch      *batch
+	pressing   bool // A deadline waits for it.
 }
 
 // An inquiry is some submissions that are checked together, and the batches that are among them.
@@ -69,7 +70,7 @@ func (s *seat) queueSubmission(sub *submission) {
 	if sub.at <= sub.Deadline {
 		s.timely[sub.id] = append(others, sub)
 	}
-	s.unchecked.Push(checkable{submission: sub}, 1, sub.from)
+	s.unchecked.Push(checkable{submission: sub}, 1, sub.from, answers)
 }
 
 // entertain reports whether to look at a batch of so many items.
@@ -89,7 +90,7 @@ func (s *seat) back(items int) { s.unbacked = max(s.unbacked-items, 0) }
 func (s *seat) mayBeTimely(p *payment) bool {
 	for _, sub := range s.timely[p.id] {
 		for _, by := range p.sources[sub.promoted:] {
-			s.unchecked.Push(checkable{submission: sub}, 1, by.name)
+			s.unchecked.Push(checkable{submission: sub, pressing: true}, 1, by.name, questions)
 			s.wakeAt(s.clock)
 		}
 		sub.promoted = len(p.sources)
@@ -112,7 +113,7 @@ func (s *seat) checkSubmissions() (batches []*batch) {
 		s.out.Do(func() (any, error) { return &checked{within, protocol.VerifyEach(checks)}, nil })
 		return batches
 	}
-	if s.unchecked.Len() > 0 {
+	if len(q.submissions) > 0 && s.unchecked.Len() > 0 {
 		s.wakeAt(s.clock)
 	}
 	q.valid = protocol.VerifyEach(q.doubts.checks)
@@ -135,15 +136,24 @@ func (s *seat) nextInquiry() *inquiry {
 			checks++
 		}
 	}
-	for checks < maxChecks && s.unchecked.Len() > 0 {
-		next, _ := s.unchecked.Pop()
+	// The collector has kept its batches within its own callers' windows.
+	admitted := map[string]int{}
+	ready := func(c checkable) bool {
+		sub := c.submission
+		return sub == nil || sub.taken || c.pressing || s.undecided.Held(sub.from)+admitted[sub.from] < s.throttle.intake()
+	}
+	for next := range s.unchecked.Serve(ready) {
 		if next.batch == nil {
+			admitted[next.submission.from]++
 			take(next.submission)
-			continue
+		} else {
+			q.batches = append(q.batches, next.batch)
+			for _, sub := range next.batch.submissions {
+				take(sub)
+			}
 		}
-		q.batches = append(q.batches, next.batch)
-		for _, sub := range next.batch.submissions {
-			take(sub)
+		if checks >= maxChecks {
+			break
 		}
 	}
 	q.doubts = doubt(said, s)
@@ -176,7 +186,7 @@ func (s *seat) reject(sub *submission) {
 	} else {
 		s.limits.calls.Charge(s.clock, sub.from, forgeryCost)
 	}
-	s.unchecked.Charge(forgeryCost, sub.from)
+	s.unchecked.Charge(forgeryCost, sub.from, answers)
 	if p := s.payments[sub.id]; p != nil && p.stage == waiting && sub.Deadline < s.now {
 		s.lapseAtDeadline(p)
 	}

@@ -11,7 +11,8 @@ import (
 
 // A member with maxOpen observations counted but not decided may open no more tallies, and if honest
 // tries again. It may still add to those that are open, or members that were all full would stay so.
-const maxOpen = 1 << 15
+// An honest member stays within publishedRoom, but for a few that it has just added to.
+const maxOpen = 2 * publishedRoom
 
 // An honest member never shows a false signature, and one spoils the batch that it is checked in.
 // So the signatures that its author shows are skipped, unchecked, for the next distrustBlocks.
@@ -140,7 +141,7 @@ func (c *count) apply(block [][]byte, m memory) effect {
 			}
 		}
 		// No honest member has more on their way, so a faulty one cannot make a block long to count.
-		for i := 0; i < len(e.Observations) && taken[e.Member] < window(c.committee)+reserve; i++ {
+		for i := 0; i < len(e.Observations) && taken[e.Member] < widest(c.committee)+reserve; i++ {
 			o := &e.Observations[i]
 			said = append(said, testimony{e.Member, o.Payment(c.id), o})
 			result.spoke |= 1 << e.Member

@@ -10,7 +10,7 @@
 //	check, observe      the receiver's signature, and the member's one observation
 //	unanimous, deputy   the usual way to a seal, ahead of the log
 //	publish, count      putting observations into the log, and counting them there
-//	limits              how fast each sender may make work
+//	limits, throttle    how fast each sender may make work
 //	archive, deliver    keeping verdicts for good, and getting them to the ledgers
 //	rejoin, snapshot    coming back
 //	fork                keeping to one branch, should the log ever fork

@@ -146,7 +146,7 @@ func (s *seat) submit(from string, m *protocol.Submit) {
 func (s *seat) ask(by source, terms *protocol.Terms) {
 	id, from := terms.ID(), by.name
 	p := s.payments[id]
-	if p == nil {
+	if p == nil && s.undecided.Fits(from, 1) {
 		if pg, line := s.lookUp(from, id, terms.Deadline); pg != nil {
 			s.order(pg, order{to: from, line: line})
 			return

@@ -26,9 +26,7 @@ const (
 	maxEntryGap = 100 * time.Millisecond
 	gapsPerWait = 6
 	maxEntry    = 1024 // The observations in one.
-	// blockLoad is what all members together keep on its way into the log: one block of lapses.
-	blockLoad = 14 * maxEntry
-	// A caller with no more than few waiting need not wait for that to land, and has a reserve beyond it.
+	// A caller with no more than few waiting need not wait for room in the window, and has a reserve beyond it.
 	few     = 32
 	reserve = 256
 	// publishedRoom is shared among the callers' payments that are published and undecided. One that tells each
@@ -74,21 +72,20 @@ type publishing struct {
 	turns     flow.Queue[turn]
 	published flow.Room
 	pace      flow.Limit // Of rumours.
+	throttle  throttle
 	flights   []flight
 	flying    int // The observations in them.
 	nextEntry protocol.Instant
 	silent    [protocol.MaxNotaries]int // For how many blocks in a row each member has left observing to the others.
 }
 
-func newPublishing() publishing {
+func newPublishing(c *protocol.Committee) publishing {
 	return publishing{
+		throttle:  newThrottle(c),
 		published: flow.Room{Size: publishedRoom},
 		pace:      flow.Limit{PerSecond: rumourRate * flushSpeed, Burst: rumourRate * flushSpeed / 8},
 	}
 }
-
-// window is how many observations one member of a committee keeps on their way into the log.
-func window(c *protocol.Committee) int { return blockLoad / max(len(c.Members), 4) }
 
 // A flight is an entry of observations that is on its way into the log.
 type flight struct {
@@ -125,7 +122,7 @@ func (s *seat) fireTimers() {
 func (s *seat) canWait(p *payment) bool {
 	light := func(by source) bool { return s.published.Held(by.name)+s.turns.Len(by.name) <= few }
 	switch {
-	case p.observation.Finding == Lapsed, s.flying+s.turns.Len() <= maxCalm:
+	case p.observation.Finding == Lapsed, s.flying+s.turns.Len() <= min(maxCalm, s.throttle.window()/2):
 		return false
 	case p.deferred != 0 && (len(s.flights) == 0 || s.flights[0].sent > p.deferred):
 		return false
@@ -139,6 +136,11 @@ func (s *seat) want(p *payment, by source) {
 		return
 	}
 	p.sources = append(p.sources, by)
+	if len(p.sources) == 1 && p.starter != "" { // The room is this caller's, and no longer the collector's.
+		s.undecided.Free(p.starter, 1)
+		s.undecided.Take(by.name, 1)
+		p.starter = by.name
+	}
 	s.owe(p, waiting < p.stage && p.stage < filed && p.page == nil)
 	if p.queued {
 		s.queue(p, by)
@@ -211,6 +213,7 @@ func (s *seat) publish(chores bool) {
 	if chores && s.wish() != 0 {
 		s.enter(&Entry{Renew: s.wish()})
 	}
+	s.throttle.ease(s.clock)
 	s.land(func(f flight) bool { return f.lost <= s.clock && f.height < s.count.Height })
 	if s.turns.Len() == 0 || !s.due(s.nextEntry) {
 		return
@@ -262,11 +265,11 @@ func (s *seat) spares(p *payment) bool { return s.clock < p.spared && len(s.flus
 
 // mayGo reports whether the first in a queue may leave it. A rumour pays for that here.
 func (s *seat) mayGo(t turn) bool {
-	full, light := window(s.committee), t.lane != rumours && s.turns.Len(t.name, t.lane) <= few
+	full, light := s.throttle.window(), t.lane != rumours && s.turns.Len(t.name, t.lane) <= few
 	switch {
 	case t.stale() || s.spares(t.payment):
 		return true
-	case s.flying >= full+reserve, s.flying >= full && !light:
+	case s.flying >= s.throttle.widest+reserve, s.flying >= full && !light:
 		return false
 	case t.lane == rumours && len(s.flush.pending) > 0:
 		return s.pace.Allow(s.clock, t.name, 1)
@@ -293,6 +296,11 @@ func (s *seat) carried(block effect) {
 	for i := slices.IndexFunc(s.flights, landed); 0 <= i && i < len(s.flights); i++ {
 		s.flights[i].lost, s.flights[i].height = s.clock.Add(lostAfter), s.count.Height
 	}
+	oldest := s.clock
+	if len(s.flights) > 0 {
+		oldest = s.flights[0].sent
+	}
+	s.throttle.saw(s.clock, block.entries, s.flying, oldest)
 	s.land(landed)
 }
 

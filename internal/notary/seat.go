@@ -64,7 +64,7 @@ func openSeat(n *Notary, charter protocol.Charter) *seat {
 	s.learnNames()
 	s.me = slices.Index(s.committee.Members, n.key.Public())
 	s.renewals = make([]Renewal, len(s.names))
-	s.undecided.Size, s.publishing = undecidedRoom, newPublishing()
+	s.undecided.Size, s.publishing = undecidedRoom, newPublishing(s.committee)
 	s.timely = map[protocol.PaymentID][]*submission{}
 	s.deliveries = newDeliveries(len(s.names))
 	s.proven = map[protocol.Hash]bool{}
@@ -212,6 +212,7 @@ func (s *seat) enter(e *Entry) {
 	}
 	e.Signature = s.key.Sign(e.Digest())
 	if s.disk.Err() == nil {
+		s.throttle.sent(s.clock, e.Signature)
 		s.log.Offer(s.me, wire.Encode(e))
 		s.broadcast(e)
 	}

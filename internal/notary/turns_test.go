@@ -1,10 +1,13 @@
 package notary_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/notary"
 	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
 )
@@ -107,5 +110,114 @@ func TestALateCopyDoesNotOvertakeATimelySignature(t *testing.T) {
 	s.do("unstick", []string{"all"})
 	if s.run(time.Second); !s.verdicts[timely.Terms.ID()] {
 		t.Error("it did not execute")
+	}
+}
+
+func TestAForgersSignaturesAreNotCheckedAgain(t *testing.T) {
+	m := newModel(t, 4)
+	published := m.passedOn()
+	for _, flood := range []string{"entries", "forgeries", "entries"} {
+		m.flood(flood, m.makeUp(10, m.now.Add(time.Hour)))
+		m.run(time.Second)
+	}
+	if *published != 10 {
+		t.Errorf("n1 has taken up %d of its payments, and only 10 came before its forgeries", *published)
+	}
+}
+
+func TestAFaultyProposerCannotMakeABlockLongToCount(t *testing.T) {
+	m := newModel(t, 4)
+	var block [][]byte
+	for some := range slices.Chunk(m.makeUp(7000, m.now.Add(time.Hour)), 1000) {
+		block = append(block, m.forge(0, notary.Entry{Observations: observations(some)}))
+	}
+	m.blocks = append(m.blocks, block)
+	if m.run(time.Millisecond); m.members[1].core.Status().Seats[0].Payments > 4000 {
+		t.Errorf("n1 has checked and counted %d", m.members[1].core.Status().Seats[0].Payments)
+	}
+}
+
+// A verdict waits for its endorsements. Meanwhile another caller asks for it over and over, or for many old pages.
+func TestQuestionsAboutDecidedPaymentsCostNobodyAnAnswer(t *testing.T) {
+	for _, attack := range []string{"repeats", "old pages"} {
+		m := newModel(t, 4)
+		var old []protocol.Terms
+		for attack == "old pages" && len(old) < 1100 {
+			old = append(old, m.terms(m.now))
+			m.tell(ask(old[len(old)-1]), m.names...)
+			m.run(modelBlock)
+		}
+		m.run(15 * time.Second)
+		var slow []input
+		m.tamper = func(from, to string, message wire.Value) wire.Value {
+			if _, ok := message.(*notary.Endorsement); ok && to == "n0" {
+				slow = append(slow, input{from, message})
+				return nil
+			}
+			return message
+		}
+		victim := m.terms(m.now)
+		m.tell(ask(victim), m.names[1:]...)
+		m.run(300 * time.Millisecond)
+		if attack == "repeats" {
+			old = slices.Repeat([]protocol.Terms{victim}, 20_000)
+		}
+		m.askAll("ledger", "n0", old, false)
+		m.send("wallet", "n0", ask(victim))
+		answered := false
+		m.run(time.Millisecond)
+		m.tamper = func(_, to string, message wire.Value) wire.Value {
+			_, verdicts := message.(*protocol.Verdicts)
+			answered = answered || verdicts && to == "wallet"
+			return message
+		}
+		m.members[0].inbox = append(m.members[0].inbox, slow...)
+		if m.run(time.Millisecond); !answered {
+			t.Errorf("%s: the wallet got no answer", attack)
+		}
+	}
+}
+
+func TestACollectorCannotKeepAVerdictFromALedger(t *testing.T) {
+	s := newStory(t, 4)
+	for i := range 16 {
+		s.network.Ledgers = append(s.network.Ledgers, config.Ledger{ID: fmt.Sprint("X", i)})
+	}
+	if err := s.network.Index(); err != nil {
+		t.Fatal(err)
+	}
+	s.kill(0)
+	honest := s.submit(s.terms(s.now.Add(time.Minute)), true)
+	batch := floods["batches"](s.cast, 0, []*protocol.Submit{honest})[0].(*notary.Batch)
+	for _, l := range s.network.Ledgers[1:] {
+		batch.Items[0].Ledgers = append(batch.Items[0].Ledgers, l.ID)
+	}
+	for _, name := range s.names[1:] {
+		s.send("n0", name, batch)
+	}
+	s.run(2 * time.Millisecond)
+	s.tell(honest, s.names...)
+	if s.run(300 * time.Millisecond); !s.verdicts[honest.Terms.ID()] {
+		t.Error("the wallet's ledger was not told")
+	}
+}
+
+func TestASlowLogNarrowsABusyCallersWindowsForAWhile(t *testing.T) {
+	m := newModel(t, 4)
+	carries := func() int {
+		published := m.passedOn()
+		m.backlog(6000)
+		m.run(time.Second)
+		sent := *published
+		m.stalled = false
+		return sent
+	}
+	wide := carries()
+	m.run(40 * time.Millisecond)
+	if narrow := carries(); narrow > wide/2 {
+		t.Errorf("n1 had %d on their way, and after a slow block %d", wide, narrow)
+	}
+	if m.run(10 * time.Second); carries() < wide*9/10 {
+		t.Error("its window did not widen again")
 	}
 }

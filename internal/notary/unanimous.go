@@ -143,7 +143,7 @@ func (s *seat) batch(m *Batch) {
 			at: s.now, ledgers: s.knownLedgers(item.Ledgers), relayed: true,
 		})
 	}
-	s.unchecked.Push(checkable{batch: s.newBatch(m, submissions)}, len(submissions), s.names[collector])
+	s.unchecked.Push(checkable{batch: s.newBatch(m, submissions)}, len(submissions), s.names[collector], answers)
 }
 
 // consider takes up a batch whose submissions have been acted on.

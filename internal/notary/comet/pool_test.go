@@ -21,3 +21,13 @@ func TestLargeEntriesDoNotCrowdOutSmallOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestABacklogGivesAFaultyProposerLittleMoreTime(t *testing.T) {
+	l := &Log{pool: newPool(4)}
+	for member := range 4 {
+		l.pool.add(member, make([]byte, MaxEntry-member))
+	}
+	if timeout := l.stretch(proposeTimeout); timeout != 3*proposeTimeout {
+		t.Errorf("with a whole block waiting, a proposer has %v", timeout)
+	}
+}

@@ -14,6 +14,8 @@ const (
 	maxStretch       = 32
 	// fullStretch is the stretch while a whole block is waiting. A round that fails has sent one for nothing.
 	fullStretch = 8
+	// Anyone can make a backlog, and a faulty proposer uses all the time that it is given, so a round gets no more than this.
+	fullRoundStretch = 3
 )
 
 // A tempo stretches the timeouts of a committee that is slow all over, as when
@@ -51,7 +53,7 @@ func (t *tempo) step(now time.Time, s *cstypes.RoundState, proposer int) {
 // any round has failed. It may be called from any goroutine.
 func (l *Log) stretch(timeout time.Duration) time.Duration {
 	slow := votesPerProposal * float64(l.tempo.usual.Load()) / float64(proposeTimeout)
-	return max(time.Duration(float64(timeout)*min(slow, maxStretch)), l.laden(timeout))
+	return max(time.Duration(float64(timeout)*min(slow, maxStretch)), min(l.laden(timeout), fullRoundStretch*timeout))
 }
 
 // laden lengthens a wait by the backlog alone. It is for making up losses, whose cost the tempo includes.
