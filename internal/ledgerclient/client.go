@@ -138,10 +138,10 @@ func (c *Client) Queued(party ...string) (n int) {
 }
 
 // Delay is how long the ledger has had the oldest request that it has not answered.
-// Time in our own queue does not count, or one party's flood would make the ledger slow for all.
+// Time in our own queue does not count, nor do requests that junk causes, or one party's flood would make the ledger slow for all.
 func (c *Client) Delay(now protocol.Instant) time.Duration {
 	for ; c.oldest <= c.tag; c.oldest++ {
-		if r := c.pending[c.oldest]; r != nil {
+		if r := c.pending[c.oldest]; r != nil && r.timed() {
 			return now.Sub(r.sent)
 		}
 	}
@@ -218,7 +218,7 @@ func (c *Client) reply(now protocol.Instant, m *protocol.Reply) {
 	default:
 		delete(c.pending, tag)
 		c.lanes[r.lane].sent -= r.cost
-		if took := now.Sub(r.sent); took > c.Ledger.Bounds().Worst() {
+		if took := now.Sub(r.sent); r.timed() && took > c.Ledger.Bounds().Worst() {
 			c.slowUntil = now.Add(min(took, c.Ledger.Bounds().Worst()))
 		}
 		if r.done != nil {

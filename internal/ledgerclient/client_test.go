@@ -81,3 +81,14 @@ func TestOneAccountsFloodDelaysNeitherClaimsNorOtherAccounts(t *testing.T) {
 		t.Error("the other account did not get one of the next two places")
 	}
 }
+
+func TestJunkThatWaitsItsTurnDoesNotMakeTheLedgerSlow(t *testing.T) {
+	var out node.Outbox
+	c := New(&config.Ledger{Replicas: []string{"L/0"}}, &out)
+	c.Do(1, &protocol.Void{}, nil)
+	c.Do(1, &protocol.HandBack{}, nil)
+	c.Do(5, &protocol.Prepare{}, nil)
+	if delay := c.Delay(7); delay != protocol.Instant(7).Sub(5) {
+		t.Errorf("the delay is %v", delay)
+	}
+}

@@ -53,6 +53,13 @@ func classify(body wire.Value) (lane, cost int) {
 	return commands, small
 }
 
+// timed reports whether a request's wait shows that the ledger is slow. Anyone can make us
+// send voids and hand-backs by the thousand, and the ledger serves all else past them.
+func (r *request) timed() bool {
+	_, void := r.Body.(*protocol.Void)
+	return !void && r.lane != handBacks
+}
+
 func accountIn(body wire.Value) string {
 	switch m := body.(type) {
 	case *protocol.Prepare:
