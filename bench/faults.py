@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Turn a calm workload into one with faults.
 
-    bench/faults.py amnesia|treachery|cuts|tangle CALM OUT
+    bench/faults.py amnesia|treachery|cuts|tangle|brink CALM OUT
 
 CALM is a workload with no events, such as meridian. Its network and payments are kept,
 and its marks replaced. Faults fall on the busiest nodes. The timeline is written for
@@ -191,8 +191,35 @@ def tangle(w):
     w.event(250, 30, "partition", w.notaries[:2], peers=w.notaries[2:4])
 
 
+def brink(w):
+    """Every receiver signs only just in good time, while one thing at a time goes wrong near it.
+
+    No window is excused, so the audit's rule 6 asks that nearly all of them are paid.
+    """
+    for i, row in enumerate(w.rows):
+        row.update({"mode": ["atomic", "universal"][i % 2], "deadline_ms": 10_000, "action": "deadline", "action_ms": -500 - i // 2 % 100})
+    w.fund(10)
+    w.marks["settle_ms"]["atomic"] = 10_000
+    wallets, leaders, collector = each(w.ledgers, "wallet"), each(w.ledgers, "leader"), ["notaries/leader"]
+    w.event(20, 6, "kill", leaders, disk="synced")
+    w.event(40, 6, "pause", leaders)
+    w.event(60, 12, "partition", leaders)
+    w.event(80, 6, "kill", collector, disk="synced")
+    w.event(100, 6, "pause", collector)
+    w.event(120, 12, "partition", collector)
+    w.event(140, 30, "misbehave", collector, how=["silent", "lie", "equivocate", "censor"])
+    w.event(150, 30, "delay", wallets, ms=w.network["bounds"]["message_ms"])
+    w.event(150, 30, "skew", w.notaries, ms=w.network["bounds"]["skew_ms"])
+    w.event(200, 3, "kill", wallets, disk="synced")
+    w.event(220, 3, "pause", wallets)
+    w.event(235, 5, "partition", wallets)
+    w.event(260, 10, "partition", wallets)
+    w.event(285, 10, "partition", wallets, peers=leaders)
+    w.mark("honest", min_percent=75)
+
+
 def main():
-    recipes = {recipe.__name__: recipe for recipe in (amnesia, treachery, cuts, tangle)}
+    recipes = {recipe.__name__: recipe for recipe in (amnesia, treachery, cuts, tangle, brink)}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("name", choices=recipes)
     parser.add_argument("calm", type=Path)
