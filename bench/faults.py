@@ -210,11 +210,12 @@ def brink(w):
     w.event(140, 30, "misbehave", collector, how=["silent", "lie", "equivocate", "censor"])
     w.event(150, 30, "delay", wallets, ms=w.network["bounds"]["message_ms"])
     w.event(150, 30, "skew", w.notaries, ms=w.network["bounds"]["skew_ms"])
-    w.event(200, 3, "kill", wallets, disk="synced")
-    w.event(220, 3, "pause", wallets)
-    w.event(235, 5, "partition", wallets)
-    w.event(260, 10, "partition", wallets)
-    w.event(285, 10, "partition", wallets, peers=leaders)
+    w.event(190, 3, "kill", wallets, disk="synced")
+    w.event(200, 3, "pause", wallets)
+    w.event(210, 10, "partition", wallets, peers=leaders)
+    # Signatures fall due the moment that each of these ends, at different points in TCP's backoff.
+    for second, seconds in [(230, 2.5), (255, 7.5), (285, 5)]:
+        w.event(second, seconds, "partition", wallets)
     w.mark("honest", min_percent=75)
 
 
