@@ -17,6 +17,9 @@ const (
 	// would otherwise go looking for it.
 	arrivalTime = 300 * time.Millisecond
 	submitAgain = 500 * time.Millisecond
+	// Near the deadline the first few repeats come sooner, but no sooner than submitSoonest.
+	lastChances   = 2
+	submitSoonest = 100 * time.Millisecond
 	// With less time than this to the deadline, every notary gets the signature at once.
 	hurry = 2 * time.Second
 	// verdictTime is how long a committee may take, before its ledger's own delays.
@@ -320,7 +323,11 @@ func (w *Wallet) submit(o *offer) {
 	}
 	if o.escrow != nil {
 		// Notaries that are behind must not be buried in repeats.
-		w.remindAfter(submitAgain<<min(o.submits, 3), o)
+		wait := submitAgain << min(o.submits, 3)
+		if left := o.terms.Deadline.Sub(w.now); o.submits < lastChances && left > 2*submitSoonest {
+			wait = min(wait, left/2) // A link may have ended with it, and a repeat must still be in time.
+		}
+		w.remindAfter(wait, o)
 		o.submits++
 	}
 }

@@ -266,3 +266,15 @@ func TestAnInquiryIsAnsweredOnceForEachConnector(t *testing.T) {
 		t.Errorf("it sent %d price lists", len(c.sent))
 	}
 }
+
+func TestALateSignatureIsRepeatedWhileThereIsStillTime(t *testing.T) {
+	c := accepting(t)
+	e, _ := incoming("0", 0)
+	left := e.Terms.Deadline.Sub(clock)
+	c.Step(clock.Add(left-500*time.Millisecond), "A/0", &protocol.Changes{Stream: 1, Live: true, Escrows: []protocol.Escrow{e}})
+	for _, early := range []time.Duration{500 * time.Millisecond, 250 * time.Millisecond} {
+		if c.at(left - early); len(sent[*protocol.Submit](c)) != 1 {
+			t.Errorf("%v before the deadline it does not send the signature", early)
+		}
+	}
+}
