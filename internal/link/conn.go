@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"example.com/relay/internal/config"
@@ -50,9 +51,11 @@ type conn struct {
 	handled chan struct{} // Says that this is back within the window.
 
 	mu           sync.Mutex
-	socket       net.Conn // Nil until the handshake is done.
+	socket       net.Conn        // Nil until the handshake is done.
+	fd           syscall.RawConn // Of that socket.
 	queue, spare []byte
 	writing      bool
+	watched      bool // The mesh's watchdog has it.
 }
 
 func (m *Mesh) newConn(peer *config.Member, inbound bool) *conn {
@@ -91,7 +94,7 @@ func (c *conn) serve(socket, raw net.Conn) {
 		socket = c.mesh.Tap(c.peer, socket)
 	}
 	c.mu.Lock()
-	c.socket = socket
+	c.socket, c.fd = socket, fdOf(raw)
 	c.mu.Unlock()
 	c.write(nil)
 	slog.Debug("link ended", "peer", c.peer, "cause", c.read(socket))
@@ -177,6 +180,10 @@ func (c *conn) write(batch []byte) {
 func (c *conn) drain() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if !c.watched {
+		c.watched = true
+		c.mesh.watchdog.watch(c)
+	}
 	for len(c.queue) > 0 {
 		batch := c.queue
 		c.queue = c.spare

@@ -9,6 +9,8 @@ import (
 	"net"
 	"os"
 	"reflect"
+	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -299,7 +301,7 @@ func TestDiallingAgainGainsAFloodNoRoom(t *testing.T) {
 	server.expect("client", Down{}, &protocol.Leading{})
 }
 
-// Without ackTimeout, TCP would go on sending into the partition for a quarter of an hour.
+// Left to itself, TCP would go on sending into the partition for a quarter of an hour.
 func TestALinkEndsInAPartitionAndIsDialledAfterIt(t *testing.T) {
 	if !drop.Possible {
 		t.Skip("a partition needs Linux")
@@ -318,4 +320,32 @@ func TestALinkEndsInAPartitionAndIsDialledAfterIt(t *testing.T) {
 	board.Set(nil)
 	client.send("server", &protocol.Leading{Term: 3})
 	server.expect("client", &protocol.Leading{Term: 2}, Down{}, &protocol.Leading{Term: 3})
+}
+
+func TestAPeerThatIsSlowToReadIsNotSilent(t *testing.T) {
+	t.Parallel()
+	d := directory(t)
+	server, client := start(t, "server", d, true), start(t, "client", d, false)
+	var want []any
+	for range 16 { // More than the window and both sockets hold.
+		m := &protocol.Void{Note: make([]byte, 1<<20)}
+		client.send("server", m)
+		want = append(want, m)
+	}
+	time.Sleep(4 * time.Second)
+	server.expect("client", want...)
+}
+
+func TestADialDoesNotWaitForItsFirstAttempt(t *testing.T) {
+	if !drop.Possible {
+		t.Skip("a partition needs Linux")
+	}
+	d := directory(t)
+	server, client := start(t, "server", d, true), start(t, "client", d, false)
+	board := drop.NewBoard(func(int, string, int64) {})
+	board.Set([]drop.Cut{{Deaf: []string{"server"}}})
+	var first sync.Once
+	client.Socket = func(peer string, fd syscall.RawConn) { first.Do(func() { board.Add(peer, fd) }) }
+	client.send("server", &protocol.Hello{})
+	server.expect("client", &protocol.Hello{})
 }

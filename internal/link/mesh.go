@@ -59,6 +59,7 @@ type Mesh struct {
 	peers     map[string]*peer
 	sending   sync.Map // Each peer's first connection, by its key.
 	arriving  sync.Map // The names of peers with a connection that the owner has yet to hear of.
+	watchdog  watchdog
 	unsent    []*peer
 	outgoing  wire.Value // The last message since a Flush,
 	framed    []byte     // and its bytes: one for many peers is encoded once.
@@ -72,6 +73,7 @@ type peer struct {
 	batch   []byte
 	due     time.Time // When the batch must leave.
 	backoff time.Duration
+	dialled time.Time // When the last dial began, after its pause.
 }
 
 // An Event is news from a connection's goroutine.
@@ -264,7 +266,12 @@ func (m *Mesh) connect(p *peer) bool {
 	}
 	c := m.newConn(member, false)
 	m.add(p, c)
-	go c.dial(member, p.backoff/2+rand.N(p.backoff/2+1))
+	pause := p.backoff/2 + rand.N(p.backoff/2+1)
+	if time.Since(p.dialled) >= dialTimeout { // It has waited long enough.
+		pause = min(pause, rand.N(minBackoff))
+	}
+	p.dialled = time.Now().Add(pause)
+	go c.dial(member, pause)
 	return true
 }
 

@@ -32,11 +32,6 @@ const (
 	maxHandshakeWait = 2 * time.Second
 )
 
-// ackTimeout ends a link whose data the peer's kernel has not taken for so long. TCP doubles
-// its wait with each retransmission, so a link that outlived a partition would stay
-// silent for up to as long again. Dialling afresh finds the end of one much sooner.
-const ackTimeout = 3 * time.Second
-
 // keepAlive finds a peer that lost power while the link was idle.
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: time.Second, Count: 5}
 
@@ -139,20 +134,17 @@ func (m *Mesh) accept(handshake context.Context, raw net.Conn, wait time.Duratio
 		raw.Close()
 		return
 	}
-	if fd, err := raw.(*net.TCPConn).SyscallConn(); err == nil {
-		m.setUp(member.Name, fd)
+	if m.Socket != nil {
+		m.Socket(member.Name, fdOf(raw))
 	}
 	c := m.newConn(member, true)
 	c.post(Event{accepted: member})
 	go c.serve(socket, raw) // On a new stack: the handshake has swollen this one.
 }
 
-// setUp prepares the socket of a link with a peer.
-func (m *Mesh) setUp(peer string, fd syscall.RawConn) {
-	_ = fd.Control(limitSilence) // It fails only if the socket is closed.
-	if m.Socket != nil {
-		m.Socket(peer, fd)
-	}
+func fdOf(raw net.Conn) syscall.RawConn {
+	fd, _ := raw.(*net.TCPConn).SyscallConn() // It fails only for a connection that was never made.
+	return fd
 }
 
 func (c *conn) dial(want *config.Member, pause time.Duration) {
@@ -161,12 +153,14 @@ func (c *conn) dial(want *config.Member, pause time.Duration) {
 	case <-c.wake:
 	case <-c.ctx.Done():
 	}
-	dialer := net.Dialer{Timeout: 2 * time.Second, KeepAliveConfig: keepAlive}
+	dialer := net.Dialer{KeepAliveConfig: keepAlive}
 	dialer.Control = func(_, _ string, fd syscall.RawConn) error {
-		c.mesh.setUp(want.Name, fd)
+		if c.mesh.Socket != nil {
+			c.mesh.Socket(want.Name, fd)
+		}
 		return nil
 	}
-	raw, err := dialer.DialContext(c.ctx, "tcp", want.Address)
+	raw, err := connectSoon(c.ctx, &dialer, want.Address)
 	if err == nil {
 		socket := tls.Client(raw, c.mesh.identity.Config)
 		var member *config.Member

@@ -74,7 +74,8 @@ func (in *injector) Dial(ctx context.Context, wallet, address string) (net.Conn,
 	if !in.nodes[wallet].remote {
 		return new(net.Dialer).DialContext(ctx, "tcp", address)
 	}
-	dialer := net.Dialer{Control: func(_, _ string, c syscall.RawConn) error {
+	// The driver dials again at once, so that no backoff of its own prolongs a partition.
+	dialer := net.Dialer{Timeout: 250 * time.Millisecond, Control: func(_, _ string, c syscall.RawConn) error {
 		in.sockets.Add(wallet, c)
 		return nil
 	}}
