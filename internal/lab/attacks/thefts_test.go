@@ -16,6 +16,9 @@ import (
 	"example.com/relay/internal/protocol"
 )
 
+// junk is how many escrows H parks: 380 MB, which is about all that a ledger holds for one account.
+const junk = 35_000
+
 // A thief is H, with what it needs to make escrows.
 type thief struct {
 	*holder
@@ -121,71 +124,57 @@ func (h *thief) claim(p prize) {
 	}
 }
 
-// judge calls meanwhile until the escrow that pays C has settled.
-func (h *thief) judge(p prize, meanwhile func()) {
+// judge waits for the escrow that pays C to settle.
+func (h *thief) judge(p prize) {
 	in := h.sight("A", p.in, p)
 	for ; in.State == protocol.Prepared; in = h.sight("A", p.in, p) {
-		meanwhile()
+		time.Sleep(50 * time.Millisecond)
 	}
 	h.t.Logf("H to C on A: %s, %v after C to H on B. The junk was answered %v", in.State, in.SettledAt.Sub(h.sight("B", p.out, p).SettledAt), h.answers)
 	must(0, h.network.Err())
-	if h.answers[protocol.OK] < 1000 {
-		h.t.Fatal("the ledger took too little of the junk for this to be an attack")
+	if h.answers[protocol.OK] < junk {
+		h.t.Fatal("the ledger did not take all the junk")
 	}
 	if in.State != protocol.Executed {
 		h.t.Fatal("PROMISES 2 AND 5 BROKEN: H has honest C's money, and its own back")
 	}
 }
 
-func pause() { time.Sleep(50 * time.Millisecond) }
-
 // Whoever starts has 380 MB of junk to read before it comes to the prize.
 func TestAMemberRobsAConnectorThatRestarts(t *testing.T) {
 	for _, next := range []string{"C", local.Standby("C")} {
 		t.Run(next, func(t *testing.T) {
 			h := newThief(t)
-			h.park("A", 35_000)
+			h.park("A", junk)
 			p := h.bait(4 * time.Second)
 			h.until(func() bool { return now() >= p.lastMoment() })
 			h.network.Kill("C")
 			h.claim(p)
 			must(0, h.network.Start(next))
-			h.judge(p, pause)
+			h.judge(p)
 		})
 	}
 }
 
-// H sends junk as fast as B will take it, which C must read, void and hand back.
-func TestAMemberRobsAConnectorUnderAFlood(t *testing.T) {
-	for _, failover := range []bool{false, true} {
-		t.Run(fmt.Sprint("failover=", failover), func(t *testing.T) {
-			h := newThief(t)
-			leader := ""
-			for name, s := range must(h.network.Statuses(t.Context(), h.config.Network.Ledger("B").Replicas, time.Second)) {
-				if s.Leading {
-					leader = name
-				}
-			}
-			p := h.bait(12 * time.Second)
-			flood := func() {
-				for range 500 {
-					h.send("B", h.junk(protocol.Terms{Mode: protocol.Universal, Deadline: now()}, now().Add(2*time.Second)))
-				}
-			}
-			for now() < p.lastMoment().Add(-time.Second) {
-				flood()
-			}
-			if failover {
-				// C hears nothing of the claim from this leader.
-				h.until(func() bool { return now() >= p.lastMoment() })
-				must(0, h.network.Signal("C", syscall.SIGSTOP))
-				h.claim(p)
-				h.network.Kill(leader)
-				must(0, h.network.Signal("C", syscall.SIGCONT))
-			} else {
-				h.claim(p)
-			}
-			h.judge(p, flood)
-		})
+// The junk expires just before the claim, and then B's leader dies, so that C must resume its stream from before all of it.
+func TestAMemberRobsAConnectorAcrossAFailover(t *testing.T) {
+	h := newThief(t)
+	p := h.bait(30 * time.Second)
+	h.network.Kill("C") // It does not hand back what came while it was down.
+	for range junk {
+		h.send("B", h.junk(protocol.Terms{Mode: protocol.Universal, Deadline: now()}, p.lastMoment().Add(-time.Second)))
 	}
+	must(0, h.network.Start("C"))
+	replicas := must(h.network.Statuses(t.Context(), h.config.Network.Ledger("B").Replicas, time.Second))
+
+	h.until(func() bool { return now() >= p.lastMoment() })
+	must(0, h.network.Signal("C", syscall.SIGSTOP)) // For a few milliseconds, so that this leader tells it nothing.
+	h.claim(p)
+	for name, status := range replicas {
+		if status.Leading {
+			h.network.Kill(name)
+		}
+	}
+	must(0, h.network.Signal("C", syscall.SIGCONT))
+	h.judge(p)
 }
