@@ -87,6 +87,7 @@ func TestJunkThatWaitsItsTurnDoesNotMakeTheLedgerSlow(t *testing.T) {
 	c := New(&config.Ledger{Replicas: []string{"L/0"}}, &out)
 	c.Do(1, &protocol.Void{}, nil)
 	c.Do(1, &protocol.HandBack{}, nil)
+	c.Do(1, &protocol.Executions{}, nil)
 	c.Do(5, &protocol.Prepare{}, nil)
 	if delay := c.Delay(7); delay != protocol.Instant(7).Sub(5) {
 		t.Errorf("the delay is %v", delay)

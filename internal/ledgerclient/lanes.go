@@ -55,9 +55,10 @@ func classify(body wire.Value) (lane, cost int) {
 
 // timed reports whether a request's wait shows that the ledger is slow. Anyone can make us
 // send voids and hand-backs by the thousand, and the ledger serves all else past them.
+// Executions are asked for whenever there is no leader, as before a ledger has first started.
 func (r *request) timed() bool {
 	_, void := r.Body.(*protocol.Void)
-	return !void && r.lane != handBacks
+	return !void && r.lane != handBacks && r.lane != executions
 }
 
 func accountIn(body wire.Value) string {
