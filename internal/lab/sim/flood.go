@@ -32,7 +32,8 @@ func RunFlood(seed uint64, trace io.Writer) Result {
 	return play(seed, trace, func(p *plot) {
 		p.weather, p.span = flood, 2*time.Second
 		s := p.drawSpec()
-		s.costs, s.flooded, s.autoAccept, s.foundAhead, s.idleBlocks, s.checkpointBytes = modest, true, false, true, 0, 0
+		s.costs, s.flooded, s.autoAccept, s.foundAhead = modest, true, false, true
+		s.idleBlocks, s.checkpointBytes, s.chunkBytes = 0, 0, 0 // Production's sizes: the tiny ones would limit the rate.
 		p.open(s)
 		p.audit.untimely = true
 		p.runUntil(p.now.Add(warmUp))
