@@ -78,7 +78,7 @@ func play(seed uint64, trace io.Writer, draw func(*plot)) (result Result) {
 		p.runUntil(max(p.now, p.audit.lastDue()).Add(recovery))
 	}
 	switch {
-	case !p.alarmed():
+	case !p.alarmed(), p.weather == flood: // A notary that floods also lies, which raises the alarm.
 		p.audit.finish()
 	case p.weather == forked:
 		p.counts["runs with an alarm"]++
