@@ -24,6 +24,7 @@ type pledge struct {
 	caller  string
 	expires protocol.Instant
 	votes   votes
+	signed  bool // By this notary. Until then it holds no seat, or other members could hold them all.
 }
 
 // names returns the members' names, if this notary is one and all are notaries.
@@ -42,7 +43,13 @@ func (n *Notary) names(c *protocol.Committee) (names []string) {
 }
 
 func (n *Notary) willing() bool {
-	return !n.draining && n.seating.taken(n.seats, n.maxSeats)+len(n.pledges) < n.maxSeats
+	taken := n.seating.taken(n.seats, n.maxSeats)
+	for _, p := range n.pledges {
+		if p.signed {
+			taken++
+		}
+	}
+	return !n.draining && taken < n.maxSeats
 }
 
 // found answers a request to start a committee. Seats are for good, so only a
@@ -56,7 +63,7 @@ func (n *Notary) found(caller string, c protocol.Committee) {
 		n.out.Send(caller, n.charters(caller))
 	} else if !n.foundsFor(caller) || !n.seating.hasShare(caller, c.ID(), n.seats, n.maxSeats) {
 		return
-	} else if p := n.pledge(caller, c); p != nil {
+	} else if p := n.pledge(caller, c); p != nil && (p.signed || n.willing()) {
 		n.seating.sign(p.id, caller)
 		n.signFounding(p, c, names)
 	}
@@ -87,7 +94,7 @@ func (n *Notary) pledge(caller string, c protocol.Committee) *pledge {
 
 func (n *Notary) signFounding(p *pledge, c protocol.Committee, names []string) {
 	own := protocol.Vote{Member: slices.Index(names, n.name), Signature: n.key.Sign(p.id.Founding())}
-	p.votes[own.Member] = &own.Signature
+	p.votes[own.Member], p.signed = &own.Signature, true
 	for _, name := range names {
 		if name != n.name {
 			n.out.Send(name, &Founding{c, []protocol.Vote{own}})

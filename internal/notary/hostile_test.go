@@ -150,3 +150,15 @@ func TestOneWalletCannotKeepOthersFromFounding(t *testing.T) {
 		}
 	}
 }
+
+func TestOtherMembersSignaturesHoldNoSeats(t *testing.T) {
+	c := newCandidate(t, config.NotarySettings{MaxCommittees: 2})
+	for generation := range uint64(2) {
+		committee := protocol.Committee{Members: c.committee.Members, Generation: generation}
+		vote := protocol.Vote{Member: 1, Signature: c.keys["n1"].Sign(committee.ID().Founding())}
+		c.Step(c.now, "n1", &notary.Founding{Committee: committee, Founders: []protocol.Vote{vote}})
+	}
+	if c.Step(c.now, "wallet", &protocol.Found{Committee: protocol.Committee{Members: c.committee.Members[:1]}}); len(c.Status().Seats) != 1 {
+		t.Error("one member has kept a wallet from founding a committee")
+	}
+}
