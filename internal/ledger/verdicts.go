@@ -26,12 +26,15 @@ const (
 	sweepMargin = 3 * time.Second
 	// quietTicks without a Down is taken to mean that a notary's link is up again.
 	quietTicks = 10
-	maxSeals   = 1024
+	// Fewer arrivals than this are not worth a message: a notary takes that many Submits on trust.
+	leastArrivals = 64
+	maxSeals      = 1024
 )
 
 type verdicts struct {
 	notaries []*notary
 	asked    protocol.Instant
+	arrivals int // Atomic escrows that are the last of their routes, since the notaries were last told.
 	overdue  []*questions
 	queued   map[protocol.PaymentID]bool
 	seals    map[protocol.Hash]bool // Digests of those verified lately.
@@ -61,8 +64,16 @@ func (l *leader) meet(committee *protocol.Committee) {
 		known := slices.ContainsFunc(l.verdicts.notaries, func(n *notary) bool { return n.key == key })
 		if member := l.directory.Holder(key); member != nil && !known {
 			l.verdicts.notaries = append(l.verdicts.notaries, &notary{name: member.Name, key: key, through: l.book.Cursor()})
-			l.out.Send(member.Name, &protocol.WatchVerdicts{Term: l.term})
+			l.greet(member.Name)
 		}
+	}
+}
+
+// greet is for a notary that may know nothing of this leader, or of the escrows that it holds.
+func (l *leader) greet(name string) {
+	l.out.Send(name, &protocol.WatchVerdicts{Term: l.term})
+	if held := l.book.HeldCount(); held >= leastArrivals {
+		l.out.Send(name, &protocol.Arrivals{Payments: held, Held: held})
 	}
 }
 
@@ -70,12 +81,18 @@ func (l *leader) loseNotary(name string) {
 	for _, n := range l.verdicts.notaries {
 		if n.name == name {
 			n.tick, n.swept, n.through = l.ticks+quietTicks, 0, protocol.Present
-			l.out.Send(name, &protocol.WatchVerdicts{Term: l.term})
+			l.greet(name)
 		}
 	}
 }
 
 func (l *leader) tickVerdicts() {
+	if v := &l.verdicts; v.arrivals >= leastArrivals {
+		for _, n := range v.notaries {
+			l.out.SendLazily(n.name, &protocol.Arrivals{Payments: v.arrivals, Held: l.book.HeldCount()})
+		}
+		v.arrivals = 0
+	}
 	for _, n := range l.verdicts.notaries {
 		if n.through == protocol.Present && l.ticks >= n.tick {
 			n.through = l.book.Cursor()
@@ -157,10 +174,13 @@ func (v *verdicts) under(committee protocol.CommitteeID) *questions {
 	return nil
 }
 
-// settled takes note of a change to an escrow.
-func (v *verdicts) settled(e *protocol.Escrow) {
+// changed takes note of a change to an escrow.
+func (v *verdicts) changed(e *protocol.Escrow) {
 	if qs := v.under(e.Terms.Committee); qs != nil && e.State != protocol.Prepared {
 		qs.answered(v.asked, e.ID)
+	}
+	if e.State == protocol.Prepared && e.Terms.Mode == protocol.Atomic && len(e.Route.Letters) == 1 {
+		v.arrivals++
 	}
 }
 

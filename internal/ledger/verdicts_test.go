@@ -151,3 +151,31 @@ func TestACommitteeThatNeverAnswersIsAskedLittleUntilItDoes(t *testing.T) {
 		t.Errorf("%d questions once it has answered", asked)
 	}
 }
+
+func TestNotariesAreToldHowManyPaymentsHaveArrived(t *testing.T) {
+	t.Parallel()
+	const arrived = 3 * leastArrivals
+	c := newCluster(t, 1, 0).up()
+	wallet, notary := c.member("wallet"), c.member("n3")
+	wallet.ok(ours.charter(c.now.Add(time.Hour)))
+	for i := range 2 * arrived {
+		p := escrow(protocol.Atomic, slot("1", i), "2", c.now.Add(time.Minute))
+		p.Route.Letters = p.Route.Letters[i%2:] // Every other one has further to go.
+		wallet.ok(p)
+	}
+	told := func() (payments int) {
+		c.pass(time.Second)
+		for _, m := range heard[*protocol.Arrivals](notary) {
+			payments += m.Payments
+		}
+		return payments
+	}
+	before := told()
+	if before > arrived || before <= arrived-leastArrivals {
+		t.Errorf("it was told of %d, and %d arrived", before, arrived)
+	}
+	c.hangUp(c.leader(), c.hosts["n3"])
+	if again := told() - before; again < arrived {
+		t.Errorf("after it may have restarted, it was told of %d", again)
+	}
+}

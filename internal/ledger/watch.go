@@ -182,7 +182,7 @@ func (l *leader) audience(payer, payee *book.Holders) iter.Seq2[*caller, party] 
 
 // publish gives a change to the current streams that should see it.
 func (l *leader) publish(e *protocol.Escrow, payer, payee *book.Holders) {
-	l.verdicts.settled(e)
+	l.verdicts.changed(e)
 	for c, p := range l.audience(payer, payee) {
 		switch s := c.stream; {
 		case !s.current:

@@ -57,7 +57,9 @@ type checked struct {
 
 // queueSubmission puts a Submit in line, unless its caller has too many there, or no room for its payment.
 func (s *seat) queueSubmission(sub *submission) {
-	s.back(1)
+	if s.credit.has(s.clock, s.network.Member(sub.from)) {
+		s.back(1)
+	}
 	others := s.timely[sub.id]
 	switch {
 	case s.unchecked.Cost(sub.from) >= maxUnchecked:
@@ -140,7 +142,15 @@ func (s *seat) nextInquiry() *inquiry {
 	admitted := map[string]int{}
 	ready := func(c checkable) bool {
 		sub := c.submission
-		return sub == nil || sub.taken || c.pressing || s.undecided.Held(sub.from)+admitted[sub.from] < s.throttle.intake()
+		switch {
+		case sub == nil || sub.taken || c.pressing:
+			return true
+		case s.undecided.Held(sub.from)+admitted[sub.from] >= s.throttle.intake():
+			return false
+		}
+		// A payment that is known already uses up its credit, but does not wait for any.
+		p := s.payments[sub.id]
+		return p != nil && p.submitted || s.credit.spend(s.clock, s.network.Member(sub.from)) || p != nil
 	}
 	for next := range s.unchecked.Serve(ready) {
 		if next.batch == nil {

@@ -17,7 +17,7 @@ type limits struct {
 const (
 	callRate = 10_000 // More than any one wallet needs.
 	// oddCost is the price of a payment from a caller whose role gives it no cause to send many.
-	oddCost = 10
+	oddCost = 100
 	// forgeryCost is charged for a false signature, which spoils the batch that it is checked in.
 	forgeryCost = 20
 )
@@ -47,16 +47,16 @@ func (n *Notary) maySubmit(caller string) bool {
 	return n.allow(caller, oddCost)
 }
 
-// mayAsk charges for an Ask. A ledger asks for all its customers, so a limit on its rate would let one
+// mayAsk charges for one payment of an Ask. A ledger asks for all its customers, so a limit on its rate would let one
 // of them shut out the rest. It has only so many questions open, and a seat's room holds it to that.
-func (n *Notary) mayAsk(caller string, payments int) bool {
+func (n *Notary) mayAsk(caller string) bool {
 	switch m := n.network.Member(caller); {
 	case m == nil || m.Role == config.Notary:
 		return false
 	case m.Role == config.Replica:
 		return true
 	}
-	return n.allow(caller, payments*oddCost)
+	return n.allow(caller, oddCost)
 }
 
 // entryCost is the tokens for putting another member's entry in line.

@@ -10,7 +10,8 @@
 //	check, observe      the receiver's signature, and the member's one observation
 //	unanimous, deputy   the usual way to a seal, ahead of the log
 //	publish, count      putting observations into the log, and counting them there
-//	limits, throttle    how fast each sender may make work
+//	limits, credit      how fast each sender may make work
+//	throttle            how much of that is let in while the log is slow
 //	archive, deliver    keeping verdicts for good, and getting them to the ledgers
 //	rejoin, snapshot    coming back
 //	fork                keeping to one branch, should the log ever fork
@@ -57,6 +58,7 @@ type Notary struct {
 	seating  seating
 	watchers []string          // Of charters.
 	leaders  map[string]leader // By ledger.
+	credit   credit
 	limits   limits
 
 	// What must wait for the sync under way, and for the one after it.
@@ -72,7 +74,7 @@ func New(c *config.Node, disk store.Store, openLog OpenLog, nonce protocol.Hash)
 	n := &Notary{
 		name: c.Name, key: c.Key,
 		disk: disk, openLog: openLog, nonce: nonce, clock: 1,
-		leaders: map[string]leader{}, limits: newLimits(), seating: openSeating(disk),
+		leaders: map[string]leader{}, limits: newLimits(), credit: newCredit(), seating: openSeating(disk),
 	}
 	n.configure(c)
 	disk.Scan([]byte{byte(store.Seats)}, func(row []byte) {
@@ -105,6 +107,8 @@ func (n *Notary) Step(now protocol.Instant, from string, input any) {
 		n.founding(from, m)
 	case *protocol.WatchVerdicts:
 		n.watchVerdicts(from, m.Term)
+	case *protocol.Arrivals:
+		n.credit.grant(n.network.Member(from), m)
 	case *protocol.Submit:
 		if s := n.seatFor(&m.Terms); s != nil && n.maySubmit(from) {
 			s.submit(from, m)
@@ -191,10 +195,7 @@ func (n *Notary) ask(from string, m *protocol.Ask) {
 	if m.Bulk {
 		by.lane = bulk
 	}
-	if !n.mayAsk(from, len(payments)) {
-		return
-	}
-	for i := range payments {
+	for i := 0; i < len(payments) && n.mayAsk(from); i++ {
 		if s := n.seatFor(&payments[i]); s != nil {
 			s.ask(by, &payments[i])
 		}

@@ -32,9 +32,9 @@ const (
 	// publishedRoom is shared among the callers' payments that are published and undecided. One that tells each
 	// member of different payments soon fills its part, and then goes at the pace of the members' rumours.
 	publishedRoom = 1 << 13
-	rumourRate    = 800 // For each member, in a second.
-	// In a flush a member is waiting for them, so they go this many times as fast.
-	flushSpeed = 8
+	// Each member's rumours go at rumourRate. Those that no caller wants keep that up only for a while.
+	rumourRate  = 800
+	hearsayRate = 100
 	// An entry counts as lost when the log has gone on for lostAfter without it, or any that is ahead of it.
 	lostAfter = 3 * time.Second
 	// spareWait holds back a lapse that f+1 other members should be publishing, and one that the log has skipped.
@@ -54,8 +54,9 @@ type source struct{ name, lane string }
 const (
 	answers   = flow.Urgent // Submits.
 	questions = "questions"
-	bulk      = "bulk" // Questions that say so, and observations that already have a seal.
-	rumours   = "rumours"
+	bulk      = "bulk"    // Questions that say so, and observations that already have a seal.
+	rumours   = "rumours" // That a caller wants too.
+	hearsay   = "hearsay" // That none does.
 )
 
 // A turn is a payment's place in one source's queue.
@@ -63,6 +64,8 @@ type turn struct {
 	*payment
 	source
 }
+
+func (by source) member() bool { return by.lane == rumours || by.lane == hearsay }
 
 func (t turn) stale() bool { return !t.queued || t.stage != saved }
 
@@ -73,6 +76,8 @@ type publishing struct {
 	published flow.Room
 	pace      flow.Limit // Of rumours.
 	throttle  throttle
+	idle      flow.Limit // Of hearsay.
+	flushing  flow.Limit // Of rumours that go at once, as a member is waiting for the flush. A faulty one may ask for one flush after another.
 	flights   []flight
 	flying    int // The observations in them.
 	nextEntry protocol.Instant
@@ -83,7 +88,9 @@ func newPublishing(c *protocol.Committee) publishing {
 	return publishing{
 		throttle:  newThrottle(c),
 		published: flow.Room{Size: publishedRoom},
-		pace:      flow.Limit{PerSecond: rumourRate * flushSpeed, Burst: rumourRate * flushSpeed / 8},
+		pace:      flow.Limit{PerSecond: rumourRate, Burst: rumourRate / 8},
+		idle:      flow.Limit{PerSecond: hearsayRate, Burst: publishedRoom},
+		flushing:  flow.Limit{PerSecond: hearsayRate, Burst: maxOpen + maxUnbacked},
 	}
 }
 
@@ -144,6 +151,9 @@ func (s *seat) want(p *payment, by source) {
 	s.owe(p, waiting < p.stage && p.stage < filed && p.page == nil)
 	if p.queued {
 		s.queue(p, by)
+		if len(p.sources) == 1 {
+			s.queueRumour(p, p.tellers)
+		}
 	} else if p.deferred != 0 && p.stage == saved && p.due != never {
 		s.publishAfter(p, 0) // This caller may not be a busy one.
 	}
@@ -158,16 +168,20 @@ func (s *seat) hear(p *payment, members uint64) {
 }
 
 func (s *seat) queue(p *payment, by source) {
-	if p.page != nil && by.lane != rumours {
+	if p.page != nil && !by.member() {
 		by.lane = bulk
 	}
 	s.turns.Push(turn{p, by}, 1, by.name, by.lane)
 }
 
 func (s *seat) queueRumour(p *payment, tellers uint64) {
+	lane := rumours
+	if len(p.sources) == 0 {
+		lane = hearsay
+	}
 	for member, name := range s.names {
 		if tellers&(1<<member) != 0 && member != s.me {
-			s.queue(p, source{name, rumours})
+			s.queue(p, source{name, lane})
 		}
 	}
 }
@@ -246,7 +260,7 @@ func (s *seat) choose() (chosen []*payment) {
 			spared = append(spared, p)
 			continue
 		}
-		if t.lane != rumours && p.page == nil && p.publisher == "" {
+		if !t.member() && p.page == nil && p.publisher == "" {
 			s.published.Take(t.name, 1)
 			p.publisher = t.name
 		}
@@ -265,16 +279,18 @@ func (s *seat) spares(p *payment) bool { return s.clock < p.spared && len(s.flus
 
 // mayGo reports whether the first in a queue may leave it. A rumour pays for that here.
 func (s *seat) mayGo(t turn) bool {
-	full, light := s.throttle.window(), t.lane != rumours && s.turns.Len(t.name, t.lane) <= few
+	full, light := s.throttle.window(), !t.member() && s.turns.Len(t.name, t.lane) <= few
 	switch {
 	case t.stale() || s.spares(t.payment):
 		return true
 	case s.flying >= s.throttle.widest+reserve, s.flying >= full && !light:
 		return false
-	case t.lane == rumours && len(s.flush.pending) > 0:
-		return s.pace.Allow(s.clock, t.name, 1)
-	case t.lane == rumours:
-		return s.pace.Allow(s.clock, t.name, flushSpeed)
+	case t.member() && len(s.flush.pending) > 0 && s.flushing.Allow(s.clock, t.name, 1):
+		return true
+	case t.lane == hearsay && s.idle.Wait(s.clock, t.name, 1) > 0:
+		return false
+	case t.member():
+		return s.pace.Allow(s.clock, t.name, 1) && (t.lane == rumours || s.idle.Allow(s.clock, t.name, 1))
 	case t.page != nil || t.publisher != "":
 		return true // It takes no more room.
 	}

@@ -221,3 +221,47 @@ func TestASlowLogNarrowsABusyCallersWindowsForAWhile(t *testing.T) {
 		t.Error("its window did not widen again")
 	}
 }
+
+func TestAWalletStartsManyPaymentsOnlyOnItsLedgersWord(t *testing.T) {
+	const submitted = 12_000
+	m := newModel(t, 4)
+	executed := func(d time.Duration) uint64 {
+		m.run(d)
+		return m.members[1].core.Status().Seats[0].Executed
+	}
+	payments := m.makeUp(submitted, m.now.Add(time.Hour))
+	pressing := m.submit(m.terms(m.now.Add(500*time.Millisecond)), true)
+	for _, name := range m.names {
+		m.send("wallet", name, &protocol.Arrivals{Payments: submitted, Held: submitted})
+		for _, p := range append(payments, pressing) {
+			m.send("wallet", name, p)
+		}
+	}
+	if n := executed(time.Second); n < 8000 || n > 9000 {
+		t.Errorf("%d were taken on the wallet's own word", n)
+	}
+	before := executed(0)
+	if !m.decidedWithin(100*time.Millisecond, "ledger", ask(pressing.Terms), pressing.Terms) || m.members[1].core.Status().Seats[0].Aborted > 0 {
+		t.Errorf("a timely signature that waited behind %d did not execute", submitted-before)
+	}
+	m.tell(&protocol.Arrivals{Payments: 4000, Held: 4000}, m.names...)
+	if n := executed(time.Second); n != submitted+1 {
+		t.Errorf("%d were taken once its ledger had spoken", n)
+	}
+}
+
+func TestAMemberCannotKeepUpItsMadeUpPayments(t *testing.T) {
+	m := newModel(t, 4)
+	for range 15 {
+		var open []notary.Observation
+		for _, terms := range m.lapses(3000) {
+			open = append(open, notary.Observe(&terms, notary.Lapsed, protocol.Signature{}))
+		}
+		m.pool = append(m.pool, m.forge(0, notary.Entry{Observations: open}))
+		m.run(time.Second)
+	}
+	published := m.passedOn()
+	if m.run(time.Second); *published == 0 || *published > 150 {
+		t.Errorf("n1 passes on %d a second", *published)
+	}
+}

@@ -14,6 +14,7 @@ func init() {
 	wire.Register[WatchVerdicts](45)
 	wire.Register[Ask](46)
 	wire.Register[Verdicts](47)
+	wire.Register[Arrivals](48)
 }
 
 // WatchCharters asks a notary for Charters, now and at every change.
@@ -55,6 +56,15 @@ func (m *Submit) Code(c *wire.Coder) { c.Fields(&m.Terms, &m.Accept, &m.Signatur
 type WatchVerdicts struct{ Term uint64 }
 
 func (m *WatchVerdicts) Code(c *wire.Coder) { c.Fields(&m.Term) }
+
+// Arrivals tells a notary how many atomic payments have reached a ledger's customers since its leader
+// last said. The ledger's wallet may make that many Submits beyond the few that anyone may.
+type Arrivals struct {
+	Payments int
+	Held     int // The escrows of any kind that the ledger holds, and so the most that can still want a Submit.
+}
+
+func (m *Arrivals) Code(c *wire.Coder) { c.Fields(&m.Payments, &m.Held) }
 
 // MaxAsk bounds the payments in one Ask.
 const MaxAsk = 1024
