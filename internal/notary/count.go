@@ -148,7 +148,7 @@ func (c *count) apply(block [][]byte, m memory) effect {
 			taken[e.Member]++
 		}
 	}
-	said = slices.DeleteFunc(said, func(v testimony) bool { return c.futile(v) || !undecided(v.id, v.Deadline) })
+	said = c.countable(slices.DeleteFunc(said, func(v testimony) bool { return !undecided(v.id, v.Deadline) }))
 
 	var lines []line
 	decided := map[protocol.PaymentID]bool{}
@@ -190,6 +190,28 @@ func (c *count) futile(v testimony) bool {
 	default:
 		return (t.Yes|t.No)&(1<<v.member) != 0
 	}
+}
+
+// countable drops the testimony that could not be counted, so that nobody buys a check of a signature with it.
+func (c *count) countable(said []testimony) []testimony {
+	spoken, opened := make(map[protocol.PaymentID]uint64, len(said)), make([]int, len(c.Members))
+	kept := said[:0]
+	for _, v := range said {
+		m, member, before := &c.Members[v.member], uint64(1)<<v.member, spoken[v.id]
+		if t := c.tallies[v.id]; t != nil {
+			before |= t.Yes | t.No
+		}
+		switch {
+		case before&member != 0, v.Finding != Lapsed && c.Height <= m.Distrusted:
+			continue
+		case before == 0 && m.Open+opened[v.member] >= maxOpen:
+			continue
+		case before == 0:
+			opened[v.member]++
+		}
+		spoken[v.id], kept = before|member, append(kept, v)
+	}
+	return kept
 }
 
 // unseal returns the page of a unanimous seal, or nil if the seal is for another. It checks no signature.

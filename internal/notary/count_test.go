@@ -33,11 +33,11 @@ func (*nosy) filed(protocol.PaymentID, protocol.Instant, uint64) bool { return f
 func (m *nosy) vouches(protocol.PaymentID, *Observation) bool         { m.asked++; return false }
 func (m *nosy) vouchesSeal(*protocol.Seal) bool                       { m.asked++; return false }
 
-func TestAForgerBuysFewChecks(t *testing.T) {
+func TestALiarBuysFewChecks(t *testing.T) {
 	key := protocol.KeyFromSeed(protocol.Hash{1})
 	c := newCount(&protocol.Committee{Members: []protocol.PublicKey{key.Public(), {1}, {2}, {3}}})
-	forged := Observe(&protocol.Terms{Receiver: key.Public()}, Accepted, protocol.Signature{})
-	page := newPage(protocol.Seal{Committee: c.id, Unanimous: true}, protocol.Hash{}, []line{{0, forged.Verdict(forged.Payment(c.id))}})
+	forged := Observe(&protocol.Terms{Receiver: key.Public(), Deadline: -1}, Accepted, protocol.Signature{})
+	page := newPage(protocol.Seal{Committee: c.id, Unanimous: true}, protocol.Hash{}, []line{{-1, forged.Verdict(forged.Payment(c.id))}})
 	checks := func(e Entry) int {
 		var m nosy
 		e.Committee = c.id
@@ -48,6 +48,16 @@ func TestAForgerBuysFewChecks(t *testing.T) {
 	if n := checks(Entry{Sealed: slices.Repeat([]Sealed{{Seal: page.Seal, Observations: []Observation{forged}}}, 100)}); n != 1 {
 		t.Errorf("%d false seals were checked in one block", n)
 	}
+	c.Members[0].Open = maxOpen - 2
+	var many []Observation
+	for deadline := range protocol.Instant(100) {
+		terms := protocol.Terms{Mode: protocol.Atomic, Committee: c.id, Receiver: key.Public(), Deadline: deadline / 10}
+		many = append(many, Observe(&terms, Accepted, key.Sign(terms.ID().Acceptance())))
+	}
+	if n := checks(Entry{Observations: many}); n != 2 {
+		t.Errorf("%d signatures were checked for a member with room for 2", n)
+	}
+	c.Members[0].Open = 2
 	total := 0
 	for range 2 * distrustBlocks {
 		total += checks(Entry{Observations: []Observation{forged}})
