@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"flag"
 	"fmt"
 	"hash"
@@ -62,6 +63,7 @@ type climate struct {
 	gap             time.Duration // The most between faults that come by the clock.
 	trigger         float64       // That a fault follows at once on an honest member's signature.
 	split, powerCut float64       // That a fault includes a new partition, or a power cut.
+	prune           float64       // That a member takes a checkpoint at a block, and drops all but the one before.
 	hold            bool          // A partition delays packets, instead of losing them.
 }
 
@@ -111,12 +113,13 @@ type life struct {
 	output []output
 }
 
-// An output is a packet, a delivered block or a failure.
+// An output is a packet, a delivered block, a call for a snapshot or a failure.
 type output struct {
 	to      int
 	packet  []byte
 	height  uint64
 	entries [][]byte
+	pruned  bool
 	failure any
 }
 
@@ -144,13 +147,21 @@ func (l *life) Sync() error {
 
 func (l *life) emit(o output) { l.while(0, func() { l.output = append(l.output, o) }) }
 
+var appliedRow = store.Checkpoints.Key(protocol.CommitteeID{})
+
+// applied is the height of the machine's last checkpoint.
+func (l *life) applied() uint64 {
+	height, _ := binary.Uvarint(l.Get(appliedRow))
+	return height
+}
+
 func newSchedule(t *testing.T, seed uint64) *schedule {
 	d := dice{rand.New(rand.NewPCG(seed, 0))}
 	s := &schedule{dice: d, t: t, began: time.Now(), history: sha256.New(), stirred: make(chan struct{}, 1)}
 	s.climate = climate{
 		delay: pick[time.Duration](d, 2, 2, 20, 150) * time.Millisecond, loss: pick(d, 0, 0, 0, 0.05, 0.3), straggle: pick(d, 0, 0, 0.02, 0.2),
 		gap: pick[time.Duration](d, 300, 2000, 5000) * time.Millisecond, trigger: pick(d, 0, 0.05, 0.1, 0.2),
-		split: pick(d, 0, 0.5, 1, 1), powerCut: pick(d, 0, 0.5, 1, 1), hold: d.chance(0.3),
+		split: pick(d, 0, 0.5, 1, 1), powerCut: pick(d, 0, 0.5, 1, 1), hold: d.chance(0.3), prune: pick(d, 0, 0, 0, 0.5),
 	}
 	keys := make([]protocol.PrivateKey, pick(d, 4, 4, 4, 4, 4, 4, 4, 7))
 	for i := range keys {
@@ -273,13 +284,18 @@ func (s *schedule) collect() (busy bool) {
 		outputs, dead := m.life.output, m.life.dead
 		m.life.output = nil
 		m.life.mu.Unlock()
-		signed := false
+		lived, signed := m.life, false
 		for _, o := range outputs {
 			busy = true
 			fresh := m.honest && s.referee.see(m.member, o)
-			if o.packet != nil {
+			switch {
+			case o.packet != nil:
 				s.forger.overhear(o.packet)
 				s.transmit(m, o.to, o.packet)
+			case o.pruned:
+				s.after(s.upTo(s.delay), func() { s.snapshot(m) })
+			case o.height > 0 && s.chance(s.prune):
+				s.after(0, func() { s.checkpoint(m, lived, o.height) })
 			}
 			if fresh || o.packet != nil && s.chance(0.05) {
 				s.forge(m.member)
@@ -355,6 +371,30 @@ func (s *schedule) offer() {
 			m.log.Offer(m.member, entry)
 		}
 	}
+}
+
+// checkpoint does as a notary would, unless the machine has lost power since it began on it.
+func (s *schedule) checkpoint(m *machine, during *life, height uint64) {
+	if m.log == nil || m.life != during || height <= during.applied() {
+		return
+	}
+	s.trace("member %d has a checkpoint at %d", m.member, height)
+	during.Write(store.Change{Key: appliedRow, Value: binary.AppendUvarint(nil, height)})
+	m.log.Checkpoint(height, height-1)
+	if m.honest {
+		s.referee.reach(m.member, height)
+	}
+}
+
+// snapshot gives a machine the latest checkpoint that an honest member has on its disk.
+func (s *schedule) snapshot(m *machine) {
+	latest := uint64(0)
+	for _, other := range s.machines {
+		if l := other.life; other.honest {
+			l.while(0, func() { latest, l.synced = max(latest, l.applied()), len(l.writes) })
+		}
+	}
+	s.checkpoint(m, m.life, latest)
 }
 
 func (s *schedule) fault(m *machine) {
@@ -436,7 +476,8 @@ func (s *schedule) start(m *machine) {
 		l.Store.Write(changes...)
 	}
 	log := New(Config{
-		Committee: s.committee, Key: m.key, Store: l, Pruned: func() {},
+		Committee: s.committee, Key: m.key, Store: l, Applied: l.applied(),
+		Pruned:  func() { l.emit(output{pruned: true}) },
 		Send:    func(to int, packet []byte) { l.emit(output{to: to, packet: packet}) },
 		Deliver: func(height uint64, entries [][]byte) { l.emit(output{height: height, entries: entries}) },
 		Failed:  func(err error) { l.emit(output{failure: err}) },

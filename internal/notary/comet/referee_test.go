@@ -26,7 +26,8 @@ type referee struct {
 	locks     map[signing]ballot // Each member's latest precommit for a block, by height.
 	decided   map[int64]string
 	delivered map[uint64]string
-	done      map[int]bool // The members that have delivered the last entry.
+	last      uint64       // The height of the last entry,
+	done      map[int]bool // and the members that have got that far.
 }
 
 type step struct {
@@ -59,6 +60,7 @@ func (r *referee) see(member int, o output) (fresh bool) {
 	switch {
 	case o.failure != nil:
 		r.t.Errorf("panic: member %d: %v", member, o.failure)
+	case o.pruned:
 	case o.packet == nil:
 		r.deliver(member, o.height, o.entries)
 	default:
@@ -69,7 +71,7 @@ func (r *referee) see(member int, o output) (fresh bool) {
 	return fresh
 }
 
-// deliver also shows that a block stays decided, since a member that restarts delivers them all again.
+// deliver also shows that a block stays decided, since a member that restarts delivers them again.
 func (r *referee) deliver(member int, height uint64, entries [][]byte) {
 	block := fmt.Sprintf("%.20q", entries)
 	if before, ok := r.delivered[height]; ok && before != block {
@@ -79,7 +81,15 @@ func (r *referee) deliver(member int, height uint64, entries [][]byte) {
 		r.t.Errorf("undecided: member %d delivered height %d, which no quorum can have committed", member, height)
 	}
 	r.delivered[height] = block
-	if slices.ContainsFunc(entries, func(e []byte) bool { return string(e) == lastEntry }) {
+	if r.last == 0 && slices.ContainsFunc(entries, func(e []byte) bool { return string(e) == lastEntry }) {
+		r.last = height
+	}
+	r.reach(member, height)
+}
+
+// reach notes that a member has the effect of all the blocks up to a height.
+func (r *referee) reach(member int, height uint64) {
+	if r.last > 0 && height >= r.last {
 		r.done[member] = true
 	}
 }
