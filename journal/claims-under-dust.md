@@ -1,0 +1,52 @@
+# A claim behind dust
+
+A member could take an honest connector's money in universal mode. It paid itself through the connector, claimed at the last moment,
+and made sure that the news of the claim stood behind 380 MB of one-cent escrows in the connector's stream of changes. The connector heard
+too late to claim in turn. The same trick worked on a connector that had just started, or whose ledger had just changed its leader.
+
+We gave the claim a path on which nobody else can put work, and made every other queue on the way fair.
+[docs/ledger.md](../docs/ledger.md#sharing-the-ledger) describes the result. The table shows the time from the thief's claim to the settling
+of the escrow that pays the connector. Each figure is one run on real processes, on a machine of 8 cores. "Before" is d268053, the commit before the fix.
+
+| Attack | Before | After |
+|---|---|---|
+| `TestAMemberRobsAConnector`: the dust expires just before the claim | **robbed**; it took 7.7 s, and had 6.0 s | 16 ms |
+| `…ThatRestarts`: the connector starts, with the dust held | **robbed** | 57 ms |
+| `…ThatRestarts`: its standby starts instead | **robbed** | 64 ms |
+| `…AcrossAFailover`: the dust expires, and the leader dies | FAILOVER_OLD | FAILOVER_NEW |
+
+## What was decided
+
+**Fairness alone does not save the connector.** The thief is the origin of both the dust and the large payment, so a fair queue by origin
+delays the very claim that matters. Ordering by amount would let it steal small amounts. What works is to let the news of an execution skip every queue, to claim
+in order of expiry, and to refuse payments once 8,192 expire in one second. Then the work ahead of a claim has a bound that the connector chose itself.
+
+**A window and a backlog, not smaller changes.** Leaving the route out of a refunded escrow would have defeated the reproduction, but not 400,000 small escrows,
+nor the held ones that a starting connector must read. Nor would it help a wallet, whose customers wait behind each other's dust.
+
+**An index for a stream that is behind.** After a start or a failover the stream must be read from the book, which takes as long as others like. So the store
+indexes executed universal escrows by payer, and a connector reads that until its stream is live. A list in memory would have been lost when a replica restarted.
+Having the connector read each outgoing slot near its expiry would not help one that has just started, since it does not yet know its slots.
+
+**The leader queues expiries.** Every replica used to refund all that had expired when it applied an entry. Taking turns there would have made the state of a
+fair queue part of the book. Instead the leader queues a hand-back for each, and the book only checks the time. That costs more in total:
+`BenchmarkExpiries` went from 255 and 275 ms to 441 and 506 ms, now spread over many entries. `BenchmarkEscrow`, an atomic escrow's whole life on three replicas, took 129 and 116 µs before and
+103 and 131 µs after, on a busy machine, with 208 allocations in place of 190.
+
+None of the other options here was built. Each fails one of the attacks by its design.
+
+## What went wrong on the way
+
+- **Another fix blunted the attack.** Once connectors handed back escrows that they could not read, the dust no longer stayed parked, and the attack passed
+  without this fix, in 5 ms. It now parks its dust while the connector is down, and fails if the dust has gone.
+- **A flood of junk in real time robbed nobody,** even before the fix: the connector claimed in 48 ms, or 220 ms across a failover. The ledger took only some 3,000 large escrows
+  a second, which the connector could read. The danger is in what can be saved up and released at once. That test could not fail, and was removed.
+- **Fairness looked like slowness.** The simulator's flood found a connector refusing everybody with `ledger_slow`, because its voids of junk waited their turn.
+  Voids and hand-backs are no longer timed.
+- We first let a reply go ahead of its change when a stream was behind. `TestNothingConfirmedIsLost` caught that, and a claim's change now goes ahead with its reply.
+
+## What remains
+
+- A connector or a wallet that starts, or loses its leader, takes no new payments until its stream has caught up, and parked dust lengthens that by some seconds. Its claims do not wait.
+- Every slot is kept for good, and a payment of one cent to oneself is as free as a void. A limit on the rate that spared a busy wallet would still let a member fill
+  a disk in days. That needs a horizon after which slots are forgotten.
