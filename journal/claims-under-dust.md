@@ -13,7 +13,7 @@ of the escrow that pays the connector. Each figure is one run on real processes,
 | `TestAMemberRobsAConnector`: the dust expires just before the claim | **robbed**; it took 7.7 s, and had 6.0 s | 16 ms |
 | `…ThatRestarts`: the connector starts, with the dust held | **robbed** | 57 ms |
 | `…ThatRestarts`: its standby starts instead | **robbed** | 64 ms |
-| `…AcrossAFailover`: the dust expires, and the leader dies | FAILOVER_OLD | FAILOVER_NEW |
+| `…AcrossAFailover`: the dust expires, and the leader dies | not yet run | not yet run |
 
 ## What was decided
 
@@ -43,6 +43,8 @@ None of the other options here was built. Each fails one of the attacks by its d
   a second, which the connector could read. The danger is in what can be saved up and released at once. That test could not fail, and was removed.
 - **Fairness looked like slowness.** The simulator's flood found a connector refusing everybody with `ledger_slow`, because its voids of junk waited their turn.
   Voids and hand-backs are no longer timed.
+- **Half of what is left is not enough for space that is held for long.** We expected n greedy accounts to leave a part in n+1. That holds only while
+  they keep releasing. Accounts that come one after another each take half of the rest, so 20 left no room for one more escrow. These rooms now have a reserve for light users.
 - We first let a reply go ahead of its change when a stream was behind. `TestNothingConfirmedIsLost` caught that, and a claim's change now goes ahead with its reply.
 
 ## What remains

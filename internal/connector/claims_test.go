@@ -1,6 +1,7 @@
 package connector
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -124,5 +125,19 @@ func TestOneOriginCannotTakeEveryPlaceForProposals(t *testing.T) {
 	m := d.propose(1, 3, 1, protocol.Busy)
 	if answer := d.Connector.propose("B/wallet", m); answer.Refusal != protocol.OK {
 		t.Errorf("another origin is answered %q", answer.Refusal)
+	}
+}
+
+func TestOriginsTogetherLeaveRoomForAnother(t *testing.T) {
+	r, leg := newRoom(), &protocol.Leg{Out: protocol.Hop{Expiry: 1e15}}
+	for origin := range 100 {
+		for leg.Sender = 0; leg.Sender < 20; leg.Sender++ {
+			for p := placeOf(strconv.Itoa(origin), leg, 10_000); r.fits(p); {
+				r.take(p)
+			}
+		}
+	}
+	if !r.fits(placeOf("honest", leg, escrowSize)) {
+		t.Errorf("100 origins have taken it all: %d bytes", r.carried.Total())
 	}
 }

@@ -16,7 +16,7 @@ const (
 	// origins together stay well within what a ledger holds for one account.
 	maxCarried = 40 << 20
 	// maxExpiring bounds the outgoing escrows that expire in any one second. Each may execute
-	// at its last instant, so we must be able to claim at this rate, which is a third of what a ledger can check.
+	// at its last instant, so we must be able to claim at this rate, and a quarter more for the reserve.
 	maxExpiring = 8192
 	// maxQueued bounds a sender's requests that wait for a ledger. An origin may have four times as many.
 	maxQueued = 4096
@@ -32,7 +32,7 @@ type room struct {
 }
 
 func newRoom() room {
-	return room{proposed: flow.Room{Size: maxProposals}, carried: flow.Room{Size: 4 * maxCarried}, expiring: map[protocol.Instant]*flow.Room{}}
+	return room{proposed: flow.Room{Size: maxProposals}, carried: flow.Room{Size: 4 * maxCarried, Reserve: true}, expiring: map[protocol.Instant]*flow.Room{}}
 }
 
 // A place is one payment's part of a room.
@@ -58,7 +58,7 @@ func (r *room) take(p place) {
 		return
 	}
 	if r.expiring[p.second] == nil {
-		r.expiring[p.second] = &flow.Room{Size: maxExpiring}
+		r.expiring[p.second] = &flow.Room{Size: maxExpiring, Reserve: true}
 	}
 	r.expiring[p.second].Take(p.Member, 1, p.Account)
 }

@@ -11,6 +11,10 @@ import "fmt"
 // wallet's accounts. Give those last, and give the same ones to Take and to Free.
 type Room struct {
 	Size int
+	// Reserve is for a room whose parts are held for long. Names that come one after another each take half of
+	// what is left, so twenty would leave nothing. With it, a name may always hold a 1,024th
+	// of what it shares, out of a reserve of a further quarter, which takes 256 names to use up.
+	Reserve bool
 
 	total int
 	parts map[string]*Room // Their sizes are not kept, since they depend on all the others.
@@ -18,19 +22,23 @@ type Room struct {
 
 // Fits reports whether a name may take n more.
 func (r *Room) Fits(name string, n int, within ...string) bool {
-	size, part := r.half(r.Size, name)
+	size, part := r.limit(r.Size, name, r.Reserve)
 	for _, name := range within {
-		size, part = part.half(size, name)
+		size, part = part.limit(size, name, r.Reserve)
 	}
 	return part.Total()+n <= size
 }
 
-// half returns the most that a name may hold, which is half of what the others leave, and its part.
-func (r *Room) half(size int, name string) (int, *Room) {
-	if r == nil {
-		return size / 2, nil
+// limit returns the most that a name may hold, which as a rule is half of what the others leave, and its part.
+func (r *Room) limit(size int, name string, reserve bool) (most int, part *Room) {
+	if r != nil {
+		part = r.parts[name]
 	}
-	return (size - r.total + r.Held(name)) / 2, r.parts[name]
+	left := size - r.Total() + part.Total()
+	if reserve {
+		return max(left/2, min(size/1024, left+size/4)), part
+	}
+	return left / 2, part
 }
 
 // Take gives a name n more, whether or not that fits.

@@ -46,7 +46,7 @@ type cursorEntry struct {
 
 func newEscrows() escrows {
 	return escrows{
-		byID: map[protocol.EscrowID]*held{}, byPayment: map[protocol.PaymentID][]*held{}, room: flow.Room{Size: heldRoom},
+		byID: map[protocol.EscrowID]*held{}, byPayment: map[protocol.PaymentID][]*held{}, room: flow.Room{Size: heldRoom, Reserve: true},
 	}
 }
 

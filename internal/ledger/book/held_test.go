@@ -19,12 +19,12 @@ func TestCustomersWhoFillTheirRoomLeaveSomeForTheRest(t *testing.T) {
 	}
 	defer s.Close()
 	wallet := protocol.PublicKey{1}
-	b, err := New("L", &config.LedgerSettings{Customers: 10, CustomerBalance: 1 << 20, CustomerOwner: wallet}, s)
+	b, err := New("L", &config.LedgerSettings{Customers: 100, CustomerBalance: 1 << 20, CustomerOwner: wallet}, s)
 	if err != nil {
 		t.Fatal(err)
 	}
 	route := protocol.Route{Letters: slices.Repeat([][]byte{make([]byte, protocol.MaxLetter)}, protocol.MaxHops)}
-	for customer := range 4 {
+	for customer := range 100 {
 		held := 0
 		for refusal := protocol.OK; refusal != protocol.OverLimit; held++ {
 			slot := protocol.Slot{Payer: strconv.Itoa(customer), Key: protocol.KeyOf(strconv.Itoa(held))}
@@ -33,7 +33,7 @@ func TestCustomersWhoFillTheirRoomLeaveSomeForTheRest(t *testing.T) {
 				t.Fatal(refusal)
 			}
 		}
-		if least := 35_000 >> customer; held < least || held > 2*least {
+		if least := max(35_000>>customer, 64); held < least || held > 2*least+64 {
 			t.Errorf("customer %d could hold %d escrows, and should about %d", customer, held, least)
 		}
 	}
