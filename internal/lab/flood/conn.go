@@ -133,7 +133,9 @@ func (m *member) read(c *conn) {
 		}
 		size := int(binary.BigEndian.Uint32(header))
 		var message wire.Value
-		if data, _ := from.Peek(min(size, small)); len(data) == size && wire.Decode(data, wire.Message(&message)) != nil {
+		if data, _ := from.Peek(min(size, small)); len(data) < size {
+			message = skimReply(data)
+		} else if wire.Decode(data, wire.Message(&message)) != nil {
 			return
 		}
 		if _, err := from.Discard(size); err != nil {
@@ -145,4 +147,14 @@ func (m *member) read(c *conn) {
 			counts[[2]string{traffic, "bytes_back"}] += size
 		}
 	}
+}
+
+var replyKind = burstOf(&protocol.Reply{}).bytes[4]
+
+// skimReply returns a Reply without its body, if that is what some bytes begin with, or else nil. Our tags take one byte.
+func skimReply(data []byte) wire.Value {
+	if len(data) < 3 || data[0] != replyKind || len(data) < 3+int(data[2]) {
+		return nil
+	}
+	return &protocol.Reply{Tag: uint64(data[1]), Refusal: protocol.Refusal(data[3 : 3+int(data[2])])}
 }
