@@ -25,13 +25,13 @@ type call struct {
 	request func(c *customer, n int) (path string, body []byte)
 }
 
-// Dust is sent all along, and the rest take turns beside it.
+// Dust is sent all along. It has the first third of the time to itself, and then the rest take turns beside it.
 var calls = []call{
 	{"dust", 4, (*customer).dust},
+	{"connections", 256, func(*customer, int) (string, []byte) { return "/info", nil }},
 	{"quotes", 56, (*customer).quote},
 	{"histories", 56, (*customer).history},
 	{"batches", 56, (*customer).junk},
-	{"connections", 256, func(*customer, int) (string, []byte) { return "/info", nil }},
 }
 
 type customer struct {
@@ -65,21 +65,23 @@ func marshal(v any) []byte {
 
 func (c *customer) run(ctx context.Context) {
 	chosen := slices.DeleteFunc(slices.Clone(calls[1:]), func(k call) bool { return !c.sends(k.name) })
-	together(2, func(i int) {
-		if i == 0 {
-			byTurns(ctx, chosen, c.flood)
-		} else if c.sends("dust") {
-			c.flood(ctx, calls[0])
-		}
+	if c.sends("dust") {
+		go c.flood(ctx, ctx, calls[0])
+		node.Sleep(ctx, left(ctx)/3)
+	}
+	byTurns(ctx, chosen, func(turn context.Context, k call) {
+		go c.flood(ctx, turn, k)
+		<-turn.Done()
 	})
 }
 
-func (c *customer) flood(ctx context.Context, k call) {
+// flood makes calls until its turn ends. Those that the wallet has kept waiting stay open after that.
+func (c *customer) flood(ctx, turn context.Context, k call) {
 	transport := &http.Transport{MaxIdleConnsPerHost: k.callers, DisableKeepAlives: k.name == "connections"}
 	defer transport.CloseIdleConnections()
 	var n atomic.Int64
 	together(k.callers, func(int) {
-		for ctx.Err() == nil {
+		for turn.Err() == nil {
 			path, body := k.request(c, int(n.Add(1)))
 			c.add(k.name, "messages", 1)
 			c.add(k.name, "bytes", len(path)+len(body))

@@ -110,7 +110,8 @@ func (a *aim) reads() source {
 		return a.request([]wire.Value{
 			&protocol.History{Limit: 1 << 20}, &protocol.History{Limit: 1 << 20, Backward: true}, &protocol.History{Account: own, Limit: 1 << 20},
 			&protocol.Probe{Escrow: protocol.EscrowID(a.fresh())}, &protocol.Find{Payer: own, Key: a.fresh()},
-		}[i%5])
+			&protocol.Executions{Account: own, Before: protocol.Present},
+		}[i%6])
 	}))
 }
 
