@@ -137,8 +137,11 @@ func (c *customer) send(ctx context.Context, transport *http.Transport, traffic,
 // order is one unit that nobody will accept, and that comes back at the same instant as all the rest.
 func (c *customer) order(n int) client.Order {
 	o := client.Order{
-		Key: fmt.Sprintf("flood-%d-%0100d", c.Event, n), Sender: c.self, Receiver: c.Receivers[n%len(c.Receivers)],
-		Amount: 1, MaxCost: int64(protocol.MaxAmount), Mode: client.Atomic, Deadline: c.deadline, Memo: strings.Repeat("x", protocol.MaxMemo),
+		Key: fmt.Sprint("f", c.Event, "-", n), Sender: c.self, Receiver: c.Receivers[n%len(c.Receivers)],
+		Amount: 1, MaxCost: int64(protocol.MaxAmount), Mode: client.Atomic, Deadline: c.deadline,
+	}
+	if n%5 == 0 { // The rest are short, since a wallet may charge for bytes.
+		o.Memo = strings.Repeat("x", protocol.MaxMemo)
 	}
 	if n%7 == 0 {
 		o.Mode = client.Universal
