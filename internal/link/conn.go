@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/flow"
 	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
 )
@@ -28,8 +27,6 @@ const (
 	window        = 128 << 10
 	urgentWindow  = 4 * window
 	messageWeight = 64
-	// shortcutRate is the weight a second that a connection may send by the shortcut, where no window holds it back.
-	shortcutRate = 32 << 20
 )
 
 // A conn is one connection. It always has a goroutine reading, and has one
@@ -41,12 +38,12 @@ type conn struct {
 	events  chan<- Event
 	window  int64
 	inbound bool
+	paced   bool
 	ctx     context.Context
 	close   context.CancelFunc
 	wake    chan struct{} // Cuts short the pause before dialling.
 
 	heard   bool          // A message has been read.
-	limit   flow.Limit    // Of what takes the shortcut.
 	waiting atomic.Int64  // The weight of what has been read and not yet handled.
 	handled chan struct{} // Says that this is back within the window.
 
@@ -62,11 +59,11 @@ func (m *Mesh) newConn(peer *config.Member, inbound bool) *conn {
 	c := &conn{
 		mesh: m, peer: peer.Name, key: peer.Key, events: m.events, window: window, inbound: inbound,
 		wake: make(chan struct{}, 1), handled: make(chan struct{}, 1),
-		limit: flow.Limit{PerSecond: shortcutRate, Burst: 2 * MaxMessage},
 	}
 	if IsUrgent(m.role, peer.Role) {
 		c.events, c.window = m.urgent, urgentWindow
 	}
+	c.paced = peer.Role != config.Replica || m.role == config.Notary // A ledger's log and streams carry everybody's payments.
 	c.ctx, c.close = context.WithCancel(m.ctx)
 	return c
 }
@@ -105,17 +102,21 @@ func (c *conn) serve(socket, raw net.Conn) {
 // read blocks while the mesh's owner is behind, so a flood slows only its sender.
 func (c *conn) read(socket net.Conn) error {
 	buf := make([]byte, 0, 512)
-	for {
+	for cost := 0; ; {
+		if err := c.pace(cost); err != nil {
+			return err
+		}
 		n, err := socket.Read(buf[len(buf):cap(buf)])
 		if err != nil {
 			return err
 		}
 		buf = buf[:len(buf)+n]
-		e, rest, err := c.split(buf)
+		e, count, rest, err := c.split(buf)
 		if err != nil {
 			slog.Warn("hanging up", "peer", c.peer, "cause", err)
 			return err
 		}
+		cost = n + count*messageCost
 		if len(e.messages) > 0 {
 			c.waiting.Add(int64(e.Weight()))
 			c.post(e)
@@ -137,30 +138,27 @@ func (c *conn) read(socket net.Conn) error {
 	}
 }
 
-// split decodes the whole messages at the start of buf, and returns those that are for the mesh's owner.
-func (c *conn) split(buf []byte) (e Event, rest []byte, err error) {
+// split decodes the whole messages at the start of buf, and returns those that are for the mesh's owner, and how many there were in all.
+func (c *conn) split(buf []byte) (e Event, count int, rest []byte, err error) {
 	for len(buf) >= headerSize {
 		size := int(binary.BigEndian.Uint32(buf))
 		if size > MaxMessage {
-			return Event{}, nil, fmt.Errorf("a message of %d bytes is too large", size)
+			return Event{}, 0, nil, fmt.Errorf("a message of %d bytes is too large", size)
 		}
 		if len(buf) < headerSize+size {
 			break
 		}
 		value, err := wire.DecodeMessage(buf[headerSize : headerSize+size])
 		if err != nil {
-			return Event{}, nil, err
+			return Event{}, 0, nil, err
 		}
-		weight := headerSize + size + messageWeight
 		// The owner gets a connection's first, which tells it that the peer is back.
-		if take := c.mesh.Shortcut; c.heard && take != nil && take(c.key, value) {
-			time.Sleep(c.limit.Charge(protocol.InstantOf(time.Now()), "", weight))
-		} else {
-			e.messages = append(e.messages, message{value, weight})
+		if take := c.mesh.Shortcut; !c.heard || take == nil || !take(c.key, value) {
+			e.messages = append(e.messages, message{value, headerSize + size + messageWeight})
 		}
-		c.heard, buf = true, buf[headerSize+size:]
+		c.heard, count, buf = true, count+1, buf[headerSize+size:]
 	}
-	return e, buf, nil
+	return e, count, buf, nil
 }
 
 func (c *conn) write(batch []byte) {

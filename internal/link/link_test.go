@@ -349,3 +349,23 @@ func TestADialDoesNotWaitForItsFirstAttempt(t *testing.T) {
 	client.send("server", &protocol.Hello{})
 	server.expect("client", &protocol.Hello{})
 }
+
+func TestNoPeerIsReadFasterThanItsRate(t *testing.T) {
+	d := directory(t)
+	server, began := start(t, "server", d, true), time.Now()
+	large := &protocol.Void{Note: make([]byte, 1<<20)}
+	for i := range 4 { // Dialling again earns it nothing.
+		client := start(t, "client", d, false)
+		if i > 0 {
+			client.send("server", &protocol.Hello{})
+			server.expect("client", Down{}, &protocol.Hello{})
+		}
+		for range peerBurst >> 20 {
+			client.send("server", large)
+			server.expect("client", large)
+		}
+	}
+	if took, least := time.Since(began), (3*peerBurst-1<<20)*time.Second/peerRate; took < least {
+		t.Errorf("it took %v, and should take %v", took, least)
+	}
+}

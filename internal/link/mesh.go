@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/flow"
 	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
 )
@@ -54,6 +55,8 @@ type Mesh struct {
 	role      config.Role // Of its own member.
 	directory atomic.Pointer[config.Directory]
 	unlisten  func() // Nil unless it listens.
+	rateMu    sync.Mutex
+	rate      flow.Limit // Of what each peer sends.
 	urgent    chan Event
 	events    chan Event
 	peers     map[string]*peer
@@ -115,6 +118,7 @@ func (e Event) Split(yield func(Event) bool) {
 func New(ctx context.Context, key protocol.PrivateKey, directory *config.Directory) (*Mesh, error) {
 	id, err := newIdentity(key)
 	m := &Mesh{ctx: ctx, identity: id, urgent: make(chan Event, 1024), events: make(chan Event, 64), peers: map[string]*peer{}}
+	m.rate = flow.Limit{PerSecond: peerRate, Burst: peerBurst}
 	m.directory.Store(directory)
 	if self := directory.Holder(key.Public()); self != nil {
 		m.role = self.Role
