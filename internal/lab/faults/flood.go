@@ -136,6 +136,10 @@ func (in *injector) floodPlan(f *fault, attacker string) (*flood.Plan, error) {
 		home = busiest[slices.IndexFunc(busiest, func(ledger string) bool { return own.Accounts[ledger] > 0 })]
 		plan.Home, plan.Accounts = home, []string{attacker}
 	}
+	for _, key := range plan.Committee.Members {
+		plan.Notaries = append(plan.Notaries, in.network.Directory.Holder(key).Name)
+	}
+	plan.Notaries = without(plan.Notaries, in.accomplices(f)...)
 	for _, ledger := range busiestEnds {
 		if wallet := local.Wallet(ledger); len(plan.Wallets) < 2 && !in.floods(wallet) {
 			plan.Wallets = append(plan.Wallets, wallet)
@@ -205,6 +209,21 @@ func (in *injector) cheapest(from, to string) (best flood.Leg) {
 		best.Gap = d.Ledger(from).Bounds().Worst() + settings.Connector.Downtime.Duration + d.Ledger(to).Bounds().Worst()
 	}
 	return best
+}
+
+// accomplices are the nodes that flood when an event begins, its own included.
+func (in *injector) accomplices(f *fault) (names []string) {
+	for _, other := range in.faults {
+		if other.Do != "flood" || other.AtMS > f.AtMS || other.Over() <= f.AtMS {
+			continue
+		}
+		nodes := other.record.Nodes
+		if nodes == nil { // It is about to begin.
+			nodes, _ = in.selectAll(other.Target, in.leadsNow)
+		}
+		names = append(names, nodes...)
+	}
+	return names
 }
 
 func (in *injector) floods(name string) bool {

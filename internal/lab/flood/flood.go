@@ -34,9 +34,9 @@ type Plan struct {
 	Accounts   []string // Its own: addresses for a customer, and names on Home for a member.
 	Receivers  []string // The addresses of a customer's accomplices, who never answer.
 
-	Home                         string // The busy ledger on which a wallet or a connector has money.
-	Ledgers, Connectors, Wallets []string
-	Committee                    protocol.Committee
+	Home                                   string   // The busy ledger on which a wallet or a connector has money.
+	Ledgers, Connectors, Wallets, Notaries []string // Its victims.
+	Committee                              protocol.Committee
 	// Loop leads from Home through one honest connector and back through another.
 	Loop [2]Leg
 }

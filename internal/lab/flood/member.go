@@ -53,13 +53,8 @@ func startMember(ctx context.Context, p *Plan, e *evidence) (err error) {
 	go m.accept(ctx, listener)
 	m.forgery = m.Key.Sign(protocol.Hash{})
 
-	victims := slices.Concat(p.Ledgers, p.Connectors, p.Wallets)
-	for _, key := range p.Committee.Members {
-		victims = append(victims, m.Network.Holder(key).Name)
-	}
-	victims = slices.DeleteFunc(victims, func(name string) bool { return name == m.Name })
 	theft := m.planTheft(ctx)
-	for _, victim := range victims {
+	for _, victim := range slices.Concat(p.Ledgers, p.Connectors, p.Wallets, p.Notaries) {
 		go m.attack(ctx, victim, theft)
 	}
 	return nil
