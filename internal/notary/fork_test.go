@@ -96,10 +96,14 @@ func (d decisions) note(t *testing.T, member int, v *types.Vote) {
 	d.blocks[v.Height] = block
 }
 
-func TestOneLiarAndOnePowerCutGiveBothVerdicts(t *testing.T) { fork(t, true) }
-func TestOneLiarAndOnePowerCutControl(t *testing.T)          { fork(t, false) }
+func TestOneLiarAndOnePowerCutGiveBothVerdicts(t *testing.T) { fork(t, true, false) }
+func TestOneLiarAndOnePowerCutControl(t *testing.T)          { fork(t, false, false) }
 
-func fork(t *testing.T, voteTwice bool) {
+// A member syncs a block before it endorses a verdict, and then has no need of its lock.
+// So here the liar keeps the deciding precommit to itself, and only the journal protects the block.
+func TestOneLiarAndOnePowerCutDecideNoHeightTwice(t *testing.T) { fork(t, true, true) }
+
+func fork(t *testing.T, voteTwice, hideDecision bool) {
 	c := newCluster(t, 4)
 	var isolated atomic.Int64 // The honest member that the other two cannot reach just now.
 	isolated.Store(-1)
@@ -144,7 +148,7 @@ func fork(t *testing.T, voteTwice bool) {
 	accept := c.submit(terms, true)
 	verdicts := []protocol.Verdict{{Payment: terms.ID(), Execute: true, Signature: accept.Signature}, {Payment: terms.ID()}}
 	certificates := make(chan protocol.Certificate, 2)
-	var second, agreed atomic.Bool
+	var second, agreed, decided atomic.Bool
 	decisions := decisions{voters: map[string]map[int]bool{}, blocks: map[int64]string{}}
 
 	mesh := sure(link.New(ctx, key, c.network))
@@ -214,6 +218,10 @@ func fork(t *testing.T, voteTwice bool) {
 				default: // Otherwise L agrees with whatever each member says.
 					if !second.Load() && v.Type == cmtproto.PrecommitType && v.BlockID.IsComplete() {
 						precommits[from] = v
+						if hideDecision {
+							decided.Store(len(decisions.blocks) > 0)
+							continue
+						}
 					}
 					say(from, 2, vote(v, v.BlockID))
 				}
@@ -267,7 +275,9 @@ func fork(t *testing.T, voteTwice bool) {
 	time.Sleep(700 * time.Millisecond)
 	c.send(accept, memberV, memberX)
 	c.mesh.Flush()
-	if !await(verdicts[0], 10*time.Second) {
+	if hideDecision {
+		c.until("a decision", func() {}, decided.Load)
+	} else if !await(verdicts[0], 10*time.Second) {
 		t.Fatal("no first certificate")
 	}
 	// 2. V loses power, and keeps all that it had synced. The deadline passes, and Y is asked.
@@ -280,8 +290,8 @@ func fork(t *testing.T, voteTwice bool) {
 	isolated.Store(memberX)
 	second.Store(true)
 	c.start(memberV)
-	if await(verdicts[1], 8*time.Second) {
+	if await(verdicts[1], 8*time.Second) && !hideDecision {
 		t.Fatal("PROMISE 1 BROKEN: one payment has a genuine execute certificate and a genuine abort certificate, with one faulty notary of four")
 	}
-	t.Logf("no second certificate; Y came to endorse the first verdict: %v", agreed.Load())
+	t.Logf("at most one certificate; Y came to endorse the first verdict: %v", agreed.Load())
 }
