@@ -86,3 +86,12 @@ func TestAMarkOfBystandersLeavesOutOnlyTheAttackersOwn(t *testing.T) {
 		}
 	}
 }
+
+func TestAMarkWithNoBystandersIsMissed(t *testing.T) {
+	s := honest(t)
+	s.marks = `"marks": [{"class": "good", "outcome": "paid", "bystanders": true, "min_percent": 100}]`
+	s.flood("C000", "reads", 0, 9000)
+	if result := s.audit(); result.Passed || result.Breaches > 0 {
+		t.Errorf("passed is %v, with %+v", result.Passed, result.Breached)
+	}
+}

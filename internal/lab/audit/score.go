@@ -141,7 +141,7 @@ func scoreMark(mark workload.Mark, rows []workload.Row, fates []fate) MarkResult
 		}
 	}
 	if len(parts) == 0 {
-		return MarkResult{Mark: mark, Met: true, SliceMS: mark.FromMS}
+		return MarkResult{Mark: mark, Met: !mark.Bystanders, SliceMS: mark.FromMS}
 	}
 	slack := func(m MarkResult) *big.Rat { return mark.Slack(m.Hits, m.Rows) }
 	worst := slices.MinFunc(parts, func(x, y MarkResult) int { return slack(x).Cmp(slack(y)) })
