@@ -111,12 +111,13 @@ func (c *conn) read(socket net.Conn) error {
 			return err
 		}
 		buf = buf[:len(buf)+n]
-		e, count, rest, err := c.split(buf)
+		e, extra, rest, err := c.split(buf)
 		if err != nil {
 			slog.Warn("hanging up", "peer", c.peer, "cause", err)
+			c.charge(malformedCost)
 			return err
 		}
-		cost = n + count*messageCost
+		cost = n + extra
 		if len(e.messages) > 0 {
 			c.waiting.Add(int64(e.Weight()))
 			c.post(e)
@@ -138,8 +139,8 @@ func (c *conn) read(socket net.Conn) error {
 	}
 }
 
-// split decodes the whole messages at the start of buf, and returns those that are for the mesh's owner, and how many there were in all.
-func (c *conn) split(buf []byte) (e Event, count int, rest []byte, err error) {
+// split decodes the whole messages at the start of buf, and returns those that are for the mesh's owner, and what all of them cost beyond their bytes.
+func (c *conn) split(buf []byte) (e Event, extra int, rest []byte, err error) {
 	for len(buf) >= headerSize {
 		size := int(binary.BigEndian.Uint32(buf))
 		if size > MaxMessage {
@@ -148,7 +149,7 @@ func (c *conn) split(buf []byte) (e Event, count int, rest []byte, err error) {
 		if len(buf) < headerSize+size {
 			break
 		}
-		value, err := wire.DecodeMessage(buf[headerSize : headerSize+size])
+		value, items, err := wire.DecodeCounting(buf[headerSize : headerSize+size])
 		if err != nil {
 			return Event{}, 0, nil, err
 		}
@@ -156,9 +157,9 @@ func (c *conn) split(buf []byte) (e Event, count int, rest []byte, err error) {
 		if take := c.mesh.Shortcut; !c.heard || take == nil || !take(c.key, value) {
 			e.messages = append(e.messages, message{value, headerSize + size + messageWeight})
 		}
-		c.heard, count, buf = true, count+1, buf[headerSize+size:]
+		c.heard, extra, buf = true, extra+messageCost+items*itemCost, buf[headerSize+size:]
 	}
-	return e, count, buf, nil
+	return e, extra, buf, nil
 }
 
 func (c *conn) write(batch []byte) {

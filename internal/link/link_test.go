@@ -369,3 +369,16 @@ func TestNoPeerIsReadFasterThanItsRate(t *testing.T) {
 		t.Errorf("it took %v, and should take %v", took, least)
 	}
 }
+
+func TestEmptyItemsCostMoreThanTheirBytes(t *testing.T) {
+	d := directory(t)
+	server, client, began := start(t, "server", d, true), start(t, "client", d, false), time.Now()
+	empties := &protocol.Inquiry{Connectors: make([]string, 1<<15)}
+	for range (peerBurst+peerRate/2)/itemCost>>15 + 1 {
+		client.send("server", empties)
+		server.expect("client", empties)
+	}
+	if took := time.Since(began); took < time.Second/2 {
+		t.Errorf("it took only %v", took)
+	}
+}

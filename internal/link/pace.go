@@ -12,18 +12,26 @@ import (
 const (
 	peerRate  = 16 << 20 // Bytes a second.
 	peerBurst = 2 * MaxMessage
-	// messageCost is added to each message's bytes, for the work of answering even the smallest.
-	messageCost = 256
+	// These are added to the bytes: for answering even the smallest message, for holding
+	// even an empty item of a list, and for ending a link that the peer will only dial again.
+	messageCost   = 256
+	itemCost      = 32
+	malformedCost = MaxMessage
 )
 
-// pace charges a peer, over all its connections, and waits until it has paid.
-func (c *conn) pace(cost int) error {
+// charge returns how long the peer will take to pay for all that it has sent, over any connection.
+func (c *conn) charge(cost int) time.Duration {
 	if !c.paced {
-		return nil
+		return 0
 	}
 	c.mesh.rateMu.Lock()
-	debt := c.mesh.rate.Charge(protocol.InstantOf(time.Now()), c.peer, cost)
-	c.mesh.rateMu.Unlock()
+	defer c.mesh.rateMu.Unlock()
+	return c.mesh.rate.Charge(protocol.InstantOf(time.Now()), c.peer, cost)
+}
+
+// pace charges the peer, and waits until it has paid.
+func (c *conn) pace(cost int) error {
+	debt := c.charge(cost)
 	if debt == 0 {
 		return nil
 	}

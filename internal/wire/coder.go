@@ -42,19 +42,28 @@ func Append(buf []byte, v Value) []byte {
 func Encode(v Value) []byte { return Append(make([]byte, 0, 128), v) }
 
 // Decode fills the zero value v from all of data, and keeps no reference to data.
-func Decode(data []byte, v Value) error { return decode(data, v, len(data)) }
+func Decode(data []byte, v Value) error {
+	_, err := decode(data, v, len(data))
+	return err
+}
 
 // DecodeUntrusted is Decode for what another party sent. It also refuses lists of very
 // many tiny items, which take far more time and memory to decode than to send.
-func DecodeUntrusted(data []byte, v Value) error { return decode(data, v, 1<<16+len(data)/16) }
+func DecodeUntrusted(data []byte, v Value) error {
+	_, err := decode(data, v, untrustedItems(data))
+	return err
+}
 
-func decode(data []byte, v Value, items int) error {
+func untrustedItems(data []byte) int { return 1<<16 + len(data)/16 }
+
+// decode returns how many items of lists it read.
+func decode(data []byte, v Value, items int) (int, error) {
 	c := Coder{buf: data, reading: true, items: items}
 	v.Code(&c)
 	if c.bad || len(c.buf) > 0 {
-		return ErrMalformed
+		return 0, ErrMalformed
 	}
-	return nil
+	return items - c.items, nil
 }
 
 // Fields codes each field in turn, given a pointer to it.

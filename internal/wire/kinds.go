@@ -28,11 +28,17 @@ func Message(v *Value) Value { return message{v} }
 
 // DecodeMessage returns the one message in what another party sent.
 func DecodeMessage(data []byte) (Value, error) {
-	var v Value
-	if DecodeUntrusted(data, Message(&v)) != nil || v == nil {
-		return nil, ErrMalformed
+	v, _, err := DecodeCounting(data)
+	return v, err
+}
+
+// DecodeCounting is DecodeMessage, and also returns how many items its lists have.
+func DecodeCounting(data []byte) (v Value, items int, err error) {
+	items, err = decode(data, Message(&v), untrustedItems(data))
+	if err != nil || v == nil {
+		return nil, 0, ErrMalformed
 	}
-	return v, nil
+	return v, items, nil
 }
 
 type message struct{ v *Value }
