@@ -164,6 +164,7 @@ func TestAMemberRobsAConnectorAcrossAFailover(t *testing.T) {
 	for range junk {
 		h.send("B", h.junk(protocol.Terms{Mode: protocol.Universal, Deadline: now()}, p.lastMoment().Add(-time.Second)))
 	}
+	h.until(func() bool { return h.open == 0 }) // Or the ledger would refuse the rest, once C had fallen behind.
 	must(0, h.network.Start("C"))
 	replicas := must(h.network.Statuses(t.Context(), h.config.Network.Ledger("B").Replicas, time.Second))
 
