@@ -13,7 +13,7 @@ of the escrow that pays the connector. Each figure is one run on real processes,
 | `TestAMemberRobsAConnector`: the dust expires just before the claim | **robbed**; it took 7.7 s, and had 6.0 s | 16 ms |
 | `…ThatRestarts`: the connector starts, with the dust held | **robbed** | 57 ms |
 | `…ThatRestarts`: its standby starts instead | **robbed** | 64 ms |
-| `…AcrossAFailover`: the dust expires, and the leader dies | not yet run | not yet run |
+| `…AcrossAFailover`: the dust expires, and the leader dies | **robbed** | 184 ms |
 
 ## What was decided
 
@@ -32,6 +32,9 @@ Having the connector read each outgoing slot near its expiry would not help one 
 fair queue part of the book. Instead the leader queues a hand-back for each, and the book only checks the time. That costs more in total:
 `BenchmarkExpiries` went from 255 and 275 ms to 441 and 506 ms, now spread over many entries. `BenchmarkEscrow`, an atomic escrow's whole life on three replicas, took 129 and 116 µs before and
 103 and 131 µs after, on a busy machine, with 208 allocations in place of 190.
+
+On `corridor` at 18 million an hour, a payment took 0.93 and 0.92 ms of CPU before, and 0.89 and 0.92 ms after. The first of those four runs fell behind and failed its marks; the others passed.
+With a connector flooding a line of three ledgers, 99.76% of 5,937 other payments were paid within a second, and the audit found no breach.
 
 None of the other options here was built. Each fails one of the attacks by its design.
 

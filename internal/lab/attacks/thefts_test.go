@@ -159,8 +159,8 @@ func TestAMemberRobsAConnectorThatRestarts(t *testing.T) {
 // The junk expires just before the claim, and then B's leader dies, so that C must resume its stream from before all of it.
 func TestAMemberRobsAConnectorAcrossAFailover(t *testing.T) {
 	h := newThief(t)
-	p := h.bait(30 * time.Second)
-	h.network.Kill("C") // It does not hand back what came while it was down.
+	p := h.bait(40 * time.Second) // The link takes over 20 s to carry the junk.
+	h.network.Kill("C")           // It does not hand back what came while it was down.
 	for range junk {
 		h.send("B", h.junk(protocol.Terms{Mode: protocol.Universal, Deadline: now()}, p.lastMoment().Add(-time.Second)))
 	}
