@@ -14,7 +14,7 @@ routines for each peer that wake every few milliseconds, and 1 also escapes the 
   the engine's whole state. Catching up is: check a block, store it, start the engine again. There is no state store,
   block sync or state sync.
 - The write-ahead log is a table in the notary's store, written only with a signature: two syncs a block, three for the
-  proposer. It is also where we learn of the engine's steps and of its own votes.
+  proposer. It is also where we learn of the engine's steps and of its own votes. (Replaying it could lose a lock, and it has since been [replaced](adversary.md).)
 - Votes are stamped with their height, so no clock can stall the log.
 - A proposer that missed its last turn gets 5 ms instead of 250, until it is seen to propose again.
 
