@@ -96,3 +96,17 @@ func TestHonestMembersDecideOnASwappedBlock(t *testing.T) {
 		t.Errorf("the block holds %x, and not only the lapse", got)
 	}
 }
+
+// Both honest members are in one half here, which by some seed is the half that gets the other block.
+func TestHonestMembersDecideOnTheOtherOfTwoBlocks(t *testing.T) {
+	for seed := range uint64(20) {
+		will := Will{Seed: seed, Wants: func() []How { return []How{Equivocate} }, Count: func(string) {}}
+		got := firstEntries(t, will, []byte("first"), []byte("second"))
+		if len(got) == 0 {
+			t.Fatal("no block was decided")
+		} else if string(got[0]) == "second" {
+			return
+		}
+	}
+	t.Error("they only ever decide on the block that the cheat's engine made")
+}
