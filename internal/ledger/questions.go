@@ -15,7 +15,7 @@ const (
 	questionRoom = 8192
 	// A payer with more than fewQuestions overdue is asked about in bulk.
 	fewQuestions = 32
-	// A notary remembers who asked, so repeats are only for questions that were lost. The more a payer has,
+	// A notary remembers who asked, so repeats are only for questions that were lost. The more are open,
 	// the rarer they are, or they would bury a committee that is behind. They also grow rarer as the escrow grows later.
 	askAgain   = 500 * time.Millisecond
 	askEach    = 2 * time.Millisecond
@@ -84,7 +84,7 @@ func (qs *questions) take(now protocol.Instant, held func(protocol.EscrowID) boo
 	}
 	for _, q := range append(qs.fresh(held), qs.overdue(now)...) {
 		owed := qs.room.Held(q.payer) + qs.waiting.Len(q.path...)
-		wait := max(askAgain, askEach*time.Duration(owed), now.Sub(q.Terms.Deadline))
+		wait := max(askAgain, askEach*time.Duration(len(qs.open)), now.Sub(q.Terms.Deadline))
 		qs.repeats.Add(now.Add(min(wait, askAtLeast)), q)
 		if owed <= fewQuestions {
 			few = append(few, q.Terms)

@@ -138,15 +138,10 @@ func (s *seat) nextInquiry() *inquiry {
 			checks++
 		}
 	}
-	// The collector has kept its batches within its own callers' windows.
-	admitted := map[string]int{}
 	ready := func(c checkable) bool {
 		sub := c.submission
-		switch {
-		case sub == nil || sub.taken || c.pressing:
+		if sub == nil || sub.taken || c.pressing {
 			return true
-		case s.undecided.Held(sub.from)+admitted[sub.from] >= s.throttle.intake():
-			return false
 		}
 		// A payment that is known already uses up its credit, but does not wait for any.
 		p := s.payments[sub.id]
@@ -154,7 +149,6 @@ func (s *seat) nextInquiry() *inquiry {
 	}
 	for next := range s.unchecked.Serve(ready) {
 		if next.batch == nil {
-			admitted[next.submission.from]++
 			take(next.submission)
 		} else {
 			q.batches = append(q.batches, next.batch)

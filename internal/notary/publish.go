@@ -143,7 +143,7 @@ func (s *seat) want(p *payment, by source) {
 		return
 	}
 	p.sources = append(p.sources, by)
-	if len(p.sources) == 1 && p.starter != "" { // The room is this caller's, and no longer the collector's.
+	if len(p.sources) == 1 && p.starter != "" { // The room is this caller's now, and no longer the collector's.
 		s.undecided.Free(p.starter, 1)
 		s.undecided.Take(by.name, 1)
 		p.starter = by.name
@@ -280,6 +280,9 @@ func (s *seat) spares(p *payment) bool { return s.clock < p.spared && len(s.flus
 // mayGo reports whether the first in a queue may leave it. A rumour pays for that here.
 func (s *seat) mayGo(t turn) bool {
 	full, light := s.throttle.window(), !t.member() && s.turns.Len(t.name, t.lane) <= few
+	if t.lane == questions {
+		full = s.throttle.lapseWindow()
+	}
 	switch {
 	case t.stale() || s.spares(t.payment):
 		return true

@@ -9,8 +9,8 @@ import (
 )
 
 // Taking turns is not enough when the members are short of CPU: whoever is let in then waits for
-// blocks and rounds that busy callers have made long. So a member narrows the windows of busy callers
-// while its entries take much longer than they can, as TCP Vegas does, and widens them again afterwards.
+// blocks and rounds that busy callers have made long. So a member narrows its window for busy callers
+// while its entries take much longer than they can, as TCP Vegas does, and widens it again afterwards.
 const (
 	// blockLoad is what all members together keep on its way into the log, at most: one block of lapses.
 	blockLoad = 14 * maxEntry
@@ -67,8 +67,9 @@ func (t *throttle) ease(now protocol.Instant) {
 	}
 }
 
-// window is how many observations may be on their way into the log.
+// window is how many observations may be on their way into the log before a signature must wait.
 func (t *throttle) window() int { return t.widest >> t.level }
 
-// intake is how many undecided payments a caller may have before its further Submits wait unchecked.
-func (t *throttle) intake() int { return undecidedRoom / 2 >> (2 * t.level) }
+// lapseWindow is the same for the lapse of a payer that has few. It has no signature to check. Narrow
+// windows make small pages, and in a storm of deadlines every ledger must check each page's seal.
+func (t *throttle) lapseWindow() int { return min(4*t.window(), t.widest) }
