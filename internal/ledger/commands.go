@@ -48,6 +48,7 @@ type command struct {
 	caller *caller // Nil for an expiry.
 	tag    uint64
 	bare   bool // It came in no Request: an expiry, or verdicts that are verified already. It gets no reply.
+	bulk   bool // Bare verdicts for a sender that has many waiting. Together they get only one caller's share.
 	lane   int
 	size   int
 	cost   int // Its size, and the work that it asks for, in bytes.
@@ -111,7 +112,10 @@ func (l *leader) admit(m *command) protocol.Refusal {
 
 // holder is whose room a command takes. Bare verdicts must not find their bearer's full.
 func (m *command) holder() string {
-	if m.bare {
+	switch {
+	case m.bulk:
+		return m.caller.name + " as bearer of bulk"
+	case m.bare:
 		return m.caller.name + " as bearer"
 	}
 	return m.caller.name
@@ -126,9 +130,12 @@ func (l *leader) enterQueue() {
 		}
 		account, work := l.appraise(m)
 		m.cost, entered = m.size+work, entered+1
-		if m.bare {
+		switch {
+		case m.bulk:
+			in.queue.Push(m, m.cost, "!bulk", m.caller.name)
+		case m.bare:
 			in.queue.Push(m, m.cost, flow.Urgent, m.caller.name)
-		} else {
+		default:
 			in.queue.Push(m, m.cost, m.caller.name, laneNames[m.lane], account)
 		}
 	}

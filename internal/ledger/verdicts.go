@@ -28,7 +28,9 @@ const (
 	quietTicks = 10
 	// Fewer arrivals than this are not worth a message: a notary takes that many Submits on trust.
 	leastArrivals = 64
-	maxSeals      = 1024
+	// A sender's verdicts are bulk once so many bytes of its escrows wait to be settled: a few hundred ordinary ones.
+	maxLightBurden = 256 << 10
+	maxSeals       = 1024
 )
 
 type verdicts struct {
@@ -36,9 +38,27 @@ type verdicts struct {
 	asked    protocol.Instant
 	arrivals int // Atomic escrows that are the last of their routes, since the notaries were last told.
 	overdue  []*questions
-	queued   map[protocol.PaymentID]bool
-	seals    map[protocol.Hash]bool // Digests of those verified lately.
+	queued   map[protocol.PaymentID]burden // Verdicts that wait for the log,
+	burdens  map[sender]int                // and the bytes of the escrows that they will settle.
+	seals    map[protocol.Hash]bool        // Digests of those verified lately.
 	bearers  map[protocol.PublicKey]*caller
+}
+
+// A sender is whoever an escrow is really for. A connector says who that is, but whatever it says can only divide its own share.
+type sender struct {
+	key    protocol.PublicKey // The payer's.
+	via    string             // A connector's origin, or anyone else's account.
+	number uint64             // Within that origin.
+}
+
+func (s sender) path() []string {
+	return []string{string(s.key[:]), s.via, strconv.FormatUint(s.number, 36)}
+}
+
+// A burden is the work that one verdict will make.
+type burden struct {
+	sender
+	size int
 }
 
 // A notary is a member of some committee with an adopted charter.
@@ -52,7 +72,7 @@ type notary struct {
 }
 
 func (l *leader) startVerdicts() {
-	l.verdicts = verdicts{queued: map[protocol.PaymentID]bool{}, seals: map[protocol.Hash]bool{}, bearers: map[protocol.PublicKey]*caller{}}
+	l.verdicts = verdicts{queued: map[protocol.PaymentID]burden{}, burdens: map[sender]int{}, seals: map[protocol.Hash]bool{}, bearers: map[protocol.PublicKey]*caller{}}
 	l.book.ResetOverdue()
 	for _, charter := range l.book.Charters() {
 		l.meet(&charter.Committee)
@@ -151,18 +171,16 @@ func (l *leader) sortOverdue(now protocol.Instant) {
 			qs = newQuestions(e.Terms.Committee)
 			l.verdicts.overdue = append(l.verdicts.overdue, qs)
 		}
-		qs.add(e, l.payerOf(e))
+		qs.add(e, l.senderOf(e).path())
 	}
 }
 
-// payerOf says on whose account an escrow is asked about: the payer's key, and within that the sender.
-// A connector says who that is, but whatever it says can only divide its own share.
-func (l *leader) payerOf(e *protocol.Escrow) []string {
+func (l *leader) senderOf(e *protocol.Escrow) sender {
 	owner := l.book.Holders(e.Payer).Owner
 	if m := l.directory.Holder(owner); m != nil && m.Role == config.Connector {
-		return []string{m.Name, e.Route.Origin, strconv.FormatUint(e.Sender, 36)}
+		return sender{owner, e.Route.Origin, e.Sender}
 	}
-	return []string{string(owner[:]), "", e.Payer}
+	return sender{key: owner, via: e.Payer}
 }
 
 func (v *verdicts) under(committee protocol.CommitteeID) *questions {
@@ -249,10 +267,15 @@ func (l *leader) hearVerdicts(c *caller, m *protocol.Verdicts) {
 	case refusal == protocol.BadCertificate:
 		l.forged(c, sealForgery)
 	case refusal == protocol.OK:
-		l.verdicts.reserve(m)
-		if l.admit(&command{Command: book.Command{Body: m}, caller: c, bare: true}) != protocol.OK {
-			l.verdicts.release(m)
-		}
+		light, bulk := l.reserve(m.Proven)
+		l.queueVerdicts(c, &protocol.Verdicts{Seal: m.Seal, Proven: light}, false)
+		l.queueVerdicts(c, &protocol.Verdicts{Seal: m.Seal, Proven: bulk}, true)
+	}
+}
+
+func (l *leader) queueVerdicts(c *caller, m *protocol.Verdicts, bulk bool) {
+	if len(m.Proven) > 0 && l.admit(&command{Command: book.Command{Body: m}, caller: c, bare: true, bulk: bulk}) != protocol.OK {
+		l.verdicts.release(m)
 	}
 }
 
@@ -261,7 +284,7 @@ func (l *leader) hearVerdicts(c *caller, m *protocol.Verdicts) {
 func (l *leader) wanted(m *protocol.Verdicts) *protocol.Verdicts {
 	var proven []protocol.Proven
 	for _, p := range m.Proven {
-		if l.book.Awaits(p.Verdict.Payment, m.Seal.Committee) && !l.verdicts.queued[p.Verdict.Payment] {
+		if _, queued := l.verdicts.queued[p.Verdict.Payment]; !queued && l.book.Awaits(p.Verdict.Payment, m.Seal.Committee) {
 			proven = append(proven, p)
 		}
 	}
@@ -311,18 +334,35 @@ func (v *verdicts) genuine(seal *protocol.Seal, committee *protocol.Committee) b
 	return true
 }
 
-// reserve takes note that verdicts are queued. It drops any that the message repeats, which would be padding.
-func (v *verdicts) reserve(m *protocol.Verdicts) {
-	m.Proven = slices.DeleteFunc(m.Proven, func(p protocol.Proven) bool {
-		repeated := v.queued[p.Verdict.Payment]
-		v.queued[p.Verdict.Payment] = true
-		return repeated
-	})
+// reserve takes note that verdicts are queued, and drops repeats, which would be padding. It sets apart
+// those of senders that have many waiting: one page holds everyone's, and dust may be slow to settle.
+func (l *leader) reserve(proven []protocol.Proven) (light, bulk []protocol.Proven) {
+	v, light := &l.verdicts, proven[:0]
+	for _, p := range proven {
+		id := p.Verdict.Payment
+		if _, repeated := v.queued[id]; repeated {
+			continue
+		}
+		b := burden{l.senderOf(l.book.FirstAwaiting(id)), l.book.Awaiting(id)}
+		v.queued[id] = b
+		v.burdens[b.sender] += b.size
+		if v.burdens[b.sender] <= maxLightBurden {
+			light = append(light, p)
+		} else {
+			bulk = append(bulk, p)
+		}
+	}
+	return light, bulk
 }
 
 // release takes note that queued verdicts have been applied, or dropped.
 func (v *verdicts) release(m *protocol.Verdicts) {
 	for _, p := range m.Proven {
+		b := v.queued[p.Verdict.Payment]
 		delete(v.queued, p.Verdict.Payment)
+		v.burdens[b.sender] -= b.size
+		if v.burdens[b.sender] == 0 {
+			delete(v.burdens, b.sender)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -178,4 +179,30 @@ func TestNotariesAreToldHowManyPaymentsHaveArrived(t *testing.T) {
 	if again := told() - before; again < arrived {
 		t.Errorf("after it may have restarted, it was told of %d", again)
 	}
+}
+
+// One notary brings the verdicts on a sender's dust, and then another sender's.
+func TestAVerdictDoesNotWaitForDustToSettle(t *testing.T) {
+	t.Parallel()
+	const dust = 3000
+	c := newCluster(t, 1, 0)
+	c.options.CheckpointBytes = 1 << 30
+	wallet, leader := c.up().member("wallet"), c.leader()
+	wallet.ok(ours.charter(c.now.Add(time.Hour)))
+	var payments []protocol.Terms
+	for i := range dust + 1 {
+		p := escrow(protocol.Atomic, slot(map[bool]string{true: "1", false: "2"}[i < dust], i), "carol", c.now.Add(time.Minute))
+		p.Amount, p.Note = 1, make([]byte, protocol.MaxNote)
+		wallet.ok(p)
+		payments = append(payments, p.Terms)
+	}
+	for some := range slices.Chunk(payments, 50) {
+		leader.core.Step(c.now, "n0", ours.decide(false, some...))
+	}
+	b := leader.replica.book
+	c.await("the refund", time.Minute, func() bool { return b.Balance("2").Held == 0 })
+	if left := b.Balance("1").Held; left < dust/2 {
+		t.Errorf("it waited until only %d of the dust were left", left)
+	}
+	c.await("the dust's refunds", time.Minute, func() bool { return b.HeldCount() == 0 })
 }

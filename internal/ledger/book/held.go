@@ -153,6 +153,11 @@ func (b *Book) Awaiting(payment protocol.PaymentID) (size int) {
 	return size
 }
 
+// FirstAwaiting returns the first of those, which must exist.
+func (b *Book) FirstAwaiting(payment protocol.PaymentID) *protocol.Escrow {
+	return &b.escrows.byPayment[payment][0].Escrow
+}
+
 // hopsOf counts the atomic escrows that a key has prepared for a payment.
 func (b *Book) hopsOf(owner protocol.PublicKey, terms *protocol.Terms) (n int) {
 	for _, h := range b.escrows.byPayment[terms.ID()] {
