@@ -12,7 +12,7 @@ import (
 const (
 	// questionRoom is shared among the payers' open questions to one committee. The rest wait here,
 	// where a payer with one overdue escrow passes a payer with a million, and not at the notaries.
-	questionRoom = 8192
+	questionRoom = protocol.MaxQuestions
 	// A payer with more than fewQuestions overdue is asked about in bulk.
 	fewQuestions = 32
 	// A notary remembers who asked, so repeats are only for questions that were lost. The more are open,

@@ -138,17 +138,23 @@ func (s *seat) nextInquiry() *inquiry {
 			checks++
 		}
 	}
+	admitted := map[string]int{}
 	ready := func(c checkable) bool {
 		sub := c.submission
 		if sub == nil || sub.taken || c.pressing {
 			return true
 		}
+		caller := s.network.Member(sub.from)
+		if s.undecided.Held(sub.from)+admitted[sub.from] >= s.throttle.intake() && !s.credit.granted(caller) {
+			return false
+		}
 		// A payment that is known already uses up its credit, but does not wait for any.
 		p := s.payments[sub.id]
-		return p != nil && p.submitted || s.credit.spend(s.clock, s.network.Member(sub.from)) || p != nil
+		return p != nil && p.submitted || s.credit.spend(s.clock, caller) || p != nil
 	}
 	for next := range s.unchecked.Serve(ready) {
 		if next.batch == nil {
+			admitted[next.submission.from]++
 			take(next.submission)
 		} else {
 			q.batches = append(q.batches, next.batch)

@@ -41,7 +41,7 @@ func (c *credit) has(now protocol.Instant, caller *config.Member) bool {
 }
 
 func (c *credit) granted(caller *config.Member) bool {
-	return caller.Role == config.Wallet && c.byLedger[caller.Ledger] > 0
+	return caller != nil && caller.Role == config.Wallet && c.byLedger[caller.Ledger] > 0
 }
 
 // spend charges for a payment, and reports false if the caller cannot pay.

@@ -227,7 +227,7 @@ func (s *seat) publish(chores bool) {
 	if chores && s.wish() != 0 {
 		s.enter(&Entry{Renew: s.wish()})
 	}
-	s.throttle.ease(s.clock)
+	s.throttle.ease(s.clock, s.oldestFlight())
 	s.land(func(f flight) bool { return f.lost <= s.clock && f.height < s.count.Height })
 	if s.turns.Len() == 0 || !s.due(s.nextEntry) {
 		return
@@ -245,6 +245,14 @@ func (s *seat) publish(chores bool) {
 	if s.turns.Len() > 0 {
 		s.wakeAt(s.nextEntry)
 	}
+}
+
+// oldestFlight is when the first entry still on its way left, or the present.
+func (s *seat) oldestFlight() protocol.Instant {
+	if len(s.flights) == 0 {
+		return s.clock
+	}
+	return s.flights[0].sent
 }
 
 // choose takes observations from each source in turn.
@@ -280,7 +288,7 @@ func (s *seat) spares(p *payment) bool { return s.clock < p.spared && len(s.flus
 // mayGo reports whether the first in a queue may leave it. A rumour pays for that here.
 func (s *seat) mayGo(t turn) bool {
 	full, light := s.throttle.window(), !t.member() && s.turns.Len(t.name, t.lane) <= few
-	if t.lane == questions {
+	if t.lane == questions && s.undecided.Held(t.name) <= protocol.MaxQuestions {
 		full = s.throttle.lapseWindow()
 	}
 	switch {
@@ -315,11 +323,7 @@ func (s *seat) carried(block effect) {
 	for i := slices.IndexFunc(s.flights, landed); 0 <= i && i < len(s.flights); i++ {
 		s.flights[i].lost, s.flights[i].height = s.clock.Add(lostAfter), s.count.Height
 	}
-	oldest := s.clock
-	if len(s.flights) > 0 {
-		oldest = s.flights[0].sent
-	}
-	s.throttle.saw(s.clock, block.entries, s.flying, oldest)
+	s.throttle.saw(s.clock, block.entries, s.flying, s.oldestFlight())
 	s.land(landed)
 }
 

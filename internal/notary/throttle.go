@@ -44,6 +44,8 @@ func (t *throttle) sent(now protocol.Instant, entry protocol.Signature) {
 	t.last, t.lastSent = entry, now
 }
 
+func (t *throttle) slow() time.Duration { return 2*t.quickest + slowEntry }
+
 // saw takes note of a block: its entries, how many observations were on their way, and when the first of those
 // left. Only blocks narrow the windows, so a log that has stopped does not hold up the unanimous path.
 func (t *throttle) saw(now protocol.Instant, entries []protocol.Signature, flying int, oldest protocol.Instant) {
@@ -51,7 +53,7 @@ func (t *throttle) saw(now protocol.Instant, entries []protocol.Signature, flyin
 		t.quickest = min(t.quickest, now.Sub(t.lastSent))
 	}
 	// With little on its way, the delay is a faulty proposer's or the network's, and narrowing would not help.
-	times := now.Sub(oldest) / (2*t.quickest + slowEntry)
+	times := now.Sub(oldest) / t.slow()
 	if times == 0 || flying < t.window()/2 {
 		return
 	}
@@ -61,8 +63,9 @@ func (t *throttle) saw(now protocol.Instant, entries []protocol.Signature, flyin
 	t.calm = now
 }
 
-func (t *throttle) ease(now protocol.Instant) {
-	if t.level > 0 && now.Sub(t.calm) >= easeAfter {
+// ease widens the windows once no entry has been slow for a while, the oldest on its way included.
+func (t *throttle) ease(now, oldest protocol.Instant) {
+	if t.level > 0 && now.Sub(t.calm) >= easeAfter && now.Sub(oldest) < t.slow() {
 		t.level, t.calm = t.level-1, now
 	}
 }
@@ -73,3 +76,6 @@ func (t *throttle) window() int { return t.widest >> t.level }
 // lapseWindow is the same for the lapse of a payer that has few. It has no signature to check. Narrow
 // windows make small pages, and in a storm of deadlines every ledger must check each page's seal.
 func (t *throttle) lapseWindow() int { return min(4*t.window(), t.widest) }
+
+// intake is how many undecided payments a caller without credit may have before its further Submits wait unchecked.
+func (t *throttle) intake() int { return undecidedRoom / 2 >> (2 * t.level) }

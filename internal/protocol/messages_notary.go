@@ -69,6 +69,9 @@ func (m *Arrivals) Code(c *wire.Coder) { c.Fields(&m.Payments, &m.Held) }
 // MaxAsk bounds the payments in one Ask.
 const MaxAsk = 1024
 
+// MaxQuestions bounds the overdue payments that a ledger has asked a committee about, and has no answer on.
+const MaxQuestions = 8192
+
 // Ask asks a member for Verdicts. It sends those that exist. For a payment
 // whose deadline has passed or is about to, it sets about reaching one and
 // sends that when it exists. Of any other it keeps no trace.
