@@ -150,7 +150,7 @@ func (s *seat) nextInquiry() *inquiry {
 		}
 		// A payment that is known already uses up its credit, but does not wait for any.
 		p := s.payments[sub.id]
-		return p != nil && p.submitted || s.credit.spend(s.clock, caller) || p != nil
+		return p != nil && p.submitted || s.credit.spend(s.clock, caller) || p != nil || s.archive.find(sub.id, sub.Deadline) != 0
 	}
 	for next := range s.unchecked.Serve(ready) {
 		if next.batch == nil {

@@ -285,12 +285,20 @@ func (s *seat) choose() (chosen []*payment) {
 // spares reports whether the log may yet take a payment's seal in place of its observations.
 func (s *seat) spares(p *payment) bool { return s.clock < p.spared && len(s.flush.pending) == 0 }
 
+// windowFor spares what a ledger vouches for. In an honest overload a narrow window would only make smaller blocks.
+func (s *seat) windowFor(by source) int {
+	switch {
+	case by.lane == answers && s.credit.granted(s.network.Member(by.name)):
+		return s.throttle.widest
+	case by.lane == questions && s.undecided.Held(by.name) <= protocol.MaxQuestions:
+		return s.throttle.lapseWindow()
+	}
+	return s.throttle.window()
+}
+
 // mayGo reports whether the first in a queue may leave it. A rumour pays for that here.
 func (s *seat) mayGo(t turn) bool {
-	full, light := s.throttle.window(), !t.member() && s.turns.Len(t.name, t.lane) <= few
-	if t.lane == questions && s.undecided.Held(t.name) <= protocol.MaxQuestions {
-		full = s.throttle.lapseWindow()
-	}
+	full, light := s.windowFor(t.source), !t.member() && s.turns.Len(t.name, t.lane) <= few
 	switch {
 	case t.stale() || s.spares(t.payment):
 		return true
