@@ -49,6 +49,7 @@ type page struct {
 	wanted map[string]*[maxPage]duty // How soon each node is to get each line, by those orders.
 	old    bool                      // It was read back from the disk.
 	used   protocol.Instant
+	asked  protocol.Instant // When this member filed it, or last asked for its votes. Zero if neither.
 }
 
 func newPage(seal protocol.Seal, history protocol.Hash, lines []line) *page {

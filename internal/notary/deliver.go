@@ -139,6 +139,7 @@ func (s *seat) endorse(pg *page) {
 	if !s.joined() {
 		return // These are old news, and it has not caught up.
 	}
+	pg.asked = s.clock
 	s.afterSync(func() {
 		s.synced = max(s.synced, pg.Number)
 		if s.mayEndorse(pg) {
@@ -301,7 +302,7 @@ func (s *seat) deliver(chores bool) {
 		if !backups && !slices.ContainsFunc(pg.orders, func(o order) bool { return !o.lazy }) {
 			return false
 		}
-		if pg.seal == nil && !s.solicit(pg, chores) {
+		if pg.seal == nil && !s.solicit(pg) {
 			return len(pg.orders) == 0
 		}
 		s.send(pg)
@@ -321,14 +322,16 @@ func (s *seat) deliver(chores bool) {
 
 // solicit reports whether the page's seal can be had now. It asks for the
 // votes of an old page at once, and for those of a new one when they are overdue.
-func (s *seat) solicit(pg *page, chores bool) bool {
+// Only its own asking puts that off, since anyone can keep a page in use.
+func (s *seat) solicit(pg *page) bool {
 	if s.certified(pg) {
 		return true
 	}
 	switch {
 	case s.pages[pg.Number] != pg:
 		pg.orders = nil
-	case s.mayEndorse(pg) && (pg.votes[s.me] == nil || chores && s.clock.Sub(pg.used) > choreEvery):
+	case s.mayEndorse(pg) && (pg.asked == 0 || s.clock.Sub(pg.asked) > choreEvery):
+		pg.asked = s.clock
 		s.broadcast(s.ownEndorsement(pg, true))
 		s.assemble(pg)
 	}
