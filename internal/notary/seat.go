@@ -25,6 +25,7 @@ type seat struct {
 	archive     archive
 	checkpoints []Checkpoint
 	restore     *restore
+	voucher     int // The first source of the last restore.
 	fork        fork
 	owed        int // Payments that it has observed, and has no verdict on.
 

@@ -154,11 +154,22 @@ func (s *seat) takeOffer(from int, offer []Checkpoint) bool {
 			}
 		}
 		if c.Height > s.count.Height && vouchers > s.committee.F() {
-			r.target, r.source = c, from
+			r.target, r.source = c, s.nextVoucher(c)
 			return true
 		}
 	}
 	return false
+}
+
+// nextVoucher has members take turns at being a restore's first source. A liar can be
+// so slow that the snapshot is out of date when it is whole, and must not be chosen every time.
+func (s *seat) nextVoucher(c Checkpoint) int {
+	for {
+		s.voucher = (s.voucher + 1) % len(s.names)
+		if slices.Contains(s.restore.offers[s.voucher], c) {
+			return s.voucher
+		}
+	}
 }
 
 // takeCheckpoint insists on whole pieces, or a liar could send a byte at a time.
