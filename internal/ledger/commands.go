@@ -223,6 +223,9 @@ func (l *leader) finish(m *command, result book.Result) {
 	if v, ok := m.Body.(*protocol.Verdicts); ok && m.bare {
 		l.verdicts.release(v)
 	}
+	if _, bar := m.Body.(*protocol.Bar); bar && result.Refusal == protocol.OK {
+		l.verdicts.arrivals++ // The wallet will decline it, and any other wallet can make it do so.
+	}
 	if m.bare {
 		return
 	}

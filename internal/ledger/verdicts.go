@@ -36,7 +36,7 @@ const (
 type verdicts struct {
 	notaries []*notary
 	asked    protocol.Instant
-	arrivals int // Atomic escrows that are the last of their routes, since the notaries were last told.
+	arrivals int // Atomic escrows that are the last of their routes, and bars, since the notaries were last told.
 	overdue  []*questions
 	queued   map[protocol.PaymentID]burden // Verdicts that wait for the log,
 	burdens  map[sender]int                // and the bytes of the escrows that they will settle.

@@ -69,6 +69,13 @@ func (s *seat) queueSubmission(sub *submission) {
 	case slices.ContainsFunc(others, func(o *submission) bool { return o.from == sub.from }):
 		return
 	}
+	if s.payments[sub.id] == nil {
+		// A repeat for a payment that is long decided needs no check, and must not use up its wallet's credit.
+		if pg, line := s.lookUp(sub.from, sub.id, sub.Deadline); line != unknown {
+			s.pushAgain(sub, pg, line)
+			return
+		}
+	}
 	if sub.at <= sub.Deadline {
 		s.timely[sub.id] = append(others, sub)
 	}

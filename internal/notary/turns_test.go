@@ -265,3 +265,18 @@ func TestAMemberCannotKeepUpItsMadeUpPayments(t *testing.T) {
 		t.Errorf("n1 passes on %d a second", *published)
 	}
 }
+
+// Another wallet can withdraw the same payments again and again, and ours then repeats its answers.
+func TestRepeatsOfDecidedPaymentsUseUpNoCredit(t *testing.T) {
+	m := newModel(t, 1)
+	decided := m.makeUp(3000, m.now.Add(time.Hour))
+	for range 4 {
+		for _, answer := range decided {
+			m.send("wallet", "n0", answer)
+		}
+		m.run(3 * time.Second)
+	}
+	if fresh := m.terms(m.now.Add(time.Minute)); !m.decidedWithin(100*time.Millisecond, "wallet", m.submit(fresh, true), fresh) {
+		t.Error("a new payment waits behind them")
+	}
+}

@@ -57,7 +57,7 @@ type WatchVerdicts struct{ Term uint64 }
 
 func (m *WatchVerdicts) Code(c *wire.Coder) { c.Fields(&m.Term) }
 
-// Arrivals tells a notary how many atomic payments have reached a ledger's customers since its leader
+// Arrivals tells a notary how many atomic payments have reached a ledger's customers, or been barred, since its leader
 // last said. The ledger's wallet may make that many Submits beyond the few that anyone may.
 type Arrivals struct {
 	Payments int
