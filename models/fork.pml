@@ -121,7 +121,7 @@ byte flushed[HONEST * HONEST]; /* For one member, by another: the blocks that it
 #define SAME_EPOCH(a, b) (a == b)
 #endif
 
-hidden byte i, j, a, b, certified, flushers, serves;
+hidden byte i, j, a, b, voted, certified, flushers, serves;
 
 inline forget(m) {
 #ifdef PAYMENT
@@ -135,6 +135,7 @@ inline forget(m) {
 #define STANDS_BY_YES(m) (observed[m] == YES && VERDICT(m) != NO || VERDICT(m) == YES && GROUND(at[m]))
 
 inline speak(i) {
+	voted = 0;
 	/* The log outranks the disk. */
 	observed[i] = (JOINED(i) && COUNTED(i, at[i]) -> COUNTED(i, at[i]) : observed[i]);
 	for (a : 0 .. last) {
@@ -144,12 +145,13 @@ inline speak(i) {
 			log[a].mayNo = log[a].mayNo | (observed[i] == NO) << i
 		:: else
 		fi;
-		log[a].voters = log[a].voters | (HAS(serving, i) && SAME_EPOCH(a, log[at[i]].epoch) && STANDS_BY_YES(i)) << i
+		log[a].voters = log[a].voters | (HAS(serving, i) && SAME_EPOCH(a, log[at[i]].epoch) && STANDS_BY_YES(i)) << i;
+		voted = voted | HAS(log[a].voters, i)
 	};
 	for (j : 0 .. HONEST - 1) {
 		if
 		:: j != i && !HAS(serving, j) && JOINED(i) && HAS(log[at[i]].lives, j) && !(flushed[j * HONEST + i] & log[at[i]].past) &&
-		   (!observed[i] || COUNTED(i, at[i]) || VERDICT(i)) ->
+		   (!voted || !observed[i] || COUNTED(i, at[i]) || VERDICT(i)) ->
 			ADD(flushed[j * HONEST + i], at[i])
 		:: else
 		fi

@@ -68,8 +68,8 @@ bool calm; /* The faults have stopped, and the liars have fallen silent. */
 #define IN_LOG(m) true
 #elif defined(FLUSH_SKIPS_SEALED)
 #define IN_LOG(m) (!observed[m] || COUNTED(m) || verdict || sealed)
-#else
-#define IN_LOG(m) (!observed[m] || COUNTED(m) || verdict)
+#else /* It waits only for what it has signed. If the seal can no longer be made, it is taken to wait for nothing. */
+#define IN_LOG(m) (!observed[m] || COUNTED(m) || verdict || HAS(yetToSign, m) || !yetToSign && !sealed)
 #endif
 
 /* Members sign, publish and flush as soon as they may, which is the worst case. */

@@ -1,6 +1,7 @@
 package notary
 
 import (
+	"cmp"
 	"maps"
 	"math/bits"
 	"slices"
@@ -9,10 +10,10 @@ import (
 	"example.com/relay/internal/wire"
 )
 
-// A member with maxOpen observations counted but not decided may open no more tallies, and if honest
-// tries again. It may still add to those that are open, or members that were all full would stay so.
-// An honest member stays within publishedRoom, but for a few that it has just added to.
-const maxOpen = 2 * publishedRoom
+// A member that has opened maxOpen of the tallies may open no more, and if honest tries again. It may still add to
+// those that are open, or members that were all full would stay so. An honest member stays within publishedRoom and
+// a few reserves, and maxUnsealed more in a flush. Those must fit: whoever could decide them may be waiting for that flush.
+const maxOpen = publishedRoom + 4*reserve + maxUnsealed
 
 // An honest member never shows a false signature, and one spoils the batch that it is checked in.
 // So the signatures that its author shows are skipped, unchecked, for the next distrustBlocks.
@@ -49,7 +50,7 @@ type standing struct {
 	Joined     uint64        // The epoch which that began.
 	Flushed    uint64
 	Wish       protocol.Instant
-	Open       int
+	Open       int    // Tallies that it opened.
 	Distrusted uint64 // Up to this height.
 }
 
@@ -60,6 +61,7 @@ type tally struct {
 	// It is an acceptance if anyone has said yes.
 	Evidence Observation
 	Yes, No  uint64 // Sets of members.
+	Opener   int
 }
 
 // A memory is what the count needs to know of its member. It gives the same result with any member's.
@@ -122,9 +124,8 @@ func (c *count) apply(block [][]byte, m memory) effect {
 		return c.tallies[id] != nil || result.first[id] == nil && !m.filed(id, deadline, c.Pages-uint64(len(result.pages)))
 	}
 	var said []testimony
-	taken := make([]int, len(c.Members))
 	falseSeal := make([]bool, len(c.Members)) // Whose seals are not worth checking, in the rest of this block.
-	for _, e := range c.authentic(block) {
+	for _, e := range c.ration(c.authentic(block)) {
 		result.entries = append(result.entries, e.Signature)
 		if !c.admit(e) {
 			continue
@@ -140,12 +141,10 @@ func (c *count) apply(block [][]byte, m memory) effect {
 				falseSeal[e.Member] = true
 			}
 		}
-		// No honest member has more on their way, so a faulty one cannot make a block long to count.
-		for i := 0; i < len(e.Observations) && taken[e.Member] < widest(c.committee)+reserve; i++ {
+		for i := range e.Observations {
 			o := &e.Observations[i]
 			said = append(said, testimony{e.Member, o.Payment(c.id), o})
 			result.spoke |= 1 << e.Member
-			taken[e.Member]++
 		}
 	}
 	said = c.countable(slices.DeleteFunc(said, func(v testimony) bool { return !undecided(v.id, v.Deadline) }))
@@ -178,18 +177,6 @@ func (c *count) apply(block [][]byte, m memory) effect {
 	}
 	result.open = slices.DeleteFunc(result.open, func(t *tally) bool { return decided[t.id] })
 	return result
-}
-
-// futile reports whether testimony would not be counted, and so is not worth checking.
-func (c *count) futile(v testimony) bool {
-	switch t, m := c.tallies[v.id], &c.Members[v.member]; {
-	case v.Finding != Lapsed && c.Height <= m.Distrusted:
-		return true
-	case t == nil:
-		return m.Open >= maxOpen
-	default:
-		return (t.Yes|t.No)&(1<<v.member) != 0
-	}
 }
 
 // countable drops the testimony that could not be counted, so that nobody buys a check of a signature with it.
@@ -268,6 +255,21 @@ func (c *count) authentic(block [][]byte) (entries []*Entry) {
 	return slices.DeleteFunc(entries, func(e *Entry) bool { return e == nil })
 }
 
+// ration cuts each member's observations in a block down to what an honest one has on their way, so that a faulty one
+// cannot make a block long to count. A proposer can repeat anyone's entries, so copies get nothing, and the newest come first.
+func (c *count) ration(entries []*Entry) []*Entry {
+	taken, copied := make([]int, len(c.Members)), map[protocol.Signature]bool{}
+	for _, e := range slices.SortedStableFunc(slices.Values(entries), func(a, b *Entry) int { return cmp.Compare(b.Seen, a.Seen) }) {
+		if copied[e.Signature] {
+			e.Observations = nil
+		}
+		e.Observations = e.Observations[:min(len(e.Observations), widest(c.committee)+reserve-taken[e.Member])]
+		taken[e.Member] += len(e.Observations)
+		copied[e.Signature] = true
+	}
+	return entries
+}
+
 // admit reports whether an entry is of this log and of its author's present life, and notes its standing.
 func (c *count) admit(e *Entry) bool {
 	m, rejoin := &c.Members[e.Member], e.Nonce != protocol.Hash{}
@@ -320,7 +322,7 @@ func (d doubts) resolve(valid []bool) []testimony {
 func (c *count) add(v testimony) (*tally, *protocol.Verdict) {
 	t, member := c.tallies[v.id], uint64(1)<<v.member
 	if t == nil {
-		t = &tally{id: v.id, Evidence: *v.Observation}
+		t = &tally{id: v.id, Evidence: *v.Observation, Opener: v.member}
 	}
 	side := &t.No
 	if v.Finding == Accepted {
@@ -336,21 +338,20 @@ func (c *count) add(v testimony) (*tally, *protocol.Verdict) {
 		return nil, &verdict
 	case t.Yes|t.No == 0 && c.Members[v.member].Open >= maxOpen:
 		return nil, nil
+	case t.Yes|t.No == 0:
+		c.Members[v.member].Open++
 	}
 	if v.Finding != Lapsed && t.Yes == 0 {
 		t.Evidence = *v.Observation
 	}
 	*side |= member
 	c.tallies[v.id] = t
-	c.Members[v.member].Open++
 	return t, nil
 }
 
 func (c *count) close(id protocol.PaymentID) {
 	if t := c.tallies[id]; t != nil {
-		for set := t.Yes | t.No; set != 0; set &= set - 1 {
-			c.Members[bits.TrailingZeros64(set)].Open--
-		}
+		c.Members[t.Opener].Open--
 		delete(c.tallies, id)
 	}
 }
@@ -377,4 +378,4 @@ func (c *count) Code(w *wire.Coder) {
 func (m *standing) Code(c *wire.Coder) {
 	c.Fields(&m.Life, &m.Nonce, &m.Joined, &m.Flushed, &m.Wish, &m.Open, &m.Distrusted)
 }
-func (t *tally) Code(c *wire.Coder) { c.Fields(&t.Evidence, &t.Yes, &t.No) }
+func (t *tally) Code(c *wire.Coder) { c.Fields(&t.Evidence, &t.Yes, &t.No, &t.Opener) }

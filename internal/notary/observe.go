@@ -42,6 +42,9 @@ type payment struct {
 	stage       stage
 	owed        bool             // It counts as the seat's backlog.
 	stood       bool             // It was saved or counted before the payment was filed.
+	signed      bool             // The member may sign a batch on the strength of it, so a flush must cover it.
+	unsealed    bool             // It counts towards maxUnsealed.
+	flushing    bool             // A flush is waiting for it.
 	stored      bool             // The observation has a row.
 	due         protocol.Instant // When to publish the observation, or, once filed, to forget the payment.
 	urgent      bool             // It is not to be put off, unless it gets a seal.
@@ -60,6 +63,11 @@ type payment struct {
 	line      int
 }
 
+// An observationRow is what the disk holds of a payment.
+type observationRow payment
+
+func (p *observationRow) Code(c *wire.Coder) { c.Fields(&p.observation, &p.signed) }
+
 // A submission says that the receiver signed.
 type submission struct {
 	Observation
@@ -77,7 +85,7 @@ type submission struct {
 func (s *seat) recall() {
 	s.disk.Scan(store.Observations.Key(s.id), func(row []byte) {
 		p := &payment{stage: saved, stored: true}
-		mustDecode(row, &p.observation)
+		mustDecode(row, (*observationRow)(p))
 		p.id = p.observation.Payment(s.id)
 		switch {
 		case s.payments[p.id] != nil:
@@ -85,6 +93,7 @@ func (s *seat) recall() {
 			s.disk.Write(s.row(p, nil))
 		default:
 			s.payments[p.id], p.sources = p, []source{{s.name, answers}}
+			s.awaitSeal(p, p.signed)
 			s.expedite(p)
 		}
 	})
@@ -130,6 +139,7 @@ func (s *seat) discharge(p *payment) {
 		p.starter = ""
 	}
 	s.owe(p, false)
+	s.awaitSeal(p, false)
 }
 
 func (s *seat) submit(from string, m *protocol.Submit) {
@@ -279,6 +289,10 @@ func (s *seat) notice(t *tally) {
 	if p != nil {
 		s.hear(p, t.Yes|t.No)
 	}
+	if p != nil && t.Opener == s.me && p.publisher == "" && slices.Contains(p.sources, source{s.name, answers}) {
+		s.published.Take(s.name, 1) // It was published in an earlier life, and still takes room.
+		p.publisher = s.name
+	}
 	switch {
 	case p == nil:
 	case t.Yes&me != 0:
@@ -308,7 +322,7 @@ func (s *seat) saveObservations() {
 	s.unsaved = nil
 	changes := make([]store.Change, len(batch))
 	for i, p := range batch {
-		p.stage, p.stored, changes[i] = written, true, s.row(p, wire.Encode(&p.observation))
+		p.stage, p.stored, changes[i] = written, true, s.row(p, wire.Encode((*observationRow)(p)))
 	}
 	s.disk.Write(changes...)
 	s.afterSync(func() {

@@ -57,6 +57,7 @@ const (
 	bulk      = "bulk"    // Questions that say so, and observations that already have a seal.
 	rumours   = "rumours" // That a caller wants too.
 	hearsay   = "hearsay" // That none does.
+	flushes   = "flushes" // The member's own.
 )
 
 // A turn is a payment's place in one source's queue.
@@ -65,7 +66,9 @@ type turn struct {
 	source
 }
 
-func (by source) member() bool { return by.lane == rumours || by.lane == hearsay }
+func (by source) member() bool {
+	return by.lane == rumours || by.lane == hearsay || by.lane == flushes
+}
 
 func (t turn) stale() bool { return !t.queued || t.stage != saved }
 
@@ -77,7 +80,6 @@ type publishing struct {
 	pace      flow.Limit // Of rumours.
 	throttle  throttle
 	idle      flow.Limit // Of hearsay.
-	flushing  flow.Limit // Of rumours that go at once, as a member is waiting for the flush. A faulty one may ask for one flush after another.
 	flights   []flight
 	flying    int // The observations in them.
 	nextEntry protocol.Instant
@@ -90,7 +92,6 @@ func newPublishing(c *protocol.Committee) publishing {
 		published: flow.Room{Size: publishedRoom},
 		pace:      flow.Limit{PerSecond: rumourRate, Burst: rumourRate / 8},
 		idle:      flow.Limit{PerSecond: hearsayRate, Burst: publishedRoom},
-		flushing:  flow.Limit{PerSecond: hearsayRate, Burst: maxOpen + maxUnbacked},
 	}
 }
 
@@ -120,6 +121,7 @@ func (s *seat) fireTimers() {
 				s.queue(p, by)
 			}
 			s.queueRumour(p, p.tellers)
+			s.queueFlush(p)
 		}
 	}
 }
@@ -172,6 +174,12 @@ func (s *seat) queue(p *payment, by source) {
 		by.lane = bulk
 	}
 	s.turns.Push(turn{p, by}, 1, by.name, by.lane)
+}
+
+func (s *seat) queueFlush(p *payment) {
+	if p.flushing {
+		s.queue(p, source{s.name, flushes})
+	}
 }
 
 func (s *seat) queueRumour(p *payment, tellers uint64) {
@@ -304,7 +312,7 @@ func (s *seat) mayGo(t turn) bool {
 		return true
 	case s.flying >= s.throttle.widest+reserve, s.flying >= full && !light:
 		return false
-	case t.member() && len(s.flush.pending) > 0 && s.flushing.Allow(s.clock, t.name, 1):
+	case t.lane == flushes:
 		return true
 	case t.lane == hearsay && s.idle.Wait(s.clock, t.name, 1) > 0:
 		return false

@@ -9,8 +9,8 @@ import (
 // This file is how a member comes back. An old disk looks valid, and a member
 // that forgot a yes could say no against a unanimous seal. So every start puts
 // an entry into the log that begins a new epoch, at which each member flushes
-// its observations into the log. Once 2f others have, f+1 of them honest, every
-// payment sealed before has its verdict there.
+// into the log the observations that it has signed batches on. Once 2f others have,
+// f+1 of them honest, every payment sealed before has its verdict there.
 //
 // The log's word for that is not enough, since it may have forked. So the member then has a
 // quorum seal a page that follows those flushes. All sealed pages lie on one branch (fork.go),
@@ -25,7 +25,8 @@ type rejoining struct {
 	serving bool   // It has.
 }
 
-// A flush is the observations that a member held when an epoch began, and that the log has yet to count.
+// A flush is the observations that a member had signed for when an epoch began, and that the log has yet to count.
+// They wait for no room and no pace, since the members who would free those may be waiting for the flush.
 type flush struct {
 	epoch   uint64
 	pending []*payment
@@ -88,8 +89,11 @@ func (s *seat) flushObservations(chores bool) {
 	if f.epoch <= done && done < s.count.Epoch {
 		*f = flush{epoch: s.count.Epoch}
 		for _, p := range s.sortedPayments() {
-			if p.stage == written || p.stage == saved {
-				f.pending = append(f.pending, p)
+			if p.signed && (p.stage == written || p.stage == saved) {
+				f.pending, p.flushing = append(f.pending, p), true
+				if p.queued {
+					s.queueFlush(p)
+				}
 				s.expedite(p)
 			}
 		}

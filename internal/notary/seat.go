@@ -158,6 +158,9 @@ func (s *seat) local(input any) {
 func (s *seat) ready(chores bool) {
 	batches := s.checkSubmissions()
 	s.fireDeadlines()
+	for _, b := range batches {
+		s.markSigned(b)
+	}
 	s.saveObservations() // Before the batches, which are signed once these are synced.
 	for _, b := range batches {
 		s.consider(b)

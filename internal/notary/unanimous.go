@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"example.com/relay/internal/notary/store"
 	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
 )
 
 // This file is the unanimous path. If every member has durably made the same
@@ -42,6 +44,9 @@ const (
 	maxWindow = 30 * time.Millisecond
 	// maxBatches bounds those that a member remembers.
 	maxBatches = 256
+	// maxUnsealed bounds the payments that a member has signed for, and that have no verdict. A faulty
+	// collector may have shown them to nobody else, and a flush must find room for them all in the count.
+	maxUnsealed = 7 * maxPage
 )
 
 // A batch is a Batch in progress.
@@ -50,6 +55,7 @@ type batch struct {
 	submissions []*submission
 	expires     protocol.Instant
 	hurry       bool
+	marked      bool // All its observations are marked as signed for.
 	deputy      int
 	scribe      int
 	signed      protocol.Instant // When the collector had its own signature.
@@ -58,9 +64,10 @@ type batch struct {
 
 // unanimity is the part of a seat that runs the unanimous path.
 type unanimity struct {
-	batches []*batch         // Waiting for a seal.
-	alone   bool             // The link to the collector has failed since its last batch.
-	useful  protocol.Instant // When a seal last brought most of its verdicts before the log did.
+	batches  []*batch // Waiting for a seal.
+	unsealed int
+	alone    bool             // The link to the collector has failed since its last batch.
+	useful   protocol.Instant // When a seal last brought most of its verdicts before the log did.
 	// proven holds the digests of the seals that have been checked, until the log takes them.
 	proven map[protocol.Hash]bool
 	// unlogged are the seals of which this member is the scribe.
@@ -111,7 +118,9 @@ func (s *seat) collect() {
 			m.Items = append(m.Items, Item{sub.Observation, sub.ledgers})
 		}
 		s.broadcast(m)
-		s.consider(s.newBatch(m, submissions))
+		b := s.newBatch(m, submissions)
+		s.markSigned(b)
+		s.consider(b)
 	}
 	window := time.Duration(float64(minWindow) * math.Sqrt(float64(len(s.collected))))
 	s.collected, s.nextBatch = nil, s.clock.Add(min(window, maxWindow))
@@ -146,6 +155,46 @@ func (s *seat) batch(m *Batch) {
 	s.unchecked.Push(checkable{batch: s.newBatch(m, submissions)}, len(submissions), s.names[collector], answers)
 }
 
+// markSigned notes on the disk which observations a batch rests on. The member signs for no others.
+func (s *seat) markSigned(b *batch) {
+	b.marked = s.current(b)
+	var rows []store.Change
+	for _, sub := range b.submissions {
+		p := s.payments[sub.id]
+		if p != nil && (p.signed || p.stage == filed) {
+			continue
+		}
+		b.marked = b.marked && p != nil && p.stage != waiting && s.unsealed < maxUnsealed
+		if !b.marked {
+			break
+		}
+		p.signed = true
+		s.awaitSeal(p, p.page == nil)
+		if p.stored {
+			rows = append(rows, s.row(p, wire.Encode((*observationRow)(p))))
+		}
+	}
+	if rows != nil {
+		s.disk.Write(rows...)
+	}
+}
+
+// awaitSeal notes whether a payment counts towards maxUnsealed.
+func (s *seat) awaitSeal(p *payment, unsealed bool) {
+	switch {
+	case unsealed && !p.unsealed:
+		s.unsealed++
+	case !unsealed && p.unsealed:
+		s.unsealed--
+	}
+	p.unsealed = unsealed
+}
+
+// current reports whether a batch is of this epoch. Signing for a past one would escape the flush that began this one.
+func (s *seat) current(b *batch) bool {
+	return b.Seal.Height == s.count.Epoch && b.History == s.count.EpochHistory
+}
+
 // consider takes up a batch whose submissions have been acted on.
 func (s *seat) consider(b *batch) {
 	wait := sealWait + s.grace()
@@ -171,9 +220,7 @@ func (s *seat) consider(b *batch) {
 
 // countersign signs a batch if this member stands by all of it for good.
 func (s *seat) countersign(b *batch) {
-	// Signing for a past epoch would escape the flush that began this one.
-	current := b.Seal.Height == s.count.Epoch && b.History == s.count.EpochHistory
-	m := &Countersignature{Within: s.within, Root: b.Seal.Root, Signed: s.observing() && current}
+	m := &Countersignature{Within: s.within, Root: b.Seal.Root, Signed: s.observing() && b.marked && s.current(b)}
 	for i, sub := range b.submissions {
 		m.Signed = m.Signed && sub.genuine && s.standsBy(b.payments[i], sub.Finding == Accepted)
 	}

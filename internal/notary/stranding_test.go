@@ -1,0 +1,225 @@
+package notary_test
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/relay/internal/notary"
+	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
+)
+
+// These tests are of ways to hold up a verdict, or a member, for good. Each has a control, without the trick.
+
+// The receiver's wallet names no ledger, so only the liar gathers the seal, and can have the receiver paid with it.
+// The liar then keeps asking for endorsements of that page, while a connector's ledger asks for the verdict.
+func TestALiarCannotKeepAPageFromBeingSealed(t *testing.T) {
+	for _, trick := range []bool{false, true} {
+		s := newStory(t, 4)
+		s.kill(0)
+		var page uint64
+		s.tamper = func(_, _ string, m wire.Value) wire.Value {
+			if e, ok := m.(*notary.Endorsement); ok {
+				page = e.Page
+			}
+			return m
+		}
+		paid := s.makeUp(1, s.now.Add(5*time.Second))[0]
+		s.tell(paid, s.names...)
+		s.run(4 * time.Second)
+		for tick := range 300 {
+			for i := 1; trick && i < 4; i++ {
+				s.send("n0", s.names[i], &notary.Endorsement{Within: notary.Within{Committee: s.committee.ID()}, Page: page, Reply: true})
+			}
+			if s.run(100 * time.Millisecond); tick%10 == 9 {
+				s.tell(ask(paid.Terms), s.names...)
+			}
+		}
+		if !s.verdicts[paid.Terms.ID()] {
+			t.Errorf("trick %v: the ledger has asked for 30 s, and has no certificate", trick)
+		}
+	}
+}
+
+// A caller tells members of payments that the others have not heard of, and then the power fails everywhere.
+// No member may observe until others have flushed, so nothing that they flush can be decided meanwhile.
+func TestACommitteeWithABacklogComesBackFromAPowerCut(t *testing.T) {
+	for _, c := range []struct {
+		payments int
+		told     []string
+		silent   int
+	}{
+		{100, []string{"n0", "n1", "n2", "n3"}, -1},
+		{12_000, []string{"n0", "n1", "n2", "n3"}, -1},
+		{30_000, []string{"n1"}, 0},
+	} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			m := newModel(t, 4)
+			for _, name := range c.told {
+				m.askAll("ledger", name, m.lapses(c.payments), false)
+			}
+			m.run(10 * time.Millisecond)
+			for i, it := range m.members {
+				if m.kill(i); i != c.silent {
+					m.start(i, it.disk.Synced())
+				}
+			}
+			m.run(8 * time.Second)
+			honest := m.terms(m.now.Add(time.Minute))
+			if !m.decidedWithin(time.Second, "wallet", m.submit(honest, true), honest) {
+				t.Errorf("there is no verdict: %+v", m.members[2].core.Status().Seats[0])
+			}
+		})
+	}
+}
+
+// A faulty proposer puts old entries of the honest members ahead of their new ones. It keeps the
+// log going with entries of its own, so that it is its turn again whenever they have something to say.
+func TestOldEntriesDoNotSilenceTheirAuthors(t *testing.T) {
+	for _, trick := range []bool{false, true} {
+		m := newModel(t, 4)
+		m.kill(0)
+		old := map[string][]byte{}
+		m.tamper = func(from, _ string, message wire.Value) wire.Value {
+			if e, ok := message.(*notary.Entry); ok && len(e.Observations) > 300 && old[from] == nil {
+				old[from] = wire.Encode(e)
+			}
+			return message
+		}
+		lapses := m.lapses(1000)
+		for _, name := range m.names {
+			m.askAll("ledger", name, lapses, false)
+		}
+		m.run(time.Second)
+		if old["n1"] == nil || old["n2"] == nil {
+			t.Fatal("there is nothing to replay")
+		}
+
+		victim, decided := m.terms(m.now), false
+		m.stalled = true // The blocks are made here.
+		m.heard = func(string, wire.Value) { decided = true }
+		m.tell(ask(victim), m.names...)
+		for end := m.now.Add(10 * time.Second); m.now < end && !decided; {
+			m.run(200 * time.Millisecond) // Within its time to propose.
+			if trick {
+				m.pool = slices.Concat(slices.Repeat([][]byte{old["n1"], old["n2"]}, 8), m.pool)
+			}
+			for range 4 { // Its own block, and then each honest member's.
+				m.blocks, m.pool = append(m.blocks, m.pool), nil
+				m.run(30 * time.Millisecond)
+			}
+		}
+		if late := m.now.Sub(victim.Deadline); late > time.Second {
+			t.Errorf("trick %v: after %v, decided is %v", trick, late, decided)
+		}
+	}
+}
+
+// A faulty collector has one member observe made-up payments, and asks for flushes, for over a minute.
+// Then the other two restart, and each needs that member to flush.
+func TestMadeUpPaymentsDoNotHoldUpAFlush(t *testing.T) {
+	if os.Getenv("RELAY_SLOW") == "" {
+		t.Skip("set RELAY_SLOW=1")
+	}
+	for _, trick := range []bool{false, true} {
+		m := newModel(t, 4)
+		m.kill(0)
+		for life := uint64(2); trick && life < 75; life++ {
+			for batches := map[bool]int{true: 30, false: 1}[life == 2]; batches > 0; batches-- {
+				m.send("n0", "n1", floods["batches"](m.cast, 0, m.makeUp(1000, m.now.Add(time.Hour)))[0])
+			}
+			join := &notary.Entry{Within: notary.Within{Committee: m.committee.ID()}, Life: life, Nonce: protocol.Hash{byte(life)}}
+			join.Signature = m.keys["n0"].Sign(join.Digest())
+			m.pool = append(m.pool, wire.Encode(join))
+			m.run(time.Second)
+		}
+		for _, i := range []int{2, 3} {
+			m.kill(i)
+			m.start(i, m.members[i].disk.Synced())
+		}
+		m.run(2 * time.Second)
+		if honest := m.terms(m.now); !m.decidedWithin(2*time.Second, "ledger", ask(honest), honest) {
+			t.Errorf("trick %v: there is no verdict: %+v", trick, m.members[2].core.Status().Seats[0])
+		}
+	}
+}
+
+// A liar keeps the log busy, offers only the checkpoint that is about to be dropped, and sends each piece just in time.
+// It answers second, so that it is the one whose word makes f+1.
+func TestASlowSourceCannotKeepAMemberOut(t *testing.T) {
+	for _, trick := range []bool{false, true} {
+		s := newStory(t, 4)
+		s.kill(1)
+		for range 8 { // These make a checkpoint of three pieces.
+			open := make([]notary.Observation, 3800)
+			for i := range open {
+				open[i] = notary.Observe(new(s.terms(s.now.Add(time.Hour))), notary.Lapsed, protocol.Signature{})
+			}
+			s.pool = append(s.pool, s.forge(0, notary.Entry{Observations: open}))
+			s.run(modelBlock)
+		}
+		s.do("blocks", []string{"400"})
+		held := map[protocol.Instant][]input{}
+		s.tamper = func(from, _ string, m wire.Value) wire.Value {
+			piece, ok := m.(*notary.Piece)
+			if !ok || !trick || from == "n2" {
+				return m
+			}
+			delay := 10 * time.Millisecond
+			if from == "n0" && piece.Checkpoints != nil {
+				piece.Checkpoints, delay = piece.Checkpoints[:1], 5*time.Millisecond
+			} else if from == "n0" {
+				delay = 480 * time.Millisecond
+			}
+			held[s.now.Add(delay)] = append(held[s.now.Add(delay)], input{from, piece})
+			return nil
+		}
+		s.start(1, s.members[1].disk.Synced())
+		caughtUp := func() bool { return s.members[1].core.Status().Seats[0].CaughtUp }
+		for end := s.now.Add(30 * time.Second); s.now < end && !caughtUp(); s.run(time.Millisecond) {
+			s.members[1].inbox = append(s.members[1].inbox, held[s.now]...)
+			s.members[0].Offer(0, []byte("junk"))
+		}
+		if !caughtUp() {
+			t.Errorf("trick %v: it has not caught up in 30 s", trick)
+		}
+	}
+}
+
+// A faulty collector offers one member more batches than the count has room for, and then the other two restart.
+func TestAFlushHasRoomForAllThatAMemberHasSigned(t *testing.T) {
+	m := newModel(t, 4)
+	var genuine *notary.Batch
+	signed := 0
+	m.tamper = func(from, _ string, message wire.Value) wire.Value {
+		if b, ok := message.(*notary.Batch); ok && genuine == nil {
+			genuine = b
+		} else if c, ok := message.(*notary.Countersignature); ok && from == "n1" && c.Signed {
+			signed++
+		}
+		return message
+	}
+	m.tell(m.submit(m.terms(m.now.Add(time.Minute)), true), m.names...)
+	m.run(time.Second)
+	m.kill(0)
+	m.stalled = true
+	for range 20 {
+		b := floods["batches"](m.cast, 0, m.makeUp(1000, m.now.Add(time.Hour)))[0].(*notary.Batch)
+		b.Epoch, b.History = genuine.Epoch, genuine.History
+		m.send("n0", "n1", b)
+	}
+	m.run(100 * time.Millisecond)
+	m.pool, m.stalled = nil, false
+	for i := 1; i < 4; i++ {
+		m.kill(i)
+		m.start(i, m.members[i].disk.Synced())
+	}
+	m.run(2 * time.Second)
+	seat := m.members[2].core.Status().Seats[0]
+	if signed < 2 || !seat.CaughtUp || seat.Payments+int(seat.Executed) < 1000*(signed-1) {
+		t.Errorf("n1 signed %d batches, and n2 is at %+v", signed, seat)
+	}
+}
