@@ -32,6 +32,9 @@ costly packet as fast as a member may. They cost the victim 0.04 to 0.11 of a co
 - The log used to remember which messages it had given the engine. That is gone: the engine drops a repeated vote before
   checking it, and a vote that it refused for want of a claim must be offered again.
 
+Honest load costs about what it did. In `BenchmarkCommittee`, at 5,556 payments a second, the old log took 0.53 and 0.55 ms of CPU for each payment,
+and the new one 0.56. With two members dead the old took 0.52 and 0.58, and the new 0.53.
+
 ## Blocks
 
 We first meant to charge a proposer only for entries that the voter had not been offered, so that honest load would never be limited.
@@ -46,4 +49,5 @@ that it is checked in, and signatures were checked even when their author had no
 starves the log, which then waits for it. The liar has to start each height with a packet, which goes round the core.
 
 **What is left.** Shares are for each committee, so a liar that sits on several with one notary has a share in each. The limit for each
-author also caps an honest member, at about 14,000 signed observations a second.
+author also caps an honest member, at about 14,000 signed observations a second. And the rates are fixed, for an ordinary
+core. Under the race detector, on a busy machine, verdicts came 3 to 44 s late in the same test, so it is built only without that.

@@ -1,3 +1,7 @@
+// The notaries here run in the test's own process, where the race detector would slow them many times over.
+
+//go:build !race
+
 package notary_test
 
 import (
