@@ -54,5 +54,6 @@ A simulated machine takes 100 ns for a byte, 100 µs for a signature check and 5
 committee's log has a fixed size, and twenty-fold signatures would make one honest block break the bound. Signature checks are counted, not
 estimated, so a defence that avoids a check gets the credit. The counter is the program's, which is why these seeds run one at a time.
 
-The first sweep of the new cores failed 6 seeds of 60. Five were our mistake: ordinary seeds sometimes shrink a ledger's chunks to 1,500 bytes to
+The first sweep of the new cores failed 6 seeds of 60. In two, junk escrows made a connector call its ledger slow, which we fixed. The
+sweep also had a mistake of ours: ordinary seeds sometimes shrink a ledger's chunks to 1,500 bytes to
 exercise paging, which caps it at a few hundred escrows a second. Floods now use production's sizes.
