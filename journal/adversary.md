@@ -17,7 +17,8 @@ gossip, journal and timing, so its record no longer covered us, and the simulato
 | Planted: `ignored-claims` | 1,000 | 0 | 0 | 14 |
 
 So the old journal loses a lock about once in 65 schedules, and forks once in 200 to 1,000. The 20,000 took 9 minutes on eight cores, and
-decided 129,000 heights. Of 300 seeds that were run twice, 245 delivered exactly the same packets at the same times.
+decided 129,000 heights. After a later change to the timeouts, seeds 20,001 to 40,000 passed too.
+Of 300 seeds that were run twice, 245 delivered exactly the same packets at the same times.
 
 ## The journal
 

@@ -33,7 +33,7 @@ costly packet as fast as a member may. They cost the victim 0.04 to 0.11 of a co
   checking it, and a vote that it refused for want of a claim must be offered again.
 
 Honest load costs about what it did. In `BenchmarkCommittee`, at 5,556 payments a second, the old log took 0.53 and 0.55 ms of CPU for each payment,
-and the new one 0.56. With two members dead the old took 0.52 and 0.58, and the new 0.53.
+and the new one 0.56. With two members dead the old took 0.52 and 0.58, and the new 0.53 and 0.59.
 
 ## Blocks
 
