@@ -17,7 +17,7 @@ from network import now
 from run import BROKEN
 from wire import raw, sint, string, uint
 
-WAYS = dict(withhold=85, underpay=7, tamper=4, stall=4)  # To withhold is to pay onward, and never claim or hand back.
+WAYS = dict(withhold=85, underpay=7, tamper=4, stall=4, garble=4)  # To withhold is to pay onward, and never claim or hand back.
 P = 2**255 - 19
 
 
@@ -35,9 +35,14 @@ def choose(net):
     return cheats
 
 
+def garbled(net):
+    """The escrows whose payee was handed a letter with a false commitment."""
+    return [id for path in net.folder.glob("nodes/*/garbled") for id in path.read_text().split()]
+
+
 async def main(net, node):
     network, keys = net.record["network"], {m["name"]: raw(m["key"]) for m in net.record["directory"]["members"]}
-    firm, key, rng = next(c for c in network["connectors"] if c["id"] == node.name), wire.private_key(node.folder), random.Random(node.name)
+    firm, key = next(c for c in network["connectors"] if c["id"] == node.name), wire.private_key(node.folder)
     trust, links, cursors = network["trust"][firm["trust"]], {}, dict.fromkeys(firm["accounts"], 0)
     worst = {l["id"]: sum(ms for name, ms in l.items() if name.endswith("_ms")) for l in net.record["directory"]["ledgers"]}
     listing = b"".join([sint(now()), uint(len(trust["notaries"])), *sorted(keys[n] for n in trust["notaries"]), sint(trust["f"]), uint(len(firm["pairs"]))] + [
@@ -56,20 +61,31 @@ async def main(net, node):
                     link.send(uint(54), uint(r.uint()), string(""), sint(2**50), sint(2**50))
 
     @functools.cache
-    def opener(writer):
+    def letter_key(writer):
         y = int.from_bytes(keys[writer], "little") % 2**255
         ours = X25519PrivateKey.from_private_bytes(hashlib.sha512(raw((node.folder / "key").read_text().strip())).digest()[:32])
         secret = ours.exchange(X25519PublicKey.from_public_bytes(((1 + y) * pow(1 - y, -1, P) % P).to_bytes(32, "little")))
-        return AESGCM(raw(wire.H("letter key", uint(32), secret, keys[writer], keys[node.name])))
+        return raw(wire.H("letter key", uint(32), secret, keys[writer], keys[node.name]))
+
+    def unseal(letter, e):
+        key, ids = letter_key(e["origin"]), raw(wire.payment_id(e["terms"]) + e["id"])
+        content = AESGCM(key).decrypt(letter[:12], letter[32:], ids)
+        commitment = raw(wire.H("letter commitment", raw(wire.H("letter secret", key)), ids, uint(len(content)), content))
+        assert letter[:31] == commitment[:31], "a false commitment"  # Another cheat may have garbled the last byte.
+        return wire.Reader(content)
 
     def forward(e):
-        (letter, *rest), way = e["letters"], draw(rng, WAYS)
-        leg = wire.Reader(opener(e["origin"]).decrypt(letter[:12], letter[32:], raw(wire.payment_id(e["terms"]) + e["id"])))
+        (letter, *rest), way = e["letters"], draw(random.Random(e["id"]), WAYS)  # The same, if the escrow is shown again.
+        leg = unseal(letter, e)
         ledger, payee, amount, expiry = leg.string(), leg.string(), leg.int(), leg.int()
+        if way == "garble" and rest:  # GCM still opens it, and only the commitment is false.
+            rest[0] = rest[0][:31] + bytes([rest[0][31] ^ 1]) + rest[0][32:]
+            with open(node.folder / "garbled", "a") as file:
+                print(wire.escrow_id(ledger, node.name, e["id"], 0), file=file)
         terms = e["terms"] | (dict(receiver=keys[node.name].hex()) if way == "tamper" else {})
         for link in (link for replica, link in links.items() if replica.ledger == ledger and way != "stall" and not link.writer.is_closing()):
             link.send(uint(3), uint(1), uint(12), string(node.name), raw(e["id"]), sint(0), string(payee), sint(amount - (way == "underpay")),
-                      wire.terms(terms), sint(expiry), string(e["origin"]), uint(len(rest)), *(uint(len(x)) + x for x in rest), uint(0))
+                      wire.terms(terms), sint(expiry), string(e["origin"]), uint(len(rest)), *(uint(len(x)) + x for x in rest), uint(0), uint(0))
 
     async def follow(replica, context):
         while True:

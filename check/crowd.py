@@ -44,6 +44,8 @@ class Crowd(Customers):
                 max_cost = max_cost * 9 // 10 + 1
             order = self.order(key, sender, receiver, amount, draw(self.rng, MODES), self.rng.choice([4, 10, 10, 10]), max_cost=max_cost)
             self.spawn(self.place(order, self.rng))
+            if (rng := random.Random(f"{key} lock")).random() < 0.01:
+                self.spawn(self.limit_lock("l" + key, sender, receiver, amount, max_cost, rng))
 
     async def probe_corridors(self, rows):
         """Repeats the smallest order of each corridor in each mode, from the accounts that have paid least often."""
@@ -87,19 +89,16 @@ class Crowd(Customers):
 
 async def forger(net, extra):
     """Returns a cheat that aborts escrows with the notaries' real keys, but with one true signature too few, unless it has extra."""
-    keys = {n.name: wire.private_key(n.folder) for n in net.select("notary")}
-    seats = {s["committee"]: [keys[name] for name in s["members"]] for n in net.select("notary") for s in await faults.seats(n)}
+    seats = await run.committees(net)
 
     def cheat(escrow, signature, rng):
         if not (members := seats.get(escrow["terms"]["committee"])) or rng.random() < 0.3:
             return run.steal(escrow, signature, rng)
-        unanimous, verdict = rng.randrange(2), wire.raw(wire.payment_id(escrow["terms"])) + b"\0"
-        seal = wire.raw(escrow["terms"]["committee"]) + wire.uint(unanimous) + wire.uint(rng.getrandbits(30)) + wire.raw(wire.H("verdict", verdict))
+        unanimous = rng.randrange(2)
         true = (len(members) - 1 if unanimous else len(members) // 3 * 2) + extra
         signers = members[:true] + members[:rng.randrange(2) * (not extra)]  # The first may sign again, in another's place.
-        votes = b"".join(wire.sint(i) + key.sign(wire.raw(wire.H("seal", seal))) for i, key in enumerate(signers))
-        return wire.uint(47) + seal + wire.uint(len(signers)) + votes + wire.uint(1) + verdict + wire.uint(0)
-    return cheat
+        return run.deliver(escrow, None, signers, unanimous, rng)
+    return run.usurp(seats, cheat)
 
 
 async def export(net, replica, context):

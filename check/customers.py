@@ -2,6 +2,7 @@
 
 import asyncio
 import datetime
+import itertools
 import json
 import random
 
@@ -10,6 +11,7 @@ from network import connect, http, now
 FINAL = ("paid", "refunded", "refused")
 ACTIONS = dict(accept=70, slow=5, edge=10, decline=5, silence=5, both=5)
 STYLES = dict(single=30, batch=30, together=10, again=8, rival=10, once=12)
+DUST = ("B:39", "C:38")  # The sender and the receiver of a flood.
 
 
 def stamp(micros):
@@ -142,6 +144,35 @@ class Customers:
             await asyncio.sleep((due - now()) / 1e6)
             self.spawn(self.sender(f"p{self.rng.getrandbits(48):012x}", random.Random(self.rng.random())))
 
+    async def limit_lock(self, key, sender, receiver, amount, max_cost, rng):
+        """Orders with a `max_lock_ms` that some routes fit, and perhaps tries to change it under the same key."""
+        order = self.order(key, sender, receiver, amount, rng.choice(["universal", "universal", "auto", "atomic"]), 6, max_cost=max_cost)
+        order["max_lock_ms"] = rng.randint(1, 40_000)
+        await self.call("quote", sender, "POST", "/quotes", order)
+        await self.pay(order)
+        if rng.random() < 0.3:
+            self.record["orders"][key]["versions"].append(order | dict(max_lock_ms=order["max_lock_ms"] + 1))
+            await self.pay(self.record["orders"][key]["versions"][1])
+
+    async def limit_locks(self):
+        rng = random.Random(f"{self.seed} locks")
+        while True:
+            await asyncio.sleep(0.1)
+            self.spawn(self.limit_lock(f"l{rng.getrandbits(48):012x}", *rng.sample(self.accounts, 2), 10, None, random.Random(rng.random())))
+
+    async def flood(self, count):
+        """One customer orders more than its wallet will take. Nobody answers, so that all of it falls due together."""
+        for wave in itertools.count() if count else ():
+            await asyncio.sleep(5)
+            due = stamp(now() + 20_000_000)
+            for i in range(count):
+                order = self.order(f"dust-{wave}-{i}", *DUST, 1, "atomic", 0, "ignore")
+                order["deadline"] = due
+                self.outbox[DUST[0].split(":")[0]].append(("orders", order))
+                if i % 300 == 0:
+                    await asyncio.sleep(0.1)
+            await asyncio.sleep(30)
+
     async def send_batches(self, ledger):
         while True:
             await asyncio.sleep(0.1)
@@ -192,6 +223,8 @@ class Customers:
         action, rng = self.action(key), random.Random(key)
         left = (micros(offer["deadline"]) - now()) / 1e6
         await asyncio.sleep(dict(slow=left * rng.random(), edge=left + rng.gauss(0, rng.choice([0.01, 0.3]))).get(action, 0))
+        if action == "ignore":
+            return
         if action == "silence":
             await self.call("theft", account, "POST", f"/offers/{offer['id']}/accept", by=self.neighbour(account))
             return

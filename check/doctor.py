@@ -65,6 +65,11 @@ def payment_lies(r):
         yield P.as_ordered, "other terms", (order, change)
     yield P.as_ordered, "expires before the deadline", (r.last[universal["payment"]], dict(expiry=1))
     yield P.as_ordered, "charged for nothing", (r.last[universal["payment"]], dict(state="refunded"))
+    yield P.lock_limited, "locked for longer than ordered", (r.attempts, {order["key"]: [universal]}), (order, dict(max_lock_ms=(universal["expiry"] - universal["terms"]["deadline"]) // 1000 - 1))
+    yield P.lock_limited, "locked for longer than ordered", (r.attempts, {order["key"]: [universal | dict(expiry=universal["terms"]["deadline"] + 121 * P.SECOND)]}), (order, dict(max_lock_ms=P.MAX_LOCK_MS))
+    yield P.lock_limited, "limited an atomic payment", (pay["answer"], dict(failure=dict(code="lock_too_long")))
+    yield P.lock_limited, "quoted a longer lock, or none", (call(r, "quote", where=lambda c: c["answer"]["mode"] == "universal")["answer"], dict(lock_ms=40_001))
+    yield P.false_letters_go_no_further, "acted on a false commitment", (r.__dict__, dict(garbled=[atomic["id"]]))
     yield P.auto_prefers_atomic, "universal though a committee fits", (by_choice, dict(mode="auto", max_cost=3 * by_choice["amount"])), calm
     yield P.receiver_decides, "executed without an accept", (r.answers, {("accept", accept["offer"]): []})
     yield P.receiver_decides, "executed on a late accept", (accept, dict(sent=accepted["terms"]["deadline"] + r.skew + 1)), unseen, (
@@ -82,6 +87,7 @@ def payment_lies(r):
     yield P.told_the_truth, "pay said refused", (pay["answer"], dict(state="refused"))
     yield P.told_the_truth, "forgot a payment that it had confirmed", (r.__dict__, dict(calls=r.calls + [forgot]))
     yield P.nothing_stranded, "held too long", (aborted, dict(settled=aborted["terms"]["deadline"] + P.SETTLE + 1)), calm
+    yield P.refunds_are_prompt, "later than 2 s", (aborted, dict(settled=aborted["terms"]["deadline"] + P.PROMPT + 1, payment=wire.ZERO)), (r.__dict__, dict(faults=[], slices=0))
     yield P.every_payment_ends, "never ended", (retried[-1], dict(state="prepared"))
     yield P.every_payment_ends, "left pending after its refund", (retried[-1], dict(settled=retried[-1]["settled"] + 30 * P.SECOND)), calm
 
@@ -102,6 +108,9 @@ def ledger_lies(r):
     yield P.money_conserved, "unknown account", (balances, dict(nobody=[1, 0]))
     yield P.commits_kept, "replica differs or cannot be read", (r.replicas, {id + "/2": r.final[id] | dict(escrows={})})
     yield P.commits_kept, "lost or changed", (r.shown[0], dict(id=wire.ZERO))
+    yield P.watch_complete, "never shown", (r.__dict__, dict(shown=[e for e in r.shown if e["id"] != aborted["id"]]))
+    yield P.busy_only_for_the_busy, "busy for another's orders", (pay, dict(status=429, answer=dict(code="busy")))
+    yield P.no_false_alarm, "halted or forked", (r.__dict__, dict(alarms=dict(N0=dict(halted=True))))
     yield P.balances_linearizable, "stale or impossible", (late["answer"], dict(available=ledger["balance"], held=0))
     yield P.streams_complete, "never told", (r.__dict__, dict(events=[e for e in r.events if e["payment"].get("key") != paid["key"]]))
     yield P.books_agree, "not once in history", (book, dict(history=book["history"] * 2))

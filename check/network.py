@@ -51,11 +51,14 @@ class Node:
         self.admin = re.search(r"\[admin\].*?listen = '(.*?)'", (self.folder / "node.toml").read_text(), re.S)[1]
         self.process = None
         self.kept_down = 0
+        self.alarms = []  # Each seat that a status of this notary has shown as halted or forked.
         self.rotten = False  # Its disk may hold damage that it has yet to find.
 
     async def status(self):
         code, status = await http(self.admin, (self.folder / "admin-token").read_text().strip(), "GET", "/status", timeout=1)
-        return status if code == 200 else {}
+        status = status if code == 200 else {}
+        self.alarms += [s for s in status.get("notary", {}).get("seats") or [] if s.get("halted") or s.get("forked")]
+        return status
 
     def kill(self):
         if self.process:
@@ -148,6 +151,10 @@ class Network:
             await asyncio.sleep(0.05)
             if now() - sent > 50_000 + 2000 * self.record["network"]["bounds"]["message_ms"]:
                 self.record["faults"].append(dict(do="slow", nodes=[], severe=False, start=sent, end=now()))
+
+    async def alarms(self):
+        await asyncio.gather(*(n.status() for n in self.select("notary")))
+        return {n.name: n.alarms[0] for n in self.nodes if n.alarms}
 
     def losses_logged(self):
         return {n.name: re.findall(r'msg="lost money" payment=(\w+)', (n.folder / "log").read_text()) for n in self.select("connector")}

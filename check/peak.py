@@ -84,6 +84,7 @@ async def conduct(net, lanes, pipes, cheats, record):
     for task in (task for task in background if task.done()):
         task.result()  # A fault of ours must not pass for a quiet run.
     record["losses_logged"] = net.losses_logged()
+    record["alarms"], record["garbled"] = await net.alarms(), cheat.garbled(net)
 
 
 class Drowsy(selectors.DefaultSelector):
@@ -130,6 +131,7 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--least", type=float, default=0, help="fail unless this many million payments an hour are paid, faults and all")
     parser.add_argument("--traitors", action="store_true", help="forge with a whole quorum's keys, so that the run must fail")
+    parser.add_argument("--relay", help="the binary that an earlier run left in its folder; built from this tree if absent")
     parser.add_argument("--out", type=pathlib.Path, help="a new folder for the record, logs and disks; a temporary one is kept only on failure")
     parser.add_argument("--judge", type=pathlib.Path, help="check the record in this folder again, and run nothing")
     args = parser.parse_args()
@@ -140,7 +142,7 @@ def main():
     began, out = now(), (args.judge or args.out or pathlib.Path(tempfile.mkdtemp(prefix=f"relay-peak-{args.seed}-"))).resolve()
     if not args.judge:
         out.mkdir(parents=True, exist_ok=True)
-        machine.build(out)
+        shutil.copy(args.relay, out / "relay") if args.relay else machine.build(out)
         subprocess.run(["unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc", sys.executable, *sys.argv, "--out", out], check=True)
     passed = slices.judge(out, args.least)
     print(f"took:     {(now() - began) / 1e6:.0f} s, and left {machine.sh('du', '-sh', out).split()[0]} on disk")

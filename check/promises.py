@@ -7,11 +7,13 @@ import decimal
 import io
 
 import wire
-from customers import FINAL, micros
-from record import SECOND
+from customers import DUST, FINAL, micros
+from record import SECOND, items
 
 SETTLE = 5 * SECOND   # From a deadline or an expiry until the money is free.
 TIMELY = 2 * SECOND   # An acceptance this long before the deadline must count.
+PROMPT = 2 * SECOND   # From a deadline until an atomic refund, while the ledger has a leader and messages are quick.
+MAX_LOCK_MS = 120_000  # For an order that names none.
 BUSY_PROBE = "probe-busy"
 CHECKS = []
 
@@ -120,6 +122,13 @@ def commits_kept(r):
 
 
 @check
+def watch_complete(r):
+    shown = {(e["id"], e["state"]) for e in r.shown}
+    reached = collections.Counter({e["ledger"]: e["cursor"] for e in sorted(r.shown, key=lambda e: e["cursor"])})
+    yield from (("never shown", e) for e in r.slots.values() if e["cursor"] <= reached[e["ledger"]] and (e["id"], e["state"]) not in shown)
+
+
+@check
 def once_per_key(r):
     for key, slots in r.attempts.items():
         if any(a["state"] != "refunded" or b["prepared"] < a["settled"] for a, b in zip(slots, slots[1:])):
@@ -158,6 +167,29 @@ def as_ordered(r):
                 yield "expires before the deadline", last
             if first["state"] == "executed" and not (last and last["state"] == "executed"):
                 yield "charged for nothing", key
+
+
+@check
+def lock_limited(r):
+    for key, slots in r.attempts.items():
+        limit = 1000 * max(o.get("max_lock_ms", MAX_LOCK_MS) for o in r.versions(key))
+        for e in slots:
+            if e["state"] != "voided" and e["terms"]["mode"] == "universal" and e["expiry"] - e["terms"]["deadline"] > limit:
+                yield "locked for longer than ordered", (r.versions(key), e)
+        for c in r.pays[key]:
+            if c["body"]["mode"] == "atomic" and c["status"] == 200 and c["answer"].get("failure", {}).get("code") == "lock_too_long":
+                yield "limited an atomic payment", c
+    for c in r.calls:
+        if c["kind"] == "quote" and c["status"] == 200 and c["answer"]["mode"] == "universal":
+            if not 0 < c["answer"].get("lock_ms", 0) <= c["answer"].get("max_lock_ms", 0) <= c["body"]["max_lock_ms"]:
+                yield "quoted a longer lock, or none", c
+
+
+@check
+def false_letters_go_no_further(r):
+    for e in (r.slots[id] for id in r.garbled if id in r.slots):
+        if e["payee"] not in r.cheats and (e["id"] in r.onward or e["state"] == "executed"):
+            yield "acted on a false commitment", e
 
 
 @check
@@ -310,6 +342,45 @@ def nothing_stranded(r):
 
 
 @check
+def refunds_are_prompt(r):
+    """Up to f notaries may be down, and any wallet or connector. A large network on one machine has no processor for each notary."""
+    spans = {id: r.troubles(lambda m, f: m["role"] == "ledger" and m["ledger"] == id or m["role"] == "notary" and f["severe"]) for id in r.ledgers}
+    slow = [(f["start"], f["end"]) for f in r.faults if f["do"] == "slow"]
+    dust = {e.get("payment") for key, slots in r.attempts.items() if r.orders[key]["versions"][0]["sender"] == DUST[0] and "dust-0-0" in r.orders for e in slots}
+    r.timed = 0
+    for e in (e for e in r.escrows if (e["terms"]["mode"], e["state"]) == ("atomic", "refunded") and e["payment"] not in dust and not r.slices):
+        due = e["terms"]["deadline"]
+        if not any(start < due + PROMPT and end > due - PROMPT for start, end in spans[e["ledger"]] + slow):
+            r.timed += e["settled"] > due
+            if e["settled"] > due + PROMPT:
+                yield "later than 2 s", (f"{(e['settled'] - due) / SECOND:.1f} s", e | dict(proof=None))
+
+
+@check
+def busy_only_for_the_busy(r):
+    """A sender is busy only if it has many orders itself, or if all but the wallet's busiest sender together have many."""
+    calls = [c for call in r.calls for c in (items(call) if call["kind"] == "batch" else [call]) if c["kind"] in ("pay", "order")]
+    calls.sort(key=lambda c: c["sent"])
+    ended = {e["payment"].get("key"): e["got"] for e in reversed(r.events) if e["payment"]["state"] in FINAL}
+    times = collections.defaultdict(lambda: ([], []))  # By sender: when each order was sent, and when it was known to be out of the wallet.
+    for c in calls:
+        sent, gone = times[c["body"]["sender"]]
+        sent.append(c["sent"])
+        gone.append(c.get("got") or 2**62 if c["status"] >= 400 else max(c.get("got") or 2**62, ended.get(c["body"]["key"], 2**62)))
+    for _, gone in times.values():
+        gone.sort()
+
+    def most(sender, c):
+        return bisect.bisect(times[sender][0], c["got"]) - bisect.bisect(times[sender][1], c["sent"])
+
+    r.busy = 0
+    for c in (c for c in calls if isinstance(c["answer"], dict) and c["answer"].get("code") == "busy"):
+        r.busy, sender = r.busy + 1, c["body"]["sender"]
+        if most(sender, c) < 64 and sum(sorted(most(s, c) for s in times if s.split(":")[0] == sender.split(":")[0])[:-1]) < 1024:
+            yield "busy for another's orders", c
+
+
+@check
 def every_payment_ends(r):
     spans = {id: r.troubles(lambda m, f: m.get("ledger") == id and (f["severe"] or m["role"] == "wallet")) for id in r.ledgers}
     for key, slots in r.attempts.items():
@@ -354,6 +425,11 @@ def stops_on_a_failed_disk(r):
 
 
 @check
+def no_false_alarm(r):
+    yield from (("halted or forked", alarm) for alarm in r.alarms.items())
+
+
+@check
 def recovers(r):
     yield from (("did not come back", s) for s in r.stuck)
     yield from (("crashed with a sound disk", c) for c in r.crashes if not c["rotten"])
@@ -379,7 +455,9 @@ def count(r):
                                            "universal hops lost by connectors beyond their bounds": r.excused,
                                            "escrows settled late, excused or not": sum(e["settled"] > (e["expiry"] or e["terms"]["deadline"]) + SETTLE for e in r.escrows),
                                            "escrows paid to cheats": sum(e["payee"] in r.cheats for e in r.escrows),
-                                           "passed on by them": sum(e["payer"] in r.cheats for e in r.escrows)})
+                                           "passed on by them": sum(e["payer"] in r.cheats for e in r.escrows),
+                                           "with a false letter": sum(id in r.slots for id in set(r.garbled)),
+                                           "refunds held to 2 s": r.timed, "orders turned away as busy": getattr(r, "busy", 0)})
 
 
 def report(record, found, counts):
@@ -391,4 +469,7 @@ def report(record, found, counts):
     slow, stalled = (sum(f["end"] - f["start"] for f in faults if f["do"] == do) / SECOND for do in ("slow", "stall"))
     print(f"machine:  stalled, which alone excuses lateness, for {stalled:.0f} s" + f"; too busy to keep the published bounds for {slow:.0f} s" * (slow > 0))
     print("record:  ", dict(counts))
-    return not found
+    idle = counts["escrows paid to cheats"] > 100 and not counts["passed on by them"]
+    if idle:
+        print("The cheats passed nothing on, so they no longer speak the protocol.")
+    return not found and not idle

@@ -12,7 +12,8 @@ def items(batch):
     for kind in ("orders", "accept", "decline"):
         refused = batch["status"] == 200 and batch["answer"].get(kind) or {}
         for i, item in enumerate(batch["body"].get(kind, [])):
-            call = dict(kind=kind, account=batch["account"], sent=batch["sent"], got=batch.get("got"), status=422 if str(i) in refused else batch["status"])
+            call = dict(kind=kind, account=batch["account"], sent=batch["sent"], got=batch.get("got"), status=422 if str(i) in refused else batch["status"],
+                        answer=refused.get(str(i)) or batch["status"] >= 400 and batch["answer"])
             yield call | dict(kind="order", body=item) if kind == "orders" else call | dict(offer=item)
 
 
@@ -21,6 +22,7 @@ class Index:
 
     def __init__(self, record):
         self.skew, self.cheats = 0, []  # How wrong a sound clock was made, and the connectors that we played ourselves.
+        self.alarms, self.garbled = {}, []
         self.slices = 0  # Only a record that is cut into slices has the books of just some accounts.
         self.__dict__.update(record)
         self.ledgers = {l["id"]: l for l in self.network["ledgers"]}

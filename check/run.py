@@ -34,18 +34,43 @@ def steal(escrow, signature, rng):
     return rng.choice([wire.uint(14) + id + wire.raw(signature), wire.uint(15) + id])
 
 
-async def watch(replica, context, shown, cursors, rng, cheat=steal, often=0.02):
+async def committees(net):
+    """The private keys of each committee's members."""
+    keys = {n.name: wire.private_key(n.folder) for n in net.select("notary")}
+    return {s["committee"]: [keys[name] for name in s["members"]] for n in net.select("notary") for s in await faults.seats(n)}
+
+
+def deliver(escrow, signature, signers, unanimous, rng):
+    """A request that delivers one verdict: execute with this signature, or abort if there is none."""
+    verdict = wire.raw(wire.payment_id(escrow["terms"])) + (b"\1" + wire.raw(signature) if signature else b"\0")
+    seal = wire.raw(escrow["terms"]["committee"]) + wire.uint(unanimous) + wire.uint(rng.getrandbits(30)) + wire.raw(wire.H("verdict", verdict))
+    votes = b"".join(wire.sint(i) + key.sign(wire.raw(wire.H("seal", seal))) for i, key in enumerate(signers))
+    return wire.uint(47) + seal + wire.uint(len(signers)) + votes + wire.uint(1) + verdict + wire.uint(0)
+
+
+def usurp(seats, cheat):
+    """Adds to a cheat: the whole committee certifies execute, with another payment's signature."""
+    def cheats(escrow, signature, rng):
+        members = seats.get(escrow["terms"]["committee"])
+        if members and not wire.accepted(escrow["terms"], signature):
+            yield deliver(escrow, signature, members, rng.randrange(2), rng)
+        yield cheat(escrow, signature, rng)
+    return cheats
+
+
+async def watch(replica, context, shown, cursors, rng, cheats, often=0.02):
     """Notes what a ledger shows as committed. Now and then it tries to settle an escrow that is not its own."""
     ledger, signature = replica.ledger, "00" * 64
     while True:
         with contextlib.suppress(*BROKEN):
             async with wire.Link(replica.address, context) as link:
-                async for escrows in link.watch(lambda: cursors[ledger]):
+                async for escrows in link.watch(lambda: cursors[ledger], window=replica.name[-1] != "1"):
                     for e in escrows:
                         cursors[ledger], signature = max(cursors[ledger], e["cursor"]), e["signature"] or signature
                         shown.append(e | dict(ledger=ledger, got=now(), proof=None))
                         if e["state"] == "prepared" and rng.random() < often:
-                            link.send(wire.uint(3), wire.uint(1), cheat(e, signature, rng))
+                            for request in cheats(e, signature, rng):
+                                link.send(wire.uint(3), wire.uint(1), request)
         await asyncio.sleep(0.2)
 
 
@@ -82,15 +107,18 @@ async def play(net, record, args):
     operators = {id: wire.tls_context(net.folder / "nodes" / f"{id}.operator") for id in customers.wallets}
     supervisor, background = asyncio.create_task(net.supervise()), [asyncio.create_task(net.sound())]
     assert await faults.recover(net, net.nodes), "the network did not start"
-    background += [asyncio.create_task(watch(r, operators[r.ledger], record["shown"], cursors, random.Random(args.seed))) for r in replicas]
+    seats = {}
+    background += [asyncio.create_task(watch(r, operators[r.ledger], record["shown"], cursors, random.Random(args.seed), usurp(seats, steal))) for r in replicas]
     background += await customers.start()
 
     say(f"{len(net.nodes)} nodes are up: load and faults")
-    load = asyncio.create_task(customers.load(args.rate))
+    loads = [asyncio.create_task(work) for work in (customers.load(args.rate), customers.limit_locks(), customers.flood(args.flood))]
     await asyncio.sleep(4)
+    seats |= await committees(net)
     await faults.run(net, args.seed, args.seconds)
     await faults.recover(net, net.nodes)
-    load.cancel()
+    for load in loads:
+        load.result() if load.done() else load.cancel()
     say("healed: probing, and letting everything settle")
     await asyncio.gather(*(customers.probe(f"{a}:9", f"{b}:8", mode) for a, b in itertools.permutations(customers.wallets, 2)
                            for mode in promises.possible_modes(record["network"], a, b)))
@@ -111,6 +139,7 @@ async def play(net, record, args):
     if supervisor.done():
         supervisor.result()
     record["losses_logged"] = net.losses_logged()
+    record["alarms"] = await net.alarms()
 
 
 def main():
@@ -118,6 +147,7 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=int, default=90, help="of faults")
     parser.add_argument("--rate", type=float, default=110, help="payments a second")
+    parser.add_argument("--flood", type=int, default=0, help="one customer also orders this much dust every 40 s")
     parser.add_argument("--relay", help="the binary; built from this tree if absent")
     parser.add_argument("--out", type=pathlib.Path, help="a new folder for the record and logs; a temporary one is kept only on failure")
     parser.add_argument("--judge", type=pathlib.Path, help="check the record in this folder again, and run nothing")

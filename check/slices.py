@@ -18,7 +18,7 @@ from record import SECOND, Index, items
 
 PARTS = ["orders", "calls", "events", "shown", "books", "replicas", "stuck", "lag"]
 BY_LEDGER = [P.money_conserved, P.commits_kept, P.balances_linearizable, P.streams_complete, P.books_agree, P.tokens_confined,
-             P.goes_round_a_cut, P.time_holds, P.stops_on_a_failed_disk, P.recovers]
+             P.goes_round_a_cut, P.time_holds, P.stops_on_a_failed_disk, P.recovers, P.watch_complete, P.busy_only_for_the_busy, P.no_false_alarm]
 EXTRA = "paid as probes of busy senders"
 shared = {}  # What the workers inherit.
 
@@ -60,7 +60,7 @@ def split(r):
         if c["kind"] == "history" and c["status"] == 200:
             for e in c["answer"].get("events") or []:
                 of(e["payment"])["calls"].append(c | dict(answer=dict(events=[e])))
-        elif c["kind"] in ("pay", "order") or "offer" in c or "key" in c:
+        elif c["kind"] in ("pay", "order", "quote") or "offer" in c or "key" in c:
             of(offers[c["offer"]] if "offer" in c else c.get("body") or c)["calls"].append(c)
     for id, e in final["escrows"].items():
         parts[place(e["key"], count) if e["state"] == "voided" else e["terms"]["deadline"] % count]["escrows"][id] = e

@@ -228,13 +228,17 @@ class Link:
             after = page[-1][0] if page else after
         return dict(committees=committees, escrows=escrows, balances=balances, cursor=cursor)
 
-    async def watch(self, after, account=""):
-        """Yields the escrows that this replica shows as committed, whenever it leads."""
+    async def watch(self, after, account="", window=False):
+        """Yields the escrows that this replica shows as committed, whenever it leads. With a window, it uses flow control."""
         self.send(uint(1))
         while True:
             number, r = await self.receive()
             if number == 2 and r.uint():
                 self.send(uint(5), uint(1), uint(after()), uint(0), uint(0), string(account))
+                if window:
+                    self.send(uint(7), uint(1), uint(0))
+            elif number == 7:
+                self.send(r.data)
             elif number == 6:
                 r.uint(), r.list(r.charter)
                 yield r.list(lambda: r.escrow(private=bool(account)))
