@@ -139,7 +139,7 @@ class Network:
                 self.record["faults"].append(dict(do="stall", nodes=[n.name for n in self.nodes], severe=True, start=asleep, end=now()))
 
     async def sound(self):
-        """Notes when a message through the proxy takes twice its published bound. That may explain a breach, but excuses none."""
+        """Notes when a message through the proxy takes twice its published bound. That excuses only a refund that misses its 2 s."""
         arrivals = asyncio.Queue()
         await asyncio.start_server(lambda *ends: arrivals.put_nowait(ends), *self.echo[3].split(":"))
         _, writer = await asyncio.open_connection(*self.echo[2].split(":"))
