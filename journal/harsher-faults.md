@@ -83,8 +83,8 @@ rule. Several shared the machine with the small networks above.
 
 | Workload | The new audit, and the old faults | The new faults, with the 3 s timeout | The new faults, as they are now |
 |---|---|---|---|
-| `chaos`, `tangle` | passed | passed | passed |
-| `race`, `treachery`, `cuts` | passed | passed | not run |
+| `chaos`, `tangle`, `race`, `treachery` | passed | passed | passed |
+| `cuts` | passed | passed | not run |
 | `slow-ledger`; `universal`, for 30 s | passed | not run | not run |
 | `amnesia` | passed | **missed a mark** | not run |
 | `amnesia`, at its full 300 s | not run | not run | passed |
