@@ -18,8 +18,8 @@ const (
 	maxLevel = 3
 	// An entry is slow if it takes twice as long as the quickest ever has, and this much more.
 	slowEntry = 100 * time.Millisecond
-	// easeAfter is how long without a slow entry takes off one level.
-	easeAfter = 500 * time.Millisecond
+	// easeAfter is how long without a slow entry takes off one level. In a flood each try at a wider window costs everyone a long block.
+	easeAfter = 2 * time.Second
 )
 
 // widest is the most observations that a member of a committee has on their way into the log, but for its reserve.
