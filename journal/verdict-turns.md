@@ -1,0 +1,70 @@
+# Verdicts take turns
+
+**The problem.** One member, asking each notary about different made-up payments, delayed every refund by seconds. So did one customer
+with 300,000 one-cent payments and one deadline. The notaries published observations in order of arrival, and a ledger asked in order of deadline.
+
+**The decision.** Senders take turns at the ledger's questions, at the notary's signature checks, at its publishing and at the ledger's settling,
+with small windows between them. A member narrows its window while the log is slow. A wallet may start only about as many payments as its ledger
+has seen arrive. [docs/notary.md](../docs/notary.md#sharing-the-committee) has the rules.
+
+Turns alone fixed both reported attacks: the longest refunds were 0.09 s and 0.23 s. They did not fix the class. This table decided the rest. It is
+`TestMadeUpPaymentsDelayNobody`: seven notaries and all the other nodes on eight cores, with two ledgers and two wallets that each make up 10,000
+payments a second. Each cell is the median accepted payment and the longest refund, in seconds, from one run.
+
+| | The same to every member | Different to each | Forged, with two faulty members | True, with two faulty members |
+|---|---|---|---|---|
+| Turns alone | 1.60, 1.43 | 1.58, 1.55 | 0.74, 1.64 | 1.76, 1.95 |
+| And windows that narrow | 0.52, 0.60 | 0.69, 1.02 | 0.38, 0.47 | 1.49, 2.58 |
+| And credit, the log's shares, and a backlog stretching a round threefold at most (5d2e024) | 0.22, 0.49 | 0.33, 0.55 | 0.38, 0.71 | 0.58, 1.06 |
+| That, with wider windows for every ledger's questions and none on `Submit`s (55ee6e8) | 0.49, 0.57 | 0.38, 0.60 | 0.68, 1.24 | 1.05, 1.16 |
+| Chosen: wider only for what an honest ledger could be vouching for | 0.25, 0.51 | 0.24, 0.48 | 0.26, 1.42 | 0.34 to 0.55, 0.63 to 0.89 (four runs) |
+
+**The test still fails with two faulty members on these eight cores.** Every refund is within 2 s, but it also wants nine accepted payments in ten within a second. In the last column that tenth
+took 1.1 to 1.8 s in all four runs, and in the one before it 1.01 s. In the runs where we kept the times in order, the slowest were those of the flood's first seconds, when two consecutive proposers
+have just stopped and the windows have yet to narrow. Holding back the collector's batches too changed nothing (1.20 to 1.26 s in three runs), and was not kept. The third row passed, in its one run.
+
+## What we learned on the way
+
+**A fair share of a saturated processor is still slow.** With turns alone an honest payment was first in every queue, but each block held 14,000
+observations and each stage waited for one. The windows now narrow with the delay, as TCP Vegas does.
+
+**The throttle was wrong three times.** It first learned the log's best time only from entries of observations, and a healthy committee sends none until a flood
+brings them. It then narrowed by the age of an entry even while the log was stopped, which held up the unanimous path; two older tests caught that. And it
+widened again in the middle of a stall.
+
+**A backlog bought a faulty proposer time.** Timeouts stretched eightfold with a full block waiting, and anyone can fill one. Two faulty proposers stopped the log for
+nearly 3 s at the start of a flood. Twofold failed `TestAFullBlockIsGivenTimeToArrive`, so it is threefold.
+
+**No rate limit suits a wallet.** An honest one needs 10,000 `Submit`s a second, and that many made-up ones keep seven processors busy. Only its ledger knows which are
+real, so the ledger now counts them. `Submit`s beyond the count wait rather than being dropped, since one may be a timely signature.
+
+**No rate limit suits a ledger either.** One customer's dust would use it up for all the rest. A ledger bounds its open questions instead.
+
+**On later ledgers, dust and honest payments have the same payer,** and may have the same payee. We considered sharing by amount or by deadline, which the attacker chooses, and having
+connectors forward certificates, which needs them to be up. A connector now puts 14 bits of its sender's pseudonym in the `Prepare`. The escrow's note would have needed no new field,
+but a ledger keeps for good the certificate of any executed escrow that has a note.
+
+## What it costs honest load
+
+Narrow windows make small blocks, which is the wrong thing when the overload is honest. These are single runs on eight cores, far too few for either workload, and
+they include every other change since 774206f.
+
+| | 774206f | Every busy caller narrowed | Chosen |
+|---|---|---|---|
+| `corridor` at 40 million an hour for 15 s: paid | 72% | 57% | 61% |
+| `storm` at 1 million an hour: median and last refund | 5.1 s, 7.0 s | 9.2 s, 11.3 s | 7.2 s, 9.5 s |
+
+The last `storm` figure is from the fourth row above, and the last `corridor` figure from before a narrowed window was kept for 2 s rather than 0.5. On 32 cores that others were using too (a load of 45), the fourth row's build refunded
+the 20,000 deadlines of `storm` at 2 million an hour in a median of 0.66 s, the last in 1.19 s.
+
+## With the fixes taken out
+
+Each of fourteen rules was removed in turn, and the test written for it failed: the turns at the notary and at the ledger, the promotion of a check, the wait for a timely signature,
+the bound on a block, the cache of pages, the wallet's list of ledgers, the throttle, credit, the pace of rumours, the two rules on seats, the silent committee, and bulk verdicts.
+
+With the turns, the rooms and the price of an `Ask` taken out, the member's attack in `TestVerdictsAreLate` had refunds 8.8 and 21 s late. `TestOneCustomerDelaysEveryonesRefunds` still passed without them, because
+the wallet now lets one account hold only 8,448 payments. The 0.23 s above was measured before that limit, with all 300,000 held.
+
+## Left over
+
+Seats and charters are still never freed, and made-up verdicts are kept for good. Both need a horizon. A sender with hundreds of accounts has hundreds of turns, within its wallet's one.
