@@ -31,6 +31,8 @@ const (
 	forgeriesPerSecond = 320
 	forgeryBurst       = 256
 	sealForgery        = 8 // What a bad certificate counts as.
+	// maxForgeryDebt is short, because a connector may have had its forgeries from another ledger, and has real claims to make.
+	maxForgeryDebt = 500 * time.Millisecond
 )
 
 // The lanes of a caller's commands. Each has its own room, so that none can fill another's.
@@ -301,7 +303,9 @@ func (m *command) signed() bool {
 
 // forged charges a caller for signatures that were checked in vain.
 func (l *leader) forged(c *caller, signatures int) {
-	l.intake.forgeries.Charge(l.now, c.name, signatures)
+	if l.intake.forgeries.Wait(l.now, c.name, 0) < maxForgeryDebt {
+		l.intake.forgeries.Charge(l.now, c.name, signatures)
+	}
 }
 
 // forging reports whether a caller has had too many of those lately.

@@ -207,3 +207,23 @@ func TestAWalletsPageDoesNotWaitBehindOthers(t *testing.T) {
 		t.Errorf("the first round answered %v", answered)
 	}
 }
+
+// A claim that the leader logs before it has seen the escrow is found out late. A connector may have had it from a ledger that lies.
+func TestForgeriesThatAreFoundLateHoldUpTheirCallerOnlyBriefly(t *testing.T) {
+	c := newCluster(t, 3, 0)
+	c.options = Options{}
+	carol, r := c.up().member("carol"), c.leader().replica
+	honest := escrow(protocol.Universal, slot("1", 1), "carol", c.now.Add(time.Hour))
+	bait := escrow(protocol.Universal, slot("2", 1), "carol", honest.Expiry)
+	c.member("wallet").ok(honest)
+	c.pass(time.Second)
+	r.Step(c.now, "wallet", &protocol.Request{Body: bait})
+	for range 4096 {
+		r.Step(c.now, "carol", &protocol.Request{Body: &protocol.Claim{Escrow: bait.On("L")}})
+	}
+	c.pass(100 * ms)
+	began := c.now
+	if carol.ok(claim(honest)); c.now.Sub(began) > 700*ms {
+		t.Errorf("its next claim took %v", c.now.Sub(began))
+	}
+}
