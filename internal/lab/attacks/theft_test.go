@@ -69,7 +69,13 @@ func (h *holder) do(ledger string, m wire.Value) (reply *protocol.Reply) {
 	return reply
 }
 
+// C hands back what it cannot read, but leaves be what came while it was down. So H also tries waiting for a restart.
 func TestAMemberRobsAConnector(t *testing.T) {
+	t.Run("while it is up", func(t *testing.T) { robBehindDust(t, false) })
+	t.Run("after it was down", func(t *testing.T) { robBehindDust(t, true) })
+}
+
+func robBehindDust(t *testing.T, down bool) {
 	dust := 35_000 // At 10.9 KB each, just within the 384 MB that a ledger holds for one account.
 	if s := os.Getenv("DUST"); s != "" {
 		dust = must(strconv.Atoi(s))
@@ -109,9 +115,10 @@ func TestAMemberRobsAConnector(t *testing.T) {
 		}
 	}
 
-	// 2. Dust for C on B, at a gentle pace, from an origin that nobody knows. C would hand that back,
-	// but leaves be what came while it was down, so H waits for a restart.
-	n.Kill("C")
+	// 2. Dust for C on B, at a gentle pace, from an origin that nobody knows.
+	if down {
+		n.Kill("C")
+	}
 	began, junk, parked, open := time.Now(), protocol.Route{Origin: "nobody"}, 0, 0
 	for range protocol.MaxHops {
 		junk.Letters = append(junk.Letters, make([]byte, protocol.MaxLetter))
@@ -123,15 +130,19 @@ func TestAMemberRobsAConnector(t *testing.T) {
 		h.ledgers.Of("B").Do(now(), p, func(r *protocol.Reply) {
 			if open--; r.Refusal == protocol.OK {
 				parked++
+			} else if r.Refusal != protocol.OverLimit {
+				t.Errorf("dust was refused as %s", r.Refusal)
 			}
 		})
 		h.until(func() bool { return open < 100 && time.Since(began) > time.Duration(i)*700*time.Microsecond })
 	}
 	h.until(func() bool { return open == 0 })
 	t.Logf("parked %d one-cent escrows in %v; the gap is %v", parked, time.Since(began).Round(time.Second), gap)
-	must(0, n.Start("C"))
+	if down {
+		must(0, n.Start("C"))
+	}
 	h.until(func() bool { return now() >= expiry.Add(-4*time.Second) })
-	if held := h.do("B", &protocol.GetBalance{Account: "H"}).Body.(*protocol.Balance).Held; int(held) != dust {
+	if held := h.do("B", &protocol.GetBalance{Account: "H"}).Body.(*protocol.Balance).Held; down && int(held) != dust {
 		t.Fatalf("only %d of the dust is still parked", held)
 	}
 
