@@ -42,8 +42,8 @@ func (c *Connector) open(ledger string) *account {
 }
 
 func (c *Connector) changed(a *account, m *protocol.Changes) {
-	for _, charter := range m.Charters {
-		c.charters.Add(charter, c.listing.Trust)
+	for i := range m.Charters {
+		c.addCharter(a.name(), &m.Charters[i])
 	}
 	if m.Live {
 		a.balance = m.Balance
@@ -55,7 +55,7 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 			c.paid(a, e)
 		}
 		// We are both payer and payee when a route takes two of our pairs in a row.
-		if e.Payee == c.config.Name {
+		if e.Payee == c.config.Name && e.State == protocol.Prepared && c.venues.include(&a.venue) && a.has(e) {
 			c.incomingChanged(a, e)
 		}
 	}
@@ -68,12 +68,17 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 // paid acts on a change to one of our outgoing escrows.
 func (c *Connector) paid(a *account, e *protocol.Escrow) {
 	in := protocol.EscrowID(e.Key)
+	f := c.forwards[in]
+	forwarded := f != nil && f.to == a && f.outID == e.ID
+	if !forwarded && !c.venues.include(&a.venue) {
+		return // Anyone's letter can have us watch any ledger, so we hear it only about that payment.
+	}
 	if e.State == protocol.Prepared {
 		a.outgoing[in] = true
 	} else {
 		delete(a.outgoing, in)
 	}
-	if f := c.forwards[in]; f != nil && f.outID == e.ID {
+	if forwarded {
 		c.outgoingChanged(f, e)
 	} else {
 		c.venues.claim(&a.venue, e) // A claim rests on no letter.

@@ -1,9 +1,13 @@
 package connector
 
 import (
+	"log/slog"
 	"math"
+	"slices"
 	"time"
 
+	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
 )
 
@@ -13,34 +17,64 @@ import (
 // That is enough because room.go bounds how many can fall due together.
 
 const (
-	// maxClaiming is how many claims a ledger has from us at once. They can no longer be overtaken.
+	// maxClaiming is how many claims a ledger has from us at once, on one other's word. They can no longer be overtaken.
 	maxClaiming = 4096
-	pollEvery   = 50 * time.Millisecond
+	// maxClaims is how many more may wait. That is three times what we can carry, so only a liar reaches it.
+	maxClaims = 1 << 20
+	pollEvery = 50 * time.Millisecond
 )
+
+// claims are those to be made on one ledger for what we paid on another. Each such
+// other has its own, since it could make up any number, and say that they are urgent.
+type claims struct {
+	paidOn        *venue
+	due           node.Timers[*claim] // Those yet to be sent, by their outgoing escrows' expiry.
+	waiting, sent int
+	// forged says that one had a bad signature. We cannot tell which ledger lied, but we make
+	// no more of these, since a ledger checks none of our claims while we send it forgeries.
+	forged bool
+}
 
 type claim struct {
 	protocol.Claim
 	done func(*protocol.Reply)
 }
 
-// claim takes the signature in an executed outgoing escrow to the incoming one, if that is on this ledger.
-func (v *venue) claim(out *protocol.Escrow, done func(*protocol.Reply)) {
-	v.claims.Add(max(out.Expiry, 1), &claim{protocol.Claim{Escrow: protocol.EscrowID(out.Key), Signature: *out.Signature}, done})
+func (v *venue) claimsFor(paidOn *venue) *claims {
+	i := slices.IndexFunc(v.claims, func(q *claims) bool { return q.paidOn == paidOn })
+	if i < 0 {
+		i, v.claims = len(v.claims), append(v.claims, &claims{paidOn: paidOn})
+	}
+	return v.claims[i]
 }
 
-func (v *venue) sendClaims(now protocol.Instant) {
-	if v.claiming >= maxClaiming {
+// claim takes the signature in an executed outgoing escrow to the incoming one, if that is on this ledger.
+func (v *venue) claim(paidOn *venue, out *protocol.Escrow, done func(*protocol.Reply)) {
+	if q := v.claimsFor(paidOn); q.waiting < maxClaims && !q.forged {
+		q.waiting++
+		q.due.Add(max(out.Expiry, 1), &claim{protocol.Claim{Escrow: protocol.EscrowID(out.Key), Signature: *out.Signature}, done})
+	}
+}
+
+func (q *claims) send(now protocol.Instant, ledger *ledgerclient.Client) {
+	if q.waiting == 0 || q.sent >= maxClaiming {
 		return
 	}
-	for next := range v.claims.Due(math.MaxInt64) {
-		v.claiming++
-		v.ledger.Do(now, &next.Claim, func(r *protocol.Reply) {
-			v.claiming--
+	party := ledgerclient.Party{Member: q.paidOn.name()}
+	for next := range q.due.Due(math.MaxInt64) {
+		q.waiting, q.sent = q.waiting-1, q.sent+1
+		ledger.DoFor(now, party, &next.Claim, func(r *protocol.Reply) {
+			q.sent--
+			if r.Refusal == protocol.BadSignature {
+				slog.Error("a ledger has lied about a signature, and this pair is closed", "from", ledger.Ledger.ID, "to", q.paidOn.ledger.Ledger.ID)
+				*q = claims{paidOn: q.paidOn, forged: true}
+				ledger.Abandon(party.Member)
+			}
 			if next.done != nil {
 				next.done(r)
 			}
 		})
-		if v.claiming >= maxClaiming {
+		if q.sent >= maxClaiming {
 			return
 		}
 	}

@@ -78,7 +78,7 @@ func (d *desk) offer(sender uint64, expiry protocol.Instant) bool {
 	d.proposed++
 	terms := protocol.Terms{Mode: protocol.Universal, Deadline: d.clock.Add(time.Second) + protocol.Instant(d.proposed)}
 	leg := &protocol.Leg{Out: protocol.Hop{Ledger: "B", Payee: "1", Amount: 1, Expiry: expiry}, Destination: "B", Sender: sender}
-	in := protocol.Escrow{ID: protocol.EscrowID(terms.ID()), Prepare: protocol.Prepare{Payee: "C", Amount: 3, Terms: terms, Expiry: expiry.Add(time.Hour)}}
+	in := onA(terms.ID(), protocol.Prepare{Payee: "C", Amount: 3, Terms: terms, Expiry: expiry.Add(time.Hour)})
 	in.Route = protocol.Route{Origin: wallet, Letters: [][]byte{d.postbox.Seal(d.config.Key.Public(), terms.ID(), in.ID, leg)}}
 	d.prepare = nil
 	d.show("A", in)
@@ -103,7 +103,7 @@ func TestJunkIsLeftOnceTooMuchOfItWaits(t *testing.T) {
 	d := newDesk(t, vfs.NewMem())
 	var junk []protocol.Escrow
 	for i := range 10 * maxQueued {
-		junk = append(junk, protocol.Escrow{ID: executed(i, 0).ID, Prepare: protocol.Prepare{Slot: protocol.Slot{Payer: "H"}, Payee: "C"}})
+		junk = append(junk, onA(protocol.PaymentID(executed(i, 0).ID), protocol.Prepare{Slot: protocol.Slot{Payer: "H"}, Payee: "C"}))
 	}
 	if d.show("A", junk...); len(d.forwards) > 3*maxQueued {
 		t.Errorf("it has taken on %d", len(d.forwards))

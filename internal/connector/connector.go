@@ -47,7 +47,7 @@ type Connector struct {
 	issued   protocol.Instant  // The latest date that we have put on one.
 	watchers map[string]bool
 	charters protocol.Chartered
-	forged   flow.Limit // Of each wallet's forged charters.
+	forged   flow.Limit // Of each wallet's or ledger's forged charters.
 
 	ledgers  *ledgerclient.Set
 	accounts map[string]*account // By ledger.
@@ -102,14 +102,18 @@ func (c *Connector) Step(now protocol.Instant, from string, input any) {
 	case node.Down:
 		delete(c.watchers, from)
 	case *protocol.Charter:
-		// A forgery costs far more to check than to send, so a wallet gets one a second.
-		if c.forged.Wait(now, from, 1) == 0 && c.charters.Add(*m, c.listing.Trust) {
-			c.forged.Charge(now, from, 1)
-		}
+		c.addCharter(from, m)
 	case *protocol.Propose:
 		c.out.Send(from, c.propose(from, m))
 	case *protocol.Release:
 		c.forget(proposalKey{from, m.Payment, m.Ledger})
+	}
+}
+
+// addCharter checks one forgery a second for each source, since that costs far more than to send one.
+func (c *Connector) addCharter(source string, m *protocol.Charter) {
+	if c.forged.Wait(c.now, source, 1) == 0 && c.charters.Add(*m, c.listing.Trust) {
+		c.forged.Charge(c.now, source, 1)
 	}
 }
 

@@ -111,12 +111,19 @@ func (d *desk) propose(customer uint64, in, out protocol.Amount, want protocol.R
 	return m
 }
 
+// onA is an escrow on A, in a slot of its payment's own.
+func onA(payment protocol.PaymentID, p protocol.Prepare) protocol.Escrow {
+	p.Key = protocol.Hash(payment)
+	return protocol.Escrow{ID: p.On("A"), Prepare: p}
+}
+
 // fund brings a proposal's escrow, and returns the one that the connector then prepares.
 func (d *desk) fund(m *protocol.Propose) protocol.Escrow {
 	d.t.Helper()
-	in := protocol.Escrow{ID: protocol.EscrowID(m.Terms.ID()), PreparedAt: d.clock, Prepare: protocol.Prepare{
+	in := onA(m.Terms.ID(), protocol.Prepare{
 		Payee: "C", Amount: m.In.Amount, Terms: m.Terms, Expiry: m.In.Expiry,
-	}}
+	})
+	in.PreparedAt = d.clock
 	in.Route = protocol.Route{Origin: wallet, Letters: [][]byte{d.postbox.Seal(d.config.Key.Public(), m.Terms.ID(), in.ID, &m.Leg)}}
 	d.prepare = nil
 	if d.show("A", in); d.prepare == nil {

@@ -21,7 +21,7 @@ type forward struct {
 }
 
 func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
-	if e.State != protocol.Prepared || c.forwards[e.ID] != nil {
+	if c.forwards[e.ID] != nil {
 		return
 	}
 	f := &forward{in: *e, from: a}
@@ -35,7 +35,11 @@ func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
 	if !a.rebuilt && c.accounts[onward] == nil && c.config.Network.Ledger(onward) != nil {
 		c.open(onward) // We may have had a pair to it, and lost the disk that said so.
 	}
-	switch to := c.accounts[onward]; {
+	to := c.accounts[onward]
+	if a.rebuilt && to != nil && !c.venues.include(&to.venue) {
+		to = nil // We watch that ledger only for an older escrow's sake.
+	}
+	switch {
 	case to == nil && !a.rebuilt:
 		// We may have forwarded it before its origin changed its key or left the directory.
 		c.trace(f, func(bool) {})
@@ -50,13 +54,20 @@ func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
 		}
 		c.track(f, a)
 		c.giveUp(f, why)
-	default:
+	case !a.rebuilt:
 		c.track(f, to)
-		if a.rebuilt && to.rebuilt {
-			c.forward(f)
-		} else {
-			to.whenRebuilt(func() { c.resume(f) })
-		}
+		to.whenRebuilt(func() { c.resume(f) })
+	case to.rebuilt:
+		c.track(f, to)
+		c.forward(f)
+	case c.room.fits(f.place):
+		// That ledger may never answer, so the wait takes room.
+		c.track(f, to)
+		c.room.take(f.place)
+		to.whenRebuilt(func() {
+			c.room.free(f.place)
+			c.resume(f)
+		})
 	}
 }
 
@@ -223,7 +234,7 @@ func (c *Connector) outgoingChanged(f *forward, e *protocol.Escrow) {
 }
 
 func (c *Connector) claim(f *forward, paidOn *venue, out *protocol.Escrow) {
-	f.from.claim(out, func(r *protocol.Reply) {
+	f.from.claim(paidOn, out, func(r *protocol.Reply) {
 		if r.Refusal != protocol.OK {
 			c.reportLoss(f.from, &f.in, paidOn, out)
 		}

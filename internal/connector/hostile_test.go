@@ -2,11 +2,13 @@ package connector
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/protocol"
 )
 
@@ -21,10 +23,10 @@ func TestAnEscrowThatWeCanNoLongerReadIsStillClaimed(t *testing.T) {
 		d.step("A/0", &protocol.Leading{Term: 1})
 		d.step("B/0", &protocol.Leading{Term: 1})
 		d.show("B")
-		in := protocol.Escrow{ID: protocol.EscrowID{1}, Prepare: protocol.Prepare{
+		in := onA(protocol.PaymentID{1}, protocol.Prepare{
 			Payee: "C", Amount: 102, Terms: protocol.Terms{Mode: protocol.Universal},
 			Route: protocol.Route{Origin: origin, Letters: [][]byte{[]byte("sealed under the old key")}},
-		}}
+		})
 		d.show("A", in)
 		out := protocol.Escrow{ID: in.ID.Onward("C").On("B"), Prepare: protocol.Prepare{Slot: in.ID.Onward("C"), Payee: "1", Amount: 100}}
 		if find := asked[*protocol.Find](d); find != nil {
@@ -41,7 +43,7 @@ func TestDustCannotFillOurPlaceOnALedger(t *testing.T) {
 	d, padding := newDesk(t, vfs.NewMem()), make([]byte, maxCarried/4)
 	send := func() *protocol.Prepare {
 		m := d.propose(1, 3, 1, protocol.OK)
-		in := protocol.Escrow{ID: protocol.EscrowID(m.Terms.ID()), Prepare: protocol.Prepare{Payee: "C", Amount: 3, Terms: m.Terms, Expiry: m.In.Expiry}}
+		in := onA(m.Terms.ID(), protocol.Prepare{Payee: "C", Amount: 3, Terms: m.Terms, Expiry: m.In.Expiry})
 		letter := d.postbox.Seal(d.config.Key.Public(), m.Terms.ID(), in.ID, &m.Leg)
 		in.Route, d.prepare = protocol.Route{Origin: wallet, Letters: [][]byte{letter, padding}}, nil
 		d.show("A", in)
@@ -95,10 +97,114 @@ func TestNobodyCanLockOurMoneyBeyondMaxHold(t *testing.T) {
 		d := newDesk(t, vfs.NewMem())
 		m := d.propose(1, 102, 100, protocol.OK)
 		stretch(m)
-		in := protocol.Escrow{ID: protocol.EscrowID{1}, Prepare: protocol.Prepare{Payee: "C", Amount: 102, Terms: m.Terms, Expiry: math.MaxInt64}}
+		in := onA(protocol.PaymentID{1}, protocol.Prepare{Payee: "C", Amount: 102, Terms: m.Terms, Expiry: math.MaxInt64})
 		in.Route = protocol.Route{Origin: wallet, Letters: [][]byte{d.postbox.Seal(d.config.Key.Public(), m.Terms.ID(), in.ID, &m.Leg)}}
 		if d.show("A", in); d.prepare != nil || asked[*protocol.Void](d) == nil {
 			t.Errorf("with %s, it did not refuse: %+v", name, d.prepare)
 		}
+	}
+}
+
+// withLiar restarts the connector with a pair from a third ledger, X, which lies.
+func (d *desk) withLiar() {
+	network := d.config.Network
+	network.Ledgers = append(network.Ledgers, config.Ledger{ID: "X", CommitMS: 1e5})
+	network.Members = append(network.Members, config.Member{Name: "X/0", Role: config.Replica, Key: protocol.PublicKey{1}, Ledger: "X"})
+	d.config.Connector.Pairs = append(d.config.Connector.Pairs, config.Pair{From: "X", To: "B", Rate: [2]uint64{1, 1}})
+	err := network.Index()
+	if err == nil {
+		d.Connector, err = New(d.config, d.clock)
+	}
+	if err != nil {
+		d.t.Fatal(err)
+	}
+	for _, ledger := range []string{"A", "B", "X"} {
+		d.step(ledger+"/0", &protocol.Leading{Term: 1})
+		d.show(ledger)
+	}
+}
+
+func TestALedgerCannotSpeakForAnothersEscrows(t *testing.T) {
+	d := newDesk(t, vfs.NewMem())
+	d.withLiar()
+	out := d.fund(d.propose(1, 102, 100, protocol.OK))
+	in, refunded := d.forwards[protocol.EscrowID(out.Key)].in, out
+	refunded.State = protocol.Refunded
+	if d.show("X", refunded); asked[*protocol.HandBack](d) != nil {
+		t.Error("it hands back while its outgoing escrow can still execute")
+	}
+
+	clear(d.forwards) // As after a restart.
+	d.show("X", in)
+	if d.show("A", in); d.forwards[in.ID].from != d.accounts["A"] {
+		t.Error("it would claim on the wrong ledger")
+	}
+}
+
+func TestALiarsClaimsDelayNoOthers(t *testing.T) {
+	d := newDesk(t, vfs.NewMem())
+	d.withLiar()
+	honest := d.fund(d.propose(1, 102, 100, protocol.OK))
+	honest.Signature, d.requests = new(protocol.Signature), nil
+	d.show("X", slices.Repeat([]protocol.Escrow{executed(1, 1)}, 2*maxClaiming)...)
+	forgeries := d.requests
+	d.requests = nil
+	if d.execute(honest); !claimed(d, honest) {
+		t.Error("a real claim waits for the ones that it made up")
+	}
+
+	for _, r := range forgeries {
+		d.step("A/0", &protocol.Reply{Tag: r.Tag, Refusal: protocol.BadSignature})
+	}
+	d.show("X", executed(3, 1))
+	if n := d.accounts["A"].ledger.Pending(); n > 10 {
+		t.Errorf("after a forgery, it still has %d requests for A", n)
+	}
+}
+
+func TestALiarsChartersAreNotAllChecked(t *testing.T) {
+	d, notary := newDesk(t, vfs.NewMem()), protocol.KeyFromSeed([32]byte{1}).Public()
+	d.withLiar()
+	forged := protocol.Charter{Committee: protocol.Committee{Members: []protocol.PublicKey{notary}}, Founders: make([]protocol.Vote, 1)}
+	d.listing.Trust.Notaries = forged.Committee.Members
+	before := protocol.SignaturesChecked()
+	d.step("X/0", &protocol.Changes{Stream: d.streams["X/0"], Charters: slices.Repeat([]protocol.Charter{forged}, 1000)})
+	if n := protocol.SignaturesChecked() - before; n != 1 {
+		t.Errorf("it checked %d", n)
+	}
+}
+
+// Every ledger is offered the claims for which we know no incoming escrow.
+func TestALiarCannotHaveAnHonestLedgerTakenForAForger(t *testing.T) {
+	d := newDesk(t, vfs.NewMem())
+	d.withLiar()
+	d.requests = nil
+	d.show("B", executed(1, d.clock))
+	for _, r := range d.requests {
+		d.step("X/0", &protocol.Reply{Tag: r.Tag, Refusal: protocol.BadSignature})
+	}
+	out := d.fund(d.propose(1, 102, 100, protocol.OK))
+	out.Signature, d.requests = new(protocol.Signature), nil
+	if d.execute(out); !claimed(d, out) {
+		t.Error("it no longer claims on A for what it paid on B")
+	}
+}
+
+func TestEscrowsThatWaitForASilentLedgerAreBounded(t *testing.T) {
+	d := newDesk(t, vfs.NewMem())
+	d.accounts["B"].rebuilt = false // It has not answered since we started.
+	most := maxCarried / escrowSize
+	for i := range most + 1 {
+		d.offer(1, d.clock.Add(time.Duration(i)*time.Millisecond))
+	}
+	if len(d.forwards) > most {
+		t.Errorf("it keeps all %d of one sender's", len(d.forwards))
+	}
+	before := len(d.forwards)
+	if d.offer(2, d.clock.Add(time.Minute)); len(d.forwards) == before {
+		t.Error("it does not keep another's")
+	}
+	if d.show("B"); d.room.carried.Total() != 0 {
+		t.Error("their room did not come back")
 	}
 }

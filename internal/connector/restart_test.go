@@ -167,7 +167,7 @@ func TestAnEscrowThatWeMayHaveHandedBackIsNeverForwarded(t *testing.T) {
 	disk, next := vfs.NewMem(), protocol.KeyFromSeed([32]byte{9})
 	d := newDesk(t, disk)
 	m := d.propose(1, 102, 100, protocol.OK)
-	in := protocol.Escrow{ID: protocol.EscrowID{1}, Prepare: protocol.Prepare{Payee: "C", Amount: 102, Terms: m.Terms, Expiry: m.In.Expiry}}
+	in := onA(protocol.PaymentID{1}, protocol.Prepare{Payee: "C", Amount: 102, Terms: m.Terms, Expiry: m.In.Expiry})
 	letter := protocol.NewPostbox(next).Seal(d.config.Key.Public(), m.Terms.ID(), in.ID, &m.Leg)
 	in.Route = protocol.Route{Origin: wallet, Letters: [][]byte{letter}}
 	d.show("A", in)

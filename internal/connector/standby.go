@@ -95,7 +95,7 @@ func (s *Standby) changed(at *venue, e *protocol.Escrow) {
 			}
 			v.findOnward(&s.now, e, func(out *protocol.Escrow) {
 				if claimable(out) {
-					at.claim(out, nil)
+					at.claim(v, out, nil)
 				}
 			})
 		}

@@ -90,9 +90,9 @@ func TestALetterThatOpensUnderTwoKeys(t *testing.T) {
 	d, began := newDesk(t, vfs.NewMem()), time.Now()
 	old, next := protocol.KeyFromSeed(protocol.KeyOf(wallet)), protocol.KeyFromSeed(protocol.KeyOf("its next key"))
 	deadline := d.clock.Add(30 * time.Minute)
-	in := protocol.Escrow{ID: protocol.EscrowID{1}, Prepare: protocol.Prepare{
+	in := onA(protocol.PaymentID{1}, protocol.Prepare{
 		Payee: "C", Amount: 20_201, Terms: protocol.Terms{Mode: protocol.Universal, Deadline: deadline}, Expiry: deadline.Add(time.Hour),
-	}}
+	})
 	payment, reader := in.Terms.ID(), d.config.Key.Public()
 	leg := protocol.Leg{Out: protocol.Hop{Ledger: "B", Payee: "1", Amount: 20_000, Expiry: deadline}}
 	ad := slices.Concat(payment[:], in.ID[:])

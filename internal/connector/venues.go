@@ -22,10 +22,15 @@ type venue struct {
 	rebuilt bool     // We have seen every escrow that was held when we started.
 	waiting []func() // For that.
 
-	claims   node.Timers[*claim] // Those yet to be sent, by their outgoing escrows' expiry.
-	claiming int
-	poll     poll
+	claims []*claims
+	poll   poll
 }
+
+// name is one that no member could have.
+func (v *venue) name() string { return "ledger " + v.ledger.Ledger.ID }
+
+// has reports whether an escrow can be on this ledger. One that lies might speak of another's.
+func (v *venue) has(e *protocol.Escrow) bool { return e.ID == e.On(v.ledger.Ledger.ID) }
 
 // whenRebuilt runs f once the watch can miss nothing. Before that, an escrow could
 // be read as prepared, and then execute before the place from which the watch begins.
@@ -68,17 +73,19 @@ type venues struct {
 const venueFile = "ledger-"
 
 func (vs *venues) add(v *venue) {
-	if !slices.Contains(vs.all, v) {
+	if !vs.include(v) {
 		vs.all = append(vs.all, v)
 	}
 }
+
+func (vs *venues) include(v *venue) bool { return slices.Contains(vs.all, v) }
 
 // claim takes the signature in an executed outgoing escrow to the incoming one.
 // The outgoing slot's key names that escrow but not its ledger, so it tries each.
 func (vs *venues) claim(paidOn *venue, out *protocol.Escrow) {
 	for _, v := range vs.all {
 		if v != paidOn && claimable(out) {
-			v.claim(out, nil)
+			v.claim(paidOn, out, nil)
 		}
 	}
 }
@@ -88,7 +95,9 @@ func (vs *venues) ready(now *protocol.Instant, listing *protocol.Listing, out *n
 	since := now.Add(-lookBack(listing))
 	for _, v := range vs.all {
 		out.WakeAt(v.pollExecutions(now, since))
-		v.sendClaims(*now)
+		for _, q := range v.claims {
+			q.send(*now, v.ledger)
+		}
 	}
 }
 

@@ -6,6 +6,9 @@ import (
 	"example.com/relay/internal/protocol"
 )
 
+// maxAhead is twice the longest backlog that a ledger keeps, so only one that lies reaches it.
+const maxAhead = 1 << 21
+
 // ahead remembers the changes that came before their turn. A stream that resumes
 // has them again, and the watcher must see each only once.
 type ahead struct {
@@ -32,7 +35,7 @@ func (a *ahead) sift(m *protocol.Changes) *protocol.Changes {
 		a.pruneAt = 2*len(a.cursors) + 1024
 	}
 	for i := range sifted.Escrows {
-		if cursor := sifted.Escrows[i].Cursor; cursor > m.Cursor {
+		if cursor := sifted.Escrows[i].Cursor; cursor > m.Cursor && len(a.cursors) < maxAhead {
 			if a.cursors == nil {
 				a.cursors = map[uint64]bool{}
 			}

@@ -18,6 +18,9 @@ import (
 // busyPause is how long to wait before repeating a request that found a queue full.
 const busyPause = 50 * time.Millisecond
 
+// maxAdopted bounds the charters that we remember. Any others are sent with each escrow that needs them.
+const maxAdopted = 1 << 16
+
 // A Client talks to one ledger.
 type Client struct {
 	Ledger *config.Ledger
@@ -50,6 +53,7 @@ type Client struct {
 
 type request struct {
 	protocol.Request
+	member     string // Of its party.
 	lane, cost int
 	sent       protocol.Instant // When it entered the window.
 	done       func(*protocol.Reply)
@@ -85,12 +89,25 @@ func (c *Client) Do(now protocol.Instant, body wire.Value, done func(*protocol.R
 
 // DoFor is Do on a party's behalf. However many requests a party has, it delays others only by its turn.
 func (c *Client) DoFor(now protocol.Instant, party Party, body wire.Value, done func(*protocol.Reply)) {
-	r := &request{Request: protocol.Request{Body: body}, done: done}
+	r := &request{Request: protocol.Request{Body: body}, member: party.Member, done: done}
 	r.lane, r.cost = classify(body)
 	if l := &c.lanes[r.lane]; l.waiting.Len() > 0 || l.sent >= window {
 		l.waiting.Push(r, r.cost, party.Member, party.Account)
 	} else {
 		c.start(now, r)
+	}
+}
+
+// Abandon forgets the requests made for a party's Member. They are not repeated or answered, but may yet be carried out.
+func (c *Client) Abandon(member string) {
+	for i := range c.lanes {
+		c.lanes[i].waiting.Drop(member)
+	}
+	for tag, r := range c.pending {
+		if r.member == member {
+			delete(c.pending, tag)
+			c.lanes[r.lane].sent -= r.cost
+		}
 	}
 }
 
@@ -175,7 +192,9 @@ func (c *Client) Step(now protocol.Instant, from string, input any) {
 		// Even before that, the watcher must hear what becomes of the escrows that it has been shown.
 		c.watch.After = m.Cursor
 		for _, charter := range m.Charters {
-			c.adopted[charter.Committee.ID()] = charter.Until
+			if len(c.adopted) < maxAdopted {
+				c.adopted[charter.Committee.ID()] = charter.Until
+			}
 		}
 		c.onChanges(c.ahead.sift(m))
 	case *protocol.Taken:

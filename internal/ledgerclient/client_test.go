@@ -93,3 +93,34 @@ func TestJunkThatWaitsItsTurnDoesNotMakeTheLedgerSlow(t *testing.T) {
 		t.Errorf("the delay is %v", delay)
 	}
 }
+
+// Anyone can have a connector watch a ledger that lies.
+func TestALiarsStreamTakesBoundedMemory(t *testing.T) {
+	c := New(&config.Ledger{Replicas: []string{"L/0"}}, new(node.Outbox))
+	c.Watch(protocol.Watch{}, func(*protocol.Changes) {})
+	c.Step(1, "L/0", &protocol.Leading{Term: 1})
+	m := &protocol.Changes{Stream: 1, Escrows: make([]protocol.Escrow, 1024), Charters: make([]protocol.Charter, 64)}
+	for n := 0; n <= maxAhead; c.Step(1, "L/0", m) {
+		for i := range m.Escrows {
+			n++
+			m.Escrows[i].Cursor, m.Charters[i%len(m.Charters)].Committee.Generation = uint64(n), uint64(n)
+		}
+	}
+	if len(c.ahead.cursors) > maxAhead || len(c.adopted) > maxAdopted {
+		t.Errorf("it remembers %d changes and %d charters", len(c.ahead.cursors), len(c.adopted))
+	}
+}
+
+// Otherwise the watcher would never hear what became of the escrows that it had been shown.
+func TestAStreamThatWasNotYetLiveResumesFromItsCursor(t *testing.T) {
+	var out node.Outbox
+	c := New(&config.Ledger{Replicas: []string{"L/0", "L/1"}}, &out)
+	c.Watch(protocol.Watch{After: protocol.Present, Held: true}, func(*protocol.Changes) {})
+	c.Step(1, "L/0", &protocol.Leading{Term: 1})
+	c.Step(1, "L/0", &protocol.Changes{Stream: 1, Cursor: 7})
+	out.Take()
+	c.Step(1, "L/1", &protocol.Leading{Term: 2})
+	if w := out.Take().Send[0].Message.(*protocol.Watch); w.After != 7 || !w.Held {
+		t.Errorf("it asks for %+v", w)
+	}
+}

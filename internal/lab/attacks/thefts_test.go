@@ -32,8 +32,9 @@ type thief struct {
 	answers map[protocol.Refusal]int
 }
 
-func newThief(t *testing.T) *thief {
-	n := start(t, spec, "H")
+func newThief(t *testing.T) *thief { return thiefIn(t, start(t, spec, "H")) }
+
+func thiefIn(t *testing.T, n *local.Network) *thief {
 	c := must(n.Config("H"))
 	return &thief{
 		holder: newHolder(t.Context(), c), t: t, network: n, config: c, postbox: protocol.NewPostbox(c.Key),
@@ -124,17 +125,21 @@ func (h *thief) claim(p prize) {
 	}
 }
 
-// judge waits for the escrow that pays C to settle.
 func (h *thief) judge(p prize) {
+	if h.answers[protocol.OK] < junk {
+		h.t.Error("the ledger did not take all the junk")
+	}
+	h.wantPaid(p)
+}
+
+// wantPaid waits for the escrow that pays C to settle.
+func (h *thief) wantPaid(p prize) {
 	in := h.sight("A", p.in, p)
 	for ; in.State == protocol.Prepared; in = h.sight("A", p.in, p) {
 		time.Sleep(50 * time.Millisecond)
 	}
 	h.t.Logf("H to C on A: %s, %v after C to H on B. The junk was answered %v", in.State, in.SettledAt.Sub(h.sight("B", p.out, p).SettledAt), h.answers)
 	must(0, h.network.Err())
-	if h.answers[protocol.OK] < junk {
-		h.t.Fatal("the ledger did not take all the junk")
-	}
 	if in.State != protocol.Executed {
 		h.t.Fatal("PROMISES 2 AND 5 BROKEN: H has honest C's money, and its own back")
 	}
