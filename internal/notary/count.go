@@ -147,7 +147,7 @@ func (c *count) apply(block [][]byte, m memory) effect {
 			result.spoke |= 1 << e.Member
 		}
 	}
-	said = c.countable(slices.DeleteFunc(said, func(v testimony) bool { return !undecided(v.id, v.Deadline) }))
+	said = c.countable(said, undecided)
 
 	var lines []line
 	decided := map[protocol.PaymentID]bool{}
@@ -180,7 +180,7 @@ func (c *count) apply(block [][]byte, m memory) effect {
 }
 
 // countable drops the testimony that could not be counted, so that nobody buys a check of a signature with it.
-func (c *count) countable(said []testimony) []testimony {
+func (c *count) countable(said []testimony, undecided func(protocol.PaymentID, protocol.Instant) bool) []testimony {
 	spoken, opened := make(map[protocol.PaymentID]uint64, len(said)), make([]int, len(c.Members))
 	kept := said[:0]
 	for _, v := range said {
@@ -192,6 +192,8 @@ func (c *count) countable(said []testimony) []testimony {
 		case before&member != 0, v.Finding != Lapsed && c.Height <= m.Distrusted:
 			continue
 		case before == 0 && m.Open+opened[v.member] >= maxOpen:
+			continue
+		case before == 0 && !undecided(v.id, v.Deadline): // This may read the disk, so it comes last.
 			continue
 		case before == 0:
 			opened[v.member]++

@@ -66,3 +66,30 @@ func TestALiarBuysFewChecks(t *testing.T) {
 		t.Errorf("%d false signatures were checked", total)
 	}
 }
+
+// A forgetful memory counts how often it is asked to search its archive.
+type forgetful struct {
+	nosy
+	searches int
+}
+
+func (m *forgetful) filed(protocol.PaymentID, protocol.Instant, uint64) bool {
+	m.searches++
+	return false
+}
+
+func TestAMemberWithNoRoomBuysNoSearchOfTheArchive(t *testing.T) {
+	key := protocol.KeyFromSeed(protocol.Hash{1})
+	c := newCount(&protocol.Committee{Members: []protocol.PublicKey{key.Public(), {1}, {2}, {3}}})
+	c.Members[0].Open = maxOpen - 2
+	e := Entry{Within: Within{c.id}}
+	for deadline := range protocol.Instant(100) {
+		e.Observations = append(e.Observations, Observation{Deadline: deadline})
+	}
+	e.Signature = key.Sign(e.Digest())
+	var m forgetful
+	c.apply([][]byte{wire.Encode(&e)}, &m)
+	if m.searches != 2 {
+		t.Errorf("%d searches for a member with room for 2", m.searches)
+	}
+}
