@@ -24,7 +24,10 @@ type hold struct {
 	pair      *protocol.Pair // The price agreed, which stands even if our list changes.
 	out       protocol.Hop
 	allotment *ration.Allotment
-	lapses    protocol.Instant // If it is for a proposal.
+
+	// If it is for a proposal:
+	lapses protocol.Instant
+	place  place // Among the escrows that expire together. Its bytes are not yet known.
 }
 
 // open returns our account on a ledger, which is watched from then on.

@@ -1,6 +1,7 @@
 package connector
 
 import (
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -120,6 +121,7 @@ func TestOneOriginCannotTakeEveryPlaceForProposals(t *testing.T) {
 		t.Fatal(err)
 	}
 	for range maxProposals / 2 {
+		d.proposed += 999 // They expire a millisecond apart, or they would meet that bound first.
 		d.propose(1, 3, 1, protocol.OK)
 	}
 	m := d.propose(1, 3, 1, protocol.Busy)
@@ -139,5 +141,19 @@ func TestOriginsTogetherLeaveRoomForAnother(t *testing.T) {
 	}
 	if !r.fits(placeOf("honest", leg, escrowSize)) {
 		t.Errorf("100 origins have taken it all: %d bytes", r.carried.Total())
+	}
+}
+
+// A wallet takes a connector that agrees and then refuses for a cheat, and avoids it for other senders too.
+func TestWhatWouldFallDueTogetherIsRefusedAsAProposal(t *testing.T) {
+	d := newDesk(t, vfs.NewMem())
+	var agreed []*protocol.Propose
+	for range maxExpiring / 4 {
+		agreed = append(agreed, d.propose(1, 10, 1, protocol.OK))
+	}
+	d.propose(1, 10, 1, protocol.OverLimit)
+	agreed = slices.Insert(agreed, 0, d.propose(2, 10, 1, protocol.OK)) // Which makes the first sender's share smaller.
+	for _, m := range agreed {
+		d.fund(m)
 	}
 }

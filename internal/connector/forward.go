@@ -171,7 +171,8 @@ func (c *Connector) secure(f *forward, key proposalKey, in protocol.Hop) protoco
 		pair, f.allotment = agreed.pair, agreed.allotment
 	}
 	refusal := c.judge(terms, in, out, pair, agreed != nil)
-	if refusal == protocol.OK && !c.room.fits(f.place) {
+	placed := agreed != nil && agreed.place.Party == f.place.Party && c.room.fitsBytes(f.place)
+	if refusal == protocol.OK && !placed && !c.room.fits(f.place) {
 		refusal = protocol.OverLimit
 	}
 	if refusal != protocol.OK || agreed == nil {

@@ -38,7 +38,9 @@ func (c *Connector) propose(origin string, m *protocol.Propose) *protocol.Answer
 	if d.refusal == protocol.OK {
 		h := a.reserve(key, pair, m.Leg.Out, d.Allotment)
 		c.proposals[key], h.lapses = h, c.now.Add(holdTime)
+		h.place = placeOf(origin, &m.Leg, 0)
 		c.room.proposed.Take(origin, 1)
+		c.room.take(h.place)
 		c.lapses.Add(h.lapses, h)
 	}
 	if a != nil {
@@ -53,6 +55,7 @@ func (c *Connector) take(key proposalKey) *hold {
 	if h != nil {
 		delete(c.proposals, key)
 		c.room.proposed.Free(key.origin, 1)
+		c.room.free(h.place)
 		h.release()
 	}
 	return h

@@ -49,8 +49,10 @@ func placeOf(origin string, leg *protocol.Leg, size int) place {
 
 func (r *room) fits(p place) bool {
 	expiring := r.expiring[p.second]
-	return r.carried.Fits(p.Member, p.size, p.Account) && (expiring == nil || expiring.Fits(p.Member, 1, p.Account))
+	return r.fitsBytes(p) && (expiring == nil || expiring.Fits(p.Member, 1, p.Account))
 }
+
+func (r *room) fitsBytes(p place) bool { return r.carried.Fits(p.Member, p.size, p.Account) }
 
 func (r *room) take(p place) {
 	r.carried.Take(p.Member, p.size, p.Account)
