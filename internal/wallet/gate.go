@@ -53,8 +53,9 @@ const (
 
 	headroom = 64 // How far a careful wallet's window may exceed its use.
 	share    = 16 // What a window gains in each transit, so that longer routes are not starved.
-	// One account's part is half the window, up to this. The network works through so many in a tenth of a second.
-	maxPart = 256
+	// One account's part is at most half the window, and this. The network works through so many in a tenth of a second.
+	maxPart   = 256
+	smallPart = 8 // One in this many places.
 
 	// The reasons for care, besides notaries that are behind.
 	overStrain = node.Strain(time.Millisecond) // Beyond this, rounds are as far apart as they get.
@@ -71,6 +72,15 @@ func (w *Wallet) admit(p *payment) {
 }
 
 func (w *Wallet) turnAway(p *payment) { w.close(p, failure{Refusal: protocol.Busy}) }
+
+// turnAwayAt sets only short timers. A timer keeps its payment in memory until it falls due, even if that has ended.
+func (w *Wallet) turnAwayAt(at protocol.Instant, p *payment) {
+	if left := at.Sub(w.now); left <= waitTime {
+		w.after(left, p, w.turnAway)
+	} else {
+		w.after(waitTime, p, func(p *payment) { w.turnAwayAt(at, p) })
+	}
+}
 
 func (w *Wallet) letIn() {
 	for p := w.next(); p != nil; p = w.next() {
@@ -96,12 +106,12 @@ func (w *Wallet) next() *payment {
 			continue
 		}
 		l := w.lineOf(p.Order.Sender)
-		if len(l.waiting) == 0 && l.moving < w.part() {
+		if len(l.waiting) == 0 && w.mayMove(l) {
 			return w.move(p, l)
 		}
 		// It waits only for its sender's own, so it may wait longer than for a full network.
 		l.waiting = append(l.waiting, p)
-		w.after(p.Deadline.Sub(w.now)/2, p, w.turnAway)
+		w.turnAwayAt(w.now.Add(p.Deadline.Sub(w.now)/2), p)
 		w.review(l)
 	}
 	return w.nextInLine()
@@ -111,7 +121,7 @@ func (w *Wallet) next() *payment {
 func (w *Wallet) nextInLine() (p *payment) {
 	for p == nil && w.turns.Len() > 0 && w.moving < int(w.window) {
 		l, _ := w.turns.Pop()
-		if len(l.waiting) > 0 && l.moving < w.part() {
+		if len(l.waiting) > 0 && w.mayMove(l) {
 			first := l.waiting[0]
 			l.waiting[0], l.waiting = nil, l.waiting[1:]
 			if first.stage == queued {
@@ -123,7 +133,12 @@ func (w *Wallet) nextInLine() (p *payment) {
 	return p
 }
 
-func (w *Wallet) part() int { return min(int(w.window)/2, maxPart) }
+// mayMove reports whether an account has less than its part. As in a flow.Room it may hold
+// no more than is left free, or two whose payments are stuck would fill the window. But the
+// window is meant to be full in overload, and then any account may have a small part.
+func (w *Wallet) mayMove(l *line) bool {
+	return l.moving < min(max(int(w.window)-w.moving, int(w.window)/smallPart, 1), maxPart)
+}
 
 func (w *Wallet) move(p *payment, l *line) *payment {
 	p.letIn, w.through = w.now, append(w.through, p)
@@ -149,7 +164,7 @@ func (w *Wallet) review(l *line) {
 	}
 	switch {
 	case w.turns.Len(l.sender) > 0:
-	case len(l.waiting) > 0 && l.moving < w.part():
+	case len(l.waiting) > 0 && w.mayMove(l):
 		w.turns.Push(l, 1, l.sender)
 	case len(l.waiting) == 0 && l.moving == 0:
 		delete(w.lines, l.sender)

@@ -371,13 +371,13 @@ func (w *Wallet) withdraw(peer *peer, m *protocol.Withdraw) {
 func (w *Wallet) bar(origin *origin, o *offer) {
 	w.offers[o.id] = o
 	origin.withdrawn.Take(o.sender(), 1)
-	w.remindAfter(o.terms.Deadline.Add(2*protocol.BarTime).Sub(w.now), o)
 	origin.barring.Take(o.sender(), 1)
 	w.home.DoFor(w.now, o.party(), &protocol.Bar{Terms: o.terms}, func(r *protocol.Reply) {
 		origin.barring.Free(o.sender(), 1)
 		switch {
 		case w.offers[o.id] != o: // The escrow came first.
 		case r.Refusal == protocol.OK:
+			w.remindAfter(o.terms.Deadline.Add(2*protocol.BarTime).Sub(w.now), o) // No sooner: a timer would outlive a refusal.
 			w.declineWithdrawn(o)
 		default:
 			w.forgetWithdrawn(o)
