@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/protocol"
 )
 
 func TestOneCustomerDelaysEveryonesRefunds(t *testing.T) {
@@ -29,16 +30,29 @@ func TestOneCustomerDelaysEveryonesRefunds(t *testing.T) {
 			key++
 			b.Orders = append(b.Orders, client.Order{Key: fmt.Sprint(key), Sender: "A:5", Receiver: "A:6", Amount: 1, MaxCost: 1, Mode: client.Atomic, Deadline: deadline})
 		}
-		sent += client.MaxBatch - len(must(customer.Batch(ctx, b)).Orders)
+		refusals := must(customer.Batch(ctx, b)).Orders
+		for _, refusal := range refusals {
+			if refusal.Code != string(protocol.Busy) {
+				t.Fatalf("the dust is turned away, and not as busy: %v", refusal)
+			}
+		}
+		sent += client.MaxBatch - len(refusals)
 	}
 	time.Sleep(2 * time.Second)
-	t.Logf("the customer has %d cents held, after %v", must(customer.Account(ctx, "A:5")).Held, time.Since(began).Round(time.Second))
+	held := must(customer.Account(ctx, "A:5")).Held
+	t.Logf("the customer has %d cents held, after %v", held, time.Since(began).Round(time.Second))
+	if held < int64(sent)*9/10 || held == 0 {
+		t.Fatalf("the wallet took %d orders, and the attack has not set itself up", sent)
+	}
 	var worst time.Duration
 	for i := range 8 {
 		p := must(a.Wait(ctx, "A:0", fmt.Sprint(i)))
 		hop := must(a.Trace(ctx, "A:0", fmt.Sprint(i))).Hops[0]
 		for tries := 0; hop.SettledAt.IsZero() && tries < 20; tries++ {
 			hop = must(a.Trace(ctx, "A:0", fmt.Sprint(i))).Hops[0]
+		}
+		if hop.SettledAt.IsZero() {
+			t.Fatalf("another customer's escrow is %s", hop.State)
 		}
 		t.Logf("another customer's payment: %s %.2f s after its deadline", hop.State, hop.SettledAt.Sub(p.Deadline).Seconds())
 		worst = max(worst, hop.SettledAt.Sub(p.Deadline))
