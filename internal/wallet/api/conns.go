@@ -7,16 +7,10 @@ import (
 	"net/http"
 	"net/netip"
 	"sync"
-
-	"golang.org/x/time/rate"
 )
 
-const (
-	// maxConns leaves descriptors for the wallet's links, which settle payments.
-	maxConns = 8192
-	// Taking a connection costs far more than a call on one, and comes before we know who to charge.
-	acceptRate = 2000
-)
+// maxConns leaves descriptors for the wallet's links, which settle payments.
+const maxConns = 8192
 
 // Conns bounds the open connections. When there are too many, whoever has most loses its
 // oldest, so nobody can keep a newcomer out. The provider's are not counted.
@@ -103,15 +97,4 @@ func sourceOf(remote string) string {
 	ip := from.Addr().Unmap()
 	network, _ := ip.Prefix(min(ip.BitLen(), 64))
 	return "from " + network.String()
-}
-
-// A pacedListener leaves a flood of new connections to wait in the kernel.
-type pacedListener struct {
-	net.Listener
-	pace *rate.Limiter
-}
-
-func (l pacedListener) Accept() (net.Conn, error) {
-	_ = l.pace.Wait(context.Background()) // It fails only if the context ends.
-	return l.Listener.Accept()
 }

@@ -65,3 +65,16 @@ func TestAHostileCustomer(t *testing.T) {
 	_, err = customer(n, "A:2").Account(ctx, "A:2")
 	n.Check(err)
 }
+
+// Dust can leave a merchant's reads waiting to be paid for, until it has all the calls open that it may.
+func TestACustomerWhoseCallsAreAllOpenCanStillAccept(t *testing.T) {
+	n := pocket.New(t, local.Options{})
+	ctx, merchant := t.Context(), customer(n, "A:1")
+	offer, err := n.Wallet("A").Pay(ctx, client.Order{Key: "k", Sender: "A:2", Receiver: "A:1", Amount: 1, MaxCost: 1})
+	n.Check(err)
+	n.Eventually("the offer", func() bool { offers, _ := merchant.Offers(ctx); return len(offers) == 1 })
+	for stream, err := merchant.Events(ctx, client.Now); err == nil; stream, err = merchant.Events(ctx, client.Now) {
+		defer stream.Close()
+	}
+	n.Check(merchant.Accept(ctx, offer.ID))
+}

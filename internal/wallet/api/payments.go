@@ -62,7 +62,7 @@ func refusals[T any](items []T, do func(T) *client.Error) map[int]*client.Error 
 func (s *server) openOffers(r *request) ([]client.Event, error) {
 	count, err := ask(r.Context(), s.core, func(w *wallet.Wallet, done wallet.Answer[int]) { done(w.CountOffers(r.customer), nil) })
 	if err == nil {
-		err = r.spend(eventCost * count)
+		err = r.spend(count / offersPerUnit)
 	}
 	if err != nil {
 		return nil, err

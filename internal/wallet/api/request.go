@@ -65,9 +65,9 @@ func (s *server) admit(r *request, h handler) (any, error) {
 	}
 	s.conns.claim(r.Request, r.customer)
 	if r.customer != "" {
-		defer s.usage.countCall(r.customer, -1)
-		if s.usage.countCall(r.customer, 1) > maxCalls {
-			s.usage.trySpend(r.Context(), r.customer, callCost)
+		defer s.usage.countCall(r.payer(), -1)
+		if s.usage.countCall(r.payer(), 1) > maxCalls {
+			s.usage.trySpend(r.Context(), r.payer(), callCost)
 			return nil, wallet.Refuse(protocol.Busy, "this token has %d calls open already", maxCalls)
 		}
 	}
@@ -127,13 +127,15 @@ func status(refusal *client.Error) int {
 }
 
 // spend makes the caller wait until it has paid for some work.
-func (r *request) spend(units int) error {
-	payer := r.customer
-	// Others can send a customer so many offers that it is in debt for reading them. Its answers must not wait for that.
-	if payer != "" && strings.HasPrefix(r.Pattern, "POST /v1/offers/") {
-		payer += " answering"
+func (r *request) spend(units int) error { return r.usage.spend(r.Context(), r.payer(), units) }
+
+// payer names the allowance that a call is counted in. Others can send a customer so many
+// offers that it is in debt for reading or declining them. Accepting must not wait for either, or find no place.
+func (r *request) payer() string {
+	if r.customer != "" && strings.HasPrefix(r.Pattern, "POST /v1/offers/") {
+		return r.customer + " " + r.Pattern
 	}
-	return r.usage.spend(r.Context(), payer, units)
+	return r.customer
 }
 
 func (r *request) mayUse(address string) *client.Error {

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
@@ -44,7 +43,7 @@ func Run(ctx context.Context, c *config.Node, world node.World) error {
 		return s.core.shell.Run(ctx, w)
 	})
 	group.Go(func() error {
-		if err := web.Serve(pacedListener{listener, rate.NewLimiter(acceptRate, acceptRate)}); !errors.Is(err, http.ErrServerClosed) {
+		if err := web.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			return err
 		}
 		return nil
@@ -119,7 +118,7 @@ func listen(c *config.Node) (net.Listener, error) {
 	if certificate == nil {
 		return net.Listen("tcp", c.Wallet.Listen)
 	}
-	return tls.Listen("tcp", c.Wallet.Listen, &tls.Config{Certificates: []tls.Certificate{*certificate}})
+	return tls.Listen("tcp", c.Wallet.Listen, &tls.Config{Certificates: []tls.Certificate{*certificate}, GetConfigForClient: newUsage().greet})
 }
 
 // webServer bounds the time to send a request, or a stranger could hold a

@@ -2,6 +2,8 @@ package api
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
 	"sync"
 	"time"
 
@@ -25,6 +27,9 @@ const (
 	pageCost     = 1000 // Of history.
 	choiceCost   = 1000 // For a setting, which is synced.
 	eventCost    = 1
+
+	handshakeCost = 20
+	offersPerUnit = 4 // In a list, which others can make long.
 
 	// maxCalls bounds one customer's calls and streams at once.
 	maxCalls = 64
@@ -66,6 +71,15 @@ func (u *usage) trySpend(ctx context.Context, caller string, units int) bool {
 		return false
 	}
 	return u.spend(ctx, caller, units) == nil
+}
+
+// greet charges a TLS handshake to its source, before the costly part. Connections themselves are
+// taken as fast as they come: the kernel keeps them in one queue, where a flood would delay everyone's.
+func (u *usage) greet(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	if !u.trySpend(hello.Context(), sourceOf(hello.Conn.RemoteAddr().String()), handshakeCost) {
+		return nil, errors.New("too many connections have come from this address")
+	}
+	return nil, nil
 }
 
 // countCall notes that a customer's call has begun or ended, and returns how many it has open.

@@ -2,9 +2,11 @@ package api
 
 import (
 	"context"
+	"crypto/tls"
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -27,12 +29,36 @@ func TestACallerWaitsOnlyForItsOwnWork(t *testing.T) {
 		if other, provider := took("A:1", pageCost), took("", flood); other+provider > 0 {
 			t.Errorf("another customer waited %v, and the provider %v", other, provider)
 		}
+		decline := &request{Request: &http.Request{Pattern: "POST /v1/offers/{id}/decline"}, usage: u, customer: "A:0"}
+		go took(decline.payer(), flood)
+		synctest.Wait()
 		accept := &request{Request: &http.Request{Pattern: "POST /v1/offers/{id}/accept"}, usage: u, customer: "A:0"}
 		if began := time.Now(); accept.spend(callCost) != nil || time.Since(began) > 0 {
-			t.Error("its own acceptance waited behind its reading")
+			t.Error("its own acceptance waited behind its reading, or its declining")
 		}
 		if began := time.Now(); u.trySpend(t.Context(), "A:0", callCost) || time.Since(began) != maxPause {
 			t.Error("the flood should be refused, and slowly")
+		}
+	})
+}
+
+func TestAHandshakeIsChargedToItsSource(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		u, errs := newUsage(), make(chan error)
+		const allowed = (unitsAtOnce + unitsPerSecond) / handshakeCost
+		for range allowed + 10 {
+			ours, theirs := net.Pipe()
+			go tls.Client(theirs, &tls.Config{ServerName: "wallet", CurvePreferences: []tls.CurveID{tls.X25519}}).Handshake()
+			go func() { errs <- tls.Server(ours, &tls.Config{GetConfigForClient: u.greet}).Handshake() }()
+		}
+		refused := 0
+		for range allowed + 10 {
+			if strings.Contains((<-errs).Error(), "too many") { // The rest fail later, for want of a certificate.
+				refused++
+			}
+		}
+		if refused != 10 {
+			t.Errorf("it refused %d", refused)
 		}
 	})
 }
