@@ -28,3 +28,32 @@ The older tests were checked too. The power-cut attack gave both certificates in
 both taken out, and its control passed. The test of disks lost in turn is unchanged. The story of p8 had come to show a verdict after 4 s, which was no regression:
 the one member that knows the ledger pushes only if the root picks it, and before the changes 5 of 8 such payments also waited for the question.
 The story now asks after 140 ms.
+
+## The wallets
+
+A customer with one or two accounts, another wallet and a stranger attacked. Reading found no way to a wrong or changed answer, a key that pays twice,
+a lock beyond `max_lock_ms` or a panic. What broke was sharing. Figures are from real processes on an 8-core VM; rows without any are tests of one package.
+
+| Attack | Before | The mend | Test |
+|---|---|---|---|
+| Two accounts send dust that expires in one second. The connector agreed to more than it could take, refused the escrows, and was avoided for everybody. | 69 of another customer's 105 payments paid a fee of 50 for one of 2; with one account, none | A proposal takes its place among those that expire together: none of 104 | `TestTwoAccountsCannotFrameAConnector` |
+| A stranger opens 6,000 connections a second, and the wallet took 2,000 | 26 of 240 payments on new connections were paid within a second | Only handshakes are paced, by address: 240 | `TestAStrangersNewConnectionsDelayNobodyElses` |
+| Two accounts send dust to a merchant that declines each offer | 258 of 558 payments were paid within a second, and 64 were lost at their deadline | Accepting has an allowance and places of its own: all 559 | `TestACallerWaitsOnlyForItsOwnWork`, `TestACustomerWhoseCallsAreAllOpenCanStillAccept` |
+| The same, to a merchant that lists its offers | 521 of 558 | A listed offer costs a quarter as much: all, the slowest in 0.46 s. More accounts would still delay it; the stream does not have this fault. | `TestDustDoesNotDelayAMerchantThatListsItsOffers` |
+| Two accounts pay a wallet that is down, while their own has a narrow window | They held 64 places of 64 | An account may hold what it leaves free, or an eighth. It now takes four. | `TestAFewAccountsCannotFillANarrowWindow` |
+| Orders with an hour's deadline that wait in line, and withdrawals that the ledger refuses | A timer kept each in memory for 30 to 60 minutes, outside every room | Short timers, and none before the bar | `TestAPaymentThatWaitedInLineIsForgottenSoonAfterItEnds`, `TestAWithdrawalThatOurLedgerRefusesIsForgotten` |
+
+Two are left, and are in the threat model. A stranger who opened 30,000 to 40,000 connections a second, on the wallet's own machine, overflowed the kernel's queue:
+65 of 240 payments were prompt, and 27 with eight goroutines accepting, which we dropped. And two accounts can raise everybody's quote for 10 minutes. Letting other
+senders' successes outweigh them would let a false price fail a steady part of all payments, which is worse.
+
+These held. With 11,487 payments open through a connector, each wallet was killed and was back in 0.25 s; all 640 other payments were prompt, and refunds at the
+dust's deadline came within 0.35 s. Eight accounts that overloaded a wallet got no connector avoided, in two runs. One account whose receivers
+take their time starts only some 730 payments a second.
+
+The older tests were checked too. The test of withdrawals had come to bound only one sender, and passed with a wallet's own bound taken out, so a new one pins that.
+The attack on refunds did not assert why its dust was refused, and now does. The attack on letters is as sharp as it was.
+
+The 64 KB cap on the attacker's send buffers hides no fault that we could find. Without it the slowest payments took 1.6 and 1.7 s, and TCP held 2 GB, which is 500 send
+buffers of 4 MB, against 140 MB. No packet timed out and no queue of connections overflowed. The test's own ticker missed a second of ticks, so the stall was in the
+process that both attacks and measures.
