@@ -63,7 +63,8 @@ func (m *Mesh) newConn(peer *config.Member, inbound bool) *conn {
 	if IsUrgent(m.role, peer.Role) {
 		c.events, c.window = m.urgent, urgentWindow
 	}
-	c.paced = peer.Role != config.Replica || m.role == config.Notary // A ledger's log and streams carry everybody's payments.
+	// A ledger's log and streams carry everybody's payments. A replica or a wallet has those of only its own.
+	c.paced = peer.Role != config.Replica || m.role == config.Notary || m.ledger != "" && m.ledger != peer.Ledger
 	c.ctx, c.close = context.WithCancel(m.ctx)
 	return c
 }

@@ -382,3 +382,19 @@ func TestEmptyItemsCostMoreThanTheirBytes(t *testing.T) {
 		t.Errorf("it took only %v", took)
 	}
 }
+
+func TestOnlyALedgersOwnReplicasAreReadWithoutLimit(t *testing.T) {
+	d := &config.Directory{Format: config.Format, Ledgers: []config.Ledger{{ID: "A"}, {ID: "X"}}}
+	for name, role := range map[string]config.Role{"A/0": config.Replica, "A/1": config.Replica, "A/wallet": config.Wallet, "X/0": config.Replica} {
+		d.Members = append(d.Members, config.Member{Name: name, Role: role, Key: key(name).Public(), Ledger: name[:1]})
+	}
+	if err := d.Index(); err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range []string{"A/0", "A/wallet"} {
+		m := start(t, name, d, false)
+		if own, other := m.newConn(d.Member("A/1"), true), m.newConn(d.Member("X/0"), true); own.charge(2*peerBurst) > 0 || other.charge(2*peerBurst) == 0 {
+			t.Errorf("%s limits its own ledger's replica, or not another's", name)
+		}
+	}
+}

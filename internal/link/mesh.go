@@ -52,7 +52,8 @@ type Mesh struct {
 
 	ctx       context.Context
 	identity  identity
-	role      config.Role // Of its own member.
+	role      config.Role // Of its own member,
+	ledger    string      // and that member's, if it is a replica or a wallet.
 	directory atomic.Pointer[config.Directory]
 	unlisten  func() // Nil unless it listens.
 	rateMu    sync.Mutex
@@ -122,6 +123,9 @@ func New(ctx context.Context, key protocol.PrivateKey, directory *config.Directo
 	m.directory.Store(directory)
 	if self := directory.Holder(key.Public()); self != nil {
 		m.role = self.Role
+		if self.Role == config.Replica || self.Role == config.Wallet {
+			m.ledger = self.Ledger
+		}
 	}
 	return m, err
 }
