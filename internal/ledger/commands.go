@@ -135,7 +135,8 @@ func (l *leader) enterQueue() {
 		switch {
 		case m.bulk:
 			in.queue.Push(m, m.cost, "!bulk", m.caller.name)
-		case m.bare:
+		case m.bare, m.lane == claims && !m.caller.wallet && l.book.Holders(account).Include(m.caller.key):
+			// A connector has paid for what it claims, and must keep up with all that it took on.
 			in.queue.Push(m, m.cost, flow.Urgent, m.caller.name)
 		default:
 			in.queue.Push(m, m.cost, m.caller.name, laneNames[m.lane], account)

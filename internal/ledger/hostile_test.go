@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/book"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
@@ -225,5 +226,44 @@ func TestForgeriesThatAreFoundLateHoldUpTheirCallerOnlyBriefly(t *testing.T) {
 	began := c.now
 	if carol.ok(claim(honest)); c.now.Sub(began) > 700*ms {
 		t.Errorf("its next claim took %v", c.now.Sub(began))
+	}
+}
+
+// With one caller's share, a connector fell behind on dust that it had been made to forward, and so claimed a large payment too late.
+func TestOthersCommandsLeaveAConnectorsClaimsMostOfTheLog(t *testing.T) {
+	const each = 200
+	c := newCluster(t, 3, 0).up()
+	r := c.leader().replica
+	var owed []*protocol.Prepare
+	for i := range each {
+		owed = append(owed, escrow(protocol.Universal, slot("1", i), "carol", c.now.Add(time.Hour)))
+		c.member("wallet").ok(owed[i])
+	}
+	for _, p := range owed {
+		r.Step(c.now, "carol", &protocol.Request{Body: claim(p)})
+		for _, name := range []string{"mallory", "n0", "n1", "n2"} {
+			r.Step(c.now, name, &protocol.Request{Body: claim(p)})
+		}
+	}
+	taken := map[string]int{}
+	for taken["carol"] < each {
+		for _, m := range r.leader.takeCommands() {
+			taken[m.caller.name]++
+		}
+	}
+	if taken["mallory"] > each/4 {
+		t.Errorf("the log took %v", taken)
+	}
+}
+
+func TestAnotherLedgersReplicasGetNoTurns(t *testing.T) {
+	c := newCluster(t, 3, 0).up()
+	c.directory.Ledgers = append(c.directory.Ledgers, config.Ledger{ID: "X"})
+	c.directory.Members = append(c.directory.Members, config.Member{Name: "X/0", Role: config.Replica, Key: pub("X/0"), Ledger: "X"})
+	c.hosts["X/0"] = &host{name: "X/0"}
+	must(t, c.directory.Index())
+	r := c.leader().replica
+	if r.Step(c.now, "X/0", &protocol.Request{Body: &protocol.Claim{}}); r.leader.intake.rooms[claims].Total() > 0 {
+		t.Error("its command waits for the log")
 	}
 }

@@ -78,7 +78,7 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 		l.review()
 	}
 	member := l.directory.Member(from)
-	if member == nil {
+	if member == nil || member.Role == config.Replica { // Another ledger would have a turn for each of its replicas.
 		return
 	}
 	switch m := input.(type) {
