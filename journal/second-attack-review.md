@@ -57,3 +57,29 @@ The attack on refunds did not assert why its dust was refused, and now does. The
 The 64 KB cap on the attacker's send buffers hides no fault that we could find. Without it the slowest payments took 1.6 and 1.7 s, and TCP held 2 GB, which is 500 send
 buffers of 4 MB, against 140 MB. No packet timed out and no queue of connections overflowed. The test's own ticker missed a second of ticks, so the stall was in the
 process that both attacks and measures.
+
+## The ledgers and connectors
+
+An ordinary member attacked, and then one that also runs a ledger, X. The member alone got nothing. With X it took an honest connector's money on two
+honest ledgers in four ways. In the first three the connector needed no pair with X: a parked letter that named X made it watch X at its next start.
+The times are from the thief's claim to the connector's, which had 5.8 s. Each is one run on real processes, on 8 cores.
+
+| Attack | Before | After | The mend | Test |
+|---|---|---|---|---|
+| X reports that an escrow on B was refunded, and the connector hands back on A | **robbed** | 2 ms | An escrow must be on the ledger that shows it. A ledger that only a letter named is heard about that payment alone. | `TestALedgerRobsAConnectorOnOtherLedgers` |
+| X reports executions with forged signatures, until A answers all the connector's claims `busy` | **robbed** | 4 ms | The first forgery ends the claims on X's word, and a debt for forgeries lasts half a second | The same |
+| X makes up 800,000 executions that expire first | **robbed** | 92 ms | A queue and a window for each outgoing ledger | The same |
+| The connector forwards 88,000 cents that fall due at 4,000 a second, while X's wallet and five replicas flood A with voids that carry long notes | **robbed** | 8 ms, by the first mend alone | A connector's claims have the urgent share. Other ledgers' replicas have no turn, and a limit on their rate. | `TestOthersCommandsLeaveAConnectorsClaimsMostOfTheLog`, `TestAnotherLedgersReplicasGetNoTurns` |
+
+The last attack takes 40 s on real processes, so only its two small tests are kept. A forgery closes one pair, and does not condemn the ledger that
+the signature came from: a liar could otherwise answer `bad_signature` to a true claim, and have us stop claiming for an honest ledger.
+
+Three more things had no bound, and were shown only on cores: the forged charters that X could have checked, what a client remembers of X's stream, and the escrows
+that wait for a ledger that has never answered. A ledger with which a connector has a pair can still fill its memory.
+
+These held: the forwarded dust with the member's own flood alone (1 ms), or with six floods of claims (7 ms) or hand-backs (45 ms); and five replicas flooding a
+leader and a connector, under which the slowest payment took 454 ms, and 267 ms once their rate was limited. Read and found sound, but not tested further: streams
+across a failover or a full backlog, queued expiries, and the client's lanes. The limit on handshakes is by host, so a stranger at a member's own address can keep it from dialling; that was not tried.
+
+The older tests were checked too, and all 27 planted bugs were caught. The first attack on a connector had come to run only with the connector down, and now runs
+both ways: with it up, the claim takes 5 ms. `resume-from-present` had come to plant two bugs, and no test caught the first alone; now one does.
