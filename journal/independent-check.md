@@ -452,3 +452,36 @@ Seed 784 ran in memory, beside 782 on other cores. During seeds 21 and 782, shor
 - **The new test fails on 10 of 13 mistakes that we tried.** It passes if the first instant is removed without mending the heap, if an item is removed only after it is yielded, or if a whole instant is taken at once,
   so that an earlier timer added meanwhile waits. The reader's own test, now added, catches those. No test in `protocol` fails if `Digest` gives its buffer back too soon.
 - The documents make no new promise since 3a5a8db. A few old ones were neither checked nor listed, chiefly about who may connect and call what. check/README.md now lists them as not covered.
+
+## From 99cf703 to c2f0adc
+
+The formats, letters, streams and the notaries' rules had changed, and the documents made new promises. Someone who had written none of that brought the checker up to
+date from the documents, which were enough. No limit, timing or order of the old workload changed. A cheat has one more way, so its others are each 4% rarer.
+
+- **The cheating connector no longer spoke the protocol.** Its `Prepare` lacked the sender's number, and nothing would have failed had it passed no payment on. A run now fails if so.
+- **Six checks are new:** `lock_limited`, `refunds_are_prompt`, `busy_only_for_the_busy`, `false_letters_go_no_further`, `watch_complete` and `no_false_alarm`. They bring nine more lies.
+- **So is some load:** orders with `max_lock_ms`, a customer's flood, watches with a window, letters with a false commitment, and execute verdicts that a whole committee signed around a false signature.
+
+Each seed ran once, and caught all 72 lies. Those on four cores ran in pairs, on separate cores. Those on 16 shared them with other work. **All ten runs of the real system passed.**
+
+| Seed | Code | Network, rate, cores | Paid, refunded, refused | Stalled | Refunds held to 2 s | False letters | Universal hops lost beyond the bounds | Result |
+|---|---|---|---|---|---|---|---|---|
+| 1301 | 99cf703 | `run.py`, 16 | 7,502, 1,386, 3,377 | 0 s | 505 | | 0 | Passed. |
+| 1304 | 99cf703, with the ledger's check of the receiver's signature taken out | `run.py`, 15 s of faults, 16 | 1,777, 363, 681 | 0 s | 167 | | 0 | Failed as it should: 44 escrows executed on a false signature, and six more checks. |
+| 1302 | 257b30d | `run.py --flood 10000`, 4 | 7,219, 16,335, 7,207 | 0 s | 843 | | 0 | Passed. |
+| 1303 | 257b30d | small, 0.7, 4 | 17,176, 659, 6,542 | 0 s | | 24 | 0 | Passed. |
+| 1305 | 212a88a | `tiny`, 1, 16 | 21,041, 1,491, 5,666 | 0 s | | 41 | 0 | Passed. |
+| 1306 | 212a88a | `meridian`, 1.5, 8 | 45,985, 2,508, 11,907 | 7 s | | 114 | 0 | Passed. |
+| 1307 | 212a88a | `run.py --flood 10000`, 4 | 7,044, 15,527, 7,214 | 0 s | 747 | | 0 | Passed. |
+| 1308 | 212a88a | small, 0.7, 4 | 17,641, 886, 5,873 | 0 s | | 42 | 1 | Passed. |
+| 1309 | c2f0adc | `meridian`, 3, 8 | 68,157, 4,233, 38,412 | 8 s | | 162 | 2 | Passed. |
+| 1310 | c2f0adc | `run.py --flood 10000`, 4 | 6,858, 6,594, 13,347 | 0 s | 753 | | 0 | Passed. |
+| 1311 | c2f0adc | `run.py`, 4 | 7,943, 1,454, 3,040 | 0 s | 505 | | 0 | Passed. |
+
+- **No pass needs the stalls.** Seeds 1306 and 1309 keep every promise with none excused. Their blackouts took 21 and 24 s to heal on eight cores, and that time is excused.
+- **Each flood was turned away as `busy` some 10,000 times,** and no other customer was because of it.
+- **The 2 s bound is tried only in part:** against one customer's dust and one failed notary, and not while a replica of the ledger has a fault, or while messages are slow,
+  which was at most 5 s of a run. Hostile members and lying notaries are left to `internal/lab/attacks`.
+- **No notary equivocates here, and no log forks,** so the rules for signing and rejoining are seen only in that disks were lost with no split payment and no alarm.
+- Two Go files were read, after the checks were written: one to take out the check for seed 1304, and one to confirm where a status shows `halted` and `forked`.
+- None of these runs was at peak load on 32 cores.
