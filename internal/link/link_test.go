@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"reflect"
+	"runtime"
 	"sync"
 	"syscall"
 	"testing"
@@ -350,7 +351,24 @@ func TestADialDoesNotWaitForItsFirstAttempt(t *testing.T) {
 	server.expect("client", &protocol.Hello{})
 }
 
+// withThreads gives the meshes that a test makes so many.
+func withThreads(t *testing.T, threads int) {
+	before := runtime.GOMAXPROCS(threads)
+	t.Cleanup(func() { runtime.GOMAXPROCS(before) })
+}
+
+func TestAPeersRateGrowsWithTheNodesThreads(t *testing.T) {
+	d := directory(t)
+	for threads, want := range map[int]int{1: 16 << 20, 2: 16 << 20, 16: 128 << 20} {
+		withThreads(t, threads)
+		if got := start(t, "server", d, false).rate.PerSecond; got != want {
+			t.Errorf("with %d threads the rate is %d, and should be %d", threads, got, want)
+		}
+	}
+}
+
 func TestNoPeerIsReadFasterThanItsRate(t *testing.T) {
+	withThreads(t, 2)
 	d := directory(t)
 	server, began := start(t, "server", d, true), time.Now()
 	large := &protocol.Void{Note: make([]byte, 1<<20)}
@@ -365,16 +383,17 @@ func TestNoPeerIsReadFasterThanItsRate(t *testing.T) {
 			server.expect("client", large)
 		}
 	}
-	if took, least := time.Since(began), (3*peerBurst-1<<20)*time.Second/peerRate; took < least {
+	if took, least := time.Since(began), (3*peerBurst-1<<20)*time.Second/time.Duration(peerRate(2)); took < least {
 		t.Errorf("it took %v, and should take %v", took, least)
 	}
 }
 
 func TestEmptyItemsCostMoreThanTheirBytes(t *testing.T) {
+	withThreads(t, 2)
 	d := directory(t)
 	server, client, began := start(t, "server", d, true), start(t, "client", d, false), time.Now()
 	empties := &protocol.Inquiry{Connectors: make([]string, 1<<15)}
-	for range (peerBurst+peerRate/2)/itemCost>>15 + 1 {
+	for range (peerBurst+peerRate(2)/2)/itemCost>>15 + 1 {
 		client.send("server", empties)
 		server.expect("client", empties)
 	}

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -119,7 +120,7 @@ func (e Event) Split(yield func(Event) bool) {
 func New(ctx context.Context, key protocol.PrivateKey, directory *config.Directory) (*Mesh, error) {
 	id, err := newIdentity(key)
 	m := &Mesh{ctx: ctx, identity: id, urgent: make(chan Event, 1024), events: make(chan Event, 64), peers: map[string]*peer{}}
-	m.rate = flow.Limit{PerSecond: peerRate, Burst: peerBurst}
+	m.rate = flow.Limit{PerSecond: peerRate(runtime.GOMAXPROCS(0)), Burst: peerBurst}
 	m.directory.Store(directory)
 	if self := directory.Holder(key.Public()); self != nil {
 		m.role = self.Role

@@ -8,16 +8,18 @@ import (
 
 // Serving peers in turn keeps a flood from delaying the others, but would still let it take all the time
 // that they leave, from the node and from whatever shares its machine. So no peer is read faster than this.
-// A wallet would reach it at some 10,000 payments a second, which is more than one can send.
 const (
-	peerRate  = 16 << 20 // Bytes a second.
-	peerBurst = 2 * MaxMessage
+	threadRate = 8 << 20 // Bytes a second for each of the node's threads. A wallet needs that for some 5,000 payments.
+	peerBurst  = 2 * MaxMessage
 	// These are added to the bytes: for answering even the smallest message, for holding
 	// even an empty item of a list, and for ending a link that the peer will only dial again.
 	messageCost   = 256
 	itemCost      = 32
 	malformedCost = MaxMessage
 )
+
+// peerRate is in bytes a second. On a crowded machine, where a node has one thread or two, it is the same for all.
+func peerRate(threads int) int { return threadRate * max(threads, 2) }
 
 // charge returns how long the peer will take to pay for all that it has sent, over any connection.
 func (c *conn) charge(cost int) time.Duration {
