@@ -23,9 +23,15 @@ func (m *model) backlog(payments int) {
 	m.run(50 * time.Millisecond)
 }
 
+// tell sends a message from the ledger, or a Submit from its wallet, for a payment that the ledger has counted.
 func (m *model) tell(message wire.Value, members ...string) {
 	for _, name := range members {
-		m.send("ledger", name, message)
+		if _, ok := message.(*protocol.Submit); ok {
+			m.send("ledger", name, &protocol.Arrivals{Payments: 1, Held: 1 << 20})
+			m.send("wallet", name, message)
+		} else {
+			m.send("ledger", name, message)
+		}
 	}
 }
 

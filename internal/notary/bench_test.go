@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/relay/internal/link"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/protocol"
 )
@@ -76,6 +77,11 @@ func (c *cluster) offer(b *testing.B, rate, lapsing int) {
 			lapsed = append(lapsed, time.Since(started[id]))
 		}
 	}
+	wallet, err := link.New(b.Context(), keyOf("wallet"), c.network)
+	if err != nil {
+		b.Fatal(err)
+	}
+	c.send(&protocol.Arrivals{Payments: len(submits), Held: len(submits)}, c.everyone()...)
 	for sent, repeated := 0, 0; len(prompt)+len(lapsed) < len(submits)+lapsing; {
 		offered := func(ago time.Duration) int {
 			return min(len(submits), int((time.Since(start)-ago).Seconds()*float64(rate)))
@@ -83,14 +89,18 @@ func (c *cluster) offer(b *testing.B, rate, lapsing int) {
 		for due := offered(0); sent < due; sent++ {
 			started[submits[sent].Terms.ID()] = time.Now()
 			for i, name := range c.names {
-				c.mesh.Send(name, submits[sent], i > 0)
+				wallet.Send(name, submits[sent], i > 0)
 			}
 		}
 		for due := offered(500 * time.Millisecond); repeated < due; repeated++ {
-			if !c.verdicts[submits[repeated].Terms.ID()] {
-				c.send(submits[repeated], c.everyone()...)
+			for i := 0; i < len(c.names) && !c.verdicts[submits[repeated].Terms.ID()]; i++ {
+				wallet.Send(c.names[i], submits[repeated], false)
 			}
 		}
+		for len(wallet.Urgent()) > 0 {
+			wallet.Handle(<-wallet.Urgent(), c.receive)
+		}
+		wallet.Flush()
 		for len(unanswered) >= 100 && unanswered[99].Deadline < in(0) {
 			c.send(ask(unanswered[:100]...), c.everyone()...)
 			unanswered = unanswered[100:]

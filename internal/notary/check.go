@@ -18,20 +18,14 @@ const (
 	maxChecks = 2 * maxPage
 	// maxUnchecked bounds one caller's submissions that wait. It is 3 s of its rate limit.
 	maxUnchecked = 1 << 15
-	// Each item of a batch costs a signature to check, so the collector may be only so far
-	// ahead of the wallets' own Submits: over 2 s, at 50 million payments an hour.
-	maxUnbacked = 1 << 15
-	// forgiven is taken off that with each round of chores, for Submits that were lost.
-	forgiven = 250
 )
 
 // checking is the part of a seat that checks submissions.
 type checking struct {
 	unchecked flow.Queue[checkable] // By caller.
 	// timely holds the Submits that came by their deadlines and are not yet checked, one from each caller.
-	timely   map[protocol.PaymentID][]*submission
-	beside   *inquiry // Being checked by a job.
-	unbacked int      // The collector's items, less the Submits since.
+	timely map[protocol.PaymentID][]*submission
+	beside *inquiry // Being checked by a job.
 }
 
 // A checkable is a Submit or a batch.
@@ -57,9 +51,6 @@ type checked struct {
 
 // queueSubmission puts a Submit in line, unless its caller has too many there, or no room for its payment.
 func (s *seat) queueSubmission(sub *submission) {
-	if s.credit.has(s.clock, s.network.Member(sub.from)) {
-		s.back(1)
-	}
 	others := s.timely[sub.id]
 	switch {
 	case s.unchecked.Cost(sub.from) >= maxUnchecked:
@@ -82,17 +73,48 @@ func (s *seat) queueSubmission(sub *submission) {
 	s.unchecked.Push(checkable{submission: sub}, 1, sub.from, answers)
 }
 
-// entertain reports whether to look at a batch of so many items.
-func (s *seat) entertain(items int) bool {
-	if s.unbacked+items > maxUnbacked || s.unchecked.Cost(s.names[collector]) >= maxUnchecked {
-		return false
+// mayCheck reports whether the first in a queue may leave it, and has its sender pay for that.
+func (s *seat) mayCheck(c checkable) bool {
+	sub := c.submission
+	switch {
+	case c.batch != nil:
+		return s.overdue(c.batch) || s.limits.unheard.Allow(s.clock, s.names[collector], s.unsubmitted(c.batch))
+	case sub.taken || c.pressing:
+		return true
 	}
-	s.unbacked += items
-	return true
+	// A payment that is known already uses up its credit, but does not wait for any.
+	p, caller := s.payments[sub.id], s.network.Member(sub.from)
+	sub.credited = s.credit.granted(caller)
+	return p != nil && p.submitted || s.credit.spend(s.clock, caller) || p != nil || s.archive.find(sub.id, sub.Deadline) != 0
 }
 
-// back notes that so many of the collector's items are accounted for.
-func (s *seat) back(items int) { s.unbacked = max(s.unbacked-items, 0) }
+// unsubmitted counts the items of a batch whose signatures would be checked on the collector's word alone.
+func (s *seat) unsubmitted(b *batch) (items int) {
+	for _, sub := range b.submissions {
+		taken := slices.ContainsFunc(s.timely[sub.id], func(o *submission) bool { return o.taken && o.Observation == sub.Observation })
+		if !taken && !s.vouches(sub.id, &sub.Observation) {
+			items++
+		}
+	}
+	return items
+}
+
+// unheard counts the signatures in an entry that would be checked on its author's word alone.
+func (s *seat) unheard(e *Entry) (signatures int) {
+	coming := func(sub *submission) bool { return sub.taken || s.credit.granted(s.network.Member(sub.from)) }
+	for _, o := range e.Observations {
+		if o.Finding == Lapsed {
+			continue
+		}
+		if id := o.Payment(s.id); s.payments[id] == nil && !slices.ContainsFunc(s.timely[id], coming) {
+			signatures++
+		}
+	}
+	return signatures
+}
+
+// overdue reports whether the collector must have given up on a batch.
+func (s *seat) overdue(b *batch) bool { return s.now.Sub(b.submissions[0].at) > batchLife }
 
 // mayBeTimely reports whether a payment past its deadline must wait for a signature to be checked. That is then
 // done in the turn of whoever wants the verdict, or a forger could put its forgery behind thousands more.
@@ -145,25 +167,10 @@ func (s *seat) nextInquiry() *inquiry {
 			checks++
 		}
 	}
-	admitted := map[string]int{}
-	ready := func(c checkable) bool {
-		sub := c.submission
-		if sub == nil || sub.taken || c.pressing {
-			return true
-		}
-		caller := s.network.Member(sub.from)
-		if s.undecided.Held(sub.from)+admitted[sub.from] >= s.throttle.intake() && !s.credit.granted(caller) {
-			return false
-		}
-		// A payment that is known already uses up its credit, but does not wait for any.
-		p := s.payments[sub.id]
-		return p != nil && p.submitted || s.credit.spend(s.clock, caller) || p != nil || s.archive.find(sub.id, sub.Deadline) != 0
-	}
-	for next := range s.unchecked.Serve(ready) {
+	for next := range s.unchecked.Serve(s.mayCheck) {
 		if next.batch == nil {
-			admitted[next.submission.from]++
 			take(next.submission)
-		} else {
+		} else if !s.overdue(next.batch) {
 			q.batches = append(q.batches, next.batch)
 			for _, sub := range next.batch.submissions {
 				take(sub)
@@ -199,7 +206,7 @@ func (s *seat) conclude(q *inquiry) []*batch {
 // reject acts on a forgery, which may have been holding back a lapse.
 func (s *seat) reject(sub *submission) {
 	if sub.relayed {
-		s.unbacked += forgeryCost
+		s.limits.unheard.Charge(s.clock, sub.from, forgeryCost)
 	} else {
 		s.limits.calls.Charge(s.clock, sub.from, forgeryCost)
 	}

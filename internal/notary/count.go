@@ -265,7 +265,7 @@ func (c *count) ration(entries []*Entry) []*Entry {
 		if copied[e.Signature] {
 			e.Observations = nil
 		}
-		e.Observations = e.Observations[:min(len(e.Observations), widest(c.committee)+reserve-taken[e.Member])]
+		e.Observations = e.Observations[:min(len(e.Observations), window(c.committee)+reserve-taken[e.Member])]
 		taken[e.Member] += len(e.Observations)
 		copied[e.Signature] = true
 	}

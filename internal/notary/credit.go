@@ -12,7 +12,7 @@ import (
 const (
 	trustRate = 200
 	// trustBurst covers a wallet that goes from nothing to its full speed, until its ledger has said so.
-	trustBurst = 8192
+	trustBurst = 1024
 	// creditSlack is kept beyond what the ledger holds, since the escrows that it reports may have settled already.
 	creditSlack = 4096
 )
@@ -35,11 +35,6 @@ func (c *credit) grant(from *config.Member, m *protocol.Arrivals) {
 	}
 }
 
-// has reports whether a caller may start another payment. A replica could grant itself any number.
-func (c *credit) has(now protocol.Instant, caller *config.Member) bool {
-	return caller != nil && (caller.Role == config.Replica || c.granted(caller) || c.trust.Wait(now, caller.Name, 1) == 0)
-}
-
 func (c *credit) granted(caller *config.Member) bool {
 	return caller != nil && caller.Role == config.Wallet && c.byLedger[caller.Ledger] > 0
 }
@@ -53,5 +48,5 @@ func (c *credit) spend(now protocol.Instant, caller *config.Member) bool {
 		c.byLedger[caller.Ledger]--
 		return true
 	}
-	return caller.Role == config.Replica || c.trust.Allow(now, caller.Name, 1)
+	return c.trust.Allow(now, caller.Name, 1)
 }

@@ -130,31 +130,27 @@ func TestARealPaymentDoesNotWaitAmongMadeUpOnes(t *testing.T) {
 
 func TestACollectorCannotPassOnMuchMoreThanWalletsSubmit(t *testing.T) {
 	m := newModel(t, 4)
-	one, answers := m.makeUp(1, m.now.Add(time.Hour)), 0
+	answers := 0
 	m.tamper = func(_, _ string, message wire.Value) wire.Value {
 		if _, ok := message.(*notary.Countersignature); ok {
 			answers++
 		}
 		return message
 	}
-	taken := func(batches int) int {
-		answers = 0
-		for range batches {
-			m.send("n0", "n1", floods["batches"](m.cast, 0, slices.Repeat(one, 1024))[0])
-		}
-		m.run(5 * time.Millisecond)
-		return answers
+	payments := m.makeUp(9000, m.now.Add(time.Hour))
+	for some := range slices.Chunk(payments, 1000) {
+		m.send("n0", "n1", floods["batches"](m.cast, 0, some)[0])
 	}
-	if n := taken(40); n != 32 {
-		t.Errorf("with nothing submitted, %d full batches were taken", n)
+	if m.run(10 * time.Millisecond); answers != 2 {
+		t.Errorf("with nothing submitted, %d full batches were taken", answers)
 	}
-	for range 3 * 1024 {
-		m.tell(one[0], "n1")
+	for _, p := range payments[2000:5000] {
+		m.tell(p, "n1")
 	}
-	if n := taken(8); n != 3 {
-		t.Errorf("with three batches' worth submitted, %d more were taken", n)
+	if m.run(10 * time.Millisecond); answers != 5 {
+		t.Errorf("with three batches' worth submitted, %d more were taken", answers-2)
 	}
-	if m.run(1300 * time.Millisecond); taken(8) != 1 {
+	if m.run(1300 * time.Millisecond); answers != 6 {
 		t.Error("a member that missed some Submits never takes a batch again")
 	}
 }

@@ -11,6 +11,7 @@ type limits struct {
 	calls   flow.Limit // A token buys one payment's worth of work.
 	entries flow.Limit // Of a member, towards our proposals.
 	pushes  flow.Limit // Verdicts sent to ledgers again, at a wallet's request.
+	unheard flow.Limit // Signatures that a member shows, in a batch or an entry, and that no wallet has submitted.
 	loads   flow.Limit // Old pages, read from the disk.
 }
 
@@ -27,6 +28,7 @@ func newLimits() limits {
 		calls:   flow.Limit{PerSecond: callRate, Burst: 5 * callRate},
 		entries: flow.Limit{PerSecond: callRate, Burst: 5 * callRate},
 		pushes:  flow.Limit{PerSecond: callRate, Burst: 5 * callRate},
+		unheard: flow.Limit{PerSecond: 1000, Burst: 2 * maxPage},
 		loads:   flow.Limit{PerSecond: 1000, Burst: 2 * maxCached},
 	}
 }

@@ -11,7 +11,6 @@
 //	unanimous, deputy   the usual way to a seal, ahead of the log
 //	publish, count      putting observations into the log, and counting them there
 //	limits, credit      how fast each sender may make work
-//	throttle            how much of that is let in while the log is slow
 //	archive, deliver    keeping verdicts for good, and getting them to the ledgers
 //	rejoin, snapshot    coming back
 //	fork                keeping to one branch, should the log ever fork

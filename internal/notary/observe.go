@@ -58,6 +58,7 @@ type payment struct {
 	starter   string   // Who holds room for it among the undecided,
 	publisher string   // and among the published.
 	submitted bool     // The receiver's wallet has been heard from.
+	credited  bool     // Its ledger had counted the payment.
 	ledgers   []string
 	page      *page // Where the verdict is, once there is one.
 	line      int
@@ -78,6 +79,7 @@ type submission struct {
 	relayed  bool // By the collector, and not from the receiver's wallet.
 	taken    bool // For checking.
 	promoted int  // How many of its payment's sources it also queues under.
+	credited bool // Its wallet paid for it with its ledger's word.
 	genuine  bool
 }
 
@@ -246,7 +248,7 @@ func (s *seat) accept(sub *submission) {
 	} else if !sub.relayed {
 		p.ledgers = remember(slices.Clip(p.ledgers), sub.ledgers...)
 	}
-	p.submitted = p.submitted || !sub.relayed
+	p.submitted, p.credited = p.submitted || !sub.relayed, p.credited || sub.credited
 	if s.me == collector && p.stage == waiting && sub.Deadline.Sub(s.now) >= sealWait {
 		s.collected = append(s.collected, sub)
 	}

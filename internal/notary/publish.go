@@ -26,6 +26,13 @@ const (
 	maxEntryGap = 100 * time.Millisecond
 	gapsPerWait = 6
 	maxEntry    = 1024 // The observations in one.
+	// blockLoad is what all members together keep on its way into the log, at most: one block of lapses.
+	blockLoad = 14 * maxEntry
+	// Work that no ledger vouches for gets one part in unvouchedPart of that. Taking turns is not enough when the
+	// members are short of CPU, since whoever is let in must still wait for blocks that the others have made long.
+	unvouchedPart = 8
+	// A ledger vouches for its own questions, so it is believed for only maxAsked at a time. A storm of deadlines comes from many.
+	maxAsked = 256
 	// A caller with no more than few waiting need not wait for room in the window, and has a reserve beyond it.
 	few     = 32
 	reserve = 256
@@ -47,6 +54,9 @@ const (
 	never protocol.Instant = math.MaxInt64
 )
 
+// window is the most observations that a member of a committee has on their way into the log, but for its reserve.
+func window(c *protocol.Committee) int { return blockLoad / max(len(c.Members), 4) }
+
 // A source is a party on whose account an observation is published, and which of its queues that takes.
 type source struct{ name, lane string }
 
@@ -64,6 +74,7 @@ const (
 type turn struct {
 	*payment
 	source
+	vouched bool // As it was when the payment left the queue.
 }
 
 func (by source) member() bool {
@@ -78,17 +89,16 @@ type publishing struct {
 	turns     flow.Queue[turn]
 	published flow.Room
 	pace      flow.Limit // Of rumours.
-	throttle  throttle
 	idle      flow.Limit // Of hearsay.
 	flights   []flight
-	flying    int // The observations in them.
+	flying    int // The observations in them,
+	unvouched int // and those of them that no ledger vouches for.
 	nextEntry protocol.Instant
 	silent    [protocol.MaxNotaries]int // For how many blocks in a row each member has left observing to the others.
 }
 
-func newPublishing(c *protocol.Committee) publishing {
+func newPublishing() publishing {
 	return publishing{
-		throttle:  newThrottle(c),
 		published: flow.Room{Size: publishedRoom},
 		pace:      flow.Limit{PerSecond: rumourRate, Burst: rumourRate / 8},
 		idle:      flow.Limit{PerSecond: hearsayRate, Burst: publishedRoom},
@@ -97,9 +107,9 @@ func newPublishing(c *protocol.Committee) publishing {
 
 // A flight is an entry of observations that is on its way into the log.
 type flight struct {
-	entry    *Entry
-	payments []*payment
-	sent     protocol.Instant
+	entry *Entry
+	turns []turn
+	sent  protocol.Instant
 	// It is lost if the log gets beyond both of these without it.
 	lost   protocol.Instant
 	height uint64
@@ -131,7 +141,7 @@ func (s *seat) fireTimers() {
 func (s *seat) canWait(p *payment) bool {
 	light := func(by source) bool { return s.published.Held(by.name)+s.turns.Len(by.name) <= few }
 	switch {
-	case p.observation.Finding == Lapsed, s.flying+s.turns.Len() <= min(maxCalm, s.throttle.window()/2):
+	case p.observation.Finding == Lapsed, s.flying+s.turns.Len() <= maxCalm:
 		return false
 	case p.deferred != 0 && (len(s.flights) == 0 || s.flights[0].sent > p.deferred):
 		return false
@@ -173,7 +183,7 @@ func (s *seat) queue(p *payment, by source) {
 	if p.page != nil && !by.member() {
 		by.lane = bulk
 	}
-	s.turns.Push(turn{p, by}, 1, by.name, by.lane)
+	s.turns.Push(turn{payment: p, source: by}, 1, by.name, by.lane)
 }
 
 func (s *seat) queueFlush(p *payment) {
@@ -235,7 +245,6 @@ func (s *seat) publish(chores bool) {
 	if chores && s.wish() != 0 {
 		s.enter(&Entry{Renew: s.wish()})
 	}
-	s.throttle.ease(s.clock, s.oldestFlight())
 	s.land(func(f flight) bool { return f.lost <= s.clock && f.height < s.count.Height })
 	if s.turns.Len() == 0 || !s.due(s.nextEntry) {
 		return
@@ -243,8 +252,8 @@ func (s *seat) publish(chores bool) {
 	s.nextEntry = s.clock.Add(minEntryGap)
 	for some := range slices.Chunk(s.choose(), maxEntry) {
 		e := new(Entry)
-		for _, p := range some {
-			e.Observations = append(e.Observations, p.observation)
+		for _, t := range some {
+			e.Observations = append(e.Observations, t.observation)
 		}
 		s.enter(e)
 		s.flights = append(s.flights, flight{e, some, s.clock, s.clock.Add(lostAfter), s.count.Height})
@@ -255,16 +264,8 @@ func (s *seat) publish(chores bool) {
 	}
 }
 
-// oldestFlight is when the first entry still on its way left, or the present.
-func (s *seat) oldestFlight() protocol.Instant {
-	if len(s.flights) == 0 {
-		return s.clock
-	}
-	return s.flights[0].sent
-}
-
 // choose takes observations from each source in turn.
-func (s *seat) choose() (chosen []*payment) {
+func (s *seat) choose() (chosen []turn) {
 	var spared []*payment
 	for t := range s.turns.Serve(s.mayGo) {
 		if t.stale() {
@@ -280,8 +281,9 @@ func (s *seat) choose() (chosen []*payment) {
 			s.published.Take(t.name, 1)
 			p.publisher = t.name
 		}
-		chosen = append(chosen, p)
-		s.flying++
+		t.vouched = s.vouched(t)
+		chosen = append(chosen, t)
+		s.fly(t, 1)
 	}
 	for _, p := range spared {
 		p.urgent = false
@@ -293,24 +295,35 @@ func (s *seat) choose() (chosen []*payment) {
 // spares reports whether the log may yet take a payment's seal in place of its observations.
 func (s *seat) spares(p *payment) bool { return s.clock < p.spared && len(s.flush.pending) == 0 }
 
-// windowFor spares what a ledger vouches for. In an honest overload a narrow window would only make smaller blocks.
-func (s *seat) windowFor(by source) int {
-	switch {
-	case by.lane == answers && s.credit.granted(s.network.Member(by.name)):
-		return s.throttle.widest
-	case by.lane == questions && s.undecided.Held(by.name) <= protocol.MaxQuestions:
-		return s.throttle.lapseWindow()
+// vouched reports whether a turn is for a payment that a ledger has counted, or one that an honest ledger could
+// be asking about for a payer with few overdue. A member vouches for what it must say again after a restart.
+func (s *seat) vouched(t turn) bool {
+	switch t.lane {
+	case answers:
+		return t.credited || t.name == s.name || s.credit.granted(s.network.Member(t.name))
+	case questions:
+		return s.undecided.Held(t.name) <= protocol.MaxQuestions && s.published.Held(t.name) < maxAsked
 	}
-	return s.throttle.window()
+	return t.lane == flushes
+}
+
+// fly counts an observation into the windows, or out of them.
+func (s *seat) fly(t turn, change int) {
+	s.flying += change
+	if !t.vouched {
+		s.unvouched += change
+	}
 }
 
 // mayGo reports whether the first in a queue may leave it. A rumour pays for that here.
 func (s *seat) mayGo(t turn) bool {
-	full, light := s.windowFor(t.source), !t.member() && s.turns.Len(t.name, t.lane) <= few
+	size := window(s.committee)
+	full := s.flying >= size || s.unvouched >= size/unvouchedPart && !s.vouched(t)
+	light := !t.member() && s.turns.Len(t.name, t.lane) <= few
 	switch {
 	case t.stale() || s.spares(t.payment):
 		return true
-	case s.flying >= s.throttle.widest+reserve, s.flying >= full && !light:
+	case s.flying >= size+reserve, full && !light:
 		return false
 	case t.lane == flushes:
 		return true
@@ -339,7 +352,6 @@ func (s *seat) carried(block effect) {
 	for i := slices.IndexFunc(s.flights, landed); 0 <= i && i < len(s.flights); i++ {
 		s.flights[i].lost, s.flights[i].height = s.clock.Add(lostAfter), s.count.Height
 	}
-	s.throttle.saw(s.clock, block.entries, s.flying, s.oldestFlight())
 	s.land(landed)
 }
 
@@ -349,9 +361,9 @@ func (s *seat) land(over func(flight) bool) {
 		if !over(f) {
 			return false
 		}
-		s.flying -= len(f.payments)
-		for _, p := range f.payments {
-			s.publishAfter(p, spareWait)
+		for _, t := range f.turns {
+			s.fly(t, -1)
+			s.publishAfter(t.payment, spareWait)
 		}
 		return true
 	})

@@ -65,7 +65,7 @@ func openSeat(n *Notary, charter protocol.Charter) *seat {
 	s.learnNames()
 	s.me = slices.Index(s.committee.Members, n.key.Public())
 	s.renewals = make([]Renewal, len(s.names))
-	s.undecided.Size, s.publishing = undecidedRoom, newPublishing(s.committee)
+	s.undecided.Size, s.publishing = undecidedRoom, newPublishing()
 	s.timely = map[protocol.PaymentID][]*submission{}
 	s.deliveries = newDeliveries(len(s.names))
 	s.proven = map[protocol.Hash]bool{}
@@ -110,14 +110,15 @@ func (s *seat) step(from string, input any) {
 		s.log.Receive(member, m.Data)
 	case *Entry:
 		s.compare(member, m.Seen, m.History)
-		if s.limits.entries.Allow(s.clock, from, entryCost(m)) { // If not, it waits for its author's turn.
+		// One that we will not propose waits for its author's turn.
+		if s.limits.entries.Allow(s.clock, from, entryCost(m)) && s.limits.unheard.Allow(s.clock, from, s.unheard(m)) {
 			s.log.Offer(member, wire.Encode(m))
 		}
 	case *Endorsement:
 		s.compare(member, m.Height, m.History)
 		s.endorsement(member, m)
 	case *Batch:
-		if member == collector && s.entertain(len(m.Items)) {
+		if member == collector && s.unchecked.Cost(from) < maxUnchecked {
 			s.batch(m)
 		}
 	case *Countersignature:
@@ -168,9 +169,6 @@ func (s *seat) ready(chores bool) {
 	s.collect()
 	s.expireBatches()
 	s.fireTimers()
-	if chores {
-		s.back(forgiven)
-	}
 	if s.joined() {
 		s.flushObservations(chores)
 		s.catchUp(chores)
@@ -216,7 +214,6 @@ func (s *seat) enter(e *Entry) {
 	}
 	e.Signature = s.key.Sign(e.Digest())
 	if s.disk.Err() == nil {
-		s.throttle.sent(s.clock, e.Signature)
 		s.log.Offer(s.me, wire.Encode(e))
 		s.broadcast(e)
 	}

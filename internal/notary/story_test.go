@@ -166,7 +166,7 @@ func (s *story) doTo(i int, verb, first, last string, wait time.Duration) {
 	case "accept", "decline", "forge":
 		m := s.submit(terms, verb == "accept")
 		m.Accept = verb != "decline"
-		s.send("ledger", name, m)
+		s.tell(m, name)
 	case "ask":
 		s.send("ledger", name, ask(terms))
 	case "lie":

@@ -106,7 +106,9 @@ func TestALateCopyDoesNotOvertakeATimelySignature(t *testing.T) {
 		}
 	}
 	s.run(100 * time.Millisecond)
-	s.tell(timely, s.names...)
+	for _, name := range s.names {
+		s.send("ledger", name, timely)
+	}
 	s.do("unstick", []string{"all"})
 	if s.run(time.Second); !s.verdicts[timely.Terms.ID()] {
 		t.Error("it did not execute")
@@ -202,23 +204,45 @@ func TestACollectorCannotKeepAVerdictFromALedger(t *testing.T) {
 	}
 }
 
-func TestASlowLogNarrowsABusyCallersWindowsForAWhile(t *testing.T) {
-	m := newModel(t, 4)
-	carries := func() int {
+func TestWorkThatNoLedgerVouchesForGetsASmallPartOfTheLog(t *testing.T) {
+	for name, flood := range map[string]func(*model){
+		"questions": func(m *model) { m.askAll("ledger", "n1", m.lapses(5000), false) },
+		"bulk":      func(m *model) { m.askAll("ledger", "n1", m.lapses(5000), true) },
+		"submits": func(m *model) {
+			for _, p := range m.makeUp(1000, m.now.Add(time.Hour)) {
+				m.send("wallet", "n1", p)
+			}
+		},
+	} {
+		m := newModel(t, 4)
+		m.stalled = true
 		published := m.passedOn()
+		flood(m)
+		if m.run(time.Second); *published == 0 || *published > 750 {
+			t.Errorf("%s: n1 has %d on their way", name, *published)
+		}
+		m.tell(&protocol.Arrivals{Payments: 1000}, "n1")
 		m.backlog(6000)
-		m.run(time.Second)
-		sent := *published
-		m.stalled = false
-		return sent
+		if m.run(time.Second); *published < 3000 {
+			t.Errorf("%s: with real payments too, n1 has only %d on their way", name, *published)
+		}
 	}
-	wide := carries()
-	m.run(40 * time.Millisecond)
-	if narrow := carries(); narrow > wide/2 {
-		t.Errorf("n1 had %d on their way, and after a slow block %d", wide, narrow)
-	}
-	if m.run(10 * time.Second); carries() < wide*9/10 {
-		t.Error("its window did not widen again")
+}
+
+func TestAMemberProposesFewSignaturesThatNoWalletHasSubmitted(t *testing.T) {
+	for submitted, want := range map[bool]int{false: 2, true: 5} {
+		m := newModel(t, 4)
+		m.stalled, m.members[1].stuck = true, true
+		for range 5 {
+			payments := m.makeUp(1000, m.now.Add(time.Hour))
+			for i := 0; submitted && i < len(payments); i++ {
+				m.tell(payments[i], "n1")
+			}
+			m.send("n0", "n1", floods["entries"](m.cast, 0, payments)[0])
+		}
+		if m.run(time.Millisecond); len(m.pool) != want {
+			t.Errorf("submitted: %v; %d entries wait for a block", submitted, len(m.pool))
+		}
 	}
 }
 
@@ -237,14 +261,14 @@ func TestAWalletStartsManyPaymentsOnlyOnItsLedgersWord(t *testing.T) {
 			m.send("wallet", name, p)
 		}
 	}
-	if n := executed(time.Second); n < 8000 || n > 9000 {
+	if n := executed(time.Second); n < 1000 || n > 1300 {
 		t.Errorf("%d were taken on the wallet's own word", n)
 	}
 	before := executed(0)
 	if !m.decidedWithin(100*time.Millisecond, "ledger", ask(pressing.Terms), pressing.Terms) || m.members[1].core.Status().Seats[0].Aborted > 0 {
 		t.Errorf("a timely signature that waited behind %d did not execute", submitted-before)
 	}
-	m.tell(&protocol.Arrivals{Payments: 4000, Held: 4000}, m.names...)
+	m.tell(&protocol.Arrivals{Payments: submitted, Held: submitted}, m.names...)
 	if n := executed(time.Second); n != submitted+1 {
 		t.Errorf("%d were taken once its ledger had spoken", n)
 	}

@@ -89,8 +89,6 @@ func (s *seat) patience(id protocol.PaymentID, o *Observation) time.Duration {
 		return spareWait
 	case o.Finding == Lapsed || s.alone || o.Deadline.Sub(s.now) < sealWait:
 		return 0
-	case s.throttle.level > 0 && s.clock.Sub(s.useful) > gracePeriod:
-		return 0 // The log is slow enough, without waiting for a collector that has brought no seal of late.
 	case s.deputy != collector:
 		return batchWait + collectWait // To a collector that is far away, and back.
 	}
