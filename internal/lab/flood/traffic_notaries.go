@@ -127,8 +127,25 @@ func (a *aim) votes() source {
 			}
 			items[i], _ = (&cmtcons.Message{Sum: &cmtcons.Message_Vote{Vote: &cmtcons.Vote{Vote: vote}}}).Marshal() // Every field can be encoded.
 		}
+		if n%4 == 0 { // A log drops a longer packet unread, so these take the place of votes.
+			copy(items, a.emptyProposals(height))
+		}
 		return a.packet(consensusPacket, height, items...)
 	})
+}
+
+// emptyProposals have no blocks. One is for our next turn, and may win back the time that the others wait for a proposer.
+func (a *aim) emptyProposals(height uint64) (items [][]byte) {
+	for i := range a.Committee.Members {
+		block := a.fresh()
+		proposal := cmtproto.Proposal{
+			Type: cmtproto.ProposalType, Height: int64(height) + 1 + int64(i), PolRound: -1, Timestamp: time.Now(), Signature: a.forgery[:],
+			BlockID: cmtproto.BlockID{Hash: block[:], PartSetHeader: cmtproto.PartSetHeader{Total: 1, Hash: block[:]}},
+		}
+		item, _ := (&cmtcons.Message{Sum: &cmtcons.Message_Proposal{Proposal: &cmtcons.Proposal{Proposal: proposal}}}).Marshal()
+		items = append(items, item)
+	}
+	return items
 }
 
 // validatorIndex is a member's place in the engine's own order, which is by the hash of its key.
@@ -170,6 +187,9 @@ func (a *aim) fetches() source {
 		case 4:
 			return &notary.Fetch{Within: a.within(), Height: height &^ 0xff}
 		case 5:
+			if n%16 == 5 { // It would seem to be keeping up, and be trusted to push verdicts.
+				old = 1 << 40
+			}
 			return &notary.Endorsement{Within: a.within(), Page: old, Signature: a.forgery, Reply: true}
 		case 6:
 			return &notary.Renewal{Within: a.within(), Until: 2 * now(), Signature: a.forgery, Reply: true}
