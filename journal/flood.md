@@ -48,7 +48,8 @@ A "sweep" has one phase for each kind of traffic, picked with `how`.
 | 19 | Seed 7; 210 s | 32 | Stopped after 45 s, when that mistake was found. |
 | 20 | Proposals in place of votes | 32 | 100, with p99 at 350 ms. |
 
-`TestPromisesHoldInAFlood` passed in 63 s on two cores, with the attackers of run 18.
+`TestPromisesHoldInAFlood` passed in 63 s on two cores, with the attackers of run 18. The last two tricks of the notaries, from runs 18 and 20,
+were added after the passing run, and no full run with them is recorded here.
 
 ## Choices and wrong guesses
 
