@@ -29,6 +29,28 @@ both taken out, and its control passed. The test of disks lost in turn is unchan
 the one member that knows the ledger pushes only if the root picks it, and before the changes 5 of 8 such payments also waited for the question.
 The story now asks after 140 ms.
 
+## The notaries, again
+
+A second reviewer began with the narrower flush, and found no way to two certificates. Every signature on a batch follows a synced mark, or a page that is
+filed, and is made in the batch's own epoch. `TestAMarkOnAnOlderObservationOutlivesARestart` now pins the hardest case, and fails if the mark is not written.
+The models take a mark to be as durable as its observation, and have no rooms, so they could not have found what follows. All the tests run real cores over the modelled log.
+
+| Attack | Before | The mend | Test |
+|---|---|---|---|
+| A collector has made-up payments sealed and keeps the seals from the log. A seal freed their room. | At 10,000 a second, which a caller's repeats then allowed, a member held its limit of 524,288 payments after 60 s, and 10 of 10 lapses got no verdict in the 0.5 s allowed. At 1,000 a second it held 56,401 after 80 s. | Such a payment keeps the collector's room until it is filed, and batches stop at half of the memory | `TestSealsThatNeverReachTheLogKeepTheirRoom`, `TestBatchesLeaveMemoryForCallers` |
+| While one member is down and another is catching up, a collector uses up the third's open tallies with rumours, has it sign, and the power fails | Its flush could not be counted, so the other two did not catch up | A member keeps room in the count for all that it has signed | `TestRumoursLeaveRoomForAFlush` |
+| A collector and a caller tell each member of different payments for 40 s | 1,991 of 2,000 honest payments had no verdict after a second | Rumours and batches may claim only 10,240 of a member's 16,384 tallies: none of 2,000 | `TestRumoursLeaveRoomForOtherCallers` |
+| A caller asks about the collector's made-up payments, and so takes over their room without limit | The two held 65,535 places of 65,536, and another wallet's signature was ignored | A caller takes over only what fits its part | `TestACallerTakesNoMoreRoomFromTheCollectorThanItsOwn` |
+| A wallet has one member repeat a founding 200 times a second, which uses up that member's allowance at the others | It could not fetch a snapshot, and had not caught up in 5 s | It repeats a founding every 250 ms at most | `TestAWalletCannotUseUpAMembersAllowance` |
+
+The first mend of the flush had one limit for all sources, and counted a flushed payment twice. A collector alone could then have held a member at that limit, so callers have a higher one.
+
+Read and found sound, but not tested: the log's packets and shares, a liar's say in a block's time, charter renewal, and false `Arrivals`.
+
+One test had been deleted because a member could no longer run short of open tallies. It can, so the test is back as `TestAMemberShortOfRoomStillHelpsTheOthers`;
+it allows a second and not 100 ms, since rumours are now always paced. When checks pile up, no deadline passes a signature that is waiting: with every check held until
+0.7 s after the deadline, 20,000 of 20,000 executed. But one caller may have only 32,768 waiting. Of 36,000 that were never repeated, the last 3,232 aborted.
+
 ## The wallets
 
 A customer with one or two accounts, another wallet and a stranger attacked. Reading found no way to a wrong or changed answer, a key that pays twice,

@@ -11,9 +11,9 @@ import (
 )
 
 // A member that has opened maxOpen of the tallies may open no more, and if honest tries again. It may still add to
-// those that are open, or members that were all full would stay so. An honest member stays within publishedRoom and
-// a few reserves, and maxUnsealed more in a flush. Those must fit: whoever could decide them may be waiting for that flush.
-const maxOpen = publishedRoom + 4*reserve + maxUnsealed
+// those that are open, or members that were all full would stay so. An honest member keeps room for all that it has
+// signed for (mayOpen), since whoever could decide its other payments may be waiting for its flush.
+const maxOpen = 2 * publishedRoom
 
 // An honest member never shows a false signature, and one spoils the batch that it is checked in.
 // So the signatures that its author shows are skipped, unchecked, for the next distrustBlocks.

@@ -93,3 +93,19 @@ func TestAMemberWithNoRoomBuysNoSearchOfTheArchive(t *testing.T) {
 		t.Errorf("%d searches for a member with room for 2", m.searches)
 	}
 }
+
+// With a caller to want them, sealed payments hold nobody's room, and may come faster than the log takes them.
+func TestBatchesLeaveMemoryForCallers(t *testing.T) {
+	s := &seat{Notary: new(Notary), names: []string{"collector"}, payments: map[protocol.PaymentID]*payment{}}
+	for i := range maxPayments / 2 {
+		s.payments[protocol.PaymentID{byte(i), byte(i >> 8), byte(i >> 16)}] = nil
+	}
+	m := &Batch{Items: []Item{{Observation: Observation{Finding: Declined}}}}
+	if s.batch(m); s.unchecked.Len() != 0 {
+		t.Error("it took up a batch with half of its memory full")
+	}
+	clear(s.payments)
+	if s.batch(m); s.unchecked.Len() != 1 {
+		t.Error("it ignored a batch with its memory empty")
+	}
+}

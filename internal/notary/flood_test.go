@@ -247,3 +247,22 @@ func BenchmarkFlood(b *testing.B) {
 		})
 	}
 }
+
+func TestAMemberShortOfRoomStillHelpsTheOthers(t *testing.T) {
+	m := newModel(t, 4)
+	for range 8 {
+		open := make([]notary.Observation, 1<<11) // So far from their deadlines that nobody else takes them up.
+		for i := range open {
+			open[i] = notary.Observe(new(m.terms(m.now.Add(time.Hour))), notary.Lapsed, protocol.Signature{})
+		}
+		m.pool = append(m.pool, m.forge(1, notary.Entry{Observations: open}))
+		m.run(modelBlock)
+	}
+	for _, i := range []int{0, 2, 3} {
+		m.kill(i)
+	}
+	m.pool = append(m.pool, m.forge(0, notary.Entry{Observations: observations(m.makeUp(500, m.now.Add(time.Hour)))}))
+	if m.run(time.Second); m.members[1].core.Status().Seats[0].Executed != 500 {
+		t.Errorf("n1 has helped to decide %d of 500", m.members[1].core.Status().Seats[0].Executed)
+	}
+}

@@ -23,6 +23,7 @@ type pledge struct {
 	id      protocol.CommitteeID
 	caller  string
 	expires protocol.Instant
+	repeat  protocol.Instant // When it may next tell the other members, who charge this one for that.
 	votes   votes
 	signed  bool // By this notary. Until then it holds no seat, or other members could hold them all.
 }
@@ -63,7 +64,7 @@ func (n *Notary) found(caller string, c protocol.Committee) {
 		n.out.Send(caller, n.charters(caller))
 	} else if !n.foundsFor(caller) || !n.seating.hasShare(caller, c.ID(), n.seats, n.maxSeats) {
 		return
-	} else if p := n.pledge(caller, c); p != nil && (p.signed || n.willing()) {
+	} else if p := n.pledge(caller, c); p != nil && p.repeat <= n.clock && (p.signed || n.willing()) {
 		n.seating.sign(p.id, caller)
 		n.signFounding(p, c, names)
 	}
@@ -94,7 +95,7 @@ func (n *Notary) pledge(caller string, c protocol.Committee) *pledge {
 
 func (n *Notary) signFounding(p *pledge, c protocol.Committee, names []string) {
 	own := protocol.Vote{Member: slices.Index(names, n.name), Signature: n.key.Sign(p.id.Founding())}
-	p.votes[own.Member], p.signed = &own.Signature, true
+	p.votes[own.Member], p.signed, p.repeat = &own.Signature, true, n.clock.Add(choreEvery)
 	for _, name := range names {
 		if name != n.name {
 			n.out.Send(name, &Founding{c, []protocol.Vote{own}})

@@ -13,7 +13,7 @@ const (
 	// askEarly is how long before its deadline a question starts a payment off.
 	// It allows for the asker's clock.
 	askEarly = 2 * time.Second
-	// maxPayments bounds the payments in memory. It is reached only while the log is stalled.
+	// maxPayments bounds the payments in memory. Batches stop at half of it, and the rooms bound the rest.
 	maxPayments = 1 << 19
 	// undecidedRoom is shared among the callers' payments that have no verdict. One alone may have half.
 	undecidedRoom = 1 << 16
@@ -43,7 +43,7 @@ type payment struct {
 	owed        bool             // It counts as the seat's backlog.
 	stood       bool             // It was saved or counted before the payment was filed.
 	signed      bool             // The member may sign a batch on the strength of it, so a flush must cover it.
-	unsealed    bool             // It counts towards maxUnsealed.
+	unsealed    bool             // It is signed for, and neither counted nor decided.
 	flushing    bool             // A flush is waiting for it.
 	stored      bool             // The observation has a row.
 	due         protocol.Instant // When to publish the observation, or, once filed, to forget the payment.
@@ -128,15 +128,16 @@ func (s *seat) file(p *payment) (changes []store.Change) {
 	if p.stored {
 		changes = append(changes, s.row(p, nil))
 	}
-	s.discharge(p)
 	p.stood = p.stood || p.stage == saved || p.stage == counted
 	p.stage, p.publisher, p.stored = filed, "", false
+	s.discharge(p)
 	return changes
 }
 
-// discharge notes that a payment has a verdict, and so is no longer anyone's backlog.
+// discharge notes that a payment has a verdict, and so is no longer anyone's backlog. A rumour keeps
+// the collector's room until it is filed, since the collector can keep its seal from the log.
 func (s *seat) discharge(p *payment) {
-	if p.starter != "" {
+	if p.starter != "" && (len(p.sources) > 0 || p.stage == filed) {
 		s.undecided.Free(p.starter, 1)
 		p.starter = ""
 	}
@@ -311,6 +312,9 @@ func (s *seat) notice(t *tally) {
 	case t.Evidence.Finding != Lapsed:
 		s.observe(p, t.Evidence, s.now)
 		s.expedite(p) // Someone has given up on unanimity.
+	}
+	if p != nil && p.stage == counted {
+		s.awaitSeal(p, false)
 	}
 }
 

@@ -155,8 +155,10 @@ func (s *seat) want(p *payment, by source) {
 		return
 	}
 	p.sources = append(p.sources, by)
-	if len(p.sources) == 1 && p.starter != "" { // The room is this caller's now, and no longer the collector's.
-		s.undecided.Free(p.starter, 1)
+	if p.page != nil {
+		s.discharge(p)
+	} else if len(p.sources) == 1 && p.starter != "" && s.undecided.Fits(by.name, 1) {
+		s.undecided.Free(p.starter, 1) // The room is this caller's now, and no longer the collector's.
 		s.undecided.Take(by.name, 1)
 		p.starter = by.name
 	}
@@ -327,6 +329,8 @@ func (s *seat) mayGo(t turn) bool {
 		return false
 	case t.lane == flushes:
 		return true
+	case !s.mayOpen(t.source) && !t.unsealed && s.count.tallies[t.id] == nil:
+		return false
 	case t.lane == hearsay && s.idle.Wait(s.clock, t.name, 1) > 0:
 		return false
 	case t.member():
@@ -335,6 +339,18 @@ func (s *seat) mayGo(t turn) bool {
 		return true // It takes no more room.
 	}
 	return s.published.Fits(t.name, 1) || light && s.published.Held(t.name) < publishedRoom/2+reserve
+}
+
+// claimed is the member's room in the count that is taken, or kept for a flush.
+func (s *seat) claimed() int { return s.count.Members[s.me].Open + s.unsealed }
+
+// mayOpen reports whether the count has room for one more tally on a source's account.
+// The reserve is for payments that have a seal: every member flushes those, so they soon make way.
+func (s *seat) mayOpen(by source) bool {
+	if by.member() {
+		return s.claimed() < maxUnasked
+	}
+	return s.claimed()+s.flying < maxOpen-reserve
 }
 
 // carried takes note of whose entries a block held.

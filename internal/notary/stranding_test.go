@@ -223,3 +223,28 @@ func TestAFlushHasRoomForAllThatAMemberHasSigned(t *testing.T) {
 		t.Errorf("n1 signed %d batches, and n2 is at %+v", signed, seat)
 	}
 }
+
+// A wallet keeps asking one member to found another committee, and that member tells the others each time.
+// They charge it for that, from the same allowance as for the snapshot that it needs.
+func TestAWalletCannotUseUpAMembersAllowance(t *testing.T) {
+	for _, trick := range []bool{false, true} {
+		s := newStory(t, 7)
+		s.kill(0)
+		s.kill(1)
+		s.do("blocks", []string{"400"})
+		s.start(1, s.members[1].disk.Synced())
+		keys := s.committee.Members
+		other := &protocol.Found{Committee: protocol.Committee{Members: []protocol.PublicKey{keys[1], keys[4], keys[5], keys[6]}}}
+		for i := 0; trick && i < 500; i++ {
+			s.send("wallet", "n1", other)
+		}
+		for range 1000 {
+			if s.run(5 * time.Millisecond); trick {
+				s.send("wallet", "n1", other)
+			}
+		}
+		if !s.members[1].core.Status().Seats[0].CaughtUp {
+			t.Errorf("trick %v: it has not caught up in 5 s", trick)
+		}
+	}
+}

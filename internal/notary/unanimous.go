@@ -44,9 +44,9 @@ const (
 	maxWindow = 30 * time.Millisecond
 	// maxBatches bounds those that a member remembers.
 	maxBatches = 256
-	// maxUnsealed bounds the payments that a member has signed for, and that have no verdict. A faulty
-	// collector may have shown them to nobody else, and a flush must find room for them all in the count.
-	maxUnsealed = 7 * maxPage
+	// maxUnasked is how much of its room in the count a member may have claimed, and still sign for a batch or open a tally for
+	// a rumour. A faulty collector may have shown those to nobody else. The rest is for callers, and for what is on its way.
+	maxUnasked = 10 * maxPage
 )
 
 // A batch is a Batch in progress.
@@ -137,8 +137,9 @@ func (s *seat) newBatch(m *Batch, submissions []*submission) *batch {
 }
 
 // batch takes the collector's batch. Its items count as if the receivers had sent them.
+// Sealed payments can pile up faster than the log takes them, so batches get only half of the memory.
 func (s *seat) batch(m *Batch) {
-	if len(m.Items) == 0 || len(m.Items) > maxPage || len(s.payments) >= maxPayments || m.Deputy < 0 || m.Deputy >= len(s.names) {
+	if len(m.Items) == 0 || len(m.Items) > maxPage || len(s.payments) >= maxPayments/2 || m.Deputy < 0 || m.Deputy >= len(s.names) {
 		return
 	}
 	s.alone, s.deputy = false, m.Deputy
@@ -164,12 +165,12 @@ func (s *seat) markSigned(b *batch) {
 		if p != nil && (p.signed || p.stage == filed) {
 			continue
 		}
-		b.marked = b.marked && p != nil && p.stage != waiting && s.unsealed < maxUnsealed
+		b.marked = b.marked && p != nil && p.stage != waiting && s.claimed() < maxUnasked
 		if !b.marked {
 			break
 		}
 		p.signed = true
-		s.awaitSeal(p, p.page == nil)
+		s.awaitSeal(p, p.page == nil && p.stage != counted)
 		if p.stored {
 			rows = append(rows, s.row(p, wire.Encode((*observationRow)(p))))
 		}
@@ -179,7 +180,7 @@ func (s *seat) markSigned(b *batch) {
 	}
 }
 
-// awaitSeal notes whether a payment counts towards maxUnsealed.
+// awaitSeal notes whether a flush may have to open a tally for a payment, and leave it open.
 func (s *seat) awaitSeal(p *payment, unsealed bool) {
 	switch {
 	case unsealed && !p.unsealed:
