@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/protocol"
+	"example.com/relay/internal/wire"
 )
 
 // This file finds out who is holding up an attempt. Blame rests only on what
@@ -82,20 +83,27 @@ func (w *Wallet) progressed(from *peer, m *protocol.Progress) {
 // sight asks the ledger of each hop, from the first given, about it. As each answers,
 // it calls seen with what is known so far.
 func (w *Wallet) sight(p *payment, first int, seen func([]*protocol.Sighting)) {
-	hops, ids, sender := p.Hops[first:], p.escrows()[first:], p.Order.Sender
+	hops, ids := p.Hops[first:], p.escrows()[first:]
 	sightings := make([]*protocol.Sighting, len(hops))
 	for i, hop := range hops {
-		probes := w.shares.probesOf(hop.Ledger)
-		if w.config.Network.Ledger(hop.Ledger) == nil || !probes.Fits(sender, 1) {
-			continue
-		}
-		probes.Take(sender, 1)
-		w.ledgers.Of(hop.Ledger).DoFor(w.now, p.party(), &protocol.Probe{Escrow: ids[i], Payment: p.id}, func(r *protocol.Reply) {
-			probes.Free(sender, 1)
+		w.probe(p, hop.Ledger, &protocol.Probe{Escrow: ids[i], Payment: p.id}, func(r *protocol.Reply) {
 			sightings[i], _ = r.Body.(*protocol.Sighting)
 			seen(sightings)
 		})
 	}
+}
+
+// probe asks a hop's ledger a question, if the sender has room for one more there. That ledger may never answer.
+func (w *Wallet) probe(p *payment, ledger string, question wire.Value, done func(*protocol.Reply)) {
+	probes, sender := w.shares.probesOf(ledger), p.Order.Sender
+	if w.config.Network.Ledger(ledger) == nil || !probes.Fits(sender, 1) {
+		return
+	}
+	probes.Take(sender, 1)
+	w.ledgers.Of(ledger).DoFor(w.now, p.party(), question, func(r *protocol.Reply) {
+		probes.Free(sender, 1)
+		done(r)
+	})
 }
 
 func (w *Wallet) investigate(p *payment) {
@@ -128,7 +136,7 @@ func (w *Wallet) investigate(p *payment) {
 // has no such payee. That would be a way for a payee to frame whoever pays it.
 func (w *Wallet) accuse(p *payment, i int) {
 	same, hop := p.sameAttempt(), p.Hops[i]
-	w.ledgers.Of(hop.Ledger).DoFor(w.now, p.party(), &protocol.GetBalance{Account: hop.Payee}, func(r *protocol.Reply) {
+	w.probe(p, hop.Ledger, &protocol.GetBalance{Account: hop.Payee}, func(r *protocol.Reply) {
 		if !same() || p.culprit != "" {
 			return
 		}

@@ -33,7 +33,7 @@ type origins map[string]*origin
 func (all origins) of(name string) *origin {
 	if all[name] == nil {
 		all[name] = &origin{
-			lookups: flow.Room{Size: maxLookups}, withdrawn: flow.Room{Size: maxWithdrawn}, barring: flow.Room{Size: maxBarring},
+			lookups: flow.Room{Size: maxLookups}, withdrawn: flow.Room{Size: maxWithdrawn, Reserve: true}, barring: flow.Room{Size: maxBarring},
 			withdrawals:        flow.Limit{PerSecond: withdrawalRate, Burst: withdrawalBurst},
 			sendersWithdrawals: flow.Limit{PerSecond: withdrawalRate / 2, Burst: withdrawalBurst / 2},
 			overdue:            map[protocol.CommitteeID]map[string]int{},

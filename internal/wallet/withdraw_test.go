@@ -89,3 +89,41 @@ func TestAReceiverCannotFrameAConnectorWithABar(t *testing.T) {
 		}
 	}
 }
+
+// The ledger answers each probe, with a missing hop, but never the question that an accusation begins with.
+func TestAnotherLedgerCannotMakeQuestionsPileUp(t *testing.T) {
+	c := newCounter(t)
+	c.ledgers.Of("B")
+	c.step("B/0", &protocol.Leading{Term: 1})
+	p := c.hold("A:0", "k")
+	c.shares.probesOf("B").Size = 16
+	for range 100 { // As if for so many payments.
+		c.investigate(p)
+		c.step("")
+		for _, r := range sent[*protocol.Request](c) {
+			if r.Body.(*protocol.Probe).Escrow == p.escrows()[0] {
+				c.step("A/0", &protocol.Reply{Tag: r.Tag, Body: &protocol.Sighting{Found: true, PreparedAt: clock}})
+			} else {
+				c.step("B/0", &protocol.Reply{Tag: r.Tag, Body: &protocol.Sighting{Now: clock.Add(time.Minute)}})
+			}
+		}
+	}
+	if n := c.ledgers.Of("B").Pending(); n != 8 {
+		t.Errorf("%d questions wait, and one sender may have 8", n)
+	}
+}
+
+func TestAFewSendersCannotUseUpAWalletsWithdrawals(t *testing.T) {
+	c, first := withdrawing(t)
+	room := &c.origins.of("B/wallet").withdrawn
+	for _, sender := range "abcdefghijklmnopqrst" {
+		for room.Fits(string(sender), 1) {
+			room.Take(string(sender), 1)
+		}
+	}
+	m := *first
+	m.Terms.Deadline++
+	if c.step("B/wallet", &m); len(requests[*protocol.Bar](c)) != 1 {
+		t.Error("twenty senders have left no room for another's withdrawal")
+	}
+}

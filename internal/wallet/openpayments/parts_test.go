@@ -217,3 +217,21 @@ func TestOneSourceCannotTakeEveryPlaceForRequests(t *testing.T) {
 		t.Error("the flood should be refused, and nobody else")
 	}
 }
+
+func TestAFewAddressesCannotTakeEveryStrangersRoom(t *testing.T) {
+	s, err := openStore(vfs.NewMem(), "store")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.close()
+	for _, source := range "abcdefghijklmnopqrstuvwxyz" {
+		for s.room.Fits("", 1, string(source)) {
+			s.room.Take("", 1, string(source))
+		}
+	}
+	server := &Server{store: s}
+	server.network.Store(new(config.Directory))
+	if err := server.add(&quote{head: head{Kind: quotes, ID: "a", Perishes: day("2027-01-01")}}, "newcomer"); err != nil {
+		t.Error(err)
+	}
+}

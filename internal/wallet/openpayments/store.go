@@ -83,7 +83,7 @@ func openSound(disk vfs.FS, dir string) (*store, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	s := &store{db: db, room: flow.Room{Size: maxPerishable}}
+	s := &store{db: db, room: flow.Room{Size: maxPerishable, Reserve: true}}
 	err = s.do(func(t *tx) error {
 		for key := range t.scan("perishes/", "", false) {
 			var h holder
