@@ -170,7 +170,8 @@ func (s *session) finish(wallet *client.Client, p client.Payment) (client.Paymen
 		if err != nil {
 			break
 		}
-		if p = traced; !slices.ContainsFunc(p.Hops, held) || !node.Sleep(ctx, 20*time.Millisecond) {
+		p = traced
+		if !slices.ContainsFunc(p.Hops, held) || !node.Sleep(ctx, 20*time.Millisecond) {
 			break
 		}
 	}

@@ -25,7 +25,8 @@ func (l *leader) catchUp(now protocol.Instant) {
 	if len(w.behind) == 0 {
 		return
 	}
-	if w.paged = min(w.paged, now); now >= w.paged.Add(pageGap) {
+	w.paged = min(w.paged, now)
+	if now >= w.paged.Add(pageGap) {
 		w.paged = now
 		for turns, work := len(w.behind), 0; turns > 0 && len(w.behind) > 0 && work < 2*maxScan; turns-- {
 			c := w.behind[0]
@@ -72,7 +73,8 @@ func (l *leader) showHeld(c *caller, work *int) bool {
 		if e.Cursor > s.cursor {
 			break
 		}
-		if passed++; l.full(s) || passed >= cheaper*maxScan {
+		passed++
+		if l.full(s) || passed >= cheaper*maxScan {
 			return false
 		}
 		if p := c.party(e, l.book); p.any() {
@@ -94,12 +96,14 @@ func (l *leader) showChanges(first *stream, work *int) {
 	oldest := min(first.cursor, l.book.Cursor()-min(l.book.Cursor(), maxScan))
 	for _, c := range l.watchers.behind {
 		s := c.stream
-		if s.sharing = len(s.charters) == 0 && !s.Held && oldest <= s.cursor && s.cursor <= l.book.Cursor(); s.sharing {
+		s.sharing = len(s.charters) == 0 && !s.Held && oldest <= s.cursor && s.cursor <= l.book.Cursor()
+		if s.sharing {
 			through = min(through, s.cursor)
 		}
 	}
 	for r := range l.book.Changes(through) {
-		if more = l.full(first) || scanned >= maxScan; more {
+		more = l.full(first) || scanned >= maxScan
+		if more {
 			break
 		}
 		for c, p := range l.audience(l.book.Holders(r.Payer), l.book.Holders(r.Payee)) {

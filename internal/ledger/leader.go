@@ -165,7 +165,8 @@ func (l *leader) propose(now, logTime protocol.Instant) {
 		return
 	}
 	commands := l.takeCommands()
-	if commands = l.verify(commands); len(commands) == 0 {
+	commands = l.verify(commands)
+	if len(commands) == 0 {
 		l.out.WakeAt(now.Add(time.Microsecond))
 		return
 	}

@@ -226,7 +226,8 @@ func (r *Replica) page(c *caller, records iter.Seq[*store.Record], from uint64, 
 	page, size, scanned := &protocol.Page{Next: from}, 0, 0
 	var committees []protocol.CommitteeID
 	for record := range records {
-		if page.More = len(page.Escrows) >= limit || size >= r.chunk || scanned >= scan; page.More {
+		page.More = len(page.Escrows) >= limit || size >= r.chunk || scanned >= scan
+		if page.More {
 			break
 		}
 		page.Next, scanned = record.Cursor, scanned+1

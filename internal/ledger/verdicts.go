@@ -260,7 +260,8 @@ func (l *leader) bearer(m *config.Member) *caller {
 // They are verified before they queue, so that the other members' copies need not:
 // in a backlog those would fill the entries, and more verdicts would become overdue.
 func (l *leader) hearVerdicts(c *caller, m *protocol.Verdicts) {
-	if m = l.wanted(m); m == nil || book.Check(m) != protocol.OK || l.forging(c) {
+	m = l.wanted(m)
+	if m == nil || book.Check(m) != protocol.OK || l.forging(c) {
 		return
 	}
 	switch refusal := l.verifyVerdicts(c, m); {

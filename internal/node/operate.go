@@ -91,7 +91,8 @@ func (o *operated) Step(now protocol.Instant, from string, input any) {
 
 func (o *operated) Ready(now protocol.Instant) Effects {
 	effects := o.Core.Ready(now)
-	if o.tracing = tracing(); o.tracing {
+	o.tracing = tracing()
+	if o.tracing {
 		for _, e := range effects.Send {
 			trace("to", e.To, e.Message)
 		}

@@ -70,7 +70,8 @@ type wait struct {
 // send carries a message of the core's.
 func (p *path) send(m wire.Value, lazy bool) {
 	p.carry(m, lazy)
-	switch p.moot = false; {
+	p.moot = false
+	switch {
 	case lazy:
 	case p.awaited == 0 && p.clock.Sub(p.pinged) >= pingEvery:
 		p.ping()

@@ -235,7 +235,8 @@ func (w *Wallet) reconsider(p *payment) {
 			}
 		})
 	case p.outcome == protocol.Withdrawn:
-		if p.Failure = (failure{protocol.Stalled, p.culprit}); p.culprit == "" {
+		p.Failure = failure{protocol.Stalled, p.culprit}
+		if p.culprit == "" {
 			p.Failure.Refusal = protocol.Withdrawn
 		}
 		w.nextSlot(p)

@@ -50,7 +50,8 @@ func (w *Wallet) askAround() {
 	}
 	for _, p := range w.market.listers {
 		if p.Role == config.Wallet && p.Name != w.config.Name {
-			if others++; p.linked {
+			others++
+			if p.linked {
 				asked++
 				w.out.SendLazily(p.Name, inquiry)
 			}

@@ -50,7 +50,8 @@ func (w *Wallet) sweep(s *sweep) {
 		}
 		for i := range page.Escrows {
 			e := &page.Escrows[i]
-			if w.swept = e.Cursor <= w.tidy.Cursor; w.swept {
+			w.swept = e.Cursor <= w.tidy.Cursor
+			if w.swept {
 				return
 			}
 			if key, n := (paymentKey{e.Payer, e.Key}), w.noteOf(e); n != nil && !s.later[key] {
@@ -64,7 +65,8 @@ func (w *Wallet) sweep(s *sweep) {
 			}
 		}
 		s.from, s.pages = page.Next, s.pages+1
-		if w.swept = !page.More || s.pages == maxSweep; !w.swept {
+		w.swept = !page.More || s.pages == maxSweep
+		if !w.swept {
 			w.sweep(s)
 		}
 	})

@@ -46,7 +46,8 @@ type message struct{ v *Value }
 func (m message) Code(c *Coder) {
 	var kind uint64
 	if !c.reading && *m.v != nil {
-		if kind = kinds[reflect.TypeOf(*m.v)]; kind == 0 {
+		kind = kinds[reflect.TypeOf(*m.v)]
+		if kind == 0 {
 			panic(fmt.Sprintf("wire: %T is not registered", *m.v))
 		}
 	}

@@ -118,7 +118,8 @@ func (p *Pool) Admit(now protocol.Instant, r Request, free protocol.Amount) Deci
 	var held [kinds]holding
 	var found [kinds]*holding
 	for kind, k := range keys {
-		if found[kind] = p.holdings[k]; found[kind] != nil {
+		found[kind] = p.holdings[k]
+		if found[kind] != nil {
 			held[kind] = *found[kind]
 		}
 	}

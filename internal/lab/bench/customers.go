@@ -176,7 +176,8 @@ func (c *customers) take() (items []*item) {
 				items = append(items, it)
 			}
 		}
-		if c.queue[q] = c.queue[q][n:]; len(c.queue[q]) > 0 {
+		c.queue[q] = c.queue[q][n:]
+		if len(c.queue[q]) > 0 {
 			c.nudge()
 		}
 	}
@@ -230,7 +231,8 @@ func (c *customers) batch(ctx context.Context, items []*item) bool {
 	places := map[history.Kind]int{}
 	for _, it := range items {
 		refusal := refusals[it.Kind][places[it.Kind]]
-		switch places[it.Kind]++; {
+		places[it.Kind]++
+		switch {
 		case refusal != nil:
 			c.rejected(it, refusal)
 		case refused:

@@ -78,7 +78,8 @@ func (o *operator) Step(now protocol.Instant, from string, input any) {
 			delete(o.questions, m.Tag)
 		}
 	case *protocol.Leading:
-		if lost = m.Term == 0; !lost && m.Term >= o.view.term {
+		lost = m.Term == 0
+		if !lost && m.Term >= o.view.term {
 			o.view.leader, o.view.term = from, m.Term
 		}
 	case node.Down:

@@ -122,7 +122,8 @@ func (c *connector) Ready(now protocol.Instant) node.Effects {
 	effects, own := c.core.Ready(now), c.out.Take().Send
 	send := slices.Clone(own)
 	for _, e := range effects.Send {
-		if e.Message = c.rewrite(e); e.Message != nil {
+		e.Message = c.rewrite(e)
+		if e.Message != nil {
 			send = append(send, e)
 		}
 	}

@@ -210,7 +210,8 @@ func (n *crookedNotary) Ready(now protocol.Instant) node.Effects {
 	}
 	send := slices.Clone(n.out.Take().Send)
 	for _, e := range effects.Send {
-		if e.Message = n.rewrite(e); e.Message != nil {
+		e.Message = n.rewrite(e)
+		if e.Message != nil {
 			send = append(send, e)
 		}
 	}

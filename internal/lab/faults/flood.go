@@ -146,7 +146,8 @@ func (in *injector) floodPlan(f *fault, attacker string) (*flood.Plan, error) {
 		}
 	}
 	for _, other := range busiest {
-		if plan.Loop = [2]flood.Leg{in.cheapest(home, other), in.cheapest(other, home)}; plan.Loop[0].Den != 0 && plan.Loop[1].Den != 0 {
+		plan.Loop = [2]flood.Leg{in.cheapest(home, other), in.cheapest(other, home)}
+		if plan.Loop[0].Den != 0 && plan.Loop[1].Den != 0 {
 			plan.Ledgers, plan.Connectors = []string{home, other}, slices.Compact([]string{plan.Loop[0].Connector, plan.Loop[1].Connector})
 			break
 		}

@@ -191,7 +191,8 @@ func (a *audit) prepared(e *entry) {
 	}
 	payer := a.named[e.Payer]
 	if payer != nil {
-		if e.in = a.escrows[protocol.EscrowID(e.Key)]; e.in == nil {
+		e.in = a.escrows[protocol.EscrowID(e.Key)]
+		if e.in == nil {
 			a.breach("a connector pays only when paid", "%s forwards an escrow that no ledger has shown", e.Payer)
 		}
 		e.order, e.in.onward = e.in.order, append(e.in.onward, e)

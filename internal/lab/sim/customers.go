@@ -38,7 +38,8 @@ func (m *machine) call(do func(*process, *wallet.Wallet)) {
 	p, done := m.process, false
 	if p != nil {
 		p.post(wallet.Call(func(core *wallet.Wallet) {
-			if done = core.Serving(); done {
+			done = core.Serving()
+			if done {
 				do(p, core)
 			}
 		}))

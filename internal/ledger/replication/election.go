@@ -55,7 +55,8 @@ func (g *Group) standInTurn(ticks int, leader uint64) {
 	if leader != raft.None && leader < g.id {
 		turn--
 	}
-	if g.standTick = g.ticks + ticks + turn*turnTicks; g.standTick == g.ticks {
+	g.standTick = g.ticks + ticks + turn*turnTicks
+	if g.standTick == g.ticks {
 		g.stand()
 	}
 }

@@ -139,7 +139,8 @@ func (g *Group) Step(now protocol.Instant, from string, input any) {
 	}
 	switch m := input.(type) {
 	case node.Tick:
-		if g.ticks++; g.ticks%easeTicks == 0 {
+		g.ticks++
+		if g.ticks%easeTicks == 0 {
 			g.slack = max(g.slack-1, 0)
 		}
 		g.tickRaft()

@@ -57,7 +57,8 @@ func (p *Range) count() (int, error) {
 		p.Fixed++
 	}
 	port := p.Fixed
-	if p.Fixed++; port < 1 || port > math.MaxUint16 {
+	p.Fixed++
+	if port < 1 || port > math.MaxUint16 {
 		return 0, fmt.Errorf("%d is not a port", port)
 	}
 	return port, nil

@@ -167,7 +167,8 @@ func (s *server) replay(r *request, out *stream, to *follower, news []client.Eve
 		for _, e := range events {
 			news = append(news, *e)
 		}
-		if news = out.addOffers(news); !out.flush() || max(len(events), len(news)) > maxBacklog {
+		news = out.addOffers(news)
+		if !out.flush() || max(len(events), len(news)) > maxBacklog {
 			err = errBroken
 		}
 	}

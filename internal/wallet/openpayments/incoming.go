@@ -182,7 +182,8 @@ func (s *Server) answer(ctx context.Context, offer *client.Payment) error {
 	err := s.store.do(func(t *tx) error {
 		if in := s.paidBy(t, offer); in != nil {
 			_, before = in.Accepted[offer.ID]
-			if accept = before || in.fits(offer.Amount, s.now()); accept {
+			accept = before || in.fits(offer.Amount, s.now())
+			if accept {
 				in.Accepted[offer.ID] = offer.Amount
 				t.put(in)
 			}

@@ -89,7 +89,8 @@ func list[R any, P resource[R]](s *Server, r *request, k kind) (any, error) {
 	ids, views, more := []string{}, []object{}, false
 	err = s.store.do(func(t *tx) error {
 		for key := range t.scan(index+k.key(account+"."), cursor, older) {
-			if more = len(ids) == size; more {
+			more = len(ids) == size
+			if more {
 				break
 			}
 			if found := P(new(R)); t.get(key[len(index):], found) {

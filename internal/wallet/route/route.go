@@ -128,7 +128,8 @@ func (g *Graph[C]) Cheapest(q Query[C]) *Route[C] {
 	}
 	start := label[C]{ledger: to, hops: 1, cost: q.Amount}
 	if q.Club != nil {
-		if start.club = *q.Club; !start.club.Viable() {
+		start.club = *q.Club
+		if !start.club.Viable() {
 			return nil
 		}
 	}
@@ -164,7 +165,8 @@ func (g *Graph[C]) extend(q *Query[C], i, source int) {
 		}
 		next := label[C]{ledger: e.from, hops: l.hops + 1, edge: e, next: i}
 		if q.Club != nil {
-			if next.club = l.club.Join(e.Club); !next.club.Viable() {
+			next.club = l.club.Join(e.Club)
+			if !next.club.Viable() {
 				continue
 			}
 		}
