@@ -22,7 +22,7 @@ const never protocol.Instant = math.MaxInt64
 type held struct {
 	protocol.Escrow
 	payment protocol.PaymentID // Atomic mode only.
-	due     protocol.Instant   // Its expiry, or its deadline until Overdue has returned it.
+	due     protocol.Instant   // Its expiry or its deadline, until Expired or Overdue has returned it.
 	place   int                // In its queue.
 	// acceptance is the receiver's, if this replica has checked it in a verdict. It only saves doing so again.
 	acceptance *protocol.Signature
@@ -169,24 +169,11 @@ func (b *Book) hopsOf(owner protocol.PublicKey, terms *protocol.Terms) (n int) {
 }
 
 // NextExpiry is when Expired will next return something, or zero.
-func (b *Book) NextExpiry() protocol.Instant {
-	if next := b.escrows.expiries.next(); next != never {
-		return next
-	}
-	return 0
-}
+func (b *Book) NextExpiry() protocol.Instant { return b.escrows.expiries.next() }
 
 // Expired returns a universal escrow that is still held past its expiry, or nil.
 // It returns each only once. Anyone's HandBack will refund it.
-func (b *Book) Expired(now protocol.Instant) *protocol.Escrow {
-	h := b.escrows.expiries.first()
-	if h == nil || h.due > now {
-		return nil
-	}
-	h.due = never
-	heap.Fix(&b.escrows.expiries, 0)
-	return &h.Escrow
-}
+func (b *Book) Expired(now protocol.Instant) *protocol.Escrow { return b.escrows.expiries.take(now) }
 
 // ResetExpired forgets which escrows Expired has returned.
 func (b *Book) ResetExpired() {
@@ -197,23 +184,10 @@ func (b *Book) ResetExpired() {
 }
 
 // NextOverdue is when Overdue will next return something, or zero.
-func (b *Book) NextOverdue() protocol.Instant {
-	if next := b.escrows.deadlines.next(); next != never {
-		return next
-	}
-	return 0
-}
+func (b *Book) NextOverdue() protocol.Instant { return b.escrows.deadlines.next() }
 
 // Overdue returns an atomic escrow that is still held past its deadline, or nil. It returns each one once.
-func (b *Book) Overdue(now protocol.Instant) *protocol.Escrow {
-	h := b.escrows.deadlines.first()
-	if h == nil || h.due > now {
-		return nil
-	}
-	h.due = never
-	heap.Fix(&b.escrows.deadlines, 0)
-	return &h.Escrow
-}
+func (b *Book) Overdue(now protocol.Instant) *protocol.Escrow { return b.escrows.deadlines.take(now) }
 
 // Holds reports whether an escrow has yet to settle.
 func (b *Book) Holds(id protocol.EscrowID) bool { return b.escrows.byID[id] != nil }
@@ -237,11 +211,23 @@ func (q queue) first() *held {
 	return q[0]
 }
 
+// next is when take will next return something, or zero.
 func (q queue) next() protocol.Instant {
-	if len(q) == 0 {
+	if len(q) == 0 || q[0].due == never {
 		return 0
 	}
 	return q[0].due
+}
+
+// take returns an escrow that is due, or nil. It stays in the queue, but is not due again.
+func (q *queue) take(now protocol.Instant) *protocol.Escrow {
+	h := q.first()
+	if h == nil || h.due > now {
+		return nil
+	}
+	h.due = never
+	heap.Fix(q, 0)
+	return &h.Escrow
 }
 
 func (q queue) Len() int { return len(q) }
