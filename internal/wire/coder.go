@@ -47,13 +47,8 @@ func Decode(data []byte, v Value) error {
 	return err
 }
 
-// DecodeUntrusted is Decode for what another party sent. It also refuses lists of very
-// many tiny items, which take far more time and memory to decode than to send.
-func DecodeUntrusted(data []byte, v Value) error {
-	_, err := decode(data, v, untrustedItems(data))
-	return err
-}
-
+// untrustedItems bounds the items of lists in what another party sent. Very many
+// tiny ones take far more time and memory to decode than to send.
 func untrustedItems(data []byte) int { return 1<<16 + len(data)/16 }
 
 // decode returns how many items of lists it read.
