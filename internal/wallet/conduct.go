@@ -26,7 +26,7 @@ const (
 	unquotedTime = 10 * time.Minute
 )
 
-// timeAnswer notes how long a connector has kept a payment waiting, and shuns one that makes
+// timeAnswer notes how long a connector has kept a payment waiting, and penalizes one that makes
 // a habit of it. The receiver's answer is the yardstick, since our own delays hold that up too.
 func (w *Wallet) timeAnswer(p *payment, connector *peer) {
 	var lag time.Duration
@@ -35,7 +35,7 @@ func (w *Wallet) timeAnswer(p *payment, connector *peer) {
 	}
 	connector.lag += (lag - connector.lag) / 4
 	if min(lag, connector.lag) > max(leastLag, 2*w.home.Ledger.Bounds().Message) {
-		connector.shunned.strike(w.now)
+		connector.penalty.strike(w.now)
 	}
 }
 

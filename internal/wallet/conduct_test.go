@@ -103,7 +103,7 @@ func TestAFalsePriceLeavesTheQuotes(t *testing.T) {
 func TestAConnectorThatIsAwayOrShunnedSetsNoQuote(t *testing.T) {
 	for name, offend := range map[string]func(*bazaar){
 		"away":    func(b *bazaar) { b.step("cheap", node.Down{}) },
-		"shunned": func(b *bazaar) { b.market.peers["cheap"].shun(clock, "0") },
+		"shunned": func(b *bazaar) { b.market.peers["cheap"].penalize(clock, "0") },
 	} {
 		b := newBazaar(t)
 		if offend(b); b.quote("A:0") != 15 {
@@ -142,9 +142,9 @@ func TestATimeoutDoesNotExcuseAStall(t *testing.T) {
 	}
 	b.order("A:0", 20)
 	staller := b.market.peers["cheap"]
-	staller.shun(b.clock, "0")
-	staller.shun(b.clock, "1")
-	if !staller.avoided(b.clock.Add(firstShun-time.Millisecond), "2") {
+	staller.penalize(b.clock, "0")
+	staller.penalize(b.clock, "1")
+	if !staller.avoided(b.clock.Add(firstPenalty-time.Millisecond), "2") {
 		t.Error("it hid two senders' complaints behind a second's rest")
 	}
 }
@@ -182,7 +182,7 @@ func TestAConnectorCannotHaveItsRivalRefuse(t *testing.T) {
 func TestAStallerIsTheLastResort(t *testing.T) {
 	b := newBazaar(t)
 	b.answer = func(string, protocol.Hop) (protocol.Refusal, time.Duration) { return protocol.OK, 0 }
-	b.market.peers["cheap"].shun(clock, "0")
+	b.market.peers["cheap"].penalize(clock, "0")
 	b.market.peers["honest"].heed(clock, lane{ledger: "B", destination: "B"}, &protocol.Answer{}) // It had no room a moment ago.
 	if payee, _ := b.order("A:0", 20); payee != "honest" {
 		t.Errorf("the payment goes by %q", payee)

@@ -152,7 +152,7 @@ func (w *Wallet) accuse(p *payment, i int) {
 		if !culprit.avoided(w.now, p.Order.Sender) {
 			slog.Warn("a party did not do its part, and will be avoided", "party", culprit.Name, "payment", p.id)
 		}
-		culprit.shun(w.now, p.Order.Sender)
+		culprit.penalize(w.now, p.Order.Sender)
 		p.culprit, p.refused = culprit.Name, append(p.refused, culprit)
 		w.callOff(p)
 	})

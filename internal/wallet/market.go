@@ -44,8 +44,8 @@ type peer struct {
 
 	rooms map[lane]room
 	// Use it only if there is no other way: for everybody's payments, or for those of the last sender whom it let down.
-	shunned, shunnedByWitness shunning
-	witness                   string
+	penalty, witnessPenalty penalty
+	witness                 string
 	conduct
 
 	forged protocol.Instant // When it last sent a forged charter.
@@ -67,9 +67,9 @@ type room struct {
 const (
 	roomTime = 2 * time.Second
 
-	firstShun   = 4 * time.Second
-	maxShun     = 10 * time.Minute
-	forgiveness = 10 * time.Minute // Without offence, after which strikes start again.
+	firstPenalty = 4 * time.Second
+	maxPenalty   = 10 * time.Minute
+	forgiveness  = 10 * time.Minute // Without offence, after which strikes start again.
 )
 
 // survey meets the directory's members, and keeps what it knows of those that it has met.
@@ -177,7 +177,7 @@ func (p *peer) reachable() bool { return p.linked && !p.silent }
 
 // avoided reports whether a sender should use the connector only if there is no other way.
 func (p *peer) avoided(now protocol.Instant, sender string) bool {
-	return now < max(p.shunned.until, p.resting) || now < p.shunnedByWitness.until && sender == p.witness
+	return now < max(p.penalty.until, p.resting) || now < p.witnessPenalty.until && sender == p.witness
 }
 
 // promising reports whether the connector has room, as far as we know.
@@ -197,32 +197,32 @@ func (p *peer) heed(now protocol.Instant, l lane, m *protocol.Answer) {
 	}
 }
 
-// shun avoids a connector that took an escrow and did not do its part. One sender's word
+// penalize avoids a connector that took an escrow and did not do its part. One sender's word
 // steers only its own payments: a connector may rightly serve a flood last, or turn it away.
-func (p *peer) shun(now protocol.Instant, sender string) {
+func (p *peer) penalize(now protocol.Instant, sender string) {
 	if sender != p.witness {
-		if now.Sub(p.shunnedByWitness.until) <= forgiveness {
-			p.shunned.strike(now)
+		if now.Sub(p.witnessPenalty.until) <= forgiveness {
+			p.penalty.strike(now)
 		}
-		p.witness, p.shunnedByWitness = sender, shunning{}
+		p.witness, p.witnessPenalty = sender, penalty{}
 	}
-	p.shunnedByWitness.strike(now)
+	p.witnessPenalty.strike(now)
 }
 
-// A shunning lasts twice as long at each offence.
-type shunning struct {
+// A penalty lasts twice as long at each offence.
+type penalty struct {
 	until   protocol.Instant
 	strikes int
 }
 
 // strike counts the payments that were already on their way as one offence.
-func (s *shunning) strike(now protocol.Instant) {
+func (s *penalty) strike(now protocol.Instant) {
 	if now < s.until {
 		return
 	}
 	if now.Sub(s.until) > forgiveness {
 		s.strikes = 0
 	}
-	s.until = now.Add(min(firstShun<<s.strikes, maxShun))
+	s.until = now.Add(min(firstPenalty<<s.strikes, maxPenalty))
 	s.strikes = min(s.strikes+1, 10)
 }

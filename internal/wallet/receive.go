@@ -409,7 +409,7 @@ func (w *Wallet) inTurn(o *offer, chore func()) {
 	}, 1, o.origin, o.sender())
 }
 
-// attendOffers does a round's worth of chores, as far as our quota with the notaries goes.
+// attendOffers does a round's worth of chores, as far as our rate limit with the notaries goes.
 func (w *Wallet) attendOffers() {
 	for o := range w.offerTimers.Due(w.now) {
 		if w.offers[o.id] == o {

@@ -219,7 +219,7 @@ func (w *Wallet) noAccount(p *payment) {
 			return
 		}
 		if connector := w.market.peers[p.Hops[0].Payee]; ours && connector != nil {
-			connector.shun(w.now, p.Order.Sender)
+			connector.penalize(w.now, p.Order.Sender)
 			p.Failure, p.refused = failure{protocol.NoSuchPair, connector.Name}, append(p.refused, connector)
 			w.propose(p)
 		} else {

@@ -5,7 +5,7 @@ import (
 	"example.com/relay/internal/protocol"
 )
 
-// All our customers spend the same wallet's room and quotas: in our memory, and with
+// All our customers spend the same wallet's room and rate limits: in our memory, and with
 // each ledger, connector and notary. Shares divide those among the accounts, so that
 // one which asks for too much is told that we are busy, and nobody else is.
 type shares struct {

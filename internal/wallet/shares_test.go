@@ -161,13 +161,13 @@ func TestOneSendersComplaintsSteerOnlyItsOwnPayments(t *testing.T) {
 	now := clock
 	for range 10 {
 		now = now.Add(time.Minute)
-		connector.shun(now, "flood")
+		connector.penalize(now, "flood")
 	}
 	if !connector.avoided(now, "flood") || connector.avoided(now, "other") {
 		t.Error("the connector should be avoided by the one who complained, and by nobody else")
 	}
-	connector.shun(now, "second")
-	if !connector.avoided(now, "other") || connector.avoided(now.Add(firstShun), "other") {
+	connector.penalize(now, "second")
+	if !connector.avoided(now, "other") || connector.avoided(now.Add(firstPenalty), "other") {
 		t.Error("a second sender's complaint should count as the first offence against everybody")
 	}
 }

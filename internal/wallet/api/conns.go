@@ -12,7 +12,7 @@ import (
 // maxConns leaves descriptors for the wallet's links, which settle payments.
 const maxConns = 8192
 
-// Conns bounds the open connections. When there are too many, whoever has most loses its
+// conns bounds the open connections. When there are too many, whoever has most loses its
 // oldest, so nobody can keep a newcomer out. The provider's are not counted.
 type conns struct {
 	max int

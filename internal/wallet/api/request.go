@@ -129,7 +129,7 @@ func status(refusal *client.Error) int {
 // spend makes the caller wait until it has paid for some work.
 func (r *request) spend(units int) error { return r.usage.spend(r.Context(), r.payer(), units) }
 
-// payer names the allowance that a call is counted in. Others can send a customer so many
+// payer names the rate limit that a call is counted in. Others can send a customer so many
 // offers that it is in debt for reading or declining them. Accepting must not wait for either, or find no place.
 func (r *request) payer() string {
 	if r.customer != "" && strings.HasPrefix(r.Pattern, "POST /v1/offers/") {

@@ -38,7 +38,7 @@ const (
 	maxPause = time.Second
 )
 
-// Usage shares the API among its callers: customers, and strangers by their sources.
+// usage shares the API among its callers: customers, and strangers by their sources.
 type usage struct {
 	mu    sync.Mutex
 	work  flow.Limit
