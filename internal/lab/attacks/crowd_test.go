@@ -162,10 +162,7 @@ func TestMadeUpPaymentsDelayNobody(t *testing.T) {
 
 func startCrowd(t *testing.T) *crowd {
 	c := &crowd{Network: start(t, crowdSpec, outsiders...), receiver: protocol.KeyFromSeed([32]byte{1})}
-	for i := range 7 {
-		c.committee.Members = append(c.committee.Members, c.Directory.Member(fmt.Sprint("N", i)).Key)
-	}
-	slices.SortFunc(c.committee.Members, protocol.PublicKey.Compare)
+	c.committee = committeeOf(c.Network, 7)
 	for _, key := range c.committee.Members {
 		c.members = append(c.members, c.Directory.Holder(key).Name)
 	}
@@ -199,9 +196,9 @@ func (c *crowd) attack(ctx context.Context, attacker string, script script, read
 	for ticks := time.Tick(crowdRound); len(rounds) > 0; mesh.Flush() {
 		select {
 		case e := <-mesh.Urgent():
-			mesh.Handle(e, func(string, any) {})
+			mesh.Handle(e, ignore)
 		case e := <-mesh.Events():
-			mesh.Handle(e, func(string, any) {})
+			mesh.Handle(e, ignore)
 		case <-ticks:
 			for member, messages := range rounds[0] {
 				for i := 0; i < len(messages) && c.members[member] != attacker; i++ {
@@ -225,7 +222,8 @@ func (c *crowd) watch(t *testing.T, from time.Time, lasts time.Duration) {
 			o := client.Order{Key: fmt.Sprint(i), Sender: "A:1", Receiver: "B:2", Amount: 1, MaxCost: 200, Mode: client.Atomic}
 			must(a.Pay(ctx, o))
 			p := must(a.Wait(ctx, o.Sender, o.Key))
-			if paid[i] = time.Since(at); p.State != client.Paid {
+			paid[i] = time.Since(at)
+			if p.State != client.Paid {
 				t.Errorf("an accepted payment was %s: %v", p.State, p.Failure)
 			}
 		})

@@ -60,11 +60,7 @@ func TestVerdictsAreLate(t *testing.T) {
 func late(t *testing.T, attacker string, lasts time.Duration, act attack) {
 	n := start(t, spec)
 	ctx, a, b := t.Context(), must(n.Client("A")), must(n.Client("B"))
-	var committee protocol.Committee
-	for i := range 4 {
-		committee.Members = append(committee.Members, n.Directory.Member(fmt.Sprint("N", i)).Key)
-	}
-	slices.SortFunc(committee.Members, protocol.PublicKey.Compare)
+	committee := committeeOf(n, 4)
 	must(0, b.SetAutoAccept(ctx, "B:2", true))
 
 	began, deadlines := time.Now(), []time.Duration{5 * time.Second, 10 * time.Second, 20 * time.Second, 40 * time.Second}
@@ -85,17 +81,7 @@ func late(t *testing.T, attacker string, lasts time.Duration, act attack) {
 		defer stop()
 		c := must(n.Config(attacker))
 		mesh := must(link.New(ctx, c.Key, c.Network))
-		for round, ticks := 0, time.Tick(100*time.Millisecond); ctx.Err() == nil; mesh.Flush() {
-			select {
-			case e := <-mesh.Urgent():
-				mesh.Handle(e, func(string, any) {})
-			case e := <-mesh.Events():
-				mesh.Handle(e, func(string, any) {})
-			case <-ticks:
-				act(round, c, committee.ID(), mesh)
-				round++
-			}
-		}
+		serve(ctx, mesh, ignore, 100*time.Millisecond, func(round int) { act(round, c, committee.ID(), mesh) })
 	})
 	work.Go(func() { // Meanwhile, payments that their receiver accepts at once.
 		for i := 0; time.Since(began) < lasts-5*time.Second; i++ {

@@ -31,28 +31,20 @@ func newLiar(t *testing.T, c *config.Node) *liar {
 		case *protocol.Request:
 			mesh.Send(from, &protocol.Reply{Tag: m.Tag, Refusal: protocol.NotFound}, false)
 		case *protocol.Watch:
-			if mesh.Send(from, &protocol.Changes{Stream: m.Stream, Live: true}, false); from == "C" {
+			mesh.Send(from, &protocol.Changes{Stream: m.Stream, Live: true}, false)
+			if from == "C" {
 				stream = m.Stream
 				x.watched.Store(true)
 			}
 		}
 	}
-	go func() {
-		for pace := time.Tick(30 * time.Millisecond); t.Context().Err() == nil; mesh.Flush() {
-			select {
-			case e := <-mesh.Urgent():
-				mesh.Handle(e, step)
-			case e := <-mesh.Events():
-				mesh.Handle(e, step)
-			case <-pace:
-				if len(x.lies) > 0 {
-					lie := <-x.lies
-					lie.Stream, lie.Live = stream, true
-					mesh.Send("C", &lie, false)
-				}
-			}
+	go serve(t.Context(), mesh, step, 30*time.Millisecond, func(int) {
+		if len(x.lies) > 0 {
+			lie := <-x.lies
+			lie.Stream, lie.Live = stream, true
+			mesh.Send("C", &lie, false)
 		}
-	}()
+	})
 	return x
 }
 

@@ -4,6 +4,7 @@ package attacks_test
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,7 +13,9 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/link"
 	"example.com/relay/internal/local"
+	"example.com/relay/internal/protocol"
 )
 
 // The bounds are those of the ordinary workloads: worst = 1.9 s, and a connector's gap is 4.8 s.
@@ -64,3 +67,29 @@ func start(t *testing.T, spec string, attackers ...string) *local.Network {
 	time.Sleep(2 * time.Second)
 	return n
 }
+
+// committeeOf is the committee of the first so many notaries.
+func committeeOf(n *local.Network, notaries int) (committee protocol.Committee) {
+	for i := range notaries {
+		committee.Members = append(committee.Members, n.Directory.Member(fmt.Sprint("N", i)).Key)
+	}
+	slices.SortFunc(committee.Members, protocol.PublicKey.Compare)
+	return committee
+}
+
+// serve gives what an attacker's mesh receives to hear, and calls act once in each period, until ctx ends.
+func serve(ctx context.Context, mesh *link.Mesh, hear func(from string, input any), period time.Duration, act func(round int)) {
+	for round, ticks := 0, time.Tick(period); ctx.Err() == nil; mesh.Flush() {
+		select {
+		case e := <-mesh.Urgent():
+			mesh.Handle(e, hear)
+		case e := <-mesh.Events():
+			mesh.Handle(e, hear)
+		case <-ticks:
+			act(round)
+			round++
+		}
+	}
+}
+
+func ignore(string, any) {}

@@ -143,11 +143,7 @@ func TestOneWalletCannotSlowAnothersCustomers(t *testing.T) {
 	defer work.Wait()
 	defer stop()
 
-	var committee protocol.Committee
-	for i := range 4 {
-		committee.Members = append(committee.Members, n.Directory.Member(fmt.Sprint("N", i)).Key)
-	}
-	slices.SortFunc(committee.Members, protocol.PublicKey.Compare)
+	committee := committeeOf(n, 4)
 	c := must(n.Config("Z/wallet"))
 	mesh := must(link.New(ctx, c.Key, c.Network))
 	must(0, mesh.Listen(c.Listen))
@@ -174,18 +170,12 @@ func TestOneWalletCannotSlowAnothersCustomers(t *testing.T) {
 				answers.Add(1)
 			}
 		}
-		for i, ticks := 0, time.Tick(10*time.Millisecond); ctx.Err() == nil; mesh.Flush() {
-			select {
-			case e := <-mesh.Urgent():
-				mesh.Handle(e, count)
-			case e := <-mesh.Events():
-				mesh.Handle(e, count)
-			case <-ticks:
-				for end := i + 200; i < end; i++ {
-					madeUp(i)
-				}
+		const each = 200
+		serve(ctx, mesh, count, 10*time.Millisecond, func(round int) {
+			for i := range each {
+				madeUp(round*each + i)
 			}
-		}
+		})
 	})
 	newBystanders(t, n).payUntil(ctx)
 	if answers.Load() == 0 {

@@ -3,7 +3,6 @@ package attacks_test
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -25,11 +24,7 @@ func TestWithdrawalsDoNotDelayAnotherWalletsSignatures(t *testing.T) {
 	defer work.Wait()
 	defer stop()
 
-	var committee protocol.Committee
-	for i := range 4 {
-		committee.Members = append(committee.Members, n.Directory.Member(fmt.Sprint("N", i)).Key)
-	}
-	slices.SortFunc(committee.Members, protocol.PublicKey.Compare)
+	committee := committeeOf(n, 4)
 	c := must(n.Config("Z/wallet"))
 	mesh := must(link.New(ctx, c.Key, c.Network))
 	must(0, mesh.Listen(c.Listen))
@@ -51,21 +46,16 @@ func TestWithdrawalsDoNotDelayAnotherWalletsSignatures(t *testing.T) {
 				declined++
 			}
 		}
-		for i, ticks := 0, time.Tick(10*time.Millisecond); ctx.Err() == nil; mesh.Flush() {
-			select {
-			case e := <-mesh.Urgent():
-				mesh.Handle(e, count)
-			case e := <-mesh.Events():
-				mesh.Handle(e, count)
-			case <-ticks:
-				for end := i + 40; i < end; i++ {
-					withdraw(i)
-				}
+		const each = 40
+		serve(ctx, mesh, count, 10*time.Millisecond, func(round int) {
+			for i := range each {
+				withdraw(round*each + i)
 			}
-		}
+		})
 	})
 	newBystanders(t, n).payUntil(ctx)
-	if work.Wait(); declined < 10_000 {
+	work.Wait()
+	if declined < 10_000 {
 		t.Errorf("only %d were declined", declined)
 	}
 }
