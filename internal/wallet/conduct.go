@@ -10,6 +10,8 @@ import (
 // Listing the lowest price costs nothing, and puts a connector on every route. This file keeps one
 // that does not live up to its list from holding up payments which others would carry. None of it
 // refuses a payment: a connector with a bad record is still used when there is no other way.
+
+// conduct is what we have seen of a connector's answers.
 type conduct struct {
 	lag     time.Duration    // A moving average of how long its answers come after the receiver's.
 	resting protocol.Instant // It has let a proposal time out, and is passed over until then.

@@ -53,8 +53,8 @@ func (o *origin) backlogged(committee protocol.CommitteeID, sender string) bool 
 	return senders[sender] > 0 || len(senders) > 1
 }
 
-func (o *origin) countOverdue(of *offer, n int) {
-	committee, sender := of.terms.Committee, of.sender()
+func (o *origin) countOverdue(answered *offer, n int) {
+	committee, sender := answered.terms.Committee, answered.sender()
 	if o.overdue[committee] == nil {
 		o.overdue[committee] = map[string]int{}
 	}

@@ -12,7 +12,6 @@ import (
 const (
 	pageSize  = 200
 	traceTime = 2 * time.Second // After this, a ledger that has not answered is "unknown".
-
 )
 
 // Info describes the wallet.

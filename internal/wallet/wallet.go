@@ -77,14 +77,13 @@ func New(c *config.Node, now protocol.Instant) (*Wallet, error) {
 	w := &Wallet{
 		config: c, now: now, started: now, postbox: protocol.NewPostbox(c.Key), listing: listing,
 		charters: protocol.Chartered{}, records: map[protocol.CommitteeID]*protocol.Committee{},
-		market: market{inquiries: flow.Limit{PerSecond: 1, Burst: 2 * inquiryCost}},
+		market: market{inquiries: flow.Limit{PerSecond: 1, Burst: 2 * inquiryCost}, listings: newListings()},
 		gate:   gate{window: maxPayments}, sending: newSending(), receiving: newReceiving(), shares: newShares(), counts: newCounts(),
 		sweeping: sweeping{loose: map[paymentKey]uint64{}}, customers: map[string]bool{}, autoAccept: map[string]bool{},
 	}
 	w.ledgers = ledgerclient.NewSet(c.Network, &w.out)
 	w.home = w.ledgers.Of(c.Self().Ledger)
 	w.home.Watch(protocol.Watch{After: protocol.Present, Held: true, Proofs: true}, w.changed)
-	w.market.listings = newListings()
 	w.survey()
 	return w, nil
 }
