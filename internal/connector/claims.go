@@ -43,7 +43,8 @@ type claim struct {
 func (v *venue) claimsFor(paidOn *venue) *claims {
 	i := slices.IndexFunc(v.claims, func(q *claims) bool { return q.paidOn == paidOn })
 	if i < 0 {
-		i, v.claims = len(v.claims), append(v.claims, &claims{paidOn: paidOn})
+		i = len(v.claims)
+		v.claims = append(v.claims, &claims{paidOn: paidOn})
 	}
 	return v.claims[i]
 }

@@ -107,7 +107,8 @@ func (l *leader) admit(m *command) protocol.Refusal {
 		return protocol.Busy
 	}
 	room.Take(m.holder(), m.size)
-	m.arrival, l.intake.arrived = l.group.Moment(), append(l.intake.arrived, m)
+	m.arrival = l.group.Moment()
+	l.intake.arrived = append(l.intake.arrived, m)
 	l.enterQueue()
 	return protocol.OK
 }
@@ -131,7 +132,8 @@ func (l *leader) enterQueue() {
 			break
 		}
 		account, work := l.appraise(m)
-		m.cost, entered = m.size+work, entered+1
+		m.cost = m.size + work
+		entered++
 		switch {
 		case m.bulk:
 			in.queue.Push(m, m.cost, "!bulk", m.caller.name)

@@ -104,7 +104,8 @@ func (qs *questions) fresh(held func(protocol.EscrowID) bool) (opened []*questio
 	for q := range qs.waiting.Serve(func(q *question) bool { return qs.room.Fits(q.payer, 1) }) {
 		if held(q.ID) {
 			qs.room.Take(q.payer, 1)
-			qs.open[q.ID], opened = q, append(opened, q)
+			qs.open[q.ID] = q
+			opened = append(opened, q)
 		}
 		if full := !qs.room.Fits("", 1); full || len(opened) == askLimit {
 			qs.stirred = !full
@@ -125,7 +126,8 @@ func (qs *questions) overdue(now protocol.Instant) (due []*question) {
 	}
 	for q := range qs.repeats.Due(now) {
 		if qs.open[q.ID] == q {
-			due, qs.repeated = append(due, q), now
+			due = append(due, q)
+			qs.repeated = now
 		}
 		if len(due) == limit {
 			break

@@ -338,7 +338,8 @@ func (v *verdicts) genuine(seal *protocol.Seal, committee *protocol.Committee) b
 // reserve takes note that verdicts are queued, and drops repeats, which would be padding. It sets apart
 // those of senders that have many waiting: one page holds everyone's, and dust may be slow to settle.
 func (l *leader) reserve(proven []protocol.Proven) (light, bulk []protocol.Proven) {
-	v, light := &l.verdicts, proven[:0]
+	v := &l.verdicts
+	light = proven[:0]
 	for _, p := range proven {
 		id := p.Verdict.Payment
 		if _, repeated := v.queued[id]; repeated {

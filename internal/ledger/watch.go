@@ -156,7 +156,8 @@ func (l *leader) show(c *caller, p party, e *protocol.Escrow) int {
 		p.payer && e.State != protocol.Prepared && e.Terms.Mode == protocol.Universal
 	l.changes(c, urgent)
 	size := book.Size(&view)
-	c.stream.escrows, c.stream.size = append(c.stream.escrows, view), c.stream.size+size
+	c.stream.escrows = append(c.stream.escrows, view)
+	c.stream.size += size
 	return size
 }
 

@@ -158,7 +158,9 @@ func (c *conn) split(buf []byte) (e Event, extra int, rest []byte, err error) {
 		if take := c.mesh.Shortcut; !c.heard || take == nil || !take(c.key, value) {
 			e.messages = append(e.messages, message{value, headerSize + size + messageWeight})
 		}
-		c.heard, extra, buf = true, extra+messageCost+items*itemCost, buf[headerSize+size:]
+		c.heard = true
+		extra += messageCost + items*itemCost
+		buf = buf[headerSize+size:]
 	}
 	return e, extra, buf, nil
 }
