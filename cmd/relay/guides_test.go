@@ -252,6 +252,8 @@ func TestFirmsAssembleAndChangeANetworkByTheGuides(test *testing.T) {
 	c.stop()
 	c.balances["japan:ada"] += 1000 // What savanna took out.
 	for account, want := range c.balances {
+		// An atomic payment's hops settle in parallel, so its sender can hear before its receiver is credited.
+		t.eventually(fmt.Sprintf("%s to have %d", account, want), func() bool { return c.balance(account) >= want })
 		if got := c.balance(account); got != want {
 			t.Errorf("%s has %d, and its payments imply %d", account, got, want)
 		}
