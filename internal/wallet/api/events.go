@@ -187,11 +187,26 @@ func (s *stream) add(events ...client.Event) *stream {
 		if e := &events[i]; wallet.Concerns(&e.Payment, s.customer) {
 			s.cursor = max(s.cursor, e.Cursor)
 			fmt.Fprintf(s, "id: %d\ndata: ", s.cursor)
-			_ = json.NewEncoder(s).Encode(e) // Every field can be encoded.
+			s.encode(*e)
 			s.WriteByte('\n')
 		}
 	}
 	return s
+}
+
+// encode writes an event as one line of JSON. A receipt is most of it, and comes last. The
+// wallet has encoded that already, so it is copied in: the encoder would parse it all again.
+func (s *stream) encode(e client.Event) {
+	const end = "}}\n"
+	receipt := e.Payment.Receipt
+	e.Payment.Receipt = nil
+	_ = json.NewEncoder(s).Encode(&e) // Every field can be encoded.
+	if len(receipt) > 0 {
+		s.Truncate(s.Len() - len(end))
+		s.WriteString(`,"receipt":`)
+		s.Write(receipt)
+		s.WriteString(end)
+	}
 }
 
 // addOffers lets offers overtake the past, since money is held until they are
