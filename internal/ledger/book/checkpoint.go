@@ -124,6 +124,7 @@ func (b *Book) restore(kind byte, name, value []byte) bool {
 		if wire.Decode(value, &h.Escrow) != nil || b.Holders(h.Payer) == nil {
 			return false
 		}
+		h.payment = paymentOf(&h.Terms)
 		b.escrows.add(h, b.Holders(h.Payer).Owner)
 		return true
 	}

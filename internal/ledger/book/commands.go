@@ -167,6 +167,7 @@ func (b *Book) void(c *Command, m *protocol.Void) Result {
 func (b *Book) prepare(c *Command, m *protocol.Prepare) Result {
 	id, slot := b.slot(c, m.Slot)
 	atomic, charter := m.Terms.Mode == protocol.Atomic, b.charters[m.Terms.Committee]
+	payment := paymentOf(&m.Terms)
 	switch {
 	case slot.Escrow != nil:
 		return repeat(slot.Escrow, m)
@@ -184,12 +185,12 @@ func (b *Book) prepare(c *Command, m *protocol.Prepare) Result {
 		return Result{Refusal: protocol.InsufficientFunds}
 	case !b.escrows.room.Fits(string(c.Caller[:]), Size(m), m.Payer):
 		return Result{Refusal: protocol.OverLimit}
-	case atomic && b.hopsOf(c.Caller, &m.Terms) >= protocol.MaxHops:
+	case atomic && b.hopsOf(c.Caller, payment) >= protocol.MaxHops:
 		return Result{Refusal: protocol.OverLimit} // One verdict settles them all at once.
 	}
 	b.adjust(m.Payer, -m.Amount, m.Amount)
 	b.cursor++
-	h := &held{Escrow: protocol.Escrow{ID: id, Prepare: *m, Cursor: b.cursor, PreparedAt: b.now}}
+	h := &held{Escrow: protocol.Escrow{ID: id, Prepare: *m, Cursor: b.cursor, PreparedAt: b.now}, payment: payment}
 	b.escrows.add(h, c.Caller)
 	b.changed(&h.Escrow)
 	return Result{}

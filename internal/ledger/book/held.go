@@ -50,12 +50,20 @@ func newEscrows() escrows {
 	}
 }
 
+// paymentOf is what a held escrow is filed under: its payment's ID if it is atomic, and otherwise zero.
+func paymentOf(terms *protocol.Terms) protocol.PaymentID {
+	if terms.Mode != protocol.Atomic {
+		return protocol.PaymentID{}
+	}
+	return terms.ID()
+}
+
 func (s *escrows) add(h *held, owner protocol.PublicKey) {
 	s.byID[h.ID] = h
 	s.byCursor = append(s.byCursor, cursorEntry{h.Cursor, h})
 	s.room.Take(string(owner[:]), Size(&h.Prepare), h.Payer)
 	if h.Terms.Mode == protocol.Atomic {
-		h.payment, h.due = h.Terms.ID(), h.Terms.Deadline
+		h.due = h.Terms.Deadline
 		s.byPayment[h.payment] = append(s.byPayment[h.payment], h)
 		heap.Push(&s.deadlines, h)
 	} else {
@@ -159,8 +167,8 @@ func (b *Book) FirstAwaiting(payment protocol.PaymentID) *protocol.Escrow {
 }
 
 // hopsOf counts the atomic escrows that a key has prepared for a payment.
-func (b *Book) hopsOf(owner protocol.PublicKey, terms *protocol.Terms) (n int) {
-	for _, h := range b.escrows.byPayment[terms.ID()] {
+func (b *Book) hopsOf(owner protocol.PublicKey, payment protocol.PaymentID) (n int) {
+	for _, h := range b.escrows.byPayment[payment] {
 		if b.Holders(h.Payer).Owner == owner {
 			n++
 		}
