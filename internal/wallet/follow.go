@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"time"
@@ -29,6 +30,16 @@ type pursuit struct {
 	// outcome is the receiver's word that it will never sign: Withdrawn at our
 	// request, or Declined by its own wish. It is UnknownAccount if there is no such receiver.
 	outcome protocol.Refusal
+	trail   trail
+}
+
+// A trail is how far an attempt has come, timed by our own clock. A ledger between ours and the
+// receiver's can keep blame in doubt for ever, by its silence or by its times. The connector at
+// the end of the trail chose to trade on both its ledgers, so it answers for them.
+type trail struct {
+	hops  int // Shown to be as agreed, from the first on.
+	since protocol.Instant
+	due   protocol.Instant // When the next hop must have been shown. Zero until we have asked for it after its leeway.
 }
 
 // leeway is how long the connector between two hops may take.
@@ -111,13 +122,18 @@ func (w *Wallet) investigate(p *payment) {
 		w.after(w.patience(p), p, w.investigate)
 		p.looks++
 	}
+	unexplained := p.stage == held && p.culprit == "" && !p.barred && p.outcome == protocol.OK
+	if t := p.trail; unexplained && t.due != 0 && w.now > t.due && t.hops < len(p.Hops) {
+		w.convict(p, w.market.peers[p.Hops[t.hops-1].Payee])
+		return
+	}
 	if p.culprit != "" || p.barred {
 		w.callOff(p)
 	}
 	if p.culprit != "" {
 		return
 	}
-	same := p.sameAttempt()
+	same, asked := p.sameAttempt(), w.now
 	w.sight(p, 0, func(sightings []*protocol.Sighting) {
 		if !same() || p.culprit != "" {
 			return
@@ -126,10 +142,32 @@ func (w *Wallet) investigate(p *payment) {
 			p.barred = true
 			w.callOff(p)
 		}
-		if i := w.blame(p, sightings); i > 0 {
-			w.accuse(p, i)
+		wrong := w.blame(p, sightings)
+		w.extendTrail(p, asked, sightings, wrong)
+		if wrong > 0 {
+			w.accuse(p, wrong)
 		}
 	})
+}
+
+// extendTrail takes the answers to one look, and the hop that they show to be wrong, if any.
+func (w *Wallet) extendTrail(p *payment, asked protocol.Instant, sightings []*protocol.Sighting, wrong int) {
+	shown := 0
+	for shown < cmp.Or(wrong, len(sightings)) && sightings[shown] != nil && sightings[shown].Found {
+		shown++
+	}
+	t, last := &p.trail, sightings[len(sightings)-1]
+	switch {
+	case shown > t.hops:
+		*t = trail{hops: shown, since: w.now}
+	case t.due != 0, t.hops == 0, t.hops >= len(p.Hops), asked >= p.Deadline:
+	case last == nil, last.State == protocol.Executed: // The receiver's ledger may be at fault, or nobody is.
+	default:
+		in, out := p.Hops[t.hops-1], p.Hops[t.hops]
+		if l := w.config.Network.Ledger(out.Ledger); l != nil && asked.Sub(t.since) > w.leeway(in, out) {
+			t.due = asked.Add(l.Bounds().Worst())
+		}
+	}
 }
 
 // accuse lays a hop that went wrong at the door of its payer, unless the ledger
@@ -146,16 +184,21 @@ func (w *Wallet) accuse(p *payment, i int) {
 		} else if r.Refusal == protocol.UnknownAccount {
 			culprit = w.market.peers[hop.Payee]
 		}
-		if culprit == nil {
-			return
-		}
-		if !culprit.avoided(w.now, p.Order.Sender) {
-			slog.Warn("a party did not do its part, and will be avoided", "party", culprit.Name, "payment", p.id)
-		}
-		culprit.penalize(w.now, p.Order.Sender)
-		p.culprit, p.refused = culprit.Name, append(p.refused, culprit)
-		w.callOff(p)
+		w.convict(p, culprit)
 	})
+}
+
+// convict avoids a party and calls the attempt off, unless the party has left the directory.
+func (w *Wallet) convict(p *payment, culprit *peer) {
+	if culprit == nil {
+		return
+	}
+	if !culprit.avoided(w.now, p.Order.Sender) {
+		slog.Warn("a party did not do its part, and will be avoided", "party", culprit.Name, "payment", p.id)
+	}
+	culprit.penalize(w.now, p.Order.Sender)
+	p.culprit, p.refused = culprit.Name, append(p.refused, culprit)
+	w.callOff(p)
 }
 
 // blame finds the first hop whose payer was given what it agreed to, and did not
