@@ -294,3 +294,21 @@ func TestAnotherLedgerCannotSpoilATrace(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// A ledger refuses escrows to a payee that leaves its changes unread, and the payee can go on agreeing.
+func TestAConnectorThatTheLedgerWillNotPayCannotFailOurPayments(t *testing.T) {
+	c := newCounter(t)
+	c.list("cheap", protocol.Pair{From: "A", To: "B", Num: 1, Den: 1})
+	c.list("1", protocol.Pair{From: "A", To: "B", Num: 1, Den: 1, Fee: 6})
+	c.pay("A:0", "k", "B:0")
+	for _, want := range []string{"cheap", "honest"} {
+		tag, prepare := c.agree()
+		if prepare.Payee != want {
+			t.Fatalf("it pays %s, not %s", prepare.Payee, want)
+		}
+		c.step("A/0", &protocol.Reply{Tag: tag, Refusal: protocol.OverLimit})
+	}
+	if len(c.questions) > 0 {
+		t.Error("it goes on asking, though the limit must be the sender's own")
+	}
+}

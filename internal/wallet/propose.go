@@ -31,6 +31,7 @@ type proposal struct {
 	open     int
 	failed   bool    // Somebody has refused in this round.
 	limited  bool    // Some connector had the money, but not for this payment.
+	crowded  bool    // Our ledger has refused a first hop as over its limits.
 	away     []*peer // Connectors that refused for a passing reason.
 
 	invited  protocol.Instant // When the receiver answered in this round, if it has.

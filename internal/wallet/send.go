@@ -200,9 +200,15 @@ func (w *Wallet) prepare(p *payment) {
 			return // The ledger's changes tell the rest.
 		}
 		w.release(p, nil)
-		if r.Refusal == protocol.UnknownAccount && len(p.Hops) > 1 {
+		switch connector := w.market.peers[first.Payee]; {
+		case r.Refusal == protocol.UnknownAccount && len(p.Hops) > 1:
 			w.noAccount(p)
-		} else if !w.inSlot(r) {
+		case w.inSlot(r):
+		case r.Refusal == protocol.OverLimit && len(p.Hops) > 1 && connector != nil && !p.crowded:
+			// The limit is the sender's own, or the connector leaves its changes unread. One try without it tells which.
+			p.crowded, p.Failure, p.refused = true, failure{r.Refusal, w.home.Ledger.ID}, append(p.refused, connector)
+			w.propose(p)
+		default:
 			w.doubt(p)
 			w.close(p, failure{r.Refusal, w.home.Ledger.ID})
 		}
