@@ -105,3 +105,21 @@ across a failover or a full backlog, queued expiries, and the client's lanes. Th
 
 The older tests were checked too, and all 27 planted bugs were caught. The first attack on a connector had come to run only with the connector down, and now runs
 both ways: with it up, the claim takes 5 ms. `resume-from-present` had come to plant two bugs, and no test caught the first alone; now one does.
+
+## The wallets, again
+
+A connector and another wallet attacked, on real cores in the simulator. No attack took money or changed an answer. Three let one connector with the lowest
+price fail everybody's payments for good, because the wallet never came to avoid it.
+
+| Attack | Before | The mend | Test |
+|---|---|---|---|
+| It lists a way through a ledger that does not answer the sender's probes, and stalls | Blame needed every ledger's word, so all four payments stayed locked, and each went the same way | The wallet also times the furthest hop by its own clock. The first atomic payment is paid by another route within 6 s, and the next goes round. | `rerouting.txt` |
+| It leaves its changes unread and goes on agreeing, so that the sender's ledger refuses escrows to it | The payment was refused, and no other route tried | One more try without that connector | `TestAConnectorThatTheLedgerWillNotPayCannotFailOurPayments` |
+| The same in the second hop, after 9,000 payments | Twelve minutes later a payment still failed, and the honest first connector was blamed | A ledger does not shield a payee that takes over 10 s to read a window, so the stall is seen to be its own | `TestADeafConnectorCannotFrameTheOneBefore` |
+
+The last mend is partial. A sender cannot tell a payee that reads slowly from a payer that floods it, so one that reads just fast enough can still have some escrows
+refused and their payer blamed. We did not try that. Blaming the payee on the payer's word would let any connector frame the next.
+
+These held. In 3,000 seeds with the usual faults, one connector or wallet also sent false and repeated answers, progress, invitations, withdrawals and
+signed listings with absurd gaps, rates and trust. Nothing panicked, and the audit's only complaint, in 12 seeds, was that the liar itself had been blamed.
+That fuzzer is not kept. Open Payments and webhooks were read and not attacked, and no fault was found.

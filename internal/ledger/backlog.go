@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"time"
+
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledger/book"
 	"example.com/relay/internal/protocol"
@@ -15,6 +17,8 @@ const (
 	windowChunks = 4
 	// maxBacklog is in changes. A stream with more reads the rest from the book, in order.
 	maxBacklog = 1 << 20
+	// A watcher that takes longer than this over a window is as good as down.
+	windowTime = 10 * time.Second
 )
 
 // crowded is how many bytes may wait under each level of a path before its payer may add no more.
@@ -24,6 +28,10 @@ var crowded = [...]int{256 << 20, 64 << 20, 16 << 20, 4 << 20}
 type backlog struct {
 	windowed            bool   // The caller has asked for flow control.
 	sent, marked, taken uint64 // In bytes: all so far, those followed by a Taken, and those whose Taken has come back.
+
+	// When it last began on a window with a backlog behind it, and how much it had taken by then.
+	since       protocol.Instant
+	takenBefore uint64
 
 	queue flow.Queue[*change]
 	order []*change // By cursor. The first has not been sent.
@@ -75,7 +83,11 @@ func (b *backlog) oldest() uint64 {
 // taken moves a stream's window. The operator's stream has none, since an audit wants every change in order.
 func (l *leader) taken(c *caller, m *protocol.Taken) {
 	if s := c.stream; s != nil && s.Stream == m.Stream && !c.operator {
-		s.backlog.windowed, s.backlog.taken = true, min(max(s.backlog.taken, m.Bytes), s.backlog.sent)
+		b := &s.backlog
+		b.windowed, b.taken = true, min(max(b.taken, m.Bytes), b.sent)
+		if b.taken-b.takenBefore >= uint64(windowChunks*l.chunk) {
+			b.since, b.takenBefore = l.now, b.taken
+		}
 	}
 }
 
@@ -94,7 +106,11 @@ func (l *leader) full(s *stream) bool {
 
 // offer sends a change if it can, and otherwise adds it to the backlog.
 func (l *leader) offer(c *caller, p party, e *protocol.Escrow) {
-	if b := &c.stream.backlog; !b.windowed || b.queue.Len() == 0 && l.open(c.stream) {
+	b := &c.stream.backlog
+	if b.queue.Len() == 0 {
+		b.since, b.takenBefore = l.now, b.taken
+	}
+	if !b.windowed || b.queue.Len() == 0 && l.open(c.stream) {
 		b.sent += uint64(l.show(c, p, e))
 	} else {
 		b.push(c, p, e, l.book.Holders(e.Payer))
@@ -141,7 +157,8 @@ func (l *leader) drainBacklogs() {
 }
 
 // crowds reports whether a command would pay someone who has yet to hear of too much from the same
-// source. Refusing it keeps the backlog short at the cost of that source alone.
+// source. Refusing it keeps the backlog short at the cost of that source alone. A payee that
+// does not read is paid all the same, or it could have its payers blamed for the refusals.
 func (l *leader) crowds(c *caller, command wire.Value) bool {
 	var p *protocol.Prepare
 	switch m := command.(type) {
@@ -157,7 +174,7 @@ func (l *leader) crowds(c *caller, command wire.Value) bool {
 		return false
 	}
 	payee := l.callers[holders.Owner]
-	if payee == nil || payee.stream == nil || payee.stream.backlog.queue.Len() == 0 {
+	if payee == nil || payee.stream == nil || payee.stream.backlog.queue.Len() == 0 || l.now.Sub(payee.stream.backlog.since) > windowTime {
 		return false
 	}
 	source := path(c.key, p)
