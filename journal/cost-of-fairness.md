@@ -4,7 +4,9 @@
 they raised CPU by only 4%, but the median payment went from about 200 ms to 300, and runs failed when the host took back a little CPU.
 
 **Decision.** The cost is mostly one defence, and we keep it: each ledger on a route checks the receiver's signature. The queues, windows and
-pacing stay as they are, since changing them gained nothing. Two small savings went in. **They did not win the latency back.**
+pacing stay as they are, since changing them gained nothing. Two small savings went in. **They did not win the latency back, and the highest rate is
+probably a little under nine tenths of what it was.** At 28.8 million the new code passes short runs, but is slower than the old at 32, and its median rises as they go on.
+We have not found either's highest rate in runs of full length.
 
 | Where the extra CPU goes | Share of the profile |
 |---|---|
@@ -50,6 +52,8 @@ No run from the third group on had a breach.
 | | With three savings (below) | 418, 1,241; 308, 498 | 3.25, 3.14 | 26, 2 | The first **failed**. Wallets 0.65, 0.64 |
 | | … and no sleep while input waits | 632, 2,548; 304, 508 | 3.29, 3.17 | 19, 1 | The first **failed** |
 | | … or rounds up to 10 ms apart, not 6 | 328, 552; 305, 491 | 3.13, 3.15 | 3, 1 | |
+| 32, 11, 1303 | 774206f | 471, 1,676; 329, 662; 284, 518 | 2.54, 2.61, 2.67 | 44, 22, 8 | The VM's first run **failed** |
+| 28.8, 11, 1303, by turns with those | ad7d2a7, with the two savings that were kept | 439, 918; 398, 771 | 3.04, 3.05 | 23, 11 | Both passed |
 | 14, 15, 1302 | 774206f; c2f0adc | 68, 132; 62, 112 | 4.41; 5.06 | – | On a machine with other work |
 
 On 8 cores, 5 million an hour overloaded both: 774206f paid 84% at 5.66 ms each, and c2f0adc, in that VM's first run, 67% at 7.59.
@@ -73,7 +77,7 @@ Those marked "no" were a line or two each, and are not in the history.
 `Taken`. Only the first was tried directly. The others would each lengthen one stage, and no stage stands out.
 
 **Not explained.** On `corridor` at 30 million an hour, ledger leaders used 0.95 of a core against 0.71, and ledgers wrote 8.4 kB a payment against 7.05. The signatures would
-account for about 0.2 of a core there. We did not run it again. On `meridian` ledgers write what they did: 14.9 to 16.5 kB in runs that paid everyone, against 15.0 to 16.4.
+account for about 0.2 of a core there. We did not run it again. On `meridian` ledgers write what they did: 14.9 to 16.5 kB in runs that paid everyone, against 14.9 to 16.4.
 
 ## The limit on a peer
 
