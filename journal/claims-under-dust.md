@@ -38,6 +38,21 @@ With a connector flooding a line of three ledgers, 99.76% of 5,937 other payment
 
 None of the other options here was built. Each fails one of the attacks by its design.
 
+## With the fixes taken out
+
+We ran the first attack again, with the connector up, after all the later changes. In every row the connector also left the junk alone, and did not hand it back.
+Each row is one run on 8 cores.
+
+| Also taken out | From the thief's claim to the connector's |
+|---|---|
+| The stream's window | 10 ms |
+| The window and the `Executions` poll | 22 ms |
+| The poll and the turns of expiries, so that they all went at once | 10 ms |
+| The window and the turns of expiries | 103 ms |
+| All three | **Robbed** of 30,000,000 cents: it took 7.3 s, and had 5.8 s |
+
+So any one of the three stops this attack by itself. We had expected that taking out the window would be enough, and had not counted the turns of expiries as a defence.
+
 ## What went wrong on the way
 
 - **Another fix blunted the attack.** Once connectors handed back escrows that they could not read, the dust no longer stayed parked, and the attack passed

@@ -123,3 +123,24 @@ refused and their payer blamed. We did not try that. Blaming the payee on the pa
 These held. In 3,000 seeds with the usual faults, one connector or wallet also sent false and repeated answers, progress, invitations, withdrawals and
 signed listings with absurd gaps, rates and trust. Nothing panicked, and the audit's only complaint, in 12 seeds, was that the liar itself had been blamed.
 That fuzzer is not kept. Open Payments and webhooks were read and not attacked, and no fault was found.
+
+## The ledgers and connectors, again
+
+Another reviewer looked for faults in those mends, and at what they had not reached. Three small faults are mended, each shown on one package. **Two larger ones are not,** and their tests are not in the tree.
+
+| Attack | Before | The mend | Test |
+|---|---|---|---|
+| Another ledger answers a wallet's probes, but never the question that comes before an accusation | 100 questions of 100 waited, each keeping its payment in memory, with no bound | They take the probes' room | `TestAnotherLedgerCannotMakeQuestionsPileUp` |
+| Twenty senders at one wallet fill its room for withdrawals at another | No other sender's withdrawal was heeded | A reserve | `TestAFewSendersCannotUseUpAWalletsWithdrawals` |
+| Twenty-six addresses fill the strangers' room in Open Payments | A newcomer was refused as `busy` | A reserve | `TestAFewAddressesCannotTakeEveryStrangersRoom` |
+
+**Many members can rob a connector.** We repeated the attack with 88,000 forwarded cents, while other members with accounts each claimed an escrow of their own 3,000 times, and then the next.
+With one such member the connector claimed in 1 ms, and with six in 4 ms. With 24 it was **robbed**: its escrow was refunded, 14.5 s after it had paid. These are single runs on real processes,
+with the attackers on the same 8 cores. Giving repeats no urgent share would stop this form, but not members who park escrows first. A mend must reserve a rate of claims for each connector, which then takes on no more than that.
+
+**A stranger at a member's own address delays its dialling.** With 2,000 empty connections a second from that address, the member got through in 2.0 to 2.1 s, after two to four dials, in three runs.
+From another address it took 2 ms. A connector that restarts could spend its gap on that. A mend needs a cheap proof of membership in the dialler's first message, which changes the handshake.
+
+The rest was only read. We found no way for an ordinary member to close a pair with `bad_signature`: both escrows have the same terms, and single and batched checks follow the same rules.
+Nor did we find a way for a third party to make a link look silent. A ledger that lies about a hop can have a wallet avoid a connector that has a pair with it, on all of that connector's pairs.
+Some seventy accounts can hold all of a wallet's streams of events. A hostile ledger against notaries was not attacked again.

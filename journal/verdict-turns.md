@@ -65,6 +65,16 @@ the bound on a block, the cache of pages, the wallet's list of ledgers, the thro
 With the turns, the rooms and the price of an `Ask` taken out, the member's attack in `TestVerdictsAreLate` had refunds 8.8 and 21 s late. `TestOneCustomerDelaysEveryonesRefunds` still passed without them, because
 the wallet now lets one account hold only 8,448 payments. The 0.23 s above was measured before that limit, with all 300,000 held.
 
+We later ran that test with the wallet's limit taken out, and its assertions unchanged. The customer then had some 69,000 payments held. Lifting its token's allowance too
+did not raise that, since an account whose receiver does not answer starts only some 730 a second. Each cell is the longest refund of one run on 8 cores, and the bound is 2 s.
+
+| Taken out | With the token's allowance | Without it |
+|---|---|---|
+| The wallet's limit for one account | 0.14 s | 0.13 s |
+| That, and the turns at the ledger's questions and the notary's publishing | **3.9 s** | **3.5 s** |
+
+In the 3.9 s run, one refund that shared its date with the four late ones was dated 0.08 s before its deadline. We did not find out why, and saw it in no other run.
+
 ## Left over
 
 Seats and charters are still never freed, and made-up verdicts are kept for good. Both need a horizon. A sender with hundreds of accounts has hundreds of turns, within its wallet's one.
