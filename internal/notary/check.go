@@ -33,6 +33,7 @@ type checkable struct {
 	submission *submission
 	batch      *batch
 	pressing   bool // A deadline waits for it.
+	demoted    bool // It has waited so long that it is in its caller's bulk lane.
 }
 
 // An inquiry is some submissions that are checked together, and the batches that are among them.
@@ -79,13 +80,19 @@ func (s *seat) mayCheck(c checkable) bool {
 	switch {
 	case c.batch != nil:
 		return s.overdue(c.batch) || s.limits.unheard.Allow(s.clock, s.names[collector], s.unsubmitted(c.batch))
-	case sub.taken || c.pressing:
+	case sub.taken || c.pressing || s.stale(c):
 		return true
 	}
 	// A payment that is known already uses up its credit, but does not wait for any.
 	p, caller := s.payments[sub.id], s.network.Member(sub.from)
 	sub.credited = s.credit.granted(caller)
 	return p != nil && p.submitted || s.credit.spend(s.clock, caller) || p != nil || s.archive.find(sub.id, sub.Deadline) != 0
+}
+
+// stale reports whether a Submit should make way for its caller's newer ones. A wallet's credit keeps its real
+// payments moving, so what has waited this long was most likely made up, and could take minutes to clear.
+func (s *seat) stale(c checkable) bool {
+	return c.batch == nil && !c.pressing && !c.demoted && !c.submission.taken && s.now.Sub(c.submission.at) > batchLife
 }
 
 // unsubmitted counts the items of a batch whose signatures would be checked on the collector's word alone.
@@ -155,6 +162,7 @@ func (s *seat) checkSubmissions() (batches []*batch) {
 func (s *seat) nextInquiry() *inquiry {
 	q := new(inquiry)
 	var said []testimony
+	var stale []*submission
 	checks := 0
 	take := func(sub *submission) {
 		if sub.taken {
@@ -168,7 +176,9 @@ func (s *seat) nextInquiry() *inquiry {
 		}
 	}
 	for next := range s.unchecked.Serve(s.mayCheck) {
-		if next.batch == nil {
+		if s.stale(next) {
+			stale = append(stale, next.submission)
+		} else if next.batch == nil {
 			take(next.submission)
 		} else if !s.overdue(next.batch) {
 			q.batches = append(q.batches, next.batch)
@@ -179,6 +189,10 @@ func (s *seat) nextInquiry() *inquiry {
 		if checks >= maxChecks {
 			break
 		}
+	}
+	for _, sub := range stale {
+		s.unchecked.Push(checkable{submission: sub, demoted: true}, 1, sub.from, bulk)
+		s.wakeAt(s.clock)
 	}
 	q.doubts = doubt(said, s)
 	return q

@@ -274,6 +274,22 @@ func TestAWalletStartsManyPaymentsOnlyOnItsLedgersWord(t *testing.T) {
 	}
 }
 
+// A wallet that was broken into, and is itself again, must not wait for minutes behind what was sent in its name.
+func TestOldMadeUpPaymentsDoNotHoldUpAWalletsNewOnes(t *testing.T) {
+	m := newModel(t, 4)
+	for _, p := range m.makeUp(12_000, m.now.Add(time.Hour)) {
+		for _, name := range m.names {
+			m.send("wallet", name, p)
+		}
+	}
+	m.run(3 * time.Second)
+	fresh := m.submit(m.terms(m.now.Add(time.Hour)), true)
+	m.tell(fresh, m.names...)
+	if !m.decidedWithin(500*time.Millisecond, "ledger", ask(fresh.Terms), fresh.Terms) {
+		t.Error("a new payment still waits")
+	}
+}
+
 func TestAMemberCannotKeepUpItsMadeUpPayments(t *testing.T) {
 	m := newModel(t, 4)
 	for range 15 {
