@@ -115,7 +115,7 @@ script ran.** Requests left unfinished were dropped within 60 s, and 900 of them
 |---|---|---|---|
 | A customer | **Take a wallet to 2.6 GB** with 16 batches of empty orders, 1 MB each. | Values are counted before decoding: 40 MB. | `TestABodyCannotSwellWhenDecoded` |
 | Whoever reads a signed request | **Have a payment with no quote made again** (known from the second reading). | Its idempotency key comes from what was signed. | `TestAReplayedRequestPaysOnce` |
-| A stranger | Use up all of Open Payments' places (known too). | Half. Keys are free, so a share for each would bound nothing. | `TestStrangersLeaveRoomForAccountHolders` |
+| A stranger | Use up all of Open Payments' places (known too). | Half. Keys are free, so a share for each would bound nothing. | `TestNoClientCanTakeTheRoomOfOthers`, which has replaced this entry's test now that [each address has a share](sharing-a-wallet.md) |
 | Any client | Get a 504 for an expiry in the zone +24:00, which JSON reads but cannot write. | Kept in UTC. | `TestAnExpiryInAnyZoneIsKept` |
 
 A request that is signed afresh is a new payment: nothing tells it from a second that was meant. Webhooks were left for

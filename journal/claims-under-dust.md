@@ -1,10 +1,10 @@
 # A claim behind dust
 
-A member could take an honest connector's money in universal mode. It paid itself through the connector, claimed at the last moment,
+**Problem.** A member could take an honest connector's money in universal mode. It paid itself through the connector, claimed at the last moment,
 and made sure that the news of the claim stood behind 380 MB of one-cent escrows in the connector's stream of changes. The connector heard
 too late to claim in turn. The same trick worked on a connector that had just started, or whose ledger had just changed its leader.
 
-We gave the claim a path on which nobody else can put work, and made every other queue on the way fair.
+**Decision.** We gave the claim a path on which nobody else can put work, and made every other queue on the way fair.
 [docs/ledger.md](../docs/ledger.md#sharing-the-ledger) describes the result. The table shows the time from the thief's claim to the settling
 of the escrow that pays the connector. Each figure is one run on real processes, on a machine of 8 cores. "Before" is d268053, the commit before the fix.
 

@@ -18,7 +18,7 @@ These figures are from `internal/wallet/conduct_test.go`, which plays proposals 
 
 The threat model had said that a false price "cannot keep a payment from going another way". The last row shows that it could: the wallet blamed
 whoever refused, and left that connector out of every later route for the payment. We also found that a timeout's one second of rest
-counted as a shunning, so a staller that let one proposal time out at the right moment never earned a longer one.
+counted as a penalty, so a staller that let one proposal time out at the right moment never earned a longer one.
 
 ## The latest list
 
@@ -34,7 +34,7 @@ asking while all that it has is hearsay. Before, a hostile wallet could end the 
 - **Quote a price that survives the loss of any one connector.** It needs no record, and has no first victim. But where there are only two,
   the dearer would choose everybody's `max_cost`.
 - **Punish only refusals that contradict the list,** such as `price_too_low`. A liar would say `no_liquidity`.
-- **Judge lateness by the clock.** When the wallet or the machine is overloaded every connector is late, and all would be shunned. The
+- **Judge lateness by the clock.** When the wallet or the machine is overloaded every connector is late, and all would be penalized. The
   receiver's answer to the same round suffers the wallet's own delays too, so we measure from that.
 - **Let `auto` fall back when the only atomic route keeps refusing.** Then whoever can exhaust that connector's money can make other
   people's payments universal. A refused payment is the smaller harm.

@@ -1,9 +1,9 @@
 # A fixed share for work that nobody vouches for
 
-**The problem.** With two faulty notaries and four flooding callers on eight cores, a tenth of the honest payments in `TestMadeUpPaymentsDelayNobody` took over a second.
+**Problem.** With two faulty notaries and four flooding callers on eight cores, a tenth of the honest payments in `TestMadeUpPaymentsDelayNobody` took over a second.
 A member [narrowed its windows](verdict-turns.md) once the log had become slow, which left a flood its first two seconds.
 
-**The decision.** The throttle is gone. Work that no ledger vouches for gets an eighth of a member's window at all times, and every way of having a
+**Decision.** The throttle is gone. Work that no ledger vouches for gets an eighth of a member's window at all times, and every way of having a
 signature checked on one party's word has a small fixed allowance. [docs/notary.md](../docs/notary.md#sharing-the-committee) has the rules.
 
 These are accepted payments in the case with two faulty members, on eight cores, in seconds. The limit on the 90th percentile is one second.

@@ -1,11 +1,11 @@
 # Faults as harsh as the real ones
 
-**The problem.** Three of our faults were gentler than what they stood for. A power cut lost all that was unsynced, and so never
+**Problem.** Three of our faults were gentler than what they stood for. A power cut lost all that was unsynced, and so never
 tore a write. A partition held bytes above TLS, and delivered them the moment that it ended. A cheating notary voted honestly.
 The audit also did not check that a timely signature is paid, or that expiries fall.
 
-**The decision.** Tear writes by a seed, have the kernel drop a partition's packets, and rewrite a cheat's consensus packets on
-its links. The audit checks rules 6 and 7. Two of the three faults broke the system at once.
+**Decision.** Tear writes by a seed, have the kernel drop a partition's packets, and rewrite a cheat's consensus packets on
+its links. The audit checks those two things, as its [rules 6 and 7](../docs/bench.md#the-checks). Two of the three faults broke the system at once.
 
 | Fault | What it found | Before the fix | After |
 |---|---|---|---|

@@ -1,6 +1,18 @@
 # The second attack review
 
-Reviewers who wrote none of the code attacked the running system, and reported each finding as a failing test.
+**Problem.** We had mended five attacks that broke the promises, and added [fair queues](taking-turns.md) and [rules against a fork](forks.md). Only their authors had tested them.
+
+**Decision.** Reviewers who wrote none of the code attacked the running system, and reported each finding as a failing test. We mended what they found, and reviewed again.
+What is left is in [the threat model](../docs/threat-model.md#not-defended).
+
+| Review | Attacks that worked | The worst | Left |
+|---|---|---|---|
+| [The notaries](#the-notaries) | 6 | No verdicts after a power cut. No way to two certificates. | None |
+| [The notaries, again](#the-notaries-again) | 5 | A collector and a caller held up honest verdicts. No way to two certificates. | None |
+| [The wallets](#the-wallets) | 8 | Others' payments were late, dearer, or lost at their deadline. | Two, and two more now need more accounts |
+| [The ledgers and connectors](#the-ledgers-and-connectors) | 4 | **A member that runs a ledger took an honest connector's money.** | None of the four. A ledger can still fill a connector's memory. |
+| [The wallets, again](#the-wallets-again) | 3 | One connector failed everybody's payments for good. | One is mended only in part |
+| [The ledgers and connectors, again](#the-ledgers-and-connectors-again) | 5 | **24 members together took an honest connector's money.** | That, and a stranger who delays a member's dialling |
 
 ## The notaries
 
@@ -19,7 +31,7 @@ modelled log, and each has a control; the last runs real processes.
 
 The first mend of the flush let the count hold all that a member could have observed: 73,728 tallies each, in place of 16,384. Two liars
 could then make each checkpoint 11 MB, and 180 to 310 ms to encode on a busy machine, against 2.5 MB and 40 to 90 ms. So instead a member marks on its disk the
-observations that it signs for, and signs for at most 7,168 that lack a verdict. `unanimous.pml` and `fork.pml` check the narrower flush.
+observations that it signs for, and signs for at most 7,168 that lack a verdict (the next review changed that limit). `unanimous.pml` and `fork.pml` check the narrower flush.
 
 Read and found sound, but not tested further: the count's use of a member's memory, which could have made honest members part; false histories
 in a seal; replayed rejoins; and a liar's wishes for the charter.

@@ -28,7 +28,7 @@ the provider's row, with a median of 99 ms.
 With the balance rule below in its final form, every bystander's payment was paid within a second, in two runs on 8 cores and one on 2.
 
 `grief` at 2 million an hour is too much for that VM, and misses its marks there with either code. 774206f paid 81.2% of honest payments within
-a second, and had 36 late refunds. The new code, with the other nodes' changes of the same day, paid 96.1% and had none. The mark is 98%.
+a second, and had 36 late refunds. The new code, with the other nodes' new defences too, paid 96.1% and had none. The mark is 98%.
 
 ## Choices
 

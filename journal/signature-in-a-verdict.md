@@ -6,7 +6,7 @@ verdict carries that signature, but no ledger looked at it, so a quorum could pu
 **Decision.** A ledger's leader checks it before the verdict is logged: in one batch for each message, and once for each payment.
 Followers trust the leader, as they do for seals. That adds about 25 µs to an escrow, or 0.1 ms to a payment of four hops, which is under 4% of its 2.7 ms.
 
-| `BenchmarkEscrow`, three replicas, µs for each escrow | | | |
+| `BenchmarkEscrow`, three replicas, µs for each escrow | Run 1 | Run 2 | Run 3 |
 |---|---|---|---|
 | Without the check | 121 | 137 | 98 |
 | With it | 146 | 148 | 140 |

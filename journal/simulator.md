@@ -17,7 +17,7 @@ its own clocks and goroutines.
 | A replica lost power, came back and led. A client that only listened on the old link waited for keep-alive. | A connector's money, within the bounds | seeds | a5b61f2 |
 | A stream that lost its leader before it was live began again from the present, and missed a settlement. | A connector's money; a payment that never ended | seeds | 18f4c64 |
 | A receiver forgot its word not to sign, and was paid by both attempts. | A cheat's money; an order delivered twice | seeds | bd017b5 |
-| A refunded escrow's route was forgotten, so a garbled letter framed its reader. | An honest connector shunned | reading | 46be35b |
+| A refunded escrow's route was forgotten, so a garbled letter framed its reader. | An honest connector penalized | reading | 46be35b |
 | A receiver that agreed for a missing account framed the last connector. | The same | reading | 77c1312 |
 | A repeated order was called pending after it had been called final. | A wrong answer | a trace | 34bc966 |
 | An idle connector judged a proposal before letting old promises lapse. | A needless refusal | a story | a7b71cf |
@@ -30,7 +30,7 @@ commit before it serves. 8,000 rough seeds with commits of 1.5 and 3 s lost none
 
 **Two things stay as they are.** A connector can still pay a forgetful receiver out of its own pocket after handing back its
 own escrow; that is a gift. And a sender cannot tell a ledger beyond its bounds from a connector that stalls, so it may
-shun an honest one for a few seconds.
+penalize an honest one for a few seconds.
 
 **The long run.** Seeds 1 to 100,000 on 32c677d took 15 minutes on a busy machine, with 1.4 million escrows and 465,000 kills. One
 failed. In seed 50043 a connector lost a universal payment while a ledger was down beyond its bounds, which is allowed, and did not

@@ -1,6 +1,6 @@
 # Serving peers in turn
 
-**Problem.** Three of the five attacks on 774206f were one fault: work that saves money waited in a first-come queue that
+**Problem.** Three attacks on 774206f ([a theft](claims-under-dust.md), [a stopped log](log-shares.md) and [late refunds](verdict-turns.md)) were one fault: work that saves money waited in a first-come queue that
 another party could fill. Each node had its own hand-made defences, and each had a gap. The shell, which feeds every core, had the
 plainest: a round took up to 150 ms of whatever had arrived first, and nothing measured what a peer's messages cost.
 

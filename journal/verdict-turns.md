@@ -1,11 +1,12 @@
 # Verdicts take turns
 
-**The problem.** One member, asking each notary about different made-up payments, delayed every refund by seconds. So did one customer
+**Problem.** One member, asking each notary about different made-up payments, delayed every refund by seconds. So did one customer
 with 300,000 one-cent payments and one deadline. The notaries published observations in order of arrival, and a ledger asked in order of deadline.
 
-**The decision.** Senders take turns at the ledger's questions, at the notary's signature checks, at its publishing and at the ledger's settling,
-with small windows between them. A member narrows its window while the log is slow. A wallet may start only about as many payments as its ledger
-has seen arrive. [docs/notary.md](../docs/notary.md#sharing-the-committee) has the rules. [A fixed share](fixed-shares.md) has since replaced the narrowing.
+**Decision.** Senders take turns at the ledger's questions, at the notary's signature checks, at its publishing and at the ledger's settling,
+with small windows between them. A wallet may start only about as many payments as its ledger
+has seen arrive. [docs/notary.md](../docs/notary.md#sharing-the-committee) has the rules. At first a member also narrowed its window while the log was slow. This page
+measures that throttle, which [a fixed share](fixed-shares.md) has since replaced.
 
 Turns alone fixed both reported attacks: the longest refunds were 0.09 s and 0.23 s. They did not fix the class. This table decided the rest. It is
 `TestMadeUpPaymentsDelayNobody`: seven notaries and all the other nodes on eight cores, with two ledgers and two wallets that each make up 10,000
@@ -19,14 +20,14 @@ payments a second. Each cell is the median accepted payment and the longest refu
 | That, with wider windows for every ledger's questions and none on `Submit`s (55ee6e8) | 0.49, 0.57 | 0.38, 0.60 | 0.68, 1.24 | 1.05, 1.16 |
 | Chosen: wider only for what an honest ledger could be vouching for | 0.25, 0.51 | 0.24, 0.48 | 0.26, 1.42 | 0.34 to 0.55, 0.63 to 0.89 (four runs) |
 
-**The test still failed with two faulty members on these eight cores.** Every refund is within 2 s, but it also wants nine accepted payments in ten within a second. In the last column that tenth
+**The test still failed with two faulty members on these eight cores,** until the fixed share. Every refund was within 2 s, but it also wants nine accepted payments in ten within a second. In the last column that tenth
 took 1.1 to 1.8 s in all four runs, and in the one before it 1.01 s. In the runs where we kept the times in order, the slowest were those of the flood's first seconds, when two consecutive proposers
 have just stopped and the windows have yet to narrow. Holding back the collector's batches too changed nothing (1.20 to 1.26 s in three runs), and was not kept. The third row passed, in its one run.
 
 ## What we learned on the way
 
 **A fair share of a saturated processor is still slow.** With turns alone an honest payment was first in every queue, but each block held 14,000
-observations and each stage waited for one. The windows now narrow with the delay, as TCP Vegas does.
+observations and each stage waited for one. So we made the windows narrow with the delay, as TCP Vegas does.
 
 **The throttle was wrong three times.** It first learned the log's best time only from entries of observations, and a healthy committee sends none until a flood
 brings them. It then narrowed by the age of an entry even while the log was stopped, which held up the unanimous path; two older tests caught that. And it
