@@ -21,7 +21,8 @@ func TestMistakesInADirectoryNameTheirLine(t *testing.T) {
 		{`"scale": 2`, `"scale": -2`, "line 2: ledger \"A\": the scale"},
 		{`"scale": 2`, `"scale": "2"`, "line 2"},
 		{"500", "-500", "line 2: ledger \"A\": no bound"},
-		{"}]}", "}]}\n" + good, "line 3: there is more text"}, // Two entries in one file: the second must not be passed over.
+		{"500", "9223372034854", "line 2: ledger \"A\": no bound"}, // A connector's gap would wrap round.
+		{"}]}", "}]}\n" + good, "line 3: there is more text"},      // Two entries in one file: the second must not be passed over.
 		{good, "", "it is empty"},
 	} {
 		path := filepath.Join(t.TempDir(), "directory.json")

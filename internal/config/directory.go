@@ -37,6 +37,9 @@ type Member struct {
 // MaxScale is the most decimal places that a ledger can have.
 const MaxScale = 18
 
+// maxBoundMS keeps sums of bounds, such as a connector's gap, from wrapping round to a negative time.
+const maxBoundMS = 24 * 60 * 60 * 1000
+
 // A Ledger is what a ledger's operator publishes.
 type Ledger struct {
 	ID       string `json:"id"`
@@ -132,6 +135,8 @@ func (d *Directory) addLedger(l *Ledger) error {
 		return fmt.Errorf("the scale must be from 0 to %d", MaxScale)
 	case min(l.MessageMS, l.CommitMS, l.FailoverMS, l.SkewMS) < 0: // It would come off the time that connectors have to claim.
 		return errors.New("no bound can be negative")
+	case max(l.MessageMS, l.CommitMS, l.FailoverMS, l.SkewMS) > maxBoundMS:
+		return errors.New("no bound can be longer than a day")
 	}
 	l.Replicas, l.Wallet, d.ledgers[l.ID] = nil, "", l
 	return nil
