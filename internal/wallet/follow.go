@@ -163,11 +163,22 @@ func (w *Wallet) extendTrail(p *payment, asked protocol.Instant, sightings []*pr
 	case t.due != 0, t.hops == 0, t.hops >= len(p.Hops), asked >= p.Deadline:
 	case last == nil, last.State == protocol.Executed: // The receiver's ledger may be at fault, or nobody is.
 	default:
-		in, out := p.Hops[t.hops-1], p.Hops[t.hops]
-		if l := w.config.Network.Ledger(out.Ledger); l != nil && asked.Sub(t.since) > w.leeway(in, out) {
-			t.due = asked.Add(l.Bounds().Worst())
+		in, out, most := p.Hops[t.hops-1], p.Hops[t.hops], w.longestBound(p)
+		if l := w.config.Network.Ledger(out.Ledger); l != nil && asked.Sub(t.since) > min(w.leeway(in, out), most) {
+			t.due = asked.Add(min(l.Bounds().Worst(), most))
 		}
 	}
+}
+
+// longestBound is how far we believe the bounds of a ledger on the way, which could be made to outlast
+// any payment: as far as those of the two ends, or for an eighth of the time that was left.
+func (w *Wallet) longestBound(p *payment) time.Duration {
+	first, last := p.Hops[0], p.Hops[len(p.Hops)-1]
+	most := max(p.Deadline.Sub(p.trail.since)/8, w.leeway(first, last), w.home.Ledger.Bounds().Worst())
+	if l := w.config.Network.Ledger(last.Ledger); l != nil {
+		most = max(most, l.Bounds().Worst())
+	}
+	return most
 }
 
 // accuse lays a hop that went wrong at the door of its payer, unless the ledger

@@ -139,7 +139,7 @@ func (p *plot) drawSpec() *spec {
 	}
 	ids := []string{"A", "B", "C", "D"}[:pick(w, []int{2, 3, 3, 4})]
 	for i, id := range ids {
-		s.ledgers = append(s.ledgers, ledgerSpec{id, pick(w, []int{1, 1, 1, 3, 3, 3, 3, 5}), drawTrust()})
+		s.ledgers = append(s.ledgers, ledgerSpec{id: id, replicas: pick(w, []int{1, 1, 1, 3, 3, 3, 3, 5}), trust: drawTrust()})
 		for n := pick(w, []int{1, 2, 2}); i > 0 && n > 0; n-- {
 			connect(ids[i-1], id)
 		}

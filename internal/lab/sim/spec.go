@@ -40,6 +40,7 @@ type ledgerSpec struct {
 	id       string
 	replicas int
 	trust    trust
+	padding  time.Duration // What it adds to the bound on a commit that it publishes.
 }
 
 // A connectorSpec trades both ways between any two of its ledgers.
@@ -106,7 +107,7 @@ func (w *world) enrol() {
 			add(fmt.Sprintf("%s/%d", l.id, i), config.Replica, l.id).Ledger = w.genesis(l.id)
 		}
 		d.Ledgers = append(d.Ledgers, config.Ledger{
-			ID: l.id, Operator: operator, MessageMS: int(s.bounds.Message / ms), CommitMS: int(s.bounds.Commit / ms),
+			ID: l.id, Operator: operator, MessageMS: int(s.bounds.Message / ms), CommitMS: int((s.bounds.Commit + l.padding) / ms),
 			FailoverMS: int(s.bounds.Failover / ms), SkewMS: int(s.bounds.Skew / ms),
 		})
 	}
