@@ -13,6 +13,7 @@ What is left is in [the threat model](../docs/threat-model.md#not-defended).
 | [The ledgers and connectors](#the-ledgers-and-connectors) | 4 | **A member that runs a ledger took an honest connector's money.** | None of the four. A ledger can still fill a connector's memory. |
 | [The wallets, again](#the-wallets-again) | 3 | One connector failed everybody's payments for good. | One is mended only in part |
 | [The ledgers and connectors, again](#the-ledgers-and-connectors-again) | 5 | **24 members together took an honest connector's money.** | That, and a stranger who delays a member's dialling |
+| [Published bounds and times](#published-bounds-and-times) | 2 | **One absurd bound in the directory let a member rob a connector.** | None |
 
 ## The notaries
 
@@ -156,3 +157,19 @@ From another address it took 2 ms. A connector that restarts could spend its gap
 The rest was only read. We found no way for an ordinary member to close a pair with `bad_signature`: both escrows have the same terms, and single and batched checks follow the same rules.
 Nor did we find a way for a third party to make a link look silent. A ledger that lies about a hop can have a wallet avoid a connector that has a pair with it, on all of that connector's pairs.
 Some seventy accounts can hold all of a wallet's streams of events. A hostile ledger against notaries was not attacked again.
+
+## Published bounds and times
+
+A third reviewer attacked as one party at a time. Both faults came from believing any bound that a ledger publishes.
+
+| Attack | Before | The mend | Test |
+|---|---|---|---|
+| A ledger publishes a commit of 292 years, and the gap of a connector that trades there wraps round | On real processes an ordinary member **robbed** the connector, with an incoming escrow that expired 3 s before the outgoing one. With ordinary bounds it was not forwarded. | A directory with a bound of over a day is refused | `TestMistakesInADirectoryNameTheirLine` |
+| A ledger on the way publishes a commit of a minute, and the cheapest connector stalls | In the simulator the payment was still locked after 16 s, and the next went the same way | Such a ledger is believed as far as the two ends, or for an eighth of the time left. The first payment is paid within 20 s of its 30, and the next goes round. | `rerouting.txt` |
+
+One wallet's many accounts got nothing, since the ledger gives a wallet one share. With 2,000 accounts it had a connector forward 88,000 cents that fell due at 4,000 a second,
+and made 1.17 million claims of its own. The connector claimed in 14 ms and lost nothing, in one run on real processes. A ledger's false times in escrows and sightings were only read for, and no fault was found.
+
+One atomic refund on a starved machine had been dated 0.08 s before its deadline, though its receiver never answered. The notaries go by their own clocks, and a leader dates an entry by its
+replicas' reports of the time when those are too far behind its own. Late reports therefore date a timely refund early. The simulator shows that with 200 ms between the replicas, and not with 20 ms.
+We did not have that run's logs, so this is a likely cause and not a proven one.
