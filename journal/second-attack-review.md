@@ -14,6 +14,7 @@ What is left is in [the threat model](../docs/threat-model.md#not-defended).
 | [The wallets, again](#the-wallets-again) | 3 | One connector failed everybody's payments for good. | One is mended only in part |
 | [The ledgers and connectors, again](#the-ledgers-and-connectors-again) | 5 | **24 members together took an honest connector's money.** | That, and a stranger who delays a member's dialling |
 | [Published bounds and times](#published-bounds-and-times) | 2 | **One absurd bound in the directory let a member rob a connector.** | None |
+| [A ledger against the notaries](#a-ledger-against-the-notaries) | 2 | **One ledger held up other ledgers' refunds for as long as it liked.** | A lying ledger and its wallet can slow a busy committee |
 
 ## The notaries
 
@@ -173,3 +174,28 @@ and made 1.17 million claims of its own. The connector claimed in 14 ms and lost
 One atomic refund on a starved machine had been dated 0.08 s before its deadline, though its receiver never answered. The notaries go by their own clocks, and a leader dates an entry by its
 replicas' reports of the time when those are too far behind its own. Late reports therefore date a timely refund early. The simulator shows that with 200 ms between the replicas, and not with 20 ms.
 We did not have that run's logs, so this is a likely cause and not a proven one.
+
+## A ledger against the notaries
+
+One hostile ledger, with its replicas and its wallet, attacked a committee of four on real processes and 8 cores. Honest customers made 100 or 400 accepted payments a second,
+and left as many unanswered. After each attack one notary was restarted and another killed. No notary crashed, and each came back.
+
+**A trickle did what a flood could not.** Each replica asked each member about different made-up payments, 330 a second, and so never had more than 32 waiting.
+Such a caller could have 4,352 published whatever the others had, so two of them could overfill the room of 8,192. An honest caller that once had more than 32 waiting then got
+nothing until the room drained, at the pace of rumours. Now the allowance is 256 beyond the caller's own part, and anyone may have 256. Each figure is one run.
+
+| | Longest refund before | After |
+|---|---|---|
+| Three replicas; 100 deadlines together each second | 15.7 s | 0.06 s |
+| Five replicas; 400 deadlines a second | Over 30 s, and 19 of 3,600 accepted payments were seen paid | 0.13 and 0.19 s, and all were paid |
+| No attack; 400 deadlines a second | 0.10 s | |
+
+`TestLightCallersCannotShutOutABusyOne` repeats it on real cores, and fails without either half of the mend. With only the 256 for anyone, five replicas filled the count instead.
+Our first run of this attack passed, because its honest deadlines came singly. The attack on real processes takes a minute, and is not kept.
+
+These held at 100 a second, before the mend, with no refund later than 0.52 s: five replicas that filled the room for undecided payments one after another (and seven, at 400 a second); and a wallet
+with false `Arrivals` that submitted 10,000 payments a second, the same to all, different to each, or only to the collector. At 400 a second, with different ones to each and the attackers on the
+same cores, a tenth of the accepted payments took 1.15 s or more, and the slowest 1.55 s. In a run after the mend, which was not aimed at this, those were 0.70 and 0.95 s.
+We count it as left. The log's adversary passed 5,000 new schedules, from seed 7,300,001.
+
+The tests that changed with [the fixed share](fixed-shares.md) and with the links' rate caught 15 of 16 faults that we planted in the rules that they cover. The last took out a condition that a later one implies.

@@ -338,7 +338,8 @@ func (s *seat) mayGo(t turn) bool {
 	case t.page != nil || t.publisher != "":
 		return true // It takes no more room.
 	}
-	return s.published.Fits(t.name, 1) || light && s.published.Held(t.name) < publishedRoom/2+reserve
+	// The reserve is measured from the caller's part, or a few light callers could overfill the room and shut out every busy one.
+	return s.published.Fits(t.name, 1) || s.published.Held(t.name) < reserve || light && s.published.Fits(t.name, 1-reserve)
 }
 
 // claimed is the member's room in the count that is taken, or kept for a flush.
