@@ -417,3 +417,19 @@ func TestOnlyALedgersOwnReplicasAreReadWithoutLimit(t *testing.T) {
 		}
 	}
 }
+
+// The stranger has used up its host's handshakes for minutes to come, and tries the member's name too.
+func TestAStrangerAtAMembersAddressCannotKeepItOut(t *testing.T) {
+	d := directory(t)
+	server := start(t, "server", d, true)
+	server.handshakes.mu.Lock()
+	server.handshakes.limit.Charge(protocol.InstantOf(time.Now()), "127.0.0.1", 600*handshakeRate)
+	server.handshakes.mu.Unlock()
+	stranger, _ := newIdentity(key("stranger"))
+	stranger.ServerName = newHandshakes(key("stranger")).ticket(key("client").Public(), key("server").Public())
+	if _, err := tls.Dial("tcp", d.Member("server").Address, stranger.Config); err == nil {
+		t.Error("the stranger was given a handshake")
+	}
+	start(t, "client", d, false).send("server", &protocol.Hello{})
+	server.expect("client", &protocol.Hello{})
+}

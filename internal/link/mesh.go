@@ -51,23 +51,24 @@ type Mesh struct {
 	// Shortcut, if set before Listen or Send, has the first look at what arrives.
 	Shortcut Shortcut
 
-	ctx       context.Context
-	identity  identity
-	role      config.Role // Of its own member,
-	ledger    string      // and that member's, if it is a replica or a wallet.
-	directory atomic.Pointer[config.Directory]
-	unlisten  func() // Nil unless it listens.
-	rateMu    sync.Mutex
-	rate      flow.Limit // Of what each peer sends.
-	urgent    chan Event
-	events    chan Event
-	peers     map[string]*peer
-	sending   sync.Map // Each peer's first connection, by its key.
-	arriving  sync.Map // The names of peers with a connection that the owner has yet to hear of.
-	watchdog  watchdog
-	unsent    []*peer
-	outgoing  wire.Value // The last message since a Flush,
-	framed    []byte     // and its bytes: one for many peers is encoded once.
+	ctx        context.Context
+	identity   identity
+	handshakes *handshakes
+	role       config.Role // Of its own member,
+	ledger     string      // and that member's, if it is a replica or a wallet.
+	directory  atomic.Pointer[config.Directory]
+	unlisten   func() // Nil unless it listens.
+	rateMu     sync.Mutex
+	rate       flow.Limit // Of what each peer sends.
+	urgent     chan Event
+	events     chan Event
+	peers      map[string]*peer
+	sending    sync.Map // Each peer's first connection, by its key.
+	arriving   sync.Map // The names of peers with a connection that the owner has yet to hear of.
+	watchdog   watchdog
+	unsent     []*peer
+	outgoing   wire.Value // The last message since a Flush,
+	framed     []byte     // and its bytes: one for many peers is encoded once.
 }
 
 // A peer has two connections if both ends dialled at once. Each end sends on
@@ -119,7 +120,7 @@ func (e Event) Split(yield func(Event) bool) {
 // New returns a mesh whose connections last no longer than ctx.
 func New(ctx context.Context, key protocol.PrivateKey, directory *config.Directory) (*Mesh, error) {
 	id, err := newIdentity(key)
-	m := &Mesh{ctx: ctx, identity: id, urgent: make(chan Event, 1024), events: make(chan Event, 64), peers: map[string]*peer{}}
+	m := &Mesh{ctx: ctx, identity: id, handshakes: newHandshakes(key), urgent: make(chan Event, 1024), events: make(chan Event, 64), peers: map[string]*peer{}}
 	m.rate = flow.Limit{PerSecond: peerRate(runtime.GOMAXPROCS(0)), Burst: peerBurst}
 	m.directory.Store(directory)
 	if self := directory.Holder(key.Public()); self != nil {

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/flow"
 	"example.com/relay/internal/protocol"
 )
 
@@ -22,14 +21,9 @@ const (
 	// Version is agreed in the handshake, and covers every message.
 	Version          = "relay/1"
 	handshakeTimeout = 10 * time.Second
-	// A handshake ends once this many newer connections have come. So strangers can
-	// neither use up our memory, nor keep members out by sitting on every place.
+	// A stranger's handshake ends once this many newer connections have come. So strangers
+	// can neither use up our memory, nor keep members out by sitting on every place.
 	maxHandshakes = 1024
-	// A handshake costs a third of a millisecond before we know whose it is, so each host has a rate
-	// limit. Its connections wait their turn, but for no longer than their diallers would.
-	handshakeRate    = 400
-	handshakeBurst   = 256
-	maxHandshakeWait = 2 * time.Second
 )
 
 // keepAlive finds a peer that lost power while the link was idle.
@@ -88,16 +82,10 @@ func (m *Mesh) Listen(address string) error {
 
 func (m *Mesh) listen(listener net.Listener) {
 	var latest [maxHandshakes]context.CancelFunc
-	limit := flow.Limit{PerSecond: handshakeRate, Burst: handshakeBurst}
 	for i := 0; m.ctx.Err() == nil; {
 		raw, err := listener.Accept()
 		if err != nil {
 			time.Sleep(minBackoff) // Out of descriptors, most likely.
-			continue
-		}
-		now, host := protocol.InstantOf(time.Now()), raw.RemoteAddr().(*net.TCPAddr).IP.String()
-		if limit.Wait(now, host, 1) > maxHandshakeWait {
-			raw.Close()
 			continue
 		}
 		i = (i + 1) % maxHandshakes
@@ -106,7 +94,7 @@ func (m *Mesh) listen(listener net.Listener) {
 		}
 		ctx, cancel := context.WithCancel(m.ctx)
 		latest[i] = cancel
-		go m.accept(ctx, raw, limit.Charge(now, host, 1))
+		go m.accept(ctx, raw)
 	}
 }
 
@@ -117,13 +105,18 @@ func (m *Mesh) StopListening() {
 	}
 }
 
-func (m *Mesh) accept(handshake context.Context, raw net.Conn, wait time.Duration) {
-	select {
-	case <-time.After(wait):
-	case <-handshake.Done():
-	}
-	socket := tls.Server(raw, m.identity.Config)
-	member, err := m.authenticate(handshake, socket)
+// accept makes the handshake on a new connection. Until that has shown a member's ticket, the end of evicted closes it.
+func (m *Mesh) accept(evicted context.Context, raw net.Conn) {
+	spare := context.AfterFunc(evicted, func() { raw.Close() })
+	socket := tls.Server(raw, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if member := m.handshakes.holder(hello.ServerName, m.directory.Load()); member != nil {
+			spare()
+			return m.identity.Config, m.handshakes.await(m.ctx, member.Key.String())
+		}
+		return m.identity.Config, m.handshakes.await(evicted, raw.RemoteAddr().(*net.TCPAddr).IP.String())
+	}})
+	member, err := m.authenticate(m.ctx, socket)
+	spare()
 	if err != nil {
 		slog.Debug("refused a connection", "from", raw.RemoteAddr(), "cause", err)
 		raw.Close()
@@ -162,7 +155,9 @@ func (c *conn) dial(want *config.Member, pause time.Duration) {
 	}
 	raw, err := connectSoon(c.ctx, &dialer, want.Address)
 	if err == nil {
-		socket := tls.Client(raw, c.mesh.identity.Config)
+		settings := c.mesh.identity.Clone()
+		settings.ServerName = c.mesh.handshakes.ticket(c.mesh.handshakes.key.Public(), want.Key)
+		socket := tls.Client(raw, settings)
 		var member *config.Member
 		if member, err = c.mesh.authenticate(c.ctx, socket); err == nil && member.Name == want.Name && same(member, want) {
 			go c.serve(socket, raw)

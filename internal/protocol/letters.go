@@ -67,12 +67,8 @@ func (p *Postbox) between(writer, reader, peer PublicKey) *letterKey {
 	if k := p.shared[[2]PublicKey{writer, reader}]; k != nil {
 		return k
 	}
-	point, ok := x25519.EdPublicKeyToX25519(peer[:])
-	if !ok {
-		return nil
-	}
-	secret, err := x25519.X25519(x25519.EdPrivateKeyToX25519(p.key.key), point)
-	if err != nil {
+	secret := p.key.Agree(peer)
+	if secret == nil {
 		return nil
 	}
 	key := Digest("relay/1 letter key", &secret, &writer, &reader)
@@ -81,4 +77,17 @@ func (p *Postbox) between(writer, reader, peer PublicKey) *letterKey {
 	k := &letterKey{aead, Digest("relay/1 letter secret", &key)}
 	p.shared[[2]PublicKey{writer, reader}] = k
 	return k
+}
+
+// Agree returns the X25519 secret of two keys, or nil if the peer's is not one that anybody can hold.
+func (k PrivateKey) Agree(peer PublicKey) []byte {
+	point, ok := x25519.EdPublicKeyToX25519(peer[:])
+	if !ok {
+		return nil
+	}
+	secret, err := x25519.X25519(x25519.EdPrivateKeyToX25519(k.key), point)
+	if err != nil {
+		return nil
+	}
+	return secret
 }
