@@ -107,19 +107,11 @@ func VerifyEach(checks []Check) []bool {
 }
 
 func verifyBatch(checks []Check) []bool {
-	switch len(checks) {
-	case 0:
-		return nil
-	case 1:
-		return []bool{checks[0].Key.Signed(checks[0].Hash, checks[0].Signature)}
+	valid := make([]bool, len(checks))
+	all := len(checks) > 1 && allSigned(checks)
+	for i, c := range checks {
+		valid[i] = all || c.Key.Signed(c.Hash, c.Signature)
 	}
-	checked.Add(uint64(len(checks)))
-	batch := ed25519.NewBatchVerifierWithCapacity(len(checks))
-	for i := range checks {
-		c := &checks[i]
-		verifier.AddWithOptions(batch, c.Key[:], c.Hash[:], c.Signature[:], zip215)
-	}
-	_, valid := batch.Verify(nil)
 	return valid
 }
 
