@@ -18,6 +18,8 @@ import (
 const (
 	handshakeRate  = 400
 	handshakeBurst = 256
+	// memberCost is what a member's handshake counts as. One member needs far fewer than a host full of them.
+	memberCost = 16
 	// maxHandshakeWait is how long one waits for its turn, which is as long as its dialler would.
 	maxHandshakeWait = 2 * time.Second
 )
@@ -65,12 +67,12 @@ func (h *handshakes) holder(ticket string, directory *config.Directory) *config.
 }
 
 // await waits for a member's or a host's turn.
-func (h *handshakes) await(ctx context.Context, name string) error {
+func (h *handshakes) await(ctx context.Context, name string, cost int) error {
 	h.mu.Lock()
 	now := protocol.InstantOf(time.Now())
-	wait := h.limit.Wait(now, name, 1)
+	wait := h.limit.Wait(now, name, cost)
 	if wait <= maxHandshakeWait {
-		h.limit.Charge(now, name, 1)
+		h.limit.Charge(now, name, cost)
 	}
 	h.mu.Unlock()
 	if wait > maxHandshakeWait {

@@ -13,6 +13,7 @@ type limits struct {
 	pushes  flow.Limit // Verdicts sent to ledgers again, at a wallet's request.
 	unheard flow.Limit // Signatures that a member shows, in a batch or an entry, and that no wallet has submitted.
 	loads   flow.Limit // Old pages, read from the disk.
+	pieces  flow.Limit // Bytes of snapshots. A Fetch beyond this waits.
 }
 
 const (
@@ -30,6 +31,7 @@ func newLimits() limits {
 		pushes:  flow.Limit{PerSecond: callRate, Burst: 5 * callRate},
 		unheard: flow.Limit{PerSecond: 1000, Burst: 2 * maxPage},
 		loads:   flow.Limit{PerSecond: 1000, Burst: 2 * maxCached},
+		pieces:  flow.Limit{PerSecond: 8 * maxPiece, Burst: 4 * maxPiece},
 	}
 }
 

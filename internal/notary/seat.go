@@ -25,7 +25,8 @@ type seat struct {
 	archive     archive
 	checkpoints []Checkpoint
 	restore     *restore
-	voucher     int // The first source of the last restore.
+	fetches     []*Fetch // The latest from each member, until it is answered.
+	voucher     int      // The first source of the last restore.
 	fork        fork
 	owed        int // Payments that it has observed, and has no verdict on.
 
@@ -64,7 +65,7 @@ func openSeat(n *Notary, charter protocol.Charter) *seat {
 	}
 	s.learnNames()
 	s.me = slices.Index(s.committee.Members, n.key.Public())
-	s.renewals = make([]Renewal, len(s.names))
+	s.renewals, s.fetches = make([]Renewal, len(s.names)), make([]*Fetch, len(s.names))
 	s.undecided.Size, s.publishing = undecidedRoom, newPublishing()
 	s.timely = map[protocol.PaymentID][]*submission{}
 	s.deliveries = newDeliveries(len(s.names))
@@ -132,7 +133,7 @@ func (s *seat) step(from string, input any) {
 			s.outcome(m.Seal)
 		}
 	case *Fetch:
-		s.serveSnapshot(from, m)
+		s.fetches[member] = m
 	case *Piece:
 		s.piece(member, m)
 	}
@@ -180,6 +181,7 @@ func (s *seat) ready(chores bool) {
 	}
 	s.deliver(chores)
 	s.chaseRestore()
+	s.serveSnapshots()
 	s.out.WakeAt(s.deadlines.Next())
 	s.wakeAt(s.timers.Next())
 }

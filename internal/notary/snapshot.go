@@ -22,7 +22,7 @@ const (
 	checkpointsKept = 4
 
 	maxPiece  = 1 << 20
-	pieceCost = 200 // The quota taken by sending one.
+	pieceCost = 16 << 10 // Added to its bytes, for sending even the smallest.
 	// The wait for a piece doubles whenever it runs out. A member that is behind is often swamped too, and hears every answer late.
 	minPieceWait = 500 * time.Millisecond
 	maxPieceWait = 4 * time.Second
@@ -70,11 +70,27 @@ func (s *seat) saveCheckpoint() {
 	s.log.Checkpoint(s.count.Height, keep)
 }
 
-func (s *seat) serveSnapshot(to string, m *Fetch) {
-	if !s.allow(to, pieceCost) {
-		return
+// serveSnapshots answers each member's latest Fetch, as fast as its rate limit allows. A short question buys a long answer.
+func (s *seat) serveSnapshots() {
+	for member, m := range s.fetches {
+		if m == nil {
+			continue
+		}
+		to := s.names[member]
+		if wait := s.limits.pieces.Wait(s.clock, to, 0); wait > 0 {
+			s.wakeAt(s.clock.Add(wait + time.Millisecond))
+			continue
+		}
+		reply, cost := s.readPiece(m)
+		s.limits.pieces.Charge(s.clock, to, cost)
+		s.out.Send(to, reply)
+		s.fetches[member] = nil
 	}
-	reply := &Piece{Fetch: *m}
+}
+
+// readPiece returns the answer to a Fetch, and its cost in bytes.
+func (s *seat) readPiece(m *Fetch) (reply *Piece, cost int) {
+	reply, cost = &Piece{Fetch: *m}, pieceCost
 	switch {
 	case m.Page != 0:
 		for number, size := m.Page, 0; number > m.After && size < maxPiece; number-- {
@@ -85,13 +101,18 @@ func (s *seat) serveSnapshot(to string, m *Fetch) {
 			reply.Data, size = append(reply.Data, row), size+len(row)
 		}
 	case m.Height != 0:
-		if row := s.disk.Get(store.Checkpoints.Key(s.id, m.Height)); m.After < uint64(len(row)) {
+		row := s.disk.Get(store.Checkpoints.Key(s.id, m.Height))
+		cost += len(row) / 4 // All of it is read for each piece.
+		if m.After < uint64(len(row)) {
 			reply.Data = [][]byte{row[m.After:min(len(row), int(m.After)+maxPiece)]}
 		}
 	default:
 		reply.Checkpoints = slices.Clone(s.checkpoints)
 	}
-	s.out.Send(to, reply)
+	for _, data := range reply.Data {
+		cost += len(data)
+	}
+	return reply, cost
 }
 
 // startRestore costs little, so one member's word is enough for it. Blocks are applied meanwhile, if any come.

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"reflect"
 	"time"
 )
 
@@ -162,8 +163,9 @@ func each[T any](c *Coder, items *[]T, code func(*T)) {
 	n := c.length(len(*items))
 	if c.reading && n > 0 && c.require(n <= c.items) {
 		c.items -= n
-		// The length is a stranger's claim: grow only as items really decode.
-		*items = make([]T, 0, min(n, 16))
+		// The length is a stranger's claim: take room in proportion to the bytes, until items really decode.
+		size := int(reflect.TypeFor[T]().Size())
+		*items = make([]T, 0, min(n, 16+2*len(c.buf)/max(size, 1)))
 	}
 	for i := 0; i < n && !c.bad; i++ {
 		if c.reading {
