@@ -43,8 +43,8 @@ func TestMistakesInFilesNameTheirLineAndTheirFix(test *testing.T) {
 		}
 	}
 	t.write("C/node.toml", good)
-	t.write("C/data/format-2", "")
-	t.expect(1, "relay connector C/node.toml", "has format-2")
+	t.write("C/data/format-1", "")
+	t.expect(1, "relay connector C/node.toml", "has format-1")
 
 	t.run("relay keygen wallet A/wallet --address 127.0.0.1:1 >A.wallet.json && relay directory add A.wallet.json")
 	t.expect(1, `echo "cert_file = 'none'" >>A.wallet/node.toml && relay check A.wallet/node.toml`, "A.wallet/node.toml:", "HTTPS needs")

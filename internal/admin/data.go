@@ -9,7 +9,7 @@ import (
 )
 
 // DataFormat is the version of all that a node keeps in its data folder.
-const DataFormat = 1
+const DataFormat = 2
 
 // claimData marks a data folder with its format, or refuses one of another. A
 // node would take what it cannot read for corruption, and set it aside. The mark
