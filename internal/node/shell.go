@@ -113,6 +113,7 @@ func (s *Shell) Run(ctx context.Context, core Core) error {
 	alarm, failed, pacer := time.NewTimer(0), make(chan error, 1), newPacer()
 	var loan loan
 	defer loan.end()
+	var busySince time.Time // Since when each round has left input for the next.
 
 	for {
 		select {
@@ -131,6 +132,9 @@ func (s *Shell) Run(ctx context.Context, core Core) error {
 			return nil
 		}
 		began := time.Now()
+		if busySince.IsZero() {
+			busySince = began
+		}
 		runtime.Gosched() // Other links that are readable get into this round.
 		s.gather(mesh)
 		s.inbox.Round(func(in input) time.Duration {
@@ -162,12 +166,14 @@ func (s *Shell) Run(ctx context.Context, core Core) error {
 		// The outbox uses these again, and would keep a whole checkpoint alive until the next.
 		clear(effects.Jobs)
 		clear(effects.Send)
-		if s.inbox.Len() > 0 {
-			alarm.Reset(0)
-		}
 		pacer.rest()
 		if s.Bottleneck {
-			loan.review(began, time.Now())
+			loan.review(busySince, time.Now())
+		}
+		if s.inbox.Len() > 0 {
+			alarm.Reset(0)
+		} else {
+			busySince = time.Time{}
 		}
 	}
 }

@@ -38,7 +38,7 @@ func borrow(change int) {
 	runtime.GOMAXPROCS(ration * (1 + min(borrowed.count, 1)))
 }
 
-// A loan is a thread that is borrowed while rounds are long. A full machine gives each thread
+// A loan is a thread that is borrowed while a node takes long to catch up with its input. A full machine gives each thread
 // an equal share, which can be a fifth of what a hub or a notary needs. Its links are half of its work.
 type loan struct{ until time.Time }
 
@@ -47,7 +47,7 @@ const (
 	loanTime  = 2 * time.Second
 )
 
-// review takes note of a round.
+// review takes note of a stretch of work.
 func (l *loan) review(began, ended time.Time) {
 	if ended.Sub(began) > longRound {
 		if l.until.IsZero() {
