@@ -149,18 +149,25 @@ func (s *seat) endorse(pg *page) {
 	if n := len(s.recent); n == 0 || s.recent[n-1].Seal.Height < pg.Seal.Height {
 		s.recent = append(s.recent[max(n-quietBlocks, 0):], pg)
 	}
-	first := s.pick(pg.Seal.Root[0], -1)
+	first, next := s.pick(int(pg.Seal.Root[0]), -1), int(pg.Seal.Root[1])
 	if first == s.me {
 		pg.duty = prompt
-	} else if s.pick(pg.Seal.Root[1], first) == s.me {
-		pg.duty = backup
+		return
+	}
+	// With f backups, one that pushes is honest: a liar can endorse, and then push nothing.
+	for range s.committee.F() {
+		next = s.pick(next, first)
+		if next == s.me {
+			pg.duty = backup
+		}
+		next++
 	}
 }
 
-// pick goes round from a random member to the first that seems active. Members
+// pick goes round from a random member to the first that seems active, which this one always does: so but must be another. Members
 // who disagree about that may both push, but cannot each leave it to the other.
-func (s *seat) pick(random byte, but int) int {
-	for member := int(random); ; member++ {
+func (s *seat) pick(random, but int) int {
+	for member := random; ; member++ {
 		member %= len(s.names)
 		if member != but && (member == s.me || len(s.recent) == 1 || s.endorsed[member] >= s.recent[0].Number) {
 			return member
@@ -187,8 +194,11 @@ func (s *seat) ownEndorsement(pg *page, reply bool) *Endorsement {
 }
 
 func (s *seat) endorsement(from int, m *Endorsement) {
+	if m.Page > s.count.Pages+maxAhead {
+		return
+	}
 	s.endorsed[from] = max(s.endorsed[from], m.Page)
-	if m.Page > s.count.Pages && m.Page <= s.count.Pages+maxAhead {
+	if m.Page > s.count.Pages {
 		if s.early[m.Page] == nil {
 			s.early[m.Page] = make(votes, len(s.names))
 		}

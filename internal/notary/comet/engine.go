@@ -194,9 +194,9 @@ func (e *engine) wake() {
 func (e *engine) stepped() {
 	l, s := e.log, &e.state.RoundState
 	release(s)
-	if s.Step == cstypes.RoundStepPrevote && s.Proposal == nil {
+	if s.Step == cstypes.RoundStepPrevote && (s.Proposal == nil || s.ProposalBlock == nil) {
 		if missed := l.chain.proposer(s.Height, s.Round); missed != l.me {
-			l.suspect(missed)
+			l.suspects.missed(time.Now(), missed)
 		}
 	}
 	next := s.Round
@@ -205,8 +205,8 @@ func (e *engine) stepped() {
 	}
 	l.tempo.step(time.Now(), s, l.chain.proposer(s.Height, s.Round))
 	e.config.TimeoutPrevote = l.stretch(prevoteTimeout)
-	switch proposer, firstTurn := l.chain.proposer(s.Height, next), int(next) < len(l.suspects); {
-	case firstTurn && l.suspects[proposer].Load():
+	switch proposer, firstTurn := l.chain.proposer(s.Height, next), int(next) < len(l.peers); {
+	case firstTurn && l.suspects.has(proposer):
 		e.config.TimeoutPropose, e.config.TimeoutProposeDelta = suspectTimeout, 0
 	case firstTurn && proposer != l.me && l.spoke[proposer].Load() < s.Height-1:
 		// Extra time is for one that is slow like the rest. This one is dead, or too far behind to use it.
@@ -233,21 +233,6 @@ func release(s *cstypes.RoundState) {
 	}
 }
 
-// suspect notes a missed turn. If more than f have missed theirs the fault is
-// not theirs, and to hurry them would only make more rounds fail.
-func (l *Log) suspect(member int) {
-	l.suspects[member].Store(true)
-	count := 0
-	for i := range l.suspects {
-		if l.suspects[i].Load() {
-			count++
-		}
-	}
-	for i := 0; count > l.Committee.F() && i < len(l.suspects); i++ {
-		l.suspects[i].Store(false)
-	}
-}
-
 // The types below are as much of CometBFT's application and stores as its state
 // machine calls. Each embeds a nil interface for the rest.
 
@@ -257,7 +242,7 @@ type application struct {
 }
 
 func (a application) PrepareProposal(_ context.Context, r *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
-	block := a.log.space.fill(time.Now(), a.log.pool, int(r.Height%int64(len(a.log.suspects))))
+	block := a.log.space.fill(time.Now(), a.log.pool, int(r.Height%int64(len(a.log.peers))))
 	return &abci.ResponsePrepareProposal{Txs: [][]byte{block}}, nil
 }
 

@@ -90,7 +90,7 @@ func (l *Log) receive(now time.Time, from int, data []byte) {
 func (l *Log) hear(now time.Time, from int, item []byte) {
 	message, height, round := decode(item)
 	if _, ok := message.(*consensus.ProposalMessage); ok && l.chain.proposer(height, round) == from {
-		l.suspects[from].Store(false)
+		l.suspects.proposed(now, from)
 	}
 	l.spoke[from].Store(max(l.spoke[from].Load(), min(height, l.position.height)))
 	if message == nil || height < l.position.height {

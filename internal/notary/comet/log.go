@@ -44,7 +44,7 @@ type Log struct {
 	me       int
 	chain    *chain
 	pool     *pool
-	suspects []atomic.Bool  // Members that let their last turn to propose go by.
+	suspects *suspects
 	spoke    []atomic.Int64 // The last height at which each member was heard to vote, since its link was last lost.
 	tempo    tempo
 	space    space
@@ -74,7 +74,7 @@ type Log struct {
 func New(c Config) *Log {
 	n := len(c.Committee.Members)
 	l := &Log{
-		Config: c, id: c.Committee.ID(), pool: newPool(n), suspects: make([]atomic.Bool, n),
+		Config: c, id: c.Committee.ID(), pool: newPool(n), suspects: newSuspects(n),
 		spoke: make([]atomic.Int64, n), poked: make(chan struct{}, 1), inbox: newInbox(), space: newSpace(n), peers: make([]peer, n),
 		applied: c.Applied, answers: flow.Limit{PerSecond: answerRate, Burst: 2 * maxFetchBytes},
 	}

@@ -4,12 +4,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"example.com/relay/internal/protocol"
 )
 
 // These run on a simulated clock, so they measure the timeouts and not the machine.
@@ -102,13 +100,12 @@ func (c *committee) waits(member, entries int, every time.Duration) (waits []tim
 
 // When more than f miss their turns the fault is not theirs, and hurried rounds would only fail too.
 func TestNoMoreThanFProposersAreHurried(t *testing.T) {
-	l := &Log{suspects: make([]atomic.Bool, 7)}
-	l.Committee.Members = make([]protocol.PublicKey, 7)
+	s := newSuspects(7)
 	for member, want := range []int{1, 2, 0, 1, 2, 0} {
-		l.suspect(member)
+		s.missed(time.Now(), member)
 		hurried := 0
-		for i := range l.suspects {
-			if l.suspects[i].Load() {
+		for i := range 7 {
+			if s.has(i) {
 				hurried++
 			}
 		}
@@ -133,4 +130,23 @@ func TestLossesDoNotCompound(t *testing.T) {
 			t.Error("losses have stretched the timeouts")
 		}
 	})
+}
+
+func TestALiarCannotWinBackItsTimeoutForEveryTurn(t *testing.T) {
+	s, now, stalls := newSuspects(7), time.Now(), 0
+	for range 600 { // A turn every 100 ms, with a proposal between each two.
+		now = now.Add(100 * time.Millisecond)
+		if s.proposed(now, 0); !s.has(0) {
+			stalls++
+		}
+		s.missed(now, 0)
+	}
+	if stalls > 10 {
+		t.Errorf("it was waited for %d times in a minute", stalls)
+	}
+	s.missed(now, 1)
+	s.missed(now, 2)
+	if !s.has(0) || s.has(1) || s.has(2) {
+		t.Error("when two others were slow for once, they should have been excused, and it not")
+	}
 }
