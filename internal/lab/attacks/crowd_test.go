@@ -6,6 +6,7 @@ package attacks_test
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -161,6 +162,10 @@ func TestMadeUpPaymentsDelayNobody(t *testing.T) {
 }
 
 func startCrowd(t *testing.T) *crowd {
+	// Seven notaries and their attackers share this machine, and the bounds are on time. On two cores they measure only the wait for one.
+	if runtime.NumCPU() < 8 {
+		t.Skip("it needs 8 cores")
+	}
 	c := &crowd{Network: start(t, crowdSpec, outsiders...), receiver: protocol.KeyFromSeed([32]byte{1})}
 	c.committee = committeeOf(c.Network, 7)
 	for _, key := range c.committee.Members {
