@@ -42,8 +42,8 @@ debtor anyway. So an overrun only ends its sender's round, and each core must bo
 
 - **Decoding.** Four megabytes can encode four million empty items, which take a hundred megabytes in memory. A peer's message may now
   have 65,536 list items, and one more for each 16 bytes. Our own checkpoints are exempt.
-- **Handshakes** cost CPU before we know whose they are, so each host gets 400 a second. That alone let a stranger at a member's address delay it by
-  2 s, as a review showed. So a member now names itself with a ticket in its first message, and has a limit of its own: the same test takes 2 ms.
+- **Handshakes** cost CPU before we know whose they are, so each host got 400 a second. That alone let a stranger at a member's address delay it by
+  2 s, as a review showed. So a member now names itself with a ticket in its first message, and has a limit of its own: the same test takes 2 ms. With that, 25 a second is enough for a host or a member.
 - **Dialling again** gave a peer a fresh window each time. We first put off reading a new connection until the core had heard of it.
   That was wrong: a notary's consensus packets must flow while its core is busy, and a test said so. Now a peer may have only one connection
   of which the core has yet to hear.

@@ -16,10 +16,8 @@ import (
 // A handshake costs a third of a millisecond before it shows whose it is, so handshakes have a rate limit.
 // Strangers share that of their host. A member has its own, which it claims with a ticket in its first message.
 const (
-	handshakeRate  = 400
-	handshakeBurst = 256
-	// memberCost is what a member's handshake counts as. One member needs far fewer than a host full of them.
-	memberCost = 16
+	handshakeRate  = 25
+	handshakeBurst = 64
 	// maxHandshakeWait is how long one waits for its turn, which is as long as its dialler would.
 	maxHandshakeWait = 2 * time.Second
 )
@@ -67,12 +65,12 @@ func (h *handshakes) holder(ticket string, directory *config.Directory) *config.
 }
 
 // await waits for a member's or a host's turn.
-func (h *handshakes) await(ctx context.Context, name string, cost int) error {
+func (h *handshakes) await(ctx context.Context, name string) error {
 	h.mu.Lock()
 	now := protocol.InstantOf(time.Now())
-	wait := h.limit.Wait(now, name, cost)
+	wait := h.limit.Wait(now, name, 1)
 	if wait <= maxHandshakeWait {
-		h.limit.Charge(now, name, cost)
+		h.limit.Charge(now, name, 1)
 	}
 	h.mu.Unlock()
 	if wait > maxHandshakeWait {

@@ -111,9 +111,9 @@ func (m *Mesh) accept(evicted context.Context, raw net.Conn) {
 	socket := tls.Server(raw, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if member := m.handshakes.holder(hello.ServerName, m.directory.Load()); member != nil {
 			spare()
-			return m.identity.Config, m.handshakes.await(m.ctx, member.Key.String(), memberCost)
+			return m.identity.Config, m.handshakes.await(m.ctx, member.Key.String())
 		}
-		return m.identity.Config, m.handshakes.await(evicted, raw.RemoteAddr().(*net.TCPAddr).IP.String(), 1)
+		return m.identity.Config, m.handshakes.await(evicted, raw.RemoteAddr().(*net.TCPAddr).IP.String())
 	}})
 	member, err := m.authenticate(m.ctx, socket)
 	spare()

@@ -93,6 +93,8 @@ func (n *Network) command(name string) (*exec.Cmd, error) {
 	cmd.Env = append(os.Environ(), lifeline+"=1")
 	if n.crowded(name) && member.Role == config.Notary {
 		cmd.Env = append(cmd.Env, "GOMAXPROCS=2") // It sees every payment, and its log must not wait for its core.
+		// Notaries are few, so their memory matters little, and collecting a flood's garbage took an eighth of their time.
+		cmd.Env = append(cmd.Env, "GOGC=200")
 	} else if n.crowded(name) {
 		cmd.Env = append(cmd.Env, "GOMAXPROCS=1") // Which also has the node pace itself.
 		// Pebble's blocks come from malloc, which would keep the most that each thread ever had.
