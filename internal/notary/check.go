@@ -86,7 +86,7 @@ func (s *seat) mayCheck(c checkable) bool {
 	// A payment that is known already uses up its credit, but does not wait for any.
 	p, caller := s.payments[sub.id], s.network.Member(sub.from)
 	sub.credited = s.credit.granted(caller)
-	return p != nil && p.submitted || s.credit.spend(s.clock, caller) || p != nil || s.archive.find(sub.id, sub.Deadline) != 0
+	return p != nil && p.submitted || s.credit.spend(s.clock, caller, c.demoted) || p != nil || s.archive.find(sub.id, sub.Deadline) != 0
 }
 
 // stale reports whether a Submit should make way for its caller's newer ones. A wallet's credit keeps its real

@@ -102,7 +102,7 @@ func (s *seat) readPiece(m *Fetch) (reply *Piece, cost int) {
 		}
 	case m.Height != 0:
 		row := s.disk.Get(store.Checkpoints.Key(s.id, m.Height))
-		cost += len(row) / 4 // All of it is read for each piece.
+		cost += maxPiece / 2 // All of it is read for each piece, however little is sent.
 		if m.After < uint64(len(row)) {
 			reply.Data = [][]byte{row[m.After:min(len(row), int(m.After)+maxPiece)]}
 		}

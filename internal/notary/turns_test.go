@@ -283,8 +283,15 @@ func TestOldMadeUpPaymentsDoNotHoldUpAWalletsNewOnes(t *testing.T) {
 		}
 	}
 	m.run(3 * time.Second)
-	fresh := m.submit(m.terms(m.now.Add(time.Hour)), true)
-	m.tell(fresh, m.names...)
+	m.tell(&protocol.Arrivals{Payments: 500, Held: 500}, m.names...)
+	m.run(100 * time.Millisecond)
+	var fresh *protocol.Submit
+	for range 500 {
+		fresh = m.submit(m.terms(m.now.Add(time.Hour)), true)
+		for _, name := range m.names {
+			m.send("wallet", name, fresh)
+		}
+	}
 	if !m.decidedWithin(500*time.Millisecond, "ledger", ask(fresh.Terms), fresh.Terms) {
 		t.Error("a new payment still waits")
 	}

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
 )
 
 // These run on a simulated clock, so they measure the timeouts and not the machine.
