@@ -16,6 +16,8 @@ the count looks up no observation that it could not count. The table gives the p
 In the passing run of 6c859a7 a notary's attacker used 0.7 to 0.9 cores, a wallet's or a connector's 0.5 to 0.7, and the customer's 0.04.
 Each member sent 2.1 to 2.6 GB in 30 s. The old code was run on half the cores, so its latencies are not comparable; its losses are real.
 
+[Later runs](after-the-attacks.md), on another seed, found more faults.
+
 **The margin is thin when all attack together.** One short run of that phase on 6c859a7's code gave 98.1% while other work loaded the machine, and
 the next gave 99.8% when it was quieter. That phase has never passed on 16 cores, where it was last tried at 38e4f7d.
 

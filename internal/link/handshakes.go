@@ -37,7 +37,7 @@ func newHandshakes(key protocol.PrivateKey) *handshakes {
 }
 
 // ticket is what a dialler gives as the server's name: its key, and a value that only the two ends can compute.
-// It travels in the clear, and grants nothing but a turn. Whoever can copy it could also cut the link.
+// It travels in the clear, and grants nothing but a turn. Whoever copies it can use up those turns.
 func (h *handshakes) ticket(dialler, peer protocol.PublicKey) string {
 	h.mu.Lock()
 	defer h.mu.Unlock()
