@@ -45,8 +45,11 @@ By turns on 32 EPYC cores, `meridian` for 15 s on seed 1340. Each cell has the p
 | 30 | 409, 350, 359 | 27 | 452, 414, 405 |
 | 33 | 497, 473, 418 | 29.7 | 454, 507, 473 |
 | 36 | 726, 629, 516 | 32.4 | 613, 665, 553 |
+| 39 | **1,125, 3,794, 1,926** | 35.1 | **1,312, 4,418, 4,268** |
+| 42 | **3,657, 4,612, 2,993** | 37.8 | **4,448, 4,293, 4,916** |
 
-All passed. These are short runs. Neither commit's highest rate was measured at full length.
+Those in bold failed, with no breach. They are of a second VM and seed 1342, where 1 to 24 CPU-seconds were stolen from the old code's runs, and 4 to 79 from the new.
+So the highest rates that passed are 36 and 32.4, which is **0.9 with no margin,** and only as exact as the steps. Neither was measured at full length.
 
 ## The workloads
 
@@ -60,6 +63,9 @@ Each is one run of full length, on a fresh seed. The three on four machines ran 
 | `chaos` | 1335 | One of 32 cores | Passed | 33, 601 |
 | `slow-ledger` | 1336 | The same | Passed | 29, 14,609 |
 | `race` | 1337 | The same | Passed | 76, 790 |
+| `grief` | 1338 | The same | Passed | 31, 87 |
+| `tiny` | 1339 | The same | Passed | 13, 22 |
+| `flood` | 1341 | The same | Passed, with 99.9% or more in every phase | 38, 812 |
 
 Earlier, on c2f0adc and one machine, `grief` (1311), `inflight` (1312) and `slow-ledger` (1313) passed too.
 **`storm` (1315) missed its marks** on dd8ecd9, with a p99 of 1.3 s and no breach, while builds ran beside it. Its 20,000 deadlines were refunded in 1.8 s, where f018e4b took 0.23 s
