@@ -72,7 +72,8 @@ Earlier, on c2f0adc and one machine, `grief` (1311), `inflight` (1312) and `slow
 on a faster machine. A payer with many overdue escrows now gets an eighth of the log even when it is idle, which is the likely cause. We did not run it again.
 
 The log's adversary passed 20,000 schedules on 6740ed9, which has the final engine. The independent check passed on 9aa6cc3: `run.py` on seed 1321,
-`run.py --flood 10000` on 1322, and `peak.py` on 1323.
+`run.py --flood 10000` on 1322, and `peak.py` on 1323. So did `peak.py` on all of Meridian at 10 million an hour (seed 1324, with `--least 5`): it paid 8.9 million an hour
+under faults, and caught all 72 planted lies. It excused lateness for 4 s in which the machine stalled, and two universal hops were lost in faults beyond their connectors' bounds.
 
 ## Tests that changed
 
