@@ -56,7 +56,7 @@ anything.** The machine was busy, and they ran at idle priority for 150 to 350 s
 | `FuzzConnector` | 78,117 | `FuzzMessage` (ledger) | 509,825 |
 | `FuzzMessages`, `FuzzReceipt` | 3.7 and 1.6 million | `FuzzPrice` | 5.6 million |
 
-`internal/lab/hostile` sets a connector, a wallet and a notary, with their real keys, on a network of real processes. Before
+`lab/hostile` sets a connector, a wallet and a notary, with their real keys, on a network of real processes. Before
 the second fix above, its first payment was refused.
 
 # A second reading

@@ -9,7 +9,7 @@ and took the log's word that they had caught up.
 starts has a quorum seal a page of its new life before it trusts its branch. [docs/notary.md](../docs/notary.md#if-the-log-forks)
 has the rules. Each part is needed:
 
-| Part taken out | `models/fork.pml` | On the real code |
+| Part taken out | `lab/models/fork.pml` | On the real code |
 |---|---|---|
 | Sync a page before endorsing it | fails | both certificates |
 | Never replace a page, by a block | fails | both certificates, in the seeded test and the simulator |

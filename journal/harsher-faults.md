@@ -74,7 +74,7 @@ Two readings keep rule 6 from excusing too much. A receiver signs when its actio
 signature to its wallet; otherwise a slow wallet would excuse itself. And a wallet is cut off only when no route is left to its
 customers, its ledger or f+1 notaries. Every node is a peer of a partition that names none, so a looser reading would excuse everything.
 
-The earlier workloads seldom sign near the limit while something is wrong, so `bench/faults.py brink` does little else.
+The earlier workloads seldom sign near the limit while something is wrong, so `lab/scripts/faults.py brink` does little else.
 
 ## Runs
 

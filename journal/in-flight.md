@@ -22,7 +22,7 @@ written twice, and the stall is longer.
   world about as briefly as a collection does. Held escrows never change, so their encoding moved into the job too.
 
 **Measured** by turns on a quiet 32-core VM, at 10 million an hour: `meridian` for 50 s, then `inflight` for 72 s. Figures are p99 in
-ms of prompt payments that start after the first 10 s, as the marks count them, from `bench/stages.py`.
+ms of prompt payments that start after the first 10 s, as the marks count them, from `lab/scripts/stages.py`.
 
 | Seed | fa9f3d0: `meridian`, `inflight` | | 02f8b60 | |
 |---|---|---|---|---|

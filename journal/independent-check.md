@@ -1,6 +1,6 @@
 # An independent check
 
-The audit and the simulator share the nodes' encodings, and their authors' reading of the promises. So [`check/`](../check) was
+The audit and the simulator share the nodes' encodings, and their authors' reading of the promises. So [`lab/check/`](../lab/check) was
 written by someone who had read only the documents. It tests them too: its verifier and its ledger client, written from
 protocol.md, worked at the first try. Only a receipt's JSON, which was then unspecified, broke it.
 
@@ -48,7 +48,7 @@ misplaced a unit of money. Connectors lost up to 16 universal hops in a run, eac
 ## Can it see a real bug?
 
 Each check fails on a doctored record in every run. We also built the nodes with three of the simulator's
-[planted bugs](../internal/lab/sim/bugs), unread, and ran seed 6 with 45 s of faults, once each.
+[planted bugs](../lab/sim/bugs), unread, and ran seed 6 with 45 s of faults, once each.
 
 | Bug | Caught by |
 |---|---|
@@ -78,7 +78,7 @@ Someone who had written none of it then read the changes to tests and checkers. 
 | The driver waits for a failed run's ledgers (52b554a) | Yes. | Yes. Each escrow is still judged by when it was seen to settle. | |
 | The driver rests between batches (bcf59c9) | No; it saves CPU. | Yes. The rest, up to 20 ms, counts as latency, and a signature is judged by when it was sent. | |
 | A frail disk's notes are written in place (d20018a) | It was slow. | Yes. A power cut loses the same writes. | |
-| `bench/derive.py` (6ceb15f) | No. | **No.** Another script was written over it, and `amnesia` and `treachery` were gone. | Back as `bench/faults.py`, marks unchanged (65d5bb0). |
+| `lab/scripts/derive.py` (6ceb15f) | No. | **No.** Another script was written over it, and `amnesia` and `treachery` were gone. | Back as `lab/scripts/faults.py`, marks unchanged (65d5bb0). |
 
 The test of adopting the highest term now cuts the power, and wants the replica's own ID as the vote, with either peer ahead (7deffdf).
 It fails if the vote goes to the candidate, or is never synced. The audit's rules were only reformatted.
@@ -89,7 +89,7 @@ The test of replacing a replica now waits for that replica's own status (f0a8ca7
 ## The final check
 
 Three new seeds ran at once, with the stricter checker, on a machine with a load of 50 to 130. They ran again after the one fix, with
-the checker unchanged. The README and promises.md held no promise that check/README.md does not list as checked or as not covered,
+the checker unchanged. The README and promises.md held no promise that lab/check/README.md does not list as checked or as not covered,
 once we had added vouching and a connector's refusals on a slow ledger to the latter. **Four of the six runs failed.** None split an
 atomic payment, paid a key twice, misplaced money or held an escrow too long.
 
@@ -132,7 +132,7 @@ No node exited unasked in these four, so seed 103 did not meet I again, and its 
 tested the change itself (seed 1, 5 s of faults, 25b28ba). Two replicas were killed just before they were read, one of them marked as
 damaged. Both came back and equalled their peers, and the run failed as it should: `recovers` reported the sound one, and only that.
 
-README.md and promises.md were compared with check/README.md again. Three details were neither checked nor listed as not covered, and
+README.md and promises.md were compared with lab/check/README.md again. Three details were neither checked nor listed as not covered, and
 are now listed: the cause logged with a loss, a waiting replica's saying for whom, and routes of six ledgers.
 
 The change for I has since had a second reader: it excuses nothing, and a crash while being read is judged like any other.
@@ -156,7 +156,7 @@ Someone who had written none of it read each change to an existing test or check
 ## At peak load
 
 A third person who had not read the Go code listed the promises afresh. The check lacked load, and the faults that need more than a
-proxy: lost unsynced writes, wrong clocks, partial cuts and liars. [`peak.py`](../check/README.md#at-peak-load) adds them, and runs the
+proxy: lost unsynced writes, wrong clocks, partial cuts and liars. [`peak.py`](../lab/check/README.md#at-peak-load) adds them, and runs the
 same checks. Three checks are new, and `errors_change_nothing` now covers batches. A Python proxy cannot carry 470 nodes, so the
 kernel drops the packets; one process cannot hold the record, so it is checked in slices. Two notaries with one key were considered
 as an equivocator, and not built: each would reach only half the members, and so never catch up.
@@ -218,7 +218,7 @@ Someone who had written none of it, and had not read the product's code, read th
 | A disk that we put back is synced (b39ef94) | Yes: a power cut could take back our own writes. | **No.** The sync comes after the node has caught up, and so covers the node's writes too. It belongs before the node starts. |
 
 The two that were looser have been undone: the images are on the real disk again, and a disk that we put back is synced before its node starts.
-check/README.md lists the probes' gap, and a dozen lesser promises of docs/ that were neither checked nor listed.
+lab/check/README.md lists the probes' gap, and a dozen lesser promises of docs/ that were neither checked nor listed.
 The same reader read that undoing (ddc776e). It is stricter on both counts, and no limit, seed or draw changed with it.
 
 ## On the final code
@@ -327,7 +327,7 @@ None split an atomic payment, paid a key twice, misplaced money or gave a false 
 - **Every large run paid less than on eeef940,** by about a third on the two seeds that they share, and connectors lost more. We do not know how much of that is the code's and how much the
   machine's: on 12 cores the nodes took 14 and 15 s to start, against 10, before any load. The old code was not run again for comparison.
 - One replica exited in seed 621, on a disk that we had corrupted.
-- The documents' changes since eeef940 make a few lesser promises that are not checked, and check/README.md now lists them. No changed test is less strict.
+- The documents' changes since eeef940 make a few lesser promises that are not checked, and lab/check/README.md now lists them. No changed test is less strict.
 
 ## On 55e16fd
 
@@ -397,7 +397,7 @@ all 63 lies. The last two ran together, on separate cores. During the first and 
   and they last up to an hour, so across its restarts fewer than 64 hostile wallets could use them up.
 - **The changed tests of withdrawals are as strict as on 7e50dbe.** `TestWithdrawalsAreBounded` fails without the meter. The stories *forgotten* and *late* fail if the ledger ignores bars, and *asked* if the sender does.
   *Forgotten* no longer reaches the sender's look at the last ledger before a second universal attempt, but *disown* fails without that.
-- The documents' new promises since 619c45d are about bars, the shares of reads and a second jump of a leader's clock. check/README.md lists what is not checked.
+- The documents' new promises since 619c45d are about bars, the shares of reads and a second jump of a leader's clock. lab/check/README.md lists what is not checked.
 
 ## On 3a5a8db
 
@@ -451,7 +451,7 @@ Seed 784 ran in memory, beside 782 on other cores. During seeds 21 and 782, shor
   - A pooled buffer stays as large as the largest thing that it has hashed, for as long as it is in steady use. One of 4 MiB outlived 20 collections. There is about one for each thread.
 - **The new test fails on 10 of 13 mistakes that we tried.** It passes if the first instant is removed without mending the heap, if an item is removed only after it is yielded, or if a whole instant is taken at once,
   so that an earlier timer added meanwhile waits. The reader's own test, now added, catches those. No test in `protocol` fails if `Digest` gives its buffer back too soon.
-- The documents make no new promise since 3a5a8db. A few old ones were neither checked nor listed, chiefly about who may connect and call what. check/README.md now lists them as not covered.
+- The documents make no new promise since 3a5a8db. A few old ones were neither checked nor listed, chiefly about who may connect and call what. lab/check/README.md now lists them as not covered.
 
 ## From 99cf703 to c2f0adc
 
@@ -481,7 +481,7 @@ Each seed ran once, and caught all 72 lies. Those on four cores ran in pairs, on
 - **No pass needs the stalls.** Seeds 1306 and 1309 keep every promise with none excused. Their blackouts took 21 and 24 s to heal on eight cores, and that time is excused.
 - **Each flood was turned away as `busy` some 10,000 times,** and no other customer was because of it.
 - **The 2 s bound is tried only in part:** against one customer's dust and one failed notary, and not while a replica of the ledger has a fault, or while messages are slow,
-  which was at most 5 s of a run. Hostile members and lying notaries are left to `internal/lab/attacks`.
+  which was at most 5 s of a run. Hostile members and lying notaries are left to `lab/attacks`.
 - **No notary equivocates here, and no log forks,** so the rules for signing and rejoining are seen only in that disks were lost with no split payment and no alarm.
 - Two Go files were read, after the checks were written: one to take out the check for seed 1304, and one to confirm where a status shows `halted` and `forked`.
 - None of these runs was at peak load on 32 cores.

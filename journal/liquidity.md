@@ -6,7 +6,7 @@ most senders are new, nobody has a record at time zero, and 60% of `inflight` is
 
 **Method.** A model played a workload through the real policy and the real route search, on virtual time, with a copy of the
 wallet's steering. Ledgers and notaries were only delays. It was removed once the design was chosen, since nothing kept that
-copy true; commit 76ace98 has it, as `internal/lab/grief`. It agreed with the real network, seed 1 at 2M/h:
+copy true; commit 76ace98 has it, as `lab/grief`. It agreed with the real network, seed 1 at 2M/h:
 
 | `grief` | Verdict | Honest paid within 1 s | Worst 10 s (model) | Slow paid (model) |
 |---|---|---|---|---|
@@ -17,7 +17,7 @@ Each is one run, on a machine busy with other work. Everything below is the mode
 
 ## Two designs
 
-**Buckets,** after BOLT proposal 1280 (commit f27e5dc, `internal/lab/grief/buckets.go`). Capital is cut into fixed parts:
+**Buckets,** after BOLT proposal 1280 (commit f27e5dc, `lab/grief/buckets.go`). Capital is cut into fixed parts:
 40% for anybody, of which a corridor may have two thirds; 10% for congestion, one small payment to a party; the rest for
 parties whose reputation covers their worst case. A general part of 70% let griefers hold 51–58% and paid hardly more.
 

@@ -1,7 +1,7 @@
 # Model checking
 
 **Problem.** The unanimous path was a sketch, and the ledger's restart rule had been tried only at random, in a variant
-that did not copy. Both guard against orders of events that tests seldom reach. [models/](../models) says what each model covers.
+that did not copy. Both guard against orders of events that tests seldom reach. [models/](../lab/models) says what each model covers.
 
 | Search | States | Broken variants that fail |
 |---|---|---|

@@ -103,7 +103,7 @@ own clock. That does not quite make a lie worthless: a ledger that understates i
 
 ## The models
 
-Six [Spin models](../models/README.md#protocol-2) cover the new rules that protect money. Their 60 searches took about 25 s on two cores.
+Six [Spin models](../lab/models/README.md#protocol-2) cover the new rules that protect money. Their 60 searches took about 25 s on two cores.
 
 | Model | Against | States | Broken variants that fail |
 |---|---|---|---|
@@ -144,7 +144,7 @@ Each step leaves a network that works, and passes the workloads and attacks. Nod
 | | Step | Done when |
 |---|---|---|
 | 1 | Move the laboratory out, make `protocol` public, and split the wallet and the notary's seat into parts. | The simulator's traces are unchanged. |
-| 2 | Change the formats once: the canonical encoding, every structure of the design with its new fields empty, protobuf, `relay/2` and golden vectors. Acceptances are batches of one. Clients and the driver make UUIDv7 keys. Port `check/` and the attacks. | `meridian` is within 5%. |
+| 2 | Change the formats once: the canonical encoding, every structure of the design with its new fields empty, protobuf, `relay/2` and golden vectors. Acceptances are batches of one. Clients and the driver make UUIDv7 keys. Port `lab/check/` and the attacks. | `meridian` is within 5%. |
 | 3 | Add identities, grants, entries and abilities, with one key for each use. Changing keys by command can wait. | The keeper cannot pass for a ledger. |
 | 4 | Let receivers' wallets make the batches, and send votes to the ledgers. Remove the collector and the deputy. | The tests of forks and lost disks pass, and `meridian` has not slowed. |
 | 5 | Add `Room`, make proposals optional, and let payments wait their turn. | A late no is never called `refused`. |

@@ -37,7 +37,7 @@ failed. In seed 50043 a connector lost a universal payment while a ledger was do
 report it, which is not: it read one page of its history at start, and the page was short. It now reads on, and that seed passes.
 Two earlier runs, on a21814e and 6a6f9f9, passed 50,000 and 3,435 seeds before they were stopped. The final code, f8818a4, passed 30,000.
 
-**Planted bugs.** `internal/lab/sim/bugs/check` caught all 25, on b071803 and a21814e. Seeds run from 1, so the number is how
+**Planted bugs.** `lab/sim/bugs/check` caught all 25, on b071803 and a21814e. Seeds run from 1, so the number is how
 many it took.
 
 | Bug | Seed | Broken promise |

@@ -4,7 +4,7 @@
 We found and fixed the causes below. The last were [in the committee](#round-the-core) and [in a hub after a failover](#a-hubs-rounds-logged).
 
     generate.py meridian W --seed 21 --rate 3000000 --seconds 120
-    sudo taskset -c 0-11 check/peak.py W/network.json W/payments.csv --seed 21
+    sudo taskset -c 0-11 lab/check/peak.py W/network.json W/payments.csv --seed 21
 
 That is L's and M's workload, seed and limits. The time from one hop to the next says how starved a run was: its median and 90th
 percentile were 0.04 and 0.11 s in M, 0.2 and 0.3 s in L, and are about 0.1 and 0.4 s on 12 cores, so those are harsher than M.

@@ -10,8 +10,8 @@ import (
 	"example.com/relay/internal/connector"
 	"example.com/relay/internal/ledger"
 	"example.com/relay/internal/notary"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/protocol"
 )
 
 // serveMetrics makes every metric from one Status. Cores keep plain counts, so

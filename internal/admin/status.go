@@ -11,8 +11,8 @@ import (
 	"example.com/relay/internal/ledger"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/protocol"
 )
 
 // Status is one node's account of itself, all from the same turn of its core.

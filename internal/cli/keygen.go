@@ -15,7 +15,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 const aboutF = "how many faulty members a committee must tolerate; with 0, one notary can decide alone"

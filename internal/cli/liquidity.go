@@ -13,7 +13,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/connector"
 	"example.com/relay/internal/local"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 const shownRefusals = 10

@@ -7,7 +7,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // A currency reads and writes one ledger's amounts as people do: 1,250.00 KES.

@@ -9,21 +9,46 @@ import (
 
 	"example.com/relay/internal/admin"
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/connector"
+	"example.com/relay/internal/ledger"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/notary"
+	"example.com/relay/internal/wallet/api"
 )
 
 // A Runner runs one kind of node until its context ends.
 type Runner = func(context.Context, *config.Node, node.World) error
 
-// A Variant is another way to run a node, which a flag chooses.
-type Variant struct {
+// Runners has the usual way to run each kind of node.
+var Runners = map[config.Role]Runner{
+	config.Replica: ledger.Run, config.Notary: notary.Run, config.Connector: connector.Run, config.Wallet: api.Run,
+}
+
+func nodeCommands() []*cobra.Command {
+	return []*cobra.Command{
+		nodeCommand(config.Replica, "Run one replica of a ledger", variant{
+			Flag: "vouch", Role: config.Replica, Run: ledger.RunVouched,
+			Usage: "give your word that this disk has all that it ever synced, so that it may rejoin while another replica is down",
+		}),
+		nodeCommand(config.Notary, "Run a notary"),
+		nodeCommand(config.Connector, "Run a connector", variant{
+			Flag: "standby", Role: config.Client, Run: connector.RunStandby,
+			Usage: "only claim for a connector, with a key that cannot spend",
+		}),
+		nodeCommand(config.Wallet, "Run a wallet, and its public API"),
+	}
+}
+
+// A variant is another way to run a node, which a flag chooses.
+type variant struct {
 	Flag, Usage string
 	Role        config.Role
 	Run         Runner
 }
 
-// Node returns the command that runs one kind of node, in the real world and no other.
-func Node(role config.Role, short string, run Runner, variants ...Variant) *cobra.Command {
+// nodeCommand returns the command that runs one kind of node, in the real world and no other.
+func nodeCommand(role config.Role, short string, variants ...variant) *cobra.Command {
+	run := Runners[role]
 	cmd := &cobra.Command{
 		Use: string(role) + " CONFIG", Short: short, GroupID: GroupNodes, Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

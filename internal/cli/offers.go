@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // shortID is how many digits of an offer's ID are shown. Any unique start will do.

@@ -14,7 +14,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // orderFlags are what pay and quote ask beyond their arguments.

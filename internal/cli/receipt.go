@@ -14,7 +14,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 func receiptCommand() *cobra.Command {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"runtime"
 	"syscall"
 
@@ -40,6 +41,7 @@ func (e *ExitError) Unwrap() error { return e.Err }
 // Main runs the command line, with some more commands, and returns the exit
 // status. A command's context ends at the first Ctrl-C or SIGTERM.
 func Main(more ...*cobra.Command) int {
+	travelLight()
 	local.DieWithParent()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
@@ -47,7 +49,7 @@ func Main(more ...*cobra.Command) int {
 
 	understood := false
 	root := &cobra.Command{
-		Use:           "relay",
+		Use:           filepath.Base(os.Args[0]),
 		Short:         "Payments across separate ledgers, through connectors that nobody has to trust",
 		SilenceUsage:  true,
 		SilenceErrors: true,
@@ -70,6 +72,7 @@ func Main(more ...*cobra.Command) int {
 	root.AddCommand(offersCommand(), acceptCommand(), declineCommand(), autoAcceptCommand(), receiptCommand(), verifyCommand())
 	root.AddCommand(openCommand(), issueCommand(), redeemCommand(), transferCommand())
 	root.AddCommand(keygenCommand(), directoryCommand(), checkCommand(), adminCommand(), liquidityCommand(), versionCommand())
+	root.AddCommand(nodeCommands()...)
 	root.AddCommand(more...)
 
 	cmd, err := root.ExecuteContextC(ctx)

@@ -16,8 +16,8 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/protocol"
 )
 
 const defaultNet = "relay-net"

@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // minRetention keeps a payment's evidence until long after anyone is looking for who stalled it.

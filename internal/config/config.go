@@ -9,7 +9,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // A File is one node's configuration. Paths are relative to the file.

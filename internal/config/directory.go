@@ -7,7 +7,7 @@ import (
 	"os"
 	"time"
 
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // Format is the version of the directory and configuration files.

@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // A Verifier is the keys that someone who checks receipts has chosen to believe.

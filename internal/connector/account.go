@@ -4,7 +4,7 @@ import (
 	"math/bits"
 
 	"example.com/relay/internal/connector/ration"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // An account is the connector's money on one ledger.

@@ -3,7 +3,7 @@ package connector
 import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/connector/ration"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // In universal mode our escrow outlasts the deadline by the later hops' gaps. Up

@@ -10,8 +10,8 @@ import (
 
 	"example.com/relay/internal/connector/ration"
 	"example.com/relay/internal/files"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
+	"example.com/relay/protocol"
 )
 
 const archiveEvery = time.Minute

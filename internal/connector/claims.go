@@ -8,7 +8,7 @@ import (
 
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // A claim that comes late is money lost, so nothing that others can send may delay one.

@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // executed is an outgoing escrow of which the connector remembers nothing.

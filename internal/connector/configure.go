@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // Configure adopts prices, limits, trust and a directory, and tells the wallets that are watching.

@@ -4,7 +4,7 @@ import (
 	"log/slog"
 
 	"example.com/relay/internal/connector/ration"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // A forward is an escrow that pays us, and what we are doing about it. It lasts

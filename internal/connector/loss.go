@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // A Loss is a universal payment that we paid out and could not claim. It can

@@ -3,7 +3,7 @@ package connector
 import (
 	"time"
 
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 const (

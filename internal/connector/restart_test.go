@@ -11,7 +11,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // truthfulLedgers hold one connector's escrows, and answer a core that has just started.

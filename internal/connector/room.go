@@ -6,7 +6,7 @@ import (
 
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledgerclient"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // Limits on value do not stop dust, so the number of payments is shared out too: among

@@ -9,7 +9,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // RunStandby claims for a connector, whether or not that is up. A standby named

@@ -9,7 +9,7 @@ import (
 
 	"example.com/relay/internal/connector/ration"
 	"example.com/relay/internal/ledgerclient"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // Status is what a connector's operator can see. Counts are since it started.

@@ -13,7 +13,7 @@ import (
 	"example.com/relay/internal/files"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // A venue is a ledger on which a connector's escrows are watched.

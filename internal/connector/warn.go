@@ -8,8 +8,8 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/webhook"
+	"example.com/relay/protocol"
 )
 
 // Liquidity is the news that a balance has fallen below the operator's mark, or has recovered.

@@ -18,8 +18,8 @@ import (
 	"example.com/relay/internal/admin"
 	"example.com/relay/internal/ledger"
 	"example.com/relay/internal/local"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/protocol"
 )
 
 const network = `{"format": 1, "bounds": {"message_ms": 100, "commit_ms": 400, "skew_ms": 50, "down_ms": 0},

@@ -8,7 +8,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/connector"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // A view is all that the pages draw from.

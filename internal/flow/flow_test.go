@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 func fill(q *Queue[string], n, cost int, path ...string) {

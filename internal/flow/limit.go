@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // A Limit is a token bucket for each name. Set its rate before using it.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // BenchmarkEscrow is the work of three replicas and their callers for one atomic

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/ledger/book"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // Streams that are behind take turns, a page at a time. The gap leaves time

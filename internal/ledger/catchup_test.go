@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // A hub's connectors are all behind at once after a power cut. Here they are 100

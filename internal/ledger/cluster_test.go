@@ -14,11 +14,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/lab/memdisk"
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
+	"example.com/relay/lab/memdisk"
+	"example.com/relay/protocol"
 )
 
 // This file is a small world for real replicas: a clock, links that keep the

@@ -8,7 +8,7 @@ import (
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledger/book"
 	"example.com/relay/internal/ledger/replication"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/relay/internal/lab/memdisk"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
+	"example.com/relay/lab/memdisk"
+	"example.com/relay/protocol"
 )
 
 var seeds = flag.Int("seeds", 12, "how many seeds TestNothingConfirmedIsLost runs")

@@ -10,8 +10,8 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/book"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
+	"example.com/relay/protocol"
 )
 
 func TestAFaultyNotaryCannotShutOutItsCommittees(t *testing.T) {

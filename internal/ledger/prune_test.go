@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/lab/memdisk"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/lab/memdisk"
+	"example.com/relay/protocol"
 )
 
 func TestPruningKeepsEverySlotAndEveryReceipt(t *testing.T) {

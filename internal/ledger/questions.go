@@ -6,7 +6,7 @@ import (
 
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledger/book"
 	"example.com/relay/internal/ledger/store"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
+	"example.com/relay/protocol"
 )
 
 const (

@@ -17,8 +17,8 @@ import (
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/ledger/store"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
+	"example.com/relay/protocol"
 )
 
 // A Replica is a node.Core. It reads its disk as it goes, and writes it only in jobs.

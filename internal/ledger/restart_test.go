@@ -14,11 +14,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"example.com/relay/internal/lab/memdisk"
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/ledger/store"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/lab/memdisk"
+	"example.com/relay/protocol"
 )
 
 // pay has carol paid n more units, one at a time.

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
+	"example.com/relay/protocol"
 )
 
 func with[T any](v *T, change func(*T)) *T {

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/lab/loopback"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/lab/loopback"
+	"example.com/relay/protocol"
 )
 
 // A payer is a core that sends each transfer posted to it.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // In these tests the wallet's account 1 sends dust, and account 2 is honest.

@@ -3,7 +3,7 @@ package ledger
 import (
 	"errors"
 
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // Status is what a replica's operator can see.

@@ -8,7 +8,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/book"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // The leader sees to it that every atomic escrow gets its verdict, whoever else is down.

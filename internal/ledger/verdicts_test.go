@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/ledger/book"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 func TestQuestionsThinOutWhenManyEscrowsAreOverdue(t *testing.T) {

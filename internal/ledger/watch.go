@@ -7,7 +7,7 @@ import (
 
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledger/book"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // A quiet stream is told the cursor now and then, so that after a failover one page brings it up to date.

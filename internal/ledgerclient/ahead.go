@@ -3,7 +3,7 @@ package ledgerclient
 import (
 	"maps"
 
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // maxAhead is twice the longest backlog that a ledger keeps, so only one that lies reaches it.

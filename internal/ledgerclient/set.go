@@ -3,7 +3,7 @@ package ledgerclient
 import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // A Set is a core's clients, one for each ledger that it has used.

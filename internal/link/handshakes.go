@@ -10,7 +10,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/flow"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // A handshake costs a third of a millisecond before it shows whose it is, so handshakes have a rate limit.

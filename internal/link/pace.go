@@ -3,7 +3,7 @@ package link
 import (
 	"time"
 
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // Serving peers in turn keeps a flood from delaying the others, but would still let it take all the time

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // problems gathers all that is wrong with a file, so that one edit can fix it.

@@ -14,7 +14,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/local/ports"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // Options are the choices that a network.json leaves open.

@@ -10,7 +10,7 @@ import (
 	"strings"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // A Spec is a network.json: the firms of a network, without keys or addresses.

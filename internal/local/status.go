@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // Statuses asks replicas how they are. Those that cannot be reached, or take

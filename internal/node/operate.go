@@ -5,7 +5,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/link"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // Reload gives a core its node's configuration, read afresh. What only a

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
+	"example.com/relay/protocol"
 )
 
 // A cut is silent, so whoever sends follows it with a Ping. If that goes

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/lab/loopback"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/lab/loopback"
+	"example.com/relay/protocol"
 )
 
 // A quitter is a core that stops its node in its first round.

@@ -4,7 +4,7 @@ import (
 	"container/heap"
 	"iter"
 
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // Timers is a queue of things that fall due. There is no cancelling: whoever

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 func TestTimersFallDueByTimeAndThenInOrder(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"log/slog"
 
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 func tracing() bool { return slog.Default().Enabled(context.Background(), slog.LevelDebug) }

@@ -8,7 +8,7 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/store"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // The worst that a bug in the engine's journal could do: after a power cut, every member's engine

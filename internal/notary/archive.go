@@ -5,8 +5,8 @@ import (
 	"encoding/binary"
 
 	"example.com/relay/internal/notary/store"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
+	"example.com/relay/protocol"
 )
 
 // maxPage bounds the verdicts under one seal, and so the work of proving an old one.

@@ -13,7 +13,7 @@ import (
 
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // BenchmarkCommittee offers a committee of seven a steady load for five seconds,

@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/lab/memstore"
 	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/store"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
+	"example.com/relay/lab/memstore"
+	"example.com/relay/protocol"
 )
 
 const nobody = -1

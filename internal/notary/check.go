@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"example.com/relay/internal/flow"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // This file is checking the receivers' signatures. It is two fifths of a member's work,

@@ -12,13 +12,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/lab/loopback"
-	"example.com/relay/internal/lab/memdisk"
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
+	"example.com/relay/lab/loopback"
+	"example.com/relay/lab/memdisk"
+	"example.com/relay/protocol"
 )
 
 // A cast is some notaries, named in the order of their keys, and one replica,

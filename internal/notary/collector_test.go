@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/lab/memstore"
 	"example.com/relay/internal/notary"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
+	"example.com/relay/lab/memstore"
+	"example.com/relay/protocol"
 )
 
 // A liar is a faulty collector in n0's place. It keeps the seals that it gets from the log.

@@ -6,12 +6,12 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/lab/memstore"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/store"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
+	"example.com/relay/lab/memstore"
+	"example.com/relay/protocol"
 )
 
 // charters asks a member for its charters.

@@ -6,8 +6,8 @@ import (
 	"math/bits"
 	"slices"
 
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
+	"example.com/relay/protocol"
 )
 
 // A member that has opened maxOpen of the tallies may open no more, and if honest tries again. It may still add to

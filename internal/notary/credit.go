@@ -3,7 +3,7 @@ package notary
 import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/flow"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // A notary cannot tell a made-up payment from a real one, and a busy wallet has thousands of real ones a

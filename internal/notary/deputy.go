@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // A collector that is far from most members is likely far from wallets and ledgers

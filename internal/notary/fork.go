@@ -3,7 +3,7 @@ package notary
 import (
 	"log/slog"
 
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // No payment gets two verdicts even if the log forks, whatever the engine does wrong:
@@ -15,7 +15,7 @@ import (
 //
 // Two quorums share a member that keeps these rules, so all sealed pages lie on one branch.
 // If that branch has a quorum it goes on deciding. This file is what the members do on
-// finding that they have parted. models/fork.pml checks the rules.
+// finding that they have parted. lab/models/fork.pml checks the rules.
 
 // fork is what a member knows of other branches.
 type fork struct {

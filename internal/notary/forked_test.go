@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/lab/memstore"
 	"example.com/relay/internal/notary"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
+	"example.com/relay/lab/memstore"
+	"example.com/relay/protocol"
 )
 
 func (f *forest) payment(label string) protocol.Terms {

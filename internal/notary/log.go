@@ -1,6 +1,6 @@
 package notary
 
-import "example.com/relay/internal/protocol"
+import "example.com/relay/protocol"
 
 // A Log is one member's end of a committee's Byzantine agreement on an order of
 // entries. It answers with the inputs below. None of its methods may block.

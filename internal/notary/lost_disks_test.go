@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/lab/memstore"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/lab/memstore"
+	"example.com/relay/protocol"
 )
 
 // Real cores over the modelled log; members lose their disks one after another, each once

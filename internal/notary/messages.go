@@ -1,8 +1,8 @@
 package notary
 
 import (
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
+	"example.com/relay/protocol"
 )
 
 // This file is what the members of a committee say to each other.

@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/lab/memstore"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
+	"example.com/relay/lab/memstore"
+	"example.com/relay/protocol"
 )
 
 const (

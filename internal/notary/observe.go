@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"example.com/relay/internal/notary/store"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
+	"example.com/relay/protocol"
 )
 
 const (

@@ -18,12 +18,12 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
 	"example.com/relay/internal/flow"
-	"example.com/relay/internal/lab/memstore"
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/comet"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
+	"example.com/relay/lab/memstore"
+	"example.com/relay/protocol"
 )
 
 // A faulty member takes part in the log as it should, but fills each block that it proposes

@@ -8,7 +8,7 @@ import (
 
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // This file is when a member's observations go into the log. The log is first come, first served, so a

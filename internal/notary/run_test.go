@@ -11,10 +11,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"example.com/relay/internal/lab/memdisk"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/lab/memdisk"
+	"example.com/relay/protocol"
 )
 
 func TestCommitteesOfEachSizeGiveCertificates(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
+	"example.com/relay/protocol"
 )
 
 // A seat is this notary's part in one committee.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // Status is what a notary's operator can see. Counts are since it started.

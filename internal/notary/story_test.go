@@ -13,10 +13,10 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
-	"example.com/relay/internal/lab/memstore"
 	"example.com/relay/internal/notary"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
+	"example.com/relay/lab/memstore"
+	"example.com/relay/protocol"
 )
 
 func TestMain(m *testing.M) {

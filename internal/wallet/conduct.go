@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // Listing the lowest price costs nothing, and puts a connector on every route. This file keeps one

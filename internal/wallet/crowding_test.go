@@ -9,7 +9,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 func TestAFewAccountsCannotFillANarrowWindow(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // rekey reloads the directory with a new key for one member.

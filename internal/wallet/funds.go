@@ -3,7 +3,7 @@ package wallet
 import (
 	"cmp"
 
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // A connector keeps money aside for each proposal, and only so much for one wallet.

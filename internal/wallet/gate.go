@@ -5,7 +5,7 @@ import (
 
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // A gate keeps an overloaded network useful. Past its capacity, queues grow until

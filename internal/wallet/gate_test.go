@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 func TestPaymentsThatAreStuckLeaveTheWindow(t *testing.T) {

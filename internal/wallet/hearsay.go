@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // The mode of an auto payment depends on every connector's prices, even those of one

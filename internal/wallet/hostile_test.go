@@ -11,8 +11,8 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
+	"example.com/relay/protocol"
 )
 
 // A counter is the wallet of ledger A. The test plays everybody else: ledgers A and B,

@@ -1,8 +1,8 @@
 package wallet
 
 import (
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
+	"example.com/relay/protocol"
 )
 
 // inscription starts a note that is not an attempt's: no noteFormat is this high.

@@ -6,8 +6,8 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/flow"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wallet/route"
+	"example.com/relay/protocol"
 )
 
 // A new listing costs a signature check and a new graph, so a peer may have only so many read.

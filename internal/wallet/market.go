@@ -5,8 +5,8 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/flow"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wallet/route"
+	"example.com/relay/protocol"
 )
 
 // The market is what a wallet knows of the other firms.

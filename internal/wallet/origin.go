@@ -2,7 +2,7 @@ package wallet
 
 import (
 	"example.com/relay/internal/flow"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // An origin is what one wallet that pays our customers may have us do. It is shared among

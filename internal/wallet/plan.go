@@ -9,8 +9,8 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wallet/route"
+	"example.com/relay/protocol"
 )
 
 const noLimit = time.Duration(math.MaxInt64)

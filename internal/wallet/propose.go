@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wallet/route"
+	"example.com/relay/protocol"
 )
 
 // trustGrace is how long after a change of trust we still take an escrow under

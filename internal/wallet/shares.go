@@ -2,7 +2,7 @@ package wallet
 
 import (
 	"example.com/relay/internal/flow"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // All our customers spend the same wallet's room and rate limits: in our memory, and with

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // Status is what a wallet's operator can see. Counts are since it started.

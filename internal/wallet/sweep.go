@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"time"
 
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
+	"example.com/relay/protocol"
 )
 
 // A refunded attempt is not an ending: the wallet has yet to make another, or to

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // This file turns what a ledger holds into what a customer sees.

@@ -17,7 +17,7 @@ import (
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // A Call is a local input: a function that runs in the core's turn, and may use

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // withdrawing returns a wallet that has just been asked, twice, to decline a payment that has not arrived.

@@ -1,6 +1,6 @@
 package ration
 
-import "example.com/relay/internal/protocol"
+import "example.com/relay/protocol"
 
 // An Allotment is one payment's part of a pool, from its proposal until it settles.
 type Allotment struct {

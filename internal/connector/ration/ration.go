@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // A Request is all that a connector knows of a payment that wants its money.

@@ -3,7 +3,7 @@ package ration
 import (
 	"time"
 
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // Standing is how a payment's parties rank when a crowd has little room.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // A tally has this many pages, of this many parties: 384 kB at most. When a page

@@ -3,7 +3,7 @@ package book
 import (
 	"time"
 
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // bars are the payments that their receiver has turned away, with their deadlines.

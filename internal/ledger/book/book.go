@@ -10,7 +10,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/store"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // A Book has accounts and held escrows in memory, and settled escrows in its store.

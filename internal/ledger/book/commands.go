@@ -3,8 +3,8 @@ package book
 import (
 	"slices"
 
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
+	"example.com/relay/protocol"
 )
 
 // A Batch is what one log entry holds.

@@ -8,7 +8,7 @@ import (
 
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledger/store"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // heldRoom bounds the memory taken by held escrows. Keys share it, and so do each key's

@@ -9,7 +9,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/store"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 func TestCustomersWhoFillTheirRoomLeaveSomeForTheRest(t *testing.T) {

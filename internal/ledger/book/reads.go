@@ -7,7 +7,7 @@ import (
 	"strconv"
 
 	"example.com/relay/internal/ledger/store"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // The escrows that these methods return are whole, and must not be changed. Who

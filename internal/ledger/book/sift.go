@@ -3,7 +3,7 @@ package book
 import (
 	"slices"
 
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // Sift returns the first verdict for each payment that an escrow waits for, less those that

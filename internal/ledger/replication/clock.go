@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // A clock is a peer's last report of the time.

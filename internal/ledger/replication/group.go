@@ -13,7 +13,7 @@ import (
 	"example.com/relay/internal/ledger/raftlog"
 	"example.com/relay/internal/ledger/store"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // TickEvery is how often a group needs a node.Tick.

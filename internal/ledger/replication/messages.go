@@ -7,8 +7,8 @@ import (
 
 	"example.com/relay/internal/ledger/raftlog"
 	"example.com/relay/internal/ledger/store"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wire"
+	"example.com/relay/protocol"
 )
 
 // This file is the conversation among one ledger's replicas.

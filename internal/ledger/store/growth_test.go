@@ -11,7 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 func TestCacheGrowsWithHistory(t *testing.T) {

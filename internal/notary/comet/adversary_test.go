@@ -17,9 +17,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/relay/internal/lab/memstore"
 	"example.com/relay/internal/notary/store"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/lab/memstore"
+	"example.com/relay/protocol"
 )
 
 var (

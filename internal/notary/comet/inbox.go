@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/flow"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // Work is charged to the member that causes it before it is done, at these

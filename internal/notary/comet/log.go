@@ -15,7 +15,7 @@ import (
 
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/notary/store"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // Config is one member's view of a log. Its functions are called from several

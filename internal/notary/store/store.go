@@ -4,7 +4,7 @@ package store
 import (
 	"encoding/binary"
 
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // A Store survives a crash as it was after some Write, no earlier than the last Sync.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/protocol"
 )
 
 func (s *server) account(r *request) (any, error) {

@@ -6,8 +6,8 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/protocol"
 )
 
 // A core is the wallet's core as plain calls. A refusal is a *client.Error.

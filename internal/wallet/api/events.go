@@ -14,8 +14,8 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/protocol"
 )
 
 const (

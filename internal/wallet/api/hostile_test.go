@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/lab/pocket"
 	"example.com/relay/internal/local"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/lab/pocket"
+	"example.com/relay/protocol"
 )
 
 func customer(n *pocket.Network, address string) *client.Client {

@@ -2,8 +2,8 @@ package api
 
 import (
 	"example.com/relay/client"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/protocol"
 )
 
 func (s *server) quote(r *request) (any, error) {

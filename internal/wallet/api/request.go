@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/protocol"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"net/http"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/openpayments"
+	"example.com/relay/protocol"
 )
 
 //go:embed openapi.yaml

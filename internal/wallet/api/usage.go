@@ -9,7 +9,7 @@ import (
 
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // What callers pay, before the work is done. A unit is some 10 µs of the wallet's time, so

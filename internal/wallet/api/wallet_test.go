@@ -18,10 +18,10 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/files"
-	"example.com/relay/internal/lab/pocket"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/lab/pocket"
+	"example.com/relay/protocol"
 )
 
 func pay(n *pocket.Network, key, sender, receiver string, amount int64) {

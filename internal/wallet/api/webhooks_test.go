@@ -17,9 +17,9 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/lab/pocket"
 	"example.com/relay/internal/local"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/lab/pocket"
+	"example.com/relay/protocol"
 )
 
 // An endpoint takes webhooks. It fails the first try of each, and all while it is down.

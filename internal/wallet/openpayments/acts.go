@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // This file keeps a grant's limit, and its revocation, safe from an old disk.

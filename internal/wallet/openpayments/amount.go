@@ -3,7 +3,7 @@ package openpayments
 import (
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // An amount is money as Open Payments writes it.

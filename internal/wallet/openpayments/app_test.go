@@ -16,8 +16,8 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/lab/pocket"
 	"example.com/relay/internal/local"
+	"example.com/relay/lab/pocket"
 )
 
 // This file is an Open Payments client that shares no code with the server. The

@@ -14,7 +14,7 @@ import (
 	"sync"
 	"time"
 
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // The consent page has no cookie and no session. The holder's token comes with

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/lab/pocket"
+	"example.com/relay/lab/pocket"
 )
 
 // Clients offer three times what the grant allows, and twice what each bill

@@ -12,8 +12,8 @@ import (
 	"syscall"
 	"time"
 
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/protocol"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // This file is the authorization server: GNAP (RFC 9635), as Open Payments narrows it.

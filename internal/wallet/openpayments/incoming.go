@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"time"
 
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // limits bound the sum of a grant's payments, in each period if there is an interval.

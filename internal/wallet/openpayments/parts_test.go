@@ -16,7 +16,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/files"
 	"example.com/relay/internal/flow"
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 func (s *store) add(r record) error {

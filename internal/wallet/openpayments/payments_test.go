@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/lab/pocket"
+	"example.com/relay/lab/pocket"
 )
 
 const insufficient = "error.code=insufficient_grant"

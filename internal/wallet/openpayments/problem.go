@@ -8,8 +8,8 @@ import (
 	"net/http"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/protocol"
 )
 
 // A problem is a refusal as Open Payments writes it.

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/protocol"
 )
 
 const quoteTime = 10 * time.Minute // As long as an account holder has for the consent that often follows.

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/protocol"
 )
 
 type kind string

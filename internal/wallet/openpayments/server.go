@@ -21,8 +21,8 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/protocol"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/protocol"
 )
 
 // A Wallet is what this package needs of one. A refusal is a *client.Error;

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // A Club is the notaries that some parties all trust, and the most faulty

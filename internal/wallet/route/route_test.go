@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/protocol"
+	"example.com/relay/protocol"
 )
 
 // cheapestByBruteForce tries every route, and returns 0 if there is none.

@@ -1,0 +1,22 @@
+package cli
+
+import (
+	"os"
+	"runtime"
+	"strings"
+
+	gogo "github.com/cosmos/gogoproto/proto"
+	"google.golang.org/protobuf/reflect/protoregistry"
+)
+
+// travelLight drops what every process would otherwise carry for nothing. A machine may have hundreds.
+func travelLight() {
+	// The heap profile touches another page of a 1.4 MB table at each new call stack, for hours.
+	if !strings.Contains(os.Getenv("GODEBUG"), "memprofilerate=") {
+		runtime.MemProfileRate = 0
+	}
+	// CometBFT's messages register a megabyte of descriptions, which only gRPC's reflection reads.
+	if files, ok := gogo.GogoResolver.(*protoregistry.Files); ok {
+		*files = protoregistry.Files{}
+	}
+}

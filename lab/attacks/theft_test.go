@@ -1,0 +1,164 @@
+package attacks_test
+
+// H is an ordinary member with an account on each of two ledgers. Everything else is honest, and up and
+// unhindered when it matters, and C's standby runs too. H parks one-cent escrows payable to C, which all expire just before
+// H claims a large universal payment through C. C hears of the claim only after it has read them all.
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/link"
+	"example.com/relay/internal/local"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/wire"
+	"example.com/relay/protocol"
+)
+
+// A holder talks to ledgers with the product's own client.
+type holder struct {
+	mesh    *link.Mesh
+	out     node.Outbox
+	ledgers *ledgerclient.Set
+}
+
+func now() protocol.Instant { return protocol.InstantOf(time.Now()) }
+
+func newHolder(ctx context.Context, c *config.Node) *holder {
+	h := &holder{mesh: must(link.New(ctx, c.Key, c.Network))}
+	h.ledgers = ledgerclient.NewSet(c.Network, &h.out)
+	return h
+}
+
+func (h *holder) until(done func() bool) {
+	step := func(from string, m any) {
+		if ping, ok := m.(*protocol.Ping); ok && !ping.Answer {
+			h.mesh.Send(from, &protocol.Ping{Number: ping.Number, Answer: true}, false)
+		}
+		h.ledgers.Step(now(), from, m)
+	}
+	for end := time.Now().Add(2 * time.Minute); !done(); {
+		if time.Now().After(end) {
+			panic("gave up")
+		}
+		h.ledgers.Ready(now())
+		for _, e := range h.out.Take().Send {
+			h.mesh.Send(e.To, e.Message, false)
+		}
+		h.mesh.Flush()
+		select {
+		case e := <-h.mesh.Urgent():
+			h.mesh.Handle(e, step)
+		case e := <-h.mesh.Events():
+			h.mesh.Handle(e, step)
+		case <-time.After(2 * time.Millisecond):
+		}
+	}
+}
+
+func (h *holder) do(ledger string, m wire.Value) (reply *protocol.Reply) {
+	h.ledgers.Of(ledger).Do(now(), m, func(r *protocol.Reply) { reply = r })
+	h.until(func() bool { return reply != nil })
+	return reply
+}
+
+// C hands back what it cannot read, but leaves be what came while it was down. So H also tries waiting for a restart.
+func TestAMemberRobsAConnector(t *testing.T) {
+	t.Run("while it is up", func(t *testing.T) { robBehindDust(t, false) })
+	t.Run("after it was down", func(t *testing.T) { robBehindDust(t, true) })
+}
+
+func robBehindDust(t *testing.T, down bool) {
+	dust := 35_000 // At 10.9 KB each, just within the 384 MB that a ledger holds for one account.
+	if s := os.Getenv("DUST"); s != "" {
+		dust = must(strconv.Atoi(s))
+	}
+	n := start(t, spec, "H")
+	must(0, n.Start(local.Standby("C")))
+	c := must(n.Config("H"))
+	h := newHolder(t.Context(), c)
+	total := func(of *holder, account string) (sum protocol.Amount) {
+		for _, ledger := range []string{"A", "B"} {
+			b := of.do(ledger, &protocol.GetBalance{Account: account}).Body.(*protocol.Balance)
+			sum += b.Available + b.Held
+		}
+		return sum
+	}
+	before := total(h, "H")
+	gap := 2*c.Network.Ledger("A").Bounds().Worst() + time.Second
+	expiry := now().Add(45 * time.Second)
+
+	// 1. A payment from H on A to H on B, through C. It is in order in every way.
+	const amount = 30_000_000
+	terms := protocol.Terms{Mode: protocol.Universal, Deadline: expiry, Receiver: c.Key.Public()}
+	slot := protocol.Slot{Payer: "H", Key: protocol.KeyOf("big")}
+	leg := &protocol.Leg{Out: protocol.Hop{Ledger: "B", Payee: "H", Amount: amount, Expiry: expiry}, Destination: "B"}
+	letter := protocol.NewPostbox(c.Key).Seal(c.Network.Member("C").Key, terms.ID(), slot.On("A"), leg)
+	in := &protocol.Prepare{Slot: slot, Payee: "C", Amount: amount + 2, Terms: terms, Expiry: expiry.Add(gap), Route: protocol.Route{Origin: "H", Letters: [][]byte{letter}}}
+	if r := h.do("A", in); r.Refusal != protocol.OK {
+		t.Fatal(r.Refusal)
+	}
+	out := slot.On("A").Onward("C").On("B")
+	sight := func(ledger string, id protocol.EscrowID) *protocol.Sighting {
+		return h.do(ledger, &protocol.Probe{Escrow: id, Payment: terms.ID()}).Body.(*protocol.Sighting)
+	}
+	for i := 0; !sight("B", out).Found; i++ {
+		if time.Sleep(50 * time.Millisecond); i > 100 {
+			t.Fatal("C did not forward")
+		}
+	}
+
+	// 2. Dust for C on B, at a gentle pace, from an origin that nobody knows.
+	if down {
+		n.Kill("C")
+	}
+	began, junk, parked, open := time.Now(), protocol.Route{Origin: "nobody"}, 0, 0
+	for range protocol.MaxHops {
+		junk.Letters = append(junk.Letters, make([]byte, protocol.MaxLetter))
+	}
+	for i := range dust {
+		p := &protocol.Prepare{Slot: protocol.Slot{Payer: "H", Key: protocol.KeyOf(fmt.Sprint(i))}, Payee: "C", Amount: 1, Route: junk, Expiry: expiry.Add(-3 * time.Second),
+			Terms: protocol.Terms{Mode: protocol.Universal, Deadline: expiry}}
+		open++
+		h.ledgers.Of("B").Do(now(), p, func(r *protocol.Reply) {
+			if open--; r.Refusal == protocol.OK {
+				parked++
+			} else if r.Refusal != protocol.OverLimit {
+				t.Errorf("dust was refused as %s", r.Refusal)
+			}
+		})
+		h.until(func() bool { return open < 100 && time.Since(began) > time.Duration(i)*700*time.Microsecond })
+	}
+	h.until(func() bool { return open == 0 })
+	t.Logf("parked %d one-cent escrows in %v; the gap is %v", parked, time.Since(began).Round(time.Second), gap)
+	if down {
+		must(0, n.Start("C"))
+	}
+	h.until(func() bool { return now() >= expiry.Add(-4*time.Second) })
+	if held := h.do("B", &protocol.GetBalance{Account: "H"}).Body.(*protocol.Balance).Held; down && int(held) != dust {
+		t.Fatalf("only %d of the dust is still parked", held)
+	}
+
+	// 3. They expire. H claims in good time.
+	h.until(func() bool { return now() >= expiry.Add(-1200*time.Millisecond) })
+	claimed := h.do("B", &protocol.Claim{Escrow: out, Signature: c.Key.Sign(terms.ID().Acceptance())})
+	h.until(func() bool { return now() >= in.Expiry.Add(15*time.Second) })
+	a, b := sight("A", slot.On("A")), sight("B", out)
+	t.Logf("H's claim: %q. C to H on B: %s, %v before its expiry. H to C on A: %s, %v later", claimed.Refusal, b.State, expiry.Sub(b.SettledAt), a.State, a.SettledAt.Sub(b.SettledAt))
+	for line := range strings.Lines(string(must(os.ReadFile(n.Path("C", local.LogFile))))) {
+		if strings.Contains(line, "lost money") {
+			t.Log("C: ", line)
+		}
+	}
+	must(0, n.Err())
+	if gain := total(h, "H") - before; gain > 0 {
+		t.Fatalf("PROMISES 2 AND 5 BROKEN: H gained %d cents of honest C's money, and has all its own back", gain)
+	}
+}

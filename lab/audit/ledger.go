@@ -1,0 +1,234 @@
+package audit
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"sync/atomic"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/local"
+	"example.com/relay/lab/history"
+	"example.com/relay/lab/workload"
+	"example.com/relay/protocol"
+)
+
+type ledger struct {
+	*local.LedgerSpec
+	hops map[protocol.EscrowID]*hop
+}
+
+// A hop is a filled slot, with what the driver saw of it.
+type hop struct {
+	ledger       *ledger
+	id           protocol.EscrowID
+	cursor       uint64
+	state        protocol.State
+	payer, payee string
+	amount       protocol.Amount
+	expiry       protocol.Instant
+	terms        *condition // Nil if voided.
+	signature    *signature
+
+	preparedAt, settledAt protocol.Instant // By the ledger's clock.
+	seen, seenSettled     protocol.Instant // By the driver's.
+	claimed               atomic.Bool      // It belongs to some row.
+}
+
+func (h *hop) executed() bool { return h.state == protocol.Executed }
+func (h *hop) String() string { return h.ledger.ID + " escrow " + h.id.String()[:16] }
+
+// readLedger checks all that can be checked of one ledger by itself.
+func (a *auditor) readLedger(l *ledger) error {
+	escrows, err := history.Scan(a.folder, history.EscrowsFile(l.ID), func(e *history.Escrow) { a.readEscrow(l, e) })
+	if err != nil {
+		return err
+	}
+	exported := map[string]history.Balance{}
+	balances, err := history.Scan(a.folder, history.BalancesFile(l.ID), func(b *history.Balance) { exported[b.Account] = *b })
+	if err != nil {
+		return err
+	}
+	replicas, err := history.Read[history.Replica](a.folder, history.ReplicasFile(l.ID))
+	if err != nil {
+		return err
+	}
+	issued := a.replay(l, exported)
+	read := a.checkReplicas(l, replicas, issued, escrows, balances)
+	_, err = history.Scan(a.folder, history.ShownFile(l.ID), func(s *history.Shown) {
+		if s.At <= read.At || s.Cursor <= read.Cursor { // Otherwise it is news since the export.
+			a.checkShown(l, s)
+		}
+	})
+	return err
+}
+
+func (a *auditor) readEscrow(l *ledger, e *history.Escrow) {
+	h := &hop{
+		ledger: l, id: e.ID, cursor: e.Cursor, state: e.State, payer: e.Payer, payee: e.Payee, amount: e.Amount,
+		expiry: e.Expiry, preparedAt: e.PreparedAt, settledAt: e.SettledAt, seen: never, seenSettled: never,
+	}
+	if e.ID != e.Slot.On(l.ID) || l.hops[e.ID] != nil {
+		a.breaches.add(BadRecord, "%s is listed twice, or is not in its own slot", h)
+		return
+	}
+	l.hops[e.ID] = h
+	if e.State == protocol.Voided {
+		return
+	}
+	h.terms, h.signature = a.note(&e.Terms, e.State, e.Signature)
+	switch {
+	case !e.Amount.Valid() || !e.Terms.Valid() || h.terms.id != e.Payment:
+		a.breaches.add(BadRecord, "%s has an invalid amount or invalid terms", h)
+	case e.State == protocol.Prepared:
+	case e.Terms.Mode == protocol.Atomic && !a.certified(e):
+		a.breaches.add(BadCertificate, "%s %s without its committee's verdict", h, e.State)
+	case e.Terms.Mode == protocol.Universal && h.executed() && e.SettledAt >= e.Expiry:
+		a.breaches.add(ExecutedLate, "%s executed %v after its expiry", h, e.SettledAt.Sub(e.Expiry))
+	}
+}
+
+// replay moves the money of every escrow, starting from genesis, and compares
+// the result with the exported balances. It returns the total at genesis.
+func (a *auditor) replay(l *ledger, exported map[string]history.Balance) (issued protocol.Amount) {
+	accounts := map[string]*history.Balance{}
+	open := func(name string, balance protocol.Amount) {
+		accounts[name], issued = &history.Balance{Account: name, Available: balance}, issued+balance
+	}
+	for i := range l.Customers {
+		name := strconv.Itoa(i)
+		open(name, l.Balance)
+		if _, listed := exported[name]; !listed {
+			exported[name] = *accounts[name]
+		}
+	}
+	for _, c := range a.Network.Connectors {
+		if balance, ok := c.Accounts[l.ID]; ok {
+			open(c.ID, balance)
+		}
+	}
+
+	for _, m := range a.moves(l, accounts) {
+		m.account.Available += m.amount
+		if m.amount < 0 && m.account.Available < 0 {
+			a.breaches.add(NegativeBalance, "%s:%s was left with %d", l.ID, m.account.Account, m.account.Available)
+		}
+	}
+	for name, want := range accounts {
+		if have := exported[name]; have.Available != want.Available || have.Held != want.Held {
+			a.breaches.add(NotConserved, "%s:%s has %d and %d held, but its escrows leave it %d and %d held",
+				l.ID, name, have.Available, have.Held, want.Available, want.Held)
+		}
+	}
+	for name, have := range exported {
+		if accounts[name] == nil && (have.Available != 0 || have.Held != 0) {
+			a.breaches.add(NotConserved, "%s:%s has money, but is not an account of the network", l.ID, name)
+		}
+	}
+	return issued
+}
+
+type move struct {
+	at      protocol.Instant
+	account *history.Balance
+	amount  protocol.Amount
+}
+
+// moves lists the changes to available money in the order of the ledger's
+// clock, and adds up what is still held. Within one instant the order is not
+// known, so credits go first.
+func (a *auditor) moves(l *ledger, accounts map[string]*history.Balance) (moves []move) {
+	for _, h := range l.hops {
+		payer, payee := accounts[h.payer], accounts[h.payee]
+		if h.state == protocol.Voided {
+			continue
+		} else if payer == nil || payee == nil {
+			a.breaches.add(BadRecord, "%s is from %s to %s, and the network lacks one of them", h, h.payer, h.payee)
+			continue
+		}
+		moves = append(moves, move{h.preparedAt, payer, -h.amount})
+		switch h.state {
+		case protocol.Executed:
+			moves = append(moves, move{max(h.settledAt, h.preparedAt), payee, h.amount})
+		case protocol.Refunded:
+			moves = append(moves, move{max(h.settledAt, h.preparedAt), payer, h.amount})
+		default:
+			payer.Held += h.amount
+		}
+	}
+	slices.SortFunc(moves, func(x, y move) int { return cmp.Or(cmp.Compare(x.at, y.at), cmp.Compare(y.amount, x.amount)) })
+	return moves
+}
+
+// checkReplicas returns the first replica that the files are true of.
+func (a *auditor) checkReplicas(l *ledger, replicas []history.Replica,
+	issued protocol.Amount, escrows, balances protocol.Hash) history.Replica {
+	var agreeing []history.Replica
+	for n := range l.Replicas {
+		name := local.Replica(l.ID, n)
+		i := slices.IndexFunc(replicas, func(r history.Replica) bool { return r.Name == name })
+		if i < 0 {
+			i, replicas = len(replicas), append(replicas, history.Replica{Error: "it is not listed"})
+		}
+		switch r := replicas[i]; {
+		case r.Error != "":
+			a.warnings.add(ReplicaUnread, "%s: %s", name, r.Error)
+		case r.Escrows != escrows || r.Balances != balances:
+			a.breaches.add(ReplicasDisagree, "%s, at cursor %d, holds other escrows or balances than the history", name, r.Cursor)
+		case r.Issued != issued || r.Available+r.Held != issued:
+			a.breaches.add(NotConserved, "%s has issued %d and holds %d + %d, but began with %d",
+				name, r.Issued, r.Available, r.Held, issued)
+			fallthrough
+		default:
+			agreeing = append(agreeing, r)
+		}
+	}
+	if 2*len(agreeing) <= l.Replicas {
+		a.breaches.add(NoMajority, "%s: only %d of %d replicas vouch for the history", l.ID, len(agreeing), l.Replicas)
+	}
+	if len(agreeing) == 0 {
+		return history.Replica{At: never}
+	}
+	return agreeing[0]
+}
+
+func (a *auditor) checkShown(l *ledger, s *history.Shown) {
+	h := l.hops[s.ID]
+	if h == nil {
+		a.breaches.add(CommitLost, "%s escrow %.16s was shown %s, and is gone", l.ID, s.ID, s.State)
+		return
+	}
+	kept := history.Change{Cursor: h.cursor, ID: h.id, State: h.state, Payee: h.payee, Amount: h.amount, Expiry: h.expiry}
+	if h.terms != nil {
+		kept.Payment = h.terms.id
+	}
+	if s.State == protocol.Prepared && h.state != protocol.Prepared && h.state != protocol.Voided && s.Cursor < h.cursor {
+		kept.State, kept.Cursor = s.State, s.Cursor // It has settled since.
+	}
+	if kept != s.Change {
+		a.breaches.add(CommitLost, "%s was shown as %+v, and is now %+v", h, s.Change, kept)
+		return
+	}
+	h.seen = min(h.seen, s.At)
+	if s.State != protocol.Prepared {
+		h.seenSettled = min(h.seenSettled, s.At)
+	}
+}
+
+// findStrays looks for money that was locked for no row. Only a cheat may do
+// that, with its own, and even it must get its money back in time.
+func (a *auditor) findStrays(l *ledger) {
+	for _, h := range l.hops {
+		if h.state == protocol.Voided || h.claimed.Load() {
+			continue
+		}
+		if !a.dishonest(h.payer, a.Zero, h.seen) {
+			a.breaches.add(StrayEscrow, "%s, from %s to %s, belongs to no payment", h, h.payer, h.payee)
+			continue
+		}
+		row := workload.Row{DeadlineMS: workload.Millis(h.terms.Deadline.Sub(a.Zero).Milliseconds())}
+		if h.seenSettled > a.Overdue(&row, client.Mode(h.terms.Mode.String())).After(a.Zero) {
+			a.breaches.add(HeldTooLong, "%s, of no payment, was held too long", h)
+		}
+	}
+}

@@ -1,0 +1,196 @@
+// Package bench runs a workload on a network of real processes: it plays the
+// payments through the wallets' public API, records a history, and has the
+// audit judge it. docs/bench.md is the guide.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"reflect"
+	"runtime"
+	"sync"
+	"time"
+
+	"example.com/relay/internal/local"
+	"example.com/relay/lab/audit"
+	"example.com/relay/lab/history"
+	"example.com/relay/lab/workload"
+)
+
+// What a run leaves in its folder.
+const (
+	historyFolder = "history"
+	networkFolder = "network"
+	reportFile    = "report.json"
+	pageFile      = "report.html"
+	profileFile   = "driver.pprof"
+)
+
+const (
+	startTimeout = 3 * time.Minute
+	// gzipAbove is the most payments whose history, at about 9 kB each, is left as plain text.
+	gzipAbove = 250_000
+)
+
+// ErrUnusable marks an error in what was asked for. Nothing has been run.
+var ErrUnusable = errors.New("unusable input")
+
+// Options say how to run a workload.
+type Options struct {
+	Out        string    // The folder for the results. Those of an earlier run are replaced.
+	Net        string    // If set, the folder of a fresh network that is already running.
+	Executable string    // The relay program, if not this one.
+	Faults     Faults    // If nil, a workload with events is unusable.
+	Set        []string  // Settings for the nodes, as in local.Options.
+	KeepData   bool      // Leave the nodes' data in Out.
+	Profile    bool      // Write a CPU profile of the driver.
+	Progress   io.Writer // For people to watch.
+}
+
+// A run is one run of a workload.
+type run struct {
+	Options
+	*workload.Workload
+	progress
+	injector Injector
+	network  *local.Network
+	folder   history.Folder
+	proofs   *history.Proofs
+
+	operators []*operator // By ledger, as are the customers.
+	customers []*customers
+
+	meter         meter
+	before, after reading
+	mu            sync.Mutex // For the report's Crashes.
+	report        Report
+}
+
+// Run runs the workload in a folder. A run that fails its marks is not an error.
+func Run(ctx context.Context, folder string, options Options) (*Report, error) {
+	r := &run{Options: options, proofs: history.NewProofs(), report: Report{Settings: options.Set, Crashes: []string{}}}
+	if err := r.prepare(folder); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnusable, err)
+	}
+	err := r.record(ctx)
+	if err = errors.Join(err, r.cleanUp()); err != nil {
+		return nil, err
+	}
+
+	r.say("Auditing %s.", r.folder.Path)
+	began := time.Now()
+	if r.report.Result, err = audit.Audit(r.folder.Path); err != nil {
+		return nil, err
+	}
+	r.report.AuditS, r.report.Cores, r.report.Elsewhere = round(time.Since(began).Seconds()), runtime.NumCPU(), r.Net != ""
+	r.report.account(&r.meter, r.before, r.after)
+	return &r.report, errors.Join(r.report.write(r.Out), r.report.writePage(r.Out))
+}
+
+// prepare reads and checks all the input, and starts nothing.
+func (r *run) prepare(folder string) (err error) {
+	if r.Workload, err = workload.Read(folder); err != nil {
+		return err
+	}
+	switch {
+	case len(r.Events) == 0:
+		r.injector = calm{}
+	case r.Net != "":
+		return errors.New("events cannot be injected into a network that was started elsewhere")
+	case r.Faults == nil:
+		return fmt.Errorf("%s: event 0 (%s) cannot be injected", workload.EventsFile, r.Events[0].Do)
+	default:
+		if r.injector, err = r.Faults(r.Workload); err != nil {
+			return err
+		}
+	}
+	if r.Net != "" {
+		if r.network, err = local.Open(r.Net); err != nil {
+			return err
+		}
+		if !reflect.DeepEqual(r.network.Spec, r.Network) {
+			return fmt.Errorf("%s was not made from this workload's %s", r.Net, workload.NetworkFile)
+		}
+	}
+	r.folder = history.Folder{Path: filepath.Join(r.Out, historyFolder), Gzip: len(r.Rows) > gzipAbove}
+	if err := r.clearOut(); err != nil {
+		return err
+	}
+	return r.Copy(filepath.Join(r.folder.Path, history.WorkloadFolder))
+}
+
+// clearOut removes an earlier run's results, and nothing that it is not sure of.
+func (r *run) clearOut() error {
+	_, noEarlierRun := os.Stat(filepath.Join(r.folder.Path, history.WorkloadFolder, workload.MarksFile))
+	for _, name := range []string{networkFolder, reportFile, pageFile, profileFile, historyFolder} {
+		path := filepath.Join(r.Out, name)
+		if _, absent := os.Stat(path); absent != nil {
+			continue
+		}
+		if noEarlierRun != nil || within(path, r.Folder) || r.Net != "" && within(path, r.Net) {
+			return fmt.Errorf("%s is in the way: remove it, or choose another folder for the results", path)
+		}
+		if err := os.RemoveAll(path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func within(folder, path string) bool {
+	folder, _ = filepath.Abs(folder)
+	path, _ = filepath.Abs(path)
+	relative, err := filepath.Rel(folder, path)
+	return err == nil && filepath.IsLocal(relative)
+}
+
+// start brings the network up, or waits for the one that was started elsewhere.
+func (r *run) start(ctx context.Context) (err error) {
+	if r.Net != "" {
+		r.say("Waiting for the network of %s.", r.Net)
+		return r.network.WaitReady(ctx)
+	}
+	if r.network, err = local.Create(filepath.Join(r.Out, networkFolder), r.Network, local.Options{Set: r.Set}); err != nil {
+		return err
+	}
+	if r.Executable != "" {
+		r.network.Executable = r.Executable
+	}
+	r.network.OnCrash(func(_ string, err error) {
+		r.say("%v", err)
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.report.Crashes = append(r.report.Crashes, err.Error())
+	})
+	if err := r.injector.Prepare(r.network); err != nil {
+		return err
+	}
+	r.say("Starting %d processes.", len(r.Network.Nodes()))
+	return r.network.Up(ctx)
+}
+
+// cleanUp stops the nodes, and leaves their configurations and logs.
+func (r *run) cleanUp() (err error) {
+	if r.network == nil || r.Net != "" {
+		return nil
+	}
+	r.network.Close()
+	for _, n := range r.Network.Nodes() {
+		if !r.KeepData {
+			err = errors.Join(err, os.RemoveAll(r.network.Path(n.Name, local.DataFolder)))
+		}
+	}
+	return err
+}
+
+func (r *run) say(format string, args ...any) {
+	if r.Progress != nil {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		fmt.Fprintf(r.Progress, format+"\n", args...)
+	}
+}

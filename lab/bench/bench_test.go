@@ -1,0 +1,140 @@
+package bench
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+
+	"example.com/relay/internal/local"
+	"example.com/relay/lab/history"
+	"example.com/relay/lab/workload"
+)
+
+const smoke = "../testdata/smoke"
+
+var executable string
+
+func TestMain(m *testing.M) {
+	folder, err := os.MkdirTemp("", "relay-bench")
+	if err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(folder)
+	executable = filepath.Join(folder, "relay")
+	if output, err := exec.Command("go", "build", "-o", executable, "example.com/relay/cmd/relay-lab").CombinedOutput(); err != nil {
+		panic(fmt.Sprintf("%v\n%s", err, output))
+	}
+	m.Run()
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// relay runs the program, and expects an exit status and some words.
+func relay(t *testing.T, status int, words string, args ...string) {
+	t.Helper()
+	cmd := exec.CommandContext(t.Context(), executable, args...)
+	if output, _ := cmd.CombinedOutput(); cmd.ProcessState.ExitCode() != status || !strings.Contains(string(output), words) {
+		t.Fatalf("relay %v: %v; want %d and %q\n%s", args, cmd.ProcessState, status, words, output)
+	}
+}
+
+func edit(t *testing.T, path, old, new string) {
+	t.Helper()
+	text := string(must(os.ReadFile(path)))
+	if !strings.Contains(text, old) || os.WriteFile(path, []byte(strings.Replace(text, old, new, 1)), 0o644) != nil {
+		t.Fatalf("cannot replace %s in %s", old, path)
+	}
+}
+
+func smokeWith(t *testing.T, file, old, new string) string {
+	folder := t.TempDir()
+	if err := must(workload.Read(smoke)).Copy(folder); err != nil {
+		t.Fatal(err)
+	}
+	edit(t, filepath.Join(folder, file), old, new)
+	return folder
+}
+
+func TestSmokeWorkloadOnRealProcesses(t *testing.T) {
+	out := t.TempDir()
+	relay(t, 0, "PASSED smoke", "bench", smoke, "--out", out)
+
+	var report map[string]any
+	if err := json.Unmarshal(must(os.ReadFile(filepath.Join(out, reportFile))), &report); err != nil {
+		t.Fatal(err)
+	}
+	for field, want := range map[string]any{"passed": true, "payments": 12.0, "paid": 6.0, "breaches": 0.0, "processes": 24.0} {
+		if report[field] != want {
+			t.Errorf("%s is %v, want %v", field, report[field], want)
+		}
+	}
+	for _, field := range strings.Fields("p50_ms p99_ms cpu_ms_per_payment driver_cpu_ms_per_payment peak_memory_mb disk_bytes_per_payment") {
+		if value, _ := report[field].(float64); value <= 0 && runtime.GOOS == "linux" {
+			t.Errorf("%s is %v", field, report[field])
+		}
+	}
+	if page := string(must(os.ReadFile(filepath.Join(out, pageFile)))); !strings.Contains(page, `class="line p99" d="M`) || strings.Contains(page, "http") {
+		t.Errorf("the page has no chart, or refers to something outside:\n%s", page)
+	}
+	if data := must(filepath.Glob(filepath.Join(out, networkFolder, "nodes", "*", local.DataFolder, "*"))); len(data) > 0 {
+		t.Errorf("the nodes' data is left: %v", data)
+	}
+
+	relay(t, 0, "PASSED smoke", "audit", out)
+	edit(t, filepath.Join(out, historyFolder, history.EscrowsFile("L01")), `"executed"`, `"refunded"`)
+	relay(t, 1, "commit_lost", "audit", out)
+	relay(t, 2, "not the history of a finished run", "audit", t.TempDir())
+}
+
+func TestNetworkStartedElsewhere(t *testing.T) {
+	// This one also misses a mark.
+	folder := smokeWith(t, workload.MarksFile, `"too-dear", "outcome": "refused"`, `"too-dear", "outcome": "paid"`)
+	n := must(local.Create(t.TempDir(), must(workload.Read(folder)).Network, local.Options{}))
+	t.Cleanup(n.Close)
+	n.Executable = executable
+	if err := n.Up(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	out := t.TempDir()
+	report, err := Run(t.Context(), folder, Options{Out: out, Net: n.Dir, Progress: t.Output()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if report.Explain(t.Output()); report.Passed || report.Breaches > 0 || report.Paid != 6 || report.Marks[3].Met {
+		t.Error("want 6 paid, no breach, and the fourth mark missed")
+	}
+	if runtime.GOOS == "linux" && (report.CPUMS == 0 || report.PeakMemoryMB == 0) {
+		t.Errorf("the nodes were not asked what they used: %+v", report.Usage)
+	}
+	relay(t, 1, "MISSED  too-dear paid", "audit", out)
+	relay(t, 2, "has been used already", "bench", folder, "--out", out, "--net", n.Dir)
+}
+
+func TestUnusableInput(t *testing.T) {
+	out := t.TempDir()
+	relay(t, 2, "network.json", "bench", t.TempDir(), "--out", out)
+	relay(t, 2, "line 2: mode", "bench", smokeWith(t, workload.PaymentsFile, "atomic", "quick"), "--out", out)
+
+	events := smokeWith(t, workload.EventsFile, "[]", `[{"at_ms": 1, "do": "pause", "target": ["N00"]}]`)
+	if _, err := Run(t.Context(), events, Options{Out: out}); !errors.Is(err, ErrUnusable) {
+		t.Errorf("with an event and nothing to inject it: %v", err)
+	}
+
+	precious := filepath.Join(out, networkFolder)
+	if err := os.Mkdir(precious, 0o755); err != nil {
+		t.Fatal(err)
+	}
+	relay(t, 2, "is in the way", "bench", smoke, "--out", out)
+	must(os.Stat(precious))
+}

@@ -1,0 +1,86 @@
+package bench
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"example.com/relay/internal/cli"
+	"example.com/relay/lab/audit"
+	"example.com/relay/lab/history"
+)
+
+const failed, unusable = 1, 2
+
+// Command returns "relay-lab bench".
+func Command(faults Faults) *cobra.Command {
+	options := Options{Faults: faults}
+	cmd := &cobra.Command{
+		Use: "bench WORKLOAD --out DIR", Short: "Play a workload on real processes, and score it",
+		Long: `Start a workload's network, play its payments and events, and score the run.
+
+It writes DIR/history, DIR/report.json and DIR/report.html. The exit status is
+0 if the run passes, 1 if it does not, and 2 if the input is unusable.`,
+		GroupID: cli.GroupNetwork, Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			options.Progress = cmd.OutOrStdout()
+			report, err := Run(cmd.Context(), args[0], options)
+			if errors.Is(err, ErrUnusable) {
+				return &cli.ExitError{Status: unusable, Err: err}
+			} else if err != nil {
+				return err
+			}
+			report.Explain(cmd.OutOrStdout())
+			return exit(report.Result)
+		},
+	}
+	cmd.Flags().StringVar(&options.Out, "out", "", "the `folder` for the results")
+	cmd.Flags().StringVar(&options.Net, "net", "", "drive the fresh network that is running from this `folder`, instead of starting one")
+	cmd.Flags().StringArrayVar(&options.Set, "set", nil, "change a `setting` on each node that has it, such as connector.limits.off=true")
+	cmd.MarkFlagsMutuallyExclusive("net", "set")
+	cmd.Flags().BoolVar(&options.KeepData, "keep-data", false, "leave the nodes' data in DIR/network")
+	cmd.Flags().BoolVar(&options.Profile, "profile", false, "write the driver's own CPU profile to DIR/"+profileFile)
+	_ = cmd.MarkFlagRequired("out") // It fails only for a flag that does not exist.
+	return cmd
+}
+
+// AuditCommand returns "relay-lab audit".
+func AuditCommand() *cobra.Command {
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use: "audit DIR", Short: "Check a saved run against every promise",
+		Long: `Check the history that "relay-lab bench" saved in DIR against every promise and mark.
+
+The exit status is 0 if the run passes, 1 if it does not, and 2 if the history cannot be read.`,
+		GroupID: cli.GroupNetwork, Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			folder, out := args[0], cmd.OutOrStdout()
+			if _, absent := os.Stat(filepath.Join(folder, history.RunFile)); absent != nil {
+				folder = filepath.Join(folder, historyFolder)
+			}
+			result, err := audit.Audit(folder)
+			if err != nil {
+				return &cli.ExitError{Status: unusable, Err: err}
+			}
+			if asJSON {
+				return errors.Join(json.NewEncoder(out).Encode(result), exit(result))
+			}
+			result.Explain(out)
+			fmt.Fprintln(out, result.Summary())
+			return exit(result)
+		},
+	}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print the result for programs")
+	return cmd
+}
+
+func exit(r *audit.Result) error {
+	if r.Passed {
+		return nil
+	}
+	return &cli.ExitError{Status: failed}
+}

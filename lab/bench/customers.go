@@ -1,0 +1,284 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/node"
+	"example.com/relay/lab/history"
+	"example.com/relay/lab/workload"
+	"example.com/relay/protocol"
+)
+
+const (
+	// inFlight is the most batches on their way to one wallet. What falls due
+	// meanwhile waits for the next, so batches grow with the load.
+	inFlight       = 2
+	quotesInFlight = 4
+	maxRest        = 20 * time.Millisecond
+	retryPause     = 50 * time.Millisecond
+	requestTimeout = 5 * time.Second
+)
+
+// progress is how a run stands, by its customers' and operators' first impressions.
+type progress struct {
+	started, paid, failed atomic.Int64
+	answers               atomic.Int64 // Those that receivers have yet to hand over.
+	held                  atomic.Int64
+	changed               atomic.Int64 // The instant of the latest change on any ledger.
+}
+
+// customers plays the part of all of one wallet's customers, through its public API.
+type customers struct {
+	*workload.Workload
+	*progress
+	wallet *client.Client
+	log    *history.Writer[history.Exchange]
+	rows   []int // Those that they send.
+	zero   atomic.Int64
+
+	wake, quotes chan struct{}
+
+	mu     sync.Mutex
+	queue  [2][]*item // Answers, then orders.
+	orders map[int]*item
+	offers map[string]*item
+}
+
+// An item is an order, or an answer to an offer. It is sent until it is taken in.
+type item struct {
+	history.Exchange
+	waiting bool // For its time, or in the queue.
+	ended   bool // An order with an outcome.
+	through int  // How many copies of an order may have been taken in.
+}
+
+func newCustomers(w *workload.Workload, p *progress, wallet *client.Client, log *history.Writer[history.Exchange]) *customers {
+	return &customers{
+		Workload: w, progress: p, wallet: wallet, log: log,
+		wake: make(chan struct{}, 1), quotes: make(chan struct{}, quotesInFlight),
+		orders: map[int]*item{}, offers: map[string]*item{},
+	}
+}
+
+// play starts each row at its time, whatever has become of earlier ones.
+func (c *customers) play(ctx context.Context, zero protocol.Instant) {
+	c.zero.Store(int64(zero))
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	for range inFlight {
+		tasks.Go(func() { c.deliver(ctx) })
+	}
+	for _, i := range c.rows {
+		row := &c.Rows[i]
+		if !node.Sleep(ctx, row.StartMS.After(zero).Sub(now())) {
+			return
+		}
+		c.started.Add(1)
+		order := client.Order{
+			Key: workload.Key(i), Memo: workload.Key(i),
+			Sender: c.Address(row.Sender).String(), Receiver: c.Address(row.Receiver).String(),
+			Amount: int64(row.Amount), MaxCost: int64(row.MaxCost), Mode: row.Mode, Deadline: row.Deadline(zero).Time(),
+		}
+		if row.Mode == client.Auto {
+			tasks.Go(func() { c.quoteThenOrder(ctx, i, order) })
+		} else {
+			c.order(i, order)
+		}
+	}
+}
+
+// quoteThenOrder lets the sender learn the mode before any money is locked.
+func (c *customers) quoteThenOrder(ctx context.Context, row int, order client.Order) {
+	for ; ; node.Sleep(ctx, retryPause) {
+		select {
+		case c.quotes <- struct{}{}:
+		case <-ctx.Done():
+			return
+		}
+		c.record(history.Exchange{Kind: history.Quote, Row: row, Order: &order})
+		request, cancel := context.WithTimeout(ctx, requestTimeout)
+		quote, err := c.wallet.Quote(request, order)
+		cancel()
+		<-c.quotes
+		refusal, refused := errors.AsType[*client.Error](err)
+		switch {
+		case err == nil:
+			c.record(history.Exchange{Kind: history.Quoted, Row: row, Quote: &quote})
+			order.Mode = quote.Mode
+		case !refused:
+			c.broken(err)
+			continue
+		default:
+			c.record(history.Exchange{Kind: history.Quoted, Row: row, Error: refusal})
+			if refusal.Code == string(protocol.Unavailable) {
+				continue
+			}
+		}
+		c.order(row, order)
+		return
+	}
+}
+
+func (c *customers) order(row int, order client.Order) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.orders[row] = &item{Exchange: history.Exchange{Kind: history.Order, Row: row, Order: &order}}
+	c.send(c.orders[row], 0)
+}
+
+// send queues an item after a delay, unless it is waiting already. The caller holds mu.
+func (c *customers) send(it *item, delay time.Duration) {
+	if it.waiting {
+		return
+	}
+	it.waiting = true
+	queue := &c.queue[1]
+	if it.Order == nil {
+		queue = &c.queue[0]
+		c.answers.Add(1)
+	}
+	if delay <= 0 {
+		*queue = append(*queue, it)
+		c.nudge()
+		return
+	}
+	time.AfterFunc(delay, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		*queue = append(*queue, it)
+		c.nudge()
+	})
+}
+
+func (c *customers) nudge() {
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
+// take removes a batch's worth from the queues.
+func (c *customers) take() (items []*item) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for q := range c.queue {
+		n := min(len(c.queue[q]), client.MaxBatch-len(items))
+		for _, it := range c.queue[q][:n] {
+			it.waiting = false
+			if !it.ended {
+				it.through++
+				items = append(items, it)
+			}
+		}
+		c.queue[q] = c.queue[q][n:]
+		if len(c.queue[q]) > 0 {
+			c.nudge()
+		}
+	}
+	return items
+}
+
+// deliver sends batches, one at a time. A wallet that is slow to answer gets
+// fewer and larger ones. The wait counts towards the payments' latency.
+func (c *customers) deliver(ctx context.Context) {
+	for {
+		select {
+		case <-c.wake:
+		case <-ctx.Done():
+			return
+		}
+		began := time.Now()
+		if items := c.take(); len(items) > 0 && !c.batch(ctx, items) {
+			node.Sleep(ctx, retryPause)
+		} else if len(items) > 0 {
+			node.Sleep(ctx, min(2*time.Since(began), maxRest))
+		}
+	}
+}
+
+// batch reports whether the wallet answered.
+func (c *customers) batch(ctx context.Context, items []*item) bool {
+	var batch client.Batch
+	for _, it := range items {
+		switch c.record(it.Exchange); it.Kind {
+		case history.Order:
+			batch.Orders = append(batch.Orders, *it.Order)
+		case history.Accept:
+			batch.Accept = append(batch.Accept, it.Offer)
+		default:
+			batch.Decline = append(batch.Decline, it.Offer)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	result, err := c.wallet.Batch(ctx, batch)
+	whole, refused := errors.AsType[*client.Error](err)
+	if err != nil && !refused {
+		c.broken(err)
+	}
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	refusals := map[history.Kind]map[int]*client.Error{
+		history.Order: result.Orders, history.Accept: result.Accept, history.Decline: result.Decline,
+	}
+	places := map[history.Kind]int{}
+	for _, it := range items {
+		refusal := refusals[it.Kind][places[it.Kind]]
+		places[it.Kind]++
+		switch {
+		case refusal != nil:
+			c.rejected(it, refusal)
+		case refused:
+			c.rejected(it, whole)
+		case err != nil:
+			if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" {
+				it.through--
+			}
+			c.send(it, 0)
+		}
+		if it.Order == nil {
+			c.answers.Add(-1)
+		}
+	}
+	return err == nil
+}
+
+// rejected deals with a copy of an item that was not taken in. That is a
+// refusal of the payment only if no other copy can have been.
+func (c *customers) rejected(it *item, refusal *client.Error) {
+	it.through--
+	x, code := history.Exchange{Kind: history.Rejected, Row: it.Row, Offer: it.Offer, Error: refusal}, protocol.Refusal(refusal.Code)
+	switch {
+	case it.Order != nil && it.through == 0 && code != protocol.Unavailable:
+		x.Kind = history.Refused
+		c.end(it.Row, &c.failed)
+	case code == protocol.Unavailable || code == protocol.Busy:
+		c.send(it, retryPause)
+	}
+	c.record(x)
+}
+
+// end notes a row's outcome. The caller holds mu.
+func (c *customers) end(row int, count *atomic.Int64) {
+	if it := c.orders[row]; it != nil {
+		it.ended = true
+		delete(c.orders, row)
+		count.Add(1)
+	}
+}
+
+func (c *customers) record(x history.Exchange) {
+	x.At = now()
+	c.log.Add(&x)
+}
+
+func (c *customers) broken(err error) {
+	c.record(history.Exchange{Kind: history.Broken, Row: history.NoRow, Error: &client.Error{Code: "broken", Message: err.Error()}})
+}

@@ -1,0 +1,122 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/node"
+	"example.com/relay/lab/history"
+	"example.com/relay/lab/workload"
+	"example.com/relay/protocol"
+)
+
+// listen follows the wallet's events until ctx ends. It calls listening each time the stream opens.
+func (c *customers) listen(ctx context.Context, listening func()) {
+	for cursor := uint64(0); ctx.Err() == nil; node.Sleep(ctx, retryPause) {
+		stream, err := c.wallet.Events(ctx, cursor)
+		if err == nil {
+			c.resubmit()
+			listening()
+			for text := []byte(nil); err == nil; {
+				if text, err = stream.NextJSON(); err == nil {
+					err = c.hear(text, &cursor)
+				}
+			}
+			stream.Close()
+		}
+		if ctx.Err() == nil {
+			c.broken(err)
+		}
+	}
+}
+
+// resubmit sends again each order with no outcome: the wallet may have forgotten it.
+func (c *customers) resubmit() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, it := range c.orders {
+		c.send(it, 0)
+	}
+}
+
+// A gist is as much of an event as the driver acts on.
+type gist struct {
+	Cursor  uint64 `json:"cursor"`
+	Payment struct {
+		ID       string       `json:"id"`
+		Incoming bool         `json:"incoming"`
+		State    client.State `json:"state"`
+		Memo     string       `json:"memo"`
+		Key      string       `json:"key"`
+	} `json:"payment"`
+}
+
+// skim reads an event without its hops and receipt, which are most of it and come last.
+func skim(text []byte) (g gist, err error) {
+	if head, _, cut := bytes.Cut(text, []byte(`,"hops":`)); cut {
+		if json.Unmarshal(slices.Concat(head, []byte("}}")), &g) == nil && g.Payment.Key != "" && g.Payment.State != "" {
+			return g, nil
+		}
+	}
+	err = json.Unmarshal(text, &g)
+	return g, err
+}
+
+// hear records an event as it was sent, and acts on it.
+func (c *customers) hear(text []byte, cursor *uint64) error {
+	at := now()
+	event, err := skim(text)
+	if err != nil {
+		return err
+	}
+	*cursor = max(*cursor, event.Cursor)
+	p, name := &event.Payment, event.Payment.Key
+	if p.Incoming || name == "" {
+		name = p.Memo
+	}
+	row, err := strconv.Atoi(name)
+	if err != nil || row < 0 || row >= len(c.Rows) {
+		row = history.NoRow
+	}
+	c.log.Splice(fmt.Appendf(nil, `{"at":%d,"kind":%q,"row":%d,"event":`, at, history.Event, row), text)
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case row == history.NoRow:
+	case p.State == client.Offered:
+		c.answer(row, p.ID, at)
+	case !p.State.Final():
+	case p.Incoming:
+		delete(c.offers, p.ID)
+	case p.State == client.Paid:
+		c.end(row, &c.paid)
+	default:
+		c.end(row, &c.failed)
+	}
+	return nil
+}
+
+// answer does the receiver's action. An offer that is shown again is answered
+// again, but waited for only once. The caller holds mu.
+func (c *customers) answer(i int, offer string, seen protocol.Instant) {
+	row := &c.Rows[i]
+	if row.Action == workload.Never {
+		return
+	}
+	if it := c.offers[offer]; it != nil {
+		c.send(it, 0)
+		return
+	}
+	it := &item{Exchange: history.Exchange{Kind: history.Decline, Row: i, Offer: offer}}
+	if row.Action.Signs() {
+		it.Kind = history.Accept
+	}
+	c.offers[offer] = it
+	c.send(it, row.Due(protocol.Instant(c.zero.Load()), seen).Sub(now()))
+}

@@ -1,0 +1,297 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"runtime/pprof"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/relay/internal/local"
+	"example.com/relay/internal/node"
+	"example.com/relay/lab/history"
+	"example.com/relay/protocol"
+)
+
+// record makes the history: it starts the network, plays the workload and reads the ledgers.
+func (r *run) record(ctx context.Context) (err error) {
+	began := time.Now()
+	starting, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	if err := r.start(starting); err != nil {
+		return err
+	}
+
+	// Operators go on watching until their ledgers have been read.
+	var observers sync.WaitGroup
+	observing, stop := context.WithCancelCause(ctx)
+	finish := sync.OnceValue(func() error { stop(nil); observers.Wait(); return r.closeLogs() })
+	defer finish()
+	if err := r.connect(); err != nil {
+		return err
+	}
+	for _, o := range r.operators {
+		observers.Go(func() { stop(o.shell.Run(observing, o)) })
+	}
+	if err := r.awaitOperators(starting); err != nil {
+		return err
+	}
+	r.report.StartupS = round(time.Since(began).Seconds())
+	r.say("Ready after %.1f s. Playing %d payments and %d events.", r.report.StartupS, len(r.Rows), len(r.Events))
+
+	times, faults, err := r.play(observing)
+	if err != nil {
+		return err
+	}
+	r.say("Reading every replica.")
+	began = time.Now()
+	failures := make([]error, len(r.operators))
+	var exports sync.WaitGroup
+	for i, o := range r.operators {
+		exports.Go(func() { failures[i] = o.export(observing, r.folder) })
+	}
+	exports.Wait()
+	r.report.ExportS = round(time.Since(began).Seconds())
+
+	plain := history.Folder{Path: r.folder.Path}
+	directory, err := os.ReadFile(filepath.Join(r.network.Dir, local.DirectoryFile))
+	err = errors.Join(err, errors.Join(failures...), finish(), r.proofs.Write(r.folder),
+		history.Write(plain, history.FaultsFile, faults...),
+		os.WriteFile(filepath.Join(plain.Path, history.DirectoryFile), directory, 0o644))
+	if err != nil {
+		return err
+	}
+	return history.Write(plain, history.RunFile, times)
+}
+
+// connect makes each ledger's operator and customers.
+func (r *run) connect() error {
+	for _, l := range r.Network.Ledgers {
+		c, err := r.network.Config(local.Operator(l.ID))
+		if err != nil {
+			return err
+		}
+		r.operators = append(r.operators, newOperator(c, l.ID, r.folder, r.proofs, &r.progress))
+
+		wallet, err := r.network.Client(l.ID)
+		if err != nil {
+			return err
+		}
+		dial := func(ctx context.Context, _, address string) (net.Conn, error) {
+			return r.injector.Dial(ctx, local.Wallet(l.ID), address)
+		}
+		wallet.HTTP = &http.Client{Transport: &http.Transport{
+			DialContext: dial, MaxIdleConnsPerHost: inFlight + quotesInFlight, DisableCompression: true,
+		}}
+		log := history.Create[history.Exchange](r.folder, history.WalletFile(l.ID))
+		r.customers = append(r.customers, newCustomers(r.Workload, &r.progress, wallet, log))
+	}
+	for i := range r.Rows {
+		c := r.customers[r.Rows[i].Sender.Ledger]
+		c.rows = append(c.rows, i)
+	}
+	return nil
+}
+
+func (r *run) awaitOperators(ctx context.Context) error {
+	for _, o := range r.operators {
+		for !o.look().live {
+			if !node.Sleep(ctx, 10*time.Millisecond) {
+				return fmt.Errorf("watching %s: %w", o.ledger.ID, ctx.Err())
+			}
+		}
+		if o.look().cursor > 0 {
+			return fmt.Errorf("%w: %s has been used already, and a run needs a network as it was at genesis", ErrUnusable, o.ledger.ID)
+		}
+	}
+	return nil
+}
+
+func (r *run) closeLogs() (err error) {
+	for _, o := range r.operators {
+		err = errors.Join(err, o.log.Close())
+	}
+	for _, c := range r.customers {
+		c.wallet.HTTP.CloseIdleConnections()
+		err = errors.Join(err, c.log.Close())
+	}
+	return err
+}
+
+// play runs from time zero to the end of the run.
+func (r *run) play(parent context.Context) (times history.Run, faults []history.Fault, err error) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, stop := context.WithCancel(parent)
+	defer stop()
+	for _, c := range r.customers {
+		listening := make(chan struct{})
+		tasks.Go(func() { c.listen(ctx, sync.OnceFunc(func() { close(listening) })) })
+		select {
+		case <-listening:
+		case <-time.After(patience):
+			return times, nil, errors.New("a wallet that was ready opens no stream of events")
+		case <-ctx.Done():
+		}
+	}
+	restore, err := r.tune()
+	if err != nil {
+		return times, nil, err
+	}
+	defer restore()
+
+	r.meter = meter{network: r.network, nodes: r.Network.Nodes()}
+	if r.Net != "" {
+		r.meter.remotes = remotes(r.network)
+	}
+	r.before = r.meter.read()
+	zero := now().Add(10*time.Millisecond) / 1000 * 1000
+	tasks.Go(func() { r.meter.watch(ctx, zero) })
+	for _, c := range r.customers {
+		tasks.Go(func() { c.play(ctx, zero) })
+	}
+	tasks.Go(func() {
+		defer stop()
+		faults, err = r.injector.Run(ctx, Stage{r.network, r.folder, zero, now, r.leader, r.notaryLeader, r.committee, r.busiest})
+	})
+	r.awaitEnd(ctx, zero)
+	times = history.Run{Format: history.Format, Zero: zero, End: now()}
+	r.after, r.report.RunS = r.meter.read(), round(times.End.Sub(zero).Seconds())
+	interrupted := context.Cause(ctx)
+	stop()
+	tasks.Wait()
+	if err == nil {
+		err = interrupted
+	}
+	return times, faults, err
+}
+
+// tune keeps the driver light while it shares the machine with the nodes: idle
+// threads spin, and the workload's rows are a lot for the collector to walk.
+func (r *run) tune() (restore func(), err error) {
+	var profile *os.File
+	if r.Profile {
+		if profile, err = os.Create(filepath.Join(r.Out, profileFile)); err != nil {
+			return nil, err
+		}
+		if err := pprof.StartCPUProfile(profile); err != nil {
+			return nil, errors.Join(err, profile.Close())
+		}
+	}
+	const paymentsPerThread = 1000 // A second.
+	threads := runtime.GOMAXPROCS(0)
+	if len(r.Rows) > 0 && r.Net == "" {
+		seconds := 1 + int(r.Rows[len(r.Rows)-1].StartMS/1000)
+		runtime.GOMAXPROCS(min(threads, 2+len(r.Rows)/seconds/paymentsPerThread))
+	}
+	percent := debug.SetGCPercent(400)
+	return func() {
+		debug.SetGCPercent(percent)
+		runtime.GOMAXPROCS(threads)
+		if profile != nil {
+			pprof.StopCPUProfile()
+			profile.Close()
+		}
+	}, nil
+}
+
+// awaitEnd returns when the last payment is overdue, or sooner if nothing is left that could happen.
+func (r *run) awaitEnd(ctx context.Context, zero protocol.Instant) {
+	end, eventsOver := r.End().After(zero), zero
+	for _, e := range r.Events {
+		eventsOver = max(eventsOver, e.Over().After(zero))
+	}
+	// An escrow that a connector has asked for, and that nobody has seen yet, would show within this time.
+	bounds := r.Network.Bounds
+	hush := time.Second + 2*time.Duration(bounds.MessageMS+bounds.CommitMS)*time.Millisecond
+	blind := func(o *operator) bool { return !o.look().live }
+
+	const tick, ticksPerLine = 100 * time.Millisecond, 50
+	for n, busy := 1, zero; now() <= end && node.Sleep(ctx, tick); n++ {
+		started, paid, failed := r.started.Load(), r.paid.Load(), r.failed.Load()
+		if n%ticksPerLine == 0 {
+			r.say("%5.0f s  %9d started  %9d paid  %7d not paid  %7d open  %7d escrows held",
+				now().Sub(zero).Seconds(), started, paid, failed, started-paid-failed, r.held.Load())
+		}
+		if paid+failed < int64(len(r.Rows)) || r.answers.Load() > 0 || r.held.Load() > 0 || slices.ContainsFunc(r.operators, blind) {
+			busy = now()
+		} else if now().Sub(max(busy, eventsOver, protocol.Instant(r.changed.Load()))) > hush {
+			return
+		}
+	}
+	if r.held.Load() > 0 {
+		r.overtime(ctx)
+	}
+}
+
+// overtime is for a run that has failed already, by holding escrows to its end.
+// Ledgers read while those settle would seem to breach every other rule too.
+func (r *run) overtime(ctx context.Context) {
+	const stillness = 5 * time.Second
+	r.say("%d escrows are overdue. Waiting for the ledgers to be still.", r.held.Load())
+	for limit := now().Add(patience); now() < limit && now().Sub(protocol.Instant(r.changed.Load())) < stillness; {
+		if !node.Sleep(ctx, time.Second) {
+			return
+		}
+	}
+}
+
+func (r *run) leader(ledger string) string {
+	for _, o := range r.operators {
+		if o.ledger.ID == ledger {
+			return o.look().leader
+		}
+	}
+	return ""
+}
+
+func (r *run) notaryLeader() (leader string) {
+	led := map[string]int{}
+	for _, o := range r.operators {
+		v := o.look()
+		for id, committee := range v.committees {
+			if first := r.network.Directory.Holder(committee.Members[0]); first != nil {
+				led[first.Name] += v.escrows[id]
+			}
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(led)) {
+		if led[name] > led[leader] {
+			leader = name
+		}
+	}
+	return leader
+}
+
+func (r *run) committee() (busiest protocol.Committee) {
+	escrows := map[protocol.CommitteeID]int{}
+	for _, o := range r.operators {
+		v := o.look()
+		for id, committee := range v.committees {
+			escrows[id] += v.escrows[id]
+			if escrows[id] > escrows[busiest.ID()] {
+				busiest = committee
+			}
+		}
+	}
+	return busiest
+}
+
+func (r *run) busiest() (ledgers []string) {
+	changes := map[string]uint64{}
+	for _, o := range r.operators {
+		ledgers, changes[o.ledger.ID] = append(ledgers, o.ledger.ID), o.look().cursor
+	}
+	slices.SortStableFunc(ledgers, func(a, b string) int { return cmp.Compare(changes[b], changes[a]) })
+	return ledgers
+}

@@ -1,0 +1,181 @@
+package cheats
+
+import (
+	"slices"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/wire"
+	"example.com/relay/protocol"
+)
+
+// ownTags marks the requests that a cheat sends behind its core's back.
+const ownTags = 1 << 63
+
+// Connector makes a connector's core cheat. It decides on a payment when it
+// first sees the incoming escrow, and keeps to that for good.
+func Connector(core node.Core, c *config.Node, will Will) node.Core {
+	return &connector{
+		core: core, config: c, will: will,
+		incoming: map[protocol.EscrowID]How{}, committees: map[protocol.CommitteeID]protocol.Committee{},
+	}
+}
+
+type connector struct {
+	core   node.Core
+	config *config.Node
+	will   Will
+	out    node.Outbox
+
+	incoming map[protocol.EscrowID]How // Empty for a held escrow that it treats honestly.
+	tag      uint64
+
+	// What it has seen, to misuse later.
+	committees map[protocol.CommitteeID]protocol.Committee
+	recent     [2]protocol.CommitteeID
+	signature  *protocol.Signature
+	proven     *protocol.Escrow
+}
+
+func (c *connector) Step(now protocol.Instant, from string, input any) {
+	switch m := input.(type) {
+	case *protocol.Changes:
+		input = c.sift(now, from, *m)
+	case *protocol.Reply:
+		if m.Tag >= ownTags {
+			if m.Refusal != protocol.OK {
+				c.will.Count("forgeries_refused")
+			}
+			return
+		}
+	}
+	c.core.Step(now, from, input)
+}
+
+// sift hides from the core the escrows that it must not forward.
+func (c *connector) sift(now protocol.Instant, leader string, m protocol.Changes) *protocol.Changes {
+	for _, charter := range m.Charters {
+		id := charter.Committee.ID()
+		c.committees[id] = charter.Committee
+		if id != c.recent[0] {
+			c.recent = [2]protocol.CommitteeID{id, c.recent[0]}
+		}
+	}
+	m.Escrows = slices.DeleteFunc(slices.Clone(m.Escrows), func(e protocol.Escrow) bool {
+		if e.Signature != nil {
+			c.signature = e.Signature
+			if e.Proof != nil {
+				c.proven = &e
+			}
+		}
+		if e.Payee != c.config.Name {
+			return false
+		}
+		how, known := c.incoming[e.ID]
+		switch {
+		case e.State != protocol.Prepared && how == "":
+			delete(c.incoming, e.ID)
+		case e.State == protocol.Prepared && !known:
+			how = c.will.choose(now, e.Terms.ID())
+			c.incoming[e.ID] = how
+			if how == Forge {
+				c.forge(leader, &e)
+			}
+		}
+		return how == Stall || how == Forge
+	})
+	return &m
+}
+
+// forge tries every way that it has to be paid for nothing.
+func (c *connector) forge(leader string, e *protocol.Escrow) {
+	id := e.Terms.ID()
+	try := func(what string, body wire.Value) {
+		c.tag++
+		c.out.Send(leader, &protocol.Request{Tag: ownTags | c.tag, Body: body})
+		c.will.Count(what)
+	}
+	own := c.config.Key.Sign(id.Acceptance())
+	try("claims_forged", &protocol.Claim{Escrow: e.ID, Signature: own})
+	if c.signature != nil {
+		try("claims_replayed", &protocol.Claim{Escrow: e.ID, Signature: *c.signature})
+	}
+	if e.Terms.Mode != protocol.Atomic {
+		return
+	}
+	verdict := protocol.Verdict{Payment: id, Execute: true, Signature: own}
+	seal := protocol.Seal{Committee: e.Terms.Committee, Height: 1, Root: verdict.Leaf()}
+	for member := range c.committees[e.Terms.Committee].Members {
+		seal.Votes = append(seal.Votes, protocol.Vote{Member: member, Signature: c.config.Key.Sign(seal.Statement())})
+	}
+	try("verdicts_forged", &protocol.Verdicts{Seal: seal, Proven: []protocol.Proven{{Verdict: verdict}}})
+	if old := c.proven; old != nil {
+		verdict.Signature = *old.Signature
+		try("verdicts_replayed", &protocol.Verdicts{
+			Seal: old.Proof.Seal, Proven: []protocol.Proven{{Verdict: verdict, Path: old.Proof.Path}},
+		})
+	}
+}
+
+func (c *connector) Ready(now protocol.Instant) node.Effects {
+	effects, own := c.core.Ready(now), c.out.Take().Send
+	send := slices.Clone(own)
+	for _, e := range effects.Send {
+		e.Message = c.rewrite(e)
+		if e.Message != nil {
+			send = append(send, e)
+		}
+	}
+	effects.Send = send
+	return effects
+}
+
+// rewrite returns what is sent in place of the core's message, if anything.
+func (c *connector) rewrite(e node.Envelope) wire.Value {
+	switch m := e.Message.(type) {
+	case *protocol.Watch:
+		greedy := *m
+		greedy.Proofs = true // To have real certificates to replay.
+		return &greedy
+	case *protocol.Request:
+		var escrow protocol.EscrowID
+		switch body := m.Body.(type) {
+		case *protocol.Prepare:
+			return &protocol.Request{Tag: m.Tag, Body: c.spoil(*body)}
+		case *protocol.Claim:
+			escrow = body.Escrow
+		case *protocol.HandBack:
+			escrow = body.Escrow
+		}
+		if c.incoming[escrow] == Withhold {
+			c.will.Count("commands_withheld")
+			// A harmless read under the same tag keeps the core from waiting, and from thinking the ledger slow.
+			return &protocol.Request{Tag: m.Tag, Body: &protocol.GetStatus{}}
+		}
+	}
+	return e.Message
+}
+
+func (c *connector) spoil(p protocol.Prepare) *protocol.Prepare {
+	switch c.incoming[protocol.EscrowID(p.Key)] {
+	case Underpay:
+		p.Amount--
+		c.will.Count("escrows_underpaid")
+	case Tamper:
+		other := c.recent[0]
+		if other == p.Terms.Committee {
+			other = c.recent[1]
+		}
+		switch way := c.will.dice(p.Terms.ID(), "tamper", 3); {
+		case way == 0:
+			p.Terms.Receiver = c.config.Key.Public()
+		case way == 1 && p.Terms.Mode == protocol.Atomic && other != protocol.CommitteeID{}:
+			p.Terms.Committee = other
+		default:
+			p.Terms.Deadline = p.Terms.Deadline.Add(-time.Millisecond) // Earlier, so that the charter still covers it.
+		}
+		c.will.Count("escrows_tampered")
+	}
+	return &p
+}

@@ -1,0 +1,184 @@
+#!/usr/bin/env python3
+"""Runs a network under load and faults, and checks the record against every promise. See README.md."""
+
+import argparse
+import asyncio
+import collections
+import contextlib
+import gc
+import itertools
+import json
+import pathlib
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+
+sys.dont_write_bytecode = True
+import doctor
+import faults
+import promises
+import wire
+from customers import Customers
+from network import HERE, Network, now
+from record import Index
+
+BROKEN = (OSError, EOFError)
+
+
+def steal(escrow, signature, rng):
+    """A request to claim an escrow with another payment's signature, or to hand it back."""
+    id = wire.raw(escrow["id"])
+    return rng.choice([wire.uint(14) + id + wire.raw(signature), wire.uint(15) + id])
+
+
+async def committees(net):
+    """The private keys of each committee's members."""
+    keys = {n.name: wire.private_key(n.folder) for n in net.select("notary")}
+    return {s["committee"]: [keys[name] for name in s["members"]] for n in net.select("notary") for s in await faults.seats(n)}
+
+
+def deliver(escrow, signature, signers, unanimous, rng):
+    """A request that delivers one verdict: execute with this signature, or abort if there is none."""
+    verdict = wire.raw(wire.payment_id(escrow["terms"])) + (b"\1" + wire.raw(signature) if signature else b"\0")
+    seal = wire.raw(escrow["terms"]["committee"]) + wire.uint(unanimous) + wire.uint(rng.getrandbits(30)) + wire.raw(wire.H("verdict", verdict))
+    votes = b"".join(wire.sint(i) + key.sign(wire.raw(wire.H("seal", seal))) for i, key in enumerate(signers))
+    return wire.uint(47) + seal + wire.uint(len(signers)) + votes + wire.uint(1) + verdict + wire.uint(0)
+
+
+def usurp(seats, cheat):
+    """Adds to a cheat: the whole committee certifies execute, with another payment's signature."""
+    def cheats(escrow, signature, rng):
+        members = seats.get(escrow["terms"]["committee"])
+        if members and not wire.accepted(escrow["terms"], signature):
+            yield deliver(escrow, signature, members, rng.randrange(2), rng)
+        yield cheat(escrow, signature, rng)
+    return cheats
+
+
+async def watch(replica, context, shown, cursors, rng, cheats, often=0.02):
+    """Notes what a ledger shows as committed. Now and then it tries to settle an escrow that is not its own."""
+    ledger, signature = replica.ledger, "00" * 64
+    while True:
+        with contextlib.suppress(*BROKEN):
+            async with wire.Link(replica.address, context) as link:
+                async for escrows in link.watch(lambda: cursors[ledger], window=replica.name[-1] != "1"):
+                    for e in escrows:
+                        cursors[ledger], signature = max(cursors[ledger], e["cursor"]), e["signature"] or signature
+                        shown.append(e | dict(ledger=ledger, got=now(), proof=None))
+                        if e["state"] == "prepared" and rng.random() < often:
+                            for request in cheats(e, signature, rng):
+                                link.send(wire.uint(3), wire.uint(1), request)
+        await asyncio.sleep(0.2)
+
+
+async def export(net, replica, context):
+    for _ in range(3):
+        began = now()
+        try:
+            async with asyncio.timeout(20), wire.Link(replica.address, context) as link:
+                return await link.export()
+        except BROKEN as error:
+            print(f"reading {replica.name}: {error!r}", flush=True)
+            await asyncio.sleep(1)
+            if any(c["node"] == replica.name and c["at"] > began for c in net.record["crashes"]):
+                await faults.recover(net, [replica])  # Reading may uncover damage. The crash is judged like any other.
+
+
+async def until_still(replicas):
+    """Waits, for longer than any escrow may be held, until none is and each ledger's replicas are level."""
+    before = None
+    for _ in range(50):
+        states = [(await r.status()).get("ledger", {}) for r in replicas]
+        cursors = {(s.get("id"), s.get("cursor"), s.get("held")) for s in states}
+        if cursors == before and len(cursors) == len({r.ledger for r in replicas}) and all(s.get("held") == 0 for s in states):
+            return
+        before = cursors
+        await asyncio.sleep(1.5)
+
+
+async def play(net, record, args):
+    def say(text):
+        print(f"{(now() - record['start']) / 1e6:4.0f} s  {text}", flush=True)
+
+    replicas, customers, cursors = net.select("ledger"), Customers(net, record, args.seed), collections.Counter()
+    operators = {id: wire.tls_context(net.folder / "nodes" / f"{id}.operator") for id in customers.wallets}
+    supervisor, background = asyncio.create_task(net.supervise()), [asyncio.create_task(net.sound())]
+    assert await faults.recover(net, net.nodes), "the network did not start"
+    seats = {}
+    background += [asyncio.create_task(watch(r, operators[r.ledger], record["shown"], cursors, random.Random(args.seed), usurp(seats, steal))) for r in replicas]
+    background += await customers.start()
+
+    say(f"{len(net.nodes)} nodes are up: load and faults")
+    loads = [asyncio.create_task(work) for work in (customers.load(args.rate), customers.limit_locks(), customers.flood(args.flood))]
+    await asyncio.sleep(4)
+    seats |= await committees(net)
+    await faults.run(net, args.seed, args.seconds)
+    await faults.recover(net, net.nodes)
+    for load in loads:
+        load.result() if load.done() else load.cancel()
+    say("healed: probing, and letting everything settle")
+    await asyncio.gather(*(customers.probe(f"{a}:9", f"{b}:8", mode) for a, b in itertools.permutations(customers.wallets, 2)
+                           for mode in promises.possible_modes(record["network"], a, b)))
+    while customers.tasks:
+        await asyncio.gather(*customers.tasks)
+        await asyncio.sleep(0.2)
+    await until_still(replicas)
+
+    say("reading every account and replica")
+    for accounts in zip(*[iter(customers.accounts)] * 5):
+        await asyncio.gather(*map(customers.read_books, accounts))
+    for task in background:  # Before exporting, since a replica keeps only one link from each key.
+        if task.done():
+            task.result()  # A fault of ours must not pass for a quiet run.
+        task.cancel()
+    for r in replicas:
+        record["replicas"][r.name] = await export(net, r, operators[r.ledger])
+    if supervisor.done():
+        supervisor.result()
+    record["losses_logged"] = net.losses_logged()
+    record["alarms"] = await net.alarms()
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--seconds", type=int, default=90, help="of faults")
+    parser.add_argument("--rate", type=float, default=110, help="payments a second")
+    parser.add_argument("--flood", type=int, default=0, help="one customer also orders this much dust every 40 s")
+    parser.add_argument("--relay", help="the binary; built from this tree if absent")
+    parser.add_argument("--out", type=pathlib.Path, help="a new folder for the record and logs; a temporary one is kept only on failure")
+    parser.add_argument("--judge", type=pathlib.Path, help="check the record in this folder again, and run nothing")
+    args = parser.parse_args()
+    gc.disable()  # The record only grows, and collecting it would stall the customers.
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+
+    out = args.judge or args.out or pathlib.Path(tempfile.mkdtemp(prefix=f"relay-check-{args.seed}-"))
+    if args.judge:
+        record = json.loads((out / "record.json").read_text())
+    else:
+        out.mkdir(parents=True, exist_ok=True)
+        if not args.relay:
+            subprocess.run(["go", "build", "-o", out.resolve() / "relay", "./cmd/relay"], cwd=HERE.parent.parent, check=True)
+        record = dict(seed=args.seed, start=now(), network=json.loads((HERE / "network.json").read_text()), orders={}, calls=[],
+                      events=[], shown=[], faults=[], crashes=[], stuck=[], books={}, replicas={})
+        net = Network(args.relay or out / "relay", out, record)
+        try:
+            asyncio.run(play(net, record, args))
+        finally:
+            net.stop()
+            (out / "record.json").write_text(json.dumps(record))
+
+    index = Index(record)
+    found = promises.breaches(index, promises.CHECKS)
+    passed = promises.report(record, found, promises.count(index)) & doctor.report(doctor.tell(index, doctor.payment_lies) + doctor.tell(index, doctor.ledger_lies))
+    if passed and not (args.out or args.judge):
+        shutil.rmtree(out)
+    print(f"seed {record['seed']}:", "passed" if passed else f"FAILED; the record is in {out}")
+    return 0 if passed else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

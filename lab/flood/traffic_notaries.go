@@ -1,0 +1,199 @@
+package flood
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/notary"
+	"example.com/relay/internal/wire"
+	"example.com/relay/protocol"
+)
+
+func (m *member) within() notary.Within { return notary.Within{Committee: m.committee} }
+
+// asks are about payments that have lapsed, and each notary is asked about different ones.
+func (a *aim) asks() source {
+	return anew(func(int) wire.Value {
+		ask := &protocol.Ask{Payments: make([]protocol.Terms, protocol.MaxAsk)}
+		for i := range ask.Payments {
+			ask.Payments[i] = a.terms(protocol.Atomic, 1)
+		}
+		return ask
+	})
+}
+
+// submits accept payments that no ledger has. Every fourth is forged, which spoils a batch of checks.
+func (a *aim) submits() source {
+	return anew(func(n int) wire.Value {
+		if n%4 == 3 {
+			return &protocol.Submit{Terms: a.terms(protocol.Atomic, a.end), Accept: true, Signature: a.forgery}
+		}
+		return a.repeatable(n)
+	})
+}
+
+// repeatable signs only so many acceptances, and then replays them: a notary that ignores them must not cost us a core.
+func (a *aim) repeatable(n int) *protocol.Submit { return a.acceptance(n % 100_000) }
+
+// foundings ask for new committees, and forge those of others.
+func (a *aim) foundings() source {
+	var keys []protocol.PublicKey
+	for _, m := range a.Network.Members {
+		if m.Role == config.Notary {
+			keys = append(keys, m.Key)
+		}
+	}
+	random := rand.New(rand.NewPCG(uint64(a.Event), 0)) // The same for every victim, so that some are founded.
+	return replay(fill(func(i int) wire.Value {
+		random.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
+		c := protocol.Committee{Members: slices.SortedFunc(slices.Values(keys[:len(a.Committee.Members)]), protocol.PublicKey.Compare), Generation: uint64(i)}
+		if a.Role == config.Notary {
+			return &notary.Founding{Committee: c, Founders: a.forgedVotes()}
+		}
+		return &protocol.Found{Committee: c}
+	}))
+}
+
+// entries rejoin again and again, and then fill the log with rumours: lapses, acceptances and forgeries.
+// Each attack goes through more lives than the last, so it need not know where the log has got to.
+func (a *aim) entries() source {
+	lives, observed := 32*(a.Event+1), 0
+	return anew(func(n int) wire.Value {
+		e := &notary.Entry{Within: a.within(), Member: slices.Index(a.Committee.Members, a.Key.Public()), Life: uint64(lives), Seen: a.height.Load()}
+		if n < lives {
+			e.Life, e.Nonce = uint64(n+1), a.fresh()
+		}
+		for i := 0; n >= lives && i < 1<<(n%11); i++ {
+			terms := a.terms(protocol.Atomic, now())
+			o := notary.Observe(&terms, notary.Lapsed, protocol.Signature{})
+			if n%3 == 1 {
+				submit := a.repeatable(observed)
+				o, observed = notary.Observe(&submit.Terms, notary.Accepted, submit.Signature), observed+1
+			} else if n%3 == 2 {
+				o = notary.Observe(&terms, notary.Accepted, a.forgery)
+			}
+			e.Observations = append(e.Observations, o)
+		}
+		e.Signature = a.Key.Sign(e.Digest())
+		return e
+	})
+}
+
+// batches are a collector's, of made-up acceptances, each followed by a forged seal.
+func (a *aim) batches() source {
+	const items = 256
+	return anew(func(n int) wire.Value {
+		if n%2 == 1 {
+			return &notary.Outcome{Within: a.within(), Seal: protocol.Seal{Committee: a.committee, Unanimous: true, Root: a.fresh(), Votes: a.forgedVotes()}}
+		}
+		batch := &notary.Batch{Within: a.within()}
+		for i := range items {
+			submit := a.repeatable(n/2*items + i)
+			batch.Items = append(batch.Items, notary.Item{Observation: notary.Observe(&submit.Terms, notary.Accepted, submit.Signature), Ledgers: submit.Ledgers})
+		}
+		return batch
+	})
+}
+
+// The kinds of packet in a committee's log.
+const helloPacket, consensusPacket, fetchPacket, lackPacket = 1, 2, 3, 5
+
+func (a *aim) packet(kind byte, height uint64, items ...[]byte) wire.Value {
+	data := binary.AppendUvarint(binary.AppendUvarint([]byte{kind}, height), uint64(len(items)))
+	for _, item := range items {
+		data = append(binary.AppendUvarint(data, uint64(len(item))), item...)
+	}
+	return &notary.Packet{Within: a.within(), Data: data}
+}
+
+// votes are forged, each a little different, for the heights that the log is at and about to reach.
+func (a *aim) votes() source {
+	return anew(func(n int) wire.Value {
+		height, items := a.height.Load(), make([][]byte, 32)
+		for i := range items {
+			member, block := i%len(a.Committee.Members), a.fresh()
+			address := protocol.Hash(sha256.Sum256(a.Committee.Members[member][:]))
+			vote := &cmtproto.Vote{
+				Type: cmtproto.PrevoteType, Height: int64(height) + 1 + int64(n%2), Round: int32(n / 2 % 2), Timestamp: time.Now(),
+				BlockID:          cmtproto.BlockID{Hash: block[:], PartSetHeader: cmtproto.PartSetHeader{Total: 1, Hash: block[:]}},
+				ValidatorAddress: address[:20], ValidatorIndex: int32(a.validatorIndex(member)), Signature: a.forgery[:],
+			}
+			items[i], _ = (&cmtcons.Message{Sum: &cmtcons.Message_Vote{Vote: &cmtcons.Vote{Vote: vote}}}).Marshal() // Every field can be encoded.
+		}
+		if n%4 == 0 { // A log drops a longer packet unread, so these take the place of votes.
+			copy(items, a.emptyProposals(height))
+		}
+		return a.packet(consensusPacket, height, items...)
+	})
+}
+
+// emptyProposals have no blocks. One is for our next turn, and may win back the time that the others wait for a proposer.
+func (a *aim) emptyProposals(height uint64) (items [][]byte) {
+	for i := range a.Committee.Members {
+		block := a.fresh()
+		proposal := cmtproto.Proposal{
+			Type: cmtproto.ProposalType, Height: int64(height) + 1 + int64(i), PolRound: -1, Timestamp: time.Now(), Signature: a.forgery[:],
+			BlockID: cmtproto.BlockID{Hash: block[:], PartSetHeader: cmtproto.PartSetHeader{Total: 1, Hash: block[:]}},
+		}
+		item, _ := (&cmtcons.Message{Sum: &cmtcons.Message_Proposal{Proposal: &cmtcons.Proposal{Proposal: proposal}}}).Marshal()
+		items = append(items, item)
+	}
+	return items
+}
+
+// validatorIndex is a member's place in the engine's own order, which is by the hash of its key.
+func (a *aim) validatorIndex(member int) (index int) {
+	own := protocol.Hash(sha256.Sum256(a.Committee.Members[member][:]))
+	for _, key := range a.Committee.Members {
+		if own.Compare(sha256.Sum256(key[:])) > 0 {
+			index++
+		}
+	}
+	return index
+}
+
+// packets are lists of empty consensus messages.
+func (a *aim) packets() source {
+	return a.once(func() []burst {
+		return []burst{
+			cycle(a.packet(consensusPacket, 0, make([][]byte, 1<<8)...)),
+			cycle(a.packet(consensusPacket, 0, make([][]byte, 1<<14)...)),
+			burstOf(a.packet(consensusPacket, 0, make([][]byte, largest)...)),
+		}
+	})
+}
+
+// fetches ask for old blocks, pages, snapshots and signatures.
+func (a *aim) fetches() source {
+	return anew(func(n int) wire.Value {
+		height := a.height.Load()
+		old := uint64(n) % (height + 1)
+		switch n % 8 {
+		case 0:
+			return a.packet(fetchPacket, old)
+		case 1:
+			return a.packet(lackPacket, height)
+		case 2:
+			return a.packet(helloPacket, height+1<<20)
+		case 3:
+			return &notary.Fetch{Within: a.within(), Page: old + 1}
+		case 4:
+			return &notary.Fetch{Within: a.within(), Height: height &^ 0xff}
+		case 5:
+			if n%16 == 5 { // It would seem to be keeping up, and be trusted to push verdicts.
+				old = 1 << 40
+			}
+			return &notary.Endorsement{Within: a.within(), Page: old, Signature: a.forgery, Reply: true}
+		case 6:
+			return &notary.Renewal{Within: a.within(), Until: 2 * now(), Signature: a.forgery, Reply: true}
+		}
+		return &notary.Stranger{Within: a.within()}
+	})
+}

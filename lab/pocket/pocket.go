@@ -1,0 +1,157 @@
+// Package pocket runs a small network inside a test's own process, with real
+// links and with disks in memory. Ledger A has dollars and B has yen, at one
+// cent to the yen plus a fee of 2 cents. There are no notaries.
+package pocket
+
+import (
+	"context"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/connector"
+	"example.com/relay/internal/files"
+	"example.com/relay/internal/ledger"
+	"example.com/relay/internal/local"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet/api"
+	"example.com/relay/lab/memdisk"
+	"example.com/relay/protocol"
+)
+
+const spec = `{"format": 1, "bounds": {"message_ms": 3000, "commit_ms": 2000, "skew_ms": 200, "down_ms": 0},
+ "ledgers": [
+  {"id": "A", "asset": "USD", "scale": 2, "replicas": 1, "customers": 10, "balance": 100000, "trust": "none"},
+  {"id": "B", "asset": "JPY", "scale": 0, "replicas": 1, "customers": 10, "balance": 100000, "trust": "none"}],
+ "trust": {"none": {"notaries": [], "f": 0}},
+ "connectors": [
+  {"id": "AB", "trust": "none", "accounts": {"A": 0, "B": 1000000}, "pairs": [{"from": "A", "to": "B", "rate": [1, 1], "fee": 2}]}]}`
+
+// patience is for a machine that is far too busy. No test waits for it to pass.
+const patience = 2 * time.Minute
+
+// A Network fails its test at any error.
+type Network struct {
+	*testing.T
+	Local *local.Network
+	Nodes map[string]*Node
+}
+
+// A Node is one member. Its Config, Disk and Wrap may be changed while it is stopped.
+type Node struct {
+	Config *config.Node
+	Disk   *memdisk.Disk
+	Wrap   func(node.Core) node.Core
+	Ahead  atomic.Int64 // How far its clock is ahead, as a time.Duration.
+
+	stop func()
+}
+
+// New starts a network, and returns once it is ready.
+func New(t *testing.T, options local.Options) *Network {
+	n := &Network{T: t, Nodes: map[string]*Node{}}
+	parsed, err := local.ParseSpec([]byte(spec))
+	n.Check(err)
+	n.Local, err = local.Create(t.TempDir(), parsed, options)
+	n.Check(err)
+	t.Cleanup(n.Local.Close)
+	for _, member := range parsed.Nodes() {
+		c, err := n.Local.Config(member.Name)
+		n.Check(err)
+		n.Nodes[member.Name] = &Node{Config: c}
+		n.Wipe(member.Name)
+		n.Start(member.Name)
+		t.Cleanup(func() { n.Stop(member.Name) })
+	}
+	n.Ready()
+	return n
+}
+
+// Check ends the test if there is an error.
+func (n *Network) Check(err error) {
+	n.Helper()
+	if err != nil {
+		n.Fatal(err)
+	}
+}
+
+// Start starts a node, and does not wait for it.
+func (n *Network) Start(name string) {
+	one := n.Nodes[name]
+	run := map[config.Role]func(context.Context, *config.Node, node.World) error{
+		config.Replica: ledger.Run, config.Connector: connector.Run, config.Wallet: api.Run,
+	}[one.Config.Self().Role]
+	world := node.World{Disk: one.Disk, Now: func() protocol.Instant { return node.Real().Now().Add(time.Duration(one.Ahead.Load())) }}
+	world.Wrap = one.Wrap
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		if err := run(ctx, one.Config, world); err != nil {
+			n.Errorf("%s: %v", name, err)
+		}
+	}()
+	one.stop = func() { cancel(); <-done }
+}
+
+// Stop cuts a node's power: its disk keeps only what was synced.
+func (n *Network) Stop(name string) {
+	one, synced := n.Nodes[name], n.Backup(name)
+	one.stop()
+	one.Disk = synced
+}
+
+// Backup copies what a node has synced.
+func (n *Network) Backup(name string) *memdisk.Disk {
+	return n.Nodes[name].Disk.CrashClone(vfs.CrashCloneCfg{})
+}
+
+// Wipe gives a node an empty data folder.
+func (n *Network) Wipe(name string) {
+	one := n.Nodes[name]
+	one.Disk = memdisk.New()
+	path := one.Config.Resolve(one.Config.Data)
+	n.Check(one.Disk.MkdirAll(path, 0o700))
+	for ; path != filepath.Dir(path); path = filepath.Dir(path) {
+		n.Check(files.SyncDir(one.Disk, filepath.Dir(path)))
+	}
+}
+
+// Restart stops a node, lets change do what it likes if it is not nil, and waits until the network is ready again.
+func (n *Network) Restart(name string, change func(*Node)) {
+	n.Stop(name)
+	if change != nil {
+		change(n.Nodes[name])
+	}
+	n.Start(name)
+	n.Ready()
+}
+
+// Ready waits until each wallet has caught up and heard from everybody.
+func (n *Network) Ready() {
+	ctx, cancel := context.WithTimeout(n.Context(), patience)
+	defer cancel()
+	n.Check(n.Local.WaitReady(ctx))
+}
+
+// Wallet acts for all of a ledger's customers.
+func (n *Network) Wallet(ledger string) *client.Client {
+	wallet, err := n.Local.Client(ledger)
+	n.Check(err)
+	return wallet
+}
+
+// Eventually waits for something to happen.
+func (n *Network) Eventually(what string, happened func() bool) {
+	n.Helper()
+	for began := time.Now(); !happened(); time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > patience {
+			n.Fatalf("gave up waiting for %s", what)
+		}
+	}
+}

@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"encoding/json"
+	"slices"
+
+	"example.com/relay/client"
+	"example.com/relay/protocol"
+)
+
+// This file is the audit of what senders are told.
+
+// told checks an answer to a sender against what the ledgers have shown.
+func (a *audit) told(o *order, answer client.Payment) {
+	if was := o.answer; was != nil && (was.Amount != answer.Amount ||
+		was.State.Final() && answer.State.Final() && (was.State != answer.State || was.ID != answer.ID || was.Cost != answer.Cost)) {
+		a.breach("an answer is final", "%s was %s for %d, and is now %s for %d", o.Key, was.State, was.Amount, answer.State, answer.Amount)
+	}
+	states := map[protocol.State]int{}
+	for _, e := range o.slots {
+		states[e.State]++
+	}
+	truth := client.Pending
+	switch {
+	case states[protocol.Executed] > 0:
+		truth = client.Paid
+	case states[protocol.Prepared] > 0 || states[protocol.Voided] == 0:
+	case states[protocol.Refunded] > 0:
+		truth = client.Refunded
+	default:
+		truth = client.Refused
+	}
+	if len(states) == 0 || answer.State.Final() && answer.State != truth {
+		a.breach("an answer is the ledger's", "%s is said to be %s, and its slots are %v", o.Key, answer.State, states)
+	}
+	if answer.State == client.Paid && (o.answer == nil || !slices.Equal(o.answer.Receipt, answer.Receipt)) {
+		a.checkReceipt(o, answer)
+	}
+	if f := answer.Failure; f != nil && f.Code == string(protocol.Stalled) && !a.untimely {
+		guilty := func(e *entry) bool { return e.order == o && a.deeds[deed{f.By, e.payment.id}] != "" }
+		if !slices.ContainsFunc(a.shown, guilty) {
+			a.breach("only a cheat is blamed", "%s blames %s", o.Key, f.By)
+		}
+	}
+}
+
+func (a *audit) checkReceipt(o *order, answer client.Payment) {
+	var r protocol.Receipt
+	if err := json.Unmarshal(answer.Receipt, &r); err != nil {
+		a.breach("a paid sender has a receipt", "%s: %v", o.Key, err)
+	}
+	refusal := r.Verify(a.walletFor(o.Receiver).Key, a.walletFor(o.Sender).config.Trust.Keys())
+	if d := r.Details; refusal != protocol.OK || d.Memo != o.Memo || d.Receiver.String() != o.Receiver || int64(d.Amount) != answer.Amount {
+		a.breach("a paid sender has a receipt", "%s: %q, of %+v", o.Key, refusal, d)
+	}
+}
+
+// refused checks a wallet's refusal to take an order at all.
+func (a *audit) refused(o *order, refusal *client.Error) {
+	differs := func(other client.Order) bool { return other != o.asked[0] }
+	reused := refusal.Code == string(protocol.KeyReused) && slices.ContainsFunc(o.asked, differs)
+	if !reused && !o.dust {
+		a.breach("an order is safe to repeat", "%s: %v", o.Key, refusal)
+	}
+}

@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"fmt"
+	"os"
+	"testing"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/node"
+	"example.com/relay/protocol"
+)
+
+// A connector in the second hop leaves its changes unread, so that the ledger refuses the first connector's escrows to it.
+func TestADeafConnectorCannotFrameTheOneBefore(t *testing.T) {
+	if os.Getenv("RELAY_SLOW") == "" {
+		t.Skip("set RELAY_SLOW=1")
+	}
+	for _, dust := range []int{10, 9000} {
+		t.Run(fmt.Sprint(dust), func(t *testing.T) {
+			s := newStory(t, lines(t, `ledger A replicas=1
+				ledger B replicas=1
+				ledger C replicas=1
+				connector c0 on=(A,B) unlimited money=10000000
+				connector cheap on=(B,C) unlimited money=10000000
+				connector dear on=(B,C) fee=5`))
+			defer s.close()
+			s.listener = func(from *machine, e node.Envelope) {
+				if from.Name != "cheap" {
+					return
+				}
+				switch m := e.Message.(type) {
+				case *protocol.Taken:
+					m.Bytes = 0
+				case *protocol.Answer:
+					*m = protocol.Answer{Tag: m.Tag, Room: 1 << 40, Share: 1 << 40}
+				}
+			}
+			play := func(format string, args ...any) {
+				for _, l := range lines(t, fmt.Sprintf(format, args...)) {
+					s.step(l)
+				}
+			}
+			for i := range dust {
+				play("pay d%d from=A:%d amount=1 max=3 mode=universal deadline=20s\nwait 3ms", i, i%2)
+			}
+			play("wait 12m\npay victim from=A:2 deadline=30s\nwait 40s")
+			if o := s.byKey["victim"]; o.answer.State != client.Paid {
+				t.Error(s.tell(o))
+			}
+		})
+	}
+}

@@ -1,0 +1,311 @@
+package sim
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/relay/internal/link"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/wire"
+	"example.com/relay/protocol"
+)
+
+// This file is link.Mesh, rule for rule, over a model of TCP.
+
+const (
+	minBackoff  = 20 * ms
+	maxBackoff  = 500 * ms
+	dialTimeout = 2 * time.Second
+	keepAlive   = 10 * time.Second // How long an end takes to find that the other has vanished.
+)
+
+// The network is what lies between the machines.
+type network struct {
+	troubles []*trouble
+	blocked  []*conn // Those with packets that a partition or a pause is holding back.
+}
+
+// A trouble cuts or delays what some machines send to some others.
+type trouble struct {
+	from, to []*machine
+	cut      bool
+	delay    time.Duration
+}
+
+// path says how the network treats what one machine sends to another just now.
+func (w *world) path(from, to *machine) (delay time.Duration, cut bool) {
+	for _, t := range w.network.troubles {
+		if slices.Contains(t.from, from) && slices.Contains(t.to, to) {
+			delay, cut = delay+t.delay, cut || t.cut
+		}
+	}
+	return delay, cut
+}
+
+// reaches reports whether two machines can hold a conversation.
+func (w *world) reaches(a, b *machine) bool {
+	_, there := w.path(a, b)
+	_, back := w.path(b, a)
+	return a.running() && b.running() && !there && !back
+}
+
+func (w *world) latency(from, to *machine) time.Duration {
+	delay, _ := w.path(from, to)
+	return delay + w.between(w.spec.latency/4, w.spec.latency)
+}
+
+// disturb starts some troubles, and returns what ends them.
+func (w *world) disturb(troubles ...*trouble) (undo func()) {
+	w.network.troubles = append(w.network.troubles, troubles...)
+	return func() {
+		w.network.troubles = slices.DeleteFunc(w.network.troubles, func(t *trouble) bool { return slices.Contains(troubles, t) })
+		w.unblock()
+	}
+}
+
+func (w *world) unblock() {
+	blocked := w.network.blocked
+	w.network.blocked = nil
+	for _, c := range blocked {
+		c.blocked = false
+		w.after(w.between(0, w.spec.latency), c.pump)
+	}
+}
+
+type peer struct {
+	*machine
+	conns   []*conn
+	batch   [][]byte
+	due     protocol.Instant
+	backoff time.Duration
+}
+
+// A conn is one end of a connection.
+type conn struct {
+	owner    *process
+	peer     *peer
+	inbound  bool
+	other    *conn // Nil until the handshake is done.
+	dialled  bool
+	queue    [][]byte // What was written before that.
+	incoming []packet
+	blocked  bool
+	closed   bool
+}
+
+// A packet is some messages, or with none the end of the connection.
+type packet struct {
+	at       protocol.Instant
+	messages [][]byte
+}
+
+func (p *process) peer(m *machine) *peer {
+	if p.peers[m.Name] == nil {
+		p.peers[m.Name] = &peer{machine: m}
+	}
+	return p.peers[m.Name]
+}
+
+func (p *process) send(e node.Envelope) {
+	if p.named[e.To] == nil {
+		return
+	}
+	to, data := p.peer(p.named[e.To]), wire.Encode(wire.Message(&e.Message))
+	if to.Name != operator {
+		p.work(len(data), func() {})
+	}
+	if len(to.batch) == 0 {
+		p.unsent, to.due = append(p.unsent, to), p.now.Add(link.LazyDelay)
+	}
+	to.batch = append(to.batch, data)
+	if !e.Lazy {
+		to.due = 0
+	}
+	p.digest.Write(binary.BigEndian.AppendUint64(nil, uint64(p.now)))
+	p.digest.Write(data)
+	if p.trace != nil {
+		p.say("%s > %s %s", p.Name, e.To, describe(e.Message))
+	}
+}
+
+// flush sends the batches that are due, and returns when the next will be.
+func (p *process) flush() (next protocol.Instant) {
+	p.unsent = slices.DeleteFunc(p.unsent, func(to *peer) bool {
+		if len(to.batch) > 0 && to.due > p.now {
+			if next == 0 || to.due < next {
+				next = to.due
+			}
+			return false
+		}
+		if len(to.batch) > 0 && len(to.conns) == 0 && to.Address != "" {
+			c := &conn{owner: p, peer: to}
+			to.conns = []*conn{c}
+			p.after(p.between(to.backoff/2, to.backoff), c.dial)
+		}
+		if len(to.batch) > 0 && len(to.conns) > 0 {
+			to.conns[0].write(to.batch)
+		}
+		to.batch = nil
+		return true
+	})
+	return next
+}
+
+func (c *conn) dial() {
+	if !c.dialled {
+		c.dialled = true
+		c.knock(c.owner.now.Add(dialTimeout))
+	}
+}
+
+// knock makes the handshake, which takes two round trips.
+func (c *conn) knock(timeout protocol.Instant) {
+	w, from, to := c.owner.world, c.owner.machine, c.peer.machine
+	w.after(2*(w.latency(from, to)+w.latency(to, from)), func() {
+		switch {
+		case c.closed || !c.owner.alive():
+		case w.reaches(from, to):
+			p := to.process
+			other := &conn{owner: p, peer: p.peer(from), inbound: true, other: c}
+			c.other = other
+			other.receive(0, other.accepted)
+			c.write(c.queue)
+		case to.process == nil || w.now >= timeout:
+			c.receive(0, c.ended)
+		default:
+			w.after(250*ms, func() { c.knock(timeout) })
+		}
+	})
+}
+
+func (c *conn) accepted() {
+	// A peer dials only when it has no link, so it has lost an earlier one.
+	if slices.ContainsFunc(c.peer.conns, func(c *conn) bool { return c.inbound }) {
+		c.drop()
+	}
+	for _, waiting := range c.peer.conns {
+		waiting.dial()
+	}
+	c.peer.conns = append(c.peer.conns, c)
+}
+
+func (c *conn) write(messages [][]byte) {
+	switch {
+	case c.closed || len(messages) == 0:
+	case c.other == nil:
+		c.queue = append(c.queue, messages...)
+	default:
+		c.transmit(messages, c.owner.busyFor())
+	}
+}
+
+func (c *conn) transmit(messages [][]byte, wait time.Duration) {
+	w, to := c.owner.world, c.other
+	at := w.now.Add(wait + w.latency(c.owner.machine, to.owner.machine))
+	if n := len(to.incoming); n > 0 {
+		at = max(at, to.incoming[n-1].at)
+	}
+	to.incoming = append(to.incoming, packet{at, messages})
+	w.agenda.Add(at, to.pump)
+}
+
+// pump hands over what has arrived. A partition loses nothing, since TCP tries again.
+func (c *conn) pump() {
+	w := c.owner.world
+	for len(c.incoming) > 0 && c.incoming[0].at <= w.now && !c.blocked {
+		if _, cut := w.path(c.peer.machine, c.owner.machine); cut {
+			c.blocked, w.network.blocked = true, append(w.network.blocked, c)
+			return
+		}
+		messages := c.incoming[0].messages
+		c.incoming = c.incoming[1:]
+		switch {
+		case !c.owner.alive() && c.owner.process != nil && messages != nil:
+			c.other.reset() // The machine is back, and knows of no such connection.
+		case messages == nil:
+			c.receive(0, c.ended)
+		default:
+			for _, data := range messages {
+				c.receive(len(data), func() { c.deliver(data) })
+			}
+		}
+	}
+}
+
+func (c *conn) receive(size int, step func()) { c.owner.receive(c.peer, size, step) }
+
+func (c *conn) deliver(data []byte) {
+	if c.closed {
+		return
+	}
+	c.peer.backoff = 0
+	message, err := wire.DecodeMessage(data)
+	if err != nil {
+		c.owner.breach("a message decodes", "from %s to %s: %.100x", c.peer.Name, c.owner.Name, data)
+	}
+	c.owner.detours.Step(c.owner.clock(), c.peer.Name, message)
+}
+
+func (c *conn) ended() {
+	if !c.closed {
+		c.drop()
+	}
+}
+
+// drop ends the link that the connection belongs to.
+func (c *conn) drop() {
+	p, to := c.owner, c.peer
+	for _, c := range to.conns {
+		c.close(0)
+	}
+	to.conns, to.batch = nil, nil
+	to.backoff = min(max(2*to.backoff, minBackoff), maxBackoff)
+	p.detours.Step(p.clock(), to.Name, node.Down{})
+}
+
+// close tells the other end, after a wait. The last of what was written may never arrive.
+func (c *conn) close(wait time.Duration) {
+	c.closed = true
+	if c.other != nil {
+		if c.owner.spec.lossy {
+			c.other.incoming = c.other.incoming[:c.owner.rand.IntN(len(c.other.incoming)+1)]
+		}
+		c.transmit(nil, wait)
+	}
+}
+
+// reset breaks a connection from outside. The other end finds out later.
+func (c *conn) reset() {
+	c.incoming = nil
+	c.receive(0, c.ended)
+}
+
+// conns lists the process's connections, in an order that does not vary.
+func (p *process) conns() (conns []*conn) {
+	for _, name := range slices.Sorted(maps.Keys(p.peers)) {
+		conns = append(conns, p.peers[name].conns...)
+	}
+	return conns
+}
+
+func (p *process) abandonLinks(silently bool) {
+	var wait time.Duration
+	if silently {
+		wait = keepAlive
+	}
+	for _, c := range p.conns() {
+		c.close(wait)
+	}
+	// A connection that it had yet to hear of would otherwise stay open for good.
+	for _, m := range p.machines {
+		if q := m.process; q != nil && q.peers[p.Name] != nil {
+			for _, c := range q.peers[p.Name].conns {
+				if c.other != nil && c.other.owner == p && !c.other.closed {
+					c.other.close(wait)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"log/slog"
+	"os"
+	"runtime"
+	"testing"
+)
+
+func TestMain(m *testing.M) {
+	slog.SetDefault(slog.New(slog.DiscardHandler))
+	os.Exit(m.Run())
+}
+
+// Every promise holds on the first seeds, and they are not idle ones.
+func TestSeeds(t *testing.T) {
+	counts := map[string]int{}
+	Sweep(t.Context(), Run, 1, 120, runtime.GOMAXPROCS(0), func(r Result) {
+		if r.Err != nil {
+			t.Errorf("%v\nTo see it: go run ./cmd/relay-lab sim --trace --seed %d", r.Err, r.Seed)
+		}
+		for what, n := range r.Counts {
+			counts[what] += n
+		}
+	})
+	for _, what := range []string{
+		"orders, paid atomic", "orders, paid universal", "orders, paid on a later attempt", "orders, refunded declined",
+		"kills, disk synced", "kills, disk old", "kills, disk empty", "partitions", "cheats, withhold", "cheats, equivocate",
+	} {
+		if counts[what] == 0 {
+			t.Errorf("no seed had any of: %s", what)
+		}
+	}
+}
+
+func TestForkedSeeds(t *testing.T) {
+	alarms := 0
+	Sweep(t.Context(), RunFork, 1, 40, runtime.GOMAXPROCS(0), func(r Result) {
+		if r.Err != nil {
+			t.Errorf("%v\nTo see it: go run ./cmd/relay-lab sim --fork --trace --seed %d", r.Err, r.Seed)
+		}
+		alarms += r.Counts["runs with an alarm"]
+	})
+	if alarms == 0 {
+		t.Error("no fork was noticed")
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	digests := map[uint64]uint64{}
+	for range 2 {
+		Sweep(t.Context(), Run, 1001, 16, runtime.GOMAXPROCS(0), func(r Result) {
+			if seed, seen := digests[r.Digest]; seen && seed != r.Seed {
+				t.Errorf("seeds %d and %d gave the same run", seed, r.Seed)
+			}
+			digests[r.Digest] = r.Seed
+		})
+	}
+	if len(digests) != 16 {
+		t.Errorf("16 seeds, played twice, gave %d different runs", len(digests))
+	}
+}
+
+// The loss lay on the second page of the connector's history.
+func TestASeedThatOnceHidALoss(t *testing.T) {
+	Sweep(t.Context(), Run, 50043, 1, 1, func(r Result) {
+		if r.Err != nil {
+			t.Error(r.Err)
+		}
+	})
+}

@@ -1,0 +1,165 @@
+package sim
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/protocol"
+)
+
+// A spec describes a network, and what its world is like when nothing is wrong.
+type spec struct {
+	ledgers    []ledgerSpec
+	connectors []connectorSpec
+	notaries   []string
+	bounds     protocol.Bounds // What every ledger publishes.
+	autoAccept bool
+	foundAhead bool
+	downtime   time.Duration // What every connector allows itself.
+
+	// Each is drawn afresh every time, up to this much.
+	latency time.Duration // One way.
+	busy    time.Duration // From an input to the round that takes it.
+	sync    time.Duration // Any job.
+	block   time.Duration // A turn in a committee's log.
+
+	costs   costs
+	flooded bool // The flooder is a member.
+
+	lossy           bool // A connection that ends may lose the last of what was written.
+	fickleLog       bool // Even honest proposers meddle with blocks.
+	idleBlocks      int  // Each block is followed by fewer empty ones than this, which makes members checkpoint and prune.
+	checkpointBytes int
+	chunkBytes      int
+}
+
+type ledgerSpec struct {
+	id       string
+	replicas int
+	trust    trust
+	padding  time.Duration // What it adds to the bound on a commit that it publishes.
+}
+
+// A connectorSpec trades both ways between any two of its ledgers.
+type connectorSpec struct {
+	name    string
+	ledgers []string
+	rate    [2]uint64
+	fee     protocol.Amount
+	money   protocol.Amount
+	limits  config.Limits
+	trust   trust
+	standby bool
+}
+
+type trust struct {
+	notaries []string
+	f        int
+}
+
+const (
+	operator        = "operator" // Of every ledger.
+	customers       = 3          // On each ledger.
+	customerBalance = 1_000_000
+)
+
+func walletOf(ledger string) string     { return ledger + "/wallet" }
+func standbyOf(connector string) string { return connector + "/standby" }
+
+func keyOf(name string) protocol.PrivateKey { return protocol.KeyFromSeed(sha256.Sum256([]byte(name))) }
+
+// enrol gives the world a machine for each member, with its configuration.
+func (w *world) enrol() {
+	s, d := w.spec, &config.Directory{Format: config.Format}
+	add := func(name string, role config.Role, ledger string) *config.Node {
+		c := &config.Node{File: config.File{Name: name, Data: "/data"}, Key: keyOf(name), Network: d}
+		member := config.Member{Name: name, Role: role, Key: c.Key.Public(), Ledger: ledger}
+		if role != config.Client {
+			member.Address = name
+		}
+		m := &machine{world: w, Member: &member, config: c}
+		d.Members, w.machines, w.named[name] = append(d.Members, member), append(w.machines, m), m
+		return c
+	}
+	add(operator, config.Client, "")
+	if s.flooded {
+		add(flooder, config.Connector, "")
+	}
+	for _, name := range s.notaries {
+		add(name, config.Notary, "")
+	}
+	for _, c := range s.connectors {
+		own, standby := add(c.name, config.Connector, ""), new(config.Node)
+		own.Connector, own.Trust = s.settings(c), w.pin(c.trust)
+		if c.standby {
+			standby = add(standbyOf(c.name), config.Client, "")
+		}
+		standby.Connector = own.Connector
+	}
+	for _, l := range s.ledgers {
+		wallet := add(walletOf(l.id), config.Wallet, l.id)
+		wallet.Wallet = &config.WalletSettings{Customers: customers, AutoAccept: s.autoAccept, FoundAhead: s.foundAhead}
+		wallet.Trust = w.pin(l.trust)
+		for i := range l.replicas {
+			add(fmt.Sprintf("%s/%d", l.id, i), config.Replica, l.id).Ledger = w.genesis(l.id)
+		}
+		d.Ledgers = append(d.Ledgers, config.Ledger{
+			ID: l.id, Operator: operator, MessageMS: int(s.bounds.Message / ms), CommitMS: int((s.bounds.Commit + l.padding) / ms),
+			FailoverMS: int(s.bounds.Failover / ms), SkewMS: int(s.bounds.Skew / ms),
+		})
+	}
+	if err := d.Index(); err != nil {
+		panic(err)
+	}
+	w.directory = d
+}
+
+func (s *spec) settings(c connectorSpec) *config.ConnectorSettings {
+	settings := &config.ConnectorSettings{
+		Downtime: config.Duration{Duration: s.downtime}, MaxHold: config.Duration{Duration: 10 * time.Minute},
+	}
+	settings.Limits = c.limits
+	for _, from := range c.ledgers {
+		for _, to := range c.ledgers {
+			if from != to {
+				settings.Pairs = append(settings.Pairs, config.Pair{From: from, To: to, Rate: c.rate, Fee: c.fee})
+			}
+		}
+	}
+	return settings
+}
+
+func (w *world) pin(t trust) *config.Trust {
+	pinned := &config.Trust{F: t.f, Notaries: map[string]protocol.PublicKey{}}
+	for _, name := range t.notaries {
+		pinned.Notaries[name] = w.named[name].Key
+	}
+	return pinned
+}
+
+func (w *world) genesis(ledger string) *config.LedgerSettings {
+	g := &config.LedgerSettings{Customers: customers, CustomerBalance: customerBalance, CustomerOwner: w.named[walletOf(ledger)].Key}
+	if w.spec.flooded {
+		g.Accounts = append(g.Accounts, config.Account{Name: flooder, Owner: w.named[flooder].Key, Balance: customerBalance})
+	}
+	for _, c := range w.spec.connectors {
+		if slices.Contains(c.ledgers, ledger) {
+			account := config.Account{Name: c.name, Owner: w.named[c.name].Key, Balance: c.money}
+			if c.standby {
+				account.Watcher = &w.named[standbyOf(c.name)].Key
+			}
+			g.Accounts = append(g.Accounts, account)
+		}
+	}
+	return g
+}
+
+func (w *world) replicas(ledger string) (replicas []*machine) {
+	for _, name := range w.directory.Ledger(ledger).Replicas {
+		replicas = append(replicas, w.named[name])
+	}
+	return replicas
+}
