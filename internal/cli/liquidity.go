@@ -110,7 +110,7 @@ func (s *session) printRefusals(c *connector.Status, now time.Time) {
 	for _, r := range c.Recent[:min(len(c.Recent), shownRefusals)] {
 		why := string(r.Refusal)
 		if r.Full != "" {
-			why += fmt.Sprintf(" (%s is full for: %s)", r.Full, r.Standing)
+			why += fmt.Sprintf(" (%s is full for: %s)", r.Full, r.Reputation)
 		}
 		rows = append(rows, []string{brief(now.Sub(r.At)), s.money.format(r.Ledger, int64(r.Amount)), r.Corridor, r.Sender, why})
 	}

@@ -3,7 +3,7 @@ package connector
 import (
 	"math/bits"
 
-	"example.com/relay/internal/connector/ration"
+	"example.com/relay/internal/connector/liquidity"
 	"example.com/relay/protocol"
 )
 
@@ -14,7 +14,7 @@ type account struct {
 	reserved protocol.Amount            // Promised out of the balance, and not yet in an escrow.
 	low      bool                       // The operator has been warned.
 	outgoing map[protocol.EscrowID]bool // The incoming escrows for which one is held here.
-	pool     *ration.Pool
+	pool     *liquidity.Pool
 }
 
 // A hold keeps money aside from a proposal until it is in an escrow.
@@ -23,7 +23,7 @@ type hold struct {
 	account   *account
 	pair      *protocol.Pair // The price agreed, which stands even if our list changes.
 	out       protocol.Hop
-	allotment *ration.Allotment
+	allotment *liquidity.Allotment
 
 	// If it is for a proposal:
 	lapses protocol.Instant
@@ -36,7 +36,7 @@ func (c *Connector) open(ledger string) *account {
 		return a
 	}
 	a := &account{venue: venue{ledger: c.ledgers.Of(ledger)}, outgoing: map[protocol.EscrowID]bool{}}
-	a.pool = ration.New(c.settings.Limits, c.config.Key.Secret("records"))
+	a.pool = liquidity.New(c.settings.Limits, c.config.Key.Secret("records"))
 	a.poll = poll{account: c.config.Name, executed: func(e *protocol.Escrow) { c.paid(a, e) }}
 	c.accounts[ledger] = a
 	watch := protocol.Watch{After: protocol.Present, Held: true, Account: c.config.Name}
@@ -94,7 +94,7 @@ func (a *account) free() protocol.Amount { return max(a.balance-a.reserved, 0) }
 // less than it could learn by making proposals.
 func roughly(a protocol.Amount) protocol.Amount { return 1 << bits.Len64(uint64(a)) >> 1 }
 
-func (a *account) reserve(key proposalKey, pair *protocol.Pair, out protocol.Hop, allotment *ration.Allotment) *hold {
+func (a *account) reserve(key proposalKey, pair *protocol.Pair, out protocol.Hop, allotment *liquidity.Allotment) *hold {
 	a.reserved += out.Amount
 	return &hold{key: key, account: a, pair: pair, out: out, allotment: allotment}
 }

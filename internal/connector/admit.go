@@ -2,7 +2,7 @@ package connector
 
 import (
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/connector/ration"
+	"example.com/relay/internal/connector/liquidity"
 	"example.com/relay/protocol"
 )
 
@@ -12,9 +12,9 @@ const onwardGaps = protocol.MaxHops - 2
 
 // request describes a payment to a pool. Names that are not in the directory
 // all count as one, so that inventing them gains nothing.
-func (c *Connector) request(origin string, terms *protocol.Terms, leg *protocol.Leg) ration.Request {
+func (c *Connector) request(origin string, terms *protocol.Terms, leg *protocol.Leg) liquidity.Request {
 	network := c.config.Network
-	r := ration.Request{Origin: origin, Sender: leg.Sender, Receiver: leg.Receiver, Amount: leg.Out.Amount}
+	r := liquidity.Request{Origin: origin, Sender: leg.Sender, Receiver: leg.Receiver, Amount: leg.Out.Amount}
 	if network.Ledger(leg.Destination) != nil {
 		r.Destination = leg.Destination
 	}
@@ -30,13 +30,13 @@ func (c *Connector) request(origin string, terms *protocol.Terms, leg *protocol.
 }
 
 type admission struct {
-	ration.Decision
+	liquidity.Decision
 	refusal protocol.Refusal
 }
 
 // admit asks a ledger's pool for the money, unless there is already a reason to refuse.
-func (c *Connector) admit(payment protocol.PaymentID, ledger string, r ration.Request, refusal protocol.Refusal) admission {
-	d := admission{ration.Decision{Share: protocol.MaxAmount}, refusal}
+func (c *Connector) admit(payment protocol.PaymentID, ledger string, r liquidity.Request, refusal protocol.Refusal) admission {
+	d := admission{liquidity.Decision{Share: protocol.MaxAmount}, refusal}
 	if refusal == protocol.OK {
 		a := c.accounts[ledger]
 		d.Decision = a.pool.Admit(c.now, r, a.free())

@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/relay/internal/connector/ration"
+	"example.com/relay/internal/connector/liquidity"
 	"example.com/relay/internal/files"
 	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
@@ -79,7 +79,7 @@ func (c *Connector) saveRecords() {
 	}
 	a.due = c.now.Add(archiveEvery)
 	var paths []string
-	var snapshots []*ration.Snapshot
+	var snapshots []*liquidity.Snapshot
 	for _, ledger := range ledgersOf(c.listing) {
 		if s := c.accounts[ledger].pool.Snapshot(); s != nil {
 			paths, snapshots = append(paths, c.recordsPath(ledger)), append(snapshots, s)

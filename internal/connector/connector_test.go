@@ -191,7 +191,7 @@ func TestStatusShowsWhoHoldsWhatAndWhy(t *testing.T) {
 	if h := b.Holders[1]; h.Kind != "sender" || h.Name != party(wallet, 7) || h.Amount != 22_000 || h.Payments != 2 || h.Since != since {
 		t.Errorf("the holder: %+v", h)
 	}
-	if r := s.Recent[0]; s.Refusals[protocol.OverLimit] != 1 || r.Amount != 8000 || r.Standing != "heavy" || r.Full != "corridor" {
+	if r := s.Recent[0]; s.Refusals[protocol.OverLimit] != 1 || r.Amount != 8000 || r.Reputation != "heavy" || r.Full != "corridor" {
 		t.Errorf("the refusal: %+v", r)
 	}
 	if want := []Earnings{{From: "A", To: "B", Executed: 1, Received: 1011, Paid: 1000, Margin: 11}}; !slices.Equal(s.Earnings, want) {

@@ -3,7 +3,7 @@ package connector
 import (
 	"log/slog"
 
-	"example.com/relay/internal/connector/ration"
+	"example.com/relay/internal/connector/liquidity"
 	"example.com/relay/protocol"
 )
 
@@ -14,8 +14,8 @@ type forward struct {
 	from, to  *account
 	leg       protocol.Leg
 	outID     protocol.EscrowID
-	hold      *hold             // While our Prepare is on its way.
-	allotment *ration.Allotment // While our money is locked, or about to be.
+	hold      *hold                // While our Prepare is on its way.
+	allotment *liquidity.Allotment // While our money is locked, or about to be.
 	place     place
 	carried   bool // It has that place in the room, for as long as it has an allotment.
 }

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/relay/internal/connector/ration"
+	"example.com/relay/internal/connector/liquidity"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/protocol"
 )
@@ -60,16 +60,16 @@ type Earnings struct {
 
 // Refused is one refusal, and its reason.
 type Refused struct {
-	At       time.Time          `json:"at"`
-	Payment  protocol.PaymentID `json:"payment"`
-	Ledger   string             `json:"ledger"`
-	Amount   protocol.Amount    `json:"amount"`
-	Corridor string             `json:"corridor"`
-	Sender   string             `json:"sender"`
-	Receiver string             `json:"receiver"`
-	Refusal  protocol.Refusal   `json:"refusal"`
-	Standing string             `json:"standing,omitempty"` // If over a limit: how its parties ranked,
-	Full     string             `json:"full,omitempty"`     // and which crowd had no room for such.
+	At         time.Time          `json:"at"`
+	Payment    protocol.PaymentID `json:"payment"`
+	Ledger     string             `json:"ledger"`
+	Amount     protocol.Amount    `json:"amount"`
+	Corridor   string             `json:"corridor"`
+	Sender     string             `json:"sender"`
+	Receiver   string             `json:"receiver"`
+	Refusal    protocol.Refusal   `json:"refusal"`
+	Reputation string             `json:"reputation,omitempty"` // If over a limit: how its parties ranked,
+	Full       string             `json:"full,omitempty"`       // and which bucket had no room for such.
 }
 
 const (
@@ -91,7 +91,7 @@ type refusal struct {
 	at      protocol.Instant
 	payment protocol.PaymentID
 	ledger  string
-	ration.Request
+	liquidity.Request
 	admission
 }
 
@@ -99,7 +99,7 @@ func newBooks(now protocol.Instant) books {
 	return books{since: now, earnings: map[direction]*Earnings{}, refusals: map[protocol.Refusal]uint64{}}
 }
 
-func (b *books) refused(now protocol.Instant, payment protocol.PaymentID, ledger string, r ration.Request, d admission) {
+func (b *books) refused(now protocol.Instant, payment protocol.PaymentID, ledger string, r liquidity.Request, d admission) {
 	if !protocol.ValidName(ledger) {
 		ledger = ""
 	}
@@ -155,7 +155,7 @@ func (c *Connector) Status() Status {
 			Corridor: corridor(r.Origin, r.Destination), Sender: party(r.Origin, r.Sender), Receiver: party(r.Origin, r.Receiver),
 		}
 		if r.refusal == protocol.OverLimit {
-			shown.Standing, shown.Full = r.Standing.String(), r.Full.String()
+			shown.Reputation, shown.Full = r.Reputation.String(), r.Full.String()
 		}
 		s.Recent = append(s.Recent, shown)
 	}
@@ -167,7 +167,7 @@ func party(origin string, pseudonym uint64) string { return fmt.Sprintf("%s#%016
 
 func (c *Connector) accountStatus(a *account) AccountStatus {
 	s := AccountStatus{Ledger: a.ledger.Ledger.ID, Free: a.free(), Reserved: a.reserved}
-	kinds := [...]ration.Kind{ration.Corridor, ration.NextHop, ration.Sender, ration.Receiver}
+	kinds := [...]liquidity.Kind{liquidity.Corridor, liquidity.NextHop, liquidity.Sender, liquidity.Receiver}
 	holders := [len(kinds)]map[string]Holder{{}, {}, {}, {}}
 	for _, f := range c.forwards {
 		if f.to != a || f.allotment == nil || f.hold != nil {

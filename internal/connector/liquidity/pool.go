@@ -1,11 +1,11 @@
-// Package ration decides who may lock a connector's money on one ledger.
+// Package liquidity decides who may lock a connector's money on one ledger.
 //
 // An abort refunds everything, so griefing cannot be priced, only bounded. The
-// bound is the one that switches put on a shared buffer: a crowd of payments
-// may hold no more than a multiple of what is still free. However many crowds
-// are greedy, something is left for the next. Within a crowd, parties are
-// turned away in order of their standing as it fills.
-package ration
+// bound is the one that switches put on a shared buffer: a bucket of payments
+// may hold no more than a multiple of what is still free. However many buckets
+// are greedy, something is left for the next. Within a bucket, parties are
+// turned away in order of their reputation as it fills.
+package liquidity
 
 import (
 	"time"
@@ -43,17 +43,17 @@ var kindNames = [kinds]string{"corridor", "origin", "destination", "next_hop", "
 
 func (k Kind) String() string { return kindNames[k] }
 
-// width is how much each kind of crowd may hold, in halves of a corridor's
-// limit. One full corridor must not fill the wider crowds that it is part of.
+// width is how much each kind of bucket may hold, in halves of a corridor's
+// limit. One full corridor must not fill the wider buckets that it is part of.
 var width = [...]uint64{Corridor: 2, Origin: 4, Destination: 4, NextHop: 4, Everyone: 5}
 
 // A corridor is quiet while it holds less than one part in this many of the free
-// money. For it the wider crowds are twice as wide, or three besieged corridors,
+// money. For it the wider buckets are twice as wide, or three besieged corridors,
 // or one huge payment, would shut every newcomer out. An origin gets less of
 // this than the rest, since it can invent destinations.
 var quiet = [...]protocol.Amount{Origin: 32, Destination: 8, NextHop: 8, Everyone: 8}
 
-// A key names a crowd or a party. Pseudonyms count only within their origin, so
+// A key names a bucket or a party. Pseudonyms count only within their origin, so
 // a wallet that lies can harm none but its own customers.
 type key struct {
 	name, to  string
@@ -76,7 +76,7 @@ func (p *Pool) keys(r *Request) [kinds]key {
 	}
 }
 
-// A holding is what one crowd or party has now.
+// A holding is what one bucket or party has now.
 type holding struct {
 	amount     protocol.Amount
 	allotments int
@@ -101,10 +101,10 @@ func (p *Pool) SetLimits(limits config.Limits) { p.limits = limits.OrDefaults() 
 
 // A Decision is a pool's answer to a request.
 type Decision struct {
-	Allotment *Allotment // Nil if refused.
-	Standing  Standing
-	Full      Kind // If refused, the crowd that had no room.
-	// Share is the most that a newcomer could get in the same crowds. Nothing
+	Allotment  *Allotment // Nil if refused.
+	Reputation Reputation
+	Full       Kind // If refused, the bucket that had no room.
+	// Share is the most that a newcomer could get in the same buckets. Nothing
 	// about the request's own two parties enters into it.
 	Share protocol.Amount
 }
@@ -132,12 +132,12 @@ func (p *Pool) Admit(now protocol.Instant, r Request, free protocol.Amount) Deci
 		}
 	}
 	d.Allotment = p.allot(now, &r, &keys, &found)
-	d.Allotment.onSendersWord = d.Standing == knownSender
+	d.Allotment.onSendersWord = d.Reputation == knownSender
 	return d
 }
 
 func (p *Pool) judge(now protocol.Instant, r *Request, keys *[kinds]key, held *[kinds]holding, free protocol.Amount) Decision {
-	room := func(s Standing) (least protocol.Amount, full Kind) {
+	room := func(s Reputation) (least protocol.Amount, full Kind) {
 		least = protocol.MaxAmount
 		for kind, w := range width {
 			limit := percent(free, p.percentage(s)*w/2)
@@ -156,16 +156,16 @@ func (p *Pool) judge(now protocol.Instant, r *Request, keys *[kinds]key, held *[
 	if held[Corridor].allotments > 0 {
 		light = min(light, free/lightness)
 	}
-	d := Decision{Share: max(heavy, light, 0), Standing: p.standing(now, r, keys, held, free)}
+	d := Decision{Share: max(heavy, light, 0), Reputation: p.reputation(now, r, keys, held, free)}
 	if !p.mayPropose(now, r, keys[Proposals], &held[Proposals], free) {
 		d.Full = Proposals
 		return d
 	}
-	left, full := room(d.Standing)
+	left, full := room(d.Reputation)
 	if r.Amount > left {
 		// A record is put at stake only when the payment needs it.
-		if s, ok := p.vouch(now, r, keys, held, d.Standing); ok {
-			d.Standing = s
+		if s, ok := p.vouch(now, r, keys, held, d.Reputation); ok {
+			d.Reputation = s
 			left, full = room(s)
 		}
 	}
@@ -185,7 +185,7 @@ func (p *Pool) mayPropose(now protocol.Instant, r *Request, k key, h *holding, f
 	return h.allotments < maxProposals && h.amount+r.Amount <= percent(free, p.percentage(s))
 }
 
-func (p *Pool) percentage(s Standing) uint64 {
+func (p *Pool) percentage(s Reputation) uint64 {
 	l := &p.limits
 	return uint64([...]int{Suspect: l.Suspect, Heavy: l.Heavy, Newcomer: l.Newcomer, knownSender: l.Known, knownReceiver: l.Known}[s])
 }

@@ -1,4 +1,4 @@
-package ration
+package liquidity
 
 import (
 	"bytes"
@@ -102,7 +102,7 @@ func TestASiegeStaysInItsCorridor(t *testing.T) {
 	}
 }
 
-func TestWiderCrowds(t *testing.T) {
+func TestWiderBuckets(t *testing.T) {
 	for what, c := range map[string]struct {
 		request func(a *account, name string, amount protocol.Amount) Request
 		percent protocol.Amount
@@ -121,7 +121,7 @@ func TestWiderCrowds(t *testing.T) {
 	}
 }
 
-func TestQuietCorridorsGetPastFullCrowds(t *testing.T) {
+func TestQuietCorridorsGetPastFullBuckets(t *testing.T) {
 	a := newAccount()
 	a.expect(t, true, "one huge payment", a.stranger("W", "L", 60_000))
 	a.expect(t, true, "its wallet, paying elsewhere", a.stranger("W", "M", 1000))

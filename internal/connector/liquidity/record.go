@@ -1,4 +1,4 @@
-package ration
+package liquidity
 
 import (
 	"time"
@@ -6,18 +6,18 @@ import (
 	"example.com/relay/protocol"
 )
 
-// Standing is how a payment's parties rank when a crowd has little room.
-type Standing uint8
+// Reputation is how a payment's parties rank when a bucket has little room.
+type Reputation uint8
 
 const (
-	Newcomer Standing = iota
+	Newcomer Reputation = iota
 	Suspect
 	Heavy
 	knownSender
 	knownReceiver
 )
 
-func (s Standing) String() string {
+func (s Reputation) String() string {
 	return [...]string{"newcomer", "suspect", "heavy", "known sender", "known receiver"}[s]
 }
 
@@ -58,9 +58,9 @@ func newRecords(secret protocol.Hash) records {
 
 func (r *Request) risk() float64 { return penalty * float64(r.Amount) * r.Wait.Seconds() }
 
-// standing ranks a payment by what its parties have done wrong. Refusals count
+// reputation ranks a payment by what its parties have done wrong. Refusals count
 // only against the sender, since anyone can propose to pay a receiver.
-func (rs *records) standing(now protocol.Instant, r *Request, keys *[kinds]key, held *[kinds]holding, free protocol.Amount) Standing {
+func (rs *records) reputation(now protocol.Instant, r *Request, keys *[kinds]key, held *[kinds]holding, free protocol.Amount) Reputation {
 	sender := float64(held[Sender].amount) + rs.asked.get(now, keys[Sender])
 	switch {
 	case rs.debt.get(now, keys[Receiver]) > penalty*tolerance*float64(free/lightness):
@@ -75,7 +75,7 @@ func (rs *records) standing(now protocol.Instant, r *Request, keys *[kinds]key, 
 
 // vouch looks for a party whose credit covers the worst that this payment and
 // its others could cost. No sender's credit is spent on a suspect receiver.
-func (rs *records) vouch(now protocol.Instant, r *Request, keys *[kinds]key, held *[kinds]holding, s Standing) (Standing, bool) {
+func (rs *records) vouch(now protocol.Instant, r *Request, keys *[kinds]key, held *[kinds]holding, s Reputation) (Reputation, bool) {
 	covers := func(party Kind) bool { return rs.credit.get(now, keys[party]) >= held[party].risk+r.risk() }
 	if covers(Receiver) {
 		return knownReceiver, true

@@ -1,4 +1,4 @@
-package ration
+package liquidity
 
 import (
 	"crypto/sha256"
@@ -17,7 +17,7 @@ const pages, perPage = 64, 512
 // A tally keeps a number for each party, which fades with time. The numbers
 // rank parties and are never money, so they need not be exact.
 type tally struct {
-	secret   protocol.Hash // Or a wallet could choose pseudonyms that crowd one page.
+	secret   protocol.Hash // Or a wallet could choose pseudonyms that fill one page.
 	halfLife time.Duration
 	at       protocol.Instant // Each value is kept as what it would have been then.
 	pages    [pages]page
