@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"example.com/relay/internal/wire"
+	"example.com/relay/protocol/wire"
 )
 
 // An Amount is money in a ledger's smallest unit.

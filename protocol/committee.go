@@ -3,7 +3,7 @@ package protocol
 import (
 	"slices"
 
-	"example.com/relay/internal/wire"
+	"example.com/relay/protocol/wire"
 )
 
 // MaxNotaries bounds a committee, and the list of notaries that one party trusts.
@@ -28,7 +28,7 @@ type Committee struct {
 func (c *Committee) Code(w *wire.Coder) { w.Fields(wire.List(&c.Members), &c.Generation) }
 
 // ID names the committee.
-func (c *Committee) ID() CommitteeID { return CommitteeID(Digest("relay/1 committee", c)) }
+func (c *Committee) ID() CommitteeID { return CommitteeID(Digest("committee", c)) }
 
 // F is how many faulty members the committee tolerates.
 func (c *Committee) F() int { return (len(c.Members) - 1) / 3 }
@@ -103,10 +103,10 @@ func (c *Charter) Code(w *wire.Coder) {
 }
 
 // Founding is what a notary signs to take its seat.
-func (id CommitteeID) Founding() Hash { return Digest("relay/1 founding", &id) }
+func (id CommitteeID) Founding() Hash { return Digest("founding", &id) }
 
 // Renewal is what a member signs once the committee's log has extended its charter.
-func (id CommitteeID) Renewal(until Instant) Hash { return Digest("relay/1 charter", &id, &until) }
+func (id CommitteeID) Renewal(until Instant) Hash { return Digest("charter", &id, &until) }
 
 // Genuine checks the charter's signatures.
 func (c *Charter) Genuine() bool {

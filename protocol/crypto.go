@@ -12,7 +12,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
 
-	"example.com/relay/internal/wire"
+	"example.com/relay/protocol/wire"
 )
 
 type (
@@ -24,12 +24,15 @@ type (
 	Signature [64]byte
 )
 
+// Version names the protocol, on links and in every hash.
+const Version = "relay/2"
+
 // Digest hashes a domain tag and some fields, in the wire encoding. Each use
 // has its own tag, so that nothing hashed or signed for one serves another.
 func Digest(tag string, fields ...any) Hash {
 	buf := scratch.Get().(*[]byte)
 	defer scratch.Put(buf)
-	*buf = wire.Append((*buf)[:0], &tagged{tag, fields})
+	*buf = wire.Append((*buf)[:0], &tagged{Version + " " + tag, fields})
 	return sha256.Sum256(*buf)
 }
 

@@ -1,6 +1,6 @@
 package protocol
 
-import "example.com/relay/internal/wire"
+import "example.com/relay/protocol/wire"
 
 // Limits on what an escrow carries.
 const (
@@ -32,10 +32,10 @@ type Slot struct {
 func (s *Slot) Code(c *wire.Coder) { c.Fields(&s.Payer, &s.Key, &s.Attempt) }
 
 // KeyOf turns a sender's idempotency key into the key of its slots.
-func KeyOf(key string) Hash { return Digest("relay/1 key", &key) }
+func KeyOf(key string) Hash { return Digest("key", &key) }
 
 // On returns the ID of the escrow in this slot of a ledger.
-func (s Slot) On(ledger string) EscrowID { return EscrowID(Digest("relay/1 escrow", &ledger, &s)) }
+func (s Slot) On(ledger string) EscrowID { return EscrowID(Digest("escrow", &ledger, &s)) }
 
 // Onward is the slot in which a connector forwards this escrow.
 func (id EscrowID) Onward(connector string) Slot { return Slot{Payer: connector, Key: Hash(id)} }
@@ -93,7 +93,7 @@ type Route struct {
 func (r *Route) Code(c *wire.Coder) { c.Fields(&r.Origin, &r.Letters) }
 
 // Digest lets a sender see whether a route was passed on intact.
-func (r *Route) Digest() Hash { return Digest("relay/1 route", r) }
+func (r *Route) Digest() Hash { return Digest("route", r) }
 
 // Size is the bytes in its letters.
 func (r *Route) Size() (size int) {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
 
-	"example.com/relay/internal/wire"
+	"example.com/relay/protocol/wire"
 )
 
 // A Postbox seals and opens the letters in routes. Only the origin wallet can
@@ -30,7 +30,7 @@ type letterKey struct {
 }
 
 func (k *letterKey) commitment(payment PaymentID, escrow EscrowID, plain []byte) Hash {
-	return Digest("relay/1 letter commitment", &k.secret, &payment, &escrow, &plain)
+	return Digest("letter commitment", &k.secret, &payment, &escrow, &plain)
 }
 
 const nonceSize = 12
@@ -71,10 +71,10 @@ func (p *Postbox) between(writer, reader, peer PublicKey) *letterKey {
 	if secret == nil {
 		return nil
 	}
-	key := Digest("relay/1 letter key", &secret, &writer, &reader)
+	key := Digest("letter key", &secret, &writer, &reader)
 	block, _ := aes.NewCipher(key[:]) // Neither can fail with a 32-byte key.
 	aead, _ := cipher.NewGCM(block)
-	k := &letterKey{aead, Digest("relay/1 letter secret", &key)}
+	k := &letterKey{aead, Digest("letter secret", &key)}
 	p.shared[[2]PublicKey{writer, reader}] = k
 	return k
 }

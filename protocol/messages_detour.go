@@ -1,6 +1,6 @@
 package protocol
 
-import "example.com/relay/internal/wire"
+import "example.com/relay/protocol/wire"
 
 // This file is how a ledger's replica and a member outside the ledger find out
 // that they are cut off from each other, and go round by another of its replicas.

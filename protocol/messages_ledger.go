@@ -3,7 +3,7 @@ package protocol
 import (
 	"time"
 
-	"example.com/relay/internal/wire"
+	"example.com/relay/protocol/wire"
 )
 
 // This file is the conversation between a ledger and its account holders. The

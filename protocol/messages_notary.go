@@ -1,6 +1,6 @@
 package protocol
 
-import "example.com/relay/internal/wire"
+import "example.com/relay/protocol/wire"
 
 // This file is the conversation with notaries. Nothing in it is acknowledged:
 // whoever wants a verdict or a charter repeats itself until it has one.

@@ -3,7 +3,7 @@ package protocol
 import (
 	"time"
 
-	"example.com/relay/internal/wire"
+	"example.com/relay/protocol/wire"
 )
 
 // This file is the conversation of a sender's wallet with connectors and with
@@ -45,7 +45,7 @@ func (m *Listing) Code(c *wire.Coder) {
 
 // Statement is what the lister signs.
 func (m *Listing) Statement() Hash {
-	return Digest("relay/1 listing", &m.Issued, &m.Trust, wire.List(&m.Pairs))
+	return Digest("listing", &m.Issued, &m.Trust, wire.List(&m.Pairs))
 }
 
 // An Inquiry asks another wallet for the listings of connectors that have never answered.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/relay/internal/wire"
+	"example.com/relay/protocol/wire"
 )
 
 // A Mode says what releases a payment's escrows.
@@ -56,7 +56,7 @@ func (t *Terms) Code(c *wire.Coder) {
 }
 
 // ID names the payment.
-func (t *Terms) ID() PaymentID { return PaymentID(Digest("relay/1 terms", t)) }
+func (t *Terms) ID() PaymentID { return PaymentID(Digest("terms", t)) }
 
 // Valid reports whether the terms describe a payment in one of the two modes.
 func (t *Terms) Valid() bool {
@@ -65,10 +65,10 @@ func (t *Terms) Valid() bool {
 }
 
 // Acceptance is what a receiver signs to take the payment.
-func (id PaymentID) Acceptance() Hash { return Digest("relay/1 accept", &id) }
+func (id PaymentID) Acceptance() Hash { return Digest("accept", &id) }
 
 // Decline is what a receiver signs to send the payment back.
-func (id PaymentID) Decline() Hash { return Digest("relay/1 decline", &id) }
+func (id PaymentID) Decline() Hash { return Digest("decline", &id) }
 
 // MaxMemo bounds a payment's memo, in bytes.
 const MaxMemo = 256
@@ -85,7 +85,7 @@ type Details struct {
 func (d *Details) Code(c *wire.Coder) { c.Fields(&d.Sender, &d.Receiver, &d.Amount, &d.Memo, &d.Nonce) }
 
 // Digest is what the Terms hold of the details.
-func (d *Details) Digest() Hash { return Digest("relay/1 details", d) }
+func (d *Details) Digest() Hash { return Digest("details", d) }
 
 // A Receipt proves to anyone that a payment was made.
 type Receipt struct {

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/relay/internal/wire"
+	"example.com/relay/protocol/wire"
 )
 
 func testKey(n int) PrivateKey { return KeyFromSeed(Digest("test", &n)) }

@@ -1,6 +1,6 @@
 package protocol
 
-import "example.com/relay/internal/wire"
+import "example.com/relay/protocol/wire"
 
 // A Refusal is an ordinary "no" with a stable name that callers can act on.
 // Whatever is refused changes nothing.

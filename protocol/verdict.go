@@ -3,7 +3,7 @@ package protocol
 import (
 	"crypto/sha256"
 
-	"example.com/relay/internal/wire"
+	"example.com/relay/protocol/wire"
 )
 
 // A Verdict is a committee's one decision on a payment: execute or abort.
@@ -21,7 +21,7 @@ func (v *Verdict) Code(c *wire.Coder) {
 }
 
 // Leaf is the verdict's place in a Merkle tree.
-func (v *Verdict) Leaf() Hash { return Digest("relay/1 verdict", v) }
+func (v *Verdict) Leaf() Hash { return Digest("verdict", v) }
 
 // A Seal is a committee's signatures on the Merkle root of a batch of verdicts.
 type Seal struct {
@@ -41,12 +41,12 @@ func (s *Seal) Code(c *wire.Coder) {
 
 // Statement is what each member signs.
 func (s *Seal) Statement() Hash {
-	return Digest("relay/1 seal", &s.Committee, &s.Unanimous, &s.Height, &s.Root)
+	return Digest("seal", &s.Committee, &s.Unanimous, &s.Height, &s.Root)
 }
 
 // Digest names a seal that has been checked. It covers the votes too, since the
 // same root may come again with forged ones.
-func (s *Seal) Digest() Hash { return Digest("relay/1 whole seal", s) }
+func (s *Seal) Digest() Hash { return Digest("whole seal", s) }
 
 // Genuine reports whether enough members of this very committee signed.
 func (s *Seal) Genuine(c *Committee) bool {

@@ -12,8 +12,8 @@ import (
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // An operator speaks to a ledger directly, with a member's own key.

@@ -10,8 +10,8 @@ import (
 
 	"example.com/relay/internal/connector/liquidity"
 	"example.com/relay/internal/files"
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 const archiveEvery = time.Minute

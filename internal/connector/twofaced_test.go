@@ -19,15 +19,15 @@ import (
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
 
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 func letterKey(writer protocol.PrivateKey, reader protocol.PublicKey) cipher.AEAD {
 	seed, public := writer.Seed(), writer.Public()
 	point, _ := x25519.EdPublicKeyToX25519(reader[:])
 	secret, _ := x25519.X25519(x25519.EdPrivateKeyToX25519(voi.NewKeyFromSeed(seed[:])), point)
-	key := protocol.Digest("relay/1 letter key", &secret, &public, &reader)
+	key := protocol.Digest("letter key", &secret, &public, &reader)
 	block, _ := aes.NewCipher(key[:])
 	aead, _ := cipher.NewGCM(block)
 	return aead

@@ -5,8 +5,8 @@ import (
 
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledger/book"
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // A link is one ordered stream, and anyone can pay a watcher. So only a window of

@@ -16,9 +16,9 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/wire"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // This file is a small world for real replicas: a clock, links that keep the

@@ -11,9 +11,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/relay/internal/wire"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 var seeds = flag.Int("seeds", 12, "how many seeds TestNothingConfirmedIsLost runs")

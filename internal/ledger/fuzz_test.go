@@ -6,8 +6,8 @@ import (
 
 	"example.com/relay/internal/ledger/raftlog"
 	"example.com/relay/internal/ledger/replication"
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // FuzzMessage sends a running ledger any message from any member. Nobody can

@@ -10,8 +10,8 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/book"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 func TestAFaultyNotaryCannotShutOutItsCommittees(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"example.com/relay/internal/ledger/book"
 	"example.com/relay/internal/ledger/raftlog"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // A leader is what a replica has in hand for one term of leading.

@@ -17,8 +17,8 @@ import (
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/ledger/store"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // A Replica is a node.Core. It reads its disk as it goes, and writes it only in jobs.
@@ -75,7 +75,7 @@ func (r *Replica) digestGenesis() protocol.Hash {
 	for _, a := range slices.SortedFunc(slices.Values(g.Accounts), byName) {
 		fields = append(fields, &a.Name, &a.Owner, wire.Optional(&a.Watcher), &a.Balance)
 	}
-	return protocol.Digest("relay/1 genesis", fields...)
+	return protocol.Digest("genesis", fields...)
 }
 
 func (r *Replica) load(genesis protocol.Hash) error {

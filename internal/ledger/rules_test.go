@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 func with[T any](v *T, change func(*T)) *T {

@@ -2,8 +2,8 @@ package ledgerclient
 
 import (
 	"example.com/relay/internal/flow"
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // A Party is whoever a request is made for. Members take turns, and within its

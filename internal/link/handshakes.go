@@ -44,10 +44,10 @@ func (h *handshakes) ticket(dialler, peer protocol.PublicKey) string {
 	secret, known := h.secrets[peer]
 	if !known {
 		shared := h.key.Agree(peer)
-		secret = protocol.Digest("relay/1 link secret", &shared)
+		secret = protocol.Digest("link secret", &shared)
 		h.secrets[peer] = secret
 	}
-	return dialler.String() + "." + protocol.Digest("relay/1 link ticket", &secret, &dialler).String()
+	return dialler.String() + "." + protocol.Digest("link ticket", &secret, &dialler).String()
 }
 
 // holder returns the member whose ticket this is, or nil.

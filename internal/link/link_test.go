@@ -16,10 +16,10 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/wire"
 	"example.com/relay/lab/faults/drop"
 	"example.com/relay/lab/loopback"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 func key(name string) protocol.PrivateKey { return protocol.KeyFromSeed(protocol.Digest(name)) }

@@ -22,8 +22,8 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/flow"
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 const (

@@ -1,8 +1,8 @@
 package link
 
 import (
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // This file is a way round the mesh's owner, for messages that must not wait while it is busy.

@@ -19,7 +19,7 @@ import (
 
 const (
 	// Version is agreed in the handshake, and covers every message.
-	Version          = "relay/1"
+	Version          = "relay/2"
 	handshakeTimeout = 10 * time.Second
 	// A stranger's handshake ends once this many newer connections have come. So strangers
 	// can neither use up our memory, nor keep members out by sitting on every place.

@@ -4,8 +4,8 @@ package node
 
 import (
 	"example.com/relay/internal/link"
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // A Core is a node's state machine. It reads no clock, opens no socket and

@@ -14,8 +14,8 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/link"
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // A World is everything outside a node. The product only ever uses Real; the

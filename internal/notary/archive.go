@@ -5,8 +5,8 @@ import (
 	"encoding/binary"
 
 	"example.com/relay/internal/notary/store"
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // maxPage bounds the verdicts under one seal, and so the work of proving an old one.
@@ -28,7 +28,7 @@ func (r *record) Code(c *wire.Coder) {
 	c.Fields(&r.Number, &r.Previous, &r.Seal, &r.History, wire.List(&r.Lines))
 }
 
-func (r *record) digest() protocol.Hash { return protocol.Digest("relay/1 page", r) }
+func (r *record) digest() protocol.Hash { return protocol.Digest("page", r) }
 
 type line struct {
 	Deadline protocol.Instant

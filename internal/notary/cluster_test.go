@@ -15,10 +15,10 @@ import (
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
-	"example.com/relay/internal/wire"
 	"example.com/relay/lab/loopback"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // A cast is some notaries, named in the order of their keys, and one replica,

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"example.com/relay/internal/notary"
-	"example.com/relay/internal/wire"
 	"example.com/relay/lab/memstore"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // A liar is a faulty collector in n0's place. It keeps the seals that it gets from the log.

@@ -6,8 +6,8 @@ import (
 	"math/bits"
 	"slices"
 
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // A member that has opened maxOpen of the tallies may open no more, and if honest tries again. It may still add to
@@ -115,7 +115,7 @@ type testimony struct {
 // apply counts a block. Whatever is wrong in it is skipped, and harms nobody but its author.
 func (c *count) apply(block [][]byte, m memory) effect {
 	history := c.history(c.Height)
-	history = protocol.Digest("relay/1 history", &history, &block)
+	history = protocol.Digest("history", &history, &block)
 	c.Height++
 	c.Recent = append(c.Recent[max(len(c.Recent)+1-recentBlocks, 0):], history)
 	ordinary, before := protocol.Seal{Committee: c.id, Height: c.Height}, slices.Clone(c.Members)

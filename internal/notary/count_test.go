@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // Any caller can tell each member of payments that the others have not heard of, until it has no room in the count.

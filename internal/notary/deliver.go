@@ -8,8 +8,8 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/notary/store"
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 const (

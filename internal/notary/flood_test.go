@@ -9,8 +9,8 @@ import (
 
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // A flood is a way for a faulty member to make work of payments that it has made up.

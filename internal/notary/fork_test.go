@@ -29,8 +29,8 @@ import (
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 const memberY, memberV, memberX, memberL = 0, 1, 2, 3 // V loses power, and L lies.

@@ -8,9 +8,9 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
-	"example.com/relay/internal/wire"
 	"example.com/relay/lab/memstore"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // A candidate is n0 of four, alone and with an empty disk.

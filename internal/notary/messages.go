@@ -1,8 +1,8 @@
 package notary
 
 import (
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // This file is what the members of a committee say to each other.
@@ -140,7 +140,7 @@ type Entry struct {
 func (e *Entry) Code(c *wire.Coder) { c.Fields((*unsigned)(e), &e.Signature) }
 
 // Digest is what the entry's author signs.
-func (e *Entry) Digest() protocol.Hash { return protocol.Digest("relay/1 entry", (*unsigned)(e)) }
+func (e *Entry) Digest() protocol.Hash { return protocol.Digest("entry", (*unsigned)(e)) }
 
 type unsigned Entry
 

@@ -21,9 +21,9 @@ import (
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/comet"
-	"example.com/relay/internal/wire"
 	"example.com/relay/lab/memstore"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // A faulty member takes part in the log as it should, but fills each block that it proposes

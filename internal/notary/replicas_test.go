@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // Each replica of a hostile ledger tells each member of different payments, a few at a time, and keeps so many open.

@@ -13,8 +13,8 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary/comet"
 	"example.com/relay/internal/notary/store"
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // Run is a notary, until ctx ends or its disk fails.

@@ -2,8 +2,8 @@ package notary
 
 import (
 	"example.com/relay/internal/notary/store"
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // livesOfFoundings bounds a wallet's unfinished foundings for good, at so many times what one life

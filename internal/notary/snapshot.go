@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"example.com/relay/internal/notary/store"
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // This file is checkpoints, and catching up from them. A snapshot is a

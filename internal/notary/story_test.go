@@ -14,9 +14,9 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"example.com/relay/internal/notary"
-	"example.com/relay/internal/wire"
 	"example.com/relay/lab/memstore"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 func TestMain(m *testing.M) {

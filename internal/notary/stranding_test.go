@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"example.com/relay/internal/notary"
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // These tests are of ways to hold up a verdict, or a member, for good. Each has a control, without the trick.

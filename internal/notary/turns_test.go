@@ -8,8 +8,8 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/notary"
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // These tests are of a caller or a member that makes a lot of work, which must delay only itself.

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"example.com/relay/internal/notary/store"
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // This file is the unanimous path. If every member has durably made the same

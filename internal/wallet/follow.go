@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // This file finds out who is holding up an attempt. Blame rests only on what

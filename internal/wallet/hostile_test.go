@@ -11,8 +11,8 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // A counter is the wallet of ledger A. The test plays everybody else: ledgers A and B,

@@ -1,8 +1,8 @@
 package wallet
 
 import (
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // inscription starts a note that is not an attempt's: no noteFormat is this high.
@@ -12,7 +12,7 @@ const inscription = 0xff
 // one, and answers with the text that it has. With no text it only reads. This
 // is for the few facts besides payments that must outlive the wallet's disk.
 func (w *Wallet) Inscribe(address, name string, text []byte, done Answer[[]byte]) {
-	key := protocol.Digest("relay/1 inscription", &name) // Not a key that a customer can choose.
+	key := protocol.Digest("inscription", &name) // Not a key that a customer can choose.
 	ask := func(account string) wire.Value {
 		if text == nil {
 			return &protocol.Find{Payer: account, Key: key}

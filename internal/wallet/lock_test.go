@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // newSlowCounter has a cheap connector with a long gap, and a dearer one with a short gap. B's bounds add 100 ms.

@@ -52,7 +52,7 @@ func (p *payment) lane(ledger string) lane { return lane{ledger, p.Order.Receive
 func (w *Wallet) begin(p *payment) {
 	p.proposal = proposal{giveUp: w.now.Add(min(waitTime, p.Deadline.Sub(w.now)/2))}
 	p.patience = bits.Len64(uint64(max(p.Deadline.Sub(w.now), 0) / time.Second))
-	p.Nonce = w.config.Key.Secret("relay/1 nonce", &p.slot, &p.Order, &p.Deadline)
+	p.Nonce = w.config.Key.Secret("nonce", &p.slot, &p.Order, &p.Deadline)
 	w.propose(p)
 }
 
@@ -183,7 +183,7 @@ func (w *Wallet) hesitate(p *payment, why failure) {
 // leg is the part of the connector that is paid by the i-th hop.
 func (w *Wallet) leg(p *payment, i int) *protocol.Leg {
 	pseudonym := func(a protocol.Address) uint64 {
-		h := w.config.Key.Secret("relay/1 pseudonym", &a, &p.Hops[i].Payee)
+		h := w.config.Key.Secret("pseudonym", &a, &p.Hops[i].Payee)
 		return binary.BigEndian.Uint64(h[:])
 	}
 	return &protocol.Leg{

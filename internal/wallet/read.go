@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 const (

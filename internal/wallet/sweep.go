@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"time"
 
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // A refunded attempt is not an ending: the wallet has yet to make another, or to
@@ -25,7 +25,7 @@ type mark struct{ Cursor, Secret uint64 }
 func (m *mark) Code(c *wire.Coder) { c.Fields(&m.Cursor, &m.Secret) }
 
 func (w *Wallet) mark(cursor uint64) mark {
-	secret := w.config.Key.Secret("relay/1 tidy", &cursor)
+	secret := w.config.Key.Secret("tidy", &cursor)
 	return mark{cursor, binary.BigEndian.Uint64(secret[:])}
 }
 

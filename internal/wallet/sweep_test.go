@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // A past is what a wallet's ledger holds, the latest first.

@@ -9,9 +9,9 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/wire"
 	"example.com/relay/lab/history"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // An operator watches one ledger with its operator's key, and times each

@@ -17,8 +17,8 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"example.com/relay/internal/notary"
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // Consensus makes a notary cheat in its committees' logs. Their packets go round

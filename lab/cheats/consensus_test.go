@@ -12,9 +12,9 @@ import (
 
 	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/comet"
-	"example.com/relay/internal/wire"
 	"example.com/relay/lab/memstore"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // A socket hands each packet that is written to it to a member's log.

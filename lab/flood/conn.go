@@ -14,8 +14,8 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/link"
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // This file is the attacker's own end of a link. It does not use package link, which would

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // proposals are in order, each from new parties, so that the connector sets money aside for as many as it will.

@@ -12,8 +12,8 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/notary"
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 func (m *member) within() notary.Within { return notary.Within{Committee: m.committee} }

@@ -7,9 +7,9 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/wire"
 	"example.com/relay/lab/cheats"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // An audit checks the promises as the run goes. It looks inside no core: it

@@ -11,8 +11,8 @@ import (
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 func FuzzSendersWallet(f *testing.F)   { fuzzLife(f, "A/wallet") }

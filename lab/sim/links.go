@@ -8,8 +8,8 @@ import (
 
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // This file is link.Mesh, rule for rule, over a model of TCP.

@@ -3,9 +3,9 @@ package sim
 import (
 	"slices"
 
-	"example.com/relay/internal/wire"
 	"example.com/relay/lab/cheats"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // These cheats gain nothing for whoever plays them. They aim to have an honest

@@ -8,9 +8,9 @@ import (
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
-	"example.com/relay/internal/wire"
 	"example.com/relay/lab/cheats"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // A machine is one member of the directory, with all that outlasts a crash.

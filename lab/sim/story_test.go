@@ -17,10 +17,10 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/wire"
 	"example.com/relay/lab/cheats"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // TestStories plays the scripts in testdata. Each block is "network" or "play",

@@ -9,9 +9,9 @@ import (
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
-	"example.com/relay/internal/wire"
 	"example.com/relay/lab/cheats"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // This file draws a seed's faults and cheats.

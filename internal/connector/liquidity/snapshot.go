@@ -8,8 +8,8 @@ import (
 	"errors"
 	"math"
 
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // A Snapshot is a copy of a pool's lasting records. Any goroutine may encode it.

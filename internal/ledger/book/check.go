@@ -3,8 +3,8 @@ package book
 import (
 	"slices"
 
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // Check makes the checks on a command that need no state. What passes is

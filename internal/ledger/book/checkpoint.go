@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"example.com/relay/internal/ledger/store"
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // The keys of the live state. Accounts sort, and so load, before the escrows that name them.

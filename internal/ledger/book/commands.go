@@ -3,8 +3,8 @@ package book
 import (
 	"slices"
 
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // A Batch is what one log entry holds.

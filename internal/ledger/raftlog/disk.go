@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/files"
-	"example.com/relay/internal/wire"
+	"example.com/relay/protocol/wire"
 )
 
 // disk is the log's two files. Each sync adds one record to the current file.

@@ -8,7 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"example.com/relay/internal/wire"
+	"example.com/relay/protocol/wire"
 )
 
 // A Position names an entry, and so all that comes before it.

@@ -7,19 +7,19 @@ import (
 
 	"example.com/relay/internal/ledger/raftlog"
 	"example.com/relay/internal/ledger/store"
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // This file is the conversation among one ledger's replicas.
 
 func init() {
-	wire.Register[Raft](70)
-	wire.Register[Survey](71)
-	wire.Register[Standing](72)
-	wire.Register[Fetch](73)
-	wire.Register[Stretch](74)
-	wire.Register[Snapshot](75)
+	wire.Register[Raft](100)
+	wire.Register[Survey](101)
+	wire.Register[Standing](102)
+	wire.Register[Fetch](103)
+	wire.Register[Stretch](104)
+	wire.Register[Snapshot](105)
 }
 
 // Raft is one of raft's messages. The link says who it is from and to.

@@ -13,8 +13,8 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"example.com/relay/internal/notary/store"
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // A chain is the recent blocks. The members never change and the engine is told

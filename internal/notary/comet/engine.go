@@ -22,7 +22,7 @@ import (
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 
-	"example.com/relay/internal/wire"
+	"example.com/relay/protocol/wire"
 )
 
 // The engine's timeouts, before its tempo stretches them. docs/notary.md derives the bound on a verdict from them.

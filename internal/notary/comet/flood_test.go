@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.com/relay/internal/flow"
-	"example.com/relay/internal/wire"
+	"example.com/relay/protocol/wire"
 )
 
 // floods returns the costliest packets that we know of, for a committee that has decided some blocks and is idle.

@@ -13,8 +13,8 @@ import (
 	"github.com/cometbft/cometbft/types"
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
-	"example.com/relay/internal/wire"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // A forger has the faulty members' keys, and overhears the whole network. It knows

@@ -12,8 +12,8 @@ import (
 	"github.com/cometbft/cometbft/types"
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
-	"example.com/relay/internal/wire"
 	"example.com/relay/lab/memstore"
+	"example.com/relay/protocol/wire"
 )
 
 const traitor, victim = 3, 0

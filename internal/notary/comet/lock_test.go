@@ -12,7 +12,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
-	"example.com/relay/internal/wire"
+	"example.com/relay/protocol/wire"
 )
 
 // A puppet is one real member that has just locked its own block in round 0. The test votes for all the others.

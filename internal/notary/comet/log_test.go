@@ -13,9 +13,9 @@ import (
 	"github.com/cometbft/cometbft/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
-	"example.com/relay/internal/wire"
 	"example.com/relay/lab/memstore"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // A committee is some logs joined in memory. It fails the test if two ever differ.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/cometbft/cometbft/consensus"
 
-	"example.com/relay/internal/wire"
+	"example.com/relay/protocol/wire"
 )
 
 // These tests are of members that are short of CPU. They run on a simulated clock.

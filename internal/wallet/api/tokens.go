@@ -13,7 +13,7 @@ type tokens struct{ provider []byte }
 
 func (t tokens) of(address string) string {
 	mac := hmac.New(sha256.New, t.provider)
-	mac.Write([]byte("relay/1 customer token " + address))
+	mac.Write([]byte("relay/2 customer token " + address))
 	return address + "." + base64.RawURLEncoding.EncodeToString(mac.Sum(nil))
 }
 
