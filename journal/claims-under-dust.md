@@ -70,3 +70,19 @@ So any one of the three stops this attack by itself. We had expected that taking
 - A connector or a wallet that starts, or loses its leader, takes no new payments until its stream has caught up, and parked dust lengthens that by some seconds. Its claims do not wait.
 - Every slot is kept for good, and a payment of one cent to oneself is as free as a void. A limit on the rate that spared a busy wallet would still let a member fill
   a disk in days. That needs a horizon after which slots are forgotten.
+
+## A ledger that makes up escrows
+
+A review found, by reading, that a ledger could exhaust the memory of a connector that trades on it, and of its standby. With both down, the connector could lose payments
+between two other ledgers. `TestALiarCannotExhaustOurMemory` and its twin for the standby confirmed five ways. In each, the heap grew by as much again when the liar sent as much again.
+
+| The liar sends | Growth for each escrow, before | The bound now |
+|---|---|---|
+| Older escrows, and never says that its stream is live | 9 kB, or whatever it pads them to | A room of 200 MB for each ledger, shared by senders |
+| Escrows that it says we paid | 50 bytes | As many as we can carry |
+| Huge notes; huge names | their size | Notes are dropped, and such names ignored |
+| Escrows dated before the standby began | 1.5 kB | The same room |
+
+We thought of slowing the ledger's stream instead of skipping escrows, which would lose nothing. But an older escrow waits for reads on *other* ledgers, so one silent ledger would then stop
+an honest one's stream. Skipping is safe within the published bounds, since executions are read from an index of their own. It matters only to a connector that was down for more than twice its gap,
+and then only for a sender who had more held than the connector could have forwarded.

@@ -76,10 +76,10 @@ func (c *Connector) paid(a *account, e *protocol.Escrow) {
 	if !forwarded && !c.venues.include(&a.venue) {
 		return // Anyone's letter can have us watch any ledger, so we hear it only about that payment.
 	}
-	if e.State == protocol.Prepared {
-		a.outgoing[in] = true
-	} else {
+	if e.State != protocol.Prepared {
 		delete(a.outgoing, in)
+	} else if len(a.outgoing) < maxOutgoing {
+		a.outgoing[in] = true
 	}
 	if forwarded {
 		c.outgoingChanged(f, e)

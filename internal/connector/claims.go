@@ -19,8 +19,8 @@ import (
 const (
 	// maxClaiming is how many claims a ledger has from us at once, on one other's word. They can no longer be overtaken.
 	maxClaiming = 4096
-	// maxClaims is how many more may wait. That is three times what we can carry, so only a liar reaches it.
-	maxClaims = 1 << 20
+	// maxClaims is how many more may wait. Only a liar reaches it.
+	maxClaims = 2 * maxOutgoing
 	pollEvery = 50 * time.Millisecond
 )
 

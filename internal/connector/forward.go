@@ -24,12 +24,17 @@ func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
 	if c.forwards[e.ID] != nil {
 		return
 	}
-	f := &forward{in: *e, from: a}
+	f := &forward{in: protocol.Escrow{ID: e.ID, Prepare: e.Prepare, PreparedAt: e.PreparedAt}, from: a}
+	f.in.Note = nil // It is not ours to read, and no room counts it.
 	origin := c.config.Network.Member(e.Route.Origin)
 	opened := origin != nil && c.postbox.Open(origin.Key, e, &f.leg)
 	f.place = placeOf(e.Route.Origin, &f.leg, escrowSize+e.Route.Size())
 	if !opened {
-		f.leg, f.place = protocol.Leg{}, place{Party: stranger(e)}
+		f.leg, f.in.Route.Letters = protocol.Leg{}, nil
+		f.place = place{Party: stranger(e), size: escrowSize}
+	}
+	if !a.rebuilt && !a.recovers(f.place.Party, f.place.size) {
+		return
 	}
 	onward := f.leg.Out.Ledger
 	if !a.rebuilt && c.accounts[onward] == nil && c.config.Network.Ledger(onward) != nil {

@@ -15,6 +15,7 @@ const (
 	// maxCarried is that quarter, in bytes: some 45,000 ordinary payments. All the
 	// origins together stay well within what a ledger holds for one account.
 	maxCarried = 40 << 20
+	allCarried = 4 * maxCarried
 	// maxExpiring bounds the outgoing escrows that expire in any one second. Each may execute
 	// at its last instant, so we must be able to claim at this rate, and a quarter more for the reserve.
 	maxExpiring = 8192
@@ -22,6 +23,8 @@ const (
 	maxQueued = 4096
 	// escrowSize is about the bytes of an escrow, without its letters.
 	escrowSize = 640
+	// maxOutgoing is as many escrows as we can carry, with the reserve. A ledger that shows us more of our own is lying.
+	maxOutgoing = allCarried / escrowSize * 5 / 4
 )
 
 // A room is what a connector has taken on.
@@ -32,7 +35,7 @@ type room struct {
 }
 
 func newRoom() room {
-	return room{proposed: flow.Room{Size: maxProposals}, carried: flow.Room{Size: 4 * maxCarried, Reserve: true}, expiring: map[protocol.Instant]*flow.Room{}}
+	return room{proposed: flow.Room{Size: maxProposals}, carried: flow.Room{Size: allCarried, Reserve: true}, expiring: map[protocol.Instant]*flow.Room{}}
 }
 
 // A place is one payment's part of a room.

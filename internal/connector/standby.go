@@ -93,6 +93,9 @@ func (s *Standby) changed(at *venue, e *protocol.Escrow) {
 			if v == at || v.rebuilt && e.PreparedAt > s.began.Add(lookBack(s.listing)) {
 				continue
 			}
+			if !at.recovers(stranger(e), escrowSize) {
+				return
+			}
 			v.findOnward(&s.now, e, func(out *protocol.Escrow) {
 				if claimable(out) {
 					at.claim(v, out, nil)

@@ -11,6 +11,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/files"
+	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
@@ -21,6 +22,8 @@ type venue struct {
 	ledger  *ledgerclient.Client
 	rebuilt bool     // We have seen every escrow that was held when we started.
 	waiting []func() // For that.
+	// recovered is the memory that its older escrows have taken, for good.
+	recovered flow.Room
 
 	claims []*claims
 	poll   poll
@@ -29,8 +32,22 @@ type venue struct {
 // name is one that no member could have.
 func (v *venue) name() string { return "ledger " + v.ledger.Ledger.ID }
 
-// has reports whether an escrow can be on this ledger. One that lies might speak of another's.
-func (v *venue) has(e *protocol.Escrow) bool { return e.ID == e.On(v.ledger.Ledger.ID) }
+// has reports whether an escrow can be on this ledger. One that lies might speak of another's, or pad what we would keep.
+func (v *venue) has(e *protocol.Escrow) bool {
+	return max(len(e.Payer), len(e.Route.Origin)) <= protocol.MaxName && len(e.Route.Letters) <= protocol.MaxHops && e.ID == e.On(v.ledger.Ledger.ID)
+}
+
+// recovers reports whether there is memory for looking into one more escrow from before we started.
+// A ledger can make up any number, so each party gets only as much as we could have been carrying for it.
+// Leaving one out loses no claim, since the poll of executions finds those without the incoming escrow.
+func (v *venue) recovers(p ledgerclient.Party, size int) bool {
+	v.recovered.Size, v.recovered.Reserve = allCarried, true
+	if !v.recovered.Fits(p.Member, size, p.Account) {
+		return false
+	}
+	v.recovered.Take(p.Member, size, p.Account)
+	return true
+}
 
 // whenRebuilt runs f once the watch can miss nothing. Before that, an escrow could
 // be read as prepared, and then execute before the place from which the watch begins.
@@ -52,8 +69,9 @@ func (v *venue) setRebuilt() {
 
 // findOnward reads the slot in which an incoming escrow is forwarded here. It gives nil for an empty one.
 func (v *venue) findOnward(now *protocol.Instant, in *protocol.Escrow, done func(out *protocol.Escrow)) {
+	party, find := stranger(in), &protocol.Find{Payer: in.Payee, Key: protocol.Hash(in.ID)} // The wait must not keep all of in.
 	v.whenRebuilt(func() {
-		v.ledger.DoFor(*now, stranger(in), &protocol.Find{Payer: in.Payee, Key: protocol.Hash(in.ID)}, func(r *protocol.Reply) {
+		v.ledger.DoFor(*now, party, find, func(r *protocol.Reply) {
 			out, _ := r.Body.(*protocol.Escrow)
 			done(out)
 		})
