@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/subtle"
 	"errors"
+	"fmt"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -27,40 +29,62 @@ var errTooManyHandshakes = errors.New("too many handshakes")
 type handshakes struct {
 	key protocol.PrivateKey
 
-	mu      sync.Mutex
-	limit   flow.Limit
-	secrets map[protocol.PublicKey]protocol.Hash // Shared with each member.
+	mu    sync.Mutex
+	limit flow.Limit
+	peers map[protocol.PublicKey]*tickets
+}
+
+// tickets are what we share with one member.
+type tickets struct {
+	secret           protocol.Hash
+	issued, redeemed uint64 // The latest serial in each direction.
 }
 
 func newHandshakes(key protocol.PrivateKey) *handshakes {
-	return &handshakes{key: key, limit: flow.Limit{PerSecond: handshakeRate, Burst: handshakeBurst}, secrets: map[protocol.PublicKey]protocol.Hash{}}
+	return &handshakes{key: key, limit: flow.Limit{PerSecond: handshakeRate, Burst: handshakeBurst}, peers: map[protocol.PublicKey]*tickets{}}
 }
 
-// ticket is what a dialler gives as the server's name: its key, and a value that only the two ends can compute.
-// It travels in the clear, and grants nothing but a turn. Whoever copies it can use up those turns.
-func (h *handshakes) ticket(dialler, peer protocol.PublicKey) string {
+func (h *handshakes) with(peer protocol.PublicKey) *tickets {
+	if h.peers[peer] == nil {
+		shared := h.key.Agree(peer)
+		h.peers[peer] = &tickets{secret: protocol.Digest("link secret", &shared)}
+	}
+	return h.peers[peer]
+}
+
+func (t *tickets) spell(dialler protocol.PublicKey, serial uint64) string {
+	return fmt.Sprintf("%v.%d.%v", dialler, serial, protocol.Digest("link ticket", &t.secret, &dialler, &serial))
+}
+
+// ticket is what we give a peer as the server's name: our key, a serial, and a value that only the two ends can compute.
+// It travels in the clear, so it is good only once. The serial follows the clock, and so goes on rising after a restart.
+func (h *handshakes) ticket(peer protocol.PublicKey) string {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	secret, known := h.secrets[peer]
-	if !known {
-		shared := h.key.Agree(peer)
-		secret = protocol.Digest("link secret", &shared)
-		h.secrets[peer] = secret
-	}
-	return dialler.String() + "." + protocol.Digest("link ticket", &secret, &dialler).String()
+	t := h.with(peer)
+	t.issued = max(t.issued+1, uint64(protocol.InstantOf(time.Now())))
+	return t.spell(h.key.Public(), t.issued)
 }
 
-// holder returns the member whose ticket this is, or nil.
-func (h *handshakes) holder(ticket string, directory *config.Directory) *config.Member {
+// redeem returns the member whose ticket this is, or nil if it is false or has been used.
+func (h *handshakes) redeem(ticket string, directory *config.Directory) *config.Member {
 	var key protocol.PublicKey
-	name, _, _ := strings.Cut(ticket, ".")
-	if key.UnmarshalText([]byte(name)) != nil {
+	parts := strings.SplitN(ticket, ".", 3)
+	if len(parts) < 3 || key.UnmarshalText([]byte(parts[0])) != nil {
 		return nil
 	}
 	member := directory.Holder(key)
-	if member == nil || subtle.ConstantTimeCompare([]byte(ticket), []byte(h.ticket(key, key))) == 0 {
+	serial, err := strconv.ParseUint(parts[1], 10, 64)
+	if member == nil || err != nil {
 		return nil
 	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	t := h.with(key)
+	if serial <= t.redeemed || subtle.ConstantTimeCompare([]byte(ticket), []byte(t.spell(key, serial))) == 0 {
+		return nil
+	}
+	t.redeemed = serial
 	return member
 }
 

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"maps"
 	"net"
 	"os"
 	"reflect"
@@ -426,10 +427,46 @@ func TestAStrangerAtAMembersAddressCannotKeepItOut(t *testing.T) {
 	server.handshakes.limit.Charge(protocol.InstantOf(time.Now()), "127.0.0.1", 600*handshakeRate)
 	server.handshakes.mu.Unlock()
 	stranger, _ := newIdentity(key("stranger"))
-	stranger.ServerName = newHandshakes(key("stranger")).ticket(key("client").Public(), key("server").Public())
+	stranger.ServerName = newHandshakes(key("stranger")).with(key("server").Public()).spell(key("client").Public(), 1)
 	if _, err := tls.Dial("tcp", d.Member("server").Address, stranger.Config); err == nil {
 		t.Error("the stranger was given a handshake")
 	}
 	start(t, "client", d, false).send("server", &protocol.Hello{})
 	server.expect("client", &protocol.Hello{})
+}
+
+// Tickets travel in the clear, so the stranger has seen one.
+func TestATicketIsGoodOnlyOnce(t *testing.T) {
+	d := directory(t)
+	server, client := start(t, "server", d, true), start(t, "client", d, false)
+	server.handshakes.mu.Lock()
+	server.handshakes.limit.Charge(protocol.InstantOf(time.Now()), "127.0.0.1", 600*handshakeRate)
+	server.handshakes.mu.Unlock()
+	stranger, _ := newIdentity(key("stranger"))
+	stranger.ServerName = client.handshakes.ticket(key("server").Public())
+	for _, first := range []bool{true, false} {
+		socket, err := tls.Dial("tcp", d.Member("server").Address, stranger.Config)
+		if (err == nil) != first {
+			t.Fatalf("the first use: %v; the handshake: %v", first, err)
+		}
+		if first {
+			socket.Close()
+		}
+	}
+	client.send("server", &protocol.Hello{})
+	server.expect("client", &protocol.Hello{})
+}
+
+func TestOneHostsConnectionsDoNotEndAnothers(t *testing.T) {
+	var l lobby
+	ended := map[string]int{}
+	enter := func(host string) (leave func()) { return l.enter(host, func() { ended[host]++ }) }
+	enter("far away")
+	enter("done")()
+	for range 3 * maxHandshakes {
+		enter("stranger")
+	}
+	if want := map[string]int{"stranger": 2*maxHandshakes + 1}; !maps.Equal(ended, want) {
+		t.Errorf("it ended %v", ended)
+	}
 }

@@ -21,9 +21,6 @@ const (
 	// Version is agreed in the handshake, and covers every message.
 	Version          = "relay/2"
 	handshakeTimeout = 10 * time.Second
-	// A stranger's handshake ends once this many newer connections have come. So strangers
-	// can neither use up our memory, nor keep members out by sitting on every place.
-	maxHandshakes = 1024
 )
 
 // keepAlive finds a peer that lost power while the link was idle.
@@ -81,20 +78,20 @@ func (m *Mesh) Listen(address string) error {
 }
 
 func (m *Mesh) listen(listener net.Listener) {
-	var latest [maxHandshakes]context.CancelFunc
-	for i := 0; m.ctx.Err() == nil; {
+	var strangers lobby
+	for m.ctx.Err() == nil {
 		raw, err := listener.Accept()
 		if err != nil {
 			time.Sleep(minBackoff) // Out of descriptors, most likely.
 			continue
 		}
-		i = (i + 1) % maxHandshakes
-		if latest[i] != nil {
-			latest[i]()
-		}
-		ctx, cancel := context.WithCancel(m.ctx)
-		latest[i] = cancel
-		go m.accept(ctx, raw)
+		host := raw.RemoteAddr().(*net.TCPAddr).IP.String()
+		evicted, evict := context.WithCancel(context.Background())
+		leave := strangers.enter(host, func() {
+			evict()
+			raw.Close()
+		})
+		go m.accept(evicted, raw, host, leave)
 	}
 }
 
@@ -105,18 +102,17 @@ func (m *Mesh) StopListening() {
 	}
 }
 
-// accept makes the handshake on a new connection. Until that has shown a member's ticket, the end of evicted closes it.
-func (m *Mesh) accept(evicted context.Context, raw net.Conn) {
-	spare := context.AfterFunc(evicted, func() { raw.Close() })
+// accept makes the handshake on a new connection. It leaves the lobby once it has shown a member's ticket or key.
+func (m *Mesh) accept(evicted context.Context, raw net.Conn, host string, leave func()) {
 	socket := tls.Server(raw, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if member := m.handshakes.holder(hello.ServerName, m.directory.Load()); member != nil {
-			spare()
+		if member := m.handshakes.redeem(hello.ServerName, m.directory.Load()); member != nil {
+			leave()
 			return m.identity.Config, m.handshakes.await(m.ctx, member.Key.String())
 		}
-		return m.identity.Config, m.handshakes.await(evicted, raw.RemoteAddr().(*net.TCPAddr).IP.String())
+		return m.identity.Config, m.handshakes.await(evicted, host)
 	}})
 	member, err := m.authenticate(m.ctx, socket)
-	spare()
+	leave()
 	if err != nil {
 		slog.Debug("refused a connection", "from", raw.RemoteAddr(), "cause", err)
 		raw.Close()
@@ -156,7 +152,7 @@ func (c *conn) dial(want *config.Member, pause time.Duration) {
 	raw, err := connectSoon(c.ctx, &dialer, want.Address)
 	if err == nil {
 		settings := c.mesh.identity.Clone()
-		settings.ServerName = c.mesh.handshakes.ticket(c.mesh.handshakes.key.Public(), want.Key)
+		settings.ServerName = c.mesh.handshakes.ticket(want.Key)
 		socket := tls.Client(raw, settings)
 		var member *config.Member
 		if member, err = c.mesh.authenticate(c.ctx, socket); err == nil && member.Name == want.Name && same(member, want) {
