@@ -10,6 +10,7 @@ func init() {
 	wire.Register[Seek](61)
 	wire.Register[Turn](62)
 	wire.Register[Relayed](63)
+	wire.Register[Echo](64)
 }
 
 // A Ping travels among the other messages, and its answer shows that they arrive.
@@ -19,6 +20,14 @@ type Ping struct {
 }
 
 func (m *Ping) Code(c *wire.Coder) { c.Fields(&m.Number, &m.Answer) }
+
+// An Echo measures a round trip, and any node answers it at once. Its number is random, so that it cannot be answered early.
+type Echo struct {
+	Number uint64
+	Answer bool
+}
+
+func (m *Echo) Code(c *wire.Coder) { c.Fields(&m.Number, &m.Answer) }
 
 // A Seek tries a route, and is answered by the same route.
 type Seek struct {

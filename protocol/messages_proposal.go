@@ -28,11 +28,13 @@ type WatchListing struct{}
 
 func (*WatchListing) Code(*wire.Coder) {}
 
-// A Listing is a connector's signed price list. A wallet's has no pairs.
+// A Listing is a connector's signed price list. A wallet's or a ledger's has no pairs, and says what it waits for.
 type Listing struct {
 	Issued    Instant
 	Trust     Trust
 	Pairs     []Pair
+	Commit    time.Duration // The least that a ledger has lately taken.
+	Delays    []Delay
 	Signature Signature
 }
 
@@ -40,13 +42,25 @@ type Listing struct {
 const MaxPairs = 256
 
 func (m *Listing) Code(c *wire.Coder) {
-	c.Fields(&m.Issued, &m.Trust, wire.List(&m.Pairs), &m.Signature)
+	c.Fields(&m.Issued, &m.Trust, wire.List(&m.Pairs), &m.Commit, wire.List(&m.Delays), &m.Signature)
 }
 
 // Statement is what the lister signs.
 func (m *Listing) Statement() Hash {
-	return Digest("listing", &m.Issued, &m.Trust, wire.List(&m.Pairs))
+	return Digest("listing", &m.Issued, &m.Trust, wire.List(&m.Pairs), &m.Commit, wire.List(&m.Delays))
 }
+
+// A Delay is what a lister has seen of a peer.
+type Delay struct {
+	Peer      string
+	RoundTrip time.Duration
+	Missing   uint64 // Of a notary's votes, in a thousand.
+}
+
+// MaxDelays bounds those of a listing.
+const MaxDelays = 1024
+
+func (d *Delay) Code(c *wire.Coder) { c.Fields(&d.Peer, &d.RoundTrip, &d.Missing) }
 
 // An Inquiry asks another wallet for the listings of connectors that have never answered.
 type Inquiry struct{ Connectors []string }

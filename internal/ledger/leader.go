@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/delay"
 	"example.com/relay/internal/ledger/book"
 	"example.com/relay/internal/ledger/raftlog"
 	"example.com/relay/internal/node"
@@ -31,6 +32,7 @@ type leader struct {
 	reads    reads
 	watchers watchers
 	verdicts verdicts
+	lister   lister
 }
 
 // A caller is a member on one link. Tags mean nothing on the next, so a caller
@@ -56,6 +58,7 @@ type reply struct {
 type proposal struct {
 	index    uint64
 	now      protocol.Instant
+	began    protocol.Instant // By our own clock.
 	commands []*command
 }
 
@@ -64,6 +67,7 @@ func newLeader(r *Replica) *leader {
 	r.book.ResetExpired()
 	r.book.OnChange, r.book.OnCharter = l.publish, l.adopted
 	l.startVerdicts()
+	l.lister = lister{key: r.key, out: &r.out, meter: delay.NewMeter(protocol.Digest("echoes", &r.seed, &l.term), &r.out), issued: r.clock}
 	return l
 }
 
@@ -76,6 +80,7 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 	}
 	if _, ok := input.(node.Reload); ok {
 		l.review()
+		l.lister.meet(now, l.directory)
 	}
 	member := l.directory.Member(from)
 	if member == nil || member.Role == config.Replica { // Another ledger would have a turn for each of its replicas.
@@ -87,6 +92,9 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 		l.loseNotary(from)
 	case *protocol.Watch:
 		l.watch(l.caller(member), m)
+		l.lister.watched(now, l.caller(member), l.directory)
+	case *protocol.Echo:
+		l.lister.meter.Hear(now, from, m)
 	case *protocol.Taken:
 		l.taken(l.caller(member), m)
 	case *protocol.Verdicts:
@@ -115,6 +123,7 @@ func (l *leader) forget(m *config.Member) {
 	if c := l.callers[m.Key]; c != nil {
 		c.gone, c.replies = true, nil
 		l.unwatch(c)
+		l.lister.meter.Forget(c.name)
 		l.reads.queue.Drop(c.name)
 		l.reads.queue.Drop(pages, c.name)
 		delete(l.callers, m.Key)
@@ -143,6 +152,7 @@ func (l *leader) ready(now protocol.Instant) {
 	l.ask(now)
 	l.catchUp(now)
 	l.drainBacklogs()
+	l.lister.ready(now)
 	for _, c := range l.owed {
 		c.isOwed = false
 		l.flush(c)
@@ -176,7 +186,7 @@ func (l *leader) propose(now, logTime protocol.Instant) {
 	}
 	l.scratch = wire.Append(l.scratch[:0], &batch)
 	index := l.group.Propose(l.scratch)
-	l.proposals = append(l.proposals, proposal{index, logTime, commands})
+	l.proposals = append(l.proposals, proposal{index, logTime, now, commands})
 	l.paced = l.paced.Add(gap)
 }
 
@@ -187,6 +197,7 @@ func (l *leader) apply(at raftlog.Position) bool {
 	}
 	p := l.proposals[0]
 	l.proposals[0], l.proposals = proposal{}, l.proposals[1:]
+	l.lister.committed(l.clock, l.clock.Sub(p.began))
 	l.book.Advance(p.now)
 	for _, c := range p.commands {
 		l.applying = c.caller

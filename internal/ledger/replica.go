@@ -28,7 +28,10 @@ type Replica struct {
 	genesis   *config.LedgerSettings
 	directory *config.Directory
 	chunk     int
+	key       protocol.PrivateKey
+	seed      protocol.Hash
 
+	clock     protocol.Instant // Of the latest input or round.
 	out       node.Outbox
 	book      *book.Book
 	group     *replication.Group
@@ -47,6 +50,7 @@ func Open(c *config.Node, fs vfs.FS, o Options) (*Replica, error) {
 	r := &Replica{
 		disk: disk{fs: fs, root: c.Resolve(c.Data)}, ledger: c.Network.Ledger(c.Self().Ledger), genesis: c.Ledger,
 		directory: c.Network, chunk: cmp.Or(o.ChunkBytes, defaultChunkBytes), greeted: map[string]bool{},
+		key: c.Key, seed: o.Seed,
 	}
 	genesis := r.digestGenesis()
 	if err := r.load(genesis); err != nil {
@@ -113,6 +117,7 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 	if r.stopped {
 		return
 	}
+	r.clock = now
 	r.group.Step(now, from, input)
 	r.checkLeading()
 	switch m := input.(type) {
@@ -143,6 +148,7 @@ func (r *Replica) Ready(now protocol.Instant) node.Effects {
 	if r.stopped {
 		return node.Effects{}
 	}
+	r.clock = now
 	r.group.Advance(now)
 	r.checkLeading()
 	if r.leader != nil {

@@ -70,7 +70,22 @@ func (d *Detours) Step(now protocol.Instant, from string, input any) {
 	if p := d.path(from); p != nil {
 		p.hear("", input, true)
 	} else {
-		d.core.Step(now, from, input)
+		d.deliver(from, input)
+	}
+}
+
+// deliver gives the core an input, unless it is an echo, which every kind of node answers alike.
+func (d *Detours) deliver(from string, input any) {
+	echo, ok := input.(*protocol.Echo)
+	if !ok || echo.Answer {
+		d.core.Step(d.now, from, input)
+		return
+	}
+	answer := &protocol.Echo{Number: echo.Number, Answer: true}
+	if p := d.path(from); p != nil {
+		p.carry(answer, false)
+	} else {
+		d.out.Send(from, answer)
 	}
 }
 

@@ -70,6 +70,9 @@ type wait struct {
 // send carries a message of the core's.
 func (p *path) send(m wire.Value, lazy bool) {
 	p.carry(m, lazy)
+	if _, echo := m.(*protocol.Echo); echo {
+		return // Its loss harms nothing, so it needs no ping after it.
+	}
 	p.moot = false
 	switch {
 	case lazy:
@@ -190,7 +193,7 @@ func (p *path) hear(via string, input any, inOrder bool) {
 	p.got, p.heard = p.got+1, p.clock
 	switch m, ping := input.(*protocol.Ping); {
 	case !ping:
-		p.core.Step(p.now, p.peer.Name, input)
+		p.deliver(p.peer.Name, input)
 	case !m.Answer:
 		p.carry(&protocol.Ping{Number: m.Number, Answer: true}, true)
 	case p.awaited != 0 && m.Number >= p.awaited:

@@ -1,0 +1,88 @@
+package delay
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"example.com/relay/internal/node"
+	"example.com/relay/protocol"
+)
+
+const ms = time.Millisecond
+
+// A line is a meter and one peer, which answers each echo as it is told to.
+type line struct {
+	*Meter
+	out    node.Outbox
+	now    protocol.Instant
+	echoes int
+}
+
+func newLine() *line {
+	l := &line{now: protocol.Instant(time.Hour / time.Microsecond)}
+	l.Meter = NewMeter([32]byte{1}, &l.out)
+	l.Measure(l.now, "P")
+	return l
+}
+
+func (l *line) run(d time.Duration, answer func(e *protocol.Echo)) time.Duration {
+	for end := l.now.Add(d); l.now < end; {
+		l.Ready(l.now)
+		effects := l.out.Take()
+		for _, e := range effects.Send {
+			l.echoes++
+			answer(e.Message.(*protocol.Echo))
+		}
+		if len(effects.Send) == 0 {
+			l.now = effects.Wake
+		}
+	}
+	roundTrip, _ := l.RoundTrip("P")
+	return roundTrip
+}
+
+func (l *line) after(took func() time.Duration) func(*protocol.Echo) {
+	return func(e *protocol.Echo) {
+		l.now = l.now.Add(took())
+		l.Hear(l.now, "P", e)
+	}
+}
+
+func TestARoundTripFollowsDistanceWithinSeconds(t *testing.T) {
+	l := newLine()
+	for _, step := range [][2]time.Duration{{2 * ms, 0}, {220 * ms, 220 * ms}, {224 * ms, 220 * ms}, {90 * ms, 90 * ms}} {
+		if got := l.run(7*time.Second, l.after(func() time.Duration { return step[0] })); got != step[1] {
+			t.Errorf("at %v it measures %v, want %v", step[0], got, step[1])
+		}
+	}
+}
+
+func TestLoadIsNotTakenForDistance(t *testing.T) {
+	l, random, far := newLine(), rand.New(rand.NewPCG(1, 2)), 0
+	l.run(time.Second, l.after(func() time.Duration { return ms }))
+	load := l.after(func() time.Duration { return time.Duration(random.ExpFloat64() * float64(40*ms)) })
+	for range 200 {
+		if l.run(echoEvery, load) > 0 {
+			far++
+		}
+	}
+	if far > 4 || l.echoes > 210*series {
+		t.Errorf("it seemed far %d times in 200, after %d echoes", far, l.echoes)
+	}
+}
+
+func TestAnEchoCannotBeAnsweredEarly(t *testing.T) {
+	l, last := newLine(), uint64(0)
+	honest := l.after(func() time.Duration { return 200 * ms })
+	got := l.run(time.Minute, func(e *protocol.Echo) {
+		for _, guess := range []uint64{0, 1, last, last + 1, last + 2} {
+			l.Hear(l.now, "P", &protocol.Echo{Number: guess, Answer: true})
+		}
+		last = e.Number
+		honest(e)
+	})
+	if got != 200*ms {
+		t.Errorf("it measures %v", got)
+	}
+}

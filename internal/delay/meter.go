@@ -1,0 +1,126 @@
+package delay
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.com/relay/internal/node"
+	"example.com/relay/protocol"
+)
+
+const (
+	// An echo wakes two processes, and a large network has thousands of links to measure. So
+	// each is measured seldom, and again soon only while its delay seems to be changing.
+	echoEvery = 4 * time.Second
+	echoSoon  = 200 * time.Millisecond
+)
+
+// A Meter measures the round trips to some peers. Every node's shell answers its echoes.
+type Meter struct {
+	out     *node.Outbox
+	random  *rand.ChaCha8
+	named   map[string]*trip
+	trips   []*trip
+	swept   protocol.Instant // When every peer was last sent an echo.
+	soon    protocol.Instant // When those in doubt will be. Zero if none is.
+	changed bool
+}
+
+type trip struct {
+	Least
+	peer    string
+	number  uint64 // Of the echo that is on its way, or zero.
+	sent    protocol.Instant
+	doubted bool
+}
+
+// NewMeter returns a meter whose seed no peer can guess, or it could answer an echo before that came.
+func NewMeter(seed [32]byte, out *node.Outbox) *Meter {
+	return &Meter{out: out, random: rand.NewChaCha8(seed), named: map[string]*trip{}}
+}
+
+// Measure starts on a peer, unless it has already.
+func (m *Meter) Measure(now protocol.Instant, peer string) {
+	if m.named[peer] == nil {
+		t := &trip{peer: peer}
+		m.named[peer], m.trips = t, append(m.trips, t)
+		m.doubt(now, t)
+	}
+}
+
+// Forget stops measuring a peer.
+func (m *Meter) Forget(peer string) {
+	delete(m.named, peer)
+	m.trips = slices.DeleteFunc(m.trips, func(t *trip) bool { return t.peer == peer })
+}
+
+// RoundTrip returns the least recent round trip to a peer, if one is known. In one machine room it is zero.
+func (m *Meter) RoundTrip(peer string) (time.Duration, bool) {
+	if t := m.named[peer]; t != nil {
+		return t.Value()
+	}
+	return 0, false
+}
+
+// Delays lists the round trips that are known, as a listing does.
+func (m *Meter) Delays() (delays []protocol.Delay) {
+	for _, t := range m.trips {
+		if t.known && len(delays) < protocol.MaxDelays {
+			delays = append(delays, protocol.Delay{Peer: t.peer, RoundTrip: t.value})
+		}
+	}
+	return delays
+}
+
+// Changed reports whether any round trip has changed since the last call.
+func (m *Meter) Changed() bool {
+	changed := m.changed
+	m.changed = false
+	return changed
+}
+
+// Hear takes the answer to an echo.
+func (m *Meter) Hear(now protocol.Instant, from string, e *protocol.Echo) {
+	t := m.named[from]
+	if t == nil || t.number == 0 || e.Number != t.number || now < t.sent {
+		return
+	}
+	t.number = 0
+	before, known := t.Value()
+	changed := t.Add(now.Sub(t.sent))
+	m.changed = m.changed || changed
+	// A first echo may have waited for a handshake, and a delay that has fallen may fall further.
+	if t.rising() || changed && t.value > 0 && (!known || t.value < before) {
+		m.doubt(now, t)
+	}
+}
+
+func (m *Meter) doubt(now protocol.Instant, t *trip) {
+	t.doubted = true
+	if m.soon == 0 {
+		m.soon = now.Add(echoSoon)
+	}
+}
+
+// Ready sends the echoes that are due. They leave together, so that the node wakes once for all.
+func (m *Meter) Ready(now protocol.Instant) {
+	if len(m.trips) == 0 {
+		return
+	}
+	all := now.Sub(m.swept).Abs() >= echoEvery
+	if all {
+		m.swept = now
+	}
+	if all || m.soon != 0 && now >= m.soon {
+		m.soon = 0
+		for _, t := range m.trips {
+			if all || t.doubted {
+				t.number, t.sent, t.doubted = m.random.Uint64()|1, now, false
+				m.out.Send(t.peer, &protocol.Echo{Number: t.number})
+			}
+		}
+	}
+	m.out.WakeAt(m.soon)
+	m.out.WakeAt(m.swept.Add(echoEvery))
+}

@@ -1,0 +1,78 @@
+package ledger
+
+import (
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/delay"
+	"example.com/relay/internal/node"
+	"example.com/relay/protocol"
+)
+
+const (
+	// Entries that follow each other share their luck, so a sample is the quickest of those in this long.
+	commitSample = 250 * time.Millisecond
+	// Every wallet checks each listing, so changes wait for each other this long.
+	listingGap = 500 * time.Millisecond
+)
+
+// A lister publishes the delays that a leader waits for: its commits, and its round trips to
+// notaries and account holders. Wallets choose routes by them. The ledger's own wallet passes them on.
+type lister struct {
+	key   protocol.PrivateKey
+	out   *node.Outbox
+	meter *delay.Meter
+
+	commit   delay.Least
+	quickest time.Duration    // Of the commits since the last sample. Zero if there were none.
+	sampled  protocol.Instant // When that was.
+
+	reader string // The wallet, while it watches.
+	stale  bool
+	issued protocol.Instant
+}
+
+// meet starts measuring every notary, since wallets need the delays of committees that they have yet to found.
+func (l *lister) meet(now protocol.Instant, directory *config.Directory) {
+	for i := range directory.Members {
+		if m := &directory.Members[i]; m.Role == config.Notary {
+			l.meter.Measure(now, m.Name)
+		}
+	}
+}
+
+// watched takes note of an account holder that has started to watch.
+func (l *lister) watched(now protocol.Instant, c *caller, directory *config.Directory) {
+	if c.wallet {
+		l.reader, l.stale = c.name, true
+		l.meet(now, directory)
+	}
+	if c.wallet || c.connector {
+		l.meter.Measure(now, c.name)
+	}
+}
+
+// committed takes the time from an entry's proposal to its commit.
+func (l *lister) committed(now protocol.Instant, took time.Duration) {
+	if took > 0 && (l.quickest == 0 || took < l.quickest) {
+		l.quickest = took
+	}
+	if l.quickest > 0 && now.Sub(l.sampled).Abs() >= commitSample {
+		l.stale = l.commit.Add(l.quickest) || l.stale
+		l.quickest, l.sampled = 0, now
+	}
+}
+
+// ready needs no timer, since a leader has a round at every tick.
+func (l *lister) ready(now protocol.Instant) {
+	l.meter.Ready(now)
+	l.stale = l.meter.Changed() || l.stale
+	if !l.stale || l.reader == "" || now.Sub(l.issued).Abs() < listingGap {
+		return
+	}
+	l.stale, l.issued = false, now
+	listing := &protocol.Listing{Issued: now, Delays: l.meter.Delays()}
+	listing.Commit, _ = l.commit.Value()
+	listing.Signature = l.key.Sign(listing.Statement())
+	l.out.SendLazily(l.reader, listing)
+}
