@@ -22,7 +22,7 @@ func (id *EscrowID) UnmarshalText(text []byte) error { return unhex(id[:], text)
 // which is what keeps a payer that has forgotten everything from paying twice.
 //
 // A sender's key is the digest of its idempotency key, and each attempt needs
-// the one before it refunded or voided. A connector's key is its incoming escrow's ID.
+// the one before it refunded or voided. A connector's key comes from its incoming escrow's ID.
 type Slot struct {
 	Payer   string `json:"payer"`
 	Key     Hash   `json:"key"`
@@ -37,7 +37,8 @@ func KeyOf(key string) Hash { return Digest("key", &key) }
 // On returns the ID of the escrow in this slot of a ledger.
 func (s Slot) On(ledger string) EscrowID { return EscrowID(Digest("escrow", &ledger, &s)) }
 
-// Onward is the slot in which a connector forwards this escrow.
+// Onward is the slot in which a connector forwards this escrow, if its terms need no consents: see Terms.Onward.
+// The key is the escrow's ID, so an executed outgoing escrow says what to claim, with no letter and no memory.
 func (id EscrowID) Onward(connector string) Slot { return Slot{Payer: connector, Key: Hash(id)} }
 
 // A State is where an escrow stands. All but Prepared are final.
@@ -123,6 +124,9 @@ type Leg struct {
 	// the receiver's ledger, and pseudonyms that the origin wallet vouches for.
 	Destination      string
 	Sender, Receiver uint64
+	Consent          *PublicKey // The connector's, if the terms require its consent.
 }
 
-func (l *Leg) Code(c *wire.Coder) { c.Fields(&l.Out, &l.Destination, &l.Sender, &l.Receiver) }
+func (l *Leg) Code(c *wire.Coder) {
+	c.Fields(&l.Out, &l.Destination, &l.Sender, &l.Receiver, wire.Optional(&l.Consent))
+}

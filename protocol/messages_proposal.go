@@ -106,11 +106,14 @@ func (m *Propose) Code(c *wire.Coder) { c.Fields(&m.Tag, &m.Terms, &m.In, &m.Leg
 
 // An Invitation is the receiver's part in a payment, and the last letter of its route.
 type Invitation struct {
-	Details Details
-	Ledgers []string // Of the route, for Submit.
+	Details      Details
+	Ledgers      []string      // Of the route, for Submit.
+	Requirements []Requirement // In the order of the route.
 }
 
-func (m *Invitation) Code(c *wire.Coder) { c.Fields(&m.Details, &m.Ledgers) }
+func (m *Invitation) Code(c *wire.Coder) {
+	c.Fields(&m.Details, &m.Ledgers, wire.List(&m.Requirements))
+}
 
 // Invite asks the receiver's wallet whether it would take a payment.
 type Invite struct {
@@ -138,11 +141,11 @@ func (m *Answer) Code(c *wire.Coder) { c.Fields(&m.Tag, &m.Refusal, &m.Room, &m.
 
 // Release tells a connector that a proposal it agreed to will not go ahead.
 type Release struct {
-	Payment PaymentID
+	Details Hash   // As in the terms. It outlasts a change of route, which changes their consents.
 	Ledger  string // Of the incoming hop.
 }
 
-func (m *Release) Code(c *wire.Coder) { c.Fields(&m.Payment, &m.Ledger) }
+func (m *Release) Code(c *wire.Coder) { c.Fields(&m.Details, &m.Ledger) }
 
 // Withdraw asks the receiver's wallet to decline a payment that is stuck on its
 // way, so that the money comes back before the deadline. It answers with Progress.

@@ -48,11 +48,12 @@ type Terms struct {
 	Committee CommitteeID `json:"committee,omitzero"` // Atomic mode only.
 	Deadline  Instant     `json:"deadline"`
 	Receiver  PublicKey   `json:"receiver"`
-	Details   Hash        `json:"details"` // The digest of the Details.
+	Details   Hash        `json:"details"`           // The digest of the Details.
+	Consents  Hash        `json:"consents,omitzero"` // The digest of the requirements, if any connector may lock early.
 }
 
 func (t *Terms) Code(c *wire.Coder) {
-	c.Fields(&t.Mode, &t.Committee, &t.Deadline, &t.Receiver, &t.Details)
+	c.Fields(&t.Mode, &t.Committee, &t.Deadline, &t.Receiver, &t.Details, &t.Consents)
 }
 
 // ID names the payment.
@@ -61,7 +62,7 @@ func (t *Terms) ID() PaymentID { return PaymentID(Digest("terms", t)) }
 // Valid reports whether the terms describe a payment in one of the two modes.
 func (t *Terms) Valid() bool {
 	return t.Mode != Plain && (t.Mode == Atomic) == (t.Committee != CommitteeID{}) &&
-		0 < t.Deadline && t.Deadline <= maxInstant
+		(t.Mode == Atomic || !t.NeedsConsents()) && 0 < t.Deadline && t.Deadline <= maxInstant
 }
 
 // Acceptance is what a receiver signs to take the payment.

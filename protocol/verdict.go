@@ -1,10 +1,6 @@
 package protocol
 
-import (
-	"crypto/sha256"
-
-	"example.com/relay/protocol/wire"
-)
+import "example.com/relay/protocol/wire"
 
 // A Verdict is a committee's one decision on a payment: execute or abort.
 type Verdict struct {
@@ -70,69 +66,17 @@ func (c *Certificate) Proves(v Verdict, by *Committee) bool {
 	return c.Seal.Covers(v, c.Path) && c.Seal.Genuine(by)
 }
 
-// maxPath allows far larger batches than any committee makes.
-const maxPath = 24
-
 // Covers reports whether a path leads from the verdict to the seal's root.
 func (s *Seal) Covers(v Verdict, path []Hash) bool {
-	if len(path) > maxPath {
-		return false
-	}
-	h := v.Leaf()
-	for _, sibling := range path {
-		h = parent(h, sibling)
-	}
-	return h == s.Root
+	root, ok := Fold(v.Leaf(), path)
+	return ok && root == s.Root
 }
-
-// A Tree is a Merkle tree of verdicts, level by level from the leaves. An odd
-// node out moves up unchanged.
-type Tree [][]Hash
 
 // NewTree builds the tree of some verdicts, followed by any other leaves. It needs one leaf at least.
 func NewTree(verdicts []Verdict, others ...Hash) Tree {
-	level := make([]Hash, len(verdicts), len(verdicts)+len(others))
+	leaves := make([]Hash, len(verdicts), len(verdicts)+len(others))
 	for i := range verdicts {
-		level[i] = verdicts[i].Leaf()
+		leaves[i] = verdicts[i].Leaf()
 	}
-	level = append(level, others...)
-	tree := Tree{level}
-	for len(level) > 1 {
-		next := make([]Hash, (len(level)+1)/2)
-		for i := range next {
-			next[i] = level[2*i]
-			if 2*i+1 < len(level) {
-				next[i] = parent(level[2*i], level[2*i+1])
-			}
-		}
-		tree, level = append(tree, next), next
-	}
-	return tree
-}
-
-// Root is what a seal signs.
-func (t Tree) Root() Hash { return t[len(t)-1][0] }
-
-// Path returns the siblings from the i-th leaf up to the root.
-func (t Tree) Path(i int) []Hash {
-	path := make([]Hash, 0, len(t)-1)
-	for _, level := range t {
-		if i^1 < len(level) {
-			path = append(path, level[i^1])
-		}
-		i /= 2
-	}
-	return path
-}
-
-// parent sorts its children, so a path needs no directions. Its first byte, 0,
-// starts no Digest, so a node cannot pass for a leaf.
-func parent(a, b Hash) Hash {
-	if a.Compare(b) > 0 {
-		a, b = b, a
-	}
-	var buf [65]byte
-	copy(buf[1:], a[:])
-	copy(buf[33:], b[:])
-	return sha256.Sum256(buf[:])
+	return TreeOf(append(leaves, others...))
 }

@@ -26,6 +26,7 @@ type hold struct {
 	allotment *liquidity.Allotment
 
 	// If it is for a proposal:
+	terms  protocol.Terms
 	lapses protocol.Instant
 	place  place // Among the escrows that expire together. Its bytes are not yet known.
 }
@@ -97,6 +98,12 @@ func roughly(a protocol.Amount) protocol.Amount { return 1 << bits.Len64(uint64(
 func (a *account) reserve(key proposalKey, pair *protocol.Pair, out protocol.Hop, allotment *liquidity.Allotment) *hold {
 	a.reserved += out.Amount
 	return &hold{key: key, account: a, pair: pair, out: out, allotment: allotment}
+}
+
+// covers reports whether a proposal was for this payment. Only the consents may have changed since.
+func (h *hold) covers(terms protocol.Terms, out protocol.Hop) bool {
+	terms.Consents = h.terms.Consents
+	return h.terms == terms && h.out == out
 }
 
 func (h *hold) release() { h.account.reserved -= h.out.Amount }

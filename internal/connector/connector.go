@@ -106,7 +106,7 @@ func (c *Connector) Step(now protocol.Instant, from string, input any) {
 	case *protocol.Propose:
 		c.out.Send(from, c.propose(from, m))
 	case *protocol.Release:
-		c.forget(proposalKey{from, m.Payment, m.Ledger})
+		c.forget(proposalKey{from, m.Details, m.Ledger})
 	}
 }
 

@@ -99,7 +99,7 @@ func (d *desk) propose(customer uint64, in, out protocol.Amount, want protocol.R
 	d.proposed++
 	deadline := d.clock.Add(10*time.Second) + protocol.Instant(d.proposed)
 	m := &protocol.Propose{
-		Terms: protocol.Terms{Mode: protocol.Universal, Deadline: deadline},
+		Terms: protocol.Terms{Mode: protocol.Universal, Deadline: deadline, Details: protocol.Digest("test", &d.proposed)},
 		In:    protocol.Hop{Ledger: "A", Payee: "C", Amount: in, Expiry: deadline.Add(time.Hour)},
 		Leg: protocol.Leg{
 			Out: protocol.Hop{Ledger: "B", Payee: "1", Amount: out, Expiry: deadline}, Destination: "B", Sender: customer, Receiver: customer,

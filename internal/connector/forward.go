@@ -146,7 +146,7 @@ const senderBuckets = 1 << 14
 func (c *Connector) forward(f *forward) {
 	e := &f.in
 	in := protocol.Hop{Ledger: f.from.ledger.Ledger.ID, Payee: e.Payee, Amount: e.Amount, Expiry: e.Expiry}
-	key := proposalKey{e.Route.Origin, e.Terms.ID(), in.Ledger}
+	key := proposalKey{e.Route.Origin, e.Terms.Details, in.Ledger}
 	out := f.leg.Out
 	if refusal := c.secure(f, key, in); refusal != protocol.OK {
 		c.giveUp(f, refusal)
@@ -168,7 +168,7 @@ func (c *Connector) forward(f *forward) {
 // anything else is judged as a new proposal would be.
 func (c *Connector) secure(f *forward, key proposalKey, in protocol.Hop) protocol.Refusal {
 	out, terms := f.leg.Out, &f.in.Terms
-	if h := c.proposals[key]; h != nil && h.out != out {
+	if h := c.proposals[key]; h != nil && !h.covers(*terms, out) {
 		c.forget(key)
 	}
 	pair, agreed := c.pair(in.Ledger, out.Ledger), c.take(key)
@@ -181,7 +181,7 @@ func (c *Connector) secure(f *forward, key proposalKey, in protocol.Hop) protoco
 		refusal = protocol.OverLimit
 	}
 	if refusal != protocol.OK || agreed == nil {
-		d := c.admit(key.payment, out.Ledger, c.request(key.origin, terms, &f.leg), refusal)
+		d := c.admit(terms.ID(), out.Ledger, c.request(key.origin, terms, &f.leg), refusal)
 		if d.refusal != protocol.OK {
 			return d.refusal
 		}

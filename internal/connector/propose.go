@@ -15,12 +15,12 @@ const (
 
 type proposalKey struct {
 	origin  string
-	payment protocol.PaymentID
-	ledger  string // Of the incoming hop: a route may pass through us twice.
+	details protocol.Hash // The final terms may differ from those proposed, in their consents.
+	ledger  string        // Of the incoming hop: a route may pass through us twice.
 }
 
 func (c *Connector) propose(origin string, m *protocol.Propose) *protocol.Answer {
-	key := proposalKey{origin, m.Terms.ID(), m.In.Ledger}
+	key := proposalKey{origin, m.Terms.Details, m.In.Ledger}
 	c.forget(key) // A wallet proposes again when another part of its route changes.
 	answer := &protocol.Answer{Tag: m.Tag}
 	a, pair := c.accounts[m.Leg.Out.Ledger], c.pair(m.In.Ledger, m.Leg.Out.Ledger)
@@ -33,12 +33,12 @@ func (c *Connector) propose(origin string, m *protocol.Propose) *protocol.Answer
 	} else if refusal == protocol.OK && !c.room.fits(placeOf(origin, &m.Leg, escrowSize)) {
 		refusal = protocol.OverLimit
 	}
-	d := c.admit(key.payment, m.Leg.Out.Ledger, request, refusal)
+	d := c.admit(m.Terms.ID(), m.Leg.Out.Ledger, request, refusal)
 	answer.Refusal = d.refusal
 	if d.refusal == protocol.OK {
 		h := a.reserve(key, pair, m.Leg.Out, d.Allotment)
 		c.proposals[key], h.lapses = h, c.now.Add(holdTime)
-		h.place = placeOf(origin, &m.Leg, 0)
+		h.terms, h.place = m.Terms, placeOf(origin, &m.Leg, 0)
 		c.room.proposed.Take(origin, 1)
 		c.room.take(h.place)
 		c.lapses.Add(h.lapses, h)

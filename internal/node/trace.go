@@ -28,7 +28,13 @@ func trace(direction, peer string, message any) {
 			slog.Debug("refuse", direction, peer, "tag", m.Tag, "refusal", m.Refusal)
 		}
 	case *protocol.Release:
-		log("release", m.Payment)
+		slog.Debug("release", direction, peer, "details", m.Details)
+	case *protocol.Lock:
+		log("lock", m.Terms.ID(), "in", m.In.Ledger)
+	case *protocol.Consented:
+		log("consent", m.Payment)
+	case *protocol.Remind:
+		log("remind", m.Payment)
 	case *protocol.Prepare:
 		log("prepare", m.Terms.ID(), "payer", m.Payer, "payee", m.Payee, "amount", m.Amount)
 	case *protocol.Changes:

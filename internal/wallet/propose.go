@@ -289,7 +289,7 @@ func (w *Wallet) release(p *payment, next *plan) {
 	}
 	for _, e := range p.plan.Edges {
 		if next == nil || !slices.Contains(next.Edges, e) {
-			w.out.SendLazily(e.Connector.Name, &protocol.Release{Payment: p.id, Ledger: e.Pair.From})
+			w.out.SendLazily(e.Connector.Name, &protocol.Release{Details: p.terms.Details, Ledger: e.Pair.From})
 		}
 	}
 	p.plan = nil
