@@ -209,6 +209,8 @@ func (s *story) step(l line) {
 			all = append(all, fmt.Sprint("a committee of ", log.members))
 		}
 		s.heard = append(s.heard, slices.Sorted(slices.Values(all))...)
+	case "either-way": // NODE REFUSAL. Whether it has said this in the present block is a race that the story does not settle.
+		s.heard = slices.DeleteFunc(s.heard, func(text string) bool { return text == l.word(0)+" refuses: "+l.word(1) })
 	case "beyond-bounds": // From here on, a reported loss is no breach.
 		s.audit.beyondBounds = true
 	default:
