@@ -50,10 +50,12 @@ type Terms struct {
 	Receiver  PublicKey   `json:"receiver"`
 	Details   Hash        `json:"details"`           // The digest of the Details.
 	Consents  Hash        `json:"consents,omitzero"` // The digest of the requirements, if any connector may lock early.
+	// Prompt says that no customer can delay the payment: the receiver's wallet accepts it unasked, or declines at once.
+	Prompt bool `json:"prompt,omitempty"`
 }
 
 func (t *Terms) Code(c *wire.Coder) {
-	c.Fields(&t.Mode, &t.Committee, &t.Deadline, &t.Receiver, &t.Details, &t.Consents)
+	c.Fields(&t.Mode, &t.Committee, &t.Deadline, &t.Receiver, &t.Details, &t.Consents, &t.Prompt)
 }
 
 // ID names the payment.

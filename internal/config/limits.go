@@ -12,6 +12,7 @@ import (
 type Limits struct {
 	Off      bool     `toml:"off" comment:"First come, first served: anyone can lock up everything."`
 	Brief    Duration `toml:"brief" comment:"Deadlines up to this are rationed apart from longer ones."`
+	Prompt   Duration `toml:"prompt" comment:"How long a payment that no customer can delay may hold money before that counts against its wallets."`
 	Suspect  int      `toml:"suspect" comment:"The percentage for a receiver that has lately let payments time out."`
 	Heavy    int      `toml:"heavy" comment:"For a party without a record that holds, or asks for, a lot."`
 	Newcomer int      `toml:"newcomer" comment:"For other parties without a record."`
@@ -21,6 +22,7 @@ type Limits struct {
 // OrDefaults fills in what was left out.
 func (l Limits) OrDefaults() Limits {
 	l.Brief.Duration = cmp.Or(l.Brief.Duration, 20*time.Second)
+	l.Prompt.Duration = cmp.Or(l.Prompt.Duration, 2*time.Second)
 	l.Suspect, l.Heavy = cmp.Or(l.Suspect, 10), cmp.Or(l.Heavy, 35)
 	l.Newcomer, l.Known = cmp.Or(l.Newcomer, 60), cmp.Or(l.Known, 300)
 	return l
@@ -29,8 +31,8 @@ func (l Limits) OrDefaults() Limits {
 // Check reports limits that make no sense.
 func (l Limits) Check() error {
 	l = l.OrDefaults()
-	if l.Brief.Duration < 0 || l.Suspect < 0 || l.Suspect > l.Heavy || l.Heavy > l.Newcomer || l.Newcomer > l.Known || l.Known > 10_000 {
-		return errors.New("limits need a positive brief, and 0 < suspect <= heavy <= newcomer <= known <= 10000")
+	if l.Brief.Duration < 0 || l.Prompt.Duration < 0 || l.Suspect < 0 || l.Suspect > l.Heavy || l.Heavy > l.Newcomer || l.Newcomer > l.Known || l.Known > 10_000 {
+		return errors.New("limits need a positive brief and prompt, and 0 < suspect <= heavy <= newcomer <= known <= 10000")
 	}
 	return nil
 }

@@ -15,6 +15,7 @@ type account struct {
 	low      bool                       // The operator has been warned.
 	outgoing map[protocol.EscrowID]bool // The incoming escrows for which one is held here.
 	pool     *liquidity.Pool
+	news     news
 }
 
 // A hold keeps money aside from a proposal until it is in an escrow.

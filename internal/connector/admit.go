@@ -14,7 +14,7 @@ const onwardGaps = protocol.MaxHops - 2
 // all count as one, so that inventing them gains nothing.
 func (c *Connector) request(origin string, terms *protocol.Terms, leg *protocol.Leg) liquidity.Request {
 	network := c.config.Network
-	r := liquidity.Request{Origin: origin, Sender: leg.Sender, Receiver: leg.Receiver, Amount: leg.Out.Amount}
+	r := liquidity.Request{Origin: origin, Sender: leg.Sender, Receiver: leg.Receiver, Amount: leg.Out.Amount, Prompt: terms.Prompt}
 	if network.Ledger(leg.Destination) != nil {
 		r.Destination = leg.Destination
 	}
@@ -39,6 +39,7 @@ func (c *Connector) admit(payment protocol.PaymentID, ledger string, r liquidity
 	d := admission{liquidity.Decision{Share: protocol.MaxAmount}, refusal}
 	if refusal == protocol.OK {
 		a := c.accounts[ledger]
+		a.news.use(c.now, r.Origin)
 		d.Decision = a.pool.Admit(c.now, r, a.free())
 		if d.Allotment != nil {
 			return d

@@ -99,8 +99,10 @@ func (c *Connector) Step(now protocol.Instant, from string, input any) {
 	case *protocol.WatchListing:
 		c.watchers[from] = true
 		c.out.Send(from, c.offered)
+		c.subscribe(from)
 	case node.Down:
 		delete(c.watchers, from)
+		c.unsubscribe(from)
 	case *protocol.Charter:
 		c.addCharter(from, m)
 	case *protocol.Propose:
@@ -120,6 +122,7 @@ func (c *Connector) addCharter(source string, m *protocol.Charter) {
 // Ready implements node.Core.
 func (c *Connector) Ready(now protocol.Instant) node.Effects {
 	c.now = now
+	c.announceRoom()
 	c.saveIssued()
 	c.saveRecords()
 	c.venues.save(&c.out)

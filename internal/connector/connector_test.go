@@ -30,6 +30,7 @@ type desk struct {
 	answer   *protocol.Answer
 	progress *protocol.Progress
 	shown    *protocol.Listing
+	rooms    []protocol.Room // Of B.
 	prepare  *protocol.Prepare
 	requests []*protocol.Request
 }
@@ -74,6 +75,10 @@ func (d *desk) step(from string, input any) {
 			d.answer = m
 		case *protocol.Progress:
 			d.progress = m
+		case *protocol.Room:
+			if m.Ledger == "B" {
+				d.rooms = append(d.rooms, *m)
+			}
 		case *protocol.Listing:
 			d.shown = m
 		case *protocol.Request:

@@ -15,7 +15,7 @@ type Allotment struct {
 
 // Adopt counts an escrow that was prepared before we started.
 func (p *Pool) Adopt(preparedAt protocol.Instant, r Request) *Allotment {
-	keys := p.keys(&r)
+	keys := p.keys(preparedAt, &r)
 	a := p.allot(preparedAt, &r, &keys, &[kinds]*holding{})
 	a.Lock(preparedAt)
 	return a
@@ -23,6 +23,7 @@ func (p *Pool) Adopt(preparedAt protocol.Instant, r Request) *Allotment {
 
 func (p *Pool) allot(now protocol.Instant, r *Request, keys *[kinds]key, found *[kinds]*holding) *Allotment {
 	a := &Allotment{pool: p, keys: *keys, amount: r.Amount, risk: r.risk(), since: now}
+	p.held[a.class()] += a.amount
 	for kind, h := range found {
 		if Kind(kind) == NextHop && r.NextHop == "" {
 			continue
@@ -35,6 +36,8 @@ func (p *Pool) allot(now protocol.Instant, r *Request, keys *[kinds]key, found *
 	}
 	return a
 }
+
+func (a *Allotment) class() Class { return a.keys[Everyone].class }
 
 func (p *Pool) holding(k key) *holding {
 	h := p.holdings[k]
@@ -73,6 +76,10 @@ func (a *Allotment) Lock(now protocol.Instant) {
 // End gives the allotment up, and enters the outcome in the records.
 func (a *Allotment) End(now protocol.Instant, executed bool) {
 	locked := a.holdings[Proposals] == nil
+	if executed && a.class() == Prompt && now.Sub(a.since) <= a.pool.limits.Prompt.Duration {
+		a.pool.demand.note(now, a.pool.held[Prompt])
+	}
+	a.pool.held[a.class()] -= a.amount
 	for kind := range kinds {
 		a.leave(kind)
 	}

@@ -22,6 +22,31 @@ type Request struct {
 	NextHop          string // Empty if we pay the receiver.
 	Amount           protocol.Amount
 	Wait             time.Duration // How long the receiver may take.
+	Prompt           bool          // The terms say that no customer can delay it.
+}
+
+// A Class is how long payments may keep money waiting. Each class has buckets of
+// its own, so that a siege of one does not shut out the others.
+type Class uint8
+
+const (
+	Brief Class = iota
+	Long
+	Prompt
+	classes
+)
+
+func (c Class) String() string { return [...]string{"brief", "long", "prompt"}[c] }
+
+// Class is the class in which a request would be counted now.
+func (p *Pool) Class(now protocol.Instant, r *Request) Class {
+	switch {
+	case r.Wait > p.limits.Brief.Duration:
+		return Long
+	case r.Prompt:
+		return Prompt
+	}
+	return Brief
 }
 
 // A Kind is a way of grouping payments.
@@ -59,18 +84,21 @@ type key struct {
 	name, to  string
 	pseudonym uint64
 	kind      Kind
-	long      bool
+	class     Class
 }
 
-func (p *Pool) keys(r *Request) [kinds]key {
-	long := r.Wait > p.limits.Brief.Duration
+func (p *Pool) keys(now protocol.Instant, r *Request) [kinds]key {
+	class, proposals := p.Class(now, r), Brief
+	if class == Prompt {
+		proposals = Prompt // A griefer's orders must not spoil its wallet's prompt proposals.
+	}
 	return [kinds]key{
-		Corridor:    {kind: Corridor, long: long, name: r.Origin, to: r.Destination},
-		Origin:      {kind: Origin, long: long, name: r.Origin},
-		Destination: {kind: Destination, long: long, name: r.Destination},
-		NextHop:     {kind: NextHop, long: long, name: r.NextHop},
-		Everyone:    {kind: Everyone, long: long},
-		Proposals:   {kind: Proposals, name: r.Origin},
+		Corridor:    {kind: Corridor, class: class, name: r.Origin, to: r.Destination},
+		Origin:      {kind: Origin, class: class, name: r.Origin},
+		Destination: {kind: Destination, class: class, name: r.Destination},
+		NextHop:     {kind: NextHop, class: class, name: r.NextHop},
+		Everyone:    {kind: Everyone, class: class},
+		Proposals:   {kind: Proposals, class: proposals, name: r.Origin},
 		Sender:      {kind: Sender, name: r.Origin, pseudonym: r.Sender},
 		Receiver:    {kind: Receiver, name: r.Origin, pseudonym: r.Receiver},
 	}
@@ -88,6 +116,8 @@ type Pool struct {
 	limits   config.Limits
 	holdings map[key]*holding // Bounded by the allotments that are open.
 	spare    []*holding
+	held     [classes]protocol.Amount
+	demand   demand
 	records
 }
 
@@ -114,7 +144,8 @@ const maxProposals = 4096
 
 // Admit decides on a request for some of the free money.
 func (p *Pool) Admit(now protocol.Instant, r Request, free protocol.Amount) Decision {
-	keys := p.keys(&r)
+	keys := p.keys(now, &r)
+	free = p.freeFor(now, keys[Everyone].class, free)
 	var held [kinds]holding
 	var found [kinds]*holding
 	for kind, k := range keys {
@@ -175,6 +206,30 @@ func (p *Pool) judge(now protocol.Instant, r *Request, keys *[kinds]key, held *[
 	}
 	return d
 }
+
+// Room is the most that an origin can expect to get for a payment that may wait, and for a prompt one,
+// whatever its destination and next hop, unless its receiver is suspect.
+func (p *Pool) Room(now protocol.Instant, origin string, free protocol.Amount) (share, prompt protocol.Amount) {
+	if p.limits.Off {
+		return free, free
+	}
+	room := func(class Class) protocol.Amount {
+		limit := percent(p.freeFor(now, class, free), p.percentage(Heavy))
+		if p.held[class] == 0 {
+			return min(limit, free)
+		}
+		// No corridor holds more than its origin, and no destination or next hop more than everyone.
+		own := protocol.Amount(0)
+		if h := p.holdings[key{kind: Origin, class: class, name: origin}]; h != nil {
+			own = h.amount
+		}
+		return max(min(limit-own, 2*limit-p.held[class], free), 0)
+	}
+	return min(room(Brief), room(Long)), room(Prompt)
+}
+
+// Held is what all the open allotments come to.
+func (p *Pool) Held() protocol.Amount { return p.held[Brief] + p.held[Long] + p.held[Prompt] }
 
 // mayPropose bounds what a wallet can set aside without locking anything of its own.
 func (p *Pool) mayPropose(now protocol.Instant, r *Request, k key, h *holding, free protocol.Amount) bool {

@@ -30,7 +30,7 @@ type page struct {
 
 func (t *tally) party(k key) uint64 {
 	data := append(make([]byte, 0, 128), t.secret[:]...)
-	data = binary.BigEndian.AppendUint64(append(data, byte(k.kind)), k.pseudonym)
+	data = binary.BigEndian.AppendUint64(append(data, byte(k.kind), byte(k.class)), k.pseudonym)
 	sum := sha256.Sum256(append(data, k.name...))
 	return binary.BigEndian.Uint64(sum[:])
 }

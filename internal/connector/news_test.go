@@ -1,0 +1,46 @@
+package connector
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/protocol"
+)
+
+func (d *desk) told() protocol.Room { return d.rooms[len(d.rooms)-1] }
+
+func TestAWalletThatStaysWithinItsRoomIsNotRefused(t *testing.T) {
+	d := newDesk(t, vfs.NewMem())
+	if want := (protocol.Room{Ledger: "B", Room: 65536, Share: 32768, Prompt: 32768}); d.told() != want {
+		t.Fatalf("a new watcher was told %+v, and should be told %+v", d.told(), want)
+	}
+	for d.told().Share >= 2 {
+		out := d.told().Share / 2
+		d.propose(1, 2*out+1, out, protocol.OK)
+		if d.proposed > 100 {
+			t.Fatalf("its room never ran out: %+v", d.told())
+		}
+	}
+	if d.told().Prompt < 16384 {
+		t.Fatalf("payments that may wait took the room of prompt ones: %+v", d.told())
+	}
+	d.clock = d.clock.Add(holdTime + time.Millisecond)
+	if d.show("B"); d.told().Share != 32768 {
+		t.Fatalf("the proposals have lapsed, and it was told %+v", d.told())
+	}
+}
+
+func TestASwingingBalanceIsLittleNews(t *testing.T) {
+	d := newDesk(t, vfs.NewMem())
+	for i := range 10_000 {
+		d.clock, d.balance = d.clock.Add(time.Millisecond), money>>(i%8)
+		if d.show("B"); d.told().Room > d.balance {
+			t.Fatalf("%d is free, and the wallet believes %+v", d.balance, d.told())
+		}
+	}
+	if len(d.rooms) > 24 {
+		t.Fatalf("an idle wallet got %d messages in 10 s", len(d.rooms))
+	}
+}
