@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -19,5 +20,5 @@ func (w *Wallet) Inscribe(address, name string, text []byte, done Answer[[]byte]
 		}
 		return &protocol.Void{Slot: protocol.Slot{Payer: account, Key: key}, Note: append([]byte{inscription}, text...)}
 	}
-	read(w, address, ask, done, func(e *protocol.Escrow) { done(e.Note[min(1, len(e.Note)):], nil) })
+	customer.Read(w.home, address, ask, done, func(e *protocol.Escrow) { done(e.Note[min(1, len(e.Note)):], nil) })
 }

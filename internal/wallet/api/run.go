@@ -91,9 +91,11 @@ func newServer(c *config.Node, world node.World, w *wallet.Wallet) (*server, err
 	if s.hooks, err = openHooks(c, world, s.core); err != nil {
 		return nil, err
 	}
-	w.NotifyOffers = s.hooks != nil || c.Wallet.OpenPayments
+	if s.hooks != nil || c.Wallet.OpenPayments {
+		w.NotifyOffers()
+	}
 	if c.Wallet.OpenPayments {
-		w.NeverAutoAccept = openpayments.Ours
+		w.NeverAutoAccept(openpayments.Ours)
 		s.openPayments, err = openpayments.Open(c, world, s.core, s.tokens.actFor)
 	}
 	return s, err

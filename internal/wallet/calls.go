@@ -1,0 +1,69 @@
+package wallet
+
+import (
+	"example.com/relay/client"
+	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/receive"
+	"example.com/relay/internal/wallet/send"
+	"example.com/relay/protocol"
+)
+
+// This file passes the front end's calls to the parts, which describe them.
+
+type (
+	// An Answer is called once, with a result or with a refusal.
+	Answer[T any] = customer.Answer[T]
+	// An OfferChange is news that an offer has begun to wait for its receiver's answer, or has ceased to.
+	OfferChange = receive.OfferChange
+	// A Histogram counts durations.
+	Histogram = send.Histogram
+)
+
+// Refuse makes a named error.
+func Refuse(code protocol.Refusal, format string, args ...any) *client.Error {
+	return customer.Refuse(code, format, args...)
+}
+
+// RefusalOf returns the name of an error, or protocol.OK if it is not a refusal.
+func RefusalOf(err error) protocol.Refusal { return customer.RefusalOf(err) }
+
+// Quote prices an order.
+func (w *Wallet) Quote(in client.Order) (client.Quote, *client.Error) { return w.sender.Quote(in) }
+
+// Pay takes an order, unless it returns a refusal.
+func (w *Wallet) Pay(in client.Order, saved Answer[client.Payment]) *client.Error {
+	return w.sender.Pay(in, saved)
+}
+
+// Payment reads an outgoing payment, at once or when it is final.
+func (w *Wallet) Payment(sender, key string, final bool, done Answer[client.Payment]) {
+	w.sender.Payment(sender, key, final, done)
+}
+
+// Trace reads a payment, and asks each ledger of its latest attempt about its hop.
+func (w *Wallet) Trace(sender, key string, done Answer[client.Payment]) {
+	w.sender.Trace(sender, key, done)
+}
+
+// Offers lists the incoming payments that have no answer yet.
+func (w *Wallet) Offers(address string) []client.Event { return w.receiver.Offers(address) }
+
+// CountOffers is how many Offers would list for an address.
+func (w *Wallet) CountOffers(address string) int { return w.receiver.CountOffers(address) }
+
+// Decide accepts or declines an offer.
+func (w *Wallet) Decide(id protocol.PaymentID, receiver string, accept bool) *client.Error {
+	return w.receiver.Decide(id, receiver, accept)
+}
+
+// AutoAccepts reports whether an account's offers are accepted without asking.
+func (w *Wallet) AutoAccepts(account string) bool { return w.receiver.AutoAccepts(account) }
+
+// SetAutoAccept records a customer's choice for future offers.
+func (w *Wallet) SetAutoAccept(account string, on bool) { w.receiver.SetAutoAccept(account, on) }
+
+// NotifyOffers, if called before the first step, has each OfferChange notified too.
+func (w *Wallet) NotifyOffers() { w.receiver.NotifyOffers = true }
+
+// NeverAutoAccept, if called before the first step, picks by their memos the offers that something else answers.
+func (w *Wallet) NeverAutoAccept(picks func(memo string) bool) { w.receiver.NeverAutoAccept = picks }

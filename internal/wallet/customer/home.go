@@ -1,0 +1,118 @@
+// Package customer has what a wallet's parts share about its customers: the ledger
+// that holds their accounts, and the words in which they are refused.
+package customer
+
+import (
+	"strconv"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/flow"
+	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/node"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+const (
+	// MaxDeadline is how far ahead a payment's deadline may be.
+	MaxDeadline = time.Hour
+	// PageSize is how many escrows we read from our ledger's history at once.
+	PageSize = 200
+	// MaxChores is how many chores of one kind a round does before it looks for new input.
+	MaxChores = 256
+	// MaxReading bounds reads apart from orders. A customer that cannot learn what became
+	// of its orders sends them again.
+	MaxReading = 4096
+)
+
+// Home is the client of the wallet's own ledger, and what we know of the accounts there.
+type Home struct {
+	*ledgerclient.Client
+	out       *node.Outbox
+	now       protocol.Instant
+	numbered  int             // The accounts from 0 up to this are ours.
+	customers map[string]bool // Accounts beyond the numbered ones that we know to be ours.
+	reading   flow.Room       // Reads that our ledger has yet to answer.
+}
+
+// NewHome wraps the client of the wallet's ledger.
+func NewHome(c *config.Node, ledger *ledgerclient.Client, out *node.Outbox) *Home {
+	return &Home{Client: ledger, out: out, numbered: c.Wallet.Customers, customers: map[string]bool{}, reading: flow.Room{Size: MaxReading}}
+}
+
+// SetTime begins a step or a round.
+func (h *Home) SetTime(now protocol.Instant) { h.now = now }
+
+// Reload adopts a new configuration.
+func (h *Home) Reload(c *config.Node) { h.numbered = c.Wallet.Customers }
+
+// Announce tells the front end of a change. A customer resumes from the highest cursor that
+// it has seen, so a change that has come before its turn must not move that.
+func (h *Home) Announce(e *protocol.Escrow, view client.Payment) {
+	h.out.Notify(client.Event{Cursor: min(e.Cursor, h.Cursor()), Payment: view})
+}
+
+// Knows reports whether we know, without asking, that an account is ours to act for.
+func (h *Home) Knows(account string) bool {
+	n, err := strconv.Atoi(account)
+	return h.customers[account] || err == nil && 0 <= n && n < h.numbered && strconv.Itoa(n) == account
+}
+
+// IsCustomer finds out whether an account on our ledger is ours to act for.
+func (h *Home) IsCustomer(asker ledgerclient.Party, account string, done func(bool)) {
+	if h.Knows(account) {
+		done(true)
+		return
+	}
+	h.DoFor(h.now, asker, &protocol.GetBalance{Account: account}, func(r *protocol.Reply) {
+		if r.Refusal == protocol.OK {
+			h.customers[account] = true
+		}
+		done(r.Refusal == protocol.OK)
+	})
+}
+
+// Address is that of an account on our ledger.
+func (h *Home) Address(account string) protocol.Address {
+	return protocol.Address{Ledger: h.Ledger.ID, Account: account}
+}
+
+// Account reads the address of an account on our ledger.
+func (h *Home) Account(address string) (string, *client.Error) {
+	a, err := protocol.ParseAddress(address)
+	if err != nil {
+		return "", Refuse(protocol.Malformed, "%v", err)
+	}
+	if a.Ledger != h.Ledger.ID {
+		return "", Refuse(protocol.UnknownAccount, "this wallet serves %s, not %s", h.Ledger.ID, a.Ledger)
+	}
+	return a.Account, nil
+}
+
+// Read asks our ledger something about an account, and passes on a reply of the right kind.
+func Read[R wire.Value, T any](h *Home, address string, ask func(account string) wire.Value, done Answer[T], use func(R)) {
+	var none T
+	account, refusal := h.Account(address)
+	if refusal != nil && address != "" {
+		done(none, refusal)
+		return
+	}
+	if !h.reading.Fits(account, 1) {
+		done(none, Explain(protocol.Busy, ""))
+		return
+	}
+	h.reading.Take(account, 1)
+	h.Do(h.now, ask(account), func(r *protocol.Reply) {
+		h.reading.Free(account, 1)
+		if body, ok := r.Body.(R); ok {
+			use(body)
+		} else {
+			done(none, Explain(r.Refusal, ""))
+		}
+	})
+}
+
+// Updated is when an escrow last changed.
+func Updated(e *protocol.Escrow) time.Time { return max(e.PreparedAt, e.SettledAt).Time() }

@@ -1,0 +1,69 @@
+package customer
+
+import (
+	"errors"
+	"fmt"
+
+	"example.com/relay/client"
+	"example.com/relay/protocol"
+)
+
+// An Answer is called once, with a result or with a refusal.
+type Answer[T any] func(T, *client.Error)
+
+// Refuse makes a named error.
+func Refuse(code protocol.Refusal, format string, args ...any) *client.Error {
+	return &client.Error{Code: string(code), Message: fmt.Sprintf(format, args...)}
+}
+
+// RefusalOf returns the name of an error, or protocol.OK if it is not a refusal.
+func RefusalOf(err error) protocol.Refusal {
+	if refusal, ok := errors.AsType[*client.Error](err); ok {
+		return protocol.Refusal(refusal.Code)
+	}
+	return protocol.OK
+}
+
+// Explain puts a refusal in plain words. by is who refused, and may be empty.
+func Explain(refusal protocol.Refusal, by string) *client.Error {
+	words := explanations[refusal]
+	if words == "" {
+		words = "refused"
+	}
+	if by != "" {
+		words = by + ": " + words
+	}
+	return &client.Error{Code: string(refusal), Message: words, By: by}
+}
+
+var explanations = map[protocol.Refusal]string{
+	protocol.UnknownLedger:      "no wallet serves the receiver's ledger",
+	protocol.UnknownAccount:     "there is no such account",
+	protocol.NotAuthorized:      "the account is not this wallet's to use",
+	protocol.NotFound:           "there is no such payment",
+	protocol.KeyReused:          "this key was already used for a different order",
+	protocol.InsufficientFunds:  "the sender's balance is too low",
+	protocol.NoRoute:            "no chain of connectors joins the two ledgers",
+	protocol.NoCommittee:        "no route's parties trust enough of the same notaries",
+	protocol.TooExpensive:       "every route costs more than max_cost",
+	protocol.LockTooLong:        "every route within max_cost could lock the money for longer than max_lock_ms after the deadline",
+	protocol.NoSuchPair:         "does not trade between those ledgers",
+	protocol.PriceTooLow:        "asks more than was offered",
+	protocol.NoLiquidity:        "has too little money free on the next ledger",
+	protocol.OverLimit:          "will not tie up more money for this sender, receiver or corridor just now",
+	protocol.UntrustedCommittee: "does not trust the committee",
+	protocol.NoCharter:          "no committee's charter covers the deadline",
+	protocol.TooLittleTime:      "too little time is left",
+	protocol.TooMuchTime:        "the deadline is too far away",
+	protocol.LedgerSlow:         "a ledger on the route is slow or out of reach",
+	protocol.Unavailable:        "a party that the payment needs cannot be reached",
+	protocol.Busy:               "too many payments are under way; try again shortly",
+	protocol.Declined:           "the receiver declined",
+	protocol.Withdrawn:          "the payment was stuck on its way, and was called off",
+	protocol.Stalled:            "took its escrow and did not pass the payment on as agreed",
+	protocol.DeadlinePassed:     "the deadline passed without the receiver's signature",
+	protocol.Expired:            "the deadline passed before any money was locked",
+}
+
+// Explained reports whether we have words of our own for a refusal.
+func Explained(refusal protocol.Refusal) bool { return explanations[refusal] != "" }

@@ -1,0 +1,202 @@
+package market
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/route"
+	"example.com/relay/protocol"
+)
+
+// committees is what we know of them, and those that we have asked for.
+type committees struct {
+	charters protocol.Chartered // Of the committees that we would use.
+	// records has every committee that our ledger knows, trusted or not: a
+	// receipt must outlast a change of trust.
+	records    map[protocol.CommitteeID]*protocol.Committee
+	founding   map[protocol.CommitteeID]*founding
+	provided   bool             // It needs no committee founded ahead.
+	notaryNews protocol.Instant // When a link to a notary was last made or lost.
+
+	formerTrust protocol.Trust
+	formerUntil protocol.Instant
+}
+
+// Record takes the charters that our ledger has shown.
+func (m *Market) Record(charters []protocol.Charter) {
+	for _, c := range charters {
+		m.records[c.Committee.ID()] = &c.Committee
+		m.charters.Add(c, m.listing.Trust)
+	}
+}
+
+// Recorded returns a committee that our ledger knows, or nil.
+func (m *Market) Recorded(id protocol.CommitteeID) *protocol.Committee { return m.records[id] }
+
+// Charter returns the latest charter of a committee that we have trusted, or nil.
+func (m *Market) Charter(id protocol.CommitteeID) *protocol.Charter { return m.charters[id] }
+
+// Check reports whether we would take an escrow under some terms.
+func (m *Market) Check(terms *protocol.Terms) protocol.Refusal {
+	if m.now < m.formerUntil && m.charters.Check(terms, m.formerTrust) == protocol.OK {
+		return protocol.OK
+	}
+	return m.charters.Check(terms, m.listing.Trust)
+}
+
+// Show sends a charter to a peer, unless it has had it on this link.
+func (m *Market) Show(to *Peer, id protocol.CommitteeID, c *protocol.Charter) {
+	if c != nil && to.shown[id] < c.Until {
+		to.shown[id] = c.Until
+		m.out.Send(to.Name, c)
+	}
+}
+
+// A founding is a committee that we have asked for.
+type founding struct{ first, last protocol.Instant }
+
+const (
+	foundAgain   = 500 * time.Millisecond
+	foundingTime = 3 * time.Second // After this, suspect a member and try other notaries.
+)
+
+// Found asks for a committee from a club's notaries. It takes the first 3f+1 in
+// order of key, so that wallets which ask at the same time ask for the same one.
+func (m *Market) Found(club route.Club) {
+	var notaries []*Peer
+	for i, p := range m.notaries {
+		if club.Notaries>>i&1 == 1 {
+			notaries = append(notaries, p)
+		}
+	}
+	for range notaries {
+		members := notaries[:3*club.F+1]
+		committee := m.committeeOf(members)
+		f := m.founding[committee.ID()]
+		if f == nil || m.now.Sub(f.first) > time.Minute {
+			f = &founding{first: m.now}
+			m.founding[committee.ID()] = f
+		}
+		if m.now.Sub(f.first) > foundingTime && len(notaries) > len(members) {
+			notaries = append(notaries[1:], notaries[0])
+			continue
+		}
+		if m.now.Sub(f.last) >= foundAgain {
+			f.last = m.now
+			for _, member := range members {
+				m.out.Send(member.Name, &protocol.Found{Committee: committee})
+			}
+		}
+		return
+	}
+}
+
+// AwaitsQuorum reports whether a committee is short of members that may be just
+// about to come back, as after a power cut. One founded in its place would stay for good.
+func (m *Market) AwaitsQuorum() bool {
+	if m.now.Sub(max(m.started, m.notaryNews)).Abs() > foundingTime {
+		return false
+	}
+	up, _ := m.notariesUp()
+	for _, charter := range m.charters {
+		members := route.ClubOf(protocol.Trust{Notaries: charter.Committee.Members}, m.listing.Trust.Notaries)
+		if bits.OnesCount64(members.Notaries&up) < charter.Committee.Quorum() {
+			return true
+		}
+	}
+	return false
+}
+
+// LacksCommittee reports whether a first committee is still to be founded ahead.
+func (m *Market) LacksCommittee() bool {
+	return m.config.Wallet.FoundAhead && m.surveyed && !m.provided && len(m.charters) == 0
+}
+
+// foundAhead asks for a first committee before any payment needs it. Founding
+// takes every member, so it is best done while all are up: with no notary to
+// spare, one that died before the first payment would stop atomic mode.
+func (m *Market) foundAhead() {
+	if !m.LacksCommittee() {
+		return
+	}
+	for _, p := range m.listers {
+		if p.Role != config.Wallet || p.listing == nil || p.Name == m.config.Name {
+			continue
+		}
+		o := Order{Receiver: protocol.Address{Ledger: p.Ledger}, Amount: 1, MaxCost: protocol.MaxAmount}
+		if plan := m.Search(&o, protocol.Atomic, m.now, func(*Edge, protocol.Amount) bool { return true }); plan != nil {
+			m.Found(plan.Club)
+			m.out.WakeAt(m.now.Add(foundAgain))
+			m.provided = m.now.Sub(m.started).Abs() > 3*foundingTime // Payments will ask again.
+			return
+		}
+	}
+	m.provided = true
+}
+
+func (m *Market) committeeOf(members []*Peer) (c protocol.Committee) {
+	for _, member := range members {
+		c.Members = append(c.Members, member.Key)
+	}
+	slices.SortFunc(c.Members, protocol.PublicKey.Compare)
+	for old := m.charters[c.ID()]; old != nil && old.Until < m.now.Add(customer.MaxDeadline); old = m.charters[c.ID()] {
+		c.Generation++ // That one has stopped renewing.
+	}
+	return c
+}
+
+func (m *Market) chartered(p *Peer, msg *protocol.Charters) {
+	if p.Role != config.Notary {
+		return
+	}
+	if !p.linked {
+		m.notaryNews = m.now
+	}
+	p.willing, p.draining, p.behind = msg.Willing, msg.Draining, msg.Behind
+	m.setLinked(p, true)
+	for _, charter := range msg.Charters {
+		m.shown(p, charter)
+	}
+}
+
+// shown takes a charter from a peer, unless that has just wasted our time with a forgery.
+func (m *Market) shown(p *Peer, c protocol.Charter) {
+	if m.now.Sub(p.forged).Abs() > time.Second && m.charters.Add(c, m.listing.Trust) {
+		p.forged = m.now
+	}
+}
+
+func (m *Market) notariesUp() (up, willing uint64) {
+	for i, p := range m.notaries {
+		if p != nil && p.linked {
+			up |= 1 << i
+			if p.willing {
+				willing |= 1 << i
+			}
+		}
+	}
+	return up, willing
+}
+
+func (m *Market) notariesLeaving() (leaving uint64) {
+	for i, p := range m.notaries {
+		if p == nil || p.draining {
+			leaving |= 1 << i
+		}
+	}
+	return leaving
+}
+
+// NotariesBehind reports whether so many say so that one of them must be honest.
+func (m *Market) NotariesBehind() bool {
+	behind := 0
+	for _, p := range m.notaries {
+		if p != nil && p.linked && p.behind {
+			behind++
+		}
+	}
+	return behind > m.listing.Trust.F
+}

@@ -1,0 +1,14 @@
+package market
+
+import (
+	"example.com/relay/protocol"
+)
+
+const (
+	ListingBurst = listingBurst
+	MaxInquiry   = maxInquiry
+	FirstPenalty = firstPenalty
+	FoundingTime = foundingTime
+)
+
+func (m *Market) Charters() protocol.Chartered { return m.charters }

@@ -1,0 +1,84 @@
+package market
+
+import (
+	"slices"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/flow"
+	"example.com/relay/internal/wallet/route"
+	"example.com/relay/protocol"
+)
+
+// A new listing costs a signature check and a new graph, so a peer may have only so many read.
+const (
+	listingRate  = 10
+	listingBurst = 32
+)
+
+// listings are those that have come too fast. Only a peer's latest waits, and it is never
+// dropped. The latest is the last to come on its link, whatever its clock says.
+type listings struct {
+	limit   flow.Limit // By their lister.
+	hearsay flow.Limit // By the wallet that passes them on.
+	waiting []*Peer
+
+	inquiries flow.Limit       // By the wallet that asks.
+	asked     protocol.Instant // When we last looked for connectors to ask about. Zero if none is unknown.
+}
+
+func newListings() listings {
+	return listings{
+		limit: flow.Limit{PerSecond: listingRate, Burst: listingBurst}, hearsay: flow.Limit{PerSecond: listingRate, Burst: maxInquiry},
+		inquiries: flow.Limit{PerSecond: 1, Burst: 2 * inquiryCost},
+	}
+}
+
+func wellFormed(l *protocol.Listing) bool {
+	return len(l.Pairs) <= protocol.MaxPairs && len(l.Trust.Notaries) <= protocol.MaxNotaries
+}
+
+func (m *Market) listed(p *Peer, l *protocol.Listing) {
+	if p.Role == config.Notary || !wellFormed(l) {
+		return
+	}
+	m.setLinked(p, true)
+	waiting := p.unread != nil
+	p.unread = l
+	if !waiting && !m.readListing(p) {
+		m.listings.waiting = append(m.listings.waiting, p)
+	}
+}
+
+// ReadListings reads those whose turn has come.
+func (m *Market) ReadListings() {
+	all := &m.listings
+	all.waiting = slices.DeleteFunc(all.waiting, m.readListing)
+	for _, p := range all.waiting {
+		m.out.WakeAt(m.now.Add(all.limit.Wait(m.now, p.Name, 1) + time.Millisecond))
+	}
+}
+
+// readListing reads a peer's latest listing, and reports false if that must wait.
+func (m *Market) readListing(p *Peer) bool {
+	l := p.unread
+	repeated := p.listing != nil && p.listing.Signature == l.Signature // We asked again.
+	if !repeated && !m.listings.limit.Allow(m.now, p.Name, 1) {
+		return false
+	}
+	p.unread = nil
+	if repeated || m.adopt(p, l) {
+		p.firstHand = true
+		clear(p.shown) // It may have dropped a charter that it now trusts.
+	}
+	return true
+}
+
+// adopt takes a listing if its lister signed it.
+func (m *Market) adopt(p *Peer, l *protocol.Listing) bool {
+	if !p.Key.Signed(l.Statement(), l.Signature) {
+		return false
+	}
+	p.listing, p.club, m.edges = l, route.ClubOf(l.Trust, m.listing.Trust.Notaries), nil
+	return true
+}

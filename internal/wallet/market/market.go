@@ -1,0 +1,218 @@
+// Package market is what a wallet knows of the other firms: their listings, their conduct
+// and the committees. It finds the routes that payments take.
+package market
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet/route"
+	"example.com/relay/protocol"
+)
+
+// A Market is what a wallet knows of the other firms.
+type Market struct {
+	config  *config.Node
+	home    *config.Ledger
+	out     *node.Outbox
+	now     protocol.Instant
+	started protocol.Instant
+	listing *protocol.Listing // Our own.
+
+	peers    map[string]*Peer
+	listers  []*Peer // Connectors and wallets, in the directory's order.
+	notaries []*Peer // Those we trust, in the order of our trust. Nil if not in the directory.
+	unheard  int
+	surveyed bool // It has heard from everyone, whoever has gone since.
+
+	listings listings
+	edges    *route.Graph[*Peer] // Nil when a price list has changed.
+	committees
+}
+
+// New starts watching every connector, wallet and trusted notary.
+func New(c *config.Node, out *node.Outbox, now protocol.Instant) *Market {
+	m := &Market{config: c, home: c.Network.Ledger(c.Self().Ledger), out: out, now: now, started: now, listings: newListings()}
+	m.charters, m.records = protocol.Chartered{}, map[protocol.CommitteeID]*protocol.Committee{}
+	m.list(c.Trust.Keys())
+	m.survey()
+	return m
+}
+
+func (m *Market) list(trust protocol.Trust) {
+	m.listing = &protocol.Listing{Issued: m.now, Trust: trust}
+	m.listing.Signature = m.config.Key.Sign(m.listing.Statement())
+}
+
+// SetTime begins a step or a round.
+func (m *Market) SetTime(now protocol.Instant) { m.now = now }
+
+// Step takes any input from a peer, and acts on those that are for the market.
+func (m *Market) Step(p *Peer, input any) {
+	p.silent = false
+	switch msg := input.(type) {
+	case node.Down:
+		clear(p.shown)
+		m.watch(p)
+	case *protocol.Listing:
+		m.listed(p, msg)
+	case *protocol.Inquiry:
+		m.inquired(p, msg)
+	case *protocol.Hearsay:
+		m.overheard(p, msg)
+	case *protocol.Charters:
+		m.chartered(p, msg)
+	case *protocol.WatchListing:
+		m.out.Send(p.Name, m.listing)
+	case *protocol.Charter:
+		m.shown(p, *msg)
+	}
+}
+
+// Unlink notes that the link to a peer is down, and reports whether that is news.
+func (m *Market) Unlink(p *Peer) bool {
+	if !p.linked {
+		return false
+	}
+	m.setLinked(p, false)
+	if p.Role == config.Notary {
+		m.notaryNews = m.now
+	}
+	return true
+}
+
+// Ready ends a round.
+func (m *Market) Ready() {
+	m.foundAhead()
+	m.inquire()
+}
+
+// trustGrace is how long after a change of trust we still take an escrow under
+// the old one: we may have agreed to it a moment before.
+const trustGrace = 5 * time.Second
+
+// Reload adopts a new directory and trust, and returns the peers that have left.
+func (m *Market) Reload(c *config.Node) (gone []*Peer) {
+	m.config, m.home = c, c.Network.Ledger(m.home.ID)
+	trust, old := c.Trust.Keys(), m.listing.Trust
+	changed := !trust.Equal(old)
+	if changed {
+		m.formerTrust, m.formerUntil = old, m.now.Add(trustGrace)
+		m.list(trust)
+	}
+	known := m.peers
+	m.survey()
+	for _, p := range m.listers {
+		if p.listing != nil {
+			p.club = route.ClubOf(p.listing.Trust, trust.Notaries)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(known)) {
+		switch p := known[name]; {
+		case m.peers[name] == nil:
+			p.linked, gone = false, append(gone, p)
+		case changed && p.Role == config.Wallet:
+			m.out.Send(name, m.listing)
+		case changed && p.Role == config.Notary:
+			m.watch(p) // For the charters that we would not keep before.
+		}
+	}
+	return gone
+}
+
+// Peer returns a connector, a wallet or a trusted notary, or nil.
+func (m *Market) Peer(name string) *Peer { return m.peers[name] }
+
+// Unheard is the number of peers that have not answered on their present links.
+func (m *Market) Unheard() int { return m.unheard }
+
+// surveyTime is how long a starting wallet waits for price lists before it
+// routes with those that it has.
+const surveyTime = 2 * time.Second
+
+// Surveyed reports whether we know enough to route.
+func (m *Market) Surveyed() bool { return m.surveyed || m.now.Sub(m.started).Abs() > surveyTime }
+
+// Troubles names the peers that are out of reach, and those that some sender avoids.
+func (m *Market) Troubles(now protocol.Instant) (unheard, avoiding []string) {
+	unheard, avoiding = []string{}, []string{}
+	for _, member := range m.config.Network.Members {
+		if p := m.peers[member.Name]; p != nil && !p.Reachable() {
+			unheard = append(unheard, p.Name)
+		} else if p != nil && p.Avoided(now, p.witness) {
+			avoiding = append(avoiding, p.Name)
+		}
+	}
+	return unheard, avoiding
+}
+
+// survey meets the directory's members, and keeps what it knows of those that it has met.
+func (m *Market) survey() {
+	network, known := m.config.Network, m.peers
+	m.peers, m.founding = map[string]*Peer{}, map[protocol.CommitteeID]*founding{}
+	m.listers, m.edges, m.unheard, m.listings.asked = nil, nil, 0, m.now
+	meet := func(member *config.Member) *Peer {
+		p := known[member.Name]
+		if p == nil {
+			p = &Peer{Member: member, shown: map[protocol.CommitteeID]protocol.Instant{}, rooms: map[Lane]room{}}
+			m.watch(p)
+		}
+		m.peers[p.Name], p.Member = p, member
+		if !p.linked {
+			m.unheard++
+		}
+		return p
+	}
+	for i := range network.Members {
+		if member := &network.Members[i]; member.Role == config.Connector || member.Role == config.Wallet {
+			m.listers = append(m.listers, meet(member))
+		}
+	}
+	m.notaries = make([]*Peer, len(m.listing.Trust.Notaries))
+	for i, key := range m.listing.Trust.Notaries {
+		if member := network.Holder(key); member != nil && member.Role == config.Notary {
+			m.notaries[i] = meet(member)
+		}
+	}
+}
+
+func (m *Market) watch(p *Peer) {
+	if p.Role == config.Notary {
+		m.out.Send(p.Name, &protocol.WatchCharters{})
+	} else {
+		m.out.Send(p.Name, &protocol.WatchListing{})
+	}
+}
+
+func (m *Market) setLinked(p *Peer, linked bool) {
+	if linked && !p.linked {
+		m.unheard--
+		m.surveyed = m.surveyed || m.unheard == 0
+	} else if p.linked && !linked {
+		m.unheard++
+	}
+	p.linked = linked
+}
+
+func (m *Market) graph() *route.Graph[*Peer] {
+	network := m.config.Network
+	if m.edges != nil {
+		return m.edges
+	}
+	m.edges = new(route.Graph[*Peer])
+	for _, p := range m.listers {
+		// A connector's accounts have its name, so it must have one that an account can.
+		if p.Role != config.Connector || p.listing == nil || !protocol.ValidName(p.Name) || p.Name == protocol.Mint {
+			continue
+		}
+		for _, pair := range p.listing.Pairs {
+			if network.Ledger(pair.From) != nil && network.Ledger(pair.To) != nil && 0 <= pair.Gap && pair.Gap <= config.LongestLock {
+				m.edges.Add(route.Edge[*Peer]{Connector: p, Pair: pair, Club: p.club})
+			}
+		}
+	}
+	return m.edges
+}

@@ -1,0 +1,536 @@
+// Package receive is the part of a wallet that offers incoming payments to its customers,
+// and gives their answers to the notaries or the ledger.
+package receive
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/flow"
+	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/market"
+	"example.com/relay/protocol"
+)
+
+const (
+	// An offer still open after arrivalTime is reported to its sender, which
+	// would otherwise go looking for it.
+	arrivalTime = 300 * time.Millisecond
+	submitAgain = 500 * time.Millisecond
+	// Near the deadline the first few repeats come sooner, but no sooner than submitSoonest.
+	lastChances   = 2
+	submitSoonest = 100 * time.Millisecond
+	// With less time than this to the deadline, every notary gets the signature at once.
+	hurry = 2 * time.Second
+	// verdictTime is how long a committee may take, before its ledger's own delays.
+	verdictTime = 1500 * time.Millisecond
+
+	// A notary allows us only so many answers. We keep within that, so that it is we who choose whose wait.
+	submitRate  = 10_000
+	submitBurst = 25_000
+
+	maxHandingBack = 4096 // For one payer and origin.
+)
+
+// A Receiver has the payments that are on their way to a wallet's customers.
+type Receiver struct {
+	// NeverAutoAccept, if set before the first step, picks by their memos the
+	// offers that something else answers.
+	NeverAutoAccept func(memo string) bool
+	// NotifyOffers, if set before the first step, has each OfferChange notified too.
+	NotifyOffers bool
+
+	config  *config.Node
+	out     *node.Outbox
+	now     protocol.Instant
+	home    *customer.Home
+	market  *market.Market
+	postbox *protocol.Postbox
+	rebuilt bool // We have seen every escrow that was held when we started.
+
+	offers      map[protocol.PaymentID]*offer
+	undecided   map[string]map[*offer]bool // By receiver.
+	offerTimers node.Timers[*offer]
+	// chores are the signatures, submissions and reports that others can cause in bulk, by origin and sender.
+	chores     flow.Queue[func()]
+	submits    flow.Limit
+	origins    origins
+	autoAccept map[string]bool // The customers who have chosen.
+	ended      map[client.State]uint64
+}
+
+// New returns a receiver that knows of no payment.
+func New(c *config.Node, out *node.Outbox, home *customer.Home, m *market.Market, postbox *protocol.Postbox) *Receiver {
+	return &Receiver{
+		config: c, out: out, home: home, market: m, postbox: postbox,
+		offers: map[protocol.PaymentID]*offer{}, undecided: map[string]map[*offer]bool{},
+		submits: flow.Limit{PerSecond: submitRate, Burst: submitBurst}, origins: origins{},
+		autoAccept: map[string]bool{}, ended: map[client.State]uint64{},
+	}
+}
+
+// SetTime begins a step or a round.
+func (r *Receiver) SetTime(now protocol.Instant) { r.now = now }
+
+// Reload adopts a new configuration.
+func (r *Receiver) Reload(c *config.Node) { r.config = c }
+
+// CaughtUp says that Changed has had every escrow that was held when we started.
+func (r *Receiver) CaughtUp() { r.rebuilt = true }
+
+// Step takes any input from a peer, and acts on those that are for a receiver.
+func (r *Receiver) Step(from *market.Peer, input any) {
+	switch m := input.(type) {
+	case *protocol.Invite:
+		r.invited(from, m)
+	case *protocol.Withdraw:
+		r.withdraw(from, m)
+	}
+}
+
+// Ready ends a round, and returns when the next timer falls due, or zero.
+func (r *Receiver) Ready() protocol.Instant {
+	r.attendOffers()
+	return r.offerTimers.Next()
+}
+
+// Idle reports whether every answer that we have given has been settled.
+func (r *Receiver) Idle() bool {
+	return r.chores.Len() == 0 && !slices.ContainsFunc(slices.Collect(maps.Values(r.offers)), (*offer).answering)
+}
+
+// Counts returns the number of open offers, and of those that have ended in each state.
+func (r *Receiver) Counts() (open int, ended map[client.State]uint64) {
+	return len(r.offers), maps.Clone(r.ended)
+}
+
+// An offer is an incoming payment whose escrow we have read from our ledger, or
+// one that its sender has withdrawn before it came.
+type offer struct {
+	id     protocol.PaymentID
+	origin string
+	terms  protocol.Terms
+	protocol.Invitation
+	escrow *protocol.Escrow // Nil if withdrawn before it arrived.
+
+	answer    *protocol.Submit // Nil until the receiver has decided.
+	answered  protocol.Instant
+	overdue   bool
+	submits   int
+	reported  bool
+	declining bool // It is withdrawn, and our decline is waiting for its turn.
+	wake      protocol.Instant
+}
+
+func (o *offer) sender() string { return o.Details.Sender.Account }
+
+// party is whose turn an offer's requests to our ledger take.
+func (o *offer) party() ledgerclient.Party {
+	return ledgerclient.Party{Member: o.origin, Account: o.sender()}
+}
+
+func (r *Receiver) invited(from *market.Peer, m *protocol.Invite) {
+	answer := func(refusal protocol.Refusal) { r.out.Send(from.Name, &protocol.Answer{Tag: m.Tag, Refusal: refusal}) }
+	origin, sender := r.origins.of(from.Name), m.Details.Sender.Account
+	switch refusal := r.acceptable(from.Name, &m.Terms, &m.Details, m.Expiry); {
+	case refusal != protocol.OK:
+		answer(refusal)
+	case m.Terms.Deadline <= r.now:
+		answer(protocol.TooLittleTime)
+	case !r.rebuilt || r.home.Slow(r.now):
+		answer(protocol.LedgerSlow)
+	case origin.backlogged(m.Terms.Committee, sender):
+		answer(protocol.Unavailable)
+	case r.home.Knows(m.Details.Receiver.Account):
+		answer(protocol.OK)
+	case !origin.lookups.Fits(sender, 1):
+		answer(protocol.Busy)
+	default:
+		origin.lookups.Take(sender, 1)
+		r.home.IsCustomer(ledgerclient.Party{Member: from.Name, Account: sender}, m.Details.Receiver.Account, func(ours bool) {
+			origin.lookups.Free(sender, 1)
+			if ours {
+				answer(protocol.OK)
+			} else {
+				answer(protocol.UnknownAccount)
+			}
+		})
+	}
+}
+
+// acceptable checks a payment when it is proposed, and again when its escrow arrives.
+func (r *Receiver) acceptable(origin string, terms *protocol.Terms, d *protocol.Details, expiry protocol.Instant) protocol.Refusal {
+	switch {
+	case !r.genuine(origin, terms, d):
+		return protocol.BadTerms
+	case terms.Receiver != r.config.Key.Public() || d.Receiver.Ledger != r.home.Ledger.ID:
+		return protocol.WrongReceiver
+	case terms.Mode == protocol.Universal && expiry.Sub(terms.Deadline) < r.home.Ledger.Bounds().Worst():
+		return protocol.TooLittleTime
+	case terms.Deadline.Sub(r.now) > customer.MaxDeadline+time.Minute:
+		return protocol.TooMuchTime
+	}
+	return r.market.Check(terms)
+}
+
+// genuine reports whether details belong to the terms, and come from the
+// wallet of the sender that they name.
+func (r *Receiver) genuine(origin string, terms *protocol.Terms, d *protocol.Details) bool {
+	sender := r.market.WalletOf(d.Sender.Ledger)
+	return sender != nil && sender.Name == origin && terms.Details == d.Digest() && d.Amount.Valid() &&
+		protocol.ValidName(d.Sender.Account) && protocol.ValidName(d.Receiver.Account) && len(d.Memo) <= protocol.MaxMemo
+}
+
+// invitationIn returns nil unless the escrow is the last hop of a payment to one
+// of our customers, just as its sender meant it to be.
+func (r *Receiver) invitationIn(e *protocol.Escrow) *protocol.Invitation {
+	origin, in := r.market.Peer(e.Route.Origin), new(protocol.Invitation)
+	if origin == nil || len(e.Route.Letters) != 1 || e.State == protocol.Voided || !r.postbox.Open(origin.Key, e, in) {
+		return nil
+	}
+	d := &in.Details
+	if !r.genuine(origin.Name, &e.Terms, d) || d.Receiver != r.home.Address(e.Payee) || d.Amount != e.Amount {
+		return nil
+	}
+	return in
+}
+
+// Changed acts on a change to an escrow, if it pays one of our customers.
+func (r *Receiver) Changed(e *protocol.Escrow) {
+	if e.Route.Origin == "" {
+		return // The ledger shows a route only to the payee.
+	}
+	id, in := e.Terms.ID(), r.invitationIn(e)
+	o := r.offers[id]
+	mine := o != nil && o.escrow != nil && o.escrow.ID == e.ID
+	if e.State != protocol.Prepared {
+		if mine {
+			delete(r.offers, id)
+			in = &o.Invitation // The letter no longer opens if its origin has changed its key, or left.
+			r.unlistOffer(o)
+		}
+		if mine && o.overdue {
+			r.origins.of(o.origin).countOverdue(o, -1)
+		}
+		if in != nil {
+			view := r.incoming(e, in)
+			r.ended[view.State]++
+			r.home.Announce(e, view)
+		}
+		return
+	}
+	switch {
+	case mine:
+	case in == nil || o != nil && (o.escrow != nil || o.answer != nil || o.declining) || r.acceptable(e.Route.Origin, &e.Terms, &in.Details, e.Expiry) != protocol.OK:
+		r.handBack(e)
+	default:
+		if o != nil { // It was being withdrawn, and has come ahead of the bar.
+			r.forgetWithdrawn(o)
+		}
+		escrow := *e
+		o = &offer{id: id, origin: e.Route.Origin, terms: e.Terms, Invitation: *in, escrow: &escrow}
+		r.offers[id] = o
+		r.remindAfter(arrivalTime, o)
+		r.home.Announce(e, r.incoming(e, in))
+		if r.AutoAccepts(e.Payee) && (r.NeverAutoAccept == nil || !r.NeverAutoAccept(in.Details.Memo)) {
+			r.inTurn(o, func() { r.acceptUnasked(o) })
+		} else {
+			r.listOffer(o)
+		}
+	}
+}
+
+func (r *Receiver) acceptUnasked(o *offer) {
+	if r.Decide(o.id, "", true) != nil && o.answer == nil {
+		r.listOffer(o) // It is too late to accept, but the receiver may still decline.
+	}
+}
+
+// AutoAccepts reports whether an account's offers are accepted without asking.
+func (r *Receiver) AutoAccepts(account string) bool {
+	if on, chosen := r.autoAccept[account]; chosen {
+		return on
+	}
+	return r.config.Wallet.AutoAccept
+}
+
+// SetAutoAccept records a customer's choice for future offers.
+func (r *Receiver) SetAutoAccept(account string, on bool) { r.autoAccept[account] = on }
+
+// Offers lists the incoming payments that have no answer yet, oldest first: those to
+// one address, or all if it is empty. A customer's call must not cost a look at everyone's.
+func (r *Receiver) Offers(address string) []client.Event {
+	var events []client.Event
+	list := func(offers map[*offer]bool) {
+		for o := range offers {
+			events = append(events, client.Event{Cursor: o.escrow.Cursor, Payment: r.incoming(o.escrow, &o.Invitation)})
+		}
+	}
+	if address == "" {
+		for _, offers := range r.undecided {
+			list(offers)
+		}
+	} else if account, refusal := r.home.Account(address); refusal == nil {
+		list(r.undecided[account])
+	}
+	slices.SortFunc(events, func(a, b client.Event) int { return cmp.Compare(a.Cursor, b.Cursor) })
+	return events
+}
+
+// CountOffers is how many Offers would list for an address.
+func (r *Receiver) CountOffers(address string) int {
+	receiver, _ := protocol.ParseAddress(address)
+	return len(r.undecided[receiver.Account])
+}
+
+// An OfferChange is news that an offer has begun to wait for its receiver's answer, or has ceased to.
+// It spares those who follow every offer from listing them all again, which dust would make slow.
+type OfferChange struct {
+	client.Event
+	Waiting bool
+}
+
+func (r *Receiver) notifyOffer(o *offer, waiting bool) {
+	if r.NotifyOffers {
+		r.out.Notify(OfferChange{client.Event{Cursor: o.escrow.Cursor, Payment: r.incoming(o.escrow, &o.Invitation)}, waiting})
+	}
+}
+
+func (r *Receiver) listOffer(o *offer) {
+	r.notifyOffer(o, true)
+	receiver := o.Details.Receiver.Account
+	if r.undecided[receiver] == nil {
+		r.undecided[receiver] = map[*offer]bool{}
+	}
+	r.undecided[receiver][o] = true
+}
+
+func (r *Receiver) unlistOffer(o *offer) {
+	receiver := o.Details.Receiver.Account
+	if !r.undecided[receiver][o] {
+		return
+	}
+	r.notifyOffer(o, false)
+	delete(r.undecided[receiver], o)
+	if len(r.undecided[receiver]) == 0 {
+		delete(r.undecided, receiver)
+	}
+}
+
+// Decide accepts or declines an offer, which must be to the receiver's address
+// unless that is empty.
+func (r *Receiver) Decide(id protocol.PaymentID, receiver string, accept bool) *client.Error {
+	o, bounds := r.offers[id], r.home.Ledger.Bounds()
+	switch {
+	case o == nil || o.escrow == nil || receiver != "" && receiver != o.Details.Receiver.String():
+		return customer.Refuse(protocol.NotFound, "there is no such offer, or it has ended")
+	case o.answer != nil && o.answer.Accept != accept:
+		return customer.Refuse(protocol.KeyReused, "this offer already has the opposite answer")
+	case o.answer != nil:
+	case accept && o.terms.Mode == protocol.Universal && o.escrow.Expiry.Sub(r.now) < bounds.Message+bounds.Skew:
+		return customer.Refuse(protocol.TooLittleTime, "the escrow would expire before the signature reached it")
+	default:
+		// In atomic mode it is for the notaries, not our clock, to say what is too late.
+		r.decide(o, accept, protocol.Declined)
+	}
+	return nil
+}
+
+func (r *Receiver) decide(o *offer, accept bool, orElse protocol.Refusal) {
+	statement := o.id.Acceptance()
+	if !accept {
+		statement = o.id.Decline()
+		r.out.Send(o.origin, &protocol.Progress{Payment: o.id, Refusal: orElse})
+	}
+	ledgers := o.Ledgers
+	if home := r.home.Ledger.ID; !fitToSubmit(ledgers) || !slices.Contains(ledgers, home) {
+		ledgers = []string{home} // The sender must not be able to keep the verdict from us.
+	}
+	o.answer = &protocol.Submit{Terms: o.terms, Accept: accept, Signature: r.config.Key.Sign(statement), Ledgers: ledgers}
+	o.answered = r.now
+	r.unlistOffer(o)
+	switch {
+	case o.terms.Mode == protocol.Atomic:
+		r.submit(o)
+	case accept:
+		r.home.DoFor(r.now, o.party(), &protocol.Claim{Escrow: o.escrow.ID, Signature: o.answer.Signature}, nil)
+	case o.escrow != nil:
+		r.handBack(o.escrow)
+	}
+}
+
+// submit sends the receiver's answer to every member of the committee. The first
+// passes it on to the others, so as a rule their own copies can wait for company.
+func (r *Receiver) submit(o *offer) {
+	r.submits.Charge(r.now, "", 1)
+	for i, key := range r.market.Charter(o.terms.Committee).Committee.Members {
+		member := r.config.Network.Holder(key)
+		if member == nil {
+			continue
+		}
+		if i == 0 || o.terms.Deadline.Sub(r.now) < hurry {
+			r.out.Send(member.Name, o.answer)
+		} else {
+			r.out.SendLazily(member.Name, o.answer)
+		}
+	}
+	if o.escrow != nil {
+		// Notaries that are behind must not be buried in repeats.
+		wait := submitAgain << min(o.submits, 3)
+		if left := o.terms.Deadline.Sub(r.now); o.submits < lastChances && left > 2*submitSoonest {
+			wait = min(wait, left/2) // A link may have ended with it, and a repeat must still be in time.
+		}
+		r.remindAfter(wait, o)
+		o.submits++
+	}
+}
+
+// handBack is charged first to the escrow's payer, since that can name any origin.
+// It is a courtesy: an escrow that we leave alone expires.
+func (r *Receiver) handBack(e *protocol.Escrow) {
+	party := ledgerclient.Party{Member: e.Payer, Account: e.Route.Origin}
+	if e.Terms.Mode == protocol.Universal && r.home.Queued(party.Member, party.Account) < maxHandingBack {
+		r.home.DoFor(r.now, party, &protocol.HandBack{Escrow: e.ID}, nil)
+	}
+}
+
+// fitToSubmit reports whether we can keep a sender's list of ledgers, and send it to every notary.
+func fitToSubmit(ledgers []string) bool {
+	invalid := func(ledger string) bool { return !protocol.ValidName(ledger) }
+	return len(ledgers) <= protocol.MaxHops && !slices.ContainsFunc(ledgers, invalid)
+}
+
+func (r *Receiver) withdraw(peer *market.Peer, m *protocol.Withdraw) {
+	from, sender := peer.Name, m.Invitation.Details.Sender.Account
+	origin := r.origins.of(from)
+	expiry := m.Terms.Deadline.Add(r.home.Ledger.Bounds().Worst())
+	if !r.rebuilt || !fitToSubmit(m.Invitation.Ledgers) || r.acceptable(from, &m.Terms, &m.Invitation.Details, expiry) != protocol.OK ||
+		!origin.mayWithdraw(r.now, sender) {
+		return
+	}
+	id := m.Terms.ID()
+	switch o := r.offers[id]; {
+	case o != nil && o.escrow != nil && (o.answer == nil || o.answer.Accept):
+		r.out.Send(from, &protocol.Progress{Payment: id}) // It has arrived, so the choice is the receiver's.
+	case o != nil && o.escrow == nil && o.answer != nil:
+		r.declineWithdrawn(o)
+	case o == nil && r.now < m.Terms.Deadline && origin.withdrawn.Fits(sender, 1) && origin.barring.Fits(sender, 1):
+		r.bar(origin, &offer{id: id, origin: from, terms: m.Terms, Invitation: m.Invitation})
+	}
+}
+
+// bar has the ledger keep our promise before we give it. We could forget it
+// in a restart, and then offer a payment that we had declined.
+func (r *Receiver) bar(origin *origin, o *offer) {
+	r.offers[o.id] = o
+	origin.withdrawn.Take(o.sender(), 1)
+	origin.barring.Take(o.sender(), 1)
+	r.home.DoFor(r.now, o.party(), &protocol.Bar{Terms: o.terms}, func(reply *protocol.Reply) {
+		origin.barring.Free(o.sender(), 1)
+		switch {
+		case r.offers[o.id] != o: // The escrow came first.
+		case reply.Refusal == protocol.OK:
+			r.remindAfter(o.terms.Deadline.Add(2*protocol.BarTime).Sub(r.now), o) // No sooner: a timer would outlive a refusal.
+			r.declineWithdrawn(o)
+		default:
+			r.forgetWithdrawn(o)
+		}
+	})
+}
+
+func (r *Receiver) declineWithdrawn(o *offer) {
+	if !o.declining {
+		o.declining = true
+		r.inTurn(o, func() {
+			o.declining = false
+			r.decide(o, false, protocol.Withdrawn)
+		})
+	}
+}
+
+func (r *Receiver) forgetWithdrawn(o *offer) {
+	delete(r.offers, o.id)
+	r.origins.of(o.origin).withdrawn.Free(o.sender(), 1)
+}
+
+// inTurn does a chore for an offer in its sender's turn, unless the offer has ended by then.
+func (r *Receiver) inTurn(o *offer, chore func()) {
+	r.chores.Push(func() {
+		if r.offers[o.id] == o {
+			chore()
+		}
+	}, 1, o.origin, o.sender())
+}
+
+// attendOffers does a round's worth of chores, as far as our rate limit with the notaries goes.
+func (r *Receiver) attendOffers() {
+	for o := range r.offerTimers.Due(r.now) {
+		if r.offers[o.id] == o {
+			r.inTurn(o, func() { r.remind(o) })
+		}
+	}
+	if r.chores.Len() > 0 && r.submits.Wait(r.now, "", 0) == 0 {
+		for range min(r.chores.Len(), customer.MaxChores) {
+			chore, _ := r.chores.Pop()
+			chore()
+		}
+	}
+	if r.chores.Len() > 0 {
+		r.out.WakeAt(r.now.Add(r.submits.Wait(r.now, "", 0).Round(time.Microsecond) + time.Microsecond))
+	}
+}
+
+func (r *Receiver) remindAfter(d time.Duration, o *offer) {
+	o.wake = r.now.Add(d)
+	r.offerTimers.Add(o.wake, o)
+}
+
+func (r *Receiver) remind(o *offer) {
+	switch {
+	case o.wake > r.now:
+	case o.escrow == nil:
+		r.forgetWithdrawn(o)
+	default:
+		claiming := o.answer != nil && o.terms.Mode == protocol.Universal
+		if !o.reported && !claiming {
+			o.reported = true
+			r.out.SendLazily(o.origin, &protocol.Progress{Payment: o.id, Answered: o.answer != nil})
+		}
+		if o.answer != nil && !claiming {
+			if !o.overdue && r.now.Sub(o.answered) > verdictTime+r.home.Ledger.Bounds().Worst() {
+				o.overdue = true
+				r.origins.of(o.origin).countOverdue(o, 1)
+			}
+			r.submit(o)
+		}
+	}
+}
+
+func (r *Receiver) incoming(e *protocol.Escrow, in *protocol.Invitation) client.Payment {
+	d := &in.Details
+	states := [...]client.State{
+		protocol.Prepared: client.Offered, protocol.Executed: client.Paid, protocol.Refunded: client.Refunded,
+	}
+	return client.Payment{
+		ID: e.Terms.ID().String(), Incoming: true, State: states[e.State],
+		Sender: d.Sender.String(), Receiver: d.Receiver.String(), Amount: int64(d.Amount), Memo: d.Memo,
+		Mode: client.Mode(e.Terms.Mode.String()), Deadline: e.Terms.Deadline.Time(), Updated: customer.Updated(e),
+	}
+}
+
+// View returns the payment that a settled escrow ended, if it paid one of our customers.
+func (r *Receiver) View(e *protocol.Escrow) (client.Payment, bool) {
+	in := r.invitationIn(e)
+	if in == nil {
+		return client.Payment{}, false
+	}
+	return r.incoming(e, in), true
+}
+
+func (o *offer) answering() bool { return o.escrow != nil && o.answer != nil }

@@ -1,0 +1,303 @@
+package send
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+	"time"
+
+	"example.com/relay/internal/wallet/market"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+// This file finds out who is holding up an attempt. Blame rests only on what
+// the ledgers say, over our own links to them, so no third party can forge it.
+
+const (
+	// reaction is how long a connector may take, beyond its two ledgers' commits.
+	reaction     = 500 * time.Millisecond
+	withdrawTime = time.Second
+	minRetryTime = time.Second // The least time left for another attempt to be worth making.
+)
+
+// A pursuit is what we have learned since an attempt's first hop was prepared.
+type pursuit struct {
+	looks    int
+	quitters []string // Connectors that have said they will not forward.
+	culprit  string
+	barred   bool // The last ledger has shown that the receiver keeps this attempt out.
+	unpaid   bool // Since the refund, the last ledger has shown that the receiver was not paid.
+	// outcome is the receiver's word that it will never sign: Withdrawn at our
+	// request, or Declined by its own wish. It is UnknownAccount if there is no such receiver.
+	outcome protocol.Refusal
+	trail   trail
+}
+
+// A trail is how far an attempt has come, timed by our own clock. A ledger between ours and the
+// receiver's can keep blame in doubt for ever, by its silence or by its times. The connector at
+// the end of the trail chose to trade on both its ledgers, so it answers for them.
+type trail struct {
+	hops  int // Shown to be as agreed, from the first on.
+	since protocol.Instant
+	due   protocol.Instant // When the next hop must have been shown. Zero until we have asked for it after its leeway.
+}
+
+// leeway is how long the connector between two hops may take.
+func (s *Sender) leeway(in, out protocol.Hop) time.Duration {
+	d := reaction
+	for _, id := range []string{in.Ledger, out.Ledger} {
+		if l := s.config.Network.Ledger(id); l != nil {
+			d += l.Bounds().Commit
+		}
+	}
+	return d
+}
+
+// patience is how long to leave an attempt alone before asking after it.
+func (s *Sender) patience(p *payment) time.Duration {
+	return (s.leeway(p.Hops[0], p.Hops[len(p.Hops)-1]) + pause) << min(p.looks, 4)
+}
+
+func (s *Sender) progressed(from *market.Peer, m *protocol.Progress) {
+	p := s.attempts[m.Payment]
+	if p == nil || p.stage < preparing || p.stage > refunded {
+		return
+	}
+	paid := func(h protocol.Hop) bool { return h.Payee == from.Name }
+	switch {
+	case from != s.market.WalletOf(p.Order.Receiver.Ledger):
+		if slices.ContainsFunc(p.Hops, paid) && !slices.Contains(p.quitters, from.Name) {
+			p.quitters = append(p.quitters, from.Name)
+			s.investigate(p)
+		}
+	case m.Refusal == protocol.OK:
+		if p.stage == held {
+			p.then = nil // It has arrived. The receiver may take its time.
+		}
+		if p.stage == held && !m.Answered {
+			s.arrived(p)
+		}
+	case p.outcome != protocol.OK:
+	case m.Refusal == protocol.Withdrawn && p.culprit == "" && !p.barred:
+		// If we asked for that before a restart, the last ledger will show it.
+	default:
+		p.outcome = protocol.Declined
+		if m.Refusal == protocol.Withdrawn {
+			p.outcome = protocol.Withdrawn
+		}
+		if p.stage == refunded {
+			s.reconsider(p)
+		}
+	}
+}
+
+// sight asks the ledger of each hop, from the first given, about it. As each answers,
+// it calls seen with what is known so far.
+func (s *Sender) sight(p *payment, first int, seen func([]*protocol.Sighting)) {
+	hops, ids := p.Hops[first:], p.escrows()[first:]
+	sightings := make([]*protocol.Sighting, len(hops))
+	for i, hop := range hops {
+		s.probe(p, hop.Ledger, &protocol.Probe{Escrow: ids[i], Payment: p.id}, func(r *protocol.Reply) {
+			sightings[i], _ = r.Body.(*protocol.Sighting)
+			seen(sightings)
+		})
+	}
+}
+
+// probe asks a hop's ledger a question, if the sender has room for one more there. That ledger may never answer.
+func (s *Sender) probe(p *payment, ledger string, question wire.Value, done func(*protocol.Reply)) {
+	probes, sender := s.shares.probesOf(ledger), p.Order.Sender
+	if s.config.Network.Ledger(ledger) == nil || !probes.Fits(sender, 1) {
+		return
+	}
+	probes.Take(sender, 1)
+	s.ledgers.Of(ledger).DoFor(s.now, p.party(), question, func(r *protocol.Reply) {
+		probes.Free(sender, 1)
+		done(r)
+	})
+}
+
+func (s *Sender) investigate(p *payment) {
+	if p.stage == held {
+		s.after(s.patience(p), p, s.investigate)
+		p.looks++
+	}
+	unexplained := p.stage == held && p.culprit == "" && !p.barred && p.outcome == protocol.OK
+	if t := p.trail; unexplained && t.due != 0 && s.now > t.due && t.hops < len(p.Hops) {
+		s.convict(p, s.market.Peer(p.Hops[t.hops-1].Payee))
+		return
+	}
+	if p.culprit != "" || p.barred {
+		s.callOff(p)
+	}
+	if p.culprit != "" {
+		return
+	}
+	same, asked := p.sameAttempt(), s.now
+	s.sight(p, 0, func(sightings []*protocol.Sighting) {
+		if !same() || p.culprit != "" {
+			return
+		}
+		if last := sightings[len(sightings)-1]; last != nil && last.State == protocol.Voided && !p.barred {
+			p.barred = true
+			s.callOff(p)
+		}
+		wrong := s.blame(p, sightings)
+		s.extendTrail(p, asked, sightings, wrong)
+		if wrong > 0 {
+			s.accuse(p, wrong)
+		}
+	})
+}
+
+// extendTrail takes the answers to one look, and the hop that they show to be wrong, if any.
+func (s *Sender) extendTrail(p *payment, asked protocol.Instant, sightings []*protocol.Sighting, wrong int) {
+	shown := 0
+	for shown < cmp.Or(wrong, len(sightings)) && sightings[shown] != nil && sightings[shown].Found {
+		shown++
+	}
+	t, last := &p.trail, sightings[len(sightings)-1]
+	switch {
+	case shown > t.hops:
+		*t = trail{hops: shown, since: s.now}
+	case t.due != 0, t.hops == 0, t.hops >= len(p.Hops), asked >= p.Deadline:
+	case last == nil, last.State == protocol.Executed: // The receiver's ledger may be at fault, or nobody is.
+	default:
+		in, out, most := p.Hops[t.hops-1], p.Hops[t.hops], s.longestBound(p)
+		if l := s.config.Network.Ledger(out.Ledger); l != nil && asked.Sub(t.since) > min(s.leeway(in, out), most) {
+			t.due = asked.Add(min(l.Bounds().Worst(), most))
+		}
+	}
+}
+
+// longestBound is how far we believe the bounds of a ledger on the way, which could be made to outlast
+// any payment: as far as those of the two ends, or for an eighth of the time that was left.
+func (s *Sender) longestBound(p *payment) time.Duration {
+	first, last := p.Hops[0], p.Hops[len(p.Hops)-1]
+	most := max(p.Deadline.Sub(p.trail.since)/8, s.leeway(first, last), s.home.Ledger.Bounds().Worst())
+	if l := s.config.Network.Ledger(last.Ledger); l != nil {
+		most = max(most, l.Bounds().Worst())
+	}
+	return most
+}
+
+// accuse lays a hop that went wrong at the door of its payer, unless the ledger
+// has no such payee. That would be a way for a payee to frame whoever pays it.
+func (s *Sender) accuse(p *payment, i int) {
+	same, hop := p.sameAttempt(), p.Hops[i]
+	s.probe(p, hop.Ledger, &protocol.GetBalance{Account: hop.Payee}, func(r *protocol.Reply) {
+		if !same() || p.culprit != "" {
+			return
+		}
+		culprit := s.market.Peer(p.Hops[i-1].Payee)
+		if r.Refusal == protocol.UnknownAccount && i == len(p.Hops)-1 {
+			culprit, p.outcome = s.market.WalletOf(hop.Ledger), protocol.UnknownAccount
+		} else if r.Refusal == protocol.UnknownAccount {
+			culprit = s.market.Peer(hop.Payee)
+		}
+		s.convict(p, culprit)
+	})
+}
+
+// convict avoids a party and calls the attempt off, unless the party has left the directory.
+func (s *Sender) convict(p *payment, culprit *market.Peer) {
+	if culprit == nil {
+		return
+	}
+	if !culprit.Avoided(s.now, p.Order.Sender) {
+		slog.Warn("a party did not do its part, and will be avoided", "party", culprit.Name, "payment", p.id)
+	}
+	culprit.Penalize(s.now, p.Order.Sender)
+	p.culprit, p.refused = culprit.Name, append(p.refused, culprit)
+	s.callOff(p)
+}
+
+// blame finds the first hop whose payer was given what it agreed to, and did not
+// do the same for the next party. It returns zero while in doubt.
+func (s *Sender) blame(p *payment, sightings []*protocol.Sighting) int {
+	// A payee's key may have changed since we wrote its letter, and then we cannot write the same again.
+	route := s.route(p)
+	intact := sightings[0] != nil && sightings[0].Route == route.Digest()
+	for i := 1; i < len(p.Hops) && sightings[i-1] != nil && sightings[i-1].Found && sightings[i] != nil; i++ {
+		in, out, want, connector := sightings[i-1], sightings[i], p.Hops[i], p.Hops[i-1].Payee
+		route = route.Rest()
+		allowed := s.leeway(p.Hops[i-1], want)
+		if p.barred && i == len(p.Hops)-1 {
+			return 0 // Or a receiver could frame whoever pays it.
+		}
+		if !out.Found {
+			// An early abort, which a receiver can bring about, stops the connector's clock.
+			end := out.Now
+			if in.State != protocol.Prepared {
+				end = in.SettledAt
+			}
+			handedBack := in.State == protocol.Refunded && in.SettledAt < in.Expiry
+			inTime := in.PreparedAt.Add(allowed) < p.Deadline
+			if inTime && (handedBack || slices.Contains(p.quitters, connector) || end.Sub(in.PreparedAt) > allowed) {
+				return i
+			}
+			return 0
+		}
+		garbled := intact && out.Route != protocol.Hash{} && out.Route != route.Digest()
+		unclaimed := p.Mode == protocol.Universal && out.State == protocol.Executed &&
+			(in.State == protocol.Refunded || in.State == protocol.Prepared && in.Now.Sub(out.SettledAt) > allowed)
+		if out.Payee != want.Payee || out.Amount != want.Amount || out.Expiry != want.Expiry || garbled || unclaimed {
+			return i
+		}
+	}
+	return 0
+}
+
+// callOff asks the receiver to decline, which brings the money back early.
+func (s *Sender) callOff(p *payment) {
+	if receiver := s.market.WalletOf(p.Order.Receiver.Ledger); receiver != nil && (p.stage == held || p.stage == refunded) {
+		s.out.Send(receiver.Name, &protocol.Withdraw{Terms: p.terms, Invitation: *s.invitation(p)})
+	}
+}
+
+// reconsider decides what follows a refund. The refund means that this attempt
+// can no longer charge the sender. Another also needs the receiver's word that
+// it will not sign for this one. In universal mode it may have been paid already
+// at some connector's expense, and have forgotten, so its ledger is asked too.
+func (s *Sender) reconsider(p *payment) {
+	end := func(p *payment) {
+		why := failure{Refusal: protocol.Withdrawn}
+		switch {
+		case p.outcome == protocol.Declined:
+			why = failure{protocol.Declined, p.Order.Receiver.String()}
+		case p.outcome == protocol.UnknownAccount:
+			why = failure{protocol.UnknownAccount, p.culprit}
+		case p.culprit != "":
+			why = failure{protocol.Stalled, p.culprit}
+		case s.now >= p.Deadline:
+			why = failure{Refusal: protocol.DeadlinePassed}
+		}
+		s.nextSlot(p)
+		s.close(p, why)
+	}
+	switch {
+	case p.outcome == protocol.Declined, p.outcome == protocol.UnknownAccount,
+		p.Deadline.Sub(s.now) < minRetryTime, p.slot.Attempt+1 >= maxAttempts:
+		end(p)
+	case p.outcome == protocol.Withdrawn && p.Mode == protocol.Universal && !p.unpaid:
+		s.after(withdrawTime, p, end)
+		slot, last := p.slot, len(p.Hops)-1
+		s.sight(p, last, func(seen []*protocol.Sighting) {
+			if hop := seen[0]; p.slot == slot && p.stage == refunded && hop != nil && (!hop.Found || hop.State == protocol.Refunded) {
+				p.unpaid = true
+				s.reconsider(p)
+			}
+		})
+	case p.outcome == protocol.Withdrawn:
+		p.Failure = failure{protocol.Stalled, p.culprit}
+		if p.culprit == "" {
+			p.Failure.Refusal = protocol.Withdrawn
+		}
+		s.nextSlot(p)
+		s.begin(p)
+	default:
+		s.after(withdrawTime, p, end)
+		s.investigate(p)
+	}
+}

@@ -1,0 +1,78 @@
+package send
+
+import (
+	"cmp"
+
+	"example.com/relay/internal/wallet/market"
+	"example.com/relay/protocol"
+)
+
+// A connector keeps money aside for each proposal, and only so much for one wallet.
+// Proposals come before the ledger has seen the sender's balance, so a customer with no
+// money could keep all of that taken. Reading the balance first would slow every payment.
+// We do it only for a sender that asks for much of a connector's money, or whose proposals have lately come to nothing.
+
+// much is one part in this many of what a connector last said that it had free. If it has yet to say, any amount is much.
+const much = 8
+
+// doubt notes that a payment's proposal, if any connector has had one, led to no escrow.
+func (s *Sender) doubt(p *payment) {
+	if len(p.Hops) > 1 {
+		s.shares.doubted.add(s.now, p.Order.Sender)
+	}
+}
+
+func (s *Sender) needsCover(p *payment, plan *market.Plan) bool {
+	// A second attempt has just had its money back.
+	if len(plan.Edges) == 0 || p.slot.Attempt > 0 || p.covered >= plan.Cost() {
+		return false
+	}
+	atOnce := protocol.Amount(1)
+	if l := s.lines[p.Order.Sender]; l != nil {
+		atOnce = protocol.Amount(max(l.moving, 1))
+	}
+	for i, e := range plan.Edges {
+		if free := e.Connector.Free(e.Pair.To); plan.Amounts[i+1] > free/much/atOnce {
+			return true
+		}
+	}
+	return s.shares.doubted.has(s.now, p.Order.Sender)
+}
+
+// checkFunds goes on with a proposal if the sender can pay for it, and for its others too.
+func (s *Sender) checkFunds(p *payment, cost protocol.Amount) {
+	sender, slot := p.Order.Sender, p.slot
+	s.cover(p, 0)
+	s.home.Do(s.now, &protocol.GetBalance{Account: sender}, func(r *protocol.Reply) {
+		if p.stage != proposing || p.slot != slot {
+			return
+		}
+		switch balance, ok := r.Body.(*protocol.Balance); {
+		case !ok:
+			s.shares.doubted.add(s.now, sender)
+			s.close(p, failure{cmp.Or(r.Refusal, protocol.Unavailable), s.home.Ledger.ID})
+		case balance.Available < cost:
+			s.shares.doubted.add(s.now, sender)
+			s.close(p, failure{protocol.InsufficientFunds, s.home.Ledger.ID})
+		case balance.Available-cost < s.covered[sender]:
+			// The others may fail, or may be in the balance already.
+			s.hesitate(p, failure{Refusal: protocol.Unavailable})
+		default:
+			s.cover(p, cost)
+			s.propose(p)
+		}
+	})
+}
+
+// cover sets how much of its sender's balance a payment counts on.
+func (s *Sender) cover(p *payment, amount protocol.Amount) {
+	if amount == p.covered {
+		return
+	}
+	sender := p.Order.Sender
+	s.covered[sender] += amount - p.covered
+	p.covered = amount
+	if s.covered[sender] == 0 {
+		delete(s.covered, sender)
+	}
+}

@@ -1,0 +1,239 @@
+package send
+
+import (
+	"time"
+
+	"example.com/relay/internal/flow"
+	"example.com/relay/internal/node"
+	"example.com/relay/protocol"
+)
+
+// A gate keeps an overloaded network useful. Past its capacity, queues grow until
+// every timeout fires, and the repeats then take the CPU that would drain them.
+//
+// So a wallet that has reason for care keeps only as many payments moving as it can
+// finish in transitTime: each that arrives sooner widens the window, and each that
+// arrives later narrows it. The rest wait, having cost nobody anything. A passing stall
+// only delays them. If it lasts, the newest go first, so that those which are paid are
+// paid promptly, and the oldest are refused.
+//
+// No account gets more than a part of the window, however wide that is. Its other payments
+// wait in a line of its own, and go when nobody else is waiting. So a flood puts only so
+// many payments ahead of anyone else's, in every queue of the network.
+type gate struct {
+	window  float64
+	moving  int
+	queue   []*payment        // Oldest first.
+	through []*payment        // Those lately let in, in that order.
+	lines   map[string]*line  // By sender.
+	turns   flow.Queue[*line] // The lines that may have a payment to let in.
+
+	adjusted protocol.Instant
+	strain   node.Strain
+	began    protocol.Instant // This round's first step. Zero between rounds.
+	swamped  time.Duration    // Spent in long rounds, since adjusted.
+	warm     protocol.Instant
+
+	// The sender of each payment that waits for a passing obstacle, until it looks again.
+	hesitations node.Timers[string]
+}
+
+// A line is one account's part of the gate.
+type line struct {
+	sender  string
+	moving  int
+	waiting []*payment // Oldest first.
+}
+
+const (
+	// Much shorter makes batches too small for a full machine, and much longer leaves the slowest no room in their second.
+	transitTime = 600 * time.Millisecond
+	maxTransit  = 2 * time.Second
+	adjustEvery = 100 * time.Millisecond
+
+	headroom = 64 // How far a careful wallet's window may exceed its use.
+	share    = 16 // What a window gains in each transit, so that longer routes are not starved.
+	// One account's part is at most half the window, and this. The network works through so many in a tenth of a second.
+	maxPart   = 256
+	smallPart = 8 // One in this many places.
+
+	// The reasons for care, besides notaries that are behind.
+	overStrain = node.Strain(time.Millisecond) // Beyond this, rounds are as far apart as they get.
+	longRound  = 50 * time.Millisecond         // A round takes all that is waiting, so a long one means a backlog.
+	warmUp     = 15 * time.Second
+)
+
+func (s *Sender) admit(p *payment) {
+	s.queue = append(s.queue, p)
+	s.letIn()
+	if p.stage == queued && p.then == nil {
+		s.after(min(waitTime, p.Deadline.Sub(s.now)/2), p, s.turnAway)
+	}
+}
+
+func (s *Sender) turnAway(p *payment) { s.close(p, failure{Refusal: protocol.Busy}) }
+
+// turnAwayAt sets only short timers. A timer keeps its payment in memory until it falls due, even if that has ended.
+func (s *Sender) turnAwayAt(at protocol.Instant, p *payment) {
+	if left := at.Sub(s.now); left <= waitTime {
+		s.after(left, p, s.turnAway)
+	} else {
+		s.after(waitTime, p, func(p *payment) { s.turnAwayAt(at, p) })
+	}
+}
+
+func (s *Sender) letIn() {
+	for p := s.next(); p != nil; p = s.next() {
+		s.begin(p)
+	}
+	if len(s.queue)+s.turns.Len() > 0 {
+		s.out.WakeAt(s.adjusted.Add(adjustEvery))
+	}
+}
+
+// next moves the newest payment that waits into the window, if there is room.
+func (s *Sender) next() *payment {
+	for range s.parkOlder(s.now.Add(-maxTransit)) {
+		s.learn(maxTransit) // Nothing has overtaken it, so everything is slow.
+	}
+	for len(s.queue) > 0 && s.queue[0].stage != queued {
+		s.queue[0], s.queue = nil, s.queue[1:]
+	}
+	for last := len(s.queue) - 1; last >= 0 && s.moving < int(s.window); last-- {
+		p := s.queue[last]
+		s.queue[last], s.queue = nil, s.queue[:last]
+		if p.stage != queued {
+			continue
+		}
+		l := s.lineOf(p.Order.Sender)
+		if len(l.waiting) == 0 && s.mayMove(l) {
+			return s.move(p, l)
+		}
+		// It waits only for its sender's own, so it may wait longer than for a full network.
+		l.waiting = append(l.waiting, p)
+		s.turnAwayAt(s.now.Add(p.Deadline.Sub(s.now)/2), p)
+		s.review(l)
+	}
+	return s.nextInLine()
+}
+
+// nextInLine moves the oldest payment of the line whose turn it is.
+func (s *Sender) nextInLine() (p *payment) {
+	for p == nil && s.turns.Len() > 0 && s.moving < int(s.window) {
+		l, _ := s.turns.Pop()
+		if len(l.waiting) > 0 && s.mayMove(l) {
+			first := l.waiting[0]
+			l.waiting[0], l.waiting = nil, l.waiting[1:]
+			if first.stage == queued {
+				p = s.move(first, l)
+			}
+		}
+		s.review(l)
+	}
+	return p
+}
+
+// mayMove reports whether an account has less than its part. As in a flow.Room it may hold
+// no more than is left free, or two whose payments are stuck would fill the window. But the
+// window is meant to be full in overload, and then any account may have a small part.
+func (s *Sender) mayMove(l *line) bool {
+	return l.moving < min(max(int(s.window)-s.moving, int(s.window)/smallPart, 1), maxPart)
+}
+
+func (s *Sender) move(p *payment, l *line) *payment {
+	p.letIn, s.through = s.now, append(s.through, p)
+	s.moving++
+	l.moving++
+	return p
+}
+
+func (s *Sender) lineOf(sender string) *line {
+	if s.lines == nil {
+		s.lines = map[string]*line{}
+	}
+	if s.lines[sender] == nil {
+		s.lines[sender] = &line{sender: sender}
+	}
+	return s.lines[sender]
+}
+
+// review follows each change to a line. It gives the line a turn if it can use one, and forgets it once it is empty.
+func (s *Sender) review(l *line) {
+	for len(l.waiting) > 0 && l.waiting[0].stage != queued {
+		l.waiting[0], l.waiting = nil, l.waiting[1:]
+	}
+	switch {
+	case s.turns.Len(l.sender) > 0:
+	case len(l.waiting) > 0 && s.mayMove(l):
+		s.turns.Push(l, 1, l.sender)
+	case len(l.waiting) == 0 && l.moving == 0:
+		delete(s.lines, l.sender)
+	}
+}
+
+// arrived parks a payment that is paid or waits on its receiver, and those that it
+// has overtaken by far. They wait on a slow ledger or a staller, not on the machine,
+// and must not keep out payments that go another way.
+func (s *Sender) arrived(p *payment) {
+	if p.letIn != 0 {
+		s.learn(s.now.Sub(p.letIn))
+		s.parkOlder(p.letIn.Add(-transitTime))
+	}
+	s.park(p)
+}
+
+// learn adjusts the window by one payment's time. A whole window of late payments
+// shrinks it in proportion, and a window of prompt ones at most doubles it.
+func (s *Sender) learn(took time.Duration) {
+	took = max(took, 0)
+	spare := float64(transitTime-took) / float64(max(transitTime, took))
+	s.window = max(s.window+spare+share/s.window, share)
+}
+
+// park takes a payment out of the window.
+func (s *Sender) park(p *payment) {
+	if p.letIn != 0 {
+		p.letIn = 0
+		s.moving--
+		l := s.lines[p.Order.Sender]
+		l.moving--
+		s.review(l)
+	}
+}
+
+func (s *Sender) parkOlder(than protocol.Instant) (parked int) {
+	moving := s.moving
+	for len(s.through) > 0 && s.through[0].letIn < than {
+		s.park(s.through[0])
+		s.through[0], s.through = nil, s.through[1:]
+	}
+	return moving - s.moving
+}
+
+// startSlowly is for a wallet that comes back. It finds all the orders that
+// waited for it, and after a power cut so does every other.
+func (s *Sender) startSlowly() { s.window, s.warm = headroom, s.now.Add(warmUp) }
+
+// timeRound notices a wallet that has more to do than its one thread can. Strain
+// does not show that: it may get a CPU at once, and still be seconds behind.
+func (s *Sender) timeRound() {
+	if took := s.now.Sub(s.began); s.began != 0 && took > longRound {
+		s.swamped += took
+	}
+	s.began = 0
+}
+
+// adjust takes away the room that a careful wallet is not using, and lets any other open up.
+func (s *Sender) adjust() {
+	elapsed := s.now.Sub(s.adjusted).Abs()
+	if elapsed < adjustEvery {
+		return
+	}
+	swamped := 3*s.swamped > elapsed
+	s.adjusted, s.swamped = s.now, 0
+	if s.strain > overStrain || swamped || s.market.NotariesBehind() || s.now < s.warm {
+		s.window = min(s.window, float64(s.moving+headroom))
+	} else {
+		s.window = min(1.25*s.window, maxPayments)
+	}
+}

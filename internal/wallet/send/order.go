@@ -1,0 +1,159 @@
+package send
+
+import (
+	"cmp"
+	"time"
+	"unicode/utf8"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/market"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+const (
+	maxKey          = 128
+	defaultDeadline = 30 * time.Second
+)
+
+// An order is what a customer asked for. A repeat must ask for the very same.
+type order struct {
+	Key      string
+	Sender   string // An account on our ledger.
+	Receiver protocol.Address
+	Amount   protocol.Amount
+	MaxCost  protocol.Amount
+	MaxLock  time.Duration // How long after the deadline a universal escrow may expire. Zero if the customer left it to us.
+	Mode     client.Mode
+	Deadline protocol.Instant // Zero if the customer left it to us.
+	Memo     string
+}
+
+func (o *order) Code(c *wire.Coder) {
+	c.Fields(&o.Key, &o.Sender, &o.Receiver, &o.Amount, &o.MaxCost, &o.Deadline, &o.Memo)
+	wire.String(c, &o.Mode)
+}
+
+// parse checks the form of an order. Whether it can be met is another matter.
+func (s *Sender) parse(in client.Order) (order, *client.Error) {
+	o := order{
+		Key: in.Key, Amount: protocol.Amount(in.Amount), MaxCost: protocol.Amount(in.MaxCost), Mode: in.Mode, Memo: in.Memo,
+	}
+	o.MaxLock = time.Duration(in.MaxLockMS) * time.Millisecond
+	if o.Mode == "" {
+		o.Mode = client.Auto
+	}
+	if !in.Deadline.IsZero() {
+		o.Deadline = protocol.InstantOf(in.Deadline)
+	}
+	var refusal *client.Error
+	if o.Sender, refusal = s.home.Account(in.Sender); refusal != nil {
+		return o, refusal
+	}
+	var err error
+	switch o.Receiver, err = protocol.ParseAddress(in.Receiver); {
+	case err != nil:
+		return o, customer.Refuse(protocol.Malformed, "receiver: %v", err)
+	case o.Receiver == s.home.Address(o.Sender):
+		return o, customer.Refuse(protocol.Malformed, "the sender and the receiver are the same account")
+	case o.Key == "" || len(o.Key) > maxKey || !utf8.ValidString(o.Key):
+		return o, customer.Refuse(protocol.Malformed, "key must be 1 to %d bytes of text", maxKey)
+	case o.Key == "." || o.Key == ".." || o.Key == "/": // Nobody could ask what became of the payment.
+		return o, customer.Refuse(protocol.Malformed, "key must not be %q, which cannot be part of a URL's path", o.Key)
+	case len(o.Memo) > protocol.MaxMemo || !utf8.ValidString(o.Memo):
+		return o, customer.Refuse(protocol.Malformed, "memo must be at most %d bytes of text", protocol.MaxMemo)
+	case !o.Amount.Valid() || !o.MaxCost.Valid():
+		return o, customer.Refuse(protocol.BadAmount, "amount and max_cost must be from 1 to %d", protocol.MaxAmount)
+	case o.Mode != client.Auto && o.Mode != client.Atomic && o.Mode != client.Universal:
+		return o, customer.Refuse(protocol.Malformed, "mode must be atomic, universal or auto")
+	case in.MaxLockMS < 0 || in.MaxLockMS > config.LongestLock.Milliseconds():
+		return o, customer.Refuse(protocol.Malformed, "max_lock_ms must be from 1 to %d", config.LongestLock.Milliseconds())
+	case o.Deadline < 0: // The year 0 in some zones is one that JSON cannot say, and would spoil the provider's events.
+		return o, customer.Refuse(protocol.Malformed, "the deadline is before 1970")
+	case o.Deadline.Sub(s.now) > customer.MaxDeadline:
+		return o, customer.Refuse(protocol.TooMuchTime, "the deadline must be within %v", customer.MaxDeadline)
+	}
+	return o, nil
+}
+
+func (o *order) deadline(now protocol.Instant) protocol.Instant {
+	if o.Deadline == 0 {
+		return now.Add(defaultDeadline)
+	}
+	return o.Deadline
+}
+
+// newNote settles what an order has left to us.
+func (s *Sender) newNote(o order) note {
+	return note{Order: o, Deadline: o.deadline(s.now), MaxLock: cmp.Or(o.MaxLock, s.config.Wallet.MaxLock.Duration, config.DefaultMaxLock)}
+}
+
+// limits is the order with the limit on its lock filled in. That is in the note, so that a
+// later attempt keeps to it even after a restart with another default.
+func (n *note) limits() *market.Order {
+	o := &n.Order
+	return &market.Order{
+		Key: o.Key, Sender: o.Sender, Receiver: o.Receiver, Amount: o.Amount, MaxCost: o.MaxCost, Mode: o.Mode,
+		MaxLock: cmp.Or(n.MaxLock, config.DefaultMaxLock),
+	}
+}
+
+// A note is all that we need to know of an attempt. The ledger keeps it for us.
+type note struct {
+	Order    order
+	Mode     protocol.Mode
+	Deadline protocol.Instant
+	MaxLock  time.Duration
+	Nonce    protocol.Hash
+	Hops     []protocol.Hop
+	Tidy     mark // Every refund up to here, of any payment, had its sequel.
+	// A voided slot ends a payment. Its note says why, and names the last attempt.
+	Failure failure
+	Last    protocol.PaymentID
+}
+
+// noteFormat starts every note.
+const noteFormat = 3
+
+func (n *note) Code(c *wire.Coder) {
+	format := uint8(noteFormat)
+	wire.Enum(c, &format, noteFormat)
+	c.Fields(&n.Order, &n.Mode, &n.Deadline, &n.Nonce, wire.List(&n.Hops), &n.Failure.Refusal)
+	if n.Failure.Refusal != protocol.OK {
+		c.Fields(&n.Failure.By, &n.Last)
+	}
+	if format > 1 {
+		c.Fields(&n.Tidy)
+	}
+	if format > 2 {
+		c.Fields(&n.Order.MaxLock, &n.MaxLock)
+	}
+}
+
+// noteOf returns nil unless the escrow is one of our attempts. We also see the
+// notes of any account that we were made the watcher of, and those are a stranger's.
+func (s *Sender) noteOf(e *protocol.Escrow) *note {
+	n := new(note)
+	if len(e.Note) == 0 || wire.Decode(e.Note, n) != nil || n.Order.Sender != e.Payer {
+		return nil
+	}
+	if e.State != protocol.Voided && (len(n.Hops) == 0 || e.State == protocol.Executed && e.Signature == nil) {
+		return nil
+	}
+	return n
+}
+
+func (s *Sender) details(n *note) protocol.Details {
+	o := &n.Order
+	return protocol.Details{Sender: s.home.Address(o.Sender), Receiver: o.Receiver, Amount: o.Amount, Memo: o.Memo, Nonce: n.Nonce}
+}
+
+// A failure is why a payment was not made, and who is to thank for that.
+type failure struct {
+	Refusal protocol.Refusal
+	By      string
+}
+
+func (f failure) explain() *client.Error { return customer.Explain(f.Refusal, f.By) }

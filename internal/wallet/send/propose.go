@@ -1,0 +1,331 @@
+package send
+
+import (
+	"encoding/binary"
+	"maps"
+	"math/bits"
+	"slices"
+	"time"
+
+	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/market"
+	"example.com/relay/protocol"
+)
+
+const (
+	answerTime = 750 * time.Millisecond
+	maxRounds  = 32
+	fewRounds  = 3 // For a sender that is spurned.
+
+	// While a party is briefly away, or a committee is being founded, an
+	// attempt looks again every pause, for up to waitTime or half its time.
+	pause    = 100 * time.Millisecond
+	waitTime = 5 * time.Second
+)
+
+// A proposal is one attempt's search for a route that everybody agrees to.
+type proposal struct {
+	plan     *market.Plan
+	rounds   int
+	patience int // The logarithm of the time that it had at the start.
+	giveUp   protocol.Instant
+	tags     []uint64 // Of this round's questions.
+	open     int
+	failed   bool           // Somebody has refused in this round.
+	limited  bool           // Some connector had the money, but not for this payment.
+	crowded  bool           // Our ledger has refused a first hop as over its limits.
+	away     []*market.Peer // Connectors that refused for a passing reason.
+
+	invited  protocol.Instant     // When the receiver answered in this round, if it has.
+	suspects map[*market.Peer]int // Connectors that may have made others refuse, and in which round.
+}
+
+// A question is a Propose, or an Invite if it is about the last hop.
+type question struct {
+	payment *payment
+	to      *market.Peer
+	hop     int
+	listing *protocol.Listing // The peer's, when we asked.
+}
+
+func (p *payment) lane(ledger string) market.Lane {
+	return market.Lane{Ledger: ledger, Destination: p.Order.Receiver.Ledger, Patience: p.patience}
+}
+
+// begin starts an attempt.
+func (s *Sender) begin(p *payment) {
+	p.proposal = proposal{giveUp: s.now.Add(min(waitTime, p.Deadline.Sub(s.now)/2))}
+	p.patience = bits.Len64(uint64(max(p.Deadline.Sub(s.now), 0) / time.Second))
+	p.Nonce = s.config.Key.Secret("nonce", &p.slot, &p.Order, &p.Deadline)
+	s.propose(p)
+}
+
+// propose asks the receiver and every connector of the best remaining route, all at once.
+func (s *Sender) propose(p *payment) {
+	s.enter(p, proposing)
+	plan, why := s.choose(p)
+	if plan != nil && s.needsCover(p, plan) {
+		s.release(p, nil)
+		s.checkFunds(p, plan.Cost())
+		return
+	}
+	s.release(p, plan)
+	if plan == nil {
+		if p.limited {
+			s.shares.spurned.add(s.now, p.Order.Sender)
+		}
+		s.hesitate(p, why)
+		return
+	}
+	p.plan, p.Hops, p.failed = plan, s.market.Hops(plan, p.limits(), p.Mode, p.Deadline), false
+	p.rounds++
+	p.invited = 0
+	details := s.details(&p.note)
+	terms := protocol.Terms{Mode: p.Mode, Deadline: p.Deadline, Receiver: plan.Receiver.Key, Details: details.Digest()}
+	if plan.Charter != nil {
+		terms.Committee = plan.Charter.Committee.ID()
+	}
+	s.setTerms(p, terms)
+	for i, e := range plan.Edges {
+		tag := s.ask(p, e.Connector, i)
+		s.out.Send(e.Connector.Name, &protocol.Propose{Tag: tag, Terms: terms, In: p.Hops[i], Leg: *s.leg(p, i)})
+	}
+	last := len(plan.Edges)
+	tag := s.ask(p, plan.Receiver, last)
+	s.out.Send(plan.Receiver.Name, &protocol.Invite{Tag: tag, Terms: terms, Details: details, Expiry: p.Hops[last].Expiry})
+	s.after(answerTime, p, s.timedOut)
+}
+
+// choose returns a plan that can be proposed now, or why there is none.
+func (s *Sender) choose(p *payment) (*market.Plan, failure) {
+	o := p.limits()
+	if p.Deadline <= s.now {
+		return nil, failure{Refusal: protocol.TooLittleTime}
+	}
+	if p.limited && p.rounds >= fewRounds && s.shares.spurned.has(s.now, o.Sender) {
+		return nil, failure{protocol.OverLimit, p.Failure.By}
+	}
+	var listed *market.Plan
+	if p.Mode == protocol.Plain {
+		var refusal protocol.Refusal
+		if p.Mode, listed, refusal = s.market.Price(o, p.Deadline); listed == nil {
+			return nil, failure{Refusal: refusal}
+		}
+	}
+	if receiver := s.market.WalletOf(o.Receiver.Ledger); receiver == nil {
+		return nil, failure{Refusal: protocol.UnknownLedger} // It has left since the order was priced.
+	} else if !receiver.Reachable() {
+		return nil, failure{protocol.Unavailable, receiver.Name}
+	}
+	possible := func(e *market.Edge, _ protocol.Amount) bool {
+		return e.Connector.Reachable() && !slices.Contains(p.refused, e.Connector) && !slices.Contains(p.away, e.Connector)
+	}
+	reliable := func(e *market.Edge, out protocol.Amount) bool {
+		_, suspect := p.suspects[e.Connector]
+		return possible(e, out) && !suspect && !e.Connector.Avoided(s.now, o.Sender)
+	}
+	promising := func(e *market.Edge, out protocol.Amount) bool {
+		return reliable(e, out) && e.Connector.Promising(s.now, p.lane(e.Pair.To), out)
+	}
+	if listed != nil && s.market.Stands(listed, p.Mode, promising) {
+		return listed, failure{}
+	}
+	for _, usable := range []market.Filter{promising, reliable, possible} {
+		if plan := s.market.Search(o, p.Mode, p.Deadline, usable); plan == nil || p.rounds >= maxRounds {
+			continue
+		} else if p.Mode == protocol.Universal || plan.Charter != nil {
+			return plan, failure{}
+		} else {
+			if !s.market.AwaitsQuorum() {
+				s.market.Found(plan.Club)
+			}
+			return nil, failure{Refusal: protocol.NoCharter}
+		}
+	}
+	s.unquote(p, possible)
+	if p.Failure.Refusal == protocol.OK {
+		return nil, failure{Refusal: protocol.Unavailable}
+	}
+	return nil, p.Failure
+}
+
+// passing reports whether the same question may get another answer in a moment.
+func passing(r protocol.Refusal) bool {
+	return r == protocol.Unavailable || r == protocol.LedgerSlow || r == protocol.NoCharter
+}
+
+// hesitate waits for a passing obstacle, and otherwise ends the payment.
+func (s *Sender) hesitate(p *payment, why failure) {
+	s.doubt(p)
+	for sender := range s.hesitations.Due(s.now) {
+		s.shares.hesitating.Free(sender, 1)
+	}
+	if !passing(why.Refusal) && len(p.away) == 0 || s.now >= p.giveUp || !s.shares.hesitating.Fits(p.Order.Sender, 1) {
+		s.close(p, why)
+		return
+	}
+	s.enter(p, proposing)
+	p.away, p.rounds = nil, 0
+	// The longer it has waited, the less often it asks.
+	s.after(max(pause, (waitTime-p.giveUp.Sub(s.now))/4), p, s.propose)
+	s.hesitations.Add(p.wake, p.Order.Sender)
+	s.shares.hesitating.Take(p.Order.Sender, 1)
+}
+
+// leg is the part of the connector that is paid by the i-th hop.
+func (s *Sender) leg(p *payment, i int) *protocol.Leg {
+	pseudonym := func(a protocol.Address) uint64 {
+		h := s.config.Key.Secret("pseudonym", &a, &p.Hops[i].Payee)
+		return binary.BigEndian.Uint64(h[:])
+	}
+	return &protocol.Leg{
+		Out: p.Hops[i+1], Destination: p.Order.Receiver.Ledger,
+		Sender: pseudonym(s.home.Address(p.Order.Sender)), Receiver: pseudonym(p.Order.Receiver),
+	}
+}
+
+// ask returns the tag for a question, after sending any charter that it needs.
+func (s *Sender) ask(p *payment, to *market.Peer, hop int) uint64 {
+	s.market.Show(to, p.terms.Committee, p.plan.Charter)
+	s.tag++
+	s.questions[s.tag] = question{p, to, hop, to.Listing()}
+	p.tags = append(p.tags, s.tag)
+	p.open++
+	return s.tag
+}
+
+// hangUp stops waiting for answers.
+func (s *Sender) hangUp(p *payment) {
+	for _, tag := range p.tags {
+		delete(s.questions, tag)
+	}
+	p.tags, p.open = p.tags[:0], 0
+}
+
+func (s *Sender) answered(from *market.Peer, m *protocol.Answer) {
+	q, ok := s.questions[m.Tag]
+	if !ok || q.to != from {
+		return
+	}
+	delete(s.questions, m.Tag)
+	p := q.payment
+	p.open--
+	if !customer.Explained(m.Refusal) && m.Refusal != protocol.OK {
+		m.Refusal = protocol.Malformed // Not a stranger's words in our customer's record.
+	}
+	isReceiver := q.hop == len(p.Hops)-1
+	if isReceiver {
+		p.invited = s.now
+	} else {
+		s.timeAnswer(p, from)
+	}
+	suspect := p.suspect(q.hop, m.Refusal)
+	if !isReceiver && !passing(m.Refusal) && suspect == nil {
+		from.Heed(s.now, p.lane(p.Hops[q.hop+1].Ledger), m)
+	}
+	p.limited = p.limited || m.Refusal == protocol.OverLimit && suspect == nil
+	if m.Refusal != protocol.OK {
+		p.failed, p.Failure = true, failure{m.Refusal, from.Name}
+	}
+	switch {
+	case m.Refusal == protocol.OK:
+	case q.listing != from.Listing() && p.rounds <= 2:
+		// Its new terms crossed our question, so plan again by them. It cannot keep that up.
+	case isReceiver:
+		s.release(p, nil)
+		p.away = nil
+		s.hesitate(p, p.Failure)
+		return
+	case passing(m.Refusal), from.Relisting():
+		p.away = append(p.away, from)
+	case suspect != nil:
+		p.setSuspect(suspect)
+	default:
+		p.refused = append(p.refused, from)
+	}
+	if p.open == 0 && p.failed {
+		s.propose(p)
+	} else if p.open == 0 {
+		s.prepare(p)
+	}
+}
+
+func (s *Sender) timedOut(p *payment) {
+	for _, tag := range p.tags {
+		if q, ok := s.questions[tag]; ok {
+			s.market.TimedOut(q.to)
+			s.timeAnswer(p, q.to)
+			p.Failure = failure{protocol.Unavailable, q.to.Name}
+		}
+	}
+	s.propose(p)
+}
+
+// Lost refuses, in a peer's name, the questions that were lost with its link.
+func (s *Sender) Lost(from *market.Peer) {
+	for _, tag := range slices.Sorted(maps.Keys(s.questions)) {
+		s.answered(from, &protocol.Answer{Tag: tag, Refusal: protocol.Unavailable})
+	}
+}
+
+// release frees the money that connectors keep aside for the last plan, except
+// where the next plan will ask again.
+func (s *Sender) release(p *payment, next *market.Plan) {
+	if p.plan == nil {
+		return
+	}
+	for _, e := range p.plan.Edges {
+		if next == nil || !slices.Contains(next.Edges, e) {
+			s.out.SendLazily(e.Connector.Name, &protocol.Release{Details: p.terms.Details, Ledger: e.Pair.From})
+		}
+	}
+	p.plan = nil
+}
+
+// suspect returns a later connector that may have made the one at a hop refuse, or nil. It can
+// do that with a long gap or, if it also comes earlier, by passing a huge amount between its own
+// two hops. The next round then does without the suspect. Only a second refusal counts against the refuser.
+func (p *payment) suspect(hop int, refusal protocol.Refusal) *market.Peer {
+	if refusal == protocol.OK || passing(refusal) || hop >= len(p.plan.Edges) {
+		return nil
+	}
+	edges := p.plan.Edges
+	timed := p.Mode == protocol.Universal && (refusal == protocol.TooMuchTime || refusal == protocol.OverLimit)
+	for _, e := range edges[hop+1:] {
+		twice := slices.ContainsFunc(edges[:hop], func(earlier *market.Edge) bool { return earlier.Connector == e.Connector })
+		round, known := p.suspects[e.Connector]
+		if (twice || timed && e.Pair.Gap > edges[hop].Pair.Gap) && e.Connector != edges[hop].Connector && (!known || round == p.rounds) {
+			return e.Connector
+		}
+	}
+	return nil
+}
+
+func (p *payment) setSuspect(connector *market.Peer) {
+	if p.suspects == nil {
+		p.suspects = map[*market.Peer]int{}
+	}
+	p.suspects[connector] = p.rounds
+}
+
+// unquote is for a payment that has run out of routes. If a dearer one would have served, its
+// max_cost may have come from a quote by the connectors that then refused it.
+func (s *Sender) unquote(p *payment, possible market.Filter) {
+	if len(p.refused)+len(p.away) == 0 {
+		return
+	}
+	anyCost := p.limits()
+	anyCost.MaxCost = protocol.MaxAmount
+	if s.market.Search(anyCost, p.Mode, p.Deadline, possible) == nil {
+		return
+	}
+	s.market.Unquote(slices.Concat(p.refused, p.away), p.Order.Sender)
+}
+
+func (s *Sender) timeAnswer(p *payment, connector *market.Peer) {
+	var lag time.Duration
+	if p.invited != 0 {
+		lag = max(s.now.Sub(p.invited), 0)
+	}
+	s.market.TimeAnswer(connector, lag)
+}

@@ -1,0 +1,112 @@
+package send
+
+import (
+	"slices"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+const (
+	traceTime = 2 * time.Second // After this, a ledger that has not answered is "unknown".
+)
+
+// Quote prices an order.
+func (s *Sender) Quote(in client.Order) (client.Quote, *client.Error) {
+	if in.Key == "" {
+		in.Key = "quote"
+	}
+	if in.MaxCost == 0 {
+		in.MaxCost = int64(protocol.MaxAmount)
+	}
+	o, refusal := s.parse(in)
+	if refusal != nil {
+		return client.Quote{}, refusal
+	}
+	n := s.newNote(o)
+	mode, plan, why := s.market.Price(n.limits(), n.Deadline)
+	if plan == nil {
+		return client.Quote{}, failure{Refusal: why}.explain()
+	}
+	plan = s.market.Quotable(n.limits(), mode, n.Deadline, plan)
+	hops := s.market.Hops(plan, n.limits(), mode, n.Deadline)
+	q := client.Quote{Mode: client.Mode(mode.String()), Cost: int64(plan.Cost()), Hops: hopViews(hops)}
+	if mode == protocol.Universal {
+		q.LockMS = (hops[0].Expiry.Sub(n.Deadline) + time.Millisecond - 1).Milliseconds()
+		q.MaxLockMS = n.MaxLock.Milliseconds()
+	}
+	return q, nil
+}
+
+// find reads the latest slot under a key.
+func (s *Sender) find(sender, key string, done customer.Answer[client.Payment], use func(*protocol.Escrow, *note)) {
+	ask := func(account string) wire.Value { return &protocol.Find{Payer: account, Key: protocol.KeyOf(key)} }
+	customer.Read(s.home, sender, ask, done, func(e *protocol.Escrow) {
+		if n := s.noteOf(e); n != nil {
+			use(e, n)
+		} else {
+			done(client.Payment{}, failure{Refusal: protocol.NotFound}.explain())
+		}
+	})
+}
+
+// Payment reads an outgoing payment, at once or when it is final.
+func (s *Sender) Payment(sender, key string, final bool, done customer.Answer[client.Payment]) {
+	account, _ := s.home.Account(sender)
+	under := paymentKey{account, protocol.KeyOf(key)}
+	if p := s.payments[under]; p != nil && (final || p.saved == nil) {
+		p.wait(waiter{final: final, done: done})
+		return
+	}
+	s.find(sender, key, done, func(e *protocol.Escrow, n *note) {
+		if e.State == protocol.Refunded && s.payments[under] == nil {
+			s.sent(e, n) // The sweep has yet to reach it.
+		}
+		if view := s.outgoing(e, n); view.State.Final() || !final {
+			done(view, nil)
+		} else if p := s.payments[under]; p != nil {
+			p.wait(waiter{final: true, done: done})
+		} else {
+			s.Payment(sender, key, final, done) // It ended, or began, while we were asking.
+		}
+	})
+}
+
+// Trace reads a payment, and asks each ledger of its latest attempt about its hop.
+func (s *Sender) Trace(sender, key string, done customer.Answer[client.Payment]) {
+	s.find(sender, key, done, func(e *protocol.Escrow, n *note) {
+		view := s.outgoing(e, n)
+		t := &payment{note: *n, slot: e.Slot, id: e.Terms.ID()}
+		t.slot.Attempt = view.Attempt
+		if e.State == protocol.Voided {
+			t.id = n.Last
+		}
+		if len(view.Hops) == 0 {
+			done(view, nil)
+			return
+		}
+		for i := range view.Hops {
+			view.Hops[i].State = "unknown"
+		}
+		finish := func(*payment) { t.then = nil; done(view, nil) }
+		s.after(traceTime, t, finish)
+		s.sight(t, 0, func(sightings []*protocol.Sighting) {
+			if t.then == nil {
+				return
+			}
+			for i, s := range sightings {
+				if hop := &view.Hops[i]; s != nil && s.Found {
+					hop.State, hop.PreparedAt, hop.SettledAt = s.State.String(), timeOf(s.PreparedAt), timeOf(s.SettledAt)
+				} else if s != nil {
+					hop.State = "absent"
+				}
+			}
+			if !slices.Contains(sightings, nil) {
+				finish(t)
+			}
+		})
+	})
+}

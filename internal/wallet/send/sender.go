@@ -1,0 +1,106 @@
+// Package send is the part of a wallet that takes its customers' orders and sees each to its end.
+//
+// The ledger is its only memory of payments. An order travels in the note of its
+// escrow, and a refusal in the note of a voided slot, so a wallet that loses its
+// disk loses no payment, no receipt and no idempotency key.
+package send
+
+import (
+	"cmp"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/flow"
+	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/market"
+	"example.com/relay/protocol"
+)
+
+// A Sender has the payments that a wallet's customers have ordered.
+type Sender struct {
+	config  *config.Node
+	out     *node.Outbox
+	now     protocol.Instant
+	home    *customer.Home
+	ledgers *ledgerclient.Set
+	market  *market.Market
+	postbox *protocol.Postbox
+	cursor  uint64 // Of the latest change that we have seen.
+
+	payments      map[paymentKey]*payment
+	attempts      map[protocol.PaymentID]*payment
+	questions     map[uint64]question // Proposals that await an answer, by tag.
+	tag           uint64
+	covered       map[string]protocol.Amount // The sum of payment.covered, by sender.
+	paymentTimers node.Timers[*payment]
+	woken         flow.Queue[*payment] // Those whose timers have fired, by sender.
+
+	sweeping
+	gate
+	shares shares
+	counts counts
+}
+
+// New returns a sender that knows of no payment.
+func New(c *config.Node, out *node.Outbox, home *customer.Home, ledgers *ledgerclient.Set, m *market.Market, postbox *protocol.Postbox) *Sender {
+	return &Sender{
+		config: c, out: out, home: home, ledgers: ledgers, market: m, postbox: postbox,
+		payments: map[paymentKey]*payment{}, attempts: map[protocol.PaymentID]*payment{}, questions: map[uint64]question{},
+		covered: map[string]protocol.Amount{}, sweeping: sweeping{loose: map[paymentKey]uint64{}},
+		gate: gate{window: maxPayments}, shares: newShares(), counts: newCounts(),
+	}
+}
+
+// SetTime begins a step or a round.
+func (s *Sender) SetTime(now protocol.Instant) { s.now = now }
+
+// Reload adopts a new configuration. Payments under way keep the route and the committee that they have.
+func (s *Sender) Reload(c *config.Node) { s.config = c }
+
+// Step takes every input of the wallet, and acts on those that are for a sender. from is nil unless it is a peer's.
+func (s *Sender) Step(from *market.Peer, input any) {
+	s.began = cmp.Or(s.began, s.now)
+	if strain, ok := input.(node.Strain); ok {
+		s.strain = strain
+	}
+	if from == nil {
+		return
+	}
+	switch m := input.(type) {
+	case *protocol.Answer:
+		s.answered(from, m)
+	case *protocol.Progress:
+		s.progressed(from, m)
+	}
+}
+
+// Changed acts on a change to an escrow, if it is one of our attempts.
+func (s *Sender) Changed(e *protocol.Escrow) {
+	if n := s.noteOf(e); n != nil {
+		s.sent(e, n)
+	}
+}
+
+// CaughtUp says that Changed has had every escrow that was held when we started, as of a cursor.
+func (s *Sender) CaughtUp(cursor uint64) {
+	s.sweep(&sweep{from: cursor + 1, later: map[paymentKey]bool{}})
+	if cursor > 0 { // Otherwise the ledger is new, and nobody has been waiting.
+		s.startSlowly()
+	}
+}
+
+// Followed says that Changed has had every change up to a cursor.
+func (s *Sender) Followed(cursor uint64) { s.cursor = cursor }
+
+// Ready ends a round, and returns when the next timer falls due, or zero.
+func (s *Sender) Ready() protocol.Instant {
+	s.timeRound()
+	s.adjust()
+	s.wakePayments()
+	s.letIn()
+	return s.paymentTimers.Next()
+}
+
+// Idle reports whether every payment has ended.
+func (s *Sender) Idle() bool { return len(s.payments) == 0 }

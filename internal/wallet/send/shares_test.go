@@ -1,0 +1,139 @@
+package send
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/protocol"
+)
+
+// hold takes an order as far as its first escrow.
+func (c *counter) hold(sender, key string) *payment {
+	c.T.Helper()
+	if refusal := c.pay(sender, key, "B:0"); refusal != nil {
+		return nil
+	}
+	tag, prepare := c.agree()
+	c.Round("A/0", &protocol.Reply{Tag: tag, Body: &protocol.Escrow{Prepare: *prepare, PreparedAt: clock}})
+	c.Round("B/wallet", &protocol.Progress{Payment: prepare.Terms.ID()})
+	return c.attempts[prepare.Terms.ID()]
+}
+
+func TestAFloodTakesOnlyItsPartOfTheWindow(t *testing.T) {
+	for window, part := range map[float64]int{maxPayments: maxPart, headroom: headroom / 2} {
+		c := newCounter(t)
+		c.window, c.adjusted = window, clock
+		for i := range client.MaxBatch {
+			c.pay("A:0", fmt.Sprint(i), "B:0")
+		}
+		if c.Round(""); len(sent[*protocol.Invite](c)) != part {
+			t.Errorf("in a window of %.0f, it began %d of one sender's payments", window, len(sent[*protocol.Invite](c)))
+		}
+		c.pay("A:1", "k", "B:0")
+		if c.Round(""); len(sent[*protocol.Invite](c)) != 1 {
+			t.Errorf("in a window of %.0f, another sender waits", window)
+		}
+		c.park(c.payments[paymentKey{"0", protocol.KeyOf("0")}])
+		if c.Round(""); c.payments[paymentKey{"0", protocol.KeyOf(fmt.Sprint(part))}].stage != proposing || c.moving != part+1 {
+			t.Errorf("in a window of %.0f, the next in line did not take the free place", window)
+		}
+	}
+}
+
+func TestALineWhosePaymentsAreTurnedAwayIsForgotten(t *testing.T) {
+	c := newCounter(t)
+	for i := range 2 * maxPart {
+		c.pay("A:0", fmt.Sprint(i), "B:0")
+	}
+	for range 10 {
+		c.At(defaultDeadline)
+	}
+	if c.At(defaultDeadline + 2*maxTransit); len(c.lines)+c.turns.Len()+c.moving > 0 {
+		t.Errorf("%d lines are left, with %d turns and %d moving", len(c.lines), c.turns.Len(), c.moving)
+	}
+}
+
+func TestDustFillsOnlyItsSendersRoom(t *testing.T) {
+	c := newCounter(t)
+	open := 0
+	for ; open < maxBulk && c.hold("A:0", fmt.Sprint(open)) != nil; open++ {
+	}
+	if refusal := c.pay("A:0", "more", "B:0"); open != fewPayments+maxBulk/2 || customer.RefusalOf(refusal) != protocol.Busy {
+		t.Errorf("with %d open, its next order gets %v", open, refusal)
+	}
+	if c.hold("A:1", "k") == nil {
+		t.Error("another sender is refused")
+	}
+}
+
+func TestThousandsOfTimersDoNotDelayAnotherSenders(t *testing.T) {
+	c := newCounter(t)
+	var fired []string
+	wake := func(sender string) {
+		c.after(time.Second, &payment{note: note{Order: order{Sender: sender}}}, func(*payment) { fired = append(fired, sender) })
+	}
+	for range 10 * customer.MaxChores {
+		wake("flood")
+	}
+	wake("other")
+	if c.At(time.Second); len(fired) != customer.MaxChores || !slices.Contains(fired, "other") {
+		t.Errorf("the first round served %d timers, and the other sender's was number %d", len(fired), slices.Index(fired, "other"))
+	}
+}
+
+func TestOneSenderCannotUseUpTheReadsOrTheWaiting(t *testing.T) {
+	c := newCounter(t)
+	c.Round("B/wallet", node.Down{})
+	for i := range 2 * customer.MaxReading {
+		c.balance("A:0", func(*client.Error) {})
+		if c.pay("A:0", fmt.Sprint(i), "B:0") == nil {
+			c.park(c.payments[paymentKey{"0", protocol.KeyOf(fmt.Sprint(i))}])
+		}
+	}
+	c.balance("A:1", func(refusal *client.Error) { t.Errorf("another's read gets %v", refusal) })
+	c.pay("A:1", "k", "B:0")
+	if p := c.payments[paymentKey{"1", protocol.KeyOf("k")}]; p.stage != proposing {
+		t.Errorf("another's payment does not wait for the receiver to come back: %v", p.Failure)
+	}
+}
+
+func TestASenderWhoseProposalCameToNothingMustShowItsMoney(t *testing.T) {
+	c := newCounter(t)
+	c.pay("A:0", "first", "B:0")
+	tag, _ := c.agree()
+	c.Round("A/0", &protocol.Reply{Tag: tag, Refusal: protocol.InsufficientFunds})
+	proposals := func(batch string, balance protocol.Amount) int {
+		for i := range 10 {
+			c.pay("A:0", fmt.Sprint(batch, i), "B:0")
+		}
+		c.Round("")
+		early := len(sent[*protocol.Propose](c))
+		var replies []any
+		for tag := range requests[*protocol.GetBalance](c) {
+			replies = append(replies, &protocol.Reply{Tag: tag, Body: &protocol.Balance{Available: balance}})
+		}
+		c.Round("A/0", replies...)
+		return early + len(sent[*protocol.Propose](c))
+	}
+	if none, two := proposals("a", 14), proposals("b", 30); none != 0 || two != 2 {
+		t.Errorf("with money for none it proposed %d, and with money for two, %d", none, two)
+	}
+	c.pay("A:1", "k", "B:0")
+	if c.Round(""); len(sent[*protocol.Propose](c)) != 1 {
+		t.Error("another sender waits for a read")
+	}
+}
+
+func TestASenderThatAsksForMuchOfAConnectorsMoneyMustShowItsOwn(t *testing.T) {
+	c := newCounter(t)
+	c.hold("A:1", "k") // The connector says that it has 1,000.
+	c.Pay(client.Order{Key: "k", Sender: "A:0", Receiver: "B:0", Amount: 500, MaxCost: 600, Mode: client.Universal}, nil)
+	if c.Round(""); len(sent[*protocol.Propose](c)) > 0 || len(requests[*protocol.GetBalance](c)) != 1 {
+		t.Errorf("it sent %+v", c.Sent)
+	}
+}

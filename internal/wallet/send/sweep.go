@@ -1,0 +1,94 @@
+package send
+
+import (
+	"encoding/binary"
+	"time"
+
+	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+// A refunded attempt is not an ending: the wallet has yet to make another, or to
+// void the next slot. One that was refunded while we were down, or just before,
+// would stay pending until its sender asked. So each note says up to which cursor
+// every refund has its sequel, and a starting wallet reads its history back to there.
+type sweeping struct {
+	loose  map[paymentKey]uint64 // The cursors of refunds that have no sequel yet.
+	swept  bool                  // It holds those from before we started, too.
+	tidy   mark
+	tidied protocol.Instant
+}
+
+// A mark is such a cursor. We also see the notes of accounts that we only watch, so it shows who made it.
+type mark struct{ Cursor, Secret uint64 }
+
+func (m *mark) Code(c *wire.Coder) { c.Fields(&m.Cursor, &m.Secret) }
+
+func (s *Sender) mark(cursor uint64) mark {
+	secret := s.config.Key.Secret("tidy", &cursor)
+	return mark{cursor, binary.BigEndian.Uint64(secret[:])}
+}
+
+// A sweep is that reading, as far as it has come.
+type sweep struct {
+	from  uint64
+	pages int
+	later map[paymentKey]bool // Keys whose latest slot has been passed.
+}
+
+const (
+	tidyEvery = time.Second
+	// maxSweep is in pages, for a wallet that only receives. Beyond it, a payment ends when it is read.
+	maxSweep = 500
+)
+
+func (s *Sender) sweep(sw *sweep) {
+	s.home.Do(s.now, &protocol.History{From: sw.from, Backward: true, Limit: customer.PageSize}, func(r *protocol.Reply) {
+		page, ok := r.Body.(*protocol.Page)
+		if !ok {
+			return
+		}
+		for i := range page.Escrows {
+			e := &page.Escrows[i]
+			s.swept = e.Cursor <= s.tidy.Cursor
+			if s.swept {
+				return
+			}
+			if key, n := (paymentKey{e.Payer, e.Key}), s.noteOf(e); n != nil && !sw.later[key] {
+				sw.later[key] = true
+				if n.Tidy.Cursor > s.tidy.Cursor && n.Tidy == s.mark(n.Tidy.Cursor) {
+					s.tidy = n.Tidy
+				}
+				if e.State == protocol.Refunded {
+					s.resume(key, e)
+				}
+			}
+		}
+		sw.from, sw.pages = page.Next, sw.pages+1
+		s.swept = !page.More || sw.pages == maxSweep
+		if !s.swept {
+			s.sweep(sw)
+		}
+	})
+}
+
+func (s *Sender) resume(key paymentKey, refund *protocol.Escrow) {
+	s.loose[key] = refund.Cursor
+	if s.payments[key] == nil {
+		s.inSlot(&protocol.Reply{Body: refund}) // Which looks for a slot filled since we started.
+	}
+}
+
+// noteFor is what the ledger is to keep with a payment's next slot.
+func (s *Sender) noteFor(p *payment) []byte {
+	if s.swept && s.now.Sub(s.tidied).Abs() >= tidyEvery {
+		tidy := s.cursor
+		for _, cursor := range s.loose {
+			tidy = min(tidy, cursor-1)
+		}
+		s.tidy, s.tidied = s.mark(tidy), s.now
+	}
+	p.Tidy = s.tidy
+	return wire.Encode(&p.note)
+}

@@ -1,0 +1,63 @@
+package send
+
+import (
+	"encoding/json"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/protocol"
+)
+
+// This file turns what a ledger holds into what a customer sees.
+
+func (s *Sender) outgoing(e *protocol.Escrow, n *note) client.Payment {
+	o := &n.Order
+	p := client.Payment{
+		ID: e.Terms.ID().String(), State: client.Pending, Key: o.Key, Attempt: e.Attempt,
+		Sender: s.home.Address(o.Sender).String(), Receiver: o.Receiver.String(), Amount: int64(o.Amount), Memo: o.Memo,
+		Cost: int64(e.Amount), Hops: hopViews(n.Hops), Deadline: n.Deadline.Time(), Updated: customer.Updated(e),
+	}
+	if n.Mode != protocol.Plain {
+		p.Mode = client.Mode(n.Mode.String())
+	}
+	switch {
+	case e.State == protocol.Executed:
+		receipt := protocol.Receipt{Terms: e.Terms, Details: s.details(n), Signature: *e.Signature}
+		if e.Terms.Mode == protocol.Atomic {
+			receipt.Committee, receipt.Certificate = s.market.Recorded(e.Terms.Committee), e.Proof
+		}
+		p.State = client.Paid
+		p.Receipt, _ = json.Marshal(&receipt) // Every field can be encoded.
+	case e.State == protocol.Voided && e.Attempt == 0:
+		p.State, p.Failure, p.ID, p.Hops = client.Refused, n.Failure.explain(), "", nil
+	case e.State == protocol.Voided:
+		p.State, p.Failure, p.ID, p.Attempt = client.Refunded, n.Failure.explain(), n.Last.String(), e.Attempt-1
+	}
+	return p
+}
+
+func hopViews(hops []protocol.Hop) []client.Hop {
+	views := make([]client.Hop, len(hops))
+	for i, h := range hops {
+		views[i] = client.Hop{Ledger: h.Ledger, Payee: h.Payee, Amount: int64(h.Amount), Expiry: timeOf(h.Expiry)}
+	}
+	return views
+}
+
+// timeOf also drops a time that JSON cannot write, as another firm's ledger may report.
+func timeOf(t protocol.Instant) time.Time {
+	if t <= 0 || t.Time().Year() > 9999 {
+		return time.Time{}
+	}
+	return t.Time()
+}
+
+// View returns the payment whose attempt an escrow is, if it is one of ours.
+func (s *Sender) View(e *protocol.Escrow) (client.Payment, bool) {
+	n := s.noteOf(e)
+	if n == nil {
+		return client.Payment{}, false
+	}
+	return s.outgoing(e, n), true
+}
