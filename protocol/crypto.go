@@ -27,26 +27,18 @@ type (
 // Version names the protocol, on links and in every hash.
 const Version = "relay/2"
 
-// Digest hashes a domain tag and some fields, in the wire encoding. Each use
+// Digest is H: it hashes a tag and the canonical encoding of some fields. Each use
 // has its own tag, so that nothing hashed or signed for one serves another.
 func Digest(tag string, fields ...any) Hash {
 	buf := scratch.Get().(*[]byte)
 	defer scratch.Put(buf)
-	*buf = wire.Append((*buf)[:0], &tagged{Version + " " + tag, fields})
+	*buf = append((*buf)[:0], byte(len(Version)+1+len(tag)))
+	*buf = append(append(*buf, Version+" "...), tag...)
+	*buf = wire.AppendCanonical(*buf, fields...)
 	return sha256.Sum256(*buf)
 }
 
 var scratch = sync.Pool{New: func() any { return new([]byte) }}
-
-type tagged struct {
-	tag    string
-	fields []any
-}
-
-func (t *tagged) Code(c *wire.Coder) {
-	c.Fields(&t.tag)
-	c.Fields(t.fields...)
-}
 
 // A PrivateKey signs for one member. It prints as its public half.
 type PrivateKey struct{ key ed25519.PrivateKey }
@@ -129,12 +121,12 @@ func (h Hash) String() string                   { return hex.EncodeToString(h[:]
 func (h Hash) MarshalText() ([]byte, error)     { return hex.AppendEncode(nil, h[:]), nil }
 func (h *Hash) UnmarshalText(text []byte) error { return unhex(h[:], text) }
 
-func (k *PublicKey) Code(c *wire.Coder)              { c.Array(k[:]) }
+func (k *PublicKey) Code(c *wire.Coder)              { c.Ed25519((*[32]byte)(k)) }
 func (k PublicKey) String() string                   { return Hash(k).String() }
 func (k PublicKey) MarshalText() ([]byte, error)     { return Hash(k).MarshalText() }
 func (k *PublicKey) UnmarshalText(text []byte) error { return unhex(k[:], text) }
 
-func (s *Signature) Code(c *wire.Coder)              { c.Array(s[:]) }
+func (s *Signature) Code(c *wire.Coder)              { c.Sized(s[:]) }
 func (s Signature) MarshalText() ([]byte, error)     { return hex.AppendEncode(nil, s[:]), nil }
 func (s *Signature) UnmarshalText(text []byte) error { return unhex(s[:], text) }
 

@@ -44,7 +44,7 @@ func (p *Postbox) Seal(to PublicKey, payment PaymentID, escrow EscrowID, content
 	if k == nil {
 		return nil
 	}
-	plain := wire.Encode(content)
+	plain := wire.Marshal(content)
 	commitment := k.commitment(payment, escrow, plain)
 	letter := append(make([]byte, 0, len(commitment)+len(plain)+k.Overhead()), commitment[:]...)
 	return k.Seal(letter, commitment[:nonceSize], plain, slices.Concat(payment[:], escrow[:]))
@@ -59,7 +59,7 @@ func (p *Postbox) Open(from PublicKey, e *Escrow, content wire.Value) bool {
 	letter, payment := e.Route.Letters[0], e.Terms.ID()
 	plain, err := k.Open(nil, letter[:nonceSize], letter[len(Hash{}):], slices.Concat(payment[:], e.ID[:]))
 	commitment := k.commitment(payment, e.ID, plain)
-	return err == nil && subtle.ConstantTimeCompare(commitment[:], letter[:len(commitment)]) == 1 && wire.Decode(plain, content) == nil
+	return err == nil && subtle.ConstantTimeCompare(commitment[:], letter[:len(commitment)]) == 1 && wire.Unmarshal(plain, content) == nil
 }
 
 // between returns nil if the peer's key is not one that anybody can hold.

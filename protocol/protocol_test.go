@@ -1,11 +1,11 @@
 package protocol
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"math"
 	"math/big"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -199,7 +199,7 @@ func FuzzPrice(f *testing.F) {
 	})
 }
 
-// Whatever decodes is canonical, and can be verified without a panic.
+// Whatever decodes can be passed on unchanged, and can be verified without a panic.
 func FuzzMessages(f *testing.F) {
 	b := newBench(1, 4)
 	r, verdict := b.receipt(testKey(0))
@@ -210,16 +210,16 @@ func FuzzMessages(f *testing.F) {
 		&Verdicts{r.Certificate.Seal, []Proven{{verdict, r.Certificate.Path}}},
 		&Listing{Pairs: make([]Pair, 2)}, &Changes{Escrows: make([]Escrow, 1)}, &Withdraw{}, &Propose{},
 	} {
-		f.Add(wire.Encode(wire.Message(&m)))
+		f.Add(wire.EncodeMessage(m))
 	}
 	postbox := NewPostbox(testKey(0))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var message wire.Value
-		if wire.Decode(data, wire.Message(&message)) != nil {
+		message, err := wire.DecodeMessage(data)
+		if err != nil {
 			return
 		}
-		if again := wire.Encode(wire.Message(&message)); !bytes.Equal(again, data) {
-			t.Errorf("%x decodes, but encodes as %x", data, again)
+		if again, _ := wire.DecodeMessage(wire.EncodeMessage(message)); !reflect.DeepEqual(again, message) {
+			t.Errorf("%+v was passed on as %+v", message, again)
 		}
 		switch m := message.(type) {
 		case *Charter:

@@ -12,6 +12,7 @@ const OK Refusal = ""
 // Refusals by any node.
 const (
 	Malformed      Refusal = "malformed"
+	Unsupported    Refusal = "unsupported" // The protocol allows it, but this node cannot do it.
 	NotAuthorized  Refusal = "not_authorized"
 	Busy           Refusal = "busy" // A queue is full. The same request may succeed later.
 	NotFound       Refusal = "not_found"

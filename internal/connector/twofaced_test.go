@@ -35,7 +35,7 @@ func letterKey(writer protocol.PrivateKey, reader protocol.PublicKey) cipher.AEA
 
 func twoFaced(one, two cipher.AEAD, leg protocol.Leg, ad []byte) []byte {
 	leg.Destination = string(make([]byte, 100)) // Free bytes.
-	plain := wire.Encode(&leg)
+	plain := wire.Marshal(&leg)
 	n, nonce, mask := len(plain), make([]byte, 12), make([]byte, len(plain))
 	free := n - 102
 	var skip int

@@ -293,12 +293,12 @@ func (c *cluster) send(from, to *host, m wire.Value) {
 	if c.link(from, to).dialing {
 		return
 	}
-	data := wire.Encode(wire.Message(&m))
+	data := wire.EncodeMessage(m)
 	if c.trace != nil {
 		fmt.Fprintf(c.trace, "%d %s %s %s", c.now, from.name, to.name, data)
 	}
-	var copied wire.Value
-	must(c.t, wire.Decode(data, wire.Message(&copied)))
+	copied, err := wire.DecodeMessage(data)
+	must(c.t, err)
 	c.post(from, to, c.upTo(c.trip), copied)
 }
 

@@ -35,14 +35,14 @@ func FuzzMessage(f *testing.F) {
 		samples = append(samples, &protocol.Request{Body: body})
 	}
 	for i, m := range samples {
-		f.Add(uint8(i%3), uint8(0), wire.Encode(wire.Message(&m)))
-		f.Add(uint8(3+i%3), uint8(0), wire.Encode(wire.Message(&m)))
-		f.Add(uint8(6+i%2), uint8(i), wire.Encode(wire.Message(&m)))
+		f.Add(uint8(i%3), uint8(0), wire.EncodeMessage(m))
+		f.Add(uint8(3+i%3), uint8(0), wire.EncodeMessage(m))
+		f.Add(uint8(6+i%2), uint8(i), wire.EncodeMessage(m))
 	}
 	charter := ours.charter(due)
 	f.Fuzz(func(t *testing.T, sender, target uint8, data []byte) {
-		var m wire.Value
-		if wire.Decode(data, wire.Message(&m)) != nil || m == nil {
+		m, err := wire.DecodeMessage(data)
+		if err != nil {
 			return
 		}
 		c := newCluster(t, 3, 0).up()

@@ -23,7 +23,7 @@ const (
 	writeTimeout = 20 * time.Second
 	// A connection is not read while this weight of its messages waits for the mesh's
 	// owner. So a flood waits in its sender's socket, and no peer has two large messages
-	// in memory. A message weighs its bytes and messageWeight.
+	// in memory. A message weighs its bytes, messageWeight, and what its items cost.
 	window        = 128 << 10
 	urgentWindow  = 4 * window
 	messageWeight = 64
@@ -43,6 +43,7 @@ type conn struct {
 	close   context.CancelFunc
 	wake    chan struct{} // Cuts short the pause before dialling.
 
+	older   sync.Once     // Warns that the peer is of an older release.
 	heard   bool          // A message has been read.
 	waiting atomic.Int64  // The weight of what has been read and not yet handled.
 	handled chan struct{} // Says that this is back within the window.
@@ -156,7 +157,7 @@ func (c *conn) split(buf []byte) (e Event, extra int, rest []byte, err error) {
 		}
 		// The owner gets a connection's first, which tells it that the peer is back.
 		if take := c.mesh.Shortcut; !c.heard || take == nil || !take(c.key, value) {
-			e.messages = append(e.messages, message{value, headerSize + size + messageWeight})
+			e.messages = append(e.messages, message{value, headerSize + size + messageWeight + items*itemCost})
 		}
 		c.heard = true
 		extra += messageCost + items*itemCost

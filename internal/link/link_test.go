@@ -11,6 +11,7 @@ import (
 	"os"
 	"reflect"
 	"runtime"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -152,7 +153,7 @@ func TestCutsOffAReaderThatNeverReads(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer socket.Close()
-	if _, err := socket.Write([]byte{0, 0, 0, 1, 1}); err != nil {
+	if _, err := socket.Write(appendFrame(nil, &protocol.Hello{})); err != nil {
 		t.Fatal(err)
 	}
 	server.expect("client", &protocol.Hello{})
@@ -468,5 +469,31 @@ func TestOneHostsConnectionsDoNotEndAnothers(t *testing.T) {
 	}
 	if want := map[string]int{"stranger": 2*maxHandshakes + 1}; !maps.Equal(ended, want) {
 		t.Errorf("it ended %v", ended)
+	}
+}
+
+func TestAnUnknownMessageIsRefusedAndTheLinkStaysUp(t *testing.T) {
+	d := directory(t)
+	server := start(t, "server", d, true)
+	id, _ := newIdentity(key("client"))
+	socket, err := tls.Dial("tcp", d.Member("server").Address, id.Config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	var frames []byte
+	for _, m := range []wire.Value{&protocol.Unknown{Number: 7}, &wire.Unrecognized{Number: 999}, &protocol.Hello{}} {
+		frames = appendFrame(frames, m)
+	}
+	if _, err := socket.Write(frames); err != nil {
+		t.Fatal(err)
+	}
+	server.expect("client", &protocol.Hello{})
+	server.send("client", &protocol.Hello{})
+	want := appendFrame(appendFrame(nil, &protocol.Unknown{Number: 999}), &protocol.Hello{})
+	got := make([]byte, len(want))
+	_ = socket.SetReadDeadline(time.Now().Add(10 * time.Second))
+	if _, err := io.ReadFull(socket, got); err != nil || !slices.Equal(got, want) {
+		t.Errorf("got %x, want %x: %v", got, want, err)
 	}
 }

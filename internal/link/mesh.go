@@ -185,8 +185,22 @@ func (m *Mesh) Handle(e Event, deliver func(from string, message any)) {
 	default:
 		p.backoff = 0
 		for _, message := range e.messages {
-			deliver(p.name, message.value)
+			m.handle(e.conn, message.value, deliver)
 		}
+	}
+}
+
+// handle keeps from the owner what passes between nodes of different releases. Neither case ends the link.
+func (m *Mesh) handle(c *conn, message wire.Value, deliver func(from string, message any)) {
+	switch message := message.(type) {
+	case *wire.Unrecognized:
+		m.Send(c.peer, &protocol.Unknown{Number: message.Number}, true)
+	case *protocol.Unknown:
+		c.older.Do(func() {
+			slog.Warn("a peer does not know one of our messages", "peer", c.peer, "number", message.Number)
+		})
+	default:
+		deliver(c.peer, message)
 	}
 }
 
@@ -229,16 +243,16 @@ func (m *Mesh) Send(to string, message wire.Value, lazy bool) {
 		return
 	}
 	m.outgoing = message
-	p.batch = appendFrame(p.batch, &m.outgoing)
+	p.batch = appendFrame(p.batch, message)
 	m.framed = p.batch[start:]
 }
 
-func appendFrame(batch []byte, message *wire.Value) []byte {
+func appendFrame(batch []byte, message wire.Value) []byte {
 	start := len(batch)
-	batch = wire.Append(append(batch, 0, 0, 0, 0), wire.Message(message))
+	batch = wire.AppendMessage(append(batch, 0, 0, 0, 0), message)
 	size := len(batch) - start - headerSize
 	if size > MaxMessage {
-		slog.Error("a message is too large, and its peer will hang up", "type", fmt.Sprintf("%T", *message), "bytes", size)
+		slog.Error("a message is too large, and its peer will hang up", "type", fmt.Sprintf("%T", message), "bytes", size)
 	}
 	binary.BigEndian.PutUint32(batch[start:], uint32(size))
 	return batch

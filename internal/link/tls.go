@@ -19,7 +19,7 @@ import (
 
 const (
 	// Version is agreed in the handshake, and covers every message.
-	Version          = "relay/2"
+	Version          = protocol.Version
 	handshakeTimeout = 10 * time.Second
 )
 

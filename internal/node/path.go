@@ -104,7 +104,7 @@ func (p *path) post(via string, place uint64, m wire.Value, lazy bool) {
 // encode keeps the allocation off the direct route.
 //
 //go:noinline
-func encode(m wire.Value) []byte { return wire.Encode(wire.Message(&m)) }
+func encode(m wire.Value) []byte { return wire.EncodeMessage(m) }
 
 func (p *path) ping() {
 	p.number++

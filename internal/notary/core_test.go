@@ -126,7 +126,7 @@ func FuzzHostileMember(f *testing.F) {
 	seed := newModel(f, 4)
 	kinds := map[byte]int{}
 	seed.tamper = func(_, _ string, m wire.Value) wire.Value {
-		if data := wire.Encode(wire.Message(&m)); kinds[data[0]] < 3 {
+		if data := wire.EncodeMessage(m); kinds[data[0]] < 3 {
 			kinds[data[0]]++
 			f.Add(data, false)
 			f.Add(data, true)
@@ -144,8 +144,7 @@ func FuzzHostileMember(f *testing.F) {
 		s, liar := newStory(t, 4), map[bool]int{true: 0, false: 3}[collector]
 		s.do("payment", []string{"p", "1m"}) // The very payment that the seeds speak of.
 		s.pool = append(s.pool, data)
-		var message wire.Value
-		if wire.Decode(data, wire.Message(&message)) == nil && message != nil {
+		if message, err := wire.DecodeMessage(data); err == nil {
 			if m, ok := message.(*protocol.Submit); ok && !m.Accept {
 				t.Skip("a receiver may decline")
 			}

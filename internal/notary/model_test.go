@@ -108,8 +108,8 @@ func (m *model) send(from, to string, message wire.Value) {
 	if m.tamper != nil {
 		message = m.tamper(from, to, message)
 	}
-	var copied wire.Value
-	if err := wire.Decode(wire.Encode(wire.Message(&message)), wire.Message(&copied)); err != nil {
+	copied, err := wire.DecodeMessage(wire.EncodeMessage(message))
+	if err != nil && message != nil {
 		m.t.Fatal(err)
 	}
 	if i := slices.Index(m.names, to); i >= 0 && copied != nil {

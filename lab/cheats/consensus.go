@@ -48,11 +48,11 @@ func (l *crookedLink) Write(batch []byte) (int, error) {
 	for rest := batch; len(rest) > 0; {
 		end := 4 + binary.BigEndian.Uint32(rest)
 		data := rest[4:end]
-		var message wire.Value
-		must(wire.Decode(data, wire.Message(&message)))
+		message, err := wire.DecodeMessage(data)
+		must(err)
 		if m, ok := message.(*notary.Packet); ok {
 			m.Data = l.voter(m.Committee).rewrite(wants, m.Data)
-			data = wire.Encode(wire.Message(&message))
+			data = wire.EncodeMessage(message)
 		}
 		out, rest = append(binary.BigEndian.AppendUint32(out, uint32(len(data))), data...), rest[end:]
 	}

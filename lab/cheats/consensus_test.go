@@ -24,8 +24,8 @@ type socket struct {
 }
 
 func (s socket) Write(frame []byte) (int, error) {
-	var message wire.Value
-	must(wire.Decode(frame[4:], wire.Message(&message)))
+	message, err := wire.DecodeMessage(frame[4:])
+	must(err)
 	s.receive(message.(*notary.Packet).Data)
 	return len(frame), nil
 }
@@ -54,7 +54,7 @@ func firstEntries(t *testing.T, will Will, entries ...[]byte) [][]byte {
 					logs[to].Receive(me, data)
 				} else if to < len(logs) {
 					var message wire.Value = &notary.Packet{Within: notary.Within{Committee: committee.ID()}, Data: data}
-					frame := wire.Encode(wire.Message(&message))
+					frame := wire.EncodeMessage(message)
 					writing.Lock()
 					defer writing.Unlock()
 					sure(links[to].Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(frame))), frame...)))

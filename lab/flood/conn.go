@@ -12,6 +12,8 @@ import (
 	"net"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/link"
 	"example.com/relay/protocol"
@@ -36,7 +38,7 @@ func burstOf(messages ...wire.Value) (b burst) {
 
 func (b *burst) add(m wire.Value) {
 	start := len(b.bytes)
-	b.bytes = wire.Append(append(b.bytes, 0, 0, 0, 0), wire.Message(&m))
+	b.bytes = wire.AppendMessage(append(b.bytes, 0, 0, 0, 0), m)
 	binary.BigEndian.PutUint32(b.bytes[start:], uint32(len(b.bytes)-start-4))
 	b.messages++
 }
@@ -132,10 +134,9 @@ func (m *member) read(c *conn) {
 			return
 		}
 		size := int(binary.BigEndian.Uint32(header))
-		var message wire.Value
-		if data, _ := from.Peek(min(size, small)); len(data) < size {
-			message = skimReply(data)
-		} else if wire.Decode(data, wire.Message(&message)) != nil {
+		data, _ := from.Peek(min(size, small))
+		message, err := skim(data, size)
+		if err != nil {
 			return
 		}
 		if _, err := from.Discard(size); err != nil {
@@ -151,10 +152,22 @@ func (m *member) read(c *conn) {
 
 var replyKind = burstOf(&protocol.Reply{}).bytes[4]
 
-// skimReply returns a Reply without its body, if that is what some bytes begin with, or else nil. Our tags take one byte.
-func skimReply(data []byte) wire.Value {
-	if len(data) < 3 || data[0] != replyKind || len(data) < 3+int(data[2]) {
-		return nil
+// skim decodes a message of some size from its first bytes. If those are not all, it returns a Reply without its body, or else nil.
+func skim(data []byte, size int) (wire.Value, error) {
+	if len(data) == size {
+		return wire.DecodeMessage(data)
 	}
-	return &protocol.Reply{Tag: uint64(data[1]), Refusal: protocol.Refusal(data[3 : 3+int(data[2])])}
+	if len(data) == 0 || data[0] != replyKind {
+		return nil, nil
+	}
+	_, length := binary.Uvarint(data[1:])
+	fields, whole := data[1+max(length, 0):], 0
+	for { // The body is last, and is cut short.
+		_, _, n := protowire.ConsumeField(fields[whole:])
+		if n < 0 {
+			reply := new(protocol.Reply)
+			return reply, wire.Unmarshal(fields[:whole], reply)
+		}
+		whole += n
+	}
 }

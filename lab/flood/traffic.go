@@ -126,11 +126,11 @@ func (a *aim) questions() source {
 	return replay(cycle(&protocol.Ping{}, &protocol.Hello{}, &protocol.WatchListing{}, &protocol.WatchCharters{}, a.request(&protocol.GetStatus{})))
 }
 
-// empties are lists whose items take a byte to send, and many to hold. The shorter ones may pass a decoder that refuses the longest.
+// empties are lists whose items take two bytes to send, and many to hold. The shorter ones may pass a decoder that refuses the longest.
 func (a *aim) empties() source { return a.once(a.emptyLists) }
 
 func (a *aim) emptyLists() (bursts []burst) {
-	for _, n := range []int{1 << 8, 1 << 12, 1 << 16, largest} {
+	for _, n := range []int{1 << 8, 1 << 12, 1 << 16, largest / 2} {
 		bursts = append(bursts,
 			cycle(&protocol.Inquiry{Connectors: make([]string, n)}),
 			cycle(a.request(&protocol.Prepare{Route: protocol.Route{Letters: make([][]byte, n)}})),
@@ -142,9 +142,10 @@ func (a *aim) emptyLists() (bursts []burst) {
 // giants are as large as a message may be.
 func (a *aim) giants() source {
 	return a.once(func() []burst {
+		terms := protocol.Terms{Mode: protocol.Atomic, Committee: a.within().Committee, Deadline: 1, Receiver: a.Key.Public(), Details: protocol.Hash{1}}
 		return []burst{
 			burstOf(&notary.Packet{Within: a.within(), Data: make([]byte, largest)}),
-			burstOf(&protocol.Ask{Payments: make([]protocol.Terms, largest/100)}),
+			burstOf(&protocol.Ask{Payments: slices.Repeat([]protocol.Terms{terms}, largest/(len(wire.Marshal(&terms))+3))}),
 			burstOf(a.request(&protocol.Void{Note: make([]byte, largest)})),
 		}
 	})

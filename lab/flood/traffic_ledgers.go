@@ -134,7 +134,7 @@ func (a *aim) detours() source {
 	var messages []wire.Value
 	for _, replica := range a.Network.Ledger(a.victim).Replicas {
 		for _, inner := range []wire.Value{&protocol.Seek{}, &protocol.Inquiry{Connectors: make([]string, 1<<12)}} {
-			messages = append(messages, &protocol.Relayed{From: a.Key.Public(), To: a.Network.Member(replica).Key, Message: wire.Encode(wire.Message(&inner))})
+			messages = append(messages, &protocol.Relayed{From: a.Key.Public(), To: a.Network.Member(replica).Key, Message: wire.EncodeMessage(inner)})
 		}
 	}
 	return replay(cycle(append(messages, &protocol.Seek{})...))

@@ -156,7 +156,7 @@ func (f *floods) overhear(from *machine, e node.Envelope) {
 		if f.samples[kind] == nil {
 			f.kinds = append(f.kinds, kind)
 		}
-		f.samples[kind] = append(f.samples[kind], sample{from, to, wire.Encode(wire.Message(&e.Message))})
+		f.samples[kind] = append(f.samples[kind], sample{from, to, wire.EncodeMessage(e.Message)})
 	}
 }
 

@@ -68,7 +68,7 @@ type input struct {
 func (t *tape) Step(now protocol.Instant, from string, in any) {
 	switch m := in.(type) {
 	case wire.Value:
-		t.inputs = append(t.inputs, input{now: now, from: from, data: wire.Encode(wire.Message(&m))})
+		t.inputs = append(t.inputs, input{now: now, from: from, data: wire.EncodeMessage(m)})
 	case node.Down:
 		t.inputs = append(t.inputs, input{now: now, from: from, local: in})
 	}
@@ -113,8 +113,8 @@ func record(f *testing.F, name string) *tape {
 }
 
 func (in *input) decode() any {
-	var m wire.Value
-	if in.data == nil || wire.Decode(in.data, wire.Message(&m)) != nil {
+	m, err := wire.DecodeMessage(in.data)
+	if err != nil {
 		return in.local
 	}
 	return m
@@ -135,7 +135,7 @@ func (t *tape) play(tb testing.TB, inputs []input) (deeds map[protocol.Hash]bool
 	deeds = map[protocol.Hash]bool{}
 	ready := func(now protocol.Instant) {
 		for _, e := range core.Ready(now).Send {
-			if len(wire.Encode(wire.Message(&e.Message))) > link.MaxMessage {
+			if len(wire.EncodeMessage(e.Message)) > link.MaxMessage {
 				tb.Errorf("%s would hang up on a %T", e.To, e.Message)
 			}
 			if r, ok := e.Message.(*protocol.Request); ok {

@@ -112,7 +112,7 @@ func (p *process) send(e node.Envelope) {
 	if p.named[e.To] == nil {
 		return
 	}
-	to, data := p.peer(p.named[e.To]), wire.Encode(wire.Message(&e.Message))
+	to, data := p.peer(p.named[e.To]), wire.EncodeMessage(e.Message)
 	if to.Name != operator {
 		p.work(len(data), func() {})
 	}

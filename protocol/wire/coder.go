@@ -1,70 +1,81 @@
-// Package wire is the one encoding of everything that relay signs, sends or
-// stores. It is canonical: a value has exactly one encoding, and the decoder
-// refuses every other, so the bytes that travel are the bytes that are signed.
+// Package wire encodes everything that relay signs, sends or stores. A structure
+// lists its fields once, in a Code method, and that list drives three encodings.
 //
-// A value is its fields in order. Integers are shortest-form varints (zigzag
-// if signed), arrays are raw, and strings and lists start with their length.
+//   - The canonical encoding is for what is hashed or signed. It has fixed widths, and is never parsed.
+//   - Protobuf is for messages. A field's place in the list is its number. Many
+//     byte strings decode to one value, so nothing may depend on the bytes that came.
+//   - The compact encoding is for logs and rows. A value has exactly one, and the decoder refuses every other.
+//
+// docs/formats.md describes them, and says how to change a structure.
 package wire
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"math/bits"
+	"math"
 	"reflect"
 	"time"
+	"unicode/utf8"
 )
 
 // ErrMalformed is the answer to bytes that encode no value of the wanted type.
 var ErrMalformed = errors.New("malformed message")
 
 // A Value lists its fields to a Coder. The one list serves both encoding and
-// decoding, so the two cannot drift apart.
+// decoding, so the two cannot drift apart. A pointer to a struct is a nested
+// structure. Any other Value, such as an amount or a hash, codes one field.
 type Value interface{ Code(*Coder) }
+
+type encoding uint8
+
+const (
+	compact encoding = iota
+	canonical
+	protobuf
+	listing // It only notes where the fields are.
+)
 
 // A Coder is either writing a value to buf or reading one from it.
 type Coder struct {
-	buf     []byte
-	reading bool
-	bad     bool
-	depth   int
-	items   int // How many more items of lists it may read.
+	buf      []byte
+	encoding encoding
+	reading  bool
+	bad      bool
+	depth    int // Of messages within messages.
+	left     budget
+	frame
+	searching bool
+	listed    []any
 }
 
-// Append adds the encoding of v to buf.
-func Append(buf []byte, v Value) []byte {
-	c := Coder{buf: buf}
+// A budget is what a decoder may still spend. Very many tiny items take far more time and memory to decode than to send.
+type budget struct {
+	items int // Of lists.
+	work  int // Bytes allocated for structures, and the equivalent for records stepped over.
+}
+
+// FieldsOf returns a pointer to each of the fields that v lists, in order.
+func FieldsOf(v Value) []any {
+	c := Coder{encoding: listing}
 	v.Code(&c)
-	return c.buf
+	return c.listed
 }
 
-// Encode returns the encoding of v.
-func Encode(v Value) []byte { return Append(make([]byte, 0, 128), v) }
-
-// Decode fills the zero value v from all of data, and keeps no reference to data.
-func Decode(data []byte, v Value) error {
-	_, err := decode(data, v, len(data))
-	return err
-}
-
-// untrustedItems bounds the items of lists in what another party sent. Very many
-// tiny ones take far more time and memory to decode than to send.
-func untrustedItems(data []byte) int { return 1<<16 + len(data)/16 }
-
-// decode returns how many items of lists it read.
-func decode(data []byte, v Value, items int) (int, error) {
-	c := Coder{buf: data, reading: true, items: items}
-	v.Code(&c)
-	if c.bad || len(c.buf) > 0 {
-		return 0, ErrMalformed
+func (c *Coder) lists(field any) bool {
+	if c.encoding == listing {
+		c.listed = append(c.listed, field)
 	}
-	return items - c.items, nil
+	return c.encoding == listing
 }
 
 // Fields codes each field in turn, given a pointer to it.
 func (c *Coder) Fields(fields ...any) {
 	for _, field := range fields {
+		if c.encoding == listing && reflect.TypeOf(field).Kind() == reflect.Pointer {
+			c.lists(field)
+			continue
+		}
 		switch f := field.(type) {
 		case *uint64:
 			c.uint(f)
@@ -73,59 +84,193 @@ func (c *Coder) Fields(fields ...any) {
 		case *int:
 			Int(c, f)
 		case *time.Duration:
-			Int(c, f)
+			c.duration(f)
 		case *bool:
 			c.bool(f)
 		case *string:
 			String(c, f)
 		case *[]byte:
 			c.bytes(f)
+		case *[]uint64:
+			each(c, f, c.uint)
 		case *[]string:
 			each(c, f, func(s *string) { String(c, s) })
 		case *[][]byte:
 			each(c, f, c.bytes)
 		case Value:
-			f.Code(c)
+			c.value(f)
 		default:
 			panic(fmt.Sprintf("wire: cannot code a %T", field))
 		}
 	}
 }
 
-// Array codes bytes whose number is fixed by their type.
-func (c *Coder) Array(b []byte) {
-	if c.reading {
-		copy(b, c.take(len(b)))
+func (c *Coder) value(v Value) {
+	if c.encoding == protobuf && isStructure(reflect.TypeOf(v)) {
+		c.nested(v)
 	} else {
+		v.Code(c)
+	}
+}
+
+func isStructure(t reflect.Type) bool {
+	return t.Kind() == reflect.Pointer && t.Elem().Kind() == reflect.Struct
+}
+
+// Array codes bytes whose number is fixed by their type, such as a hash.
+func (c *Coder) Array(b []byte) {
+	switch {
+	case c.encoding == protobuf && c.reading:
+		c.fill(b)
+	case c.encoding == protobuf:
+		writeBytes(c, unlessZero(b))
+	case c.reading:
+		copy(b, c.take(len(b)))
+	default:
 		c.buf = append(c.buf, b...)
 	}
 }
 
+// Sized is Array for what the protocol allows in other lengths too, such as a
+// signature. So it is hashed with its length, and as empty if it is all zero.
+func (c *Coder) Sized(b []byte) {
+	switch {
+	case c.encoding == canonical:
+		writeBytes(c, unlessZero(b))
+	case c.encoding == protobuf && c.reading:
+		given := c.fill(b)
+		c.require(!given || unlessZero(b) != nil) // Another reader would hash those zeros.
+	default:
+		c.Array(b)
+	}
+}
+
+// fill reads a protobuf field that is as long as b, or else empty.
+func (c *Coder) fill(b []byte) (given bool) {
+	data := c.delimited()
+	c.require(len(data) == 0 || len(data) == len(b))
+	return copy(b, data) > 0
+}
+
+// Ed25519 codes a public key that can be of no other kind, as the protocol's Key of kind 1.
+func (c *Coder) Ed25519(key *[32]byte) {
+	switch c.encoding {
+	case compact:
+		c.Array(key[:])
+	case protobuf:
+		c.nested((*ed25519Key)(key))
+	default:
+		(*ed25519Key)(key).Code(c)
+	}
+}
+
+type ed25519Key [32]byte
+
+func (k *ed25519Key) Code(c *Coder) {
+	given := *k != ed25519Key{}
+	c.bool(&given) // The kind is 1, or 0 if there is no key.
+	c.Sized(k[:])
+	c.require(given == (*k != ed25519Key{}))
+}
+
+func unlessZero(b []byte) []byte {
+	for _, x := range b {
+		if x != 0 {
+			return b
+		}
+	}
+	return nil
+}
+
 // Enum codes a small number, and refuses one above last.
 func Enum[T ~uint8](c *Coder, v *T, last T) {
+	if c.lists(v) {
+		return
+	}
 	n := uint64(*v)
-	c.uint(&n)
+	c.small(&n, uint64(last))
 	if c.reading {
-		c.require(n <= uint64(last))
 		*v = T(n)
 	}
 }
 
-// Int codes a signed integer.
-func Int[T ~int | ~int64](c *Coder, v *T) {
-	n := uint64(*v)<<1 ^ uint64(int64(*v)>>63)
-	c.uint(&n)
+func (c *Coder) bool(v *bool) {
+	var n uint64
+	if *v {
+		n = 1
+	}
+	c.small(&n, 1)
 	if c.reading {
-		*v = T(int64(n>>1) ^ -int64(n&1))
+		*v = n == 1
 	}
 }
 
-// String codes text.
+func (c *Coder) small(n *uint64, last uint64) {
+	if c.encoding == canonical {
+		c.buf = append(c.buf, byte(*n))
+		return
+	}
+	c.uint(n)
+	if c.reading && !c.require(*n <= last) {
+		*n = 0
+	}
+}
+
+// Int codes a signed integer. Firms agree only on unsigned ones, so one of
+// theirs that is 2^63 or more is negative here, and the reader must check for that.
+func Int[T ~int | ~int64](c *Coder, v *T) {
+	if !c.lists(v) {
+		signed(c, v)
+	}
+}
+
+func signed[T ~int | ~int64](c *Coder, v *T) {
+	n := uint64(*v)
+	if c.encoding == compact {
+		n = n<<1 ^ uint64(int64(n)>>63)
+	}
+	c.uint(&n)
+	if c.reading && c.encoding == compact {
+		n = n>>1 ^ -(n & 1)
+	}
+	if c.reading {
+		*v = T(n)
+	}
+}
+
+// duration codes whole microseconds, except on our own disk.
+func (c *Coder) duration(v *time.Duration) {
+	if c.encoding == compact {
+		Int(c, v)
+		return
+	}
+	const longest = math.MaxInt64 / int64(time.Microsecond)
+	n := v.Microseconds()
+	signed(c, &n)
+	if c.reading && c.require(-longest <= n && n <= longest) {
+		*v = time.Duration(n) * time.Microsecond
+	}
+}
+
+// String codes text. In protobuf that must be UTF-8, or other parsers would refuse what we passed on.
 func String[T ~string](c *Coder, v *T) {
-	if n := c.length(len(*v)); c.reading {
-		*v = T(c.take(n))
-	} else {
-		c.buf = append(c.buf, *v...)
+	switch {
+	case c.lists(v):
+	case c.reading:
+		*v = T(c.readBytes())
+		c.require(c.encoding != protobuf || utf8.ValidString(string(*v)))
+	case c.encoding == protobuf && !utf8.ValidString(string(*v)):
+		writeBytes(c, bytes.ToValidUTF8([]byte(*v), []byte("?"))) // A customer's bad text must not cost us a link.
+	default:
+		writeBytes(c, string(*v))
+	}
+}
+
+func (c *Coder) bytes(v *[]byte) {
+	if !c.reading {
+		writeBytes(c, *v)
+	} else if data := c.readBytes(); len(data) > 0 {
+		*v = bytes.Clone(data)
 	}
 }
 
@@ -140,7 +285,17 @@ func List[T any, P Pointer[T]](items *[]T) Value { return list[T, P]{items} }
 
 type list[T any, P Pointer[T]] struct{ items *[]T }
 
-func (l list[T, P]) Code(c *Coder) { each(c, l.items, func(item *T) { P(item).Code(c) }) }
+func (l list[T, P]) Code(c *Coder) { each(c, l.items, func(item *T) { c.value(P(item)) }) }
+
+func each[T any](c *Coder, items *[]T, code func(*T)) {
+	switch {
+	case c.lists(items):
+	case c.encoding == protobuf:
+		repeated(c, items, code)
+	default:
+		counted(c, items, code)
+	}
+}
 
 // Optional adapts a pointer that may be nil to Fields.
 func Optional[T any, P Pointer[T]](v **T) Value { return optional[T, P]{v} }
@@ -148,71 +303,31 @@ func Optional[T any, P Pointer[T]](v **T) Value { return optional[T, P]{v} }
 type optional[T any, P Pointer[T]] struct{ v **T }
 
 func (o optional[T, P]) Code(c *Coder) {
-	present := *o.v != nil
-	c.bool(&present)
-	if !present {
+	if c.lists(o.v) || !c.present(*o.v != nil) {
 		return
 	}
 	if c.reading {
+		c.spend(0, sizeOf[T]())
 		*o.v = new(T)
 	}
-	P(*o.v).Code(c)
+	c.value(P(*o.v))
 }
 
-func each[T any](c *Coder, items *[]T, code func(*T)) {
-	n := c.length(len(*items))
-	if c.reading && n > 0 && c.require(n <= c.items) {
-		c.items -= n
-		// The length is a stranger's claim: take room in proportion to the bytes, until items really decode.
-		size := int(reflect.TypeFor[T]().Size())
-		*items = make([]T, 0, min(n, 16+2*len(c.buf)/max(size, 1)))
+// present codes whether an optional field is there. If it is, its value must come next.
+func (c *Coder) present(is bool) bool {
+	if c.encoding == protobuf {
+		return c.has(is)
 	}
-	for i := 0; i < n && !c.bad; i++ {
-		if c.reading {
-			var zero T
-			*items = append(*items, zero)
-		}
-		code(&(*items)[i])
-	}
+	c.bool(&is)
+	return is
 }
 
-func (c *Coder) uint(v *uint64) {
-	if !c.reading {
-		c.buf = binary.AppendUvarint(c.buf, *v)
-		return
-	}
-	n, size := binary.Uvarint(c.buf)
-	if c.require(size == (bits.Len64(n|1)+6)/7) {
-		*v, c.buf = n, c.buf[size:]
-	}
-}
+func sizeOf[T any]() int { return int(reflect.TypeFor[T]().Size()) }
 
-func (c *Coder) bool(v *bool) {
-	var n uint8
-	if *v {
-		n = 1
-	}
-	Enum(c, &n, 1)
-	if c.reading {
-		*v = n == 1
-	}
-}
-
-func (c *Coder) bytes(v *[]byte) {
-	if n := c.length(len(*v)); !c.reading {
-		c.buf = append(c.buf, *v...)
-	} else if n > 0 {
-		*v = bytes.Clone(c.take(n))
-	}
-}
-
-func (c *Coder) length(have int) int {
-	n := uint64(have)
-	c.uint(&n)
-	if c.reading && !c.require(n <= uint64(len(c.buf))) {
-		return 0
-	}
-	return int(n)
+func (c *Coder) spend(items, work int) bool {
+	c.left.items -= items
+	c.left.work -= work
+	return c.require(c.left.items >= 0 && c.left.work >= 0)
 }
 
 func (c *Coder) take(n int) (b []byte) {
@@ -224,7 +339,7 @@ func (c *Coder) take(n int) (b []byte) {
 
 func (c *Coder) require(ok bool) bool {
 	if !ok {
-		c.bad, c.buf = true, nil
+		c.bad, c.buf, c.whole = true, nil, nil
 	}
 	return ok
 }

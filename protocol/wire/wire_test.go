@@ -70,11 +70,11 @@ func TestAPeerCannotSendMillionsOfEmptyItems(t *testing.T) {
 	wide := &sample{Parts: make([][]byte, 1<<20)}
 	nested := &sample{Kids: slices.Repeat([]sample{{Parts: make([][]byte, 1<<10)}}, 1<<10)}
 	for _, s := range []Value{wide, nested} {
-		data := Encode(Message(&s))
+		data := EncodeMessage(s)
 		if _, err := DecodeMessage(data); err == nil {
 			t.Error("accepted from a peer")
 		}
-		if err := Decode(data, Message(new(Value))); err != nil {
+		if err := Decode(Encode(s), new(sample)); err != nil {
 			t.Errorf("refused from our own disk: %v", err)
 		}
 	}

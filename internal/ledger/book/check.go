@@ -37,6 +37,8 @@ func Check(command wire.Value) protocol.Refusal {
 		return unless(len(m.Seal.Votes) <= protocol.MaxNotaries, protocol.BadCertificate)
 	case *protocol.Claim, *protocol.HandBack:
 		return protocol.OK
+	case *wire.Unrecognized:
+		return protocol.Unsupported
 	}
 	return protocol.Malformed
 }

@@ -1,0 +1,12 @@
+package protocol
+
+import "example.com/relay/protocol/wire"
+
+// Every message is registered under its number in the Envelope. relay.proto is generated from them.
+
+func init() { wire.Register[Unknown](90) }
+
+// Unknown answers a message whose number the reader does not know. The link stays up.
+type Unknown struct{ Number uint64 }
+
+func (m *Unknown) Code(c *wire.Coder) { c.Fields(&m.Number) }
