@@ -47,7 +47,7 @@ func (b *bazaar) order(sender string, maxCost int64) (payee string, took time.Du
 	b.Step(b.clock, "", nil)
 	b.Pay(client.Order{Key: key, Sender: sender, Receiver: "B:0", Amount: 10, MaxCost: maxCost, Mode: client.Universal}, nil)
 	p := b.payments[paymentKey{sender[2:], protocol.KeyOf(key)}]
-	for asked, round := b.clock, uint64(0); p.stage <= proposing; b.clock = b.clock.Add(10 * time.Millisecond) {
+	for asked, round := b.clock, uint64(0); p.stage < preparing; b.clock = b.clock.Add(10 * time.Millisecond) {
 		for _, e := range slices.Clone(b.Ready(b.clock).Send) {
 			switch m := e.Message.(type) {
 			case *protocol.WatchListing:

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -59,9 +60,8 @@ func (s *Sender) patience(p *payment) time.Duration {
 	return (s.leeway(p.Hops[0], p.Hops[len(p.Hops)-1]) + pause) << min(p.looks, 4)
 }
 
-func (s *Sender) progressed(from *market.Peer, m *protocol.Progress) {
-	p := s.attempts[m.Payment]
-	if p == nil || p.stage < preparing || p.stage > refunded {
+func (s *Sender) progressed(p *payment, from *market.Peer, m *protocol.Progress) {
+	if p.stage < preparing || p.stage > refunded {
 		return
 	}
 	paid := func(h protocol.Hop) bool { return h.Payee == from.Name }
@@ -73,7 +73,7 @@ func (s *Sender) progressed(from *market.Peer, m *protocol.Progress) {
 		}
 	case m.Refusal == protocol.OK:
 		if p.stage == held {
-			p.then = nil // It has arrived. The receiver may take its time.
+			p.wake = 0 // It has arrived. The receiver may take its time.
 		}
 		if p.stage == held && !m.Answered {
 			s.arrived(p)
@@ -92,27 +92,20 @@ func (s *Sender) progressed(from *market.Peer, m *protocol.Progress) {
 	}
 }
 
-// sight asks the ledger of each hop, from the first given, about it. As each answers,
-// it calls seen with what is known so far.
-func (s *Sender) sight(p *payment, first int, seen func([]*protocol.Sighting)) {
-	hops, ids := p.Hops[first:], p.escrows()[first:]
-	sightings := make([]*protocol.Sighting, len(hops))
-	for i, hop := range hops {
-		s.probe(p, hop.Ledger, &protocol.Probe{Escrow: ids[i], Payment: p.id}, func(r *protocol.Reply) {
-			sightings[i], _ = r.Body.(*protocol.Sighting)
-			seen(sightings)
-		})
-	}
+// A look is one round of questions to an attempt's ledgers, and the answers so far.
+type look struct {
+	asked     protocol.Instant
+	sightings []*protocol.Sighting // By hop.
 }
 
 // probe asks a hop's ledger a question, if the sender has room for one more there. That ledger may never answer.
-func (s *Sender) probe(p *payment, ledger string, question wire.Value, done func(*protocol.Reply)) {
-	probes, sender := s.shares.probesOf(ledger), p.Order.Sender
+func (s *Sender) probe(sender, ledger string, question wire.Value, done func(*protocol.Reply)) {
+	probes := s.shares.probesOf(ledger)
 	if s.config.Network.Ledger(ledger) == nil || !probes.Fits(sender, 1) {
 		return
 	}
 	probes.Take(sender, 1)
-	s.ledgers.Of(ledger).DoFor(s.now, p.party(), question, func(r *protocol.Reply) {
+	s.ledgers.Of(ledger).DoFor(s.now, ledgerclient.Party{Account: sender}, question, func(r *protocol.Reply) {
 		probes.Free(sender, 1)
 		done(r)
 	})
@@ -120,7 +113,7 @@ func (s *Sender) probe(p *payment, ledger string, question wire.Value, done func
 
 func (s *Sender) investigate(p *payment) {
 	if p.stage == held {
-		s.after(s.patience(p), p, s.investigate)
+		s.after(s.patience(p), p)
 		p.looks++
 	}
 	unexplained := p.stage == held && p.culprit == "" && !p.barred && p.outcome == protocol.OK
@@ -134,21 +127,26 @@ func (s *Sender) investigate(p *payment) {
 	if p.culprit != "" {
 		return
 	}
-	same, asked := p.sameAttempt(), s.now
-	s.sight(p, 0, func(sightings []*protocol.Sighting) {
-		if !same() || p.culprit != "" {
-			return
-		}
-		if last := sightings[len(sightings)-1]; last != nil && last.State == protocol.Voided && !p.barred {
-			p.barred = true
-			s.callOff(p)
-		}
-		wrong := s.blame(p, sightings)
-		s.extendTrail(p, asked, sightings, wrong)
-		if wrong > 0 {
-			s.accuse(p, wrong)
-		}
-	})
+	l := &look{s.now, make([]*protocol.Sighting, len(p.Hops))}
+	for i, id := range p.escrows() {
+		s.probe(p.Order.Sender, p.Hops[i].Ledger, &protocol.Probe{Escrow: id, Payment: p.id}, s.replyTo(p.attemptTicket(), readHop{l, i}))
+	}
+}
+
+func (s *Sender) sighted(p *payment, l *look, hop int, r *protocol.Reply) {
+	l.sightings[hop], _ = r.Body.(*protocol.Sighting)
+	if p.culprit != "" {
+		return
+	}
+	if last := l.sightings[len(p.Hops)-1]; last != nil && last.State == protocol.Voided && !p.barred {
+		p.barred = true
+		s.callOff(p)
+	}
+	wrong := s.blame(p, l.sightings)
+	s.extendTrail(p, l.asked, l.sightings, wrong)
+	if wrong > 0 {
+		s.probe(p.Order.Sender, p.Hops[wrong].Ledger, &protocol.GetBalance{Account: p.Hops[wrong].Payee}, s.replyTo(p.attemptTicket(), readPayee{wrong}))
+	}
 }
 
 // extendTrail takes the answers to one look, and the hop that they show to be wrong, if any.
@@ -182,22 +180,19 @@ func (s *Sender) longestBound(p *payment) time.Duration {
 	return most
 }
 
-// accuse lays a hop that went wrong at the door of its payer, unless the ledger
+// accused lays a hop that went wrong at the door of its payer, unless the ledger
 // has no such payee. That would be a way for a payee to frame whoever pays it.
-func (s *Sender) accuse(p *payment, i int) {
-	same, hop := p.sameAttempt(), p.Hops[i]
-	s.probe(p, hop.Ledger, &protocol.GetBalance{Account: hop.Payee}, func(r *protocol.Reply) {
-		if !same() || p.culprit != "" {
-			return
-		}
-		culprit := s.market.Peer(p.Hops[i-1].Payee)
-		if r.Refusal == protocol.UnknownAccount && i == len(p.Hops)-1 {
-			culprit, p.outcome = s.market.WalletOf(hop.Ledger), protocol.UnknownAccount
-		} else if r.Refusal == protocol.UnknownAccount {
-			culprit = s.market.Peer(hop.Payee)
-		}
-		s.convict(p, culprit)
-	})
+func (s *Sender) accused(p *payment, i int, payee *protocol.Reply) {
+	if p.culprit != "" {
+		return
+	}
+	hop, culprit := p.Hops[i], s.market.Peer(p.Hops[i-1].Payee)
+	if payee.Refusal == protocol.UnknownAccount && i == len(p.Hops)-1 {
+		culprit, p.outcome = s.market.WalletOf(hop.Ledger), protocol.UnknownAccount
+	} else if payee.Refusal == protocol.UnknownAccount {
+		culprit = s.market.Peer(hop.Payee)
+	}
+	s.convict(p, culprit)
 }
 
 // convict avoids a party and calls the attempt off, unless the party has left the directory.
@@ -261,34 +256,14 @@ func (s *Sender) callOff(p *payment) {
 // it will not sign for this one. In universal mode it may have been paid already
 // at some connector's expense, and have forgotten, so its ledger is asked too.
 func (s *Sender) reconsider(p *payment) {
-	end := func(p *payment) {
-		why := failure{Refusal: protocol.Withdrawn}
-		switch {
-		case p.outcome == protocol.Declined:
-			why = failure{protocol.Declined, p.Order.Receiver.String()}
-		case p.outcome == protocol.UnknownAccount:
-			why = failure{protocol.UnknownAccount, p.culprit}
-		case p.culprit != "":
-			why = failure{protocol.Stalled, p.culprit}
-		case s.now >= p.Deadline:
-			why = failure{Refusal: protocol.DeadlinePassed}
-		}
-		s.nextSlot(p)
-		s.close(p, why)
-	}
 	switch {
 	case p.outcome == protocol.Declined, p.outcome == protocol.UnknownAccount,
 		p.Deadline.Sub(s.now) < minRetryTime, p.slot.Attempt+1 >= maxAttempts:
-		end(p)
+		s.abandon(p)
 	case p.outcome == protocol.Withdrawn && p.Mode == protocol.Universal && !p.unpaid:
-		s.after(withdrawTime, p, end)
-		slot, last := p.slot, len(p.Hops)-1
-		s.sight(p, last, func(seen []*protocol.Sighting) {
-			if hop := seen[0]; p.slot == slot && p.stage == refunded && hop != nil && (!hop.Found || hop.State == protocol.Refunded) {
-				p.unpaid = true
-				s.reconsider(p)
-			}
-		})
+		s.after(withdrawTime, p)
+		last := len(p.Hops) - 1
+		s.probe(p.Order.Sender, p.Hops[last].Ledger, &protocol.Probe{Escrow: p.escrows()[last], Payment: p.id}, s.replyTo(p.ticket(), readReceiver{}))
 	case p.outcome == protocol.Withdrawn:
 		p.Failure = failure{protocol.Stalled, p.culprit}
 		if p.culprit == "" {
@@ -297,7 +272,31 @@ func (s *Sender) reconsider(p *payment) {
 		s.nextSlot(p)
 		s.begin(p)
 	default:
-		s.after(withdrawTime, p, end)
+		s.after(withdrawTime, p)
 		s.investigate(p)
 	}
+}
+
+func (s *Sender) receiverRead(p *payment, r *protocol.Reply) {
+	if hop, ok := r.Body.(*protocol.Sighting); ok && (!hop.Found || hop.State == protocol.Refunded) {
+		p.unpaid = true
+		s.reconsider(p)
+	}
+}
+
+// abandon ends a payment whose last attempt was refunded.
+func (s *Sender) abandon(p *payment) {
+	why := failure{Refusal: protocol.Withdrawn}
+	switch {
+	case p.outcome == protocol.Declined:
+		why = failure{protocol.Declined, p.Order.Receiver.String()}
+	case p.outcome == protocol.UnknownAccount:
+		why = failure{protocol.UnknownAccount, p.culprit}
+	case p.culprit != "":
+		why = failure{protocol.Stalled, p.culprit}
+	case s.now >= p.Deadline:
+		why = failure{Refusal: protocol.DeadlinePassed}
+	}
+	s.nextSlot(p)
+	s.close(p, why)
 }

@@ -39,29 +39,29 @@ func (s *Sender) needsCover(p *payment, plan *market.Plan) bool {
 	return s.shares.doubted.has(s.now, p.Order.Sender)
 }
 
-// checkFunds goes on with a proposal if the sender can pay for it, and for its others too.
 func (s *Sender) checkFunds(p *payment, cost protocol.Amount) {
-	sender, slot := p.Order.Sender, p.slot
+	s.enter(p, funding)
 	s.cover(p, 0)
-	s.home.Do(s.now, &protocol.GetBalance{Account: sender}, func(r *protocol.Reply) {
-		if p.stage != proposing || p.slot != slot {
-			return
-		}
-		switch balance, ok := r.Body.(*protocol.Balance); {
-		case !ok:
-			s.shares.doubted.add(s.now, sender)
-			s.close(p, failure{cmp.Or(r.Refusal, protocol.Unavailable), s.home.Ledger.ID})
-		case balance.Available < cost:
-			s.shares.doubted.add(s.now, sender)
-			s.close(p, failure{protocol.InsufficientFunds, s.home.Ledger.ID})
-		case balance.Available-cost < s.covered[sender]:
-			// The others may fail, or may be in the balance already.
-			s.hesitate(p, failure{Refusal: protocol.Unavailable})
-		default:
-			s.cover(p, cost)
-			s.propose(p)
-		}
-	})
+	s.home.Do(s.now, &protocol.GetBalance{Account: p.Order.Sender}, s.replyTo(p.ticket(), readFunds{cost}))
+}
+
+// funded goes on with a proposal if the sender can pay for it, and for its others too.
+func (s *Sender) funded(p *payment, cost protocol.Amount, r *protocol.Reply) {
+	sender := p.Order.Sender
+	switch balance, ok := r.Body.(*protocol.Balance); {
+	case !ok:
+		s.shares.doubted.add(s.now, sender)
+		s.close(p, failure{cmp.Or(r.Refusal, protocol.Unavailable), s.home.Ledger.ID})
+	case balance.Available < cost:
+		s.shares.doubted.add(s.now, sender)
+		s.close(p, failure{protocol.InsufficientFunds, s.home.Ledger.ID})
+	case balance.Available-cost < s.covered[sender]:
+		// The others may fail, or may be in the balance already.
+		s.hesitate(p, failure{Refusal: protocol.Unavailable})
+	default:
+		s.cover(p, cost)
+		s.propose(p)
+	}
 }
 
 // cover sets how much of its sender's balance a payment counts on.

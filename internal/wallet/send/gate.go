@@ -66,25 +66,28 @@ const (
 func (s *Sender) admit(p *payment) {
 	s.queue = append(s.queue, p)
 	s.letIn()
-	if p.stage == queued && p.then == nil {
-		s.after(min(waitTime, p.Deadline.Sub(s.now)/2), p, s.turnAway)
+	if p.stage == queued && p.wake == 0 {
+		s.waitUntil(s.now.Add(min(waitTime, p.Deadline.Sub(s.now)/2)), p)
 	}
 }
 
-func (s *Sender) turnAway(p *payment) { s.close(p, failure{Refusal: protocol.Busy}) }
-
-// turnAwayAt sets only short timers. A timer keeps its payment in memory until it falls due, even if that has ended.
-func (s *Sender) turnAwayAt(at protocol.Instant, p *payment) {
-	if left := at.Sub(s.now); left <= waitTime {
-		s.after(left, p, s.turnAway)
+func (s *Sender) turnAway(p *payment) {
+	if s.now < p.giveUp {
+		s.waitUntil(p.giveUp, p)
 	} else {
-		s.after(waitTime, p, func(p *payment) { s.turnAwayAt(at, p) })
+		s.close(p, failure{Refusal: protocol.Busy})
 	}
+}
+
+// waitUntil sets only short timers. A timer keeps its payment in memory until it falls due, even if that has ended.
+func (s *Sender) waitUntil(at protocol.Instant, p *payment) {
+	p.giveUp = at
+	s.after(min(at.Sub(s.now), waitTime), p)
 }
 
 func (s *Sender) letIn() {
 	for p := s.next(); p != nil; p = s.next() {
-		s.begin(p)
+		s.step(p.ticket(), admitted{})
 	}
 	if len(s.queue)+s.turns.Len() > 0 {
 		s.out.WakeAt(s.adjusted.Add(adjustEvery))
@@ -111,7 +114,7 @@ func (s *Sender) next() *payment {
 		}
 		// It waits only for its sender's own, so it may wait longer than for a full network.
 		l.waiting = append(l.waiting, p)
-		s.turnAwayAt(s.now.Add(p.Deadline.Sub(s.now)/2), p)
+		s.waitUntil(s.now.Add(p.Deadline.Sub(s.now)/2), p)
 		s.review(l)
 	}
 	return s.nextInLine()

@@ -70,6 +70,7 @@ func TestTheCapOnALockOutlivesAnAttemptAndARestart(t *testing.T) {
 			t.Errorf("the repeated order gets %v", refusal)
 		}
 		p := c.attempts[first.Terms.ID()]
+		c.enter(p, refunded)
 		c.nextSlot(p)
 		c.begin(p)
 		_, second := c.agree()

@@ -42,7 +42,7 @@ type proposal struct {
 
 // A question is a Propose, or an Invite if it is about the last hop.
 type question struct {
-	payment *payment
+	ticket
 	to      *market.Peer
 	hop     int
 	listing *protocol.Listing // The peer's, when we asked.
@@ -62,7 +62,6 @@ func (s *Sender) begin(p *payment) {
 
 // propose asks the receiver and every connector of the best remaining route, all at once.
 func (s *Sender) propose(p *payment) {
-	s.enter(p, proposing)
 	plan, why := s.choose(p)
 	if plan != nil && s.needsCover(p, plan) {
 		s.release(p, nil)
@@ -77,6 +76,7 @@ func (s *Sender) propose(p *payment) {
 		s.hesitate(p, why)
 		return
 	}
+	s.enter(p, proposing)
 	p.plan, p.Hops, p.failed = plan, s.market.Hops(plan, p.limits(), p.Mode, p.Deadline), false
 	p.rounds++
 	p.invited = 0
@@ -93,7 +93,7 @@ func (s *Sender) propose(p *payment) {
 	last := len(plan.Edges)
 	tag := s.ask(p, plan.Receiver, last)
 	s.out.Send(plan.Receiver.Name, &protocol.Invite{Tag: tag, Terms: terms, Details: details, Expiry: p.Hops[last].Expiry})
-	s.after(answerTime, p, s.timedOut)
+	s.after(answerTime, p)
 }
 
 // choose returns a plan that can be proposed now, or why there is none.
@@ -164,10 +164,10 @@ func (s *Sender) hesitate(p *payment, why failure) {
 		s.close(p, why)
 		return
 	}
-	s.enter(p, proposing)
+	s.enter(p, pausing)
 	p.away, p.rounds = nil, 0
 	// The longer it has waited, the less often it asks.
-	s.after(max(pause, (waitTime-p.giveUp.Sub(s.now))/4), p, s.propose)
+	s.after(max(pause, (waitTime-p.giveUp.Sub(s.now))/4), p)
 	s.hesitations.Add(p.wake, p.Order.Sender)
 	s.shares.hesitating.Take(p.Order.Sender, 1)
 }
@@ -188,7 +188,7 @@ func (s *Sender) leg(p *payment, i int) *protocol.Leg {
 func (s *Sender) ask(p *payment, to *market.Peer, hop int) uint64 {
 	s.market.Show(to, p.terms.Committee, p.plan.Charter)
 	s.tag++
-	s.questions[s.tag] = question{p, to, hop, to.Listing()}
+	s.questions[s.tag] = question{p.ticket(), to, hop, to.Listing()}
 	p.tags = append(p.tags, s.tag)
 	p.open++
 	return s.tag
@@ -202,13 +202,15 @@ func (s *Sender) hangUp(p *payment) {
 	p.tags, p.open = p.tags[:0], 0
 }
 
-func (s *Sender) answered(from *market.Peer, m *protocol.Answer) {
-	q, ok := s.questions[m.Tag]
-	if !ok || q.to != from {
-		return
+func (s *Sender) hear(from *market.Peer, m *protocol.Answer) {
+	if q, ok := s.questions[m.Tag]; ok && q.to == from {
+		delete(s.questions, m.Tag)
+		s.step(q.ticket, answer{q, m})
 	}
-	delete(s.questions, m.Tag)
-	p := q.payment
+}
+
+func (s *Sender) answered(p *payment, q question, m *protocol.Answer) {
+	from := q.to
 	p.open--
 	if !customer.Explained(m.Refusal) && m.Refusal != protocol.OK {
 		m.Refusal = protocol.Malformed // Not a stranger's words in our customer's record.
@@ -250,7 +252,7 @@ func (s *Sender) answered(from *market.Peer, m *protocol.Answer) {
 	}
 }
 
-func (s *Sender) timedOut(p *payment) {
+func (s *Sender) unanswered(p *payment) {
 	for _, tag := range p.tags {
 		if q, ok := s.questions[tag]; ok {
 			s.market.TimedOut(q.to)
@@ -264,7 +266,7 @@ func (s *Sender) timedOut(p *payment) {
 // Lost refuses, in a peer's name, the questions that were lost with its link.
 func (s *Sender) Lost(from *market.Peer) {
 	for _, tag := range slices.Sorted(maps.Keys(s.questions)) {
-		s.answered(from, &protocol.Answer{Tag: tag, Refusal: protocol.Unavailable})
+		s.hear(from, &protocol.Answer{Tag: tag, Refusal: protocol.Unavailable})
 	}
 }
 

@@ -1,7 +1,6 @@
 package send
 
 import (
-	"slices"
 	"time"
 
 	"example.com/relay/client"
@@ -75,38 +74,54 @@ func (s *Sender) Payment(sender, key string, final bool, done customer.Answer[cl
 	})
 }
 
+// A trace is a customer's question about a payment's hops, and the answers so far.
+type trace struct {
+	view       client.Payment
+	unanswered int
+	done       customer.Answer[client.Payment] // Nil once it has been called.
+}
+
 // Trace reads a payment, and asks each ledger of its latest attempt about its hop.
 func (s *Sender) Trace(sender, key string, done customer.Answer[client.Payment]) {
 	s.find(sender, key, done, func(e *protocol.Escrow, n *note) {
 		view := s.outgoing(e, n)
-		t := &payment{note: *n, slot: e.Slot, id: e.Terms.ID()}
-		t.slot.Attempt = view.Attempt
-		if e.State == protocol.Voided {
-			t.id = n.Last
-		}
 		if len(view.Hops) == 0 {
 			done(view, nil)
 			return
 		}
-		for i := range view.Hops {
-			view.Hops[i].State = "unknown"
+		p := &payment{note: *n, slot: e.Slot, id: e.Terms.ID()}
+		p.slot.Attempt = view.Attempt
+		if e.State == protocol.Voided {
+			p.id = n.Last
 		}
-		finish := func(*payment) { t.then = nil; done(view, nil) }
-		s.after(traceTime, t, finish)
-		s.sight(t, 0, func(sightings []*protocol.Sighting) {
-			if t.then == nil {
-				return
-			}
-			for i, s := range sightings {
-				if hop := &view.Hops[i]; s != nil && s.Found {
-					hop.State, hop.PreparedAt, hop.SettledAt = s.State.String(), timeOf(s.PreparedAt), timeOf(s.SettledAt)
-				} else if s != nil {
-					hop.State = "absent"
-				}
-			}
-			if !slices.Contains(sightings, nil) {
-				finish(t)
-			}
-		})
+		t := &trace{view, len(view.Hops), done}
+		s.traces.Add(s.now.Add(traceTime), t)
+		for i, id := range p.escrows() {
+			view.Hops[i].State = "unknown"
+			s.probe(e.Payer, p.Hops[i].Ledger, &protocol.Probe{Escrow: id, Payment: p.id}, func(r *protocol.Reply) { t.hear(i, r) })
+		}
 	})
+}
+
+func (t *trace) hear(i int, r *protocol.Reply) {
+	seen, ok := r.Body.(*protocol.Sighting)
+	if !ok || t.done == nil {
+		return
+	}
+	if hop := &t.view.Hops[i]; seen.Found {
+		hop.State, hop.PreparedAt, hop.SettledAt = seen.State.String(), timeOf(seen.PreparedAt), timeOf(seen.SettledAt)
+	} else {
+		hop.State = "absent"
+	}
+	t.unanswered--
+	if t.unanswered == 0 {
+		t.finish()
+	}
+}
+
+func (t *trace) finish() {
+	if done := t.done; done != nil {
+		t.done = nil
+		done(t.view, nil)
+	}
 }

@@ -28,13 +28,14 @@ type Sender struct {
 	postbox *protocol.Postbox
 	cursor  uint64 // Of the latest change that we have seen.
 
-	payments      map[paymentKey]*payment
-	attempts      map[protocol.PaymentID]*payment
-	questions     map[uint64]question // Proposals that await an answer, by tag.
-	tag           uint64
-	covered       map[string]protocol.Amount // The sum of payment.covered, by sender.
-	paymentTimers node.Timers[*payment]
-	woken         flow.Queue[*payment] // Those whose timers have fired, by sender.
+	payments  map[paymentKey]*payment
+	attempts  map[protocol.PaymentID]*payment
+	questions map[uint64]question // Proposals that await an answer, by tag.
+	tag       uint64
+	covered   map[string]protocol.Amount // The sum of payment.covered, by sender.
+	timers    node.Timers[timer]
+	woken     flow.Queue[timer] // Those that have fallen due, by sender.
+	traces    node.Timers[*trace]
 
 	sweeping
 	gate
@@ -69,9 +70,11 @@ func (s *Sender) Step(from *market.Peer, input any) {
 	}
 	switch m := input.(type) {
 	case *protocol.Answer:
-		s.answered(from, m)
+		s.hear(from, m)
 	case *protocol.Progress:
-		s.progressed(from, m)
+		if p := s.attempts[m.Payment]; p != nil {
+			s.step(p.ticket(), progress{from, m})
+		}
 	}
 }
 
@@ -99,7 +102,11 @@ func (s *Sender) Ready() protocol.Instant {
 	s.adjust()
 	s.wakePayments()
 	s.letIn()
-	return s.paymentTimers.Next()
+	for t := range s.traces.Due(s.now) {
+		t.finish()
+	}
+	s.out.WakeAt(s.traces.Next())
+	return s.timers.Next()
 }
 
 // Idle reports whether every payment has ended.

@@ -19,9 +19,9 @@ type shares struct {
 	// spurned are the senders for whom we lately asked every connector in vain,
 	// because of their limits. Their next payments get only a few rounds, or each of
 	// a griefer's orders would cost the network dozens of proposals.
-	spurned record
+	spurned memory
 	// doubted are the senders whose proposals lately came to nothing: see funds.go.
-	doubted record
+	doubted memory
 }
 
 const (
@@ -42,7 +42,7 @@ func newShares() shares {
 	return shares{
 		open: flow.Room{Size: maxPayments}, bulk: flow.Room{Size: maxBulk}, starting: flow.Room{Size: maxStarting},
 		hesitating: flow.Room{Size: maxHesitating},
-		probing:    map[string]*flow.Room{}, spurned: newRecord(), doubted: newRecord(),
+		probing:    map[string]*flow.Room{}, spurned: newMemory(), doubted: newMemory(),
 	}
 }
 
@@ -76,15 +76,15 @@ func (s *shares) probesOf(ledger string) *flow.Room {
 	return s.probing[ledger]
 }
 
-// A record remembers who has lately done something: for half a minute each time, and a minute at most.
-type record struct{ seconds flow.Limit }
+// A memory has who has lately done something: for half a minute each time, and a minute at most.
+type memory struct{ seconds flow.Limit }
 
-func newRecord() record { return record{flow.Limit{PerSecond: 1, Burst: 60}} }
+func newMemory() memory { return memory{flow.Limit{PerSecond: 1, Burst: 60}} }
 
-func (r *record) add(now protocol.Instant, name string) {
-	r.seconds.Allow(now, name, r.seconds.Burst/2)
+func (m *memory) add(now protocol.Instant, name string) {
+	m.seconds.Allow(now, name, m.seconds.Burst/2)
 }
 
-func (r *record) has(now protocol.Instant, name string) bool {
-	return r.seconds.Wait(now, name, r.seconds.Burst) > 0
+func (m *memory) has(now protocol.Instant, name string) bool {
+	return m.seconds.Wait(now, name, m.seconds.Burst) > 0
 }

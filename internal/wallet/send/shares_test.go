@@ -73,16 +73,21 @@ func TestDustFillsOnlyItsSendersRoom(t *testing.T) {
 
 func TestThousandsOfTimersDoNotDelayAnotherSenders(t *testing.T) {
 	c := newCounter(t)
-	var fired []string
+	var payments []*payment
 	wake := func(sender string) {
-		c.after(time.Second, &payment{note: note{Order: order{Sender: sender}}}, func(*payment) { fired = append(fired, sender) })
+		p := &payment{note: note{Order: order{Sender: sender}}, slot: protocol.Slot{Payer: sender}}
+		c.waitUntil(clock.Add(time.Second), p)
+		payments = append(payments, p)
 	}
 	for range 10 * customer.MaxChores {
 		wake("flood")
 	}
 	wake("other")
-	if c.At(time.Second); len(fired) != customer.MaxChores || !slices.Contains(fired, "other") {
-		t.Errorf("the first round served %d timers, and the other sender's was number %d", len(fired), slices.Index(fired, "other"))
+	other := payments[len(payments)-1]
+	c.At(time.Second)
+	fired := slices.DeleteFunc(payments, func(p *payment) bool { return p.stage == queued })
+	if len(fired) != customer.MaxChores || !slices.Contains(fired, other) {
+		t.Errorf("the first round served %d timers, and the other sender's was number %d", len(fired), slices.Index(fired, other))
 	}
 }
 
@@ -97,7 +102,7 @@ func TestOneSenderCannotUseUpTheReadsOrTheWaiting(t *testing.T) {
 	}
 	c.balance("A:1", func(refusal *client.Error) { t.Errorf("another's read gets %v", refusal) })
 	c.pay("A:1", "k", "B:0")
-	if p := c.payments[paymentKey{"1", protocol.KeyOf("k")}]; p.stage != proposing {
+	if p := c.payments[paymentKey{"1", protocol.KeyOf("k")}]; p.stage != pausing {
 		t.Errorf("another's payment does not wait for the receiver to come back: %v", p.Failure)
 	}
 }

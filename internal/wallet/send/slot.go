@@ -1,0 +1,193 @@
+package send
+
+import (
+	"slices"
+
+	"example.com/relay/internal/wallet/market"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+func (s *Sender) prepare(p *payment) {
+	s.enter(p, preparing)
+	p.Failure = failure{}
+	first := p.Hops[0]
+	prepare := &protocol.Prepare{
+		Slot: p.slot, Payee: first.Payee, Amount: first.Amount, Terms: p.terms, Expiry: first.Expiry,
+		Route: s.route(p), Note: s.noteFor(p),
+	}
+	s.home.Prepare(s.now, prepare, p.plan.Charter, s.replyTo(p.ticket(), prepareSlot{}))
+}
+
+func (s *Sender) prepared(p *payment, r *protocol.Reply) {
+	if r.Refusal == protocol.OK && r.Body == nil {
+		return // The ledger's changes tell the rest.
+	}
+	s.release(p, nil)
+	switch connector := s.market.Peer(p.Hops[0].Payee); {
+	case r.Refusal == protocol.UnknownAccount && len(p.Hops) > 1 && s.home.Knows(p.Order.Sender):
+		s.noAccount(p, true)
+	case r.Refusal == protocol.UnknownAccount && len(p.Hops) > 1:
+		s.home.Do(s.now, &protocol.GetBalance{Account: p.Order.Sender}, s.replyTo(p.ticket(), readSender{}))
+	case s.inSlot(r):
+	case r.Refusal == protocol.OverLimit && len(p.Hops) > 1 && connector != nil && !p.crowded:
+		// The limit is the sender's own, or the connector leaves its changes unread. One try without it tells which.
+		p.crowded, p.Failure, p.refused = true, failure{r.Refusal, s.home.Ledger.ID}, append(p.refused, connector)
+		s.propose(p)
+	default:
+		s.doubt(p)
+		s.close(p, failure{r.Refusal, s.home.Ledger.ID})
+	}
+}
+
+// noAccount follows a first hop that has no account at one end. If it is the
+// connector's, we route round it: any member can list the best price on our ledger,
+// and could otherwise fail all our payments. Only one Prepare can fill the slot.
+func (s *Sender) noAccount(p *payment, senderHasOne bool) {
+	if connector := s.market.Peer(p.Hops[0].Payee); senderHasOne && connector != nil {
+		connector.Penalize(s.now, p.Order.Sender)
+		p.Failure, p.refused = failure{protocol.NoSuchPair, connector.Name}, append(p.refused, connector)
+		s.propose(p)
+	} else {
+		s.doubt(p)
+		s.close(p, failure{protocol.UnknownAccount, s.home.Ledger.ID})
+	}
+}
+
+// route writes each payee's letter.
+func (s *Sender) route(p *payment) protocol.Route {
+	r := protocol.Route{Origin: s.config.Name, Letters: make([][]byte, len(p.Hops))}
+	last := len(p.Hops) - 1
+	for i, id := range p.escrows() {
+		var reader *market.Peer
+		var content wire.Value
+		if i < last {
+			reader, content = s.market.Peer(p.Hops[i].Payee), s.leg(p, i)
+		} else {
+			reader, content = s.market.WalletOf(p.Order.Receiver.Ledger), s.invitation(p)
+		}
+		if reader != nil {
+			r.Letters[i] = s.postbox.Seal(reader.Key, p.id, id, content)
+		}
+	}
+	return r
+}
+
+// escrows lists the IDs that the current attempt's escrows must have.
+func (p *payment) escrows() []protocol.EscrowID {
+	ids, slot := make([]protocol.EscrowID, len(p.Hops)), p.slot
+	for i, hop := range p.Hops {
+		ids[i] = slot.On(hop.Ledger)
+		slot = ids[i].Onward(hop.Payee)
+	}
+	return ids
+}
+
+func (s *Sender) invitation(p *payment) *protocol.Invitation {
+	in := &protocol.Invitation{Details: s.details(&p.note), Ledgers: make([]string, len(p.Hops))}
+	for i, hop := range p.Hops {
+		in.Ledgers[i] = hop.Ledger
+	}
+	return in
+}
+
+// close ends a payment by voiding its next slot. Even a refusal waits for that:
+// the key may have been used before a crash that we remember nothing of.
+func (s *Sender) close(p *payment, why failure) {
+	s.enter(p, closing)
+	p.Failure = why
+	s.home.Do(s.now, &protocol.Void{Slot: p.slot, Note: s.noteFor(p)}, s.replyTo(p.ticket(), voidSlot{}))
+}
+
+func (s *Sender) voided(p *payment, r *protocol.Reply) {
+	if s.inSlot(r) {
+		return
+	}
+	// We cannot use this slot at all, so nothing of ours can be locked in it.
+	p.Failure = failure{r.Refusal, s.home.Ledger.ID}
+	if r.Body != nil {
+		p.Failure.Refusal = protocol.KeyReused
+	}
+	s.sent(&protocol.Escrow{Prepare: protocol.Prepare{Slot: p.slot}, State: protocol.Voided, SettledAt: s.now}, &p.note)
+}
+
+// inSlot acts on the attempt that a reply found in a slot, if it found one.
+func (s *Sender) inSlot(r *protocol.Reply) bool {
+	e, ok := r.Body.(*protocol.Escrow)
+	if !ok {
+		return false
+	}
+	n := s.noteOf(e)
+	switch {
+	case n == nil:
+	case e.State == protocol.Refunded, e.State == protocol.Executed && e.Terms.Mode == protocol.Atomic && e.Proof == nil:
+		// A later slot may have ended the payment, and a receipt needs its proof.
+		s.home.Do(s.now, &protocol.Find{Payer: e.Payer, Key: e.Key}, func(r *protocol.Reply) {
+			if latest, ok := r.Body.(*protocol.Escrow); ok && s.noteOf(latest) != nil {
+				e = latest
+			}
+			s.sent(e, s.noteOf(e))
+		})
+	default:
+		s.sent(e, n)
+	}
+	return n != nil
+}
+
+// sent acts on the ledger's word about one of our slots.
+func (s *Sender) sent(e *protocol.Escrow, n *note) {
+	p := s.payments[paymentKey{e.Payer, e.Key}]
+	if p == nil {
+		p = s.take(e.Slot, *n) // From before we started.
+	}
+	s.step(p.ticket(), record{e, n})
+}
+
+func (s *Sender) recorded(p *payment, e *protocol.Escrow, n *note) {
+	if e.Attempt < p.slot.Attempt || e.Attempt == p.slot.Attempt && p.stage == held && e.State == protocol.Prepared {
+		return
+	}
+	if p.saved == nil {
+		s.shares.saved(e.Payer)
+	}
+	view := s.outgoing(e, n)
+	if e.Slot != p.slot || !slices.Equal(n.Hops, p.Hops) {
+		p.attempts++ // The slot holds another route, from before we started.
+	}
+	p.note, p.slot, p.saved = *n, e.Slot, &view
+	if e.State != protocol.Voided && p.terms != e.Terms {
+		s.setTerms(p, e.Terms)
+	}
+	s.home.Announce(e, view)
+	p.answer()
+	delete(s.loose, paymentKey{e.Payer, e.Key})
+	switch e.State {
+	case protocol.Prepared:
+		s.enter(p, held)
+		s.after(s.patience(p), p)
+	case protocol.Refunded:
+		s.enter(p, refunded)
+		s.loose[paymentKey{e.Payer, e.Key}] = e.Cursor
+		s.reconsider(p)
+	default:
+		s.enter(p, ended)
+		if e.Cursor > s.cursor { // Otherwise this only answers a repeated order.
+			s.count(p)
+		}
+		if e.State == protocol.Executed {
+			s.arrived(p)
+		}
+		s.park(p)
+		s.shares.ended(e.Payer)
+		delete(s.payments, paymentKey{e.Payer, e.Key})
+		delete(s.attempts, p.id)
+	}
+}
+
+// nextSlot leaves a refunded attempt behind.
+func (s *Sender) nextSlot(p *payment) {
+	delete(s.attempts, p.id)
+	p.slot.Attempt++
+	p.attempts++
+	p.Last, p.pursuit = p.id, pursuit{}
+}

@@ -1,0 +1,224 @@
+package send
+
+import (
+	"fmt"
+	"time"
+
+	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/market"
+	"example.com/relay/protocol"
+)
+
+// This file is the life of an outgoing payment. Each attempt is planned and
+// proposed (propose.go), prepared in the next slot under the order's key (slot.go), and
+// followed until it settles (follow.go). The payment ends when an attempt
+// executes, or when we void the next slot. Every answer to the customer comes
+// from what the ledger has in those slots, never from our own memory.
+
+// A stage is what a payment is waiting for.
+type stage uint8
+
+const (
+	queued    stage = iota // A place in the admission window.
+	funding                // The sender's balance, before a proposal.
+	proposing              // Answers to a proposal.
+	pausing                // The end of a passing obstacle.
+	preparing              // Our ledger, to make the first escrow.
+	held                   // That escrow's settlement.
+	refunded               // Whether another attempt is safe and worthwhile.
+	closing                // Our ledger, to void the next slot.
+	ended
+)
+
+func (s stage) String() string {
+	return [...]string{"queued", "funding", "proposing", "pausing", "preparing", "held", "refunded", "closing", "ended"}[s]
+}
+
+const (
+	// planning is every stage in which planning an attempt can leave a payment.
+	planning = 1<<funding | 1<<proposing | 1<<pausing | 1<<preparing | 1<<closing
+	// filled is those that only the ledger's word leads to. That can come at any stage, about a slot filled before we started.
+	filled = 1<<held | 1<<refunded | 1<<ended
+)
+
+// successors has, for each stage, the set of those that may follow it. Nothing is planned while
+// an escrow is held, or once a payment is closing: either could pay the order twice.
+var successors = [...]uint{
+	queued:    filled | planning,
+	funding:   filled | planning,
+	proposing: filled | planning,
+	pausing:   filled | planning,
+	preparing: filled | planning, // Once the ledger has refused the escrow.
+	held:      filled,
+	refunded:  filled | planning,
+	closing:   filled,
+	ended:     0,
+}
+
+// enter moves a payment on, and ends whatever it was waiting for.
+func (s *Sender) enter(p *payment, next stage) {
+	if successors[p.stage]>>next&1 == 0 {
+		panic(fmt.Sprintf("the payment in slot %+v goes from %v to %v", p.slot, p.stage, next))
+	}
+	p.stage, p.wake = next, 0
+	p.visits++
+	s.hangUp(p)
+	if next > preparing {
+		s.cover(p, 0)
+	}
+}
+
+// A ticket names what a reply or a timer is for.
+type ticket struct {
+	payment *payment
+	attempt uint32
+	visit   uint32 // To a stage. Zero if any stage of the attempt will do.
+}
+
+// ticket is good until the payment next enters a stage.
+func (p *payment) ticket() ticket { return ticket{p, p.attempts, p.visits} }
+
+// attemptTicket is good while the payment has this slot and these terms.
+func (p *payment) attemptTicket() ticket { return ticket{p, p.attempts, 0} }
+
+func (t ticket) stale() bool {
+	return t.attempt != t.payment.attempts || t.visit != 0 && t.visit != t.payment.visits
+}
+
+// The events of a payment.
+type (
+	admitted struct{}
+	timeout  struct{}
+	// An answer is a connector's or a receiver's, to a proposal.
+	answer struct {
+		question
+		*protocol.Answer
+	}
+	progress struct {
+		from *market.Peer
+		*protocol.Progress
+	}
+	// A record is our ledger's word about one of the payment's slots.
+	record struct {
+		escrow *protocol.Escrow
+		note   *note
+	}
+	// A reply is a ledger's to a request, which is one of the types below.
+	reply struct {
+		request any
+		*protocol.Reply
+	}
+)
+
+// The requests that a payment makes of ledgers.
+type (
+	readFunds   struct{ cost protocol.Amount }
+	prepareSlot struct{}
+	readSender  struct{} // Does it have an account?
+	voidSlot    struct{}
+	readHop     struct {
+		look *look
+		hop  int
+	}
+	readPayee    struct{ hop int } // Does it have an account?
+	readReceiver struct{}          // Was it paid?
+)
+
+// step takes one event of a payment, unless the payment has moved on since the ticket was made.
+func (s *Sender) step(t ticket, event any) {
+	if t.stale() {
+		return
+	}
+	p := t.payment
+	switch e := event.(type) {
+	case admitted:
+		s.begin(p)
+	case timeout:
+		s.timedOut(p)
+	case answer:
+		s.answered(p, e.question, e.Answer)
+	case progress:
+		s.progressed(p, e.from, e.Progress)
+	case record:
+		s.recorded(p, e.escrow, e.note)
+	case reply:
+		s.replied(p, e.request, e.Reply)
+	default:
+		panic(fmt.Sprintf("a payment has no event %T", event))
+	}
+}
+
+func (s *Sender) timedOut(p *payment) {
+	switch p.stage {
+	case queued:
+		s.turnAway(p)
+	case proposing:
+		s.unanswered(p)
+	case pausing:
+		s.propose(p)
+	case held:
+		s.investigate(p)
+	case refunded:
+		s.abandon(p)
+	default:
+		panic(fmt.Sprintf("a payment has a timer while %v", p.stage))
+	}
+}
+
+func (s *Sender) replied(p *payment, request any, r *protocol.Reply) {
+	switch request := request.(type) {
+	case readFunds:
+		s.funded(p, request.cost, r)
+	case prepareSlot:
+		s.prepared(p, r)
+	case readSender:
+		s.noAccount(p, r.Refusal == protocol.OK)
+	case voidSlot:
+		s.voided(p, r)
+	case readHop:
+		s.sighted(p, request.look, request.hop, r)
+	case readPayee:
+		s.accused(p, request.hop, r)
+	case readReceiver:
+		s.receiverRead(p, r)
+	default:
+		panic(fmt.Sprintf("a payment has no request %T", request))
+	}
+}
+
+// replyTo is what a ledger's client calls with the reply to a request.
+func (s *Sender) replyTo(t ticket, request any) func(*protocol.Reply) {
+	return func(r *protocol.Reply) { s.step(t, reply{request, r}) }
+}
+
+// A timer is stale too once its payment has set another.
+type timer struct {
+	ticket
+	at protocol.Instant
+}
+
+func (t timer) stale() bool { return t.ticket.stale() || t.payment.wake != t.at }
+
+// after sets a payment's one timer.
+func (s *Sender) after(d time.Duration, p *payment) {
+	p.wake = s.now.Add(d)
+	s.timers.Add(p.wake, timer{p.ticket(), p.wake})
+}
+
+// wakePayments serves the timers that are due, each sender's in turn: one may have thousands due at once.
+func (s *Sender) wakePayments() {
+	for t := range s.timers.Due(s.now) {
+		if !t.stale() {
+			s.woken.Push(t, 1, t.payment.Order.Sender)
+		}
+	}
+	for range min(s.woken.Len(), customer.MaxChores) {
+		if t, _ := s.woken.Pop(); !t.stale() {
+			t.payment.wake = 0
+			s.step(t.ticket, timeout{})
+		}
+	}
+	if s.woken.Len() > 0 {
+		s.out.WakeAt(s.now)
+	}
+}
