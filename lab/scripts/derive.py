@@ -2,7 +2,9 @@
 """More workloads on Meridian's network: derive.py GENERATOR NAME FOLDER [the generator's options]"""
 
 import importlib.util
+import itertools
 import json
+import math
 import sys
 from collections import Counter
 
@@ -93,5 +95,82 @@ def flood(world):
     world.write = write
 
 
+def settle_apart(world, distance, commit):
+    """Spreads a network whose sites are set, funds it, and returns its payments' floors."""
+    generate.spread(world, distance, commit)
+    world.hold_ms = 3_000
+    world.fund()
+    world.mark("honest", min_percent=99.9)
+    least = generate.floors(world, distance, commit)
+    for percent in (50, 99):
+        world.notes[f"floor p{percent}, ms"] = least[len(least) * percent // 100]
+    return least
+
+
+def continents(world, mode="atomic"):
+    """The network of `world`, without its marks for speed."""
+    everyday = generate.everyday
+    generate.everyday = lambda world, _: everyday(world, mode)
+    generate.far_apart(world)
+    generate.everyday = everyday
+    world.marks = [mark for mark in world.marks if "within_ms" not in mark]
+
+
+def faulty_notaries(world, do, **details):
+    continents(world)
+    world.event(10, None, do, *(notary["id"] for notary in world.rng.sample(world.net.notaries, 2)), **details)
+    world.mark("honest", begin=20, within_ms=2 * world.notes["floor p99, ms"], min_percent=99)
+
+
+def world_dead(world):
+    """`world`, in which f notaries that the seed picks die for good."""
+    faulty_notaries(world, "kill", disk="kept")
+
+
+def world_lying(world):
+    """`world`, in which f notaries that the seed picks lie, equivocate, censor or keep silent."""
+    faulty_notaries(world, "misbehave", how=["lie", "equivocate", "censor", "silent"])
+
+
+def world_universal(world):
+    """The payments of `world`, in universal mode."""
+    continents(world, "universal")
+
+
+def world_random(world):
+    """Meridian on a globe of three to seven sites, with books of 0 to 500 ms. The seed picks them all."""
+    generate.everyday(world, "atomic")
+    net, rng = world.net, world.rng
+    sites = {f"s{i}": (rng.uniform(-1, 1), rng.uniform(0, 2 * math.pi)) for i in range(rng.randint(3, 7))}
+
+    def apart(a, b):
+        cosine = math.sin(a[0]) * math.sin(b[0]) + math.cos(a[0]) * math.cos(b[0]) * math.cos(a[1] - b[1])
+        return 5 + round(140 * math.acos(cosine) / math.pi)
+
+    names, regions = list(sites), len(generate.REGIONS)
+    for i, ledger in enumerate(net.ledgers.values()):  # Most of a region's ledgers share a site, and every site has one.
+        home = names[i // len(generate.BOOKS) % regions % len(names)]
+        ledger["site"] = names[i // 5] if i % 5 == 4 and i // 5 < len(names) else home
+    for notary in net.notaries:
+        notary["site"] = rng.choice(names)
+    distance = {(a, b): apart(sites[a], sites[b]) for a, b in itertools.combinations(names, 2)}
+    commit = {ledger: rng.choice([1, 5, 20, 20, 60, 60, 200, 500]) for ledger in net.ledgers}
+    generate.distance_marks(world, settle_apart(world, distance, commit))
+
+
+def world_books(world):
+    """Meridian in one machine room, with hubs that take 300 ms to commit and other books that take 20."""
+    generate.everyday(world, "atomic")
+    for node in [*world.net.ledgers.values(), *world.net.notaries]:
+        node["site"] = "room"
+    world.net.notaries[-1]["site"] = "annexe"  # The generator wants a distance.
+    hubs = world.busiest_ledgers()[:4]
+    commit = {ledger: 300 if ledger in hubs else 20 for ledger in world.net.ledgers}
+    generate.distance_marks(world, settle_apart(world, {("room", "annexe"): 1}, commit))
+
+
 generate.main({"flood": (flood, 2_000_000, 210),
+               "world-dead": (world_dead, 2_000_000, 300), "world-lying": (world_lying, 2_000_000, 300),
+               "world-universal": (world_universal, 2_000_000, 300),
+               "world-random": (world_random, 2_000_000, 300), "world-books": (world_books, 2_000_000, 300),
                "lone": (lone, 14_400, 40), "crowd": (crowd, 15_000_000, 190), "storm": (storm, 2_000_000, 50), "soak": (soak, 2_000_000, 1800)})
