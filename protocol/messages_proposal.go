@@ -67,13 +67,13 @@ type Inquiry struct{ Connectors []string }
 
 func (m *Inquiry) Code(c *wire.Coder) { c.Fields(&m.Connectors) }
 
-// Hearsay answers an Inquiry, once for each listing that the wallet has.
+// Hearsay answers an Inquiry, once for each listing that the wallet has. It also passes on that of the wallet's ledger.
 type Hearsay struct {
-	Connector string
-	Listing   Listing
+	Lister  string // A connector, or the replica that signed.
+	Listing Listing
 }
 
-func (m *Hearsay) Code(c *wire.Coder) { c.Fields(&m.Connector, &m.Listing) }
+func (m *Hearsay) Code(c *wire.Coder) { c.Fields(&m.Lister, &m.Listing) }
 
 // A Pair is a connector's price for one direction.
 type Pair struct {

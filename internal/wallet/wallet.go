@@ -70,6 +70,8 @@ func (w *Wallet) Step(now protocol.Instant, from string, input any) {
 		m(w)
 	case node.Reload:
 		w.reload(m.Config)
+	case *protocol.Listing:
+		w.market.ListedAtHome(from, m)
 	}
 	w.ledgers.Step(now, from, input)
 	p := w.market.Peer(from)

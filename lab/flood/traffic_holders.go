@@ -65,7 +65,7 @@ func (a *aim) listings() source {
 		l := a.listing(protocol.MaxPairs)
 		forged := *l
 		forged.Issued, forged.Signature = 2*now(), a.forgery
-		return cycle(l, &forged, inquiry, &protocol.Hearsay{Connector: a.Connectors[0], Listing: forged}, &protocol.Progress{Refusal: protocol.Refusal(strings.Repeat("x", 64))})
+		return cycle(l, &forged, inquiry, &protocol.Hearsay{Lister: a.Connectors[0], Listing: forged}, &protocol.Progress{Refusal: protocol.Refusal(strings.Repeat("x", 64))})
 	}
 }
 

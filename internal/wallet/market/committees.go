@@ -1,11 +1,13 @@
 package market
 
 import (
+	"maps"
 	"math/bits"
 	"slices"
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/flow"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/route"
 	"example.com/relay/protocol"
@@ -14,9 +16,11 @@ import (
 // committees is what we know of them, and those that we have asked for.
 type committees struct {
 	charters protocol.Chartered // Of the committees that we would use.
+	ordered  []running          // The same, in order of ID. Nil when they or our trust have changed.
 	// records has every committee that our ledger knows, trusted or not: a
 	// receipt must outlast a change of trust.
 	records    map[protocol.CommitteeID]*protocol.Committee
+	demands    flow.Recent[uint64, demand] // By members.
 	founding   map[protocol.CommitteeID]*founding
 	provided   bool             // It needs no committee founded ahead.
 	notaryNews protocol.Instant // When a link to a notary was last made or lost.
@@ -30,7 +34,21 @@ func (m *Market) Record(charters []protocol.Charter) {
 	for _, c := range charters {
 		m.records[c.Committee.ID()] = &c.Committee
 		m.charters.Add(c, m.listing.Trust)
+		m.ordered = nil
 	}
+}
+
+func (m *Market) running() []running {
+	if m.ordered == nil {
+		for _, id := range slices.SortedFunc(maps.Keys(m.charters), protocol.CommitteeID.Compare) {
+			m.ordered = append(m.ordered, running{m.charters[id], m.membersOf(&m.charters[id].Committee)})
+		}
+	}
+	return m.ordered
+}
+
+func (m *Market) membersOf(c *protocol.Committee) route.Club {
+	return route.ClubOf(protocol.Trust{Notaries: c.Members, F: c.F()}, m.listing.Trust.Notaries)
 }
 
 // Recorded returns a committee that our ledger knows, or nil.
@@ -102,8 +120,7 @@ func (m *Market) AwaitsQuorum() bool {
 	}
 	up, _ := m.notariesUp()
 	for _, charter := range m.charters {
-		members := route.ClubOf(protocol.Trust{Notaries: charter.Committee.Members}, m.listing.Trust.Notaries)
-		if bits.OnesCount64(members.Notaries&up) < charter.Committee.Quorum() {
+		if bits.OnesCount64(m.membersOf(&charter.Committee).Notaries&up) < charter.Committee.Quorum() {
 			return true
 		}
 	}
@@ -167,6 +184,7 @@ func (m *Market) shown(p *Peer, c protocol.Charter) {
 	if m.now.Sub(p.forged).Abs() > time.Second && m.charters.Add(c, m.listing.Trust) {
 		p.forged = m.now
 	}
+	m.ordered = nil
 }
 
 func (m *Market) notariesUp() (up, willing uint64) {

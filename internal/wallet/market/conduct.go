@@ -1,6 +1,7 @@
 package market
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -16,9 +17,7 @@ type conduct struct {
 	lag     time.Duration    // A moving average of how long its answers come after the receiver's.
 	resting protocol.Instant // It has let a proposal time out, and is passed over until then.
 
-	// Quotes leave it out until then: those for one sender, or for all if that is empty.
-	unquoted    protocol.Instant
-	unquotedFor string
+	letDown, served senders // Those whose orders it has refused to their cost, and those whose payments it has carried.
 }
 
 const (
@@ -26,6 +25,8 @@ const (
 	// leastLag is the lag that is always allowed. A round trip at our ledger's published bound may be more.
 	leastLag     = 250 * time.Millisecond
 	unquotedTime = 10 * time.Minute
+	servedTime   = time.Minute
+	maxSenders   = 64
 )
 
 // TimeAnswer notes how long a connector has kept a payment waiting, and penalizes one that makes
@@ -43,16 +44,39 @@ func (m *Market) TimedOut(p *Peer) {
 	m.watch(p) // Gives it something to say when it is back.
 }
 
-// Unquote leaves connectors out of a sender's quotes, and out of everybody's if they have let another sender down too.
+// Unquote notes connectors that have refused a sender whom a dearer route might have served.
 func (m *Market) Unquote(connectors []*Peer, sender string) {
 	for _, c := range connectors {
-		if m.now >= c.unquoted {
-			c.unquotedFor = sender
-		} else if c.unquotedFor != sender {
-			c.unquotedFor = ""
-		}
-		c.unquoted = m.now.Add(unquotedTime)
+		c.letDown.add(m.now, sender)
 	}
+}
+
+// unquoted reports whether a sender's quotes leave the connector out. Everybody's do if it has let down more senders than it
+// has served. Accounts cost nothing, and anyone can make up an order that it rightly refuses, so a few of them must not be enough.
+func (c *conduct) unquoted(now protocol.Instant, sender string) bool {
+	if len(c.letDown) == 0 {
+		return false
+	}
+	c.letDown.forget(now, unquotedTime)
+	c.served.forget(now, servedTime)
+	_, itself := c.letDown[sender]
+	return itself || len(c.letDown) > max(len(c.served), 1)
+}
+
+// senders has the time at which each of a few senders was last seen.
+type senders map[string]protocol.Instant
+
+func (s *senders) add(now protocol.Instant, sender string) {
+	if *s == nil {
+		*s = senders{}
+	}
+	if _, known := (*s)[sender]; known || len(*s) < maxSenders {
+		(*s)[sender] = now
+	}
+}
+
+func (s senders) forget(now protocol.Instant, after time.Duration) {
+	maps.DeleteFunc(s, func(_ string, at protocol.Instant) bool { return now.Sub(at).Abs() > after })
 }
 
 // Quotable returns the plan to quote, given the cheapest by list prices. Senders take their max_cost
@@ -60,7 +84,7 @@ func (m *Market) Unquote(connectors []*Peer, sender string) {
 func (m *Market) Quotable(o *Order, mode protocol.Mode, deadline protocol.Instant, cheapest *Plan) *Plan {
 	doubtful := func(e *Edge) bool {
 		c := e.Connector
-		return !c.Reachable() || c.Avoided(m.now, o.Sender) || m.now < c.unquoted && (c.unquotedFor == "" || c.unquotedFor == o.Sender)
+		return !c.Reachable() || c.Avoided(m.now, o.Sender) || c.unquoted(m.now, o.Sender)
 	}
 	if !slices.ContainsFunc(cheapest.Edges, doubtful) {
 		return cheapest

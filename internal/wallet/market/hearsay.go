@@ -71,14 +71,18 @@ func (m *Market) inquired(from *Peer, msg *protocol.Inquiry) {
 	names := slices.Sorted(slices.Values(msg.Connectors[:min(len(msg.Connectors), maxInquiry)]))
 	for _, name := range slices.Compact(names) {
 		if p := m.peers[name]; p != nil && p.listing != nil {
-			m.out.SendLazily(from.Name, &protocol.Hearsay{Connector: name, Listing: *p.listing})
+			m.out.SendLazily(from.Name, &protocol.Hearsay{Lister: name, Listing: *p.listing})
 		}
 	}
 }
 
 // overheard takes the latest listing that anyone shows, until the connector speaks for itself.
 func (m *Market) overheard(from *Peer, msg *protocol.Hearsay) {
-	p := m.peers[msg.Connector]
+	if lister := m.config.Network.Member(msg.Lister); lister != nil && lister.Role == config.Replica {
+		m.relayed(from, lister, &msg.Listing)
+		return
+	}
+	p := m.peers[msg.Lister]
 	news := p != nil && p.unknown() && (p.listing == nil || p.listing.Issued < msg.Listing.Issued)
 	if news && from.Role == config.Wallet && wellFormed(&msg.Listing) && m.listings.hearsay.Allow(m.now, from.Name, 1) {
 		m.adopt(p, &msg.Listing)

@@ -23,6 +23,9 @@ type listings struct {
 	hearsay flow.Limit // By the wallet that passes them on.
 	waiting []*Peer
 
+	home  *protocol.Hearsay // Our ledger's latest, as we pass it on.
+	stale bool              // Our own lacks some change in a delay.
+
 	inquiries flow.Limit       // By the wallet that asks.
 	asked     protocol.Instant // When we last looked for connectors to ask about. Zero if none is unknown.
 }
@@ -35,7 +38,7 @@ func newListings() listings {
 }
 
 func wellFormed(l *protocol.Listing) bool {
-	return len(l.Pairs) <= protocol.MaxPairs && len(l.Trust.Notaries) <= protocol.MaxNotaries
+	return len(l.Pairs) <= protocol.MaxPairs && len(l.Delays) <= protocol.MaxDelays && len(l.Trust.Notaries) <= protocol.MaxNotaries
 }
 
 func (m *Market) listed(p *Peer, l *protocol.Listing) {
@@ -80,5 +83,67 @@ func (m *Market) adopt(p *Peer, l *protocol.Listing) bool {
 		return false
 	}
 	p.listing, p.club, m.edges = l, route.ClubOf(l.Trust, m.listing.Trust.Notaries), nil
+	if p.Role == config.Wallet {
+		delete(m.atlas, p.Ledger)
+	}
 	return true
+}
+
+// relistGap is how long changes in our delays wait for each other, since every wallet checks each listing.
+const relistGap = 500 * time.Millisecond
+
+// relist tells the other wallets when our round trips have changed.
+func (m *Market) relist() {
+	m.listings.stale = m.meter.Changed() || m.listings.stale
+	if !m.listings.stale {
+		return
+	}
+	if m.now.Sub(m.listing.Issued).Abs() < relistGap {
+		m.out.WakeAt(m.listing.Issued.Add(relistGap))
+		return
+	}
+	m.list(m.listing.Trust)
+	for _, p := range m.listers {
+		if p.Role == config.Wallet && p.linked {
+			m.out.SendLazily(p.Name, m.listing)
+		}
+	}
+}
+
+// ListedAtHome takes a listing from a replica of our own ledger, and passes it on. Other wallets need no link to that ledger.
+func (m *Market) ListedAtHome(replica string, l *protocol.Listing) {
+	if !slices.Contains(m.home.Replicas, replica) || !wellFormed(l) {
+		return
+	}
+	m.listings.home = &protocol.Hearsay{Lister: replica, Listing: *l}
+	m.redraw()
+	for _, p := range m.listers {
+		if p.linked {
+			m.relay(p)
+		}
+	}
+}
+
+func (m *Market) homeListing() *protocol.Listing {
+	if m.listings.home == nil {
+		return nil
+	}
+	return &m.listings.home.Listing
+}
+
+func (m *Market) relay(to *Peer) {
+	if m.listings.home != nil && to.Role == config.Wallet && to.Name != m.config.Name {
+		m.out.SendLazily(to.Name, m.listings.home)
+	}
+}
+
+// relayed takes a ledger's listing from its wallet, which can withhold it or show an old one, but cannot speak for the ledger.
+func (m *Market) relayed(from *Peer, replica *config.Member, l *protocol.Listing) {
+	if from.Role != config.Wallet || from.Ledger != replica.Ledger || !wellFormed(l) || !m.listings.hearsay.Allow(m.now, from.Name, 1) {
+		return
+	}
+	if replica.Key.Signed(l.Statement(), l.Signature) {
+		from.ledgers, m.edges = l, nil
+		delete(m.atlas, from.Ledger)
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/delay"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/route"
 	"example.com/relay/protocol"
@@ -29,7 +30,10 @@ type Market struct {
 	surveyed bool // It has heard from everyone, whoever has gone since.
 
 	listings listings
-	edges    *route.Graph[*Peer] // Nil when a price list has changed.
+	meter    *delay.Meter
+	atlas    atlas
+	timings  timings
+	edges    *route.Graph[*Peer] // Nil when a listing or a charge has changed.
 	committees
 }
 
@@ -37,13 +41,17 @@ type Market struct {
 func New(c *config.Node, out *node.Outbox, now protocol.Instant) *Market {
 	m := &Market{config: c, home: c.Network.Ledger(c.Self().Ledger), out: out, now: now, started: now, listings: newListings()}
 	m.charters, m.records = protocol.Chartered{}, map[protocol.CommitteeID]*protocol.Committee{}
+	m.meter = delay.NewMeter(c.Key.Secret("echoes", &now), out)
+	m.timings.parties, m.demands.Size = map[party]*timing{}, 64
 	m.list(c.Trust.Keys())
 	m.survey()
 	return m
 }
 
 func (m *Market) list(trust protocol.Trust) {
-	m.listing = &protocol.Listing{Issued: m.now, Trust: trust}
+	m.listing = &protocol.Listing{Issued: m.now, Trust: trust, Delays: m.meter.Delays()}
+	m.listings.stale = false
+	m.redraw()
 	m.listing.Signature = m.config.Key.Sign(m.listing.Statement())
 }
 
@@ -59,6 +67,8 @@ func (m *Market) Step(p *Peer, input any) {
 		m.watch(p)
 	case *protocol.Listing:
 		m.listed(p, msg)
+	case *protocol.Echo:
+		m.meter.Hear(m.now, p.Name, msg)
 	case *protocol.Inquiry:
 		m.inquired(p, msg)
 	case *protocol.Hearsay:
@@ -67,6 +77,7 @@ func (m *Market) Step(p *Peer, input any) {
 		m.chartered(p, msg)
 	case *protocol.WatchListing:
 		m.out.Send(p.Name, m.listing)
+		m.relay(p)
 	case *protocol.Charter:
 		m.shown(p, *msg)
 	}
@@ -88,6 +99,8 @@ func (m *Market) Unlink(p *Peer) bool {
 func (m *Market) Ready() {
 	m.foundAhead()
 	m.inquire()
+	m.meter.Ready(m.now)
+	m.relist()
 }
 
 // trustGrace is how long after a change of trust we still take an escrow under
@@ -114,6 +127,7 @@ func (m *Market) Reload(c *config.Node) (gone []*Peer) {
 		switch p := known[name]; {
 		case m.peers[name] == nil:
 			p.linked, gone = false, append(gone, p)
+			m.meter.Forget(name)
 		case changed && p.Role == config.Wallet:
 			m.out.Send(name, m.listing)
 		case changed && p.Role == config.Notary:
@@ -153,7 +167,8 @@ func (m *Market) Troubles(now protocol.Instant) (unheard, avoiding []string) {
 func (m *Market) survey() {
 	network, known := m.config.Network, m.peers
 	m.peers, m.founding = map[string]*Peer{}, map[protocol.CommitteeID]*founding{}
-	m.listers, m.edges, m.unheard, m.listings.asked = nil, nil, 0, m.now
+	m.listers, m.ordered, m.unheard, m.listings.asked = nil, nil, 0, m.now
+	m.redraw()
 	meet := func(member *config.Member) *Peer {
 		p := known[member.Name]
 		if p == nil {
@@ -189,6 +204,9 @@ func (m *Market) watch(p *Peer) {
 
 func (m *Market) setLinked(p *Peer, linked bool) {
 	if linked && !p.linked {
+		if p.Role != config.Connector && p.Name != m.config.Name {
+			m.meter.Measure(m.now, p.Name)
+		}
 		m.unheard--
 		m.surveyed = m.surveyed || m.unheard == 0
 	} else if p.linked && !linked {
@@ -198,7 +216,9 @@ func (m *Market) setLinked(p *Peer, linked bool) {
 }
 
 func (m *Market) graph() *route.Graph[*Peer] {
-	network := m.config.Network
+	if m.timings.lapse != 0 && m.timings.lapse <= m.now {
+		m.recharge()
+	}
 	if m.edges != nil {
 		return m.edges
 	}
@@ -209,8 +229,9 @@ func (m *Market) graph() *route.Graph[*Peer] {
 			continue
 		}
 		for _, pair := range p.listing.Pairs {
-			if network.Ledger(pair.From) != nil && network.Ledger(pair.To) != nil && 0 <= pair.Gap && pair.Gap <= config.LongestLock {
-				m.edges.Add(route.Edge[*Peer]{Connector: p, Pair: pair, Club: p.club})
+			if m.joins(&pair) && 0 <= pair.Gap && pair.Gap <= config.LongestLock {
+				charge := m.timings.chargeOf(party{connector: p.Name}) + m.timings.chargeOf(party{ledger: pair.To})
+				m.edges.Add(route.Edge[*Peer]{Connector: p, Pair: pair, Club: p.club, Delay: m.crossing(p.Name, &pair) + charge})
 			}
 		}
 	}

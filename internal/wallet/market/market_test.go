@@ -39,7 +39,7 @@ func TestHearsayIsNeitherForgedNorRolledBack(t *testing.T) {
 	}{{"cheap", 2, 2}, {"cheap", 1, 2}, {"B/wallet", 4, 2}, {"cheap", 3, 3}} {
 		l := protocol.Listing{Issued: told.issued}
 		l.Signature = wallettest.Key(told.signer).Sign(l.Statement())
-		c.Round("B/wallet", &protocol.Hearsay{Connector: "cheap", Listing: l})
+		c.Round("B/wallet", &protocol.Hearsay{Lister: "cheap", Listing: l})
 		if p := c.Market.Peer("cheap"); p.Listing().Issued != told.want || p.Reachable() {
 			t.Errorf("after %v, it has listing %d, and the connector is reachable: %v", told, p.Listing().Issued, p.Reachable())
 		}
@@ -105,7 +105,7 @@ func TestTheLatestOfManyListingsWins(t *testing.T) {
 func TestHearsayNeverReplacesAConnectorsOwnWord(t *testing.T) {
 	c := wallettest.New(t)
 	c.Round("cheap", wallettest.Signed("cheap", 1, 7), node.Down{}) // Its clock was set back.
-	if c.Round("B/wallet", &protocol.Hearsay{Connector: "cheap", Listing: *wallettest.Signed("cheap", clock, 1)}); fee(c, "cheap") != 7 {
+	if c.Round("B/wallet", &protocol.Hearsay{Lister: "cheap", Listing: *wallettest.Signed("cheap", clock, 1)}); fee(c, "cheap") != 7 {
 		t.Error("an older listing with a later date has taken its place")
 	}
 }

@@ -19,6 +19,7 @@ type Peer struct {
 
 	listing   *protocol.Listing // Kept while the peer is down.
 	unread    *protocol.Listing // A later one, which waits its turn.
+	ledgers   *protocol.Listing // The latest that a wallet has passed on from its ledger.
 	firstHand bool              // The listing is not hearsay.
 	club      route.Club
 	sought    int                                       // How often we have asked other wallets for its listing.

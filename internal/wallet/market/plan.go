@@ -1,7 +1,7 @@
 package market
 
 import (
-	"maps"
+	"hash/crc32"
 	"math"
 	"math/bits"
 	"slices"
@@ -32,6 +32,7 @@ type Order struct {
 	MaxCost  protocol.Amount
 	MaxLock  time.Duration // How long after the deadline a universal escrow may expire.
 	Mode     client.Mode
+	Urgency  int // As in route.Score.
 }
 
 // A Plan is a route and, in atomic mode, the committee to use on it.
@@ -39,9 +40,14 @@ type Plan struct {
 	*path
 	Receiver *Peer
 	Charter  *protocol.Charter // Nil if a committee has first to be founded.
+	Delay    Delay
+
+	trusted route.Club    // By all its parties, whichever committee it has.
+	sites   []*site       // Of its hops.
+	charge  time.Duration // On its parties, for excess delay.
 }
 
-// Price settles an order's mode and finds its best route by prices and trust
+// Price settles an order's mode and finds its best route by prices, delays and trust
 // alone. Who is up or has money just now plays no part, so that the mode of a
 // payment is the mode of its quote.
 func (m *Market) Price(o *Order, deadline protocol.Instant) (protocol.Mode, *Plan, protocol.Refusal) {
@@ -97,54 +103,41 @@ func (m *Market) WalletOf(ledger string) *Peer {
 	return nil
 }
 
-// Search returns the cheapest plan within the order's limits, or nil. Each
+// Search returns the best plan within the order's limits, or nil. Each
 // committee has a fixed cost, so a running one is preferred to a cheaper route.
 // With a filter it counts only on notaries that are up.
 func (m *Market) Search(o *Order, mode protocol.Mode, deadline protocol.Instant, usable Filter) *Plan {
-	receiver := m.WalletOf(o.Receiver.Ledger)
-	var best *Plan
-	var maxGaps *time.Duration
-	try := func(club *route.Club, charter *protocol.Charter) {
-		r := m.graph().Cheapest(route.Query[*Peer]{
-			From: m.home.ID, To: o.Receiver.Ledger, Amount: o.Amount, MaxHops: config.MaxRoute, Club: club, MaxGaps: maxGaps, Usable: usable,
-		})
-		if r != nil && r.Cost() <= o.MaxCost && (best == nil || r.Cost() < best.Cost()) {
-			best = &Plan{r, receiver, charter}
-		}
-	}
+	s := search{m, o, mode, m.WalletOf(o.Receiver.Ledger), route.Query[*Peer]{
+		From: m.home.ID, To: o.Receiver.Ledger, Amount: o.Amount, MaxHops: config.MaxRoute, Usable: usable,
+	}}
 	if mode == protocol.Universal {
-		maxGaps = new(o.MaxLock - m.config.Network.Ledger(o.Receiver.Ledger).Bounds().Worst())
-		try(nil, nil)
-		return best
+		s.query.MaxGaps = new(o.MaxLock - m.config.Network.Ledger(o.Receiver.Ledger).Bounds().Worst())
+		return s.best(nil, nil)
 	}
 	up, willing := m.notariesUp()
-	ends := m.withUs(receiver)
 	leaving := m.notariesLeaving()
-	tryRunning := func(retiring bool) {
-		for _, charter := range m.running(o) {
-			members := route.ClubOf(protocol.Trust{Notaries: charter.Committee.Members, F: charter.Committee.F()}, m.listing.Trust.Notaries)
-			quorate := usable == nil || bits.OnesCount64(members.Notaries&up) >= charter.Committee.Quorum()
-			if club := ends.Join(members); charter.Until >= deadline && quorate && retiring == (members.Notaries&leaving != 0) {
-				try(&club, charter)
-			}
+	var staying, retiring []running
+	all := m.running()
+	for i := range all {
+		// Starting at a place that depends on the order spreads payments over committees that serve them equally well.
+		c := all[(int(crc32.ChecksumIEEE([]byte(o.Key))>>8)+i)%len(all)]
+		switch {
+		case c.charter.Until < deadline, usable != nil && bits.OnesCount64(c.members.Notaries&up) < c.charter.Committee.Quorum():
+		case c.members.Notaries&leaving == 0:
+			staying = append(staying, c)
+		default:
+			retiring = append(retiring, c)
 		}
 	}
-	tryRunning(false)
-	if best != nil {
+	if best := s.under(staying); best != nil {
 		return best
 	}
-	founders := ends
+	founders := m.withUs(s.receiver)
 	if usable != nil {
 		founders.Notaries &= willing
 	}
-	try(&founders, nil)
-	if leaving == 0 {
-		return best
-	}
 	// A committee that a member is leaving serves until its successor runs, so nobody waits for that.
-	successor := best
-	best = nil
-	tryRunning(true)
+	successor, best := s.best(&founders, nil), s.under(retiring)
 	if best == nil {
 		return successor
 	}
@@ -154,15 +147,75 @@ func (m *Market) Search(o *Order, mode protocol.Mode, deadline protocol.Instant,
 	return best
 }
 
-// running lists the charters, starting at a place that depends on the order, so
-// that payments spread over committees that serve them equally well.
-func (m *Market) running(o *Order) []*protocol.Charter {
-	ids := slices.SortedFunc(maps.Keys(m.charters), protocol.CommitteeID.Compare)
-	charters, first := make([]*protocol.Charter, len(ids)), int(protocol.KeyOf(o.Key)[0])
-	for i := range ids {
-		charters[i] = m.charters[ids[(first+i)%len(ids)]]
+type search struct {
+	*Market
+	order    *Order
+	mode     protocol.Mode
+	receiver *Peer
+	query    route.Query[*Peer]
+}
+
+// under returns the best plan that has one of some committees, or nil.
+func (s *search) under(committees []running) (best *Plan) {
+	ends := s.withUs(s.receiver)
+	if len(committees) > 1 { // As a rule one of them will serve the best route of all, which saves a search for each.
+		if best = s.best(&ends, committees); best != nil {
+			return best
+		}
 	}
-	return charters
+	for _, c := range committees {
+		best = s.better(best, s.best(new(ends.Join(c.members)), committees))
+	}
+	return best
+}
+
+// best returns the best plan in a club, or nil. If it is given committees, the plan must have one of them.
+//
+// The search of the graph adds delays up, though hops may overlap, and does not heed max_cost. So it only
+// suggests a rival to the cheapest route, and is asked again with less urgency while that costs too much.
+func (s *search) best(club *route.Club, committees []running) *Plan {
+	q := s.query
+	q.Club = club
+	r := s.graph().Cheapest(q)
+	if r == nil || r.Cost() > s.order.MaxCost {
+		return nil
+	}
+	cheapest := s.plan(r, committees)
+	q.Urgency = s.order.Urgency
+	if s.mode == protocol.Universal {
+		q.Urgency *= 2 // Each delay comes again on the way back.
+	}
+	for tries := 0; tries < 3 && cheapest != nil && r.Delay > 0 && q.Urgency > 0; tries++ {
+		if quick := s.graph().Cheapest(q); quick != nil && quick.Cost() <= s.order.MaxCost {
+			return s.better(cheapest, s.plan(quick, committees))
+		}
+		q.Urgency /= 4
+	}
+	return cheapest
+}
+
+func (s *search) better(a, b *Plan) *Plan {
+	if a == nil || b != nil && b.score(s.order.Urgency) < a.score(s.order.Urgency) {
+		return b
+	}
+	return a
+}
+
+// plan estimates a route. It returns nil if there are committees, and none that the route's parties trust.
+func (s *search) plan(r *path, committees []running) *Plan {
+	p := &Plan{path: r, Receiver: s.receiver, trusted: s.withUs(s.receiver), sites: make([]*site, 1, len(r.Amounts))}
+	p.sites[0] = s.site(s.home.ID)
+	for _, e := range r.Edges {
+		p.trusted, p.sites = p.trusted.Join(e.Club), append(p.sites, s.site(e.Pair.To))
+	}
+	for who := range p.parties {
+		p.charge += s.timings.chargeOf(who)
+	}
+	s.estimate(p, s.mode)
+	if committees != nil && !s.seat(p, committees) {
+		return nil
+	}
+	return p
 }
 
 // Hops works out each escrow of a plan. In universal mode the last expires late

@@ -1,8 +1,9 @@
-// Package route finds the cheapest way across ledgers, given connectors' prices
-// and everyone's trust.
+// Package route finds the best way across ledgers, given connectors' prices
+// and delays, and everyone's trust.
 package route
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -40,6 +41,7 @@ type Edge[C any] struct {
 	Connector C
 	Pair      protocol.Pair
 	Club      Club
+	Delay     time.Duration // What it adds to a payment's time.
 	from      int
 }
 
@@ -56,6 +58,8 @@ type Graph[C any] struct {
 type label[C any] struct {
 	ledger, hops int
 	cost         protocol.Amount
+	delay        time.Duration
+	score        float64
 	gaps         time.Duration // Zero unless the query limits them.
 	club         Club
 	edge         *Edge[C] // Nil at the destination.
@@ -98,6 +102,8 @@ type Query[C any] struct {
 	From, To string
 	Amount   protocol.Amount
 	MaxHops  int
+	// Urgency is as in Score.
+	Urgency int
 	// Club, unless nil, must stay viable as the route's connectors join it.
 	Club *Club
 	// MaxGaps, unless nil, limits the sum of the pairs' gaps.
@@ -111,12 +117,18 @@ type Route[C any] struct {
 	Edges   []*Edge[C]
 	Amounts []protocol.Amount
 	Club    Club
+	Delay   time.Duration // The sum of the edges'.
 }
 
 // Cost is what the sender pays.
 func (r *Route[C]) Cost() protocol.Amount { return r.Amounts[0] }
 
-// Cheapest returns the best route, or nil.
+// Score weighs cost against delay. Urgency is how many hundredths of a percent are worth paying to save a second.
+func Score(cost protocol.Amount, delay time.Duration, urgency int) float64 {
+	return float64(cost) * (1 + float64(urgency)*float64(delay)/float64(10_000*time.Second))
+}
+
+// Cheapest returns the route with the least Score, or nil. With any urgency it may miss that by what fixed fees change.
 //
 // Prices compose from the receiver's end, so it searches backwards, a hop at a
 // time. The cheapest way from a ledger may use up hops, trust or time that the rest of
@@ -126,7 +138,7 @@ func (g *Graph[C]) Cheapest(q Query[C]) *Route[C] {
 	if q.MaxGaps != nil && *q.MaxGaps < 0 {
 		return nil
 	}
-	start := label[C]{ledger: to, hops: 1, cost: q.Amount}
+	start := label[C]{ledger: to, hops: 1, cost: q.Amount, score: float64(q.Amount)}
 	if q.Club != nil {
 		start.club = *q.Club
 		if !start.club.Viable() {
@@ -146,8 +158,8 @@ func (g *Graph[C]) Cheapest(q Query[C]) *Route[C] {
 	if len(g.at[from]) == 0 {
 		return nil
 	}
-	best := slices.MinFunc(g.at[from], func(a, b int) int { return int(g.labels[a].cost - g.labels[b].cost) })
-	r := &Route[C]{Club: g.labels[best].club}
+	best := slices.MinFunc(g.at[from], func(a, b int) int { return cmp.Compare(g.labels[a].score, g.labels[b].score) })
+	r := &Route[C]{Club: g.labels[best].club, Delay: g.labels[best].delay}
 	for l := g.labels[best]; ; l = g.labels[l.next] {
 		r.Amounts = append(r.Amounts, l.cost)
 		if l.edge == nil {
@@ -163,7 +175,7 @@ func (g *Graph[C]) extend(q *Query[C], i, source int) {
 		if l.hops+1 == q.MaxHops && e.from != source {
 			continue
 		}
-		next := label[C]{ledger: e.from, hops: l.hops + 1, edge: e, next: i}
+		next := label[C]{ledger: e.from, hops: l.hops + 1, delay: l.delay + e.Delay, edge: e, next: i}
 		if q.Club != nil {
 			next.club = l.club.Join(e.Club)
 			if !next.club.Viable() {
@@ -181,15 +193,16 @@ func (g *Graph[C]) extend(q *Query[C], i, source int) {
 			}
 		}
 		var ok bool
-		if next.cost, ok = e.Pair.Price(l.cost); ok && !g.beaten(&next, step) && !g.visits(i, e.from) &&
-			(q.Usable == nil || q.Usable(e, l.cost)) {
+		next.cost, ok = e.Pair.Price(l.cost)
+		next.score = Score(next.cost, next.delay, q.Urgency)
+		if ok && !g.beaten(&next, step) && !g.visits(i, e.from) && (q.Usable == nil || q.Usable(e, l.cost)) {
 			g.keep(next, step)
 		}
 	}
 }
 
 func (l *label[C]) beats(other *label[C], step time.Duration) bool {
-	return l.cost <= other.cost && l.hops <= other.hops && other.club.Join(l.club) == other.club &&
+	return l.score <= other.score && l.hops <= other.hops && other.club.Join(l.club) == other.club &&
 		(l.gaps <= other.gaps || l.gaps/step == other.gaps/step)
 }
 

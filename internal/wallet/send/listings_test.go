@@ -51,7 +51,7 @@ func TestOldHearsayCannotMakeAPaymentUniversal(t *testing.T) {
 		return string(q.Mode)
 	}
 	c.List("1")
-	c.Round("B/wallet", trusting("B/wallet", 1), &protocol.Hearsay{Connector: "cheap", Listing: *wallettest.Signed("cheap", 1, 1)})
+	c.Round("B/wallet", trusting("B/wallet", 1), &protocol.Hearsay{Lister: "cheap", Listing: *wallettest.Signed("cheap", 1, 1)})
 	if got := mode(); got != string(protocol.Unavailable) {
 		t.Errorf("before it has asked anyone else, the answer is %s", got)
 	}
@@ -60,7 +60,7 @@ func TestOldHearsayCannotMakeAPaymentUniversal(t *testing.T) {
 		_, inquiry := e.Message.(*protocol.Inquiry)
 		asked = asked || inquiry
 	}
-	if c.Round("B/wallet", &protocol.Hearsay{Connector: "cheap", Listing: *trusting("cheap", 2)}); !asked || mode() != "atomic" {
+	if c.Round("B/wallet", &protocol.Hearsay{Lister: "cheap", Listing: *trusting("cheap", 2)}); !asked || mode() != "atomic" {
 		t.Errorf("it asked around: %v, and the answer is %s", asked, mode())
 	}
 }

@@ -1,0 +1,95 @@
+package market
+
+import (
+	"iter"
+	"math/bits"
+	"time"
+
+	"example.com/relay/internal/wallet/route"
+	"example.com/relay/protocol"
+)
+
+// A quick verdict needs every member's vote, so a committee is as slow as its furthest
+// member, and much slower if one does not vote. This file picks committees, and founds better ones.
+
+const (
+	// throughLog is what a verdict takes longer when a vote is missing, besides logTrips round trips among the members.
+	throughLog = 300 * time.Millisecond
+	logTrips   = 2
+
+	// A better committee is founded once it would have saved our payments minSaving within demandTime.
+	// The wait lets a member come back from a restart, and our figures settle.
+	minSaving  = 2 * time.Second
+	demandWait = time.Second
+	demandTime = 20 * time.Second
+
+	// Each committee has a log and makes batches smaller, and a notary has 16 seats as a rule. So we ask it to fill
+	// only some for speed, and some more to replace a member. The rest are for payments that could not be made otherwise.
+	seatsForSpeed  = 6
+	seatsForRepair = 12
+)
+
+// A running committee is a charter in terms of our trust.
+type running struct {
+	charter *protocol.Charter
+	members route.Club
+}
+
+// A demand is what a committee that does not exist would have saved.
+type demand struct {
+	since protocol.Instant
+	saved time.Duration
+}
+
+func each(notaries uint64) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for ; notaries != 0 && yield(bits.TrailingZeros64(notaries)); notaries &= notaries - 1 {
+		}
+	}
+}
+
+// unsound is the notaries that are down or whose votes some ledger of the plan misses. No other
+// ledger's word counts, and one on the route could as well delay the payment itself.
+func (m *Market) unsound(p *Plan) uint64 {
+	up, _ := m.notariesUp()
+	unsound := ^up
+	for _, s := range p.sites {
+		unsound |= s.ledger.missing
+	}
+	return unsound
+}
+
+// verdict is how long some members would take to have a plan settled everywhere, and at our own ledger.
+func (p *Plan) verdict(members, unsound uint64) (settled, receipt time.Duration) {
+	home, receiver, furthest := p.sites[0], p.last(), time.Duration(0)
+	for i := range each(members) {
+		settled = max(settled, p.vote(i))
+		receipt = max(receipt, receiver.wallet.notaries[i]+home.ledger.notaries[i]+home.commit+home.toWallet)
+		furthest = max(furthest, receiver.wallet.notaries[i])
+	}
+	var detour time.Duration
+	if n := bits.OnesCount64(members & unsound); n > 0 {
+		detour = time.Duration(n)*throughLog + logTrips*2*furthest
+	}
+	return max(settled, receipt) + detour, receipt + detour
+}
+
+// seat gives a plan the quickest of the committees that its parties trust, and reports whether there was one.
+func (m *Market) seat(p *Plan, committees []running) bool {
+	unsound := m.unsound(p)
+	for _, c := range committees {
+		if !p.trusted.Join(c.members).Viable() {
+			continue
+		}
+		if settled, receipt := p.verdict(c.members.Notaries, unsound); p.Charter == nil {
+			p.Charter, p.Club, p.Delay.Settled, p.Delay.Receipt = c.charter, p.trusted.Join(c.members), settled, receipt
+		}
+	}
+	return p.Charter != nil
+}
+
+// Whole reports whether we have links to all the members of a committee.
+func (m *Market) Whole(c *protocol.Committee) bool {
+	up, _ := m.notariesUp()
+	return bits.OnesCount64(m.membersOf(c).Notaries&up) == len(c.Members)
+}
