@@ -1,6 +1,10 @@
 package protocol
 
-import "example.com/relay/protocol/wire"
+import (
+	"slices"
+
+	"example.com/relay/protocol/wire"
+)
 
 // Limits on what an escrow carries.
 const (
@@ -67,12 +71,15 @@ type Escrow struct {
 	Cursor     uint64  // The place of its latest change in the ledger's order of changes, from 1.
 	PreparedAt Instant // By the time in the ledger's log.
 	SettledAt  Instant
-	Signature  *Signature   // The receiver's, if it executed.
-	Proof      *Certificate // Of the verdict, if atomic and settled.
+	// Barred says that it needs consents, and that its receiver barred it while it was held. It is set in
+	// the Changes that show the escrow to its payee from then on, and is not itself a change.
+	Barred    bool
+	Signature *Signature   // The receiver's, if it executed.
+	Proof     *Certificate // Of the verdict, if atomic and settled.
 }
 
 func (e *Escrow) Code(c *wire.Coder) {
-	c.Fields(&e.ID, &e.Prepare, &e.State, &e.Cursor, &e.PreparedAt, &e.SettledAt,
+	c.Fields(&e.ID, &e.Prepare, &e.State, &e.Cursor, &e.PreparedAt, &e.SettledAt, &e.Barred,
 		wire.Optional(&e.Signature), wire.Optional(&e.Proof))
 }
 
@@ -95,6 +102,12 @@ func (r *Route) Code(c *wire.Coder) { c.Fields(&r.Origin, &r.Letters) }
 
 // Digest lets a sender see whether a route was passed on intact.
 func (r *Route) Digest() Hash { return Digest("route", r) }
+
+// Valid reports whether the route is within the limits.
+func (r *Route) Valid() bool {
+	tooLong := func(letter []byte) bool { return len(letter) > MaxLetter }
+	return len(r.Origin) <= MaxName && len(r.Letters) <= MaxHops && !slices.ContainsFunc(r.Letters, tooLong)
+}
 
 // Size is the bytes in its letters.
 func (r *Route) Size() (size int) {

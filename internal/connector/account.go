@@ -10,10 +10,11 @@ import (
 // An account is the connector's money on one ledger.
 type account struct {
 	venue
-	balance  protocol.Amount            // As of the latest change that we have seen.
-	reserved protocol.Amount            // Promised out of the balance, and not yet in an escrow.
-	low      bool                       // The operator has been warned.
-	outgoing map[protocol.EscrowID]bool // The incoming escrows for which one is held here.
+	balance  protocol.Amount        // As of the latest change that we have seen.
+	reserved protocol.Amount        // Promised out of the balance, and not yet in an escrow.
+	low      bool                   // The operator has been warned.
+	outgoing map[protocol.Hash]bool // The keys of our slots that hold an escrow here.
+	early    liquidity.Early
 	pool     *liquidity.Pool
 	news     news
 }
@@ -37,7 +38,7 @@ func (c *Connector) open(ledger string) *account {
 	if a := c.accounts[ledger]; a != nil {
 		return a
 	}
-	a := &account{venue: venue{ledger: c.ledgers.Of(ledger)}, outgoing: map[protocol.EscrowID]bool{}}
+	a := &account{venue: venue{ledger: c.ledgers.Of(ledger)}, outgoing: map[protocol.Hash]bool{}}
 	a.pool = liquidity.New(c.settings.Limits, c.config.Key.Secret("records"))
 	a.poll = poll{account: c.config.Name, executed: func(e *protocol.Escrow) { c.paid(a, e) }}
 	c.accounts[ledger] = a
@@ -72,16 +73,15 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 
 // paid acts on a change to one of our outgoing escrows.
 func (c *Connector) paid(a *account, e *protocol.Escrow) {
-	in := protocol.EscrowID(e.Key)
-	f := c.forwards[in]
+	f := c.forwards[e.Key]
 	forwarded := f != nil && f.to == a && f.outID == e.ID
 	if !forwarded && !c.venues.include(&a.venue) {
 		return // Anyone's letter can have us watch any ledger, so we hear it only about that payment.
 	}
 	if e.State != protocol.Prepared {
-		delete(a.outgoing, in)
+		delete(a.outgoing, e.Key)
 	} else if len(a.outgoing) < maxOutgoing {
-		a.outgoing[in] = true
+		a.outgoing[e.Key] = true
 	}
 	if forwarded {
 		c.outgoingChanged(f, e)

@@ -71,6 +71,10 @@ func (c *Connector) endAllotment(f *forward, executed bool) {
 		f.carried = false
 		c.room.free(f.place)
 	}
+	if f.advance != nil {
+		f.advance.End(c.now, executed)
+		f.advance = nil
+	}
 	if f.allotment != nil {
 		f.allotment.End(c.now, executed)
 		f.allotment = nil

@@ -67,8 +67,8 @@ func (c *Connector) underWay() int {
 	n := len(c.proposals) + len(c.forwards)
 	for _, a := range c.accounts {
 		n += a.ledger.Pending() // A claim outlasts its forward.
-		for in := range a.outgoing {
-			if c.forwards[in] == nil { // We can no longer read its letter.
+		for key := range a.outgoing {
+			if c.forwards[key] == nil { // We can no longer read its letter, or locked it early before we started.
 				n++
 			}
 		}

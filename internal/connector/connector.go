@@ -55,7 +55,8 @@ type Connector struct {
 
 	proposals map[proposalKey]*hold
 	lapses    node.Timers[*hold]
-	forwards  map[protocol.EscrowID]*forward // By incoming escrow.
+	forwards  map[protocol.Hash]*forward // By the key of the onward slot.
+	consents  consents
 	room      room
 
 	books   books
@@ -68,7 +69,8 @@ func New(c *config.Node, now protocol.Instant) (*Connector, error) {
 		config: c, postbox: protocol.NewPostbox(c.Key),
 		books: newBooks(now), listing: &protocol.Listing{}, watchers: map[string]bool{}, charters: protocol.Chartered{},
 		accounts: map[string]*account{}, forged: flow.Limit{PerSecond: 1, Burst: 1},
-		proposals: map[proposalKey]*hold{}, forwards: map[protocol.EscrowID]*forward{}, room: newRoom(),
+		proposals: map[proposalKey]*hold{}, forwards: map[protocol.Hash]*forward{}, room: newRoom(),
+		consents: consents{given: map[protocol.PaymentID][]*consent{}},
 	}
 	cn.ledgers = ledgerclient.NewSet(c.Network, &cn.out)
 	if err := cn.Configure(now, c); err != nil {
@@ -107,6 +109,10 @@ func (c *Connector) Step(now protocol.Instant, from string, input any) {
 		c.addCharter(from, m)
 	case *protocol.Propose:
 		c.out.Send(from, c.propose(from, m))
+	case *protocol.Lock:
+		c.lock(from, m)
+	case *protocol.Remind:
+		c.consents.remind(from, m.Payment)
 	case *protocol.Release:
 		c.forget(proposalKey{from, m.Details, m.Ledger})
 	}
@@ -123,6 +129,7 @@ func (c *Connector) addCharter(source string, m *protocol.Charter) {
 func (c *Connector) Ready(now protocol.Instant) node.Effects {
 	c.now = now
 	c.announceRoom()
+	c.consents.send(c.config.Key, &c.out)
 	c.saveIssued()
 	c.saveRecords()
 	c.venues.save(&c.out)

@@ -10,24 +10,32 @@ import (
 // A forward is an escrow that pays us, and what we are doing about it. It lasts
 // until the outgoing slot is settled, since only then do we know what we are owed.
 type forward struct {
-	in        protocol.Escrow
+	in        protocol.Escrow // If we locked early, as the Lock described it.
 	from, to  *account
 	leg       protocol.Leg
+	key       protocol.Hash // Of the onward slot.
 	outID     protocol.EscrowID
 	hold      *hold                // While our Prepare is on its way.
 	allotment *liquidity.Allotment // While our money is locked, or about to be.
 	place     place
 	carried   bool // It has that place in the room, for as long as it has an allotment.
+
+	advance *liquidity.Advance // If we locked early.
+	consent *consent           // If we have consented.
 }
 
 func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
-	if c.forwards[e.ID] != nil {
+	known := c.forwards[e.Terms.Onward(e.ID, e.Payee).Key]
+	if known != nil && !known.advance.Unbacked() {
 		return
 	}
 	f := &forward{in: protocol.Escrow{ID: e.ID, Prepare: e.Prepare, PreparedAt: e.PreparedAt}, from: a}
 	f.in.Note = nil // It is not ours to read, and no room counts it.
-	origin := c.config.Network.Member(e.Route.Origin)
-	opened := origin != nil && c.postbox.Open(origin.Key, e, &f.leg)
+	opened := c.openLetter(e, &f.leg)
+	if known != nil {
+		c.back(known, f, opened)
+		return
+	}
 	f.place = placeOf(e.Route.Origin, &f.leg, escrowSize+e.Route.Size())
 	if !opened {
 		f.leg, f.in.Route.Letters = protocol.Leg{}, nil
@@ -62,6 +70,10 @@ func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
 	case !a.rebuilt:
 		c.track(f, to)
 		to.whenRebuilt(func() { c.resume(f) })
+	case to.outgoing[f.slot().Key]:
+		// We locked early, before we started.
+		c.track(f, to)
+		c.adopt(f)
 	case to.rebuilt:
 		c.track(f, to)
 		c.forward(f)
@@ -76,23 +88,38 @@ func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
 	}
 }
 
-func (c *Connector) track(f *forward, to *account) {
-	f.to, f.outID = to, f.slot().On(to.ledger.Ledger.ID)
-	c.forwards[f.in.ID] = f
+func (c *Connector) openLetter(in *protocol.Escrow, leg *protocol.Leg) bool {
+	origin := c.config.Network.Member(in.Route.Origin)
+	return origin != nil && c.postbox.Open(origin.Key, in, leg)
 }
 
-func (c *Connector) untrack(f *forward) {
-	if c.forwards[f.in.ID] == f {
-		delete(c.forwards, f.in.ID)
+// track takes a forward on. We consent at once, whatever becomes of it, since we may have locked before we started.
+func (c *Connector) track(f *forward, to *account) {
+	slot := f.slot()
+	f.to, f.key, f.outID = to, slot.Key, slot.On(to.ledger.Ledger.ID)
+	c.forwards[f.key] = f
+	if !f.advance.Unbacked() {
+		f.consent = c.consent(f)
 	}
 }
 
-func (f *forward) slot() protocol.Slot { return f.in.ID.Onward(f.in.Payee) }
+func (c *Connector) untrack(f *forward) {
+	if c.forwards[f.key] == f {
+		delete(c.forwards, f.key)
+		c.consents.forget(f.consent)
+	}
+}
+
+func (f *forward) slot() protocol.Slot { return f.in.Terms.Onward(f.in.ID, f.in.Payee) }
+
+func (f *forward) inHop() protocol.Hop {
+	return protocol.Hop{Ledger: f.from.ledger.Ledger.ID, Payee: f.in.Payee, Amount: f.in.Amount, Expiry: f.in.Expiry}
+}
 
 // resume takes up an escrow that arrived before we started. It reads the
 // outgoing slot first, because a claim may be due and a read is quicker than a commit.
 func (c *Connector) resume(f *forward) {
-	if f.to.outgoing[f.in.ID] {
+	if f.to.outgoing[f.key] {
 		c.adopt(f)
 		return
 	}
@@ -103,7 +130,7 @@ func (c *Connector) resume(f *forward) {
 		}
 		c.trace(f, func(elsewhere bool) {
 			switch {
-			case c.forwards[f.in.ID] != f || f.allotment != nil: // A Prepare from before we started has come in.
+			case c.forwards[f.key] != f || f.allotment != nil: // A Prepare from before we started has come in.
 			case elsewhere:
 				c.untrack(f)
 			case !c.found(f, out):
@@ -144,8 +171,7 @@ func (c *Connector) trace(f *forward, done func(elsewhere bool)) {
 const senderBuckets = 1 << 14
 
 func (c *Connector) forward(f *forward) {
-	e := &f.in
-	in := protocol.Hop{Ledger: f.from.ledger.Ledger.ID, Payee: e.Payee, Amount: e.Amount, Expiry: e.Expiry}
+	e, in := &f.in, f.inHop()
 	key := proposalKey{e.Route.Origin, e.Terms.Details, in.Ledger}
 	out := f.leg.Out
 	if refusal := c.secure(f, key, in); refusal != protocol.OK {
@@ -196,12 +222,18 @@ func (c *Connector) secure(f *forward, key proposalKey, in protocol.Hop) protoco
 // giveUp voids the outgoing slot. Until that commits we cannot hand back the
 // incoming escrow: a Prepare from before a crash might still fill the slot.
 func (c *Connector) giveUp(f *forward, why protocol.Refusal) {
+	unbacked := f.advance.Unbacked()
 	c.endAllotment(f, false)
+	if unbacked { // There may never be an incoming escrow, and if one comes it is judged afresh.
+		c.untrack(f)
+		c.tellOrigin(f, why)
+		return
+	}
 	f.in.Route.Letters = nil // Junk may wait long for its turn.
 	f.to.ledger.DoFor(c.now, f.place.Party, &protocol.Void{Slot: f.slot()}, func(r *protocol.Reply) {
 		e, _ := r.Body.(*protocol.Escrow)
-		if e != nil && e.State == protocol.Voided && c.config.Network.Member(f.in.Route.Origin) != nil {
-			c.out.Send(f.in.Route.Origin, &protocol.Progress{Payment: f.in.Terms.ID(), Refusal: why})
+		if e != nil && e.State == protocol.Voided {
+			c.tellOrigin(f, why)
 		}
 		if !c.found(f, e) {
 			slog.Error("the ledger will not let us void our own slot", "payment", f.in.Terms.ID(), "refusal", r.Refusal)
@@ -210,9 +242,15 @@ func (c *Connector) giveUp(f *forward, why protocol.Refusal) {
 	})
 }
 
+func (c *Connector) tellOrigin(f *forward, why protocol.Refusal) {
+	if c.config.Network.Member(f.in.Route.Origin) != nil {
+		c.out.Send(f.in.Route.Origin, &protocol.Progress{Payment: f.in.Terms.ID(), Refusal: why})
+	}
+}
+
 // found acts on the outgoing escrow, and reports whether there is one.
 func (c *Connector) found(f *forward, e *protocol.Escrow) bool {
-	if e != nil && c.forwards[f.in.ID] == f {
+	if e != nil && c.forwards[f.key] == f {
 		c.outgoingChanged(f, e)
 	}
 	return e != nil
@@ -225,6 +263,10 @@ func (c *Connector) outgoingChanged(f *forward, e *protocol.Escrow) {
 		return
 	}
 	c.untrack(f)
+	if f.advance.Unbacked() {
+		c.endAllotment(f, false) // If it executed, this Lock was an old one, sent again to earn a reputation.
+		return
+	}
 	c.endAllotment(f, e.State == protocol.Executed)
 	c.enter(f, e)
 	switch {

@@ -128,7 +128,7 @@ func TestALedgerCannotSpeakForAnothersEscrows(t *testing.T) {
 	d := newDesk(t, vfs.NewMem())
 	d.withLiar()
 	out := d.fund(d.propose(1, 102, 100, protocol.OK))
-	in, refunded := d.forwards[protocol.EscrowID(out.Key)].in, out
+	in, refunded := d.forwards[out.Key].in, out
 	refunded.State = protocol.Refunded
 	if d.show("X", refunded); asked[*protocol.HandBack](d) != nil {
 		t.Error("it hands back while its outgoing escrow can still execute")
@@ -136,7 +136,7 @@ func TestALedgerCannotSpeakForAnothersEscrows(t *testing.T) {
 
 	clear(d.forwards) // As after a restart.
 	d.show("X", in)
-	if d.show("A", in); d.forwards[in.ID].from != d.accounts["A"] {
+	if d.show("A", in); d.forwards[out.Key].from != d.accounts["A"] {
 		t.Error("it would claim on the wrong ledger")
 	}
 }

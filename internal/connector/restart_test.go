@@ -132,7 +132,7 @@ func TestAForwardedEscrowIsClaimedWhateverChangedMeanwhile(t *testing.T) {
 					w.desk = newDesk(t, w.disk)
 					m := w.propose(1, 102, 100, protocol.OK)
 					out := w.fund(m)
-					w.in = new(w.forwards[protocol.EscrowID(out.Key)].in)
+					w.in = new(w.forwards[out.Key].in)
 					network := w.config.Network
 					network.Ledgers = append(network.Ledgers, config.Ledger{ID: "D"})
 					network.Members = append(network.Members, config.Member{Name: "D/0", Role: config.Replica, Key: protocol.PublicKey{1}, Ledger: "D"})

@@ -1,8 +1,6 @@
 package book
 
 import (
-	"slices"
-
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -20,7 +18,7 @@ func Check(command wire.Value) protocol.Refusal {
 		return unless(m.Amount.Valid(), protocol.BadAmount)
 	case *protocol.Prepare:
 		switch {
-		case !validSlot(m.Slot, m.Note) || !validAccount(m.Payer) || !validAccount(m.Payee) || !validRoute(&m.Route):
+		case !validSlot(m.Slot, m.Note) || !validAccount(m.Payer) || !validAccount(m.Payee) || !m.Route.Valid():
 			return protocol.Malformed
 		case !m.Amount.Valid():
 			return protocol.BadAmount
@@ -52,11 +50,6 @@ func unless(ok bool, refusal protocol.Refusal) protocol.Refusal {
 
 func validSlot(s protocol.Slot, note []byte) bool {
 	return protocol.ValidName(s.Payer) && 0 <= s.Attempt && s.Attempt < protocol.MaxAttempts && len(note) <= protocol.MaxNote
-}
-
-func validRoute(r *protocol.Route) bool {
-	tooLong := func(letter []byte) bool { return len(letter) > protocol.MaxLetter }
-	return len(r.Origin) <= protocol.MaxName && len(r.Letters) <= protocol.MaxHops && !slices.ContainsFunc(r.Letters, tooLong)
 }
 
 // Size is at least the encoded size of a value that passed Check, and about what it takes in memory.

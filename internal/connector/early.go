@@ -1,0 +1,84 @@
+package connector
+
+import (
+	"slices"
+
+	"example.com/relay/protocol"
+)
+
+// A Lock has us fill the onward slot before the incoming escrow exists. We cannot lose by that: the terms
+// require our consent to that very pair of escrows, and we give it only on reading the incoming one (consent.go).
+// Whenever we let a Lock be, the payment goes on hop by hop.
+
+func (c *Connector) lock(origin string, m *protocol.Lock) {
+	f := &forward{from: c.accounts[m.In.Ledger]}
+	f.in = protocol.Escrow{ID: m.Incoming, PreparedAt: c.now, Prepare: protocol.Prepare{
+		Payee: m.In.Payee, Amount: m.In.Amount, Terms: m.Terms, Expiry: m.In.Expiry, Route: m.Route,
+	}}
+	if refusal := c.checkLock(origin, m, f); refusal != protocol.OK {
+		c.out.Send(origin, &protocol.Progress{Payment: m.Terms.ID(), Refusal: refusal})
+		return
+	}
+	f.place = placeOf(origin, &f.leg, escrowSize+m.Route.Size())
+	key, to := f.slot().Key, c.accounts[f.leg.Out.Ledger]
+	switch {
+	case c.forwards[key] != nil, to.outgoing[key]:
+		return // The slot is filled, or about to be.
+	case c.stopping, !f.from.rebuilt, !to.rebuilt, to.swamped(f.place.Party):
+		return
+	case m.Terms.Deadline.Sub(c.now) > c.settings.Limits.OrDefaults().Brief.Duration:
+		return // Nothing but the receiver can free the money before the deadline.
+	}
+	// The incoming escrow's command leaves when the Lock does, and then takes a commit and its news.
+	bounds := f.from.ledger.Ledger.Bounds()
+	f.advance = to.early.Advance(c.now, origin, f.leg.Out.Amount, bounds.Commit+2*bounds.Message, to.free(), to.free()+to.pool.Held())
+	if f.advance != nil {
+		c.track(f, to)
+		c.forward(f)
+	}
+}
+
+// checkLock opens a Lock's letter into f, and checks that the payment cannot execute without our consent to it.
+func (c *Connector) checkLock(origin string, m *protocol.Lock, f *forward) protocol.Refusal {
+	switch {
+	case m.Route.Origin != origin:
+		return protocol.NotAuthorized
+	case !m.Route.Valid() || len(m.Requirements) > protocol.MaxConsents:
+		return protocol.Malformed
+	case !c.openLetter(&f.in, &f.leg):
+		return protocol.BadLetter
+	case !m.Terms.Valid() || m.Terms.Mode != protocol.Atomic:
+		return protocol.BadTerms
+	case protocol.ConsentsOf(m.Requirements) != m.Terms.Consents:
+		return protocol.BadTerms
+	case m.In.Payee != c.config.Name || !c.consentsWith(f.leg.Consent):
+		return protocol.BadTerms
+	case !slices.Contains(m.Requirements, protocol.Require(*f.leg.Consent, protocol.Link(m.Incoming, m.In, f.leg.Out))):
+		return protocol.BadTerms
+	case f.from == nil || c.accounts[f.leg.Out.Ledger] == nil:
+		return protocol.NoSuchPair
+	case !f.leg.Out.Amount.Valid():
+		return protocol.BadAmount
+	}
+	return protocol.OK
+}
+
+// back takes the incoming escrow of a slot that we filled early. If it is not the one that the Lock
+// promised, the slot is spent all the same. No consent to that Lock will ever exist, so its money comes back.
+func (c *Connector) back(early, arrived *forward, opened bool) {
+	refusal := protocol.OK
+	switch {
+	case !opened:
+		refusal = protocol.BadLetter
+	case arrived.in.Amount < early.in.Amount:
+		refusal = protocol.PriceTooLow
+	case arrived.in.Terms != early.in.Terms || arrived.link() != early.link():
+		refusal = protocol.BadTerms
+	}
+	if refusal != protocol.OK {
+		c.tellOrigin(early, refusal)
+		return
+	}
+	early.advance.Back(c.now, arrived.in.PreparedAt)
+	early.consent = c.consent(arrived)
+}
