@@ -61,6 +61,7 @@ type Receiver struct {
 	chores     flow.Queue[func()]
 	submits    flow.Limit
 	origins    origins
+	ahead      ahead
 	autoAccept map[string]bool // The customers who have chosen.
 	ended      map[client.State]uint64
 }
@@ -70,7 +71,7 @@ func New(c *config.Node, out *node.Outbox, home *customer.Home, m *market.Market
 	return &Receiver{
 		config: c, out: out, home: home, market: m, postbox: postbox,
 		offers: map[protocol.PaymentID]*offer{}, undecided: map[string]map[*offer]bool{},
-		submits: flow.Limit{PerSecond: submitRate, Burst: submitBurst}, origins: origins{},
+		submits: flow.Limit{PerSecond: submitRate, Burst: submitBurst}, origins: origins{}, ahead: ahead{},
 		autoAccept: map[string]bool{}, ended: map[client.State]uint64{},
 	}
 }
@@ -91,6 +92,8 @@ func (r *Receiver) Step(from *market.Peer, input any) {
 		r.invited(from, m)
 	case *protocol.Withdraw:
 		r.withdraw(from, m)
+	case *protocol.Consented:
+		r.consented(from, m)
 	}
 }
 
@@ -118,6 +121,10 @@ type offer struct {
 	terms  protocol.Terms
 	protocol.Invitation
 	escrow *protocol.Escrow // Nil if withdrawn before it arrived.
+
+	gathering *gathering         // Nil once it has been offered, or if it needs no consents.
+	consents  []protocol.Consent // Complete and verified.
+	withdrawn bool               // While it was gathering. It will never be offered.
 
 	answer    *protocol.Submit // Nil until the receiver has decided.
 	answered  protocol.Instant
@@ -195,7 +202,7 @@ func (r *Receiver) invitationIn(e *protocol.Escrow) *protocol.Invitation {
 		return nil
 	}
 	d := &in.Details
-	if !r.genuine(origin.Name, &e.Terms, d) || d.Receiver != r.home.Address(e.Payee) || d.Amount != e.Amount {
+	if !r.genuine(origin.Name, &e.Terms, d) || d.Receiver != r.home.Address(e.Payee) || d.Amount != e.Amount || !listsConsents(&e.Terms, in) {
 		return nil
 	}
 	return in
@@ -226,23 +233,44 @@ func (r *Receiver) Changed(e *protocol.Escrow) {
 		return
 	}
 	switch {
+	case mine && e.Barred:
+		r.markedBarred(o)
 	case mine:
 	case in == nil || o != nil && (o.escrow != nil || o.answer != nil || o.declining) || r.acceptable(e.Route.Origin, &e.Terms, &in.Details, e.Expiry) != protocol.OK:
 		r.handBack(e)
 	default:
-		if o != nil { // It was being withdrawn, and has come ahead of the bar.
-			r.forgetWithdrawn(o)
-		}
-		escrow := *e
-		o = &offer{id: id, origin: e.Route.Origin, terms: e.Terms, Invitation: *in, escrow: &escrow}
-		r.offers[id] = o
-		r.remindAfter(arrivalTime, o)
-		r.home.Announce(e, r.incoming(e, in))
-		if r.AutoAccepts(e.Payee) && (r.NeverAutoAccept == nil || !r.NeverAutoAccept(in.Details.Memo)) {
-			r.inTurn(o, func() { r.acceptUnasked(o) })
-		} else {
-			r.listOffer(o)
-		}
+		r.arrived(e, in, id)
+	}
+}
+
+// arrived takes an escrow that is the last hop of a payment to one of our customers.
+func (r *Receiver) arrived(e *protocol.Escrow, in *protocol.Invitation, id protocol.PaymentID) {
+	withdrawing := r.offers[id] // If so, it has come ahead of the bar.
+	if withdrawing != nil {
+		r.forgetWithdrawn(withdrawing)
+	}
+	escrow := *e
+	o := &offer{id: id, origin: e.Route.Origin, terms: e.Terms, Invitation: *in, escrow: &escrow}
+	r.offers[id] = o
+	if !e.Terms.NeedsConsents() {
+		r.makeOffer(o)
+		return
+	}
+	r.gather(o)
+	if e.Barred {
+		r.markedBarred(o)
+	} else if withdrawing != nil {
+		r.barHeld(o)
+	}
+}
+
+func (r *Receiver) makeOffer(o *offer) {
+	r.remindAfter(arrivalTime, o)
+	r.home.Announce(o.escrow, r.incoming(o.escrow, &o.Invitation))
+	if r.AutoAccepts(o.escrow.Payee) && (r.NeverAutoAccept == nil || !r.NeverAutoAccept(o.Details.Memo)) {
+		r.inTurn(o, func() { r.acceptUnasked(o) })
+	} else {
+		r.listOffer(o)
 	}
 }
 
@@ -328,7 +356,7 @@ func (r *Receiver) unlistOffer(o *offer) {
 func (r *Receiver) Decide(id protocol.PaymentID, receiver string, accept bool) *client.Error {
 	o, bounds := r.offers[id], r.home.Ledger.Bounds()
 	switch {
-	case o == nil || o.escrow == nil || receiver != "" && receiver != o.Details.Receiver.String():
+	case o == nil || o.escrow == nil || o.gathering != nil || receiver != "" && receiver != o.Details.Receiver.String():
 		return customer.Refuse(protocol.NotFound, "there is no such offer, or it has ended")
 	case o.answer != nil && o.answer.Accept != accept:
 		return customer.Refuse(protocol.KeyReused, "this offer already has the opposite answer")
@@ -416,6 +444,11 @@ func (r *Receiver) withdraw(peer *market.Peer, m *protocol.Withdraw) {
 	}
 	id := m.Terms.ID()
 	switch o := r.offers[id]; {
+	case o != nil && o.gathering != nil && !o.withdrawn:
+		r.barHeld(o)
+	case o != nil && o.gathering != nil && o.answer != nil:
+		r.out.Send(from, &protocol.Progress{Payment: id, Refusal: protocol.Withdrawn})
+	case o != nil && o.gathering != nil: // The bar is on its way.
 	case o != nil && o.escrow != nil && (o.answer == nil || o.answer.Accept):
 		r.out.Send(from, &protocol.Progress{Payment: id}) // It has arrived, so the choice is the receiver's.
 	case o != nil && o.escrow == nil && o.answer != nil:
@@ -496,6 +529,8 @@ func (r *Receiver) remind(o *offer) {
 	case o.wake > r.now:
 	case o.escrow == nil:
 		r.forgetWithdrawn(o)
+	case o.gathering != nil && !o.withdrawn:
+		r.remindConnectors(o)
 	default:
 		claiming := o.answer != nil && o.terms.Mode == protocol.Universal
 		if !o.reported && !claiming {
