@@ -31,9 +31,10 @@ type auditor struct {
 	connectors map[string]*local.ConnectorSpec
 
 	proofs
-	ledgers   map[string]*ledger
-	senders   []sender   // By row.
-	receivers [][]*offer // By row.
+	ledgers    map[string]*ledger
+	senders    []sender                          // By row.
+	receivers  [][]*offer                        // By row.
+	byDeadline func() map[protocol.Instant][]int // Rows.
 
 	breaches, warnings findings
 }
@@ -61,6 +62,8 @@ func Audit(path string) (*Result, error) {
 		return nil, err
 	}
 	a.verifySignatures()
+	a.indexEarly()
+	a.byDeadline = sync.OnceValue(a.indexDeadlines)
 
 	fates := make([]fate, len(a.Rows))
 	inParallel(len(fates), func(row int) { fates[row] = a.judge(row) })

@@ -24,6 +24,26 @@ type doctoring struct {
 var doctorings = []doctoring{
 	{"nothing", "", func(*story) {}},
 
+	// Hops that lock in parallel.
+	{"hops lock out of order", "", func(s *story) {
+		s.lockEarly(atomicRow)
+		s.hop(atomicRow, 2).PreparedAt = at(5)
+	}},
+	{"the hop before an early escrow never comes", "", func(s *story) { s.lockEarly(declinedRow, 1); s.neverOffered(declinedRow) }},
+	{"the sender's escrow never comes", "", func(s *story) { s.lockEarly(declinedRow, 0); s.neverOffered(declinedRow) }},
+	{"an offer is made with a hop missing", "false_offer", func(s *story) { s.lockEarly(declinedRow, 1) }},
+	{"an unbacked escrow executes", "connector_lost false_offer bad_route", func(s *story) { s.lockEarly(atomicRow, 1) }},
+	{"an unbacked escrow is held too long", "held_too_long", func(s *story) {
+		s.lockEarly(declinedRow, 0)
+		s.neverOffered(declinedRow)
+		s.hop(declinedRow, 2).SettledAt = at(9000)
+	}},
+	{"a payment that was locked early is called refused", "refused_but_locked", func(s *story) {
+		s.lockEarly(declinedRow, 0)
+		s.neverOffered(declinedRow)
+		s.news(declinedRow, false).State = client.Refused
+	}},
+
 	// Rule 1.
 	{"one replica is out of reach", "?replica_unread", func(s *story) {
 		s.replicas = func(_ string, r []history.Replica) { r[0].Error = "down" }

@@ -222,7 +222,10 @@ func (a *auditor) findStrays(l *ledger) {
 		if h.state == protocol.Voided || h.claimed.Load() {
 			continue
 		}
-		if !a.dishonest(h.payer, a.Zero, h.seen) {
+		if honest := !a.dishonest(h.payer, a.Zero, h.seen); honest && a.mayBeEarly(h) {
+			a.checkUnfunded(h)
+			continue
+		} else if honest {
 			a.breaches.add(StrayEscrow, "%s, from %s to %s, belongs to no payment", h, h.payer, h.payee)
 			continue
 		}

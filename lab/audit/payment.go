@@ -28,9 +28,10 @@ type payment struct {
 // A step is an escrow in its place on a route.
 type step struct {
 	*hop
-	first  *step
-	before *step // Nil for the first.
-	onward []*step
+	first    *step
+	before   *step // Nil for the first, or if unbacked.
+	onward   []*step
+	unbacked bool // It was locked early, and the sender's money does not lead to it.
 }
 
 // A fate is what became of a row.
@@ -65,11 +66,12 @@ func (a *auditor) judge(row int) fate {
 	return f
 }
 
-// trace follows the money: each escrow's ID is the key of the next one's slot.
+// trace follows the money: each escrow's ID gives the key of the next one's slot.
 func (p *payment) trace() {
 	from := p.a.ledgers[p.a.Ledger(p.Sender).ID]
 	p.attempts = p.follow(nil, from, protocol.Slot{Payer: p.Sender.Account(), Key: protocol.KeyOf(workload.Key(p.number))})
 	p.traceOnward()
+	p.traceUnbacked()
 }
 
 func (p *payment) traceOnward() {
@@ -78,7 +80,7 @@ func (p *payment) traceOnward() {
 		p.closed = max(p.closed, s.seenSettled)
 		if connector := p.a.connectors[s.payee]; connector != nil {
 			for ledger := range connector.Accounts {
-				s.onward = append(s.onward, p.follow(s, p.a.ledgers[ledger], s.id.Onward(s.payee))...)
+				s.onward = append(s.onward, p.follow(s, p.a.ledgers[ledger], s.terms.Onward(s.id, s.payee))...)
 			}
 		}
 	}

@@ -25,7 +25,8 @@ type proofs struct {
 type condition struct {
 	protocol.Terms
 	id                 protocol.PaymentID
-	executed, refunded bool // On some ledger.
+	executed, refunded bool   // On some ledger.
+	early              []*hop // Those that connectors paid, if the terms let them lock early.
 	signatures         []*signature
 }
 

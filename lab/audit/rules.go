@@ -83,10 +83,15 @@ func (p *payment) checkStep(s *step) {
 	} else if s.seenSettled > overdue {
 		p.breach(HeldTooLong, "%s settled %v too late", s, s.seenSettled.Sub(overdue))
 	}
+	if s.unbacked {
+		p.checkUnbacked(s)
+	}
 	// What a cheat prepares is its own affair, until somebody honest relies on it.
-	if s.before == nil || p.honest(s.before) {
+	if s.before == nil && !p.a.dishonest(s.payer, p.start, s.seen) || s.before != nil && p.honest(s.before) {
+		// An early escrow has the sender's terms, whatever a cheat then made of the one before it.
+		early := s.terms.NeedsConsents() && s.terms == s.first.terms && !s.executed()
 		switch {
-		case s.before != nil && s.terms != s.before.terms:
+		case s.before != nil && s.terms != s.before.terms && !early:
 			p.breach(WrongTerms, "%s changed the terms", s.payer)
 		case p.a.connectors[s.payee] == nil && !p.delivers(s):
 			p.breach(BadRoute, "%s is for %s, who is neither a connector nor the receiver", s, s.payee)
@@ -202,7 +207,7 @@ func (p *payment) checkNews() {
 	}
 	for _, o := range p.a.receivers[p.number] {
 		escrowed := func(s *step) bool {
-			return p.delivers(s) && s.terms.id == o.payment && s.terms == s.first.terms && s.amount == p.Amount
+			return p.delivers(s) && s.terms.id == o.payment && s.funded() && s.amount == p.Amount
 		}
 		if o.at != 0 && !slices.ContainsFunc(p.steps, escrowed) {
 			p.breach(FalseOffer, "the receiver was shown an offer with no such escrow behind it")

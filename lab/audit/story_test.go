@@ -147,7 +147,7 @@ func (s *story) pay(a attempt) {
 		if s.settle(e, protocol.Executed); a.declined {
 			s.settle(e, protocol.Refunded)
 		}
-		s.escrows, slot = append(s.escrows, e), e.ID.Onward(hop.Payee)
+		s.escrows, slot = append(s.escrows, e), terms.Onward(e.ID, hop.Payee)
 	}
 
 	incoming := client.Payment{ID: id.String(), Incoming: true, State: client.Offered, Receiver: "L02:" + name, Amount: 100}
@@ -199,6 +199,21 @@ func (s *story) redo(a attempt) {
 	s.escrows = slices.DeleteFunc(s.escrows, func(e *escrow) bool { return e.row == a.row })
 	s.exchanges = slices.DeleteFunc(s.exchanges, func(x *history.Exchange) bool { return x.Row == a.row })
 	s.pay(a)
+}
+
+// lockEarly redoes an atomic row under terms that need consents, and leaves out the escrows on some ledgers.
+func (s *story) lockEarly(row int, missing ...int) {
+	s.redo(attempt{row: row, mode: protocol.Atomic, declined: row == declinedRow, terms: func(t *protocol.Terms) { t.Consents[0] = 1 }})
+	for _, n := range missing {
+		gone := s.hop(row, n)
+		s.escrows = slices.DeleteFunc(s.escrows, func(e *escrow) bool { return e == gone })
+	}
+}
+
+func (s *story) neverOffered(row int) {
+	s.exchanges = slices.DeleteFunc(s.exchanges, func(x *history.Exchange) bool {
+		return x.Row == row && (x.Offer != "" || x.Event != nil && x.Event.Payment.Incoming)
+	})
 }
 
 // find returns a row's first exchange of a kind.

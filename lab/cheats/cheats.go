@@ -15,7 +15,7 @@ type How string
 // A connector's cheats.
 const (
 	Stall    How = "stall"    // It takes the incoming escrow, and does no more.
-	Withhold How = "withhold" // It escrows onward, then passes nothing on and claims nothing.
+	Withhold How = "withhold" // It escrows onward, then passes nothing on, not even its consent, and claims nothing.
 	Underpay How = "underpay" // It escrows one unit too little.
 	Tamper   How = "tamper"   // It escrows onward with another condition, committee or deadline.
 	Forge    How = "forge"    // It claims with forged and replayed proofs, and never escrows onward.

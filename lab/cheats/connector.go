@@ -14,11 +14,12 @@ import (
 const ownTags = 1 << 63
 
 // Connector makes a connector's core cheat. It decides on a payment when it
-// first sees the incoming escrow, and keeps to that for good.
+// first sees the incoming escrow or a Lock, and keeps to that for good.
 func Connector(core node.Core, c *config.Node, will Will) node.Core {
 	return &connector{
 		core: core, config: c, will: will,
-		incoming: map[protocol.EscrowID]How{}, committees: map[protocol.CommitteeID]protocol.Committee{},
+		incoming: map[protocol.Hash]How{}, withheld: map[protocol.PaymentID]bool{}, forged: map[protocol.EscrowID]bool{},
+		committees: map[protocol.CommitteeID]protocol.Committee{},
 	}
 }
 
@@ -28,7 +29,9 @@ type connector struct {
 	will   Will
 	out    node.Outbox
 
-	incoming map[protocol.EscrowID]How // Empty for a held escrow that it treats honestly.
+	incoming map[protocol.Hash]How // By the onward slot's key. Empty for a payment that it treats honestly.
+	withheld map[protocol.PaymentID]bool
+	forged   map[protocol.EscrowID]bool
 	tag      uint64
 
 	// What it has seen, to misuse later.
@@ -42,6 +45,10 @@ func (c *connector) Step(now protocol.Instant, from string, input any) {
 	switch m := input.(type) {
 	case *protocol.Changes:
 		input = c.sift(now, from, *m)
+	case *protocol.Lock:
+		if how := c.choose(now, &m.Terms, m.Incoming); how == Stall || how == Forge {
+			return
+		}
 	case *protocol.Reply:
 		if m.Tag >= ownTags {
 			if m.Refusal != protocol.OK {
@@ -72,20 +79,34 @@ func (c *connector) sift(now protocol.Instant, leader string, m protocol.Changes
 		if e.Payee != c.config.Name {
 			return false
 		}
-		how, known := c.incoming[e.ID]
+		key := e.Terms.Onward(e.ID, e.Payee).Key
+		how := c.incoming[key]
 		switch {
-		case e.State != protocol.Prepared && how == "":
-			delete(c.incoming, e.ID)
-		case e.State == protocol.Prepared && !known:
-			how = c.will.choose(now, e.Terms.ID())
-			c.incoming[e.ID] = how
-			if how == Forge {
-				c.forge(leader, &e)
-			}
+		case e.State == protocol.Prepared:
+			how = c.choose(now, &e.Terms, e.ID)
+		case how == "":
+			delete(c.incoming, key)
+		}
+		if how == Forge && e.State == protocol.Prepared && !c.forged[e.ID] {
+			c.forged[e.ID] = true
+			c.forge(leader, &e)
 		}
 		return how == Stall || how == Forge
 	})
 	return &m
+}
+
+func (c *connector) choose(now protocol.Instant, terms *protocol.Terms, incoming protocol.EscrowID) How {
+	key := terms.Onward(incoming, c.config.Name).Key
+	how, known := c.incoming[key]
+	if !known {
+		how = c.will.choose(now, terms.ID())
+		c.incoming[key] = how
+	}
+	if how == Withhold {
+		c.withheld[terms.ID()] = true
+	}
+	return how
 }
 
 // forge tries every way that it has to be paid for nothing.
@@ -138,6 +159,11 @@ func (c *connector) rewrite(e node.Envelope) wire.Value {
 		greedy := *m
 		greedy.Proofs = true // To have real certificates to replay.
 		return &greedy
+	case *protocol.Consented:
+		if c.withheld[m.Payment] {
+			c.will.Count("consents_withheld")
+			return nil
+		}
 	case *protocol.Request:
 		var escrow protocol.EscrowID
 		switch body := m.Body.(type) {
@@ -148,7 +174,7 @@ func (c *connector) rewrite(e node.Envelope) wire.Value {
 		case *protocol.HandBack:
 			escrow = body.Escrow
 		}
-		if c.incoming[escrow] == Withhold {
+		if c.incoming[protocol.Hash(escrow)] == Withhold {
 			c.will.Count("commands_withheld")
 			// A harmless read under the same tag keeps the core from waiting, and from thinking the ledger slow.
 			return &protocol.Request{Tag: m.Tag, Body: &protocol.GetStatus{}}
@@ -158,7 +184,7 @@ func (c *connector) rewrite(e node.Envelope) wire.Value {
 }
 
 func (c *connector) spoil(p protocol.Prepare) *protocol.Prepare {
-	switch c.incoming[protocol.EscrowID(p.Key)] {
+	switch c.incoming[p.Key] {
 	case Underpay:
 		p.Amount--
 		c.will.Count("escrows_underpaid")

@@ -18,9 +18,10 @@ type audit struct {
 	*world
 	*inspector
 
-	escrows  map[protocol.EscrowID]*entry
-	shown    []*entry // In the order in which they were first shown.
-	places   map[place]change
+	escrows map[protocol.EscrowID]*entry
+	shown   []*entry // In the order in which they were first shown.
+	places  map[place]change
+	early
 	payments map[protocol.PaymentID]*facts
 	probes   map[probe]protocol.State // What had been shown when each was sent.
 
@@ -41,7 +42,8 @@ type entry struct {
 	protocol.Escrow
 	ledger  string
 	payment *facts
-	in      *entry   // The escrow that this one forwards,
+	payer   *machine // If a connector.
+	in      *entry   // The escrow that this one forwards, if it has been shown,
 	onward  []*entry // and those that forward this one.
 	order   *order
 }
@@ -68,19 +70,21 @@ type (
 
 // facts are what is known of one set of terms.
 type facts struct {
-	id       protocol.PaymentID
-	hops     []*entry
-	verdict  *bool
-	accepted protocol.Instant // When the receiver's signature first left its wallet.
-	declined bool
-	inTime   []string // The notaries that got the signature before the deadline.
+	id        protocol.PaymentID
+	hops      []*entry
+	verdict   *bool
+	accepted  protocol.Instant // When the receiver's signature first left its wallet.
+	declined  bool
+	withdrawn bool     // The receiver's wallet has promised never to sign.
+	order     *order   // If known before any of the sender's escrows is shown.
+	inTime    []string // The notaries that got the signature before the deadline.
 }
 
 func newAudit(w *world) *audit {
 	return &audit{
 		world: w, escrows: map[protocol.EscrowID]*entry{}, places: map[place]change{}, payments: map[protocol.PaymentID]*facts{},
 		committees: map[protocol.CommitteeID]*protocol.Committee{}, deeds: map[deed]cheats.How{}, reported: map[deed]string{},
-		probes: map[probe]protocol.State{},
+		probes: map[probe]protocol.State{}, early: newEarly(),
 	}
 }
 
@@ -118,6 +122,14 @@ func (a *audit) overhear(from *machine, message wire.Value) {
 		} else if from.Role == config.Wallet {
 			f.declined = true
 		}
+	case *protocol.Prepare:
+		if o := a.bySlot[m.Key]; o != nil && from.Role == config.Wallet {
+			a.facts(m.Terms.ID()).order = o
+		}
+	case *protocol.Progress:
+		if from.Role == config.Wallet && m.Refusal == protocol.Withdrawn {
+			a.facts(m.Payment).withdrawn = true
+		}
 	case *protocol.Claim:
 		if e := a.escrows[m.Escrow]; from.Role == config.Wallet && e != nil {
 			a.signed(from, e.payment)
@@ -133,6 +145,8 @@ func (a *audit) delivered(to *process, from *machine, message wire.Value) {
 			f := a.facts(m.Terms.ID())
 			f.inTime = append(f.inTime, to.Name)
 		}
+	case *protocol.Lock:
+		a.locked(to.Name, m)
 	case *protocol.Reply:
 		s, sighted := m.Body.(*protocol.Sighting)
 		if was, ok := a.probes[probe{to, from.Name, m.Tag}]; ok && sighted && (!s.Found || was != protocol.Prepared && s.State != was) {
@@ -187,15 +201,13 @@ func (a *audit) prepared(e *entry) {
 	e.payment = a.facts(e.Terms.ID())
 	if e.Payer == flooder {
 		e.order = &order{dust: true}
+		a.findOnward(e)
 		return
 	}
 	payer := a.named[e.Payer]
 	if payer != nil {
-		e.in = a.escrows[protocol.EscrowID(e.Key)]
-		if e.in == nil {
-			a.breach("a connector pays only when paid", "%s forwards an escrow that no ledger has shown", e.Payer)
-		}
-		e.order, e.in.onward = e.in.order, append(e.in.onward, e)
+		e.payer = payer
+		a.findIncoming(e)
 	} else {
 		payer = a.named[walletOf(e.ledger)]
 		e.order = a.bySlot[e.Key]
@@ -204,26 +216,40 @@ func (a *audit) prepared(e *entry) {
 	if e.State == protocol.Voided {
 		return
 	}
+	a.findOnward(e)
 	e.payment.hops = append(e.payment.hops, e)
 	a.counts["escrows"]++
 	switch {
 	case e.cheated(a):
 	case !a.trusts(payer, &e.Terms):
 		a.breach("money is locked only under trusted notaries", "%s does not trust the committee of %s", payer.Name, describe(&e.Escrow))
-	case e.in == nil && int64(e.Amount) > e.order.MaxCost:
+	case e.payer == nil && int64(e.Amount) > e.order.MaxCost:
 		a.breach("a sender pays at most max_cost", "%s allows %d, and locked %d", e.order.Key, e.order.MaxCost, e.Amount)
-	case e.in == nil && e.order.Mode != client.Auto && e.order.Mode != client.Mode(e.Terms.Mode.String()):
+	case e.payer == nil && e.order.Mode != client.Auto && e.order.Mode != client.Mode(e.Terms.Mode.String()):
 		a.breach("a payment has the mode ordered", "%s is %s", e.order.Key, e.Terms.Mode)
-	case e.in == nil && e.Terms.Deadline != protocol.InstantOf(e.order.Deadline):
+	case e.payer == nil && e.Terms.Deadline != protocol.InstantOf(e.order.Deadline):
 		a.breach("a payment has the deadline ordered", "%s has %s", e.order.Key, e.Terms.Deadline.Time())
+	case e.payer == nil:
+	case !a.askedEarly(e):
+		a.checkPaid(e)
+	}
+}
+
+// checkPaid checks that a connector's escrow has an incoming one that is worth it.
+func (a *audit) checkPaid(e *entry) {
+	switch {
 	case e.in == nil:
-	case e.in.Terms != e.Terms || e.in.Payee != e.Payer || e.in.Amount < price(payer, e):
+		a.breach("a connector pays only when paid", "%s got nothing, and gave %s", e.Payer, describe(&e.Escrow))
+	case e.in.Terms != e.Terms || e.in.Payee != e.Payer || e.in.Amount < price(e.payer, e):
 		a.breach("a connector pays only when paid", "%s got %s, and gave %s", e.Payer, describe(&e.in.Escrow), describe(&e.Escrow))
 	}
 }
 
 func (e *entry) cheated(a *audit) bool {
-	return e.in != nil && a.deeds[deed{e.Payer, e.in.payment.id}] != ""
+	if e.in != nil {
+		return a.deeds[deed{e.Payer, e.in.payment.id}] != ""
+	}
+	return e.payer != nil && a.deeds[deed{e.Payer, a.locks[onwardSlot{e.Payer, e.Key}]}] != ""
 }
 
 // signedByTamperer reports whether a cheat on this route made itself the receiver, and signed for its own money.
@@ -260,6 +286,8 @@ func (a *audit) signed(wallet *machine, f *facts) {
 	switch {
 	case i < 0:
 		a.breach("a receiver signs only for its money", "%s signed %.8s, which has no such escrow", wallet.Name, f.id)
+	case f.withdrawn:
+		a.breach("a withdrawn payment is never accepted", "%s signed %s", wallet.Name, f.hops[i].order.Key)
 	case !f.hops[i].order.action.Signs():
 		a.breach("a receiver signs only by choice", "%s signed %s", wallet.Name, f.hops[i].order.Key)
 	case !a.trusts(wallet, &f.hops[i].Terms):
@@ -308,13 +336,17 @@ func (a *audit) settled(e *entry) {
 	} else if executed && e.SettledAt >= e.Expiry {
 		a.breach("an expired escrow refunds", "%s", describe(&e.Escrow))
 	}
+	if executed && e.payer != nil && !e.cheated(a) {
+		a.checkPaid(e)
+		a.checkPaidOnce(e)
+	}
 	a.checkLoss(e)
 	for _, out := range e.onward {
 		a.checkLoss(out)
 	}
 	twin := func(other *entry) bool {
 		return other != e && other.order == e.order && other.State == protocol.Executed &&
-			(other.in == nil && e.in == nil || other.delivers() && e.delivers())
+			(other.payer == nil && e.payer == nil || other.delivers() && e.delivers())
 	}
 	if executed && slices.ContainsFunc(a.shown, twin) {
 		a.breach("an order is paid once", "%s executed again on %s", e.order.Key, e.ledger)

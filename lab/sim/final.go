@@ -130,6 +130,7 @@ func (a *audit) lastDue() (last protocol.Instant) {
 
 func (a *audit) checkOrder(o *order) {
 	delivered := slices.ContainsFunc(a.shown, func(e *entry) bool { return e.order == o && e.State == protocol.Executed && e.delivers() })
+	locked := func(e *entry) bool { return e.order == o && e.State != protocol.Voided }
 	switch answer := o.answer; {
 	case answer == nil || !answer.State.Final():
 		a.counts["orders, key_reused"]++
@@ -138,6 +139,8 @@ func (a *audit) checkOrder(o *order) {
 	case answer.State == client.Paid:
 		a.counts["orders, paid "+string(answer.Mode)]++
 		a.counts["orders, paid on a later attempt"] += min(answer.Attempt, 1)
+	case answer.State == client.Refused && slices.ContainsFunc(a.shown, locked):
+		a.breach("a refused payment locked nothing", "%s", o.Key)
 	case o.sure:
 		a.breach("a sound payment is paid", "%s was %s: %v", o.Key, answer.State, answer.Failure)
 	default:

@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	"example.com/relay/internal/config"
 	"example.com/relay/lab/cheats"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -13,6 +14,7 @@ import (
 const (
 	garble cheats.How = "garble" // A connector spoils the next payee's letter.
 	disown cheats.How = "disown" // A connector whose outgoing escrow executed hands back its incoming one.
+	botch  cheats.How = "botch"  // A connector sends a consent with a false signature.
 	lure   cheats.How = "lure"   // A wallet agrees to a payment for an account that does not exist.
 )
 
@@ -28,20 +30,21 @@ func (m *machine) mischief(message wire.Value) wire.Value {
 			return &protocol.Request{Tag: message.Tag, Body: body}
 		}
 	case *protocol.Prepare:
-		if m.chose(garble, protocol.EscrowID(message.Key)) {
+		if m.Role == config.Connector && m.audit.deeds[deed{m.Name, message.Terms.ID()}] == garble {
 			spoiled := *message
 			spoiled.Route.Letters = append([][]byte{[]byte("nothing that will open")}, message.Route.Letters[1:]...)
 			return &spoiled
 		}
+	case *protocol.Consented:
+		if m.audit.deeds[deed{m.Name, message.Payment}] == botch {
+			forged := *message
+			forged.Consent.Proof.Signature[0]++
+			return &forged
+		}
 	case *protocol.Claim:
-		if m.chose(disown, message.Escrow) {
+		if e := m.audit.escrows[message.Escrow]; e != nil && m.audit.deeds[deed{m.Name, e.payment.id}] == disown {
 			return &protocol.HandBack{Escrow: message.Escrow}
 		}
 	}
 	return message
-}
-
-func (m *machine) chose(how cheats.How, incoming protocol.EscrowID) bool {
-	e := m.audit.escrows[incoming]
-	return e != nil && m.audit.deeds[deed{m.Name, e.payment.id}] == how
 }

@@ -341,11 +341,16 @@ func (s *story) tell(o *order) string {
 			text += fmt.Sprintf(" (%s reports a loss: %s)", e.Payee, durations.ReplaceAllString(cause, "…"))
 		}
 		for _, next := range e.onward {
-			hops(next, indent+"  ")
+			hops(next, strings.Repeat(" ", len(indent)+2))
 		}
 	}
 	for _, e := range o.slots {
 		hops(e, "  ")
+	}
+	for _, e := range s.audit.shown {
+		if e.order == o && e.payer != nil && e.in == nil {
+			hops(e, "  (unbacked) ")
+		}
 	}
 	return text
 }

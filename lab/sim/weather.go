@@ -80,7 +80,7 @@ func (p *plot) drawCheats() {
 	}
 	for _, m := range p.all(config.Connector) {
 		if p.cheating && p.oneIn(3) {
-			cheat(m, append([]cheats.How{garble, disown}, cheats.OfConnectors...))
+			cheat(m, append([]cheats.How{garble, disown, botch}, cheats.OfConnectors...))
 		}
 	}
 	for _, m := range p.suspects {
