@@ -18,14 +18,26 @@ func (id CommitteeID) String() string                   { return Hash(id).String
 func (id CommitteeID) MarshalText() ([]byte, error)     { return Hash(id).MarshalText() }
 func (id *CommitteeID) UnmarshalText(text []byte) error { return unhex(id[:], text) }
 
-// A Committee is the founding record of 3f+1 notaries.
-type Committee struct {
-	Members []PublicKey `json:"members"` // In ascending order.
-	// Generation tells a committee from a retired one with the same members.
-	Generation uint64 `json:"generation"`
+// A Member is a notary on a committee. Its keys there never change: a notary with new keys joins new committees.
+type Member struct {
+	Identity PublicKey `json:"identity"`
+	Key      PublicKey `json:"key"`
+	Second   *Key      `json:"second,omitempty"` // For ledgers that can check only secp256k1.
 }
 
-func (c *Committee) Code(w *wire.Coder) { w.Fields(wire.List(&c.Members), &c.Generation) }
+func (m *Member) Code(c *wire.Coder) { c.Fields(&m.Identity, &m.Key, wire.Optional(&m.Second)) }
+
+// Compare orders members by identity.
+func (m Member) Compare(other Member) int { return m.Identity.Compare(other.Identity) }
+
+// A Committee is the founding record of 3f+1 notaries.
+type Committee struct {
+	Members []Member `json:"members"` // In ascending order of identity.
+	// Founded tells a committee from a retired one with the same members.
+	Founded Instant `json:"founded"`
+}
+
+func (c *Committee) Code(w *wire.Coder) { w.Fields(wire.List(&c.Members), &c.Founded) }
 
 // ID names the committee.
 func (c *Committee) ID() CommitteeID { return CommitteeID(Digest("committee", c)) }
@@ -38,12 +50,46 @@ func (c *Committee) Quorum() int { return 2*c.F() + 1 }
 
 // Valid reports whether the committee has exactly 3f+1 distinct members, in order.
 func (c *Committee) Valid() bool {
+	if len(c.Members)%3 != 1 || len(c.Members) > MaxNotaries {
+		return false
+	}
 	for i := 1; i < len(c.Members); i++ {
-		if c.Members[i-1].Compare(c.Members[i]) >= 0 {
+		m := &c.Members[i]
+		sameKey := func(other Member) bool { return other.Key == m.Key }
+		if c.Members[i-1].Compare(*m) >= 0 || slices.ContainsFunc(c.Members[:i], sameKey) {
 			return false
 		}
 	}
-	return len(c.Members)%3 == 1 && len(c.Members) <= MaxNotaries
+	return true
+}
+
+// Place is where a notary is among the members, or -1.
+func (c *Committee) Place(identity PublicKey) int {
+	return slices.IndexFunc(c.Members, func(m Member) bool { return m.Identity == identity })
+}
+
+// Identities are the members', in order.
+func (c *Committee) Identities() []PublicKey {
+	identities := make([]PublicKey, len(c.Members))
+	for i, m := range c.Members {
+		identities[i] = m.Identity
+	}
+	return identities
+}
+
+// Granted reports whether grants, one for each member in order, are genuine and let its key sign up to some time.
+func (c *Committee) Granted(grants []Grant, to Instant) bool {
+	if !c.Valid() || len(grants) != len(c.Members) {
+		return false
+	}
+	checks := make([]Check, len(grants))
+	for i, m := range c.Members {
+		if !grants[i].Gives(m.Identity, m.Key, to) || len(grants[i].Name) > MaxName {
+			return false
+		}
+		checks[i] = grants[i].Check()
+	}
+	return !slices.Contains(VerifyEach(checks), false)
 }
 
 // A Vote is a signature by the member at some place in a committee's list.
@@ -65,15 +111,15 @@ func (c *Committee) Signed(h Hash, votes []Vote, need int) bool {
 		if v.Member <= last || v.Member >= len(c.Members) {
 			return false
 		}
-		checks[i], last = Check{c.Members[v.Member], h, v.Signature}, v.Member
+		checks[i], last = Check{c.Members[v.Member].Key, h, v.Signature}, v.Member
 	}
 	return !slices.Contains(VerifyEach(checks), false)
 }
 
 // Trust is one party's own choice of notaries.
 type Trust struct {
-	Notaries []PublicKey
-	F        int // The least number of faulty members that a committee must tolerate.
+	Notaries []PublicKey // Their identities.
+	F        int         // The least number of faulty members that a committee must tolerate.
 }
 
 func (t *Trust) Code(c *wire.Coder) { c.Fields(wire.List(&t.Notaries), &t.F) }
@@ -85,7 +131,7 @@ func (t Trust) Equal(other Trust) bool {
 
 // Accepts reports whether the party would lock money under a committee.
 func (t Trust) Accepts(c *Committee) bool {
-	stranger := func(member PublicKey) bool { return !slices.Contains(t.Notaries, member) }
+	stranger := func(m Member) bool { return !slices.Contains(t.Notaries, m.Identity) }
 	return c.Valid() && c.F() >= t.F && !slices.ContainsFunc(c.Members, stranger)
 }
 
@@ -93,13 +139,14 @@ func (t Trust) Accepts(c *Committee) bool {
 // deadline up to Until. Nobody locks money without one.
 type Charter struct {
 	Committee Committee
-	Founders  []Vote // Every member, on Founding.
+	Grants    []Grant // One for each member's key.
+	Founders  []Vote  // Every member, on Founding.
 	Until     Instant
 	Renewers  []Vote // A quorum, on Renewal.
 }
 
 func (c *Charter) Code(w *wire.Coder) {
-	w.Fields(&c.Committee, wire.List(&c.Founders), &c.Until, wire.List(&c.Renewers))
+	w.Fields(&c.Committee, wire.List(&c.Grants), wire.List(&c.Founders), &c.Until, wire.List(&c.Renewers))
 }
 
 // Founding is what a notary signs to take its seat.
@@ -112,7 +159,8 @@ func (id CommitteeID) Renewal(until Instant) Hash { return Digest("charter", &id
 func (c *Charter) Genuine() bool {
 	committee, id := &c.Committee, c.Committee.ID()
 	return committee.Signed(id.Founding(), c.Founders, len(committee.Members)) &&
-		committee.Signed(id.Renewal(c.Until), c.Renewers, committee.Quorum())
+		committee.Signed(id.Renewal(c.Until), c.Renewers, committee.Quorum()) &&
+		committee.Granted(c.Grants, c.Until)
 }
 
 // Chartered holds the latest genuine charter of each committee that one party accepts.

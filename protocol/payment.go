@@ -95,28 +95,30 @@ type Receipt struct {
 	Terms     Terms     `json:"terms"`
 	Details   Details   `json:"details"`
 	Signature Signature `json:"signature"`
+	Grant     Grant     `json:"grant"` // Of the receiver's key.
 	// In atomic mode a bare signature may have come too late, so the receipt
 	// includes the verdict.
 	Committee   *Committee   `json:"committee,omitempty"`
+	Grants      []Grant      `json:"grants,omitempty"` // Of its members' keys, from its charter.
 	Certificate *Certificate `json:"certificate,omitempty"`
 }
 
 // Verify checks the receipt against the verifier's own idea of the receiver's
-// key and of which notaries deserve trust.
+// identity and of which notaries deserve trust. It needs no directory and no clock.
 func (r *Receipt) Verify(receiver PublicKey, trust Trust) Refusal {
 	id := r.Terms.ID()
 	switch {
 	case !r.Terms.Valid() || r.Terms.Details != r.Details.Digest():
 		return BadTerms
-	case r.Terms.Receiver != receiver:
+	case !r.Grant.Gives(receiver, r.Terms.Receiver, r.Terms.Deadline) || !receiver.Signed(r.Grant.Statement(), r.Grant.Signature):
 		return WrongReceiver
-	case !receiver.Signed(id.Acceptance(), r.Signature):
+	case !r.Terms.Receiver.Signed(id.Acceptance(), r.Signature):
 		return BadSignature
 	case r.Terms.Mode == Universal:
 		return OK
 	case r.Committee == nil || r.Certificate == nil || r.Committee.ID() != r.Terms.Committee:
 		return BadCertificate
-	case !trust.Accepts(r.Committee):
+	case !trust.Accepts(r.Committee) || !r.Committee.Granted(r.Grants, r.Terms.Deadline):
 		return UntrustedCommittee
 	case !r.Certificate.Proves(Verdict{Payment: id, Execute: true, Signature: r.Signature}, r.Committee):
 		return BadCertificate

@@ -15,10 +15,17 @@ import (
 
 func testKey(n int) PrivateKey { return KeyFromSeed(Digest("test", &n)) }
 
+func identityOf(key PrivateKey) PrivateKey { return KeyFromSeed(key.Secret("identity")) }
+
+func grantOf(key PrivateKey, until Instant) Grant {
+	return Grant{Use: Signing, Key: key.Public().Key(), Until: until}.SignedBy(identityOf(key))
+}
+
 // A bench is a committee together with its members' keys.
 type bench struct {
 	Committee
-	keys []PrivateKey
+	keys   []PrivateKey
+	grants []Grant
 }
 
 func newBench(first, size int) *bench {
@@ -26,9 +33,10 @@ func newBench(first, size int) *bench {
 	for i := range size {
 		b.keys = append(b.keys, testKey(first+i))
 	}
-	slices.SortFunc(b.keys, func(x, y PrivateKey) int { return x.Public().Compare(y.Public()) })
+	slices.SortFunc(b.keys, func(x, y PrivateKey) int { return identityOf(x).Public().Compare(identityOf(y).Public()) })
 	for _, key := range b.keys {
-		b.Members = append(b.Members, key.Public())
+		b.Members = append(b.Members, Member{Identity: identityOf(key).Public(), Key: key.Public()})
+		b.grants = append(b.grants, grantOf(key, 0))
 	}
 	return b
 }
@@ -51,6 +59,7 @@ func (b *bench) receipt(receiver PrivateKey) (*Receipt, Verdict) {
 	r := &Receipt{Details: Details{Sender: Address{"A", "1"}, Receiver: Address{"B", "2"}, Amount: 1250}}
 	r.Terms = Terms{Mode: Atomic, Committee: b.ID(), Deadline: 1e15, Receiver: receiver.Public(), Details: r.Details.Digest()}
 	r.Signature = receiver.Sign(r.Terms.ID().Acceptance())
+	r.Grant, r.Grants = grantOf(receiver, r.Terms.Deadline), slices.Clone(b.grants)
 	verdict := Verdict{r.Terms.ID(), true, r.Signature}
 	r.Committee, r.Certificate = &b.Committee, b.certify(verdict, false, b.Quorum())
 	return r, verdict
@@ -58,7 +67,7 @@ func (b *bench) receipt(receiver PrivateKey) (*Receipt, Verdict) {
 
 func TestReceipts(t *testing.T) {
 	receiver, ours, overlapping := testKey(0), newBench(1, 4), newBench(2, 4)
-	trust := Trust{Notaries: slices.Concat(ours.Members, overlapping.Members), F: 1}
+	trust := Trust{Notaries: slices.Concat(ours.Identities(), overlapping.Identities()), F: 1}
 	for _, test := range []struct {
 		name   string
 		doctor func(*Receipt, Verdict)
@@ -67,8 +76,17 @@ func TestReceipts(t *testing.T) {
 		{"genuine", func(*Receipt, Verdict) {}, OK},
 		{"unanimous", func(r *Receipt, v Verdict) { r.Certificate = ours.certify(v, true, 4) }, OK},
 		{"another amount", func(r *Receipt, _ Verdict) { r.Details.Amount++ }, BadTerms},
-		{"another deadline", func(r *Receipt, _ Verdict) { r.Terms.Deadline++ }, BadSignature},
+		{"another deadline", func(r *Receipt, _ Verdict) { r.Terms.Deadline-- }, BadSignature},
 		{"another receiver", func(r *Receipt, _ Verdict) { forged, _ := ours.receipt(testKey(99)); *r = *forged }, WrongReceiver},
+		{"a grant that had run out", func(r *Receipt, _ Verdict) { r.Grant = grantOf(receiver, r.Terms.Deadline-1) }, WrongReceiver},
+		{"a grant that is stretched", func(r *Receipt, _ Verdict) { r.Grant.Until++ }, WrongReceiver},
+		{"a thief's key under the receiver's grant", func(r *Receipt, _ Verdict) {
+			forged, _ := ours.receipt(testKey(99))
+			forged.Grant = r.Grant
+			*r = *forged
+		}, WrongReceiver},
+		{"a notary's key that is not granted", func(r *Receipt, _ Verdict) { r.Grants[0].Signature = Signature{} }, UntrustedCommittee},
+		{"a notary's grant that had run out", func(r *Receipt, _ Verdict) { r.Grants[0] = grantOf(ours.keys[0], 1) }, UntrustedCommittee},
 		{"a decline for a signature", func(r *Receipt, v Verdict) { r.Signature = receiver.Sign(v.Payment.Decline()) }, BadSignature},
 		{"a bare signature", func(r *Receipt, _ Verdict) { r.Certificate = nil }, BadCertificate},
 		{"2f signers", func(r *Receipt, v Verdict) { r.Certificate = ours.certify(v, false, 2) }, BadCertificate},
@@ -94,7 +112,7 @@ func TestReceipts(t *testing.T) {
 		if text, err := json.Marshal(r); err != nil || json.Unmarshal(text, &read) != nil {
 			t.Fatalf("%s: %s does not survive JSON: %v", test.name, text, err)
 		}
-		if got := read.Verify(receiver.Public(), trust); got != test.want {
+		if got := read.Verify(identityOf(receiver).Public(), trust); got != test.want {
 			t.Errorf("%s: got %q, want %q", test.name, got, test.want)
 		}
 	}
@@ -102,13 +120,15 @@ func TestReceipts(t *testing.T) {
 
 func TestCharters(t *testing.T) {
 	b := newBench(1, 4)
-	trust, id := Trust{b.Members, 1}, b.ID()
+	trust, id := Trust{b.Identities(), 1}, b.ID()
 	charter := func(until Instant, founders, renewers int) Charter {
-		return Charter{b.Committee, b.votes(id.Founding(), founders), until, b.votes(id.Renewal(until), renewers)}
+		return Charter{b.Committee, slices.Clone(b.grants), b.votes(id.Founding(), founders), until, b.votes(id.Renewal(until), renewers)}
 	}
 	held, terms := Chartered{}, &Terms{Mode: Atomic, Committee: id, Deadline: 200}
 	stretched := charter(100, 4, 3)
 	stretched.Until = 300
+	outlasting, ungranted := charter(300, 4, 3), charter(300, 4, 3)
+	outlasting.Grants[2], ungranted.Grants[2].Signature = grantOf(b.keys[2], 299), Signature{}
 	for _, step := range []struct {
 		name    string
 		charter Charter
@@ -117,6 +137,8 @@ func TestCharters(t *testing.T) {
 		{"a founder short", charter(300, 3, 3), UntrustedCommittee},
 		{"a renewer short", charter(300, 4, 2), UntrustedCommittee},
 		{"stretched", stretched, UntrustedCommittee},
+		{"outlasts a grant", outlasting, UntrustedCommittee},
+		{"a key that is not granted", ungranted, UntrustedCommittee},
 		{"ends too soon", charter(199, 4, 3), NoCharter},
 		{"renewed", charter(200, 4, 3), OK},
 		{"an old one replayed", charter(199, 4, 3), OK},
@@ -225,7 +247,7 @@ func FuzzMessages(f *testing.F) {
 		case *Charter:
 			m.Genuine()
 		case *Escrow:
-			postbox.Open(b.Members[0], m, new(Leg))
+			postbox.Open(b.Members[0].Key, m, new(Leg))
 		case *Verdicts:
 			for _, p := range m.Proven {
 				if (&Certificate{m.Seal, p.Path}).Proves(p.Verdict, &b.Committee) && p.Verdict.Payment == verdict.Payment && p.Verdict != verdict {
@@ -243,7 +265,7 @@ func FuzzReceipt(f *testing.F) {
 	f.Add(text)
 	f.Fuzz(func(t *testing.T, text []byte) {
 		var r Receipt
-		if json.Unmarshal(text, &r) == nil && r.Verify(receiver.Public(), Trust{b.Members, 1}) == OK && r.Details != genuine.Details {
+		if json.Unmarshal(text, &r) == nil && r.Verify(identityOf(receiver).Public(), Trust{b.Identities(), 1}) == OK && r.Details != genuine.Details {
 			t.Errorf("forged %+v", r.Details)
 		}
 	})

@@ -183,6 +183,6 @@ func (s *starter) write() error {
 	if err != nil {
 		return err
 	}
-	s.entry.Members[0].Key = key
+	s.entry.Members[0].SetKey(key)
 	return s.file.Write(filepath.Join(s.folder, local.ConfigFile))
 }

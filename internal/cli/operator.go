@@ -98,7 +98,7 @@ func openCommand() *cobra.Command {
 
 func (o *operator) keyOf(name string) (protocol.PublicKey, error) {
 	if member := o.config.Network.Member(name); member != nil {
-		return member.Key, nil
+		return member.Identity(), nil
 	}
 	return protocol.PublicKey{}, refusal(protocol.NotFound, "the directory has no member %q", name)
 }

@@ -106,7 +106,7 @@ func (s *session) verify(text []byte, trustFile string) error {
 func signers(r *protocol.Receipt, verifier *config.Verifier) string {
 	var names []string
 	for name, key := range verifier.Trust.Notaries {
-		if slices.ContainsFunc(r.Certificate.Seal.Votes, func(v protocol.Vote) bool { return r.Committee.Members[v.Member] == key }) {
+		if slices.ContainsFunc(r.Certificate.Seal.Votes, func(v protocol.Vote) bool { return r.Committee.Members[v.Member].Identity == key }) {
 			names = append(names, name)
 		}
 	}

@@ -162,9 +162,9 @@ func (n *Node) Warnings() []error {
 	}
 	if n.Trust != nil {
 		for _, name := range slices.Sorted(maps.Keys(n.Trust.Notaries)) {
-			holder := n.Network.Holder(n.Trust.Notaries[name])
+			holder := n.Network.Identified(n.Trust.Notaries[name])
 			r.need(holder != nil && holder.Role == Notary, "trust.notaries."+name,
-				"no notary in the directory has the key given for %s", name)
+				"no notary in the directory has the identity given for %s", name)
 		}
 	}
 	return r.problems

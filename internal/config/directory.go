@@ -28,11 +28,17 @@ const (
 type Member struct {
 	Name    string             `json:"name"`
 	Role    Role               `json:"role"`
-	Key     protocol.PublicKey `json:"key"`
+	Key     protocol.PublicKey `json:"key"`               // For links, and nothing else.
 	Address string             `json:"address,omitempty"` // For other nodes.
 	Ledger  string             `json:"ledger,omitempty"`  // Of a replica or a wallet.
 	API     string             `json:"api,omitempty"`     // The URL of a wallet's public API.
+
+	// Firm has its identity and its other keys. Index makes a member without one a firm of a single key.
+	Firm *protocol.Entry `json:"firm,omitempty"`
 }
+
+// Identity is what accounts, committees and lists of trust know the member's firm by.
+func (m *Member) Identity() protocol.PublicKey { return m.Firm.Identity }
 
 // MaxScale is the most decimal places that a ledger can have.
 const MaxScale = 18
@@ -69,9 +75,10 @@ type Directory struct {
 	Ledgers []Ledger `json:"ledgers,omitempty"`
 	Members []Member `json:"members"`
 
-	ledgers map[string]*Ledger
-	byName  map[string]*Member
-	byKey   map[protocol.PublicKey]*Member
+	ledgers    map[string]*Ledger
+	byName     map[string]*Member
+	byKey      map[protocol.PublicKey]*Member
+	byIdentity map[protocol.PublicKey]*Member
 }
 
 // ReadDirectory reads and indexes a directory file.
@@ -114,6 +121,7 @@ func (f *flaw) Error() string { return fmt.Sprintf("%s %q: %v", f.kind, f.name, 
 // Index checks the directory and makes it ready for look-ups.
 func (d *Directory) Index() error {
 	d.ledgers, d.byName, d.byKey = map[string]*Ledger{}, map[string]*Member{}, map[protocol.PublicKey]*Member{}
+	d.byIdentity = map[protocol.PublicKey]*Member{}
 	for i := range d.Ledgers {
 		if err := d.addLedger(&d.Ledgers[i]); err != nil {
 			return &flaw{"ledger", "id", d.Ledgers[i].ID, err}
@@ -149,7 +157,15 @@ func (d *Directory) addMember(m *Member) error {
 	if m.Key == (protocol.PublicKey{}) {
 		return errors.New("a key of zeros stands for nobody, and anybody can sign for it")
 	}
+	if m.Firm == nil {
+		m.Firm = &protocol.Entry{Identity: m.Key, Grants: []protocol.Grant{
+			{Identity: m.Key, Use: protocol.Signing, Key: m.Key.Key()}, {Identity: m.Key, Use: protocol.Letters, Key: m.Key.ForLetters()},
+		}}
+	}
 	d.byName[m.Name], d.byKey[m.Key] = m, m
+	if d.byIdentity[m.Identity()] == nil {
+		d.byIdentity[m.Identity()] = m
+	}
 	switch l := d.ledgers[m.Ledger]; {
 	case m.Role == Notary || m.Role == Connector || m.Role == Client:
 	case m.Role != Replica && m.Role != Wallet:
@@ -172,8 +188,11 @@ func (d *Directory) Ledger(id string) *Ledger { return d.ledgers[id] }
 // Member returns nil if there is none of this name.
 func (d *Directory) Member(name string) *Member { return d.byName[name] }
 
-// Holder returns the member with this key, or nil.
+// Holder returns the member with this link key, or nil.
 func (d *Directory) Holder(key protocol.PublicKey) *Member { return d.byKey[key] }
+
+// Identified returns the first member of the firm with this identity, or nil. Only a ledger has more than one.
+func (d *Directory) Identified(identity protocol.PublicKey) *Member { return d.byIdentity[identity] }
 
 // Is reports whether name is a member with this role.
 func (d *Directory) Is(name string, role Role) bool {

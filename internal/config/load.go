@@ -18,7 +18,8 @@ import (
 type Node struct {
 	File
 	Path    string
-	Key     protocol.PrivateKey
+	Key     protocol.PrivateKey   // For links.
+	Keys    []protocol.PrivateKey // All that it holds, the oldest first.
 	Network *Directory
 }
 

@@ -20,7 +20,7 @@ const (
 
 // NewSecrets makes the key and the tokens that a new configuration names, in
 // files that only their owner can read. It never writes over one.
-func (f *File) NewSecrets(folder string) (protocol.PublicKey, error) {
+func (f *File) NewSecrets(folder string) (protocol.PrivateKey, error) {
 	var seed protocol.Hash
 	rand.Read(seed[:])
 	err := writeSecret(filepath.Join(folder, f.KeyFile), seed.String())
@@ -30,7 +30,7 @@ func (f *File) NewSecrets(folder string) (protocol.PublicKey, error) {
 	if f.Wallet != nil {
 		err = errors.Join(err, writeSecret(filepath.Join(folder, f.Wallet.TokenFile), newToken()))
 	}
-	return protocol.KeyFromSeed(seed).Public(), err
+	return protocol.KeyFromSeed(seed), err
 }
 
 func newToken() string { return rand.Text() + rand.Text() }

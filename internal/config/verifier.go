@@ -10,7 +10,7 @@ import (
 // A Verifier is the keys that someone who checks receipts has chosen to believe.
 type Verifier struct {
 	Trust   Trust                   `toml:"trust" comment:"The notaries whose verdicts you believe."`
-	Ledgers map[string]PinnedLedger `toml:"ledgers" comment:"The key that signs for each ledger's receivers."`
+	Ledgers map[string]PinnedLedger `toml:"ledgers" comment:"The identity of the wallet that signs for each ledger's receivers."`
 }
 
 // A PinnedLedger is what a verifier knows of a ledger.
@@ -20,7 +20,7 @@ type PinnedLedger struct {
 	Scale  uint8              `toml:"scale"`
 }
 
-// Pin copies notaries' keys out of the directory, where they could later be changed.
+// Pin copies notaries' identities out of the directory, where they could later be changed.
 func (d *Directory) Pin(f int, notaries []string) (*Trust, error) {
 	if f < 0 {
 		return nil, errors.New("f must not be negative")
@@ -30,7 +30,7 @@ func (d *Directory) Pin(f int, notaries []string) (*Trust, error) {
 		if !d.Is(name, Notary) {
 			return nil, fmt.Errorf("the directory lists no notary %q", name)
 		}
-		trust.Notaries[name] = d.Member(name).Key
+		trust.Notaries[name] = d.Member(name).Identity()
 	}
 	return trust, nil
 }
@@ -44,7 +44,7 @@ func (d *Directory) Verifier(f int, notaries []string) (*Verifier, error) {
 	v := &Verifier{Trust: *trust, Ledgers: map[string]PinnedLedger{}}
 	for _, l := range d.Ledgers {
 		if wallet := d.Member(l.Wallet); wallet != nil {
-			v.Ledgers[l.ID] = PinnedLedger{Wallet: wallet.Key, Asset: l.Asset, Scale: uint8(l.Scale)}
+			v.Ledgers[l.ID] = PinnedLedger{Wallet: wallet.Identity(), Asset: l.Asset, Scale: uint8(l.Scale)}
 		}
 	}
 	return v, nil

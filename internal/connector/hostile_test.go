@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/lab/firms"
 	"example.com/relay/protocol"
 )
 
@@ -73,9 +74,10 @@ func asked[T any](d *desk) *protocol.Request {
 
 func TestAForgersChartersAreIgnoredForAWhile(t *testing.T) {
 	d, notary := newDesk(t, vfs.NewMem()), protocol.KeyFromSeed([32]byte{1})
-	genuine := protocol.Charter{Committee: protocol.Committee{Members: []protocol.PublicKey{notary.Public()}}}
-	d.listing.Trust.Notaries = genuine.Committee.Members
+	genuine := protocol.Charter{Committee: protocol.Committee{Members: firms.Members(notary.Public())}}
+	d.listing.Trust.Notaries = genuine.Committee.Identities()
 	d.step(wallet, new(genuine))
+	genuine.Grants = firms.Grants(notary)
 	genuine.Founders = []protocol.Vote{{Signature: notary.Sign(genuine.Committee.ID().Founding())}}
 	genuine.Renewers = []protocol.Vote{{Signature: notary.Sign(genuine.Committee.ID().Renewal(0))}}
 	for want := range 2 {
@@ -165,8 +167,8 @@ func TestALiarsClaimsDelayNoOthers(t *testing.T) {
 func TestALiarsChartersAreNotAllChecked(t *testing.T) {
 	d, notary := newDesk(t, vfs.NewMem()), protocol.KeyFromSeed([32]byte{1}).Public()
 	d.withLiar()
-	forged := protocol.Charter{Committee: protocol.Committee{Members: []protocol.PublicKey{notary}}, Founders: make([]protocol.Vote, 1)}
-	d.listing.Trust.Notaries = forged.Committee.Members
+	forged := protocol.Charter{Committee: protocol.Committee{Members: firms.Members(notary)}, Founders: make([]protocol.Vote, 1)}
+	d.listing.Trust.Notaries = forged.Committee.Identities()
 	before := protocol.SignaturesChecked()
 	d.step("X/0", &protocol.Changes{Stream: d.streams["X/0"], Charters: slices.Repeat([]protocol.Charter{forged}, 1000)})
 	if n := protocol.SignaturesChecked() - before; n != 1 {

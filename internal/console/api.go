@@ -78,7 +78,7 @@ func (c *Console) trace(w *client.Client, ctx context.Context, sender, key strin
 	if json.Unmarshal(t.Receipt, &r) != nil || r.Committee == nil || r.Certificate == nil {
 		return t, err
 	}
-	t.Committee = names(c.directory, r.Committee.Members)
+	t.Committee = names(c.directory, r.Committee.Identities())
 	verdict := protocol.Verdict{Payment: r.Terms.ID(), Execute: true, Signature: r.Signature}
 	if verdict.Payment.String() == t.ID && r.Certificate.Proves(verdict, r.Committee) {
 		for _, vote := range r.Certificate.Seal.Votes {
@@ -90,7 +90,7 @@ func (c *Console) trace(w *client.Client, ctx context.Context, sender, key strin
 
 func names(d *config.Directory, keys []protocol.PublicKey) (names []string) {
 	for _, key := range keys {
-		if m := d.Holder(key); m != nil {
+		if m := d.Identified(key); m != nil {
 			names = append(names, m.Name)
 		} else {
 			names = append(names, key.String()[:8])

@@ -19,6 +19,7 @@ import (
 	"example.com/relay/internal/ledger"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/lab/firms"
 	"example.com/relay/protocol"
 )
 
@@ -231,7 +232,7 @@ func TestABusyWalletIsOnlySampled(t *testing.T) {
 
 func TestSignersAreNamedOnlyIfTheySigned(t *testing.T) {
 	c, notary := firm(t, nil, "kenya/wallet"), protocol.KeyFromSeed(protocol.Hash{1})
-	r := protocol.Receipt{Committee: &protocol.Committee{Members: []protocol.PublicKey{notary.Public()}}}
+	r := protocol.Receipt{Committee: &protocol.Committee{Members: firms.Members(notary.Public())}}
 	r.Terms = protocol.Terms{Mode: protocol.Atomic, Committee: r.Committee.ID()}
 	r.Details = protocol.Details{Sender: protocol.Address{Ledger: "kenya", Account: "1"}, Receiver: protocol.Address{Ledger: "japan", Account: "2"}}
 	verdict := protocol.Verdict{Payment: r.Terms.ID(), Execute: true}

@@ -74,9 +74,14 @@ func newIntake() intake {
 	return in
 }
 
+// receives reports whether a caller is this ledger's wallet, and the receiver that some terms name.
+func (l *leader) receives(c *caller, terms *protocol.Terms) bool {
+	return c.wallet && l.directory.Member(c.name).Firm.Granted(protocol.Signing, terms.Receiver.Key())
+}
+
 func (l *leader) queueCommand(c *caller, m *protocol.Request) {
 	refusal := book.Check(m.Body)
-	if _, bar := m.Body.(*protocol.Bar); bar && !c.wallet {
+	if bar, ok := m.Body.(*protocol.Bar); ok && !l.receives(c, &bar.Terms) {
 		refusal = protocol.NotAuthorized // A bar costs its maker nothing, so a stranger could use them all up.
 	}
 	if refusal == protocol.OK && l.crowds(c, m.Body) {
@@ -166,7 +171,7 @@ func (l *leader) appraise(m *command) (account string, work int) {
 			return e.Payer, book.Size(e)
 		}
 	case *protocol.Charter:
-		return "", checkCost * (len(body.Founders) + len(body.Renewers))
+		return "", checkCost * (len(body.Grants) + len(body.Founders) + len(body.Renewers))
 	case *protocol.Verdicts:
 		for _, p := range body.Proven {
 			work += l.book.Awaiting(p.Verdict.Payment)
@@ -318,9 +323,9 @@ func (l *leader) verifyCharter(m *protocol.Charter) (_ protocol.Refusal, needed 
 	if adopted := l.book.Charter(m.Committee.ID()); adopted != nil && adopted.Until >= m.Until {
 		return protocol.OK, false
 	}
-	for _, key := range m.Committee.Members {
+	for _, notary := range m.Committee.Members {
 		// The ledger must be able to ask each member for verdicts.
-		if member := l.directory.Holder(key); member == nil || member.Role != config.Notary {
+		if member := l.directory.Identified(notary.Identity); member == nil || member.Role != config.Notary {
 			return protocol.UntrustedCommittee, false
 		}
 	}

@@ -17,7 +17,7 @@ import (
 func TestAFaultyNotaryCannotShutOutItsCommittees(t *testing.T) {
 	c := newCluster(t, 1, 0).up()
 	due, alone := epoch.Add(time.Hour), newCommittee("n3")
-	for ; alone.Generation < 256; alone.Generation++ {
+	for ; alone.Founded < 256; alone.Founded++ {
 		c.member("n3").ok(alone.charter(due))
 	}
 	c.member("n3").want(protocol.OverLimit, alone.charter(due))

@@ -19,8 +19,8 @@ type leader struct {
 	ticks int
 	now   protocol.Instant // Of the latest input or round, by our own clock.
 
-	callers map[protocol.PublicKey]*caller
-	owed    []*caller // Those with something to be sent.
+	callers map[protocol.PublicKey]*caller // By identity.
+	owed    []*caller                      // Those with something to be sent.
 
 	intake    intake
 	proposals []proposal       // In the log and not yet applied, in order.
@@ -39,7 +39,8 @@ type leader struct {
 // that is gone gets no more replies.
 type caller struct {
 	name      string
-	key       protocol.PublicKey
+	key       protocol.PublicKey // Its firm's identity, which is what owns accounts.
+	link      protocol.PublicKey
 	operator  bool
 	connector bool
 	wallet    bool // This ledger's own.
@@ -88,7 +89,7 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 	}
 	switch m := input.(type) {
 	case node.Down:
-		l.forget(member)
+		l.forget(member.Identity())
 		l.loseNotary(from)
 	case *protocol.Watch:
 		l.watch(l.caller(member), m)
@@ -110,31 +111,31 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 }
 
 func (l *leader) caller(m *config.Member) *caller {
-	c := l.callers[m.Key]
+	c := l.callers[m.Identity()]
 	if c == nil {
-		c = &caller{name: m.Name, key: m.Key, operator: m.Name == l.ledger.Operator, connector: m.Role == config.Connector}
+		c = &caller{name: m.Name, key: m.Identity(), link: m.Key, operator: m.Name == l.ledger.Operator, connector: m.Role == config.Connector}
 		c.wallet = m.Role == config.Wallet && m.Ledger == l.ledger.ID
-		l.callers[m.Key] = c
+		l.callers[m.Identity()] = c
 	}
 	return c
 }
 
-func (l *leader) forget(m *config.Member) {
-	if c := l.callers[m.Key]; c != nil {
+func (l *leader) forget(identity protocol.PublicKey) {
+	if c := l.callers[identity]; c != nil {
 		c.gone, c.replies = true, nil
 		l.unwatch(c)
 		l.lister.meter.Forget(c.name)
 		l.reads.queue.Drop(c.name)
 		l.reads.queue.Drop(pages, c.name)
-		delete(l.callers, m.Key)
+		delete(l.callers, identity)
 	}
 }
 
 // review brings what the leader knows of members into line with a new directory.
 func (l *leader) review() {
-	for key, c := range l.callers {
-		if m := l.directory.Holder(key); m == nil || m.Name != c.name {
-			l.forget(&config.Member{Key: key})
+	for identity, c := range l.callers {
+		if m := l.directory.Holder(c.link); m == nil || m.Name != c.name {
+			l.forget(identity)
 		}
 	}
 	for _, charter := range l.book.Charters() {

@@ -7,6 +7,7 @@ import (
 
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/firms"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -122,7 +123,7 @@ func newCommittee(names ...string) *committee {
 	}
 	slices.SortFunc(c.keys, func(a, b protocol.PrivateKey) int { return a.Public().Compare(b.Public()) })
 	for _, key := range c.keys {
-		c.Members = append(c.Members, key.Public())
+		c.Members = append(c.Members, firms.Member(key.Public()))
 	}
 	return c
 }
@@ -141,7 +142,7 @@ func (c *committee) sign(h protocol.Hash, n int) (votes []protocol.Vote) {
 
 func (c *committee) charter(until protocol.Instant) *protocol.Charter {
 	return &protocol.Charter{
-		Committee: c.Committee, Founders: c.sign(c.ID().Founding(), len(c.keys)),
+		Committee: c.Committee, Grants: firms.Grants(c.keys...), Founders: c.sign(c.ID().Founding(), len(c.keys)),
 		Until: until, Renewers: c.sign(c.ID().Renewal(until), c.Quorum()),
 	}
 }

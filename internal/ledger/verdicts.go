@@ -80,9 +80,9 @@ func (l *leader) startVerdicts() {
 }
 
 func (l *leader) meet(committee *protocol.Committee) {
-	for _, key := range committee.Members {
+	for _, key := range committee.Identities() {
 		known := slices.ContainsFunc(l.verdicts.notaries, func(n *notary) bool { return n.key == key })
-		if member := l.directory.Holder(key); member != nil && !known {
+		if member := l.directory.Identified(key); member != nil && !known {
 			l.verdicts.notaries = append(l.verdicts.notaries, &notary{name: member.Name, key: key, through: l.book.Cursor()})
 			l.greet(member.Name)
 		}
@@ -177,7 +177,7 @@ func (l *leader) sortOverdue(now protocol.Instant) {
 
 func (l *leader) senderOf(e *protocol.Escrow) sender {
 	owner := l.book.Holders(e.Payer).Owner
-	if m := l.directory.Holder(owner); m != nil && m.Role == config.Connector {
+	if m := l.directory.Identified(owner); m != nil && m.Role == config.Connector {
 		return sender{owner, e.Route.Origin, e.Sender}
 	}
 	return sender{key: owner, via: e.Payer}
@@ -238,7 +238,7 @@ func (l *leader) sweep(now protocol.Instant, n *notary) {
 }
 
 func (l *leader) sits(n *notary, id protocol.CommitteeID) bool {
-	return slices.Contains(l.book.Charter(id).Committee.Members, n.key)
+	return l.book.Charter(id).Committee.Place(n.key) >= 0
 }
 
 func (l *leader) sendAsk(n *notary, payments []protocol.Terms, bulk bool) {
@@ -251,7 +251,7 @@ func (l *leader) sendAsk(n *notary, payments []protocol.Terms, bulk bool) {
 // is kept, so its sender must not be able to put it behind commands of its own, or drop it with its link.
 func (l *leader) bearer(m *config.Member) *caller {
 	if l.verdicts.bearers[m.Key] == nil {
-		l.verdicts.bearers[m.Key] = &caller{name: m.Name, key: m.Key}
+		l.verdicts.bearers[m.Key] = &caller{name: m.Name, key: m.Identity()}
 	}
 	return l.verdicts.bearers[m.Key]
 }

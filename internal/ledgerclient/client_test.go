@@ -103,7 +103,7 @@ func TestALiarsStreamTakesBoundedMemory(t *testing.T) {
 	for n := 0; n <= maxAhead; c.Step(1, "L/0", m) {
 		for i := range m.Escrows {
 			n++
-			m.Escrows[i].Cursor, m.Charters[i%len(m.Charters)].Committee.Generation = uint64(n), uint64(n)
+			m.Escrows[i].Cursor, m.Charters[i%len(m.Charters)].Committee.Founded = uint64(n), protocol.Instant(n)
 		}
 	}
 	if len(c.ahead.cursors) > maxAhead || len(c.adopted) > maxAdopted {

@@ -58,7 +58,7 @@ type conn struct {
 
 func (m *Mesh) newConn(peer *config.Member, inbound bool) *conn {
 	c := &conn{
-		mesh: m, peer: peer.Name, key: peer.Key, events: m.events, window: window, inbound: inbound,
+		mesh: m, peer: peer.Name, key: peer.Identity(), events: m.events, window: window, inbound: inbound,
 		wake: make(chan struct{}, 1), handled: make(chan struct{}, 1),
 	}
 	if IsUrgent(m.role, peer.Role) {

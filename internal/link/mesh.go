@@ -63,7 +63,7 @@ type Mesh struct {
 	urgent     chan Event
 	events     chan Event
 	peers      map[string]*peer
-	sending    sync.Map // Each peer's first connection, by its key.
+	sending    sync.Map // Each peer's first connection, by its firm's identity.
 	arriving   sync.Map // The names of peers with a connection that the owner has yet to hear of.
 	watchdog   watchdog
 	unsent     []*peer

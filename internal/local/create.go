@@ -158,9 +158,11 @@ func (c *creation) enrol(node Node) (err error) {
 			MaxLock: config.Duration{Duration: c.maxLock()},
 		}
 	}
-	if member.Key, err = file.NewSecrets(c.Path(node.Name, "")); err != nil {
+	key, err := file.NewSecrets(c.Path(node.Name, ""))
+	if err != nil {
 		return err
 	}
+	member.SetKey(key)
 	c.Directory.Members, c.files[node.Name] = append(c.Directory.Members, member), file
 	return nil
 }
@@ -221,7 +223,7 @@ func (c *creation) trust(name string) *config.Trust {
 	return trust
 }
 
-func (c *creation) key(name string) protocol.PublicKey { return c.Directory.Member(name).Key }
+func (c *creation) key(name string) protocol.PublicKey { return c.Directory.Member(name).Identity() }
 
 // set changes one setting, given as a line of TOML. It does nothing to a file that lacks the section.
 func set(f *config.File, line string) error {

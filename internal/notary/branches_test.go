@@ -220,7 +220,7 @@ func (f *forest) tally(statement protocol.Hash, member int, signature protocol.S
 	if b.signers&(1<<member) != 0 {
 		return false
 	}
-	if !f.committee.Members[member].Signed(statement, signature) {
+	if !f.committee.Members[member].Key.Signed(statement, signature) {
 		f.t.Fatalf("n%d signed something else", member)
 	}
 	b.signers |= 1 << member

@@ -18,14 +18,23 @@ const (
 )
 
 // wish is the charter to ask the log for, or zero. A committee retires once a
-// member has left the directory, and not on that member's word alone: a faulty
-// one could then end a committee that has no successor.
+// member has left the directory or given up its key there, and not on that member's
+// word alone: a faulty one could then end a committee that has no successor.
 func (s *seat) wish() protocol.Instant {
-	if s.draining || slices.Contains(s.names, "") || s.count.Members[s.me].Wish.Sub(s.now) > charterLow {
+	if s.draining || s.count.Members[s.me].Wish.Sub(s.now) > charterLow || s.grants(s.committee) == nil {
 		return 0
 	}
 	until := s.now.Add(charterSpan + charterStep)
-	return until - until%protocol.Instant(charterStep.Microseconds())
+	until -= until % protocol.Instant(charterStep.Microseconds())
+	for _, g := range s.charter.Grants {
+		if !g.Lasts(until) {
+			until = g.Until
+		}
+	}
+	if until <= s.count.Members[s.me].Wish {
+		return 0
+	}
+	return until
 }
 
 // signCharter signs what the log has agreed, if the charter falls short of it.
@@ -45,7 +54,7 @@ func (s *seat) renewal(from int, m *Renewal) {
 	if own := s.renewals[s.me]; m.Reply && own.Until != 0 {
 		s.out.Send(s.names[from], &own)
 	}
-	if !s.committee.Members[from].Signed(s.id.Renewal(m.Until), m.Signature) {
+	if !s.committee.Members[from].Key.Signed(s.id.Renewal(m.Until), m.Signature) {
 		return
 	}
 	s.renewals[from] = *m
@@ -55,7 +64,8 @@ func (s *seat) renewal(from int, m *Renewal) {
 			renewers = append(renewers, protocol.Vote{Member: member, Signature: r.Signature})
 		}
 	}
-	if m.Until > s.charter.Until && len(renewers) >= s.committee.Quorum() {
+	outlasts := func(g protocol.Grant) bool { return !g.Lasts(m.Until) }
+	if m.Until > s.charter.Until && !slices.ContainsFunc(s.charter.Grants, outlasts) && len(renewers) >= s.committee.Quorum() {
 		s.charter.Until, s.charter.Renewers = m.Until, renewers
 		s.saveCharter()
 		s.announceCharters()

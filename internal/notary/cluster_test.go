@@ -15,6 +15,7 @@ import (
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
+	"example.com/relay/lab/firms"
 	"example.com/relay/lab/loopback"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/protocol"
@@ -51,8 +52,8 @@ func newCast(t testing.TB, members int, address func() string) *cast {
 	for i, key := range keys {
 		name := fmt.Sprint("n", i)
 		c.names, c.keys[name] = append(c.names, name), key
-		c.committee.Members = append(c.committee.Members, key.Public())
-		c.network.Members = append(c.network.Members, config.Member{Name: name, Role: config.Notary, Key: key.Public(), Address: address()})
+		c.committee.Members = append(c.committee.Members, firms.Member(key.Public()))
+		c.network.Members = append(c.network.Members, config.Member{Name: name, Role: config.Notary, Key: key.Public(), Address: address(), Firm: firms.Entry(key, key.Public())})
 	}
 	if err := c.network.Index(); err != nil {
 		t.Fatal(err)

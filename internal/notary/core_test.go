@@ -9,6 +9,7 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/store"
+	"example.com/relay/lab/firms"
 	"example.com/relay/lab/memstore"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -46,11 +47,11 @@ func TestFoundingNeedsEveryMemberAndAFreeSeat(t *testing.T) {
 		return seats
 	}
 	members := m.committee.Members
-	stranger := append([]protocol.PublicKey{keyOf("ledger").Public()}, members[:3]...)
-	slices.SortFunc(stranger, protocol.PublicKey.Compare)
+	stranger := append(firms.Members(keyOf("ledger").Public()), members[:3]...)
+	slices.SortFunc(stranger, protocol.Member.Compare)
 	for name, c := range map[string]protocol.Committee{
 		"the same again":             m.committee,
-		"a twin":                     {Members: members, Generation: 1},
+		"a twin":                     {Members: members, Founded: 1},
 		"the wrong size":             {Members: members[:3]},
 		"a member that is no notary": {Members: stranger},
 		"others only":                {Members: members[1:2]},
@@ -63,7 +64,7 @@ func TestFoundingNeedsEveryMemberAndAFreeSeat(t *testing.T) {
 	full := m.config("n0")
 	full.Notary = &config.NotarySettings{MaxCommittees: 1}
 	roomy := m.members[0].core
-	m.members[0].core = notary.New(full, m.members[0].disk, func(protocol.Committee, uint64) notary.Log { return m.members[0] }, protocol.Hash{1})
+	m.members[0].core = notary.New(full, m.members[0].disk, func(protocol.Committee, protocol.PrivateKey, uint64) notary.Log { return m.members[0] }, protocol.Hash{1})
 	if found(protocol.Committee{Members: members[:1]}) != 1 || m.charters(0).Willing {
 		t.Error("a notary went beyond its limit")
 	}

@@ -246,7 +246,7 @@ func (c *count) authentic(block [][]byte) (entries []*Entry) {
 		e := new(Entry)
 		if wire.Decode(data, e) == nil && e.Committee == c.id && 0 <= e.Member && e.Member < len(c.Members) {
 			entries = append(entries, e)
-			checks = append(checks, protocol.Check{Key: c.committee.Members[e.Member], Hash: e.Digest(), Signature: e.Signature})
+			checks = append(checks, protocol.Check{Key: c.committee.Members[e.Member].Key, Hash: e.Digest(), Signature: e.Signature})
 		}
 	}
 	for i, ok := range protocol.VerifyEach(checks) {

@@ -4,13 +4,14 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/relay/lab/firms"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
 
 // Any caller can tell each member of payments that the others have not heard of, until it has no room in the count.
 func TestMembersWithNoRoomStillDecideWhatIsOpen(t *testing.T) {
-	c := newCount(&protocol.Committee{Members: make([]protocol.PublicKey, 7)})
+	c := newCount(&protocol.Committee{Members: make([]protocol.Member, 7)})
 	say := func(member, payment int) (*tally, *protocol.Verdict) {
 		return c.add(testimony{member, protocol.PaymentID(protocol.Digest("test", &payment)), new(Observation)})
 	}
@@ -35,7 +36,7 @@ func (m *nosy) vouchesSeal(*protocol.Seal) bool                       { m.asked+
 
 func TestALiarBuysFewChecks(t *testing.T) {
 	key := protocol.KeyFromSeed(protocol.Hash{1})
-	c := newCount(&protocol.Committee{Members: []protocol.PublicKey{key.Public(), {1}, {2}, {3}}})
+	c := newCount(&protocol.Committee{Members: firms.Members([]protocol.PublicKey{key.Public(), {1}, {2}, {3}}...)})
 	forged := Observe(&protocol.Terms{Receiver: key.Public(), Deadline: -1}, Accepted, protocol.Signature{})
 	page := newPage(protocol.Seal{Committee: c.id, Unanimous: true}, protocol.Hash{}, []line{{-1, forged.Verdict(forged.Payment(c.id))}})
 	checks := func(e Entry) int {
@@ -80,7 +81,7 @@ func (m *forgetful) filed(protocol.PaymentID, protocol.Instant, uint64) bool {
 
 func TestAMemberWithNoRoomBuysNoSearchOfTheArchive(t *testing.T) {
 	key := protocol.KeyFromSeed(protocol.Hash{1})
-	c := newCount(&protocol.Committee{Members: []protocol.PublicKey{key.Public(), {1}, {2}, {3}}})
+	c := newCount(&protocol.Committee{Members: firms.Members([]protocol.PublicKey{key.Public(), {1}, {2}, {3}}...)})
 	c.Members[0].Open = maxOpen - 2
 	e := Entry{Within: Within{c.id}}
 	for deadline := range protocol.Instant(100) {

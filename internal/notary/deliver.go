@@ -235,7 +235,7 @@ func (s *seat) assemble(pg *page) {
 		seal.Votes = list[:s.committee.Quorum()]
 		statement, checks := seal.Statement(), make([]protocol.Check, len(seal.Votes))
 		for i, v := range seal.Votes {
-			checks[i] = protocol.Check{Key: s.committee.Members[v.Member], Hash: statement, Signature: v.Signature}
+			checks[i] = protocol.Check{Key: s.committee.Members[v.Member].Key, Hash: statement, Signature: v.Signature}
 		}
 		bad := slices.Index(protocol.VerifyEach(checks), false)
 		if bad < 0 {

@@ -130,7 +130,7 @@ func fork(t *testing.T, voteTwice, hideDecision bool) {
 	within, chain, seed := notary.Within{Committee: id}, base64.RawURLEncoding.EncodeToString(id[:]), key.Seed()
 	cometKey := ed25519.PrivKey(voi.NewKeyFromSeed(seed[:]))
 	var validators []*types.Validator
-	for _, k := range c.committee.Members {
+	for _, k := range c.committee.Identities() {
 		validators = append(validators, types.NewValidator(ed25519.PubKey(k[:]), 10))
 	}
 	index, _ := types.NewValidatorSet(validators).GetByAddress(cometKey.PubKey().Address())
@@ -167,7 +167,7 @@ func fork(t *testing.T, voteTwice, hideDecision bool) {
 			for i, verdict := range verdicts {
 				tree := protocol.NewTree([]protocol.Verdict{verdict}, m.History)
 				seal := protocol.Seal{Committee: id, Height: m.Height, Root: tree.Root()}
-				if !c.committee.Members[from].Signed(seal.Statement(), m.Signature) {
+				if !c.committee.Members[from].Key.Signed(seal.Statement(), m.Signature) {
 					continue
 				}
 				if from == memberY && verdict.Execute {

@@ -21,6 +21,7 @@ const (
 // A pledge is a committee that some members have signed for, but not yet all.
 type pledge struct {
 	id      protocol.CommitteeID
+	grants  []protocol.Grant
 	caller  string
 	expires protocol.Instant
 	repeat  protocol.Instant // When it may next tell the other members, who charge this one for that.
@@ -28,13 +29,38 @@ type pledge struct {
 	signed  bool // By this notary. Until then it holds no seat, or other members could hold them all.
 }
 
+// keyOn returns this notary's key on a committee, if it is a member and holds that.
+func keyOn(c *protocol.Committee, own *config.Node) (_ protocol.PrivateKey, ok bool) {
+	place := c.Place(own.Self().Identity())
+	if place < 0 {
+		return protocol.PrivateKey{}, false
+	}
+	return own.Holding(c.Members[place].Key)
+}
+
+// grants returns those of a committee's keys, if each is current.
+func (n *Notary) grants(c *protocol.Committee) (grants []protocol.Grant) {
+	for _, m := range c.Members {
+		member := n.network.Identified(m.Identity)
+		if member == nil {
+			return nil
+		}
+		grant := member.Firm.GrantOf(protocol.Signing, m.Key.Key(), n.now)
+		if grant == nil || m.Second != nil {
+			return nil
+		}
+		grants = append(grants, *grant)
+	}
+	return grants
+}
+
 // names returns the members' names, if this notary is one and all are notaries.
 func (n *Notary) names(c *protocol.Committee) (names []string) {
-	if !c.Valid() || !slices.Contains(c.Members, n.key.Public()) {
+	if _, ok := keyOn(c, n.config); !ok || !c.Valid() {
 		return nil
 	}
-	for _, key := range c.Members {
-		member := n.network.Holder(key)
+	for _, m := range c.Members {
+		member := n.network.Identified(m.Identity)
 		if member == nil || member.Role != config.Notary {
 			return nil
 		}
@@ -85,23 +111,25 @@ func (n *Notary) pledge(caller string, c protocol.Committee) *pledge {
 		}
 	}
 	twin := slices.ContainsFunc(n.seats, func(s *seat) bool { return slices.Equal(s.committee.Members, c.Members) })
-	if twin || held >= pledgesPerCaller || !n.willing() {
+	grants := n.grants(&c)
+	if twin || grants == nil || held >= pledgesPerCaller || !n.willing() {
 		return nil
 	}
-	p := &pledge{id: id, caller: caller, expires: n.clock.Add(pledgeFor), votes: make(votes, len(c.Members))}
+	p := &pledge{id: id, grants: grants, caller: caller, expires: n.clock.Add(pledgeFor), votes: make(votes, len(c.Members))}
 	n.pledges = append(n.pledges, p)
 	return p
 }
 
 func (n *Notary) signFounding(p *pledge, c protocol.Committee, names []string) {
-	own := protocol.Vote{Member: slices.Index(names, n.name), Signature: n.key.Sign(p.id.Founding())}
+	key, _ := keyOn(&c, n.config) // It has names.
+	own := protocol.Vote{Member: slices.Index(names, n.name), Signature: key.Sign(p.id.Founding())}
 	p.votes[own.Member], p.signed, p.repeat = &own.Signature, true, n.clock.Add(choreEvery)
 	for _, name := range names {
 		if name != n.name {
-			n.out.Send(name, &Founding{c, []protocol.Vote{own}})
+			n.out.Send(name, &Founding{Committee: c, Founders: []protocol.Vote{own}})
 		}
 	}
-	n.sit(c, p.votes.list())
+	n.sit(c, p.grants, p.votes.list())
 }
 
 func (n *Notary) founding(from string, m *Founding) {
@@ -109,18 +137,27 @@ func (n *Notary) founding(from string, m *Founding) {
 	switch s := n.seat(id); {
 	case !slices.Contains(names, from) || !n.allow(from, foundingCost):
 	case s != nil && len(m.Founders) < len(names):
-		n.out.Send(from, &Founding{c, s.charter.Founders})
+		n.out.Send(from, &Founding{c, s.charter.Grants, s.charter.Founders})
 	case s != nil || !c.Signed(id.Founding(), m.Founders, 1):
 	case len(m.Founders) == len(names):
-		n.sit(c, m.Founders)
+		n.sit(c, n.recoverGrants(&c, m.Grants), m.Founders)
 	default:
 		p := n.pledge(from, c)
 		if p == nil {
 			return
 		}
 		p.votes[m.Founders[0].Member] = &m.Founders[0].Signature
-		n.sit(c, p.votes.list())
+		n.sit(c, p.grants, p.votes.list())
 	}
+}
+
+// recoverGrants returns grants for a committee that is already founded: the directory's, or else genuine ones that a member has shown.
+func (n *Notary) recoverGrants(c *protocol.Committee, shown []protocol.Grant) []protocol.Grant {
+	grants := n.grants(c)
+	if grants == nil && c.Granted(shown, 0) {
+		return shown
+	}
+	return grants
 }
 
 // askAbout is how a notary that lost its disk finds its seats: the other
@@ -135,11 +172,11 @@ func (n *Notary) askAbout(member string, id protocol.CommitteeID) {
 // sit takes a seat, if every member has signed. This notary is one, and keeps its word
 // even beyond its limit: the others may lock money under the committee without it, and
 // a faulty one could then strand that money by falling silent.
-func (n *Notary) sit(c protocol.Committee, founders []protocol.Vote) {
-	if len(founders) < len(c.Members) {
+func (n *Notary) sit(c protocol.Committee, grants []protocol.Grant, founders []protocol.Vote) {
+	if len(founders) < len(c.Members) || grants == nil {
 		return
 	}
-	s := openSeat(n, protocol.Charter{Committee: c, Founders: founders})
+	s := openSeat(n, protocol.Charter{Committee: c, Grants: grants, Founders: founders})
 	s.saveCharter()
 	n.seats = append(n.seats, s)
 	n.pledges = slices.DeleteFunc(n.pledges, func(p *pledge) bool { return p.id == s.id })

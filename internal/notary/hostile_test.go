@@ -23,7 +23,7 @@ func newCandidate(t *testing.T, settings config.NotarySettings) candidate {
 	m := newModel(t, 4)
 	c := m.config("n0")
 	c.Notary = &settings
-	return candidate{m, notary.New(c, memstore.New(), func(protocol.Committee, uint64) notary.Log { return m.members[0] }, protocol.Hash{1})}
+	return candidate{m, notary.New(c, memstore.New(), func(protocol.Committee, protocol.PrivateKey, uint64) notary.Log { return m.members[0] }, protocol.Hash{1})}
 }
 
 // answers reports whether a message, after any pledge has lapsed, gets one of some kind in return.
@@ -62,7 +62,7 @@ func TestANotarySitsWhereverItHasSigned(t *testing.T) {
 func TestAWalletCannotHoardSignatures(t *testing.T) {
 	c := newCandidate(t, config.NotarySettings{MaxCommittees: 3})
 	for _, generation := range []uint64{0, 1, 2, 3, 4, 2} {
-		committee := protocol.Committee{Members: c.committee.Members, Generation: generation}
+		committee := protocol.Committee{Members: c.committee.Members, Founded: protocol.Instant(generation)}
 		if signed := answers[*notary.Founding](c, "wallet", &protocol.Found{Committee: committee}); signed != (generation < 3) {
 			t.Errorf("generation %d was signed: %v", generation, signed)
 		}
@@ -120,14 +120,14 @@ func TestOneWalletCannotKeepOthersFromFounding(t *testing.T) {
 	restart := func() {
 		settings := c.config("n0")
 		settings.Notary = &config.NotarySettings{MaxCommittees: seats}
-		c.Notary = notary.New(settings, disk, func(protocol.Committee, uint64) notary.Log { return c.members[0] }, protocol.Hash{1})
+		c.Notary = notary.New(settings, disk, func(protocol.Committee, protocol.PrivateKey, uint64) notary.Log { return c.members[0] }, protocol.Hash{1})
 	}
 	var hoard []protocol.Committee
 	for generation := range uint64(100) {
 		if generation%seats == 0 {
 			restart()
 		}
-		committee := protocol.Committee{Members: c.committee.Members, Generation: generation}
+		committee := protocol.Committee{Members: c.committee.Members, Founded: protocol.Instant(generation)}
 		if answers[*notary.Founding](c, "wallet", &protocol.Found{Committee: committee}) {
 			hoard = append(hoard, committee)
 		}
@@ -154,7 +154,7 @@ func TestOneWalletCannotKeepOthersFromFounding(t *testing.T) {
 func TestOtherMembersSignaturesHoldNoSeats(t *testing.T) {
 	c := newCandidate(t, config.NotarySettings{MaxCommittees: 2})
 	for generation := range uint64(2) {
-		committee := protocol.Committee{Members: c.committee.Members, Generation: generation}
+		committee := protocol.Committee{Members: c.committee.Members, Founded: protocol.Instant(generation)}
 		vote := protocol.Vote{Member: 1, Signature: c.keys["n1"].Sign(committee.ID().Founding())}
 		c.Step(c.now, "n1", &notary.Founding{Committee: committee, Founders: []protocol.Vote{vote}})
 	}

@@ -21,7 +21,7 @@ type Log interface {
 }
 
 // OpenLog starts this notary's end of a log, which delivers the blocks after applied.
-type OpenLog func(committee protocol.Committee, applied uint64) Log
+type OpenLog func(committee protocol.Committee, key protocol.PrivateKey, applied uint64) Log
 
 // A Block is an input: the next entries in a log. Heights count from 1.
 type Block struct {

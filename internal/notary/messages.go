@@ -30,10 +30,13 @@ func (w *Within) within() protocol.CommitteeID { return w.Committee }
 // Founding carries the sender's signature on a founding record, or everyone's.
 type Founding struct {
 	Committee protocol.Committee
+	Grants    []protocol.Grant // Only with everyone's: the directory may no longer have them.
 	Founders  []protocol.Vote
 }
 
-func (m *Founding) Code(c *wire.Coder) { c.Fields(&m.Committee, wire.List(&m.Founders)) }
+func (m *Founding) Code(c *wire.Coder) {
+	c.Fields(&m.Committee, wire.List(&m.Grants), wire.List(&m.Founders))
+}
 
 // Stranger says that the sender knows of no such committee. It asks for a Founding.
 type Stranger struct{ Within }

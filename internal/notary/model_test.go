@@ -91,7 +91,7 @@ func (m *model) start(i int, disk *memstore.Store) {
 	m.starts++
 	it := m.members[i]
 	*it = member{model: m, disk: disk, wake: m.now}
-	it.core = notary.New(m.config(m.names[i]), disk, func(_ protocol.Committee, applied uint64) notary.Log {
+	it.core = notary.New(m.config(m.names[i]), disk, func(_ protocol.Committee, _ protocol.PrivateKey, applied uint64) notary.Log {
 		it.seated, it.delivered = true, applied
 		return it
 	}, protocol.Digest("nonce", &m.starts))

@@ -20,6 +20,7 @@
 package notary
 
 import (
+	"log/slog"
 	"slices"
 	"time"
 
@@ -36,7 +37,7 @@ const choreEvery = 250 * time.Millisecond
 // A Notary is the core of one notary.
 type Notary struct {
 	name     string
-	key      protocol.PrivateKey
+	config   *config.Node
 	network  *config.Directory
 	maxSeats int
 	founders []string // The wallets that may have a committee founded. Empty for all.
@@ -71,7 +72,7 @@ type synced struct{}
 // remembers. The nonce must be one that this notary has never used.
 func New(c *config.Node, disk store.Store, openLog OpenLog, nonce protocol.Hash) *Notary {
 	n := &Notary{
-		name: c.Name, key: c.Key,
+		name: c.Name,
 		disk: disk, openLog: openLog, nonce: nonce, clock: 1,
 		leaders: map[string]leader{}, limits: newLimits(), credit: newCredit(), seating: openSeating(disk),
 	}
@@ -79,6 +80,10 @@ func New(c *config.Node, disk store.Store, openLog OpenLog, nonce protocol.Hash)
 	disk.Scan([]byte{byte(store.Seats)}, func(row []byte) {
 		var charter protocol.Charter
 		mustDecode(row, &charter)
+		if _, ok := keyOn(&charter.Committee, c); !ok {
+			slog.Error("the key of a seat is missing from the key file, so it stays empty", "committee", charter.Committee.ID())
+			return
+		}
 		n.seats = append(n.seats, openSeat(n, charter))
 	})
 	return n

@@ -90,7 +90,7 @@ func (c *cluster) pad(member int, junk []notary.Observation) (proposed func() in
 	log := comet.New(comet.Config{
 		Committee: c.committee, Key: key, Store: memstore.New(),
 		Send: func(to int, data []byte) {
-			mesh.SendNow(c.committee.Members[to], &notary.Packet{Within: within, Data: data})
+			mesh.SendNow(c.committee.Members[to].Identity, &notary.Packet{Within: within, Data: data})
 			sent.Add(int64(len(data) / member))
 		},
 		Deliver: func(h uint64, _ [][]byte) { height.Store(int64(h)) },
@@ -125,7 +125,7 @@ func (c *cluster) pad(member int, junk []notary.Observation) (proposed func() in
 			e := &notary.Entry{Within: within, Member: member, Life: 1, Renew: protocol.Instant(i), Observations: junk[i<<10%len(junk):][:1<<10]}
 			e.Signature = key.Sign(e.Digest())
 			log.Offer(member, wire.Encode(e))
-			mesh.SendNow(c.committee.Members[i%member], e)
+			mesh.SendNow(c.committee.Members[i%member].Identity, e)
 			// Any message of a height starts it, so the others keep making blocks and the liar's turn comes often.
 			claim := cmtcons.VoteSetMaj23{Height: height.Load() + 1, Type: cmtproto.PrevoteType}
 			item := sure(claim.Wrap().(*cmtcons.Message).Marshal())

@@ -3,7 +3,7 @@ package notary
 import "example.com/relay/internal/config"
 
 func (n *Notary) configure(c *config.Node) {
-	n.network, n.draining, n.maxSeats, n.founders = c.Network, false, defaultSeats, nil
+	n.config, n.network, n.draining, n.maxSeats, n.founders = c, c.Network, false, defaultSeats, nil
 	if c.Notary != nil {
 		n.draining, n.maxSeats, n.founders = c.Notary.Draining, c.Notary.MaxCommittees, c.Notary.Founders
 	}

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"example.com/relay/internal/config"
@@ -40,7 +39,7 @@ func run(parent context.Context, c *config.Node, w node.World, dir string) error
 	}
 	defer disk.Close()
 
-	logs := &logs{shell: node.NewShell(c, w), key: c.Key, disk: disk, ctx: ctx, failed: stop}
+	logs := &logs{shell: node.NewShell(c, w), disk: disk, ctx: ctx, failed: stop}
 	logs.shell.Shortcut, logs.shell.Bottleneck = logs.receive, true
 	var nonce protocol.Hash
 	rand.Read(nonce[:])
@@ -59,20 +58,19 @@ type logs struct {
 	ctx    context.Context
 	failed func(error)
 	shell  *node.Shell
-	key    protocol.PrivateKey
 	disk   store.Store
 
 	byID    sync.Map
 	running sync.WaitGroup
 }
 
-func (l *logs) open(committee protocol.Committee, applied uint64) Log {
+func (l *logs) open(committee protocol.Committee, key protocol.PrivateKey, applied uint64) Log {
 	within := Within{committee.ID()}
 	post := func(input any) { _ = l.shell.Post(l.ctx, input) } // It fails only when the node is stopping.
 	log := comet.New(comet.Config{
-		Committee: committee, Key: l.key, Store: l.disk, Applied: applied, Failed: l.failed,
+		Committee: committee, Key: key, Store: l.disk, Applied: applied, Failed: l.failed,
 		Send: func(to int, data []byte) {
-			if packet := (Packet{within, data}); !l.shell.SendNow(committee.Members[to], &packet) {
+			if packet := (Packet{within, data}); !l.shell.SendNow(committee.Members[to].Identity, &packet) {
 				post(&Outgoing{packet, to}) // Which makes the link.
 			}
 		},
@@ -95,7 +93,7 @@ func (l *logs) receive(from protocol.PublicKey, message wire.Value) bool {
 	if !ok {
 		return false
 	}
-	member := slices.Index(log.Committee.Members, from)
+	member := log.Committee.Place(from)
 	if member >= 0 {
 		log.Receive(member, packet.Data)
 	}

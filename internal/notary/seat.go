@@ -17,6 +17,7 @@ type seat struct {
 	committee *protocol.Committee
 	names     []string // Of the members.
 	me        int
+	key       protocol.PrivateKey
 	charter   protocol.Charter
 	renewals  []Renewal // The latest from each member.
 
@@ -64,7 +65,8 @@ func openSeat(n *Notary, charter protocol.Charter) *seat {
 		archive: archive{n.disk, id}, payments: map[protocol.PaymentID]*payment{},
 	}
 	s.learnNames()
-	s.me = slices.Index(s.committee.Members, n.key.Public())
+	s.me = s.committee.Place(n.config.Self().Identity())
+	s.key, _ = keyOn(s.committee, n.config)
 	s.renewals, s.fetches = make([]Renewal, len(s.names)), make([]*Fetch, len(s.names))
 	s.undecided.Size, s.publishing = undecidedRoom, newPublishing()
 	s.timely = map[protocol.PaymentID][]*submission{}
@@ -75,15 +77,15 @@ func openSeat(n *Notary, charter protocol.Charter) *seat {
 	for _, t := range s.count.sortedTallies() {
 		s.notice(t)
 	}
-	s.log = n.openLog(*s.committee, s.count.Height)
+	s.log = n.openLog(*s.committee, s.key, s.count.Height)
 	return s
 }
 
 // learnNames gives no name to a member that has left the directory. It is simply never heard from.
 func (s *seat) learnNames() {
 	s.names = make([]string, len(s.committee.Members))
-	for i, key := range s.committee.Members {
-		if member := s.network.Holder(key); member != nil {
+	for i, m := range s.committee.Members {
+		if member := s.network.Identified(m.Identity); member != nil {
 			s.names[i] = member.Name
 		}
 	}
@@ -101,7 +103,7 @@ func (s *seat) step(from string, input any) {
 	switch m := input.(type) {
 	case *Stranger:
 		if s.allow(from, foundingCost) {
-			s.out.Send(from, &Founding{*s.committee, s.charter.Founders})
+			s.out.Send(from, &Founding{*s.committee, s.charter.Grants, s.charter.Founders})
 		}
 	case *Renewal:
 		if s.allow(from, foundingCost) {

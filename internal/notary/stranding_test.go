@@ -234,7 +234,7 @@ func TestAWalletCannotUseUpAMembersAllowance(t *testing.T) {
 		s.do("blocks", []string{"400"})
 		s.start(1, s.members[1].disk.Synced())
 		keys := s.committee.Members
-		other := &protocol.Found{Committee: protocol.Committee{Members: []protocol.PublicKey{keys[1], keys[4], keys[5], keys[6]}}}
+		other := &protocol.Found{Committee: protocol.Committee{Members: []protocol.Member{keys[1], keys[4], keys[5], keys[6]}}}
 		for i := 0; trick && i < 500; i++ {
 			s.send("wallet", "n1", other)
 		}

@@ -168,8 +168,8 @@ func startCrowd(t *testing.T) *crowd {
 	}
 	c := &crowd{Network: start(t, crowdSpec, outsiders...), receiver: protocol.KeyFromSeed([32]byte{1})}
 	c.committee = committeeOf(c.Network, 7)
-	for _, key := range c.committee.Members {
-		c.members = append(c.members, c.Directory.Holder(key).Name)
+	for _, key := range c.committee.Identities() {
+		c.members = append(c.members, c.Directory.Identified(key).Name)
 	}
 	ctx, a := t.Context(), must(c.Client("A"))
 	must(0, must(c.Client("B")).SetAutoAccept(ctx, "B:2", true))

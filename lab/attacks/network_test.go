@@ -71,9 +71,9 @@ func start(t *testing.T, spec string, attackers ...string) *local.Network {
 // committeeOf is the committee of the first so many notaries.
 func committeeOf(n *local.Network, notaries int) (committee protocol.Committee) {
 	for i := range notaries {
-		committee.Members = append(committee.Members, n.Directory.Member(fmt.Sprint("N", i)).Key)
+		committee.Members = append(committee.Members, n.Directory.Member(fmt.Sprint("N", i)).Seat(0))
 	}
-	slices.SortFunc(committee.Members, protocol.PublicKey.Compare)
+	slices.SortFunc(committee.Members, protocol.Member.Compare)
 	return committee
 }
 

@@ -163,14 +163,14 @@ func (a *auditor) checkAttack(f *history.Fault, h haul) {
 
 // sat reports whether an attacking notary was on the committee in use.
 func (a *auditor) sat(f *history.Fault) bool {
-	key, with, without := a.directory.Member(f.Nodes[0]).Key, 0, 0
+	key, with, without := a.directory.Member(f.Nodes[0]).Identity(), 0, 0
 	end := a.Events[f.Event].Over().After(a.Zero)
 	for _, l := range a.ledgers {
 		for _, h := range l.hops {
 			if h.terms == nil || h.preparedAt < f.From || h.preparedAt > end || a.committees[h.terms.Committee] == nil {
 				continue
 			}
-			if slices.Contains(a.committees[h.terms.Committee].Members, key) {
+			if slices.Contains(a.committees[h.terms.Committee].Identities(), key) {
 				with++
 			} else {
 				without++

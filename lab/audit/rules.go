@@ -67,10 +67,10 @@ func (p *payment) checkAtomic(first *step) {
 // accepts judges a committee by the network's description, not by any node's configuration.
 func (a *auditor) accepts(trust local.TrustSpec, c *protocol.Committee) bool {
 	stranger := func(key protocol.PublicKey) bool {
-		member := a.directory.Holder(key)
+		member := a.directory.Identified(key)
 		return member == nil || !slices.Contains(trust.Notaries, member.Name)
 	}
-	return c != nil && c.Valid() && len(c.Members) >= 3*trust.F+1 && !slices.ContainsFunc(c.Members, stranger)
+	return c != nil && c.Valid() && len(c.Members) >= 3*trust.F+1 && !slices.ContainsFunc(c.Identities(), stranger)
 }
 
 // checkStep checks one escrow, and its payee if that is a connector.

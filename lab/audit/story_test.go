@@ -13,6 +13,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
+	"example.com/relay/lab/firms"
 	"example.com/relay/lab/history"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
@@ -62,9 +63,9 @@ func key(name string) protocol.PrivateKey { return protocol.KeyFromSeed(sha256.S
 
 func committeeOf(names ...string) (c protocol.Committee) {
 	for _, name := range names {
-		c.Members = append(c.Members, key(name).Public())
+		c.Members = append(c.Members, firms.Member(key(name).Public()))
 	}
-	slices.SortFunc(c.Members, protocol.PublicKey.Compare)
+	slices.SortFunc(c.Members, protocol.Member.Compare)
 	return c
 }
 
@@ -176,7 +177,7 @@ func (s *story) settle(e *escrow, state protocol.State) {
 	seal := protocol.Seal{Committee: s.committee.ID(), Root: tree.Root()}
 	for i, member := range s.committee.Members[:s.committee.Quorum()] {
 		for _, notary := range s.network.Notaries {
-			if key(notary.ID).Public() == member {
+			if key(notary.ID).Public() == member.Key {
 				seal.Votes = append(seal.Votes, protocol.Vote{Member: i, Signature: key(notary.ID).Sign(seal.Statement())})
 			}
 		}

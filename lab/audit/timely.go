@@ -68,8 +68,8 @@ func (p *payment) cutOff(wallet string, o *offer, at protocol.Instant) bool {
 		return false
 	}
 	members, notaries := p.a.committees[p.attempts[i].terms.Committee].Members, 0
-	for _, key := range members {
-		if holder := p.a.directory.Holder(key); holder == nil || reaches(holder.Name) {
+	for _, m := range members {
+		if holder := p.a.directory.Identified(m.Identity); holder == nil || reaches(holder.Name) {
 			notaries++
 		}
 	}

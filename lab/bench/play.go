@@ -260,7 +260,7 @@ func (r *run) notaryLeader() (leader string) {
 	for _, o := range r.operators {
 		v := o.look()
 		for id, committee := range v.committees {
-			if first := r.network.Directory.Holder(committee.Members[0]); first != nil {
+			if first := r.network.Directory.Identified(committee.Members[0].Identity); first != nil {
 				led[first.Name] += v.escrows[id]
 			}
 		}

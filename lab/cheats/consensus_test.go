@@ -12,6 +12,7 @@ import (
 
 	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/comet"
+	"example.com/relay/lab/firms"
 	"example.com/relay/lab/memstore"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -40,7 +41,7 @@ func firstEntries(t *testing.T, will Will, entries ...[]byte) [][]byte {
 	slices.SortFunc(keys, func(a, b protocol.PrivateKey) int { return a.Public().Compare(b.Public()) })
 	var committee protocol.Committee
 	for _, key := range keys {
-		committee.Members = append(committee.Members, key.Public())
+		committee.Members = append(committee.Members, firms.Member(key.Public()))
 	}
 
 	logs, links, delivered := make([]*comet.Log, 3), make([]net.Conn, 3), make(chan [][]byte, 1)

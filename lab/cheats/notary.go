@@ -119,9 +119,9 @@ func (n *crookedNotary) sift(now protocol.Instant, from string, input any) any {
 
 // place is a peer's on a committee whose first member this notary is. Members are in the order of their keys.
 func (n *crookedNotary) place(s *seat, peer string) int {
-	place, key := 1, n.config.Network.Member(peer).Key
+	place, key := 1, n.config.Network.Member(peer).Identity()
 	for _, other := range s.peers {
-		if n.config.Network.Member(other).Key.Compare(key) < 0 {
+		if n.config.Network.Member(other).Identity().Compare(key) < 0 {
 			place++
 		}
 	}

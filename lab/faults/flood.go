@@ -136,8 +136,8 @@ func (in *injector) floodPlan(f *fault, attacker string) (*flood.Plan, error) {
 		home = busiest[slices.IndexFunc(busiest, func(ledger string) bool { return own.Accounts[ledger] > 0 })]
 		plan.Home, plan.Accounts = home, []string{attacker}
 	}
-	for _, key := range plan.Committee.Members {
-		plan.Notaries = append(plan.Notaries, in.network.Directory.Holder(key).Name)
+	for _, key := range plan.Committee.Identities() {
+		plan.Notaries = append(plan.Notaries, in.network.Directory.Identified(key).Name)
 	}
 	plan.Notaries = without(plan.Notaries, in.accomplices(f)...)
 	for _, ledger := range busiestEnds {

@@ -148,7 +148,7 @@ func (in *injector) leadsNow(group []string, wantLeader bool) []string {
 	if ledger := in.nodes[group[0]].Ledger; ledger != "" {
 		leader = in.stage.Leader(ledger)
 	} else if members := in.stage.Committee().Members; !wantLeader && len(members) > 1 {
-		return []string{in.network.Directory.Holder(members[1]).Name}
+		return []string{in.network.Directory.Identified(members[1].Identity).Name}
 	} else {
 		leader = in.stage.NotaryLeader()
 	}

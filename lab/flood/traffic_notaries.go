@@ -44,16 +44,16 @@ func (a *aim) repeatable(n int) *protocol.Submit { return a.acceptance(n % 100_0
 
 // foundings ask for new committees, and forge those of others.
 func (a *aim) foundings() source {
-	var keys []protocol.PublicKey
+	var keys []protocol.Member
 	for _, m := range a.Network.Members {
 		if m.Role == config.Notary {
-			keys = append(keys, m.Key)
+			keys = append(keys, m.Seat(now()))
 		}
 	}
 	random := rand.New(rand.NewPCG(uint64(a.Event), 0)) // The same for every victim, so that some are founded.
 	return replay(fill(func(i int) wire.Value {
 		random.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
-		c := protocol.Committee{Members: slices.SortedFunc(slices.Values(keys[:len(a.Committee.Members)]), protocol.PublicKey.Compare), Generation: uint64(i)}
+		c := protocol.Committee{Members: slices.SortedFunc(slices.Values(keys[:len(a.Committee.Members)]), protocol.Member.Compare), Founded: protocol.Instant(i)}
 		if a.Role == config.Notary {
 			return &notary.Founding{Committee: c, Founders: a.forgedVotes()}
 		}
@@ -66,7 +66,7 @@ func (a *aim) foundings() source {
 func (a *aim) entries() source {
 	lives, observed := 32*(a.Event+1), 0
 	return anew(func(n int) wire.Value {
-		e := &notary.Entry{Within: a.within(), Member: slices.Index(a.Committee.Members, a.Key.Public()), Life: uint64(lives), Seen: a.height.Load()}
+		e := &notary.Entry{Within: a.within(), Member: a.Committee.Place(a.Self().Identity()), Life: uint64(lives), Seen: a.height.Load()}
 		if n < lives {
 			e.Life, e.Nonce = uint64(n+1), a.fresh()
 		}
@@ -119,7 +119,7 @@ func (a *aim) votes() source {
 		height, items := a.height.Load(), make([][]byte, 32)
 		for i := range items {
 			member, block := i%len(a.Committee.Members), a.fresh()
-			address := protocol.Hash(sha256.Sum256(a.Committee.Members[member][:]))
+			address := protocol.Hash(sha256.Sum256(a.Committee.Members[member].Key[:]))
 			vote := &cmtproto.Vote{
 				Type: cmtproto.PrevoteType, Height: int64(height) + 1 + int64(n%2), Round: int32(n / 2 % 2), Timestamp: time.Now(),
 				BlockID:          cmtproto.BlockID{Hash: block[:], PartSetHeader: cmtproto.PartSetHeader{Total: 1, Hash: block[:]}},
@@ -150,9 +150,9 @@ func (a *aim) emptyProposals(height uint64) (items [][]byte) {
 
 // validatorIndex is a member's place in the engine's own order, which is by the hash of its key.
 func (a *aim) validatorIndex(member int) (index int) {
-	own := protocol.Hash(sha256.Sum256(a.Committee.Members[member][:]))
-	for _, key := range a.Committee.Members {
-		if own.Compare(sha256.Sum256(key[:])) > 0 {
+	own := protocol.Hash(sha256.Sum256(a.Committee.Members[member].Key[:]))
+	for _, m := range a.Committee.Members {
+		if own.Compare(sha256.Sum256(m.Key[:])) > 0 {
 			index++
 		}
 	}

@@ -162,11 +162,11 @@ func arsenal(c *config.Node, round int) []wire.Value {
 	listing.Signature = c.Key.Sign(listing.Statement())
 
 	// A committee of the attacker alone is genuine, if it is a notary. The honest one's charter is forged.
-	own, honest := protocol.Committee{Members: []protocol.PublicKey{c.Key.Public()}, Generation: uint64(round)}, protocol.Committee{}
+	own, honest := protocol.Committee{Members: []protocol.Member{c.Self().Seat(now)}, Founded: protocol.Instant(round)}, protocol.Committee{}
 	for i := range 4 {
-		honest.Members = append(honest.Members, c.Network.Member(fmt.Sprint("N", i)).Key)
+		honest.Members = append(honest.Members, c.Network.Member(fmt.Sprint("N", i)).Seat(0))
 	}
-	slices.SortFunc(honest.Members, protocol.PublicKey.Compare)
+	slices.SortFunc(honest.Members, protocol.Member.Compare)
 	votes := func(h protocol.Hash, n int) (votes []protocol.Vote) {
 		for i := range n {
 			votes = append(votes, protocol.Vote{Member: i, Signature: c.Key.Sign(h)})
@@ -175,7 +175,11 @@ func arsenal(c *config.Node, round int) []wire.Value {
 	}
 	charter := func(of protocol.Committee) *protocol.Charter {
 		n, until := len(of.Members), now.Add(1000*time.Hour)
-		return &protocol.Charter{Committee: of, Founders: votes(of.ID().Founding(), n), Until: until, Renewers: votes(of.ID().Renewal(until), n)}
+		var grants []protocol.Grant
+		for _, m := range of.Members {
+			grants = append(grants, c.Network.Identified(m.Identity).SigningGrant(now))
+		}
+		return &protocol.Charter{Committee: of, Grants: grants, Founders: votes(of.ID().Founding(), n), Until: until, Renewers: votes(of.ID().Renewal(until), n)}
 	}
 
 	details := protocol.Details{Sender: protocol.Address{Ledger: "M", Account: "0"}, Receiver: protocol.Address{Ledger: "B", Account: "1"}, Amount: 5, Nonce: fresh}
@@ -202,7 +206,7 @@ func arsenal(c *config.Node, round int) []wire.Value {
 		&protocol.Changes{Stream: 1, Live: true, Escrows: []protocol.Escrow{{State: protocol.Executed}}},
 	}
 	for _, command := range []wire.Value{
-		charter(own), charter(honest), verdicts, &protocol.Open{Account: "mine", Owner: c.Key.Public()}, &protocol.Void{Slot: theirs},
+		charter(own), charter(honest), verdicts, &protocol.Open{Account: "mine", Owner: c.Self().Identity()}, &protocol.Void{Slot: theirs},
 		&protocol.Transfer{Slot: theirs, Payee: "H", Amount: 1}, &protocol.Transfer{Slot: protocol.Slot{Payer: protocol.Mint, Key: fresh}, Payee: "H", Amount: 1},
 		&protocol.Prepare{Slot: protocol.Slot{Payer: "C", Key: fresh}, Payee: "H", Amount: 1, Terms: mine},
 		&protocol.Claim{Escrow: theirs.On("A")}, &protocol.HandBack{Escrow: theirs.On("A")}, &protocol.History{}, &protocol.Export{},

@@ -49,7 +49,7 @@ func (a *audit) checkReceipt(o *order, answer client.Payment) {
 	if err := json.Unmarshal(answer.Receipt, &r); err != nil {
 		a.breach("a paid sender has a receipt", "%s: %v", o.Key, err)
 	}
-	refusal := r.Verify(a.walletFor(o.Receiver).Key, a.walletFor(o.Sender).config.Trust.Keys())
+	refusal := r.Verify(a.walletFor(o.Receiver).Identity(), a.walletFor(o.Sender).config.Trust.Keys())
 	if d := r.Details; refusal != protocol.OK || d.Memo != o.Memo || d.Receiver.String() != o.Receiver || int64(d.Amount) != answer.Amount {
 		a.breach("a paid sender has a receipt", "%s: %q, of %+v", o.Key, refusal, d)
 	}

@@ -267,8 +267,8 @@ func (a *audit) trusts(m *machine, terms *protocol.Terms) bool {
 		return true
 	}
 	committee, trust := a.committees[terms.Committee], m.config.Trust
-	stranger := func(key protocol.PublicKey) bool { return trust.Notaries[a.directory.Holder(key).Name] != key }
-	return committee != nil && len(committee.Members) > 3*trust.F && !slices.ContainsFunc(committee.Members, stranger)
+	stranger := func(key protocol.PublicKey) bool { return trust.Notaries[a.directory.Identified(key).Name] != key }
+	return committee != nil && len(committee.Members) > 3*trust.F && !slices.ContainsFunc(committee.Identities(), stranger)
 }
 
 func price(connector *machine, out *entry) protocol.Amount {
@@ -324,11 +324,11 @@ func (a *audit) settled(e *entry) {
 	}
 	if e.Terms.Mode == protocol.Atomic {
 		a.decided(f, executed)
-		absent := func(key protocol.PublicKey) bool { return !slices.Contains(f.inTime, a.directory.Holder(key).Name) }
+		absent := func(key protocol.PublicKey) bool { return !slices.Contains(f.inTime, a.directory.Identified(key).Name) }
 		switch {
 		case executed && f.accepted > e.Terms.Deadline+a.maxSkew:
 			a.breach("a late signature aborts", "%s was signed %v late", e.order.Key, f.accepted.Sub(e.Terms.Deadline))
-		case !executed && !f.declined && !a.notaryFault && !slices.ContainsFunc(a.committees[e.Terms.Committee].Members, absent):
+		case !executed && !f.declined && !a.notaryFault && !slices.ContainsFunc(a.committees[e.Terms.Committee].Identities(), absent):
 			a.breach("a timely signature executes", "every notary had that of %s", e.order.Key)
 		case a.spec.flooded && !e.order.dust && e.SettledAt.Sub(e.Terms.Deadline) > refundBound:
 			a.breach("no flood delays a refund", "%s settled %v after its deadline", e.order.Key, e.SettledAt.Sub(e.Terms.Deadline))

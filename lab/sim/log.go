@@ -32,13 +32,13 @@ type logEnd struct {
 	fetching  bool
 }
 
-func (p *process) openLog(committee protocol.Committee, applied uint64) notary.Log {
+func (p *process) openLog(committee protocol.Committee, _ protocol.PrivateKey, applied uint64) notary.Log {
 	id := committee.ID()
 	c := p.world.logs[id]
 	if c == nil {
 		c = &chain{world: p.world, Within: notary.Within{Committee: id}, quorum: committee.Quorum()}
-		for _, key := range committee.Members {
-			c.members = append(c.members, p.named[p.directory.Holder(key).Name])
+		for _, key := range committee.Identities() {
+			c.members = append(c.members, p.named[p.directory.Identified(key).Name])
 		}
 		p.world.logs[id] = c
 		p.counts["committees"]++

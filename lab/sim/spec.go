@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/lab/firms"
 	"example.com/relay/protocol"
 )
 
@@ -75,8 +76,9 @@ func keyOf(name string) protocol.PrivateKey { return protocol.KeyFromSeed(sha256
 func (w *world) enrol() {
 	s, d := w.spec, &config.Directory{Format: config.Format}
 	add := func(name string, role config.Role, ledger string) *config.Node {
-		c := &config.Node{File: config.File{Name: name, Data: "/data"}, Key: keyOf(name), Network: d}
+		c := &config.Node{File: config.File{Name: name, Data: "/data"}, Key: keyOf("key of " + name), Network: d}
 		member := config.Member{Name: name, Role: role, Key: c.Key.Public(), Ledger: ledger}
+		member.Firm = firms.Entry(keyOf(name), member.Key)
 		if role != config.Client {
 			member.Address = name
 		}
@@ -135,21 +137,21 @@ func (s *spec) settings(c connectorSpec) *config.ConnectorSettings {
 func (w *world) pin(t trust) *config.Trust {
 	pinned := &config.Trust{F: t.f, Notaries: map[string]protocol.PublicKey{}}
 	for _, name := range t.notaries {
-		pinned.Notaries[name] = w.named[name].Key
+		pinned.Notaries[name] = w.named[name].Identity()
 	}
 	return pinned
 }
 
 func (w *world) genesis(ledger string) *config.LedgerSettings {
-	g := &config.LedgerSettings{Customers: customers, CustomerBalance: customerBalance, CustomerOwner: w.named[walletOf(ledger)].Key}
+	g := &config.LedgerSettings{Customers: customers, CustomerBalance: customerBalance, CustomerOwner: w.named[walletOf(ledger)].Identity()}
 	if w.spec.flooded {
-		g.Accounts = append(g.Accounts, config.Account{Name: flooder, Owner: w.named[flooder].Key, Balance: customerBalance})
+		g.Accounts = append(g.Accounts, config.Account{Name: flooder, Owner: w.named[flooder].Identity(), Balance: customerBalance})
 	}
 	for _, c := range w.spec.connectors {
 		if slices.Contains(c.ledgers, ledger) {
-			account := config.Account{Name: c.name, Owner: w.named[c.name].Key, Balance: c.money}
+			account := config.Account{Name: c.name, Owner: w.named[c.name].Identity(), Balance: c.money}
 			if c.standby {
-				account.Watcher = &w.named[standbyOf(c.name)].Key
+				account.Watcher = new(w.named[standbyOf(c.name)].Identity())
 			}
 			g.Accounts = append(g.Accounts, account)
 		}

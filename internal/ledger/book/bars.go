@@ -18,11 +18,9 @@ const (
 // Barred reports whether new escrows of a payment are refused.
 func (b *Book) Barred(payment protocol.PaymentID) bool { return b.bars[payment] != 0 }
 
-func (b *Book) bar(c *Command, m *protocol.Bar) protocol.Refusal {
+func (b *Book) bar(m *protocol.Bar) protocol.Refusal {
 	id := m.Terms.ID()
 	switch {
-	case c.Caller != m.Terms.Receiver:
-		return protocol.NotAuthorized
 	case b.Barred(id):
 		return protocol.OK
 	case m.Terms.Deadline < b.now:

@@ -30,7 +30,7 @@ func Check(command wire.Value) protocol.Refusal {
 		return unless(m.Terms.Valid(), protocol.BadTerms)
 	case *protocol.Charter:
 		n := len(m.Committee.Members)
-		return unless(m.Committee.Valid() && len(m.Founders) <= n && len(m.Renewers) <= n, protocol.BadCertificate)
+		return unless(m.Committee.Valid() && len(m.Grants) <= n && len(m.Founders) <= n && len(m.Renewers) <= n, protocol.BadCertificate)
 	case *protocol.Verdicts:
 		return unless(len(m.Seal.Votes) <= protocol.MaxNotaries, protocol.BadCertificate)
 	case *protocol.Claim, *protocol.HandBack:
@@ -54,7 +54,7 @@ func validSlot(s protocol.Slot, note []byte) bool {
 
 // Size is at least the encoded size of a value that passed Check, and about what it takes in memory.
 func Size(v wire.Value) int {
-	const fixed, vote, hash = 640, 72, 32
+	const fixed, grant, vote, hash = 640, 256, 72, 32
 	switch m := v.(type) {
 	case *protocol.Transfer:
 		return fixed + len(m.Note)
@@ -68,7 +68,7 @@ func Size(v wire.Value) int {
 		}
 		return Size(&m.Prepare)
 	case *protocol.Charter:
-		return fixed + (hash+2*vote)*len(m.Committee.Members)
+		return fixed + (4*hash+grant+2*vote)*len(m.Committee.Members)
 	case *protocol.Verdicts:
 		size := fixed + vote*len(m.Seal.Votes)
 		for _, p := range m.Proven {

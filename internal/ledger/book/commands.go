@@ -68,7 +68,7 @@ func (b *Book) Apply(c *Command) Result {
 	case *protocol.HandBack:
 		return Result{Refusal: b.handBack(c, m)}
 	case *protocol.Bar:
-		return Result{Refusal: b.bar(c, m)}
+		return Result{Refusal: b.bar(m)}
 	case *protocol.Charter:
 		return Result{Refusal: b.adopt(m)}
 	case *protocol.Verdicts:
@@ -250,10 +250,10 @@ func (b *Book) adopt(m *protocol.Charter) protocol.Refusal {
 	return protocol.OK
 }
 
-func (b *Book) hasSeatLeft(notary protocol.PublicKey) bool {
+func (b *Book) hasSeatLeft(notary protocol.Member) bool {
 	seats := 0
 	for _, charter := range b.charters {
-		if slices.Contains(charter.Committee.Members, notary) {
+		if charter.Committee.Place(notary.Identity) >= 0 {
 			seats++
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/notary/store"
+	"example.com/relay/lab/firms"
 	"example.com/relay/lab/memstore"
 	"example.com/relay/protocol"
 )
@@ -169,7 +170,7 @@ func newSchedule(t *testing.T, seed uint64) *schedule {
 	}
 	slices.SortFunc(keys, func(a, b protocol.PrivateKey) int { return a.Public().Compare(b.Public()) })
 	for _, key := range keys {
-		s.committee.Members = append(s.committee.Members, key.Public())
+		s.committee.Members = append(s.committee.Members, firms.Member(key.Public()))
 	}
 	faulty := d.Perm(len(keys))[:s.committee.F()]
 	for member, key := range keys {

@@ -61,7 +61,8 @@ func openChain(committee *protocol.Committee, disk store.Store) *chain {
 	c := &chain{id: committee.ID(), disk: disk, first: 1}
 	var validators []*types.Validator
 	places := map[string]int{}
-	for i, key := range committee.Members {
+	for i, member := range committee.Members {
+		key := member.Key
 		// With a power of 1, rounding would let a liar set the median of the votes' times.
 		validators = append(validators, types.NewValidator(ed25519.PubKey(key[:]), 10))
 		places[string(validators[i].Address)] = i

@@ -79,7 +79,7 @@ func New(c Config) *Log {
 		applied: c.Applied, answers: flow.Limit{PerSecond: answerRate, Burst: 2 * maxFetchBytes},
 	}
 	l.tempo.voting = make([]time.Duration, n)
-	l.me = slices.Index(c.Committee.Members, c.Key.Public())
+	l.me = slices.IndexFunc(c.Committee.Members, func(m protocol.Member) bool { return m.Key == c.Key.Public() })
 	l.chain = openChain(&c.Committee, c.Store)
 	return l
 }

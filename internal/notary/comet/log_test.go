@@ -13,6 +13,7 @@ import (
 	"github.com/cometbft/cometbft/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
+	"example.com/relay/lab/firms"
 	"example.com/relay/lab/memstore"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -54,9 +55,9 @@ func (c *committee) seatOf(log int) int { return min(log, len(c.keys)-1) }
 func (c *committee) start(i int) {
 	config := Config{Key: c.keys[c.seatOf(i)], Store: c.disks[i], Pruned: func() {}, Failed: func(err error) { c.t.Error(err) }}
 	for _, key := range c.keys {
-		config.Committee.Members = append(config.Committee.Members, key.Public())
+		config.Committee.Members = append(config.Committee.Members, firms.Member(key.Public()))
 	}
-	config.Committee.Generation = c.generation
+	config.Committee.Founded = protocol.Instant(c.generation)
 	var log *Log
 	config.Send = func(to int, packet []byte) {
 		c.mu.Lock()

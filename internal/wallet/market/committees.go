@@ -19,7 +19,7 @@ type committees struct {
 	ordered  []running          // The same, in order of ID. Nil when they or our trust have changed.
 	// records has every committee that our ledger knows, trusted or not: a
 	// receipt must outlast a change of trust.
-	records    map[protocol.CommitteeID]*protocol.Committee
+	records    map[protocol.CommitteeID]*protocol.Charter
 	demands    flow.Recent[uint64, demand] // By members.
 	founding   map[protocol.CommitteeID]*founding
 	provided   bool             // It needs no committee founded ahead.
@@ -32,7 +32,7 @@ type committees struct {
 // Record takes the charters that our ledger has shown.
 func (m *Market) Record(charters []protocol.Charter) {
 	for _, c := range charters {
-		m.records[c.Committee.ID()] = &c.Committee
+		m.records[c.Committee.ID()] = &c
 		m.charters.Add(c, m.listing.Trust)
 		m.ordered = nil
 	}
@@ -48,11 +48,11 @@ func (m *Market) running() []running {
 }
 
 func (m *Market) membersOf(c *protocol.Committee) route.Club {
-	return route.ClubOf(protocol.Trust{Notaries: c.Members, F: c.F()}, m.listing.Trust.Notaries)
+	return route.ClubOf(protocol.Trust{Notaries: c.Identities(), F: c.F()}, m.listing.Trust.Notaries)
 }
 
 // Recorded returns a committee that our ledger knows, or nil.
-func (m *Market) Recorded(id protocol.CommitteeID) *protocol.Committee { return m.records[id] }
+func (m *Market) Recorded(id protocol.CommitteeID) *protocol.Charter { return m.records[id] }
 
 // Charter returns the latest charter of a committee that we have trusted, or nil.
 func (m *Market) Charter(id protocol.CommitteeID) *protocol.Charter { return m.charters[id] }
@@ -156,11 +156,11 @@ func (m *Market) foundAhead() {
 
 func (m *Market) committeeOf(members []*Peer) (c protocol.Committee) {
 	for _, member := range members {
-		c.Members = append(c.Members, member.Key)
+		c.Members = append(c.Members, member.Seat(m.now))
 	}
-	slices.SortFunc(c.Members, protocol.PublicKey.Compare)
+	slices.SortFunc(c.Members, protocol.Member.Compare)
 	for old := m.charters[c.ID()]; old != nil && old.Until < m.now.Add(customer.MaxDeadline); old = m.charters[c.ID()] {
-		c.Generation++ // That one has stopped renewing.
+		c.Founded = c.Founded.Add(time.Hour) // That one has stopped renewing.
 	}
 	return c
 }

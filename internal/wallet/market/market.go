@@ -40,7 +40,7 @@ type Market struct {
 // New starts watching every connector, wallet and trusted notary.
 func New(c *config.Node, out *node.Outbox, now protocol.Instant) *Market {
 	m := &Market{config: c, home: c.Network.Ledger(c.Self().Ledger), out: out, now: now, started: now, listings: newListings()}
-	m.charters, m.records = protocol.Chartered{}, map[protocol.CommitteeID]*protocol.Committee{}
+	m.charters, m.records = protocol.Chartered{}, map[protocol.CommitteeID]*protocol.Charter{}
 	m.meter = delay.NewMeter(c.Key.Secret("echoes", &now), out)
 	m.timings.parties, m.demands.Size = map[party]*timing{}, 64
 	m.list(c.Trust.Keys())
@@ -188,7 +188,7 @@ func (m *Market) survey() {
 	}
 	m.notaries = make([]*Peer, len(m.listing.Trust.Notaries))
 	for i, key := range m.listing.Trust.Notaries {
-		if member := network.Holder(key); member != nil && member.Role == config.Notary {
+		if member := network.Identified(key); member != nil && member.Role == config.Notary {
 			m.notaries[i] = meet(member)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/internal/wallet/wallettest"
+	"example.com/relay/lab/firms"
 	"example.com/relay/protocol"
 )
 
@@ -123,7 +124,7 @@ func TestAPeerThatIsLostJustAfterTheStartStopsNothing(t *testing.T) {
 
 func TestNoCommitteeIsReplacedWhileLinksAreStillComing(t *testing.T) {
 	c := wallettest.New(t)
-	four := protocol.Committee{Members: []protocol.PublicKey{wallettest.Key("N").Public(), {1}, {2}, {3}}}
+	four := protocol.Committee{Members: firms.Members([]protocol.PublicKey{wallettest.Key("N").Public(), {1}, {2}, {3}}...)}
 	c.Market.Charters()[four.ID()] = &protocol.Charter{Committee: four}
 	slowStart := clock.Add(3 * market.FoundingTime)
 	if c.Step(slowStart, "N", &protocol.Charters{}); !c.Market.AwaitsQuorum() {

@@ -397,8 +397,8 @@ func (r *Receiver) decide(o *offer, accept bool, orElse protocol.Refusal) {
 // passes it on to the others, so as a rule their own copies can wait for company.
 func (r *Receiver) submit(o *offer) {
 	r.submits.Charge(r.now, "", 1)
-	for i, key := range r.market.Charter(o.terms.Committee).Committee.Members {
-		member := r.config.Network.Holder(key)
+	for i, key := range r.market.Charter(o.terms.Committee).Committee.Identities() {
+		member := r.config.Network.Identified(key)
 		if member == nil {
 			continue
 		}

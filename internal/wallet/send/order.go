@@ -108,7 +108,8 @@ type note struct {
 	MaxLock  time.Duration
 	Nonce    protocol.Hash
 	Hops     []protocol.Hop
-	Tidy     mark // Every refund up to here, of any payment, had its sequel.
+	Grant    protocol.Grant // Of the receiver's key, for the receipt. Its firm may drop it from the directory.
+	Tidy     mark           // Every refund up to here, of any payment, had its sequel.
 	// A voided slot ends a payment. Its note says why, and names the last attempt.
 	Failure failure
 	Last    protocol.PaymentID
@@ -120,7 +121,7 @@ const noteFormat = 3
 func (n *note) Code(c *wire.Coder) {
 	format := uint8(noteFormat)
 	wire.Enum(c, &format, noteFormat)
-	c.Fields(&n.Order, &n.Mode, &n.Deadline, &n.Nonce, wire.List(&n.Hops), &n.Failure.Refusal)
+	c.Fields(&n.Order, &n.Mode, &n.Deadline, &n.Nonce, wire.List(&n.Hops), &n.Grant, &n.Failure.Refusal)
 	if n.Failure.Refusal != protocol.OK {
 		c.Fields(&n.Failure.By, &n.Last)
 	}

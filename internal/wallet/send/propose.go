@@ -81,7 +81,8 @@ func (s *Sender) propose(p *payment) {
 	p.rounds++
 	p.invited = 0
 	details := s.details(&p.note)
-	terms := protocol.Terms{Mode: p.Mode, Deadline: p.Deadline, Receiver: plan.Receiver.Key, Details: details.Digest()}
+	p.Grant = plan.Receiver.SigningGrant(p.Deadline)
+	terms := protocol.Terms{Mode: p.Mode, Deadline: p.Deadline, Receiver: p.Grant.Key.Value, Details: details.Digest()}
 	if plan.Charter != nil {
 		terms.Committee = plan.Charter.Committee.ID()
 	}

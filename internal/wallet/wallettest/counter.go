@@ -11,6 +11,7 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/market"
+	"example.com/relay/lab/firms"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -22,7 +23,7 @@ const Clock protocol.Instant = 1e15
 func Key(name string) protocol.PrivateKey { return protocol.KeyFromSeed(protocol.KeyOf(name)) }
 
 // Committee has the notary N alone.
-var Committee = protocol.Committee{Members: []protocol.PublicKey{Key("N").Public()}}
+var Committee = protocol.Committee{Members: firms.Members(Key("N").Public())}
 
 // A Part is a sender or a receiver.
 type Part interface {
@@ -201,7 +202,7 @@ func Requests[T any](c *Counter) map[uint64]T {
 func Charter(until protocol.Instant) *protocol.Charter {
 	vote := func(h protocol.Hash) []protocol.Vote { return []protocol.Vote{{Signature: Key("N").Sign(h)}} }
 	id := Committee.ID()
-	return &protocol.Charter{Committee: Committee, Founders: vote(id.Founding()), Until: until, Renewers: vote(id.Renewal(until))}
+	return &protocol.Charter{Committee: Committee, Grants: firms.Grants(Key("N")), Founders: vote(id.Founding()), Until: until, Renewers: vote(id.Renewal(until))}
 }
 
 // Signed is a connector's listing of one pair, from A to B.
