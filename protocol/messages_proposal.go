@@ -135,9 +135,11 @@ type Answer struct {
 	// Share is the part of Room that a newcomer could have, with the same
 	// destination and deadline. It does not depend on who this payment's parties are.
 	Share Amount
+	// Standing, from a receiver's wallet, says that the account accepts automatically, so the payment may be prompt.
+	Standing bool
 }
 
-func (m *Answer) Code(c *wire.Coder) { c.Fields(&m.Tag, &m.Refusal, &m.Room, &m.Share) }
+func (m *Answer) Code(c *wire.Coder) { c.Fields(&m.Tag, &m.Refusal, &m.Room, &m.Share, &m.Standing) }
 
 // Release tells a connector that a proposal it agreed to will not go ahead.
 type Release struct {

@@ -150,7 +150,7 @@ func (a *auditor) readReceiver(x *history.Exchange) {
 	switch {
 	case x.Kind == history.Accept || x.Kind == history.Decline:
 		signs := x.Kind == history.Accept
-		if row.Action == workload.Never || signs != row.Action.Signs() || o.at == 0 || x.At < row.Due(a.Zero, o.at) {
+		if row.Action == workload.Never || row.Action == workload.Unasked || signs != row.Action.Signs() || o.at == 0 || x.At < row.Due(a.Zero, o.at) {
 			a.breaches.add(DriverStrayed, "row %d: the receiver sent %s early, or against its action", x.Row, x.Kind)
 		}
 		if signs {

@@ -140,6 +140,9 @@ func (p *payment) receipt(first *step) protocol.Instant {
 
 // signed returns when the receiver let go of its signature for some terms.
 func (p *payment) signed(terms *condition) protocol.Instant {
+	if p.Action == workload.Unasked {
+		return p.start // Its consent was standing, and only its wallet knows when it signed.
+	}
 	if o := p.a.offer(p.number, terms.id); o != nil && o.accepted != 0 {
 		return o.accepted
 	}

@@ -12,10 +12,14 @@ import (
 	"path/filepath"
 	"reflect"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"example.com/relay/internal/local"
+	"example.com/relay/internal/wallet/api"
 	"example.com/relay/lab/audit"
 	"example.com/relay/lab/history"
 	"example.com/relay/lab/workload"
@@ -108,6 +112,9 @@ func (r *run) prepare(folder string) (err error) {
 			return err
 		}
 	}
+	if r.Net != "" && slices.ContainsFunc(r.Rows, func(row workload.Row) bool { return row.Action == workload.Unasked }) {
+		return errors.New("receivers cannot be made automatic in a network that was started elsewhere")
+	}
 	if r.Net != "" {
 		if r.network, err = local.Open(r.Net); err != nil {
 			return err
@@ -166,11 +173,29 @@ func (r *run) start(ctx context.Context) (err error) {
 		defer r.mu.Unlock()
 		r.report.Crashes = append(r.report.Crashes, err.Error())
 	})
-	if err := r.injector.Prepare(r.network); err != nil {
+	if err := errors.Join(r.injector.Prepare(r.network), r.chooseAutoAccept()); err != nil {
 		return err
 	}
 	r.say("Starting %d processes.", len(r.Network.Nodes()))
 	return r.network.Up(ctx)
+}
+
+// chooseAutoAccept gives each wallet its customers' choices before it starts. Thousands of calls to its API would take minutes.
+func (r *run) chooseAutoAccept() (err error) {
+	choices := map[string]map[string]bool{}
+	for customer, automatic := range r.Automatic {
+		wallet := local.Wallet(r.Ledger(customer).ID)
+		if automatic && choices[wallet] == nil {
+			choices[wallet] = map[string]bool{}
+		}
+		if automatic {
+			choices[wallet][customer.Account()] = true
+		}
+	}
+	for wallet, accounts := range choices {
+		err = errors.Join(err, api.WriteChoices(vfs.Default, r.network.Path(wallet, local.DataFolder), accounts))
+	}
+	return err
 }
 
 // cleanUp stops the nodes, and leaves their configurations and logs.

@@ -106,7 +106,7 @@ func (c *customers) hear(text []byte, cursor *uint64) error {
 // again, but waited for only once. The caller holds mu.
 func (c *customers) answer(i int, offer string, seen protocol.Instant) {
 	row := &c.Rows[i]
-	if row.Action == workload.Never {
+	if row.Action == workload.Never || row.Action == workload.Unasked {
 		return
 	}
 	if it := c.offers[offer]; it != nil {

@@ -32,6 +32,7 @@ const (
 // The cheats that each kind of node has.
 var (
 	OfConnectors = []How{Stall, Withhold, Underpay, Tamper, Forge}
+	OfWallets    = []How{Stall}
 	OfNotaries   = []How{Silent, Lie, Equivocate, Censor}
 )
 

@@ -119,6 +119,8 @@ func (a *agent) wrap(core node.Core) node.Core {
 	switch a.config.Self().Role {
 	case config.Connector:
 		return cheats.Connector(core, a.config, a.will())
+	case config.Wallet:
+		return cheats.Wallet(core, a.will())
 	case config.Notary:
 		return cheats.Notary(core, a.config, a.will())
 	}

@@ -101,7 +101,7 @@ func (s *subject) equip(f *fault) error {
 		}
 		s.gear.Wrap = true
 	case "misbehave":
-		known := map[config.Role][]cheats.How{config.Connector: cheats.OfConnectors, config.Notary: cheats.OfNotaries}[s.Role]
+		known := map[config.Role][]cheats.How{config.Connector: cheats.OfConnectors, config.Notary: cheats.OfNotaries, config.Wallet: cheats.OfWallets}[s.Role]
 		for _, how := range f.How {
 			if !slices.Contains(known, cheats.How(how)) {
 				return fmt.Errorf("%s cannot %q: the cheats of a %s are %v", s.Name, how, s.Role, known)

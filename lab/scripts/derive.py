@@ -169,8 +169,95 @@ def world_books(world):
     generate.distance_marks(world, settle_apart(world, {("room", "annexe"): 1}, commit))
 
 
+def siege(world, count, deadlines_ms):
+    """From 20 s on, new accounts try to keep eight times the thinnest link of each of the busiest corridors locked."""
+    corridors, net, rng = generate.meridian_network(world, "atomic"), world.net, world.rng
+    world.traffic(corridors, world.starts(1), "atomic", act=lambda: ("unasked", 0))
+    for start in world.starts(0.02):
+        source, dest = corridors.draw(rng)
+        world.pay(start, world.customer(source, 0.8), world.outsider(dest, rng.randrange(400)), world.cents(),
+                  "atomic", "slow", ("accept", rng.randint(5_000, 20_000)), 60_000)
+    unasked = [p for p in world.payments if p.action == "unasked"]
+    for p in unasked:
+        p.action = "accept"  # The generator funds only the actions that it knows.
+    world.fund(headroom=2)
+    busiest = [pair for pair, _ in Counter((p.sender[0], p.receiver[0]) for p in unasked).most_common(count)]
+
+    def links(source, dest):
+        path = net.route(source, dest, net.amount(dest, 4_000), "atomic").ledgers
+        return list(zip(path, path[1:]))
+
+    # The hostile wallet is the one whose payments from those senders' wallets cross most of the same links.
+    def ways(wallet):
+        return [pair for pair in busiest[:4] if net.hops(pair[0], wallet, "atomic")]
+    hostile = max((l for l in net.ledgers if not any(l in pair for pair in busiest)),
+                  key=lambda l: sum(len(set(links(pair[0], l)) & set(links(*pair))) for pair in ways(l)))
+    world.event(20, None, "misbehave", f"{hostile}/wallet", how=["stall"])
+
+    def stranger(ledger):
+        net.ledgers[ledger]["customers"] += 1
+        return ledger, net.ledgers[ledger]["customers"] - 1
+
+    def besiege(source, dest, deadline_ms, label):
+        thinnest = min(sum(net.connectors[o.connector]["accounts"][b] for o in net.offers[a, b]) * 100 // net.units[b]
+                       for a, b in links(source, dest))
+        begin, end, mean_cents = world.at(20), world.seconds * 1000, 4_000 * math.exp(0.5)
+        for _ in range(round(8 * thinnest / mean_cents * (end - begin) / deadline_ms)):
+            world.pay(rng.randrange(begin, end), stranger(source), stranger(dest), world.cents(), "atomic", label,
+                      ("never", 0), deadline_ms, hostile=True)
+
+    for deadline_ms in deadlines_ms:
+        for pair in busiest:
+            besiege(*pair, deadline_ms, "griefer")
+    for source in sorted({source for source, _ in ways(hostile)}):
+        besiege(source, hostile, deadlines_ms[0], "griefer-wallet")
+    for p in world.payments:
+        if p.receiver[0] == hostile and not p.hostile:
+            p.label = "betrayed"
+        elif p.label == "honest" and (p.sender[0], p.receiver[0]) in busiest:
+            p.label = "besieged"
+    for label in ("besieged", "honest"):
+        world.mark(label, begin=20, min_percent=99)
+        world.mark(label, begin=20, within_ms=1_000, min_percent=95)
+    world.mark("slow", end=20, min_percent=95)  # Keeping everything for prompt payments is no defence.
+    world.notes["besieged corridors; hostile wallet"] = busiest, hostile
+
+    def write(folder, write=world.write):
+        for p in unasked:
+            p.action = "unasked"
+        write(folder)
+    world.write = write
+
+
+def fresh(world):
+    """A griefer with endless new accounts besieges four corridors, and a wallet that claims standing consent stalls."""
+    siege(world, 4, [10_000])
+
+
+def fresh_wide(world):
+    """The same on twelve corridors, with both brief and long deadlines."""
+    siege(world, 12, [15_000, 60_000])
+
+
+def rush(world):
+    """The peak hour, while a payroll that its receivers take a second to accept wants twice what a corridor can hold at once."""
+    corridors, net, rng = generate.everyday(world, "atomic"), world.net, world.rng
+    world.fund()
+    source, dest = corridors.pairs[0]
+    path = net.route(source, dest, net.amount(dest, 4_000), "atomic").ledgers
+    thinnest = min(sum(net.connectors[o.connector]["accounts"][b] for o in net.offers[a, b]) * 100 // net.units[b]
+                   for a, b in zip(path, path[1:]))
+    for i in range(200):  # A corridor may hold about a third of a link.
+        world.pay(world.at(10) + rng.randrange(200), world.outsider(source, 0), world.outsider(dest, i), thinnest * 2 // 3 // 200,
+                  "atomic", "payroll", ("accept", 1_000), 15_000, hostile=True)
+    world.mark("payroll", min_percent=99)
+    world.mark("honest", min_percent=99.9)
+    world.mark("honest", begin=5, within_ms=1_000, min_percent=95)
+
+
 generate.main({"flood": (flood, 2_000_000, 210),
                "world-dead": (world_dead, 2_000_000, 300), "world-lying": (world_lying, 2_000_000, 300),
                "world-universal": (world_universal, 2_000_000, 300),
                "world-random": (world_random, 2_000_000, 300), "world-books": (world_books, 2_000_000, 300),
+               "fresh": (fresh, 2_000_000, 50), "fresh-wide": (fresh_wide, 2_000_000, 50), "rush": (rush, 2_000_000, 30),
                "lone": (lone, 14_400, 40), "crowd": (crowd, 15_000_000, 190), "storm": (storm, 2_000_000, 50), "soak": (soak, 2_000_000, 1800)})

@@ -37,10 +37,11 @@ const (
 	AtDeadline Action = "deadline" // Signs ActionMS after the deadline, or at the offer if that is later.
 	Decline    Action = "decline"  // Says no ActionMS after the offer.
 	Never      Action = "never"
+	Unasked    Action = "unasked" // Its account accepts automatically.
 )
 
 // Signs reports whether the receiver ever signs.
-func (a Action) Signs() bool { return a == Accept || a == AtDeadline }
+func (a Action) Signs() bool { return a == Accept || a == AtDeadline || a == Unasked }
 
 // A Row is one payment. Its place in the file is its ID.
 type Row struct {
@@ -82,6 +83,7 @@ func (w *Workload) readRows(file io.Reader) error {
 	if names, err := reader.Read(); err != nil || strings.Join(names, ",") != header {
 		return errors.New("the first line must be " + header)
 	}
+	w.Automatic = map[Customer]bool{}
 	for last := Millis(0); ; {
 		fields, err := reader.Read()
 		if err == io.EOF {
@@ -93,6 +95,10 @@ func (w *Workload) readRows(file io.Reader) error {
 		if err == nil && row.StartMS < last {
 			err = errors.New("rows must be in order of start_ms")
 		}
+		if automatic, met := w.Automatic[row.Receiver]; err == nil && met && automatic != (row.Action == Unasked) {
+			err = errors.New("a receiver's rows must all be unasked, or none")
+		}
+		w.Automatic[row.Receiver] = row.Action == Unasked
 		if err != nil {
 			line, _ := reader.FieldPos(0)
 			return fmt.Errorf("line %d: %w", line, err)
@@ -131,7 +137,7 @@ func (w *Workload) parseRow(fields []string) (row Row, err error) {
 		StartMS: Millis(number(0, 0, longest)), Sender: customer(1), Receiver: customer(2),
 		Amount: protocol.Amount(number(3, 1, most)), MaxCost: protocol.Amount(number(4, 0, most)),
 		Mode: client.Mode(word(5, "atomic", "universal", "auto")), DeadlineMS: Millis(number(6, 0, longest)),
-		Action: Action(word(7, "accept", "deadline", "decline", "never")), ActionMS: Millis(number(8, -longest, longest)),
+		Action: Action(word(7, "accept", "deadline", "decline", "never", "unasked")), ActionMS: Millis(number(8, -longest, longest)),
 		Class: word(9), MinHops: int(number(10, 0, 1<<16)),
 	}
 	if row.ActionMS < 0 && row.Action != AtDeadline {

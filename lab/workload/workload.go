@@ -32,6 +32,7 @@ type Workload struct {
 	Rows    []Row
 	Events  []Event
 	Marks
+	Automatic map[Customer]bool // Whether each receiver accepts automatically.
 
 	ledgers map[string]int32
 }

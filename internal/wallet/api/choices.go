@@ -51,3 +51,9 @@ func (c *choices) save(account string, on bool) error {
 	c.AutoAccept = next.AutoAccept
 	return nil
 }
+
+// WriteChoices sets which accounts accept automatically, in the data folder of a wallet that is not running.
+func WriteChoices(disk vfs.FS, dir string, autoAccept map[string]bool) error {
+	data, _ := json.Marshal(&choices{Format: 1, AutoAccept: autoAccept})
+	return errors.Join(disk.MkdirAll(dir, 0o700), files.Replace(disk, disk.PathJoin(dir, choicesFile), data))
+}
