@@ -100,9 +100,11 @@ type Propose struct {
 	Terms Terms
 	In    Hop
 	Leg   Leg
+	// Until, if set, asks the connector to wait that long for the money, instead of giving a refusal that is passing.
+	Until Instant
 }
 
-func (m *Propose) Code(c *wire.Coder) { c.Fields(&m.Tag, &m.Terms, &m.In, &m.Leg) }
+func (m *Propose) Code(c *wire.Coder) { c.Fields(&m.Tag, &m.Terms, &m.In, &m.Leg, &m.Until) }
 
 // An Invitation is the receiver's part in a payment, and the last letter of its route.
 type Invitation struct {
@@ -137,9 +139,13 @@ type Answer struct {
 	Share Amount
 	// Standing, from a receiver's wallet, says that the account accepts automatically, so the payment may be prompt.
 	Standing bool
+	// Passing, from a connector, says that only other payments are in the way, so this one may wait its turn.
+	Passing bool
 }
 
-func (m *Answer) Code(c *wire.Coder) { c.Fields(&m.Tag, &m.Refusal, &m.Room, &m.Share, &m.Standing) }
+func (m *Answer) Code(c *wire.Coder) {
+	c.Fields(&m.Tag, &m.Refusal, &m.Room, &m.Share, &m.Standing, &m.Passing)
+}
 
 // Release tells a connector that a proposal it agreed to will not go ahead.
 type Release struct {

@@ -17,6 +17,7 @@ type account struct {
 	early    liquidity.Early
 	pool     *liquidity.Pool
 	news     news
+	queue    queue
 }
 
 // A hold keeps money aside from a proposal until it is in an escrow.

@@ -54,6 +54,7 @@ type Connector struct {
 	venues   venues
 
 	proposals map[proposalKey]*hold
+	waiters   map[proposalKey]*waiter
 	lapses    node.Timers[*hold]
 	forwards  map[protocol.Hash]*forward // By the key of the onward slot.
 	consents  consents
@@ -70,7 +71,7 @@ func New(c *config.Node, now protocol.Instant) (*Connector, error) {
 		books: newBooks(now), listing: &protocol.Listing{}, watchers: map[string]bool{}, charters: protocol.Chartered{},
 		accounts: map[string]*account{}, forged: flow.Limit{PerSecond: 1, Burst: 1},
 		proposals: map[proposalKey]*hold{}, forwards: map[protocol.Hash]*forward{}, room: newRoom(),
-		consents: consents{given: map[protocol.PaymentID][]*consent{}},
+		consents: consents{given: map[protocol.PaymentID][]*consent{}}, waiters: map[proposalKey]*waiter{},
 	}
 	cn.ledgers = ledgerclient.NewSet(c.Network, &cn.out)
 	if err := cn.Configure(now, c); err != nil {
@@ -108,13 +109,13 @@ func (c *Connector) Step(now protocol.Instant, from string, input any) {
 	case *protocol.Charter:
 		c.addCharter(from, m)
 	case *protocol.Propose:
-		c.out.Send(from, c.propose(from, m))
+		c.propose(from, m)
 	case *protocol.Lock:
 		c.lock(from, m)
 	case *protocol.Remind:
 		c.consents.remind(from, m.Payment)
 	case *protocol.Release:
-		c.forget(proposalKey{from, m.Details, m.Ledger})
+		c.release(proposalKey{from, m.Details, m.Ledger})
 	}
 }
 
@@ -128,6 +129,7 @@ func (c *Connector) addCharter(source string, m *protocol.Charter) {
 // Ready implements node.Core.
 func (c *Connector) Ready(now protocol.Instant) node.Effects {
 	c.now = now
+	c.serveWaiters()
 	c.announceRoom()
 	c.consents.send(c.config.Key, &c.out)
 	c.saveIssued()

@@ -3,6 +3,7 @@ package connector
 import (
 	"time"
 
+	"example.com/relay/internal/connector/liquidity"
 	"example.com/relay/protocol"
 )
 
@@ -19,34 +20,62 @@ type proposalKey struct {
 	ledger  string        // Of the incoming hop: a route may pass through us twice.
 }
 
-func (c *Connector) propose(origin string, m *protocol.Propose) *protocol.Answer {
-	key := proposalKey{origin, m.Terms.Details, m.In.Ledger}
-	c.forget(key) // A wallet proposes again when another part of its route changes.
-	answer := &protocol.Answer{Tag: m.Tag}
-	a, pair := c.accounts[m.Leg.Out.Ledger], c.pair(m.In.Ledger, m.Leg.Out.Ledger)
+// propose answers a proposal, unless it is to wait its turn.
+func (c *Connector) propose(origin string, m *protocol.Propose) {
+	c.release(proposalKey{origin, m.Terms.Details, m.In.Ledger}) // A wallet proposes again when another part of its route changes.
 	request := c.request(origin, &m.Terms, &m.Leg)
-	refusal := c.judge(&m.Terms, m.In, m.Leg.Out, pair, false)
-	if refusal == protocol.OK && !c.room.proposed.Fits(origin, 1) {
-		refusal = protocol.Busy
-	} else if c.stopping {
-		refusal = protocol.Unavailable
-	} else if refusal == protocol.OK && !c.room.fits(placeOf(origin, &m.Leg, escrowSize)) {
-		refusal = protocol.OverLimit
-	}
-	d := c.admit(m.Terms.ID(), m.Leg.Out.Ledger, request, refusal)
-	answer.Refusal = d.refusal
+	d := c.admit(m.Terms.ID(), m.Leg.Out.Ledger, request, c.consider(origin, m))
 	if d.refusal == protocol.OK {
-		h := a.reserve(key, pair, m.Leg.Out, d.Allotment)
-		c.proposals[key], h.lapses = h, c.now.Add(holdTime)
-		h.terms, h.place = m.Terms, placeOf(origin, &m.Leg, 0)
-		c.room.proposed.Take(origin, 1)
-		c.room.take(h.place)
-		c.lapses.Add(h.lapses, h)
+		c.agree(origin, m, d.Allotment)
 	}
-	if a != nil {
+	if m.Until > c.now && c.passing(m, d.refusal) {
+		if c.enqueue(m, request, d.refusal) {
+			return
+		}
+		d.refusal = protocol.Busy
+	}
+	c.answer(origin, m, d)
+}
+
+// consider makes every check of a proposal but that of its share of the money.
+func (c *Connector) consider(origin string, m *protocol.Propose) protocol.Refusal {
+	refusal := c.judge(&m.Terms, m.In, m.Leg.Out, c.pair(m.In.Ledger, m.Leg.Out.Ledger), false)
+	switch {
+	case c.stopping:
+		return protocol.Unavailable
+	case refusal != protocol.OK:
+		return refusal
+	case !c.room.proposed.Fits(origin, 1):
+		return protocol.Busy
+	case !c.room.fits(placeOf(origin, &m.Leg, escrowSize)):
+		return protocol.OverLimit
+	}
+	return protocol.OK
+}
+
+// agree keeps the money aside for a proposal that has been admitted.
+func (c *Connector) agree(origin string, m *protocol.Propose, allotment *liquidity.Allotment) {
+	key, out := proposalKey{origin, m.Terms.Details, m.In.Ledger}, m.Leg.Out
+	h := c.accounts[out.Ledger].reserve(key, c.pair(m.In.Ledger, out.Ledger), out, allotment)
+	c.proposals[key], h.lapses = h, c.now.Add(holdTime)
+	h.terms, h.place = m.Terms, placeOf(origin, &m.Leg, 0)
+	c.room.proposed.Take(origin, 1)
+	c.room.take(h.place)
+	c.lapses.Add(h.lapses, h)
+}
+
+func (c *Connector) answer(origin string, m *protocol.Propose, d admission) {
+	answer := &protocol.Answer{Tag: m.Tag, Refusal: d.refusal, Passing: c.passing(m, d.refusal)}
+	if a := c.accounts[m.Leg.Out.Ledger]; a != nil {
 		answer.Room, answer.Share = roughly(a.free()), roughly(min(d.Share, a.free()))
 	}
-	return answer
+	c.out.Send(origin, answer)
+}
+
+// release ends a proposal, whether it was agreed or is waiting.
+func (c *Connector) release(key proposalKey) {
+	c.forget(key)
+	delete(c.waiters, key)
 }
 
 // take ends a proposal and returns what it had agreed, with the allotment still open.

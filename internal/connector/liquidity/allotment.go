@@ -11,6 +11,7 @@ type Allotment struct {
 	risk          float64
 	since         protocol.Instant
 	onSendersWord bool
+	use           *Use[corridor] // If it is prompt, and locked.
 }
 
 // Adopt counts an escrow that was prepared before we started.
@@ -71,6 +72,9 @@ func (a *Allotment) leave(kind Kind) {
 func (a *Allotment) Lock(now protocol.Instant) {
 	a.leave(Proposals)
 	a.since = now
+	if k := a.keys[Corridor]; k.class == Prompt {
+		a.use = a.pool.prompt.Begin(corridor{k.name, k.to}, a.amount, now.Add(a.pool.limits.Prompt.Duration))
+	}
 }
 
 // End gives the allotment up, and enters the outcome in the records.
@@ -78,6 +82,9 @@ func (a *Allotment) End(now protocol.Instant, executed bool) {
 	locked := a.holdings[Proposals] == nil
 	if executed && a.class() == Prompt && now.Sub(a.since) <= a.pool.limits.Prompt.Duration {
 		a.pool.demand.note(now, a.pool.held[Prompt])
+	}
+	if a.use != nil {
+		a.use.End(now)
 	}
 	a.pool.held[a.class()] -= a.amount
 	for kind := range kinds {

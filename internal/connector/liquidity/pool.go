@@ -23,6 +23,7 @@ type Request struct {
 	Amount           protocol.Amount
 	Wait             time.Duration // How long the receiver may take.
 	Prompt           bool          // The terms say that no customer can delay it.
+	Repeated         bool          // It was refused before, and has waited its turn.
 }
 
 // A Class is how long payments may keep money waiting. Each class has buckets of
@@ -33,7 +34,7 @@ const (
 	Brief Class = iota
 	Long
 	Prompt
-	classes
+	Classes
 )
 
 func (c Class) String() string { return [...]string{"brief", "long", "prompt"}[c] }
@@ -43,7 +44,7 @@ func (p *Pool) Class(now protocol.Instant, r *Request) Class {
 	switch {
 	case r.Wait > p.limits.Brief.Duration:
 		return Long
-	case r.Prompt:
+	case r.Prompt && (p.limits.Off || p.prompt.Allows(now, corridor{r.Origin, r.Destination}, p.money)):
 		return Prompt
 	}
 	return Brief
@@ -116,8 +117,10 @@ type Pool struct {
 	limits   config.Limits
 	holdings map[key]*holding // Bounded by the allotments that are open.
 	spare    []*holding
-	held     [classes]protocol.Amount
+	held     [Classes]protocol.Amount
+	money    protocol.Amount // Free or held, at the last request.
 	demand   demand
+	prompt   Privilege[corridor]
 	records
 }
 
@@ -144,6 +147,7 @@ const maxProposals = 4096
 
 // Admit decides on a request for some of the free money.
 func (p *Pool) Admit(now protocol.Instant, r Request, free protocol.Amount) Decision {
+	p.money = free + p.Held()
 	keys := p.keys(now, &r)
 	free = p.freeFor(now, keys[Everyone].class, free)
 	var held [kinds]holding
@@ -158,7 +162,9 @@ func (p *Pool) Admit(now protocol.Instant, r Request, free protocol.Amount) Deci
 	if !p.limits.Off {
 		d = p.judge(now, &r, &keys, &held, free)
 		if d.Full != kinds {
-			p.asked.add(now, keys[Sender], float64(r.Amount))
+			if !r.Repeated {
+				p.asked.add(now, keys[Sender], float64(r.Amount))
+			}
 			return d
 		}
 	}
@@ -226,6 +232,12 @@ func (p *Pool) Room(now protocol.Instant, origin string, free protocol.Amount) (
 		return max(min(limit-own, 2*limit-p.held[class], free), 0)
 	}
 	return min(room(Brief), room(Long)), room(Prompt)
+}
+
+// Passing reports whether an amount would be admitted if nothing else were held, and so is worth waiting for.
+func (p *Pool) Passing(amount, free protocol.Amount) bool {
+	money := free + p.Held()
+	return amount <= money && (p.limits.Off || amount <= percent(money, p.percentage(Newcomer)))
 }
 
 // Held is what all the open allotments come to.

@@ -270,7 +270,7 @@ func BenchmarkPayment(b *testing.B) {
 		if a.now += 1000; open[i%100] != nil {
 			open[i%100].End(a.now, true)
 		}
-		r := Request{"L03/wallet", "L17", i * 7 % 10_000, i * 13 % 10_000, "C042", 10, 10 * time.Second, false}
+		r := Request{"L03/wallet", "L17", i * 7 % 10_000, i * 13 % 10_000, "C042", 10, 10 * time.Second, false, false}
 		open[i%100] = a.Admit(a.now, r, capital).Allotment
 		open[i%100].Lock(a.now)
 	}

@@ -6,6 +6,10 @@ import (
 	"example.com/relay/protocol"
 )
 
+// A corridor is what answers for a prompt payment that stalls. We cannot tell which of its two wallets is to blame,
+// and need not: a hostile one spoils only the corridors that it is an end of.
+type corridor struct{ origin, destination string }
+
 // The reserve is money that only prompt payments may use. It is headroom times the most that they
 // have lately held, between a quarter and three quarters of the account.
 const (
