@@ -33,6 +33,7 @@ type Listing struct {
 	Issued    Instant
 	Trust     Trust
 	Pairs     []Pair
+	Standing  bool          // All of a wallet's accounts accept automatically, so payments to it may be prompt.
 	Commit    time.Duration // The least that a ledger has lately taken.
 	Delays    []Delay
 	Signature Signature
@@ -42,12 +43,12 @@ type Listing struct {
 const MaxPairs = 256
 
 func (m *Listing) Code(c *wire.Coder) {
-	c.Fields(&m.Issued, &m.Trust, wire.List(&m.Pairs), &m.Commit, wire.List(&m.Delays), &m.Signature)
+	c.Fields(&m.Issued, &m.Trust, wire.List(&m.Pairs), &m.Standing, &m.Commit, wire.List(&m.Delays), &m.Signature)
 }
 
 // Statement is what the lister signs.
 func (m *Listing) Statement() Hash {
-	return Digest("listing", &m.Issued, &m.Trust, wire.List(&m.Pairs), &m.Commit, wire.List(&m.Delays))
+	return Digest("listing", &m.Issued, &m.Trust, wire.List(&m.Pairs), &m.Standing, &m.Commit, wire.List(&m.Delays))
 }
 
 // A Delay is what a lister has seen of a peer.

@@ -60,6 +60,7 @@ const (
 	TooExpensive   Refusal = "too_expensive"
 	LockTooLong    Refusal = "lock_too_long"
 	Declined       Refusal = "declined"
+	NeedsApproval  Refusal = "needs_approval" // The payment is prompt, and its receiver does not accept automatically.
 	Withdrawn      Refusal = "withdrawn"
 	Stalled        Refusal = "stalled"
 	DeadlinePassed Refusal = "deadline_passed"

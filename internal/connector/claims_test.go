@@ -125,8 +125,9 @@ func TestOneOriginCannotTakeEveryPlaceForProposals(t *testing.T) {
 		d.propose(1, 3, 1, protocol.OK)
 	}
 	m := d.propose(1, 3, 1, protocol.Busy)
-	if answer := d.Connector.propose("B/wallet", m); answer.Refusal != protocol.OK {
-		t.Errorf("another origin is answered %q", answer.Refusal)
+	d.Connector.propose("B/wallet", m)
+	if d.step("", nil); d.answer.Refusal != protocol.OK {
+		t.Errorf("another origin is answered %q", d.answer.Refusal)
 	}
 }
 

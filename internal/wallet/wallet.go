@@ -88,6 +88,7 @@ func (w *Wallet) Step(now protocol.Instant, from string, input any) {
 // Ready implements node.Core.
 func (w *Wallet) Ready(now protocol.Instant) node.Effects {
 	w.setTime(now)
+	w.market.ListStanding(w.receiver.AllAutomatic())
 	w.market.ReadListings()
 	w.out.WakeAt(coarse(w.sender.Ready()))
 	w.market.Ready()

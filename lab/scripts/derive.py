@@ -198,19 +198,20 @@ def siege(world, count, deadlines_ms):
         net.ledgers[ledger]["customers"] += 1
         return ledger, net.ledgers[ledger]["customers"] - 1
 
-    def besiege(source, dest, deadline_ms, label):
+    def besiege(source, dest, deadline_ms, label, size=1):
         thinnest = min(sum(net.connectors[o.connector]["accounts"][b] for o in net.offers[a, b]) * 100 // net.units[b]
                        for a, b in links(source, dest))
         begin, end, mean_cents = world.at(20), world.seconds * 1000, 4_000 * math.exp(0.5)
-        for _ in range(round(8 * thinnest / mean_cents * (end - begin) / deadline_ms)):
-            world.pay(rng.randrange(begin, end), stranger(source), stranger(dest), world.cents(), "atomic", label,
+        size *= max(1, 2_000_000 / world.rate)  # A smaller machine gets fewer orders, for as much money.
+        for _ in range(round(8 * thinnest / (size * mean_cents) * (end - begin) / deadline_ms)):
+            world.pay(rng.randrange(begin, end), stranger(source), stranger(dest), round(size * world.cents()), "atomic", label,
                       ("never", 0), deadline_ms, hostile=True)
 
     for deadline_ms in deadlines_ms:
         for pair in busiest:
             besiege(*pair, deadline_ms, "griefer")
     for source in sorted({source for source, _ in ways(hostile)}):
-        besiege(source, hostile, deadlines_ms[0], "griefer-wallet")
+        besiege(source, hostile, deadlines_ms[0], "griefer-wallet", size=4)
     for p in world.payments:
         if p.receiver[0] == hostile and not p.hostile:
             p.label = "betrayed"

@@ -59,6 +59,7 @@ var explanations = map[protocol.Refusal]string{
 	protocol.Unavailable:        "a party that the payment needs cannot be reached",
 	protocol.Busy:               "too many payments are under way; try again shortly",
 	protocol.Declined:           "the receiver declined",
+	protocol.NeedsApproval:      "the receiver has stopped accepting payments automatically",
 	protocol.Withdrawn:          "the payment was stuck on its way, and was called off",
 	protocol.Stalled:            "took its escrow and did not pass the payment on as agreed",
 	protocol.DeadlinePassed:     "the deadline passed without the receiver's signature",

@@ -23,8 +23,9 @@ type listings struct {
 	hearsay flow.Limit // By the wallet that passes them on.
 	waiting []*Peer
 
-	home  *protocol.Hearsay // Our ledger's latest, as we pass it on.
-	stale bool              // Our own lacks some change in a delay.
+	home     *protocol.Hearsay // Our ledger's latest, as we pass it on.
+	stale    bool              // Our own lacks some change in a delay.
+	standing bool              // Every account of ours accepts automatically.
 
 	inquiries flow.Limit       // By the wallet that asks.
 	asked     protocol.Instant // When we last looked for connectors to ask about. Zero if none is unknown.
@@ -89,10 +90,16 @@ func (m *Market) adopt(p *Peer, l *protocol.Listing) bool {
 	return true
 }
 
+// ListStanding has our listing say whether every account accepts automatically.
+func (m *Market) ListStanding(all bool) {
+	m.listings.stale = m.listings.stale || all != m.listings.standing
+	m.listings.standing = all
+}
+
 // relistGap is how long changes in our delays wait for each other, since every wallet checks each listing.
 const relistGap = 500 * time.Millisecond
 
-// relist tells the other wallets when our round trips have changed.
+// relist tells the other wallets when our round trips, or our customers' standing consent, have changed.
 func (m *Market) relist() {
 	m.listings.stale = m.meter.Changed() || m.listings.stale
 	if !m.listings.stale {

@@ -49,7 +49,7 @@ func New(c *config.Node, out *node.Outbox, now protocol.Instant) *Market {
 }
 
 func (m *Market) list(trust protocol.Trust) {
-	m.listing = &protocol.Listing{Issued: m.now, Trust: trust, Delays: m.meter.Delays()}
+	m.listing = &protocol.Listing{Issued: m.now, Trust: trust, Standing: m.listings.standing, Delays: m.meter.Delays()}
 	m.listings.stale = false
 	m.redraw()
 	m.listing.Signature = m.config.Key.Sign(m.listing.Statement())

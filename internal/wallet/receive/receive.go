@@ -63,6 +63,7 @@ type Receiver struct {
 	origins    origins
 	ahead      ahead
 	autoAccept map[string]bool // The customers who have chosen.
+	optedOut   bool            // One has chosen to be asked. It stays so, or a customer could have us list again and again.
 	ended      map[client.State]uint64
 }
 
@@ -143,7 +144,10 @@ func (o *offer) party() ledgerclient.Party {
 }
 
 func (r *Receiver) invited(from *market.Peer, m *protocol.Invite) {
-	answer := func(refusal protocol.Refusal) { r.out.Send(from.Name, &protocol.Answer{Tag: m.Tag, Refusal: refusal}) }
+	answer := func(refusal protocol.Refusal) {
+		standing := refusal == protocol.OK && r.AutoAccepts(m.Details.Receiver.Account)
+		r.out.Send(from.Name, &protocol.Answer{Tag: m.Tag, Refusal: refusal, Standing: standing})
+	}
 	origin, sender := r.origins.of(from.Name), m.Details.Sender.Account
 	switch refusal := r.acceptable(from.Name, &m.Terms, &m.Details, m.Expiry); {
 	case refusal != protocol.OK:
@@ -266,8 +270,18 @@ func (r *Receiver) arrived(e *protocol.Escrow, in *protocol.Invitation, id proto
 
 func (r *Receiver) makeOffer(o *offer) {
 	r.remindAfter(arrivalTime, o)
+	automatic := r.AutoAccepts(o.escrow.Payee)
+	if o.terms.Prompt && !automatic {
+		// Connectors have let it use their reserve on the word that no customer can hold it up.
+		r.inTurn(o, func() {
+			if o.answer == nil {
+				r.decide(o, false, protocol.NeedsApproval)
+			}
+		})
+		return
+	}
 	r.home.Announce(o.escrow, r.incoming(o.escrow, &o.Invitation))
-	if r.AutoAccepts(o.escrow.Payee) && (r.NeverAutoAccept == nil || !r.NeverAutoAccept(o.Details.Memo)) {
+	if automatic && (r.NeverAutoAccept == nil || !r.NeverAutoAccept(o.Details.Memo)) {
 		r.inTurn(o, func() { r.acceptUnasked(o) })
 	} else {
 		r.listOffer(o)
@@ -289,7 +303,13 @@ func (r *Receiver) AutoAccepts(account string) bool {
 }
 
 // SetAutoAccept records a customer's choice for future offers.
-func (r *Receiver) SetAutoAccept(account string, on bool) { r.autoAccept[account] = on }
+func (r *Receiver) SetAutoAccept(account string, on bool) {
+	r.autoAccept[account] = on
+	r.optedOut = r.optedOut || !on
+}
+
+// AllAutomatic reports whether no customer's offers wait for its answer.
+func (r *Receiver) AllAutomatic() bool { return r.config.Wallet.AutoAccept && !r.optedOut }
 
 // Offers lists the incoming payments that have no answer yet, oldest first: those to
 // one address, or all if it is empty. A customer's call must not cost a look at everyone's.
