@@ -42,10 +42,10 @@ func (c Class) String() string { return [...]string{"brief", "long", "prompt"}[c
 // Class is the class in which a request would be counted now.
 func (p *Pool) Class(now protocol.Instant, r *Request) Class {
 	switch {
+	case r.Prompt && r.Wait <= promptBriefs*p.limits.Brief.Duration && p.prompt.Allows(now, corridor{r.Origin, r.Destination}, p.money):
+		return Prompt
 	case r.Wait > p.limits.Brief.Duration:
 		return Long
-	case r.Prompt && (p.limits.Off || p.prompt.Allows(now, corridor{r.Origin, r.Destination}, p.money)):
-		return Prompt
 	}
 	return Brief
 }

@@ -10,6 +10,10 @@ import (
 // and need not: a hostile one spoils only the corridors that it is an end of.
 type corridor struct{ origin, destination string }
 
+// A prompt payment's deadline may be this many times the brief limit, which covers an order's default.
+// A wallet that stalls holds the money for that long once, before it loses the privilege.
+const promptBriefs = 3
+
 // The reserve is money that only prompt payments may use. It is headroom times the most that they
 // have lately held, between a quarter and three quarters of the account.
 const (
