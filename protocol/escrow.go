@@ -1,7 +1,9 @@
 package protocol
 
 import (
+	"regexp"
 	"slices"
+	"strconv"
 
 	"example.com/relay/protocol/wire"
 )
@@ -28,15 +30,33 @@ func (id *EscrowID) UnmarshalText(text []byte) error { return unhex(id[:], text)
 // A sender's key is the digest of its idempotency key, and each attempt needs
 // the one before it refunded or voided. A connector's key comes from its incoming escrow's ID.
 type Slot struct {
-	Payer   string `json:"payer"`
-	Key     Hash   `json:"key"`
-	Attempt int    `json:"attempt"`
+	Payer   string  `json:"payer"`
+	Key     Hash    `json:"key"`
+	Time    Instant `json:"time,omitempty"` // The idempotency key's own, if it has one.
+	Attempt int     `json:"attempt"`
 }
 
-func (s *Slot) Code(c *wire.Coder) { c.Fields(&s.Payer, &s.Key, &s.Attempt) }
+func (s *Slot) Code(c *wire.Coder) { c.Fields(&s.Payer, &s.Key, &s.Time, &s.Attempt) }
 
 // KeyOf turns a sender's idempotency key into the key of its slots.
 func KeyOf(key string) Hash { return Digest("key", &key) }
+
+// SlotOf returns a sender's first slot for an idempotency key.
+func SlotOf(payer, key string) Slot { return Slot{Payer: payer, Key: KeyOf(key), Time: timeOf(key)} }
+
+var uuid7 = regexp.MustCompile(`^[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}$`)
+
+// timeOf is zero unless the key is a UUIDv7 in lower case.
+func timeOf(key string) Instant {
+	if !uuid7.MatchString(key) {
+		return 0
+	}
+	ms, _ := strconv.ParseInt(key[:8]+key[9:13], 16, 64) // They are 12 hex digits.
+	return Instant(ms * 1000)
+}
+
+// Find asks for the latest attempt under the slot's key.
+func (s Slot) Find() *Find { return &Find{Payer: s.Payer, Key: s.Key, Time: s.Time} }
 
 // On returns the ID of the escrow in this slot of a ledger.
 func (s Slot) On(ledger string) EscrowID { return EscrowID(Digest("escrow", &ledger, &s)) }

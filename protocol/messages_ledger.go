@@ -222,9 +222,10 @@ func (m *Balance) Code(c *wire.Coder) { c.Fields(&m.Account, &m.Available, &m.He
 type Find struct {
 	Payer string
 	Key   Hash
+	Time  Instant
 }
 
-func (m *Find) Code(c *wire.Coder) { c.Fields(&m.Payer, &m.Key) }
+func (m *Find) Code(c *wire.Coder) { c.Fields(&m.Payer, &m.Key, &m.Time) }
 
 // Probe reads a Sighting of the escrow in one slot. Any member may ask, but
 // learns only of a payment whose ID it knows.

@@ -49,13 +49,14 @@ type Terms struct {
 	Deadline  Instant     `json:"deadline"`
 	Receiver  PublicKey   `json:"receiver"`
 	Details   Hash        `json:"details"`           // The digest of the Details.
+	Parties   Hash        `json:"parties,omitzero"`  // The digest of the party data, if there is any.
 	Consents  Hash        `json:"consents,omitzero"` // The digest of the requirements, if any connector may lock early.
 	// Prompt says that no customer can delay the payment: the receiver's wallet accepts it unasked, or declines at once.
 	Prompt bool `json:"prompt,omitempty"`
 }
 
 func (t *Terms) Code(c *wire.Coder) {
-	c.Fields(&t.Mode, &t.Committee, &t.Deadline, &t.Receiver, &t.Details, &t.Consents, &t.Prompt)
+	c.Fields(&t.Mode, &t.Committee, &t.Deadline, &t.Receiver, &t.Details, &t.Parties, &t.Consents, &t.Prompt)
 }
 
 // ID names the payment.
@@ -78,14 +79,17 @@ const MaxMemo = 256
 
 // Details are the private part of a payment, known to its two ends.
 type Details struct {
-	Sender   Address `json:"sender"`
-	Receiver Address `json:"receiver"`
-	Amount   Amount  `json:"amount"`
-	Memo     string  `json:"memo,omitempty"`
-	Nonce    Hash    `json:"nonce"` // Keeps the digest from being guessed.
+	Sender   Address   `json:"sender"`
+	Receiver Address   `json:"receiver"`
+	Amount   Amount    `json:"amount"`
+	Memo     string    `json:"memo,omitempty"`
+	Nonce    Hash      `json:"nonce"`            // Keeps the digest from being guessed.
+	Returns  PaymentID `json:"returns,omitzero"` // The payment that this one sends back, if any.
 }
 
-func (d *Details) Code(c *wire.Coder) { c.Fields(&d.Sender, &d.Receiver, &d.Amount, &d.Memo, &d.Nonce) }
+func (d *Details) Code(c *wire.Coder) {
+	c.Fields(&d.Sender, &d.Receiver, &d.Amount, &d.Memo, &d.Nonce, &d.Returns)
+}
 
 // Digest is what the Terms hold of the details.
 func (d *Details) Digest() Hash { return Digest("details", d) }

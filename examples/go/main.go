@@ -4,7 +4,6 @@ package main
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 	"log"
 	"os"
@@ -17,7 +16,7 @@ func main() {
 	sender := client.New(os.Getenv("SENDER_WALLET"), os.Getenv("SENDER_TOKEN"))
 	receiver := client.New(os.Getenv("RECEIVER_WALLET"), os.Getenv("RECEIVER_TOKEN"))
 	order := client.Order{
-		Key: rand.Text(), Sender: os.Getenv("SENDER"), Receiver: os.Getenv("RECEIVER"), Amount: 1200, Memo: "invoice 17",
+		Key: client.NewKey(), Sender: os.Getenv("SENDER"), Receiver: os.Getenv("RECEIVER"), Amount: 1200, Memo: "invoice 17",
 	}
 
 	check(receiver.SetAutoAccept(ctx, order.Receiver, false))

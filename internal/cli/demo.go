@@ -196,7 +196,7 @@ func (d *demo) revive() error {
 
 func demoOrder(mode client.Mode, amount int64, within time.Duration) client.Order {
 	return client.Order{
-		Key: newKey(), Sender: demoSender, Receiver: demoReceiver, Amount: amount, Mode: mode, Deadline: time.Now().Add(within),
+		Key: client.NewKey(), Sender: demoSender, Receiver: demoReceiver, Amount: amount, Mode: mode, Deadline: time.Now().Add(within),
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/local"
@@ -145,8 +146,8 @@ func (o *operator) move(verb, from, to string, words []string) error {
 	if err != nil {
 		return err
 	}
-	o.key = cmp.Or(o.key, newKey())
-	slot := protocol.Slot{Payer: from, Key: protocol.KeyOf(o.key)}
+	o.key = cmp.Or(o.key, client.NewKey())
+	slot := protocol.SlotOf(from, o.key)
 	if err := o.do(&protocol.Transfer{Slot: slot, Payee: to, Amount: protocol.Amount(amount)}); err != nil {
 		return err
 	}

@@ -3,11 +3,9 @@ package cli
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -103,7 +101,7 @@ func payCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		o.Key, o.Memo = cmp.Or(key, newKey()), memo
+		o.Key, o.Memo = cmp.Or(key, client.NewKey()), memo
 		p, err := s.start(wallet, o)
 		if err == nil && !noWait {
 			p, err = s.finish(wallet, p)
@@ -125,8 +123,6 @@ func payCommand() *cobra.Command {
 		return nil
 	})
 }
-
-func newKey() string { return "pay-" + strings.ToLower(rand.Text()[:10]) }
 
 // start hands an order to its wallet, with a limit on its cost if it has none.
 func (s *session) start(wallet *client.Client, o client.Order) (client.Payment, error) {

@@ -127,7 +127,7 @@ func (l *leader) read(c *caller, request wire.Value, now protocol.Instant, work 
 		if refusal := c.mayRead(m.Payer, l.book); refusal != protocol.OK {
 			return nil, refusal
 		}
-		if e := l.book.Latest(m.Payer, m.Key); e != nil {
+		if e := l.book.Latest(m); e != nil {
 			*work += e.Attempt
 			return new(c.view(e, l.book)), protocol.OK
 		}

@@ -103,7 +103,7 @@ func (a *auditor) asksFor(o *client.Order, i int) bool {
 	row := &a.Rows[i]
 	from, _ := a.Customer(o.Sender)
 	to, _ := a.Customer(o.Receiver)
-	return o.Key == workload.Key(i) && from == row.Sender && to == row.Receiver &&
+	return o.Key == workload.Key(i, row.StartMS.After(a.Zero)) && from == row.Sender && to == row.Receiver &&
 		o.Amount == int64(row.Amount) && o.MaxCost == int64(row.MaxCost) &&
 		(o.Mode == row.Mode || row.Mode == client.Auto) && protocol.InstantOf(o.Deadline) == row.Deadline(a.Zero)
 }
@@ -117,7 +117,7 @@ func (a *auditor) readReceipt(i int, at protocol.Instant, text []byte) {
 	}
 	want := protocol.Details{
 		Sender: a.Address(row.Sender), Receiver: a.Address(row.Receiver), Amount: row.Amount,
-		Memo: workload.Key(i), Nonce: r.Details.Nonce,
+		Memo: workload.Memo(i), Nonce: r.Details.Nonce,
 	}
 	terms, signature := a.note(&r.Terms, protocol.Prepared, &r.Signature)
 	verdict := protocol.Verdict{Payment: terms.id, Execute: true, Signature: r.Signature}

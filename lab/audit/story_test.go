@@ -114,16 +114,16 @@ func (s *story) tell(ms, row int, p client.Payment) {
 }
 
 func (s *story) order(row int, mode protocol.Mode) {
-	name := workload.Key(row)
+	name := workload.Memo(row)
 	s.say(1000*row, history.Exchange{Kind: history.Order, Row: row, Order: &client.Order{
-		Key: name, Memo: name, Sender: "L00:" + name, Receiver: "L02:" + name, Amount: 100, MaxCost: 150,
+		Key: workload.Key(row, at(1000*row)), Memo: name, Sender: "L00:" + name, Receiver: "L02:" + name, Amount: 100, MaxCost: 150,
 		Mode: client.Mode(mode.String()), Deadline: at(1000*row + 2000).Time(),
 	}})
 }
 
 // pay adds an attempt. If nobody waits, its last hop settles after 70 ms and the receipt comes after 60.
 func (s *story) pay(a attempt) {
-	name, ms := workload.Key(a.row), 1000*a.row+a.begins
+	name, ms := workload.Memo(a.row), 1000*a.row+a.begins
 	details := protocol.Details{Sender: protocol.Address{Ledger: "L00", Account: name}, Receiver: protocol.Address{Ledger: "L02", Account: name}, Amount: 100, Memo: name}
 	details.Nonce[0] = byte(a.number)
 	terms := protocol.Terms{Mode: a.mode, Deadline: at(1000*a.row + 2000), Receiver: key("L02/wallet").Public(), Details: details.Digest()}
@@ -136,7 +136,8 @@ func (s *story) pay(a attempt) {
 	id, signature := terms.ID(), key("L02/wallet").Sign(terms.ID().Acceptance())
 	s.order(a.row, a.mode)
 
-	slot := protocol.Slot{Payer: name, Key: protocol.KeyOf(name), Attempt: a.number}
+	slot := protocol.SlotOf(name, workload.Key(a.row, at(1000*a.row)))
+	slot.Attempt = a.number
 	var e *escrow
 	for i, hop := range []protocol.Hop{{Ledger: "L00", Payee: "C000", Amount: 150}, {Ledger: "L01", Payee: "C001", Amount: 111}, {Ledger: "L02", Payee: name, Amount: 100}} {
 		e = &escrow{ledger: hop.Ledger, row: a.row}

@@ -81,7 +81,7 @@ func (c *customers) play(ctx context.Context, zero protocol.Instant) {
 		}
 		c.started.Add(1)
 		order := client.Order{
-			Key: workload.Key(i), Memo: workload.Key(i),
+			Key: workload.Key(i, row.StartMS.After(zero)), Memo: workload.Memo(i),
 			Sender: c.Address(row.Sender).String(), Receiver: c.Address(row.Receiver).String(),
 			Amount: int64(row.Amount), MaxCost: int64(row.MaxCost), Mode: row.Mode, Deadline: row.Deadline(zero).Time(),
 		}

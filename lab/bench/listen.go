@@ -75,11 +75,11 @@ func (c *customers) hear(text []byte, cursor *uint64) error {
 		return err
 	}
 	*cursor = max(*cursor, event.Cursor)
-	p, name := &event.Payment, event.Payment.Key
-	if p.Incoming || name == "" {
-		name = p.Memo
+	p := &event.Payment
+	row, err := strconv.Atoi(p.Memo)
+	if !p.Incoming && p.Key != "" {
+		row, err = workload.RowOf(p.Key)
 	}
-	row, err := strconv.Atoi(name)
 	if err != nil || row < 0 || row >= len(c.Rows) {
 		row = history.NoRow
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // Format is the version of the history's files.
-const Format = 1
+const Format = 2
 
 // The parts of a history, relative to its folder.
 const (

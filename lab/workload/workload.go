@@ -3,6 +3,7 @@
 package workload
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -118,8 +119,22 @@ func (w *Workload) Address(c Customer) protocol.Address {
 	return protocol.Address{Ledger: w.Ledger(c).ID, Account: c.Account()}
 }
 
-// Key is a row's idempotency key. It is also its memo, by which the receiver knows it.
-func Key(row int) string { return strconv.Itoa(row) }
+// Memo is a row's memo, by which the receiver knows it.
+func Memo(row int) string { return strconv.Itoa(row) }
+
+// Key is the idempotency key of a row that starts at some time. It is a UUIDv7 that ends in the row's number.
+func Key(row int, start protocol.Instant) string {
+	var bits [10]byte
+	binary.BigEndian.PutUint64(bits[2:], uint64(row))
+	return client.KeyAt(start.Time(), bits)
+}
+
+// RowOf returns the number that a Key ends in.
+func RowOf(key string) (int, error) {
+	const lastGroup = 24
+	row, err := strconv.ParseInt(key[min(len(key), lastGroup):], 16, 48)
+	return int(row), err
+}
 
 // Settle is how long after its deadline a payment may hold money. An auto
 // payment has the longer of the two times until its mode is known.

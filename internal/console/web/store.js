@@ -35,4 +35,9 @@ export async function refresh() {
 export const isUp = node => ['up', 'leader'].includes(store.net.nodes[node])
 export const isDown = node => store.net.nodes[node] === 'down'
 export const ledgerOf = address => store.ledgers.get(address.split(':')[0])
-export const newKey = () => 'pay-' + [...crypto.getRandomValues(new Uint32Array(2))].map(n => n.toString(36)).join('')
+// A UUIDv7, as the Go client makes.
+export function newKey() {
+  const ms = Date.now().toString(16).padStart(12, '0')
+  const bits = [...crypto.getRandomValues(new Uint8Array(18))].map(n => (n % 16).toString(16)).join('')
+  return `${ms.slice(0, 8)}-${ms.slice(8)}-7${bits.slice(0, 3)}-8${bits.slice(3, 6)}-${bits.slice(6)}`
+}

@@ -49,7 +49,7 @@ func unless(ok bool, refusal protocol.Refusal) protocol.Refusal {
 }
 
 func validSlot(s protocol.Slot, note []byte) bool {
-	return protocol.ValidName(s.Payer) && 0 <= s.Attempt && s.Attempt < protocol.MaxAttempts && len(note) <= protocol.MaxNote
+	return protocol.ValidName(s.Payer) && s.Time >= 0 && 0 <= s.Attempt && s.Attempt < protocol.MaxAttempts && len(note) <= protocol.MaxNote
 }
 
 // Size is at least the encoded size of a value that passed Check, and about what it takes in memory.

@@ -37,9 +37,9 @@ func (b *Book) HeldEscrow(id protocol.EscrowID) *protocol.Escrow {
 }
 
 // Latest returns a payer's last attempt under a key, with its proof, or nil.
-func (b *Book) Latest(payer string, key protocol.Hash) (latest *protocol.Escrow) {
+func (b *Book) Latest(m *protocol.Find) (latest *protocol.Escrow) {
 	for attempt := range protocol.MaxAttempts {
-		e := b.Escrow(protocol.Slot{Payer: payer, Key: key, Attempt: attempt}.On(b.ledger), true)
+		e := b.Escrow(protocol.Slot{Payer: m.Payer, Key: m.Key, Time: m.Time, Attempt: attempt}.On(b.ledger), true)
 		if e == nil {
 			break
 		}

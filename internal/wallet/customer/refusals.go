@@ -40,6 +40,7 @@ var explanations = map[protocol.Refusal]string{
 	protocol.UnknownLedger:      "no wallet serves the receiver's ledger",
 	protocol.UnknownAccount:     "there is no such account",
 	protocol.NotAuthorized:      "the account is not this wallet's to use",
+	protocol.Unsupported:        "cannot do what this payment needs",
 	protocol.NotFound:           "there is no such payment",
 	protocol.KeyReused:          "this key was already used for a different order",
 	protocol.InsufficientFunds:  "the sender's balance is too low",

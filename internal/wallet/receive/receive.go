@@ -180,6 +180,8 @@ func (r *Receiver) acceptable(origin string, terms *protocol.Terms, d *protocol.
 	switch {
 	case !r.genuine(origin, terms, d):
 		return protocol.BadTerms
+	case terms.Parties != protocol.Hash{} || d.Returns != protocol.PaymentID{}:
+		return protocol.Unsupported // Our signature would vouch for what we have not checked.
 	case terms.Receiver != r.config.Key.Public() || d.Receiver.Ledger != r.home.Ledger.ID:
 		return protocol.WrongReceiver
 	case terms.Mode == protocol.Universal && expiry.Sub(terms.Deadline) < r.home.Ledger.Bounds().Worst():

@@ -55,7 +55,7 @@ func (s *Sender) Pay(in client.Order, saved customer.Answer[client.Payment]) *cl
 	if refusal != nil {
 		return refusal
 	}
-	slot := protocol.Slot{Payer: o.Sender, Key: protocol.KeyOf(o.Key)}
+	slot := protocol.SlotOf(o.Sender, o.Key)
 	p := s.payments[paymentKey{slot.Payer, slot.Key}]
 	switch {
 	case p == nil && !s.shares.roomFor(o.Sender):
