@@ -131,7 +131,7 @@ func (c *Connector) Ready(now protocol.Instant) node.Effects {
 	c.now = now
 	c.serveWaiters()
 	c.announceRoom()
-	c.consents.send(c.config.Key, &c.out)
+	c.consents.send(&c.out)
 	c.saveIssued()
 	c.saveRecords()
 	c.venues.save(&c.out)

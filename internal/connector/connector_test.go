@@ -26,13 +26,14 @@ type desk struct {
 	postbox  *protocol.Postbox
 	proposed uint64
 
-	streams  map[string]uint64
-	answer   *protocol.Answer
-	progress *protocol.Progress
-	shown    *protocol.Listing
-	rooms    []protocol.Room // Of B.
-	prepare  *protocol.Prepare
-	requests []*protocol.Request
+	streams   map[string]uint64
+	answer    *protocol.Answer
+	progress  *protocol.Progress
+	shown     *protocol.Listing
+	rooms     []protocol.Room // Of B.
+	prepare   *protocol.Prepare
+	requests  []*protocol.Request
+	consented []*protocol.Consented
 }
 
 func settings(fee protocol.Amount) *config.ConnectorSettings {
@@ -73,6 +74,8 @@ func (d *desk) step(from string, input any) {
 			d.streams[e.To] = m.Stream
 		case *protocol.Answer:
 			d.answer = m
+		case *protocol.Consented:
+			d.consented = append(d.consented, m)
 		case *protocol.Progress:
 			d.progress = m
 		case *protocol.Room:

@@ -19,12 +19,8 @@ type consent struct {
 type consents struct {
 	given    map[protocol.PaymentID][]*consent
 	unsigned []*protocol.Consented
+	key      protocol.PrivateKey // That those are for.
 	unsent   []*consent
-}
-
-// consentsWith reports whether a Leg asks for a consent that we can sign.
-func (c *Connector) consentsWith(key *protocol.PublicKey) bool {
-	return key != nil && *key == c.config.Key.Public()
 }
 
 // consent consents to a forward whose incoming escrow we have read from its ledger, if its letter asks for that.
@@ -33,24 +29,28 @@ func (c *Connector) consent(f *forward) *consent {
 	if f.advance.Unbacked() {
 		panic("connector: a consent on the word of a Lock")
 	}
-	if !f.in.Terms.NeedsConsents() || !c.consentsWith(f.leg.Consent) {
+	if !f.in.Terms.NeedsConsents() || f.leg.Consent == nil {
 		return nil
 	}
+	key, ours := c.config.Holding(*f.leg.Consent) // Even if it has since been revoked.
 	destination := c.config.Network.Ledger(f.leg.Destination)
-	if destination == nil || destination.Wallet == "" {
+	if !ours || destination == nil || destination.Wallet == "" {
 		return nil
 	}
-	return c.consents.give(f.in.Terms.ID(), f.link(), destination.Wallet)
+	return c.consents.give(key, f.in.Terms.ID(), f.link(), destination.Wallet)
 }
 
 func (f *forward) link() protocol.Hash { return protocol.Link(f.in.ID, f.inHop(), f.leg.Out) }
 
-func (cs *consents) give(payment protocol.PaymentID, link protocol.Hash, to string) *consent {
+func (cs *consents) give(key protocol.PrivateKey, payment protocol.PaymentID, link protocol.Hash, to string) *consent {
 	m := &consent{Consented: protocol.Consented{Payment: payment, Consent: protocol.Consent{Link: link}}, to: to}
 	if len(cs.given[payment]) < protocol.MaxConsents { // Only a cheat brings more, and they would make a Remind dear.
 		cs.given[payment] = append(cs.given[payment], m)
 	}
-	cs.unsigned = append(cs.unsigned, &m.Consented)
+	if len(cs.unsigned) > 0 && cs.key.Public() != key.Public() {
+		cs.sign()
+	}
+	cs.key, cs.unsigned = key, append(cs.unsigned, &m.Consented)
 	cs.queue(m)
 	return m
 }
@@ -79,14 +79,19 @@ func (cs *consents) queue(m *consent) {
 	}
 }
 
-// send signs once for all the consents of a round.
-func (cs *consents) send(key protocol.PrivateKey, out *node.Outbox) {
+func (cs *consents) sign() {
 	if len(cs.unsigned) > 0 {
-		key.SignConsents(cs.unsigned)
+		cs.key.SignConsents(cs.unsigned)
 	}
+	cs.unsigned = nil
+}
+
+// send signs once for all the consents of a round.
+func (cs *consents) send(out *node.Outbox) {
+	cs.sign()
 	for _, m := range cs.unsent {
 		m.queued = false
 		out.Send(m.to, &m.Consented)
 	}
-	cs.unsigned, cs.unsent = nil, nil
+	cs.unsent = nil
 }

@@ -51,7 +51,7 @@ func (c *Connector) checkLock(origin string, m *protocol.Lock, f *forward) proto
 		return protocol.BadTerms
 	case protocol.ConsentsOf(m.Requirements) != m.Terms.Consents:
 		return protocol.BadTerms
-	case m.In.Payee != c.config.Name || !c.consentsWith(f.leg.Consent):
+	case m.In.Payee != c.config.Name || !c.signsWith(f.leg.Consent):
 		return protocol.BadTerms
 	case !slices.Contains(m.Requirements, protocol.Require(*f.leg.Consent, protocol.Link(m.Incoming, m.In, f.leg.Out))):
 		return protocol.BadTerms
@@ -61,6 +61,15 @@ func (c *Connector) checkLock(origin string, m *protocol.Lock, f *forward) proto
 		return protocol.BadAmount
 	}
 	return protocol.OK
+}
+
+// signsWith reports whether we hold a key, and may begin new business under it.
+func (c *Connector) signsWith(key *protocol.PublicKey) bool {
+	if key == nil {
+		return false
+	}
+	_, held := c.config.Holding(*key)
+	return held && c.config.Self().Firm.Current(protocol.Signing, key.Key(), c.now)
 }
 
 // back takes the incoming escrow of a slot that we filled early. If it is not the one that the Lock

@@ -192,6 +192,34 @@ func TestABarOutlastsRestartsAndThenRunsOut(t *testing.T) {
 	c.member("carol").ok(p)
 }
 
+func TestABarMarksAHeldEscrowThatNeedsConsents(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0).up()
+	c.member("carol").ok(ours.charter(epoch.Add(time.Hour)))
+	for _, name := range []string{"barred", "not barred", "hop by hop"} {
+		p := escrow(protocol.Atomic, slot("carol", name), "1", epoch.Add(time.Minute))
+		p.Terms.Receiver, p.Amount = pub("wallet"), protocol.Amount(len(name))
+		if name != "hop by hop" {
+			p.Terms.Consents[0] = 1
+		}
+		if c.member("carol").ok(p); name != "not barred" {
+			c.member("wallet").ok(&protocol.Bar{Terms: p.Terms})
+		}
+	}
+	var marked []protocol.Amount
+	c.member("wallet").client.Watch(protocol.Watch{After: protocol.Present, Held: true}, func(m *protocol.Changes) {
+		for _, e := range m.Escrows {
+			if e.Barred {
+				marked = append(marked, e.Amount)
+			}
+		}
+	})
+	c.member("wallet").flush()
+	if c.pass(time.Second); len(marked) != 1 || int(marked[0]) != len("barred") {
+		t.Errorf("the escrows of %v are marked", marked)
+	}
+}
+
 func TestTheOperatorIssuesAndRedeems(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 0)

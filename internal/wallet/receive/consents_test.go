@@ -1,0 +1,118 @@
+package receive
+
+import (
+	"testing"
+	"time"
+
+	"example.com/relay/internal/wallet/wallettest"
+	"example.com/relay/protocol"
+)
+
+// A parallel is a payment to our account 0 that needs the consents of "honest" and "cheap".
+type parallel struct {
+	*counter
+	escrow   protocol.Escrow
+	consents map[string]*protocol.Consented
+	withdraw *protocol.Withdraw
+}
+
+func newParallel(t *testing.T) *parallel {
+	p := &parallel{counter: newCounter(t), consents: map[string]*protocol.Consented{}}
+	p.Round("B/wallet", wallettest.Charter(clock.Add(time.Hour)))
+	terms, details := madeUp("0")
+	in := protocol.Invitation{Details: details}
+	for _, name := range []string{"honest", "cheap"} {
+		in.Requirements = append(in.Requirements, protocol.Requirement{Connector: name, Hash: protocol.Require(wallettest.Key(name).Public(), protocol.Hash{1})})
+	}
+	terms.Consents = protocol.ConsentsOf(protocol.HashesOf(in.Requirements))
+	for _, r := range in.Requirements {
+		m := &protocol.Consented{Payment: terms.ID(), Consent: protocol.Consent{Link: protocol.Hash{1}}}
+		wallettest.Key(r.Connector).SignConsents([]*protocol.Consented{m})
+		p.consents[r.Connector] = m
+	}
+	p.escrow, p.withdraw = lastHop(terms, details), &protocol.Withdraw{Terms: terms, Invitation: in}
+	p.escrow.Route.Letters[0] = postboxOfB.Seal(terms.Receiver, terms.ID(), p.escrow.ID, &in)
+	return p
+}
+
+func (p *parallel) consent(names ...string) {
+	for _, name := range names {
+		p.Round(name, p.consents[name])
+	}
+}
+
+func (p *parallel) offered() bool { return len(p.Offers("")) > 0 }
+
+func TestAnOfferWaitsForEveryConsent(t *testing.T) {
+	p := newParallel(t)
+	p.consent("honest")
+	p.Show(p.escrow)
+	if p.Round("honest", p.consents["cheap"]); p.offered() || p.Decide(p.escrow.Terms.ID(), "", true) == nil {
+		t.Fatal("it can be accepted with a consent missing")
+	}
+	if p.At(arrivalTime); len(p.Sent) != 1 || len(sent[*protocol.Remind](p.counter)) != 1 {
+		t.Errorf("it should remind one connector and tell the sender nothing, and sent %+v", p.Sent)
+	}
+	if p.consent("cheap"); !p.offered() {
+		t.Fatal("it is not offered")
+	}
+	if p.Round("B/wallet", p.withdraw); len(requests[*protocol.Bar](p.counter)) > 0 {
+		t.Error("it lets the sender withdraw what has been offered")
+	}
+}
+
+func TestAForgedConsentSendsThePaymentBack(t *testing.T) {
+	p := newParallel(t)
+	p.consents["cheap"].Consent.Proof.Signature[0]++
+	p.Show(p.escrow)
+	p.consent("honest", "cheap")
+	if p.answerBars(protocol.OK); p.offered() || len(sent[*protocol.Progress](p.counter)) != 1 {
+		t.Errorf("it offers the payment, or does not decline it: %+v", p.Sent)
+	}
+}
+
+func TestAHeldEscrowIsWithdrawnForGood(t *testing.T) {
+	for name, steps := range map[string]func(*parallel){
+		"after it came":    func(p *parallel) { p.Show(p.escrow); p.Round("B/wallet", p.withdraw) },
+		"as it was coming": func(p *parallel) { p.Round("B/wallet", p.withdraw); p.Show(p.escrow) },
+	} {
+		p := newParallel(t)
+		steps(p)
+		bar := p.Sent
+		if p.consent("honest", "cheap"); p.offered() || len(bar) != 1 {
+			t.Errorf("%s: before the bar has committed it offers the payment, or sends %+v", name, bar)
+		}
+		p.Sent = bar
+		if p.answerBars(protocol.OK); p.offered() || len(sent[*protocol.Progress](p.counter)) != 1 {
+			t.Errorf("%s: it does not decline: %+v", name, p.Sent)
+		}
+	}
+}
+
+func TestAfterARestartTheLedgerRemembersOurBar(t *testing.T) {
+	p := newParallel(t)
+	p.rebuilt = false
+	p.Show(p.escrow) // By a leader that has been deposed.
+	p.consent("honest", "cheap")
+	p.escrow.Barred = true
+	p.Show(p.escrow)
+	declined := len(sent[*protocol.Progress](p.counter)) == 1
+	p.CaughtUp()
+	if p.At(time.Second); p.offered() || !declined {
+		t.Error("it offers what it had barred, or does not decline it")
+	}
+}
+
+func TestOneConnectorsConsentsCannotCrowdOutAnothers(t *testing.T) {
+	p := newParallel(t)
+	p.consent("honest", "cheap")
+	for i := range 2 * maxAhead {
+		p.Step(clock, "cheap", &protocol.Consented{Payment: protocol.PaymentID{byte(i), byte(i >> 8)}})
+	}
+	if p.Show(p.escrow); p.offered() {
+		t.Error("it keeps any number")
+	}
+	if p.consent("cheap"); !p.offered() {
+		t.Error("it lost the honest connector's")
+	}
+}
