@@ -82,5 +82,4 @@ under faults, and caught all 72 planted lies. It excused lateness for 4 s in whi
 
 ## What is still open
 
-[The threat model](../docs/threat-model.md#known-gaps) lists the gaps. [open-attacks/](open-attacks) has three that fail today. The worst is `many-members_test.go.txt`:
-put it in `lab/attacks`, and run it with `MEMBERS=24`. A ledger would have to reserve and publish a rate of claims for each connector, and the connector keep within it.
+[The threat model](../docs/threat-model.md#known-gaps) lists the gaps. [open-attacks/](open-attacks) has attacks that still work. The worst, in which many members robbed a connector, was [mended later](reserved-claims.md).

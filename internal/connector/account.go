@@ -86,9 +86,12 @@ func (c *Connector) paid(a *account, e *protocol.Escrow) {
 	}
 	if forwarded {
 		c.outgoingChanged(f, e)
-	} else {
-		c.venues.claim(&a.venue, e) // A claim rests on no letter.
+		return
 	}
+	if f != nil && claimable(e) {
+		f.from.claimsFor(&a.venue).check(f, *e.Signature)
+	}
+	c.venues.claim(&a.venue, e) // A claim rests on no letter.
 }
 
 func (a *account) free() protocol.Amount { return max(a.balance-a.reserved, 0) }

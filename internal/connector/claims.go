@@ -1,6 +1,7 @@
 package connector
 
 import (
+	"iter"
 	"log/slog"
 	"math"
 	"slices"
@@ -19,16 +20,21 @@ import (
 const (
 	// maxClaiming is how many claims a ledger has from us at once, on one other's word. They can no longer be overtaken.
 	maxClaiming = 4096
+	// maxPressing is the same for claims that cannot wait. The ledger serves those first, and may leave the
+	// others in its queue for long, so they must not share a window. It is all that can expire in a gap.
+	maxPressing = 8 * maxExpiring
 	// maxClaims is how many more may wait. Only a liar reaches it.
 	maxClaims = 2 * maxOutgoing
 	pollEvery = 50 * time.Millisecond
+	// newsTime is what each ledger's leader gets of a round, however many others are sending.
+	newsTime = 6 * time.Millisecond
 )
 
 // claims are those to be made on one ledger for what we paid on another. Each such
 // other has its own, since it could make up any number, and say that they are urgent.
 type claims struct {
 	paidOn        *venue
-	due           node.Timers[*claim] // Those yet to be sent, by their outgoing escrows' expiry.
+	due           node.Timers[*claim] // Those yet to be sent, by when they become pressing.
 	waiting, sent int
 	// forged says that one had a bad signature. We cannot tell which ledger lied, but we make
 	// no more of these, since a ledger checks none of our claims while we send it forgeries.
@@ -50,33 +56,54 @@ func (v *venue) claimsFor(paidOn *venue) *claims {
 }
 
 // claim takes the signature in an executed outgoing escrow to the incoming one, if that is on this ledger.
-func (v *venue) claim(paidOn *venue, out *protocol.Escrow, done func(*protocol.Reply)) {
+// It becomes pressing when the outgoing escrow would have expired, or as much later as the incoming one is known to have to spare.
+func (v *venue) claim(paidOn *venue, out *protocol.Escrow, spare time.Duration, done func(*protocol.Reply)) {
 	if q := v.claimsFor(paidOn); q.waiting < maxClaims && !q.forged {
 		q.waiting++
-		q.due.Add(max(out.Expiry, 1), &claim{protocol.Claim{Escrow: protocol.EscrowID(out.Key), Signature: *out.Signature}, done})
+		q.due.Add(max(out.Expiry.Add(spare), 1), &claim{protocol.Claim{Escrow: protocol.EscrowID(out.Key), Signature: *out.Signature}, done})
 	}
 }
 
 func (q *claims) send(now protocol.Instant, ledger *ledgerclient.Client) {
-	if q.waiting == 0 || q.sent >= maxClaiming {
-		return
-	}
-	party := ledgerclient.Party{Member: q.paidOn.name()}
-	for next := range q.due.Due(math.MaxInt64) {
+	for next := range q.leaving(now) {
 		q.waiting, q.sent = q.waiting-1, q.sent+1
-		ledger.DoFor(now, party, &next.Claim, func(r *protocol.Reply) {
+		ledger.ClaimNow(now, q.paidOn.name(), &next.Claim, func(r *protocol.Reply) {
 			q.sent--
 			if r.Refusal == protocol.BadSignature {
-				slog.Error("a ledger has lied about a signature, and this pair is closed", "from", ledger.Ledger.ID, "to", q.paidOn.ledger.Ledger.ID)
-				*q = claims{paidOn: q.paidOn, forged: true}
-				ledger.Abandon(party.Member)
+				q.close(ledger)
 			}
 			if next.done != nil {
 				next.done(r)
 			}
 		})
-		if q.sent >= maxClaiming {
+	}
+}
+
+// check looks at a signature that comes from another ledger than the one to which we forwarded.
+// The incoming ledger reserves only one claim for each escrow, and a liar must not have us waste it.
+func (q *claims) check(f *forward, signature protocol.Signature) {
+	if terms := &f.in.Terms; !q.forged && !terms.Receiver.Signed(terms.ID().Acceptance(), signature) {
+		q.close(f.from.ledger)
+	}
+}
+
+func (q *claims) close(ledger *ledgerclient.Client) {
+	slog.Error("a ledger has lied about a signature, and this pair is closed", "from", ledger.Ledger.ID, "to", q.paidOn.ledger.Ledger.ID)
+	*q = claims{paidOn: q.paidOn, forged: true}
+	ledger.Abandon(q.paidOn.name())
+}
+
+// leaving yields the claims that there is room to send.
+func (q *claims) leaving(now protocol.Instant) iter.Seq[*claim] {
+	fits := func() bool { return q.sent < maxClaiming || q.sent < maxClaiming+maxPressing && q.due.Next() <= now }
+	return func(yield func(*claim) bool) {
+		if !fits() {
 			return
+		}
+		for next := range q.due.Due(math.MaxInt64) {
+			if !yield(next) || !fits() {
+				return
+			}
 		}
 	}
 }

@@ -41,6 +41,20 @@ func TestTheClaimThatExpiresFirstGoesFirst(t *testing.T) {
 	}
 }
 
+func TestAPressingClaimDoesNotWaitForAPlace(t *testing.T) {
+	d := newDesk(t, vfs.NewMem())
+	for i := range 3 * maxClaiming {
+		d.show("B", executed(i+1, d.clock.Add(time.Minute)))
+	}
+	pressing := executed(0, d.clock.Add(time.Second))
+	d.requests = nil
+	d.show("B", pressing)
+	d.clock = pressing.Expiry
+	if d.step("", nil); !claimed(d, pressing) {
+		t.Error("it waits for claims that the ledger is in no hurry to answer")
+	}
+}
+
 func TestExecutionsAreReadWhileTheStreamIsBehind(t *testing.T) {
 	d := newDesk(t, vfs.NewMem())
 	answer := func(escrows ...protocol.Escrow) {

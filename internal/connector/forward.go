@@ -282,7 +282,8 @@ func (c *Connector) outgoingChanged(f *forward, e *protocol.Escrow) {
 }
 
 func (c *Connector) claim(f *forward, paidOn *venue, out *protocol.Escrow) {
-	f.from.claim(paidOn, out, func(r *protocol.Reply) {
+	spare := f.in.Expiry.Sub(out.Expiry) - gap(f.from.ledger.Ledger.Bounds(), paidOn.ledger.Ledger.Bounds(), c.settings.Downtime.Duration)
+	f.from.claim(paidOn, out, spare, func(r *protocol.Reply) {
 		if r.Refusal != protocol.OK {
 			c.reportLoss(f.from, &f.in, paidOn, out)
 		}

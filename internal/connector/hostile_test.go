@@ -164,6 +164,18 @@ func TestALiarsClaimsDelayNoOthers(t *testing.T) {
 	}
 }
 
+func TestALiarCannotWasteAnEscrowsReservedClaim(t *testing.T) {
+	d := newDesk(t, vfs.NewMem())
+	d.withLiar()
+	honest := d.fund(d.propose(1, 102, 100, protocol.OK))
+	forged := executed(1, 1)
+	forged.Key, forged.Signature = honest.Key, &protocol.Signature{63: 1}
+	d.show("X", forged)
+	if n := d.accounts["A"].claimsFor(&d.accounts["X"].venue).sent; n > 0 {
+		t.Error("it claims with a signature that it could have seen was false")
+	}
+}
+
 func TestALiarsChartersAreNotAllChecked(t *testing.T) {
 	d, notary := newDesk(t, vfs.NewMem()), protocol.KeyFromSeed([32]byte{1}).Public()
 	d.withLiar()

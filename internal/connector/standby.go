@@ -98,7 +98,7 @@ func (s *Standby) changed(at *venue, e *protocol.Escrow) {
 			}
 			v.findOnward(&s.now, e, func(out *protocol.Escrow) {
 				if claimable(out) {
-					at.claim(v, out, nil)
+					at.claim(v, out, 0, nil)
 				}
 			})
 		}

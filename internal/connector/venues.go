@@ -103,7 +103,7 @@ func (vs *venues) include(v *venue) bool { return slices.Contains(vs.all, v) }
 func (vs *venues) claim(paidOn *venue, out *protocol.Escrow) {
 	for _, v := range vs.all {
 		if v != paidOn && claimable(out) {
-			v.claim(paidOn, out, nil)
+			v.claim(paidOn, out, 0, nil)
 		}
 	}
 }
@@ -115,7 +115,11 @@ func (vs *venues) ready(now *protocol.Instant, listing *protocol.Listing, out *n
 		out.WakeAt(v.pollExecutions(now, since))
 		for _, q := range v.claims {
 			q.send(*now, v.ledger)
+			if next := q.due.Next(); next > *now {
+				out.WakeAt(next)
+			}
 		}
+		out.Favour(node.Favour{Sender: v.ledger.Leader(), Time: newsTime})
 	}
 }
 

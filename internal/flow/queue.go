@@ -86,6 +86,19 @@ func (q *Queue[T]) Pop() (item T, ok bool) {
 	return q.root.pop().item, true
 }
 
+// First returns a path's first item. There must be one.
+func (q *Queue[T]) First(path ...string) T { return q.find(path).items[0].item }
+
+// Take takes that item out of turn, and charges nobody.
+func (q *Queue[T]) Take(path ...string) T {
+	end := q.find(path)
+	e := end.items[0]
+	end.items[0], end.items = entry[T]{}, end.items[1:]
+	q.shrink(1, e.cost, path)
+	end.len, end.cost = end.len-1, end.cost-e.cost
+	return e.item
+}
+
 // Round pops items until each name at the first level has had a quantum of cost,
 // or has none left. An item that costs more than that is paid for by sitting out later rounds.
 func (q *Queue[T]) Round(quantum int) iter.Seq[T] {
@@ -146,7 +159,13 @@ func (q *Queue[T]) Drop(path ...string) {
 	if dropped == nil || dropped.len == 0 {
 		return
 	}
-	n, cost, c := dropped.len, dropped.cost, &q.root
+	q.shrink(dropped.len, dropped.cost, path)
+	*dropped = class[T]{name: dropped.name, turn: dropped.turn, ticket: dropped.ticket, index: dropped.index}
+}
+
+// shrink counts some fewer items along a path, short of its end.
+func (q *Queue[T]) shrink(n, cost int, path []string) {
+	c := &q.root
 	for _, name := range path {
 		c.len, c.cost = c.len-n, c.cost-cost
 		if c.children[name].len == n {
@@ -154,7 +173,6 @@ func (q *Queue[T]) Drop(path ...string) {
 		}
 		c = c.children[name]
 	}
-	*c = class[T]{name: c.name, turn: c.turn, ticket: c.ticket, index: c.index}
 }
 
 // Len is the number of items waiting under a path, or in all.

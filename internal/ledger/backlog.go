@@ -140,11 +140,14 @@ func (s *stream) catchingUp() bool {
 	return !s.current || s.backlog.queue.Len() > 0 && (s.present == 0 || s.backlog.oldest() < s.present)
 }
 
-// drainBacklogs reads a chunk for each stream that has room.
+// drainBacklogs reads a chunk for each stream that has room. If there are many they take turns, to keep the round short.
 func (l *leader) drainBacklogs() {
-	for _, c := range l.watchers.all {
+	w, work := &l.watchers, 0
+	for turns := len(w.all); turns > 0 && work < maxScan; turns-- {
+		w.drained = (w.drained + 1) % len(w.all)
+		c := w.all[w.drained]
 		s := c.stream
-		for read := 0; s.backlog.queue.Len() > 0 && l.open(s) && read < maxPage; read++ {
+		for end := work + maxPage; s.backlog.queue.Len() > 0 && l.open(s) && work < end; work++ {
 			next := s.backlog.pop()
 			l.changes(c, true)
 			// If it has changed again, that change has been sent or is still to come.

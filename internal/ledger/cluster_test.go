@@ -118,6 +118,9 @@ func newCluster(t testing.TB, replicas int, seed uint64) *cluster {
 	add(config.Connector, "carol")
 	add(config.Client, "operator", "standby", "mallory")
 	add(config.Notary, "n0", "n1", "n2", "n3", "n4")
+	for _, name := range colluders {
+		add(config.Connector, name)
+	}
 	must(t, c.directory.Index())
 	t.Cleanup(func() {
 		for _, h := range c.replicas {

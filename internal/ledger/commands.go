@@ -55,6 +55,10 @@ type command struct {
 	size   int
 	cost   int // Its size, and the work that it asks for, in bytes.
 
+	// A reserved claim waits both for its caller's turn and by its escrow's expiry, and is taken by whichever comes first.
+	reserved, taken bool
+	expiry          protocol.Instant
+
 	arrival replication.Moment
 }
 
@@ -105,7 +109,10 @@ func (l *leader) admit(m *command) protocol.Refusal {
 		m.lane = releases
 	}
 	room := &l.intake.rooms[m.lane]
+	m.reserved = l.redeem(m)
 	switch {
+	case m.reserved:
+		m.size = 0 // It needs no room, which others could have filled.
 	case m.size > maxCommand:
 		return protocol.Malformed
 	case !room.Fits(m.holder(), m.size), len(c.replies) >= maxReplies:
@@ -139,11 +146,13 @@ func (l *leader) enterQueue() {
 		account, work := l.appraise(m)
 		m.cost = m.size + work
 		entered++
+		if m.reserved {
+			l.reserved.queue.Add(m.expiry, m)
+		}
 		switch {
 		case m.bulk:
 			in.queue.Push(m, m.cost, "!bulk", m.caller.name)
-		case m.bare, m.lane == claims && !m.caller.wallet && l.book.Holders(account).Include(m.caller.key):
-			// A connector has paid for what it claims, and must keep up with all that it took on.
+		case m.bare, m.reserved:
 			in.queue.Push(m, m.cost, flow.Urgent, m.caller.name)
 		default:
 			in.queue.Push(m, m.cost, m.caller.name, laneNames[m.lane], account)
@@ -156,7 +165,10 @@ func (l *leader) enterQueue() {
 func (l *leader) appraise(m *command) (account string, work int) {
 	switch body := m.Body.(type) {
 	case *protocol.Prepare:
-		return m.caller.client(body), 0
+		if l.book.Reserves(body) {
+			work = checkCost // For its claim, so that new escrows cannot keep the reserved claims from draining.
+		}
+		return m.caller.client(body), work
 	case *protocol.Transfer:
 		return body.Payer, 0
 	case *protocol.Void:
@@ -209,11 +221,14 @@ func (l *leader) queueExpired(now, logTime protocol.Instant) {
 	}
 }
 
-// takeCommands takes the next entry's: a chunk of bytes, or what takes as long as two.
-func (l *leader) takeCommands() (commands []*command) {
+// takeCommands takes the next entry's: reserved claims, and then a chunk of bytes, or what takes as long as two.
+func (l *leader) takeCommands() []*command {
+	commands := l.takeReserved(l.chunk / reservedBytes)
 	for size, cost := 0, 0; size < l.chunk && cost < 2*l.chunk && l.intake.queue.Len() > 0; {
 		m, _ := l.intake.queue.Pop()
-		commands, size, cost = append(commands, m), size+m.size, cost+m.cost
+		if !m.taken {
+			m.taken, commands, size, cost = true, append(commands, m), size+m.size, cost+m.cost
+		}
 	}
 	return commands
 }
@@ -282,7 +297,7 @@ func (l *leader) verifyClaims(commands []*command) (forged map[*command]bool) {
 	var claims []*command
 	var checks []protocol.Check
 	for _, m := range commands {
-		if claim, ok := m.Body.(*protocol.Claim); ok && !l.forging(m.caller) {
+		if claim, ok := m.Body.(*protocol.Claim); ok && (m.reserved || !l.forging(m.caller)) {
 			switch e := l.book.Escrow(claim.Escrow, false); {
 			case e == nil || e.Terms.Mode != protocol.Universal:
 			case e.Signature != nil && *e.Signature == claim.Signature:

@@ -23,6 +23,7 @@ type leader struct {
 	owed    []*caller                      // Those with something to be sent.
 
 	intake    intake
+	reserved  reserved
 	proposals []proposal       // In the log and not yet applied, in order.
 	paced     protocol.Instant // The entries so far are paid for, at one per entryGap, by then.
 	applying  *caller          // Whose command is being applied.
@@ -65,6 +66,7 @@ type proposal struct {
 
 func newLeader(r *Replica) *leader {
 	l := &leader{Replica: r, term: r.group.Term(), callers: map[protocol.PublicKey]*caller{}, intake: newIntake(), watchers: newWatchers()}
+	l.reserved.used = map[protocol.EscrowID]bool{}
 	r.book.ResetExpired()
 	r.book.OnChange, r.book.OnCharter = l.publish, l.adopted
 	l.startVerdicts()
@@ -77,6 +79,8 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 	if _, ok := input.(node.Tick); ok {
 		l.ticks++
 		l.tickStreams()
+		l.favourPayees()
+		l.reads.first.tick(l.ticks)
 		l.tickVerdicts()
 	}
 	if _, ok := input.(node.Reload); ok {

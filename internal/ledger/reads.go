@@ -34,8 +34,9 @@ type reads struct {
 	waiting []read // For the next barrier.
 	behind  []read // For this one.
 	barrier uint64
-	early   flow.Room        // Counts both of those, by caller and kind.
+	early   flow.Room        // Counts all that are not in the queue, by caller and kind.
 	queue   flow.Queue[read] // Those that have passed theirs, by caller, then kind, then account.
+	first   firstReadings    // Executions try this before that queue.
 }
 
 // A read with no request is a stream's wait to be live.
@@ -45,6 +46,9 @@ type read struct {
 	path    [3]string
 	cost    int // In escrows read.
 }
+
+// kind names the room that a read takes.
+func (r *read) kind() string { return r.path[0] + " " + r.path[1] }
 
 func (l *leader) queueRead(c *caller, m *protocol.Request) {
 	who, what, account, cost := c.name, "slot", "", 1
@@ -76,6 +80,7 @@ func (l *leader) queueRead(c *caller, m *protocol.Request) {
 
 func (l *leader) serveReads(logTime protocol.Instant) {
 	l.passBarriers()
+	l.serveFirstReadings(logTime)
 	for spent := 0; l.reads.queue.Len() > 0; {
 		if spent >= readsPerRound {
 			l.out.WakeAt(1) // Commands get their turn first.
@@ -107,7 +112,11 @@ func (l *leader) passBarriers() {
 			if next.request == nil {
 				continue
 			}
-			r.early.Free(next.path[0]+" "+next.path[1], next.cost)
+			if _, ok := next.request.Body.(*protocol.Executions); ok {
+				r.first.queue.Push(next, 1, next.caller.name)
+				continue
+			}
+			r.early.Free(next.kind(), next.cost)
 			if !next.caller.gone {
 				r.queue.Push(next, next.cost, next.path[:]...)
 			}
@@ -153,26 +162,9 @@ func (l *leader) read(c *caller, request wire.Value, now protocol.Instant, work 
 		if refusal := c.mayRead(m.Account, l.book); refusal != protocol.OK {
 			return nil, refusal
 		}
-		return l.executions(m, work), protocol.OK
+		return l.executions(m, work, func(*store.Record) bool { return true }), protocol.OK
 	}
 	return nil, protocol.Malformed
-}
-
-// executions reads an index of its own, so that nothing paid to the account lengthens it.
-func (l *leader) executions(m *protocol.Executions, work *int) *protocol.Page {
-	page := new(protocol.Page)
-	for r := range l.store.Executions(m.Account, m.Before) {
-		if r.Cursor <= m.After || r.SettledAt < m.Since {
-			break
-		}
-		if len(page.Escrows) >= min(maxScan, l.chunk/256) {
-			page.More = true
-			break
-		}
-		page.Escrows, page.Next = append(page.Escrows, party{}.view(&r.Escrow)), r.Cursor
-	}
-	*work += len(page.Escrows)
-	return page
 }
 
 func sight(b *book.Book, m *protocol.Probe, now protocol.Instant) *protocol.Sighting {

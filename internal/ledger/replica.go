@@ -155,6 +155,7 @@ func (r *Replica) Ready(now protocol.Instant) node.Effects {
 		r.leader.ready(now)
 	}
 	r.group.Flush()
+	r.favour()
 	effects := r.out.Take()
 	if err := r.store.Err(); err != nil {
 		// Some answer in this round may rest on a read that failed.

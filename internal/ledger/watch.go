@@ -17,6 +17,7 @@ type watchers struct {
 	all      []*caller
 	behind   []*caller // Those whose streams are not current, in turn.
 	operator *caller
+	drained  int // Whose backlog, among all, was last read.
 	paged    protocol.Instant
 	scans    flow.Limit // Of the escrows read for each.
 }
@@ -185,6 +186,7 @@ func (l *leader) audience(payer, payee *book.Holders) iter.Seq2[*caller, party] 
 // publish gives a change to the current streams that should see it.
 func (l *leader) publish(e *protocol.Escrow, payer, payee *book.Holders) {
 	l.verdicts.changed(e)
+	l.reserved.changed(e)
 	for c, p := range l.audience(payer, payee) {
 		switch s := c.stream; {
 		case !s.current:

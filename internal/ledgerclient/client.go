@@ -77,6 +77,9 @@ func (c *Client) Watch(w protocol.Watch, onChanges func(*protocol.Changes)) {
 // Live reports whether the stream is connected and has caught up.
 func (c *Client) Live() bool { return c.live }
 
+// Leader names the replica that leads, or is empty.
+func (c *Client) Leader() string { return c.leader }
+
 // Cursor is how far the stream has come, with no change missing.
 func (c *Client) Cursor() uint64 { return c.watch.After }
 
@@ -96,6 +99,12 @@ func (c *Client) DoFor(now protocol.Instant, party Party, body wire.Value, done 
 	} else {
 		c.start(now, r)
 	}
+}
+
+// ClaimNow sends a claim past the window. A ledger serves a connector's claims by
+// expiry, so it must have all that are pressing. The caller bounds their number.
+func (c *Client) ClaimNow(now protocol.Instant, member string, claim *protocol.Claim, done func(*protocol.Reply)) {
+	c.start(now, &request{Request: protocol.Request{Body: claim}, member: member, lane: claims, done: done})
 }
 
 // Abandon forgets the requests made for a party's Member. They are not repeated or answered, but may yet be carried out.

@@ -3,6 +3,8 @@
 package node
 
 import (
+	"time"
+
 	"example.com/relay/internal/link"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -34,6 +36,15 @@ type Effects struct {
 	Jobs   []Job
 	Notify []any            // For the node's own front end, such as a wallet's API.
 	Wake   protocol.Instant // When to run a round even if no input comes. Zero for never.
+
+	Favoured []Favour // For the next round.
+}
+
+// A Favour gives a sender's inputs some time in a round, beyond its turn. A turn
+// shrinks as senders multiply, so this is for those whose news saves money.
+type Favour struct {
+	Sender string
+	Time   time.Duration
 }
 
 // An Envelope is a message to a member. The message must not change afterwards.
@@ -67,6 +78,9 @@ func (o *Outbox) Do(job Job) { o.effects.Jobs = append(o.effects.Jobs, job) }
 // Notify passes news to the node's front end.
 func (o *Outbox) Notify(news any) { o.effects.Notify = append(o.effects.Notify, news) }
 
+// Favour asks for senders to be favoured in the next round.
+func (o *Outbox) Favour(f ...Favour) { o.effects.Favoured = append(o.effects.Favoured, f...) }
+
 // WakeAt asks for a round no later than t, unless t is zero. It lasts one round.
 func (o *Outbox) WakeAt(t protocol.Instant) {
 	if t != 0 && (o.effects.Wake == 0 || t < o.effects.Wake) {
@@ -77,6 +91,6 @@ func (o *Outbox) WakeAt(t protocol.Instant) {
 // Take returns the round's effects, and starts on the next.
 func (o *Outbox) Take() Effects {
 	e := o.effects
-	o.effects = Effects{Send: e.Send[:0], Jobs: e.Jobs[:0], Notify: e.Notify[:0]}
+	o.effects = Effects{Send: e.Send[:0], Jobs: e.Jobs[:0], Notify: e.Notify[:0], Favoured: e.Favoured[:0]}
 	return e
 }

@@ -13,6 +13,8 @@ const (
 	// urgentShare is how many quanta an urgent sender gets. Logs and verdicts come from
 	// a few peers, and must outpace the escrows that all the others ask for.
 	urgentShare = 3
+	// maxRound is what all senders' turns may take of a round, so that it is short however many there are.
+	maxRound = 8 * quantum
 	// byteTime is charged for each byte of an input before its turn. It covers decrypting and decoding.
 	byteTime = 4 * time.Nanosecond
 )
@@ -21,29 +23,47 @@ const (
 // senders take turns. Each sender's inputs keep their order. So an input waits
 // for its own sender's backlog, and for at most a quantum and one input of each other's.
 // The shell and the simulator share it.
-type Inbox[T any] struct{ queue flow.Queue[arrival[T]] }
+type Inbox[T any] struct {
+	queue    flow.Queue[arrival[T]]
+	favoured []Favour
+}
 
 type arrival[T any] struct {
 	input T
 	from  string
 	share int
+	size  int
 }
 
 // Add takes an input of some size in bytes. The node's own inputs are from nobody, and urgent.
 func (b *Inbox[T]) Add(input T, from string, urgent bool, size int) {
-	a := arrival[T]{input, from, 1}
+	a := arrival[T]{input, from, 1, size}
 	if urgent {
 		a.share = urgentShare
 	}
 	b.queue.Push(a, size*int(byteTime)/a.share, from)
 }
 
+// Favour says whom the next round favours.
+func (b *Inbox[T]) Favour(f []Favour) { b.favoured = append(b.favoured[:0], f...) }
+
 // Round gives step one round's inputs. It returns the time that each took, which its sender is charged.
 func (b *Inbox[T]) Round(step func(T) time.Duration) {
+	spent := time.Duration(0)
 	for a := range b.queue.Round(int(quantum)) {
 		// An overrun ends its sender's round, and no more: the cause may be that the process lost its CPU.
 		took := min(max(step(a.input), 0)/time.Duration(a.share), quantum)
 		b.queue.Charge(int(took), a.from)
+		spent += took
+		if spent >= maxRound {
+			break
+		}
+	}
+	for _, f := range b.favoured {
+		for left := f.Time; left > 0 && b.queue.Len(f.Sender) > 0; {
+			a := b.queue.Take(f.Sender)
+			left -= max(step(a.input), 0) + time.Duration(a.size)*byteTime
+		}
 	}
 }
 

@@ -149,6 +149,7 @@ func (s *Shell) Run(ctx context.Context, core Core) error {
 		pacer.report(step)
 
 		effects := core.Ready(s.world.Now())
+		s.inbox.Favour(effects.Favoured)
 		brisk := time.Since(began) < longRound // What is lazy waits for a later round, which on a starved machine can be seconds.
 		for _, e := range effects.Send {
 			mesh.Send(e.To, e.Message, e.Lazy && brisk)

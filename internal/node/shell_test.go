@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -160,6 +161,26 @@ func floodedRounds(size int, each time.Duration) (longest time.Duration) {
 		longest = max(longest, round)
 	}
 	return longest
+}
+
+func TestManySendersNeitherLengthenARoundNorCrowdOutAFavour(t *testing.T) {
+	const each = 10 * time.Microsecond
+	var inbox Inbox[string]
+	for range 1000 {
+		for sender := range 500 {
+			inbox.Add("flood", strconv.Itoa(sender), false, 0)
+		}
+		inbox.Add("claim", "connector", false, 0)
+	}
+	inbox.Favour([]Favour{{"connector", 500 * each}})
+	served := map[string]time.Duration{}
+	inbox.Round(func(input string) time.Duration {
+		served[input] += each
+		return each
+	})
+	if served["flood"] > maxRound || served["claim"] < 500*each {
+		t.Errorf("the round went to %v", served)
+	}
 }
 
 func TestAFloodTakesOnlyItsPartOfARound(t *testing.T) {

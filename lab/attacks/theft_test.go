@@ -8,12 +8,12 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/ledger/book"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/local"
@@ -69,6 +69,11 @@ func (h *holder) do(ledger string, m wire.Value) (reply *protocol.Reply) {
 	return reply
 }
 
+// packed is the expiry of the ith of n escrows that expire by last, as close together as a ledger lets one payer have them.
+func packed(i, n int, last protocol.Instant) protocol.Instant {
+	return last.Add(-time.Duration((n-1-i)/(book.MaxDue/2-1)) * book.DuePeriod)
+}
+
 // C hands back what it cannot read, but leaves be what came while it was down. So H also tries waiting for a restart.
 func TestAMemberRobsAConnector(t *testing.T) {
 	t.Run("while it is up", func(t *testing.T) { robBehindDust(t, false) })
@@ -76,10 +81,7 @@ func TestAMemberRobsAConnector(t *testing.T) {
 }
 
 func robBehindDust(t *testing.T, down bool) {
-	dust := 35_000 // At 10.9 KB each, just within the 384 MB that a ledger holds for one account.
-	if s := os.Getenv("DUST"); s != "" {
-		dust = must(strconv.Atoi(s))
-	}
+	dust := setting("DUST", 35_000) // At 10.9 KB each, just within the 384 MB that a ledger holds for one account.
 	n := start(t, spec, "H")
 	must(0, n.Start(local.Standby("C")))
 	c := must(n.Config("H"))
@@ -93,7 +95,7 @@ func robBehindDust(t *testing.T, down bool) {
 	}
 	before := total(h, "H")
 	gap := 2*c.Network.Ledger("A").Bounds().Worst() + time.Second
-	expiry := now().Add(45 * time.Second)
+	expiry := now().Add(50 * time.Second)
 
 	// 1. A payment from H on A to H on B, through C. It is in order in every way.
 	const amount = 30_000_000
@@ -124,7 +126,7 @@ func robBehindDust(t *testing.T, down bool) {
 		junk.Letters = append(junk.Letters, make([]byte, protocol.MaxLetter))
 	}
 	for i := range dust {
-		p := &protocol.Prepare{Slot: protocol.Slot{Payer: "H", Key: protocol.KeyOf(fmt.Sprint(i))}, Payee: "C", Amount: 1, Route: junk, Expiry: expiry.Add(-3 * time.Second),
+		p := &protocol.Prepare{Slot: protocol.Slot{Payer: "H", Key: protocol.KeyOf(fmt.Sprint(i))}, Payee: "C", Amount: 1, Route: junk, Expiry: packed(i, dust, expiry.Add(-3*time.Second)),
 			Terms: protocol.Terms{Mode: protocol.Universal, Deadline: expiry}}
 		open++
 		h.ledgers.Of("B").Do(now(), p, func(r *protocol.Reply) {
@@ -141,7 +143,7 @@ func robBehindDust(t *testing.T, down bool) {
 	if down {
 		must(0, n.Start("C"))
 	}
-	h.until(func() bool { return now() >= expiry.Add(-4*time.Second) })
+	h.until(func() bool { return now() >= packed(0, dust, expiry.Add(-4*time.Second)) })
 	if held := h.do("B", &protocol.GetBalance{Account: "H"}).Body.(*protocol.Balance).Held; down && int(held) != dust {
 		t.Fatalf("only %d of the dust is still parked", held)
 	}

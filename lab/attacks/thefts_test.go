@@ -166,8 +166,8 @@ func TestAMemberRobsAConnectorAcrossAFailover(t *testing.T) {
 	h := newThief(t)
 	p := h.bait(40 * time.Second) // The link takes over 20 s to carry the junk.
 	h.network.Kill("C")           // It does not hand back what came while it was down.
-	for range junk {
-		h.send("B", h.junk(protocol.Terms{Mode: protocol.Universal, Deadline: now()}, p.lastMoment().Add(-time.Second)))
+	for i := range junk {
+		h.send("B", h.junk(protocol.Terms{Mode: protocol.Universal, Deadline: now()}, packed(i, junk, p.lastMoment().Add(-time.Second))))
 	}
 	h.until(func() bool { return h.open == 0 }) // Or the ledger would refuse the rest, once C had fallen behind.
 	must(0, h.network.Start("C"))

@@ -180,6 +180,7 @@ func (p *process) round() {
 	p.inbox.Round(func(step func() time.Duration) time.Duration { return step() })
 	var effects node.Effects
 	p.work(0, func() { effects = p.detours.Ready(p.clock()) })
+	p.inbox.Favour(effects.Favoured)
 	for _, job := range effects.Jobs {
 		p.do(job)
 	}

@@ -33,6 +33,7 @@ type Book struct {
 	pages    map[int]*[perPage]funds // The customers'.
 	charters map[protocol.CommitteeID]*protocol.Charter
 	escrows  escrows
+	due      due
 	bars     bars
 	unsaved  unsaved
 }
@@ -42,7 +43,7 @@ func New(ledger string, genesis *config.LedgerSettings, s *store.Store) (*Book, 
 	b := &Book{
 		ledger: ledger, genesis: genesis, customers: &Holders{Owner: genesis.CustomerOwner}, store: s,
 		accounts: map[string]*account{}, pages: map[int]*[perPage]funds{},
-		charters: map[protocol.CommitteeID]*protocol.Charter{}, escrows: newEscrows(), bars: bars{},
+		charters: map[protocol.CommitteeID]*protocol.Charter{}, escrows: newEscrows(), due: due{}, bars: bars{},
 	}
 	if err := b.openAccounts(); err != nil {
 		return nil, fmt.Errorf("the ledger's genesis: %w", err)

@@ -126,6 +126,7 @@ func (b *Book) restore(kind byte, name, value []byte) bool {
 		}
 		h.payment = paymentOf(&h.Terms)
 		b.escrows.add(h, b.Holders(h.Payer).Owner)
+		b.reserve(&h.Prepare)
 		return true
 	}
 	return kind == totalsKey && wire.Decode(value, totals{b}) == nil

@@ -183,7 +183,7 @@ func (b *Book) prepare(c *Command, m *protocol.Prepare) Result {
 		return Result{Refusal: protocol.NoCharter}
 	case b.Balance(m.Payer).Available < m.Amount:
 		return Result{Refusal: protocol.InsufficientFunds}
-	case !b.escrows.room.Fits(string(c.Caller[:]), Size(m), m.Payer):
+	case !b.escrows.room.Fits(string(c.Caller[:]), Size(m), m.Payer), !b.hasTimeFor(m):
 		return Result{Refusal: protocol.OverLimit}
 	case atomic && b.hopsOf(c.Caller, payment) >= protocol.MaxHops:
 		return Result{Refusal: protocol.OverLimit} // One verdict settles them all at once.
@@ -192,6 +192,7 @@ func (b *Book) prepare(c *Command, m *protocol.Prepare) Result {
 	b.cursor++
 	h := &held{Escrow: protocol.Escrow{ID: id, Prepare: *m, Cursor: b.cursor, PreparedAt: b.now}, payment: payment}
 	b.escrows.add(h, c.Caller)
+	b.reserve(m)
 	b.changed(&h.Escrow)
 	return Result{}
 }

@@ -102,6 +102,7 @@ type proof struct {
 // settle releases a held escrow.
 func (b *Book) settle(h *held, state protocol.State, signature *protocol.Signature, p *proof) {
 	b.escrows.remove(h, b.Holders(h.Payer).Owner)
+	b.unreserve(&h.Prepare)
 	if h.Cursor <= b.unsaved.after {
 		b.unsaved.released = append(b.unsaved.released, h.Cursor)
 	}

@@ -1,0 +1,96 @@
+package ledger
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"example.com/relay/internal/flow"
+	"example.com/relay/internal/node"
+	"example.com/relay/protocol"
+)
+
+// A connector has paid for what it claims, so its claim must be in time however many others there are.
+// Equal shares cannot promise that. So the book reserves one claim for each escrow that pays a member,
+// and bounds how many fall due together. Reserved claims have a part of each entry, and go by expiry.
+// docs/ledger.md has the argument.
+
+const (
+	// reservedBytes is the part of a chunk for which an entry has one reserved claim, beside its other commands.
+	// That makes 2,048, which is five times as many escrows as those others can prepare.
+	reservedBytes = 256
+	// Those whose escrows expire within dueSoon share dueTime of each round, so that their claims are read as fast as they fall due.
+	dueSoon = 4 * time.Second
+	dueTime = 8 * time.Millisecond
+	// replicaTime is the same for each other replica: no claim counts until the log has carried it.
+	replicaTime = 6 * time.Millisecond
+)
+
+// reserved holds the reserved claims that have yet to be taken for an entry.
+type reserved struct {
+	used     map[protocol.EscrowID]bool // The held escrows whose claims have come in this term, true or false.
+	queue    node.Timers[*command]      // By their escrows' expiry.
+	favoured []node.Favour
+}
+
+// redeem reports whether a command is the reserved claim of a held escrow, and notes that escrow's expiry in it.
+func (l *leader) redeem(m *command) bool {
+	claim, ok := m.Body.(*protocol.Claim)
+	if !ok || l.reserved.used[claim.Escrow] {
+		return false
+	}
+	e := l.book.HeldEscrow(claim.Escrow)
+	if e == nil || !l.book.Reserves(&e.Prepare) || !l.book.Holders(e.Payee).Include(m.Caller) {
+		return false
+	}
+	l.reserved.used[e.ID], m.expiry = true, e.Expiry
+	return true
+}
+
+// takeReserved returns at most n claims, from those that expire first. One that is too late already is left to its caller's turn.
+func (l *leader) takeReserved(n int) (commands []*command) {
+	for m := range l.reserved.queue.Due(math.MaxInt64) {
+		if m.taken || m.expiry <= l.book.Now() {
+			continue
+		}
+		m.taken, commands = true, append(commands, m)
+		for turns, name := &l.intake.queue, m.caller.name; turns.Len(flow.Urgent, name) > 0 && turns.First(flow.Urgent, name).taken; {
+			turns.Take(flow.Urgent, name)
+		}
+		if len(commands) == n {
+			break
+		}
+	}
+	return commands
+}
+
+func (r *reserved) changed(e *protocol.Escrow) {
+	if e.State != protocol.Prepared {
+		delete(r.used, e.ID)
+	}
+}
+
+// favourPayees shares dueTime among those who may soon need to claim, by how many claims they may have.
+func (l *leader) favourPayees() {
+	payees, total := l.book.FallingDue(l.now, dueSoon)
+	l.reserved.favoured = l.reserved.favoured[:0]
+	for _, account := range slices.Sorted(maps.Keys(payees)) {
+		holders := l.book.Holders(account)
+		for _, c := range []*caller{l.callers[holders.Owner], l.callers[holders.Watcher]} {
+			if c != nil && payees[account] > 0 {
+				l.reserved.favoured = append(l.reserved.favoured, node.Favour{Sender: c.name, Time: dueTime * time.Duration(payees[account]) / time.Duration(total)})
+			}
+		}
+	}
+}
+
+// favour asks that the next round read what claims wait for, whoever else has sent anything.
+func (r *Replica) favour() {
+	for _, name := range r.ledger.Replicas {
+		r.out.Favour(node.Favour{Sender: name, Time: replicaTime})
+	}
+	if r.leader != nil {
+		r.out.Favour(r.leader.reserved.favoured...)
+	}
+}
