@@ -14,7 +14,7 @@ type Use uint8
 
 const (
 	Signing Use = iota + 1 // Acceptances, consents, listings and votes.
-	Letters
+	Letters                // Sealing and opening them, as the X25519 key with the same private half.
 )
 
 var useNames = []string{"none", "sign", "letter"}
@@ -190,6 +190,26 @@ func (e *Entry) Grant(use Use, at Instant) (best *Grant) {
 		}
 	}
 	return best
+}
+
+// Newest returns the latest grant whose key is current, or nil.
+func (e *Entry) Newest(use Use, now Instant) *Grant {
+	for i := len(e.Grants) - 1; i >= 0; i-- {
+		if g := &e.Grants[i]; g.Use == use && g.Lasts(now) && !e.Revoked(g.Key) {
+			return g
+		}
+	}
+	return nil
+}
+
+// Signed reports whether one of the firm's current keys made a signature.
+func (e *Entry) Signed(now Instant, h Hash, sig Signature) bool {
+	for _, g := range slices.Backward(e.Grants) {
+		if g.Use == Signing && g.Lasts(now) && !e.Revoked(g.Key) && PublicKey(g.Key.Value).Signed(h, sig) {
+			return true
+		}
+	}
+	return false
 }
 
 // An Admission is the keeper's word that a name is an identity's, and whether that firm is in the network.

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
-
 	"example.com/relay/protocol/wire"
 )
 
@@ -17,15 +15,14 @@ const (
 	NoKey KeyKind = iota
 	Ed25519
 	Secp256k1 // Its value is an Ethereum address.
-	X25519    // It signs nothing, and is for letters.
 )
 
 var (
-	kindNames = []string{"none", "ed25519", "secp256k1", "x25519"}
-	kindSizes = [...]int{Ed25519: 32, Secp256k1: 20, X25519: 32}
+	kindNames = []string{"none", "ed25519", "secp256k1"}
+	kindSizes = [...]int{Ed25519: 32, Secp256k1: 20}
 )
 
-func (k *KeyKind) Code(c *wire.Coder)              { wire.Enum(c, k, X25519) }
+func (k *KeyKind) Code(c *wire.Coder)              { wire.Enum(c, k, Secp256k1) }
 func (k KeyKind) MarshalText() ([]byte, error)     { return []byte(kindNames[k]), nil }
 func (k *KeyKind) UnmarshalText(text []byte) error { return parseName(k, kindNames, text) }
 
@@ -42,15 +39,6 @@ func (k *Key) Code(c *wire.Coder) {
 
 // Key gives an Ed25519 key its kind.
 func (k PublicKey) Key() Key { return Key{Ed25519, k} }
-
-// ForLetters is the X25519 key with the same private half, or the zero Key if nobody can hold k.
-func (k PublicKey) ForLetters() Key {
-	point, ok := x25519.EdPublicKeyToX25519(k[:])
-	if !ok {
-		return Key{}
-	}
-	return Key{X25519, [32]byte(point)}
-}
 
 // String is hex, after the kind and a colon unless that is Ed25519.
 func (k Key) String() string {

@@ -20,7 +20,8 @@ import (
 // keys. So a letter begins with a hash of its key and of all that is sealed. That is
 // also its nonce, which therefore repeats only when the letter does.
 type Postbox struct {
-	key    PrivateKey
+	key    PrivateKey                  // The one that it writes with.
+	held   []PrivateKey                // All that it reads with, the oldest first.
 	shared map[[2]PublicKey]*letterKey // By writer and reader.
 }
 
@@ -33,14 +34,22 @@ func (k *letterKey) commitment(payment PaymentID, escrow EscrowID, plain []byte)
 	return Digest("letter commitment", &k.secret, &payment, &escrow, &plain)
 }
 
-const nonceSize = 12
+const (
+	nonceSize = 12
+	maxShared = 1 << 14 // A firm can go on changing its keys.
+)
 
 // NewPostbox returns the postbox of a key's holder.
-func NewPostbox(key PrivateKey) *Postbox { return &Postbox{key, map[[2]PublicKey]*letterKey{}} }
+func NewPostbox(key PrivateKey) *Postbox {
+	return &Postbox{key, []PrivateKey{key}, map[[2]PublicKey]*letterKey{}}
+}
+
+// SetKeys says which key to write with, and which to read with.
+func (p *Postbox) SetKeys(writer PrivateKey, held []PrivateKey) { p.key, p.held = writer, held }
 
 // Seal writes a letter.
 func (p *Postbox) Seal(to PublicKey, payment PaymentID, escrow EscrowID, content wire.Value) []byte {
-	k := p.between(p.key.Public(), to, to)
+	k := p.between(p.key.Public(), to, p.key, to)
 	if k == nil {
 		return nil
 	}
@@ -52,22 +61,44 @@ func (p *Postbox) Seal(to PublicKey, payment PaymentID, escrow EscrowID, content
 
 // Open reads the first letter of an escrow's route, and reports whether it is genuine.
 func (p *Postbox) Open(from PublicKey, e *Escrow, content wire.Value) bool {
-	k := p.between(from, p.key.Public(), from)
+	for _, own := range slices.Backward(p.held) {
+		if p.between(from, own.Public(), own, from).open(e, content) {
+			return true
+		}
+	}
+	return false
+}
+
+// OpenFrom is Open with each key for letters that a firm has granted, even if that is no longer current: an escrow
+// must be understood in order to be settled. A letter opens under one pair of keys at most, so it still has one meaning.
+func (p *Postbox) OpenFrom(firm *Entry, e *Escrow, content wire.Value) (writer Key, ok bool) {
+	for _, g := range slices.Backward(firm.Grants) {
+		if g.Use == Letters && p.Open(g.Key.Value, e, content) {
+			return g.Key, true
+		}
+	}
+	return Key{}, false
+}
+
+func (k *letterKey) open(e *Escrow, content wire.Value) bool {
 	if k == nil || len(e.Route.Letters) == 0 || len(e.Route.Letters[0]) < len(Hash{}) {
 		return false
 	}
 	letter, payment := e.Route.Letters[0], e.Terms.ID()
 	plain, err := k.Open(nil, letter[:nonceSize], letter[len(Hash{}):], slices.Concat(payment[:], e.ID[:]))
+	if err != nil {
+		return false
+	}
 	commitment := k.commitment(payment, e.ID, plain)
-	return err == nil && subtle.ConstantTimeCompare(commitment[:], letter[:len(commitment)]) == 1 && wire.Unmarshal(plain, content) == nil
+	return subtle.ConstantTimeCompare(commitment[:], letter[:len(commitment)]) == 1 && wire.Unmarshal(plain, content) == nil
 }
 
 // between returns nil if the peer's key is not one that anybody can hold.
-func (p *Postbox) between(writer, reader, peer PublicKey) *letterKey {
+func (p *Postbox) between(writer, reader PublicKey, own PrivateKey, peer PublicKey) *letterKey {
 	if k := p.shared[[2]PublicKey{writer, reader}]; k != nil {
 		return k
 	}
-	secret := p.key.Agree(peer)
+	secret := own.Agree(peer)
 	if secret == nil {
 		return nil
 	}
@@ -75,6 +106,9 @@ func (p *Postbox) between(writer, reader, peer PublicKey) *letterKey {
 	block, _ := aes.NewCipher(key[:]) // Neither can fail with a 32-byte key.
 	aead, _ := cipher.NewGCM(block)
 	k := &letterKey{aead, Digest("letter secret", &key)}
+	if len(p.shared) >= maxShared {
+		clear(p.shared)
+	}
 	p.shared[[2]PublicKey{writer, reader}] = k
 	return k
 }

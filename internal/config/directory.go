@@ -75,10 +75,11 @@ type Directory struct {
 	Ledgers []Ledger `json:"ledgers,omitempty"`
 	Members []Member `json:"members"`
 
-	ledgers    map[string]*Ledger
-	byName     map[string]*Member
-	byKey      map[protocol.PublicKey]*Member
-	byIdentity map[protocol.PublicKey]*Member
+	ledgers     map[string]*Ledger
+	byName      map[string]*Member
+	byKey       map[protocol.PublicKey]*Member
+	byIdentity  map[protocol.PublicKey]*Member
+	revocations bool // Some firm has made one.
 }
 
 // ReadDirectory reads and indexes a directory file.
@@ -159,10 +160,11 @@ func (d *Directory) addMember(m *Member) error {
 	}
 	if m.Firm == nil {
 		m.Firm = &protocol.Entry{Identity: m.Key, Grants: []protocol.Grant{
-			{Identity: m.Key, Use: protocol.Signing, Key: m.Key.Key()}, {Identity: m.Key, Use: protocol.Letters, Key: m.Key.ForLetters()},
+			{Identity: m.Key, Use: protocol.Signing, Key: m.Key.Key()}, {Identity: m.Key, Use: protocol.Letters, Key: m.Key.Key()},
 		}}
 	}
 	d.byName[m.Name], d.byKey[m.Key] = m, m
+	d.revocations = d.revocations || len(m.Firm.Revocations) > 0
 	if d.byIdentity[m.Identity()] == nil {
 		d.byIdentity[m.Identity()] = m
 	}

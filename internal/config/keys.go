@@ -2,37 +2,89 @@ package config
 
 import (
 	"cmp"
+	"slices"
 
 	"example.com/relay/protocol"
 )
 
-// Holding returns the private half of one of the node's keys, past or present.
-// What names a key is answered with that key, even once it has been revoked.
+// Held returns all the node's keys, past and present, the oldest first.
+func (n *Node) Held() []protocol.PrivateKey {
+	if n.Keys == nil {
+		return []protocol.PrivateKey{n.Key}
+	}
+	return n.Keys
+}
+
+// Holding returns the private half of one of them. What names a key is answered with that key, even once it has
+// been revoked. In place of one that the node lacks it returns the link key, whose signatures nobody will take.
 func (n *Node) Holding(key protocol.PublicKey) (_ protocol.PrivateKey, ok bool) {
-	for _, held := range n.Keys {
+	for _, held := range n.Held() {
 		if held.Public() == key {
 			return held, true
 		}
 	}
-	return n.Key, n.Key.Public() == key
+	return n.Key, false
 }
 
-// Signer returns the key with which to sign something new. If the node holds
-// none that is current, it is the link key, whose signatures nobody will take.
+// Signer returns the key with which to sign something new.
 func (n *Node) Signer(now protocol.Instant) protocol.PrivateKey {
-	key, _ := n.Holding(n.Self().SigningGrant(now).Key.Value)
+	key, _ := n.Holding(keyOf(n.Self().Firm.Newest(protocol.Signing, now)))
 	return key
 }
 
+// Writer returns the key with which to seal letters.
+func (n *Node) Writer(now protocol.Instant) protocol.PrivateKey {
+	key, _ := n.Holding(n.Self().Reader(now))
+	return key
+}
+
+// Secret derives a value that stays the same when the node changes its key, such as a customer's pseudonym.
+func (n *Node) Secret(tag string, fields ...any) protocol.Hash {
+	return n.Held()[0].Secret(tag, fields...)
+}
+
+// keyOf returns zeros, which are nobody's key, if there is no grant.
+func keyOf(g *protocol.Grant) protocol.PublicKey {
+	if g == nil {
+		return protocol.PublicKey{}
+	}
+	return g.Key.Value
+}
+
+// Reader is the key to which the member's letters are sealed.
+func (m *Member) Reader(now protocol.Instant) protocol.PublicKey {
+	return keyOf(m.Firm.Grant(protocol.Letters, now))
+}
+
 // SigningGrant is that of the key that the member should sign with, for something that ends at some time.
-// If it has none, it is the zero Grant, whose key is nobody's.
+// If it has none, it is the zero Grant.
 func (m *Member) SigningGrant(at protocol.Instant) protocol.Grant {
 	return *cmp.Or(m.Firm.Grant(protocol.Signing, at), new(protocol.Grant))
 }
 
 // Seat is a notary as a member of a committee that is founded now.
 func (m *Member) Seat(now protocol.Instant) protocol.Member {
-	return protocol.Member{Identity: m.Identity(), Key: m.SigningGrant(now).Key.Value}
+	return protocol.Member{Identity: m.Identity(), Key: keyOf(m.Firm.Newest(protocol.Signing, now))}
+}
+
+// Compromised reports whether one of a charter's members has revoked its key there. The charter may be nil.
+func (d *Directory) Compromised(c *protocol.Charter) bool {
+	return c != nil && slices.ContainsFunc(c.Committee.Members, func(m protocol.Member) bool {
+		notary := d.Identified(m.Identity)
+		return notary != nil && notary.Firm.Revoked(m.Key.Key())
+	})
+}
+
+// Revoked reports whether a payment to some ledger names a stolen key: its receiver's, or one on its committee.
+func (d *Directory) Revoked(terms *protocol.Terms, destination string, c *protocol.Charter) bool {
+	if !d.revocations {
+		return false
+	}
+	var wallet *Member
+	if l := d.Ledger(destination); l != nil {
+		wallet = d.Member(l.Wallet)
+	}
+	return wallet != nil && wallet.Firm.Revoked(terms.Receiver.Key()) || d.Compromised(c)
 }
 
 // SetKey makes the member a firm whose one key is also its identity.
@@ -40,6 +92,6 @@ func (m *Member) SetKey(key protocol.PrivateKey) {
 	m.Key = key.Public()
 	m.Firm = &protocol.Entry{Identity: m.Key, Grants: []protocol.Grant{
 		protocol.Grant{Use: protocol.Signing, Key: m.Key.Key()}.SignedBy(key),
-		protocol.Grant{Use: protocol.Letters, Key: m.Key.ForLetters()}.SignedBy(key),
+		protocol.Grant{Use: protocol.Letters, Key: m.Key.Key()}.SignedBy(key),
 	}}
 }

@@ -40,7 +40,7 @@ func (c *Connector) open(ledger string) *account {
 		return a
 	}
 	a := &account{venue: venue{ledger: c.ledgers.Of(ledger)}, outgoing: map[protocol.Hash]bool{}}
-	a.pool = liquidity.New(c.settings.Limits, c.config.Key.Secret("records"))
+	a.pool = liquidity.New(c.settings.Limits, c.config.Secret("records"))
 	a.poll = poll{account: c.config.Name, executed: func(e *protocol.Escrow) { c.paid(a, e) }}
 	c.accounts[ledger] = a
 	watch := protocol.Watch{After: protocol.Present, Held: true, Account: c.config.Name}

@@ -33,6 +33,7 @@ func (c *Connector) Configure(now protocol.Instant, next *config.Node) error {
 	news := c.offered == nil || !slices.Equal(offered.Pairs, c.offered.Pairs) || !offered.Trust.Equal(c.offered.Trust)
 
 	c.now, c.config, c.settings, c.listing = now, next, settings, listing
+	c.postbox.SetKeys(next.Key, next.Held())
 	c.issue(offered)
 	c.ledgers.SetDirectory(next.Network)
 	for _, ledger := range ledgersOf(listing) {
@@ -53,7 +54,7 @@ func (c *Connector) Configure(now protocol.Instant, next *config.Node) error {
 func (c *Connector) issue(l *protocol.Listing) {
 	c.issued = max(c.now, c.issued+1)
 	l.Issued = c.issued
-	l.Signature = c.config.Key.Sign(l.Statement())
+	l.Signature = c.config.Signer(c.now).Sign(l.Statement())
 	c.offered = l
 }
 

@@ -45,7 +45,7 @@ func (c *Connector) checkLock(origin string, m *protocol.Lock, f *forward) proto
 		return protocol.NotAuthorized
 	case !m.Route.Valid() || len(m.Requirements) > protocol.MaxConsents:
 		return protocol.Malformed
-	case !c.openLetter(&f.in, &f.leg):
+	case !c.openLetter(&f.in, f):
 		return protocol.BadLetter
 	case !m.Terms.Valid() || m.Terms.Mode != protocol.Atomic:
 		return protocol.BadTerms
@@ -53,6 +53,8 @@ func (c *Connector) checkLock(origin string, m *protocol.Lock, f *forward) proto
 		return protocol.BadTerms
 	case m.In.Payee != c.config.Name || !c.signsWith(f.leg.Consent):
 		return protocol.BadTerms
+	case !c.config.Self().Firm.Current(protocol.Signing, f.leg.Consent.Key(), c.now):
+		return protocol.Revoked // Whoever else has that key could consent for us.
 	case !slices.Contains(m.Requirements, protocol.Require(*f.leg.Consent, protocol.Link(m.Incoming, m.In, f.leg.Out))):
 		return protocol.BadTerms
 	case f.from == nil || c.accounts[f.leg.Out.Ledger] == nil:

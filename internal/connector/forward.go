@@ -13,6 +13,7 @@ type forward struct {
 	in        protocol.Escrow // If we locked early, as the Lock described it.
 	from, to  *account
 	leg       protocol.Leg
+	writer    protocol.Key  // Of the letter.
 	key       protocol.Hash // Of the onward slot.
 	outID     protocol.EscrowID
 	hold      *hold                // While our Prepare is on its way.
@@ -31,7 +32,7 @@ func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
 	}
 	f := &forward{in: protocol.Escrow{ID: e.ID, Prepare: e.Prepare, PreparedAt: e.PreparedAt}, from: a}
 	f.in.Note = nil // It is not ours to read, and no room counts it.
-	opened := c.openLetter(e, &f.leg)
+	opened := c.openLetter(e, f)
 	if known != nil {
 		c.back(known, f, opened)
 		return
@@ -88,9 +89,19 @@ func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
 	}
 }
 
-func (c *Connector) openLetter(in *protocol.Escrow, leg *protocol.Leg) bool {
-	origin := c.config.Network.Member(in.Route.Origin)
-	return origin != nil && c.postbox.Open(origin.Key, in, leg)
+func (c *Connector) openLetter(in *protocol.Escrow, f *forward) (opened bool) {
+	if origin := c.config.Network.Member(in.Route.Origin); origin != nil {
+		f.writer, opened = c.postbox.OpenFrom(origin.Firm, in, &f.leg)
+	}
+	return opened
+}
+
+// revoked reports whether a forward rests on a key that is no longer good for new business.
+func (c *Connector) revoked(f *forward) bool {
+	network, terms := c.config.Network, &f.in.Terms
+	origin := network.Member(f.in.Route.Origin)
+	return origin != nil && !origin.Firm.Current(protocol.Letters, f.writer, c.now) ||
+		network.Revoked(terms, f.leg.Destination, c.charters[terms.Committee])
 }
 
 // track takes a forward on. We consent at once, whatever becomes of it, since we may have locked before we started.
@@ -202,6 +213,9 @@ func (c *Connector) secure(f *forward, key proposalKey, in protocol.Hop) protoco
 		pair, f.allotment = agreed.pair, agreed.allotment
 	}
 	refusal := c.judge(terms, in, out, pair, agreed != nil)
+	if refusal == protocol.OK && c.revoked(f) {
+		refusal = protocol.Revoked
+	}
 	placed := agreed != nil && agreed.place.Party == f.place.Party && c.room.fitsBytes(f.place)
 	if refusal == protocol.OK && !placed && !c.room.fits(f.place) {
 		refusal = protocol.OverLimit

@@ -181,7 +181,7 @@ func TestAnEscrowThatWeMayHaveHandedBackIsNeverForwarded(t *testing.T) {
 		t.Fatal("it keeps an escrow that it cannot read")
 	}
 
-	d.config.Network.Member(wallet).Key = next.Public()
+	d.rekey(wallet, next, false)
 	l := start(t, d.config, false, disk, d.clock, map[string]*protocol.Escrow{"A": &in, "A slot": voided})
 	if slices.Contains(l.commands, "B Prepare") {
 		t.Error("it pays out for an escrow that is about to be refunded")

@@ -85,6 +85,7 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 	}
 	if _, ok := input.(node.Reload); ok {
 		l.review()
+		l.lister.key = l.key
 		l.lister.meet(now, l.directory)
 	}
 	member := l.directory.Member(from)

@@ -123,6 +123,7 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 	switch m := input.(type) {
 	case node.Reload:
 		r.directory, r.ledger = m.Config.Network, m.Config.Network.Ledger(r.ledger.ID)
+		r.key = m.Config.Key
 		r.store.Retention = m.Config.Retention.Duration
 	case node.Strain:
 		r.strain = m

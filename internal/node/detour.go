@@ -54,6 +54,7 @@ func (d *Detours) Step(now protocol.Instant, from string, input any) {
 	switch m := input.(type) {
 	case Reload:
 		if d.core.Step(now, from, input); m.refusal == nil || *m.refusal == nil {
+			d.self = m.Config.Self()
 			d.reload(m.Config.Network)
 		}
 		return

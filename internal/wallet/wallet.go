@@ -45,6 +45,7 @@ func New(c *config.Node, now protocol.Instant) (*Wallet, error) {
 			c.Path, protocol.MaxNotaries)
 	}
 	w, postbox := &Wallet{config: c}, protocol.NewPostbox(c.Key)
+	postbox.SetKeys(c.Key, c.Held())
 	w.ledgers = ledgerclient.NewSet(c.Network, &w.out)
 	w.home = customer.NewHome(c, w.ledgers.Of(c.Self().Ledger), &w.out)
 	w.home.Watch(protocol.Watch{After: protocol.Present, Held: true, Proofs: true}, w.changed)

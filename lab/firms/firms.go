@@ -1,7 +1,11 @@
 // Package firms makes identities for tests that do not care about them. Except in an Entry, a key is its own identity.
 package firms
 
-import "example.com/relay/protocol"
+import (
+	"slices"
+
+	"example.com/relay/protocol"
+)
 
 // Member is a notary's place on a committee.
 func Member(key protocol.PublicKey) protocol.Member { return protocol.Member{Identity: key, Key: key} }
@@ -26,6 +30,18 @@ func Grants(keys ...protocol.PrivateKey) (grants []protocol.Grant) {
 func Entry(identity protocol.PrivateKey, key protocol.PublicKey) *protocol.Entry {
 	return &protocol.Entry{Identity: identity.Public(), Grants: []protocol.Grant{
 		protocol.Grant{Use: protocol.Signing, Key: key.Key()}.SignedBy(identity),
-		protocol.Grant{Use: protocol.Letters, Key: key.ForLetters()}.SignedBy(identity),
+		protocol.Grant{Use: protocol.Letters, Key: key.Key()}.SignedBy(identity),
 	}}
+}
+
+// Rekeyed returns a copy of an entry that grants a new key too. If stolen, it revokes those before.
+func Rekeyed(e *protocol.Entry, next protocol.PublicKey, stolen bool) *protocol.Entry {
+	later := *e
+	later.Grants = append(slices.Clone(e.Grants),
+		protocol.Grant{Identity: e.Identity, Use: protocol.Signing, Key: next.Key()},
+		protocol.Grant{Identity: e.Identity, Use: protocol.Letters, Key: next.Key()})
+	if stolen {
+		later.Revocations = append(slices.Clone(e.Revocations), protocol.Revocation{Key: e.Grants[len(e.Grants)-1].Key})
+	}
+	return &later
 }

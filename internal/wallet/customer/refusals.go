@@ -52,6 +52,7 @@ var explanations = map[protocol.Refusal]string{
 	protocol.PriceTooLow:        "asks more than was offered",
 	protocol.NoLiquidity:        "has too little money free on the next ledger",
 	protocol.OverLimit:          "will not tie up more money for this sender, receiver or corridor just now",
+	protocol.Revoked:            "has heard that a key which the payment names was revoked",
 	protocol.UntrustedCommittee: "does not trust the committee",
 	protocol.NoCharter:          "no committee's charter covers the deadline",
 	protocol.TooLittleTime:      "too little time is left",

@@ -38,13 +38,21 @@ func (m *Market) Record(charters []protocol.Charter) {
 	}
 }
 
+// running leaves out committees on which a key has been stolen.
 func (m *Market) running() []running {
 	if m.ordered == nil {
 		for _, id := range slices.SortedFunc(maps.Keys(m.charters), protocol.CommitteeID.Compare) {
-			m.ordered = append(m.ordered, running{m.charters[id], m.membersOf(&m.charters[id].Committee)})
+			if c := m.charters[id]; !m.config.Network.Compromised(c) {
+				m.ordered = append(m.ordered, running{c, m.membersOf(&c.Committee), slices.ContainsFunc(c.Committee.Members, m.rekeyed)})
+			}
 		}
 	}
 	return m.ordered
+}
+
+func (m *Market) rekeyed(member protocol.Member) bool {
+	notary := m.config.Network.Identified(member.Identity)
+	return notary != nil && notary.Seat(m.now).Key != member.Key
 }
 
 func (m *Market) membersOf(c *protocol.Committee) route.Club {

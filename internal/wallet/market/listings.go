@@ -80,7 +80,7 @@ func (m *Market) readListing(p *Peer) bool {
 
 // adopt takes a listing if its lister signed it.
 func (m *Market) adopt(p *Peer, l *protocol.Listing) bool {
-	if !p.Key.Signed(l.Statement(), l.Signature) {
+	if !p.Firm.Signed(m.now, l.Statement(), l.Signature) {
 		return false
 	}
 	p.listing, p.club, m.edges = l, route.ClubOf(l.Trust, m.listing.Trust.Notaries), nil

@@ -52,7 +52,7 @@ func (m *Market) list(trust protocol.Trust) {
 	m.listing = &protocol.Listing{Issued: m.now, Trust: trust, Standing: m.listings.standing, Delays: m.meter.Delays()}
 	m.listings.stale = false
 	m.redraw()
-	m.listing.Signature = m.config.Key.Sign(m.listing.Statement())
+	m.listing.Signature = m.config.Signer(m.now).Sign(m.listing.Statement())
 }
 
 // SetTime begins a step or a round.
@@ -109,11 +109,14 @@ const trustGrace = 5 * time.Second
 
 // Reload adopts a new directory and trust, and returns the peers that have left.
 func (m *Market) Reload(c *config.Node) (gone []*Peer) {
+	rekeyed := c.Signer(m.now).Public() != m.config.Signer(m.now).Public()
 	m.config, m.home = c, c.Network.Ledger(m.home.ID)
 	trust, old := c.Trust.Keys(), m.listing.Trust
 	changed := !trust.Equal(old)
 	if changed {
 		m.formerTrust, m.formerUntil = old, m.now.Add(trustGrace)
+	}
+	if changed || rekeyed {
 		m.list(trust)
 	}
 	known := m.peers

@@ -31,8 +31,9 @@ const (
 
 // A running committee is a charter in terms of our trust.
 type running struct {
-	charter *protocol.Charter
-	members route.Club
+	charter    *protocol.Charter
+	members    route.Club
+	superseded bool // A member has a newer key.
 }
 
 // A demand is what a committee that does not exist would have saved.

@@ -123,7 +123,7 @@ func (m *Market) Search(o *Order, mode protocol.Mode, deadline protocol.Instant,
 		c := all[(int(crc32.ChecksumIEEE([]byte(o.Key))>>8)+i)%len(all)]
 		switch {
 		case c.charter.Until < deadline, usable != nil && bits.OnesCount64(c.members.Notaries&up) < c.charter.Committee.Quorum():
-		case c.members.Notaries&leaving == 0:
+		case c.members.Notaries&leaving == 0 && !c.superseded:
 			staying = append(staying, c)
 		default:
 			retiring = append(retiring, c)

@@ -81,7 +81,10 @@ func New(c *config.Node, out *node.Outbox, home *customer.Home, m *market.Market
 func (r *Receiver) SetTime(now protocol.Instant) { r.now = now }
 
 // Reload adopts a new configuration.
-func (r *Receiver) Reload(c *config.Node) { r.config = c }
+func (r *Receiver) Reload(c *config.Node) {
+	r.config = c
+	r.postbox.SetKeys(c.Key, c.Held())
+}
 
 // CaughtUp says that Changed has had every escrow that was held when we started.
 func (r *Receiver) CaughtUp() { r.rebuilt = true }
@@ -182,14 +185,22 @@ func (r *Receiver) acceptable(origin string, terms *protocol.Terms, d *protocol.
 		return protocol.BadTerms
 	case terms.Parties != protocol.Hash{} || d.Returns != protocol.PaymentID{}:
 		return protocol.Unsupported // Our signature would vouch for what we have not checked.
-	case terms.Receiver != r.config.Key.Public() || d.Receiver.Ledger != r.home.Ledger.ID:
+	case !r.signsWith(terms) || d.Receiver.Ledger != r.home.Ledger.ID:
 		return protocol.WrongReceiver
+	case r.config.Network.Revoked(terms, r.home.Ledger.ID, r.market.Charter(terms.Committee)):
+		return protocol.Revoked
 	case terms.Mode == protocol.Universal && expiry.Sub(terms.Deadline) < r.home.Ledger.Bounds().Worst():
 		return protocol.TooLittleTime
 	case terms.Deadline.Sub(r.now) > customer.MaxDeadline+time.Minute:
 		return protocol.TooMuchTime
 	}
 	return r.market.Check(terms)
+}
+
+// signsWith reports whether the terms name a key of ours.
+func (r *Receiver) signsWith(terms *protocol.Terms) bool {
+	_, held := r.config.Holding(terms.Receiver)
+	return held
 }
 
 // genuine reports whether details belong to the terms, and come from the
@@ -204,8 +215,12 @@ func (r *Receiver) genuine(origin string, terms *protocol.Terms, d *protocol.Det
 // of our customers, just as its sender meant it to be.
 func (r *Receiver) invitationIn(e *protocol.Escrow) *protocol.Invitation {
 	origin, in := r.market.Peer(e.Route.Origin), new(protocol.Invitation)
-	if origin == nil || len(e.Route.Letters) != 1 || e.State == protocol.Voided || !r.postbox.Open(origin.Key, e, in) {
+	if origin == nil || len(e.Route.Letters) != 1 || e.State == protocol.Voided {
 		return nil
+	}
+	writer, opened := r.postbox.OpenFrom(origin.Firm, e, in)
+	if !opened || e.State == protocol.Prepared && !origin.Firm.Current(protocol.Letters, writer, r.now) {
+		return nil // With a wallet's old key, anyone could say that its customer was the sender.
 	}
 	d := &in.Details
 	if !r.genuine(origin.Name, &e.Terms, d) || d.Receiver != r.home.Address(e.Payee) || d.Amount != e.Amount || !listsConsents(&e.Terms, in) {
@@ -402,7 +417,8 @@ func (r *Receiver) decide(o *offer, accept bool, orElse protocol.Refusal) {
 	if home := r.home.Ledger.ID; !fitToSubmit(ledgers) || !slices.Contains(ledgers, home) {
 		ledgers = []string{home} // The sender must not be able to keep the verdict from us.
 	}
-	o.answer = &protocol.Submit{Terms: o.terms, Accept: accept, Signature: r.config.Key.Sign(statement), Ledgers: ledgers}
+	key, _ := r.config.Holding(o.terms.Receiver)
+	o.answer = &protocol.Submit{Terms: o.terms, Accept: accept, Signature: key.Sign(statement), Ledgers: ledgers}
 	o.answered = r.now
 	r.unlistOffer(o)
 	switch {

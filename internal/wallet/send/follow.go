@@ -203,8 +203,12 @@ func (s *Sender) convict(p *payment, culprit *market.Peer) {
 	if !culprit.Avoided(s.now, p.Order.Sender) {
 		slog.Warn("a party did not do its part, and will be avoided", "party", culprit.Name, "payment", p.id)
 	}
-	culprit.Penalize(s.now, p.Order.Sender)
-	p.culprit, p.refused = culprit.Name, append(p.refused, culprit)
+	p.culprit = culprit.Name
+	// A connector is right to refuse a revoked key, or a receiver could have it avoided by revoking its own.
+	if !s.config.Network.Revoked(&p.terms, p.Order.Receiver.Ledger, s.market.Charter(p.terms.Committee)) {
+		culprit.Penalize(s.now, p.Order.Sender)
+		p.refused = append(p.refused, culprit)
+	}
 	s.callOff(p)
 }
 

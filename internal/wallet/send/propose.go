@@ -176,7 +176,7 @@ func (s *Sender) hesitate(p *payment, why failure) {
 // leg is the part of the connector that is paid by the i-th hop.
 func (s *Sender) leg(p *payment, i int) *protocol.Leg {
 	pseudonym := func(a protocol.Address) uint64 {
-		h := s.config.Key.Secret("pseudonym", &a, &p.Hops[i].Payee)
+		h := s.config.Secret("pseudonym", &a, &p.Hops[i].Payee)
 		return binary.BigEndian.Uint64(h[:])
 	}
 	return &protocol.Leg{

@@ -56,6 +56,7 @@ func (s *Sender) noAccount(p *payment, senderHasOne bool) {
 
 // route writes each payee's letter.
 func (s *Sender) route(p *payment) protocol.Route {
+	s.postbox.SetKeys(s.config.Writer(s.now), s.config.Held())
 	r := protocol.Route{Origin: s.config.Name, Letters: make([][]byte, len(p.Hops))}
 	last := len(p.Hops) - 1
 	for i, id := range p.escrows() {
@@ -67,7 +68,7 @@ func (s *Sender) route(p *payment) protocol.Route {
 			reader, content = s.market.WalletOf(p.Order.Receiver.Ledger), s.invitation(p)
 		}
 		if reader != nil {
-			r.Letters[i] = s.postbox.Seal(reader.Key, p.id, id, content)
+			r.Letters[i] = s.postbox.Seal(reader.Reader(s.now), p.id, id, content)
 		}
 	}
 	return r

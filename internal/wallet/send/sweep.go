@@ -26,7 +26,7 @@ type mark struct{ Cursor, Secret uint64 }
 func (m *mark) Code(c *wire.Coder) { c.Fields(&m.Cursor, &m.Secret) }
 
 func (s *Sender) mark(cursor uint64) mark {
-	secret := s.config.Key.Secret("tidy", &cursor)
+	secret := s.config.Secret("tidy", &cursor)
 	return mark{cursor, binary.BigEndian.Uint64(secret[:])}
 }
 

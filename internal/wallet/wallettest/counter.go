@@ -173,7 +173,8 @@ func (c *Counter) Reload(change func(*config.Directory)) {
 // Rekey reloads the directory with a new key for one member.
 func (c *Counter) Rekey(name string) {
 	c.Reload(func(d *config.Directory) {
-		d.Members[slices.IndexFunc(d.Members, func(m config.Member) bool { return m.Name == name })].Key = Key("next").Public()
+		m := &d.Members[slices.IndexFunc(d.Members, func(m config.Member) bool { return m.Name == name })]
+		m.Key, m.Firm = Key("next").Public(), firms.Entry(Key(name), Key("next").Public())
 	})
 }
 
