@@ -43,13 +43,24 @@ type Order struct {
 	// MaxLockMS limits how long after the deadline a universal payment can keep the
 	// sender's money locked, on any attempt. The wallet chooses if it is zero, as a rule 2 minutes.
 	MaxLockMS int64 `json:"max_lock_ms,omitempty"`
+
+	// Urgency is how many hundredths of a percent the sender would pay, within MaxCost,
+	// to save a second. Zero asks for the cheapest route, and nil for DefaultUrgency.
+	Urgency *int `json:"urgency,omitempty"`
 }
+
+const (
+	DefaultUrgency = 100 // One percent for a second.
+	MaxUrgency     = 1_000_000
+)
 
 // A Quote is what an order would cost now.
 type Quote struct {
 	Mode Mode  `json:"mode"`
 	Cost int64 `json:"cost"`
 	Hops []Hop `json:"hops"`
+	// DelayMS is how long distance and commits should take, if the receiver accepts at once.
+	DelayMS int64 `json:"delay_ms"`
 
 	// In universal mode, the longest that the sender's money can stay locked after the deadline:
 	// on this route, and on any other that the order allows. Atomic escrows wait for the verdict.

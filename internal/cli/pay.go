@@ -19,6 +19,7 @@ import (
 type orderFlags struct {
 	mode, maxCost   string
 	within, maxLock time.Duration
+	urgency         int
 }
 
 func (f *orderFlags) addTo(cmd *cobra.Command) {
@@ -26,6 +27,7 @@ func (f *orderFlags) addTo(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.mode, "mode", "auto", "atomic, universal, or auto: atomic if possible")
 	cmd.Flags().StringVar(&f.maxCost, "max-cost", "", "the most to pay, an `amount` in the sender's asset (default: the quote plus 1%)")
 	cmd.Flags().DurationVar(&f.within, "deadline", 30*time.Second, "how long the receiver has to sign")
+	cmd.Flags().IntVar(&f.urgency, "urgency", client.DefaultUrgency, "how many hundredths of a percent to pay to save a second; 0 for the cheapest route")
 	cmd.Flags().DurationVar(&f.maxLock, "max-lock", 0,
 		"how long after the deadline a universal payment may keep the money locked (default: the wallet's limit)")
 }
@@ -39,7 +41,7 @@ func (s *session) order(args []string, f orderFlags) (o client.Order, err error)
 	if f.maxLock != 0 && f.maxLock < time.Millisecond {
 		return o, refusal(protocol.Malformed, "--max-lock must be at least 1ms")
 	}
-	o.MaxLockMS = f.maxLock.Milliseconds()
+	o.MaxLockMS, o.Urgency = f.maxLock.Milliseconds(), &f.urgency
 	if _, err = parseAddress(o.Receiver); err != nil {
 		return o, err
 	}
@@ -70,6 +72,9 @@ func quoteCommand() *cobra.Command {
 			s.say("%s for %s would cost %s %s (%s).",
 				s.money.format(o.Receiver, o.Amount), o.Receiver, o.Sender, bold.of(s.money.format(o.Sender, q.Cost)), q.Mode)
 			s.printHops(o.Sender, q.Hops)
+			if q.DelayMS >= 100 {
+				s.say("It should take about %.1f s, if the receiver accepts at once.", float64(q.DelayMS)/1000)
+			}
 			if q.Mode == client.Universal {
 				s.say("If a connector stalls, the money is back at most %v after the deadline, or %v on another route.",
 					time.Duration(q.LockMS)*time.Millisecond, time.Duration(q.MaxLockMS)*time.Millisecond)

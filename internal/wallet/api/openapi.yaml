@@ -253,13 +253,15 @@ components:
         max_cost: {type: integer, minimum: 1, maximum: 9007199254740991, description: The most that the sender pays. Required to pay.}
         mode: {enum: [atomic, universal, auto], default: auto, description: "Auto is atomic if a route with a committee fits max_cost. A quote says which. It is refused as unavailable, rather than made universal, while the wallet lacks the prices of a connector that might offer one. A connector that no wallet has heard from is given up after 30 s."}
         deadline: {type: string, format: date-time, description: "For the receiver's signature: within an hour, and in 30 s if absent."}
-        max_lock_ms: {type: integer, minimum: 1, maximum: 3600000, description: "The longest that a universal payment may keep the sender's money locked after the deadline, on any attempt. If absent, the wallet's own limit, as a rule 2 minutes. The wallet takes the cheapest route within it, and refuses as lock_too_long if there is none. It does not limit an atomic payment, which waits for its verdict."}
+        max_lock_ms: {type: integer, minimum: 1, maximum: 3600000, description: "The longest that a universal payment may keep the sender's money locked after the deadline, on any attempt. If absent, the wallet's own limit, as a rule 2 minutes. The wallet takes the best route within it, and refuses as lock_too_long if there is none. It does not limit an atomic payment, which waits for its verdict."}
+        urgency: {type: integer, minimum: 0, maximum: 1000000, default: 100, description: "How many hundredths of a percent the sender would pay to save a second. The wallet takes the route within max_cost that has the least cost × (1 + urgency × seconds ÷ 10,000), so 0 asks for the cheapest."}
         memo: {type: string, maxLength: 256}
     Quote:
       type: object
       properties:
         mode: {enum: [atomic, universal]}
         cost: {type: integer}
+        delay_ms: {type: integer, description: "How long distance and commits should take on this route, if the receiver accepts at once. It is an estimate, and leaves out load."}
         lock_ms: {type: integer, description: "In universal mode, the longest that this route can keep the sender's money locked after the deadline."}
         max_lock_ms: {type: integer, description: "In universal mode, the same for any route that the order allows."}
         hops: {type: array, items: {$ref: "#/components/schemas/Hop"}}

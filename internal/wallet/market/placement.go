@@ -3,6 +3,7 @@ package market
 import (
 	"iter"
 	"math/bits"
+	"slices"
 	"time"
 
 	"example.com/relay/internal/wallet/route"
@@ -82,11 +83,71 @@ func (m *Market) seat(p *Plan, committees []running) bool {
 		if !p.trusted.Join(c.members).Viable() {
 			continue
 		}
-		if settled, receipt := p.verdict(c.members.Notaries, unsound); p.Charter == nil {
+		if settled, receipt := p.verdict(c.members.Notaries, unsound); p.Charter == nil || settled < p.Delay.Settled {
 			p.Charter, p.Club, p.Delay.Settled, p.Delay.Receipt = c.charter, p.trusted.Join(c.members), settled, receipt
 		}
 	}
 	return p.Charter != nil
+}
+
+// nearest returns the best members for a plan among some notaries, or none if those are too few. Of those that
+// are about as good it takes the first in order of key, so that wallets with like needs ask for the same committee.
+func (p *Plan) nearest(among uint64) (members uint64) {
+	var votes []time.Duration
+	for i := range each(among) {
+		votes = append(votes, p.vote(i))
+	}
+	n := 3*p.trusted.F + 1
+	if len(votes) < n {
+		return 0
+	}
+	slices.Sort(votes)
+	for i := range each(among) {
+		if p.vote(i) <= votes[n-1]+worthwhile/2 && bits.OnesCount64(members) < n {
+			members |= 1 << i
+		}
+	}
+	return members
+}
+
+// Chosen takes note that a payment will use a plan, and founds a better committee for such plans when that would pay.
+func (m *Market) Chosen(p *Plan) {
+	if p.Charter == nil || p.Delay.Settled < worthwhile {
+		return
+	}
+	unsound, seats := m.unsound(p), seatsForSpeed
+	if p.Club.Notaries&unsound != 0 {
+		seats = seatsForRepair
+	}
+	_, willing := m.notariesUp()
+	members := p.nearest(p.trusted.Notaries & willing &^ unsound &^ m.seatedOn(seats))
+	best, _ := p.verdict(members, 0)
+	if members == 0 || best+worthwhile > p.Delay.Settled {
+		return
+	}
+	d := m.demands.Get(members)
+	if m.now.Sub(d.since).Abs() > demandTime {
+		d = demand{since: m.now}
+	}
+	d.saved += p.Delay.Settled - best
+	m.demands.Put(members, d)
+	if d.saved >= minSaving && m.now.Sub(d.since) >= demandWait {
+		m.Found(route.Club{Notaries: members, F: p.trusted.F})
+	}
+}
+
+// seatedOn is the notaries that sit on at least so many of the committees that we know.
+func (m *Market) seatedOn(seats int) (notaries uint64) {
+	var taken [protocol.MaxNotaries]int
+	for _, c := range m.running() {
+		for i := range each(c.members.Notaries) {
+			taken[i]++
+			if taken[i] >= seats {
+				notaries |= 1 << i
+			}
+		}
+	}
+	return notaries
 }
 
 // Whole reports whether we have links to all the members of a committee.

@@ -29,10 +29,11 @@ type order struct {
 	Mode     client.Mode
 	Deadline protocol.Instant // Zero if the customer left it to us.
 	Memo     string
+	Urgency  int
 }
 
 func (o *order) Code(c *wire.Coder) {
-	c.Fields(&o.Key, &o.Sender, &o.Receiver, &o.Amount, &o.MaxCost, &o.Deadline, &o.Memo)
+	c.Fields(&o.Key, &o.Sender, &o.Receiver, &o.Amount, &o.MaxCost, &o.Deadline, &o.Memo, &o.Urgency)
 	wire.String(c, &o.Mode)
 }
 
@@ -42,6 +43,7 @@ func (s *Sender) parse(in client.Order) (order, *client.Error) {
 		Key: in.Key, Amount: protocol.Amount(in.Amount), MaxCost: protocol.Amount(in.MaxCost), Mode: in.Mode, Memo: in.Memo,
 	}
 	o.MaxLock = time.Duration(in.MaxLockMS) * time.Millisecond
+	o.Urgency = *cmp.Or(in.Urgency, new(client.DefaultUrgency))
 	if o.Mode == "" {
 		o.Mode = client.Auto
 	}
@@ -70,6 +72,8 @@ func (s *Sender) parse(in client.Order) (order, *client.Error) {
 		return o, customer.Refuse(protocol.Malformed, "mode must be atomic, universal or auto")
 	case in.MaxLockMS < 0 || in.MaxLockMS > config.LongestLock.Milliseconds():
 		return o, customer.Refuse(protocol.Malformed, "max_lock_ms must be from 1 to %d", config.LongestLock.Milliseconds())
+	case o.Urgency < 0 || o.Urgency > client.MaxUrgency:
+		return o, customer.Refuse(protocol.Malformed, "urgency must be from 0 to %d", client.MaxUrgency)
 	case o.Deadline < 0: // The year 0 in some zones is one that JSON cannot say, and would spoil the provider's events.
 		return o, customer.Refuse(protocol.Malformed, "the deadline is before 1970")
 	case o.Deadline.Sub(s.now) > customer.MaxDeadline:
@@ -95,7 +99,7 @@ func (s *Sender) newNote(o order) note {
 func (n *note) limits() *market.Order {
 	o := &n.Order
 	return &market.Order{
-		Key: o.Key, Sender: o.Sender, Receiver: o.Receiver, Amount: o.Amount, MaxCost: o.MaxCost, Mode: o.Mode,
+		Key: o.Key, Sender: o.Sender, Receiver: o.Receiver, Amount: o.Amount, MaxCost: o.MaxCost, Mode: o.Mode, Urgency: o.Urgency,
 		MaxLock: cmp.Or(n.MaxLock, config.DefaultMaxLock),
 	}
 }

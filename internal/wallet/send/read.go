@@ -5,6 +5,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/internal/wallet/market"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -33,6 +34,7 @@ func (s *Sender) Quote(in client.Order) (client.Quote, *client.Error) {
 	plan = s.market.Quotable(n.limits(), mode, n.Deadline, plan)
 	hops := s.market.Hops(plan, n.limits(), mode, n.Deadline)
 	q := client.Quote{Mode: client.Mode(mode.String()), Cost: int64(plan.Cost()), Hops: hopViews(hops)}
+	q.DelayMS = plan.Delay.Total(plan.Delay.Quickest(market.AtOnce)).Milliseconds()
 	if mode == protocol.Universal {
 		q.LockMS = (hops[0].Expiry.Sub(n.Deadline) + time.Millisecond - 1).Milliseconds()
 		q.MaxLockMS = n.MaxLock.Milliseconds()

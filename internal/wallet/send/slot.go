@@ -10,6 +10,7 @@ import (
 
 func (s *Sender) prepare(p *payment) {
 	s.enter(p, preparing)
+	s.market.Chosen(p.plan)
 	p.Failure = failure{}
 	first := p.Hops[0]
 	prepare := &protocol.Prepare{
