@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Where the time of a run's prompt payments went, on average and for the slowest 1%: stages.py OUT [FROM_SECOND]"""
+"""Where the time of a run's prompt payments went, on average and for the slowest 1%: stages.py OUT [FROM_SECOND]
+
+It also shows how far locking and settling were above the least that distance and commits allow on the ledgers that each payment took.
+"""
 
 import collections
 import csv
@@ -11,34 +14,62 @@ from pathlib import Path
 history, begin = Path(sys.argv[1]) / "history", 1000 * int(sys.argv[2] if sys.argv[2:] else 10)
 
 
-def lines(pattern):
-    for path in history.glob(pattern):
-        yield from map(json.loads, (gzip.open if path.suffix == ".gz" else open)(path))
+def lines(path):
+    return map(json.loads, (gzip.open if path.suffix == ".gz" else open)(path))
 
 
-zero = next(lines("run.jsonl*"))["zero"]
+zero = next(lines(next(history.glob("run.jsonl*"))))["zero"]
 rows = list(csv.DictReader(open(history / "workload/payments.csv")))
-seen, ids = collections.defaultdict(dict), {}
-for x in lines("wallets/*"):
-    payment = x.get("event", {}).get("payment", {})
-    if x["kind"] in ("order", "accept"):
-        seen[x["row"]].setdefault(x["kind"], x["at"])
-    elif payment.get("state") in ("offered", "paid"):
-        seen[x["row"]][payment["state"]], ids[x["row"]] = x["at"], payment["id"]
-prepared, executed = collections.defaultdict(list), collections.defaultdict(list)
-for x in lines("ledgers/*/shown*"):
-    (prepared if x["state"] == "prepared" else executed)[x.get("payment")].append(x["at"])
+network = json.loads((history / "workload/network.json").read_text())
+sites = {ledger["id"]: ledger.get("site") for ledger in network["ledgers"]}
+distance, commit = collections.Counter(), collections.Counter()
+for event in json.loads((history / "workload/events.json").read_text()):
+    if "for_ms" not in event and event["do"] == "delay":
+        distance[frozenset(site.removeprefix("site:") for site in event["target"] + event.get("peers", []))] += event["ms"]
+    elif "for_ms" not in event and event["do"] == "slow_commit":
+        commit.update({target.removesuffix("/*"): event["ms"] for target in event["target"]})
+members = 3 * max(trust["f"] for trust in network["trust"].values()) + 1
 
-names = "order", "first hop", "other hops", "offer", "accept", "first executed", "all executed"
+
+def floors(source, destination, ledgers):
+    """The least time to lock every hop at once, and to settle by the votes of the nearest notaries."""
+    def via(a, b, c):
+        return distance[frozenset((a, b))] + distance[frozenset((b, c))]
+    first, last = sites[source], sites[destination]
+    votes = {l: sorted(via(last, n.get("site"), sites[l]) for n in network["notaries"])[:members] for l in ledgers}
+    return max(via(first, sites[l], last) + commit[l] for l in ledgers), max(max(votes[l], default=0) + commit[l] for l in ledgers)
+
+
+seen, ids, attempts = collections.defaultdict(dict), {}, collections.defaultdict(set)
+for path in history.glob("wallets/*"):
+    for x in lines(path):
+        payment = x.get("event", {}).get("payment", {})
+        if x["kind"] in ("order", "accept"):
+            seen[x["row"]].setdefault(x["kind"], x["at"])
+        elif payment.get("state") in ("offered", "paid"):
+            seen[x["row"]][payment["state"]], ids[x["row"]] = x["at"], payment["id"]
+        if payment.get("id"):
+            attempts[x["row"]].add(payment["id"])
+prepared, executed = collections.defaultdict(dict), collections.defaultdict(dict)
+for path in history.glob("ledgers/*/shown*"):
+    for x in lines(path):
+        (prepared if x["state"] == "prepared" else executed)[x.get("payment")][path.parent.name] = x["at"]
+
+names = "order", "first escrow", "other escrows", "offer", "accept", "first executed", "all executed"
 times = []
 for row, at in seen.items():
     if "paid" in at and rows[row]["action_ms"] == "0" and int(rows[row]["start_ms"]) >= begin:
-        locked, freed = prepared[ids[row]], executed[ids[row]]
-        marks = [zero + 1000 * int(rows[row]["start_ms"]), at["order"], min(locked), max(locked), at["offered"], at["accept"],
-                 min(freed), max(*freed, at["paid"])]
-        times.append([(b - a) / 1000 for a, b in zip(marks, marks[1:])])
-times.sort(key=sum)
-print(f"p50 {sum(times[len(times) // 2]):.0f}, p99 {sum(times[len(times) * 99 // 100]):.0f} ms; mean of all/of the slowest 1%:")
+        locked, freed = prepared[ids[row]], executed[ids[row]].values()
+        marks = [zero + 1000 * int(rows[row]["start_ms"]), at["order"], min(locked.values()), max(locked.values()), at["offered"],
+                 at.get("accept", at["offered"]), min(freed), max(*freed, at["paid"])]
+        stages = [(b - a) / 1000 for a, b in zip(marks, marks[1:])]
+        lock, settle = floors(*(rows[row][end].split(":")[0] for end in ("sender", "receiver")), locked)
+        times.append({"all": sum(stages), **dict(zip(names, stages)), "locking over its floor": sum(stages[1:4]) - lock,
+                      "settling over its floor": sum(stages[5:]) - settle, "% with a second attempt": 100 * (len(attempts[row]) > 1)})
+times.sort(key=lambda t: t["all"])
+print(f"{'':26}{'p50':>8}{'p90':>8}{'p99':>8}{'mean':>8}{'mean of the slowest 1%':>24}")
 slowest = times[len(times) * 99 // 100:]
-print(*(f"{name} {sum(t[i] for t in times) / len(times):.1f}/{sum(t[i] for t in slowest) / len(slowest):.1f};"
-        for i, name in enumerate(names)))
+for name in times[0]:
+    each = sorted(t[name] for t in times)
+    print(f"{name:26}", *(f"{each[len(each) * percent // 100]:7.0f}" for percent in (50, 90, 99)),
+          f"{sum(each) / len(each):7.1f} {sum(t[name] for t in slowest) / len(slowest):23.1f}")
