@@ -59,6 +59,8 @@ type triangle struct {
 	cut       map[pair]bool
 	pace      map[pair]int // If not zero, how many messages a link delivers in a step.
 	messages  int
+	distance  time.Duration // Between the wallet and the rest.
+	flying    Timers[func()]
 }
 
 var names = []string{"L/0", "L/1", "L/2", "wallet", "mallory"}
@@ -96,6 +98,9 @@ func (w *triangle) run(d time.Duration, talkers ...string) {
 			c.sent++
 			c.out.Send(partner(name), &protocol.Leading{Term: c.sent})
 		}
+		for arrive := range w.flying.Due(w.now) {
+			arrive()
+		}
 		for _, to := range names {
 			for _, from := range names {
 				link := pair{from, to}
@@ -105,7 +110,12 @@ func (w *triangle) run(d time.Duration, talkers ...string) {
 				}
 			}
 			for _, e := range w.nodes[to].Ready(w.now).Send {
-				w.queues[pair{to, e.To}] = append(w.queues[pair{to, e.To}], e.Message)
+				arrive := func() { w.queues[pair{to, e.To}] = append(w.queues[pair{to, e.To}], e.Message) }
+				if w.distance > 0 && (to == "wallet" || e.To == "wallet") {
+					w.flying.Add(w.now.Add(w.distance), arrive)
+				} else {
+					arrive()
+				}
 				w.messages++
 			}
 		}
@@ -152,6 +162,31 @@ func TestMessagesKeepTheirOrderAndFindAnyRouteThatIsLeft(t *testing.T) {
 				t.Fatal("the cuts have ended, and the direct route is not used")
 			}
 		})
+	}
+}
+
+func TestADetourEndsAcrossAnOcean(t *testing.T) {
+	w, link := newTriangle(t), pair{"wallet", "L/0"}
+	w.distance = 150 * time.Millisecond
+	w.run(5*time.Second, "L/0", "wallet")
+	w.cut[link] = true
+	if w.run(10*time.Second, "L/0", "wallet"); w.nodes["wallet"].path("L/0").via == "" {
+		t.Fatal("it has not gone round the cut")
+	}
+	clear(w.cut)
+	if w.run(10*time.Second, "L/0", "wallet"); w.nodes["wallet"].path("L/0").via != "" {
+		t.Error("the cut has ended, and the direct route is not used")
+	}
+}
+
+func TestEveryNodeAnswersAnEcho(t *testing.T) {
+	for _, from := range []string{"wallet", "L/1"} {
+		w := newTriangle(t)
+		w.nodes["L/0"].Step(w.now, from, &protocol.Echo{Number: 7})
+		sent := w.nodes["L/0"].Ready(w.now).Send
+		if len(sent) != 1 || sent[0].Lazy || *sent[0].Message.(*protocol.Echo) != (protocol.Echo{Number: 7, Answer: true}) {
+			t.Errorf("%s is sent %v", from, sent)
+		}
 	}
 }
 

@@ -209,7 +209,7 @@ func (p *path) sought(via string, m *protocol.Seek) {
 		p.post(via, 0, &protocol.Seek{Number: m.Number, Answer: true, Session: p.session, Hearing: p.hearing()}, false)
 	case m.Number != p.number:
 	case p.searches == 0:
-		if via == "" && p.via != "" && took < minPatience {
+		if via == "" && p.via != "" && took < p.patience {
 			p.turn("", m.Session) // The cut has ended.
 		}
 	case p.ended && !p.excused:
