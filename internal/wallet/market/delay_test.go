@@ -12,6 +12,7 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/internal/wallet/wallettest"
+	"example.com/relay/lab/firms"
 	"example.com/relay/protocol"
 )
 
@@ -121,16 +122,16 @@ func (g *globe) pass(d time.Duration) {
 
 func (g *globe) names(c *protocol.Committee) string {
 	return strings.Join(slices.DeleteFunc(slices.Clone(notaries), func(name string) bool {
-		return !slices.Contains(c.Members, wallettest.Key(name).Public())
+		return !slices.Contains(c.Identities(), wallettest.Key(name).Public())
 	}), " ")
 }
 
 func (g *globe) charter(members string) {
 	c := protocol.Charter{Until: g.now.Add(24 * time.Hour)}
 	for _, name := range strings.Fields(members) {
-		c.Committee.Members = append(c.Committee.Members, wallettest.Key(name).Public())
+		c.Committee.Members = append(c.Committee.Members, firms.Members(wallettest.Key(name).Public())...)
 	}
-	slices.SortFunc(c.Committee.Members, protocol.PublicKey.Compare)
+	slices.SortFunc(c.Committee.Members, protocol.Member.Compare)
 	g.Charters()[c.Committee.ID()] = &c
 	g.Record([]protocol.Charter{c})
 }
