@@ -17,6 +17,7 @@ type line struct {
 	out    node.Outbox
 	now    protocol.Instant
 	echoes int
+	idle   bool
 }
 
 func newLine() *line {
@@ -28,6 +29,9 @@ func newLine() *line {
 
 func (l *line) run(d time.Duration, answer func(e *protocol.Echo)) time.Duration {
 	for end := l.now.Add(d); l.now < end; {
+		if !l.idle {
+			l.Busy()
+		}
 		l.Ready(l.now)
 		effects := l.out.Take()
 		for _, e := range effects.Send {
@@ -35,7 +39,7 @@ func (l *line) run(d time.Duration, answer func(e *protocol.Echo)) time.Duration
 			answer(e.Message.(*protocol.Echo))
 		}
 		if len(effects.Send) == 0 {
-			l.now = effects.Wake
+			l.now = min(effects.Wake, end)
 		}
 	}
 	roundTrip, _ := l.RoundTrip("P")
@@ -55,6 +59,17 @@ func TestARoundTripFollowsDistanceWithinSeconds(t *testing.T) {
 		if got := l.run(7*time.Second, l.after(func() time.Duration { return step[0] })); got != step[1] {
 			t.Errorf("at %v it measures %v, want %v", step[0], got, step[1])
 		}
+	}
+}
+
+func TestAnIdleNodeMeasuresSeldomAndCatchesUpAtOnce(t *testing.T) {
+	l := newLine()
+	l.idle = true
+	l.run(70*time.Second, l.after(func() time.Duration { return ms }))
+	idle := l.echoes
+	l.idle = false
+	if got := l.run(1500*ms, l.after(func() time.Duration { return 200 * ms })); idle > 3 || got != 200*ms {
+		t.Errorf("it sent %d echoes while idle, and now measures %v", idle, got)
 	}
 }
 

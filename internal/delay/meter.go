@@ -12,6 +12,7 @@ import (
 const (
 	// An echo wakes two processes, and a large network has thousands of links to measure. So
 	// each is measured seldom, and again soon only while its delay seems to be changing.
+	echoIdle  = 30 * time.Second // While the node has no payments.
 	echoEvery = 4 * time.Second
 	echoSoon  = 200 * time.Millisecond
 )
@@ -24,6 +25,7 @@ type Meter struct {
 	trips   []*trip
 	swept   protocol.Instant // When every peer was last sent an echo.
 	soon    protocol.Instant // When those in doubt will be. Zero if none is.
+	busy    bool             // Since the last sweep.
 	changed bool
 }
 
@@ -73,6 +75,9 @@ func (m *Meter) Delays() (delays []protocol.Delay) {
 	return delays
 }
 
+// Busy says that the node has payments. Its figures are then kept fresh, and are brought up to date at once after a lull.
+func (m *Meter) Busy() { m.busy = true }
+
 // Changed reports whether any round trip has changed since the last call.
 func (m *Meter) Changed() bool {
 	changed := m.changed
@@ -108,9 +113,9 @@ func (m *Meter) Ready(now protocol.Instant) {
 	if len(m.trips) == 0 {
 		return
 	}
-	all := now.Sub(m.swept).Abs() >= echoEvery
+	all := now.Sub(m.swept).Abs() >= m.interval()
 	if all {
-		m.swept = now
+		m.swept, m.busy = now, false
 	}
 	if all || m.soon != 0 && now >= m.soon {
 		m.soon = 0
@@ -122,5 +127,12 @@ func (m *Meter) Ready(now protocol.Instant) {
 		}
 	}
 	m.out.WakeAt(m.soon)
-	m.out.WakeAt(m.swept.Add(echoEvery))
+	m.out.WakeAt(m.swept.Add(m.interval()))
+}
+
+func (m *Meter) interval() time.Duration {
+	if m.busy {
+		return echoEvery
+	}
+	return echoIdle
 }

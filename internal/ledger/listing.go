@@ -54,6 +54,7 @@ func (l *lister) watched(now protocol.Instant, c *caller, directory *config.Dire
 
 // committed takes the time from an entry's proposal to its commit.
 func (l *lister) committed(now protocol.Instant, took time.Duration) {
+	l.meter.Busy()
 	if took > 0 && (l.quickest == 0 || took < l.quickest) {
 		l.quickest = took
 	}

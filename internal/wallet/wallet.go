@@ -108,6 +108,7 @@ func coarse(t protocol.Instant) protocol.Instant {
 func (w *Wallet) changed(m *protocol.Changes) {
 	w.market.Record(m.Charters)
 	for i := range m.Escrows {
+		w.market.Busy()
 		w.sender.Changed(&m.Escrows[i])
 		w.receiver.Changed(&m.Escrows[i])
 	}

@@ -83,6 +83,9 @@ func (m *Market) Step(p *Peer, input any) {
 	}
 }
 
+// Busy says that payments are passing through our ledger.
+func (m *Market) Busy() { m.meter.Busy() }
+
 // Unlink notes that the link to a peer is down, and reports whether that is news.
 func (m *Market) Unlink(p *Peer) bool {
 	if !p.linked {
