@@ -133,6 +133,9 @@ func (w *Wallet) reload(c *config.Node) {
 	w.out.Notify(c.Network)
 }
 
+// Recall has the wallet keep its record of bad connectors, as market.Recall says. It must be called before the first step.
+func (w *Wallet) Recall(saved []byte, write func([]byte) error) { w.market.Recall(saved, write) }
+
 // Cursor is how far we have followed our ledger.
 func (w *Wallet) Cursor() uint64 { return w.cursor }
 

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/files"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/openpayments"
@@ -88,6 +89,9 @@ func newServer(c *config.Node, world node.World, w *wallet.Wallet) (*server, err
 	for account, on := range s.choices.AutoAccept {
 		w.SetAutoAccept(account, on)
 	}
+	penalties := world.Disk.PathJoin(c.Resolve(c.Data), "penalties.json")
+	saved, _ := files.Read(world.Disk, penalties) // Without it, every connector starts afresh.
+	w.Recall(saved, func(data []byte) error { return files.ReplaceUnsynced(world.Disk, penalties, data) })
 	if s.hooks, err = openHooks(c, world, s.core); err != nil {
 		return nil, err
 	}

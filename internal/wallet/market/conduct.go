@@ -84,7 +84,7 @@ func (s senders) forget(now protocol.Instant, after time.Duration) {
 func (m *Market) Quotable(o *Order, mode protocol.Mode, deadline protocol.Instant, cheapest *Plan) *Plan {
 	doubtful := func(e *Edge) bool {
 		c := e.Connector
-		return !c.Reachable() || c.Avoided(m.now, o.Sender) || c.unquoted(m.now, o.Sender)
+		return !c.Reachable() || m.Avoids(e, o.Sender) || c.unquoted(m.now, o.Sender)
 	}
 	if !slices.ContainsFunc(cheapest.Edges, doubtful) {
 		return cheapest

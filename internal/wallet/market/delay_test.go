@@ -105,7 +105,11 @@ func (g *globe) pass(d time.Duration) {
 	g.now = g.now.Add(d)
 	g.SetTime(g.now)
 	g.Ready()
-	for _, e := range slices.Clone(g.out.Take().Send) {
+	effects := g.out.Take()
+	for _, job := range effects.Jobs {
+		_, _ = job()
+	}
+	for _, e := range slices.Clone(effects.Send) {
 		switch m := e.Message.(type) {
 		case *protocol.Echo:
 			g.SetTime(g.now.Add(g.roundTrip("A", e.To)))
@@ -373,5 +377,53 @@ func TestTwoAccountsCannotRaiseEverybodysQuote(t *testing.T) {
 	g.pass(2 * time.Minute)
 	if cost := g.Quotable(o, protocol.Universal, g.now, cheapest).Cost(); cost != 110 {
 		t.Errorf("the quote is %d, though the cheapest connector now serves nobody", cost)
+	}
+}
+
+func hops(connector string, ledgers ...string) []protocol.Hop {
+	return []protocol.Hop{{Ledger: ledgers[0], Payee: connector}, {Ledger: ledgers[1]}}
+}
+
+func (g *globe) avoids(connector, from, to string) bool {
+	return g.Avoids(&market.Edge{Connector: g.Peer(connector), Pair: protocol.Pair{From: from, To: to}}, "bystander")
+}
+
+func TestALedgerCanFrameAConnectorOnlyOnItself(t *testing.T) {
+	g := newGlobe(t)
+	for i := range 10 {
+		g.Blame(g.Peer("near"), fmt.Sprint(i), hops("near", "H", []string{"A", "B"}[i/5]))
+		g.Blame(g.Peer("near"), fmt.Sprint(i), append(hops("near", "A", "H"), hops("near", "X", "Y")...))
+	}
+	if !g.avoids("near", "B", "H") || g.avoids("near", "A", "B") {
+		t.Error("want it avoided where H has a say, and nowhere else")
+	}
+	g.Blame(g.Peer("near"), "0", hops("near", "X", "Y"))
+	g.Blame(g.Peer("near"), "1", hops("near", "X", "Y"))
+	if !g.avoids("near", "A", "B") {
+		t.Error("it has offended where no one ledger could frame it, and is still used")
+	}
+}
+
+func TestBadConnectorsAreRememberedAfterARestart(t *testing.T) {
+	var disk []byte
+	start := func(now protocol.Instant) *globe {
+		g := newGlobe(t)
+		g.place["far"] = 0
+		g.survey()
+		g.offer("far", "A", "B", 0)
+		g.pass(now.Sub(g.now))
+		g.Recall(disk, func(data []byte) error { disk = data; return nil })
+		return g
+	}
+	g := start(wallettest.Clock.Add(time.Minute))
+	g.pay(20*time.Second, protocol.Universal, func(route string) time.Duration { return map[string]time.Duration{"far": 100 * ms}[route] })
+	for i := range 8 {
+		g.pass(10 * time.Second)
+		g.Blame(g.Peer("AH"), fmt.Sprint(i), hops("AH", "A", "H"))
+	}
+	g.pass(5 * time.Second)
+	g = start(g.now)
+	if !g.avoids("AH", "A", "H") || by(g.plan(protocol.Universal, 100, 1e4)) != "near" {
+		t.Errorf("it has forgotten some of %s", disk)
 	}
 }

@@ -33,6 +33,7 @@ type Market struct {
 	meter    *delay.Meter
 	atlas    atlas
 	timings  timings
+	archive  archive
 	edges    *route.Graph[*Peer] // Nil when a listing or a charge has changed.
 	committees
 }
@@ -104,6 +105,7 @@ func (m *Market) Ready() {
 	m.inquire()
 	m.meter.Ready(m.now)
 	m.relist()
+	m.save()
 }
 
 // trustGrace is how long after a change of trust we still take an escrow under
@@ -162,7 +164,7 @@ func (m *Market) Troubles(now protocol.Instant) (unheard, avoiding []string) {
 	for _, member := range m.config.Network.Members {
 		if p := m.peers[member.Name]; p != nil && !p.Reachable() {
 			unheard = append(unheard, p.Name)
-		} else if p != nil && p.Avoided(now, p.witness) {
+		} else if p != nil && p.shunned(now) {
 			avoiding = append(avoiding, p.Name)
 		}
 	}

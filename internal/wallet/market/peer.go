@@ -25,10 +25,9 @@ type Peer struct {
 	sought    int                                       // How often we have asked other wallets for its listing.
 	shown     map[protocol.CommitteeID]protocol.Instant // The charters sent on this link.
 
-	rooms map[Lane]room
-	// Use it only if there is no other way: for everybody's payments, or for those of the last sender whom it let down.
-	penalty, witnessPenalty penalty
-	witness                 string
+	rooms    map[Lane]room
+	offences                    // On all its pairs,
+	between  map[span]*offences // and on those between two ledgers.
 	conduct
 
 	forged protocol.Instant // When it last sent a forged charter.
@@ -49,19 +48,10 @@ type room struct {
 
 const (
 	roomTime = 2 * time.Second
-
-	firstPenalty = 4 * time.Second
-	maxPenalty   = 10 * time.Minute
-	forgiveness  = 10 * time.Minute // Without offence, after which strikes start again.
 )
 
 // Reachable reports whether a question to the peer may be answered.
 func (p *Peer) Reachable() bool { return p.linked && !p.silent }
-
-// Avoided reports whether a sender should use the connector only if there is no other way.
-func (p *Peer) Avoided(now protocol.Instant, sender string) bool {
-	return now < max(p.penalty.until, p.resting) || now < p.witnessPenalty.until && sender == p.witness
-}
 
 // Promising reports whether the connector has room, as far as we know.
 func (p *Peer) Promising(now protocol.Instant, l Lane, out protocol.Amount) bool {
@@ -78,36 +68,6 @@ func (p *Peer) Heed(now protocol.Instant, l Lane, msg *protocol.Answer) {
 	} else {
 		delete(p.rooms, l)
 	}
-}
-
-// Penalize avoids a connector that took an escrow and did not do its part. One sender's word
-// steers only its own payments: a connector may rightly serve a flood last, or turn it away.
-func (p *Peer) Penalize(now protocol.Instant, sender string) {
-	if sender != p.witness {
-		if now.Sub(p.witnessPenalty.until) <= forgiveness {
-			p.penalty.strike(now)
-		}
-		p.witness, p.witnessPenalty = sender, penalty{}
-	}
-	p.witnessPenalty.strike(now)
-}
-
-// A penalty lasts twice as long at each offence.
-type penalty struct {
-	until   protocol.Instant
-	strikes int
-}
-
-// strike counts the payments that were already on their way as one offence.
-func (s *penalty) strike(now protocol.Instant) {
-	if now < s.until {
-		return
-	}
-	if now.Sub(s.until) > forgiveness {
-		s.strikes = 0
-	}
-	s.until = now.Add(min(firstPenalty<<s.strikes, maxPenalty))
-	s.strikes = min(s.strikes+1, 10)
 }
 
 // Listing is the peer's latest that we have read, or nil.
