@@ -21,20 +21,33 @@ def lines(path):
 zero = next(lines(next(history.glob("run.jsonl*"))))["zero"]
 rows = list(csv.DictReader(open(history / "workload/payments.csv")))
 network = json.loads((history / "workload/network.json").read_text())
-sites = {ledger["id"]: ledger.get("site") for ledger in network["ledgers"]}
+sites = {node["id"]: node.get("site") for node in network["ledgers"] + network["connectors"]}
 distance, commit = collections.Counter(), collections.Counter()
 for event in json.loads((history / "workload/events.json").read_text()):
     if "for_ms" not in event and event["do"] == "delay":
         distance[frozenset(site.removeprefix("site:") for site in event["target"] + event.get("peers", []))] += event["ms"]
     elif "for_ms" not in event and event["do"] == "slow_commit":
         commit.update({target.removesuffix("/*"): event["ms"] for target in event["target"]})
+pairs = {(c["id"], pair["from"], pair["to"]) for c in network["connectors"] for pair in c["pairs"]}
 members = 3 * max(trust["f"] for trust in network["trust"].values()) + 1
+
+
+def via(a, b, c):
+    return distance[frozenset((a, b))] + distance[frozenset((b, c))]
+
+
+def detours(ledger, payees):
+    """How much further a route is, hop by hop, for where its connectors are."""
+    payee, rest = payees[ledger], {l: p for l, p in payees.items() if l != ledger}
+    onward = [l for l in rest if (payee, ledger, l) in pairs]
+    if not onward:
+        return 0
+    a, b = sites[ledger], sites[onward[0]]
+    return via(a, sites[payee], b) - via(a, a, b) + detours(onward[0], rest)
 
 
 def floors(source, destination, ledgers):
     """The least time to lock every hop at once, and to settle by the votes of the nearest notaries."""
-    def via(a, b, c):
-        return distance[frozenset((a, b))] + distance[frozenset((b, c))]
     first, last = sites[source], sites[destination]
     votes = {l: sorted(via(last, n.get("site"), sites[l]) for n in network["notaries"])[:members] for l in ledgers}
     return max(via(first, sites[l], last) + commit[l] for l in ledgers), max(max(votes[l], default=0) + commit[l] for l in ledgers)
@@ -50,10 +63,11 @@ for path in history.glob("wallets/*"):
             seen[x["row"]][payment["state"]], ids[x["row"]] = x["at"], payment["id"]
         if payment.get("id"):
             attempts[x["row"]].add(payment["id"])
-prepared, executed = collections.defaultdict(dict), collections.defaultdict(dict)
+prepared, executed, payees = (collections.defaultdict(dict) for _ in range(3))
 for path in history.glob("ledgers/*/shown*"):
     for x in lines(path):
         (prepared if x["state"] == "prepared" else executed)[x.get("payment")][path.parent.name] = x["at"]
+        payees[x.get("payment")][path.parent.name] = x.get("payee")
 
 names = "order", "first escrow", "other escrows", "offer", "accept", "first executed", "all executed"
 times = []
@@ -63,9 +77,11 @@ for row, at in seen.items():
         marks = [zero + 1000 * int(rows[row]["start_ms"]), at["order"], min(locked.values()), max(locked.values()), at["offered"],
                  at.get("accept", at["offered"]), min(freed), max(*freed, at["paid"])]
         stages = [(b - a) / 1000 for a, b in zip(marks, marks[1:])]
-        lock, settle = floors(*(rows[row][end].split(":")[0] for end in ("sender", "receiver")), locked)
+        source, destination = (rows[row][end].split(":")[0] for end in ("sender", "receiver"))
+        lock, settle = floors(source, destination, locked)
         times.append({"all": sum(stages), **dict(zip(names, stages)), "locking over its floor": sum(stages[1:4]) - lock,
-                      "settling over its floor": sum(stages[5:]) - settle, "% with a second attempt": 100 * (len(attempts[row]) > 1)})
+                      "settling over its floor": sum(stages[5:]) - settle, "connectors' detours": detours(source, payees[ids[row]]),
+                      "% with a second attempt": 100 * (len(attempts[row]) > 1)})
 times.sort(key=lambda t: t["all"])
 print(f"{'':26}{'p50':>8}{'p90':>8}{'p99':>8}{'mean':>8}{'mean of the slowest 1%':>24}")
 slowest = times[len(times) * 99 // 100:]
