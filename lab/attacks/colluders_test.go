@@ -127,8 +127,7 @@ func TestManyMembersRobAConnector(t *testing.T) {
 		dust = append(dust, cent)
 	}
 	h.until(func() bool { return h.open == 0 })
-	taken := h.answers[protocol.OK] // The ledger may turn away what it would have no time to claim.
-	if taken < min(cents, book.MaxDue/2)*3/4 || taken+h.answers[protocol.OverLimit] != cents {
+	if h.answers[protocol.OK]+h.answers[protocol.OverLimit] != cents { // A ledger turns away what it would have no time to claim.
 		t.Fatalf("the cents were answered %v", h.answers)
 	}
 
@@ -167,7 +166,7 @@ func TestManyMembersRobAConnector(t *testing.T) {
 	h.claim(p)
 	h.until(func() bool { flood(); return now() >= p.terms.Deadline.Add(h.gap) })
 	t.Logf("H claimed %d cents, and the others made %d claims", paid, claims.Load())
-	if paid < taken*9/10 {
+	if paid < min(cents, book.MaxDue/2)*9/10 {
 		t.Error("too few of the cents were claimed for a fair test")
 	}
 	h.wantPaid(p)
