@@ -5,11 +5,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 )
 
 // DataFormat is the version of all that a node keeps in its data folder.
-const DataFormat = 2
+const DataFormat = 3
 
 // claimData marks a data folder with its format, or refuses one of another. A
 // node would take what it cannot read for corruption, and set it aside. The mark
@@ -22,8 +23,15 @@ func claimData(folder string) error {
 		if name := file.Name(); name == mark {
 			return nil
 		} else if strings.HasPrefix(name, "format-") {
-			return fmt.Errorf("%s has %s, and this program reads only %s: run the version that wrote it", folder, name, mark)
+			return fmt.Errorf("%s has %s, and this program reads only %s: %s", folder, name, mark, remedy(name))
 		}
 	}
 	return errors.Join(err, os.WriteFile(filepath.Join(folder, mark), nil, 0o600))
+}
+
+func remedy(mark string) string {
+	if format, _ := strconv.Atoi(strings.TrimPrefix(mark, "format-")); format > DataFormat {
+		return "upgrade it"
+	}
+	return "run the version that wrote it"
 }

@@ -200,8 +200,7 @@ func (m machine) Apply(at raftlog.Position, data []byte) {
 		return
 	}
 	var batch book.Batch
-	if err := wire.Decode(data, &batch); err != nil {
-		m.store.Corrupt(fmt.Sprintf("log entry %d does not decode", at.Index))
+	if !m.store.Decode(data, &batch) {
 		return
 	}
 	m.book.Advance(batch.Now)

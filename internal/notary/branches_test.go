@@ -162,7 +162,8 @@ type storedPage struct {
 type storedLine struct{ protocol.Verdict }
 
 func (p *storedPage) Code(c *wire.Coder) {
-	c.Fields(new(uint64), new(protocol.Hash), &p.seal, new(protocol.Hash), wire.List(&p.lines))
+	version := new(uint64)
+	c.Fields(version, new(uint64), new(protocol.Hash), &p.seal, new(protocol.Hash), wire.List(&p.lines))
 }
 
 func (l *storedLine) Code(c *wire.Coder) { c.Fields(new(protocol.Instant), &l.Verdict) }

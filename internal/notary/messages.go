@@ -143,7 +143,7 @@ type Entry struct {
 func (e *Entry) Code(c *wire.Coder) { c.Fields((*unsigned)(e), &e.Signature) }
 
 // Digest is what the entry's author signs.
-func (e *Entry) Digest() protocol.Hash { return protocol.Digest("entry", (*unsigned)(e)) }
+func (e *Entry) Digest() protocol.Hash { return protocol.Digest("log entry", (*unsigned)(e)) }
 
 type unsigned Entry
 

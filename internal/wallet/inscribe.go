@@ -6,7 +6,7 @@ import (
 	"example.com/relay/protocol/wire"
 )
 
-// inscription starts a note that is not an attempt's: no noteFormat is this high.
+// inscription starts a note that is not an attempt's: no version of those is this high.
 const inscription = 0xff
 
 // Inscribe has the ledger keep a short text under a name, unless it already has

@@ -12,6 +12,8 @@ import (
 	"example.com/relay/protocol/wire"
 )
 
+func init() { wire.Stored[Snapshot]("connector records", 1) }
+
 // A Snapshot is a copy of a pool's lasting records. Any goroutine may encode it.
 type Snapshot struct {
 	secret       protocol.Hash // It is not encoded.

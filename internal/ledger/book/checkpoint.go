@@ -38,15 +38,18 @@ func (a *savedAccount) Code(c *wire.Coder) {
 }
 func (h *Holders) Code(c *wire.Coder) { c.Fields(&h.Owner, &h.Watcher) }
 
-type totals struct{ *Book }
+type totals struct {
+	now    protocol.Instant
+	issued protocol.Amount
+}
 
-func (t totals) Code(c *wire.Coder) { c.Fields(&t.now, &t.issued) }
+func (t *totals) Code(c *wire.Coder) { c.Fields(&t.now, &t.issued) }
 
 // Save returns the changes to live state since it was last called, for a checkpoint.
 // They are fixed now, and finished by the function, which may run beside the book:
 // a held escrow never changes, and encoding thousands would hold up payments.
 func (b *Book) Save() func() []store.Pair {
-	pairs := []store.Pair{{Key: []byte{totalsKey}, Value: wire.Encode(totals{b})}}
+	pairs := []store.Pair{{Key: []byte{totalsKey}, Value: wire.Encode(&totals{b.now, b.issued})}}
 	cursorKey := func(cursor uint64) []byte { return binary.BigEndian.AppendUint64([]byte{escrowKey}, cursor) }
 	for _, name := range b.unsaved.accounts {
 		f := b.use(name)
@@ -100,7 +103,7 @@ func (b *Book) restore(kind byte, name, value []byte) bool {
 	switch kind {
 	case accountKey:
 		var saved savedAccount
-		if _, customer := b.customer(string(name)); wire.Decode(value, &saved) != nil || customer != (saved.Holders == nil) {
+		if _, customer := b.customer(string(name)); !b.store.Decode(value, &saved) || customer != (saved.Holders == nil) {
 			return false
 		} else if !customer {
 			b.accounts[string(name)] = &account{Holders: saved.Holders}
@@ -116,18 +119,23 @@ func (b *Book) restore(kind byte, name, value []byte) bool {
 		return true
 	case charterKey:
 		charter := new(protocol.Charter)
-		err := wire.Decode(value, charter)
+		ok := b.store.Decode(value, charter)
 		b.charters[charter.Committee.ID()] = charter
-		return err == nil
+		return ok
 	case escrowKey:
 		h := new(held)
-		if wire.Decode(value, &h.Escrow) != nil || b.Holders(h.Payer) == nil {
+		if !b.store.Decode(value, &h.Escrow) || b.Holders(h.Payer) == nil {
 			return false
 		}
 		h.payment = paymentOf(&h.Terms)
 		b.escrows.add(h, b.Holders(h.Payer).Owner)
 		b.reserve(&h.Prepare)
 		return true
+	case totalsKey:
+		var t totals
+		ok := b.store.Decode(value, &t)
+		b.now, b.issued = t.now, t.issued
+		return ok
 	}
-	return kind == totalsKey && wire.Decode(value, totals{b}) == nil
+	return false
 }

@@ -33,6 +33,8 @@ type disk struct {
 	synced     uint64 // and these are durable.
 }
 
+func init() { wire.Stored[record]("Raft log record", 1) }
+
 // A record follows its length and its checksum, of 4 bytes each.
 type record struct {
 	Generation uint64
@@ -118,7 +120,12 @@ func read(file vfs.File, left int64) (records []record, err error) {
 		}
 		var r record
 		checksum = crc32.Update(checksum, castagnoli, data)
-		if checksum != binary.BigEndian.Uint32(header[4:]) || wire.Decode(data, &r) != nil {
+		if checksum != binary.BigEndian.Uint32(header[4:]) {
+			break
+		}
+		if err := wire.Decode(data, &r); errors.Is(err, wire.ErrTooNew) {
+			return nil, err // It is whole, so the log does not end here.
+		} else if err != nil {
 			break
 		}
 		records = append(records, r)

@@ -99,7 +99,7 @@ func (s *Store) Find(id protocol.EscrowID) *Record {
 func (s *Store) at(cursor uint64) *Record {
 	r := new(Record)
 	if i := s.search(cursor); i < len(s.recent) && s.recent[i].cursor == cursor {
-		s.decode(s.recent[i].data, r)
+		s.Decode(s.recent[i].data, r)
 	} else if !s.get(historyKey(cursor), r) {
 		s.Corrupt("an escrow is missing from the history")
 		return nil
@@ -157,7 +157,7 @@ func (s *Store) inMemory(account string, from uint64, backward bool, yield func(
 	}
 	for _, r := range records {
 		if r.cursor != from && (account == "" || account == r.payer || account == r.payee || onlyClaimed && r.claimed && payer == r.payer) {
-			if record := new(Record); !s.decode(r.data, record) || !yield(record) {
+			if record := new(Record); !s.Decode(r.data, record) || !yield(record) {
 				return false
 			}
 		}
@@ -178,7 +178,7 @@ func (s *Store) onDisk(account string, from uint64, backward bool, yield func(*R
 	}
 	return s.scan(historyKey(low), historyKey(high), backward, func(_, value []byte) bool {
 		r := new(Record)
-		return s.decode(value, r) && yield(r)
+		return s.Decode(value, r) && yield(r)
 	})
 }
 

@@ -28,7 +28,7 @@ func (s *Store) prune(mark Mark, before protocol.Instant, limit int) error {
 	}
 	s.scan(historyKey(from+1), historyKey(mark.Cursor+1), false, func(_, value []byte) bool {
 		r := new(Record)
-		if !s.decode(value, r) {
+		if !s.Decode(value, r) {
 			return false
 		}
 		if len(together) == 0 || r.SettledAt != together[0].SettledAt {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -35,7 +36,7 @@ func (s *Store) Snapshot(after uint64) *Source {
 		s.sources[source] = true
 		// A checkpoint may be landing just now, so the mark must come from the same view.
 		if it.SeekPrefixGE([]byte{markKey}) {
-			s.decode(it.Value(), &source.mark)
+			s.Decode(it.Value(), &source.mark)
 		}
 		it.SeekGE(historyKey(min(after, source.mark.Cursor) + 1))
 	}
@@ -80,7 +81,11 @@ func (s *Store) Receive(records [][]byte) (job func() error, last uint64, err er
 	history := make([]settled, len(records))
 	for i, data := range records {
 		var r Record
-		if wire.Decode(data, &r) != nil || r.Cursor <= last {
+		err := wire.Decode(data, &r)
+		if errors.Is(err, wire.ErrTooNew) {
+			s.fail(err) // No other replica's copy will be older.
+		}
+		if err != nil || r.Cursor <= last {
 			return nil, 0, wire.ErrMalformed
 		}
 		history[i], last = summarize(&r, data), r.Cursor

@@ -31,10 +31,15 @@ const (
 	slotKeys    = 's' // The first half of an escrow's ID: its cursor.
 )
 
+func init() {
+	wire.Stored[Mark]("ledger checkpoint mark", 1)
+	wire.Stored[Record]("ledger history row", 1)
+}
+
 // ErrCorrupt means that what is on the disk is not what was written there.
 var ErrCorrupt = errors.New("the store is corrupt")
 
-// A Mark says which ledger a checkpoint is of, and how far it had got.
+// A Mark says which ledger a checkpoint is of, and how far it had got. Its version is also that of the keys and indexes.
 type Mark struct {
 	Genesis     protocol.Hash
 	Index, Term uint64 // Of the last log entry applied.
@@ -225,12 +230,15 @@ func (s *Store) get(key []byte, into wire.Value) bool {
 		return false
 	}
 	defer closer.Close()
-	return s.decode(value, into)
+	return s.Decode(value, into)
 }
 
-func (s *Store) decode(data []byte, into wire.Value) bool {
+// Decode reads a row or a log entry, or else fails the store. One that is too new is not corrupt.
+func (s *Store) Decode(data []byte, into wire.Value) bool {
 	err := wire.Decode(data, into)
-	if err != nil {
+	if errors.Is(err, wire.ErrTooNew) {
+		s.fail(err)
+	} else if err != nil {
 		s.Corrupt(fmt.Sprintf("a %T does not decode", into))
 	}
 	return err == nil

@@ -26,8 +26,8 @@ type chain struct {
 	genesis sm.State
 	turns   []int // The members, in the order in which they propose.
 
-	mu          sync.Mutex
-	first, last uint64
+	mu sync.Mutex
+	ends
 }
 
 // A decided block is stored and sent with its commit, both in CometBFT's encoding.
@@ -49,16 +49,16 @@ func entriesOf(txs [][]byte) [][]byte {
 	return p.entries
 }
 
-type ends struct{ first, last *uint64 }
+type ends struct{ first, last uint64 }
 
-func (e ends) Code(c *wire.Coder) { c.Fields(e.first, e.last) }
+func (e *ends) Code(c *wire.Coder) { c.Fields(&e.first, &e.last) }
 
 // blockTime counts blocks. With no clock in it, no clock can stall the log,
 // and a vote that is signed again comes out the same.
 func blockTime(height int64) time.Time { return time.Unix(height, 0).UTC() }
 
 func openChain(committee *protocol.Committee, disk store.Store) *chain {
-	c := &chain{id: committee.ID(), disk: disk, first: 1}
+	c := &chain{id: committee.ID(), disk: disk, ends: ends{first: 1}}
 	var validators []*types.Validator
 	places := map[string]int{}
 	for i, member := range committee.Members {
@@ -79,7 +79,7 @@ func openChain(committee *protocol.Committee, disk store.Store) *chain {
 		c.turns = append(c.turns, places[string(c.validators(int64(turn+1)).GetProposer().Address)])
 	}
 	if data := disk.Get(store.Ends.Key(c.id)); data != nil {
-		must(wire.Decode(data, ends{&c.first, &c.last}))
+		must(wire.Decode(data, &c.ends))
 	}
 	return c
 }
@@ -179,7 +179,7 @@ func (c *chain) save(height uint64, data []byte) {
 		c.first = height
 	}
 	c.last = height
-	c.disk.Write(store.Change{Key: store.Blocks.Key(c.id, height), Value: data}, c.ends())
+	c.disk.Write(store.Change{Key: store.Blocks.Key(c.id, height), Value: data}, c.endsRow())
 }
 
 // prune drops the blocks below a height, but never the last.
@@ -193,12 +193,12 @@ func (c *chain) drop(below uint64) {
 		changes = append(changes, store.Change{Key: store.Blocks.Key(c.id, c.first)})
 	}
 	if changes != nil {
-		c.disk.Write(append(changes, c.ends())...)
+		c.disk.Write(append(changes, c.endsRow())...)
 	}
 }
 
-func (c *chain) ends() store.Change {
-	return store.Change{Key: store.Ends.Key(c.id), Value: wire.Encode(ends{&c.first, &c.last})}
+func (c *chain) endsRow() store.Change {
+	return store.Change{Key: store.Ends.Key(c.id), Value: wire.Encode(&c.ends)}
 }
 
 // must is for errors that only a bug can cause, such as in coding our own values.

@@ -3,6 +3,7 @@ package api
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/files"
+	"example.com/relay/protocol/wire"
 )
 
 // choices are the customers' settings. No money depends on them: after a lost
@@ -34,7 +36,11 @@ func readChoices(disk vfs.FS, dir string) (*choices, error) {
 		return nil, err
 	}
 	var saved choices
-	if json.Unmarshal(data, &saved) != nil || saved.Format != c.Format {
+	err = json.Unmarshal(data, &saved)
+	if saved.Format > c.Format {
+		return nil, fmt.Errorf("reading %s: %w", c.path, wire.ErrTooNew)
+	}
+	if err != nil || saved.Format != c.Format {
 		return c, files.SetAside(disk, c.path, errors.New("it cannot be read, so every customer is back at the default"))
 	}
 	maps.Copy(c.AutoAccept, saved.AutoAccept)

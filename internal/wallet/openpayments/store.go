@@ -91,7 +91,7 @@ func openSound(disk vfs.FS, dir string) (*store, error) {
 			t.taken = append(t.taken, h)
 		}
 		if format := 0; t.get("format", &format) && format != storeFormat {
-			return fmt.Errorf("its format is %d, and this program reads only %d", format, storeFormat)
+			return fmt.Errorf("its format is %d, and this program reads only %d: run the release that wrote it", format, storeFormat)
 		}
 		t.set("format", storeFormat)
 		return nil

@@ -2,6 +2,7 @@ package send
 
 import (
 	"cmp"
+	"errors"
 	"time"
 	"unicode/utf8"
 
@@ -119,22 +120,19 @@ type note struct {
 	Last    protocol.PaymentID
 }
 
-// noteFormat starts every note.
-const noteFormat = 3
+func init() { wire.Stored[note]("wallet note", 1) }
 
 func (n *note) Code(c *wire.Coder) {
-	format := uint8(noteFormat)
-	wire.Enum(c, &format, noteFormat)
 	c.Fields(&n.Order, &n.Mode, &n.Deadline, &n.Nonce, wire.List(&n.Hops), &n.Grant, &n.Failure.Refusal)
 	if n.Failure.Refusal != protocol.OK {
 		c.Fields(&n.Failure.By, &n.Last)
 	}
-	if format > 1 {
-		c.Fields(&n.Tidy)
-	}
-	if format > 2 {
-		c.Fields(&n.Order.MaxLock, &n.MaxLock)
-	}
+	c.Fields(&n.Tidy, &n.Order.MaxLock, &n.MaxLock)
+}
+
+// tooNew reports whether a later release wrote an escrow's note. Such a payment exists, though we cannot describe it.
+func tooNew(e *protocol.Escrow) bool {
+	return errors.Is(wire.Decode(e.Note, new(note)), wire.ErrTooNew)
 }
 
 // noteOf returns nil unless the escrow is one of our attempts. We also see the

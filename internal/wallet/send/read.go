@@ -48,6 +48,8 @@ func (s *Sender) find(sender, key string, done customer.Answer[client.Payment], 
 	customer.Read(s.home, sender, ask, done, func(e *protocol.Escrow) {
 		if n := s.noteOf(e); n != nil {
 			use(e, n)
+		} else if tooNew(e) {
+			done(client.Payment{}, customer.Refuse(protocol.Unsupported, "%v", wire.ErrTooNew))
 		} else {
 			done(client.Payment{}, failure{Refusal: protocol.NotFound}.explain())
 		}

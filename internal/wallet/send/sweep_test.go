@@ -106,12 +106,13 @@ func TestAStrangersNoteCannotEndASweep(t *testing.T) {
 	}
 }
 
-func TestANoteOfTheFirstFormatIsStillRead(t *testing.T) {
-	want := note{Order: order{Key: "k"}, Deadline: clock}
-	data := wire.Encode(&want)
-	data[0], data = 1, data[:len(data)-4] // Without the mark, and the limits on the lock.
-	var got note
-	if err := wire.Decode(data, &got); err != nil || got.Order != want.Order || got.Deadline != clock {
-		t.Errorf("got %+v, %v", got, err)
+func TestANoteThatIsTooNewIsNotTakenForAStrangers(t *testing.T) {
+	e := &protocol.Escrow{Prepare: protocol.Prepare{Note: wire.Encode(&note{})}}
+	if tooNew(e) {
+		t.Error("our own is too new")
+	}
+	e.Note[0]++
+	if !tooNew(e) {
+		t.Error("the next version is not")
 	}
 }
