@@ -101,15 +101,21 @@ type Changes struct {
 	Stream   uint64
 	Charters []Charter // All of them at first, then each as it is adopted.
 	Escrows  []Escrow  // In order of Cursor. See Taken for the order between messages.
-	Cursor   uint64    // A later Watch can resume from here, with Held unless Live.
+	Cursor   uint64    // A later Watch can resume from here, with Held unless Complete.
 	// Live means that the stream has caught up with all that was committed
-	// before the Watch. Only then does Balance count: it is as of when this was sent.
+	// before the Watch, but for Older. Only then does Balance count: it is as of when this was sent.
 	Live    bool
 	Balance Amount
+	// Older, unless zero, says that escrows up to this cursor may still come, if they only pay the watcher.
+	// Anyone can park those by the hundred thousand, so a live stream has them in turn with what is new.
+	Older uint64
 }
 
+// Complete reports whether the stream has had all that was committed before the Watch.
+func (m *Changes) Complete() bool { return m.Live && m.Older == 0 }
+
 func (m *Changes) Code(c *wire.Coder) {
-	c.Fields(&m.Stream, wire.List(&m.Charters), wire.List(&m.Escrows), &m.Cursor, &m.Live, &m.Balance)
+	c.Fields(&m.Stream, wire.List(&m.Charters), wire.List(&m.Escrows), &m.Cursor, &m.Live, &m.Balance, &m.Older)
 }
 
 // Taken is a stream's flow control. A caller turns that on by sending one, with

@@ -67,6 +67,7 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 		}
 	}
 	if m.Live && !a.rebuilt {
+		a.older = m.Older
 		a.setRebuilt()
 		c.lookForLosses(a, protocol.Present, lossHistory)
 	}

@@ -42,22 +42,23 @@ func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
 		f.leg, f.in.Route.Letters = protocol.Leg{}, nil
 		f.place = place{Party: stranger(e), size: escrowSize}
 	}
-	if !a.rebuilt && !a.recovers(f.place.Party, f.place.size) {
+	old := a.old(e)
+	if old && !a.recovers(f.place.Party, f.place.size) {
 		return
 	}
 	onward := f.leg.Out.Ledger
-	if !a.rebuilt && c.accounts[onward] == nil && c.config.Network.Ledger(onward) != nil {
+	if old && c.accounts[onward] == nil && c.config.Network.Ledger(onward) != nil {
 		c.open(onward) // We may have had a pair to it, and lost the disk that said so.
 	}
 	to := c.accounts[onward]
-	if a.rebuilt && to != nil && !c.venues.include(&to.venue) {
+	if !old && to != nil && !c.venues.include(&to.venue) {
 		to = nil // We watch that ledger only for an older escrow's sake.
 	}
 	switch {
-	case to == nil && !a.rebuilt:
+	case to == nil && old:
 		// We may have forwarded it before its origin changed its key or left the directory.
 		c.trace(f, func(bool) {})
-	case to == nil && a.swamped(f.place.Party), to != nil && a.rebuilt && to.swamped(f.place.Party):
+	case to == nil && a.swamped(f.place.Party), to != nil && !old && to.swamped(f.place.Party):
 		// It is new, so we have not forwarded it, and can leave it be.
 	case to == nil:
 		// It is new, so we have not forwarded it. A later run might read the letter, and
@@ -68,7 +69,7 @@ func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
 		}
 		c.track(f, a)
 		c.giveUp(f, why)
-	case !a.rebuilt:
+	case old:
 		c.track(f, to)
 		to.whenRebuilt(func() { c.resume(f) })
 	case to.outgoing[f.slot().Key]:

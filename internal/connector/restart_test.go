@@ -203,3 +203,17 @@ func TestListingsAreDatedInOrderThoughTheClockGoesBack(t *testing.T) {
 		t.Errorf("after a restart, its listing is unsigned, or dated %v before the last", d.shown.Issued.Sub(l.Issued))
 	}
 }
+
+// An earlier run may have read the letter, and forwarded it to any ledger.
+func TestAnOldEscrowThatComesAfterTheStreamIsLiveIsNotHandedBack(t *testing.T) {
+	for cursor, old := range map[uint64]bool{7: true, 8: false} {
+		d := newDesk(t, vfs.NewMem())
+		d.accounts["A"].rebuilt = false
+		d.step("A/0", &protocol.Changes{Stream: d.streams["A/0"], Live: true, Older: 7})
+		in := onA(protocol.PaymentID{1}, protocol.Prepare{Slot: protocol.Slot{Payer: "H"}, Payee: "C", Terms: protocol.Terms{Mode: protocol.Universal}})
+		in.Cursor, d.requests = cursor, nil
+		if d.show("A", in); (asked[*protocol.Void](d) == nil) != old || (asked[*protocol.Find](d) != nil) != old {
+			t.Errorf("with cursor %d, it asks for %v", cursor, d.requests)
+		}
+	}
+}

@@ -20,7 +20,8 @@ import (
 // A venue is a ledger on which a connector's escrows are watched.
 type venue struct {
 	ledger  *ledgerclient.Client
-	rebuilt bool     // We have seen every escrow that was held when we started.
+	rebuilt bool     // We have seen every escrow that was held when we started,
+	older   uint64   // but for some that only pay us, up to this cursor.
 	waiting []func() // For that.
 	// recovered is the memory that its older escrows have taken, for good.
 	recovered flow.Room
@@ -47,6 +48,11 @@ func (v *venue) recovers(p ledgerclient.Party, size int) bool {
 	}
 	v.recovered.Take(p.Member, size, p.Account)
 	return true
+}
+
+// old reports whether an earlier run may have acted on an escrow that pays us.
+func (v *venue) old(in *protocol.Escrow) bool {
+	return !v.rebuilt || v.older != 0 && in.Cursor <= v.older
 }
 
 // whenRebuilt runs f once the watch can miss nothing. Before that, an escrow could

@@ -35,6 +35,7 @@ type backlog struct {
 
 	queue flow.Queue[*change]
 	order []*change // By cursor. The first has not been sent.
+	own   int       // How many of them must be sent before the stream is live.
 }
 
 // A change names an escrow, which is read again when its turn comes.
@@ -42,6 +43,7 @@ type change struct {
 	id     protocol.EscrowID
 	cursor uint64
 	party  party
+	own    bool // The watcher paid it, before the stream came to the present.
 	sent   bool
 }
 
@@ -51,8 +53,11 @@ func path(owner protocol.PublicKey, p *protocol.Prepare) []string {
 }
 
 func (b *backlog) push(c *caller, p party, e *protocol.Escrow, payer *book.Holders) {
-	next := &change{id: e.ID, cursor: e.Cursor, party: p}
+	next := &change{id: e.ID, cursor: e.Cursor, party: p, own: p.payer && c.stream.present == 0}
 	b.order = append(b.order, next)
+	if next.own {
+		b.own++
+	}
 	switch {
 	case p.payer:
 		b.queue.Push(next, book.Size(e), flow.Urgent, c.client(&e.Prepare)) // An account's attempts keep their order.
@@ -66,6 +71,9 @@ func (b *backlog) push(c *caller, p party, e *protocol.Escrow, payer *book.Holde
 func (b *backlog) pop() *change {
 	next, _ := b.queue.Pop()
 	next.sent = true
+	if next.own {
+		b.own--
+	}
 	for len(b.order) > 0 && b.order[0].sent {
 		b.order[0], b.order = nil, b.order[1:]
 	}
@@ -135,8 +143,11 @@ func (l *leader) overtake(c *caller, id protocol.EscrowID, reply *protocol.Reply
 // through is the cursor before which a stream has had every change.
 func (s *stream) through() uint64 { return min(s.cursor, max(s.backlog.oldest()-1, s.After)) }
 
-// catchingUp reports whether a stream has yet to be sent changes from before it was current.
-func (s *stream) catchingUp() bool {
+// catchingUp reports whether a stream has yet to be sent changes to the watcher's own escrows, from before it was current.
+func (s *stream) catchingUp() bool { return !s.current || s.backlog.own > 0 }
+
+// incomplete is the same for all changes.
+func (s *stream) incomplete() bool {
 	return !s.current || s.backlog.queue.Len() > 0 && (s.present == 0 || s.backlog.oldest() < s.present)
 }
 

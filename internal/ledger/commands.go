@@ -115,7 +115,7 @@ func (l *leader) admit(m *command) protocol.Refusal {
 		m.size = 0 // It needs no room, which others could have filled.
 	case m.size > maxCommand:
 		return protocol.Malformed
-	case !room.Fits(m.holder(), m.size), len(c.replies) >= maxReplies:
+	case !room.Fits(m.holder(), m.size), len(c.replies)+len(c.asPayee) >= maxReplies:
 		return protocol.Busy
 	}
 	room.Take(m.holder(), m.size)
@@ -254,17 +254,22 @@ func (l *leader) finish(m *command, result book.Result) {
 	if m.bare {
 		return
 	}
-	reply := &protocol.Reply{Tag: m.tag, Refusal: result.Refusal}
+	r := reply{Reply: &protocol.Reply{Tag: m.tag, Refusal: result.Refusal}}
 	if result.Escrow != nil {
-		reply.Body = new(m.caller.view(result.Escrow, l.book))
+		r.Body = new(m.caller.view(result.Escrow, l.book))
 	}
-	if claim, ok := m.Body.(*protocol.Claim); ok && l.overtake(m.caller, claim.Escrow, reply) {
+	if claim, ok := m.Body.(*protocol.Claim); ok && l.overtake(m.caller, claim.Escrow, r.Reply) {
 		return
 	}
 	// No payment waits for a connector to hear that its command simply worked, unless
 	// that was to adopt a charter.
 	_, charter := m.Body.(*protocol.Charter)
-	l.reply(m.caller, reply, m.caller.connector && !charter && result == book.Result{})
+	r.lazy = m.caller.connector && !charter && result == book.Result{}
+	switch m.Body.(type) {
+	case *protocol.Bar, *protocol.HandBack:
+		r.asPayee = true
+	}
+	l.reply(m.caller, r)
 }
 
 // verify checks the commands' signatures, once for all the replicas. It returns

@@ -49,12 +49,15 @@ type caller struct {
 
 	stream  *stream
 	replies []reply
+	asPayee []reply // Those that wait for the stream to be complete.
 	isOwed  bool
 }
 
 type reply struct {
 	*protocol.Reply
 	lazy bool
+	// asPayee says that it speaks of escrows that pay the caller, and so must follow all that the stream has yet to catch up with.
+	asPayee bool
 }
 
 type proposal struct {
@@ -127,7 +130,7 @@ func (l *leader) caller(m *config.Member) *caller {
 
 func (l *leader) forget(identity protocol.PublicKey) {
 	if c := l.callers[identity]; c != nil {
-		c.gone, c.replies = true, nil
+		c.gone, c.replies, c.asPayee = true, nil, nil
 		l.unwatch(c)
 		l.lister.meter.Forget(c.name)
 		l.reads.queue.Drop(c.name)
@@ -214,9 +217,9 @@ func (l *leader) apply(at raftlog.Position) bool {
 }
 
 // reply answers a request, after any changes so far.
-func (l *leader) reply(c *caller, m *protocol.Reply, lazy bool) {
+func (l *leader) reply(c *caller, r reply) {
 	if !c.gone {
-		c.replies = append(c.replies, reply{m, lazy})
+		c.replies = append(c.replies, r)
 		l.owe(c)
 	}
 }
@@ -237,8 +240,15 @@ func (l *leader) flush(c *caller) {
 	if c.stream != nil && c.stream.catchingUp() {
 		return // The changes that the replies must follow are still to come.
 	}
+	if c.stream == nil || !c.stream.incomplete() {
+		c.replies, c.asPayee = append(c.replies, c.asPayee...), nil
+	}
 	for _, r := range c.replies {
-		l.send(c, r.Reply, r.lazy)
+		if r.asPayee && c.stream != nil && c.stream.incomplete() {
+			c.asPayee = append(c.asPayee, r)
+		} else {
+			l.send(c, r.Reply, r.lazy)
+		}
 	}
 	clear(c.replies)
 	c.replies = c.replies[:0]

@@ -428,7 +428,7 @@ func TestHistoryAndStreamsReadAcrossCheckpoints(t *testing.T) {
 				cursor, shown[e.Cursor] = e.Cursor, true
 			}
 			through = m.Cursor
-			live = m.Live
+			live = m.Complete()
 		})
 		if c.await("the stream to be live", time.Minute, func() bool { return live }); len(seen) != want {
 			t.Errorf("%+v shows %d escrows, and not %d", watch, len(seen), want)

@@ -24,9 +24,11 @@ func (c *cluster) park(payee string, expiry protocol.Instant) {
 
 // follow returns the changes that a member is shown, in order.
 func (m *member) follow() *[]protocol.Escrow {
-	shown := new([]protocol.Escrow)
-	m.watch(protocol.Watch{After: protocol.Present, Held: true}, func(m *protocol.Changes) { *shown = append(*shown, m.Escrows...) })
-	m.await("the stream", time.Minute, m.client.Live)
+	shown, complete := new([]protocol.Escrow), false
+	m.watch(protocol.Watch{After: protocol.Present, Held: true}, func(m *protocol.Changes) {
+		*shown, complete = append(*shown, m.Escrows...), m.Complete()
+	})
+	m.await("the stream", time.Minute, func() bool { return complete })
 	return shown
 }
 
@@ -216,4 +218,34 @@ func TestExecutionsAreReadPastAnyAmountOfDust(t *testing.T) {
 		t.Errorf("it read %d executions, which are not the last %d", len(got), len(want[5:]))
 	}
 	c.member("mallory").want(protocol.NotAuthorized, &protocol.Executions{Account: "carol", Before: protocol.Present})
+}
+
+func TestHeldDustDoesNotDelayItsPayeesStart(t *testing.T) {
+	t.Parallel()
+	for _, failover := range []bool{false, true} {
+		t.Run(fmt.Sprint("failover=", failover), func(t *testing.T) {
+			c := newCluster(t, 3, 0).up()
+			wallet, carol, expiry := c.member("wallet"), c.member("carol"), c.now.Add(time.Hour)
+			c.park("carol", expiry)
+			own, honest := escrow(protocol.Universal, slot("carol", 0), "3", expiry), escrow(protocol.Universal, slot("2", 0), "carol", expiry)
+			carol.ok(own)
+			wallet.ok(honest)
+			var last *protocol.Changes
+			seen := carol.watch(protocol.Watch{After: protocol.Present, Held: true}, func(m *protocol.Changes) { last = m })
+			c.await("the stream", time.Minute, carol.client.Live)
+			if _, ok := seen[own.On("L")]; !ok || len(seen) > dust/4 || last.Older < c.wantState(honest, protocol.Prepared).Cursor {
+				t.Fatalf("it was live after %d escrows, with those up to %d to come; its own was among them: %v", len(seen), last.Older, ok)
+			}
+			if carol.ok(escrow(protocol.Universal, slot("carol", 1), "3", expiry)); len(seen) > dust/2 {
+				t.Errorf("a new escrow was answered after %d", len(seen))
+			}
+			if failover {
+				c.kill(c.leader())
+			}
+			// What it does as a payee is answered only once it knows all that pays it.
+			if carol.ok(&protocol.HandBack{Escrow: honest.On("L")}); len(seen) != dust+3 || !last.Complete() {
+				t.Errorf("it has seen %d escrows of %d", len(seen), dust+3)
+			}
+		})
+	}
 }

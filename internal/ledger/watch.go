@@ -37,7 +37,7 @@ type stream struct {
 	current  bool
 	sharing  bool // In the page that is being read.
 	// present is the cursor at which it was first both current and past its barrier, plus one.
-	// It is live once its backlog has nothing from before that.
+	// It is live once its backlog has none of the watcher's own from before that.
 	present uint64
 	backlog backlog
 
@@ -122,6 +122,9 @@ func (l *leader) sendChanges(c *caller) {
 		s.present = s.cursor + 1
 	}
 	s.next.Cursor, s.next.Live = s.through(), s.present != 0 && !s.catchingUp()
+	if s.next.Live && s.incomplete() {
+		s.next.Older = s.present - 1
+	}
 	if s.next.Live {
 		// Asked each time, since a connector may be up before its account is opened.
 		s.next.Balance = 0

@@ -197,7 +197,7 @@ func (c *Client) Step(now protocol.Instant, from string, input any) {
 		if c.watch == nil || from != c.leader || m.Stream != c.watch.Stream {
 			return
 		}
-		c.live, c.watch.Held = m.Live, c.watch.Held && !m.Live
+		c.live, c.watch.Held = m.Live, c.watch.Held && !m.Complete()
 		// Even before that, the watcher must hear what becomes of the escrows that it has been shown.
 		c.watch.After = m.Cursor
 		for _, charter := range m.Charters {

@@ -30,7 +30,7 @@ type Wallet struct {
 
 	ledgers *ledgerclient.Set
 	home    *customer.Home
-	rebuilt bool   // We have seen every escrow that was held when we started.
+	rebuilt bool   // We have seen every escrow of our customers' own that was held when we started.
 	cursor  uint64 // Of the latest change that we have seen.
 
 	market   *market.Market
@@ -116,6 +116,9 @@ func (w *Wallet) changed(m *protocol.Changes) {
 		w.rebuilt = true
 		w.sender.CaughtUp(m.Cursor)
 		w.receiver.CaughtUp()
+	}
+	if m.Complete() {
+		w.receiver.SeenAll()
 	}
 	w.cursor = m.Cursor
 	w.sender.Followed(m.Cursor)

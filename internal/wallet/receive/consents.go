@@ -60,7 +60,7 @@ func (r *Receiver) gather(o *offer) {
 			room.Delete(key)
 		}
 	}
-	if r.rebuilt {
+	if r.seenAll {
 		r.remindAfter(arrivalTime, o)
 	} else {
 		r.remindAfter(0, o) // They may have come before we started.

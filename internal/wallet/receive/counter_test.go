@@ -18,6 +18,7 @@ func newCounter(t *testing.T) *counter {
 	r := New(c.Config, &c.Out, c.Home, c.Market, protocol.NewPostbox(c.Config.Key))
 	r.SetTime(clock)
 	r.CaughtUp()
+	r.SeenAll()
 	c.Part = r
 	return &counter{c, r}
 }

@@ -52,7 +52,8 @@ type Receiver struct {
 	home    *customer.Home
 	market  *market.Market
 	postbox *protocol.Postbox
-	rebuilt bool // We have seen every escrow that was held when we started.
+	rebuilt bool // The stream has been live,
+	seenAll bool // and has shown every escrow that was held when we started.
 
 	offers      map[protocol.PaymentID]*offer
 	undecided   map[string]map[*offer]bool // By receiver.
@@ -86,8 +87,11 @@ func (r *Receiver) Reload(c *config.Node) {
 	r.postbox.SetKeys(c.Key, c.Held())
 }
 
-// CaughtUp says that Changed has had every escrow that was held when we started.
+// CaughtUp says that Changed now has new escrows as they come. Older ones may follow.
 func (r *Receiver) CaughtUp() { r.rebuilt = true }
+
+// SeenAll says that Changed has had every escrow that was held when we started.
+func (r *Receiver) SeenAll() { r.seenAll = true }
 
 // Step takes any input from a peer, and acts on those that are for a receiver.
 func (r *Receiver) Step(from *market.Peer, input any) {
@@ -393,6 +397,8 @@ func (r *Receiver) unlistOffer(o *offer) {
 func (r *Receiver) Decide(id protocol.PaymentID, receiver string, accept bool) *client.Error {
 	o, bounds := r.offers[id], r.home.Ledger.Bounds()
 	switch {
+	case (o == nil || o.escrow == nil) && !r.seenAll:
+		return customer.Refuse(protocol.Unavailable, "the wallet is still reading older offers from its ledger")
 	case o == nil || o.escrow == nil || o.gathering != nil || receiver != "" && receiver != o.Details.Receiver.String():
 		return customer.Refuse(protocol.NotFound, "there is no such offer, or it has ended")
 	case o.answer != nil && o.answer.Accept != accept:

@@ -88,3 +88,13 @@ func TestAFewSendersCannotUseUpAWalletsWithdrawals(t *testing.T) {
 		t.Error("twenty senders have left no room for another's withdrawal")
 	}
 }
+
+func TestAnOfferIsNotCalledUnknownWhileOlderOnesAreStillToCome(t *testing.T) {
+	c := newCounter(t)
+	for seenAll, want := range map[bool]protocol.Refusal{false: protocol.Unavailable, true: protocol.NotFound} {
+		c.seenAll = seenAll
+		if got := c.Decide(protocol.PaymentID{1}, "", true); got.Code != string(want) {
+			t.Errorf("it answers %v, and not %s", got, want)
+		}
+	}
+}
