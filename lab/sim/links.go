@@ -109,7 +109,7 @@ func (p *process) peer(m *machine) *peer {
 }
 
 func (p *process) send(e node.Envelope) {
-	if p.named[e.To] == nil {
+	if _, room := e.Message.(*protocol.Room); p.named[e.To] == nil || room && p.spec.roomless {
 		return
 	}
 	to, data := p.peer(p.named[e.To]), wire.EncodeMessage(e.Message)

@@ -112,7 +112,7 @@ func (p *plot) drawSpec() *spec {
 		latency:  pick(w, []time.Duration{ms, 4 * ms, 15 * ms}), busy: pick(w, []time.Duration{0, ms, 4 * ms}),
 		sync: pick(w, []time.Duration{ms, 5 * ms, 25 * ms}), block: pick(w, []time.Duration{10 * ms, 60 * ms}),
 		lossy: true, fickleLog: p.weather != calm && w.oneIn(2),
-		autoAccept: w.oneIn(8), idleBlocks: pick(w, []int{0, 0, 0, 200}),
+		roomless: w.oneIn(5), autoAccept: w.oneIn(8), idleBlocks: pick(w, []int{0, 0, 0, 200}),
 		checkpointBytes: pick(w, []int{0, 0, 1500, 6000}), chunkBytes: pick(w, []int{0, 1500}),
 	}
 	f := pick(w, []int{1, 1, 1, 1, 1, 1, 1, 2})

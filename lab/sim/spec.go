@@ -19,6 +19,7 @@ type spec struct {
 	bounds     protocol.Bounds // What every ledger publishes.
 	autoAccept bool
 	foundAhead bool
+	roomless   bool          // Connectors do not tell their room, so every payment is proposed.
 	downtime   time.Duration // What every connector allows itself.
 
 	// Each is drawn afresh every time, up to this much.

@@ -139,6 +139,8 @@ func declare(s *spec, l line) {
 		for i := range l.args {
 			s.notaries = append(s.notaries, l.word(i))
 		}
+	case "roomless": // Connectors do not tell their room, so every payment is proposed.
+		s.roomless = true
 	case "found-ahead":
 		s.foundAhead = true
 	case "ledger": // ID [replicas=3] [trust=(...)] [padding=0s]

@@ -41,7 +41,7 @@ func write(n *pocket.Network, data []byte) string {
 func TestAStatement(t *testing.T) {
 	n := pocket.New(t, local.Options{AutoAccept: true})
 	pay(n, `=tea, "hot"`, "A:1", "B:2", 1250)
-	pay(n, "lost", "A:1", "B:nobody", 1)
+	pay(n, "lost", "A:1", "A:nobody", 1)
 	pay(n, "not ours", "A:2", "A:3", 1)
 	pay(n, "gift", "A:2", "A:1", 5)
 	statement := func(from, until time.Time) (lines []string, times []time.Time) {
@@ -58,7 +58,7 @@ func TestAStatement(t *testing.T) {
 	want := []string{
 		"state|counterparty|debit|credit|asset|key|memo|failure",
 		`paid|B:2|12.52||USD|'=tea, "hot"|'=tea, "hot"|`,
-		"refused|B:nobody|||USD|lost|lost|unknown_account",
+		"refused|A:nobody|||USD|lost|lost|unknown_account",
 		"paid|A:2||0.05|USD||gift|",
 	}
 	all, times := statement(time.Time{}, time.Time{})

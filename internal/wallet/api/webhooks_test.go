@@ -108,15 +108,15 @@ func TestWebhooksOutlastFailuresAndRestarts(t *testing.T) {
 	pay(n, "first", "A:1", "B:2", 10) // Nothing but the webhook accepts it.
 	e.await("incoming.paid first", 1)
 	e.await("outgoing.paid first", 1)
-	pay(n, "second", "A:1", "B:nobody", 10)
+	pay(n, "second", "A:1", "A:nobody", 10)
 	e.await("outgoing.refused second", 1) // So the cursor past the first was saved.
 
 	e.setDown(true)
-	pay(n, "third", "A:1", "B:nobody", 10)
+	pay(n, "third", "A:1", "A:nobody", 10)
 	n.Restart("A/wallet", nil)
 	e.setDown(false)
 	e.await("outgoing.refused third", 1)
-	pay(n, "fourth", "A:1", "B:nobody", 10)
+	pay(n, "fourth", "A:1", "A:nobody", 10)
 	e.await("outgoing.refused fourth", 1)
 	if ids := e.await("outgoing.paid first", 1); len(ids) != 1 {
 		t.Errorf("a restart went back to the beginning: %q", ids)
@@ -133,11 +133,11 @@ func TestOutcomesOvertakeThoseThatTheEndpointChokesOn(t *testing.T) {
 	e := newEndpoint(n)
 	n.Restart("A/wallet", func(node *pocket.Node) { node.Config.Webhook = e.hook })
 	for _, memo := range []string{"poison", "hang", "first"} {
-		pay(n, memo, "A:1", "B:nobody", 10)
+		pay(n, memo, "A:1", "A:nobody", 10)
 		n.Eventually("a try", func() bool { e.Lock(); defer e.Unlock(); return len(e.tried) > 0 })
 	}
 	e.await("outgoing.refused first", 1)
-	pay(n, "second", "A:1", "B:nobody", 10)
+	pay(n, "second", "A:1", "A:nobody", 10)
 	e.await("outgoing.refused second", 1) // So the cursor past the first was saved.
 
 	n.Restart("A/wallet", func(*pocket.Node) { e.Lock(); defer e.Unlock(); e.cured = true })

@@ -41,6 +41,7 @@ func (m *Market) TimeAnswer(connector *Peer, lag time.Duration) {
 // TimedOut passes over a peer that has not answered a proposal.
 func (m *Market) TimedOut(p *Peer) {
 	p.silent, p.resting = true, m.now.Add(restTime)
+	p.Doubt(m.now)
 	m.watch(p) // Gives it something to say when it is back.
 }
 

@@ -65,7 +65,10 @@ func (m *Market) Step(p *Peer, input any) {
 	switch msg := input.(type) {
 	case node.Down:
 		clear(p.shown)
+		clear(p.accounts)
 		m.watch(p)
+	case *protocol.Room:
+		m.roomed(p, msg)
 	case *protocol.Listing:
 		m.listed(p, msg)
 	case *protocol.Echo:

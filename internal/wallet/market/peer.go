@@ -29,6 +29,7 @@ type Peer struct {
 	offences                    // On all its pairs,
 	between  map[span]*offences // and on those between two ledgers.
 	conduct
+	outlook
 
 	forged protocol.Instant // When it last sent a forged charter.
 }
@@ -56,7 +57,7 @@ func (p *Peer) Reachable() bool { return p.linked && !p.silent }
 // Promising reports whether the connector has room, as far as we know.
 func (p *Peer) Promising(now protocol.Instant, l Lane, out protocol.Amount) bool {
 	fits := func(r room) bool { return now >= r.until || out <= r.amount }
-	return fits(p.rooms[Lane{Ledger: l.Ledger}]) && fits(p.rooms[l])
+	return !p.lacks(l.Ledger, out) && fits(p.rooms[Lane{Ledger: l.Ledger}]) && fits(p.rooms[l])
 }
 
 // Heed notes how much room a connector has. A refusal of one customer steers
@@ -77,4 +78,9 @@ func (p *Peer) Listing() *protocol.Listing { return p.listing }
 func (p *Peer) Relisting() bool { return p.unread != nil }
 
 // Free is what a connector last said that it could pay out on a ledger.
-func (p *Peer) Free(ledger string) protocol.Amount { return p.rooms[Lane{Ledger: ledger}].amount }
+func (p *Peer) Free(ledger string) protocol.Amount {
+	if a := p.accounts[ledger]; a != nil {
+		return a.Room.Room
+	}
+	return p.rooms[Lane{Ledger: ledger}].amount
+}

@@ -24,11 +24,14 @@ const (
 
 // A pursuit is what we have learned since an attempt's first hop was prepared.
 type pursuit struct {
-	looks    int
-	quitters []string // Connectors that have said they will not forward.
-	culprit  string
-	barred   bool // The last ledger has shown that the receiver keeps this attempt out.
-	unpaid   bool // Since the refund, the last ledger has shown that the receiver was not paid.
+	looks     int
+	agreed    []string  // Connectors that said yes to a proposal.
+	quitters  []failure // Connectors that have said they will not forward, and why.
+	refusal   failure   // The first no from one that had promised nothing.
+	unoffered bool      // Every hop is there, and the receiver's wallet has long made no offer.
+	culprit   string
+	barred    bool // The last ledger has shown that the receiver keeps this attempt out.
+	unpaid    bool // Since the refund, the last ledger has shown that the receiver was not paid.
 	// outcome is the receiver's word that it will never sign: Withdrawn at our
 	// request, or Declined by its own wish. It is UnknownAccount if there is no such receiver.
 	outcome protocol.Refusal
@@ -39,9 +42,10 @@ type pursuit struct {
 // receiver's can keep blame in doubt for ever, by its silence or by its times. The connector at
 // the end of the trail chose to trade on both its ledgers, so it answers for them.
 type trail struct {
-	hops  int // Shown to be as agreed, from the first on.
-	since protocol.Instant
-	due   protocol.Instant // When the next hop must have been shown. Zero until we have asked for it after its leeway.
+	hops     int // Shown to be as agreed, from the first on.
+	since    protocol.Instant
+	complete bool             // Those are all the hops, and the last is held.
+	due      protocol.Instant // When the next hop must have been shown. Zero until we have asked for it after its leeway.
 }
 
 // leeway is how long the connector between two hops may take.
@@ -67,8 +71,12 @@ func (s *Sender) progressed(p *payment, from *market.Peer, m *protocol.Progress)
 	paid := func(h protocol.Hop) bool { return h.Payee == from.Name }
 	switch {
 	case from != s.market.WalletOf(p.Order.Receiver.Ledger):
-		if slices.ContainsFunc(p.Hops, paid) && !slices.Contains(p.quitters, from.Name) {
-			p.quitters = append(p.quitters, from.Name)
+		if slices.ContainsFunc(p.Hops, paid) && p.excuse(from.Name) == protocol.OK {
+			why := cmp.Or(known(m.Refusal), protocol.Malformed)
+			p.quitters = append(p.quitters, failure{why, from.Name})
+			if ownReason(why) && !slices.Contains(p.agreed, from.Name) {
+				s.refusedLate(p, from, why)
+			}
 			s.investigate(p)
 		}
 	case m.Refusal == protocol.OK:
@@ -79,7 +87,7 @@ func (s *Sender) progressed(p *payment, from *market.Peer, m *protocol.Progress)
 			s.arrived(p)
 		}
 	case p.outcome != protocol.OK:
-	case m.Refusal == protocol.Withdrawn && p.culprit == "" && !p.barred:
+	case m.Refusal == protocol.Withdrawn && !p.calledOff():
 		// If we asked for that before a restart, the last ledger will show it.
 	default:
 		p.outcome = protocol.Declined
@@ -89,6 +97,39 @@ func (s *Sender) progressed(p *payment, from *market.Peer, m *protocol.Progress)
 		if p.stage == refunded {
 			s.reconsider(p)
 		}
+	}
+}
+
+// excuse is why a connector has said that it will not forward, or OK.
+func (p *pursuit) excuse(connector string) protocol.Refusal {
+	for _, q := range p.quitters {
+		if q.By == connector {
+			return q.Refusal
+		}
+	}
+	return protocol.OK
+}
+
+// ownReason reports whether a refusal is the connector's own affair. Any other may be the
+// doing of its payer or its payee, so the ledgers are asked before the attempt is withdrawn.
+func ownReason(r protocol.Refusal) bool {
+	return passing(r) || r == protocol.NoLiquidity || r == protocol.OverLimit || r == protocol.Busy || r == protocol.TooMuchTime
+}
+
+// calledOff reports whether we have a reason to withdraw the attempt.
+func (p *pursuit) calledOff() bool {
+	return p.culprit != "" || p.barred || p.unoffered || p.refusal.Refusal != protocol.OK
+}
+
+// refusedLate takes a no from a connector that was never asked. It has broken no promise, so it is
+// not penalized, but the attempt is over.
+func (s *Sender) refusedLate(p *payment, connector *market.Peer, why protocol.Refusal) {
+	connector.DoubtAfterLateNo(s.now)
+	if why == protocol.OverLimit {
+		s.doubt(p)
+	}
+	if p.refusal.Refusal == protocol.OK {
+		p.refusal = failure{why, connector.Name}
 	}
 }
 
@@ -116,12 +157,15 @@ func (s *Sender) investigate(p *payment) {
 		s.after(s.patience(p), p)
 		p.looks++
 	}
-	unexplained := p.stage == held && p.culprit == "" && !p.barred && p.outcome == protocol.OK
+	unexplained := p.stage == held && !p.calledOff() && p.outcome == protocol.OK
 	if t := p.trail; unexplained && t.due != 0 && s.now > t.due && t.hops < len(p.Hops) {
 		s.convict(p, s.market.Peer(p.Hops[t.hops-1].Payee))
 		return
 	}
-	if p.culprit != "" || p.barred {
+	if t := p.trail; unexplained && t.complete && s.now.Sub(t.since) > s.leeway(p.Hops[0], p.Hops[len(p.Hops)-1]) {
+		s.neverOffered(p)
+	}
+	if p.calledOff() {
 		s.callOff(p)
 	}
 	if p.culprit != "" {
@@ -130,6 +174,14 @@ func (s *Sender) investigate(p *payment) {
 	l := &look{s.now, make([]*protocol.Sighting, len(p.Hops))}
 	for i, id := range p.escrows() {
 		s.probe(p.Order.Sender, p.Hops[i].Ledger, &protocol.Probe{Escrow: id, Payment: p.id}, s.replyTo(p.attemptTicket(), readHop{l, i}))
+	}
+}
+
+// neverOffered gives up on an attempt that the receiver's wallet ignores. The next one will ask it first.
+func (s *Sender) neverOffered(p *payment) {
+	p.unoffered = true
+	if receiver := s.market.WalletOf(p.Order.Receiver.Ledger); receiver != nil {
+		receiver.Doubt(s.now)
 	}
 }
 
@@ -144,8 +196,11 @@ func (s *Sender) sighted(p *payment, l *look, hop int, r *protocol.Reply) {
 	}
 	wrong := s.blame(p, l.sightings)
 	s.extendTrail(p, l.asked, l.sightings, wrong)
-	if wrong > 0 {
-		s.probe(p.Order.Sender, p.Hops[wrong].Ledger, &protocol.GetBalance{Account: p.Hops[wrong].Payee}, s.replyTo(p.attemptTicket(), readPayee{wrong}))
+	if wrong > 0 && l.sightings[wrong].Found {
+		s.convict(p, s.market.Peer(p.Hops[wrong-1].Payee))
+	} else if wrong > 0 {
+		out, request := p.Hops[wrong], readPayee{wrong, handedBack(l.sightings[wrong-1])}
+		s.probe(p.Order.Sender, out.Ledger, &protocol.GetBalance{Account: out.Payee}, s.replyTo(p.attemptTicket(), request))
 	}
 }
 
@@ -158,7 +213,7 @@ func (s *Sender) extendTrail(p *payment, asked protocol.Instant, sightings []*pr
 	t, last := &p.trail, sightings[len(sightings)-1]
 	switch {
 	case shown > t.hops:
-		*t = trail{hops: shown, since: s.now}
+		*t = trail{hops: shown, since: s.now, complete: shown == len(p.Hops) && last.State == protocol.Prepared}
 	case t.due != 0, t.hops == 0, t.hops >= len(p.Hops), asked >= p.Deadline:
 	case last == nil, last.State == protocol.Executed: // The receiver's ledger may be at fault, or nobody is.
 	default:
@@ -180,19 +235,33 @@ func (s *Sender) longestBound(p *payment) time.Duration {
 	return most
 }
 
-// accused lays a hop that went wrong at the door of its payer, unless the ledger
+// accused lays a missing hop at the door of its payer, unless the ledger
 // has no such payee. That would be a way for a payee to frame whoever pays it.
-func (s *Sender) accused(p *payment, i int, payee *protocol.Reply) {
-	if p.culprit != "" {
-		return
+func (s *Sender) accused(p *payment, wrong readPayee, payee *protocol.Reply) {
+	hop, payer := p.Hops[wrong.hop], s.market.Peer(p.Hops[wrong.hop-1].Payee)
+	switch {
+	case p.culprit != "":
+	case payee.Refusal == protocol.UnknownAccount && wrong.hop == len(p.Hops)-1:
+		p.outcome = protocol.UnknownAccount
+		s.doubt(p)
+		s.convict(p, s.market.WalletOf(hop.Ledger))
+	case payee.Refusal == protocol.UnknownAccount:
+		s.convict(p, s.market.Peer(hop.Payee))
+	case payer != nil && !slices.Contains(p.agreed, payer.Name) && p.gaveUp(payer.Name, wrong):
+		s.refusedLate(p, payer, cmp.Or(p.excuse(payer.Name), protocol.Unavailable)) // Its reason may have been lost.
+		s.callOff(p)
+	default:
+		s.convict(p, payer)
 	}
-	hop, culprit := p.Hops[i], s.market.Peer(p.Hops[i-1].Payee)
-	if payee.Refusal == protocol.UnknownAccount && i == len(p.Hops)-1 {
-		culprit, p.outcome = s.market.WalletOf(hop.Ledger), protocol.UnknownAccount
-	} else if payee.Refusal == protocol.UnknownAccount {
-		culprit = s.market.Peer(hop.Payee)
-	}
-	s.convict(p, culprit)
+}
+
+// gaveUp reports whether a connector has openly left a hop unmade, and is keeping nobody's money waiting.
+func (p *payment) gaveUp(connector string, missing readPayee) bool {
+	return missing.handedBack || p.excuse(connector) != protocol.OK && p.Mode == protocol.Atomic
+}
+
+func handedBack(hop *protocol.Sighting) bool {
+	return hop.State == protocol.Refunded && hop.SettledAt < hop.Expiry
 }
 
 // convict avoids a party and calls the attempt off, unless the party has left the directory.
@@ -200,6 +269,7 @@ func (s *Sender) convict(p *payment, culprit *market.Peer) {
 	if culprit == nil {
 		return
 	}
+	culprit.Doubt(s.now)
 	if !culprit.Avoided(s.now, p.Order.Sender) {
 		slog.Warn("a party did not do its part, and will be avoided", "party", culprit.Name, "payment", p.id)
 	}
@@ -231,9 +301,13 @@ func (s *Sender) blame(p *payment, sightings []*protocol.Sighting) int {
 			if in.State != protocol.Prepared {
 				end = in.SettledAt
 			}
-			handedBack := in.State == protocol.Refunded && in.SettledAt < in.Expiry
+			if p.refusal.Refusal != protocol.OK && p.Mode == protocol.Atomic {
+				return 0 // Our withdrawal stops the hops wherever they are, and brings the money back.
+			}
+			// One that had promised nothing has its leeway to hand a universal escrow back.
+			quit := p.excuse(connector) != protocol.OK && (p.Mode == protocol.Atomic || slices.Contains(p.agreed, connector))
 			inTime := in.PreparedAt.Add(allowed) < p.Deadline
-			if inTime && (handedBack || slices.Contains(p.quitters, connector) || end.Sub(in.PreparedAt) > allowed) {
+			if inTime && (handedBack(in) || quit || end.Sub(in.PreparedAt) > allowed) {
 				return i
 			}
 			return 0
@@ -251,6 +325,7 @@ func (s *Sender) blame(p *payment, sightings []*protocol.Sighting) int {
 // callOff asks the receiver to decline, which brings the money back early.
 func (s *Sender) callOff(p *payment) {
 	if receiver := s.market.WalletOf(p.Order.Receiver.Ledger); receiver != nil && (p.stage == held || p.stage == refunded) {
+		s.release(p, nil)
 		s.out.Send(receiver.Name, &protocol.Withdraw{Terms: p.terms, Invitation: *s.invitation(p)})
 	}
 }
@@ -269,10 +344,7 @@ func (s *Sender) reconsider(p *payment) {
 		last := len(p.Hops) - 1
 		s.probe(p.Order.Sender, p.Hops[last].Ledger, &protocol.Probe{Escrow: p.escrows()[last], Payment: p.id}, s.replyTo(p.ticket(), readReceiver{}))
 	case p.outcome == protocol.Withdrawn:
-		p.Failure = failure{protocol.Stalled, p.culprit}
-		if p.culprit == "" {
-			p.Failure.Refusal = protocol.Withdrawn
-		}
+		p.Failure = p.cause()
 		s.nextSlot(p)
 		s.begin(p)
 	default:
@@ -290,17 +362,23 @@ func (s *Sender) receiverRead(p *payment, r *protocol.Reply) {
 
 // abandon ends a payment whose last attempt was refunded.
 func (s *Sender) abandon(p *payment) {
-	why := failure{Refusal: protocol.Withdrawn}
-	switch {
-	case p.outcome == protocol.Declined:
-		why = failure{protocol.Declined, p.Order.Receiver.String()}
-	case p.outcome == protocol.UnknownAccount:
-		why = failure{protocol.UnknownAccount, p.culprit}
-	case p.culprit != "":
-		why = failure{protocol.Stalled, p.culprit}
-	case s.now >= p.Deadline:
-		why = failure{Refusal: protocol.DeadlinePassed}
+	why := p.cause()
+	if why.By == "" && s.now >= p.Deadline {
+		why.Refusal = protocol.DeadlinePassed
 	}
 	s.nextSlot(p)
 	s.close(p, why)
+}
+
+// cause is why an attempt was refunded, as far as we know.
+func (p *payment) cause() failure {
+	switch {
+	case p.outcome == protocol.Declined:
+		return failure{protocol.Declined, p.Order.Receiver.String()}
+	case p.outcome == protocol.UnknownAccount:
+		return failure{protocol.UnknownAccount, p.culprit}
+	case p.culprit != "":
+		return failure{protocol.Stalled, p.culprit}
+	}
+	return cmp.Or(p.refusal, failure{Refusal: protocol.Withdrawn})
 }

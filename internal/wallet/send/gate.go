@@ -96,6 +96,14 @@ func (s *Sender) letIn() {
 
 // next moves the newest payment that waits into the window, if there is room.
 func (s *Sender) next() *payment {
+	for _, p := range s.through {
+		if p.letIn >= s.now.Add(-maxTransit) {
+			break
+		}
+		if p.letIn != 0 && p.plan != nil {
+			p.plan.Receiver.Doubt(s.now) // It may know that its ledger or the committee is behind.
+		}
+	}
 	for range s.parkOlder(s.now.Add(-maxTransit)) {
 		s.learn(maxTransit) // Nothing has overtaken it, so everything is slow.
 	}

@@ -13,9 +13,12 @@ import (
 )
 
 const (
-	answerTime = 750 * time.Millisecond
-	maxRounds  = 32
-	fewRounds  = 3 // For a sender that is spurned.
+	answerTime = 750 * time.Millisecond // Beyond the round trip.
+	// A connector's Room says nothing of how long it will hold money, so a later deadline than this is always proposed.
+	longestUnasked = time.Minute
+
+	maxRounds = 32
+	fewRounds = 3 // For a sender that is spurned.
 
 	// While a party is briefly away, or a committee is being founded, an
 	// attempt looks again every pause, for up to waitTime or half its time.
@@ -26,6 +29,7 @@ const (
 // A proposal is one attempt's search for a route that everybody agrees to.
 type proposal struct {
 	plan     *market.Plan
+	asked    []*market.Edge // Those of its connectors that may be keeping money aside for it.
 	rounds   int
 	patience int // The logarithm of the time that it had at the start.
 	giveUp   protocol.Instant
@@ -57,44 +61,79 @@ func (s *Sender) begin(p *payment) {
 	p.proposal = proposal{giveUp: s.now.Add(min(waitTime, p.Deadline.Sub(s.now)/2))}
 	p.patience = bits.Len64(uint64(max(p.Deadline.Sub(s.now), 0) / time.Second))
 	p.Nonce = s.config.Key.Secret("nonce", &p.slot, &p.Order, &p.Deadline)
+	if connector := s.market.Peer(p.Failure.By); connector != nil {
+		p.setSuspect(connector) // It turned the last attempt away, so another is tried first.
+	}
 	s.propose(p)
 }
 
-// propose asks the receiver and every connector of the best remaining route, all at once.
+// propose takes the best remaining route. It asks all at once those on it whose yes is in doubt, or if there are none, goes ahead.
 func (s *Sender) propose(p *payment) {
 	plan, why := s.choose(p)
-	if plan != nil && s.needsCover(p, plan) {
-		s.release(p, nil)
-		s.checkFunds(p, plan.Cost())
-		return
-	}
-	s.release(p, plan)
 	if plan == nil {
+		s.release(p, nil)
 		if p.limited {
 			s.shares.spurned.add(s.now, p.Order.Sender)
 		}
 		s.hesitate(p, why)
 		return
 	}
-	s.enter(p, proposing)
-	p.plan, p.Hops, p.failed = plan, s.market.Hops(plan, p.limits(), p.Mode, p.Deadline), false
-	p.rounds++
-	p.invited = 0
 	details := s.details(&p.note)
 	p.Grant = plan.Receiver.SigningGrant(p.Deadline)
 	terms := protocol.Terms{Mode: p.Mode, Deadline: p.Deadline, Receiver: p.Grant.Key.Value, Details: details.Digest()}
 	if plan.Charter != nil {
 		terms.Committee = plan.Charter.Committee.ID()
 	}
+	doubtful := s.doubtful(p, plan, &terms)
+	if len(doubtful) > 0 && s.needsCover(p, plan) {
+		s.release(p, nil)
+		s.checkFunds(p, plan.Cost())
+		return
+	}
+	s.release(p, doubtful)
+	p.plan, p.asked, p.Hops, p.failed = plan, doubtful, s.market.Hops(plan, p.limits(), p.Mode, p.Deadline), false
+	p.rounds++
+	p.invited = 0
+	for _, e := range plan.Edges {
+		s.market.Show(e.Connector, terms.Committee, plan.Charter)
+	}
+	s.market.Show(plan.Receiver, terms.Committee, plan.Charter)
+	// Our own customer's account is ours to check, so a payment that stays on our ledger is always proposed.
+	if len(doubtful) == 0 && len(plan.Edges) > 0 && !plan.Receiver.Doubted(s.now) {
+		s.prepare(p, terms)
+		return
+	}
+	s.enter(p, proposing)
 	s.setTerms(p, terms)
+	farthest := s.market.RoundTrip(plan.Receiver)
 	for i, e := range plan.Edges {
-		tag := s.ask(p, e.Connector, i)
-		s.out.Send(e.Connector.Name, &protocol.Propose{Tag: tag, Terms: terms, In: p.Hops[i], Leg: *s.leg(p, i)})
+		if slices.Contains(doubtful, e) {
+			farthest = max(farthest, s.market.RoundTrip(e.Connector))
+			s.out.Send(e.Connector.Name, &protocol.Propose{Tag: s.ask(p, e.Connector, i), Terms: terms, In: p.Hops[i], Leg: s.leg(p, i)})
+		}
 	}
 	last := len(plan.Edges)
-	tag := s.ask(p, plan.Receiver, last)
-	s.out.Send(plan.Receiver.Name, &protocol.Invite{Tag: tag, Terms: terms, Details: details, Expiry: p.Hops[last].Expiry})
-	s.after(answerTime, p)
+	s.out.Send(plan.Receiver.Name, &protocol.Invite{Tag: s.ask(p, plan.Receiver, last), Terms: terms, Details: details, Expiry: p.Hops[last].Expiry})
+	s.after(answerTime+farthest, p)
+}
+
+// wary reports whether a payment asks every connector first, whatever they have said of their room.
+// It does once anything has gone wrong with it, or lately with its sender.
+func (s *Sender) wary(p *payment) bool {
+	return p.Failure.Refusal != protocol.OK || p.slot.Attempt > 0 || p.Deadline.Sub(s.now) > longestUnasked || s.shares.doubted.has(s.now, p.Order.Sender)
+}
+
+// doubtful lists the edges of a plan whose connectors must be asked.
+func (s *Sender) doubtful(p *payment, plan *market.Plan, terms *protocol.Terms) (edges []*market.Edge) {
+	wary := s.wary(p)
+	for i, e := range plan.Edges {
+		out := plan.Amounts[i+1]
+		sure := e.Connector.Sure(s.now, e.Pair.To, out, terms.Prompt) && e.Connector.Promising(s.now, p.lane(e.Pair.To), out)
+		if wary || !sure || e.Connector.Relisting() || s.market.Avoids(e, p.Order.Sender) {
+			edges = append(edges, e)
+		}
+	}
+	return edges
 }
 
 // choose returns a plan that can be proposed now, or why there is none.
@@ -174,20 +213,19 @@ func (s *Sender) hesitate(p *payment, why failure) {
 }
 
 // leg is the part of the connector that is paid by the i-th hop.
-func (s *Sender) leg(p *payment, i int) *protocol.Leg {
+func (s *Sender) leg(p *payment, i int) protocol.Leg {
 	pseudonym := func(a protocol.Address) uint64 {
 		h := s.config.Secret("pseudonym", &a, &p.Hops[i].Payee)
 		return binary.BigEndian.Uint64(h[:])
 	}
-	return &protocol.Leg{
+	return protocol.Leg{
 		Out: p.Hops[i+1], Destination: p.Order.Receiver.Ledger,
 		Sender: pseudonym(s.home.Address(p.Order.Sender)), Receiver: pseudonym(p.Order.Receiver),
 	}
 }
 
-// ask returns the tag for a question, after sending any charter that it needs.
+// ask returns the tag for a question.
 func (s *Sender) ask(p *payment, to *market.Peer, hop int) uint64 {
-	s.market.Show(to, p.terms.Committee, p.plan.Charter)
 	s.tag++
 	s.questions[s.tag] = question{p.ticket(), to, hop, to.Listing()}
 	p.tags = append(p.tags, s.tag)
@@ -213,9 +251,7 @@ func (s *Sender) hear(from *market.Peer, m *protocol.Answer) {
 func (s *Sender) answered(p *payment, q question, m *protocol.Answer) {
 	from := q.to
 	p.open--
-	if !customer.Explained(m.Refusal) && m.Refusal != protocol.OK {
-		m.Refusal = protocol.Malformed // Not a stranger's words in our customer's record.
-	}
+	m.Refusal = known(m.Refusal)
 	isReceiver := q.hop == len(p.Hops)-1
 	if isReceiver {
 		p.invited = s.now
@@ -229,6 +265,9 @@ func (s *Sender) answered(p *payment, q question, m *protocol.Answer) {
 	p.limited = p.limited || m.Refusal == protocol.OverLimit && suspect == nil
 	if m.Refusal != protocol.OK {
 		p.failed, p.Failure = true, failure{m.Refusal, from.Name}
+	}
+	if m.Refusal != protocol.OK && m.Refusal != protocol.UnknownAccount && suspect == nil {
+		from.Doubt(s.now)
 	}
 	switch {
 	case m.Refusal == protocol.OK:
@@ -249,7 +288,7 @@ func (s *Sender) answered(p *payment, q question, m *protocol.Answer) {
 	if p.open == 0 && p.failed {
 		s.propose(p)
 	} else if p.open == 0 {
-		s.prepare(p)
+		s.prepare(p, p.terms)
 	}
 }
 
@@ -271,18 +310,22 @@ func (s *Sender) Lost(from *market.Peer) {
 	}
 }
 
-// release frees the money that connectors keep aside for the last plan, except
-// where the next plan will ask again.
-func (s *Sender) release(p *payment, next *market.Plan) {
-	if p.plan == nil {
-		return
-	}
-	for _, e := range p.plan.Edges {
-		if next == nil || !slices.Contains(next.Edges, e) {
+// release frees the money that connectors keep aside for the last plan, except where they will be asked again.
+func (s *Sender) release(p *payment, again []*market.Edge) {
+	for _, e := range p.asked {
+		if !slices.Contains(again, e) {
 			s.out.SendLazily(e.Connector.Name, &protocol.Release{Details: p.terms.Details, Ledger: e.Pair.From})
 		}
 	}
-	p.plan = nil
+	p.asked = nil
+}
+
+// known keeps a stranger's words out of our customer's record.
+func known(r protocol.Refusal) protocol.Refusal {
+	if r != protocol.OK && !customer.Explained(r) {
+		return protocol.Malformed
+	}
+	return r
 }
 
 // suspect returns a later connector that may have made the one at a hop refuse, or nil. It can

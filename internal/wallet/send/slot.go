@@ -8,10 +8,17 @@ import (
 	"example.com/relay/protocol/wire"
 )
 
-func (s *Sender) prepare(p *payment) {
+func (s *Sender) prepare(p *payment, terms protocol.Terms) {
 	s.enter(p, preparing)
 	s.market.Chosen(p.plan)
-	p.Failure = failure{}
+	s.setTerms(p, terms)
+	p.Failure, p.pursuit = failure{}, pursuit{}
+	for i, e := range p.plan.Edges {
+		e.Connector.Spend(s.now, e.Pair.To, p.plan.Amounts[i+1])
+	}
+	for _, e := range p.asked {
+		p.agreed = append(p.agreed, e.Connector.Name)
+	}
 	first := p.Hops[0]
 	prepare := &protocol.Prepare{
 		Slot: p.slot, Payee: first.Payee, Amount: first.Amount, Terms: p.terms, Expiry: first.Expiry,
@@ -64,7 +71,7 @@ func (s *Sender) route(p *payment) protocol.Route {
 		var reader *market.Peer
 		var content wire.Value
 		if i < last {
-			reader, content = s.market.Peer(p.Hops[i].Payee), s.leg(p, i)
+			reader, content = s.market.Peer(p.Hops[i].Payee), new(s.leg(p, i))
 		} else {
 			reader, content = s.market.WalletOf(p.Order.Receiver.Ledger), s.invitation(p)
 		}
@@ -167,6 +174,9 @@ func (s *Sender) recorded(p *payment, e *protocol.Escrow, n *note) {
 	case protocol.Prepared:
 		s.enter(p, held)
 		s.after(s.patience(p), p)
+		if p.refusal.Refusal != protocol.OK {
+			s.callOff(p) // The no has overtaken our ledger.
+		}
 	case protocol.Refunded:
 		s.enter(p, refunded)
 		s.loose[paymentKey{e.Payer, e.Key}] = e.Cursor

@@ -120,8 +120,12 @@ type (
 		look *look
 		hop  int
 	}
-	readPayee    struct{ hop int } // Does it have an account?
-	readReceiver struct{}          // Was it paid?
+	// readPayee asks whether the payee of a missing hop has an account.
+	readPayee struct {
+		hop        int
+		handedBack bool // Its payer has given back the one before.
+	}
+	readReceiver struct{} // Was it paid?
 )
 
 // step takes one event of a payment, unless the payment has moved on since the ticket was made.
@@ -178,7 +182,7 @@ func (s *Sender) replied(p *payment, request any, r *protocol.Reply) {
 	case readHop:
 		s.sighted(p, request.look, request.hop, r)
 	case readPayee:
-		s.accused(p, request.hop, r)
+		s.accused(p, request, r)
 	case readReceiver:
 		s.receiverRead(p, r)
 	default:

@@ -1,0 +1,92 @@
+package market
+
+import (
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/protocol"
+)
+
+// An outlook is what we know of whether a peer would agree to a payment that it was not asked about.
+// A no that comes after money was locked costs a bar, a verdict and a refund, so we want to be fairly sure.
+type outlook struct {
+	accounts map[string]*account // A connector's, by ledger, as it has told us on this link.
+	doubted  protocol.Instant    // Until then we ask it first.
+	lateNos  int                 // In a row, each soon after we had stopped asking.
+}
+
+// An account is one from which a connector pays out.
+type account struct {
+	protocol.Room
+	sent protocol.Amount // Through it, lately enough that Room may not show it. It falls away over sentTime.
+	at   protocol.Instant
+}
+
+const (
+	doubtTime = 10 * time.Second
+	sentTime  = time.Second
+	// margin is how many times over a payment must fit, since others use the same money.
+	margin = 2
+)
+
+func (m *Market) roomed(p *Peer, msg *protocol.Room) {
+	if p.Role != config.Connector || m.config.Network.Ledger(msg.Ledger) == nil {
+		return
+	}
+	if p.accounts == nil {
+		p.accounts = map[string]*account{}
+	}
+	if p.accounts[msg.Ledger] == nil {
+		p.accounts[msg.Ledger] = new(account)
+	}
+	p.accounts[msg.Ledger].Room = *msg
+}
+
+func (a *account) recent(now protocol.Instant) protocol.Amount {
+	left := 1 - min(now.Sub(a.at).Abs().Seconds()/sentTime.Seconds(), 1)
+	return protocol.Amount(float64(a.sent) * left)
+}
+
+// Spend notes that a payment is on its way to take some of a connector's money.
+func (o *outlook) Spend(now protocol.Instant, ledger string, amount protocol.Amount) {
+	if a := o.accounts[ledger]; a != nil {
+		a.sent, a.at = min(a.recent(now)+amount, protocol.MaxAmount), now
+	}
+}
+
+// Sure reports whether we can expect a connector to pay out an amount without being asked first.
+func (o *outlook) Sure(now protocol.Instant, ledger string, amount protocol.Amount, prompt bool) bool {
+	a := o.accounts[ledger]
+	if a == nil || o.Doubted(now) {
+		return false
+	}
+	share := a.Share
+	if prompt {
+		share = a.Prompt
+	}
+	return margin*(amount+a.recent(now)) <= share
+}
+
+// lacks reports whether a connector has said that it has less than an amount free.
+func (o *outlook) lacks(ledger string, amount protocol.Amount) bool {
+	a := o.accounts[ledger]
+	return a != nil && 2*a.Room.Room <= amount // It rounds down to a power of two.
+}
+
+// Doubted reports whether the peer has lately refused us, or let us down.
+func (o *outlook) Doubted(now protocol.Instant) bool { return now < o.doubted }
+
+// Doubt has us ask the peer first for a while.
+func (o *outlook) Doubt(now protocol.Instant) { o.doubted = max(o.doubted, now.Add(doubtTime)) }
+
+// DoubtAfterLateNo is Doubt for twice as long each time, if a connector turns payments away as soon as we stop asking it.
+func (o *outlook) DoubtAfterLateNo(now protocol.Instant) {
+	if o.Doubted(now) {
+		return // This one was already on its way.
+	}
+	if now.Sub(o.doubted) > doubtTime {
+		o.lateNos = 0
+	}
+	o.doubted = now.Add(min(doubtTime<<o.lateNos, maxPenalty))
+	o.lateNos = min(o.lateNos+1, 10)
+}
