@@ -151,7 +151,9 @@ func robBehindDust(t *testing.T, down bool) {
 	// 3. They expire. H claims in good time.
 	h.until(func() bool { return now() >= expiry.Add(-1200*time.Millisecond) })
 	claimed := h.do("B", &protocol.Claim{Escrow: out, Signature: c.Key.Sign(terms.ID().Acceptance())})
-	h.until(func() bool { return now() >= in.Expiry.Add(15*time.Second) })
+	for end := in.Expiry.Add(15 * time.Second); now() < end && sight("A", slot.On("A")).State == protocol.Prepared; {
+		time.Sleep(50 * time.Millisecond)
+	}
 	a, b := sight("A", slot.On("A")), sight("B", out)
 	t.Logf("H's claim: %q. C to H on B: %s, %v before its expiry. H to C on A: %s, %v later", claimed.Refusal, b.State, expiry.Sub(b.SettledAt), a.State, a.SettledAt.Sub(b.SettledAt))
 	for line := range strings.Lines(string(must(os.ReadFile(n.Path("C", local.LogFile))))) {
