@@ -27,6 +27,7 @@ type gathering struct {
 	heard     []bool
 	missing   int
 	reminders int
+	stale     bool // The escrow was shown before the stream was live, perhaps by a deposed leader that knew of no bar.
 	checked   bool // All have come, and are verified or in line for that.
 }
 
@@ -53,7 +54,7 @@ func listsConsents(terms *protocol.Terms, in *protocol.Invitation) bool {
 // gather begins the wait for an offer's consents.
 func (r *Receiver) gather(o *offer) {
 	n := len(o.Requirements)
-	o.gathering = &gathering{consents: make([]protocol.Consent, n), heard: make([]bool, n), missing: n}
+	o.gathering = &gathering{consents: make([]protocol.Consent, n), heard: make([]bool, n), missing: n, stale: !r.rebuilt}
 	for _, need := range o.Requirements {
 		if room, key := r.ahead[need.Connector], (met{o.id, need.Hash}); room != nil && room.Get(key) != nil {
 			o.take(need, room.Get(key))
@@ -93,10 +94,9 @@ func (o *offer) take(need protocol.Requirement, consent *protocol.Consent) {
 }
 
 // checkConsents verifies the consents once all have come, in the sender's turn, and then makes the offer.
-// It waits until we have caught up, since a deposed leader may not know that we barred the payment.
 func (r *Receiver) checkConsents(o *offer) {
 	g := o.gathering
-	if g.missing > 0 || g.checked || !r.rebuilt {
+	if g.missing > 0 || g.checked || g.stale && !r.seenAll {
 		return
 	}
 	g.checked = true

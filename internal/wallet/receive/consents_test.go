@@ -47,8 +47,8 @@ func TestAnOfferWaitsForEveryConsent(t *testing.T) {
 	p := newParallel(t)
 	p.consent("honest")
 	p.Show(p.escrow)
-	if p.Round("honest", p.consents["cheap"]); p.offered() || p.Decide(p.escrow.Terms.ID(), "", true) == nil {
-		t.Fatal("it can be accepted with a consent missing")
+	if p.Round("honest", p.consents["cheap"]); p.offered() || p.Decide(p.escrow.Terms.ID(), "", true).Code != string(protocol.Unavailable) {
+		t.Fatal("with a consent missing it is offered, or a customer who had it before a restart is not told to try again")
 	}
 	if p.At(arrivalTime); len(p.Sent) != 1 || len(sent[*protocol.Remind](p.counter)) != 1 {
 		t.Errorf("it should remind one connector and tell the sender nothing, and sent %+v", p.Sent)
@@ -91,14 +91,16 @@ func TestAHeldEscrowIsWithdrawnForGood(t *testing.T) {
 
 func TestAfterARestartTheLedgerRemembersOurBar(t *testing.T) {
 	p := newParallel(t)
-	p.rebuilt = false
+	p.rebuilt, p.seenAll = false, false
 	p.Show(p.escrow) // By a leader that has been deposed.
 	p.consent("honest", "cheap")
+	p.CaughtUp()
+	p.At(time.Second)
 	p.escrow.Barred = true
 	p.Show(p.escrow)
 	declined := len(sent[*protocol.Progress](p.counter)) == 1
-	p.CaughtUp()
-	if p.At(time.Second); p.offered() || !declined {
+	p.SeenAll()
+	if p.At(time.Minute / 2); p.offered() || !declined {
 		t.Error("it offers what it had barred, or does not decline it")
 	}
 }

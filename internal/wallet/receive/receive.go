@@ -399,8 +399,10 @@ func (r *Receiver) Decide(id protocol.PaymentID, receiver string, accept bool) *
 	switch {
 	case (o == nil || o.escrow == nil) && !r.seenAll:
 		return customer.Refuse(protocol.Unavailable, "the wallet is still reading older offers from its ledger")
-	case o == nil || o.escrow == nil || o.gathering != nil || receiver != "" && receiver != o.Details.Receiver.String():
+	case o == nil || o.escrow == nil || o.withdrawn || receiver != "" && receiver != o.Details.Receiver.String():
 		return customer.Refuse(protocol.NotFound, "there is no such offer, or it has ended")
+	case o.gathering != nil: // We may have offered it before we started.
+		return customer.Refuse(protocol.Unavailable, "the wallet is still waiting for a connector's consent to this payment")
 	case o.answer != nil && o.answer.Accept != accept:
 		return customer.Refuse(protocol.KeyReused, "this offer already has the opposite answer")
 	case o.answer != nil:
