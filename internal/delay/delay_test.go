@@ -56,7 +56,7 @@ func (l *line) after(took func() time.Duration) func(*protocol.Echo) {
 func TestARoundTripFollowsDistanceWithinSeconds(t *testing.T) {
 	l := newLine()
 	for _, step := range [][2]time.Duration{{2 * ms, 0}, {220 * ms, 220 * ms}, {224 * ms, 220 * ms}, {90 * ms, 90 * ms}} {
-		if got := l.run(7*time.Second, l.after(func() time.Duration { return step[0] })); got != step[1] {
+		if got := l.run(echoEvery+3*time.Second, l.after(func() time.Duration { return step[0] })); got != step[1] {
 			t.Errorf("at %v it measures %v, want %v", step[0], got, step[1])
 		}
 	}
@@ -99,5 +99,30 @@ func TestAnEchoCannotBeAnsweredEarly(t *testing.T) {
 	})
 	if got != 200*ms {
 		t.Errorf("it measures %v", got)
+	}
+}
+
+func TestANotaryIsListedForTheVotesThatItOftenMisses(t *testing.T) {
+	const now = protocol.Instant(1e15)
+	for name, c := range map[string]struct {
+		every, receivers int
+		listed           bool
+	}{
+		"always, on a lone corridor": {1, 1, true},
+		"one vote in five":           {5, 2, true},
+		"one vote in a hundred":      {100, 2, false},
+		"one receiver's batches":     {2, 1, false},
+	} {
+		var a Attendance
+		for i := range 1000 {
+			if i%c.every == 0 {
+				a.Missed(now, protocol.PublicKey{byte(i / c.every % c.receivers)})
+			} else {
+				a.Voted()
+			}
+		}
+		if listed := a.Missing(now.Add(time.Minute)) >= OftenMissing; listed != c.listed || a.Missing(now.Add(listedTime)) > 0 {
+			t.Errorf("%s: listed is %v", name, listed)
+		}
 	}
 }

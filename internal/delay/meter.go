@@ -12,8 +12,8 @@ import (
 const (
 	// An echo wakes two processes, and a large network has thousands of links to measure. So
 	// each is measured seldom, and again soon only while its delay seems to be changing.
-	echoIdle  = 30 * time.Second // While the node has no payments.
-	echoEvery = 4 * time.Second
+	echoIdle  = 60 * time.Second // While the node has no payments.
+	echoEvery = 10 * time.Second
 	echoSoon  = 200 * time.Millisecond
 )
 
@@ -26,6 +26,7 @@ type Meter struct {
 	swept   protocol.Instant // When every peer was last sent an echo.
 	soon    protocol.Instant // When those in doubt will be. Zero if none is.
 	busy    bool             // Since the last sweep.
+	wasBusy bool             // Before it.
 	changed bool
 }
 
@@ -115,7 +116,7 @@ func (m *Meter) Ready(now protocol.Instant) {
 	}
 	all := now.Sub(m.swept).Abs() >= m.interval()
 	if all {
-		m.swept, m.busy = now, false
+		m.swept, m.wasBusy, m.busy = now, m.busy, false
 	}
 	if all || m.soon != 0 && now >= m.soon {
 		m.soon = 0
@@ -131,8 +132,11 @@ func (m *Meter) Ready(now protocol.Instant) {
 }
 
 func (m *Meter) interval() time.Duration {
-	if m.busy {
+	switch {
+	case m.wasBusy:
 		return echoEvery
+	case m.busy:
+		return echoSoon
 	}
 	return echoIdle
 }

@@ -53,7 +53,7 @@ func (m *Market) Recall(saved []byte, write func([]byte) error) {
 	m.recharge()
 }
 
-// save needs no timer, since a wallet that is measuring its peers has a round every few seconds.
+// save needs no timer, since a wallet that is measuring its peers has a round every minute at least.
 func (m *Market) save() {
 	a := &m.archive
 	if a.write == nil || m.now.Sub(a.at).Abs() < saveEvery {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/delay"
 	"example.com/relay/protocol"
 )
 
@@ -29,18 +30,14 @@ type delays struct {
 	missing  uint64          // A bit for each of those whose votes are often missing.
 }
 
-const (
-	// oftenMissing, in a thousand, is more than an honest notary misses.
-	oftenMissing = 100
-	// longestDelay keeps sums of a stranger's figures from overflowing.
-	longestDelay = time.Minute
-)
+// longestDelay keeps sums of a stranger's figures from overflowing.
+const longestDelay = time.Minute
 
 func plausible(d time.Duration) time.Duration { return min(max(d, 0), longestDelay) }
 
 func (d *delays) to(peer string) time.Duration {
-	if delay, ok := d.peers[peer]; ok {
-		return delay
+	if listed, ok := d.peers[peer]; ok {
+		return listed
 	}
 	return d.bound
 }
@@ -49,8 +46,8 @@ func (m *Market) readDelays(l *protocol.Listing, bound time.Duration) delays {
 	d := delays{peers: map[string]time.Duration{}, bound: plausible(bound), notaries: make([]time.Duration, len(m.notaries))}
 	missing := map[string]bool{}
 	if l != nil {
-		for _, delay := range l.Delays {
-			d.peers[delay.Peer], missing[delay.Peer] = plausible(delay.RoundTrip)/2, delay.Missing >= oftenMissing
+		for _, seen := range l.Delays {
+			d.peers[seen.Peer], missing[seen.Peer] = plausible(seen.RoundTrip)/2, seen.Missing >= delay.OftenMissing
 		}
 	}
 	for i, p := range m.notaries {

@@ -1,0 +1,50 @@
+package delay
+
+import (
+	"time"
+
+	"example.com/relay/protocol"
+)
+
+const (
+	// OftenMissing, in a thousand, is more votes than an honest notary misses.
+	OftenMissing = 100
+	// memory is about how many votes the rate is of.
+	memory = 16
+	// absence is how many votes missed in a row need no second witness.
+	absence = 3
+	// Wallets stop using a notary that is listed, and it then has no way to clear itself. Each time that
+	// the listing ends they lose a second's payments finding out, so it must last well over a hundred.
+	listedTime = 5 * time.Minute
+)
+
+// An Attendance is how often one notary's vote has been missing where the others' were there.
+type Attendance struct {
+	rate    int // In a thousand.
+	inARow  int
+	witness protocol.PublicKey // The receiver of the last batch that it missed.
+	listed  int
+	until   protocol.Instant
+}
+
+// Voted notes a vote that came.
+func (a *Attendance) Voted() { a.rate, a.inARow = a.rate*(memory-1)/memory, 0 }
+
+// Missed notes a vote that did not come for a receiver's batch. That receiver may have kept
+// the batch from the notary, so its word alone counts only if nobody's speaks for the notary.
+func (a *Attendance) Missed(now protocol.Instant, receiver protocol.PublicKey) {
+	a.rate += (1000 - a.rate) / memory
+	a.inARow++
+	if a.rate >= OftenMissing && (receiver != a.witness || a.inARow >= absence) {
+		a.listed, a.until = a.rate, now.Add(listedTime)
+	}
+	a.witness = receiver
+}
+
+// Missing is the rate to list, which is zero unless it has lately been high.
+func (a *Attendance) Missing(now protocol.Instant) uint64 {
+	if wait := a.until.Sub(now); wait <= 0 || wait > listedTime {
+		return 0
+	}
+	return uint64(a.listed)
+}
