@@ -103,6 +103,12 @@ func (m *Market) crossing(connector string, pair *protocol.Pair) time.Duration {
 	return m.site(pair.From).ledger.to(connector) + out.ledger.to(connector) + out.commit
 }
 
+// Distance is the delay one way that a ledger lists for a connector, if any, as far as its published bound allows.
+func (m *Market) Distance(ledger, connector string) time.Duration {
+	d := &m.site(ledger).ledger
+	return min(d.peers[connector], d.bound)
+}
+
 // RoundTrip is the least that an answer from a peer should take.
 func (m *Market) RoundTrip(p *Peer) time.Duration {
 	if d, ok := m.meter.RoundTrip(p.Name); ok {

@@ -167,7 +167,7 @@ func (m *Market) Troubles(now protocol.Instant) (unheard, avoiding []string) {
 	for _, member := range m.config.Network.Members {
 		if p := m.peers[member.Name]; p != nil && !p.Reachable() {
 			unheard = append(unheard, p.Name)
-		} else if p != nil && p.shunned(now) {
+		} else if p != nil && p.Shunned(now) {
 			avoiding = append(avoiding, p.Name)
 		}
 	}

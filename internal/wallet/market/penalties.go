@@ -43,8 +43,8 @@ func (m *Market) Avoids(e *Edge, sender string) bool {
 	return c.Avoided(m.now, sender) || len(c.between) > 0 && c.between[spanOf(e.Pair.From, e.Pair.To)].count(m.now, sender)
 }
 
-// shunned reports whether any sender avoids any of its pairs.
-func (p *Peer) shunned(now protocol.Instant) bool {
+// Shunned reports whether any sender avoids any of its pairs.
+func (p *Peer) Shunned(now protocol.Instant) bool {
 	for _, o := range p.between {
 		if o.count(now, o.witness) {
 			return true
@@ -76,6 +76,9 @@ func (m *Market) Blame(c *Peer, sender string, hops []protocol.Hop) {
 	}
 	for _, s := range spans {
 		c.on(s).Penalize(m.now, sender)
+	}
+	if len(spans) == 0 { // It is the receiver's wallet.
+		c.Penalize(m.now, sender)
 	}
 	if len(spans) != 1 {
 		return

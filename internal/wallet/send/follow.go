@@ -16,7 +16,7 @@ import (
 // the ledgers say, over our own links to them, so no third party can forge it.
 
 const (
-	// reaction is how long a connector may take, beyond its two ledgers' commits.
+	// reaction is how long a connector may take, beyond its two ledgers' commits and its distance from them.
 	reaction     = 500 * time.Millisecond
 	withdrawTime = time.Second
 	minRetryTime = time.Second // The least time left for another attempt to be worth making.
@@ -53,7 +53,7 @@ func (s *Sender) leeway(in, out protocol.Hop) time.Duration {
 	d := reaction
 	for _, id := range []string{in.Ledger, out.Ledger} {
 		if l := s.config.Network.Ledger(id); l != nil {
-			d += l.Bounds().Commit
+			d += l.Bounds().Commit + s.market.Distance(id, in.Payee)
 		}
 	}
 	return d
@@ -61,7 +61,15 @@ func (s *Sender) leeway(in, out protocol.Hop) time.Duration {
 
 // patience is how long to leave an attempt alone before asking after it.
 func (s *Sender) patience(p *payment) time.Duration {
-	return (s.leeway(p.Hops[0], p.Hops[len(p.Hops)-1]) + pause) << min(p.looks, 4)
+	return (s.leeway(p.Hops[0], p.Hops[len(p.Hops)-1]) + pause + p.distance/2) << min(p.looks, 4)
+}
+
+// withdrawal is how long to wait for the receiver's word after a refund.
+func (s *Sender) withdrawal(p *payment) time.Duration {
+	if receiver := s.market.WalletOf(p.Order.Receiver.Ledger); receiver != nil {
+		return withdrawTime + s.market.RoundTrip(receiver)
+	}
+	return withdrawTime
 }
 
 func (s *Sender) progressed(p *payment, from *market.Peer, m *protocol.Progress) {
@@ -270,13 +278,13 @@ func (s *Sender) convict(p *payment, culprit *market.Peer) {
 		return
 	}
 	culprit.Doubt(s.now)
-	if !culprit.Avoided(s.now, p.Order.Sender) {
+	if !culprit.Shunned(s.now) {
 		slog.Warn("a party did not do its part, and will be avoided", "party", culprit.Name, "payment", p.id)
 	}
 	p.culprit = culprit.Name
 	// A connector is right to refuse a revoked key, or a receiver could have it avoided by revoking its own.
 	if !s.config.Network.Revoked(&p.terms, p.Order.Receiver.Ledger, s.market.Charter(p.terms.Committee)) {
-		culprit.Penalize(s.now, p.Order.Sender)
+		s.market.Blame(culprit, p.Order.Sender, p.Hops)
 		p.refused = append(p.refused, culprit)
 	}
 	s.callOff(p)
@@ -340,7 +348,7 @@ func (s *Sender) reconsider(p *payment) {
 		p.Deadline.Sub(s.now) < minRetryTime, p.slot.Attempt+1 >= maxAttempts:
 		s.abandon(p)
 	case p.outcome == protocol.Withdrawn && p.Mode == protocol.Universal && !p.unpaid:
-		s.after(withdrawTime, p)
+		s.after(s.withdrawal(p), p)
 		last := len(p.Hops) - 1
 		s.probe(p.Order.Sender, p.Hops[last].Ledger, &protocol.Probe{Escrow: p.escrows()[last], Payment: p.id}, s.replyTo(p.ticket(), readReceiver{}))
 	case p.outcome == protocol.Withdrawn:
@@ -348,7 +356,7 @@ func (s *Sender) reconsider(p *payment) {
 		s.nextSlot(p)
 		s.begin(p)
 	default:
-		s.after(withdrawTime, p)
+		s.after(s.withdrawal(p), p)
 		s.investigate(p)
 	}
 }

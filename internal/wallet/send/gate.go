@@ -12,7 +12,7 @@ import (
 // every timeout fires, and the repeats then take the CPU that would drain them.
 //
 // So a wallet that has reason for care keeps only as many payments moving as it can
-// finish in transitTime: each that arrives sooner widens the window, and each that
+// finish in transitTime, beyond what distance and commits need: each that arrives sooner widens the window, and each that
 // arrives later narrows it. The rest wait, having cost nobody anything. A passing stall
 // only delays them. If it lasts, the newest go first, so that those which are paid are
 // paid promptly, and the oldest are refused.
@@ -28,6 +28,7 @@ type gate struct {
 	lines   map[string]*line  // By sender.
 	turns   flow.Queue[*line] // The lines that may have a payment to let in.
 
+	usual    time.Duration // A moving average of what distance and commits need.
 	adjusted protocol.Instant
 	strain   node.Strain
 	began    protocol.Instant // This round's first step. Zero between rounds.
@@ -96,15 +97,16 @@ func (s *Sender) letIn() {
 
 // next moves the newest payment that waits into the window, if there is room.
 func (s *Sender) next() *payment {
+	stuck := s.now.Add(-maxTransit - 2*s.usual)
 	for _, p := range s.through {
-		if p.letIn >= s.now.Add(-maxTransit) {
+		if p.letIn >= stuck {
 			break
 		}
 		if p.letIn != 0 && p.plan != nil {
 			p.plan.Receiver.Doubt(s.now) // It may know that its ledger or the committee is behind.
 		}
 	}
-	for range s.parkOlder(s.now.Add(-maxTransit)) {
+	for range s.parkOlder(stuck) {
 		s.learn(maxTransit) // Nothing has overtaken it, so everything is slow.
 	}
 	for len(s.queue) > 0 && s.queue[0].stage != queued {
@@ -182,13 +184,19 @@ func (s *Sender) review(l *line) {
 	}
 }
 
+// expect notes what distance and commits need of a payment's time. Strangers' listings say how much, so it is bounded.
+func (s *Sender) expect(p *payment, d time.Duration) {
+	p.distance = min(d, 2*maxTransit)
+	s.usual += (p.distance - s.usual) / 16
+}
+
 // arrived parks a payment that is paid or waits on its receiver, and those that it
 // has overtaken by far. They wait on a slow ledger or a staller, not on the machine,
 // and must not keep out payments that go another way.
 func (s *Sender) arrived(p *payment) {
 	if p.letIn != 0 {
-		s.learn(s.now.Sub(p.letIn))
-		s.parkOlder(p.letIn.Add(-transitTime))
+		s.learn(s.now.Sub(p.letIn) - p.distance)
+		s.parkOlder(p.letIn.Add(-transitTime - 2*s.usual))
 	}
 	s.park(p)
 }

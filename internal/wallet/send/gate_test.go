@@ -29,7 +29,8 @@ func TestPaymentsThatAreStuckLeaveTheWindow(t *testing.T) {
 type mill struct {
 	*counter
 	base, each time.Duration
-	senders    int // Each payment has its own.
+	distance   time.Duration // The part of base that is expected.
+	senders    int           // Each payment has its own.
 	inside     []*payment
 	due        []protocol.Instant
 }
@@ -54,6 +55,7 @@ func (m *mill) run(d time.Duration, offered int) (waiting int, transit time.Dura
 			m.queue = append(m.queue, &payment{note: note{Order: order{Sender: strconv.Itoa(m.senders)}}})
 		}
 		for p := m.next(); p != nil; p = m.next() {
+			m.expect(p, m.distance)
 			transit = m.base + m.each*time.Duration(len(m.inside))
 			m.inside, m.due = append(m.inside, p), append(m.due, m.now.Add(transit))
 		}
@@ -66,6 +68,16 @@ func TestABurstOnAStrainedMachineIsNotHeldBackForLong(t *testing.T) {
 	m.run(time.Second, 0)
 	if waiting, _ := m.run(1500*time.Millisecond, 10); waiting > 0 {
 		t.Errorf("%d still wait, though all that were let in were prompt", waiting)
+	}
+}
+
+func TestDistanceIsNotTakenForOverload(t *testing.T) {
+	for _, distance := range []time.Duration{time.Second, 3 * time.Second} {
+		m := newMill(t, distance+100*time.Millisecond, 0, 2*overStrain)
+		m.distance = distance
+		if waiting, _ := m.run(30*time.Second, 2); waiting > 0 {
+			t.Errorf("at a distance of %v, %d wait", distance, waiting)
+		}
 	}
 }
 

@@ -162,7 +162,7 @@ func (s *Sender) choose(p *payment) (*market.Plan, failure) {
 	}
 	reliable := func(e *market.Edge, out protocol.Amount) bool {
 		_, suspect := p.suspects[e.Connector]
-		return possible(e, out) && !suspect && !e.Connector.Avoided(s.now, o.Sender)
+		return possible(e, out) && !suspect && !s.market.Avoids(e, o.Sender)
 	}
 	promising := func(e *market.Edge, out protocol.Amount) bool {
 		return reliable(e, out) && e.Connector.Promising(s.now, p.lane(e.Pair.To), out)

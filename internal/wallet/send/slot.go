@@ -11,6 +11,7 @@ import (
 func (s *Sender) prepare(p *payment, terms protocol.Terms) {
 	s.enter(p, preparing)
 	s.market.Chosen(p.plan)
+	s.expect(p, p.plan.Delay.Locked[market.HopByHop]+p.plan.Delay.Receipt)
 	s.setTerms(p, terms)
 	p.Failure, p.pursuit = failure{}, pursuit{}
 	for i, e := range p.plan.Edges {
