@@ -38,11 +38,12 @@ func Unmarshal(data []byte, v Value) error {
 	return err
 }
 
-// unmarshal also returns what the data cost beyond its length, in items. A zero field takes no
-// bytes, so two bytes can ask for the largest structure. Whatever they ask, it allocates at most 4 MiB and four times the length, on each pass.
+// unmarshal also returns what the data cost beyond its length, in items. A zero field takes no bytes,
+// so two bytes can ask for the largest structure. Hence the bound on work: 32 times the length of a
+// small message, and 4 MiB more than four times the length of a large one. Honest ones need about six times, in pages of a few thousand escrows.
 func unmarshal(data []byte, v Value) (items int, err error) {
 	most := 1<<16 + len(data)/16
-	start := budget{most, most * itemSize}
+	start := budget{most, min(most*itemSize, 4<<10+32*len(data))}
 	for _, searching := range []bool{false, true} {
 		c := Coder{encoding: protobuf, reading: true, searching: searching, left: start}
 		c.within(data, v)
