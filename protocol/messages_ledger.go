@@ -253,10 +253,12 @@ type Sighting struct {
 	Route      Hash // Its digest, unless the escrow executed.
 	PreparedAt Instant
 	SettledAt  Instant
+	// Crowded says that the ledger lately refused this escrow as OverLimit. It is not Found, but Payee and Expiry are as asked for.
+	Crowded bool
 }
 
 func (m *Sighting) Code(c *wire.Coder) {
-	c.Fields(&m.Now, &m.Found, &m.State, &m.Payee, &m.Amount, &m.Expiry, &m.Route, &m.PreparedAt, &m.SettledAt)
+	c.Fields(&m.Now, &m.Found, &m.State, &m.Payee, &m.Amount, &m.Expiry, &m.Route, &m.PreparedAt, &m.SettledAt, &m.Crowded)
 }
 
 // History reads a Page of settled escrows, with proofs, in order of cursor.

@@ -90,6 +90,7 @@ func (l *leader) queueCommand(c *caller, m *protocol.Request) {
 	}
 	if refusal == protocol.OK && l.crowds(c, m.Body) {
 		refusal = protocol.OverLimit
+		l.noteCrowded(c, m.Body)
 	}
 	if refusal == protocol.OK {
 		refusal = l.admit(&command{Command: book.Command{Body: m.Body}, caller: c, tag: m.Tag})
@@ -240,6 +241,8 @@ func (l *leader) finish(m *command, result book.Result) {
 	}
 	l.intake.rooms[m.lane].Free(m.holder(), m.size)
 	switch result.Refusal {
+	case protocol.OverLimit:
+		l.noteCrowded(m.caller, m.Body)
 	case protocol.BadSignature:
 		l.forged(m.caller, 1)
 	case protocol.BadCertificate:

@@ -24,6 +24,7 @@ type leader struct {
 
 	intake    intake
 	reserved  reserved
+	refusals  refusals
 	proposals []proposal       // In the log and not yet applied, in order.
 	paced     protocol.Instant // The entries so far are paid for, at one per entryGap, by then.
 	applying  *caller          // Whose command is being applied.

@@ -87,11 +87,12 @@ func (m *Market) Quotable(o *Order, mode protocol.Mode, deadline protocol.Instan
 		c := e.Connector
 		return !c.Reachable() || m.Avoids(e, o.Sender) || c.unquoted(m.now, o.Sender)
 	}
+	sure := func(e *Edge, _ protocol.Amount) bool { return !doubtful(e) }
 	if !slices.ContainsFunc(cheapest.Edges, doubtful) {
-		return cheapest
+		return m.Uncrowded(cheapest, o, mode, deadline, sure)
 	}
-	if p := m.Search(o, mode, deadline, func(e *Edge, _ protocol.Amount) bool { return !doubtful(e) }); p != nil {
-		return p
+	if p := m.Search(o, mode, deadline, sure); p != nil {
+		return m.Uncrowded(p, o, mode, deadline, sure)
 	}
 	return cheapest
 }

@@ -26,8 +26,9 @@ type Peer struct {
 	shown     map[protocol.CommitteeID]protocol.Instant // The charters sent on this link.
 
 	rooms    map[Lane]room
-	offences                    // On all its pairs,
-	between  map[span]*offences // and on those between two ledgers.
+	offences                     // On all its pairs,
+	between  map[span]*offences  // and on those between two ledgers.
+	crowded  map[*Peer]*offences // Its escrows that ledgers have refused, by payee.
 	conduct
 	outlook
 

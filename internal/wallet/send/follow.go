@@ -202,6 +202,9 @@ func (s *Sender) sighted(p *payment, l *look, hop int, r *protocol.Reply) {
 		p.barred = true
 		s.callOff(p)
 	}
+	if hop > 0 && crowded(l.sightings[hop], p.Hops[hop]) {
+		s.crowdedOut(p, hop)
+	}
 	wrong := s.blame(p, l.sightings)
 	s.extendTrail(p, l.asked, l.sightings, wrong)
 	if wrong > 0 && l.sightings[wrong].Found {
@@ -210,6 +213,26 @@ func (s *Sender) sighted(p *payment, l *look, hop int, r *protocol.Reply) {
 		out, request := p.Hops[wrong], readPayee{wrong, handedBack(l.sightings[wrong-1])}
 		s.probe(p.Order.Sender, out.Ledger, &protocol.GetBalance{Account: out.Payee}, s.replyTo(p.attemptTicket(), request))
 	}
+}
+
+// crowded reports whether a hop's ledger has refused it, though its payer asked for just what we wanted.
+func crowded(seen *protocol.Sighting, want protocol.Hop) bool {
+	return seen != nil && seen.Crowded && seen.Payee == want.Payee && seen.Expiry == want.Expiry
+}
+
+// crowdedOut ends an attempt for that reason, which is no fault that we can lay on anybody.
+func (s *Sender) crowdedOut(p *payment, hop int) {
+	payer, payee := s.market.Peer(p.Hops[hop-1].Payee), s.market.Peer(p.Hops[hop].Payee)
+	if hop == len(p.Hops)-1 {
+		payee = s.market.WalletOf(p.Hops[hop].Ledger)
+	}
+	why := failure{protocol.OverLimit, p.Hops[hop].Ledger}
+	if p.refusal == why || payer == nil || payee == nil {
+		return
+	}
+	s.market.Crowded(payer, payee, p.Order.Sender)
+	p.refusal = why
+	s.callOff(p)
 }
 
 // extendTrail takes the answers to one look, and the hop that they show to be wrong, if any.
@@ -311,6 +334,9 @@ func (s *Sender) blame(p *payment, sightings []*protocol.Sighting) int {
 			}
 			if p.refusal.Refusal != protocol.OK && p.Mode == protocol.Atomic {
 				return 0 // Our withdrawal stops the hops wherever they are, and brings the money back.
+			}
+			if crowded(out, want) && (handedBack(in) || end.Sub(in.PreparedAt) <= allowed) {
+				return 0
 			}
 			// One that had promised nothing has its leeway to hand a universal escrow back.
 			quit := p.excuse(connector) != protocol.OK && (p.Mode == protocol.Atomic || slices.Contains(p.agreed, connector))

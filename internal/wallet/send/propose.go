@@ -168,18 +168,11 @@ func (s *Sender) choose(p *payment) (*market.Plan, failure) {
 		return reliable(e, out) && e.Connector.Promising(s.now, p.lane(e.Pair.To), out)
 	}
 	if listed != nil && s.market.Stands(listed, p.Mode, promising) {
-		return listed, failure{}
+		return s.runnable(p, s.market.Uncrowded(listed, o, p.Mode, p.Deadline, promising))
 	}
 	for _, usable := range []market.Filter{promising, reliable, possible} {
-		if plan := s.market.Search(o, p.Mode, p.Deadline, usable); plan == nil || p.rounds >= maxRounds {
-			continue
-		} else if p.Mode == protocol.Universal || plan.Charter != nil {
-			return plan, failure{}
-		} else {
-			if !s.market.AwaitsQuorum() {
-				s.market.Found(plan.Club)
-			}
-			return nil, failure{Refusal: protocol.NoCharter}
+		if plan := s.market.Search(o, p.Mode, p.Deadline, usable); plan != nil && p.rounds < maxRounds {
+			return s.runnable(p, s.market.Uncrowded(plan, o, p.Mode, p.Deadline, usable))
 		}
 	}
 	s.unquote(p, possible)
@@ -187,6 +180,17 @@ func (s *Sender) choose(p *payment) (*market.Plan, failure) {
 		return nil, failure{Refusal: protocol.Unavailable}
 	}
 	return nil, p.Failure
+}
+
+// runnable returns a plan, unless its committee has first to be founded.
+func (s *Sender) runnable(p *payment, plan *market.Plan) (*market.Plan, failure) {
+	if p.Mode == protocol.Universal || plan.Charter != nil {
+		return plan, failure{}
+	}
+	if !s.market.AwaitsQuorum() {
+		s.market.Found(plan.Club)
+	}
+	return nil, failure{Refusal: protocol.NoCharter}
 }
 
 // passing reports whether the same question may get another answer in a moment.
