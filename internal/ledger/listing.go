@@ -12,6 +12,8 @@ import (
 const (
 	// Entries that follow each other share their luck, so a sample is the quickest of those in this long.
 	commitSample = 250 * time.Millisecond
+	// A ledger that wallets avoid for its slowness has no commits to time, and would never clear itself.
+	commitMemory = 5 * time.Minute
 	// Every wallet checks each listing, so changes wait for each other this long.
 	listingGap = 500 * time.Millisecond
 )
@@ -67,6 +69,9 @@ func (l *lister) committed(now protocol.Instant, took time.Duration) {
 // ready needs no timer, since a leader has a round at every tick.
 func (l *lister) ready(now protocol.Instant) {
 	l.meter.Ready(now)
+	if commit, _ := l.commit.Value(); commit > 0 && now.Sub(l.sampled) > commitMemory {
+		l.commit, l.stale = delay.Least{}, true
+	}
 	l.stale = l.meter.Changed() || l.stale
 	if !l.stale || l.reader == "" || now.Sub(l.issued).Abs() < listingGap {
 		return
