@@ -30,10 +30,13 @@ func (*WatchListing) Code(*wire.Coder) {}
 
 // A Listing is a connector's signed price list. A wallet's or a ledger's has no pairs, and says what it waits for.
 type Listing struct {
-	Issued    Instant
-	Trust     Trust
-	Pairs     []Pair
-	Standing  bool          // All of a wallet's accounts accept automatically, so payments to it may be prompt.
+	Issued   Instant
+	Trust    Trust
+	Pairs    []Pair
+	Standing bool // All of a wallet's accounts accept automatically, so payments to it may be prompt.
+	// These two are for screening, which no node of this release does. A wallet that overlooks them gets a refusal.
+	Invite    bool          // The wallet takes only payments that it was invited to.
+	Parties   bool          // The connector needs party data.
 	Commit    time.Duration // The least that a ledger has lately taken.
 	Delays    []Delay
 	Signature Signature
@@ -43,12 +46,12 @@ type Listing struct {
 const MaxPairs = 256
 
 func (m *Listing) Code(c *wire.Coder) {
-	c.Fields(&m.Issued, &m.Trust, wire.List(&m.Pairs), &m.Standing, &m.Commit, wire.List(&m.Delays), &m.Signature)
+	c.Fields(&m.Issued, &m.Trust, wire.List(&m.Pairs), &m.Standing, &m.Invite, &m.Parties, &m.Commit, wire.List(&m.Delays), &m.Signature)
 }
 
 // Statement is what the lister signs.
 func (m *Listing) Statement() Hash {
-	return Digest("listing", &m.Issued, &m.Trust, wire.List(&m.Pairs), &m.Standing, &m.Commit, wire.List(&m.Delays))
+	return Digest("listing", &m.Issued, &m.Trust, wire.List(&m.Pairs), &m.Standing, &m.Invite, &m.Parties, &m.Commit, wire.List(&m.Delays))
 }
 
 // A Delay is what a lister has seen of a peer.
@@ -82,9 +85,10 @@ type Pair struct {
 	Num, Den uint64
 	Fee      Amount
 	Gap      time.Duration // How much later than its outgoing escrow its incoming one must expire.
+	Firm     time.Duration // How long it honours this price after replacing it. A connector of this release offers no time.
 }
 
-func (p *Pair) Code(c *wire.Coder) { c.Fields(&p.From, &p.To, &p.Num, &p.Den, &p.Fee, &p.Gap) }
+func (p *Pair) Code(c *wire.Coder) { c.Fields(&p.From, &p.To, &p.Num, &p.Den, &p.Fee, &p.Gap, &p.Firm) }
 
 // Price is what the connector must get on From to escrow out on To.
 func (p *Pair) Price(out Amount) (in Amount, ok bool) {
