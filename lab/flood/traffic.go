@@ -70,6 +70,8 @@ func init() {
 		{name: "fetches", by: notaries, to: notaries, next: (*aim).fetches},
 
 		{name: "proposals", by: wallets, to: connectors, next: (*aim).proposals, answered: true},
+		{name: "locks", by: wallets, to: connectors, next: (*aim).locks},
+		{name: "consents", by: connectors, to: wallets, next: (*aim).consents},
 		{name: "invites", by: wallets, to: wallets, next: (*aim).invites, answered: true},
 		{name: "listings", by: holders, to: wallets, next: (*aim).listings},
 		{name: "charters", by: attackers, to: holders, next: (*aim).charters},

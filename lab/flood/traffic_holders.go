@@ -12,10 +12,7 @@ import (
 
 // proposals are in order, each from new parties, so that the connector sets money aside for as many as it will.
 func (a *aim) proposals() source {
-	leg := a.Loop[0]
-	if a.victim == a.Loop[1].Connector {
-		leg = a.Loop[1]
-	}
+	leg := a.Loop[a.victimsLeg()]
 	return anew(func(n int) wire.Value {
 		amount, alias := protocol.Amount(1)<<(n%12), a.serial.Add(1)
 		price, _ := leg.Price(amount)
@@ -27,6 +24,44 @@ func (a *aim) proposals() source {
 				Destination: a.Network.Ledgers[n%len(a.Network.Ledgers)].ID, Sender: alias, Receiver: alias,
 			},
 		}
+	})
+}
+
+func (a *aim) victimsLeg() int {
+	if a.victim == a.Loop[1].Connector {
+		return 1
+	}
+	return 0
+}
+
+// locks are in order, and are never paid for. Most are dust, and some as large as the connector might lock.
+func (a *aim) locks() source {
+	leg, postbox, key := a.Loop[a.victimsLeg()], protocol.NewPostbox(a.Key), a.Network.Member(a.victim).Key
+	return anew(func(n int) wire.Value {
+		amount, alias := protocol.Amount(1), a.serial.Add(1)
+		if n%64 == 0 {
+			amount <<= n / 64 % 32
+		}
+		price, _ := leg.Price(amount)
+		return postbox.Attempt(&protocol.Plan{
+			Origin: a.Name, Terms: a.terms(protocol.Atomic, now().Add(10*time.Second)), Slot: protocol.Slot{Key: a.fresh()},
+			First: protocol.Hop{Ledger: leg.From, Payee: a.victim, Amount: price}, Readers: []protocol.PublicKey{key, key},
+			Legs: []protocol.Leg{{
+				Out:         protocol.Hop{Ledger: leg.To, Payee: "0", Amount: amount},
+				Destination: a.Network.Ledgers[n%len(a.Network.Ledgers)].ID, Sender: alias, Receiver: alias, Consent: &key,
+			}},
+		}).Locks[0]
+	})
+}
+
+// consents are for escrows that will never come, and are as long as a wallet keeps.
+func (a *aim) consents() source {
+	proof := protocol.Proof{Path: make([]protocol.Hash, protocol.MaxPath), Signature: a.forgery}
+	for i := range proof.Path {
+		proof.Path[i] = a.fresh()
+	}
+	return anew(func(int) wire.Value {
+		return &protocol.Consented{Payment: protocol.PaymentID(a.fresh()), Consent: protocol.Consent{Key: a.Key.Public(), Proof: proof}}
 	})
 }
 

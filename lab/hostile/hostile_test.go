@@ -200,6 +200,7 @@ func arsenal(c *config.Node, round int) []wire.Value {
 		&protocol.Propose{Terms: terms, In: protocol.Hop{Ledger: "A", Payee: "C", Amount: 102}, Leg: leg},
 		&protocol.Invite{Terms: terms, Details: details}, &protocol.Withdraw{Terms: terms, Invitation: protocol.Invitation{Details: details}},
 		&protocol.Answer{Tag: uint64(round / 2), Refusal: protocol.Declined}, &protocol.Progress{}, &protocol.Release{},
+		&protocol.Lock{Terms: terms, Route: protocol.Route{Origin: c.Name}}, &protocol.Consented{Payment: terms.ID()}, &protocol.Remind{Payment: terms.ID()},
 		&protocol.Inquiry{Connectors: []string{"C", "?"}}, &protocol.Hearsay{Lister: "C", Listing: *listing},
 		&protocol.Hello{}, &protocol.WatchListing{}, &protocol.WatchCharters{}, &protocol.WatchVerdicts{Term: 1 << 60},
 		&protocol.Leading{Term: 1 << 60}, &protocol.Watch{Held: true, Account: "0"}, &protocol.Request{}, &protocol.Reply{},
