@@ -39,6 +39,7 @@ func (c *Connector) Configure(now protocol.Instant, next *config.Node) error {
 	for _, ledger := range ledgersOf(listing) {
 		a := c.open(ledger)
 		a.pool.SetLimits(settings.Limits)
+		a.news.due = now // Wallets that expect a yes must hear of tighter limits.
 		c.venues.add(&a.venue)
 	}
 	for _, wallet := range slices.Sorted(maps.Keys(c.watchers)) {
