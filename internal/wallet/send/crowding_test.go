@@ -14,11 +14,11 @@ import (
 )
 
 func TestAFewAccountsCannotFillANarrowWindow(t *testing.T) {
-	for _, accounts := range []int{1, 2, 3} {
+	for _, accounts := range []int{1, 2, 3, 4, 8} {
 		c := newCounter(t)
 		c.List("A/wallet")
 		c.startSlowly()
-		c.Round("B/wallet", node.Down{}) // So their payments stay in the window.
+		c.Round("B/wallet", node.Down{}) // So their payments cannot move on.
 		for account := range accounts {
 			for i := range headroom {
 				c.pay(fmt.Sprint("A:", account), fmt.Sprint(i), "B:0")
@@ -55,4 +55,17 @@ func TestAPaymentThatWaitedInLineIsForgottenSoonAfterItEnds(t *testing.T) {
 func (c *counter) void(p *payment) {
 	c.sent(&protocol.Escrow{Prepare: protocol.Prepare{Slot: p.slot}, State: protocol.Voided}, &p.note)
 	c.Round("")
+}
+
+func TestPaymentsThatPausedGoOnOnlyAsTheWindowAllows(t *testing.T) {
+	c := newCounter(t)
+	c.startSlowly()
+	c.Round("B/wallet", node.Down{})
+	for i := range 2 * headroom {
+		c.pay(fmt.Sprint("A:", i%10), fmt.Sprint(i), "B:0")
+	}
+	c.List("B/wallet")
+	if c.At(2 * pause); len(sent[*protocol.Invite](c)) != headroom {
+		t.Errorf("%d went on at once", len(sent[*protocol.Invite](c)))
+	}
 }

@@ -73,8 +73,8 @@ func (s *Sender) admit(p *payment) {
 }
 
 func (s *Sender) turnAway(p *payment) {
-	if s.now < p.giveUp {
-		s.waitUntil(p.giveUp, p)
+	if s.now < p.queuedUntil {
+		s.waitUntil(p.queuedUntil, p)
 	} else {
 		s.close(p, failure{Refusal: protocol.Busy})
 	}
@@ -82,7 +82,7 @@ func (s *Sender) turnAway(p *payment) {
 
 // waitUntil sets only short timers. A timer keeps its payment in memory until it falls due, even if that has ended.
 func (s *Sender) waitUntil(at protocol.Instant, p *payment) {
-	p.giveUp = at
+	p.queuedUntil = at
 	s.after(min(at.Sub(s.now), waitTime), p)
 }
 

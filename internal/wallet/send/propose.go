@@ -209,6 +209,7 @@ func (s *Sender) hesitate(p *payment, why failure) {
 		return
 	}
 	s.enter(p, pausing)
+	s.park(p) // Or a few accounts that pay a wallet which is down could fill the window.
 	p.away, p.rounds = nil, 0
 	// The longer it has waited, the less often it asks.
 	s.after(max(pause, (waitTime-p.giveUp.Sub(s.now))/4), p)

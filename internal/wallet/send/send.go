@@ -22,17 +22,18 @@ type paymentKey struct {
 
 type payment struct {
 	note
-	slot     protocol.Slot // Of the current attempt.
-	terms    protocol.Terms
-	id       protocol.PaymentID
-	stage    stage
-	letIn    protocol.Instant // Zero unless it is in the gate's window.
-	distance time.Duration    // The part of its time in the window that load has no bearing on.
-	ordered  protocol.Instant // Zero if that was before we started.
-	covered  protocol.Amount  // Of the sender's balance, until the ledger has locked it. Zero unless we looked.
-	saved    *client.Payment  // As the ledger last showed it. Nil until it has.
-	waiters  []waiter
-	refused  []*market.Peer // Connectors not to ask again for this payment.
+	slot        protocol.Slot // Of the current attempt.
+	terms       protocol.Terms
+	id          protocol.PaymentID
+	stage       stage
+	letIn       protocol.Instant // Zero unless it is in the gate's window.
+	distance    time.Duration    // The part of its time in the window that load has no bearing on.
+	queuedUntil protocol.Instant // When it is turned away, if it is still waiting for a place.
+	ordered     protocol.Instant // Zero if that was before we started.
+	covered     protocol.Amount  // Of the sender's balance, until the ledger has locked it. Zero unless we looked.
+	saved       *client.Payment  // As the ledger last showed it. Nil until it has.
+	waiters     []waiter
+	refused     []*market.Peer // Connectors not to ask again for this payment.
 
 	// These count changes of slot or terms, and entries into a stage, for tickets.
 	attempts, visits uint32

@@ -47,7 +47,7 @@ var successors = [...]uint{
 	queued:    filled | planning,
 	funding:   filled | planning,
 	proposing: filled | planning,
-	pausing:   filled | planning,
+	pausing:   filled | planning | 1<<queued,
 	preparing: filled | planning, // Once the ledger has refused the escrow.
 	held:      filled,
 	refunded:  filled | planning,
@@ -136,7 +136,11 @@ func (s *Sender) step(t ticket, event any) {
 	p := t.payment
 	switch e := event.(type) {
 	case admitted:
-		s.begin(p)
+		if p.giveUp == 0 {
+			s.begin(p)
+		} else {
+			s.propose(p) // It gave up its place while it paused.
+		}
 	case timeout:
 		s.timedOut(p)
 	case answer:
@@ -159,7 +163,8 @@ func (s *Sender) timedOut(p *payment) {
 	case proposing:
 		s.unanswered(p)
 	case pausing:
-		s.propose(p)
+		s.enter(p, queued)
+		s.admit(p)
 	case held:
 		s.investigate(p)
 	case refunded:
