@@ -248,12 +248,12 @@ func TestALedgerGainsLittleByUnderstating(t *testing.T) {
 	g.offer("HB", "H", "B", 1)
 	g.offer("HB2", "H", "B", 2)
 	g.offer("far", "A", "H", 2)
-	g.place["far"] = 0
+	g.place["far"], g.place["HB"], g.place["HB2"] = 0, 20*ms, 20*ms
 	g.survey()
 	used := g.pay(20*time.Minute, protocol.Universal, func(route string) time.Duration {
 		return time.Duration(strings.Count(route, " ")) * 600 * ms
 	})
-	if used["near"] < 12_000*98/100 || used["far HB2"] > 0 {
+	if used["AH HB"] == 0 || used["near"] < 12_000*98/100 || used["far HB2"] > 0 {
 		t.Errorf("the payments went %v", used)
 	}
 }
