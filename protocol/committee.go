@@ -95,10 +95,11 @@ func (c *Committee) Granted(grants []Grant, to Instant) bool {
 // A Vote is a signature by the member at some place in a committee's list.
 type Vote struct {
 	Member    int       `json:"member"`
+	Path      []Hash    `json:"path,omitempty"` // In a fast seal, from the batch to the root of the member's round.
 	Signature Signature `json:"signature"`
 }
 
-func (v *Vote) Code(c *wire.Coder) { c.Fields(&v.Member, &v.Signature) }
+func (v *Vote) Code(c *wire.Coder) { c.Fields(&v.Member, wire.List(&v.Path), &v.Signature) }
 
 // Signed reports whether votes, in ascending order of member, are all genuine
 // signatures of h and number at least need.
@@ -108,7 +109,7 @@ func (c *Committee) Signed(h Hash, votes []Vote, need int) bool {
 	}
 	checks, last := make([]Check, len(votes)), -1
 	for i, v := range votes {
-		if v.Member <= last || v.Member >= len(c.Members) {
+		if v.Member <= last || v.Member >= len(c.Members) || len(v.Path) > 0 {
 			return false
 		}
 		checks[i], last = Check{c.Members[v.Member].Key, h, v.Signature}, v.Member

@@ -93,24 +93,18 @@ type Escrow struct {
 	SettledAt  Instant
 	// Barred says that it needs consents, and that its receiver barred it while it was held. It is set in
 	// the Changes that show the escrow to its payee from then on, and is not itself a change.
-	Barred    bool
-	Signature *Signature   // The receiver's, if it executed.
-	Proof     *Certificate // Of the verdict, if atomic and settled.
+	Barred      bool
+	Acceptance  *Proof       // The receiver's, if it executed.
+	Certificate *Certificate // Of the verdict, if atomic and settled.
 }
 
 func (e *Escrow) Code(c *wire.Coder) {
 	c.Fields(&e.ID, &e.Prepare, &e.State, &e.Cursor, &e.PreparedAt, &e.SettledAt, &e.Barred,
-		wire.Optional(&e.Signature), wire.Optional(&e.Proof))
+		wire.Optional(&e.Acceptance), wire.Optional(&e.Certificate))
 }
 
-// Verdict is what the Proof of a settled atomic escrow proves.
-func (e *Escrow) Verdict() Verdict {
-	v := Verdict{Payment: e.Terms.ID(), Execute: e.State == Executed}
-	if e.Signature != nil {
-		v.Signature = *e.Signature
-	}
-	return v
-}
+// Verdict is what the Certificate of a settled atomic escrow proves.
+func (e *Escrow) Verdict() Verdict { return Verdict{e.Terms.ID(), e.State == Executed} }
 
 // A Route is what an escrow tells its payee, and the payees after it.
 type Route struct {

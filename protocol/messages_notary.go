@@ -15,6 +15,8 @@ func init() {
 	wire.Register[Ask](46)
 	wire.Register[Verdicts](47)
 	wire.Register[Arrivals](48)
+	wire.Register[Votes](70)
+	wire.Register[Leaves](71)
 }
 
 // WatchCharters asks a notary for Charters, now and at every change.
@@ -39,17 +41,54 @@ type Found struct{ Committee Committee }
 
 func (m *Found) Code(c *wire.Coder) { c.Fields(&m.Committee) }
 
-// Submit is the receiver's answer to an atomic payment, sent to every member.
+// MaxAnswers bounds the responses in one Submit, and MaxAnswerPath is the longest path in a tree of so many.
+const (
+	MaxAnswerPath = 8
+	MaxAnswers    = 1 << MaxAnswerPath
+)
+
+// Submit is a batch of a receiver's answers to atomic payments. The same one goes to every member.
 type Submit struct {
-	Terms     Terms
-	Accept    bool
-	Signature Signature // Of the payment's Acceptance, or else of its Decline.
-	// Ledgers says where to push the verdict. It only saves time: a ledger
+	Committee CommitteeID
+	Responses []Response
+	Signature Signature // Of the Answers of its tree's root.
+	Fast      bool      // Members should vote for the root, and not wait for the log.
+	Carrier   int       // The member who sends the ledgers their Leaves, and the log the seal.
+}
+
+func (m *Submit) Code(c *wire.Coder) {
+	c.Fields(&m.Committee, wire.List(&m.Responses), &m.Signature, &m.Fast, &m.Carrier)
+}
+
+// Verdicts lists what the responses ask for.
+func (m *Submit) Verdicts() []Verdict {
+	verdicts := make([]Verdict, len(m.Responses))
+	for i := range m.Responses {
+		verdicts[i] = Verdict{m.Responses[i].Terms.ID(), m.Responses[i].Accept}
+	}
+	return verdicts
+}
+
+// Submit signs one response or more, all under one committee, as a batch.
+func (k PrivateKey) Submit(responses ...Response) *Submit {
+	m := &Submit{Committee: responses[0].Terms.Committee, Responses: responses}
+	m.Signature = k.Sign(Answers(NewTree(m.Verdicts()).Root()))
+	return m
+}
+
+// A Response is the receiver's answer to one payment.
+type Response struct {
+	Terms    Terms
+	Accept   bool
+	Consents []Consent // In the order of the route. An acceptance needs all that the terms require.
+	// Ledgers says where to send the votes. It only saves time: a ledger
 	// left out asks when the deadline passes.
 	Ledgers []string
 }
 
-func (m *Submit) Code(c *wire.Coder) { c.Fields(&m.Terms, &m.Accept, &m.Signature, &m.Ledgers) }
+func (m *Response) Code(c *wire.Coder) {
+	c.Fields(&m.Terms, &m.Accept, wire.List(&m.Consents), &m.Ledgers)
+}
 
 // WatchVerdicts tells a notary that this replica now leads its ledger, and is
 // the one to push that ledger's verdicts to.
@@ -87,15 +126,83 @@ func (m *Ask) Code(c *wire.Coder) { c.Fields(wire.List(&m.Payments), &m.Bulk) }
 // ledger's leader, bare or as a Request.
 type Verdicts struct {
 	Seal   Seal
-	Proven []Proven
+	Leaves []Leaf
 }
 
-func (m *Verdicts) Code(c *wire.Coder) { c.Fields(&m.Seal, wire.List(&m.Proven)) }
+func (m *Verdicts) Code(c *wire.Coder) { c.Fields(&m.Seal, wire.List(&m.Leaves)) }
 
-// Proven is a verdict with its path to a seal's root.
-type Proven struct {
-	Verdict Verdict
-	Path    []Hash
+// A Leaf is a verdict with its path to a root.
+type Leaf struct {
+	Payment    PaymentID
+	Execute    bool
+	Path       []Hash
+	Acceptance *Proof // The receiver's, if it executes. No vote covers it, so a ledger checks it.
 }
 
-func (m *Proven) Code(c *wire.Coder) { c.Fields(&m.Verdict, wire.List(&m.Path)) }
+func (m *Leaf) Code(c *wire.Coder) {
+	c.Fields(&m.Payment, &m.Execute, wire.List(&m.Path), wire.Optional(&m.Acceptance))
+}
+
+// Verdict is what the leaf says.
+func (m *Leaf) Verdict() Verdict { return Verdict{m.Payment, m.Execute} }
+
+// Root returns where the leaf's path leads, unless that is too long.
+func (m *Leaf) Root() (root Hash, ok bool) { return Fold(m.Verdict().Leaf(), m.Path) }
+
+// MaxRoots bounds the batches that a member votes for with one signature.
+const (
+	roundDepth = 6
+	MaxRoots   = 1 << roundDepth
+)
+
+// Votes is one member's signature towards some seals: those of a round's batches, or that of one page.
+type Votes struct {
+	Committee CommitteeID
+	Fast      bool
+	Epoch     Hash
+	Height    uint64
+	Roots     []Hash
+	Member    int
+	Signature Signature
+	// Payments are those under the roots that concern the ledger which it is sent to. So that
+	// ledger knows what to Ask for, should a faulty member keep a vote or a leaf from it.
+	Payments []PaymentID
+}
+
+func (m *Votes) Code(c *wire.Coder) {
+	c.Fields(&m.Committee, &m.Fast, &m.Epoch, &m.Height, wire.List(&m.Roots), &m.Member, &m.Signature, wire.List(&m.Payments))
+}
+
+// Seal returns what the votes are towards, with none in it yet.
+func (m *Votes) Seal() Seal {
+	return Seal{Committee: m.Committee, Fast: m.Fast, Epoch: m.Epoch, Height: m.Height}
+}
+
+// Valid reports whether the votes have the form of either kind.
+func (m *Votes) Valid() bool {
+	if m.Fast {
+		return m.Height == 0 && 0 < len(m.Roots) && len(m.Roots) <= MaxRoots
+	}
+	return m.Epoch == Hash{} && len(m.Roots) == 1
+}
+
+// Tree returns the one whose root is signed. The vote for each of Roots has the path from that place.
+func (m *Votes) Tree() Tree {
+	if !m.Fast {
+		return TreeOf(m.Roots)
+	}
+	leaves := make([]Hash, len(m.Roots))
+	for i, root := range m.Roots {
+		leaves[i] = BatchLeaf(root)
+	}
+	return TreeOf(leaves)
+}
+
+// Leaves are the verdicts under one root that concern a ledger. With enough Votes they make certificates.
+type Leaves struct {
+	Committee CommitteeID
+	Root      Hash
+	Leaves    []Leaf
+}
+
+func (m *Leaves) Code(c *wire.Coder) { c.Fields(&m.Committee, &m.Root, wire.List(&m.Leaves)) }

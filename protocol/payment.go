@@ -68,12 +68,6 @@ func (t *Terms) Valid() bool {
 		(t.Mode == Atomic || !t.NeedsConsents()) && 0 < t.Deadline && t.Deadline <= maxInstant
 }
 
-// Acceptance is what a receiver signs to take the payment.
-func (id PaymentID) Acceptance() Hash { return Digest("accept", &id) }
-
-// Decline is what a receiver signs to send the payment back.
-func (id PaymentID) Decline() Hash { return Digest("decline", &id) }
-
 // MaxMemo bounds a payment's memo, in bytes.
 const MaxMemo = 256
 
@@ -96,11 +90,11 @@ func (d *Details) Digest() Hash { return Digest("details", d) }
 
 // A Receipt proves to anyone that a payment was made.
 type Receipt struct {
-	Terms     Terms     `json:"terms"`
-	Details   Details   `json:"details"`
-	Signature Signature `json:"signature"`
-	Grant     Grant     `json:"grant"` // Of the receiver's key.
-	// In atomic mode a bare signature may have come too late, so the receipt
+	Terms      Terms   `json:"terms"`
+	Details    Details `json:"details"`
+	Acceptance Proof   `json:"acceptance"`
+	Grant      Grant   `json:"grant"` // Of the receiver's key.
+	// In atomic mode a bare acceptance may have come too late, so the receipt
 	// includes the verdict.
 	Committee   *Committee   `json:"committee,omitempty"`
 	Grants      []Grant      `json:"grants,omitempty"` // Of its members' keys, from its charter.
@@ -116,7 +110,7 @@ func (r *Receipt) Verify(receiver PublicKey, trust Trust) Refusal {
 		return BadTerms
 	case !r.Grant.Gives(receiver, r.Terms.Receiver, r.Terms.Deadline) || !receiver.Signed(r.Grant.Statement(), r.Grant.Signature):
 		return WrongReceiver
-	case !r.Terms.Receiver.Signed(id.Acceptance(), r.Signature):
+	case !r.Terms.Accepted(&r.Acceptance):
 		return BadSignature
 	case r.Terms.Mode == Universal:
 		return OK
@@ -124,7 +118,7 @@ func (r *Receipt) Verify(receiver PublicKey, trust Trust) Refusal {
 		return BadCertificate
 	case !trust.Accepts(r.Committee) || !r.Committee.Granted(r.Grants, r.Terms.Deadline):
 		return UntrustedCommittee
-	case !r.Certificate.Proves(Verdict{Payment: id, Execute: true, Signature: r.Signature}, r.Committee):
+	case !r.Certificate.Proves(Verdict{Payment: id, Execute: true}, r.Committee):
 		return BadCertificate
 	}
 	return OK

@@ -43,24 +43,29 @@ func newBench(first, size int) *bench {
 
 func (b *bench) votes(h Hash, n int) (votes []Vote) {
 	for i, key := range b.keys[:n] {
-		votes = append(votes, Vote{i, key.Sign(h)})
+		votes = append(votes, Vote{Member: i, Signature: key.Sign(h)})
 	}
 	return votes
 }
 
-func (b *bench) certify(v Verdict, unanimous bool, signers int) *Certificate {
+func (b *bench) certify(v Verdict, fast bool, signers int) *Certificate {
 	tree := NewTree([]Verdict{{Payment: PaymentID{1}}, v, {Payment: PaymentID{2}}})
-	seal := Seal{Committee: b.ID(), Unanimous: unanimous, Height: 9, Root: tree.Root()}
-	seal.Votes = b.votes(seal.Statement(), signers)
+	seal := Seal{Committee: b.ID(), Height: 9}
+	seal.Votes = b.votes(seal.Statement(tree.Root()), signers)
+	for i := 0; fast && i < signers; i++ { // Each member's round has other batches.
+		seal.Fast, seal.Height, seal.Epoch = true, 0, Hash{9}
+		round := (&Votes{Fast: true, Roots: append(make([]Hash, i), tree.Root())}).Tree()
+		seal.Votes[i] = Vote{i, round.Path(i), b.keys[i].Sign(seal.Statement(round.Root()))}
+	}
 	return &Certificate{seal, tree.Path(1)}
 }
 
 func (b *bench) receipt(receiver PrivateKey) (*Receipt, Verdict) {
 	r := &Receipt{Details: Details{Sender: Address{"A", "1"}, Receiver: Address{"B", "2"}, Amount: 1250}}
 	r.Terms = Terms{Mode: Atomic, Committee: b.ID(), Deadline: 1e15, Receiver: receiver.Public(), Details: r.Details.Digest()}
-	r.Signature = receiver.Sign(r.Terms.ID().Acceptance())
+	r.Acceptance = receiver.SignAll(answersTag, []Hash{Verdict{r.Terms.ID(), true}.Leaf(), Verdict{}.Leaf()})[0]
 	r.Grant, r.Grants = grantOf(receiver, r.Terms.Deadline), slices.Clone(b.grants)
-	verdict := Verdict{r.Terms.ID(), true, r.Signature}
+	verdict := Verdict{r.Terms.ID(), true}
 	r.Committee, r.Certificate = &b.Committee, b.certify(verdict, false, b.Quorum())
 	return r, verdict
 }
@@ -74,7 +79,7 @@ func TestReceipts(t *testing.T) {
 		want   Refusal
 	}{
 		{"genuine", func(*Receipt, Verdict) {}, OK},
-		{"unanimous", func(r *Receipt, v Verdict) { r.Certificate = ours.certify(v, true, 4) }, OK},
+		{"fast", func(r *Receipt, v Verdict) { r.Certificate = ours.certify(v, true, 4) }, OK},
 		{"another amount", func(r *Receipt, _ Verdict) { r.Details.Amount++ }, BadTerms},
 		{"another deadline", func(r *Receipt, _ Verdict) { r.Terms.Deadline-- }, BadSignature},
 		{"another receiver", func(r *Receipt, _ Verdict) { forged, _ := ours.receipt(testKey(99)); *r = *forged }, WrongReceiver},
@@ -87,14 +92,25 @@ func TestReceipts(t *testing.T) {
 		}, WrongReceiver},
 		{"a notary's key that is not granted", func(r *Receipt, _ Verdict) { r.Grants[0].Signature = Signature{} }, UntrustedCommittee},
 		{"a notary's grant that had run out", func(r *Receipt, _ Verdict) { r.Grants[0] = grantOf(ours.keys[0], 1) }, UntrustedCommittee},
-		{"a decline for a signature", func(r *Receipt, v Verdict) { r.Signature = receiver.Sign(v.Payment.Decline()) }, BadSignature},
+		{"a decline for a signature", func(r *Receipt, v Verdict) {
+			r.Acceptance = Proof{Signature: receiver.Sign(Answers(Verdict{Payment: v.Payment}.Leaf()))}
+		}, BadSignature},
 		{"a bare signature", func(r *Receipt, _ Verdict) { r.Certificate = nil }, BadCertificate},
 		{"2f signers", func(r *Receipt, v Verdict) { r.Certificate = ours.certify(v, false, 2) }, BadCertificate},
-		{"unanimous but for one", func(r *Receipt, v Verdict) { r.Certificate = ours.certify(v, true, 3) }, BadCertificate},
+		{"fast but for one", func(r *Receipt, v Verdict) { r.Certificate = ours.certify(v, true, 3) }, BadCertificate},
 		{"observations passed off as the log's word", func(r *Receipt, v Verdict) {
 			r.Certificate = ours.certify(v, true, 3)
-			r.Certificate.Seal.Unanimous = false
+			r.Certificate.Seal.Fast, r.Certificate.Seal.Epoch = false, Hash{}
 		}, BadCertificate},
+		{"another epoch", func(r *Receipt, v Verdict) {
+			r.Certificate = ours.certify(v, true, 4)
+			r.Certificate.Seal.Epoch[0]++
+		}, BadCertificate},
+		{"an epoch that nobody signed", func(r *Receipt, _ Verdict) { r.Certificate.Seal.Epoch[0]++ }, BadCertificate},
+		{"a universal acceptance in a batch", func(r *Receipt, _ Verdict) {
+			r.Terms.Mode, r.Terms.Committee = Universal, CommitteeID{}
+			r.Acceptance = receiver.SignAll(answersTag, []Hash{Verdict{r.Terms.ID(), true}.Leaf(), Verdict{}.Leaf()})[0]
+		}, BadSignature},
 		{"one signer three times", func(r *Receipt, _ Verdict) {
 			r.Certificate.Seal.Votes = slices.Repeat(r.Certificate.Seal.Votes[:1], 3)
 		}, BadCertificate},
@@ -154,9 +170,10 @@ func TestEveryLeafHasAPath(t *testing.T) {
 	for n := range 20 {
 		verdicts = append(verdicts, Verdict{Payment: PaymentID{byte(n)}})
 		tree := NewTree(verdicts)
-		seal := Seal{Root: tree.Root()}
 		for i, v := range verdicts {
-			if !seal.Covers(v, tree.Path(i)) || seal.Covers(Verdict{Payment: v.Payment, Execute: true}, tree.Path(i)) {
+			root, _ := Fold(v.Leaf(), tree.Path(i))
+			other, _ := Fold(Verdict{v.Payment, true}.Leaf(), tree.Path(i))
+			if root != tree.Root() || other == root {
 				t.Errorf("leaf %d of %d", i, n+1)
 			}
 		}
@@ -227,9 +244,9 @@ func FuzzMessages(f *testing.F) {
 	r, verdict := b.receipt(testKey(0))
 	for _, m := range []wire.Value{
 		&Request{1, &Prepare{Terms: r.Terms, Route: Route{"w", [][]byte{make([]byte, 40)}}}},
-		&Escrow{Prepare: Prepare{Terms: r.Terms, Route: Route{"w", [][]byte{make([]byte, 40)}}}, Proof: r.Certificate},
+		&Escrow{Prepare: Prepare{Terms: r.Terms, Route: Route{"w", [][]byte{make([]byte, 40)}}}, Certificate: r.Certificate},
 		&Charter{Committee: b.Committee, Founders: b.votes(b.ID().Founding(), 4)},
-		&Verdicts{r.Certificate.Seal, []Proven{{verdict, r.Certificate.Path}}},
+		&Verdicts{r.Certificate.Seal, []Leaf{{verdict.Payment, true, r.Certificate.Path, &r.Acceptance}}},
 		&Listing{Pairs: make([]Pair, 2)}, &Changes{Escrows: make([]Escrow, 1)}, &Withdraw{}, &Propose{},
 	} {
 		f.Add(wire.EncodeMessage(m))
@@ -249,9 +266,9 @@ func FuzzMessages(f *testing.F) {
 		case *Escrow:
 			postbox.Open(b.Members[0].Key, m, new(Leg))
 		case *Verdicts:
-			for _, p := range m.Proven {
-				if (&Certificate{m.Seal, p.Path}).Proves(p.Verdict, &b.Committee) && p.Verdict.Payment == verdict.Payment && p.Verdict != verdict {
-					t.Errorf("forged %+v", p.Verdict)
+			for _, p := range m.Leaves {
+				if (&Certificate{m.Seal, p.Path}).Proves(p.Verdict(), &b.Committee) && p.Payment == verdict.Payment && p.Verdict() != verdict {
+					t.Errorf("forged %+v", p.Verdict())
 				}
 			}
 		}

@@ -1,56 +1,122 @@
 package protocol
 
-import "example.com/relay/protocol/wire"
+import (
+	"slices"
 
-// A Verdict is a committee's one decision on a payment: execute or abort.
+	"example.com/relay/protocol/wire"
+)
+
+// A Verdict is a committee's one decision on a payment: execute or abort. It is also what a receiver asks for.
 type Verdict struct {
-	Payment   PaymentID
-	Execute   bool
-	Signature Signature // The receiver's, in an execute verdict.
+	Payment PaymentID
+	Execute bool
 }
 
-func (v *Verdict) Code(c *wire.Coder) {
-	c.Fields(&v.Payment, &v.Execute)
-	if v.Execute {
-		c.Fields(&v.Signature)
-	}
-}
+func (v *Verdict) Code(c *wire.Coder) { c.Fields(&v.Payment, &v.Execute) }
 
 // Leaf is the verdict's place in a Merkle tree.
-func (v *Verdict) Leaf() Hash { return Digest("verdict", v) }
+func (v Verdict) Leaf() Hash { return Digest("verdict", &v.Payment, &v.Execute) }
 
-// A Seal is a committee's signatures on the Merkle root of a batch of verdicts.
+// NewTree builds the tree of some verdicts, followed by any other leaves. It needs one leaf at least.
+func NewTree(verdicts []Verdict, others ...Hash) Tree {
+	leaves := make([]Hash, len(verdicts), len(verdicts)+len(others))
+	for i := range verdicts {
+		leaves[i] = verdicts[i].Leaf()
+	}
+	return TreeOf(append(leaves, others...))
+}
+
+const answersTag = "answers"
+
+// Answers is what a receiver's wallet signs of a batch of its answers, given the root of their verdicts.
+func Answers(root Hash) Hash { return Digest(answersTag, &root) }
+
+// Answered returns the signature that makes a proof the receiver's request for this verdict, unless its path is too long.
+func (v Verdict) Answered(receiver PublicKey, proof *Proof) (check Check, ok bool) {
+	return proof.Check(receiver, answersTag, v.Leaf())
+}
+
+// Acceptance is what a receiver signs to take one payment alone. A universal payment is always
+// signed so: in a batch, the path of one payment would give away the acceptance of its neighbour.
+func (id PaymentID) Acceptance() Hash { return Answers(Verdict{id, true}.Leaf()) }
+
+// Accepted reports whether a proof is the receiver's acceptance of these terms.
+func (t *Terms) Accepted(proof *Proof) bool {
+	c, ok := Verdict{t.ID(), true}.Answered(t.Receiver, proof)
+	return ok && (t.Mode == Atomic || len(proof.Path) == 0) && c.Key.Signed(c.Hash, c.Signature)
+}
+
+// A Seal is a committee's votes for the Merkle root of some verdicts. The root is not in it: a verifier computes that.
 type Seal struct {
 	Committee CommitteeID `json:"committee"`
-	// An ordinary seal is a quorum's word that the log decided these verdicts
-	// at Height. A unanimous one is every member's word that it has observed
-	// them for good, which leaves the log no other way to decide.
-	Unanimous bool   `json:"unanimous,omitempty"`
-	Height    uint64 `json:"height"`
-	Root      Hash   `json:"root"`
-	Votes     []Vote `json:"votes"`
+	// An ordinary seal is a quorum's word that the log decided these verdicts at Height. A fast one is every
+	// member's word, in one Epoch, that it has observed them for good, which leaves the log no other way to decide.
+	Fast   bool   `json:"fast,omitempty"`
+	Epoch  Hash   `json:"epoch,omitzero"`
+	Height uint64 `json:"height,omitempty"`
+	Votes  []Vote `json:"votes"`
 }
 
 func (s *Seal) Code(c *wire.Coder) {
-	c.Fields(&s.Committee, &s.Unanimous, &s.Height, &s.Root, wire.List(&s.Votes))
+	c.Fields(&s.Committee, &s.Fast, &s.Epoch, &s.Height, wire.List(&s.Votes))
 }
 
-// Statement is what each member signs.
-func (s *Seal) Statement() Hash {
-	return Digest("seal", &s.Committee, &s.Unanimous, &s.Height, &s.Root)
+// BatchLeaf is a batch's place in the tree that a member signs for one round.
+func BatchLeaf(root Hash) Hash { return Digest("batch", &root) }
+
+// Statement is what a member signs: of a page's root, or in a fast seal of the root of its round.
+func (s *Seal) Statement(root Hash) Hash {
+	if s.Fast {
+		return Digest("observed", &s.Committee, &s.Epoch, &root)
+	}
+	return Digest("decided", &s.Committee, &s.Height, &root)
 }
 
-// Digest names a seal that has been checked. It covers the votes too, since the
-// same root may come again with forged ones.
+// Digest names a seal, with its votes.
 func (s *Seal) Digest() Hash { return Digest("whole seal", s) }
 
-// Genuine reports whether enough members of this very committee signed.
-func (s *Seal) Genuine(c *Committee) bool {
-	need := c.Quorum()
-	if s.Unanimous {
-		need = len(c.Members)
+// Need is how many votes a seal of this kind has at least.
+func (s *Seal) Need(c *Committee) int {
+	if s.Fast {
+		return len(c.Members)
 	}
-	return s.Committee == c.ID() && c.Signed(s.Statement(), s.Votes, need)
+	return c.Quorum()
+}
+
+// Checks returns the signatures that make this the committee's seal on a root, unless no signatures could.
+func (s *Seal) Checks(root Hash, c *Committee) (checks []Check, ok bool) {
+	switch {
+	case !c.Valid() || s.Committee != c.ID() || len(s.Votes) < s.Need(c):
+		return nil, false
+	case s.Fast && s.Height != 0, !s.Fast && s.Epoch != Hash{}:
+		return nil, false // Nobody signs these, so anyone could change them.
+	}
+	if s.Fast {
+		root = BatchLeaf(root)
+	}
+	last := -1
+	for _, v := range s.Votes {
+		signed, ok := Fold(root, v.Path)
+		if !ok || v.Member <= last || v.Member >= len(c.Members) || len(v.Path) > s.longestPath() {
+			return nil, false
+		}
+		checks, last = append(checks, Check{c.Members[v.Member].Key, s.Statement(signed), v.Signature}), v.Member
+	}
+	return checks, true
+}
+
+// longestPath keeps a faulty member from padding the seals that others must store.
+func (s *Seal) longestPath() int {
+	if s.Fast {
+		return roundDepth
+	}
+	return 0
+}
+
+// Genuine reports whether enough members of this very committee voted for a root.
+func (s *Seal) Genuine(root Hash, c *Committee) bool {
+	checks, ok := s.Checks(root, c)
+	return ok && !slices.Contains(VerifyEach(checks), false)
 }
 
 // A Certificate proves one verdict.
@@ -63,20 +129,6 @@ func (c *Certificate) Code(w *wire.Coder) { w.Fields(&c.Seal, wire.List(&c.Path)
 
 // Proves reports whether the committee reached the verdict.
 func (c *Certificate) Proves(v Verdict, by *Committee) bool {
-	return c.Seal.Covers(v, c.Path) && c.Seal.Genuine(by)
-}
-
-// Covers reports whether a path leads from the verdict to the seal's root.
-func (s *Seal) Covers(v Verdict, path []Hash) bool {
-	root, ok := Fold(v.Leaf(), path)
-	return ok && root == s.Root
-}
-
-// NewTree builds the tree of some verdicts, followed by any other leaves. It needs one leaf at least.
-func NewTree(verdicts []Verdict, others ...Hash) Tree {
-	leaves := make([]Hash, len(verdicts), len(verdicts)+len(others))
-	for i := range verdicts {
-		leaves[i] = verdicts[i].Leaf()
-	}
-	return TreeOf(append(leaves, others...))
+	root, ok := Fold(v.Leaf(), c.Path)
+	return ok && c.Seal.Genuine(root, by)
 }

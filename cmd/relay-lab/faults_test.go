@@ -147,11 +147,11 @@ func TestPromisesHoldAmongCheats(test *testing.T) {
 	}
 }
 
-// The first member of a committee is its collector, and it is that which the selector finds once payments have begun.
-func TestPromisesHoldWithACheatingCollector(test *testing.T) {
+// Every member has its turns as the carrier. The selector finds the first, once payments have begun.
+func TestPromisesHoldWithACheatingCarrier(test *testing.T) {
 	newTerminal(test).inject(16, 10_000, []trial{
 		{`{"at_ms": 4000, "do": "misbehave", "target": ["notaries/leader"], "how": ["silent", "lie", "equivocate", "censor"]}`,
-			"batches_made_up batches_split batches_refused seals_withheld seals_leaked consensus_messages_withheld votes_made_up votes_equivocated blocks_censored"},
+			"votes_withheld votes_spoiled votes_leaked consensus_messages_withheld votes_made_up votes_equivocated blocks_censored"},
 	}, "atomic")
 }
 

@@ -90,7 +90,7 @@ func (c *Connector) paid(a *account, e *protocol.Escrow) {
 		return
 	}
 	if f != nil && claimable(e) {
-		f.from.claimsFor(&a.venue).check(f, *e.Signature)
+		f.from.claimsFor(&a.venue).check(f, e.Acceptance.Signature)
 	}
 	c.venues.claim(&a.venue, e) // A claim rests on no letter.
 }

@@ -60,7 +60,7 @@ func (v *venue) claimsFor(paidOn *venue) *claims {
 func (v *venue) claim(paidOn *venue, out *protocol.Escrow, spare time.Duration, done func(*protocol.Reply)) {
 	if q := v.claimsFor(paidOn); q.waiting < maxClaims && !q.forged {
 		q.waiting++
-		q.due.Add(max(out.Expiry.Add(spare), 1), &claim{protocol.Claim{Escrow: protocol.EscrowID(out.Key), Signature: *out.Signature}, done})
+		q.due.Add(max(out.Expiry.Add(spare), 1), &claim{protocol.Claim{Escrow: protocol.EscrowID(out.Key), Signature: out.Acceptance.Signature}, done})
 	}
 }
 

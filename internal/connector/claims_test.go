@@ -17,7 +17,7 @@ func executed(n int, expiry protocol.Instant) protocol.Escrow {
 	slot := protocol.Slot{Payer: "C", Key: protocol.Hash{byte(n), byte(n >> 8), byte(n >> 16)}}
 	return protocol.Escrow{
 		ID: slot.On("B"), Prepare: protocol.Prepare{Slot: slot, Terms: protocol.Terms{Mode: protocol.Universal}, Expiry: expiry},
-		State: protocol.Executed, Signature: new(protocol.Signature),
+		State: protocol.Executed, Acceptance: new(protocol.Proof),
 	}
 }
 

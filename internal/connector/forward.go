@@ -291,7 +291,7 @@ func (c *Connector) outgoingChanged(f *forward, e *protocol.Escrow) {
 		if !f.from.swamped(f.place.Party) {
 			f.from.ledger.DoFor(c.now, f.place.Party, &protocol.HandBack{Escrow: f.in.ID}, nil)
 		}
-	case e.Signature != nil:
+	case e.Acceptance != nil:
 		c.claim(f, &f.to.venue, e)
 	}
 }

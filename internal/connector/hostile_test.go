@@ -33,7 +33,7 @@ func TestAnEscrowThatWeCanNoLongerReadIsStillClaimed(t *testing.T) {
 		if find := asked[*protocol.Find](d); find != nil {
 			d.step("B/0", &protocol.Reply{Tag: find.Tag, Body: &out})
 		}
-		out.Signature = new(protocol.Signature)
+		out.Acceptance = new(protocol.Proof)
 		if d.execute(out); asked[*protocol.HandBack](d) != nil || asked[*protocol.Claim](d) == nil {
 			t.Errorf("from %s: we paid out, and will not be paid", origin)
 		}
@@ -147,7 +147,7 @@ func TestALiarsClaimsDelayNoOthers(t *testing.T) {
 	d := newDesk(t, vfs.NewMem())
 	d.withLiar()
 	honest := d.fund(d.propose(1, 102, 100, protocol.OK))
-	honest.Signature, d.requests = new(protocol.Signature), nil
+	honest.Acceptance, d.requests = new(protocol.Proof), nil
 	d.show("X", slices.Repeat([]protocol.Escrow{executed(1, 1)}, 2*maxClaiming)...)
 	forgeries := d.requests
 	d.requests = nil
@@ -169,7 +169,7 @@ func TestALiarCannotWasteAnEscrowsReservedClaim(t *testing.T) {
 	d.withLiar()
 	honest := d.fund(d.propose(1, 102, 100, protocol.OK))
 	forged := executed(1, 1)
-	forged.Key, forged.Signature = honest.Key, &protocol.Signature{63: 1}
+	forged.Key, forged.Acceptance = honest.Key, &protocol.Proof{Signature: protocol.Signature{63: 1}}
 	d.show("X", forged)
 	if n := d.accounts["A"].claimsFor(&d.accounts["X"].venue).sent; n > 0 {
 		t.Error("it claims with a signature that it could have seen was false")
@@ -198,7 +198,7 @@ func TestALiarCannotHaveAnHonestLedgerTakenForAForger(t *testing.T) {
 		d.step("X/0", &protocol.Reply{Tag: r.Tag, Refusal: protocol.BadSignature})
 	}
 	out := d.fund(d.propose(1, 102, 100, protocol.OK))
-	out.Signature, d.requests = new(protocol.Signature), nil
+	out.Acceptance, d.requests = new(protocol.Proof), nil
 	if d.execute(out); !claimed(d, out) {
 		t.Error("it no longer claims on A for what it paid on B")
 	}

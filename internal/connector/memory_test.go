@@ -76,7 +76,7 @@ func TestALiarCannotExhaustOurMemory(t *testing.T) {
 			x.levelsOff(t, attack.enough)
 
 			out := d.fund(d.propose(1, 102, 100, protocol.OK))
-			out.Signature = new(protocol.Signature)
+			out.Acceptance = new(protocol.Proof)
 			if d.execute(out); !claimed(d, out) {
 				t.Error("it no longer claims between the other two")
 			}

@@ -140,7 +140,7 @@ func TestAForwardedEscrowIsClaimedWhateverChangedMeanwhile(t *testing.T) {
 					change(w)
 
 					executed := out
-					executed.State, executed.Signature = protocol.Executed, new(protocol.Signature)
+					executed.State, executed.Acceptance = protocol.Executed, new(protocol.Proof)
 					if whileDown {
 						out = executed
 					}

@@ -131,7 +131,7 @@ func (vs *venues) ready(now *protocol.Instant, listing *protocol.Listing, out *n
 
 // claimable reports whether an outgoing escrow has executed, and no verdict will pay us for it.
 func claimable(out *protocol.Escrow) bool {
-	return out != nil && out.State == protocol.Executed && out.Signature != nil && out.Terms.Mode != protocol.Atomic
+	return out != nil && out.State == protocol.Executed && out.Acceptance != nil && out.Terms.Mode != protocol.Atomic
 }
 
 // recall returns the ledgers that earlier runs used, and has ours saved from now on.

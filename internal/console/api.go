@@ -79,7 +79,7 @@ func (c *Console) trace(w *client.Client, ctx context.Context, sender, key strin
 		return t, err
 	}
 	t.Committee = names(c.directory, r.Committee.Identities())
-	verdict := protocol.Verdict{Payment: r.Terms.ID(), Execute: true, Signature: r.Signature}
+	verdict := protocol.Verdict{Payment: r.Terms.ID(), Execute: true}
 	if verdict.Payment.String() == t.ID && r.Certificate.Proves(verdict, r.Committee) {
 		for _, vote := range r.Certificate.Seal.Votes {
 			t.Signers = append(t.Signers, t.Committee[vote.Member])

@@ -236,8 +236,8 @@ func TestSignersAreNamedOnlyIfTheySigned(t *testing.T) {
 	r.Terms = protocol.Terms{Mode: protocol.Atomic, Committee: r.Committee.ID()}
 	r.Details = protocol.Details{Sender: protocol.Address{Ledger: "kenya", Account: "1"}, Receiver: protocol.Address{Ledger: "japan", Account: "2"}}
 	verdict := protocol.Verdict{Payment: r.Terms.ID(), Execute: true}
-	r.Certificate = &protocol.Certificate{Seal: protocol.Seal{Committee: r.Committee.ID(), Root: verdict.Leaf()}}
-	for signature, want := range map[protocol.Signature]bool{notary.Sign(r.Certificate.Seal.Statement()): true, {}: false} {
+	r.Certificate = &protocol.Certificate{Seal: protocol.Seal{Committee: r.Committee.ID()}}
+	for signature, want := range map[protocol.Signature]bool{notary.Sign(r.Certificate.Seal.Statement(verdict.Leaf())): true, {}: false} {
 		r.Certificate.Seal.Votes = []protocol.Vote{{Signature: signature}}
 		receipt, _ := json.Marshal(&r)
 		c.standIn(t, "kenya/wallet", saying(client.Payment{ID: r.Terms.ID().String(), Receipt: receipt}))

@@ -17,9 +17,9 @@ func TestNoCommitteeExecutesWithoutTheReceiver(t *testing.T) {
 			wallet.ok(ours.charter(c.now.Add(time.Hour)))
 			honest := escrow(protocol.Atomic, slot("1", "honest"), "carol", deadline)
 			stolen := escrow(protocol.Atomic, slot("1", "stolen"), "carol", deadline)
-			m := ours.seal([]protocol.Verdict{
-				{Payment: stolen.Terms.ID(), Execute: true, Signature: accept(honest.Terms)},
-				{Payment: honest.Terms.ID(), Execute: true, Signature: accept(honest.Terms)},
+			m := ours.seal([]protocol.Leaf{
+				{Payment: stolen.Terms.ID(), Execute: true, Acceptance: &protocol.Proof{Signature: accept(honest.Terms)}},
+				{Payment: honest.Terms.ID(), Execute: true, Acceptance: &protocol.Proof{Signature: accept(honest.Terms)}},
 			})
 			wallet.ok(honest)
 			switch way {

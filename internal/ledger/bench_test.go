@@ -30,7 +30,7 @@ func BenchmarkEscrow(b *testing.B) {
 		m.client.Watch(protocol.Watch{Proofs: m == wallet}, func(*protocol.Changes) {})
 	}
 	letters := [][]byte{make([]byte, 70), make([]byte, 70), make([]byte, 200)}
-	var undecided []protocol.Verdict
+	var undecided []protocol.Leaf
 	b.ReportAllocs()
 	for i := 0; b.Loop(); i++ {
 		m, payer, payee := carol, "carol", fmt.Sprint(c.random.IntN(80_000))
@@ -40,7 +40,7 @@ func BenchmarkEscrow(b *testing.B) {
 		p := escrow(protocol.Atomic, slot(payer, i), payee, c.now.Add(time.Minute))
 		p.Route.Letters = letters
 		m.client.Do(c.now, p, nil)
-		undecided = append(undecided, protocol.Verdict{Payment: p.Terms.ID(), Execute: true, Signature: accept(p.Terms)})
+		undecided = append(undecided, protocol.Leaf{Payment: p.Terms.ID(), Execute: true, Acceptance: &protocol.Proof{Signature: accept(p.Terms)}})
 		if len(undecided) == batch {
 			wallet.flush()
 			carol.flush()

@@ -113,7 +113,7 @@ func (l *leader) showChanges(first *stream, work *int) {
 				s.sharing, s.cursor = false, max(s.cursor, through)
 			default:
 				if p.payer && s.Proofs {
-					r.Proof = l.store.Proof(r)
+					r.Certificate = l.store.Certificate(r)
 				}
 				l.offer(c, p, &r.Escrow)
 			}

@@ -186,11 +186,11 @@ func (l *leader) appraise(m *command) (account string, work int) {
 	case *protocol.Charter:
 		return "", checkCost * (len(body.Grants) + len(body.Founders) + len(body.Renewers))
 	case *protocol.Verdicts:
-		for _, p := range body.Proven {
-			work += l.book.Awaiting(p.Verdict.Payment)
+		for _, p := range body.Leaves {
+			work += l.book.Awaiting(p.Payment)
 		}
 		if !m.bare {
-			work += checkCost * (len(body.Seal.Votes) + len(body.Proven))
+			work += checkCost * (len(body.Seal.Votes) + len(body.Leaves))
 		}
 	}
 	return "", work
@@ -249,10 +249,10 @@ func (l *leader) finish(m *command, result book.Result) {
 		l.forged(m.caller, sealForgery)
 	}
 	if v, ok := m.Body.(*protocol.Verdicts); ok && m.bare {
-		l.verdicts.release(v)
+		l.certificates.release(v)
 	}
 	if _, bar := m.Body.(*protocol.Bar); bar && result.Refusal == protocol.OK {
-		l.verdicts.arrivals++ // The wallet will decline it, and any other wallet can make it do so.
+		l.certificates.arrivals++ // The wallet will decline it, and any other wallet can make it do so.
 	}
 	if m.bare {
 		return
@@ -308,7 +308,7 @@ func (l *leader) verifyClaims(commands []*command) (forged map[*command]bool) {
 		if claim, ok := m.Body.(*protocol.Claim); ok && (m.reserved || !l.forging(m.caller)) {
 			switch e := l.book.Escrow(claim.Escrow, false); {
 			case e == nil || e.Terms.Mode != protocol.Universal:
-			case e.Signature != nil && *e.Signature == claim.Signature:
+			case e.Acceptance != nil && e.Terms.Mode == protocol.Universal && e.Acceptance.Signature == claim.Signature:
 				m.Verified = true
 			default:
 				claims = append(claims, m)

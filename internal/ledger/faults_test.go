@@ -222,7 +222,7 @@ func (s *storm) audit() {
 			balances[e.Payer] -= e.Amount
 			balances[e.Payee] += e.Amount
 		}
-		if e.Terms.Mode == protocol.Atomic && (s.decided[e.Terms.ID()] != (e.State == protocol.Executed) || !e.Proof.Seal.Covers(e.Verdict(), e.Proof.Path)) {
+		if e.Terms.Mode == protocol.Atomic && (s.decided[e.Terms.ID()] != (e.State == protocol.Executed) || !e.Certificate.Proves(e.Verdict(), &ours.Committee)) {
 			s.t.Fatalf("%s is %v without that verdict", e.ID, e.State)
 		}
 	}

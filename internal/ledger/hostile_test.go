@@ -122,7 +122,7 @@ func TestLargeCommandsDoNotThrottleOthersClaims(t *testing.T) {
 	r := c.up().leader().replica
 	const claims = 1000
 	for range 20 {
-		r.Step(c.now, "mallory", &protocol.Request{Body: &protocol.Verdicts{Proven: make([]protocol.Proven, defaultChunkBytes/128)}})
+		r.Step(c.now, "mallory", &protocol.Request{Body: &protocol.Verdicts{Leaves: make([]protocol.Leaf, defaultChunkBytes/128)}})
 	}
 	for range claims {
 		r.Step(c.now, "carol", &protocol.Request{Body: &protocol.Claim{}})
@@ -142,7 +142,7 @@ func TestAVerdictDoesNotWaitBehindWhatItsBearerQueued(t *testing.T) {
 			return slices.Repeat([]wire.Value{&protocol.Request{Body: &protocol.Claim{}}}, 1000)
 		},
 		"another verdict, repeated": func(m *protocol.Verdicts) []wire.Value {
-			return []wire.Value{&protocol.Verdicts{Seal: m.Seal, Proven: slices.Repeat(m.Proven, 1000)}}
+			return []wire.Value{&protocol.Verdicts{Seal: m.Seal, Leaves: slices.Repeat(m.Leaves, 1000)}}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

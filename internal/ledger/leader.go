@@ -31,10 +31,10 @@ type leader struct {
 	scratch   []byte
 	earliest  protocol.Instant // No entry may be dated before this, the latest expiry that has been queued.
 
-	reads    reads
-	watchers watchers
-	verdicts verdicts
-	lister   lister
+	reads        reads
+	watchers     watchers
+	certificates certificates
+	lister       lister
 }
 
 // A caller is a member on one link. Tags mean nothing on the next, so a caller
@@ -109,6 +109,10 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 		l.taken(l.caller(member), m)
 	case *protocol.Verdicts:
 		l.hearVerdicts(l.bearer(member), m)
+	case *protocol.Votes:
+		l.hearVotes(member, m)
+	case *protocol.Leaves:
+		l.hearLeaves(member, m)
 	case *protocol.Request:
 		switch c := l.caller(member); m.Body.(type) {
 		case *protocol.GetBalance, *protocol.Find, *protocol.Probe, *protocol.History, *protocol.Executions:
@@ -155,6 +159,7 @@ func (l *leader) review() {
 func (l *leader) ready(now protocol.Instant) {
 	logTime := max(l.group.Time(now), l.book.Now())
 	l.now = now
+	l.countVotes()
 	l.enterQueue()
 	l.queueExpired(now, logTime)
 	l.propose(now, max(logTime, l.earliest))

@@ -148,21 +148,26 @@ func (c *committee) charter(until protocol.Instant) *protocol.Charter {
 }
 
 func (c *committee) decide(execute bool, payments ...protocol.Terms) *protocol.Verdicts {
-	verdicts := make([]protocol.Verdict, len(payments))
+	leaves := make([]protocol.Leaf, len(payments))
 	for i, terms := range payments {
-		if verdicts[i] = (protocol.Verdict{Payment: terms.ID(), Execute: execute}); execute {
-			verdicts[i].Signature = accept(terms)
+		leaves[i] = protocol.Leaf{Payment: terms.ID(), Execute: execute}
+		if execute {
+			leaves[i].Acceptance = &protocol.Proof{Signature: accept(terms)}
 		}
 	}
-	return c.seal(verdicts)
+	return c.seal(leaves)
 }
 
-func (c *committee) seal(verdicts []protocol.Verdict) *protocol.Verdicts {
+func (c *committee) seal(leaves []protocol.Leaf) *protocol.Verdicts {
+	var verdicts []protocol.Verdict
+	for _, leaf := range leaves {
+		verdicts = append(verdicts, leaf.Verdict())
+	}
 	tree := protocol.NewTree(verdicts)
-	m := &protocol.Verdicts{Seal: protocol.Seal{Committee: c.ID(), Height: 1, Root: tree.Root()}}
-	m.Seal.Votes = c.sign(m.Seal.Statement(), c.Quorum())
-	for i, v := range verdicts {
-		m.Proven = append(m.Proven, protocol.Proven{Verdict: v, Path: tree.Path(i)})
+	m := &protocol.Verdicts{Seal: protocol.Seal{Committee: c.ID(), Height: 1}, Leaves: leaves}
+	m.Seal.Votes = c.sign(m.Seal.Statement(tree.Root()), c.Quorum())
+	for i := range leaves {
+		leaves[i].Path = tree.Path(i)
 	}
 	return m
 }

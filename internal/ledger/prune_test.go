@@ -49,12 +49,12 @@ func TestPruningKeepsEverySlotAndEveryReceipt(t *testing.T) {
 			want := whole[i]
 			if i < len(old) {
 				if want.Route = (protocol.Route{}); want.State != protocol.Executed || len(want.Note) == 0 {
-					want.Proof = nil
+					want.Certificate = nil
 				}
-				if want.Proof == nil && got.Proof != nil && slices.ContainsFunc(old[i:], func(e protocol.Escrow) bool {
-					return e.State == protocol.Executed && len(e.Note) > 0 && e.Proof.Seal.Root == got.Proof.Seal.Root
+				if want.Certificate == nil && got.Certificate != nil && slices.ContainsFunc(old[i:], func(e protocol.Escrow) bool {
+					return e.State == protocol.Executed && len(e.Note) > 0 && e.Certificate.Seal.Digest() == got.Certificate.Seal.Digest()
 				}) {
-					got.Proof = nil // It holds the seal for a receipt after it.
+					got.Certificate = nil // It holds the seal for a receipt after it.
 				}
 			}
 			if !reflect.DeepEqual(got, want) {

@@ -226,7 +226,7 @@ func (r *Replica) page(c *caller, records iter.Seq[*store.Record], from uint64, 
 		if !c.party(&record.Escrow, r.book).any() {
 			continue
 		}
-		record.Proof = r.store.Proof(record)
+		record.Certificate = r.store.Certificate(record)
 		page.Escrows, size = append(page.Escrows, c.view(&record.Escrow, r.book)), size+book.Size(&record.Escrow)
 		if id := record.Terms.Committee; record.Terms.Mode == protocol.Atomic && !slices.Contains(committees, id) {
 			charter := r.book.Charter(id)

@@ -126,8 +126,8 @@ func TestEveryRefusalChangesNothing(t *testing.T) {
 		{"charter stretched", "wallet", with(ours.charter(later), func(c *protocol.Charter) { c.Until++ }), protocol.BadCertificate},
 		{"charter of two", "wallet", newCommittee("n0", "n1").charter(later), protocol.BadCertificate},
 		{"seal of f+1", "mallory", forged(func(v *protocol.Verdicts) { v.Seal.Votes = v.Seal.Votes[:2] }), protocol.BadCertificate},
-		{"seal not unanimous", "mallory", forged(func(v *protocol.Verdicts) { v.Seal.Unanimous = true }), protocol.BadCertificate},
-		{"verdict turned round", "mallory", forged(func(v *protocol.Verdicts) { v.Proven[0].Verdict.Execute = false }), protocol.BadCertificate},
+		{"seal not unanimous", "mallory", forged(func(v *protocol.Verdicts) { v.Seal.Fast, v.Seal.Height = true, 0 }), protocol.BadCertificate},
+		{"verdict turned round", "mallory", forged(func(v *protocol.Verdicts) { v.Leaves[0].Execute = false }), protocol.BadCertificate},
 		{"verdict of no charter", "n0", newCommittee("n0").decide(true, atomic("atomic").Terms), protocol.NoCharter},
 		{"verdict of an overlapping committee", "n4", overlapping.decide(true, atomic("atomic").Terms), protocol.OK},
 		{"verdict on a universal escrow", "n0", ours.decide(false, universal("held").Terms), protocol.OK},
@@ -258,8 +258,8 @@ func TestAUniversalEscrowIsClaimedOrElseExpires(t *testing.T) {
 	c.member("standby").ok(claim(claimed))
 
 	c.pass(2 * time.Second)
-	if e := c.wantState(left, protocol.Refunded); e.SettledAt < expiry || e.SettledAt.Sub(expiry) > 20*ms || e.Signature != nil {
-		t.Fatalf("it was refunded %v after its expiry, with the signature %v", e.SettledAt.Sub(expiry), e.Signature)
+	if e := c.wantState(left, protocol.Refunded); e.SettledAt < expiry || e.SettledAt.Sub(expiry) > 20*ms || e.Acceptance != nil {
+		t.Fatalf("it was refunded %v after its expiry, with the signature %v", e.SettledAt.Sub(expiry), e.Acceptance)
 	}
 	c.member("carol").ok(claim(claimed)) // A late retry still says that it succeeded.
 	c.member("carol").want(protocol.AlreadyRefunded, claim(left))
@@ -332,7 +332,7 @@ func TestTheLedgerFetchesVerdicts(t *testing.T) {
 	notary.tell(c.leader(), ours.decide(true, other, first.Terms))
 	c.pass(50 * ms)
 	for _, p := range []*protocol.Prepare{first, second} {
-		if e := c.wantState(p, protocol.Executed); !e.Proof.Proves(e.Verdict(), &ours.Committee) {
+		if e := c.wantState(p, protocol.Executed); !e.Certificate.Proves(e.Verdict(), &ours.Committee) {
 			t.Fatalf("the proof of %+v fails", e)
 		}
 	}
@@ -375,7 +375,7 @@ func TestEachPartySeesOnlyItsOwnSide(t *testing.T) {
 
 	wallet.ok(ours.decide(true, p.Terms))
 	c.pass(50 * ms)
-	if payer[id].Proof == nil || payee[id].Proof != nil || payee[id].Signature == nil || payee[id].Route.Letters != nil {
+	if payer[id].Certificate == nil || payee[id].Certificate != nil || payee[id].Acceptance == nil || payee[id].Route.Letters != nil {
 		t.Fatalf("the payer sees %+v and the payee %+v", payer[id], payee[id])
 	}
 	if page := c.member("mallory").ok(&protocol.History{}).(*protocol.Page); len(stranger)+len(page.Escrows) > 0 {

@@ -152,7 +152,7 @@ func (l *leader) sendChanges(c *caller) {
 func (l *leader) show(c *caller, p party, e *protocol.Escrow) int {
 	view := p.view(e)
 	if !p.payer || !c.stream.Proofs {
-		view.Proof = nil
+		view.Certificate = nil
 	}
 	view.Barred = p.payee && e.State == protocol.Prepared && e.Terms.NeedsConsents() && l.book.Barred(e.Terms.ID())
 	// A payment waits on a connector to forward an escrow, or to claim with a
@@ -188,7 +188,7 @@ func (l *leader) audience(payer, payee *book.Holders) iter.Seq2[*caller, party] 
 
 // publish gives a change to the current streams that should see it.
 func (l *leader) publish(e *protocol.Escrow, payer, payee *book.Holders) {
-	l.verdicts.changed(e)
+	l.certificates.changed(e)
 	l.reserved.changed(e)
 	for c, p := range l.audience(payer, payee) {
 		switch s := c.stream; {

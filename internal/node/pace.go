@@ -27,15 +27,15 @@ const (
 // more than handling a message, so between rounds the whole process sleeps and
 // messages gather in its sockets. How late it wakes is the measure of scarcity.
 type pacer struct {
-	shared            bool
+	shared, paced     bool
 	strain            Strain
 	paid              time.Time // The rounds so far are paid for, at one a period, by then.
 	sampled, reported time.Time
 }
 
 // newPacer paces only a process that has been given a single thread: with more,
-// the others would go on waking for each message.
-func newPacer() *pacer { return &pacer{shared: ration == 1} }
+// the others would go on waking for each message. One with two only measures.
+func newPacer() *pacer { return &pacer{shared: ration > 0, paced: ration == 1} }
 
 // rest ends a round.
 func (p *pacer) rest() {
@@ -43,7 +43,10 @@ func (p *pacer) rest() {
 		return
 	}
 	runtime.Gosched() // The round's writes and jobs go first.
-	now, period := time.Now(), p.strain.Period()
+	now, period := time.Now(), time.Duration(0)
+	if p.paced {
+		period = p.strain.Period()
+	}
 	if p.paid.Before(now) {
 		p.paid = now
 	}

@@ -48,14 +48,20 @@ func trace(direction, peer string, message any) {
 	case *protocol.Withdraw:
 		log("withdraw", m.Terms.ID())
 	case *protocol.Submit:
-		log("submit", m.Terms.ID(), "accept", m.Accept)
+		for _, v := range m.Verdicts() {
+			log("submit", v.Payment, "accept", v.Execute)
+		}
+	case *protocol.Votes:
+		for _, id := range m.Payments {
+			log("vote", id, "fast", m.Fast)
+		}
 	case *protocol.Ask:
 		for i := range m.Payments {
 			log("ask", m.Payments[i].ID())
 		}
 	case *protocol.Verdicts:
-		for _, p := range m.Proven {
-			log("verdict", p.Verdict.Payment, "execute", p.Verdict.Execute)
+		for _, p := range m.Leaves {
+			log("verdict", p.Payment, "execute", p.Execute)
 		}
 	}
 }

@@ -18,24 +18,26 @@ type record struct {
 	Number   uint64 // From 1.
 	Previous protocol.Hash
 	Seal     protocol.Seal // An ordinary one is kept without votes: members gather different ones.
-	// History is the digest of the log up to the seal's height. It is the last leaf under the
-	// root, so that signatures made on different branches of a forked log never add up.
-	History protocol.Hash
-	Lines   []line
+	// History is the digest of the log up to an ordinary seal's height. It is the last leaf under
+	// the root, so that signatures made on different branches of a forked log never add up.
+	History   protocol.Hash
+	Signature protocol.Signature // Under a fast seal, the receiver's on the root.
+	Lines     []line
 }
 
 func (r *record) Code(c *wire.Coder) {
-	c.Fields(&r.Number, &r.Previous, &r.Seal, &r.History, wire.List(&r.Lines))
+	c.Fields(&r.Number, &r.Previous, &r.Seal, &r.History, &r.Signature, wire.List(&r.Lines))
 }
 
 func (r *record) digest() protocol.Hash { return protocol.Digest("page", r) }
 
 type line struct {
-	Deadline protocol.Instant
-	Verdict  protocol.Verdict
+	Deadline   protocol.Instant
+	Verdict    protocol.Verdict
+	Acceptance *protocol.Proof // If it executes, on an ordinary page.
 }
 
-func (l *line) Code(c *wire.Coder) { c.Fields(&l.Deadline, &l.Verdict) }
+func (l *line) Code(c *wire.Coder) { c.Fields(&l.Deadline, &l.Verdict, wire.Optional(&l.Acceptance)) }
 
 // A page is a record in use.
 type page struct {
@@ -44,22 +46,35 @@ type page struct {
 	seal *protocol.Seal // Nil until there are enough votes.
 
 	votes  votes // Towards an ordinary seal. Not yet checked.
-	duty   duty
 	orders []order
-	wanted map[string]*[maxPage]duty // How soon each node is to get each line, by those orders.
-	old    bool                      // It was read back from the disk.
+	wanted map[order]bool
+	old    bool // It was read back from the disk.
 	used   protocol.Instant
 	asked  protocol.Instant // When this member filed it, or last asked for its votes. Zero if neither.
 }
 
-func newPage(seal protocol.Seal, history protocol.Hash, lines []line) *page {
-	verdicts := make([]protocol.Verdict, len(lines))
-	for i := range lines {
-		verdicts[i] = lines[i].Verdict
+func newPage(r record) *page {
+	verdicts := make([]protocol.Verdict, len(r.Lines))
+	for i := range r.Lines {
+		verdicts[i] = r.Lines[i].Verdict
 	}
-	p := &page{record: record{Seal: seal, History: history, Lines: lines}, tree: protocol.NewTree(verdicts, history)}
-	p.Seal.Root = p.tree.Root()
-	return p
+	if r.Seal.Fast {
+		return &page{record: r, tree: protocol.NewTree(verdicts)}
+	}
+	return &page{record: r, tree: protocol.NewTree(verdicts, protocol.Digest("history", &r.History))}
+}
+
+// statement is what a member signs to endorse the page.
+func (pg *page) statement() protocol.Hash { return pg.Seal.Statement(pg.tree.Root()) }
+
+// leaf returns a line as a ledger needs it.
+func (pg *page) leaf(i int) protocol.Leaf {
+	l := &pg.Lines[i]
+	leaf := protocol.Leaf{Payment: l.Verdict.Payment, Execute: l.Verdict.Execute, Path: pg.tree.Path(i), Acceptance: l.Acceptance}
+	if pg.Seal.Fast && leaf.Execute {
+		leaf.Acceptance = &protocol.Proof{Path: leaf.Path, Signature: pg.Signature}
+	}
+	return leaf
 }
 
 // An archive is every verdict that a committee has reached. None of it is in memory.
@@ -86,7 +101,7 @@ func (a archive) holds(id protocol.PaymentID, deadline protocol.Instant, pages u
 	return number != 0 && number <= pages
 }
 
-// file returns the changes that add a page. A unanimous page may repeat a
+// file returns the changes that add a page. A fast page may repeat a
 // verdict, and the index must name the first page to hold it.
 func (a archive) file(r *record, first func(*line) bool) []store.Change {
 	changes := []store.Change{{Key: store.Pages.Key(a.id, r.Number), Value: wire.Encode(r)}}
@@ -121,9 +136,8 @@ func (a archive) load(number uint64) *page {
 	}
 	var r record
 	mustDecode(row, &r)
-	p := newPage(r.Seal, r.History, r.Lines)
-	p.record = r
-	if r.Seal.Unanimous {
+	p := newPage(r)
+	if r.Seal.Fast {
 		p.seal = &p.Seal
 	} else if row := a.disk.Get(store.Seals.Key(a.id, number)); row != nil {
 		p.seal = new(protocol.Seal)

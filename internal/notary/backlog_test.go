@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -14,7 +15,7 @@ import (
 // These tests are of a committee that is behind, and must not add to its own work.
 
 // backlog stalls the log, and gives every member more payments than it may have on
-// their way there at once. They are too near their deadlines for the unanimous path.
+// their way there at once. They are too near their deadlines for the fast path.
 func (m *model) backlog(payments int) {
 	m.stalled = true
 	for range payments {
@@ -39,8 +40,8 @@ func TestInABacklogMembersSpeakFirstOfDifferentPayments(t *testing.T) {
 	const payments = 6000
 	s := newStory(t, 4)
 	s.heard = func(_ string, m wire.Value) {
-		for _, p := range m.(*protocol.Verdicts).Proven {
-			s.verdicts[p.Verdict.Payment] = true
+		for _, p := range m.(*protocol.Verdicts).Leaves {
+			s.verdicts[p.Payment] = true
 		}
 	}
 	s.backlog(payments)
@@ -74,18 +75,16 @@ func TestALateSealSparesTheLogWhatStillWaitsForIt(t *testing.T) {
 	late := m.terms(m.now.Add(time.Minute))
 	sealed, published := false, 0
 	m.tamper = func(_, _ string, message wire.Value) wire.Value {
-		switch message := message.(type) {
-		case *notary.Outcome:
-			sealed = len(message.Seal.Votes) > 0
-		case *notary.Entry:
+		if message, ok := message.(*notary.Entry); ok {
 			if slices.ContainsFunc(message.Observations, func(o notary.Observation) bool { return o.Details == late.Details }) {
 				published++
 			}
 		}
 		return message
 	}
+	m.heard = func(_ string, heard wire.Value) { sealed = sealed || heard.(*protocol.Verdicts).Seal.Fast }
 	m.tell(m.submit(late, true), m.names[1:]...)
-	m.run(200 * time.Millisecond) // They give up on the collector, and queue their observations.
+	m.run(450 * time.Millisecond) // They give up on n0, and queue their observations.
 	m.tell(m.submit(late, true), m.names[0])
 	m.run(20 * time.Millisecond)
 	m.stalled = false
@@ -250,7 +249,7 @@ func TestAVerdictOutwaitsSlowEndorsements(t *testing.T) {
 }
 
 // A full block gives each member an equal share, and the seals need more than one.
-func TestMembersTakeTurnsToLogSeals(t *testing.T) {
+func TestOnlyItsCarrierLogsASeal(t *testing.T) {
 	m := newModel(t, 4)
 	logged, observations := map[string]int{}, 0
 	m.tamper = func(from, to string, message wire.Value) wire.Value {
@@ -259,8 +258,10 @@ func TestMembersTakeTurnsToLogSeals(t *testing.T) {
 		}
 		return message
 	}
-	for range 40 {
-		m.tell(m.submit(m.terms(m.now.Add(time.Minute)), true), m.names...)
+	for i := range 40 {
+		batch := m.submit(m.terms(m.now.Add(time.Minute)), true)
+		batch.Carrier = i / 5 % 4
+		m.tell(batch, m.names...)
 		m.run(50 * time.Millisecond)
 	}
 	m.run(10 * time.Second)
@@ -273,15 +274,14 @@ func TestASealThatTheLogHasOvertakenIsNotLogged(t *testing.T) {
 	m := newModel(t, 4)
 	sealed, logged := false, false
 	m.tamper = func(_, _ string, message wire.Value) wire.Value {
-		switch message := message.(type) {
-		case *notary.Batch:
-			message.Hurry = true
-		case *notary.Outcome:
-			sealed = len(message.Seal.Votes) > 0
-		case *notary.Entry:
+		if message, ok := message.(*notary.Entry); ok {
 			logged = logged || len(message.Sealed) > 0
 		}
 		return message
+	}
+	m.heard = func(_ string, heard wire.Value) { sealed = sealed || heard.(*protocol.Verdicts).Seal.Fast }
+	for i := range 3 { // So that they publish at once, and vote too.
+		m.members[i].inbox = append(m.members[i].inbox, input{"n3", node.Down{}})
 	}
 	m.tell(m.submit(m.terms(m.now.Add(time.Minute)), true), m.names...)
 	if m.run(time.Second); !sealed || logged {
@@ -299,14 +299,21 @@ func TestASlowMemberIsWaitedForOnlyWhileTheLogIsNoQuicker(t *testing.T) {
 		s.backlog(c.backlog)
 		s.crowd(1, "1m", "accept")
 		s.run(500*time.Millisecond + c.sinceSeal)
-		s.expect(1, "execute unanimously")
+		s.expect(1, "execute by votes")
 
+		slow, published := s.terms(s.now.Add(time.Minute)), false
+		s.tamper = func(_, _ string, m wire.Value) wire.Value {
+			if e, ok := m.(*notary.Entry); ok {
+				published = published || slices.ContainsFunc(e.Observations, func(o notary.Observation) bool { return o.Details == slow.Details })
+			}
+			return m
+		}
 		s.do("stick", []string{"n3"})
-		s.crowd(1, "1m", "accept")
-		s.run(500 * time.Millisecond)
-		s.do("unstick", []string{"n3"})
-		if s.run(100 * time.Millisecond); (len(s.told) == 2) != c.waits {
-			t.Errorf("%+v: %q", c, s.told)
+		for _, name := range s.names {
+			s.send("ledger", name, s.submit(slow, true)) // It has no backlog of its own to wait behind.
+		}
+		if s.run(600 * time.Millisecond); published == c.waits {
+			t.Errorf("%+v: published is %v", c, published)
 		}
 	}
 }

@@ -87,13 +87,13 @@ func (c *cluster) offer(b *testing.B, rate, lapsing int) {
 			return min(len(submits), int((time.Since(start)-ago).Seconds()*float64(rate)))
 		}
 		for due := offered(0); sent < due; sent++ {
-			started[submits[sent].Terms.ID()] = time.Now()
-			for i, name := range c.names {
-				wallet.Send(name, submits[sent], i > 0)
+			started[idOf(submits[sent])] = time.Now()
+			for _, name := range c.names {
+				wallet.Send(name, submits[sent], false)
 			}
 		}
 		for due := offered(500 * time.Millisecond); repeated < due; repeated++ {
-			for i := 0; i < len(c.names) && !c.verdicts[submits[repeated].Terms.ID()]; i++ {
+			for i := 0; i < len(c.names) && !c.verdicts[idOf(submits[repeated])]; i++ {
 				wallet.Send(c.names[i], submits[repeated], false)
 			}
 		}

@@ -27,16 +27,16 @@ type forest struct {
 	carries func(b *branch, author int) bool
 
 	// The liar has no core. It flushes for everyone, and signs whatever anyone else does.
-	liar      int
-	ballots   map[protocol.Hash]*ballot // By statement.
-	proven    map[protocol.PaymentID]bool
-	overheard []*notary.Endorsement // The first for each ballot.
+	liar    int
+	motions map[protocol.Hash]*motion            // By what a vote for it alone would sign.
+	batches map[protocol.Hash][]protocol.Verdict // By root.
+	proven  map[protocol.PaymentID]bool
 }
 
 type branch struct{ blocks [][][]byte }
 
-// A ballot is a seal that someone was asked to sign.
-type ballot struct {
+// A motion is a seal that someone was asked to sign.
+type motion struct {
 	seal     protocol.Seal
 	verdicts []protocol.Verdict
 	signers  uint64
@@ -45,7 +45,7 @@ type ballot struct {
 func newForest(t testing.TB, members, liar int) *forest {
 	f := &forest{
 		story: newStory(t, members), pruned: make([]bool, members), liar: liar,
-		ballots: map[protocol.Hash]*ballot{}, proven: map[protocol.PaymentID]bool{},
+		motions: map[protocol.Hash]*motion{}, proven: map[protocol.PaymentID]bool{}, batches: map[protocol.Hash][]protocol.Verdict{},
 	}
 	f.branches = []*branch{{f.blocks}}
 	f.on = slices.Repeat(f.branches, members)
@@ -113,27 +113,28 @@ func (f *forest) restart(i int, b *branch, disk *memstore.Store) {
 	f.start(i, disk)
 }
 
-// answer gives the receiver's answer to some members.
+// answer gives the receiver's answer to some members, for the log to decide.
 func (f *forest) answer(terms protocol.Terms, accept bool, members ...int) {
 	for _, i := range members {
-		f.send("ledger", f.names[i], f.submit(terms, accept))
+		m := f.submit(terms, accept)
+		m.Fast = false
+		f.send("ledger", f.names[i], m)
 	}
 }
 
 // lie puts the liar's observation into a branch.
 func (f *forest) lie(b *branch, terms protocol.Terms, yes bool) {
-	o := notary.Observe(&terms, notary.Lapsed, protocol.Signature{})
+	o := notary.Observe(&terms, notary.Lapsed, nil)
 	if yes {
-		o = notary.Observe(&terms, notary.Accepted, f.submit(terms, true).Signature)
+		o = notary.Observe(&terms, notary.Accepted, proofOf(f.submit(terms, true)))
 	}
 	b.blocks = append(b.blocks, [][]byte{f.forge(f.liar, notary.Entry{Observations: []notary.Observation{o}})})
 }
 
-// collect has the liar, as collector, ask for a unanimous seal in the epoch at which a page may have been filed.
-func (f *forest) collect(terms protocol.Terms, accept bool, epoch *notary.Endorsement) {
-	o := notary.Observe(&terms, map[bool]notary.Finding{true: notary.Accepted, false: notary.Declined}[accept], f.submit(terms, accept).Signature)
-	for _, name := range f.names[1:] {
-		f.send(f.names[0], name, &notary.Batch{Within: epoch.Within, Epoch: epoch.Height, History: epoch.History, Items: []notary.Item{{Observation: o}}})
+// poll has the receiver ask every member for its vote.
+func (f *forest) poll(terms protocol.Terms, accept bool) {
+	for _, name := range f.names {
+		f.send("ledger", name, f.submit(terms, accept))
 	}
 }
 
@@ -155,18 +156,21 @@ func (f *forest) seat(i int) (seat notary.SeatStatus) {
 
 // A storedPage is the start of a page's row, and its verdicts.
 type storedPage struct {
-	seal  protocol.Seal
-	lines []storedLine
+	seal    protocol.Seal
+	history protocol.Hash
+	lines   []storedLine
 }
 
 type storedLine struct{ protocol.Verdict }
 
 func (p *storedPage) Code(c *wire.Coder) {
 	version := new(uint64)
-	c.Fields(version, new(uint64), new(protocol.Hash), &p.seal, new(protocol.Hash), wire.List(&p.lines))
+	c.Fields(version, new(uint64), new(protocol.Hash), &p.seal, &p.history, new(protocol.Signature), wire.List(&p.lines))
 }
 
-func (l *storedLine) Code(c *wire.Coder) { c.Fields(new(protocol.Instant), &l.Verdict) }
+func (l *storedLine) Code(c *wire.Coder) {
+	c.Fields(new(protocol.Instant), &l.Verdict, wire.Optional(new(*protocol.Proof)))
+}
 
 func (f *forest) overhear(from int, message wire.Value) {
 	switch m := message.(type) {
@@ -178,58 +182,67 @@ func (f *forest) overhear(from int, message wire.Value) {
 		if err := wire.Decode(f.members[from].disk.Get(store.Pages.Key(m.Committee, m.Page)), &page); err != nil {
 			f.t.Fatalf("n%d endorsed page %d, which it has not written: %v", from, m.Page, err)
 		}
-		statement := page.seal.Statement()
-		if f.ballots[statement] == nil {
-			f.ballots[statement], f.overheard = &ballot{seal: page.seal}, append(f.overheard, m)
-			for _, l := range page.lines {
-				f.ballots[statement].verdicts = append(f.ballots[statement].verdicts, l.Verdict)
-			}
+		var verdicts []protocol.Verdict
+		for _, l := range page.lines {
+			verdicts = append(verdicts, l.Verdict)
 		}
-		if f.tally(statement, from, m.Signature) && f.liar != nobody {
+		statement := page.seal.Statement(protocol.NewTree(verdicts, protocol.Digest("history", &page.history)).Root())
+		if f.motions[statement] == nil {
+			f.motions[statement] = &motion{seal: page.seal, verdicts: verdicts}
+		}
+		f.check(from, statement, m.Signature)
+		if f.tally(statement, from) && f.liar != nobody {
 			echo := *m
 			echo.Signature, echo.Reply = f.keys[f.names[f.liar]].Sign(statement), false
 			f.send(f.names[f.liar], f.names[from], &echo)
 		}
-	case *notary.Batch:
-		b := new(ballot)
-		for _, item := range m.Items {
-			b.verdicts = append(b.verdicts, item.Verdict(item.Payment(m.Committee)))
-		}
-		b.seal = protocol.Seal{Committee: m.Committee, Unanimous: true, Height: m.Epoch, Root: protocol.NewTree(b.verdicts, m.History).Root()}
-		if f.ballots[b.seal.Statement()] != nil {
-			return
-		}
-		f.ballots[b.seal.Statement()], f.ballots[b.seal.Root] = b, b
-		if f.liar > 0 {
-			signature := f.keys[f.names[f.liar]].Sign(b.seal.Statement())
-			f.send(f.names[f.liar], f.names[0], &notary.Countersignature{Within: m.Within, Root: b.seal.Root, Signed: true, Signature: signature})
-		}
-	case *notary.Countersignature:
-		if m.Signed && from != f.liar {
-			f.tally(f.ballots[m.Root].seal.Statement(), from, m.Signature)
-		}
-	case *notary.Outcome: // The collector's own signature leaves it only in a seal.
-		for _, v := range m.Seal.Votes {
-			f.tally(m.Seal.Statement(), v.Member, v.Signature)
+	case *protocol.Submit:
+		f.batches[protocol.NewTree(m.Verdicts()).Root()] = m.Verdicts()
+	case *protocol.Votes:
+		if from != f.liar {
+			f.overhearVotes(from, m)
 		}
 	}
 }
 
+func (f *forest) overhearVotes(from int, m *protocol.Votes) {
+	seal := m.Seal()
+	f.check(from, seal.Statement(m.Tree().Root()), m.Signature)
+	if !m.Fast {
+		f.tally(seal.Statement(m.Roots[0]), from) // It has sent the members the same.
+		return
+	}
+	for _, root := range m.Roots {
+		statement := seal.Statement(protocol.BatchLeaf(root))
+		if f.motions[statement] == nil {
+			f.motions[statement] = &motion{seal: seal, verdicts: f.batches[root]}
+		}
+		if f.tally(statement, from) && f.liar != nobody {
+			echo := &protocol.Votes{Committee: m.Committee, Fast: true, Epoch: m.Epoch, Roots: []protocol.Hash{root}, Member: f.liar}
+			echo.Signature = f.keys[f.names[f.liar]].Sign(statement)
+			f.send(f.names[f.liar], f.names[from], echo)
+		}
+	}
+}
+
+func (f *forest) check(member int, statement protocol.Hash, signature protocol.Signature) {
+	if !f.verified.All([]protocol.Check{{Key: f.committee.Members[member].Key, Hash: statement, Signature: signature}}) {
+		f.t.Fatalf("n%d signed something else", member)
+	}
+}
+
 // tally counts a signature, and reports whether it is new.
-func (f *forest) tally(statement protocol.Hash, member int, signature protocol.Signature) bool {
-	b := f.ballots[statement]
+func (f *forest) tally(statement protocol.Hash, member int) bool {
+	b := f.motions[statement]
 	if b.signers&(1<<member) != 0 {
 		return false
-	}
-	if !f.committee.Members[member].Key.Signed(statement, signature) {
-		f.t.Fatalf("n%d signed something else", member)
 	}
 	b.signers |= 1 << member
 	signers, need := b.signers, f.committee.Quorum()
 	if f.liar != nobody {
 		signers |= 1 << f.liar
 	}
-	if b.seal.Unanimous {
+	if b.seal.Fast {
 		need = len(f.names)
 	}
 	for _, v := range b.verdicts {

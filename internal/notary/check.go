@@ -2,45 +2,67 @@ package notary
 
 import (
 	"slices"
+	"time"
 
 	"example.com/relay/internal/flow"
 	"example.com/relay/protocol"
 )
 
-// This file is checking the receivers' signatures. It is two fifths of a member's work,
-// and every member must keep up for unanimity, so under load it is done beside the core.
-// Callers take turns at it.
+// This file is taking in Submits, and checking the signatures of receivers and connectors. Callers take turns at
+// that, answer by answer. Every member must keep up for the fast path, so under load it is done beside the core.
 
 const (
+	// A round costs a member a sync and a signature, and every other member and ledger a
+	// check. So at busyRate answers a second, a member leaves longestRound between rounds.
+	longestRound = 30 * time.Millisecond
+	busyRate     = 3000
 	// fewChecks take less time than handing them over would.
 	fewChecks = 16
 	// maxChecks bounds one job, since whoever comes next waits for it. It is some 50 ms of one thread.
 	maxChecks = 2 * maxPage
-	// maxUnchecked bounds one caller's submissions that wait. It is 3 s of its rate limit.
+	// maxUnchecked bounds the checks that wait for one caller. It is 3 s of its rate limit.
 	maxUnchecked = 1 << 15
+	// staleAfter is how long an answer waits for its caller's credit before it makes way for newer ones.
+	staleAfter = 2 * time.Second
+	// reach is beyond any charter. It bounds how long a payment that only this member was told of keeps its room.
+	reach = charterSpan + time.Hour
 )
 
 // checking is the part of a seat that checks submissions.
 type checking struct {
 	unchecked flow.Queue[checkable] // By caller.
-	// timely holds the Submits that came by their deadlines and are not yet checked, one from each caller.
-	timely map[protocol.PaymentID][]*submission
-	beside *inquiry // Being checked by a job.
+	// timely holds the answers that came by their deadlines and are not yet checked, one from each caller.
+	timely  map[protocol.PaymentID][]*submission
+	rounds  flow.Batcher
+	pressed bool     // A deadline waits for a check, which does not wait for the next round.
+	beside  *inquiry // Being checked by a job.
 }
 
-// A checkable is a Submit or a batch.
+// A submission is one answer in a Submit.
+type submission struct {
+	Observation
+	batch    *batch
+	id       protocol.PaymentID
+	checks   []protocol.Check // The receiver's signature, and the consents that an acceptance needs.
+	ledgers  []string
+	at       protocol.Instant
+	absent   protocol.Instant // When the archive was last found not to have the payment, on the clock.
+	taken    bool             // For checking.
+	promoted int              // How many of its payment's sources it also queues under.
+	credited bool             // Its wallet paid for it with its ledger's word.
+}
+
+// A checkable is a submission's place in one queue.
 type checkable struct {
-	submission *submission
-	batch      *batch
-	pressing   bool // A deadline waits for it.
-	demoted    bool // It has waited so long that it is in its caller's bulk lane.
+	*submission
+	pressing bool // A deadline waits for it.
+	demoted  bool // It has waited so long that it is in its caller's bulk lane.
 }
 
-// An inquiry is some submissions that are checked together, and the batches that are among them.
+// An inquiry is some submissions that are checked together.
 type inquiry struct {
 	submissions []*submission
-	batches     []*batch
-	doubts      doubts
+	doubts      protocol.Doubts
 	valid       []bool // Nil until the job is done.
 }
 
@@ -50,65 +72,104 @@ type checked struct {
 	valid []bool
 }
 
-// queueSubmission puts a Submit in line, unless its caller has too many there, or no room for its payment.
-func (s *seat) queueSubmission(sub *submission) {
-	others := s.timely[sub.id]
-	switch {
-	case s.unchecked.Cost(sub.from) >= maxUnchecked:
-		return
-	case !s.undecided.Fits(sub.from, 1) && s.payments[sub.id] == nil:
-		return
-	case slices.ContainsFunc(others, func(o *submission) bool { return o.from == sub.from }):
-		return
+// submit puts a Submit's answers in line. If any is left out, the member cannot vote for the batch.
+func (s *seat) submit(from string, m *protocol.Submit) {
+	lines := make([]line, len(m.Responses))
+	for i, v := range m.Verdicts() {
+		lines[i] = line{Deadline: m.Responses[i].Terms.Deadline, Verdict: v}
 	}
-	if s.payments[sub.id] == nil {
-		// A repeat for a payment that is long decided needs no check, and must not use up its wallet's credit.
-		if pg, line := s.lookUp(sub.from, sub.id, sub.Deadline); line != unknown {
-			s.pushAgain(sub, pg, line)
-			return
+	b := &batch{
+		page: newPage(record{Seal: protocol.Seal{Fast: true}, Signature: m.Signature, Lines: lines}),
+		from: from, carrier: m.Carrier,
+		fast: m.Fast && 0 <= m.Carrier && m.Carrier < len(s.names) && s.fast.Admit(s.clock, from),
+	}
+	// Only the root that the member has computed itself is ever checked, or voted for.
+	signed := []protocol.Check{{Key: m.Responses[0].Terms.Receiver, Hash: protocol.Answers(b.tree.Root()), Signature: m.Signature}}
+	for i := range m.Responses {
+		if sub := s.newSubmission(b, i, &m.Responses[i], signed); sub != nil && s.queueSubmission(sub) {
+			b.submissions = append(b.submissions, sub)
 		}
+	}
+	b.unchecked = len(b.submissions)
+	b.fast = b.fast && len(b.submissions) == len(lines)
+}
+
+// newSubmission returns nil for an answer that is not for this committee, or that no signatures could make good.
+func (s *seat) newSubmission(b *batch, i int, r *protocol.Response, signed []protocol.Check) *submission {
+	if !r.Terms.Valid() || r.Terms.Committee != s.id || r.Terms.Receiver != signed[0].Key || r.Terms.Deadline.Sub(s.now) > reach {
+		return nil
+	}
+	finding, checks := Declined, signed
+	if r.Accept {
+		// A connector may have locked its money with nothing in hand. Its consent is all that protects it.
+		consents, complete := r.Terms.ConsentChecks(r.Consents)
+		if !complete {
+			return nil
+		}
+		finding, checks = Accepted, append(slices.Clip(signed), consents...)
+	}
+	return &submission{
+		Observation: Observe(&r.Terms, finding, &protocol.Proof{Path: b.tree.Path(i), Signature: b.Signature}),
+		batch:       b, id: b.Lines[i].Verdict.Payment, checks: checks, ledgers: s.knownLedgers(r.Ledgers), at: s.now,
+	}
+}
+
+// queueSubmission puts an answer in line, unless its caller has too many there, or no room for its payment.
+func (s *seat) queueSubmission(sub *submission) bool {
+	from, others := sub.batch.from, s.timely[sub.id]
+	switch {
+	case s.unchecked.Cost(from) >= maxUnchecked:
+		return false
+	case !s.undecided.Fits(from, 1) && s.payments[sub.id] == nil:
+		return false
+	case slices.ContainsFunc(others, func(o *submission) bool { return o.batch.from == from }):
+		return false
+	case s.payments[sub.id] == nil && s.answerFromArchive(sub):
+		return false // A repeat for a payment that is long decided needs no check, and must not use up its wallet's credit.
 	}
 	if sub.at <= sub.Deadline {
 		s.timely[sub.id] = append(others, sub)
 	}
-	s.unchecked.Push(checkable{submission: sub}, 1, sub.from, answers)
+	s.unchecked.Push(checkable{submission: sub}, len(sub.checks), from, answers)
+	return true
+}
+
+// answerFromArchive reports whether a payment that is not in memory was decided. The count relies on the answer, through
+// filed. One look serves for a while, since whatever the log decides next lingers in memory, unless a snapshot brought it.
+func (s *seat) answerFromArchive(sub *submission) bool {
+	if sub.absent > s.restored && s.clock.Sub(sub.absent) < linger {
+		return false
+	}
+	pg, line := s.lookUp(sub.batch.from, sub.id, sub.Deadline)
+	if line == unknown {
+		sub.absent = s.clock
+		return false
+	}
+	s.pushAgain(sub, pg, line)
+	return true
 }
 
 // mayCheck reports whether the first in a queue may leave it, and has its sender pay for that.
 func (s *seat) mayCheck(c checkable) bool {
-	sub := c.submission
-	switch {
-	case c.batch != nil:
-		return s.overdue(c.batch) || s.limits.unheard.Allow(s.clock, s.names[collector], s.unsubmitted(c.batch))
-	case sub.taken || c.pressing || s.stale(c):
+	p := s.payments[c.id]
+	if c.taken || s.stale(c) || p != nil && p.submitted {
 		return true
 	}
+	paid, credited := s.credit.spend(s.clock, s.network.Member(c.batch.from), c.demoted)
+	c.credited = credited
 	// A payment that is known already uses up its credit, but does not wait for any.
-	p, caller := s.payments[sub.id], s.network.Member(sub.from)
-	sub.credited = s.credit.granted(caller)
-	return p != nil && p.submitted || s.credit.spend(s.clock, caller, c.demoted) || p != nil || s.archive.find(sub.id, sub.Deadline) != 0
+	return paid || p != nil || s.archive.find(c.id, c.Deadline) != 0
 }
 
-// stale reports whether a Submit should make way for its caller's newer ones. A wallet's credit keeps its real
+// stale reports whether an answer should make way for its caller's newer ones. A wallet's credit keeps its real
 // payments moving, so what has waited this long was most likely made up, and could take minutes to clear.
 func (s *seat) stale(c checkable) bool {
-	return c.batch == nil && !c.pressing && !c.demoted && !c.submission.taken && s.now.Sub(c.submission.at) > batchLife
-}
-
-// unsubmitted counts the items of a batch whose signatures would be checked on the collector's word alone.
-func (s *seat) unsubmitted(b *batch) (items int) {
-	for _, sub := range b.submissions {
-		taken := slices.ContainsFunc(s.timely[sub.id], func(o *submission) bool { return o.taken && o.Observation == sub.Observation })
-		if !taken && !s.vouches(sub.id, &sub.Observation) {
-			items++
-		}
-	}
-	return items
+	return !c.pressing && !c.demoted && !c.taken && s.now.Sub(c.at) > staleAfter
 }
 
 // unheard counts the signatures in an entry that would be checked on its author's word alone.
 func (s *seat) unheard(e *Entry) (signatures int) {
-	coming := func(sub *submission) bool { return sub.taken || s.credit.granted(s.network.Member(sub.from)) }
+	coming := func(sub *submission) bool { return sub.taken || s.credit.granted(s.network.Member(sub.batch.from)) }
 	for _, o := range e.Observations {
 		if o.Finding == Lapsed {
 			continue
@@ -120,15 +181,13 @@ func (s *seat) unheard(e *Entry) (signatures int) {
 	return signatures
 }
 
-// overdue reports whether the collector must have given up on a batch.
-func (s *seat) overdue(b *batch) bool { return s.now.Sub(b.submissions[0].at) > batchLife }
-
 // mayBeTimely reports whether a payment past its deadline must wait for a signature to be checked. That is then
 // done in the turn of whoever wants the verdict, or a forger could put its forgery behind thousands more.
 func (s *seat) mayBeTimely(p *payment) bool {
 	for _, sub := range s.timely[p.id] {
 		for _, by := range p.sources[sub.promoted:] {
-			s.unchecked.Push(checkable{submission: sub, pressing: true}, 1, by.name, questions)
+			s.unchecked.Push(checkable{submission: sub, pressing: true}, len(sub.checks), by.name, questions)
+			s.pressed, sub.batch.fast = true, false
 			s.wakeAt(s.clock)
 		}
 		sub.promoted = len(p.sources)
@@ -136,17 +195,20 @@ func (s *seat) mayBeTimely(p *payment) bool {
 	return len(s.timely[p.id]) > 0
 }
 
-// checkSubmissions accepts those that have been found genuine, and returns the batches that may now be considered.
+// checkSubmissions accepts those that have been found genuine, and returns the batches that have no more to check.
 func (s *seat) checkSubmissions() (batches []*batch) {
 	if s.beside != nil && s.beside.valid != nil {
 		batches, s.beside = s.conclude(s.beside), nil
 	}
-	// Most submissions come twice, from the collector and the wallet. A copy that waits here needs no check.
 	if s.unchecked.Len() == 0 || s.beside != nil {
 		return batches
 	}
-	q := s.nextInquiry()
-	if checks, within := q.doubts.checks, s.within; len(checks) > fewChecks {
+	round := s.due(s.rounds.Next(s.clock))
+	if !round && !s.pressed {
+		return batches
+	}
+	q := s.nextInquiry(round)
+	if checks, within := q.doubts.Checks, s.within; len(checks) > fewChecks {
 		s.beside = q
 		s.out.Do(func() (any, error) { return &checked{within, protocol.VerifyEach(checks)}, nil })
 		return batches
@@ -154,77 +216,65 @@ func (s *seat) checkSubmissions() (batches []*batch) {
 	if len(q.submissions) > 0 && s.unchecked.Len() > 0 {
 		s.wakeAt(s.clock)
 	}
-	q.valid = protocol.VerifyEach(q.doubts.checks)
+	q.valid = protocol.VerifyEach(q.doubts.Checks)
 	return append(batches, s.conclude(q)...)
 }
 
-// nextInquiry takes a job's worth of submissions, from each caller in turn.
-func (s *seat) nextInquiry() *inquiry {
+// nextInquiry takes a job's worth of submissions, from each caller in turn. Between rounds it takes only those that are pressing.
+func (s *seat) nextInquiry(round bool) *inquiry {
 	q := new(inquiry)
-	var said []testimony
+	var checks []protocol.Check
 	var stale []*submission
-	checks := 0
-	take := func(sub *submission) {
-		if sub.taken {
-			return
-		}
-		sub.taken = true
-		said = append(said, testimony{len(said), sub.id, &sub.Observation}) // Its place stands in for a member.
-		q.submissions = append(q.submissions, sub)
-		if !s.vouches(sub.id, &sub.Observation) {
-			checks++
-		}
-	}
-	for next := range s.unchecked.Serve(s.mayCheck) {
+	for next := range s.unchecked.Serve(func(c checkable) bool { return c.pressing || round && s.mayCheck(c) }) {
 		if s.stale(next) {
 			stale = append(stale, next.submission)
-		} else if next.batch == nil {
-			take(next.submission)
-		} else if !s.overdue(next.batch) {
-			q.batches = append(q.batches, next.batch)
-			for _, sub := range next.batch.submissions {
-				take(sub)
-			}
+		} else if !next.taken {
+			next.taken = true
+			q.submissions, checks = append(q.submissions, next.submission), append(checks, next.checks...)
 		}
-		if checks >= maxChecks {
+		if len(checks) >= maxChecks {
 			break
 		}
 	}
 	for _, sub := range stale {
-		s.unchecked.Push(checkable{submission: sub, demoted: true}, 1, sub.from, bulk)
+		s.unchecked.Push(checkable{submission: sub, demoted: true}, len(sub.checks), sub.batch.from, bulk)
 		s.wakeAt(s.clock)
 	}
-	q.doubts = doubt(said, s)
+	s.pressed = s.pressed && len(checks) >= maxChecks
+	if round && 0 < len(checks) && len(checks) < maxChecks { // After a full job the next follows at once.
+		s.rounds.Left(s.clock, len(q.submissions))
+	}
+	q.doubts = s.verified.Doubt(checks)
 	return q
 }
 
-func (s *seat) conclude(q *inquiry) []*batch {
-	for _, v := range q.doubts.resolve(q.valid) {
-		q.submissions[v.member].genuine = true
-	}
+func (s *seat) conclude(q *inquiry) (batches []*batch) {
+	valid := s.verified.Resolve(q.doubts, q.valid)
 	for _, sub := range q.submissions {
 		if rest := slices.DeleteFunc(s.timely[sub.id], func(o *submission) bool { return o == sub }); len(rest) > 0 {
 			s.timely[sub.id] = rest
 		} else {
 			delete(s.timely, sub.id)
 		}
-		if sub.genuine {
-			s.accept(sub)
-		} else {
+		if slices.Contains(valid[:len(sub.checks)], false) {
 			s.reject(sub)
+		} else {
+			s.accept(sub)
+		}
+		valid = valid[len(sub.checks):]
+		sub.batch.unchecked--
+		if sub.batch.unchecked == 0 {
+			batches = append(batches, sub.batch)
 		}
 	}
-	return q.batches
+	return batches
 }
 
 // reject acts on a forgery, which may have been holding back a lapse.
 func (s *seat) reject(sub *submission) {
-	if sub.relayed {
-		s.limits.unheard.Charge(s.clock, sub.from, forgeryCost)
-	} else {
-		s.limits.calls.Charge(s.clock, sub.from, forgeryCost)
-	}
-	s.unchecked.Charge(forgeryCost, sub.from, answers)
+	sub.batch.fast = false
+	s.limits.calls.Charge(s.clock, sub.batch.from, forgeryCost)
+	s.unchecked.Charge(forgeryCost, sub.batch.from, answers)
 	if p := s.payments[sub.id]; p != nil && p.stage == waiting && sub.Deadline < s.now {
 		s.lapseAtDeadline(p)
 	}
@@ -232,6 +282,6 @@ func (s *seat) reject(sub *submission) {
 
 func (s *seat) fireDeadlines() {
 	for p := range s.deadlines.Due(s.now) {
-		s.observe(p, p.observation, s.now)
+		s.observe(p, p.observation, s.now, 0)
 	}
 }

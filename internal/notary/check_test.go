@@ -31,7 +31,7 @@ func TestAForgeryInACrowdSpoilsNothing(t *testing.T) {
 	s.crowd(1, "1m", "forge")
 	s.crowd(50, "1m", "accept")
 	s.run(time.Second)
-	s.expect(100, "execute unanimously")
+	s.expect(100, "execute by votes")
 }
 
 func TestASignatureIsInTimeHoweverLongItsCheckTakes(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/ledger/verdicts"
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
@@ -31,12 +32,16 @@ type cast struct {
 	committee protocol.Committee
 	receiver  protocol.PrivateKey
 	payments  int
+	made      map[protocol.PaymentID]protocol.Terms
+	clock     func() protocol.Instant
+	verified  protocol.Verified
 }
 
 func keyOf(name string) protocol.PrivateKey { return protocol.KeyFromSeed(sha256.Sum256([]byte(name))) }
 
 func newCast(t testing.TB, members int, address func() string) *cast {
 	c := &cast{keys: map[string]protocol.PrivateKey{"ledger": keyOf("ledger")}, receiver: keyOf("receiver")}
+	c.made, c.clock = map[protocol.PaymentID]protocol.Terms{}, func() protocol.Instant { return in(0) }
 	c.network = &config.Directory{
 		Format: config.Format, Ledgers: []config.Ledger{{ID: "L"}},
 		Members: []config.Member{
@@ -68,18 +73,72 @@ func (c *cast) config(name string) *config.Node {
 
 func (c *cast) terms(deadline protocol.Instant) protocol.Terms {
 	c.payments++
-	return protocol.Terms{
+	terms := protocol.Terms{
 		Mode: protocol.Atomic, Committee: c.committee.ID(), Deadline: deadline,
 		Receiver: c.receiver.Public(), Details: protocol.Digest("test", &c.payments),
 	}
+	c.made[terms.ID()] = terms
+	return terms
 }
 
+// submit returns a batch of one, which is fast unless its deadline is near. The last member is its carrier.
 func (c *cast) submit(terms protocol.Terms, accept bool) *protocol.Submit {
-	statement := terms.ID().Decline()
-	if accept {
-		statement = terms.ID().Acceptance()
+	m := c.receiver.Submit(protocol.Response{Terms: terms, Accept: accept, Ledgers: []string{"L"}})
+	m.Fast, m.Carrier = terms.Deadline.Sub(c.clock()) >= 400*time.Millisecond, len(c.names)-1
+	return m
+}
+
+// batches gathers the answers of some Submits into as few as will hold them.
+func (c *cast) batches(submits []*protocol.Submit, fast bool, carrier int) (batches []*protocol.Submit) {
+	for some := range slices.Chunk(submits, protocol.MaxAnswers) {
+		var responses []protocol.Response
+		for _, m := range some {
+			responses = append(responses, m.Responses...)
+		}
+		m := c.receiver.Submit(responses...)
+		m.Fast, m.Carrier = fast, carrier
+		batches = append(batches, m)
 	}
-	return &protocol.Submit{Terms: terms, Accept: accept, Signature: c.receiver.Sign(statement), Ledgers: []string{"L"}}
+	return batches
+}
+
+func termsOf(m *protocol.Submit) protocol.Terms  { return m.Responses[0].Terms }
+func idOf(m *protocol.Submit) protocol.PaymentID { return m.Responses[0].Terms.ID() }
+func proofOf(m *protocol.Submit) *protocol.Proof { return &protocol.Proof{Signature: m.Signature} }
+
+// newTally returns that of a ledger which holds every payment.
+func newTally() *verdicts.Tally {
+	return verdicts.New(func(protocol.PaymentID, protocol.CommitteeID) bool { return true }, new(protocol.Verified))
+}
+
+// addUp reports whether a message was for a ledger's tally.
+func (c *cast) addUp(tally *verdicts.Tally, from string, message any) bool {
+	voter := verdicts.Voter{Committee: &c.committee, Place: slices.Index(c.names, from)}
+	switch m := message.(type) {
+	case *protocol.Votes:
+		tally.Votes(c.clock(), voter, m)
+	case *protocol.Leaves:
+		tally.Leaves(c.clock(), voter, m)
+	default:
+		return false
+	}
+	return true
+}
+
+// proves reports whether a ledger would settle on every one of some verdicts.
+func (c *cast) proves(m *protocol.Verdicts) bool {
+	for _, leaf := range m.Leaves {
+		root, _ := leaf.Root()
+		checks, ok := m.Seal.Checks(root, &c.committee)
+		if leaf.Execute && leaf.Acceptance != nil {
+			accepted, _ := leaf.Verdict().Answered(c.receiver.Public(), leaf.Acceptance)
+			checks = append(checks, accepted)
+		}
+		if !ok || leaf.Execute != (leaf.Acceptance != nil) || !c.verified.All(checks) {
+			return false
+		}
+	}
+	return true
 }
 
 // A cluster is real notaries on real sockets, with disks that can lose power.
@@ -92,6 +151,7 @@ type cluster struct {
 	world func(member int, w *node.World)
 
 	mesh      *link.Mesh
+	tally     *verdicts.Tally
 	chartered bool
 	verdicts  map[protocol.PaymentID]bool
 	arrived   func(protocol.PaymentID)
@@ -103,6 +163,7 @@ func newCluster(t testing.TB, members int) *cluster {
 	for range members {
 		c.disks, c.dirs = append(c.disks, memdisk.New()), append(c.dirs, "/data")
 	}
+	c.tally = newTally()
 	var err error
 	if c.mesh, err = link.New(t.Context(), c.keys["ledger"], c.network); err != nil {
 		t.Fatal(err)
@@ -167,7 +228,7 @@ func (c *cluster) listen(d time.Duration, done func() bool) {
 	}
 }
 
-func (c *cluster) receive(_ string, message any) {
+func (c *cluster) receive(from string, message any) {
 	switch m := message.(type) {
 	case *protocol.Charters:
 		for _, charter := range m.Charters {
@@ -175,15 +236,20 @@ func (c *cluster) receive(_ string, message any) {
 				c.t.Errorf("a bad charter: %+v", charter)
 			}
 		}
+	case *protocol.Votes, *protocol.Leaves:
+		c.addUp(c.tally, from, m)
+		for _, made := range c.tally.Ready(in(0)).Certified {
+			c.receive(from, made.Verdicts)
+		}
 	case *protocol.Verdicts:
-		genuine := m.Seal.Genuine(&c.committee)
-		for _, p := range m.Proven {
-			id := p.Verdict.Payment
+		genuine := c.proves(m)
+		for _, p := range m.Leaves {
+			id := p.Payment
 			before, known := c.verdicts[id]
-			if !genuine || !m.Seal.Covers(p.Verdict, p.Path) || known && before != p.Verdict.Execute {
+			if !genuine || known && before != p.Execute {
 				c.t.Errorf("a bad or contradictory certificate for %s", id)
 			}
-			if c.verdicts[id] = p.Verdict.Execute; !known && c.arrived != nil {
+			if c.verdicts[id] = p.Execute; !known && c.arrived != nil {
 				c.arrived(id)
 			}
 		}

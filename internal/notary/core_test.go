@@ -107,7 +107,7 @@ func TestNobodyCanTakeEverySeat(t *testing.T) {
 func TestManyDeadlinesAreDecidedButAFloodIsCutOff(t *testing.T) {
 	m := newModel(t, 1)
 	decided := 0
-	m.heard = func(_ string, message wire.Value) { decided += len(message.(*protocol.Verdicts).Proven) }
+	m.heard = func(_ string, message wire.Value) { decided += len(message.(*protocol.Verdicts).Leaves) }
 	const asked = 60 * protocol.MaxAsk
 	for range asked / protocol.MaxAsk {
 		var some []protocol.Terms
@@ -134,19 +134,19 @@ func FuzzHostileMember(f *testing.F) {
 		}
 		return m
 	}
-	seed.send("ledger", "n0", seed.submit(seed.terms(seed.now.Add(time.Minute)), true))
+	seed.tell(seed.submit(seed.terms(seed.now.Add(time.Minute)), true), seed.names...)
 	seed.send("ledger", "n0", ask(seed.terms(seed.now)))
 	seed.run(time.Second)
 	seed.start(1, memstore.New())
 	seed.floor = 2
 	seed.run(time.Second)
 
-	f.Fuzz(func(t *testing.T, data []byte, collector bool) {
-		s, liar := newStory(t, 4), map[bool]int{true: 0, false: 3}[collector]
+	f.Fuzz(func(t *testing.T, data []byte, carrier bool) {
+		s, liar := newStory(t, 4), map[bool]int{true: 3, false: 0}[carrier]
 		s.do("payment", []string{"p", "1m"}) // The very payment that the seeds speak of.
 		s.pool = append(s.pool, data)
 		if message, err := wire.DecodeMessage(data); err == nil {
-			if m, ok := message.(*protocol.Submit); ok && !m.Accept {
+			if m, ok := message.(*protocol.Submit); ok && slices.ContainsFunc(m.Responses, func(r protocol.Response) bool { return !r.Accept }) {
 				t.Skip("a receiver may decline")
 			}
 			if e, ok := message.(*notary.Entry); ok {

@@ -13,7 +13,7 @@ import (
 // A member that has opened maxOpen of the tallies may open no more, and if honest tries again. It may still add to
 // those that are open, or members that were all full would stay so. An honest member keeps room for all that it has
 // signed for (mayOpen), since whoever could decide its other payments may be waiting for its flush.
-const maxOpen = 2 * publishedRoom
+const maxOpen = 3 * publishedRoom
 
 // An honest member never shows a false signature, and one spoils the batch that it is checked in.
 // So the signatures that its author shows are skipped, unchecked, for the next distrustBlocks.
@@ -66,11 +66,10 @@ type tally struct {
 
 // A memory is what the count needs to know of its member. It gives the same result with any member's.
 type memory interface {
+	// signatures only saves checking one twice.
+	signatures() *protocol.Verified
 	// filed reports whether the payment is on one of the first pages.
 	filed(id protocol.PaymentID, deadline protocol.Instant, pages uint64) bool
-	// vouches reports, if it can, that a signature is known to be genuine.
-	vouches(id protocol.PaymentID, o *Observation) bool
-	vouchesSeal(seal *protocol.Seal) bool
 }
 
 // An effect is what one block did.
@@ -112,13 +111,25 @@ type testimony struct {
 	*Observation
 }
 
+// line is the verdict that the testimony argues for.
+func (v testimony) line() line {
+	l := line{Deadline: v.Deadline, Verdict: v.Verdict(v.id)}
+	if l.Verdict.Execute {
+		l.Acceptance = v.Proof
+	}
+	return l
+}
+
 // apply counts a block. Whatever is wrong in it is skipped, and harms nobody but its author.
 func (c *count) apply(block [][]byte, m memory) effect {
 	history := c.history(c.Height)
-	history = protocol.Digest("history", &history, &block)
+	history = protocol.Digest("log", &history, &block)
 	c.Height++
 	c.Recent = append(c.Recent[max(len(c.Recent)+1-recentBlocks, 0):], history)
-	ordinary, before := protocol.Seal{Committee: c.id, Height: c.Height}, slices.Clone(c.Members)
+	before := slices.Clone(c.Members)
+	ordinary := func(lines []line) *page {
+		return newPage(record{Seal: protocol.Seal{Committee: c.id, Height: c.Height}, History: history, Lines: lines})
+	}
 	result := effect{first: map[protocol.PaymentID]*page{}}
 	undecided := func(id protocol.PaymentID, deadline protocol.Instant) bool {
 		return c.tallies[id] != nil || result.first[id] == nil && !m.filed(id, deadline, c.Pages-uint64(len(result.pages)))
@@ -135,7 +146,7 @@ func (c *count) apply(block [][]byte, m memory) effect {
 			switch {
 			case pg == nil || falseSeal[e.Member]:
 			case !slices.ContainsFunc(pg.Lines, func(l line) bool { return undecided(l.Verdict.Payment, l.Deadline) }):
-			case m.vouchesSeal(&pg.Seal) || pg.Seal.Genuine(c.committee):
+			case c.genuine(pg, e.Sealed[i].Observations[0].Receiver, m.signatures()):
 				c.file(&result, pg, undecided)
 			default:
 				falseSeal[e.Member] = true
@@ -151,28 +162,21 @@ func (c *count) apply(block [][]byte, m memory) effect {
 
 	var lines []line
 	decided := map[protocol.PaymentID]bool{}
-	doubts := doubt(said, m)
-	valid := protocol.VerifyEach(doubts.checks)
-	for i, v := range said {
-		if place := doubts.places[i]; place > 0 && !valid[place-1] {
-			c.Members[v.member].Distrusted = c.Height + distrustBlocks
-		}
-	}
-	for _, v := range doubts.resolve(valid) {
+	for _, v := range c.believable(said, m.signatures()) {
 		if decided[v.id] {
 			continue
 		}
-		if t, verdict := c.add(v); verdict != nil {
-			decided[v.id], lines = true, append(lines, line{v.Deadline, *verdict})
+		if t, decides := c.add(v); decides {
+			decided[v.id], lines = true, append(lines, v.line())
 		} else if t != nil {
 			result.open = append(result.open, t)
 		}
 	}
 	for some := range slices.Chunk(lines, maxPage) {
-		c.file(&result, newPage(ordinary, history, some), undecided)
+		c.file(&result, ordinary(some), undecided)
 	}
 	if !slices.EqualFunc(before, c.Members, func(a, b standing) bool { return a.Life == b.Life && a.Flushed == b.Flushed }) {
-		c.append(&result, newPage(ordinary, history, nil))
+		c.append(&result, ordinary(nil))
 		c.Marker = c.Pages
 	}
 	result.open = slices.DeleteFunc(result.open, func(t *tally) bool { return decided[t.id] })
@@ -189,7 +193,7 @@ func (c *count) countable(said []testimony, undecided func(protocol.PaymentID, p
 			before |= t.Yes | t.No
 		}
 		switch {
-		case before&member != 0, v.Finding != Lapsed && c.Height <= m.Distrusted:
+		case before&member != 0, !v.wellFormed(), v.Finding != Lapsed && c.Height <= m.Distrusted:
 			continue
 		case before == 0 && m.Open+opened[v.member] >= maxOpen:
 			continue
@@ -203,20 +207,24 @@ func (c *count) countable(said []testimony, undecided func(protocol.PaymentID, p
 	return kept
 }
 
-// unseal returns the page of a unanimous seal, or nil if the seal is for another. It checks no signature.
+// unseal returns the page of a fast seal, or nil if it is malformed. It checks no signature.
 func (c *count) unseal(s *Sealed) *page {
-	if !s.Seal.Unanimous || len(s.Observations) == 0 || len(s.Observations) > maxPage {
+	if !s.Seal.Fast || len(s.Observations) == 0 || len(s.Observations) > protocol.MaxAnswers {
 		return nil
 	}
 	lines := make([]line, len(s.Observations))
 	for i, o := range s.Observations {
-		lines[i] = line{o.Deadline, o.Verdict(o.Payment(c.id))}
+		lines[i] = line{Deadline: o.Deadline, Verdict: o.Verdict(o.Payment(c.id))}
 	}
-	pg := newPage(s.Seal, s.History, lines)
-	if pg.Seal.Root != s.Seal.Root {
-		return nil
-	}
-	return pg
+	return newPage(record{Seal: s.Seal, Signature: s.Signature, Lines: lines})
+}
+
+// genuine checks a fast page's votes, and the receiver's signature too. No vote covers that, and
+// with a false one on file no ledger would ever execute. Members vote only for a batch that has one receiver.
+func (c *count) genuine(pg *page, receiver protocol.PublicKey, verified *protocol.Verified) bool {
+	root := pg.tree.Root()
+	checks, ok := pg.Seal.Checks(root, c.committee)
+	return ok && verified.All(append(checks, protocol.Check{Key: receiver, Hash: protocol.Answers(root), Signature: pg.Signature}))
 }
 
 // file makes a page the next in the archive, if it decides anything.
@@ -288,40 +296,31 @@ func (c *count) admit(e *Entry) bool {
 	return true
 }
 
-// doubts are the signatures that must be checked before some testimony is believed.
-type doubts struct {
-	said   []testimony
-	checks []protocol.Check
-	places []int // Of each testimony's check, from 1. Zero if it needs none.
-}
-
-func doubt(said []testimony, m memory) doubts {
-	d, known := doubts{said: said, places: make([]int, len(said))}, map[Observation]int{}
-	for i, v := range said {
-		if v.Finding == Lapsed || m.vouches(v.id, v.Observation) {
-			continue
-		}
-		if d.places[i] = known[*v.Observation]; d.places[i] == 0 {
-			d.checks = append(d.checks, v.check(v.id))
-			d.places[i], known[*v.Observation] = len(d.checks), len(d.checks)
+// believable drops whatever shows a signature which the receiver never made, and distrusts its author.
+func (c *count) believable(said []testimony, verified *protocol.Verified) []testimony {
+	var checks []protocol.Check
+	for _, v := range said {
+		if v.Finding != Lapsed {
+			checks = append(checks, v.check(v.id))
 		}
 	}
-	return d
-}
-
-// resolve drops whatever shows a signature which the receiver never made.
-func (d doubts) resolve(valid []bool) []testimony {
-	kept := d.said[:0]
-	for i, v := range d.said {
-		if d.places[i] == 0 || valid[d.places[i]-1] {
+	valid, kept := verified.Each(checks), said[:0]
+	for _, v := range said {
+		genuine := true
+		if v.Finding != Lapsed {
+			genuine, valid = valid[0], valid[1:]
+		}
+		if genuine {
 			kept = append(kept, v)
+		} else {
+			c.Members[v.member].Distrusted = c.Height + distrustBlocks
 		}
 	}
 	return kept
 }
 
-// add counts a member's first observation of a payment, and returns the verdict if that decides it.
-func (c *count) add(v testimony) (*tally, *protocol.Verdict) {
+// add counts a member's first observation of a payment, and reports whether that decides it.
+func (c *count) add(v testimony) (open *tally, decided bool) {
 	t, member := c.tallies[v.id], uint64(1)<<v.member
 	if t == nil {
 		t = &tally{id: v.id, Evidence: *v.Observation, Opener: v.member}
@@ -333,13 +332,12 @@ func (c *count) add(v testimony) (*tally, *protocol.Verdict) {
 	decides := bits.OnesCount64(*side) == c.committee.F()
 	switch {
 	case (t.Yes|t.No)&member != 0:
-		return nil, nil
+		return nil, false
 	case decides:
 		c.close(v.id)
-		verdict := v.Verdict(v.id)
-		return nil, &verdict
+		return nil, true
 	case t.Yes|t.No == 0 && c.Members[v.member].Open >= maxOpen:
-		return nil, nil
+		return nil, false
 	case t.Yes|t.No == 0:
 		c.Members[v.member].Open++
 	}
@@ -348,7 +346,7 @@ func (c *count) add(v testimony) (*tally, *protocol.Verdict) {
 	}
 	*side |= member
 	c.tallies[v.id] = t
-	return t, nil
+	return t, false
 }
 
 func (c *count) close(id protocol.PaymentID) {

@@ -1,6 +1,7 @@
 package notary
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 
@@ -12,7 +13,7 @@ import (
 // Any caller can tell each member of payments that the others have not heard of, until it has no room in the count.
 func TestMembersWithNoRoomStillDecideWhatIsOpen(t *testing.T) {
 	c := newCount(&protocol.Committee{Members: make([]protocol.Member, 7)})
-	say := func(member, payment int) (*tally, *protocol.Verdict) {
+	say := func(member, payment int) (*tally, bool) {
 		return c.add(testimony{member, protocol.PaymentID(protocol.Digest("test", &payment)), new(Observation)})
 	}
 	for payment := range 7 * maxOpen {
@@ -22,38 +23,38 @@ func TestMembersWithNoRoomStillDecideWhatIsOpen(t *testing.T) {
 		t.Error("a member with no room opened a tally")
 	}
 	say(1, 0)
-	if _, verdict := say(2, 0); verdict == nil {
+	if _, decided := say(2, 0); !decided {
 		t.Error("no tally can be closed, so nobody will ever have room again")
 	}
 }
 
-// A nosy memory knows nothing, and counts the signatures that it is asked about, which are then checked.
-type nosy struct{ asked int }
+// A nosy memory knows nothing.
+type nosy struct{}
 
 func (*nosy) filed(protocol.PaymentID, protocol.Instant, uint64) bool { return false }
-func (m *nosy) vouches(protocol.PaymentID, *Observation) bool         { m.asked++; return false }
-func (m *nosy) vouchesSeal(*protocol.Seal) bool                       { m.asked++; return false }
+func (*nosy) signatures() *protocol.Verified                          { return new(protocol.Verified) }
 
 func TestALiarBuysFewChecks(t *testing.T) {
 	key := protocol.KeyFromSeed(protocol.Hash{1})
-	c := newCount(&protocol.Committee{Members: firms.Members([]protocol.PublicKey{key.Public(), {1}, {2}, {3}}...)})
-	forged := Observe(&protocol.Terms{Receiver: key.Public(), Deadline: -1}, Accepted, protocol.Signature{})
-	page := newPage(protocol.Seal{Committee: c.id, Unanimous: true}, protocol.Hash{}, []line{{-1, forged.Verdict(forged.Payment(c.id))}})
+	c := newCount(&protocol.Committee{Members: firms.Members([]protocol.PublicKey{key.Public(), {255, 1}, {255, 2}, {255, 3}}...)})
+	forged := Observe(&protocol.Terms{Receiver: key.Public(), Deadline: -1}, Accepted, new(protocol.Proof))
+	seal := protocol.Seal{Committee: c.id, Fast: true, Votes: []protocol.Vote{{Member: 0}, {Member: 1}, {Member: 2}, {Member: 3}}}
+	// checks counts those beside the entry's own. One that fails in a batch is made again alone.
 	checks := func(e Entry) int {
-		var m nosy
+		before := protocol.SignaturesChecked()
 		e.Committee = c.id
 		e.Signature = key.Sign(e.Digest())
-		c.apply([][]byte{wire.Encode(&e)}, &m)
-		return m.asked
+		c.apply([][]byte{wire.Encode(&e)}, new(nosy))
+		return int(protocol.SignaturesChecked()-before) - 1
 	}
-	if n := checks(Entry{Sealed: slices.Repeat([]Sealed{{Seal: page.Seal, Observations: []Observation{forged}}}, 100)}); n != 1 {
-		t.Errorf("%d false seals were checked in one block", n)
+	if n := checks(Entry{Sealed: slices.Repeat([]Sealed{{Seal: seal, Observations: []Observation{forged}}}, 100)}); n != 2*5 {
+		t.Errorf("%d checks of false seals in one block, and one has 5 signatures", n)
 	}
 	c.Members[0].Open = maxOpen - 2
 	var many []Observation
 	for deadline := range protocol.Instant(100) {
 		terms := protocol.Terms{Mode: protocol.Atomic, Committee: c.id, Receiver: key.Public(), Deadline: deadline / 10}
-		many = append(many, Observe(&terms, Accepted, key.Sign(terms.ID().Acceptance())))
+		many = append(many, Observe(&terms, Accepted, &protocol.Proof{Signature: key.Sign(terms.ID().Acceptance())}))
 	}
 	if n := checks(Entry{Observations: many}); n != 2 {
 		t.Errorf("%d signatures were checked for a member with room for 2", n)
@@ -95,18 +96,15 @@ func TestAMemberWithNoRoomBuysNoSearchOfTheArchive(t *testing.T) {
 	}
 }
 
-// With a caller to want them, sealed payments hold nobody's room, and may come faster than the log takes them.
-func TestBatchesLeaveMemoryForCallers(t *testing.T) {
-	s := &seat{Notary: new(Notary), names: []string{"collector"}, payments: map[protocol.PaymentID]*payment{}}
-	for i := range maxPayments / 2 {
-		s.payments[protocol.PaymentID{byte(i), byte(i >> 8), byte(i >> 16)}] = nil
+func TestAnObservationHasAllOfItsTerms(t *testing.T) {
+	terms := protocol.Terms{Mode: protocol.Atomic, Committee: protocol.CommitteeID{1}, Deadline: 2, Receiver: protocol.PublicKey{3}}
+	terms.Details, terms.Parties, terms.Consents, terms.Prompt = protocol.Hash{4}, protocol.Hash{5}, protocol.Hash{6}, true
+	for field, value := range reflect.ValueOf(terms).Fields() {
+		if value.IsZero() {
+			t.Errorf("this test leaves out %s", field.Name)
+		}
 	}
-	m := &Batch{Items: []Item{{Observation: Observation{Finding: Declined}}}}
-	if s.batch(m); s.unchecked.Len() != 0 {
-		t.Error("it took up a batch with half of its memory full")
-	}
-	clear(s.payments)
-	if s.batch(m); s.unchecked.Len() != 1 {
-		t.Error("it ignored a batch with its memory empty")
+	if o := Observe(&terms, Lapsed, nil); o.Payment(terms.Committee) != terms.ID() {
+		t.Error("it is of another payment")
 	}
 }

@@ -39,15 +39,15 @@ func (c *credit) granted(caller *config.Member) bool {
 	return caller != nil && caller.Role == config.Wallet && c.byLedger[caller.Ledger] > 0
 }
 
-// spend charges for a payment, and reports false if the caller cannot pay. A stale one leaves some
-// credit, since a ledger reports a payment a moment before its wallet submits it.
-func (c *credit) spend(now protocol.Instant, caller *config.Member, stale bool) bool {
+// spend charges for a payment, and reports whether the caller could pay, and whether with its ledger's word.
+// A stale one leaves some credit, since a ledger reports a payment a moment before its wallet submits it.
+func (c *credit) spend(now protocol.Instant, caller *config.Member, stale bool) (paid, credited bool) {
 	switch {
 	case caller == nil:
-		return true // It has left the directory since, and can send no more.
+		return true, false // It has left the directory since, and can send no more.
 	case c.granted(caller) && (!stale || c.byLedger[caller.Ledger] > trustBurst):
 		c.byLedger[caller.Ledger]--
-		return true
+		return true, true
 	}
-	return c.trust.Allow(now, caller.Name, 1)
+	return c.trust.Allow(now, caller.Name, 1), false
 }

@@ -13,33 +13,19 @@ import (
 )
 
 const (
-	// backupEvery is how often a backup pushes what it has gathered. Each push wakes a ledger.
-	backupEvery = 200 * time.Millisecond
 	// pageLinger keeps a page in memory after its last use, and maxCached bounds how many.
 	pageLinger = 2 * time.Second
 	maxCached  = 1024
 	// orderLinger keeps one that someone is waiting for. In a slow committee its endorsements can take seconds.
 	orderLinger = 10 * time.Second
-	// A member that has endorsed nothing of the last quietBlocks with ordinary pages is given no duty.
-	quietBlocks = 3
 	// maxAhead is how far ahead of this member's archive endorsements are kept.
 	maxAhead = 256
 )
 
-// A duty is a member's part in pushing a page to the ledgers.
-type duty uint8
-
-const (
-	offDuty duty = iota
-	backup
-	prompt
-)
-
-// An order is one verdict that one node should get.
+// An order is one whole certificate that one node should get.
 type order struct {
 	to   string
 	line int
-	lazy bool
 }
 
 type leader struct {
@@ -49,17 +35,14 @@ type leader struct {
 
 // deliveries is the part of a seat that gets verdicts sealed and sent.
 type deliveries struct {
-	pages      map[uint64]*page
-	early      map[uint64]votes // For pages that this member has yet to reach.
-	endorsed   []uint64         // The last page that each member endorsed.
-	recent     []*page          // The first ordinary page of each of the last few blocks with any.
-	ordered    []*page          // Those with orders.
-	synced     uint64           // No page up to this one can be lost to a power cut, and the count has matched them all.
-	nextBackup protocol.Instant
+	pages   map[uint64]*page
+	early   map[uint64]votes // For pages that this member has yet to reach.
+	ordered []*page          // Those with orders.
+	synced  uint64           // No page up to this one can be lost to a power cut, and the count has matched them all.
 }
 
-func newDeliveries(members int) deliveries {
-	return deliveries{pages: map[uint64]*page{}, early: map[uint64]votes{}, endorsed: make([]uint64, members)}
+func newDeliveries() deliveries {
+	return deliveries{pages: map[uint64]*page{}, early: map[uint64]votes{}}
 }
 
 func (n *Notary) watchVerdicts(from string, term uint64) {
@@ -71,7 +54,7 @@ func (n *Notary) watchVerdicts(from string, term uint64) {
 func (n *Notary) knownLedgers(hints []string) (ledgers []string) {
 	for _, id := range hints[:min(len(hints), maxRecipients)] {
 		if l := n.network.Ledger(id); l != nil {
-			ledgers = remember(ledgers, l.ID)
+			ledgers = remember(ledgers, maxRecipients, l.ID)
 		}
 	}
 	return ledgers
@@ -144,35 +127,85 @@ func (s *seat) endorse(pg *page) {
 		s.synced = max(s.synced, pg.Number)
 		if s.mayEndorse(pg) {
 			s.broadcast(s.ownEndorsement(pg, false))
+			s.announcePage(pg)
 		}
 	})
-	if n := len(s.recent); n == 0 || s.recent[n-1].Seal.Height < pg.Seal.Height {
-		s.recent = append(s.recent[max(n-quietBlocks, 0):], pg)
-	}
-	first, next := s.pick(int(pg.Seal.Root[0]), -1), int(pg.Seal.Root[1])
-	if first == s.me {
-		pg.duty = prompt
-		return
-	}
-	// With f backups, one that pushes is honest: a liar can endorse, and then push nothing.
-	for range s.committee.F() {
-		next = s.pick(next, first)
-		if next == s.me {
-			pg.duty = backup
+}
+
+// announcePage sends this member's endorsement straight to the ledgers that the page's Submits named.
+func (s *seat) announcePage(pg *page) {
+	var notices notices
+	for i, l := range pg.Lines {
+		if p := s.payments[l.Verdict.Payment]; p != nil && p.page == pg {
+			notices.add(pg, i, p.ledgers, s.onDuty(pg))
 		}
-		next++
+	}
+	s.announce(&protocol.Votes{
+		Committee: s.id, Height: pg.Seal.Height, Roots: []protocol.Hash{pg.tree.Root()}, Member: s.me, Signature: *pg.votes[s.me],
+	}, notices)
+}
+
+// onDuty reports whether this member is among the f+1 that a page's root picks to send its leaves. One of those is honest, and up.
+func (s *seat) onDuty(pg *page) bool {
+	return (s.me+int(pg.tree.Root()[0]))%len(s.names) <= s.committee.F()
+}
+
+// A notice is what one ledger is told with a member's votes.
+type notice struct {
+	ledger   string
+	payments []protocol.PaymentID
+	leaves   []*protocol.Leaves
+}
+
+type notices []*notice
+
+// add has some ledgers told of a line of a page, and sent its leaf too if this member carries those.
+func (ns *notices) add(pg *page, line int, ledgers []string, carries bool) {
+	var leaf protocol.Leaf
+	if carries {
+		leaf = pg.leaf(line)
+	}
+	for _, ledger := range ledgers {
+		i := slices.IndexFunc(*ns, func(n *notice) bool { return n.ledger == ledger })
+		if i < 0 {
+			i, *ns = len(*ns), append(*ns, &notice{ledger: ledger})
+		}
+		n := (*ns)[i]
+		n.payments = append(n.payments, pg.Lines[line].Verdict.Payment)
+		if !carries {
+			continue
+		}
+		if root := pg.tree.Root(); len(n.leaves) == 0 || n.leaves[len(n.leaves)-1].Root != root {
+			n.leaves = append(n.leaves, &protocol.Leaves{Root: root})
+		}
+		last := n.leaves[len(n.leaves)-1]
+		last.Leaves = append(last.Leaves, leaf)
 	}
 }
 
-// pick goes round from a random member to the first that seems active, which this one always does: so but must be another. Members
-// who disagree about that may both push, but cannot each leave it to the other.
-func (s *seat) pick(random, but int) int {
-	for member := random; ; member++ {
-		member %= len(s.names)
-		if member != but && (member == s.me || len(s.recent) == 1 || s.endorsed[member] >= s.recent[0].Number) {
-			return member
+func (s *seat) announce(m *protocol.Votes, notices notices) {
+	for _, n := range notices {
+		votes := *m
+		votes.Payments = n.payments
+		for _, to := range s.recipients(n.ledger) {
+			for _, leaves := range n.leaves {
+				leaves.Committee = s.id
+				s.out.Send(to, leaves)
+			}
+			s.out.Send(to, &votes)
 		}
 	}
+}
+
+// recipients is a ledger's leader, or all its replicas if none is known.
+func (n *Notary) recipients(ledger string) []string {
+	if l, ok := n.leaders[ledger]; ok {
+		return []string{l.name}
+	}
+	if l := n.network.Ledger(ledger); l != nil {
+		return l.Replicas
+	}
+	return nil
 }
 
 // mayEndorse is the rule for every signature on an ordinary seal. A page on the disk stops the member
@@ -187,7 +220,7 @@ func (s *seat) ownEndorsement(pg *page, reply bool) *Endorsement {
 		panic(fmt.Sprintf("endorsing page %d, with %d synced", pg.Number, s.synced))
 	}
 	if pg.votes[s.me] == nil {
-		signature := s.key.Sign(pg.Seal.Statement())
+		signature := s.key.Sign(pg.statement())
 		pg.votes[s.me] = &signature
 	}
 	return &Endorsement{s.within, pg.Number, *pg.votes[s.me], reply, pg.Seal.Height, pg.History}
@@ -197,7 +230,6 @@ func (s *seat) endorsement(from int, m *Endorsement) {
 	if m.Page > s.count.Pages+maxAhead {
 		return
 	}
-	s.endorsed[from] = max(s.endorsed[from], m.Page)
 	if m.Page > s.count.Pages {
 		if s.early[m.Page] == nil {
 			s.early[m.Page] = make(votes, len(s.names))
@@ -209,7 +241,7 @@ func (s *seat) endorsement(from int, m *Endorsement) {
 	if m.Reply {
 		pg = s.page(s.names[from], m.Page)
 	}
-	if pg == nil || pg.Seal.Unanimous {
+	if pg == nil || pg.Seal.Fast {
 		return
 	}
 	pg.votes[from] = &m.Signature
@@ -233,7 +265,7 @@ func (s *seat) assemble(pg *page) {
 	for len(list) >= s.committee.Quorum() {
 		seal := pg.Seal
 		seal.Votes = list[:s.committee.Quorum()]
-		statement, checks := seal.Statement(), make([]protocol.Check, len(seal.Votes))
+		statement, checks := pg.statement(), make([]protocol.Check, len(seal.Votes))
 		for i, v := range seal.Votes {
 			checks[i] = protocol.Check{Key: s.committee.Members[v.Member].Key, Hash: statement, Signature: v.Signature}
 		}
@@ -255,7 +287,11 @@ func (s *seat) settle(p *payment, pg *page, line int) {
 	}
 	p.page, p.line = pg, line
 	s.discharge(p)
-	s.pushOnDuty(pg, line, p.ledgers)
+	for _, name := range p.listeners {
+		if pg.Seal.Fast { // An ordinary page is announced.
+			s.order(pg, order{name, line})
+		}
+	}
 	for _, by := range p.sources {
 		if by.lane != answers {
 			s.order(pg, order{to: by.name, line: line})
@@ -263,67 +299,37 @@ func (s *seat) settle(p *payment, pg *page, line int) {
 	}
 }
 
-func (s *seat) pushOnDuty(pg *page, line int, ledgers []string) {
-	if pg.duty != offDuty {
-		s.push(pg, line, ledgers, pg.duty == backup)
-	}
-}
-
-// push orders a verdict for each ledger's leader, or for all its replicas if none is known.
-func (s *seat) push(pg *page, line int, ledgers []string, lazy bool) {
-	for _, id := range ledgers {
-		if l, ok := s.leaders[id]; ok {
-			s.order(pg, order{l.name, line, lazy})
-			continue
-		}
-		for _, replica := range s.network.Ledger(id).Replicas {
-			s.order(pg, order{replica, line, lazy})
+// push orders a whole certificate for some ledgers.
+func (s *seat) push(pg *page, line int, ledgers []string) {
+	for _, ledger := range ledgers {
+		for _, to := range s.recipients(ledger) {
+			s.order(pg, order{to, line})
 		}
 	}
 }
 
+// order keeps each once, so that no number of repeats can crowd out another's.
 func (s *seat) order(pg *page, o order) {
 	if pg == nil {
 		return
 	}
 	if len(pg.orders) == 0 {
-		s.ordered, pg.wanted = append(s.ordered, pg), map[string]*[maxPage]duty{}
+		s.ordered, pg.wanted = append(s.ordered, pg), map[order]bool{}
 	}
-	// Each is kept once, so that no number of repeats can crowd out another's.
-	lines, urgency := pg.wanted[o.to], prompt
-	if o.lazy {
-		urgency = backup
+	if !pg.wanted[o] {
+		pg.wanted[o], pg.orders = true, append(pg.orders, o)
 	}
-	if lines == nil {
-		lines = new([maxPage]duty)
-		pg.wanted[o.to] = lines
-	}
-	if lines[o.line] >= urgency {
-		return
-	}
-	lines[o.line] = urgency
-	pg.orders = append(pg.orders, o)
 }
 
 // deliver sends what has been ordered and has a seal, in one message for each page and node.
 func (s *seat) deliver(chores bool) {
-	backups := len(s.ordered) > 0 && s.due(s.nextBackup)
 	s.ordered = slices.DeleteFunc(s.ordered, func(pg *page) bool {
-		if !backups && !slices.ContainsFunc(pg.orders, func(o order) bool { return !o.lazy }) {
-			return false
-		}
 		if pg.seal == nil && !s.solicit(pg) {
 			return len(pg.orders) == 0
 		}
 		s.send(pg)
 		return true
 	})
-	if backups {
-		s.nextBackup = s.clock.Add(backupEvery)
-	}
-	if len(s.ordered) > 0 {
-		s.wakeAt(s.nextBackup)
-	}
 	if chores {
 		s.evict()
 		maps.DeleteFunc(s.early, func(number uint64, _ votes) bool { return number <= s.count.Pages })
@@ -350,7 +356,6 @@ func (s *seat) solicit(pg *page) bool {
 
 func (s *seat) send(pg *page) {
 	messages := map[string]*protocol.Verdicts{}
-	paths := make([][]protocol.Hash, len(pg.Lines))
 	for _, o := range pg.orders {
 		m := messages[o.to]
 		if m == nil {
@@ -358,10 +363,7 @@ func (s *seat) send(pg *page) {
 			messages[o.to] = m
 			s.out.Send(o.to, m)
 		}
-		if paths[o.line] == nil {
-			paths[o.line] = pg.tree.Path(o.line)
-		}
-		m.Proven = append(m.Proven, protocol.Proven{Verdict: pg.Lines[o.line].Verdict, Path: paths[o.line]})
+		m.Leaves = append(m.Leaves, pg.leaf(o.line))
 	}
 	pg.orders, pg.wanted = nil, nil
 }

@@ -18,7 +18,7 @@ type flood func(c *cast, member int, madeUp []*protocol.Submit) []wire.Value
 
 var floods = map[string]flood{
 	"entries": func(c *cast, member int, madeUp []*protocol.Submit) []wire.Value {
-		return []wire.Value{c.signed(member, notary.Entry{Observations: observations(madeUp)})}
+		return []wire.Value{c.signed(member, notary.Entry{Observations: c.declines(madeUp)})}
 	},
 	"forgeries": func(c *cast, member int, madeUp []*protocol.Submit) []wire.Value {
 		forged := observations(madeUp)
@@ -34,13 +34,6 @@ var floods = map[string]flood{
 		}
 		return []wire.Value{c.signed(member, notary.Entry{Sealed: []notary.Sealed{junk}})}
 	},
-	"batches": func(c *cast, _ int, madeUp []*protocol.Submit) []wire.Value {
-		m := &notary.Batch{Within: notary.Within{Committee: c.committee.ID()}, Hurry: true}
-		for _, o := range observations(madeUp) {
-			m.Items = append(m.Items, notary.Item{Observation: o})
-		}
-		return []wire.Value{m}
-	},
 	"submits": func(_ *cast, _ int, madeUp []*protocol.Submit) (messages []wire.Value) {
 		for _, m := range madeUp {
 			messages = append(messages, m)
@@ -51,7 +44,15 @@ var floods = map[string]flood{
 
 func observations(submits []*protocol.Submit) (list []notary.Observation) {
 	for _, m := range submits {
-		list = append(list, notary.Observe(&m.Terms, notary.Accepted, m.Signature))
+		list = append(list, notary.Observe(new(termsOf(m)), notary.Accepted, proofOf(m)))
+	}
+	return list
+}
+
+// declines are what other members take up at once. They take nobody's word for an acceptance.
+func (c *cast) declines(submits []*protocol.Submit) (list []notary.Observation) {
+	for _, m := range submits {
+		list = append(list, notary.Observe(new(termsOf(m)), notary.Declined, proofOf(c.submit(termsOf(m), false))))
 	}
 	return list
 }
@@ -66,7 +67,7 @@ func (c *cast) signed(member int, e notary.Entry) *notary.Entry {
 func (c *cast) makeUp(payments int, deadline protocol.Instant) (madeUp []*protocol.Submit) {
 	for range payments {
 		m := c.submit(c.terms(deadline), true)
-		m.Ledgers = nil
+		m.Responses[0].Ledgers = nil
 		madeUp = append(madeUp, m)
 	}
 	return madeUp
@@ -86,7 +87,7 @@ func (m *model) passedOn() *int {
 
 func TestMadeUpPaymentsReachTheLogSlowly(t *testing.T) {
 	const madeUp = 2000
-	for _, name := range []string{"entries", "batches", "submits"} {
+	for _, name := range []string{"entries", "submits"} {
 		t.Run(name, func(t *testing.T) {
 			s := newStory(t, 4)
 			published := s.passedOn()
@@ -97,7 +98,7 @@ func TestMadeUpPaymentsReachTheLogSlowly(t *testing.T) {
 				t.Errorf("n1 has passed on %d in half a second", *published)
 			}
 			// Otherwise they would stay in memory, and hold up the next flush, for good.
-			if s.run(2 * time.Second); name != "submits" && s.members[1].core.Status().Seats[0].Executed != madeUp {
+			if s.run(2 * time.Second); name != "submits" && s.members[1].core.Status().Seats[0].Aborted != madeUp {
 				t.Errorf("they were not all decided in the end: %+v", s.members[1].core.Status().Seats[0])
 			}
 		})
@@ -113,45 +114,19 @@ func (m *model) flood(name string, payments []*protocol.Submit) {
 	}
 }
 
-// The collector passes a real payment on behind its own, and then falls silent.
+// A member puts a real payment into the log behind its own, and then falls silent.
 func TestARealPaymentDoesNotWaitAmongMadeUpOnes(t *testing.T) {
 	for _, outsider := range []string{"wallet", "ledger"} {
 		s := newStory(t, 4)
 		s.kill(0)
 		honest := s.submit(s.terms(s.now.Add(time.Minute)), true)
-		s.flood("batches", append(s.makeUp(1000, honest.Terms.Deadline), honest))
-		s.run(20 * time.Millisecond)
-		s.tell(map[string]wire.Value{"wallet": honest, "ledger": ask(honest.Terms)}[outsider], s.names...)
-		if s.run(50 * time.Millisecond); !s.verdicts[honest.Terms.ID()] {
+		s.flood("entries", append(s.makeUp(1000, termsOf(honest).Deadline), honest))
+		s.run(30 * time.Millisecond)
+		s.tell(map[string]wire.Value{"wallet": honest, "ledger": ask(termsOf(honest))}[outsider], s.names...)
+		s.run(50 * time.Millisecond)
+		if _, decided := s.verdicts[idOf(honest)]; !decided {
 			t.Errorf("the %s is still waiting", outsider)
 		}
-	}
-}
-
-func TestACollectorCannotPassOnMuchMoreThanWalletsSubmit(t *testing.T) {
-	m := newModel(t, 4)
-	answers := 0
-	m.tamper = func(_, _ string, message wire.Value) wire.Value {
-		if _, ok := message.(*notary.Countersignature); ok {
-			answers++
-		}
-		return message
-	}
-	payments := m.makeUp(9000, m.now.Add(time.Hour))
-	for some := range slices.Chunk(payments, 1000) {
-		m.send("n0", "n1", floods["batches"](m.cast, 0, some)[0])
-	}
-	if m.run(10 * time.Millisecond); answers != 2 {
-		t.Errorf("with nothing submitted, %d full batches were taken", answers)
-	}
-	for _, p := range payments[2000:5000] {
-		m.tell(p, "n1")
-	}
-	if m.run(10 * time.Millisecond); answers != 5 {
-		t.Errorf("with three batches' worth submitted, %d more were taken", answers-2)
-	}
-	if m.run(1300 * time.Millisecond); answers != 6 {
-		t.Error("a member that missed some Submits never takes a batch again")
 	}
 }
 
@@ -162,10 +137,10 @@ func TestRumoursAreNoBacklog(t *testing.T) {
 	m.stalled = true
 	payments := m.makeUp(5000, m.now.Add(time.Hour))
 	for some := range slices.Chunk(payments, 1000) {
-		m.send("n0", "n1", floods["batches"](m.cast, 0, some)[0])
+		m.blocks = append(m.blocks, [][]byte{m.forge(0, notary.Entry{Observations: m.declines(some)})})
 	}
 	if m.run(300 * time.Millisecond); m.charters(1).Behind {
-		t.Error("the collector's word was enough")
+		t.Error("a member's word was enough")
 	}
 	for _, p := range payments {
 		m.tell(p, "n1")
@@ -187,7 +162,7 @@ func TestSealsAreNoCheapPadding(t *testing.T) {
 	}
 }
 
-// A flooder is n0's core. It does no collecting, and sends the others what it is given.
+// A flooder is n0's core. It votes for nothing, and sends the others what it is given.
 type flooder struct {
 	node.Core
 	others   []string
@@ -214,9 +189,9 @@ func (f flooder) Ready(now protocol.Instant) node.Effects {
 	return effects
 }
 
-// BenchmarkFlood is BenchmarkCommittee with four members, whose collector makes up 20,000 payments a second.
+// BenchmarkFlood is BenchmarkCommittee with four members, one of which makes up 20,000 payments a second.
 func BenchmarkFlood(b *testing.B) {
-	for _, name := range []string{"none", "entries", "forgeries", "padding", "batches", "submits"} {
+	for _, name := range []string{"none", "entries", "forgeries", "padding", "submits"} {
 		b.Run(name, func(b *testing.B) {
 			c, messages := newCluster(b, 4), make(chan []wire.Value)
 			for i := range c.disks {
@@ -250,10 +225,10 @@ func BenchmarkFlood(b *testing.B) {
 
 func TestAMemberShortOfRoomStillHelpsTheOthers(t *testing.T) {
 	m := newModel(t, 4)
-	for range 8 {
+	for range 12 {
 		open := make([]notary.Observation, 1<<11) // So far from their deadlines that nobody else takes them up.
 		for i := range open {
-			open[i] = notary.Observe(new(m.terms(m.now.Add(time.Hour))), notary.Lapsed, protocol.Signature{})
+			open[i] = notary.Observe(new(m.terms(m.now.Add(time.Hour))), notary.Lapsed, nil)
 		}
 		m.pool = append(m.pool, m.forge(1, notary.Entry{Observations: open}))
 		m.run(modelBlock)
@@ -261,8 +236,8 @@ func TestAMemberShortOfRoomStillHelpsTheOthers(t *testing.T) {
 	for _, i := range []int{0, 2, 3} {
 		m.kill(i)
 	}
-	m.pool = append(m.pool, m.forge(0, notary.Entry{Observations: observations(m.makeUp(500, m.now.Add(time.Hour)))}))
-	if m.run(time.Second); m.members[1].core.Status().Seats[0].Executed != 500 {
-		t.Errorf("n1 has helped to decide %d of 500", m.members[1].core.Status().Seats[0].Executed)
+	m.pool = append(m.pool, m.forge(0, notary.Entry{Observations: m.declines(m.makeUp(500, m.now.Add(time.Hour)))}))
+	if m.run(time.Second); m.members[1].core.Status().Seats[0].Aborted != 500 {
+		t.Errorf("n1 has helped to decide %d of 500", m.members[1].core.Status().Seats[0].Aborted)
 	}
 }

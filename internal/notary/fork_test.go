@@ -146,7 +146,7 @@ func fork(t *testing.T, voteTwice, hideDecision bool) {
 
 	terms := c.terms(in(4 * time.Second))
 	accept := c.submit(terms, true)
-	verdicts := []protocol.Verdict{{Payment: terms.ID(), Execute: true, Signature: accept.Signature}, {Payment: terms.ID()}}
+	verdicts := []protocol.Verdict{{Payment: terms.ID(), Execute: true}, {Payment: terms.ID()}}
 	certificates := make(chan protocol.Certificate, 2)
 	var second, agreed, decided atomic.Bool
 	decisions := decisions{voters: map[string]map[int]bool{}, blocks: map[int64]string{}}
@@ -165,9 +165,9 @@ func fork(t *testing.T, voteTwice, hideDecision bool) {
 		switch m := message.(type) {
 		case *notary.Endorsement: // L adds its own to any that it can get.
 			for i, verdict := range verdicts {
-				tree := protocol.NewTree([]protocol.Verdict{verdict}, m.History)
-				seal := protocol.Seal{Committee: id, Height: m.Height, Root: tree.Root()}
-				if !c.committee.Members[from].Key.Signed(seal.Statement(), m.Signature) {
+				tree := protocol.NewTree([]protocol.Verdict{verdict}, protocol.Digest("history", &m.History))
+				seal := protocol.Seal{Committee: id, Height: m.Height}
+				if !c.committee.Members[from].Key.Signed(seal.Statement(tree.Root()), m.Signature) {
 					continue
 				}
 				if from == memberY && verdict.Execute {
@@ -176,10 +176,10 @@ func fork(t *testing.T, voteTwice, hideDecision bool) {
 				if done[i] {
 					continue
 				}
-				if signed[seal.Statement()] == nil {
-					signed[seal.Statement()] = map[int]protocol.Signature{memberL: key.Sign(seal.Statement())}
+				if signed[seal.Statement(tree.Root())] == nil {
+					signed[seal.Statement(tree.Root())] = map[int]protocol.Signature{memberL: key.Sign(seal.Statement(tree.Root()))}
 				}
-				signers := signed[seal.Statement()]
+				signers := signed[seal.Statement(tree.Root())]
 				signers[from] = m.Signature
 				own := *m
 				own.Signature, own.Reply = signers[memberL], true
@@ -229,7 +229,7 @@ func fork(t *testing.T, voteTwice, hideDecision bool) {
 		}
 	}
 	liar.Go(func() {
-		no := &notary.Entry{Within: within, Member: memberL, Life: 1, Observations: []notary.Observation{notary.Observe(&terms, notary.Lapsed, protocol.Signature{})}}
+		no := &notary.Entry{Within: within, Member: memberL, Life: 1, Observations: []notary.Observation{notary.Observe(&terms, notary.Lapsed, nil)}}
 		no.Signature = key.Sign(no.Digest())
 		for ticks := time.Tick(100 * time.Millisecond); ctx.Err() == nil; mesh.Flush() {
 			select {

@@ -37,7 +37,6 @@ func (b *branch) idle() { b.blocks = append(b.blocks, make([][][]byte, 64)...) }
 func TestABranchWithAQuorumGoesOn(t *testing.T) {
 	f := newForest(t, 4, nobody)
 	f.split(f.on[0], 0, 3).idle()
-	f.do("drop", []string{"Countersignature", "n3"})
 	p := f.payment("p")
 	f.answer(p, true, 0, 1, 2)
 	f.grow(time.Second)
@@ -126,20 +125,18 @@ func (f *forest) mimic(member, liar int) {
 	}
 }
 
-// n1 said no, and then saw a branch decide yes. If it joined in a unanimous yes on the strength
+// n1 said no, and then saw a branch decide yes. If it joined in a fast yes on the strength
 // of that, its no and the liar's would still decide the branch that the other two follow.
-func TestAnUnsealedPageIsNoGroundForAUnanimousSeal(t *testing.T) {
+func TestAnUnsealedPageIsNoGroundForAVote(t *testing.T) {
 	f := newForest(t, 4, 0)
-	f.restart(1, f.on[0], nil) // So that the liar hears of an epoch.
-	f.grow(time.Second)
-	p, epoch := f.payment("p"), f.overheard[0]
+	p := f.payment("p")
 	own, theirs := f.split(f.on[0], 0, 1), f.on[2]
 	f.answer(p, false, 1)
 	f.answer(p, true, 2, 3)
 	f.run(time.Second) // They all publish before the branches part.
 	f.carries = func(b *branch, author int) bool { return (b == own) == (author != 1) }
 	f.grow(500 * time.Millisecond)
-	f.collect(p, true, epoch)
+	f.poll(p, true)
 	f.grow(100 * time.Millisecond)
 	f.lie(theirs, p, false)
 	f.grow(time.Second)
@@ -200,7 +197,7 @@ func TestWhatIsSignedOnOneBranchIsOfNoUseOnAnother(t *testing.T) {
 
 	// The branches file the same verdict at the same height.
 	p := f.payment("p")
-	no := notary.Entry{Observations: []notary.Observation{notary.Observe(&p, notary.Lapsed, protocol.Signature{})}}
+	no := notary.Entry{Observations: []notary.Observation{notary.Observe(&p, notary.Lapsed, nil)}}
 	for _, b := range f.branches {
 		b.blocks = append(b.blocks, [][]byte{f.forge(0, no), f.forge(2, no)})
 	}
@@ -217,23 +214,24 @@ func TestWhatIsSignedOnOneBranchIsOfNoUseOnAnother(t *testing.T) {
 		t.Error("an entry counted on another branch")
 	}
 
-	// The collector names the right height for the epoch, and another log.
+	// A new epoch begins on the left alone. Every member votes, but not in the same one.
 	f.members[2].stuck = false
 	f.restart(2, left, nil)
 	f.carries = func(b *branch, _ int) bool { return b == left }
-	first := len(f.overheard)
 	f.grow(5 * time.Second)
-	epoch := *f.overheard[first]
-	for _, signers := range []uint64{0b0110, 0} {
-		r := f.payment("r")
-		f.collect(r, true, &epoch)
-		f.run(10 * time.Millisecond)
-		verdict := protocol.Verdict{Payment: r.ID(), Execute: true, Signature: f.submit(r, true).Signature}
-		if got := f.ballots[protocol.NewTree([]protocol.Verdict{verdict}, epoch.History).Root()].signers; got != signers {
-			t.Errorf("the batch was signed by %b, want %b", got, signers)
+	r := f.payment("r")
+	f.poll(r, true)
+	f.run(10 * time.Millisecond)
+	var signers []uint64
+	for _, b := range f.motions {
+		if b.seal.Fast && b.verdicts[0].Payment == r.ID() {
+			signers = append(signers, b.signers)
 		}
-		epoch.History[0]++
 	}
+	if slices.Sort(signers); !slices.Equal(signers, []uint64{0b0110, 0b1000}) {
+		t.Errorf("the batch was signed by %b", signers)
+	}
+	f.want(r, "undecided")
 }
 
 func TestNoForkGivesTwoVerdicts(t *testing.T) {
@@ -292,11 +290,9 @@ func (n *forkCounts) wander(f *forest, seed uint64, losses int) {
 				f.lie(b, p, r.IntN(2) == 0)
 			}
 		case 5:
-			if f.liar == 0 && len(f.overheard) > 0 {
-				for _, epoch := range f.overheard[max(len(f.overheard)-8, 0):] {
-					f.collect(p, r.IntN(4) > 0, epoch)
-				}
-			}
+			f.poll(p, true)
+			f.run(2 * time.Millisecond)
+			f.poll(p, false)
 			f.harvest(max(f.liar, 0), 1)
 		case 6:
 			f.split(b, r.IntN(2)*r.IntN(4), i)
@@ -317,7 +313,7 @@ func (n *forkCounts) wander(f *forest, seed uint64, losses int) {
 		case 13:
 			f.copies[i], f.members[i].stuck = f.members[i].disk.Synced(), r.IntN(2) == 0
 		case 14:
-			f.dropped[[]string{"Outcome", "Endorsement"}[r.IntN(2)]+f.names[i]] = true
+			f.dropped[[]string{"Votes", "Endorsement"}[r.IntN(2)]+f.names[i]] = true
 			if r.IntN(3) == 0 {
 				b.idle()
 				f.pruned[i] = true
@@ -338,7 +334,7 @@ func (n *forkCounts) wander(f *forest, seed uint64, losses int) {
 	for _, p := range payments {
 		signed[p.ID()] = map[bool]bool{}
 	}
-	for _, b := range f.ballots {
+	for _, b := range f.motions {
 		for _, v := range b.verdicts {
 			signed[v.Payment][v.Execute] = signed[v.Payment][v.Execute] || b.signers != 0
 		}

@@ -81,29 +81,15 @@ func TestOnlyListedFoundersTakeSeats(t *testing.T) {
 	}
 }
 
-func TestACollectorGainsNoTimeByRepeatingItsBatch(t *testing.T) {
+func TestRepeatingABatchGainsNoTime(t *testing.T) {
 	s := newStory(t, 4)
-	terms := s.terms(s.now.Add(time.Minute))
-	var batch wire.Value
-	s.tamper = func(from, _ string, m wire.Value) wire.Value {
-		if _, ok := m.(*notary.Batch); ok {
-			batch = m
-		} else if from == "n0" {
-			return nil
-		}
-		return m
-	}
-	s.censored[0] = true
-	for _, name := range s.names {
-		s.send("ledger", name, s.submit(terms, true))
-	}
-	for range 7 { // As long as when it says nothing: see liars.txt.
+	batch := s.submit(s.terms(s.now.Add(time.Minute)), true)
+	s.do("stick", []string{"n0"})
+	for range 5 { // As long as when it is sent once: see liars.txt.
+		s.tell(batch, s.names...)
 		s.run(100 * time.Millisecond)
-		for _, name := range s.names[1:] {
-			s.send("n0", name, batch)
-		}
 	}
-	if !s.verdicts[terms.ID()] {
+	if !s.verdicts[idOf(batch)] {
 		t.Error("the payment is still waiting")
 	}
 }

@@ -3,6 +3,7 @@ package notary
 import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/flow"
+	"example.com/relay/protocol"
 )
 
 // limits are the rates at which each sender may make work. Beyond one it is ignored, and asks
@@ -11,7 +12,8 @@ type limits struct {
 	calls   flow.Limit // A token buys one payment's worth of work.
 	entries flow.Limit // Of a member, towards our proposals.
 	pushes  flow.Limit // Verdicts sent to ledgers again, at a wallet's request.
-	unheard flow.Limit // Signatures that a member shows, in a batch or an entry, and that no wallet has submitted.
+	unheard flow.Limit // Signatures that a member shows, in an entry, and that no wallet has submitted.
+	votes   flow.Limit // Of a member. An honest one has some 300 rounds a second at most.
 	loads   flow.Limit // Old pages, read from the disk.
 	pieces  flow.Limit // Bytes of snapshots. A Fetch beyond this waits.
 }
@@ -30,6 +32,7 @@ func newLimits() limits {
 		entries: flow.Limit{PerSecond: callRate, Burst: 5 * callRate},
 		pushes:  flow.Limit{PerSecond: callRate, Burst: 5 * callRate},
 		unheard: flow.Limit{PerSecond: 1000, Burst: 2 * maxPage},
+		votes:   flow.Limit{PerSecond: 1000, Burst: 4000},
 		loads:   flow.Limit{PerSecond: 1000, Burst: 2 * maxCached},
 		pieces:  flow.Limit{PerSecond: 8 * maxPiece, Burst: 4 * maxPiece},
 	}
@@ -40,15 +43,15 @@ func (n *Notary) allow(caller string, tokens int) bool {
 	return n.limits.calls.Allow(n.clock, caller, tokens)
 }
 
-// maySubmit charges for a Submit. A notary is no caller: that would be a way round the pace of its rumours.
-func (n *Notary) maySubmit(caller string) bool {
+// maySubmit charges for the answers in a Submit. A notary is no caller: that would be a way round the pace of its rumours.
+func (n *Notary) maySubmit(caller string, answers int) bool {
 	switch m := n.network.Member(caller); {
-	case m == nil || m.Role == config.Notary:
+	case m == nil || m.Role == config.Notary, answers == 0 || answers > protocol.MaxAnswers:
 		return false
 	case m.Role == config.Wallet || m.Role == config.Replica:
-		return n.allow(caller, 1)
+		return n.allow(caller, answers)
 	}
-	return n.allow(caller, oddCost)
+	return n.allow(caller, oddCost*answers)
 }
 
 // mayAsk charges for one payment of an Ask. A ledger asks for all its customers, so a limit on its rate would let one

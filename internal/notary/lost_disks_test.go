@@ -24,7 +24,7 @@ func TestDisksLostInTurn(t *testing.T) {
 }
 
 func loseInTurn(t *testing.T, first, end uint64) {
-	var losses, verdicts, unanimous int
+	var losses, verdicts, fast int
 	for seed := first; seed < end; seed++ {
 		r, s, behind := rand.New(rand.NewPCG(seed, 1)), newStory(t, 4), -1
 		var payments []protocol.Terms
@@ -49,7 +49,7 @@ func loseInTurn(t *testing.T, first, end uint64) {
 					s.send("ledger", s.names[i], s.submit(payments[r.IntN(len(payments))], r.IntN(2) == 0))
 				}
 			case 6:
-				s.dropped[[]string{"Outcome", "Entry", "Countersignature", "Endorsement"}[r.IntN(4)]+s.names[i]] = true
+				s.dropped[[]string{"Leaves", "Entry", "Votes", "Endorsement"}[r.IntN(4)]+s.names[i]] = true
 			case 7:
 				s.censored[i], s.members[i].stuck = r.IntN(2) == 0, r.IntN(4) == 0
 			case 8:
@@ -89,10 +89,10 @@ func loseInTurn(t *testing.T, first, end uint64) {
 		}
 		verdicts += len(s.verdicts)
 		for _, told := range s.told {
-			if strings.Contains(told, "unanimously") {
-				unanimous++
+			if strings.Contains(told, "by votes") {
+				fast++
 			}
 		}
 	}
-	t.Logf("%d disks lost in turn, %d verdicts, %d first heard unanimously, none contradicted", losses, verdicts, unanimous)
+	t.Logf("%d disks lost in turn, %d verdicts, %d first heard by votes, none contradicted", losses, verdicts, fast)
 }

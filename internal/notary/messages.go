@@ -14,9 +14,6 @@ func init() {
 	wire.Register[Packet](113)
 	wire.Register[Entry](114)
 	wire.Register[Endorsement](115)
-	wire.Register[Batch](116)
-	wire.Register[Countersignature](117)
-	wire.Register[Outcome](118)
 	wire.Register[Fetch](119)
 	wire.Register[Piece](120)
 }
@@ -71,51 +68,68 @@ const (
 // An Observation is a payment's terms with a finding. The mode and the committee
 // are implied, so there is no way to put another committee's payment to this one.
 type Observation struct {
-	Deadline  protocol.Instant
-	Receiver  protocol.PublicKey
-	Details   protocol.Hash
-	Finding   Finding
-	Signature protocol.Signature // The receiver's, unless Lapsed.
+	Deadline protocol.Instant
+	Receiver protocol.PublicKey
+	Details  protocol.Hash
+	Options  *Options // Nil if they are all zero, which halves a lapse in the log.
+	Finding  Finding
+	Proof    *protocol.Proof // The receiver's, unless Lapsed.
 }
 
 func (o *Observation) Code(c *wire.Coder) {
-	c.Fields(&o.Deadline, &o.Receiver, &o.Details)
-	wire.Enum(c, &o.Finding, Declined)
-	if o.Finding != Lapsed {
-		c.Fields(&o.Signature)
-	}
+	c.Fields(&o.Deadline, &o.Receiver, &o.Details, wire.Optional(&o.Options), &o.Finding, wire.Optional(&o.Proof))
 }
 
+// Options are the terms that many payments do not use.
+type Options struct {
+	Parties, Consents protocol.Hash
+	Prompt            bool
+}
+
+func (o *Options) Code(c *wire.Coder) { c.Fields(&o.Parties, &o.Consents, &o.Prompt) }
+func (f *Finding) Code(c *wire.Coder) { wire.Enum(c, f, Declined) }
+
 // Observe pairs terms with a finding.
-func Observe(t *protocol.Terms, finding Finding, signature protocol.Signature) Observation {
-	return Observation{t.Deadline, t.Receiver, t.Details, finding, signature}
+func Observe(t *protocol.Terms, finding Finding, proof *protocol.Proof) Observation {
+	o := Observation{Deadline: t.Deadline, Receiver: t.Receiver, Details: t.Details, Finding: finding, Proof: proof}
+	if options := (Options{t.Parties, t.Consents, t.Prompt}); options != (Options{}) {
+		o.Options = new(options)
+	}
+	return o
 }
 
 // Payment names the payment that was observed.
 func (o *Observation) Payment(committee protocol.CommitteeID) protocol.PaymentID {
 	terms := protocol.Terms{Mode: protocol.Atomic, Committee: committee, Deadline: o.Deadline, Receiver: o.Receiver, Details: o.Details}
+	if o.Options != nil {
+		terms.Parties, terms.Consents, terms.Prompt = o.Options.Parties, o.Options.Consents, o.Options.Prompt
+	}
 	return terms.ID()
 }
 
 // Verdict is the verdict that the observation argues for.
 func (o *Observation) Verdict(id protocol.PaymentID) protocol.Verdict {
-	if o.Finding == Accepted {
-		return protocol.Verdict{Payment: id, Execute: true, Signature: o.Signature}
-	}
-	return protocol.Verdict{Payment: id}
+	return protocol.Verdict{Payment: id, Execute: o.Finding == Accepted}
 }
 
 // lapsed returns the same terms with nothing from the receiver.
 func (o Observation) lapsed() Observation {
-	o.Finding, o.Signature = Lapsed, protocol.Signature{}
+	o.Finding, o.Proof = Lapsed, nil
 	return o
 }
 
-func (o *Observation) check(id protocol.PaymentID) protocol.Check {
-	if o.Finding == Accepted {
-		return protocol.Check{Key: o.Receiver, Hash: id.Acceptance(), Signature: o.Signature}
+// wellFormed reports whether the observation has a proof just if it needs one, and no longer than a Submit could give.
+func (o *Observation) wellFormed() bool {
+	if o.Finding == Lapsed {
+		return o.Proof == nil
 	}
-	return protocol.Check{Key: o.Receiver, Hash: id.Decline(), Signature: o.Signature}
+	return o.Proof != nil && len(o.Proof.Path) <= protocol.MaxAnswerPath
+}
+
+// check returns the receiver's signature in a well-formed observation that has one.
+func (o *Observation) check(id protocol.PaymentID) protocol.Check {
+	check, _ := o.Verdict(id).Answered(o.Receiver, o.Proof)
+	return check
 }
 
 // An Entry is what one member puts into the log. It goes to every member, so
@@ -166,55 +180,14 @@ func (m *Endorsement) Code(c *wire.Coder) {
 	c.Fields(&m.Within, &m.Page, &m.Signature, &m.Reply, &m.Height, &m.History)
 }
 
-// A Batch is the collector's request for every member's signature on some verdicts.
-type Batch struct {
-	Within
-	Epoch   uint64
-	History protocol.Hash // The digest of the log up to the epoch.
-	Hurry   bool          // Recent batches have failed, so the log should not wait for this one.
-	Deputy  int           // The member who also gathers the signatures, or 0 for none.
-	Scribe  int           // The member who hands the seal to the log.
-	Items   []Item
-}
-
-func (m *Batch) Code(c *wire.Coder) {
-	c.Fields(&m.Within, &m.Epoch, &m.History, &m.Hurry, &m.Deputy, &m.Scribe, wire.List(&m.Items))
-}
-
-// An Item is a Submit, passed on.
-type Item struct {
-	Observation
-	Ledgers []string
-}
-
-func (i *Item) Code(c *wire.Coder) { c.Fields(&i.Observation, &i.Ledgers) }
-
-// A Countersignature answers a Batch with the sender's vote on its unanimous seal, or with none.
-type Countersignature struct {
-	Within
-	Root      protocol.Hash
-	Signed    bool
-	Signature protocol.Signature
-}
-
-func (m *Countersignature) Code(c *wire.Coder) { c.Fields(&m.Within, &m.Root, &m.Signed, &m.Signature) }
-
-// An Outcome is a Batch's seal. With no votes, it says that the collector has given up.
-type Outcome struct {
-	Within
-	Seal protocol.Seal
-}
-
-func (m *Outcome) Code(c *wire.Coder) { c.Fields(&m.Within, &m.Seal) }
-
-// Sealed is a unanimous seal with all that it covers, as it goes into the log.
+// Sealed is a fast seal with the batch that it covers, as it goes into the log.
 type Sealed struct {
 	Seal         protocol.Seal
-	History      protocol.Hash // Of its Batch.
-	Observations []Observation
+	Observations []Observation      // With no proofs,
+	Signature    protocol.Signature // since those follow from the receiver's on the root.
 }
 
-func (s *Sealed) Code(c *wire.Coder) { c.Fields(&s.Seal, &s.History, wire.List(&s.Observations)) }
+func (s *Sealed) Code(c *wire.Coder) { c.Fields(&s.Seal, wire.List(&s.Observations), &s.Signature) }
 
 // A Fetch asks for a piece of a snapshot. With a Page, it asks for the pages
 // from that one down to the one above After; with a Height, for that checkpoint

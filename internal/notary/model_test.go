@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/internal/ledger/verdicts"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
 	"example.com/relay/lab/memstore"
@@ -38,7 +39,8 @@ type model struct {
 
 	// tamper may change a message, or drop it by returning nil.
 	tamper func(from, to string, m wire.Value) wire.Value
-	heard  func(from string, m wire.Value) // By the ledger.
+	heard  func(from string, m wire.Value) // By the ledger, which hears whole what it has added up from votes.
+	tally  *verdicts.Tally
 }
 
 type member struct {
@@ -77,7 +79,8 @@ func (m *member) Checkpoint(applied, keep uint64) {
 
 // newModel returns a committee that has been founded and has gone quiet.
 func newModel(t testing.TB, members int) *model {
-	m := &model{cast: newCast(t, members, func() string { return "" }), t: t, now: dawn}
+	m := &model{cast: newCast(t, members, func() string { return "" }), t: t, now: dawn, tally: newTally()}
+	m.clock = func() protocol.Instant { return m.now }
 	for i := range members {
 		m.members = append(m.members, &member{model: m})
 		m.start(i, memstore.New())
@@ -114,8 +117,36 @@ func (m *model) send(from, to string, message wire.Value) {
 	}
 	if i := slices.Index(m.names, to); i >= 0 && copied != nil {
 		m.members[i].inbox = append(m.members[i].inbox, input{from, copied})
+	} else if to == "ledger" && m.addUp(m.tally, from, copied) {
+		m.countVotes()
 	} else if copied != nil && m.heard != nil {
 		m.heard(from, copied)
+	}
+	if v, ok := copied.(*protocol.Verdicts); ok && to == "ledger" {
+		m.settle(v)
+	}
+}
+
+func (m *model) settle(v *protocol.Verdicts) {
+	for _, leaf := range v.Leaves {
+		m.tally.Settled(leaf.Payment)
+	}
+}
+
+// countVotes is the ledger's round.
+func (m *model) countVotes() {
+	news := m.tally.Ready(m.now)
+	for _, made := range news.Certified {
+		if m.settle(made.Verdicts); m.heard != nil {
+			m.heard("the tally", made.Verdicts)
+		}
+	}
+	var overdue []protocol.Terms
+	for _, id := range news.Overdue {
+		overdue = append(overdue, m.made[id])
+	}
+	for _, name := range m.names {
+		m.askAll("ledger", name, overdue, true)
 	}
 }
 
@@ -124,6 +155,7 @@ func (m *model) run(d time.Duration) {
 		if m.now.Sub(dawn)%modelBlock == 0 && len(m.pool) > 0 && !m.stalled {
 			m.blocks, m.pool = append(m.blocks, m.pool), nil
 		}
+		m.countVotes()
 		inboxes := make([][]input, len(m.members))
 		for i, it := range m.members {
 			inboxes[i], it.inbox = append(it.inbox, m.fromLog(i)...), nil

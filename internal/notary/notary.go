@@ -8,7 +8,7 @@
 //	founding, seating   taking a seat, and sharing the seats among wallets
 //	charter             keeping its committee open for payments
 //	check, observe      the receiver's signature, and the member's one observation
-//	unanimous, deputy   the usual way to a seal, ahead of the log
+//	vote                the usual way to a seal, ahead of the log, with package fastpath
 //	publish, count      putting observations into the log, and counting them there
 //	limits, credit      how fast each sender may make work
 //	archive, deliver    keeping verdicts for good, and getting them to the ledgers
@@ -95,6 +95,11 @@ func (n *Notary) Step(now protocol.Instant, from string, input any) {
 	switch m := input.(type) {
 	case node.Down:
 		n.down(from)
+	case node.Strain:
+		for _, s := range n.seats {
+			s.rounds.Strain(time.Duration(m))
+			s.fast.Strain(time.Duration(m))
+		}
 	case node.Reload:
 		n.reload(m.Config)
 	case synced:
@@ -114,8 +119,12 @@ func (n *Notary) Step(now protocol.Instant, from string, input any) {
 	case *protocol.Arrivals:
 		n.credit.grant(n.network.Member(from), m)
 	case *protocol.Submit:
-		if s := n.seatFor(&m.Terms); s != nil && n.maySubmit(from) {
+		if s := n.seat(m.Committee); s != nil && n.maySubmit(from, len(m.Responses)) {
 			s.submit(from, m)
+		}
+	case *protocol.Votes:
+		if s := n.seat(m.Committee); s != nil {
+			s.step(from, m)
 		}
 	case *protocol.Ask:
 		n.ask(from, m)
@@ -213,7 +222,7 @@ func (n *Notary) down(name string) {
 	}
 	for _, s := range n.seats {
 		if member := slices.Index(s.names, name); member >= 0 {
-			s.lost(member)
+			s.fast.Lost(member)
 			s.log.Lost(member)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -13,11 +14,11 @@ const (
 	// askEarly is how long before its deadline a question starts a payment off.
 	// It allows for the asker's clock.
 	askEarly = 2 * time.Second
-	// maxPayments bounds the payments in memory. Batches stop at half of it, and the rooms bound the rest.
+	// maxPayments bounds the payments in memory. The rooms bound all but those that are filed.
 	maxPayments = 1 << 19
-	// undecidedRoom is shared among the callers' payments that have no verdict. One alone may have half.
+	// undecidedRoom is shared among the callers' payments that the log has not decided. One alone may have half.
 	undecidedRoom = 1 << 16
-	// maxRecipients bounds the ledgers that one payment remembers.
+	// maxRecipients bounds the ledgers that one payment remembers, for each of its callers.
 	maxRecipients = 16
 	// linger keeps a decided payment in memory for the messages that are still on their way.
 	linger = 2 * time.Second
@@ -42,25 +43,25 @@ type payment struct {
 	stage       stage
 	owed        bool             // It counts as the seat's backlog.
 	stood       bool             // It was saved or counted before the payment was filed.
-	signed      bool             // The member may sign a batch on the strength of it, so a flush must cover it.
-	unsealed    bool             // It is signed for, and neither counted nor decided.
+	signed      bool             // The member may vote for a batch on the strength of it, so a flush must cover it.
 	flushing    bool             // A flush is waiting for it.
 	stored      bool             // The observation has a row.
 	due         protocol.Instant // When to publish the observation, or, once filed, to forget the payment.
 	urgent      bool             // It is not to be put off, unless it gets a seal.
 	queued      bool             // It is waiting for its turn in an entry.
 	deferred    protocol.Instant // When it was first put off as a spare.
-	batched     bool             // It has been put off for a batch.
 	spared      protocol.Instant // It has a seal, which the log is given until then to take instead.
 
 	sources   []source // The callers that want its verdict. With none, it is a rumour.
 	tellers   uint64   // The set of members that have spoken of it.
 	starter   string   // Who holds room for it among the undecided,
-	publisher string   // and among the published.
+	publisher string   // among the published,
+	promisee  string   // and among those voted for.
 	submitted bool     // The receiver's wallet has been heard from.
 	credited  bool     // Its ledger had counted the payment.
 	ledgers   []string
-	page      *page // Where the verdict is, once there is one.
+	listeners []string // Replicas of those that have had some votes, and no certificate.
+	page      *page    // Where the verdict is, once there is one.
 	line      int
 }
 
@@ -68,20 +69,6 @@ type payment struct {
 type observationRow payment
 
 func (p *observationRow) Code(c *wire.Coder) { c.Fields(&p.observation, &p.signed) }
-
-// A submission says that the receiver signed.
-type submission struct {
-	Observation
-	id       protocol.PaymentID
-	from     string
-	at       protocol.Instant
-	ledgers  []string
-	relayed  bool // By the collector, and not from the receiver's wallet.
-	taken    bool // For checking.
-	promoted int  // How many of its payment's sources it also queues under.
-	credited bool // Its wallet paid for it with its ledger's word.
-	genuine  bool
-}
 
 // recall takes up the observations that the disk holds, unless the count has reached their verdicts.
 func (s *seat) recall() {
@@ -95,7 +82,9 @@ func (s *seat) recall() {
 			s.disk.Write(s.row(p, nil))
 		default:
 			s.payments[p.id], p.sources = p, []source{{s.name, answers}}
-			s.awaitSeal(p, p.signed)
+			if p.signed {
+				s.holdForFlush(p, s.name)
+			}
 			s.expedite(p)
 		}
 	})
@@ -125,35 +114,25 @@ func (s *seat) file(p *payment) (changes []store.Change) {
 	if p.publisher != "" {
 		s.published.Free(p.publisher, 1)
 	}
+	if p.starter != "" { // Not at the seal, which a faulty carrier can keep from the log.
+		s.undecided.Free(p.starter, 1)
+	}
 	if p.stored {
 		changes = append(changes, s.row(p, nil))
 	}
 	p.stood = p.stood || p.stage == saved || p.stage == counted
-	p.stage, p.publisher, p.stored = filed, "", false
+	p.stage, p.starter, p.publisher, p.stored = filed, "", "", false
 	s.discharge(p)
 	return changes
 }
 
-// discharge notes that a payment has a verdict, and so is no longer anyone's backlog. A rumour keeps
-// the collector's room until it is filed, since the collector can keep its seal from the log.
+// discharge notes that a payment has a verdict, and so is no longer anyone's backlog.
 func (s *seat) discharge(p *payment) {
-	if p.starter != "" && (len(p.sources) > 0 || p.stage == filed) {
-		s.undecided.Free(p.starter, 1)
-		p.starter = ""
+	if p.promisee != "" {
+		s.promised.Free(p.promisee, 1)
+		p.promisee = ""
 	}
 	s.owe(p, false)
-	s.awaitSeal(p, false)
-}
-
-func (s *seat) submit(from string, m *protocol.Submit) {
-	finding := Declined
-	if m.Accept {
-		finding = Accepted
-	}
-	s.queueSubmission(&submission{
-		Observation: Observe(&m.Terms, finding, m.Signature), id: m.Terms.ID(),
-		from: from, at: s.now, ledgers: s.knownLedgers(m.Ledgers),
-	})
 }
 
 func (s *seat) ask(by source, terms *protocol.Terms) {
@@ -164,13 +143,16 @@ func (s *seat) ask(by source, terms *protocol.Terms) {
 			s.order(pg, order{to: from, line: line})
 			return
 		} else if line == unknown && terms.Deadline.Sub(s.now) <= askEarly {
-			p = s.await(from, id, Observe(terms, Lapsed, protocol.Signature{}))
+			p = s.await(from, id, Observe(terms, Lapsed, nil))
 		}
 	}
 	switch {
 	case p == nil:
 	case p.page != nil:
 		s.order(p.page, order{to: from, line: p.line})
+	case terms.Deadline.Sub(s.now) > askEarly && s.announcesTo(p, from):
+		// As a rule the votes are only slow. To hurry the log, or answer with what it is about to be sent, would slow them more.
+		p.listeners = remember(p.listeners, len(p.listeners)+1, from)
 	default:
 		s.want(p, by)
 		if p.stage == waiting && terms.Deadline < s.now && len(s.timely[id]) > 0 {
@@ -179,10 +161,16 @@ func (s *seat) ask(by source, terms *protocol.Terms) {
 	}
 }
 
-// await tracks a payment. If its receiver has not been heard from, it lapses at its deadline.
+// announcesTo reports whether a caller is of a ledger that a payment's Submit has named.
+func (s *seat) announcesTo(p *payment, caller string) bool {
+	m := s.network.Member(caller)
+	return m != nil && m.Role == config.Replica && slices.Contains(p.ledgers, m.Ledger)
+}
+
+// await tracks a payment. Unless a Submit comes, it lapses at its deadline.
 func (s *seat) await(caller string, id protocol.PaymentID, terms Observation) *payment {
 	p := s.track(caller, id, terms)
-	if p != nil && terms.Finding == Lapsed {
+	if p != nil && terms.Finding != Declined {
 		s.lapseAtDeadline(p)
 	}
 	return p
@@ -190,27 +178,17 @@ func (s *seat) await(caller string, id protocol.PaymentID, terms Observation) *p
 
 func (s *seat) lapseAtDeadline(p *payment) { s.deadlines.Add(max(p.observation.Deadline, 0)+1, p) }
 
-func remember(names []string, more ...string) []string {
+func remember(names []string, most int, more ...string) []string {
 	for _, name := range more {
-		if len(names) < maxRecipients && !slices.Contains(names, name) {
+		if len(names) < most && !slices.Contains(names, name) {
 			names = append(names, name)
 		}
 	}
 	return names
 }
 
-// vouches implements memory.
-func (s *seat) vouches(id protocol.PaymentID, o *Observation) bool {
-	switch p := s.payments[id]; {
-	case p == nil:
-	case p.observation == *o, p.page != nil && o.Finding == Accepted && p.page.Lines[p.line].Verdict == o.Verdict(id):
-		return true
-	}
-	t := s.count.tallies[id]
-	return t != nil && t.Evidence == *o
-}
-
-func (s *seat) vouchesSeal(seal *protocol.Seal) bool { return s.proven[seal.Digest()] }
+// signatures implements memory.
+func (s *seat) signatures() *protocol.Verified { return &s.verified }
 
 // filed implements memory. After a restart or half a snapshot the archive is ahead of the count.
 func (s *seat) filed(id protocol.PaymentID, deadline protocol.Instant, pages uint64) bool {
@@ -220,52 +198,44 @@ func (s *seat) filed(id protocol.PaymentID, deadline protocol.Instant, pages uin
 	return s.archive.holds(id, deadline, pages)
 }
 
-// accept acts on a submission that is genuine.
+// accept acts on a submission that is genuine. Nothing else leads to a yes.
 func (s *seat) accept(sub *submission) {
 	p := s.payments[sub.id]
+	if p == nil && !s.answerFromArchive(sub) {
+		p = s.track(sub.batch.from, sub.id, sub.Observation)
+	}
 	if p == nil {
-		if pg, line := s.lookUp(sub.from, sub.id, sub.Deadline); line != unknown {
-			if !sub.relayed {
-				s.pushAgain(sub, pg, line)
-			}
-			return
-		}
-		if p = s.track(sub.from, sub.id, sub.Observation); p == nil {
-			return
-		}
+		return
 	}
-	if sub.relayed {
-		s.hear(p, 1<<collector)
-	} else {
-		s.want(p, source{sub.from, answers})
+	by, most := source{sub.batch.from, answers}, maxRecipients
+	if !slices.Contains(p.sources, by) {
+		most += len(p.ledgers) // Whoever has seen the signature can submit it with other ledgers.
 	}
-	if p.page != nil && p.submitted && !sub.relayed {
+	s.want(p, by)
+	if p.page != nil && p.submitted {
 		s.pushAgain(sub, p.page, p.line)
-	} else if p.page != nil && !p.submitted && !slices.Equal(p.ledgers, sub.ledgers) {
-		s.pushOnDuty(p.page, p.line, sub.ledgers)
+	} else if p.page != nil && s.onDuty(p.page) {
+		s.push(p.page, p.line, sub.ledgers) // It did not know whom to send its vote.
 	}
-	if !p.submitted { // The wallet's list replaces the collector's, which may be false.
-		p.ledgers = sub.ledgers
-	} else if !sub.relayed {
-		p.ledgers = remember(slices.Clip(p.ledgers), sub.ledgers...)
+	p.ledgers = remember(p.ledgers, most, sub.ledgers...)
+	p.submitted, p.credited = true, p.credited || sub.credited
+	wait := s.patience(sub.batch)
+	if s.count.tallies[p.id] != nil {
+		wait = 0 // Another member has given up on the fast path.
 	}
-	p.submitted, p.credited = p.submitted || !sub.relayed, p.credited || sub.credited
-	if s.me == collector && p.stage == waiting && sub.Deadline.Sub(s.now) >= sealWait {
-		s.collected = append(s.collected, sub)
-	}
-	s.observe(p, sub.Observation, sub.at)
+	s.observe(p, sub.Observation, sub.at, wait)
 }
 
 // pushAgain answers a repeated Submit: the wallet is still waiting, so someone has failed it.
 // Every member does so, to every ledger named, and the caller pays for that.
 func (s *seat) pushAgain(sub *submission, pg *page, line int) {
-	if s.limits.pushes.Allow(s.clock, sub.from, len(sub.ledgers)) {
-		s.push(pg, line, sub.ledgers, false)
+	if s.limits.pushes.Allow(s.clock, sub.batch.from, len(sub.ledgers)) {
+		s.push(pg, line, sub.ledgers)
 	}
 }
 
-// observe makes the member's observation, if it has none, from what it held at a time.
-func (s *seat) observe(p *payment, evidence Observation, at protocol.Instant) {
+// observe makes the member's observation, if it has none, from what it held at a time, and publishes it after a wait.
+func (s *seat) observe(p *payment, evidence Observation, at protocol.Instant, wait time.Duration) {
 	if p.stage != waiting {
 		return
 	}
@@ -276,7 +246,10 @@ func (s *seat) observe(p *payment, evidence Observation, at protocol.Instant) {
 	}
 	p.stage, s.unsaved = held, append(s.unsaved, p)
 	s.owe(p, p.page == nil && len(p.sources) > 0)
-	s.publishAfter(p, s.patience(p.id, &p.observation))
+	if p.observation.Finding == Lapsed {
+		wait = spareWait * time.Duration(min(s.rank(p.id), 1)) // f+1 decide it, so the other members wait a little.
+	}
+	s.publishAfter(p, wait)
 }
 
 // notice acts on observations in the log. Every member takes up a payment that
@@ -309,12 +282,12 @@ func (s *seat) notice(t *tally) {
 		if p.observation.Finding == Accepted {
 			p.observation = p.observation.lapsed()
 		}
-	case t.Evidence.Finding != Lapsed:
-		s.observe(p, t.Evidence, s.now)
-		s.expedite(p) // Someone has given up on unanimity.
-	}
-	if p != nil && p.stage == counted {
-		s.awaitSeal(p, false)
+	case t.Evidence.Finding == Declined:
+		s.observe(p, t.Evidence, s.now, 0)
+		s.expedite(p)
+	case t.Evidence.Finding == Accepted:
+		// Someone has given up on the fast path. Its acceptance is no ground for a yes, since it comes without the consents.
+		s.expedite(p)
 	}
 }
 
@@ -343,9 +316,8 @@ func (s *seat) saveObservations() {
 
 // decided acts on a page that the log has added.
 func (s *seat) decided(pg *page) {
-	if pg.Seal.Unanimous {
-		delete(s.proven, pg.Seal.Digest())
-		s.adopt(pg, &pg.Seal)
+	if pg.Seal.Fast {
+		pg.seal = &pg.Seal
 	} else {
 		s.endorse(pg)
 	}
@@ -362,6 +334,9 @@ func (s *seat) decided(pg *page) {
 		}
 		rows, p.due = append(rows, s.file(p)...), s.clock.Add(linger)
 		s.timers.Add(p.due, p)
+		if p.page == nil && pg.Seal.Fast && s.onDuty(pg) {
+			s.push(pg, i, p.ledgers) // A vote that never reached this member may not have reached the ledgers.
+		}
 		s.settle(p, pg, i)
 	}
 	s.disk.Write(rows...)

@@ -34,13 +34,13 @@ func TestPaddedBlocksDelayNoVerdict(t *testing.T) {
 	}
 	for name, invent := range map[string]func(*cluster, *protocol.Terms) notary.Observation{
 		"lapses": func(_ *cluster, terms *protocol.Terms) notary.Observation {
-			return notary.Observe(terms, notary.Lapsed, protocol.Signature{})
+			return notary.Observe(terms, notary.Lapsed, nil)
 		},
 		"true signatures": func(c *cluster, terms *protocol.Terms) notary.Observation {
-			return notary.Observe(terms, notary.Accepted, c.receiver.Sign(terms.ID().Acceptance()))
+			return notary.Observe(terms, notary.Accepted, proofOf(c.submit(*terms, true)))
 		},
 		"false signatures": func(c *cluster, terms *protocol.Terms) notary.Observation {
-			return notary.Observe(terms, notary.Accepted, c.receiver.Sign(terms.ID().Decline()))
+			return notary.Observe(terms, notary.Accepted, proofOf(c.submit(*terms, false)))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -51,6 +51,9 @@ const (
 	maxCalm  = maxEntry / 2
 	spareLag = 250 * time.Millisecond
 
+	// A member that has published nothing in the last quietBlocks with observations is passed over.
+	quietBlocks = 3
+
 	never protocol.Instant = math.MaxInt64
 )
 
@@ -88,6 +91,7 @@ type publishing struct {
 	timers    node.Timers[*payment]
 	turns     flow.Queue[turn]
 	published flow.Room
+	promised  flow.Room
 	pace      flow.Limit // Of rumours.
 	idle      flow.Limit // Of hearsay.
 	flights   []flight
@@ -100,6 +104,7 @@ type publishing struct {
 func newPublishing() publishing {
 	return publishing{
 		published: flow.Room{Size: publishedRoom},
+		promised:  flow.Room{Size: promisedRoom},
 		pace:      flow.Limit{PerSecond: rumourRate, Burst: rumourRate / 8},
 		idle:      flow.Limit{PerSecond: hearsayRate, Burst: publishedRoom},
 	}
@@ -155,13 +160,6 @@ func (s *seat) want(p *payment, by source) {
 		return
 	}
 	p.sources = append(p.sources, by)
-	if p.page != nil {
-		s.discharge(p)
-	} else if len(p.sources) == 1 && p.starter != "" && s.undecided.Fits(by.name, 1) {
-		s.undecided.Free(p.starter, 1) // The room is this caller's now, and no longer the collector's.
-		s.undecided.Take(by.name, 1)
-		p.starter = by.name
-	}
 	s.owe(p, waiting < p.stage && p.stage < filed && p.page == nil)
 	if p.queued {
 		s.queue(p, by)
@@ -226,11 +224,9 @@ func (s *seat) publishAfter(p *payment, wait time.Duration) {
 	}
 }
 
-// postpone gives the unanimous path longer, unless the log is already needed.
+// postpone gives the fast path longer, unless the log is already needed.
 func (s *seat) postpone(p *payment, wait time.Duration) {
-	if wait == 0 {
-		s.expedite(p)
-	} else if !p.urgent {
+	if !p.urgent {
 		s.publishAfter(p, wait)
 	}
 }
@@ -329,7 +325,7 @@ func (s *seat) mayGo(t turn) bool {
 		return false
 	case t.lane == flushes:
 		return true
-	case !s.mayOpen(t.source) && !t.unsealed && s.count.tallies[t.id] == nil:
+	case !s.mayOpen() && t.promisee == "" && s.count.tallies[t.id] == nil:
 		return false
 	case t.lane == hearsay && s.idle.Wait(s.clock, t.name, 1) > 0:
 		return false
@@ -342,16 +338,10 @@ func (s *seat) mayGo(t turn) bool {
 	return s.published.Fits(t.name, 1) || s.published.Held(t.name) < reserve || light && s.published.Fits(t.name, 1-reserve)
 }
 
-// claimed is the member's room in the count that is taken, or kept for a flush.
-func (s *seat) claimed() int { return s.count.Members[s.me].Open + s.unsealed }
-
-// mayOpen reports whether the count has room for one more tally on a source's account.
+// mayOpen reports whether the member has room in the count for more tallies, beside those that a flush may open.
 // The reserve is for payments that have a seal: every member flushes those, so they soon make way.
-func (s *seat) mayOpen(by source) bool {
-	if by.member() {
-		return s.claimed() < maxUnasked
-	}
-	return s.claimed()+s.flying < maxOpen-reserve
+func (s *seat) mayOpen() bool {
+	return s.count.Members[s.me].Open+s.promised.Total()+s.flying < maxOpen-reserve-protocol.MaxAnswers
 }
 
 // carried takes note of whose entries a block held.

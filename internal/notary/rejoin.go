@@ -7,9 +7,9 @@ import (
 )
 
 // This file is how a member comes back. An old disk looks valid, and a member
-// that forgot a yes could say no against a unanimous seal. So every start puts
+// that forgot a yes could say no against a fast seal. So every start puts
 // an entry into the log that begins a new epoch, at which each member flushes
-// into the log the observations that it has signed batches on. Once 2f others have,
+// into the log the observations that it has voted on. Once 2f others have,
 // f+1 of them honest, every payment sealed before has its verdict there.
 //
 // The log's word for that is not enough, since it may have forked. So the member then has a

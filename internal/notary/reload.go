@@ -17,7 +17,7 @@ func (n *Notary) reload(c *config.Node) {
 		s.learnNames()
 		for member, name := range s.names {
 			if name != was[member] {
-				s.lost(member)
+				s.fast.Lost(member)
 			}
 		}
 	}

@@ -25,9 +25,9 @@ func TestLightCallersCannotShutOutABusyOne(t *testing.T) {
 			open, answered := map[pair]int{}, map[protocol.PaymentID]bool{}
 			m.tamper = func(from, to string, message wire.Value) wire.Value {
 				if v, ok := message.(*protocol.Verdicts); ok {
-					open[pair{to, from}] -= len(v.Proven)
-					for i := 0; to == "ledger" && i < len(v.Proven); i++ {
-						answered[v.Proven[i].Verdict.Payment] = true
+					open[pair{to, from}] -= len(v.Leaves)
+					for i := 0; to == "ledger" && i < len(v.Leaves); i++ {
+						answered[v.Leaves[i].Payment] = true
 					}
 				}
 				return message

@@ -5,6 +5,7 @@ import (
 
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/notary/fastpath"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -26,9 +27,11 @@ type seat struct {
 	archive     archive
 	checkpoints []Checkpoint
 	restore     *restore
-	fetches     []*Fetch // The latest from each member, until it is answered.
-	voucher     int      // The first source of the last restore.
+	fetches     []*Fetch         // The latest from each member, until it is answered.
+	voucher     int              // The first source of the last restore.
+	restored    protocol.Instant // When a snapshot last changed the archive.
 	fork        fork
+	verified    protocol.Verified
 	owed        int // Payments that it has observed, and has no verdict on.
 
 	executed, aborted uint64 // Verdicts counted in this life.
@@ -40,8 +43,7 @@ type seat struct {
 
 	rejoining
 	checking
-	unanimity
-	deputising
+	voting
 	publishing
 	deliveries
 }
@@ -70,8 +72,9 @@ func openSeat(n *Notary, charter protocol.Charter) *seat {
 	s.renewals, s.fetches = make([]Renewal, len(s.names)), make([]*Fetch, len(s.names))
 	s.undecided.Size, s.publishing = undecidedRoom, newPublishing()
 	s.timely = map[protocol.PaymentID][]*submission{}
-	s.deliveries = newDeliveries(len(s.names))
-	s.proven = map[protocol.Hash]bool{}
+	s.deliveries = newDeliveries()
+	s.rounds = flow.Batcher{Longest: longestRound, Busy: busyRate}
+	s.fast = fastpath.New[*batch](s.committee, s.me, s.key, &s.verified)
 	s.loadCheckpoint()
 	s.recall()
 	for _, t := range s.count.sortedTallies() {
@@ -120,19 +123,9 @@ func (s *seat) step(from string, input any) {
 	case *Endorsement:
 		s.compare(member, m.Height, m.History)
 		s.endorsement(member, m)
-	case *Batch:
-		if member == collector && s.unchecked.Cost(from) < maxUnchecked {
-			s.batch(m)
-		}
-	case *Countersignature:
-		if s.me == collector {
-			s.countersignature(member, m)
-		} else {
-			s.deputise(member, m)
-		}
-	case *Outcome:
-		if member == collector {
-			s.outcome(m.Seal)
+	case *protocol.Votes:
+		if s.limits.votes.Allow(s.clock, from, 1) {
+			s.fast.Hear(member, m)
 		}
 	case *Fetch:
 		s.fetches[member] = m
@@ -160,17 +153,13 @@ func (s *seat) local(input any) {
 // ready does the round's batched work. Submissions come before deadlines, since
 // they were stamped when they arrived.
 func (s *seat) ready(chores bool) {
+	s.vote()
+	s.gatherSeals()
 	batches := s.checkSubmissions()
 	s.fireDeadlines()
-	for _, b := range batches {
-		s.markSigned(b)
-	}
-	s.saveObservations() // Before the batches, which are signed once these are synced.
-	for _, b := range batches {
-		s.consider(b)
-	}
-	s.collect()
-	s.expireBatches()
+	batches = slices.DeleteFunc(batches, func(b *batch) bool { return !s.promise(b) })
+	s.saveObservations()
+	s.voteWhenSynced(batches)
 	s.fireTimers()
 	if s.joined() {
 		s.flushObservations(chores)

@@ -228,6 +228,7 @@ func (s *seat) takePages(rows [][]byte) bool {
 			number := s.archive.find(l.Verdict.Payment, l.Deadline)
 			return number == 0 || number > kept.Number
 		})...)
+		s.restored = s.clock
 		r.next, r.digest, size = r.next-1, kept.Previous, size+len(row)
 	}
 	return size >= maxPiece || r.next <= s.count.Pages
@@ -240,7 +241,7 @@ func (s *seat) finishRestore() {
 		return
 	}
 	pages := r.count.Pages
-	s.count, s.restore, s.flush = r.count, nil, flush{}
+	s.count, s.restore, s.flush, s.restored = r.count, nil, flush{}, s.clock
 	// Blocks since the last page may have been of another branch, so what they counted is taken from the disk again.
 	for _, p := range s.sortedPayments() {
 		if p.stage >= counted || s.archive.holds(p.id, p.observation.Deadline, s.count.Pages) {

@@ -36,7 +36,7 @@ func TestMain(m *testing.M) {
 //	start N… synced|empty|old they start with this disk
 //	stick N… | unstick N…     their syncs hang, or finish
 //	skew N… BY                their clocks step
-//	drop KIND N… | heal       such messages from them are lost, or none are
+//	drop KIND N… | heal       such messages from them are lost, or none are; KIND>TO if only to one node
 //	spoil pages|checkpoints N…  those that they send are false, until a heal
 //	stall | resume            the log stops, or goes on
 //	censor N… | reveal        proposers hold back their entries until a heal, or include those held
@@ -90,8 +90,8 @@ func newStory(t testing.TB, members int) *story {
 	return s
 }
 
-func (s *story) meddle(from, _ string, m wire.Value) wire.Value {
-	if s.dropped[reflect.TypeOf(m).Elem().Name()+from] {
+func (s *story) meddle(from, to string, m wire.Value) wire.Value {
+	if kind := reflect.TypeOf(m).Elem().Name(); s.dropped[kind+from] || s.dropped[kind+">"+to+from] {
 		return nil
 	}
 	piece, ok := m.(*notary.Piece)
@@ -109,16 +109,17 @@ func (s *story) hear(from string, message wire.Value) {
 	if !ok {
 		return
 	}
-	for _, p := range m.Proven {
-		id, certificate := p.Verdict.Payment, protocol.Certificate{Seal: m.Seal, Path: p.Path}
-		if before, known := s.verdicts[id]; known && before != p.Verdict.Execute {
+	if !s.proves(m) {
+		s.t.Fatalf("%s sent a bad certificate", from)
+	}
+	for _, p := range m.Leaves {
+		id := p.Payment
+		if before, known := s.verdicts[id]; known && before != p.Execute {
 			s.t.Fatalf("%s has two verdicts", s.labels[id])
-		} else if !certificate.Proves(p.Verdict, &s.committee) {
-			s.t.Fatalf("%s sent a bad certificate", from)
 		}
-		if s.verdicts[id] = p.Verdict.Execute; !s.reported[id] {
-			verdict := map[bool]string{true: "execute", false: "abort"}[p.Verdict.Execute]
-			path := map[bool]string{true: "unanimously", false: "by the log"}[m.Seal.Unanimous]
+		if s.verdicts[id] = p.Execute; !s.reported[id] {
+			verdict := map[bool]string{true: "execute", false: "abort"}[p.Execute]
+			path := map[bool]string{true: "by votes", false: "by the log"}[m.Seal.Fast]
 			s.reported[id] = true
 			s.told = append(s.told, fmt.Sprintf("%s: %s %s, from %s after %v", s.labels[id], verdict, path, from, s.now.Sub(s.began)))
 		}
@@ -165,14 +166,14 @@ func (s *story) doTo(i int, verb, first, last string, wait time.Duration) {
 	switch verb {
 	case "accept", "decline", "forge":
 		m := s.submit(terms, verb == "accept")
-		m.Accept = verb != "decline"
+		m.Responses[0].Accept = verb != "decline"
 		s.tell(m, name)
 	case "ask":
 		s.send("ledger", name, ask(terms))
 	case "lie":
-		o := notary.Observe(&terms, notary.Lapsed, protocol.Signature{})
+		o := notary.Observe(&terms, notary.Lapsed, nil)
 		if last != "no" {
-			o = notary.Observe(&terms, notary.Accepted, s.submit(terms, last == "yes").Signature)
+			o = notary.Observe(&terms, notary.Accepted, proofOf(s.submit(terms, last == "yes")))
 		}
 		s.pool = append(s.pool, s.forge(i, notary.Entry{Seen: uint64(len(s.pool)), Observations: []notary.Observation{o}}))
 	case "kill":

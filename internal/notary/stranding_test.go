@@ -35,10 +35,10 @@ func TestALiarCannotKeepAPageFromBeingSealed(t *testing.T) {
 				s.send("n0", s.names[i], &notary.Endorsement{Within: notary.Within{Committee: s.committee.ID()}, Page: page, Reply: true})
 			}
 			if s.run(100 * time.Millisecond); tick%10 == 9 {
-				s.tell(ask(paid.Terms), s.names...)
+				s.tell(ask(termsOf(paid)), s.names...)
 			}
 		}
-		if !s.verdicts[paid.Terms.ID()] {
+		if !s.verdicts[idOf(paid)] {
 			t.Errorf("trick %v: the ledger has asked for 30 s, and has no certificate", trick)
 		}
 	}
@@ -118,18 +118,17 @@ func TestOldEntriesDoNotSilenceTheirAuthors(t *testing.T) {
 	}
 }
 
-// A faulty collector has one member observe made-up payments, and asks for flushes, for over a minute.
+// A wallet has one member vote for made-up payments, and a faulty member asks for flushes, for over a minute.
 // Then the other two restart, and each needs that member to flush.
 func TestMadeUpPaymentsDoNotHoldUpAFlush(t *testing.T) {
 	if os.Getenv("RELAY_SLOW") == "" {
 		t.Skip("set RELAY_SLOW=1")
 	}
 	for _, trick := range []bool{false, true} {
-		m := newModel(t, 4)
-		m.kill(0)
+		m := newLiar(newModel(t, 4))
 		for life := uint64(2); trick && life < 75; life++ {
 			for batches := map[bool]int{true: 30, false: 1}[life == 2]; batches > 0; batches-- {
-				m.send("n0", "n1", floods["batches"](m.cast, 0, m.makeUp(1000, m.now.Add(time.Hour)))[0])
+				m.invent(true, "n1")
 			}
 			join := &notary.Entry{Within: notary.Within{Committee: m.committee.ID()}, Life: life, Nonce: protocol.Hash{byte(life)}}
 			join.Signature = m.keys["n0"].Sign(join.Digest())
@@ -156,7 +155,7 @@ func TestASlowSourceCannotKeepAMemberOut(t *testing.T) {
 		for range 8 { // These make a checkpoint of three pieces.
 			open := make([]notary.Observation, 3800)
 			for i := range open {
-				open[i] = notary.Observe(new(s.terms(s.now.Add(time.Hour))), notary.Lapsed, protocol.Signature{})
+				open[i] = notary.Observe(new(s.terms(s.now.Add(time.Hour))), notary.Lapsed, nil)
 			}
 			s.pool = append(s.pool, s.forge(0, notary.Entry{Observations: open}))
 			s.run(modelBlock)
@@ -189,37 +188,22 @@ func TestASlowSourceCannotKeepAMemberOut(t *testing.T) {
 	}
 }
 
-// A faulty collector offers one member more batches than the count has room for, and then the other two restart.
+// A wallet offers one member more batches than the count has room for, and then every member restarts.
 func TestAFlushHasRoomForAllThatAMemberHasSigned(t *testing.T) {
-	m := newModel(t, 4)
-	var genuine *notary.Batch
-	signed := 0
-	m.tamper = func(from, _ string, message wire.Value) wire.Value {
-		if b, ok := message.(*notary.Batch); ok && genuine == nil {
-			genuine = b
-		} else if c, ok := message.(*notary.Countersignature); ok && from == "n1" && c.Signed {
-			signed++
-		}
-		return message
+	l := newLiar(newModel(t, 4))
+	l.stalled = true
+	for range 30 {
+		l.invent(true, "n1")
 	}
-	m.tell(m.submit(m.terms(m.now.Add(time.Minute)), true), m.names...)
-	m.run(time.Second)
-	m.kill(0)
-	m.stalled = true
-	for range 20 {
-		b := floods["batches"](m.cast, 0, m.makeUp(1000, m.now.Add(time.Hour)))[0].(*notary.Batch)
-		b.Epoch, b.History = genuine.Epoch, genuine.History
-		m.send("n0", "n1", b)
-	}
-	m.run(100 * time.Millisecond)
-	m.pool, m.stalled = nil, false
+	l.run(100 * time.Millisecond)
+	l.pool, l.stalled = nil, false
 	for i := 1; i < 4; i++ {
-		m.kill(i)
-		m.start(i, m.members[i].disk.Synced())
+		l.kill(i)
+		l.start(i, l.members[i].disk.Synced())
 	}
-	m.run(2 * time.Second)
-	seat := m.members[2].core.Status().Seats[0]
-	if signed < 2 || !seat.CaughtUp || seat.Payments+int(seat.Executed) < 1000*(signed-1) {
+	l.run(2 * time.Second)
+	seat, signed := l.members[2].core.Status().Seats[0], len(l.votes)
+	if signed < 8 || !seat.CaughtUp || seat.Payments < 232*signed {
 		t.Errorf("n1 signed %d batches, and n2 is at %+v", signed, seat)
 	}
 }

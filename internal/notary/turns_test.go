@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/config"
 	"example.com/relay/internal/notary"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -33,7 +32,7 @@ func (m *model) decidedWithin(d time.Duration, from string, message wire.Value, 
 	id := terms.ID()
 	m.heard = func(_ string, heard wire.Value) {
 		if v, ok := heard.(*protocol.Verdicts); ok {
-			decided = decided || slices.ContainsFunc(v.Proven, func(p protocol.Proven) bool { return p.Verdict.Payment == id })
+			decided = decided || slices.ContainsFunc(v.Leaves, func(p protocol.Leaf) bool { return p.Payment == id })
 		}
 	}
 	for _, name := range m.names {
@@ -81,7 +80,7 @@ func TestForgeriesDoNotHoldBackALapse(t *testing.T) {
 	victim := m.terms(m.now.Add(5 * time.Millisecond))
 	for _, terms := range append(m.lapses(30_000), victim) {
 		for _, name := range m.names {
-			m.send("wallet", name, &protocol.Submit{Terms: terms, Accept: true, Signature: protocol.Signature{63: 0xff}})
+			m.send("wallet", name, &protocol.Submit{Committee: terms.Committee, Responses: []protocol.Response{{Terms: terms, Accept: true}}, Signature: protocol.Signature{63: 0xff}})
 		}
 	}
 	m.run(5 * time.Millisecond)
@@ -110,7 +109,7 @@ func TestALateCopyDoesNotOvertakeATimelySignature(t *testing.T) {
 		s.send("ledger", name, timely)
 	}
 	s.do("unstick", []string{"all"})
-	if s.run(time.Second); !s.verdicts[timely.Terms.ID()] {
+	if s.run(time.Second); !s.verdicts[idOf(timely)] {
 		t.Error("it did not execute")
 	}
 }
@@ -180,26 +179,23 @@ func TestQuestionsAboutDecidedPaymentsCostNobodyAnAnswer(t *testing.T) {
 	}
 }
 
-func TestACollectorCannotKeepAVerdictFromALedger(t *testing.T) {
+// Nobody signs the ledgers, the carrier or the path that a Submit names, so whoever has seen one can change them.
+func TestAnotherCallerCannotKeepAVerdictFromALedger(t *testing.T) {
 	s := newStory(t, 4)
-	for i := range 16 {
-		s.network.Ledgers = append(s.network.Ledgers, config.Ledger{ID: fmt.Sprint("X", i)})
-	}
-	if err := s.network.Index(); err != nil {
-		t.Fatal(err)
-	}
-	s.kill(0)
 	honest := s.submit(s.terms(s.now.Add(time.Minute)), true)
-	batch := floods["batches"](s.cast, 0, []*protocol.Submit{honest})[0].(*notary.Batch)
-	for _, l := range s.network.Ledgers[1:] {
-		batch.Items[0].Ledgers = append(batch.Items[0].Ledgers, l.ID)
+	copied := s.submit(termsOf(honest), true)
+	copied.Responses[0].Ledgers = nil
+	for i := range 16 {
+		s.addLedger(fmt.Sprint("X", i), 0)
+		copied.Responses[0].Ledgers = append(copied.Responses[0].Ledgers, fmt.Sprint("X", i))
 	}
-	for _, name := range s.names[1:] {
-		s.send("n0", name, batch)
+	copied.Fast, honest.Fast = false, false
+	for _, name := range s.names {
+		s.send("ledger", name, copied)
 	}
 	s.run(2 * time.Millisecond)
 	s.tell(honest, s.names...)
-	if s.run(300 * time.Millisecond); !s.verdicts[honest.Terms.ID()] {
+	if s.run(300 * time.Millisecond); !s.verdicts[idOf(honest)] {
 		t.Error("the wallet's ledger was not told")
 	}
 }
@@ -265,7 +261,7 @@ func TestAWalletStartsManyPaymentsOnlyOnItsLedgersWord(t *testing.T) {
 		t.Errorf("%d were taken on the wallet's own word", n)
 	}
 	before := executed(0)
-	if !m.decidedWithin(100*time.Millisecond, "ledger", ask(pressing.Terms), pressing.Terms) || m.members[1].core.Status().Seats[0].Aborted > 0 {
+	if !m.decidedWithin(100*time.Millisecond, "ledger", ask(termsOf(pressing)), termsOf(pressing)) || m.members[1].core.Status().Seats[0].Aborted > 0 {
 		t.Errorf("a timely signature that waited behind %d did not execute", submitted-before)
 	}
 	m.tell(&protocol.Arrivals{Payments: submitted, Held: submitted}, m.names...)
@@ -292,7 +288,7 @@ func TestOldMadeUpPaymentsDoNotHoldUpAWalletsNewOnes(t *testing.T) {
 			m.send("wallet", name, fresh)
 		}
 	}
-	if !m.decidedWithin(500*time.Millisecond, "ledger", ask(fresh.Terms), fresh.Terms) {
+	if !m.decidedWithin(500*time.Millisecond, "ledger", ask(termsOf(fresh)), termsOf(fresh)) {
 		t.Error("a new payment still waits")
 	}
 }
@@ -302,7 +298,7 @@ func TestAMemberCannotKeepUpItsMadeUpPayments(t *testing.T) {
 	for range 15 {
 		var open []notary.Observation
 		for _, terms := range m.lapses(3000) {
-			open = append(open, notary.Observe(&terms, notary.Lapsed, protocol.Signature{}))
+			open = append(open, notary.Observe(&terms, notary.Lapsed, nil))
 		}
 		m.pool = append(m.pool, m.forge(0, notary.Entry{Observations: open}))
 		m.run(time.Second)

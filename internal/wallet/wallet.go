@@ -69,6 +69,8 @@ func (w *Wallet) Step(now protocol.Instant, from string, input any) {
 	switch m := input.(type) {
 	case Call:
 		m(w)
+	case node.Strain:
+		w.receiver.Strain(m)
 	case node.Reload:
 		w.reload(m.Config)
 	case *protocol.Listing:

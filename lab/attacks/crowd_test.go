@@ -62,16 +62,36 @@ func (c *crowd) madeUp(deadline time.Time, seeds ...any) []protocol.Terms {
 	return terms
 }
 
-// signed makes up payments with their receiver's signatures, or with one that is good for nothing.
+// signed makes up payments with their receiver's signatures, or with one that is good for nothing. They are in as many batches
+// as a notary will vote for. It turns away any whose deadline is beyond a charter's reach, so these are just within that.
 func (c *crowd) signed(forged bool, seeds ...any) (submits []*protocol.Submit) {
-	signature := c.receiver.Sign(protocol.Hash{})
-	for _, terms := range c.madeUp(time.Now().Truncate(24*time.Hour).Add(48*time.Hour), seeds...) {
-		if !forged {
-			signature = c.receiver.Sign(terms.ID().Acceptance())
+	for some := range slices.Chunk(c.madeUp(crowdDeadline, seeds...), 50) {
+		var responses []protocol.Response
+		for _, terms := range some {
+			responses = append(responses, protocol.Response{Terms: terms, Accept: true, Ledgers: []string{"A", "B"}})
 		}
-		submits = append(submits, &protocol.Submit{Terms: terms, Accept: true, Signature: signature, Ledgers: []string{"A", "B"}})
+		m := c.receiver.Submit(responses...)
+		m.Fast = true
+		if forged {
+			m.Signature = c.receiver.Sign(protocol.Hash{})
+		}
+		submits = append(submits, m)
 	}
 	return submits
+}
+
+var crowdDeadline = time.Now().Add(2 * time.Hour)
+
+// observed is a member's observations of a batch, each with a signature of its own to check.
+func (c *crowd) observed(m *protocol.Submit, forged bool) (list []notary.Observation) {
+	for _, r := range m.Responses {
+		proof := &protocol.Proof{Signature: m.Signature}
+		if !forged {
+			proof.Signature = c.receiver.Sign(r.Terms.ID().Acceptance())
+		}
+		list = append(list, notary.Observe(&r.Terms, notary.Accepted, proof))
+	}
+	return list
 }
 
 // With different set, each member hears of other payments.
@@ -103,7 +123,7 @@ func submits(different, forged bool) script {
 	}
 }
 
-// faulty has a member put made-up payments into the log, pass them on as collector, and ask for the committee's past.
+// faulty has a member put made-up payments into the log, submit others and vote for them, and ask for the committee's past.
 func faulty(forged bool) script {
 	var made sync.Map
 	return func(c *crowd, attacker string, round, _ int) []wire.Value {
@@ -111,15 +131,20 @@ func faulty(forged bool) script {
 			return messages.([]wire.Value)
 		}
 		within := notary.Within{Committee: c.committee.ID()}
-		entry, batch := &notary.Entry{Within: within, Member: slices.Index(c.members, attacker), Life: 1}, &notary.Batch{Within: within}
+		me := slices.Index(c.members, attacker)
+		entry := &notary.Entry{Within: within, Member: me, Life: 1}
+		messages := []wire.Value{entry}
 		for _, m := range c.signed(forged, attacker, round) {
-			entry.Observations = append(entry.Observations, notary.Observe(&m.Terms, notary.Accepted, m.Signature))
+			entry.Observations = append(entry.Observations, c.observed(m, forged)...)
 		}
 		for _, m := range c.signed(forged, attacker, round, "batch") {
-			batch.Items = append(batch.Items, notary.Item{Observation: notary.Observe(&m.Terms, notary.Accepted, m.Signature)})
+			votes := &protocol.Votes{Committee: m.Committee, Fast: true, Member: me, Signature: m.Signature}
+			for _, v := range m.Verdicts() {
+				votes.Roots = append(votes.Roots, v.Leaf())
+			}
+			messages = append(messages, m, votes)
 		}
 		entry.Signature = must(c.Config(attacker)).Key.Sign(entry.Digest())
-		messages := []wire.Value{entry, batch}
 		for page := range uint64(100) {
 			messages = append(messages, &notary.Endorsement{Within: within, Page: (uint64(round)*100+page)%2000 + 1, Reply: true})
 		}
@@ -144,7 +169,7 @@ func TestMadeUpPaymentsDelayNobody(t *testing.T) {
 		t.Run(attack.name, func(t *testing.T) {
 			c := startCrowd(t)
 			scripts := map[string]script{outsiders[0]: attack.ledgers, outsiders[1]: attack.ledgers, outsiders[2]: attack.wallets, outsiders[3]: attack.wallets}
-			if attack.notaries != nil { // The collector, and the member whose turn follows it.
+			if attack.notaries != nil { // Their turns to propose follow each other.
 				scripts[c.members[0]], scripts[c.members[1]] = attack.notaries, attack.notaries
 			}
 			var work, ready sync.WaitGroup

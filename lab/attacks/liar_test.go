@@ -61,7 +61,7 @@ func paidOut(in protocol.EscrowID) protocol.Escrow {
 	slot := in.Onward("C")
 	return protocol.Escrow{
 		ID: slot.On("X"), Prepare: protocol.Prepare{Slot: slot, Terms: protocol.Terms{Mode: protocol.Universal}, Expiry: 1},
-		State: protocol.Executed, Signature: new(protocol.Signature),
+		State: protocol.Executed, Acceptance: new(protocol.Proof),
 	}
 }
 

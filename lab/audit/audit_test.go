@@ -118,13 +118,13 @@ var doctorings = []doctoring{
 		trust.F = 2
 		s.network.Trust["west"] = trust
 	}},
-	{"a refund has no certificate", "bad_certificate", func(s *story) { s.hop(declinedRow, 1).Proof = nil }},
+	{"a refund has no certificate", "bad_certificate", func(s *story) { s.hop(declinedRow, 1).Certificate = nil }},
 	{"a certificate is a vote short", "bad_certificate", func(s *story) {
-		seal := &s.hop(atomicRow, 1).Proof.Seal
+		seal := &s.hop(atomicRow, 1).Certificate.Seal
 		seal.Votes = seal.Votes[1:]
 	}},
-	{"a vote is forged", "bad_certificate", func(s *story) { s.hop(atomicRow, 1).Proof.Seal.Votes[2].Signature[0]++ }},
-	{"a certificate is replayed", "bad_certificate", func(s *story) { s.hop(atomicRow, 1).Proof = s.hop(autoRow, 1).Proof }},
+	{"a vote is forged", "bad_certificate", func(s *story) { s.hop(atomicRow, 1).Certificate.Seal.Votes[2].Signature[0]++ }},
+	{"a certificate is replayed", "bad_certificate", func(s *story) { s.hop(atomicRow, 1).Certificate = s.hop(autoRow, 1).Certificate }},
 	{"the committee gives both verdicts", "mixed_outcome connector_lost", func(s *story) { s.settle(s.hop(atomicRow, 1), protocol.Refunded) }},
 	{"no receipt in atomic mode", "receipt_missing charged_without_receipt", func(s *story) { s.news(atomicRow, false).Receipt = nil }},
 	{"a receipt, and nothing paid", "receipt_unearned told_wrong timely_unpaid", func(s *story) {
@@ -171,7 +171,7 @@ var doctorings = []doctoring{
 	{"a connector trades a pair that it lacks", "bad_route", func(s *story) { s.network.Connectors[1].Pairs = nil }},
 	{"the wallet signs before the receiver", "paid_unsigned", func(s *story) { s.find(atomicRow, history.Accept).At = at(51) }},
 	{"the receiver never signed", "paid_unsigned", func(s *story) { s.find(universalRow, history.Accept).Kind = history.Rejected }},
-	{"an escrow executes on a forged signature", "bad_signature", func(s *story) { s.hop(universalRow, 0).Signature[40]++ }},
+	{"an escrow executes on a forged signature", "bad_signature", func(s *story) { s.hop(universalRow, 0).Acceptance.Signature[40]++ }},
 
 	// Rule 5.
 	{"an escrow settles at the last moment", "", func(s *story) { s.hop(declinedRow, 1).SettledAt = at(5000) }},
@@ -272,7 +272,7 @@ var doctorings = []doctoring{
 		s.news(universalRow, false).Receipt = s.news(atomicRow, false).Receipt
 	}},
 	{"a receipt's signature is forged", "bad_receipt charged_without_receipt", func(s *story) {
-		s.editReceipt(universalRow, func(r *protocol.Receipt) { r.Signature[40]++ })
+		s.editReceipt(universalRow, func(r *protocol.Receipt) { r.Acceptance.Signature[40]++ })
 	}},
 	{"a receipt is a bare signature", "bad_receipt receipt_missing charged_without_receipt", func(s *story) {
 		s.editReceipt(atomicRow, func(r *protocol.Receipt) { r.Certificate = nil })

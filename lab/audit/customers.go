@@ -119,13 +119,12 @@ func (a *auditor) readReceipt(i int, at protocol.Instant, text []byte) {
 		Sender: a.Address(row.Sender), Receiver: a.Address(row.Receiver), Amount: row.Amount,
 		Memo: workload.Memo(i), Nonce: r.Details.Nonce,
 	}
-	terms, signature := a.note(&r.Terms, protocol.Prepared, &r.Signature)
-	verdict := protocol.Verdict{Payment: terms.id, Execute: true, Signature: r.Signature}
+	terms, signature := a.note(&r.Terms, protocol.Prepared, &r.Acceptance)
+	verdict := protocol.Verdict{Payment: terms.id, Execute: true}
 	switch c := r.Certificate; {
 	case r.Details != want || !r.Terms.Valid() || r.Terms.Details != want.Digest() || r.Terms.Receiver != a.walletKey(row.Receiver):
 		a.breaches.add(BadReceipt, "row %d: the receipt is for some other payment", i)
-	case r.Terms.Mode == protocol.Atomic && (c == nil || c.Seal.Committee != r.Terms.Committee ||
-		!c.Seal.Covers(verdict, c.Path) || !a.sealedBy(&c.Seal, r.Committee)):
+	case r.Terms.Mode == protocol.Atomic && (c == nil || c.Seal.Committee != r.Terms.Committee || !a.proves(&c.Seal, c.Path, verdict, r.Committee)):
 		a.breaches.add(BadReceipt, "row %d: the receipt lacks its committee's verdict to execute", i)
 	default:
 		a.senders[i].receipts = append(a.senders[i].receipts, receipt{at, terms, signature})

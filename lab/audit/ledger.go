@@ -76,7 +76,7 @@ func (a *auditor) readEscrow(l *ledger, e *history.Escrow) {
 	if e.State == protocol.Voided {
 		return
 	}
-	h.terms, h.signature = a.note(&e.Terms, e.State, e.Signature)
+	h.terms, h.signature = a.note(&e.Terms, e.State, e.Acceptance)
 	switch {
 	case !e.Amount.Valid() || !e.Terms.Valid() || h.terms.id != e.Payment:
 		a.breaches.add(BadRecord, "%s has an invalid amount or invalid terms", h)

@@ -8,13 +8,12 @@ import (
 	"example.com/relay/protocol"
 )
 
-// proofs sees to it that each seal and each signature is verified once, however
+// proofs sees to it that each signature is verified once, however
 // many escrows and receipts carry it.
 type proofs struct {
 	committees map[protocol.CommitteeID]*protocol.Committee
 	seals      []protocol.Seal
-	sealed     []bool   // Whether each of seals is genuine.
-	genuine    sync.Map // The same by digest, for receipts too.
+	genuine    sync.Map // Whether each signature is, by its protocol.Check.
 	shards     [256]struct {
 		sync.Mutex
 		conditions map[protocol.PaymentID]*condition
@@ -31,7 +30,7 @@ type condition struct {
 }
 
 type signature struct {
-	protocol.Signature
+	protocol.Check
 	genuine bool // Not known until verifySignatures.
 }
 
@@ -47,25 +46,33 @@ func (a *auditor) readProofs() error {
 	if a.seals, err = history.Read[protocol.Seal](a.folder, history.SealsFile); err != nil {
 		return err
 	}
-	a.sealed = make([]bool, len(a.seals))
-	inParallel(len(a.seals), func(i int) { a.sealed[i] = a.sealedBy(&a.seals[i], a.committees[a.seals[i].Committee]) })
 	for i := range a.shards {
 		a.shards[i].conditions = map[protocol.PaymentID]*condition{}
 	}
 	return nil
 }
 
-func (p *proofs) sealedBy(seal *protocol.Seal, c *protocol.Committee) bool {
-	if c == nil || c.ID() != seal.Committee {
+// proves reports whether a seal and a path are a committee's certificate of a verdict.
+func (p *proofs) proves(seal *protocol.Seal, path []protocol.Hash, v protocol.Verdict, c *protocol.Committee) bool {
+	root, ok := protocol.Fold(v.Leaf(), path)
+	if !ok || c == nil {
 		return false
 	}
-	name := seal.Digest()
-	genuine, known := p.genuine.Load(name)
-	if !known {
-		genuine = seal.Genuine(c)
-		p.genuine.Store(name, genuine)
+	checks, ok := seal.Checks(root, c)
+	return ok && !slices.Contains(p.verify(checks), false)
+}
+
+func (p *proofs) verify(checks []protocol.Check) []bool {
+	unknown := slices.DeleteFunc(slices.Clone(checks), func(c protocol.Check) bool { _, known := p.genuine.Load(c); return known })
+	for i, genuine := range protocol.VerifyEach(unknown) {
+		p.genuine.Store(unknown[i], genuine)
 	}
-	return genuine.(bool)
+	valid := make([]bool, len(checks))
+	for i, c := range checks {
+		genuine, _ := p.genuine.Load(c)
+		valid[i] = genuine.(bool)
+	}
+	return valid
 }
 
 // certified reports whether a settled atomic escrow carries its own committee's verdict.
@@ -74,15 +81,11 @@ func (p *proofs) certified(e *history.Escrow) bool {
 		return false
 	}
 	verdict := protocol.Verdict{Payment: e.Payment, Execute: e.State == protocol.Executed}
-	if e.Signature != nil {
-		verdict.Signature = *e.Signature
-	}
-	seal := &p.seals[e.Seal-1]
-	return p.sealed[e.Seal-1] && seal.Committee == e.Terms.Committee && seal.Covers(verdict, e.Path)
+	return p.proves(&p.seals[e.Seal-1], e.Path, verdict, p.committees[e.Terms.Committee])
 }
 
 // note records that an escrow or a receipt has these terms, and perhaps a signature.
-func (p *proofs) note(terms *protocol.Terms, state protocol.State, signed *protocol.Signature) (*condition, *signature) {
+func (p *proofs) note(terms *protocol.Terms, state protocol.State, acceptance *protocol.Proof) (*condition, *signature) {
 	id := terms.ID()
 	shard := &p.shards[id[0]]
 	shard.Lock()
@@ -94,12 +97,16 @@ func (p *proofs) note(terms *protocol.Terms, state protocol.State, signed *proto
 	}
 	c.executed = c.executed || state == protocol.Executed
 	c.refunded = c.refunded || state == protocol.Refunded
-	if signed == nil {
+	if acceptance == nil {
 		return c, nil
 	}
-	i := slices.IndexFunc(c.signatures, func(s *signature) bool { return s.Signature == *signed })
+	check, ok := protocol.Verdict{Payment: id, Execute: true}.Answered(terms.Receiver, acceptance)
+	if !ok || terms.Mode == protocol.Universal && len(acceptance.Path) > 0 {
+		return c, new(signature)
+	}
+	i := slices.IndexFunc(c.signatures, func(s *signature) bool { return s.Check == check })
 	if i < 0 {
-		i, c.signatures = len(c.signatures), append(c.signatures, &signature{Signature: *signed})
+		i, c.signatures = len(c.signatures), append(c.signatures, &signature{Check: check})
 	}
 	return c, c.signatures[i]
 }
@@ -111,12 +118,12 @@ func (a *auditor) verifySignatures() {
 		var signatures []*signature
 		for _, c := range a.shards[i].conditions {
 			for _, s := range c.signatures {
-				checks = append(checks, protocol.Check{Key: c.Receiver, Hash: c.id.Acceptance(), Signature: s.Signature})
+				checks = append(checks, s.Check)
 				signatures = append(signatures, s)
 			}
 		}
 		for batch := range slices.Chunk(checks, batchSize) {
-			for j, genuine := range protocol.VerifyEach(batch) {
+			for j, genuine := range a.verify(batch) {
 				signatures[j].genuine = genuine
 			}
 			signatures = signatures[len(batch):]

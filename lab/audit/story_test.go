@@ -158,7 +158,7 @@ func (s *story) pay(a attempt) {
 	if a.declined {
 		answer, outgoing.State, outgoing.Failure = history.Decline, client.Refunded, &client.Error{Code: "declined"}
 	} else {
-		outgoing.Receipt, _ = json.Marshal(protocol.Receipt{Terms: terms, Details: details, Signature: signature, Committee: &s.committee, Certificate: e.Proof})
+		outgoing.Receipt, _ = json.Marshal(protocol.Receipt{Terms: terms, Details: details, Acceptance: protocol.Proof{Signature: signature}, Committee: &s.committee, Certificate: e.Certificate})
 	}
 	s.say(ms+40+a.wait, history.Exchange{Kind: answer, Row: a.row, Offer: id.String()})
 	s.tell(ms+60+a.wait, a.row, outgoing)
@@ -168,22 +168,22 @@ func (s *story) pay(a attempt) {
 
 // settle gives an escrow a state, with the genuine signatures that go with it.
 func (s *story) settle(e *escrow, state protocol.State) {
-	if e.State, e.Signature, e.Proof = state, nil, nil; state == protocol.Executed {
-		e.Signature = new(key("L02/wallet").Sign(e.Terms.ID().Acceptance()))
+	if e.State, e.Acceptance, e.Certificate = state, nil, nil; state == protocol.Executed {
+		e.Acceptance = &protocol.Proof{Signature: key("L02/wallet").Sign(e.Terms.ID().Acceptance())}
 	}
 	if e.Terms.Mode != protocol.Atomic || state == protocol.Prepared {
 		return
 	}
 	tree := protocol.NewTree([]protocol.Verdict{e.Verdict(), {}})
-	seal := protocol.Seal{Committee: s.committee.ID(), Root: tree.Root()}
+	seal := protocol.Seal{Committee: s.committee.ID()}
 	for i, member := range s.committee.Members[:s.committee.Quorum()] {
 		for _, notary := range s.network.Notaries {
 			if key(notary.ID).Public() == member.Key {
-				seal.Votes = append(seal.Votes, protocol.Vote{Member: i, Signature: key(notary.ID).Sign(seal.Statement())})
+				seal.Votes = append(seal.Votes, protocol.Vote{Member: i, Signature: key(notary.ID).Sign(seal.Statement(tree.Root()))})
 			}
 		}
 	}
-	e.Proof = &protocol.Certificate{Seal: seal, Path: tree.Path(0)}
+	e.Certificate = &protocol.Certificate{Seal: seal, Path: tree.Path(0)}
 }
 
 // hop returns a row's latest escrow on the n-th ledger.

@@ -70,9 +70,9 @@ func (c *connector) sift(now protocol.Instant, leader string, m protocol.Changes
 		}
 	}
 	m.Escrows = slices.DeleteFunc(slices.Clone(m.Escrows), func(e protocol.Escrow) bool {
-		if e.Signature != nil {
-			c.signature = e.Signature
-			if e.Proof != nil {
+		if e.Acceptance != nil {
+			c.signature = &e.Acceptance.Signature
+			if e.Certificate != nil {
 				c.proven = &e
 			}
 		}
@@ -125,17 +125,15 @@ func (c *connector) forge(leader string, e *protocol.Escrow) {
 	if e.Terms.Mode != protocol.Atomic {
 		return
 	}
-	verdict := protocol.Verdict{Payment: id, Execute: true, Signature: own}
-	seal := protocol.Seal{Committee: e.Terms.Committee, Height: 1, Root: verdict.Leaf()}
+	leaf := protocol.Leaf{Payment: id, Execute: true, Acceptance: &protocol.Proof{Signature: own}}
+	seal := protocol.Seal{Committee: e.Terms.Committee, Height: 1}
 	for member := range c.committees[e.Terms.Committee].Members {
-		seal.Votes = append(seal.Votes, protocol.Vote{Member: member, Signature: c.config.Key.Sign(seal.Statement())})
+		seal.Votes = append(seal.Votes, protocol.Vote{Member: member, Signature: c.config.Key.Sign(seal.Statement(leaf.Verdict().Leaf()))})
 	}
-	try("verdicts_forged", &protocol.Verdicts{Seal: seal, Proven: []protocol.Proven{{Verdict: verdict}}})
+	try("verdicts_forged", &protocol.Verdicts{Seal: seal, Leaves: []protocol.Leaf{leaf}})
 	if old := c.proven; old != nil {
-		verdict.Signature = *old.Signature
-		try("verdicts_replayed", &protocol.Verdicts{
-			Seal: old.Proof.Seal, Proven: []protocol.Proven{{Verdict: verdict, Path: old.Proof.Path}},
-		})
+		leaf.Acceptance, leaf.Path = old.Acceptance, old.Certificate.Path
+		try("verdicts_replayed", &protocol.Verdicts{Seal: old.Certificate.Seal, Leaves: []protocol.Leaf{leaf}})
 	}
 }
 

@@ -31,10 +31,10 @@ type crookedNotary struct {
 
 // A seat is what the core's own entries give away about its place on a committee.
 type seat struct {
-	latest    notary.Entry
-	peers     []string
-	unsent    [2][]notary.Observation // For each half of the peers.
-	collector *collector              // Nil unless the place is the first.
+	latest notary.Entry
+	peers  []string
+	unsent [2][]notary.Observation // For each half of the peers.
+	epoch  protocol.Hash           // As another member last voted.
 }
 
 func (n *crookedNotary) seat(id protocol.CommitteeID) *seat {
@@ -62,6 +62,9 @@ func (n *crookedNotary) Step(now protocol.Instant, from string, input any) {
 	if _, ok := input.(*protocol.WatchVerdicts); ok {
 		n.leaders[n.config.Network.Member(from).Ledger] = from
 	}
+	if m, ok := input.(*protocol.Votes); ok && n.seat(m.Committee) != nil {
+		n.seat(m.Committee).epoch = m.Epoch
+	}
 	if !n.honest() {
 		input = n.sift(now, from, input)
 	}
@@ -74,25 +77,8 @@ func (n *crookedNotary) Step(now protocol.Instant, from string, input any) {
 func (n *crookedNotary) sift(now protocol.Instant, from string, input any) any {
 	switch m := input.(type) {
 	case *protocol.Submit:
-		how := n.how(now, m.Terms.ID())
-		if how == "" {
-			break
-		}
-		var ledgers []string
-		for _, id := range m.Ledgers {
-			if leader := n.leaders[id]; leader != "" {
-				ledgers = append(ledgers, leader)
-			}
-		}
-		n.will.Count("answers_ignored")
-		timely := m.Accept && now <= m.Terms.Deadline
-		n.testify(how, &m.Terms, timely, m.Signature, ledgers)
-		if s := n.seat(m.Terms.Committee); s == nil || s.collector == nil || !s.collector.take(now, how, answer{m, timely, ledgers}) {
+		if n.answer(now, m) {
 			return nil
-		}
-	case *notary.Countersignature:
-		if s := n.seat(m.Committee); s != nil && s.collector != nil {
-			s.collector.count(n.place(s, from), len(s.peers)+1, m)
 		}
 	case *protocol.Ask:
 		return &protocol.Ask{Payments: slices.DeleteFunc(slices.Clone(m.Payments), func(t protocol.Terms) bool {
@@ -100,11 +86,9 @@ func (n *crookedNotary) sift(now protocol.Instant, from string, input any) any {
 			if how == "" || how == Censor {
 				return false
 			}
-			n.testify(how, &t, false, n.config.Key.Sign(t.ID().Acceptance()), []string{from})
+			n.testify(how, &t, false, &protocol.Proof{Signature: n.config.Key.Sign(t.ID().Acceptance())}, []string{from})
 			return true
 		})}
-	case *notary.Batch:
-		return n.countersign(now, from, *m)
 	case *notary.Entry:
 		// What never reaches its log is missing from the blocks that it proposes.
 		if slices.ContainsFunc(m.Observations, func(o notary.Observation) bool {
@@ -117,48 +101,41 @@ func (n *crookedNotary) sift(now protocol.Instant, from string, input any) any {
 	return input
 }
 
-// place is a peer's on a committee whose first member this notary is. Members are in the order of their keys.
-func (n *crookedNotary) place(s *seat, peer string) int {
-	place, key := 1, n.config.Network.Member(peer).Identity()
-	for _, other := range s.peers {
-		if n.config.Network.Member(other).Identity().Compare(key) < 0 {
-			place++
-		}
+// answer reports whether the notary cheats on a batch. One signature covers it all, so the
+// core then hears of none of it, and the vote goes as its first cheat says.
+func (n *crookedNotary) answer(now protocol.Instant, m *protocol.Submit) bool {
+	if len(m.Responses) == 0 {
+		return false
 	}
-	return place
-}
-
-// countersign answers the collector as the batch's first cheat says, and returns
-// the rest of the batch for the core. The one that equivocates does sign, and so
-// helps to seal what it tells half of the members that it is against.
-func (n *crookedNotary) countersign(now protocol.Instant, collector string, m notary.Batch) *notary.Batch {
 	var first How
-	var verdicts []protocol.Verdict
-	m.Items = slices.DeleteFunc(slices.Clone(m.Items), func(item notary.Item) bool {
-		id := item.Payment(m.Committee)
-		how := n.how(now, id)
-		first, verdicts = cmp.Or(first, how), append(verdicts, item.Verdict(id))
-		return how != ""
-	})
-	if first == Lie || first == Equivocate {
-		seal := protocol.Seal{
-			Committee: m.Committee, Unanimous: first == Equivocate, Height: m.Epoch, Root: protocol.NewTree(verdicts, m.History).Root(),
+	p := &poll{Submit: m, tree: protocol.NewTree(m.Verdicts())}
+	for i, r := range m.Responses {
+		var leaders []string
+		for _, id := range r.Ledgers {
+			if leader := n.leaders[id]; leader != "" {
+				leaders = append(leaders, leader)
+			}
 		}
-		n.out.Send(collector, &notary.Countersignature{
-			Within: m.Within, Root: seal.Root, Signed: true, Signature: n.config.Key.Sign(seal.Statement()),
-		})
-		n.will.Count("batches_signed_falsely")
+		p.leaders = append(p.leaders, leaders)
+		if how := n.how(now, r.Terms.ID()); how != "" {
+			first = cmp.Or(first, how)
+			n.will.Count("answers_ignored")
+			n.testify(how, &r.Terms, r.Accept && now <= r.Terms.Deadline, &protocol.Proof{Path: p.tree.Path(i), Signature: m.Signature}, leaders)
+		}
 	}
-	return &m
+	if s := n.seat(m.Committee); s != nil && m.Fast {
+		n.vote(first, s, p)
+	}
+	return first != ""
 }
 
 // testify makes up observations for the other members, and verdicts for some ledgers' leaders.
-func (n *crookedNotary) testify(how How, t *protocol.Terms, timely bool, signature protocol.Signature, ledgers []string) {
+func (n *crookedNotary) testify(how How, t *protocol.Terms, timely bool, proof *protocol.Proof, ledgers []string) {
 	s := n.seat(t.Committee)
 	if s == nil || how != Lie && how != Equivocate {
 		return
 	}
-	yes, no := notary.Observe(t, notary.Accepted, signature), notary.Observe(t, notary.Lapsed, protocol.Signature{})
+	yes, no := notary.Observe(t, notary.Accepted, proof), notary.Observe(t, notary.Lapsed, nil)
 	stories := [2]notary.Observation{yes, no}
 	if how == Lie && timely {
 		stories[0] = no
@@ -168,10 +145,10 @@ func (n *crookedNotary) testify(how How, t *protocol.Terms, timely bool, signatu
 	for half, o := range stories {
 		s.unsent[half] = append(s.unsent[half], o)
 		verdict := o.Verdict(t.ID())
-		seal := protocol.Seal{Committee: t.Committee, Height: s.latest.Seen + 1, Root: verdict.Leaf()}
-		seal.Votes = []protocol.Vote{{Member: s.latest.Member, Signature: n.config.Key.Sign(seal.Statement())}}
+		seal := protocol.Seal{Committee: t.Committee, Height: s.latest.Seen + 1}
+		seal.Votes = []protocol.Vote{{Member: s.latest.Member, Signature: n.config.Key.Sign(seal.Statement(verdict.Leaf()))}}
 		for i := half; i < len(ledgers); i += 2 {
-			n.out.Send(ledgers[i], &protocol.Verdicts{Seal: seal, Proven: []protocol.Proven{{Verdict: verdict}}})
+			n.out.Send(ledgers[i], &protocol.Verdicts{Seal: seal, Leaves: []protocol.Leaf{{Payment: verdict.Payment, Execute: verdict.Execute, Acceptance: o.Proof}}})
 			n.will.Count("verdicts_forged")
 		}
 	}
@@ -180,13 +157,8 @@ func (n *crookedNotary) testify(how How, t *protocol.Terms, timely bool, signatu
 func (n *crookedNotary) Ready(now protocol.Instant) node.Effects {
 	effects, honest := n.core.Ready(now), n.honest()
 	for _, e := range effects.Send {
-		switch m := e.Message.(type) {
-		case *notary.Entry:
+		if m, ok := e.Message.(*notary.Entry); ok {
 			n.learn(e.To, m)
-		case *notary.Batch:
-			if s := n.seat(m.Committee); s != nil {
-				s.collector.model = m
-			}
 		}
 	}
 	if honest {
@@ -204,9 +176,6 @@ func (n *crookedNotary) Ready(now protocol.Instant) node.Effects {
 			}
 		}
 		s.unsent = [2][]notary.Observation{}
-		if s.collector != nil {
-			s.collector.flush(now, s.peers)
-		}
 	}
 	send := slices.Clone(n.out.Take().Send)
 	for _, e := range effects.Send {
@@ -224,9 +193,6 @@ func (n *crookedNotary) learn(peer string, entry *notary.Entry) {
 	if s == nil {
 		s = new(seat)
 		n.seats = append(n.seats, s)
-		if entry.Member == 0 {
-			s.collector = &collector{key: n.config.Key, will: &n.will, out: &n.out}
-		}
 	}
 	s.latest = *entry
 	if !slices.Contains(s.peers, peer) {
@@ -252,41 +218,51 @@ func (n *crookedNotary) rewrite(e node.Envelope) wire.Value {
 			return n.sign(*m, kept)
 		}
 	case *protocol.Verdicts:
-		kept := slices.DeleteFunc(slices.Clone(m.Proven), func(p protocol.Proven) bool {
-			how := n.payments[p.Verdict.Payment]
+		kept := slices.DeleteFunc(slices.Clone(m.Leaves), func(p protocol.Leaf) bool {
+			how := n.payments[p.Payment]
 			return how != "" && how != Censor
 		})
-		if len(kept) < len(m.Proven) {
+		if len(kept) < len(m.Leaves) {
 			n.will.Count("deliveries_withheld")
 		}
 		if len(kept) == 0 {
 			return nil
 		}
-		return &protocol.Verdicts{Seal: m.Seal, Proven: kept}
-	case *notary.Batch:
-		if slices.ContainsFunc(m.Items, func(item notary.Item) bool { return n.payments[item.Payment(m.Committee)] != "" }) {
-			return nil // It was only wanted as a model.
+		return &protocol.Verdicts{Seal: m.Seal, Leaves: kept}
+	case *protocol.Votes:
+		if !m.Fast { // Its endorsement of a page that others have decided.
+			votes := *m
+			if signature := n.endorse(e.To, m.Committee, m.Height, m.Signature); signature != nil {
+				votes.Signature = *signature
+				return &votes
+			}
+			return nil
 		}
 	case *notary.Endorsement:
-		return n.endorse(e.To, *m)
+		endorsement := *m
+		if signature := n.endorse(e.To, m.Committee, m.Height, m.Signature); signature != nil {
+			endorsement.Signature = *signature
+			return &endorsement
+		}
+		return nil
 	}
 	return e.Message
 }
 
-// endorse throws the dice for a whole page, since one signature covers all its payments.
-func (n *crookedNotary) endorse(to string, m notary.Endorsement) wire.Value {
-	wants, s := n.will.Wants(), n.seat(m.Committee)
+// endorse throws the dice for the pages of a whole height, since one signature covers many payments. It returns nil to withhold that.
+func (n *crookedNotary) endorse(to string, committee protocol.CommitteeID, height uint64, signature protocol.Signature) *protocol.Signature {
+	wants, s := n.will.Wants(), n.seat(committee)
 	if len(wants) == 0 || s == nil {
-		return &m
+		return &signature
 	}
-	page := protocol.Digest("relay/lab page", &m.Committee, &m.Page)
+	page := protocol.Digest("relay/lab page", &committee, &height)
 	switch how := wants[n.will.dice(protocol.PaymentID(page), "how", len(wants))]; {
 	case how == Silent:
 		n.will.Count("endorsements_withheld")
 		return nil
-	case how == Lie, how == Equivocate && slices.Index(s.peers, to)%2 == 1:
+	case how == Lie, how == Equivocate && slices.Index(s.peers, to)%2 != 0:
 		n.will.Count("endorsements_spoiled")
-		m.Signature = n.config.Key.Sign(page)
+		signature = n.config.Key.Sign(page)
 	}
-	return &m
+	return &signature
 }

@@ -241,7 +241,7 @@ func (m *member) terms(mode protocol.Mode, deadline protocol.Instant) protocol.T
 	return t
 }
 
-// acceptances are made-up payments with genuine signatures. Each is signed once, for all the victims.
+// acceptances are batches of made-up payments, of every size, with genuine signatures. Each is signed once, for all the victims.
 type acceptances struct {
 	mu   sync.Mutex
 	list []*protocol.Submit
@@ -252,8 +252,13 @@ func (m *member) acceptance(n int) *protocol.Submit {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for len(a.list) <= n {
-		terms := m.terms(protocol.Atomic, protocol.InstantOf(m.Until))
-		a.list = append(a.list, &protocol.Submit{Terms: terms, Accept: true, Signature: m.Key.Sign(terms.ID().Acceptance()), Ledgers: m.Ledgers})
+		responses := make([]protocol.Response, 1<<(len(a.list)%9))
+		for i := range responses {
+			responses[i] = protocol.Response{Terms: m.terms(protocol.Atomic, protocol.InstantOf(m.Until)), Accept: true, Ledgers: m.Ledgers}
+		}
+		batch := m.Key.Submit(responses...)
+		batch.Fast, batch.Carrier = true, len(a.list)%len(m.Committee.Members)
+		a.list = append(a.list, batch)
 	}
 	return a.list[n]
 }

@@ -64,7 +64,7 @@ func init() {
 		{name: "submits", by: holders, to: notaries, next: (*aim).submits},
 		{name: "foundings", by: attackers, to: notaries, next: (*aim).foundings},
 		{name: "entries", by: notaries, to: notaries, next: (*aim).entries},
-		{name: "batches", by: notaries, to: notaries, next: (*aim).batches},
+		{name: "batches", by: notaries, to: slices.Concat(notaries, ledgers), next: (*aim).batches},
 		{name: "votes", by: notaries, to: notaries, next: (*aim).votes},
 		{name: "packets", by: notaries, to: notaries, next: (*aim).packets, alone: true},
 		{name: "fetches", by: notaries, to: notaries, next: (*aim).fetches},

@@ -88,14 +88,14 @@ func (a *aim) forgedVerdicts() source {
 		verdicts[i].Payment = protocol.PaymentID(a.fresh())
 	}
 	tree := protocol.NewTree(verdicts)
-	many := &protocol.Verdicts{Seal: protocol.Seal{Committee: a.committee, Root: tree.Root(), Votes: a.forgedVotes()}}
+	many := &protocol.Verdicts{Seal: protocol.Seal{Committee: a.committee, Votes: a.forgedVotes()}}
 	for i, v := range verdicts {
-		many.Proven = append(many.Proven, protocol.Proven{Verdict: v, Path: tree.Path(i)})
+		many.Leaves = append(many.Leaves, protocol.Leaf{Payment: v.Payment, Path: tree.Path(i)})
 	}
-	one := &protocol.Verdicts{Seal: many.Seal, Proven: many.Proven[:1]}
+	one := &protocol.Verdicts{Seal: many.Seal, Leaves: many.Leaves[:1]}
 	bursts := []burst{burstOf(a.request(many), many), cycle(a.request(one), one, a.request(a.forgedCharter()))}
-	if heard := a.verdicts.Load(); heard != nil && len(heard.Proven) > 0 {
-		bursts = append(bursts, burstOf(a.request(&protocol.Verdicts{Seal: heard.Seal, Proven: slices.Repeat(heard.Proven[:1], 3000)})))
+	if heard := a.verdicts.Load(); heard != nil && len(heard.Leaves) > 0 {
+		bursts = append(bursts, burstOf(a.request(&protocol.Verdicts{Seal: heard.Seal, Leaves: slices.Repeat(heard.Leaves[:1], 3000)})))
 	}
 	return replay(bursts...)
 }

@@ -33,14 +33,15 @@ func (a *aim) asks() source {
 func (a *aim) submits() source {
 	return anew(func(n int) wire.Value {
 		if n%4 == 3 {
-			return &protocol.Submit{Terms: a.terms(protocol.Atomic, a.end), Accept: true, Signature: a.forgery}
+			forged := []protocol.Response{{Terms: a.terms(protocol.Atomic, a.end), Accept: true}}
+			return &protocol.Submit{Committee: a.committee, Responses: forged, Signature: a.forgery, Fast: true}
 		}
 		return a.repeatable(n)
 	})
 }
 
-// repeatable signs only so many acceptances, and then replays them: a notary that ignores them must not cost us a core.
-func (a *aim) repeatable(n int) *protocol.Submit { return a.acceptance(n % 100_000) }
+// repeatable signs only so many batches, and then replays them: a notary that ignores them must not cost us a core.
+func (a *aim) repeatable(n int) *protocol.Submit { return a.acceptance(n % 2000) }
 
 // foundings ask for new committees, and forge those of others.
 func (a *aim) foundings() source {
@@ -65,6 +66,7 @@ func (a *aim) foundings() source {
 // Each attack goes through more lives than the last, so it need not know where the log has got to.
 func (a *aim) entries() source {
 	lives, observed := 32*(a.Event+1), 0
+	var unsent []notary.Observation
 	return anew(func(n int) wire.Value {
 		e := &notary.Entry{Within: a.within(), Member: a.Committee.Place(a.Self().Identity()), Life: uint64(lives), Seen: a.height.Load()}
 		if n < lives {
@@ -72,12 +74,14 @@ func (a *aim) entries() source {
 		}
 		for i := 0; n >= lives && i < 1<<(n%11); i++ {
 			terms := a.terms(protocol.Atomic, now())
-			o := notary.Observe(&terms, notary.Lapsed, protocol.Signature{})
+			o := notary.Observe(&terms, notary.Lapsed, nil)
 			if n%3 == 1 {
-				submit := a.repeatable(observed)
-				o, observed = notary.Observe(&submit.Terms, notary.Accepted, submit.Signature), observed+1
+				if len(unsent) == 0 {
+					unsent, observed = observations(a.repeatable(observed)), observed+1
+				}
+				o, unsent = unsent[0], unsent[1:]
 			} else if n%3 == 2 {
-				o = notary.Observe(&terms, notary.Accepted, a.forgery)
+				o = notary.Observe(&terms, notary.Accepted, &protocol.Proof{Signature: a.forgery})
 			}
 			e.Observations = append(e.Observations, o)
 		}
@@ -86,19 +90,33 @@ func (a *aim) entries() source {
 	})
 }
 
-// batches are a collector's, of made-up acceptances, each followed by a forged seal.
+func observations(m *protocol.Submit) (list []notary.Observation) {
+	tree := protocol.NewTree(m.Verdicts())
+	for i := range m.Responses {
+		list = append(list, notary.Observe(&m.Responses[i].Terms, notary.Accepted, &protocol.Proof{Path: tree.Path(i), Signature: m.Signature}))
+	}
+	return list
+}
+
+// batches are made up: forged votes for as many as a round may have, their leaves, and forged seals for the log.
 func (a *aim) batches() source {
-	const items = 256
+	me := slices.IndexFunc(a.Committee.Members, func(m protocol.Member) bool { return m.Key == a.Key.Public() })
 	return anew(func(n int) wire.Value {
-		if n%2 == 1 {
-			return &notary.Outcome{Within: a.within(), Seal: protocol.Seal{Committee: a.committee, Unanimous: true, Root: a.fresh(), Votes: a.forgedVotes()}}
+		votes := &protocol.Votes{Committee: a.committee, Fast: true, Member: me, Signature: a.forgery}
+		leaves := &protocol.Leaves{Committee: a.committee, Root: a.fresh()}
+		for range protocol.MaxRoots {
+			id := protocol.PaymentID(a.fresh())
+			votes.Roots, votes.Payments = append(votes.Roots, protocol.Hash(id)), append(votes.Payments, id)
+			leaves.Leaves = append(leaves.Leaves, protocol.Leaf{Payment: id, Path: votes.Roots[:min(len(votes.Roots), protocol.MaxAnswerPath)]})
 		}
-		batch := &notary.Batch{Within: a.within()}
-		for i := range items {
-			submit := a.repeatable(n/2*items + i)
-			batch.Items = append(batch.Items, notary.Item{Observation: notary.Observe(&submit.Terms, notary.Accepted, submit.Signature), Ledgers: submit.Ledgers})
+		batch := a.repeatable(n / 3)
+		e := &notary.Entry{Within: a.within(), Member: me, Life: uint64(32 * (a.Event + 1)), Seen: a.height.Load()}
+		if n%3 == 2 {
+			seal := protocol.Seal{Committee: a.committee, Fast: true, Votes: a.forgedVotes()}
+			e.Sealed = []notary.Sealed{{Seal: seal, Observations: observations(batch), Signature: batch.Signature}}
+			e.Signature = a.Key.Sign(e.Digest())
 		}
-		return batch
+		return []wire.Value{votes, leaves, e}[n%3]
 	})
 }
 

@@ -27,19 +27,19 @@ func NewProofs() *Proofs {
 func (p *Proofs) Escrow(e *protocol.Escrow) *Escrow {
 	line := &Escrow{
 		Change: ChangeOf(e), Slot: e.Slot, Terms: e.Terms,
-		PreparedAt: e.PreparedAt, SettledAt: e.SettledAt, Signature: e.Signature,
+		PreparedAt: e.PreparedAt, SettledAt: e.SettledAt, Acceptance: e.Acceptance,
 	}
-	if e.Proof == nil {
+	if e.Certificate == nil {
 		return line
 	}
-	name := e.Proof.Seal.Digest()
+	name := e.Certificate.Seal.Digest()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.lines[name] == 0 {
-		p.seals = append(p.seals, e.Proof.Seal)
+		p.seals = append(p.seals, e.Certificate.Seal)
 		p.lines[name] = len(p.seals)
 	}
-	line.Seal, line.Path = p.lines[name], e.Proof.Path
+	line.Seal, line.Path = p.lines[name], e.Certificate.Path
 	return line
 }
 

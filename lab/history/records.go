@@ -102,12 +102,12 @@ type Shown struct {
 type Escrow struct {
 	Change
 	protocol.Slot
-	Terms      protocol.Terms      `json:"terms,omitzero"`
-	PreparedAt protocol.Instant    `json:"prepared_at,omitempty"` // By the ledger's own clock.
-	SettledAt  protocol.Instant    `json:"settled_at,omitempty"`
-	Signature  *protocol.Signature `json:"signature,omitempty"`
-	Seal       int                 `json:"seal,omitempty"` // A line of SealsFile, from 1.
-	Path       []protocol.Hash     `json:"path,omitempty"`
+	Terms      protocol.Terms   `json:"terms,omitzero"`
+	PreparedAt protocol.Instant `json:"prepared_at,omitempty"` // By the ledger's own clock.
+	SettledAt  protocol.Instant `json:"settled_at,omitempty"`
+	Acceptance *protocol.Proof  `json:"acceptance,omitempty"`
+	Seal       int              `json:"seal,omitempty"` // A line of SealsFile, from 1.
+	Path       []protocol.Hash  `json:"path,omitempty"`
 }
 
 // A Balance is a line of a BalancesFile. A customer that has none is as at genesis.

@@ -187,16 +187,18 @@ func arsenal(c *config.Node, round int) []wire.Value {
 	mine, lapsed := terms, terms
 	mine.Receiver, lapsed.Deadline = c.Key.Public(), 1
 	verdict := protocol.Verdict{Payment: terms.ID(), Execute: true}
-	verdicts := &protocol.Verdicts{Seal: protocol.Seal{Committee: honest.ID(), Root: verdict.Leaf()}, Proven: []protocol.Proven{{Verdict: verdict}}}
-	verdicts.Seal.Votes = votes(verdicts.Seal.Statement(), 3)
+	verdicts := &protocol.Verdicts{Seal: protocol.Seal{Committee: honest.ID()}, Leaves: []protocol.Leaf{{Payment: verdict.Payment, Execute: true}}}
+	verdicts.Seal.Votes = votes(verdicts.Seal.Statement(verdict.Leaf()), 3)
 	theirs := protocol.Slot{Payer: "0", Key: protocol.KeyOf(fmt.Sprint(round / 4))} // About the honest sender's next.
 	leg := protocol.Leg{Out: protocol.Hop{Ledger: "B", Payee: "H", Amount: 100}, Destination: "B"}
 
 	messages := []wire.Value{
 		listing, charter(own), charter(honest), verdicts, &protocol.Charters{Charters: []protocol.Charter{*charter(honest)}},
 		&protocol.Found{Committee: honest}, &notary.Founding{Committee: honest, Founders: charter(honest).Founders},
-		&protocol.Submit{Terms: mine, Accept: true, Signature: c.Key.Sign(mine.ID().Acceptance()), Ledgers: []string{"A", "B", "?"}},
-		&protocol.Submit{Terms: terms, Accept: true}, &protocol.Ask{Payments: []protocol.Terms{lapsed, {}}},
+		c.Key.Submit(protocol.Response{Terms: mine, Accept: true, Ledgers: []string{"A", "B", "?"}}),
+		&protocol.Submit{Committee: honest.ID()}, &protocol.Leaves{Committee: honest.ID(), Root: verdict.Leaf(), Leaves: verdicts.Leaves},
+		&protocol.Votes{Committee: honest.ID(), Fast: true, Roots: []protocol.Hash{verdict.Leaf()}, Member: round, Payments: []protocol.PaymentID{verdict.Payment}},
+		&protocol.Submit{Committee: honest.ID(), Responses: []protocol.Response{{Terms: terms, Accept: true}}, Fast: true, Carrier: -1}, &protocol.Ask{Payments: []protocol.Terms{lapsed, {}}},
 		&protocol.Propose{Terms: terms, In: protocol.Hop{Ledger: "A", Payee: "C", Amount: 102}, Leg: leg},
 		&protocol.Invite{Terms: terms, Details: details}, &protocol.Withdraw{Terms: terms, Invitation: protocol.Invitation{Details: details}},
 		&protocol.Answer{Tag: uint64(round / 2), Refusal: protocol.Declined}, &protocol.Progress{}, &protocol.Release{},
@@ -216,7 +218,7 @@ func arsenal(c *config.Node, round int) []wire.Value {
 		messages = append(messages, &protocol.Request{Body: command})
 	}
 	if round%20 == 0 { // One that is many times its size in memory, and one that ends the link.
-		messages = append(messages, &protocol.Submit{Ledgers: make([]string, 1<<18)}, nil)
+		messages = append(messages, &protocol.Submit{Responses: []protocol.Response{{Ledgers: make([]string, 1<<18)}}}, nil)
 	}
 	return messages
 }

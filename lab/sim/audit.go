@@ -35,6 +35,9 @@ type audit struct {
 	untimely     bool // Any delay at all.
 	notaryFault  bool // A notary has been killed, or has had the wrong time.
 	maxSkew      protocol.Instant
+
+	polls    map[protocol.Hash]*poll // By root, until they are sealed.
+	verified protocol.Verified
 }
 
 // An entry is an escrow, as its ledger has shown it.
@@ -113,15 +116,13 @@ func (a *audit) overhear(from *machine, message wire.Value) {
 	case *protocol.Request:
 		a.overhear(from, m.Body)
 	case *protocol.Verdicts:
-		for _, p := range m.Proven {
-			a.certified(p.Verdict, &protocol.Certificate{Seal: m.Seal, Path: p.Path})
+		for _, p := range m.Leaves {
+			a.certified(p.Verdict(), &protocol.Certificate{Seal: m.Seal, Path: p.Path})
 		}
 	case *protocol.Submit:
-		if f := a.facts(m.Terms.ID()); from.Role == config.Wallet && m.Accept {
-			a.signed(from, f)
-		} else if from.Role == config.Wallet {
-			f.declined = true
-		}
+		a.submitted(from, m)
+	case *protocol.Votes:
+		a.voted(m)
 	case *protocol.Prepare:
 		if o := a.bySlot[m.Key]; o != nil && from.Role == config.Wallet {
 			a.facts(m.Terms.ID()).order = o
@@ -141,9 +142,11 @@ func (a *audit) overhear(from *machine, message wire.Value) {
 func (a *audit) delivered(to *process, from *machine, message wire.Value) {
 	switch m := message.(type) {
 	case *protocol.Submit:
-		if m.Accept && from.Name != flooder && to.clock() <= m.Terms.Deadline {
-			f := a.facts(m.Terms.ID())
-			f.inTime = append(f.inTime, to.Name)
+		for _, r := range m.Responses {
+			if r.Accept && from.Name != flooder && to.clock() <= r.Terms.Deadline {
+				f := a.facts(r.Terms.ID())
+				f.inTime = append(f.inTime, to.Name)
+			}
 		}
 	case *protocol.Lock:
 		a.locked(to.Name, m)
@@ -256,7 +259,7 @@ func (e *entry) cheated(a *audit) bool {
 func (e *entry) signedByTamperer(a *audit) bool {
 	for hop := e; hop != nil; hop = hop.in {
 		if hop.cheated(a) && a.directory.Holder(e.Terms.Receiver).Name == hop.Payer {
-			return e.Signature != nil && e.Terms.Receiver.Signed(e.payment.id.Acceptance(), *e.Signature)
+			return e.Acceptance != nil && e.Terms.Accepted(e.Acceptance)
 		}
 	}
 	return false

@@ -149,8 +149,10 @@ func (t *tape) play(tb testing.TB, inputs []input) (deeds map[protocol.Hash]bool
 			case *protocol.Claim:
 				deeds[protocol.Hash(m.Escrow)] = true
 			case *protocol.Submit:
-				if m.Accept {
-					deeds[protocol.Hash(m.Terms.ID())] = true
+				for _, r := range m.Responses {
+					if r.Accept {
+						deeds[protocol.Hash(r.Terms.ID())] = true
+					}
 				}
 			}
 		}

@@ -60,7 +60,7 @@ func momentous(message wire.Value) bool {
 		return momentous(m.Body)
 	case *protocol.Changes:
 		return len(m.Escrows) > 0
-	case *protocol.Prepare, *protocol.Void, *protocol.Claim, *protocol.Submit, *protocol.Verdicts, *notary.Entry:
+	case *protocol.Prepare, *protocol.Void, *protocol.Claim, *protocol.Submit, *protocol.Votes, *protocol.Verdicts, *notary.Entry:
 		return true
 	case *replication.Fetch, *replication.Standing, *notary.Fetch:
 		return true

@@ -54,7 +54,7 @@ func validSlot(s protocol.Slot, note []byte) bool {
 
 // Size is at least the encoded size of a value that passed Check, and about what it takes in memory.
 func Size(v wire.Value) int {
-	const fixed, grant, vote, hash = 640, 256, 72, 32
+	const fixed, grant = 640, 256
 	switch m := v.(type) {
 	case *protocol.Transfer:
 		return fixed + len(m.Note)
@@ -63,18 +63,37 @@ func Size(v wire.Value) int {
 	case *protocol.Prepare:
 		return fixed + len(m.Note) + m.Route.Size()
 	case *protocol.Escrow:
-		if m.Proof != nil {
-			return Size(&m.Prepare) + 2*hash + vote*len(m.Proof.Seal.Votes) + hash*len(m.Proof.Path)
+		size := Size(&m.Prepare) + acceptanceSize(m.Acceptance)
+		if m.Certificate != nil {
+			size += sealSize(&m.Certificate.Seal) + hash*len(m.Certificate.Path)
 		}
-		return Size(&m.Prepare)
+		return size
 	case *protocol.Charter:
 		return fixed + (4*hash+grant+2*vote)*len(m.Committee.Members)
 	case *protocol.Verdicts:
-		size := fixed + vote*len(m.Seal.Votes)
-		for _, p := range m.Proven {
-			size += hash * (4 + len(p.Path))
+		size := fixed + sealSize(&m.Seal)
+		for _, p := range m.Leaves {
+			size += hash*(2+len(p.Path)) + acceptanceSize(p.Acceptance)
 		}
 		return size
 	}
 	return fixed
+}
+
+// The sizes of a vote without its path, and of a hash in a list.
+const vote, hash = 72, 34
+
+func sealSize(s *protocol.Seal) int {
+	size := 3 * hash
+	for _, v := range s.Votes {
+		size += vote + hash*len(v.Path)
+	}
+	return size
+}
+
+func acceptanceSize(p *protocol.Proof) int {
+	if p == nil {
+		return 0
+	}
+	return vote + hash*len(p.Path)
 }

@@ -211,7 +211,7 @@ func (b *Book) claim(c *Command, m *protocol.Claim) protocol.Refusal {
 	case e.State == protocol.Refunded:
 		return protocol.AlreadyRefunded // As is every escrow that has expired.
 	}
-	b.settle(b.escrows.byID[m.Escrow], protocol.Executed, new(m.Signature), nil)
+	b.settle(b.escrows.byID[m.Escrow], protocol.Executed, &protocol.Proof{Signature: m.Signature}, nil)
 	return protocol.OK
 }
 
@@ -264,17 +264,17 @@ func (b *Book) hasSeatLeft(notary protocol.Member) bool {
 // decide settles every escrow that waits for one of the verdicts.
 func (b *Book) decide(m *protocol.Verdicts) {
 	sealAt := b.cursor + 1
-	for _, p := range m.Proven {
+	for _, p := range m.Leaves {
 		// Committees overlap, and one must not speak for another.
-		if !b.Awaits(p.Verdict.Payment, m.Seal.Committee) {
+		if !b.Awaits(p.Payment, m.Seal.Committee) {
 			continue
 		}
-		state, signature := protocol.Refunded, (*protocol.Signature)(nil)
-		if p.Verdict.Execute {
-			state, signature = protocol.Executed, new(p.Verdict.Signature)
+		state := protocol.Refunded
+		if p.Execute {
+			state = protocol.Executed
 		}
-		for _, h := range b.escrows.byPayment[p.Verdict.Payment] {
-			b.settle(h, state, signature, &proof{protocol.Certificate{Seal: m.Seal, Path: p.Path}, sealAt})
+		for _, h := range b.escrows.byPayment[p.Payment] {
+			b.settle(h, state, p.Acceptance, &proof{protocol.Certificate{Seal: m.Seal, Path: p.Path}, sealAt})
 		}
 	}
 }

@@ -24,8 +24,6 @@ type held struct {
 	payment protocol.PaymentID // Atomic mode only.
 	due     protocol.Instant   // Its expiry or its deadline, until Expired or Overdue has returned it.
 	place   int                // In its queue.
-	// acceptance is the receiver's, if this replica has checked it in a verdict. It only saves doing so again.
-	acceptance *protocol.Signature
 }
 
 // escrows are the held escrows, in each order in which they are needed.
@@ -100,7 +98,7 @@ type proof struct {
 }
 
 // settle releases a held escrow.
-func (b *Book) settle(h *held, state protocol.State, signature *protocol.Signature, p *proof) {
+func (b *Book) settle(h *held, state protocol.State, acceptance *protocol.Proof, p *proof) {
 	b.escrows.remove(h, b.Holders(h.Payer).Owner)
 	b.unreserve(&h.Prepare)
 	if h.Cursor <= b.unsaved.after {
@@ -114,19 +112,19 @@ func (b *Book) settle(h *held, state protocol.State, signature *protocol.Signatu
 	}
 	b.cursor++
 	r := &store.Record{Escrow: h.Escrow}
-	r.State, r.Cursor, r.SettledAt, r.Signature = state, b.cursor, b.now, signature
+	r.State, r.Cursor, r.SettledAt, r.Acceptance = state, b.cursor, b.now, acceptance
 	// A refunded escrow's route shows whether its payee was given a letter that it could read.
 	if state == protocol.Executed && len(r.Route.Letters) != 1 {
 		r.Route = protocol.Route{}
 	}
 	if p != nil && p.sealAt == r.Cursor {
-		r.Proof = &p.Certificate
+		r.Certificate = &p.Certificate
 	} else if p != nil {
 		r.SealAt, r.Path = p.sealAt, p.Path
 	}
 	b.store.Add(r)
 	if p != nil {
-		r.Proof = &p.Certificate
+		r.Certificate = &p.Certificate
 	}
 	b.changed(&r.Escrow)
 }

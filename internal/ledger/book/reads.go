@@ -23,7 +23,7 @@ func (b *Book) Escrow(id protocol.EscrowID, withProof bool) *protocol.Escrow {
 		return nil
 	}
 	if withProof {
-		r.Proof = b.store.Proof(r)
+		r.Certificate = b.store.Certificate(r)
 	}
 	return &r.Escrow
 }

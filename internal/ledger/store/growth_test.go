@@ -108,7 +108,7 @@ func grow(b *testing.B, accounts int) {
 		cursor += 2
 		r := &Record{SealAt: 1, Path: make([]protocol.Hash, 6)}
 		r.Cursor, r.Payer, r.Payee = cursor, strconv.Itoa(random.IntN(accounts)), strconv.Itoa(random.IntN(100))
-		r.Signature = new(protocol.Signature)
+		r.Acceptance = new(protocol.Proof)
 		source.Read(r.ID[:])
 		start := time.Now()
 		if s.Find(r.ID) != nil {

@@ -16,7 +16,7 @@ import (
 )
 
 // A Record is a settled escrow as it is stored. Many share one seal, so only the
-// first of them has a Proof, and the others point to it.
+// first of them has a Certificate, and the others point to it.
 type Record struct {
 	protocol.Escrow
 	SealAt uint64 // The cursor of the record with the seal, if that is another.
@@ -113,20 +113,20 @@ func (s *Store) search(cursor uint64) int {
 	return i
 }
 
-// Proof puts together a record's certificate, if it has one.
-func (s *Store) Proof(r *Record) *protocol.Certificate {
+// Certificate puts together a record's certificate, if it has one.
+func (s *Store) Certificate(r *Record) *protocol.Certificate {
 	if r.SealAt == 0 {
-		return r.Proof
+		return r.Certificate
 	}
 	first := s.at(r.SealAt)
-	if first == nil || first.Proof == nil {
+	if first == nil || first.Certificate == nil {
 		// A copy may have come partly from a replica that had pruned, and partly from one that had not.
 		if r.State == protocol.Executed && len(r.Note) > 0 {
 			s.Corrupt("a receipt's seal is missing from the history")
 		}
 		return nil
 	}
-	return &protocol.Certificate{Seal: first.Proof.Seal, Path: r.Path}
+	return &protocol.Certificate{Seal: first.Certificate.Seal, Path: r.Path}
 }
 
 // History yields the records beyond a cursor, of one account or, if that is empty, of all.

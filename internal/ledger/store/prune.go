@@ -62,9 +62,9 @@ func slim(records []*Record, changed func(*Record)) {
 		}
 	}
 	for _, r := range records {
-		proof := (r.Proof != nil || r.SealAt != 0) && !wanted[r.Cursor]
+		proof := (r.Certificate != nil || r.SealAt != 0) && !wanted[r.Cursor]
 		if proof {
-			r.Proof, r.SealAt, r.Path = nil, 0, nil
+			r.Certificate, r.SealAt, r.Path = nil, 0, nil
 		}
 		route := len(r.Route.Letters) > 1 // A last letter is the receiver's record of the payment.
 		if route {

@@ -27,6 +27,14 @@ const clock = wallettest.Clock
 
 func sent[T wire.Value](c *counter) []T { return wallettest.Sent[T](c.Counter) }
 
+// submitted lists the answers that have been sent to notaries.
+func submitted(c *counter) (answers []protocol.Response) {
+	for _, m := range sent[*protocol.Submit](c) {
+		answers = append(answers, m.Responses...)
+	}
+	return answers
+}
+
 func requests[T any](c *counter) map[uint64]T { return wallettest.Requests[T](c.Counter) }
 
 func (c *counter) Step(now protocol.Instant, from string, input any) {

@@ -31,10 +31,10 @@ func TestWithdrawalsAreBounded(t *testing.T) {
 	withdraw := &protocol.Withdraw{Terms: terms, Invitation: protocol.Invitation{Details: details}}
 	c.Round("B/wallet", withdraw)
 	c.answerBars(protocol.OK)
-	submits := len(sent[*protocol.Submit](c))
+	submits := len(submitted(c))
 	for range 2 * withdrawalBurst {
 		c.Round("B/wallet", withdraw)
-		submits += len(sent[*protocol.Submit](c))
+		submits += len(submitted(c))
 	}
 	if submits != withdrawalBurst/2 {
 		t.Errorf("for one sender, it spent %d of its quota with the notary", submits)
@@ -53,7 +53,7 @@ func TestASenderCannotKeepTheVerdictFromOurLedger(t *testing.T) {
 	c.Round("B/wallet", wallettest.Charter(clock.Add(time.Hour)))
 	c.SetAutoAccept("0", true)
 	terms, details := madeUp("0")
-	if c.Show(lastHop(terms, details)); !slices.Contains(sent[*protocol.Submit](c)[0].Ledgers, "A") {
+	if c.Show(lastHop(terms, details)); !slices.Contains(submitted(c)[0].Ledgers, "A") {
 		t.Error("the notaries are not asked to tell it")
 	}
 }

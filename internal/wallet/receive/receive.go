@@ -26,8 +26,6 @@ const (
 	// Near the deadline the first few repeats come sooner, but no sooner than submitSoonest.
 	lastChances   = 2
 	submitSoonest = 100 * time.Millisecond
-	// With less time than this to the deadline, every notary gets the signature at once.
-	hurry = 2 * time.Second
 	// verdictTime is how long a committee may take, before its ledger's own delays.
 	verdictTime = 1500 * time.Millisecond
 
@@ -61,6 +59,7 @@ type Receiver struct {
 	// chores are the signatures, submissions and reports that others can cause in bulk, by origin and sender.
 	chores     flow.Queue[func()]
 	submits    flow.Limit
+	batches    batches
 	origins    origins
 	ahead      ahead
 	autoAccept map[string]bool // The customers who have chosen.
@@ -73,7 +72,7 @@ func New(c *config.Node, out *node.Outbox, home *customer.Home, m *market.Market
 	return &Receiver{
 		config: c, out: out, home: home, market: m, postbox: postbox,
 		offers: map[protocol.PaymentID]*offer{}, undecided: map[string]map[*offer]bool{},
-		submits: flow.Limit{PerSecond: submitRate, Burst: submitBurst}, origins: origins{}, ahead: ahead{},
+		submits: flow.Limit{PerSecond: submitRate, Burst: submitBurst}, origins: origins{}, ahead: ahead{}, batches: newBatches(),
 		autoAccept: map[string]bool{}, ended: map[client.State]uint64{},
 	}
 }
@@ -86,6 +85,9 @@ func (r *Receiver) Reload(c *config.Node) {
 	r.config = c
 	r.postbox.SetKeys(c.Key, c.Held())
 }
+
+// Strain says how long the process has lately had to wait for a CPU.
+func (r *Receiver) Strain(s node.Strain) { r.batches.strain = time.Duration(s) }
 
 // CaughtUp says that Changed now has new escrows as they come. Older ones may follow.
 func (r *Receiver) CaughtUp() { r.rebuilt = true }
@@ -108,6 +110,7 @@ func (r *Receiver) Step(from *market.Peer, input any) {
 // Ready ends a round, and returns when the next timer falls due, or zero.
 func (r *Receiver) Ready() protocol.Instant {
 	r.attendOffers()
+	r.out.WakeAt(r.batches.flush(r.now, r.sendBatch))
 	return r.offerTimers.Next()
 }
 
@@ -134,7 +137,7 @@ type offer struct {
 	consents  []protocol.Consent // Complete and verified.
 	withdrawn bool               // While it was gathering. It will never be offered.
 
-	answer    *protocol.Submit // Nil until the receiver has decided.
+	answer    *protocol.Response // Nil until the receiver has decided.
 	answered  protocol.Instant
 	overdue   bool
 	submits   int
@@ -416,44 +419,34 @@ func (r *Receiver) Decide(id protocol.PaymentID, receiver string, accept bool) *
 }
 
 func (r *Receiver) decide(o *offer, accept bool, orElse protocol.Refusal) {
-	statement := o.id.Acceptance()
 	if !accept {
-		statement = o.id.Decline()
 		r.out.Send(o.origin, &protocol.Progress{Payment: o.id, Refusal: orElse})
 	}
 	ledgers := o.Ledgers
 	if home := r.home.Ledger.ID; !fitToSubmit(ledgers) || !slices.Contains(ledgers, home) {
 		ledgers = []string{home} // The sender must not be able to keep the verdict from us.
 	}
-	key, _ := r.config.Holding(o.terms.Receiver)
-	o.answer = &protocol.Submit{Terms: o.terms, Accept: accept, Signature: key.Sign(statement), Ledgers: ledgers}
+	o.answer = &protocol.Response{Terms: o.terms, Accept: accept, Ledgers: ledgers}
+	if accept {
+		o.answer.Consents = o.consents
+	}
 	o.answered = r.now
 	r.unlistOffer(o)
 	switch {
 	case o.terms.Mode == protocol.Atomic:
 		r.submit(o)
 	case accept:
-		r.home.DoFor(r.now, o.party(), &protocol.Claim{Escrow: o.escrow.ID, Signature: o.answer.Signature}, nil)
+		key, _ := r.config.Holding(o.terms.Receiver)
+		r.home.DoFor(r.now, o.party(), &protocol.Claim{Escrow: o.escrow.ID, Signature: key.Sign(o.id.Acceptance())}, nil)
 	case o.escrow != nil:
 		r.handBack(o.escrow)
 	}
 }
 
-// submit sends the receiver's answer to every member of the committee. The first
-// passes it on to the others, so as a rule their own copies can wait for company.
+// submit puts the receiver's answer in the next batch for its committee.
 func (r *Receiver) submit(o *offer) {
 	r.submits.Charge(r.now, "", 1)
-	for i, key := range r.market.Charter(o.terms.Committee).Committee.Identities() {
-		member := r.config.Network.Identified(key)
-		if member == nil {
-			continue
-		}
-		if i == 0 || o.terms.Deadline.Sub(r.now) < hurry {
-			r.out.Send(member.Name, o.answer)
-		} else {
-			r.out.SendLazily(member.Name, o.answer)
-		}
-	}
+	r.batches.add(r.now, o.id, o.answer)
 	if o.escrow != nil {
 		// Notaries that are behind must not be buried in repeats.
 		wait := submitAgain << min(o.submits, 3)
@@ -462,6 +455,22 @@ func (r *Receiver) submit(o *offer) {
 		}
 		r.remindAfter(wait, o)
 		o.submits++
+	}
+}
+
+// sendBatch signs some answers, and sends every member of their committee the same Submit.
+func (r *Receiver) sendBatch(answers []protocol.Response, fast bool) {
+	key, held := r.config.Holding(answers[0].Terms.Receiver)
+	if !held {
+		return // Its operator has removed it since.
+	}
+	m := key.Submit(answers...)
+	committee := &r.market.Charter(m.Committee).Committee
+	m.Fast, m.Carrier = fast && r.market.Whole(committee), carrier(r.now, len(committee.Members))
+	for _, identity := range committee.Identities() {
+		if member := r.config.Network.Identified(identity); member != nil {
+			r.out.Send(member.Name, m)
+		}
 	}
 }
 

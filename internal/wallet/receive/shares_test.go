@@ -43,14 +43,14 @@ func TestDustIsSignedForInItsTurnAndWithinOurQuota(t *testing.T) {
 	other, _ := incoming("other", 0)
 	c.submits.Charge(clock, "", submitBurst-1)
 	c.Show(append(escrows, other)...)
-	submits := sent[*protocol.Submit](c)
-	if len(submits) != customer.MaxChores || !slices.ContainsFunc(submits, func(m *protocol.Submit) bool { return m.Terms == other.Terms }) {
+	submits := submitted(c)
+	if len(submits) != customer.MaxChores || !slices.ContainsFunc(submits, func(m protocol.Response) bool { return m.Terms == other.Terms }) {
 		t.Errorf("the first round signed for %d, which should be %d with the other sender's among them", len(submits), customer.MaxChores)
 	}
 	if c.Round(""); len(c.Sent) > 0 {
 		t.Error("it goes on beyond its quota")
 	}
-	if c.At(100 * time.Millisecond); len(sent[*protocol.Submit](c)) != customer.MaxChores {
+	if c.At(100 * time.Millisecond); len(submitted(c)) != customer.MaxChores {
 		t.Error("it does not go on once it has quota again")
 	}
 }
@@ -80,8 +80,8 @@ func TestOneSendersOverdueVerdictShutsOutNobodyElse(t *testing.T) {
 func TestASenderCannotSpoilOurSubmission(t *testing.T) {
 	c := accepting(t)
 	e, _ := incoming("0", 0, slices.Repeat([]string{"A"}, protocol.MaxHops+1)...)
-	if c.Show(e); !slices.Equal(sent[*protocol.Submit](c)[0].Ledgers, []string{"A"}) {
-		t.Errorf("it passes on %v", sent[*protocol.Submit](c)[0].Ledgers)
+	if c.Show(e); !slices.Equal(submitted(c)[0].Ledgers, []string{"A"}) {
+		t.Errorf("it passes on %v", submitted(c)[0].Ledgers)
 	}
 }
 
@@ -107,7 +107,7 @@ func TestALateSignatureIsRepeatedWhileThereIsStillTime(t *testing.T) {
 	left := e.Terms.Deadline.Sub(clock)
 	c.Step(clock.Add(left-500*time.Millisecond), "A/0", &protocol.Changes{Stream: 1, Live: true, Escrows: []protocol.Escrow{e}})
 	for _, early := range []time.Duration{500 * time.Millisecond, 250 * time.Millisecond} {
-		if c.At(left - early); len(sent[*protocol.Submit](c)) != 1 {
+		if c.At(left - early); len(submitted(c)) != 1 {
 			t.Errorf("%v before the deadline it does not send the signature", early)
 		}
 	}
@@ -135,9 +135,10 @@ func TestAWalletGainsNoWithdrawalsByInventingSenders(t *testing.T) {
 		terms.Details = details.Digest()
 		c.Round("B/wallet", &protocol.Withdraw{Terms: terms, Invitation: protocol.Invitation{Details: details}})
 		c.answerBars(protocol.OK)
-		submits += len(sent[*protocol.Submit](c))
+		submits += len(submitted(c))
 	}
-	if submits != withdrawalBurst {
+	c.At(longestGap) // The last batch.
+	if submits += len(submitted(c)); submits != withdrawalBurst {
 		t.Errorf("it spent %d of its quota with the notary", submits)
 	}
 }

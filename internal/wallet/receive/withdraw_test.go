@@ -37,7 +37,7 @@ func TestAWithdrawnPaymentIsDeclinedOnlyOnceItIsBarred(t *testing.T) {
 		t.Errorf("with no bar it sent %d messages", len(c.Sent))
 	}
 	c.Round("B/wallet", m)
-	if c.answerBars(protocol.OK); len(sent[*protocol.Submit](c)) != 1 || len(sent[*protocol.Progress](c)) != 1 {
+	if c.answerBars(protocol.OK); len(submitted(c)) != 1 || len(sent[*protocol.Progress](c)) != 1 {
 		t.Errorf("with a bar it sent %d messages", len(c.Sent))
 	}
 	if c.Show(lastHop(m.Terms, m.Invitation.Details)); len(c.Offers("")) > 0 {

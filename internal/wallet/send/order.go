@@ -142,7 +142,7 @@ func (s *Sender) noteOf(e *protocol.Escrow) *note {
 	if len(e.Note) == 0 || wire.Decode(e.Note, n) != nil || n.Order.Sender != e.Payer {
 		return nil
 	}
-	if e.State != protocol.Voided && (len(n.Hops) == 0 || e.State == protocol.Executed && e.Signature == nil) {
+	if e.State != protocol.Voided && (len(n.Hops) == 0 || e.State == protocol.Executed && e.Acceptance == nil) {
 		return nil
 	}
 	return n

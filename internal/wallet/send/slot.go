@@ -130,7 +130,7 @@ func (s *Sender) inSlot(r *protocol.Reply) bool {
 	n := s.noteOf(e)
 	switch {
 	case n == nil:
-	case e.State == protocol.Refunded, e.State == protocol.Executed && e.Terms.Mode == protocol.Atomic && e.Proof == nil:
+	case e.State == protocol.Refunded, e.State == protocol.Executed && e.Terms.Mode == protocol.Atomic && e.Certificate == nil:
 		// A later slot may have ended the payment, and a receipt needs its proof.
 		s.home.Do(s.now, e.Find(), func(r *protocol.Reply) {
 			if latest, ok := r.Body.(*protocol.Escrow); ok && s.noteOf(latest) != nil {

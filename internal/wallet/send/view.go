@@ -23,9 +23,9 @@ func (s *Sender) outgoing(e *protocol.Escrow, n *note) client.Payment {
 	}
 	switch {
 	case e.State == protocol.Executed:
-		receipt := protocol.Receipt{Terms: e.Terms, Details: s.details(n), Signature: *e.Signature, Grant: n.Grant}
+		receipt := protocol.Receipt{Terms: e.Terms, Details: s.details(n), Acceptance: *e.Acceptance, Grant: n.Grant}
 		if charter := s.market.Recorded(e.Terms.Committee); charter != nil {
-			receipt.Committee, receipt.Grants, receipt.Certificate = &charter.Committee, charter.Grants, e.Proof
+			receipt.Committee, receipt.Grants, receipt.Certificate = &charter.Committee, charter.Grants, e.Certificate
 		}
 		p.State = client.Paid
 		p.Receipt, _ = json.Marshal(&receipt) // Every field can be encoded.

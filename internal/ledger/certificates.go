@@ -1,13 +1,14 @@
 package ledger
 
 import (
-	"log/slog"
 	"slices"
 	"strconv"
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledger/book"
+	"example.com/relay/internal/ledger/verdicts"
 	"example.com/relay/protocol"
 )
 
@@ -30,18 +31,25 @@ const (
 	leastArrivals = 64
 	// A sender's verdicts are bulk once so many bytes of its escrows wait to be settled: a few hundred ordinary ones.
 	maxLightBurden = 256 << 10
-	maxSeals       = 1024
+	// Each member may tell of so many aborts a second whose escrows are not here. The latest strayKept are kept.
+	strayRate = 2000
+	strayKept = 1 << 14
 )
 
-type verdicts struct {
+type certificates struct {
 	notaries []*notary
 	asked    protocol.Instant
 	arrivals int // Atomic escrows that are the last of their routes, and bars, since the notaries were last told.
 	overdue  []*questions
 	queued   map[protocol.PaymentID]burden // Verdicts that wait for the log,
 	burdens  map[sender]int                // and the bytes of the escrows that they will settle.
-	seals    map[protocol.Hash]bool        // Digests of those verified lately.
-	bearers  map[protocol.PublicKey]*caller
+	tally    *verdicts.Tally
+	verified protocol.Verified
+	// strays are payments that were said to be aborted, and had no escrow here. One that is locked early may yet come.
+	strays     flow.Recent[protocol.PaymentID, bool]
+	strayLimit flow.Limit
+	missed     []protocol.PaymentID // Those that have come since the last round.
+	bearers    map[protocol.PublicKey]*caller
 }
 
 // A sender is whoever an escrow is really for. A connector says who that is, but whatever it says can only divide its own share.
@@ -72,7 +80,9 @@ type notary struct {
 }
 
 func (l *leader) startVerdicts() {
-	l.verdicts = verdicts{queued: map[protocol.PaymentID]burden{}, burdens: map[sender]int{}, seals: map[protocol.Hash]bool{}, bearers: map[protocol.PublicKey]*caller{}}
+	l.certificates = certificates{queued: map[protocol.PaymentID]burden{}, burdens: map[sender]int{}, bearers: map[protocol.PublicKey]*caller{}}
+	l.certificates.tally = verdicts.New(l.awaits, &l.certificates.verified)
+	l.certificates.strays.Size, l.certificates.strayLimit = strayKept, flow.Limit{PerSecond: strayRate, Burst: strayRate}
 	l.book.ResetOverdue()
 	for _, charter := range l.book.Charters() {
 		l.meet(&charter.Committee)
@@ -81,9 +91,9 @@ func (l *leader) startVerdicts() {
 
 func (l *leader) meet(committee *protocol.Committee) {
 	for _, key := range committee.Identities() {
-		known := slices.ContainsFunc(l.verdicts.notaries, func(n *notary) bool { return n.key == key })
+		known := slices.ContainsFunc(l.certificates.notaries, func(n *notary) bool { return n.key == key })
 		if member := l.directory.Identified(key); member != nil && !known {
-			l.verdicts.notaries = append(l.verdicts.notaries, &notary{name: member.Name, key: key, through: l.book.Cursor()})
+			l.certificates.notaries = append(l.certificates.notaries, &notary{name: member.Name, key: key, through: l.book.Cursor()})
 			l.greet(member.Name)
 		}
 	}
@@ -98,7 +108,7 @@ func (l *leader) greet(name string) {
 }
 
 func (l *leader) loseNotary(name string) {
-	for _, n := range l.verdicts.notaries {
+	for _, n := range l.certificates.notaries {
 		if n.name == name {
 			n.tick, n.swept, n.through = l.ticks+quietTicks, 0, protocol.Present
 			l.greet(name)
@@ -107,13 +117,13 @@ func (l *leader) loseNotary(name string) {
 }
 
 func (l *leader) tickVerdicts() {
-	if v := &l.verdicts; v.arrivals >= leastArrivals {
+	if v := &l.certificates; v.arrivals >= leastArrivals {
 		for _, n := range v.notaries {
 			l.out.SendLazily(n.name, &protocol.Arrivals{Payments: v.arrivals, Held: l.book.HeldCount()})
 		}
 		v.arrivals = 0
 	}
-	for _, n := range l.verdicts.notaries {
+	for _, n := range l.certificates.notaries {
 		if n.through == protocol.Present && l.ticks >= n.tick {
 			n.through = l.book.Cursor()
 		}
@@ -124,7 +134,7 @@ func (n *notary) sweeping() bool { return n.swept < n.through && n.through != pr
 
 // ask sends a round of questions, if one is due by our clock or by the majority's.
 func (l *leader) ask(own protocol.Instant) {
-	v, now := &l.verdicts, max(own, l.group.Time(own))
+	v, now := &l.certificates, max(own, l.group.Time(own))
 	// A clock has been put back, and repeats were timed by it. The majority's always wavers a little.
 	if v.asked.Sub(now) > askAgain {
 		v.asked = now
@@ -166,10 +176,10 @@ func (l *leader) sortOverdue(now protocol.Instant) {
 		if e == nil {
 			return
 		}
-		qs := l.verdicts.under(e.Terms.Committee)
+		qs := l.certificates.under(e.Terms.Committee)
 		if qs == nil {
 			qs = newQuestions(e.Terms.Committee)
-			l.verdicts.overdue = append(l.verdicts.overdue, qs)
+			l.certificates.overdue = append(l.certificates.overdue, qs)
 		}
 		qs.add(e, l.senderOf(e).path())
 	}
@@ -183,7 +193,7 @@ func (l *leader) senderOf(e *protocol.Escrow) sender {
 	return sender{key: owner, via: e.Payer}
 }
 
-func (v *verdicts) under(committee protocol.CommitteeID) *questions {
+func (v *certificates) under(committee protocol.CommitteeID) *questions {
 	for _, qs := range v.overdue {
 		if qs.committee == committee {
 			return qs
@@ -193,26 +203,37 @@ func (v *verdicts) under(committee protocol.CommitteeID) *questions {
 }
 
 // changed takes note of a change to an escrow.
-func (v *verdicts) changed(e *protocol.Escrow) {
+func (v *certificates) changed(e *protocol.Escrow) {
 	if qs := v.under(e.Terms.Committee); qs != nil && e.State != protocol.Prepared {
 		qs.answered(v.asked, e.ID)
 	}
-	if e.State == protocol.Prepared && e.Terms.Mode == protocol.Atomic && len(e.Route.Letters) == 1 {
+	if e.Terms.Mode != protocol.Atomic {
+		return
+	}
+	id := e.Terms.ID()
+	if e.State != protocol.Prepared {
+		v.tally.Settled(id)
+		return
+	}
+	if v.strays.Get(id) {
+		v.missed = append(v.missed, id)
+	}
+	if len(e.Route.Letters) == 1 {
 		v.arrivals++
 	}
 }
 
 func (l *leader) askOverdue(now protocol.Instant) {
-	for _, qs := range l.verdicts.overdue {
+	for _, qs := range l.certificates.overdue {
 		few, bulk := qs.take(now, l.book.Holds)
-		for _, n := range l.verdicts.notaries {
+		for _, n := range l.certificates.notaries {
 			if len(few)+len(bulk) > 0 && l.sits(n, qs.committee) {
 				l.sendAsk(n, few, false)
 				l.sendAsk(n, bulk, true)
 			}
 		}
 	}
-	l.verdicts.overdue = slices.DeleteFunc(l.verdicts.overdue, (*questions).idle)
+	l.certificates.overdue = slices.DeleteFunc(l.certificates.overdue, (*questions).idle)
 }
 
 func (l *leader) sweep(now protocol.Instant, n *notary) {
@@ -250,16 +271,17 @@ func (l *leader) sendAsk(n *notary, payments []protocol.Terms, bulk bool) {
 // bearer is the caller under which a member's bare verdicts queue. Only the first copy of a verdict
 // is kept, so its sender must not be able to put it behind commands of its own, or drop it with its link.
 func (l *leader) bearer(m *config.Member) *caller {
-	if l.verdicts.bearers[m.Key] == nil {
-		l.verdicts.bearers[m.Key] = &caller{name: m.Name, key: m.Identity()}
+	if l.certificates.bearers[m.Key] == nil {
+		l.certificates.bearers[m.Key] = &caller{name: m.Name, key: m.Identity()}
 	}
-	return l.verdicts.bearers[m.Key]
+	return l.certificates.bearers[m.Key]
 }
 
 // hearVerdicts takes verdicts that came bare. Any that are dropped will be asked for.
 // They are verified before they queue, so that the other members' copies need not:
 // in a backlog those would fill the entries, and more verdicts would become overdue.
 func (l *leader) hearVerdicts(c *caller, m *protocol.Verdicts) {
+	l.noteStrays(c, m.Seal.Committee, m.Leaves)
 	m = l.wanted(m)
 	if m == nil || book.Check(m) != protocol.OK || l.forging(c) {
 		return
@@ -268,80 +290,82 @@ func (l *leader) hearVerdicts(c *caller, m *protocol.Verdicts) {
 	case refusal == protocol.BadCertificate:
 		l.forged(c, sealForgery)
 	case refusal == protocol.OK:
-		light, bulk := l.reserve(m.Proven)
-		l.queueVerdicts(c, &protocol.Verdicts{Seal: m.Seal, Proven: light}, false)
-		l.queueVerdicts(c, &protocol.Verdicts{Seal: m.Seal, Proven: bulk}, true)
+		l.takeVerdicts(c, m)
 	}
 }
 
+// takeVerdicts queues some that have been verified.
+func (l *leader) takeVerdicts(c *caller, m *protocol.Verdicts) {
+	light, bulk := l.reserve(m.Leaves)
+	l.queueVerdicts(c, &protocol.Verdicts{Seal: m.Seal, Leaves: light}, false)
+	l.queueVerdicts(c, &protocol.Verdicts{Seal: m.Seal, Leaves: bulk}, true)
+}
+
 func (l *leader) queueVerdicts(c *caller, m *protocol.Verdicts, bulk bool) {
-	if len(m.Proven) > 0 && l.admit(&command{Command: book.Command{Body: m}, caller: c, bare: true, bulk: bulk}) != protocol.OK {
-		l.verdicts.release(m)
+	if len(m.Leaves) > 0 && l.admit(&command{Command: book.Command{Body: m}, caller: c, bare: true, bulk: bulk}) != protocol.OK {
+		l.certificates.release(m)
 	}
 }
 
 // wanted returns the verdicts that would settle something, or nil. Several
 // members push each verdict, and all copies but the first end here.
 func (l *leader) wanted(m *protocol.Verdicts) *protocol.Verdicts {
-	var proven []protocol.Proven
-	for _, p := range m.Proven {
-		if _, queued := l.verdicts.queued[p.Verdict.Payment]; !queued && l.book.Awaits(p.Verdict.Payment, m.Seal.Committee) {
-			proven = append(proven, p)
+	var leaves []protocol.Leaf
+	for _, p := range m.Leaves {
+		if l.awaits(p.Payment, m.Seal.Committee) {
+			leaves = append(leaves, p)
 		}
 	}
-	if proven == nil {
+	if leaves == nil {
 		return nil
 	}
-	return &protocol.Verdicts{Seal: m.Seal, Proven: proven}
+	return &protocol.Verdicts{Seal: m.Seal, Leaves: leaves}
+}
+
+// awaits reports whether a committee's verdict would settle something, and none is queued already.
+func (l *leader) awaits(id protocol.PaymentID, committee protocol.CommitteeID) bool {
+	_, queued := l.certificates.queued[id]
+	return !queued && l.book.Awaits(id, committee)
 }
 
 // verifyVerdicts leaves in the message only what may be logged.
 func (l *leader) verifyVerdicts(sender *caller, m *protocol.Verdicts) protocol.Refusal {
 	charter := l.book.Charter(m.Seal.Committee)
-	stray := func(p protocol.Proven) bool { return !m.Seal.Covers(p.Verdict, p.Path) }
-	switch {
-	case charter == nil:
+	if charter == nil {
 		return protocol.NoCharter
-	case slices.ContainsFunc(m.Proven, stray) || !l.verdicts.genuine(&m.Seal, &charter.Committee):
+	}
+	if len(m.Leaves) == 0 {
 		return protocol.BadCertificate
 	}
-	// The rest still settle. An escrow whose verdict is dropped stays held, and is asked about as before.
+	root, _ := m.Leaves[0].Root()
+	stray := func(leaf protocol.Leaf) bool { found, ok := leaf.Root(); return !ok || found != root }
+	checks, ok := m.Seal.Checks(root, &charter.Committee)
+	if !ok || slices.ContainsFunc(m.Leaves, stray) || !l.certificates.verified.All(checks) {
+		return protocol.BadCertificate
+	}
+	return l.verifyAcceptances(sender, m)
+}
+
+// verifyAcceptances drops the verdicts that lack theirs. The rest still settle, and those escrows are asked about as before.
+func (l *leader) verifyAcceptances(sender *caller, m *protocol.Verdicts) protocol.Refusal {
 	var forged int
-	m.Proven, forged = l.book.Sift(m)
+	m.Leaves, forged = l.book.Sift(m, &l.certificates.verified)
 	if forged > 0 {
 		l.forged(sender, sealForgery*forged)
-		slog.Error("a committee has sealed execute verdicts that their receivers never signed, so more than f of it are faulty",
-			"committee", m.Seal.Committee, "height", m.Seal.Height, "verdicts", forged)
 	}
-	if forged > 0 && len(m.Proven) == 0 {
+	if forged > 0 && len(m.Leaves) == 0 {
 		return protocol.BadSignature
 	}
 	return protocol.OK
 }
 
-// genuine checks a seal, unless it has lately checked the very same.
-func (v *verdicts) genuine(seal *protocol.Seal, committee *protocol.Committee) bool {
-	digest := seal.Digest()
-	if v.seals[digest] {
-		return true
-	}
-	if !seal.Genuine(committee) {
-		return false
-	}
-	if len(v.seals) >= maxSeals {
-		clear(v.seals)
-	}
-	v.seals[digest] = true
-	return true
-}
-
 // reserve takes note that verdicts are queued, and drops repeats, which would be padding. It sets apart
 // those of senders that have many waiting: one page holds everyone's, and dust may be slow to settle.
-func (l *leader) reserve(proven []protocol.Proven) (light, bulk []protocol.Proven) {
-	v := &l.verdicts
-	light = proven[:0]
-	for _, p := range proven {
-		id := p.Verdict.Payment
+func (l *leader) reserve(leaves []protocol.Leaf) (light, bulk []protocol.Leaf) {
+	v := &l.certificates
+	light = leaves[:0]
+	for _, p := range leaves {
+		id := p.Payment
 		if _, repeated := v.queued[id]; repeated {
 			continue
 		}
@@ -358,10 +382,10 @@ func (l *leader) reserve(proven []protocol.Proven) (light, bulk []protocol.Prove
 }
 
 // release takes note that queued verdicts have been applied, or dropped.
-func (v *verdicts) release(m *protocol.Verdicts) {
-	for _, p := range m.Proven {
-		b := v.queued[p.Verdict.Payment]
-		delete(v.queued, p.Verdict.Payment)
+func (v *certificates) release(m *protocol.Verdicts) {
+	for _, p := range m.Leaves {
+		b := v.queued[p.Payment]
+		delete(v.queued, p.Payment)
 		v.burdens[b.sender] -= b.size
 		if v.burdens[b.sender] == 0 {
 			delete(v.burdens, b.sender)

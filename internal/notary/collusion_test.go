@@ -5,69 +5,72 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/internal/ballot"
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/notary"
 	"example.com/relay/lab/memstore"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
 
-// A liar is a faulty collector in n0's place. It keeps the seals that it gets from the log.
+// A liar is a faulty member in n0's place, in league with ledger X and its wallet. It
+// is the carrier of that wallet's batches, and keeps their seals from the log.
 type liar struct {
 	*model
-	epoch notary.Batch
-	votes map[protocol.Hash][]protocol.Vote
-	seals []protocol.Seal
+	votes map[protocol.Hash]map[string]bool // By root.
+	seals []*protocol.Votes                 // Its own votes, for the batches that all the others have voted for.
 }
 
 func newLiar(m *model) *liar {
-	l := &liar{model: m, votes: map[protocol.Hash][]protocol.Vote{}}
-	m.tamper = func(from, _ string, message wire.Value) wire.Value {
-		if b, ok := message.(*notary.Batch); ok && l.epoch.Epoch == 0 {
-			l.epoch = *b
-		} else if e, ok := message.(*notary.Entry); ok && e.Flushed > l.epoch.Epoch && e.Flushed == e.Seen {
-			l.epoch.Epoch, l.epoch.History = e.Seen, e.History
-		} else if c, ok := message.(*notary.Countersignature); ok && c.Signed {
-			l.gather(int(from[1]-'0'), c)
+	l := &liar{model: m, votes: map[protocol.Hash]map[string]bool{}}
+	m.network.Members = append(m.network.Members, config.Member{Name: "crook", Role: config.Wallet, Ledger: "X", Key: keyOf("crook").Public()})
+	m.addLedger("X", 1)
+	m.tamper = func(from, to string, message wire.Value) wire.Value {
+		if v, ok := message.(*protocol.Votes); ok && v.Fast && to == "n0" {
+			l.gather(from, v)
 		}
 		return message
 	}
-	m.tell(m.submit(m.terms(m.now.Add(time.Minute)), true), m.names...)
-	m.run(time.Second)
-	m.kill(0)
-	l.seals = nil
+	m.members[0].core = nil // Its links stay up.
 	return l
 }
 
-func (l *liar) gather(member int, c *notary.Countersignature) {
-	seal := protocol.Seal{Committee: l.committee.ID(), Unanimous: true, Height: l.epoch.Epoch, Root: c.Root}
-	if l.votes[c.Root] == nil {
-		l.votes[c.Root] = make([]protocol.Vote, len(l.names))
-		l.votes[c.Root][0].Signature = l.keys["n0"].Sign(seal.Statement())
-	}
-	seal.Votes = l.votes[c.Root]
-	if seal.Votes[member] = (protocol.Vote{Member: member, Signature: c.Signature}); seal.Genuine(&l.committee) {
-		l.seals = append(l.seals, seal)
-	}
-}
-
-// offer sends a batch. One that is not of the present epoch is observed, and not signed.
-func (l *liar) offer(payments []*protocol.Submit, present bool, to ...string) {
-	b := floods["batches"](l.cast, 0, payments)[0].(*notary.Batch)
-	if present {
-		b.Epoch, b.History, b.Hurry = l.epoch.Epoch, l.epoch.History, false
-	}
-	for _, name := range to {
-		l.send("n0", name, b)
+func (l *liar) gather(from string, m *protocol.Votes) {
+	for _, root := range m.Roots {
+		if l.votes[root] == nil {
+			l.votes[root] = map[string]bool{}
+		}
+		l.votes[root][from] = true
+		if len(l.votes[root]) == len(l.names)-1 {
+			l.seals = append(l.seals, l.vote(0, m.Epoch, root))
+		}
 	}
 }
 
-// invent offers a batch of made-up payments. A member takes one such batch a second.
-func (l *liar) invent(present bool, to ...string) (madeUp []protocol.Terms) {
+// vote returns a member's for one batch.
+func (c *cast) vote(member int, epoch, root protocol.Hash) *protocol.Votes {
+	m := &protocol.Votes{Committee: c.committee.ID(), Fast: true, Epoch: epoch, Roots: []protocol.Hash{root}, Member: member}
+	ballot.Sign(m, c.keys[c.names[member]], &c.verified)
+	return m
+}
+
+// offer has the wallet submit some payments, which its ledger says are real.
+func (l *liar) offer(payments []*protocol.Submit, fast bool, to ...string) {
+	for _, m := range l.batches(payments, fast, 0) {
+		for _, name := range to {
+			l.send("X0", name, &protocol.Arrivals{Payments: len(m.Responses), Held: 1 << 20})
+			l.send("crook", name, m)
+		}
+	}
+}
+
+// invent offers a thousand made-up payments.
+func (l *liar) invent(fast bool, to ...string) (madeUp []protocol.Terms) {
 	submits := l.makeUp(1000, l.now.Add(time.Hour))
-	l.offer(submits, present, to...)
+	l.offer(submits, fast, to...)
 	l.run(10 * time.Millisecond)
 	for _, m := range submits {
-		madeUp = append(madeUp, m.Terms)
+		madeUp = append(madeUp, termsOf(m))
 	}
 	return madeUp
 }
@@ -87,7 +90,7 @@ func TestAMarkOnAnOlderObservationOutlivesARestart(t *testing.T) {
 	old := s.members[3].disk.Synced()
 	paid := s.submit(s.terms(s.now.Add(time.Second)), true)
 	s.stalled = true
-	s.tell(paid, s.names...)
+	l.offer([]*protocol.Submit{paid}, false, "n1", "n2", "n3")
 	s.run(10 * time.Millisecond)
 	l.offer([]*protocol.Submit{paid}, true, "n1", "n2", "n3")
 	if s.run(10 * time.Millisecond); len(l.seals) == 0 {
@@ -111,13 +114,13 @@ func TestAMarkOnAnOlderObservationOutlivesARestart(t *testing.T) {
 		t.Error("n3 has caught up, and may now say no against the seal")
 	}
 	s.stalled = false
-	if s.run(5 * time.Second); !s.decidedWithin(time.Second, "ledger", ask(paid.Terms), paid.Terms) {
+	if s.run(5 * time.Second); !s.decidedWithin(time.Second, "ledger", ask(termsOf(paid)), termsOf(paid)) {
 		t.Error("there is no verdict")
 	}
 }
 
 // While n2 is down, n3 cannot catch up without the liar, so nothing that n1 publishes is decided. The liar has
-// n1 publish rumours, and then sign for as many more as it will. Then the power fails, and both need n1 to flush.
+// n1 publish made-up payments, and then sign for as many more as it will. Then the power fails, and both need n1 to flush.
 func TestRumoursLeaveRoomForAFlush(t *testing.T) {
 	if os.Getenv("RELAY_SLOW") == "" {
 		t.Skip("set RELAY_SLOW=1")
@@ -150,11 +153,12 @@ func TestSealsThatNeverReachTheLogKeepTheirRoom(t *testing.T) {
 		t.Skip("set RELAY_SLOW=1")
 	}
 	l := newLiar(newModel(t, 4))
+	l.stalled = true
 	for range 80 {
 		l.invent(true, "n1", "n2", "n3")
 		for _, seal := range l.seals {
 			for _, name := range l.names[1:] {
-				l.send("n0", name, &notary.Outcome{Within: notary.Within{Committee: seal.Committee}, Seal: seal})
+				l.send("n0", name, seal)
 			}
 		}
 		l.seals = nil
@@ -163,26 +167,30 @@ func TestSealsThatNeverReachTheLogKeepTheirRoom(t *testing.T) {
 	if held := l.members[1].core.Status().Seats[0].Payments; held < 32_000 || held > 34_000 {
 		t.Errorf("n1 holds %d payments, and the liar has room for 32,768", held)
 	}
+	l.stalled = false
 	if honest := l.terms(l.now); !l.decidedWithin(time.Second, "ledger", ask(honest), honest) {
 		t.Error("there is no verdict")
 	}
 }
 
-// A caller asks about each payment that the liar has made up for n1, so as to take over its room.
-func TestACallerTakesNoMoreRoomFromTheCollectorThanItsOwn(t *testing.T) {
-	if os.Getenv("RELAY_SLOW") == "" {
-		t.Skip("set RELAY_SLOW=1")
+// The wallet tells each member of different payments, which nobody else can take up. They stay open until their deadlines.
+func TestAWalletThatSplitsItsBatchesSpoilsNobodyElses(t *testing.T) {
+	s := newStory(t, 4)
+	core := s.members[0].core
+	l := newLiar(s.model)
+	s.members[0].core = core // Here every member is honest.
+	for range 14 {
+		for _, name := range l.names {
+			l.invent(true, name)
+		}
+		l.run(100 * time.Millisecond)
 	}
-	l := newLiar(newModel(t, 4))
-	l.stalled = true
-	for range 80 {
-		l.askAll("ledger", "n1", l.invent(true, "n1"), true)
-		l.run(time.Second)
-	}
-	before := l.members[1].core.Status().Seats[0].Payments
-	l.send("wallet", "n1", l.submit(l.terms(l.now.Add(time.Minute)), true))
-	if l.run(10 * time.Millisecond); l.members[1].core.Status().Seats[0].Payments != before+1 {
-		t.Errorf("with %d payments, n1 has no room for another caller's", before)
+	l.run(2 * time.Second)
+	published := l.published()
+	s.crowd(1, "1m", "accept")
+	s.run(50 * time.Millisecond)
+	if s.expect(1, "execute by votes"); *published > 0 {
+		t.Errorf("%d observations went to the log", *published)
 	}
 }
 
@@ -200,21 +208,21 @@ func TestRumoursLeaveRoomForOtherCallers(t *testing.T) {
 	}
 	paid := map[protocol.PaymentID]bool{}
 	l.heard = func(_ string, m wire.Value) {
-		for _, p := range m.(*protocol.Verdicts).Proven {
-			paid[p.Verdict.Payment] = true
+		for _, p := range m.(*protocol.Verdicts).Leaves {
+			paid[p.Payment] = true
 		}
 	}
 	honest, unpaid := l.makeUp(2000, l.now.Add(time.Minute)), 0
 	l.tell(&protocol.Arrivals{Payments: len(honest)}, l.names...)
 	for _, m := range honest {
-		m.Ledgers = []string{"L"}
+		m.Responses[0].Ledgers = []string{"L"}
 		for _, name := range l.names {
 			l.send("wallet", name, m)
 		}
 	}
 	l.run(time.Second)
 	for _, m := range honest {
-		if !paid[m.Terms.ID()] {
+		if !paid[idOf(m)] {
 			unpaid++
 		}
 	}

@@ -42,7 +42,9 @@ func TestCopiesOfAVerdictDoNotQueue(t *testing.T) {
 		verdicts = append(verdicts, ours.decide(true, p.Terms))
 	}
 	// A forgery that comes first must not pass for the real thing.
-	forged := with(new(*verdicts[0]), func(m *protocol.Verdicts) { m.Seal.Votes = overlapping.sign(m.Seal.Statement(), 3) })
+	forged := with(new(*verdicts[0]), func(m *protocol.Verdicts) {
+		m.Seal.Votes = overlapping.sign(m.Seal.Statement(m.Leaves[0].Verdict().Leaf()), 3)
+	})
 	leader.core.Step(c.now, "n4", forged)
 	once := 0
 	for _, m := range verdicts {

@@ -1,0 +1,106 @@
+// Package ballot adds up members' votes into seals, for ledgers and notaries alike.
+package ballot
+
+import (
+	"slices"
+
+	"example.com/relay/protocol"
+)
+
+// A Ballot is one member's Votes, as it has been received. Its signature is checked once, and only when a seal needs it.
+type Ballot struct {
+	votes   protocol.Votes
+	tree    protocol.Tree
+	checked bool
+	forged  bool
+}
+
+// New takes votes that are valid, and that came from the member which they name.
+func New(m *protocol.Votes) *Ballot {
+	b := &Ballot{votes: *m}
+	b.votes.Payments = nil
+	return b
+}
+
+// Sign returns a member's own ballot, and fills in the signature of its votes.
+func Sign(m *protocol.Votes, key protocol.PrivateKey, verified *protocol.Verified) *Ballot {
+	b := New(m)
+	check := b.check(key.Public())
+	check.Signature = key.Sign(check.Hash)
+	verified.Add(check)
+	m.Signature, b.votes.Signature, b.checked = check.Signature, check.Signature, true
+	return b
+}
+
+func (b *Ballot) check(key protocol.PublicKey) protocol.Check {
+	b.tree = b.votes.Tree()
+	seal := b.votes.Seal()
+	return protocol.Check{Key: key, Hash: seal.Statement(b.tree.Root()), Signature: b.votes.Signature}
+}
+
+// agrees reports whether two ballots can be in one seal. Votes of different epochs, or heights, never add up.
+func (b *Ballot) agrees(other *Ballot) bool {
+	return b.votes.Fast == other.votes.Fast && b.votes.Epoch == other.votes.Epoch && b.votes.Height == other.votes.Height
+}
+
+// Seal returns the seal on a root that some ballots make, or nil. They are by member, and nil where there is none.
+// It also returns the members whose signatures it has just found false.
+func Seal(c *protocol.Committee, root protocol.Hash, ballots []*Ballot, verified *protocol.Verified) (_ *protocol.Seal, forgers []int) {
+	for {
+		chosen := choose(c, root, ballots)
+		if chosen == nil {
+			return nil, forgers
+		}
+		found := verify(c, chosen, verified)
+		forgers = append(forgers, found...)
+		if len(found) > 0 {
+			continue
+		}
+		seal := chosen[0].votes.Seal()
+		seal.Votes = make([]protocol.Vote, len(chosen))
+		for i, b := range chosen {
+			path := b.tree.Path(slices.Index(b.votes.Roots, root))
+			seal.Votes[i] = protocol.Vote{Member: b.votes.Member, Path: path, Signature: b.votes.Signature}
+		}
+		return &seal, forgers
+	}
+}
+
+// choose returns just enough ballots for a seal, none of which is known to be forged, or nil.
+func choose(c *protocol.Committee, root protocol.Hash, ballots []*Ballot) []*Ballot {
+	var buffer [protocol.MaxNotaries]*Ballot
+	rest := slices.DeleteFunc(append(buffer[:0], ballots...), func(b *Ballot) bool {
+		return b == nil || b.forged || !slices.Contains(b.votes.Roots, root)
+	})
+	for len(rest) >= c.Quorum() {
+		first, alike := rest[0], 0
+		for _, b := range rest {
+			if b.agrees(first) {
+				alike++
+			}
+		}
+		seal := first.votes.Seal()
+		if need := seal.Need(c); alike >= need {
+			return slices.Clone(slices.DeleteFunc(rest, func(b *Ballot) bool { return !b.agrees(first) })[:need])
+		}
+		rest = slices.DeleteFunc(rest, first.agrees)
+	}
+	return nil
+}
+
+func verify(c *protocol.Committee, ballots []*Ballot, verified *protocol.Verified) (forgers []int) {
+	var doubted []*Ballot
+	var checks []protocol.Check
+	for _, b := range ballots {
+		if !b.checked {
+			doubted, checks = append(doubted, b), append(checks, b.check(c.Members[b.votes.Member].Key))
+		}
+	}
+	for i, valid := range verified.Each(checks) {
+		doubted[i].checked, doubted[i].forged = true, !valid
+		if !valid {
+			forgers = append(forgers, doubted[i].votes.Member)
+		}
+	}
+	return forgers
+}

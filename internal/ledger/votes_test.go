@@ -1,0 +1,146 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/relay/internal/ballot"
+	"example.com/relay/protocol"
+)
+
+// A poll is a receiver's batch of one acceptance, whose escrow a ledger holds.
+type poll struct {
+	*cluster
+	payment *protocol.Prepare
+	leaves  *protocol.Leaves
+}
+
+func newPoll(t *testing.T) *poll {
+	c := newCluster(t, 1, 0).up()
+	c.member("wallet").ok(ours.charter(c.now.Add(time.Hour)))
+	p := &poll{cluster: c, payment: escrow(protocol.Atomic, slot("1", 0), "carol", c.now.Add(time.Minute))}
+	leaf := ours.decide(true, p.payment.Terms).Leaves[0]
+	p.leaves = &protocol.Leaves{Committee: ours.ID(), Root: leaf.Verdict().Leaf(), Leaves: []protocol.Leaf{leaf}}
+	return p
+}
+
+// from sends a message as the member at a place.
+func (p *poll) from(member int, m any) {
+	p.round(p.leader(), p.nameOf(member), m)
+}
+
+func (p *poll) nameOf(member int) string {
+	return p.leader().replica.directory.Identified(ours.Members[member].Identity).Name
+}
+
+// vote has some members vote, each in a round with other batches. Doctor changes the votes before they are signed.
+func (p *poll) vote(doctor func(*protocol.Votes), members ...int) {
+	for _, member := range members {
+		m := &protocol.Votes{
+			Committee: ours.ID(), Fast: true, Epoch: protocol.Hash{1}, Member: member,
+			Roots: append(make([]protocol.Hash, member), p.leaves.Root), Payments: []protocol.PaymentID{p.payment.Terms.ID()},
+		}
+		doctor(m)
+		ballot.Sign(m, ours.keys[member], new(protocol.Verified))
+		p.from(member, m)
+	}
+}
+
+func truly(*protocol.Votes) {}
+
+func endorsing(height uint64) func(*protocol.Votes) {
+	return func(m *protocol.Votes) {
+		m.Fast, m.Epoch, m.Height, m.Roots = false, protocol.Hash{}, height, m.Roots[m.Member:]
+	}
+}
+
+func TestALeaderAddsUpVotes(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		name           string
+		votes          func(*poll)
+		executes, asks bool
+	}{
+		{"all n", func(p *poll) { p.vote(truly, 0, 1, 2, 3) }, true, false},
+		{"all but one", func(p *poll) { p.vote(truly, 0, 1, 2) }, false, true},
+		{"only f", func(p *poll) { p.vote(truly, 0) }, false, false},
+		{"two epochs", func(p *poll) {
+			p.vote(truly, 0, 1, 2)
+			p.vote(func(m *protocol.Votes) { m.Epoch[0]++ }, 3)
+		}, false, true},
+		{"one for another batch", func(p *poll) {
+			p.vote(truly, 0, 1, 2)
+			p.vote(func(m *protocol.Votes) { m.Roots[3][0]++ }, 3)
+		}, false, true},
+		{"one in another's name", func(p *poll) {
+			p.vote(truly, 0, 1, 2)
+			p.vote(func(m *protocol.Votes) { m.Member = 3 }, 2)
+		}, false, true},
+		{"one forged", func(p *poll) {
+			p.vote(truly, 0, 1, 2)
+			p.from(3, &protocol.Votes{
+				Committee: ours.ID(), Fast: true, Epoch: protocol.Hash{1}, Member: 3,
+				Roots: []protocol.Hash{p.leaves.Root}, Payments: []protocol.PaymentID{p.payment.Terms.ID()},
+			})
+		}, false, true},
+		{"a quorum's endorsements", func(p *poll) { p.vote(endorsing(7), 0, 2, 3) }, true, false},
+		{"a quorum's, after a liar's", func(p *poll) { p.vote(endorsing(8), 0); p.vote(endorsing(7), 1, 2, 3) }, true, false},
+		{"two heights", func(p *poll) { p.vote(endorsing(7), 0, 1); p.vote(endorsing(8), 2, 3) }, false, true},
+		{"two kinds", func(p *poll) { p.vote(endorsing(0), 0, 1); p.vote(truly, 2, 3) }, false, true},
+		{"a liar's false leaves among true ones", func(p *poll) {
+			leaf := p.leaves.Leaves[0]
+			turned := protocol.Leaf{Payment: leaf.Payment}
+			leaf.Acceptance = new(protocol.Proof)
+			p.from(0, &protocol.Leaves{Committee: ours.ID(), Root: p.leaves.Root, Leaves: []protocol.Leaf{leaf}})
+			p.from(1, p.leaves)
+			p.from(2, &protocol.Leaves{Committee: ours.ID(), Root: p.leaves.Root, Leaves: []protocol.Leaf{turned}})
+			p.vote(truly, 0, 1, 2, 3)
+		}, true, false},
+		{"a leaf that is turned round", func(p *poll) {
+			turned := protocol.Leaf{Payment: p.payment.Terms.ID()}
+			p.from(1, &protocol.Leaves{Committee: ours.ID(), Root: p.leaves.Root, Leaves: []protocol.Leaf{turned}})
+			p.vote(truly, 0, 1, 2, 3)
+		}, false, true},
+		{"made-up payments in between", func(p *poll) {
+			p.vote(truly, 0, 1, 2)
+			for i := range 500 {
+				p.vote(func(m *protocol.Votes) { m.Payments[0] = protocol.PaymentID(protocol.KeyOf(fmt.Sprint(i))) }, i%4)
+			}
+			p.vote(truly, 3)
+		}, true, false},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			p := newPoll(t)
+			notary := p.member(p.nameOf(1))
+			p.member("wallet").ok(p.payment)
+			p.pass(time.Second)
+			swept := len(heard[*protocol.Ask](notary))
+			p.from(1, p.leaves)
+			test.votes(p)
+			p.pass(time.Second)
+			if asked := len(heard[*protocol.Ask](notary)) > swept; asked != test.asks {
+				t.Errorf("it asked the committee: %v", asked)
+			}
+			if !test.executes {
+				p.wantState(p.payment, protocol.Prepared)
+			} else if e := p.wantState(p.payment, protocol.Executed); !e.Certificate.Proves(e.Verdict(), &ours.Committee) || !e.Terms.Accepted(e.Acceptance) {
+				t.Error("its certificate proves nothing")
+			}
+		})
+	}
+}
+
+// A connector that locks early can have its escrow arrive after the abort.
+func TestAnEscrowThatMissedItsAbortIsAskedAboutAtOnce(t *testing.T) {
+	t.Parallel()
+	p := newPoll(t)
+	notary := p.member(p.nameOf(1))
+	p.leaves.Leaves[0].Execute = false
+	p.from(0, p.leaves)
+	p.pass(time.Second)
+	p.member("wallet").ok(p.payment)
+	if p.pass(20 * ms); len(heard[*protocol.Ask](notary)) != 1 {
+		t.Error("it waits for its deadline")
+	}
+}

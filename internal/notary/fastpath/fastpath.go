@@ -1,0 +1,191 @@
+// Package fastpath is one member's votes on receivers' batches, and what it hears of the others'.
+//
+// If every member has durably made the same observation, f+1 opposite ones can never exist. So all n votes
+// are a certificate already, and the log can follow at leisure. This package signs what it is told to, adds
+// the votes up, and says how long they are worth waiting for. Whether the member may vote is for its caller.
+package fastpath
+
+import (
+	"time"
+
+	"example.com/relay/internal/ballot"
+	"example.com/relay/internal/flow"
+	"example.com/relay/internal/node"
+	"example.com/relay/protocol"
+)
+
+const (
+	// The others' votes are overdue after a time between these. The longest is a round trip to
+	// a member on another continent, and its round. To give up early costs only work for the log.
+	leastWait = 100 * time.Millisecond
+	MostWait  = 400 * time.Millisecond
+	// life is how long a seal is still welcome.
+	life = 2 * time.Second
+	// calmAfter is how long after a caller's failed batch a sealed one ends its hurry.
+	calmAfter = time.Second
+
+	// A batch costs the log and every ledger a seal, however small it is. An honest wallet makes under 100 a second.
+	batchRate  = 200
+	batchBurst = 1024
+	// rootsKept bounds one member's votes that are ahead of their batches.
+	rootsKept = 1 << 13
+)
+
+// A Path is one seat's. B is the caller's own record of a batch.
+type Path[B any] struct {
+	committee *protocol.Committee
+	id        protocol.CommitteeID
+	me        int
+	key       protocol.PrivateKey
+	verified  *protocol.Verified
+
+	heard   []flow.Recent[protocol.Hash, *ballot.Ballot] // By member, and then by root.
+	down    uint64                                       // The set of members whose links have ended since they last voted.
+	open    map[protocol.Hash]*Batch[B]
+	touched []*Batch[B]
+	timers  node.Timers[*Batch[B]]
+	// Each caller has its own, so that one which keeps its batches from some members spoils nothing for the rest.
+	callers map[string]*caller
+	pace    flow.Limit
+	strain  time.Duration
+}
+
+type caller struct {
+	timeout flow.Timeout
+	hurry   bool // Its batches are not being sealed, so nobody should wait for that.
+	failed  protocol.Instant
+}
+
+// A Batch is one that the member votes for.
+type Batch[B any] struct {
+	Of     B
+	Root   protocol.Hash
+	Caller string
+	Began  protocol.Instant // When the member observed it.
+	Seal   *protocol.Seal
+
+	touched bool
+}
+
+// New returns the path of the member with a key.
+func New[B any](c *protocol.Committee, me int, key protocol.PrivateKey, verified *protocol.Verified) *Path[B] {
+	p := &Path[B]{
+		committee: c, id: c.ID(), me: me, key: key, verified: verified,
+		heard: make([]flow.Recent[protocol.Hash, *ballot.Ballot], len(c.Members)),
+		open:  map[protocol.Hash]*Batch[B]{}, callers: map[string]*caller{},
+		pace: flow.Limit{PerSecond: batchRate, Burst: batchBurst},
+	}
+	for i := range p.heard {
+		p.heard[i].Size = rootsKept
+	}
+	return p
+}
+
+func (p *Path[B]) caller(name string) *caller {
+	if p.callers[name] == nil {
+		p.callers[name] = &caller{timeout: flow.Timeout{Least: leastWait, Most: MostWait}}
+	}
+	p.callers[name].timeout.Strain(p.strain)
+	return p.callers[name]
+}
+
+// Strain says how long the process has lately had to wait for a CPU.
+func (p *Path[B]) Strain(wait time.Duration) { p.strain = wait }
+
+// Admit charges a caller for a batch. One that it cannot pay for is left to the log.
+func (p *Path[B]) Admit(now protocol.Instant, caller string) bool {
+	return p.pace.Allow(now, caller, 1)
+}
+
+// Patience is how long the observations of a caller's batch should be kept from the log.
+func (p *Path[B]) Patience(name string) time.Duration {
+	c := p.caller(name)
+	if p.down != 0 || c.hurry {
+		return 0
+	}
+	return c.timeout.Value()
+}
+
+// Lost is for when a member's link has ended, and its votes will not come. This member still votes: the ledgers may hear them all.
+func (p *Path[B]) Lost(member int) { p.down |= 1 << member }
+
+// Vote signs once for up to MaxRoots batches.
+func (p *Path[B]) Vote(epoch protocol.Hash, batches []*Batch[B]) *protocol.Votes {
+	m := &protocol.Votes{Committee: p.id, Fast: true, Epoch: epoch, Member: p.me}
+	for _, b := range batches {
+		m.Roots = append(m.Roots, b.Root)
+		p.open[b.Root] = b
+		p.timers.Add(b.Began.Add(max(MostWait, p.caller(b.Caller).timeout.Value())), b)
+	}
+	p.file(m, ballot.Sign(m, p.key, p.verified))
+	return m
+}
+
+// Hear takes another member's votes.
+func (p *Path[B]) Hear(member int, m *protocol.Votes) {
+	if m.Fast && m.Valid() && m.Member == member {
+		p.down &^= 1 << member
+		p.file(m, ballot.New(m))
+	}
+}
+
+func (p *Path[B]) file(m *protocol.Votes, cast *ballot.Ballot) {
+	for _, root := range m.Roots {
+		p.heard[m.Member].Put(root, cast)
+		if b := p.open[root]; b != nil && !b.touched {
+			b.touched, p.touched = true, append(p.touched, b)
+		}
+	}
+}
+
+// Ready returns the batches that now have their seals, and the members that have sent false signatures.
+// It needs no timer of its own: its timeouts matter only when there is another batch.
+func (p *Path[B]) Ready(now protocol.Instant) (sealed []*Batch[B], forgers []int) {
+	for _, b := range p.touched {
+		b.touched = false
+		if p.open[b.Root] != b {
+			continue
+		}
+		forgers = append(forgers, p.seal(b)...)
+		if b.Seal != nil {
+			c := p.caller(b.Caller)
+			c.timeout.Took(now, now.Sub(b.Began))
+			c.hurry = c.hurry && now.Sub(c.failed) < calmAfter
+			sealed = append(sealed, b)
+			p.close(b)
+		}
+	}
+	clear(p.touched)
+	p.touched = p.touched[:0]
+	for b := range p.timers.Due(now) {
+		switch c := p.caller(b.Caller); {
+		case p.open[b.Root] != b:
+		case now.Sub(b.Began) >= life:
+			p.close(b)
+		default:
+			c.hurry, c.failed = true, now
+			p.timers.Add(b.Began.Add(life), b)
+		}
+	}
+	return sealed, forgers
+}
+
+func (p *Path[B]) seal(b *Batch[B]) (forgers []int) {
+	var buffer [protocol.MaxNotaries]*ballot.Ballot
+	ballots := buffer[:len(p.heard)]
+	for member := range ballots {
+		ballots[member] = p.heard[member].Get(b.Root)
+		if ballots[member] == nil {
+			return nil
+		}
+	}
+	b.Seal, forgers = ballot.Seal(p.committee, b.Root, ballots, p.verified)
+	return forgers
+}
+
+func (p *Path[B]) close(b *Batch[B]) {
+	delete(p.open, b.Root)
+	for member := range p.heard {
+		p.heard[member].Delete(b.Root)
+	}
+}

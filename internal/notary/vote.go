@@ -1,0 +1,231 @@
+package notary
+
+import (
+	"slices"
+	"time"
+
+	"example.com/relay/internal/notary/fastpath"
+	"example.com/relay/internal/notary/store"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+// This file is when a member may vote for a receiver's batch, and what it does with the seal. Nothing
+// depends on the fast path: each member publishes its observations to the log once it has waited long enough.
+
+const (
+	// logWait is how long a sealed observation is kept from the log, for the carrier to put the seal there.
+	logWait = 5 * time.Second
+	// logEvery is how long a carrier's seals gather before they go into the log.
+	logEvery = 250 * time.Millisecond
+	// backlogGrace is added to the wait for votes while the log is behind, if a seal has beaten it within gracePeriod.
+	backlogGrace = 400 * time.Millisecond
+	gracePeriod  = 2 * time.Second
+	// promisedRoom is shared among the callers' payments that the member has voted for, and that have no verdict.
+	// A wallet can keep a batch from the other members, and its payments then stay here until their deadlines.
+	promisedRoom = 1 << 13
+)
+
+// A batch is a Submit in progress.
+type batch struct {
+	*page
+	from        string
+	carrier     int
+	fast        bool // The member may yet vote for it.
+	submissions []*submission
+	unchecked   int
+	payments    []*payment // By line, once all are observed.
+}
+
+type candidate = fastpath.Batch[*batch]
+
+// voting is the part of a seat that feeds the fast path.
+type voting struct {
+	fast     *fastpath.Path[*batch]
+	durable  []*candidate     // Those whose observations have been synced.
+	useful   protocol.Instant // When a seal last brought most of its verdicts before the log did.
+	unlogged []*batch         // Sealed, with this member as their carrier.
+	nextLog  protocol.Instant
+}
+
+// patience is how long the observations of a batch are kept from the log.
+func (s *seat) patience(b *batch) time.Duration {
+	switch {
+	case !b.fast:
+		return 0
+	case s.behindUntil != 0 && s.clock.Sub(s.useful) < gracePeriod:
+		// Full blocks slow every member, and to give up on a slow one would keep them full, for no gain.
+		return max(fastpath.MostWait+backlogGrace, s.fast.Patience(b.from))
+	}
+	return s.fast.Patience(b.from)
+}
+
+// promise takes up a batch whose answers have all been acted on, and reports whether the member
+// will vote for it once its disk is synced. It notes there which observations the vote rests on.
+func (s *seat) promise(b *batch) bool {
+	for _, sub := range b.submissions {
+		b.payments = append(b.payments, s.payments[sub.id])
+	}
+	unobserved := func(p *payment) bool { return p == nil || p.stage == waiting }
+	undecided := func(p *payment) bool { return p.page == nil }
+	switch {
+	case !b.fast || slices.ContainsFunc(b.payments, unobserved):
+	case !slices.ContainsFunc(b.payments, undecided):
+	case !s.promised.Fits(b.from, len(b.payments)) || !s.mayOpen():
+	default:
+		s.markSigned(b)
+		return true
+	}
+	s.release(b)
+	return false
+}
+
+func (s *seat) markSigned(b *batch) {
+	var rows []store.Change
+	for _, p := range b.payments {
+		if p.signed || p.stage == filed {
+			continue
+		}
+		p.signed = true
+		s.holdForFlush(p, b.from)
+		if p.stored {
+			rows = append(rows, s.row(p, wire.Encode((*observationRow)(p))))
+		}
+	}
+	if rows != nil {
+		s.disk.Write(rows...)
+	}
+}
+
+// holdForFlush keeps room in the count for a payment, since a flush may have to open its tally, and leave it open.
+func (s *seat) holdForFlush(p *payment, caller string) {
+	if p.page == nil {
+		s.promised.Take(caller, 1)
+		p.promisee = caller
+	}
+}
+
+// voteWhenSynced must follow the writing of the batches' observations.
+func (s *seat) voteWhenSynced(batches []*batch) {
+	if len(batches) == 0 {
+		return
+	}
+	began := s.clock
+	s.afterSync(func() {
+		for _, b := range batches {
+			s.durable = append(s.durable, &candidate{Of: b, Root: b.tree.Root(), Caller: b.from, Began: began})
+		}
+	})
+}
+
+// vote signs, in the present epoch, for each batch that this member stands by for good.
+// A vote in a past epoch would escape the flush that began this one.
+func (s *seat) vote() {
+	backed := slices.DeleteFunc(s.durable, func(c *candidate) bool {
+		b, stands := c.Of, s.observing()
+		for i, l := range b.Lines {
+			stands = stands && s.payments[l.Verdict.Payment] == b.payments[i] && s.standsBy(b.payments[i], l.Verdict.Execute)
+		}
+		if !stands {
+			s.release(b)
+		}
+		return !stands
+	})
+	s.durable = nil
+	for round := range slices.Chunk(backed, protocol.MaxRoots) {
+		m := s.fast.Vote(s.count.EpochHistory, round)
+		var notices notices
+		for _, c := range round {
+			for i, sub := range c.Of.submissions {
+				notices.add(c.Of.page, i, sub.ledgers, c.Of.carrier == s.me)
+			}
+		}
+		s.announce(m, notices)
+		for member, name := range s.names {
+			if member != s.me {
+				s.out.SendLazily(name, m) // No payment waits for another member's seal.
+			}
+		}
+	}
+}
+
+// standsBy reports whether nothing from this member can ever count the other way.
+// The log outranks the disk, which may have forgotten an earlier life.
+func (s *seat) standsBy(p *payment, execute bool) bool {
+	if p.stage == filed {
+		// A page with no seal may be on a branch that loses, and the member's observation count on the one that wins.
+		agreed := p.stood && (p.observation.Finding == Accepted) == execute
+		return p.page != nil && p.page.Lines[p.line].Verdict.Execute == execute && (agreed || s.certified(p.page))
+	}
+	if t, me := s.count.tallies[p.id], uint64(1)<<s.me; t != nil && (t.Yes|t.No)&me != 0 {
+		return (t.Yes&me != 0) == execute
+	}
+	return p.stage == saved && (p.observation.Finding == Accepted) == execute
+}
+
+// release leaves a batch to the log.
+func (s *seat) release(b *batch) {
+	for _, p := range b.payments {
+		if p != nil {
+			s.expedite(p)
+		}
+	}
+}
+
+// gatherSeals acts on the batches that every member has now voted for. The ledgers have added up the votes for themselves.
+func (s *seat) gatherSeals() {
+	sealed, forgers := s.fast.Ready(s.clock)
+	for _, member := range forgers {
+		s.limits.votes.Charge(s.clock, s.names[member], forgeryCost)
+	}
+	for _, c := range sealed {
+		b, news := c.Of, 0
+		b.seal = c.Seal
+		for i, p := range b.payments {
+			if p.page == nil {
+				news++
+			}
+			s.settle(p, b.page, i)
+			p.spared = s.clock.Add(logWait)
+			s.postpone(p, logWait)
+		}
+		if 2*news > len(b.payments) {
+			s.useful = s.clock
+		}
+		if b.carrier == s.me {
+			s.carry(b)
+		}
+	}
+}
+
+func (s *seat) carry(b *batch) {
+	if len(s.unlogged) == 0 {
+		s.nextLog = s.clock.Add(logEvery)
+	}
+	s.unlogged = append(s.unlogged, b)
+}
+
+// logSeals hands the log those that it still needs. If they are lost on the way, the members' own observations follow.
+func (s *seat) logSeals() {
+	if len(s.unlogged) == 0 || !s.due(s.nextLog) {
+		return
+	}
+	needed := slices.DeleteFunc(s.unlogged, func(b *batch) bool {
+		return !slices.ContainsFunc(b.payments, func(p *payment) bool { return p.stage != filed })
+	})
+	e, size := &Entry{}, 0
+	for i, b := range needed {
+		sealed := Sealed{Seal: *b.seal, Signature: b.Signature}
+		for _, sub := range b.submissions {
+			bare := sub.Observation
+			bare.Proof = nil
+			sealed.Observations = append(sealed.Observations, bare)
+		}
+		e.Sealed, size = append(e.Sealed, sealed), size+len(sealed.Observations)+len(sealed.Seal.Votes)
+		if size >= maxEntry || i == len(needed)-1 {
+			s.enter(e)
+			e, size = &Entry{}, 0
+		}
+	}
+	s.unlogged = nil
+}

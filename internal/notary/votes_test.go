@@ -1,0 +1,171 @@
+package notary_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/relay/internal/notary"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+// early returns terms that require one connector's consent, and that consent.
+func (m *model) early(label string) (protocol.Terms, protocol.Consent) {
+	connector, link := keyOf("connector"), protocol.Digest("link", &label)
+	terms := m.terms(m.now.Add(time.Second))
+	terms.Consents = protocol.ConsentsOf([]protocol.Hash{protocol.Require(connector.Public(), link)})
+	m.made[terms.ID()] = terms
+	consented := &protocol.Consented{Payment: terms.ID(), Consent: protocol.Consent{Link: link}}
+	connector.SignConsents([]*protocol.Consented{consented})
+	return terms, consented.Consent
+}
+
+func TestNoYesWithoutEveryConsent(t *testing.T) {
+	for name, doctor := range map[string]func(s *story, m *protocol.Submit){
+		"complete": func(*story, *protocol.Submit) {},
+		"missing":  func(_ *story, m *protocol.Submit) { m.Responses[0].Consents = nil },
+		"forged":   func(_ *story, m *protocol.Submit) { m.Responses[0].Consents[0].Proof.Signature[0]++ },
+		"another payment's": func(s *story, m *protocol.Submit) {
+			_, m.Responses[0].Consents[0] = s.early("p")
+		},
+		"left to a liar's word": func(s *story, m *protocol.Submit) {
+			yes := notary.Observe(new(termsOf(m)), notary.Accepted, proofOf(m))
+			s.pool = append(s.pool, s.forge(0, notary.Entry{Observations: []notary.Observation{yes}}))
+			m.Responses = nil
+		},
+	} {
+		s := newStory(t, 4)
+		terms, consent := s.early("p")
+		m := s.submit(terms, true)
+		m.Responses[0].Consents = []protocol.Consent{consent}
+		doctor(s, m)
+		s.tell(m, s.names...)
+		s.tell(ask(terms), s.names...)
+		s.run(2 * time.Second)
+		if execute, decided := s.verdicts[terms.ID()]; !decided || execute != (name == "complete") {
+			t.Errorf("%s: decided is %v, and execute %v", name, decided, execute)
+		}
+	}
+}
+
+func TestAMemberSignsOnceARound(t *testing.T) {
+	s := newStory(t, 4)
+	signatures := map[protocol.Signature]bool{}
+	s.tamper = func(_, _ string, m wire.Value) wire.Value {
+		if v, ok := m.(*protocol.Votes); ok {
+			signatures[v.Signature] = true
+		}
+		return m
+	}
+	s.crowd(protocol.MaxRoots+1, "1m", "accept")
+	s.run(10 * time.Millisecond)
+	if s.expect(protocol.MaxRoots+1, "execute by votes"); len(signatures) != 2*len(s.names) {
+		t.Errorf("the members made %d signatures", len(signatures))
+	}
+}
+
+// No answer is observed on the strength of another's signature, and a member votes for no batch with one that it has left out.
+func TestABatchWithAStrayAnswerGoesByTheLog(t *testing.T) {
+	for name, stray := range map[string]func(*protocol.Terms){
+		"another receiver":  func(t *protocol.Terms) { t.Receiver = keyOf("victim").Public() },
+		"another committee": func(t *protocol.Terms) { t.Committee[0]++ },
+		"universal":         func(t *protocol.Terms) { t.Mode, t.Committee = protocol.Universal, protocol.CommitteeID{} },
+		"beyond any reach":  func(t *protocol.Terms) { t.Deadline = t.Deadline.Add(24 * time.Hour) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t, 4)
+			good, bad := s.terms(s.now.Add(time.Minute)), s.terms(s.now.Add(time.Minute))
+			stray(&bad)
+			s.tell(s.batches([]*protocol.Submit{s.submit(good, true), s.submit(bad, true)}, true, 0)[0], s.names...)
+			s.run(50 * time.Millisecond)
+			s.expect(1, "execute by the log")
+		})
+	}
+}
+
+// No vote covers the receiver's signature. Were a false one filed, a ledger that asked later could never execute.
+func TestACarrierCannotFileAFalseAcceptance(t *testing.T) {
+	s := newStory(t, 4)
+	forged := false
+	s.censored[3] = true
+	s.tamper = func(_, _ string, m wire.Value) wire.Value {
+		if e, ok := m.(*notary.Entry); ok && len(e.Sealed) > 0 {
+			sealed := e.Sealed[0]
+			sealed.Signature[0]++
+			s.pool, forged = append(s.pool, s.forge(3, notary.Entry{Sealed: []notary.Sealed{sealed}})), true
+			return nil
+		}
+		return m
+	}
+	paid := s.submit(s.terms(s.now.Add(time.Second)), true)
+	s.tell(paid, s.names...)
+	s.run(10 * time.Second)
+	clear(s.verdicts)
+	s.tell(ask(termsOf(paid)), "n1")
+	if s.run(100 * time.Millisecond); !forged || !s.verdicts[idOf(paid)] { // The story checks the acceptance.
+		t.Errorf("forged: %v; verdicts: %v", forged, s.verdicts)
+	}
+}
+
+func TestMembersWaitForVotesAsLongAsTheyTake(t *testing.T) {
+	const crossing = 110 * time.Millisecond
+	s := newStory(t, 4)
+	later, landing, published := map[protocol.Instant][]func(){}, false, 0
+	s.tamper = func(from, to string, m wire.Value) wire.Value {
+		if e, ok := m.(*notary.Entry); ok {
+			published += len(e.Observations)
+		}
+		if landing || from != "n0" && to != "n0" {
+			return m
+		}
+		later[s.now.Add(crossing)] = append(later[s.now.Add(crossing)], func() { s.send(from, to, m) })
+		return nil
+	}
+	for range 8 {
+		start, took := s.now, time.Duration(0)
+		s.crowd(1, "1m", "accept")
+		for told := len(s.told); s.now.Sub(start) < 500*time.Millisecond; s.run(time.Millisecond) {
+			landing = true
+			for _, land := range later[s.now] {
+				land()
+			}
+			landing = false
+			if len(s.told) == told {
+				took = s.now.Sub(start)
+			}
+		}
+		if took > 2*crossing+5*time.Millisecond {
+			t.Errorf("with one member far away, a verdict took %v", took)
+		}
+	}
+	if s.expect(8, "execute by votes"); published > 0 {
+		t.Errorf("%d observations went to the log", published)
+	}
+
+	// In one machine room, a silent member is given up on much sooner.
+	s = newStory(t, 4)
+	s.crowd(1, "1m", "accept")
+	s.run(10 * time.Millisecond)
+	s.do("stick", []string{"n0"})
+	s.crowd(1, "1m", "accept")
+	if s.run(150 * time.Millisecond); len(s.told) != 2 {
+		t.Errorf("after 150 ms there is only %q", s.told)
+	}
+}
+
+func TestACallerGetsVotesForOnlySoManyBatches(t *testing.T) {
+	m := newModel(t, 4)
+	roots := 0
+	m.tamper = func(from, to string, message wire.Value) wire.Value {
+		if v, ok := message.(*protocol.Votes); ok && to == "n0" {
+			roots += len(v.Roots)
+		}
+		return message
+	}
+	for _, batch := range m.makeUp(2000, m.now.Add(time.Minute)) {
+		m.tell(batch, "n1")
+	}
+	if m.run(100 * time.Millisecond); roots != 1024 {
+		t.Errorf("n1 voted for %d", roots)
+	}
+}
