@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -99,6 +100,22 @@ func VerifyEach(checks []Check) []bool {
 	}
 	helpers.Wait()
 	return valid
+}
+
+// VerifyOnce reports whether every check passes. It is for keys that seldom sign, and keeps no tables for them.
+func VerifyOnce(checks []Check) bool {
+	checked.Add(uint64(len(checks)))
+	for some := range slices.Chunk(checks, 64) { // A batch takes kilobytes for each signature.
+		batch := ed25519.NewBatchVerifierWithCapacity(len(some))
+		batch.ForceNoPublicKeyExpansion()
+		for i := range some {
+			batch.AddWithOptions(some[i].Key[:], some[i].Hash[:], some[i].Signature[:], zip215)
+		}
+		if !batch.VerifyBatchOnly(nil) {
+			return false
+		}
+	}
+	return true
 }
 
 func verifyBatch(checks []Check) []bool {

@@ -22,6 +22,7 @@ const (
 	BadCertificate Refusal = "bad_certificate"
 	WrongReceiver  Refusal = "wrong_receiver"
 	NoCharter      Refusal = "no_charter"
+	NameTaken      Refusal = "name_taken"
 	Revoked        Refusal = "revoked" // A key that the payment names is no longer good for new business.
 )
 

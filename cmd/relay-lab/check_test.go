@@ -17,7 +17,7 @@ func TestMistakesInFilesNameTheirLineAndTheirFix(test *testing.T) {
 	relay keygen connector C --address 127.0.0.1:1 --trust N >C.json`)
 	t.expect(1, "relay check C/node.toml", "C/node.toml:3:", "relay directory add")
 	t.run("relay directory add C.json C.json && relay check C/node.toml", "C: ok", "f = 1 takes 4 notaries, and 1 are named")
-	t.expect(1, "cat C/key C/admin-token | grep -F -f - C.json directory.json C/node.toml")
+	t.expect(1, "cat C/key C/admin-token identities/C.key identities/keeper | grep -F -f - C.json directory.json C/node.toml")
 
 	starter, err := os.ReadFile(filepath.Join(t.dir, "C", "node.toml"))
 	t.check(err)
@@ -48,12 +48,16 @@ func TestMistakesInFilesNameTheirLineAndTheirFix(test *testing.T) {
 
 	t.run("relay keygen wallet A/wallet --address 127.0.0.1:1 >A.wallet.json && relay directory add A.wallet.json")
 	t.expect(1, `echo "cert_file = 'none'" >>A.wallet/node.toml && relay check A.wallet/node.toml`, "A.wallet/node.toml:", "HTTPS needs")
-	t.expect(1, "sed -i.bak 's/^customers = 0/customers = 5/' A.0/node.toml && relay check A.0/node.toml", "the key of the ledger's wallet")
+	t.expect(1, "sed -i.bak 's/^customers = 0/customers = 5/' A.0/node.toml && relay check A.0/node.toml", "the identity of the ledger's wallet")
 
 	t.run("cp directory.json before")
 	t.expect(1, "relay keygen notary N --address 127.0.0.1:1", "never written over")
-	t.expect(1, "relay keygen notary N --address 127.0.0.1:1 --folder N2 >N2.json && relay directory add N2.json", "--replace")
-	t.expect(1, "relay directory add --replace N2.json", "cannot change its key")
+	t.expect(1, "relay keygen notary N --address 127.0.0.1:1 --folder N2", "--replace")
+	t.expect(1, "relay keygen notary N --address 127.0.0.1:1 --folder N2 --identities other", "the name N is taken")
+	t.run("relay keygen notary N --address 127.0.0.1:1 --folder N2 --identities other --directory none >N2.json")
+	t.expect(1, "relay directory add N2.json", "name_taken")
+	t.expect(1, "relay directory remove N --identities other", "only the directory's keeper")
+	t.expect(1, "sed 's/127.0.0.1:1/127.0.0.1:2/; s/\"serial\": 1/\"serial\": 2/' N.json >N3.json && relay directory add N3.json", "bad_signature")
 	t.expect(1, "relay keygen ledger A/1 --address 127.0.0.1:1 >A.1.json && relay directory add A.1.json", "must keep their names")
 	t.expect(1, "relay directory remove A/0", "must keep their names")
 	t.expect(2, "relay keygen operator Z/operator --asset X --scale -1", "decimal places")

@@ -217,6 +217,9 @@ func TestFirmsAssembleAndChangeANetworkByTheGuides(test *testing.T) {
 	t.start("relay connector pacific/node.toml 2>>pacific/log", "")
 	t.run("relay admin wait pacific/node.toml")
 
+	step("keys", "Change a key")
+	step("keys", "After a theft")
+	step("keys", "Change an entry")
 	step("ledger", "Replace a replica's machine")
 	// With another replica gone, nothing commits without the new one.
 	t.run("relay admin stop kenya.b/node.toml")

@@ -9,81 +9,131 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/local"
+	"example.com/relay/internal/directory"
+	"example.com/relay/protocol"
 )
 
 func directoryCommand() *cobra.Command {
-	var path string
-	var replace bool
+	var s signing
+	var asJSON bool
 	cmd := &cobra.Command{
-		Use: "directory", Short: "List the directory's members, or add and remove them", GroupID: GroupFirms, Args: cobra.NoArgs,
+		Use: "directory", Short: "List the directory's members and their identities, or add and remove firms", GroupID: GroupFirms, Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			directory, err := config.ReadDirectory(path)
+			network, err := config.ReadDirectory(s.directory)
 			if err != nil {
 				return err
 			}
+			if asJSON {
+				return (&session{out: cmd.OutOrStdout()}).printJSON(network)
+			}
 			table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-			for _, m := range directory.Members {
-				fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", m.Name, m.Role, m.Key, m.Address)
+			for _, m := range network.Members {
+				fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", m.Name, m.Role, m.Identity(), m.Address)
 			}
 			return table.Flush()
 		},
 	}
-	cmd.PersistentFlags().StringVar(&path, "directory", local.DirectoryFile, "the directory's `file`")
-	edit := func(cmd *cobra.Command, change func(*config.Directory) (*config.Directory, error)) error {
-		old, err := config.ReadDirectory(path)
-		if errors.Is(err, fs.ErrNotExist) {
-			old, err = new(config.Directory), nil
-		}
-		if err != nil {
-			return err
-		}
-		next, err := change(old)
-		if err == nil {
-			err = next.Succeeds(old) // Running nodes must be able to follow.
-		}
-		if err != nil {
-			return fmt.Errorf("%s is unchanged: %w", path, err)
-		}
-		if err = next.Write(path); err == nil {
-			fmt.Fprintf(cmd.OutOrStdout(), "%s has %d members. Give every firm a copy, to reload.\n", path, len(next.Members))
-		}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	s.flags(cmd)
+	cmd.AddCommand(&cobra.Command{
+		Use: "add ENTRY...", Short: "Add firms' signed entries; a new firm takes the keeper's key", Args: cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, paths []string) error { return s.edit(cmd, paths, s.add) },
+	}, &cobra.Command{
+		Use: "remove FIRM...", Short: "Expel firms, with the keeper's key", Args: cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, names []string) error { return s.edit(cmd, names, s.remove) },
+	}, pinCommand(&s.directory))
+	return cmd
+}
+
+func (s *signing) edit(cmd *cobra.Command, args []string, change func([]string) (*protocol.Directory, error)) error {
+	if _, err := s.read(); err != nil {
 		return err
 	}
-	add := &cobra.Command{
-		Use: "add ENTRY...", Short: "Add the entries that keygen printed; a ledger's operator and replicas go in together",
-		Args: cobra.MinimumNArgs(1),
-		RunE: func(cmd *cobra.Command, paths []string) (err error) {
-			entries := make([]*config.Directory, len(paths))
-			for i, path := range paths {
-				if entries[i], err = config.ReadEntry(path); err != nil {
-					return err
-				}
-			}
-			return edit(cmd, func(d *config.Directory) (*config.Directory, error) { return d.With(replace, entries...) })
-		},
+	news, err := change(args)
+	var next *directory.Register
+	if err == nil {
+		next, err = s.listed.With(news, directory.Operator)
 	}
-	add.Flags().BoolVar(&replace, "replace", false, "let an entry take the place of one with the same name")
-	cmd.AddCommand(add, &cobra.Command{
-		Use: "remove NAME...", Short: "Remove members that have left", Args: cobra.MinimumNArgs(1),
-		RunE: func(cmd *cobra.Command, names []string) error {
-			return edit(cmd, func(d *config.Directory) (*config.Directory, error) { return d.Without(names...) })
-		},
-	}, pinCommand(&path))
-	return cmd
+	if err != nil {
+		return fmt.Errorf("%s is unchanged: %w", s.directory, err)
+	}
+	if err = config.WriteDirectory(s.directory, next); err == nil {
+		fmt.Fprintf(cmd.OutOrStdout(), "%s has %d members.\n", s.directory, len(config.DirectoryOf(next).Members))
+	}
+	return err
+}
+
+// keeper returns the key of the directory's keeper. Whoever starts a directory becomes that.
+func (s *signing) keeper() (protocol.PrivateKey, error) {
+	safe := config.Safe(s.safe)
+	key, err := safe.Keeper()
+	if s.listed.Keeper == (protocol.PublicKey{}) {
+		if errors.Is(err, fs.ErrNotExist) {
+			key = config.NewKey()
+			err = safe.PutKeeper(key)
+		}
+		if err == nil {
+			s.listed = directory.New(key.Public(), nil)
+		}
+	}
+	if err != nil {
+		return key, fmt.Errorf("only the directory's keeper can admit or expel a firm: %w", err)
+	}
+	return key, nil
+}
+
+func (s *signing) add(paths []string) (*protocol.Directory, error) {
+	news := new(protocol.Directory)
+	for _, path := range paths {
+		file, err := config.ReadEntries(path)
+		if err != nil {
+			return nil, err
+		}
+		news.Admissions, news.Entries = append(news.Admissions, file.Admissions...), append(news.Entries, file.Entries...)
+		if file.Keeper != (protocol.PublicKey{}) {
+			continue // It is a directory, and has its own admissions.
+		}
+		for _, e := range file.Entries {
+			if a := s.listed.Firm(e.Name).Admission; a != nil && a.Admitted && a.Identity == e.Identity {
+				continue
+			}
+			keeper, err := s.keeper()
+			if err != nil {
+				return nil, err
+			}
+			news.Admissions = append(news.Admissions, s.listed.Admission(keeper, e.Name, e.Identity, true))
+		}
+	}
+	return news, nil
+}
+
+func (s *signing) remove(names []string) (*protocol.Directory, error) {
+	news := new(protocol.Directory)
+	for _, name := range names {
+		held := s.listed.Firm(name).Admission
+		if held == nil || !held.Admitted {
+			return nil, fmt.Errorf("%s is not a firm that is listed, and a ledger's nodes must keep their names", name)
+		}
+		keeper, err := s.keeper()
+		if err != nil {
+			return nil, err
+		}
+		news.Admissions = append(news.Admissions, s.listed.Admission(keeper, name, held.Identity, false))
+	}
+	return news, nil
 }
 
 func pinCommand(path *string) *cobra.Command {
 	var f int
 	cmd := &cobra.Command{
-		Use: "pin FILE NOTARY...", Short: "Write the keys of some notaries and of every wallet, for \"relay verify --trust\"",
+		Use: "pin FILE NOTARY...", Short: "Write the identities of some notaries and of every wallet, for \"relay verify --trust\"",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			directory, err := config.ReadDirectory(*path)
+			network, err := config.ReadDirectory(*path)
 			if err != nil {
 				return err
 			}
-			v, err := directory.Verifier(f, args[1:])
+			v, err := network.Verifier(f, args[1:])
 			if err != nil {
 				return err
 			}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/directory"
 	"example.com/relay/internal/local"
 	"example.com/relay/protocol"
 )
@@ -22,12 +24,15 @@ const aboutF = "how many faulty members a committee must tolerate; with 0, one n
 
 // A starter is a new member of some firm's own: its files, and its public entry.
 type starter struct {
-	folder, directory, address, asset string
-	scale, f                          int
-	trust                             []string
+	signing
+	folder, address, asset string
+	replace                bool
+	scale, f               int
+	trust                  []string
 
-	file  config.File
-	entry config.Directory
+	file config.File
+	node protocol.Node
+	role config.Role
 }
 
 func keygenCommand() *cobra.Command {
@@ -35,10 +40,11 @@ func keygenCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "keygen KIND NAME", Short: "Make a member's key and configuration, and print its public entry", GroupID: GroupFirms,
 		Long: `Make a member's key, tokens and commented node.toml in a new folder, and print
-the entry to hand to whoever keeps the directory. Nothing secret is printed.
+its firm's signed entry, to hand to whoever keeps the directory. A new firm also
+gets an identity, in the folder of offline keys. Nothing secret is printed.
 
 KIND and NAME are one of:
-  operator  LEDGER/operator   with --asset; its entry also lists the ledger
+  operator  LEDGER/operator   with --asset; make this first, for it founds the ledger's firm
   ledger    LEDGER/ANY        one replica
   wallet    LEDGER/wallet
   notary    NAME
@@ -52,23 +58,29 @@ no peers that call it, and takes only the operator's.`,
 		Args:    cobra.ExactArgs(2), ValidArgs: []string{"operator", "ledger", "wallet", "notary", "connector", "standby"},
 		RunE: func(cmd *cobra.Command, args []string) error {
 			s.folder = cmp.Or(s.folder, strings.ReplaceAll(args[1], "/", "."))
-			if err := s.plan(args[0], args[1]); err != nil {
+			network, err := s.read()
+			if err != nil {
+				return err
+			}
+			if err := s.plan(args[0], args[1], network); err != nil {
 				return &ExitError{2, err}
 			}
-			if err := s.write(); err != nil {
+			drafts, err := s.write()
+			if err != nil {
 				return err
 			}
 			fmt.Fprintf(cmd.ErrOrStderr(), "Wrote %s, and its key. Read it before you start the node.\n",
 				filepath.Join(s.folder, local.ConfigFile))
-			return (&session{out: cmd.OutOrStdout()}).printJSON(&s.entry)
+			return s.print(cmd, drafts...)
 		},
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&s.address, "address", "", "the `host:port` at which other nodes will reach it")
 	flags.StringVar(&s.folder, "folder", "", "the `folder` to make (default: NAME, with a dot for its slash)")
-	flags.StringVar(&s.directory, "directory", local.DirectoryFile, "the `file` that holds, or will hold, your copy of the directory")
+	s.flags(cmd)
+	flags.BoolVar(&s.replace, "replace", false, "take the place of a node whose files are lost, and revoke its keys")
 	flags.StringSliceVar(&s.trust, "trust", nil,
-		"the `notaries` that a wallet or connector trusts; their keys are copied from the directory")
+		"the `notaries` that a wallet or connector trusts; their identities are copied from the directory")
 	flags.IntVar(&s.f, "f", config.DefaultF, aboutF)
 	flags.StringVar(&s.asset, "asset", "", "the ledger's currency, such as KES")
 	flags.IntVar(&s.scale, "scale", 2, "the ledger's decimal places")
@@ -76,25 +88,21 @@ no peers that call it, and takes only the operator's.`,
 }
 
 // plan decides everything but the key, so that a mistake leaves no files behind.
-func (s *starter) plan(kind, name string) (err error) {
+func (s *starter) plan(kind, name string, network *config.Directory) (err error) {
 	owner, part, _ := strings.Cut(name, "/")
-	member := config.Member{Name: name, Role: config.Role(kind)}
-	s.entry.Format = config.Format
+	s.node.Name, s.role = name, config.Role(kind)
 	s.file = config.File{Format: config.Format, Name: name, KeyFile: local.KeyFile, Data: local.DataFolder}
 	want := owner + "/" + kind
 	switch kind {
 	case "operator":
-		member.Role = config.Client
-		if s.asset == "" || s.scale < 0 || s.scale > config.MaxScale {
-			return fmt.Errorf("say what the ledger holds, with 0 to %d decimal places, as in --asset KES --scale 2", config.MaxScale)
+		s.role = config.Client
+		if s.asset == "" || s.scale < 0 || s.scale > directory.MaxScale {
+			return fmt.Errorf("say what the ledger holds, with 0 to %d decimal places, as in --asset KES --scale 2", directory.MaxScale)
 		}
-		s.entry.Ledgers = []config.Ledger{{
-			ID: owner, Asset: s.asset, Scale: s.scale, Operator: name, MessageMS: 250, CommitMS: 500, FailoverMS: 1500, SkewMS: 100,
-		}}
 	case "ledger":
-		member.Ledger, s.file.Ledger, want = owner, new(config.LedgerSettings), owner+"/"+cmp.Or(part, "0")
+		s.file.Ledger, want = new(config.LedgerSettings), owner+"/"+cmp.Or(part, "0")
 	case "wallet":
-		member.Ledger, s.file.Wallet = owner, &config.WalletSettings{
+		s.file.Wallet = &config.WalletSettings{
 			TokenFile: local.TokenFile, MaxLock: config.Duration{Duration: config.DefaultMaxLock},
 		}
 	case "notary":
@@ -102,7 +110,7 @@ func (s *starter) plan(kind, name string) (err error) {
 	case "connector":
 		want = owner
 	case "standby":
-		member.Role = config.Client
+		s.role = config.Client
 	default:
 		return fmt.Errorf("%q is not operator, ledger, wallet, notary, connector or standby", kind)
 	}
@@ -115,16 +123,15 @@ func (s *starter) plan(kind, name string) (err error) {
 		s.file.Connector = config.NewConnectorSettings(5 * time.Second)
 	}
 	if kind != "operator" {
-		err = s.place(&member)
+		err = s.place()
 	}
 	if err == nil && (kind == "connector" || kind == "wallet") {
-		err = s.pin()
+		s.file.Trust, err = network.Pin(s.f, s.trust)
 	}
-	s.entry.Members = []config.Member{member}
 	return errors.Join(err, s.locate())
 }
 
-func (s *starter) place(member *config.Member) error {
+func (s *starter) place() error {
 	host, text, _ := net.SplitHostPort(s.address)
 	port, err := strconv.Atoi(text)
 	if err != nil || host == "" || port < 1 || port > 65533 {
@@ -132,30 +139,19 @@ func (s *starter) place(member *config.Member) error {
 	}
 	at := func(host string, offset int) string { return net.JoinHostPort(host, strconv.Itoa(port+offset)) }
 	s.file.Admin = &config.Admin{Listen: at("127.0.0.1", 1), TokenFile: local.AdminTokenFile}
-	if member.Role == config.Client {
+	if s.role == config.Client {
 		return nil
 	}
 	bind := "" // A public name may not be an address of the machine's own.
 	if host == "localhost" || net.ParseIP(host).IsLoopback() {
 		bind = host
 	}
-	member.Address, s.file.Listen = s.address, at(bind, 0)
+	s.node.Address, s.file.Listen = s.address, at(bind, 0)
 	if s.file.Wallet != nil {
 		// Until it has a certificate, its tokens must not cross a network.
-		s.file.Wallet.Listen, member.API = at("127.0.0.1", 2), "http://"+at(host, 2)
+		s.file.Wallet.Listen, s.node.API = at("127.0.0.1", 2), "http://"+at(host, 2)
 	}
 	return nil
-}
-
-func (s *starter) pin() (err error) {
-	directory := new(config.Directory)
-	if len(s.trust) > 0 {
-		directory, err = config.ReadDirectory(s.directory)
-	}
-	if err == nil {
-		s.file.Trust, err = directory.Pin(s.f, s.trust)
-	}
-	return err
 }
 
 // locate names the directory as the new folder sees it.
@@ -172,17 +168,72 @@ func (s *starter) locate() error {
 	return err
 }
 
-func (s *starter) write() error {
-	if err := os.MkdirAll(s.folder, 0o700); err != nil {
-		return err
+// firstBounds are what a new ledger publishes, until its operator edits its entry.
+var firstBounds = protocol.Bounds{Message: 250 * time.Millisecond, Commit: 500 * time.Millisecond, Failover: 1500 * time.Millisecond, Skew: 100 * time.Millisecond}
+
+// draft returns the next entry of the node's firm, which it founds if need be.
+func (s *starter) draft() (*directory.Draft, error) {
+	firm := config.FirmOf(s.node.Name)
+	d, err := s.open(firm)
+	switch {
+	case !errors.Is(err, fs.ErrNotExist):
+		return d, err
+	case s.listed.Firm(firm).Admission != nil:
+		return nil, fmt.Errorf("the name %s is taken, and only its identity can sign for it: %w", firm, err)
+	case s.role == config.Replica:
+		return nil, fmt.Errorf("first found the ledger, with \"relay keygen operator %s\"", local.Operator(firm))
+	case s.node.Name == local.Operator(firm):
+		abilities := directory.NewAbilities(s.asset, s.scale, firstBounds)
+		return directory.Edit(protocol.Entry{Name: firm, Role: protocol.LedgerRole, Abilities: abilities}, config.NewKey()), nil
 	}
+	return directory.Edit(protocol.Entry{Name: firm, Role: s.role.OfFirm()}, config.NewKey()), nil
+}
+
+// partner has a new wallet name its ledger. If the ledger's identity is at hand, it returns a draft that names the wallet in turn.
+func (s *starter) partner(wallet *directory.Draft) ([]*directory.Draft, error) {
+	id, _, _ := strings.Cut(wallet.Name, "/")
+	ledger, err := s.open(id)
+	if listed := s.listed.Firm(id).Entry; errors.Is(err, fs.ErrNotExist) && listed != nil {
+		wallet.Partner = &listed.Identity
+		return nil, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("a wallet needs its ledger in the directory, or that ledger's identity: %w", err)
+	}
+	ledger.Partner, wallet.Partner = &wallet.Identity, &ledger.Identity
+	return []*directory.Draft{ledger}, nil
+}
+
+// write makes the node's files, once it knows that the drafts that it returns are good.
+func (s *starter) write() (drafts []*directory.Draft, err error) {
 	if files, _ := os.ReadDir(s.folder); len(files) > 0 {
-		return fmt.Errorf("%s is not empty, and a key is never written over: choose another --folder", s.folder)
+		return nil, fmt.Errorf("%s is not empty, and a key is never written over: choose another --folder", s.folder)
 	}
-	key, err := s.file.NewSecrets(s.folder)
+	d, err := s.draft()
+	if err == nil && s.role == config.Wallet && d.Partner == nil {
+		drafts, err = s.partner(d)
+	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	s.entry.Members[0].SetKey(key)
-	return s.file.Write(filepath.Join(s.folder, local.ConfigFile))
+	key := config.NewKey()
+	switch old := d.Node(s.node.Name); {
+	case old == nil:
+		d.Add(s.node, key)
+	case !s.replace:
+		return nil, fmt.Errorf("%s already has a key: if this is its successor, add --replace", s.node.Name)
+	default:
+		old.Address, old.API = s.node.Address, s.node.API
+		d.Replace(s.node.Name, key, protocol.InstantOf(time.Now()))
+	}
+	drafts = append(drafts, d)
+	for _, d := range drafts {
+		trial := directory.Edit(d.Entry, d.Signer()).Sign()
+		if err := directory.CheckNext(&trial, s.listed.Firm(d.Name).Entry); err != nil {
+			return nil, err
+		}
+	}
+	if err := os.MkdirAll(s.folder, 0o700); err != nil {
+		return nil, err
+	}
+	return drafts, errors.Join(s.file.NewSecrets(s.folder, key), s.file.Write(filepath.Join(s.folder, local.ConfigFile)))
 }

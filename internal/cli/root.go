@@ -71,7 +71,7 @@ func Main(more ...*cobra.Command) int {
 	root.AddCommand(payCommand(), quoteCommand(), balanceCommand(), historyCommand(), statementCommand())
 	root.AddCommand(offersCommand(), acceptCommand(), declineCommand(), autoAcceptCommand(), receiptCommand(), verifyCommand())
 	root.AddCommand(openCommand(), issueCommand(), redeemCommand(), transferCommand())
-	root.AddCommand(keygenCommand(), directoryCommand(), checkCommand(), adminCommand(), liquidityCommand(), versionCommand())
+	root.AddCommand(keygenCommand(), keysCommand(), directoryCommand(), checkCommand(), adminCommand(), liquidityCommand(), versionCommand())
 	root.AddCommand(nodeCommands()...)
 	root.AddCommand(more...)
 

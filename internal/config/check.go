@@ -35,9 +35,9 @@ func (r *review) need(ok bool, setting, format string, args ...any) bool {
 
 func (n *Node) check(text []byte) error {
 	r, self := &review{Node: n, text: text}, n.Self()
-	if !r.need(self != nil, "name", "%s does not list %q: add its entry with \"relay directory add\"", n.Resolve(n.Directory), n.Name) ||
+	if !r.need(self != nil, "name", "%s does not list %q: add its entry with \"relay directory add\". A wallet's ledger must also name it as its partner", n.Resolve(n.Directory), n.Name) ||
 		!r.need(self.Key == n.Key.Public(), "key_file", "this key is %s, and the directory lists %s for %s: "+
-			"use that key's file, or have the entry replaced", n.Key.Public(), self.Key, n.Name) {
+			"use that key's file, or give the node a new one with \"relay keygen --replace\"", n.Key.Public(), self.Key, n.Name) {
 		return errors.Join(r.problems...)
 	}
 	r.need(n.Data != "", "data", "say where to write, as in data = 'data'")
@@ -64,7 +64,7 @@ func (n *Node) check(text []byte) error {
 	}
 	if l := n.Ledger; l != nil {
 		r.need(l.Customers == 0 || l.CustomerOwner != protocol.PublicKey{}, "ledger.customer_owner",
-			"nobody could ever spend from the customers' accounts: give the key of the ledger's wallet")
+			"nobody could ever spend from the customers' accounts: give the identity of the ledger's wallet")
 	}
 	if n.Notary != nil {
 		r.need(n.Notary.MaxCommittees > 0, "notary.max_committees", "max_committees must be at least 1: to leave, set draining = true")

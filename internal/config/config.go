@@ -16,11 +16,14 @@ import (
 type File struct {
 	Format    int      `toml:"format"`
 	Name      string   `toml:"name" comment:"This node's name in the directory."`
-	KeyFile   string   `toml:"key_file" comment:"Its private key. Paths are relative to this file."`
-	Directory string   `toml:"directory" comment:"The network's public keys and addresses."`
+	KeyFile   string   `toml:"key_file" comment:"Its private keys, the oldest first. Paths are relative to this file."`
+	Directory string   `toml:"directory" comment:"The firms' signed entries. Later ones come from its peers."`
 	Data      string   `toml:"data" comment:"The folder for all that it writes."`
 	Listen    string   `toml:"listen,omitempty" comment:"Where other nodes reach it."`
 	Retention Duration `toml:"retention,omitempty" comment:"How long a ledger's replica keeps the evidence that no receipt needs. For ever if left out."`
+
+	Identities map[string]protocol.PublicKey `toml:"identities,omitempty" comment:"Firms' identities that you have confirmed with them. No directory can give these names to others."`
+	Addresses  map[string]string             `toml:"addresses,omitempty" comment:"Where to reach some nodes, in place of the addresses in their entries."`
 
 	Log       Log                `toml:"log"`
 	Admin     *Admin             `toml:"admin,omitempty" comment:"Health, status, metrics and reloading, for this node's operator."`
@@ -54,7 +57,7 @@ type Webhook struct {
 // could decide a payment, so that must be written out.
 const DefaultF = 1
 
-// Trust pins notaries by key, so that whoever edits the directory cannot add one.
+// Trust pins notaries by identity, so that whoever edits the directory cannot add one.
 type Trust struct {
 	F        int                           `toml:"f" comment:"A committee must tolerate at least this many faulty members. It is 1 if left out; with 0, one notary can decide alone."`
 	Notaries map[string]protocol.PublicKey `toml:"notaries"`
@@ -86,7 +89,7 @@ func (t *Trust) Keys() protocol.Trust {
 type LedgerSettings struct {
 	Customers       int                `toml:"customers" comment:"Accounts 0 to customers-1 exist from the start."`
 	CustomerBalance protocol.Amount    `toml:"customer_balance"`
-	CustomerOwner   protocol.PublicKey `toml:"customer_owner" comment:"The key of the wallet that acts for them."`
+	CustomerOwner   protocol.PublicKey `toml:"customer_owner" comment:"The identity of the wallet that acts for them."`
 	Accounts        []Account          `toml:"accounts,omitempty" comment:"Other accounts that exist from the start."`
 }
 

@@ -15,14 +15,11 @@ func TestNoMemberHasAKeyOfZeros(t *testing.T) {
 }
 
 func TestMistakesInADirectoryNameTheirLine(t *testing.T) {
-	const good = `{"format": 1, "members": [],
-"ledgers": [{"id": "A", "scale": 2, "commit_ms": 500}]}`
+	const good = `{"format": 1, "entries": [
+{"name": "A", "abilities": {"scale": 2}}]}`
 	for _, m := range []struct{ was, is, complaint string }{
-		{`"scale": 2`, `"scale": -2`, "line 2: ledger \"A\": the scale"},
 		{`"scale": 2`, `"scale": "2"`, "line 2"},
-		{"500", "-500", "line 2: ledger \"A\": no bound"},
-		{"500", "9223372034854", "line 2: ledger \"A\": no bound"}, // A connector's gap would wrap round.
-		{"}]}", "}]}\n" + good, "line 3: there is more text"},      // Two entries in one file: the second must not be passed over.
+		{"}]}", "}]}\n" + good, "line 3: there is more text"}, // Two entries in one file: the second must not be passed over.
 		{good, "", "it is empty"},
 	} {
 		path := filepath.Join(t.TempDir(), "directory.json")

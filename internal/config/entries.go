@@ -1,90 +1,214 @@
 package config
 
 import (
-	"encoding/json"
-	"errors"
+	"bytes"
+	"crypto/sha256"
 	"fmt"
-	"slices"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/internal/directory"
+	"example.com/relay/internal/files"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
-// An entry is what a firm hands over: a Directory with only its own ledgers and
-// members in it, which need not stand alone.
-
-// ReadEntry reads one without indexing it.
-func ReadEntry(path string) (*Directory, error) {
-	d, _, err := decodeDirectory(path)
-	return d, err
+// Entries is the file of a directory, or of what one firm hands over, which names no keeper.
+type Entries struct {
+	Format int                `json:"format"`
+	Keeper protocol.PublicKey `json:"keeper,omitzero"`
+	protocol.Directory
 }
 
-// With returns a directory that also has some entries. One whose name is taken
-// by something different is refused, unless it is to replace that.
-func (d *Directory) With(replace bool, entries ...*Directory) (_ *Directory, err error) {
-	next := &Directory{Format: Format, Ledgers: slices.Clone(d.Ledgers), Members: slices.Clone(d.Members)}
-	for _, entry := range entries {
-		for _, l := range entry.Ledgers {
-			err = errors.Join(err, put(&next.Ledgers, l, func(l Ledger) string { return l.ID }, replace))
-		}
-		for _, m := range entry.Members {
-			err = errors.Join(err, put(&next.Members, m, func(m Member) string { return m.Name }, replace))
-		}
-	}
-	return next, errors.Join(err, next.Index())
+// ReadEntries reads such a file, and checks no signature.
+func ReadEntries(path string) (*Entries, error) {
+	e := new(Entries)
+	return e, readJSON(path, e, &e.Format)
 }
 
-func put[T any](list *[]T, item T, name func(T) string, replace bool) error {
-	i := slices.IndexFunc(*list, func(other T) bool { return name(other) == name(item) })
-	if i < 0 {
-		*list = append(*list, item)
-		return nil
+func readJSON(path string, into any, format *int) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return fmt.Errorf("reading the directory: %w", err)
 	}
-	was, _ := json.Marshal((*list)[i])
-	if is, _ := json.Marshal(item); string(was) != string(is) && !replace {
-		return fmt.Errorf("%s is already listed, differently: if this is its successor, add --replace", name(item))
+	if err := DecodeJSON(text, into); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
 	}
-	(*list)[i] = item
-	return nil
-}
-
-// Without returns a directory that lacks some members.
-func (d *Directory) Without(names ...string) (*Directory, error) {
-	next := &Directory{Format: Format, Ledgers: slices.Clone(d.Ledgers), Members: slices.Clone(d.Members)}
-	for _, name := range names {
-		if d.Member(name) == nil {
-			return nil, fmt.Errorf("%s is not listed", name)
-		}
-		next.Members = slices.DeleteFunc(next.Members, func(m Member) bool { return m.Name == name })
-	}
-	return next, next.Index()
-}
-
-// Succeeds checks that a running node can move to d from an older directory.
-func (d *Directory) Succeeds(old *Directory) error {
-	for _, was := range old.Ledgers {
-		switch is := d.Ledger(was.ID); {
-		case is == nil:
-			return fmt.Errorf("ledger %s is gone, and only a restart can forget a ledger", was.ID)
-		case is.Asset != was.Asset || is.Scale != was.Scale:
-			return fmt.Errorf("ledger %s has another asset or scale: that is a new ledger, and needs a new ID", was.ID)
-		case is.Operator != was.Operator:
-			return fmt.Errorf("ledger %s has another operator: keep the name %s, and replace its key", was.ID, was.Operator)
-		case !slices.Equal(slices.Sorted(slices.Values(is.Replicas)), slices.Sorted(slices.Values(was.Replicas))):
-			return fmt.Errorf("the replicas of ledger %s must keep their names, %v: give a replacement the name of the one it replaces",
-				was.ID, was.Replicas)
-		}
-	}
-	for _, was := range old.Members {
-		switch is := d.Member(was.Name); {
-		case is == nil:
-		case is.Role != was.Role || is.Ledger != was.Ledger:
-			return fmt.Errorf("%s has another role or ledger: give the newcomer a name of its own", was.Name)
-		case is.Key != was.Key && was.Role != Replica && was.Role != Client:
-			// Its key is in accounts, committees and the letters of payments under way.
-			return fmt.Errorf("%s has another key, and a %s cannot change its key: let it leave, and join under a new name",
-				was.Name, was.Role)
-		}
+	if *format != Format {
+		return fmt.Errorf("%s: format is %d, and this program reads only %d", path, *format, Format)
 	}
 	return nil
 }
 
-// Write replaces the directory's file.
-func (d *Directory) Write(path string) error { return WriteJSON(path, d) }
+// ReadDirectory reads a directory's file, and checks all its signatures.
+func ReadDirectory(path string) (*Directory, error) {
+	file, err := ReadEntries(path)
+	if err != nil {
+		return nil, err
+	}
+	r, err := directory.New(file.Keeper, nil).With(&file.Directory, directory.Operator)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return DirectoryOf(r), nil
+}
+
+// WriteDirectory replaces a directory's file.
+func WriteDirectory(path string, r *directory.Register) error {
+	return WriteJSON(path, Entries{Format, r.Keeper, *r.All()})
+}
+
+// ReadMembers reads a Directory as WriteJSON writes it, such as in a run's history. It has no admissions to check.
+func ReadMembers(path string) (*Directory, error) {
+	d := new(Directory)
+	if err := readJSON(path, d, &d.Format); err != nil {
+		return nil, err
+	}
+	return d, d.Index()
+}
+
+// DirectoryOf lists the members of the firms that are admitted.
+func DirectoryOf(r *directory.Register) *Directory {
+	d := &Directory{Format: Format, Signed: r}
+	for _, name := range r.Names() {
+		f := r.Firm(name)
+		switch e := f.Entry; {
+		case e.Role == protocol.LedgerRole:
+			d.listLedger(e, f.Admission.Admitted)
+		case !f.Admission.Admitted:
+		case e.Role != protocol.WalletRole:
+			d.Members = append(d.Members, memberOf(e, e.Nodes[0], Role(e.Role.String()), ""))
+		default:
+			id, _, _ := strings.Cut(name, "/")
+			if l := r.Firm(id).Entry; l != nil && l.Role == protocol.LedgerRole && names(l, e) && names(e, l) {
+				d.Members = append(d.Members, memberOf(e, e.Nodes[0], Wallet, id))
+			}
+		}
+	}
+	d.settleKeys()
+	if err := d.Index(); err != nil {
+		panic(fmt.Sprintf("config: entries that were checked make no directory: %v", err))
+	}
+	return d
+}
+
+func names(e, partner *protocol.Entry) bool {
+	return e.Partner != nil && *e.Partner == partner.Identity
+}
+
+func memberOf(e *protocol.Entry, n protocol.Node, role Role, ledger string) Member {
+	return Member{Name: n.Name, Role: role, Key: n.Key, Address: n.Address, Ledger: ledger, API: n.API, Firm: e, proof: n.Proof}
+}
+
+// listLedger lists even one that has been expelled, since running nodes cannot forget a ledger. Its nodes then have no keys.
+func (d *Directory) listLedger(e *protocol.Entry, admitted bool) {
+	a, operator := e.Abilities, e.Name+"/operator"
+	d.Ledgers = append(d.Ledgers, Ledger{
+		ID: e.Name, Asset: a.Asset, Scale: a.Scale, Operator: operator,
+		MessageMS: ceilMS(a.Message), CommitMS: ceilMS(a.Commit), FailoverMS: ceilMS(a.Failover), SkewMS: ceilMS(a.Skew),
+	})
+	for _, n := range e.Nodes {
+		if !admitted {
+			n = protocol.Node{Name: n.Name}
+		}
+		if n.Name == operator {
+			d.Members = append(d.Members, memberOf(e, n, Client, ""))
+		} else {
+			d.Members = append(d.Members, memberOf(e, n, Replica, e.Name))
+		}
+	}
+}
+
+// settleKeys leaves a link key that several members list to the first that can show that it holds it.
+func (d *Directory) settleKeys() {
+	listed := make(map[protocol.PublicKey]int, len(d.Members))
+	for _, m := range d.Members {
+		listed[m.Key]++
+	}
+	taken := map[protocol.PublicKey]bool{}
+	for i := range d.Members {
+		m := &d.Members[i]
+		switch {
+		case listed[m.Key] == 1 || m.Key == protocol.PublicKey{}:
+		case !taken[m.Key] && m.Key.Signed(protocol.Possession(m.Identity(), m.Name), m.proof):
+			taken[m.Key] = true
+		default:
+			m.Key = protocol.PublicKey{}
+		}
+	}
+}
+
+// readNetwork adds the directory's file to what the node remembers. So it checks only the
+// signatures that it has not seen, and no file can give a name away or bring an old entry back.
+func (n *Node) readNetwork() (*directory.Register, error) {
+	path := n.Resolve(n.Directory)
+	file, err := ReadEntries(path)
+	if err != nil {
+		return nil, err
+	}
+	n.Remembered, err = directory.New(file.Keeper, n.Identities).With(n.recall(), directory.Self)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", n.memory(), err)
+	}
+	r, err := n.Remembered.With(&file.Directory, directory.Operator)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return r, nil
+}
+
+func (n *Node) memory() string { return filepath.Join(n.Resolve(n.Data), "directory") }
+
+// recall takes a file that is damaged for one that is lost. Peers make good either.
+func (n *Node) recall() *protocol.Directory {
+	data, _ := os.ReadFile(n.memory())
+	body, remembered := data[min(len(data), sha256.Size):], new(protocol.Directory)
+	if sum := sha256.Sum256(body); bytes.HasPrefix(data, sum[:]) && wire.Decode(body, remembered) == nil {
+		return remembered
+	}
+	return new(protocol.Directory)
+}
+
+// Remember keeps the node's directory in its data folder.
+func (n *Node) Remember(disk vfs.FS) error {
+	body := wire.Encode(n.Network.Signed.All())
+	sum := sha256.Sum256(body)
+	if err := disk.MkdirAll(n.Resolve(n.Data), 0o700); err != nil {
+		return err
+	}
+	return files.Replace(disk, n.memory(), append(sum[:], body...))
+}
+
+// With returns the node as it is under another directory, which must still list it.
+func (n *Node) With(r *directory.Register) *Node {
+	next := *n
+	if next.adopt(r) {
+		return &next
+	}
+	// Its firm may have added the key to its file, and let the news go ahead of the reload.
+	if keys, err := readKeys(n.Resolve(n.KeyFile)); err == nil {
+		next.Keys = keys
+	}
+	if !next.adopt(r) {
+		slog.Error("this node's firm has given it a key that it does not hold, so its peers will refuse it", "key", next.Self().Key)
+	}
+	return &next
+}
+
+// adopt reports whether the node is listed, with a key that it holds.
+func (n *Node) adopt(r *directory.Register) (held bool) {
+	n.Network = DirectoryOf(r)
+	for name, address := range n.Addresses {
+		if m := n.Network.Member(name); m != nil {
+			m.Address = address
+		}
+	}
+	if self := n.Self(); self != nil {
+		n.Key, held = n.Holding(self.Key)
+	}
+	return held
+}

@@ -2,7 +2,6 @@ package config
 
 import (
 	"cmp"
-	"slices"
 
 	"example.com/relay/protocol"
 )
@@ -67,12 +66,17 @@ func (m *Member) Seat(now protocol.Instant) protocol.Member {
 	return protocol.Member{Identity: m.Identity(), Key: keyOf(m.Firm.Newest(protocol.Signing, now))}
 }
 
-// Compromised reports whether one of a charter's members has revoked its key there. The charter may be nil.
-func (d *Directory) Compromised(c *protocol.Charter) bool {
-	return c != nil && slices.ContainsFunc(c.Committee.Members, func(m protocol.Member) bool {
-		notary := d.Identified(m.Identity)
-		return notary != nil && notary.Firm.Revoked(m.Key.Key())
-	})
+// Stolen counts the members of a committee that have revoked their keys on it. The charter may be nil.
+func (d *Directory) Stolen(c *protocol.Charter) (keys int) {
+	if c == nil || !d.revocations {
+		return 0
+	}
+	for _, m := range c.Committee.Members {
+		if notary := d.Identified(m.Identity); notary != nil && notary.Firm.Revoked(m.Key.Key()) {
+			keys++
+		}
+	}
+	return keys
 }
 
 // Revoked reports whether a payment to some ledger names a stolen key: its receiver's, or one on its committee.
@@ -84,14 +88,5 @@ func (d *Directory) Revoked(terms *protocol.Terms, destination string, c *protoc
 	if l := d.Ledger(destination); l != nil {
 		wallet = d.Member(l.Wallet)
 	}
-	return wallet != nil && wallet.Firm.Revoked(terms.Receiver.Key()) || d.Compromised(c)
-}
-
-// SetKey makes the member a firm whose one key is also its identity.
-func (m *Member) SetKey(key protocol.PrivateKey) {
-	m.Key = key.Public()
-	m.Firm = &protocol.Entry{Identity: m.Key, Grants: []protocol.Grant{
-		protocol.Grant{Use: protocol.Signing, Key: m.Key.Key()}.SignedBy(key),
-		protocol.Grant{Use: protocol.Letters, Key: m.Key.Key()}.SignedBy(key),
-	}}
+	return wallet != nil && wallet.Firm.Revoked(terms.Receiver.Key()) || d.Stolen(c) > 0
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"example.com/relay/internal/directory"
 	"example.com/relay/protocol"
 )
 
@@ -21,6 +22,8 @@ type Node struct {
 	Key     protocol.PrivateKey   // For links.
 	Keys    []protocol.PrivateKey // All that it holds, the oldest first.
 	Network *Directory
+	// Remembered is what its data folder had of the directory.
+	Remembered *directory.Register
 }
 
 // Self is the node's own entry in the directory.
@@ -46,12 +49,15 @@ func Load(path string) (*Node, error) {
 		return nil, fmt.Errorf("%s:%d: format is %d, and this program reads only format = %d",
 			path, lineOf(text, "format"), n.Format, Format)
 	}
-	if n.Key, err = readKey(n.Resolve(n.KeyFile)); err != nil {
+	if n.Keys, err = readKeys(n.Resolve(n.KeyFile)); err != nil {
 		return nil, fmt.Errorf("%s:%d: %w", path, lineOf(text, "key_file"), err)
 	}
-	if n.Network, err = ReadDirectory(n.Resolve(n.Directory)); err != nil {
+	r, err := n.readNetwork()
+	if err != nil {
 		return nil, fmt.Errorf("%s:%d: %w", path, lineOf(text, "directory"), err)
 	}
+	n.Key = n.Keys[len(n.Keys)-1]
+	n.adopt(r)
 	if err := n.check(text); err != nil {
 		return nil, err
 	}
@@ -70,7 +76,6 @@ func (n *Node) Reread() (*Node, error) {
 		was, is any
 	}{
 		{"name", n.Name, next.Name},
-		{"the key", n.Key.Public(), next.Key.Public()},
 		{"data", n.Data, next.Data},
 		{"listen", n.Listen, next.Listen},
 		{"[admin]", n.Admin, next.Admin},
@@ -81,9 +86,6 @@ func (n *Node) Reread() (*Node, error) {
 		if !reflect.DeepEqual(fixed.was, fixed.is) {
 			return nil, fmt.Errorf("%s: %s has changed, which takes a restart", n.Path, fixed.setting)
 		}
-	}
-	if err := next.Network.Succeeds(n.Network); err != nil {
-		return nil, fmt.Errorf("%s: %w", next.Resolve(next.Directory), err)
 	}
 	return next, nil
 }

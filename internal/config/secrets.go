@@ -10,6 +10,9 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/internal/files"
 	"example.com/relay/protocol"
 )
 
@@ -18,33 +21,68 @@ const (
 	minWebhookSecret = 24 // Bytes, which is the standard's least.
 )
 
-// NewSecrets makes the key and the tokens that a new configuration names, in
+// NewSecrets saves the key and makes the tokens that a new configuration names, in
 // files that only their owner can read. It never writes over one.
-func (f *File) NewSecrets(folder string) (protocol.PrivateKey, error) {
-	var seed protocol.Hash
-	rand.Read(seed[:])
-	err := writeSecret(filepath.Join(folder, f.KeyFile), seed.String())
+func (f *File) NewSecrets(folder string, key protocol.PrivateKey) error {
+	err := WriteKey(filepath.Join(folder, f.KeyFile), key)
 	if f.Admin != nil {
 		err = errors.Join(err, writeSecret(filepath.Join(folder, f.Admin.TokenFile), newToken()))
 	}
 	if f.Wallet != nil {
 		err = errors.Join(err, writeSecret(filepath.Join(folder, f.Wallet.TokenFile), newToken()))
 	}
-	return protocol.KeyFromSeed(seed), err
+	return err
 }
 
 func newToken() string { return rand.Text() + rand.Text() }
 
-func readKey(path string) (protocol.PrivateKey, error) {
+// NewKey makes a private key.
+func NewKey() protocol.PrivateKey {
+	var seed [32]byte
+	rand.Read(seed[:])
+	return protocol.KeyFromSeed(seed)
+}
+
+// WriteKey saves one in a new file that only its owner can read.
+func WriteKey(path string, key protocol.PrivateKey) error {
+	return writeSecret(path, protocol.Hash(key.Seed()).String())
+}
+
+// AddKey puts a new key after those in a file.
+func AddKey(path string, key protocol.PrivateKey) error {
+	old, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	_ = os.Remove(path + ".new") // A crash may have left one.
+	if err := writeSecret(path+".new", fmt.Sprintln(strings.TrimSpace(string(old)))+protocol.Hash(key.Seed()).String()); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(path+".new", path), files.SyncDir(vfs.Default, filepath.Dir(path)))
+}
+
+// ReadKey returns the first key in a file.
+func ReadKey(path string) (protocol.PrivateKey, error) {
+	keys, err := readKeys(path)
+	if err != nil {
+		return protocol.PrivateKey{}, err
+	}
+	return keys[0], nil
+}
+
+func readKeys(path string) (keys []protocol.PrivateKey, err error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
-		return protocol.PrivateKey{}, fmt.Errorf("reading the key: %w", err)
+		return nil, fmt.Errorf("reading the key: %w", err)
 	}
-	var seed protocol.Hash
-	if seed.UnmarshalText([]byte(strings.TrimSpace(string(text)))) != nil {
-		return protocol.PrivateKey{}, fmt.Errorf("%s is not a key file: it must hold 64 hex digits", path)
+	for line := range strings.SplitSeq(strings.TrimSpace(string(text)), "\n") {
+		var seed protocol.Hash
+		if seed.UnmarshalText([]byte(strings.TrimSpace(line))) != nil {
+			return nil, fmt.Errorf("%s is not a key file: each line must hold 64 hex digits", path)
+		}
+		keys = append(keys, protocol.KeyFromSeed(seed))
 	}
-	return protocol.KeyFromSeed(seed), nil
+	return keys, nil
 }
 
 func writeSecret(path, secret string) error {

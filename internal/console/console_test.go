@@ -185,10 +185,10 @@ func TestAFirmSeesOnlyItsOwnBooks(t *testing.T) {
 		}
 		return true
 	})
-	if got := *v.Ledgers[0].Books; got != (books{Issued: 10, Available: 7, Held: 3}) {
+	if got := *v.Ledgers[1].Books; got != (books{Issued: 10, Available: 7, Held: 3}) {
 		t.Errorf("a follower has made money, and the books say %+v", got)
 	}
-	if japan, c0 := v.Ledgers[1], v.Connectors[0]; japan.Books != nil || japan.MayPay || c0.Pairs != nil || c0.Detail != nil || strings.Contains(text, "secret") {
+	if japan, c0 := v.Ledgers[0], v.Connectors[0]; japan.Books != nil || japan.MayPay || c0.Pairs != nil || c0.Detail != nil || strings.Contains(text, "secret") {
 		t.Errorf("it shows too much: %s", text)
 	}
 }

@@ -58,14 +58,13 @@ func TestADeadReplicaIsReplacedWhileTheLedgerRuns(t *testing.T) {
 	}
 	var reloads []func(*config.Directory)
 	configure := func(member int, key string) (*config.Node, node.World) {
-		directory, err := config.ReadDirectory(path)
+		directory, err := config.ReadMembers(path)
 		must(t, err)
 		m, world := members[member], node.Real()
 		file := config.File{Name: m.Name, Directory: path, Data: filepath.Join(folder, key), Listen: m.Address, Ledger: &model.genesis}
 		attached := make(chan *node.Shell, 1)
 		world.Attach = func(s *node.Shell) { attached <- s }
 		reloads = append(reloads, func(next *config.Directory) {
-			must(t, next.Succeeds(directory))
 			must(t, (<-attached).Reload(t.Context(), &config.Node{File: file, Key: keyOf(key), Network: next}))
 		})
 		return &config.Node{File: file, Key: keyOf(key), Network: directory}, world
@@ -112,7 +111,7 @@ func TestADeadReplicaIsReplacedWhileTheLedgerRuns(t *testing.T) {
 	pay(2, 2)
 
 	move(0, "new")
-	next, err := config.ReadDirectory(path)
+	next, err := config.ReadMembers(path)
 	must(t, err)
 	for _, reload := range reloads[1:] { // The first is the dead replica's.
 		reload(next)

@@ -130,7 +130,7 @@ func TestOnlyTheListedKeyWillDo(t *testing.T) {
 func TestHangsUpOnBadBytes(t *testing.T) {
 	d := directory(t)
 	server := start(t, "server", d, true)
-	id, _ := newIdentity(key("client"))
+	id, _ := newCredentials(key("client"), d)
 	for _, data := range [][]byte{{0xff, 0, 0, 0}, {0, 0, 0, 1, 0}, {0, 0, 0, 2, 0xff, 0x7f}} {
 		socket, err := tls.Dial("tcp", d.Member("server").Address, id.Config)
 		if err != nil {
@@ -147,7 +147,7 @@ func TestHangsUpOnBadBytes(t *testing.T) {
 func TestCutsOffAReaderThatNeverReads(t *testing.T) {
 	d := directory(t)
 	server := start(t, "server", d, true)
-	id, _ := newIdentity(key("client"))
+	id, _ := newCredentials(key("client"), d)
 	socket, err := tls.Dial("tcp", d.Member("server").Address, id.Config)
 	if err != nil {
 		t.Fatal(err)
@@ -424,10 +424,10 @@ func TestOnlyALedgersOwnReplicasAreReadWithoutLimit(t *testing.T) {
 func TestAStrangerAtAMembersAddressCannotKeepItOut(t *testing.T) {
 	d := directory(t)
 	server := start(t, "server", d, true)
-	server.handshakes.mu.Lock()
-	server.handshakes.limit.Charge(protocol.InstantOf(time.Now()), "127.0.0.1", 600*handshakeRate)
-	server.handshakes.mu.Unlock()
-	stranger, _ := newIdentity(key("stranger"))
+	server.own.Load().handshakes.mu.Lock()
+	server.own.Load().handshakes.limit.Charge(protocol.InstantOf(time.Now()), "127.0.0.1", 600*handshakeRate)
+	server.own.Load().handshakes.mu.Unlock()
+	stranger, _ := newCredentials(key("stranger"), d)
 	stranger.ServerName = newHandshakes(key("stranger")).with(key("server").Public()).spell(key("client").Public(), 1)
 	if _, err := tls.Dial("tcp", d.Member("server").Address, stranger.Config); err == nil {
 		t.Error("the stranger was given a handshake")
@@ -440,11 +440,11 @@ func TestAStrangerAtAMembersAddressCannotKeepItOut(t *testing.T) {
 func TestATicketIsGoodOnlyOnce(t *testing.T) {
 	d := directory(t)
 	server, client := start(t, "server", d, true), start(t, "client", d, false)
-	server.handshakes.mu.Lock()
-	server.handshakes.limit.Charge(protocol.InstantOf(time.Now()), "127.0.0.1", 600*handshakeRate)
-	server.handshakes.mu.Unlock()
-	stranger, _ := newIdentity(key("stranger"))
-	stranger.ServerName = client.handshakes.ticket(key("server").Public())
+	server.own.Load().handshakes.mu.Lock()
+	server.own.Load().handshakes.limit.Charge(protocol.InstantOf(time.Now()), "127.0.0.1", 600*handshakeRate)
+	server.own.Load().handshakes.mu.Unlock()
+	stranger, _ := newCredentials(key("stranger"), d)
+	stranger.ServerName = client.own.Load().handshakes.ticket(key("server").Public())
 	for _, first := range []bool{true, false} {
 		socket, err := tls.Dial("tcp", d.Member("server").Address, stranger.Config)
 		if (err == nil) != first {
@@ -475,7 +475,7 @@ func TestOneHostsConnectionsDoNotEndAnothers(t *testing.T) {
 func TestAnUnknownMessageIsRefusedAndTheLinkStaysUp(t *testing.T) {
 	d := directory(t)
 	server := start(t, "server", d, true)
-	id, _ := newIdentity(key("client"))
+	id, _ := newCredentials(key("client"), d)
 	socket, err := tls.Dial("tcp", d.Member("server").Address, id.Config)
 	if err != nil {
 		t.Fatal(err)

@@ -50,25 +50,26 @@ type Mesh struct {
 	Socket func(peer string, c syscall.RawConn)
 	// Shortcut, if set before Listen or Send, has the first look at what arrives.
 	Shortcut Shortcut
+	// Introduce, if set before Listen or Send, is given a later entry that has come in a handshake. It returns once the directory has that.
+	Introduce func(context.Context, *protocol.Entry)
 
-	ctx        context.Context
-	identity   identity
-	handshakes *handshakes
-	role       config.Role // Of its own member,
-	ledger     string      // and that member's, if it is a replica or a wallet.
-	directory  atomic.Pointer[config.Directory]
-	unlisten   func() // Nil unless it listens.
-	rateMu     sync.Mutex
-	rate       flow.Limit // Of what each peer sends.
-	urgent     chan Event
-	events     chan Event
-	peers      map[string]*peer
-	sending    sync.Map // Each peer's first connection, by its firm's identity.
-	arriving   sync.Map // The names of peers with a connection that the owner has yet to hear of.
-	watchdog   watchdog
-	unsent     []*peer
-	outgoing   wire.Value // The last message since a Flush,
-	framed     []byte     // and its bytes: one for many peers is encoded once.
+	ctx       context.Context
+	own       atomic.Pointer[credentials]
+	role      config.Role // Of its own member,
+	ledger    string      // and that member's, if it is a replica or a wallet.
+	directory atomic.Pointer[config.Directory]
+	unlisten  func() // Nil unless it listens.
+	rateMu    sync.Mutex
+	rate      flow.Limit // Of what each peer sends.
+	urgent    chan Event
+	events    chan Event
+	peers     map[string]*peer
+	sending   sync.Map // Each peer's first connection, by its firm's identity.
+	arriving  sync.Map // The names of peers with a connection that the owner has yet to hear of.
+	watchdog  watchdog
+	unsent    []*peer
+	outgoing  wire.Value // The last message since a Flush,
+	framed    []byte     // and its bytes: one for many peers is encoded once.
 }
 
 // A peer has two connections if both ends dialled at once. Each end sends on
@@ -119,9 +120,10 @@ func (e Event) Split(yield func(Event) bool) {
 
 // New returns a mesh whose connections last no longer than ctx.
 func New(ctx context.Context, key protocol.PrivateKey, directory *config.Directory) (*Mesh, error) {
-	id, err := newIdentity(key)
-	m := &Mesh{ctx: ctx, identity: id, handshakes: newHandshakes(key), urgent: make(chan Event, 1024), events: make(chan Event, 64), peers: map[string]*peer{}}
+	own, err := newCredentials(key, directory)
+	m := &Mesh{ctx: ctx, urgent: make(chan Event, 1024), events: make(chan Event, 64), peers: map[string]*peer{}}
 	m.rate = flow.Limit{PerSecond: peerRate(runtime.GOMAXPROCS(0)), Burst: peerBurst}
+	m.own.Store(own)
 	m.directory.Store(directory)
 	if self := directory.Holder(key.Public()); self != nil {
 		m.role = self.Role
@@ -138,6 +140,23 @@ func (m *Mesh) SetDirectory(directory *config.Directory, deliver func(from strin
 	old := m.directory.Swap(directory)
 	for name, p := range m.peers {
 		if was, is := old.Member(name), directory.Member(name); len(p.conns) > 0 && !same(was, is) {
+			m.drop(p, deliver)
+		}
+	}
+}
+
+// SetKey ends every link, if the mesh had another key. Call it after SetDirectory.
+func (m *Mesh) SetKey(key protocol.PrivateKey, deliver func(from string, message any)) {
+	if key.Public() == m.own.Load().key.Public() {
+		return
+	}
+	own, err := newCredentials(key, m.directory.Load())
+	if err != nil {
+		panic(err) // It has made one from the same template.
+	}
+	m.own.Store(own)
+	for _, p := range m.peers {
+		if len(p.conns) > 0 {
 			m.drop(p, deliver)
 		}
 	}

@@ -6,15 +6,19 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/asn1"
 	"errors"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
 
 	"example.com/relay/internal/config"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 const (
@@ -26,16 +30,25 @@ const (
 // keepAlive finds a peer that lost power while the link was idle.
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: time.Second, Count: 5}
 
-// An identity proves possession of a key. There is no certificate authority:
-// the key in the certificate is looked up in the directory, and the rest ignored.
-type identity struct{ *tls.Config }
+// Credentials prove possession of a key. There is no certificate authority: the key in the certificate is looked up in
+// the directory. The certificate may also carry the firm's entry, for a peer that has not heard of a change of key.
+type credentials struct {
+	*tls.Config
+	*handshakes
+}
 
-func newIdentity(key protocol.PrivateKey) (identity, error) {
+// entryExtension is in the arc that is set aside for examples and private use.
+var entryExtension = asn1.ObjectIdentifier{2, 999, 2}
+
+func newCredentials(key protocol.PrivateKey, directory *config.Directory) (*credentials, error) {
 	seed := key.Seed()
 	private := ed25519.NewKeyFromSeed(seed[:])
 	template := new(x509.Certificate)
+	if self := directory.Holder(key.Public()); self != nil && self.Firm.Serial > 1 {
+		template.ExtraExtensions = []pkix.Extension{{Id: entryExtension, Value: wire.Marshal(self.Firm)}}
+	}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
-	return identity{&tls.Config{
+	return &credentials{&tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		NextProtos:                  []string{Version},
 		Certificates:                []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: private}},
@@ -43,7 +56,7 @@ func newIdentity(key protocol.PrivateKey) (identity, error) {
 		InsecureSkipVerify:          true, // authenticate checks the key instead.
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
-	}}, err
+	}, newHandshakes(key)}, err
 }
 
 // authenticate completes the handshake, and returns the member at the other end.
@@ -58,11 +71,23 @@ func (m *Mesh) authenticate(ctx context.Context, socket *tls.Conn) (*config.Memb
 		return nil, errors.New("the peer does not speak " + Version)
 	}
 	if key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey); ok {
+		if m.directory.Load().Holder(protocol.PublicKey(key)) == nil {
+			m.introduce(ctx, state.PeerCertificates[0])
+		}
 		if member := m.directory.Load().Holder(protocol.PublicKey(key)); member != nil {
 			return member, nil
 		}
 	}
 	return nil, errors.New("the peer's key is not in the directory")
+}
+
+// introduce passes on the entry in a stranger's certificate, if that is news from a firm that is known.
+func (m *Mesh) introduce(ctx context.Context, certificate *x509.Certificate) {
+	known, entry := m.directory.Load().Signed, new(protocol.Entry)
+	i := slices.IndexFunc(certificate.Extensions, func(e pkix.Extension) bool { return e.Id.Equal(entryExtension) })
+	if m.Introduce != nil && i >= 0 && wire.Unmarshal(certificate.Extensions[i].Value, entry) == nil && known.Introduces(entry) {
+		m.Introduce(ctx, entry)
+	}
 }
 
 // Listen accepts members' connections at an address, and returns at once.
@@ -104,12 +129,13 @@ func (m *Mesh) StopListening() {
 
 // accept makes the handshake on a new connection. It leaves the lobby once it has shown a member's ticket or key.
 func (m *Mesh) accept(evicted context.Context, raw net.Conn, host string, leave func()) {
+	own := m.own.Load()
 	socket := tls.Server(raw, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if member := m.handshakes.redeem(hello.ServerName, m.directory.Load()); member != nil {
+		if member := own.redeem(hello.ServerName, m.directory.Load()); member != nil {
 			leave()
-			return m.identity.Config, m.handshakes.await(m.ctx, member.Key.String())
+			return own.Config, own.await(m.ctx, member.Key.String())
 		}
-		return m.identity.Config, m.handshakes.await(evicted, host)
+		return own.Config, own.await(evicted, host)
 	}})
 	member, err := m.authenticate(m.ctx, socket)
 	leave()
@@ -151,8 +177,9 @@ func (c *conn) dial(want *config.Member, pause time.Duration) {
 	}
 	raw, err := connectSoon(c.ctx, &dialer, want.Address)
 	if err == nil {
-		settings := c.mesh.identity.Clone()
-		settings.ServerName = c.mesh.handshakes.ticket(want.Key)
+		own := c.mesh.own.Load()
+		settings := own.Clone()
+		settings.ServerName = own.ticket(want.Key)
 		socket := tls.Client(raw, settings)
 		var member *config.Member
 		if member, err = c.mesh.authenticate(c.ctx, socket); err == nil && member.Name == want.Name && same(member, want) {

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/relay/internal/config"
+	"example.com/relay/internal/directory"
 	"example.com/relay/protocol"
 )
 
@@ -71,7 +71,7 @@ func (s *Spec) Check() error {
 
 func (l *LedgerSpec) check(p *problems) {
 	p.unless(l.Asset != "", "ledger %s: it needs an asset", l.ID)
-	p.unless(0 <= l.Scale && l.Scale <= config.MaxScale, "ledger %s: scale must be from 0 to %d", l.ID, config.MaxScale)
+	p.unless(0 <= l.Scale && l.Scale <= directory.MaxScale, "ledger %s: scale must be from 0 to %d", l.ID, directory.MaxScale)
 	p.unless(1 <= l.Replicas && l.Replicas <= 9, "ledger %s: replicas must be from 1 to 9", l.ID)
 	p.unless(l.Customers >= 0, "ledger %s: customers is negative", l.ID)
 	p.unless(l.Balance == 0 || l.Balance.Valid(), "ledger %s: balance must be from 0 to 2^53-1", l.ID)

@@ -13,6 +13,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/directory"
 	"example.com/relay/internal/local/ports"
 	"example.com/relay/protocol"
 )
@@ -50,7 +51,7 @@ func Create(dir string, spec *Spec, options Options) (*Network, error) {
 		return nil, err
 	}
 	n.ports.Fixed = options.FirstPort
-	c := creation{n, options, map[string]*config.File{}}
+	c := creation{n, options, map[string]*config.File{}, map[string]*directory.Draft{}}
 	if err := c.run(); err != nil {
 		n.Close()
 		return nil, fmt.Errorf("creating a network in %s: %w", dir, err)
@@ -62,16 +63,16 @@ type creation struct {
 	*Network
 	Options
 	files map[string]*config.File
+	firms map[string]*directory.Draft
 }
 
 func (c *creation) run() error {
-	members, bounds := append(c.Spec.Nodes(), Node{Name: Monitor, Role: config.Client}), c.Spec.Bounds
+	members := append(c.Spec.Nodes(), Node{Name: Monitor, Role: config.Client})
 	for _, l := range c.Spec.Ledgers {
 		members = append(members, Node{Name: Operator(l.ID), Role: config.Client})
-		c.Directory.Ledgers = append(c.Directory.Ledgers, config.Ledger{
-			ID: l.ID, Asset: l.Asset, Scale: l.Scale, Operator: Operator(l.ID),
-			MessageMS: bounds.MessageMS, CommitMS: bounds.CommitMS*5/4 + queueingMS, FailoverMS: failoverMS, SkewMS: bounds.SkewMS,
-		})
+		ledger, wallet := c.firm(l.ID, config.Replica), c.firm(Wallet(l.ID), config.Wallet)
+		ledger.Partner, wallet.Partner = &wallet.Identity, &ledger.Identity
+		ledger.Abilities = directory.NewAbilities(l.Asset, l.Scale, c.bounds())
 	}
 	for _, connector := range c.Spec.Connectors {
 		members = append(members, Node{Name: Standby(connector.ID), Role: config.Client})
@@ -81,7 +82,7 @@ func (c *creation) run() error {
 			return err
 		}
 	}
-	if err := c.Directory.Index(); err != nil {
+	if err := c.admit(); err != nil {
 		return err
 	}
 
@@ -107,7 +108,28 @@ func (c *creation) run() error {
 	return errors.Join(
 		c.writeVerifier(),
 		config.WriteJSON(filepath.Join(c.Dir, specFile), c.Spec),
-		c.Directory.Write(filepath.Join(c.Dir, DirectoryFile)))
+		config.WriteDirectory(filepath.Join(c.Dir, DirectoryFile), c.Directory.Signed))
+}
+
+// firm returns a firm's draft, and founds the firm if need be.
+func (c *creation) firm(name string, role config.Role) *directory.Draft {
+	if c.firms[name] == nil {
+		c.firms[name] = directory.Edit(protocol.Entry{Name: name, Role: role.OfFirm()}, config.NewKey())
+	}
+	return c.firms[name]
+}
+
+// admit has every firm sign its entry, and a new keeper admit them all.
+func (c *creation) admit() error {
+	safe, keeper := config.Safe(filepath.Join(c.Dir, SafeFolder)), config.NewKey()
+	empty, all, err := directory.New(keeper.Public(), nil), new(protocol.Directory), safe.PutKeeper(keeper)
+	for name, d := range c.firms {
+		all.Admissions, all.Entries = append(all.Admissions, empty.Admission(keeper, name, d.Identity, true)), append(all.Entries, d.Sign())
+		err = errors.Join(err, safe.PutIdentity(d))
+	}
+	r, refused := empty.With(all, directory.Self)
+	c.Directory = config.DirectoryOf(r)
+	return errors.Join(err, refused)
 }
 
 // writeVerifier writes one that believes whatever any ledger's customers do.
@@ -130,7 +152,7 @@ func (c *creation) enrol(node Node) (err error) {
 	if err := os.MkdirAll(c.Path(node.Name, DataFolder), 0o700); err != nil {
 		return err
 	}
-	member := config.Member{Name: node.Name, Role: node.Role, Ledger: node.Ledger}
+	member := protocol.Node{Name: node.Name}
 	file := &config.File{Format: config.Format, Name: node.Name, KeyFile: KeyFile, Directory: "../../" + DirectoryFile, Data: DataFolder}
 	if node.Role != config.Client {
 		if member.Address, file.Listen, err = c.address(node); err != nil {
@@ -158,13 +180,10 @@ func (c *creation) enrol(node Node) (err error) {
 			MaxLock: config.Duration{Duration: c.maxLock()},
 		}
 	}
-	key, err := file.NewSecrets(c.Path(node.Name, ""))
-	if err != nil {
-		return err
-	}
-	member.SetKey(key)
-	c.Directory.Members, c.files[node.Name] = append(c.Directory.Members, member), file
-	return nil
+	key := config.NewKey()
+	c.firm(config.FirmOf(node.Name), node.Role).Add(member, key)
+	c.files[node.Name] = file
+	return file.NewSecrets(c.Path(node.Name, ""), key)
 }
 
 // address returns where others reach a node, and where it listens. A named
@@ -201,7 +220,17 @@ func (c *creation) configureConnector(connector ConnectorSpec) {
 	}
 	for _, name := range []string{connector.ID, Standby(connector.ID)} {
 		c.files[name].Connector, c.files[name].Trust = settings, c.trust(connector.Trust)
+		c.files[name].Identities = map[string]protocol.PublicKey{}
+		for ledger := range connector.Accounts {
+			c.files[name].Identities[ledger] = c.firms[ledger].Identity
+		}
 	}
+}
+
+// bounds are what each ledger publishes.
+func (c *creation) bounds() protocol.Bounds {
+	b := c.Spec.Bounds
+	return (&config.Ledger{MessageMS: b.MessageMS, CommitMS: b.CommitMS*5/4 + queueingMS, FailoverMS: failoverMS, SkewMS: b.SkewMS}).Bounds()
 }
 
 func (c *creation) downtime() time.Duration {
@@ -210,10 +239,7 @@ func (c *creation) downtime() time.Duration {
 
 // maxLock is the usual default, unless the network's bounds need more for the longest route.
 func (c *creation) maxLock() time.Duration {
-	var worst time.Duration
-	for _, l := range c.Directory.Ledgers {
-		worst = max(worst, l.Bounds().Worst())
-	}
+	worst := c.bounds().Worst()
 	needed := worst + (config.MaxRoute-1)*(2*worst+c.downtime())
 	return min(max(needed, config.DefaultMaxLock), config.LongestLock)
 }

@@ -21,6 +21,7 @@ import (
 const (
 	DirectoryFile = "directory.json"
 	TrustFile     = "trust.toml" // For checking receipts.
+	SafeFolder    = "identities" // Offline keys.
 	specFile      = "network.json"
 
 	ConfigFile = "node.toml"

@@ -71,7 +71,7 @@ func TestEveryMemberCanLoadItsConfiguration(t *testing.T) {
 	}
 	replica, _ := n.Config("L01/2")
 	standby, _ := n.Config("C000/standby")
-	if a := replica.Ledger.Accounts[0]; a.Balance != 40 || *a.Watcher != standby.Key.Public() || a.Owner == *a.Watcher {
+	if a := replica.Ledger.Accounts[0]; a.Balance != 40 || *a.Watcher != standby.Self().Identity() || a.Owner == *a.Watcher {
 		t.Errorf("the connector's account is %+v", a)
 	}
 	if commit, down := n.Directory.Ledger("L00").CommitMS, standby.Connector.Downtime.Milliseconds(); commit != 4000 || down != 1500 {

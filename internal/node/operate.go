@@ -34,8 +34,8 @@ func (s *Shell) Reload(ctx context.Context, c *config.Node) error {
 	var refusal error
 	err := s.visit(ctx, func(now protocol.Instant, o *operated) {
 		o.Core.Step(now, "", Reload{c, &refusal})
-		if refusal == nil {
-			o.mesh.SetDirectory(c.Network, func(from string, input any) { o.Core.Step(now, from, input) })
+		if refusal == nil && c.Network.Signed == nil {
+			o.relink(now, c)
 		}
 	})
 	if err != nil {
@@ -72,10 +72,24 @@ func (s *Shell) operate(core Core, mesh *link.Mesh) Core {
 		o.Core = s.world.Wrap(core)
 	}
 	o.Core = WithDetours(s.config, o.Core)
+	if s.config.Network.Signed != nil {
+		o.Core = WithUpdates(s.config, s.world.Disk, o.Core, o.relink)
+	}
 	if s.world.Attach != nil {
 		s.world.Attach(s)
 	}
 	return o
+}
+
+// relink has the links follow a new configuration.
+func (o *operated) relink(now protocol.Instant, c *config.Node) {
+	deliver := func(from string, input any) { o.Core.Step(now, from, input) }
+	o.mesh.SetDirectory(c.Network, deliver)
+	o.mesh.SetKey(c.Key, deliver)
+}
+
+func (s *Shell) introduce(ctx context.Context, e *protocol.Entry) {
+	_ = s.visit(ctx, func(now protocol.Instant, o *operated) { o.Core.Step(now, "", Introduction{e}) }) // The peer will dial again.
 }
 
 func (o *operated) Step(now protocol.Instant, from string, input any) {

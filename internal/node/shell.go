@@ -182,6 +182,9 @@ func (s *Shell) Run(ctx context.Context, core Core) error {
 func (s *Shell) connect(ctx context.Context) (*link.Mesh, error) {
 	mesh, err := link.New(ctx, s.config.Key, s.config.Network)
 	mesh.Tap, mesh.Socket, mesh.Shortcut = s.world.Tap, s.world.Socket, s.Shortcut
+	if s.config.Network.Signed != nil {
+		mesh.Introduce = s.introduce
+	}
 	s.direct.Store(mesh)
 	if err == nil && s.config.Listen != "" {
 		err = mesh.Listen(s.config.Listen)

@@ -85,7 +85,7 @@ func (a *auditor) readWorld() (err error) {
 	if a.Workload, err = workload.Read(filepath.Join(a.folder.Path, history.WorkloadFolder)); err != nil {
 		return err
 	}
-	if a.directory, err = config.ReadDirectory(filepath.Join(a.folder.Path, history.DirectoryFile)); err != nil {
+	if a.directory, err = config.ReadMembers(filepath.Join(a.folder.Path, history.DirectoryFile)); err != nil {
 		return err
 	}
 	for _, node := range a.Network.Nodes() {

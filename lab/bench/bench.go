@@ -204,7 +204,7 @@ func (r *run) cleanUp() (err error) {
 		return nil
 	}
 	r.network.Close()
-	for _, n := range r.Network.Nodes() {
+	for _, n := range r.network.Directory.Members {
 		if !r.KeepData {
 			err = errors.Join(err, os.RemoveAll(r.network.Path(n.Name, local.DataFolder)))
 		}

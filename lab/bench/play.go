@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -64,7 +65,7 @@ func (r *run) record(ctx context.Context) (err error) {
 	r.report.ExportS = round(time.Since(began).Seconds())
 
 	plain := history.Folder{Path: r.folder.Path}
-	directory, err := os.ReadFile(filepath.Join(r.network.Dir, local.DirectoryFile))
+	directory, err := json.MarshalIndent(r.network.Directory, "", "  ")
 	err = errors.Join(err, errors.Join(failures...), finish(), r.proofs.Write(r.folder),
 		history.Write(plain, history.FaultsFile, faults...),
 		os.WriteFile(filepath.Join(plain.Path, history.DirectoryFile), directory, 0o644))

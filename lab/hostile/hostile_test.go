@@ -111,14 +111,19 @@ func balances(ctx context.Context, operator *config.Node, ledger string) string 
 	mesh.Send(local.Replica(ledger, 0), &protocol.Request{Body: &protocol.ExportBalances{}}, false)
 	mesh.Flush()
 	var list []string
-	select {
-	case <-ctx.Done():
-	case e := <-mesh.Urgent():
-		mesh.Handle(e, func(_ string, m any) {
-			for _, b := range m.(*protocol.Reply).Body.(*protocol.Balances).Accounts {
-				list = append(list, fmt.Sprintf("%s=%d", b.Account, b.Available))
-			}
-		})
+	for list == nil && ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case e := <-mesh.Urgent():
+			mesh.Handle(e, func(_ string, m any) {
+				if _, ok := m.(*protocol.Compare); ok {
+					return
+				}
+				for _, b := range m.(*protocol.Reply).Body.(*protocol.Balances).Accounts {
+					list = append(list, fmt.Sprintf("%s=%d", b.Account, b.Available))
+				}
+			})
+		}
 	}
 	return strings.Join(list, " ")
 }

@@ -42,7 +42,7 @@ func (m *Market) Record(charters []protocol.Charter) {
 func (m *Market) running() []running {
 	if m.ordered == nil {
 		for _, id := range slices.SortedFunc(maps.Keys(m.charters), protocol.CommitteeID.Compare) {
-			if c := m.charters[id]; !m.config.Network.Compromised(c) {
+			if c := m.charters[id]; m.config.Network.Stolen(c) == 0 {
 				m.ordered = append(m.ordered, running{c, m.membersOf(&c.Committee), slices.ContainsFunc(c.Committee.Members, m.rekeyed)})
 			}
 		}

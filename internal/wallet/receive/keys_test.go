@@ -23,7 +23,7 @@ func TestAStolenKeyBringsNoOffer(t *testing.T) {
 					}
 				}
 			})
-			if c.Show(lastHop(madeUp("0"))); (len(sent[*protocol.Submit](c)) == 0) != stolen {
+			if c.Show(lastHop(madeUp("0"))); (len(sent[*protocol.Submit](c)) == 0) != (stolen && name != "A/wallet") { // Our own old key settles what names it.
 				t.Errorf("%s has changed its key; stolen: %v; answers: %v", name, stolen, sent[*protocol.Submit](c))
 			}
 		}

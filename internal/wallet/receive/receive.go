@@ -194,14 +194,19 @@ func (r *Receiver) acceptable(origin string, terms *protocol.Terms, d *protocol.
 		return protocol.Unsupported // Our signature would vouch for what we have not checked.
 	case !r.signsWith(terms) || d.Receiver.Ledger != r.home.Ledger.ID:
 		return protocol.WrongReceiver
-	case r.config.Network.Revoked(terms, r.home.Ledger.ID, r.market.Charter(terms.Committee)):
-		return protocol.Revoked
 	case terms.Mode == protocol.Universal && expiry.Sub(terms.Deadline) < r.home.Ledger.Bounds().Worst():
 		return protocol.TooLittleTime
 	case terms.Deadline.Sub(r.now) > customer.MaxDeadline+time.Minute:
 		return protocol.TooMuchTime
 	}
 	return r.market.Check(terms)
+}
+
+// inThievesHands reports whether more keys on a payment's committee are stolen than it tolerates.
+// Any other revocation is no reason to turn an escrow away, since its money is already locked.
+func (r *Receiver) inThievesHands(terms *protocol.Terms) bool {
+	c := r.market.Charter(terms.Committee)
+	return c != nil && r.config.Network.Stolen(c) > c.Committee.F()
 }
 
 // signsWith reports whether the terms name a key of ours.
@@ -266,6 +271,7 @@ func (r *Receiver) Changed(e *protocol.Escrow) {
 	case mine:
 	case in == nil || o != nil && (o.escrow != nil || o.answer != nil || o.declining) || r.acceptable(e.Route.Origin, &e.Terms, &in.Details, e.Expiry) != protocol.OK:
 		r.handBack(e)
+	case r.inThievesHands(&e.Terms): // The sender will withdraw it.
 	default:
 		r.arrived(e, in, id)
 	}

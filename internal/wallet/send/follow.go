@@ -24,6 +24,7 @@ const (
 
 // A pursuit is what we have learned since an attempt's first hop was prepared.
 type pursuit struct {
+	writer    protocol.Key // Of its letters. Zero if it was made before we started.
 	looks     int
 	agreed    []string  // Connectors that said yes to a proposal.
 	quitters  []failure // Connectors that have said they will not forward, and why.
@@ -165,6 +166,9 @@ func (s *Sender) investigate(p *payment) {
 		s.after(s.patience(p), p)
 		p.looks++
 	}
+	if !p.calledOff() && s.revoked(p) {
+		p.refusal = failure{protocol.Revoked, s.config.Name} // Another attempt will name the new keys.
+	}
 	unexplained := p.stage == held && !p.calledOff() && p.outcome == protocol.OK
 	if t := p.trail; unexplained && t.due != 0 && s.now > t.due && t.hops < len(p.Hops) {
 		s.convict(p, s.market.Peer(p.Hops[t.hops-1].Payee))
@@ -295,6 +299,11 @@ func handedBack(hop *protocol.Sighting) bool {
 	return hop.State == protocol.Refunded && hop.SettledAt < hop.Expiry
 }
 
+// revoked reports whether an attempt rests on a key that has been revoked since it was made.
+func (s *Sender) revoked(p *payment) bool {
+	return s.config.Self().Firm.Revoked(p.writer) || s.config.Network.Revoked(&p.terms, p.Order.Receiver.Ledger, s.market.Charter(p.terms.Committee))
+}
+
 // convict avoids a party and calls the attempt off, unless the party has left the directory.
 func (s *Sender) convict(p *payment, culprit *market.Peer) {
 	if culprit == nil {
@@ -306,7 +315,7 @@ func (s *Sender) convict(p *payment, culprit *market.Peer) {
 	}
 	p.culprit = culprit.Name
 	// A connector is right to refuse a revoked key, or a receiver could have it avoided by revoking its own.
-	if !s.config.Network.Revoked(&p.terms, p.Order.Receiver.Ledger, s.market.Charter(p.terms.Committee)) {
+	if !s.revoked(p) {
 		s.market.Blame(culprit, p.Order.Sender, p.Hops)
 		p.refused = append(p.refused, culprit)
 	}

@@ -13,7 +13,7 @@ func (s *Sender) prepare(p *payment, terms protocol.Terms) {
 	s.market.Chosen(p.plan)
 	s.expect(p, p.plan.Delay.Locked[market.HopByHop]+p.plan.Delay.Receipt)
 	s.setTerms(p, terms)
-	p.Failure, p.pursuit = failure{}, pursuit{}
+	p.Failure, p.pursuit = failure{}, pursuit{writer: s.config.Self().Reader(s.now).Key()}
 	for i, e := range p.plan.Edges {
 		e.Connector.Spend(s.now, e.Pair.To, p.plan.Amounts[i+1])
 	}

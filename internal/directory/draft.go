@@ -1,0 +1,94 @@
+package directory
+
+import (
+	"slices"
+	"time"
+
+	"example.com/relay/protocol"
+)
+
+// A Draft is a firm's next entry, in the hands of whoever holds its identity.
+type Draft struct {
+	protocol.Entry
+	identity protocol.PrivateKey
+}
+
+// Edit starts from a copy of an entry. A firm's first needs only a name and a role, and a ledger's its abilities.
+func Edit(e protocol.Entry, identity protocol.PrivateKey) *Draft {
+	e.Identity, e.Nodes, e.Grants, e.Revocations = identity.Public(), slices.Clone(e.Nodes), slices.Clone(e.Grants), slices.Clone(e.Revocations)
+	return &Draft{e, identity}
+}
+
+// NewAbilities are those of a ledger that this program runs.
+func NewAbilities(asset string, scale int, b protocol.Bounds) *protocol.Abilities {
+	return &protocol.Abilities{
+		Asset: asset, Scale: scale, Message: b.Message, Commit: b.Commit, Failover: b.Failover, Skew: b.Skew,
+		Modes: []protocol.Mode{protocol.Atomic, protocol.Universal}, Locks: []protocol.KeyKind{protocol.Ed25519}, Seals: []protocol.KeyKind{protocol.Ed25519},
+		Fast: true, ChecksAcceptance: true,
+	}
+}
+
+// Signer is the firm's identity.
+func (d *Draft) Signer() protocol.PrivateKey { return d.identity }
+
+// Node returns nil if the draft lists none of that name.
+func (d *Draft) Node(name string) *protocol.Node {
+	if i := slices.IndexFunc(d.Nodes, func(n protocol.Node) bool { return n.Name == name }); i >= 0 {
+		return &d.Nodes[i]
+	}
+	return nil
+}
+
+// Add lists a node with its first key.
+func (d *Draft) Add(node protocol.Node, key protocol.PrivateKey) {
+	d.Nodes = append(d.Nodes, node)
+	d.grant(node.Name, key, 0)
+}
+
+// Change gives a node a new key. Its links use that at once. Other firms start naming it halfway
+// through the grace, by when all have heard of it, and take the old one until the grace ends.
+func (d *Draft) Change(node string, key protocol.PrivateKey, now protocol.Instant, grace time.Duration) {
+	end := now.Add(grace)
+	for i := range d.Grants {
+		if d.Grants[i].Lasts(end) {
+			d.Grants[i].Until = end
+		}
+	}
+	d.grant(node, key, now.Add(grace/2))
+}
+
+// Replace gives a node a new key, and revokes all that it has had, since they lay in one file.
+func (d *Draft) Replace(node string, key protocol.PrivateKey, since protocol.Instant) {
+	stolen := []protocol.Key{d.Node(node).Key.Key()}
+	for _, g := range d.Grants {
+		stolen = append(stolen, g.Key)
+	}
+	for _, key := range stolen {
+		if !d.Revoked(key) {
+			d.Revocations = append(d.Revocations, protocol.Revocation{Key: key, Since: since})
+		}
+	}
+	d.grant(node, key, 0)
+}
+
+func (d *Draft) grant(node string, key protocol.PrivateKey, from protocol.Instant) {
+	n := d.Node(node)
+	n.Key, n.Proof = key.Public(), key.Sign(protocol.Possession(d.Identity, node))
+	if d.Role == protocol.LedgerRole || d.Role == protocol.ClientRole {
+		return
+	}
+	for _, use := range []protocol.Use{protocol.Signing, protocol.Letters} {
+		d.Grants = append(d.Grants, protocol.Grant{Name: d.Name, Use: use, Key: n.Key.Key(), From: from})
+	}
+}
+
+// Sign gives the entry its next serial. It leaves out the oldest grants and revocations, if there are too many.
+func (d *Draft) Sign() protocol.Entry {
+	d.Serial++
+	d.Grants, d.Revocations = d.Grants[max(len(d.Grants)-maxGrants, 0):], d.Revocations[max(len(d.Revocations)-maxRevocations, 0):]
+	for i, g := range d.Grants {
+		d.Grants[i] = g.SignedBy(d.identity)
+	}
+	d.Signature = d.identity.Sign(d.Statement())
+	return Edit(d.Entry, d.identity).Entry
+}

@@ -1,0 +1,190 @@
+// Package directory decides what a node believes about the network's firms. Each firm signs its own entry with its
+// identity. The directory's keeper signs only admissions, which give a name to an identity for good. So the keeper
+// can let a firm in or shut it out, but cannot speak for it. The package does no I/O.
+package directory
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"example.com/relay/protocol"
+)
+
+// A Register holds the latest genuine admission and entry of each firm. It never changes: With returns another.
+type Register struct {
+	Keeper protocol.PublicKey
+
+	pinned  map[string]protocol.PublicKey
+	firms   map[string]Firm
+	listing protocol.Compare
+}
+
+// A Firm is what is known under one name.
+type Firm struct {
+	Admission *protocol.Admission
+	Entry     *protocol.Entry // Nil until one has come.
+}
+
+// New returns an empty register. Pinned has the identities that its owner has confirmed for itself, by name.
+func New(keeper protocol.PublicKey, pinned map[string]protocol.PublicKey) *Register {
+	r := &Register{Keeper: keeper, pinned: pinned, firms: map[string]Firm{}}
+	r.list()
+	return r
+}
+
+// A Source is where news comes from.
+type Source int
+
+const (
+	// Peer is any other node. It can bring a firm's first admission, but no later one. If expulsions spread by
+	// themselves, the keeper could cut a connector off from its ledgers between its paying out and its claiming.
+	Peer     Source = iota
+	Operator        // The directory's file.
+	Self            // Another of this node's registers, whose signatures it has checked.
+)
+
+// With returns a register that also has whatever is good in some news, or r itself if nothing is. The error lists what was refused.
+func (r *Register) With(news *protocol.Directory, from Source) (*Register, error) {
+	next := &Register{Keeper: r.Keeper, pinned: r.pinned, firms: maps.Clone(r.firms)}
+	err := errors.Join(next.admit(news.Admissions, from), next.enter(news.Entries, from))
+	if maps.Equal(next.firms, r.firms) {
+		return r, err
+	}
+	next.list()
+	return next, err
+}
+
+// After returns a register that has r's keeper and pins, and has taken what r holds after what an earlier one does.
+func (r *Register) After(earlier *Register) (*Register, error) {
+	next, before := New(r.Keeper, r.pinned).With(earlier.All(), Self)
+	next, after := next.With(r.All(), Self)
+	return next, errors.Join(before, after)
+}
+
+func refuse(name string, refusal protocol.Refusal, why any) error {
+	return fmt.Errorf("%.64q: %v (%w)", name, why, refusal)
+}
+
+func (r *Register) admit(admissions []protocol.Admission, from Source) (refused error) {
+	var fresh []protocol.Admission
+	var checks [][]protocol.Check
+	for _, a := range admissions {
+		if held := r.firms[a.Name].Admission; held == nil || held.Identity != a.Identity || from != Peer && a.Serial > held.Serial {
+			fresh, checks = append(fresh, a), append(checks, []protocol.Check{{Key: r.Keeper, Hash: a.Statement(), Signature: a.Signature}})
+		}
+	}
+	for i, genuine := range verify(checks, from) {
+		a, f := fresh[i], r.firms[fresh[i].Name]
+		pin, pinned := r.pinned[a.Name]
+		switch {
+		case !genuine || len(a.Name) > protocol.MaxName:
+			refused = errors.Join(refused, refuse(a.Name, protocol.BadSignature, "the keeper did not sign its admission"))
+		case pinned && pin != a.Identity, f.Admission != nil && f.Admission.Identity != a.Identity:
+			refused = errors.Join(refused, refuse(a.Name, protocol.NameTaken, "that name belongs to another identity, for good"))
+		case f.Admission == nil || a.Serial > f.Admission.Serial:
+			r.firms[a.Name] = Firm{&a, f.Entry}
+		}
+	}
+	return refused
+}
+
+func (r *Register) enter(entries []protocol.Entry, from Source) (refused error) {
+	var fresh []protocol.Entry
+	var checks [][]protocol.Check
+	for i := range entries {
+		e := &entries[i]
+		switch f := r.firms[e.Name]; {
+		case f.Admission == nil || f.Admission.Identity != e.Identity:
+			refused = errors.Join(refused, refuse(e.Name, protocol.NotAuthorized, "its name and identity have no admission"))
+		case !r.IsNews(e):
+		case check(e) != nil:
+			refused = errors.Join(refused, refuse(e.Name, protocol.Malformed, check(e)))
+		default:
+			fresh = append(fresh, *e)
+		}
+	}
+	// The latest goes first, so that a firm's drafts need not follow one another.
+	slices.SortStableFunc(fresh, func(a, b protocol.Entry) int { return cmp.Compare(b.Serial, a.Serial) })
+	for i := range fresh {
+		checks = append(checks, signatures(&fresh[i]))
+	}
+	for i, genuine := range verify(checks, from) {
+		e, f := fresh[i], r.firms[fresh[i].Name]
+		switch flaw := follows(&e, f.Entry); {
+		case !genuine:
+			refused = errors.Join(refused, refuse(e.Name, protocol.BadSignature, "its identity did not sign its entry"))
+		case !r.IsNews(&e):
+		case flaw != nil:
+			refused = errors.Join(refused, refuse(e.Name, protocol.Malformed, flaw))
+		default:
+			r.firms[e.Name] = Firm{f.Admission, &e}
+		}
+	}
+	return refused
+}
+
+// verify reports which groups of signatures are all genuine. As a rule every one is, and one batch shows it.
+func verify(groups [][]protocol.Check, from Source) []bool {
+	genuine, all := make([]bool, len(groups)), from == Self || protocol.VerifyOnce(slices.Concat(groups...))
+	for i, checks := range groups {
+		genuine[i] = all || protocol.VerifyOnce(checks)
+	}
+	return genuine
+}
+
+// IsNews reports whether an entry is later than the one that is held under its name.
+func (r *Register) IsNews(e *protocol.Entry) bool {
+	held := r.firms[e.Name].Entry
+	return held == nil || e.Serial > held.Serial
+}
+
+// Introduces reports whether an entry is later than that of a firm that is known, and signed by it. It costs one signature at most.
+func (r *Register) Introduces(e *protocol.Entry) bool {
+	a := r.firms[e.Name].Admission
+	return a != nil && a.Identity == e.Identity && r.IsNews(e) && check(e) == nil && protocol.VerifyOnce(signatures(e)[:1])
+}
+
+func (r *Register) list() {
+	var l protocol.Compare
+	for _, name := range slices.Sorted(maps.Keys(r.firms)) {
+		if e := r.firms[name].Entry; e != nil {
+			l.Names, l.Serials = append(l.Names, name), append(l.Serials, e.Serial)
+		}
+	}
+	l.Digest = protocol.Digest("directory", &l.Names, &l.Serials)
+	r.listing = l
+}
+
+// Firm returns the zero Firm if nothing is known under a name.
+func (r *Register) Firm(name string) Firm { return r.firms[name] }
+
+// Names are those of the firms with entries, in order, expelled or not.
+func (r *Register) Names() []string { return r.listing.Names }
+
+// All returns everything that the register holds, in order of name.
+func (r *Register) All() *protocol.Directory { return r.some(slices.Sorted(maps.Keys(r.firms))) }
+
+func (r *Register) some(names []string) *protocol.Directory {
+	d := new(protocol.Directory)
+	for _, name := range names {
+		f := r.firms[name]
+		d.Admissions = append(d.Admissions, *f.Admission)
+		if f.Entry != nil {
+			d.Entries = append(d.Entries, *f.Entry)
+		}
+	}
+	return d
+}
+
+// Admission is the keeper's next word on a name.
+func (r *Register) Admission(keeper protocol.PrivateKey, name string, identity protocol.PublicKey, admitted bool) protocol.Admission {
+	a := protocol.Admission{Name: name, Identity: identity, Serial: 1, Admitted: admitted}
+	if held := r.firms[name].Admission; held != nil {
+		a.Serial = held.Serial + 1
+	}
+	a.Signature = keeper.Sign(a.Statement())
+	return a
+}

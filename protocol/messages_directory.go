@@ -1,0 +1,27 @@
+package protocol
+
+import "example.com/relay/protocol/wire"
+
+// This file is how firms' entries spread from node to node.
+
+func init() {
+	wire.Register[Compare](91)
+	wire.Register[Directory](92)
+}
+
+// Compare says which entries the sender has. It lists them only for a peer whose digest differs.
+type Compare struct {
+	Digest  Hash
+	Names   []string // In ascending order.
+	Serials []uint64
+}
+
+func (m *Compare) Code(c *wire.Coder) { c.Fields(&m.Digest, &m.Names, &m.Serials) }
+
+// A Directory is some admissions and entries. They are signed, so they may come from anyone.
+type Directory struct {
+	Admissions []Admission `json:"admissions,omitempty"`
+	Entries    []Entry     `json:"entries"`
+}
+
+func (m *Directory) Code(c *wire.Coder) { c.Fields(wire.List(&m.Admissions), wire.List(&m.Entries)) }
