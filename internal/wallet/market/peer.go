@@ -40,6 +40,7 @@ type Peer struct {
 type Lane struct {
 	Ledger, Destination string
 	Patience            int
+	Prompt              bool
 }
 
 // A room is a connector's latest word on how much it can pay out in a lane.

@@ -103,6 +103,9 @@ func (s *Sender) progressed(p *payment, from *market.Peer, m *protocol.Progress)
 		if m.Refusal == protocol.Withdrawn {
 			p.outcome = protocol.Withdrawn
 		}
+		if m.Refusal == protocol.NeedsApproval && p.terms.Prompt {
+			s.askApproval(p)
+		}
 		if p.stage == refunded {
 			s.reconsider(p)
 		}

@@ -36,6 +36,7 @@ type proposal struct {
 	tags     []uint64 // Of this round's questions.
 	open     int
 	failed   bool           // Somebody has refused in this round.
+	prompt   bool           // The next terms will be.
 	limited  bool           // Some connector had the money, but not for this payment.
 	crowded  bool           // Our ledger has refused a first hop as over its limits.
 	away     []*market.Peer // Connectors that refused for a passing reason.
@@ -53,13 +54,14 @@ type question struct {
 }
 
 func (p *payment) lane(ledger string) market.Lane {
-	return market.Lane{Ledger: ledger, Destination: p.Order.Receiver.Ledger, Patience: p.patience}
+	return market.Lane{Ledger: ledger, Destination: p.Order.Receiver.Ledger, Patience: p.patience, Prompt: p.prompt}
 }
 
 // begin starts an attempt.
 func (s *Sender) begin(p *payment) {
 	p.proposal = proposal{giveUp: s.now.Add(min(waitTime, p.Deadline.Sub(s.now)/2))}
 	p.patience = bits.Len64(uint64(max(p.Deadline.Sub(s.now), 0) / time.Second))
+	p.prompt = s.mayBePrompt(p)
 	p.Nonce = s.config.Key.Secret("nonce", &p.slot, &p.Order, &p.Deadline)
 	if connector := s.market.Peer(p.Failure.By); connector != nil {
 		p.setSuspect(connector) // It turned the last attempt away, so another is tried first.
@@ -75,15 +77,12 @@ func (s *Sender) propose(p *payment) {
 		if p.limited {
 			s.shares.spurned.add(s.now, p.Order.Sender)
 		}
-		s.hesitate(p, why)
+		if !s.awaitTurn(p, why) {
+			s.hesitate(p, why)
+		}
 		return
 	}
-	details := s.details(&p.note)
-	p.Grant = plan.Receiver.SigningGrant(p.Deadline)
-	terms := protocol.Terms{Mode: p.Mode, Deadline: p.Deadline, Receiver: p.Grant.Key.Value, Details: details.Digest()}
-	if plan.Charter != nil {
-		terms.Committee = plan.Charter.Committee.ID()
-	}
+	details, terms := s.draft(p, plan)
 	doubtful := s.doubtful(p, plan, &terms)
 	if len(doubtful) > 0 && s.needsCover(p, plan) {
 		s.release(p, nil)
@@ -93,7 +92,7 @@ func (s *Sender) propose(p *payment) {
 	s.release(p, doubtful)
 	p.plan, p.asked, p.Hops, p.failed = plan, doubtful, s.market.Hops(plan, p.limits(), p.Mode, p.Deadline), false
 	p.rounds++
-	p.invited = 0
+	p.invited, p.turn.granted = 0, nil
 	for _, e := range plan.Edges {
 		s.market.Show(e.Connector, terms.Committee, plan.Charter)
 	}
@@ -115,6 +114,17 @@ func (s *Sender) propose(p *payment) {
 	last := len(plan.Edges)
 	s.out.Send(plan.Receiver.Name, &protocol.Invite{Tag: s.ask(p, plan.Receiver, last), Terms: terms, Details: details, Expiry: p.Hops[last].Expiry})
 	s.after(answerTime+farthest, p)
+}
+
+// draft works out the details and terms of an attempt on a plan.
+func (s *Sender) draft(p *payment, plan *market.Plan) (protocol.Details, protocol.Terms) {
+	details := s.details(&p.note)
+	p.Grant = plan.Receiver.SigningGrant(p.Deadline)
+	terms := protocol.Terms{Mode: p.Mode, Deadline: p.Deadline, Receiver: p.Grant.Key.Value, Details: details.Digest(), Prompt: p.prompt}
+	if plan.Charter != nil {
+		terms.Committee = plan.Charter.Committee.ID()
+	}
+	return details, terms
 }
 
 // wary reports whether a payment asks every connector first, whatever they have said of their room.
@@ -141,6 +151,9 @@ func (s *Sender) choose(p *payment) (*market.Plan, failure) {
 	o := p.limits()
 	if p.Deadline <= s.now {
 		return nil, failure{Refusal: protocol.TooLittleTime}
+	}
+	if p.turn.granted != nil {
+		return p.turn.granted, failure{}
 	}
 	if p.limited && p.rounds >= fewRounds && s.shares.spurned.has(s.now, o.Sender) {
 		return nil, failure{protocol.OverLimit, p.Failure.By}
@@ -170,7 +183,10 @@ func (s *Sender) choose(p *payment) (*market.Plan, failure) {
 	if listed != nil && s.market.Stands(listed, p.Mode, promising) {
 		return s.runnable(p, s.market.Uncrowded(listed, o, p.Mode, p.Deadline, promising))
 	}
-	for _, usable := range []market.Filter{promising, reliable, possible} {
+	for i, usable := range []market.Filter{promising, reliable, possible} {
+		if i > 0 && p.besieged() {
+			break
+		}
 		if plan := s.market.Search(o, p.Mode, p.Deadline, usable); plan != nil && p.rounds < maxRounds {
 			return s.runnable(p, s.market.Uncrowded(plan, o, p.Mode, p.Deadline, usable))
 		}
@@ -257,9 +273,14 @@ func (s *Sender) answered(p *payment, q question, m *protocol.Answer) {
 	from := q.to
 	p.open--
 	m.Refusal = known(m.Refusal)
+	if p.stage == waiting {
+		s.turnCame(p, m)
+		return
+	}
 	isReceiver := q.hop == len(p.Hops)-1
 	if isReceiver {
 		p.invited = s.now
+		s.noteStanding(p, m)
 	} else {
 		s.timeAnswer(p, from)
 	}
@@ -289,8 +310,10 @@ func (s *Sender) answered(p *payment, q question, m *protocol.Answer) {
 		p.setSuspect(suspect)
 	default:
 		p.refused = append(p.refused, from)
+		p.noteFull(q.hop, m)
 	}
 	if p.open == 0 && p.failed {
+		s.becomePrompt(p)
 		s.propose(p)
 	} else if p.open == 0 {
 		s.prepare(p, p.terms)

@@ -39,6 +39,9 @@ type payment struct {
 	attempts, visits uint32
 	wake             protocol.Instant // When its timer fires. Zero if it has none.
 
+	turn          turn
+	needsApproval bool // Its receiver's wallet has declined a prompt attempt.
+
 	proposal
 	pursuit
 }

@@ -37,6 +37,8 @@ type Sender struct {
 	woken     flow.Queue[timer] // Those that have fallen due, by sender.
 	traces    node.Timers[*trace]
 
+	standing flow.Recent[protocol.Address, bool] // Receivers that lately accepted automatically.
+
 	sweeping
 	gate
 	shares shares
@@ -49,7 +51,8 @@ func New(c *config.Node, out *node.Outbox, home *customer.Home, ledgers *ledgerc
 		config: c, out: out, home: home, ledgers: ledgers, market: m, postbox: postbox,
 		payments: map[paymentKey]*payment{}, attempts: map[protocol.PaymentID]*payment{}, questions: map[uint64]question{},
 		covered: map[string]protocol.Amount{}, sweeping: sweeping{loose: map[paymentKey]uint64{}},
-		gate: gate{window: maxPayments}, shares: newShares(), counts: newCounts(),
+		standing: flow.Recent[protocol.Address, bool]{Size: maxStanding},
+		gate:     gate{window: maxPayments}, shares: newShares(), counts: newCounts(),
 	}
 }
 

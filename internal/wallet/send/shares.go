@@ -13,6 +13,8 @@ type shares struct {
 	bulk       flow.Room // Of those, each account's beyond its first fewPayments.
 	starting   flow.Room // Of those, the ones that the ledger has yet to save.
 	hesitating flow.Room
+	// Those that wait their turn at a connector, by whether they are prompt, which a griefer's cannot be.
+	waiting map[bool]*flow.Room
 	// Questions about hops, by ledger. Those for one that is down must not pile up without end.
 	probing map[string]*flow.Room
 
@@ -35,13 +37,16 @@ const (
 	// Those that hesitate all go at once when the way clears. Too many would block it
 	// again, and as many more would gather behind them, without end.
 	maxHesitating = 1024
-	maxProbing    = 8192 // For each ledger.
+	// Those that wait their turn are among the starting ones, and must leave room for new orders.
+	maxWaiting = maxStarting / 4
+	maxProbing = 8192 // For each ledger.
 )
 
 func newShares() shares {
 	return shares{
 		open: flow.Room{Size: maxPayments}, bulk: flow.Room{Size: maxBulk}, starting: flow.Room{Size: maxStarting},
 		hesitating: flow.Room{Size: maxHesitating},
+		waiting:    map[bool]*flow.Room{false: {Size: maxWaiting}, true: {Size: maxWaiting}},
 		probing:    map[string]*flow.Room{}, spurned: newMemory(), doubted: newMemory(),
 	}
 }

@@ -23,6 +23,7 @@ const (
 	funding                // The sender's balance, before a proposal.
 	proposing              // Answers to a proposal.
 	pausing                // The end of a passing obstacle.
+	waiting                // Its turn at a connector.
 	preparing              // Our ledger, to make the first escrow.
 	held                   // That escrow's settlement.
 	refunded               // Whether another attempt is safe and worthwhile.
@@ -31,12 +32,12 @@ const (
 )
 
 func (s stage) String() string {
-	return [...]string{"queued", "funding", "proposing", "pausing", "preparing", "held", "refunded", "closing", "ended"}[s]
+	return [...]string{"queued", "funding", "proposing", "pausing", "waiting", "preparing", "held", "refunded", "closing", "ended"}[s]
 }
 
 const (
 	// planning is every stage in which planning an attempt can leave a payment.
-	planning = 1<<funding | 1<<proposing | 1<<pausing | 1<<preparing | 1<<closing
+	planning = 1<<funding | 1<<proposing | 1<<pausing | 1<<waiting | 1<<preparing | 1<<closing
 	// filled is those that only the ledger's word leads to. That can come at any stage, about a slot filled before we started.
 	filled = 1<<held | 1<<refunded | 1<<ended
 )
@@ -48,6 +49,7 @@ var successors = [...]uint{
 	funding:   filled | planning,
 	proposing: filled | planning,
 	pausing:   filled | planning | 1<<queued,
+	waiting:   filled | planning,
 	preparing: filled | planning, // Once the ledger has refused the escrow.
 	held:      filled,
 	refunded:  filled | planning,
@@ -59,6 +61,9 @@ var successors = [...]uint{
 func (s *Sender) enter(p *payment, next stage) {
 	if successors[p.stage]>>next&1 == 0 {
 		panic(fmt.Sprintf("the payment in slot %+v goes from %v to %v", p.slot, p.stage, next))
+	}
+	if p.stage == waiting {
+		s.shares.waiting[p.prompt].Free(p.Order.Sender, 1)
 	}
 	p.stage, p.wake = next, 0
 	p.visits++
@@ -165,6 +170,8 @@ func (s *Sender) timedOut(p *payment) {
 	case pausing:
 		s.enter(p, queued)
 		s.admit(p)
+	case waiting:
+		s.propose(p)
 	case held:
 		s.investigate(p)
 	case refunded:

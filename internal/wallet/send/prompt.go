@@ -1,0 +1,39 @@
+package send
+
+import "example.com/relay/protocol"
+
+// A payment is prompt if its receiver accepts automatically. Connectors keep money for such payments,
+// since no customer can hold them up. We must not try it on a guess, or a griefer's orders would be prompt too.
+
+const maxStanding = 1 << 14
+
+// mayBePrompt reports whether the receiver's wallet has said that this account accepts automatically, or that all do.
+func (s *Sender) mayBePrompt(p *payment) bool {
+	wallet := s.market.WalletOf(p.Order.Receiver.Ledger)
+	all := wallet != nil && wallet.Listing() != nil && wallet.Listing().Standing
+	return !p.needsApproval && (all || s.standing.Get(p.Order.Receiver))
+}
+
+// noteStanding takes the answer to an invitation.
+func (s *Sender) noteStanding(p *payment, m *protocol.Answer) {
+	if m.Standing {
+		s.standing.Put(p.Order.Receiver, true)
+	} else {
+		s.standing.Delete(p.Order.Receiver)
+	}
+}
+
+// becomePrompt follows a round that failed. If the payment can now be prompt, connectors that were full for it may have room.
+func (s *Sender) becomePrompt(p *payment) {
+	if !p.prompt && s.mayBePrompt(p) {
+		p.prompt = true
+		p.forgetFull()
+	}
+}
+
+// askApproval takes the word of a receiver's wallet that it will not sign for a prompt attempt. That
+// is not its customer's decline, so another attempt may follow as it would a withdrawal.
+func (s *Sender) askApproval(p *payment) {
+	p.needsApproval, p.outcome = true, protocol.Withdrawn
+	s.standing.Delete(p.Order.Receiver)
+}
