@@ -152,7 +152,7 @@ func (w *world) offered(o *order, offer client.Payment) {
 	}
 	var id protocol.PaymentID
 	_ = id.UnmarshalText([]byte(offer.ID))
-	if o.action == workload.Never {
+	if o.action == workload.Never || o.action == workload.Unasked {
 		return
 	}
 	w.after(max(wait, 0), func() {

@@ -17,6 +17,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet"
 	"example.com/relay/lab/cheats"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
@@ -141,6 +142,8 @@ func declare(s *spec, l line) {
 		}
 	case "roomless": // Connectors do not tell their room, so every payment is proposed.
 		s.roomless = true
+	case "automatic": // Every account accepts automatically, until it chooses otherwise.
+		s.autoAccept = true
 	case "found-ahead":
 		s.foundAhead = true
 	case "ledger": // ID [replicas=3] [trust=(...)] [padding=0s]
@@ -160,6 +163,9 @@ func (s *story) step(l line) {
 	switch l.verb {
 	case "pay": // KEY [from=] [to=] [amount=100] [max=] [mode=atomic] [deadline=10s] [receiver=accept] [after=0s]
 		s.pay(l)
+	case "auto-accept": // account=ADDRESS [off]
+		address, _ := protocol.ParseAddress(l.text("account", ""))
+		s.walletFor(address.String()).call(func(_ *process, w *wallet.Wallet) { w.SetAutoAccept(address.Account, !l.has("off")) })
 	case "repeat": // KEY [amount=]
 		o := s.byKey[l.word(0)]
 		request := o.Order
