@@ -170,8 +170,9 @@ func (s *Sender) choose(p *payment) (*market.Plan, failure) {
 	} else if !receiver.Reachable() {
 		return nil, failure{protocol.Unavailable, receiver.Name}
 	}
-	possible := func(e *market.Edge, _ protocol.Amount) bool {
-		return e.Connector.Reachable() && !slices.Contains(p.refused, e.Connector) && !slices.Contains(p.away, e.Connector)
+	possible := func(e *market.Edge, out protocol.Amount) bool {
+		return e.Connector.Reachable() && !slices.Contains(p.refused, e.Connector) && !slices.Contains(p.away, e.Connector) &&
+			s.worthAsking(p, e, out)
 	}
 	reliable := func(e *market.Edge, out protocol.Amount) bool {
 		_, suspect := p.suspects[e.Connector]
@@ -183,10 +184,7 @@ func (s *Sender) choose(p *payment) (*market.Plan, failure) {
 	if listed != nil && s.market.Stands(listed, p.Mode, promising) {
 		return s.runnable(p, s.market.Uncrowded(listed, o, p.Mode, p.Deadline, promising))
 	}
-	for i, usable := range []market.Filter{promising, reliable, possible} {
-		if i > 0 && p.besieged() {
-			break
-		}
+	for _, usable := range []market.Filter{promising, reliable, possible} {
 		if plan := s.market.Search(o, p.Mode, p.Deadline, usable); plan != nil && p.rounds < maxRounds {
 			return s.runnable(p, s.market.Uncrowded(plan, o, p.Mode, p.Deadline, usable))
 		}

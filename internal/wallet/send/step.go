@@ -171,7 +171,7 @@ func (s *Sender) timedOut(p *payment) {
 		s.enter(p, queued)
 		s.admit(p)
 	case waiting:
-		s.propose(p)
+		s.turnDue(p)
 	case held:
 		s.investigate(p)
 	case refunded:

@@ -21,7 +21,8 @@ const (
 type turn struct {
 	full    []fullHop
 	waits   int
-	at      *market.Plan // That it is waiting for.
+	at      fullHop
+	until   protocol.Instant
 	granted *market.Plan // Whose connector has said yes, until it is proposed to the others.
 }
 
@@ -49,9 +50,14 @@ func (p *payment) wasFull(connector *market.Peer) bool {
 	return slices.ContainsFunc(p.turn.full, func(f fullHop) bool { return f.edge().Connector == connector })
 }
 
-// besieged reports whether a payment should stop asking connectors that are known to be full. Each of
-// a griefer's orders would otherwise cost the network dozens of proposals, from an account that is new each time.
-func (p *payment) besieged() bool { return p.rounds >= fewRounds && len(p.turn.full) >= fewRounds }
+// worthAsking reports whether a connector might have room. Once one has been full, we do not ask those that
+// we know to be far too full as well, or each of a griefer's orders would cost the network dozens of proposals.
+func (s *Sender) worthAsking(p *payment, e *market.Edge, out protocol.Amount) bool {
+	if len(p.turn.full) < fewRounds {
+		out /= 4 // What it has told us is rounded down, and may be less than this payment's parties can have.
+	}
+	return len(p.turn.full) == 0 || e.Connector.Promising(s.now, p.lane(e.Pair.To), out)
+}
 
 // awaitTurn has a payment that has run out of routes wait at a connector, if that may help and we can afford it.
 func (s *Sender) awaitTurn(p *payment, why failure) bool {
@@ -65,38 +71,57 @@ func (s *Sender) awaitTurn(p *payment, why failure) bool {
 	if !limit || len(places) == 0 || overloaded || p.turn.waits >= maxTurns {
 		return false
 	}
-	f := places[(int(p.slot.Key[0])+p.turn.waits)%len(places)] // So that waiters spread over the connectors.
-	latest := p.Deadline.Add(-minRetryTime - 2*f.plan.Delay.Total(market.HopByHop))
-	until := min(latest, s.now.Add(min(firstTurn<<min(p.turn.waits, 8), longestTurn)))
-	if until <= s.now {
+	t := &p.turn
+	t.at = places[(int(p.slot.Key[0])+t.waits)%len(places)] // So that waiters spread over the connectors.
+	latest := p.Deadline.Add(-minRetryTime - 2*t.at.plan.Delay.Total(market.HopByHop))
+	// If its last turn came early and another hop was full, it rests for half of what was left. Otherwise
+	// money that came free on one hop would pass from waiter to waiter as fast as they could be refused on the other.
+	rest := max(t.until.Sub(s.now), 0) / 2
+	if s.now.Add(rest) >= latest {
 		return false
 	}
+	t.until = min(latest, s.now.Add(rest+min(firstTurn<<min(t.waits, 8), longestTurn)))
+	t.waits++
+	p.forgetFull()
 
 	s.doubt(p)
 	s.enter(p, waiting)
 	s.shares.waiting[p.prompt].Take(p.Order.Sender, 1)
 	s.cover(p, 0)
 	s.park(p)
-	_, terms := s.draft(p, f.plan)
-	p.Hops = s.market.Hops(f.plan, p.limits(), p.Mode, p.Deadline)
-	connector := f.edge().Connector
-	tag := s.ask(p, connector, f.hop)
-	s.out.Send(connector.Name, &protocol.Propose{Tag: tag, Terms: terms, In: p.Hops[f.hop], Leg: s.leg(p, f.hop), Until: until})
-	s.after(until.Sub(s.now)+answerTime, p)
-	p.turn.at = f.plan
-	p.turn.waits++
-	p.forgetFull()
+	if rest > 0 {
+		s.after(rest, p)
+	} else {
+		s.joinQueue(p)
+	}
 	return true
+}
+
+func (s *Sender) joinQueue(p *payment) {
+	at, until := p.turn.at, p.turn.until
+	_, terms := s.draft(p, at.plan)
+	p.Hops = s.market.Hops(at.plan, p.limits(), p.Mode, p.Deadline)
+	connector := at.edge().Connector
+	s.out.Send(connector.Name, &protocol.Propose{Tag: s.ask(p, connector, at.hop), Terms: terms, In: p.Hops[at.hop], Leg: s.leg(p, at.hop), Until: until})
+	s.after(until.Sub(s.now)+answerTime, p)
+}
+
+// turnDue ends a payment's rest, or its wait for a connector that has not answered.
+func (s *Sender) turnDue(p *payment) {
+	if p.open == 0 && s.now < p.turn.until {
+		s.joinQueue(p)
+	} else {
+		s.propose(p)
+	}
 }
 
 // turnCame takes the answer that a payment was waiting for.
 func (s *Sender) turnCame(p *payment, m *protocol.Answer) {
-	switch {
-	case m.Refusal == protocol.OK:
-		p.turn.granted = p.turn.at
-	case m.Refusal == protocol.Busy:
-		// Its queue is full, so the payment is refused now and not at its deadline.
-		s.close(p, p.Failure)
+	switch m.Refusal {
+	case protocol.OK:
+		p.turn.granted = p.turn.at.plan
+	case protocol.Busy:
+		s.close(p, p.Failure) // Its queue is full, so the payment is refused now and not at its deadline.
 		return
 	}
 	s.propose(p)
