@@ -27,6 +27,7 @@ type gate struct {
 	through []*payment        // Those lately let in, in that order.
 	lines   map[string]*line  // By sender.
 	turns   flow.Queue[*line] // The lines that may have a payment to let in.
+	siege   siege
 
 	usual    time.Duration // A moving average of what distance and commits need.
 	adjusted protocol.Instant
@@ -65,8 +66,16 @@ const (
 )
 
 func (s *Sender) admit(p *payment) {
-	s.queue = append(s.queue, p)
+	suspect := s.siege.besieged(s.now, p.Order.Receiver.Ledger) && !s.mayBePrompt(p)
+	if suspect {
+		s.siege.queue = append(s.siege.queue, p)
+	} else {
+		s.queue = append(s.queue, p)
+	}
 	s.letIn()
+	if suspect && p.stage == queued {
+		s.askStanding(p)
+	}
 	if p.stage == queued && p.wake == 0 {
 		s.waitUntil(s.now.Add(min(waitTime, p.Deadline.Sub(s.now)/2)), p)
 	}
@@ -90,7 +99,7 @@ func (s *Sender) letIn() {
 	for p := s.next(); p != nil; p = s.next() {
 		s.step(p.ticket(), admitted{})
 	}
-	if len(s.queue)+s.turns.Len() > 0 {
+	if len(s.queue)+s.turns.Len()+len(s.siege.queue) > 0 {
 		s.out.WakeAt(s.adjusted.Add(adjustEvery))
 	}
 }
@@ -109,12 +118,25 @@ func (s *Sender) next() *payment {
 	for range s.parkOlder(stuck) {
 		s.learn(maxTransit) // Nothing has overtaken it, so everything is slow.
 	}
-	for len(s.queue) > 0 && s.queue[0].stage != queued {
-		s.queue[0], s.queue = nil, s.queue[1:]
+	if p := s.newest(&s.queue, int(s.window)); p != nil {
+		return p
 	}
-	for last := len(s.queue) - 1; last >= 0 && s.moving < int(s.window); last-- {
-		p := s.queue[last]
-		s.queue[last], s.queue = nil, s.queue[:last]
+	if p := s.nextInLine(); p != nil {
+		return p
+	}
+	return s.newest(&s.siege.queue, int(s.window)/2)
+}
+
+// newest moves the last payment of a queue that may move, if fewer than so many are moving.
+func (s *Sender) newest(queue *[]*payment, window int) *payment {
+	q := *queue
+	defer func() { *queue = q }()
+	for len(q) > 0 && q[0].stage != queued {
+		q[0], q = nil, q[1:]
+	}
+	for last := len(q) - 1; last >= 0 && s.moving < window; last-- {
+		p := q[last]
+		q[last], q = nil, q[:last]
 		if p.stage != queued {
 			continue
 		}
@@ -127,7 +149,7 @@ func (s *Sender) next() *payment {
 		s.waitUntil(s.now.Add(p.Deadline.Sub(s.now)/2), p)
 		s.review(l)
 	}
-	return s.nextInLine()
+	return nil
 }
 
 // nextInLine moves the oldest payment of the line whose turn it is.

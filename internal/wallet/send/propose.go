@@ -271,7 +271,11 @@ func (s *Sender) answered(p *payment, q question, m *protocol.Answer) {
 	from := q.to
 	p.open--
 	m.Refusal = known(m.Refusal)
-	if p.stage == waiting {
+	switch p.stage {
+	case queued:
+		s.standingHeard(p, m)
+		return
+	case waiting:
 		s.turnCame(p, m)
 		return
 	}

@@ -67,8 +67,12 @@ func (s *Sender) awaitTurn(p *payment, why failure) bool {
 		})
 	})
 	limit := why.Refusal == protocol.OverLimit || why.Refusal == protocol.NoLiquidity
-	overloaded := s.moving >= int(s.window) || !s.shares.waiting[p.prompt].Fits(p.Order.Sender, 1)
-	if !limit || len(places) == 0 || overloaded || p.turn.waits >= maxTurns {
+	if !limit || len(places) == 0 {
+		return false
+	}
+	s.siege.note(s.now, p.Order.Receiver.Ledger)
+	overloaded := s.moving >= int(s.window) || !p.prompt && len(s.siege.queue) > 0
+	if overloaded || !s.shares.waiting[p.prompt].Fits(p.Order.Sender, 1) || p.turn.waits >= maxTurns {
 		return false
 	}
 	t := &p.turn

@@ -1,0 +1,43 @@
+package send
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/protocol"
+)
+
+func TestAGriefersNewAccountsDoNotCrowdTheGate(t *testing.T) {
+	c := newCounter(t)
+	c.List("B/wallet")
+	c.window, c.moving, c.warm = 16, 8, clock.Add(time.Hour) // Overloaded, with half of the window free.
+	for range 4 * besiegers {
+		c.siege.note(c.now, "B")
+	}
+	pay := func(sender int, receiver string) *payment {
+		account := strconv.Itoa(sender)
+		if refusal := c.Pay(client.Order{Key: "k", Sender: "A:" + account, Receiver: receiver, Amount: 1, MaxCost: 10}, nil); refusal != nil {
+			t.Fatal(refusal)
+		}
+		return c.payments[paymentKey{account, protocol.KeyOf("k")}]
+	}
+	griefer, honest, elsewhere := pay(1, "B:1"), pay(2, "B:2"), pay(3, "A:0")
+	if griefer.stage != queued || honest.stage != queued || elsewhere.stage == queued {
+		t.Fatalf("the orders to the besieged ledger are %v and %v, and another is %v", griefer.stage, honest.stage, elsewhere.stage)
+	}
+	c.Round("")
+	for _, m := range sent[*protocol.Invite](c) {
+		if m.Details.Receiver.Ledger == "B" {
+			c.Round("B/wallet", &protocol.Answer{Tag: m.Tag, Standing: m.Details.Receiver.Account == "2"})
+		}
+	}
+	if griefer.stage != queued || honest.stage == queued || !honest.prompt {
+		t.Fatalf("only the second receiver accepts automatically, and the orders are %v and %v", griefer.stage, honest.stage)
+	}
+	c.window = 32
+	if c.Round(""); griefer.stage == queued {
+		t.Error("with room to spare, an order that may wait is still kept out")
+	}
+}
