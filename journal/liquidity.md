@@ -74,6 +74,8 @@ over 60% of what is free, and 2 µs a payment (`BenchmarkPayment`, on a busy mac
 
 ## The best attack that still works
 
+[Standing consent](standing-consent.md) has since ended this for receivers that accept automatically.
+
 `fresh`. Nothing tells a new account that will stall from one that will not, so on a besieged corridor newcomers lose what
 the griefer wins: 39% of honest payments there failed. Against four corridors it asked 3,400 times a second, locked 413
 payments a second with two new accounts each, and kept about $227,000 of its own locked ($734,000 with no defence, for 55%

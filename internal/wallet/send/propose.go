@@ -59,6 +59,7 @@ func (p *payment) lane(ledger string) market.Lane {
 
 // begin starts an attempt.
 func (s *Sender) begin(p *payment) {
+	s.hangUp(p)
 	p.proposal = proposal{giveUp: s.now.Add(min(waitTime, p.Deadline.Sub(s.now)/2))}
 	p.patience = bits.Len64(uint64(max(p.Deadline.Sub(s.now), 0) / time.Second))
 	p.prompt = s.mayBePrompt(p)
