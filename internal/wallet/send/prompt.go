@@ -1,17 +1,25 @@
 package send
 
-import "example.com/relay/protocol"
+import (
+	"time"
+
+	"example.com/relay/protocol"
+)
 
 // A payment is prompt if its receiver accepts automatically. Connectors keep money for such payments,
 // since no customer can hold them up. We must not try it on a guess, or a griefer's orders would be prompt too.
 
-const maxStanding = 1 << 14
+const (
+	maxStanding = 1 << 14
+	// A prompt attempt that is held to its deadline, for at least this long, has been stalled.
+	stallTime = 2 * time.Second
+)
 
 // mayBePrompt reports whether the receiver's wallet has said that this account accepts automatically, or that all do.
 func (s *Sender) mayBePrompt(p *payment) bool {
 	wallet := s.market.WalletOf(p.Order.Receiver.Ledger)
 	all := wallet != nil && wallet.Listing() != nil && wallet.Listing().Standing
-	return !p.needsApproval && (all || s.standing.Get(p.Order.Receiver))
+	return !p.needsApproval && (all || s.standing.Get(p.Order.Receiver)) && !s.shares.stalling.has(s.now, p.Order.Receiver.Ledger)
 }
 
 // noteStanding takes the answer to an invitation.
@@ -36,4 +44,13 @@ func (s *Sender) becomePrompt(p *payment) {
 func (s *Sender) askApproval(p *payment) {
 	p.needsApproval, p.outcome = true, protocol.Withdrawn
 	s.standing.Delete(p.Order.Receiver)
+}
+
+// checkPrompt follows a refund. We stop believing a wallet that has stalled a prompt attempt, or
+// a griefer's orders to it would keep our own places for prompt payments taken.
+func (s *Sender) checkPrompt(p *payment, e *protocol.Escrow) {
+	stalled := e.SettledAt >= p.Deadline && p.Deadline.Sub(e.PreparedAt) >= stallTime
+	if p.terms.Prompt && stalled && p.culprit == "" && p.outcome == protocol.OK {
+		s.shares.stalling.add(s.now, p.Order.Receiver.Ledger)
+	}
 }

@@ -24,6 +24,8 @@ type shares struct {
 	spurned memory
 	// doubted are the senders whose proposals lately came to nothing: see funds.go.
 	doubted memory
+	// stalling are the ledgers whose wallets have lately stalled a prompt payment.
+	stalling memory
 }
 
 const (
@@ -47,7 +49,7 @@ func newShares() shares {
 		open: flow.Room{Size: maxPayments}, bulk: flow.Room{Size: maxBulk}, starting: flow.Room{Size: maxStarting},
 		hesitating: flow.Room{Size: maxHesitating},
 		waiting:    map[bool]*flow.Room{false: {Size: maxWaiting}, true: {Size: maxWaiting}},
-		probing:    map[string]*flow.Room{}, spurned: newMemory(), doubted: newMemory(),
+		probing:    map[string]*flow.Room{}, spurned: newMemory(), doubted: newMemory(), stalling: newMemory(),
 	}
 }
 

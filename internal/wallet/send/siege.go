@@ -41,7 +41,7 @@ func (s *Sender) askStanding(p *payment) {
 
 func (s *Sender) standingHeard(p *payment, m *protocol.Answer) {
 	s.noteStanding(p, m)
-	if m.Standing {
+	if s.mayBePrompt(p) {
 		s.queue = append(s.queue, p)
 	}
 }

@@ -41,3 +41,22 @@ func TestAGriefersNewAccountsDoNotCrowdTheGate(t *testing.T) {
 		t.Error("with room to spare, an order that may wait is still kept out")
 	}
 }
+
+func TestAWalletThatStallsIsNotBelieved(t *testing.T) {
+	c := newCounter(t)
+	p := &payment{note: note{Order: order{Receiver: protocol.Address{Ledger: "B", Account: "1"}}, Deadline: clock}}
+	p.terms.Prompt = true
+	c.noteStanding(p, &protocol.Answer{Standing: true})
+	refund := func(held time.Duration) {
+		c.checkPrompt(p, &protocol.Escrow{PreparedAt: clock.Add(-held), SettledAt: clock})
+	}
+	if refund(stallTime / 2); !c.mayBePrompt(p) {
+		t.Fatal("a customer has framed a wallet, with a deadline that nobody could meet")
+	}
+	if refund(stallTime); c.mayBePrompt(p) {
+		t.Fatal("it stalled, and is still believed")
+	}
+	if c.At(time.Minute); !c.mayBePrompt(p) {
+		t.Fatal("it is never forgiven")
+	}
+}

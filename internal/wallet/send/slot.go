@@ -180,6 +180,7 @@ func (s *Sender) recorded(p *payment, e *protocol.Escrow, n *note) {
 		}
 	case protocol.Refunded:
 		s.enter(p, refunded)
+		s.checkPrompt(p, e)
 		s.loose[paymentKey{e.Payer, e.Key}] = e.Cursor
 		s.reconsider(p)
 	default:
