@@ -1,0 +1,1 @@
+# Standing consent, and waiting one's turn
