@@ -67,7 +67,7 @@ So any one of the three stops this attack by itself. We had expected that taking
 
 ## What remains
 
-- A connector or a wallet that starts, or loses its leader, takes no new payments until its stream has caught up, and parked dust lengthens that by some seconds. Its claims do not wait.
+- A connector or a wallet that starts, or loses its leader, takes no new payments until its stream has caught up, and parked dust lengthens that by some seconds. Its claims do not wait. [That was mended later.](reserved-claims.md#two-smaller-gaps)
 - Every slot is kept for good, and a payment of one cent to oneself is as free as a void. A limit on the rate that spared a busy wallet would still let a member fill
   a disk in days. That needs a horizon after which slots are forgotten.
 
