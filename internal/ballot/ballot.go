@@ -38,6 +38,17 @@ func (b *Ballot) check(key protocol.PublicKey) protocol.Check {
 	return protocol.Check{Key: key, Hash: seal.Statement(b.tree.Root()), Signature: b.votes.Signature}
 }
 
+// Roots are those that it is for: none if it is nil, or has been found to be forged.
+func (b *Ballot) Roots() []protocol.Hash {
+	if b == nil || b.forged {
+		return nil
+	}
+	return b.votes.Roots
+}
+
+// Backs reports whether one of its Roots is that.
+func (b *Ballot) Backs(root protocol.Hash) bool { return slices.Contains(b.Roots(), root) }
+
 // agrees reports whether two ballots can be in one seal. Votes of different epochs, or heights, never add up.
 func (b *Ballot) agrees(other *Ballot) bool {
 	return b.votes.Fast == other.votes.Fast && b.votes.Epoch == other.votes.Epoch && b.votes.Height == other.votes.Height
@@ -70,7 +81,7 @@ func Seal(c *protocol.Committee, root protocol.Hash, ballots []*Ballot, verified
 func choose(c *protocol.Committee, root protocol.Hash, ballots []*Ballot) []*Ballot {
 	var buffer [protocol.MaxNotaries]*Ballot
 	rest := slices.DeleteFunc(append(buffer[:0], ballots...), func(b *Ballot) bool {
-		return b == nil || b.forged || !slices.Contains(b.votes.Roots, root)
+		return !b.Backs(root)
 	})
 	for len(rest) >= c.Quorum() {
 		first, alike := rest[0], 0

@@ -13,6 +13,8 @@ const (
 	memory = 16
 	// absence is how many votes missed in a row need no second witness.
 	absence = 3
+	// The rate must stay high for longer than a hiccup.
+	hiccup = time.Second
 	// Wallets stop using a notary that is listed, and it then has no way to clear itself. Each time that
 	// the listing ends they lose a second's payments finding out, so it must last well over a hundred.
 	listedTime = 5 * time.Minute
@@ -23,6 +25,8 @@ type Attendance struct {
 	rate    int // In a thousand.
 	inARow  int
 	witness protocol.PublicKey // The receiver of the last batch that it missed.
+	since   protocol.Instant   // When the rate became high.
+	told    bool               // Changed last found it listed.
 	listed  int
 	until   protocol.Instant
 }
@@ -33,12 +37,22 @@ func (a *Attendance) Voted() { a.rate, a.inARow = a.rate*(memory-1)/memory, 0 }
 // Missed notes a vote that did not come for a receiver's batch. That receiver may have kept
 // the batch from the notary, so its word alone counts only if nobody's speaks for the notary.
 func (a *Attendance) Missed(now protocol.Instant, receiver protocol.PublicKey) {
+	if a.rate < OftenMissing {
+		a.since = now
+	}
 	a.rate += (1000 - a.rate) / memory
 	a.inARow++
-	if a.rate >= OftenMissing && (receiver != a.witness || a.inARow >= absence) {
+	if now.Sub(a.since) >= hiccup && (receiver != a.witness || a.inARow >= absence) {
 		a.listed, a.until = a.rate, now.Add(listedTime)
 	}
 	a.witness = receiver
+}
+
+// Changed reports whether the notary has become listed since the last call, or has ceased to be.
+func (a *Attendance) Changed(now protocol.Instant) bool {
+	was := a.told
+	a.told = a.Missing(now) > 0
+	return a.told != was
 }
 
 // Missing is the rate to list, which is zero unless it has lately been high.

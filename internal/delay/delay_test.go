@@ -103,18 +103,20 @@ func TestAnEchoCannotBeAnsweredEarly(t *testing.T) {
 }
 
 func TestANotaryIsListedForTheVotesThatItOftenMisses(t *testing.T) {
-	const now = protocol.Instant(1e15)
 	for name, c := range map[string]struct {
 		every, receivers int
+		gap              time.Duration
 		listed           bool
 	}{
-		"always, on a lone corridor": {1, 1, true},
-		"one vote in five":           {5, 2, true},
-		"one vote in a hundred":      {100, 2, false},
-		"one receiver's batches":     {2, 1, false},
+		"always, on a lone corridor": {1, 1, 10 * ms, true},
+		"one vote in five":           {5, 2, 10 * ms, true},
+		"one vote in a hundred":      {100, 2, 10 * ms, false},
+		"one receiver's batches":     {2, 1, 10 * ms, false},
+		"all, for half a second":     {1, 2, ms / 2, false},
 	} {
-		var a Attendance
+		a, now := Attendance{}, protocol.Instant(1e15)
 		for i := range 1000 {
+			now = now.Add(c.gap)
 			if i%c.every == 0 {
 				a.Missed(now, protocol.PublicKey{byte(i / c.every % c.receivers)})
 			} else {

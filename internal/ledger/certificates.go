@@ -202,18 +202,17 @@ func (v *certificates) under(committee protocol.CommitteeID) *questions {
 	return nil
 }
 
-// changed takes note of a change to an escrow.
-func (v *certificates) changed(e *protocol.Escrow) {
+// changed takes note of a change to an escrow. If that has settled, it may return who voted.
+func (v *certificates) changed(e *protocol.Escrow) *verdicts.Roll {
 	if qs := v.under(e.Terms.Committee); qs != nil && e.State != protocol.Prepared {
 		qs.answered(v.asked, e.ID)
 	}
 	if e.Terms.Mode != protocol.Atomic {
-		return
+		return nil
 	}
 	id := e.Terms.ID()
 	if e.State != protocol.Prepared {
-		v.tally.Settled(id)
-		return
+		return v.tally.Settled(id)
 	}
 	if v.strays.Get(id) {
 		v.missed = append(v.missed, id)
@@ -221,6 +220,7 @@ func (v *certificates) changed(e *protocol.Escrow) {
 	if len(e.Route.Letters) == 1 {
 		v.arrivals++
 	}
+	return nil
 }
 
 func (l *leader) askOverdue(now protocol.Instant) {

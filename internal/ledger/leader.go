@@ -75,6 +75,7 @@ func newLeader(r *Replica) *leader {
 	r.book.OnChange, r.book.OnCharter = l.publish, l.adopted
 	l.startVerdicts()
 	l.lister = lister{key: r.key, out: &r.out, meter: delay.NewMeter(protocol.Digest("ledger echoes", &r.seed, &l.term), &r.out), issued: r.clock}
+	l.lister.attendance = map[string]*delay.Attendance{}
 	return l
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/delay"
+	"example.com/relay/internal/ledger/verdicts"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )
@@ -14,12 +15,15 @@ const (
 	commitSample = 250 * time.Millisecond
 	// A ledger that wallets avoid for its slowness has no commits to time, and would never clear itself.
 	commitMemory = 5 * time.Minute
+	// A vote may be late by a sync and a round or two, and by many more rounds on a machine that is short of CPU.
+	voteSlack      = 150 * time.Millisecond
+	slackPerStrain = 100
 	// Every wallet checks each listing, so changes wait for each other this long.
 	listingGap = 500 * time.Millisecond
 )
 
-// A lister publishes the delays that a leader waits for: its commits, and its round trips to
-// notaries and account holders. Wallets choose routes by them. The ledger's own wallet passes them on.
+// A lister publishes the delays that a leader waits for: its commits, its round trips to
+// notaries and account holders, and missing votes. Wallets choose routes by them. The ledger's own wallet passes them on.
 type lister struct {
 	key   protocol.PrivateKey
 	out   *node.Outbox
@@ -28,6 +32,8 @@ type lister struct {
 	commit   delay.Least
 	quickest time.Duration    // Of the commits since the last sample. Zero if there were none.
 	sampled  protocol.Instant // When that was.
+
+	attendance map[string]*delay.Attendance // By notary.
 
 	reader string // The wallet, while it watches.
 	stale  bool
@@ -66,6 +72,39 @@ func (l *lister) committed(now protocol.Instant, took time.Duration) {
 	}
 }
 
+// voted takes note of who voted for a receiver's batch. No vote can be further behind the others
+// by distance than our round trip to its notary, so one that is much later counts as missing.
+func (l *lister) voted(now protocol.Instant, directory *config.Directory, roll *verdicts.Roll, receiver protocol.PublicKey, strain node.Strain) {
+	for i, late := range roll.Late {
+		identity := roll.Committee.Members[i].Identity
+		notary := directory.Identified(identity)
+		if notary == nil {
+			continue
+		}
+		a := l.attendance[notary.Name]
+		if a == nil {
+			a = new(delay.Attendance)
+			l.attendance[notary.Name] = a
+		}
+		if roundTrip, _ := l.meter.RoundTrip(notary.Name); late > roundTrip+voteSlack+slackPerStrain*time.Duration(strain) {
+			a.Missed(now, receiver)
+		} else {
+			a.Voted()
+		}
+	}
+}
+
+// delays are the meter's, and the missing votes.
+func (l *lister) delays(now protocol.Instant) []protocol.Delay {
+	delays := l.meter.Delays()
+	for i, d := range delays {
+		if a := l.attendance[d.Peer]; a != nil {
+			delays[i].Missing = a.Missing(now)
+		}
+	}
+	return delays
+}
+
 // ready needs no timer, since a leader has a round at every tick.
 func (l *lister) ready(now protocol.Instant) {
 	l.meter.Ready(now)
@@ -73,11 +112,14 @@ func (l *lister) ready(now protocol.Instant) {
 		l.commit, l.stale = delay.Least{}, true
 	}
 	l.stale = l.meter.Changed() || l.stale
+	for _, a := range l.attendance {
+		l.stale = a.Changed(now) || l.stale
+	}
 	if !l.stale || l.reader == "" || now.Sub(l.issued).Abs() < listingGap {
 		return
 	}
 	l.stale, l.issued = false, now
-	listing := &protocol.Listing{Issued: now, Delays: l.meter.Delays()}
+	listing := &protocol.Listing{Issued: now, Delays: l.delays(now)}
 	listing.Commit, _ = l.commit.Value()
 	listing.Signature = l.key.Sign(listing.Statement())
 	l.out.SendLazily(l.reader, listing)

@@ -5,6 +5,7 @@
 package verdicts
 
 import (
+	"cmp"
 	"math/bits"
 	"time"
 
@@ -28,7 +29,8 @@ type Tally struct {
 	verified *protocol.Verified
 
 	payments map[protocol.PaymentID]*payment
-	touched  []*payment // Since the last Ready.
+	touched  []*payment     // Since the last Ready.
+	rolled   *ballot.Ballot // The first of the last roll.
 	timers   node.Timers[*payment]
 	timeout  flow.Timeout
 }
@@ -41,6 +43,8 @@ type payment struct {
 	began     protocol.Instant
 	ballots   []*ballot.Ballot // The latest from each member.
 	leaves    []offer          // One from each member at most.
+	fast      []fastVote       // By member.
+	root      protocol.Hash    // Of the first leaf that came.
 	voters    uint64           // The set of members that have sent a ballot.
 	unasked   uint64           // Those that have since the committee was last asked.
 	touched   bool
@@ -93,6 +97,9 @@ func (t *Tally) Votes(now protocol.Instant, from Voter, m *protocol.Votes) {
 	for _, id := range m.Payments {
 		if p := t.touch(now, id, m.Committee, from.Committee); p != nil {
 			p.ballots[from.Place] = b
+			if m.Fast && p.fast[from.Place].ballot == nil {
+				p.fast[from.Place] = fastVote{b, now}
+			}
 			p.voters |= 1 << from.Place
 			p.unasked |= 1 << from.Place
 		}
@@ -104,6 +111,7 @@ func (t *Tally) Leaves(now protocol.Instant, from Voter, m *protocol.Leaves) {
 	for _, leaf := range m.Leaves {
 		if p := t.touch(now, leaf.Payment, m.Committee, from.Committee); p != nil {
 			p.drop(from.Place)
+			p.root = cmp.Or(p.root, m.Root)
 			p.leaves = append(p.leaves, offer{leaf, m.Root, from.Place})
 		}
 	}
@@ -125,7 +133,7 @@ func (t *Tally) touch(now protocol.Instant, id protocol.PaymentID, under protoco
 	}
 	p := t.payments[id]
 	if p == nil {
-		p = &payment{id: id, committee: c, under: under, began: now, ballots: make([]*ballot.Ballot, len(c.Members))}
+		p = &payment{id: id, committee: c, under: under, began: now, ballots: make([]*ballot.Ballot, len(c.Members)), fast: make([]fastVote, len(c.Members))}
 		t.payments[id] = p
 		t.timers.Add(now.Add(t.timeout.Value()), p)
 	}
@@ -135,12 +143,19 @@ func (t *Tally) touch(now protocol.Instant, id protocol.PaymentID, under protoco
 	return p
 }
 
-// Settled forgets a payment.
-func (t *Tally) Settled(id protocol.PaymentID) {
-	if p := t.payments[id]; p != nil {
-		delete(t.payments, id)
-		p.ballots, p.leaves = nil, nil // Its timer outlasts it.
+// Settled forgets a payment, and returns who voted for its batch, if that is news.
+func (t *Tally) Settled(id protocol.PaymentID) *Roll {
+	p := t.payments[id]
+	if p == nil {
+		return nil
 	}
+	defer t.forget(p)
+	return t.roll(p)
+}
+
+func (t *Tally) forget(p *payment) {
+	delete(t.payments, p.id)
+	p.ballots, p.leaves, p.fast = nil, nil, nil // Its timer outlasts it.
 }
 
 // Ready makes the certificates that it can, and finds the payments that have waited too long for theirs.
@@ -161,7 +176,7 @@ func (t *Tally) Ready(now protocol.Instant) (news News) {
 			p.unasked, news.Overdue = 0, append(news.Overdue, p.id)
 		}
 		if now.Sub(p.began) >= life {
-			t.Settled(p.id)
+			t.forget(p)
 		} else {
 			t.timers.Add(now.Add(t.timeout.Value()), p)
 		}

@@ -18,7 +18,7 @@ const (
 	throughLog = 300 * time.Millisecond
 	logTrips   = 2
 
-	// A better committee is founded once it would have saved our payments minSaving within demandTime.
+	// A better committee is founded once it would have saved our payments minSaving within demandTime, or would be whole.
 	// The wait lets a member come back from a restart, and our figures settle.
 	minSaving  = 2 * time.Second
 	demandWait = time.Second
@@ -115,9 +115,9 @@ func (m *Market) Chosen(p *Plan) {
 	if p.Charter == nil || p.Delay.Settled < worthwhile {
 		return
 	}
-	unsound, seats := m.unsound(p), seatsForSpeed
+	unsound, seats, enough := m.unsound(p), seatsForSpeed, minSaving
 	if p.Club.Notaries&unsound != 0 {
-		seats = seatsForRepair
+		seats, enough = seatsForRepair, 0
 	}
 	_, willing := m.notariesUp()
 	members := p.nearest(p.trusted.Notaries & willing &^ unsound &^ m.seatedOn(seats))
@@ -131,7 +131,7 @@ func (m *Market) Chosen(p *Plan) {
 	}
 	d.saved += p.Delay.Settled - best
 	m.demands.Put(members, d)
-	if d.saved >= minSaving && m.now.Sub(d.since) >= demandWait {
+	if d.saved >= enough && m.now.Sub(d.since) >= demandWait {
 		m.Found(route.Club{Notaries: members, F: p.trusted.F})
 	}
 }

@@ -1,0 +1,80 @@
+package verdicts
+
+import (
+	"slices"
+	"time"
+
+	"example.com/relay/internal/ballot"
+	"example.com/relay/protocol"
+)
+
+// A fastVote is a member's first for a payment.
+type fastVote struct {
+	ballot *ballot.Ballot
+	came   protocol.Instant
+}
+
+// Absent is the lateness of a vote that never came, or could not be used.
+const Absent = time.Hour
+
+// A Roll is how a committee's members voted for a batch that most of them wanted on the fast path.
+type Roll struct {
+	Committee *protocol.Committee
+	Late      []time.Duration // For each member, how long after a quorum's votes its own came.
+}
+
+// roll returns nil unless a quorum voted, or if the last roll was of the same votes.
+func (t *Tally) roll(p *payment) *Roll {
+	// A liar may name the payment and vote for something else, so a vote counts only for a root that a quorum has.
+	root, ok := commonRoot(p)
+	if !ok {
+		return nil
+	}
+	counts := func(v fastVote) bool { return v.ballot.Backs(root) }
+	var came []protocol.Instant
+	var first *ballot.Ballot
+	for _, v := range p.fast {
+		if counts(v) {
+			came = append(came, v.came)
+			if first == nil {
+				first = v.ballot
+			}
+		}
+	}
+	if first == t.rolled {
+		return nil
+	}
+	t.rolled = first
+	slices.Sort(came)
+	r := &Roll{p.committee, make([]time.Duration, len(p.fast))}
+	for i, v := range p.fast {
+		r.Late[i] = Absent
+		if counts(v) {
+			r.Late[i] = v.came.Sub(came[p.committee.Quorum()-1])
+		}
+	}
+	return r
+}
+
+// commonRoot finds a root that a quorum's fast votes are for. The carrier's leaves say which is the payment's. If
+// there were none, any will do: honest members vote for the payment's whenever they name it.
+func commonRoot(p *payment) (protocol.Hash, bool) {
+	common := func(root protocol.Hash) bool {
+		backers := 0
+		for _, v := range p.fast {
+			if v.ballot.Backs(root) {
+				backers++
+			}
+		}
+		return backers >= p.committee.Quorum()
+	}
+	if common(p.root) {
+		return p.root, true
+	}
+	for _, v := range p.fast {
+		if i := slices.IndexFunc(v.ballot.Roots(), common); i >= 0 {
+			return v.ballot.Roots()[i], true
+		}
+	}
+	return protocol.Hash{}, false
+}
