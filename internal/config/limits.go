@@ -21,7 +21,7 @@ type Limits struct {
 
 // OrDefaults fills in what was left out.
 func (l Limits) OrDefaults() Limits {
-	l.Brief.Duration = cmp.Or(l.Brief.Duration, 20*time.Second)
+	l.Brief.Duration = cmp.Or(l.Brief.Duration, DefaultBrief)
 	l.Prompt.Duration = cmp.Or(l.Prompt.Duration, 2*time.Second)
 	l.Suspect, l.Heavy = cmp.Or(l.Suspect, 10), cmp.Or(l.Heavy, 35)
 	l.Newcomer, l.Known = cmp.Or(l.Newcomer, 60), cmp.Or(l.Known, 300)
@@ -36,3 +36,6 @@ func (l Limits) Check() error {
 	}
 	return nil
 }
+
+// DefaultBrief is Limits.Brief, unless that is set.
+const DefaultBrief = 20 * time.Second

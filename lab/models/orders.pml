@@ -24,8 +24,9 @@ bool locked; /* Somebody's money was locked for this order. */
 #define REFUSED 3
 byte answer;
 
-/* The wallet. Its memory is complete for a key that is recent, and later than its own start. */
-bool recent = true, restarted, sentLocks, knows;
+/* The wallet. It can tell from the order's time whether it has restarted since the order could first be locked. */
+bool restarted, sentLocks, closing;
+bool vacant; /* It has read that the key has no attempt. */
 bool voidRefused, voidRefunded; /* The voids of attempt 0 that are in flight. */
 
 #ifdef UNTIMED
@@ -63,14 +64,17 @@ bool voidRefused, voidRefunded; /* The voids of attempt 0 that are in flight. */
 #else
 #define SETTLED(n) (slot[n] > PREPARED)
 #endif
-#if defined(LOCK_FOR_OLD_KEYS)
-#define AT_ONCE (!knows && !restarted)
-#elif defined(LOCK_AFTER_RESTART)
-#define AT_ONCE (!knows && recent)
+#ifdef LOCK_FOR_OLD_KEYS
+#define VACANT true
+#else
+#define VACANT (!slot[0] && !LATER(0) && !TOO_OLD)
+#endif
+#if defined(LOCK_AFTER_RESTART)
+#define AT_ONCE (!closing)
 #elif defined(UNTIMED)
 #define AT_ONCE false
 #else
-#define AT_ONCE (!knows && recent && !restarted)
+#define AT_ONCE (!closing && !restarted)
 #endif
 #ifdef REFUSE_AFTER_RESTART
 #define MAY_REFUSE (!sentLocks)
@@ -105,13 +109,13 @@ end:
 active proctype wallet() {
 end:
 	do
-	:: d_step { AT_ONCE -> knows = true; sentLocks = true; locked = true }
-	:: d_step { MAY_REFUSE && !voidRefused -> knows = true; voidRefused = true }
-	:: d_step { !voidRefunded -> knows = true; voidRefunded = true }
-	:: d_step { recent -> recent = false }
-	:: d_step { !recent && filled && knows -> knows = false; sentLocks = false }
-	:: d_step { restarted = true; knows = false; sentLocks = false }
-	:: d_step { !recent && !old -> old = true }
+	:: d_step { AT_ONCE && VACANT -> vacant = true }
+	:: d_step { vacant -> sentLocks = true; locked = true }
+	:: d_step { MAY_REFUSE && !voidRefused -> closing = true; vacant = false; voidRefused = true }
+	:: d_step { !voidRefunded -> closing = true; vacant = false; voidRefunded = true }
+	:: d_step { filled -> closing = false; vacant = false; sentLocks = false }
+	:: d_step { restarted = true; closing = false; vacant = false; sentLocks = false }
+	:: d_step { !old -> old = true }
 	:: assert(answer != REFUSED || !locked)
 	od
 }

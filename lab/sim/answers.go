@@ -25,8 +25,10 @@ func (a *audit) told(o *order, answer client.Payment) {
 	case states[protocol.Executed] > 0:
 		truth = client.Paid
 	case states[protocol.Prepared] > 0 || states[protocol.Voided] == 0:
-	case states[protocol.Refunded] > 0:
+	case states[protocol.Refunded] > 0, o.locks:
 		truth = client.Refunded
+	case answer.State == client.Refunded && a.walletFor(o.Sender).lives > 1 && o.Mode != client.Universal:
+		truth = client.Refunded // It cannot know that it sent no Lock before it crashed.
 	default:
 		truth = client.Refused
 	}

@@ -103,6 +103,8 @@ func (a *audit) overhear(from *machine, message wire.Value) {
 	switch m := message.(type) {
 	case *replication.Snapshot:
 		a.counts["parts of ledger snapshots"]++
+	case *protocol.Lock:
+		a.lockSent(m)
 	case *protocol.Leading:
 		from.term = max(from.term, m.Term)
 	case *protocol.Changes:

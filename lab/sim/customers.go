@@ -22,6 +22,7 @@ type order struct {
 	dust   bool          // It is part of a flood, and may be turned away.
 
 	asked   []client.Order
+	locks   bool            // A connector has been sent a Lock for it.
 	slots   []*entry        // The sender's, as its ledger has shown them.
 	answer  *client.Payment // The latest, and once final the only one.
 	refusal *client.Error   // Of the latest request, if the wallet did not take it.

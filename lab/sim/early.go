@@ -88,3 +88,14 @@ func (a *audit) checkPaidOnce(e *entry) {
 		a.breach("a connector pays only when paid", "%s paid twice for %s", e.Payer, describe(&e.in.Escrow))
 	}
 }
+
+// lockSent notes a Lock as it leaves a wallet.
+func (a *audit) lockSent(m *protocol.Lock) {
+	f := a.facts(m.Terms.ID())
+	a.orderOf(f, m.Terms.Deadline).locks = true
+	if slices.ContainsFunc(f.hops, func(e *entry) bool { return e.payer == nil }) {
+		a.counts["Locks after the sender's hop"]++
+	} else {
+		a.counts["Locks at once"]++
+	}
+}

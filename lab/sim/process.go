@@ -27,6 +27,7 @@ type machine struct {
 	slowCommit time.Duration // Added to a follower's acknowledgements.
 	cheats     []cheats.How  // What it chooses from just now.
 
+	lives     int    // How often it has started.
 	lostDisks int    // Those that a replica has yet to make good.
 	term      uint64 // The last in which it said that it leads.
 }
@@ -85,6 +86,7 @@ func (m *machine) start() {
 	m.say("%s starts", m.Name)
 	p := &process{machine: m, peers: map[string]*peer{}, close: func() {}}
 	m.process, m.paused = p, false
+	m.lives++
 	if err := p.boot(); err != nil {
 		m.breach("a node starts", "%s: %v", m.Name, err)
 	}

@@ -162,6 +162,9 @@ func (p *plot) drawOrders() {
 		if p.weather == rough {
 			left += 4 * p.commit
 		}
+		if at := w.now.Add(start).Time().UnixMilli(); w.oneIn(2) {
+			key = fmt.Sprintf("%08x-%04x-7000-8000-%012x", at>>16, at&0xffff, i) // A UUIDv7.
+		}
 		o := &order{
 			Order: client.Order{
 				Key: key, Memo: key, Sender: address(from), Receiver: address(to), Amount: 100 + w.rand.Int64N(900),

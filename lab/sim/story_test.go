@@ -217,6 +217,11 @@ func (s *story) step(l line) {
 			all = append(all, fmt.Sprint("a committee of ", log.members))
 		}
 		s.heard = append(s.heard, slices.Sorted(slices.Values(all))...)
+	case "locks": // Tells how many have left since it last did.
+		for _, when := range []string{"Locks at once", "Locks after the sender's hop"} {
+			s.heard = append(s.heard, fmt.Sprint(when, ": ", s.counts[when]))
+			delete(s.counts, when)
+		}
 	case "either-way": // NODE REFUSAL. Whether it has said this in the present block is a race that the story does not settle.
 		s.heard = slices.DeleteFunc(s.heard, func(text string) bool { return text == l.word(0)+" refuses: "+l.word(1) })
 	case "beyond-bounds": // From here on, a reported loss is no breach.

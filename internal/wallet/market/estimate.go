@@ -16,8 +16,8 @@ const (
 	AtOnce                     // Every hop at once.
 )
 
-// worthwhile is the least saving that pays for consents, or for another committee. So a network in one machine room has neither.
-const worthwhile = 20 * time.Millisecond
+// Worthwhile is the least saving that pays for consents, or for another committee. So a network in one machine room has neither.
+const Worthwhile = 20 * time.Millisecond
 
 // A Delay is how long a plan should take from its first command, by distance and commits alone.
 type Delay struct {
@@ -32,7 +32,7 @@ func (d *Delay) Total(how Locking) time.Duration { return d.Locked[how] + d.Sett
 
 // Quickest returns the way to lock, of those up to the one allowed.
 func (d *Delay) Quickest(allowed Locking) Locking {
-	if d.Locked[allowed]+worthwhile > d.Locked[HopByHop] {
+	if d.Locked[allowed]+Worthwhile > d.Locked[HopByHop] {
 		return HopByHop
 	}
 	return allowed
@@ -49,7 +49,7 @@ func (m *Market) estimate(p *Plan, mode protocol.Mode) {
 	d.Locked = [...]time.Duration{locked, locked, locked}
 	if mode == protocol.Universal {
 		d.Receipt, d.Settled = locked, locked // The claims come back the way that the escrows went.
-	} else if locked >= worthwhile {
+	} else if locked >= Worthwhile {
 		d.Locked[SenderFirst], d.Locked[AtOnce] = m.inParallel(p, 1, d.Escrow[0]+home.toWallet), m.inParallel(p, 0, 0)
 	}
 }
@@ -83,4 +83,11 @@ func (p *Plan) vote(notary int) (d time.Duration) {
 // score is what a plan is worth to the sender: its cost, and the price that its urgency puts on the wait.
 func (p *Plan) score(urgency int) float64 {
 	return route.Score(p.Cost(), p.Delay.Total(p.Delay.Quickest(AtOnce))+p.charge, urgency)
+}
+
+// Beats reports whether a plan is worth more to an order's sender than another that would start later.
+func (p *Plan) Beats(other *Plan, later time.Duration, o *Order) bool {
+	delayed := *other
+	delayed.charge += later
+	return p.score(o.Urgency) < delayed.score(o.Urgency)
 }

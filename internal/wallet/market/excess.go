@@ -79,11 +79,11 @@ func (m *Market) Timed(p *Plan, how Locking, sender string, took time.Duration) 
 func (m *Market) judge(who party, r *timing) {
 	slices.Sort(r.excesses)
 	excess, was := r.excesses[len(r.excesses)/4], r.charge
-	if excess >= worthwhile {
+	if excess >= Worthwhile {
 		excess -= m.timings.usualWithout(who)
 	}
 	*r = timing{since: m.now, excesses: r.excesses[:0]}
-	if excess >= worthwhile {
+	if excess >= Worthwhile {
 		share := float64(crc32.ChecksumIEEE([]byte(who.connector+who.ledger+m.now.Time().String()))) / (1 << 32)
 		r.charge, r.until = 2*plausible(excess), m.now.Add(chargeTime+time.Duration(share*float64(chargeTime)))
 	}

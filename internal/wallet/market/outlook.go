@@ -13,6 +13,7 @@ type outlook struct {
 	accounts map[string]*account // A connector's, by ledger, as it has told us on this link.
 	doubted  protocol.Instant    // Until then we ask it first.
 	lateNos  int                 // In a row, each soon after we had stopped asking.
+	withheld penalty             // It is not asked to lock early.
 }
 
 // An account is one from which a connector pays out.
@@ -90,3 +91,9 @@ func (o *outlook) DoubtAfterLateNo(now protocol.Instant) {
 	o.doubted = now.Add(min(doubtTime<<o.lateNos, maxPenalty))
 	o.lateNos = min(o.lateNos+1, 10)
 }
+
+// Consents reports whether a connector may be asked to lock early, which makes the payment wait for its consent.
+func (o *outlook) Consents(now protocol.Instant) bool { return now >= o.withheld.until }
+
+// MayHaveWithheld notes that a payment which needed the connector's consent was never offered.
+func (o *outlook) MayHaveWithheld(now protocol.Instant) { o.withheld.strike(now) }

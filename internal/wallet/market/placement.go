@@ -103,7 +103,7 @@ func (p *Plan) nearest(among uint64) (members uint64) {
 	}
 	slices.Sort(votes)
 	for i := range each(among) {
-		if p.vote(i) <= votes[n-1]+worthwhile/2 && bits.OnesCount64(members) < n {
+		if p.vote(i) <= votes[n-1]+Worthwhile/2 && bits.OnesCount64(members) < n {
 			members |= 1 << i
 		}
 	}
@@ -112,7 +112,7 @@ func (p *Plan) nearest(among uint64) (members uint64) {
 
 // Chosen takes note that a payment will use a plan, and founds a better committee for such plans when that would pay.
 func (m *Market) Chosen(p *Plan) {
-	if p.Charter == nil || p.Delay.Settled < worthwhile {
+	if p.Charter == nil || p.Delay.Settled < Worthwhile {
 		return
 	}
 	unsound, seats, enough := m.unsound(p), seatsForSpeed, minSaving
@@ -122,7 +122,7 @@ func (m *Market) Chosen(p *Plan) {
 	_, willing := m.notariesUp()
 	members := p.nearest(p.trusted.Notaries & willing &^ unsound &^ m.seatedOn(seats))
 	best, _ := p.verdict(members, 0)
-	if members == 0 || best+worthwhile > p.Delay.Settled {
+	if members == 0 || best+Worthwhile > p.Delay.Settled {
 		return
 	}
 	d := m.demands.Get(members)

@@ -93,10 +93,11 @@ func (s *Sender) progressed(p *payment, from *market.Peer, m *protocol.Progress)
 			p.wake = 0 // It has arrived. The receiver may take its time.
 		}
 		if p.stage == held && !m.Answered {
+			p.started = 0
 			s.arrived(p)
 		}
 	case p.outcome != protocol.OK:
-	case m.Refusal == protocol.Withdrawn && !p.calledOff():
+	case m.Refusal == protocol.Withdrawn && !p.calledOff() && p.Early == 0:
 		// If we asked for that before a restart, the last ledger will show it.
 	default:
 		p.outcome = protocol.Declined
@@ -105,6 +106,9 @@ func (s *Sender) progressed(p *payment, from *market.Peer, m *protocol.Progress)
 		}
 		if m.Refusal == protocol.NeedsApproval && p.terms.Prompt {
 			s.askApproval(p)
+		}
+		if m.Refusal == protocol.Withdrawn && !p.calledOff() {
+			s.withheld(p) // It was sent a forged consent.
 		}
 		if p.stage == refunded {
 			s.reconsider(p)
@@ -195,6 +199,7 @@ func (s *Sender) investigate(p *payment) {
 // neverOffered gives up on an attempt that the receiver's wallet ignores. The next one will ask it first.
 func (s *Sender) neverOffered(p *payment) {
 	p.unoffered = true
+	s.withheld(p)
 	if receiver := s.market.WalletOf(p.Order.Receiver.Ledger); receiver != nil {
 		receiver.Doubt(s.now)
 	}
@@ -329,7 +334,10 @@ func (s *Sender) convict(p *payment, culprit *market.Peer) {
 // do the same for the next party. It returns zero while in doubt.
 func (s *Sender) blame(p *payment, sightings []*protocol.Sighting) int {
 	// A payee's key may have changed since we wrote its letter, and then we cannot write the same again.
-	route := s.route(p)
+	route := protocol.Route{Letters: make([][]byte, len(p.Hops))}
+	if a := s.attempt(p, p.terms); a != nil {
+		route = a.Route
+	}
 	intact := sightings[0] != nil && sightings[0].Route == route.Digest()
 	for i := 1; i < len(p.Hops) && sightings[i-1] != nil && sightings[i-1].Found && sightings[i] != nil; i++ {
 		in, out, want, connector := sightings[i-1], sightings[i], p.Hops[i], p.Hops[i-1].Payee
@@ -368,10 +376,17 @@ func (s *Sender) blame(p *payment, sightings []*protocol.Sighting) int {
 	return 0
 }
 
-// callOff asks the receiver to decline, which brings the money back early.
+// callOff withdraws an attempt that is in the sender's slot.
 func (s *Sender) callOff(p *payment) {
-	if receiver := s.market.WalletOf(p.Order.Receiver.Ledger); receiver != nil && (p.stage == held || p.stage == refunded) {
+	if p.stage == held || p.stage == refunded {
 		s.release(p, nil)
+		s.withdraw(p)
+	}
+}
+
+// withdraw asks the receiver to decline, which brings the money back early.
+func (s *Sender) withdraw(p *payment) {
+	if receiver := s.market.WalletOf(p.Order.Receiver.Ledger); receiver != nil {
 		s.out.Send(receiver.Name, &protocol.Withdraw{Terms: p.terms, Invitation: *s.invitation(p)})
 	}
 }

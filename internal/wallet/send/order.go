@@ -3,6 +3,7 @@ package send
 import (
 	"cmp"
 	"errors"
+	"math"
 	"time"
 	"unicode/utf8"
 
@@ -113,6 +114,8 @@ type note struct {
 	MaxLock  time.Duration
 	Nonce    protocol.Hash
 	Hops     []protocol.Hop
+	Early    uint8          // A bit for each hop whose payee is asked to lock early.
+	Locked   bool           // A Lock has left, or may have, so the order cannot be called refused.
 	Grant    protocol.Grant // Of the receiver's key, for the receipt. Its firm may drop it from the directory.
 	Tidy     mark           // Every refund up to here, of any payment, had its sequel.
 	// A voided slot ends a payment. Its note says why, and names the last attempt.
@@ -127,7 +130,8 @@ func (n *note) Code(c *wire.Coder) {
 	if n.Failure.Refusal != protocol.OK {
 		c.Fields(&n.Failure.By, &n.Last)
 	}
-	c.Fields(&n.Tidy, &n.Order.MaxLock, &n.MaxLock)
+	c.Fields(&n.Tidy, &n.Order.MaxLock, &n.MaxLock, &n.Locked)
+	wire.Enum(c, &n.Early, math.MaxUint8)
 }
 
 // tooNew reports whether a later release wrote an escrow's note. Such a payment exists, though we cannot describe it.

@@ -83,8 +83,9 @@ func (s *Sender) propose(p *payment) {
 		}
 		return
 	}
+	plan = s.surer(p, plan)
 	details, terms := s.draft(p, plan)
-	doubtful := s.doubtful(p, plan, &terms)
+	doubtful := s.doubtful(p, plan)
 	if len(doubtful) > 0 && s.needsCover(p, plan) {
 		s.release(p, nil)
 		s.checkFunds(p, plan.Cost())
@@ -134,17 +135,40 @@ func (s *Sender) wary(p *payment) bool {
 	return p.Failure.Refusal != protocol.OK || p.slot.Attempt > 0 || p.Deadline.Sub(s.now) > longestUnasked || s.shares.doubted.has(s.now, p.Order.Sender)
 }
 
+// sure reports whether we can expect a yes on an edge without asking.
+func (s *Sender) sure(p *payment, e *market.Edge, out protocol.Amount) bool {
+	c := e.Connector
+	return c.Sure(s.now, e.Pair.To, out, p.prompt) && c.Promising(s.now, p.lane(e.Pair.To), out) &&
+		c.Reachable() && !c.Relisting() && !s.market.Avoids(e, p.Order.Sender)
+}
+
 // doubtful lists the edges of a plan whose connectors must be asked.
-func (s *Sender) doubtful(p *payment, plan *market.Plan, terms *protocol.Terms) (edges []*market.Edge) {
+func (s *Sender) doubtful(p *payment, plan *market.Plan) (edges []*market.Edge) {
 	wary := s.wary(p)
 	for i, e := range plan.Edges {
-		out := plan.Amounts[i+1]
-		sure := e.Connector.Sure(s.now, e.Pair.To, out, terms.Prompt) && e.Connector.Promising(s.now, p.lane(e.Pair.To), out)
-		if wary || !sure || e.Connector.Relisting() || s.market.Avoids(e, p.Order.Sender) {
+		if wary || !s.sure(p, e, plan.Amounts[i+1]) {
 			edges = append(edges, e)
 		}
 	}
 	return edges
+}
+
+// surer returns a plan on which nobody need be asked, if the round trip that it saves is worth its price to the
+// sender. Otherwise it returns the plan given. The cheapest connector is often the one that is short of money.
+func (s *Sender) surer(p *payment, plan *market.Plan) *market.Plan {
+	var asking time.Duration
+	for _, e := range s.doubtful(p, plan) {
+		asking = max(asking, s.market.RoundTrip(e.Connector), s.market.RoundTrip(plan.Receiver))
+	}
+	if asking < market.Worthwhile || s.wary(p) || p.turn.granted != nil || plan.Receiver.Doubted(s.now) {
+		return plan
+	}
+	o := p.limits()
+	other := s.market.Search(o, p.Mode, p.Deadline, func(e *market.Edge, out protocol.Amount) bool { return s.sure(p, e, out) })
+	if other != nil && (p.Mode == protocol.Universal || other.Charter != nil) && other.Beats(plan, asking, o) {
+		return other
+	}
+	return plan
 }
 
 // choose returns a plan that can be proposed now, or why there is none.

@@ -93,10 +93,12 @@ func (s *Sender) Trace(sender, key string, done customer.Answer[client.Payment])
 			done(view, nil)
 			return
 		}
-		p := &payment{note: *n, slot: e.Slot, id: e.Terms.ID()}
+		p := &payment{note: *n, slot: e.Slot, terms: e.Terms, id: e.Terms.ID()}
 		p.slot.Attempt = view.Attempt
 		if e.State == protocol.Voided {
-			p.id = n.Last
+			// The slots depend only on the details, and on whether there are any consents.
+			details := s.details(n)
+			p.id, p.terms = n.Last, protocol.Terms{Details: details.Digest(), Consents: protocol.Hash{n.Early}}
 		}
 		t := &trace{view, len(view.Hops), done}
 		s.traces.Add(s.now.Add(traceTime), t)

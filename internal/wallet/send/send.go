@@ -41,8 +41,10 @@ type payment struct {
 
 	turn          turn
 	needsApproval bool // Its receiver's wallet has declined a prompt attempt.
+	serial        bool // Its attempts lock hop by hop.
 
 	proposal
+	locking
 	pursuit
 }
 

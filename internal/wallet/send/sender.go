@@ -26,6 +26,8 @@ type Sender struct {
 	ledgers *ledgerclient.Set
 	market  *market.Market
 	postbox *protocol.Postbox
+	started protocol.Instant
+	first   bool   // Our ledger had no history when we started, so no process before us can have sent a Lock.
 	cursor  uint64 // Of the latest change that we have seen.
 
 	payments  map[paymentKey]*payment
@@ -91,6 +93,7 @@ func (s *Sender) Changed(e *protocol.Escrow) {
 // CaughtUp says that Changed has had every escrow that was held when we started, as of a cursor.
 func (s *Sender) CaughtUp(cursor uint64) {
 	s.sweep(&sweep{from: cursor + 1, later: map[paymentKey]bool{}})
+	s.started, s.first = s.now, cursor == 0
 	if cursor > 0 { // Otherwise the ledger is new, and nobody has been waiting.
 		s.startSlowly()
 	}

@@ -5,14 +5,25 @@ import (
 
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/protocol"
-	"example.com/relay/protocol/wire"
 )
 
 func (s *Sender) prepare(p *payment, terms protocol.Terms) {
+	s.chooseLocking(p)
+	a := s.attempt(p, terms)
+	if a != nil && p.Early != 0 && !a.Route.Valid() { // The requirements make the receiver's letter too long.
+		p.how, p.Early = market.HopByHop, 0
+		a = s.attempt(p, terms)
+	}
+	if a == nil {
+		s.propose(p) // Somebody has left the directory since it agreed.
+		return
+	}
 	s.enter(p, preparing)
 	s.market.Chosen(p.plan)
-	s.expect(p, p.plan.Delay.Locked[market.HopByHop]+p.plan.Delay.Receipt)
-	s.setTerms(p, terms)
+	s.expect(p, p.plan.Delay.Locked[p.how]+p.plan.Delay.Receipt)
+	s.setTerms(p, a.Terms)
+	s.cover(p, p.plan.Cost())
+	p.unsent = a.Locks
 	p.Failure, p.pursuit = failure{}, pursuit{writer: s.config.Self().Reader(s.now).Key()}
 	for i, e := range p.plan.Edges {
 		e.Connector.Spend(s.now, e.Pair.To, p.plan.Amounts[i+1])
@@ -20,10 +31,13 @@ func (s *Sender) prepare(p *payment, terms protocol.Terms) {
 	for _, e := range p.asked {
 		p.agreed = append(p.agreed, e.Connector.Name)
 	}
+	if p.how == market.AtOnce {
+		s.readBeforeLocking(p)
+	}
 	first := p.Hops[0]
 	prepare := &protocol.Prepare{
 		Slot: p.slot, Payee: first.Payee, Amount: first.Amount, Terms: p.terms, Expiry: first.Expiry,
-		Route: s.route(p), Note: s.noteFor(p),
+		Route: a.Route, Note: s.noteFor(p),
 	}
 	s.home.Prepare(s.now, prepare, p.plan.Charter, s.replyTo(p.ticket(), prepareSlot{}))
 }
@@ -33,6 +47,10 @@ func (s *Sender) prepared(p *payment, r *protocol.Reply) {
 		return // The ledger's changes tell the rest.
 	}
 	s.release(p, nil)
+	if r.Body == nil {
+		s.retract(p)
+		s.enter(p, preparing) // A read that is still to come must not send the Locks.
+	}
 	switch connector := s.market.Peer(p.Hops[0].Payee); {
 	case r.Refusal == protocol.UnknownAccount && len(p.Hops) > 1 && s.home.Knows(p.Order.Sender):
 		s.noAccount(p, true)
@@ -63,35 +81,8 @@ func (s *Sender) noAccount(p *payment, senderHasOne bool) {
 	}
 }
 
-// route writes each payee's letter.
-func (s *Sender) route(p *payment) protocol.Route {
-	s.postbox.SetKeys(s.config.Writer(s.now), s.config.Held())
-	r := protocol.Route{Origin: s.config.Name, Letters: make([][]byte, len(p.Hops))}
-	last := len(p.Hops) - 1
-	for i, id := range p.escrows() {
-		var reader *market.Peer
-		var content wire.Value
-		if i < last {
-			reader, content = s.market.Peer(p.Hops[i].Payee), new(s.leg(p, i))
-		} else {
-			reader, content = s.market.WalletOf(p.Order.Receiver.Ledger), s.invitation(p)
-		}
-		if reader != nil {
-			r.Letters[i] = s.postbox.Seal(reader.Reader(s.now), p.id, id, content)
-		}
-	}
-	return r
-}
-
 // escrows lists the IDs that the current attempt's escrows must have.
-func (p *payment) escrows() []protocol.EscrowID {
-	ids, slot := make([]protocol.EscrowID, len(p.Hops)), p.slot
-	for i, hop := range p.Hops {
-		ids[i] = slot.On(hop.Ledger)
-		slot = ids[i].Onward(hop.Payee)
-	}
-	return ids
-}
+func (p *payment) escrows() []protocol.EscrowID { return p.terms.Escrows(p.slot, p.Hops) }
 
 func (s *Sender) invitation(p *payment) *protocol.Invitation {
 	in := &protocol.Invitation{Details: s.details(&p.note), Ledgers: make([]string, len(p.Hops))}
@@ -105,7 +96,7 @@ func (s *Sender) invitation(p *payment) *protocol.Invitation {
 // the key may have been used before a crash that we remember nothing of.
 func (s *Sender) close(p *payment, why failure) {
 	s.enter(p, closing)
-	p.Failure = why
+	p.Failure, p.Locked = why, p.Locked || s.mayPredate(p)
 	s.home.Do(s.now, &protocol.Void{Slot: p.slot, Note: s.noteFor(p)}, s.replyTo(p.ticket(), voidSlot{}))
 }
 
@@ -157,6 +148,9 @@ func (s *Sender) recorded(p *payment, e *protocol.Escrow, n *note) {
 	if e.Attempt < p.slot.Attempt || e.Attempt == p.slot.Attempt && p.stage == held && e.State == protocol.Prepared {
 		return
 	}
+	if p.stage == preparing && (e.Slot != p.slot || e.Terms != p.terms) {
+		s.retract(p) // The slot was filled before we started.
+	}
 	if p.saved == nil {
 		s.shares.saved(e.Payer)
 	}
@@ -177,6 +171,8 @@ func (s *Sender) recorded(p *payment, e *protocol.Escrow, n *note) {
 		s.after(s.patience(p), p)
 		if p.refusal.Refusal != protocol.OK {
 			s.callOff(p) // The no has overtaken our ledger.
+		} else {
+			s.sendLocks(p)
 		}
 	case protocol.Refunded:
 		s.enter(p, refunded)
@@ -189,6 +185,7 @@ func (s *Sender) recorded(p *payment, e *protocol.Escrow, n *note) {
 			s.count(p)
 		}
 		if e.State == protocol.Executed {
+			s.timed(p)
 			s.arrived(p)
 		}
 		s.park(p)
@@ -203,5 +200,12 @@ func (s *Sender) nextSlot(p *payment) {
 	delete(s.attempts, p.id)
 	p.slot.Attempt++
 	p.attempts++
-	p.Last, p.pursuit = p.id, pursuit{}
+	p.Last, p.pursuit, p.locking = p.id, pursuit{}, locking{}
+}
+
+// timed tells the market how long a paid attempt took, if it waited for nothing but its route.
+func (s *Sender) timed(p *payment) {
+	if p.started != 0 && p.plan != nil {
+		s.market.Timed(p.plan, p.how, p.Order.Sender, s.now.Sub(p.started))
+	}
 }

@@ -118,6 +118,8 @@ type (
 // The requests that a payment makes of ledgers.
 type (
 	readFunds   struct{ cost protocol.Amount }
+	readCover   struct{} // The balance, before Locks leave.
+	readSlot    struct{} // Is it vacant?
 	prepareSlot struct{}
 	readSender  struct{} // Does it have an account?
 	voidSlot    struct{}
@@ -185,6 +187,10 @@ func (s *Sender) replied(p *payment, request any, r *protocol.Reply) {
 	switch request := request.(type) {
 	case readFunds:
 		s.funded(p, request.cost, r)
+	case readCover:
+		s.readOne(p, s.covers(p, r))
+	case readSlot:
+		s.readOne(p, p.vacant(r))
 	case prepareSlot:
 		s.prepared(p, r)
 	case readSender:

@@ -31,6 +31,9 @@ func (s *Sender) outgoing(e *protocol.Escrow, n *note) client.Payment {
 		p.Receipt, _ = json.Marshal(&receipt) // Every field can be encoded.
 	case e.State == protocol.Voided && e.Attempt == 0:
 		p.State, p.Failure, p.ID, p.Hops = client.Refused, n.Failure.explain(), "", nil
+		if n.Locked {
+			p.State = client.Refunded
+		}
 	case e.State == protocol.Voided:
 		p.State, p.Failure, p.ID, p.Attempt = client.Refunded, n.Failure.explain(), n.Last.String(), e.Attempt-1
 	}

@@ -1,0 +1,171 @@
+package send
+
+import (
+	"example.com/relay/client"
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/wallet/market"
+	"example.com/relay/protocol"
+)
+
+// This file decides how an attempt's hops are locked, and asks connectors to lock early.
+//
+// A Lock ties up a connector's money on our word, and we answer for it with our allowance there.
+// So none leaves until the sender's own money is locked, or we have just seen that it is about to be.
+
+// brief is the furthest deadline for which connectors lock early, unless they are set otherwise.
+const brief = config.DefaultBrief
+
+// locking is what an attempt has yet to do about its Locks, and what it has done.
+type locking struct {
+	how     market.Locking
+	unsent  []*protocol.Lock
+	unread  int              // Reads of our ledger that must come out well before they may leave.
+	sent    bool             // Some have left.
+	started protocol.Instant // When the attempt's first command left. Zero if its time would say nothing of its route.
+}
+
+// chooseLocking picks the quickest way to lock that is open to an attempt, and with it the early connectors.
+func (s *Sender) chooseLocking(p *payment) {
+	p.locking, p.Early = locking{started: s.now}, 0
+	if p.Mode != protocol.Atomic || p.serial || p.Deadline.Sub(s.now) > brief {
+		return
+	}
+	allowed := market.SenderFirst
+	if s.mayLockAtOnce(p) {
+		allowed = market.AtOnce
+	}
+	how := p.plan.Delay.Quickest(allowed)
+	if how == market.HopByHop {
+		return
+	}
+	for i, e := range p.plan.Edges {
+		switch {
+		case i == 0 && how == market.SenderFirst:
+		case e.Connector.Consents(s.now):
+			p.how, p.Early = how, p.Early|1<<i
+		default:
+			p.started = 0 // The estimate does not hold, so nobody is judged by it.
+		}
+	}
+}
+
+// mayLockAtOnce reports whether Locks may leave before the sender's escrow has committed.
+// If we crashed in between, the ledger would show nothing of them. So the order must carry a
+// time, by which a later process can tell that we may have had it: see mayPredate.
+func (s *Sender) mayLockAtOnce(p *payment) bool {
+	switch {
+	case s.shares.doubted.has(s.now, p.Order.Sender), s.cursor == 0:
+		return false
+	case p.slot.Attempt > 0:
+		return true
+	case s.mayPredate(p):
+		return false // An earlier process may have refused it, and its Void may yet commit.
+	case p.slot.Time != 0:
+		return p.slot.Time <= s.now.Add(s.home.Ledger.Bounds().Skew)
+	}
+	return p.Order.Deadline != 0 // Which is within brief.
+}
+
+// mayPredate reports whether an earlier process of this wallet may have sent Locks for an order, and left no trace.
+// Each of the two clocks may be a skew out, and a key's time may be a skew ahead.
+func (s *Sender) mayPredate(p *payment) bool {
+	o, latest := &p.Order, s.started.Add(3*s.home.Ledger.Bounds().Skew)
+	switch {
+	case s.first, o.Mode == client.Universal, o.Receiver.Ledger == s.home.Ledger.ID:
+		return false
+	case p.slot.Time != 0:
+		return p.slot.Time <= latest
+	}
+	return o.Deadline != 0 && o.Deadline <= latest.Add(brief)
+}
+
+// readBeforeLocking asks our ledger whether the Prepare that follows will succeed. It answers sooner than it commits.
+func (s *Sender) readBeforeLocking(p *payment) {
+	p.unread = 2
+	s.home.Do(s.now, &protocol.GetBalance{Account: p.Order.Sender}, s.replyTo(p.ticket(), readCover{}))
+	s.home.Do(s.now, p.slot.Find(), s.replyTo(p.ticket(), readSlot{}))
+}
+
+// covers reports whether a balance is enough for all the sender's unanswered commands, this one included.
+func (s *Sender) covers(p *payment, r *protocol.Reply) bool {
+	balance, ok := r.Body.(*protocol.Balance)
+	return ok && balance.Available >= s.covered[p.Order.Sender]
+}
+
+// vacant reports whether the payment's slot is the next under its key. Otherwise a customer could replay an old order, and lock money for nothing.
+func (p *payment) vacant(r *protocol.Reply) bool {
+	if latest, ok := r.Body.(*protocol.Escrow); ok {
+		return latest.Attempt+1 == p.slot.Attempt && latest.State == protocol.Refunded
+	}
+	return r.Refusal == protocol.NotFound && p.slot.Attempt == 0
+}
+
+// readOne sends the Locks if both reads have come out well. If not, they wait for the sender's escrow.
+func (s *Sender) readOne(p *payment, well bool) {
+	if well {
+		p.unread--
+	}
+	if p.unread == 0 {
+		s.sendLocks(p)
+	}
+}
+
+func (s *Sender) sendLocks(p *payment) {
+	for _, lock := range p.unsent {
+		// Once the sender's escrow is there, the first connector has that.
+		if p.stage == preparing || lock.In != p.Hops[0] {
+			p.sent, p.Locked = true, true
+			s.out.Send(lock.In.Payee, lock)
+		}
+	}
+	if p.stage != preparing && len(p.unsent) > 0 {
+		p.how = market.SenderFirst
+	}
+	p.unsent = nil
+}
+
+// retract follows a Prepare that came to nothing. It frees whatever its Locks have tied up.
+func (s *Sender) retract(p *payment) {
+	if p.sent {
+		s.withdraw(p)
+	}
+	p.locking = locking{}
+}
+
+// withheld follows an attempt that was locked and never offered. Nobody can prove which consent was
+// missing, so none of its connectors is asked for one for a while, and this payment goes on hop by hop.
+func (s *Sender) withheld(p *payment) {
+	p.serial = true
+	for i, hop := range p.Hops {
+		if connector := s.market.Peer(hop.Payee); connector != nil && p.Early>>i&1 == 1 {
+			connector.MayHaveWithheld(s.now)
+		}
+	}
+}
+
+// attempt writes each payee's letter and each early connector's Lock. It returns nil if one of them has left the directory.
+func (s *Sender) attempt(p *payment, terms protocol.Terms) *protocol.Attempt {
+	last := len(p.Hops) - 1
+	plan := protocol.Plan{
+		Origin: s.config.Name, Terms: terms, Details: s.details(&p.note), Slot: p.slot, First: p.Hops[0],
+		Legs: make([]protocol.Leg, last), Readers: make([]protocol.PublicKey, last+1),
+	}
+	for i, hop := range p.Hops {
+		reader := s.market.Peer(hop.Payee)
+		if i == last {
+			reader = s.market.WalletOf(hop.Ledger)
+		}
+		if reader == nil {
+			return nil
+		}
+		plan.Readers[i] = reader.Reader(s.now)
+		if i < last {
+			plan.Legs[i] = s.leg(p, i)
+		}
+		if i < last && p.Early>>i&1 == 1 {
+			plan.Legs[i].Consent = new(protocol.PublicKey(reader.SigningGrant(p.Deadline).Key.Value))
+		}
+	}
+	s.postbox.SetKeys(s.config.Writer(s.now), s.config.Held())
+	return s.postbox.Attempt(&plan)
+}
