@@ -129,6 +129,8 @@ func (a *audit) overhear(from *machine, message wire.Value) {
 		if o := a.bySlot[m.Key]; o != nil && from.Role == config.Wallet {
 			a.facts(m.Terms.ID()).order = o
 		}
+	case *protocol.Consented:
+		a.consents[m.Consent.Meets()] = m.Consent
 	case *protocol.Progress:
 		if from.Role == config.Wallet && m.Refusal == protocol.Withdrawn {
 			a.facts(m.Payment).withdrawn = true

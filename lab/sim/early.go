@@ -10,7 +10,8 @@ import (
 type early struct {
 	incoming map[onwardSlot]*entry
 	unbacked map[onwardSlot][]*entry
-	locks    map[onwardSlot]protocol.PaymentID // The latest that a connector was sent for each slot.
+	locks    map[onwardSlot]protocol.PaymentID  // The latest that a connector was sent for each slot.
+	consents map[protocol.Hash]protocol.Consent // The latest that met each requirement.
 }
 
 // An onwardSlot is a connector's slot, on whichever ledger.
@@ -20,7 +21,10 @@ type onwardSlot struct {
 }
 
 func newEarly() early {
-	return early{map[onwardSlot]*entry{}, map[onwardSlot][]*entry{}, map[onwardSlot]protocol.PaymentID{}}
+	return early{
+		incoming: map[onwardSlot]*entry{}, unbacked: map[onwardSlot][]*entry{},
+		locks: map[onwardSlot]protocol.PaymentID{}, consents: map[protocol.Hash]protocol.Consent{},
+	}
 }
 
 func (a *audit) locked(connector string, m *protocol.Lock) {

@@ -59,6 +59,7 @@ func Run(seed uint64, trace io.Writer) Result {
 		p.drawCheats()
 		p.drawFaults()
 		p.drawOrders()
+		p.drawThefts()
 	})
 }
 

@@ -176,6 +176,8 @@ func (s *story) step(l line) {
 		s.propose(l)
 	case "invite": // LEDGER [sender=A:0] [receiver=LEDGER:0] [key=its wallet's] [mode=universal] [deadline=10s] [margin=10s]
 		s.invite(l)
+	case "steal": // TRICK [forgetful]. The first ledger's wallet plays it on the first connector, which may lose its memory after each step.
+		s.steal(l)
 	case "wait": // DURATION
 		s.runUntil(s.now.Add(l.duration(l.word(0))))
 	case "until": // NODE sends=TYPE. It returns at the end of the round that sends it.
@@ -283,6 +285,26 @@ func (s *story) invite(l line) {
 		m.Terms.Mode, m.Terms.Committee = protocol.Atomic, protocol.CommitteeID{1}
 	}
 	s.speak(to, m)
+}
+
+func (s *story) steal(l line) {
+	victim, before := s.spec.connectors[0], len(s.audit.shown)
+	for _, step := range s.world.steal(l.word(0), victim, s.audit.committee(), s.now.Add(8*time.Second)) {
+		step()
+		s.runUntil(s.now.Add(500 * ms))
+		if l.has("forgetful") {
+			s.crash(kept, s.named[victim.name])()
+			s.runUntil(s.now.Add(time.Second))
+		}
+	}
+	s.audit.settle()
+	text := l.word(0) + ":"
+	for _, e := range s.audit.shown[before:] {
+		if e.State != protocol.Voided {
+			text += fmt.Sprintf("\n  %s: %s pays %s %d, %s", e.ledger, e.Payer, e.Payee, e.Amount, e.State)
+		}
+	}
+	s.heard = append(s.heard, text)
 }
 
 // speak sends a message in the first wallet's name, to say what it never would.
