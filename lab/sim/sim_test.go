@@ -25,7 +25,7 @@ func TestSeeds(t *testing.T) {
 	})
 	for _, what := range []string{
 		"orders, paid atomic", "orders, paid universal", "orders, paid on a later attempt", "orders, refunded declined",
-		"kills, disk synced", "kills, disk old", "kills, disk empty", "partitions", "cheats, withhold", "cheats, equivocate",
+		"kills, disk synced", "kills, disk old", "kills, disk empty", "partitions", "cheats, withhold", "escrows locked early", "thefts tried", "cheats, equivocate",
 	} {
 		if counts[what] == 0 {
 			t.Errorf("no seed had any of: %s", what)

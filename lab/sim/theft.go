@@ -143,6 +143,9 @@ func (t *theft) lock(d deal) {
 	}
 	t.order(&t.terms)
 	t.tell(t.named[t.victim.name], m)
+	for i := 0; t.universal && i < 40; i++ {
+		t.after(time.Duration(i)*2*ms, t.accept) // Before the payee's wallet can hand it back.
+	}
 }
 
 func (t *theft) pay(d deal) {
