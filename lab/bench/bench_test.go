@@ -49,6 +49,15 @@ func relay(t *testing.T, status int, words string, args ...string) {
 	}
 }
 
+// recheck runs a checker that was written from the documents, and expects some words.
+func recheck(t *testing.T, out, words string) {
+	t.Helper()
+	output, err := exec.CommandContext(t.Context(), "python3", "../scripts/recheck.py", filepath.Join(out, historyFolder)).CombinedOutput()
+	if !strings.Contains(string(output), words) {
+		t.Errorf("recheck.py: %v; want %q\n%s", err, words, output)
+	}
+}
+
 func edit(t *testing.T, path, old, new string) {
 	t.Helper()
 	text := string(must(os.ReadFile(path)))
@@ -92,8 +101,12 @@ func TestSmokeWorkloadOnRealProcesses(t *testing.T) {
 	}
 
 	relay(t, 0, "PASSED smoke", "audit", out)
+	recheck(t, out, " escrows, 0 faults")
 	edit(t, filepath.Join(out, historyFolder, history.EscrowsFile("L01")), `"executed"`, `"refunded"`)
 	relay(t, 1, "commit_lost", "audit", out)
+	recheck(t, out, "does not follow from the escrows")
+	edit(t, filepath.Join(out, historyFolder, history.SealsFile), `"member":1`, `"member":0`)
+	recheck(t, out, "without its committee's certificate")
 	relay(t, 2, "not the history of a finished run", "audit", t.TempDir())
 }
 
