@@ -185,7 +185,7 @@ func (t Chartered) Add(c Charter, trust Trust) (forged bool) {
 func (t Chartered) Check(terms *Terms, trust Trust) Refusal {
 	switch c := t[terms.Committee]; {
 	case !terms.Valid():
-		return BadTerms
+		return terms.Check()
 	case terms.Mode == Universal:
 		return OK
 	case c == nil || !trust.Accepts(&c.Committee):

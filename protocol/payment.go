@@ -47,7 +47,7 @@ type Terms struct {
 	Mode      Mode        `json:"mode"`
 	Committee CommitteeID `json:"committee,omitzero"` // Atomic mode only.
 	Deadline  Instant     `json:"deadline"`
-	Receiver  PublicKey   `json:"receiver"`
+	Receiver  Key         `json:"receiver"`
 	Details   Hash        `json:"details"`           // The digest of the Details.
 	Parties   Hash        `json:"parties,omitzero"`  // The digest of the party data, if there is any.
 	Consents  Hash        `json:"consents,omitzero"` // The digest of the requirements, if any connector may lock early.
@@ -62,8 +62,24 @@ func (t *Terms) Code(c *wire.Coder) {
 // ID names the payment.
 func (t *Terms) ID() PaymentID { return PaymentID(Digest("terms", t)) }
 
-// Valid reports whether the terms describe a payment in one of the two modes.
-func (t *Terms) Valid() bool {
+// Signer is the receiver's key, if the terms are Valid.
+func (t *Terms) Signer() PublicKey { return t.Receiver.Value }
+
+// Valid reports whether the terms describe a payment that this release can handle.
+func (t *Terms) Valid() bool { return t.Check() == OK }
+
+// Check says why the terms are not Valid.
+func (t *Terms) Check() Refusal {
+	switch {
+	case !t.wellFormed():
+		return BadTerms
+	case t.Receiver.Kind > Ed25519:
+		return Unsupported
+	}
+	return OK
+}
+
+func (t *Terms) wellFormed() bool {
 	return t.Mode != Plain && (t.Mode == Atomic) == (t.Committee != CommitteeID{}) &&
 		(t.Mode == Atomic || !t.NeedsConsents()) && 0 < t.Deadline && t.Deadline <= maxInstant
 }
@@ -106,9 +122,11 @@ type Receipt struct {
 func (r *Receipt) Verify(receiver PublicKey, trust Trust) Refusal {
 	id := r.Terms.ID()
 	switch {
-	case !r.Terms.Valid() || r.Terms.Details != r.Details.Digest():
+	case !r.Terms.Valid():
+		return r.Terms.Check()
+	case r.Terms.Details != r.Details.Digest():
 		return BadTerms
-	case !r.Grant.Gives(receiver, r.Terms.Receiver, r.Terms.Deadline) || !receiver.Signed(r.Grant.Statement(), r.Grant.Signature):
+	case !r.Grant.Gives(receiver, r.Terms.Signer(), r.Terms.Deadline) || !receiver.Signed(r.Grant.Statement(), r.Grant.Signature):
 		return WrongReceiver
 	case !r.Terms.Accepted(&r.Acceptance):
 		return BadSignature

@@ -62,7 +62,7 @@ func (b *bench) certify(v Verdict, fast bool, signers int) *Certificate {
 
 func (b *bench) receipt(receiver PrivateKey) (*Receipt, Verdict) {
 	r := &Receipt{Details: Details{Sender: Address{"A", "1"}, Receiver: Address{"B", "2"}, Amount: 1250}}
-	r.Terms = Terms{Mode: Atomic, Committee: b.ID(), Deadline: 1e15, Receiver: receiver.Public(), Details: r.Details.Digest()}
+	r.Terms = Terms{Mode: Atomic, Committee: b.ID(), Deadline: 1e15, Receiver: receiver.Public().Key(), Details: r.Details.Digest()}
 	r.Acceptance = receiver.SignAll(answersTag, []Hash{Verdict{r.Terms.ID(), true}.Leaf(), Verdict{}.Leaf()})[0]
 	r.Grant, r.Grants = grantOf(receiver, r.Terms.Deadline), slices.Clone(b.grants)
 	verdict := Verdict{r.Terms.ID(), true}

@@ -42,7 +42,7 @@ func (id PaymentID) Acceptance() Hash { return Answers(Verdict{id, true}.Leaf())
 
 // Accepted reports whether a proof is the receiver's acceptance of these terms.
 func (t *Terms) Accepted(proof *Proof) bool {
-	c, ok := Verdict{t.ID(), true}.Answered(t.Receiver, proof)
+	c, ok := Verdict{t.ID(), true}.Answered(t.Signer(), proof)
 	return ok && (t.Mode == Atomic || len(proof.Path) == 0) && c.Key.Signed(c.Hash, c.Signature)
 }
 

@@ -88,5 +88,5 @@ func (d *Directory) Revoked(terms *protocol.Terms, destination string, c *protoc
 	if l := d.Ledger(destination); l != nil {
 		wallet = d.Member(l.Wallet)
 	}
-	return wallet != nil && wallet.Firm.Revoked(terms.Receiver.Key()) || d.Stolen(c) > 0
+	return wallet != nil && wallet.Firm.Revoked(terms.Receiver) || d.Stolen(c) > 0
 }

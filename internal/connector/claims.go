@@ -82,7 +82,7 @@ func (q *claims) send(now protocol.Instant, ledger *ledgerclient.Client) {
 // check looks at a signature that comes from another ledger than the one to which we forwarded.
 // The incoming ledger reserves only one claim for each escrow, and a liar must not have us waste it.
 func (q *claims) check(f *forward, signature protocol.Signature) {
-	if terms := &f.in.Terms; !q.forged && !terms.Receiver.Signed(terms.ID().Acceptance(), signature) {
+	if terms := &f.in.Terms; !q.forged && !terms.Signer().Signed(terms.ID().Acceptance(), signature) {
 		q.close(f.from.ledger)
 	}
 }

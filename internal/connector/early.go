@@ -47,7 +47,9 @@ func (c *Connector) checkLock(origin string, m *protocol.Lock, f *forward) proto
 		return protocol.Malformed
 	case !c.openLetter(&f.in, f):
 		return protocol.BadLetter
-	case !m.Terms.Valid() || m.Terms.Mode != protocol.Atomic:
+	case !m.Terms.Valid():
+		return m.Terms.Check()
+	case m.Terms.Mode != protocol.Atomic:
 		return protocol.BadTerms
 	case protocol.ConsentsOf(m.Requirements) != m.Terms.Consents:
 		return protocol.BadTerms

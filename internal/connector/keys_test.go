@@ -30,7 +30,7 @@ func TestAStolenKeyStartsNoPayment(t *testing.T) {
 			m := d.propose(1, 102, 100, protocol.OK)
 			charter := &protocol.Charter{Committee: protocol.Committee{Members: firms.Members(notary.Public())}, Until: 2 * d.clock}
 			d.charters[charter.Committee.ID()], d.listing.Trust.Notaries = charter, charter.Committee.Identities()
-			m.Terms.Mode, m.Terms.Committee, m.Terms.Receiver, m.Leg.Out.Expiry = protocol.Atomic, charter.Committee.ID(), receiver.Public(), 0
+			m.Terms.Mode, m.Terms.Committee, m.Terms.Receiver, m.Leg.Out.Expiry = protocol.Atomic, charter.Committee.ID(), receiver.Public().Key(), 0
 
 			d.rekey(name, next, stolen)
 			in := onA(m.Terms.ID(), protocol.Prepare{Payee: "C", Amount: 102, Terms: m.Terms})

@@ -80,7 +80,7 @@ func newIntake() intake {
 
 // receives reports whether a caller is this ledger's wallet, and the receiver that some terms name.
 func (l *leader) receives(c *caller, terms *protocol.Terms) bool {
-	return c.wallet && l.directory.Member(c.name).Firm.Granted(protocol.Signing, terms.Receiver.Key())
+	return c.wallet && l.directory.Member(c.name).Firm.Granted(protocol.Signing, terms.Receiver)
 }
 
 func (l *leader) queueCommand(c *caller, m *protocol.Request) {
@@ -312,7 +312,7 @@ func (l *leader) verifyClaims(commands []*command) (forged map[*command]bool) {
 				m.Verified = true
 			default:
 				claims = append(claims, m)
-				checks = append(checks, protocol.Check{Key: e.Terms.Receiver, Hash: e.Terms.ID().Acceptance(), Signature: claim.Signature})
+				checks = append(checks, protocol.Check{Key: e.Terms.Signer(), Hash: e.Terms.ID().Acceptance(), Signature: claim.Signature})
 			}
 		}
 	}

@@ -184,7 +184,7 @@ func slot(payer string, key any) protocol.Slot {
 func escrow(mode protocol.Mode, s protocol.Slot, payee string, due protocol.Instant) *protocol.Prepare {
 	p := &protocol.Prepare{
 		Slot: s, Payee: payee, Amount: 10, Note: []byte("note"),
-		Terms: protocol.Terms{Mode: mode, Deadline: due, Receiver: receiver.Public(), Details: s.Key},
+		Terms: protocol.Terms{Mode: mode, Deadline: due, Receiver: receiver.Public().Key(), Details: s.Key},
 		Route: protocol.Route{Origin: "wallet", Letters: [][]byte{[]byte("first"), []byte("last")}},
 	}
 	if mode == protocol.Atomic {

@@ -156,7 +156,7 @@ func TestABarOutlastsRestartsAndThenRunsOut(t *testing.T) {
 	c := newCluster(t, 3, 0).up()
 	paying := func(receiver string) *protocol.Prepare {
 		p := escrow(protocol.Universal, slot("carol", receiver), "1", epoch.Add(time.Hour))
-		p.Terms.Receiver, p.Terms.Deadline = pub(receiver), epoch.Add(90*time.Second)
+		p.Terms.Receiver, p.Terms.Deadline = pub(receiver).Key(), epoch.Add(90*time.Second)
 		return p
 	}
 	p := paying("wallet")
@@ -198,7 +198,7 @@ func TestABarMarksAHeldEscrowThatNeedsConsents(t *testing.T) {
 	c.member("carol").ok(ours.charter(epoch.Add(time.Hour)))
 	for _, name := range []string{"barred", "not barred", "hop by hop"} {
 		p := escrow(protocol.Atomic, slot("carol", name), "1", epoch.Add(time.Minute))
-		p.Terms.Receiver, p.Amount = pub("wallet"), protocol.Amount(len(name))
+		p.Terms.Receiver, p.Amount = pub("wallet").Key(), protocol.Amount(len(name))
 		if name != "hop by hop" {
 			p.Terms.Consents[0] = 1
 		}

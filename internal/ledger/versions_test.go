@@ -5,6 +5,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -59,4 +60,12 @@ func TestAnUnknownCommandIsRefusedByName(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 0).up()
 	c.member("wallet").want(protocol.Unsupported, &wire.Unrecognized{Number: 17})
+}
+
+func TestAKindOfKeyThatItCannotCheckIsRefusedByName(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0).up()
+	p := escrow(protocol.Universal, slot("1", 1), "2", epoch.Add(time.Minute))
+	p.Terms.Receiver = protocol.Key{Kind: protocol.Secp256k1, Value: [32]byte{1}}
+	c.member("wallet").want(protocol.Unsupported, p)
 }

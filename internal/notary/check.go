@@ -84,7 +84,7 @@ func (s *seat) submit(from string, m *protocol.Submit) {
 		fast: m.Fast && 0 <= m.Carrier && m.Carrier < len(s.names) && s.fast.Admit(s.clock, from),
 	}
 	// Only the root that the member has computed itself is ever checked, or voted for.
-	signed := []protocol.Check{{Key: m.Responses[0].Terms.Receiver, Hash: protocol.Answers(b.tree.Root()), Signature: m.Signature}}
+	signed := []protocol.Check{{Key: m.Responses[0].Terms.Signer(), Hash: protocol.Answers(b.tree.Root()), Signature: m.Signature}}
 	for i := range m.Responses {
 		if sub := s.newSubmission(b, i, &m.Responses[i], signed); sub != nil && s.queueSubmission(sub) {
 			b.submissions = append(b.submissions, sub)
@@ -96,7 +96,7 @@ func (s *seat) submit(from string, m *protocol.Submit) {
 
 // newSubmission returns nil for an answer that is not for this committee, or that no signatures could make good.
 func (s *seat) newSubmission(b *batch, i int, r *protocol.Response, signed []protocol.Check) *submission {
-	if !r.Terms.Valid() || r.Terms.Committee != s.id || r.Terms.Receiver != signed[0].Key || r.Terms.Deadline.Sub(s.now) > reach {
+	if !r.Terms.Valid() || r.Terms.Committee != s.id || r.Terms.Signer() != signed[0].Key || r.Terms.Deadline.Sub(s.now) > reach {
 		return nil
 	}
 	finding, checks := Declined, signed

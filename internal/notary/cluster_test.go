@@ -75,7 +75,7 @@ func (c *cast) terms(deadline protocol.Instant) protocol.Terms {
 	c.payments++
 	terms := protocol.Terms{
 		Mode: protocol.Atomic, Committee: c.committee.ID(), Deadline: deadline,
-		Receiver: c.receiver.Public(), Details: protocol.Digest("test", &c.payments),
+		Receiver: c.receiver.Public().Key(), Details: protocol.Digest("test", &c.payments),
 	}
 	c.made[terms.ID()] = terms
 	return terms

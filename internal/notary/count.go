@@ -146,7 +146,7 @@ func (c *count) apply(block [][]byte, m memory) effect {
 			switch {
 			case pg == nil || falseSeal[e.Member]:
 			case !slices.ContainsFunc(pg.Lines, func(l line) bool { return undecided(l.Verdict.Payment, l.Deadline) }):
-			case c.genuine(pg, e.Sealed[i].Observations[0].Receiver, m.signatures()):
+			case c.genuine(pg, e.Sealed[i].Observations[0].Receiver.Value, m.signatures()):
 				c.file(&result, pg, undecided)
 			default:
 				falseSeal[e.Member] = true

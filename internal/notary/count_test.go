@@ -37,7 +37,7 @@ func (*nosy) signatures() *protocol.Verified                          { return n
 func TestALiarBuysFewChecks(t *testing.T) {
 	key := protocol.KeyFromSeed(protocol.Hash{1})
 	c := newCount(&protocol.Committee{Members: firms.Members([]protocol.PublicKey{key.Public(), {255, 1}, {255, 2}, {255, 3}}...)})
-	forged := Observe(&protocol.Terms{Receiver: key.Public(), Deadline: -1}, Accepted, new(protocol.Proof))
+	forged := Observe(&protocol.Terms{Receiver: key.Public().Key(), Deadline: -1}, Accepted, new(protocol.Proof))
 	seal := protocol.Seal{Committee: c.id, Fast: true, Votes: []protocol.Vote{{Member: 0}, {Member: 1}, {Member: 2}, {Member: 3}}}
 	// checks counts those beside the entry's own. One that fails in a batch is made again alone.
 	checks := func(e Entry) int {
@@ -53,7 +53,7 @@ func TestALiarBuysFewChecks(t *testing.T) {
 	c.Members[0].Open = maxOpen - 2
 	var many []Observation
 	for deadline := range protocol.Instant(100) {
-		terms := protocol.Terms{Mode: protocol.Atomic, Committee: c.id, Receiver: key.Public(), Deadline: deadline / 10}
+		terms := protocol.Terms{Mode: protocol.Atomic, Committee: c.id, Receiver: key.Public().Key(), Deadline: deadline / 10}
 		many = append(many, Observe(&terms, Accepted, &protocol.Proof{Signature: key.Sign(terms.ID().Acceptance())}))
 	}
 	if n := checks(Entry{Observations: many}); n != 2 {
@@ -97,7 +97,7 @@ func TestAMemberWithNoRoomBuysNoSearchOfTheArchive(t *testing.T) {
 }
 
 func TestAnObservationHasAllOfItsTerms(t *testing.T) {
-	terms := protocol.Terms{Mode: protocol.Atomic, Committee: protocol.CommitteeID{1}, Deadline: 2, Receiver: protocol.PublicKey{3}}
+	terms := protocol.Terms{Mode: protocol.Atomic, Committee: protocol.CommitteeID{1}, Deadline: 2, Receiver: protocol.PublicKey{3}.Key()}
 	terms.Details, terms.Parties, terms.Consents, terms.Prompt = protocol.Hash{4}, protocol.Hash{5}, protocol.Hash{6}, true
 	for field, value := range reflect.ValueOf(terms).Fields() {
 		if value.IsZero() {

@@ -69,7 +69,7 @@ const (
 // are implied, so there is no way to put another committee's payment to this one.
 type Observation struct {
 	Deadline protocol.Instant
-	Receiver protocol.PublicKey
+	Receiver protocol.Key
 	Details  protocol.Hash
 	Options  *Options // Nil if they are all zero, which halves a lapse in the log.
 	Finding  Finding
@@ -128,7 +128,7 @@ func (o *Observation) wellFormed() bool {
 
 // check returns the receiver's signature in a well-formed observation that has one.
 func (o *Observation) check(id protocol.PaymentID) protocol.Check {
-	check, _ := o.Verdict(id).Answered(o.Receiver, o.Proof)
+	check, _ := o.Verdict(id).Answered(o.Receiver.Value, o.Proof)
 	return check
 }
 

@@ -67,7 +67,7 @@ func TestAMemberSignsOnceARound(t *testing.T) {
 // No answer is observed on the strength of another's signature, and a member votes for no batch with one that it has left out.
 func TestABatchWithAStrayAnswerGoesByTheLog(t *testing.T) {
 	for name, stray := range map[string]func(*protocol.Terms){
-		"another receiver":  func(t *protocol.Terms) { t.Receiver = keyOf("victim").Public() },
+		"another receiver":  func(t *protocol.Terms) { t.Receiver = keyOf("victim").Public().Key() },
 		"another committee": func(t *protocol.Terms) { t.Committee[0]++ },
 		"universal":         func(t *protocol.Terms) { t.Mode, t.Committee = protocol.Universal, protocol.CommitteeID{} },
 		"beyond any reach":  func(t *protocol.Terms) { t.Deadline = t.Deadline.Add(24 * time.Hour) },

@@ -42,7 +42,7 @@ type colluder struct {
 func newColluder(t *testing.T, n *local.Network, name, ledger string, claims *atomic.Int64) *colluder {
 	config := must(n.Config(name))
 	c := &colluder{holder: newHolder(t.Context(), config), t: t, name: name, claims: claims}
-	c.ledger, c.terms = c.ledgers.Of(ledger), protocol.Terms{Mode: protocol.Universal, Deadline: now(), Receiver: config.Key.Public()}
+	c.ledger, c.terms = c.ledgers.Of(ledger), protocol.Terms{Mode: protocol.Universal, Deadline: now(), Receiver: config.Key.Public().Key()}
 	c.signed = config.Key.Sign(c.terms.ID().Acceptance())
 	return c
 }
@@ -115,7 +115,7 @@ func TestManyMembersRobAConnector(t *testing.T) {
 	claiming := time.Duration(cents) * time.Second / perSecond
 	p := h.bait(claiming + 10*time.Second)
 
-	terms := protocol.Terms{Mode: protocol.Universal, Deadline: p.terms.Deadline, Receiver: h.config.Key.Public(), Details: protocol.Hash{1}}
+	terms := protocol.Terms{Mode: protocol.Universal, Deadline: p.terms.Deadline, Receiver: h.config.Key.Public().Key(), Details: protocol.Hash{1}}
 	var dust []prize
 	for i := range cents {
 		slot, cent := h.slot(), prize{terms: terms}

@@ -56,7 +56,7 @@ func (c *crowd) madeUp(deadline time.Time, seeds ...any) []protocol.Terms {
 	for i := range terms {
 		terms[i] = protocol.Terms{
 			Mode: protocol.Atomic, Committee: id, Deadline: protocol.InstantOf(deadline),
-			Receiver: c.receiver.Public(), Details: protocol.Digest("", &seed, &i),
+			Receiver: c.receiver.Public().Key(), Details: protocol.Digest("", &seed, &i),
 		}
 	}
 	return terms

@@ -155,7 +155,7 @@ func TestOneWalletCannotSlowAnothersCustomers(t *testing.T) {
 		d := protocol.Details{Sender: protocol.Address{Ledger: "Z", Account: name}, Receiver: protocol.Address{Ledger: "A", Account: name}, Amount: 1}
 		terms := protocol.Terms{
 			Mode: protocol.Atomic, Committee: committee.ID(), Deadline: protocol.InstantOf(time.Now().Add(time.Minute)),
-			Receiver: n.Directory.Member("A/wallet").Key, Details: d.Digest(),
+			Receiver: n.Directory.Member("A/wallet").Key.Key(), Details: d.Digest(),
 		}
 		send(&protocol.Invite{Tag: uint64(i), Terms: terms, Details: d})
 		send(&protocol.Withdraw{Terms: terms, Invitation: protocol.Invitation{Details: d, Ledgers: []string{"A", "B"}}})

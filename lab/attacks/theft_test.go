@@ -99,7 +99,7 @@ func robBehindDust(t *testing.T, down bool) {
 
 	// 1. A payment from H on A to H on B, through C. It is in order in every way.
 	const amount = 30_000_000
-	terms := protocol.Terms{Mode: protocol.Universal, Deadline: expiry, Receiver: c.Key.Public()}
+	terms := protocol.Terms{Mode: protocol.Universal, Deadline: expiry, Receiver: c.Key.Public().Key()}
 	slot := protocol.Slot{Payer: "H", Key: protocol.KeyOf("big")}
 	leg := &protocol.Leg{Out: protocol.Hop{Ledger: "B", Payee: "H", Amount: amount, Expiry: expiry}, Destination: "B"}
 	letter := protocol.NewPostbox(c.Key).Seal(c.Network.Member("C").Key, terms.ID(), slot.On("A"), leg)

@@ -98,7 +98,7 @@ func (h *thief) bait(lasting time.Duration) prize {
 	const amount = 20_000_000
 	for range 20 {
 		slot, expiry := h.slot(), now().Add(lasting)
-		p := prize{protocol.Terms{Mode: protocol.Universal, Deadline: expiry, Receiver: h.config.Key.Public()}, slot.On("A"), slot.On("A").Onward("C").On("B")}
+		p := prize{protocol.Terms{Mode: protocol.Universal, Deadline: expiry, Receiver: h.config.Key.Public().Key()}, slot.On("A"), slot.On("A").Onward("C").On("B")}
 		leg := &protocol.Leg{Out: protocol.Hop{Ledger: "B", Payee: "H", Amount: amount, Expiry: expiry}, Destination: "B"}
 		letter := h.postbox.Seal(h.config.Network.Member("C").Key, p.terms.ID(), p.in, leg)
 		r := h.do("A", &protocol.Prepare{

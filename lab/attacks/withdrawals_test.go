@@ -35,7 +35,7 @@ func TestWithdrawalsDoNotDelayAnotherWalletsSignatures(t *testing.T) {
 		d := protocol.Details{Sender: protocol.Address{Ledger: "Z", Account: name}, Receiver: protocol.Address{Ledger: "B", Account: "2"}, Amount: 1}
 		terms := protocol.Terms{
 			Mode: protocol.Atomic, Committee: committee.ID(), Deadline: deadline,
-			Receiver: n.Directory.Member("B/wallet").Key, Details: d.Digest(),
+			Receiver: n.Directory.Member("B/wallet").Key.Key(), Details: d.Digest(),
 		}
 		mesh.Send("B/wallet", &protocol.Withdraw{Terms: terms, Invitation: protocol.Invitation{Details: d, Ledgers: []string{"B"}}}, false)
 	}

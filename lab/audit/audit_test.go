@@ -254,7 +254,7 @@ var doctorings = []doctoring{
 		s.redo(attempt{row: atomicRow, mode: protocol.Atomic, terms: func(t *protocol.Terms) { t.Deadline++ }})
 	}},
 	{"the terms name another receiver's key", "wrong_terms", func(s *story) {
-		s.redo(attempt{row: declinedRow, mode: protocol.Atomic, declined: true, terms: func(t *protocol.Terms) { t.Receiver = key("C000").Public() }})
+		s.redo(attempt{row: declinedRow, mode: protocol.Atomic, declined: true, terms: func(t *protocol.Terms) { t.Receiver = key("C000").Public().Key() }})
 	}},
 	{"atomic falls back to universal", "wrong_terms", func(s *story) {
 		s.redo(attempt{row: atomicRow, mode: protocol.Universal})

@@ -45,7 +45,7 @@ func (s *step) funded() bool {
 func (a *auditor) checkUnfunded(h *hop) {
 	refused, owned := false, false
 	for _, i := range a.byDeadline()[h.terms.Deadline] {
-		if s := &a.senders[i]; h.terms.Receiver == a.walletKey(a.Rows[i].Receiver) && s.asked != 0 && s.asked <= h.seen {
+		if s := &a.senders[i]; h.terms.Signer() == a.walletKey(a.Rows[i].Receiver) && s.asked != 0 && s.asked <= h.seen {
 			refused, owned = refused || s.toldRefused != 0, owned || s.toldRefused == 0
 		}
 	}

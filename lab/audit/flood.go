@@ -127,7 +127,7 @@ func (a *auditor) flooder(h *hop) *history.Fault {
 	for _, payer := range payers {
 		f := a.flooding(payer, min(h.preparedAt, h.terms.Deadline.Add(-orderTime)), h.preparedAt)
 		// A connector is honest again once its node is back, and what it forwards then is not its own.
-		if f != nil && (a.connectors[h.payer] == nil || h.terms.Receiver == a.directory.Member(payer).Key) {
+		if f != nil && (a.connectors[h.payer] == nil || h.terms.Signer() == a.directory.Member(payer).Key) {
 			return f
 		}
 	}

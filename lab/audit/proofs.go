@@ -100,7 +100,7 @@ func (p *proofs) note(terms *protocol.Terms, state protocol.State, acceptance *p
 	if acceptance == nil {
 		return c, nil
 	}
-	check, ok := protocol.Verdict{Payment: id, Execute: true}.Answered(terms.Receiver, acceptance)
+	check, ok := protocol.Verdict{Payment: id, Execute: true}.Answered(terms.Signer(), acceptance)
 	if !ok || terms.Mode == protocol.Universal && len(acceptance.Path) > 0 {
 		return c, new(signature)
 	}

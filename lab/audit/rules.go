@@ -19,7 +19,7 @@ func (p *payment) checkTerms(first *step) {
 	switch {
 	case terms.Deadline != p.deadline:
 		p.breach(WrongTerms, "the deadline was moved by %v", terms.Deadline.Sub(p.deadline))
-	case terms.Receiver != p.a.walletKey(p.Receiver):
+	case terms.Signer() != p.a.walletKey(p.Receiver):
 		p.breach(WrongTerms, "the terms name a key that is not the receiver's")
 	case p.Mode != client.Auto && p.Mode != modeOf(first):
 		p.breach(WrongTerms, "it was to be %s, and was %s", p.Mode, terms.Mode)

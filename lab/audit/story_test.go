@@ -126,7 +126,7 @@ func (s *story) pay(a attempt) {
 	name, ms := workload.Memo(a.row), 1000*a.row+a.begins
 	details := protocol.Details{Sender: protocol.Address{Ledger: "L00", Account: name}, Receiver: protocol.Address{Ledger: "L02", Account: name}, Amount: 100, Memo: name}
 	details.Nonce[0] = byte(a.number)
-	terms := protocol.Terms{Mode: a.mode, Deadline: at(1000*a.row + 2000), Receiver: key("L02/wallet").Public(), Details: details.Digest()}
+	terms := protocol.Terms{Mode: a.mode, Deadline: at(1000*a.row + 2000), Receiver: key("L02/wallet").Public().Key(), Details: details.Digest()}
 	if a.mode == protocol.Atomic {
 		terms.Committee = s.committee.ID()
 	}

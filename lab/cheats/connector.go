@@ -193,7 +193,7 @@ func (c *connector) spoil(p protocol.Prepare) *protocol.Prepare {
 		}
 		switch way := c.will.dice(p.Terms.ID(), "tamper", 3); {
 		case way == 0:
-			p.Terms.Receiver = c.config.Key.Public()
+			p.Terms.Receiver = c.config.Key.Public().Key()
 		case way == 1 && p.Terms.Mode == protocol.Atomic && other != protocol.CommitteeID{}:
 			p.Terms.Committee = other
 		default:

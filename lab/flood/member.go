@@ -234,7 +234,7 @@ func (m *member) fresh() (h protocol.Hash) {
 
 // terms makes up a payment, of which the attacker is the receiver.
 func (m *member) terms(mode protocol.Mode, deadline protocol.Instant) protocol.Terms {
-	t := protocol.Terms{Mode: mode, Deadline: deadline, Receiver: m.Key.Public(), Details: m.fresh()}
+	t := protocol.Terms{Mode: mode, Deadline: deadline, Receiver: m.Key.Public().Key(), Details: m.fresh()}
 	if mode == protocol.Atomic {
 		t.Committee = m.committee
 	}

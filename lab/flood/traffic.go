@@ -144,7 +144,7 @@ func (a *aim) emptyLists() (bursts []burst) {
 // giants are as large as a message may be.
 func (a *aim) giants() source {
 	return a.once(func() []burst {
-		terms := protocol.Terms{Mode: protocol.Atomic, Committee: a.within().Committee, Deadline: 1, Receiver: a.Key.Public(), Details: protocol.Hash{1}}
+		terms := protocol.Terms{Mode: protocol.Atomic, Committee: a.within().Committee, Deadline: 1, Receiver: a.Key.Public().Key(), Details: protocol.Hash{1}}
 		return []burst{
 			burstOf(&notary.Packet{Within: a.within(), Data: make([]byte, largest)}),
 			burstOf(&protocol.Ask{Payments: slices.Repeat([]protocol.Terms{terms}, largest/(len(wire.Marshal(&terms))+3))}),

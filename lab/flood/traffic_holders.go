@@ -74,7 +74,7 @@ func (a *aim) invites() source {
 			Amount: 1, Nonce: a.fresh(),
 		}
 		terms := a.terms(protocol.Atomic, now().Add(10*time.Second))
-		terms.Receiver, terms.Details = victim.Key, details.Digest()
+		terms.Receiver, terms.Details = victim.Key.Key(), details.Digest()
 		if n%2 == 0 {
 			return &protocol.Invite{Tag: tagOf("invites"), Terms: terms, Details: details}
 		}

@@ -188,9 +188,9 @@ func arsenal(c *config.Node, round int) []wire.Value {
 	}
 
 	details := protocol.Details{Sender: protocol.Address{Ledger: "M", Account: "0"}, Receiver: protocol.Address{Ledger: "B", Account: "1"}, Amount: 5, Nonce: fresh}
-	terms := protocol.Terms{Mode: protocol.Atomic, Committee: honest.ID(), Deadline: due, Receiver: c.Network.Member("B/wallet").Key, Details: details.Digest()}
+	terms := protocol.Terms{Mode: protocol.Atomic, Committee: honest.ID(), Deadline: due, Receiver: c.Network.Member("B/wallet").Key.Key(), Details: details.Digest()}
 	mine, lapsed := terms, terms
-	mine.Receiver, lapsed.Deadline = c.Key.Public(), 1
+	mine.Receiver, lapsed.Deadline = c.Key.Public().Key(), 1
 	verdict := protocol.Verdict{Payment: terms.ID(), Execute: true}
 	verdicts := &protocol.Verdicts{Seal: protocol.Seal{Committee: honest.ID()}, Leaves: []protocol.Leaf{{Payment: verdict.Payment, Execute: true}}}
 	verdicts.Seal.Votes = votes(verdicts.Seal.Statement(verdict.Leaf()), 3)

@@ -262,7 +262,7 @@ func (e *entry) cheated(a *audit) bool {
 // signedByTamperer reports whether a cheat on this route made itself the receiver, and signed for its own money.
 func (e *entry) signedByTamperer(a *audit) bool {
 	for hop := e; hop != nil; hop = hop.in {
-		if hop.cheated(a) && a.directory.Holder(e.Terms.Receiver).Name == hop.Payer {
+		if hop.cheated(a) && a.directory.Holder(e.Terms.Signer()).Name == hop.Payer {
 			return e.Acceptance != nil && e.Terms.Accepted(e.Acceptance)
 		}
 	}

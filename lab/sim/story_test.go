@@ -280,7 +280,7 @@ func (s *story) invite(l line) {
 	m := &protocol.Invite{Tag: ownTags, Details: protocol.Details{Amount: 100}, Expiry: deadline.Add(l.duration(l.text("margin", "10s")))}
 	m.Details.Sender, _ = protocol.ParseAddress(l.text("sender", "A:0"))
 	m.Details.Receiver, _ = protocol.ParseAddress(l.text("receiver", l.word(0)+":0"))
-	m.Terms = protocol.Terms{Mode: protocol.Universal, Deadline: deadline, Receiver: s.named[l.text("key", to)].Key, Details: m.Details.Digest()}
+	m.Terms = protocol.Terms{Mode: protocol.Universal, Deadline: deadline, Receiver: s.named[l.text("key", to)].Key.Key(), Details: m.Details.Digest()}
 	if l.text("mode", "") == "atomic" {
 		m.Terms.Mode, m.Terms.Committee = protocol.Atomic, protocol.CommitteeID{1}
 	}

@@ -61,7 +61,7 @@ func (w *world) steal(name string, victim connectorSpec, committee protocol.Comm
 	w.counts["thefts tried"]++
 	t := &theft{machine: w.named[walletOf(victim.ledgers[0])], trick: tricks[name], name: fmt.Sprint(name, w.counts["thefts tried"]), victim: victim}
 	t.terms = protocol.Terms{
-		Mode: protocol.Atomic, Committee: committee, Deadline: deadline, Receiver: t.key().Public(), Details: protocol.KeyOf(t.name),
+		Mode: protocol.Atomic, Committee: committee, Deadline: deadline, Receiver: t.key().Public().Key(), Details: protocol.KeyOf(t.name),
 	}
 	if t.universal {
 		t.terms.Mode, t.terms.Committee = protocol.Universal, protocol.CommitteeID{}

@@ -22,12 +22,14 @@ func Check(command wire.Value) protocol.Refusal {
 			return protocol.Malformed
 		case !m.Amount.Valid():
 			return protocol.BadAmount
+		case !m.Terms.Valid():
+			return m.Terms.Check()
 		}
-		return unless(m.Terms.Valid() && m.Expiry >= 0 && (m.Terms.Mode == protocol.Atomic) == (m.Expiry == 0), protocol.BadTerms)
+		return unless(m.Expiry >= 0 && (m.Terms.Mode == protocol.Atomic) == (m.Expiry == 0), protocol.BadTerms)
 	case *protocol.Void:
 		return unless(validSlot(m.Slot, m.Note), protocol.Malformed)
 	case *protocol.Bar:
-		return unless(m.Terms.Valid(), protocol.BadTerms)
+		return m.Terms.Check()
 	case *protocol.Charter:
 		n := len(m.Committee.Members)
 		return unless(m.Committee.Valid() && len(m.Grants) <= n && len(m.Founders) <= n && len(m.Renewers) <= n, protocol.BadCertificate)

@@ -204,7 +204,7 @@ func (b *Book) claim(c *Command, m *protocol.Claim) protocol.Refusal {
 		return protocol.NotFound
 	case e.Terms.Mode != protocol.Universal:
 		return protocol.WrongMode // Only a verdict releases an atomic escrow.
-	case !c.Verified && !e.Terms.Receiver.Signed(e.Terms.ID().Acceptance(), m.Signature):
+	case !c.Verified && !e.Terms.Signer().Signed(e.Terms.ID().Acceptance(), m.Signature):
 		return protocol.BadSignature
 	case e.State == protocol.Executed:
 		return protocol.OK // A retry moves nothing.

@@ -22,7 +22,7 @@ func (b *Book) Sift(m *protocol.Verdicts, verified *protocol.Verified) (leaves [
 		case leaf.Acceptance == nil || len(leaf.Acceptance.Path) > protocol.MaxAnswerPath:
 			forged++
 		default:
-			check, _ := leaf.Verdict().Answered(b.FirstAwaiting(leaf.Payment).Terms.Receiver, leaf.Acceptance)
+			check, _ := leaf.Verdict().Answered(b.FirstAwaiting(leaf.Payment).Terms.Signer(), leaf.Acceptance)
 			doubted, checks = append(doubted, leaf), append(checks, check)
 		}
 	}

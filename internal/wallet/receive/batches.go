@@ -46,10 +46,10 @@ func newBatches() batches {
 
 func (b *batches) add(now protocol.Instant, id protocol.PaymentID, answer *protocol.Response) {
 	terms := &answer.Terms
-	i := slices.IndexFunc(b.queues, func(q *queue) bool { return q.committee == terms.Committee && q.key == terms.Receiver })
+	i := slices.IndexFunc(b.queues, func(q *queue) bool { return q.committee == terms.Committee && q.key == terms.Signer() })
 	if i < 0 {
 		i = len(b.queues)
-		b.queues = append(b.queues, &queue{committee: terms.Committee, key: terms.Receiver, batcher: flow.Batcher{Longest: longestGap, Busy: busyRate}})
+		b.queues = append(b.queues, &queue{committee: terms.Committee, key: terms.Signer(), batcher: flow.Batcher{Longest: longestGap, Busy: busyRate}})
 	}
 	if q := b.queues[i]; b.answered.Get(id) || terms.Deadline.Sub(now) < lateMargin {
 		q.slow = append(q.slow, *answer)

@@ -22,7 +22,7 @@ func TestWhatCouldSpoilABatchIsKeptOutOfIt(t *testing.T) {
 	add(3, time.Minute, same)
 	add(1, time.Minute, same) // The same terms, offered again.
 	add(4, time.Minute, func(t *protocol.Terms) { t.Committee[0]++ })
-	add(5, time.Minute, func(t *protocol.Terms) { t.Receiver[0]++ })
+	add(5, time.Minute, func(t *protocol.Terms) { t.Receiver.Value[0]++ })
 	var got []string
 	b.flush(clock, func(answers []protocol.Response, fast bool) {
 		var payments []byte

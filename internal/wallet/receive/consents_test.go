@@ -31,7 +31,7 @@ func newParallel(t *testing.T) *parallel {
 		p.consents[r.Connector] = m
 	}
 	p.escrow, p.withdraw = lastHop(terms, details), &protocol.Withdraw{Terms: terms, Invitation: in}
-	p.escrow.Route.Letters[0] = postboxOfB.Seal(terms.Receiver, terms.ID(), p.escrow.ID, &in)
+	p.escrow.Route.Letters[0] = postboxOfB.Seal(terms.Signer(), terms.ID(), p.escrow.ID, &in)
 	return p
 }
 

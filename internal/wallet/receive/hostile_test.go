@@ -16,7 +16,7 @@ import (
 func madeUp(receiver string) (protocol.Terms, protocol.Details) {
 	d := protocol.Details{Sender: protocol.Address{Ledger: "B", Account: "0"}, Receiver: protocol.Address{Ledger: "A", Account: receiver}, Amount: 1}
 	return protocol.Terms{
-		Mode: protocol.Atomic, Committee: wallettest.Committee.ID(), Deadline: clock.Add(time.Minute), Receiver: wallettest.Key("A/wallet").Public(), Details: d.Digest(),
+		Mode: protocol.Atomic, Committee: wallettest.Committee.ID(), Deadline: clock.Add(time.Minute), Receiver: wallettest.Key("A/wallet").Public().Key(), Details: d.Digest(),
 	}, d
 }
 
@@ -43,7 +43,7 @@ func TestWithdrawalsAreBounded(t *testing.T) {
 
 func lastHop(terms protocol.Terms, details protocol.Details) protocol.Escrow {
 	e := protocol.Escrow{Prepare: protocol.Prepare{Payee: "0", Amount: details.Amount, Terms: terms}}
-	letter := protocol.NewPostbox(wallettest.Key("B/wallet")).Seal(terms.Receiver, terms.ID(), e.ID, &protocol.Invitation{Details: details})
+	letter := protocol.NewPostbox(wallettest.Key("B/wallet")).Seal(terms.Signer(), terms.ID(), e.ID, &protocol.Invitation{Details: details})
 	e.Route = protocol.Route{Origin: "B/wallet", Letters: [][]byte{letter}}
 	return e
 }

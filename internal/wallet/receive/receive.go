@@ -190,7 +190,7 @@ func (r *Receiver) acceptable(origin string, terms *protocol.Terms, d *protocol.
 	switch {
 	case !r.genuine(origin, terms, d):
 		return protocol.BadTerms
-	case terms.Parties != protocol.Hash{} || d.Returns != protocol.PaymentID{}:
+	case terms.Check() == protocol.Unsupported || terms.Parties != protocol.Hash{} || d.Returns != protocol.PaymentID{}:
 		return protocol.Unsupported // Our signature would vouch for what we have not checked.
 	case !r.signsWith(terms) || d.Receiver.Ledger != r.home.Ledger.ID:
 		return protocol.WrongReceiver
@@ -211,7 +211,7 @@ func (r *Receiver) inThievesHands(terms *protocol.Terms) bool {
 
 // signsWith reports whether the terms name a key of ours.
 func (r *Receiver) signsWith(terms *protocol.Terms) bool {
-	_, held := r.config.Holding(terms.Receiver)
+	_, held := r.config.Holding(terms.Signer())
 	return held
 }
 
@@ -442,7 +442,7 @@ func (r *Receiver) decide(o *offer, accept bool, orElse protocol.Refusal) {
 	case o.terms.Mode == protocol.Atomic:
 		r.submit(o)
 	case accept:
-		key, _ := r.config.Holding(o.terms.Receiver)
+		key, _ := r.config.Holding(o.terms.Signer())
 		r.home.DoFor(r.now, o.party(), &protocol.Claim{Escrow: o.escrow.ID, Signature: key.Sign(o.id.Acceptance())}, nil)
 	case o.escrow != nil:
 		r.handBack(o.escrow)
@@ -466,7 +466,7 @@ func (r *Receiver) submit(o *offer) {
 
 // sendBatch signs some answers, and sends every member of their committee the same Submit.
 func (r *Receiver) sendBatch(answers []protocol.Response, fast bool) {
-	key, held := r.config.Holding(answers[0].Terms.Receiver)
+	key, held := r.config.Holding(answers[0].Terms.Signer())
 	if !held {
 		return // Its operator has removed it since.
 	}

@@ -19,7 +19,7 @@ func incoming(sender string, n int, ledgers ...string) (protocol.Escrow, *protoc
 	details.Sender.Account, details.Memo = sender, fmt.Sprint(n)
 	terms.Details = details.Digest()
 	e := protocol.Escrow{ID: protocol.EscrowID(details.Digest()), Prepare: protocol.Prepare{Payee: "0", Amount: details.Amount, Terms: terms}}
-	letter := postboxOfB.Seal(terms.Receiver, terms.ID(), e.ID, &protocol.Invitation{Details: details, Ledgers: ledgers})
+	letter := postboxOfB.Seal(terms.Signer(), terms.ID(), e.ID, &protocol.Invitation{Details: details, Ledgers: ledgers})
 	e.Route = protocol.Route{Origin: "B/wallet", Letters: [][]byte{letter}}
 	return e, &protocol.Invite{Terms: terms, Details: details}
 }

@@ -8,10 +8,13 @@ import (
 	"example.com/relay/protocol"
 )
 
-func TestPartyDataAndReturnsAreRefusedByName(t *testing.T) {
+func TestWhatItCannotCheckIsRefusedByName(t *testing.T) {
 	for name, change := range map[string]func(*protocol.Terms, *protocol.Details){
 		"party data": func(terms *protocol.Terms, _ *protocol.Details) { terms.Parties[0] = 1 },
-		"a return":   func(_ *protocol.Terms, d *protocol.Details) { d.Returns[0] = 1 },
+		"a second kind of key": func(terms *protocol.Terms, _ *protocol.Details) {
+			terms.Receiver = protocol.Key{Kind: protocol.Secp256k1}
+		},
+		"a return": func(_ *protocol.Terms, d *protocol.Details) { d.Returns[0] = 1 },
 	} {
 		c := newCounter(t)
 		c.Round("B/wallet", wallettest.Charter(clock.Add(time.Hour)))

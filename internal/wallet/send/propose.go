@@ -122,7 +122,7 @@ func (s *Sender) propose(p *payment) {
 func (s *Sender) draft(p *payment, plan *market.Plan) (protocol.Details, protocol.Terms) {
 	details := s.details(&p.note)
 	p.Grant = plan.Receiver.SigningGrant(p.Deadline)
-	terms := protocol.Terms{Mode: p.Mode, Deadline: p.Deadline, Receiver: p.Grant.Key.Value, Details: details.Digest(), Prompt: p.prompt}
+	terms := protocol.Terms{Mode: p.Mode, Deadline: p.Deadline, Receiver: p.Grant.Key, Details: details.Digest(), Prompt: p.prompt}
 	if plan.Charter != nil {
 		terms.Committee = plan.Charter.Committee.ID()
 	}

@@ -35,7 +35,7 @@ func (s *Sender) askStanding(p *payment) {
 		return
 	}
 	details := s.details(&p.note)
-	terms := protocol.Terms{Mode: protocol.Universal, Deadline: p.Deadline, Receiver: wallet.SigningGrant(p.Deadline).Key.Value, Details: details.Digest()}
+	terms := protocol.Terms{Mode: protocol.Universal, Deadline: p.Deadline, Receiver: wallet.SigningGrant(p.Deadline).Key, Details: details.Digest()}
 	s.out.Send(wallet.Name, &protocol.Invite{Tag: s.ask(p, wallet, 0), Terms: terms, Details: details, Expiry: p.Deadline.Add(ledger.Bounds().Worst())})
 }
 
