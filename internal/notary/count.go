@@ -252,7 +252,7 @@ func (c *count) authentic(block [][]byte) (entries []*Entry) {
 	var checks []protocol.Check
 	for _, data := range block {
 		e := new(Entry)
-		if wire.Decode(data, e) == nil && e.Committee == c.id && 0 <= e.Member && e.Member < len(c.Members) {
+		if decodeEntry(data, e) && e.Committee == c.id && 0 <= e.Member && e.Member < len(c.Members) {
 			entries = append(entries, e)
 			checks = append(checks, protocol.Check{Key: c.committee.Members[e.Member].Key, Hash: e.Digest(), Signature: e.Signature})
 		}
