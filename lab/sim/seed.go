@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/wallet"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
 )
@@ -192,6 +193,12 @@ func (p *plot) drawOrders() {
 		}
 		if p.spec.autoAccept {
 			o.action, o.wait = workload.Accept, 0
+		}
+		if p.spec.autoAccept && w.oneIn(6) { // Its receiver chooses to be asked, at the last moment.
+			receiver, _ := protocol.ParseAddress(o.Receiver)
+			w.after(max(start-100*ms, 0)+w.between(0, 200*ms), func() {
+				w.walletFor(o.Receiver).call(func(_ *process, core *wallet.Wallet) { core.SetAutoAccept(receiver.Account, false) })
+			})
 		}
 		if o.Sender == o.Receiver {
 			continue
