@@ -148,7 +148,22 @@ const maxProposals = 4096
 // Admit decides on a request for some of the free money.
 func (p *Pool) Admit(now protocol.Instant, r Request, free protocol.Amount) Decision {
 	p.money = free + p.Held()
-	keys := p.keys(now, &r)
+	d := p.admit(now, &r, free)
+	if d.Allotment == nil && p.Class(now, &r) == Prompt {
+		// A wallet that stalls can fill this class for a while, and being prompt must never make a payment worse off.
+		share := d.Share
+		r.Prompt = false
+		d = p.admit(now, &r, free)
+		d.Share = max(d.Share, share)
+	}
+	if d.Allotment == nil && !r.Repeated {
+		p.asked.add(now, p.keys(now, &r)[Sender], float64(r.Amount))
+	}
+	return d
+}
+
+func (p *Pool) admit(now protocol.Instant, r *Request, free protocol.Amount) Decision {
+	keys := p.keys(now, r)
 	free = p.freeFor(now, keys[Everyone].class, free)
 	var held [kinds]holding
 	var found [kinds]*holding
@@ -160,15 +175,12 @@ func (p *Pool) Admit(now protocol.Instant, r Request, free protocol.Amount) Deci
 	}
 	d := Decision{Share: free}
 	if !p.limits.Off {
-		d = p.judge(now, &r, &keys, &held, free)
+		d = p.judge(now, r, &keys, &held, free)
 		if d.Full != kinds {
-			if !r.Repeated {
-				p.asked.add(now, keys[Sender], float64(r.Amount))
-			}
 			return d
 		}
 	}
-	d.Allotment = p.allot(now, &r, &keys, &found)
+	d.Allotment = p.allot(now, r, &keys, &found)
 	d.Allotment.onSendersWord = d.Reputation == knownSender
 	return d
 }
@@ -231,7 +243,8 @@ func (p *Pool) Room(now protocol.Instant, origin string, free protocol.Amount) (
 		}
 		return max(min(limit-own, 2*limit-p.held[class], free), 0)
 	}
-	return min(room(Brief), room(Long)), room(Prompt)
+	share = min(room(Brief), room(Long))
+	return share, max(share, room(Prompt))
 }
 
 // Passing reports whether an amount would be admitted if nothing else were held, and so is worth waiting for.

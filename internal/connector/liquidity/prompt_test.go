@@ -75,3 +75,12 @@ func TestACorridorThatStallsLosesThePrivilege(t *testing.T) {
 		t.Error("it was never forgiven")
 	}
 }
+
+func TestAWalletThatCallsEverythingPromptCannotShutOthersOut(t *testing.T) {
+	a := newAccount()
+	for i := range 40 {
+		a.fill(func(amount protocol.Amount) Request { return a.prompt("hostile", fmt.Sprint("L", i), amount) })
+	}
+	a.expect(t, true, "another wallet's small prompt payment", a.prompt("W", "L0", 100))
+	a.expect(t, true, "a large one", a.prompt("W", "L0", a.free/8))
+}
