@@ -89,7 +89,7 @@ func fill(v reflect.Value, path string) {
 		v.SetString(name)
 	case t.Kind() == reflect.Array && t.Elem().Kind() == reflect.Uint8:
 		copy(v.Bytes(), bytes.Repeat([]byte{byte(n) | 1, byte(n >> 8)}, v.Len()))
-	case t.Kind() == reflect.Slice && t.Elem().Kind() == reflect.Uint8:
+	case isBytes(t):
 		v.SetBytes([]byte{byte(n), byte(n >> 8), byte(n >> 16)})
 	case t.Kind() == reflect.Slice:
 		v.Set(reflect.MakeSlice(t, 1, 1))
@@ -128,7 +128,7 @@ func describe(v reflect.Value) string {
 		return fmt.Sprintf("%q", v.String())
 	case t.Kind() == reflect.Array:
 		return fmt.Sprintf("%x*%d", v.Bytes()[:2], v.Len()/2)
-	case t.Kind() == reflect.Slice && t.Elem().Kind() == reflect.Uint8:
+	case isBytes(t):
 		return fmt.Sprintf("%x", v.Bytes())
 	case t.Kind() == reflect.Slice && v.Len() == 0: // The structure keeps these items elsewhere.
 		return "[] of " + describe(sample(t.Elem()))
