@@ -88,7 +88,7 @@ const (
 	Pending  State = "pending"  // Under way.
 	Offered  State = "offered"  // Incoming, and waiting for the receiver to accept or decline.
 	Paid     State = "paid"     // Final.
-	Refunded State = "refunded" // Final: money was locked, and all of it came back.
+	Refunded State = "refunded" // Final: money was locked, or may have been, and all of it came back.
 	Refused  State = "refused"  // Final: no money was ever locked.
 )
 

@@ -284,7 +284,7 @@ components:
         state:
           enum: [pending, offered, paid, refunded, refused]
           description: |
-            The last three are final. Refunded money was locked and all came back; refused money was never locked.
+            The last three are final. Refunded money was locked, or may have been, and all came back; refused money was never locked.
             In universal mode a connector may have paid the receiver all the same, at its own expense.
         sender: {type: string}
         receiver: {type: string}
