@@ -8,6 +8,7 @@ import (
 
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
+	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -205,9 +206,9 @@ func TestAForgedEndorsementCostsNoGoodOne(t *testing.T) {
 	m := newModel(t, 4)
 	var slow wire.Value
 	m.tamper = func(from, to string, message wire.Value) wire.Value {
-		switch e, ok := message.(*notary.Endorsement); {
+		switch e, ok := message.(*deliver.Endorsement); {
 		case ok && from == "n1":
-			return &notary.Endorsement{Within: e.Within, Page: e.Page}
+			return &deliver.Endorsement{Committee: e.Committee, Page: e.Page}
 		case ok && from == "n3" && to == "n0" && slow == nil:
 			slow = e
 			return nil
@@ -231,7 +232,7 @@ func TestAVerdictOutwaitsSlowEndorsements(t *testing.T) {
 	m := newModel(t, 4)
 	var slow []input
 	m.tamper = func(from, to string, message wire.Value) wire.Value {
-		if _, ok := message.(*notary.Endorsement); !ok {
+		if _, ok := message.(*deliver.Endorsement); !ok {
 			return message
 		} else if to == "n0" {
 			slow = append(slow, input{from, message})

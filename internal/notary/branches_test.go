@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"example.com/relay/internal/notary"
+	"example.com/relay/internal/notary/archive"
+	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/lab/memstore"
 	"example.com/relay/protocol"
@@ -142,7 +144,7 @@ func (f *forest) poll(terms protocol.Terms, accept bool) {
 func (f *forest) harvest(as int, first uint64) {
 	for i, it := range f.members {
 		for page := first; i != as && it.disk.Get(store.Pages.Key(f.committee.ID(), page)) != nil; page++ {
-			f.send(f.names[as], f.names[i], &notary.Endorsement{Within: notary.Within{Committee: f.committee.ID()}, Page: page, Reply: true})
+			f.send(f.names[as], f.names[i], &deliver.Endorsement{Committee: f.committee.ID(), Page: page, Reply: true})
 		}
 	}
 }
@@ -154,41 +156,23 @@ func (f *forest) seat(i int) (seat notary.SeatStatus) {
 	return seat
 }
 
-// A storedPage is the start of a page's row, and its verdicts.
-type storedPage struct {
-	seal    protocol.Seal
-	history protocol.Hash
-	lines   []storedLine
-}
-
-type storedLine struct{ protocol.Verdict }
-
-func (p *storedPage) Code(c *wire.Coder) {
-	version := new(uint64)
-	c.Fields(version, new(uint64), new(protocol.Hash), &p.seal, &p.history, new(protocol.Signature), wire.List(&p.lines))
-}
-
-func (l *storedLine) Code(c *wire.Coder) {
-	c.Fields(new(protocol.Instant), &l.Verdict, wire.Optional(new(*protocol.Proof)))
-}
-
 func (f *forest) overhear(from int, message wire.Value) {
 	switch m := message.(type) {
-	case *notary.Endorsement:
+	case *deliver.Endorsement:
 		if from == f.liar || m.Signature == (protocol.Signature{}) {
 			return
 		}
-		var page storedPage
+		var page archive.Page
 		if err := wire.Decode(f.members[from].disk.Get(store.Pages.Key(m.Committee, m.Page)), &page); err != nil {
 			f.t.Fatalf("n%d endorsed page %d, which it has not written: %v", from, m.Page, err)
 		}
-		var verdicts []protocol.Verdict
-		for _, l := range page.lines {
-			verdicts = append(verdicts, l.Verdict)
-		}
-		statement := page.seal.Statement(protocol.NewTree(verdicts, protocol.Digest("history", &page.history)).Root())
+		seal := protocol.Seal{Committee: m.Committee, Height: page.Height}
+		statement := seal.Statement(page.Tree().Root())
 		if f.motions[statement] == nil {
-			f.motions[statement] = &motion{seal: page.seal, verdicts: verdicts}
+			f.motions[statement] = &motion{seal: seal}
+			for _, l := range page.Lines {
+				f.motions[statement].verdicts = append(f.motions[statement].verdicts, l.Verdict)
+			}
 		}
 		f.check(from, statement, m.Signature)
 		if f.tally(statement, from) && f.liar != nobody {

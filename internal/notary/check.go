@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/flow"
+	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/protocol"
 )
 
@@ -19,7 +20,7 @@ const (
 	// fewChecks take less time than handing them over would.
 	fewChecks = 16
 	// maxChecks bounds one job, since whoever comes next waits for it. It is some 50 ms of one thread.
-	maxChecks = 2 * maxPage
+	maxChecks = 2048
 	// maxUnchecked bounds the checks that wait for one caller. It is 3 s of its rate limit.
 	maxUnchecked = 1 << 15
 	// staleAfter is how long an answer waits for its caller's credit before it makes way for newer ones.
@@ -74,24 +75,20 @@ type checked struct {
 
 // submit puts a Submit's answers in line. If any is left out, the member cannot vote for the batch.
 func (s *seat) submit(from string, m *protocol.Submit) {
-	lines := make([]line, len(m.Responses))
-	for i, v := range m.Verdicts() {
-		lines[i] = line{Deadline: m.Responses[i].Terms.Deadline, Verdict: v}
-	}
 	b := &batch{
-		page: newPage(record{Seal: protocol.Seal{Fast: true}, Signature: m.Signature, Lines: lines}),
+		sheet: deliver.Batch(m), signature: m.Signature,
 		from: from, carrier: m.Carrier,
 		fast: m.Fast && 0 <= m.Carrier && m.Carrier < len(s.names) && s.fast.Admit(s.clock, from),
 	}
 	// Only the root that the member has computed itself is ever checked, or voted for.
-	signed := []protocol.Check{{Key: m.Responses[0].Terms.Signer(), Hash: protocol.Answers(b.tree.Root()), Signature: m.Signature}}
+	signed := []protocol.Check{{Key: m.Responses[0].Terms.Signer(), Hash: protocol.Answers(b.sheet.Root()), Signature: m.Signature}}
 	for i := range m.Responses {
 		if sub := s.newSubmission(b, i, &m.Responses[i], signed); sub != nil && s.queueSubmission(sub) {
 			b.submissions = append(b.submissions, sub)
 		}
 	}
 	b.unchecked = len(b.submissions)
-	b.fast = b.fast && len(b.submissions) == len(lines)
+	b.fast = b.fast && len(b.submissions) == len(m.Responses)
 }
 
 // newSubmission returns nil for an answer that is not for this committee, or that no signatures could make good.
@@ -109,8 +106,8 @@ func (s *seat) newSubmission(b *batch, i int, r *protocol.Response, signed []pro
 		finding, checks = Accepted, append(slices.Clip(signed), consents...)
 	}
 	return &submission{
-		Observation: Observe(&r.Terms, finding, &protocol.Proof{Path: b.tree.Path(i), Signature: b.Signature}),
-		batch:       b, id: b.Lines[i].Verdict.Payment, checks: checks, ledgers: s.knownLedgers(r.Ledgers), at: s.now,
+		Observation: Observe(&r.Terms, finding, &protocol.Proof{Path: b.sheet.At(i).Path(), Signature: b.signature}),
+		batch:       b, id: b.sheet.At(i).Verdict().Payment, checks: checks, ledgers: s.ledgers.Known(r.Ledgers), at: s.now,
 	}
 }
 
@@ -140,12 +137,12 @@ func (s *seat) answerFromArchive(sub *submission) bool {
 	if sub.absent > s.restored && s.clock.Sub(sub.absent) < linger {
 		return false
 	}
-	pg, line := s.lookUp(sub.batch.from, sub.id, sub.Deadline)
-	if line == unknown {
+	verdict, decided := s.desk.LookUp(s.clock, sub.batch.from, sub.id, sub.Deadline)
+	if !decided {
 		sub.absent = s.clock
 		return false
 	}
-	s.pushAgain(sub, pg, line)
+	s.pushAgain(sub, verdict)
 	return true
 }
 
@@ -158,7 +155,7 @@ func (s *seat) mayCheck(c checkable) bool {
 	paid, credited := s.credit.spend(s.clock, s.network.Member(c.batch.from), c.demoted)
 	c.credited = credited
 	// A payment that is known already uses up its credit, but does not wait for any.
-	return paid || p != nil || s.archive.find(c.id, c.Deadline) != 0
+	return paid || p != nil || s.archive.Find(c.id, c.Deadline) != 0
 }
 
 // stale reports whether an answer should make way for its caller's newer ones. A wallet's credit keeps its real

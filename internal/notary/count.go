@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"example.com/relay/internal/notary/archive"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -76,9 +77,8 @@ type memory interface {
 type effect struct {
 	entries []protocol.Signature // Of those that were in it.
 	spoke   uint64               // The set of members whose observations were.
-	pages   []*page
-	first   map[protocol.PaymentID]*page // The one that decided each payment.
-	open    []*tally                     // Those that it added to without deciding them.
+	pages   []*archive.Page
+	open    []*tally // Those that it added to without deciding them.
 }
 
 func newCount(c *protocol.Committee) *count {
@@ -112,8 +112,8 @@ type testimony struct {
 }
 
 // line is the verdict that the testimony argues for.
-func (v testimony) line() line {
-	l := line{Deadline: v.Deadline, Verdict: v.Verdict(v.id)}
+func (v testimony) line() archive.Line {
+	l := archive.Line{Deadline: v.Deadline, Verdict: v.Verdict(v.id)}
 	if l.Verdict.Execute {
 		l.Acceptance = v.Proof
 	}
@@ -121,19 +121,24 @@ func (v testimony) line() line {
 }
 
 // apply counts a block. Whatever is wrong in it is skipped, and harms nobody but its author.
-func (c *count) apply(block [][]byte, m memory) effect {
+func (c *count) apply(block [][]byte, m memory) (result effect) {
 	history := c.history(c.Height)
 	history = protocol.Digest("log", &history, &block)
 	c.Height++
 	c.Recent = append(c.Recent[max(len(c.Recent)+1-recentBlocks, 0):], history)
 	before := slices.Clone(c.Members)
-	ordinary := func(lines []line) *page {
-		return newPage(record{Seal: protocol.Seal{Committee: c.id, Height: c.Height}, History: history, Lines: lines})
-	}
-	result := effect{first: map[protocol.PaymentID]*page{}}
+	var lines []archive.Line
+	decided := map[protocol.PaymentID]bool{}
 	undecided := func(id protocol.PaymentID, deadline protocol.Instant) bool {
-		return c.tallies[id] != nil || result.first[id] == nil && !m.filed(id, deadline, c.Pages-uint64(len(result.pages)))
+		return c.tallies[id] != nil || !decided[id] && !m.filed(id, deadline, c.Pages)
 	}
+	decide := func(l archive.Line) {
+		if id := l.Verdict.Payment; !decided[id] {
+			c.close(id)
+			decided[id], lines = true, append(lines, l)
+		}
+	}
+
 	var said []testimony
 	falseSeal := make([]bool, len(c.Members)) // Whose seals are not worth checking, in the rest of this block.
 	for _, e := range c.ration(c.authentic(block)) {
@@ -141,15 +146,11 @@ func (c *count) apply(block [][]byte, m memory) effect {
 		if !c.admit(e) {
 			continue
 		}
-		for i := range e.Sealed {
-			pg := c.unseal(&e.Sealed[i])
-			switch {
-			case pg == nil || falseSeal[e.Member]:
-			case !slices.ContainsFunc(pg.Lines, func(l line) bool { return undecided(l.Verdict.Payment, l.Deadline) }):
-			case c.genuine(pg, e.Sealed[i].Observations[0].Receiver.Value, m.signatures()):
-				c.file(&result, pg, undecided)
-			default:
-				falseSeal[e.Member] = true
+		for i := 0; i < len(e.Sealed) && !falseSeal[e.Member]; i++ {
+			news, genuine := c.unseal(&e.Sealed[i], undecided, m.signatures())
+			falseSeal[e.Member] = !genuine
+			for _, l := range news {
+				decide(l)
 			}
 		}
 		for i := range e.Observations {
@@ -158,25 +159,22 @@ func (c *count) apply(block [][]byte, m memory) effect {
 			result.spoke |= 1 << e.Member
 		}
 	}
-	said = c.countable(said, undecided)
-
-	var lines []line
-	decided := map[protocol.PaymentID]bool{}
-	for _, v := range c.believable(said, m.signatures()) {
+	for _, v := range c.believable(c.countable(said, undecided), m.signatures()) {
 		if decided[v.id] {
 			continue
 		}
 		if t, decides := c.add(v); decides {
-			decided[v.id], lines = true, append(lines, v.line())
+			decide(v.line())
 		} else if t != nil {
 			result.open = append(result.open, t)
 		}
 	}
-	for some := range slices.Chunk(lines, maxPage) {
-		c.file(&result, ordinary(some), undecided)
+
+	for some := range slices.Chunk(lines, archive.MaxLines) {
+		result.pages = append(result.pages, c.file(some))
 	}
 	if !slices.EqualFunc(before, c.Members, func(a, b standing) bool { return a.Life == b.Life && a.Flushed == b.Flushed }) {
-		c.append(&result, ordinary(nil))
+		result.pages = append(result.pages, c.file(nil))
 		c.Marker = c.Pages
 	}
 	result.open = slices.DeleteFunc(result.open, func(t *tally) bool { return decided[t.id] })
@@ -207,44 +205,40 @@ func (c *count) countable(said []testimony, undecided func(protocol.PaymentID, p
 	return kept
 }
 
-// unseal returns the page of a fast seal, or nil if it is malformed. It checks no signature.
-func (c *count) unseal(s *Sealed) *page {
+// unseal returns the verdicts that a fast seal is the first to bring, or reports that it is false. One that brings none is not checked.
+func (c *count) unseal(s *Sealed, undecided func(protocol.PaymentID, protocol.Instant) bool, verified *protocol.Verified) (news []archive.Line, ok bool) {
 	if !s.Seal.Fast || len(s.Observations) == 0 || len(s.Observations) > protocol.MaxAnswers {
-		return nil
+		return nil, false
 	}
-	lines := make([]line, len(s.Observations))
+	verdicts := make([]protocol.Verdict, len(s.Observations))
 	for i, o := range s.Observations {
-		lines[i] = line{Deadline: o.Deadline, Verdict: o.Verdict(o.Payment(c.id))}
+		verdicts[i] = o.Verdict(o.Payment(c.id))
 	}
-	return newPage(record{Seal: s.Seal, Signature: s.Signature, Lines: lines})
-}
-
-// genuine checks a fast page's votes, and the receiver's signature too. No vote covers that, and
-// with a false one on file no ledger would ever execute. Members vote only for a batch that has one receiver.
-func (c *count) genuine(pg *page, receiver protocol.PublicKey, verified *protocol.Verified) bool {
-	root := pg.tree.Root()
-	checks, ok := pg.Seal.Checks(root, c.committee)
-	return ok && verified.All(append(checks, protocol.Check{Key: receiver, Hash: protocol.Answers(root), Signature: pg.Signature}))
-}
-
-// file makes a page the next in the archive, if it decides anything.
-func (c *count) file(result *effect, pg *page, undecided func(protocol.PaymentID, protocol.Instant) bool) {
-	news := false
-	for _, l := range pg.Lines {
-		if id := l.Verdict.Payment; undecided(id, l.Deadline) {
-			c.close(id)
-			news, result.first[id] = true, pg
+	tree := protocol.NewTree(verdicts)
+	for i, o := range s.Observations {
+		if id := verdicts[i].Payment; undecided(id, o.Deadline) {
+			o.Proof = &protocol.Proof{Path: tree.Path(i), Signature: s.Signature}
+			news = append(news, testimony{id: id, Observation: &o}.line())
 		}
 	}
-	if news {
-		c.append(result, pg)
+	if news == nil {
+		return nil, true
 	}
+	// No vote covers the receiver's signature, and with a false one on file no ledger
+	// would ever execute. Members vote only for a batch that has one receiver.
+	signed := protocol.Check{Key: s.Observations[0].Receiver.Value, Hash: protocol.Answers(tree.Root()), Signature: s.Signature}
+	if checks, ok := s.Seal.Checks(tree.Root(), c.committee); !ok || !verified.All(append(checks, signed)) {
+		return nil, false
+	}
+	return news, true
 }
 
-func (c *count) append(result *effect, pg *page) {
+// file makes some verdicts the next page.
+func (c *count) file(lines []archive.Line) *archive.Page {
 	c.Pages++
-	pg.Number, pg.Previous = c.Pages, c.Last
-	c.Last, result.pages = pg.digest(), append(result.pages, pg)
+	p := &archive.Page{Number: c.Pages, Previous: c.Last, Height: c.Height, History: c.history(c.Height), Lines: lines}
+	c.Last = p.Digest()
+	return p
 }
 
 // authentic returns the entries that a member of this committee signed.

@@ -29,6 +29,7 @@ import (
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
+	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -163,7 +164,7 @@ func fork(t *testing.T, voteTwice, hideDecision bool) {
 	hear := func(name string, message any) {
 		from := slices.Index(c.names, name)
 		switch m := message.(type) {
-		case *notary.Endorsement: // L adds its own to any that it can get.
+		case *deliver.Endorsement: // L adds its own to any that it can get.
 			for i, verdict := range verdicts {
 				tree := protocol.NewTree([]protocol.Verdict{verdict}, protocol.Digest("history", &m.History))
 				seal := protocol.Seal{Committee: id, Height: m.Height}

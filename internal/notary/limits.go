@@ -3,6 +3,7 @@ package notary
 import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/flow"
+	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/protocol"
 )
 
@@ -31,9 +32,9 @@ func newLimits() limits {
 		calls:   flow.Limit{PerSecond: callRate, Burst: 5 * callRate},
 		entries: flow.Limit{PerSecond: callRate, Burst: 5 * callRate},
 		pushes:  flow.Limit{PerSecond: callRate, Burst: 5 * callRate},
-		unheard: flow.Limit{PerSecond: 1000, Burst: 2 * maxPage},
+		unheard: flow.Limit{PerSecond: 1000, Burst: maxChecks},
 		votes:   flow.Limit{PerSecond: 1000, Burst: 4000},
-		loads:   flow.Limit{PerSecond: 1000, Burst: 2 * maxCached},
+		loads:   flow.Limit{PerSecond: 1000, Burst: 2 * deliver.MaxCached},
 		pieces:  flow.Limit{PerSecond: 8 * maxPiece, Burst: 4 * maxPiece},
 	}
 }

@@ -13,7 +13,6 @@ func init() {
 	wire.Register[Renewal](112)
 	wire.Register[Packet](113)
 	wire.Register[Entry](114)
-	wire.Register[Endorsement](115)
 	wire.Register[Fetch](119)
 	wire.Register[Piece](120)
 }
@@ -163,21 +162,6 @@ type unsigned Entry
 
 func (e *unsigned) Code(c *wire.Coder) {
 	c.Fields(&e.Within, &e.Member, &e.Life, &e.Nonce, &e.Seen, &e.History, &e.Renew, &e.Flushed, wire.List(&e.Observations), wire.List(&e.Sealed))
-}
-
-// An Endorsement is the sender's signature on the ordinary seal of a page.
-type Endorsement struct {
-	Within
-	Page      uint64
-	Signature protocol.Signature
-	Reply     bool // The sender lacks the others' signatures.
-	// The page's own, so that a member that has another can tell why the signature is of no use.
-	Height  uint64
-	History protocol.Hash
-}
-
-func (m *Endorsement) Code(c *wire.Coder) {
-	c.Fields(&m.Within, &m.Page, &m.Signature, &m.Reply, &m.Height, &m.History)
 }
 
 // Sealed is a fast seal with the batch that it covers, as it goes into the log.

@@ -8,14 +8,14 @@
 //	founding, seating   taking a seat, and sharing the seats among wallets
 //	charter             keeping its committee open for payments
 //	check, observe      the receiver's signature, and the member's one observation
-//	vote                the usual way to a seal, ahead of the log, with package fastpath
+//	vote                the usual way to a seal, ahead of the log
 //	publish, count      putting observations into the log, and counting them there
 //	limits, credit      how fast each sender may make work
-//	archive, deliver    keeping verdicts for good, and getting them to the ledgers
 //	rejoin, snapshot    coming back
 //	fork                keeping to one branch, should the log ever fork
 //	behind              asking wallets to hold back
 //
+// Package fastpath signs and adds up votes, archive keeps verdicts for good, and deliver gets them to the ledgers.
 // Only run.go does I/O, with package comet as the log and package store as the disk.
 package notary
 
@@ -26,6 +26,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -56,8 +57,8 @@ type Notary struct {
 	seats    []*seat
 	pledges  []*pledge
 	seating  seating
-	watchers []string          // Of charters.
-	leaders  map[string]leader // By ledger.
+	watchers []string // Of charters.
+	ledgers  deliver.Ledgers
 	credit   credit
 	limits   limits
 
@@ -74,7 +75,7 @@ func New(c *config.Node, disk store.Store, openLog OpenLog, nonce protocol.Hash)
 	n := &Notary{
 		name: c.Name,
 		disk: disk, openLog: openLog, nonce: nonce, clock: 1,
-		leaders: map[string]leader{}, limits: newLimits(), credit: newCredit(), seating: openSeating(disk),
+		limits: newLimits(), credit: newCredit(), seating: openSeating(disk),
 	}
 	n.configure(c)
 	disk.Scan([]byte{byte(store.Seats)}, func(row []byte) {
@@ -115,7 +116,7 @@ func (n *Notary) Step(now protocol.Instant, from string, input any) {
 	case *Founding:
 		n.founding(from, m)
 	case *protocol.WatchVerdicts:
-		n.watchVerdicts(from, m.Term)
+		n.ledgers.Watch(from, m.Term)
 	case *protocol.Arrivals:
 		n.credit.grant(n.network.Member(from), m)
 	case *protocol.Submit:
@@ -123,6 +124,10 @@ func (n *Notary) Step(now protocol.Instant, from string, input any) {
 			s.submit(from, m)
 		}
 	case *protocol.Votes:
+		if s := n.seat(m.Committee); s != nil {
+			s.step(from, m)
+		}
+	case *deliver.Endorsement:
 		if s := n.seat(m.Committee); s != nil {
 			s.step(from, m)
 		}
@@ -217,9 +222,7 @@ func (n *Notary) ask(from string, m *protocol.Ask) {
 
 func (n *Notary) down(name string) {
 	n.watchers = slices.DeleteFunc(n.watchers, func(w string) bool { return w == name })
-	if m := n.network.Member(name); m != nil && n.leaders[m.Ledger].name == name {
-		delete(n.leaders, m.Ledger)
-	}
+	n.ledgers.Down(name)
 	for _, s := range n.seats {
 		if member := slices.Index(s.names, name); member >= 0 {
 			s.fast.Lost(member)

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/notary/archive"
+	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -18,8 +20,6 @@ const (
 	maxPayments = 1 << 19
 	// undecidedRoom is shared among the callers' payments that the log has not decided. One alone may have half.
 	undecidedRoom = 1 << 16
-	// maxRecipients bounds the ledgers that one payment remembers, for each of its callers.
-	maxRecipients = 16
 	// linger keeps a decided payment in memory for the messages that are still on their way.
 	linger = 2 * time.Second
 )
@@ -60,9 +60,8 @@ type payment struct {
 	submitted bool     // The receiver's wallet has been heard from.
 	credited  bool     // Its ledger had counted the payment.
 	ledgers   []string
-	listeners []string // Replicas of those that have had some votes, and no certificate.
-	page      *page    // Where the verdict is, once there is one.
-	line      int
+	listeners []string      // Replicas of those that have had some votes, and no certificate.
+	verdict   deliver.Place // Where it is, once there is one.
 }
 
 // An observationRow is what the disk holds of a payment.
@@ -78,7 +77,7 @@ func (s *seat) recall() {
 		p.id = p.observation.Payment(s.id)
 		switch {
 		case s.payments[p.id] != nil:
-		case s.archive.holds(p.id, p.observation.Deadline, s.count.Pages):
+		case s.archive.Holds(p.id, p.observation.Deadline, s.count.Pages):
 			s.disk.Write(s.row(p, nil))
 		default:
 			s.payments[p.id], p.sources = p, []source{{s.name, answers}}
@@ -91,7 +90,7 @@ func (s *seat) recall() {
 }
 
 func (s *seat) row(p *payment, value []byte) store.Change {
-	return store.Change{Key: s.archive.key(store.Observations, p.id, p.observation.Deadline), Value: value}
+	return store.Change{Key: store.Observations.PaymentKey(s.id, p.id, p.observation.Deadline), Value: value}
 }
 
 // track returns a new payment, or nil if there is no room. One that comes from
@@ -139,17 +138,16 @@ func (s *seat) ask(by source, terms *protocol.Terms) {
 	id, from := terms.ID(), by.name
 	p := s.payments[id]
 	if p == nil && s.undecided.Fits(from, 1) {
-		if pg, line := s.lookUp(from, id, terms.Deadline); pg != nil {
-			s.order(pg, order{to: from, line: line})
-			return
-		} else if line == unknown && terms.Deadline.Sub(s.now) <= askEarly {
+		if verdict, decided := s.desk.LookUp(s.clock, from, id, terms.Deadline); decided {
+			s.desk.Order(verdict, from)
+		} else if terms.Deadline.Sub(s.now) <= askEarly {
 			p = s.await(from, id, Observe(terms, Lapsed, nil))
 		}
 	}
 	switch {
 	case p == nil:
-	case p.page != nil:
-		s.order(p.page, order{to: from, line: p.line})
+	case p.verdict.Known():
+		s.desk.Order(p.verdict, from)
 	case terms.Deadline.Sub(s.now) > askEarly && s.announcesTo(p, from):
 		// As a rule the votes are only slow. To hurry the log, or answer with what it is about to be sent, would slow them more.
 		p.listeners = remember(p.listeners, len(p.listeners)+1, from)
@@ -195,7 +193,7 @@ func (s *seat) filed(id protocol.PaymentID, deadline protocol.Instant, pages uin
 	if p := s.payments[id]; p != nil {
 		return p.stage == filed
 	}
-	return s.archive.holds(id, deadline, pages)
+	return s.archive.Holds(id, deadline, pages)
 }
 
 // accept acts on a submission that is genuine. Nothing else leads to a yes.
@@ -207,15 +205,15 @@ func (s *seat) accept(sub *submission) {
 	if p == nil {
 		return
 	}
-	by, most := source{sub.batch.from, answers}, maxRecipients
+	by, most := source{sub.batch.from, answers}, deliver.MaxLedgers
 	if !slices.Contains(p.sources, by) {
 		most += len(p.ledgers) // Whoever has seen the signature can submit it with other ledgers.
 	}
 	s.want(p, by)
-	if p.page != nil && p.submitted {
-		s.pushAgain(sub, p.page, p.line)
-	} else if p.page != nil && s.onDuty(p.page) {
-		s.push(p.page, p.line, sub.ledgers) // It did not know whom to send its vote.
+	if p.verdict.Known() && p.submitted {
+		s.pushAgain(sub, p.verdict)
+	} else if p.verdict.Known() && s.desk.OnDuty(p.verdict) {
+		s.desk.Push(p.verdict, sub.ledgers) // It did not know whom to send its vote.
 	}
 	p.ledgers = remember(p.ledgers, most, sub.ledgers...)
 	p.submitted, p.credited = true, p.credited || sub.credited
@@ -228,9 +226,9 @@ func (s *seat) accept(sub *submission) {
 
 // pushAgain answers a repeated Submit: the wallet is still waiting, so someone has failed it.
 // Every member does so, to every ledger named, and the caller pays for that.
-func (s *seat) pushAgain(sub *submission, pg *page, line int) {
+func (s *seat) pushAgain(sub *submission, verdict deliver.Place) {
 	if s.limits.pushes.Allow(s.clock, sub.batch.from, len(sub.ledgers)) {
-		s.push(pg, line, sub.ledgers)
+		s.desk.Push(verdict, sub.ledgers)
 	}
 }
 
@@ -245,7 +243,7 @@ func (s *seat) observe(p *payment, evidence Observation, at protocol.Instant, wa
 		return
 	}
 	p.stage, s.unsaved = held, append(s.unsaved, p)
-	s.owe(p, p.page == nil && len(p.sources) > 0)
+	s.owe(p, !p.verdict.Known() && len(p.sources) > 0)
 	if p.observation.Finding == Lapsed {
 		wait = spareWait * time.Duration(min(s.rank(p.id), 1)) // f+1 decide it, so the other members wait a little.
 	}
@@ -259,7 +257,7 @@ func (s *seat) notice(t *tally) {
 	// A lapse long before its deadline is a lie, and is left to weigh on its author.
 	me := uint64(1) << s.me
 	premature := t.Evidence.Finding == Lapsed && t.No&me == 0 && t.Evidence.Deadline.Sub(s.now) > askEarly
-	if p == nil && !premature && s.archive.find(t.id, t.Evidence.Deadline) == 0 {
+	if p == nil && !premature && s.archive.Find(t.id, t.Evidence.Deadline) == 0 {
 		p = s.await("", t.id, t.Evidence)
 	}
 	if p != nil {
@@ -315,29 +313,55 @@ func (s *seat) saveObservations() {
 }
 
 // decided acts on a page that the log has added.
-func (s *seat) decided(pg *page) {
-	if pg.Seal.Fast {
-		pg.seal = &pg.Seal
-	} else {
-		s.endorse(pg)
+func (s *seat) decided(page *archive.Page) {
+	sheet := s.desk.Filed(s.clock, page)
+	if s.joined() { // Otherwise these are old news, and it has not caught up.
+		s.afterSync(func() {
+			s.desk.Synced(page.Number)
+			s.desk.Endorse(sheet, s.waitingLedgers)
+		})
 	}
 	var rows []store.Change
-	for i, l := range pg.Lines {
+	for i, l := range page.Lines {
 		p := s.payments[l.Verdict.Payment]
 		if p == nil {
 			p = s.track("", l.Verdict.Payment, Observation{Deadline: l.Deadline})
 		}
-		if p.stage != filed && l.Verdict.Execute {
+		if l.Verdict.Execute {
 			s.executed++
-		} else if p.stage != filed {
+		} else {
 			s.aborted++
 		}
 		rows, p.due = append(rows, s.file(p)...), s.clock.Add(linger)
 		s.timers.Add(p.due, p)
-		if p.page == nil && pg.Seal.Fast && s.onDuty(pg) {
-			s.push(pg, i, p.ledgers) // A vote that never reached this member may not have reached the ledgers.
-		}
-		s.settle(p, pg, i)
+		s.settle(p, sheet.At(i))
 	}
 	s.disk.Write(rows...)
+}
+
+// waitingLedgers returns those that a verdict's Submits named, unless a fast seal had brought it already.
+func (s *seat) waitingLedgers(verdict deliver.Place) []string {
+	if p := s.payments[verdict.Verdict().Payment]; p != nil && p.verdict == verdict {
+		return p.ledgers
+	}
+	return nil
+}
+
+// settle tells those who have asked that a payment has its verdict.
+func (s *seat) settle(p *payment, verdict deliver.Place) {
+	if p.verdict.Known() {
+		return
+	}
+	p.verdict = verdict
+	s.discharge(p)
+	for _, name := range p.listeners {
+		if verdict.Fast() { // They are about to get the endorsements of a page.
+			s.desk.Order(verdict, name)
+		}
+	}
+	for _, by := range p.sources {
+		if by.lane != answers {
+			s.desk.Order(verdict, by.name)
+		}
+	}
 }

@@ -160,7 +160,7 @@ func (s *seat) want(p *payment, by source) {
 		return
 	}
 	p.sources = append(p.sources, by)
-	s.owe(p, waiting < p.stage && p.stage < filed && p.page == nil)
+	s.owe(p, waiting < p.stage && p.stage < filed && !p.verdict.Known())
 	if p.queued {
 		s.queue(p, by)
 		if len(p.sources) == 1 {
@@ -180,7 +180,7 @@ func (s *seat) hear(p *payment, members uint64) {
 }
 
 func (s *seat) queue(p *payment, by source) {
-	if p.page != nil && !by.member() {
+	if p.verdict.Known() && !by.member() {
 		by.lane = bulk
 	}
 	s.turns.Push(turn{payment: p, source: by}, 1, by.name, by.lane)
@@ -275,7 +275,7 @@ func (s *seat) choose() (chosen []turn) {
 			spared = append(spared, p)
 			continue
 		}
-		if !t.member() && p.page == nil && p.publisher == "" {
+		if !t.member() && !p.verdict.Known() && p.publisher == "" {
 			s.published.Take(t.name, 1)
 			p.publisher = t.name
 		}
@@ -331,7 +331,7 @@ func (s *seat) mayGo(t turn) bool {
 		return false
 	case t.member():
 		return s.pace.Allow(s.clock, t.name, 1) && (t.lane == rumours || s.idle.Allow(s.clock, t.name, 1))
-	case t.page != nil || t.publisher != "":
+	case t.verdict.Known() || t.publisher != "":
 		return true // It takes no more room.
 	}
 	// The reserve is measured from the caller's part, or a few light callers could overfill the room and shut out every busy one.

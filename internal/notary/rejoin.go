@@ -1,6 +1,7 @@
 package notary
 
 import (
+	"cmp"
 	"log/slog"
 	"maps"
 	"slices"
@@ -21,7 +22,7 @@ import (
 type rejoining struct {
 	flush   flush
 	asked   uint64 // The life that the member last asked to begin.
-	awaited *page  // The one whose seal will show that it has caught up.
+	awaited uint64 // The page whose seal will show that it has caught up.
 	serving bool   // It has.
 }
 
@@ -40,6 +41,12 @@ func (s *seat) joined() bool { return s.count.Members[s.me].Nonce == s.nonce && 
 // observing reports whether the member may make new observations.
 func (s *seat) observing() bool { return s.serving && !s.fork.halted }
 
+// endorses reports whether the member may sign for the pages of a height. One from before this life
+// may have lost out to a page that the member has forgotten signing, so that waits until it has caught up.
+func (s *seat) endorses(height uint64) bool {
+	return s.joined() && (s.serving || height >= s.count.Members[s.me].Joined)
+}
+
 // flushed reports whether enough others have flushed since this life began.
 func (s *seat) flushed() bool {
 	flushed := 0
@@ -56,19 +63,9 @@ func (s *seat) catchUp(chores bool) {
 	if s.serving || !s.flushed() {
 		return
 	}
-	if s.awaited == nil || s.pages[s.awaited.Number] != s.awaited {
-		s.awaited = s.page(s.name, s.count.Marker)
-	}
-	pg := s.awaited
-	if pg == nil || !s.mayEndorse(pg) {
-		return
-	}
-	pg.used = s.clock
-	if chores || pg.votes[s.me] == nil {
-		s.broadcast(s.ownEndorsement(pg, true))
-	}
-	if s.certified(pg) {
-		s.serving, s.awaited = true, nil
+	s.awaited = cmp.Or(s.awaited, s.count.Marker)
+	if s.desk.Gather(s.clock, s.awaited, chores) {
+		s.serving = true
 		s.wakeAt(s.clock) // For the observations that have waited.
 		slog.Info("caught up", "committee", s.id, "height", s.count.Height)
 	}

@@ -1,9 +1,14 @@
 package notary
 
-import "example.com/relay/internal/config"
+import (
+	"slices"
+
+	"example.com/relay/internal/config"
+)
 
 func (n *Notary) configure(c *config.Node) {
 	n.config, n.network, n.draining, n.maxSeats, n.founders = c, c.Network, false, defaultSeats, nil
+	n.ledgers.Network = c.Network
 	if c.Notary != nil {
 		n.draining, n.maxSeats, n.founders = c.Notary.Draining, c.Notary.MaxCommittees, c.Notary.Founders
 	}
@@ -13,7 +18,7 @@ func (n *Notary) configure(c *config.Node) {
 func (n *Notary) reload(c *config.Node) {
 	n.configure(c)
 	for _, s := range n.seats {
-		was := s.names
+		was := slices.Clone(s.names)
 		s.learnNames()
 		for member, name := range s.names {
 			if name != was[member] {

@@ -5,6 +5,8 @@ import (
 
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/notary/archive"
+	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/internal/notary/fastpath"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -24,7 +26,8 @@ type seat struct {
 
 	log         Log
 	count       *count
-	archive     archive
+	archive     archive.Archive
+	desk        *deliver.Desk
 	checkpoints []Checkpoint
 	restore     *restore
 	fetches     []*Fetch         // The latest from each member, until it is answered.
@@ -45,7 +48,6 @@ type seat struct {
 	checking
 	voting
 	publishing
-	deliveries
 }
 
 // votes holds at most one signature for each member of a committee.
@@ -64,15 +66,17 @@ func openSeat(n *Notary, charter protocol.Charter) *seat {
 	id := charter.Committee.ID()
 	s := &seat{
 		Notary: n, id: id, within: Within{id}, charter: charter, committee: &charter.Committee,
-		archive: archive{n.disk, id}, payments: map[protocol.PaymentID]*payment{},
+		archive: archive.Open(n.disk, id), payments: map[protocol.PaymentID]*payment{},
 	}
+	s.names = make([]string, len(s.committee.Members))
 	s.learnNames()
 	s.me = s.committee.Place(n.config.Self().Identity())
 	s.key, _ = keyOn(s.committee, n.config)
 	s.renewals, s.fetches = make([]Renewal, len(s.names)), make([]*Fetch, len(s.names))
 	s.undecided.Size, s.publishing = undecidedRoom, newPublishing()
 	s.timely = map[protocol.PaymentID][]*submission{}
-	s.deliveries = newDeliveries()
+	member := deliver.Member{Committee: s.committee, Names: s.names, Place: s.me, Key: s.key, Endorses: s.endorses}
+	s.desk = deliver.New(member, s.archive, &n.ledgers, &n.limits.loads, &n.out)
 	s.rounds = flow.Batcher{Longest: longestRound, Busy: busyRate}
 	s.fast = fastpath.New[*batch](s.committee, s.me, s.key, &s.verified)
 	s.loadCheckpoint()
@@ -86,7 +90,7 @@ func openSeat(n *Notary, charter protocol.Charter) *seat {
 
 // learnNames gives no name to a member that has left the directory. It is simply never heard from.
 func (s *seat) learnNames() {
-	s.names = make([]string, len(s.committee.Members))
+	clear(s.names)
 	for i, m := range s.committee.Members {
 		if member := s.network.Identified(m.Identity); member != nil {
 			s.names[i] = member.Name
@@ -120,9 +124,9 @@ func (s *seat) step(from string, input any) {
 		if s.limits.entries.Allow(s.clock, from, entryCost(m)) && s.limits.unheard.Allow(s.clock, from, s.unheard(m)) {
 			s.log.Offer(member, wire.Encode(m))
 		}
-	case *Endorsement:
+	case *deliver.Endorsement:
 		s.compare(member, m.Height, m.History)
-		s.endorsement(member, m)
+		s.desk.Hear(s.clock, member, m, s.count.Pages)
 	case *protocol.Votes:
 		if s.limits.votes.Allow(s.clock, from, 1) {
 			s.fast.Hear(member, m)
@@ -170,7 +174,10 @@ func (s *seat) ready(chores bool) {
 	} else if !s.fork.halted {
 		s.askToJoin(chores)
 	}
-	s.deliver(chores)
+	s.desk.Ready(s.clock)
+	if chores {
+		s.desk.Tidy(s.clock, s.count.Pages)
+	}
 	s.chaseRestore()
 	s.serveSnapshots()
 	s.out.WakeAt(s.deadlines.Next())
@@ -180,12 +187,12 @@ func (s *seat) ready(chores bool) {
 // apply counts the next block, and acts on what it decided.
 func (s *seat) apply(entries [][]byte) {
 	result := s.count.apply(entries, s)
-	if slices.ContainsFunc(result.pages, func(pg *page) bool { return s.archive.contradicts(&pg.record) }) {
+	if slices.ContainsFunc(result.pages, s.archive.Contradicts) {
 		s.halt("a block")
 		return
 	}
 	for _, pg := range result.pages {
-		s.disk.Write(s.archive.file(&pg.record, func(l *line) bool { return result.first[l.Verdict.Payment] == pg })...)
+		s.archive.File(pg)
 		s.decided(pg)
 	}
 	for _, t := range result.open {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/relay/internal/notary/archive"
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -94,7 +95,7 @@ func (s *seat) readPiece(m *Fetch) (reply *Piece, cost int) {
 	switch {
 	case m.Page != 0:
 		for number, size := m.Page, 0; number > m.After && size < maxPiece; number-- {
-			row := s.disk.Get(store.Pages.Key(s.id, number))
+			row := s.archive.Row(number)
 			if row == nil {
 				break
 			}
@@ -216,18 +217,15 @@ func (s *seat) takeCheckpoint(data [][]byte) bool {
 func (s *seat) takePages(rows [][]byte) bool {
 	r, size := s.restore, 0
 	for _, row := range rows {
-		var kept record
-		if r.next <= s.count.Pages || wire.Decode(row, &kept) != nil || kept.digest() != r.digest {
+		var kept archive.Page
+		if r.next <= s.count.Pages || wire.Decode(row, &kept) != nil || kept.Digest() != r.digest {
 			break
 		}
-		if s.archive.contradicts(&kept) {
+		if s.archive.Contradicts(&kept) {
 			s.halt("a snapshot")
 			return false
 		}
-		s.disk.Write(s.archive.file(&kept, func(l *line) bool {
-			number := s.archive.find(l.Verdict.Payment, l.Deadline)
-			return number == 0 || number > kept.Number
-		})...)
+		s.archive.File(&kept)
 		s.restored = s.clock
 		r.next, r.digest, size = r.next-1, kept.Previous, size+len(row)
 	}
@@ -236,7 +234,7 @@ func (s *seat) takePages(rows [][]byte) bool {
 
 func (s *seat) finishRestore() {
 	r := s.restore
-	if r.count.Pages < s.count.Pages || s.archive.digest(r.next) != r.digest {
+	if r.count.Pages < s.count.Pages || s.archive.Digest(r.next) != r.digest {
 		s.halt("a snapshot")
 		return
 	}
@@ -244,14 +242,14 @@ func (s *seat) finishRestore() {
 	s.count, s.restore, s.flush, s.restored = r.count, nil, flush{}, s.clock
 	// Blocks since the last page may have been of another branch, so what they counted is taken from the disk again.
 	for _, p := range s.sortedPayments() {
-		if p.stage >= counted || s.archive.holds(p.id, p.observation.Deadline, s.count.Pages) {
+		if p.stage >= counted || s.archive.Holds(p.id, p.observation.Deadline, s.count.Pages) {
 			s.file(p)
 			delete(s.payments, p.id)
 		}
 	}
 	s.saveCheckpoint()
 	s.recall()
-	s.afterSync(func() { s.synced = max(s.synced, pages) })
+	s.afterSync(func() { s.desk.Synced(pages) })
 	for _, t := range s.count.sortedTallies() {
 		s.notice(t)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/notary"
+	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -22,7 +23,7 @@ func TestALiarCannotKeepAPageFromBeingSealed(t *testing.T) {
 		s.kill(0)
 		var page uint64
 		s.tamper = func(_, _ string, m wire.Value) wire.Value {
-			if e, ok := m.(*notary.Endorsement); ok {
+			if e, ok := m.(*deliver.Endorsement); ok {
 				page = e.Page
 			}
 			return m
@@ -32,7 +33,7 @@ func TestALiarCannotKeepAPageFromBeingSealed(t *testing.T) {
 		s.run(4 * time.Second)
 		for tick := range 300 {
 			for i := 1; trick && i < 4; i++ {
-				s.send("n0", s.names[i], &notary.Endorsement{Within: notary.Within{Committee: s.committee.ID()}, Page: page, Reply: true})
+				s.send("n0", s.names[i], &deliver.Endorsement{Committee: s.committee.ID(), Page: page, Reply: true})
 			}
 			if s.run(100 * time.Millisecond); tick%10 == 9 {
 				s.tell(ask(termsOf(paid)), s.names...)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/notary"
+	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -151,7 +152,7 @@ func TestQuestionsAboutDecidedPaymentsCostNobodyAnAnswer(t *testing.T) {
 		m.run(15 * time.Second)
 		var slow []input
 		m.tamper = func(from, to string, message wire.Value) wire.Value {
-			if _, ok := message.(*notary.Endorsement); ok && to == "n0" {
+			if _, ok := message.(*deliver.Endorsement); ok && to == "n0" {
 				slow = append(slow, input{from, message})
 				return nil
 			}

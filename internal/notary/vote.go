@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/internal/notary/fastpath"
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/protocol"
@@ -28,7 +29,8 @@ const (
 
 // A batch is a Submit in progress.
 type batch struct {
-	*page
+	sheet       *deliver.Sheet
+	signature   protocol.Signature
 	from        string
 	carrier     int
 	fast        bool // The member may yet vote for it.
@@ -44,7 +46,7 @@ type voting struct {
 	fast     *fastpath.Path[*batch]
 	durable  []*candidate     // Those whose observations have been synced.
 	useful   protocol.Instant // When a seal last brought most of its verdicts before the log did.
-	unlogged []*batch         // Sealed, with this member as their carrier.
+	unlogged []*candidate     // Sealed, with this member as their carrier.
 	nextLog  protocol.Instant
 }
 
@@ -67,7 +69,7 @@ func (s *seat) promise(b *batch) bool {
 		b.payments = append(b.payments, s.payments[sub.id])
 	}
 	unobserved := func(p *payment) bool { return p == nil || p.stage == waiting }
-	undecided := func(p *payment) bool { return p.page == nil }
+	undecided := func(p *payment) bool { return !p.verdict.Known() }
 	switch {
 	case !b.fast || slices.ContainsFunc(b.payments, unobserved):
 	case !slices.ContainsFunc(b.payments, undecided):
@@ -99,7 +101,7 @@ func (s *seat) markSigned(b *batch) {
 
 // holdForFlush keeps room in the count for a payment, since a flush may have to open its tally, and leave it open.
 func (s *seat) holdForFlush(p *payment, caller string) {
-	if p.page == nil {
+	if !p.verdict.Known() {
 		s.promised.Take(caller, 1)
 		p.promisee = caller
 	}
@@ -113,7 +115,7 @@ func (s *seat) voteWhenSynced(batches []*batch) {
 	began := s.clock
 	s.afterSync(func() {
 		for _, b := range batches {
-			s.durable = append(s.durable, &candidate{Of: b, Root: b.tree.Root(), Caller: b.from, Began: began})
+			s.durable = append(s.durable, &candidate{Of: b, Root: b.sheet.Root(), Caller: b.from, Began: began})
 		}
 	})
 }
@@ -123,8 +125,8 @@ func (s *seat) voteWhenSynced(batches []*batch) {
 func (s *seat) vote() {
 	backed := slices.DeleteFunc(s.durable, func(c *candidate) bool {
 		b, stands := c.Of, s.observing()
-		for i, l := range b.Lines {
-			stands = stands && s.payments[l.Verdict.Payment] == b.payments[i] && s.standsBy(b.payments[i], l.Verdict.Execute)
+		for i, p := range b.payments {
+			stands = stands && s.payments[p.id] == p && s.standsBy(p, b.sheet.At(i).Verdict().Execute)
 		}
 		if !stands {
 			s.release(b)
@@ -134,13 +136,13 @@ func (s *seat) vote() {
 	s.durable = nil
 	for round := range slices.Chunk(backed, protocol.MaxRoots) {
 		m := s.fast.Vote(s.count.EpochHistory, round)
-		var notices notices
+		var notices deliver.Notices
 		for _, c := range round {
 			for i, sub := range c.Of.submissions {
-				notices.add(c.Of.page, i, sub.ledgers, c.Of.carrier == s.me)
+				notices.Add(c.Of.sheet.At(i), sub.ledgers, c.Of.carrier == s.me)
 			}
 		}
-		s.announce(m, notices)
+		s.ledgers.Announce(&s.out, m, notices)
 		for member, name := range s.names {
 			if member != s.me {
 				s.out.SendLazily(name, m) // No payment waits for another member's seal.
@@ -155,7 +157,7 @@ func (s *seat) standsBy(p *payment, execute bool) bool {
 	if p.stage == filed {
 		// A page with no seal may be on a branch that loses, and the member's observation count on the one that wins.
 		agreed := p.stood && (p.observation.Finding == Accepted) == execute
-		return p.page != nil && p.page.Lines[p.line].Verdict.Execute == execute && (agreed || s.certified(p.page))
+		return p.verdict.Known() && p.verdict.Verdict().Execute == execute && (agreed || s.desk.Certified(p.verdict))
 	}
 	if t, me := s.count.tallies[p.id], uint64(1)<<s.me; t != nil && (t.Yes|t.No)&me != 0 {
 		return (t.Yes&me != 0) == execute
@@ -180,12 +182,12 @@ func (s *seat) gatherSeals() {
 	}
 	for _, c := range sealed {
 		b, news := c.Of, 0
-		b.seal = c.Seal
+		b.sheet.Sealed(c.Seal)
 		for i, p := range b.payments {
-			if p.page == nil {
+			if !p.verdict.Known() {
 				news++
 			}
-			s.settle(p, b.page, i)
+			s.settle(p, b.sheet.At(i))
 			p.spared = s.clock.Add(logWait)
 			s.postpone(p, logWait)
 		}
@@ -193,16 +195,16 @@ func (s *seat) gatherSeals() {
 			s.useful = s.clock
 		}
 		if b.carrier == s.me {
-			s.carry(b)
+			s.carry(c)
 		}
 	}
 }
 
-func (s *seat) carry(b *batch) {
+func (s *seat) carry(c *candidate) {
 	if len(s.unlogged) == 0 {
 		s.nextLog = s.clock.Add(logEvery)
 	}
-	s.unlogged = append(s.unlogged, b)
+	s.unlogged = append(s.unlogged, c)
 }
 
 // logSeals hands the log those that it still needs. If they are lost on the way, the members' own observations follow.
@@ -210,13 +212,13 @@ func (s *seat) logSeals() {
 	if len(s.unlogged) == 0 || !s.due(s.nextLog) {
 		return
 	}
-	needed := slices.DeleteFunc(s.unlogged, func(b *batch) bool {
-		return !slices.ContainsFunc(b.payments, func(p *payment) bool { return p.stage != filed })
+	needed := slices.DeleteFunc(s.unlogged, func(c *candidate) bool {
+		return !slices.ContainsFunc(c.Of.payments, func(p *payment) bool { return p.stage != filed })
 	})
 	e, size := &Entry{}, 0
-	for i, b := range needed {
-		sealed := Sealed{Seal: *b.seal, Signature: b.Signature}
-		for _, sub := range b.submissions {
+	for i, c := range needed {
+		sealed := Sealed{Seal: *c.Seal, Signature: c.Of.signature}
+		for _, sub := range c.Of.submissions {
 			bare := sub.Observation
 			bare.Proof = nil
 			sealed.Observations = append(sealed.Observations, bare)

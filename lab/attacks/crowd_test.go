@@ -16,6 +16,7 @@ import (
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/notary"
+	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -146,7 +147,7 @@ func faulty(forged bool) script {
 		}
 		entry.Signature = must(c.Config(attacker)).Key.Sign(entry.Digest())
 		for page := range uint64(100) {
-			messages = append(messages, &notary.Endorsement{Within: within, Page: (uint64(round)*100+page)%2000 + 1, Reply: true})
+			messages = append(messages, &deliver.Endorsement{Committee: within.Committee, Page: (uint64(round)*100+page)%2000 + 1, Reply: true})
 		}
 		for range 5 {
 			messages = append(messages, &notary.Fetch{Within: within, Page: uint64(round + 1)})

@@ -7,6 +7,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
+	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -238,7 +239,7 @@ func (n *crookedNotary) rewrite(e node.Envelope) wire.Value {
 			}
 			return nil
 		}
-	case *notary.Endorsement:
+	case *deliver.Endorsement:
 		endorsement := *m
 		if signature := n.endorse(e.To, m.Committee, m.Height, m.Signature); signature != nil {
 			endorsement.Signature = *signature

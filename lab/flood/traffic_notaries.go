@@ -12,6 +12,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/notary"
+	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -208,7 +209,7 @@ func (a *aim) fetches() source {
 			if n%16 == 5 { // It would seem to be keeping up, and be trusted to push verdicts.
 				old = 1 << 40
 			}
-			return &notary.Endorsement{Within: a.within(), Page: old, Signature: a.forgery, Reply: true}
+			return &deliver.Endorsement{Committee: a.within().Committee, Page: old, Signature: a.forgery, Reply: true}
 		case 6:
 			return &notary.Renewal{Within: a.within(), Until: 2 * now(), Signature: a.forgery, Reply: true}
 		}

@@ -47,3 +47,9 @@ func (t Table) Key(committee protocol.CommitteeID, numbers ...uint64) []byte {
 	}
 	return key
 }
+
+// PaymentKey names a payment's row. It puts the deadline first. Payments then arrive
+// nearly in the store's order, which spares it most of the work of keeping them sorted.
+func (t Table) PaymentKey(committee protocol.CommitteeID, id protocol.PaymentID, deadline protocol.Instant) []byte {
+	return append(t.Key(committee, uint64(deadline)), id[:]...)
+}

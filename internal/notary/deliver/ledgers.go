@@ -1,0 +1,111 @@
+package deliver
+
+import (
+	"slices"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/node"
+	"example.com/relay/protocol"
+)
+
+// MaxLedgers bounds those that are heeded of one answer in a Submit.
+const MaxLedgers = 16
+
+// Ledgers is where a notary sends what each ledger should get. All its seats share it.
+type Ledgers struct {
+	Network *config.Directory
+	leaders map[string]leader // By ledger.
+}
+
+type leader struct {
+	name string
+	term uint64
+}
+
+// Watch takes a replica's word that it leads.
+func (l *Ledgers) Watch(from string, term uint64) {
+	if l.leaders == nil {
+		l.leaders = map[string]leader{}
+	}
+	if m := l.Network.Member(from); m != nil && m.Role == config.Replica && term >= l.leaders[m.Ledger].term {
+		l.leaders[m.Ledger] = leader{from, term}
+	}
+}
+
+// Down is for when a link has ended.
+func (l *Ledgers) Down(name string) {
+	if m := l.Network.Member(name); m != nil && l.leaders[m.Ledger].name == name {
+		delete(l.leaders, m.Ledger)
+	}
+}
+
+// Known returns the ledgers that exist among those that a Submit names, once each.
+func (l *Ledgers) Known(hints []string) (ledgers []string) {
+	for _, id := range hints[:min(len(hints), MaxLedgers)] {
+		if known := l.Network.Ledger(id); known != nil && !slices.Contains(ledgers, id) {
+			ledgers = append(ledgers, known.ID)
+		}
+	}
+	return ledgers
+}
+
+// recipients is a ledger's leader, or all its replicas if none is known.
+func (l *Ledgers) recipients(ledger string) []string {
+	if leader, ok := l.leaders[ledger]; ok {
+		return []string{leader.name}
+	}
+	if known := l.Network.Ledger(ledger); known != nil {
+		return known.Replicas
+	}
+	return nil
+}
+
+// Notices are what each ledger is to be told with one of a member's signatures.
+type Notices []*notice
+
+type notice struct {
+	ledger   string
+	payments []protocol.PaymentID
+	leaves   []*protocol.Leaves
+}
+
+// Add has some ledgers told of a verdict, and sent its leaf too if this member carries those. A sheet's verdicts must come together.
+func (ns *Notices) Add(p Place, ledgers []string, carries bool) {
+	var leaf protocol.Leaf
+	if carries {
+		leaf = p.leaf()
+	}
+	for _, ledger := range ledgers {
+		i := slices.IndexFunc(*ns, func(n *notice) bool { return n.ledger == ledger })
+		if i < 0 {
+			i, *ns = len(*ns), append(*ns, &notice{ledger: ledger})
+		}
+		n := (*ns)[i]
+		n.payments = append(n.payments, p.Verdict().Payment)
+		if !carries {
+			continue
+		}
+		if root := p.sheet.Root(); len(n.leaves) == 0 || n.leaves[len(n.leaves)-1].Root != root {
+			n.leaves = append(n.leaves, &protocol.Leaves{Root: root})
+		}
+		last := n.leaves[len(n.leaves)-1]
+		last.Leaves = append(last.Leaves, leaf)
+	}
+}
+
+// Announce sends a member's votes to each ledger that they concern.
+func (l *Ledgers) Announce(out *node.Outbox, m *protocol.Votes, notices Notices) {
+	for _, n := range notices {
+		votes := *m
+		votes.Payments = n.payments
+		for _, leaves := range n.leaves {
+			leaves.Committee = m.Committee
+		}
+		for _, to := range l.recipients(n.ledger) {
+			for _, leaves := range n.leaves {
+				out.Send(to, leaves)
+			}
+			out.Send(to, &votes)
+		}
+	}
+}
