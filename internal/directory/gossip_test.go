@@ -1,0 +1,126 @@
+package directory
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+// A chain is nodes that each have a link to the next.
+type chain struct {
+	now    protocol.Instant
+	nodes  []*Gossip
+	flying []func()
+	sent   int
+}
+
+func newChain(held ...*Register) *chain {
+	c := &chain{now: 1e15}
+	for from, r := range held {
+		c.nodes = append(c.nodes, NewGossip(r, func(to string, m wire.Value) {
+			if at := int(to[0] - '0'); at < len(held) {
+				copied, _ := wire.DecodeMessage(wire.EncodeMessage(m))
+				c.flying = append(c.flying, func() { c.nodes[at].Hear(c.now, fmt.Sprint(from), copied) })
+			}
+			c.sent++
+		}))
+	}
+	for i := 1; i < len(held); i++ {
+		c.nodes[i].Hear(c.now, fmt.Sprint(i-1), &protocol.Ping{})
+	}
+	c.pass(0)
+	return c
+}
+
+func (c *chain) pass(d time.Duration) {
+	for end := c.now.Add(d); ; c.now = c.now.Add(time.Second) {
+		for _, n := range c.nodes {
+			n.Ready(c.now)
+		}
+		for ; len(c.flying) > 0; c.flying = c.flying[1:] {
+			c.flying[0]()
+		}
+		if c.now >= end {
+			return
+		}
+	}
+}
+
+func (c *chain) last() *Register { return c.nodes[len(c.nodes)-1].Held() }
+
+func TestAnEntrySpreadsAtOnceAndThenAllAreSilent(t *testing.T) {
+	firm := connector("C")
+	r := register(t, firm)
+	c := newChain(r, r, r, r)
+	c.nodes[0].Take(c.now, "", entries(firm.Sign()))
+	if c.pass(0); c.last().Firm("C").Entry.Serial != 2 {
+		t.Error("the far end has not heard")
+	}
+	sent := c.sent
+	if c.pass(time.Minute); c.sent > sent {
+		t.Errorf("nodes that agree sent %d messages", c.sent-sent)
+	}
+}
+
+func TestANodeThatWasAwayCatchesUpWhenItsLinkComesUp(t *testing.T) {
+	var firms []*Draft
+	for i := range 3*pageSize + 1 {
+		firms = append(firms, connector(fmt.Sprint("C", i)))
+	}
+	old, all := register(t, firms[0]), register(t, firms...)
+	for _, c := range []*chain{newChain(all, old), newChain(old, all)} {
+		for _, n := range c.nodes {
+			if n.Held().listing.Digest != all.listing.Digest {
+				t.Errorf("it knows %d firms of %d", len(n.Held().Names()), len(firms))
+			}
+		}
+	}
+}
+
+func TestAFirmThatNeverStopsChangingSlowsOnlyItself(t *testing.T) {
+	noisy, quiet := connector("noisy"), connector("quiet")
+	r := register(t, noisy, quiet)
+	c := newChain(r, r)
+	changes := 0
+	for range 100 {
+		held := c.last()
+		next, _ := c.nodes[0].Held().With(entries(noisy.Sign()), Self)
+		c.nodes[0].Adopt(c.now, next)
+		if c.pass(0); c.last() != held {
+			changes++
+		}
+	}
+	if changes > entryBurst/entryCost {
+		t.Errorf("it had every node reload %d times in an instant", changes)
+	}
+	c.nodes[1].Hear(c.now, "9", entries(quiet.Sign()))
+	if c.last().Firm("quiet").Entry.Serial != 2 {
+		t.Error("it held up another firm's entry")
+	}
+	if c.pass(2 * CompareEvery); c.last().Firm("noisy").Entry.Serial != noisy.Serial {
+		t.Error("its last entry never came")
+	}
+}
+
+func TestAForgerWastesLittleAndHoldsUpNoRevocation(t *testing.T) {
+	victim := connector("C")
+	r := register(t, victim)
+	c := newChain(r, r)
+	forged := *r.Firm("C").Entry
+	forged.Serial = 1 << 60
+	before := protocol.SignaturesChecked()
+	for range 2 * workBurst {
+		c.nodes[1].Hear(c.now, "9", entries(forged))
+	}
+	if checked := protocol.SignaturesChecked() - before; checked > workBurst {
+		t.Errorf("it had %d signatures checked", checked)
+	}
+	victim.Replace("C", key("next"), c.now)
+	c.nodes[0].Take(c.now, "", entries(victim.Sign()))
+	if c.pass(0); !c.last().Firm("C").Entry.Revoked(key("C").Public().Key()) {
+		t.Error("the revocation has not come")
+	}
+}
