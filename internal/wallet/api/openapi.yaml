@@ -307,7 +307,9 @@ components:
         terms: {type: object}
         details: {type: object}
         signature: {type: string}
+        grant: {type: object, description: "The receiver's firm's word that the key in the terms is its own."}
         committee: {type: object}
+        grants: {type: array, items: {type: object}, description: The same for each member of the committee.}
         certificate: {type: object}
     Event:
       type: object
