@@ -53,6 +53,9 @@ func (g Grant) SignedBy(identity PrivateKey) Grant {
 // Check is the signature that makes the grant genuine.
 func (g *Grant) Check() Check { return Check{g.Identity, g.Statement(), g.Signature} }
 
+// Never is the end of a grant that has none.
+const Never Instant = 1<<63 - 1
+
 // Lasts reports whether the grant has not run out by some time.
 func (g *Grant) Lasts(to Instant) bool { return g.Until == 0 || to <= g.Until }
 

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"example.com/relay/protocol"
 )
 
 // A ledger writes zeros for the watcher of an account that has none.
@@ -29,5 +31,21 @@ func TestMistakesInADirectoryNameTheirLine(t *testing.T) {
 		if _, err := ReadDirectory(path); err == nil || !strings.Contains(err.Error(), m.complaint) {
 			t.Errorf("with %s: got %v, want %q", m.is, err, m.complaint)
 		}
+	}
+}
+
+// Or one faulty notary could end a committee that has no successor.
+func TestACommitteeIsCompromisedByMoreThanFRevocations(t *testing.T) {
+	d, charter := new(Directory), new(protocol.Charter)
+	for i := range byte(4) {
+		key := protocol.PublicKey{i + 1}
+		d.Members = append(d.Members, Member{Name: string('a' + i), Role: Notary, Key: key, Firm: &protocol.Entry{Identity: key}})
+		charter.Committee.Members = append(charter.Committee.Members, protocol.Member{Identity: key, Key: key})
+	}
+	for revoked, m := range d.Members[:3] {
+		if err := d.Index(); err != nil || d.Compromised(charter) != (revoked > 1) {
+			t.Errorf("with %d keys revoked: %v, %v", revoked, d.Compromised(charter), err)
+		}
+		m.Firm.Revocations = []protocol.Revocation{{Key: m.Key.Key()}}
 	}
 }

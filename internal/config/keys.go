@@ -66,20 +66,22 @@ func (m *Member) Seat(now protocol.Instant) protocol.Member {
 	return protocol.Member{Identity: m.Identity(), Key: keyOf(m.Firm.Newest(protocol.Signing, now))}
 }
 
-// Stolen counts the members of a committee that have revoked their keys on it. The charter may be nil.
-func (d *Directory) Stolen(c *protocol.Charter) (keys int) {
+// Compromised reports whether more than f of a committee's keys are revoked. The charter may be nil. Fewer
+// are faults like any other: if one were enough, a faulty notary could end a committee that has no successor.
+func (d *Directory) Compromised(c *protocol.Charter) bool {
 	if c == nil || !d.revocations {
-		return 0
+		return false
 	}
+	keys := 0
 	for _, m := range c.Committee.Members {
 		if notary := d.Identified(m.Identity); notary != nil && notary.Firm.Revoked(m.Key.Key()) {
 			keys++
 		}
 	}
-	return keys
+	return keys > c.Committee.F()
 }
 
-// Revoked reports whether a payment to some ledger names a stolen key: its receiver's, or one on its committee.
+// Revoked reports whether a payment to some ledger names a stolen key as its receiver's, or a committee that is compromised.
 func (d *Directory) Revoked(terms *protocol.Terms, destination string, c *protocol.Charter) bool {
 	if !d.revocations {
 		return false
@@ -88,5 +90,5 @@ func (d *Directory) Revoked(terms *protocol.Terms, destination string, c *protoc
 	if l := d.Ledger(destination); l != nil {
 		wallet = d.Member(l.Wallet)
 	}
-	return wallet != nil && wallet.Firm.Revoked(terms.Receiver) || d.Stolen(c) > 0
+	return wallet != nil && wallet.Firm.Revoked(terms.Receiver) || d.Compromised(c)
 }

@@ -90,13 +90,11 @@ func check(e *protocol.Entry) error {
 		return nil
 	}
 	// So there is always a key for terms to name.
-	if e.Newest(protocol.Signing, endOfTime) == nil || e.Newest(protocol.Letters, endOfTime) == nil {
+	if e.Newest(protocol.Signing, protocol.Never) == nil || e.Newest(protocol.Letters, protocol.Never) == nil {
 		return errors.New("it must grant a key for signing and one for letters, with no end")
 	}
 	return nil
 }
-
-const endOfTime protocol.Instant = 1<<63 - 1
 
 func checkAbilities(a *protocol.Abilities) error {
 	switch {

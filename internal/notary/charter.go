@@ -17,24 +17,14 @@ const (
 	charterStep = 5 * time.Minute
 )
 
-// wish is the charter to ask the log for, or zero. A committee retires once a
-// member has left the directory or given up its key there, and not on that member's
-// word alone: a faulty one could then end a committee that has no successor.
+// wish is the charter to ask the log for, or zero. A committee retires once a member has left the directory, or
+// it is compromised, and not on one member's word alone: a faulty one could then end a committee that has no successor.
 func (s *seat) wish() protocol.Instant {
-	if s.draining || s.count.Members[s.me].Wish.Sub(s.now) > charterLow || s.grants(s.committee) == nil {
+	if s.draining || slices.Contains(s.names, "") || s.count.Members[s.me].Wish.Sub(s.now) > charterLow || s.network.Compromised(&s.charter) {
 		return 0
 	}
 	until := s.now.Add(charterSpan + charterStep)
-	until -= until % protocol.Instant(charterStep.Microseconds())
-	for _, g := range s.charter.Grants {
-		if !g.Lasts(until) {
-			until = g.Until
-		}
-	}
-	if until <= s.count.Members[s.me].Wish {
-		return 0
-	}
-	return until
+	return until - until%protocol.Instant(charterStep.Microseconds())
 }
 
 // signCharter signs what the log has agreed, if the charter falls short of it.
@@ -64,8 +54,7 @@ func (s *seat) renewal(from int, m *Renewal) {
 			renewers = append(renewers, protocol.Vote{Member: member, Signature: r.Signature})
 		}
 	}
-	outlasts := func(g protocol.Grant) bool { return !g.Lasts(m.Until) }
-	if m.Until > s.charter.Until && !slices.ContainsFunc(s.charter.Grants, outlasts) && len(renewers) >= s.committee.Quorum() {
+	if m.Until > s.charter.Until && len(renewers) >= s.committee.Quorum() {
 		s.charter.Until, s.charter.Renewers = m.Until, renewers
 		s.saveCharter()
 		s.announceCharters()

@@ -38,20 +38,33 @@ func keyOn(c *protocol.Committee, own *config.Node) (_ protocol.PrivateKey, ok b
 	return own.Holding(c.Members[place].Key)
 }
 
-// grants returns those of a committee's keys, if each is current.
+// grants returns those of a committee's keys, if each is current and has no end. A member could otherwise
+// choose when the committee's charter must run out.
 func (n *Notary) grants(c *protocol.Committee) (grants []protocol.Grant) {
 	for _, m := range c.Members {
 		member := n.network.Identified(m.Identity)
 		if member == nil {
 			return nil
 		}
-		grant := member.Firm.GrantOf(protocol.Signing, m.Key.Key(), n.now)
+		grant := member.Firm.GrantOf(protocol.Signing, m.Key.Key(), protocol.Never)
 		if grant == nil || m.Second != nil {
 			return nil
 		}
 		grants = append(grants, *grant)
 	}
 	return grants
+}
+
+// restless reports whether a member would bring yet another key, when it has changed its key too often already.
+// Each change has wallets found new committees, and a seat is for good, so a faulty member could use them all up.
+func (n *Notary) restless(m protocol.Member) bool {
+	keys := map[protocol.PublicKey]bool{}
+	for _, s := range n.seats {
+		if place := s.committee.Place(m.Identity); place >= 0 {
+			keys[s.committee.Members[place].Key] = true
+		}
+	}
+	return !keys[m.Key] && len(keys) >= max(n.maxSeats/4, 2)
 }
 
 // names returns the members' names, if this notary is one and all are notaries.
@@ -112,7 +125,7 @@ func (n *Notary) pledge(caller string, c protocol.Committee) *pledge {
 	}
 	twin := slices.ContainsFunc(n.seats, func(s *seat) bool { return slices.Equal(s.committee.Members, c.Members) })
 	grants := n.grants(&c)
-	if twin || grants == nil || held >= pledgesPerCaller || !n.willing() {
+	if twin || grants == nil || slices.ContainsFunc(c.Members, n.restless) || held >= pledgesPerCaller || !n.willing() {
 		return nil
 	}
 	p := &pledge{id: id, grants: grants, caller: caller, expires: n.clock.Add(pledgeFor), votes: make(votes, len(c.Members))}
@@ -154,7 +167,7 @@ func (n *Notary) founding(from string, m *Founding) {
 // recoverGrants returns grants for a committee that is already founded: the directory's, or else genuine ones that a member has shown.
 func (n *Notary) recoverGrants(c *protocol.Committee, shown []protocol.Grant) []protocol.Grant {
 	grants := n.grants(c)
-	if grants == nil && c.Granted(shown, 0) {
+	if grants == nil && c.Granted(shown, protocol.Never) {
 		return shown
 	}
 	return grants

@@ -34,7 +34,7 @@ func Entry(identity protocol.PrivateKey, key protocol.PublicKey) *protocol.Entry
 	}}
 }
 
-// Rekeyed returns a copy of an entry that grants a new key too. If stolen, it revokes those before.
+// Rekeyed returns a copy of an entry that also has unsigned grants of a new key. If stolen, it revokes the one before.
 func Rekeyed(e *protocol.Entry, next protocol.PublicKey, stolen bool) *protocol.Entry {
 	later := *e
 	later.Grants = append(slices.Clone(e.Grants),

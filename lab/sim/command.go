@@ -41,7 +41,7 @@ func Sweep(ctx context.Context, run func(uint64, io.Writer) Result, first, count
 func Command() *cobra.Command {
 	var first, count uint64
 	var parallel, failures int
-	var trace, flooded, forking bool
+	var trace, flooded, forking, rekeying bool
 	cmd := &cobra.Command{
 		Use: "sim", Short: "Run whole networks on virtual time, under seeded faults and cheats",
 		Long: `Run whole networks of real cores on virtual time, and check every promise. Each seed
@@ -58,6 +58,8 @@ The exit status is 0 if every seed passes, and 1 if any does not.`,
 				run, parallel = RunFlood, 1
 			} else if forking {
 				run = RunFork
+			} else if rekeying {
+				run = RunKeys
 			}
 			if trace {
 				out := bufio.NewWriter(cmd.OutOrStdout())
@@ -73,6 +75,7 @@ The exit status is 0 if every seed passes, and 1 if any does not.`,
 	cmd.Flags().IntVar(&failures, "failures", 10, "stop after this many have failed")
 	cmd.Flags().BoolVar(&trace, "trace", false, "run only the first seed, and print all that happens")
 	cmd.Flags().BoolVar(&flooded, "flood", false, "give work a cost, and have some parties send all that they can; one seed at a time")
+	cmd.Flags().BoolVar(&rekeying, "keys", false, "have firms change and revoke their keys")
 	cmd.Flags().BoolVar(&forking, "fork", false, "make the committees' logs fork")
 	return cmd
 }

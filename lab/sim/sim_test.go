@@ -46,6 +46,21 @@ func TestForkedSeeds(t *testing.T) {
 	}
 }
 
+func TestSeedsWithChangingKeys(t *testing.T) {
+	counts := map[string]int{}
+	Sweep(t.Context(), RunKeys, 1, 40, runtime.GOMAXPROCS(0), func(r Result) {
+		if r.Err != nil {
+			t.Errorf("%v\nTo see it: go run ./cmd/relay-lab sim --keys --trace --seed %d", r.Err, r.Seed)
+		}
+		for what, n := range r.Counts {
+			counts[what] += n
+		}
+	})
+	if counts["keys changed"] == 0 || counts["keys revoked"] == 0 || counts["orders, paid atomic"] == 0 {
+		t.Errorf("the seeds were idle: %v", counts)
+	}
+}
+
 func TestASeedReplaysExactly(t *testing.T) {
 	digests := map[uint64]uint64{}
 	for range 2 {

@@ -38,11 +38,11 @@ func (m *Market) Record(charters []protocol.Charter) {
 	}
 }
 
-// running leaves out committees on which a key has been stolen.
+// running leaves out committees that are compromised.
 func (m *Market) running() []running {
 	if m.ordered == nil {
 		for _, id := range slices.SortedFunc(maps.Keys(m.charters), protocol.CommitteeID.Compare) {
-			if c := m.charters[id]; m.config.Network.Stolen(c) == 0 {
+			if c := m.charters[id]; !m.config.Network.Compromised(c) {
 				m.ordered = append(m.ordered, running{c, m.membersOf(&c.Committee), slices.ContainsFunc(c.Committee.Members, m.rekeyed)})
 			}
 		}

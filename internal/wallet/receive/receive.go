@@ -202,13 +202,6 @@ func (r *Receiver) acceptable(origin string, terms *protocol.Terms, d *protocol.
 	return r.market.Check(terms)
 }
 
-// inThievesHands reports whether more keys on a payment's committee are stolen than it tolerates.
-// Any other revocation is no reason to turn an escrow away, since its money is already locked.
-func (r *Receiver) inThievesHands(terms *protocol.Terms) bool {
-	c := r.market.Charter(terms.Committee)
-	return c != nil && r.config.Network.Stolen(c) > c.Committee.F()
-}
-
 // signsWith reports whether the terms name a key of ours.
 func (r *Receiver) signsWith(terms *protocol.Terms) bool {
 	_, held := r.config.Holding(terms.Signer())
@@ -271,7 +264,7 @@ func (r *Receiver) Changed(e *protocol.Escrow) {
 	case mine:
 	case in == nil || o != nil && (o.escrow != nil || o.answer != nil || o.declining) || r.acceptable(e.Route.Origin, &e.Terms, &in.Details, e.Expiry) != protocol.OK:
 		r.handBack(e)
-	case r.inThievesHands(&e.Terms): // The sender will withdraw it.
+	case r.config.Network.Compromised(r.market.Charter(e.Terms.Committee)): // The sender will withdraw it.
 	default:
 		r.arrived(e, in, id)
 	}
