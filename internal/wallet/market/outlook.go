@@ -97,3 +97,8 @@ func (o *outlook) Consents(now protocol.Instant) bool { return now >= o.withheld
 
 // MayHaveWithheld notes that a payment which needed the connector's consent was never offered.
 func (o *outlook) MayHaveWithheld(now protocol.Instant) { o.withheld.strike(now) }
+
+// WantsInvite reports whether a wallet must be asked before money is locked for its customers.
+func (p *Peer) WantsInvite(now protocol.Instant) bool {
+	return p.Doubted(now) || p.listing != nil && p.listing.Invite
+}

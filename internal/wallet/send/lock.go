@@ -53,15 +53,18 @@ func (s *Sender) chooseLocking(p *payment) {
 // If we crashed in between, the ledger would show nothing of them. So the order must carry a
 // time, by which a later process can tell that we may have had it: see mayPredate.
 func (s *Sender) mayLockAtOnce(p *payment) bool {
+	bounds := s.home.Ledger.Bounds()
 	switch {
 	case s.shares.doubted.has(s.now, p.Order.Sender), s.cursor == 0:
 		return false
+	case p.Deadline.Sub(s.now) <= bounds.Message+bounds.Commit+bounds.Skew:
+		return false // Our ledger may refuse the escrow as expired.
 	case p.slot.Attempt > 0:
 		return true
 	case s.mayPredate(p):
 		return false // An earlier process may have refused it, and its Void may yet commit.
 	case p.slot.Time != 0:
-		return p.slot.Time <= s.now.Add(s.home.Ledger.Bounds().Skew)
+		return p.slot.Time <= s.now.Add(bounds.Skew)
 	}
 	return p.Order.Deadline != 0 // Which is within brief.
 }
@@ -128,6 +131,7 @@ func (s *Sender) sendLocks(p *payment) {
 func (s *Sender) retract(p *payment) {
 	if p.sent {
 		s.withdraw(p)
+		s.doubt(p)
 	}
 	p.locking = locking{}
 }

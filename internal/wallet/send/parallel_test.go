@@ -58,11 +58,16 @@ func TestOnlyAYesInDoubtIsAskedFor(t *testing.T) {
 		within time.Duration
 		asks   bool
 	}{
-		"it fits twice":         {func(*counter) {}, 512, brief, false},
-		"it does not":           {func(*counter) {}, 513, brief, true},
-		"we have just sent":     {func(c *counter) { c.order("before", 500, brief) }, 13, brief, true},
-		"the deadline is far":   {func(*counter) {}, 10, 2 * longestUnasked, true},
-		"it has refused us":     {func(c *counter) { c.Market.Peer("honest").Doubt(clock) }, 10, brief, true},
+		"it fits twice":       {func(*counter) {}, 512, brief, false},
+		"it does not":         {func(*counter) {}, 513, brief, true},
+		"we have just sent":   {func(c *counter) { c.order("before", 500, brief) }, 13, brief, true},
+		"the deadline is far": {func(*counter) {}, 10, 2 * longestUnasked, true},
+		"it has refused us":   {func(c *counter) { c.Market.Peer("honest").Doubt(clock) }, 10, brief, true},
+		"the receiver screens": {func(c *counter) {
+			l := &protocol.Listing{Trust: c.Config.Trust.Keys(), Invite: true}
+			l.Signature = wallettest.Key("B/wallet").Sign(l.Statement())
+			c.Round("B/wallet", l)
+		}, 10, brief, true},
 		"the sender is doubted": {func(c *counter) { c.shares.doubted.add(clock, "0") }, 10, brief, true},
 	} {
 		c := newFarCounter(t)
@@ -134,5 +139,23 @@ func TestAnOrderThatAnEarlierProcessMayHaveLockedIsNotRefused(t *testing.T) {
 		if c.order("too dear", 5000, brief/2); c.voidedAs() != want {
 			t.Errorf("%v after a restart, it is %s", ago, c.voidedAs())
 		}
+	}
+}
+
+// Otherwise a customer with money could have a quick ledger lock, while our slow one refuses its escrow as expired.
+func TestNoLockLeavesForAnEscrowThatMayComeTooLate(t *testing.T) {
+	c := newFarCounter(t)
+	c.order("k", 10, c.Home.Ledger.Bounds().Commit)
+	if locks := c.answerReads(100, nil); locks > 0 {
+		t.Errorf("%d left", locks)
+	}
+}
+
+func TestASenderWhoseLocksCameToNothingGoesFirst(t *testing.T) {
+	c := newFarCounter(t)
+	p := c.order("k", 10, brief)
+	c.answerReads(100, nil)
+	if c.retract(p); c.mayLockAtOnce(p) {
+		t.Error("it may do the same again")
 	}
 }

@@ -100,7 +100,7 @@ func (s *Sender) propose(p *payment) {
 	}
 	s.market.Show(plan.Receiver, terms.Committee, plan.Charter)
 	// Our own customer's account is ours to check, so a payment that stays on our ledger is always proposed.
-	if len(doubtful) == 0 && len(plan.Edges) > 0 && !plan.Receiver.Doubted(s.now) {
+	if len(doubtful) == 0 && len(plan.Edges) > 0 && !plan.Receiver.WantsInvite(s.now) {
 		s.prepare(p, terms)
 		return
 	}
@@ -160,7 +160,7 @@ func (s *Sender) surer(p *payment, plan *market.Plan) *market.Plan {
 	for _, e := range s.doubtful(p, plan) {
 		asking = max(asking, s.market.RoundTrip(e.Connector), s.market.RoundTrip(plan.Receiver))
 	}
-	if asking < market.Worthwhile || s.wary(p) || p.turn.granted != nil || plan.Receiver.Doubted(s.now) {
+	if asking < market.Worthwhile || s.wary(p) || p.turn.granted != nil || plan.Receiver.WantsInvite(s.now) {
 		return plan
 	}
 	o := p.limits()
