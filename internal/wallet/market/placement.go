@@ -2,6 +2,7 @@ package market
 
 import (
 	"iter"
+	"log/slog"
 	"math/bits"
 	"slices"
 	"time"
@@ -41,6 +42,7 @@ type running struct {
 type demand struct {
 	since protocol.Instant
 	saved time.Duration
+	asked bool
 }
 
 func each(notaries uint64) iter.Seq[int] {
@@ -130,10 +132,23 @@ func (m *Market) Chosen(p *Plan) {
 		d = demand{since: m.now}
 	}
 	d.saved += p.Delay.Settled - best
-	m.demands.Put(members, d)
 	if d.saved >= enough && m.now.Sub(d.since) >= demandWait {
+		if !d.asked {
+			slog.Info("asking for a better committee", "members", m.named(members), "saves", p.Delay.Settled-best, "replaces", m.named(p.Club.Notaries&unsound))
+		}
+		d.asked = true
 		m.Found(route.Club{Notaries: members, F: p.trusted.F})
 	}
+	m.demands.Put(members, d)
+}
+
+func (m *Market) named(notaries uint64) (names []string) {
+	for i := range each(notaries) {
+		if p := m.notaries[i]; p != nil {
+			names = append(names, p.Name)
+		}
+	}
+	return names
 }
 
 // seatedOn is the notaries that sit on at least so many of the committees that we know.
