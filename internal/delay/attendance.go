@@ -14,7 +14,7 @@ const (
 	// absence is how many votes missed in a row need no second witness.
 	absence = 3
 	// The rate must stay high for longer than a hiccup.
-	hiccup = time.Second
+	hiccup = 500 * time.Millisecond
 	// Wallets stop using a notary that is listed, and it then has no way to clear itself. Each time that
 	// the listing ends they lose a second's payments finding out, so it must last well over a hundred.
 	listedTime = 5 * time.Minute

@@ -112,7 +112,7 @@ func TestANotaryIsListedForTheVotesThatItOftenMisses(t *testing.T) {
 		"one vote in five":           {5, 2, 10 * ms, true},
 		"one vote in a hundred":      {100, 2, 10 * ms, false},
 		"one receiver's batches":     {2, 1, 10 * ms, false},
-		"all, for half a second":     {1, 2, ms / 2, false},
+		"all, for a moment":          {1, 2, ms / 4, false},
 	} {
 		a, now := Attendance{}, protocol.Instant(1e15)
 		for i := range 1000 {

@@ -17,7 +17,7 @@ const (
 	commitMemory = 5 * time.Minute
 	// A vote may be late by a sync and a round or two, and by many more rounds on a machine that is short of CPU.
 	voteSlack      = 150 * time.Millisecond
-	slackPerStrain = 100
+	slackPerStrain = 50
 	// Every wallet checks each listing, so changes wait for each other this long.
 	listingGap = 500 * time.Millisecond
 )

@@ -61,6 +61,11 @@ func (l *leader) countVotes() {
 			l.takeVerdicts(c, m)
 		}
 	}
+	for _, roll := range news.Rolls {
+		if l.book.Awaiting(roll.Payment) > 0 {
+			l.lister.voted(l.now, l.directory, roll, l.book.FirstAwaiting(roll.Payment).Terms.Receiver.Value, l.strain)
+		}
+	}
 	l.askAbout(append(news.Overdue, l.certificates.missed...))
 	l.certificates.missed = nil
 	l.out.WakeAt(news.Wake)

@@ -14,17 +14,23 @@ type fastVote struct {
 	came   protocol.Instant
 }
 
-// Absent is the lateness of a vote that never came, or could not be used.
-const Absent = time.Hour
+// rollTime is when the roll is taken of a payment that has not settled. Under faulty members the log can take much longer.
+const rollTime = 800 * time.Millisecond
 
 // A Roll is how a committee's members voted for a batch that most of them wanted on the fast path.
 type Roll struct {
+	Payment   protocol.PaymentID // One of the batch.
 	Committee *protocol.Committee
 	Late      []time.Duration // For each member, how long after a quorum's votes its own came.
 }
 
-// roll returns nil unless a quorum voted, or if the last roll was of the same votes.
-func (t *Tally) roll(p *payment) *Roll {
+// roll returns nil unless a quorum voted, or if the last roll was of the same votes. One that
+// has not come, or cannot be used, is taken to come at the time given.
+func (t *Tally) roll(p *payment, absent protocol.Instant) *Roll {
+	if p.rolled {
+		return nil
+	}
+	p.rolled = true
 	// A liar may name the payment and vote for something else, so a vote counts only for a root that a quorum has.
 	root, ok := commonRoot(p)
 	if !ok {
@@ -46,12 +52,12 @@ func (t *Tally) roll(p *payment) *Roll {
 	}
 	t.rolled = first
 	slices.Sort(came)
-	r := &Roll{p.committee, make([]time.Duration, len(p.fast))}
+	r := &Roll{p.id, p.committee, make([]time.Duration, len(p.fast))}
 	for i, v := range p.fast {
-		r.Late[i] = Absent
-		if counts(v) {
-			r.Late[i] = v.came.Sub(came[p.committee.Quorum()-1])
+		if !counts(v) {
+			v.came = absent
 		}
+		r.Late[i] = v.came.Sub(came[p.committee.Quorum()-1])
 	}
 	return r
 }

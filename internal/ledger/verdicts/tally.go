@@ -6,6 +6,7 @@ package verdicts
 
 import (
 	"cmp"
+	"math"
 	"math/bits"
 	"time"
 
@@ -48,6 +49,7 @@ type payment struct {
 	voters    uint64           // The set of members that have sent a ballot.
 	unasked   uint64           // Those that have since the committee was last asked.
 	touched   bool
+	rolled    bool
 }
 
 // An offer is a leaf, and the root that it is said to lead to.
@@ -74,6 +76,7 @@ type News struct {
 	Certified []Certified
 	Forgers   []Voter
 	Overdue   []protocol.PaymentID // The committee should be asked for their whole certificates.
+	Rolls     []*Roll              // Of payments that are slow to settle.
 	Wake      protocol.Instant
 }
 
@@ -150,7 +153,7 @@ func (t *Tally) Settled(id protocol.PaymentID) *Roll {
 		return nil
 	}
 	defer t.forget(p)
-	return t.roll(p)
+	return t.roll(p, math.MaxInt64)
 }
 
 func (t *Tally) forget(p *payment) {
@@ -174,6 +177,11 @@ func (t *Tally) Ready(now protocol.Instant) (news News) {
 		// One member's word is not enough, or it could have the ledger ask about all that it holds.
 		if bits.OnesCount64(p.unasked) > p.committee.F() && t.awaits(p.id, p.under) {
 			p.unasked, news.Overdue = 0, append(news.Overdue, p.id)
+		}
+		if now.Sub(p.began) >= rollTime {
+			if roll := t.roll(p, now); roll != nil {
+				news.Rolls = append(news.Rolls, roll)
+			}
 		}
 		if now.Sub(p.began) >= life {
 			t.forget(p)

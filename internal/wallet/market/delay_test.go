@@ -306,6 +306,21 @@ func TestANearerCommitteeIsFoundedOnce(t *testing.T) {
 	}
 }
 
+func TestNoCommitteeIsFoundedForLessThanLoadCosts(t *testing.T) {
+	g := newGlobe(t)
+	g.charter("n0 n1 n2 n3")
+	load := func(string) time.Duration { return 400 * ms }
+	g.pay(20*time.Second, protocol.Atomic, load)
+	g.place["n3"] = 120 * ms
+	g.survey()
+	if g.pay(time.Minute, protocol.Atomic, load); len(g.founded) > 0 {
+		t.Errorf("under load it founded %q", g.founded)
+	}
+	if g.pay(time.Minute, protocol.Atomic, prompt); len(g.founded) != 1 {
+		t.Errorf("after the load it founded %q", g.founded)
+	}
+}
+
 func TestOneMachineRoomNeedsOneCommitteeAndNoConsents(t *testing.T) {
 	g := newGlobe(t)
 	for name := range g.place {

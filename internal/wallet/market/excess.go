@@ -17,6 +17,7 @@ const (
 	fewestTimed = 8
 	judgeTime   = 10 * time.Second
 	mostTimed   = 64
+	mostLoad    = 500 * time.Millisecond
 	// A charge lasts from once to twice chargeTime. Parties that were charged for the same
 	// payments so come back at different times, and the honest are then cleared.
 	chargeTime = 2 * time.Minute
@@ -38,6 +39,7 @@ type timings struct {
 	parties map[party]*timing
 	latest  [mostTimed]timed // Whoever was on them, in a ring.
 	count   int
+	load    time.Duration    // A moving average of the excess, in which no one payment counts for much.
 	lapse   protocol.Instant // When the next charge ends, or zero.
 }
 
@@ -58,6 +60,7 @@ func (m *Market) Timed(p *Plan, how Locking, sender string, took time.Duration) 
 	t, excess := &m.timings, took-p.Delay.Locked[how]-p.Delay.Receipt
 	t.latest[t.count%mostTimed] = timed{p, excess}
 	t.count++
+	t.load += (min(max(excess, 0), mostLoad) - t.load) / mostTimed
 	for who := range p.parties {
 		r := t.parties[who]
 		if r == nil {

@@ -117,14 +117,19 @@ func (m *Market) Chosen(p *Plan) {
 	if p.Charter == nil || p.Delay.Settled < Worthwhile {
 		return
 	}
-	unsound, seats, enough := m.unsound(p), seatsForSpeed, minSaving
+	up, willing := m.notariesUp()
+	unsound := m.unsound(p)
+	// When load costs more than distance, another log would only add to it.
+	seats, least, enough, wait := seatsForSpeed, max(Worthwhile, m.timings.load/2), minSaving, demandWait
 	if p.Club.Notaries&unsound != 0 {
-		seats, enough = seatsForRepair, 0
+		seats, least, enough = seatsForRepair, Worthwhile, 0
 	}
-	_, willing := m.notariesUp()
+	if p.Club.Notaries&unsound&up != 0 {
+		wait = 0 // The ledger that misses its votes has waited.
+	}
 	members := p.nearest(p.trusted.Notaries & willing &^ unsound &^ m.seatedOn(seats))
 	best, _ := p.verdict(members, 0)
-	if members == 0 || best+Worthwhile > p.Delay.Settled {
+	if members == 0 || best+least > p.Delay.Settled {
 		return
 	}
 	d := m.demands.Get(members)
@@ -132,7 +137,7 @@ func (m *Market) Chosen(p *Plan) {
 		d = demand{since: m.now}
 	}
 	d.saved += p.Delay.Settled - best
-	if d.saved >= enough && m.now.Sub(d.since) >= demandWait {
+	if d.saved >= enough && m.now.Sub(d.since) >= wait {
 		if !d.asked {
 			slog.Info("asking for a better committee", "members", m.named(members), "saves", p.Delay.Settled-best, "replaces", m.named(p.Club.Notaries&unsound))
 		}
