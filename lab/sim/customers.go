@@ -153,6 +153,9 @@ func (w *world) offered(o *order, offer client.Payment) {
 	}
 	var id protocol.PaymentID
 	_ = id.UnmarshalText([]byte(offer.ID))
+	if w.audit.facts(id).withdrawn {
+		w.breach("a withdrawn payment is never offered", "%s is shown %s", o.Receiver, o.Key)
+	}
 	if o.action == workload.Never || o.action == workload.Unasked {
 		return
 	}
