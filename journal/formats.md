@@ -57,6 +57,7 @@ Two fuzzers ran for 40 s each, about 200,000 inputs, and found nothing. One chec
 
 ## Wrong guesses
 
-- We first allowed any message 4 MiB of allocation, as the old bound did for the largest. Then 14 kB could ask for all of it, and the reader of a relayed message charges by bytes alone. The allowance is now also in proportion to the size.
+- We first allowed any message 4 MiB of allocation, as the old bound did for the largest. Then 14 kB could ask for all of it, and the reader of a relayed message charges by bytes alone. We made the allowance proportional to the size.
+- That was wrong for links. A hostile member could pad a list of empty items with unknown fields, so that an honest node took it. That node would pass it on without the padding, and its peers would hang up on it. Now links allow the 4 MiB and charge for it, and only readers that cannot charge have the tighter bound.
 - We expected the vectors to find nothing at first. They found two tags that each had two uses: `entry`, for a firm's entry and for a notary's, and `echoes`.
 - We expected tests not to depend on hashes. The notaries' stories name the member that delivers a verdict, which does. One story of the simulator hung on a race that new hashes tipped. One test of a backlog gave 11,101 observations against its limit of 11,000 under the hashes of one intermediate commit.

@@ -50,14 +50,18 @@ func EncodeMessage(m Value) []byte { return AppendMessage(make([]byte, 0, 128), 
 
 // DecodeMessage returns the message in an Envelope that another party sent.
 func DecodeMessage(data []byte) (Value, error) {
-	v, _, err := DecodeCounting(data)
+	v, _, err := decodeEnvelope(data, uncharged(data))
 	return v, err
 }
 
-// DecodeCounting is DecodeMessage, and also returns what the message cost beyond its length. That is
-// the number of items in its lists, and more if it asked for far more memory or time than its length suggests.
+// DecodeCounting is DecodeMessage for a reader that charges the sender, and so can allow it more. It returns the number
+// of items in the message's lists, and more if the message asked for far more memory or time than its length suggests.
 func DecodeCounting(data []byte) (v Value, items int, err error) {
-	items, err = unmarshal(data, envelope{&v})
+	return decodeEnvelope(data, charged(data))
+}
+
+func decodeEnvelope(data []byte, start budget) (v Value, items int, err error) {
+	items, err = unmarshal(data, envelope{&v}, start)
 	if err != nil || v == nil {
 		return nil, 0, ErrMalformed
 	}

@@ -34,16 +34,29 @@ func Marshal(v Value) []byte {
 
 // Unmarshal fills the zero structure v from protobuf that another party sent, and keeps no reference to data.
 func Unmarshal(data []byte, v Value) error {
-	_, err := unmarshal(data, v)
+	_, err := unmarshal(data, v, uncharged(data))
 	return err
 }
 
-// unmarshal also returns what the data cost beyond its length, in items. A zero field takes no bytes,
-// so two bytes can ask for the largest structure. Hence the bound on work: 32 times the length of a
-// small message, and 4 MiB more than four times the length of a large one. Honest ones need about six times, in pages of a few thousand escrows.
-func unmarshal(data []byte, v Value) (items int, err error) {
-	most := 1<<16 + len(data)/16
-	start := budget{most, min(most*itemSize, 4<<10+32*len(data))}
+// A zero field takes no bytes, so two bytes can ask for the largest structure. Hence these bounds on work.
+// Honest messages need about six times their length, in pages of a few thousand escrows.
+
+// charged is the budget for a reader that charges the sender for what is spent. It is large even for a
+// short message: what an honest node passes on may have come to it padded, and must not end its links.
+func charged(data []byte) budget {
+	items := 1<<16 + len(data)/16
+	return budget{items, items * itemSize}
+}
+
+// uncharged is the budget for a reader that counts only bytes.
+func uncharged(data []byte) budget {
+	b := charged(data)
+	b.work = min(b.work, 4<<10+32*len(data))
+	return b
+}
+
+// unmarshal also returns what the data cost beyond its length, in items.
+func unmarshal(data []byte, v Value, start budget) (items int, err error) {
 	for _, searching := range []bool{false, true} {
 		c := Coder{encoding: protobuf, reading: true, searching: searching, left: start}
 		c.within(data, v)

@@ -200,20 +200,29 @@ func FuzzAPeerPaysForWhatItMakesUsAllocate(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, records []byte, times uint16, rest []byte) {
 		data := protowire.AppendBytes([]byte{0x12}, append(bytes.Repeat(records[:min(len(records), 60)], int(times)), rest...))
-		var before, after runtime.MemStats
-		runtime.ReadMemStats(&before)
-		_, items, err := DecodeCounting(data)
-		runtime.ReadMemStats(&after)
-		const slack = 64 << 10 // For the test's own goroutines.
-		allowed := min(4<<20+5*len(data), 4<<10+33*len(data))
+		var items int
+		var err error
+		got, allowed := allocated(func() { _, items, err = DecodeCounting(data) }), 4<<20+5*len(data)
 		if err == nil {
 			allowed = min(allowed, itemSize*items+5*len(data))
 		}
-		// Twice that, for the two passes.
-		if got := int(after.TotalAlloc - before.TotalAlloc); got > 2*allowed+slack {
+		if got > allowed {
 			t.Errorf("%d bytes, counted as %d items, took %d (%v)", len(data), items, got, err)
 		}
+		if got := allocated(func() { _, _ = DecodeMessage(data) }); got > 4<<10+33*len(data) {
+			t.Errorf("%d bytes took %d, and nobody was charged", len(data), got)
+		}
 	})
+}
+
+// allocated returns the bytes that a decoder took for each of its two passes.
+func allocated(decode func()) int {
+	const slack = 64 << 10 // For the test's own goroutines.
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	decode()
+	runtime.ReadMemStats(&after)
+	return (int(after.TotalAlloc-before.TotalAlloc) - slack) / 2
 }
 
 func TestFieldsOutOfOrderCostMore(t *testing.T) {
@@ -222,5 +231,20 @@ func TestFieldsOutOfOrderCostMore(t *testing.T) {
 	_, searched, err := DecodeCounting(protowire.AppendBytes([]byte{0x12}, slices.Concat(junk, unhex("2001"))))
 	if err != nil || searched < ordered+1000 {
 		t.Errorf("%d items in order, and %d out of order (%v)", ordered, searched, err)
+	}
+}
+
+// Padding is dropped when a message is read. If only padding made one acceptable, a node that passed it on would lose its link.
+func TestALinkTakesWhatAnHonestPeerPassesOn(t *testing.T) {
+	padded := protowire.AppendBytes(append(bytes.Repeat(unhex("2a00"), 1024), 0x7a), make([]byte, 1<<20))
+	m, _, err := DecodeCounting(protowire.AppendBytes([]byte{0x12}, padded))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, _, err := DecodeCounting(EncodeMessage(m)); err != nil {
+		t.Error(err)
+	}
+	if _, err := DecodeMessage(EncodeMessage(m)); err == nil {
+		t.Error("a reader that charges only for bytes took it too")
 	}
 }
