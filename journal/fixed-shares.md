@@ -31,6 +31,24 @@ Each new rule has a test, which failed when the eighth, the 256 questions or the
 **On two cores the attack still fails,** in all four cases. Accepted payments took a median of 2.1 to 6.9 s, and the longest refunds were 1.8 to 6.8 s. On eight cores the notaries
 alone use four of them, and the profile is flat: about a fifth goes to reading the flood's `Submit`s and questions and looking them up. The bound on a refund assumes a processor for each notary.
 
+## Two cores, again
+
+We looked again once notaries voted on receivers' batches. **Both attacks on a committee still fail on two cores, and the cause is the system, not the attackers' own load.** While they run the seven notaries
+take about 160% of the 200%, and the attacking process 10 to 40%. Each figure is the median time of an accepted payment in one run, in seconds. The limit on the 90th percentile is one second.
+
+| | Same payments | Different | Forgeries | Faulty members | Dust through a connector |
+|---|---|---|---|---|---|
+| Eight cores | 0.18 | 0.17 | 0.17 | 0.32 | 0.07 |
+| Two cores | 2.6 | | | 6.3 | 3.6 |
+| Two cores, and a quarter of the attack | 2.3 | 1.8 | 2.8 | 6.1 | 4.2, with as much dust held |
+| Two cores, and 100 unvouched observations a second from each member | 2.4 | 1.7 | 5.0 | failed | **0.25, passed** |
+| Two cores, and bulk paced by strain | | | | | 0.55, 0.68 and 0.96; all failed |
+
+A quarter of the attack does as much harm, because a window is no rate: the log works through unvouched questions as fast as the processors let it, and every honest step then waits for one.
+Pacing the log mends the dust. It does not mend made-up payments, whose cost is in reading, hashing and looking up what callers and faulty members send; that profile is flat.
+We did not keep the pacing. At a rate that passes, a payer's 25,000 refunds would take minutes on any busy machine, with connectors' money locked meanwhile. The version paced by strain, which was not committed,
+let each member publish 1,000 bulk questions a second at a strain of 0.5 ms, and fewer in proportion beyond. A mend must charge every unvouched input, at every stage, to one budget of processor time that shrinks with the member's own share of the machine.
+
 ## Honest overload is still worse than it was
 
 We suspected the throttle. It explains part of the loss at most. These are the shares paid by `meridian` at 5 million an hour for 20 s, one figure for each run, on two machines of eight cores, far too few for it.
