@@ -200,14 +200,14 @@ def brink(w):
         row.update({"mode": ["atomic", "universal"][i % 2], "deadline_ms": 10_000, "action": "deadline", "action_ms": -500 - i // 2 % 100})
     w.fund(10)
     w.marks["settle_ms"]["atomic"] = 10_000
-    wallets, leaders, collector = each(w.ledgers, "wallet"), each(w.ledgers, "leader"), ["notaries/leader"]
+    wallets, leaders, notary = each(w.ledgers, "wallet"), each(w.ledgers, "leader"), ["notaries/leader"]
     w.event(20, 6, "kill", leaders, disk="synced")
     w.event(40, 6, "pause", leaders)
     w.event(60, 12, "partition", leaders)
-    w.event(80, 6, "kill", collector, disk="synced")
-    w.event(100, 6, "pause", collector)
-    w.event(120, 12, "partition", collector)
-    w.event(140, 30, "misbehave", collector, how=["silent", "lie", "equivocate", "censor"])
+    w.event(80, 6, "kill", notary, disk="synced")
+    w.event(100, 6, "pause", notary)
+    w.event(120, 12, "partition", notary)
+    w.event(140, 30, "misbehave", notary, how=["silent", "lie", "equivocate", "censor"])
     w.event(150, 30, "delay", wallets, ms=w.network["bounds"]["message_ms"])
     w.event(150, 30, "skew", w.notaries, ms=w.network["bounds"]["skew_ms"])
     w.event(190, 3, "kill", wallets, disk="synced")
