@@ -111,7 +111,7 @@ func paying(t terminal) {
 	t.run("relay verify r.json", "Valid.", "12 JPY", "committee of 4")
 	t.run("relay receipt kenya:1 tea | relay verify -", "Valid.", "20 JPY")
 	t.expect(1, `sed 's/"amount":12/"amount":120/' r.json | relay verify -`, "bad_terms")
-	t.expect(1, `sed 's/"height":/"height":1/' r.json | relay verify -`, "bad_certificate")
+	t.expect(1, `sed 's/"member":/"member":1/' r.json | relay verify -`, "bad_certificate")
 	t.expect(1, "grep -v ^N2 relay-net/trust.toml > few.toml; relay verify r.json --trust few.toml", "untrusted_committee")
 	t.expect(1, "relay init pair.json --net other; relay verify r.json --net other", "wrong_receiver")
 	t.expect(1, "relay verify pair.json", "malformed")
