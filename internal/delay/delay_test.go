@@ -87,6 +87,17 @@ func TestLoadIsNotTakenForDistance(t *testing.T) {
 	}
 }
 
+func TestASteadyWaitForTheProcessorIsNotTakenForDistance(t *testing.T) {
+	l := newLine()
+	l.Strain = node.Strain(3 * ms)
+	if got := l.run(time.Minute, l.after(func() time.Duration { return 40 * ms })); got != 0 {
+		t.Errorf("in one machine room it measures %v", got)
+	}
+	if got := l.run(time.Minute, l.after(func() time.Duration { return 200 * ms })); got != 200*ms {
+		t.Errorf("across an ocean it measures %v", got)
+	}
+}
+
 func TestAnEchoCannotBeAnsweredEarly(t *testing.T) {
 	l, last := newLine(), uint64(0)
 	honest := l.after(func() time.Duration { return 200 * ms })

@@ -5,11 +5,15 @@ package delay
 import (
 	"slices"
 	"time"
+
+	"example.com/relay/internal/node"
 )
 
 const (
 	// noise is what scheduling and a sync add in one machine room. Less than this counts as nothing.
 	noise = 8 * time.Millisecond
+	// A process that waits for a CPU does so several times for each sample, as does its peer. So a rise must exceed this many waits.
+	waitsPerSample = 20
 	// series is how many samples in a row must agree that a delay has risen.
 	series = 4
 )
@@ -27,7 +31,11 @@ type Least struct {
 func (l *Least) Value() (time.Duration, bool) { return l.value, l.known }
 
 // Add takes a sample, and reports whether the value has changed.
-func (l *Least) Add(sample time.Duration) bool {
+func (l *Least) Add(sample time.Duration, strain node.Strain) bool {
+	scarcity := waitsPerSample * time.Duration(strain)
+	if !l.known {
+		sample -= scarcity
+	}
 	if sample < noise {
 		sample = 0
 	}
@@ -36,7 +44,7 @@ func (l *Least) Add(sample time.Duration) bool {
 	case !l.known || sample < l.value-margin:
 		*l = Least{value: sample, known: true}
 		return true
-	case sample <= l.value+margin:
+	case sample <= l.value+margin+scarcity:
 		l.higher = nil
 		return false
 	}

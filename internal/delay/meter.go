@@ -19,6 +19,9 @@ const (
 
 // A Meter measures the round trips to some peers. Every node's shell answers its echoes.
 type Meter struct {
+	// Strain is the node's latest, if it has had any.
+	Strain node.Strain
+
 	out     *node.Outbox
 	random  *rand.ChaCha8
 	named   map[string]*trip
@@ -94,7 +97,7 @@ func (m *Meter) Hear(now protocol.Instant, from string, e *protocol.Echo) {
 	}
 	t.number = 0
 	before, known := t.Value()
-	changed := t.Add(now.Sub(t.sent))
+	changed := t.Add(now.Sub(t.sent), m.Strain)
 	m.changed = m.changed || changed
 	// A first echo may have waited for a handshake, and a delay that has fallen may fall further.
 	if t.rising() || changed && t.value > 0 && (!known || t.value < before) {

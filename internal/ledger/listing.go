@@ -18,6 +18,8 @@ const (
 	// A vote may be late by a sync and a round or two, and by many more rounds on a machine that is short of CPU.
 	voteSlack      = 150 * time.Millisecond
 	slackPerStrain = 50
+	// On a machine that is shorter of CPU than this, some member is always late, and to replace it would only add to the load.
+	overloaded = node.Strain(2 * time.Millisecond)
 	// Every wallet checks each listing, so changes wait for each other this long.
 	listingGap = 500 * time.Millisecond
 )
@@ -67,14 +69,17 @@ func (l *lister) committed(now protocol.Instant, took time.Duration) {
 		l.quickest = took
 	}
 	if l.quickest > 0 && now.Sub(l.sampled).Abs() >= commitSample {
-		l.stale = l.commit.Add(l.quickest) || l.stale
+		l.stale = l.commit.Add(l.quickest, l.meter.Strain) || l.stale
 		l.quickest, l.sampled = 0, now
 	}
 }
 
 // voted takes note of who voted for a receiver's batch. No vote can be further behind the others
 // by distance than our round trip to its notary, so one that is much later counts as missing.
-func (l *lister) voted(now protocol.Instant, directory *config.Directory, roll *verdicts.Roll, receiver protocol.PublicKey, strain node.Strain) {
+func (l *lister) voted(now protocol.Instant, directory *config.Directory, roll *verdicts.Roll, receiver protocol.PublicKey) {
+	if l.meter.Strain > overloaded {
+		return
+	}
 	for i, late := range roll.Late {
 		identity := roll.Committee.Members[i].Identity
 		notary := directory.Identified(identity)
@@ -86,7 +91,7 @@ func (l *lister) voted(now protocol.Instant, directory *config.Directory, roll *
 			a = new(delay.Attendance)
 			l.attendance[notary.Name] = a
 		}
-		if roundTrip, _ := l.meter.RoundTrip(notary.Name); late > roundTrip+voteSlack+slackPerStrain*time.Duration(strain) {
+		if roundTrip, _ := l.meter.RoundTrip(notary.Name); late > roundTrip+voteSlack+slackPerStrain*time.Duration(l.meter.Strain) {
 			a.Missed(now, receiver)
 		} else {
 			a.Voted()
@@ -106,7 +111,8 @@ func (l *lister) delays(now protocol.Instant) []protocol.Delay {
 }
 
 // ready needs no timer, since a leader has a round at every tick.
-func (l *lister) ready(now protocol.Instant) {
+func (l *lister) ready(now protocol.Instant, strain node.Strain) {
+	l.meter.Strain = strain
 	l.meter.Ready(now)
 	if commit, _ := l.commit.Value(); commit > 0 && now.Sub(l.sampled) > commitMemory {
 		l.commit, l.stale = delay.Least{}, true

@@ -71,6 +71,7 @@ func (w *Wallet) Step(now protocol.Instant, from string, input any) {
 		m(w)
 	case node.Strain:
 		w.receiver.Strain(m)
+		w.market.Strain(m)
 	case node.Reload:
 		w.reload(m.Config)
 	case *protocol.Listing:

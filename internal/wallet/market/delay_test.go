@@ -343,6 +343,7 @@ func TestPaymentsLeaveACommitteeThatLacksAVote(t *testing.T) {
 	}{
 		"dead":                         {func(g *globe) { g.Unlink(g.Peer("n1")) }, true},
 		"missed by a ledger":           {func(g *globe) { g.missing["B"] = "n1" }, true},
+		"one of too many accused":      {func(g *globe) { g.missing["A"], g.missing["B"] = "n0", "n1" }, false},
 		"accused from beyond the path": {func(g *globe) { g.missing["H"] = "n1" }, false},
 	} {
 		g := newGlobe(t)
@@ -350,7 +351,7 @@ func TestPaymentsLeaveACommitteeThatLacksAVote(t *testing.T) {
 		c.fail(g)
 		g.survey()
 		used := g.pay(10*time.Second, protocol.Atomic, prompt)
-		if left := used["n0 n2 n3 n4"] >= 85; left != c.leaves || len(g.founded) > 1 {
+		if left := used["n0 n2 n3 n4"] >= 85; left != c.leaves || len(g.founded) != map[bool]int{true: 1}[c.leaves] {
 			t.Errorf("%s: it founded %q, and used %v", name, g.founded, used)
 		}
 	}

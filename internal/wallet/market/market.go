@@ -87,6 +87,9 @@ func (m *Market) Step(p *Peer, input any) {
 	}
 }
 
+// Strain says how long the process has lately had to wait for a CPU.
+func (m *Market) Strain(s node.Strain) { m.meter.Strain = s }
+
 // Busy says that payments are passing through our ledger.
 func (m *Market) Busy() { m.meter.Busy() }
 

@@ -119,6 +119,9 @@ func (m *Market) Chosen(p *Plan) {
 	}
 	up, willing := m.notariesUp()
 	unsound := m.unsound(p)
+	if bits.OnesCount64(unsound&up&p.trusted.Notaries) > p.trusted.F && p.Club.Notaries&^up == 0 {
+		return // More are accused than can be faulty, so the cause is load or the accuser.
+	}
 	// When load costs more than distance, another log would only add to it.
 	seats, least, enough, wait := seatsForSpeed, max(Worthwhile, m.timings.load/2), minSaving, demandWait
 	if p.Club.Notaries&unsound != 0 {
