@@ -105,7 +105,7 @@ func (r *Receiver) checkConsents(o *offer) {
 			return
 		}
 		checks, ok := o.terms.ConsentChecks(g.consents)
-		if !ok || slices.Contains(protocol.VerifyEach(checks), false) {
+		if !ok || slices.Contains(r.verified.Each(checks), false) {
 			r.barHeld(o) // It can never execute, so the money need not wait for the deadline.
 			return
 		}

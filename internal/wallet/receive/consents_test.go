@@ -61,6 +61,18 @@ func TestAnOfferWaitsForEveryConsent(t *testing.T) {
 	}
 }
 
+func TestABatchOfConsentsIsVerifiedOnce(t *testing.T) {
+	p := newParallel(t)
+	for _, want := range []uint64{2, 0} {
+		before := protocol.SignaturesChecked()
+		clear(p.offers)
+		p.Show(p.escrow)
+		if p.consent("honest", "cheap"); protocol.SignaturesChecked()-before != want {
+			t.Errorf("it checked %d signatures, and should %d", protocol.SignaturesChecked()-before, want)
+		}
+	}
+}
+
 func TestAForgedConsentSendsThePaymentBack(t *testing.T) {
 	p := newParallel(t)
 	p.consents["cheap"].Consent.Proof.Signature[0]++

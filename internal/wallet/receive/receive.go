@@ -62,8 +62,9 @@ type Receiver struct {
 	batches    batches
 	origins    origins
 	ahead      ahead
-	autoAccept map[string]bool // The customers who have chosen.
-	optedOut   bool            // One has chosen to be asked. It stays so, or a customer could have us list again and again.
+	verified   protocol.Verified // One signature serves a connector's whole round of consents.
+	autoAccept map[string]bool   // The customers who have chosen.
+	optedOut   bool              // One has chosen to be asked. It stays so, or a customer could have us list again and again.
 	ended      map[client.State]uint64
 }
 
