@@ -242,3 +242,18 @@ func TestLockingEarlyGivesAGrieferLittle(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAgreementCoversNewConsentsAndNothingElse(t *testing.T) {
+	for _, otherNotaries := range []bool{false, true} {
+		d := earlyDesk(t)
+		p := d.plan(100)
+		d.step(wallet, &protocol.Propose{Terms: p.Terms, In: p.First, Leg: p.Legs[0]})
+		d.offered.Pairs = nil // Only the agreement can let it through.
+		if otherNotaries {
+			p.Terms.Committee[0]++
+		}
+		if out := d.sendLock(d.postbox.Attempt(p).Locks[0]); d.answer.Refusal != protocol.OK || (out == nil) != otherNotaries {
+			t.Errorf("with other notaries: %v; it answered %q, and prepared %v", otherNotaries, d.answer.Refusal, out)
+		}
+	}
+}
