@@ -55,6 +55,8 @@ On real processes, with four ledgers that take 60 ms to commit, the middle conne
 
 Withholding is the dearest, and hop by hop it did an atomic payment no harm. No ledger shows who withheld, so the sender waits, withdraws, and tries again hop by hop.
 
+On the same network a wallet sent 432,000 `Lock`s in 20 s and paid for none, while a connector sent 279,000 forged consents. Some 2,700 escrows were held at once. All 630 honest payments from then on were paid within a second.
+
 In the simulator, a wallet that is also the receiver tries nine tricks on a connector (`lab/sim/theft.go`). Each broken variant of the `consent` and `offer` models that could be written in the code is a planted bug, 18 in all,
 and a story catches each as a broken promise. `VETO` and `OFFER_WITHOUT_ESCROW` have no counterpart: there is no such message, and an offer is made from its escrow.
 

@@ -66,6 +66,9 @@ func (w *world) steal(name string, victim connectorSpec, committee protocol.Comm
 	if t.universal {
 		t.terms.Mode, t.terms.Committee = protocol.Universal, protocol.CommitteeID{}
 	}
+	if t.universal {
+		steps = append(steps, t.accept) // It will have to race, so it makes its link to that ledger first.
+	}
 	for _, d := range t.locked {
 		t.required = append(t.required, t.consentTo(d))
 		steps = append(steps, func() { t.lock(d) })
