@@ -49,8 +49,8 @@ func (b *Ballot) Roots() []protocol.Hash {
 // Backs reports whether one of its Roots is that.
 func (b *Ballot) Backs(root protocol.Hash) bool { return slices.Contains(b.Roots(), root) }
 
-// agrees reports whether two ballots can be in one seal. Votes of different epochs, or heights, never add up.
-func (b *Ballot) agrees(other *Ballot) bool {
+// Agrees reports whether two ballots can be in one seal. Votes of different epochs, or heights, never add up.
+func (b *Ballot) Agrees(other *Ballot) bool {
 	return b.votes.Fast == other.votes.Fast && b.votes.Epoch == other.votes.Epoch && b.votes.Height == other.votes.Height
 }
 
@@ -86,15 +86,15 @@ func choose(c *protocol.Committee, root protocol.Hash, ballots []*Ballot) []*Bal
 	for len(rest) >= c.Quorum() {
 		first, alike := rest[0], 0
 		for _, b := range rest {
-			if b.agrees(first) {
+			if b.Agrees(first) {
 				alike++
 			}
 		}
 		seal := first.votes.Seal()
 		if need := seal.Need(c); alike >= need {
-			return slices.Clone(slices.DeleteFunc(rest, func(b *Ballot) bool { return !b.agrees(first) })[:need])
+			return slices.Clone(slices.DeleteFunc(rest, func(b *Ballot) bool { return !b.Agrees(first) })[:need])
 		}
-		rest = slices.DeleteFunc(rest, first.agrees)
+		rest = slices.DeleteFunc(rest, first.Agrees)
 	}
 	return nil
 }

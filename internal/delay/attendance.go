@@ -11,8 +11,6 @@ const (
 	OftenMissing = 100
 	// memory is about how many votes the rate is of.
 	memory = 16
-	// absence is how many votes missed in a row need no second witness.
-	absence = 3
 	// The rate must stay high for longer than a hiccup.
 	hiccup = 500 * time.Millisecond
 	// Wallets stop using a notary that is listed, and it then has no way to clear itself. Each time that
@@ -22,27 +20,34 @@ const (
 
 // An Attendance is how often one notary's vote has been missing where the others' were there.
 type Attendance struct {
-	rate    int // In a thousand.
-	inARow  int
-	witness protocol.PublicKey // The receiver of the last batch that it missed.
-	since   protocol.Instant   // When the rate became high.
-	told    bool               // Changed last found it listed.
+	rate    int              // In a thousand.
+	voted   protocol.Instant // When it last voted for another receiver than the witness.
+	witness string           // The receiver of the last batch that it missed.
+	since   protocol.Instant // When the rate became high.
+	told    bool             // Changed last found it listed.
 	listed  int
 	until   protocol.Instant
 }
 
 // Voted notes a vote that came.
-func (a *Attendance) Voted() { a.rate, a.inARow = a.rate*(memory-1)/memory, 0 }
+func (a *Attendance) Voted(now protocol.Instant, receiver string) {
+	a.rate = a.rate * (memory - 1) / memory
+	if receiver != a.witness {
+		a.voted = now
+	}
+}
 
 // Missed notes a vote that did not come for a receiver's batch. That receiver may have kept
-// the batch from the notary, so its word alone counts only if nobody's speaks for the notary.
-func (a *Attendance) Missed(now protocol.Instant, receiver protocol.PublicKey) {
+// the batch from the notary, so it counts twice running only while the notary votes for nobody else.
+func (a *Attendance) Missed(now protocol.Instant, receiver string) {
+	if receiver == a.witness && now.Sub(a.voted) < 2*hiccup {
+		return
+	}
 	if a.rate < OftenMissing {
 		a.since = now
 	}
 	a.rate += (1000 - a.rate) / memory
-	a.inARow++
-	if now.Sub(a.since) >= hiccup && (receiver != a.witness || a.inARow >= absence) {
+	if now.Sub(a.since) >= hiccup {
 		a.listed, a.until = a.rate, now.Add(listedTime)
 	}
 	a.witness = receiver

@@ -2,6 +2,7 @@ package delay
 
 import (
 	"math/rand/v2"
+	"strconv"
 	"testing"
 	"time"
 
@@ -113,6 +114,24 @@ func TestAnEchoCannotBeAnsweredEarly(t *testing.T) {
 	}
 }
 
+func TestOneReceiversDustCannotHaveANotaryListed(t *testing.T) {
+	a, now := Attendance{}, protocol.Instant(1e15)
+	for i := range 100_000 {
+		now = now.Add(ms)
+		switch {
+		case i%5000 == 1:
+			a.Missed(now, "honest")
+		case i%50 == 0:
+			a.Voted(now, "honest")
+		default:
+			a.Missed(now, "hostile")
+		}
+	}
+	if a.Missing(now) > 0 {
+		t.Error("it is listed")
+	}
+}
+
 func TestANotaryIsListedForTheVotesThatItOftenMisses(t *testing.T) {
 	for name, c := range map[string]struct {
 		every, receivers int
@@ -129,9 +148,9 @@ func TestANotaryIsListedForTheVotesThatItOftenMisses(t *testing.T) {
 		for i := range 1000 {
 			now = now.Add(c.gap)
 			if i%c.every == 0 {
-				a.Missed(now, protocol.PublicKey{byte(i / c.every % c.receivers)})
+				a.Missed(now, strconv.Itoa(i/c.every%c.receivers))
 			} else {
-				a.Voted()
+				a.Voted(now, "1")
 			}
 		}
 		if listed := a.Missing(now.Add(time.Minute)) >= OftenMissing; listed != c.listed || a.Missing(now.Add(listedTime)) > 0 {

@@ -76,10 +76,11 @@ func (l *lister) committed(now protocol.Instant, took time.Duration) {
 
 // voted takes note of who voted for a receiver's batch. No vote can be further behind the others
 // by distance than our round trip to its notary, so one that is much later counts as missing.
-func (l *lister) voted(now protocol.Instant, directory *config.Directory, roll *verdicts.Roll, receiver protocol.PublicKey) {
+func (l *lister) voted(now protocol.Instant, directory *config.Directory, roll *verdicts.Roll, receiver protocol.Key) {
 	if l.meter.Strain > overloaded {
 		return
 	}
+	wallet := walletWith(directory, receiver)
 	for i, late := range roll.Late {
 		identity := roll.Committee.Members[i].Identity
 		notary := directory.Identified(identity)
@@ -92,11 +93,21 @@ func (l *lister) voted(now protocol.Instant, directory *config.Directory, roll *
 			l.attendance[notary.Name] = a
 		}
 		if roundTrip, _ := l.meter.RoundTrip(notary.Name); late > roundTrip+voteSlack+slackPerStrain*time.Duration(l.meter.Strain) {
-			a.Missed(now, receiver)
+			a.Missed(now, wallet)
 		} else {
-			a.Voted()
+			a.Voted(now, wallet)
 		}
 	}
+}
+
+// walletWith names the wallet that has a signing key, if any. Keys cost nothing, so one wallet could otherwise pass for many.
+func walletWith(directory *config.Directory, key protocol.Key) string {
+	for _, l := range directory.Ledgers {
+		if wallet := directory.Member(l.Wallet); wallet != nil && wallet.Firm.Granted(protocol.Signing, key) {
+			return wallet.Name
+		}
+	}
+	return ""
 }
 
 // delays are the meter's, and the missing votes.

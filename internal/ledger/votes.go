@@ -63,7 +63,7 @@ func (l *leader) countVotes() {
 	}
 	for _, roll := range news.Rolls {
 		if l.book.Awaiting(roll.Payment) > 0 {
-			l.lister.voted(l.now, l.directory, roll, l.book.FirstAwaiting(roll.Payment).Terms.Receiver.Value)
+			l.lister.voted(l.now, l.directory, roll, l.book.FirstAwaiting(roll.Payment).Terms.Receiver)
 		}
 	}
 	l.askAbout(append(news.Overdue, l.certificates.missed...))

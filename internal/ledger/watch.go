@@ -189,7 +189,7 @@ func (l *leader) audience(payer, payee *book.Holders) iter.Seq2[*caller, party] 
 // publish gives a change to the current streams that should see it.
 func (l *leader) publish(e *protocol.Escrow, payer, payee *book.Holders) {
 	if roll := l.certificates.changed(e); roll != nil {
-		l.lister.voted(l.clock, l.directory, roll, e.Terms.Signer())
+		l.lister.voted(l.clock, l.directory, roll, e.Terms.Receiver)
 	}
 	l.reserved.changed(e)
 	for c, p := range l.audience(payer, payee) {

@@ -36,7 +36,7 @@ func (t *Tally) roll(p *payment, absent protocol.Instant) *Roll {
 	if !ok {
 		return nil
 	}
-	counts := func(v fastVote) bool { return v.ballot.Backs(root) }
+	counts := func(v fastVote) bool { return v.ballot.Backs(root) && alike(p, v.ballot) }
 	var came []protocol.Instant
 	var first *ballot.Ballot
 	for _, v := range p.fast {
@@ -47,7 +47,7 @@ func (t *Tally) roll(p *payment, absent protocol.Instant) *Roll {
 			}
 		}
 	}
-	if first == t.rolled {
+	if len(came) < p.committee.Quorum() || first == t.rolled {
 		return nil
 	}
 	t.rolled = first
@@ -83,4 +83,15 @@ func commonRoot(p *payment) (protocol.Hash, bool) {
 		}
 	}
 	return protocol.Hash{}, false
+}
+
+// alike reports whether a quorum's fast votes are of the same epoch as one, which could not otherwise add up with them.
+func alike(p *payment, b *ballot.Ballot) bool {
+	same := 0
+	for _, v := range p.fast {
+		if v.ballot != nil && v.ballot.Agrees(b) {
+			same++
+		}
+	}
+	return same >= p.committee.Quorum()
 }
