@@ -78,7 +78,11 @@ func (s *seat) promise(b *batch) bool {
 		s.markSigned(b)
 		return true
 	}
-	s.release(b)
+	for _, p := range b.payments {
+		if p != nil && !p.signed { // A repeat is no reason to give up on a vote that has been cast.
+			s.expedite(p)
+		}
+	}
 	return false
 }
 
@@ -168,9 +172,7 @@ func (s *seat) standsBy(p *payment, execute bool) bool {
 // release leaves a batch to the log.
 func (s *seat) release(b *batch) {
 	for _, p := range b.payments {
-		if p != nil {
-			s.expedite(p)
-		}
+		s.expedite(p)
 	}
 }
 

@@ -22,7 +22,10 @@ const (
 	// An offer still open after arrivalTime is reported to its sender, which
 	// would otherwise go looking for it.
 	arrivalTime = 300 * time.Millisecond
-	submitAgain = 500 * time.Millisecond
+	// An answer is repeated after twice as long as escrows have lately taken to settle, within these. Every member
+	// answers a repeat with whole certificates for every ledger, so one that is only early makes a slow committee slower.
+	submitAgain  = 500 * time.Millisecond
+	submitLatest = 2 * time.Second
 	// Near the deadline the first few repeats come sooner, but no sooner than submitSoonest.
 	lastChances   = 2
 	submitSoonest = 100 * time.Millisecond
@@ -60,6 +63,7 @@ type Receiver struct {
 	chores     flow.Queue[func()]
 	submits    flow.Limit
 	batches    batches
+	settling   flow.Timeout
 	origins    origins
 	ahead      ahead
 	verified   protocol.Verified // One signature serves a connector's whole round of consents.
@@ -70,12 +74,15 @@ type Receiver struct {
 
 // New returns a receiver that knows of no payment.
 func New(c *config.Node, out *node.Outbox, home *customer.Home, m *market.Market, postbox *protocol.Postbox) *Receiver {
-	return &Receiver{
+	r := &Receiver{
 		config: c, out: out, home: home, market: m, postbox: postbox,
 		offers: map[protocol.PaymentID]*offer{}, undecided: map[string]map[*offer]bool{},
 		submits: flow.Limit{PerSecond: submitRate, Burst: submitBurst}, origins: origins{}, ahead: ahead{}, batches: newBatches(),
+		settling:   flow.Timeout{Most: submitLatest},
 		autoAccept: map[string]bool{}, ended: map[client.State]uint64{},
 	}
+	r.settling.Took(1, 0) // Until it knows better, it takes a slow verdict for a lost answer.
+	return r
 }
 
 // SetTime begins a step or a round.
@@ -88,7 +95,10 @@ func (r *Receiver) Reload(c *config.Node) {
 }
 
 // Strain says how long the process has lately had to wait for a CPU.
-func (r *Receiver) Strain(s node.Strain) { r.batches.strain = time.Duration(s) }
+func (r *Receiver) Strain(s node.Strain) {
+	r.batches.strain = time.Duration(s)
+	r.settling.Strain(time.Duration(s))
+}
 
 // CaughtUp says that Changed now has new escrows as they come. Older ones may follow.
 func (r *Receiver) CaughtUp() { r.rebuilt = true }
@@ -248,6 +258,9 @@ func (r *Receiver) Changed(e *protocol.Escrow) {
 			delete(r.offers, id)
 			in = &o.Invitation // The letter no longer opens if its origin has changed its key, or left.
 			r.unlistOffer(o)
+		}
+		if mine && o.submits > 0 {
+			r.settling.Took(r.now, r.now.Sub(o.answered))
 		}
 		if mine && o.overdue {
 			r.origins.of(o.origin).countOverdue(o, -1)
@@ -449,7 +462,7 @@ func (r *Receiver) submit(o *offer) {
 	r.batches.add(r.now, o.id, o.answer)
 	if o.escrow != nil {
 		// Notaries that are behind must not be buried in repeats.
-		wait := submitAgain << min(o.submits, 3)
+		wait := min(max(submitAgain, r.settling.Value())<<min(o.submits, 3), submitAgain<<3)
 		if left := o.terms.Deadline.Sub(r.now); o.submits < lastChances && left > 2*submitSoonest {
 			wait = min(wait, left/2) // A link may have ended with it, and a repeat must still be in time.
 		}
