@@ -161,7 +161,10 @@ func (n *Node) readNetwork() (*directory.Register, error) {
 	return r, nil
 }
 
-func (n *Node) memory() string { return filepath.Join(n.Resolve(n.Data), "directory") }
+// MemoryFile, in a node's data folder, holds the directory as the node has checked it.
+const MemoryFile = "directory"
+
+func (n *Node) memory() string { return filepath.Join(n.Resolve(n.Data), MemoryFile) }
 
 // recall takes a file that is damaged for one that is lost. Peers make good either.
 func (n *Node) recall() *protocol.Directory {

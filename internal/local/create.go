@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/pelletier/go-toml/v2"
 
 	"example.com/relay/internal/config"
@@ -106,9 +107,25 @@ func (c *creation) run() error {
 		}
 	}
 	return errors.Join(
+		c.remember(),
 		c.writeVerifier(),
 		config.WriteJSON(filepath.Join(c.Dir, specFile), c.Spec),
 		config.WriteDirectory(filepath.Join(c.Dir, DirectoryFile), c.Directory.Signed))
+}
+
+// remember spares each node from checking the signatures that we have just made, which
+// for a large network takes longer than all the rest of its start. They share one file until each has news.
+func (c *creation) remember() (err error) {
+	nodes := c.Spec.Nodes()
+	if len(nodes) == 0 {
+		return nil
+	}
+	data := func(n Node) string { return c.Path(n.Name, DataFolder) }
+	err = (&config.Node{File: config.File{Data: data(nodes[0])}, Network: c.Directory}).Remember(vfs.Default)
+	for _, n := range nodes[1:] {
+		_ = os.Link(filepath.Join(data(nodes[0]), config.MemoryFile), filepath.Join(data(n), config.MemoryFile)) // It is only a saving.
+	}
+	return err
 }
 
 // firm returns a firm's draft, and founds the firm if need be.

@@ -22,6 +22,11 @@ type office struct {
 
 func newOffice(t *testing.T) office {
 	n := create(t)
+	for _, node := range n.Spec.Nodes() { // Each starts as a firm's own would, with nothing remembered.
+		if err := os.Remove(filepath.Join(n.Path(node.Name, DataFolder), config.MemoryFile)); err != nil {
+			t.Fatal(err)
+		}
+	}
 	return office{t, n, config.Safe(filepath.Join(n.Dir, SafeFolder))}
 }
 
@@ -97,7 +102,7 @@ func TestAnOldFileBringsNoStolenKeyBack(t *testing.T) {
 	if o.run("L00/0"); protocol.SignaturesChecked() > before {
 		t.Error("it checks the same signatures at each start")
 	}
-	o.check(os.WriteFile(filepath.Join(o.Path("L00/0", DataFolder), "directory"), []byte("torn"), 0o600))
+	o.check(os.WriteFile(filepath.Join(o.Path("L00/0", DataFolder), config.MemoryFile), []byte("torn"), 0o600))
 	o.run("L00/0")
 }
 
