@@ -189,6 +189,12 @@ func arsenal(c *config.Node, round int) []wire.Value {
 
 	details := protocol.Details{Sender: protocol.Address{Ledger: "M", Account: "0"}, Receiver: protocol.Address{Ledger: "B", Account: "1"}, Amount: 5, Nonce: fresh}
 	terms := protocol.Terms{Mode: protocol.Atomic, Committee: honest.ID(), Deadline: due, Receiver: c.Network.Member("B/wallet").Key.Key(), Details: details.Digest()}
+	forgedEntries := c.Network.Signed.All()
+	for i := range forgedEntries.Entries {
+		e := &forgedEntries.Entries[i]
+		e.Serial, e.Nodes = 9, []protocol.Node{{Name: e.Nodes[0].Name, Key: c.Key.Public()}}
+		e.Signature = c.Key.Sign(e.Statement())
+	}
 	mine, lapsed := terms, terms
 	mine.Receiver, lapsed.Deadline = c.Key.Public().Key(), 1
 	verdict := protocol.Verdict{Payment: terms.ID(), Execute: true}
@@ -199,6 +205,7 @@ func arsenal(c *config.Node, round int) []wire.Value {
 
 	messages := []wire.Value{
 		listing, charter(own), charter(honest), verdicts, &protocol.Charters{Charters: []protocol.Charter{*charter(honest)}},
+		forgedEntries, &protocol.Compare{Names: []string{"?", "A"}, Serials: []uint64{9}}, &protocol.Compare{Names: []string{"Z"}, Serials: []uint64{9}},
 		&protocol.Found{Committee: honest}, &notary.Founding{Committee: honest, Founders: charter(honest).Founders},
 		c.Key.Submit(protocol.Response{Terms: mine, Accept: true, Ledgers: []string{"A", "B", "?"}}),
 		&protocol.Submit{Committee: honest.ID()}, &protocol.Leaves{Committee: honest.ID(), Root: verdict.Leaf(), Leaves: verdicts.Leaves},
