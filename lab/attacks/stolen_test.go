@@ -4,6 +4,7 @@ package attacks_test
 // Each firm revokes its key and tells only its own node. One replica sleeps through it all, and wakes to the old directory.
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -171,12 +172,17 @@ func TestAStolenKeyIsRefusedOnceItIsRevoked(t *testing.T) {
 		t.Errorf("the connector lost %d payments", s.Connector.Losses)
 	}
 	verifier := must(config.ReadVerifier(filepath.Join(n.Dir, local.TrustFile))) // Written before any key changed.
+	var last *protocol.Committee
 	for _, text := range total.receipts {
 		var r protocol.Receipt
 		must(0, json.Unmarshal(text, &r))
 		if flaw := r.Verify(verifier.Ledgers["B"].Wallet, verifier.Trust.Keys()); flaw != protocol.OK {
 			t.Fatalf("%s: %s", flaw, text)
 		}
+		last = cmp.Or(r.Committee, last)
+	}
+	if notary := n.Directory.Member("N1"); last.Members[last.Place(notary.Identity())].Key == notary.Key {
+		t.Error("payments still use the committee with the stolen key")
 	}
 }
 
