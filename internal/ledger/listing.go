@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"time"
 
 	"example.com/relay/internal/config"
@@ -20,6 +21,7 @@ const (
 	slackPerStrain = 50
 	// On a machine that is shorter of CPU than this, some member is always late, and to replace it would only add to the load.
 	overloaded = node.Strain(2 * time.Millisecond)
+	mostSpread = 20 * time.Millisecond
 	// Every wallet checks each listing, so changes wait for each other this long.
 	listingGap = 500 * time.Millisecond
 )
@@ -36,6 +38,7 @@ type lister struct {
 	sampled  protocol.Instant // When that was.
 
 	attendance map[string]*delay.Attendance // By notary.
+	spread     time.Duration                // A moving average of how far a quorum's votes are apart, beyond distance.
 
 	reader string // The wallet, while it watches.
 	stale  bool
@@ -77,7 +80,7 @@ func (l *lister) committed(now protocol.Instant, took time.Duration) {
 // voted takes note of who voted for a receiver's batch. No vote can be further behind the others
 // by distance than our round trip to its notary, so one that is much later counts as missing.
 func (l *lister) voted(now protocol.Instant, directory *config.Directory, roll *verdicts.Roll, receiver protocol.Key) {
-	if l.meter.Strain > overloaded {
+	if l.loaded(directory, roll) {
 		return
 	}
 	wallet := walletWith(directory, receiver)
@@ -98,6 +101,21 @@ func (l *lister) voted(now protocol.Instant, directory *config.Directory, roll *
 			a.Voted(now, wallet)
 		}
 	}
+}
+
+// loaded reports whether this machine or the notaries are too busy for lateness to mean anything. The sign
+// of the latter is that even a quorum's votes come further apart than distance explains.
+func (l *lister) loaded(directory *config.Directory, roll *verdicts.Roll) bool {
+	var furthest time.Duration
+	for _, member := range roll.Committee.Members {
+		if notary := directory.Identified(member.Identity); notary != nil {
+			roundTrip, _ := l.meter.RoundTrip(notary.Name)
+			furthest = max(furthest, roundTrip)
+		}
+	}
+	excess := min(max(-slices.Min(roll.Late)-furthest, 0), voteSlack)
+	l.spread += (excess - l.spread) / 8
+	return l.meter.Strain > overloaded || max(l.spread, excess) > mostSpread
 }
 
 // walletWith names the wallet that has a signing key, if any. Keys cost nothing, so one wallet could otherwise pass for many.

@@ -17,6 +17,8 @@ import (
 type committees struct {
 	charters protocol.Chartered // Of the committees that we would use.
 	ordered  []running          // The same, in order of ID. Nil when they or our trust have changed.
+	counted  int                // The number of those,
+	newest   protocol.Instant   // and when it last grew.
 	// records has every committee that our ledger knows, trusted or not: a
 	// receipt must outlast a change of trust.
 	records    map[protocol.CommitteeID]*protocol.Charter
@@ -46,6 +48,9 @@ func (m *Market) running() []running {
 				m.ordered = append(m.ordered, running{c, m.membersOf(&c.Committee), slices.ContainsFunc(c.Committee.Members, m.rekeyed)})
 			}
 		}
+	}
+	if len(m.ordered) > m.counted {
+		m.counted, m.newest = len(m.ordered), m.now
 	}
 	return m.ordered
 }

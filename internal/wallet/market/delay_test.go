@@ -141,7 +141,7 @@ func (g *globe) charter(members string) {
 }
 
 func (g *globe) plan(mode protocol.Mode, urgency int, maxCost protocol.Amount) *market.Plan {
-	o := &market.Order{Key: fmt.Sprint(g.now), Receiver: protocol.Address{Ledger: "B"}, Amount: 1e6, MaxCost: 1e6 + maxCost, MaxLock: time.Hour, Urgency: urgency}
+	o := &market.Order{Receiver: protocol.Address{Ledger: "B"}, Amount: 1e6, MaxCost: 1e6 + maxCost, MaxLock: time.Hour, Urgency: urgency}
 	p := g.Search(o, mode, g.now, func(*market.Edge, protocol.Amount) bool { return true })
 	if p == nil {
 		g.t.Fatal("there is no plan")
@@ -318,6 +318,30 @@ func TestNoCommitteeIsFoundedForLessThanLoadCosts(t *testing.T) {
 	}
 	if g.pay(time.Minute, protocol.Atomic, prompt); len(g.founded) != 1 {
 		t.Errorf("after the load it founded %q", g.founded)
+	}
+}
+
+func TestCommitteesThatAreAsQuickDoNotSplitThePayments(t *testing.T) {
+	g := newGlobe(t)
+	g.charter("n0 n1 n2 n3")
+	g.charter("n0 n1 n2 n4")
+	if used := g.pay(10*time.Second, protocol.Atomic, prompt); len(used) != 1 {
+		t.Errorf("it used %v", used)
+	}
+}
+
+func TestEachNewCommitteeWaitsLongerForTheNext(t *testing.T) {
+	g := newGlobe(t)
+	for _, members := range []string{"n0 n1 n2 n3", "n0 n1 n2 n4", "n0 n1 n3 n4", "n1 n2 n3 n4", "n1 n2 n3 n5", "n1 n2 n3 n6"} {
+		g.charter(members)
+	}
+	g.missing["B"] = "n1"
+	g.survey()
+	if g.pay(10*time.Second, protocol.Atomic, prompt); len(g.founded) > 0 {
+		t.Errorf("just after the sixth it founded %q", g.founded)
+	}
+	if g.pay(10*time.Second, protocol.Atomic, prompt); len(g.founded) != 1 {
+		t.Errorf("in the end it founded %q", g.founded)
 	}
 }
 

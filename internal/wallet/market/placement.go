@@ -24,6 +24,9 @@ const (
 	minSaving  = 2 * time.Second
 	demandWait = time.Second
 	demandTime = 20 * time.Second
+	// Unless a member is down, the last new committee gets this long to help, doubled for each that there is. Otherwise
+	// one that adds to the load would be the reason for the next.
+	foundingGap = 250 * time.Millisecond
 
 	// Each committee has a log and makes batches smaller, and a notary has 16 seats as a rule. So we ask it to fill
 	// only some for speed, and some more to replace a member. The rest are for payments that could not be made otherwise.
@@ -79,13 +82,14 @@ func (p *Plan) verdict(members, unsound uint64) (settled, receipt time.Duration)
 }
 
 // seat gives a plan the quickest of the committees that its parties trust, and reports whether there was one.
+// Of those that are about as quick it takes the first, since payments that share a committee share its batches.
 func (m *Market) seat(p *Plan, committees []running) bool {
 	unsound := m.unsound(p)
 	for _, c := range committees {
 		if !p.trusted.Join(c.members).Viable() {
 			continue
 		}
-		if settled, receipt := p.verdict(c.members.Notaries, unsound); p.Charter == nil || settled < p.Delay.Settled {
+		if settled, receipt := p.verdict(c.members.Notaries, unsound); p.Charter == nil || settled+Worthwhile/2 < p.Delay.Settled {
 			p.Charter, p.Club, p.Delay.Settled, p.Delay.Receipt = c.charter, p.trusted.Join(c.members), settled, receipt
 		}
 	}
@@ -128,7 +132,7 @@ func (m *Market) Chosen(p *Plan) {
 		seats, least, enough = seatsForRepair, Worthwhile, 0
 	}
 	if p.Club.Notaries&unsound&up != 0 {
-		wait = 0 // The ledger that misses its votes has waited.
+		wait /= 2 // The ledger that misses its votes has waited already.
 	}
 	members := p.nearest(p.trusted.Notaries & willing &^ unsound &^ m.seatedOn(seats))
 	best, _ := p.verdict(members, 0)
@@ -140,7 +144,8 @@ func (m *Market) Chosen(p *Plan) {
 		d = demand{since: m.now}
 	}
 	d.saved += p.Delay.Settled - best
-	if d.saved >= enough && m.now.Sub(d.since) >= wait {
+	rested := p.Club.Notaries&^up != 0 || m.now.Sub(m.newest).Abs() >= foundingGap<<min(len(m.running()), 10)
+	if d.saved >= enough && m.now.Sub(d.since) >= wait && rested {
 		if !d.asked {
 			slog.Info("asking for a better committee", "members", m.named(members), "saves", p.Delay.Settled-best, "replaces", m.named(p.Club.Notaries&unsound))
 		}

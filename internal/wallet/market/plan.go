@@ -1,7 +1,6 @@
 package market
 
 import (
-	"hash/crc32"
 	"math"
 	"math/bits"
 	"slices"
@@ -25,7 +24,6 @@ type (
 
 // An Order is what a route must satisfy.
 type Order struct {
-	Key      string
 	Sender   string // An account on our ledger.
 	Receiver protocol.Address
 	Amount   protocol.Amount
@@ -117,10 +115,7 @@ func (m *Market) Search(o *Order, mode protocol.Mode, deadline protocol.Instant,
 	up, willing := m.notariesUp()
 	leaving := m.notariesLeaving()
 	var staying, retiring []running
-	all := m.running()
-	for i := range all {
-		// Starting at a place that depends on the order spreads payments over committees that serve them equally well.
-		c := all[(int(crc32.ChecksumIEEE([]byte(o.Key))>>8)+i)%len(all)]
+	for _, c := range m.running() {
 		switch {
 		case c.charter.Until < deadline, usable != nil && bits.OnesCount64(c.members.Notaries&up) < c.charter.Committee.Quorum():
 		case c.members.Notaries&leaving == 0 && !c.superseded:

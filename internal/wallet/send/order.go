@@ -101,7 +101,7 @@ func (s *Sender) newNote(o order) note {
 func (n *note) limits() *market.Order {
 	o := &n.Order
 	return &market.Order{
-		Key: o.Key, Sender: o.Sender, Receiver: o.Receiver, Amount: o.Amount, MaxCost: o.MaxCost, Mode: o.Mode, Urgency: o.Urgency,
+		Sender: o.Sender, Receiver: o.Receiver, Amount: o.Amount, MaxCost: o.MaxCost, Mode: o.Mode, Urgency: o.Urgency,
 		MaxLock: cmp.Or(n.MaxLock, config.DefaultMaxLock),
 	}
 }
