@@ -73,7 +73,7 @@ func (s *Sender) admit(p *payment) {
 		s.queue = append(s.queue, p)
 	}
 	s.letIn()
-	if suspect && p.stage == queued {
+	if suspect && p.stage == queued && p.turn.waits == 0 {
 		s.askStanding(p)
 	}
 	if p.stage == queued && p.wake == 0 {

@@ -49,7 +49,7 @@ var successors = [...]uint{
 	funding:   filled | planning,
 	proposing: filled | planning,
 	pausing:   filled | planning | 1<<queued,
-	waiting:   filled | planning,
+	waiting:   filled | planning | 1<<queued,
 	preparing: filled | planning, // Once the ledger has refused the escrow.
 	held:      filled,
 	refunded:  filled | planning,

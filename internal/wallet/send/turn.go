@@ -115,7 +115,7 @@ func (s *Sender) turnDue(p *payment) {
 	if p.open == 0 && s.now < p.turn.until {
 		s.joinQueue(p)
 	} else {
-		s.propose(p)
+		s.readmit(p)
 	}
 }
 
@@ -128,5 +128,17 @@ func (s *Sender) turnCame(p *payment, m *protocol.Answer) {
 		s.close(p, p.Failure) // Its queue is full, so the payment is refused now and not at its deadline.
 		return
 	}
-	s.propose(p)
+	s.readmit(p)
+}
+
+// readmit has a payment that has waited admitted like any other, since thousands may get their turns at once.
+// If it cannot be admitted now, it must not keep the money.
+func (s *Sender) readmit(p *payment) {
+	s.enter(p, queued)
+	s.admit(p)
+	if p.stage == queued && p.turn.granted != nil {
+		e, details := p.turn.at.edge(), s.details(&p.note)
+		s.out.SendLazily(e.Connector.Name, &protocol.Release{Details: details.Digest(), Ledger: e.Pair.From})
+		p.turn.granted = nil
+	}
 }
