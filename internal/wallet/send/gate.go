@@ -66,6 +66,7 @@ const (
 )
 
 func (s *Sender) admit(p *payment) {
+	p.queuedAt = s.now
 	suspect := s.siege.besieged(s.now, p.Order.Receiver.Ledger) && !s.mayBePrompt(p)
 	if suspect {
 		s.siege.queue = append(s.siege.queue, p)
@@ -79,6 +80,12 @@ func (s *Sender) admit(p *payment) {
 	if p.stage == queued && p.wake == 0 {
 		s.waitUntil(s.now.Add(min(waitTime, p.Deadline.Sub(s.now)/2)), p)
 	}
+}
+
+// overloaded reports whether payments like this one are being kept waiting, and not only by a burst.
+func (s *Sender) overloaded(p *payment) bool {
+	stuck := func(queue []*payment) bool { return len(queue) > 0 && s.now.Sub(queue[0].queuedAt) > transitTime }
+	return stuck(s.queue) || !p.prompt && stuck(s.siege.queue)
 }
 
 func (s *Sender) turnAway(p *payment) {

@@ -28,6 +28,7 @@ type payment struct {
 	stage       stage
 	letIn       protocol.Instant // Zero unless it is in the gate's window.
 	distance    time.Duration    // The part of its time in the window that load has no bearing on.
+	queuedAt    protocol.Instant
 	queuedUntil protocol.Instant // When it is turned away, if it is still waiting for a place.
 	ordered     protocol.Instant // Zero if that was before we started.
 	covered     protocol.Amount  // Of the sender's balance, until the ledger has locked it. Zero unless we looked.

@@ -36,6 +36,13 @@ func TestAGriefersNewAccountsDoNotCrowdTheGate(t *testing.T) {
 	if griefer.stage != queued || honest.stage == queued || !honest.prompt {
 		t.Fatalf("only the second receiver accepts automatically, and the orders are %v and %v", griefer.stage, honest.stage)
 	}
+	if c.overloaded(griefer) {
+		t.Error("a burst is taken for overload, so payments would not wait their turn")
+	}
+	c.SetTime(clock.Add(2 * transitTime))
+	if !c.overloaded(griefer) || c.overloaded(honest) {
+		t.Error("an overloaded wallet must refuse early, but not a prompt payment for a griefer's backlog")
+	}
 	c.window = 32
 	if c.Round(""); griefer.stage == queued {
 		t.Error("with room to spare, an order that may wait is still kept out")

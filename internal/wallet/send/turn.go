@@ -71,8 +71,7 @@ func (s *Sender) awaitTurn(p *payment, why failure) bool {
 		return false
 	}
 	s.siege.note(s.now, p.Order.Receiver.Ledger)
-	overloaded := s.moving >= int(s.window) || !p.prompt && len(s.siege.queue) > 0
-	if overloaded || !s.shares.waiting[p.prompt].Fits(p.Order.Sender, 1) || p.turn.waits >= maxTurns {
+	if s.overloaded(p) || !s.shares.waiting[p.prompt].Fits(p.Order.Sender, 1) || p.turn.waits >= maxTurns {
 		return false
 	}
 	t := &p.turn
