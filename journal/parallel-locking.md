@@ -58,6 +58,7 @@ The price is that for some 20 s after a restart, such orders have the sender's h
 
 That rate is near the machine's limit, so a little CPU makes a large difference. Only the second run met the marks. In it, and in the runs of `world`, the share of payments that needed a second attempt rounds to 0.0%.
 In `chaos` (seed 4107) 0.9% did, and every honest payment was paid. `tiny`, `race` and `grief` passed too, once each (seeds 4102 to 4104).
+So did `grief` with 40 ms added to every commit, which is enough for wallets to choose parallel locking (seed 4108, 300,000 an hour, 100 s): 99.94% of honest payments were paid within a second.
 
 Not asking has costs.
 
