@@ -9,6 +9,7 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/deliver"
+	"example.com/relay/internal/notary/statesync"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -186,7 +187,7 @@ func TestASnapshotIsTakenThoughEveryPieceIsLate(t *testing.T) {
 	s.do("blocks", []string{"400"})
 	late := map[protocol.Instant][]input{}
 	s.tamper = func(from, _ string, m wire.Value) wire.Value {
-		if _, ok := m.(*notary.Piece); ok {
+		if _, ok := m.(*statesync.Piece); ok {
 			late[s.now.Add(delay)] = append(late[s.now.Add(delay)], input{from, m})
 			return nil
 		}

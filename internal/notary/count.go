@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"example.com/relay/internal/notary/archive"
+	"example.com/relay/internal/notary/statesync"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -22,7 +23,7 @@ const distrustBlocks = 1024
 
 // recentBlocks is how far behind the log an entry's author may be. One that is further
 // would soon need a snapshot. Its entry is skipped, and it says the same again.
-const recentBlocks = checkpointEvery * checkpointsKept
+const recentBlocks = statesync.Every * statesync.Kept
 
 // A count is the state machine that runs on the log. With the archive of
 // verdicts, it is the same on every honest member at each height.

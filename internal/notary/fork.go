@@ -28,7 +28,8 @@ type fork struct {
 // halt is for when the log would replace a page on the disk. The count is of no more use,
 // so the seat signs nothing until the next start. It still hands out the seals that it has.
 func (s *seat) halt(cause string) {
-	s.fork.halted, s.restore = true, nil
+	s.fork.halted = true
+	s.snapshots.Stop()
 	slog.Error("the committee's log has forked from this member's disk, so it will sign nothing more",
 		"committee", s.id, "shown_by", cause, "height", s.count.Height)
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/notary"
+	"example.com/relay/internal/notary/statesync"
 	"example.com/relay/lab/memstore"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -118,7 +119,7 @@ func TestAMemberNeverEndorsesOnASecondBranch(t *testing.T) {
 func (f *forest) mimic(member, liar int) {
 	tamper := f.tamper
 	f.tamper = func(from, to string, m wire.Value) wire.Value {
-		if _, ok := m.(*notary.Piece); ok && from == f.names[member] {
+		if _, ok := m.(*statesync.Piece); ok && from == f.names[member] {
 			f.send(f.names[liar], to, m)
 		}
 		return tamper(from, to, m)

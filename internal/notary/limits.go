@@ -4,6 +4,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/notary/deliver"
+	"example.com/relay/internal/notary/statesync"
 	"example.com/relay/protocol"
 )
 
@@ -35,7 +36,7 @@ func newLimits() limits {
 		unheard: flow.Limit{PerSecond: 1000, Burst: maxChecks},
 		votes:   flow.Limit{PerSecond: 1000, Burst: 4000},
 		loads:   flow.Limit{PerSecond: 1000, Burst: 2 * deliver.MaxCached},
-		pieces:  flow.Limit{PerSecond: 8 * maxPiece, Burst: 4 * maxPiece},
+		pieces:  flow.Limit{PerSecond: 8 * statesync.MaxPiece, Burst: 4 * statesync.MaxPiece},
 	}
 }
 

@@ -13,8 +13,6 @@ func init() {
 	wire.Register[Renewal](112)
 	wire.Register[Packet](113)
 	wire.Register[Entry](114)
-	wire.Register[Fetch](119)
-	wire.Register[Piece](120)
 }
 
 // Within starts every message about a committee that is running.
@@ -172,31 +170,3 @@ type Sealed struct {
 }
 
 func (s *Sealed) Code(c *wire.Coder) { c.Fields(&s.Seal, wire.List(&s.Observations), &s.Signature) }
-
-// A Fetch asks for a piece of a snapshot. With a Page, it asks for the pages
-// from that one down to the one above After; with a Height, for that checkpoint
-// from byte After on; with neither, for the list of checkpoints.
-type Fetch struct {
-	Within
-	Height, Page, After uint64
-}
-
-func (m *Fetch) Code(c *wire.Coder) { c.Fields(&m.Within, &m.Height, &m.Page, &m.After) }
-
-// A Piece answers a Fetch.
-type Piece struct {
-	Fetch
-	Checkpoints []Checkpoint
-	Data        [][]byte
-}
-
-func (m *Piece) Code(c *wire.Coder) { c.Fields(&m.Fetch, wire.List(&m.Checkpoints), &m.Data) }
-
-// A Checkpoint describes the encoding of the count at a height.
-type Checkpoint struct {
-	Height uint64
-	Size   int
-	Digest protocol.Hash
-}
-
-func (k *Checkpoint) Code(c *wire.Coder) { c.Fields(&k.Height, &k.Size, &k.Digest) }

@@ -11,11 +11,12 @@
 //	vote                the usual way to a seal, ahead of the log
 //	publish, count      putting observations into the log, and counting them there
 //	limits, credit      how fast each sender may make work
-//	rejoin, snapshot    coming back
+//	rejoin, checkpoint  coming back
 //	fork                keeping to one branch, should the log ever fork
 //	behind              asking wallets to hold back
 //
-// Package fastpath signs and adds up votes, archive keeps verdicts for good, and deliver gets them to the ledgers.
+// Package fastpath signs and adds up votes, archive keeps verdicts for good, deliver gets them to the ledgers,
+// and statesync fetches snapshots.
 // Only run.go does I/O, with package comet as the log and package store as the disk.
 package notary
 
@@ -27,6 +28,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary/deliver"
+	"example.com/relay/internal/notary/statesync"
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -124,13 +126,13 @@ func (n *Notary) Step(now protocol.Instant, from string, input any) {
 			s.submit(from, m)
 		}
 	case *protocol.Votes:
-		if s := n.seat(m.Committee); s != nil {
-			s.step(from, m)
-		}
+		n.pass(m.Committee, from, m)
 	case *deliver.Endorsement:
-		if s := n.seat(m.Committee); s != nil {
-			s.step(from, m)
-		}
+		n.pass(m.Committee, from, m)
+	case *statesync.Fetch:
+		n.pass(m.Committee, from, m)
+	case *statesync.Piece:
+		n.pass(m.Committee, from, m)
 	case *protocol.Ask:
 		n.ask(from, m)
 	case interface{ within() protocol.CommitteeID }:
@@ -198,6 +200,13 @@ func (n *Notary) seat(id protocol.CommitteeID) *seat {
 		}
 	}
 	return nil
+}
+
+// pass gives a member's message to its seat, if there is one.
+func (n *Notary) pass(committee protocol.CommitteeID, from string, m any) {
+	if s := n.seat(committee); s != nil {
+		s.step(from, m)
+	}
 }
 
 // seatFor returns the seat that decides a payment, or nil.

@@ -13,6 +13,7 @@ import (
 
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
+	"example.com/relay/internal/notary/statesync"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/protocol"
 )
@@ -68,7 +69,7 @@ func TestACorruptMemberCatchesUpFromASnapshot(t *testing.T) {
 				switch m := input.(type) {
 				case *notary.Block:
 					height.Store(m.Height)
-				case *notary.Piece:
+				case *statesync.Piece:
 					restored.Store(restored.Load() || m.Page != 0)
 				}
 			}}

@@ -8,6 +8,7 @@ import (
 	"example.com/relay/internal/notary/archive"
 	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/internal/notary/fastpath"
+	"example.com/relay/internal/notary/statesync"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -24,18 +25,15 @@ type seat struct {
 	charter   protocol.Charter
 	renewals  []Renewal // The latest from each member.
 
-	log         Log
-	count       *count
-	archive     archive.Archive
-	desk        *deliver.Desk
-	checkpoints []Checkpoint
-	restore     *restore
-	fetches     []*Fetch         // The latest from each member, until it is answered.
-	voucher     int              // The first source of the last restore.
-	restored    protocol.Instant // When a snapshot last changed the archive.
-	fork        fork
-	verified    protocol.Verified
-	owed        int // Payments that it has observed, and has no verdict on.
+	log       Log
+	count     *count
+	archive   archive.Archive
+	desk      *deliver.Desk
+	snapshots *statesync.Sync
+	restored  protocol.Instant // When a snapshot last changed the archive.
+	fork      fork
+	verified  protocol.Verified
+	owed      int // Payments that it has observed, and has no verdict on.
 
 	executed, aborted uint64 // Verdicts counted in this life.
 
@@ -72,7 +70,7 @@ func openSeat(n *Notary, charter protocol.Charter) *seat {
 	s.learnNames()
 	s.me = s.committee.Place(n.config.Self().Identity())
 	s.key, _ = keyOn(s.committee, n.config)
-	s.renewals, s.fetches = make([]Renewal, len(s.names)), make([]*Fetch, len(s.names))
+	s.renewals = make([]Renewal, len(s.names))
 	s.undecided.Size, s.publishing = undecidedRoom, newPublishing()
 	s.timely = map[protocol.PaymentID][]*submission{}
 	member := deliver.Member{Committee: s.committee, Names: s.names, Place: s.me, Key: s.key, Endorses: s.endorses}
@@ -131,9 +129,9 @@ func (s *seat) step(from string, input any) {
 		if s.limits.votes.Allow(s.clock, from, 1) {
 			s.fast.Hear(member, m)
 		}
-	case *Fetch:
-		s.fetches[member] = m
-	case *Piece:
+	case *statesync.Fetch:
+		s.snapshots.Fetched(member, m)
+	case *statesync.Piece:
 		s.piece(member, m)
 	}
 }
@@ -148,7 +146,9 @@ func (s *seat) local(input any) {
 			s.apply(m.Entries)
 		}
 	case *Pruned:
-		s.startRestore()
+		if !s.fork.halted {
+			s.snapshots.Start(s.clock)
+		}
 	case *checked:
 		s.beside.valid = m.valid
 	}
@@ -178,8 +178,7 @@ func (s *seat) ready(chores bool) {
 	if chores {
 		s.desk.Tidy(s.clock, s.count.Pages)
 	}
-	s.chaseRestore()
-	s.serveSnapshots()
+	s.wakeAt(s.snapshots.Ready(s.clock, s.count.position()))
 	s.out.WakeAt(s.deadlines.Next())
 	s.wakeAt(s.timers.Next())
 }
@@ -199,7 +198,7 @@ func (s *seat) apply(entries [][]byte) {
 		s.notice(t)
 	}
 	s.carried(result)
-	if s.count.Height%checkpointEvery == 0 {
+	if s.count.Height%statesync.Every == 0 {
 		s.saveCheckpoint()
 	}
 }

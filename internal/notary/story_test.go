@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"example.com/relay/internal/notary"
+	"example.com/relay/internal/notary/statesync"
 	"example.com/relay/lab/memstore"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -94,12 +95,12 @@ func (s *story) meddle(from, to string, m wire.Value) wire.Value {
 	if kind := reflect.TypeOf(m).Elem().Name(); s.dropped[kind+from] || s.dropped[kind+">"+to+from] {
 		return nil
 	}
-	piece, ok := m.(*notary.Piece)
+	piece, ok := m.(*statesync.Piece)
 	if ok && len(piece.Data) > 0 && s.dropped[map[bool]string{true: "pages", false: "checkpoints"}[piece.Page != 0]+from] {
 		row := slices.Clone(piece.Data[0])
 		row[20]++ // In a digest.
 		row[len(row)-2]++
-		return &notary.Piece{Fetch: piece.Fetch, Data: append([][]byte{row}, piece.Data[1:]...)}
+		return &statesync.Piece{Fetch: piece.Fetch, Data: append([][]byte{row}, piece.Data[1:]...)}
 	}
 	return m
 }

@@ -9,6 +9,7 @@ import (
 
 	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/deliver"
+	"example.com/relay/internal/notary/statesync"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -164,7 +165,7 @@ func TestASlowSourceCannotKeepAMemberOut(t *testing.T) {
 		s.do("blocks", []string{"400"})
 		held := map[protocol.Instant][]input{}
 		s.tamper = func(from, _ string, m wire.Value) wire.Value {
-			piece, ok := m.(*notary.Piece)
+			piece, ok := m.(*statesync.Piece)
 			if !ok || !trick || from == "n2" {
 				return m
 			}

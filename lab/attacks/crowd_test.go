@@ -17,6 +17,7 @@ import (
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/deliver"
+	"example.com/relay/internal/notary/statesync"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -150,7 +151,7 @@ func faulty(forged bool) script {
 			messages = append(messages, &deliver.Endorsement{Committee: within.Committee, Page: (uint64(round)*100+page)%2000 + 1, Reply: true})
 		}
 		for range 5 {
-			messages = append(messages, &notary.Fetch{Within: within, Page: uint64(round + 1)})
+			messages = append(messages, &statesync.Fetch{Committee: within.Committee, Page: uint64(round + 1)})
 		}
 		made.Store(fmt.Sprint(attacker, round), messages)
 		return messages

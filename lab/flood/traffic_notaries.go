@@ -13,6 +13,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/deliver"
+	"example.com/relay/internal/notary/statesync"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -202,9 +203,9 @@ func (a *aim) fetches() source {
 		case 2:
 			return a.packet(helloPacket, height+1<<20)
 		case 3:
-			return &notary.Fetch{Within: a.within(), Page: old + 1}
+			return &statesync.Fetch{Committee: a.within().Committee, Page: old + 1}
 		case 4:
-			return &notary.Fetch{Within: a.within(), Height: height &^ 0xff}
+			return &statesync.Fetch{Committee: a.within().Committee, Height: height &^ 0xff}
 		case 5:
 			if n%16 == 5 { // It would seem to be keeping up, and be trusted to push verdicts.
 				old = 1 << 40

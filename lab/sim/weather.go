@@ -9,6 +9,7 @@ import (
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
+	"example.com/relay/internal/notary/statesync"
 	"example.com/relay/lab/cheats"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -62,7 +63,7 @@ func momentous(message wire.Value) bool {
 		return len(m.Escrows) > 0
 	case *protocol.Prepare, *protocol.Void, *protocol.Claim, *protocol.Submit, *protocol.Votes, *protocol.Verdicts, *notary.Entry:
 		return true
-	case *replication.Fetch, *replication.Standing, *notary.Fetch:
+	case *replication.Fetch, *replication.Standing, *statesync.Fetch:
 		return true
 	}
 	return false

@@ -1,0 +1,67 @@
+package notary
+
+import (
+	"log/slog"
+
+	"example.com/relay/internal/notary/statesync"
+	"example.com/relay/protocol/wire"
+)
+
+// This file is checkpoints of the count, and starting from one.
+
+// loadCheckpoint starts the count from the last one on disk.
+func (s *seat) loadCheckpoint() {
+	committee := s.committee
+	read := func(row []byte) (statesync.Position, error) {
+		c := newCount(committee)
+		err := wire.Decode(row, c)
+		return c.position(), err
+	}
+	var last []byte
+	s.snapshots, last = statesync.Open(statesync.Member{Committee: committee, Names: s.names, Place: s.me, Read: read}, s.disk, &s.limits.pieces, &s.out)
+	s.count = newCount(committee)
+	if last != nil {
+		mustDecode(last, s.count)
+	}
+}
+
+func (c *count) position() statesync.Position {
+	return statesync.Position{Height: c.Height, Pages: c.Pages, Last: c.Last}
+}
+
+func (s *seat) saveCheckpoint() {
+	s.log.Checkpoint(s.count.Height, s.snapshots.Save(s.count.Height, wire.Encode(s.count)))
+}
+
+func (s *seat) piece(from int, m *statesync.Piece) {
+	news := s.snapshots.Piece(s.clock, s.count.position(), from, m)
+	if news.Filed || news.Restored != nil {
+		s.restored = s.clock
+	}
+	if news.Forked {
+		s.halt("a snapshot")
+	}
+	if news.Restored != nil {
+		s.restore(news.Restored)
+	}
+}
+
+func (s *seat) restore(checkpoint []byte) {
+	s.count, s.flush = newCount(s.committee), flush{}
+	mustDecode(checkpoint, s.count)
+	// Blocks since the last page may have been of another branch, so what they counted is taken from the disk again.
+	for _, p := range s.sortedPayments() {
+		if p.stage >= counted || s.archive.Holds(p.id, p.observation.Deadline, s.count.Pages) {
+			s.file(p)
+			delete(s.payments, p.id)
+		}
+	}
+	s.saveCheckpoint()
+	s.recall()
+	pages := s.count.Pages
+	s.afterSync(func() { s.desk.Synced(pages) })
+	for _, t := range s.count.sortedTallies() {
+		s.notice(t)
+	}
+	slog.Info("restored a snapshot", "committee", s.id, "height", s.count.Height, "pages", s.count.Pages)
+}

@@ -1,0 +1,173 @@
+// Package statesync keeps a member's checkpoints, and catches it up from the others'. A snapshot is a checkpoint
+// that f+1 members vouch for, and the pages that the member lacks, fetched last first so that each vouches for the one before.
+package statesync
+
+import (
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"example.com/relay/internal/flow"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/notary/archive"
+	"example.com/relay/internal/notary/store"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+const (
+	// A member stores its state after Every so many blocks, and replays the rest
+	// at a restart. It has Kept a few checkpoints, and the blocks since the first of them.
+	Every = 64
+	Kept  = 4
+
+	MaxPiece  = 1 << 20
+	pieceCost = 16 << 10 // Added to its bytes, for sending even the smallest.
+	// The wait for a piece doubles whenever it runs out. A member that is behind is often swamped too, and hears every answer late.
+	minPieceWait = 500 * time.Millisecond
+	maxPieceWait = 4 * time.Second
+)
+
+func init() {
+	wire.Register[Fetch](119)
+	wire.Register[Piece](120)
+}
+
+// A Fetch asks for a piece of a snapshot. With a Page, it asks for the pages
+// from that one down to the one above After; with a Height, for that checkpoint
+// from byte After on; with neither, for the list of checkpoints.
+type Fetch struct {
+	Committee           protocol.CommitteeID
+	Height, Page, After uint64
+}
+
+func (m *Fetch) Code(c *wire.Coder) { c.Fields(&m.Committee, &m.Height, &m.Page, &m.After) }
+
+// A Piece answers a Fetch.
+type Piece struct {
+	Fetch
+	Checkpoints []Checkpoint
+	Data        [][]byte
+}
+
+func (m *Piece) Code(c *wire.Coder) { c.Fields(&m.Fetch, wire.List(&m.Checkpoints), &m.Data) }
+
+// A Checkpoint describes the encoding of a member's state at a height.
+type Checkpoint struct {
+	Height uint64
+	Size   int
+	Digest protocol.Hash
+}
+
+func (k *Checkpoint) Code(c *wire.Coder) { c.Fields(&k.Height, &k.Size, &k.Digest) }
+
+// A Position is how far a member's state has got.
+type Position struct {
+	Height, Pages uint64
+	Last          protocol.Hash // The digest of the last page.
+}
+
+// A Member is what a Sync needs to know of its seat.
+type Member struct {
+	Committee *protocol.Committee
+	Names     []string // Of all the members. Its owner keeps them up to date.
+	Place     int
+	// Read returns the position in a checkpoint.
+	Read func(row []byte) (Position, error)
+}
+
+// A Sync is one seat's.
+type Sync struct {
+	member  Member
+	id      protocol.CommitteeID
+	disk    store.Store
+	archive archive.Archive
+	limit   *flow.Limit // Of bytes, by member.
+	out     *node.Outbox
+
+	checkpoints []Checkpoint
+	fetches     []*Fetch // The latest from each member, until it is answered.
+	restore     *restore
+	voucher     int // The first source of the last restore.
+}
+
+// Open also returns the last checkpoint on the disk, or nil.
+func Open(m Member, disk store.Store, limit *flow.Limit, out *node.Outbox) (s *Sync, last []byte) {
+	id := m.Committee.ID()
+	s = &Sync{member: m, id: id, disk: disk, archive: archive.Open(disk, id), limit: limit, out: out, fetches: make([]*Fetch, len(m.Names))}
+	disk.Scan(store.Checkpoints.Key(id), func(row []byte) {
+		at, err := m.Read(row)
+		if err != nil {
+			panic(err) // It stored this itself, under the store's checksums.
+		}
+		s.checkpoints, last = append(s.checkpoints, Checkpoint{at.Height, len(row), sha256.Sum256(row)}), slices.Clone(row)
+	})
+	return s, last
+}
+
+// Save keeps a checkpoint, and returns the height below which blocks may go. It needs no sync: the store
+// keeps writes in order, so the log cannot lose a block without the checkpoint that replaces it being there.
+func (s *Sync) Save(height uint64, row []byte) (keep uint64) {
+	changes := []store.Change{{Key: store.Checkpoints.Key(s.id, height), Value: row}}
+	s.checkpoints = append(s.checkpoints, Checkpoint{height, len(row), sha256.Sum256(row)})
+	if len(s.checkpoints) > Kept {
+		changes = append(changes, store.Change{Key: store.Checkpoints.Key(s.id, s.checkpoints[0].Height)})
+		s.checkpoints = s.checkpoints[1:]
+		keep = s.checkpoints[0].Height
+	}
+	s.disk.Write(changes...)
+	return keep
+}
+
+// Fetched takes a member's Fetch, in place of any that is not yet answered.
+func (s *Sync) Fetched(member int, m *Fetch) { s.fetches[member] = m }
+
+// Ready chases the member's own restore, and answers the others as fast as their rate limits
+// allow: a short question buys a long answer. It returns when one of those may be answered, or zero.
+func (s *Sync) Ready(now protocol.Instant, at Position) (wake protocol.Instant) {
+	s.chase(now, at)
+	for member, m := range s.fetches {
+		if m == nil {
+			continue
+		}
+		to := s.member.Names[member]
+		if wait := s.limit.Wait(now, to, 0); wait > 0 {
+			if next := now.Add(wait + time.Millisecond); wake == 0 || next < wake {
+				wake = next
+			}
+			continue
+		}
+		reply, cost := s.readPiece(m)
+		s.limit.Charge(now, to, cost)
+		s.out.Send(to, reply)
+		s.fetches[member] = nil
+	}
+	return wake
+}
+
+// readPiece returns the answer to a Fetch, and its cost in bytes.
+func (s *Sync) readPiece(m *Fetch) (reply *Piece, cost int) {
+	reply, cost = &Piece{Fetch: *m}, pieceCost
+	switch {
+	case m.Page != 0:
+		for number, size := m.Page, 0; number > m.After && size < MaxPiece; number-- {
+			row := s.archive.Row(number)
+			if row == nil {
+				break
+			}
+			reply.Data, size = append(reply.Data, row), size+len(row)
+		}
+	case m.Height != 0:
+		row := s.disk.Get(store.Checkpoints.Key(s.id, m.Height))
+		cost += MaxPiece / 2 // All of it is read for each piece, however little is sent.
+		if m.After < uint64(len(row)) {
+			reply.Data = [][]byte{row[m.After:min(len(row), int(m.After)+MaxPiece)]}
+		}
+	default:
+		reply.Checkpoints = slices.Clone(s.checkpoints)
+	}
+	for _, data := range reply.Data {
+		cost += len(data)
+	}
+	return reply, cost
+}
