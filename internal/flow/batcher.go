@@ -14,16 +14,15 @@ const (
 	// A process on an idle machine wakes within idleWait. Each wait beyond that adds gapPerWait times as much to the gap.
 	idleWait   = 200 * time.Microsecond
 	gapPerWait = 20
-	// mostStrained is how many times Longest that can make it.
-	mostStrained = 2
 )
 
 // A Batcher spaces out batches, but only as far as their rate calls for. A lone item leaves at once.
 // The gap after a batch grows in proportion to the recent rate of items, up to Longest at Busy a second.
-// On a machine that is short of CPU it grows with the wait for one instead, if that is more.
+// On a machine that is short of CPU it grows with the wait for one instead, if that is more, up to Strained.
 type Batcher struct {
-	Longest time.Duration
-	Busy    int
+	Longest  time.Duration
+	Busy     int
+	Strained time.Duration
 
 	rate  float64
 	least time.Duration
@@ -40,7 +39,7 @@ func (b *Batcher) Next(now protocol.Instant) protocol.Instant {
 
 // Strain notes how long the process has lately had to wait for a CPU.
 func (b *Batcher) Strain(wait time.Duration) {
-	b.least = min(gapPerWait*max(wait-idleWait, 0), mostStrained*b.Longest)
+	b.least = min(gapPerWait*max(wait-idleWait, 0), b.Strained)
 }
 
 // Left notes that a batch of so many items has left.

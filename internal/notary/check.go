@@ -17,8 +17,10 @@ const (
 	// check. So at busyRate answers a second, a member leaves longestRound between rounds.
 	longestRound = 30 * time.Millisecond
 	busyRate     = 3000
-	// fewChecks take less time than handing them over would.
-	fewChecks = 16
+	// strainedRound is the gap on a machine that is short of CPU. A payment waits for the slowest member, so more loses more than it saves.
+	strainedRound = 20 * time.Millisecond
+	// fewChecks take about a millisecond, and handing them over takes more on a busy machine.
+	fewChecks = 48
 	// maxChecks bounds one job, since whoever comes next waits for it. It is some 50 ms of one thread.
 	maxChecks = 2048
 	// maxUnchecked bounds the checks that wait for one caller. It is 3 s of its rate limit.

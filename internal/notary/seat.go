@@ -75,7 +75,7 @@ func openSeat(n *Notary, charter protocol.Charter) *seat {
 	s.timely = map[protocol.PaymentID][]*submission{}
 	member := deliver.Member{Committee: s.committee, Names: s.names, Place: s.me, Key: s.key, Endorses: s.endorses}
 	s.desk = deliver.New(member, s.archive, &n.ledgers, &n.limits.loads, &n.out)
-	s.rounds = flow.Batcher{Longest: longestRound, Busy: busyRate}
+	s.rounds = flow.Batcher{Longest: longestRound, Busy: busyRate, Strained: strainedRound}
 	s.fast = fastpath.New[*batch](s.committee, s.me, s.key, &s.verified)
 	s.loadCheckpoint()
 	s.recall()

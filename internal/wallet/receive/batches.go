@@ -49,7 +49,7 @@ func (b *batches) add(now protocol.Instant, id protocol.PaymentID, answer *proto
 	i := slices.IndexFunc(b.queues, func(q *queue) bool { return q.committee == terms.Committee && q.key == terms.Signer() })
 	if i < 0 {
 		i = len(b.queues)
-		b.queues = append(b.queues, &queue{committee: terms.Committee, key: terms.Signer(), batcher: flow.Batcher{Longest: longestGap, Busy: busyRate}})
+		b.queues = append(b.queues, &queue{committee: terms.Committee, key: terms.Signer(), batcher: flow.Batcher{Longest: longestGap, Busy: busyRate, Strained: 2 * longestGap}})
 	}
 	if q := b.queues[i]; b.answered.Get(id) || terms.Deadline.Sub(now) < lateMargin {
 		q.slow = append(q.slow, *answer)
