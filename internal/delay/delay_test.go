@@ -77,13 +77,14 @@ func TestAnIdleNodeMeasuresSeldomAndCatchesUpAtOnce(t *testing.T) {
 func TestLoadIsNotTakenForDistance(t *testing.T) {
 	l, random, far := newLine(), rand.New(rand.NewPCG(1, 2)), 0
 	l.run(time.Second, l.after(func() time.Duration { return ms }))
-	load := l.after(func() time.Duration { return time.Duration(random.ExpFloat64() * float64(40*ms)) })
+	load := l.after(func() time.Duration { return 200*ms + time.Duration(random.Float64()*float64(200*ms)) })
 	for range 200 {
 		if l.run(echoEvery, load) > 0 {
 			far++
+			l.run(echoEvery, l.after(func() time.Duration { return ms }))
 		}
 	}
-	if far > 4 || l.echoes > 210*series {
+	if far > 10 || l.echoes > 210*series {
 		t.Errorf("it seemed far %d times in 200, after %d echoes", far, l.echoes)
 	}
 }

@@ -14,12 +14,15 @@ const (
 	noise = 8 * time.Millisecond
 	// A process that waits for a CPU does so several times for each sample, as does its peer. So a rise must exceed this many waits.
 	waitsPerSample = 20
-	// series is how many samples in a row must agree that a delay has risen.
-	series = 4
+	// A delay has risen if, in a series of higher samples, the lowest few agree to within steady. That must not grow with
+	// the delay: the queues of a saturated machine are long, and fairly constant.
+	series   = 6
+	agreeing = 3
+	steady   = 5 * time.Millisecond
 )
 
 // A Least is the least that something has lately taken. It falls at once. It rises only when a series of
-// samples are all higher by more than they differ, since distance is steady and load is not.
+// samples are all higher and the lowest of them agree, since distance is steady and load is not.
 // It ignores small changes, so that choices made by it are stable.
 type Least struct {
 	value  time.Duration
@@ -44,21 +47,20 @@ func (l *Least) Add(sample time.Duration, strain node.Strain) bool {
 	case !l.known || sample < l.value-margin:
 		*l = Least{value: sample, known: true}
 		return true
-	case sample <= l.value+margin+scarcity:
+	case sample <= l.value+margin+noise+scarcity:
 		l.higher = nil
 		return false
 	}
 	l.higher = append(l.higher, sample)
-	if len(l.higher) < series {
-		return false
+	slices.Sort(l.higher)
+	if len(l.higher) > agreeing && l.higher[agreeing-1]-l.higher[0] <= steady {
+		l.value, l.higher = l.higher[0], nil
+		return true
 	}
-	low, high := slices.Min(l.higher), slices.Max(l.higher)
-	l.higher = nil
-	if low-(high-low) <= l.value+margin+noise {
-		return false
+	if len(l.higher) == series {
+		l.higher = nil
 	}
-	l.value = low
-	return true
+	return false
 }
 
 // rising reports whether a series is under way.

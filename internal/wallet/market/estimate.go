@@ -25,6 +25,8 @@ type Delay struct {
 	Locked [AtOnce + 1]time.Duration // Until the receiver's wallet can make the offer.
 	// From then until the sender's wallet has the receipt, and until every hop has settled too.
 	Receipt, Settled time.Duration
+
+	load time.Duration // What that has lately added. Consents add to it, so they must then save more.
 }
 
 // Total is the time for the whole payment.
@@ -32,7 +34,7 @@ func (d *Delay) Total(how Locking) time.Duration { return d.Locked[how] + d.Sett
 
 // Quickest returns the way to lock, of those up to the one allowed.
 func (d *Delay) Quickest(allowed Locking) Locking {
-	if d.Locked[allowed]+Worthwhile > d.Locked[HopByHop] {
+	if d.Locked[allowed]+Worthwhile+d.load/4 > d.Locked[HopByHop] {
 		return HopByHop
 	}
 	return allowed
@@ -41,6 +43,7 @@ func (d *Delay) Quickest(allowed Locking) Locking {
 // estimate adds up the delays on a plan's critical path. An atomic plan's verdict is left to seat.
 func (m *Market) estimate(p *Plan, mode protocol.Mode) {
 	home, d := p.sites[0], &p.Delay
+	d.load = m.timings.load
 	d.Escrow = append(make([]time.Duration, 0, len(p.sites)), home.toWallet+home.commit)
 	for i, e := range p.Edges {
 		d.Escrow = append(d.Escrow, d.Escrow[i]+m.crossing(e.Connector.Name, &e.Pair))

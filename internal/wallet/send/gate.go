@@ -214,8 +214,9 @@ func (s *Sender) review(l *line) {
 }
 
 // expect notes what distance and commits need of a payment's time. Strangers' listings say how much, so it is bounded.
+// Below transitTime it counts for less, down to nothing at half, so that load which has crept into the figures does not widen the window.
 func (s *Sender) expect(p *payment, d time.Duration) {
-	p.distance = min(d, 2*maxTransit)
+	p.distance = min(d, max(2*d-transitTime, 0), 2*maxTransit)
 	s.usual += (p.distance - s.usual) / 16
 }
 
