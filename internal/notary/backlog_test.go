@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/internal/notary/statesync"
+	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -77,8 +77,8 @@ func TestALateSealSparesTheLogWhatStillWaitsForIt(t *testing.T) {
 	late := m.terms(m.now.Add(time.Minute))
 	sealed, published := false, 0
 	m.tamper = func(_, _ string, message wire.Value) wire.Value {
-		if message, ok := message.(*notary.Entry); ok {
-			if slices.ContainsFunc(message.Observations, func(o notary.Observation) bool { return o.Details == late.Details }) {
+		if message, ok := message.(*tally.Entry); ok {
+			if slices.ContainsFunc(message.Observations, func(o tally.Observation) bool { return o.Details == late.Details }) {
 				published++
 			}
 		}
@@ -100,7 +100,7 @@ func TestPromptPaymentsDoNotPassALapseForEver(t *testing.T) {
 	m.backlog(8000)
 	lapses := map[string]bool{}
 	m.tamper = func(from, _ string, message wire.Value) wire.Value {
-		if e, ok := message.(*notary.Entry); ok && slices.ContainsFunc(e.Observations, func(o notary.Observation) bool { return o.Finding == notary.Lapsed }) {
+		if e, ok := message.(*tally.Entry); ok && slices.ContainsFunc(e.Observations, func(o tally.Observation) bool { return o.Finding == tally.Lapsed }) {
 			lapses[from] = true
 		}
 		return message
@@ -118,7 +118,7 @@ func TestPromptPaymentsDoNotPassALapseForEver(t *testing.T) {
 func (m *model) published() *int {
 	count := new(int)
 	m.tamper = func(from, to string, message wire.Value) wire.Value {
-		if e, ok := message.(*notary.Entry); ok && to == m.names[(e.Member+1)%len(m.names)] {
+		if e, ok := message.(*tally.Entry); ok && to == m.names[(e.Member+1)%len(m.names)] {
 			*count += len(e.Observations)
 		}
 		return message
@@ -255,7 +255,7 @@ func TestOnlyItsCarrierLogsASeal(t *testing.T) {
 	m := newModel(t, 4)
 	logged, observations := map[string]int{}, 0
 	m.tamper = func(from, to string, message wire.Value) wire.Value {
-		if e, ok := message.(*notary.Entry); ok && to == m.names[(e.Member+1)%4] {
+		if e, ok := message.(*tally.Entry); ok && to == m.names[(e.Member+1)%4] {
 			logged[from], observations = logged[from]+len(e.Sealed), observations+len(e.Observations)
 		}
 		return message
@@ -276,7 +276,7 @@ func TestASealThatTheLogHasOvertakenIsNotLogged(t *testing.T) {
 	m := newModel(t, 4)
 	sealed, logged := false, false
 	m.tamper = func(_, _ string, message wire.Value) wire.Value {
-		if message, ok := message.(*notary.Entry); ok {
+		if message, ok := message.(*tally.Entry); ok {
 			logged = logged || len(message.Sealed) > 0
 		}
 		return message
@@ -305,8 +305,8 @@ func TestASlowMemberIsWaitedForOnlyWhileTheLogIsNoQuicker(t *testing.T) {
 
 		slow, published := s.terms(s.now.Add(time.Minute)), false
 		s.tamper = func(_, _ string, m wire.Value) wire.Value {
-			if e, ok := m.(*notary.Entry); ok {
-				published = published || slices.ContainsFunc(e.Observations, func(o notary.Observation) bool { return o.Details == slow.Details })
+			if e, ok := m.(*tally.Entry); ok {
+				published = published || slices.ContainsFunc(e.Observations, func(o tally.Observation) bool { return o.Details == slow.Details })
 			}
 			return m
 		}

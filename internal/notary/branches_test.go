@@ -11,6 +11,7 @@ import (
 	"example.com/relay/internal/notary/archive"
 	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/internal/notary/store"
+	"example.com/relay/internal/notary/tally"
 	"example.com/relay/lab/memstore"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -80,11 +81,11 @@ func (f *forest) grow(d time.Duration) {
 	for ; d > 0; d -= modelBlock {
 		for _, b := range f.branches {
 			block := slices.DeleteFunc(slices.Clone(f.pool), func(data []byte) bool {
-				var e notary.Entry
+				var e tally.Entry
 				return wire.Decode(data, &e) != nil || !f.carries(b, e.Member)
 			})
 			if len(block) > 0 && f.liar != nobody {
-				block = append(block, f.forge(f.liar, notary.Entry{Flushed: math.MaxUint64}))
+				block = append(block, f.forge(f.liar, tally.Entry{Flushed: math.MaxUint64}))
 			}
 			if len(block) > 0 {
 				b.blocks = append(b.blocks, block)
@@ -126,11 +127,11 @@ func (f *forest) answer(terms protocol.Terms, accept bool, members ...int) {
 
 // lie puts the liar's observation into a branch.
 func (f *forest) lie(b *branch, terms protocol.Terms, yes bool) {
-	o := notary.Observe(&terms, notary.Lapsed, nil)
+	o := tally.Observe(&terms, tally.Lapsed, nil)
 	if yes {
-		o = notary.Observe(&terms, notary.Accepted, proofOf(f.submit(terms, true)))
+		o = tally.Observe(&terms, tally.Accepted, proofOf(f.submit(terms, true)))
 	}
-	b.blocks = append(b.blocks, [][]byte{f.forge(f.liar, notary.Entry{Observations: []notary.Observation{o}})})
+	b.blocks = append(b.blocks, [][]byte{f.forge(f.liar, tally.Entry{Observations: []tally.Observation{o}})})
 }
 
 // poll has the receiver ask every member for its vote.

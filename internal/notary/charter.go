@@ -29,7 +29,7 @@ func (s *seat) wish() protocol.Instant {
 
 // signCharter signs what the log has agreed, if the charter falls short of it.
 func (s *seat) signCharter(again bool) {
-	until := s.count.until()
+	until := s.count.Until()
 	fresh := s.renewals[s.me].Until < until && !s.draining
 	if fresh {
 		s.renewal(s.me, &Renewal{Within: s.within, Until: until, Signature: s.key.Sign(s.id.Renewal(until))})

@@ -6,6 +6,7 @@ import (
 
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/notary/deliver"
+	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol"
 )
 
@@ -43,7 +44,7 @@ type checking struct {
 
 // A submission is one answer in a Submit.
 type submission struct {
-	Observation
+	tally.Observation
 	batch    *batch
 	id       protocol.PaymentID
 	checks   []protocol.Check // The receiver's signature, and the consents that an acceptance needs.
@@ -98,17 +99,17 @@ func (s *seat) newSubmission(b *batch, i int, r *protocol.Response, signed []pro
 	if !r.Terms.Valid() || r.Terms.Committee != s.id || r.Terms.Signer() != signed[0].Key || r.Terms.Deadline.Sub(s.now) > reach {
 		return nil
 	}
-	finding, checks := Declined, signed
+	finding, checks := tally.Declined, signed
 	if r.Accept {
 		// A connector may have locked its money with nothing in hand. Its consent is all that protects it.
 		consents, complete := r.Terms.ConsentChecks(r.Consents)
 		if !complete {
 			return nil
 		}
-		finding, checks = Accepted, append(slices.Clip(signed), consents...)
+		finding, checks = tally.Accepted, append(slices.Clip(signed), consents...)
 	}
 	return &submission{
-		Observation: Observe(&r.Terms, finding, &protocol.Proof{Path: b.sheet.At(i).Path(), Signature: b.signature}),
+		Observation: tally.Observe(&r.Terms, finding, &protocol.Proof{Path: b.sheet.At(i).Path(), Signature: b.signature}),
 		batch:       b, id: b.sheet.At(i).Verdict().Payment, checks: checks, ledgers: s.ledgers.Known(r.Ledgers), at: s.now,
 	}
 }
@@ -167,10 +168,10 @@ func (s *seat) stale(c checkable) bool {
 }
 
 // unheard counts the signatures in an entry that would be checked on its author's word alone.
-func (s *seat) unheard(e *Entry) (signatures int) {
+func (s *seat) unheard(e *tally.Entry) (signatures int) {
 	coming := func(sub *submission) bool { return sub.taken || s.credit.granted(s.network.Member(sub.batch.from)) }
 	for _, o := range e.Observations {
-		if o.Finding == Lapsed {
+		if o.Finding == tally.Lapsed {
 			continue
 		}
 		if id := o.Payment(s.id); s.payments[id] == nil && !slices.ContainsFunc(s.timely[id], coming) {

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 
 	"example.com/relay/internal/notary/statesync"
+	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol/wire"
 )
 
@@ -13,20 +14,16 @@ import (
 func (s *seat) loadCheckpoint() {
 	committee := s.committee
 	read := func(row []byte) (statesync.Position, error) {
-		c := newCount(committee)
+		c := tally.NewCount(committee)
 		err := wire.Decode(row, c)
-		return c.position(), err
+		return c.Position(), err
 	}
 	var last []byte
 	s.snapshots, last = statesync.Open(statesync.Member{Committee: committee, Names: s.names, Place: s.me, Read: read}, s.disk, &s.limits.pieces, &s.out)
-	s.count = newCount(committee)
+	s.count = tally.NewCount(committee)
 	if last != nil {
 		mustDecode(last, s.count)
 	}
-}
-
-func (c *count) position() statesync.Position {
-	return statesync.Position{Height: c.Height, Pages: c.Pages, Last: c.Last}
 }
 
 func (s *seat) saveCheckpoint() {
@@ -34,7 +31,7 @@ func (s *seat) saveCheckpoint() {
 }
 
 func (s *seat) piece(from int, m *statesync.Piece) {
-	news := s.snapshots.Piece(s.clock, s.count.position(), from, m)
+	news := s.snapshots.Piece(s.clock, s.count.Position(), from, m)
 	if news.Filed || news.Restored != nil {
 		s.restored = s.clock
 	}
@@ -47,7 +44,7 @@ func (s *seat) piece(from int, m *statesync.Piece) {
 }
 
 func (s *seat) restore(checkpoint []byte) {
-	s.count, s.flush = newCount(s.committee), flush{}
+	s.count, s.flush = tally.NewCount(s.committee), flush{}
 	mustDecode(checkpoint, s.count)
 	// Blocks since the last page may have been of another branch, so what they counted is taken from the disk again.
 	for _, p := range s.sortedPayments() {
@@ -60,7 +57,7 @@ func (s *seat) restore(checkpoint []byte) {
 	s.recall()
 	pages := s.count.Pages
 	s.afterSync(func() { s.desk.Synced(pages) })
-	for _, t := range s.count.sortedTallies() {
+	for _, t := range s.count.Tallies() {
 		s.notice(t)
 	}
 	slog.Info("restored a snapshot", "committee", s.id, "height", s.count.Height, "pages", s.count.Pages)

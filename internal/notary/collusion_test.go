@@ -7,7 +7,7 @@ import (
 
 	"example.com/relay/internal/ballot"
 	"example.com/relay/internal/config"
-	"example.com/relay/internal/notary"
+	"example.com/relay/internal/notary/tally"
 	"example.com/relay/lab/memstore"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -104,7 +104,7 @@ func TestAMarkOnAnOlderObservationOutlivesARestart(t *testing.T) {
 		s.run(modelBlock)
 		var block [][]byte
 		for _, data := range s.pool {
-			if e := new(notary.Entry); wire.Decode(data, e) == nil && e.Observations == nil {
+			if e := new(tally.Entry); wire.Decode(data, e) == nil && e.Observations == nil {
 				block = append(block, data)
 			}
 		}

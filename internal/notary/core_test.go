@@ -9,6 +9,7 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/store"
+	"example.com/relay/internal/notary/tally"
 	"example.com/relay/lab/firms"
 	"example.com/relay/lab/memstore"
 	"example.com/relay/protocol"
@@ -26,7 +27,7 @@ func (m *model) charters(member int) (charters *protocol.Charters) {
 func TestTheCharterIsRenewedLongBeforeItLapses(t *testing.T) {
 	m := newModel(t, 4)
 	// One member's clock cannot stretch the charter.
-	m.pool = append(m.pool, m.forge(3, notary.Entry{Renew: m.now.Add(1000 * time.Hour)}))
+	m.pool = append(m.pool, m.forge(3, tally.Entry{Renew: m.now.Add(1000 * time.Hour)}))
 	for range 10 {
 		m.run(time.Second)
 		charter := m.charters(1).Charters[0]
@@ -149,7 +150,7 @@ func FuzzHostileMember(f *testing.F) {
 			if m, ok := message.(*protocol.Submit); ok && slices.ContainsFunc(m.Responses, func(r protocol.Response) bool { return !r.Accept }) {
 				t.Skip("a receiver may decline")
 			}
-			if e, ok := message.(*notary.Entry); ok {
+			if e, ok := message.(*tally.Entry); ok {
 				s.pool = append(s.pool, s.forge(liar, *e))
 			}
 			s.send(s.names[liar], "n1", &notary.Packet{Within: notary.Within{Committee: s.committee.ID()}, Data: data})

@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/notary"
+	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -18,21 +18,21 @@ type flood func(c *cast, member int, madeUp []*protocol.Submit) []wire.Value
 
 var floods = map[string]flood{
 	"entries": func(c *cast, member int, madeUp []*protocol.Submit) []wire.Value {
-		return []wire.Value{c.signed(member, notary.Entry{Observations: c.declines(madeUp)})}
+		return []wire.Value{c.signed(member, tally.Entry{Observations: c.declines(madeUp)})}
 	},
 	"forgeries": func(c *cast, member int, madeUp []*protocol.Submit) []wire.Value {
 		forged := observations(madeUp)
 		for i := range forged {
 			forged[i].Details[0]++
 		}
-		return []wire.Value{c.signed(member, notary.Entry{Observations: forged})}
+		return []wire.Value{c.signed(member, tally.Entry{Observations: forged})}
 	},
 	"padding": func(c *cast, member int, madeUp []*protocol.Submit) []wire.Value {
-		junk := notary.Sealed{Observations: observations(madeUp)}
+		junk := tally.Sealed{Observations: observations(madeUp)}
 		for len(junk.Observations) < 3800 {
 			junk.Observations = append(junk.Observations, junk.Observations[0])
 		}
-		return []wire.Value{c.signed(member, notary.Entry{Sealed: []notary.Sealed{junk}})}
+		return []wire.Value{c.signed(member, tally.Entry{Sealed: []tally.Sealed{junk}})}
 	},
 	"submits": func(_ *cast, _ int, madeUp []*protocol.Submit) (messages []wire.Value) {
 		for _, m := range madeUp {
@@ -42,23 +42,23 @@ var floods = map[string]flood{
 	},
 }
 
-func observations(submits []*protocol.Submit) (list []notary.Observation) {
+func observations(submits []*protocol.Submit) (list []tally.Observation) {
 	for _, m := range submits {
-		list = append(list, notary.Observe(new(termsOf(m)), notary.Accepted, proofOf(m)))
+		list = append(list, tally.Observe(new(termsOf(m)), tally.Accepted, proofOf(m)))
 	}
 	return list
 }
 
 // declines are what other members take up at once. They take nobody's word for an acceptance.
-func (c *cast) declines(submits []*protocol.Submit) (list []notary.Observation) {
+func (c *cast) declines(submits []*protocol.Submit) (list []tally.Observation) {
 	for _, m := range submits {
-		list = append(list, notary.Observe(new(termsOf(m)), notary.Declined, proofOf(c.submit(termsOf(m), false))))
+		list = append(list, tally.Observe(new(termsOf(m)), tally.Declined, proofOf(c.submit(termsOf(m), false))))
 	}
 	return list
 }
 
 // signed returns an entry that a member has signed, for its first life.
-func (c *cast) signed(member int, e notary.Entry) *notary.Entry {
+func (c *cast) signed(member int, e tally.Entry) *tally.Entry {
 	e.Committee, e.Member, e.Life = c.committee.ID(), member, 1
 	e.Signature = c.keys[c.names[member]].Sign(e.Digest())
 	return &e
@@ -77,7 +77,7 @@ func (c *cast) makeUp(payments int, deadline protocol.Instant) (madeUp []*protoc
 func (m *model) passedOn() *int {
 	count := new(int)
 	m.tamper = func(from, to string, message wire.Value) wire.Value {
-		if e, ok := message.(*notary.Entry); ok && from == "n1" && to == "n2" {
+		if e, ok := message.(*tally.Entry); ok && from == "n1" && to == "n2" {
 			*count += len(e.Observations)
 		}
 		return message
@@ -137,7 +137,7 @@ func TestRumoursAreNoBacklog(t *testing.T) {
 	m.stalled = true
 	payments := m.makeUp(5000, m.now.Add(time.Hour))
 	for some := range slices.Chunk(payments, 1000) {
-		m.blocks = append(m.blocks, [][]byte{m.forge(0, notary.Entry{Observations: m.declines(some)})})
+		m.blocks = append(m.blocks, [][]byte{m.forge(0, tally.Entry{Observations: m.declines(some)})})
 	}
 	if m.run(300 * time.Millisecond); m.charters(1).Behind {
 		t.Error("a member's word was enough")
@@ -226,17 +226,17 @@ func BenchmarkFlood(b *testing.B) {
 func TestAMemberShortOfRoomStillHelpsTheOthers(t *testing.T) {
 	m := newModel(t, 4)
 	for range 12 {
-		open := make([]notary.Observation, 1<<11) // So far from their deadlines that nobody else takes them up.
+		open := make([]tally.Observation, 1<<11) // So far from their deadlines that nobody else takes them up.
 		for i := range open {
-			open[i] = notary.Observe(new(m.terms(m.now.Add(time.Hour))), notary.Lapsed, nil)
+			open[i] = tally.Observe(new(m.terms(m.now.Add(time.Hour))), tally.Lapsed, nil)
 		}
-		m.pool = append(m.pool, m.forge(1, notary.Entry{Observations: open}))
+		m.pool = append(m.pool, m.forge(1, tally.Entry{Observations: open}))
 		m.run(modelBlock)
 	}
 	for _, i := range []int{0, 2, 3} {
 		m.kill(i)
 	}
-	m.pool = append(m.pool, m.forge(0, notary.Entry{Observations: m.declines(m.makeUp(500, m.now.Add(time.Hour)))}))
+	m.pool = append(m.pool, m.forge(0, tally.Entry{Observations: m.declines(m.makeUp(500, m.now.Add(time.Hour)))}))
 	if m.run(time.Second); m.members[1].core.Status().Seats[0].Aborted != 500 {
 		t.Errorf("n1 has helped to decide %d of 500", m.members[1].core.Status().Seats[0].Aborted)
 	}

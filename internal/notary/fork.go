@@ -36,7 +36,7 @@ func (s *seat) halt(cause string) {
 
 // compare takes note of a member's digest of the log up to some height. It only raises an alarm, since the member may lie.
 func (s *seat) compare(member int, height uint64, history protocol.Hash) {
-	f, own := &s.fork, s.count.history(height)
+	f, own := &s.fork, s.count.History(height)
 	switch {
 	case history == protocol.Hash{}, own == protocol.Hash{}, height < f.apart[member]:
 	case history == own:

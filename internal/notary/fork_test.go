@@ -30,6 +30,7 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/deliver"
+	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -230,7 +231,7 @@ func fork(t *testing.T, voteTwice, hideDecision bool) {
 		}
 	}
 	liar.Go(func() {
-		no := &notary.Entry{Within: within, Member: memberL, Life: 1, Observations: []notary.Observation{notary.Observe(&terms, notary.Lapsed, nil)}}
+		no := &tally.Entry{Committee: within.Committee, Member: memberL, Life: 1, Observations: []tally.Observation{tally.Observe(&terms, tally.Lapsed, nil)}}
 		no.Signature = key.Sign(no.Digest())
 		for ticks := time.Tick(100 * time.Millisecond); ctx.Err() == nil; mesh.Flush() {
 			select {

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/statesync"
+	"example.com/relay/internal/notary/tally"
 	"example.com/relay/lab/memstore"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -198,7 +198,7 @@ func TestWhatIsSignedOnOneBranchIsOfNoUseOnAnother(t *testing.T) {
 
 	// The branches file the same verdict at the same height.
 	p := f.payment("p")
-	no := notary.Entry{Observations: []notary.Observation{notary.Observe(&p, notary.Lapsed, nil)}}
+	no := tally.Entry{Observations: []tally.Observation{tally.Observe(&p, tally.Lapsed, nil)}}
 	for _, b := range f.branches {
 		b.blocks = append(b.blocks, [][]byte{f.forge(0, no), f.forge(2, no)})
 	}

@@ -5,6 +5,7 @@ import (
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/internal/notary/statesync"
+	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol"
 )
 
@@ -69,7 +70,7 @@ func (n *Notary) mayAsk(caller string) bool {
 }
 
 // entryCost is the tokens for putting another member's entry in line.
-func entryCost(e *Entry) int {
+func entryCost(e *tally.Entry) int {
 	observations := len(e.Observations)
 	for _, sealed := range e.Sealed {
 		observations += len(sealed.Observations) + len(sealed.Seal.Votes)

@@ -9,6 +9,7 @@ import (
 	"example.com/relay/internal/ledger/verdicts"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
+	"example.com/relay/internal/notary/tally"
 	"example.com/relay/lab/memstore"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -210,6 +211,6 @@ func (m *model) round(i int, inbox []input) {
 }
 
 // forge returns a signed entry as it is in the log.
-func (m *model) forge(member int, e notary.Entry) []byte {
+func (m *model) forge(member int, e tally.Entry) []byte {
 	return wire.Encode(m.signed(member, e))
 }

@@ -9,14 +9,14 @@
 //	charter             keeping its committee open for payments
 //	check, observe      the receiver's signature, and the member's one observation
 //	vote                the usual way to a seal, ahead of the log
-//	publish, count      putting observations into the log, and counting them there
+//	publish             putting observations into the log
 //	limits, credit      how fast each sender may make work
 //	rejoin, checkpoint  coming back
 //	fork                keeping to one branch, should the log ever fork
 //	behind              asking wallets to hold back
 //
-// Package fastpath signs and adds up votes, archive keeps verdicts for good, deliver gets them to the ledgers,
-// and statesync fetches snapshots.
+// Package fastpath signs and adds up votes, tally counts the log, archive keeps verdicts for good,
+// deliver gets them to the ledgers, and statesync fetches snapshots.
 // Only run.go does I/O, with package comet as the log and package store as the disk.
 package notary
 
@@ -30,6 +30,7 @@ import (
 	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/internal/notary/statesync"
 	"example.com/relay/internal/notary/store"
+	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -126,6 +127,8 @@ func (n *Notary) Step(now protocol.Instant, from string, input any) {
 			s.submit(from, m)
 		}
 	case *protocol.Votes:
+		n.pass(m.Committee, from, m)
+	case *tally.Entry:
 		n.pass(m.Committee, from, m)
 	case *deliver.Endorsement:
 		n.pass(m.Committee, from, m)

@@ -8,6 +8,7 @@ import (
 	"example.com/relay/internal/notary/archive"
 	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/internal/notary/store"
+	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -39,7 +40,7 @@ const (
 // A payment is one that this member is working on, or lately was.
 type payment struct {
 	id          protocol.PaymentID
-	observation Observation // While waiting, just the terms.
+	observation tally.Observation // While waiting, just the terms.
 	stage       stage
 	owed        bool             // It counts as the seat's backlog.
 	stood       bool             // It was saved or counted before the payment was filed.
@@ -95,8 +96,8 @@ func (s *seat) row(p *payment, value []byte) store.Change {
 
 // track returns a new payment, or nil if there is no room. One that comes from
 // the log has no caller, and always has room, since the count bounds those.
-func (s *seat) track(caller string, id protocol.PaymentID, terms Observation) *payment {
-	p := &payment{id: id, observation: terms.lapsed(), due: never}
+func (s *seat) track(caller string, id protocol.PaymentID, terms tally.Observation) *payment {
+	p := &payment{id: id, observation: terms.AsLapsed(), due: never}
 	if caller != "" {
 		if !s.undecided.Fits(caller, 1) || len(s.payments) >= maxPayments {
 			return nil
@@ -141,7 +142,7 @@ func (s *seat) ask(by source, terms *protocol.Terms) {
 		if verdict, decided := s.desk.LookUp(s.clock, from, id, terms.Deadline); decided {
 			s.desk.Order(verdict, from)
 		} else if terms.Deadline.Sub(s.now) <= askEarly {
-			p = s.await(from, id, Observe(terms, Lapsed, nil))
+			p = s.await(from, id, tally.Observe(terms, tally.Lapsed, nil))
 		}
 	}
 	switch {
@@ -166,9 +167,9 @@ func (s *seat) announcesTo(p *payment, caller string) bool {
 }
 
 // await tracks a payment. Unless a Submit comes, it lapses at its deadline.
-func (s *seat) await(caller string, id protocol.PaymentID, terms Observation) *payment {
+func (s *seat) await(caller string, id protocol.PaymentID, terms tally.Observation) *payment {
 	p := s.track(caller, id, terms)
-	if p != nil && terms.Finding != Declined {
+	if p != nil && terms.Finding != tally.Declined {
 		s.lapseAtDeadline(p)
 	}
 	return p
@@ -185,11 +186,11 @@ func remember(names []string, most int, more ...string) []string {
 	return names
 }
 
-// signatures implements memory.
-func (s *seat) signatures() *protocol.Verified { return &s.verified }
+// Signatures implements tally.Memory.
+func (s *seat) Signatures() *protocol.Verified { return &s.verified }
 
-// filed implements memory. After a restart or half a snapshot the archive is ahead of the count.
-func (s *seat) filed(id protocol.PaymentID, deadline protocol.Instant, pages uint64) bool {
+// Filed implements tally.Memory. After a restart or half a snapshot the archive is ahead of the count.
+func (s *seat) Filed(id protocol.PaymentID, deadline protocol.Instant, pages uint64) bool {
 	if p := s.payments[id]; p != nil {
 		return p.stage == filed
 	}
@@ -218,7 +219,7 @@ func (s *seat) accept(sub *submission) {
 	p.ledgers = remember(p.ledgers, most, sub.ledgers...)
 	p.submitted, p.credited = true, p.credited || sub.credited
 	wait := s.patience(sub.batch)
-	if s.count.tallies[p.id] != nil {
+	if s.count.Tally(p.id) != nil {
 		wait = 0 // Another member has given up on the fast path.
 	}
 	s.observe(p, sub.Observation, sub.at, wait)
@@ -233,18 +234,18 @@ func (s *seat) pushAgain(sub *submission, verdict deliver.Place) {
 }
 
 // observe makes the member's observation, if it has none, from what it held at a time, and publishes it after a wait.
-func (s *seat) observe(p *payment, evidence Observation, at protocol.Instant, wait time.Duration) {
+func (s *seat) observe(p *payment, evidence tally.Observation, at protocol.Instant, wait time.Duration) {
 	if p.stage != waiting {
 		return
 	}
-	if at <= evidence.Deadline || evidence.Finding == Declined {
+	if at <= evidence.Deadline || evidence.Finding == tally.Declined {
 		p.observation = evidence
 	} else if s.mayBeTimely(p) {
 		return
 	}
 	p.stage, s.unsaved = held, append(s.unsaved, p)
 	s.owe(p, !p.verdict.Known() && len(p.sources) > 0)
-	if p.observation.Finding == Lapsed {
+	if p.observation.Finding == tally.Lapsed {
 		wait = spareWait * time.Duration(min(s.rank(p.id), 1)) // f+1 decide it, so the other members wait a little.
 	}
 	s.publishAfter(p, wait)
@@ -252,13 +253,13 @@ func (s *seat) observe(p *payment, evidence Observation, at protocol.Instant, wa
 
 // notice acts on observations in the log. Every member takes up a payment that
 // any has observed, or its tally could stay open for good.
-func (s *seat) notice(t *tally) {
-	p := s.payments[t.id]
+func (s *seat) notice(t *tally.Tally) {
+	p := s.payments[t.ID]
 	// A lapse long before its deadline is a lie, and is left to weigh on its author.
 	me := uint64(1) << s.me
-	premature := t.Evidence.Finding == Lapsed && t.No&me == 0 && t.Evidence.Deadline.Sub(s.now) > askEarly
-	if p == nil && !premature && s.archive.Find(t.id, t.Evidence.Deadline) == 0 {
-		p = s.await("", t.id, t.Evidence)
+	premature := t.Evidence.Finding == tally.Lapsed && t.No&me == 0 && t.Evidence.Deadline.Sub(s.now) > askEarly
+	if p == nil && !premature && s.archive.Find(t.ID, t.Evidence.Deadline) == 0 {
+		p = s.await("", t.ID, t.Evidence)
 	}
 	if p != nil {
 		s.hear(p, t.Yes|t.No)
@@ -272,18 +273,18 @@ func (s *seat) notice(t *tally) {
 	case t.Yes&me != 0:
 		// The log's word is final, even if this is from a life that the disk has forgotten.
 		p.stage = counted
-		if p.observation.Finding != Accepted {
+		if p.observation.Finding != tally.Accepted {
 			p.observation = t.Evidence
 		}
 	case t.No&me != 0:
 		p.stage = counted
-		if p.observation.Finding == Accepted {
-			p.observation = p.observation.lapsed()
+		if p.observation.Finding == tally.Accepted {
+			p.observation = p.observation.AsLapsed()
 		}
-	case t.Evidence.Finding == Declined:
+	case t.Evidence.Finding == tally.Declined:
 		s.observe(p, t.Evidence, s.now, 0)
 		s.expedite(p)
-	case t.Evidence.Finding == Accepted:
+	case t.Evidence.Finding == tally.Accepted:
 		// Someone has given up on the fast path. Its acceptance is no ground for a yes, since it comes without the consents.
 		s.expedite(p)
 	}
@@ -325,7 +326,7 @@ func (s *seat) decided(page *archive.Page) {
 	for i, l := range page.Lines {
 		p := s.payments[l.Verdict.Payment]
 		if p == nil {
-			p = s.track("", l.Verdict.Payment, Observation{Deadline: l.Deadline})
+			p = s.track("", l.Verdict.Payment, tally.Observation{Deadline: l.Deadline})
 		}
 		if l.Verdict.Execute {
 			s.executed++

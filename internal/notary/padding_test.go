@@ -21,6 +21,7 @@ import (
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/comet"
+	"example.com/relay/internal/notary/tally"
 	"example.com/relay/lab/memstore"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -32,21 +33,21 @@ func TestPaddedBlocksDelayNoVerdict(t *testing.T) {
 	if os.Getenv("RELAY_SLOW") == "" {
 		t.Skip("set RELAY_SLOW=1")
 	}
-	for name, invent := range map[string]func(*cluster, *protocol.Terms) notary.Observation{
-		"lapses": func(_ *cluster, terms *protocol.Terms) notary.Observation {
-			return notary.Observe(terms, notary.Lapsed, nil)
+	for name, invent := range map[string]func(*cluster, *protocol.Terms) tally.Observation{
+		"lapses": func(_ *cluster, terms *protocol.Terms) tally.Observation {
+			return tally.Observe(terms, tally.Lapsed, nil)
 		},
-		"true signatures": func(c *cluster, terms *protocol.Terms) notary.Observation {
-			return notary.Observe(terms, notary.Accepted, proofOf(c.submit(*terms, true)))
+		"true signatures": func(c *cluster, terms *protocol.Terms) tally.Observation {
+			return tally.Observe(terms, tally.Accepted, proofOf(c.submit(*terms, true)))
 		},
-		"false signatures": func(c *cluster, terms *protocol.Terms) notary.Observation {
-			return notary.Observe(terms, notary.Accepted, proofOf(c.submit(*terms, false)))
+		"false signatures": func(c *cluster, terms *protocol.Terms) tally.Observation {
+			return tally.Observe(terms, tally.Accepted, proofOf(c.submit(*terms, false)))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			const liar, bound = 3, 2 * time.Second
 			c := newCluster(t, 4)
-			junk := make([]notary.Observation, 1<<16)
+			junk := make([]tally.Observation, 1<<16)
 			for i := range junk {
 				terms := c.terms(in(0))
 				junk[i] = invent(c, &terms)
@@ -75,7 +76,7 @@ func TestPaddedBlocksDelayNoVerdict(t *testing.T) {
 }
 
 // pad runs a member's log with no notary behind it, and keeps its pool full. It returns a count of the bytes sent to each member.
-func (c *cluster) pad(member int, junk []notary.Observation) (proposed func() int64) {
+func (c *cluster) pad(member int, junk []tally.Observation) (proposed func() int64) {
 	ctx, cancel := context.WithCancel(context.Background())
 	key, within := c.keys[c.names[member]], notary.Within{Committee: c.committee.ID()}
 	mesh := sure(link.New(ctx, key, c.network))
@@ -122,7 +123,7 @@ func (c *cluster) pad(member int, junk []notary.Observation) (proposed func() in
 	})
 	running.Go(func() {
 		for i := 0; ctx.Err() == nil; i++ {
-			e := &notary.Entry{Within: within, Member: member, Life: 1, Renew: protocol.Instant(i), Observations: junk[i<<10%len(junk):][:1<<10]}
+			e := &tally.Entry{Committee: within.Committee, Member: member, Life: 1, Renew: protocol.Instant(i), Observations: junk[i<<10%len(junk):][:1<<10]}
 			e.Signature = key.Sign(e.Digest())
 			log.Offer(member, wire.Encode(e))
 			mesh.SendNow(c.committee.Members[i%member].Identity, e)

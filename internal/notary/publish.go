@@ -8,6 +8,7 @@ import (
 
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol"
 )
 
@@ -26,16 +27,13 @@ const (
 	maxEntryGap = 100 * time.Millisecond
 	gapsPerWait = 6
 	maxEntry    = 1024 // The observations in one.
-	// blockLoad is what all members together keep on its way into the log, at most: one block of lapses.
-	blockLoad = 14 * maxEntry
-	// Work that no ledger vouches for gets one part in unvouchedPart of that. Taking turns is not enough when the
+	// Work that no ledger vouches for gets one part in unvouchedPart of a member's window. Taking turns is not enough when the
 	// members are short of CPU, since whoever is let in must still wait for blocks that the others have made long.
 	unvouchedPart = 8
 	// A ledger vouches for its own questions, so it is believed for only maxAsked at a time. A storm of deadlines comes from many.
 	maxAsked = 256
 	// A caller with no more than few waiting need not wait for room in the window, and has a reserve beyond it.
-	few     = 32
-	reserve = 256
+	few = 32
 	// publishedRoom is shared among the callers' payments that are published and undecided. One that tells each
 	// member of different payments soon fills its part, and then goes at the pace of the members' rumours.
 	publishedRoom = 1 << 13
@@ -56,9 +54,6 @@ const (
 
 	never protocol.Instant = math.MaxInt64
 )
-
-// window is the most observations that a member of a committee has on their way into the log, but for its reserve.
-func window(c *protocol.Committee) int { return blockLoad / max(len(c.Members), 4) }
 
 // A source is a party on whose account an observation is published, and which of its queues that takes.
 type source struct{ name, lane string }
@@ -112,7 +107,7 @@ func newPublishing() publishing {
 
 // A flight is an entry of observations that is on its way into the log.
 type flight struct {
-	entry *Entry
+	entry *tally.Entry
 	turns []turn
 	sent  protocol.Instant
 	// It is lost if the log gets beyond both of these without it.
@@ -146,7 +141,7 @@ func (s *seat) fireTimers() {
 func (s *seat) canWait(p *payment) bool {
 	light := func(by source) bool { return s.published.Held(by.name)+s.turns.Len(by.name) <= few }
 	switch {
-	case p.observation.Finding == Lapsed, s.flying+s.turns.Len() <= maxCalm:
+	case p.observation.Finding == tally.Lapsed, s.flying+s.turns.Len() <= maxCalm:
 		return false
 	case p.deferred != 0 && (len(s.flights) == 0 || s.flights[0].sent > p.deferred):
 		return false
@@ -241,7 +236,7 @@ func (s *seat) expedite(p *payment) {
 // publish sends the log what is due, as far as there is room.
 func (s *seat) publish(chores bool) {
 	if chores && s.wish() != 0 {
-		s.enter(&Entry{Renew: s.wish()})
+		s.enter(&tally.Entry{Renew: s.wish()})
 	}
 	s.land(func(f flight) bool { return f.lost <= s.clock && f.height < s.count.Height })
 	if s.turns.Len() == 0 || !s.due(s.nextEntry) {
@@ -249,7 +244,7 @@ func (s *seat) publish(chores bool) {
 	}
 	s.nextEntry = s.clock.Add(minEntryGap)
 	for some := range slices.Chunk(s.choose(), maxEntry) {
-		e := new(Entry)
+		e := new(tally.Entry)
 		for _, t := range some {
 			e.Observations = append(e.Observations, t.observation)
 		}
@@ -315,17 +310,17 @@ func (s *seat) fly(t turn, change int) {
 
 // mayGo reports whether the first in a queue may leave it. A rumour pays for that here.
 func (s *seat) mayGo(t turn) bool {
-	size := window(s.committee)
+	size := tally.Window(s.committee)
 	full := s.flying >= size || s.unvouched >= size/unvouchedPart && !s.vouched(t)
 	light := !t.member() && s.turns.Len(t.name, t.lane) <= few
 	switch {
 	case t.stale() || s.spares(t.payment):
 		return true
-	case s.flying >= size+reserve, full && !light:
+	case s.flying >= size+tally.Reserve, full && !light:
 		return false
 	case t.lane == flushes:
 		return true
-	case !s.mayOpen() && t.promisee == "" && s.count.tallies[t.id] == nil:
+	case !s.mayOpen() && t.promisee == "" && s.count.Tally(t.id) == nil:
 		return false
 	case t.lane == hearsay && s.idle.Wait(s.clock, t.name, 1) > 0:
 		return false
@@ -335,27 +330,27 @@ func (s *seat) mayGo(t turn) bool {
 		return true // It takes no more room.
 	}
 	// The reserve is measured from the caller's part, or a few light callers could overfill the room and shut out every busy one.
-	return s.published.Fits(t.name, 1) || s.published.Held(t.name) < reserve || light && s.published.Fits(t.name, 1-reserve)
+	return s.published.Fits(t.name, 1) || s.published.Held(t.name) < tally.Reserve || light && s.published.Fits(t.name, 1-tally.Reserve)
 }
 
 // mayOpen reports whether the member has room in the count for more tallies, beside those that a flush may open.
 // The reserve is for payments that have a seal: every member flushes those, so they soon make way.
 func (s *seat) mayOpen() bool {
-	return s.count.Members[s.me].Open+s.promised.Total()+s.flying < maxOpen-reserve-protocol.MaxAnswers
+	return s.count.Members[s.me].Open+s.promised.Total()+s.flying < tally.MaxOpen-tally.Reserve-protocol.MaxAnswers
 }
 
 // carried takes note of whose entries a block held.
-func (s *seat) carried(block effect) {
+func (s *seat) carried(block tally.Effect) {
 	for member := range s.names {
-		if block.spoke&(1<<member) != 0 {
+		if block.Spoke&(1<<member) != 0 {
 			s.silent[member] = 0
-		} else if block.spoke != 0 {
+		} else if block.Spoke != 0 {
 			s.silent[member]++
 		}
 	}
 	// The log takes a member's entries in order, so those behind one that has landed are only waiting.
 	// To send them again would lengthen the very queue that they wait in.
-	landed := func(f flight) bool { return slices.Contains(block.entries, f.entry.Signature) }
+	landed := func(f flight) bool { return slices.Contains(block.Entries, f.entry.Signature) }
 	for i := slices.IndexFunc(s.flights, landed); 0 <= i && i < len(s.flights); i++ {
 		s.flights[i].lost, s.flights[i].height = s.clock.Add(lostAfter), s.count.Height
 	}

@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+
+	"example.com/relay/internal/notary/tally"
 )
 
 // This file is how a member comes back. An old disk looks valid, and a member
@@ -75,7 +77,7 @@ func (s *seat) catchUp(chores bool) {
 func (s *seat) askToJoin(chores bool) {
 	if next := s.count.Members[s.me].Life + 1; chores || next != s.asked {
 		s.asked = next
-		s.enter(&Entry{Nonce: s.nonce, Renew: s.wish()})
+		s.enter(&tally.Entry{Nonce: s.nonce, Renew: s.wish()})
 	}
 }
 
@@ -100,7 +102,7 @@ func (s *seat) flushObservations(chores bool) {
 	}
 	if f.epoch > done && len(f.pending) == 0 && (chores || !f.sent) {
 		f.sent = true
-		s.enter(&Entry{Flushed: f.epoch})
+		s.enter(&tally.Entry{Flushed: f.epoch})
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/internal/notary/fastpath"
 	"example.com/relay/internal/notary/statesync"
+	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -26,7 +27,7 @@ type seat struct {
 	renewals  []Renewal // The latest from each member.
 
 	log       Log
-	count     *count
+	count     *tally.Count
 	archive   archive.Archive
 	desk      *deliver.Desk
 	snapshots *statesync.Sync
@@ -79,7 +80,7 @@ func openSeat(n *Notary, charter protocol.Charter) *seat {
 	s.fast = fastpath.New[*batch](s.committee, s.me, s.key, &s.verified)
 	s.loadCheckpoint()
 	s.recall()
-	for _, t := range s.count.sortedTallies() {
+	for _, t := range s.count.Tallies() {
 		s.notice(t)
 	}
 	s.log = n.openLog(*s.committee, s.key, s.count.Height)
@@ -116,7 +117,7 @@ func (s *seat) step(from string, input any) {
 		}
 	case *Packet:
 		s.log.Receive(member, m.Data)
-	case *Entry:
+	case *tally.Entry:
 		s.compare(member, m.Seen, m.History)
 		// One that we will not propose waits for its author's turn.
 		if s.limits.entries.Allow(s.clock, from, entryCost(m)) && s.limits.unheard.Allow(s.clock, from, s.unheard(m)) {
@@ -178,23 +179,23 @@ func (s *seat) ready(chores bool) {
 	if chores {
 		s.desk.Tidy(s.clock, s.count.Pages)
 	}
-	s.wakeAt(s.snapshots.Ready(s.clock, s.count.position()))
+	s.wakeAt(s.snapshots.Ready(s.clock, s.count.Position()))
 	s.out.WakeAt(s.deadlines.Next())
 	s.wakeAt(s.timers.Next())
 }
 
 // apply counts the next block, and acts on what it decided.
 func (s *seat) apply(entries [][]byte) {
-	result := s.count.apply(entries, s)
-	if slices.ContainsFunc(result.pages, s.archive.Contradicts) {
+	result := s.count.Apply(entries, s)
+	if slices.ContainsFunc(result.Pages, s.archive.Contradicts) {
 		s.halt("a block")
 		return
 	}
-	for _, pg := range result.pages {
+	for _, pg := range result.Pages {
 		s.archive.File(pg)
 		s.decided(pg)
 	}
-	for _, t := range result.open {
+	for _, t := range result.Open {
 		s.notice(t)
 	}
 	s.carried(result)
@@ -204,9 +205,9 @@ func (s *seat) apply(entries [][]byte) {
 }
 
 // enter signs an entry and sends it on its way into the log.
-func (s *seat) enter(e *Entry) {
-	e.Within, e.Member = s.within, s.me
-	e.Seen, e.History = s.count.Height, s.count.history(s.count.Height)
+func (s *seat) enter(e *tally.Entry) {
+	e.Committee, e.Member = s.id, s.me
+	e.Seen, e.History = s.count.Height, s.count.History(s.count.Height)
 	e.Life = s.count.Members[s.me].Life
 	if e.Nonce == s.nonce {
 		e.Life++

@@ -13,8 +13,8 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
-	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/statesync"
+	"example.com/relay/internal/notary/tally"
 	"example.com/relay/lab/memstore"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -172,11 +172,11 @@ func (s *story) doTo(i int, verb, first, last string, wait time.Duration) {
 	case "ask":
 		s.send("ledger", name, ask(terms))
 	case "lie":
-		o := notary.Observe(&terms, notary.Lapsed, nil)
+		o := tally.Observe(&terms, tally.Lapsed, nil)
 		if last != "no" {
-			o = notary.Observe(&terms, notary.Accepted, proofOf(s.submit(terms, last == "yes")))
+			o = tally.Observe(&terms, tally.Accepted, proofOf(s.submit(terms, last == "yes")))
 		}
-		s.pool = append(s.pool, s.forge(i, notary.Entry{Seen: uint64(len(s.pool)), Observations: []notary.Observation{o}}))
+		s.pool = append(s.pool, s.forge(i, tally.Entry{Seen: uint64(len(s.pool)), Observations: []tally.Observation{o}}))
 	case "kill":
 		s.kill(i)
 	case "copy":

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/internal/notary/statesync"
+	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -86,7 +86,7 @@ func TestOldEntriesDoNotSilenceTheirAuthors(t *testing.T) {
 		m.kill(0)
 		old := map[string][]byte{}
 		m.tamper = func(from, _ string, message wire.Value) wire.Value {
-			if e, ok := message.(*notary.Entry); ok && len(e.Observations) > 300 && old[from] == nil {
+			if e, ok := message.(*tally.Entry); ok && len(e.Observations) > 300 && old[from] == nil {
 				old[from] = wire.Encode(e)
 			}
 			return message
@@ -132,7 +132,7 @@ func TestMadeUpPaymentsDoNotHoldUpAFlush(t *testing.T) {
 			for batches := map[bool]int{true: 30, false: 1}[life == 2]; batches > 0; batches-- {
 				m.invent(true, "n1")
 			}
-			join := &notary.Entry{Within: notary.Within{Committee: m.committee.ID()}, Life: life, Nonce: protocol.Hash{byte(life)}}
+			join := &tally.Entry{Committee: m.committee.ID(), Life: life, Nonce: protocol.Hash{byte(life)}}
 			join.Signature = m.keys["n0"].Sign(join.Digest())
 			m.pool = append(m.pool, wire.Encode(join))
 			m.run(time.Second)
@@ -155,11 +155,11 @@ func TestASlowSourceCannotKeepAMemberOut(t *testing.T) {
 		s := newStory(t, 4)
 		s.kill(1)
 		for range 8 { // These make a checkpoint of three pieces.
-			open := make([]notary.Observation, 3800)
+			open := make([]tally.Observation, 3800)
 			for i := range open {
-				open[i] = notary.Observe(new(s.terms(s.now.Add(time.Hour))), notary.Lapsed, nil)
+				open[i] = tally.Observe(new(s.terms(s.now.Add(time.Hour))), tally.Lapsed, nil)
 			}
-			s.pool = append(s.pool, s.forge(0, notary.Entry{Observations: open}))
+			s.pool = append(s.pool, s.forge(0, tally.Entry{Observations: open}))
 			s.run(modelBlock)
 		}
 		s.do("blocks", []string{"400"})

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/deliver"
+	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -131,7 +131,7 @@ func TestAFaultyProposerCannotMakeABlockLongToCount(t *testing.T) {
 	m := newModel(t, 4)
 	var block [][]byte
 	for some := range slices.Chunk(m.makeUp(7000, m.now.Add(time.Hour)), 1000) {
-		block = append(block, m.forge(0, notary.Entry{Observations: observations(some)}))
+		block = append(block, m.forge(0, tally.Entry{Observations: observations(some)}))
 	}
 	m.blocks = append(m.blocks, block)
 	if m.run(time.Millisecond); m.members[1].core.Status().Seats[0].Payments > 4000 {
@@ -297,11 +297,11 @@ func TestOldMadeUpPaymentsDoNotHoldUpAWalletsNewOnes(t *testing.T) {
 func TestAMemberCannotKeepUpItsMadeUpPayments(t *testing.T) {
 	m := newModel(t, 4)
 	for range 15 {
-		var open []notary.Observation
+		var open []tally.Observation
 		for _, terms := range m.lapses(3000) {
-			open = append(open, notary.Observe(&terms, notary.Lapsed, nil))
+			open = append(open, tally.Observe(&terms, tally.Lapsed, nil))
 		}
-		m.pool = append(m.pool, m.forge(0, notary.Entry{Observations: open}))
+		m.pool = append(m.pool, m.forge(0, tally.Entry{Observations: open}))
 		m.run(time.Second)
 	}
 	published := m.passedOn()

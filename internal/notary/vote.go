@@ -7,6 +7,7 @@ import (
 	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/internal/notary/fastpath"
 	"example.com/relay/internal/notary/store"
+	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -160,13 +161,13 @@ func (s *seat) vote() {
 func (s *seat) standsBy(p *payment, execute bool) bool {
 	if p.stage == filed {
 		// A page with no seal may be on a branch that loses, and the member's observation count on the one that wins.
-		agreed := p.stood && (p.observation.Finding == Accepted) == execute
+		agreed := p.stood && (p.observation.Finding == tally.Accepted) == execute
 		return p.verdict.Known() && p.verdict.Verdict().Execute == execute && (agreed || s.desk.Certified(p.verdict))
 	}
-	if t, me := s.count.tallies[p.id], uint64(1)<<s.me; t != nil && (t.Yes|t.No)&me != 0 {
+	if t, me := s.count.Tally(p.id), uint64(1)<<s.me; t != nil && (t.Yes|t.No)&me != 0 {
 		return (t.Yes&me != 0) == execute
 	}
-	return p.stage == saved && (p.observation.Finding == Accepted) == execute
+	return p.stage == saved && (p.observation.Finding == tally.Accepted) == execute
 }
 
 // release leaves a batch to the log.
@@ -217,9 +218,9 @@ func (s *seat) logSeals() {
 	needed := slices.DeleteFunc(s.unlogged, func(c *candidate) bool {
 		return !slices.ContainsFunc(c.Of.payments, func(p *payment) bool { return p.stage != filed })
 	})
-	e, size := &Entry{}, 0
+	e, size := &tally.Entry{}, 0
 	for i, c := range needed {
-		sealed := Sealed{Seal: *c.Seal, Signature: c.Of.signature}
+		sealed := tally.Sealed{Seal: *c.Seal, Signature: c.Of.signature}
 		for _, sub := range c.Of.submissions {
 			bare := sub.Observation
 			bare.Proof = nil
@@ -228,7 +229,7 @@ func (s *seat) logSeals() {
 		e.Sealed, size = append(e.Sealed, sealed), size+len(sealed.Observations)+len(sealed.Seal.Votes)
 		if size >= maxEntry || i == len(needed)-1 {
 			s.enter(e)
-			e, size = &Entry{}, 0
+			e, size = &tally.Entry{}, 0
 		}
 	}
 	s.unlogged = nil

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/internal/notary"
+	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -29,8 +29,8 @@ func TestNoYesWithoutEveryConsent(t *testing.T) {
 			_, m.Responses[0].Consents[0] = s.early("p")
 		},
 		"left to a liar's word": func(s *story, m *protocol.Submit) {
-			yes := notary.Observe(new(termsOf(m)), notary.Accepted, proofOf(m))
-			s.pool = append(s.pool, s.forge(0, notary.Entry{Observations: []notary.Observation{yes}}))
+			yes := tally.Observe(new(termsOf(m)), tally.Accepted, proofOf(m))
+			s.pool = append(s.pool, s.forge(0, tally.Entry{Observations: []tally.Observation{yes}}))
 			m.Responses = nil
 		},
 	} {
@@ -89,10 +89,10 @@ func TestACarrierCannotFileAFalseAcceptance(t *testing.T) {
 	forged := false
 	s.censored[3] = true
 	s.tamper = func(_, _ string, m wire.Value) wire.Value {
-		if e, ok := m.(*notary.Entry); ok && len(e.Sealed) > 0 {
+		if e, ok := m.(*tally.Entry); ok && len(e.Sealed) > 0 {
 			sealed := e.Sealed[0]
 			sealed.Signature[0]++
-			s.pool, forged = append(s.pool, s.forge(3, notary.Entry{Sealed: []notary.Sealed{sealed}})), true
+			s.pool, forged = append(s.pool, s.forge(3, tally.Entry{Sealed: []tally.Sealed{sealed}})), true
 			return nil
 		}
 		return m
@@ -112,7 +112,7 @@ func TestMembersWaitForVotesAsLongAsTheyTake(t *testing.T) {
 	s := newStory(t, 4)
 	later, landing, published := map[protocol.Instant][]func(){}, false, 0
 	s.tamper = func(from, to string, m wire.Value) wire.Value {
-		if e, ok := m.(*notary.Entry); ok {
+		if e, ok := m.(*tally.Entry); ok {
 			published += len(e.Observations)
 		}
 		if landing || from != "n0" && to != "n0" {

@@ -18,6 +18,7 @@ import (
 	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/internal/notary/statesync"
+	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -85,13 +86,13 @@ func (c *crowd) signed(forged bool, seeds ...any) (submits []*protocol.Submit) {
 var crowdDeadline = time.Now().Add(2 * time.Hour)
 
 // observed is a member's observations of a batch, each with a signature of its own to check.
-func (c *crowd) observed(m *protocol.Submit, forged bool) (list []notary.Observation) {
+func (c *crowd) observed(m *protocol.Submit, forged bool) (list []tally.Observation) {
 	for _, r := range m.Responses {
 		proof := &protocol.Proof{Signature: m.Signature}
 		if !forged {
 			proof.Signature = c.receiver.Sign(r.Terms.ID().Acceptance())
 		}
-		list = append(list, notary.Observe(&r.Terms, notary.Accepted, proof))
+		list = append(list, tally.Observe(&r.Terms, tally.Accepted, proof))
 	}
 	return list
 }
@@ -134,7 +135,7 @@ func faulty(forged bool) script {
 		}
 		within := notary.Within{Committee: c.committee.ID()}
 		me := slices.Index(c.members, attacker)
-		entry := &notary.Entry{Within: within, Member: me, Life: 1}
+		entry := &tally.Entry{Committee: within.Committee, Member: me, Life: 1}
 		messages := []wire.Value{entry}
 		for _, m := range c.signed(forged, attacker, round) {
 			entry.Observations = append(entry.Observations, c.observed(m, forged)...)

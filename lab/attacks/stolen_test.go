@@ -55,15 +55,15 @@ func revoke(t *testing.T, n *local.Network, name string) {
 	}
 }
 
-// A tally is what the payments' answers say has moved.
-type tally struct {
+// outcomes are what the payments' answers say has moved.
+type outcomes struct {
 	sync.Mutex
 	spent, received int64
 	paid, unpaid    int
 	receipts        []json.RawMessage
 }
 
-func (y *tally) add(p client.Payment) {
+func (y *outcomes) add(p client.Payment) {
 	y.Lock()
 	defer y.Unlock()
 	if p.State != client.Paid {
@@ -80,7 +80,7 @@ func TestAStolenKeyIsRefusedOnceItIsRevoked(t *testing.T) {
 	oldFile := must(os.ReadFile(file))
 	n.Kill("B/2")
 
-	var total tally
+	var total outcomes
 	var payers sync.WaitGroup
 	var quit atomic.Bool
 	var keys atomic.Int64

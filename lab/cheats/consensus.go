@@ -17,6 +17,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"example.com/relay/internal/notary"
+	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -185,8 +186,8 @@ func (v *voter) propose(how How) []consensus.Message {
 }
 
 func holdsAcceptance(data []byte) bool {
-	var e notary.Entry
-	accepted := func(o notary.Observation) bool { return o.Finding == notary.Accepted }
+	var e tally.Entry
+	accepted := func(o tally.Observation) bool { return o.Finding == tally.Accepted }
 	return wire.Decode(data, &e) == nil && (len(e.Sealed) > 0 || slices.ContainsFunc(e.Observations, accepted))
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/comet"
+	"example.com/relay/internal/notary/tally"
 	"example.com/relay/lab/firms"
 	"example.com/relay/lab/memstore"
 	"example.com/relay/protocol"
@@ -88,10 +89,10 @@ func firstEntries(t *testing.T, will Will, entries ...[]byte) [][]byte {
 
 // A cheat whose forgeries were malformed would be no more than a silent one.
 func TestHonestMembersDecideOnASwappedBlock(t *testing.T) {
-	entry := func(finding notary.Finding) []byte {
-		return wire.Encode(&notary.Entry{Observations: []notary.Observation{{Finding: finding}}})
+	entry := func(finding tally.Finding) []byte {
+		return wire.Encode(&tally.Entry{Observations: []tally.Observation{{Finding: finding}}})
 	}
-	yes, no := entry(notary.Accepted), entry(notary.Lapsed)
+	yes, no := entry(tally.Accepted), entry(tally.Lapsed)
 	will := Will{Wants: func() []How { return []How{Censor} }, Count: func(string) {}}
 	if got := firstEntries(t, will, no, yes); len(got) != 1 || !slices.Equal(got[0], no) {
 		t.Errorf("the block holds %x, and not only the lapse", got)

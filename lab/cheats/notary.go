@@ -6,8 +6,8 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/deliver"
+	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -32,10 +32,10 @@ type crookedNotary struct {
 
 // A seat is what the core's own entries give away about its place on a committee.
 type seat struct {
-	latest notary.Entry
+	latest tally.Entry
 	peers  []string
-	unsent [2][]notary.Observation // For each half of the peers.
-	epoch  protocol.Hash           // As another member last voted.
+	unsent [2][]tally.Observation // For each half of the peers.
+	epoch  protocol.Hash          // As another member last voted.
 }
 
 func (n *crookedNotary) seat(id protocol.CommitteeID) *seat {
@@ -90,10 +90,10 @@ func (n *crookedNotary) sift(now protocol.Instant, from string, input any) any {
 			n.testify(how, &t, false, &protocol.Proof{Signature: n.config.Key.Sign(t.ID().Acceptance())}, []string{from})
 			return true
 		})}
-	case *notary.Entry:
+	case *tally.Entry:
 		// What never reaches its log is missing from the blocks that it proposes.
-		if slices.ContainsFunc(m.Observations, func(o notary.Observation) bool {
-			return o.Finding == notary.Accepted && n.how(now, o.Payment(m.Committee)) == Censor
+		if slices.ContainsFunc(m.Observations, func(o tally.Observation) bool {
+			return o.Finding == tally.Accepted && n.how(now, o.Payment(m.Committee)) == Censor
 		}) {
 			n.will.Count("entries_censored")
 			return nil
@@ -136,8 +136,8 @@ func (n *crookedNotary) testify(how How, t *protocol.Terms, timely bool, proof *
 	if s == nil || how != Lie && how != Equivocate {
 		return
 	}
-	yes, no := notary.Observe(t, notary.Accepted, proof), notary.Observe(t, notary.Lapsed, nil)
-	stories := [2]notary.Observation{yes, no}
+	yes, no := tally.Observe(t, tally.Accepted, proof), tally.Observe(t, tally.Lapsed, nil)
+	stories := [2]tally.Observation{yes, no}
 	if how == Lie && timely {
 		stories[0] = no
 	} else if how == Lie {
@@ -158,7 +158,7 @@ func (n *crookedNotary) testify(how How, t *protocol.Terms, timely bool, proof *
 func (n *crookedNotary) Ready(now protocol.Instant) node.Effects {
 	effects, honest := n.core.Ready(now), n.honest()
 	for _, e := range effects.Send {
-		if m, ok := e.Message.(*notary.Entry); ok {
+		if m, ok := e.Message.(*tally.Entry); ok {
 			n.learn(e.To, m)
 		}
 	}
@@ -169,14 +169,14 @@ func (n *crookedNotary) Ready(now protocol.Instant) node.Effects {
 		for half, observations := range s.unsent {
 			for some := range slices.Chunk(observations, 256) {
 				latest := s.latest
-				entry := n.sign(notary.Entry{Within: latest.Within, Member: latest.Member, Life: latest.Life, Seen: latest.Seen}, some)
+				entry := n.sign(tally.Entry{Committee: latest.Committee, Member: latest.Member, Life: latest.Life, Seen: latest.Seen}, some)
 				for i := half; i < len(s.peers); i += 2 {
 					n.out.Send(s.peers[i], entry)
 				}
 				n.will.Count("entries_made_up")
 			}
 		}
-		s.unsent = [2][]notary.Observation{}
+		s.unsent = [2][]tally.Observation{}
 	}
 	send := slices.Clone(n.out.Take().Send)
 	for _, e := range effects.Send {
@@ -189,7 +189,7 @@ func (n *crookedNotary) Ready(now protocol.Instant) node.Effects {
 	return effects
 }
 
-func (n *crookedNotary) learn(peer string, entry *notary.Entry) {
+func (n *crookedNotary) learn(peer string, entry *tally.Entry) {
 	s := n.seat(entry.Committee)
 	if s == nil {
 		s = new(seat)
@@ -201,7 +201,7 @@ func (n *crookedNotary) learn(peer string, entry *notary.Entry) {
 	}
 }
 
-func (n *crookedNotary) sign(e notary.Entry, observations []notary.Observation) *notary.Entry {
+func (n *crookedNotary) sign(e tally.Entry, observations []tally.Observation) *tally.Entry {
 	e.Observations = observations
 	e.Signature = n.config.Key.Sign(e.Digest())
 	return &e
@@ -210,10 +210,10 @@ func (n *crookedNotary) sign(e notary.Entry, observations []notary.Observation) 
 // rewrite takes out of the core's message whatever it has learned from the log after all.
 func (n *crookedNotary) rewrite(e node.Envelope) wire.Value {
 	switch m := e.Message.(type) {
-	case *notary.Entry:
-		kept := slices.DeleteFunc(slices.Clone(m.Observations), func(o notary.Observation) bool {
+	case *tally.Entry:
+		kept := slices.DeleteFunc(slices.Clone(m.Observations), func(o tally.Observation) bool {
 			how := n.payments[o.Payment(m.Committee)]
-			return how != "" && (how != Censor || o.Finding == notary.Accepted)
+			return how != "" && (how != Censor || o.Finding == tally.Accepted)
 		})
 		if len(kept) < len(m.Observations) {
 			return n.sign(*m, kept)

@@ -14,6 +14,7 @@ import (
 	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/internal/notary/statesync"
+	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -68,22 +69,22 @@ func (a *aim) foundings() source {
 // Each attack goes through more lives than the last, so it need not know where the log has got to.
 func (a *aim) entries() source {
 	lives, observed := 32*(a.Event+1), 0
-	var unsent []notary.Observation
+	var unsent []tally.Observation
 	return anew(func(n int) wire.Value {
-		e := &notary.Entry{Within: a.within(), Member: a.Committee.Place(a.Self().Identity()), Life: uint64(lives), Seen: a.height.Load()}
+		e := &tally.Entry{Committee: a.within().Committee, Member: a.Committee.Place(a.Self().Identity()), Life: uint64(lives), Seen: a.height.Load()}
 		if n < lives {
 			e.Life, e.Nonce = uint64(n+1), a.fresh()
 		}
 		for i := 0; n >= lives && i < 1<<(n%11); i++ {
 			terms := a.terms(protocol.Atomic, now())
-			o := notary.Observe(&terms, notary.Lapsed, nil)
+			o := tally.Observe(&terms, tally.Lapsed, nil)
 			if n%3 == 1 {
 				if len(unsent) == 0 {
 					unsent, observed = observations(a.repeatable(observed)), observed+1
 				}
 				o, unsent = unsent[0], unsent[1:]
 			} else if n%3 == 2 {
-				o = notary.Observe(&terms, notary.Accepted, &protocol.Proof{Signature: a.forgery})
+				o = tally.Observe(&terms, tally.Accepted, &protocol.Proof{Signature: a.forgery})
 			}
 			e.Observations = append(e.Observations, o)
 		}
@@ -92,10 +93,10 @@ func (a *aim) entries() source {
 	})
 }
 
-func observations(m *protocol.Submit) (list []notary.Observation) {
+func observations(m *protocol.Submit) (list []tally.Observation) {
 	tree := protocol.NewTree(m.Verdicts())
 	for i := range m.Responses {
-		list = append(list, notary.Observe(&m.Responses[i].Terms, notary.Accepted, &protocol.Proof{Path: tree.Path(i), Signature: m.Signature}))
+		list = append(list, tally.Observe(&m.Responses[i].Terms, tally.Accepted, &protocol.Proof{Path: tree.Path(i), Signature: m.Signature}))
 	}
 	return list
 }
@@ -112,10 +113,10 @@ func (a *aim) batches() source {
 			leaves.Leaves = append(leaves.Leaves, protocol.Leaf{Payment: id, Path: votes.Roots[:min(len(votes.Roots), protocol.MaxAnswerPath)]})
 		}
 		batch := a.repeatable(n / 3)
-		e := &notary.Entry{Within: a.within(), Member: me, Life: uint64(32 * (a.Event + 1)), Seen: a.height.Load()}
+		e := &tally.Entry{Committee: a.within().Committee, Member: me, Life: uint64(32 * (a.Event + 1)), Seen: a.height.Load()}
 		if n%3 == 2 {
 			seal := protocol.Seal{Committee: a.committee, Fast: true, Votes: a.forgedVotes()}
-			e.Sealed = []notary.Sealed{{Seal: seal, Observations: observations(batch), Signature: batch.Signature}}
+			e.Sealed = []tally.Sealed{{Seal: seal, Observations: observations(batch), Signature: batch.Signature}}
 			e.Signature = a.Key.Sign(e.Digest())
 		}
 		return []wire.Value{votes, leaves, e}[n%3]

@@ -8,8 +8,8 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/statesync"
+	"example.com/relay/internal/notary/tally"
 	"example.com/relay/lab/cheats"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -61,7 +61,7 @@ func momentous(message wire.Value) bool {
 		return momentous(m.Body)
 	case *protocol.Changes:
 		return len(m.Escrows) > 0
-	case *protocol.Prepare, *protocol.Void, *protocol.Claim, *protocol.Submit, *protocol.Votes, *protocol.Verdicts, *notary.Entry:
+	case *protocol.Prepare, *protocol.Void, *protocol.Claim, *protocol.Submit, *protocol.Votes, *protocol.Verdicts, *tally.Entry:
 		return true
 	case *replication.Fetch, *replication.Standing, *statesync.Fetch:
 		return true

@@ -1,4 +1,4 @@
-package notary
+package tally
 
 import (
 	"reflect"
@@ -12,11 +12,11 @@ import (
 
 // Any caller can tell each member of payments that the others have not heard of, until it has no room in the count.
 func TestMembersWithNoRoomStillDecideWhatIsOpen(t *testing.T) {
-	c := newCount(&protocol.Committee{Members: make([]protocol.Member, 7)})
-	say := func(member, payment int) (*tally, bool) {
+	c := NewCount(&protocol.Committee{Members: make([]protocol.Member, 7)})
+	say := func(member, payment int) (*Tally, bool) {
 		return c.add(testimony{member, protocol.PaymentID(protocol.Digest("test", &payment)), new(Observation)})
 	}
-	for payment := range 7 * maxOpen {
+	for payment := range 7 * MaxOpen {
 		say(payment%7, payment)
 	}
 	if opened, _ := say(0, -1); opened != nil {
@@ -31,12 +31,12 @@ func TestMembersWithNoRoomStillDecideWhatIsOpen(t *testing.T) {
 // A nosy memory knows nothing.
 type nosy struct{}
 
-func (*nosy) filed(protocol.PaymentID, protocol.Instant, uint64) bool { return false }
-func (*nosy) signatures() *protocol.Verified                          { return new(protocol.Verified) }
+func (*nosy) Filed(protocol.PaymentID, protocol.Instant, uint64) bool { return false }
+func (*nosy) Signatures() *protocol.Verified                          { return new(protocol.Verified) }
 
 func TestALiarBuysFewChecks(t *testing.T) {
 	key := protocol.KeyFromSeed(protocol.Hash{1})
-	c := newCount(&protocol.Committee{Members: firms.Members([]protocol.PublicKey{key.Public(), {255, 1}, {255, 2}, {255, 3}}...)})
+	c := NewCount(&protocol.Committee{Members: firms.Members([]protocol.PublicKey{key.Public(), {255, 1}, {255, 2}, {255, 3}}...)})
 	forged := Observe(&protocol.Terms{Receiver: key.Public().Key(), Deadline: -1}, Accepted, new(protocol.Proof))
 	seal := protocol.Seal{Committee: c.id, Fast: true, Votes: []protocol.Vote{{Member: 0}, {Member: 1}, {Member: 2}, {Member: 3}}}
 	// checks counts those beside the entry's own. One that fails in a batch is made again alone.
@@ -44,13 +44,13 @@ func TestALiarBuysFewChecks(t *testing.T) {
 		before := protocol.SignaturesChecked()
 		e.Committee = c.id
 		e.Signature = key.Sign(e.Digest())
-		c.apply([][]byte{wire.Encode(&e)}, new(nosy))
+		c.Apply([][]byte{wire.Encode(&e)}, new(nosy))
 		return int(protocol.SignaturesChecked()-before) - 1
 	}
 	if n := checks(Entry{Sealed: slices.Repeat([]Sealed{{Seal: seal, Observations: []Observation{forged}}}, 100)}); n != 2*5 {
 		t.Errorf("%d checks of false seals in one block, and one has 5 signatures", n)
 	}
-	c.Members[0].Open = maxOpen - 2
+	c.Members[0].Open = MaxOpen - 2
 	var many []Observation
 	for deadline := range protocol.Instant(100) {
 		terms := protocol.Terms{Mode: protocol.Atomic, Committee: c.id, Receiver: key.Public().Key(), Deadline: deadline / 10}
@@ -75,22 +75,22 @@ type forgetful struct {
 	searches int
 }
 
-func (m *forgetful) filed(protocol.PaymentID, protocol.Instant, uint64) bool {
+func (m *forgetful) Filed(protocol.PaymentID, protocol.Instant, uint64) bool {
 	m.searches++
 	return false
 }
 
 func TestAMemberWithNoRoomBuysNoSearchOfTheArchive(t *testing.T) {
 	key := protocol.KeyFromSeed(protocol.Hash{1})
-	c := newCount(&protocol.Committee{Members: firms.Members([]protocol.PublicKey{key.Public(), {1}, {2}, {3}}...)})
-	c.Members[0].Open = maxOpen - 2
-	e := Entry{Within: Within{c.id}}
+	c := NewCount(&protocol.Committee{Members: firms.Members([]protocol.PublicKey{key.Public(), {1}, {2}, {3}}...)})
+	c.Members[0].Open = MaxOpen - 2
+	e := Entry{Committee: c.id}
 	for deadline := range protocol.Instant(100) {
 		e.Observations = append(e.Observations, Observation{Deadline: deadline})
 	}
 	e.Signature = key.Sign(e.Digest())
 	var m forgetful
-	c.apply([][]byte{wire.Encode(&e)}, &m)
+	c.Apply([][]byte{wire.Encode(&e)}, &m)
 	if m.searches != 2 {
 		t.Errorf("%d searches for a member with room for 2", m.searches)
 	}

@@ -1,0 +1,145 @@
+package tally
+
+import (
+	"errors"
+	"log/slog"
+	"sync"
+
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+func init() {
+	wire.Register[Entry](114)
+	wire.Stored[Entry]("notary log entry", 1)
+	wire.Stored[Count]("notary checkpoint", 1)
+}
+
+// A Finding is what a member observed of a payment. Only Accepted is a yes.
+type Finding uint8
+
+const (
+	Lapsed   Finding = iota // The deadline passed with nothing from the receiver.
+	Accepted                // The receiver's acceptance came in time.
+	Declined                // The receiver's refusal came first.
+)
+
+// An Observation is a payment's terms with a finding. The mode and the committee
+// are implied, so there is no way to put another committee's payment to this one.
+type Observation struct {
+	Deadline protocol.Instant
+	Receiver protocol.Key
+	Details  protocol.Hash
+	Options  *Options // Nil if they are all zero, which halves a lapse in the log.
+	Finding  Finding
+	Proof    *protocol.Proof // The receiver's, unless Lapsed.
+}
+
+func (o *Observation) Code(c *wire.Coder) {
+	c.Fields(&o.Deadline, &o.Receiver, &o.Details, wire.Optional(&o.Options), &o.Finding, wire.Optional(&o.Proof))
+}
+
+// Options are the terms that many payments do not use.
+type Options struct {
+	Parties, Consents protocol.Hash
+	Prompt            bool
+}
+
+func (o *Options) Code(c *wire.Coder) { c.Fields(&o.Parties, &o.Consents, &o.Prompt) }
+func (f *Finding) Code(c *wire.Coder) { wire.Enum(c, f, Declined) }
+
+// Observe pairs terms with a finding.
+func Observe(t *protocol.Terms, finding Finding, proof *protocol.Proof) Observation {
+	o := Observation{Deadline: t.Deadline, Receiver: t.Receiver, Details: t.Details, Finding: finding, Proof: proof}
+	if options := (Options{t.Parties, t.Consents, t.Prompt}); options != (Options{}) {
+		o.Options = new(options)
+	}
+	return o
+}
+
+// Payment names the payment that was observed.
+func (o *Observation) Payment(committee protocol.CommitteeID) protocol.PaymentID {
+	terms := protocol.Terms{Mode: protocol.Atomic, Committee: committee, Deadline: o.Deadline, Receiver: o.Receiver, Details: o.Details}
+	if o.Options != nil {
+		terms.Parties, terms.Consents, terms.Prompt = o.Options.Parties, o.Options.Consents, o.Options.Prompt
+	}
+	return terms.ID()
+}
+
+// Verdict is the verdict that the observation argues for.
+func (o *Observation) Verdict(id protocol.PaymentID) protocol.Verdict {
+	return protocol.Verdict{Payment: id, Execute: o.Finding == Accepted}
+}
+
+// AsLapsed returns the same terms with nothing from the receiver.
+func (o Observation) AsLapsed() Observation {
+	o.Finding, o.Proof = Lapsed, nil
+	return o
+}
+
+// wellFormed reports whether the observation has a proof just if it needs one, and no longer than a Submit could give.
+func (o *Observation) wellFormed() bool {
+	if o.Finding == Lapsed {
+		return o.Proof == nil
+	}
+	return o.Proof != nil && len(o.Proof.Path) <= protocol.MaxAnswerPath
+}
+
+// check returns the receiver's signature in a well-formed observation that has one.
+func (o *Observation) check(id protocol.PaymentID) protocol.Check {
+	check, _ := o.Verdict(id).Answered(o.Receiver.Value, o.Proof)
+	return check
+}
+
+// An Entry is what one member puts into the log. It goes to every member, so
+// that whichever of them proposes next can include it.
+type Entry struct {
+	Committee protocol.CommitteeID
+	Member    int
+	// Life counts the member's starts. An entry with a Nonce begins the next
+	// life, and no entry of an earlier one counts after that.
+	Life  uint64
+	Nonce protocol.Hash
+	// Seen is the author's height, and History the digest of its log up to there. The entry counts
+	// only in a log that began so. The digest of an empty log is zero, and every log began with that.
+	Seen    uint64
+	History protocol.Hash
+
+	Renew        protocol.Instant // How far the member would have the charter reach.
+	Flushed      uint64           // The log has counted all that the member had observed when this epoch began.
+	Observations []Observation
+	Sealed       []Sealed
+
+	Signature protocol.Signature
+}
+
+func (e *Entry) Code(c *wire.Coder) { c.Fields((*unsigned)(e), &e.Signature) }
+
+// Digest is what the entry's author signs.
+func (e *Entry) Digest() protocol.Hash { return protocol.Digest("log entry", (*unsigned)(e)) }
+
+type unsigned Entry
+
+func (e *unsigned) Code(c *wire.Coder) {
+	c.Fields(&e.Committee, &e.Member, &e.Life, &e.Nonce, &e.Seen, &e.History, &e.Renew, &e.Flushed, wire.List(&e.Observations), wire.List(&e.Sealed))
+}
+
+// Sealed is a fast seal with the batch that it covers, as it goes into the log.
+type Sealed struct {
+	Seal         protocol.Seal
+	Observations []Observation      // With no proofs,
+	Signature    protocol.Signature // since those follow from the receiver's on the root.
+}
+
+func (s *Sealed) Code(c *wire.Coder) { c.Fields(&s.Seal, wire.List(&s.Observations), &s.Signature) }
+
+var warnOfVersion sync.Once
+
+// decodeEntry does not stop at an entry that is too new, or one faulty member could stop all the others.
+func decodeEntry(data []byte, e *Entry) bool {
+	err := wire.Decode(data, e)
+	if errors.Is(err, wire.ErrTooNew) {
+		warnOfVersion.Do(func() { slog.Warn("skipping entries in a committee's log: unless a member is faulty, " + err.Error()) })
+	}
+	return err == nil
+}
