@@ -169,3 +169,17 @@ func TestACallerGetsVotesForOnlySoManyBatches(t *testing.T) {
 		t.Errorf("n1 voted for %d", roots)
 	}
 }
+
+func TestARepeatDoesNotEndTheWaitForVotes(t *testing.T) {
+	s := newStory(t, 4)
+	published := s.published()
+	s.do("stick", []string{"n0"})
+	batch := s.submit(s.terms(s.now.Add(time.Minute)), true)
+	s.tell(batch, s.names...)
+	s.run(100 * time.Millisecond)
+	batch.Fast = false
+	s.tell(batch, s.names...)
+	if s.run(100 * time.Millisecond); *published > 0 {
+		t.Errorf("%d observations went to the log", *published)
+	}
+}

@@ -35,3 +35,21 @@ func TestWhatCouldSpoilABatchIsKeptOutOfIt(t *testing.T) {
 		t.Errorf("the batches are %q", got)
 	}
 }
+
+func TestAnAnswerIsRepeatedOnlyWhenItsVerdictIsOverdue(t *testing.T) {
+	c := accepting(t)
+	first, _ := incoming("sender", 0)
+	second, _ := incoming("sender", 1)
+	c.Show(first)
+	first.State = protocol.Refunded
+	c.Step(clock.Add(450*time.Millisecond), "A/0", &protocol.Changes{Stream: 1, Live: true, Escrows: []protocol.Escrow{first, second}})
+	c.At(450 * time.Millisecond)
+	for _, step := range []struct {
+		at      time.Duration
+		repeats int
+	}{{1300 * time.Millisecond, 0}, {1400 * time.Millisecond, 1}} {
+		if c.At(step.at); len(submitted(c)) != step.repeats {
+			t.Errorf("after %v there are %d repeats", step.at, len(submitted(c)))
+		}
+	}
+}
