@@ -96,11 +96,12 @@ type Escrow struct {
 	Barred      bool
 	Acceptance  *Proof       // The receiver's, if it executed.
 	Certificate *Certificate // Of the verdict, if atomic and settled.
+	Consents    []Consent    // Of an Offered. They are shown as Barred is.
 }
 
 func (e *Escrow) Code(c *wire.Coder) {
 	c.Fields(&e.ID, &e.Prepare, &e.State, &e.Cursor, &e.PreparedAt, &e.SettledAt, &e.Barred,
-		wire.Optional(&e.Acceptance), wire.Optional(&e.Certificate))
+		wire.Optional(&e.Acceptance), wire.Optional(&e.Certificate), wire.List(&e.Consents))
 }
 
 // Verdict is what the Certificate of a settled atomic escrow proves.

@@ -25,6 +25,7 @@ func init() {
 	wire.Register[Claim](14)
 	wire.Register[HandBack](15)
 	wire.Register[Bar](16)
+	wire.Register[Offered](28)
 
 	wire.Register[GetBalance](20)
 	wire.Register[Find](21)
@@ -206,6 +207,14 @@ type Bar struct{ Terms Terms }
 const BarTime = time.Minute
 
 func (m *Bar) Code(c *wire.Coder) { c.Fields(&m.Terms) }
+
+// Offered is the command of the ledger's wallet to keep a payment's consents for as long as its last escrow is held.
+type Offered struct {
+	Escrow   EscrowID
+	Consents []Consent
+}
+
+func (m *Offered) Code(c *wire.Coder) { c.Fields(&m.Escrow, wire.List(&m.Consents)) }
 
 // A *Charter is also a command: it has the ledger adopt the charter, if it is
 // later than the one held. An atomic Prepare needs one that covers its deadline.

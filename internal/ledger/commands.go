@@ -88,6 +88,9 @@ func (l *leader) queueCommand(c *caller, m *protocol.Request) {
 	if bar, ok := m.Body.(*protocol.Bar); ok && !l.receives(c, &bar.Terms) {
 		refusal = protocol.NotAuthorized // A bar costs its maker nothing, so a stranger could use them all up.
 	}
+	if _, offer := m.Body.(*protocol.Offered); offer && !c.wallet {
+		refusal = protocol.NotAuthorized // It takes the payer's room.
+	}
 	if refusal == protocol.OK && l.crowds(c, m.Body) {
 		refusal = protocol.OverLimit
 		l.noteCrowded(c, m.Body)

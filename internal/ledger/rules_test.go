@@ -220,6 +220,32 @@ func TestABarMarksAHeldEscrowThatNeedsConsents(t *testing.T) {
 	}
 }
 
+func TestAnOffersConsentsLastAsLongAsItsEscrow(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0).up()
+	c.member("carol").ok(ours.charter(epoch.Add(time.Hour)))
+	p := escrow(protocol.Atomic, slot("carol", "offered"), "1", epoch.Add(time.Minute))
+	p.Terms.Consents[0] = 1
+	c.member("carol").ok(p)
+	offer := &protocol.Offered{Escrow: p.On("L"), Consents: []protocol.Consent{{Link: protocol.Hash{7}}}}
+	c.member("carol").want(protocol.NotAuthorized, offer)
+	c.member("wallet").want(protocol.Malformed, &protocol.Offered{Escrow: offer.Escrow, Consents: make([]protocol.Consent, protocol.MaxHops)})
+	c.member("wallet").ok(offer)
+	restart := func() {
+		c.pay(200) // Past a checkpoint.
+		c.powerOff(c.replicas[0], 0)
+		c.up()
+	}
+	restart()
+	seen := c.member("wallet").watch(protocol.Watch{After: protocol.Present, Held: true}, nil)
+	if c.pass(time.Second); !reflect.DeepEqual(seen[offer.Escrow].Consents, offer.Consents) {
+		t.Errorf("the wallet is shown %+v", seen[offer.Escrow].Consents)
+	}
+	c.member("wallet").ok(ours.decide(false, p.Terms))
+	restart()
+	c.member("wallet").want(protocol.NotFound, offer)
+}
+
 func TestTheOperatorIssuesAndRedeems(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 0)

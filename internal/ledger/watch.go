@@ -154,7 +154,9 @@ func (l *leader) show(c *caller, p party, e *protocol.Escrow) int {
 	if !p.payer || !c.stream.Proofs {
 		view.Certificate = nil
 	}
-	view.Barred = p.payee && e.State == protocol.Prepared && e.Terms.NeedsConsents() && l.book.Barred(e.Terms.ID())
+	if p.payee && e.State == protocol.Prepared && e.Terms.NeedsConsents() {
+		view.Barred, view.Consents = l.book.Barred(e.Terms.ID()), l.book.Consents(e.ID)
+	}
 	// A payment waits on a connector to forward an escrow, or to claim with a
 	// signature. All its other news can share a wake-up.
 	urgent := !c.connector || p.payee && e.State == protocol.Prepared ||

@@ -43,6 +43,8 @@ func classify(body wire.Value) (lane, cost int) {
 		return handBacks, protocol.MaxHops * protocol.MaxLetter // Its change may have that much route.
 	case *protocol.Prepare:
 		return commands, small + len(m.Note) + m.Route.Size()
+	case *protocol.Offered:
+		return commands, small * (1 + len(m.Consents))
 	case *protocol.Void:
 		return commands, small + len(m.Note)
 	case *protocol.GetBalance, *protocol.Find, *protocol.Probe:

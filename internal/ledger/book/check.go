@@ -1,6 +1,8 @@
 package book
 
 import (
+	"slices"
+
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -30,6 +32,10 @@ func Check(command wire.Value) protocol.Refusal {
 		return unless(validSlot(m.Slot, m.Note), protocol.Malformed)
 	case *protocol.Bar:
 		return m.Terms.Check()
+	case *protocol.Offered:
+		tooLong := func(c protocol.Consent) bool { return len(c.Proof.Path) > protocol.MaxPath }
+		n := len(m.Consents)
+		return unless(0 < n && n <= protocol.MaxConsents && !slices.ContainsFunc(m.Consents, tooLong), protocol.Malformed)
 	case *protocol.Charter:
 		n := len(m.Committee.Members)
 		return unless(m.Committee.Valid() && len(m.Grants) <= n && len(m.Founders) <= n && len(m.Renewers) <= n, protocol.BadCertificate)
@@ -64,8 +70,10 @@ func Size(v wire.Value) int {
 		return fixed + len(m.Note)
 	case *protocol.Prepare:
 		return fixed + len(m.Note) + m.Route.Size()
+	case *protocol.Offered:
+		return fixed + consentsSize(m.Consents)
 	case *protocol.Escrow:
-		size := Size(&m.Prepare) + acceptanceSize(m.Acceptance)
+		size := Size(&m.Prepare) + acceptanceSize(m.Acceptance) + consentsSize(m.Consents)
 		if m.Certificate != nil {
 			size += sealSize(&m.Certificate.Seal) + hash*len(m.Certificate.Path)
 		}

@@ -1,6 +1,7 @@
 package book
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -15,6 +16,7 @@ const (
 	barKey     = 'b' // The ID of a barred payment: its deadline.
 	charterKey = 'c' // Committee ID: its Charter.
 	escrowKey  = 'e' // Cursor: a held Escrow.
+	offerKey   = 'o' // The ID of a held escrow: its Offered.
 	totalsKey  = 't' // The totals.
 )
 
@@ -25,7 +27,8 @@ type unsaved struct {
 	accounts []string
 	bars     []protocol.PaymentID // Made or lifted.
 	charters []protocol.CommitteeID
-	released []uint64 // The cursors of escrows that it has as held.
+	offers   []protocol.EscrowID // Whose consents were kept or dropped.
+	released []uint64            // The cursors of escrows that it has as held.
 }
 
 type savedAccount struct {
@@ -70,6 +73,14 @@ func (b *Book) Save() func() []store.Pair {
 	}
 	for _, id := range b.unsaved.charters {
 		pairs = append(pairs, store.Pair{Key: append([]byte{charterKey}, id[:]...), Value: wire.Encode(b.charters[id])})
+	}
+	slices.SortFunc(b.unsaved.offers, func(a, b protocol.EscrowID) int { return bytes.Compare(a[:], b[:]) })
+	for _, id := range slices.Compact(b.unsaved.offers) {
+		pair := store.Pair{Key: append([]byte{offerKey}, id[:]...)}
+		if consents := b.Consents(id); consents != nil {
+			pair.Value = wire.Encode(&protocol.Offered{Escrow: id, Consents: consents})
+		}
+		pairs = append(pairs, pair)
 	}
 	for _, cursor := range b.unsaved.released {
 		pairs = append(pairs, store.Pair{Key: cursorKey(cursor)})
@@ -130,6 +141,13 @@ func (b *Book) restore(kind byte, name, value []byte) bool {
 		h.payment = paymentOf(&h.Terms)
 		b.escrows.add(h, b.Holders(h.Payer).Owner)
 		b.reserve(&h.Prepare)
+		return true
+	case offerKey:
+		var m protocol.Offered
+		if !b.store.Decode(value, &m) || !b.Holds(m.Escrow) {
+			return false
+		}
+		b.keep(b.escrows.byID[m.Escrow], m.Consents)
 		return true
 	case totalsKey:
 		var t totals

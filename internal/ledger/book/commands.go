@@ -69,6 +69,8 @@ func (b *Book) Apply(c *Command) Result {
 		return Result{Refusal: b.handBack(c, m)}
 	case *protocol.Bar:
 		return Result{Refusal: b.bar(m)}
+	case *protocol.Offered:
+		return Result{Refusal: b.offered(c, m)}
 	case *protocol.Charter:
 		return Result{Refusal: b.adopt(m)}
 	case *protocol.Verdicts:

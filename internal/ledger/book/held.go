@@ -24,6 +24,8 @@ type held struct {
 	payment protocol.PaymentID // Atomic mode only.
 	due     protocol.Instant   // Its expiry or its deadline, until Expired or Overdue has returned it.
 	place   int                // In its queue.
+
+	consents []protocol.Consent // If its payee has offered it.
 }
 
 // escrows are the held escrows, in each order in which they are needed.
@@ -101,6 +103,7 @@ type proof struct {
 func (b *Book) settle(h *held, state protocol.State, acceptance *protocol.Proof, p *proof) {
 	b.escrows.remove(h, b.Holders(h.Payer).Owner)
 	b.unreserve(&h.Prepare)
+	b.dropConsents(h)
 	if h.Cursor <= b.unsaved.after {
 		b.unsaved.released = append(b.unsaved.released, h.Cursor)
 	}

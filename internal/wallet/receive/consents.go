@@ -55,6 +55,7 @@ func listsConsents(terms *protocol.Terms, in *protocol.Invitation) bool {
 func (r *Receiver) gather(o *offer) {
 	n := len(o.Requirements)
 	o.gathering = &gathering{consents: make([]protocol.Consent, n), heard: make([]bool, n), missing: n, stale: !r.rebuilt}
+	r.recall(o, o.escrow.Consents)
 	for _, need := range o.Requirements {
 		if room, key := r.ahead[need.Connector], (met{o.id, need.Hash}); room != nil && room.Get(key) != nil {
 			o.take(need, room.Get(key))
@@ -67,6 +68,22 @@ func (r *Receiver) gather(o *offer) {
 		r.remindAfter(0, o) // They may have come before we started.
 	}
 	r.checkConsents(o)
+}
+
+// keepConsents leaves an offer's consents with our ledger, since a connector may not give them again after we
+// restart. The command leaves with the offer, which does not wait for it to commit.
+func (r *Receiver) keepConsents(o *offer) {
+	if len(o.consents) > 0 && !o.kept {
+		r.home.DoFor(r.now, o.party(), &protocol.Offered{Escrow: o.escrow.ID, Consents: o.consents}, nil)
+	}
+}
+
+// recall takes the consents that an earlier process left with the ledger, if it did.
+func (r *Receiver) recall(o *offer, consents []protocol.Consent) {
+	if g := o.gathering; g != nil && len(consents) == len(o.Requirements) {
+		o.kept, g.consents, g.missing, g.heard = true, consents, 0, slices.Repeat([]bool{true}, len(consents))
+		r.checkConsents(o)
+	}
 }
 
 func (r *Receiver) consented(from *market.Peer, m *protocol.Consented) {

@@ -146,6 +146,7 @@ type offer struct {
 
 	gathering *gathering         // Nil once it has been offered, or if it needs no consents.
 	consents  []protocol.Consent // Complete and verified.
+	kept      bool               // The ledger has shown that it has them.
 	withdrawn bool               // While it was gathering. It will never be offered.
 
 	answer    *protocol.Response // Nil until the receiver has decided.
@@ -276,6 +277,7 @@ func (r *Receiver) Changed(e *protocol.Escrow) {
 	case mine && e.Barred:
 		r.markedBarred(o)
 	case mine:
+		r.recall(o, e.Consents)
 	case in == nil || o != nil && (o.escrow != nil || o.answer != nil || o.declining) || r.acceptable(e.Route.Origin, &e.Terms, &in.Details, e.Expiry) != protocol.OK:
 		r.handBack(e)
 	case r.config.Network.Compromised(r.market.Charter(e.Terms.Committee)): // The sender will withdraw it.
@@ -321,6 +323,7 @@ func (r *Receiver) makeOffer(o *offer) {
 	if automatic && (r.NeverAutoAccept == nil || !r.NeverAutoAccept(o.Details.Memo)) {
 		r.inTurn(o, func() { r.acceptUnasked(o) })
 	} else {
+		r.keepConsents(o)
 		r.listOffer(o)
 	}
 }
@@ -512,6 +515,8 @@ func (r *Receiver) withdraw(peer *market.Peer, m *protocol.Withdraw) {
 	}
 	id := m.Terms.ID()
 	switch o := r.offers[id]; {
+	case o != nil && o.gathering != nil && o.kept && !o.withdrawn:
+		r.out.Send(from, &protocol.Progress{Payment: id}) // It was offered, perhaps before we started.
 	case o != nil && o.gathering != nil && !o.withdrawn:
 		r.barHeld(o)
 	case o != nil && o.gathering != nil && o.answer != nil:

@@ -1,0 +1,47 @@
+package book
+
+import "example.com/relay/protocol"
+
+// An offer must stand though its wallet loses its disk and a connector never speaks again. So the
+// ledger keeps the payment's consents beside the last escrow, for as long as it holds that.
+
+// Consents returns those that are kept for a held escrow, if any.
+func (b *Book) Consents(id protocol.EscrowID) []protocol.Consent {
+	if h := b.escrows.byID[id]; h != nil {
+		return h.consents
+	}
+	return nil
+}
+
+func (b *Book) offered(c *Command, m *protocol.Offered) protocol.Refusal {
+	switch h := b.escrows.byID[m.Escrow]; {
+	case h == nil:
+		return protocol.NotFound
+	case b.Holders(h.Payee).Owner != c.Caller || !h.Terms.NeedsConsents():
+		return protocol.NotAuthorized
+	case h.consents == nil:
+		b.keep(h, m.Consents)
+		b.unsaved.offers = append(b.unsaved.offers, h.ID)
+	}
+	return protocol.OK
+}
+
+// keep counts consents against the room of the escrow's payer, which then has less for new escrows.
+func (b *Book) keep(h *held, consents []protocol.Consent) {
+	h.consents = consents
+	b.escrows.room.Take(string(b.Holders(h.Payer).Owner[:]), consentsSize(consents), h.Payer)
+}
+
+func (b *Book) dropConsents(h *held) {
+	if h.consents != nil {
+		b.escrows.room.Free(string(b.Holders(h.Payer).Owner[:]), consentsSize(h.consents), h.Payer)
+		b.unsaved.offers = append(b.unsaved.offers, h.ID)
+	}
+}
+
+func consentsSize(consents []protocol.Consent) (size int) {
+	for i := range consents {
+		size += 2*hash + acceptanceSize(&consents[i].Proof)
+	}
+	return size
+}
