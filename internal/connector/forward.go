@@ -273,6 +273,9 @@ func (c *Connector) found(f *forward, e *protocol.Escrow) bool {
 
 func (c *Connector) outgoingChanged(f *forward, e *protocol.Escrow) {
 	f.release()
+	if f.in.Terms.NeedsConsents() && e.State != protocol.Voided && e.Terms != f.in.Terms {
+		c.tellOrigin(f, protocol.KeyReused) // Another Lock has spent the slot.
+	}
 	if e.State == protocol.Prepared {
 		c.adopt(f)
 		return

@@ -110,11 +110,13 @@ type story struct {
 	undo    []func()
 	heard   []string
 	printed map[string]string
-	sent    map[[2]string]bool // Each node's name, with each type that it has sent.
+	sent    map[[2]string]bool        // Each node's name, with each type that it has sent.
+	locks   map[string]*protocol.Lock // The last that each connector was sent.
 }
 
 func newStory(t *testing.T, declarations []line) *story {
 	s := &story{world: newWorld(rand.New(rand.NewPCG(1, 0)), nil), t: t, printed: map[string]string{}, sent: map[[2]string]bool{}}
+	s.locks = map[string]*protocol.Lock{}
 	if os.Getenv("TRACE") != "" {
 		s.trace = os.Stdout
 	}
@@ -178,6 +180,8 @@ func (s *story) step(l line) {
 		s.invite(l)
 	case "steal": // TRICK [forgetful]. The first ledger's wallet plays it on the first connector, which may lose its memory after each step.
 		s.steal(l)
+	case "squat": // WALLET CONNECTOR out=(LEDGER,PAYEE,AMOUNT) [deadline=]. It sends its own version of the last Lock that the connector was sent.
+		s.squat(l)
 	case "wait": // DURATION
 		s.runUntil(s.now.Add(l.duration(l.word(0))))
 	case "until": // NODE sends=TYPE. It returns at the end of the round that sends it.
@@ -307,6 +311,20 @@ func (s *story) steal(l line) {
 	s.heard = append(s.heard, text)
 }
 
+// squat needs only what the connector before is told: the terms, its own onward escrow and the requirements.
+func (s *story) squat(l line) {
+	squatter, victim, m, out := s.named[l.word(0)], s.named[l.word(1)], *s.locks[l.word(1)], l.list("out")
+	amount, _ := strconv.Atoi(out[2])
+	leg := &protocol.Leg{Out: protocol.Hop{Ledger: out[0], Payee: out[1], Amount: protocol.Amount(amount)}, Consent: new(victim.config.Signer(s.now).Public())}
+	if l.has("deadline") {
+		m.Requirements = []protocol.Hash{protocol.Require(*leg.Consent, protocol.Link(m.Incoming, m.In, leg.Out))}
+		m.Terms.Deadline, m.Terms.Consents = s.now.Add(l.duration(l.text("deadline", ""))), protocol.ConsentsOf(m.Requirements)
+	}
+	letter := protocol.NewPostbox(squatter.config.Signer(s.now)).Seal(*leg.Consent, m.Terms.ID(), m.Incoming, leg)
+	m.Route = protocol.Route{Origin: squatter.Name, Letters: [][]byte{letter, []byte("for nobody")}}
+	squatter.inject(victim, &m)
+}
+
 // speak sends a message in the first wallet's name, to say what it never would.
 func (s *story) speak(to string, m wire.Value) {
 	p := s.named[walletOf(s.spec.ledgers[0].id)].process
@@ -324,6 +342,8 @@ func (s *story) listen(from *machine, message wire.Value) {
 	switch m := message.(type) {
 	case *protocol.Request:
 		s.listen(from, m.Body)
+	case *protocol.Lock:
+		s.locks[m.In.Payee] = m
 	case *protocol.Answer:
 		if m.Refusal != protocol.OK {
 			say("refuses: %s", m.Refusal)

@@ -13,7 +13,7 @@ type outlook struct {
 	accounts map[string]*account // A connector's, by ledger, as it has told us on this link.
 	doubted  protocol.Instant    // Until then we ask it first.
 	lateNos  int                 // In a row, each soon after we had stopped asking.
-	withheld penalty             // It is not asked to lock early.
+	withheld map[string]penalty  // It is not asked to lock early for payments to these ledgers.
 }
 
 // An account is one from which a connector pays out.
@@ -28,6 +28,8 @@ const (
 	sentTime  = time.Second
 	// margin is how many times over a payment must fit, since others use the same money.
 	margin = 2
+	// witnesses is how many destinations must lack a connector's consents at once, before none is asked of it.
+	witnesses = 3
 )
 
 func (m *Market) roomed(p *Peer, msg *protocol.Room) {
@@ -93,10 +95,26 @@ func (o *outlook) DoubtAfterLateNo(now protocol.Instant) {
 }
 
 // Consents reports whether a connector may be asked to lock early, which makes the payment wait for its consent.
-func (o *outlook) Consents(now protocol.Instant) bool { return now >= o.withheld.until }
+// A receiver's wallet can make any connector seem to withhold, so it takes several destinations to speak for the rest.
+func (o *outlook) Consents(now protocol.Instant, destination string) bool {
+	struck := 0
+	for _, p := range o.withheld {
+		if now < p.until {
+			struck++
+		}
+	}
+	return struck < witnesses && now >= o.withheld[destination].until
+}
 
 // MayHaveWithheld notes that a payment which needed the connector's consent was never offered.
-func (o *outlook) MayHaveWithheld(now protocol.Instant) { o.withheld.strike(now) }
+func (o *outlook) MayHaveWithheld(now protocol.Instant, destination string) {
+	if o.withheld == nil {
+		o.withheld = map[string]penalty{}
+	}
+	p := o.withheld[destination]
+	p.strike(now)
+	o.withheld[destination] = p
+}
 
 // WantsInvite reports whether a wallet must be asked before money is locked for its customers.
 func (p *Peer) WantsInvite(now protocol.Instant) bool {

@@ -86,6 +86,10 @@ func (s *Sender) progressed(p *payment, from *market.Peer, m *protocol.Progress)
 			if ownReason(why) && !slices.Contains(p.agreed, from.Name) {
 				s.refusedLate(p, from, why)
 			}
+			if p.squatted(from.Name) {
+				p.refusal = cmp.Or(p.refusal, failure{Refusal: protocol.Withdrawn})
+				s.withheld(p)
+			}
 			s.investigate(p)
 		}
 	case m.Refusal == protocol.OK:
@@ -124,6 +128,12 @@ func (p *pursuit) excuse(connector string) protocol.Refusal {
 		}
 	}
 	return protocol.OK
+}
+
+// squatted reports whether a connector has said that another wallet's Lock filled its slot. Anyone on the route could have told that wallet
+// how, and no ledger can show who did. It is no more than a withheld consent, and cannot happen to an attempt that goes hop by hop.
+func (p *payment) squatted(connector string) bool {
+	return p.terms.NeedsConsents() && p.excuse(connector) == protocol.KeyReused
 }
 
 // ownReason reports whether a refusal is the connector's own affair. Any other may be the
@@ -367,6 +377,9 @@ func (s *Sender) blame(p *payment, sightings []*protocol.Sighting) int {
 			return 0
 		}
 		garbled := intact && out.Route != protocol.Hash{} && out.Route != route.Digest()
+		if garbled && p.terms.NeedsConsents() && (p.squatted(connector) || in.Now.Sub(in.PreparedAt) <= allowed) {
+			return 0 // The route may be a squatter's, and the connector has its leeway to say so.
+		}
 		unclaimed := p.Mode == protocol.Universal && out.State == protocol.Executed &&
 			(in.State == protocol.Refunded || in.State == protocol.Prepared && in.Now.Sub(out.SettledAt) > allowed)
 		if out.Payee != want.Payee || out.Amount != want.Amount || out.Expiry != want.Expiry || garbled || unclaimed {

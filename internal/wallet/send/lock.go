@@ -41,7 +41,7 @@ func (s *Sender) chooseLocking(p *payment) {
 	for i, e := range p.plan.Edges {
 		switch {
 		case i == 0 && how == market.SenderFirst:
-		case e.Connector.Consents(s.now):
+		case e.Connector.Consents(s.now, p.Order.Receiver.Ledger):
 			p.how, p.Early = how, p.Early|1<<i
 		default:
 			p.started = 0 // The estimate does not hold, so nobody is judged by it.
@@ -137,12 +137,12 @@ func (s *Sender) retract(p *payment) {
 }
 
 // withheld follows an attempt that was locked and never offered. Nobody can prove which consent was
-// missing, so none of its connectors is asked for one for a while, and this payment goes on hop by hop.
+// missing, so none of its connectors is asked for one to that ledger for a while, and this payment goes on hop by hop.
 func (s *Sender) withheld(p *payment) {
 	p.serial = true
 	for i, hop := range p.Hops {
 		if connector := s.market.Peer(hop.Payee); connector != nil && p.Early>>i&1 == 1 {
-			connector.MayHaveWithheld(s.now)
+			connector.MayHaveWithheld(s.now, p.Order.Receiver.Ledger)
 		}
 	}
 }
