@@ -5,7 +5,7 @@ written; [docs/](../docs/architecture.md) says how they are. Designs that lost a
 
 | On | |
 |---|---|
-| Payments | [Two modes, one escrow](two-modes.md) · [Timeouts in universal mode](timeouts.md) · [The longest lock](longest-lock.md) · [Choosing a route and a committee](notary-selection.md) · [One encoding, on plain TLS](encoding-and-links.md) · [Refunds after a restart](refunds-after-a-restart.md) · [Calling a payment off](withdrawals.md) · [Sharing a wallet](sharing-a-wallet.md) |
+| Payments | [Two modes, one escrow](two-modes.md) · [Timeouts in universal mode](timeouts.md) · [The longest lock](longest-lock.md) · [Choosing a route and a committee](notary-selection.md) · [Choosing by delay](choosing-by-delay.md) · [One encoding, on plain TLS](encoding-and-links.md) · [Refunds after a restart](refunds-after-a-restart.md) · [Calling a payment off](withdrawals.md) · [Sharing a wallet](sharing-a-wallet.md) |
 | Sharing a node | [Serving peers in turn](taking-turns.md) · [The flood workload](flood.md) · [What the defences cost](cost-of-fairness.md) |
 | The next version | [Designing protocol 2](protocol-2.md) · [Which hops lock when](parallel-locking.md) · [Protobuf from the same list of fields](formats.md) |
 | Ledgers | [The engine and its storage](ledger-engine.md) · [The restart rule](restart-rule.md) · [Partial cuts](partial-cuts.md) |
