@@ -50,8 +50,11 @@ type Graph[C any] struct {
 	ledgers map[string]int
 	into    [][]*Edge[C]
 
+	floors floors // From the latest query's source.
+
 	labels []label[C] // Scratch space, kept from one search to the next.
 	at     [][]int    // For each ledger, its labels that nothing beats.
+	open   []int      // The labels yet to be extended, the most promising last.
 }
 
 // A label is a way from some ledger to the destination.
@@ -60,6 +63,7 @@ type label[C any] struct {
 	cost         protocol.Amount
 	delay        time.Duration
 	score        float64
+	least        float64       // No route that ends this way can score less.
 	gaps         time.Duration // Zero unless the query limits them.
 	club         Club
 	edge         *Edge[C] // Nil at the destination.
@@ -82,7 +86,7 @@ const (
 func (g *Graph[C]) Add(e Edge[C]) {
 	e.from = g.index(e.Pair.From)
 	to := g.index(e.Pair.To)
-	g.into[to] = append(g.into[to], &e)
+	g.into[to], g.floors = append(g.into[to], &e), floors{}
 }
 
 func (g *Graph[C]) index(ledger string) int {
@@ -93,6 +97,7 @@ func (g *Graph[C]) index(ledger string) int {
 		}
 		i = len(g.into)
 		g.ledgers[ledger], g.into, g.at = i, append(g.into, nil), append(g.at, nil)
+		g.floors = floors{}
 	}
 	return i
 }
@@ -132,7 +137,8 @@ func Score(cost protocol.Amount, delay time.Duration, urgency int) float64 {
 //
 // Prices compose from the receiver's end, so it searches backwards, a hop at a
 // time. The cheapest way from a ledger may use up hops, trust or time that the rest of
-// the route needs, so it keeps each way that no other beats on all counts.
+// the route needs, so it keeps each way that no other beats on all counts. It extends the most
+// promising way first (A*), so the first to reach the source is the best.
 func (g *Graph[C]) Cheapest(q Query[C]) *Route[C] {
 	from, to := g.index(q.From), g.index(q.To)
 	if q.MaxGaps != nil && *q.MaxGaps < 0 {
@@ -145,20 +151,29 @@ func (g *Graph[C]) Cheapest(q Query[C]) *Route[C] {
 			return nil
 		}
 	}
-	g.labels = g.labels[:0]
+	if g.floors.source != from || len(g.floors.within) != q.MaxHops {
+		g.floors = g.floorsFrom(from, q.MaxHops)
+	}
+	g.labels, g.open = g.labels[:0], g.open[:0]
 	for i := range g.at {
 		g.at[i] = g.at[i][:0]
 	}
 	g.keep(start, 1)
-	for i := 0; i < len(g.labels); i++ {
-		if l := g.labels[i]; !l.beaten && l.ledger != from && l.hops < q.MaxHops {
-			g.extend(&q, i, from)
+	for len(g.open) > 0 {
+		i := g.open[len(g.open)-1]
+		g.open = g.open[:len(g.open)-1]
+		switch l := &g.labels[i]; {
+		case l.beaten:
+		case l.ledger == from:
+			return g.route(i)
+		case l.hops < q.MaxHops:
+			g.extend(&q, i)
 		}
 	}
-	if len(g.at[from]) == 0 {
-		return nil
-	}
-	best := slices.MinFunc(g.at[from], func(a, b int) int { return cmp.Compare(g.labels[a].score, g.labels[b].score) })
+	return nil
+}
+
+func (g *Graph[C]) route(best int) *Route[C] {
 	r := &Route[C]{Club: g.labels[best].club, Delay: g.labels[best].delay}
 	for l := g.labels[best]; ; l = g.labels[l.next] {
 		r.Amounts = append(r.Amounts, l.cost)
@@ -169,10 +184,11 @@ func (g *Graph[C]) Cheapest(q Query[C]) *Route[C] {
 	}
 }
 
-func (g *Graph[C]) extend(q *Query[C], i, source int) {
+func (g *Graph[C]) extend(q *Query[C], i int) {
 	l := g.labels[i]
+	rest := g.floors.within[q.MaxHops-l.hops-1]
 	for _, e := range g.into[l.ledger] {
-		if l.hops+1 == q.MaxHops && e.from != source {
+		if !rest[e.from].reached {
 			continue
 		}
 		next := label[C]{ledger: e.from, hops: l.hops + 1, delay: l.delay + e.Delay, edge: e, next: i}
@@ -195,6 +211,7 @@ func (g *Graph[C]) extend(q *Query[C], i, source int) {
 		var ok bool
 		next.cost, ok = e.Pair.Price(l.cost)
 		next.score = Score(next.cost, next.delay, q.Urgency)
+		next.least = rest[e.from].score(next.cost, next.delay, q.Urgency)
 		if ok && !g.beaten(&next, step) && !g.visits(i, e.from) && (q.Usable == nil || q.Usable(e, l.cost)) {
 			g.keep(next, step)
 		}
@@ -230,6 +247,8 @@ func (g *Graph[C]) keep(l label[C], step time.Duration) {
 		return g.labels[i].beaten
 	})
 	if len(rest) < maxLabels {
+		place, _ := slices.BinarySearchFunc(g.open, l.least, func(i int, least float64) int { return cmp.Compare(least, g.labels[i].least) })
+		g.open = slices.Insert(g.open, place, len(g.labels))
 		rest, g.labels = append(rest, len(g.labels)), append(g.labels, l)
 	}
 	g.at[l.ledger] = rest
