@@ -97,6 +97,9 @@ func (s *Sender) invitation(p *payment) *protocol.Invitation {
 func (s *Sender) close(p *payment, why failure) {
 	s.enter(p, closing)
 	p.Failure, p.Locked = why, p.Locked || s.mayPredate(p)
+	if was := p.previous; was != nil { // The note describes the last attempt that was made, and not one that was only planned.
+		p.Nonce, p.Hops, p.Early = was.Nonce, was.Hops, was.Early
+	}
 	s.home.Do(s.now, &protocol.Void{Slot: p.slot, Note: s.noteFor(p)}, s.replyTo(p.ticket(), voidSlot{}))
 }
 
@@ -200,7 +203,7 @@ func (s *Sender) nextSlot(p *payment) {
 	delete(s.attempts, p.id)
 	p.slot.Attempt++
 	p.attempts++
-	p.Last, p.pursuit, p.locking = p.id, pursuit{}, locking{}
+	p.Last, p.previous, p.pursuit, p.locking = p.id, new(p.note), pursuit{}, locking{}
 }
 
 // timed tells the market how long a paid attempt took, if it waited for nothing but its route.
