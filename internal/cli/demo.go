@@ -98,7 +98,7 @@ func (d *demo) scene(title string, lines ...string) {
 
 func (d *demo) atomic() error {
 	d.scene("1. An atomic payment",
-		"Money is locked hop by hop. The receiver signs, and one verdict from a committee",
+		"Money is locked on each hop. The receiver signs, and one verdict from a committee",
 		"of notaries releases every hop, or none.")
 	p, err := d.pay(demoOrder(client.Atomic, 1500, 30*time.Second), nil, client.Paid)
 	if err != nil {
@@ -130,7 +130,7 @@ func (d *demo) crash() error {
 	}
 	// A payment is over in milliseconds. Holding the middle ledger still keeps it
 	// from reaching the victim, so the kill always lands after the first lock and
-	// before the last.
+	// before the last. With so far a deadline, no connector locks early.
 	if err := d.signalMiddle(syscall.SIGSTOP); err != nil {
 		return err
 	}
@@ -140,7 +140,7 @@ func (d *demo) crash() error {
 		d.Kill(demoVictim)
 		return d.signalMiddle(syscall.SIGCONT)
 	}
-	if _, err := d.pay(demoOrder(client.Atomic, 9000, 10*time.Second), kill, client.Refunded); err != nil {
+	if _, err := d.pay(demoOrder(client.Atomic, 9000, time.Minute), kill, client.Refunded); err != nil {
 		return err
 	}
 	after, err := d.wallet.Account(d.ctx, demoSender)

@@ -39,3 +39,6 @@ func (l Limits) Check() error {
 
 // DefaultBrief is Limits.Brief, unless that is set.
 const DefaultBrief = 20 * time.Second
+
+// EarlyBriefs is how many times Limits.Brief a deadline may be away for a hop to lock early. It covers an order's default deadline.
+const EarlyBriefs = 2

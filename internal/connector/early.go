@@ -3,6 +3,7 @@ package connector
 import (
 	"slices"
 
+	"example.com/relay/internal/config"
 	"example.com/relay/protocol"
 )
 
@@ -26,7 +27,7 @@ func (c *Connector) lock(origin string, m *protocol.Lock) {
 		return // The slot is filled, or about to be.
 	case c.stopping, !f.from.rebuilt, !to.rebuilt, to.swamped(f.place.Party):
 		return
-	case m.Terms.Deadline.Sub(c.now) > c.settings.Limits.OrDefaults().Brief.Duration:
+	case m.Terms.Deadline.Sub(c.now) > config.EarlyBriefs*c.settings.Limits.OrDefaults().Brief.Duration:
 		return // Nothing but the receiver can free the money before the deadline.
 	}
 	// The incoming escrow's command leaves when the Lock does, and then takes a commit and its news.

@@ -12,8 +12,12 @@ import (
 // A Lock ties up a connector's money on our word, and we answer for it with our allowance there.
 // So none leaves until the sender's own money is locked, or we have just seen that it is about to be.
 
-// brief is the furthest deadline for which connectors lock early, unless they are set otherwise.
-const brief = config.DefaultBrief
+const (
+	// longestEarly is the furthest deadline for which connectors lock early, unless they are set otherwise.
+	longestEarly = config.EarlyBriefs * config.DefaultBrief
+	// brief is the furthest that can stand in for a key's time. For as long after a restart, no such order can be called refused.
+	brief = config.DefaultBrief
+)
 
 // locking is what an attempt has yet to do about its Locks, and what it has done.
 type locking struct {
@@ -27,7 +31,7 @@ type locking struct {
 // chooseLocking picks the quickest way to lock that is open to an attempt, and with it the early connectors.
 func (s *Sender) chooseLocking(p *payment) {
 	p.locking, p.Early = locking{started: s.now}, 0
-	if p.Mode != protocol.Atomic || p.serial || p.Deadline.Sub(s.now) > brief {
+	if p.Mode != protocol.Atomic || p.serial || p.Deadline.Sub(s.now) > longestEarly {
 		return
 	}
 	allowed := market.SenderFirst
@@ -66,7 +70,7 @@ func (s *Sender) mayLockAtOnce(p *payment) bool {
 	case p.slot.Time != 0:
 		return p.slot.Time <= s.now.Add(bounds.Skew)
 	}
-	return p.Order.Deadline != 0 // Which is within brief.
+	return p.Order.Deadline != 0 && p.Deadline.Sub(s.now) <= brief
 }
 
 // mayPredate reports whether an earlier process of this wallet may have sent Locks for an order, and left no trace.

@@ -159,3 +159,24 @@ func TestASenderWhoseLocksCameToNothingGoesFirst(t *testing.T) {
 		t.Error("it may do the same again")
 	}
 }
+
+// A trace works out the escrows' IDs from the note of the void.
+func TestAVoidDescribesTheAttemptThatWasMade(t *testing.T) {
+	c := newFarCounter(t)
+	p := c.order("k", 10, brief)
+	made := p.note
+	p.Failure = failure{Refusal: protocol.Withdrawn}
+	c.enter(p, refunded)
+	c.nextSlot(p)
+	p.refused = append(p.refused, c.Market.Peer("honest")) // So the next attempt finds no route.
+	c.begin(p)
+	c.Round("")
+	_, voids := asked[*protocol.Void](c)
+	if len(voids) != 1 {
+		t.Fatalf("it sent %d voids", len(voids))
+	}
+	n := c.noteOf(&protocol.Escrow{Prepare: protocol.Prepare{Slot: voids[0].Slot, Note: voids[0].Note}, State: protocol.Voided})
+	if made.Early == 0 || n.Early != made.Early || n.Nonce != made.Nonce {
+		t.Errorf("the attempt was %+v, and the void says %+v", made, n)
+	}
+}

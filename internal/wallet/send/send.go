@@ -33,7 +33,7 @@ type payment struct {
 	ordered     protocol.Instant // Zero if that was before we started.
 	covered     protocol.Amount  // Of the sender's balance, until the ledger has locked it. Zero unless we looked.
 	saved       *client.Payment  // As the ledger last showed it. Nil until it has.
-	previous    *note           // Of the last attempt that was refunded, if any.
+	previous    *note            // Of the last attempt that was refunded, if any.
 	waiters     []waiter
 	refused     []*market.Peer // Connectors not to ask again for this payment.
 
