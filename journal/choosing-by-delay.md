@@ -15,10 +15,12 @@ the distances at the first payment, so the first seconds, in which wallets measu
 | `world`, seed 47, for 30 s, with the final rules | 490; 1,030 | 529; 1,127 | 517; 1,084 | 3 |
 | `world-dead`, seed 42 | 490; 1,045 | 542; 1,506 | 541; 1,104 | 2 |
 | `world-lying`, seeds 37, 41 and 44 | 490 to 495; 1,025 to 1,030 | 534 to 554; 1,590 to 1,866 | 528 to 542; 1,094 to 1,118 | 4, 5 and 2 |
+| `world-dead`, seed 49, with the final rules | 490; 1,025 | 558; 1,575 | 544; 1,107 | 4 |
+| `world-lying`, seed 48, with the final rules | 495; 1,030 | 592; 2,428 | 579; 1,177 | 7 |
 | `world-random`, seed 43 | 541; 1,224 | 600; 1,654 | 565; 1,312 | 3 |
 | `world-books`, seed 36, at 700,000 an hour for 30 s | 600; 600 | 624; 989 | 622; 672 | 1 |
 
-Wallets have left a faulty committee after 4 to 6 s. Until then the median is 1.0 to 1.5 s. All these runs met their marks. Unless a row says otherwise, it was run before the last change under "Load passed for distance".
+Wallets have left a faulty committee after 4 to 8 s. Until then the median is 1.0 to 1.5 s. All these runs met their marks, which begin at about 3 s. Counting those first seconds too, seed 48's slowest 1% is over twice the floor. Unless a row says otherwise, it was run before the last change under "Load passed for distance".
 
 ## With too little CPU
 
