@@ -52,7 +52,7 @@ func (s *signing) edit(cmd *cobra.Command, args []string, change func([]string) 
 	news, err := change(args)
 	var next *directory.Register
 	if err == nil {
-		next, err = s.listed.With(news, directory.Operator)
+		next, err = s.listed.With(news, directory.Editor)
 	}
 	if err != nil {
 		return fmt.Errorf("%s is unchanged: %w", s.directory, err)

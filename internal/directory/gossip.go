@@ -19,10 +19,12 @@ const (
 	maxFirms = 1 << 13 // Beyond this, only the directory's file can add one.
 	pageSize = 64      // The firms in one message.
 
-	// A peer's work is counted in signatures. It may save up for the largest page.
+	// A peer's comparisons are counted in signatures, and apart from them, so is what it has us check in vain.
+	// It may save up for the largest page.
 	workRate     = 100
 	workBurst    = 2 * pageSize * (maxGrants + 2)
 	namesPerWork = 16
+	regularCost  = int(CompareEvery / time.Second)
 
 	// Every node reloads for each entry, so a firm may have five taken at once, and then one every 10 s.
 	entryCost  = 10
@@ -39,13 +41,16 @@ type Gossip struct {
 	peers map[string]protocol.Hash // The last digest of each that has spoken on its present link.
 	next  protocol.Instant         // When to compare again. Zero if all agree.
 
-	work, entries, admissions flow.Limit
+	work, vain, entries, admissions flow.Limit
+	// Other firms' news can use up an honest peer's work, so its list is also answered once in each CompareEvery.
+	regular flow.Limit
 }
 
 // NewGossip starts from what a node holds.
 func NewGossip(held *Register, send func(to string, m wire.Value)) *Gossip {
 	return &Gossip{
 		held: held, send: send, peers: map[string]protocol.Hash{}, work: flow.Limit{PerSecond: workRate, Burst: workBurst},
+		vain: flow.Limit{PerSecond: workRate, Burst: workBurst}, regular: flow.Limit{PerSecond: 1, Burst: regularCost},
 		entries: flow.Limit{PerSecond: 1, Burst: entryBurst}, admissions: flow.Limit{PerSecond: 1, Burst: admissionBurst},
 	}
 }
@@ -66,7 +71,7 @@ func (g *Gossip) Hear(now protocol.Instant, from string, message any) bool {
 	case *protocol.Compare:
 		g.compared(now, from, m)
 	case *protocol.Directory:
-		if g.work.Allow(now, from, cost(m)) && g.Take(now, from, m) {
+		if g.Take(now, from, m) {
 			g.send(from, &g.held.listing) // For the next page.
 		}
 	default:
@@ -100,13 +105,18 @@ func (g *Gossip) compared(now protocol.Instant, from string, m *protocol.Compare
 		return
 	}
 	g.compareLater(now)
-	if len(m.Names) != len(m.Serials) || !g.work.Allow(now, from, 1+(len(ours.Names)+len(m.Names))/namesPerWork) {
+	if len(m.Names) != len(m.Serials) {
+		return
+	}
+	if !g.work.Allow(now, from, 1+(len(ours.Names)+len(m.Names))/namesPerWork) && (len(m.Names) == 0 || !g.regular.Allow(now, from, regularCost)) {
 		return
 	}
 	if len(m.Names) == 0 {
 		g.send(from, ours)
 	} else if lacking := later(ours, m); len(lacking) > 0 {
-		page := g.held.some(lacking[:min(len(lacking), pageSize)])
+		// The pages take turns, since the peer may go on lacking a whole page of hostile firms.
+		pages := slices.Collect(slices.Chunk(lacking, pageSize))
+		page := g.held.some(pages[int64(now)/CompareEvery.Microseconds()%int64(len(pages))])
 		g.work.Charge(now, from, cost(page)/namesPerWork)
 		g.send(from, page)
 	}
@@ -134,14 +144,19 @@ func (g *Gossip) Take(now protocol.Instant, from string, m *protocol.Directory) 
 		}
 	}
 	for _, e := range m.Entries {
-		if g.held.IsNews(&e) && (g.held.firms[e.Name].Entry == nil || g.entries.Wait(now, e.Name, entryCost) == 0) {
+		held := g.held.firms[e.Name].Entry
+		if held == nil || g.held.IsNews(&e) && g.entries.Wait(now, e.Name, entryCost) == 0 && check(&e) == nil && follows(&e, held) == nil {
 			news.Entries = append(news.Entries, e)
 		}
 	}
-	if len(news.Admissions)+len(news.Entries) == 0 {
+	if len(news.Admissions)+len(news.Entries) == 0 || g.vain.Wait(now, from, cost(&news)) > 0 {
 		return false
 	}
 	next, err := g.held.With(&news, Peer)
+	taken := later(&next.listing, &g.held.listing)
+	if from != "" { // A handshake has paid for itself.
+		g.vain.Charge(now, from, 1+cost(&news)-cost(&protocol.Directory{Entries: next.some(taken).Entries}))
+	}
 	if errors.Is(err, protocol.NameTaken) {
 		slog.Error("the directory's keeper has given one name to two identities", "from", from, "cause", err)
 	} else if err != nil {
@@ -152,7 +167,7 @@ func (g *Gossip) Take(now protocol.Instant, from string, m *protocol.Directory) 
 	}
 	// Only what is genuine is charged to its signer, or a forger could hold up a firm's revocation.
 	g.admissions.Charge(now, "", len(next.firms)-len(g.held.firms))
-	for _, name := range later(&next.listing, &g.held.listing) {
+	for _, name := range taken {
 		g.entries.Charge(now, name, entryCost)
 	}
 	g.Adopt(now, next)

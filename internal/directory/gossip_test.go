@@ -2,6 +2,7 @@ package directory
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -122,5 +123,46 @@ func TestAForgerWastesLittleAndHoldsUpNoRevocation(t *testing.T) {
 	c.nodes[0].Take(c.now, "", entries(victim.Sign()))
 	if c.pass(0); !c.last().Firm("C").Entry.Revoked(key("C").Public().Key()) {
 		t.Error("the revocation has not come")
+	}
+}
+
+// Each keeps to its own limit, and has the largest entry that it may.
+func TestManyNoisyFirmsHoldUpNoRevocation(t *testing.T) {
+	for _, noisy := range []int{0, 30, pageSize + 6} {
+		var firms []*Draft
+		for i := range 400 {
+			firms = append(firms, connector(fmt.Sprintf("C%03d", i)))
+		}
+		for _, f := range firms[:noisy] {
+			f.Grants = append(slices.Repeat(f.Grants[1:], maxGrants-1), f.Grants[0])
+		}
+		r, victim := register(t, firms...), firms[len(firms)-1]
+		c := newChain(r, r)
+		for _, f := range firms[:noisy] {
+			f.Entry = *r.Firm(f.Name).Entry
+		}
+		turn := 0
+		second := func() {
+			for range noisy / entryCost {
+				f := firms[turn%noisy]
+				turn, f.Serial = turn+1, f.Serial+1
+				f.Signature = f.identity.Sign(f.Statement())
+				c.nodes[0].Take(c.now, "", entries(f.Entry))
+				c.pass(0)
+			}
+			c.pass(time.Second)
+		}
+		for range 40 {
+			second()
+		}
+		victim.Replace(victim.Name, key("next"), c.now)
+		c.nodes[0].Take(c.now, "", entries(victim.Sign()))
+		began := c.now
+		for c.pass(0); c.last().Firm(victim.Name).Entry.Serial < victim.Serial && c.now.Sub(began) < 2*time.Minute; {
+			second()
+		}
+		if took := c.now.Sub(began); took > 2*CompareEvery {
+			t.Errorf("among %d noisy firms, a revocation took %v or more", noisy, took)
+		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 
@@ -44,6 +45,7 @@ const (
 	Peer     Source = iota
 	Operator        // The directory's file.
 	Self            // Another of this node's registers, whose signatures it has checked.
+	Editor          // Someone who is changing the directory's file.
 )
 
 // With returns a register that also has whatever is good in some news, or r itself if nothing is. The error lists what was refused.
@@ -117,6 +119,9 @@ func (r *Register) enter(entries []protocol.Entry, from Source) (refused error) 
 		case !genuine:
 			refused = errors.Join(refused, refuse(e.Name, protocol.BadSignature, "its identity did not sign its entry"))
 		case !r.IsNews(&e):
+		case flaw != nil && (from == Operator || from == Self):
+			// The firm has told the nodes one thing and the keeper another. That must not spoil the rest of the file.
+			slog.Warn("keeping a firm's earlier entry", "firm", e.Name, "cause", flaw)
 		case flaw != nil:
 			refused = errors.Join(refused, refuse(e.Name, protocol.Malformed, flaw))
 		default:
