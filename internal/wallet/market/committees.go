@@ -23,9 +23,9 @@ type committees struct {
 	// receipt must outlast a change of trust.
 	records    map[protocol.CommitteeID]*protocol.Charter
 	demands    flow.Recent[uint64, demand] // By members.
-	founding   map[protocol.CommitteeID]*founding
-	provided   bool             // It needs no committee founded ahead.
-	notaryNews protocol.Instant // When a link to a notary was last made or lost.
+	founding   map[string]*founding        // By its members' names. No new entry or key may start the wait for one afresh.
+	provided   bool                        // It needs no committee founded ahead.
+	notaryNews protocol.Instant            // When a link to a notary was last made or lost.
 
 	formerTrust protocol.Trust
 	formerUntil protocol.Instant
@@ -105,11 +105,14 @@ func (m *Market) Found(club route.Club) {
 	}
 	for range notaries {
 		members := notaries[:3*club.F+1]
-		committee := m.committeeOf(members)
-		f := m.founding[committee.ID()]
+		names := ""
+		for _, member := range members {
+			names += member.Name + " "
+		}
+		f := m.founding[names]
 		if f == nil || m.now.Sub(f.first) > time.Minute {
 			f = &founding{first: m.now}
-			m.founding[committee.ID()] = f
+			m.founding[names] = f
 		}
 		if m.now.Sub(f.first) > foundingTime && len(notaries) > len(members) {
 			notaries = append(notaries[1:], notaries[0])
@@ -117,6 +120,7 @@ func (m *Market) Found(club route.Club) {
 		}
 		if m.now.Sub(f.last) >= foundAgain {
 			f.last = m.now
+			committee := m.committeeOf(members)
 			for _, member := range members {
 				m.out.Send(member.Name, &protocol.Found{Committee: committee})
 			}

@@ -11,6 +11,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/market"
+	"example.com/relay/internal/wallet/route"
 	"example.com/relay/internal/wallet/wallettest"
 	"example.com/relay/lab/firms"
 	"example.com/relay/protocol"
@@ -23,6 +24,7 @@ const ms = time.Millisecond
 type globe struct {
 	*market.Market
 	t       *testing.T
+	config  *config.Node
 	out     node.Outbox
 	now     protocol.Instant
 	trust   protocol.Trust
@@ -57,7 +59,8 @@ func newGlobe(t *testing.T) *globe {
 		t.Fatal(err)
 	}
 	file := config.File{Name: "A/wallet", Wallet: &config.WalletSettings{}, Trust: trust}
-	g.Market, g.trust = market.New(&config.Node{File: file, Key: wallettest.Key(file.Name), Network: network}, &g.out, g.now), trust.Keys()
+	g.config = &config.Node{File: file, Key: wallettest.Key(file.Name), Network: network}
+	g.Market, g.trust = market.New(g.config, &g.out, g.now), trust.Keys()
 	for _, name := range notaries {
 		g.Step(g.Peer(name), &protocol.Charters{Willing: true})
 	}
@@ -465,5 +468,32 @@ func TestBadConnectorsAreRememberedAfterARestart(t *testing.T) {
 	g = start(g.now)
 	if !g.avoids("AH", "A", "H") || by(g.plan(protocol.Universal, 100, 1e4)) != "near" {
 		t.Errorf("it has forgotten some of %s", disk)
+	}
+}
+
+// One notary refuses its seat, and has every wallet reload as often as it may.
+func TestNewEntriesDoNotKeepAWalletAskingTheSameNotaries(t *testing.T) {
+	for _, trick := range []string{"none", "an entry", "a new key"} {
+		g := newGlobe(t)
+		faulty := g.config.Network.Identified(g.trust.Notaries[3]) // It is in the first four committees that are tried.
+		found := false
+		for second := 0; second < 60 && !found; second++ {
+			if trick == "a new key" && second%10 == 0 {
+				faulty.Firm = firms.Rekeyed(faulty.Firm, protocol.PublicKey{byte(second + 1)}, false)
+			}
+			if trick != "none" && second%10 == 0 {
+				g.Reload(g.config)
+			}
+			g.now = g.now.Add(time.Second)
+			g.SetTime(g.now)
+			g.Found(route.Club{Notaries: 1<<len(notaries) - 1, F: 1})
+			for _, e := range g.out.Take().Send {
+				m, ok := e.Message.(*protocol.Found)
+				found = found || ok && m.Committee.Place(faulty.Identity()) < 0
+			}
+		}
+		if !found {
+			t.Errorf("with %s every 10 s, it never asks for a committee without %s", trick, faulty.Name)
+		}
 	}
 }

@@ -38,8 +38,11 @@ func newListings() listings {
 	}
 }
 
+// wellFormed bounds a listing's size, since we keep it and pass it on.
 func wellFormed(l *protocol.Listing) bool {
-	return len(l.Pairs) <= protocol.MaxPairs && len(l.Delays) <= protocol.MaxDelays && len(l.Trust.Notaries) <= protocol.MaxNotaries
+	return len(l.Pairs) <= protocol.MaxPairs && len(l.Delays) <= protocol.MaxDelays && len(l.Trust.Notaries) <= protocol.MaxNotaries &&
+		!slices.ContainsFunc(l.Pairs, func(p protocol.Pair) bool { return max(len(p.From), len(p.To)) > protocol.MaxName }) &&
+		!slices.ContainsFunc(l.Delays, func(d protocol.Delay) bool { return len(d.Peer) > protocol.MaxName })
 }
 
 func (m *Market) listed(p *Peer, l *protocol.Listing) {

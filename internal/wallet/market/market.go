@@ -3,6 +3,7 @@
 package market
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -43,6 +44,7 @@ func New(c *config.Node, out *node.Outbox, now protocol.Instant) *Market {
 	m := &Market{config: c, home: c.Network.Ledger(c.Self().Ledger), out: out, now: now, started: now, listings: newListings()}
 	m.charters, m.records = protocol.Chartered{}, map[protocol.CommitteeID]*protocol.Charter{}
 	m.meter = delay.NewMeter(c.Key.Secret("echoes", &now), out)
+	m.founding = map[string]*founding{}
 	m.timings.parties, m.demands.Size = map[party]*timing{}, 64
 	m.list(c.Trust.Keys())
 	m.survey()
@@ -180,8 +182,8 @@ func (m *Market) Troubles(now protocol.Instant) (unheard, avoiding []string) {
 // survey meets the directory's members, and keeps what it knows of those that it has met.
 func (m *Market) survey() {
 	network, known := m.config.Network, m.peers
-	m.peers, m.founding = map[string]*Peer{}, map[protocol.CommitteeID]*founding{}
-	m.listers, m.ordered, m.unheard, m.listings.asked = nil, nil, 0, m.now
+	m.peers = map[string]*Peer{}
+	m.listers, m.ordered, m.unheard, m.listings.asked = nil, nil, 0, cmp.Or(m.listings.asked, m.now)
 	m.redraw()
 	meet := func(member *config.Member) *Peer {
 		p := known[member.Name]

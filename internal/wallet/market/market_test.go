@@ -2,14 +2,17 @@ package market_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"example.com/relay/internal/link"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/internal/wallet/wallettest"
 	"example.com/relay/lab/firms"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 const clock = wallettest.Clock
@@ -67,6 +70,42 @@ func TestAnInquiryIsAnsweredOnceForEachConnector(t *testing.T) {
 	c := wallettest.New(t)
 	if c.Round("B/wallet", &protocol.Inquiry{Connectors: slices.Repeat([]string{"honest"}, market.MaxInquiry)}); len(c.Sent) != 1 {
 		t.Errorf("it sent %d price lists", len(c.Sent))
+	}
+}
+
+// Whoever is sent more than a link can carry hangs up, and here that would be on us.
+func TestAConnectorCannotCutTheLinksBetweenWallets(t *testing.T) {
+	for name, listing := range map[string]func(string) *protocol.Listing{
+		"no padding": func(string) *protocol.Listing { return new(protocol.Listing) },
+		"a pair":     func(s string) *protocol.Listing { return &protocol.Listing{Pairs: []protocol.Pair{{From: s}}} },
+		"a delay":    func(s string) *protocol.Listing { return &protocol.Listing{Delays: []protocol.Delay{{Peer: s}}} },
+	} {
+		l := listing(strings.Repeat("x", link.MaxMessage-85))
+		l.Signature = wallettest.Key("cheap").Sign(l.Statement())
+		if n := len(wire.EncodeMessage(l)); n > link.MaxMessage {
+			t.Fatalf("it could not send %d bytes itself", n)
+		}
+		c := wallettest.New(t)
+		c.Round("cheap", l)
+		c.Round("B/wallet", &protocol.Inquiry{Connectors: []string{"cheap"}})
+		for _, m := range c.Sent {
+			if n := len(wire.EncodeMessage(m)); n > link.MaxMessage {
+				t.Errorf("with %s, we send another wallet %d bytes", name, n)
+			}
+		}
+	}
+}
+
+func TestNewEntriesDoNotPutOffInquiries(t *testing.T) {
+	c, inquiries := wallettest.New(t), 0
+	c.List("B/wallet")
+	for second := range 20 {
+		c.At(time.Duration(second) * time.Second)
+		inquiries += len(wallettest.Sent[*protocol.Inquiry](c))
+		c.Market.Reload(c.Config)
+	}
+	if inquiries == 0 {
+		t.Error("it never asks about the connector that is down, so auto payments never fall back")
 	}
 }
 
