@@ -191,9 +191,14 @@ func (m *Void) Code(c *wire.Coder) { c.Fields(&m.Slot, &m.Note) }
 type Claim struct {
 	Escrow    EscrowID
 	Signature Signature
+	// Payment is what a claimer that has not seen the escrow takes it to be for.
+	Payment *PaymentID
 }
 
-func (m *Claim) Code(c *wire.Coder) { c.Fields(&m.Escrow, &m.Signature) }
+func (m *Claim) Code(c *wire.Coder) { c.Fields(&m.Escrow, &m.Signature, wire.Optional(&m.Payment)) }
+
+// IsFor reports whether the claim may be meant for an escrow with some terms. If not, it uses up no reservation.
+func (m *Claim) IsFor(terms *Terms) bool { return m.Payment == nil || *m.Payment == terms.ID() }
 
 // HandBack is a payee's command to refund a universal escrow before its expiry.
 type HandBack struct{ Escrow EscrowID }

@@ -68,5 +68,12 @@ const (
 	DeadlinePassed Refusal = "deadline_passed"
 )
 
-func (r *Refusal) Code(c *wire.Coder) { wire.String(c, r) }
-func (r Refusal) Error() string       { return string(r) }
+// Code takes a name that is too long for Malformed, since refusals are kept and passed on.
+func (r *Refusal) Code(c *wire.Coder) {
+	wire.String(c, r)
+	if len(*r) > MaxName {
+		*r = Malformed
+	}
+}
+
+func (r Refusal) Error() string { return string(r) }

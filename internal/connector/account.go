@@ -89,10 +89,7 @@ func (c *Connector) paid(a *account, e *protocol.Escrow) {
 		c.outgoingChanged(f, e)
 		return
 	}
-	if f != nil && claimable(e) {
-		f.from.claimsFor(&a.venue).check(f, e.Acceptance.Signature)
-	}
-	c.venues.claim(&a.venue, e) // A claim rests on no letter.
+	a.executed(e) // A claim rests on no letter.
 }
 
 func (a *account) free() protocol.Amount { return max(a.balance-a.reserved, 0) }

@@ -25,7 +25,9 @@ const (
 	maxPressing = 8 * maxExpiring
 	// maxClaims is how many more may wait. Only a liar reaches it.
 	maxClaims = 2 * maxOutgoing
-	pollEvery = 50 * time.Millisecond
+	// checksPerRound keeps a round short, however many executions a ledger makes up.
+	checksPerRound = 256
+	pollEvery      = 50 * time.Millisecond
 	// newsTime is what each ledger's leader gets of a round, however many others are sending.
 	newsTime = 6 * time.Millisecond
 )
@@ -55,12 +57,12 @@ func (v *venue) claimsFor(paidOn *venue) *claims {
 	return v.claims[i]
 }
 
-// claim takes the signature in an executed outgoing escrow to the incoming one, if that is on this ledger.
-// It becomes pressing when the outgoing escrow would have expired, or as much later as the incoming one is known to have to spare.
-func (v *venue) claim(paidOn *venue, out *protocol.Escrow, spare time.Duration, done func(*protocol.Reply)) {
+// claim makes one on this ledger for what we paid on another. It becomes pressing when the
+// outgoing escrow would have expired, or as much later as the incoming one is known to have to spare.
+func (v *venue) claim(paidOn *venue, m protocol.Claim, pressing protocol.Instant, done func(*protocol.Reply)) {
 	if q := v.claimsFor(paidOn); q.waiting < maxClaims && !q.forged {
 		q.waiting++
-		q.due.Add(max(out.Expiry.Add(spare), 1), &claim{protocol.Claim{Escrow: protocol.EscrowID(out.Key), Signature: out.Acceptance.Signature}, done})
+		q.due.Add(max(pressing, 1), &claim{m, done})
 	}
 }
 
@@ -79,11 +81,45 @@ func (q *claims) send(now protocol.Instant, ledger *ledgerclient.Client) {
 	}
 }
 
-// check looks at a signature that comes from another ledger than the one to which we forwarded.
-// The incoming ledger reserves only one claim for each escrow, and a liar must not have us waste it.
-func (q *claims) check(f *forward, signature protocol.Signature) {
-	if terms := &f.in.Terms; !q.forged && !terms.Signer().Signed(terms.ID().Acceptance(), signature) {
-		q.close(f.from.ledger)
+// An execution is a ledger's word that one of our escrows there has executed, when we know of no such forward.
+// The incoming ledger reserves only one claim for each escrow, and a liar must not have us waste it. So we check the
+// signature against the terms that it shows, and name their payment in the claim, in case it has made those up.
+type execution struct {
+	protocol.Claim
+	receiver protocol.PublicKey
+	expiry   protocol.Instant
+}
+
+// executed claims the incoming escrow of an outgoing one on this ledger, if that calls for it.
+func (v *venue) executed(out *protocol.Escrow) {
+	if claimable(out) && !v.forged && v.unchecked.Len() < maxClaims {
+		m := protocol.Claim{Escrow: protocol.EscrowID(out.Key), Signature: out.Acceptance.Signature, Payment: new(out.Terms.ID())}
+		v.unchecked.Add(max(out.Expiry, 1), &execution{m, out.Terms.Signer(), out.Expiry})
+	}
+}
+
+// checkExecutions takes a round's worth of one ledger's, from those that expire first.
+// The outgoing slot's key names the incoming escrow but not its ledger, so it tries each.
+func (vs *venues) checkExecutions(paidOn *venue) {
+	var batch []*execution
+	var checks []protocol.Check
+	for x := range paidOn.unchecked.Due(math.MaxInt64) {
+		batch, checks = append(batch, x), append(checks, protocol.Check{Key: x.receiver, Hash: x.Payment.Acceptance(), Signature: x.Signature})
+		if len(batch) == checksPerRound {
+			break
+		}
+	}
+	for i, genuine := range protocol.VerifyEach(checks) {
+		if !genuine {
+			slog.Error("a ledger has lied about a signature, and we pay out nothing more there in universal mode", "ledger", paidOn.ledger.Ledger.ID)
+			paidOn.forged, paidOn.unchecked = true, node.Timers[*execution]{}
+			return
+		}
+		for _, v := range vs.all {
+			if v != paidOn {
+				v.claim(paidOn, batch[i].Claim, batch[i].expiry, nil)
+			}
+		}
 	}
 }
 

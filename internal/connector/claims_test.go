@@ -12,12 +12,17 @@ import (
 	"example.com/relay/protocol"
 )
 
+var (
+	dustTerms    = protocol.Terms{Mode: protocol.Universal, Receiver: receiver.Public().Key()}
+	dustAccepted = *accepted(dustTerms)
+)
+
 // executed is an outgoing escrow of which the connector remembers nothing.
 func executed(n int, expiry protocol.Instant) protocol.Escrow {
 	slot := protocol.Slot{Payer: "C", Key: protocol.Hash{byte(n), byte(n >> 8), byte(n >> 16)}}
 	return protocol.Escrow{
-		ID: slot.On("B"), Prepare: protocol.Prepare{Slot: slot, Terms: protocol.Terms{Mode: protocol.Universal}, Expiry: expiry},
-		State: protocol.Executed, Acceptance: new(protocol.Proof),
+		ID: slot.On("B"), Prepare: protocol.Prepare{Slot: slot, Terms: dustTerms, Expiry: expiry},
+		State: protocol.Executed, Acceptance: new(dustAccepted),
 	}
 }
 

@@ -99,6 +99,9 @@ func (d *desk) step(from string, input any) {
 
 func (d *desk) show(ledger string, escrows ...protocol.Escrow) {
 	d.step(ledger+"/0", &protocol.Changes{Stream: d.streams[ledger+"/0"], Live: true, Balance: d.balance, Escrows: escrows})
+	for d.accounts[ledger] != nil && d.accounts[ledger].unchecked.Len() > 0 {
+		d.step("", nil)
+	}
 }
 
 // propose offers to pay in for out. The customer is both sender and receiver.
@@ -107,7 +110,7 @@ func (d *desk) propose(customer uint64, in, out protocol.Amount, want protocol.R
 	d.proposed++
 	deadline := d.clock.Add(10*time.Second) + protocol.Instant(d.proposed)
 	m := &protocol.Propose{
-		Terms: protocol.Terms{Mode: protocol.Universal, Deadline: deadline, Details: protocol.Digest("test", &d.proposed)},
+		Terms: protocol.Terms{Mode: protocol.Universal, Deadline: deadline, Receiver: receiver.Public().Key(), Details: protocol.Digest("test", &d.proposed)},
 		In:    protocol.Hop{Ledger: "A", Payee: "C", Amount: in, Expiry: deadline.Add(time.Hour)},
 		Leg: protocol.Leg{
 			Out: protocol.Hop{Ledger: "B", Payee: "1", Amount: out, Expiry: deadline}, Destination: "B", Sender: customer, Receiver: customer,
@@ -141,6 +144,12 @@ func (d *desk) fund(m *protocol.Propose) protocol.Escrow {
 	d.balance -= out.Amount
 	d.show("B", out)
 	return out
+}
+
+var receiver = protocol.KeyFromSeed(protocol.KeyOf("receiver"))
+
+func accepted(terms protocol.Terms) *protocol.Proof {
+	return &protocol.Proof{Signature: receiver.Sign(terms.ID().Acceptance())}
 }
 
 func (d *desk) execute(out protocol.Escrow) {

@@ -170,7 +170,7 @@ func (c *Connector) trace(f *forward, done func(elsewhere bool)) {
 		unanswered++
 		v.findOnward(&c.now, &f.in, func(out *protocol.Escrow) {
 			elsewhere = elsewhere || out != nil
-			if claimable(out) {
+			if claimable(out) && f.in.Terms.Accepted(&protocol.Proof{Signature: out.Acceptance.Signature}) {
 				c.claim(f, v, out)
 			}
 			answered()
@@ -216,6 +216,9 @@ func (c *Connector) secure(f *forward, key proposalKey, in protocol.Hop) protoco
 	refusal := c.judge(terms, in, out, pair, agreed != nil)
 	if refusal == protocol.OK && c.revoked(f) {
 		refusal = protocol.Revoked
+	}
+	if refusal == protocol.OK && !f.in.Route.Valid() { // Only a lying ledger shows one, and it could end our link to the next.
+		refusal = protocol.Malformed
 	}
 	placed := agreed != nil && agreed.place.Party == f.place.Party && c.room.fitsBytes(f.place)
 	if refusal == protocol.OK && !placed && !c.room.fits(f.place) {
@@ -301,7 +304,7 @@ func (c *Connector) outgoingChanged(f *forward, e *protocol.Escrow) {
 
 func (c *Connector) claim(f *forward, paidOn *venue, out *protocol.Escrow) {
 	spare := f.in.Expiry.Sub(out.Expiry) - gap(f.from.ledger.Ledger.Bounds(), paidOn.ledger.Ledger.Bounds(), c.settings.Downtime.Duration)
-	f.from.claim(paidOn, out, spare, func(r *protocol.Reply) {
+	f.from.claim(paidOn, protocol.Claim{Escrow: f.in.ID, Signature: out.Acceptance.Signature}, out.Expiry.Add(spare), func(r *protocol.Reply) {
 		if r.Refusal != protocol.OK {
 			c.reportLoss(f.from, &f.in, paidOn, out)
 		}

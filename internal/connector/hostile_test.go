@@ -3,14 +3,17 @@ package connector
 import (
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/link"
 	"example.com/relay/lab/firms"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // An origin can have its key replaced, or leave, after we have forwarded its payment.
@@ -25,15 +28,15 @@ func TestAnEscrowThatWeCanNoLongerReadIsStillClaimed(t *testing.T) {
 		d.step("B/0", &protocol.Leading{Term: 1})
 		d.show("B")
 		in := onA(protocol.PaymentID{1}, protocol.Prepare{
-			Payee: "C", Amount: 102, Terms: protocol.Terms{Mode: protocol.Universal},
+			Payee: "C", Amount: 102, Terms: dustTerms,
 			Route: protocol.Route{Origin: origin, Letters: [][]byte{[]byte("sealed under the old key")}},
 		})
 		d.show("A", in)
-		out := protocol.Escrow{ID: in.ID.Onward("C").On("B"), Prepare: protocol.Prepare{Slot: in.ID.Onward("C"), Payee: "1", Amount: 100}}
+		out := protocol.Escrow{ID: in.ID.Onward("C").On("B"), Prepare: protocol.Prepare{Slot: in.ID.Onward("C"), Payee: "1", Amount: 100, Terms: dustTerms}}
 		if find := asked[*protocol.Find](d); find != nil {
 			d.step("B/0", &protocol.Reply{Tag: find.Tag, Body: &out})
 		}
-		out.Acceptance = new(protocol.Proof)
+		out.Acceptance = accepted(out.Terms)
 		if d.execute(out); asked[*protocol.HandBack](d) != nil || asked[*protocol.Claim](d) == nil {
 			t.Errorf("from %s: we paid out, and will not be paid", origin)
 		}
@@ -41,19 +44,25 @@ func TestAnEscrowThatWeCanNoLongerReadIsStillClaimed(t *testing.T) {
 }
 
 func TestDustCannotFillOurPlaceOnALedger(t *testing.T) {
-	d, padding := newDesk(t, vfs.NewMem()), make([]byte, maxCarried/4)
+	d, padding := newDesk(t, vfs.NewMem()), slices.Repeat([][]byte{make([]byte, protocol.MaxLetter)}, protocol.MaxHops-1)
+	size := 0
 	send := func() *protocol.Prepare {
+		d.proposed += 999 // They expire a millisecond apart, or they would meet that bound first.
 		m := d.propose(1, 3, 1, protocol.OK)
 		in := onA(m.Terms.ID(), protocol.Prepare{Payee: "C", Amount: 3, Terms: m.Terms, Expiry: m.In.Expiry})
 		letter := d.postbox.Seal(d.config.Key.Public(), m.Terms.ID(), in.ID, &m.Leg)
-		in.Route, d.prepare = protocol.Route{Origin: wallet, Letters: [][]byte{letter, padding}}, nil
+		in.Route, d.prepare = protocol.Route{Origin: wallet, Letters: append([][]byte{letter}, padding...)}, nil
+		size = escrowSize + in.Route.Size()
 		d.show("A", in)
 		d.step("B/0", &protocol.Reply{Tag: d.requests[len(d.requests)-1].Tag})
 		return d.prepare
 	}
-	held := []*protocol.Prepare{send(), send(), send()}
-	if send() != nil {
-		t.Error("one origin has more than its share forwarded")
+	var held []*protocol.Prepare
+	for p := send(); p != nil && len(held)*size <= maxCarried; p = send() {
+		held = append(held, p)
+	}
+	if carried := len(held) * size; carried > maxCarried || carried < maxCarried*3/4 {
+		t.Errorf("one origin has %d bytes forwarded, and its share is %d", carried, maxCarried)
 	}
 	for _, out := range held {
 		d.execute(protocol.Escrow{ID: out.On("B"), Prepare: *out})
@@ -173,6 +182,61 @@ func TestALiarCannotWasteAnEscrowsReservedClaim(t *testing.T) {
 	d.show("X", forged)
 	if n := d.accounts["A"].claimsFor(&d.accounts["X"].venue).sent; n > 0 {
 		t.Error("it claims with a signature that it could have seen was false")
+	}
+}
+
+// Neither of these knows the incoming escrow, and both share its one reserved claim with a connector that does.
+func TestALiarCannotWasteAReservedClaimThroughAStandbyOrAStart(t *testing.T) {
+	for _, standby := range []bool{false, true} {
+		for _, lie := range []string{"none", "a false signature", "terms of its own"} {
+			d := newDesk(t, vfs.NewMem())
+			d.withLiar()
+			out := d.fund(d.propose(1, 102, 100, protocol.OK))
+			terms := out.Terms
+			out.ID, out.State, out.Acceptance = out.On("X"), protocol.Executed, accepted(terms)
+			switch lie {
+			case "a false signature":
+				out.Acceptance.Signature[0]++
+			case "terms of its own":
+				out.Terms.Receiver = d.config.Key.Public().Key()
+				out.Acceptance.Signature = d.config.Key.Sign(out.Terms.ID().Acceptance())
+			}
+			l := start(t, d.config, standby, vfs.NewMem(), d.clock, map[string]*protocol.Escrow{})
+			l.change("X", out)
+			reserved := slices.DeleteFunc(l.claims, func(m *protocol.Claim) bool { return !m.IsFor(&terms) })
+			if len(reserved) > 0 != (lie == "none") {
+				t.Errorf("standby: %v; the lie: %s; %d claims would use a reservation", standby, lie, len(reserved))
+			}
+		}
+	}
+}
+
+// Whoever is sent more than a link can carry hangs up, and here that would be on us.
+func TestALiarCannotCutOurOtherLinks(t *testing.T) {
+	for _, length := range []int{10, link.MaxMessage - 30} {
+		d := newDesk(t, vfs.NewMem())
+		out := d.fund(d.propose(1, 102, 100, protocol.OK))
+		sent := wire.EncodeMessage(&protocol.Reply{Tag: asked[*protocol.Prepare](d).Tag, Refusal: protocol.Refusal(strings.Repeat("x", length))})
+		reply, err := wire.DecodeMessage(sent)
+		if err != nil || len(sent) > link.MaxMessage {
+			t.Fatal(len(sent), err)
+		}
+		d.step("B/0", reply)
+		out.State = protocol.Voided
+		d.step("B/0", &protocol.Reply{Tag: asked[*protocol.Void](d).Tag, Body: &out})
+		if n := len(wire.EncodeMessage(d.progress)); n > link.MaxMessage {
+			t.Errorf("it passes on a refusal to the sender's wallet in %d bytes", n)
+		}
+	}
+
+	// This would fit in a link, but not once it is wrapped for a detour.
+	d := newDesk(t, vfs.NewMem())
+	m := d.propose(1, 3, 1, protocol.OK)
+	in := onA(m.Terms.ID(), protocol.Prepare{Payee: "C", Amount: 3, Terms: m.Terms, Expiry: m.In.Expiry})
+	letter := d.postbox.Seal(d.config.Key.Public(), m.Terms.ID(), in.ID, &m.Leg)
+	in.Route = protocol.Route{Origin: wallet, Letters: [][]byte{letter, make([]byte, link.MaxMessage-400)}}
+	if d.show("A", in); d.prepare != nil {
+		t.Error("it passes on a letter that no ledger takes")
 	}
 }
 

@@ -125,7 +125,7 @@ func (c *Connector) judge(terms *protocol.Terms, in, out protocol.Hop, pair *pro
 		return protocol.TooMuchTime
 	case !agreed && (from.ledger.Slow(c.now) || to.ledger.Slow(c.now)):
 		return protocol.LedgerSlow
-	case universal && from.claimsFor(&to.venue).forged:
+	case universal && (to.forged || from.claimsFor(&to.venue).forged):
 		return protocol.NoSuchPair
 	case out.Amount > to.free():
 		return protocol.NoLiquidity

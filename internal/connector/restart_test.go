@@ -21,6 +21,7 @@ type truthfulLedgers struct {
 	escrows  map[string]*protocol.Escrow // One for each ledger, and under "A slot" a second for A.
 	streams  map[string]uint64
 	commands []string // As "A Claim".
+	claims   []*protocol.Claim
 }
 
 func (l *truthfulLedgers) step(from string, input any) {
@@ -44,6 +45,9 @@ func (l *truthfulLedgers) step(from string, input any) {
 			l.step(sent.To, held)
 		case *protocol.Request:
 			reply := &protocol.Reply{Tag: m.Tag}
+			if claim, ok := m.Body.(*protocol.Claim); ok {
+				l.claims = append(l.claims, claim)
+			}
 			switch body := m.Body.(type) {
 			case *protocol.History, *protocol.Executions:
 			case *protocol.Find:
@@ -140,7 +144,7 @@ func TestAForwardedEscrowIsClaimedWhateverChangedMeanwhile(t *testing.T) {
 					change(w)
 
 					executed := out
-					executed.State, executed.Acceptance = protocol.Executed, new(protocol.Proof)
+					executed.State, executed.Acceptance = protocol.Executed, accepted(out.Terms)
 					if whileDown {
 						out = executed
 					}

@@ -69,7 +69,7 @@ func (s *Standby) watch(ledger string) {
 	}
 	s.watched[ledger] = true
 	v := &venue{ledger: s.ledgers.Of(ledger)}
-	v.poll = poll{account: s.connector, executed: func(e *protocol.Escrow) { s.venues.claim(v, e) }}
+	v.poll = poll{account: s.connector, executed: v.executed}
 	s.venues.add(v)
 	v.ledger.Watch(protocol.Watch{After: protocol.Present, Held: true}, func(m *protocol.Changes) {
 		for i := range m.Escrows {
@@ -86,7 +86,7 @@ func (s *Standby) changed(at *venue, e *protocol.Escrow) {
 	switch {
 	case e.Terms.Mode != protocol.Universal:
 	case e.Payer == s.connector && e.State == protocol.Executed:
-		s.venues.claim(at, e)
+		at.executed(e)
 	case e.Payee == s.connector && e.State == protocol.Prepared:
 		// It may have been forwarded and executed before we began to watch.
 		for _, v := range s.venues.all {
@@ -96,11 +96,7 @@ func (s *Standby) changed(at *venue, e *protocol.Escrow) {
 			if !at.recovers(stranger(e), escrowSize) {
 				return
 			}
-			v.findOnward(&s.now, e, func(out *protocol.Escrow) {
-				if claimable(out) {
-					at.claim(v, out, 0, nil)
-				}
-			})
+			v.findOnward(&s.now, e, v.executed)
 		}
 	}
 }

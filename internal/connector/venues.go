@@ -28,6 +28,9 @@ type venue struct {
 
 	claims []*claims
 	poll   poll
+
+	unchecked node.Timers[*execution] // By expiry.
+	forged    bool                    // It has shown us one with a false signature.
 }
 
 // name is one that no member could have.
@@ -104,19 +107,15 @@ func (vs *venues) add(v *venue) {
 
 func (vs *venues) include(v *venue) bool { return slices.Contains(vs.all, v) }
 
-// claim takes the signature in an executed outgoing escrow to the incoming one.
-// The outgoing slot's key names that escrow but not its ledger, so it tries each.
-func (vs *venues) claim(paidOn *venue, out *protocol.Escrow) {
-	for _, v := range vs.all {
-		if v != paidOn && claimable(out) {
-			v.claim(paidOn, out, 0, nil)
-		}
-	}
-}
-
 // ready does what is due on each ledger to get claims made. It is called before the clients' own.
 func (vs *venues) ready(now *protocol.Instant, listing *protocol.Listing, out *node.Outbox) {
 	since := now.Add(-lookBack(listing))
+	for _, v := range vs.all {
+		if v.unchecked.Len() > 0 {
+			vs.checkExecutions(v)
+			out.WakeAt(1)
+		}
+	}
 	for _, v := range vs.all {
 		out.WakeAt(v.pollExecutions(now, since))
 		for _, q := range v.claims {

@@ -41,7 +41,7 @@ func (l *leader) redeem(m *command) bool {
 		return false
 	}
 	e := l.book.HeldEscrow(claim.Escrow)
-	if e == nil || !l.book.Reserves(&e.Prepare) || !l.book.Holders(e.Payee).Include(m.Caller) {
+	if e == nil || !l.book.Reserves(&e.Prepare) || !l.book.Holders(e.Payee).Include(m.Caller) || !claim.IsFor(&e.Terms) {
 		return false
 	}
 	l.reserved.used[e.ID], m.expiry = true, e.Expiry

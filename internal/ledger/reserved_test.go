@@ -75,13 +75,14 @@ func TestAReservedClaimWaitsOnlyForThoseThatExpireSooner(t *testing.T) {
 				}
 			}
 			for _, p := range owed {
-				c.request("mallory", &protocol.Claim{Escrow: p.On("L")}) // That must not use up carol's.
+				c.request("mallory", &protocol.Claim{Escrow: p.On("L")})                                 // That must not use up carol's.
+				c.request("carol", &protocol.Claim{Escrow: p.On("L"), Payment: new(protocol.PaymentID)}) // Nor must one that a liar put her up to.
 				c.request("carol", claim(p))
 			}
 			l, entries := c.leader().replica.leader, 0
 			for left := len(owed); left > 0; entries++ {
 				for _, m := range l.takeCommands() {
-					if m.caller.name == "carol" {
+					if m.caller.name == "carol" && m.Body.(*protocol.Claim).Payment == nil {
 						left--
 					}
 				}

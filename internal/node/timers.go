@@ -13,6 +13,7 @@ type Timers[T any] struct {
 	// A batch's items fall due together, and so share one place in the heap.
 	instants instantHeap
 	items    map[protocol.Instant][]T
+	count    int
 }
 
 // Add makes an item fall due at a time.
@@ -25,7 +26,11 @@ func (t *Timers[T]) Add(at protocol.Instant, item T) {
 		heap.Push(&t.instants, at)
 	}
 	t.items[at] = append(items, item)
+	t.count++
 }
+
+// Len is the number of items.
+func (t *Timers[T]) Len() int { return t.count }
 
 // Next is when the first item falls due, or zero.
 func (t *Timers[T]) Next() protocol.Instant {
@@ -45,6 +50,7 @@ func (t *Timers[T]) Due(now protocol.Instant) iter.Seq[T] {
 
 func (t *Timers[T]) take() T {
 	at := t.Next()
+	t.count--
 	items := t.items[at]
 	if len(items) > 1 {
 		t.items[at] = items[1:]
