@@ -13,9 +13,8 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 import wire
 from customers import draw
-from network import now
-from run import BROKEN
-from wire import raw, sint, string, uint
+from network import BROKEN, now
+from schema import canonical, raw, reader
 
 WAYS = dict(withhold=85, underpay=7, tamper=4, stall=4, garble=4)  # To withhold is to pay onward, and never claim or hand back.
 P = 2**255 - 19
@@ -40,52 +39,63 @@ def garbled(net):
     return [id for path in net.folder.glob("nodes/*/garbled") for id in path.read_text().split()]
 
 
-async def main(net, node):
-    network, keys = net.record["network"], {m["name"]: raw(m["key"]) for m in net.record["directory"]["members"]}
-    firm, key = next(c for c in network["connectors"] if c["id"] == node.name), wire.private_key(node.folder)
-    trust, links, cursors = network["trust"][firm["trust"]], {}, dict.fromkeys(firm["accounts"], 0)
+async def main(net, node, host="0.0.0.0"):
+    network, members = net.record["network"], {m["name"]: m for m in net.record["directory"]["members"]}
+    firm, key = next(c for c in network["connectors"] if c["id"] == node.name), wire.private_key(node.folder / "key")
+    trust, links, wallets, cursors = network["trust"][firm["trust"]], {}, {}, dict.fromkeys(firm["accounts"], 0)
     worst = {l["id"]: sum(ms for name, ms in l.items() if name.endswith("_ms")) for l in net.record["directory"]["ledgers"]}
-    listing = b"".join([sint(now()), uint(len(trust["notaries"])), *sorted(keys[n] for n in trust["notaries"]), sint(trust["f"]), uint(len(firm["pairs"]))] + [
-        string(p["from"]) + string(p["to"]) + uint(p["rate"][0] * 199) + uint(p["rate"][1] * 200) + sint(1)
-        + sint((worst[p["from"]] + worst[p["to"]] + 1000) * 10**6) for p in firm["pairs"]])
+    listing = dict(issued=now(), trust=dict(notaries=sorted(members[n]["identity"] for n in trust["notaries"]), f=trust["f"]), pairs=[
+        p | dict(num=p["rate"][0] * 199, den=p["rate"][1] * 200, fee=1, gap=(worst[p["from"]] + worst[p["to"]] + 1000) * 1000) for p in firm["pairs"]])
+    listing["signature"] = wire.sign(key, wire.H("listing", canonical("Listing", listing, signature=False)))
 
-    async def serve(reader, writer):
+    async def serve(*ends):
         link = wire.Link(None, None)
-        link.reader, link.writer = reader, writer
+        link.reader, link.writer = ends
+        await answer(link)
+
+    async def answer(link):
         with contextlib.suppress(*BROKEN):
             while True:
-                number, r = await link.receive()
-                if number == 50:
-                    link.send(uint(51), listing, key.sign(raw(wire.H("listing", listing))))
-                elif number == 52:
-                    link.send(uint(54), uint(r.uint()), string(""), sint(2**50), sint(2**50))
+                name, m = await link.receive()
+                if name == "watch_listing":
+                    link.send(listing=listing)
+                    for ledger in firm["accounts"]:
+                        link.send(room=dict(ledger=ledger, room=2**50, share=2**50, prompt=2**50))
+                elif name == "propose":
+                    link.send(answer=dict(tag=m["tag"], room=2**50, share=2**50))
+                elif name == "echo" and not m["answer"]:
+                    link.send(echo=m | dict(answer=True))
 
     @functools.cache
     def letter_key(writer):
-        y = int.from_bytes(keys[writer], "little") % 2**255
+        y = int.from_bytes(raw(members[writer]["key"]), "little") % 2**255
         ours = X25519PrivateKey.from_private_bytes(hashlib.sha512(raw((node.folder / "key").read_text().strip())).digest()[:32])
         secret = ours.exchange(X25519PublicKey.from_public_bytes(((1 + y) * pow(1 - y, -1, P) % P).to_bytes(32, "little")))
-        return raw(wire.H("letter key", uint(32), secret, keys[writer], keys[node.name]))
+        return raw(wire.H("letter key", canonical("bytes", secret), *(canonical("Key", members[name]["key"]) for name in (writer, node.name))))
 
     def unseal(letter, e):
         key, ids = letter_key(e["origin"]), raw(wire.payment_id(e["terms"]) + e["id"])
         content = AESGCM(key).decrypt(letter[:12], letter[32:], ids)
-        commitment = raw(wire.H("letter commitment", raw(wire.H("letter secret", key)), ids, uint(len(content)), content))
+        commitment = raw(wire.H("letter commitment", raw(wire.H("letter secret", key)), ids, canonical("bytes", content)))
         assert letter[:31] == commitment[:31], "a false commitment"  # Another cheat may have garbled the last byte.
-        return wire.Reader(content)
+        return reader("Leg")(content)
 
-    def forward(e):
+    def forward(e, ledger):
         (letter, *rest), way = e["letters"], draw(random.Random(e["id"]), WAYS)  # The same, if the escrow is shown again.
-        leg = unseal(letter, e)
-        ledger, payee, amount, expiry = leg.string(), leg.string(), leg.int(), leg.int()
+        leg, slot = unseal(letter, e), dict(payer=node.name, key=wire.onward_key(e))
+        out, wallet = leg["out"], wallets.get(leg["destination"])
+        if leg["consent"] and wallet and not wallet.writer.is_closing():  # Whatever it does, so that only the next connector's care can stop the payment.
+            payment, link = wire.payment_id(e["terms"]), wire.link(e | dict(ledger=ledger), out)
+            signature = wire.sign(key, wire.H("consents", raw(wire.H("consent", raw(payment), raw(link)))))
+            wallet.send(consented=dict(payment=payment, consent=dict(key=leg["consent"], link=link, proof=dict(signature=signature))))
         if way == "garble" and rest:  # GCM still opens it, and only the commitment is false.
             rest[0] = rest[0][:31] + bytes([rest[0][31] ^ 1]) + rest[0][32:]
             with open(node.folder / "garbled", "a") as file:
-                print(wire.escrow_id(ledger, node.name, e["id"], 0), file=file)
-        terms = e["terms"] | (dict(receiver=keys[node.name].hex()) if way == "tamper" else {})
-        for link in (link for replica, link in links.items() if replica.ledger == ledger and way != "stall" and not link.writer.is_closing()):
-            link.send(uint(3), uint(1), uint(12), string(node.name), raw(e["id"]), sint(0), string(payee), sint(amount - (way == "underpay")),
-                      wire.terms(terms), sint(expiry), string(e["origin"]), uint(len(rest)), *(uint(len(x)) + x for x in rest), uint(0), uint(0))
+                print(wire.escrow_id(out["ledger"], **slot), file=file)
+        terms = e["terms"] | (dict(receiver=members[node.name]["key"]) if way == "tamper" else {})
+        prepare = out | dict(slot=slot, amount=out["amount"] - (way == "underpay"), terms=terms, route=dict(origin=e["origin"], letters=rest))
+        for link in (link for replica, link in links.items() if replica.ledger == out["ledger"] and way != "stall" and not link.writer.is_closing()):
+            link.send(request=dict(tag=1, body=dict(prepare=prepare)))
 
     async def follow(replica, context):
         while True:
@@ -96,9 +106,16 @@ async def main(net, node):
                             cursors[replica.ledger] = max(cursors[replica.ledger], e["cursor"])
                             if (e["payee"], e["state"]) == (node.name, "prepared") and e["letters"]:
                                 with contextlib.suppress(InvalidTag):  # Another cheat has tampered with it.
-                                    forward(e)
+                                    forward(e, replica.ledger)
             await asyncio.sleep(0.2)
 
+    async def call(wallet, context):
+        while True:
+            with contextlib.suppress(*BROKEN):
+                async with wire.Link(wallet.address, context) as wallets[wallet.ledger]:
+                    await answer(wallets[wallet.ledger])
+            await asyncio.sleep(0.5)
+
     context = wire.tls_context(node.folder)
-    await asyncio.start_server(serve, "0.0.0.0", node.address.split(":")[1], ssl=wire.tls_context(node.folder, ssl.PROTOCOL_TLS_SERVER))
-    await asyncio.gather(*(follow(r, context) for ledger in firm["accounts"] for r in net.select("ledger", ledger)))
+    async with await asyncio.start_server(serve, host, node.address.split(":")[1], ssl=wire.tls_context(node.folder, ssl.PROTOCOL_TLS_SERVER)):
+        await asyncio.gather(*(call(w, context) for w in net.select("wallet")), *(follow(r, context) for ledger in firm["accounts"] for r in net.select("ledger", ledger)))

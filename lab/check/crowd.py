@@ -10,8 +10,8 @@ import promises
 import run
 import slices
 import wire
-from customers import Customers, draw, micros
-from network import now
+from customers import Customers, draw, micros, new_key
+from network import BROKEN, now
 
 MODES = dict(atomic=75, universal=20, auto=5)
 ACTIONS = dict(accept=970, slow=5, edge=10, decline=5, silence=5, both=5)
@@ -37,7 +37,7 @@ class Crowd(Customers):
             if (early := self.record["zero"] + at - now()) > 0:
                 await asyncio.sleep(max(early / 1e6, 0.02))
             self.record["lag"] = max(self.record["lag"], -early)
-            key = f"p{self.rng.getrandbits(64):016x}"
+            key = new_key(self.rng.getrandbits(64))
             if self.rng.random() < 0.01 and receiver != self.accounts[0]:  # The customer who follows a stream of its own.
                 sender = self.accounts[0]
             if self.rng.random() < 0.001:
@@ -91,13 +91,13 @@ async def forger(net, extra):
     """Returns a cheat that aborts escrows with the notaries' real keys, but with one true signature too few, unless it has extra."""
     seats = await run.committees(net)
 
-    def cheat(escrow, signature, rng):
+    def cheat(escrow, acceptance, rng):
         if not (members := seats.get(escrow["terms"]["committee"])) or rng.random() < 0.3:
-            return run.steal(escrow, signature, rng)
-        unanimous = rng.randrange(2)
-        true = (len(members) - 1 if unanimous else len(members) // 3 * 2) + extra
+            return run.steal(escrow, acceptance, rng)
+        fast = rng.randrange(2)
+        true = (len(members) - 1 if fast else len(members) // 3 * 2) + extra
         signers = members[:true] + members[:rng.randrange(2) * (not extra)]  # The first may sign again, in another's place.
-        return run.deliver(escrow, None, signers, unanimous, rng)
+        return run.deliver(escrow, None, signers, fast, rng)
     return run.usurp(seats, cheat)
 
 
@@ -106,7 +106,7 @@ async def export(net, replica, context):
         try:
             async with asyncio.timeout(90), wire.Link(replica.address, context) as link:
                 return await link.export()
-        except run.BROKEN as error:
+        except BROKEN as error:
             print(f"reading {replica.name}: {error!r}", flush=True)
             await asyncio.sleep(1)
             await faults.recover(net, [replica])  # Reading may uncover damage. The crash is judged like any other.

@@ -5,6 +5,7 @@ import datetime
 import itertools
 import json
 import random
+import uuid
 
 from network import connect, http, now
 
@@ -20,6 +21,11 @@ def stamp(micros):
 
 def micros(text):
     return round(datetime.datetime.fromisoformat(text).timestamp() * 1e6)
+
+
+def new_key(bits):
+    """Half are UUIDv7s, whose time goes into the slot."""
+    return str(uuid.UUID(int=now() // 1000 << 80 | 7 << 76 | 2 << 62 | bits >> 2)) if bits % 2 else f"p{bits:012x}"
 
 
 def draw(rng, weights):
@@ -76,7 +82,7 @@ class Customers:
         for account in self.accounts:
             self.tokens[account] = (await self.insist("token", account, "GET", f"/accounts/{account}/token"))[1]
         return [asyncio.create_task(work) for id in self.wallets
-                for work in (self.follow(id), self.follow(id, f"{id}:5"), self.send_batches(id))]
+                for work in (self.follow(id), self.follow(id, f"{id}:5"), self.send_batches(id), self.choose(id))]
 
     # Senders.
 
@@ -142,7 +148,7 @@ class Customers:
         while True:
             due += self.rng.expovariate(rate) * 1e6
             await asyncio.sleep((due - now()) / 1e6)
-            self.spawn(self.sender(f"p{self.rng.getrandbits(48):012x}", random.Random(self.rng.random())))
+            self.spawn(self.sender(new_key(self.rng.getrandbits(48)), random.Random(self.rng.random())))
 
     async def limit_lock(self, key, sender, receiver, amount, max_cost, rng):
         """Orders with a `max_lock_ms` that some routes fit, and perhaps tries to change it under the same key."""
@@ -194,6 +200,14 @@ class Customers:
 
     # Receivers.
 
+    async def choose(self, ledger):
+        """Some receivers accept automatically, and say so again in case a disk was lost. Two of them keep changing their minds."""
+        accounts = [a for a in self.record["automatic"] if a.startswith(ledger + ":")]
+        for turn in itertools.count():
+            for i, account in enumerate(accounts):
+                await self.call("choose", account, "PUT", f"/accounts/{account}/auto-accept", i > 1 or turn % 2 == 0, by=self.own(account))
+            await asyncio.sleep(6)
+
     async def follow(self, ledger, by=None):
         """Follows events, and hangs up at random, between any two of them, to resume from the highest cursor seen."""
         cursor, rng = 0, random.Random(f"{self.seed} {ledger} {by}")
@@ -223,7 +237,7 @@ class Customers:
         action, rng = self.action(key), random.Random(key)
         left = (micros(offer["deadline"]) - now()) / 1e6
         await asyncio.sleep(dict(slow=left * rng.random(), edge=left + rng.gauss(0, rng.choice([0.01, 0.3]))).get(action, 0))
-        if action == "ignore":
+        if action == "ignore" or action == "accept" and account in self.record["automatic"] and rng.random() < 0.7:
             return
         if action == "silence":
             await self.call("theft", account, "POST", f"/offers/{offer['id']}/accept", by=self.neighbour(account))

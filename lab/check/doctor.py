@@ -1,5 +1,7 @@
 """Shows that every check can fail: each lie below is written into the real record, must be caught, and is taken back."""
 
+import traceback
+
 import promises as P
 import wire
 
@@ -31,22 +33,31 @@ def payment_lies(r):
     order, first = pay["body"], r.attempts[pay["body"]["key"]][-1]
     batched = next(key for key, calls in r.batched.items() if len(calls) == 1 and r.outcome(key) == "paid")
     accept = next(c for (kind, id), calls in list(r.answers.items()) for c in calls
-                  if (kind, c["status"], len(calls)) == ("accept", 200, 1) and not r.answers["decline", id]
+                  if (kind, c["status"], len(calls)) == ("accept", 200, 1) and not r.answers["decline", id] and not r.maybe_automatic(r.last[id])
                   and (r.last[id]["state"], r.last[id]["terms"]["mode"]) == ("executed", "atomic") and c["got"] + P.TIMELY < r.last[id]["terms"]["deadline"])
     accepted, trust = r.last[accept["offer"]], r.network["trust"][r.ledgers[atomic["ledger"]]["trust"]]
-    retried = next(slots for key, slots in r.attempts.items() if r.outcome(key) == "refunded")
+    retried = next(slots for key, slots in r.attempts.items() if r.outcome(key) == "refunded" and len(slots) > 1)
     by_choice = next(o for key, placed in r.orders.items() for o in placed["versions"] if len(placed["versions"]) == 1 and key != paid["key"]
                      and (o["mode"], r.outcome(key)) == ("universal", "paid")
                      and "atomic" in P.possible_modes(r.network, o["sender"].split(":")[0], o["receiver"].split(":")[0]))
+    fast = escrow(r, "atomic", "executed", lambda e: e["proof"]["seal"]["fast"])["proof"]["seal"]
+    refused = next(key for key in r.orders if r.outcome(key) == "refused" and not key.startswith("dust") and {o["mode"] for o in r.versions(key)} == {"universal"})
+    automatic = next(e for e in r.last.values() if e["state"] == "executed" and r.surely_automatic(e) and e["payer"] not in r.connectors
+                     and e["prepared"] + P.TIMELY < e["terms"]["deadline"])
+    offer = next(e for e in r.events if e["payment"]["state"] == "offered" and r.last[e["payment"]["id"]]["payer"] in r.connectors.keys() - r.cheats)
+    offered = r.last[offer["payment"]["id"]]
     forgot = dict(kind="read", status=404, key=order["key"], sent=pay["got"] + 1)
     calm, unseen = (r.__dict__, dict(faults=[])), (r.__dict__, dict(shown=[]))
 
     yield P.one_outcome, "mixed", (atomic, dict(state="refunded"))
-    yield P.settled_by_proof, "signature", (universal, dict(signature=FALSE))
+    yield P.settled_by_proof, "signature", (universal, dict(acceptance=dict(signature=FALSE)))
     yield P.settled_by_proof, "executed after expiry", (universal, dict(settled=universal["expiry"]))
     yield P.settled_by_proof, "certificate", (seal, dict(votes=seal["votes"][1:3]))
     yield P.settled_by_proof, "certificate", (seal["votes"][0], dict(signature=FALSE))
     yield P.settled_by_proof, "certificate", (aborted, dict(proof=atomic["proof"]))
+    yield P.settled_by_proof, "certificate", (seal, dict(epoch=FALSE[:64]))
+    yield P.settled_by_proof, "certificate", (fast, dict(votes=fast["votes"][1:]))
+    yield P.settled_by_proof, "charter", (r.final[atomic["ledger"]]["charters"][seal["committee"]], dict(until=1))
     yield P.trusted_committee, "distrusted", (trust, dict(f=4))
     yield P.trusted_committee, "distrusted", (trust, dict(notaries=trust["notaries"][:3]))
     yield P.connectors_whole, "no matching incoming escrow", (onward, dict(terms=atomic["terms"]))
@@ -54,6 +65,17 @@ def payment_lies(r):
     yield P.connectors_whole, "gap too short", (onward, dict(expiry=universal["expiry"] - P.SECOND))
     yield P.connectors_whole, "lost money", (universal, dict(state="refunded", settled=universal["expiry"])), calm
     yield P.connectors_whole, "loss not logged", (universal, dict(state="refunded"))
+    yield P.connectors_whole, "no matching incoming escrow", (r.incoming, {r.onward[atomic["id"]]["id"]: None})
+    yield P.connectors_whole, "paid twice for one incoming escrow", (r.slots, dict(twin=onward | dict(id="twin"))), (r.incoming, dict(twin=universal))
+    yield P.early_only_with_consent, "locked early without consents", (r.incoming, {onward["id"]: None})
+    yield P.early_only_with_consent, "executed on other consents", (r.last[atomic["payment"]]["terms"], dict(consents=FALSE[:64]))
+    yield P.offered_only_when_backed, "offered before every hop was locked", (r.incoming, {offered["id"]: None})
+    yield P.offered_only_when_backed, "offered before every hop was locked", (r.incoming[offered["id"]], dict(prepared=offer["got"] + P.SECOND + 1))
+    yield P.refused_locks_nothing, "refused though money was locked", (r.due, {P.micros(r.versions(refused)[0]["deadline"]): [onward]})
+    yield P.refused_locks_nothing, "refunded though nothing could be locked", (r.said, {refused: "refunded"}), calm
+    yield P.standing_consent, "a customer could delay a prompt payment", (accepted["terms"], dict(prompt=True))
+    yield P.standing_consent, "left unanswered by an automatic receiver", (automatic, dict(state="refunded", settled=automatic["terms"]["deadline"] + 1)), calm
+    yield P.once_per_key, "escrow that nobody ordered", (onward, dict(terms=onward["terms"] | dict(deadline=1)))
     yield P.once_per_key, "attempt while the last could still charge", (retried[0], dict(state="executed"))
     yield P.once_per_key, "two orders taken under one key", (r.pays, {order["key"]: [pay, pay | dict(body=order | dict(amount=0))]})
     yield P.once_per_key, "a plain repeat was called key_reused", (pay, dict(status=409))
@@ -78,6 +100,8 @@ def payment_lies(r):
     yield P.receiver_decides, "executed without an accept", (accept, dict(sent=r.shown[-1]["got"] + 1))
     yield P.receiver_decides, "refunded despite a timely accept", (r.hops, {accept["offer"]: [accepted | dict(state="refunded")]}), calm
     yield P.receipts, "missing or invalid", (paid["receipt"]["details"], dict(nonce=wire.ZERO))
+    yield P.receipts, "missing or invalid", (paid["receipt"]["grant"], dict(until=2**62))
+    yield P.receipts, "missing or invalid", (r.members[paid["receiver"].split(":")[0] + "/wallet"], dict(identity=wire.ZERO))
     yield P.receipts, "for another order", (paid, dict(key=by_choice["key"]))
     yield P.receipts, "the receiver was not paid", (r.last[paid["id"]], dict(state="refunded"))
     yield P.receipts, "paid without a receipt", (retried[0], dict(state="executed"))
@@ -90,6 +114,17 @@ def payment_lies(r):
     yield P.refunds_are_prompt, "later than 2 s", (aborted, dict(settled=aborted["terms"]["deadline"] + P.PROMPT + 1, payment=wire.ZERO)), (r.__dict__, dict(faults=[], slices=0))
     yield P.every_payment_ends, "never ended", (retried[-1], dict(state="prepared"))
     yield P.every_payment_ends, "left pending after its refund", (retried[-1], dict(settled=retried[-1]["settled"] + 30 * P.SECOND)), calm
+
+
+def parallel_lies(r):
+    """Likewise, for a record in which hops locked in parallel."""
+    out = escrow(r, "atomic", "executed", lambda e: e["id"] in r.incoming and r.early(e) and not any(hop["payer"] in r.cheats for hop in r.hops[e["payment"]]))
+    into = r.incoming[out["id"]]
+    yield P.connectors_whole, "no matching incoming escrow", (r.incoming, {out["id"]: None})
+    yield P.connectors_whole, "lost money", (into, dict(state="refunded"))
+    yield P.connectors_whole, "under its price", (into, dict(amount=into["amount"] - 1))
+    yield P.early_only_with_consent, "executed on other consents", (into, dict(amount=into["amount"] + 1))
+    yield P.early_only_with_consent, "locked early without consents", (out, dict(terms=out["terms"] | dict(consents=wire.ZERO)))
 
 
 def ledger_lies(r):
@@ -134,7 +169,7 @@ def tell(r, lies):
     try:
         lies = list(lies(r))
     except (RuntimeError, LookupError) as error:  # This fails the run, but must not hide its breaches.
-        return [(lies.__name__, f"the record is too thin or too broken to doctor: {error!r}", False)]
+        return [(lies.__name__, f"the record is too thin or too broken to doctor: {traceback.format_exception(error.__cause__ or error, limit=1)[1:]}", False)]
     for check, kind, *changes in lies:
         before = [(part, part.copy()) for part, _ in changes]
         for part, fields in changes:

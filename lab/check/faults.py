@@ -50,7 +50,9 @@ def spoil(node, do, rng):
             content[at] ^= 1 << rng.randrange(8)
         else:
             content[at:at + 4096 if how == "zero" else None] = bytes(len(content[at:at + 4096]) if how == "zero" else 0)
-        path.unlink() if how == "delete" else path.write_bytes(content)
+        path.unlink()  # `relay init` links one file into every node's folder, and only this node is to suffer.
+        if how != "delete":
+            path.write_bytes(content)
         return f"{how} {path.relative_to(data)} at {at}"
 
 

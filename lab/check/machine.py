@@ -8,13 +8,12 @@ import json
 import os
 import pathlib
 import random
-import re
 import resource
 import struct
 import subprocess
 import time
 
-from network import HERE, Network, Node, now
+from network import HERE, Network, Node, now, read_directory
 
 ROLES = dict(ledger=1 << 9, notary=2 << 9, connector=3 << 9, wallet=4 << 9)  # A node's number is this, plus its place in the role.
 ROLE, NODE = 7 << 9, 4095  # Masks for such a number.
@@ -61,20 +60,18 @@ class Machine(Network):
         sh("ip", "link", "set", "lo", "up")  # The only interface here.
         sh("tc", "qdisc", "add", "dev", "lo", "clsact")
         sh(self.binary, "init", file, "--net", self.folder, "--auto-accept=false", "--first-port", 10000)
-        directory = (self.folder / "directory.json").read_text()
-        record["directory"] = json.loads(directory)
+        record["directory"] = read_directory((self.folder / "directory.json").read_text())
         self.nodes = [Node(m, self.folder) for m in record["directory"]["members"] if "address" in m]
         numbers = {n.address: first + i for role, first in ROLES.items() for i, n in enumerate(self.select(role))}
         assert len(set(numbers.values())) == len(numbers), "more than 512 nodes of one kind"
 
         rng = random.Random(f"{record['seed']} clocks")
         for n in self.nodes:
-            def dialled(match):  # The address that a node dials says who is calling whom.
-                a = n.number << 12 | numbers[match[1]]
-                return f'"address": "127.{a >> 16}.{a >> 8 & 255}.{a & 255}:{match[1].split(":")[1]}"'
+            def dialled(address):  # The address that a node dials says who is calling whom.
+                a = n.number << 12 | numbers[address]
+                return f"127.{a >> 16}.{a >> 8 & 255}.{a & 255}:{address.split(':')[1]}"
             n.number, n.skew, n.frail = numbers[n.address], rng.randint(-record["skew"], record["skew"]), False
-            (n.folder / "directory.json").write_text(re.sub(r'"address": "(.*?)"', dialled, directory))
-            self.configure(n, "../../directory", "directory")
+            n.dial({other.name: dialled(other.address) for other in self.nodes})
             self.configure(n, f"'{n.address}'", f"'0.0.0.0:{n.address.split(':')[1]}'")
             (n.folder / "clock").write_bytes(struct.pack("q", 1000 * n.skew))
 

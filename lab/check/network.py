@@ -14,6 +14,7 @@ import sys
 import time
 
 HERE = pathlib.Path(__file__).parent
+BROKEN = (OSError, EOFError)
 
 
 def now():
@@ -42,6 +43,15 @@ async def connect(address, token, method, path, body=None):
         writer.transport.abort()
 
 
+def read_directory(text):
+    """Every node, with its firm's identity and signing key, and each ledger's published bounds."""
+    entries = json.loads(text)["entries"]
+    members = [node | dict(role=e["role"], identity=e["identity"], signing=next((g["key"] for g in e.get("grants", []) if g["use"] == "sign"), None))
+               | (dict(ledger=e["name"].split("/")[0]) if e["role"] in ("ledger", "wallet") else {}) for e in entries for node in e["nodes"]]
+    return dict(members=members, ledgers=[dict(id=e["name"]) | {f"{bound}_ms": e["abilities"].get(f"{bound}_ns", 0) // 10**6
+                                                               for bound in ("message", "commit", "failover", "skew")} for e in entries if "abilities" in e])
+
+
 class Node:
     def __init__(self, member, net):
         self.name, self.role, self.ledger = member["name"], member["role"], member.get("ledger")
@@ -53,6 +63,11 @@ class Node:
         self.kept_down = 0
         self.alarms = []  # Each seat that a status of this notary has shown as halted or forked.
         self.rotten = False  # Its disk may hold damage that it has yet to find.
+
+    def dial(self, addresses):
+        """Has it reach these nodes somewhere other than their signed entries say."""
+        with open(self.folder / "node.toml", "a") as file:
+            print("\n[addresses]", *(f"'{name}' = '{address}'" for name, address in addresses.items()), sep="\n", file=file)
 
     async def status(self):
         code, status = await http(self.admin, (self.folder / "admin-token").read_text().strip(), "GET", "/status", timeout=1)
@@ -95,24 +110,29 @@ class Network:
                        check=True, stdout=subprocess.DEVNULL)
         # Loopback addresses of our own, so that nothing else takes a dead node's port.
         subnet = f"127.{1 + os.getpid() % 250}"
-        for path in [self.folder / "directory.json", *self.folder.glob("nodes/*/node.toml")]:
-            path.write_text(path.read_text().replace("127.0.0.1", subnet + ".0.1").replace("../../directory", "directory"))
-        directory = (self.folder / "directory.json").read_text()
-        record["directory"] = json.loads(directory)
+        for path in self.folder.glob("nodes/*/node.toml"):
+            path.write_text(path.read_text().replace("127.0.0.1", subnet + ".0.1"))
+        record["directory"] = read_directory((self.folder / "directory.json").read_text().replace("127.0.0.1", subnet + ".0.1"))
         self.nodes = [Node(m, self.folder) for m in record["directory"]["members"] if "address" in m]
 
-        self.echo = ["us", "us", f"{subnet}.0.2:9021", f"{subnet}.0.3:9021"]
+        self.echo = ["us", "us", f"{subnet}.0.2:9021", f"{subnet}.0.3:9021", 0]
         links = [self.echo]
         for i, caller in enumerate(self.nodes, 1):
-            own = directory
-            for j, callee in enumerate(self.nodes, 1):
-                if callee is not caller:
-                    links.append([caller.name, callee.name, f"{subnet}.{i}.{j}:9021", callee.address])
-                    own = own.replace(f'"{callee.address}"', f'"{links[-1][2]}"')
-            (caller.folder / "directory.json").write_text(own)
+            own = [[caller.name, callee.name, f"{subnet}.{i}.{j}:9021", callee.address, self.apart(caller, callee) / 1e6]
+                   for j, callee in enumerate(self.nodes, 1) if callee is not caller]
+            caller.dial({link[1]: link[2] for link in own} | {caller.name: caller.address})  # A wallet dials itself, for payments within its ledger.
+            links += own
         self.proxy = subprocess.Popen([sys.executable, HERE / "proxy.py"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         print(json.dumps(links), file=self.proxy.stdin, flush=True)
         assert self.proxy.stdout.readline(), "the proxy did not start"
+
+    def apart(self, a, b):
+        """The delay each way. Each ledger has a region, with its wallet, and replicas some way apart. Connectors and notaries are dealt out."""
+        def region(n):
+            connector = next((c for c in self.record["network"]["connectors"] if c["id"] == n.name), None)
+            places = list(connector["accounts"]) if connector else [w.ledger for w in self.select("wallet")]
+            return n.ledger or places[int(n.name[1:]) % len(places)]
+        return self.record["distance"] * (1 if region(a) != region(b) else 0.25 * (a.role == b.role == "ledger"))
 
     def select(self, role, ledger=None):
         return [n for n in self.nodes if n.role == role and ledger in (None, n.ledger)]

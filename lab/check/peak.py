@@ -109,6 +109,8 @@ def play(args):
     record = dict(seed=args.seed, start=now(), network=network, skew=1000 * network["bounds"]["skew_ms"], faults=[], crashes=[], stuck=[],
                   rows=count, seconds=max(own[-1][0] for own in rows.values()) / 1e6, slices=count // 8000 + 1,
                   doctored=min((id for id in rows if len(rows[id]) >= count / len(rows)), key=lambda id: len(rows[id])))
+    busiest = [account for account, _ in collections.Counter(row[2] for own in rows.values() for row in own).most_common()]
+    record["automatic"] = [account for l in network["ledgers"] for account in [a for a in busiest if a.startswith(l["id"] + ":")][1:16:2]]
     net, pipes = machine.Machine(args.network, args.out, record), []
     cheats = [fork(cheat.main, net, node) for node in cheat.choose(net)]
     lanes = storm.plan(net, args.seed)

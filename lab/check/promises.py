@@ -5,6 +5,7 @@ import collections
 import csv
 import decimal
 import io
+import itertools
 
 import wire
 from customers import DUST, FINAL, micros
@@ -13,6 +14,7 @@ from record import SECOND, items
 SETTLE = 5 * SECOND   # From a deadline or an expiry until the money is free.
 TIMELY = 2 * SECOND   # An acceptance this long before the deadline must count.
 PROMPT = 2 * SECOND   # From a deadline until an atomic refund, while the ledger has a leader and messages are quick.
+PARALLEL = 20 * SECOND  # Only a deadline this near locks in parallel.
 MAX_LOCK_MS = 120_000  # For an order that names none.
 BUSY_PROBE = "probe-busy"
 CHECKS = []
@@ -53,13 +55,15 @@ def one_outcome(r):
 def settled_by_proof(r):
     for e in r.escrows:
         terms, executed = e["terms"], e["state"] == "executed"
-        if executed != bool(e["signature"]) or executed and not wire.accepted(terms, e["signature"]):
+        if executed != bool(e["acceptance"]) or executed and not wire.accepted(terms, e["acceptance"]):
             yield "signature", e
         if terms["mode"] == "universal":
             if executed and e["settled"] >= e["expiry"]:
                 yield "executed after expiry", e
-        elif e["state"] != "prepared" and not wire.certifies(e["proof"], r.committees.get(terms["committee"]), terms, e["signature"]):
+        elif e["state"] != "prepared" and not wire.certifies(e["proof"], r.committees.get(terms["committee"]), terms, executed):
             yield "certificate", e
+    for x in r.final.values():
+        yield from (("charter", id) for id, charter in x["charters"].items() if not wire.genuine(charter))
 
 
 @check
@@ -67,18 +71,23 @@ def trusted_committee(r):
     for e in r.escrows:
         for party in (e["payer"], e["payee"]) if e["terms"]["mode"] == "atomic" else ():
             trust = r.network["trust"][r.connectors.get(party, r.ledgers[e["ledger"]])["trust"]]
-            members = set(r.committees[e["terms"]["committee"]]["members"])
-            if not members <= {r.members[n]["key"] for n in trust["notaries"]} or len(members) <= 3 * trust["f"]:
+            members = {m["identity"] for m in r.committees[e["terms"]["committee"]]["members"]}
+            if not members <= {r.members[n]["identity"] for n in trust["notaries"]} or len(members) <= 3 * trust["f"]:
                 yield "distrusted", (party, e)
 
 
 @check
 def connectors_whole(r):
-    r.excused = 0
-    for out in (e for e in r.onward.values() if e["payer"] not in r.cheats):
-        name, into = out["payer"], r.slots.get(out["key"])
+    r.excused, backed = 0, set()
+    for out in (r.slots[id] for id in r.incoming if r.slots[id]["payer"] not in r.cheats):
+        name, into = out["payer"], r.incoming[out["id"]]
+        if wire.parallel(out["terms"]) and out["state"] == "refunded" and (not into or into["terms"] != out["terms"] or into["payer"] in r.cheats):
+            continue  # It locked early, and had its money back.
+        if out["key"] in backed:
+            yield "paid twice for one incoming escrow", out
+        backed.add(out["key"])
         pair = into and next((p for p in r.connectors[name]["pairs"] if (p["from"], p["to"]) == (into["ledger"], out["ledger"])), None)
-        if not pair or into["payee"] != name or into["terms"] != out["terms"] or out["attempt"]:
+        if not pair or into["payee"] != name or into["terms"] != out["terms"] or out["attempt"] or out["time"]:
             yield "no matching incoming escrow", out
             continue
         if into["amount"] < -(-out["amount"] * pair["rate"][0] // pair["rate"][1]) + pair["fee"]:
@@ -95,6 +104,57 @@ def connectors_whole(r):
                 yield "lost money", (into, out)
             if out["payment"] not in r.losses_logged[name]:
                 yield "loss not logged", (name, out["payment"])
+
+
+@check
+def early_only_with_consent(r):
+    """The terms of a payment that executed list each connector that locked early, for the very pair of escrows that it had."""
+    for out in (r.slots[id] for id in r.incoming if r.slots[id]["payer"] not in r.cheats):
+        if r.early(out) and not (wire.parallel(out["terms"]) and out["terms"]["mode"] == "atomic"):
+            yield "locked early without consents", out | dict(proof=None)
+    for last in (e for e in r.last.values() if e["state"] == "executed" and wire.parallel(e["terms"])):
+        hops = r.line(last) or []
+        choices = [[[wire.requirement(r.members[out["payer"]]["signing"], into, out)]] + [[]] * (out["payer"] in r.cheats or not r.early(out))
+                   for into, out in zip(hops, hops[1:])]
+        if not any(wire.consents(sum(listed, [])) == last["terms"]["consents"] for listed in itertools.product(*choices)):
+            yield "executed on other consents", last["payment"]
+
+
+@check
+def offered_only_when_backed(r):
+    for p, got, _ in r.views():
+        if p["state"] == "offered" and (last := r.last.get(p["id"])):
+            if not (hops := r.line(last)) or max(e["prepared"] for e in hops) > got + SECOND * bool(r.skew):
+                yield "offered before every hop was locked", (got, p)
+
+
+@check
+def refused_locks_nothing(r):
+    """An order that ends in a void alone is `refunded` only if a `Lock` may have left, from this process or an earlier one."""
+    restarts = {id: r.troubles(lambda m, f: m["name"] == id + "/wallet") for id in r.ledgers}
+    for key, slots in r.attempts.items():
+        if r.outcome(key) == "refused" and r.locked_for(key):
+            yield "refused though money was locked", (key, r.locked_for(key)[0] | dict(proof=None))
+        elif r.outcome(key) == "refunded" and len(slots) == 1 and not any(
+                o["mode"] != "universal" and not o["receiver"].startswith(slots[0]["ledger"] + ":")
+                or any(start < slots[0]["settled"] + SECOND and micros(o["deadline"]) < end + PARALLEL + SECOND for start, end in restarts[slots[0]["ledger"]])
+                for o in r.versions(key)):
+            yield "refunded though nothing could be locked", r.versions(key)
+
+
+@check
+def standing_consent(r):
+    offered = {e["payment"]["id"] for e in r.events if e["payment"]["state"] == "offered"}
+    slow = [(f["start"], f["end"]) for f in r.faults if f["do"] == "slow"]
+    for id, last in r.last.items():
+        deadline = last["terms"]["deadline"]
+        if last["terms"]["prompt"] and id in offered and not r.maybe_automatic(last):
+            yield "a customer could delay a prompt payment", id
+        if last["state"] == "refunded" and last["settled"] > deadline > last["prepared"] + TIMELY and r.surely_automatic(last) and (hops := r.line(last)):
+            parties = {name for e in hops for name in (e["payer"], e["ledger"])}
+            spans = r.troubles(lambda m, f: m.get("ledger", m["name"]) in parties or m["role"] == "notary" and f["severe"])
+            if not parties.intersection(r.cheats) and max(e["prepared"] for e in hops) + TIMELY < deadline and not covered(sorted(spans + slow), hops[0]["prepared"], deadline):
+                yield "left unanswered by an automatic receiver", last | dict(proof=None)
 
 
 @check
@@ -115,8 +175,8 @@ def commits_kept(r):
         if not x or any(x[part] != r.final[name.split("/")[0]][part] for part in ("escrows", "balances")):
             yield "replica differs or cannot be read", name
     for shown in r.shown:
-        fields = ["payer", "key", "attempt", "payee", "amount", "terms", "expiry", "prepared"]
-        fields += ["state", "cursor", "settled", "signature"] * (shown["state"] != "prepared")
+        fields = ["payer", "key", "time", "attempt", "payee", "amount", "terms", "expiry", "prepared"]
+        fields += ["state", "cursor", "settled", "acceptance"] * (shown["state"] != "prepared")
         if any(shown[f] != r.slots.get(shown["id"], {}).get(f) for f in fields):
             yield "lost or changed", shown
 
@@ -138,17 +198,17 @@ def once_per_key(r):
         if len(r.orders[key]["versions"]) == 1 and any(c["status"] == 409 for c in r.pays[key]):
             yield "a plain repeat was called key_reused", key
     ordered = {e["id"] for slots in r.attempts.values() for e in slots}
-    yield from (("escrow that nobody ordered", e) for e in r.escrows if e["payer"] not in r.connectors and e["id"] not in ordered)
+    yield from (("escrow that nobody ordered", e) for e in r.escrows if not r.keys[e["terms"]["deadline"]] or e["payer"] not in r.connectors and e["id"] not in ordered)
 
 
 @check
 def errors_change_nothing(r):
     for key in r.orders:
         calls = r.pays[key] + r.batched[key]
-        if calls and all(c["status"] >= 400 for c in calls) and any(e["state"] != "voided" for e in r.attempts[key]):
+        if calls and all(c["status"] >= 400 for c in calls) and (r.locked_for(key) or any(e["state"] != "voided" for e in r.attempts[key])):
             yield "money moved though every answer was an error", (key, r.outcome(key), calls[0])
     for id, e in r.last.items():
-        if e["state"] == "executed" and (calls := r.answers["accept", id]) and all(c["status"] >= 400 for c in calls):
+        if e["state"] == "executed" and (calls := r.answers["accept", id]) and all(c["status"] >= 400 for c in calls) and not r.maybe_automatic(e):
             yield "paid though every accept was refused", calls[0]
 
 
@@ -158,7 +218,7 @@ def as_ordered(r):
         for first in (e for e in slots if e["state"] != "voided"):
             terms, last = first["terms"], r.last.get(first["payment"])
             if not any(first["amount"] <= o["max_cost"] and o["mode"] in ("auto", terms["mode"]) and micros(o["deadline"]) == terms["deadline"]
-                       and terms["receiver"] == r.members[o["receiver"].split(":")[0] + "/wallet"]["key"]
+                       and terms["receiver"] == r.members[o["receiver"].split(":")[0] + "/wallet"]["signing"]
                        and (not last or last["payer"] in r.cheats and last["state"] == "refunded"
                             or (f"{last['ledger']}:{last['payee']}", last["amount"]) == (o["receiver"], o["amount"]))
                        for o in r.versions(key)):
@@ -188,7 +248,7 @@ def lock_limited(r):
 @check
 def false_letters_go_no_further(r):
     for e in (r.slots[id] for id in r.garbled if id in r.slots):
-        if e["payee"] not in r.cheats and (e["id"] in r.onward or e["state"] == "executed"):
+        if e["payee"] not in r.cheats and (e["state"] == "executed" or e["id"] in r.onward and not wire.parallel(e["terms"])):
             yield "acted on a false commitment", e
 
 
@@ -215,6 +275,8 @@ def receiver_decides(r):
         deadline, atomic = hops[0]["terms"]["deadline"], hops[0]["terms"]["mode"] == "atomic"
         accepts = r.answers["accept", id]
         if any(e["state"] == "executed" for e in hops):
+            if id in r.last and r.maybe_automatic(r.last[id]):
+                continue
             if not accepts or any(executed_before(e, accepts[0]["sent"]) for e in hops if e["state"] == "executed"):
                 yield "executed without an accept", id
             elif atomic and accepts[0]["sent"] > deadline + r.skew:
@@ -232,7 +294,7 @@ def receipts(r):
     held += [(c["key"], c["answer"]) for c in r.calls if c["kind"] == "receipt" and c["status"] == 200]
     good = {}
     for key, receipt in held:
-        if not receipt or good.get(key) != receipt and not wire.valid_receipt(receipt):
+        if not receipt or good.get(key) != receipt and not wire.valid_receipt(receipt, r.members[receipt["details"]["receiver"].split(":")[0] + "/wallet"]["identity"]):
             yield "missing or invalid", (key, receipt)
             continue
         good[key], last = receipt, r.last.get(wire.payment_id(receipt["terms"]))
@@ -386,7 +448,7 @@ def every_payment_ends(r):
     for key, slots in r.attempts.items():
         if r.outcome(key) == "pending":
             yield "never ended", key
-        elif r.outcome(key) == "refunded":
+        elif r.outcome(key) == "refunded" and len(slots) > 1:
             refund, void = slots[-2:]
             if void["settled"] > put_off(max(refund["settled"], refund["terms"]["deadline"]), spans[void["ledger"]]) + SETTLE:
                 yield "left pending after its refund", (key, f"{(void['settled'] - refund['settled']) / SECOND:.0f} s")
@@ -457,6 +519,12 @@ def count(r):
                                            "escrows paid to cheats": sum(e["payee"] in r.cheats for e in r.escrows),
                                            "passed on by them": sum(e["payer"] in r.cheats for e in r.escrows),
                                            "with a false letter": sum(id in r.slots for id in set(r.garbled)),
+                                           "paid automatically": sum(e["state"] == "executed" and not r.answers["accept", id] for id, e in r.last.items()),
+                                           "paid as prompt": sum(e["state"] == "executed" and e["terms"]["prompt"] for e in r.last.values()),
+                                           "paid with consents": sum(e["state"] == "executed" and wire.parallel(e["terms"]) for e in r.last.values()),
+                                           "hops seen locked early, and executed": sum(r.early(e) and e["state"] == "executed" for e in r.onward.values()),
+                                           "paid with a cheat's consent": sum(e["state"] == "executed" and wire.parallel(e["terms"]) and e["payer"] in r.cheats for e in r.escrows),
+                                           "early hops never backed": sum(not into for into in r.incoming.values()),
                                            "refunds held to 2 s": r.timed, "orders turned away as busy": getattr(r, "busy", 0)})
 
 
@@ -472,4 +540,7 @@ def report(record, found, counts):
     idle = counts["escrows paid to cheats"] > 100 and not counts["passed on by them"]
     if idle:
         print("The cheats passed nothing on, so they no longer speak the protocol.")
-    return not found and not idle
+    serial = record.get("distance") and counts["hops seen locked early, and executed"] < 100
+    if serial:
+        print("Too few hops locked in parallel to call this a check of that.")
+    return not found and not idle and not serial

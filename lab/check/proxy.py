@@ -1,10 +1,11 @@
 """A process through which every link between two nodes passes, so that it can be cut.
 
-The first line of input lists [caller, callee, address to listen on, the callee's real address]. Each later line
+The first line of input lists [caller, callee, address to listen on, the callee's real address, seconds of delay]. Each later line
 gives three lists of [from, to]: where bytes are now held back, connections are reset, and new ones hang and then fail.
 """
 
 import asyncio
+import collections
 import json
 import random
 import sys
@@ -13,8 +14,9 @@ ends, held, reset, barred = set(), set(), set(), set()
 
 
 class End(asyncio.Protocol):
-    def __init__(self, way, other=None, target=None):
-        self.way, self.other, self.target = way, other, target
+    def __init__(self, way, delay, other=None, target=None):
+        self.way, self.delay, self.other, self.target = way, delay, other, target
+        self.flying = collections.deque()
 
     def connection_made(self, transport):
         self.transport = transport
@@ -30,7 +32,7 @@ class End(asyncio.Protocol):
 
     async def dial(self):
         try:
-            await asyncio.get_running_loop().create_connection(lambda: End(self.way[::-1], self), *self.target)
+            await asyncio.get_running_loop().create_connection(lambda: End(self.way[::-1], self.delay, self), *self.target)
         except OSError:
             self.transport.abort()
 
@@ -43,20 +45,25 @@ class End(asyncio.Protocol):
             self.transport.resume_reading()
 
     def data_received(self, data):
+        self.flying.append(data)
+        asyncio.get_running_loop().call_later(self.delay, self.arrive) if self.delay else self.arrive()
+
+    def arrive(self):
+        data = self.flying.popleft()
         if not self.other.transport.is_closing():
             self.other.transport.write(data)
 
     def connection_lost(self, _):
         ends.discard(self)
         if self.other:
-            self.other.transport.close()
+            asyncio.get_running_loop().call_later(self.delay, self.other.transport.close)
 
 
 async def main():
     global held, reset, barred
     loop = asyncio.get_running_loop()
-    for caller, callee, listen, target in json.loads(sys.stdin.readline()):
-        await loop.create_server(lambda w=(caller, callee), t=target.split(":"): End(w, target=t), *listen.split(":"))
+    for caller, callee, listen, target, delay in json.loads(sys.stdin.readline()):
+        await loop.create_server(lambda w=(caller, callee), d=delay, t=target.split(":"): End(w, d, target=t), *listen.split(":"))
     print("ready", flush=True)
     while line := await asyncio.to_thread(sys.stdin.readline):
         held, reset, barred = ({tuple(way) for way in ways} for ways in json.loads(line))

@@ -8,6 +8,7 @@ import contextlib
 import gc
 import itertools
 import json
+import multiprocessing
 import pathlib
 import random
 import shutil
@@ -17,60 +18,60 @@ import sys
 import tempfile
 
 sys.dont_write_bytecode = True
+import cheat
 import doctor
 import faults
 import promises
 import wire
 from customers import Customers
-from network import HERE, Network, now
+from network import BROKEN, HERE, Network, now
 from record import Index
 
-BROKEN = (OSError, EOFError)
 
-
-def steal(escrow, signature, rng):
+def steal(escrow, acceptance, rng):
     """A request to claim an escrow with another payment's signature, or to hand it back."""
-    id = wire.raw(escrow["id"])
-    return rng.choice([wire.uint(14) + id + wire.raw(signature), wire.uint(15) + id])
+    return rng.choice([dict(claim=dict(escrow=escrow["id"], signature=acceptance["signature"])), dict(hand_back=dict(escrow=escrow["id"]))])
 
 
 async def committees(net):
-    """The private keys of each committee's members."""
-    keys = {n.name: wire.private_key(n.folder) for n in net.select("notary")}
-    return {s["committee"]: [keys[name] for name in s["members"]] for n in net.select("notary") for s in await faults.seats(n)}
+    """The private keys of each committee's members, in order of identity."""
+    keys = {n.name: wire.private_key(n.folder / "key") for n in net.select("notary")}
+    identities = {m["name"]: m["identity"] for m in net.record["directory"]["members"]}
+    return {s["committee"]: [keys[name] for name in sorted(s["members"], key=identities.get)] for n in net.select("notary") for s in await faults.seats(n)}
 
 
-def deliver(escrow, signature, signers, unanimous, rng):
-    """A request that delivers one verdict: execute with this signature, or abort if there is none."""
-    verdict = wire.raw(wire.payment_id(escrow["terms"])) + (b"\1" + wire.raw(signature) if signature else b"\0")
-    seal = wire.raw(escrow["terms"]["committee"]) + wire.uint(unanimous) + wire.uint(rng.getrandbits(30)) + wire.raw(wire.H("verdict", verdict))
-    votes = b"".join(wire.sint(i) + key.sign(wire.raw(wire.H("seal", seal))) for i, key in enumerate(signers))
-    return wire.uint(47) + seal + wire.uint(len(signers)) + votes + wire.uint(1) + verdict + wire.uint(0)
+def deliver(escrow, acceptance, signers, fast, rng):
+    """A request that delivers one verdict: execute with this acceptance, or abort if there is none."""
+    terms, execute, number = escrow["terms"], bool(acceptance), 1 + rng.getrandbits(30)
+    seal = dict(committee=terms["committee"]) | (dict(fast=True, epoch=f"{number:064x}") if fast else dict(height=number))
+    digest = wire.statement(seal, wire.raw(wire.verdict(terms, execute)))
+    votes = [dict(member=i, signature=wire.sign(key, digest)) for i, key in enumerate(signers)]
+    return dict(verdicts=dict(seal=seal | dict(votes=votes), leaves=[dict(payment=wire.payment_id(terms), execute=execute, acceptance=acceptance)]))
 
 
-def usurp(seats, cheat):
+def usurp(seats, trick):
     """Adds to a cheat: the whole committee certifies execute, with another payment's signature."""
-    def cheats(escrow, signature, rng):
+    def cheats(escrow, acceptance, rng):
         members = seats.get(escrow["terms"]["committee"])
-        if members and not wire.accepted(escrow["terms"], signature):
-            yield deliver(escrow, signature, members, rng.randrange(2), rng)
-        yield cheat(escrow, signature, rng)
+        if members and not wire.accepted(escrow["terms"], acceptance):
+            yield deliver(escrow, acceptance, members, rng.randrange(2), rng)
+        yield trick(escrow, acceptance, rng)
     return cheats
 
 
 async def watch(replica, context, shown, cursors, rng, cheats, often=0.02):
     """Notes what a ledger shows as committed. Now and then it tries to settle an escrow that is not its own."""
-    ledger, signature = replica.ledger, "00" * 64
+    ledger, acceptance = replica.ledger, dict(signature="11" * 64)
     while True:
         with contextlib.suppress(*BROKEN):
             async with wire.Link(replica.address, context) as link:
                 async for escrows in link.watch(lambda: cursors[ledger], window=replica.name[-1] != "1"):
                     for e in escrows:
-                        cursors[ledger], signature = max(cursors[ledger], e["cursor"]), e["signature"] or signature
+                        cursors[ledger], acceptance = max(cursors[ledger], e["cursor"]), e["acceptance"] or acceptance
                         shown.append(e | dict(ledger=ledger, got=now(), proof=None))
                         if e["state"] == "prepared" and rng.random() < often:
-                            for request in cheats(e, signature, rng):
-                                link.send(wire.uint(3), wire.uint(1), request)
+                            for request in cheats(e, acceptance, rng):
+                                link.send(request=dict(tag=1, body=request))
         await asyncio.sleep(0.2)
 
 
@@ -99,7 +100,7 @@ async def until_still(replicas):
         await asyncio.sleep(1.5)
 
 
-async def play(net, record, args):
+async def play(net, record, cheats, args):
     def say(text):
         print(f"{(now() - record['start']) / 1e6:4.0f} s  {text}", flush=True)
 
@@ -116,11 +117,14 @@ async def play(net, record, args):
     await asyncio.sleep(4)
     seats |= await committees(net)
     await faults.run(net, args.seed, args.seconds)
+    for process in cheats:  # They never come back.
+        assert process.is_alive(), "a fault of ours"
+        process.kill()
     await faults.recover(net, net.nodes)
     for load in loads:
         load.result() if load.done() else load.cancel()
     say("healed: probing, and letting everything settle")
-    await asyncio.gather(*(customers.probe(f"{a}:9", f"{b}:8", mode) for a, b in itertools.permutations(customers.wallets, 2)
+    await asyncio.gather(*(customers.probe(f"{a}:9", f"{b}:8", mode) for a, b in itertools.product(customers.wallets, repeat=2)
                            for mode in promises.possible_modes(record["network"], a, b)))
     while customers.tasks:
         await asyncio.gather(*customers.tasks)
@@ -139,7 +143,13 @@ async def play(net, record, args):
     if supervisor.done():
         supervisor.result()
     record["losses_logged"] = net.losses_logged()
-    record["alarms"] = await net.alarms()
+    record["alarms"], record["garbled"] = await net.alarms(), cheat.garbled(net)
+
+
+def fork(work, *args):
+    process = multiprocessing.get_context("fork").Process(target=lambda: asyncio.run(work(*args)), daemon=True)
+    process.start()
+    return process
 
 
 def main():
@@ -148,6 +158,8 @@ def main():
     parser.add_argument("--seconds", type=int, default=90, help="of faults")
     parser.add_argument("--rate", type=float, default=110, help="payments a second")
     parser.add_argument("--flood", type=int, default=0, help="one customer also orders this much dust every 40 s")
+    parser.add_argument("--distance", type=int, default=0, help="ms each way between regions; fail unless hops lock in parallel")
+    parser.add_argument("--cheat", action="store_true", help="play one connector ourselves, dishonestly")
     parser.add_argument("--relay", help="the binary; built from this tree if absent")
     parser.add_argument("--out", type=pathlib.Path, help="a new folder for the record and logs; a temporary one is kept only on failure")
     parser.add_argument("--judge", type=pathlib.Path, help="check the record in this folder again, and run nothing")
@@ -163,17 +175,20 @@ def main():
         if not args.relay:
             subprocess.run(["go", "build", "-o", out.resolve() / "relay", "./cmd/relay"], cwd=HERE.parent.parent, check=True)
         record = dict(seed=args.seed, start=now(), network=json.loads((HERE / "network.json").read_text()), orders={}, calls=[],
-                      events=[], shown=[], faults=[], crashes=[], stuck=[], books={}, replicas={})
+                      events=[], shown=[], faults=[], crashes=[], stuck=[], books={}, replicas={}, distance=1000 * args.distance)
+        record["automatic"] = [f"{l['id']}:{i}" for l in record["network"]["ledgers"] for i in range(28, 36)]
         net = Network(args.relay or out / "relay", out, record)
         try:
-            asyncio.run(play(net, record, args))
+            cheats = [fork(cheat.main, net, node, node.address.split(":")[0]) for node in (cheat.choose(net) if args.cheat else [])]
+            asyncio.run(play(net, record, cheats, args))
         finally:
             net.stop()
             (out / "record.json").write_text(json.dumps(record))
 
     index = Index(record)
     found = promises.breaches(index, promises.CHECKS)
-    passed = promises.report(record, found, promises.count(index)) & doctor.report(doctor.tell(index, doctor.payment_lies) + doctor.tell(index, doctor.ledger_lies))
+    passed = promises.report(record, found, promises.count(index)) & doctor.report([
+        told for lies in [doctor.payment_lies, doctor.ledger_lies] + [doctor.parallel_lies] * bool(index.distance) for told in doctor.tell(index, lies)])
     if passed and not (args.out or args.judge):
         shutil.rmtree(out)
     print(f"seed {record['seed']}:", "passed" if passed else f"FAILED; the record is in {out}")

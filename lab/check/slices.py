@@ -46,7 +46,7 @@ def save(path, value):
 def split(r):
     """Deals one ledger's record out to the slices."""
     (final,), count = r.final.values(), r.slices
-    parts = [dict(orders={}, calls=[], events=[], shown=[], escrows={}, committees=final["committees"]) for _ in range(count)]
+    parts = [dict(orders={}, calls=[], events=[], shown=[], escrows={}, charters=final["charters"]) for _ in range(count)]
     offers = {e["payment"]["id"]: e["payment"] for e in r.events if e["payment"]["state"] == "offered"}
 
     def of(p):
@@ -60,6 +60,9 @@ def split(r):
         if c["kind"] == "history" and c["status"] == 200:
             for e in c["answer"].get("events") or []:
                 of(e["payment"])["calls"].append(c | dict(answer=dict(events=[e])))
+        elif c["kind"] == "choose":
+            for part in parts:
+                part["calls"].append(c)
         elif c["kind"] in ("pay", "order", "quote") or "offer" in c or "key" in c:
             of(offers[c["offer"]] if "offer" in c else c.get("body") or c)["calls"].append(c)
     for id, e in final["escrows"].items():

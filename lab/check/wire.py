@@ -4,6 +4,7 @@ import asyncio
 import datetime
 import functools
 import hashlib
+import re
 import ssl
 
 from cryptography import x509
@@ -11,52 +12,76 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
-MODES = ["plain", "atomic", "universal"]
-STATES = ["prepared", "executed", "refunded", "voided"]
-ZERO = "00" * 32
+from schema import ENUMS, ZERO, canonical, encode, raw, reader
+
+MODES = ENUMS["Mode"]
+PLAIN = reader("Terms")(b"")  # The terms of a void.
 PAGES = {}  # Decoded, by digest, since replicas send the same ones.
-raw = bytes.fromhex
-
-
-def uint(n):
-    return bytes([n]) if n < 128 else bytes([n & 127 | 128]) + uint(n >> 7)
-
-
-def sint(n):
-    return uint(n << 1 if n >= 0 else ~(n << 1))
-
-
-def string(s):
-    return uint(len(s.encode())) + s.encode()
+string, uint = functools.partial(canonical, "string"), functools.partial(canonical, "uint64")
 
 
 def H(tag, *fields):
-    return hashlib.sha256(string("relay/1 " + tag) + b"".join(fields)).hexdigest()
+    tag = b"relay/2 " + tag.encode()
+    return hashlib.sha256(bytes([len(tag)]) + tag + b"".join(fields)).hexdigest()
+
+
+def fold(leaf, path):
+    node = raw(leaf)
+    for other in map(raw, path or []):
+        node = hashlib.sha256(b"\0" + min(node, other) + max(node, other)).digest()
+    return node
 
 
 def slot_key(key):
     return H("key", string(key))
 
 
-def escrow_id(ledger, payer, key, attempt):
-    return H("escrow", string(ledger), string(payer), raw(key), sint(attempt))
+def slot_time(key):
+    timed = re.fullmatch(r"([0-9a-f]{8})-([0-9a-f]{4})-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}", key)
+    return 1000 * int(timed[1] + timed[2], 16) if timed else 0
 
 
-def terms(t):
-    return uint(MODES.index(t["mode"])) + raw(t.get("committee", ZERO)) + sint(t["deadline"]) + raw(t["receiver"]) + raw(t["details"])
+def escrow_id(ledger, payer, key, time=0, attempt=0):
+    return H("escrow", string(ledger), string(payer), raw(key), uint(time), uint(attempt))
 
 
-def payment_id(t):
-    return H("terms", terms(t))
+def parallel(terms):
+    return terms.get("consents", ZERO) != ZERO
 
 
-def details_hash(d):
-    addresses = [string(part) for who in ("sender", "receiver") for part in d[who].split(":", 1)]
-    return H("details", *addresses, sint(d["amount"]), string(d.get("memo", "")), raw(d["nonce"]))
+def onward_key(incoming):
+    return H("onward", raw(incoming["id"]), raw(incoming["terms"]["details"])) if parallel(incoming["terms"]) else incoming["id"]
 
 
-def committee_id(c):
-    return H("committee", uint(len(c["members"])), *map(raw, c["members"]), uint(c["generation"]))
+def link(into, out):
+    return H("link", raw(into["id"]), canonical("Hop", into), canonical("Hop", out))
+
+
+def requirement(key, into, out):
+    return H("requirement", canonical("Key", key), raw(link(into, out)))
+
+
+def consents(requirements):
+    return H("requirements", canonical("Hash", requirements, "repeated")) if requirements else ZERO
+
+
+def payment_id(terms):
+    return H("terms", canonical("Terms", terms))
+
+
+def committee_id(committee):
+    return H("committee", canonical("Committee", committee))
+
+
+def verdict(terms, execute):
+    return H("verdict", raw(payment_id(terms)), bytes([execute]))
+
+
+def statement(seal, root, path=None):
+    """What a member signs, for its vote in a seal."""
+    if seal.get("fast"):
+        return H("observed", raw(seal["committee"]), raw(seal.get("epoch", ZERO)), fold(H("batch", root), path))
+    return H("decided", raw(seal["committee"]), uint(seal.get("height")), root)
 
 
 @functools.cache
@@ -68,103 +93,74 @@ def signed(key, digest, signature):
         return False
 
 
-def accepted(terms, signature):
-    return bool(signature) and signed(terms["receiver"], H("accept", raw(payment_id(terms))), signature)
+def sign(key, digest):
+    return key.sign(raw(digest)).hex()
 
 
-def certifies(certificate, committee, terms, signature):
-    """Whether the certificate proves execute with this signature, or abort if there is none."""
+def accepted(terms, proof):
+    return (bool(proof) and not (terms["mode"] == "universal" and proof.get("path"))
+            and signed(terms["receiver"], H("answers", fold(verdict(terms, True), proof.get("path"))), proof["signature"]))
+
+
+def voted(committee, votes, everyone, digest):
+    """Whether all the members, or else 2f+1, have each signed the digest for its vote."""
+    members, places = committee["members"], [v.get("member", 0) for v in votes]
+    identities = [m["identity"] for m in members]
+    return (identities == sorted(set(identities)) and len({m["key"] for m in members}) == len(members) and len(members) % 3 == 1
+            and places == sorted(set(places)) and len(places) >= (len(members) if everyone else len(members) // 3 * 2 + 1)
+            and all(0 <= i < len(members) and signed(members[i]["key"], digest(v), v["signature"]) for i, v in zip(places, votes)))
+
+
+def certifies(certificate, committee, terms, execute):
     if not certificate or not committee:
         return False
-    seal, members = certificate["seal"], committee["members"]
-    node = raw(H("verdict", raw(payment_id(terms)), b"\1" + raw(signature) if signature else b"\0"))
-    for other in map(raw, certificate["path"] or []):
-        node = hashlib.sha256(b"\0" + min(node, other) + max(node, other)).digest()
-    unanimous = seal.get("unanimous", False)
-    digest = H("seal", raw(seal["committee"]), uint(int(unanimous)), uint(seal["height"]), raw(seal["root"]))
-    places = [v["member"] for v in seal["votes"]]
-    return (node.hex() == seal["root"] and seal["committee"] == terms["committee"] == committee_id(committee)
-            and members == sorted(set(members)) and len(members) % 3 == 1 and places == sorted(set(places))
-            and len(places) >= (len(members) if unanimous else len(members) // 3 * 2 + 1)
-            and all(0 <= v["member"] < len(members) and signed(members[v["member"]], digest, v["signature"])
-                    for v in seal["votes"]))
+    seal, root = certificate["seal"], fold(verdict(terms, execute), certificate.get("path"))
+    longest = max((len(v.get("path") or []) for v in seal["votes"]), default=0)
+    return (seal["committee"] == terms["committee"] == committee_id(committee)
+            and (not seal.get("height") and longest <= 6 if seal.get("fast") else seal.get("epoch", ZERO) == ZERO and not longest)
+            and voted(committee, seal["votes"], seal.get("fast"), lambda v: statement(seal, root, v.get("path"))))
 
 
-def valid_receipt(r):
+def granted(grant, identity, key, until):
+    return (bool(grant) and (grant["identity"], grant["use"], grant["key"]) == (identity, "sign", key) and (grant.get("until") or until) >= until
+            and signed(identity, H("grant", canonical("Grant", grant, signature=False)), grant["signature"]))
+
+
+def all_granted(grants, committee, until):
+    return len(grants or []) == len(committee["members"]) and all(granted(g, m["identity"], m["key"], until) for g, m in zip(grants, committee["members"]))
+
+
+def genuine(charter):
+    committee, until = charter["committee"], charter["until"]
+    id = raw(committee_id(committee))
+    return (all_granted(charter["grants"], committee, until) and voted(committee, charter["founders"], True, lambda _: H("founding", id))
+            and voted(committee, charter["renewers"], False, lambda _: H("charter", id, uint(until))))
+
+
+def valid_receipt(r, identity):
+    """For a verifier that expects this identity of the receiver's wallet."""
     terms = r["terms"]
-    return (terms["details"] == details_hash(r["details"]) and accepted(terms, r["signature"])
-            and (terms["mode"] == "universal" or certifies(r.get("certificate"), r.get("committee"), terms, r["signature"])))
+    return (terms["details"] == H("details", canonical("Details", r["details"])) and accepted(terms, r["acceptance"])
+            and granted(r.get("grant"), identity, terms["receiver"], terms["deadline"])
+            and (terms["mode"] == "universal" or certifies(r.get("certificate"), r.get("committee"), terms, True)
+                 and all_granted(r.get("grants"), r["committee"], terms["deadline"])))
 
 
-class Reader:
-    """Decodes into the same shapes as the wallet's JSON. Fields are read in the order that they are written here."""
-
-    def __init__(self, data):
-        self.data, self.at = data, 0
-
-    def uint(self):
-        n = shift = 0
-        while True:
-            byte = self.data[self.at]
-            self.at += 1
-            n |= (byte & 127) << shift
-            if byte < 128:
-                return n
-            shift += 7
-
-    def int(self):
-        n = self.uint()
-        return ~(n >> 1) if n & 1 else n >> 1
-
-    def take(self, n):
-        self.at += n
-        return self.data[self.at - n:self.at]
-
-    def hash(self): return self.take(32).hex()
-    def sig(self): return self.take(64).hex()
-    def bytes(self): return self.take(self.uint())
-    def string(self): return self.bytes().decode()
-    def list(self, item): return [item() for _ in range(self.uint())]
-    def maybe(self, item): return item() if self.uint() else None
-    def vote(self): return dict(member=self.int(), signature=self.sig())
-    def balance(self): return self.string(), [self.int(), self.int()]
-
-    def charter(self):
-        committee = dict(members=self.list(self.hash), generation=self.uint())
-        self.list(self.vote), self.int(), self.list(self.vote)
-        return committee
-
-    def certificate(self):
-        start = self.at
-        self.take(33), self.uint(), self.take(32), self.take(65 * self.uint())  # A member's place is below 64, so one byte.
-        return dict(seal=seal(self.data[start:self.at]), path=self.list(self.hash))
-
-    def escrow(self, private=False):
-        e = dict(id=self.hash(), payer=self.string(), key=self.hash(), attempt=self.int(), payee=self.string(),
-                 amount=self.int(),
-                 terms=dict(mode=MODES[self.uint()], committee=self.hash(), deadline=self.int(), receiver=self.hash(),
-                            details=self.hash()),
-                 expiry=self.int())
-        route, _note, _sender = dict(origin=self.string(), letters=self.list(self.bytes)), self.bytes(), self.uint()
-        e |= route if private else {}
-        return e | dict(state=STATES[self.uint()], cursor=self.uint(), prepared=self.int(), settled=self.int(),
-                        signature=self.maybe(self.sig), proof=self.maybe(self.certificate))
+def flat(escrow, private=False):
+    """An escrow in one level, with its route only if that is wanted."""
+    p = escrow["prepare"]
+    return p["slot"] | (private and (p["route"] or dict(letters=[])) or {}) | dict(
+        id=escrow["id"], payee=p["payee"], amount=p["amount"], terms=p["terms"] or PLAIN, expiry=p["expiry"], state=escrow["state"], cursor=escrow["cursor"],
+        prepared=escrow["prepared_at"], settled=escrow["settled_at"], acceptance=escrow["acceptance"], proof=escrow["certificate"])
 
 
-@functools.cache
-def seal(data):
-    """Decoded once, since many escrows share it."""
-    r = Reader(data)
-    return dict(committee=r.hash(), unanimous=bool(r.uint()), height=r.uint(), root=r.hash(), votes=r.list(r.vote))
-
-
-def private_key(folder):
-    return Ed25519PrivateKey.from_private_bytes(raw((folder / "key").read_text().strip()))
+def private_key(file):
+    return Ed25519PrivateKey.from_private_bytes(raw(file.read_text().strip()))
 
 
 def tls_context(folder, side=ssl.PROTOCOL_TLS_CLIENT):
     """One end of a link, as the member whose key is in this folder."""
-    key = private_key(folder)
+    key = private_key(folder / "key")
     name, now, day = x509.Name([]), datetime.datetime.now(), datetime.timedelta(days=2)
     certificate = x509.CertificateBuilder(name, name, key.public_key(), 1, now - day, now + day).sign(key, None)
     pem = serialization.Encoding.PEM
@@ -172,7 +168,7 @@ def tls_context(folder, side=ssl.PROTOCOL_TLS_CLIENT):
         pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()))
     context = ssl.SSLContext(side)
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
-    context.set_alpn_protocols(["relay/1"])
+    context.set_alpn_protocols(["relay/2"])
     context.load_cert_chain(folder / "key.pem")
     return context
 
@@ -190,55 +186,58 @@ class Link:
     async def __aexit__(self, *_):
         self.writer.transport.abort()
 
-    def send(self, *fields):
-        message = b"".join(fields)
-        self.writer.write(len(message).to_bytes(4, "big") + message)
+    def send(self, **message):
+        data = encode("Envelope", message)
+        self.writer.write(len(data).to_bytes(4, "big") + data)
 
-    async def receive(self):
-        r = Reader(await self.reader.readexactly(int.from_bytes(await self.reader.readexactly(4), "big")))
-        return r.uint(), r
+    async def receive(self, cache=False):
+        """Returns the name of the message, and its fields."""
+        data = await self.reader.readexactly(int.from_bytes(await self.reader.readexactly(4), "big"))
+        if not cache:
+            return reader("Envelope")(data).popitem()
+        digest = hashlib.sha256(data).digest()
+        if digest not in PAGES:
+            PAGES[digest] = reader("Envelope")(data).popitem()
+        return PAGES[digest]
 
-    async def request(self, want, *fields):
-        self.send(uint(3), uint(1), *fields)
+    async def request(self, want, **body):
+        self.send(request=dict(tag=1, body=body))
         while True:
-            number, r = await self.receive()
-            if number == 4:
-                _, refusal, number = r.uint(), r.string(), r.uint()
-                if refusal == "busy":
+            name, reply = await self.receive(cache=True)
+            if name == "reply":
+                if reply["refusal"] == "busy":
                     await asyncio.sleep(0.05)
-                    return await self.request(want, *fields)
-                if refusal or number != want:
-                    raise OSError(f"refused: {refusal}")
-                return r
+                    return await self.request(want, **body)
+                if reply["refusal"] or want not in reply["body"]:
+                    raise OSError(f"refused: {reply['refusal']}")
+                return reply["body"][want]
 
     async def export(self):
         """Everything that this replica holds."""
-        committees, escrows, balances, after, more = {}, {}, {}, 0, True
-        while more:
-            r = await self.request(33, uint(25), uint(after))
-            digest = hashlib.sha256(r.data).digest()
-            PAGES[digest] = charters, page, after, more = PAGES.get(digest) or (r.list(r.charter), r.list(r.escrow), r.uint(), r.uint())
-            committees |= {committee_id(c): c for c in charters}
-            escrows |= {e["id"]: e for e in page}
-        after, more = "", True
-        while more:
-            r = await self.request(35, uint(26), string(after))
-            cursor, page, more = r.uint(), r.list(r.balance), r.uint()
-            balances |= page
-            after = page[-1][0] if page else after
-        return dict(committees=committees, escrows=escrows, balances=balances, cursor=cursor)
+        charters, escrows, balances, page = {}, {}, {}, dict(next=0, more=True)
+        while page["more"]:
+            page = await self.request("page", export=dict(after=page["next"]))
+            charters |= {committee_id(c["committee"]): c for c in page["charters"]}
+            page["flat"] = page.get("flat") or {e["id"]: flat(e) for e in page["escrows"]}
+            page["escrows"] = ()
+            escrows |= page["flat"]
+        after, page = "", dict(more=True)
+        while page["more"]:
+            page = await self.request("balances", export_balances=dict(after=after))
+            balances |= {b["account"]: [b["available"], b["held"]] for b in page["accounts"]}
+            after = page["accounts"][-1]["account"] if page["accounts"] else after
+        return dict(charters=charters, escrows=escrows, balances=balances, cursor=page["cursor"])
 
     async def watch(self, after, account="", window=False):
         """Yields the escrows that this replica shows as committed, whenever it leads. With a window, it uses flow control."""
-        self.send(uint(1))
+        self.send(hello={})
         while True:
-            number, r = await self.receive()
-            if number == 2 and r.uint():
-                self.send(uint(5), uint(1), uint(after()), uint(0), uint(0), string(account))
+            name, m = await self.receive()
+            if name == "leading" and m["term"]:
+                self.send(watch=dict(stream=1, after=after(), account=account))
                 if window:
-                    self.send(uint(7), uint(1), uint(0))
-            elif number == 7:
-                self.send(r.data)
-            elif number == 6:
-                r.uint(), r.list(r.charter)
-                yield r.list(lambda: r.escrow(private=bool(account)))
+                    self.send(taken=dict(stream=1))
+            elif name == "taken":
+                self.send(taken=m)
+            elif name == "changes":
+                yield [flat(e, private=bool(account)) for e in m["escrows"]]
