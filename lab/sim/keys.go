@@ -22,14 +22,18 @@ func RunKeys(seed uint64, trace io.Writer) Result {
 		p.drawCheats()
 		p.drawFaults()
 		p.drawOrders()
-		for range 1 + p.rand.IntN(4) {
-			m := pick(p.world, p.all(pick(p.world, []config.Role{config.Wallet, config.Wallet, config.Connector, config.Notary})))
-			p.during(0, []*machine{m}, func() func() {
-				p.rekey(m, p.oneIn(2))
-				return func() {}
-			})
-		}
+		p.drawKeys()
 	})
+}
+
+func (p *plot) drawKeys() {
+	for range 1 + p.rand.IntN(4) {
+		m := pick(p.world, p.all(pick(p.world, []config.Role{config.Wallet, config.Wallet, config.Connector, config.Notary})))
+		p.during(0, []*machine{m}, func() func() {
+			p.rekey(m, p.oneIn(2))
+			return func() {}
+		})
+	}
 }
 
 // rekey gives a member a new key for signing and for letters. Links are not simulated by key, so it keeps that one.

@@ -41,6 +41,7 @@ type plot struct {
 	commit   time.Duration // The most that a fault within the bounds adds to a commit.
 	suspects []*machine    // The notaries that may lie or lose their disks.
 	cheating bool
+	parallel bool // Every order is atomic, and commits are slow.
 	uniform  bool // Everyone has the same trust, and plenty of money.
 	ambushes []ambush
 	end      protocol.Instant // Of the last fault.
@@ -174,6 +175,9 @@ func (p *plot) drawOrders() {
 				Deadline: w.now.Add(start + left).Time(),
 			},
 			action: workload.Accept, fickle: w.oneIn(3),
+		}
+		if p.parallel {
+			o.Mode, o.Deadline = client.Atomic, o.Deadline.Add(pick(w, []time.Duration{0, 4 * time.Second}))
 		}
 		switch w.rand.IntN(12) {
 		case 0:

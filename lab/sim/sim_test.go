@@ -61,6 +61,19 @@ func TestSeedsWithChangingKeys(t *testing.T) {
 	}
 }
 
+func TestSeedsThatLockInParallel(t *testing.T) {
+	early := 0
+	Sweep(t.Context(), RunParallel, 1, 30, runtime.GOMAXPROCS(0), func(r Result) {
+		if r.Err != nil {
+			t.Errorf("%v\nTo see it: go run ./cmd/relay-lab sim --locks --trace --seed %d", r.Err, r.Seed)
+		}
+		early += r.Counts["escrows locked early"]
+	})
+	if early < 30 {
+		t.Errorf("only %d escrows were locked early", early)
+	}
+}
+
 func TestASeedReplaysExactly(t *testing.T) {
 	digests := map[uint64]uint64{}
 	for range 2 {

@@ -43,9 +43,12 @@ type ambush struct {
 const patience = time.Second
 
 func (p *plot) spring(from *machine, e node.Envelope) {
-	if len(p.ambushes) == 0 || !momentous(e.Message) {
-		return
+	if len(p.ambushes) > 0 && momentous(e.Message) {
+		p.springOn(from)
 	}
+}
+
+func (p *plot) springOn(from *machine) {
 	p.ambushes = slices.DeleteFunc(p.ambushes, func(a ambush) bool {
 		sprung := slices.Contains(a.near, from) && p.oneIn(2)
 		if sprung {
