@@ -80,9 +80,6 @@ func (c *Connector) signsWith(key *protocol.PublicKey) bool {
 // back takes the incoming escrow of a slot that we filled early. If it is not the one that the Lock
 // promised, the slot is spent all the same. No consent to that Lock will ever exist, so its money comes back.
 func (c *Connector) back(early, arrived *forward, opened bool) {
-	if arrived.in.Route.Origin != early.in.Route.Origin {
-		c.tellOrigin(arrived, protocol.KeyReused) // Another wallet has had the slot filled, and we must not be blamed for that.
-	}
 	refusal := protocol.OK
 	switch {
 	case !opened:
@@ -94,8 +91,11 @@ func (c *Connector) back(early, arrived *forward, opened bool) {
 	}
 	if refusal != protocol.OK {
 		c.tellOrigin(early, refusal)
-		return
+	} else {
+		early.advance.Back(c.now, arrived.in.PreparedAt)
+		early.consent = c.consent(arrived)
 	}
-	early.advance.Back(c.now, arrived.in.PreparedAt)
-	early.consent = c.consent(arrived)
+	if arrived.in.Route.Origin != early.in.Route.Origin || arrived.in.Terms != early.in.Terms {
+		c.tellOrigin(arrived, protocol.KeyReused) // The Lock was another wallet's, or its own from before a crash. We must not be blamed for that.
+	}
 }

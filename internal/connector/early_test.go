@@ -257,3 +257,16 @@ func TestAnAgreementCoversNewConsentsAndNothingElse(t *testing.T) {
 		}
 	}
 }
+
+// A wallet that crashed after its Lock comes back to the same slot with other terms.
+func TestTheTermsThatFindTheirSlotSpentAreToldSo(t *testing.T) {
+	d := earlyDesk(t)
+	p := d.plan(100)
+	d.sendLock(d.postbox.Attempt(p).Locks[0])
+	p.Terms.Prompt = true
+	in := d.firstHop(p)
+	d.show("A", in)
+	if want := (protocol.Progress{Payment: in.Terms.ID(), Refusal: protocol.KeyReused}); d.progress == nil || *d.progress != want {
+		t.Errorf("it says %+v", d.progress)
+	}
+}

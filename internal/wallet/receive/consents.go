@@ -139,7 +139,7 @@ func (r *Receiver) remindConnectors(o *offer) {
 		return
 	}
 	for i, need := range o.Requirements {
-		if p := r.market.Peer(need.Connector); !g.heard[i] && p != nil && p.Role == config.Connector {
+		if p := r.market.Peer(need.Connector); !g.heard[i] && p != nil && p.Role == config.Connector && r.origins.of(o.origin).mayRemind(r.now, o.sender()) {
 			r.out.Send(p.Name, &protocol.Remind{Payment: o.id})
 		}
 	}

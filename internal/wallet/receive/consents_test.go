@@ -1,6 +1,7 @@
 package receive
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -128,5 +129,28 @@ func TestOneConnectorsConsentsCannotCrowdOutAnothers(t *testing.T) {
 	}
 	if p.consent("cheap"); !p.offered() {
 		t.Error("it lost the honest connector's")
+	}
+}
+
+// A wallet that parks dust with consents that will never come must not have us fill our link to an honest connector.
+func TestRemindersAreBounded(t *testing.T) {
+	const parked = 4000
+	c := newParallel(t).counter
+	terms, details := madeUp("0")
+	in := protocol.Invitation{Details: details, Requirements: slices.Repeat([]protocol.Requirement{{Connector: "honest"}}, protocol.MaxConsents)}
+	terms.Consents = protocol.ConsentsOf(protocol.HashesOf(in.Requirements))
+	for range parked {
+		terms.Deadline++
+		e := protocol.Escrow{Prepare: protocol.Prepare{Payee: "0", Amount: details.Amount, Terms: terms}}
+		e.Route = protocol.Route{Origin: "B/wallet", Letters: [][]byte{postboxOfB.Seal(terms.Signer(), terms.ID(), e.ID, &in)}}
+		c.Show(e)
+	}
+	reminders := 0
+	for at := time.Duration(0); at < 10*time.Second; at += 10 * time.Millisecond {
+		c.At(at)
+		reminders += len(sent[*protocol.Remind](c))
+	}
+	if reminders < 1000 || reminders > 15_000 {
+		t.Errorf("it sent %d reminders in 10 s", reminders)
 	}
 }

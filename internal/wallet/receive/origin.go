@@ -14,6 +14,7 @@ type origin struct {
 	barring   flow.Room // and those of them that wait for our ledger.
 
 	withdrawals, sendersWithdrawals flow.Limit
+	reminders, sendersReminders     flow.Limit
 
 	// overdue counts, by sender, the answers that each committee has left too long without a verdict.
 	overdue map[protocol.CommitteeID]map[string]int
@@ -26,6 +27,9 @@ const (
 	// A withdrawal costs a write to our ledger, a signature and a verdict. One sender may have half of these.
 	withdrawalRate  = 1000
 	withdrawalBurst = 2048
+	// Its letters choose whom we remind, over the links that our own payments use. One sender may have half of these too.
+	reminderRate  = 1000
+	reminderBurst = 2048
 )
 
 type origins map[string]*origin
@@ -36,6 +40,8 @@ func (all origins) of(name string) *origin {
 			lookups: flow.Room{Size: maxLookups}, withdrawn: flow.Room{Size: maxWithdrawn, Reserve: true}, barring: flow.Room{Size: maxBarring},
 			withdrawals:        flow.Limit{PerSecond: withdrawalRate, Burst: withdrawalBurst},
 			sendersWithdrawals: flow.Limit{PerSecond: withdrawalRate / 2, Burst: withdrawalBurst / 2},
+			reminders:          flow.Limit{PerSecond: reminderRate, Burst: reminderBurst},
+			sendersReminders:   flow.Limit{PerSecond: reminderRate / 2, Burst: reminderBurst / 2},
 			overdue:            map[protocol.CommitteeID]map[string]int{},
 		}
 	}
@@ -44,6 +50,10 @@ func (all origins) of(name string) *origin {
 
 func (o *origin) mayWithdraw(now protocol.Instant, sender string) bool {
 	return o.sendersWithdrawals.Allow(now, sender, 1) && o.withdrawals.Allow(now, "", 1)
+}
+
+func (o *origin) mayRemind(now protocol.Instant, sender string) bool {
+	return o.sendersReminders.Allow(now, sender, 1) && o.reminders.Allow(now, "", 1)
 }
 
 // backlogged reports whether another payment would only add to a committee's backlog.

@@ -130,7 +130,7 @@ func (p *pursuit) excuse(connector string) protocol.Refusal {
 	return protocol.OK
 }
 
-// squatted reports whether a connector has said that another wallet's Lock filled its slot. Anyone on the route could have told that wallet
+// squatted reports whether a connector has said that another Lock filled its slot. Anyone on the route could have told another wallet
 // how, and no ledger can show who did. It is no more than a withheld consent, and cannot happen to an attempt that goes hop by hop.
 func (p *payment) squatted(connector string) bool {
 	return p.terms.NeedsConsents() && p.excuse(connector) == protocol.KeyReused

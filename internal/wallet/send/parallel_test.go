@@ -180,3 +180,42 @@ func TestAVoidDescribesTheAttemptThatWasMade(t *testing.T) {
 		t.Errorf("the attempt was %+v, and the void says %+v", made, n)
 	}
 }
+
+func TestAFullQueueAtOneConnectorDoesNotEndTheWaitAtAnother(t *testing.T) {
+	for _, key := range []string{"k", "l", "m", "n"} { // Where a payment waits first depends on its key.
+		c := newFarCounter(t)
+		c.Market.Peer("honest").Doubt(clock)
+		l := &protocol.Listing{Trust: c.Config.Trust.Keys(), Pairs: []protocol.Pair{{From: "A", To: "B", Num: 1, Den: 1}}}
+		l.Signature = wallettest.Key("cheap").Sign(l.Statement())
+		c.Round("cheap", l)
+		o := client.Order{Key: key, Sender: "A:0", Receiver: "B:0", Amount: 10, MaxCost: 2000, Mode: client.Atomic, Deadline: clock.Add(brief).Time()}
+		if refusal := c.Pay(o, nil); refusal != nil {
+			t.Fatal(refusal)
+		}
+		waits := false
+		for now := clock; !waits && now < clock.Add(time.Second); now = now.Add(10 * time.Millisecond) {
+			for _, e := range c.Ready(now).Send {
+				switch m := e.Message.(type) {
+				case *protocol.Request:
+					if _, read := m.Body.(*protocol.GetBalance); read {
+						c.Step(now, "A/0", &protocol.Reply{Tag: m.Tag, Body: &protocol.Balance{Available: 1000}})
+					}
+				case *protocol.Invite:
+					c.Step(now, e.To, &protocol.Answer{Tag: m.Tag})
+				case *protocol.Propose:
+					answer := &protocol.Answer{Tag: m.Tag, Refusal: protocol.OverLimit, Passing: true, Room: 1024, Share: 1024}
+					if m.Until != 0 {
+						answer.Refusal = protocol.Busy
+					}
+					waits = m.Until != 0 && e.To == "honest"
+					if !waits {
+						c.Step(now, e.To, answer)
+					}
+				}
+			}
+		}
+		if !waits {
+			t.Errorf("%s has not waited at the connector that has room in its queue", key)
+		}
+	}
+}

@@ -19,11 +19,12 @@ const (
 
 // A turn is what a payment knows of where it could wait.
 type turn struct {
-	full    []fullHop
-	waits   int
-	at      fullHop
-	until   protocol.Instant
-	granted *market.Plan // Whose connector has said yes, until it is proposed to the others.
+	full      []fullHop
+	waits     int
+	at        fullHop
+	until     protocol.Instant
+	elsewhere bool         // It could have waited at another connector.
+	granted   *market.Plan // Whose connector has said yes, until it is proposed to the others.
 }
 
 // A fullHop is a plan, and the hop whose payee gave it a passing refusal.
@@ -76,6 +77,7 @@ func (s *Sender) awaitTurn(p *payment, why failure) bool {
 	}
 	t := &p.turn
 	t.at = places[(int(p.slot.Key[0])+t.waits)%len(places)] // So that waiters spread over the connectors.
+	t.elsewhere = slices.ContainsFunc(places, func(f fullHop) bool { return f.edge().Connector != t.at.edge().Connector })
 	latest := p.Deadline.Add(-minRetryTime - 2*t.at.plan.Delay.Total(market.HopByHop))
 	// If its last turn came early and another hop was full, it rests for half of what was left. Otherwise
 	// money that came free on one hop would pass from waiter to waiter as fast as they could be refused on the other.
@@ -124,8 +126,11 @@ func (s *Sender) turnCame(p *payment, m *protocol.Answer) {
 	case protocol.OK:
 		p.turn.granted = p.turn.at.plan
 	case protocol.Busy:
-		s.close(p, p.Failure) // Its queue is full, so the payment is refused now and not at its deadline.
-		return
+		if !p.turn.elsewhere {
+			s.close(p, p.Failure) // Its queue is full, so the payment is refused now and not at its deadline.
+			return
+		}
+		p.refused = append(p.refused, p.turn.at.edge().Connector) // Any connector can say that, so it does not speak for the others.
 	}
 	s.readmit(p)
 }
