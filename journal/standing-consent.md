@@ -55,6 +55,7 @@ keeps every figure on the safe side, and bounds the messages. On `meridian` at 3
 
 With no automatic acceptance, `inflight` passed at 500,000 and at 2 million an hour, and `grief` at 500,000, where it paid 99.86% in its worst ten seconds. All were shortened. **`grief` failed at 2 million an hour on eight cores,**
 which it saturated: 88.6% were paid within a second, against a mark of 98%. Of the 701 honest payments that were refused, 696 were `busy` and 5 were `over_limit`.
+Version 1 passed the same run, with 99.8% and the same CPU for each payment. The new code's median was already 0.5 to 0.8 s before the first griefer came. We have not found the cause.
 
 ## Departures from the design, and wrong guesses
 
