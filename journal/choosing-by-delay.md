@@ -4,7 +4,7 @@
 Whoever is asked for its own delay gains by lying, and a busy machine looks like a distant one.
 
 **Decision.** Ledgers and wallets list the delays that they wait for. A wallet adds them up along a plan's critical path, weighs that against the price by the order's `urgency`, and founds a committee that is nearer or whole when that pays.
-It checks the figures against its own clock, and charges a party twice its excess. [The protocol](../docs/protocol-2.md#choosing-by-delay) has the rules.
+It checks the figures against its own clock, and charges a party twice its excess. [The protocol](../docs/protocol.md#choosing-by-delay) has the rules.
 
 These runs had one machine with 8 cores for all 470 processes. That is too few for `world` at its own rate, so they use 300,000 payments an hour, for 40 or 45 s. The faults begin after a second or so, and
 the distances at the first payment, so the first seconds, in which wallets measure and move, are 10% of each run.

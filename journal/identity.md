@@ -4,7 +4,7 @@
 keeper could list its own key as a ledger's replica, or publish false bounds.
 
 **Decision.** A firm is an offline key that signs its own entry, and the keeper only admits and expels. Entries spread from node to node, and each node keeps them on disk.
-[The protocol](../docs/protocol-2.md#identity) has the rules, and [the guide](../docs/guides/keys.md) the commands.
+[The protocol](../docs/protocol.md#identity) has the rules, and [the guide](../docs/guides/keys.md) the commands.
 
 | `meridian`, 470 processes on 8 cores, 500,000 an hour for 20 s, seed 4127 | Ready after | CPU for each payment | Memory |
 |---|---|---|---|

@@ -5,7 +5,7 @@ Locking hops in parallel takes those out, but has connectors lock money before t
 
 **The decision.** A wallet does not propose where it can expect a yes. It locks every hop at once when two reads of its own ledger show that the sender's escrow is about to commit.
 Otherwise the sender's hop goes first. It goes hop by hop when parallel locking would save less than 20 ms, and after a consent went missing. All three plans stay, since each is the fallback of the one before.
-[The rules](../docs/protocol-2.md#the-senders-wallet) are in the protocol.
+[The rules](../docs/protocol.md#the-senders-wallet) are in the protocol.
 
 | `world`, in ms | p50 | p99 | Over the floor, p50 and p99 | Its marks | A hostile customer locks for free | A hostile wallet locks for free |
 |---|---|---|---|---|---|---|
@@ -34,7 +34,7 @@ We took each check out in turn.
 We found a fourth way on reading the code afterwards. A customer with money sets a deadline that its slow ledger will miss, and that a quick one will not. So an order locks at once only if its escrow has time to commit.
 The reads cannot foresee every refusal, such as a ledger's bound on held escrows. The wallet then withdraws at once, and that sender's hop goes first for half a minute.
 
-**A wallet** is not bound by any of this, and a connector cannot see which plan is in use. So the two parallel plans are alike here, and only [the connector's allowance](../docs/protocol-2.md#locking-early) limits them.
+**A wallet** is not bound by any of this, and a connector cannot see which plan is in use. So the two parallel plans are alike here, and only [the connector's allowance](../docs/protocol.md#locking-early) limits them.
 In the simulator we altered a wallet to send ten `Lock`s a second, each for 0.5% of the account with a deadline of 19 s, and never to prepare or withdraw. It held 26% of the account at the peak, 4.5% on average over 400 s, and 1.5% in the last 200 s.
 
 So the sender's hop first buys no protection that the two reads do not, and costs 85 ms at the median.

@@ -4,7 +4,7 @@
 its round trips one after another. Mending that changes the formats. So do a horizon, keys that change, standbys, party data and a ledger on the EVM. Nobody runs
 version 1 yet, so this is the last time that the formats can change freely, and we designed them once for all of these.
 
-**Decision.** [docs/protocol-2.md](../docs/protocol-2.md) is the design. Hops lock at once under connectors' signed consents, votes go straight to the ledgers, proposals are
+**Decision.** [docs/protocol.md](../docs/protocol.md) is the design. Hops lock at once under connectors' signed consents, votes go straight to the ledgers, proposals are
 optional, and routes and committees are chosen by delay. By the sum of the delays, that comes within 1% of the floor. **Nothing is built, and nothing on this page is a measurement** unless it says so.
 
 | The critical path on `world`, in ms, for seeds 1, 2 and 3 | p50 | p99 | Worst ratio to the floor |
