@@ -127,12 +127,12 @@ class Network:
         assert self.proxy.stdout.readline(), "the proxy did not start"
 
     def apart(self, a, b):
-        """The delay each way. Each ledger has a region, with its wallet, and replicas some way apart. Connectors and notaries are dealt out."""
+        """The delay each way. Each ledger has a region, with its wallet, but its replicas are as far from each other. Connectors and notaries are dealt out."""
         def region(n):
             connector = next((c for c in self.record["network"]["connectors"] if c["id"] == n.name), None)
             places = list(connector["accounts"]) if connector else [w.ledger for w in self.select("wallet")]
             return n.ledger or places[int(n.name[1:]) % len(places)]
-        return self.record["distance"] * (1 if region(a) != region(b) else 0.25 * (a.role == b.role == "ledger"))
+        return self.record["distance"] * (region(a) != region(b) or a.role == b.role == "ledger")
 
     def select(self, role, ledger=None):
         return [n for n in self.nodes if n.role == role and ledger in (None, n.ledger)]

@@ -14,7 +14,7 @@ from record import SECOND, items
 SETTLE = 5 * SECOND   # From a deadline or an expiry until the money is free.
 TIMELY = 2 * SECOND   # An acceptance this long before the deadline must count.
 PROMPT = 2 * SECOND   # From a deadline until an atomic refund, while the ledger has a leader and messages are quick.
-PARALLEL = 20 * SECOND  # Only a deadline this near locks in parallel.
+PARALLEL = 20 * SECOND  # An order with a deadline this near may lock every hop at once, whatever its key.
 MAX_LOCK_MS = 120_000  # For an order that names none.
 BUSY_PROBE = "probe-busy"
 CHECKS = []
@@ -523,6 +523,7 @@ def count(r):
                                            "paid as prompt": sum(e["state"] == "executed" and e["terms"]["prompt"] for e in r.last.values()),
                                            "paid with consents": sum(e["state"] == "executed" and wire.parallel(e["terms"]) for e in r.last.values()),
                                            "hops seen locked early, and executed": sum(r.early(e) and e["state"] == "executed" for e in r.onward.values()),
+                                           "of those, the sender's next": sum(r.early(e) and e["state"] == "executed" and r.slots[id]["payer"] not in r.connectors for id, e in r.onward.items()),
                                            "paid with a cheat's consent": sum(e["state"] == "executed" and wire.parallel(e["terms"]) and e["payer"] in r.cheats for e in r.escrows),
                                            "early hops never backed": sum(not into for into in r.incoming.values()),
                                            "refunds held to 2 s": r.timed, "orders turned away as busy": getattr(r, "busy", 0)})

@@ -104,7 +104,7 @@ class Index:
         """Whether it was prepared before its incoming escrow could have committed, and the news crossed from that ledger to this."""
         into, seen = self.incoming[out["id"]], self.first_seen.get(out["id"], 2**62)
         doubtful = any(start < seen and end > out["prepared"] for start, end in self.outages[out["ledger"]])  # A log's time may lag then.
-        return not into or not self.skew and (seen if doubtful else out["prepared"]) < into["prepared"] + 1.5 * self.distance
+        return not into or not self.skew and (seen if doubtful else out["prepared"]) < into["prepared"] + 3 * self.distance
 
     def disks_lost(self, ledger, kinds, start, end):
         return any(f["do"] in kinds and ledger + "/wallet" in f["nodes"] and f["start"] < end and f["end"] > start for f in self.faults)
