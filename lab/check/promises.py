@@ -512,6 +512,7 @@ def breaches(r, checks):
 
 
 def count(r):
+    early = [r.slots[id] for id, out in r.onward.items() if out["state"] == "executed" and out["payer"] not in r.cheats and r.early(out)]
     outcomes = collections.Counter(r.outcome(key) or "never taken in" for key in r.orders)
     return outcomes + collections.Counter({"calls": len(r.calls), "events": len(r.events), "escrows": len(r.escrows),
                                            "universal hops lost by connectors beyond their bounds": r.excused,
@@ -522,8 +523,8 @@ def count(r):
                                            "paid automatically": sum(e["state"] == "executed" and not r.answers["accept", id] for id, e in r.last.items()),
                                            "paid as prompt": sum(e["state"] == "executed" and e["terms"]["prompt"] for e in r.last.values()),
                                            "paid with consents": sum(e["state"] == "executed" and wire.parallel(e["terms"]) for e in r.last.values()),
-                                           "hops seen locked early, and executed": sum(r.early(e) and e["state"] == "executed" for e in r.onward.values()),
-                                           "of those, the sender's next": sum(r.early(e) and e["state"] == "executed" and r.slots[id]["payer"] not in r.connectors for id, e in r.onward.items()),
+                                           "hops seen locked early, and executed": len(early),
+                                           "of those, the sender's next": sum(into["payer"] not in r.connectors for into in early),
                                            "paid with a cheat's consent": sum(e["state"] == "executed" and wire.parallel(e["terms"]) and e["payer"] in r.cheats for e in r.escrows),
                                            "early hops never backed": sum(not into for into in r.incoming.values()),
                                            "refunds held to 2 s": r.timed, "orders turned away as busy": getattr(r, "busy", 0)})
