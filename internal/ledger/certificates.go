@@ -31,7 +31,7 @@ const (
 	leastArrivals = 64
 	// A sender's verdicts are bulk once so many bytes of its escrows wait to be settled: a few hundred ordinary ones.
 	maxLightBurden = 256 << 10
-	// Each member may tell of so many aborts a second whose escrows are not here. The latest strayKept are kept.
+	// Each member may tell of so many verdicts of each kind a second whose escrows are not here. The latest strayKept are kept.
 	strayRate = 2000
 	strayKept = 1 << 14
 )
@@ -45,11 +45,11 @@ type certificates struct {
 	burdens  map[sender]int                // and the bytes of the escrows that they will settle.
 	tally    *verdicts.Tally
 	verified protocol.Verified
-	// strays are payments that were said to be aborted, and had no escrow here. One that is locked early may yet come.
-	strays     flow.Recent[protocol.PaymentID, bool]
-	strayLimit flow.Limit
-	missed     []protocol.PaymentID // Those that have come since the last round.
-	bearers    map[protocol.PublicKey]*caller
+	// strays are payments that were said to be decided, and had no escrow here. One that is locked early may yet come.
+	strays                     flow.Recent[protocol.PaymentID, bool]
+	strayAborts, strayExecutes flow.Limit
+	missed                     []protocol.PaymentID // Those that have come since the last round.
+	bearers                    map[protocol.PublicKey]*caller
 }
 
 // A sender is whoever an escrow is really for. A connector says who that is, but whatever it says can only divide its own share.
@@ -82,7 +82,8 @@ type notary struct {
 func (l *leader) startVerdicts() {
 	l.certificates = certificates{queued: map[protocol.PaymentID]burden{}, burdens: map[sender]int{}, bearers: map[protocol.PublicKey]*caller{}}
 	l.certificates.tally = verdicts.New(l.awaits, &l.certificates.verified)
-	l.certificates.strays.Size, l.certificates.strayLimit = strayKept, flow.Limit{PerSecond: strayRate, Burst: strayRate}
+	limit := flow.Limit{PerSecond: strayRate, Burst: strayRate}
+	l.certificates.strays.Size, l.certificates.strayAborts, l.certificates.strayExecutes = strayKept, limit, limit
 	l.book.ResetOverdue()
 	for _, charter := range l.book.Charters() {
 		l.meet(&charter.Committee)

@@ -33,16 +33,17 @@ func (l *leader) hearLeaves(from *config.Member, m *protocol.Leaves) {
 	}
 }
 
-// noteStrays takes aborts on trust, since all that comes of one is a question.
+// noteStrays takes verdicts on trust, since all that comes of one is a question. An execute is ahead of its escrow only if a
+// connector has consented too soon. Most that match nothing are copies, so they do not use up the allowance for aborts.
 func (l *leader) noteStrays(from *caller, committee protocol.CommitteeID, leaves []protocol.Leaf) {
 	for _, leaf := range leaves {
-		if leaf.Execute || l.book.Awaits(leaf.Payment, committee) {
-			continue
+		limit := &l.certificates.strayAborts
+		if leaf.Execute {
+			limit = &l.certificates.strayExecutes
 		}
-		if !l.certificates.strayLimit.Allow(l.now, from.name, 1) {
-			return
+		if !l.book.Awaits(leaf.Payment, committee) && limit.Allow(l.now, from.name, 1) {
+			l.certificates.strays.Put(leaf.Payment, true)
 		}
-		l.certificates.strays.Put(leaf.Payment, true)
 	}
 }
 

@@ -96,6 +96,11 @@ func (l line) number(key string, otherwise int) int {
 	return n
 }
 
+func (l line) hop(key string) protocol.Hop {
+	amount, _ := strconv.Atoi(l.list(key)[2])
+	return protocol.Hop{Ledger: l.list(key)[0], Payee: l.list(key)[1], Amount: protocol.Amount(amount)}
+}
+
 func (l line) duration(text string) time.Duration {
 	d, err := time.ParseDuration(text)
 	if err != nil {
@@ -182,6 +187,8 @@ func (s *story) step(l line) {
 		s.steal(l)
 	case "squat": // WALLET CONNECTOR out=(LEDGER,PAYEE,AMOUNT) [deadline=]. It sends its own version of the last Lock that the connector was sent.
 		s.squat(l)
+	case "presume": // CONNECTOR WALLET out=(LEDGER,PAYEE,AMOUNT). It consents to the last Lock that it was sent, with no escrow to show for it.
+		s.presume(l)
 	case "wait": // DURATION
 		s.runUntil(s.now.Add(l.duration(l.word(0))))
 	case "until": // NODE sends=TYPE. It returns at the end of the round that sends it.
@@ -313,9 +320,8 @@ func (s *story) steal(l line) {
 
 // squat needs only what the connector before is told: the terms, its own onward escrow and the requirements.
 func (s *story) squat(l line) {
-	squatter, victim, m, out := s.named[l.word(0)], s.named[l.word(1)], *s.locks[l.word(1)], l.list("out")
-	amount, _ := strconv.Atoi(out[2])
-	leg := &protocol.Leg{Out: protocol.Hop{Ledger: out[0], Payee: out[1], Amount: protocol.Amount(amount)}, Consent: new(victim.config.Signer(s.now).Public())}
+	squatter, victim, m := s.named[l.word(0)], s.named[l.word(1)], *s.locks[l.word(1)]
+	leg := &protocol.Leg{Out: l.hop("out"), Consent: new(victim.config.Signer(s.now).Public())}
 	if l.has("deadline") {
 		m.Requirements = []protocol.Hash{protocol.Require(*leg.Consent, protocol.Link(m.Incoming, m.In, leg.Out))}
 		m.Terms.Deadline, m.Terms.Consents = s.now.Add(l.duration(l.text("deadline", ""))), protocol.ConsentsOf(m.Requirements)
@@ -323,6 +329,14 @@ func (s *story) squat(l line) {
 	letter := protocol.NewPostbox(squatter.config.Signer(s.now)).Seal(*leg.Consent, m.Terms.ID(), m.Incoming, leg)
 	m.Route = protocol.Route{Origin: squatter.Name, Letters: [][]byte{letter, []byte("for nobody")}}
 	squatter.inject(victim, &m)
+}
+
+func (s *story) presume(l line) {
+	connector, lock := s.named[l.word(0)], s.locks[l.word(0)]
+	m := &protocol.Consented{Payment: lock.Terms.ID(), Consent: protocol.Consent{Link: protocol.Link(lock.Incoming, lock.In, l.hop("out"))}}
+	connector.config.Signer(s.now).SignConsents([]*protocol.Consented{m})
+	s.audit.deeds[deed{connector.Name, m.Payment}] = cheats.Forge
+	connector.inject(s.named[l.word(1)], m)
 }
 
 // speak sends a message in the first wallet's name, to say what it never would.
