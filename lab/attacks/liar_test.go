@@ -65,6 +65,14 @@ func paidOut(in protocol.EscrowID) protocol.Escrow {
 	}
 }
 
+// signed gives an execution terms of the liar's own, so that its signature passes the connector's check.
+func signed(e protocol.Escrow) protocol.Escrow {
+	key := protocol.KeyFromSeed([32]byte{1})
+	e.Terms.Receiver = key.Public().Key()
+	e.Acceptance = &protocol.Proof{Signature: key.Sign(e.Terms.ID().Acceptance())}
+	return e
+}
+
 // lure has C watch X, with which it has nothing to do. When it starts, it looks wherever a letter says that it may have paid.
 func (h *thief) lure() {
 	h.network.Kill("C")
@@ -81,7 +89,8 @@ func TestALedgerRobsAConnectorOnOtherLedgers(t *testing.T) {
 		x.tell(1, refunded, 1)
 	}
 	forge := func(x *liar, p prize) { x.tell(1, paidOut(p.in), 10_000) }
-	invent := func(x *liar, _ prize) { x.tell(80, paidOut(protocol.EscrowID{}), 10_000) }
+	invent := func(x *liar, _ prize) { x.tell(80, signed(paidOut(protocol.EscrowID{})), 10_000) }
+	misquote := func(x *liar, p prize) { x.tell(1, signed(paidOut(p.in)), 10_000) }
 
 	unknown := strings.Replace(spec, `"ledgers": [`, `"ledgers": [
   {"id": "X", "asset": "USD", "scale": 2, "replicas": 1, "customers": 1, "balance": 1, "trust": "all"},`, 1)
@@ -93,6 +102,7 @@ func TestALedgerRobsAConnectorOnOtherLedgers(t *testing.T) {
 		"it says that the escrow on B was refunded": {paired, refund},
 		"it hands out forged signatures":            {paired, forge},
 		"it makes up executions":                    {paired, invent},
+		"it signs terms of its own":                 {paired, misquote},
 		"C has no pair with it":                     {unknown, func(x *liar, p prize) { refund(x, p); forge(x, p); invent(x, p) }},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/relay/internal/ledger/book"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -25,10 +26,17 @@ func (a *aim) escrow(n int, mode protocol.Mode, due protocol.Instant) *protocol.
 	return p
 }
 
-// dust has the largest routes, from an origin that nobody knows, so that its payee leaves it be.
+// dust has the largest routes, from an origin that nobody knows. Half is atomic, which its payee cannot hand back before it falls due.
+// A ledger limits the universal escrows that expire in one period, so the later ones expire at the end of the one before.
 func (a *aim) dust(expiry protocol.Instant) source {
+	boundary := protocol.InstantOf(expiry.Time().Truncate(book.DuePeriod))
 	return anew(func(n int) wire.Value {
 		p := a.escrow(n, protocol.Universal, expiry)
+		if n%2 == 0 {
+			p = a.escrow(n, protocol.Atomic, expiry)
+		} else if n >= book.MaxDue {
+			p = a.escrow(n, protocol.Universal, boundary-1)
+		}
 		p.Route = protocol.Route{Origin: "nobody", Letters: longestRoute}
 		return a.request(p)
 	})

@@ -9,6 +9,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/ledger/book"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
@@ -46,6 +47,9 @@ func RunFlood(seed uint64, trace io.Writer) Result {
 		f.drawOrders(leadTime)
 		for range 1 + p.rand.IntN(3) {
 			pick(p.world, []func(){f.escrows, f.orders, f.replay, f.replay})()
+		}
+		if f.oneIn(2) {
+			f.bury()
 		}
 	})
 }
@@ -115,10 +119,34 @@ func (f *floods) escrows() {
 	}
 	model.Route.Origin = pick(f.world, []string{"nobody", flooder, walletOf(ledger)})
 	model.Route.Letters = slices.Repeat([][]byte{make([]byte, protocol.MaxLetter)}, pick(f.world, []int{1, protocol.MaxHops, protocol.MaxHops}))
-	f.say("%s pays dust to %s:%s: %s", flooder, ledger, payee, model.Terms.Mode)
+	f.park(ledger, model, 6000)
+}
+
+// bury does that with the largest escrows, where a connector pays out for the honest payments.
+// They are atomic, so that the connector cannot hand them back before they fall due, and the ledger does not limit how many do.
+func (f *floods) bury() {
+	for _, e := range slices.Backward(f.audit.shown) {
+		if e.Terms.Mode == protocol.Universal && f.directory.Is(e.Payer, config.Connector) {
+			due := protocol.InstantOf(pick(f.world, f.targets[2:]).Deadline)
+			f.park(e.ledger, protocol.Prepare{
+				Payee: e.Payer, Amount: 1, Terms: protocol.Terms{Mode: protocol.Atomic, Committee: f.audit.committee(), Deadline: due},
+				Route: protocol.Route{Origin: "nobody", Letters: slices.Repeat([][]byte{make([]byte, protocol.MaxLetter)}, protocol.MaxHops)},
+			}, 8000)
+			return
+		}
+	}
+}
+
+// park prepares copies of an escrow. A ledger limits how many may expire in one period, so they do on both sides of the nearest boundary.
+func (f *floods) park(ledger string, model protocol.Prepare, n int) {
+	f.say("%s pays dust to %s:%s: %s", flooder, ledger, model.Payee, model.Terms.Mode)
 	f.counts["floods, escrows"]++
-	f.spread(6000, f.now, leadTime, func() {
+	f.spread(n, f.now, leadTime, func() {
 		prepare := model
+		if prepare.Expiry != 0 {
+			prepare.Expiry = protocol.InstantOf(model.Expiry.Time().Round(book.DuePeriod)) - protocol.Instant(n%2)
+			prepare.Terms.Deadline, n = prepare.Expiry, n-1
+		}
 		prepare.Slot = protocol.Slot{Payer: flooder, Key: protocol.KeyOf(f.key())}
 		prepare.Terms.Details = prepare.Key
 		f.named[flooder].inject(f.leader(ledger), &protocol.Request{Tag: uint64(f.dust), Body: &prepare})
