@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/protocol"
@@ -49,9 +48,6 @@ type payment struct {
 	locking
 	pursuit
 }
-
-// party is whose turn a payment's requests to ledgers take.
-func (p *payment) party() ledgerclient.Party { return ledgerclient.Party{Account: p.Order.Sender} }
 
 type waiter struct {
 	order *order // If not nil, what the waiter believes was ordered.
