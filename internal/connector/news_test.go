@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/relay/internal/config"
 	"example.com/relay/protocol"
 )
 
@@ -42,5 +43,13 @@ func TestASwingingBalanceIsLittleNews(t *testing.T) {
 	}
 	if len(d.rooms) > 24 {
 		t.Fatalf("an idle wallet got %d messages in 10 s", len(d.rooms))
+	}
+}
+
+func TestTighterLimitsAreToldAtOnce(t *testing.T) {
+	d, tight := newDesk(t, vfs.NewMem()), settings(1)
+	tight.Limits = config.Limits{Suspect: 1, Heavy: 1, Newcomer: 1, Known: 1}
+	if err := d.configure(tight); err != nil || d.told().Share > money/100 {
+		t.Fatalf("after the change (%v), the wallet believes %+v", err, d.told())
 	}
 }
