@@ -230,13 +230,17 @@ func (s *story) step(l line) {
 			all = append(all, fmt.Sprint("a committee of ", log.members))
 		}
 		s.heard = append(s.heard, slices.Sorted(slices.Values(all))...)
+	case "committee-of": // KEY. Tells the members of the one that its last attempt names.
+		slots, names := s.byKey[l.word(0)].slots, []string{}
+		for _, identity := range s.audit.committees[slots[len(slots)-1].Terms.Committee].Identities() {
+			names = append(names, s.directory.Identified(identity).Name)
+		}
+		s.heard = append(s.heard, fmt.Sprint(l.word(0), " went to ", names))
 	case "locks": // Tells how many have left since it last did.
 		for _, when := range []string{"Locks at once", "Locks after the sender's hop"} {
 			s.heard = append(s.heard, fmt.Sprint(when, ": ", s.counts[when]))
 			delete(s.counts, when)
 		}
-	case "either-way": // NODE REFUSAL. Whether it has said this in the present block is a race that the story does not settle.
-		s.heard = slices.DeleteFunc(s.heard, func(text string) bool { return text == l.word(0)+" refuses: "+l.word(1) })
 	case "beyond-bounds": // From here on, a reported loss is no breach.
 		s.audit.beyondBounds = true
 	default:
