@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/config"
 	"example.com/relay/protocol"
 )
 
@@ -27,8 +28,8 @@ func (a *audit) told(o *order, answer client.Payment) {
 	case states[protocol.Prepared] > 0 || states[protocol.Voided] == 0:
 	case states[protocol.Refunded] > 0, o.locks:
 		truth = client.Refunded
-	case answer.State == client.Refunded && a.walletFor(o.Sender).lives > 1 && o.Mode != client.Universal:
-		truth = client.Refunded // It cannot know that it sent no Lock before it crashed.
+	case answer.State == client.Refunded && a.inDoubt(o):
+		truth = client.Refunded
 	default:
 		truth = client.Refused
 	}
@@ -44,6 +45,28 @@ func (a *audit) told(o *order, answer client.Payment) {
 			a.breach("only a cheat is blamed", "%s blames %s", o.Key, f.By)
 		}
 	}
+}
+
+// A catchUp is the latest time at which a wallet, by its own clock, had read its ledger after a start.
+type catchUp struct {
+	life int
+	at   protocol.Instant
+}
+
+func (a *audit) live(p *process) {
+	if last := a.caughtUp[p.machine]; last.life != p.lives {
+		a.caughtUp[p.machine] = catchUp{p.lives, max(last.at, p.clock())}
+	}
+}
+
+// inDoubt reports whether a wallet that has restarted cannot know that it sent no Lock for an order before.
+// That is so only of one that could lock in parallel, and whose deadline an earlier process could have taken for its time.
+func (a *audit) inDoubt(o *order) bool {
+	wallet := a.walletFor(o.Sender)
+	if wallet.lives == 1 || o.Mode == client.Universal || wallet == a.walletFor(o.Receiver) || o.Deadline.IsZero() {
+		return false
+	}
+	return protocol.InstantOf(o.Deadline) <= a.caughtUp[wallet].at.Add(config.DefaultBrief+3*a.spec.bounds.Skew)
 }
 
 func (a *audit) checkReceipt(o *order, answer client.Payment) {

@@ -24,6 +24,7 @@ type audit struct {
 	early
 	payments map[protocol.PaymentID]*facts
 	probes   map[probe]protocol.State // What had been shown when each was sent.
+	caughtUp map[*machine]catchUp
 
 	committees map[protocol.CommitteeID]*protocol.Committee
 	deeds      map[deed]cheats.How // The payments that a node chose to cheat on.
@@ -87,7 +88,7 @@ func newAudit(w *world) *audit {
 	return &audit{
 		world: w, escrows: map[protocol.EscrowID]*entry{}, places: map[place]change{}, payments: map[protocol.PaymentID]*facts{},
 		committees: map[protocol.CommitteeID]*protocol.Committee{}, deeds: map[deed]cheats.How{}, reported: map[deed]string{},
-		probes: map[probe]protocol.State{}, early: newEarly(),
+		probes: map[probe]protocol.State{}, caughtUp: map[*machine]catchUp{}, early: newEarly(),
 	}
 }
 
@@ -154,6 +155,10 @@ func (a *audit) delivered(to *process, from *machine, message wire.Value) {
 		}
 	case *protocol.Lock:
 		a.locked(to.Name, m)
+	case *protocol.Changes:
+		if m.Live {
+			a.live(to)
+		}
 	case *protocol.Reply:
 		s, sighted := m.Body.(*protocol.Sighting)
 		if was, ok := a.probes[probe{to, from.Name, m.Tag}]; ok && sighted && (!s.Found || was != protocol.Prepared && s.State != was) {
@@ -323,11 +328,20 @@ func (a *audit) decided(f *facts, execute bool) {
 	f.verdict = &execute
 }
 
+// genuine reports whether the acceptance that an escrow shows is its receiver's.
+func (a *audit) genuine(e *entry) bool {
+	check, ok := e.Verdict().Answered(e.Terms.Signer(), e.Acceptance)
+	return ok && a.verified.All([]protocol.Check{check})
+}
+
 // settled checks an escrow when it is first shown executed or refunded.
 func (a *audit) settled(e *entry) {
 	f, executed := e.payment, e.State == protocol.Executed
 	if executed && f.accepted == 0 && !e.signedByTamperer(a) {
 		a.breach("money moves only on the receiver's signature", "%s executed without one", describe(&e.Escrow))
+	}
+	if executed && e.Acceptance != nil && !a.genuine(e) {
+		a.breach("money moves only on the receiver's signature", "%s executed on a false one", describe(&e.Escrow))
 	}
 	if e.Terms.Mode == protocol.Atomic {
 		a.decided(f, executed)
