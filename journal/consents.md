@@ -81,3 +81,8 @@ A receiver's wallet keeps consents only in memory. After a restart it cannot acc
 No acceptance is signed in vain, but hop by hop that payment would have been paid. Keeping the consents of waiting offers on the wallet's ledger would mend it, at the cost of a write for each.
 
 A connector that restarts fills every bucket, and does not count its older unbacked escrows in any share. They end within 20 s.
+
+## A later change: less dust
+
+`flood` showed that a 16,384th was too little. A hostile wallet had 4,096 cents locked early on one account, and they were refunded 7 to 9 s after their deadlines,
+in their origin's turn. An escrow now counts as a 1,024th, so an origin has at most 256 that are unbacked.

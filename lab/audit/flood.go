@@ -16,6 +16,9 @@ import (
 // orderTime is how long after a flood the last of its payments may be due.
 const orderTime = 2 * time.Second
 
+// outset is how long before and after a flood's start the committee in use is judged.
+const outset = 2 * time.Second
+
 // flooding returns the flood that a node or a customer was making at any time from one instant to another, or nil.
 func (a *auditor) flooding(name string, from, to protocol.Instant) *history.Fault {
 	for i := range a.faults {
@@ -157,17 +160,17 @@ func (a *auditor) checkAttack(f *history.Fault, h haul) {
 		}
 	}
 	if role == config.Notary && !a.sat(f) {
-		missed("most atomic escrows meanwhile were under committees without it")
+		missed("when it began, most atomic escrows were under committees without it")
 	}
 }
 
-// sat reports whether an attacking notary was on the committee in use.
+// sat reports whether an attacking notary was on the committee in use when it began.
+// Wallets that trust other notaries may then leave that committee, which is a fair defence.
 func (a *auditor) sat(f *history.Fault) bool {
 	key, with, without := a.directory.Member(f.Nodes[0]).Identity(), 0, 0
-	end := a.Events[f.Event].Over().After(a.Zero)
 	for _, l := range a.ledgers {
 		for _, h := range l.hops {
-			if h.terms == nil || h.preparedAt < f.From || h.preparedAt > end || a.committees[h.terms.Committee] == nil {
+			if h.terms == nil || h.preparedAt.Sub(f.From).Abs() > outset || a.committees[h.terms.Committee] == nil {
 				continue
 			}
 			if slices.Contains(a.committees[h.terms.Committee].Identities(), key) {

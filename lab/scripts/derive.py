@@ -95,6 +95,13 @@ def flood(world):
     world.write = write
 
 
+def flood_seated(world):
+    """flood, but everybody trusts only 3f+1 notaries, so wallets cannot leave the committee on which the attackers sit."""
+    flood(world)
+    trust = world.net.trust["all"]
+    trust["notaries"] = trust["notaries"][:3 * trust["f"] + 1]
+
+
 def settle_apart(world, distance, commit):
     """Spreads a network whose sites are set, funds it, and returns its payments' floors."""
     generate.spread(world, distance, commit)
@@ -256,7 +263,7 @@ def rush(world):
     world.mark("honest", begin=5, within_ms=1_000, min_percent=95)
 
 
-generate.main({"flood": (flood, 2_000_000, 210),
+generate.main({"flood": (flood, 2_000_000, 210), "flood-seated": (flood_seated, 2_000_000, 210),
                "world-dead": (world_dead, 2_000_000, 300), "world-lying": (world_lying, 2_000_000, 300),
                "world-universal": (world_universal, 2_000_000, 300),
                "world-random": (world_random, 2_000_000, 300), "world-books": (world_books, 2_000_000, 300),

@@ -11,8 +11,9 @@ import (
 const (
 	originShare = 4
 	totalShare  = 2
-	// An escrow counts as one part in this many of the account at least, or dust would be free.
-	leastWeight = 1 << 14
+	// An escrow counts as one part in this many of the account at least, or dust would be free. So an
+	// origin has at most 256 unbacked, which its ledger can refund at once when their deadline comes.
+	leastWeight = 1 << 10
 )
 
 // Early is the allowance for locking early on one account. The zero value has everybody's whole.
