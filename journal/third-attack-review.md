@@ -28,3 +28,40 @@ since no node of this release can decode one to pass it on. Members of one relea
 The decoder agreed with the protobuf library on 154,000 fuzzed inputs.
 
 **Not attacked:** a connector with few escrows due and a full link still waits its turn among hundreds of flooding members. The [threat model](../docs/threat-model.md#known-gaps) lists it.
+
+## Locking in parallel
+
+No attack made an honest connector lose money, charged a sender twice, or had an order called refused after money was locked. These broke other things.
+
+| What broke | Test | Fix |
+|---|---|---|
+| A receiver's wallet restarted while a connector was down. A payment that it had offered could not be accepted, and the sender withdrew it. | `kept` and `standing` in the story `consents` | The ledger keeps an offer's consents (`Offered`). |
+| A connector consented before it was paid, so the verdict passed a slow sender's ledger ahead of the escrow. The receiver was paid, the sender's receipt was left to the ledger's question at the deadline, and nobody was blamed. | `hasty` in `parallel` | A ledger remembers executes that matched nothing, as it did aborts. |
+| A connector helped another wallet to fill the next connector's slot, in four ways, and the honest one was blamed and avoided. A wallet's own `Lock` from before a crash could spend the slot too. | `squatting`; `TestTheTermsThatFindTheirSlotSpentAreToldSo` | The connector says `key_reused`, and the payment goes hop by hop with no blame. |
+| One receiver's wallet that ignored a payment stopped its connectors from locking early for every destination. | `bystander` in `parallel` | The penalty is for that destination, until there are three. |
+| With 4,000 parked escrows, a wallet had a receiver's wallet send an honest connector 196,000 reminders in 10 s. | `TestRemindersAreBounded` | Reminders are limited by origin and sender. |
+| A connector that said that its queue was full ended a payment that could have waited at another. | `TestAFullQueueAtOneConnectorDoesNotEndTheWaitAtAnother` | Only that connector is dropped. |
+
+An offer does not wait for `Offered` to commit, since that would add a commit to every payment that a customer accepts at once. So a small gap remains, which the threat model names.
+Putting the origin into the onward slot's key would stop squatting outright. But two wallets could then have one link locked twice under one consent, unless the link named the origin as well. The fix above changes no rule about money.
+
+**What held.** An early escrow that reached its ledger after the abort came back at once (`overtaken` in `parallel`).
+
+**Not fixed.** A stalling connector, with a receiver's wallet that ignores withdrawals, emptied the sender's wallet's allowance at the next connector with two payments, each 15% of that account and held for 19 s.
+That costs speed and no money. A bucket for each destination would let a hostile origin multiply its own allowance.
+
+**The simulator rarely locked in parallel.** 6,000 ordinary seeds locked 3,113 escrows early. The seeds of `--locks` let wallets learn first that commits are slow: 9,000 of them locked 20,061, and all passed.
+After the fixes, 5,000 more of those and 4,000 ordinary ones passed.
+
+**Real processes,** on 8 cores shared with the simulator at low priority. Each run lasted 150 s, with 40 ms added to every commit. In `amnesia` one receiver in seven took 3 to 5 s, and two thirds of `treachery` was atomic.
+
+| Workload | Network | Code | Result |
+|---|---|---|---|
+| `chaos` | Meridian's, 150,000/h | before the fixes | Passed. All 6,250 honest payments were paid. |
+| `race` | the same | before | Passed. |
+| `treachery` | the same | before | Passed. 99.5% of honest payments were paid. |
+| `amnesia` | the same | before | **Failed** after the power cut: 23 escrows were held too long, and 91.5% were paid where the mark asks for 99.5%. All 470 processes restart there, and their first start took 18 s on that machine. That is the likely cause, and was not proved. |
+| `amnesia` | `corridor`'s, 400,000/h | all but the last fix | Passed. All 16,667 were paid. |
+| `treachery` | the same | with the fixes | Passed. |
+
+**Seen in passing.** When all of a ledger's replicas lose power and come back at once, a connector with an idle link to it notices only by TCP's keep-alive. In the simulator that took longer than three attempts, so a payment failed and two honest connectors were blamed.
