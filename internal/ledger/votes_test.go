@@ -2,8 +2,11 @@ package ledger
 
 import (
 	"fmt"
+	"runtime"
+	"slices"
 	"testing"
 	"time"
+	"weak"
 
 	"example.com/relay/internal/ballot"
 	"example.com/relay/protocol"
@@ -143,4 +146,45 @@ func TestAnEscrowThatMissedItsAbortIsAskedAboutAtOnce(t *testing.T) {
 	if p.pass(20 * ms); len(heard[*protocol.Ask](notary)) != 1 {
 		t.Error("it waits for its deadline")
 	}
+}
+
+// Nobody can tell which member was the carrier, so wallets would never leave its committee.
+func TestACarrierThatKeepsItsLeavesCostsOnlyAQuestion(t *testing.T) {
+	t.Parallel()
+	for name, doctor := range map[string]func(*protocol.Leaves){
+		"none":      func(m *protocol.Leaves) { m.Leaves = nil },
+		"turned":    func(m *protocol.Leaves) { m.Leaves[0].Execute = false },
+		"misplaced": func(m *protocol.Leaves) { m.Root[0]++ },
+	} {
+		p := newPoll(t)
+		notary := p.member(p.nameOf(1))
+		p.member("wallet").ok(p.payment)
+		p.pass(time.Second)
+		swept := len(heard[*protocol.Ask](notary))
+		leaves := &protocol.Leaves{Committee: ours.ID(), Root: p.leaves.Root, Leaves: slices.Clone(p.leaves.Leaves)}
+		doctor(leaves)
+		p.from(0, leaves)
+		p.vote(truly, 0, 1, 2, 3)
+		if p.pass(20 * ms); len(heard[*protocol.Ask](notary)) != swept+1 {
+			t.Errorf("%s: it has not asked once", name)
+		}
+	}
+}
+
+func TestALeaderKeepsNoPaddedLeaf(t *testing.T) {
+	p := newPoll(t)
+	p.member("wallet").ok(p.payment)
+	for _, pad := range []func(*protocol.Leaf, []protocol.Hash){
+		func(l *protocol.Leaf, padding []protocol.Hash) { l.Path = padding },
+		func(l *protocol.Leaf, padding []protocol.Hash) { l.Acceptance = &protocol.Proof{Path: padding} },
+	} {
+		leaf, padding := protocol.Leaf{Payment: p.payment.Terms.ID()}, make([]protocol.Hash, 100_000)
+		kept := weak.Make(&padding[0])
+		pad(&leaf, padding)
+		p.from(0, &protocol.Leaves{Committee: ours.ID(), Leaves: []protocol.Leaf{leaf}})
+		if runtime.GC(); kept.Value() != nil {
+			t.Error("it keeps 3 MB for one payment")
+		}
+	}
+	runtime.KeepAlive(p)
 }

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"math"
 	"math/bits"
+	"slices"
 	"time"
 
 	"example.com/relay/internal/ballot"
@@ -50,6 +51,13 @@ type payment struct {
 	unasked   uint64           // Those that have since the committee was last asked.
 	touched   bool
 	rolled    bool
+	served    bool // It has a certificate, or has been asked about without a wait.
+}
+
+// lacksOnlyLeaf reports whether every member has voted for the payment's batch, to no
+// effect. The carrier sends its leaves ahead of its vote, so there is nothing more to wait for.
+func (p *payment) lacksOnlyLeaf() bool {
+	return !p.served && p.fast != nil && !slices.ContainsFunc(p.fast, func(v fastVote) bool { return v.ballot == nil })
 }
 
 // An offer is a leaf, and the root that it is said to lead to.
@@ -112,6 +120,9 @@ func (t *Tally) Votes(now protocol.Instant, from Voter, m *protocol.Votes) {
 // Leaves takes a member's.
 func (t *Tally) Leaves(now protocol.Instant, from Voter, m *protocol.Leaves) {
 	for _, leaf := range m.Leaves {
+		if len(leaf.Path) > protocol.MaxPath || leaf.Acceptance != nil && len(leaf.Acceptance.Path) > protocol.MaxAnswerPath {
+			continue
+		}
 		if p := t.touch(now, leaf.Payment, m.Committee, from.Committee); p != nil {
 			p.drop(from.Place)
 			p.root = cmp.Or(p.root, m.Root)
@@ -167,6 +178,9 @@ func (t *Tally) Ready(now protocol.Instant) (news News) {
 	for _, p := range t.touched {
 		p.touched = false
 		t.certify(now, p, made, &news)
+		if p.lacksOnlyLeaf() {
+			p.unasked, p.served, news.Overdue = 0, true, append(news.Overdue, p.id)
+		}
 	}
 	clear(t.touched)
 	t.touched = t.touched[:0]
@@ -223,6 +237,7 @@ func (t *Tally) certify(now protocol.Instant, p *payment, made map[origin]*proto
 		}
 		if root, ok := o.Root(); ok && root == o.root {
 			made[from].Leaves = append(made[from].Leaves, o.Leaf)
+			p.served = true
 		} else {
 			news.Forgers = append(news.Forgers, bearer)
 		}
