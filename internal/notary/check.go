@@ -28,7 +28,7 @@ const (
 	maxUnchecked = 1 << 15
 	// staleAfter is how long an answer waits for its caller's credit before it makes way for newer ones.
 	staleAfter = 2 * time.Second
-	// reach is beyond any charter. It bounds how long a payment that only this member was told of keeps its room.
+	// reach is beyond any charter. No real payment has a deadline so far off.
 	reach = charterSpan + time.Hour
 )
 
@@ -48,6 +48,7 @@ type submission struct {
 	batch    *batch
 	id       protocol.PaymentID
 	checks   []protocol.Check // The receiver's signature, and the consents that an acceptance needs.
+	consents []protocol.Consent
 	ledgers  []string
 	at       protocol.Instant
 	absent   protocol.Instant // When the archive was last found not to have the payment, on the clock.
@@ -92,6 +93,9 @@ func (s *seat) submit(from string, m *protocol.Submit) {
 	}
 	b.unchecked = len(b.submissions)
 	b.fast = b.fast && len(b.submissions) == len(m.Responses)
+	if !b.fast {
+		b.sheet = nil // Or one answer that waits would keep hundreds that are not charged for.
+	}
 }
 
 // newSubmission returns nil for an answer that is not for this committee, or that no signatures could make good.
@@ -100,17 +104,18 @@ func (s *seat) newSubmission(b *batch, i int, r *protocol.Response, signed []pro
 		return nil
 	}
 	finding, checks := tally.Declined, signed
+	var given []protocol.Consent
 	if r.Accept {
 		// A connector may have locked its money with nothing in hand. Its consent is all that protects it.
 		consents, complete := r.Terms.ConsentChecks(r.Consents)
 		if !complete {
 			return nil
 		}
-		finding, checks = tally.Accepted, append(slices.Clip(signed), consents...)
+		finding, checks, given = tally.Accepted, append(slices.Clip(signed), consents...), r.Consents
 	}
 	return &submission{
 		Observation: tally.Observe(&r.Terms, finding, &protocol.Proof{Path: b.sheet.At(i).Path(), Signature: b.signature}),
-		batch:       b, id: b.sheet.At(i).Verdict().Payment, checks: checks, ledgers: s.ledgers.Known(r.Ledgers), at: s.now,
+		batch:       b, id: b.sheet.At(i).Verdict().Payment, checks: checks, consents: given, ledgers: s.ledgers.Known(r.Ledgers), at: s.now,
 	}
 }
 
@@ -282,6 +287,10 @@ func (s *seat) reject(sub *submission) {
 
 func (s *seat) fireDeadlines() {
 	for p := range s.deadlines.Due(s.now) {
-		s.observe(p, p.observation, s.now, 0)
+		if p.stage == waiting && s.now <= p.observation.Deadline {
+			s.lapseAtDeadline(p)
+		} else {
+			s.observe(p, p.observation, s.now, 0)
+		}
 	}
 }

@@ -173,7 +173,7 @@ func TestSealsThatNeverReachTheLogKeepTheirRoom(t *testing.T) {
 	}
 }
 
-// The wallet tells each member of different payments, which nobody else can take up. They stay open until their deadlines.
+// The wallet tells each member of different payments, which the others take up only slowly.
 func TestAWalletThatSplitsItsBatchesSpoilsNobodyElses(t *testing.T) {
 	s := newStory(t, 4)
 	core := s.members[0].core

@@ -16,6 +16,7 @@ type limits struct {
 	entries flow.Limit // Of a member, towards our proposals.
 	pushes  flow.Limit // Verdicts sent to ledgers again, at a wallet's request.
 	unheard flow.Limit // Signatures that a member shows, in an entry, and that no wallet has submitted.
+	shown   flow.Limit // Signatures that a member shows outside the log.
 	votes   flow.Limit // Of a member. An honest one has some 300 rounds a second at most.
 	loads   flow.Limit // Old pages, read from the disk.
 	pieces  flow.Limit // Bytes of snapshots. A Fetch beyond this waits.
@@ -35,6 +36,7 @@ func newLimits() limits {
 		entries: flow.Limit{PerSecond: callRate, Burst: 5 * callRate},
 		pushes:  flow.Limit{PerSecond: callRate, Burst: 5 * callRate},
 		unheard: flow.Limit{PerSecond: 1000, Burst: maxChecks},
+		shown:   flow.Limit{PerSecond: 1000, Burst: 4 * maxShown},
 		votes:   flow.Limit{PerSecond: 1000, Burst: 4000},
 		loads:   flow.Limit{PerSecond: 1000, Burst: 2 * deliver.MaxCached},
 		pieces:  flow.Limit{PerSecond: 8 * statesync.MaxPiece, Burst: 4 * statesync.MaxPiece},

@@ -10,6 +10,7 @@
 //	check, observe      the receiver's signature, and the member's one observation
 //	vote                the usual way to a seal, ahead of the log
 //	publish             putting observations into the log
+//	show                an answer that reached too few members
 //	limits, credit      how fast each sender may make work
 //	rejoin, checkpoint  coming back
 //	fork                keeping to one branch, should the log ever fork

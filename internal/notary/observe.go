@@ -21,6 +21,7 @@ const (
 	maxPayments = 1 << 19
 	// undecidedRoom is shared among the callers' payments that the log has not decided. One alone may have half.
 	undecidedRoom = 1 << 16
+	longestTimer  = 5 * time.Second
 	// linger keeps a decided payment in memory for the messages that are still on their way.
 	linger = 2 * time.Second
 )
@@ -40,7 +41,8 @@ const (
 // A payment is one that this member is working on, or lately was.
 type payment struct {
 	id          protocol.PaymentID
-	observation tally.Observation // While waiting, just the terms.
+	observation tally.Observation  // While waiting, just the terms.
+	consents    []protocol.Consent // Of an acceptance, until it is filed.
 	stage       stage
 	owed        bool             // It counts as the seat's backlog.
 	stood       bool             // It was saved or counted before the payment was filed.
@@ -68,7 +70,9 @@ type payment struct {
 // An observationRow is what the disk holds of a payment.
 type observationRow payment
 
-func (p *observationRow) Code(c *wire.Coder) { c.Fields(&p.observation, &p.signed) }
+func (p *observationRow) Code(c *wire.Coder) {
+	c.Fields(&p.observation, &p.signed, wire.List(&p.consents))
+}
 
 // recall takes up the observations that the disk holds, unless the count has reached their verdicts.
 func (s *seat) recall() {
@@ -121,7 +125,7 @@ func (s *seat) file(p *payment) (changes []store.Change) {
 		changes = append(changes, s.row(p, nil))
 	}
 	p.stood = p.stood || p.stage == saved || p.stage == counted
-	p.stage, p.starter, p.publisher, p.stored = filed, "", "", false
+	p.stage, p.starter, p.publisher, p.stored, p.consents = filed, "", "", false, nil
 	s.discharge(p)
 	return changes
 }
@@ -175,7 +179,10 @@ func (s *seat) await(caller string, id protocol.PaymentID, terms tally.Observati
 	return p
 }
 
-func (s *seat) lapseAtDeadline(p *payment) { s.deadlines.Add(max(p.observation.Deadline, 0)+1, p) }
+// lapseAtDeadline sets only short timers, since one keeps its payment in memory even if that has been decided.
+func (s *seat) lapseAtDeadline(p *payment) {
+	s.deadlines.Add(min(max(p.observation.Deadline, 0), s.now.Add(longestTimer))+1, p)
+}
 
 func remember(names []string, most int, more ...string) []string {
 	for _, name := range more {
@@ -197,7 +204,7 @@ func (s *seat) Filed(id protocol.PaymentID, deadline protocol.Instant, pages uin
 	return s.archive.Holds(id, deadline, pages)
 }
 
-// accept acts on a submission that is genuine. Nothing else leads to a yes.
+// accept acts on a submission that is genuine.
 func (s *seat) accept(sub *submission) {
 	p := s.payments[sub.id]
 	if p == nil && !s.answerFromArchive(sub) {
@@ -222,7 +229,15 @@ func (s *seat) accept(sub *submission) {
 	if s.count.Tally(p.id) != nil {
 		wait = 0 // Another member has given up on the fast path.
 	}
-	s.observe(p, sub.Observation, sub.at, wait)
+	s.observeAnswer(p, Evidence{sub.Observation, sub.consents}, sub.at, wait)
+}
+
+// observeAnswer takes one whose signatures have all been checked. Nothing else leads to a yes.
+func (s *seat) observeAnswer(p *payment, e Evidence, at protocol.Instant, wait time.Duration) {
+	if p.stage == waiting && at <= e.Observation.Deadline {
+		p.consents = e.Consents
+	}
+	s.observe(p, e.Observation, at, wait)
 }
 
 // pushAgain answers a repeated Submit: the wallet is still waiting, so someone has failed it.
@@ -272,15 +287,15 @@ func (s *seat) notice(t *tally.Tally) {
 	case p == nil:
 	case t.Yes&me != 0:
 		// The log's word is final, even if this is from a life that the disk has forgotten.
-		p.stage = counted
+		s.counted(p)
 		if p.observation.Finding != tally.Accepted {
 			p.observation = t.Evidence
 		}
 	case t.No&me != 0:
-		p.stage = counted
 		if p.observation.Finding == tally.Accepted {
 			p.observation = p.observation.AsLapsed()
 		}
+		s.counted(p)
 	case t.Evidence.Finding == tally.Declined:
 		s.observe(p, t.Evidence, s.now, 0)
 		s.expedite(p)

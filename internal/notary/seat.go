@@ -42,6 +42,7 @@ type seat struct {
 	undecided flow.Room             // Those without a verdict, by the caller that started them.
 	unsaved   []*payment            // Observed, but not yet written.
 	deadlines node.Timers[*payment] // On the wall clock.
+	showings  []showing             // In order.
 
 	rejoining
 	checking
@@ -72,7 +73,7 @@ func openSeat(n *Notary, charter protocol.Charter) *seat {
 	s.me = s.committee.Place(n.config.Self().Identity())
 	s.key, _ = keyOn(s.committee, n.config)
 	s.renewals = make([]Renewal, len(s.names))
-	s.undecided.Size, s.publishing = undecidedRoom, newPublishing()
+	s.undecided, s.publishing = flow.Room{Size: undecidedRoom, Reserve: true}, newPublishing()
 	s.timely = map[protocol.PaymentID][]*submission{}
 	member := deliver.Member{Committee: s.committee, Names: s.names, Place: s.me, Key: s.key, Endorses: s.endorses}
 	s.desk = deliver.New(member, s.archive, &n.ledgers, &n.limits.loads, &n.out)
@@ -130,6 +131,8 @@ func (s *seat) step(from string, input any) {
 		if s.limits.votes.Allow(s.clock, from, 1) {
 			s.fast.Hear(member, m)
 		}
+	case *Shown:
+		s.shown(from, m)
 	case *statesync.Fetch:
 		s.snapshots.Fetched(member, m)
 	case *statesync.Piece:
@@ -177,6 +180,7 @@ func (s *seat) ready(chores bool) {
 	}
 	s.desk.Ready(s.clock)
 	if chores {
+		s.show()
 		s.desk.Tidy(s.clock, s.count.Pages)
 	}
 	s.wakeAt(s.snapshots.Ready(s.clock, s.count.Position()))

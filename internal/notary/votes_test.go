@@ -4,20 +4,31 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
 
 // early returns terms that require one connector's consent, and that consent.
-func (m *model) early(label string) (protocol.Terms, protocol.Consent) {
+func (m *model) early(label string, wait time.Duration) (protocol.Terms, protocol.Consent) {
 	connector, link := keyOf("connector"), protocol.Digest("link", &label)
-	terms := m.terms(m.now.Add(time.Second))
+	terms := m.terms(m.now.Add(wait))
 	terms.Consents = protocol.ConsentsOf([]protocol.Hash{protocol.Require(connector.Public(), link)})
 	m.made[terms.ID()] = terms
 	consented := &protocol.Consented{Payment: terms.ID(), Consent: protocol.Consent{Link: link}}
 	connector.SignConsents([]*protocol.Consented{consented})
 	return terms, consented.Consent
+}
+
+// showAlone has n0 keep a Submit from the others, put its acceptance into the log, and show it with some consents.
+func (s *story) showAlone(m *protocol.Submit, consents []protocol.Consent) {
+	yes := tally.Observe(new(termsOf(m)), tally.Accepted, proofOf(m))
+	s.pool, m.Responses = append(s.pool, s.forge(0, tally.Entry{Observations: []tally.Observation{yes}})), nil
+	s.run(2 * modelBlock)
+	for _, name := range s.names[1:] {
+		s.send("n0", name, &notary.Shown{Within: notary.Within{Committee: m.Committee}, Answers: []notary.Evidence{{Observation: yes, Consents: consents}}})
+	}
 }
 
 func TestNoYesWithoutEveryConsent(t *testing.T) {
@@ -26,23 +37,29 @@ func TestNoYesWithoutEveryConsent(t *testing.T) {
 		"missing":  func(_ *story, m *protocol.Submit) { m.Responses[0].Consents = nil },
 		"forged":   func(_ *story, m *protocol.Submit) { m.Responses[0].Consents[0].Proof.Signature[0]++ },
 		"another payment's": func(s *story, m *protocol.Submit) {
-			_, m.Responses[0].Consents[0] = s.early("p")
+			_, m.Responses[0].Consents[0] = s.early("p", time.Second)
 		},
 		"left to a liar's word": func(s *story, m *protocol.Submit) {
 			yes := tally.Observe(new(termsOf(m)), tally.Accepted, proofOf(m))
 			s.pool = append(s.pool, s.forge(0, tally.Entry{Observations: []tally.Observation{yes}}))
 			m.Responses = nil
 		},
+		"left out of what a liar shows": func(s *story, m *protocol.Submit) { s.showAlone(m, nil) },
+		"forged in what a liar shows": func(s *story, m *protocol.Submit) {
+			m.Responses[0].Consents[0].Proof.Signature[0]++
+			s.showAlone(m, m.Responses[0].Consents)
+		},
+		"shown": func(s *story, m *protocol.Submit) { s.showAlone(m, m.Responses[0].Consents) },
 	} {
 		s := newStory(t, 4)
-		terms, consent := s.early("p")
+		terms, consent := s.early("p", time.Second)
 		m := s.submit(terms, true)
 		m.Responses[0].Consents = []protocol.Consent{consent}
 		doctor(s, m)
 		s.tell(m, s.names...)
 		s.tell(ask(terms), s.names...)
 		s.run(2 * time.Second)
-		if execute, decided := s.verdicts[terms.ID()]; !decided || execute != (name == "complete") {
+		if execute, decided := s.verdicts[terms.ID()]; !decided || execute != (name == "complete" || name == "shown") {
 			t.Errorf("%s: decided is %v, and execute %v", name, decided, execute)
 		}
 	}

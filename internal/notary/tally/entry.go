@@ -59,11 +59,29 @@ func Observe(t *protocol.Terms, finding Finding, proof *protocol.Proof) Observat
 
 // Payment names the payment that was observed.
 func (o *Observation) Payment(committee protocol.CommitteeID) protocol.PaymentID {
+	terms := o.terms(committee)
+	return terms.ID()
+}
+
+func (o *Observation) terms(committee protocol.CommitteeID) protocol.Terms {
 	terms := protocol.Terms{Mode: protocol.Atomic, Committee: committee, Deadline: o.Deadline, Receiver: o.Receiver, Details: o.Details}
 	if o.Options != nil {
 		terms.Parties, terms.Consents, terms.Prompt = o.Options.Parties, o.Options.Consents, o.Options.Prompt
 	}
-	return terms.ID()
+	return terms
+}
+
+// Checks returns the signatures that would let a member observe the same answer, unless no signatures could.
+func (o *Observation) Checks(committee protocol.CommitteeID, consents []protocol.Consent) (checks []protocol.Check, ok bool) {
+	terms := o.terms(committee)
+	if o.Finding == Lapsed || !o.wellFormed() || !terms.Valid() {
+		return nil, false
+	}
+	ok = len(consents) == 0
+	if o.Finding == Accepted {
+		checks, ok = terms.ConsentChecks(consents)
+	}
+	return append(checks, o.check(terms.ID())), ok
 }
 
 // Verdict is the verdict that the observation argues for.
