@@ -20,6 +20,9 @@ const (
 	reaction     = 500 * time.Millisecond
 	withdrawTime = time.Second
 	minRetryTime = time.Second // The least time left for another attempt to be worth making.
+	// On an overloaded machine a node that is only waiting for a CPU can be silent for lagPerWait of our own waits, up to maxLag.
+	lagPerWait = 500
+	maxLag     = 4 * time.Second
 )
 
 // A pursuit is what we have learned since an attempt's first hop was prepared.
@@ -49,9 +52,15 @@ type trail struct {
 	due      protocol.Instant // When the next hop must have been shown. Zero until we have asked for it after its leeway.
 }
 
+// lag is what overload may add to any step. Were it taken for stalling, the questions, withdrawals and second
+// attempts would add to the overload, and those attempts would reach their receivers with no time left.
+func (s *Sender) lag() time.Duration {
+	return min(lagPerWait*time.Duration(max(s.strain-overStrain, 0)), maxLag)
+}
+
 // leeway is how long the connector between two hops may take.
 func (s *Sender) leeway(in, out protocol.Hop) time.Duration {
-	d := reaction
+	d := reaction + s.lag()
 	for _, id := range []string{in.Ledger, out.Ledger} {
 		if l := s.config.Network.Ledger(id); l != nil {
 			d += l.Bounds().Commit + s.market.Distance(id, in.Payee)
@@ -411,7 +420,7 @@ func (s *Sender) withdraw(p *payment) {
 func (s *Sender) reconsider(p *payment) {
 	switch {
 	case p.outcome == protocol.Declined, p.outcome == protocol.UnknownAccount,
-		p.Deadline.Sub(s.now) < minRetryTime, p.slot.Attempt+1 >= maxAttempts:
+		p.Deadline.Sub(s.now) < minRetryTime+s.lag(), p.slot.Attempt+1 >= maxAttempts:
 		s.abandon(p)
 	case p.outcome == protocol.Withdrawn && p.Mode == protocol.Universal && !p.unpaid:
 		s.after(s.withdrawal(p), p)

@@ -172,3 +172,25 @@ func TestLongRoundsNarrowTheWindow(t *testing.T) {
 		t.Errorf("the window is %.0f, though it is behind and has nothing moving", window)
 	}
 }
+
+func TestOverloadIsNotTakenForAStall(t *testing.T) {
+	for strain, wantAccused := range map[node.Strain]bool{overStrain: true, 10 * overStrain: false} {
+		c := newCounter(t)
+		c.Round("", strain)
+		c.pay("A:0", "k", "B:0")
+		tag, prepare := c.agree()
+		c.Round("A/0", &protocol.Reply{Tag: tag, Body: &protocol.Escrow{Prepare: *prepare, PreparedAt: clock}})
+		const later = 3 * time.Second
+		c.At(later)
+		accused := false
+		if probes := sent[*protocol.Request](c); len(probes) > 0 {
+			c.Round("A/0", &protocol.Reply{Tag: probes[0].Tag, Body: &protocol.Sighting{Found: true, PreparedAt: clock}})
+			c.Round("B/0", &protocol.Leading{Term: 1})
+			c.Round("B/0", &protocol.Reply{Tag: sent[*protocol.Request](c)[0].Tag, Body: &protocol.Sighting{Now: clock.Add(later)}})
+			accused = len(sent[*protocol.Request](c)) > 0 // That begins with a question to the ledger.
+		}
+		if accused != wantAccused {
+			t.Errorf("with waits of %v for a CPU, accused is %v", time.Duration(strain), accused)
+		}
+	}
+}
