@@ -63,14 +63,18 @@ func (u *usage) spend(ctx context.Context, caller string, units int) error {
 
 // trySpend is spend, unless the caller is so far in debt that it should be refused.
 func (u *usage) trySpend(ctx context.Context, caller string, units int) bool {
-	u.mu.Lock()
-	wait := u.work.Wait(protocol.InstantOf(time.Now()), caller, units)
-	u.mu.Unlock()
-	if wait > maxPause {
-		node.Sleep(ctx, maxPause)
-		return false
+	if caller == "" {
+		return ctx.Err() == nil
 	}
-	return u.spend(ctx, caller, units) == nil
+	u.mu.Lock() // Held until it is charged, or calls that come together would all be judged by the same debt.
+	now := protocol.InstantOf(time.Now())
+	wait := u.work.Wait(now, caller, units)
+	if wait <= maxPause {
+		u.work.Charge(now, caller, units)
+	}
+	u.mu.Unlock()
+	node.Sleep(ctx, min(wait, maxPause))
+	return wait <= maxPause && ctx.Err() == nil
 }
 
 // greet charges a TLS handshake to its source, before the costly part. Connections themselves are
