@@ -56,6 +56,7 @@ The exit status is 0 if every seed passes, and 1 if any does not.`,
 			run := Run
 			if flooded {
 				run, parallel = RunFlood, 1
+				debug.SetGCPercent(100) // A flood's world holds up to a gigabyte.
 				debug.SetGCPercent(100) // Its dust is large.
 			} else if forking {
 				run = RunFork
