@@ -59,12 +59,20 @@ func (w *world) rekey(m *machine, stolen bool) {
 
 // learn does what node.Updates does with a firm's entry.
 func (m *machine) learn(name string, firm *protocol.Entry, keys []protocol.PrivateKey) {
+	m.reload(func(next *config.Node) {
+		next.Keys = keys
+		member := &next.Network.Members[slices.IndexFunc(next.Network.Members, func(m config.Member) bool { return m.Name == name })]
+		if member.Firm.Serial < firm.Serial {
+			member.Firm = firm
+		}
+	})
+}
+
+// reload gives a node a changed copy of its configuration and its directory.
+func (m *machine) reload(change func(*config.Node)) {
 	next, old := *m.config, m.config.Network
-	next.Keys, next.Network = keys, &config.Directory{Ledgers: slices.Clone(old.Ledgers), Members: slices.Clone(old.Members)}
-	member := &next.Network.Members[slices.IndexFunc(old.Members, func(m config.Member) bool { return m.Name == name })]
-	if member.Firm.Serial < firm.Serial {
-		member.Firm = firm
-	}
+	next.Network = &config.Directory{Ledgers: slices.Clone(old.Ledgers), Members: slices.Clone(old.Members)}
+	change(&next)
 	if err := next.Network.Index(); err != nil {
 		panic(err)
 	}

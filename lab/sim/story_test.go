@@ -224,6 +224,12 @@ func (s *story) step(l line) {
 			undo()
 		}
 		s.undo = nil
+	case "loosen": // LEDGER DURATION. Its operator promises commits that much later, and everybody hears at once.
+		for _, m := range s.machines {
+			m.reload(func(next *config.Node) {
+				next.Network.Ledgers[slices.IndexFunc(next.Network.Ledgers, func(x config.Ledger) bool { return x.ID == l.word(0) })].CommitMS += int(l.duration(l.word(1)) / ms)
+			})
+		}
 	case "committees": // Tells the members of each.
 		var all []string
 		for _, log := range s.logs {

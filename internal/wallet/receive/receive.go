@@ -278,7 +278,20 @@ func (r *Receiver) Changed(e *protocol.Escrow) {
 		r.markedBarred(o)
 	case mine:
 		r.recall(o, e.Consents)
-	case in == nil || o != nil && (o.escrow != nil || o.answer != nil || o.declining) || r.acceptable(e.Route.Origin, &e.Terms, &in.Details, e.Expiry) != protocol.OK:
+	case in == nil || o != nil && (o.escrow != nil || o.answer != nil || o.declining):
+		r.handBack(e)
+	default:
+		r.judge(e, in, id)
+	}
+}
+
+// judge takes an escrow that is new to us, or turns it away.
+func (r *Receiver) judge(e *protocol.Escrow, in *protocol.Invitation, id protocol.PaymentID) {
+	switch refusal := r.acceptable(e.Route.Origin, &e.Terms, &in.Details, e.Expiry); {
+	case refusal == protocol.TooLittleTime: // Our ledger's bounds may have just changed, so another attempt could do.
+		r.out.Send(e.Route.Origin, &protocol.Progress{Payment: id, Refusal: refusal})
+		r.handBack(e)
+	case refusal != protocol.OK:
 		r.handBack(e)
 	case r.config.Network.Compromised(r.market.Charter(e.Terms.Committee)): // The sender will withdraw it.
 	default:

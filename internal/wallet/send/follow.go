@@ -110,6 +110,10 @@ func (s *Sender) progressed(p *payment, from *market.Peer, m *protocol.Progress)
 			s.arrived(p)
 		}
 	case p.outcome != protocol.OK:
+	case m.Refusal == protocol.TooLittleTime: // That is no promise never to sign, which only a withdrawal brings.
+		from.Doubt(s.now)
+		p.refusal = cmp.Or(p.refusal, failure{m.Refusal, from.Name})
+		s.callOff(p)
 	case m.Refusal == protocol.Withdrawn && !p.calledOff() && p.Early == 0:
 		// If we asked for that before a restart, the last ledger will show it.
 	default:
