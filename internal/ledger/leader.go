@@ -160,7 +160,10 @@ func (l *leader) review() {
 func (l *leader) ready(now protocol.Instant) {
 	logTime := max(l.group.Time(now), l.book.Now())
 	l.now = now
-	l.countVotes()
+	// Votes wait for the next entry, since to count them sooner would settle nothing sooner, and signatures are cheaper by the batch.
+	if !l.certificates.tally.Heard() || l.mayPropose(now) {
+		l.countVotes()
+	}
 	l.enterQueue()
 	l.queueExpired(now, logTime)
 	l.propose(now, max(logTime, l.earliest))
@@ -176,18 +179,25 @@ func (l *leader) ready(now protocol.Instant) {
 	l.owed = l.owed[:0]
 }
 
+func (l *leader) entryGap() time.Duration { return max(entryGap, roundsPerEntry*l.strain.Period()) }
+
+// mayPropose reports whether the log would take an entry now. If not, another round comes when it may.
+func (l *leader) mayPropose(now protocol.Instant) bool {
+	if l.group.Syncing() {
+		return false // Its end brings the round.
+	}
+	gap := l.entryGap()
+	l.paced = min(max(l.paced, now), now.Add(entryBurst*gap))
+	at := l.paced.Add(-(entryBurst - 1) * gap)
+	if at > now {
+		l.out.WakeAt(at)
+	}
+	return at <= now
+}
+
 // propose puts the next commands in one entry.
 func (l *leader) propose(now, logTime protocol.Instant) {
-	if l.intake.queue.Len() == 0 {
-		return
-	}
-	if l.group.Syncing() {
-		return // Its end brings another round.
-	}
-	gap := max(entryGap, roundsPerEntry*l.strain.Period())
-	l.paced = min(max(l.paced, now), now.Add(entryBurst*gap))
-	if at := l.paced.Add(-(entryBurst - 1) * gap); at > now {
-		l.out.WakeAt(at)
+	if l.intake.queue.Len() == 0 || !l.mayPropose(now) {
 		return
 	}
 	commands := l.takeCommands()
@@ -203,7 +213,7 @@ func (l *leader) propose(now, logTime protocol.Instant) {
 	l.scratch = wire.Append(l.scratch[:0], &batch)
 	index := l.group.Propose(l.scratch)
 	l.proposals = append(l.proposals, proposal{index, logTime, now, commands})
-	l.paced = l.paced.Add(gap)
+	l.paced = l.paced.Add(l.entryGap())
 }
 
 // apply carries out an entry, and answers its commands, if this leader proposed it.

@@ -56,6 +56,11 @@ func (l *leader) countVotes() {
 			l.forged(c, sealForgery)
 		}
 	}
+	var acceptances []protocol.Check
+	for _, made := range news.Certified {
+		acceptances = append(acceptances, l.book.Acceptances(made.Verdicts)...)
+	}
+	l.certificates.verified.Each(acceptances) // Each seal has one as a rule. They are checked together here, and remembered.
 	for _, made := range news.Certified {
 		c, m := l.bearerOf(made.Bearer), l.wanted(made.Verdicts)
 		if c != nil && m != nil && l.verifyAcceptances(c, m) == protocol.OK {

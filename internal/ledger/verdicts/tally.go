@@ -172,6 +172,9 @@ func (t *Tally) forget(p *payment) {
 	p.ballots, p.leaves, p.fast = nil, nil, nil // Its timer outlasts it.
 }
 
+// Heard reports whether anything has been said of a held payment since the last Ready.
+func (t *Tally) Heard() bool { return len(t.touched) > 0 }
+
 // Ready makes the certificates that it can, and finds the payments that have waited too long for theirs.
 func (t *Tally) Ready(now protocol.Instant) (news News) {
 	made := map[origin]*protocol.Verdicts{}
