@@ -43,8 +43,9 @@ type Sender struct {
 
 	sweeping
 	gate
-	shares shares
-	counts counts
+	shares   shares
+	counts   counts
+	receipts receipts
 }
 
 // New returns a sender that knows of no payment.

@@ -1,7 +1,6 @@
 package send
 
 import (
-	"encoding/json"
 	"time"
 
 	"example.com/relay/client"
@@ -24,11 +23,7 @@ func (s *Sender) outgoing(e *protocol.Escrow, n *note) client.Payment {
 	switch {
 	case e.State == protocol.Executed:
 		receipt := protocol.Receipt{Terms: e.Terms, Details: s.details(n), Acceptance: *e.Acceptance, Grant: n.Grant}
-		if charter := s.market.Recorded(e.Terms.Committee); charter != nil {
-			receipt.Committee, receipt.Grants, receipt.Certificate = &charter.Committee, charter.Grants, e.Certificate
-		}
-		p.State = client.Paid
-		p.Receipt, _ = json.Marshal(&receipt) // Every field can be encoded.
+		p.State, p.Receipt = client.Paid, s.receipts.encode(receipt, s.market.Recorded(e.Terms.Committee), e.Certificate)
 	case e.State == protocol.Voided && e.Attempt == 0:
 		p.State, p.Failure, p.ID, p.Hops = client.Refused, n.Failure.explain(), "", nil
 		if n.Locked {
