@@ -1,11 +1,14 @@
 # Designing protocol 2
 
+> This page was written before the work, and its figures are sums. Steps 1 to 8 of [its order of work](#the-order-of-work) have since been built, and [docs/protocol.md](../docs/protocol.md) describes them.
+> Steps 9 and 10 have not, and are in [docs/planned.md](../docs/planned.md). [Where the building departed from the design](#where-the-building-departed-from-it) links the measurements.
+
 **Problem.** On `world`, which puts Meridian on four continents, a payment takes nearly twice the time that distance and commits need, because the protocol makes
 its round trips one after another. Mending that changes the formats. So do a horizon, keys that change, standbys, party data and a ledger on the EVM. Nobody runs
 version 1 yet, so this is the last time that the formats can change freely, and we designed them once for all of these.
 
-**Decision.** [docs/protocol.md](../docs/protocol.md) is the design. Hops lock at once under connectors' signed consents, votes go straight to the ledgers, proposals are
-optional, and routes and committees are chosen by delay. By the sum of the delays, that comes within 1% of the floor. **Nothing is built, and nothing on this page is a measurement** unless it says so.
+**Decision.** Hops lock at once under connectors' signed consents, votes go straight to the ledgers, proposals are
+optional, and routes and committees are chosen by delay. By the sum of the delays, that comes within 1% of the floor. **Nothing on this page is a measurement** unless it says so.
 
 | The critical path on `world`, in ms, for seeds 1, 2 and 3 | p50 | p99 | Worst ratio to the floor |
 |---|---|---|---|
@@ -18,6 +21,22 @@ optional, and routes and committees are chosen by delay. By the sum of the delay
 | The same, with **every hop at once** | 500; 495; 490 | 1,030; 1,040; 1,030 | 1.01, 1.01 |
 | The floor that the generator prints | 495; 490; 490 | 1,030; 1,030; 1,030 | |
 | The workload's marks | 668; 662; 662 | 1,337; 1,337; 1,337 | |
+
+## Where the building departed from it
+
+| The design expected | What was built, or found | Entry |
+|---|---|---|
+| Every hop at once comes within 1% of the floor. | It measured 1.07 times the floor at the median, and 1.10 to 1.12 at p99. The sums left out all work. | [Which hops lock when](parallel-locking.md) |
+| Locking at once needs a key with a recent time. | An order with a near deadline of its own may lock at once too. | The same |
+| An early escrow costs its origin nothing until its incoming one is overdue. | That let a hostile wallet keep a fifth of an account locked, so a refunded escrow is charged for all its unbacked time. | [Locking early, under consents](consents.md) |
+| Every onward slot is named by the hash of the details. | Only those of terms with consents are. A universal claim must find its incoming escrow from the outgoing slot alone. | The same |
+| A receiver's wallet gathers the consents again after a restart. | It leaves them with its ledger, in `Offered`, so that an offer does not depend on the connectors. | The same |
+| `meridian`'s top rate rises, since fewer signatures are checked. | The first measurements of direct votes cost it capacity. [docs/performance.md](../docs/performance.md) has the present figures. | [Votes straight to the ledgers](direct-votes.md) |
+| A route names the key that wrote its letters, and letter keys are of their own kind. | A reader tries the origin's granted keys, which are Ed25519. One key serves a node for links, signing and letters. | [Identities, and keys that change](identity.md) |
+| A receipt carries a whole charter. | It carries the committee and its members' grants. | The same |
+| Protobuf, with hand-written codecs if it is slow. | One list of fields drives all three encodings, and generates the schema. | [Protobuf from the same list of fields](formats.md) |
+
+[Choosing by delay](choosing-by-delay.md) and [standing consent](standing-consent.md) have the rules that measurement added to those two parts.
 
 ## How the sums were made
 
@@ -103,7 +122,7 @@ own clock. That does not quite make a lie worthless: a ledger that understates i
 
 ## The models
 
-Six [Spin models](../lab/models/README.md#protocol-2) cover the new rules that protect money. Their 60 searches took about 25 s on two cores.
+Six [Spin models](../lab/models/README.md) cover the new rules that protect money. Their 60 searches took about 25 s on two cores.
 
 | Model | Against | States | Broken variants that fail |
 |---|---|---|---|

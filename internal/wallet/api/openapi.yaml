@@ -302,11 +302,11 @@ components:
     Receipt:
       type: object
       description: Checked offline by "relay verify". docs/protocol.md specifies it.
-      required: [terms, details, signature]
+      required: [terms, details, acceptance, grant]
       properties:
         terms: {type: object}
         details: {type: object}
-        signature: {type: string}
+        acceptance: {type: object, description: "The receiver's signature, and the path to it in a batch."}
         grant: {type: object, description: "The receiver's firm's word that the key in the terms is its own."}
         committee: {type: object}
         grants: {type: array, items: {type: object}, description: The same for each member of the committee.}
