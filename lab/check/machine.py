@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import ctypes
 import fcntl
+import itertools
 import json
 import os
 import pathlib
@@ -55,7 +56,7 @@ def build(out):
 
 class Machine(Network):
     def __init__(self, file, out, record):
-        self.binary, self.record, self.folder, self.cuts = out / "relay", record, out / "net", []
+        self.binary, self.record, self.folder, self.cuts = out / "relay", record, out / "net", itertools.count(1)
         resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
         sh("ip", "link", "set", "lo", "up")  # The only interface here.
         sh("tc", "qdisc", "add", "dev", "lo", "clsact")
@@ -99,19 +100,17 @@ class Machine(Network):
     @contextlib.contextmanager
     def dropping(self, ways):
         """Drops every packet of each way: from a (number, mask), to a (number, mask)."""
-        def tell():
-            program = []  # Classic BPF: load an address, mask it, compare, drop.
-            for (a, a_mask), (b, b_mask) in (way for cut in self.cuts for way in cut):
-                for at, value, mask in (30, a << 12 | b, a_mask << 12 | b_mask), (26, b << 12 | a, b_mask << 12 | a_mask):
-                    program += [f"32 0 0 {at}", f"84 0 0 {mask}", f"21 0 1 {value}", "6 0 0 2"]
-            sh(*"tc filter replace dev lo ingress pref 1 handle 1 bpf da bytecode".split(), ",".join([str(len(program) + 1), *program, "6 0 0 0"]))
-        self.cuts.append(ways)
-        tell()
+        program = []  # Classic BPF: load an address, mask it, compare, drop.
+        for (a, a_mask), (b, b_mask) in ways:
+            for at, value, mask in (30, a << 12 | b, a_mask << 12 | b_mask), (26, b << 12 | a, b_mask << 12 | a_mask):
+                program += [f"32 0 0 {at}", f"84 0 0 {mask}", f"21 0 1 {value}", "6 0 0 2"]
+        program += [f"6 0 0 {2**32 - 1}"]  # On to the next filter. Each cut has its own, since tc takes only so long a program.
+        place = f"dev lo ingress pref {next(self.cuts)}".split()
+        sh("tc", "filter", "add", *place, "bpf", "da", "bytecode", ",".join([str(len(program)), *program]))
         try:
             yield
         finally:
-            self.cuts.remove(ways)
-            tell()
+            sh("tc", "filter", "del", *place)
 
     async def sound(self):
         """Notes when one sync takes longer than a whole commit may. That may explain a breach, but excuses none."""
