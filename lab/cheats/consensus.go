@@ -79,9 +79,12 @@ const consensusPacket = 2
 func (p *packet) Code(c *wire.Coder) { c.Fields(&p.kind, &p.height, &p.items) }
 
 // A payload is a block's only transaction.
-type payload struct{ entries [][]byte }
+type payload struct {
+	entries [][]byte
+	skip    uint64
+}
 
-func (p *payload) Code(c *wire.Coder) { c.Fields(&p.entries) }
+func (p *payload) Code(c *wire.Coder) { c.Fields(&p.entries, &p.skip) }
 
 // A voter is the cheat as one other member of one committee sees it.
 type voter struct {

@@ -292,6 +292,9 @@ func (s *schedule) collect() (busy bool) {
 			switch {
 			case o.packet != nil:
 				s.forger.overhear(o.packet)
+				if m.log != nil { // So that it knows its turns.
+					s.forger.chain.opening = m.log.chain.opening
+				}
 				s.transmit(m, o.to, o.packet)
 			case o.pruned:
 				s.after(s.upTo(s.delay), func() { s.snapshot(m) })

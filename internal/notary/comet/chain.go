@@ -26,7 +26,8 @@ type chain struct {
 	genesis sm.State
 	turns   []int // The members, in the order in which they propose.
 
-	mu sync.Mutex
+	mu      sync.Mutex
+	opening opening
 	ends
 }
 
@@ -36,17 +37,19 @@ type decided struct{ block, commit []byte }
 func (d *decided) Code(c *wire.Coder) { c.Fields(&d.block, &d.commit) }
 
 // A payload is a block's only transaction.
-type payload struct{ entries [][]byte }
+type payload struct {
+	entries [][]byte
+	skip    uint64 // How many members after its author lose their turn to open the next height.
+}
 
-func (p *payload) Code(c *wire.Coder) { c.Fields(&p.entries) }
+func (p *payload) Code(c *wire.Coder) { c.Fields(&p.entries, &p.skip) }
 
-// entriesOf reads a block's transactions. One that breaks the rules holds no entries.
-func entriesOf(txs [][]byte) [][]byte {
-	var p payload
+// payloadOf reads a block's transactions. One that breaks the rules is empty.
+func payloadOf(txs [][]byte) (p payload) {
 	if len(txs) != 1 || count(txs[0], 0) > maxEntries || wire.Decode(txs[0], &p) != nil {
-		return nil
+		return payload{}
 	}
-	return p.entries
+	return p
 }
 
 type ends struct{ first, last uint64 }
@@ -58,7 +61,7 @@ func (e *ends) Code(c *wire.Coder) { c.Fields(&e.first, &e.last) }
 func blockTime(height int64) time.Time { return time.Unix(height, 0).UTC() }
 
 func openChain(committee *protocol.Committee, disk store.Store) *chain {
-	c := &chain{id: committee.ID(), disk: disk, ends: ends{first: 1}}
+	c := &chain{id: committee.ID(), disk: disk, opening: opening{height: 1}, ends: ends{first: 1}}
 	var validators []*types.Validator
 	places := map[string]int{}
 	for i, member := range committee.Members {
@@ -74,9 +77,9 @@ func openChain(committee *protocol.Committee, disk store.Store) *chain {
 		InitialHeight: 1, LastBlockTime: blockTime(1), ConsensusParams: *params,
 		Validators: types.NewValidatorSet(validators), LastValidators: types.NewValidatorSet(nil),
 	}
-	c.genesis.NextValidators = c.validators(2)
+	c.genesis.NextValidators = c.validators(1)
 	for turn := range validators {
-		c.turns = append(c.turns, places[string(c.validators(int64(turn+1)).GetProposer().Address)])
+		c.turns = append(c.turns, places[string(c.validators(turn).GetProposer().Address)])
 	}
 	if data := disk.Get(store.Ends.Key(c.id)); data != nil {
 		must(wire.Decode(data, &c.ends))
@@ -84,17 +87,13 @@ func openChain(committee *protocol.Committee, disk store.Store) *chain {
 	return c
 }
 
-// validators returns the members with the turn to propose as it stands at a height.
-func (c *chain) validators(height int64) *types.ValidatorSet {
+// validators returns the members with the turn to propose at some place in the order.
+func (c *chain) validators(turn int) *types.ValidatorSet {
 	set := c.genesis.Validators.Copy()
-	for range (height - 1) % int64(set.Size()) {
+	for range turn {
 		set.IncrementProposerPriority(1)
 	}
 	return set
-}
-
-func (c *chain) proposer(height int64, round int32) int {
-	return c.turns[(height-1+int64(round))%int64(len(c.turns))]
 }
 
 func (c *chain) height() uint64 {
@@ -113,9 +112,10 @@ func (c *chain) state() (sm.State, *types.Commit, error) {
 	if err != nil {
 		return state, nil, err
 	}
+	c.pass(block)
 	h := block.Height
 	state.LastBlockHeight, state.LastBlockID, state.LastBlockTime = h, commit.BlockID, block.Time
-	state.LastValidators, state.Validators, state.NextValidators = c.validators(h), c.validators(h+1), c.validators(h+2)
+	state.LastValidators = c.validators(0)
 	state.LastResultsHash = sm.TxResultsHash([]*abci.ExecTxResult{{}})
 	return state, commit, nil
 }
@@ -165,7 +165,7 @@ func (c *chain) entries(height uint64) ([][]byte, bool) {
 	if wire.Decode(c.load(height), &d) != nil || block.Unmarshal(d.block) != nil {
 		return nil, false
 	}
-	return entriesOf(block.Data.Txs), true
+	return payloadOf(block.Data.Txs).entries, true
 }
 
 // save needs no sync: the block is durable before anything is signed at the next height.

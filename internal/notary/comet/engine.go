@@ -35,8 +35,8 @@ const (
 	// suspectTimeout is all the time given to a proposer that missed its last turn.
 	suspectTimeout = 5 * time.Millisecond
 	prevoteTimeout = 50 * time.Millisecond
-	// precommitTimeout is never stretched. Late precommits still decide a block, and a
-	// proposer that lingered longer than the rest would miss its turn in the next round.
+	// precommitTimeout is all that a member waits once it has precommitted. Late precommits still decide
+	// a block, and a proposer that lingered longer than the rest would miss its turn in the next round.
 	precommitTimeout = 5 * time.Millisecond
 	// roundDelta is added to each timeout with each round, and is never stretched. Members wait for
 	// each other's timeouts, so long ones in late rounds would pass for slowness and keep themselves long.
@@ -71,8 +71,7 @@ func startEngine(l *Log) (*engine, error) {
 		return nil, fmt.Errorf("reading the log's last block: %w", err)
 	}
 	e := &engine{log: l, work: make(chan struct{}, 1), config: &config.ConsensusConfig{
-		TimeoutCommit: blockGap, TimeoutPrevoteDelta: roundDelta,
-		TimeoutPrecommit: precommitTimeout, TimeoutPrecommitDelta: roundDelta,
+		TimeoutPrevoteDelta: roundDelta, TimeoutPrecommitDelta: roundDelta,
 	}}
 	blocks, evidence := &blockStore{log: l, commit: commit}, sm.EmptyEvidencePool{}
 	executor := sm.NewBlockExecutor(stateStore{members: state.Validators.Copy()}, cmtlog.NewNopLogger(),
@@ -194,6 +193,12 @@ func (e *engine) wake() {
 func (e *engine) stepped() {
 	l, s := e.log, &e.state.RoundState
 	release(s)
+	switch s.Step {
+	case cstypes.RoundStepNewHeight:
+		s.Validators = l.chain.validators(l.chain.turn(s.Height, 0))
+	case cstypes.RoundStepPrecommit: // What this member has by now will reach the next proposer about as soon as its vote.
+		l.pool.expect(s.Height + 1)
+	}
 	if s.Step == cstypes.RoundStepPrevote && (s.Proposal == nil || s.ProposalBlock == nil) {
 		if missed := l.chain.proposer(s.Height, s.Round); missed != l.me {
 			l.suspects.missed(time.Now(), missed)
@@ -204,12 +209,16 @@ func (e *engine) stepped() {
 		next++
 	}
 	l.tempo.step(time.Now(), s, l.chain.proposer(s.Height, s.Round))
-	e.config.TimeoutPrevote = l.stretch(prevoteTimeout)
+	e.config.TimeoutPrevote = max(l.stretch(prevoteTimeout), l.tempo.stragglers())
+	e.config.TimeoutCommit, e.config.TimeoutPrecommit = l.tempo.gap(), precommitTimeout
+	if cstypes.RoundStepPropose <= s.Step && s.Step < cstypes.RoundStepPrecommit { // To leave the round now would be to precommit nil.
+		e.config.TimeoutPrecommit = max(precommitTimeout, l.tempo.stragglers())
+	}
 	switch proposer, firstTurn := l.chain.proposer(s.Height, next), int(next) < len(l.peers); {
 	case firstTurn && l.suspects.has(proposer):
 		e.config.TimeoutPropose, e.config.TimeoutProposeDelta = suspectTimeout, 0
-	case firstTurn && proposer != l.me && l.spoke[proposer].Load() < s.Height-1:
-		// Extra time is for one that is slow like the rest. This one is dead, or too far behind to use it.
+	case firstTurn && l.absent(proposer, s.Height):
+		// Extra time is for one that is slow like the rest.
 		e.config.TimeoutPropose, e.config.TimeoutProposeDelta = proposeTimeout, roundDelta
 	default:
 		e.config.TimeoutPropose, e.config.TimeoutProposeDelta = l.stretch(proposeTimeout), roundDelta
@@ -242,14 +251,17 @@ type application struct {
 }
 
 func (a application) PrepareProposal(_ context.Context, r *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
-	block := a.log.space.fill(time.Now(), a.log.pool, int(r.Height%int64(len(a.log.peers))))
+	l, now := a.log, time.Now()
+	skip := func(backlog bool) uint64 { return l.skip(now, r.Height, a.state.Round, backlog) }
+	block := l.space.fill(now, l.pool, int(r.Height%int64(len(l.peers))), skip)
 	return &abci.ResponsePrepareProposal{Txs: [][]byte{block}}, nil
 }
 
-// ProcessProposal goes by the round's proposer, since a block's header may name anyone.
+// ProcessProposal goes by the round's proposer, since a block's header may name another.
 func (a application) ProcessProposal(_ context.Context, r *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
 	proposer := a.log.chain.proposer(r.Height, a.state.Round)
-	if len(r.Txs) != 1 || !a.log.space.allow(time.Now(), proposer, len(r.Txs[0])) {
+	named := a.log.chain.mayName(r.ProposerAddress, r.Height, a.state.Round)
+	if !named || len(r.Txs) != 1 || !a.log.space.allow(time.Now(), proposer, len(r.Txs[0])) {
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
 	}
 	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
@@ -283,13 +295,16 @@ func (b *blockStore) LoadSeenCommit(int64) *types.Commit   { return b.commit }
 func (b *blockStore) LoadBlockMeta(int64) *types.BlockMeta { return &types.BlockMeta{} }
 
 func (b *blockStore) SaveBlock(block *types.Block, _ *types.PartSet, commit *types.Commit) {
+	due := b.log.pool.due(block.Height)
+	b.log.pool.remove(payloadOf(block.Txs.ToSliceOfBytes()).entries)
+	b.log.judge(block, commit.Round, due)
 	b.log.keepBlock(block, commit)
 }
 
 // keepBlock encodes it afresh: a liar may have padded it, until too large to pass on.
 func (l *Log) keepBlock(block *types.Block, commit *types.Commit) {
 	d := decided{sure(sure(block.ToProto()).Marshal()), sure(commit.ToProto().Marshal())}
-	l.pool.remove(entriesOf(block.Txs.ToSliceOfBytes()))
+	l.chain.pass(block)
 	l.chain.save(uint64(block.Height), wire.Encode(&d))
 	l.poke()
 }

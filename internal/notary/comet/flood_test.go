@@ -152,6 +152,7 @@ func TestAProposerFillsOnlyItsShareOfTheLog(t *testing.T) {
 		unlimited := flow.Limit{PerSecond: 1 << 40, Burst: 1 << 40}
 		c.logs[traitor].space = space{unlimited, unlimited, unlimited}
 		for start, i := time.Now(), 0; time.Since(start) < seconds*time.Second; i++ {
+			c.forgive()
 			c.logs[traitor].Offer(traitor, fmt.Append(make([]byte, MaxEntry-1<<10), i))
 			c.commit(fmt.Sprint(i))
 		}
@@ -178,7 +179,7 @@ func TestAnHonestProposerIsNeverRefused(t *testing.T) {
 		if at.After(arrived) {
 			arrived = at
 		}
-		if !voter.allow(arrived, 0, len(proposer.fill(now, p, random.IntN(members)))) {
+		if !voter.allow(arrived, 0, len(proposer.fill(now, p, random.IntN(members), skipNobody))) {
 			t.Fatal("refused")
 		}
 	}
@@ -191,9 +192,11 @@ func TestAnAuthorFillsOnlyItsShareOfAProposersBlocks(t *testing.T) {
 		p.add(traitor, make([]byte, 100<<10))
 	}
 	for i := range 10 * seconds {
-		got += len(s.fill(start.Add(time.Duration(i)*100*time.Millisecond), p, 0))
+		got += len(s.fill(start.Add(time.Duration(i)*100*time.Millisecond), p, 0, skipNobody))
 	}
 	if share := seconds*blockRate/members + maxBlock; got > share || got < share/2 {
 		t.Errorf("it got %d bytes, and its share is %d", got, share)
 	}
 }
+
+func skipNobody(bool) uint64 { return 0 }

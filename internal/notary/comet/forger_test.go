@@ -167,7 +167,7 @@ func (f *forger) propose() packet {
 // alter changes a block's entries or any other field, mends its hashes if it can, and returns the block's.
 func (f *forger) alter(raw *cmtproto.Block) []byte {
 	if f.chance(0.5) {
-		raw.Data.Txs = [][]byte{wire.Encode(&payload{[][]byte{{byte(f.IntN(3))}}})}
+		raw.Data.Txs = [][]byte{wire.Encode(&payload{[][]byte{{byte(f.IntN(3))}}, pick[uint64](f.dice, 0, 1, 2, math.MaxUint64)})}
 	}
 	if f.chance(0.5) {
 		f.mutate(raw)

@@ -89,8 +89,11 @@ func (l *Log) receive(now time.Time, from int, data []byte) {
 // hear decodes a message, and charges its sender for the signatures in it.
 func (l *Log) hear(now time.Time, from int, item []byte) {
 	message, height, round := decode(item)
-	if _, ok := message.(*consensus.ProposalMessage); ok && l.chain.proposer(height, round) == from {
-		l.suspects.proposed(now, from)
+	if message != nil && height >= l.position.height-1 {
+		l.suspects.heard(now, from)
+	}
+	if m, ok := message.(*consensus.VoteMessage); ok && m.Vote.Type == cmtproto.PrecommitType && int(m.Vote.ValidatorIndex) == slices.Index(l.chain.turns, from) {
+		l.conduct.precommitted(from, m.Vote)
 	}
 	l.spoke[from].Store(max(l.spoke[from].Load(), min(height, l.position.height)))
 	if message == nil || height < l.position.height {
@@ -323,6 +326,7 @@ func (l *Log) adopt(now time.Time, from int, p packet) {
 			l.stopEngine() // Which may just have decided this very block.
 		}
 		if uint64(block.Height) == l.have()+1 {
+			l.pool.remove(payloadOf(block.Txs.ToSliceOfBytes()).entries)
 			l.keepBlock(block, commit)
 			l.fetched = time.Time{}
 		}

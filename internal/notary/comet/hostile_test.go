@@ -25,8 +25,7 @@ type forgery func(to int, block *cmtproto.Block) []byte
 // key. The victim gets prevotes for a block that nobody has, and everyone gets
 // precommits dated far ahead. It returns a count of the forged proposals.
 func (c *committee) betray(forge forgery) *int {
-	seed, chain, forged := c.keys[traitor].Seed(), c.logs[traitor].chain, new(int)
-	key := ed25519.PrivKey(voi.NewKeyFromSeed(seed[:]))
+	key, chain, forged := c.signer(traitor), c.logs[traitor].chain, new(int)
 	rewrite := func(to int, item []byte) (items [][]byte) {
 		switch message, height, round := decode(item); m := message.(type) {
 		case *consensus.VoteMessage:
@@ -70,6 +69,11 @@ func (c *committee) betray(forge forgery) *int {
 	return forged
 }
 
+func (c *committee) signer(member int) ed25519.PrivKey {
+	seed := c.keys[member].Seed()
+	return ed25519.PrivKey(voi.NewKeyFromSeed(seed[:]))
+}
+
 // holding returns a well-formed block with other transactions.
 func holding(block *cmtproto.Block, txs ...[]byte) []byte {
 	block.Data.Txs, block.Header.DataHash = txs, types.ToTxs(txs).Hash()
@@ -94,7 +98,9 @@ func TestATraitorInsideConsensusOnlyCostsTime(t *testing.T) {
 		"two transactions": func(_ int, b *cmtproto.Block) []byte { return holding(b, b.Data.Txs[0], b.Data.Txs[0]) },
 		"too much":         func(_ int, b *cmtproto.Block) []byte { return holding(b, make([]byte, maxBlock+128<<10)) },
 		"hollow evidence":  func(_ int, b *cmtproto.Block) []byte { return withHollowEvidence(b) },
-		"a block for each": func(to int, b *cmtproto.Block) []byte { return holding(b, wire.Encode(&payload{[][]byte{{byte(to)}}})) },
+		"a block for each": func(to int, b *cmtproto.Block) []byte {
+			return holding(b, wire.Encode(&payload{entries: [][]byte{{byte(to)}}}))
+		},
 		"one hash, two encodings": func(to int, b *cmtproto.Block) []byte {
 			if to == victim {
 				return append(sure(b.Marshal()), padding...)
@@ -112,6 +118,7 @@ func TestATraitorInsideConsensusOnlyCostsTime(t *testing.T) {
 			c := newCommittee(t)
 			forged := c.betray(forge)
 			for i, enough := 0, false; !enough && !t.Failed(); i++ {
+				c.forgive()
 				c.commit(fmt.Sprint(i))
 				c.mu.Lock()
 				enough = *forged >= 9 // Three turns, to three members.

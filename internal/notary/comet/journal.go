@@ -84,7 +84,7 @@ func (j *journal) restore(s *cstypes.RoundState) (votes []consensus.Message, err
 	if v.step == int64(cmtproto.PrecommitType) {
 		s.Step = cstypes.RoundStepPrecommit
 	}
-	s.Validators = l.chain.validators(s.Height + v.round)
+	s.Validators = l.chain.validators(l.chain.turn(s.Height, s.Round))
 	s.Votes.SetRound(s.Round + 1)
 	if v.lockedRound >= 0 {
 		data := l.Store.Get(store.Journal.Key(l.id, lockedBlockRow))

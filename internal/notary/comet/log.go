@@ -46,6 +46,7 @@ type Log struct {
 	pool     *pool
 	suspects *suspects
 	spoke    []atomic.Int64 // The last height at which each member was heard to vote, since its link was last lost.
+	conduct  *conduct
 	tempo    tempo
 	space    space
 	inbox    *inbox
@@ -74,7 +75,7 @@ type Log struct {
 func New(c Config) *Log {
 	n := len(c.Committee.Members)
 	l := &Log{
-		Config: c, id: c.Committee.ID(), pool: newPool(n), suspects: newSuspects(n),
+		Config: c, id: c.Committee.ID(), pool: newPool(n), suspects: newSuspects(n), conduct: newConduct(n),
 		spoke: make([]atomic.Int64, n), poked: make(chan struct{}, 1), inbox: newInbox(), space: newSpace(n), peers: make([]peer, n),
 		applied: c.Applied, answers: flow.Limit{PerSecond: answerRate, Burst: 2 * maxFetchBytes},
 	}

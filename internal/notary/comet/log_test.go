@@ -32,6 +32,8 @@ type committee struct {
 	blocks map[uint64]string
 	has    []map[string]bool // The entries that each member has been given.
 	lose   func(from, to int, packet []byte) bool
+
+	offered int // Members take turns at being the author.
 }
 
 func newCommittee(t testing.TB) *committee { return newGeneration(t, 4, 0) }
@@ -110,9 +112,10 @@ func (c *committee) cut(members ...int) {
 func (c *committee) offer(entry string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.offered++
 	for _, log := range c.logs {
 		if log != nil {
-			log.Offer(1, []byte(entry))
+			log.Offer(c.offered%len(c.keys), []byte(entry))
 		}
 	}
 }

@@ -35,6 +35,7 @@ type pool struct {
 type pooled struct {
 	print uint64
 	entry []byte
+	due   int64 // The height by which any proposer should have it. Zero until that is known.
 }
 
 func (e pooled) size() int { return len(e.entry) + overhead }
@@ -44,7 +45,7 @@ func newPool(members int) *pool {
 }
 
 func (p *pool) add(member int, entry []byte) bool {
-	e := pooled{fingerprint(entry), entry}
+	e := pooled{print: fingerprint(entry), entry: entry}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(entry) > MaxEntry || p.sizes[member] > maxPooled || p.known[e.print] || p.old[e.print] {
@@ -59,6 +60,33 @@ func (p *pool) empty() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return slices.Max(p.sizes) == 0
+}
+
+// expect says that the entries so far should reach whoever proposes at some height.
+func (p *pool) expect(height int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, queue := range p.queues {
+		for i := len(queue) - 1; i >= 0 && queue[i].due == 0; i-- {
+			queue[i].due = height
+		}
+	}
+}
+
+// due counts each member's entries that are expected at a height. Older ones
+// do not count, since they may have been lost on their way to the others.
+func (p *pool) due(height int64) []int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	due := make([]int, len(p.queues))
+	for member, queue := range p.queues {
+		for _, e := range queue {
+			if e.due == height {
+				due[member]++
+			}
+		}
+	}
+	return due
 }
 
 // fullness is how much of a block is waiting, from 0 to 1. It goes by this member's

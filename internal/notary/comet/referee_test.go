@@ -8,6 +8,7 @@ import (
 
 	"github.com/cometbft/cometbft/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
 
 	"example.com/relay/protocol/wire"
 )
@@ -98,7 +99,9 @@ func (r *referee) overhear(member int, message consensus.Message) (fresh bool) {
 	switch m := message.(type) {
 	case *consensus.ProposalMessage:
 		p := m.Proposal
-		return r.chain.proposer(p.Height, p.Round) == member && r.sign(signing{step{p.Height, p.Round, p.Type}, member}, p.Signature)
+		key := r.chain.genesis.Validators.Validators[slices.Index(r.chain.turns, member)].PubKey
+		own := key.VerifySignature(types.ProposalSignBytes(r.chain.genesis.ChainID, p.ToProto()), p.Signature)
+		return own && r.sign(signing{step{p.Height, p.Round, p.Type}, member}, p.Signature)
 	case *consensus.VoteMessage:
 		v := m.Vote
 		at := step{v.Height, v.Round, v.Type}

@@ -35,19 +35,23 @@ func newSpace(members int) space {
 }
 
 // fill returns the payload of a block that no honest member will find too large.
-func (s *space) fill(now time.Time, from *pool, first int) []byte {
+// It asks how many members to skip once it knows whether an allowance has run out.
+func (s *space) fill(now time.Time, from *pool, first int, skip func(backlog bool) uint64) []byte {
 	at, room := protocol.InstantOf(now), maxBlock
-	if s.own.Wait(at, "", 0) > 0 {
+	backlog := s.own.Wait(at, "", 0) > 0
+	if backlog {
 		room = smallBlock - overhead
 	}
-	block := wire.Encode(&payload{from.pack(first, room, func(author, size int) bool {
+	entries := from.pack(first, room, func(author, size int) bool {
 		name := strconv.Itoa(author)
 		if s.authors.Wait(at, name, 0) > 0 {
+			backlog = true
 			return false
 		}
 		s.authors.Charge(at, name, size)
 		return true
-	})})
+	})
+	block := wire.Encode(&payload{entries, skip(backlog)})
 	if len(block) > smallBlock {
 		s.own.Charge(at, "", len(block))
 	}

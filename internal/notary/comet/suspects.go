@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// A member that lets its turn to propose go by is not waited for again until it has proposed something. A liar
+// A member that lets its turn to propose go by is not waited for again until it has been heard from. A liar
 // could do just that between turns, and then stall again. So each miss doubles the least time that suspicion lasts.
 const (
 	minSuspicion = 250 * time.Millisecond
@@ -62,8 +62,8 @@ func (s *suspects) missed(now time.Time, member int) {
 	}
 }
 
-// proposed notes a member's proposal, however late.
-func (s *suspects) proposed(now time.Time, member int) {
+// heard notes a member's proposal or vote, even a late one.
+func (s *suspects) heard(now time.Time, member int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if r := &s.records[member]; now.Sub(r.since) >= r.lasts {

@@ -16,6 +16,8 @@ const (
 	fullStretch = 8
 	// Anyone can make a backlog, and a faulty proposer uses all the time that it is given, so a round gets no more than this.
 	fullRoundStretch = 3
+	// maxStragglers is more than the way round the world.
+	maxStragglers = 400 * time.Millisecond
 )
 
 // A tempo stretches the timeouts of a committee that is slow all over, as when
@@ -47,6 +49,20 @@ func (t *tempo) step(now time.Time, s *cstypes.RoundState, proposer int) {
 	if voting && s.Step != cstypes.RoundStepPrevoteWait && !s.TriggeredTimeoutPrecommit {
 		t.proposer, t.began, t.waited = proposer, now, max(t.waited, 1)
 	}
+}
+
+// stragglers is how long the last honest vote may follow the first 2f+1. Faulty members that are
+// near, and vote the other way, make those come early, and then every honest vote is needed.
+func (t *tempo) stragglers() time.Duration {
+	return min(2*time.Duration(t.usual.Load()), maxStragglers)
+}
+
+// gap is the wait between blocks. Those whose voting takes much longer are few enough without one.
+func (t *tempo) gap() time.Duration {
+	if time.Duration(t.usual.Load()) > 3*blockGap {
+		return 0
+	}
+	return blockGap
 }
 
 // stretch lengthens a wait by the tempo, or by the backlog, which gives warning before

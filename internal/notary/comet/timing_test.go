@@ -58,9 +58,19 @@ func (c *committee) delay(far []int, by time.Duration) {
 }
 
 func (c *committee) delayIf(slow func(from, to int) bool, by time.Duration) {
+	c.delayBy(func(from, to int) time.Duration {
+		if slow(from, to) {
+			return by
+		}
+		return 0
+	})
+}
+
+func (c *committee) delayBy(delay func(from, to int) time.Duration) {
 	previous := map[[2]int]chan struct{}{}
 	c.setLoss(func(from, to int, packet []byte) bool {
-		if !slow(from, to) {
+		by := delay(from, to)
+		if by == 0 {
 			return false
 		}
 		log, before, done := c.logs[to], previous[[2]int{from, to}], make(chan struct{})
@@ -135,7 +145,7 @@ func TestALiarCannotWinBackItsTimeoutForEveryTurn(t *testing.T) {
 	s, now, stalls := newSuspects(7), time.Now(), 0
 	for range 600 { // A turn every 100 ms, with a proposal between each two.
 		now = now.Add(100 * time.Millisecond)
-		if s.proposed(now, 0); !s.has(0) {
+		if s.heard(now, 0); !s.has(0) {
 			stalls++
 		}
 		s.missed(now, 0)

@@ -1,0 +1,158 @@
+package comet
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cometbft/cometbft/types"
+)
+
+// Members propose in a fixed circular order. A turn that fails costs two crossings of the network even if nobody
+// waits for it, and across continents that is most of a second. So a block may have the next height skip a few members.
+// Whom to skip is its proposer's own opinion, on which nobody need agree, and a mistake costs only a turn.
+
+const (
+	// maxSkip is so small that f faulty proposers, who move the turn on by 3f at most, cannot keep it among themselves.
+	maxSkip = 2
+	// These are for how long a member is skipped. An honest one now and then misses a vote, by being slow or being lied to.
+	badTurn   = time.Minute
+	badVote   = 5 * time.Second
+	mostBlame = 3 * time.Minute
+	// heightsKept allows for members that are ahead of this one.
+	heightsKept = 4
+)
+
+// An opening is who proposes in a height's first round, as a place in the order of turns.
+type opening struct {
+	height int64
+	turn   int
+}
+
+// turn is exact for the height after the last block. For others it assumes that nobody is skipped and no round fails.
+func (c *chain) turn(height int64, round int32) int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	n := int64(len(c.turns))
+	return int((int64(c.opening.turn) + (height-c.opening.height)%n + n + int64(round)) % n)
+}
+
+func (c *chain) proposer(height int64, round int32) int { return c.turns[c.turn(height, round)] }
+
+func (c *chain) mostSkipped() int { return min(maxSkip, (len(c.turns)-1)/3) }
+
+// turnOf is a member's place in the order, which is that of their addresses.
+func (c *chain) turnOf(address []byte) int {
+	return slices.IndexFunc(c.genesis.Validators.Validators, func(v *types.Validator) bool { return string(v.Address) == string(address) })
+}
+
+// mayName reports whether a block may name a member as its author in some round. It may
+// have been made in an earlier one, but to name a later proposer would be to skip more.
+func (c *chain) mayName(address []byte, height int64, round int32) bool {
+	n, named := len(c.turns), c.turnOf(address)
+	return named >= 0 && (named-c.turn(height, 0)+n)%n <= int(round)
+}
+
+// pass gives the turn to whoever follows a decided block's author and those that it skips.
+func (c *chain) pass(block *types.Block) {
+	skip := min(payloadOf(block.Txs.ToSliceOfBytes()).skip, uint64(c.mostSkipped()))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.opening = opening{block.Height + 1, (c.turnOf(block.ProposerAddress) + 1 + int(skip)) % len(c.turns)}
+}
+
+// conduct is for how much longer this member would skip each of the others.
+type conduct struct {
+	mu      sync.Mutex
+	until   []time.Time
+	backed  [][heightsKept]choice // Each member's latest precommits, by height.
+	decided choice                // The last block that the engine decided.
+}
+
+type choice struct {
+	height int64
+	block  string
+}
+
+func newConduct(members int) *conduct {
+	return &conduct{until: make([]time.Time, members), backed: make([][heightsKept]choice, members)}
+}
+
+// blame adds up, so that a member that is always at fault ranks below one that was unlucky.
+func (c *conduct) blame(now time.Time, member int, by time.Duration) {
+	c.until[member] = now.Add(min(max(c.until[member].Sub(now), 0)+by, mostBlame))
+}
+
+func (c *conduct) blamed(now time.Time, member int) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return max(c.until[member].Sub(now), 0)
+}
+
+// precommitted needs no signature checked, since the member speaks only of itself.
+func (c *conduct) precommitted(member int, v *types.Vote) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.backed[member][v.Height%heightsKept] = choice{v.Height, string(v.BlockID.Hash)}
+}
+
+// judge takes a block that the engine has decided, and the proposers that spoiled their turns at its height.
+// It also goes over the votes for the block before, which have now had time to come, so
+// that most faulty members are known before they have had a turn to spoil.
+func (c *conduct) judge(now time.Time, decided choice, spoilers []int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, member := range spoilers {
+		c.blame(now, member, badTurn)
+	}
+	for member, backed := range c.backed {
+		if last := c.decided; last.height > 0 && backed[last.height%heightsKept] != last {
+			c.blame(now, member, badVote)
+		}
+	}
+	c.decided = decided
+}
+
+// judge goes over the turns of a height that was decided in some round. A turn is bad if its
+// round failed, or if its block took nothing from most of the authors that had entries due.
+func (l *Log) judge(block *types.Block, round int32, due []int) {
+	var spoilers []int
+	for failed := range min(round, int32(len(l.peers))) {
+		spoilers = append(spoilers, l.chain.proposer(block.Height, failed))
+	}
+	served, ignored := 0, 0
+	for author, left := range l.pool.due(block.Height) {
+		if left < due[author] {
+			served++
+		} else if left > 0 {
+			ignored++
+		}
+	}
+	if ignored > max(served, l.Committee.F()) { // Faulty authors may have told only this member.
+		spoilers = append(spoilers, l.chain.proposer(block.Height, round))
+	}
+	l.conduct.judge(time.Now(), choice{block.Height, string(block.Hash())}, spoilers)
+}
+
+// skip is how many members to pass over after this one's turn. Of those in reach it picks the first with the
+// least blame. A backlog needs every proposer's allowance, so then it passes over only those that are absent.
+func (l *Log) skip(now time.Time, height int64, round int32, backlog bool) (skip uint64) {
+	least := time.Duration(math.MaxInt64)
+	for i := range int32(l.chain.mostSkipped() + 1) {
+		member := l.chain.proposer(height, round+1+i)
+		blamed := l.conduct.blamed(now, member)
+		if backlog {
+			blamed = 0
+		}
+		if blamed < least && !l.absent(member, height) {
+			least, skip = blamed, uint64(i)
+		}
+	}
+	return skip
+}
+
+// absent reports whether a member is dead, or too far behind to use its turn.
+func (l *Log) absent(member int, height int64) bool {
+	return member != l.me && l.spoke[member].Load() < height-1
+}
