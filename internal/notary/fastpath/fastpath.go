@@ -23,6 +23,8 @@ const (
 	life = 2 * time.Second
 	// calmAfter is how long after a caller's failed batch a sealed one ends its hurry.
 	calmAfter = time.Second
+	// severalCallers is more than are likely to hide their batches together.
+	severalCallers = 5
 
 	// A batch costs the log and every ledger a seal, however small it is. An honest wallet makes under 100 a second.
 	batchRate  = 200
@@ -48,12 +50,15 @@ type Path[B any] struct {
 	callers map[string]*caller
 	pace    flow.Limit
 	strain  time.Duration
+	// Once most callers' batches are failing the fault is a member's, and the other callers need not each find that out.
+	troubled protocol.Instant // When that was last so. Zero once it has passed.
 }
 
 type caller struct {
 	timeout flow.Timeout
 	hurry   bool // Its batches are not being sealed, so nobody should wait for that.
 	failed  protocol.Instant
+	sealed  protocol.Instant
 }
 
 // A Batch is one that the member votes for.
@@ -100,7 +105,7 @@ func (p *Path[B]) Admit(now protocol.Instant, caller string) bool {
 // Patience is how long the observations of a caller's batch should be kept from the log.
 func (p *Path[B]) Patience(name string) time.Duration {
 	c := p.caller(name)
-	if p.down != 0 || c.hurry {
+	if p.down != 0 || p.troubled != 0 || c.hurry {
 		return 0
 	}
 	return c.timeout.Value()
@@ -150,13 +155,14 @@ func (p *Path[B]) Ready(now protocol.Instant) (sealed []*Batch[B], forgers []int
 		if b.Seal != nil {
 			c := p.caller(b.Caller)
 			c.timeout.Took(now, now.Sub(b.Began))
-			c.hurry = c.hurry && now.Sub(c.failed) < calmAfter
+			c.hurry, c.sealed = c.hurry && now.Sub(c.failed) < calmAfter, now
 			sealed = append(sealed, b)
 			p.close(b)
 		}
 	}
 	clear(p.touched)
 	p.touched = p.touched[:0]
+	failed := false
 	for b := range p.timers.Due(now) {
 		switch c := p.caller(b.Caller); {
 		case p.open[b.Root] != b:
@@ -165,9 +171,29 @@ func (p *Path[B]) Ready(now protocol.Instant) (sealed []*Batch[B], forgers []int
 		default:
 			c.hurry, c.failed = true, now
 			p.timers.Add(b.Began.Add(life), b)
+			failed = true
 		}
 	}
+	if failed && p.mostFail(now) {
+		p.troubled = now
+	} else if now.Sub(p.troubled) >= calmAfter {
+		p.troubled = 0
+	}
 	return sealed, forgers
+}
+
+// mostFail reports whether several callers have just had a batch fail, and more than have only had theirs sealed.
+func (p *Path[B]) mostFail(now protocol.Instant) bool {
+	failing, well := 0, 0
+	for _, c := range p.callers {
+		switch {
+		case c.hurry && now.Sub(c.failed) < calmAfter:
+			failing++
+		case now.Sub(c.sealed) < calmAfter:
+			well++
+		}
+	}
+	return failing >= severalCallers && failing > well
 }
 
 func (p *Path[B]) seal(b *Batch[B]) (forgers []int) {
