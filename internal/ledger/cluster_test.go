@@ -49,6 +49,7 @@ type cluster struct {
 	trace     hash.Hash
 
 	trip, sync time.Duration // The most that a message, or a job, takes.
+	apart      time.Duration // What each message between replicas takes besides.
 	ackDelay   time.Duration
 	leaders    map[uint64]string
 }
@@ -302,7 +303,11 @@ func (c *cluster) send(from, to *host, m wire.Value) {
 	}
 	copied, err := wire.DecodeMessage(data)
 	must(c.t, err)
-	c.post(from, to, c.upTo(c.trip), copied)
+	delay := c.upTo(c.trip)
+	if from.disk != nil && to.disk != nil {
+		delay += c.apart
+	}
+	c.post(from, to, delay, copied)
 }
 
 func (c *cluster) post(from, to *host, delay time.Duration, input any) {

@@ -407,6 +407,30 @@ func TestFailoverIsQuick(t *testing.T) {
 	}
 }
 
+func TestReplicasFarApartKeepTheirLeaderAndReplaceIt(t *testing.T) {
+	t.Parallel()
+	for _, roundTrip := range []time.Duration{80 * ms, 200 * ms, 400 * ms} {
+		var worst time.Duration
+		for seed := range uint64(*seeds) {
+			c := newCluster(t, 3+2*int(seed%2), seed)
+			c.apart = roundTrip / 2
+			c.up().pay(1)
+			leader, term := c.leader(), c.leader().replica.group.Term()
+			if c.pass(5*time.Second + c.upTo(time.Second)); c.leader() != leader || leader.replica.group.Term() != term {
+				t.Fatalf("%v apart, seed %d: the lead changed", roundTrip, seed)
+			}
+			start := c.now
+			leader.paused = c.now.Add(time.Hour)
+			c.pay(1)
+			worst = max(worst, c.now.Sub(start))
+		}
+		// A pre-vote, a vote, the new leader's first entry and the caller's each take a round trip.
+		if t.Logf("%v apart: up to %v", roundTrip, worst); worst > 1200*ms+4*roundTrip {
+			t.Error("the election was slow")
+		}
+	}
+}
+
 func TestADeafLeaderIsReplacedAsQuickly(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(*seeds) {
