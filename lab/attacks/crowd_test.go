@@ -126,6 +126,41 @@ func submits(different, forged bool) script {
 	}
 }
 
+// vouches has a ledger say that all its wallet's payments are real.
+func vouches(*crowd, string, int, int) []wire.Value {
+	return []wire.Value{&protocol.Arrivals{Payments: 1000, Held: 1 << 20}}
+}
+
+// consenting has each payment need as many consents as it can. They are false, and by more keys than a notary keeps tables for.
+func consenting() script {
+	keys := make([]protocol.PublicKey, 4096)
+	for i := range keys {
+		keys[i] = protocol.KeyFromSeed(protocol.KeyOf(fmt.Sprint(i))).Public()
+	}
+	var made sync.Map
+	return func(c *crowd, attacker string, round, _ int) (messages []wire.Value) {
+		if messages, ok := made.Load(fmt.Sprint(attacker, round)); ok {
+			return messages.([]wire.Value)
+		}
+		proof, next := protocol.Proof{Signature: c.receiver.Sign(protocol.Hash{})}, 0
+		for some := range slices.Chunk(c.madeUp(crowdDeadline, attacker, round), 50) {
+			var responses []protocol.Response
+			for _, terms := range some {
+				r, met := protocol.Response{Terms: terms, Accept: true}, []protocol.Hash{}
+				for range protocol.MaxConsents {
+					consent := protocol.Consent{Key: keys[next%len(keys)], Proof: proof}
+					r.Consents, met, next = append(r.Consents, consent), append(met, consent.Meets()), next+1
+				}
+				r.Terms.Consents = protocol.ConsentsOf(met)
+				responses = append(responses, r)
+			}
+			messages = append(messages, c.receiver.Submit(responses...))
+		}
+		made.Store(fmt.Sprint(attacker, round), messages)
+		return messages
+	}
+}
+
 // faulty has a member put made-up payments into the log, submit others and vote for them, and ask for the committee's past.
 func faulty(forged bool) script {
 	var made sync.Map
@@ -168,6 +203,9 @@ func TestMadeUpPaymentsDelayNobody(t *testing.T) {
 		{"different payments to each member", asks(true), submits(true, false), nil},
 		{"forgeries", asks(false), submits(true, true), faulty(true)},
 		{"with f faulty members", asks(false), submits(false, false), faulty(false)},
+		{"vouched for by their ledgers", vouches, submits(false, false), nil},
+		{"vouched for, and different for each member", vouches, submits(true, false), nil},
+		{"vouched for, with false consents", vouches, consenting(), nil},
 	} {
 		t.Run(attack.name, func(t *testing.T) {
 			c := startCrowd(t)
