@@ -58,6 +58,12 @@ func (s *Sender) lag() time.Duration {
 	return min(lagPerWait*time.Duration(max(s.strain-overStrain, 0)), maxLag)
 }
 
+// outOfTime reports whether overload has held a payment up, and might now bring it to its receiver at the last
+// moment. A signature then would be in good time, and yet could be too late, so it is better to lock nothing.
+func (s *Sender) outOfTime(p *payment) bool {
+	return s.now.Sub(p.queuedAt) > maxTransit && max(p.Deadline.Sub(s.now), 0) < 2*s.lag()
+}
+
 // leeway is how long the connector between two hops may take.
 func (s *Sender) leeway(in, out protocol.Hop) time.Duration {
 	d := reaction + s.lag()
@@ -424,7 +430,7 @@ func (s *Sender) withdraw(p *payment) {
 func (s *Sender) reconsider(p *payment) {
 	switch {
 	case p.outcome == protocol.Declined, p.outcome == protocol.UnknownAccount,
-		p.Deadline.Sub(s.now) < minRetryTime+s.lag(), p.slot.Attempt+1 >= maxAttempts:
+		p.Deadline.Sub(s.now) < minRetryTime, s.outOfTime(p), p.slot.Attempt+1 >= maxAttempts:
 		s.abandon(p)
 	case p.outcome == protocol.Withdrawn && p.Mode == protocol.Universal && !p.unpaid:
 		s.after(s.withdrawal(p), p)

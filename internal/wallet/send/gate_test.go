@@ -194,3 +194,24 @@ func TestOverloadIsNotTakenForAStall(t *testing.T) {
 		}
 	}
 }
+
+func TestOverloadLocksNothingThatWouldArriveAtTheLastMoment(t *testing.T) {
+	for _, test := range []struct {
+		strain     node.Strain
+		waited     time.Duration
+		wantLocked bool
+	}{{overStrain, 25 * time.Second, true}, {10 * overStrain, 3 * time.Second, true}, {10 * overStrain, 25 * time.Second, false}} {
+		c := newCounter(t)
+		c.Round("", test.strain)
+		c.pay("A:0", "k", "B:0") // It has 30 s.
+		now := clock.Add(test.waited)
+		for tag, q := range c.questions {
+			c.Step(now, q.to.Name, &protocol.Answer{Tag: tag, Room: 1000, Share: 1000})
+		}
+		c.At(test.waited)
+		locked, voided := len(requests[*protocol.Prepare](c)) > 0, len(requests[*protocol.Void](c)) > 0
+		if locked != test.wantLocked || voided == locked {
+			t.Errorf("%+v: locked is %v, and voided %v", test, locked, voided)
+		}
+	}
+}

@@ -8,6 +8,11 @@ import (
 )
 
 func (s *Sender) prepare(p *payment, terms protocol.Terms) {
+	if s.outOfTime(p) {
+		s.release(p, nil)
+		s.close(p, failure{Refusal: protocol.Busy})
+		return
+	}
 	s.chooseLocking(p)
 	a := s.attempt(p, terms)
 	if a != nil && p.Early != 0 && !a.Route.Valid() { // The requirements make the receiver's letter too long.
