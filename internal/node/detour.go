@@ -37,7 +37,8 @@ type Detours struct {
 
 	named map[string]*path // Nil for a member that cannot be reached by a detour.
 	paths []*path
-	limit flow.Limit // Of each outsider.
+	limit flow.Limit    // Of each outsider.
+	lag   time.Duration // Is added to the wait for a ping, since a search costs a starved peer far more than the ping did.
 }
 
 // WithDetours wraps the core of the configured node.
@@ -58,6 +59,8 @@ func (d *Detours) Step(now protocol.Instant, from string, input any) {
 			d.reload(m.Config.Network)
 		}
 		return
+	case Strain:
+		d.lag = m.Lag()
 	case *protocol.Relayed:
 		d.relayed(from, m)
 		return

@@ -211,6 +211,20 @@ func TestALinkThatIsReadLateIsKept(t *testing.T) {
 	}
 }
 
+func TestAStarvedNodeIsSlowToSuspectACut(t *testing.T) {
+	for strain, wantSearch := range map[Strain]bool{Strain(time.Millisecond): true, Strain(10 * time.Millisecond): false} {
+		w := newTriangle(t)
+		w.nodes["wallet"].Step(w.now, "", strain)
+		w.cut[pair{"wallet", "L/0"}] = true
+		if w.run(2*time.Second, "wallet"); (w.nodes["wallet"].downs > 0) != wantSearch {
+			t.Errorf("with waits of %v for a CPU, it has turned %d times", time.Duration(strain), w.nodes["wallet"].downs)
+		}
+		if w.run(4*time.Second, "wallet"); !w.flowing() {
+			t.Errorf("with waits of %v for a CPU, it never found a route", time.Duration(strain))
+		}
+	}
+}
+
 func TestAnIdleLinkCostsNothing(t *testing.T) {
 	w := newTriangle(t)
 	w.run(time.Second, "L/0", "wallet")

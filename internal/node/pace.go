@@ -13,7 +13,15 @@ type Strain time.Duration
 // Period is the time that the shell leaves between rounds under this strain.
 func (s Strain) Period() time.Duration { return min(periodPerWait*time.Duration(s), maxPeriod) }
 
+// Lag is how long a peer that shares the machine may be silent under this strain, though it is only waiting for a CPU.
+// It is zero until rounds are as far apart as they get.
+func (s Strain) Lag() time.Duration {
+	return min(lagPerWait*max(time.Duration(s)-maxPeriod/periodPerWait, 0), maxLag)
+}
+
 const (
+	lagPerWait    = 500
+	maxLag        = 4 * time.Second
 	periodPerWait = 6
 	// A six-hop payment waits for some forty rounds, and has a second.
 	maxPeriod    = 6 * time.Millisecond

@@ -113,7 +113,7 @@ func (p *path) ping() {
 	if p.awaited != 0 {
 		return
 	}
-	p.wait = wait{awaited: p.number, since: p.clock, until: p.clock.Add(p.patience)}
+	p.wait = wait{awaited: p.number, since: p.clock, until: p.clock.Add(p.patience + p.lag)}
 	if p.via != "" && p.clock.Sub(p.turned) >= minStay {
 		p.post("", 0, &protocol.Seek{Number: p.number}, false)
 	}

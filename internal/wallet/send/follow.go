@@ -20,9 +20,6 @@ const (
 	reaction     = 500 * time.Millisecond
 	withdrawTime = time.Second
 	minRetryTime = time.Second // The least time left for another attempt to be worth making.
-	// On an overloaded machine a node that is only waiting for a CPU can be silent for lagPerWait of our own waits, up to maxLag.
-	lagPerWait = 500
-	maxLag     = 4 * time.Second
 )
 
 // A pursuit is what we have learned since an attempt's first hop was prepared.
@@ -52,21 +49,16 @@ type trail struct {
 	due      protocol.Instant // When the next hop must have been shown. Zero until we have asked for it after its leeway.
 }
 
-// lag is what overload may add to any step. Were it taken for stalling, the questions, withdrawals and second
-// attempts would add to the overload, and those attempts would reach their receivers with no time left.
-func (s *Sender) lag() time.Duration {
-	return min(lagPerWait*time.Duration(max(s.strain-overStrain, 0)), maxLag)
-}
-
 // outOfTime reports whether overload has held a payment up, and might now bring it to its receiver at the last
 // moment. A signature then would be in good time, and yet could be too late, so it is better to lock nothing.
 func (s *Sender) outOfTime(p *payment) bool {
-	return s.now.Sub(p.queuedAt) > maxTransit && max(p.Deadline.Sub(s.now), 0) < 2*s.lag()
+	return s.now.Sub(p.queuedAt) > maxTransit && max(p.Deadline.Sub(s.now), 0) < 2*s.strain.Lag()
 }
 
-// leeway is how long the connector between two hops may take.
+// leeway is how long the connector between two hops may take. Were overload taken for
+// stalling, the questions, withdrawals and second attempts would add to the overload.
 func (s *Sender) leeway(in, out protocol.Hop) time.Duration {
-	d := reaction + s.lag()
+	d := reaction + s.strain.Lag()
 	for _, id := range []string{in.Ledger, out.Ledger} {
 		if l := s.config.Network.Ledger(id); l != nil {
 			d += l.Bounds().Commit + s.market.Distance(id, in.Payee)
