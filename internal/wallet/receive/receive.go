@@ -29,6 +29,8 @@ const (
 	// Near the deadline the first few repeats come sooner, but no sooner than submitSoonest.
 	lastChances   = 2
 	submitSoonest = 100 * time.Millisecond
+	// An escrow that we first see after staleEscrow shows that we, or our ledger, are behind.
+	staleEscrow = time.Second
 	// verdictTime is how long a committee may take, before its ledger's own delays.
 	verdictTime = 1500 * time.Millisecond
 
@@ -64,6 +66,7 @@ type Receiver struct {
 	submits    flow.Limit
 	batches    batches
 	settling   flow.Timeout
+	lag        time.Duration
 	origins    origins
 	ahead      ahead
 	verified   protocol.Verified // One signature serves a connector's whole round of consents.
@@ -96,7 +99,7 @@ func (r *Receiver) Reload(c *config.Node) {
 
 // Strain says how long the process has lately had to wait for a CPU.
 func (r *Receiver) Strain(s node.Strain) {
-	r.batches.strain = time.Duration(s)
+	r.batches.strain, r.lag = time.Duration(s), s.Lag()
 	r.settling.Strain(time.Duration(s))
 }
 
@@ -332,6 +335,9 @@ func (r *Receiver) makeOffer(o *offer) {
 		})
 		return
 	}
+	if !automatic && r.outOfTime(o) {
+		return
+	}
 	r.home.Announce(o.escrow, r.incoming(o.escrow, &o.Invitation))
 	if automatic && (r.NeverAutoAccept == nil || !r.NeverAutoAccept(o.Details.Memo)) {
 		r.inTurn(o, func() { r.acceptUnasked(o) })
@@ -339,6 +345,12 @@ func (r *Receiver) makeOffer(o *offer) {
 		r.keepConsents(o)
 		r.listOffer(o)
 	}
+}
+
+// outOfTime reports whether overload has kept an offer from us, and might keep the answer from its
+// deadline. Its receiver could then sign in good time and not be paid, so it is better not to ask.
+func (r *Receiver) outOfTime(o *offer) bool {
+	return r.now.Sub(o.escrow.PreparedAt) > staleEscrow && max(o.terms.Deadline.Sub(r.now), 0) < r.lag
 }
 
 func (r *Receiver) acceptUnasked(o *offer) {

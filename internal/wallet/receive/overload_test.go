@@ -1,0 +1,33 @@
+package receive
+
+import (
+	"testing"
+	"time"
+
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet/wallettest"
+)
+
+func TestAStarvedWalletAsksForNoAnswerThatItMightDeliverLate(t *testing.T) {
+	for _, test := range []struct {
+		strain, age, left time.Duration
+		offers            int
+	}{
+		{time.Millisecond, 5 * time.Second, 2 * time.Second, 1},
+		{20 * time.Millisecond, 0, 2 * time.Second, 1},
+		{20 * time.Millisecond, 5 * time.Second, 5 * time.Second, 1},
+		{20 * time.Millisecond, 5 * time.Second, 2 * time.Second, 0},
+	} {
+		c := newCounter(t)
+		c.Round("B/wallet", wallettest.Charter(clock.Add(time.Hour)))
+		c.Strain(node.Strain(test.strain))
+		c.SetAutoAccept("0", false)
+		terms, details := madeUp("0")
+		terms.Deadline = clock.Add(test.left)
+		escrow := lastHop(terms, details)
+		escrow.PreparedAt = clock.Add(-test.age)
+		if c.Show(escrow); len(c.Offers("")) != test.offers {
+			t.Errorf("%+v: there are %d offers", test, len(c.Offers("")))
+		}
+	}
+}
