@@ -183,6 +183,9 @@ func (s *seat) gatherSeals() {
 	for _, member := range forgers {
 		s.limits.votes.Charge(s.clock, s.names[member], forgeryCost)
 	}
+	for _, c := range s.fast.GivenUp() {
+		s.release(c.Of)
+	}
 	for _, c := range sealed {
 		b, news := c.Of, 0
 		b.sheet.Sealed(c.Seal)

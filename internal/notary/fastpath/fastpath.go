@@ -6,6 +6,9 @@
 package fastpath
 
 import (
+	"bytes"
+	"maps"
+	"slices"
 	"time"
 
 	"example.com/relay/internal/ballot"
@@ -50,8 +53,9 @@ type Path[B any] struct {
 	callers map[string]*caller
 	pace    flow.Limit
 	strain  time.Duration
-	// Once most callers' batches are failing the fault is a member's, and the other callers need not each find that out.
+	// Once a vote is forged, or most callers' batches are failing, the fault is a member's, and callers need not each find that out.
 	troubled protocol.Instant // When that was last so. Zero once it has passed.
+	given    bool             // The batches that were open when a member was found at fault have been given up.
 }
 
 type caller struct {
@@ -105,10 +109,22 @@ func (p *Path[B]) Admit(now protocol.Instant, caller string) bool {
 // Patience is how long the observations of a caller's batch should be kept from the log.
 func (p *Path[B]) Patience(name string) time.Duration {
 	c := p.caller(name)
-	if p.down != 0 || p.troubled != 0 || c.hurry {
+	if p.faulty() || c.hurry {
 		return 0
 	}
 	return c.timeout.Value()
+}
+
+func (p *Path[B]) faulty() bool { return p.down != 0 || p.troubled != 0 }
+
+// GivenUp returns the open batches, if a member has been found at fault since the last call. They should wait no longer.
+func (p *Path[B]) GivenUp() []*Batch[B] {
+	was := p.given
+	p.given = p.faulty()
+	if was || !p.given {
+		return nil
+	}
+	return slices.SortedFunc(maps.Values(p.open), func(a, b *Batch[B]) int { return bytes.Compare(a.Root[:], b.Root[:]) })
 }
 
 // Lost is for when a member's link has ended, and its votes will not come. This member still votes: the ledgers may hear them all.
@@ -174,7 +190,7 @@ func (p *Path[B]) Ready(now protocol.Instant) (sealed []*Batch[B], forgers []int
 			failed = true
 		}
 	}
-	if failed && p.mostFail(now) {
+	if len(forgers) > 0 || failed && p.mostFail(now) {
 		p.troubled = now
 	} else if now.Sub(p.troubled) >= calmAfter {
 		p.troubled = 0
