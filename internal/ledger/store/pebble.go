@@ -48,7 +48,10 @@ func (s *Store) options(disk vfs.FS) *pebble.Options {
 	for level := range o.TargetFileSizes {
 		o.TargetFileSizes[level] = 4 << 20
 	}
-	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	// Neighbouring seals repeat each other's signatures and hashes. History is written once, at level 0. What is rewritten below is random.
+	compression := pebble.DBCompressionNone
+	compression.Levels[0] = pebble.DBCompressionFastest.Levels[0]
+	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return compression })
 	o.Experimental.ReadSamplingMultiplier = -1
 	o.Experimental.FileCacheShards = 1
 	// History gets files of its own. They never overlap, so compactions of one level at a time only move them.
