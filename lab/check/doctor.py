@@ -42,8 +42,8 @@ def payment_lies(r):
                      and "atomic" in P.possible_modes(r.network, o["sender"].split(":")[0], o["receiver"].split(":")[0]))
     fast = escrow(r, "atomic", "executed", lambda e: e["proof"]["seal"]["fast"])["proof"]["seal"]
     refused = next(key for key in r.orders if r.outcome(key) == "refused" and not key.startswith("dust") and {o["mode"] for o in r.versions(key)} == {"universal"})
-    automatic = next(e for e in r.last.values() if e["state"] == "executed" and r.surely_automatic(e) and e["payer"] not in r.connectors
-                     and e["prepared"] + P.TIMELY < e["terms"]["deadline"])
+    automatic = next(e for e in r.last.values() if e["state"] == "executed" and r.surely_automatic(e)
+                     and all(hop["payer"] not in r.cheats and hop["prepared"] + P.TIMELY < e["terms"]["deadline"] for hop in r.hops[e["payment"]]))
     offer = next(e for e in r.events if e["payment"]["state"] == "offered" and r.last[e["payment"]["id"]]["payer"] in r.connectors.keys() - r.cheats)
     offered = r.last[offer["payment"]["id"]]
     forgot = dict(kind="read", status=404, key=order["key"], sent=pay["got"] + 1)
