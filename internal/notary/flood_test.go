@@ -127,6 +127,9 @@ func TestARealPaymentDoesNotWaitAmongMadeUpOnes(t *testing.T) {
 		if _, decided := s.verdicts[idOf(honest)]; !decided {
 			t.Errorf("the %s is still waiting", outsider)
 		}
+		if ahead := s.members[1].core.Status().Seats[0].Aborted; ahead > 250 {
+			t.Errorf("%d of the made-up payments were decided by then, so it passed few", ahead)
+		}
 	}
 }
 
