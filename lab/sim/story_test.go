@@ -219,7 +219,11 @@ func (s *story) step(l line) {
 		s.undo = append(s.undo, s.slowCommits(l.duration(l.word(1)), l.word(0)))
 	case "cheat": // NODE HOW
 		s.undo = append(s.undo, s.misbehave(s.named[l.word(0)], cheats.How(l.word(1))))
-	case "heal": // Ends each of the last five.
+	case "skew": // NODE DURATION
+		for _, m := range s.nodes(l.word(0)) {
+			s.undo = append(s.undo, s.skewClock(l.duration(l.word(1)), m))
+		}
+	case "heal": // Ends each of the last six.
 		for _, undo := range s.undo {
 			undo()
 		}
