@@ -6,6 +6,7 @@ import (
 
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/notary/deliver"
+	"example.com/relay/internal/notary/observe"
 	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol"
 )
@@ -135,7 +136,7 @@ func (s *seat) queueSubmission(sub *submission) bool {
 	if sub.at <= sub.Deadline {
 		s.timely[sub.id] = append(others, sub)
 	}
-	s.unchecked.Push(checkable{submission: sub}, len(sub.checks), from, answers)
+	s.unchecked.Push(checkable{submission: sub}, len(sub.checks), from, observe.Answers)
 	return true
 }
 
@@ -160,7 +161,7 @@ func (s *seat) mayCheck(c checkable) bool {
 	if c.taken || s.stale(c) || p != nil && p.submitted {
 		return true
 	}
-	paid, credited := s.credit.spend(s.clock, s.network.Member(c.batch.from), c.demoted)
+	paid, credited := s.credit.Spend(s.clock, c.batch.from, c.demoted)
 	c.credited = credited
 	// A payment that is known already uses up its credit, but does not wait for any.
 	return paid || p != nil || s.archive.Find(c.id, c.Deadline) != 0
@@ -174,7 +175,7 @@ func (s *seat) stale(c checkable) bool {
 
 // unheard counts the signatures in an entry that would be checked on its author's word alone.
 func (s *seat) unheard(e *tally.Entry) (signatures int) {
-	coming := func(sub *submission) bool { return sub.taken || s.credit.granted(s.network.Member(sub.batch.from)) }
+	coming := func(sub *submission) bool { return sub.taken || s.credit.Granted(sub.batch.from) }
 	for _, o := range e.Observations {
 		if o.Finding == tally.Lapsed {
 			continue
@@ -191,7 +192,7 @@ func (s *seat) unheard(e *tally.Entry) (signatures int) {
 func (s *seat) mayBeTimely(p *payment) bool {
 	for _, sub := range s.timely[p.id] {
 		for _, by := range p.sources[sub.promoted:] {
-			s.unchecked.Push(checkable{submission: sub, pressing: true}, len(sub.checks), by.name, questions)
+			s.unchecked.Push(checkable{submission: sub, pressing: true}, len(sub.checks), by.Name, observe.Questions)
 			s.pressed, sub.batch.fast = true, false
 			s.wakeAt(s.clock)
 		}
@@ -242,7 +243,7 @@ func (s *seat) nextInquiry(round bool) *inquiry {
 		}
 	}
 	for _, sub := range stale {
-		s.unchecked.Push(checkable{submission: sub, demoted: true}, len(sub.checks), sub.batch.from, bulk)
+		s.unchecked.Push(checkable{submission: sub, demoted: true}, len(sub.checks), sub.batch.from, observe.Bulk)
 		s.wakeAt(s.clock)
 	}
 	s.pressed = s.pressed && len(checks) >= maxChecks
@@ -279,15 +280,15 @@ func (s *seat) conclude(q *inquiry) (batches []*batch) {
 func (s *seat) reject(sub *submission) {
 	sub.batch.fast = false
 	s.limits.calls.Charge(s.clock, sub.batch.from, forgeryCost)
-	s.unchecked.Charge(forgeryCost, sub.batch.from, answers)
-	if p := s.payments[sub.id]; p != nil && p.stage == waiting && sub.Deadline < s.now {
+	s.unchecked.Charge(forgeryCost, sub.batch.from, observe.Answers)
+	if p := s.payments[sub.id]; p != nil && p.stage == observe.Waiting && sub.Deadline < s.now {
 		s.lapseAtDeadline(p)
 	}
 }
 
 func (s *seat) fireDeadlines() {
 	for p := range s.deadlines.Due(s.now) {
-		if p.stage == waiting && s.now <= p.observation.Deadline {
+		if p.stage == observe.Waiting && s.now <= p.observation.Deadline {
 			s.lapseAtDeadline(p)
 		} else {
 			s.observe(p, p.observation, s.now, 0)

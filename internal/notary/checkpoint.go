@@ -3,6 +3,7 @@ package notary
 import (
 	"log/slog"
 
+	"example.com/relay/internal/notary/observe"
 	"example.com/relay/internal/notary/statesync"
 	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol/wire"
@@ -44,13 +45,14 @@ func (s *seat) piece(from int, m *statesync.Piece) {
 }
 
 func (s *seat) restore(checkpoint []byte) {
-	s.count, s.flush = tally.NewCount(s.committee), flush{}
+	*s.count = *tally.NewCount(s.committee) // In place, since the seat's parts read it.
+	s.publisher.Restored()
 	mustDecode(checkpoint, s.count)
 	// Blocks since the last page may have been of another branch, so what they counted is taken from the disk again.
 	for _, p := range s.sortedPayments() {
-		if p.stage >= counted || s.archive.Holds(p.id, p.observation.Deadline, s.count.Pages) {
+		if p.stage >= observe.Counted || s.archive.Holds(p.id, p.observation.Deadline, s.count.Pages) {
 			s.file(p)
-			delete(s.payments, p.id)
+			s.forget(p)
 		}
 	}
 	s.saveCheckpoint()

@@ -9,15 +9,14 @@
 //	charter             keeping its committee open for payments
 //	check, observe      the receiver's signature, and the member's one observation
 //	vote                the usual way to a seal, ahead of the log
-//	publish             putting observations into the log
 //	show                an answer that reached too few members
-//	limits, credit      how fast each sender may make work
+//	limits              how fast each sender may make work
 //	rejoin, checkpoint  coming back
 //	fork                keeping to one branch, should the log ever fork
 //	behind              asking wallets to hold back
 //
-// Package fastpath signs and adds up votes, tally counts the log, archive keeps verdicts for good,
-// deliver gets them to the ledgers, and statesync fetches snapshots.
+// Package fastpath signs and adds up votes, publish puts observations into the log, tally counts the log,
+// archive keeps verdicts for good, deliver gets them to the ledgers, and statesync fetches snapshots.
 // Only run.go does I/O, with package comet as the log and package store as the disk.
 package notary
 
@@ -29,6 +28,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary/deliver"
+	"example.com/relay/internal/notary/observe"
 	"example.com/relay/internal/notary/statesync"
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/internal/notary/tally"
@@ -63,7 +63,7 @@ type Notary struct {
 	seating  seating
 	watchers []string // Of charters.
 	ledgers  deliver.Ledgers
-	credit   credit
+	credit   observe.Credit
 	limits   limits
 
 	// What must wait for the sync under way, and for the one after it.
@@ -79,7 +79,7 @@ func New(c *config.Node, disk store.Store, openLog OpenLog, nonce protocol.Hash)
 	n := &Notary{
 		name: c.Name,
 		disk: disk, openLog: openLog, nonce: nonce, clock: 1,
-		limits: newLimits(), credit: newCredit(), seating: openSeating(disk),
+		limits: newLimits(), credit: observe.NewCredit(), seating: openSeating(disk),
 	}
 	n.configure(c)
 	disk.Scan([]byte{byte(store.Seats)}, func(row []byte) {
@@ -122,7 +122,7 @@ func (n *Notary) Step(now protocol.Instant, from string, input any) {
 	case *protocol.WatchVerdicts:
 		n.ledgers.Watch(from, m.Term)
 	case *protocol.Arrivals:
-		n.credit.grant(n.network.Member(from), m)
+		n.credit.Grant(from, m)
 	case *protocol.Submit:
 		if s := n.seat(m.Committee); s != nil && n.maySubmit(from, len(m.Responses)) {
 			s.submit(from, m)
@@ -222,9 +222,9 @@ func (n *Notary) seatFor(terms *protocol.Terms) *seat {
 }
 
 func (n *Notary) ask(from string, m *protocol.Ask) {
-	payments, by := m.Payments[:min(len(m.Payments), protocol.MaxAsk)], source{from, questions}
+	payments, by := m.Payments[:min(len(m.Payments), protocol.MaxAsk)], observe.Source{Name: from, Lane: observe.Questions}
 	if m.Bulk {
-		by.lane = bulk
+		by.Lane = observe.Bulk
 	}
 	for i := 0; i < len(payments) && n.mayAsk(from); i++ {
 		if s := n.seatFor(&payments[i]); s != nil {

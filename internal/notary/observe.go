@@ -7,6 +7,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/notary/archive"
 	"example.com/relay/internal/notary/deliver"
+	"example.com/relay/internal/notary/observe"
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol"
@@ -26,46 +27,33 @@ const (
 	linger = 2 * time.Second
 )
 
-// A stage is how far a member's one observation of a payment has got.
-type stage uint8
-
-const (
-	waiting stage = iota // For the receiver or the deadline.
-	held                 // Made, but only in memory.
-	written              // On its way to the disk.
-	saved                // Durable, and so safe to show.
-	counted              // In the log's tally.
-	filed                // The log has the verdict.
-)
-
 // A payment is one that this member is working on, or lately was.
 type payment struct {
 	id          protocol.PaymentID
 	observation tally.Observation  // While waiting, just the terms.
 	consents    []protocol.Consent // Of an acceptance, until it is filed.
-	stage       stage
-	owed        bool             // It counts as the seat's backlog.
-	stood       bool             // It was saved or counted before the payment was filed.
-	signed      bool             // The member may vote for a batch on the strength of it, so a flush must cover it.
-	flushing    bool             // A flush is waiting for it.
-	stored      bool             // The observation has a row.
-	due         protocol.Instant // When to publish the observation, or, once filed, to forget the payment.
-	urgent      bool             // It is not to be put off, unless it gets a seal.
-	queued      bool             // It is waiting for its turn in an entry.
-	deferred    protocol.Instant // When it was first put off as a spare.
-	spared      protocol.Instant // It has a seal, which the log is given until then to take instead.
+	stage       observe.Stage
+	owed        bool // It counts as the seat's backlog.
+	stood       bool // It was saved or counted before the payment was filed.
+	signed      bool // The member may vote for a batch on the strength of it, so a flush must cover it.
+	stored      bool // The observation has a row.
 
-	sources   []source // The callers that want its verdict. With none, it is a rumour.
-	tellers   uint64   // The set of members that have spoken of it.
-	starter   string   // Who holds room for it among the undecided,
-	publisher string   // among the published,
-	promisee  string   // and among those voted for.
-	submitted bool     // The receiver's wallet has been heard from.
-	credited  bool     // Its ledger had counted the payment.
+	sources   []observe.Source // The callers that want its verdict. With none, it is a rumour.
+	starter   string           // Who holds room for it among the undecided.
+	submitted bool             // The receiver's wallet has been heard from.
+	credited  bool             // Its ledger had counted the payment.
 	ledgers   []string
 	listeners []string      // Replicas of those that have had some votes, and no certificate.
 	verdict   deliver.Place // Where it is, once there is one.
 }
+
+func (p *payment) ID() protocol.PaymentID         { return p.id }
+func (p *payment) Observation() tally.Observation { return p.observation }
+func (p *payment) Stage() observe.Stage           { return p.stage }
+func (p *payment) Sources() []observe.Source      { return p.sources }
+func (p *payment) Decided() bool                  { return p.verdict.Known() }
+func (p *payment) Credited() bool                 { return p.credited }
+func (p *payment) Signed() bool                   { return p.signed }
 
 // An observationRow is what the disk holds of a payment.
 type observationRow payment
@@ -77,7 +65,7 @@ func (p *observationRow) Code(c *wire.Coder) {
 // recall takes up the observations that the disk holds, unless the count has reached their verdicts.
 func (s *seat) recall() {
 	s.disk.Scan(store.Observations.Key(s.id), func(row []byte) {
-		p := &payment{stage: saved, stored: true}
+		p := &payment{stage: observe.Saved, stored: true}
 		mustDecode(row, (*observationRow)(p))
 		p.id = p.observation.Payment(s.id)
 		switch {
@@ -85,11 +73,11 @@ func (s *seat) recall() {
 		case s.archive.Holds(p.id, p.observation.Deadline, s.count.Pages):
 			s.disk.Write(s.row(p, nil))
 		default:
-			s.payments[p.id], p.sources = p, []source{{s.name, answers}}
+			s.payments[p.id], p.sources = p, []observe.Source{{Name: s.name, Lane: observe.Answers}}
 			if p.signed {
-				s.holdForFlush(p, s.name)
+				s.publisher.Promise(p, s.name)
 			}
-			s.expedite(p)
+			s.publisher.Expedite(s.clock, p)
 		}
 	})
 }
@@ -101,7 +89,7 @@ func (s *seat) row(p *payment, value []byte) store.Change {
 // track returns a new payment, or nil if there is no room. One that comes from
 // the log has no caller, and always has room, since the count bounds those.
 func (s *seat) track(caller string, id protocol.PaymentID, terms tally.Observation) *payment {
-	p := &payment{id: id, observation: terms.AsLapsed(), due: never}
+	p := &payment{id: id, observation: terms.AsLapsed()}
 	if caller != "" {
 		if !s.undecided.Fits(caller, 1) || len(s.payments) >= maxPayments {
 			return nil
@@ -115,32 +103,27 @@ func (s *seat) track(caller string, id protocol.PaymentID, terms tally.Observati
 
 // file notes that the log has a payment's verdict, and returns the change that drops its observation.
 func (s *seat) file(p *payment) (changes []store.Change) {
-	if p.publisher != "" {
-		s.published.Free(p.publisher, 1)
-	}
+	s.publisher.Filed(p)
 	if p.starter != "" { // Not at the seal, which a faulty carrier can keep from the log.
 		s.undecided.Free(p.starter, 1)
 	}
 	if p.stored {
 		changes = append(changes, s.row(p, nil))
 	}
-	p.stood = p.stood || p.stage == saved || p.stage == counted
-	p.stage, p.starter, p.publisher, p.stored, p.consents = filed, "", "", false, nil
+	p.stood = p.stood || p.stage == observe.Saved || p.stage == observe.Counted
+	p.stage, p.starter, p.stored, p.consents = observe.Filed, "", false, nil
 	s.discharge(p)
 	return changes
 }
 
 // discharge notes that a payment has a verdict, and so is no longer anyone's backlog.
 func (s *seat) discharge(p *payment) {
-	if p.promisee != "" {
-		s.promised.Free(p.promisee, 1)
-		p.promisee = ""
-	}
+	s.publisher.Decided(p)
 	s.owe(p, false)
 }
 
-func (s *seat) ask(by source, terms *protocol.Terms) {
-	id, from := terms.ID(), by.name
+func (s *seat) ask(by observe.Source, terms *protocol.Terms) {
+	id, from := terms.ID(), by.Name
 	p := s.payments[id]
 	if p == nil && s.undecided.Fits(from, 1) {
 		if verdict, decided := s.desk.LookUp(s.clock, from, id, terms.Deadline); decided {
@@ -158,7 +141,7 @@ func (s *seat) ask(by source, terms *protocol.Terms) {
 		p.listeners = remember(p.listeners, len(p.listeners)+1, from)
 	default:
 		s.want(p, by)
-		if p.stage == waiting && terms.Deadline < s.now && len(s.timely[id]) > 0 {
+		if p.stage == observe.Waiting && terms.Deadline < s.now && len(s.timely[id]) > 0 {
 			s.lapseAtDeadline(p) // The signatures that hold it back may now go in this caller's turn.
 		}
 	}
@@ -199,7 +182,7 @@ func (s *seat) Signatures() *protocol.Verified { return &s.verified }
 // Filed implements tally.Memory. After a restart or half a snapshot the archive is ahead of the count.
 func (s *seat) Filed(id protocol.PaymentID, deadline protocol.Instant, pages uint64) bool {
 	if p := s.payments[id]; p != nil {
-		return p.stage == filed
+		return p.stage == observe.Filed
 	}
 	return s.archive.Holds(id, deadline, pages)
 }
@@ -213,7 +196,7 @@ func (s *seat) accept(sub *submission) {
 	if p == nil {
 		return
 	}
-	by, most := source{sub.batch.from, answers}, deliver.MaxLedgers
+	by, most := observe.Source{Name: sub.batch.from, Lane: observe.Answers}, deliver.MaxLedgers
 	if !slices.Contains(p.sources, by) {
 		most += len(p.ledgers) // Whoever has seen the signature can submit it with other ledgers.
 	}
@@ -234,7 +217,7 @@ func (s *seat) accept(sub *submission) {
 
 // observeAnswer takes one whose signatures have all been checked. Nothing else leads to a yes.
 func (s *seat) observeAnswer(p *payment, e Evidence, at protocol.Instant, wait time.Duration) {
-	if p.stage == waiting && at <= e.Observation.Deadline {
+	if p.stage == observe.Waiting && at <= e.Observation.Deadline {
 		p.consents = e.Consents
 	}
 	s.observe(p, e.Observation, at, wait)
@@ -250,7 +233,7 @@ func (s *seat) pushAgain(sub *submission, verdict deliver.Place) {
 
 // observe makes the member's observation, if it has none, from what it held at a time, and publishes it after a wait.
 func (s *seat) observe(p *payment, evidence tally.Observation, at protocol.Instant, wait time.Duration) {
-	if p.stage != waiting {
+	if p.stage != observe.Waiting {
 		return
 	}
 	if at <= evidence.Deadline || evidence.Finding == tally.Declined {
@@ -258,12 +241,9 @@ func (s *seat) observe(p *payment, evidence tally.Observation, at protocol.Insta
 	} else if s.mayBeTimely(p) {
 		return
 	}
-	p.stage, s.unsaved = held, append(s.unsaved, p)
+	p.stage, s.unsaved = observe.Held, append(s.unsaved, p)
 	s.owe(p, !p.verdict.Known() && len(p.sources) > 0)
-	if p.observation.Finding == tally.Lapsed {
-		wait = spareWait * time.Duration(min(s.rank(p.id), 1)) // f+1 decide it, so the other members wait a little.
-	}
-	s.publishAfter(p, wait)
+	s.publisher.Observed(s.clock, p, wait)
 }
 
 // notice acts on observations in the log. Every member takes up a payment that
@@ -277,11 +257,7 @@ func (s *seat) notice(t *tally.Tally) {
 		p = s.await("", t.ID, t.Evidence)
 	}
 	if p != nil {
-		s.hear(p, t.Yes|t.No)
-	}
-	if p != nil && t.Opener == s.me && p.publisher == "" && slices.Contains(p.sources, source{s.name, answers}) {
-		s.published.Take(s.name, 1) // It was published in an earlier life, and still takes room.
-		p.publisher = s.name
+		s.publisher.Heard(p, t)
 	}
 	switch {
 	case p == nil:
@@ -298,10 +274,10 @@ func (s *seat) notice(t *tally.Tally) {
 		s.counted(p)
 	case t.Evidence.Finding == tally.Declined:
 		s.observe(p, t.Evidence, s.now, 0)
-		s.expedite(p)
+		s.publisher.Expedite(s.clock, p)
 	case t.Evidence.Finding == tally.Accepted:
 		// Someone has given up on the fast path. Its acceptance is no ground for a yes, since it comes without the consents.
-		s.expedite(p)
+		s.publisher.Expedite(s.clock, p)
 	}
 }
 
@@ -311,19 +287,17 @@ func (s *seat) saveObservations() {
 	if len(s.unsaved) == 0 || !s.observing() {
 		return
 	}
-	batch := slices.DeleteFunc(s.unsaved, func(p *payment) bool { return p.stage != held })
+	batch := slices.DeleteFunc(s.unsaved, func(p *payment) bool { return p.stage != observe.Held })
 	s.unsaved = nil
 	changes := make([]store.Change, len(batch))
 	for i, p := range batch {
-		p.stage, p.stored, changes[i] = written, true, s.row(p, wire.Encode((*observationRow)(p)))
+		p.stage, p.stored, changes[i] = observe.Written, true, s.row(p, wire.Encode((*observationRow)(p)))
 	}
 	s.disk.Write(changes...)
 	s.afterSync(func() {
 		for _, p := range batch {
-			p.stage, p.stood = max(p.stage, saved), true
-			if p.due <= s.clock {
-				s.publishAfter(p, 0)
-			}
+			p.stage, p.stood = max(p.stage, observe.Saved), true
+			s.publisher.Saved(s.clock, p)
 		}
 	})
 }
@@ -348,8 +322,8 @@ func (s *seat) decided(page *archive.Page) {
 		} else {
 			s.aborted++
 		}
-		rows, p.due = append(rows, s.file(p)...), s.clock.Add(linger)
-		s.timers.Add(p.due, p)
+		rows = append(rows, s.file(p)...)
+		s.lingering.Add(s.clock.Add(linger), p)
 		s.settle(p, sheet.At(i))
 	}
 	s.disk.Write(rows...)
@@ -376,8 +350,32 @@ func (s *seat) settle(p *payment, verdict deliver.Place) {
 		}
 	}
 	for _, by := range p.sources {
-		if by.lane != answers {
-			s.desk.Order(verdict, by.name)
+		if by.Lane != observe.Answers {
+			s.desk.Order(verdict, by.Name)
 		}
 	}
+}
+
+// want notes that a caller wants a payment's verdict.
+func (s *seat) want(p *payment, by observe.Source) {
+	if slices.Contains(p.sources, by) {
+		return
+	}
+	p.sources = append(p.sources, by)
+	s.owe(p, observe.Waiting < p.stage && p.stage < observe.Filed && !p.verdict.Known())
+	s.publisher.Wanted(s.clock, p, by, len(p.sources) == 1)
+}
+
+// forgetFiled drops the payments that have lingered long enough.
+func (s *seat) forgetFiled() {
+	for p := range s.lingering.Due(s.clock) {
+		if p.stage == observe.Filed && s.payments[p.id] == p {
+			s.forget(p)
+		}
+	}
+}
+
+func (s *seat) forget(p *payment) {
+	delete(s.payments, p.id)
+	s.publisher.Forget(p)
 }

@@ -20,20 +20,11 @@ import (
 // so its archive now holds every page that has a seal from an earlier life, and no other can
 // get one. Only then does it observe again, or endorse a page from before this life.
 
-// rejoining is the part of a seat that brings this member back, and helps the others to come back.
+// rejoining is the part of a seat that brings this member back.
 type rejoining struct {
-	flush   flush
 	asked   uint64 // The life that the member last asked to begin.
 	awaited uint64 // The page whose seal will show that it has caught up.
 	serving bool   // It has.
-}
-
-// A flush is the observations that a member had signed for when an epoch began, and that the log has yet to count.
-// They wait for no room and no pace, since the members who would free those may be waiting for the flush.
-type flush struct {
-	epoch   uint64
-	pending []*payment
-	sent    bool
 }
 
 // joined reports whether the log has taken the entry that begins this life.
@@ -78,31 +69,6 @@ func (s *seat) askToJoin(chores bool) {
 	if next := s.count.Members[s.me].Life + 1; chores || next != s.asked {
 		s.asked = next
 		s.enter(&tally.Entry{Nonce: s.nonce, Renew: s.wish()})
-	}
-}
-
-// flushObservations finishes one epoch's flush before it starts on the latest,
-// or a member that kept rejoining could starve the others.
-func (s *seat) flushObservations(chores bool) {
-	f, done := &s.flush, s.count.Members[s.me].Flushed
-	if f.epoch <= done && done < s.count.Epoch {
-		*f = flush{epoch: s.count.Epoch}
-		for _, p := range s.sortedPayments() {
-			if p.signed && (p.stage == written || p.stage == saved) {
-				f.pending, p.flushing = append(f.pending, p), true
-				if p.queued {
-					s.queueFlush(p)
-				}
-				s.expedite(p)
-			}
-		}
-	}
-	for len(f.pending) > 0 && f.pending[0].stage >= counted {
-		f.pending = f.pending[1:]
-	}
-	if f.epoch > done && len(f.pending) == 0 && (chores || !f.sent) {
-		f.sent = true
-		s.enter(&tally.Entry{Flushed: f.epoch})
 	}
 }
 

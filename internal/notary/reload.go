@@ -8,7 +8,7 @@ import (
 
 func (n *Notary) configure(c *config.Node) {
 	n.config, n.network, n.draining, n.maxSeats, n.founders = c, c.Network, false, defaultSeats, nil
-	n.ledgers.Network = c.Network
+	n.ledgers.Network, n.credit.Network = c.Network, c.Network
 	if c.Notary != nil {
 		n.draining, n.maxSeats, n.founders = c.Notary.Draining, c.Notary.MaxCommittees, c.Notary.Founders
 	}

@@ -8,6 +8,7 @@ import (
 	"example.com/relay/internal/notary/archive"
 	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/internal/notary/fastpath"
+	"example.com/relay/internal/notary/publish"
 	"example.com/relay/internal/notary/statesync"
 	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol"
@@ -30,6 +31,7 @@ type seat struct {
 	count     *tally.Count
 	archive   archive.Archive
 	desk      *deliver.Desk
+	publisher *publish.Publisher
 	snapshots *statesync.Sync
 	restored  protocol.Instant // When a snapshot last changed the archive.
 	fork      fork
@@ -42,12 +44,12 @@ type seat struct {
 	undecided flow.Room             // Those without a verdict, by the caller that started them.
 	unsaved   []*payment            // Observed, but not yet written.
 	deadlines node.Timers[*payment] // On the wall clock.
-	showings  []showing             // In order.
+	lingering node.Timers[*payment]
+	showings  []showing // In order.
 
 	rejoining
 	checking
 	voting
-	publishing
 }
 
 // votes holds at most one signature for each member of a committee.
@@ -73,13 +75,16 @@ func openSeat(n *Notary, charter protocol.Charter) *seat {
 	s.me = s.committee.Place(n.config.Self().Identity())
 	s.key, _ = keyOn(s.committee, n.config)
 	s.renewals = make([]Renewal, len(s.names))
-	s.undecided, s.publishing = flow.Room{Size: undecidedRoom, Reserve: true}, newPublishing()
+	s.undecided = flow.Room{Size: undecidedRoom, Reserve: true}
 	s.timely = map[protocol.PaymentID][]*submission{}
 	member := deliver.Member{Committee: s.committee, Names: s.names, Place: s.me, Key: s.key, Endorses: s.endorses}
 	s.desk = deliver.New(member, s.archive, &n.ledgers, &n.limits.loads, &n.out)
 	s.rounds = flow.Batcher{Longest: longestRound, Busy: busyRate, Strained: strainedRound}
 	s.fast = fastpath.New[*batch](s.committee, s.me, s.key, &s.verified)
 	s.loadCheckpoint()
+	s.publisher = publish.New(publish.Member{
+		Committee: s.committee, Names: s.names, Place: s.me, Name: n.name, Credit: &n.credit, Undecided: s.undecided.Held,
+	}, s.count)
 	s.recall()
 	for _, t := range s.count.Tallies() {
 		s.notice(t)
@@ -168,7 +173,8 @@ func (s *seat) ready(chores bool) {
 	batches = slices.DeleteFunc(batches, func(b *batch) bool { return !s.promise(b) })
 	s.saveObservations()
 	s.voteWhenSynced(batches)
-	s.fireTimers()
+	s.forgetFiled()
+	s.publisher.Tick(s.clock)
 	if s.joined() {
 		s.flushObservations(chores)
 		s.catchUp(chores)
@@ -185,7 +191,33 @@ func (s *seat) ready(chores bool) {
 	}
 	s.wakeAt(s.snapshots.Ready(s.clock, s.count.Position()))
 	s.out.WakeAt(s.deadlines.Next())
-	s.wakeAt(s.timers.Next())
+	s.wakeAt(s.lingering.Next())
+	s.wakeAt(s.publisher.Next())
+}
+
+// flushObservations helps another member to come back (rejoin.go).
+func (s *seat) flushObservations(chores bool) {
+	payments := func() (all []publish.Payment) {
+		for _, p := range s.sortedPayments() {
+			all = append(all, p)
+		}
+		return all
+	}
+	if e := s.publisher.Flush(s.clock, chores, payments); e != nil {
+		s.enter(e)
+	}
+}
+
+// publish sends the log what is due.
+func (s *seat) publish(chores bool) {
+	if chores && s.wish() != 0 {
+		s.enter(&tally.Entry{Renew: s.wish()})
+	}
+	entries, again := s.publisher.Ready(s.clock)
+	for _, e := range entries {
+		s.enter(e)
+	}
+	s.wakeAt(again)
 }
 
 // apply counts the next block, and acts on what it decided.
@@ -202,7 +234,7 @@ func (s *seat) apply(entries [][]byte) {
 	for _, t := range result.Open {
 		s.notice(t)
 	}
-	s.carried(result)
+	s.publisher.Carried(s.clock, result)
 	if s.count.Height%statesync.Every == 0 {
 		s.saveCheckpoint()
 	}

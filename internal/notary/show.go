@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/relay/internal/notary/observe"
 	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol"
 )
@@ -26,15 +27,15 @@ type showing struct {
 
 // counted notes that the log has this member's observation of a payment that is still open.
 func (s *seat) counted(p *payment) {
-	if p.stage < counted && p.observation.Finding != tally.Lapsed {
+	if p.stage < observe.Counted && p.observation.Finding != tally.Lapsed {
 		s.showings = append(s.showings, showing{p, s.clock.Add(showAfter)})
 	}
-	p.stage = counted
+	p.stage = observe.Counted
 }
 
 // show sends the others the answers that have waited longest.
 func (s *seat) show() {
-	s.showings = slices.DeleteFunc(s.showings, func(w showing) bool { return w.stage != counted })
+	s.showings = slices.DeleteFunc(s.showings, func(w showing) bool { return w.stage != observe.Counted })
 	m := &Shown{Within: s.within}
 	for signatures := 0; signatures < maxShown && len(s.showings) > 0 && s.showings[0].at <= s.clock; {
 		p := s.showings[0].payment
@@ -53,7 +54,7 @@ func (s *seat) shown(from string, m *Shown) {
 	for _, e := range m.Answers[:min(len(m.Answers), maxShown)] {
 		id := e.Observation.Payment(s.id)
 		p := s.payments[id]
-		if p == nil || p.stage != waiting || s.count.Tally(id) == nil {
+		if p == nil || p.stage != observe.Waiting || s.count.Tally(id) == nil {
 			continue
 		}
 		if !s.limits.shown.Allow(s.clock, from, 1+len(e.Consents)) {

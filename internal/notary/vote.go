@@ -6,6 +6,8 @@ import (
 
 	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/internal/notary/fastpath"
+	"example.com/relay/internal/notary/observe"
+	"example.com/relay/internal/notary/publish"
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol"
@@ -16,16 +18,11 @@ import (
 // depends on the fast path: each member publishes its observations to the log once it has waited long enough.
 
 const (
-	// logWait is how long a sealed observation is kept from the log, for the carrier to put the seal there.
-	logWait = 5 * time.Second
 	// logEvery is how long a carrier's seals gather before they go into the log.
 	logEvery = 250 * time.Millisecond
 	// backlogGrace is added to the wait for votes while the log is behind, if a seal has beaten it within gracePeriod.
 	backlogGrace = 400 * time.Millisecond
 	gracePeriod  = 2 * time.Second
-	// promisedRoom is shared among the callers' payments that the member has voted for, and that have no verdict.
-	// A wallet can keep a batch from the other members, and its payments then stay here until their deadlines.
-	promisedRoom = 1 << 13
 )
 
 // A batch is a Submit in progress.
@@ -69,19 +66,19 @@ func (s *seat) promise(b *batch) bool {
 	for _, sub := range b.submissions {
 		b.payments = append(b.payments, s.payments[sub.id])
 	}
-	unobserved := func(p *payment) bool { return p == nil || p.stage == waiting }
+	unobserved := func(p *payment) bool { return p == nil || p.stage == observe.Waiting }
 	undecided := func(p *payment) bool { return !p.verdict.Known() }
 	switch {
 	case !b.fast || slices.ContainsFunc(b.payments, unobserved):
 	case !slices.ContainsFunc(b.payments, undecided):
-	case !s.promised.Fits(b.from, len(b.payments)) || !s.mayOpen():
+	case !s.publisher.MayPromise(b.from, len(b.payments)):
 	default:
 		s.markSigned(b)
 		return true
 	}
 	for _, p := range b.payments {
 		if p != nil && !p.signed { // A repeat is no reason to give up on a vote that has been cast.
-			s.expedite(p)
+			s.publisher.Expedite(s.clock, p)
 		}
 	}
 	return false
@@ -90,25 +87,17 @@ func (s *seat) promise(b *batch) bool {
 func (s *seat) markSigned(b *batch) {
 	var rows []store.Change
 	for _, p := range b.payments {
-		if p.signed || p.stage == filed {
+		if p.signed || p.stage == observe.Filed {
 			continue
 		}
 		p.signed = true
-		s.holdForFlush(p, b.from)
+		s.publisher.Promise(p, b.from)
 		if p.stored {
 			rows = append(rows, s.row(p, wire.Encode((*observationRow)(p))))
 		}
 	}
 	if rows != nil {
 		s.disk.Write(rows...)
-	}
-}
-
-// holdForFlush keeps room in the count for a payment, since a flush may have to open its tally, and leave it open.
-func (s *seat) holdForFlush(p *payment, caller string) {
-	if !p.verdict.Known() {
-		s.promised.Take(caller, 1)
-		p.promisee = caller
 	}
 }
 
@@ -159,7 +148,7 @@ func (s *seat) vote() {
 // standsBy reports whether nothing from this member can ever count the other way.
 // The log outranks the disk, which may have forgotten an earlier life.
 func (s *seat) standsBy(p *payment, execute bool) bool {
-	if p.stage == filed {
+	if p.stage == observe.Filed {
 		// A page with no seal may be on a branch that loses, and the member's observation count on the one that wins.
 		agreed := p.stood && (p.observation.Finding == tally.Accepted) == execute
 		return p.verdict.Known() && p.verdict.Verdict().Execute == execute && (agreed || s.desk.Certified(p.verdict))
@@ -167,13 +156,13 @@ func (s *seat) standsBy(p *payment, execute bool) bool {
 	if t, me := s.count.Tally(p.id), uint64(1)<<s.me; t != nil && (t.Yes|t.No)&me != 0 {
 		return (t.Yes&me != 0) == execute
 	}
-	return p.stage == saved && (p.observation.Finding == tally.Accepted) == execute
+	return p.stage == observe.Saved && (p.observation.Finding == tally.Accepted) == execute
 }
 
 // release leaves a batch to the log.
 func (s *seat) release(b *batch) {
 	for _, p := range b.payments {
-		s.expedite(p)
+		s.publisher.Expedite(s.clock, p)
 	}
 }
 
@@ -194,8 +183,7 @@ func (s *seat) gatherSeals() {
 				news++
 			}
 			s.settle(p, b.sheet.At(i))
-			p.spared = s.clock.Add(logWait)
-			s.postpone(p, logWait)
+			s.publisher.Sealed(s.clock, p)
 		}
 		if 2*news > len(b.payments) {
 			s.useful = s.clock
@@ -219,7 +207,7 @@ func (s *seat) logSeals() {
 		return
 	}
 	needed := slices.DeleteFunc(s.unlogged, func(c *candidate) bool {
-		return !slices.ContainsFunc(c.Of.payments, func(p *payment) bool { return p.stage != filed })
+		return !slices.ContainsFunc(c.Of.payments, func(p *payment) bool { return p.stage != observe.Filed })
 	})
 	e, size := &tally.Entry{}, 0
 	for i, c := range needed {
@@ -230,7 +218,7 @@ func (s *seat) logSeals() {
 			sealed.Observations = append(sealed.Observations, bare)
 		}
 		e.Sealed, size = append(e.Sealed, sealed), size+len(sealed.Observations)+len(sealed.Seal.Votes)
-		if size >= maxEntry || i == len(needed)-1 {
+		if size >= publish.MaxEntry || i == len(needed)-1 {
 			s.enter(e)
 			e, size = &tally.Entry{}, 0
 		}

@@ -1,4 +1,4 @@
-package notary
+package observe
 
 import (
 	"example.com/relay/internal/config"
@@ -17,17 +17,22 @@ const (
 	creditSlack = 4096
 )
 
-type credit struct {
+// Credit is one notary's, for all its seats.
+type Credit struct {
+	Network *config.Directory // Its owner keeps it up to date.
+
 	byLedger map[string]int
 	trust    flow.Limit
 }
 
-func newCredit() credit {
-	return credit{byLedger: map[string]int{}, trust: flow.Limit{PerSecond: trustRate, Burst: trustBurst}}
+// NewCredit returns one in which no ledger has spoken.
+func NewCredit() Credit {
+	return Credit{byLedger: map[string]int{}, trust: flow.Limit{PerSecond: trustRate, Burst: trustBurst}}
 }
 
-// grant takes a replica's word for its own ledger.
-func (c *credit) grant(from *config.Member, m *protocol.Arrivals) {
+// Grant takes a replica's word for its own ledger.
+func (c *Credit) Grant(sender string, m *protocol.Arrivals) {
+	from := c.Network.Member(sender)
 	if from != nil && from.Role == config.Replica {
 		const most = 1 << 30
 		arrived, held := min(max(m.Payments, 0), most), min(max(m.Held, 0), most)
@@ -35,13 +40,17 @@ func (c *credit) grant(from *config.Member, m *protocol.Arrivals) {
 	}
 }
 
-func (c *credit) granted(caller *config.Member) bool {
+// Granted reports whether a caller is a wallet that has some of its ledger's word left.
+func (c *Credit) Granted(caller string) bool { return c.granted(c.Network.Member(caller)) }
+
+func (c *Credit) granted(caller *config.Member) bool {
 	return caller != nil && caller.Role == config.Wallet && c.byLedger[caller.Ledger] > 0
 }
 
-// spend charges for a payment, and reports whether the caller could pay, and whether with its ledger's word.
+// Spend charges for a payment, and reports whether the caller could pay, and whether with its ledger's word.
 // A stale one leaves some credit, since a ledger reports a payment a moment before its wallet submits it.
-func (c *credit) spend(now protocol.Instant, caller *config.Member, stale bool) (paid, credited bool) {
+func (c *Credit) Spend(now protocol.Instant, name string, stale bool) (paid, credited bool) {
+	caller := c.Network.Member(name)
 	switch {
 	case caller == nil:
 		return true, false // It has left the directory since, and can send no more.
