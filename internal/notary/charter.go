@@ -27,10 +27,11 @@ func (s *seat) wish() protocol.Instant {
 	return until - until%protocol.Instant(charterStep.Microseconds())
 }
 
-// signCharter signs what the log has agreed, if the charter falls short of it.
+// signCharter signs what the log has agreed, if the charter falls short of it. Wallets move to a committee as soon
+// as it has one, so the first waits until this member can vote: far apart, that is a second after the log has agreed.
 func (s *seat) signCharter(again bool) {
 	until := s.count.Until()
-	fresh := s.renewals[s.me].Until < until && !s.draining
+	fresh := s.renewals[s.me].Until < until && !s.draining && (s.serving || s.charter.Until != 0)
 	if fresh {
 		s.renewal(s.me, &Renewal{Within: s.within, Until: until, Signature: s.key.Sign(s.id.Renewal(until))})
 	}

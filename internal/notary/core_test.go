@@ -8,6 +8,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
+	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/internal/notary/tally"
 	"example.com/relay/lab/firms"
@@ -35,6 +36,22 @@ func TestTheCharterIsRenewedLongBeforeItLapses(t *testing.T) {
 			t.Fatalf("a charter with %v left; genuine: %v", left, charter.Genuine())
 		}
 		m.now = m.now.Add(25 * time.Minute)
+	}
+}
+
+func TestACommitteeHasNoCharterUntilItCanVote(t *testing.T) {
+	m := newTampered(t, 4, func(_, _ string, m wire.Value) wire.Value {
+		if _, ok := m.(*deliver.Endorsement); ok { // Members need these to catch up.
+			return nil
+		}
+		return m
+	})
+	if len(m.charters(1).Charters) != 0 {
+		t.Error("wallets would send it payments")
+	}
+	m.tamper = nil
+	if m.run(time.Second); len(m.charters(1).Charters) != 1 {
+		t.Error("it got none once it had caught up")
 	}
 }
 

@@ -79,8 +79,11 @@ func (m *member) Checkpoint(applied, keep uint64) {
 }
 
 // newModel returns a committee that has been founded and has gone quiet.
-func newModel(t testing.TB, members int) *model {
-	m := &model{cast: newCast(t, members, func() string { return "" }), t: t, now: dawn, tally: newTally()}
+func newModel(t testing.TB, members int) *model { return newTampered(t, members, nil) }
+
+// newTampered tampers with messages from the founding on.
+func newTampered(t testing.TB, members int, tamper func(from, to string, m wire.Value) wire.Value) *model {
+	m := &model{cast: newCast(t, members, func() string { return "" }), t: t, now: dawn, tally: newTally(), tamper: tamper}
 	m.clock = func() protocol.Instant { return m.now }
 	for i := range members {
 		m.members = append(m.members, &member{model: m})
