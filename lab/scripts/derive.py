@@ -124,19 +124,26 @@ def continents(world, mode="atomic"):
 
 
 def faulty_notaries(world, do, **details):
+    """Two members of the committee in use, whose places the run's keys decide. Of any two notaries, one is often on none."""
     continents(world)
-    world.event(10, None, do, *(notary["id"] for notary in world.rng.sample(world.net.notaries, 2)), **details)
+    world.event(10, None, do, "notaries/leader", "notaries/follower", **details)
     world.mark("honest", begin=20, within_ms=2 * world.notes["floor p99, ms"], min_percent=99)
 
 
 def world_dead(world):
-    """`world`, in which f notaries that the seed picks die for good."""
+    """`world`, in which f members of the committee die for good."""
     faulty_notaries(world, "kill", disk="kept")
 
 
 def world_lying(world):
-    """`world`, in which f notaries that the seed picks lie, equivocate, censor or keep silent."""
+    """`world`, in which f members of the committee lie, equivocate, censor or keep silent."""
     faulty_notaries(world, "misbehave", how=["lie", "equivocate", "censor", "silent"])
+
+
+def world_seven(world):
+    """`world-lying` with only 3f+1 notaries, so that wallets have no other committee to move to."""
+    world_lying(world)
+    del world.net.notaries[7:], world.net.trust["all"]["notaries"][7:]
 
 
 def world_universal(world):
@@ -265,7 +272,7 @@ def rush(world):
 
 generate.main({"flood": (flood, 2_000_000, 210), "flood-seated": (flood_seated, 2_000_000, 210),
                "world-dead": (world_dead, 2_000_000, 300), "world-lying": (world_lying, 2_000_000, 300),
-               "world-universal": (world_universal, 2_000_000, 300),
+               "world-seven": (world_seven, 2_000_000, 300), "world-universal": (world_universal, 2_000_000, 300),
                "world-random": (world_random, 2_000_000, 300), "world-books": (world_books, 2_000_000, 300),
                "fresh": (fresh, 2_000_000, 50), "fresh-wide": (fresh_wide, 2_000_000, 50), "rush": (rush, 2_000_000, 30),
                "lone": (lone, 14_400, 40), "crowd": (crowd, 15_000_000, 190), "storm": (storm, 2_000_000, 50), "soak": (soak, 2_000_000, 1800)})
