@@ -384,6 +384,16 @@ func TestPaymentsLeaveACommitteeThatLacksAVote(t *testing.T) {
 	}
 }
 
+func TestAReplacementLeavesOutWhomOtherLedgersMiss(t *testing.T) {
+	g := newGlobe(t)
+	g.charter("n0 n1 n2 n3")
+	g.missing["B"], g.missing["H"] = "n1", "n2"
+	g.survey()
+	if g.pay(10*time.Second, protocol.Atomic, prompt); len(g.founded) == 0 || strings.ContainsAny(g.founded[0], "12") {
+		t.Errorf("it founded %q", g.founded)
+	}
+}
+
 func TestALedgerCannotUseUpTheNotariesSeats(t *testing.T) {
 	g := newGlobe(t)
 	g.charter("n0 n1 n2 n3")

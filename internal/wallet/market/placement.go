@@ -116,6 +116,14 @@ func (p *Plan) nearest(among uint64) (members uint64) {
 	return members
 }
 
+// missedAnywhere is the notaries that any ledger lists. That is no reason to leave a committee, but will do to choose the next.
+func (m *Market) missedAnywhere() (notaries uint64) {
+	for i := range m.config.Network.Ledgers {
+		notaries |= m.site(m.config.Network.Ledgers[i].ID).ledger.missing
+	}
+	return notaries
+}
+
 // Chosen takes note that a payment will use a plan, and founds a better committee for such plans when that would pay.
 func (m *Market) Chosen(p *Plan) {
 	if p.Charter == nil || p.Delay.Settled < Worthwhile {
@@ -134,7 +142,15 @@ func (m *Market) Chosen(p *Plan) {
 	if p.Club.Notaries&unsound&up != 0 {
 		wait /= 2 // The ledger that misses its votes has waited already.
 	}
-	members := p.nearest(p.trusted.Notaries & willing &^ unsound &^ m.seatedOn(seats))
+	among := p.trusted.Notaries & willing &^ unsound &^ m.seatedOn(seats)
+	members := p.nearest(among)
+	if members != 0 && p.Club.Notaries&unsound != 0 {
+		// The route's ledgers may have noticed only one of two faulty members so far.
+		safer := p.nearest(among &^ m.missedAnywhere())
+		if settled, _ := p.verdict(safer, 0); safer != 0 && settled+least <= p.Delay.Settled {
+			members = safer
+		}
+	}
 	best, _ := p.verdict(members, 0)
 	if members == 0 || best+least > p.Delay.Settled {
 		return
