@@ -35,23 +35,23 @@ func newSpace(members int) space {
 }
 
 // fill returns the payload of a block that no honest member will find too large.
-// It asks how many members to skip once it knows whether an allowance has run out.
+// It asks how many members to skip once it knows whether there is a backlog, which f authors alone cannot make.
 func (s *space) fill(now time.Time, from *pool, first int, skip func(backlog bool) uint64) []byte {
 	at, room := protocol.InstantOf(now), maxBlock
-	backlog := s.own.Wait(at, "", 0) > 0
-	if backlog {
+	spent, limited := s.own.Wait(at, "", 0) > 0, 0
+	if spent {
 		room = smallBlock - overhead
 	}
 	entries := from.pack(first, room, func(author, size int) bool {
 		name := strconv.Itoa(author)
 		if s.authors.Wait(at, name, 0) > 0 {
-			backlog = true
+			limited++
 			return false
 		}
 		s.authors.Charge(at, name, size)
 		return true
 	})
-	block := wire.Encode(&payload{entries, skip(backlog)})
+	block := wire.Encode(&payload{entries, skip(spent || 3*limited >= len(from.queues))})
 	if len(block) > smallBlock {
 		s.own.Charge(at, "", len(block))
 	}

@@ -73,6 +73,20 @@ func TestFaultyProposersCannotKeepTheTurn(t *testing.T) {
 	}
 }
 
+func TestFaultyAuthorsAloneMakeNoBacklog(t *testing.T) {
+	s, p, now := newSpace(7), newPool(7), time.Now()
+	for author := range 3 {
+		p.add(author, []byte{byte(author)})
+		s.authors.Charge(protocol.InstantOf(now), strconv.Itoa(author), 1<<30)
+		s.fill(now, p, 0, func(backlog bool) uint64 {
+			if backlog != (author == 2) {
+				t.Errorf("with %d authors beyond their allowances, backlog is %v", author+1, backlog)
+			}
+			return 0
+		})
+	}
+}
+
 // Two members that are near everyone vote nil at once. Every honest vote is then needed, and the last is much later than the third.
 func TestContraryVotesDoNotEndARoundEarly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
