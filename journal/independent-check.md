@@ -485,3 +485,35 @@ Each seed ran once, and caught all 72 lies. Those on four cores ran in pairs, on
 - **No notary equivocates here, and no log forks,** so the rules for signing and rejoining are seen only in that disks were lost with no split payment and no alarm.
 - Two Go files were read, after the checks were written: one to take out the check for seed 1304, and one to confirm where a status shows `halted` and `forked`.
 - None of these runs was at peak load on 32 cores.
+
+## Protocol 2
+
+Someone who had written none of the system ported the checker from the documents and relay.proto, with no look at the Go code. Every hash, message and letter worked at the first try.
+What the documents lacked was outside the protocol: the form of `directory.json` and of `[addresses]`, that a wallet dials itself, and what `Leg.destination` names. The API's schema still had the old receipt.
+
+- **Four checks are new:** `early_only_with_consent`, `offered_only_when_backed`, `refused_locks_nothing` and `standing_consent`. Charters and grants are verified too. There are 88 lies, or 93 with distance.
+- **So is some load:** distance, UUIDv7 keys, receivers that accept automatically, probes within one ledger, and a cheat that consents whatever it does. No limit or timing changed.
+- **Four checks gave way to the documents.** An early escrow may have no incoming one, if it is refunded. It may stand beside a false letter, if nothing executes. A void alone may be `refunded`. An automatic receiver sends no accept.
+
+Each seed ran once, on three to eight cores, but for 1457. Only 1457 stalled, for 9 s, and we did not judge it with that unexcused. Connectors lost 4 universal hops beyond their bounds in 1457, and 1 in 1459. *Early* counts honest hops that executed and were prepared before their connector could have seen the incoming escrow.
+
+| Seed | Code | Run | Paid, refunded, refused | Paid with consents | Early | Paid automatically | Result |
+|---|---|---|---|---|---|---|---|
+| 1451 | 9f5d6a8 | `run.py` | 7,875, 1,959, 2,294 | 0 | 0 | 1,093 | Passed. |
+| 1452 | 9f5d6a8 | `--distance 30`, near replicas | 7,032, 1,998, 3,248 | 221 | 194 | 932 | Passed. |
+| 1453 | 9f5d6a8 | `--flood 10000` | 6,573, 12,023, 11,919 | 21 | 7 | 1,023 | Passed. |
+| 1454 | 9f5d6a8 | `--distance 30 --cheat`, near replicas | 7,481, 3,016, 2,599 | 375 | | 1,050 | Passed. |
+| 1455 | 02e7ea1 | `--distance 30 --cheat` | 7,398, 2,757, 2,265 | 1,841 | | 998 | Passed. |
+| 1456 | 02e7ea1 | `peak.py`, small | 17,663, 2,057, 4,668 | 9 | | 2,421 | Passed. |
+| 1457 | 20a4fa9 | `peak.py`, `meridian`, 1 | not judged | | | | The checker crashed: so many cuts at once made one filter too long for `tc`. Each now has its own. |
+| 1457 | 1bd668f | `peak.py`, `meridian`, 1 | 73,427, 13,867, 11,111 | 397 | | 3,541 | No breach, but failed: one lie wanted a kind of payment that this workload lacks. The same record passes with that mended. |
+| 1458 | 1bd668f | `--distance 30 --cheat` | 6,028, 3,415, 3,036 | 836 | 379 | 880 | Passed. |
+| 1459 | 1bd668f | `--distance 30 --flood 10000` | 5,617, 6,804, 8,934 | 942 | 419 | 948 | Passed. |
+
+- **Near replicas hid a plan.** With commits of 15 ms, no wallet locked every hop at once, since that saves under 20 ms. Replicas are now as far apart as regions. The records of 1452 and 1454 cannot be judged again, since *early* depends on that distance.
+  The counts of early hops in 1454 and 1455 included the cheat's, and are left out. Few early hops are a first connector's (1 in 1458, and 7 in 1459), since the sender's commit here takes no longer than its reads. So locking every hop at once is tried only lightly.
+- **It still sees real faults.** With `--traitors`, 86 payments split. One build had four planted bugs, unread. `fast-seal-of-a-quorum` failed `settled_by_proof` 1,544 times, `offer-without-consents` failed `offered_only_when_backed` 27 times,
+  and `prompt-offered` failed `standing_consent`. **`refused-after-restart` was not caught** in those 40 s of faults: it needs a wallet to die after a `Lock` has left and before its own escrow commits.
+- **Two mistakes of ours passed every check.** In the first trial of `peak.py`, nodes kept the directory that `relay init` had stored, and dialled past our filters. In that of `run.py`, wallets could not reach themselves, and refused every payment within one ledger.
+  A lie that could not be written showed the second, so those corridors are now probed.
+- **`refunded` says less than it did.** A restarted wallet gives that answer for orders that could never have locked money: 104 of them had `no_committee` in one short trial. The documents allow it.
