@@ -9,7 +9,7 @@ written; [docs/](../docs/architecture.md) says how they are. Designs that lost a
 | The protocol | [Designing protocol 2](protocol-2.md) · [Which hops lock when](parallel-locking.md) · [Protobuf from the same list of fields](formats.md) |
 | Sharing a node | [Serving peers in turn](taking-turns.md) · [The flood workload](flood.md) · [What the defences cost](cost-of-fairness.md) |
 | Ledgers | [The engine and its storage](ledger-engine.md) · [The restart rule](restart-rule.md) · [Partial cuts](partial-cuts.md) |
-| Notaries | [Embedding CometBFT](notary-engine.md) · [The log under an adversary](adversary.md) · [One notary's share of the log](log-shares.md) · [The unanimous path](unanimous-path.md) · [Votes straight to the ledgers](direct-votes.md) · [Verdicts take turns](verdict-turns.md) · [A fixed share for work that nobody vouches for](fixed-shares.md) · [One verdict, even if the log forks](forks.md) · [The signature inside a verdict](signature-in-a-verdict.md) |
+| Notaries | [Embedding CometBFT](notary-engine.md) · [The log under an adversary](adversary.md) · [One notary's share of the log](log-shares.md) · [The unanimous path](unanimous-path.md) · [Votes straight to the ledgers](direct-votes.md) · [Faulty notaries, far apart](faulty-notaries-far-apart.md) · [Verdicts take turns](verdict-turns.md) · [A fixed share for work that nobody vouches for](fixed-shares.md) · [One verdict, even if the log forks](forks.md) · [The signature inside a verdict](signature-in-a-verdict.md) |
 | Connectors | [Rationing their money](liquidity.md) · [Locking early, under consents](consents.md) · [Standing consent and waiting one's turn](standing-consent.md) · [A letter that opens twice](letters.md) · [A claim behind dust](claims-under-dust.md) · [Reserving time for claims](reserved-claims.md) · [Stale and false prices](false-prices.md) |
 | Speed | [Sleeping between rounds](pacing.md) · [From 14 to 30 million an hour](speed.md) · [The gate](gate.md) · [50,000 in flight](in-flight.md) · [What grows with history](history.md) · [On many machines](many-machines.md) · [Recovering under load](recovery.md) · [On a starved machine](starvation.md) |
 | Running it | [Changing a running network](operations.md) · [Identities, and keys that change](identity.md) · [Open Payments on an old disk](open-payments.md) · [The console](console.md) |

@@ -78,7 +78,7 @@ the ledger's 500 ms between repeated questions, where too early only costs messa
 
 ## What is left
 
-- With only 3f+1 trusted notaries there is nowhere to move, and lying members made the log take 3 to 5 s on the crowded machine.
+- With only 3f+1 trusted notaries there is nowhere to move, and lying members made the log take 3 to 5 s on the crowded machine. [That has since been shortened.](faulty-notaries-far-apart.md)
 - Committees do not retire, so each replaced one keeps its seats. After twelve, a wallet stays with the least bad.
 - A member that votes, and withholds only its leaves as carrier, is never listed.
 - A wallet scores a route as if every hop could lock at once. An order that must go hop by hop may get a slightly slower route than it could have.
