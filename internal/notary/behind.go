@@ -14,20 +14,9 @@ const (
 	behindFor = 2 * time.Second
 )
 
-// owe notes whether a payment has been observed, and still lacks its verdict.
-func (s *seat) owe(p *payment, owed bool) {
-	switch {
-	case owed && !p.owed:
-		s.owed++
-	case !owed && p.owed:
-		s.owed--
-	}
-	p.owed = owed
-}
-
 func (n *Notary) weighBacklog() {
 	was := n.behindUntil != 0
-	if slices.ContainsFunc(n.seats, func(s *seat) bool { return s.owed > maxOwed }) {
+	if slices.ContainsFunc(n.seats, func(s *seat) bool { return s.observer.Owed() > maxOwed }) {
 		n.behindUntil = n.clock.Add(behindFor)
 	} else if n.behindUntil <= n.clock {
 		n.behindUntil = 0

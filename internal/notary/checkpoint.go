@@ -3,7 +3,6 @@ package notary
 import (
 	"log/slog"
 
-	"example.com/relay/internal/notary/observe"
 	"example.com/relay/internal/notary/statesync"
 	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol/wire"
@@ -34,7 +33,7 @@ func (s *seat) saveCheckpoint() {
 func (s *seat) piece(from int, m *statesync.Piece) {
 	news := s.snapshots.Piece(s.clock, s.count.Position(), from, m)
 	if news.Filed || news.Restored != nil {
-		s.restored = s.clock
+		s.observer.ArchiveChanged(s.time())
 	}
 	if news.Forked {
 		s.halt("a snapshot")
@@ -48,19 +47,11 @@ func (s *seat) restore(checkpoint []byte) {
 	*s.count = *tally.NewCount(s.committee) // In place, since the seat's parts read it.
 	s.publisher.Restored()
 	mustDecode(checkpoint, s.count)
-	// Blocks since the last page may have been of another branch, so what they counted is taken from the disk again.
-	for _, p := range s.sortedPayments() {
-		if p.stage >= observe.Counted || s.archive.Holds(p.id, p.observation.Deadline, s.count.Pages) {
-			s.file(p)
-			s.forget(p)
-		}
-	}
+	s.observer.Restored()
+	s.route()
 	s.saveCheckpoint()
 	s.recall()
 	pages := s.count.Pages
 	s.afterSync(func() { s.desk.Synced(pages) })
-	for _, t := range s.count.Tallies() {
-		s.notice(t)
-	}
 	slog.Info("restored a snapshot", "committee", s.id, "height", s.count.Height, "pages", s.count.Pages)
 }

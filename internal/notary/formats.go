@@ -2,7 +2,4 @@ package notary
 
 import "example.com/relay/protocol/wire"
 
-func init() {
-	wire.Stored[observationRow]("notary observation", 1)
-	wire.Stored[signedFounding]("notary founding", 1)
-}
+func init() { wire.Stored[signedFounding]("notary founding", 1) }

@@ -4,6 +4,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/notary/deliver"
+	"example.com/relay/internal/notary/observe"
 	"example.com/relay/internal/notary/statesync"
 	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol"
@@ -26,8 +27,6 @@ const (
 	callRate = 10_000 // More than any one wallet needs.
 	// oddCost is the price of a payment from a caller whose role gives it no cause to send many.
 	oddCost = 100
-	// forgeryCost is charged for a false signature, which spoils the batch that it is checked in.
-	forgeryCost = 20
 )
 
 func newLimits() limits {
@@ -35,8 +34,8 @@ func newLimits() limits {
 		calls:   flow.Limit{PerSecond: callRate, Burst: 5 * callRate},
 		entries: flow.Limit{PerSecond: callRate, Burst: 5 * callRate},
 		pushes:  flow.Limit{PerSecond: callRate, Burst: 5 * callRate},
-		unheard: flow.Limit{PerSecond: 1000, Burst: maxChecks},
-		shown:   flow.Limit{PerSecond: 1000, Burst: 4 * maxShown},
+		unheard: flow.Limit{PerSecond: 1000, Burst: observe.MaxChecks},
+		shown:   flow.Limit{PerSecond: 1000, Burst: 4 * observe.MaxShown},
 		votes:   flow.Limit{PerSecond: 1000, Burst: 4000},
 		loads:   flow.Limit{PerSecond: 1000, Burst: 2 * deliver.MaxCached},
 		pieces:  flow.Limit{PerSecond: 8 * statesync.MaxPiece, Burst: 4 * statesync.MaxPiece},

@@ -1,7 +1,7 @@
 package notary
 
 import (
-	"example.com/relay/internal/notary/tally"
+	"example.com/relay/internal/notary/observe"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -49,18 +49,10 @@ func (m *Renewal) Code(c *wire.Coder) { c.Fields(&m.Within, &m.Until, &m.Signatu
 // Shown is answers that the sender has put into the log, and that have not decided their payments.
 type Shown struct {
 	Within
-	Answers []Evidence
+	Answers []observe.Evidence
 }
 
 func (m *Shown) Code(c *wire.Coder) { c.Fields(&m.Within, wire.List(&m.Answers)) }
-
-// Evidence is a receiver's answer, with all that a member needs to observe it.
-type Evidence struct {
-	Observation tally.Observation
-	Consents    []protocol.Consent // Of an acceptance.
-}
-
-func (e *Evidence) Code(c *wire.Coder) { c.Fields(&e.Observation, wire.List(&e.Consents)) }
 
 // A Packet is from one member's Log to another's.
 type Packet struct {

@@ -7,16 +7,16 @@
 //
 //	founding, seating   taking a seat, and sharing the seats among wallets
 //	charter             keeping its committee open for payments
-//	check, observe      the receiver's signature, and the member's one observation
+//	observe             routing between the observer and the publisher
 //	vote                the usual way to a seal, ahead of the log
-//	show                an answer that reached too few members
 //	limits              how fast each sender may make work
 //	rejoin, checkpoint  coming back
 //	fork                keeping to one branch, should the log ever fork
 //	behind              asking wallets to hold back
 //
-// Package fastpath signs and adds up votes, publish puts observations into the log, tally counts the log,
-// archive keeps verdicts for good, deliver gets them to the ledgers, and statesync fetches snapshots.
+// Package observe checks Submits and makes the member's one observation, publish puts observations into the log,
+// fastpath signs and adds up votes, tally counts the log, archive keeps verdicts for good,
+// deliver gets them to the ledgers, and statesync fetches snapshots.
 // Only run.go does I/O, with package comet as the log and package store as the disk.
 package notary
 
@@ -102,7 +102,7 @@ func (n *Notary) Step(now protocol.Instant, from string, input any) {
 		n.down(from)
 	case node.Strain:
 		for _, s := range n.seats {
-			s.rounds.Strain(time.Duration(m))
+			s.observer.Strain(time.Duration(m))
 			s.fast.Strain(time.Duration(m))
 		}
 	case node.Reload:
@@ -179,6 +179,8 @@ func (n *Notary) advance(now protocol.Instant) {
 	}
 	n.now = now
 }
+
+func (n *Notary) time() observe.Time { return observe.Time{Wall: n.now, Steady: n.clock} }
 
 // due reports whether clock has reached t, and if not asks for a round then.
 func (n *Notary) due(t protocol.Instant) bool {

@@ -3,8 +3,6 @@ package notary
 import (
 	"cmp"
 	"log/slog"
-	"maps"
-	"slices"
 
 	"example.com/relay/internal/notary/tally"
 )
@@ -12,7 +10,7 @@ import (
 // This file is how a member comes back. An old disk looks valid, and a member
 // that forgot a yes could say no against a fast seal. So every start puts
 // an entry into the log that begins a new epoch, at which each member flushes
-// into the log the observations that it has voted on. Once 2f others have,
+// into the log the observations that it has voted on (publish/flush.go). Once 2f others have,
 // f+1 of them honest, every payment sealed before has its verdict there.
 //
 // The log's word for that is not enough, since it may have forked. So the member then has a
@@ -70,8 +68,4 @@ func (s *seat) askToJoin(chores bool) {
 		s.asked = next
 		s.enter(&tally.Entry{Nonce: s.nonce, Renew: s.wish()})
 	}
-}
-
-func (s *seat) sortedPayments() []*payment {
-	return slices.SortedFunc(maps.Values(s.payments), func(a, b *payment) int { return a.id.Compare(b.id) })
 }

@@ -3,11 +3,10 @@ package notary
 import (
 	"slices"
 
-	"example.com/relay/internal/flow"
-	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary/archive"
 	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/internal/notary/fastpath"
+	"example.com/relay/internal/notary/observe"
 	"example.com/relay/internal/notary/publish"
 	"example.com/relay/internal/notary/statesync"
 	"example.com/relay/internal/notary/tally"
@@ -31,24 +30,15 @@ type seat struct {
 	count     *tally.Count
 	archive   archive.Archive
 	desk      *deliver.Desk
+	observer  *observe.Observer
 	publisher *publish.Publisher
 	snapshots *statesync.Sync
-	restored  protocol.Instant // When a snapshot last changed the archive.
 	fork      fork
 	verified  protocol.Verified
-	owed      int // Payments that it has observed, and has no verdict on.
 
 	executed, aborted uint64 // Verdicts counted in this life.
 
-	payments  map[protocol.PaymentID]*payment
-	undecided flow.Room             // Those without a verdict, by the caller that started them.
-	unsaved   []*payment            // Observed, but not yet written.
-	deadlines node.Timers[*payment] // On the wall clock.
-	lingering node.Timers[*payment]
-	showings  []showing // In order.
-
 	rejoining
-	checking
 	voting
 }
 
@@ -68,27 +58,26 @@ func openSeat(n *Notary, charter protocol.Charter) *seat {
 	id := charter.Committee.ID()
 	s := &seat{
 		Notary: n, id: id, within: Within{id}, charter: charter, committee: &charter.Committee,
-		archive: archive.Open(n.disk, id), payments: map[protocol.PaymentID]*payment{},
+		archive: archive.Open(n.disk, id),
 	}
 	s.names = make([]string, len(s.committee.Members))
 	s.learnNames()
 	s.me = s.committee.Place(n.config.Self().Identity())
 	s.key, _ = keyOn(s.committee, n.config)
 	s.renewals = make([]Renewal, len(s.names))
-	s.undecided = flow.Room{Size: undecidedRoom, Reserve: true}
-	s.timely = map[protocol.PaymentID][]*submission{}
 	member := deliver.Member{Committee: s.committee, Names: s.names, Place: s.me, Key: s.key, Endorses: s.endorses}
 	s.desk = deliver.New(member, s.archive, &n.ledgers, &n.limits.loads, &n.out)
-	s.rounds = flow.Batcher{Longest: longestRound, Busy: busyRate, Strained: strainedRound}
-	s.fast = fastpath.New[*batch](s.committee, s.me, s.key, &s.verified)
+	s.fast = fastpath.New[*observe.Batch](s.committee, s.me, s.key, &s.verified)
 	s.loadCheckpoint()
+	s.observer = observe.New(observe.Member{
+		Committee: id, Place: s.me, Name: n.name, Reach: reach,
+		Count: s.count, Archive: s.archive, Disk: n.disk, Desk: s.desk, Ledgers: &n.ledgers,
+		Credit: &n.credit, Verified: &s.verified, Pushes: &n.limits.pushes, Out: &n.out,
+	})
 	s.publisher = publish.New(publish.Member{
-		Committee: s.committee, Names: s.names, Place: s.me, Name: n.name, Credit: &n.credit, Undecided: s.undecided.Held,
+		Committee: s.committee, Names: s.names, Place: s.me, Name: n.name, Credit: &n.credit, Undecided: s.observer.Undecided,
 	}, s.count)
 	s.recall()
-	for _, t := range s.count.Tallies() {
-		s.notice(t)
-	}
 	s.log = n.openLog(*s.committee, s.key, s.count.Height)
 	return s
 }
@@ -126,7 +115,7 @@ func (s *seat) step(from string, input any) {
 	case *tally.Entry:
 		s.compare(member, m.Seen, m.History)
 		// One that we will not propose waits for its author's turn.
-		if s.limits.entries.Allow(s.clock, from, entryCost(m)) && s.limits.unheard.Allow(s.clock, from, s.unheard(m)) {
+		if s.limits.entries.Allow(s.clock, from, entryCost(m)) && s.limits.unheard.Allow(s.clock, from, s.observer.Unheard(m)) {
 			s.log.Offer(member, wire.Encode(m))
 		}
 	case *deliver.Endorsement:
@@ -159,21 +148,19 @@ func (s *seat) local(input any) {
 			s.snapshots.Start(s.clock)
 		}
 	case *checked:
-		s.beside.valid = m.valid
+		s.observer.Checked(m.valid)
 	}
 }
 
-// ready does the round's batched work. Submissions come before deadlines, since
-// they were stamped when they arrived.
+// ready does the round's batched work.
 func (s *seat) ready(chores bool) {
 	s.vote()
 	s.gatherSeals()
-	batches := s.checkSubmissions()
-	s.fireDeadlines()
-	batches = slices.DeleteFunc(batches, func(b *batch) bool { return !s.promise(b) })
+	batches := slices.DeleteFunc(s.check(), func(b *observe.Batch) bool { return !s.promise(b) })
 	s.saveObservations()
 	s.voteWhenSynced(batches)
-	s.forgetFiled()
+	s.observer.Tidy(s.time())
+	s.route()
 	s.publisher.Tick(s.clock)
 	if s.joined() {
 		s.flushObservations(chores)
@@ -190,20 +177,12 @@ func (s *seat) ready(chores bool) {
 		s.desk.Tidy(s.clock, s.count.Pages)
 	}
 	s.wakeAt(s.snapshots.Ready(s.clock, s.count.Position()))
-	s.out.WakeAt(s.deadlines.Next())
-	s.wakeAt(s.lingering.Next())
 	s.wakeAt(s.publisher.Next())
 }
 
 // flushObservations helps another member to come back (rejoin.go).
 func (s *seat) flushObservations(chores bool) {
-	payments := func() (all []publish.Payment) {
-		for _, p := range s.sortedPayments() {
-			all = append(all, p)
-		}
-		return all
-	}
-	if e := s.publisher.Flush(s.clock, chores, payments); e != nil {
+	if e := s.publisher.Flush(s.clock, chores, s.observer.Payments); e != nil {
 		s.enter(e)
 	}
 }
@@ -222,7 +201,7 @@ func (s *seat) publish(chores bool) {
 
 // apply counts the next block, and acts on what it decided.
 func (s *seat) apply(entries [][]byte) {
-	result := s.count.Apply(entries, s)
+	result := s.count.Apply(entries, s.observer)
 	if slices.ContainsFunc(result.Pages, s.archive.Contradicts) {
 		s.halt("a block")
 		return
@@ -231,9 +210,7 @@ func (s *seat) apply(entries [][]byte) {
 		s.archive.File(pg)
 		s.decided(pg)
 	}
-	for _, t := range result.Open {
-		s.notice(t)
-	}
+	s.notice(result.Open)
 	s.publisher.Carried(s.clock, result)
 	if s.count.Height%statesync.Every == 0 {
 		s.saveCheckpoint()

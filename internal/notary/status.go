@@ -37,7 +37,7 @@ func (n *Notary) Status() Status {
 		seat := SeatStatus{
 			Committee: s.id, Members: slices.Clone(s.names), F: s.committee.F(), CaughtUp: s.observing(),
 			Halted: s.fork.halted, Forked: s.dissenters(),
-			Height: s.count.Height, Payments: len(s.payments), Executed: s.executed, Aborted: s.aborted,
+			Height: s.count.Height, Payments: s.observer.Len(), Executed: s.executed, Aborted: s.aborted,
 		}
 		if s.charter.Until != 0 {
 			seat.Charter = s.charter.Until.Time()

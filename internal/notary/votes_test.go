@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/notary"
+	"example.com/relay/internal/notary/observe"
 	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -27,7 +28,7 @@ func (s *story) showAlone(m *protocol.Submit, consents []protocol.Consent) {
 	s.pool, m.Responses = append(s.pool, s.forge(0, tally.Entry{Observations: []tally.Observation{yes}})), nil
 	s.run(2 * modelBlock)
 	for _, name := range s.names[1:] {
-		s.send("n0", name, &notary.Shown{Within: notary.Within{Committee: m.Committee}, Answers: []notary.Evidence{{Observation: yes, Consents: consents}}})
+		s.send("n0", name, &notary.Shown{Within: notary.Within{Committee: m.Committee}, Answers: []observe.Evidence{{Observation: yes, Consents: consents}}})
 	}
 }
 

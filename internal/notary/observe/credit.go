@@ -47,9 +47,9 @@ func (c *Credit) granted(caller *config.Member) bool {
 	return caller != nil && caller.Role == config.Wallet && c.byLedger[caller.Ledger] > 0
 }
 
-// Spend charges for a payment, and reports whether the caller could pay, and whether with its ledger's word.
+// spend charges for a payment, and reports whether the caller could pay, and whether with its ledger's word.
 // A stale one leaves some credit, since a ledger reports a payment a moment before its wallet submits it.
-func (c *Credit) Spend(now protocol.Instant, name string, stale bool) (paid, credited bool) {
+func (c *Credit) spend(now protocol.Instant, name string, stale bool) (paid, credited bool) {
 	caller := c.Network.Member(name)
 	switch {
 	case caller == nil:

@@ -1,7 +1,12 @@
-// Package observe has the terms in which a member's observations are described, and the callers' credit.
 package observe
 
-import "example.com/relay/internal/flow"
+import (
+	"example.com/relay/internal/flow"
+	"example.com/relay/internal/notary/deliver"
+	"example.com/relay/internal/notary/tally"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
 
 // A Stage is how far a member's one observation of a payment has got.
 type Stage uint8
@@ -25,3 +30,53 @@ const (
 	Questions = "questions"
 	Bulk      = "bulk" // Questions that say so, and observations that already have a seal.
 )
+
+// A Payment is one that this member is working on, or lately was. Other packages can only read it.
+type Payment struct {
+	id          protocol.PaymentID
+	observation tally.Observation  // While waiting, just the terms.
+	consents    []protocol.Consent // Of an acceptance, until it is filed.
+	stage       Stage
+	owed        bool // It counts as the member's backlog.
+	stood       bool // It was saved or counted before the payment was filed.
+	signed      bool // The member may vote for a batch on the strength of it, so a flush must cover it.
+	stored      bool // The observation has a row.
+
+	sources   []Source // The callers that want its verdict. With none, it is a rumour.
+	starter   string   // Who holds room for it among the undecided.
+	submitted bool     // The receiver's wallet has been heard from.
+	credited  bool     // Its ledger had counted the payment.
+	ledgers   []string
+	listeners []string      // Replicas of those that have had some votes, and no certificate.
+	verdict   deliver.Place // Where it is, once there is one.
+}
+
+// ID is the payment's.
+func (p *Payment) ID() protocol.PaymentID { return p.id }
+
+// Observation is the member's, or just the terms while the payment is Waiting.
+func (p *Payment) Observation() tally.Observation { return p.observation }
+
+// Stage is how far the observation has got.
+func (p *Payment) Stage() Stage { return p.stage }
+
+// Sources are the callers that want the verdict. With none, the payment is a rumour.
+func (p *Payment) Sources() []Source { return p.sources }
+
+// Decided reports whether it has a verdict, from the log or from a seal.
+func (p *Payment) Decided() bool { return p.verdict.Known() }
+
+// Credited reports whether its ledger had counted it.
+func (p *Payment) Credited() bool { return p.credited }
+
+// Signed reports whether the member may vote on the strength of the observation, so that a flush must cover it.
+func (p *Payment) Signed() bool { return p.signed }
+
+func init() { wire.Stored[observationRow]("notary observation", 1) }
+
+// An observationRow is what the disk holds of a payment.
+type observationRow Payment
+
+func (p *observationRow) Code(c *wire.Coder) {
+	c.Fields(&p.observation, &p.signed, wire.List(&p.consents))
+}

@@ -16,7 +16,7 @@ type flush struct {
 
 // Flush returns the entry that says that a flush is done, if one is to be sent. It finishes one epoch's flush before it starts on
 // the latest, or a member that kept rejoining could starve the others. It calls for all the payments, in order, only to start one.
-func (pub *Publisher) Flush(now protocol.Instant, again bool, payments func() []Payment) *tally.Entry {
+func (pub *Publisher) Flush(now protocol.Instant, again bool, payments func() []*observe.Payment) *tally.Entry {
 	f, done := &pub.flush, pub.count.Members[pub.member.Place].Flushed
 	if f.epoch <= done && done < pub.count.Epoch {
 		pub.startFlush(now, payments())
@@ -31,7 +31,7 @@ func (pub *Publisher) Flush(now protocol.Instant, again bool, payments func() []
 	return nil
 }
 
-func (pub *Publisher) startFlush(now protocol.Instant, payments []Payment) {
+func (pub *Publisher) startFlush(now protocol.Instant, payments []*observe.Payment) {
 	pub.flush = flush{epoch: pub.count.Epoch}
 	for _, p := range payments {
 		if p.Signed() && (p.Stage() == observe.Written || p.Stage() == observe.Saved) {

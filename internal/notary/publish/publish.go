@@ -61,17 +61,6 @@ const (
 	never protocol.Instant = math.MaxInt64
 )
 
-// A Payment is what a publisher may read of one.
-type Payment interface {
-	ID() protocol.PaymentID
-	Observation() tally.Observation
-	Stage() observe.Stage
-	Sources() []observe.Source
-	Decided() bool
-	Credited() bool
-	Signed() bool
-}
-
 // A Member is what a publisher needs to know of its seat.
 type Member struct {
 	Committee *protocol.Committee
@@ -88,7 +77,7 @@ type Publisher struct {
 	member Member
 	count  *tally.Count
 
-	items     map[Payment]*item
+	items     map[*observe.Payment]*item
 	timers    node.Timers[*item]
 	turns     flow.Queue[turn]
 	published flow.Room
@@ -105,7 +94,7 @@ type Publisher struct {
 
 // An item is a payment, and how far its observation has got on the way to the log.
 type item struct {
-	Payment
+	*observe.Payment
 	due       protocol.Instant // When to publish the observation.
 	urgent    bool             // It is not to be put off, unless it gets a seal.
 	queued    bool             // It is waiting for its turn in an entry.
@@ -120,7 +109,7 @@ type item struct {
 // New returns a publisher with nothing to publish.
 func New(m Member, count *tally.Count) *Publisher {
 	return &Publisher{
-		member: m, count: count, items: map[Payment]*item{},
+		member: m, count: count, items: map[*observe.Payment]*item{},
 		published: flow.Room{Size: publishedRoom},
 		promised:  flow.Room{Size: promisedRoom},
 		pace:      flow.Limit{PerSecond: rumourRate, Burst: rumourRate / 8},
@@ -129,7 +118,7 @@ func New(m Member, count *tally.Count) *Publisher {
 }
 
 // item keeps no new one for a payment that is filed, which has nothing to publish and may have been forgotten already.
-func (pub *Publisher) item(p Payment) *item {
+func (pub *Publisher) item(p *observe.Payment) *item {
 	it := pub.items[p]
 	if it == nil {
 		it = &item{Payment: p, due: never}
@@ -141,7 +130,7 @@ func (pub *Publisher) item(p Payment) *item {
 }
 
 // Promise keeps room in the count for a payment that the member votes for, since a flush may have to open its tally, and leave it open.
-func (pub *Publisher) Promise(p Payment, caller string) {
+func (pub *Publisher) Promise(p *observe.Payment, caller string) {
 	if !p.Decided() {
 		pub.promised.Take(caller, 1)
 		pub.item(p).promisee = caller
@@ -154,7 +143,7 @@ func (pub *Publisher) MayPromise(caller string, payments int) bool {
 }
 
 // Decided frees the room of a promise, since the payment has a verdict.
-func (pub *Publisher) Decided(p Payment) {
+func (pub *Publisher) Decided(p *observe.Payment) {
 	if it := pub.items[p]; it != nil && it.promisee != "" {
 		pub.promised.Free(it.promisee, 1)
 		it.promisee = ""
@@ -162,7 +151,7 @@ func (pub *Publisher) Decided(p Payment) {
 }
 
 // Filed frees all of a payment's room, since the log has its verdict.
-func (pub *Publisher) Filed(p Payment) {
+func (pub *Publisher) Filed(p *observe.Payment) {
 	if it := pub.items[p]; it != nil && it.publisher != "" {
 		pub.published.Free(it.publisher, 1)
 		it.publisher = ""
@@ -171,4 +160,4 @@ func (pub *Publisher) Filed(p Payment) {
 }
 
 // Forget drops a payment that has been filed.
-func (pub *Publisher) Forget(p Payment) { delete(pub.items, p) }
+func (pub *Publisher) Forget(p *observe.Payment) { delete(pub.items, p) }

@@ -13,7 +13,7 @@ import (
 // This file is when an observation joins the queues.
 
 // Observed gives the fast path some time with a new observation.
-func (pub *Publisher) Observed(now protocol.Instant, p Payment, wait time.Duration) {
+func (pub *Publisher) Observed(now protocol.Instant, p *observe.Payment, wait time.Duration) {
 	if p.Observation().Finding == tally.Lapsed {
 		wait = spareWait * time.Duration(min(pub.rank(p.ID()), 1)) // f+1 decide it, so the other members wait a little.
 	}
@@ -21,14 +21,14 @@ func (pub *Publisher) Observed(now protocol.Instant, p Payment, wait time.Durati
 }
 
 // Saved takes up an observation that fell due before it was durable.
-func (pub *Publisher) Saved(now protocol.Instant, p Payment) {
+func (pub *Publisher) Saved(now protocol.Instant, p *observe.Payment) {
 	if it := pub.item(p); it.due <= now {
 		pub.publishAfter(now, it, 0)
 	}
 }
 
 // Sealed gives the carrier of a payment's seal time to put that into the log, unless the log is already needed.
-func (pub *Publisher) Sealed(now protocol.Instant, p Payment) {
+func (pub *Publisher) Sealed(now protocol.Instant, p *observe.Payment) {
 	it := pub.item(p)
 	it.spared = now.Add(logWait)
 	if !it.urgent {
@@ -37,7 +37,7 @@ func (pub *Publisher) Sealed(now protocol.Instant, p Payment) {
 }
 
 // Expedite gives up on the fast path for a payment.
-func (pub *Publisher) Expedite(now protocol.Instant, p Payment) {
+func (pub *Publisher) Expedite(now protocol.Instant, p *observe.Payment) {
 	if it := pub.item(p); !it.urgent && p.Stage() != observe.Waiting {
 		it.urgent = true
 		pub.publishAfter(now, it, 0)
@@ -45,7 +45,7 @@ func (pub *Publisher) Expedite(now protocol.Instant, p Payment) {
 }
 
 // Wanted notes that one more caller wants a payment's verdict. The first makes it more than hearsay.
-func (pub *Publisher) Wanted(now protocol.Instant, p Payment, by observe.Source, first bool) {
+func (pub *Publisher) Wanted(now protocol.Instant, p *observe.Payment, by observe.Source, first bool) {
 	it := pub.item(p)
 	if it.queued {
 		pub.queue(it, by)
@@ -58,7 +58,7 @@ func (pub *Publisher) Wanted(now protocol.Instant, p Payment, by observe.Source,
 }
 
 // Heard notes which members have spoken of a payment in the log.
-func (pub *Publisher) Heard(p Payment, t *tally.Tally) {
+func (pub *Publisher) Heard(p *observe.Payment, t *tally.Tally) {
 	it, members := pub.item(p), t.Yes|t.No
 	if it.queued {
 		pub.queueRumour(it, members&^it.tellers)

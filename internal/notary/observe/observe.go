@@ -1,0 +1,170 @@
+package observe
+
+import (
+	"slices"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/notary/deliver"
+	"example.com/relay/internal/notary/tally"
+	"example.com/relay/protocol"
+)
+
+// This file is how a member comes to its one observation of a payment.
+
+// Ask takes a caller's question about a payment.
+func (o *Observer) Ask(now Time, by Source, terms *protocol.Terms) {
+	id, from := terms.ID(), by.Name
+	p := o.payments[id]
+	if p == nil && o.undecided.Fits(from, 1) {
+		if verdict, decided := o.member.Desk.LookUp(now.Steady, from, id, terms.Deadline); decided {
+			o.member.Desk.Order(verdict, from)
+		} else if terms.Deadline.Sub(now.Wall) <= askEarly {
+			p = o.await(now, from, id, tally.Observe(terms, tally.Lapsed, nil))
+		}
+	}
+	switch {
+	case p == nil:
+	case p.verdict.Known():
+		o.member.Desk.Order(p.verdict, from)
+	case terms.Deadline.Sub(now.Wall) > askEarly && o.announcesTo(p, from):
+		// As a rule the votes are only slow. To hurry the log, or answer with what it is about to be sent, would slow them more.
+		p.listeners = remember(p.listeners, len(p.listeners)+1, from)
+	default:
+		o.want(p, by)
+		if p.stage == Waiting && terms.Deadline < now.Wall && len(o.timely[id]) > 0 {
+			o.lapseAtDeadline(now, p) // The signatures that hold it back may now go in this caller's turn.
+		}
+	}
+}
+
+// want notes that a caller wants a payment's verdict.
+func (o *Observer) want(p *Payment, by Source) {
+	if slices.Contains(p.sources, by) {
+		return
+	}
+	p.sources = append(p.sources, by)
+	o.owe(p, Waiting < p.stage && p.stage < Filed && !p.verdict.Known())
+	o.emit(Event{Kind: Wanted, Payment: p, By: by, First: len(p.sources) == 1})
+}
+
+// announcesTo reports whether a caller is of a ledger that a payment's Submit has named.
+func (o *Observer) announcesTo(p *Payment, caller string) bool {
+	m := o.member.Ledgers.Network.Member(caller)
+	return m != nil && m.Role == config.Replica && slices.Contains(p.ledgers, m.Ledger)
+}
+
+// await tracks a payment. Unless a Submit comes, it lapses at its deadline.
+func (o *Observer) await(now Time, caller string, id protocol.PaymentID, terms tally.Observation) *Payment {
+	p := o.track(caller, id, terms)
+	if p != nil && terms.Finding != tally.Declined {
+		o.lapseAtDeadline(now, p)
+	}
+	return p
+}
+
+// lapseAtDeadline sets only short timers, since one keeps its payment in memory even if that has been decided.
+func (o *Observer) lapseAtDeadline(now Time, p *Payment) {
+	o.deadlines.Add(min(max(p.observation.Deadline, 0), now.Wall.Add(longestTimer))+1, p)
+}
+
+func (o *Observer) fireDeadlines(now Time) {
+	for p := range o.deadlines.Due(now.Wall) {
+		if p.stage == Waiting && now.Wall <= p.observation.Deadline {
+			o.lapseAtDeadline(now, p)
+		} else {
+			o.observe(now, p, p.observation, now.Wall, nil)
+		}
+	}
+}
+
+// accept acts on a submission that is genuine.
+func (o *Observer) accept(now Time, sub *Submission) {
+	p := o.payments[sub.id]
+	if p == nil && !o.answerFromArchive(now, sub) {
+		p = o.track(sub.batch.From, sub.id, sub.Observation)
+	}
+	if p == nil {
+		return
+	}
+	by, most := Source{Name: sub.batch.From, Lane: Answers}, deliver.MaxLedgers
+	if !slices.Contains(p.sources, by) {
+		most += len(p.ledgers) // Whoever has seen the signature can submit it with other ledgers.
+	}
+	o.want(p, by)
+	if p.verdict.Known() && p.submitted {
+		o.pushAgain(now, sub, p.verdict)
+	} else if p.verdict.Known() && o.member.Desk.OnDuty(p.verdict) {
+		o.member.Desk.Push(p.verdict, sub.Ledgers) // It did not know whom to send its vote.
+	}
+	p.ledgers = remember(p.ledgers, most, sub.Ledgers...)
+	p.submitted, p.credited = true, p.credited || sub.credited
+	o.observeAnswer(now, p, Evidence{sub.Observation, sub.consents}, sub.at, sub.batch)
+}
+
+// observeAnswer takes one whose signatures have all been checked. Nothing else leads to a yes.
+func (o *Observer) observeAnswer(now Time, p *Payment, e Evidence, at protocol.Instant, b *Batch) {
+	if p.stage == Waiting && at <= e.Observation.Deadline {
+		p.consents = e.Consents
+	}
+	o.observe(now, p, e.Observation, at, b)
+}
+
+// pushAgain answers a repeated Submit: the wallet is still waiting, so someone has failed it.
+// Every member does so, to every ledger named, and the caller pays for that.
+func (o *Observer) pushAgain(now Time, sub *Submission, verdict deliver.Place) {
+	if o.member.Pushes.Allow(now.Steady, sub.batch.From, len(sub.Ledgers)) {
+		o.member.Desk.Push(verdict, sub.Ledgers)
+	}
+}
+
+// observe makes the member's observation, if it has none, from what it held at a time. The batch is nil unless a Submit brought that.
+func (o *Observer) observe(now Time, p *Payment, evidence tally.Observation, at protocol.Instant, b *Batch) {
+	if p.stage != Waiting {
+		return
+	}
+	if at <= evidence.Deadline || evidence.Finding == tally.Declined {
+		p.observation = evidence
+	} else if o.mayBeTimely(now, p) {
+		return
+	}
+	p.stage, o.unsaved = Held, append(o.unsaved, p)
+	o.owe(p, !p.verdict.Known() && len(p.sources) > 0)
+	e := Event{Kind: Observed, Payment: p}
+	if b != nil && b.fast && o.member.Count.Tally(p.id) == nil { // With a tally, another member has given up on the fast path.
+		e.By, e.Fast = Source{b.From, Answers}, true
+	}
+	o.emit(e)
+}
+
+// Notice acts on observations in the log. Every member takes up a payment that
+// any has observed, or its tally could stay open for good. It returns the payment, if it has.
+func (o *Observer) Notice(now Time, t *tally.Tally) *Payment {
+	p := o.payments[t.ID]
+	// A lapse long before its deadline is a lie, and is left to weigh on its author.
+	me := uint64(1) << o.member.Place
+	premature := t.Evidence.Finding == tally.Lapsed && t.No&me == 0 && t.Evidence.Deadline.Sub(now.Wall) > askEarly
+	if p == nil && !premature && o.member.Archive.Find(t.ID, t.Evidence.Deadline) == 0 {
+		p = o.await(now, "", t.ID, t.Evidence)
+	}
+	switch {
+	case p == nil:
+	case t.Yes&me != 0:
+		// The log's word is final, even if this is from a life that the disk has forgotten.
+		o.counted(now, p)
+		if p.observation.Finding != tally.Accepted {
+			p.observation = t.Evidence
+		}
+	case t.No&me != 0:
+		if p.observation.Finding == tally.Accepted {
+			p.observation = p.observation.AsLapsed()
+		}
+		o.counted(now, p)
+	case t.Evidence.Finding == tally.Declined:
+		o.observe(now, p, t.Evidence, now.Wall, nil)
+		o.emit(Event{Kind: Needed, Payment: p})
+	case t.Evidence.Finding == tally.Accepted:
+		// Someone has given up on the fast path. Its acceptance is no ground for a yes, since it comes without the consents.
+		o.emit(Event{Kind: Needed, Payment: p})
+	}
+	return p
+}

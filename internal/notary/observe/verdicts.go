@@ -1,0 +1,80 @@
+package observe
+
+import (
+	"example.com/relay/internal/notary/archive"
+	"example.com/relay/internal/notary/deliver"
+	"example.com/relay/internal/notary/store"
+	"example.com/relay/internal/notary/tally"
+	"example.com/relay/protocol"
+)
+
+// This file is what becomes of a payment once it is decided.
+
+// File acts on a page that the log has added.
+func (o *Observer) File(now Time, page *archive.Page, sheet *deliver.Sheet) {
+	var rows []store.Change
+	for i, l := range page.Lines {
+		p := o.payments[l.Verdict.Payment]
+		if p == nil {
+			p = o.track("", l.Verdict.Payment, tally.Observation{Deadline: l.Deadline})
+		}
+		rows = append(rows, o.file(p)...)
+		o.lingering.Add(now.Steady.Add(linger), p)
+		o.Settle(p, sheet.At(i))
+	}
+	o.member.Disk.Write(rows...)
+}
+
+// file notes that the log has a payment's verdict, and returns the change that drops its observation.
+func (o *Observer) file(p *Payment) (changes []store.Change) {
+	if p.starter != "" { // Not at the seal, which a faulty carrier can keep from the log.
+		o.undecided.Free(p.starter, 1)
+	}
+	if p.stored {
+		changes = append(changes, o.row(p, nil))
+	}
+	p.stood = p.stood || p.stage == Saved || p.stage == Counted
+	p.stage, p.starter, p.stored, p.consents = Filed, "", false, nil
+	o.owe(p, false)
+	o.emit(Event{Kind: Closed, Payment: p})
+	return changes
+}
+
+// Settle tells those who have asked that a payment has its verdict.
+func (o *Observer) Settle(p *Payment, verdict deliver.Place) {
+	if p.verdict.Known() {
+		return
+	}
+	p.verdict = verdict
+	o.owe(p, false)
+	o.emit(Event{Kind: Decided, Payment: p})
+	for _, name := range p.listeners {
+		if verdict.Fast() { // They are about to get the endorsements of a page.
+			o.member.Desk.Order(verdict, name)
+		}
+	}
+	for _, by := range p.sources {
+		if by.Lane != Answers {
+			o.member.Desk.Order(verdict, by.Name)
+		}
+	}
+}
+
+// WaitingLedgers returns those that a verdict's Submits named, unless a fast seal had brought it already.
+func (o *Observer) WaitingLedgers(verdict deliver.Place) []string {
+	if p := o.payments[verdict.Verdict().Payment]; p != nil && p.verdict == verdict {
+		return p.ledgers
+	}
+	return nil
+}
+
+// Signatures implements tally.Memory.
+func (o *Observer) Signatures() *protocol.Verified { return o.member.Verified }
+
+// Filed implements tally.Memory. After a restart or half a snapshot the archive is ahead of the count.
+func (o *Observer) Filed(id protocol.PaymentID, deadline protocol.Instant, pages uint64) bool {
+	if p := o.payments[id]; p != nil {
+		return p.stage == Filed
+	}
+	return o.member.Archive.Holds(id, deadline, pages)
+}
