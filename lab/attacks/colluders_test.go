@@ -104,8 +104,12 @@ func (c *colluder) attack(parking *sync.WaitGroup, start, due protocol.Instant, 
 }
 
 func TestManyMembersRobAConnector(t *testing.T) {
+	t.Run("in a crowd", func(t *testing.T) { robTogether(t, setting("MEMBERS", 64), setting("DUST", 8000)) })
+	t.Run("for a long time", func(t *testing.T) { robTogether(t, 24, 88_000) })
+}
+
+func robTogether(t *testing.T, members, cents int) {
 	const perSecond = 4000
-	members, cents := setting("MEMBERS", 64), setting("DUST", 8000)
 	attackers, more := []string{"H"}, ""
 	for i := range members {
 		attackers = append(attackers, fmt.Sprint("M", i))
