@@ -65,3 +65,37 @@ After the fixes, 5,000 more of those and 4,000 ordinary ones passed.
 | `treachery` | the same | with the fixes | Passed. |
 
 **Seen in passing.** When all of a ledger's replicas lose power and come back at once, a connector with an idle link to it notices only by TCP's keep-alive. In the simulator that took longer than three attempts, so a payment failed and two honest connectors were blamed.
+
+## The tests that changed
+
+A reader who had changed none of them compared the tests with those of version 1. The question for each was whether it had been wrong, or the behaviour was changed on purpose, and whether what replaced it is as strict.
+
+| Change | Was it justified? | As strict? |
+|---|---|---|
+| `partial-cuts`, `bereft`: a passing `ledger_slow` was excused. | No: a race is no reason to drop an assertion. | **Restored.** The step that excused it is gone, and the story passes on each of twelve seeds. |
+| `withdrawals`, `lost`: the receiver is restarted too. | Yes. A cut only delays a message, so the story never played what it said. | Yes. The trace shows the first `Withdraw` lost and the second answered, and the output is the same. |
+| `distance`: one more payment before a member is replaced, in two stories. | Yes. They were new, and had recorded that nobody was replaced. A dead member takes 1.5 s, and a silent one 4.8 s. | **Tightened.** They showed only that a committee was founded. Now the next payment must go to it, and be paid in 200 ms. |
+| The simulator's audit allows `refunded` with only a voided slot. | Yes, after a `Lock`, or just after a restart. | **Tightened.** Any restart had excused every later order that was not universal. Now the order must cross ledgers, with a deadline that the earlier process could have acted on. |
+| An unknown account on another ledger ends `refunded`. | Yes: proposals are optional, and money was locked. | **Restored.** No story still showed the refusal. `refusals` now shows that the next such payment is refused, and locks nothing. |
+| Two thefts pack their 35,000 cents under the ledger's cap. | Yes. With one expiry, most would be refused and the attack would be weaker. | As strict as the cap allows: all must be taken, and the last fall due at the same moment. Only 4,095 fall due together, and a ledger's test covers the refusal. |
+| `TestManyMembersRobAConnector`: 8,000 cents for 88,000. | In part. It gained members, false claims and a check of every cent, but lost the 22 s of claims with which the theft was found. | **Restored,** as a second case. The ledger takes 45,520 of the 88,000, and the connector is paid for all of them. |
+| A ledger that understates its delay wins its first payments. | The test is new. That line checks that the lie works at all. | It allows the liar 2% of 20 minutes' payments, which is **less than "no gain"**. No such liar has run on real processes. |
+| `TestARealPaymentDoesNotWaitAmongMadeUpOnes` takes any verdict, and starts 10 ms later. | Yes: a member's word no longer leads to a yes. | **Tightened.** At most 250 of the 1,000 may be decided by then. |
+| `counting`: `p8` aborts, and `p9` executes. The latter was not announced. | Yes. Only a `Submit` leads to a yes, and either verdict is right for a receiver that says both. | Yes. |
+| A silent member is first waited for 400 ms, and not 300, in three tests. | On purpose. | They pin the new time, which is 100 ms worse. |
+| The collector's tests were removed or renamed, and that of version 1's notes removed. | Yes: their subjects are gone. | Those about a voter or a carrier have successors. |
+| `unseen` takes two attempts, `griefing` waits its turn, `keys` waits 100 ms for a link to end, and two networks are `roomless`. | Yes: optional proposals, and waiting one's turn. | Yes, but `keys` no longer covers an order in the instant that the receiver dies, which now locks money. |
+| `lab/audit` allows early escrows with nothing before them. | Yes. | Yes. Each allowance has a doctored history that must fail. |
+| A flooding notary need be on the committee in use only when it starts. | Yes: leaving that committee is a fair defence. | **Only with `flood-seated`,** in which nobody can leave. `flood` alone is now a weaker test, so both must be run. |
+
+Running every check found these.
+
+| What failed | Cause | Fix |
+|---|---|---|
+| The test of the guides, under the race detector: two universal payments were refunded. | A ledger loosened its bounds while they were on their way. Its wallet handed them back without a word, and the sender gave up. | The wallet says `too_little_time`, and the sender withdraws and tries again. `overtaken` in `refusals` ended `refunded` before. |
+| `TestAHandshakeIsChargedToItsSource`, on a busy machine. | The API judged a call and charged it under separate locks, so calls that came together could all overdraw. | One lock. |
+| The planted bug `acceptance-unchecked` was missed in 300 seeds. | The audit never verified an escrow's acceptance, and no story had a carrier forge one. | It does, and `votes` has. |
+| So were `refused-after-lock`, `refused-after-restart` and `route-forgotten`; the last two in 1,000 seeds as well. | Few seeds have a ledger refuse an escrow after `Lock`s have left, or a look that comes after a hand-back. | `expired` and `forgotten` in `parallel`, and the last story of `framing`. |
+| `sim --flood` took 7 GB. | Its largest live heap was 0.8 GB, and 0.2 GB a seed later, so nothing leaks from seed to seed. The sweep lets the heap grow ninefold. Version 1 reached 1.5 GB live, and died at a limit of 12 GB. | Floods let it double. With the atomic dust that was added since, twelve seeds peak at 2.5 GB. |
+| `TestCommandsForPeople`, earlier: two refusals for one payment. It did not recur. | Most likely a connector's tighter limits reached wallets late, which had since been mended without a test. | `TestTighterLimitsAreToldAtOnce`. |
+| `TestABacklogCostsLittleMore…`, once, with other hashes. | It is deterministic. Of 32 choices of hashes and dead member, 27 cost 8,513 observations, four about 10,250, and one 11,109, against a limit of 11,000. Probably a live member that had no turn in three blocks is taken for silent. | **Not fixed.** It costs work, and no verdict. |
