@@ -11,6 +11,6 @@ written; [docs/](../docs/architecture.md) says how they are. Designs that lost a
 | Ledgers | [The engine and its storage](ledger-engine.md) · [The restart rule](restart-rule.md) · [Partial cuts](partial-cuts.md) |
 | Notaries | [Embedding CometBFT](notary-engine.md) · [The log under an adversary](adversary.md) · [One notary's share of the log](log-shares.md) · [The unanimous path](unanimous-path.md) · [Votes straight to the ledgers](direct-votes.md) · [Faulty notaries, far apart](faulty-notaries-far-apart.md) · [Verdicts take turns](verdict-turns.md) · [A fixed share for work that nobody vouches for](fixed-shares.md) · [One verdict, even if the log forks](forks.md) · [The signature inside a verdict](signature-in-a-verdict.md) |
 | Connectors | [Rationing their money](liquidity.md) · [Locking early, under consents](consents.md) · [Standing consent and waiting one's turn](standing-consent.md) · [A letter that opens twice](letters.md) · [A claim behind dust](claims-under-dust.md) · [Reserving time for claims](reserved-claims.md) · [Stale and false prices](false-prices.md) |
-| Speed | [Sleeping between rounds](pacing.md) · [From 14 to 30 million an hour](speed.md) · [The gate](gate.md) · [50,000 in flight](in-flight.md) · [What grows with history](history.md) · [On many machines](many-machines.md) · [Recovering under load](recovery.md) · [On a starved machine](starvation.md) |
+| Speed | [Sleeping between rounds](pacing.md) · [From 14 to 30 million an hour](speed.md) · [The gate](gate.md) · [50,000 in flight](in-flight.md) · [What grows with history](history.md) · [On many machines](many-machines.md) · [Recovering under load](recovery.md) · [On a starved machine](starvation.md) · [What protocol 2 costs `meridian`](cost-of-protocol-2.md) |
 | Running it | [Changing a running network](operations.md) · [Identities, and keys that change](identity.md) · [Open Payments on an old disk](open-payments.md) · [The console](console.md) |
 | Checking it | [The driver and the audit](bench-and-audit.md) · [Faults on real processes](faults.md) · [Faults as harsh as the real ones](harsher-faults.md) · [Model checking](model-checking.md) · [The simulator](simulator.md) · [An independent check](independent-check.md) · [Reading it as an attacker](attack-review.md) · [The second attack review](second-attack-review.md) · [The third](third-attack-review.md) · [Full runs under faults](acceptance.md) · [The last fixes after the attacks](after-the-attacks.md) |
