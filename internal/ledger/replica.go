@@ -178,9 +178,21 @@ func (r *Replica) checkLeading() {
 	r.leader, r.book.OnChange, r.book.OnCharter = nil, nil, nil
 	if leading {
 		r.leader = newLeader(r)
+		r.greetListeners()
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.greeted)) {
 		r.announce(name)
+	}
+}
+
+// greetListeners has a new leader announce itself to the wallet and the connectors, though they have not asked. If all the replicas
+// have lost power, those who only listen do not know it, and none is left to tell them.
+func (r *Replica) greetListeners() {
+	for i := range r.directory.Members {
+		m := &r.directory.Members[i]
+		if m.Name == r.ledger.Wallet || m.Role == config.Connector && r.book.Holders(m.Name) != nil {
+			r.greeted[m.Name] = true
+		}
 	}
 }
 
