@@ -54,7 +54,7 @@ func (c *Connector) enqueue(m *protocol.Propose, r liquidity.Request, refusal pr
 	a := c.accounts[m.Leg.Out.Ledger]
 	w := &waiter{origin: r.Origin, sender: placeOf(r.Origin, &m.Leg, 0).Account, class: a.pool.Class(c.now, &r), refusal: refusal}
 	room := &a.queue.rooms[w.class]
-	room.Size = maxWaiting
+	room.Size, room.Reserve = maxWaiting, true
 	if !room.Fits(w.origin, 1, w.sender) {
 		return false
 	}

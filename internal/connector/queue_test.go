@@ -1,6 +1,7 @@
 package connector
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -80,5 +81,21 @@ func TestOneSenderCannotFillTheQueue(t *testing.T) {
 	}
 	if d.wait(d.propose(3, 30_000, 20_000, protocol.OverLimit)); d.answer != nil {
 		t.Errorf("another sender is answered %+v", d.answer)
+	}
+}
+
+// Each takes half of what the last one left, and may wait for as long as it likes.
+func TestADozenWalletsCannotFillTheQueue(t *testing.T) {
+	d := newDesk(t, vfs.NewMem())
+	d.propose(1, 30_000, 20_000, protocol.OK)
+	m := d.propose(2, 30_000, 20_000, protocol.OverLimit)
+	for origin := range 12 {
+		for sender := range uint64(maxWaiting) {
+			m.Leg.Sender = sender
+			d.enqueue(m, d.request(fmt.Sprint("hostile", origin), &m.Terms, &m.Leg), protocol.OverLimit)
+		}
+	}
+	if !d.enqueue(m, d.request(wallet, &m.Terms, &m.Leg), protocol.OverLimit) {
+		t.Error("another wallet finds no place")
 	}
 }
