@@ -11,7 +11,7 @@ type Allotment struct {
 	risk          float64
 	since         protocol.Instant
 	onSendersWord bool
-	use           *Use[corridor] // If it is prompt, and locked.
+	uses          []*Use[corridor] // If it is prompt, and locked.
 }
 
 // Adopt counts an escrow that was prepared before we started.
@@ -73,7 +73,7 @@ func (a *Allotment) Lock(now protocol.Instant) {
 	a.leave(Proposals)
 	a.since = now
 	if k := a.keys[Corridor]; k.class == Prompt {
-		a.use = a.pool.prompt.Begin(corridor{k.name, k.to}, a.amount, now.Add(a.pool.limits.Prompt.Duration))
+		a.uses = a.pool.prompt.begin(corridor{k.name, k.to}, a.amount, now.Add(a.pool.limits.Prompt.Duration))
 	}
 }
 
@@ -83,8 +83,8 @@ func (a *Allotment) End(now protocol.Instant, executed bool) {
 	if executed && a.class() == Prompt && now.Sub(a.since) <= a.pool.limits.Prompt.Duration {
 		a.pool.demand.note(now, a.pool.held[Prompt])
 	}
-	if a.use != nil {
-		a.use.End(now)
+	for _, use := range a.uses {
+		use.End(now)
 	}
 	a.pool.held[a.class()] -= a.amount
 	for kind := range kinds {

@@ -42,7 +42,7 @@ func (c Class) String() string { return [...]string{"brief", "long", "prompt"}[c
 // Class is the class in which a request would be counted now.
 func (p *Pool) Class(now protocol.Instant, r *Request) Class {
 	switch {
-	case r.Prompt && r.Wait <= promptBriefs*p.limits.Brief.Duration && p.prompt.Allows(now, corridor{r.Origin, r.Destination}, p.money):
+	case r.Prompt && r.Wait <= promptBriefs*p.limits.Brief.Duration && p.prompt.allows(now, corridor{r.Origin, r.Destination}, p.money):
 		return Prompt
 	case r.Wait > p.limits.Brief.Duration:
 		return Long
@@ -120,13 +120,13 @@ type Pool struct {
 	held     [Classes]protocol.Amount
 	money    protocol.Amount // Free or held, at the last request.
 	demand   demand
-	prompt   Privilege[corridor]
+	prompt   standing
 	records
 }
 
 // New returns a pool in which nobody has a record. Records that it saves are good only under the same secret.
 func New(limits config.Limits, secret protocol.Hash) *Pool {
-	return &Pool{limits: limits.OrDefaults(), holdings: map[key]*holding{}, records: newRecords(secret)}
+	return &Pool{limits: limits.OrDefaults(), holdings: map[key]*holding{}, prompt: newStanding(), records: newRecords(secret)}
 }
 
 // SetLimits changes the limits for requests from now on.

@@ -18,6 +18,7 @@ const (
 // long drains it as the time passes, and can overdraw it. The zero value has every bucket full.
 // Callers bound the number of keys.
 type Privilege[K comparable] struct {
+	deeper  float64 // Added to burst.
 	money   float64 // The account's, as last told.
 	buckets map[K]*tokens
 	overdue node.Timers[*Use[K]]
@@ -49,7 +50,7 @@ func (p *Privilege[K]) Allows(now protocol.Instant, key K, money protocol.Amount
 	if b.missing == 0 && b.draining == 0 {
 		delete(p.buckets, key)
 	}
-	return b.missing < burst*p.money
+	return b.missing < (burst+p.deeper)*p.money
 }
 
 // Begin starts a use, which drains its key's bucket from a time on, until it ends.

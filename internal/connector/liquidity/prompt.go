@@ -10,6 +10,26 @@ import (
 // and need not: a hostile one spoils only the corridors that it is an end of.
 type corridor struct{ origin, destination string }
 
+// An origin can name any destination, and so have as many corridors as there are ledgers. So it also has one bucket for them all.
+// One hostile destination must not empty that, so it fills as two corridors' do, and has room for one's worst overdraft.
+const (
+	corridorsPerOrigin = 2
+	overdraft          = 8.0 // Seconds, for each of the two.
+)
+
+// standing rations the privilege of being prompt.
+type standing struct{ corridors, origins Privilege[corridor] }
+
+func newStanding() standing { return standing{origins: Privilege[corridor]{deeper: overdraft}} }
+
+func (s *standing) allows(now protocol.Instant, c corridor, money protocol.Amount) bool {
+	return s.origins.Allows(now, corridor{origin: c.origin}, corridorsPerOrigin*money) && s.corridors.Allows(now, c, money)
+}
+
+func (s *standing) begin(c corridor, amount protocol.Amount, overdue protocol.Instant) []*Use[corridor] {
+	return []*Use[corridor]{s.corridors.Begin(c, amount, overdue), s.origins.Begin(corridor{origin: c.origin}, amount, overdue)}
+}
+
 // A prompt payment's deadline may be this many times the brief limit, which covers an order's default.
 // A wallet that stalls holds the money for that long once, before it loses the privilege.
 const promptBriefs = 3

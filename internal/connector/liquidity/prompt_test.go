@@ -84,3 +84,35 @@ func TestAWalletThatCallsEverythingPromptCannotShutOthersOut(t *testing.T) {
 	a.expect(t, true, "another wallet's small prompt payment", a.prompt("W", "L0", 100))
 	a.expect(t, true, "a large one", a.prompt("W", "L0", a.free/8))
 }
+
+// stallFor has prompt payments take all that they can for an hour, each time until their deadline. It returns what they held on average.
+func (a *account) stallFor(origin string, destinations int, meanwhile func()) protocol.Amount {
+	const rounds = 120
+	held := protocol.Amount(0)
+	for round := range rounds {
+		for i := range 5 {
+			a.fill(func(amount protocol.Amount) Request {
+				return a.prompt(origin, fmt.Sprint("L", (5*round+i)%destinations), amount)
+			})
+		}
+		held += a.held[Prompt]
+		a.settle(30*time.Second, false)
+		meanwhile()
+	}
+	return held / rounds
+}
+
+func TestNamingManyDestinationsGainsAWalletLittleOfTheReserve(t *testing.T) {
+	if held := newAccount().stallFor("hostile", 100, func() {}); held > capital/25 {
+		t.Errorf("it kept %d of %d idle", held, capital)
+	}
+}
+
+func TestOneDestinationCannotSpoilAnOriginsOtherCorridors(t *testing.T) {
+	a := newAccount()
+	a.stallFor("W", 1, func() {
+		if a.Class(a.now, new(a.prompt("W", "honest", 1))) != Prompt {
+			t.Fatal("the origin has lost the privilege")
+		}
+	})
+}
