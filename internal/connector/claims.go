@@ -45,7 +45,8 @@ type claims struct {
 
 type claim struct {
 	protocol.Claim
-	done func(*protocol.Reply)
+	pressing protocol.Instant
+	done     func(*protocol.Reply)
 }
 
 func (v *venue) claimsFor(paidOn *venue) *claims {
@@ -62,14 +63,14 @@ func (v *venue) claimsFor(paidOn *venue) *claims {
 func (v *venue) claim(paidOn *venue, m protocol.Claim, pressing protocol.Instant, done func(*protocol.Reply)) {
 	if q := v.claimsFor(paidOn); q.waiting < maxClaims && !q.forged {
 		q.waiting++
-		q.due.Add(max(pressing, 1), &claim{m, done})
+		q.due.Add(max(pressing, 1), &claim{m, pressing, done})
 	}
 }
 
 func (q *claims) send(now protocol.Instant, ledger *ledgerclient.Client) {
 	for next := range q.leaving(now) {
 		q.waiting, q.sent = q.waiting-1, q.sent+1
-		ledger.ClaimNow(now, q.paidOn.name(), &next.Claim, func(r *protocol.Reply) {
+		ledger.ClaimNow(now, q.paidOn.name(), &next.Claim, next.pressing, func(r *protocol.Reply) {
 			q.sent--
 			if r.Refusal == protocol.BadSignature {
 				q.close(ledger)

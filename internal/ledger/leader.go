@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"time"
 
 	"example.com/relay/internal/config"
@@ -84,7 +85,6 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 	if _, ok := input.(node.Tick); ok {
 		l.ticks++
 		l.tickStreams()
-		l.favourPayees()
 		l.reads.first.tick(l.ticks)
 		l.tickVerdicts()
 	}
@@ -92,6 +92,11 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 		l.review()
 		l.lister.key = l.key
 		l.lister.meet(now, l.directory)
+	}
+	if m, ok := input.(*protocol.Request); ok && slices.Contains(l.ledger.Replicas, from) {
+		if claim, ok := m.Body.(*protocol.Claim); ok {
+			l.takeCopy(claim)
+		}
 	}
 	member := l.directory.Member(from)
 	if member == nil || member.Role == config.Replica { // Another ledger would have a turn for each of its replicas.

@@ -24,6 +24,7 @@ import (
 // A Replica is a node.Core. It reads its disk as it goes, and writes it only in jobs.
 type Replica struct {
 	disk
+	name      string
 	ledger    *config.Ledger
 	genesis   *config.LedgerSettings
 	directory *config.Directory
@@ -38,6 +39,8 @@ type Replica struct {
 	greeted   map[string]bool
 	announced uint64  // The term in which the greeted were last told.
 	leader    *leader // Nil unless this replica leads.
+	copies    copies
+	favoured  []node.Favour
 	strain    node.Strain
 	stopped   bool
 }
@@ -48,7 +51,7 @@ func Open(c *config.Node, fs vfs.FS, o Options) (*Replica, error) {
 		return nil, fmt.Errorf("%s must be a ledger's replica in the directory, and have a [ledger] section", c.Name)
 	}
 	r := &Replica{
-		disk: disk{fs: fs, root: c.Resolve(c.Data)}, ledger: c.Network.Ledger(c.Self().Ledger), genesis: c.Ledger,
+		disk: disk{fs: fs, root: c.Resolve(c.Data)}, name: c.Name, ledger: c.Network.Ledger(c.Self().Ledger), genesis: c.Ledger,
 		directory: c.Network, chunk: cmp.Or(o.ChunkBytes, defaultChunkBytes), greeted: map[string]bool{},
 		key: c.Key, seed: o.Seed,
 	}
@@ -127,6 +130,8 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 		r.store.Retention = m.Config.Retention.Duration
 	case node.Strain:
 		r.strain = m
+	case node.Tick:
+		r.favourPayees()
 	case node.Down:
 		delete(r.greeted, from)
 	case *protocol.Hello:
@@ -137,6 +142,9 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 			reply.Tag = m.Tag
 			r.out.Send(from, reply)
 			return
+		}
+		if claim, ok := m.Body.(*protocol.Claim); ok && r.leader == nil {
+			r.keepCopy(from, claim)
 		}
 	}
 	if r.leader != nil {
@@ -156,6 +164,7 @@ func (r *Replica) Ready(now protocol.Instant) node.Effects {
 		r.leader.ready(now)
 	}
 	r.group.Flush()
+	r.passCopies()
 	r.favour()
 	effects := r.out.Take()
 	if err := r.store.Err(); err != nil {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
@@ -29,9 +30,16 @@ const (
 
 // reserved holds the reserved claims that have yet to be taken for an entry.
 type reserved struct {
-	used     map[protocol.EscrowID]bool // The held escrows whose claims have come in this term, true or false.
-	queue    node.Timers[*command]      // By their escrows' expiry.
-	favoured []node.Favour
+	used  map[protocol.EscrowID]bool // The held escrows whose claims have come in this term, true or false.
+	queue node.Timers[*command]      // By their escrows' expiry.
+}
+
+// reserving returns the held escrow that a claim is for, if that has a reserved claim.
+func (r *Replica) reserving(claim *protocol.Claim) *protocol.Escrow {
+	if e := r.book.HeldEscrow(claim.Escrow); e != nil && r.book.Reserves(&e.Prepare) && claim.IsFor(&e.Terms) {
+		return e
+	}
+	return nil
 }
 
 // redeem reports whether a command is the reserved claim of a held escrow, and notes that escrow's expiry in it.
@@ -40,8 +48,8 @@ func (l *leader) redeem(m *command) bool {
 	if !ok || l.reserved.used[claim.Escrow] {
 		return false
 	}
-	e := l.book.HeldEscrow(claim.Escrow)
-	if e == nil || !l.book.Reserves(&e.Prepare) || !l.book.Holders(e.Payee).Include(m.Caller) || !claim.IsFor(&e.Terms) {
+	e := l.reserving(claim)
+	if e == nil || !l.book.Holders(e.Payee).Include(m.Caller) {
 		return false
 	}
 	l.reserved.used[e.ID], m.expiry = true, e.Expiry
@@ -72,14 +80,14 @@ func (r *reserved) changed(e *protocol.Escrow) {
 }
 
 // favourPayees shares dueTime among those who may soon need to claim, by how many claims they may have.
-func (l *leader) favourPayees() {
-	payees, total := l.book.FallingDue(l.now, dueSoon)
-	l.reserved.favoured = l.reserved.favoured[:0]
+func (r *Replica) favourPayees() {
+	payees, total := r.book.FallingDue(r.clock, dueSoon)
+	r.favoured = r.favoured[:0]
 	for _, account := range slices.Sorted(maps.Keys(payees)) {
-		holders := l.book.Holders(account)
-		for _, c := range []*caller{l.callers[holders.Owner], l.callers[holders.Watcher]} {
-			if c != nil && payees[account] > 0 {
-				l.reserved.favoured = append(l.reserved.favoured, node.Favour{Sender: c.name, Time: dueTime * time.Duration(payees[account]) / time.Duration(total)})
+		holders := r.book.Holders(account)
+		for _, m := range []*config.Member{r.directory.Identified(holders.Owner), r.directory.Identified(holders.Watcher)} {
+			if m != nil && r.greeted[m.Name] && payees[account] > 0 {
+				r.favoured = append(r.favoured, node.Favour{Sender: m.Name, Time: dueTime * time.Duration(payees[account]) / time.Duration(total)})
 			}
 		}
 	}
@@ -90,7 +98,5 @@ func (r *Replica) favour() {
 	for _, name := range r.ledger.Replicas {
 		r.out.Favour(node.Favour{Sender: name, Time: replicaTime})
 	}
-	if r.leader != nil {
-		r.out.Favour(r.leader.reserved.favoured...)
-	}
+	r.out.Favour(r.favoured...)
 }

@@ -38,6 +38,7 @@ type Client struct {
 	pending map[uint64]*request // Those in their lanes' windows.
 	oldest  uint64              // No pending request has a lower tag.
 	again   node.Timers[uint64]
+	copier  copier
 	// unsent says that a new leader is owed all that is pending. That waits for the
 	// round's end, or each few bytes from a hostile ledger would cost us all of it.
 	unsent bool
@@ -102,9 +103,11 @@ func (c *Client) DoFor(now protocol.Instant, party Party, body wire.Value, done 
 }
 
 // ClaimNow sends a claim past the window. A ledger serves a connector's claims by
-// expiry, so it must have all that are pressing. The caller bounds their number.
-func (c *Client) ClaimNow(now protocol.Instant, member string, claim *protocol.Claim, done func(*protocol.Reply)) {
-	c.start(now, &request{Request: protocol.Request{Body: claim}, member: member, lane: claims, done: done})
+// expiry, so it must have all that are pressing. The caller bounds their number, and says when each becomes so.
+func (c *Client) ClaimNow(now protocol.Instant, member string, claim *protocol.Claim, pressing protocol.Instant, done func(*protocol.Reply)) {
+	r := &request{Request: protocol.Request{Body: claim}, member: member, lane: claims, done: done}
+	c.start(now, r)
+	c.copier.claims = append(c.copier.claims, uncopied{r.Tag, max(pressing, now.Add(copyAfter))})
 }
 
 // Abandon forgets the requests made for a party's Member. They are not repeated or answered, but may yet be carried out.
@@ -235,6 +238,7 @@ func (c *Client) Ready(now protocol.Instant) {
 		}
 	}
 	c.out.WakeAt(c.again.Next())
+	c.copyClaims(now)
 }
 
 func (c *Client) reply(now protocol.Instant, m *protocol.Reply) {
