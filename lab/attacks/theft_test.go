@@ -27,6 +27,7 @@ type holder struct {
 	mesh    *link.Mesh
 	out     node.Outbox
 	ledgers *ledgerclient.Set
+	hear    func(message any) // Optional.
 }
 
 func now() protocol.Instant { return protocol.InstantOf(time.Now()) }
@@ -41,6 +42,9 @@ func (h *holder) until(done func() bool) {
 	step := func(from string, m any) {
 		if ping, ok := m.(*protocol.Ping); ok && !ping.Answer {
 			h.mesh.Send(from, &protocol.Ping{Number: ping.Number, Answer: true}, false)
+		}
+		if h.hear != nil {
+			h.hear(m)
 		}
 		h.ledgers.Step(now(), from, m)
 	}
