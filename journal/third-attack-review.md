@@ -99,3 +99,30 @@ Running every check found these.
 | `sim --flood` took 7 GB. | Its largest live heap was 0.8 GB, and 0.2 GB a seed later, so nothing leaks from seed to seed. The sweep lets the heap grow ninefold. Version 1 reached 1.5 GB live, and died at a limit of 12 GB. | Floods let it double. With the atomic dust that was added since, twelve seeds peak at 2.5 GB. |
 | `TestCommandsForPeople`, earlier: two refusals for one payment. It did not recur. | Most likely a connector's tighter limits reached wallets late, which had since been mended without a test. | `TestTighterLimitsAreToldAtOnce`. |
 | `TestABacklogCostsLittleMore…`, once, with other hashes. | It is deterministic. Of 32 choices of hashes and dead member, 27 cost 8,513 observations, four about 10,250, and one 11,109, against a limit of 11,000. Probably a live member that had no turn in three blocks is taken for silent. | **Not fixed.** It costs work, and no verdict. |
+
+## The second round
+
+| What broke | Test | Fix |
+|---|---|---|
+| **A connector was robbed.** One member parked 16,000 escrows that fell due with the connector's one, which left that almost no favour, and had it fill its link with voids. 300 others flooded the replicas. The claim had not been read when its escrow expired, 5.9 s later, in both runs. | `TestManyMembersKeepAClaimFromBeingRead` | A pressing claim is copied to the followers, which pass on one for each escrow. It then took 1.6 and 2.0 s, and 1.0 to 2.1 s in four runs with 600 members. |
+| A whole ledger lost power and came back. An idle connector missed its incoming escrow and was blamed, or missed an execution and **lost the money.** | `after-the-cut` and `across-the-cut` in the story `losses` | A new leader announces itself unasked to its wallet and its connectors. |
+| A destination is on the origin's word, so one wallet had a bucket of standing consent for every ledger. Naming 100, it kept 40% of an account idle for good. Under a siege 4% of honest prompt payments then fitted, against 97% when it named one. | `TestNamingManyDestinationsGainsAWalletLittleOfTheReserve` | The origin has a bucket too, and 93% fit. |
+| A dozen wallets took every place in a connector's queue, each half of what the last had left. | `TestADozenWalletsCannotFillTheQueue` | The queue has a reserve. |
+
+Only the first was shown on real processes, on 8 cores. The second is simulated, and the others drive a connector's own code.
+
+**Why the followers.** The ledger cannot tell a connector that has been made to send junk from a member that chooses to, so no rule of favour is free of the number of members. A smaller window in the link would cost distant connectors their rate.
+The links to the followers were there already, and idle. The attack did not bite until the favour was diluted: with one escrow due on the whole ledger, the claim was in time against 600.
+
+**The origin's bucket is a compromise.** With five corridors' worth, one wallet still cost 14% of honest prompt payments. With less than one overdraft's room, a single hostile destination could spoil an honest origin.
+Three hostile origins that start together with full buckets still left only 9% of honest prompt payments fitting, from the 100th second to the 600th. Before the fix they left none.
+
+**A late refund.** With the greeting's new timing, seed 1 of the simulated floods refunded 2.35 s late, though 33 seeds had passed without it. Settling 8,000 large escrows made a leader's rounds last 180 ms,
+and it read only about one page of verdicts a round from each notary. It now favours the notaries while any escrow is overdue. That refund takes 1.73 s, and the first 13 seeds pass.
+
+**Tried, and not kept.** With 600 members sending through the followers' detours, a transfer once took 19 s. A limit on all of them together gave 3.4 and 4.1 s, but other runs without it gave 2.9 to 4.9 s.
+It would also have let two members use up the detours of all the others.
+
+**What held.** On real processes, a wallet had one connector lock early twice on each of two routes under the same terms. It paid for one route or neither, left a link out of the terms, or named one twice, and no unpaid escrow executed
+(`TestAWalletRobsAConnectorThatIsTwiceOnTwoRoutes`). These held on reading only. A ledger in the middle of a route cannot show another ledger's escrow, and the link names the ledger that showed it. A connector that lies in `Room` is asked first
+after its first no, and is blamed if it keeps a universal escrow. Only the payee's wallet can send `Offered`, once for each escrow, and its size is bounded.
