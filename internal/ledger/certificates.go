@@ -9,6 +9,7 @@ import (
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledger/book"
 	"example.com/relay/internal/ledger/verdicts"
+	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )
 
@@ -25,6 +26,8 @@ const (
 	// within sweepMargin of their deadlines: a notary would start on those, out of their payers' turn.
 	sweepLimit  = 1024
 	sweepMargin = 3 * time.Second
+	// answerTime is what the notaries share of each round, beyond their turns, while any escrow is overdue.
+	answerTime = 16 * time.Millisecond
 	// quietTicks without a Down is taken to mean that a notary's link is up again.
 	quietTicks = 10
 	// Fewer arrivals than this are not worth a message: a notary takes that many Submits on trust.
@@ -235,6 +238,17 @@ func (l *leader) askOverdue(now protocol.Instant) {
 		}
 	}
 	l.certificates.overdue = slices.DeleteFunc(l.certificates.overdue, (*questions).idle)
+}
+
+// favourNotaries has the answers read faster while questions are open. Settling dust makes rounds long,
+// and a turn is then one page a round, behind which an honest refund would wait.
+func (l *leader) favourNotaries() {
+	v := &l.certificates
+	for _, n := range v.notaries {
+		if len(v.overdue) > 0 {
+			l.out.Favour(node.Favour{Sender: n.name, Time: answerTime / time.Duration(len(v.notaries))})
+		}
+	}
 }
 
 func (l *leader) sweep(now protocol.Instant, n *notary) {

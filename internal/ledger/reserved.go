@@ -99,4 +99,7 @@ func (r *Replica) favour() {
 		r.out.Favour(node.Favour{Sender: name, Time: replicaTime})
 	}
 	r.out.Favour(r.favoured...)
+	if r.leader != nil {
+		r.leader.favourNotaries()
+	}
 }
