@@ -95,6 +95,8 @@ type voter struct {
 	held    *types.Proposal // Its own, which waits for its block,
 	block   []byte          // as far as that has come.
 	swapped *types.Proposal // The latest that the peer was given in place of one.
+
+	censored bool // It has left something out of a block.
 }
 
 func (v *voter) dice(height uint64, purpose string, sides int) int {
@@ -106,6 +108,10 @@ func (v *voter) rewrite(wants []How, data []byte) []byte {
 	var p packet
 	must(wire.Decode(data, &p))
 	how := wants[v.dice(p.height, "how", len(wants))]
+	// A member has few turns to propose, so one that censors spends each on that until it has done so once.
+	if slices.Contains(wants, Censor) && !v.censored && p.kind == consensusPacket && slices.ContainsFunc(p.items, v.proposing) {
+		how = Censor
+	}
 	if p.kind != consensusPacket || how == Equivocate && v.dice(p.height, v.peer, 2) == 0 {
 		return data
 	}
@@ -123,12 +129,26 @@ func (v *voter) rewrite(wants []How, data []byte) []byte {
 	return wire.Encode(&p)
 }
 
+// proposing reports whether an item is the cheat's own proposal, or a part of a block while that is held.
+func (v *voter) proposing(item []byte) bool {
+	switch m := decode(item).(type) {
+	case *consensus.ProposalMessage:
+		return v.own(m.Proposal)
+	case *consensus.BlockPartMessage:
+		return v.held != nil
+	}
+	return false
+}
+
+func (v *voter) own(p *types.Proposal) bool {
+	return v.key.PubKey().VerifySignature(types.ProposalSignBytes(v.chain, p.ToProto()), p.Signature)
+}
+
 // twist returns what is sent in place of a message. Those of other members pass.
 func (v *voter) twist(how How, message consensus.Message) []consensus.Message {
 	switch m := message.(type) {
 	case *consensus.ProposalMessage:
-		own := v.key.PubKey().VerifySignature(types.ProposalSignBytes(v.chain, m.Proposal.ToProto()), m.Proposal.Signature)
-		if own && how != Lie {
+		if v.own(m.Proposal) && how != Lie {
 			v.held, v.block = m.Proposal, nil
 			return nil
 		}
@@ -164,6 +184,7 @@ func (v *voter) propose(how How) []consensus.Message {
 	case how == Censor:
 		p.entries = slices.DeleteFunc(p.entries, holdsAcceptance)
 		if len(p.entries) < had {
+			v.censored = true
 			v.will.Count("blocks_censored")
 		}
 	case had > 0:
