@@ -127,3 +127,33 @@ It would also have let two members use up the detours of all the others.
 **What held.** On real processes, a wallet had one connector lock early twice on each of two routes under the same terms. It paid for one route or neither, left a link out of the terms, or named one twice, and no unpaid escrow executed
 (`TestAWalletRobsAConnectorThatIsTwiceOnTwoRoutes`). These held on reading only. A ledger in the middle of a route cannot show another ledger's escrow, and the link names the ledger that showed it. A connector that lies in `Room` is asked first
 after its first no, and is blamed if it keeps a universal escrow. Only the payee's wallet can send `Offered`, once for each escrow, and its size is bounded.
+
+## Direct votes
+
+We found no way to two certificates, or to an execution without the acceptance and every consent. That rests on reading, on the committee's slow tests and on two new cases in `TestNoYesWithoutEveryConsent`.
+A fast seal's height cannot be altered: `Seal.Checks` refuses any but zero. These broke. The tests drive real cores, and not processes.
+
+| What broke | Test | Fix |
+|---|---|---|
+| Forty wallets told each member of different acceptances, with deadlines two hours off. Nobody else could take those up, so the rooms stayed full, and an honest acceptance and an honest refund got no verdict. | `TestWalletsThatSplitTheirBatchesCannotFillACommittee`, `TestAnAnswerThatReachesOneMemberIsDecided` | After a second a member shows the rest the answer and its consents, and every caller has a reserve. Putting consents in the log would have tripled the entries of a committee with a dead member. |
+| An answer that waited for credit kept its whole batch, though the other 255 took no room: 110 kB each, and a caller may have 32,768 waiting. | `TestAWaitingAnswerDoesNotKeepItsBatchInMemory` | Only a batch that may get a vote keeps its tree. |
+| A wallet told one member first and the rest later. Their timers then kept each decided payment and its page until the deadline, at over a kilobyte each and with no bound but the rate. | `TestADecidedPaymentIsNotKeptUntilItsDeadline` | No timer is longer than 5 s. |
+| A member could leave a leaf of 3 MB with a ledger for each payment that it holds. | `TestALeaderKeepsNoPaddedLeaf` | Paths are bounded on arrival. |
+| A carrier that withheld its leaves cost each of its batches up to 0.4 s. | `TestACarrierThatKeepsItsLeavesCostsOnlyAQuestion` | With all n votes and no leaf, a ledger asks at once. It still cannot name the carrier. |
+
+Two hostile ledgers that vouch for their wallets' 10,000 made-up payments a second, with or without seven false consents each, broke nothing on real processes. The longest payment took 0.78 s, and the latest refund came after 0.97 s.
+
+**Overload broke two promises.** `meridian` at 6 million an hour on eight slow cores left 136 escrows held too long, and 4 timely signatures unpaid. The votes were not the cause. Senders took connectors that were waiting for a CPU
+for stallers, 764 times. Their probes, withdrawals and second attempts, and the searches for detours round links that were only slow, starved the hubs' leaders. What still moved reached its receiver in the last second or two, at a wallet whose rounds took as long.
+Now those waits grow with a node's own wait for a CPU, and a payment that has been held up is neither locked nor offered with too little time left. Lending wallets a second thread made it worse.
+
+The machine's speed varied by a factor of two between runs, so we took cores away to be sure of overload. Each row is one run of 20 s at 6 million an hour, with seed 21, on five cores. The last two also have other changes that save CPU.
+
+| | Paid, of 33,501 | Breaches |
+|---|---|---|
+| Version 1 | 14,748 | 0 |
+| Before | 7,812 | 12 |
+| Patient with connectors | 8,249 | 9 |
+| And no late locks | 8,141 | 3 |
+| The same, and a second thread for wallets (not kept) | 5,193 | 4 |
+| And patient with pings | 10,108 | 31; all that we looked at were at one wallet |
