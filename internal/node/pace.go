@@ -19,7 +19,17 @@ func (s Strain) Lag() time.Duration {
 	return min(lagPerWait*max(time.Duration(s)-maxPeriod/periodPerWait, 0), maxLag)
 }
 
+// discount returns what a sender is charged for an input that took so long. On an overloaded machine a long time
+// is nearly all a wait for a CPU. Were that to end the sender's turn, it would get one input a round, and rounds take seconds.
+func (s Strain) discount(took time.Duration) time.Duration {
+	if s.Lag() == maxLag {
+		return min(took, starvedCharge)
+	}
+	return took
+}
+
 const (
+	starvedCharge = 50 * time.Microsecond
 	lagPerWait    = 500
 	maxLag        = 4 * time.Second
 	periodPerWait = 6

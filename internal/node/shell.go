@@ -144,7 +144,7 @@ func (s *Shell) Run(ctx context.Context, core Core) error {
 			} else {
 				mesh.Handle(in.event, step)
 			}
-			return s.world.Now().Sub(start)
+			return pacer.strain.discount(s.world.Now().Sub(start))
 		})
 		pacer.report(step)
 
