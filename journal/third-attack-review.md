@@ -130,24 +130,24 @@ after its first no, and is blamed if it keeps a universal escrow. Only the payee
 
 ## Direct votes
 
-We found no way to two certificates, or to an execution without the acceptance and every consent. That rests on reading, on the committee's slow tests and on two new cases in `TestNoYesWithoutEveryConsent`.
+We found no way to two certificates, or to an execution without the acceptance and every consent. That rests on reading, on the committee's slow tests and on three new cases in `TestNoYesWithoutEveryConsent`.
 A fast seal's height cannot be altered: `Seal.Checks` refuses any but zero. These broke. The tests drive real cores, and not processes.
 
 | What broke | Test | Fix |
 |---|---|---|
-| Forty wallets told each member of different acceptances, with deadlines two hours off. Nobody else could take those up, so the rooms stayed full, and an honest acceptance and an honest refund got no verdict. | `TestWalletsThatSplitTheirBatchesCannotFillACommittee`, `TestAnAnswerThatReachesOneMemberIsDecided` | After a second a member shows the rest the answer and its consents, and every caller has a reserve. Putting consents in the log would have tripled the entries of a committee with a dead member. |
+| Forty wallets told each member of different acceptances, with deadlines two hours off. Nobody else could take those up, so the rooms stayed full, and an honest acceptance and an honest refund got no verdict. | `TestWalletsThatSplitTheirBatchesCannotFillACommittee`, `TestAnAnswerThatReachesOneMemberIsDecided` | After a second a member shows the rest the answer and its consents, and every caller has a reserve. |
 | An answer that waited for credit kept its whole batch, though the other 255 took no room: 110 kB each, and a caller may have 32,768 waiting. | `TestAWaitingAnswerDoesNotKeepItsBatchInMemory` | Only a batch that may get a vote keeps its tree. |
 | A wallet told one member first and the rest later. Their timers then kept each decided payment and its page until the deadline, at over a kilobyte each and with no bound but the rate. | `TestADecidedPaymentIsNotKeptUntilItsDeadline` | No timer is longer than 5 s. |
 | A member could leave a leaf of 3 MB with a ledger for each payment that it holds. | `TestALeaderKeepsNoPaddedLeaf` | Paths are bounded on arrival. |
 | A carrier that withheld its leaves cost each of its batches up to 0.4 s. | `TestACarrierThatKeepsItsLeavesCostsOnlyAQuestion` | With all n votes and no leaf, a ledger asks at once. It still cannot name the carrier. |
 
-Two hostile ledgers that vouch for their wallets' 10,000 made-up payments a second, with or without seven false consents each, broke nothing on real processes. The longest payment took 0.78 s, and the latest refund came after 0.97 s.
+Two hostile ledgers that vouch for their wallets' 10,000 made-up payments a second, with or without seven false consents each, broke nothing on real processes. In two runs the longest payment took 0.87 s, and the latest refund came after 1.22 s.
 
 **Overload broke two promises.** `meridian` at 6 million an hour on eight slow cores left 136 escrows held too long, and 4 timely signatures unpaid. The votes were not the cause. Senders took connectors that were waiting for a CPU
 for stallers, 764 times. Their probes, withdrawals and second attempts, and the searches for detours round links that were only slow, starved the hubs' leaders. What still moved reached its receiver in the last second or two, at a wallet whose rounds took as long.
-Now those waits grow with a node's own wait for a CPU, and a payment that has been held up is neither locked nor offered with too little time left. Lending wallets a second thread made it worse.
+Now those waits grow with a node's own wait for a CPU, and a payment that has been held up is neither locked nor offered with too little time left. Lending wallets a second thread did not help.
 
-The machine's speed varied by a factor of two between runs, so we took cores away to be sure of overload. Each row is one run of 20 s at 6 million an hour, with seed 21, on five cores. The last two also have other changes that save CPU.
+The machine's speed varied by a factor of two between runs, so we took cores away to be sure of overload. Each row is one run of 20 s at 6 million an hour, with seed 21, on five cores. The last three also have other changes that save CPU.
 
 | | Paid, of 33,501 | Breaches |
 |---|---|---|
@@ -157,3 +157,8 @@ The machine's speed varied by a factor of two between runs, so we took cores awa
 | And no late locks | 8,141 | 3 |
 | The same, and a second thread for wallets (not kept) | 5,193 | 4 |
 | And patient with pings | 10,108 | 31; all that we looked at were at one wallet |
+| And no late offers | 7,260 | 35 |
+| And a wait for a CPU ends nobody's turn | 20,879 | 0 |
+
+The last cause was in the inbox. An input during which the process lost its CPU ended its sender's turn, so a starved wallet took one or two of its customers' calls a round, and acceptances waited behind orders.
+At 8 million with seed 23, mending that took the breaches from 45 to 1. **So one timely signature was still unpaid,** with three quarters of all payments refused. The machine was also faster in the last row's run, so single runs prove little.
