@@ -16,10 +16,17 @@ These are the final rules, on fresh seeds, for 30 s each. The faulty members wer
 | Lying | 10 s | 10 | 657; 1,857 | 99.57% |
 | All four at random | 10 s | 7 | 881; 1,571 | 100% |
 | Equivocating | 0 s | 7 | 759; 1,343 | 100% |
+| Censoring | 0 s | 10 | 570; 1,642 | 100% |
+| Silent | 0 s | 7 | 904; 1,629 | 100% |
+| Lying | 0 s | 7 | 1,061; 1,829 | 99.96% |
+| Dead | 10 s | 7 | 1,001; 1,723 | 100% |
 
 † Before two last small changes, to the choice of a replacement and to what counts as a backlog.
 
 The mark needs 99%. The margin is thin for faults in the first seconds: some runs of 20 s, below, missed it. Once wallets have moved, a second's p99 is about 1,100 to 1,500 ms. We have not run 300 s, nor `world`'s own rate.
+
+`meridian` at 2 million an hour fills the same machine. For 15 s, on one seed, its p50 was 939, 571 and 454 ms with these rules, and 1,190 and 448 ms without skipping, the new waits in the log and the shared hurry.
+All but the run with 454 ms missed their latency marks, and each took 12.1 to 12.7 ms of CPU a payment. So we saw no cost, but have not measured its top rate.
 
 ## Where the time went
 
