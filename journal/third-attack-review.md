@@ -96,7 +96,8 @@ Running every check found these.
 | `TestAHandshakeIsChargedToItsSource`, on a busy machine. | The API judged a call and charged it under separate locks, so calls that came together could all overdraw. | One lock. |
 | The planted bug `acceptance-unchecked` was missed in 300 seeds. | The audit never verified an escrow's acceptance, and no story had a carrier forge one. | It does, and `votes` has. |
 | So were `refused-after-lock`, `refused-after-restart` and `route-forgotten`; the last two in 1,000 seeds as well. | Few seeds have a ledger refuse an escrow after `Lock`s have left, or a look that comes after a hand-back. | `expired` and `forgotten` in `parallel`, and the last story of `framing`. |
-| `TestPromisesHoldWithACheatingCarrier`, under the race detector: no block was censored, though all were paid. | The cheat has few turns to propose, and censored at a quarter of them, by chance. | **Not fixed.** It now spends each turn on that until it has done so once, and 2 runs of 8 at a time still fail. Censoring at half its turns failed 7 of 12. Probably the log passes over a member that misbehaves before its first turn. |
+| `TestPromisesHoldWithACheatingCarrier`, under the race detector: no block was censored, though all were paid. | The log skips the turns of a member whose votes go missing, so the cheat often had none. | It votes honestly until it has censored once. Censoring at half its turns still failed 7 runs of 12, and at all of them 2 of 8. Now 10 of 10 pass. |
+| Package `comet` under the race detector, once in two runs. | The detector stopped on an assertion of its own (`ThreadSanitizer: CHECK failed`), and reported no race. | **None.** |
 | `sim --flood` took 7 GB. | Its largest live heap was 0.8 GB, and 0.2 GB a seed later, so nothing leaks from seed to seed. The sweep lets the heap grow ninefold. Version 1 reached 1.5 GB live, and died at a limit of 12 GB. | Floods let it double. With the atomic dust that was added since, twelve seeds peak at 2.5 GB. |
 | `TestCommandsForPeople`, earlier: two refusals for one payment. It did not recur. | Most likely a connector's tighter limits reached wallets late, which had since been mended without a test. | `TestTighterLimitsAreToldAtOnce`. |
 | `TestABacklogCostsLittleMore…`, once, with other hashes. | It is deterministic. Of 32 choices of hashes and dead member, 27 cost 8,513 observations, four about 10,250, and one 11,109, against a limit of 11,000. Probably a live member that had no turn in three blocks is taken for silent. | **Not fixed.** It costs work, and no verdict. |

@@ -108,8 +108,8 @@ func (v *voter) rewrite(wants []How, data []byte) []byte {
 	var p packet
 	must(wire.Decode(data, &p))
 	how := wants[v.dice(p.height, "how", len(wants))]
-	// A member has few turns to propose, so one that censors spends each on that until it has done so once.
-	if slices.Contains(wants, Censor) && !v.censored && p.kind == consensusPacket && slices.ContainsFunc(p.items, v.proposing) {
+	// The log skips the turns of a member whose votes go missing, so one that censors does nothing else until it has done so once.
+	if slices.Contains(wants, Censor) && !v.censored {
 		how = Censor
 	}
 	if p.kind != consensusPacket || how == Equivocate && v.dice(p.height, v.peer, 2) == 0 {
@@ -129,26 +129,12 @@ func (v *voter) rewrite(wants []How, data []byte) []byte {
 	return wire.Encode(&p)
 }
 
-// proposing reports whether an item is the cheat's own proposal, or a part of a block while that is held.
-func (v *voter) proposing(item []byte) bool {
-	switch m := decode(item).(type) {
-	case *consensus.ProposalMessage:
-		return v.own(m.Proposal)
-	case *consensus.BlockPartMessage:
-		return v.held != nil
-	}
-	return false
-}
-
-func (v *voter) own(p *types.Proposal) bool {
-	return v.key.PubKey().VerifySignature(types.ProposalSignBytes(v.chain, p.ToProto()), p.Signature)
-}
-
 // twist returns what is sent in place of a message. Those of other members pass.
 func (v *voter) twist(how How, message consensus.Message) []consensus.Message {
 	switch m := message.(type) {
 	case *consensus.ProposalMessage:
-		if v.own(m.Proposal) && how != Lie {
+		own := v.key.PubKey().VerifySignature(types.ProposalSignBytes(v.chain, m.Proposal.ToProto()), m.Proposal.Signature)
+		if own && how != Lie {
 			v.held, v.block = m.Proposal, nil
 			return nil
 		}
