@@ -120,10 +120,13 @@ The links to the followers were there already, and idle. The attack did not bite
 Three hostile origins that start together with full buckets still left only 9% of honest prompt payments fitting, from the 100th second to the 600th. Before the fix they left none.
 
 **A late refund.** With the greeting's new timing, seed 1 of the simulated floods refunded 2.35 s late, though 33 seeds had passed without it. Settling 8,000 large escrows made a leader's rounds last 180 ms,
-and it read only about one page of verdicts a round from each notary. It now favours the notaries while any escrow is overdue. That refund takes 1.73 s, and the first 13 seeds pass.
+and it read only about one page of verdicts a round from each notary. It now favours the notaries while any escrow is overdue. That refund takes 1.73 s, and 24 of the first 25 seeds pass. Seed 17 refunds 2.09 s late. It passed before this round's changes, and has not been traced.
 
 **Tried, and not kept.** With 600 members sending through the followers' detours, a transfer once took 19 s. A limit on all of them together gave 3.4 and 4.1 s, but other runs without it gave 2.9 to 4.9 s.
 It would also have let two members use up the detours of all the others.
+
+**Still open.** With everything on two cores, the flood through the detours stalled the ledger for 24 s and the connector was robbed, while the direct flood did no harm. Two other limits on all relaying together, shared among those who use it, did not help:
+the stall was 16 s with each. So the cause is not known, and may be only the want of a processor. That form of the attack passes on 8 cores, and is kept as [a patch](open-attacks/detours.patch).
 
 **What held.** On real processes, a wallet had one connector lock early twice on each of two routes under the same terms. It paid for one route or neither, left a link out of the terms, or named one twice, and no unpaid escrow executed
 (`TestAWalletRobsAConnectorThatIsTwiceOnTwoRoutes`). These held on reading only. A ledger in the middle of a route cannot show another ledger's escrow, and the link names the ledger that showed it. A connector that lies in `Room` is asked first

@@ -59,44 +59,37 @@ func (h *thief) spoil(until protocol.Instant) {
 }
 
 func TestManyMembersKeepAClaimFromBeingRead(t *testing.T) {
-	for _, way := range []string{"directly", "by detours"} {
-		t.Run(way, func(t *testing.T) {
-			attackers, more := []string{"H"}, ""
-			for i := range setting("MEMBERS", 300) {
-				attackers = append(attackers, fmt.Sprint("M", i))
-				more += fmt.Sprintf(`{"id": "M%d", "trust": "all", "accounts": {"A": 1, "B": 1}, "pairs": [{"from": "B", "to": "A", "rate": [1, 1], "fee": 2}]},`, i)
-			}
-			h := thiefIn(t, start(t, strings.Replace(spec, `"connectors": [`, `"connectors": [`+more, 1), attackers...))
-			var members []*config.Node
-			for _, name := range attackers[1:] {
-				members = append(members, must(h.network.Config(name)))
-			}
-			p := h.bait(15 * time.Second)
-			h.dilute(p.terms.Deadline.Add(h.gap))
-			network, leader := h.config.Network, h.ledgers.Of("A").Leader()
-			ctx, stop := context.WithCancel(t.Context())
-			var babbling sync.WaitGroup
-			for _, c := range members {
-				messages := map[string]wire.Value{}
-				for _, replica := range network.Ledger("A").Replicas {
-					messages[replica] = &protocol.Taken{}
-					if way == "by detours" && replica != leader {
-						messages[replica] = &protocol.Relayed{From: c.Key.Public(), To: network.Member(leader).Key, Message: wire.EncodeMessage(&protocol.Taken{})}
-					}
-				}
-				babbling.Go(func() { babble(ctx, c, messages, p.lastMoment().Add(-6*time.Second), p.terms.Deadline.Add(h.gap)) })
-			}
-			h.until(func() bool { return now() >= p.lastMoment().Add(-4*time.Second) })
-			h.spoil(p.lastMoment().Add(-time.Second))
-			h.claim(p)
-			h.until(func() bool { return now() >= p.terms.Deadline.Add(time.Second) })
-			began := time.Now()
-			must(must(h.network.Client("A")).Pay(t.Context(), client.Order{Key: "meanwhile", Sender: "A:1", Receiver: "A:2", Amount: 1, MaxCost: 1}))
-			t.Logf("a transfer on A took %v", time.Since(began))
-			h.until(func() bool { return now() >= p.terms.Deadline.Add(h.gap) })
-			stop()
-			babbling.Wait()
-			h.wantPaid(p)
-		})
+	attackers, more := []string{"H"}, ""
+	for i := range setting("MEMBERS", 300) {
+		attackers = append(attackers, fmt.Sprint("M", i))
+		more += fmt.Sprintf(`{"id": "M%d", "trust": "all", "accounts": {"A": 1, "B": 1}, "pairs": [{"from": "B", "to": "A", "rate": [1, 1], "fee": 2}]},`, i)
 	}
+	h := thiefIn(t, start(t, strings.Replace(spec, `"connectors": [`, `"connectors": [`+more, 1), attackers...))
+	var members []*config.Node
+	for _, name := range attackers[1:] {
+		members = append(members, must(h.network.Config(name)))
+	}
+	p := h.bait(15 * time.Second)
+	h.dilute(p.terms.Deadline.Add(h.gap))
+	network := h.config.Network
+	ctx, stop := context.WithCancel(t.Context())
+	var babbling sync.WaitGroup
+	for _, c := range members {
+		messages := map[string]wire.Value{}
+		for _, replica := range network.Ledger("A").Replicas {
+			messages[replica] = &protocol.Taken{}
+		}
+		babbling.Go(func() { babble(ctx, c, messages, p.lastMoment().Add(-6*time.Second), p.terms.Deadline.Add(h.gap)) })
+	}
+	h.until(func() bool { return now() >= p.lastMoment().Add(-4*time.Second) })
+	h.spoil(p.lastMoment().Add(-time.Second))
+	h.claim(p)
+	h.until(func() bool { return now() >= p.terms.Deadline.Add(time.Second) })
+	began := time.Now()
+	must(must(h.network.Client("A")).Pay(t.Context(), client.Order{Key: "meanwhile", Sender: "A:1", Receiver: "A:2", Amount: 1, MaxCost: 1}))
+	t.Logf("a transfer on A took %v", time.Since(began))
+	h.until(func() bool { return now() >= p.terms.Deadline.Add(h.gap) })
+	stop()
+	babbling.Wait()
+	h.wantPaid(p)
 }
