@@ -56,6 +56,9 @@ const (
 // Reachable reports whether a question to the peer may be answered.
 func (p *Peer) Reachable() bool { return p.linked && !p.silent }
 
+// Linked reports whether we have a link to the peer, however slow its answers are.
+func (p *Peer) Linked() bool { return p.linked }
+
 // Promising reports whether the connector has room, as far as we know.
 func (p *Peer) Promising(now protocol.Instant, l Lane, out protocol.Amount) bool {
 	fits := func(r room) bool { return now >= r.until || out <= r.amount }

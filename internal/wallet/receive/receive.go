@@ -170,7 +170,8 @@ func (o *offer) party() ledgerclient.Party {
 
 func (r *Receiver) invited(from *market.Peer, m *protocol.Invite) {
 	answer := func(refusal protocol.Refusal) {
-		standing := refusal == protocol.OK && r.AutoAccepts(m.Details.Receiver.Account)
+		account := m.Details.Receiver.Account
+		standing := r.home.Knows(account) && r.AutoAccepts(account) // A passing refusal does not take that back.
 		r.out.Send(from.Name, &protocol.Answer{Tag: m.Tag, Refusal: refusal, Standing: standing})
 	}
 	origin, sender := r.origins.of(from.Name), m.Details.Sender.Account

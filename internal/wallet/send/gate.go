@@ -36,8 +36,8 @@ type gate struct {
 	swamped  time.Duration    // Spent in long rounds, since adjusted.
 	warm     protocol.Instant
 
-	// The sender of each payment that waits for a passing obstacle, until it looks again.
-	hesitations node.Timers[string]
+	// Whose part each payment has that waits for a passing obstacle, until it looks again.
+	hesitations node.Timers[[2]string]
 }
 
 // A line is one account's part of the gate.
@@ -69,7 +69,7 @@ func (s *Sender) admit(p *payment) {
 	p.queuedAt = s.now
 	suspect := s.siege.besieged(s.now, p.Order.Receiver.Ledger) && !s.mayBePrompt(p)
 	if suspect {
-		s.siege.queue = append(s.siege.queue, p)
+		s.besiege(p)
 	} else {
 		s.queue = append(s.queue, p)
 	}
@@ -85,7 +85,7 @@ func (s *Sender) admit(p *payment) {
 // overloaded reports whether payments like this one are being kept waiting, and not only by a burst.
 func (s *Sender) overloaded(p *payment) bool {
 	stuck := func(queue []*payment) bool { return len(queue) > 0 && s.now.Sub(queue[0].queuedAt) > transitTime }
-	return stuck(s.queue) || !p.prompt && stuck(s.siege.queue)
+	return stuck(s.queue) || !p.prompt && (stuck(s.siege.queue) || len(s.siege.queue) >= maxBesieging)
 }
 
 func (s *Sender) turnAway(p *payment) {

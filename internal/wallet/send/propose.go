@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/bits"
 	"slices"
+	"strconv"
 	"time"
 
 	"example.com/relay/internal/wallet/customer"
@@ -240,10 +241,11 @@ func passing(r protocol.Refusal) bool {
 // hesitate waits for a passing obstacle, and otherwise ends the payment.
 func (s *Sender) hesitate(p *payment, why failure) {
 	s.doubt(p)
-	for sender := range s.hesitations.Due(s.now) {
-		s.shares.hesitating.Free(sender, 1)
+	for part := range s.hesitations.Due(s.now) {
+		s.shares.hesitating.Free(part[0], 1, part[1])
 	}
-	if !passing(why.Refusal) && len(p.away) == 0 || s.now >= p.giveUp || !s.shares.hesitating.Fits(p.Order.Sender, 1) {
+	class := strconv.FormatBool(p.prompt)
+	if !passing(why.Refusal) && len(p.away) == 0 || s.now >= p.giveUp || !s.shares.hesitating.Fits(class, 1, p.Order.Sender) {
 		s.close(p, why)
 		return
 	}
@@ -252,8 +254,8 @@ func (s *Sender) hesitate(p *payment, why failure) {
 	p.away, p.rounds = nil, 0
 	// The longer it has waited, the less often it asks.
 	s.after(max(pause, (waitTime-p.giveUp.Sub(s.now))/4), p)
-	s.hesitations.Add(p.wake, p.Order.Sender)
-	s.shares.hesitating.Take(p.Order.Sender, 1)
+	s.hesitations.Add(p.wake, [2]string{class, p.Order.Sender})
+	s.shares.hesitating.Take(class, 1, p.Order.Sender)
 }
 
 // leg is the part of the connector that is paid by the i-th hop.

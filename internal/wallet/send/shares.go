@@ -12,7 +12,7 @@ type shares struct {
 	open       flow.Room // Payments under way.
 	bulk       flow.Room // Of those, each account's beyond its first fewPayments.
 	starting   flow.Room // Of those, the ones that the ledger has yet to save.
-	hesitating flow.Room
+	hesitating flow.Room // By whether they are prompt, and then by account.
 	// Those that wait their turn at a connector, by whether they are prompt, which a griefer's cannot be.
 	waiting map[bool]*flow.Room
 	// Questions about hops, by ledger. Those for one that is down must not pile up without end.
@@ -47,7 +47,7 @@ const (
 func newShares() shares {
 	return shares{
 		open: flow.Room{Size: maxPayments}, bulk: flow.Room{Size: maxBulk}, starting: flow.Room{Size: maxStarting},
-		hesitating: flow.Room{Size: maxHesitating},
+		hesitating: flow.Room{Size: 2 * maxHesitating},
 		waiting:    map[bool]*flow.Room{false: {Size: maxWaiting}, true: {Size: maxWaiting}},
 		probing:    map[string]*flow.Room{}, spurned: newMemory(), doubted: newMemory(), stalling: newMemory(),
 	}

@@ -17,6 +17,27 @@ type siege struct {
 // A destination is besieged while more payments than this find it full each second, and for two seconds after.
 const besiegers = 8
 
+// maxBesieging bounds the queue. Those in it are among the starting ones, and must leave room for new orders.
+const maxBesieging = maxStarting / 4
+
+// besiege adds a payment to the queue. If that is full the oldest, which would go last, is turned away.
+// While we are still asking about its receiver, the queue may grow to twice its size first.
+func (s *Sender) besiege(p *payment) {
+	q := &s.siege.queue
+	for len(*q) >= maxBesieging {
+		oldest := (*q)[0]
+		waits := oldest != p && oldest.stage == queued && !s.mayBePrompt(oldest)
+		if waits && oldest.open > 0 && len(*q) < 2*maxBesieging {
+			break
+		}
+		if waits {
+			s.waitUntil(s.now, oldest)
+		}
+		(*q)[0], *q = nil, (*q)[1:]
+	}
+	*q = append(*q, p)
+}
+
 func (s *siege) limit() *flow.Limit {
 	s.full.PerSecond, s.full.Burst = besiegers, 4*besiegers
 	return &s.full
@@ -31,7 +52,7 @@ func (s *siege) besieged(now protocol.Instant, destination string) bool {
 // askStanding invites the receiver of a payment that has no route yet. Universal terms need no committee, and an invitation binds nobody.
 func (s *Sender) askStanding(p *payment) {
 	ledger, wallet := s.config.Network.Ledger(p.Order.Receiver.Ledger), s.market.WalletOf(p.Order.Receiver.Ledger)
-	if wallet == nil || !wallet.Reachable() {
+	if wallet == nil || !wallet.Linked() {
 		return
 	}
 	details := s.details(&p.note)

@@ -67,3 +67,21 @@ func TestAWalletThatStallsIsNotBelieved(t *testing.T) {
 		t.Fatal("it is never forgiven")
 	}
 }
+
+func TestAGriefersBacklogLeavesRoomForOrders(t *testing.T) {
+	c := newCounter(t)
+	c.List("B/wallet")
+	c.window, c.moving, c.warm = 16, 8, clock.Add(time.Hour)
+	for range 4 * besiegers {
+		c.siege.note(c.now, "B")
+	}
+	for i := range 2*maxBesieging + 10 {
+		if refusal := c.Pay(client.Order{Key: "k", Sender: "A:" + strconv.Itoa(i), Receiver: "B:1", Amount: 1, MaxCost: 10}, nil); refusal != nil {
+			t.Fatal(refusal)
+		}
+	}
+	c.Round("")
+	if _, voids := asked[*protocol.Void](c); len(voids) != 10 || voids[0].Payer != "0" {
+		t.Errorf("it has turned away %d, and should have the oldest 10", len(voids))
+	}
+}
