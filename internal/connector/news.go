@@ -11,7 +11,7 @@ import (
 // news can wait, and that bounds all news: a number can halve only so often before it has to rise again.
 const (
 	goodNewsEvery     = 250 * time.Millisecond
-	idleGoodNewsEvery = 5 * time.Second // For a wallet that has not lately asked for this account's money.
+	idleGoodNewsEvery = 20 * time.Second // For a wallet that has not lately asked for this account's money.
 	lately            = 10 * time.Second
 
 	// Everybody's room is worked out again when enough money has moved, or after reviewEvery.

@@ -15,6 +15,7 @@ import (
 // conduct is what we have seen of a connector's answers.
 type conduct struct {
 	lag     time.Duration    // A moving average of how long its answers come after the receiver's.
+	slow    bool             // An answer since the last that was timed seemed late.
 	resting protocol.Instant // It has let a proposal time out, and is passed over until then.
 
 	letDown, served senders // Those whose orders it has refused to their cost, and those whose payments it has carried.
@@ -32,11 +33,18 @@ const (
 // TimeAnswer notes how long a connector has kept a payment waiting, and penalizes one that makes
 // a habit of it. The lag is counted from the receiver's answer, since our own delays hold that up too.
 func (m *Market) TimeAnswer(connector *Peer, lag time.Duration) {
+	connector.slow = false
 	connector.lag += (lag - connector.lag) / 4
 	if min(lag, connector.lag) > max(leastLag, 2*m.home.Bounds().Message) {
 		connector.penalty.strike(m.now)
 	}
 }
+
+// Lagging reports whether a connector's answers have lately been slow enough that each should be timed.
+func (c *conduct) Lagging() bool { return c.slow || c.lag > leastLag/8 }
+
+// Untimed notes how late an answer was that could not be held against a receiver's. The delay may have been ours.
+func (c *conduct) Untimed(late time.Duration) { c.slow = c.slow || late > leastLag }
 
 // TimedOut passes over a peer that has not answered a proposal.
 func (m *Market) TimedOut(p *Peer) {

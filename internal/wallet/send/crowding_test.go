@@ -65,7 +65,7 @@ func TestPaymentsThatPausedGoOnOnlyAsTheWindowAllows(t *testing.T) {
 		c.pay(fmt.Sprint("A:", i%10), fmt.Sprint(i), "B:0")
 	}
 	c.List("B/wallet")
-	if c.At(2 * pause); len(sent[*protocol.Invite](c)) != headroom {
-		t.Errorf("%d went on at once", len(sent[*protocol.Invite](c)))
+	if c.At(2 * pause); len(sent[*protocol.Propose](c)) != headroom {
+		t.Errorf("%d went on at once", len(sent[*protocol.Propose](c)))
 	}
 }

@@ -33,7 +33,7 @@ type gate struct {
 	adjusted protocol.Instant
 	strain   node.Strain
 	began    protocol.Instant // This round's first step. Zero between rounds.
-	swamped  time.Duration    // Spent in long rounds, since adjusted.
+	busy     time.Duration    // Spent on inputs, since adjusted.
 	warm     protocol.Instant
 
 	// Whose part each payment has that waits for a passing obstacle, until it looks again.
@@ -61,7 +61,7 @@ const (
 
 	// The reasons for care, besides notaries that are behind.
 	overStrain = node.Strain(time.Millisecond) // Beyond this, rounds are as far apart as they get.
-	longRound  = 50 * time.Millisecond         // A round takes all that is waiting, so a long one means a backlog.
+	swamped    = 0.6                           // The part of its time spent on inputs. Sending and collecting garbage take the rest.
 	warmUp     = 15 * time.Second
 )
 
@@ -131,7 +131,7 @@ func (s *Sender) next() *payment {
 	if p := s.nextInLine(); p != nil {
 		return p
 	}
-	return s.newest(&s.siege.queue, int(s.window)/2)
+	return s.nextBesieging()
 }
 
 // newest moves the last payment of a queue that may move, if fewer than so many are moving.
@@ -266,8 +266,8 @@ func (s *Sender) startSlowly() { s.window, s.warm = headroom, s.now.Add(warmUp) 
 // timeRound notices a wallet that has more to do than its one thread can. Strain
 // does not show that: it may get a CPU at once, and still be seconds behind.
 func (s *Sender) timeRound() {
-	if took := s.now.Sub(s.began); s.began != 0 && took > longRound {
-		s.swamped += took
+	if s.began != 0 {
+		s.busy += max(s.now.Sub(s.began), 0)
 	}
 	s.began = 0
 }
@@ -278,9 +278,10 @@ func (s *Sender) adjust() {
 	if elapsed < adjustEvery {
 		return
 	}
-	swamped := 3*s.swamped > elapsed
-	s.adjusted, s.swamped = s.now, 0
-	if s.strain > overStrain || swamped || s.market.NotariesBehind() || s.now < s.warm {
+	busy := s.busy.Seconds() / elapsed.Seconds()
+	s.adjusted, s.busy = s.now, 0
+	s.siege.ration(busy)
+	if s.strain > overStrain || busy > swamped || s.market.NotariesBehind() || s.now < s.warm {
 		s.window = min(s.window, float64(s.moving+headroom))
 	} else {
 		s.window = min(1.25*s.window, maxPayments)

@@ -156,19 +156,20 @@ func TestOnePromptPaymentWidensTheWindowByOneAtMost(t *testing.T) {
 	}
 }
 
-func TestLongRoundsNarrowTheWindow(t *testing.T) {
+func TestABusyWalletNarrowsItsWindow(t *testing.T) {
 	c, now := newCounter(t), clock
+	const period = 10 * time.Millisecond // Rounds are short however far behind it is.
 	windowAfter := func(round time.Duration) float64 {
-		for end := now.Add(time.Second); now < end; now = now.Add(round) {
+		for end := now.Add(time.Second); now < end; now = now.Add(period) {
 			c.Step(now, "", nil)
 			c.Ready(now.Add(round))
 		}
 		return c.window
 	}
-	if window := windowAfter(longRound / 2); window != maxPayments {
+	if window := windowAfter(period / 2); window != maxPayments {
 		t.Errorf("the window is %.0f, though it keeps up", window)
 	}
-	if window := windowAfter(2 * longRound); window != headroom {
+	if window := windowAfter(period * 9 / 10); window != headroom {
 		t.Errorf("the window is %.0f, though it is behind and has nothing moving", window)
 	}
 }

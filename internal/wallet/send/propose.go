@@ -18,6 +18,8 @@ const (
 	// A connector's Room says nothing of how long it will hold money, so a later deadline than this is always proposed.
 	longestUnasked = time.Minute
 
+	invitedShare = 8 // One proposal in so many goes to the receiver for no other reason.
+
 	maxRounds = 32
 	fewRounds = 3 // For a sender that is spurned.
 
@@ -42,7 +44,10 @@ type proposal struct {
 	crowded  bool           // Our ledger has refused a first hop as over its limits.
 	away     []*market.Peer // Connectors that refused for a passing reason.
 
-	invited  protocol.Instant     // When the receiver answered in this round, if it has.
+	proposed protocol.Instant     // When this round began.
+	welcome  bool                 // The receiver has said yes in some round.
+	inviting bool                 // It is asked in this one,
+	invited  protocol.Instant     // and has answered then.
 	suspects map[*market.Peer]int // Connectors that may have made others refuse, and in which round.
 }
 
@@ -114,9 +119,30 @@ func (s *Sender) propose(p *payment) {
 			s.out.Send(e.Connector.Name, &protocol.Propose{Tag: s.ask(p, e.Connector, i), Terms: terms, In: p.Hops[i], Leg: s.leg(p, i)})
 		}
 	}
-	last := len(plan.Edges)
-	s.out.Send(plan.Receiver.Name, &protocol.Invite{Tag: s.ask(p, plan.Receiver, last), Terms: terms, Details: details, Expiry: p.Hops[last].Expiry})
+	p.inviting, p.proposed = false, s.now
+	if len(doubtful) == 0 || s.worthInviting(p) {
+		s.invite(p, details)
+	}
 	s.after(answerTime+farthest, p)
+}
+
+func (s *Sender) invite(p *payment, details protocol.Details) {
+	receiver, last := p.plan.Receiver, len(p.plan.Edges)
+	p.inviting = true
+	s.out.Send(receiver.Name, &protocol.Invite{Tag: s.ask(p, receiver, last), Terms: p.terms, Details: details, Expiry: p.Hops[last].Expiry})
+}
+
+// worthInviting reports whether the receiver is asked along with some connectors. Its answer is seldom a no, but tells
+// of standing consent, and connectors' answers are timed against it. So a sample of payments ask, which no connector can foresee.
+func (s *Sender) worthInviting(p *payment) bool {
+	lagging := func(e *market.Edge) bool { return e.Connector.Lagging() }
+	switch {
+	case p.plan.Receiver.WantsInvite(s.now), slices.ContainsFunc(p.asked, lagging):
+		return true
+	case p.welcome:
+		return false
+	}
+	return s.wary(p) || s.siege.besieged(s.now, p.Order.Receiver.Ledger) || p.Nonce[0]%invitedShare == 0
 }
 
 // draft works out the details and terms of an attempt on a plan.
@@ -308,7 +334,7 @@ func (s *Sender) answered(p *payment, q question, m *protocol.Answer) {
 	}
 	isReceiver := q.hop == len(p.Hops)-1
 	if isReceiver {
-		p.invited = s.now
+		p.invited, p.welcome = s.now, m.Refusal == protocol.OK
 		s.noteStanding(p, m)
 	} else {
 		s.timeAnswer(p, from)
@@ -340,6 +366,10 @@ func (s *Sender) answered(p *payment, q question, m *protocol.Answer) {
 	default:
 		p.refused = append(p.refused, from)
 		p.noteFull(q.hop, m)
+		if m.Passing && !p.prompt && !p.welcome && !p.inviting {
+			s.invite(p, s.details(&p.note)) // There may be room for a prompt payment.
+			s.after(answerTime+s.market.RoundTrip(p.plan.Receiver), p)
+		}
 	}
 	if p.open == 0 && p.failed {
 		s.becomePrompt(p)
@@ -426,6 +456,10 @@ func (s *Sender) unquote(p *payment, possible market.Filter) {
 }
 
 func (s *Sender) timeAnswer(p *payment, connector *market.Peer) {
+	if !p.inviting {
+		connector.Untimed(s.now.Sub(p.proposed) - s.market.RoundTrip(connector))
+		return
+	}
 	var lag time.Duration
 	if p.invited != 0 {
 		lag = max(s.now.Sub(p.invited), 0)

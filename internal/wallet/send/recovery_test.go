@@ -32,8 +32,8 @@ func TestAWalletThatComesBackStartsSlowly(t *testing.T) {
 	for i := range 2 * headroom {
 		c.pay(fmt.Sprint("A:", i%10), fmt.Sprint(i), "B:0")
 	}
-	if c.Round(""); len(sent[*protocol.Invite](c)) != headroom {
-		t.Errorf("it began %d payments at once", len(sent[*protocol.Invite](c)))
+	if c.Round(""); len(sent[*protocol.Propose](c)) != headroom {
+		t.Errorf("it began %d payments at once", len(sent[*protocol.Propose](c)))
 	}
 }
 

@@ -31,11 +31,11 @@ func TestAFloodTakesOnlyItsPartOfTheWindow(t *testing.T) {
 		for i := range client.MaxBatch {
 			c.pay("A:0", fmt.Sprint(i), "B:0")
 		}
-		if c.Round(""); len(sent[*protocol.Invite](c)) != part {
-			t.Errorf("in a window of %.0f, it began %d of one sender's payments", window, len(sent[*protocol.Invite](c)))
+		if c.Round(""); len(sent[*protocol.Propose](c)) != part {
+			t.Errorf("in a window of %.0f, it began %d of one sender's payments", window, len(sent[*protocol.Propose](c)))
 		}
 		c.pay("A:1", "k", "B:0")
-		if c.Round(""); len(sent[*protocol.Invite](c)) != 1 {
+		if c.Round(""); len(sent[*protocol.Propose](c)) != 1 {
 			t.Errorf("in a window of %.0f, another sender waits", window)
 		}
 		c.park(c.payments[paymentKey{"0", protocol.KeyOf("0")}])

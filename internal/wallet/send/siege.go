@@ -12,6 +12,37 @@ import (
 type siege struct {
 	queue []*payment // Oldest first.
 	full  flow.Limit // Of the payments to each ledger that find every route full.
+
+	// Most of them fail before they count against the window, so they have a rate of their own.
+	admitted, most int // Since the window was last adjusted. There is no most while it is zero.
+}
+
+// spare is how busy a wallet may be and still take on more of a siege. It is well short of swamped, or everybody would wait.
+const spare = swamped * 2 / 3
+
+// ration halves the rate while the wallet is too busy, and lets it grow otherwise.
+func (s *siege) ration(busy float64) {
+	const least = 8
+	switch {
+	case busy > spare:
+		s.most = max(s.admitted/2, least)
+	case s.most < maxBesieging:
+		s.most += s.most / 4
+	default:
+		s.most = 0
+	}
+	s.admitted = 0
+}
+
+func (s *Sender) nextBesieging() *payment {
+	if s.siege.most != 0 && s.siege.admitted >= s.siege.most {
+		return nil
+	}
+	p := s.newest(&s.siege.queue, int(s.window)/2)
+	if p != nil {
+		s.siege.admitted++
+	}
+	return p
 }
 
 // A destination is besieged while more payments than this find it full each second, and for two seconds after.

@@ -85,3 +85,19 @@ func TestAGriefersBacklogLeavesRoomForOrders(t *testing.T) {
 		t.Errorf("it has turned away %d, and should have the oldest 10", len(voids))
 	}
 }
+
+func TestABusyWalletTakesOnLessOfASiege(t *testing.T) {
+	c := newCounter(t)
+	c.List("B/wallet")
+	for range 4 * besiegers {
+		c.siege.note(c.now, "B")
+	}
+	c.siege.admitted = 40
+	c.siege.ration(2 * spare)
+	for i := range 100 {
+		c.pay("A:"+strconv.Itoa(i), "k", "B:1")
+	}
+	if c.moving != 20 {
+		t.Errorf("it took on %d, after 40 were too many", c.moving)
+	}
+}
