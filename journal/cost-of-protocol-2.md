@@ -78,3 +78,9 @@ against the receiver's. Both need another source first.
 - **That wallets were too timid about proposals.** Bolder ones met late refusals, and paid fewer.
 
 We did not look into memory, where notaries take over twice what they did and wallets two thirds more.
+
+## Inviting seldom
+
+The invitation now goes with one proposal in eight, chosen by the attempt's secret nonce, which is enough to time connectors and to learn of standing consent. It also goes when a connector seems late,
+when one is full, and in a siege. An idle wallet hears of a connector's growing room every 20 s, and not every 5. Routes are found by A*, which takes 4.8 µs where the old search took 16.5,
+with the same costs on 2,000 random orders. None of these was timed alone on a network.

@@ -70,3 +70,16 @@ were added after the passing run, and no full run with them is recorded here.
   When both pushers are faulty, a payment waits 500 ms for the receiver's wallet to repeat itself.
 - Handshakes are limited by host, before the peer is known, so a member that keeps dialling costs its victim up to 400 a second.
 - What a follower relays is decoded again by the other replica, and the items of its lists are not charged for.
+
+## On protocol 2
+
+| Seed 1405, on 32 cores | Connector | Notaries | Together | Breaches |
+|---|---|---|---|---|
+| First run, while builds and simulations took much of the machine | 94.1 | 83.8 | 70.5 | 5,167 held too long, 12 late refunds, 4 missed attacks |
+| After the two changes below, on a quieter machine | met | met | met | 0 |
+
+The figures are the percentage of prompt bystanders paid within a second. We cannot say how much of the gain in them came from the quieter machine.
+
+- **Escrows held too long** were cents that the hostile wallet had had locked early. [An origin now has at most 256](consents.md#a-later-change-less-dust).
+- **The missed attacks** were the audit's demand that a flooding notary sit on the committee in use throughout. Wallets now leave such a committee within seconds, which is a fair defence. The audit asks only that it
+  sat there when it began. That alone would be less strict, so we added `flood-seated`, in which everybody trusts only seven notaries and cannot leave.

@@ -74,3 +74,20 @@ Version 1 passed the same run, with 99.8% and the same CPU for each payment. The
 - A waiter that does not fit blocks nobody, so a large one can wait in vain while small ones pass. One honest payment off the besieged corridors did so in each run of `fresh-wide` on seed 22.
 - A prompt payment that is refunded within 2 s costs its corridor nothing. Charging for it would let any customer take the privilege from two honest wallets, by paying an account that does not exist.
 - A later connector or a committee that stalls prompt payments drains their corridor's bucket at the other connectors.
+
+## At the full rate
+
+The runs above were on eight cores, with fewer and larger hostile orders. At its default rate `fresh` sends one wallet 2,800 of them a second, and it **failed.** Connectors kept money
+for the honest payments as they should, but the sender's wallet ran out of room and then of CPU. All these runs are of seed 1407, on 32 cores that builds also used at times.
+
+| Code | Paid, of 2,180 besieged | Within 1 s | What we then found |
+|---|---|---|---|
+| As above | 86.0%, then 95.5% | 82.4%, 95.1% | Queued hostile orders filled the 8,192 places for starting payments, so honest ones were refused as `busy`. |
+| The siege's queue is bounded | 98.9% | 97.3% | Honest orders were pushed out of it before their receivers' wallets had answered. |
+| It waits for those answers | 95.5% | 84.9% | The wallet's thread was full, so answers timed out, and it took the receivers' wallets for silent. |
+| One invitation for each attempt | 86.1% | 75.1% | It was still full: 94% of a core. What it saved, it spent on more hostile orders. |
+| **A busy wallet takes on less of a siege** | **100%** | **100%** | 76% of a core. |
+
+**The root was a signal that had died.** A wallet took long rounds as the sign that it was behind. [Reserved claims](reserved-claims.md) had capped every round at 16 ms, so it never saw one.
+It now measures the part of its time that it spends on inputs. Most hostile orders also fail before they count against the admission window, so the window could not slow them. They now have
+a rate, which halves while the wallet is busy. Our wrong guess, twice, was that making each hostile order cheaper would help. Under open-ended load it does not.
