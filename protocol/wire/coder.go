@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"math"
 	"reflect"
+	"sync"
 	"time"
 	"unicode/utf8"
 )
@@ -53,6 +54,23 @@ type Coder struct {
 type budget struct {
 	items int // Of lists.
 	work  int // Bytes allocated for structures, and the equivalent for records stepped over.
+}
+
+// coders saves allocating one for each hash and message.
+var coders = sync.Pool{New: func() any { return new(Coder) }}
+
+func lend(start Coder) *Coder {
+	c := coders.Get().(*Coder)
+	*c = start
+	return c
+}
+
+// finish gives back a Coder that was lent, and returns its buffer.
+func (c *Coder) finish() []byte {
+	buf := c.buf
+	*c = Coder{}
+	coders.Put(c)
+	return buf
 }
 
 // FieldsOf returns a pointer to each of the fields that v lists, in order.

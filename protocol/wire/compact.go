@@ -17,9 +17,9 @@ import (
 
 // AppendCanonical adds the canonical encoding of some fields to buf.
 func AppendCanonical(buf []byte, fields ...any) []byte {
-	c := Coder{buf: buf, encoding: canonical}
+	c := lend(Coder{buf: buf, encoding: canonical})
 	c.Fields(fields...)
-	return c.buf
+	return c.finish()
 }
 
 // ErrTooNew says that a later release wrote some data. The data is not damaged, and must not be discarded.
@@ -50,12 +50,12 @@ func Formats() []Format {
 
 // Append adds the compact encoding of v to buf.
 func Append(buf []byte, v Value) []byte {
-	c := Coder{buf: buf}
+	c := lend(Coder{buf: buf})
 	if f, stored := formats[reflect.TypeOf(v)]; stored {
 		c.buf = append(c.buf, f.Version)
 	}
-	v.Code(&c)
-	return c.buf
+	v.Code(c)
+	return c.finish()
 }
 
 // Encode returns the compact encoding of v.

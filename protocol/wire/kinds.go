@@ -40,9 +40,9 @@ func (*Unrecognized) Code(*Coder) {}
 
 // AppendMessage adds an Envelope to buf.
 func AppendMessage(buf []byte, m Value) []byte {
-	c := Coder{buf: buf, encoding: protobuf}
-	envelope{&m}.Code(&c)
-	return c.buf
+	c := lend(Coder{buf: buf, encoding: protobuf})
+	c.envelop(m)
+	return c.finish()
 }
 
 // EncodeMessage returns an Envelope.
@@ -95,10 +95,7 @@ type envelope struct{ v *Value }
 
 func (e envelope) Code(c *Coder) {
 	if !c.reading {
-		if *e.v != nil {
-			c.field = protowire.Number(kindOf(*e.v))
-			c.writeNested(*e.v)
-		}
+		c.envelop(*e.v)
 		return
 	}
 	if len(c.buf) == 0 {
@@ -112,6 +109,13 @@ func (e envelope) Code(c *Coder) {
 		c.depth++
 		c.within(records, *e.v)
 		c.depth--
+	}
+}
+
+func (c *Coder) envelop(m Value) {
+	if m != nil {
+		c.field = protowire.Number(kindOf(m))
+		c.writeNested(m)
 	}
 }
 

@@ -57,8 +57,10 @@ func uncharged(data []byte) budget {
 
 // unmarshal also returns what the data cost beyond its length, in items.
 func unmarshal(data []byte, v Value, start budget) (items int, err error) {
+	c := lend(Coder{})
+	defer c.finish()
 	for _, searching := range []bool{false, true} {
-		c := Coder{encoding: protobuf, reading: true, searching: searching, left: start}
+		*c = Coder{encoding: protobuf, reading: true, searching: searching, left: start}
 		c.within(data, v)
 		items += start.items - c.left.items + max(0, start.work-c.left.work-2*len(data))/itemSize
 		if !c.bad {
