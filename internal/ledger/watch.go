@@ -154,6 +154,9 @@ func (l *leader) show(c *caller, p party, e *protocol.Escrow) int {
 	if !p.payer || !c.stream.Proofs {
 		view.Certificate = nil
 	}
+	if c.connector && e.Terms.Mode == protocol.Atomic {
+		view.Acceptance = nil // It has nothing to claim.
+	}
 	if p.payee && e.State == protocol.Prepared && e.Terms.NeedsConsents() {
 		view.Barred, view.Consents = l.book.Barred(e.Terms.ID()), l.book.Consents(e.ID)
 	}
