@@ -57,6 +57,9 @@ func nodeCommand(role config.Role, short string, variants ...variant) *cobra.Com
 					role, run = v.Role, v.Run
 				}
 			}
+			if role != config.Connector && role != config.Client { // Those are many and small, and it would add a tenth to each.
+				useHugeHeap()
+			}
 			c, err := config.Load(args[0])
 			if err != nil {
 				return err
