@@ -2,14 +2,20 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/url"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/relay/internal/admin"
 	"example.com/relay/internal/local"
 )
+
+// remotesAtOnce is how many are asked together. One by one, 770 nodes that are 80 ms away take minutes.
+const remotesAtOnce = 32
 
 // A remote is a node that was started elsewhere, and is asked what it uses.
 type remote struct {
@@ -28,11 +34,23 @@ func remotes(network *local.Network) (all []*remote) {
 		}
 		host, _, _ := net.SplitHostPort(network.Directory.Member(n.Name).Address)
 		c.URL = "http://" + net.JoinHostPort(host, endpoint.Port())
-		r := &remote{Client: c}
-		if _, memory := r.usage(); memory == 0 {
+		all = append(all, &remote{Client: c})
+	}
+	asks, silent := errgroup.WithContext(context.Background())
+	asks.SetLimit(remotesAtOnce)
+	for _, r := range all {
+		asks.Go(func() error {
+			if silent.Err() != nil {
+				return nil
+			}
+			if _, memory := r.usage(); memory == 0 {
+				return errors.New("no metrics")
+			}
 			return nil
-		}
-		all = append(all, r)
+		})
+	}
+	if asks.Wait() != nil {
+		return nil
 	}
 	return all
 }

@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
@@ -66,9 +68,12 @@ func (m *meter) read() (r reading) {
 	var self syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &self) // It fails only for bad arguments.
 	r.driver = time.Duration(self.Utime.Nano() + self.Stime.Nano())
+	r.cpu = make([]time.Duration, len(m.nodes))
+	asks := m.asks()
 	for i := range m.nodes {
-		r.cpu = append(r.cpu, m.cpu(i))
+		asks.Go(func() error { r.cpu[i] = m.cpu(i); return nil })
 	}
+	_ = asks.Wait() // None fails.
 	for _, n := range m.nodes {
 		r.disk = append(r.disk, sizeOf(m.network.Path(n.Name, local.DataFolder)))
 	}
@@ -79,16 +84,34 @@ func (m *meter) read() (r reading) {
 func (m *meter) watch(ctx context.Context, zero protocol.Instant) {
 	for last, sweep := false, minSweep; !last; {
 		last = ctx.Err() != nil
+		levels, asks := make([]Level, len(m.nodes)), m.asks()
+		for i := range m.nodes {
+			node.Sleep(ctx, sweep/time.Duration(len(m.nodes)))
+			asks.Go(func() error {
+				cpu, memory := m.usage(i)
+				levels[i] = Level{memory >> 10, cpu.Milliseconds()}
+				return nil
+			})
+		}
+		_ = asks.Wait() // None fails.
 		s := Sample{Kinds: map[config.Role]Level{}}
 		for i, n := range m.nodes {
-			node.Sleep(ctx, sweep/time.Duration(len(m.nodes)))
-			cpu, memory := m.usage(i)
-			s.Kinds[n.Role] = Level{s.Kinds[n.Role].MemoryKB + memory>>10, s.Kinds[n.Role].CPUMS + cpu.Milliseconds()}
+			s.Kinds[n.Role] = Level{s.Kinds[n.Role].MemoryKB + levels[i].MemoryKB, s.Kinds[n.Role].CPUMS + levels[i].CPUMS}
 		}
 		s.AtS = round(now().Sub(zero).Seconds())
 		m.samples = append(m.samples, s)
 		sweep = max(sweep, time.Duration(s.memoryKB("")>>20)*sweepPerGB)
 	}
+}
+
+// asks lets many remotes be asked at once, and only one process on this machine.
+func (m *meter) asks() *errgroup.Group {
+	g := new(errgroup.Group)
+	g.SetLimit(1)
+	if m.remotes != nil {
+		g.SetLimit(remotesAtOnce)
+	}
+	return g
 }
 
 func (m *meter) usage(i int) (cpu time.Duration, memory int64) {
