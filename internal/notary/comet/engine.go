@@ -260,8 +260,8 @@ func (a application) PrepareProposal(_ context.Context, r *abci.RequestPreparePr
 // ProcessProposal goes by the round's proposer, since a block's header may name another.
 func (a application) ProcessProposal(_ context.Context, r *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
 	proposer := a.log.chain.proposer(r.Height, a.state.Round)
-	named := a.log.chain.mayName(r.ProposerAddress, r.Height, a.state.Round)
-	if !named || len(r.Txs) != 1 || !a.log.space.allow(time.Now(), proposer, len(r.Txs[0])) {
+	inTurn := a.log.chain.inTurn(a.state.ProposalBlock, a.state.Round) || seconded(&a.state.RoundState, a.log.Committee.F())
+	if !inTurn || len(r.Txs) != 1 || !a.log.space.allow(time.Now(), proposer, len(r.Txs[0])) {
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
 	}
 	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil

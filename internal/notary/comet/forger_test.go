@@ -156,6 +156,9 @@ func (f *forger) propose() packet {
 	for f.chain.proposer(t.height, t.round) != f.me {
 		t.round++
 	}
+	if f.chance(0.7) { // A new block gets no votes under another's name.
+		raw.Header.ProposerAddress = f.keys[f.me].PubKey().Address()
+	}
 	t.block.Hash = f.alter(&raw)
 	parts := types.NewPartSetFromData(sure(raw.Marshal()), types.BlockPartSizeBytes)
 	t.block.PartSetHeader = parts.Header()

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/types"
 )
 
@@ -47,11 +48,23 @@ func (c *chain) turnOf(address []byte) int {
 	return slices.IndexFunc(c.genesis.Validators.Validators, func(v *types.Validator) bool { return string(v.Address) == string(address) })
 }
 
-// mayName reports whether a block may name a member as its author in some round. It may
-// have been made in an earlier one, but to name a later proposer would be to skip more.
-func (c *chain) mayName(address []byte, height int64, round int32) bool {
-	n, named := len(c.turns), c.turnOf(address)
-	return named >= 0 && (named-c.turn(height, 0)+n)%n <= int(round)
+// inTurn reports whether a new block names its round's proposer, and skips only if that round is the first.
+// Faulty members can make the round after their own block fail, by keeping that block from a member. If they could
+// skip after a failed round, or name its proposer, one such round would do to keep the turn among themselves.
+func (c *chain) inTurn(block *types.Block, round int32) bool {
+	named := c.turnOf(block.ProposerAddress) == c.turn(block.Height, round)
+	return named && (round == 0 || payloadOf(block.Txs.ToSliceOfBytes()).skip == 0)
+}
+
+// seconded reports whether more than f members prevoted the proposed block in an earlier round, so that it was in turn once.
+func seconded(s *cstypes.RoundState, f int) bool {
+	for round := range s.Round {
+		other := func(v types.Vote) bool { return !s.ProposalBlock.HashesTo(v.BlockID.Hash) }
+		if len(slices.DeleteFunc(s.Votes.Prevotes(round).List(), other)) > f {
+			return true
+		}
+	}
+	return false
 }
 
 // pass gives the turn to whoever follows a decided block's author and those that it skips.
@@ -138,9 +151,12 @@ func (l *Log) judge(block *types.Block, round int32, due []int) {
 // skip is how many members to pass over after this one's turn. Of those in reach it picks the first with the
 // least blame. A backlog needs every proposer's allowance, so then it passes over only those that are absent.
 func (l *Log) skip(now time.Time, height int64, round int32, backlog bool) (skip uint64) {
+	if round > 0 {
+		return 0
+	}
 	least := time.Duration(math.MaxInt64)
 	for i := range int32(l.chain.mostSkipped() + 1) {
-		member := l.chain.proposer(height, round+1+i)
+		member := l.chain.proposer(height, 1+i)
 		blamed := l.conduct.blamed(now, member)
 		if backlog {
 			blamed = 0

@@ -1,6 +1,7 @@
 package comet
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"strconv"
@@ -8,7 +9,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
@@ -66,11 +69,101 @@ func TestFaultyProposersCannotKeepTheTurn(t *testing.T) {
 	if turn := chain.turn(2, 0); turn != 1+maxSkip {
 		t.Fatalf("the turn moved on by %d", turn)
 	}
-	for turn := range 7 {
-		if want := turn == 3 || turn == 4; chain.mayName(address(turn), 2, 1) != want {
-			t.Errorf("in the second round, a block may name turn %d: %v", turn, !want)
+}
+
+func TestOnlyAFirstRoundsBlockMaySkip(t *testing.T) {
+	c := newGeneration(t, 7, 0)
+	l := c.logs[0]
+	c.cut(0, 1, 2, 3, 4, 5, 6)
+	genesis := l.chain.genesis
+	for _, it := range []struct {
+		round, named, skip, seconders int
+		want                          bool
+	}{
+		{0, 0, 2, 0, true}, {0, 1, 0, 0, false},
+		{1, 1, 0, 0, true}, {1, 1, 1, 0, false}, {1, 2, 0, 0, false},
+		{1, 0, 0, 2, false}, {1, 0, 2, 3, true},
+	} {
+		txs := [][]byte{wire.Encode(&payload{skip: uint64(it.skip)})}
+		block := types.MakeBlock(1, types.ToTxs(txs), new(types.Commit), nil)
+		block.ProposerAddress, block.ValidatorsHash = genesis.Validators.Validators[it.named].Address, genesis.Validators.Hash()
+		id := types.BlockID{Hash: block.Hash(), PartSetHeader: sure(block.MakePartSet(types.BlockPartSizeBytes)).Header()}
+		s := new(consensus.State)
+		s.Round, s.ProposalBlock, s.Votes = int32(it.round), block, cstypes.NewHeightVoteSet(genesis.ChainID, 1, genesis.Validators)
+		for turn := range it.seconders {
+			key := c.signer(l.chain.turns[turn])
+			vote := &types.Vote{Type: cmtproto.PrevoteType, Height: 1, BlockID: id, ValidatorAddress: key.PubKey().Address(), ValidatorIndex: int32(turn)}
+			vote.Signature = sure(key.Sign(types.VoteSignBytes(genesis.ChainID, vote.ToProto())))
+			sure(s.Votes.AddVote(vote, "", false))
+		}
+		app := application{engine: &engine{log: l, state: s}}
+		if got := sure(app.ProcessProposal(t.Context(), &abci.RequestProcessProposal{Height: 1, Txs: txs})).IsAccepted(); got != it.want {
+			t.Errorf("%+v: accepted is %v", it, got)
 		}
 	}
+}
+
+// Two censors, three turns apart, skip to each other and to the honest member before the first. They keep
+// their blocks from that one, so that its round fails and the turn comes straight back.
+func TestCensorsCannotKeepTheTurnByStarvingOneMember(t *testing.T) {
+	const delay, every = 80 * time.Millisecond, 20 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		c := newGeneration(t, 7, 0)
+		c.commit("first")
+		turns, chainID := c.logs[0].chain.turns, c.logs[0].chain.genesis.ChainID
+		censors, starved := []int{turns[0], turns[3]}, turns[6]
+		c.delayIf(func(int, int) bool { return true }, delay)
+		carry := c.lose
+		c.setLoss(func(from, to int, data []byte) bool {
+			var p packet
+			if must(wire.Decode(data, &p)); !slices.Contains(censors, from) || slices.Contains(censors, to) || p.kind == statusPacket {
+				return carry(from, to, data)
+			}
+			var items [][]byte
+			for _, item := range p.items {
+				m, height, round := decode(item)
+				proposer := c.logs[from].chain.proposer(height, round)
+				vote, isVote := m.(*consensus.VoteMessage)
+				switch theirs := slices.Contains(censors, proposer); {
+				case p.kind != consensusPacket || uint64(height) != p.height+1, isVote && turns[vote.Vote.ValidatorIndex] != from:
+				case isVote && !theirs:
+					vote.Vote.BlockID = types.BlockID{}
+					vote.Vote.Signature = sure(c.signer(from).Sign(types.VoteSignBytes(chainID, vote.Vote.ToProto())))
+					items = append(items, encode(vote))
+				case isVote, theirs && (proposer != censors[1] || to != starved):
+					items = append(items, item)
+				}
+			}
+			return p.kind == blocksPacket || carry(from, to, wire.Encode(&packet{p.kind, p.height, items}))
+		})
+		defer time.Sleep(time.Second) // For the packets on their way.
+		defer c.setLoss(nil)
+
+		for offered, decided := 0, 0; offered < 300; offered++ {
+			for member, l := range c.logs {
+				if !slices.Contains(censors, member) {
+					l.Offer(turns[4+offered%3], fmt.Append(nil, offered))
+					continue
+				}
+				l.Offer(member, fmt.Append(nil, "junk ", offered))
+				l.conduct.mu.Lock()
+				for turn, other := range turns {
+					l.conduct.until[other] = time.Now().Add(time.Duration(turn%3) * time.Hour)
+					l.spoke[other].Store(math.MaxInt32)
+				}
+				l.conduct.mu.Unlock()
+			}
+			time.Sleep(every)
+			c.mu.Lock()
+			for c.has[turns[5]][fmt.Sprint(decided)] {
+				decided++
+			}
+			c.mu.Unlock()
+			if waited := time.Duration(offered-decided) * every; waited > 2*time.Second {
+				t.Fatalf("entry %d has been kept out for %v", decided, waited)
+			}
+		}
+	})
 }
 
 func TestFaultyAuthorsAloneMakeNoBacklog(t *testing.T) {
