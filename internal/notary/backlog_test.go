@@ -128,12 +128,20 @@ func (m *model) published() *int {
 
 func TestABacklogCostsLittleMoreThanTheObservationsThatDecideIt(t *testing.T) {
 	const payments = 4000
-	for dead := range 2 {
+	// With idle, the first payments all have n0 and n3 as their spares, so that n0 is as quiet as a dead member.
+	for _, c := range []struct {
+		dead int
+		idle bool
+	}{{0, false}, {1, false}, {1, true}} {
 		m := newModel(t, 4)
-		if dead > 0 {
+		if c.dead > 0 {
 			m.kill(3)
 			for range 4 { // The others notice.
-				m.tell(ask(m.terms(m.now)), m.names...)
+				terms := m.terms(m.now)
+				for c.idle && terms.ID()[0]%4 != 3 {
+					terms = m.terms(m.now)
+				}
+				m.tell(ask(terms), m.names...)
 				m.run(200 * time.Millisecond)
 			}
 		}
@@ -143,7 +151,7 @@ func TestABacklogCostsLittleMoreThanTheObservationsThatDecideIt(t *testing.T) {
 		m.stalled = false
 		m.run(time.Second)
 		if decided := m.members[0].core.Status().Seats[0].Executed; decided != payments || *published > payments*11/4 {
-			t.Errorf("with %d dead, %d observations decided %d payments", dead, *published, decided)
+			t.Errorf("with %d dead, %d observations decided %d payments", c.dead, *published, decided)
 		}
 	}
 }

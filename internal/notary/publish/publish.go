@@ -89,6 +89,7 @@ type Publisher struct {
 	unvouched int // and those of them that no ledger vouches for.
 	nextEntry protocol.Instant
 	silent    [protocol.MaxNotaries]int // For how many blocks in a row each member has left observing to the others.
+	passed    uint64                    // The set of those that are not waited for.
 	flush     flush
 }
 

@@ -119,7 +119,7 @@ func (pub *Publisher) canWait(now protocol.Instant, it *item) bool {
 func (pub *Publisher) rank(id protocol.PaymentID) int {
 	n, ahead := len(pub.member.Names), 0
 	for member := (n - int(id[0])%n) % n; member != pub.member.Place; member = (member + 1) % n {
-		if pub.silent[member] < quietBlocks {
+		if pub.passed&(1<<member) == 0 {
 			ahead++
 		}
 	}

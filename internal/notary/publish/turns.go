@@ -184,6 +184,15 @@ func (pub *Publisher) Carried(now protocol.Instant, block tally.Effect) {
 			pub.silent[member]++
 		}
 	}
+	// In quiet times a sound member may have nothing to say for a few blocks. So only the f that have been silent longest are passed over.
+	silent := pub.silent[:len(pub.member.Names)]
+	usual := slices.Sorted(slices.Values(silent))[len(silent)-1-pub.member.Committee.F()]
+	pub.passed = 0
+	for member, blocks := range silent {
+		if blocks >= quietBlocks && blocks > usual {
+			pub.passed |= 1 << member
+		}
+	}
 	// The log takes a member's entries in order, so those behind one that has landed are only waiting.
 	// To send them again would lengthen the very queue that they wait in.
 	landed := func(f flight) bool { return slices.Contains(block.Entries, f.entry.Signature) }
