@@ -204,6 +204,7 @@ func TestMadeUpPaymentsDelayNobody(t *testing.T) {
 		{"forgeries", asks(false), submits(true, true), faulty(true)},
 		{"with f faulty members", asks(false), submits(false, false), faulty(false)},
 		{"vouched for by their ledgers", vouches, submits(false, false), nil},
+		{"vouched for, and different for each member", vouches, submits(true, false), nil},
 		{"vouched for, with false consents", vouches, consenting(), nil},
 	} {
 		t.Run(attack.name, func(t *testing.T) {
