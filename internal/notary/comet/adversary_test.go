@@ -39,6 +39,7 @@ const recovery = time.Minute
 func TestAdversary(t *testing.T) {
 	level := slog.SetLogLoggerLevel(slog.LevelError) // Rounds do keep failing.
 	t.Cleanup(func() { slog.SetLogLoggerLevel(level) })
+	oneThreadIfRacing(t)
 	for seed := *firstSeed; seed < *firstSeed+*schedules; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

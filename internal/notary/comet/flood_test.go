@@ -74,7 +74,7 @@ func flooded(t testing.TB) (*committee, map[string][]byte) {
 
 // What is allocated stands in for CPU time, which a test cannot measure steadily. See BenchmarkFlood for that.
 func TestAFloodUsesOnlyItsSendersShare(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	simulate(t, func(t *testing.T) {
 		c, floods := flooded(t)
 		for name, data := range floods {
 			time.Sleep(time.Second)
@@ -143,7 +143,7 @@ func TestASlowAnswerHoldsUpNoOtherFetch(t *testing.T) {
 }
 
 func TestAProposerFillsOnlyItsShareOfTheLog(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	simulate(t, func(t *testing.T) {
 		const seconds = 3
 		c := newCommittee(t)
 		c.commit("first")

@@ -82,7 +82,7 @@ func (p *puppet) split() []types.BlockID {
 }
 
 func TestAQuorumInASkippedRoundReleasesALock(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	simulate(t, func(t *testing.T) {
 		p := newPuppet(t)
 		p.prevote(2, make([]types.BlockID, 3)...)
 		p.prevote(3, p.split()...)
@@ -93,7 +93,7 @@ func TestAQuorumInASkippedRoundReleasesALock(t *testing.T) {
 }
 
 func TestALockOutlivesRestartsInLaterRounds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	simulate(t, func(t *testing.T) {
 		p := newPuppet(t)
 		for round := int32(1); round < 4; round++ {
 			p.cut(p.me)

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cometbft/cometbft/consensus"
@@ -42,7 +41,7 @@ func messages(data []byte) (all []consensus.Message) {
 func isPart(m consensus.Message) bool { _, ok := m.(*consensus.BlockPartMessage); return ok }
 
 func TestAPauseLeavesLittleToBeRead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	simulate(t, func(t *testing.T) {
 		const pause = 9 * time.Second
 		c := newGeneration(t, 7, 0)
 		c.commit("first")
@@ -62,7 +61,7 @@ func TestAPauseLeavesLittleToBeRead(t *testing.T) {
 }
 
 func TestAFullBlockIsGivenTimeToArrive(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	simulate(t, func(t *testing.T) {
 		c, failed := newGeneration(t, 7, 0), int32(0)
 		c.commit("first")
 		time.Sleep(time.Second)
@@ -90,7 +89,7 @@ func TestAFullBlockIsGivenTimeToArrive(t *testing.T) {
 }
 
 func TestASlowSpellBuysADeadProposerNoTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	simulate(t, func(t *testing.T) {
 		c := newGeneration(t, 7, 0)
 		c.commit("first")
 		c.delayIf(func(int, int) bool { return true }, time.Second)
@@ -112,7 +111,7 @@ func TestASlowSpellBuysADeadProposerNoTime(t *testing.T) {
 
 // A faulty proposer may give its block to only some. The rest need it, to share their lock.
 func TestAMemberThatLacksTheBlockIsLentIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	simulate(t, func(t *testing.T) {
 		c, copies := newCommittee(t), 0
 		c.commit("first")
 		time.Sleep(time.Second)

@@ -3,6 +3,7 @@ package comet
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -21,7 +22,7 @@ func TestEntriesWaitNoLongerThanTheTimeoutsAllow(t *testing.T) {
 		{far: 3, within: 700 * time.Millisecond},
 	} {
 		t.Run(fmt.Sprintf("dead=%d/far=%d", world.dead, world.far), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
 				c := newGeneration(t, 7, 0)
 				c.commit("first")
 				turns := c.logs[0].chain.turns
@@ -40,7 +41,7 @@ func TestEntriesWaitNoLongerThanTheTimeoutsAllow(t *testing.T) {
 // Slow disks and starved processes look like this too.
 func TestTimeoutsFollowACommitteeThatIsSlowAllOver(t *testing.T) {
 	const delay = 600 * time.Millisecond
-	synctest.Test(t, func(t *testing.T) {
+	simulate(t, func(t *testing.T) {
 		c := newGeneration(t, 7, 0)
 		c.commit("first")
 		c.delayIf(func(int, int) bool { return true }, delay)
@@ -50,6 +51,24 @@ func TestTimeoutsFollowACommitteeThatIsSlowAllOver(t *testing.T) {
 			t.Error("most entries waited for rounds that failed")
 		}
 	})
+}
+
+// racing is whether the race detector is on.
+var racing bool
+
+// oneThreadIfRacing works round golang/go#78156. A simulated clock's timers share one context in the race detector,
+// which crashes if two goroutines fire them at once. That happens with timers that are due as they are set, as the engine's often are.
+func oneThreadIfRacing(t *testing.T) {
+	if racing {
+		threads := runtime.GOMAXPROCS(1)
+		t.Cleanup(func() { runtime.GOMAXPROCS(threads) })
+	}
+}
+
+// simulate runs a test on a simulated clock.
+func simulate(t *testing.T, test func(*testing.T)) {
+	oneThreadIfRacing(t)
+	synctest.Test(t, test)
 }
 
 // delay holds back, in order, the packets between some members and the rest.
@@ -126,7 +145,7 @@ func TestNoMoreThanFProposersAreHurried(t *testing.T) {
 
 // A wait for a repeat counts as slow voting. If slow voting put off repeats, each loss would make the next cost more.
 func TestLossesDoNotCompound(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	simulate(t, func(t *testing.T) {
 		const entries = 100
 		c, random := newCommittee(t), rand.New(rand.NewPCG(1, 2))
 		c.setLoss(func(int, int, []byte) bool { return random.IntN(4) == 0 })

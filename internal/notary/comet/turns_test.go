@@ -40,7 +40,7 @@ func TestFaultyProposersFarAwayAreSkipped(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
 				c := newGeneration(t, 7, 0)
 				c.commit("first")
 				time.Sleep(time.Second)
@@ -107,7 +107,7 @@ func TestOnlyAFirstRoundsBlockMaySkip(t *testing.T) {
 // their blocks from that one, so that its round fails and the turn comes straight back.
 func TestCensorsCannotKeepTheTurnByStarvingOneMember(t *testing.T) {
 	const delay, every = 80 * time.Millisecond, 20 * time.Millisecond
-	synctest.Test(t, func(t *testing.T) {
+	simulate(t, func(t *testing.T) {
 		c := newGeneration(t, 7, 0)
 		c.commit("first")
 		turns, chainID := c.logs[0].chain.turns, c.logs[0].chain.genesis.ChainID
@@ -182,7 +182,7 @@ func TestFaultyAuthorsAloneMakeNoBacklog(t *testing.T) {
 
 // Two members that are near everyone vote nil at once. Every honest vote is then needed, and the last is much later than the third.
 func TestContraryVotesDoNotEndARoundEarly(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	simulate(t, func(t *testing.T) {
 		c := newGeneration(t, 7, 0)
 		c.commit("first")
 		turns, chainID := c.logs[0].chain.turns, c.logs[0].chain.genesis.ChainID

@@ -1,0 +1,5 @@
+//go:build race
+
+package comet
+
+func init() { racing = true }
