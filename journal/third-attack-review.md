@@ -87,6 +87,18 @@ A reader who had changed none of them compared the tests with those of version 1
 | `unseen` takes two attempts, `griefing` waits its turn, `keys` waits 100 ms for a link to end, and two networks are `roomless`. | Yes: optional proposals, and waiting one's turn. | Yes, but `keys` no longer covers an order in the instant that the receiver dies, which now locks money. |
 | `lab/audit` allows early escrows with nothing before them. | Yes. | Yes. Each allowance has a doctored history that must fail. |
 | A flooding notary need be on the committee in use only when it starts. | Yes: leaving that committee is a fair defence. | **Only with `flood-seated`,** in which nobody can leave. `flood` alone is now a weaker test, so both must be run. |
+| `TestDustCannotFillOurPlaceOnALedger` uses many valid routes for one huge letter, and the connector's tests and the lying ledger sign their executions. | Yes. The old inputs are now refused before they reach what was tested. | Yes. Forged signatures keep their own case, and the share is now checked from below too. |
+| The floods' dust is half atomic. | Yes: a connector hands universal dust back. | Yes. It catches a planted bug that the old dust missed. |
+| `counting`: `p8` loses its `Shown`. `liars`: 2 ms for 401. | Yes: on purpose. | Yes, and the second is stricter. |
+| `thefts` waits a second, and `patient` has a deadline of 41 s. | Yes. A message had strayed into the next block, and the limit is now 40 s. | Yes. |
+| Two tests of the log forgive their traitor, and the adversary follows the turns. | Yes: a skipped traitor attacks nothing. | Yes, with the same limits. **Restored:** the forger's blocks bore their first author's name, which members had begun to check. Most now bear its own. |
+| A cheat that censors does nothing else until it has censored once. | Yes: it had no turn otherwise. | Yes for the test, which still needs every other cheat to be counted. In a benchmark those now begin only after its first censored block. |
+| The wallet's tests count `Propose` for `Invite`, and the window follows the part of its time that it is busy. | Yes: on purpose. | Yes. The numbers are the same, and long rounds are busy ones. |
+| `lab/check` allows a refunded early escrow with nothing before it, and an onward escrow beside a false letter. | Yes: a `Lock` does both. | Yes. Both need consents in the terms, and either is a breach if it executes. |
+| `lab/check` needs no accept from a receiver that may have been automatic. | Yes. | Yes for all other receivers. |
+| `lab/check` allows `refunded` after a void alone. | Yes. | **Weaker.** It cannot see a `Lock`, so it allows this for any order across ledgers that is not universal by choice. Only the simulator's audit checks that one left. |
+| One form of `TestMadeUpPaymentsDelayNobody` was dropped, unannounced. | No: it alone has ledgers vouch for payments that differ for each member. | **Restored.** |
+| `TestManyMembersKeepAClaimFromBeingRead` lost its form "by detours". | **No. The test was right, and the system fails it** on two cores. | **No.** It is an [open attack](open-attacks/detours.patch), and nothing runs it. |
 
 Running every check found these.
 
@@ -97,10 +109,10 @@ Running every check found these.
 | The planted bug `acceptance-unchecked` was missed in 300 seeds. | The audit never verified an escrow's acceptance, and no story had a carrier forge one. | It does, and `votes` has. |
 | So were `refused-after-lock`, `refused-after-restart` and `route-forgotten`; the last two in 1,000 seeds as well. | Few seeds have a ledger refuse an escrow after `Lock`s have left, or a look that comes after a hand-back. | `expired` and `forgotten` in `parallel`, and the last story of `framing`. |
 | `TestPromisesHoldWithACheatingCarrier`, under the race detector: no block was censored, though all were paid. | The log skips the turns of a member whose votes go missing, so the cheat often had none. | It votes honestly until it has censored once. Censoring at half its turns still failed 7 runs of 12, and at all of them 2 of 8. Now 10 of 10 pass. |
-| Package `comet` under the race detector, once in two runs. | The detector stopped on an assertion of its own (`ThreadSanitizer: CHECK failed`), and reported no race. | **None.** |
+| Package `comet` under the race detector, once in two runs. | The detector stopped on an assertion of its own (`ThreadSanitizer: CHECK failed`), and reported no race. It is a bug of Go's, [explained below](#skipping-proposers). | Under the detector, simulated clocks get one thread. |
 | `sim --flood` took 7 GB. | Its largest live heap was 0.8 GB, and 0.2 GB a seed later, so nothing leaks from seed to seed. The sweep lets the heap grow ninefold. Version 1 reached 1.5 GB live, and died at a limit of 12 GB. | Floods let it double. With the atomic dust that was added since, twelve seeds peak at 2.5 GB. |
 | `TestCommandsForPeople`, earlier: two refusals for one payment. It did not recur. | Most likely a connector's tighter limits reached wallets late, which had since been mended without a test. | `TestTighterLimitsAreToldAtOnce`. |
-| `TestABacklogCostsLittleMore…`, once, with other hashes. | It is deterministic. Of 32 choices of hashes and dead member, 27 cost 8,513 observations, four about 10,250, and one 11,109, against a limit of 11,000. Probably a live member that had no turn in three blocks is taken for silent. | **Not fixed.** It costs work, and no verdict. |
+| `TestABacklogCostsLittleMore…`, once, with other hashes. | It is deterministic. Of 32 choices of hashes and dead member, 27 cost 8,513 observations, four about 10,250, and one 11,109, against a limit of 11,000. A live member that was a spare for three blocks was taken for silent. | No more than f are passed over. Of 256 choices with a dead member, 39 had cost over 10,000, and 6 were over the limit. Now all cost under 8,600. |
 
 ## The second round
 
@@ -166,3 +178,26 @@ The machine's speed varied by a factor of two between runs, so we took cores awa
 
 The last cause was in the inbox. An input during which the process lost its CPU ended its sender's turn, so a starved wallet took one or two of its customers' calls a round, and acceptances waited behind orders.
 At 8 million with seed 23, mending that took the breaches from 45 to 1. **So one timely signature was still unpaid,** with three quarters of all payments refused. The machine was also faster in the last row's run, so single runs prove little.
+
+## Skipping proposers
+
+**Two notaries of seven could censor the log for good.** Three turns apart, the first skipped to the second, and the second to the honest member before the first. It kept its block from that member, whose round then failed, so the turn came straight back.
+They decided blocks of their own all the while. With members 80 ms apart no honest entry got in for the 10 s that we ran it (`TestCensorsCannotKeepTheTurnByStarvingOneMember`).
+
+Now only a first round's block may skip, and a new block must name its own round's proposer, since naming the failed one also handed the turn back. To keep the turn, two members must fail three honest rounds in a row.
+The table has the longest wait of an entry in 10 s on a simulated clock, for the worst of three placings, with one or two members starved.
+
+| Delay | Starving, with no skips | Skipping too, before | After | After, three of ten |
+|---|---|---|---|---|
+| 1 ms | 0.56 s | 2.94 s | 0.96 s | 1.72 s |
+| 20 ms | 0.74 s | 1.02 s | 1.44 s | 1.74 s |
+| 80 ms | 1.60 s | never | 2.56 s | 2.50 s |
+
+So starving still costs time, which the notary's bound leaves out. A starved member learns that it is behind only once the next round has timed out, and telling it sooner is the next thing to try.
+
+**What held.** The adversary passed 20,000 schedules before this change, and 20,000 others after it. Each of the five planted bugs was caught in 1,000 schedules, both before and after, though their script had stopped building.
+The turn follows from the last block alone, so a restart or a snapshot cannot change it.
+On real processes five wallets hid their batches from one member, to put every wallet in a hurry, while two more flooded. The slowest honest payment took 0.60 s, against 0.52 s when they hid nothing. Honest load was only twenty payments a second.
+
+**The race detector's crash** is [Go's issue 78156](https://github.com/golang/go/issues/78156). All the timers of a simulated clock share one context in the detector, and a timer that is already due fires on the goroutine that reads it, so two can use that context at once.
+Eight goroutines that only read such timers crashed it in three runs of three, once with our very message. With one thread, or with timers of 1 ns, they passed three of three.
