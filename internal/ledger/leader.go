@@ -184,7 +184,9 @@ func (l *leader) ready(now protocol.Instant) {
 	l.owed = l.owed[:0]
 }
 
-func (l *leader) entryGap() time.Duration { return max(entryGap, roundsPerEntry*l.strain.Period()) }
+func (l *leader) entryGap() time.Duration {
+	return max(entryGap, roundsPerEntry*l.strain.Period()) + min(l.strain.Lag(), crowdedGap)
+}
 
 // mayPropose reports whether the log would take an entry now. If not, another round comes when it may.
 func (l *leader) mayPropose(now protocol.Instant) bool {

@@ -46,6 +46,8 @@ const (
 	roundsPerEntry = 4
 	entryGap       = 4 * time.Millisecond
 	entryBurst     = 4
+	// crowdedGap is added on a machine so full that rounds are as far apart as they get.
+	crowdedGap = 18 * time.Millisecond
 )
 
 // Run runs a replica until ctx ends or its disk fails.
