@@ -44,6 +44,7 @@ type certificates struct {
 	asked    protocol.Instant
 	arrivals int // Atomic escrows that are the last of their routes, and bars, since the notaries were last told.
 	overdue  []*questions
+	foremost string                        // Who last brought a verdict that nobody else had.
 	queued   map[protocol.PaymentID]burden // Verdicts that wait for the log,
 	burdens  map[sender]int                // and the bytes of the escrows that they will settle.
 	tally    *verdicts.Tally
@@ -241,13 +242,19 @@ func (l *leader) askOverdue(now protocol.Instant) {
 }
 
 // favourNotaries has the answers read faster while questions are open. Settling dust makes rounds long,
-// and a turn is then one page a round, behind which an honest refund would wait.
+// and a turn is then one page a round, behind which an honest refund would wait. All send the same pages,
+// so equal shares are mostly spent on copies, and the one that is furthest ahead has as much as all the rest.
 func (l *leader) favourNotaries() {
 	v := &l.certificates
+	if len(v.overdue) == 0 {
+		return
+	}
 	for _, n := range v.notaries {
-		if len(v.overdue) > 0 {
-			l.out.Favour(node.Favour{Sender: n.name, Time: answerTime / time.Duration(len(v.notaries))})
+		share := answerTime / time.Duration(len(v.notaries))
+		if n.name == v.foremost {
+			share = answerTime
 		}
+		l.out.Favour(node.Favour{Sender: n.name, Time: share})
 	}
 }
 
@@ -305,6 +312,7 @@ func (l *leader) hearVerdicts(c *caller, m *protocol.Verdicts) {
 	case refusal == protocol.BadCertificate:
 		l.forged(c, sealForgery)
 	case refusal == protocol.OK:
+		l.certificates.foremost = c.name
 		l.takeVerdicts(c, m)
 	}
 }
