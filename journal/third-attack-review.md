@@ -132,12 +132,12 @@ The links to the followers were there already, and idle. The attack did not bite
 Three hostile origins that start together with full buckets still left only 9% of honest prompt payments fitting, from the 100th second to the 600th. Before the fix they left none.
 
 **A late refund.** With the greeting's new timing, seed 1 of the simulated floods refunded 2.35 s late, though 33 seeds had passed without it. Settling 8,000 large escrows made a leader's rounds last 180 ms,
-and it read only about one page of verdicts a round from each notary. It now favours the notaries while any escrow is overdue. That refund takes 1.73 s, and 24 of the first 25 seeds pass. Seed 17 refunds 2.09 s late. It passed before this round's changes, and has not been traced.
+and it read only about one page of verdicts a round from each notary. It now favours the notaries while any escrow is overdue. That refund takes 1.73 s, and 24 of the first 25 seeds pass. Seed 17 refunds 2.09 s late. It passed before this round's changes, and the third round traced it.
 
 **Tried, and not kept.** With 600 members sending through the followers' detours, a transfer once took 19 s. A limit on all of them together gave 3.4 and 4.1 s, but other runs without it gave 2.9 to 4.9 s.
 It would also have let two members use up the detours of all the others.
 
-**Still open.** With everything on two cores, the flood through the detours stalled the ledger for 24 s and the connector was robbed, while the direct flood did no harm. Two other limits on all relaying together, shared among those who use it, did not help:
+**Left to the third round.** With everything on two cores, the flood through the detours stalled the ledger for 24 s and the connector was robbed, while the direct flood did no harm. Two other limits on all relaying together, shared among those who use it, did not help:
 the stall was 16 s with each. So the cause is not known, and may be only the want of a processor. That form of the attack passes on 8 cores, and is kept as [a patch](open-attacks/detours.patch).
 
 **What held.** On real processes, a wallet had one connector lock early twice on each of two routes under the same terms. It paid for one route or neither, left a link out of the terms, or named one twice, and no unpaid escrow executed
@@ -201,3 +201,26 @@ On real processes five wallets hid their batches from one member, to put every w
 
 **The race detector's crash** is [Go's issue 78156](https://github.com/golang/go/issues/78156). All the timers of a simulated clock share one context in the detector, and a timer that is already due fires on the goroutine that reads it, so two can use that context at once.
 Eight goroutines that only read such timers crashed it in three runs of three, once with our very message. With one thread, or with timers of 1 ns, they passed three of three.
+
+## The third round
+
+| What broke | Test | Fix |
+|---|---|---|
+| **Four members stalled a ledger on 8 cores.** They had the followers relay lists of empty verdicts, which cost a follower nothing and the leader much. The followers' answers to the log waited behind those in the same link. A transfer took 3.1 s, against 0.14 s when the same flood went directly. | `TestAFewMembersStallALedgerThroughItsFollowers`, `TestWhatIsRelayedHoldsUpNeitherTheLogNorOtherDetours` | A follower keeps only a window of relayed messages in the link, and their senders take turns for it. The transfer took 0.14 s. |
+| An honest refund came 2.13 s after its deadline. The verdict had been sent after 0.4 s. The leader's rounds took 200 ms, and it spent the notaries' time on six copies of each page of dust. | `sim --flood --seed 17` | The notary that last brought a new verdict is read as fast as all together were. That refund takes 0.93 s, and the first 35 seeds pass. |
+
+**The flood of 300 through the detours** went the same way. No rate could mend it, since a starved leader, which had a third of a core, reads more slowly than any rate that honest detours need. A window follows the leader's real pace.
+Its price is that all detours through one follower carry at most 512 KB in a round trip between the replicas. Each row is on two cores, shared with the attackers.
+
+| | A transfer took | The connector |
+|---|---|---|
+| Before | 41 s and 19 s | was robbed in one run of two |
+| The leader queues each relayed message under its origin (not kept) | 12 s | was robbed |
+| A window at the follower | 4.9 s and 4.2 s | was paid, after 1.6 s and 2.4 s |
+| The same, flooded directly | 3.4 s | was paid, after 2.3 s |
+
+The second row stopped the four members, but not those who fill the link faster than the leader can decrypt it. In four further runs, one of them with the window, the thief was too late with its own claim, so they show nothing.
+
+**What held,** on reading only. A copied claim uses only its own escrow's reservation, so it jumps no queue that the direct one would not. A follower passes one for each escrow, but one a round for an escrow that has expired and is still held.
+`Shown` cannot carry a lapse, needs the receiver's signature and every consent, takes up only payments that the log has brought, and is charged before its signatures are checked.
+The charge of at most 50 µs on a starved machine lets one sender have 40 small inputs a round whatever they cost. That was not attacked, and the threat model lists it.

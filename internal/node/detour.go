@@ -14,7 +14,7 @@ import (
 // The two then talk by way of another replica, which both trust as they do the
 // leader. Their cores see only a Down, as when any link is made again.
 //
-// This file carries the messages, and path.go chooses the route.
+// This file carries the messages, path.go chooses the route, and relay.go keeps them from holding up the log.
 
 // Relayed messages share a link with the ledger's log, so each outsider has a
 // rate limit, in bytes a second. What is beyond it is lost, as in a cut.
@@ -35,10 +35,11 @@ type Detours struct {
 	now, clock protocol.Instant
 	next       protocol.Instant // No path needs tending before then. Zero if none will.
 
-	named map[string]*path // Nil for a member that cannot be reached by a detour.
-	paths []*path
-	limit flow.Limit    // Of each outsider.
-	lag   time.Duration // Is added to the wait for a ping, since a search costs a starved peer far more than the ping did.
+	named  map[string]*path // Nil for a member that cannot be reached by a detour.
+	paths  []*path
+	relays []relay
+	limit  flow.Limit    // Of each outsider.
+	lag    time.Duration // Is added to the wait for a ping, since a search costs a starved peer far more than the ping did.
 }
 
 // WithDetours wraps the core of the configured node.
@@ -52,6 +53,9 @@ func WithDetours(c *config.Node, core Core) *Detours {
 // Step implements Core.
 func (d *Detours) Step(now protocol.Instant, from string, input any) {
 	d.advance(now)
+	if r := d.relayTo(from); r != nil {
+		r.hear(input)
+	}
 	switch m := input.(type) {
 	case Reload:
 		if d.core.Step(now, from, input); m.refusal == nil || *m.refusal == nil {
@@ -108,6 +112,9 @@ func (d *Detours) Ready(now protocol.Instant) Effects {
 		} else {
 			d.out.effects.Send = append(d.out.effects.Send, e)
 		}
+	}
+	for i := range d.relays {
+		d.relays[i].pass(&d.out)
 	}
 	if d.next == changed || d.next != 0 && d.next <= d.clock {
 		d.next = 0
@@ -188,8 +195,22 @@ func (d *Detours) relayed(by string, m *protocol.Relayed) {
 			p.hear(by, message, m.Session == p.session && m.Place == p.got+1)
 		}
 	case from.Name != by:
-	case beside(from) && to.Role != config.Replica,
-		beside(to) && from.Role != config.Replica && d.limit.Allow(d.clock, by, messageCost+len(m.Message)):
+	case beside(from) && to.Role != config.Replica:
 		d.out.Send(to.Name, m)
+	case beside(to) && from.Role != config.Replica && d.limit.Allow(d.clock, by, messageCost+len(m.Message)):
+		if d.relayTo(to.Name) == nil {
+			d.relays = append(d.relays, newRelay(to.Name))
+		}
+		d.relayTo(to.Name).add(errand{by, m, messageCost + len(m.Message)})
 	}
+}
+
+// relayTo returns nil unless something has been relayed to that replica.
+func (d *Detours) relayTo(name string) *relay {
+	for i := range d.relays {
+		if d.relays[i].to == name {
+			return &d.relays[i]
+		}
+	}
+	return nil
 }

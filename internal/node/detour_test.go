@@ -273,3 +273,22 @@ func TestATurnBeyondTheAllowanceHidesNoGap(t *testing.T) {
 		t.Error("the allowance is whole again, and the two do not talk")
 	}
 }
+
+// The leader reads a follower's link more slowly than mallory has it filled, and the wallet has no other route.
+func TestWhatIsRelayedHoldsUpNeitherTheLogNorOtherDetours(t *testing.T) {
+	w, shared := newTriangle(t), pair{"L/1", "L/0"}
+	w.cut[pair{"wallet", "L/0"}], w.cut[pair{"wallet", "L/2"}], w.pace[shared] = true, true, 100
+	junk := &protocol.Relayed{From: w.directory.Member("mallory").Key, To: w.directory.Member("L/0").Key}
+	for i := range 500 {
+		if i == 100 {
+			w.hangUp("L/1", "L/0") // A full window is lost.
+		}
+		w.queues[pair{"mallory", "L/1"}] = slices.Repeat([]wire.Value{junk}, 300)
+		if w.run(step, "wallet"); len(w.queues[shared]) > 2*relayWindow/messageCost {
+			t.Fatalf("the log waits behind %d messages", len(w.queues[shared]))
+		}
+	}
+	if behind := w.nodes["wallet"].sent - w.nodes["L/0"].last; behind > 20 {
+		t.Errorf("%d of the wallet's messages have not arrived", behind)
+	}
+}
