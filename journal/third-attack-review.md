@@ -113,6 +113,7 @@ Running every check found these.
 | `sim --flood` took 7 GB. | Its largest live heap was 0.8 GB, and 0.2 GB a seed later, so nothing leaks from seed to seed. The sweep lets the heap grow ninefold. Version 1 reached 1.5 GB live, and died at a limit of 12 GB. | Floods let it double. With the atomic dust that was added since, twelve seeds peak at 2.5 GB. |
 | `TestCommandsForPeople`, earlier: two refusals for one payment. It did not recur. | Most likely a connector's tighter limits reached wallets late, which had since been mended without a test. | `TestTighterLimitsAreToldAtOnce`. |
 | `TestABacklogCostsLittleMore…`, once, with other hashes. | It is deterministic. Of 32 choices of hashes and dead member, 27 cost 8,513 observations, four about 10,250, and one 11,109, against a limit of 11,000. A live member that was a spare for three blocks was taken for silent. | No more than f are passed over. Of 256 choices with a dead member, 39 had cost over 10,000, and 6 were over the limit. Now all cost under 8,600. |
+| `TestAMemberVotesWhileItsCoreIsBusy`, in about one run of a hundred on a busy machine. | The test stopped a second member of four before a third had joined. | It first waits for that one to catch up. |
 
 ## The second round
 

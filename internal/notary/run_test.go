@@ -159,6 +159,14 @@ func TestAMemberVotesWhileItsCoreIsBusy(t *testing.T) {
 	c.found()
 	c.kill(3)
 	c.pay()
+	for _, member := range []int{0, 2} { // Joining needs the others' cores, and a verdict shows only that two members have joined.
+		joined := false
+		c.until("a member to catch up", func() {
+			_ = shells[member].Load().Inspect(t.Context(), func(_ protocol.Instant, core node.Core) {
+				joined = core.(*notary.Notary).Status().Seats[0].CaughtUp
+			})
+		}, func() bool { return joined })
+	}
 
 	busy := make(chan struct{})
 	go func() {
