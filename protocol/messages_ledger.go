@@ -224,10 +224,15 @@ func (m *Offered) Code(c *wire.Coder) { c.Fields(&m.Escrow, wire.List(&m.Consent
 // A *Charter is also a command: it has the ledger adopt the charter, if it is
 // later than the one held. An atomic Prepare needs one that covers its deadline.
 
-// GetBalance reads a Balance. Like Find, Probe and History it is linearizable.
-type GetBalance struct{ Account string }
+// GetBalance reads a Balance. Like Find, Probe and History it is linearizable, unless it is Stale.
+type GetBalance struct {
+	Account string
+	// Stale lets a leader answer at once, if it has checked that it leads since the caller began to watch.
+	// The answer then lacks only what a later leader has committed.
+	Stale bool
+}
 
-func (m *GetBalance) Code(c *wire.Coder) { c.Fields(&m.Account) }
+func (m *GetBalance) Code(c *wire.Coder) { c.Fields(&m.Account, &m.Stale) }
 
 // A Balance is an account's money.
 type Balance struct {
@@ -243,9 +248,10 @@ type Find struct {
 	Payer string
 	Key   Hash
 	Time  Instant
+	Stale bool // As in GetBalance.
 }
 
-func (m *Find) Code(c *wire.Coder) { c.Fields(&m.Payer, &m.Key, &m.Time) }
+func (m *Find) Code(c *wire.Coder) { c.Fields(&m.Payer, &m.Key, &m.Time, &m.Stale) }
 
 // Probe reads a Sighting of the escrow in one slot. Any member may ask, but
 // learns only of a payment whose ID it knows.

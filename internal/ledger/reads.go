@@ -51,12 +51,12 @@ type read struct {
 func (r *read) kind() string { return r.path[0] + " " + r.path[1] }
 
 func (l *leader) queueRead(c *caller, m *protocol.Request) {
-	who, what, account, cost := c.name, "slot", "", 1
+	who, what, account, cost, stale := c.name, "slot", "", 1, false
 	switch body := m.Body.(type) {
 	case *protocol.GetBalance:
-		account = body.Account
+		account, stale = body.Account, body.Stale
 	case *protocol.Find:
-		account = body.Payer
+		account, stale = body.Payer, body.Stale
 	case *protocol.Probe:
 		what = "probe"
 	case *protocol.History:
@@ -72,6 +72,8 @@ func (l *leader) queueRead(c *caller, m *protocol.Request) {
 		l.refuse(c, m.Tag, protocol.UnknownAccount)
 	case l.reads.early.Held(who+" "+what)+l.reads.queue.Cost(who, what) >= maxReads:
 		l.refuse(c, m.Tag, protocol.Busy)
+	case stale && c.stream != nil && c.stream.barrier == barrierPassed:
+		l.reads.queue.Push(read{c, m, [3]string{who, what, account}, cost}, cost, who, what, account)
 	default:
 		l.reads.early.Take(who+" "+what, cost)
 		l.reads.waiting = append(l.reads.waiting, read{c, m, [3]string{who, what, account}, cost})

@@ -160,6 +160,29 @@ func TestADeposedLeaderAnswersNoReads(t *testing.T) {
 	}
 }
 
+func TestAStaleReadWaitsForNoFollowerOnceItsCallerWatches(t *testing.T) {
+	t.Parallel()
+	for _, watches := range []bool{true, false} {
+		c := newCluster(t, 3, 0).up()
+		leader, carol := c.leader(), c.member("carol")
+		watch := &protocol.Watch{Stream: 1}
+		if watches {
+			carol.tell(leader, watch)
+			c.pass(time.Second)
+		}
+		leader.cut = true
+		if !watches {
+			carol.tell(leader, watch) // Too late to be confirmed.
+		}
+		carol.tell(leader, &protocol.Request{Body: &protocol.GetBalance{Account: "carol", Stale: true}})
+		c.pass(5 * time.Second)
+		answered := slices.ContainsFunc(heard[*protocol.Reply](carol), func(r *protocol.Reply) bool { _, ok := r.Body.(*protocol.Balance); return ok })
+		if answered != watches {
+			t.Errorf("with a confirmed watch: %v; answered: %v", watches, answered)
+		}
+	}
+}
+
 func TestAReturningReplicaVotesOnlyInLaterTerms(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 0).up()

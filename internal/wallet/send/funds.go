@@ -42,13 +42,19 @@ func (s *Sender) needsCover(p *payment, plan *market.Plan) bool {
 func (s *Sender) checkFunds(p *payment, cost protocol.Amount) {
 	s.enter(p, funding)
 	s.cover(p, 0)
-	s.home.Do(s.now, &protocol.GetBalance{Account: p.Order.Sender}, s.replyTo(p.ticket(), readFunds{cost}))
+	s.readFunds(p, readFunds{cost: cost, stale: true})
+}
+
+func (s *Sender) readFunds(p *payment, read readFunds) {
+	s.home.Do(s.now, &protocol.GetBalance{Account: p.Order.Sender, Stale: read.stale}, s.replyTo(p.ticket(), read))
 }
 
 // funded goes on with a proposal if the sender can pay for it, and for its others too.
-func (s *Sender) funded(p *payment, cost protocol.Amount, r *protocol.Reply) {
-	sender := p.Order.Sender
+func (s *Sender) funded(p *payment, read readFunds, r *protocol.Reply) {
+	sender, cost := p.Order.Sender, read.cost
 	switch balance, ok := r.Body.(*protocol.Balance); {
+	case read.stale && (!ok || balance.Available < cost):
+		s.readFunds(p, readFunds{cost: cost}) // No order is refused on a stale word.
 	case !ok:
 		s.shares.doubted.add(s.now, sender)
 		s.close(p, failure{cmp.Or(r.Refusal, protocol.Unavailable), s.home.Ledger.ID})

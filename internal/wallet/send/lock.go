@@ -86,11 +86,14 @@ func (s *Sender) mayPredate(p *payment) bool {
 	return o.Deadline != 0 && o.Deadline <= latest.Add(brief)
 }
 
-// readBeforeLocking asks our ledger whether the Prepare that follows will succeed. It answers sooner than it commits.
+// readBeforeLocking asks our ledger whether the Prepare that follows will succeed. It answers sooner than it commits,
+// but only if the reads may be stale: for a leader to check that it leads takes as long as a commit.
 func (s *Sender) readBeforeLocking(p *payment) {
 	p.unread = 2
-	s.home.Do(s.now, &protocol.GetBalance{Account: p.Order.Sender}, s.replyTo(p.ticket(), readCover{}))
-	s.home.Do(s.now, p.slot.Find(), s.replyTo(p.ticket(), readSlot{}))
+	find := p.slot.Find()
+	find.Stale = true
+	s.home.Do(s.now, &protocol.GetBalance{Account: p.Order.Sender, Stale: true}, s.replyTo(p.ticket(), readCover{}))
+	s.home.Do(s.now, find, s.replyTo(p.ticket(), readSlot{}))
 }
 
 // covers reports whether a balance is enough for all the sender's unanswered commands, this one included.

@@ -117,7 +117,10 @@ type (
 
 // The requests that a payment makes of ledgers.
 type (
-	readFunds   struct{ cost protocol.Amount }
+	readFunds struct {
+		cost  protocol.Amount
+		stale bool
+	}
 	readCover   struct{} // The balance, before Locks leave.
 	readSlot    struct{} // Is it vacant?
 	prepareSlot struct{}
@@ -186,7 +189,7 @@ func (s *Sender) timedOut(p *payment) {
 func (s *Sender) replied(p *payment, request any, r *protocol.Reply) {
 	switch request := request.(type) {
 	case readFunds:
-		s.funded(p, request.cost, r)
+		s.funded(p, request, r)
 	case readCover:
 		s.readOne(p, s.covers(p, r))
 	case readSlot:
