@@ -46,6 +46,10 @@ The design let only an order with a recent UUIDv7 key lock at once. The wallet w
 The wallet has to read the balance anyway, so it now reads the slot with it. That stops a replay under any key, and needs no memory. `lab/models/orders.pml` was changed to match. It holds, and it fails if the read is left out (`LOCK_FOR_OLD_KEYS`).
 The reads go just ahead of the `Prepare`, which does not wait for them. If they are slow or come out badly, the `Lock`s leave when the escrow commits, so the attempt becomes "the sender's hop first" by itself.
 
+Those reads were at first linearizable, and with a ledger's replicas [at three sites](many-machines.md#three-sites-with-protocol-2) they always lost the race: for a leader to check that it leads takes as long as a commit.
+So they may now be stale. The leader answers at once if it has been confirmed since the wallet began to watch it, so the answer has everything that the wallet has seen, and all from before the wallet started.
+The model needed no change, since it already lets `vacant` stand until the wallet restarts, closes the order or sees the slot filled.
+
 The key's time had a second use. A wallet may crash between its `Lock`s and its `Prepare`, and the next process must not then call the order refused. An order's own deadline serves for that too, since no `Lock` leaves more than 20 s before it.
 The price is that for some 20 s after a restart, such orders have the sender's hop go first, and those that fail are called `refunded` though nothing may have been locked. With a UUIDv7 key, that applies only to orders made before the restart.
 
