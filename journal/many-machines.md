@@ -7,7 +7,8 @@ are on different machines, and what do real power cuts and partitions do to it?
 thread on each machine, whose CPU is not counted under "nodes". Cores include the driver's machine, which had 8. Each run is
 `meridian`, seed 1, for 60 s unless said, and was made **once**. CPU is from each machine's `/proc`, over some 40 s in the middle
 of the run, divided by the rate offered. After the first run, nodes were dealt out by their measured CPU, heaviest first, and
-the committee's members had machines to themselves. The code changed between runs, as noted.
+the committee's members had machines to themselves. The code changed between runs, as noted. All of it is version 1 of the protocol,
+which had a collector, except [one section](#three-sites-with-protocol-2).
 
 ## Finding the rate
 
@@ -186,6 +187,47 @@ A run with the nodes dealt out as before was stopped while its ledgers were stil
 
 **At dc2c3b8 it missed again,** on 62 cores: all paid and no breach, p50 994 ms, p99 1,340 ms, and 52% within a second. That is worse than the first
 run, but not for the code's sake: f8818a4, next on the same machines, had 1,027 ms, 1,893 ms and 45%, and refused 2% as `busy`.
+
+## Three sites, with protocol 2
+
+**It still misses the mark of a second, and at 20M/h on these machines it can collapse.** Nine machines of 8 cores, three at each site, and a tenth for the driver. `commit_ms` was 100, and the other settings were the defaults.
+Every node was dealt out in turn, notaries too, so each ledger had a replica at each site. That puts every replica 0, which usually leads, at the driver's site. After the first run we took the sites in turn for those too.
+Version 1 had 17 smaller machines, so twice the tunnels, and its notaries had their own. We did not run it on these. Every run is here, in order, and each began on a cold network.
+
+| # | Seed; rate; length | Code | Paid, of which 0.5% are declined | p50, p99 (ms) | Within 1 s | Stolen: mean, worst |
+|---|---|---|---|---|---|---|
+| 1 | 1461; 20M/h; 60 s | c3e23ac, leaders at one site | **collapsed**: 67% | not audited | | 3%, 17% |
+| 2 | 1467; 12M/h; 20 s | c3e23ac | 99.5% | 855, 1159 | 90% | 7%, 35% |
+| 3 | 1462; 20M/h; 60 s | 2d36d76 | 99.5% | 913, 1347 | 71% | 4%, 16% |
+| 4 | 1468; 20M/h; 60 s | With stale reads | **collapsed**: 55% | not audited | | 7%, 25% |
+| 5 | 1467; 12M/h; 20 s | The same | 99.5% | 778, 1085 | 98% | 10%, 24% |
+
+No audited run had a breach. We stopped runs 1 and 4 before their audits; in both, no escrow was still held 10 s after the load. Run 1 waited two minutes to begin, while the driver asked 770 nodes for their CPU one by one. It now asks many at once.
+
+**No payment was locking its hops at once.** `stages.py` showed the other escrows a whole commit after the first. The two reads that let `Lock`s leave each waited for the leader to hear from a follower, and so came no sooner than the sender's escrow.
+`world` did not show this, since its commits are slow and its replicas together. The reads [may now be stale](parallel-locking.md#reading-the-slot-instead-of-remembering-keys), as in 3251430.
+
+| Mean ms; and of the slowest 1% | Run 2 | Run 5 | Run 3 | What distance asks of it |
+|---|---|---|---|---|
+| The order waits in the driver | 34; 53 | 32; 59 | 36; 53 | The driver has two calls at a time to each wallet |
+| The first escrow | 218; 392 | 210; 315 | 227; 392 | The order, any proposal, a `Prepare` and a commit |
+| The other escrows | 185; 200 | **110; 131** | 193; 219 | The reads, a `Lock`, and its `Prepare` and commit, beside the first |
+| The offer | 63; 81 | 68; 89 | 68; 100 | The last consent, and the way to the driver |
+| The acceptance waits in the driver | 30; 56 | 29; 63 | 33; 59 | As for the order |
+| The first escrow executes | 242; 300 | 254; 315 | 286; 501 | The acceptance, the `Submit`, the votes and a commit |
+| The rest, and the receipt | 76; 113 | 65; 105 | 78; 123 | |
+
+A payment that crosses between sites at every step needs some 800 ms with no work at all, and 80 more for each round of proposals. So the aim of 600 ms is out of reach with nodes placed at random.
+Making the two reads during the proposal would save a round trip for the slowest. We did not build that, since the balance would have to be read again if the sender paid anything meanwhile.
+
+**The collapses are not mended.** Each machine's tunnel took 0.7 to 0.9 of a core, which is [where it saturates](#finding-the-rate), while a tenth to a half of the CPU was idle. In run 1 a machine sent some 40,000 packets a second, and nearly half were bare acknowledgements.
+Both runs fell behind in their first 5 s, and then swung between 10,000 and 100,000 escrows held. We saw three things add traffic once votes were late, and did not measure their shares:
+
+- Ledgers asked every member for whole certificates. In run 1 the leaders on one machine sent notaries 440 MB, and in run 2 under 1 MB.
+- Links to leaders took detours through other replicas.
+- Wallets had more committees founded, to replace members whose votes were only late.
+
+Wallets grow careful when they wait for a CPU or notaries say that they are behind, and a congested network need cause neither. Run 4 is also the first with stale reads, so we cannot rule those out, but run 1 collapsed without them and run 5 cost no more CPU than run 2.
 
 ## Power cuts and partitions
 
