@@ -184,9 +184,7 @@ func (l *leader) ready(now protocol.Instant) {
 	l.owed = l.owed[:0]
 }
 
-func (l *leader) entryGap() time.Duration {
-	return max(entryGap, roundsPerEntry*l.strain.Period()) + min(l.strain.Lag(), crowdedGap)
-}
+func (l *leader) entryGap() time.Duration { return max(entryGap, roundsPerEntry*l.strain.Period()) }
 
 // mayPropose reports whether the log would take an entry now. If not, another round comes when it may.
 func (l *leader) mayPropose(now protocol.Instant) bool {

@@ -43,11 +43,9 @@ const (
 	// An entry costs a sync and two wake-ups on every replica however little is
 	// in it. So a leader makes a short burst at once, and then one per entryGap,
 	// or fewer when the machine is short of CPU.
-	roundsPerEntry = 4
+	roundsPerEntry = 7
 	entryGap       = 4 * time.Millisecond
 	entryBurst     = 4
-	// crowdedGap is added on a machine so full that rounds are as far apart as they get.
-	crowdedGap = 18 * time.Millisecond
 )
 
 // Run runs a replica until ctx ends or its disk fails.
