@@ -2,7 +2,7 @@
 
 **Problem.** [The design](protocol-2.md#what-a-payment-will-cost) predicted that a payment would cost less. It costs about a quarter more, and the top rate fell.
 
-**Decision.** We kept three small savings, and **they do not close the gap.** On 32 cores version 1 passes 32 million an hour. Protocol 2 fails at 28, narrowly at best. We did not find its limit, and ran nothing for the full 300 s.
+**Decision.** We kept three small savings, and **they do not close the gap.** On 32 cores version 1 passes 32 million an hour. Protocol 2 failed at 28, narrowly at best. [Later savings](#huge-pages-and-fewer-entries) brought it to about 29 to 31, against 34 or more, so nine tenths is not shown. We ran nothing for the full 300 s.
 
 All runs here are of 12 s. Each seed had a fresh machine of 32 cores, and its runs took turns in the order given. A star marks a machine's first run, which is always slower, and a dagger one that waited over 40 s for its host's CPUs.
 
@@ -77,10 +77,53 @@ against the receiver's. Both need another source first.
 - **That the seals were most of it.** Fewer batches and rounds, and leaving out the seals that no receipt needs, each left the ledgers' share of the CPU at 43 to 44%. In version 1 it is 37%.
 - **That wallets were too timid about proposals.** Bolder ones met late refusals, and paid fewer.
 
-We did not look into memory, where notaries take over twice what they did and wallets two thirds more.
-
 ## Inviting seldom
 
 The invitation now goes with one proposal in eight, chosen by the attempt's secret nonce, which is enough to time connectors and to learn of standing consent. It also goes when a connector seems late,
 when one is full, and in a siege. An idle wallet hears of a connector's growing room every 20 s, and not every 5. Routes are found by A*, which takes 4.8 µs where the old search took 16.5,
 with the same costs on 2,000 random orders. None of these was timed alone on a network.
+
+## Huge pages and fewer entries
+
+The profiles are flat, and what leads them after system calls is copying, clearing and looking up: misses of memory. So we tried what acts on everything. We kept huge pages for the heaps of ledgers, notaries and wallets,
+and a ledger's entry every seventh round under strain, not every fourth. Two small changes went in untimed: coders are reused, and a connector is shown no acceptance of an atomic escrow.
+**Only one run passed, at 31 million an hour, while its host was quiet.** Wallets, notaries and connectors now cost about what they did. The ledgers still cost 0.3 ms more.
+
+These are single runs of 12 s, marked as above. Rows from seed 1512 on have the huge pages, the two small changes and the rarer invitation. A run fails if p99 is over a second.
+
+| Seed, million/h | Variant | Paid | p50, p99 ms | CPU ms: all; ledgers | MB |
+|---|---|---|---|---|---|
+| 1511, 30 | Huge pages for all nodes* | 71% | 1,089, 5,079 | 5.13; 2.12 | 12,858 |
+| | none | 98% | 631, 3,461 | 3.25; 1.44 | 12,777 |
+| | Huge pages for all nodes | all | 538, 1,347 | 3.13; 1.39 | 13,272 |
+| | version 1 | **passed** | 217, 353 | 2.85; 1.08 | 8,225 |
+| | Huge pages, but not for connectors (**kept**) | all | 490, 1,140 | 3.10; 1.38 | 12,754 |
+| | For all nodes, and wallets' batches 30 ms apart | all | 477, 1,008 | 3.11; 1.39 | 13,198 |
+| 1512, 31 | none* | 78% | 1,159, 5,012 | 4.32; 1.95 | 12,763 |
+| | none | 99% | 689, 3,531 | 3.10; 1.39 | 13,012 |
+| | Batches 30 ms apart | 99.9% | 578, 2,132 | 3.05; 1.37 | 12,939 |
+| | History not compressed | 98% | 748, 3,287 | 3.20; 1.43 | 13,121 |
+| | An entry every second round† | 91% | 876, 4,361 | 3.36; 1.51 | 12,835 |
+| | `GOGC=200` | 99% | 602, 1,648 | 2.98; 1.31 | 15,924 |
+| | An entry every seventh round (**kept**) | **passed** | 486, 978 | 2.89; 1.26 | 12,640 |
+| | none | all | 492, 1,442 | 3.03; 1.37 | 12,733 |
+| 1513, 32 | version 1*† | 84% | 845, 4,928 | 3.37; 1.33 | 9,084 |
+| | Every seventh, and batches 30 ms apart | 95% | 771, 4,575 | 3.32; 1.50 | 13,080 |
+| | Every tenth, and batches 30 ms apart | 99.9% | 648, 1,394 | 2.85; 1.23 | 12,877 |
+| | version 1 | **passed** | 275, 439 | 2.67; 0.99 | 8,497 |
+| | Every seventh | 99.5% | 645, 2,464 | 2.97; 1.31 | 12,832 |
+| | Every seventh, and batches 30 ms apart | 97% | 764, 3,763 | 3.07; 1.34 | 13,045 |
+| 1514, 30 | Every fourth, and 18 ms more only on a full machine* | 74% | 1,099, 5,132 | 4.57; 2.01 | 12,647 |
+| 34 | version 1 | **passed** | 328, 655 | 2.54; 0.93 | 8,604 |
+| 30 | 18 ms more only on a full machine | 99.9% | 547, 3,310 | 3.09; 1.39 | 12,587 |
+| 29 | The same | all | 480, 1,010 | 3.13; 1.42 | 12,450 |
+| 30 | The same | 99.9% | 547, 1,469 | 3.10; 1.38 | 12,754 |
+
+- **The 18 ms were meant to spare `world`,** and saved nothing, probably because the wait for a CPU seldom reaches the threshold. "ledger: make an entry every seventh round when CPU is scarce" removed them.
+  `world` for 15 s, its slow start included, gave 544 and 1,219 ms with every seventh round and batches 30 ms apart, and 529 and 1,216 with neither, on a quieter host. In their last five seconds the medians were about 524 and 520.
+- **Batches 30 ms apart** helped twice and hurt once, so we left them. `GOGC=200` saves perhaps 0.1 ms, for 3 GB.
+- **Huge pages for the program's code were a wrong guess.** The kernel had already given them, unasked, for 30 MB.
+- **Memory is still half as much again.** Notaries on a crowded machine run with `GOGC=200`, which explains some of theirs. A heap profile, of an overloaded run on 8 cores, showed about half a megabyte of directory in each node, and nothing else new that stood out.
+- **Another wrong guess:** that connectors were sent certificates. They never were, and a ledger already stores each seal once.
+
+What is left is the number of seals: some 10,000 in a run, against under 400 in version 1. Each is checked, replicated and stored at every ledger that its batch touches.
