@@ -517,3 +517,39 @@ Each seed ran once, on three to eight cores, but for 1457. Only 1457 stalled, fo
 - **Two mistakes of ours passed every check.** In the first trial of `peak.py`, nodes kept the directory that `relay init` had stored, and dialled past our filters. In that of `run.py`, wallets could not reach themselves, and refused every payment within one ledger.
   A lie that could not be written showed the second, so those corridors are now probed.
 - **`refunded` says less than it did.** A restarted wallet gives that answer for orders that could never have locked money: 104 of them had `no_committee` in one short trial. The documents allow it.
+
+## Protocol 2, again
+
+Someone who had written none of it repeated the check after the last fixes, with the checker unchanged. **The small networks and all 19 attacks passed. `peak.py` on `meridian` failed, and that is not mended.**
+Its 467 processes starve eight cores. Only limits on time broke: every check of money, outcomes and answers passed in every run, and every lie was caught.
+
+| Seed | Code | Run | Paid | Result |
+|---|---|---|---|---|
+| 1471 | 7811194 | `run.py --distance 30 --cheat` | 7,750 | Passed. |
+| 1472 | 7811194 | `peak.py`, small | 15,369 | Passed. |
+| 1473, 1474 | 7811194 | `amnesia` and `cuts`, from `corridor` at 1 million an hour | all 83,334 | Passed. |
+| 1481 | 06ed1cc | `run.py` | 7,518 | Passed. |
+| 1482 | 06ed1cc | `run.py --flood 10000` | 7,678 | Passed. |
+| 1483 | 06ed1cc | `run.py --distance 30 --cheat` | 6,672 | Passed. Of 823 early hops, 330 were a first connector's. |
+| 1484 | 06ed1cc | `peak.py`, small | 16,776 | Passed. |
+| 1487, 1486 | 06ed1cc | `amnesia` and `cuts`, as above | all 83,334 | Passed. |
+
+These are `peak.py` on `meridian` at 1 million an hour. Seeds were repeated to find the cause, on machines that differed much in speed. *Stalled* is the checker's own time.
+
+| Seed | Code | Stalled | Paid | Held too long | Left pending | Timely, unpaid | Unanswered by an automatic receiver | Not round a cut |
+|---|---|---|---|---|---|---|---|---|
+| 1475 | 1bd668f, before nodes were patient with pings | 27 s | 17,922 | 7,981 | 0 | 0 | 1 | 0 |
+| 1475 | 7811194 | 24 s | 22,050 | 1,712 | 4 | 0 | 2 | 1 |
+| 1475 | **06ed1cc** | 15 s | 23,142 | 2,991 | 16 | 0 | 2 | 2 |
+| 1475 | The same, with at most 1 s of that patience | 25 s | 20,663 | 2,528 | 11 | 3 | 2 | 0 |
+| 1475 | The same, with none | 25 s | 20,989 | 2,012 | 0 | 0 | 3 | 0 |
+| 1485 | **06ed1cc** | 4 s | 30,598 | 5 | 2 | 2 | 0 | 0 |
+| 1485 | With at most 1 s | 29 s | 18,894 | 4,295 | 21 | 0 | 2 | 0 |
+| 1485 | With none | 2 s | 32,889 | 0 | 0 | 0 | 0 | 0 |
+
+- **Patience with pings makes a real cut last.** A starved node adds up to 4 s to its wait (7d1118c). The logs show leaders turning 5 to 8 s after a cut. That explains the five late refunds of seed 1485, and the one unpaid signature that we traced.
+- **Taking it out can be far worse under overload,** so it stays. At 6 million an hour on five cores, 06ed1cc left 4 and 6 timely signatures of 33,501 unpaid with seed 21, and 34 and 90 with seed 23. It broke nothing else.
+  Without the patience there were 3,358 and 319 breaches with seed 21, and 39 and 43 with seed 23. A mend must tell a silent link from a slow one, perhaps by whether anything at all has arrived on it.
+- **The thousands of late refunds are another matter.** In the run that we traced, most came 5 to 8 s after their deadlines, while the checker probed every corridor at once after the blackout. The older code was worse.
+  We take that for want of CPU, but did not prove it, nor trace the payments left pending or unanswered. `peak.py` has not run on 32 cores with protocol 2.
+- **Promise 10 is not checked here at all,** and promise 9 only against a cheating connector. `lab/attacks` and the simulator try the rest. lab/check/README.md lists what is not covered.
