@@ -217,7 +217,7 @@ No audited run had a breach. We stopped runs 1 and 4 before their audits; in bot
 | The first escrow executes | 242; 300 | 254; 315 | 286; 501 | The acceptance, the `Submit`, the votes and a commit |
 | The rest, and the receipt | 76; 113 | 65; 105 | 78; 123 | |
 
-A payment that crosses between sites at every step needs some 800 ms with no work at all, and 80 more for each round of proposals. So the aim of 600 ms is out of reach with nodes placed at random.
+A payment that crosses between sites at every step needs 720 ms with no work at all, and 80 more for each round of proposals. So the aim of 600 ms is out of reach with nodes placed at random.
 Making the two reads during the proposal would save a round trip for the slowest. We did not build that, since the balance would have to be read again if the sender paid anything meanwhile.
 
 **The collapses are not mended.** Each machine's tunnel took 0.7 to 0.9 of a core, which is [where it saturates](#finding-the-rate), while a tenth to a half of the CPU was idle. In run 1 a machine sent some 40,000 packets a second, and nearly half were bare acknowledgements.
