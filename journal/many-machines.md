@@ -201,8 +201,12 @@ Version 1 had 17 smaller machines, so twice the tunnels, and its notaries had th
 | 3 | 1462; 20M/h; 60 s | 2d36d76 | 99.5% | 913, 1347 | 71% | 4%, 16% |
 | 4 | 1468; 20M/h; 60 s | With stale reads | **collapsed**: 55% | not audited | | 7%, 25% |
 | 5 | 1467; 12M/h; 20 s | The same | 99.5% | 778, 1085 | 98% | 10%, 24% |
+| 6 | 1469; 20M/h; 60 s | 06ed1cc | 99.5%; 36 `busy` | **886, 2796** | 75% | 4%, 15% |
 
 No audited run had a breach. We stopped runs 1 and 4 before their audits; in both, no escrow was still held 10 s after the load. Run 1 waited two minutes to begin, while the driver asked 770 nodes for their CPU one by one. It now asks many at once.
+
+Run 6 fell behind as runs 1 and 4 did, but recovered. Each of its first 12 seconds had a p99 of 1.5 to 5.7 s, and it used five committees. From 13 s on, each second's was 1,050 to 1,270 ms.
+In runs 5 and 6 we lifted the delays once the load had ended, since reading the replicas takes minutes with them.
 
 **No payment was locking its hops at once.** `stages.py` showed the other escrows a whole commit after the first. The two reads that let `Lock`s leave each waited for the leader to hear from a follower, and so came no sooner than the sender's escrow.
 `world` did not show this, since its commits are slow and its replicas together. The reads [may now be stale](parallel-locking.md#reading-the-slot-instead-of-remembering-keys), as in 3251430.
@@ -227,7 +231,18 @@ Both runs fell behind in their first 5 s, and then swung between 10,000 and 100,
 - Links to leaders took detours through other replicas.
 - Wallets had more committees founded, to replace members whose votes were only late.
 
-Wallets grow careful when they wait for a CPU or notaries say that they are behind, and a congested network need cause neither. Run 4 is also the first with stale reads, so we cannot rule those out, but run 1 collapsed without them and run 5 cost no more CPU than run 2.
+Wallets grow careful when they wait for a CPU or notaries say that they are behind, and a congested network need cause neither. Run 4 is also the first with stale reads, so we cannot rule those out, but run 1 collapsed without them, run 6 did not with them, and run 5 cost no more CPU than run 2.
+
+### The same machines, with no delays
+
+Each workload ran once, at its own rate of 2M/h and its full length, on four machines and a driver's. All **passed**, with no breach. `inflight` and `grief` ran a few commits before 06ed1cc, with stale reads.
+
+| Workload, seed | Code | Paid | p50, p99 (ms) | Stolen: mean, worst |
+|---|---|---|---|---|
+| `meridian`, 1464 | 06ed1cc | Every honest payment | 67, 136 | 5%, 21% |
+| `universal`, 1465 | 06ed1cc | The same | 64, 199 | 7%, 18% |
+| `inflight`, 1463 | | All, with 53,000 in flight | 87, 170 | 8%, 21% |
+| `grief`, 1466 | | 99.9% of honest ones within a second, and 99.6% of slow ones | 117, 333 | 9%, 22% |
 
 ## Power cuts and partitions
 
