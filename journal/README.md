@@ -6,7 +6,7 @@ written; [docs/](../docs/architecture.md) says how they are. Designs that lost a
 | On | |
 |---|---|
 | Payments | [Two modes, one escrow](two-modes.md) · [Timeouts in universal mode](timeouts.md) · [The longest lock](longest-lock.md) · [Choosing a route and a committee](notary-selection.md) · [Choosing by delay](choosing-by-delay.md) · [One encoding, on plain TLS](encoding-and-links.md) · [Refunds after a restart](refunds-after-a-restart.md) · [Calling a payment off](withdrawals.md) · [Sharing a wallet](sharing-a-wallet.md) |
-| The protocol | [Designing protocol 2](protocol-2.md) · [Which hops lock when](parallel-locking.md) · [Protobuf from the same list of fields](formats.md) |
+| The protocol | [Designing protocol 2](protocol-2.md) · [Protocol 2, measured](protocol-2-runs.md) · [Which hops lock when](parallel-locking.md) · [Protobuf from the same list of fields](formats.md) |
 | Sharing a node | [Serving peers in turn](taking-turns.md) · [The flood workload](flood.md) · [What the defences cost](cost-of-fairness.md) |
 | Ledgers | [The engine and its storage](ledger-engine.md) · [The restart rule](restart-rule.md) · [Partial cuts](partial-cuts.md) |
 | Notaries | [Embedding CometBFT](notary-engine.md) · [The log under an adversary](adversary.md) · [One notary's share of the log](log-shares.md) · [The unanimous path](unanimous-path.md) · [Votes straight to the ledgers](direct-votes.md) · [Faulty notaries, far apart](faulty-notaries-far-apart.md) · [Verdicts take turns](verdict-turns.md) · [A fixed share for work that nobody vouches for](fixed-shares.md) · [One verdict, even if the log forks](forks.md) · [The signature inside a verdict](signature-in-a-verdict.md) |

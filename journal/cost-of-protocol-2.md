@@ -2,7 +2,7 @@
 
 **Problem.** [The design](protocol-2.md#what-a-payment-will-cost) predicted that a payment would cost less. It costs about a quarter more, and the top rate fell.
 
-**Decision.** We kept three small savings, and **they do not close the gap.** On 32 cores version 1 passes 32 million an hour. Protocol 2 failed at 28, narrowly at best. [Later savings](#huge-pages-and-fewer-entries) brought it to about 29 to 31, against 34 or more, so nine tenths is not shown. We ran nothing for the full 300 s.
+**Decision.** We kept three small savings, and **they do not close the gap.** On 32 cores version 1 passes 32 million an hour. Protocol 2 failed at 28, narrowly at best. [Later savings](#huge-pages-and-fewer-entries) brought it to [27 against 33, by turns](protocol-2-runs.md#by-turns), which misses nine tenths. We ran nothing for the full 300 s.
 
 All runs here are of 12 s. Each seed had a fresh machine of 32 cores, and its runs took turns in the order given. A star marks a machine's first run, which is always slower, and a dagger one that waited over 40 s for its host's CPUs.
 
