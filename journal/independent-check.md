@@ -553,3 +553,6 @@ These are `peak.py` on `meridian` at 1 million an hour. Seeds were repeated to f
 - **The thousands of late refunds are another matter.** In the run that we traced, most came 5 to 8 s after their deadlines, while the checker probed every corridor at once after the blackout. The older code was worse.
   We take that for want of CPU, but did not prove it, nor trace the payments left pending or unanswered. `peak.py` has not run on 32 cores with protocol 2.
 - **Promise 10 is not checked here at all,** and promise 9 only against a cheating connector. `lab/attacks` and the simulator try the rest. lab/check/README.md lists what is not covered.
+
+On 32 cores the same code (06ed1cc) passed `peak.py` on Meridian at 10 million an hour (seed 1437, with `--least 5`). It paid 8.9 million an hour under faults, and caught all 88 planted lies.
+That does not clear the failures on eight cores.

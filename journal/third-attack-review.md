@@ -17,7 +17,7 @@ These tests drive real cores, and not processes. The first shows the reservation
 
 **The floods had been blunted, but not by the ledger's cap.** With the cap ten times higher, the planted bug `news-in-order` was still missed on the first twelve seeds, and either way it was first caught at seed 25. The cause is that a connector now hands universal junk back
 at once, so none is left to fall due. Dust that it must forward did not catch the bug in four seeds, and was slow. Atomic dust cannot be handed back, so the simulator now aims that at a connector in half of its seeds,
-and half of `lab/flood`'s dust is atomic. The bug is caught at seeds 7 and 16 of the first 24, as a late refund, and the same seeds pass without it.
+and half of `lab/flood`'s dust is atomic. The bug is caught at seeds 7 and 16 of the first 24, as a late refund, and the same seeds pass without it. Since the later change to whom a leader favours, it is caught only at seed 10 of those, and narrowly.
 
 **The cap and honest use.** This is counted from a workload, and was not run. In `universal` at 30 million an hour, some 6,200 payments cross the busiest ledger in each period. Those that end there are not counted,
 and the busiest wallet's own 1,700 count twice, so refusals would begin at about 35 to 40 million. One customer can have 2,048 universal payments through connectors with one deadline. `storm` is atomic, and is not affected.
