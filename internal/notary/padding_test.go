@@ -59,7 +59,8 @@ func TestPaddedBlocksDelayNoVerdict(t *testing.T) {
 			proposed := c.pad(liar, junk)
 
 			var worst time.Duration
-			for start := time.Now(); time.Since(start) < 10*time.Second; {
+			// The log skips a proposer that spoils its turns, so the liar may need longer to have enough of them.
+			for start := time.Now(); time.Since(start) < 10*time.Second || proposed() < 1<<20 && time.Since(start) < 2*time.Minute; {
 				terms := c.terms(in(300 * time.Millisecond))
 				c.expect(terms, false, ask(terms), 0, 1, 2)
 				worst = max(worst, time.Since(terms.Deadline.Time()))
@@ -92,7 +93,9 @@ func (c *cluster) pad(member int, junk []tally.Observation) (proposed func() int
 		Committee: c.committee, Key: key, Store: memstore.New(),
 		Send: func(to int, data []byte) {
 			mesh.SendNow(c.committee.Members[to].Identity, &notary.Packet{Within: within, Data: data})
-			sent.Add(int64(len(data) / member))
+			if len(data) >= 8<<10 { // Only a part of a padded block is so large, so votes and claims do not count.
+				sent.Add(int64(len(data) / member))
+			}
 		},
 		Deliver: func(h uint64, _ [][]byte) { height.Store(int64(h)) },
 		Pruned:  func() {}, Failed: func(err error) { c.t.Error(err) },
