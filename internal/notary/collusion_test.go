@@ -1,7 +1,6 @@
 package notary_test
 
 import (
-	"os"
 	"testing"
 	"time"
 
@@ -9,6 +8,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/notary/tally"
 	"example.com/relay/lab/memstore"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -122,9 +122,7 @@ func TestAMarkOnAnOlderObservationOutlivesARestart(t *testing.T) {
 // While n2 is down, n3 cannot catch up without the liar, so nothing that n1 publishes is decided. The liar has
 // n1 publish made-up payments, and then sign for as many more as it will. Then the power fails, and both need n1 to flush.
 func TestRumoursLeaveRoomForAFlush(t *testing.T) {
-	if os.Getenv("RELAY_SLOW") == "" {
-		t.Skip("set RELAY_SLOW=1")
-	}
+	slow.Test(t)
 	for _, rumours := range []int{1, 12} {
 		l := newLiar(newModel(t, 4))
 		l.kill(2)
@@ -149,9 +147,7 @@ func TestRumoursLeaveRoomForAFlush(t *testing.T) {
 
 // The liar has made-up payments sealed, and keeps the seals from the log. Left to go on, it filled each member's memory.
 func TestSealsThatNeverReachTheLogKeepTheirRoom(t *testing.T) {
-	if os.Getenv("RELAY_SLOW") == "" {
-		t.Skip("set RELAY_SLOW=1")
-	}
+	slow.Test(t)
 	l := newLiar(newModel(t, 4))
 	l.stalled = true
 	for range 80 {
@@ -196,9 +192,7 @@ func TestAWalletThatSplitsItsBatchesSpoilsNobodyElses(t *testing.T) {
 
 // The liar and a caller tell each member of different payments, which it opens faster than the others take them up.
 func TestRumoursLeaveRoomForOtherCallers(t *testing.T) {
-	if os.Getenv("RELAY_SLOW") == "" {
-		t.Skip("set RELAY_SLOW=1")
-	}
+	slow.Test(t)
 	l := newLiar(newModel(t, 4))
 	for range 40 {
 		for _, name := range l.names[1:] {

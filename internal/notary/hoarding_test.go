@@ -2,13 +2,13 @@ package notary_test
 
 import (
 	"fmt"
-	"os"
 	"runtime"
 	"testing"
 	"time"
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/notary/tally"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
@@ -64,9 +64,7 @@ func TestAnAnswerThatReachesOneMemberIsDecided(t *testing.T) {
 
 // One wallet after another takes all the room that it can get, with different payments for each member.
 func TestWalletsThatSplitTheirBatchesCannotFillACommittee(t *testing.T) {
-	if os.Getenv("RELAY_SLOW") == "" {
-		t.Skip("set RELAY_SLOW=1")
-	}
+	slow.Test(t)
 	for _, crooks := range []int{1, 40} {
 		m := newModel(t, 4)
 		for i := range crooks {

@@ -3,21 +3,19 @@ package notary_test
 import (
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"strings"
 	"testing"
 	"time"
 
 	"example.com/relay/lab/memstore"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
 // Real cores over the modelled log; members lose their disks one after another, each once
 // the last has caught up, among power cuts, stuck syncs, censored entries and lost messages.
 func TestDisksLostInTurn(t *testing.T) {
-	if os.Getenv("RELAY_SLOW") == "" {
-		t.Skip("set RELAY_SLOW=1")
-	}
+	slow.Test(t)
 	for part := range uint64(8) {
 		t.Run(fmt.Sprint(part), func(t *testing.T) { t.Parallel(); loseInTurn(t, 100*part, 100*(part+1)) })
 	}

@@ -6,7 +6,6 @@ package notary_test
 
 import (
 	"context"
-	"os"
 	"reflect"
 	"slices"
 	"sync"
@@ -23,6 +22,7 @@ import (
 	"example.com/relay/internal/notary/comet"
 	"example.com/relay/internal/notary/tally"
 	"example.com/relay/lab/memstore"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -30,9 +30,7 @@ import (
 // A faulty member takes part in the log as it should, but fills each block that it proposes
 // with its own observations of invented payments, and gives each other member different ones for theirs.
 func TestPaddedBlocksDelayNoVerdict(t *testing.T) {
-	if os.Getenv("RELAY_SLOW") == "" {
-		t.Skip("set RELAY_SLOW=1")
-	}
+	slow.Test(t)
 	for name, invent := range map[string]func(*cluster, *protocol.Terms) tally.Observation{
 		"lapses": func(_ *cluster, terms *protocol.Terms) tally.Observation {
 			return tally.Observe(terms, tally.Lapsed, nil)

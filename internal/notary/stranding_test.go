@@ -2,7 +2,6 @@ package notary_test
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +9,7 @@ import (
 	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/internal/notary/statesync"
 	"example.com/relay/internal/notary/tally"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -123,9 +123,7 @@ func TestOldEntriesDoNotSilenceTheirAuthors(t *testing.T) {
 // A wallet has one member vote for made-up payments, and a faulty member asks for flushes, for over a minute.
 // Then the other two restart, and each needs that member to flush.
 func TestMadeUpPaymentsDoNotHoldUpAFlush(t *testing.T) {
-	if os.Getenv("RELAY_SLOW") == "" {
-		t.Skip("set RELAY_SLOW=1")
-	}
+	slow.Test(t)
 	for _, trick := range []bool{false, true} {
 		m := newLiar(newModel(t, 4))
 		for life := uint64(2); trick && life < 75; life++ {

@@ -15,6 +15,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/local"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
@@ -41,9 +42,7 @@ func must[T any](value T, err error) T {
 
 // start runs every node but the attackers. RELAY_BINARY names the program, if it is not to be built from this tree.
 func start(t *testing.T, spec string, attackers ...string) *local.Network {
-	if os.Getenv("RELAY_SLOW") == "" {
-		t.Skip("set RELAY_SLOW=1")
-	}
+	slow.Test(t)
 	n := must(local.Create(t.TempDir(), must(local.ParseSpec([]byte(spec))), local.Options{}))
 	t.Cleanup(n.Close)
 	n.Executable = os.Getenv("RELAY_BINARY")

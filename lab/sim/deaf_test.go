@@ -2,20 +2,18 @@ package sim
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"testing"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
 // A connector in the second hop leaves its changes unread, so that the ledger refuses the first connector's escrows to it.
 func TestADeafConnectorCannotFrameTheOneBefore(t *testing.T) {
-	if os.Getenv("RELAY_SLOW") == "" {
-		t.Skip("set RELAY_SLOW=1")
-	}
+	slow.Test(t)
 	for _, dust := range []int{10, 9000} {
 		t.Run(fmt.Sprint(dust), func(t *testing.T) {
 			s := newStory(t, lines(t, `ledger A replicas=1

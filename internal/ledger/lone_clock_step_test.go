@@ -1,0 +1,38 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"example.com/relay/lab/bugs"
+	"example.com/relay/protocol"
+)
+
+// One clock is a year ahead for a second, and is then put right. A restart follows, as an operator would try one.
+// Ten minutes later the ledger must take payments again.
+func TestALedgerOutlivesOneSecondOfABadClock(t *testing.T) {
+	bugs.Open(t, 92, bugs.Always)
+	t.Parallel()
+	for name, replicas := range map[string]int{"control, three replicas": 3, "one replica": 1} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, replicas, 0).up()
+			c.member("wallet").ok(ours.charter(epoch.Add(2 * time.Hour)))
+			h := c.leader()
+			h.skew = 365 * 24 * time.Hour
+			c.member("wallet").do(&protocol.Transfer{Slot: slot("1", "meanwhile"), Payee: "2", Amount: 1}, nil)
+			c.pass(time.Second)
+			h.skew = 0
+			c.pass(5 * time.Minute)
+			c.kill(h)
+			c.up().pass(5 * time.Minute)
+
+			for _, mode := range []protocol.Mode{protocol.Atomic, protocol.Universal} {
+				p := escrow(mode, slot("1", mode), "carol", c.now.Add(time.Hour))
+				if r := c.member("wallet").ask(p); r.Refusal != protocol.OK {
+					t.Errorf("an escrow in %v mode that is due in an hour is refused as %s: the log's time is %v ahead",
+						mode, r.Refusal, c.leader().replica.book.Now().Sub(c.now).Round(time.Hour))
+				}
+			}
+		})
+	}
+}

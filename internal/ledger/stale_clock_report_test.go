@@ -1,0 +1,60 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"example.com/relay/lab/bugs"
+	"example.com/relay/protocol"
+)
+
+// "One bad clock moves [the log's time] by at most that sum and 100 ms." At no moment here is more than one clock wrong.
+func TestAClockThatWasMendedLongAgoDoesNotHelpAnotherToMoveTime(t *testing.T) {
+	bugs.Open(t, 20, bugs.Always)
+	t.Parallel()
+	for _, test := range []struct {
+		name    string
+		earlier time.Duration // How wrong the first clock once was.
+	}{{"control, the first clock was never wrong", 0}, {"the first clock was once a day ahead", 24 * time.Hour}} {
+		t.Run(test.name, func(t *testing.T) {
+			c := newCluster(t, 3, 0)
+			first := c.replicas[0]
+
+			// One machine boots with a bad clock, which is soon put right. The ledger's time is unharmed.
+			first.skew = test.earlier
+			c.up().pay(1)
+			c.pass(time.Second)
+			first.skew = 0
+			c.pay(1)
+			if c.leader() != first {
+				t.Fatal("the test needs the first replica to lead")
+			}
+			c.pass(10 * time.Minute)
+
+			owed := escrow(protocol.Universal, slot("1", "owed"), "carol", c.now.Add(time.Minute))
+			c.member("wallet").ok(owed)
+			if ahead := first.replica.book.Now().Sub(c.now); ahead.Abs() > time.Second {
+				t.Fatalf("the log's time is already %v out", ahead)
+			}
+
+			// Much later another clock is wrong for a few seconds, and the leader crashes and is restarted.
+			second := c.replicas[2]
+			second.skew = 24 * time.Hour
+			c.kill(first)
+			c.pass(3 * time.Second)
+			second.skew = 0
+			c.up().pass(time.Second)
+
+			if ahead := c.leader().replica.book.Now().Sub(c.now); ahead > time.Second {
+				t.Errorf("every clock is right, and the log's time is %v ahead", ahead.Round(time.Second))
+			}
+			if r := c.member("carol").ask(claim(owed)); r.Refusal != protocol.OK {
+				t.Errorf("the connector's claim, %v before the expiry, is refused as %s", owed.Expiry.Sub(c.now).Round(time.Second), r.Refusal)
+			}
+			next := escrow(protocol.Universal, slot("1", "next"), "carol", c.now.Add(time.Hour))
+			if r := c.member("wallet").ask(next); r.Refusal != protocol.OK {
+				t.Errorf("a new escrow that expires in an hour is refused as %s", r.Refusal)
+			}
+		})
+	}
+}

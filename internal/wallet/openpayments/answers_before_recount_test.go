@@ -1,0 +1,43 @@
+package openpayments_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/pocket"
+)
+
+// A wallet that is back with an old disk may say "try again". It may not take back what it has said.
+func TestOpenPaymentsOnAnOldDiskCatchesUpBeforeItAnswers(t *testing.T) {
+	bugs.Open(t, 59, bugs.Always)
+	c := newApp(t)
+	time.Sleep(500 * time.Millisecond) // For the new stores to note where they begin.
+	bill, reader, grant := c.bill(yen(100)), c.token(c.b, "incoming-payment", "read"), c.spender(nil)
+	quote := c.quote(bill, "receiveAmount", nil)
+	oldA, oldB := c.Backup("A/wallet"), c.Backup("B/wallet")
+	paid := c.outcome(grant, c.pay(grant, quote)).want(200, "metadata.relay.state=paid", "sentAmount.value=102")
+	c.awaitReceived(bill, "100")
+	c.call("GET", bill, reader, nil).want(200, "completed=true")
+
+	c.Restart("A/wallet", func(n *pocket.Node) { n.Disk = oldA })
+	if now := c.call("GET", paid.at("id"), grant.at("access_token.value"), nil); now.status == 200 && now.at("metadata.relay.state") != "paid" {
+		t.Errorf("the sender was told paid, and is now told %s, with %s sent", now.at("metadata.relay.state"), now.at("sentAmount.value"))
+	}
+
+	c.Stop("B/wallet")
+	c.Stop("B/0") // The ledger is slower to come back than the wallet.
+	c.Nodes["B/wallet"].Disk = oldB
+	c.Start("B/wallet")
+	var now answer
+	c.Eventually("an answer", func() bool { now = c.call("GET", bill, reader, nil); return now.status != 0 })
+	if now.status == 200 && now.at("completed") != "true" {
+		t.Errorf("the merchant was told that its bill is paid in full, and is now told completed=%s, with %s received", now.at("completed"), now.at("receivedAmount.value"))
+	}
+
+	c.Start("B/0")
+	c.awaitReceived(bill, "100") // The control: both do come right.
+	c.outcome(grant, paid.asCreated()).want(200, "metadata.relay.state=paid")
+}
+
+func (a answer) asCreated() answer { a.status = 201; return a }

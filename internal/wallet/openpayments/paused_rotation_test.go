@@ -1,0 +1,61 @@
+package openpayments_test
+
+import (
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/relay/internal/node"
+	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/pocket"
+	"example.com/relay/protocol"
+)
+
+// A rotationPause stops a replica for five seconds, as SIGSTOP would, when the next write reaches it.
+type rotationPause struct {
+	node.Core
+	armed *atomic.Bool
+}
+
+func (p rotationPause) Step(now protocol.Instant, from string, input any) {
+	if m, ok := input.(*protocol.Request); ok {
+		if _, write := m.Body.(*protocol.Void); write && p.armed.Swap(false) {
+			time.Sleep(5 * time.Second)
+		}
+	}
+	p.Core.Step(now, from, input)
+}
+
+// A standing order must rotate its token before each payment. A pause of the ledger may cost it time, but not its grant.
+func TestAPausedLedgerDoesNotCostAClientItsGrant(t *testing.T) {
+	bugs.Open(t, 63, bugs.Always)
+	c, armed := newApp(t), new(atomic.Bool)
+	c.Restart("A/0", func(n *pocket.Node) { n.Wrap = func(core node.Core) node.Core { return rotationPause{core, armed} } })
+	c.Eventually("the ledger", func() bool { _, err := c.Wallet("A").Account(t.Context(), "A:1"); return err == nil })
+	grant := c.manage("POST", c.spender(object{"debitAmount": usd(1000)})).want(200) // The control.
+	c.spent(grant).want(200)
+
+	var repeat func() answer // Sends the very same bytes.
+	tapped := c
+	tapped.tamper = func(r *http.Request) { repeat = func() answer { return c.send(r.Clone(t.Context())) } }
+	armed.Store(true)
+	rotated := tapped.manage("POST", grant)
+	for tries := 0; tries < 20 && (rotated.status == 429 || rotated.status == 503 || rotated.status == 504); tries++ {
+		t.Logf("%d %s", rotated.status, rotated.body)
+		time.Sleep(time.Second)
+		rotated = repeat() // As docs/guides/application.md says.
+	}
+	if rotated.status == 200 {
+		c.spent(rotated).want(200)
+		return
+	}
+	if afresh := c.manage("POST", grant); afresh.status == 200 {
+		c.spent(afresh).want(200)
+		return
+	}
+	listed, err := c.Wallet("A").Grants(t.Context(), "A:1")
+	c.Check(err)
+	t.Errorf("nobody revoked the grant (its holder still lists %d), and its client has no token that works or can be rotated:\nthe repeat: %d %sthe old token: %s",
+		len(listed), rotated.status, rotated.body, c.spent(grant).body)
+}

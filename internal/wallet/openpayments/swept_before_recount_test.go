@@ -1,0 +1,34 @@
+package openpayments_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/pocket"
+)
+
+// A bill is made, the disk is copied, and the bill is paid. Some time later the wallet goes back to that copy.
+func TestAPaidBillOnAnOldDiskIsRecountedAndNotSweptAway(t *testing.T) {
+	bugs.Open(t, 58, bugs.Always)
+	for name, later := range map[string]time.Duration{"control: an hour later": time.Hour, "two days later": 48 * time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			c := newApp(t)
+			time.Sleep(500 * time.Millisecond) // For the new store to note where it begins.
+			body := object{"walletAddress": c.receiver(), "incomingAmount": yen(100), "expiresAt": time.Now().Add(15 * time.Minute)}
+			bill := c.call("POST", c.b+"/incoming-payments", c.token(c.b, "incoming-payment", "create"), body).want(201).at("id")
+			old, grant := c.Backup("B/wallet"), c.spender(nil)
+			c.outcome(grant, c.pay(grant, c.quote(bill, "receiveAmount", nil))).want(200, "failed=false")
+			c.awaitReceived(bill, "100")
+
+			c.Restart("B/wallet", func(n *pocket.Node) {
+				n.Disk = old
+				for _, every := range c.Nodes {
+					every.Ahead.Store(int64(later))
+				}
+			})
+			time.Sleep(2 * time.Second)
+			c.fetch(bill).want(200, "receivedAmount.value=100")
+		})
+	}
+}

@@ -1,0 +1,135 @@
+# The bugs
+
+Each bug has a page: how it showed, what caused it, how it was fixed or what was tried, and which test shows it.
+Those up to 116 were found by a review of ccfae1d. Later ones are numbered from 201.
+
+Class A loses, steals or strands money or confirmed data; B is a wrong answer; C a security hole; D a crash or a hang; E another broken promise.
+
+The test of an open bug begins with a call of [`bugs.Open`](../../lab/bugs/bugs.go), and is skipped. To see it fail:
+
+    RELAY_SLOW=1 RELAY_OPEN_BUGS=1 go test ./its/package -run TheTest
+
+After changing the head of a page, run `lab/bugs/list write`, which writes this table and the README's known issues.
+
+<!-- lab/bugs/list writes what follows. -->
+
+| Bug | Class | What goes wrong | Found by | State | Test |
+|---|---|---|---|---|---|
+| [1](001-dial-passed-on.md) | A | Any member can cut two others' link by passing on a dial, and so rob an honest connector | the opening review | **open** | `TestAMemberCannotRobAConnectorByPassingOnDials` |
+| [2](002-woken-connector-hands-back.md) | A | A paused connector that wakes hands back an escrow that its replacement has forwarded, and loses it | the opening review | **open** | `TestAConnectorThatWakesHandsBackNothingThatItsSuccessorHasForwarded` |
+| [3](003-escrow-shown-twice.md) | A | An escrow that a resumed stream shows again is both handed back and forwarded, at the connector's cost | the opening review | **open** | `TestAnEscrowThatIsShownTwiceIsNotBothHandedBackAndForwarded` |
+| [4](004-idle-connector-cut.md) | A | One cut link between an idle connector and a ledger's leader costs the connector a universal payment | the opening review | **open** | `TestOneCutLinkDoesNotRobAnIdleConnector` |
+| [5](005-strained-node-ignores-cut.md) | A | On a busy machine a node does not go round a cut that its kernel has proved, and a connector loses money | the opening review | **open** | `TestAStrainedLeaderAndOneCutLinkDoNotRobAConnector` |
+| [6](006-replayed-entries.md) | A | A member that replays a ledger's old directory entries cuts a connector off from it, and robs it | the opening review | **open** | `TestAFirmsOldEntriesHoldUpNoneOfItsNewOnes` |
+| [7](007-borrowed-url.md) | A | A wallet that lists another wallet's URL receives the Open Payments meant for that wallet's merchants | the opening review | **open** | `TestAWalletThatBorrowsAnothersURLGetsNoneOfItsMoney` |
+| [8](008-standby-misses-power-cut.md) | A | A standby does not notice that a ledger lost power, and misses the claim that it exists to make | the opening review | **open** | `TestAStandbyClaimsAfterItsLedgerLostPower` |
+| [9](009-gap-counts-one-message.md) | A | The gap between timeouts omits the messages of a failover or restart, so a connector loses within all bounds | the opening review | **open** | `TestTheGapCoversDelaysThatAreWithinTheBounds` |
+| [10](010-generated-failover-too-short.md) | A | On slow ledgers `relay init` publishes a failover that none can keep, and a connector can lose money | the opening review | **open** | `TestGeneratedBoundsCoverAFailoverOfASlowLedger` |
+| [11](011-stale-gap.md) | A | A connector forwards under a gap that it knows is too short, if it was proposed before a bound grew | the opening review | **open** | `TestAConnectorLocksNothingUnderAGapThatItKnowsToBeTooShort` |
+| [12](012-no-start-after-lost-disk.md) | A | A connector that trades on a ledger it only heard of cannot start without its disk, and misses its claims | the opening review | **open** | `TestAConnectorComesBackWithoutItsDiskAfterItHeardOfALedger` |
+| [13](013-replaced-machine-loses-commit.md) | A | A replaced replica's old machine answers a restart survey, and the ledger loses a confirmed transfer | the opening review | **open** | `TestAReplacedMachineThatStillRunsDoesNotHelpToLoseACommit` |
+| [14](014-lone-store-rolls-back.md) | A | A lone replica whose store's manifest is damaged starts without a word, and confirmed transfers are gone | the opening review | **open** | `TestALoneReplicaWithARottenStoreRefusesToStartOrHasEverything` |
+| [15](015-damaged-log.md) | A | One flipped bit in the middle of a replica's log silently drops the confirmed transfers after it | the opening review | **open** | `TestABitFlippedInTheLogLosesNothingInSilence` |
+| [16](016-rot-cascade.md) | A | One bad bit in old history on each replica makes all three discard their disks and serve from genesis | the opening review | **open** | `TestOneBadBitOnEachReplicaDoesNotStartTheLedgerAgainFromGenesis` |
+| [17](017-later-store-format.md) | A | A store in a later Pebble format is taken for corrupt, so going back a release restarts a ledger from genesis | the opening review | **open** | `TestAStoreOfALaterFormatIsNotTakenForCorrupt` |
+| [18](018-vouch-half-copied.md) | A | `--vouch` takes a new disk that has copied only part of the log, and the ledger loses confirmed transfers | the opening review | **open** | `TestAVouchDoesNotPassAHalfCopiedDisk` |
+| [19](019-backup-of-an-earlier-life.md) | A | One replica restored from a backup of its ledger's trial run erases confirmed transfers and mints money | the opening review | **open** | `TestABackupOfAnEarlierLifeDoesNotReplaceTheLedger` |
+| [20](020-stale-clock-report.md) | A | A clock mended long ago helps another bad clock move a ledger's time a day ahead, robbing a connector | the opening review | **open** | `TestAClockThatWasMendedLongAgoDoesNotHelpAnotherToMoveTime` |
+| [21](021-hung-leader-disk.md) | D | If the leader's disk hangs, the ledger commits nothing and never fails over, and still reports ready | the opening review | **open** | `TestOneHungDiskDoesNotStopTheLedger` |
+| [22](022-failover-while-copying.md) | E | A follower that is copying from the leader doubles the time of a failover, beyond the published bound | the opening review | **open** | `TestAFollowerThatIsCopyingDoesNotPutOffAFailover` |
+| [23](023-third-ledgers-bounds.md) | A | A third ledger that publishes long bounds makes a restarted connector or standby late with other claims | the opening review | **open** | `TestAThirdLedgersBoundsDelayNoClaimAfterAStart` |
+| [24](024-skipped-escrow-never-claimed.md) | A | A connector that restarts behind parked dust never claims a payment, though it has minutes left to do so | the opening review | **open** | `TestAConnectorThatIsBackInTimeClaimsBehindParkedDust` |
+| [25](025-lone-replica-late-claim.md) | A | Hundreds of hostile members make a connector's claim late at a ledger of one replica, and take its money | the opening review | **open** | `TestManyMembersKeepAClaimFromALoneReplica` |
+| [26](026-one-ledger-stops-detours.md) | E | One hostile ledger can use up a connector's allowance for detours, so its claims to another ledger stop | the opening review | **open** | `TestOneLedgerCannotStopTheDetoursToAnother` |
+| [27](027-wiped-notary-ready-at-once.md) | B | A wiped notary says at once that it is ready, so replacing disks by the guide can turn execute into abort | the opening review | **open** | `TestAWipedNotaryIsNotReadyBeforeItHasCaughtUp` |
+| [28](028-ready-on-lapsed-charter.md) | E | A notary on a disk that is over two hours old says that it is ready before it has caught up | the opening review | **open** | `TestANotaryOnYesterdaysDiskIsNotReadyBeforeItHasCaughtUp` |
+| [29](029-lost-disk-after-member-left.md) | A | A notary that loses its disk never regains a seat whose committee has lost a member, so money stays locked | the opening review | **open** | `TestALostDiskIsMadeGoodAfterAnotherMemberHasLeftTheDirectory` |
+| [30](030-hidden-locks.md) | A | One faulty notary of four keeps every honest entry out of the log for good, so no verdict comes | the opening review | **open** | `TestOneFaultyMemberCannotKeepEveryHonestEntryOutOfTheLog` |
+| [31](031-deaf-member.md) | A | After one lost packet or a restart, a faulty notary that lies for two seconds stops the committee for good | the opening review | **open** | `TestAMemberThatMissedOneVoteRejoinsItsHeight` |
+| [32](032-stolen-fetch.md) | A | One faulty notary keeps a busy log to itself for good, by keeping a member from fetching a decided block | the opening review | **open** | `TestOneFaultyMemberCannotKeepABusyLogToItselfByWithholdingBlocks` |
+| [33](033-framed-proposers.md) | E | One faulty notary has honest proposers suspected, and then holds up every verdict for 31 s | the opening review | **open** | `TestAFaultyMemberCannotHaveHonestProposersHurried` |
+| [34](034-late-lock.md) | E | Two faulty notaries of seven spoil every honest round with one late lock, and verdicts miss the 2 s bound | the opening review | **open** | `TestALateLockDoesNotSpoilEveryHonestRound` |
+| [35](035-kept-from-catching-up.md) | A | Faulty notaries keep a restarted member from ever catching up, so no payment gets a certificate | the opening review | **open** | `TestFaultyMembersCannotKeepARestartedOneFromCatchingUp` |
+| [36](036-second-name-ends-committee.md) | D | One notary stops its committee's atomic payments by having a second name admitted under its identity | the opening review | **open** | `TestANotarysSecondNameStopsNoAtomicPayment` |
+| [37](037-listing-hides-cheapest-route.md) | A | A connector's decoy prices hide the cheapest route, so a sender pays it 1,002 for what costs 104 | the opening review | **open** | `TestAListingCannotHideTheCheapestRoute` |
+| [38](038-max-lock-after-a-turn.md) | A | An order that waited its turn can have its money locked for 23 hours, though max_lock_ms says 10 s | the opening review | **open** | `TestMaxLockHoldsForAnOrderThatWaitedItsTurn` |
+| [39](039-clock-step-locks-money.md) | A | A wallet's clock that jumps ahead for one second locks a customer's money for the length of the jump | the opening review | **open** | `TestAWalletsClockThatIsAheadForASecondLocksNoMoneyForLong` |
+| [40](040-progress-crashes-wallet.md) | D | A connector can crash a sender's wallet with one new listing and two Progress messages | the opening review | **open** | `TestAConnectorsProgressCannotCrashTheSendersWallet` |
+| [41](041-console-token-to-keeper.md) | C | The console sends the provider's token, which spends all customers' money, to a URL of the keeper's choice | the opening review | **open** | `TestTheKeepersFileDoesNotGetAWalletsTokenFromItsConsole` |
+| [42](042-keeper-wipes-memory.md) | C | One odd number in the keeper's file makes a node forget every identity and revocation that it knew | the opening review | **open** | `TestNoFileOfTheKeepersWipesWhatANodeKnows` |
+| [43](043-thief-blocks-revocation.md) | C | A thief that lists a stolen key as its own keeps the victim from revoking it by the guide, and from starting | the opening review | **open** | `TestAThiefCannotKeepItsVictimFromRevoking` |
+| [44](044-refused-then-paid.md) | B | An order that is refused because its account is not yet open is paid when it is sent again | the opening review | **open** | `TestARefusalIsFinalThoughTheAccountIsOpenedLater` |
+| [45](045-pay-says-busy-after-paying.md) | B | `relay pay` can report `busy`, with no key and no warning, for a payment that was made | the opening review | **open** | `TestPayDoesNotReportAPaymentThatWasMadeAsRefused` |
+| [46](046-keys-not-utf8.md) | B | The Go client merges different keys that are not UTF-8, so an order is called paid and no money moves | the opening review | **open** | `TestKeysThatAreNotUTF8AreRefusedOrKeptApart` |
+| [47](047-false-key-reused.md) | B | The same `relay pay --key` command, run twice at once, is told that its key belongs to a different order | the opening review | **open** | `TestTheSameCommandIsNotCalledAnotherOrder` |
+| [48](048-resumed-stream-skips-outcomes.md) | B | A stream of events that resumes while its wallet is catching up never tells of thousands of paid payments | the opening review | **open** | `TestAStreamThatResumesWhileItsWalletIsBehindMissesNoOutcome` |
+| [49](049-paid-then-pending.md) | B | A wallet that is catching up says that a payment is paid, and then says that it is pending | the opening review | **open** | `TestAPaymentThatWasReadAsPaidIsNeverPendingAgain` |
+| [50](050-open-stream-omits-transfers.md) | B | An open stream of events never tells of a plain transfer or an issue, though a resumed one does | the opening review | **open** | `TestAnOpenStreamTellsOfATransferAsAResumedOneDoes` |
+| [51](051-abandoned-waits.md) | B | After 64 waits have timed out, every wait for a payment and every repeat of its order is told busy | the opening review | **open** | `TestWaitsThatHaveTimedOutDoNotLockAPayment` |
+| [52](052-history-rewritten.md) | B | A receiver's statement loses its payers, memos and IDs when the sender's wallet drops an old key or leaves | the opening review | **open** | `TestAReceiversHistoryDoesNotChange` |
+| [53](053-offer-lost-after-key-change.md) | B | A waiting offer is lost if its sender's wallet changes its key and the receiver's wallet then restarts | the opening review | **open** | `TestAnOfferOutlivesItsOriginsKeyChangeAndARestart` |
+| [54](054-offer-lost-after-distrust.md) | B | A waiting offer is lost if its wallet stops trusting a notary and then restarts, and the money stays locked | the opening review | **open** | `TestAnOfferOutlastsAChangeOfTrustAndARestart` |
+| [55](055-revoked-key-forges-letters.md) | C | With a wallet's revoked key, a thief can still pay that wallet's customers in any other sender's name | the opening review | **open** | `TestARevokedKeyCannotPayInAnothersName` |
+| [56](056-auto-accept-lost-with-disk.md) | A | A customer's confirmed "auto-accept off" is lost with the wallet's disk, and the wallet signs for it again | the opening review | **open** | `TestAConfirmedRefusalOfAutomaticAcceptanceOutlivesTheWalletsDisk` |
+| [57](057-restart-accepts-older-offer.md) | B | After a restart a wallet accepts an offer that its customer left unanswered before turning auto-accept on | the opening review | **open** | `TestARestartDoesNotAcceptAnOfferFromBeforeTheChoice` |
+| [58](058-paid-bill-swept.md) | A | A wallet that goes back to an old disk deletes a paid bill instead of counting its payment | the opening review | **open** | `TestAPaidBillOnAnOldDiskIsRecountedAndNotSweptAway` |
+| [59](059-old-disk-answers.md) | B | On an old disk, Open Payments says that a paid bill is unpaid, and a paid payment pending, until it catches up | the opening review | **open** | `TestOpenPaymentsOnAnOldDiskCatchesUpBeforeItAnswers` |
+| [60](060-old-disk-hides-grant.md) | B | After a wallet goes back to a very recent disk, a grant that can spend is missing from its holder's list | the opening review | **open** | `TestAGrantThatCanSpendIsListedAfterAnOldDisk` |
+| [61](061-bill-swept-by-clock.md) | A | A wallet's clock that is over a month ahead for some seconds deletes every open Open Payments bill | the opening review | **open** | `TestAnOpenBillOutlastsAClockThatIsAheadForAMoment` |
+| [62](062-bad-bit-loses-webhooks.md) | A | One bad bit in webhooks.json makes a wallet silently skip the webhooks of later payments | the opening review | **open** | `TestOneBadBitLosesNoWebhook` |
+| [63](063-rotation-loses-grant.md) | E | If the answer to a token's rotation is lost, as when the ledger pauses, the client loses its grant for good | the opening review | **open** | `TestAPausedLedgerDoesNotCostAClientItsGrant` |
+| [64](064-accept-answered-before-sent.md) | B | A busy wallet answers an accept "signed and sent" in good time, sends it late, and the payment is refunded | the opening review | **open** | `TestAnAcceptanceThatIsAnsweredInGoodTimeIsPaid` |
+| [65](065-notary-stamps-late.md) | B | Busy notaries abort a payment whose signature reached all of them 600 ms before the deadline | the opening review | **open** | `TestASignatureThatReachesBusyMembersInTimeExecutes` |
+| [66](066-hub-streams-catch-up-one-by-one.md) | B | After a power cut a busy hub's wallet refuses every accept for a minute, and timely payments are refunded | the opening review | **open** | `TestStreamsShareAPageThoughTheLedgerHasACharter` |
+| [67](067-event-stream-never-opens.md) | E | At a busy wallet the stream of events never opens, so receivers hear of offers late or not at all | the opening review | **open** | `TestAStreamOpensAtAWalletWhoseRoundsAreLong` |
+| [68](068-offers-wait-for-history.md) | E | A resumed stream of events shows no offer, old or new, until the ledger has answered a page of history | the opening review | **open** | `TestAResumedStreamShowsOffersBeforeItsFirstPageHasCome` |
+| [69](069-busy-leader-loses-ticks.md) | E | A busy leader with rounds of 130 ms misses its heartbeats, and is deposed again and again with no fault | the opening review | **open** | `TestALeaderWhoseRoundsAreShorterThanAHeartbeatIsNotDeposed` |
+| [70](070-one-ledger-fills-the-room.md) | B | One hostile ledger fills a committee's room, and payments that were accepted in time are aborted | the opening review | **open** | `TestOneLedgersReplicasCannotHaveTimelySignaturesAborted` |
+| [71](071-long-consents.md) | B | Dust with long consents makes a wallet deliver other customers' timely accepts too late, so they are refunded | the opening review | **open** | `TestDustWithLongConsentsCostsNobodyElseAPayment` |
+| [72](072-held-signature-lost.md) | B | A timely acceptance is forgotten by notaries that restart before they have caught up, and the payment aborts | the opening review | **open** | `TestATimelySignatureOutlivesARestartOfMembersThatHaveNotCaughtUp` |
+| [73](073-withdraw-while-catching-up.md) | E | A sender can take back a standing offer while the receiver's wallet is still reading its older escrows | the opening review | **open** | `TestASenderCannotWithdrawAnOfferFromAWalletThatIsCatchingUp` |
+| [74](074-offer-before-consents-are-stored.md) | E | An offer that was shown is lost if the wallet crashes at once and a connector is then down | the opening review | **open** | `TestAnOfferThatWasShownStandsWithoutItsConnectors` |
+| [75](075-clock-step-order-sleeps.md) | D | An order taken while the wallet's clock is ahead gets no answer, and is paid hours or a year later | the opening review | **open** | `TestAnOrderEndsThoughItsWalletsClockWasAheadForASecond` |
+| [76](076-refund-never-ends.md) | D | A payment refunded while its wallet was down never ends, if 100,000 escrows came after it | the opening review | **open** | `TestARefundEndsHoweverManyEscrowsCameAfterIt` |
+| [77](077-repeat-refused-over-limit.md) | B | A repeat of a committed transfer or escrow is refused as over_limit, though the money has moved | the opening review | **open** | `TestARepeatOfACommittedCommandIsNotRefusedAsOverLimit` |
+| [78](078-reply-before-change.md) | E | A caller whose stream is behind gets the reply to a Prepare before it has been shown the escrow | the opening review | **open** | `TestAReplyFollowsItsChangeThoughTheEscrowSettlesWhileTheStreamIsBehind` |
+| [79](079-one-id-refunded-and-paid.md) | B | A hostile wallet can have a merchant told that one incoming payment was both refunded and paid | the opening review | **open** | `TestAnIncomingPaymentHasOneFinalState` |
+| [80](080-two-processes-say-refused.md) | B | If two processes of one wallet have both been alive, an order whose hops were locked can be called refused | the opening review | **open** | `TestAnOrderThatAnotherLivingProcessLockedIsNotRefused` |
+| [81](081-charter-outlives-committee.md) | A | Two brief clock errors a day apart give a committee a year's charter, so money is locked after it has left | the opening review | **open** | `TestClocksThatWereMendedDoNotMakeACharterOutliveItsCommittee` |
+| [82](082-verify-two-faced-receipt.md) | C | `relay verify` accepts a receipt that every other JSON reader reads as a different, far larger payment | the opening review | **open** | `TestVerifyRefusesAReceiptThatReadsAsAnotherPayment` |
+| [83](083-entry-aims-fetch.md) | C | Another firm's directory entry makes a wallet send GET to any private URL of its provider | the opening review | **open** | `TestAnotherFirmsEntryCannotAimAWalletAtItsProvidersNetwork` |
+| [84](084-key-steers-terminal.md) | C | A customer's key can hold terminal escapes, and so forge lines in `relay history` for its provider | the opening review | **open** | `TestACustomersKeyCannotSteerItsProvidersTerminal` |
+| [85](085-two-faced-firms-delay-revocation.md) | C | A thousand two-faced firms delay a revocation by 2m25s on one honest link, where 20 s is promised | the opening review | **open** | `TestTwoFacedFirmsHoldUpNoRevocation` |
+| [86](086-stolen-keeper-admits-for-good.md) | C | A firm that was admitted with a stolen keeper's key cannot be expelled, even by a new keeper | the opening review | **open** | `TestANewKeeperCanExpelWhomAThiefAdmitted` |
+| [87](087-full-disk-kills-wallet.md) | D | A full disk ends a wallet that has Open Payments on, even if nobody uses Open Payments | the opening review | **open** | `TestAWalletWithAFullDiskGoesOnPaying` |
+| [88](088-full-disk-at-start.md) | D | A notary that is started on a full disk spins for ever, reports no error, and does not stop when asked | the opening review | **open** | `TestANotaryThatStartsOnAFullDiskStops` |
+| [89](089-committee-of-one-crashes.md) | D | A notary that is a committee of one crashes when it comes back from a power cut on a slow disk | the opening review | **open** | `TestACommitteeOfOneComesBackOnASlowDisk` |
+| [90](090-clock-glitch-ledger-slow.md) | D | After its clock is briefly ahead, a connector or wallet refuses payments for as long as it was ahead by | the opening review | **open** | `TestAConnectorTradesAgainOnceItsClockIsRight` |
+| [91](091-two-commands-at-once.md) | D | Two of an operator's commands at once cut each other off until both time out, though both have moved money | the opening review | **open** | `TestTwoOfAnOperatorsCommandsAtOnceAreBothAnswered` |
+| [92](092-lone-clock-step.md) | D | One second of a clock far ahead makes a ledger of one replica refuse every escrow until that date | the opening review | **open** | `TestALedgerOutlivesOneSecondOfABadClock` |
+| [93](093-copy-never-ends.md) | D | A distant replica that has lost its disk never catches up while one member keeps writing | the opening review | **open** | `TestAReplicaCatchesUpWhileOneMemberKeepsWriting` |
+| [94](094-adoption-unbounded.md) | D | A lying ledger can exhaust a connector's memory, and close its pairs between other ledgers | the opening review | **open** | `TestALedgerThatSaysWeHaveForwardedCannotExhaustOurMemory` |
+| [95](095-made-up-executions.md) | E | A ledger that makes up executions has a connector refuse payments between two other ledgers as ledger_slow | the opening review | **open** | `TestALedgersMadeUpExecutionsCloseNoOtherPair` |
+| [96](096-adopted-amount.md) | E | With three cents, a wallet can make a connector that has just restarted refuse everybody's payments | the opening review | **open** | `TestThreeCentsCannotShutARestartedConnector` |
+| [97](097-one-cent-blocks-draining.md) | D | One parked cent that names a silent ledger keeps a restarted connector from ever reporting that it has drained | the opening review | **open** | `TestACentThatNamesASilentLedgerDoesNotKeepUsFromDraining` |
+| [98](098-keeper-stalls-nodes.md) | D | The keeper can make every payment take seconds, with idle ledgers that list their keys twice | the opening review | **open** | `TestTheKeepersEntriesCannotStallTheNodes` |
+| [99](099-empty-executions.md) | E | Eight members that ask for their own empty list of executions make a ledger sixty times slower for all | the opening review | **open** | `TestEmptyReadsOfExecutionsSlowNobodyElse` |
+| [100](100-key-change-locks-node-out.md) | E | `relay keys change`, run as root, leaves a key file that the node's own user cannot read | the opening review | **open** | `TestChangingAKeyLeavesItsFileReadableByTheNode` |
+| [101](101-reload-keeps-old-url.md) | E | After a wallet's api URL is changed and reloaded, its Open Payments goes on using the old URL | the opening review | **open** | `TestAReloadGivesOpenPaymentsTheWalletsNewURL` |
+| [102](102-hasty-key-changes.md) | E | A sixth change of key in quick succession cuts a wallet off from its own ledger for up to 10 s | the opening review | **open** | `TestHastyChangesOfKeyCutNoWalletOff` |
+| [103](103-decline-names-one-ledger.md) | C | A hostile wallet keeps a quarter of a connector's money locked while locking almost none of its own | the opening review | **open** | `TestAWalletThatHasItsMoneyBackKeepsNoneOfAConnectorsLocked` |
+| [104](104-escrow-after-abort-and-failover.md) | E | After a change of leader, a connector's escrow stays locked until the deadline though its payment is aborted | the opening review | **open** | `TestAnEscrowThatFollowsItsAbortIsRefundedThoughItsLedgerHasANewLeader` |
+| [105](105-one-payment-closes-corridor.md) | E | One unanswered payment of 38% of a connector's account shuts its corridor to newcomers, even for a cent | the opening review | **open** | `TestOneUnansweredPaymentDoesNotCloseACorridor` |
+| [106](106-one-lock-funds-a-route.md) | E | With no money of its own, a wallet locks two thirds of a connector's account, where the limit is a quarter | the opening review | **open** | `TestAWalletWithNoMoneyLocksNoMoreThanAQuarter` |
+| [107](107-outage-spoils-standing-consent.md) | E | A three-hour outage of a committee costs an honest corridor its standing consent for days | the opening review | **open** | `TestAMerchantIsPayableInASiegeTwoDaysAfterAnOutage` |
+| [108](108-pause-resets-overload-guard.md) | E | An overloaded wallet locks money for a payment that is already too late, if that payment has paused | the opening review | **open** | `TestOverloadLocksNothingLateEvenAfterAPause` |
+| [109](109-stampede-after-restart.md) | E | Wallets that restart together on a starved machine let in three times what can arrive by its deadline | the opening review | **open** | `TestWalletsThatComeBackTogetherLetInOnlyWhatCanArrive` |
+| [110](110-four-accounts-fill-window.md) | E | Four accounts whose payments stall make a restarted wallet's other customers wait over two seconds | the opening review | **open** | `TestAFewAccountsThatStallDelayNobodyElse` |
+| [111](111-stranger-stalls-open-payments.md) | E | One stranger with no account makes every Open Payments payment at a wallet take over five seconds | the opening review | **open** | `TestAStrangersGrantsDoNotStopOthersPayments` |
+| [112](112-strangers-spend-allowance.md) | E | Three strangers at one wallet use up its allowance at another, so honest Open Payments clients get 503 | the opening review | **open** | `TestStrangersCannotSpendAWalletsAllowanceAtAnother` |
+| [113](113-two-wallets-take-every-seat.md) | E | Two hostile wallets take all of a notary's seats for good, with no faulty notary's help | the opening review | **open** | `TestTwoWalletsCannotTakeAllOfANotarysSeatsForGood` |
+| [114](114-skipped-share.md) | E | Two faulty notaries of seven cut an honest member's share of the log to a seventh, by skipping proposers | the opening review | **open** | `TestSkippingCannotTakeAwayAnHonestMembersShareOfTheLog` |
+| [115](115-guide-ledger-shares-no-room.md) | E | On a ledger set up by the guide, one customer's dust has all customers' universal payments refused | the opening review | **open** | `TestALedgerFromTheGuideSharesItsRoomAmongCustomers` |
+| [116](116-members-fill-due-room.md) | E | Ten members that pay themselves dust have nearly all customers' universal payments refused | the opening review | **open** | `TestMembersCannotUseUpTheRoomForEverybodysUniversalPayments` |
+
+<!-- lab/bugs/list ends here. -->

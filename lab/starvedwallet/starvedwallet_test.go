@@ -1,0 +1,230 @@
+//go:build linux
+
+// Package starvedwallet_test has a receiver accept in good time at a wallet that is short of CPU.
+package starvedwallet_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/connector"
+	"example.com/relay/internal/ledger"
+	"example.com/relay/internal/local"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/notary"
+	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/api"
+	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/slow"
+	"example.com/relay/protocol"
+)
+
+const spec = `{"format": 1, "bounds": {"message_ms": 100, "commit_ms": 0, "skew_ms": 50, "down_ms": 0},
+ "ledgers": [
+  {"id": "A", "asset": "USD", "scale": 2, "replicas": 1, "customers": 1000, "balance": 1000000, "trust": "all"},
+  {"id": "B", "asset": "USD", "scale": 2, "replicas": 1, "customers": 1000, "balance": 1000000, "trust": "all"}],
+ "notaries": [{"id": "N0"}, {"id": "N1"}, {"id": "N2"}, {"id": "N3"}],
+ "trust": {"all": {"notaries": ["N0", "N1", "N2", "N3"], "f": 1}},
+ "connectors": [{"id": "C", "trust": "all", "accounts": {"A": 100000000, "B": 100000000},
+  "pairs": [{"from": "A", "to": "B", "rate": [1, 1], "fee": 2}, {"from": "B", "to": "A", "rate": [1, 1], "fee": 2}]}]}`
+
+// goodTime is how early lab/check calls an acceptance timely. The audit's figure is 0.5 s.
+const goodTime = 2 * time.Second
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// start runs every node in this process, but for B's wallet if wrap is nil: that is then a process with one thread, as on a crowded machine.
+func start(t *testing.T, wrap func(node.Core) node.Core) (n *local.Network, a, b *client.Client) {
+	n = must(local.Create(t.TempDir(), must(local.ParseSpec([]byte(spec))), local.Options{}))
+	var nodes sync.WaitGroup
+	t.Cleanup(func() { nodes.Wait(); n.Close() })
+	for _, member := range n.Spec.Nodes() {
+		c, world := must(n.Config(member.Name)), node.Real()
+		if member.Name == "B/wallet" && wrap == nil {
+			n.Executable = filepath.Join(t.TempDir(), "relay")
+			must(exec.Command("go", "build", "-o", n.Executable, "example.com/relay/cmd/relay").Output())
+			t.Setenv("GOMAXPROCS", "1")
+			must(0, n.Start(member.Name))
+			continue
+		} else if member.Name == "B/wallet" {
+			world.Wrap = wrap
+		}
+		run := map[config.Role]func(context.Context, *config.Node, node.World) error{
+			config.Replica: ledger.Run, config.Connector: connector.Run, config.Wallet: api.Run, config.Notary: notary.Run,
+		}[c.Self().Role]
+		nodes.Go(func() { _ = run(t.Context(), c, world) })
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	must(0, n.WaitReady(ctx))
+	a, b = must(n.Client("A")), must(n.Client("B"))
+	must(0, a.SetAutoAccept(ctx, "A:1", true))
+	must(b.Pay(ctx, order("warm", "B:0", "A:1", 20*time.Second)))
+	if p := must(b.Wait(ctx, "B:0", "warm")); p.State != client.Paid {
+		t.Fatalf("set-up: the first payment is %s", p.State)
+	}
+	return n, a, b
+}
+
+func order(key, from, to string, deadline time.Duration) client.Order {
+	return client.Order{Key: key, Memo: key, Sender: from, Receiver: to, Amount: 100, MaxCost: 102, Mode: client.Atomic, Deadline: time.Now().Add(deadline)}
+}
+
+// A longRound is a wallet's core that is told that it waits 20 ms for a CPU, and whose round goes on for a while after the next call.
+type longRound struct {
+	node.Core
+	rest   *atomic.Int64
+	called bool
+}
+
+func (l *longRound) Step(now protocol.Instant, from string, input any) {
+	_, call := input.(wallet.Call)
+	l.called = l.called || call
+	l.Core.Step(now, from, input)
+}
+
+func (l *longRound) Ready(protocol.Instant) node.Effects {
+	if l.called {
+		time.Sleep(time.Duration(l.rest.Swap(0)))
+	}
+	l.called = false
+	now := node.Real().Now()
+	l.Core.Step(now, "", node.Strain(20*time.Millisecond))
+	return l.Core.Ready(now)
+}
+
+// The API says that 200 means "Signed and sent". If that is said in good time, and nothing fails, the receiver must be paid.
+func TestAnAcceptanceThatIsAnsweredInGoodTimeIsPaid(t *testing.T) {
+	bugs.Open(t, 64, bugs.Sometimes)
+	for name, rest := range map[string]time.Duration{"control, a round of 1 s": time.Second, "a round of 3 s": 3 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			var next atomic.Int64
+			_, a, b := start(t, func(core node.Core) node.Core { return &longRound{Core: core, rest: &next} })
+			ctx, o := t.Context(), order("timely", "A:0", "B:1", 8*time.Second)
+			must(a.Pay(ctx, o))
+			time.Sleep(time.Until(o.Deadline) - goodTime - 500*time.Millisecond)
+			offers := must(b.Offers(ctx))
+			if len(offers) != 1 {
+				t.Fatalf("set-up: the offers are %v", offers)
+			}
+			time.Sleep(100 * time.Millisecond)
+			next.Store(int64(rest))
+			err := b.Accept(ctx, offers[0].ID)
+			left := time.Until(o.Deadline)
+			if p := must(a.Wait(ctx, o.Sender, o.Key)); p.State != client.Paid && err == nil && left > 0 {
+				t.Errorf("the receiver was told \"signed and sent\" %v before the deadline, and the payment was %s", left.Round(time.Millisecond), p.State)
+			}
+		})
+	}
+}
+
+// starve leaves a process some 1.5% of one processor, which is what a wallet of `meridian` gets on four or five cores.
+func starve(t *testing.T, pid int) {
+	var ours, one unix.CPUSet
+	must(0, unix.SchedGetaffinity(0, &ours))
+	if ours.Count() < 3 {
+		t.Skip("it needs three processors")
+	}
+	for cpu := 0; one.Count() == 0; cpu++ {
+		if ours.IsSet(cpu) {
+			one.Set(cpu)
+		}
+	}
+	for _, task := range must(os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))) {
+		tid := must(strconv.Atoi(task.Name()))
+		must(0, unix.SchedSetaffinity(tid, &one))
+		must(0, unix.Setpriority(unix.PRIO_PROCESS, tid, 19))
+	}
+	ctx := t.Context()
+	go func() {
+		runtime.LockOSThread() // For good, so that the thread ends with it.
+		must(0, unix.SchedSetaffinity(0, &one))
+		for ctx.Err() == nil {
+		}
+	}()
+}
+
+// The same without any model. The wallet is as starved in the control, where its own customers order nothing,
+// so it has CPU enough for every acceptance. It may refuse orders, and need not show offers. What it shows and has accepted in good time must be paid.
+func TestAStarvedWalletPutsAcceptancesAheadOfOrders(t *testing.T) {
+	bugs.Open(t, 64, bugs.Sometimes)
+	slow.Test(t)
+	for name, perSecond := range map[string]int{"control, no orders": 0, "1,000 orders a second": 1000} {
+		t.Run(name, func(t *testing.T) {
+			n, a, b := start(t, nil)
+			ctx := t.Context()
+			stream := must(b.Events(ctx, client.Now))
+			defer stream.Close()
+			starve(t, n.PID("B/wallet"))
+
+			var accepted sync.Map // By key: how long before the deadline the call was sent, and was answered with success.
+			go func() {
+				for {
+					e, err := stream.Next()
+					if err != nil && ctx.Err() == nil {
+						if again, err := b.Events(ctx, client.Now); err == nil {
+							stream = again
+						}
+					} else if err != nil {
+						return
+					} else if p := e.Payment; p.Incoming && p.State == client.Offered && time.Until(p.Deadline) > goodTime {
+						time.AfterFunc(time.Until(p.Deadline)-goodTime, func() {
+							accepted.LoadOrStore(p.Memo, "no answer")
+							if err := b.Accept(ctx, p.ID); err != nil {
+								accepted.Store(p.Memo, err.Error())
+							} else {
+								accepted.Store(p.Memo, fmt.Sprint("200, with ", time.Until(p.Deadline).Round(time.Millisecond), " left"))
+							}
+						})
+					}
+				}
+			}()
+
+			const seconds = 20
+			for tick := range 10 * (seconds + 12) {
+				time.Sleep(100 * time.Millisecond)
+				if tick%5 == 0 && tick < 10*seconds {
+					go a.Batch(ctx, client.Batch{Orders: []client.Order{order(fmt.Sprint("in-", tick), fmt.Sprint("A:", 2+tick), "B:1", 12*time.Second)}})
+				}
+				var batch client.Batch
+				for i := range perSecond / 10 {
+					batch.Orders = append(batch.Orders, order(fmt.Sprint("out-", tick, "-", i), fmt.Sprint("B:", 2+(tick*37+i)%990), "A:1", 12*time.Second))
+				}
+				if len(batch.Orders) > 0 {
+					go b.Batch(ctx, batch)
+				}
+			}
+
+			timely, unpaid := 0, 0
+			for key, answer := range accepted.Range {
+				timely++
+				if p := must(a.Wait(ctx, fmt.Sprint("A:", 2+must(strconv.Atoi(key.(string)[3:]))), key.(string))); p.State != client.Paid {
+					unpaid++
+					t.Errorf("%s was accepted %v before its deadline (%s), and was %s", key, goodTime, answer, p.State)
+				}
+			}
+			t.Logf("%d of %d timely acceptances were not paid", unpaid, timely)
+			if perSecond == 0 && timely == 0 {
+				t.Error("set-up: nothing was offered")
+			}
+		})
+	}
+}
