@@ -1,16 +1,15 @@
 package ledger
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
 // "One bad clock moves [the log's time] by at most that sum and 100 ms." At no moment here is more than one clock wrong.
 func TestAClockThatWasMendedLongAgoDoesNotHelpAnotherToMoveTime(t *testing.T) {
-	bugs.Open(t, 20, bugs.Always)
 	t.Parallel()
 	for _, test := range []struct {
 		name    string
@@ -56,5 +55,62 @@ func TestAClockThatWasMendedLongAgoDoesNotHelpAnotherToMoveTime(t *testing.T) {
 				t.Errorf("a new escrow that expires in an hour is refused as %s", r.Refusal)
 			}
 		})
+	}
+}
+
+// A replica dies, perhaps with a bad clock, and later one of the others' clocks goes wrong. The log's time must neither run ahead,
+// which refunds escrows that are still owed, nor lag, which lets a late claim execute.
+func TestOneBadClockDoesNotMoveTimeWhileAReplicaIsDown(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	for _, replicas := range []int{3, 5} {
+		for dead, pickDead := range roles {
+			for bad, pickBad := range roles {
+				for _, skews := range [][2]time.Duration{{0, day}, {0, -day}, {day, day}, {-day, -day}} {
+					t.Run(fmt.Sprintf("%d replicas/%s dies %v out/%s goes %v out", replicas, dead, skews[0], bad, skews[1]), func(t *testing.T) {
+						c := newCluster(t, replicas, 0).up()
+						c.pass(time.Second)
+						for range replicas / 2 {
+							h := pickDead(c)
+							h.skew = skews[0]
+							c.pass(time.Second)
+							c.kill(h)
+							c.pass(5 * time.Second)
+						}
+						pickBad(c).skew = skews[1]
+						c.pass(time.Minute)
+						c.pay(1)
+						c.requireTrueTime()
+					})
+				}
+			}
+		}
+	}
+}
+
+// The new leader has heard no clock but those of its voters, and they disagree.
+func TestASlowClockDoesNotHoldTimeBackAfterAFailover(t *testing.T) {
+	t.Parallel()
+	for slow := 1; slow < 3; slow++ {
+		c := newCluster(t, 3, 0).up()
+		if c.leader() != c.replicas[0] {
+			t.Fatal("the test needs the first replica to lead")
+		}
+		c.replicas[slow].skew = -time.Hour
+		c.pass(time.Minute)
+		c.kill(c.replicas[0])
+		c.pass(time.Minute)
+		c.pay(1)
+		c.requireTrueTime()
+	}
+}
+
+var roles = map[string]func(*cluster) *host{"the leader": (*cluster).leader, "a follower": (*cluster).follower}
+
+func (c *cluster) requireTrueTime() {
+	c.t.Helper()
+	b := c.directory.Ledger("L").Bounds()
+	if out := c.leader().replica.book.Now().Sub(c.now); out.Abs() > b.Message+2*b.Skew+100*ms {
+		c.t.Errorf("the log's time is %v out", out)
 	}
 }

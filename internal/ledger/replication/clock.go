@@ -5,10 +5,12 @@ import (
 	"slices"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"example.com/relay/protocol"
 )
 
-// A clock is a peer's last report of the time.
+// A clock is a report of the time.
 type clock struct {
 	reported protocol.Instant
 	heard    protocol.Instant // By our own clock,
@@ -53,18 +55,65 @@ func (g *Group) askTime() {
 	g.stalled = g.barriers.confirmed < g.barriers.dating
 }
 
-// Time is the time for a leader to write in the log: one that a majority of the
-// replicas' clocks have reached, give or take ClockSlack.
-func (g *Group) Time(now protocol.Instant) protocol.Instant {
+func (g *Group) hearClock(from *peer, m *Raft) {
+	switch report := (clock{m.Clock, g.now, g.ticks}); {
+	case m.Clock == 0:
+	case m.kind() != pb.MsgHeartbeat:
+		from.clock = report
+	case m.Term >= g.Term():
+		g.agreed = report
+	}
+}
+
+// read is what a clock says by now, or zero if it has never reported.
+// Our clock ages the report, but no faster than our ticks, in case it was stepped.
+func (g *Group) read(c clock, now protocol.Instant) protocol.Instant {
+	if c.reported == 0 {
+		return 0
+	}
+	ticked := time.Duration(g.ticks-c.tick) * TickEvery
+	return c.reported.Add(min(max(now.Sub(c.heard), ticked-TickEvery, 0), ticked+TickEvery))
+}
+
+// liveTimes are our own time and those of the peers that still report theirs, in order.
+// A peer that has stopped may have left a report from a bad clock, which has been mended since.
+// Reports are judged against the latest from a majority, so that a leader that is cut off keeps those.
+func (g *Group) liveTimes(now protocol.Instant) []protocol.Instant {
+	ticks := append(make([]int, 0, 5), g.ticks)
+	for _, p := range g.peers {
+		ticks = append(ticks, p.tick)
+	}
+	slices.Sort(ticks)
+	oldest := ticks[(len(ticks)-1)/2] - deafTicks
+
 	times := append(make([]protocol.Instant, 0, 5), now)
 	for _, p := range g.peers {
-		// Our clock ages the report, but no faster than our ticks, in case it was stepped.
-		ticked := time.Duration(g.ticks-p.tick) * TickEvery
-		age := min(max(now.Sub(p.heard), ticked-TickEvery, 0), ticked+TickEvery)
-		if p.reported == 0 {
-			age = 0
+		if p.reported != 0 && p.tick >= oldest {
+			times = append(times, g.read(p.clock, now))
 		}
-		times = append(times, p.reported.Add(age))
+	}
+	slices.Sort(times)
+	return times
+}
+
+// compareClocks notes the time if a majority of the clocks agree on it. A leader's heartbeats pass it on.
+// It is the slowest of those clocks, so one bad clock cannot put it ahead.
+func (g *Group) compareClocks() {
+	times, others := g.liveTimes(g.now), len(g.Replicas)/2
+	for i := range len(times) - others {
+		if times[i+others].Sub(times[i]) <= g.ClockSlack {
+			g.agreed = clock{times[i], g.now, g.ticks}
+		}
+	}
+}
+
+// Time is the time for a leader to write in the log: one that a majority of the
+// replicas' clocks have reached, give or take ClockSlack. The time that was last
+// agreed stands in for each silent replica, and so settles which of the others is wrong.
+func (g *Group) Time(now protocol.Instant) protocol.Instant {
+	times := g.liveTimes(now)
+	for len(times) < len(g.Replicas) {
+		times = append(times, g.read(g.agreed, now))
 	}
 	slices.Sort(times)
 	// Reports are late by a trip, so our own clock is better if it agrees with them.

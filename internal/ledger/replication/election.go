@@ -79,6 +79,7 @@ func (g *Group) tickRaft() {
 	switch {
 	case g.raft == nil:
 	case g.leading:
+		g.compareClocks()
 		g.raft.Tick()
 		g.drainRaft()
 	case g.ticks >= g.standTick:

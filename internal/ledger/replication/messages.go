@@ -32,7 +32,7 @@ type Raft struct {
 	Reject  bool
 	Hint    uint64
 	Reads   uint64           // In a heartbeat and its answer: how many read barriers that confirms.
-	Clock   protocol.Instant // The sender's, or zero.
+	Clock   protocol.Instant // The sender's, or zero. In a heartbeat, the time on which the clocks agree.
 }
 
 func (m *Raft) Code(c *wire.Coder) {

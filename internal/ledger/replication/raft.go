@@ -130,6 +130,9 @@ func (g *Group) peer(id uint64) *peer {
 }
 
 func (g *Group) sendRaft(to *peer, m *Raft) {
+	if m.kind() == pb.MsgHeartbeat {
+		m.Clock = g.read(g.agreed, g.now)
+	}
 	switch kind := m.kind(); {
 	case (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && g.deaf():
 	case kind == pb.MsgApp && len(m.Entries) == 0:
@@ -175,9 +178,7 @@ func (g *Group) stepRaft(from *peer, m *Raft) {
 		return
 	}
 	from.spokeTick = g.ticks
-	if m.Clock != 0 {
-		from.clock = clock{m.Clock, g.now, g.ticks}
-	}
+	g.hearClock(from, m)
 	switch kind, current := m.kind(), m.Term >= g.Term(); {
 	case kind == pb.MsgSnap:
 		if current && !g.leading && m.At.Index > g.commit && !g.Log.Has(m.At) {
