@@ -70,7 +70,7 @@ func Open(c *config.Node, fs vfs.FS, o Options) (*Replica, error) {
 		Self: c.Name, Replicas: slices.Sorted(slices.Values(r.ledger.Replicas)), Genesis: genesis,
 		Log: r.log, Store: r.store, Machine: machine{r}, Out: &r.out, Random: rand.New(rand.NewChaCha8(o.Seed)),
 		Vouched: o.Vouched, CheckpointBytes: cmp.Or(o.CheckpointBytes, defaultCheckpointBytes), ChunkBytes: r.chunk,
-		ClockSlack: bounds.Message + 2*bounds.Skew,
+		ClockSlack: bounds.Message + 2*bounds.Skew, CommitBound: bounds.Commit,
 	})
 	return r, nil
 }

@@ -39,5 +39,8 @@ func (r *Replica) Unready() error {
 	if r.stopped || !r.group.Serving() {
 		return errors.New("it has not caught up with the other replicas")
 	}
+	if r.group.Hung() {
+		return errors.New("its disk has not finished a sync for some seconds")
+	}
 	return nil
 }

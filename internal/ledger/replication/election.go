@@ -80,6 +80,9 @@ func (g *Group) tickRaft() {
 	case g.raft == nil:
 	case g.leading:
 		g.compareClocks()
+		if !g.outrun() {
+			g.outrunTick = g.ticks
+		}
 		g.raft.Tick()
 		g.drainRaft()
 	case g.ticks >= g.standTick:
@@ -103,6 +106,24 @@ func (g *Group) deaf() bool {
 		}
 	}
 	return g.leading && 2*heard <= len(g.Replicas)
+}
+
+// outrun reports whether enough followers have synced this leader's whole log to be a majority without it.
+func (g *Group) outrun() bool {
+	synced := 0
+	for _, p := range g.peers {
+		if p.acked == g.Log.End() {
+			synced++
+		}
+	}
+	return 2*synced > len(g.Replicas)
+}
+
+// stuck reports whether this replica leads and its disk holds up a ledger that would do better without it.
+// The wait grows with the time that the followers took, or evenly slow disks would unseat every leader.
+func (g *Group) stuck() bool {
+	patience := max(deafTicks, int(g.CommitBound/TickEvery)) + g.slack + g.outrunTick - g.syncTick
+	return g.leading && g.syncing && g.ticks-g.outrunTick >= patience
 }
 
 func (g *Group) changeRole(s *raft.SoftState) {

@@ -44,6 +44,7 @@ type Options struct {
 	CheckpointBytes int           // How much log to apply between checkpoints.
 	ChunkBytes      int           // How much of a log or snapshot to send at once.
 	ClockSlack      time.Duration // How far a good clock can seem to be ahead of another.
+	CommitBound     time.Duration // The longest that a commit should take.
 }
 
 // A Group is one replica's part in replication. At any time it is either in
@@ -72,6 +73,8 @@ type Group struct {
 	copy   *copying
 
 	syncing            bool
+	syncTick           int      // When the sync under way began.
+	outrunTick         int      // Since when it has been all that a commit waits for.
 	thisSync, nextSync []func() // What waits for the sync under way, and for the one after.
 	storing            bool     // A job is writing to the store.
 	unsaved            int      // Bytes of log applied since the last checkpoint began.
@@ -82,10 +85,11 @@ type peer struct {
 	name string
 	id   uint64
 	clock
-	spokeTick int    // When a message of raft's last came from it.
-	emptyTick int    // When it was last sent an append with no entries.
-	counted   uint64 // The last entry that it acknowledged before that was committed.
-	preVote   *Raft  // What it asked while we were loyal to the leader.
+	spokeTick int              // When a message of raft's last came from it.
+	emptyTick int              // When it was last sent an append with no entries.
+	counted   uint64           // The last entry that it acknowledged before that was committed.
+	acked     raftlog.Position // The last entry that it acknowledged, and the term in which it did.
+	preVote   *Raft            // What it asked while we were loyal to the leader.
 	standing  *Standing
 	lending   *lending
 	fetchTick int // When it last fetched.
@@ -203,6 +207,7 @@ func (g *Group) Advance(now protocol.Instant) {
 func (g *Group) Flush() {
 	if g.Log.Dirty() && !g.syncing {
 		g.syncing, g.thisSync, g.nextSync = true, g.nextSync, nil
+		g.syncTick, g.outrunTick = g.ticks, g.ticks
 		g.do(g.Log.Sync(), func() {
 			g.Log.Done()
 			waiting := g.thisSync
@@ -217,6 +222,12 @@ func (g *Group) Flush() {
 
 // Syncing reports whether an entry proposed now would have to wait for another's sync.
 func (g *Group) Syncing() bool { return g.syncing }
+
+// hungTicks is far longer than any sync on a disk that is fit for a ledger.
+const hungTicks = 50
+
+// Hung reports whether the disk has stopped answering.
+func (g *Group) Hung() bool { return g.syncing && g.ticks-g.syncTick >= hungTicks }
 
 // afterSync calls then once the log, as it is now, is durable.
 func (g *Group) afterSync(then func()) {

@@ -134,7 +134,7 @@ func (g *Group) sendRaft(to *peer, m *Raft) {
 		m.Clock = g.read(g.agreed, g.now)
 	}
 	switch kind := m.kind(); {
-	case (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && g.deaf():
+	case (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && (g.deaf() || g.stuck()):
 	case kind == pb.MsgApp && len(m.Entries) == 0:
 		// Raft sends one at each commit, which would double the followers'
 		// wake-ups for news that the next append brings. A few are needed, to
@@ -179,6 +179,9 @@ func (g *Group) stepRaft(from *peer, m *Raft) {
 	}
 	from.spokeTick = g.ticks
 	g.hearClock(from, m)
+	if m.kind() == pb.MsgAppResp && !m.Reject && m.Term == g.Term() && (from.acked.Term < m.Term || from.acked.Index < m.At.Index) {
+		from.acked = raftlog.Position{Index: m.At.Index, Term: m.Term}
+	}
 	switch kind, current := m.kind(), m.Term >= g.Term(); {
 	case kind == pb.MsgSnap:
 		if current && !g.leading && m.At.Index > g.commit && !g.Log.Has(m.At) {
