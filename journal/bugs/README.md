@@ -34,9 +34,9 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [17](017-later-store-format.md) | A | A store in a later Pebble format is taken for corrupt, so going back a release restarts a ledger from genesis | the opening review | **open** | `TestAStoreOfALaterFormatIsNotTakenForCorrupt` |
 | [18](018-vouch-half-copied.md) | A | `--vouch` takes a new disk that has copied only part of the log, and the ledger loses confirmed transfers | the opening review | **open** | `TestAVouchDoesNotPassAHalfCopiedDisk` |
 | [19](019-backup-of-an-earlier-life.md) | A | One replica restored from a backup of its ledger's trial run erases confirmed transfers and mints money | the opening review | **open** | `TestABackupOfAnEarlierLifeDoesNotReplaceTheLedger` |
-| [20](020-stale-clock-report.md) | A | A clock mended long ago helps another bad clock move a ledger's time a day ahead, robbing a connector | the opening review | **open** | `TestAClockThatWasMendedLongAgoDoesNotHelpAnotherToMoveTime` |
-| [21](021-hung-leader-disk.md) | D | If the leader's disk hangs, the ledger commits nothing and never fails over, and still reports ready | the opening review | **open** | `TestOneHungDiskDoesNotStopTheLedger` |
-| [22](022-failover-while-copying.md) | E | A follower that is copying from the leader doubles the time of a failover, beyond the published bound | the opening review | **open** | `TestAFollowerThatIsCopyingDoesNotPutOffAFailover` |
+| [20](020-stale-clock-report.md) | A | A clock mended long ago helps another bad clock move a ledger's time a day ahead, robbing a connector | the opening review | fixed | `TestAClockThatWasMendedLongAgoDoesNotHelpAnotherToMoveTime` |
+| [21](021-hung-leader-disk.md) | D | If the leader's disk hangs, the ledger commits nothing and never fails over, and still reports ready | the opening review | fixed | `TestOneHungDiskDoesNotStopTheLedger` |
+| [22](022-failover-while-copying.md) | E | A follower that is copying from the leader doubles the time of a failover, beyond the published bound | the opening review | fixed | `TestAFollowerThatIsCopyingDoesNotPutOffAFailover` |
 | [23](023-third-ledgers-bounds.md) | A | A third ledger that publishes long bounds makes a restarted connector or standby late with other claims | the opening review | **open** | `TestAThirdLedgersBoundsDelayNoClaimAfterAStart` |
 | [24](024-skipped-escrow-never-claimed.md) | A | A connector that restarts behind parked dust never claims a payment, though it has minutes left to do so | the opening review | **open** | `TestAConnectorThatIsBackInTimeClaimsBehindParkedDust` |
 | [25](025-lone-replica-late-claim.md) | A | Hundreds of hostile members make a connector's claim late at a ledger of one replica, and take its money | the opening review | **open** | `TestManyMembersKeepAClaimFromALoneReplica` |

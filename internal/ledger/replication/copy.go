@@ -3,6 +3,8 @@ package replication
 import (
 	"log/slog"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"example.com/relay/internal/ledger/raftlog"
 	"example.com/relay/internal/ledger/store"
 )
@@ -26,6 +28,7 @@ type copying struct {
 	leaderless bool
 	next       Fetch // Its nonce is zero unless an answer is awaited.
 	tick       int   // When it was sent.
+	heardTick  int   // When anything last came from the source.
 	live       []store.Pair
 }
 
@@ -36,7 +39,7 @@ type lending struct {
 
 func (g *Group) startCopy(source *peer, target raftlog.Position) {
 	g.leave()
-	g.copy = &copying{source: source, target: target, next: Fetch{After: g.applied, Cursor: g.Store.Mark().Cursor}}
+	g.copy = &copying{source: source, target: target, heardTick: g.ticks, next: Fetch{After: g.applied, Cursor: g.Store.Mark().Cursor}}
 	g.fetch()
 }
 
@@ -62,6 +65,20 @@ func (g *Group) abandonCopy() {
 		g.startSurvey()
 	default:
 		g.rejoin(false)
+	}
+}
+
+// watchSource gives up a copy from a leader that has fallen silent both to this replica and to one that stands.
+// The election may need this vote. Either sign alone is too little: a part can be slow to come, and a peer that is
+// cut off from the leader stands again and again.
+func (g *Group) watchSource(p *peer, input any) {
+	m, _ := input.(*Raft)
+	switch c := g.copy; {
+	case c == nil:
+	case c.source == p:
+		c.heardTick = g.ticks
+	case g.survey == nil && m != nil && m.kind() == pb.MsgPreVote && g.ticks-c.heardTick >= silenceTicks+g.slack-1:
+		g.abandonCopy()
 	}
 }
 

@@ -159,6 +159,7 @@ func (g *Group) Step(now protocol.Instant, from string, input any) {
 }
 
 func (g *Group) hear(p *peer, input any) {
+	g.watchSource(p, input)
 	switch m := input.(type) {
 	case node.Down:
 		g.lose(p)
