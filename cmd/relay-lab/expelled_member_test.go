@@ -9,7 +9,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/slow"
 )
 
 const expelledMemberNetwork = `{"format": 1, "bounds": {"message_ms": 100, "commit_ms": 0, "skew_ms": 50, "down_ms": 0},
@@ -23,7 +23,7 @@ const expelledMemberNetwork = `{"format": 1, "bounds": {"message_ms": 100, "comm
 // One of four notaries is gone, and a second loses its disk and is started again. Three members are then up and in touch, so
 // the payments under their committee must end. Whether the one that is gone is still in the directory must make no difference.
 func TestAWipedNotaryRegainsItsSeatBesideAnExpelledMember(t *testing.T) {
-	bugs.Open(t, 29, bugs.Always)
+	slow.Test(t)
 	for _, expel := range []bool{false, true} {
 		t.Run(fmt.Sprint("expelled=", expel), func(tt *testing.T) {
 			t := newTerminal(tt)

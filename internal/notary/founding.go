@@ -146,21 +146,29 @@ func (n *Notary) signFounding(p *pledge, c protocol.Committee, names []string) {
 }
 
 func (n *Notary) founding(from string, m *Founding) {
-	c, id, names := m.Committee, m.Committee.ID(), n.names(&m.Committee)
+	c, id := m.Committee, m.Committee.ID()
 	switch s := n.seat(id); {
-	case !slices.Contains(names, from) || !n.allow(from, foundingCost):
-	case s != nil && len(m.Founders) < len(names):
+	case !n.network.Is(from, config.Notary) || c.Place(n.network.Member(from).Identity()) < 0 || !n.allow(from, foundingCost):
+	case s != nil && len(m.Founders) < len(c.Members):
 		n.out.Send(from, &Founding{c, s.charter.Grants, s.charter.Founders})
-	case s != nil || !c.Signed(id.Founding(), m.Founders, 1):
-	case len(m.Founders) == len(names):
-		n.sit(c, n.recoverGrants(&c, m.Grants), m.Founders)
-	default:
+	case s != nil:
+	case len(m.Founders) == len(c.Members):
+		n.regain(c, m.Grants, m.Founders)
+	case n.names(&c) != nil && c.Signed(id.Founding(), m.Founders, 1):
 		p := n.pledge(from, c)
 		if p == nil {
 			return
 		}
 		p.votes[m.Founders[0].Member] = &m.Founders[0].Signature
 		n.sit(c, p.grants, p.votes.list())
+	}
+}
+
+// regain takes a seat on a committee that is already founded. This notary's own signature shows that it once
+// agreed to, so it does not matter that a member may since have left the directory.
+func (n *Notary) regain(c protocol.Committee, grants []protocol.Grant, founders []protocol.Vote) {
+	if _, ok := keyOn(&c, n.config); ok && c.Signed(c.ID().Founding(), founders, len(c.Members)) {
+		n.sit(c, n.recoverGrants(&c, grants), founders)
 	}
 }
 
