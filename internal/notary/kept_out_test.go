@@ -7,7 +7,7 @@ import (
 
 	"example.com/relay/internal/notary/statesync"
 	"example.com/relay/internal/notary/tally"
-	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -39,7 +39,7 @@ func (m *model) openHeavyTallies(member int) {
 // The trick is only that, asked which checkpoints there are, the two name the oldest that the honest members keep, and answer first.
 // They send no piece, and delay none. In the control they do all the rest.
 func TestFaultyMembersCannotKeepARestartedOneFromCatchingUp(t *testing.T) {
-	bugs.Open(t, 35, bugs.Always)
+	slow.Test(t)
 	const gap, watched = 40 * time.Millisecond, 60 * time.Second
 	for _, trick := range []bool{false, true} {
 		t.Run(fmt.Sprint("trick=", trick), func(t *testing.T) {
@@ -85,5 +85,43 @@ func TestFaultyMembersCannotKeepARestartedOneFromCatchingUp(t *testing.T) {
 				t.Logf("decided after %v", late)
 			}
 		})
+	}
+}
+
+// However many blocks come while a member fetches, what it was offered is still there. It is not kept for ever.
+func TestWhatWasOfferedIsKeptWhileItIsFetched(t *testing.T) {
+	m := newModel(t, 4)
+	grow := func() {
+		for range (statesync.Kept + 1) * statesync.Every {
+			m.pool = append(m.pool, []byte("junk"))
+			m.run(modelBlock)
+		}
+	}
+	fetch := func(height uint64) (piece *statesync.Piece) {
+		m.tamper = func(_, _ string, message wire.Value) wire.Value {
+			if p, ok := message.(*statesync.Piece); ok {
+				piece = p
+			}
+			return message
+		}
+		m.send("n1", "n0", &statesync.Fetch{Committee: m.committee.ID(), Height: height})
+		m.run(time.Millisecond)
+		return piece
+	}
+	grow()
+	oldest := fetch(0).Checkpoints[0].Height
+	grow()
+	if len(fetch(oldest).Data) == 0 {
+		t.Error("the checkpoint is gone")
+	}
+	fetch(0)
+	grow()
+	if kept := m.members[0].keep; kept > oldest {
+		t.Errorf("the checkpoint was of block %d, and those below %d are gone", oldest, kept)
+	}
+	m.now = m.now.Add(time.Minute)
+	grow()
+	if len(fetch(oldest).Data) != 0 || m.members[0].keep <= oldest {
+		t.Error("it is still kept a minute later")
 	}
 }

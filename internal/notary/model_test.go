@@ -56,6 +56,7 @@ type member struct {
 
 	seated    bool
 	delivered uint64
+	keep      uint64 // The first block that it last asked its log to keep.
 }
 
 type input struct {
@@ -75,6 +76,7 @@ func (*member) Receive(int, []byte) {}
 func (*member) Lost(int)            {}
 
 func (m *member) Checkpoint(applied, keep uint64) {
+	m.keep = keep
 	m.delivered, m.model.floor = max(m.delivered, applied), max(m.model.floor, keep)
 }
 

@@ -20,6 +20,9 @@ const (
 	// at a restart. It has Kept a few checkpoints, and the blocks since the first of them.
 	Every = 64
 	Kept  = 4
+	// What it has offered to a member it keeps for lendFor longer, with the blocks since. Faulty members can
+	// choose the oldest that was offered, make it large, and keep blocks coming so that it would be dropped first.
+	lendFor = time.Minute
 
 	MaxPiece  = 1 << 20
 	pieceCost = 16 << 10 // Added to its bytes, for sending even the smallest.
@@ -85,16 +88,25 @@ type Sync struct {
 	limit   *flow.Limit // Of bytes, by member.
 	out     *node.Outbox
 
-	checkpoints []Checkpoint
-	fetches     []*Fetch // The latest from each member, until it is answered.
+	checkpoints []Checkpoint // All that are on the disk, oldest first.
+	loans       []loan       // By member.
+	fetches     []*Fetch     // The latest from each member, until it is answered.
 	restore     *restore
 	voucher     int // The first source of the last restore.
+}
+
+// A loan is what is kept for one member that is catching up.
+type loan struct {
+	offered []Checkpoint // In its latest offer.
+	floor   uint64       // The lowest height in any. Asking again does not raise it, since a liar can prompt that.
+	until   protocol.Instant
 }
 
 // Open also returns the last checkpoint on the disk, or nil.
 func Open(m Member, disk store.Store, limit *flow.Limit, out *node.Outbox) (s *Sync, last []byte) {
 	id := m.Committee.ID()
-	s = &Sync{member: m, id: id, disk: disk, archive: archive.Open(disk, id), limit: limit, out: out, fetches: make([]*Fetch, len(m.Names))}
+	s = &Sync{member: m, id: id, disk: disk, archive: archive.Open(disk, id), limit: limit, out: out}
+	s.fetches, s.loans = make([]*Fetch, len(m.Names)), make([]loan, len(m.Names))
 	disk.Scan(store.Checkpoints.Key(id), func(row []byte) {
 		at, err := m.Read(row)
 		if err != nil {
@@ -107,16 +119,41 @@ func Open(m Member, disk store.Store, limit *flow.Limit, out *node.Outbox) (s *S
 
 // Save keeps a checkpoint, and returns the height below which blocks may go. It needs no sync: the store
 // keeps writes in order, so the log cannot lose a block without the checkpoint that replaces it being there.
-func (s *Sync) Save(height uint64, row []byte) (keep uint64) {
+func (s *Sync) Save(now protocol.Instant, height uint64, row []byte) (keep uint64) {
 	changes := []store.Change{{Key: store.Checkpoints.Key(s.id, height), Value: row}}
 	s.checkpoints = append(s.checkpoints, Checkpoint{height, len(row), sha256.Sum256(row)})
+	wanted := s.latest()
 	if len(s.checkpoints) > Kept {
-		changes = append(changes, store.Change{Key: store.Checkpoints.Key(s.id, s.checkpoints[0].Height)})
-		s.checkpoints = s.checkpoints[1:]
-		keep = s.checkpoints[0].Height
+		keep = wanted[0].Height
 	}
+	for _, l := range s.loans {
+		if now < l.until {
+			wanted, keep = append(wanted, l.offered...), min(keep, l.floor)
+		}
+	}
+	s.checkpoints = slices.DeleteFunc(s.checkpoints, func(c Checkpoint) bool {
+		if slices.Contains(wanted, c) {
+			return false
+		}
+		changes = append(changes, store.Change{Key: store.Checkpoints.Key(s.id, c.Height)})
+		return true
+	})
 	s.disk.Write(changes...)
 	return keep
+}
+
+func (s *Sync) latest() []Checkpoint {
+	return slices.Clone(s.checkpoints[max(len(s.checkpoints)-Kept, 0):])
+}
+
+// offer lists the latest checkpoints for a member, and lends them to it.
+func (s *Sync) offer(now protocol.Instant, member int) []Checkpoint {
+	l := &s.loans[member]
+	l.offered = s.latest()
+	if now >= l.until && len(l.offered) > 0 {
+		l.floor, l.until = l.offered[0].Height, now.Add(lendFor)
+	}
+	return l.offered
 }
 
 // Fetched takes a member's Fetch, in place of any that is not yet answered.
@@ -137,7 +174,7 @@ func (s *Sync) Ready(now protocol.Instant, at Position) (wake protocol.Instant) 
 			}
 			continue
 		}
-		reply, cost := s.readPiece(m)
+		reply, cost := s.readPiece(now, member, m)
 		s.limit.Charge(now, to, cost)
 		s.out.Send(to, reply)
 		s.fetches[member] = nil
@@ -146,7 +183,7 @@ func (s *Sync) Ready(now protocol.Instant, at Position) (wake protocol.Instant) 
 }
 
 // readPiece returns the answer to a Fetch, and its cost in bytes.
-func (s *Sync) readPiece(m *Fetch) (reply *Piece, cost int) {
+func (s *Sync) readPiece(now protocol.Instant, member int, m *Fetch) (reply *Piece, cost int) {
 	reply, cost = &Piece{Fetch: *m}, pieceCost
 	switch {
 	case m.Page != 0:
@@ -164,7 +201,7 @@ func (s *Sync) readPiece(m *Fetch) (reply *Piece, cost int) {
 			reply.Data = [][]byte{row[m.After:min(len(row), int(m.After)+MaxPiece)]}
 		}
 	default:
-		reply.Checkpoints = slices.Clone(s.checkpoints)
+		reply.Checkpoints = s.offer(now, member)
 	}
 	for _, data := range reply.Data {
 		cost += len(data)
