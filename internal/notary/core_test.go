@@ -110,7 +110,8 @@ func TestNobodyCanTakeEverySeat(t *testing.T) {
 		vote := protocol.Vote{Member: i + 1, Signature: m.keys[name].Sign(m.committee.ID().Founding())}
 		fresh.Step(m.now, name, &notary.Founding{Committee: m.committee, Founders: []protocol.Vote{vote}})
 	}
-	if sent := fresh.Ready(m.now).Send; len(sent) > 0 {
+	rollCall := func(e node.Envelope) bool { _, ok := e.Message.(*protocol.WatchCharters); return ok }
+	if sent := slices.DeleteFunc(fresh.Ready(m.now).Send, rollCall); len(sent) > 0 {
 		t.Errorf("notaries had another sign a founding: %+v", sent)
 	}
 

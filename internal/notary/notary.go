@@ -10,6 +10,7 @@
 //	observe             routing between the observer and the publisher
 //	vote                the usual way to a seal, ahead of the log
 //	limits              how fast each sender may make work
+//	rollcall            finding the seats that its disk has forgotten
 //	rejoin, checkpoint  coming back
 //	fork                keeping to one branch, should the log ever fork
 //	behind              asking wallets to hold back
@@ -39,6 +40,9 @@ import (
 // choreEvery is how often a notary repeats whatever may have been lost.
 const choreEvery = 250 * time.Millisecond
 
+// firstClock is what a notary's own clock says at its start. Zero means "never".
+const firstClock protocol.Instant = 1
+
 // A Notary is the core of one notary.
 type Notary struct {
 	name     string
@@ -59,6 +63,7 @@ type Notary struct {
 	behindUntil protocol.Instant // Zero unless it is behind.
 
 	seats    []*seat
+	roll     rollCall
 	pledges  []*pledge
 	seating  seating
 	watchers []string // Of charters.
@@ -78,7 +83,8 @@ type synced struct{}
 func New(c *config.Node, disk store.Store, openLog OpenLog, nonce protocol.Hash) *Notary {
 	n := &Notary{
 		name: c.Name,
-		disk: disk, openLog: openLog, nonce: nonce, clock: 1,
+		disk: disk, openLog: openLog, nonce: nonce, clock: firstClock,
+		roll:   rollCall{shared: map[string][]protocol.CommitteeID{}},
 		limits: newLimits(), credit: observe.NewCredit(), seating: openSeating(disk),
 	}
 	n.configure(c)
@@ -115,6 +121,8 @@ func (n *Notary) Step(now protocol.Instant, from string, input any) {
 		}
 	case *protocol.WatchCharters:
 		n.watchCharters(from)
+	case *protocol.Charters:
+		n.hearCharters(from, m)
 	case *protocol.Found:
 		n.found(from, m.Committee)
 	case *Founding:
@@ -155,6 +163,7 @@ func (n *Notary) Ready(now protocol.Instant) node.Effects {
 	if chores {
 		n.nextChores = n.clock.Add(choreEvery)
 		n.wakeAt(n.nextChores)
+		n.callRoll()
 		n.expirePledges()
 		n.weighBacklog()
 	}

@@ -7,15 +7,14 @@ import (
 
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/lab/memstore"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
 // Unready is all that /readyz, relay_ready and `relay admin wait` go by. In the control the member keeps its disk.
 func TestAWipedNotaryIsNotReadyBeforeItHasCaughtUp(t *testing.T) {
-	bugs.Open(t, 27, bugs.Always)
 	for name, wiped := range map[string]bool{"intact": false, "wiped": true} {
 		t.Run(name, func(t *testing.T) {
 			m := newModel(t, 4)
@@ -52,7 +51,7 @@ func (p readinessProbe) Ready(now protocol.Instant) node.Effects {
 
 // Real notaries are given new disks one at a time, each once the last says that it is ready, as the guides prescribe.
 func TestReplacingDisksOneReadyNotaryAtATimeKeepsEveryVerdict(t *testing.T) {
-	bugs.Open(t, 27, bugs.Always)
+	slow.Test(t)
 	c := newCluster(t, 4)
 	var ready [4]atomic.Bool
 	c.world = func(i int, w *node.World) {

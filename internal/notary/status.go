@@ -47,16 +47,15 @@ func (n *Notary) Status() Status {
 	return status
 }
 
-// Unready says why the notary cannot yet do its work, or is nil. A committee
-// whose charter has run out may never have a quorum again, and is not waited for.
+// Unready says why the notary cannot yet do its work, or is nil.
 func (n *Notary) Unready() error {
 	for _, s := range n.seats {
 		if s.fork.halted {
 			return fmt.Errorf("the log of committee %.8s has forked from its disk", s.id)
 		}
-		if !s.serving && (s.charter.Until == 0 || s.charter.Until > n.now) {
+		if !s.serving && !s.abandoned() {
 			return fmt.Errorf("it has not caught up with committee %.8s", s.id)
 		}
 	}
-	return nil
+	return n.unanswered()
 }

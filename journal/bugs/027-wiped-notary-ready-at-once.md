@@ -1,17 +1,26 @@
 # 27. A wiped notary says at once that it is ready, so replacing disks by the guide can turn execute into abort
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: an ordinary fault
 - Found by: the opening review
-- Tests: `TestAWipedNotaryIsNotReadyBeforeItHasCaughtUp`, `TestReplacingDisksOneReadyNotaryAtATimeKeepsEveryVerdict`
+- Tests: `TestAWipedNotaryIsNotReadyBeforeItHasCaughtUp`, `TestReplacingDisksOneReadyNotaryAtATimeKeepsEveryVerdict`, `TestAWipedNotaryThatIsCutOffIsNeverReady`, `TestAFaultyMemberCannotKeepAnotherUnready`
 
 **Seen at ccfae1d** (real nodes in one process): "it says that it is ready, and its seats are []", 3 of 3 runs, 0.01 s, the control passes; "execute is false, want true", 3 of 3, 3 s.
 
-**How it shows.** Four notaries get new disks one at a time, each once the last is ready. All four are wiped before any has learnt its seat. A wallet founds the committee again, with the same ID, and it certifies abort for a payment that it had certified as executed. This needs the next wipe to follow within about a second, as in a script.
+**How it showed.** Four notaries get new disks one at a time, each once the last is ready. All four are wiped before any has learnt its seat. A wallet founds the committee again, with the same ID, and it certifies abort for a payment that it had certified as executed. This needs the next wipe to follow within about a second, as in a script.
 
 **Promise broken.** guides/notary.md: a member "counts as one of their f faults until it is ready". notary.md: "wait until it is ready. Then do the next." promises.md 1.
 
 **Cause.** `Notary.Unready` (`status.go`) checks the seats that it knows. An empty disk has none until another member's log calls, so it cannot tell "no seats" from "seats forgotten".
 
-**A way to fix it.** At each start, ask the directory's notaries which seats this one has. Stay unready until they have answered, or a stated time has passed, and name those that have not. A new network must still become ready. Only a plain 3 s wait on an empty store was tried: both tests pass, but it is wrong for a notary that is cut off.
+**The fix.** At every start a notary asks all the others in the directory for their charters (`rollcall.go`), with the message that wallets already use.
+It takes each seat whose founding record bears its own signature, and is unready until all have answered, or after 2 s all but two.
+A committee that can survive a lost disk has three other members, so one of them has then spoken, and no timer can make a notary ready that is cut off.
+A liar cannot name a seat to be waited for, since it lacks the signature.
+
+**What it costs.** A notary is unready for as long as three or more of the directory's notaries have not answered since it started, even if they share no committee with it.
+It goes on deciding meanwhile, and names them. So the guide now starts a new network's notaries first, and then waits for them.
+Each notary makes one link to every other at its start. No format has changed.
+
+**The tests.** The first two failed as above, and pass. The others cover a notary that is cut off, and a member that lies in its answer.

@@ -41,15 +41,15 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [24](024-skipped-escrow-never-claimed.md) | A | A connector that restarts behind parked dust never claims a payment, though it has minutes left to do so | the opening review | **open** | `TestAConnectorThatIsBackInTimeClaimsBehindParkedDust` |
 | [25](025-lone-replica-late-claim.md) | A | Hundreds of hostile members make a connector's claim late at a ledger of one replica, and take its money | the opening review | **open** | `TestManyMembersKeepAClaimFromALoneReplica` |
 | [26](026-one-ledger-stops-detours.md) | E | One hostile ledger can use up a connector's allowance for detours, so its claims to another ledger stop | the opening review | **open** | `TestOneLedgerCannotStopTheDetoursToAnother` |
-| [27](027-wiped-notary-ready-at-once.md) | B | A wiped notary says at once that it is ready, so replacing disks by the guide can turn execute into abort | the opening review | **open** | `TestAWipedNotaryIsNotReadyBeforeItHasCaughtUp` |
-| [28](028-ready-on-lapsed-charter.md) | E | A notary on a disk that is over two hours old says that it is ready before it has caught up | the opening review | **open** | `TestANotaryOnYesterdaysDiskIsNotReadyBeforeItHasCaughtUp` |
-| [29](029-lost-disk-after-member-left.md) | A | A notary that loses its disk never regains a seat whose committee has lost a member, so money stays locked | the opening review | **open** | `TestALostDiskIsMadeGoodAfterAnotherMemberHasLeftTheDirectory` |
+| [27](027-wiped-notary-ready-at-once.md) | B | A wiped notary says at once that it is ready, so replacing disks by the guide can turn execute into abort | the opening review | fixed | `TestAWipedNotaryIsNotReadyBeforeItHasCaughtUp` |
+| [28](028-ready-on-lapsed-charter.md) | E | A notary on a disk that is over two hours old says that it is ready before it has caught up | the opening review | fixed | `TestANotaryOnYesterdaysDiskIsNotReadyBeforeItHasCaughtUp` |
+| [29](029-lost-disk-after-member-left.md) | A | A notary that loses its disk never regains a seat whose committee has lost a member, so money stays locked | the opening review | fixed | `TestALostDiskIsMadeGoodAfterAnotherMemberHasLeftTheDirectory` |
 | [30](030-hidden-locks.md) | A | One faulty notary of four keeps every honest entry out of the log for good, so no verdict comes | the opening review | **open** | `TestOneFaultyMemberCannotKeepEveryHonestEntryOutOfTheLog` |
 | [31](031-deaf-member.md) | A | After one lost packet or a restart, a faulty notary that lies for two seconds stops the committee for good | the opening review | **open** | `TestAMemberThatMissedOneVoteRejoinsItsHeight` |
 | [32](032-stolen-fetch.md) | A | One faulty notary keeps a busy log to itself for good, by keeping a member from fetching a decided block | the opening review | **open** | `TestOneFaultyMemberCannotKeepABusyLogToItselfByWithholdingBlocks` |
 | [33](033-framed-proposers.md) | E | One faulty notary has honest proposers suspected, and then holds up every verdict for 31 s | the opening review | **open** | `TestAFaultyMemberCannotHaveHonestProposersHurried` |
 | [34](034-late-lock.md) | E | Two faulty notaries of seven spoil every honest round with one late lock, and verdicts miss the 2 s bound | the opening review | **open** | `TestALateLockDoesNotSpoilEveryHonestRound` |
-| [35](035-kept-from-catching-up.md) | A | Faulty notaries keep a restarted member from ever catching up, so no payment gets a certificate | the opening review | **open** | `TestFaultyMembersCannotKeepARestartedOneFromCatchingUp` |
+| [35](035-kept-from-catching-up.md) | A | Faulty notaries keep a restarted member from ever catching up, so no payment gets a certificate | the opening review | fixed | `TestFaultyMembersCannotKeepARestartedOneFromCatchingUp` |
 | [36](036-second-name-ends-committee.md) | D | One notary stops its committee's atomic payments by having a second name admitted under its identity | the opening review | **open** | `TestANotarysSecondNameStopsNoAtomicPayment` |
 | [37](037-listing-hides-cheapest-route.md) | A | A connector's decoy prices hide the cheapest route, so a sender pays it 1,002 for what costs 104 | the opening review | **open** | `TestAListingCannotHideTheCheapestRoute` |
 | [38](038-max-lock-after-a-turn.md) | A | An order that waited its turn can have its money locked for 23 hours, though max_lock_ms says 10 s | the opening review | **open** | `TestMaxLockHoldsForAnOrderThatWaitedItsTurn` |

@@ -1,0 +1,90 @@
+package notary
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/protocol"
+)
+
+// An empty or old disk cannot tell which seats it has forgotten. So at every start a notary asks all the
+// others for their charters, takes each seat that it finds there, and is not ready until they have answered.
+
+const (
+	callAgain = time.Second
+	// After rollPatience it does without maxSilent answers. Any committee that
+	// can survive a lost disk has three other members, so one of them has spoken.
+	rollPatience = 2 * time.Second
+	maxSilent    = 2
+)
+
+// A rollCall is what the other notaries have said of this one's seats, since it started.
+type rollCall struct {
+	shared map[string][]protocol.CommitteeID // By each notary that has answered.
+	next   protocol.Instant
+}
+
+func (n *Notary) silent() (names []string) {
+	for _, m := range n.network.Members {
+		if _, answered := n.roll.shared[m.Name]; m.Role == config.Notary && m.Name != n.name && !answered {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}
+
+func (n *Notary) callRoll() {
+	if n.roll.next > n.clock {
+		return
+	}
+	n.roll.next = n.clock.Add(callAgain)
+	for _, name := range n.silent() {
+		n.out.Send(name, new(protocol.WatchCharters))
+	}
+}
+
+// hearCharters checks one false charter at most, so a liar can neither make work nor name a seat to be waited for.
+func (n *Notary) hearCharters(from string, m *protocol.Charters) {
+	if !n.network.Is(from, config.Notary) || !n.allow(from, foundingCost) {
+		return
+	}
+	var shared []protocol.CommitteeID
+	for _, charter := range m.Charters {
+		if _, ok := keyOn(&charter.Committee, n.config); !ok {
+			continue
+		}
+		id := charter.Committee.ID()
+		if n.seat(id) == nil {
+			n.regain(charter.Committee, charter.Grants, charter.Founders)
+		}
+		if n.seat(id) == nil || slices.Contains(shared, id) {
+			break
+		}
+		shared = append(shared, id)
+	}
+	n.roll.shared[from] = shared
+}
+
+// unanswered says who may yet know of a seat that this notary has forgotten, or is nil.
+func (n *Notary) unanswered() error {
+	silent := n.silent()
+	if len(silent) == 0 || len(silent) <= maxSilent && n.clock.Sub(firstClock) >= rollPatience {
+		return nil
+	}
+	return fmt.Errorf("it may have forgotten a seat, and has not heard from %s", strings.Join(silent, ", "))
+}
+
+// abandoned reports whether a committee has no charter and can have no quorum: more than f of its members have left
+// the directory, or say that they do not sit on it. The charter alone does not show that, since this disk may be old.
+func (s *seat) abandoned() bool {
+	gone := 0
+	for _, name := range s.names {
+		if shared, answered := s.roll.shared[name]; name == "" || answered && !slices.Contains(shared, s.id) {
+			gone++
+		}
+	}
+	return s.charter.Until <= s.now && gone > s.committee.F()
+}
