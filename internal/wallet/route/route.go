@@ -4,6 +4,7 @@ package route
 
 import (
 	"cmp"
+	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -55,6 +56,9 @@ type Graph[C any] struct {
 	labels []label[C] // Scratch space, kept from one search to the next.
 	at     [][]int    // For each ledger, its labels that nothing beats.
 	open   []int      // The labels yet to be extended, the most promising last.
+
+	loop    float64 // The least that a route could score by crossing some ledger twice.
+	maxHops int     // Zero, unless the search minds which ledgers each way has crossed.
 }
 
 // A label is a way from some ledger to the destination.
@@ -139,7 +143,20 @@ func Score(cost protocol.Amount, delay time.Duration, urgency int) float64 {
 // time. The cheapest way from a ledger may use up hops, trust or time that the rest of
 // the route needs, so it keeps each way that no other beats on all counts. It extends the most
 // promising way first (A*), so the first to reach the source is the best.
+//
+// A way may also use up a ledger that the rest of the route needs. That matters only if some loop of prices gains
+// money, which is rare, but anyone can list one. If it meets such a loop it searches again, with more care.
 func (g *Graph[C]) Cheapest(q Query[C]) *Route[C] {
+	g.loop, g.maxHops = math.Inf(1), 0
+	r := g.search(&q)
+	if math.IsInf(g.loop, 1) || r != nil && Score(r.Cost(), r.Delay, q.Urgency) < g.loop {
+		return r
+	}
+	g.maxHops = q.MaxHops
+	return g.search(&q)
+}
+
+func (g *Graph[C]) search(q *Query[C]) *Route[C] {
 	from, to := g.index(q.From), g.index(q.To)
 	if q.MaxGaps != nil && *q.MaxGaps < 0 {
 		return nil
@@ -167,7 +184,7 @@ func (g *Graph[C]) Cheapest(q Query[C]) *Route[C] {
 		case l.ledger == from:
 			return g.route(i)
 		case l.hops < q.MaxHops:
-			g.extend(&q, i)
+			g.extend(q, i)
 		}
 	}
 	return nil
@@ -212,7 +229,11 @@ func (g *Graph[C]) extend(q *Query[C], i int) {
 		next.cost, ok = e.Pair.Price(l.cost)
 		next.score = Score(next.cost, next.delay, q.Urgency)
 		next.least = rest[e.from].score(next.cost, next.delay, q.Urgency)
-		if ok && !g.beaten(&next, step) && !g.visits(i, e.from) && (q.Usable == nil || q.Usable(e, l.cost)) {
+		switch {
+		case !ok, g.beaten(&next, step), q.Usable != nil && !q.Usable(e, l.cost):
+		case g.visits(&l, e.from):
+			g.loop = min(g.loop, next.least)
+		default:
 			g.keep(next, step)
 		}
 	}
@@ -223,17 +244,33 @@ func (l *label[C]) beats(other *label[C], step time.Duration) bool {
 		(l.gaps <= other.gaps || l.gaps/step == other.gaps/step)
 }
 
+// beaten reports whether, however a route begins, some other way from the ledger would end it better.
 func (g *Graph[C]) beaten(l *label[C], step time.Duration) bool {
-	for _, i := range g.at[l.ledger] {
-		if g.labels[i].beats(l, step) {
-			return true
-		}
-	}
-	return false
+	var blocked [protocol.MaxHops]int
+	return !g.needed(l, step, g.at[l.ledger], blocked[:0])
 }
 
-func (g *Graph[C]) visits(i, ledger int) bool {
-	for l := &g.labels[i]; l.ledger != ledger; l = &g.labels[l.next] {
+// needed looks for a beginning that crosses some ledger of every better way, and none of this one's. It has
+// crossed the blocked ones so far. A beginning has room for few, so this keeps at most six ways for one.
+func (g *Graph[C]) needed(l *label[C], step time.Duration, rivals, blocked []int) bool {
+	for place, i := range rivals {
+		rival := &g.labels[i]
+		crosses := func(ledger int) bool { return g.visits(rival, ledger) }
+		if rival == l || rival.beaten || !rival.beats(l, step) || slices.ContainsFunc(blocked, crosses) {
+			continue
+		}
+		for way := rival; len(blocked) < g.maxHops-l.hops-1 && way.edge != nil; way = &g.labels[way.next] {
+			if !g.visits(l, way.ledger) && g.needed(l, step, rivals[place+1:], append(blocked, way.ledger)) {
+				return true
+			}
+		}
+		return false
+	}
+	return true
+}
+
+func (g *Graph[C]) visits(l *label[C], ledger int) bool {
+	for ; l.ledger != ledger; l = &g.labels[l.next] {
 		if l.edge == nil {
 			return false
 		}
@@ -242,14 +279,17 @@ func (g *Graph[C]) visits(i, ledger int) bool {
 }
 
 func (g *Graph[C]) keep(l label[C], step time.Duration) {
-	rest := slices.DeleteFunc(g.at[l.ledger], func(i int) bool {
-		g.labels[i].beaten = l.beats(&g.labels[i], step)
-		return g.labels[i].beaten
-	})
-	if len(rest) < maxLabels {
-		place, _ := slices.BinarySearchFunc(g.open, l.least, func(i int, least float64) int { return cmp.Compare(least, g.labels[i].least) })
-		g.open = slices.Insert(g.open, place, len(g.labels))
-		rest, g.labels = append(rest, len(g.labels)), append(g.labels, l)
+	added := len(g.labels)
+	g.labels, g.at[l.ledger] = append(g.labels, l), append(g.at[l.ledger], added)
+	for _, i := range g.at[l.ledger] {
+		g.labels[i].beaten = i != added && l.beats(&g.labels[i], step) && g.beaten(&g.labels[i], step)
 	}
-	g.at[l.ledger] = rest
+	ways := slices.DeleteFunc(g.at[l.ledger], func(i int) bool { return g.labels[i].beaten })
+	if len(ways) > maxLabels {
+		ways, g.labels = ways[:maxLabels], g.labels[:added]
+	} else {
+		place, _ := slices.BinarySearchFunc(g.open, l.least, func(i int, least float64) int { return cmp.Compare(least, g.labels[i].least) })
+		g.open = slices.Insert(g.open, place, added)
+	}
+	g.at[l.ledger] = ways
 }

@@ -121,3 +121,51 @@ func TestManySlowWaysCannotCrowdOutAQuickOne(t *testing.T) {
 		t.Error("it found no route")
 	}
 }
+
+// Rates are anything from nothing to double, so many loops gain money.
+func TestFindsWhatBruteForceFindsAmongGainfulLoops(t *testing.T) {
+	for seed := range uint64(2000) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		ledger := func() string { return fmt.Sprint("L", random.IntN(8)) }
+		var g Graph[int]
+		edges := make([]Edge[int], 30)
+		for i := range edges {
+			edges[i].Pair = protocol.Pair{From: ledger(), To: ledger(), Num: random.Uint64N(20), Den: 10, Fee: 1 + protocol.Amount(random.IntN(40))}
+			g.Add(edges[i])
+		}
+		q := Query[int]{From: ledger(), To: ledger(), Amount: 1000, MaxHops: 6, Usable: func(*Edge[int], protocol.Amount) bool { return true }}
+		var got protocol.Amount
+		if r := g.Cheapest(q); r != nil {
+			got = r.Cost()
+		}
+		if want := cheapestByBruteForce(edges, q, nil); got != want {
+			t.Errorf("seed %d: cost %d, want %d", seed, got, want)
+		}
+	}
+}
+
+// decoyed is the chain A to F, and a hundred free ways from C to F that all cross B.
+func decoyed() (*Graph[int], Query[int]) {
+	var g Graph[int]
+	add := func(from, to string, num uint64, fee protocol.Amount) {
+		g.Add(Edge[int]{Pair: protocol.Pair{From: from, To: to, Num: num, Den: 1, Fee: fee}})
+	}
+	for i := range 100 {
+		other := fmt.Sprint("L", i)
+		add("C", other, 0, 1)
+		add(other, "B", 0, 1)
+	}
+	add("B", "F", 10, 1)
+	add("A", "B", 0, protocol.MaxAmount-1)
+	for _, hop := range []string{"AB", "BC", "CD", "DE", "EF"} {
+		add(hop[:1], hop[1:], 1, 1)
+	}
+	return &g, Query[int]{From: "A", To: "F", Amount: 100, MaxHops: 6}
+}
+
+func TestManyDecoysCannotCrowdOutTheCheapestRoute(t *testing.T) {
+	g, q := decoyed()
+	if r := g.Cheapest(q); r == nil || r.Cost() != 105 {
+		t.Errorf("the route is %+v", r)
+	}
+}
