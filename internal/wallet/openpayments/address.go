@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/config"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/protocol"
 )
@@ -114,20 +113,19 @@ func plainHTTPS(address string) bool {
 var errNoKeys = badClient("the client's wallet address must exist, at a wallet of this network or on a public https host")
 
 func (s *Server) isListedAccount(walletAddress string) bool {
-	l, account := s.listed(walletAddress, "accounts")
-	return l != nil && protocol.ValidName(account)
+	ledgers, account := s.listed(walletAddress, "accounts")
+	return ledgers != nil && protocol.ValidName(account)
 }
 
-// listed finds the ledger whose wallet, by the directory, serves a URL in one of its folders.
-func (s *Server) listed(url, folder string) (_ *config.Ledger, rest string) {
+// listed finds the ledgers whose wallets say, in the directory, that they serve a URL in one of their folders.
+// Any wallet can say that of any URL, so only the server there can tell whose it is.
+func (s *Server) listed(url, folder string) (ledgers []string, name string) {
+	cut := strings.LastIndexByte(url, '/') + 1
 	network := s.network.Load()
-	for i := range network.Ledgers {
-		l := &network.Ledgers[i]
-		if m := network.Member(l.Wallet); m != nil && m.API != "" {
-			if rest, ok := strings.CutPrefix(url, strings.TrimSuffix(m.API, "/")+Prefix+"/"+folder+"/"); ok {
-				return l, rest
-			}
+	for _, l := range network.Ledgers {
+		if m := network.Member(l.Wallet); m != nil && m.API != "" && url[:cut] == strings.TrimSuffix(m.API, "/")+Prefix+"/"+folder+"/" {
+			ledgers = append(ledgers, l.ID)
 		}
 	}
-	return nil, ""
+	return ledgers, url[cut:]
 }

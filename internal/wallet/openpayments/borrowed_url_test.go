@@ -59,16 +59,11 @@ func newAppBesideAjax(t *testing.T, api func(*local.Network) string) app {
 }
 
 func TestAWalletThatListsAnothersURLGetsNoneOfItsPayments(t *testing.T) {
-	bugs.Open(t, 7, bugs.Always)
 	for name, listed := range map[string]string{"control, it lists its own": "Ajax/wallet", "it lists B's": "B/wallet"} {
 		t.Run(name, func(t *testing.T) {
 			c := newAppBesideAjax(t, func(n *local.Network) string { return n.Directory.Member(listed).API })
 			grant, bill := c.spender(object{"debitAmount": usd(1000)}), c.bill(yen(500)) // B:2's bill, at B's wallet.
-			quote := c.quote(bill, "receiveAmount", nil)
-			if quote.status != 201 && listed == "B/wallet" {
-				t.Logf("the quote is refused, which is safe: %s", quote.body)
-				return
-			}
+			quote := c.quote(bill, "receiveAmount", nil)                                 // To refuse it would let any wallet shut another out.
 			paid := c.outcome(grant, c.pay(grant, quote.want(201)))
 			gain := func(ledger string) int64 {
 				account, err := c.Wallet(ledger).Account(c.Context(), ledger+":2")

@@ -88,8 +88,9 @@ func (s *Server) listIncoming(r *request) (any, error) { return list[incoming](s
 
 // An invoice is what a sender's wallet needs to know. Whoever has an incoming payment's URL may read it.
 type invoice struct {
-	Open bool  `json:"open"`
-	Due  int64 `json:"due,omitempty"` // Zero if any amount will do.
+	Ledger string `json:"ledger"`
+	Open   bool   `json:"open"`
+	Due    int64  `json:"due,omitempty"` // Zero if any amount will do.
 }
 
 func (in *incoming) invoice(now time.Time) invoice {
@@ -105,7 +106,9 @@ func (s *Server) getIncoming(r *request) (any, error) {
 		return withMethods(get[incoming](s, r, incomingPayments))
 	}
 	in, err := load[incoming](s.store, incomingPayments, r.PathValue("id"))
-	return object{"receivedAmount": amount{in.Received, assetOf(s.ledger)}, "authServer": s.url("auth"), "relay": in.invoice(s.now())}, err
+	invoice := in.invoice(s.now())
+	invoice.Ledger = s.ledger.ID
+	return object{"receivedAmount": amount{in.Received, assetOf(s.ledger)}, "authServer": s.url("auth"), "relay": invoice}, err
 }
 
 func (s *Server) completeIncoming(r *request) (any, error) {

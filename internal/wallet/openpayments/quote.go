@@ -3,6 +3,7 @@ package openpayments
 import (
 	"context"
 	"regexp"
+	"slices"
 	"time"
 
 	"example.com/relay/client"
@@ -65,14 +66,11 @@ var idSyntax = regexp.MustCompile(`^[\w-]{1,64}\.[\w-]{1,64}$`)
 
 // price works out a payment of a fixed debit, of a fixed amount received, or of all that is due.
 func (s *Server) price(ctx context.Context, account, receiver string, debit, receive *amount) (p price, err error) {
-	ledger, id := s.listed(receiver, "incoming-payments")
-	if ledger == nil || !idSyntax.MatchString(id) {
+	listers, id := s.listed(receiver, "incoming-payments")
+	if listers == nil || !idSyntax.MatchString(id) {
 		return p, invalid("the receiver must be an incoming payment at a wallet of this network")
 	}
 	if err := debit.check("debitAmount", assetOf(s.ledger)); err != nil {
-		return p, err
-	}
-	if err := receive.check("receiveAmount", assetOf(ledger)); err != nil {
 		return p, err
 	}
 	var public struct{ Relay invoice }
@@ -80,6 +78,13 @@ func (s *Server) price(ctx context.Context, account, receiver string, debit, rec
 		return p, invalid("there is no such incoming payment")
 	} else if err != nil {
 		return p, wallet.Refuse(protocol.Unavailable, "the receiver's wallet does not answer")
+	}
+	ledger := s.network.Load().Ledger(public.Relay.Ledger)
+	if ledger == nil || !slices.Contains(listers, ledger.ID) {
+		return p, invalid("the incoming payment names no ledger whose wallet lists that URL")
+	}
+	if err := receive.check("receiveAmount", assetOf(ledger)); err != nil {
+		return p, err
 	}
 	due := public.Relay.Due
 	o := client.Order{Sender: s.address(account), Receiver: ledger.ID + ":" + accountIn(id), Amount: due}

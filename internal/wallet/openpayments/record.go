@@ -94,8 +94,8 @@ func (t *tx) remove(key string) {
 func (s *Server) add(r record, source string) error {
 	h := r.header()
 	h.Holder = holder{Name: source}
-	if ledger, account := s.listed(h.Client, "accounts"); s.isListedAccount(h.Client) {
-		h.Holder = holder{ledger.ID, account}
+	if ledgers, account := s.listed(h.Client, "accounts"); s.isListedAccount(h.Client) {
+		h.Holder = holder{strings.Join(ledgers, " "), account} // A wallet that lists another's URL must not share that one's part.
 	}
 	return s.store.do(func(t *tx) error {
 		if !s.store.room.Fits(h.Holder.Ledger, 1, h.Holder.Name) {
