@@ -98,7 +98,8 @@ func (s *Sender) propose(p *payment) {
 		return
 	}
 	s.release(p, doubtful)
-	p.plan, p.asked, p.Hops, p.failed = plan, doubtful, s.market.Hops(plan, p.limits(), p.Mode, p.Deadline), false
+	p.plan, p.asked, p.failed = plan, doubtful, false
+	p.setHops(s.market.Hops(plan, p.limits(), p.Mode, p.Deadline))
 	p.rounds++
 	p.invited, p.turn.granted = 0, nil
 	for _, e := range plan.Edges {

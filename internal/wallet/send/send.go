@@ -1,6 +1,7 @@
 package send
 
 import (
+	"slices"
 	"time"
 
 	"example.com/relay/client"
@@ -36,7 +37,7 @@ type payment struct {
 	waiters     []waiter
 	refused     []*market.Peer // Connectors not to ask again for this payment.
 
-	// These count changes of slot or terms, and entries into a stage, for tickets.
+	// These count changes of slot, hops or terms, and entries into a stage, for tickets.
 	attempts, visits uint32
 	wake             protocol.Instant // When its timer fires. Zero if it has none.
 
@@ -110,6 +111,14 @@ func (p *payment) answer() {
 		default:
 			p.waiters = append(p.waiters, wt)
 		}
+	}
+}
+
+// setHops makes stale every reply about other hops, which would be read against these.
+func (p *payment) setHops(hops []protocol.Hop) {
+	if !slices.Equal(hops, p.Hops) {
+		p.Hops = hops
+		p.attempts++
 	}
 }
 

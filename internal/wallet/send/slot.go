@@ -1,8 +1,6 @@
 package send
 
 import (
-	"slices"
-
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/protocol"
 )
@@ -103,7 +101,8 @@ func (s *Sender) close(p *payment, why failure) {
 	s.enter(p, closing)
 	p.Failure, p.Locked = why, p.Locked || s.mayPredate(p)
 	if was := p.previous; was != nil { // The note describes the last attempt that was made, and not one that was only planned.
-		p.Nonce, p.Hops, p.Early = was.Nonce, was.Hops, was.Early
+		p.Nonce, p.Early = was.Nonce, was.Early
+		p.setHops(was.Hops)
 	}
 	s.home.Do(s.now, &protocol.Void{Slot: p.slot, Note: s.noteFor(p)}, s.replyTo(p.ticket(), voidSlot{}))
 }
@@ -163,9 +162,10 @@ func (s *Sender) recorded(p *payment, e *protocol.Escrow, n *note) {
 		s.shares.saved(e.Payer)
 	}
 	view := s.outgoing(e, n)
-	if e.Slot != p.slot || !slices.Equal(n.Hops, p.Hops) {
-		p.attempts++ // The slot holds another route, from before we started.
+	if e.Slot != p.slot {
+		p.attempts++
 	}
+	p.setHops(n.Hops) // The slot may hold another route, from before we started.
 	p.note, p.slot, p.saved = *n, e.Slot, &view
 	if e.State != protocol.Voided && p.terms != e.Terms {
 		s.setTerms(p, e.Terms)

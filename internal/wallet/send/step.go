@@ -83,7 +83,7 @@ type ticket struct {
 // ticket is good until the payment next enters a stage.
 func (p *payment) ticket() ticket { return ticket{p, p.attempts, p.visits} }
 
-// attemptTicket is good while the payment has this slot and these terms.
+// attemptTicket is good while the payment has this slot, these hops and these terms.
 func (p *payment) attemptTicket() ticket { return ticket{p, p.attempts, 0} }
 
 func (t ticket) stale() bool {

@@ -105,7 +105,7 @@ func (s *Sender) awaitTurn(p *payment, why failure) bool {
 func (s *Sender) joinQueue(p *payment) {
 	at, until := p.turn.at, p.turn.until
 	_, terms := s.draft(p, at.plan)
-	p.Hops = s.market.Hops(at.plan, p.limits(), p.Mode, p.Deadline)
+	p.setHops(s.market.Hops(at.plan, p.limits(), p.Mode, p.Deadline))
 	connector := at.edge().Connector
 	s.out.Send(connector.Name, &protocol.Propose{Tag: s.ask(p, connector, at.hop), Terms: terms, In: p.Hops[at.hop], Leg: s.leg(p, at.hop), Until: until})
 	s.after(until.Sub(s.now)+answerTime, p)
