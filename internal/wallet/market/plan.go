@@ -232,6 +232,12 @@ func (m *Market) Hops(p *Plan, o *Order, mode protocol.Mode, deadline protocol.I
 	return hops
 }
 
+// Allowed reports whether an old plan still keeps to its order. The receiver's ledger may since have left, or published longer bounds.
+func (m *Market) Allowed(p *Plan, o *Order, mode protocol.Mode) bool {
+	const deadline = 0
+	return m.WalletOf(o.Receiver.Ledger) != nil && m.Hops(p, o, mode, deadline)[0].Expiry.Sub(deadline) <= o.MaxLock
+}
+
 // Stands reports whether a plan made from prices alone can be used as it is,
 // which nearly always saves a second search.
 func (m *Market) Stands(p *Plan, mode protocol.Mode, usable Filter) bool {

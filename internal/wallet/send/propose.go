@@ -205,9 +205,10 @@ func (s *Sender) choose(p *payment) (*market.Plan, failure) {
 	if p.Deadline <= s.now {
 		return nil, failure{Refusal: protocol.TooLittleTime}
 	}
-	if p.turn.granted != nil {
+	if p.turn.granted != nil && s.market.Allowed(p.turn.granted, o, p.Mode) {
 		return p.turn.granted, failure{}
 	}
+	s.giveUpTurn(p)
 	if p.limited && p.rounds >= fewRounds && s.shares.spurned.has(s.now, o.Sender) {
 		return nil, failure{protocol.OverLimit, p.Failure.By}
 	}

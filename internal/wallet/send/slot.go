@@ -1,6 +1,8 @@
 package send
 
 import (
+	"fmt"
+
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/protocol"
 )
@@ -10,6 +12,9 @@ func (s *Sender) prepare(p *payment, terms protocol.Terms) {
 		s.release(p, nil)
 		s.close(p, failure{Refusal: protocol.Busy})
 		return
+	}
+	if lock := p.Hops[0].Expiry.Sub(p.Deadline); lock > p.limits().MaxLock {
+		panic(fmt.Sprintf("the payment in slot %+v would lock its money for %v, beyond its limit", p.slot, lock))
 	}
 	s.chooseLocking(p)
 	a := s.attempt(p, terms)

@@ -63,7 +63,7 @@ func (s *Sender) worthAsking(p *payment, e *market.Edge, out protocol.Amount) bo
 // awaitTurn has a payment that has run out of routes wait at a connector, if that may help and we can afford it.
 func (s *Sender) awaitTurn(p *payment, why failure) bool {
 	places := slices.DeleteFunc(slices.Clone(p.turn.full), func(f fullHop) bool {
-		return slices.ContainsFunc(f.plan.Edges, func(e *market.Edge) bool {
+		return !s.market.Allowed(f.plan, p.limits(), p.Mode) || slices.ContainsFunc(f.plan.Edges, func(e *market.Edge) bool {
 			return !e.Connector.Reachable() || slices.Contains(p.refused, e.Connector) && !p.wasFull(e.Connector)
 		})
 	})
@@ -113,7 +113,7 @@ func (s *Sender) joinQueue(p *payment) {
 
 // turnDue ends a payment's rest, or its wait for a connector that has not answered.
 func (s *Sender) turnDue(p *payment) {
-	if p.open == 0 && s.now < p.turn.until {
+	if p.open == 0 && s.now < p.turn.until && s.market.Allowed(p.turn.at.plan, p.limits(), p.Mode) {
 		s.joinQueue(p)
 	} else {
 		s.readmit(p)
@@ -140,7 +140,14 @@ func (s *Sender) turnCame(p *payment, m *protocol.Answer) {
 func (s *Sender) readmit(p *payment) {
 	s.enter(p, queued)
 	s.admit(p)
-	if p.stage == queued && p.turn.granted != nil {
+	if p.stage == queued {
+		s.giveUpTurn(p)
+	}
+}
+
+// giveUpTurn frees the money that a connector has kept for a payment whose turn came, if there is any.
+func (s *Sender) giveUpTurn(p *payment) {
+	if p.turn.granted != nil {
 		e, details := p.turn.at.edge(), s.details(&p.note)
 		s.out.SendLazily(e.Connector.Name, &protocol.Release{Details: details.Digest(), Ledger: e.Pair.From})
 		p.turn.granted = nil
