@@ -63,9 +63,12 @@ func (m *Leading) Code(c *wire.Coder) { c.Fields(&m.Term) }
 type Request struct {
 	Tag  uint64
 	Body wire.Value
+	// Within, unless zero, has a Prepare refused if its deadline is further than this beyond the ledger's time.
+	// The caller's own clock may be ahead, and the money would then stay locked for that much longer.
+	Within time.Duration
 }
 
-func (m *Request) Code(c *wire.Coder) { c.Fields(&m.Tag, wire.Message(&m.Body)) }
+func (m *Request) Code(c *wire.Coder) { c.Fields(&m.Tag, wire.Message(&m.Body), &m.Within) }
 
 // A Reply answers the Request with the same Tag. A command's reply follows its
 // commit, and follows the Changes that it caused.

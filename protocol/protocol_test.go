@@ -243,7 +243,7 @@ func FuzzMessages(f *testing.F) {
 	b := newBench(1, 4)
 	r, verdict := b.receipt(testKey(0))
 	for _, m := range []wire.Value{
-		&Request{1, &Prepare{Terms: r.Terms, Route: Route{"w", [][]byte{make([]byte, 40)}}}},
+		&Request{Tag: 1, Body: &Prepare{Terms: r.Terms, Route: Route{"w", [][]byte{make([]byte, 40)}}}},
 		&Escrow{Prepare: Prepare{Terms: r.Terms, Route: Route{"w", [][]byte{make([]byte, 40)}}}, Certificate: r.Certificate},
 		&Charter{Committee: b.Committee, Founders: b.votes(b.ID().Founding(), 4)},
 		&Verdicts{r.Certificate.Seal, []Leaf{{verdict.Payment, true, r.Certificate.Path, &r.Acceptance}}},

@@ -91,6 +91,9 @@ func (l *leader) queueCommand(c *caller, m *protocol.Request) {
 	if _, offer := m.Body.(*protocol.Offered); offer && !c.wallet {
 		refusal = protocol.NotAuthorized // It takes the payer's room.
 	}
+	if refusal == protocol.OK && l.tooFarOff(m) {
+		refusal = protocol.TooMuchTime
+	}
 	if refusal == protocol.OK && l.crowds(c, m.Body) {
 		refusal = protocol.OverLimit
 		l.noteCrowded(c, m.Body)
@@ -101,6 +104,13 @@ func (l *leader) queueCommand(c *caller, m *protocol.Request) {
 	if refusal != protocol.OK {
 		l.refuse(c, m.Tag, refusal)
 	}
+}
+
+// tooFarOff reports whether a new escrow's deadline is further off than its payer means it to be.
+func (l *leader) tooFarOff(m *protocol.Request) bool {
+	p, ok := m.Body.(*protocol.Prepare)
+	return ok && m.Within != 0 && p.Terms.Deadline.Sub(max(l.group.Time(l.now), l.book.Now())) > m.Within &&
+		l.book.Escrow(p.On(l.ledger.ID), false) == nil
 }
 
 func (l *leader) admit(m *command) protocol.Refusal {

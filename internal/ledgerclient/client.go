@@ -93,8 +93,12 @@ func (c *Client) Do(now protocol.Instant, body wire.Value, done func(*protocol.R
 
 // DoFor is Do on a party's behalf. However many requests a party has, it delays others only by its turn.
 func (c *Client) DoFor(now protocol.Instant, party Party, body wire.Value, done func(*protocol.Reply)) {
-	r := &request{Request: protocol.Request{Body: body}, member: party.Member, done: done}
-	r.lane, r.cost = classify(body)
+	c.queue(now, party, protocol.Request{Body: body}, done)
+}
+
+func (c *Client) queue(now protocol.Instant, party Party, m protocol.Request, done func(*protocol.Reply)) {
+	r := &request{Request: m, member: party.Member, done: done}
+	r.lane, r.cost = classify(m.Body)
 	if l := &c.lanes[r.lane]; l.waiting.Len() > 0 || l.sent >= window {
 		l.waiting.Push(r, r.cost, party.Member, party.Account)
 	} else {
@@ -132,19 +136,24 @@ func (c *Client) start(now protocol.Instant, r *request) {
 	c.send(r)
 }
 
-// Prepare is Do for a Prepare. It first has the ledger adopt the charter, if
-// the escrow needs that.
-func (c *Client) Prepare(now protocol.Instant, p *protocol.Prepare, charter *protocol.Charter, done func(*protocol.Reply)) {
-	c.PrepareFor(now, Party{Account: p.Payer}, p, charter, done)
+// Prepare is Do for a Prepare whose deadline must be within some time of the ledger's.
+// It first has the ledger adopt the charter, if the escrow needs that.
+func (c *Client) Prepare(now protocol.Instant, p *protocol.Prepare, within time.Duration, charter *protocol.Charter, done func(*protocol.Reply)) {
+	c.prepare(now, Party{Account: p.Payer}, p, within, charter, done)
 }
 
-// PrepareFor is Prepare on a party's behalf.
+// PrepareFor is Prepare on behalf of a party, which has chosen the deadline.
 func (c *Client) PrepareFor(now protocol.Instant, party Party, p *protocol.Prepare, charter *protocol.Charter, done func(*protocol.Reply)) {
+	c.prepare(now, party, p, 0, charter, done)
+}
+
+func (c *Client) prepare(now protocol.Instant, party Party, p *protocol.Prepare, within time.Duration, charter *protocol.Charter, done func(*protocol.Reply)) {
+	m := protocol.Request{Body: p, Within: within}
 	if charter == nil || c.adopted[p.Terms.Committee] >= p.Terms.Deadline {
-		c.DoFor(now, party, p, done)
+		c.queue(now, party, m, done)
 		return
 	}
-	c.DoFor(now, party, charter, func(*protocol.Reply) { c.DoFor(c.now, party, p, done) })
+	c.DoFor(now, party, charter, func(*protocol.Reply) { c.queue(c.now, party, m, done) })
 }
 
 // Slow reports whether the ledger is out of reach, is close to breaking its
@@ -293,6 +302,6 @@ func (c *Client) resume() {
 
 func (c *Client) send(r *request) {
 	if c.leader != "" && !c.unsent {
-		c.out.Send(c.leader, &protocol.Request{Tag: r.Tag<<8 | uint64(c.turn), Body: r.Body})
+		c.out.Send(c.leader, &protocol.Request{Tag: r.Tag<<8 | uint64(c.turn), Body: r.Body, Within: r.Within})
 	}
 }

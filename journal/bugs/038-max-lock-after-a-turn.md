@@ -16,7 +16,7 @@
 
 **The fix.** A plan from before a wait is used only if `Market.Allowed` finds that it still keeps to the order's limit under today's bounds.
 Otherwise the connector's reservation is released, and the wallet searches again. The same check guards joining a queue, where a receiver's ledger that had
-left the directory meanwhile would have crashed the wallet. `prepare` asserts the limit, so no other path can pass it in silence.
+left the directory meanwhile would have crashed the wallet. `prepare` checks the limit once more, so no other path can pass it.
 
 **What it costs.** Nothing.
 

@@ -1,6 +1,6 @@
 # 39. A wallet's clock that jumps ahead for one second locks a customer's money for the length of the jump
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: an ordinary fault
 - Found by: the opening review
@@ -8,10 +8,16 @@
 
 **Seen at ccfae1d** (simulator): "ten minutes later 101 is still locked, and will be for 8759h51m0s more" (universal), "1h10m0s more" (atomic); 3 of 3 cases in 1 run (deterministic), 1.1 s; the controls pass.
 
-**How it shows.** An order without a deadline arrives while the wallet's clock is ahead. With a step of 80 minutes and everybody honest, the atomic escrow stays locked that long. With a step of a year, a universal one stays locked for a year if its payee is silent. Such a step is rare.
+**How it showed.** An order without a deadline arrives while the wallet's clock is ahead. With a step of 80 minutes and everybody honest, the atomic escrow stays locked that long. With a step of a year, a universal one stays locked for a year if its payee is silent. Such a step is rare.
 
 **Promise broken.** Promise 6, "strands nobody's money", lists no assumption about clocks, and the order asked for 30 s. By its letter it counts from the deadline, which is what is wrong here.
 
 **Cause.** `order.deadline` (`send/order.go`) adds 30 s to the wallet's own clock. `MaxDeadline` is checked only for a customer's deadline, and by that same clock. The ledger's `Prepare` (`book/commands.go`) has no upper bound but the charter. The atomic withdrawal fails too: `Receiver.withdraw` ignores terms that `acceptable` calls `too_much_time`.
 
-**A way to fix it.** Have the ledger, whose time is a median, refuse a deadline over `MaxDeadline` and some slack beyond the log's time. Tried with 65 minutes: the test passes; the other tests were not run. Check it in the leader, so that old log entries replay unchanged. Also grant a `Withdraw` whatever its deadline.
+**The fix.** The ledger's time, which is a median, now judges the deadline. A `Request` has a new field, `within`: the leader refuses a new escrow as `too_much_time`
+if its deadline is further off than that. The wallet sends 90 s for a deadline that it chose, and 61 minutes for a customer's. So a wrong clock adds at most a minute to a lock.
+A fixed limit in the ledger would have had to allow the longest deadline, and so left every step of under an hour as it was. The field is not logged, so old entries replay unchanged.
+
+**What it costs.** One optional field, which an older ledger ignores. A wallet whose clock is over a minute ahead now has its orders without a deadline refused.
+
+**The tests.** The test failed as above, and passes. It has gained a step of 40 minutes.

@@ -21,7 +21,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [4](004-idle-connector-cut.md) | A | One cut link between an idle connector and a ledger's leader costs the connector a universal payment | the opening review | **open** | `TestOneCutLinkDoesNotRobAnIdleConnector` |
 | [5](005-strained-node-ignores-cut.md) | A | On a busy machine a node does not go round a cut that its kernel has proved, and a connector loses money | the opening review | **open** | `TestAStrainedLeaderAndOneCutLinkDoNotRobAConnector` |
 | [6](006-replayed-entries.md) | A | A member that replays a ledger's old directory entries cuts a connector off from it, and robs it | the opening review | **open** | `TestAFirmsOldEntriesHoldUpNoneOfItsNewOnes` |
-| [7](007-borrowed-url.md) | A | A wallet that lists another wallet's URL receives the Open Payments meant for that wallet's merchants | the opening review | **open** | `TestAWalletThatBorrowsAnothersURLGetsNoneOfItsMoney` |
+| [7](007-borrowed-url.md) | A | A wallet that lists another wallet's URL receives the Open Payments meant for that wallet's merchants | the opening review | fixed | `TestAWalletThatBorrowsAnothersURLGetsNoneOfItsMoney` |
 | [8](008-standby-misses-power-cut.md) | A | A standby does not notice that a ledger lost power, and misses the claim that it exists to make | the opening review | **open** | `TestAStandbyClaimsAfterItsLedgerLostPower` |
 | [9](009-gap-counts-one-message.md) | A | The gap between timeouts omits the messages of a failover or restart, so a connector loses within all bounds | the opening review | **open** | `TestTheGapCoversDelaysThatAreWithinTheBounds` |
 | [10](010-generated-failover-too-short.md) | A | On slow ledgers `relay init` publishes a failover that none can keep, and a connector can lose money | the opening review | **open** | `TestGeneratedBoundsCoverAFailoverOfASlowLedger` |
@@ -51,10 +51,10 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [34](034-late-lock.md) | E | Two faulty notaries of seven spoil every honest round with one late lock, and verdicts miss the 2 s bound | the opening review | **open** | `TestALateLockDoesNotSpoilEveryHonestRound` |
 | [35](035-kept-from-catching-up.md) | A | Faulty notaries keep a restarted member from ever catching up, so no payment gets a certificate | the opening review | fixed | `TestFaultyMembersCannotKeepARestartedOneFromCatchingUp` |
 | [36](036-second-name-ends-committee.md) | D | One notary stops its committee's atomic payments by having a second name admitted under its identity | the opening review | **open** | `TestANotarysSecondNameStopsNoAtomicPayment` |
-| [37](037-listing-hides-cheapest-route.md) | A | A connector's decoy prices hide the cheapest route, so a sender pays it 1,002 for what costs 104 | the opening review | **open** | `TestAListingCannotHideTheCheapestRoute` |
-| [38](038-max-lock-after-a-turn.md) | A | An order that waited its turn can have its money locked for 23 hours, though max_lock_ms says 10 s | the opening review | **open** | `TestMaxLockHoldsForAnOrderThatWaitedItsTurn` |
-| [39](039-clock-step-locks-money.md) | A | A wallet's clock that jumps ahead for one second locks a customer's money for the length of the jump | the opening review | **open** | `TestAWalletsClockThatIsAheadForASecondLocksNoMoneyForLong` |
-| [40](040-progress-crashes-wallet.md) | D | A connector can crash a sender's wallet with one new listing and two Progress messages | the opening review | **open** | `TestAConnectorsProgressCannotCrashTheSendersWallet` |
+| [37](037-listing-hides-cheapest-route.md) | A | A connector's decoy prices hide the cheapest route, so a sender pays it 1,002 for what costs 104 | the opening review | fixed | `TestAListingCannotHideTheCheapestRoute` |
+| [38](038-max-lock-after-a-turn.md) | A | An order that waited its turn can have its money locked for 23 hours, though max_lock_ms says 10 s | the opening review | fixed | `TestMaxLockHoldsForAnOrderThatWaitedItsTurn` |
+| [39](039-clock-step-locks-money.md) | A | A wallet's clock that jumps ahead for one second locks a customer's money for the length of the jump | the opening review | fixed | `TestAWalletsClockThatIsAheadForASecondLocksNoMoneyForLong` |
+| [40](040-progress-crashes-wallet.md) | D | A connector can crash a sender's wallet with one new listing and two Progress messages | the opening review | fixed | `TestAConnectorsProgressCannotCrashTheSendersWallet` |
 | [41](041-console-token-to-keeper.md) | C | The console sends the provider's token, which spends all customers' money, to a URL of the keeper's choice | the opening review | **open** | `TestTheKeepersFileDoesNotGetAWalletsTokenFromItsConsole` |
 | [42](042-keeper-wipes-memory.md) | C | One odd number in the keeper's file makes a node forget every identity and revocation that it knew | the opening review | **open** | `TestNoFileOfTheKeepersWipesWhatANodeKnows` |
 | [43](043-thief-blocks-revocation.md) | C | A thief that lists a stolen key as its own keeps the victim from revoking it by the guide, and from starting | the opening review | **open** | `TestAThiefCannotKeepItsVictimFromRevoking` |

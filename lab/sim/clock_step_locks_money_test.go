@@ -7,7 +7,6 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/cheats"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
@@ -16,7 +15,6 @@ import (
 // An order leaves its deadline and its max_lock_ms to the wallet, which makes 30 s and 2 minutes. It arrives in the
 // one second in which the wallet's clock is ahead. Ten minutes later none of the sender's money may still be locked.
 func TestAWalletsClockThatIsAheadForASecondLocksNoMoneyForLong(t *testing.T) {
-	bugs.Open(t, 39, bugs.Always)
 	const year = 365 * 24 * time.Hour
 	for _, c := range []struct {
 		name     string
@@ -26,6 +24,7 @@ func TestAWalletsClockThatIsAheadForASecondLocksNoMoneyForLong(t *testing.T) {
 		stalls   bool
 	}{
 		{"atomic, and everybody is honest", 80 * time.Minute, client.Auto, "B:1", false},
+		{"atomic, by less than the longest deadline", 40 * time.Minute, client.Auto, "B:1", false},
 		{"universal, to a neighbour who does not answer", year, client.Universal, "A:1", false},
 		{"universal, and the connector stalls", year, client.Universal, "B:1", true},
 	} {

@@ -18,6 +18,8 @@ import (
 const (
 	maxKey          = 128
 	defaultDeadline = 30 * time.Second
+	// clockSlack is far more than good clocks differ by, or than a starved ledger's time lags.
+	clockSlack = time.Minute
 )
 
 // An order is what a customer asked for. A repeat must ask for the very same.
@@ -89,6 +91,14 @@ func (o *order) deadline(now protocol.Instant) protocol.Instant {
 		return now.Add(defaultDeadline)
 	}
 	return o.Deadline
+}
+
+// horizon is how far beyond our ledger's time the deadline may be. Our own clock set it, or judged it, and may have been wrong.
+func (o *order) horizon() time.Duration {
+	if o.Deadline == 0 {
+		return defaultDeadline + clockSlack
+	}
+	return customer.MaxDeadline + clockSlack
 }
 
 // newNote settles what an order has left to us.

@@ -1,8 +1,6 @@
 package send
 
 import (
-	"fmt"
-
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/protocol"
 )
@@ -13,8 +11,10 @@ func (s *Sender) prepare(p *payment, terms protocol.Terms) {
 		s.close(p, failure{Refusal: protocol.Busy})
 		return
 	}
-	if lock := p.Hops[0].Expiry.Sub(p.Deadline); lock > p.limits().MaxLock {
-		panic(fmt.Sprintf("the payment in slot %+v would lock its money for %v, beyond its limit", p.slot, lock))
+	if p.Hops[0].Expiry > p.Deadline.Add(p.limits().MaxLock) { // However the plan was come by.
+		s.release(p, nil)
+		s.close(p, failure{Refusal: protocol.LockTooLong})
+		return
 	}
 	s.chooseLocking(p)
 	a := s.attempt(p, terms)
@@ -47,7 +47,7 @@ func (s *Sender) prepare(p *payment, terms protocol.Terms) {
 		Slot: p.slot, Payee: first.Payee, Amount: first.Amount, Terms: p.terms, Expiry: first.Expiry,
 		Route: a.Route, Note: s.noteFor(p),
 	}
-	s.home.Prepare(s.now, prepare, p.plan.Charter, s.replyTo(p.ticket(), prepareSlot{}))
+	s.home.Prepare(s.now, prepare, p.Order.horizon(), p.plan.Charter, s.replyTo(p.ticket(), prepareSlot{}))
 }
 
 func (s *Sender) prepared(p *payment, r *protocol.Reply) {
