@@ -194,7 +194,7 @@ func (l *leader) crowds(c *caller, command wire.Value) bool {
 	source := path(c.key, p)
 	for level, most := range crowded {
 		if payee.stream.backlog.queue.Cost(source[:level+1]...) > most {
-			return true
+			return l.book.Escrow(p.On(l.ledger.ID), false) == nil // A repeat adds nothing, and must be told what its slot holds.
 		}
 	}
 	return false
