@@ -36,6 +36,8 @@ type backlog struct {
 	queue flow.Queue[*change]
 	order []*change // By cursor. The first has not been sent.
 	own   int       // How many of them must be sent before the stream is live.
+	// unseen is the held escrows among those. If one settles before its turn, the news of that takes its place.
+	unseen map[protocol.EscrowID]bool
 }
 
 // A change names an escrow, which is read again when its turn comes.
@@ -53,10 +55,16 @@ func path(owner protocol.PublicKey, p *protocol.Prepare) []string {
 }
 
 func (b *backlog) push(c *caller, p party, e *protocol.Escrow, payer *book.Holders) {
-	next := &change{id: e.ID, cursor: e.Cursor, party: p, own: p.payer && c.stream.present == 0}
+	next := &change{id: e.ID, cursor: e.Cursor, party: p, own: p.payer && (c.stream.present == 0 || b.unseen[e.ID])}
 	b.order = append(b.order, next)
 	if next.own {
 		b.own++
+	}
+	if next.own && e.State == protocol.Prepared {
+		if b.unseen == nil {
+			b.unseen = map[protocol.EscrowID]bool{}
+		}
+		b.unseen[e.ID] = true
 	}
 	switch {
 	case p.payer:
@@ -73,6 +81,7 @@ func (b *backlog) pop() *change {
 	next.sent = true
 	if next.own {
 		b.own--
+		delete(b.unseen, next.id)
 	}
 	for len(b.order) > 0 && b.order[0].sent {
 		b.order[0], b.order = nil, b.order[1:]
