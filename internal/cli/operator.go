@@ -176,8 +176,8 @@ func (o *operator) do(command wire.Value) error {
 	case err != nil:
 		return err
 	case reply == nil && o.key != "":
-		return refusal(protocol.Unavailable,
-			"%s did not answer, and may or may not have done it: repeat the command with --key %s", o.ledger.ID, o.key)
+		return &unknownOutcome{refusal(protocol.Unavailable,
+			"%s did not answer, and may or may not have done it: repeat the command with --key %s", o.ledger.ID, o.key), o.key}
 	case reply == nil:
 		return refusal(protocol.Unavailable, "%s did not answer: it is safe to repeat the command", o.ledger.ID)
 	case reply.Refusal != protocol.OK:

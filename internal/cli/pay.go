@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,6 +14,8 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )
+
+const busyPause = 100 * time.Millisecond
 
 // orderFlags are what pay and quote ask beyond their arguments.
 type orderFlags struct {
@@ -108,13 +110,16 @@ func payCommand() *cobra.Command {
 		}
 		o.Key, o.Memo = cmp.Or(key, client.NewKey()), memo
 		p, err := s.start(wallet, o)
+		if _, named := errors.AsType[*client.Error](err); named && !refused(err, protocol.Unavailable) {
+			return err
+		}
 		if err == nil && !noWait {
 			p, err = s.finish(wallet, p)
 		}
-		if _, named := errors.AsType[*client.Error](err); err != nil && !named || refused(err, protocol.Unavailable) {
-			return fmt.Errorf("%w\nThe payment may still go through. To find out: %s", err, s.pasteable("status", o.Sender, o.Key))
-		} else if err != nil {
-			return err
+		if err != nil { // Whatever its name, it says nothing of the order.
+			unknown := refusal(protocol.Unavailable, "%s\nThe payment may still go through. To find out: %s",
+				strings.TrimPrefix(err.Error(), string(protocol.Unavailable)+": "), s.pasteable("status", o.Sender, o.Key))
+			return &unknownOutcome{unknown, o.Key}
 		}
 		if err := s.printPayment(p); err != nil {
 			return err
@@ -157,10 +162,14 @@ func (s *session) start(wallet *client.Client, o client.Order) (client.Payment, 
 
 // finish waits for a payment to end, and returns it with its hops.
 func (s *session) finish(wallet *client.Client, p client.Payment) (client.Payment, error) {
-	p, err := wallet.Wait(s.ctx, p.Sender, p.Key)
+	ended, err := wallet.Wait(s.ctx, p.Sender, p.Key)
+	for refused(err, protocol.Busy) && node.Sleep(s.ctx, busyPause) {
+		ended, err = wallet.Wait(s.ctx, p.Sender, p.Key)
+	}
 	if err != nil {
 		return p, err
 	}
+	p = ended
 	// Atomic hops settle side by side, so the sender's may be the first by a
 	// moment. The outcome is known, so a ledger that is slow to say is not waited for.
 	ctx, cancel := context.WithTimeout(s.ctx, 2*time.Second)

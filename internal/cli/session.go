@@ -83,8 +83,20 @@ func (s *session) explain(err error) error {
 	if !ok {
 		named = &client.Error{Code: "failed", Message: err.Error()}
 	}
-	return errors.Join(err, s.printJSON(map[string]any{"error": named}))
+	answer := map[string]any{"error": named}
+	if unknown, ok := errors.AsType[*unknownOutcome](err); ok {
+		answer["key"] = unknown.key
+	}
+	return errors.Join(err, s.printJSON(answer))
 }
+
+// An unknownOutcome is the error of a command that may have moved money. Only a repeat with its key is safe.
+type unknownOutcome struct {
+	error
+	key string
+}
+
+func (e *unknownOutcome) Unwrap() error { return e.error }
 
 func (s *session) network() (*local.Network, error) {
 	n, err := local.Open(s.net)
