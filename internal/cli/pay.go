@@ -137,15 +137,8 @@ func payCommand() *cobra.Command {
 // start hands an order to its wallet, with a limit on its cost if it has none.
 func (s *session) start(wallet *client.Client, o client.Order) (client.Payment, error) {
 	// A repeat must be answered even if prices have moved or the route is gone.
-	switch p, err := wallet.Payment(s.ctx, o.Sender, o.Key); {
-	case refused(err, protocol.NotFound):
-	case err != nil:
+	if p, err := s.earlier(wallet, o); !refused(err, protocol.NotFound) {
 		return p, err
-	case p.Receiver != o.Receiver || p.Amount != o.Amount || p.Memo != o.Memo:
-		return p, refusal(protocol.KeyReused, "%s has already used the key %s for another payment", o.Sender, o.Key)
-	default:
-		s.say("%s has already ordered %s, and will not pay twice.", o.Sender, o.Key)
-		return p, nil
 	}
 	if o.MaxCost == 0 {
 		q, err := wallet.Quote(s.ctx, o)
@@ -157,7 +150,28 @@ func (s *session) start(wallet *client.Client, o client.Order) (client.Payment, 
 	}
 	s.say("Paying %s to %s for at most %s, as %s.",
 		s.money.format(o.Receiver, o.Amount), o.Receiver, s.money.format(o.Sender, o.MaxCost), o.Key)
-	return wallet.Pay(s.ctx, o)
+	p, err := wallet.Pay(s.ctx, o)
+	if !refused(err, protocol.KeyReused) {
+		return p, err
+	}
+	// The same command may have got there first. Its deadline and its quote differ from ours.
+	if p, again := s.earlier(wallet, o); !refused(again, protocol.NotFound) {
+		return p, again
+	}
+	return p, err
+}
+
+// earlier reads the payment that an order's key already has, which must be the same one.
+func (s *session) earlier(wallet *client.Client, o client.Order) (client.Payment, error) {
+	p, err := wallet.Payment(s.ctx, o.Sender, o.Key)
+	switch {
+	case err != nil:
+		return p, err
+	case p.Receiver != o.Receiver || p.Amount != o.Amount || p.Memo != o.Memo:
+		return p, refusal(protocol.KeyReused, "%s has already used the key %s for another payment", o.Sender, o.Key)
+	}
+	s.say("%s has already ordered %s, and will not pay twice.", o.Sender, o.Key)
+	return p, nil
 }
 
 // finish waits for a payment to end, and returns it with its hops.
