@@ -24,6 +24,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 )
 
 // A Client calls one wallet. It is safe for concurrent use.
@@ -50,7 +51,18 @@ func (c *Client) Quote(ctx context.Context, o Order) (Quote, error) {
 
 // Pay starts a payment, and returns once the sender's ledger has saved it or its refusal.
 func (c *Client) Pay(ctx context.Context, o Order) (Payment, error) {
+	if err := o.checkText(); err != nil {
+		return Payment{}, err
+	}
 	return call[Payment](ctx, c, "POST", "/payments", o)
+}
+
+// checkText refuses what JSON would change in silence. Two keys could otherwise become one.
+func (o *Order) checkText() error {
+	if !utf8.ValidString(o.Key) || !utf8.ValidString(o.Memo) {
+		return &Error{Code: "malformed", Message: fmt.Sprintf("the key %q or its memo is not UTF-8", o.Key)}
+	}
+	return nil
 }
 
 // Payment returns a payment as it stands.
@@ -90,6 +102,11 @@ func (c *Client) Decline(ctx context.Context, id string) error {
 
 // Batch hands over many orders and answers at once.
 func (c *Client) Batch(ctx context.Context, b Batch) (BatchResult, error) {
+	for i := range b.Orders {
+		if err := b.Orders[i].checkText(); err != nil {
+			return BatchResult{}, err
+		}
+	}
 	return call[BatchResult](ctx, c, "POST", "/batch", b)
 }
 

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,6 +13,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf16"
+	"unicode/utf8"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
@@ -154,6 +157,9 @@ func (r *request) decode(into any) error {
 	if err := r.spend(body.Len() / bytesPerUnit); err != nil {
 		return err
 	}
+	if err == nil && !isText(body.Bytes()) {
+		return wallet.Refuse(protocol.Malformed, "the body is not UTF-8, or has half a surrogate pair")
+	}
 	decoder := json.NewDecoder(&body)
 	decoder.DisallowUnknownFields()
 	if err == nil {
@@ -166,6 +172,32 @@ func (r *request) decode(into any) error {
 		return wallet.Refuse(protocol.Malformed, "the body goes on after its JSON value")
 	}
 	return nil
+}
+
+// isText reports whether JSON can be decoded as it is. The decoder puts U+FFFD for
+// whatever is no character, and so would make one key of two.
+func isText(data []byte) bool {
+	escaped := func(at []byte) rune { // Or -1, if no \u escape is there.
+		var code [2]byte
+		if len(at) < 6 || at[0] != '\\' || at[1] != 'u' {
+			return -1
+		} else if _, err := hex.Decode(code[:], at[2:6]); err != nil {
+			return -1
+		}
+		return rune(code[0])<<8 | rune(code[1])
+	}
+	for i := 0; i < len(data); i++ {
+		switch first := escaped(data[i:]); {
+		case data[i] != '\\':
+		case !utf16.IsSurrogate(first):
+			i++ // Past what it escapes, which may be a backslash.
+		case utf16.DecodeRune(first, escaped(data[i+6:])) == utf8.RuneError:
+			return false
+		default:
+			i += 11
+		}
+	}
+	return utf8.Valid(data)
 }
 
 // fewValues refuses JSON that has too many values, before any is decoded. A bound
