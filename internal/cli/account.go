@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"time"
@@ -65,7 +66,7 @@ func (s *session) printHistory(account string, payments []client.Payment) {
 			change = ""
 		}
 		rows = append(rows, []string{p.Updated.Local().Format(time.DateTime), stateOf(p.State), who,
-			s.money.format(p.Receiver, p.Amount), change, string(p.Mode), p.Key, memoOf(p.Memo)})
+			s.money.format(p.Receiver, p.Amount), change, string(p.Mode), printable(p.Key), memoOf(p.Memo)})
 	}
 	s.table("lllrrlll", []string{"when", "state", "who", "amount", "change", "mode", "key", "memo"}, rows)
 }
@@ -78,7 +79,14 @@ func statementCommand() *cobra.Command {
 	cmd.Flags().TimeVar(&from, "from", time.Time{}, layouts, "start with this `day` in UTC, such as 2027-01-01")
 	cmd.Flags().TimeVar(&until, "until", time.Time{}, layouts, "stop before this `day`")
 	s.account(cmd, func(wallet *client.Client, args []string) error {
-		return wallet.Statement(s.ctx, args[0], from, until, s.out)
+		if !onTerminal {
+			return wallet.Statement(s.ctx, args[0], from, until, s.out)
+		}
+		var whole bytes.Buffer
+		if err := wallet.Statement(s.ctx, args[0], from, until, &whole); err != nil {
+			return err
+		}
+		return printCSV(s.out, &whole)
 	})
 	cmd.Flag("json").Hidden = true
 	return cmd

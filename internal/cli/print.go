@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"encoding/csv"
 	"fmt"
+	"io"
 	"os"
 	"regexp"
+	"strconv"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -22,10 +25,12 @@ const (
 	yellow style = 33
 )
 
-var colourful = func() bool {
+var onTerminal = func() bool {
 	info, err := os.Stdout.Stat()
-	return err == nil && info.Mode()&os.ModeCharDevice != 0 && os.Getenv("NO_COLOR") == "" && os.Getenv("TERM") != "dumb"
+	return err == nil && info.Mode()&os.ModeCharDevice != 0
 }()
+
+var colourful = onTerminal && os.Getenv("NO_COLOR") == "" && os.Getenv("TERM") != "dumb"
 
 func (s style) of(text string) string {
 	if !colourful || text == "" {
@@ -143,6 +148,28 @@ func memoOf(memo string) string {
 		return ""
 	}
 	return fmt.Sprintf("%q", memo)
+}
+
+// printable is the same for text that is best shown as it is, if that is harmless.
+func printable(text string) string {
+	if strings.ContainsFunc(text, func(r rune) bool { return !strconv.IsPrint(r) }) {
+		return strconv.Quote(text)
+	}
+	return text
+}
+
+// printCSV copies CSV to a terminal, with every cell made printable.
+func printCSV(to io.Writer, from io.Reader) error {
+	rows, err := csv.NewReader(from).ReadAll()
+	if err != nil {
+		return err
+	}
+	for _, row := range rows {
+		for i := range row {
+			row[i] = printable(row[i])
+		}
+	}
+	return csv.NewWriter(to).WriteAll(rows)
 }
 
 // brief shows no time as less than none, though clocks differ.
