@@ -19,4 +19,5 @@ that later change is marked as `own` in its place. So the replies, and the strea
 
 **What it costs.** One entry in a map for each such escrow, while a stream is catching up.
 
-**The tests.** The test failed as above, and passes. Seeds 65 and 73 of `TestNothingConfirmedIsLost`, which the usual run does not reach, failed for the same reason, and pass.
+**The tests.** The test failed as above, and passes. So does seed 65 of `TestNothingConfirmedIsLost`, which the usual run does not reach.
+Its seed 73 still trips the same check, in another way: the reply is to a repeat, and overtakes the change that the first copy caused. Such a reply carries the escrow itself, so its caller is not misled.

@@ -59,9 +59,9 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [42](042-keeper-wipes-memory.md) | C | One odd number in the keeper's file makes a node forget every identity and revocation that it knew | the opening review | **open** | `TestNoFileOfTheKeepersWipesWhatANodeKnows` |
 | [43](043-thief-blocks-revocation.md) | C | A thief that lists a stolen key as its own keeps the victim from revoking it by the guide, and from starting | the opening review | **open** | `TestAThiefCannotKeepItsVictimFromRevoking` |
 | [44](044-refused-then-paid.md) | B | An order that is refused because its account is not yet open is paid when it is sent again | the opening review | **open** | `TestARefusalIsFinalThoughTheAccountIsOpenedLater` |
-| [45](045-pay-says-busy-after-paying.md) | B | `relay pay` can report `busy`, with no key and no warning, for a payment that was made | the opening review | **open** | `TestPayDoesNotReportAPaymentThatWasMadeAsRefused` |
-| [46](046-keys-not-utf8.md) | B | The Go client merges different keys that are not UTF-8, so an order is called paid and no money moves | the opening review | **open** | `TestKeysThatAreNotUTF8AreRefusedOrKeptApart` |
-| [47](047-false-key-reused.md) | B | The same `relay pay --key` command, run twice at once, is told that its key belongs to a different order | the opening review | **open** | `TestTheSameCommandIsNotCalledAnotherOrder` |
+| [45](045-pay-says-busy-after-paying.md) | B | `relay pay` can report `busy`, with no key and no warning, for a payment that was made | the opening review | fixed | `TestPayDoesNotReportAPaymentThatWasMadeAsRefused` |
+| [46](046-keys-not-utf8.md) | B | The Go client merges different keys that are not UTF-8, so an order is called paid and no money moves | the opening review | fixed | `TestKeysThatAreNotUTF8AreRefusedOrKeptApart` |
+| [47](047-false-key-reused.md) | B | The same `relay pay --key` command, run twice at once, is told that its key belongs to a different order | the opening review | fixed | `TestTheSameCommandIsNotCalledAnotherOrder` |
 | [48](048-resumed-stream-skips-outcomes.md) | B | A stream of events that resumes while its wallet is catching up never tells of thousands of paid payments | the opening review | **open** | `TestAStreamThatResumesWhileItsWalletIsBehindMissesNoOutcome` |
 | [49](049-paid-then-pending.md) | B | A wallet that is catching up says that a payment is paid, and then says that it is pending | the opening review | **open** | `TestAPaymentThatWasReadAsPaidIsNeverPendingAgain` |
 | [50](050-open-stream-omits-transfers.md) | B | An open stream of events never tells of a plain transfer or an issue, though a resumed one does | the opening review | **open** | `TestAnOpenStreamTellsOfATransferAsAResumedOneDoes` |
@@ -91,14 +91,14 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [74](074-offer-before-consents-are-stored.md) | E | An offer that was shown is lost if the wallet crashes at once and a connector is then down | the opening review | **open** | `TestAnOfferThatWasShownStandsWithoutItsConnectors` |
 | [75](075-clock-step-order-sleeps.md) | D | An order taken while the wallet's clock is ahead gets no answer, and is paid hours or a year later | the opening review | **open** | `TestAnOrderEndsThoughItsWalletsClockWasAheadForASecond` |
 | [76](076-refund-never-ends.md) | D | A payment refunded while its wallet was down never ends, if 100,000 escrows came after it | the opening review | **open** | `TestARefundEndsHoweverManyEscrowsCameAfterIt` |
-| [77](077-repeat-refused-over-limit.md) | B | A repeat of a committed transfer or escrow is refused as over_limit, though the money has moved | the opening review | **open** | `TestARepeatOfACommittedCommandIsNotRefusedAsOverLimit` |
-| [78](078-reply-before-change.md) | E | A caller whose stream is behind gets the reply to a Prepare before it has been shown the escrow | the opening review | **open** | `TestAReplyFollowsItsChangeThoughTheEscrowSettlesWhileTheStreamIsBehind` |
+| [77](077-repeat-refused-over-limit.md) | B | A repeat of a committed transfer or escrow is refused as over_limit, though the money has moved | the opening review | fixed | `TestARepeatOfACommittedCommandIsNotRefusedAsOverLimit` |
+| [78](078-reply-before-change.md) | E | A caller whose stream is behind gets the reply to a Prepare before it has been shown the escrow | the opening review | fixed | `TestAReplyFollowsItsChangeThoughTheEscrowSettlesWhileTheStreamIsBehind` |
 | [79](079-one-id-refunded-and-paid.md) | B | A hostile wallet can have a merchant told that one incoming payment was both refunded and paid | the opening review | **open** | `TestAnIncomingPaymentHasOneFinalState` |
 | [80](080-two-processes-say-refused.md) | B | If two processes of one wallet have both been alive, an order whose hops were locked can be called refused | the opening review | **open** | `TestAnOrderThatAnotherLivingProcessLockedIsNotRefused` |
 | [81](081-charter-outlives-committee.md) | A | Two brief clock errors a day apart give a committee a year's charter, so money is locked after it has left | the opening review | **open** | `TestClocksThatWereMendedDoNotMakeACharterOutliveItsCommittee` |
 | [82](082-verify-two-faced-receipt.md) | C | `relay verify` accepts a receipt that every other JSON reader reads as a different, far larger payment | the opening review | **open** | `TestVerifyRefusesAReceiptThatReadsAsAnotherPayment` |
 | [83](083-entry-aims-fetch.md) | C | Another firm's directory entry makes a wallet send GET to any private URL of its provider | the opening review | **open** | `TestAnotherFirmsEntryCannotAimAWalletAtItsProvidersNetwork` |
-| [84](084-key-steers-terminal.md) | C | A customer's key can hold terminal escapes, and so forge lines in `relay history` for its provider | the opening review | **open** | `TestACustomersKeyCannotSteerItsProvidersTerminal` |
+| [84](084-key-steers-terminal.md) | C | A customer's key can hold terminal escapes, and so forge lines in `relay history` for its provider | the opening review | fixed | `TestACustomersKeyCannotSteerItsProvidersTerminal` |
 | [85](085-two-faced-firms-delay-revocation.md) | C | A thousand two-faced firms delay a revocation by 2m25s on one honest link, where 20 s is promised | the opening review | **open** | `TestTwoFacedFirmsHoldUpNoRevocation` |
 | [86](086-stolen-keeper-admits-for-good.md) | C | A firm that was admitted with a stolen keeper's key cannot be expelled, even by a new keeper | the opening review | **open** | `TestANewKeeperCanExpelWhomAThiefAdmitted` |
 | [87](087-full-disk-kills-wallet.md) | D | A full disk ends a wallet that has Open Payments on, even if nobody uses Open Payments | the opening review | **open** | `TestAWalletWithAFullDiskGoesOnPaying` |
