@@ -109,6 +109,7 @@ func (s *Sender) Ready() protocol.Instant {
 	s.adjust()
 	s.wakePayments()
 	s.letIn()
+	s.sweepOn()
 	for t := range s.traces.Due(s.now) {
 		t.finish()
 	}

@@ -16,6 +16,7 @@ import (
 type sweeping struct {
 	loose  map[paymentKey]uint64 // The cursors of refunds that have no sequel yet.
 	swept  bool                  // It holds those from before we started, too.
+	rests  *sweep                // While it does.
 	tidy   mark
 	tidied protocol.Instant
 }
@@ -34,13 +35,15 @@ func (s *Sender) mark(cursor uint64) mark {
 type sweep struct {
 	from  uint64
 	pages int
-	later map[paymentKey]bool // Keys whose latest slot has been passed.
+	later map[paymentKey]bool // Keys whose latest slot has been passed, and whose first has not.
+	next  protocol.Instant    // When its rest ends.
 }
 
 const (
 	tidyEvery = time.Second
-	// maxSweep is in pages, for a wallet that only receives. Beyond it, a payment ends when it is read.
-	maxSweep = 500
+	// A wallet that only receives has no notes, and reads back to the beginning. So after quickPages it rests between them.
+	quickPages = 500
+	sweepRest  = 50 * time.Millisecond
 )
 
 func (s *Sender) sweep(sw *sweep) {
@@ -64,13 +67,32 @@ func (s *Sender) sweep(sw *sweep) {
 					s.resume(key, e)
 				}
 			}
+			if e.Attempt == 0 {
+				delete(sw.later, paymentKey{e.Payer, e.Key})
+			}
 		}
 		sw.from, sw.pages = page.Next, sw.pages+1
-		s.swept = !page.More || sw.pages == maxSweep
-		if !s.swept {
+		s.swept = !page.More
+		switch {
+		case s.swept:
+		case sw.pages < quickPages:
 			s.sweep(sw)
+		default:
+			s.rests, sw.next = sw, s.now.Add(sweepRest)
 		}
 	})
+}
+
+// sweepOn ends a sweep's rest when that is due, or when the clock has gone back.
+func (s *Sender) sweepOn() {
+	switch sw := s.rests; {
+	case sw == nil:
+	case s.now < sw.next && sw.next <= s.now.Add(sweepRest):
+		s.out.WakeAt(sw.next)
+	default:
+		s.rests = nil
+		s.sweep(sw)
+	}
 }
 
 func (s *Sender) resume(key paymentKey, refund *protocol.Escrow) {
