@@ -9,7 +9,6 @@ import (
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -43,7 +42,6 @@ func asOperatorOfA(n *pocket.Network, command wire.Value) {
 
 // An order comes a moment before the operator opens and funds its sender's account, and is then sent again.
 func TestARefusalIsFinalThoughTheAccountIsOpenedLater(t *testing.T) {
-	bugs.Open(t, 44, bugs.Always)
 	for name, opened := range map[string]bool{"control: the account is open and empty": true, "the account is not yet open": false} {
 		t.Run(name, func(t *testing.T) {
 			n := pocket.New(t, local.Options{AutoAccept: true})
@@ -68,5 +66,19 @@ func TestARefusalIsFinalThoughTheAccountIsOpenedLater(t *testing.T) {
 				t.Errorf("the order was %s (%v), and is now %s at a cost of %d", first.State, first.Failure, second.State, second.Cost)
 			}
 		})
+	}
+}
+
+// No event can ever tell of such an order, so its batch must.
+func TestABatchNamesAnOrderFromAnAccountThatIsNotOpen(t *testing.T) {
+	n := pocket.New(t, local.Options{AutoAccept: true})
+	asOperatorOfA(n, &protocol.Open{Account: "amina", Owner: n.Nodes["A/wallet"].Config.Self().Identity()})
+	var b client.Batch
+	for _, sender := range []string{"A:1", "A:nobody", "A:amina"} {
+		b.Orders = append(b.Orders, client.Order{Key: "rent", Sender: sender, Receiver: "B:1", Amount: 100, MaxCost: 200})
+	}
+	result, err := n.Wallet("A").Batch(t.Context(), b)
+	if n.Check(err); len(result.Orders) != 1 || result.Orders[1] == nil || result.Orders[1].Code != string(protocol.UnknownAccount) {
+		t.Errorf("the orders that were not taken are %v", result.Orders)
 	}
 }

@@ -60,6 +60,9 @@ func (h *Home) Knows(account string) bool {
 	return h.customers[account] || err == nil && 0 <= n && n < h.numbered && strconv.Itoa(n) == account
 }
 
+// Learn notes that our ledger has shown us an account.
+func (h *Home) Learn(account string) { h.customers[account] = true }
+
 // IsCustomer finds out whether an account on our ledger is ours to act for.
 func (h *Home) IsCustomer(asker ledgerclient.Party, account string, done func(bool)) {
 	if h.Knows(account) {
@@ -68,7 +71,7 @@ func (h *Home) IsCustomer(asker ledgerclient.Party, account string, done func(bo
 	}
 	h.DoFor(h.now, asker, &protocol.GetBalance{Account: account}, func(r *protocol.Reply) {
 		if r.Refusal == protocol.OK {
-			h.customers[account] = true
+			h.Learn(account)
 		}
 		done(r.Refusal == protocol.OK)
 	})

@@ -8,6 +8,7 @@ import (
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 const (
@@ -79,6 +80,22 @@ func (s *Sender) Pay(in client.Order, saved customer.Answer[client.Payment]) *cl
 		p.wait(waiter{order: &o, done: saved})
 	}
 	return nil
+}
+
+// Take is Pay for an order whose caller waits only to hear that it was taken, and then for events. The ledger
+// cannot save the refusal of an account that it does not have, so that is found out first.
+func (s *Sender) Take(in client.Order, taken func(*client.Error)) {
+	o, refusal := s.parse(in)
+	if refusal != nil || s.home.Knows(o.Sender) {
+		taken(s.Pay(in, nil))
+		return
+	}
+	balance := func(account string) wire.Value { return &protocol.GetBalance{Account: account} }
+	failed := func(_ struct{}, refusal *client.Error) { taken(refusal) }
+	customer.Read(s.home, in.Sender, balance, failed, func(*protocol.Balance) {
+		s.home.Learn(o.Sender)
+		taken(s.Pay(in, nil))
+	})
 }
 
 func (s *Sender) take(slot protocol.Slot, n note) *payment {

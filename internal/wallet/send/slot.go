@@ -1,6 +1,7 @@
 package send
 
 import (
+	"example.com/relay/client"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/protocol"
 )
@@ -117,11 +118,27 @@ func (s *Sender) voided(p *payment, r *protocol.Reply) {
 		return
 	}
 	// We cannot use this slot at all, so nothing of ours can be locked in it.
-	p.Failure = failure{r.Refusal, s.home.Ledger.ID}
-	if r.Body != nil {
-		p.Failure.Refusal = protocol.KeyReused
+	if r.Body != nil { // Something else has filled it, for good.
+		p.Failure = failure{protocol.KeyReused, s.home.Ledger.ID}
+		s.sent(&protocol.Escrow{Prepare: protocol.Prepare{Slot: p.slot}, State: protocol.Voided, SettledAt: s.now}, &p.note)
+		return
 	}
-	s.sent(&protocol.Escrow{Prepare: protocol.Prepare{Slot: p.slot}, State: protocol.Voided, SettledAt: s.now}, &p.note)
+	// The slot is still free, and a repeat may find the account open. So this is an error, and no final answer.
+	if p.saved == nil {
+		s.shares.saved(p.slot.Payer)
+	}
+	s.enter(p, ended)
+	s.forget(p)
+	for _, wt := range p.waiters {
+		wt.done(client.Payment{}, failure{r.Refusal, s.home.Ledger.ID}.explain())
+	}
+}
+
+func (s *Sender) forget(p *payment) {
+	s.park(p)
+	s.shares.ended(p.slot.Payer)
+	delete(s.payments, paymentKey{p.slot.Payer, p.slot.Key})
+	delete(s.attempts, p.id)
 }
 
 // inSlot acts on the attempt that a reply found in a slot, if it found one.
@@ -201,10 +218,7 @@ func (s *Sender) recorded(p *payment, e *protocol.Escrow, n *note) {
 			s.timed(p)
 			s.arrived(p)
 		}
-		s.park(p)
-		s.shares.ended(e.Payer)
-		delete(s.payments, paymentKey{e.Payer, e.Key})
-		delete(s.attempts, p.id)
+		s.forget(p)
 	}
 }
 
