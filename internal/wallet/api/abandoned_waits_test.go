@@ -8,13 +8,13 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/slow"
 )
 
 // A client waits for a slow receiver, one call at a time, each with a timeout. It never has two calls open.
 func TestWaitsThatHaveTimedOutDoNotLockAPayment(t *testing.T) {
-	bugs.Open(t, 51, bugs.Always)
+	slow.Test(t)
 	for _, polls := range []int{10, 100} {
 		t.Run(fmt.Sprint(polls, " waits"), func(t *testing.T) {
 			n := pocket.New(t, local.Options{})

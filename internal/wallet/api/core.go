@@ -48,6 +48,8 @@ func askAnyway[T any](ctx context.Context, c core, f func(*wallet.Wallet, wallet
 	}
 }
 
+func gone(ctx context.Context) func() bool { return func() bool { return ctx.Err() != nil } }
+
 // do is ask for a change that is made, or refused, at once.
 func (c core) do(ctx context.Context, f func(*wallet.Wallet) *client.Error) error {
 	_, err := ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[struct{}]) { done(struct{}{}, f(w)) })
@@ -73,14 +75,16 @@ func (c core) Quote(ctx context.Context, o client.Order) (client.Quote, error) {
 
 func (c core) Pay(ctx context.Context, o client.Order) (client.Payment, error) {
 	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[client.Payment]) {
-		if refusal := w.Pay(o, done); refusal != nil {
+		if refusal := w.PayFor(gone(ctx), o, done); refusal != nil {
 			done(client.Payment{}, refusal)
 		}
 	})
 }
 
 func (c core) Payment(ctx context.Context, sender, key string, final bool) (client.Payment, error) {
-	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[client.Payment]) { w.Payment(sender, key, final, done) })
+	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[client.Payment]) {
+		w.PaymentFor(gone(ctx), sender, key, final, done)
+	})
 }
 
 func (c core) Trace(ctx context.Context, sender, key string) (client.Payment, error) {

@@ -7,13 +7,13 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/slow"
 )
 
 // An application waits for a payment with a timeout, and asks again each time. It never has two calls open.
 func TestWaitsThatWereGivenUpKeepNobodyFromAPayment(t *testing.T) {
-	bugs.Open(t, 51, bugs.Always)
+	slow.Test(t)
 	n := pocket.New(t, local.Options{})
 	wallet := n.Wallet("A")
 	o := client.Order{Key: "rent", Sender: "A:1", Receiver: "B:2", Amount: 100, MaxCost: 200, Deadline: time.Now().Add(10 * time.Minute)}

@@ -27,6 +27,9 @@ const (
 	MaxReading = 4096
 )
 
+// Gone reports whether a caller has stopped waiting for its answer.
+type Gone func() bool
+
 // Home is the client of the wallet's own ledger, and what we know of the accounts there.
 type Home struct {
 	*ledgerclient.Client

@@ -58,10 +58,15 @@ func (s *Sender) find(sender, key string, done customer.Answer[client.Payment], 
 
 // Payment reads an outgoing payment, at once or when it is final.
 func (s *Sender) Payment(sender, key string, final bool, done customer.Answer[client.Payment]) {
+	s.PaymentFor(nil, sender, key, final, done)
+}
+
+// PaymentFor is Payment for a caller that may give up.
+func (s *Sender) PaymentFor(gone customer.Gone, sender, key string, final bool, done customer.Answer[client.Payment]) {
 	account, _ := s.home.Account(sender)
 	under := paymentKey{account, protocol.KeyOf(key)}
 	if p := s.payments[under]; p != nil && (final || p.saved == nil) {
-		p.wait(waiter{final: final, done: done})
+		s.wait(p, waiter{final: final, gone: gone, done: done})
 		return
 	}
 	s.find(sender, key, done, func(e *protocol.Escrow, n *note) {
@@ -71,9 +76,9 @@ func (s *Sender) Payment(sender, key string, final bool, done customer.Answer[cl
 		if view := s.outgoing(e, n); view.State.Final() || !final {
 			done(view, nil)
 		} else if p := s.payments[under]; p != nil {
-			p.wait(waiter{final: true, done: done})
+			s.wait(p, waiter{final: true, gone: gone, done: done})
 		} else {
-			s.Payment(sender, key, final, done) // It ended, or began, while we were asking.
+			s.PaymentFor(gone, sender, key, final, done) // It ended, or began, while we were asking.
 		}
 	})
 }

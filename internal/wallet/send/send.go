@@ -54,18 +54,26 @@ type payment struct {
 type waiter struct {
 	order *order // If not nil, what the waiter believes was ordered.
 	final bool
+	first bool // Its call began the payment.
+	gone  customer.Gone
 	done  customer.Answer[client.Payment]
 }
 
 // Pay takes an order, unless it returns a refusal. It calls saved, if that is
 // not nil, once the ledger has the payment or its failure.
 func (s *Sender) Pay(in client.Order, saved customer.Answer[client.Payment]) *client.Error {
+	return s.PayFor(nil, in, saved)
+}
+
+// PayFor is Pay for a caller that may give up.
+func (s *Sender) PayFor(gone customer.Gone, in client.Order, saved customer.Answer[client.Payment]) *client.Error {
 	o, refusal := s.parse(in)
 	if refusal != nil {
 		return refusal
 	}
 	slot := protocol.SlotOf(o.Sender, o.Key)
 	p := s.payments[paymentKey{slot.Payer, slot.Key}]
+	first := p == nil
 	switch {
 	case p == nil && !s.shares.roomFor(o.Sender):
 		return failure{Refusal: protocol.Busy}.explain()
@@ -77,7 +85,7 @@ func (s *Sender) Pay(in client.Order, saved customer.Answer[client.Payment]) *cl
 		return failure{Refusal: protocol.KeyReused}.explain()
 	}
 	if saved != nil {
-		p.wait(waiter{order: &o, done: saved})
+		s.wait(p, waiter{order: &o, first: first, gone: gone, done: saved})
 	}
 	return nil
 }
@@ -105,30 +113,31 @@ func (s *Sender) take(slot protocol.Slot, n note) *payment {
 	return p
 }
 
-func (p *payment) wait(wt waiter) {
+func (s *Sender) wait(p *payment, wt waiter) {
+	if p.saved != nil && s.answer(p, wt) {
+		return
+	}
+	p.waiters = slices.DeleteFunc(p.waiters, func(wt waiter) bool { return wt.gone != nil && wt.gone() })
 	if len(p.waiters) >= maxWaiters {
 		wt.done(client.Payment{}, failure{Refusal: protocol.Busy}.explain())
 		return
 	}
 	p.waiters = append(p.waiters, wt)
-	if p.saved != nil {
-		p.answer()
-	}
 }
 
-func (p *payment) answer() {
-	waiters := p.waiters
-	p.waiters = nil
-	for _, wt := range waiters {
-		switch {
-		case wt.order != nil && *wt.order != p.Order:
-			wt.done(client.Payment{}, failure{Refusal: protocol.KeyReused}.explain())
-		case !wt.final || p.saved.State.Final():
-			wt.done(*p.saved, nil)
-		default:
-			p.waiters = append(p.waiters, wt)
-		}
+// answer reports whether a waiter need wait no longer for a payment that is saved.
+func (s *Sender) answer(p *payment, wt waiter) bool {
+	switch {
+	case wt.order != nil && *wt.order != p.Order:
+		wt.done(client.Payment{}, failure{Refusal: protocol.KeyReused}.explain())
+	case p.saved.State.Final(), wt.first:
+		wt.done(*p.saved, nil)
+	case wt.final:
+		return false
+	default: // Our stream may be behind, and a read may already have shown the payment's end.
+		s.find(p.saved.Sender, p.Order.Key, wt.done, func(e *protocol.Escrow, n *note) { wt.done(s.outgoing(e, n), nil) })
 	}
+	return true
 }
 
 // setHops makes stale every reply about other hops, which would be read against these.

@@ -1,6 +1,8 @@
 package send
 
 import (
+	"slices"
+
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/protocol"
@@ -193,7 +195,7 @@ func (s *Sender) recorded(p *payment, e *protocol.Escrow, n *note) {
 		s.setTerms(p, e.Terms)
 	}
 	s.home.Announce(e, view)
-	p.answer()
+	p.waiters = slices.DeleteFunc(p.waiters, func(wt waiter) bool { return s.answer(p, wt) })
 	delete(s.loose, paymentKey{e.Payer, e.Key})
 	switch e.State {
 	case protocol.Prepared:
