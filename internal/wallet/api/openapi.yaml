@@ -34,7 +34,9 @@ paths:
   /v1/payments:
     post:
       summary: Pay. Answers once the sender's ledger has saved the payment, or its refusal.
-      description: The same key with a different order is refused as key_reused.
+      description: |
+        The same key with a different order is refused as key_reused. An order from an account that
+        is not open gets the error unknown_account. Nothing is then saved, and its key stays free.
       requestBody: {$ref: "#/components/requestBodies/Order"}
       responses:
         "200": {$ref: "#/components/responses/Payment"}
@@ -43,7 +45,8 @@ paths:
     post:
       summary: Hand over up to 1000 orders and answers.
       description: |
-        The wallet only takes them in; outcomes arrive as events. After a break in the stream,
+        The wallet only takes them in; outcomes arrive as events. An order from an account that is
+        not open is not taken in, and has no event. After a break in the stream,
         send again whatever has no outcome. An order whose key has already ended gets that
         payment's last event again, which shows the order that the key was used for.
       requestBody:
