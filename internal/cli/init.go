@@ -26,9 +26,13 @@ L00/wallet, N03, C007), a ledger's replicas (L00/*), a site (site:a) or *.`,
 	}
 	cmd.Flags().StringArrayVar(&hosts, "host", nil,
 		"`SELECTOR=HOST,...` deals the selected nodes out to the hosts in turn; later flags win")
+	// --open-admin lets one machine watch and reload the nodes on others; no gain was measured. It is off because the token
+	// would cross the network in the clear. Turn it on only on a private network. No journal entry weighs it;
+	// journal/operations.md covers the endpoint.
 	cmd.Flags().BoolVar(&options.OpenAdmin, "open-admin", false, "let other machines reach the admin endpoints, which are plain HTTP")
 	cmd.Flags().IntVar(&options.FirstPort, "first-port", 0, "count up from this `port`, instead of choosing ports that are free here")
 	cmd.Flags().BoolVar(&options.AutoAccept, "auto-accept", true, "wallets take incoming payments without asking")
+	// config.WalletSettings says what this gains, and why it is off.
 	cmd.Flags().BoolVar(&options.OpenPayments, "open-payments", false, "wallets speak Open Payments too")
 	return s.command(cmd, func(args []string) error {
 		spec, err := local.ReadSpec(args[0])

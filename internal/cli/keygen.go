@@ -78,6 +78,8 @@ no peers that call it, and takes only the operator's.`,
 	flags.StringVar(&s.address, "address", "", "the `host:port` at which other nodes will reach it")
 	flags.StringVar(&s.folder, "folder", "", "the `folder` to make (default: NAME, with a dot for its slash)")
 	s.flags(cmd)
+	// --replace lets a firm carry on when a node's key file is lost; there is no gain to measure. It is off because it revokes
+	// that node's keys for good. Turn it on only when the files cannot be had. See journal/identity.md.
 	flags.BoolVar(&s.replace, "replace", false, "take the place of a node whose files are lost, and revoke its keys")
 	flags.StringSliceVar(&s.trust, "trust", nil,
 		"the `notaries` that a wallet or connector trusts; their identities are copied from the directory")

@@ -11,7 +11,8 @@ import (
 
 // travelLight drops what every process would otherwise carry for nothing. A machine may have hundreds.
 func travelLight() {
-	// The heap profile touches another page of a 1.4 MB table at each new call stack, for hours.
+	// The heap profile touches another page of a 1.4 MB table at each new call stack, for hours. So it is off.
+	// It shows what holds a node's memory: to look for a leak, start that node with GODEBUG=memprofilerate=524288. See journal/history.md.
 	if !strings.Contains(os.Getenv("GODEBUG"), "memprofilerate=") {
 		runtime.MemProfileRate = 0
 	}

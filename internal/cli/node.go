@@ -27,11 +27,17 @@ var Runners = map[config.Role]Runner{
 func nodeCommands() []*cobra.Command {
 	return []*cobra.Command{
 		nodeCommand(config.Replica, "Run one replica of a ledger", variant{
+			// Vouching brings a ledger back while one replica stays down; how much sooner was not measured. It is off because a false
+			// word, as for a disk from a backup, can lose confirmed transfers. Give it for one start, when you know the disk's
+			// history. See journal/restart-rule.md.
 			Flag: "vouch", Role: config.Replica, Run: ledger.RunVouched,
 			Usage: "give your word that this disk has all that it ever synced, so that it may rejoin while another replica is down",
 		}),
 		nodeCommand(config.Notary, "Run a notary"),
 		nodeCommand(config.Connector, "Run a connector", variant{
+			// A standby claims while its connector is down; in one attack it did so in 64 ms. This is off because the process then
+			// forwards nothing. Turn it on for a second process, with a watcher's key, on another machine. See journal/claims-under-
+			// dust.md.
 			Flag: "standby", Role: config.Client, Run: connector.RunStandby,
 			Usage: "only claim for a connector, with a key that cannot spend",
 		}),

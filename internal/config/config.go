@@ -14,12 +14,15 @@ import (
 
 // A File is one node's configuration. Paths are relative to the file.
 type File struct {
-	Format    int      `toml:"format"`
-	Name      string   `toml:"name" comment:"This node's name in the directory."`
-	KeyFile   string   `toml:"key_file" comment:"Its private keys, the oldest first. Paths are relative to this file."`
-	Directory string   `toml:"directory" comment:"The firms' signed entries. Later ones come from its peers."`
-	Data      string   `toml:"data" comment:"The folder for all that it writes."`
-	Listen    string   `toml:"listen,omitempty" comment:"Where other nodes reach it."`
+	Format    int    `toml:"format"`
+	Name      string `toml:"name" comment:"This node's name in the directory."`
+	KeyFile   string `toml:"key_file" comment:"Its private keys, the oldest first. Paths are relative to this file."`
+	Directory string `toml:"directory" comment:"The firms' signed entries. Later ones come from its peers."`
+	Data      string `toml:"data" comment:"The folder for all that it writes."`
+	Listen    string `toml:"listen,omitempty" comment:"Where other nodes reach it."`
+	// Retention shrank a record from 518 to 422 bytes (19%). It is off because old hops can then no longer be audited from the
+	// ledger alone. Turn it on if disk matters more than that, with a time by which audits are over. See
+	// journal/operations.md.
 	Retention Duration `toml:"retention,omitempty" comment:"How long a ledger's replica keeps the evidence that no receipt needs. For ever if left out."`
 
 	Identities map[string]protocol.PublicKey `toml:"identities,omitempty" comment:"Firms' identities that you have confirmed with them. No directory can give these names to others."`
@@ -44,7 +47,9 @@ type Admin struct {
 // Log says what a node writes to its standard error.
 type Log struct {
 	Level slog.Level `toml:"level" comment:"DEBUG, INFO, WARN or ERROR. DEBUG follows every payment by its ID."`
-	JSON  bool       `toml:"json"`
+	// JSON suits a collector of logs; no gain was measured. It is off because people read plain lines more easily. Turn it on
+	// when a program reads the log. No journal entry weighs it; journal/operations.md covers logging.
+	JSON bool `toml:"json"`
 }
 
 // A Webhook is an endpoint of the firm's own.
@@ -105,7 +110,9 @@ type Account struct {
 type NotarySettings struct {
 	MaxCommittees int      `toml:"max_committees" comment:"It founds no committee once it sits on this many."`
 	Founders      []string `toml:"founders,omitempty" comment:"The wallets at whose request it founds one. Any, if there are none."`
-	Draining      bool     `toml:"draining" comment:"It is leaving: it founds and renews nothing, and still decides what it is asked."`
+	// Draining lets wallets move to a committee without this notary before it goes; the gain was not measured. It is off
+	// because a draining notary renews no charter. Turn it on over two hours before leaving. See journal/operations.md.
+	Draining bool `toml:"draining" comment:"It is leaving: it founds and renews nothing, and still decides what it is asked."`
 }
 
 // NewNotarySettings are those that a notary starts out with.
@@ -114,6 +121,8 @@ func NewNotarySettings() *NotarySettings { return &NotarySettings{MaxCommittees:
 // ConnectorSettings are a connector's prices and limits. Its account on each
 // ledger has the connector's name.
 type ConnectorSettings struct {
+	// Draining lets a connector stop with no payment under way; the gain was not measured. It is off because a draining
+	// connector earns nothing. Turn it on before a long stop, or leaving. See journal/operations.md.
 	Draining bool     `toml:"draining" comment:"It is leaving: it offers no prices, and sees the payments under way to their end."`
 	Downtime Duration `toml:"downtime" comment:"The longest that it may be down, restart included, without risking money."`
 	MaxHold  Duration `toml:"max_hold" comment:"The longest that one payment may lock its money."`
@@ -134,7 +143,9 @@ type Pair struct {
 	To   string          `toml:"to"`
 	Rate [2]uint64       `toml:"rate"`
 	Fee  protocol.Amount `toml:"fee"`
-	// A closed pair takes no new payments, and sees those under way to their end.
+	// A closed pair takes no new payments, and sees those under way to their end. That lets a connector leave one
+	// ledger and stay on the others; the gain was not measured. It is off because a pair is listed to be used.
+	// Turn it on before removing the pair. No journal entry weighs it; journal/letters.md has the danger of just removing one.
 	Closed bool `toml:"closed,omitempty"`
 }
 
@@ -149,14 +160,23 @@ const (
 
 // WalletSettings describe a wallet's public API.
 type WalletSettings struct {
-	Listen     string `toml:"listen" comment:"Where customers' applications reach it."`
-	TokenFile  string `toml:"token_file" comment:"The provider's secret token, which acts for every customer."`
-	Customers  int    `toml:"customers" comment:"Accounts 0 to customers-1 are known to be its own. It asks its ledger about others."`
-	AutoAccept bool   `toml:"auto_accept" comment:"Accept incoming offers at once, for customers who have not chosen."`
-	FoundAhead bool   `toml:"found_ahead" comment:"If no committee that it trusts is running when it starts, ask for one before any payment needs it."`
+	Listen    string `toml:"listen" comment:"Where customers' applications reach it."`
+	TokenFile string `toml:"token_file" comment:"The provider's secret token, which acts for every customer."`
+	Customers int    `toml:"customers" comment:"Accounts 0 to customers-1 are known to be its own. It asks its ledger about others."`
+	// AutoAccept makes payments prompt, which gets them through a siege: 285 of 285 were paid, against 141 of 258 before there
+	// were prompt payments. It is off, except in generated networks, because the wallet then signs for customers who have not
+	// asked it to. Turn it on if they take whatever is sent to them. See journal/standing-consent.md.
+	AutoAccept bool `toml:"auto_accept" comment:"Accept incoming offers at once, for customers who have not chosen."`
+	// FoundAhead spares the first atomic payment a founding, which took 53 to 90 ms on one machine and needs every member up;
+	// the gain itself was not measured. It is off, except in generated networks, because a notary's seat is for good, and the
+	// committee may suit no route. Turn it on if all parties trust the same notaries. See journal/notary-engine.md.
+	FoundAhead bool `toml:"found_ahead" comment:"If no committee that it trusts is running when it starts, ask for one before any payment needs it."`
 
 	MaxLock Duration `toml:"max_lock,omitempty" comment:"How long after its deadline a universal payment may keep a sender's money locked, unless the order says. '2m' if left out."`
 
+	// OpenPayments lets standard clients pay and bill; that is no gain in speed, and none was measured. It is off because it
+	// answers strangers, and keeps grants and bills on the wallet's own disk. Turn it on when customers use such clients. See
+	// journal/open-payments.md.
 	OpenPayments bool   `toml:"open_payments" comment:"Also speak Open Payments, under /op/ at its URL in the directory."`
 	CertFile     string `toml:"cert_file,omitempty" comment:"With a certificate chain and its key, in PEM, it serves HTTPS."`
 	CertKeyFile  string `toml:"cert_key_file,omitempty"`

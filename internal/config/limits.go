@@ -10,6 +10,9 @@ import (
 // refused if its corridor would then hold more than a percentage of the money
 // that is still free. Which percentage depends on its parties. Zero means the default.
 type Limits struct {
+	// Off is for measuring what the limits are worth, and no gain from it was measured. On the grief workload 94.034% of
+	// honest payments were paid within a second without them, and 99.991% with them, so it is false. Turn it on only for such
+	// a comparison, or where every sender is trusted. See journal/liquidity.md.
 	Off      bool     `toml:"off" comment:"First come, first served: anyone can lock up everything."`
 	Brief    Duration `toml:"brief" comment:"Deadlines up to this are rationed apart from longer ones."`
 	Prompt   Duration `toml:"prompt" comment:"How long a payment that no customer can delay may hold money before that counts against its wallets."`

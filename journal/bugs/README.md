@@ -58,14 +58,14 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [41](041-console-token-to-keeper.md) | C | The console sends the provider's token, which spends all customers' money, to a URL of the keeper's choice | the opening review | **open** | `TestTheKeepersFileDoesNotGetAWalletsTokenFromItsConsole` |
 | [42](042-keeper-wipes-memory.md) | C | One odd number in the keeper's file makes a node forget every identity and revocation that it knew | the opening review | **open** | `TestNoFileOfTheKeepersWipesWhatANodeKnows` |
 | [43](043-thief-blocks-revocation.md) | C | A thief that lists a stolen key as its own keeps the victim from revoking it by the guide, and from starting | the opening review | **open** | `TestAThiefCannotKeepItsVictimFromRevoking` |
-| [44](044-refused-then-paid.md) | B | An order that is refused because its account is not yet open is paid when it is sent again | the opening review | **open** | `TestARefusalIsFinalThoughTheAccountIsOpenedLater` |
+| [44](044-refused-then-paid.md) | B | An order that is refused because its account is not yet open is paid when it is sent again | the opening review | fixed | `TestARefusalIsFinalThoughTheAccountIsOpenedLater` |
 | [45](045-pay-says-busy-after-paying.md) | B | `relay pay` can report `busy`, with no key and no warning, for a payment that was made | the opening review | fixed | `TestPayDoesNotReportAPaymentThatWasMadeAsRefused` |
 | [46](046-keys-not-utf8.md) | B | The Go client merges different keys that are not UTF-8, so an order is called paid and no money moves | the opening review | fixed | `TestKeysThatAreNotUTF8AreRefusedOrKeptApart` |
 | [47](047-false-key-reused.md) | B | The same `relay pay --key` command, run twice at once, is told that its key belongs to a different order | the opening review | fixed | `TestTheSameCommandIsNotCalledAnotherOrder` |
 | [48](048-resumed-stream-skips-outcomes.md) | B | A stream of events that resumes while its wallet is catching up never tells of thousands of paid payments | the opening review | **open** | `TestAStreamThatResumesWhileItsWalletIsBehindMissesNoOutcome` |
-| [49](049-paid-then-pending.md) | B | A wallet that is catching up says that a payment is paid, and then says that it is pending | the opening review | **open** | `TestAPaymentThatWasReadAsPaidIsNeverPendingAgain` |
+| [49](049-paid-then-pending.md) | B | A wallet that is catching up says that a payment is paid, and then says that it is pending | the opening review | fixed | `TestAPaymentThatWasReadAsPaidIsNeverPendingAgain` |
 | [50](050-open-stream-omits-transfers.md) | B | An open stream of events never tells of a plain transfer or an issue, though a resumed one does | the opening review | **open** | `TestAnOpenStreamTellsOfATransferAsAResumedOneDoes` |
-| [51](051-abandoned-waits.md) | B | After 64 waits have timed out, every wait for a payment and every repeat of its order is told busy | the opening review | **open** | `TestWaitsThatHaveTimedOutDoNotLockAPayment` |
+| [51](051-abandoned-waits.md) | B | After 64 waits have timed out, every wait for a payment and every repeat of its order is told busy | the opening review | fixed | `TestWaitsThatHaveTimedOutDoNotLockAPayment` |
 | [52](052-history-rewritten.md) | B | A receiver's statement loses its payers, memos and IDs when the sender's wallet drops an old key or leaves | the opening review | **open** | `TestAReceiversHistoryDoesNotChange` |
 | [53](053-offer-lost-after-key-change.md) | B | A waiting offer is lost if its sender's wallet changes its key and the receiver's wallet then restarts | the opening review | **open** | `TestAnOfferOutlivesItsOriginsKeyChangeAndARestart` |
 | [54](054-offer-lost-after-distrust.md) | B | A waiting offer is lost if its wallet stops trusting a notary and then restarts, and the money stays locked | the opening review | **open** | `TestAnOfferOutlastsAChangeOfTrustAndARestart` |
@@ -90,7 +90,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [73](073-withdraw-while-catching-up.md) | E | A sender can take back a standing offer while the receiver's wallet is still reading its older escrows | the opening review | **open** | `TestASenderCannotWithdrawAnOfferFromAWalletThatIsCatchingUp` |
 | [74](074-offer-before-consents-are-stored.md) | E | An offer that was shown is lost if the wallet crashes at once and a connector is then down | the opening review | **open** | `TestAnOfferThatWasShownStandsWithoutItsConnectors` |
 | [75](075-clock-step-order-sleeps.md) | D | An order taken while the wallet's clock is ahead gets no answer, and is paid hours or a year later | the opening review | **open** | `TestAnOrderEndsThoughItsWalletsClockWasAheadForASecond` |
-| [76](076-refund-never-ends.md) | D | A payment refunded while its wallet was down never ends, if 100,000 escrows came after it | the opening review | **open** | `TestARefundEndsHoweverManyEscrowsCameAfterIt` |
+| [76](076-refund-never-ends.md) | D | A payment refunded while its wallet was down never ends, if 100,000 escrows came after it | the opening review | fixed | `TestARefundEndsHoweverManyEscrowsCameAfterIt` |
 | [77](077-repeat-refused-over-limit.md) | B | A repeat of a committed transfer or escrow is refused as over_limit, though the money has moved | the opening review | fixed | `TestARepeatOfACommittedCommandIsNotRefusedAsOverLimit` |
 | [78](078-reply-before-change.md) | E | A caller whose stream is behind gets the reply to a Prepare before it has been shown the escrow | the opening review | fixed | `TestAReplyFollowsItsChangeThoughTheEscrowSettlesWhileTheStreamIsBehind` |
 | [79](079-one-id-refunded-and-paid.md) | B | A hostile wallet can have a merchant told that one incoming payment was both refunded and paid | the opening review | **open** | `TestAnIncomingPaymentHasOneFinalState` |
@@ -122,7 +122,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [105](105-one-payment-closes-corridor.md) | E | One unanswered payment of 38% of a connector's account shuts its corridor to newcomers, even for a cent | the opening review | **open** | `TestOneUnansweredPaymentDoesNotCloseACorridor` |
 | [106](106-one-lock-funds-a-route.md) | E | With no money of its own, a wallet locks two thirds of a connector's account, where the limit is a quarter | the opening review | **open** | `TestAWalletWithNoMoneyLocksNoMoreThanAQuarter` |
 | [107](107-outage-spoils-standing-consent.md) | E | A three-hour outage of a committee costs an honest corridor its standing consent for days | the opening review | **open** | `TestAMerchantIsPayableInASiegeTwoDaysAfterAnOutage` |
-| [108](108-pause-resets-overload-guard.md) | E | An overloaded wallet locks money for a payment that is already too late, if that payment has paused | the opening review | **open** | `TestOverloadLocksNothingLateEvenAfterAPause` |
+| [108](108-pause-resets-overload-guard.md) | E | An overloaded wallet locks money for a payment that is already too late, if that payment has paused | the opening review | fixed | `TestOverloadLocksNothingLateEvenAfterAPause` |
 | [109](109-stampede-after-restart.md) | E | Wallets that restart together on a starved machine let in three times what can arrive by its deadline | the opening review | **open** | `TestWalletsThatComeBackTogetherLetInOnlyWhatCanArrive` |
 | [110](110-four-accounts-fill-window.md) | E | Four accounts whose payments stall make a restarted wallet's other customers wait over two seconds | the opening review | **open** | `TestAFewAccountsThatStallDelayNobodyElse` |
 | [111](111-stranger-stalls-open-payments.md) | E | One stranger with no account makes every Open Payments payment at a wallet take over five seconds | the opening review | **open** | `TestAStrangersGrantsDoNotStopOthersPayments` |

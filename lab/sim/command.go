@@ -77,6 +77,10 @@ The exit status is 0 if every seed passes, and 1 if any does not.`,
 	cmd.Flags().Uint64Var(&count, "seeds", 100, "how many seeds to run")
 	cmd.Flags().IntVar(&parallel, "parallel", runtime.GOMAXPROCS(0), "how many to run at a time")
 	cmd.Flags().IntVar(&failures, "failures", 10, "stop after this many have failed")
+	// These choose what is simulated or printed, and gain nothing that was measured. They are off because each makes a seed
+	// mean another run, or prints too much for many. Turn --trace on for a seed that failed, and the others after changing
+	// what they name. See journal/simulator.md, and for --keys, --fork and --locks, identity.md, forks.md and parallel-
+	// locking.md beside it.
 	cmd.Flags().BoolVar(&trace, "trace", false, "run only the first seed, and print all that happens")
 	cmd.Flags().BoolVar(&flooded, "flood", false, "give work a cost, and have some parties send all that they can; one seed at a time")
 	cmd.Flags().BoolVar(&rekeying, "keys", false, "have firms change and revoke their keys")
