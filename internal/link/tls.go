@@ -9,6 +9,7 @@ import (
 	"crypto/x509/pkix"
 	"encoding/asn1"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"slices"
@@ -53,20 +54,24 @@ func newCredentials(key protocol.PrivateKey, directory *config.Directory) (*cred
 		NextProtos:                  []string{Version},
 		Certificates:                []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: private}},
 		ClientAuth:                  tls.RequireAnyClientCert,
-		InsecureSkipVerify:          true, // authenticate checks the key instead.
+		InsecureSkipVerify:          true, // identify checks the key instead.
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 	}, newHandshakes(key)}, err
 }
 
-// authenticate completes the handshake, and returns the member at the other end.
+// authenticate completes a caller's handshake, and returns the member at the other end.
 func (m *Mesh) authenticate(ctx context.Context, socket *tls.Conn) (*config.Member, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	if err := socket.HandshakeContext(ctx); err != nil {
 		return nil, err
 	}
-	state := socket.ConnectionState()
+	return m.identify(ctx, socket.ConnectionState())
+}
+
+// identify returns the member whose key is in the peer's certificate.
+func (m *Mesh) identify(ctx context.Context, state tls.ConnectionState) (*config.Member, error) {
 	if state.NegotiatedProtocol != Version {
 		return nil, errors.New("the peer does not speak " + Version)
 	}
@@ -177,12 +182,8 @@ func (c *conn) dial(want *config.Member, pause time.Duration) {
 	}
 	raw, err := connectSoon(c.ctx, &dialer, want.Address)
 	if err == nil {
-		own := c.mesh.own.Load()
-		settings := own.Clone()
-		settings.ServerName = own.ticket(want.Key)
-		socket := tls.Client(raw, settings)
-		var member *config.Member
-		if member, err = c.mesh.authenticate(c.ctx, socket); err == nil && member.Name == want.Name && same(member, want) {
+		var socket net.Conn
+		if socket, err = c.mesh.greet(c.ctx, raw, want); err == nil {
 			go c.serve(socket, raw)
 			return
 		}
@@ -191,4 +192,23 @@ func (c *conn) dial(want *config.Member, pause time.Duration) {
 	slog.Debug("could not reach a peer", "peer", want.Name, "cause", err)
 	c.close()
 	c.post(Event{ended: true})
+}
+
+// greet makes the dialler's half of a handshake. It checks who has answered before it proves who we are. Otherwise
+// the member that we dialled could pass the bytes on to another, which would end our real link with it for this one.
+func (m *Mesh) greet(ctx context.Context, raw net.Conn, want *config.Member) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	own := m.own.Load()
+	settings := own.Clone()
+	settings.ServerName = own.ticket(want.Key)
+	settings.VerifyConnection = func(state tls.ConnectionState) error {
+		member, err := m.identify(ctx, state)
+		if err == nil && (member.Name != want.Name || !same(member, want)) {
+			return fmt.Errorf("%s has answered in its place", member.Name)
+		}
+		return err
+	}
+	socket := tls.Client(raw, settings)
+	return socket, socket.HandshakeContext(ctx)
 }

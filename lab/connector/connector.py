@@ -19,6 +19,7 @@ import time
 
 from cryptography import x509
 from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
@@ -64,13 +65,27 @@ async def messages(link):
             link.send(echo=m | dict(answer=True))
 
 
-async def keep_dialling(node, context, talk):
+def dialling(folder, key):
+    """TLS that proves who we are only to the holder of a key, or whoever we dial could pass that on: "Links"."""
+
+    class Checked(ssl.SSLObject):
+        def do_handshake(self):
+            super().do_handshake()  # Our proof is now in a buffer, which is sent only if this returns.
+            shown = x509.load_der_x509_certificate(self.getpeercert(binary_form=True)).public_key()
+            if not isinstance(shown, Ed25519PublicKey) or shown.public_bytes_raw().hex() != key:
+                raise ssl.SSLError("another member has answered")
+
+    context = wire.tls_context(folder)
+    context.sslobject_class = Checked
+    return context
+
+
+async def keep_dialling(node, folder, talk):
+    context = dialling(folder, node["key"])
     while True:
         with contextlib.suppress(*BROKEN):
             async with wire.Link(node["address"], context) as link:
-                certificate = x509.load_der_x509_certificate(link.writer.get_extra_info("ssl_object").getpeercert(binary_form=True))
-                if certificate.public_key().public_bytes_raw().hex() == node["key"]:
-                    await talk(link)
+                await talk(link)
         await asyncio.sleep(0.2)
 
 
@@ -139,16 +154,15 @@ class Connector:
         self.consents = {}  # By the ID of the incoming escrow: the wallet, and the message.
 
     async def run(self):
-        context = wire.tls_context(self.folder)
         address = self.firms[self.name]["nodes"][0]["address"].split(":")
         async with await asyncio.start_server(self.accept, *address, ssl=wire.tls_context(self.folder, ssl.PROTOCOL_TLS_SERVER)), asyncio.TaskGroup() as self.tasks:
             for ledger in self.ledgers.values():
                 for node in ledger.entry["nodes"]:
                     if not node["name"].endswith("/operator"):
-                        self.tasks.create_task(keep_dialling(node, context, ledger.talk))
+                        self.tasks.create_task(keep_dialling(node, self.folder, ledger.talk))
             for firm in self.firms.values():
                 if firm["role"] == "wallet":
-                    self.tasks.create_task(keep_dialling(firm["nodes"][0], context, lambda link, name=firm["name"]: self.talk(link, name)))
+                    self.tasks.create_task(keep_dialling(firm["nodes"][0], self.folder, lambda link, name=firm["name"]: self.talk(link, name)))
 
     async def accept(self, *ends):
         # Python's TLS cannot ask for a certificate that it does not know. So a caller is nobody, and nothing that it says moves money.

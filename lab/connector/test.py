@@ -1,14 +1,19 @@
 #!/usr/bin/env python3
 """Pays through connector.py, in the place of the demo network's connectors. It builds relay, unless $RELAY_BINARY names it."""
 
+import asyncio
 import contextlib
 import json
 import os
 import pathlib
+import socket
+import ssl
 import subprocess
 import sys
 import tempfile
 import time
+
+from connector import keep_dialling, wire
 
 HERE = pathlib.Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
@@ -42,6 +47,25 @@ def eventually(what, attempt):
     sys.exit(f"never happened: {what}")
 
 
+async def completes_a_handshake(dialler, wanted, answerer):
+    """Whether the member in one folder, dialling a second, completes a handshake at a third."""
+    context = wire.tls_context(answerer, ssl.PROTOCOL_TLS_SERVER)
+    context.num_tickets = 0  # So that it writes nothing to a dialler that has hung up.
+
+    def answer(listener):
+        with listener.accept()[0] as raw, contextlib.suppress(OSError), context.wrap_socket(raw, server_side=True):
+            return True
+        return False
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        node = dict(address="%s:%d" % listener.getsockname(), key=wire.private_key(wanted / "key").public_key().public_bytes_raw().hex())
+        dialling = asyncio.create_task(keep_dialling(node, dialler, lambda link: link.receive()))
+        try:
+            return await asyncio.to_thread(answer, listener)
+        finally:
+            dialling.cancel()
+
+
 def main(scratch):
     binary, net = os.environ.get("RELAY_BINARY") or scratch / "relay", scratch / "net"
     if not os.path.exists(binary):
@@ -70,6 +94,9 @@ def main(scratch):
         return json.loads(receipt.read_text())["terms"]
 
     subprocess.run([binary, "init", ROOT / "internal/cli/demo.json"], check=True)
+    pacific, oslo, lima = (net / "nodes" / name for name in ("pacific", "oslo", "lima"))
+    assert asyncio.run(completes_a_handshake(pacific, oslo, oslo))
+    assert not asyncio.run(completes_a_handshake(pacific, oslo, lima)), "a dial can be passed on"
     others = "kenya/*,europe/*,japan/*,kenya/wallet,europe/wallet,japan/wallet,oslo,lima,accra,delhi"
     with running(binary, "up", "--only", others, stop=subprocess.Popen.terminate):
         with running(binary, "connector", net / "nodes/savanna/node.toml"):
