@@ -17,7 +17,7 @@ import (
 // This file carries the messages, path.go chooses the route, and relay.go keeps them from holding up the log.
 
 // Relayed messages share a link with the ledger's log, so each outsider has a
-// rate limit, in bytes a second. What is beyond it is lost, as in a cut.
+// rate limit at each ledger, in bytes a second. What is beyond it is lost, as in a cut.
 const (
 	relayRate   = 16 << 20
 	messageCost = 512
@@ -38,7 +38,7 @@ type Detours struct {
 	named  map[string]*path // Nil for a member that cannot be reached by a detour.
 	paths  []*path
 	relays []relay
-	limit  flow.Limit    // Of each outsider.
+	limit  flow.Limit    // Of each outsider, with each ledger.
 	lag    time.Duration // Is added to the wait for a ping, since a search costs a starved peer far more than the ping did.
 }
 
@@ -150,13 +150,14 @@ func (d *Detours) path(name string) *path {
 	}
 	peer := d.directory.Member(name)
 	if peer != nil && d.self != nil && (peer.Role == config.Replica) != (d.self.Role == config.Replica) {
-		replica, outsider := d.self, peer
+		replica, allowance := d.self, peer.Name
 		if peer.Role == config.Replica {
-			replica, outsider = peer, d.self
+			// Any ledger can have us answer it by a detour, and must not use up what we need for another.
+			replica, allowance = peer, "ledger "+peer.Ledger
 		}
 		others := slices.DeleteFunc(slices.Clone(d.directory.Ledger(replica.Ledger).Replicas), func(r string) bool { return r == replica.Name })
 		if len(others) > 0 {
-			p = &path{Detours: d, peer: peer, outsider: outsider.Name, others: others, open: true, patience: minPatience}
+			p = &path{Detours: d, peer: peer, allowance: allowance, others: others, open: true, patience: minPatience}
 			d.paths = append(d.paths, p)
 		}
 	}

@@ -292,3 +292,63 @@ func TestWhatIsRelayedHoldsUpNeitherTheLogNorOtherDetours(t *testing.T) {
 		t.Errorf("%d of the wallet's messages have not arrived", behind)
 	}
 }
+
+// Only the replica knows that the link has ended, and its core has nothing more to say.
+func TestALinkThatEndsInACutIsGoneRoundAtOnce(t *testing.T) {
+	for _, strain := range []Strain{0, Strain(10 * time.Millisecond)} {
+		w := newTriangle(t)
+		w.nodes["L/0"].Step(w.now, "", strain)
+		w.run(time.Second, "L/0", "wallet")
+		w.run(2 * time.Second)
+		w.cut[pair{"wallet", "L/0"}], w.cut[pair{"L/0", "wallet"}] = true, true
+		w.nodes["L/0"].Step(w.now, "wallet", Down{})
+		if w.run(minPatience); w.nodes["wallet"].downs == 0 {
+			t.Errorf("with waits of %v for a CPU, the wallet has not been told", time.Duration(strain))
+		}
+	}
+}
+
+func TestAPeerThatHasGoneIsNotSoughtForEver(t *testing.T) {
+	w := newTriangle(t)
+	w.run(time.Second, "L/0", "wallet")
+	for _, replica := range names[:3] {
+		w.cut[pair{replica, "wallet"}], w.cut[pair{"wallet", replica}] = true, true
+	}
+	sent := func() int { return len(w.queues[pair{"L/0", "wallet"}]) }
+	for range 100 { // Each dial fails.
+		w.nodes["L/0"].Step(w.now, "wallet", Down{})
+		w.run(10 * step)
+	}
+	before := sent()
+	if w.run(time.Minute); sent() > before {
+		t.Errorf("%d more messages were sent", sent()-before)
+	}
+}
+
+func TestOneLedgersSeeksUseUpOnlyItsOwnAllowance(t *testing.T) {
+	directory := &config.Directory{Ledgers: []config.Ledger{{ID: "L"}, {ID: "H"}}}
+	for i, name := range []string{"L/0", "L/1", "H/0", "H/1", "C"} {
+		m := config.Member{Name: name, Role: config.Replica, Ledger: name[:1], Key: protocol.KeyFromSeed([32]byte{byte(i)}).Public()}
+		if name == "C" {
+			m.Role, m.Ledger = config.Connector, ""
+		}
+		directory.Members = append(directory.Members, m)
+	}
+	if err := directory.Index(); err != nil {
+		t.Fatal(err)
+	}
+	c := WithDetours(&config.Node{File: config.File{Name: "C"}, Network: directory}, counterCore{counter: &counter{t: t}})
+	seek := func(ledger string, times int) (answers int) {
+		m := &protocol.Relayed{From: directory.Member(ledger + "/0").Key, To: directory.Member("C").Key, Message: encode(&protocol.Seek{Number: 1})}
+		for range times {
+			c.Step(1, ledger+"/1", m)
+		}
+		return len(c.Ready(1).Send)
+	}
+	if flood := relayRate / messageCost; seek("H", flood) == flood {
+		t.Fatal("the flood is within the allowance")
+	}
+	if seek("L", 1) != 1 {
+		t.Error("nothing is left for another ledger")
+	}
+}

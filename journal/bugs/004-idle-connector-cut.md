@@ -1,17 +1,24 @@
 # 4. One cut link between an idle connector and a ledger's leader costs the connector a universal payment
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: an ordinary fault
 - Found by: the opening review
-- Tests: `TestOneCutLinkDoesNotRobAnIdleConnector`
+- Tests: `TestOneCutLinkDoesNotRobAnIdleConnector`, `TestAConnectorIsFoundWheneverItsLinkIsCut`, `TestAConnectorIsFoundAfterItsLinkEndedOverAnEcho`, `TestALinkThatEndsInACutIsGoneRoundAtOnce`, `TestAPeerThatHasGoneIsNotSoughtForEver`
 
-**Seen at ccfae1d** (real nodes in one process): "the connector paid the receiver 2000, and was itself paid only 1002"; 2 of 2 runs failed; 16 s.
+**How it showed.** Two receivers accepted 100 ms apart. Between the two, packets began to be dropped between the connector and the outgoing ledger's leader.
+The connector never heard that the second escrow had executed, and its incoming one expired. Nothing was loaded, and both followers could have relayed. That broke promise 2.
 
-**How it shows.** Two receivers accept 100 ms apart. Between them, packets start to be dropped between the connector and the outgoing ledger's leader. The connector does not hear that the second escrow executed, and its incoming one expires. Nothing is loaded, and both followers could relay. With 600 ms between the two, it is paid.
+**Cause.** A node searched for another route only when a ping went unanswered. A message that closely followed a ping got its own only a second later, and the link's watchdog ended the silent link before that.
+The end of the link then cancelled the ping. The leader dropped the connector's stream with the link, and the cut kept that from the connector, which was only listening.
+The same followed if the unacknowledged message was one that never has a ping, such as the `Echo` by which a leader measures delays.
 
-**Promise broken.** promises.md 2. ledger.md: whoever cannot reach the leader "goes round by a follower within about a second".
+**The fix.** In `node/path.go`, the end of a link starts a search at once, whatever was in the link. A peer to which the core has nothing more to send is sought three times.
+The direct route is given 600 ms more only if a dial has been refused, which is the sign of a restart and not of a cut.
 
-**Cause.** In node/path.go, a message sent within 400 ms of the last ping gets its own ping only after `pingAlone`, 1 s. The watchdog (link/silence.go) ends the silent link first. On `Down`, `path.hear` clears `unproven` and sets `moot`, so the leader never searches. The connector only listens, so it notices nothing. The simulator's links have no watchdog, so no seed shows this.
+The simulator's links had no watchdog, so no seed could show this. They have one now.
 
-**A way to fix it.** A link that ends with anything unproven starts a search. Tried: paid 1.9 s after the cut. Dead peers are then sought too, and the story `connector-restarts` changes: a killed connector's last `Prepare` is lost. Give the simulator the watchdog as well.
+**What it costs.** When a caller or a replica goes away, each peer that had a link with it sends up to three rounds of `Seek`. No format changes. Speed was not measured.
+
+**The tests.** The test on real sockets has moved, as it was, to `lab/attacks`. Without the fix the second payment was refunded, and the connector "paid the receiver 2000, and was itself paid only 1002".
+With it, the payment was paid 1.1 to 1.2 s after the cut, in five runs of five. In the simulator, without the fix, the connector loses money if the two acceptances are 50 to 350 ms apart, and when the link ends over an echo. With it, it loses none.

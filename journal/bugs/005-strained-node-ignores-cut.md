@@ -1,17 +1,22 @@
 # 5. On a busy machine a node does not go round a cut that its kernel has proved, and a connector loses money
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: an ordinary fault
 - Found by: the opening review
 - Tests: `TestAStrainedLeaderAndOneCutLinkDoNotRobAConnector`, `TestAStrainedLeaderGoesRoundACutForARefund`, `TestAStrainedWalletGoesRoundACutWithATimelyAcceptance`
 
-**Seen at ccfae1d** (simulator): "an honest connector loses nothing: c0 paid ... and lost ..."; "the sender's escrow is refunded 7.01s after its deadline"; "accepted 2 s before its deadline: refunded"; all 3 tests failed in 2 of 2 runs (deterministic); 0.2 s.
+**How it showed.** In the simulator, nodes were told that they wait for a CPU, and one link was cut. Nothing was really slow. At a wait of 3 ms a connector lost a universal payment, which broke promise 2.
+At 10 ms a refund was also 7 s late, and a timely acceptance was refunded.
 
-**How it shows.** Nodes are told that they wait for a CPU, and one link is cut. Nothing is really slow. At a wait of 3 ms a connector loses a universal payment. At 10 ms a refund is also 7 s late, and a timely acceptance is refunded.
+**Cause.** A node that is short of CPU waits up to 4 s longer for a ping, because needless searches deepen an overload. It went on waiting after the watchdog had ended the link.
+Yet that proves a cut, since a starved peer's kernel still acknowledges. If the core then sent nothing more, the wait ended with no search at all.
 
-**Promise broken.** promises.md 2, which ledger.md gives up only "from about 8 ms". The threat model admits the slowness, but not the loss.
+**The fix.** As for [bug 4](004-idle-connector-cut.md), the end of a link starts a search at once. Until something comes by the direct link again, pings on it have no allowance for a lack of CPU.
+A link that is merely slow keeps that allowance.
 
-**Cause.** `path.ping` (node/path.go) adds up to 4 s of `lag` to its wait. The watchdog ends the link after about 0.8 s, which proves a cut, since a starved peer's kernel still acknowledges. But `Down` does not shorten the wait. It marks it `moot`, so that if the core sends nothing more, `tend` drops it with no search.
+**What it costs.** A starved node now searches when a link ends, where before it mostly did not. No format changes.
+A cut is proved only by a link that exists. A starved node that has yet to dial a peer learns of one when its dial times out, after 2 s. Other systems than Linux have no watchdog, and keep the longer wait.
 
-**A way to fix it.** Once the link has ended, search with no allowance for lag until something arrives on it. Tried: all three pass. Keep the lag otherwise: journal/independent-check.md shows thousands of breaches without it.
+**The tests.** All three failed without the fix, as above, and pass with it. They are deterministic. They used to imitate the watchdog themselves, and now use the simulator's, with the same 0.8 s.
+With that and without the fix, they still fail in the same cases.

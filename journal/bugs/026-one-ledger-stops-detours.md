@@ -1,17 +1,19 @@
 # 26. One hostile ledger can use up a connector's allowance for detours, so its claims to another ledger stop
 
-- State: open
+- State: fixed
 - Class: E
 - Takes: a hostile member
 - Found by: the opening review
-- Tests: `TestOneLedgerCannotStopTheDetoursToAnother`
+- Tests: `TestOneLedgerCannotStopTheDetoursToAnother`, `TestOneLedgersSeeksUseUpOnlyItsOwnAllowance`
 
-**Seen at ccfae1d** (real nodes in one process): "none of C's claims reached L/0 for 3.8s"; 4 of 4 runs, with silences of 3.1 to 9 s; 30 s. The control's longest is 0.13 s.
+**How it showed.** Connector C was cut off from one replica of ledger L, and went round by another. Ledger H, with which C had no business, flooded it with relayed `Seek`s.
+C's claims to L were then dropped for seconds, which can be longer than its gap.
 
-**How it shows.** Connector C is cut off from one replica of ledger L, and goes round by another. Ledger H, with which C need have no business, floods it with relayed `Seek`s. C's claims to L are then dropped for seconds. That can exceed a gap of 4.8 s and cost a universal payment, though the test moves no money.
+**Cause.** A node keeps to the rate at which replicas will relay for it. It counted all that it sent by detours against one allowance, whichever ledger that was for, and it answered each `Seek` from that.
 
-**Promise broken.** promises.md, "Not promised": messages go round a cut if "some replica can talk both ways with the leader and with whoever is cut off".
+**The fix.** A node that is not a replica has one allowance for each ledger, as the replicas that enforce it do.
 
-**Cause.** `path.post` (`path.go`) charges each relayed message to `p.outsider`. At a replica that is the peer. At the outsider it is the node itself, so all its ledgers share one allowance. `sought` answers every `Seek` from it.
+**What it costs.** Nothing that we know of. No format changes.
 
-**A way to fix it.** At an outsider, keep one allowance for each ledger, as the replicas that enforce it do. Tried in a rough trial: the test and the package's pass.
+**The tests.** On real sockets, without the fix, "none of C's claims reached L/0 for 2.8s". With it the longest silence was 0.18 s, in five runs of five.
+The second test needs no clock. It uses up H's allowance, and without the fix nothing is left for L.

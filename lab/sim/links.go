@@ -19,6 +19,7 @@ const (
 	maxBackoff  = 500 * ms
 	dialTimeout = 2 * time.Second
 	keepAlive   = 10 * time.Second // How long an end takes to find that the other has vanished.
+	silence     = 800 * ms         // The same, if it has written something: see link/silence.go.
 )
 
 // The network is what lies between the machines.
@@ -92,6 +93,7 @@ type conn struct {
 	queue    [][]byte // What was written before that.
 	incoming []packet
 	blocked  bool
+	watched  bool // It has written something that has not been acknowledged.
 	closed   bool
 }
 
@@ -204,8 +206,11 @@ func (c *conn) write(messages [][]byte) {
 func (c *conn) transmit(messages [][]byte, wait time.Duration) {
 	w, to := c.owner.world, c.other
 	at := w.now.Add(wait + w.latency(c.owner.machine, to.owner.machine))
-	if n := len(to.incoming); n > 0 {
-		at = max(at, to.incoming[n-1].at)
+	// The end of one of a link's two connections does not overtake what is in the other. Only a lossy network loses that.
+	for _, c := range append([]*conn{to}, to.peer.conns...) {
+		if n := len(c.incoming); n > 0 && (c == to || messages == nil) {
+			at = max(at, c.incoming[n-1].at)
+		}
 	}
 	to.incoming = append(to.incoming, packet{at, messages})
 	w.agenda.Add(at, to.pump)
@@ -214,6 +219,9 @@ func (c *conn) transmit(messages [][]byte, wait time.Duration) {
 // pump hands over what has arrived. A partition loses nothing, since TCP tries again.
 func (c *conn) pump() {
 	w := c.owner.world
+	if len(c.incoming) > 0 {
+		c.other.watch()
+	}
 	for len(c.incoming) > 0 && c.incoming[0].at <= w.now && !c.blocked {
 		if _, cut := w.path(c.peer.machine, c.owner.machine); cut {
 			c.blocked, w.network.blocked = true, append(w.network.blocked, c)
@@ -232,6 +240,27 @@ func (c *conn) pump() {
 			}
 		}
 	}
+}
+
+// watch ends the connection if the other machine's kernel goes on acknowledging nothing.
+func (c *conn) watch() {
+	if c.watched || c.closed || c.acknowledged() {
+		return
+	}
+	c.watched = true
+	c.owner.after(silence, func() {
+		c.watched = false
+		if !c.closed && !c.acknowledged() {
+			c.reset()
+		}
+	})
+}
+
+// acknowledged reports whether what is written now gets an answer from the other machine, even if its process is paused.
+func (c *conn) acknowledged() bool {
+	_, there := c.owner.path(c.owner.machine, c.peer.machine)
+	_, back := c.owner.path(c.peer.machine, c.owner.machine)
+	return !there && !back && c.peer.process != nil
 }
 
 func (c *conn) receive(size int, step func()) { c.owner.receive(c.peer, size, step) }

@@ -7,7 +7,6 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -47,29 +46,13 @@ func (s strainedStory) play(format string, args ...any) {
 	}
 }
 
-// sever cuts two machines off from each other. As link/silence.go does on a real link, an end
-// whose data the other's kernel has not acknowledged for 0.8 s hangs up. The simulator's own links do not.
-func (s strainedStory) sever(a, b *machine) {
-	s.partition([]*machine{a}, []*machine{b}, false)
-	var watch func()
-	watch = func() {
-		for _, ends := range [][2]*machine{{a, b}, {b, a}} {
-			for _, c := range ends[0].process.peer(ends[1]).conns {
-				if c.other != nil && len(c.other.incoming) > 0 && s.now.Sub(c.other.incoming[0].at) > 800*ms {
-					c.reset()
-				}
-			}
-		}
-		s.after(200*ms, watch)
-	}
-	watch()
-}
+// sever cuts two machines off from each other.
+func (s strainedStory) sever(a, b *machine) { s.partition([]*machine{a}, []*machine{b}, false) }
 
 var strainedWaits = map[string]time.Duration{"control": 0, "a little strained": 3 * ms, "strained": 10 * ms}
 
 // The connector is neither down nor short of CPU. Only its link with one replica of the outgoing ledger is cut.
 func TestAStrainedLeaderAndOneCutLinkDoNotRobAConnector(t *testing.T) {
-	bugs.Open(t, 5, bugs.Always)
 	for name, wait := range strainedWaits {
 		t.Run(name, func(t *testing.T) {
 			s := newStrainedStory(t, wait, "B")
@@ -86,7 +69,6 @@ func TestAStrainedLeaderAndOneCutLinkDoNotRobAConnector(t *testing.T) {
 
 // Five seconds is the `settle_ms` of the workloads, and the limit of lab/check.
 func TestAStrainedLeaderGoesRoundACutForARefund(t *testing.T) {
-	bugs.Open(t, 5, bugs.Always)
 	for name, wait := range strainedWaits {
 		t.Run(name, func(t *testing.T) {
 			s := newStrainedStory(t, wait, "A")
@@ -104,7 +86,6 @@ func TestAStrainedLeaderGoesRoundACutForARefund(t *testing.T) {
 }
 
 func TestAStrainedWalletGoesRoundACutWithATimelyAcceptance(t *testing.T) {
-	bugs.Open(t, 5, bugs.Always)
 	for name, wait := range strainedWaits {
 		t.Run(name, func(t *testing.T) {
 			s := newStrainedStory(t, wait, "B", "B/wallet")
@@ -113,6 +94,40 @@ func TestAStrainedWalletGoesRoundACutWithATimelyAcceptance(t *testing.T) {
 			s.play("wait 20s")
 			if o := s.byKey["timely"]; o.answer.State != client.Paid {
 				t.Errorf("accepted 2 s before its deadline: %s", s.tell(o))
+			}
+		})
+	}
+}
+
+// The leader ends the connector's stream with its link, whatever it was that went unacknowledged. The cut keeps that from the connector.
+func TestAConnectorIsFoundAfterItsLinkEndedOverAnEcho(t *testing.T) {
+	for name, wait := range strainedWaits {
+		t.Run(name, func(t *testing.T) {
+			s := newStrainedStory(t, wait, "B")
+			s.play("pay late mode=universal deadline=4s receiver=deadline after=1700ms\nwait 3s")
+			leader := s.leader("B")
+			s.sever(leader, s.named["c0"])
+			leader.process.send(node.Envelope{To: "c0", Message: &protocol.Echo{Number: 1}})
+			leader.process.flush()
+			s.play("wait 15s")
+			if o := s.byKey["late"]; o.answer.State != client.Paid {
+				t.Error(s.tell(o))
+			}
+		})
+	}
+}
+
+// This is bug 4, in which the execution followed other news too closely to have a ping of its own.
+func TestAConnectorIsFoundWheneverItsLinkIsCut(t *testing.T) {
+	for apart := 50 * ms; apart <= 650*ms; apart += 100 * ms {
+		t.Run(apart.String(), func(t *testing.T) {
+			s := newStrainedStory(t, 0)
+			s.play("pay early mode=universal deadline=3s receiver=deadline after=%v", 1700*ms-apart)
+			s.play("pay late mode=universal deadline=3s receiver=deadline after=1700ms\nwait 4690ms")
+			s.sever(s.leader("B"), s.named["c0"])
+			s.play("wait 12s")
+			if o := s.byKey["late"]; o.answer.State != client.Paid {
+				t.Error(s.tell(o))
 			}
 		})
 	}

@@ -1,7 +1,8 @@
 //go:build linux
 
-// Package idlecut_test runs a small network in this process, on real sockets, and has the kernel drop the packets of one link.
-package idlecut_test
+package attacks_test
+
+// This runs a small network in this process, on real sockets, and has the kernel drop the packets of one link.
 
 import (
 	"context"
@@ -16,12 +17,12 @@ import (
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/api"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/faults/drop"
+	"example.com/relay/lab/slow"
 )
 
 // The bounds are those of the ordinary workloads: worst = 1.9 s, and the connector's gap is 4.8 s.
-const spec = `{"format": 1, "bounds": {"message_ms": 100, "commit_ms": 0, "skew_ms": 50, "down_ms": 0},
+const idleSpec = `{"format": 1, "bounds": {"message_ms": 100, "commit_ms": 0, "skew_ms": 50, "down_ms": 0},
  "ledgers": [
   {"id": "A", "asset": "USD", "scale": 2, "replicas": 3, "customers": 10, "balance": 100000, "trust": "none"},
   {"id": "B", "asset": "USD", "scale": 2, "replicas": 3, "customers": 10, "balance": 100000, "trust": "none"}],
@@ -29,15 +30,8 @@ const spec = `{"format": 1, "bounds": {"message_ms": 100, "commit_ms": 0, "skew_
  "connectors": [
   {"id": "C", "trust": "none", "accounts": {"A": 0, "B": 1000000}, "pairs": [{"from": "A", "to": "B", "rate": [1, 1], "fee": 2}]}]}`
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-func start(t *testing.T) (*local.Network, map[string]*drop.Board) {
-	n := must(local.Create(t.TempDir(), must(local.ParseSpec([]byte(spec))), local.Options{}))
+func startInProcess(t *testing.T) (*local.Network, map[string]*drop.Board) {
+	n := must(local.Create(t.TempDir(), must(local.ParseSpec([]byte(idleSpec))), local.Options{}))
 	var nodes sync.WaitGroup
 	t.Cleanup(func() { nodes.Wait(); n.Close() })
 	boards := map[string]*drop.Board{}
@@ -64,10 +58,10 @@ func start(t *testing.T) (*local.Network, map[string]*drop.Board) {
 // A connector carries two universal payments, and both receivers accept before the deadline. Between the two
 // acceptances the link between the connector and the outgoing ledger's leader is cut. Nothing else is wrong.
 func TestOneCutLinkDoesNotRobAnIdleConnector(t *testing.T) {
-	bugs.Open(t, 4, bugs.Always)
+	slow.Test(t)
 	for name, apart := range map[string]time.Duration{"control, accepted 600 ms apart": 600 * time.Millisecond, "accepted 100 ms apart": 100 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
-			n, boards := start(t)
+			n, boards := startInProcess(t)
 			ctx, a, b := t.Context(), must(n.Client("A")), must(n.Client("B"))
 			var leader string
 			for name, status := range must(n.Statuses(ctx, []string{"B/0", "B/1", "B/2"}, 5*time.Second)) {
