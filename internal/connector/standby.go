@@ -69,6 +69,7 @@ func (s *Standby) watch(ledger string) {
 	}
 	s.watched[ledger] = true
 	v := &venue{ledger: s.ledgers.Of(ledger)}
+	v.ledger.KeepSounding()
 	v.poll = poll{account: s.connector, executed: v.executed}
 	s.venues.add(v)
 	v.ledger.Watch(protocol.Watch{After: protocol.Present, Held: true}, func(m *protocol.Changes) {

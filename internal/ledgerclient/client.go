@@ -18,6 +18,9 @@ import (
 // busyPause is how long to wait before repeating a request that found a queue full.
 const busyPause = 50 * time.Millisecond
 
+// minSoundPeriod is for a ledger that publishes little or no time for a failover.
+const minSoundPeriod = 100 * time.Millisecond
+
 // maxAdopted bounds the charters that we remember. Any others are sent with each escrow that needs them.
 const maxAdopted = 1 << 16
 
@@ -47,6 +50,8 @@ type Client struct {
 	onChanges func(*protocol.Changes)
 	live      bool
 	ahead     ahead
+	sounding  bool // See KeepSounding.
+	sounded   protocol.Instant
 
 	adopted   map[protocol.CommitteeID]protocol.Instant // How far the ledger's charters reach.
 	slowUntil protocol.Instant
@@ -248,6 +253,7 @@ func (c *Client) Ready(now protocol.Instant) {
 	}
 	c.out.WakeAt(c.again.Next())
 	c.copyClaims(now)
+	c.soundIfDue(now)
 }
 
 func (c *Client) reply(now protocol.Instant, m *protocol.Reply) {
@@ -266,6 +272,24 @@ func (c *Client) reply(now protocol.Instant, m *protocol.Reply) {
 			r.done(m)
 		}
 	}
+}
+
+// KeepSounding is for a member that has no address. After a power cut no replica can tell it that
+// its links are dead, so it writes to them all several times in each failover.
+func (c *Client) KeepSounding() { c.sounding = true }
+
+func (c *Client) soundIfDue(now protocol.Instant) {
+	if !c.sounding {
+		return
+	}
+	period := max(c.Ledger.Bounds().Failover/3, minSoundPeriod)
+	if now < c.sounded || now.Sub(c.sounded) >= period {
+		c.sounded = now
+		for _, replica := range c.Ledger.Replicas {
+			c.out.Send(replica, &protocol.Echo{})
+		}
+	}
+	c.out.WakeAt(c.sounded.Add(period))
 }
 
 // sound writes to the other replicas at any sign of an election. One that lost

@@ -1,17 +1,20 @@
 # 8. A standby does not notice that a ledger lost power, and misses the claim that it exists to make
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: an ordinary fault
 - Found by: the opening review
 - Tests: `TestAStandbyClaimsAfterItsLedgerLostPower`, `TestAStandbyClaimsAfterTheOutgoingLedgerLosesPower`
 
-**Seen at ccfae1d** (simulator): "the receiver was paid 2.03s after the cut. The standby was up throughout, and had 6.87s to claim"; both tests fail, 1 of 1, 0.1 s each. Controls pass.
+**How it showed.** The connector was down. All the outgoing ledger's replicas, or its only one, lost power and were back in 0.1 s. An honest receiver then accepted.
+The standby heard nothing, and the incoming escrow expired. That broke promise 2.
 
-**How it shows.** The connector is down. All the outgoing ledger's replicas, or its only one, lose power and are back in 0.1 s. An honest receiver then accepts. The standby hears nothing, and the incoming escrow expires. Nobody is hostile.
+**Cause.** A standby only listens, and has no address at which a new leader could tell it anything. It wrote to its links only at some sign of an election, and here none came.
+So it took its stream for live until TCP's keep-alive ended the link, after 10 s, which is longer than the gap.
 
-**Promise broken.** promises.md 2, given "it or its standby is up in time"; power cuts "even of every node at once" are allowed. The threat model lists the 10 s delay as a known gap, but not that it costs money.
+**The fix.** A standby sends each replica an `Echo` three times in each of the ledger's published `failover`, and at most ten times a second (`Client.KeepSounding`). A machine that has restarted resets the link when it is written to.
+It writes to the followers too, since one of them may come back from a power cut to replace a leader that is paused.
 
-**Cause.** A standby only listens, and a new leader cannot dial it. `Client.sound` writes only after some sign of an election, and here none comes. So `Live` stays true, and `pollExecutions` rests, until TCP's keep-alive ends the link after 10 s. That is longer than the gap (4.8 s; 9.7 s by keygen's defaults).
+**What it costs.** At the usual bounds, two echoes a second between a standby and each replica of its ledgers. Other nodes send nothing more. No format changes.
 
-**A way to fix it.** Write to an idle leader several times in each `failover`; a dead link then ends at once. Tried in `Standby.Ready`, with `GetStatus` every 500 ms: both tests pass. Keep it to standbys, or idle nodes wake more.
+**The tests.** Both run in the simulator. Without the fix, "the receiver was paid 2.03s after the cut. The standby was up throughout, and had 6.87s to claim". With it both pass, for three replicas and for one.
