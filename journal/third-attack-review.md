@@ -98,7 +98,7 @@ A reader who had changed none of them compared the tests with those of version 1
 | `lab/check` needs no accept from a receiver that may have been automatic. | Yes. | Yes for all other receivers. |
 | `lab/check` allows `refunded` after a void alone. | Yes. | **Weaker.** It cannot see a `Lock`, so it allows this for any order across ledgers that is not universal by choice. Only the simulator's audit checks that one left. |
 | One form of `TestMadeUpPaymentsDelayNobody` was dropped, unannounced. | No: it alone has ledgers vouch for payments that differ for each member. | **Restored.** |
-| `TestManyMembersKeepAClaimFromBeingRead` lost its form "by detours". | **No. The test was right, and the system fails it** on two cores. | **No.** It is an [open attack](open-attacks/detours.patch), and nothing runs it. |
+| `TestManyMembersKeepAClaimFromBeingRead` lost its form "by detours". | **No. The test was right, and the system fails it** on two cores. | **No.** It was kept as a patch, which nothing ran. It is now back in that test, for eight cores. |
 
 Running every check found these.
 
@@ -139,7 +139,7 @@ and it read only about one page of verdicts a round from each notary. It now fav
 It would also have let two members use up the detours of all the others.
 
 **Left to the third round.** With everything on two cores, the flood through the detours stalled the ledger for 24 s and the connector was robbed, while the direct flood did no harm. Two other limits on all relaying together, shared among those who use it, did not help:
-the stall was 16 s with each. So the cause is not known, and may be only the want of a processor. That form of the attack passes on 8 cores, and is kept as [a patch](open-attacks/detours.patch).
+the stall was 16 s with each. So the cause is not known, and may be only the want of a processor. That form of the attack passes on 8 cores, and was kept as a patch until it returned to the suite.
 
 **What held.** On real processes, a wallet had one connector lock early twice on each of two routes under the same terms. It paid for one route or neither, left a link out of the terms, or named one twice, and no unpaid escrow executed
 (`TestAWalletRobsAConnectorThatIsTwiceOnTwoRoutes`). These held on reading only. A ledger in the middle of a route cannot show another ledger's escrow, and the link names the ledger that showed it. A connector that lies in `Room` is asked first

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )
 
@@ -68,8 +69,11 @@ func newDesk(t *testing.T, disk vfs.FS) *desk {
 func (d *desk) step(from string, input any) {
 	d.Step(d.clock, from, input)
 	effects := d.Ready(d.clock)
+	var echoes []node.Envelope
 	for _, e := range effects.Send {
 		switch m := e.Message.(type) {
+		case *protocol.Echo:
+			echoes = append(echoes, node.Envelope{To: e.To, Message: &protocol.Echo{Number: m.Number, Answer: true}})
 		case *protocol.Watch:
 			d.streams[e.To] = m.Stream
 		case *protocol.Answer:
@@ -94,6 +98,9 @@ func (d *desk) step(from string, input any) {
 	for _, job := range slices.Clone(effects.Jobs) {
 		result, _ := job()
 		d.step("", result)
+	}
+	for _, e := range echoes { // The ledgers read all that they are sent at once.
+		d.step(e.To, e.Message)
 	}
 }
 

@@ -101,6 +101,7 @@ const venueFile = "ledger-"
 
 func (vs *venues) add(v *venue) {
 	if !vs.include(v) {
+		v.ledger.KeepClear()
 		vs.all = append(vs.all, v)
 	}
 }

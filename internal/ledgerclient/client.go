@@ -42,6 +42,7 @@ type Client struct {
 	oldest  uint64              // No pending request has a lower tag.
 	again   node.Timers[uint64]
 	copier  copier
+	narrows narrows
 	// unsent says that a new leader is owed all that is pending. That waits for the
 	// round's end, or each few bytes from a hostile ledger would cost us all of it.
 	unsent bool
@@ -63,6 +64,10 @@ type request struct {
 	lane, cost int
 	sent       protocol.Instant // When it entered the window.
 	done       func(*protocol.Reply)
+
+	place    uint64 // Among all that have been sent, when it last was.
+	held     bool   // It waits for room in the link.
+	pressing bool   // It never does.
 }
 
 // New greets a ledger's replicas.
@@ -104,7 +109,8 @@ func (c *Client) DoFor(now protocol.Instant, party Party, body wire.Value, done 
 func (c *Client) queue(now protocol.Instant, party Party, m protocol.Request, done func(*protocol.Reply)) {
 	r := &request{Request: m, member: party.Member, done: done}
 	r.lane, r.cost = classify(m.Body)
-	if l := &c.lanes[r.lane]; l.waiting.Len() > 0 || l.sent >= window {
+	r.pressing = r.lane == executions // A claim waits for its answer.
+	if l := &c.lanes[r.lane]; l.waiting.Len() > 0 || l.sent >= window || !r.pressing && !c.linkHasRoom() {
 		l.waiting.Push(r, r.cost, party.Member, party.Account)
 	} else {
 		c.start(now, r)
@@ -115,6 +121,7 @@ func (c *Client) queue(now protocol.Instant, party Party, m protocol.Request, do
 // expiry, so it must have all that are pressing. The caller bounds their number, and says when each becomes so.
 func (c *Client) ClaimNow(now protocol.Instant, member string, claim *protocol.Claim, pressing protocol.Instant, done func(*protocol.Reply)) {
 	r := &request{Request: protocol.Request{Body: claim}, member: member, lane: claims, done: done}
+	r.pressing = pressing <= now.Add(2*copyAfter) // The copier might be that late to look at it again.
 	c.start(now, r)
 	c.copier.claims = append(c.copier.claims, uncopied{r.Tag, max(pressing, now.Add(copyAfter))})
 }
@@ -124,6 +131,7 @@ func (c *Client) Abandon(member string) {
 	for i := range c.lanes {
 		c.lanes[i].waiting.Drop(member)
 	}
+	c.narrows.held.Drop(member)
 	for tag, r := range c.pending {
 		if r.member == member {
 			delete(c.pending, tag)
@@ -138,7 +146,17 @@ func (c *Client) start(now protocol.Instant, r *request) {
 	r.Tag, r.sent = c.tag, now
 	c.pending[r.Tag] = r
 	c.lanes[r.lane].sent += r.cost
-	c.send(r)
+	c.sendWhenClear(r)
+}
+
+// startWaiting starts a lane's next request, if it has one and room for it.
+func (c *Client) startWaiting(now protocol.Instant, l *lane) bool {
+	if l.sent >= window || l.waiting.Len() == 0 {
+		return false
+	}
+	r, _ := l.waiting.Pop()
+	c.start(now, r)
+	return true
 }
 
 // Prepare is Do for a Prepare whose deadline must be within some time of the ledger's.
@@ -223,6 +241,8 @@ func (c *Client) Step(now protocol.Instant, from string, input any) {
 			}
 		}
 		c.onChanges(c.ahead.sift(m))
+	case *protocol.Echo:
+		c.narrows.passed(m.Number)
 	case *protocol.Taken:
 		if from == c.leader {
 			c.out.Send(from, m)
@@ -237,40 +257,38 @@ func (c *Client) Ready(now protocol.Instant) {
 		c.unsent = false
 		byLane := func(a, b *request) int { return cmp.Or(cmp.Compare(a.lane, b.lane), cmp.Compare(a.Tag, b.Tag)) }
 		for _, r := range slices.SortedFunc(maps.Values(c.pending), byLane) {
-			c.send(r)
+			c.sendWhenClear(r)
 		}
 	}
 	for tag := range c.again.Due(now) {
 		if r := c.pending[tag]; r != nil {
-			c.send(r)
+			c.sendWhenClear(r)
 		}
 	}
-	for i := range c.lanes {
-		for l := &c.lanes[i]; l.sent < window && l.waiting.Len() > 0; {
-			r, _ := l.waiting.Pop()
-			c.start(now, r)
-		}
-	}
-	c.out.WakeAt(c.again.Next())
 	c.copyClaims(now)
+	c.fill(now)
+	c.out.WakeAt(c.again.Next())
 	c.soundIfDue(now)
 }
 
 func (c *Client) reply(now protocol.Instant, m *protocol.Reply) {
 	tag := m.Tag >> 8
-	switch r := c.pending[tag]; {
-	case r == nil || uint8(m.Tag) != c.turn:
-	case m.Refusal == protocol.Busy:
+	r := c.pending[tag]
+	if r == nil || r.held || uint8(m.Tag) != c.turn {
+		return
+	}
+	c.narrows.passed(r.place)
+	if m.Refusal == protocol.Busy {
 		c.again.Add(now.Add(busyPause), tag)
-	default:
-		delete(c.pending, tag)
-		c.lanes[r.lane].sent -= r.cost
-		if took := now.Sub(r.sent); r.timed() && took > c.Ledger.Bounds().Worst() {
-			c.slowUntil = now.Add(min(took, c.Ledger.Bounds().Worst()))
-		}
-		if r.done != nil {
-			r.done(m)
-		}
+		return
+	}
+	delete(c.pending, tag)
+	c.lanes[r.lane].sent -= r.cost
+	if took := now.Sub(r.sent); r.timed() && took > c.Ledger.Bounds().Worst() {
+		c.slowUntil = now.Add(min(took, c.Ledger.Bounds().Worst()))
+	}
+	if r.done != nil {
+		r.done(m)
 	}
 }
 
@@ -306,11 +324,13 @@ func (c *Client) sound(except string) {
 func (c *Client) lose(replica string) {
 	if replica == c.leader {
 		c.leader, c.live, c.turn = "", false, c.turn+1
+		c.narrows.clear()
 	}
 }
 
 func (c *Client) follow(leader string, term uint64) {
 	c.leader, c.term, c.live, c.turn = leader, term, false, c.turn+1
+	c.narrows.clear()
 	c.resume()
 	c.unsent = true
 }
@@ -325,7 +345,9 @@ func (c *Client) resume() {
 }
 
 func (c *Client) send(r *request) {
-	if c.leader != "" && !c.unsent {
-		c.out.Send(c.leader, &protocol.Request{Tag: r.Tag<<8 | uint64(c.turn), Body: r.Body, Within: r.Within})
+	if !r.pressing { // Or a steady stream of claims would keep all else out of the link.
+		c.narrows.sent++
 	}
+	r.place, r.held = c.narrows.sent, false
+	c.out.Send(c.leader, &protocol.Request{Tag: r.Tag<<8 | uint64(c.turn), Body: r.Body, Within: r.Within})
 }

@@ -37,8 +37,10 @@ func (c *Client) copyClaims(now protocol.Instant) {
 	c.out.WakeAt(k.next)
 }
 
-// sendCopies reports false if there is no leader, since the next one is sent claims first.
+// sendCopies takes a claim past our other requests, by the followers or in the narrows.
+// It reports false if there is no leader, since the next one is sent claims first.
 func (c *Client) sendCopies(tag uint64) bool {
+	c.press(c.pending[tag])
 	for _, replica := range c.Ledger.Replicas {
 		if c.leader != "" && replica != c.leader {
 			c.out.Send(replica, &protocol.Request{Body: c.pending[tag].Body})

@@ -1,17 +1,31 @@
 # 25. Hundreds of hostile members make a connector's claim late at a ledger of one replica, and take its money
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: a hostile member
 - Found by: the opening review
-- Tests: `TestManyMembersKeepAClaimFromALoneReplica`
+- Tests: `TestManyMembersKeepAClaimFromALoneReplica`, `TestAPressingClaimWaitsBehindLittleInALoneReplicasLink`, `TestEveryRequestReachesALoneReplicaOnceThoughItAnswersNone`, `TestAnotherPartyHasItsTurnInALoneReplicasLink`, `TestPressingClaimsKeepNothingElseOutOfTheLink`
 
-**Seen at ccfae1d** (real processes): "H to C on A: refunded, 6.2s after C to H on B"; on 4 cores, 5 of 7 runs failed with 600 members (the default), and 1 of 2 with MEMBERS=300; 80 s. **One pass proves nothing.** In the two that passed, the junk was answered 16,000 times, as in the control, and not 36,000: the link seems not to have been filled. Make the test fail when that happens.
+**How it showed.** A thief had the connector fill its link to the incoming ledger with voids, while 600 members flooded that ledger. It then claimed the outgoing escrow at the last moment.
+The connector's claim was read after the expiry. That broke promise 2.
 
-**How it shows.** A thief has the connector fill its link to the incoming ledger with voids, while 600 members flood that ledger. It then claims the outgoing escrow at the last moment. The connector's claim is read after the expiry. Under the same flood with an empty link, it took 0.2 to 0.3 s.
+**Cause.** A claim shared one ordered link with thousands of the connector's other requests, which the leader reads in turn among all members. The way round that is a copy to the followers, and a lone replica has none.
 
-**Promise broken.** promises.md 2: a ledger "reserves time for each claim, however many others send". The threat model lists this as a known gap.
+**The fix.** With a lone replica, the queue is now at the connector, where a claim can overtake it (`ledgerclient/narrows.go`). At most 32 requests may be unread in the link. Replies, and the answers to an `Echo`, show what has been read.
+Pressing claims and polls for executions do not wait. The limit also covers what else could fill the link: claims that are not yet pressing, requests that were refused as `busy`, and those repeated on a new link.
+A replica reads at least one message in each round from a payee whose escrow is about to expire, so the wait no longer grows with the number of members.
 
-**Cause.** A claim shares one ordered link with up to 4 MB of the connector's other commands, which the leader reads in turn among all members. `favourPayees` (reserved.go) helps little once the thief has parked its own escrows with the same expiry. The way round, `sendCopies` (ledgerclient/copies.go), needs a follower.
+A second connection for claims would have cost no throughput. But it changes the protocol, and every rule that gives a member one link and one turn.
 
-**A way to fix it.** Give pressing claims a connection of their own, which could also replace the followers' copies. Cheaper: keep only a few kB of other commands in a lone replica's link while a universal escrow is due. That costs throughput far away. Neither was tried.
+**What it costs.** A connector makes at most 32 other requests of a lone replica in each round trip. By arithmetic that is 160 a second at 200 ms; it was not measured. Ledgers of three or five replicas, and wallets, have no such limit. No format changes.
+
+**The tests.** The attack used to fail only in some runs. It read 600 members' configurations after the bait was set, and when that was slow no time was left to fill the link.
+It now reads them first, and fails if it causes too few voids. Its members, flood and times are the same, and it shares its set-up with `TestManyMembersKeepAClaimFromBeingRead`.
+
+| | Runs | The connector's escrow, after the thief's claim |
+|---|---|---|
+| Without the fix, three cores | 2 | refunded, after 6.2 and 6.4 s |
+| With it, three cores | 2 | executed, after 0.2 and 0.8 s |
+| With it, eight cores | 6 | executed, after 0.1 to 1.0 s |
+
+`TestAPressingClaimWaitsBehindLittleInALoneReplicasLink` shows the cause every time, with a replica that reads one message in each round. Without the limit, the claim is behind 4,600 to 7,500 unread messages, by each of four ways of filling the link.

@@ -6,6 +6,7 @@ package attacks_test
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -58,38 +59,95 @@ func (h *thief) spoil(until protocol.Instant) {
 	}
 }
 
-func TestManyMembersKeepAClaimFromBeingRead(t *testing.T) {
+// An ambush is H and the members that flood A for it.
+type ambush struct {
+	*thief
+	prize   prize
+	members []*config.Node
+}
+
+func newAmbush(t *testing.T, spec string, members int, lasting time.Duration) *ambush {
 	attackers, more := []string{"H"}, ""
-	for i := range setting("MEMBERS", 300) {
+	for i := range members {
 		attackers = append(attackers, fmt.Sprint("M", i))
 		more += fmt.Sprintf(`{"id": "M%d", "trust": "all", "accounts": {"A": 1, "B": 1}, "pairs": [{"from": "B", "to": "A", "rate": [1, 1], "fee": 2}]},`, i)
 	}
-	h := thiefIn(t, start(t, strings.Replace(spec, `"connectors": [`, `"connectors": [`+more, 1), attackers...))
-	var members []*config.Node
-	for _, name := range attackers[1:] {
-		members = append(members, must(h.network.Config(name)))
+	s := &ambush{thief: thiefIn(t, start(t, strings.Replace(spec, `"connectors": [`, `"connectors": [`+more, 1), attackers...))}
+	for _, name := range attackers[1:] { // This is slow, and after the bait would leave no time for the attack.
+		s.members = append(s.members, must(s.network.Config(name)))
 	}
-	p := h.bait(15 * time.Second)
-	h.dilute(p.terms.Deadline.Add(h.gap))
-	network := h.config.Network
-	ctx, stop := context.WithCancel(t.Context())
+	s.prize = s.bait(lasting)
+	s.dilute(s.prize.terms.Deadline.Add(s.gap))
+	return s
+}
+
+// flood has the members babble from 6 s before H claims. With byDetours, they have the followers relay it to the leader.
+// It returns what waits for the expiry of C's escrow, and then stops them.
+func (s *ambush) flood(byDetours bool) (end func()) {
+	network, leader, expiry := s.config.Network, s.ledgers.Of("A").Leader(), s.prize.terms.Deadline.Add(s.gap)
+	ctx, stop := context.WithCancel(s.t.Context())
 	var babbling sync.WaitGroup
-	for _, c := range members {
+	for _, c := range s.members {
 		messages := map[string]wire.Value{}
 		for _, replica := range network.Ledger("A").Replicas {
 			messages[replica] = &protocol.Taken{}
+			if byDetours && replica != leader {
+				messages[replica] = &protocol.Relayed{From: c.Key.Public(), To: network.Member(leader).Key, Message: wire.EncodeMessage(&protocol.Taken{})}
+			}
 		}
-		babbling.Go(func() { babble(ctx, c, messages, p.lastMoment().Add(-6*time.Second), p.terms.Deadline.Add(h.gap)) })
+		babbling.Go(func() { babble(ctx, c, messages, s.prize.lastMoment().Add(-6*time.Second), expiry) })
 	}
-	h.until(func() bool { return now() >= p.lastMoment().Add(-4*time.Second) })
-	h.spoil(p.lastMoment().Add(-time.Second))
-	h.claim(p)
-	h.until(func() bool { return now() >= p.terms.Deadline.Add(time.Second) })
-	began := time.Now()
-	must(must(h.network.Client("A")).Pay(t.Context(), client.Order{Key: "meanwhile", Sender: "A:1", Receiver: "A:2", Amount: 1, MaxCost: 1}))
-	t.Logf("a transfer on A took %v", time.Since(began))
-	h.until(func() bool { return now() >= p.terms.Deadline.Add(h.gap) })
-	stop()
-	babbling.Wait()
-	h.wantPaid(p)
+	return func() {
+		s.until(func() bool { return now() >= expiry })
+		stop()
+		babbling.Wait()
+	}
+}
+
+// fillLink has C send A voids, from 4 s to 1 s before H claims.
+func (s *ambush) fillLink() {
+	s.until(func() bool { return now() >= s.prize.lastMoment().Add(-4*time.Second) })
+	before := s.slots
+	s.spoil(s.prize.lastMoment().Add(-time.Second))
+	if spoilt := s.slots - before; spoilt < 2000 {
+		s.t.Errorf("set-up: H had time to cause only %d voids", spoilt)
+	}
+}
+
+func TestManyMembersKeepAClaimFromBeingRead(t *testing.T) {
+	for _, way := range []string{"directly", "by detours"} {
+		t.Run(way, func(t *testing.T) {
+			if way == "by detours" && runtime.NumCPU() < 8 {
+				t.Skip("it needs 8 cores, or H is starved by its own flood, and misses its own claim")
+			}
+			s := newAmbush(t, spec, setting("MEMBERS", 300), 15*time.Second)
+			end := s.flood(way == "by detours")
+			s.fillLink()
+			s.claim(s.prize)
+			s.until(func() bool { return now() >= s.prize.terms.Deadline.Add(time.Second) })
+			began := time.Now()
+			must(must(s.network.Client("A")).Pay(t.Context(), client.Order{Key: "meanwhile", Sender: "A:1", Receiver: "A:2", Amount: 1, MaxCost: 1}))
+			t.Logf("a transfer on A took %v", time.Since(began))
+			end()
+			s.wantPaid(s.prize)
+		})
+	}
+}
+
+// A ledger of one replica has no follower to pass the claim on.
+func TestManyMembersKeepAClaimFromALoneReplica(t *testing.T) {
+	lone := strings.Replace(spec, `"replicas": 3`, fmt.Sprint(`"replicas": `, setting("REPLICAS", 1)), 1) // The first is A.
+	// The control has the same members and the same flood, but C's link is not filled first.
+	for _, form := range []string{"control", "attack"} {
+		t.Run(form, func(t *testing.T) {
+			s := newAmbush(t, lone, setting("MEMBERS", 600), 20*time.Second)
+			end := s.flood(false)
+			if form == "attack" {
+				s.fillLink()
+			}
+			s.claim(s.prize)
+			end()
+			s.wantPaid(s.prize)
+		})
+	}
 }

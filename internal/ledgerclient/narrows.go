@@ -1,0 +1,94 @@
+package ledgerclient
+
+import (
+	"example.com/relay/internal/flow"
+	"example.com/relay/protocol"
+)
+
+// A claim waits in its link behind all that we have sent, and the leader reads that link only in its turn among everybody's.
+// A ledger of one replica has no follower to pass the claim on. So there the requests wait on our side, where a claim can overtake them.
+
+// maxUnread is how many requests may be in the link when a pressing claim enters it. However many others are
+// sending, a replica reads at least one message in each round from a payee whose escrow is about to expire.
+const maxUnread = 32
+
+// narrows keeps count of what is in the link to a lone replica.
+type narrows struct {
+	wanted bool // See KeepClear.
+	// In requests that are not pressing: all that have been sent, those that an Echo has followed, and those that an answer shows to have been read.
+	sent, marked, read uint64
+	held               flow.Queue[*request] // Those that are pending, and wait for room in the link, by member.
+	next               int                  // Whose turn that is: a lane's, or after the last lane, that of the held.
+}
+
+// KeepClear is for a member that loses money if its claim is late. It costs a lone replica's throughput,
+// which falls to maxUnread requests in each round trip.
+func (c *Client) KeepClear() { c.narrows.wanted = true }
+
+func (c *Client) narrow() bool { return c.narrows.wanted && len(c.Ledger.Replicas) == 1 }
+
+// linkHasRoom reports whether one more request may be put ahead of the next claim.
+func (c *Client) linkHasRoom() bool { return !c.narrow() || c.narrows.sent-c.narrows.read < maxUnread }
+
+// sendWhenClear sends a pending request, or holds it until the link has room.
+func (c *Client) sendWhenClear(r *request) {
+	switch {
+	case c.leader == "" || c.unsent || r.held:
+	case r.pressing || c.linkHasRoom():
+		c.send(r)
+	default:
+		r.held = true
+		c.narrows.held.Push(r, r.cost, r.member)
+	}
+}
+
+// press lets a claim overtake all that is not yet in the link.
+func (c *Client) press(r *request) {
+	r.pressing = true
+	if r.held {
+		c.send(r)
+	}
+}
+
+// fill has the lanes and the held requests take turns, until the link or the windows are full.
+func (c *Client) fill(now protocol.Instant) {
+	n := &c.narrows
+	for idle := 0; idle <= lanes && c.linkHasRoom(); n.next = (n.next + 1) % (lanes + 1) {
+		idle++
+		if n.next == lanes && c.sendHeld() || n.next < lanes && c.startWaiting(now, &c.lanes[n.next]) {
+			idle = 0
+		}
+	}
+	// A reply shows what has been read too, but only after a commit, and some wait for the stream.
+	if c.narrow() && n.sent-max(n.marked, n.read) >= maxUnread/2 {
+		n.marked = n.sent
+		c.out.Send(c.leader, &protocol.Echo{Number: n.marked})
+	}
+}
+
+func (c *Client) sendHeld() bool {
+	for c.narrows.held.Len() > 0 {
+		r, _ := c.narrows.held.Pop()
+		if r.held { // Otherwise it has become pressing, and left.
+			c.send(r)
+			return true
+		}
+	}
+	return false
+}
+
+// passed takes note that the replica has read so many requests.
+func (n *narrows) passed(place uint64) {
+	if place <= n.sent {
+		n.read = max(n.read, place)
+	}
+}
+
+// clear forgets a link, or a term, that has ended. The next leader is sent all that is pending.
+func (n *narrows) clear() {
+	for n.held.Len() > 0 {
+		r, _ := n.held.Pop()
+		r.held = false
+	}
+	n.read = n.sent
+}
