@@ -192,3 +192,26 @@ func TestAFloodTakesOnlyItsPartOfARound(t *testing.T) {
 		}
 	}
 }
+
+func TestABusyNodeGetsATickInEachRoundThatOutlastsOne(t *testing.T) {
+	ctx, stop := context.WithCancel(t.Context())
+	shell := NewShell(&config.Node{Key: protocol.KeyFromSeed([32]byte{}), Network: &config.Directory{}}, Real())
+	shell.TickEvery = time.Millisecond
+	ticked, rounds, missed := true, 0, 0
+	step := func(input any) { ticked = ticked || input == Tick{} }
+	ready := func() Effects {
+		if !ticked {
+			missed++
+		}
+		ticked, rounds = false, rounds+1
+		if rounds == 50 {
+			stop()
+		}
+		time.Sleep(3 * shell.TickEvery)
+		_ = shell.Post(ctx, rounds)
+		return Effects{Wake: 1}
+	}
+	if err := shell.Run(ctx, script{step, ready}); err != nil || missed > 0 {
+		t.Errorf("%d rounds of %d had no tick (%v)", missed, rounds, err)
+	}
+}

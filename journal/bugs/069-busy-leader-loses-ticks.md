@@ -1,17 +1,20 @@
 # 69. A busy leader with rounds of 130 ms misses its heartbeats, and is deposed again and again with no fault
 
-- State: open
+- State: fixed
 - Class: E
 - Takes: plain use
 - Found by: the opening review
-- Tests: `TestALeaderWhoseRoundsAreShorterThanAHeartbeatIsNotDeposed`
+- Tests: `TestALeaderWhoseRoundsAreShorterThanAHeartbeatIsNotDeposed`, `TestABusyNodeGetsATickInEachRoundThatOutlastsOne`
 
-**Seen at ccfae1d** (real nodes in one process): "with rounds of 130 ms and no fault, the ledger went through 10 terms in 15 s"; 2 of 2 runs, 33 s. The control, with rounds as long and nothing waiting, passes.
+**How it showed.** A leader always had input and work waiting, but made no entry. Its followers heard nothing for 700 ms, and replaced it, again and again.
 
-**How it shows.** A leader always has input and work waiting, but makes no entry and raises no barrier. Its followers hear nothing for 700 ms, and replace it. In the `blackout` bench a hub's leader had two ticks in 7 s. Entries and barriers stood in for most heartbeats there, so this is not shown to have caused its elections.
+**Cause.** The shell took a tick only if its `select` picked that case, which it does at random among all that are ready. Every other source was drained in each round.
+So a busy node got a tick in one round of three to five, and a heartbeat needs two. Idle followers counted every tick.
 
-**Promise broken.** ledger.md: "Heartbeats come every 200 ms."
+**The fix.** The shell looks for a tick in every round.
 
-**Cause.** `Shell.Run` (shell.go) takes a tick only if its `select` picks that case, which it does at random among all that are ready. `gather` drains every other source. So a busy node gets a tick in one round of three to five, and a heartbeat needs two. Idle followers count every tick.
+**What it costs.** A busy follower or notary now counts time as fast as an idle one, while its rounds are shorter than a tick.
+A round still brings at most one tick's worth of the time that it took, so that a pause does not look like others' silence. A leader whose rounds take over 350 ms is therefore still replaced.
 
-**A way to fix it.** Poll `ticks` in every round. Tried in a rough trial (five lines): this test and the packages' own pass. A busy follower or notary then counts time faster than today, so run the overload benches again. Rounds of over 350 ms still miss the 700.
+**The tests.** Without the fix, "with rounds of 130 ms and no fault, the ledger went through 11 terms in 15 s". With it that test passed five runs of five.
+The second test takes a fifth of a second. Without the fix, 35 of its 51 rounds had no tick.

@@ -15,14 +15,14 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 
 | Bug | Class | What goes wrong | Found by | State | Test |
 |---|---|---|---|---|---|
-| [1](001-dial-passed-on.md) | A | Any member can cut two others' link by passing on a dial, and so rob an honest connector | the opening review | **open** | `TestAMemberCannotRobAConnectorByPassingOnDials` |
+| [1](001-dial-passed-on.md) | A | Any member can cut two others' link by passing on a dial, and so rob an honest connector | the opening review | fixed | `TestAMemberCannotRobAConnectorByPassingOnDials` |
 | [2](002-woken-connector-hands-back.md) | A | A paused connector that wakes hands back an escrow that its replacement has forwarded, and loses it | the opening review | **open** | `TestAConnectorThatWakesHandsBackNothingThatItsSuccessorHasForwarded` |
 | [3](003-escrow-shown-twice.md) | A | An escrow that a resumed stream shows again is both handed back and forwarded, at the connector's cost | the opening review | **open** | `TestAnEscrowThatIsShownTwiceIsNotBothHandedBackAndForwarded` |
-| [4](004-idle-connector-cut.md) | A | One cut link between an idle connector and a ledger's leader costs the connector a universal payment | the opening review | **open** | `TestOneCutLinkDoesNotRobAnIdleConnector` |
-| [5](005-strained-node-ignores-cut.md) | A | On a busy machine a node does not go round a cut that its kernel has proved, and a connector loses money | the opening review | **open** | `TestAStrainedLeaderAndOneCutLinkDoNotRobAConnector` |
+| [4](004-idle-connector-cut.md) | A | One cut link between an idle connector and a ledger's leader costs the connector a universal payment | the opening review | fixed | `TestOneCutLinkDoesNotRobAnIdleConnector` |
+| [5](005-strained-node-ignores-cut.md) | A | On a busy machine a node does not go round a cut that its kernel has proved, and a connector loses money | the opening review | fixed | `TestAStrainedLeaderAndOneCutLinkDoNotRobAConnector` |
 | [6](006-replayed-entries.md) | A | A member that replays a ledger's old directory entries cuts a connector off from it, and robs it | the opening review | **open** | `TestAFirmsOldEntriesHoldUpNoneOfItsNewOnes` |
 | [7](007-borrowed-url.md) | A | A wallet that lists another wallet's URL receives the Open Payments meant for that wallet's merchants | the opening review | fixed | `TestAWalletThatBorrowsAnothersURLGetsNoneOfItsMoney` |
-| [8](008-standby-misses-power-cut.md) | A | A standby does not notice that a ledger lost power, and misses the claim that it exists to make | the opening review | **open** | `TestAStandbyClaimsAfterItsLedgerLostPower` |
+| [8](008-standby-misses-power-cut.md) | A | A standby does not notice that a ledger lost power, and misses the claim that it exists to make | the opening review | fixed | `TestAStandbyClaimsAfterItsLedgerLostPower` |
 | [9](009-gap-counts-one-message.md) | A | The gap between timeouts omits the messages of a failover or restart, so a connector loses within all bounds | the opening review | **open** | `TestTheGapCoversDelaysThatAreWithinTheBounds` |
 | [10](010-generated-failover-too-short.md) | A | On slow ledgers `relay init` publishes a failover that none can keep, and a connector can lose money | the opening review | **open** | `TestGeneratedBoundsCoverAFailoverOfASlowLedger` |
 | [11](011-stale-gap.md) | A | A connector forwards under a gap that it knows is too short, if it was proposed before a bound grew | the opening review | **open** | `TestAConnectorLocksNothingUnderAGapThatItKnowsToBeTooShort` |
@@ -39,8 +39,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [22](022-failover-while-copying.md) | E | A follower that is copying from the leader doubles the time of a failover, beyond the published bound | the opening review | fixed | `TestAFollowerThatIsCopyingDoesNotPutOffAFailover` |
 | [23](023-third-ledgers-bounds.md) | A | A third ledger that publishes long bounds makes a restarted connector or standby late with other claims | the opening review | **open** | `TestAThirdLedgersBoundsDelayNoClaimAfterAStart` |
 | [24](024-skipped-escrow-never-claimed.md) | A | A connector that restarts behind parked dust never claims a payment, though it has minutes left to do so | the opening review | **open** | `TestAConnectorThatIsBackInTimeClaimsBehindParkedDust` |
-| [25](025-lone-replica-late-claim.md) | A | Hundreds of hostile members make a connector's claim late at a ledger of one replica, and take its money | the opening review | **open** | `TestManyMembersKeepAClaimFromALoneReplica` |
-| [26](026-one-ledger-stops-detours.md) | E | One hostile ledger can use up a connector's allowance for detours, so its claims to another ledger stop | the opening review | **open** | `TestOneLedgerCannotStopTheDetoursToAnother` |
+| [25](025-lone-replica-late-claim.md) | A | Hundreds of hostile members make a connector's claim late at a ledger of one replica, and take its money | the opening review | fixed | `TestManyMembersKeepAClaimFromALoneReplica` |
+| [26](026-one-ledger-stops-detours.md) | E | One hostile ledger can use up a connector's allowance for detours, so its claims to another ledger stop | the opening review | fixed | `TestOneLedgerCannotStopTheDetoursToAnother` |
 | [27](027-wiped-notary-ready-at-once.md) | B | A wiped notary says at once that it is ready, so replacing disks by the guide can turn execute into abort | the opening review | fixed | `TestAWipedNotaryIsNotReadyBeforeItHasCaughtUp` |
 | [28](028-ready-on-lapsed-charter.md) | E | A notary on a disk that is over two hours old says that it is ready before it has caught up | the opening review | fixed | `TestANotaryOnYesterdaysDiskIsNotReadyBeforeItHasCaughtUp` |
 | [29](029-lost-disk-after-member-left.md) | A | A notary that loses its disk never regains a seat whose committee has lost a member, so money stays locked | the opening review | fixed | `TestALostDiskIsMadeGoodAfterAnotherMemberHasLeftTheDirectory` |
@@ -83,7 +83,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [66](066-hub-streams-catch-up-one-by-one.md) | B | After a power cut a busy hub's wallet refuses every accept for a minute, and timely payments are refunded | the opening review | **open** | `TestStreamsShareAPageThoughTheLedgerHasACharter` |
 | [67](067-event-stream-never-opens.md) | E | At a busy wallet the stream of events never opens, so receivers hear of offers late or not at all | the opening review | **open** | `TestAStreamOpensAtAWalletWhoseRoundsAreLong` |
 | [68](068-offers-wait-for-history.md) | E | A resumed stream of events shows no offer, old or new, until the ledger has answered a page of history | the opening review | **open** | `TestAResumedStreamShowsOffersBeforeItsFirstPageHasCome` |
-| [69](069-busy-leader-loses-ticks.md) | E | A busy leader with rounds of 130 ms misses its heartbeats, and is deposed again and again with no fault | the opening review | **open** | `TestALeaderWhoseRoundsAreShorterThanAHeartbeatIsNotDeposed` |
+| [69](069-busy-leader-loses-ticks.md) | E | A busy leader with rounds of 130 ms misses its heartbeats, and is deposed again and again with no fault | the opening review | fixed | `TestALeaderWhoseRoundsAreShorterThanAHeartbeatIsNotDeposed` |
 | [70](070-one-ledger-fills-the-room.md) | B | One hostile ledger fills a committee's room, and payments that were accepted in time are aborted | the opening review | **open** | `TestOneLedgersReplicasCannotHaveTimelySignaturesAborted` |
 | [71](071-long-consents.md) | B | Dust with long consents makes a wallet deliver other customers' timely accepts too late, so they are refunded | the opening review | **open** | `TestDustWithLongConsentsCostsNobodyElseAPayment` |
 | [72](072-held-signature-lost.md) | B | A timely acceptance is forgotten by notaries that restart before they have caught up, and the payment aborts | the opening review | **open** | `TestATimelySignatureOutlivesARestartOfMembersThatHaveNotCaughtUp` |
