@@ -1,6 +1,7 @@
 package connector
 
 import (
+	"fmt"
 	"log/slog"
 
 	"example.com/relay/internal/connector/liquidity"
@@ -59,10 +60,10 @@ func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
 		// We may have forwarded it before its origin changed its key or left the directory.
 		c.trace(f, func(bool) {})
 	case to == nil && a.swamped(f.place.Party), to != nil && !old && to.swamped(f.place.Party):
-		// It is new, so we have not forwarded it, and can leave it be.
+		// We leave it be. If another process of ours forwards it, we claim when we see that execute.
 	case to == nil:
-		// It is new, so we have not forwarded it. A later run might read the letter, and
-		// forward it while our HandBack is on its way. The slot that we void here stops that.
+		// We void the slot here, to show our refusal and so that a later run keeps to it. That
+		// decides nothing: a process that can follow the letter may have forwarded it already.
 		why := protocol.NoSuchPair
 		if !opened {
 			why = protocol.BadLetter
@@ -123,6 +124,16 @@ func (c *Connector) untrack(f *forward) {
 }
 
 func (f *forward) slot() protocol.Slot { return f.in.Terms.Onward(f.in.ID, f.in.Payee) }
+
+// decides reports whether the slot that a forward follows is the one on the ledger that its letter names.
+// No process of ours fills any other, so only that one's closing shows that we will never pay out.
+func (f *forward) decides() bool { return f.to.ledger.Ledger.ID == f.leg.Out.Ledger }
+
+func (f *forward) mustDecide(deed string) {
+	if !f.decides() {
+		panic(fmt.Sprintf("connector: %s escrow %s by a slot on %s, and its letter names %q", deed, f.in.ID, f.to.ledger.Ledger.ID, f.leg.Out.Ledger))
+	}
+}
 
 func (f *forward) inHop() protocol.Hop {
 	return protocol.Hop{Ledger: f.from.ledger.Ledger.ID, Payee: f.in.Payee, Amount: f.in.Amount, Expiry: f.in.Expiry}
@@ -190,6 +201,7 @@ func (c *Connector) forward(f *forward) {
 		c.giveUp(f, refusal)
 		return
 	}
+	f.mustDecide("forwarding")
 	prepare := &protocol.Prepare{
 		Slot: f.slot(), Payee: out.Payee, Amount: out.Amount, Terms: e.Terms, Expiry: out.Expiry,
 		Route: e.Route.Rest(), Sender: f.leg.Sender % senderBuckets,
@@ -279,6 +291,10 @@ func (c *Connector) outgoingChanged(f *forward, e *protocol.Escrow) {
 	if f.in.Terms.NeedsConsents() && e.State != protocol.Voided && e.Terms != f.in.Terms {
 		c.tellOrigin(f, protocol.KeyReused) // Another Lock has spent the slot.
 	}
+	if !f.decides() {
+		c.untrack(f) // The incoming escrow waits for its verdict or its expiry.
+		return
+	}
 	if e.State == protocol.Prepared {
 		c.adopt(f)
 		return
@@ -294,11 +310,16 @@ func (c *Connector) outgoingChanged(f *forward, e *protocol.Escrow) {
 	case f.in.Terms.Mode != protocol.Universal:
 		// The verdict that settled this settles the incoming escrow too.
 	case e.State != protocol.Executed:
-		if !f.from.swamped(f.place.Party) {
-			f.from.ledger.DoFor(c.now, f.place.Party, &protocol.HandBack{Escrow: f.in.ID}, nil)
-		}
+		c.handBack(f)
 	case e.Acceptance != nil:
 		c.claim(f, &f.to.venue, e)
+	}
+}
+
+func (c *Connector) handBack(f *forward) {
+	f.mustDecide("handing back")
+	if !f.from.swamped(f.place.Party) {
+		f.from.ledger.DoFor(c.now, f.place.Party, &protocol.HandBack{Escrow: f.in.ID}, nil)
 	}
 }
 

@@ -165,8 +165,8 @@ func TestAForwardedEscrowIsClaimedWhateverChangedMeanwhile(t *testing.T) {
 	}
 }
 
-// An origin seals a letter with the key that it is about to have. We hand the escrow back, and
-// restart with the new directory before the ledger has our HandBack.
+// An origin seals a letter with the key that it is about to have. We refuse the escrow, and restart with the new directory.
+// Another process of ours might have had that directory sooner, so we must not hand back. An earlier release did, so we must not forward.
 func TestAnEscrowThatWeMayHaveHandedBackIsNeverForwarded(t *testing.T) {
 	disk, next := vfs.NewMem(), protocol.KeyFromSeed([32]byte{9})
 	d := newDesk(t, disk)
@@ -181,8 +181,11 @@ func TestAnEscrowThatWeMayHaveHandedBackIsNeverForwarded(t *testing.T) {
 		voided = &protocol.Escrow{ID: slot.On("A"), Prepare: protocol.Prepare{Slot: slot}, State: protocol.Voided}
 		d.step("A/0", &protocol.Reply{Tag: void.Tag, Body: voided})
 	}
-	if asked[*protocol.HandBack](d) == nil {
-		t.Fatal("it keeps an escrow that it cannot read")
+	if voided == nil || d.progress == nil || d.progress.Refusal != protocol.BadLetter {
+		t.Fatalf("it has not refused an escrow that it cannot read, and tells the origin %+v", d.progress)
+	}
+	if asked[*protocol.HandBack](d) != nil {
+		t.Fatal("it hands back an escrow without knowing where that could have been forwarded")
 	}
 
 	d.rekey(wallet, next, false)

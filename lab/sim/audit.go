@@ -136,6 +136,10 @@ func (a *audit) overhear(from *machine, message wire.Value) {
 		if from.Role == config.Wallet && m.Refusal == protocol.Withdrawn {
 			a.facts(m.Payment).withdrawn = true
 		}
+	case *protocol.HandBack:
+		if e := a.escrows[m.Escrow]; from.Role == config.Connector && e != nil && e.Payee == from.Name {
+			a.handedBack(from, e)
+		}
 	case *protocol.Claim:
 		if e := a.escrows[m.Escrow]; from.Role == config.Wallet && e != nil {
 			a.signed(from, e.payment)

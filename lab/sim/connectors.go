@@ -1,0 +1,24 @@
+package sim
+
+import (
+	"slices"
+
+	"example.com/relay/protocol"
+)
+
+// This file checks the connector's invariants, which docs/protocol.md numbers, from what it sends.
+// They fail well before money is lost, which takes an unlucky or a hostile neighbour as well.
+
+// handedBack checks the first: only the closing of the slot on the next ledger lets a connector hand back.
+func (a *audit) handedBack(connector *machine, in *entry) {
+	if a.deeds[deed{connector.Name, in.payment.id}] != "" {
+		return
+	}
+	closed := func(out *entry) bool {
+		return out.ledger != in.ledger && (out.State == protocol.Voided || out.State == protocol.Refunded)
+	}
+	open := func(out *entry) bool { return out.State == protocol.Prepared || out.State == protocol.Executed }
+	if !slices.ContainsFunc(in.onward, closed) || slices.ContainsFunc(in.onward, open) {
+		a.breach("one slot decides each incoming escrow", "%s hands back %s, and its onward slot is not closed", connector.Name, describe(&in.Escrow))
+	}
+}
