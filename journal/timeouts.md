@@ -38,3 +38,6 @@ that took longer than `worst` also keeps it closed for that long again.
 that the sum has no room for. A restarted connector reads the slot instead.
 
 Routes are limited to six hops for the same reason as the table: a seventh would pass 30 s.
+
+**Later.** The sum above was too short, and connectors lost money within the bounds: see bugs [9](bugs/009-gap-counts-one-message.md) and [10](bugs/010-generated-failover-too-short.md).
+The gap is now 7.75 s and 32.5 s in the table's two rows, and neither fits what its workload allows six hops.

@@ -107,5 +107,19 @@ type Bounds struct {
 	Skew     time.Duration // The error of the ledger's clock.
 }
 
-// Worst is the longest that it takes to get a command in, or news of one out.
+// Worst is the sum of the bounds.
 func (b Bounds) Worst() time.Duration { return b.Message + b.Commit + b.Failover + b.Skew }
+
+// SafeGap is how much longer a connector's incoming escrow must live than its outgoing one. That may execute at its last
+// instant. Each ledger may then lose its leader once, and the connector may be down once, each at the worst moment.
+func SafeGap(in, out Bounds, downtime time.Duration) time.Duration {
+	const handshake = 4 // In messages: a round trip for TCP, and one for TLS.
+	// A new leader may have just started, and must then make a link before it can say that it leads.
+	failover := func(b Bounds) time.Duration { return b.Failover + (handshake+1)*b.Message }
+	news := out.Commit + out.Message   // Which is lost with the leader, just before it arrives.
+	read := 2*out.Message + out.Commit // A leader first proves that it still leads, which takes as long as a commit.
+	claim := in.Message + in.Commit    // Likewise lost, just before it is committed.
+	// A second claim is lost with the connector. It then makes its links, greets the replicas, hears who leads, and reads again.
+	restart := in.Message + downtime + (handshake+2)*max(in.Message, out.Message) + read
+	return out.Skew + news + failover(out) + read + claim + failover(in) + restart + claim + in.Skew
+}

@@ -152,7 +152,7 @@ type Pair struct {
 const (
 	// MaxRoute is the most hops that a wallet plans. Each adds a connector's gap to the sender's lock.
 	MaxRoute = 6
-	// DefaultMaxLock allows that many hops with commits of 3 s, or with connectors that may be down for 15 s.
+	// DefaultMaxLock allows that many hops with commits of 1.5 s, or with connectors that may be down for 15 s.
 	DefaultMaxLock = 2 * time.Minute
 	// LongestLock is the most that a wallet or an order can allow instead.
 	LongestLock = time.Hour

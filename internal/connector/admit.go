@@ -23,7 +23,7 @@ func (c *Connector) request(origin string, terms *protocol.Terms, leg *protocol.
 	}
 	r.Wait = max(terms.Deadline.Sub(c.now), 0)
 	if l := network.Ledger(leg.Out.Ledger); l != nil && leg.Out.Expiry != 0 {
-		onward := onwardGaps * gap(l.Bounds(), l.Bounds(), c.settings.Downtime.Duration)
+		onward := onwardGaps * protocol.SafeGap(l.Bounds(), l.Bounds(), c.settings.Downtime.Duration)
 		r.Wait = max(r.Wait, leg.Out.Expiry.Sub(c.now)-onward)
 	}
 	return r

@@ -153,17 +153,15 @@ func newListing(c *config.Node, now protocol.Instant) (*protocol.Listing, error)
 		}
 		listing.Pairs = append(listing.Pairs, protocol.Pair{
 			From: p.From, To: p.To, Num: p.Rate[0], Den: p.Rate[1], Fee: p.Fee,
-			Gap: gap(in.Bounds(), out.Bounds(), c.Connector.Downtime.Duration),
+			Gap: protocol.SafeGap(in.Bounds(), out.Bounds(), c.Connector.Downtime.Duration),
 		})
 	}
 	return listing, nil
 }
 
-// gap is how much longer our incoming escrow must live than our outgoing one.
-// The outgoing one may execute at its last instant. That news may then meet a
-// slow commit and a failover, find us down, and our claim may meet the same.
-func gap(in, out protocol.Bounds, downtime time.Duration) time.Duration {
-	return out.Worst() + downtime + in.Worst()
+// gap is the safe one between two ledgers, by the bounds that they publish now.
+func gap(in, out *venue, downtime time.Duration) time.Duration {
+	return protocol.SafeGap(in.ledger.Ledger.Bounds(), out.ledger.Ledger.Bounds(), downtime)
 }
 
 func ledgersOf(listing *protocol.Listing) []string {

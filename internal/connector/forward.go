@@ -324,7 +324,7 @@ func (c *Connector) handBack(f *forward) {
 }
 
 func (c *Connector) claim(f *forward, paidOn *venue, out *protocol.Escrow) {
-	spare := f.in.Expiry.Sub(out.Expiry) - gap(f.from.ledger.Ledger.Bounds(), paidOn.ledger.Ledger.Bounds(), c.settings.Downtime.Duration)
+	spare := f.in.Expiry.Sub(out.Expiry) - gap(&f.from.venue, paidOn, c.settings.Downtime.Duration)
 	f.from.claim(paidOn, protocol.Claim{Escrow: f.in.ID, Signature: out.Acceptance.Signature}, out.Expiry.Add(spare), func(r *protocol.Reply) {
 		if r.Refusal != protocol.OK {
 			c.reportLoss(f.from, &f.in, paidOn, out)

@@ -119,8 +119,10 @@ func (c *Connector) judge(terms *protocol.Terms, in, out protocol.Hop, pair *pro
 		return protocol.PriceTooLow
 	case terms.Deadline <= c.now:
 		return protocol.TooLittleTime
-	case universal && (out.Expiry <= c.now || in.Expiry.Sub(out.Expiry) < pair.Gap):
+	case universal && out.Expiry <= c.now:
 		return protocol.TooLittleTime
+	case universal && in.Expiry.Sub(out.Expiry) < gap(&from.venue, &to.venue, c.settings.Downtime.Duration):
+		return protocol.TooLittleTime // A proposal fixes the price and never the gap, since a bound may have grown.
 	case end.Sub(c.now) > c.settings.MaxHold.Duration:
 		return protocol.TooMuchTime
 	case !agreed && (from.ledger.Slow(c.now) || to.ledger.Slow(c.now)):

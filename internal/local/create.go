@@ -34,7 +34,7 @@ type Options struct {
 // What is published leaves room for the system's own queues, failovers and
 // restarts, above what the world may add.
 const (
-	failoverMS = 1500
+	electionMS = 1500
 	queueingMS = 250
 	restart    = time.Second
 )
@@ -247,7 +247,10 @@ func (c *creation) configureConnector(connector ConnectorSpec) {
 // bounds are what each ledger publishes.
 func (c *creation) bounds() protocol.Bounds {
 	b := c.Spec.Bounds
-	return (&config.Ledger{MessageMS: b.MessageMS, CommitMS: b.CommitMS*5/4 + queueingMS, FailoverMS: failoverMS, SkewMS: b.SkewMS}).Bounds()
+	return (&config.Ledger{
+		MessageMS: b.MessageMS, CommitMS: b.CommitMS*5/4 + queueingMS, SkewMS: b.SkewMS,
+		FailoverMS: electionMS + b.CommitMS, // It ends only when the new leader has committed an entry.
+	}).Bounds()
 }
 
 func (c *creation) downtime() time.Duration {
@@ -256,8 +259,8 @@ func (c *creation) downtime() time.Duration {
 
 // maxLock is the usual default, unless the network's bounds need more for the longest route.
 func (c *creation) maxLock() time.Duration {
-	worst := c.bounds().Worst()
-	needed := worst + (config.MaxRoute-1)*(2*worst+c.downtime())
+	b := c.bounds()
+	needed := b.Worst() + (config.MaxRoute-1)*protocol.SafeGap(b, b, c.downtime())
 	return min(max(needed, config.DefaultMaxLock), config.LongestLock)
 }
 

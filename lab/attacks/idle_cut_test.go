@@ -21,7 +21,7 @@ import (
 	"example.com/relay/lab/slow"
 )
 
-// The bounds are those of the ordinary workloads: worst = 1.9 s, and the connector's gap is 4.8 s.
+// The bounds are those of the ordinary workloads: worst = 1.9 s, and the connector's gap is 7.75 s.
 const idleSpec = `{"format": 1, "bounds": {"message_ms": 100, "commit_ms": 0, "skew_ms": 50, "down_ms": 0},
  "ledgers": [
   {"id": "A", "asset": "USD", "scale": 2, "replicas": 3, "customers": 10, "balance": 100000, "trust": "none"},

@@ -19,7 +19,7 @@ import (
 	"example.com/relay/protocol"
 )
 
-// The bounds are those of the ordinary workloads: worst = 1.9 s, and a connector's gap is 4.8 s.
+// The bounds are those of the ordinary workloads: worst = 1.9 s, and a connector's gap is 7.75 s.
 const spec = `{"format": 1, "bounds": {"message_ms": 100, "commit_ms": 0, "skew_ms": 50, "down_ms": 0},
  "ledgers": [
   {"id": "A", "asset": "USD", "scale": 2, "replicas": 3, "customers": 10, "balance": 1000000, "trust": "all"},

@@ -76,6 +76,13 @@ def trusted_committee(r):
                 yield "distrusted", (party, e)
 
 
+def safe_gap(r, into, out):
+    """The sum in docs/protocol.md, under "Listings"."""
+    (message_in, commit_in), (message_out, commit_out) = r.ledger_bounds[into], r.ledger_bounds[out]
+    recovery = 9 * message_out + 2 * commit_out + 7 * message_in + commit_in + 6 * max(message_in, message_out)
+    return r.worst[out] + r.downtime + r.worst[into] + recovery
+
+
 @check
 def connectors_whole(r):
     r.excused, backed = 0, set()
@@ -93,7 +100,7 @@ def connectors_whole(r):
         if into["amount"] < -(-out["amount"] * pair["rate"][0] // pair["rate"][1]) + pair["fee"]:
             yield "under its price", out
         universal = out["terms"]["mode"] == "universal"
-        if universal and into["expiry"] - out["expiry"] < r.worst[into["ledger"]] + r.downtime + r.worst[out["ledger"]]:
+        if universal and into["expiry"] - out["expiry"] < safe_gap(r, into["ledger"], out["ledger"]):
             yield "gap too short", out
         if out["state"] == "executed" and into["state"] != "executed":
             # Only faults that outlast its stated downtime excuse this, and an early hand-back never.

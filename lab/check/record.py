@@ -30,6 +30,7 @@ class Index:
         self.connectors = {c["id"]: c for c in self.network["connectors"]}
         self.members = {m["name"]: m for m in self.directory["members"]}
         self.worst = {l["id"]: 1000 * sum(v for k, v in l.items() if k.endswith("_ms")) for l in self.directory["ledgers"]}
+        self.ledger_bounds = {l["id"]: (1000 * l["message_ms"], 1000 * l["commit_ms"]) for l in self.directory["ledgers"]}
         self.downtime = 1000 * self.network["bounds"]["down_ms"] + SECOND
         self.final = {id: next(x for name, x in self.replicas.items() if x and name.startswith(id + "/")) for id in self.ledgers}
         self.committees = {id: c["committee"] for x in self.final.values() for id, c in x["charters"].items()}

@@ -44,8 +44,11 @@ def current(entry, use, key):
     return not revoked(entry, key) and any((g["use"], g["key"]) == (use, key) and (g.get("until") or NOW) >= now() for g in entry["grants"])
 
 
-def worst(entry):
-    return sum(entry["abilities"][f"{bound}_ns"] for bound in ("message", "commit", "failover", "skew")) // 1000
+def safe_gap(into, out):
+    """The sum under "Listings", from the two ledgers' entries."""
+    a, b = ({bound: entry["abilities"][f"{bound}_ns"] // 1000 for bound in ("message", "commit", "failover", "skew")} for entry in (into, out))
+    recovery = 9 * b["message"] + 2 * b["commit"] + 7 * a["message"] + a["commit"] + 6 * max(a["message"], b["message"])
+    return sum(b.values()) + DOWNTIME + sum(a.values()) + recovery
 
 
 def letter_key(seed, writer, own):
@@ -144,7 +147,7 @@ class Connector:
         self.name, self.folder, self.key = name, folder, wire.private_key(folder / "key")
         self.public = self.key.public_key().public_bytes_raw().hex()
         self.firms = {entry["name"]: entry for entry in directory["entries"]}
-        self.pairs = {(p["from"], p["to"]): p | dict(gap=worst(self.firms[p["to"]]) + DOWNTIME + worst(self.firms[p["from"]])) for p in prices["pairs"]}
+        self.pairs = {(p["from"], p["to"]): p | dict(gap=safe_gap(self.firms[p["from"]], self.firms[p["to"]])) for p in prices["pairs"]}
         self.trust = dict(notaries=[self.firms[n]["identity"] for n in prices["trust"]["notaries"]], f=prices["trust"]["f"])
         self.listing = dict(issued=now(), trust=self.trust, pairs=list(self.pairs.values()))
         self.listing["signature"] = wire.sign(self.key, wire.H("listing", canonical("Listing", self.listing, signature=False)))

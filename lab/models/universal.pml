@@ -19,6 +19,8 @@
  * with the old leader, and the new one commits an entry, says that it leads, and
  * is asked again. Downtime likewise includes a lost message and three round
  * trips: to find the leaders, to watch, and to read the outgoing slot.
+ * Real ledgers publish neither with its messages. protocol.SafeGap adds them,
+ * and also the handshakes and the read barriers that this model leaves out.
  */
 #ifndef COMMIT
 #define COMMIT (QUEUE + REPLICATE)

@@ -258,6 +258,8 @@ func (a *audit) checkPaid(e *entry) {
 		a.breach("a connector pays only when paid", "%s got nothing, and gave %s", e.Payer, describe(&e.Escrow))
 	case e.in.Terms != e.Terms || e.in.Payee != e.Payer || e.in.Amount < price(e.payer, e):
 		a.breach("a connector pays only when paid", "%s got %s, and gave %s", e.Payer, describe(&e.in.Escrow), describe(&e.Escrow))
+	case e.Terms.Mode == protocol.Universal:
+		a.checkGap(e)
 	}
 }
 

@@ -22,3 +22,10 @@ func (a *audit) handedBack(connector *machine, in *entry) {
 		a.breach("one slot decides each incoming escrow", "%s hands back %s, and its onward slot is not closed", connector.Name, describe(&in.Escrow))
 	}
 }
+
+// checkGap checks the third, by the bounds that the run began with. They only ever grow.
+func (a *audit) checkGap(out *entry) {
+	if gap := out.in.Expiry.Sub(out.Expiry); gap < protocol.SafeGap(a.spec.bounds, a.spec.bounds, a.spec.downtime) {
+		a.breach("the gap covers every step of a claim", "%s has %v for %s", out.Payer, gap, describe(&out.Escrow))
+	}
+}

@@ -1,12 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -23,7 +23,6 @@ type crossingCase struct {
 // TestTheGapCoversDelaysThatAreWithinTheBounds has A's wallet pay itself on B, through c, with exactly the gap that c lists.
 // It claims just before the outgoing escrow expires. Promise 2 says that c is then paid.
 func TestTheGapCoversDelaysThatAreWithinTheBounds(t *testing.T) {
-	bugs.Open(t, 9, bugs.Always)
 	keygen := protocol.Bounds{Message: 250 * ms, Commit: 500 * ms, Failover: 1500 * ms, Skew: 100 * ms} // As `relay keygen ledger` writes them.
 	remote := protocol.Bounds{Message: 1000 * ms, Commit: 250 * ms, Failover: 1500 * ms, Skew: 50 * ms}
 	for _, test := range []struct {
@@ -41,7 +40,26 @@ func TestTheGapCoversDelaysThatAreWithinTheBounds(t *testing.T) {
 	}
 }
 
-func (c crossingCase) play(t *testing.T) {
+// TestTheGapCoversEveryDelayAtItsBound has all three faults at once. A ledger of one replica fails over by restarting, so its link must be made anew.
+func TestTheGapCoversEveryDelayAtItsBound(t *testing.T) {
+	for _, bounds := range []protocol.Bounds{
+		{Message: 100 * ms, Commit: 250 * ms, Failover: 1500 * ms, Skew: 50 * ms},
+		{Message: 900 * ms, Commit: 250 * ms, Failover: 1500 * ms},
+		{Message: 100 * ms, Commit: 3000 * ms, Failover: 4000 * ms},
+	} {
+		for _, replicas := range []int{1, 3} {
+			c := crossingCase{bounds, time.Second, bounds.Message - 10*ms, bounds.Commit - 50*ms, time.Second, true, true}
+			if replicas == 1 {
+				c.commit = 0 // The simulator slows commits at the followers.
+			}
+			t.Run(fmt.Sprintf("%+v, %d replicas", bounds, replicas), func(t *testing.T) { c.playWith(t, replicas) })
+		}
+	}
+}
+
+func (c crossingCase) play(t *testing.T) { c.playWith(t, 3) }
+
+func (c crossingCase) playWith(t *testing.T, replicas int) {
 	w := newWorld(rand.New(rand.NewPCG(1, 0)), nil)
 	defer w.close()
 	defer func() {
@@ -51,7 +69,7 @@ func (c crossingCase) play(t *testing.T) {
 	}()
 	s := &spec{notaries: []string{"N0", "N1", "N2", "N3"}, downtime: c.downtime, latency: 4 * ms, sync: 2 * ms, block: 20 * ms, bounds: c.bounds}
 	all := trust{s.notaries, 1}
-	s.ledgers = []ledgerSpec{{id: "A", replicas: 3, trust: all}, {id: "B", replicas: 3, trust: all}}
+	s.ledgers = []ledgerSpec{{id: "A", replicas: replicas, trust: all}, {id: "B", replicas: replicas, trust: all}}
 	s.connectors = []connectorSpec{{name: "c", ledgers: []string{"A", "B"}, rate: [2]uint64{1, 1}, fee: 1, money: 100_000, trust: all}}
 
 	var gap time.Duration
@@ -120,7 +138,16 @@ func (c crossingCase) play(t *testing.T) {
 		t.Fatal("the set-up is wrong: c has not forwarded")
 	}
 
-	pause := func(ledger string) { paused[ledger] = w.now; w.freeze(w.leader(ledger)) }
+	pause := func(ledger string) {
+		leader := w.leader(ledger)
+		paused[ledger] = w.now
+		if replicas > 1 {
+			w.freeze(leader)
+			return
+		}
+		leader.kill(kept)
+		w.after(c.bounds.Failover-200*ms, leader.start)
+	}
 	thief.command("B", &protocol.Claim{Escrow: out, Signature: thief.key().Sign(terms.ID().Acceptance())})
 	if c.failoverB {
 		w.after(max(c.commit, 7*ms), func() { pause("B") }) // The followers have the claim, and the leader is about to commit it.
