@@ -38,6 +38,7 @@ type claims struct {
 	paidOn        *venue
 	due           node.Timers[*claim] // Those yet to be sent, by when they become pressing.
 	waiting, sent int
+	read          bookmark // In that ledger's history.
 	// forged says that one had a bad signature. We cannot tell which ledger lied, but we make
 	// no more of these, since a ledger checks none of our claims while we send it forgeries.
 	forged bool
@@ -91,11 +92,15 @@ type execution struct {
 	expiry   protocol.Instant
 }
 
+func executionOf(out *protocol.Escrow) *execution {
+	m := protocol.Claim{Escrow: protocol.EscrowID(out.Key), Signature: out.Acceptance.Signature, Payment: new(out.Terms.ID())}
+	return &execution{m, out.Terms.Signer(), out.Expiry}
+}
+
 // executed claims the incoming escrow of an outgoing one on this ledger, if that calls for it.
 func (v *venue) executed(out *protocol.Escrow) {
 	if claimable(out) && !v.forged && v.unchecked.Len() < maxClaims {
-		m := protocol.Claim{Escrow: protocol.EscrowID(out.Key), Signature: out.Acceptance.Signature, Payment: new(out.Terms.ID())}
-		v.unchecked.Add(max(out.Expiry, 1), &execution{m, out.Terms.Signer(), out.Expiry})
+		v.unchecked.Add(max(out.Expiry, 1), executionOf(out))
 	}
 }
 
@@ -103,25 +108,34 @@ func (v *venue) executed(out *protocol.Escrow) {
 // The outgoing slot's key names the incoming escrow but not its ledger, so it tries each.
 func (vs *venues) checkExecutions(paidOn *venue) {
 	var batch []*execution
-	var checks []protocol.Check
 	for x := range paidOn.unchecked.Due(math.MaxInt64) {
-		batch, checks = append(batch, x), append(checks, protocol.Check{Key: x.receiver, Hash: x.Payment.Acceptance(), Signature: x.Signature})
+		batch = append(batch, x)
 		if len(batch) == checksPerRound {
 			break
 		}
 	}
-	for i, genuine := range protocol.VerifyEach(checks) {
-		if !genuine {
-			slog.Error("a ledger has lied about a signature, and we pay out nothing more there in universal mode", "ledger", paidOn.ledger.Ledger.ID)
-			paidOn.forged, paidOn.unchecked = true, node.Timers[*execution]{}
-			return
-		}
+	for _, x := range paidOn.genuine(batch) {
 		for _, v := range vs.all {
 			if v != paidOn {
-				v.claim(paidOn, batch[i].Claim, batch[i].expiry, nil)
+				v.claim(paidOn, x.Claim, x.expiry, nil)
 			}
 		}
 	}
+}
+
+// genuine returns a batch of this ledger's executions, up to the first false one. After that we believe no more.
+func (v *venue) genuine(batch []*execution) []*execution {
+	checks := make([]protocol.Check, len(batch))
+	for i, x := range batch {
+		checks[i] = protocol.Check{Key: x.receiver, Hash: x.Payment.Acceptance(), Signature: x.Signature}
+	}
+	i := slices.Index(protocol.VerifyEach(checks), false)
+	if i < 0 {
+		return batch
+	}
+	slog.Error("a ledger has lied about a signature, and we pay out nothing more there in universal mode", "ledger", v.ledger.Ledger.ID)
+	v.forged, v.unchecked, v.history.page = true, node.Timers[*execution]{}, nil
+	return batch[:i]
 }
 
 func (q *claims) close(ledger *ledgerclient.Client) {
@@ -155,12 +169,19 @@ type poll struct {
 	covered bool   // The stream has been live since the last reading began.
 	reading bool
 	next    protocol.Instant
+
+	began  protocol.Instant
+	oldest uint64 // The cursor at which the first reading ended, and history begins. Zero until then.
 }
 
-// pollExecutions returns when it should be called again, or zero. A reading goes back no further than since.
-func (v *venue) pollExecutions(now *protocol.Instant, since protocol.Instant) protocol.Instant {
+// pollExecutions returns when it should be called again, or zero. A reading goes back one gap, by this ledger's own bounds,
+// since it serves the oldest first and holds up the next reading. No other ledger's word may lengthen that.
+func (v *venue) pollExecutions(now *protocol.Instant, downtime time.Duration) protocol.Instant {
 	p, live := &v.poll, v.ledger.Live()
 	p.covered = p.covered && live
+	if p.began == 0 || p.began > *now {
+		p.began = *now
+	}
 	switch wait := p.next.Sub(*now); {
 	case p.reading:
 	case p.covered:
@@ -169,6 +190,7 @@ func (v *venue) pollExecutions(now *protocol.Instant, since protocol.Instant) pr
 		return p.next
 	default:
 		p.covered, p.reading, p.next = live, true, now.Add(pollEvery)
+		since := now.Add(-gap(v, v, downtime))
 		v.readExecutions(now, protocol.Executions{Account: p.account, After: p.after, Before: protocol.Present, Since: since})
 	}
 	return 0
@@ -176,27 +198,26 @@ func (v *venue) pollExecutions(now *protocol.Instant, since protocol.Instant) pr
 
 func (v *venue) readExecutions(now *protocol.Instant, m protocol.Executions) {
 	v.ledger.Do(*now, &m, func(r *protocol.Reply) {
-		page, ok := r.Body.(*protocol.Page)
-		if !ok {
-			page = new(protocol.Page) // The account has yet to be opened.
-		}
+		p, page, oldest := &v.poll, pageIn(r), m.Before
 		for i := range page.Escrows {
-			v.poll.after = max(v.poll.after, page.Escrows[i].Cursor)
-			v.poll.executed(&page.Escrows[i])
+			out := &page.Escrows[i]
+			p.after, oldest = max(p.after, out.Cursor), out.Cursor
+			p.executed(out)
 		}
-		v.poll.reading = page.More
+		p.reading = page.More
 		if page.More {
 			rest := m
 			rest.Before = page.Next
 			v.readExecutions(now, rest)
+		} else if p.oldest == 0 {
+			p.oldest = oldest
 		}
 	})
 }
 
-// lookBack is how old an execution can be and still need a claim in a hurry: the longest gap, and as much again to spare.
-func lookBack(listing *protocol.Listing) (d time.Duration) {
-	for i := range listing.Pairs {
-		d = max(d, 2*listing.Pairs[i].Gap)
+func pageIn(r *protocol.Reply) *protocol.Page {
+	if page, ok := r.Body.(*protocol.Page); ok {
+		return page
 	}
-	return d
+	return new(protocol.Page) // The account has yet to be opened.
 }

@@ -64,11 +64,16 @@ func TestExecutionsAreReadWhileTheStreamIsBehind(t *testing.T) {
 	d := newDesk(t, vfs.NewMem())
 	answer := func(escrows ...protocol.Escrow) {
 		t.Helper()
-		read := asked[*protocol.Executions](d)
-		if d.requests = nil; read == nil {
+		if asked[*protocol.Executions](d) == nil {
 			t.Fatal("it has not asked")
 		}
-		d.step("B/0", &protocol.Reply{Tag: read.Tag, Body: &protocol.Page{Escrows: escrows}})
+		requests := d.requests
+		d.requests = nil
+		for _, r := range requests { // One may be for history.
+			if _, ok := r.Body.(*protocol.Executions); ok {
+				d.step("B/0", &protocol.Reply{Tag: r.Tag, Body: &protocol.Page{Escrows: escrows}})
+			}
+		}
 	}
 	// It reads once more after its stream is live, and then no longer.
 	d.requests = nil

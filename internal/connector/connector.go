@@ -135,7 +135,7 @@ func (c *Connector) Ready(now protocol.Instant) node.Effects {
 	c.saveIssued()
 	c.saveRecords()
 	c.venues.save(&c.out)
-	c.venues.ready(&c.now, c.listing, &c.out)
+	c.venues.ready(&c.now, c.settings.Downtime.Duration, &c.out)
 	c.ledgers.Ready(now)
 	return c.out.Take()
 }

@@ -44,7 +44,7 @@ func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
 		f.place = place{Party: stranger(e), size: escrowSize}
 	}
 	old := a.old(e)
-	if old && !a.recovers(f.place.Party, f.place.size) {
+	if old && !a.recovers(e, f.place.Party, f.place.size) {
 		return
 	}
 	onward := f.leg.Out.Ledger

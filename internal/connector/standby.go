@@ -3,6 +3,7 @@ package connector
 import (
 	"context"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -28,6 +29,7 @@ func RunStandby(ctx context.Context, c *config.Node, world node.World) error {
 type Standby struct {
 	connector string
 	listing   *protocol.Listing
+	downtime  time.Duration
 	out       node.Outbox
 	now       protocol.Instant
 	ledgers   *ledgerclient.Set
@@ -48,7 +50,7 @@ func (s *Standby) configure(now protocol.Instant, c *config.Node) error {
 	if err != nil {
 		return err
 	}
-	s.listing = listing
+	s.listing, s.downtime = listing, c.Connector.Downtime.Duration
 	s.ledgers.SetDirectory(c.Network)
 	for _, ledger := range ledgersOf(listing) {
 		s.watch(ledger)
@@ -91,10 +93,10 @@ func (s *Standby) changed(at *venue, e *protocol.Escrow) {
 	case e.Payee == s.connector && e.State == protocol.Prepared:
 		// It may have been forwarded and executed before we began to watch.
 		for _, v := range s.venues.all {
-			if v == at || v.rebuilt && e.PreparedAt > s.began.Add(lookBack(s.listing)) {
+			if v == at || v.rebuilt && e.PreparedAt > s.began.Add(2*gap(at, v, s.downtime)) {
 				continue
 			}
-			if !at.recovers(stranger(e), escrowSize) {
+			if !at.recovers(e, stranger(e), escrowSize) {
 				return
 			}
 			v.findOnward(&s.now, e, v.executed)
@@ -115,7 +117,7 @@ func (s *Standby) Step(now protocol.Instant, from string, input any) {
 func (s *Standby) Ready(now protocol.Instant) node.Effects {
 	s.now = now
 	s.venues.save(&s.out)
-	s.venues.ready(&s.now, s.listing, &s.out)
+	s.venues.ready(&s.now, s.downtime, &s.out)
 	s.ledgers.Ready(now)
 	return s.out.Take()
 }

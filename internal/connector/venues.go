@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -25,9 +26,11 @@ type venue struct {
 	waiting []func() // For that.
 	// recovered is the memory that its older escrows have taken, for good.
 	recovered flow.Room
+	skipped   protocol.Instant // When the oldest universal one that did not fit there was prepared, or zero.
 
-	claims []*claims
-	poll   poll
+	claims  []*claims
+	poll    poll
+	history history
 
 	unchecked node.Timers[*execution] // By expiry.
 	forged    bool                    // It has shown us one with a false signature.
@@ -43,10 +46,13 @@ func (v *venue) has(e *protocol.Escrow) bool {
 
 // recovers reports whether there is memory for looking into one more escrow from before we started.
 // A ledger can make up any number, so each party gets only as much as we could have been carrying for it.
-// Leaving one out loses no claim, since the poll of executions finds those without the incoming escrow.
-func (v *venue) recovers(p ledgerclient.Party, size int) bool {
+// Leaving one out loses no claim, since we then read the other ledgers' executions back to its time.
+func (v *venue) recovers(in *protocol.Escrow, p ledgerclient.Party, size int) bool {
 	v.recovered.Size, v.recovered.Reserve = allCarried, true
 	if !v.recovered.Fits(p.Member, size, p.Account) {
+		if in.Terms.Mode == protocol.Universal && (v.skipped == 0 || in.PreparedAt < v.skipped) {
+			v.skipped = max(in.PreparedAt, 1)
+		}
 		return false
 	}
 	v.recovered.Take(p.Member, size, p.Account)
@@ -109,23 +115,28 @@ func (vs *venues) add(v *venue) {
 func (vs *venues) include(v *venue) bool { return slices.Contains(vs.all, v) }
 
 // ready does what is due on each ledger to get claims made. It is called before the clients' own.
-func (vs *venues) ready(now *protocol.Instant, listing *protocol.Listing, out *node.Outbox) {
-	since := now.Add(-lookBack(listing))
+func (vs *venues) ready(now *protocol.Instant, downtime time.Duration, out *node.Outbox) {
 	for _, v := range vs.all {
 		if v.unchecked.Len() > 0 {
 			vs.checkExecutions(v)
 			out.WakeAt(1)
+		} else if len(v.history.page) > 0 {
+			v.checkHistory(*now, downtime)
+			out.WakeAt(1)
 		}
 	}
 	for _, v := range vs.all {
-		out.WakeAt(v.pollExecutions(now, since))
+		out.WakeAt(v.pollExecutions(now, downtime))
 		for _, q := range v.claims {
 			q.send(*now, v.ledger)
-			if next := q.due.Next(); next > *now {
+			if next := q.due.Next(); *now < next && next != never {
 				out.WakeAt(next)
 			}
 		}
 		out.Favour(node.Favour{Sender: v.ledger.Leader(), Time: newsTime})
+	}
+	for _, v := range vs.all {
+		vs.readHistory(now, v, downtime)
 	}
 }
 

@@ -1,0 +1,97 @@
+package connector
+
+import (
+	"math"
+	"time"
+
+	"example.com/relay/protocol"
+)
+
+// History is the executions from before a start that are too old for the poll. Nearly all were claimed long ago, and another
+// ledger's word decides how many we look through. So they are read newest first, a page at a time, and checked when nothing else waits.
+// Each incoming ledger has its own reading, which goes as far back as that ledger needs, and as fast as it answers.
+
+// never is when a claim becomes pressing if its gap has passed.
+const never = protocol.Instant(math.MaxInt64)
+
+// A history is the page of one ledger's executions that is being read or checked.
+type history struct {
+	reading bool
+	page    []*execution
+	reader  *venue // The incoming ledger that it is for.
+	turn    int    // Which of the venues is offered the next page.
+}
+
+// A bookmark is how far one ledger's history has been read for another's sake.
+type bookmark struct {
+	before uint64           // The cursor of the oldest execution read. Zero if there is none.
+	since  protocol.Instant // None that is later is still to be read. Zero if unknown.
+}
+
+// owedSince is the time of the oldest execution on another ledger for which we may be owed here, and not know it.
+// An escrow that we look into tells us of its own, but only when its turn in the stream comes. So we go back two gaps in any case.
+func (v *venue) owedSince(paidOn *venue, downtime time.Duration) protocol.Instant {
+	since := paidOn.poll.began.Add(-2 * gap(v, paidOn, downtime))
+	if v.skipped != 0 {
+		since = min(since, v.skipped.Add(-v.ledger.Ledger.Bounds().Skew-paidOn.ledger.Ledger.Bounds().Skew))
+	}
+	return max(since, 1)
+}
+
+// readHistory asks for a ledger's next page, once the last has been checked.
+func (vs *venues) readHistory(now *protocol.Instant, paidOn *venue, downtime time.Duration) {
+	h := &paidOn.history
+	if h.reading || len(h.page) > 0 || paidOn.poll.oldest == 0 || paidOn.forged {
+		return
+	}
+	for range vs.all {
+		h.turn = (h.turn + 1) % len(vs.all)
+		v := vs.all[h.turn]
+		if v == paidOn {
+			continue
+		}
+		q, since := v.claimsFor(paidOn), v.owedSince(paidOn, downtime)
+		if done := q.read.since != 0 && q.read.since <= since; !done && !q.forged && q.waiting < maxClaiming {
+			h.reading, h.reader = true, v
+			paidOn.readPage(*now, &q.read, since)
+			return
+		}
+	}
+}
+
+func (v *venue) readPage(now protocol.Instant, mark *bookmark, since protocol.Instant) {
+	if mark.before == 0 {
+		mark.before = v.poll.oldest
+	}
+	v.ledger.Do(now, &protocol.Executions{Account: v.poll.account, Before: mark.before, Since: since}, func(r *protocol.Reply) {
+		page := pageIn(r)
+		for i := range page.Escrows {
+			out := &page.Escrows[i]
+			mark.before = out.Cursor
+			switch {
+			case out.SettledAt >= v.poll.began:
+				v.poll.executed(out) // It is no history, and the ledger hurries only its first reading.
+			case claimable(out):
+				v.history.page = append(v.history.page, executionOf(out))
+			}
+		}
+		v.history.reading = false
+		if !page.More {
+			mark.since = since
+		}
+	})
+}
+
+// checkHistory takes a round's worth of a ledger's page.
+func (v *venue) checkHistory(now protocol.Instant, downtime time.Duration) {
+	h := &v.history
+	batch := h.page[:min(len(h.page), checksPerRound)]
+	h.page = h.page[len(batch):]
+	for _, x := range v.genuine(batch) {
+		pressing := x.expiry
+		if now.Sub(x.expiry) > gap(h.reader, v, downtime) {
+			pressing = never
+		}
+		h.reader.claim(v, x.Claim, pressing, nil)
+	}
+}
