@@ -3,6 +3,7 @@ package connector
 import (
 	"math/bits"
 
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/connector/liquidity"
 	"example.com/relay/protocol"
 )
@@ -10,14 +11,31 @@ import (
 // An account is the connector's money on one ledger.
 type account struct {
 	venue
-	balance  protocol.Amount        // As of the latest change that we have seen.
-	reserved protocol.Amount        // Promised out of the balance, and not yet in an escrow.
-	low      bool                   // The operator has been warned.
-	outgoing map[protocol.Hash]bool // The keys of our slots that hold an escrow here.
+	balance  protocol.Amount           // As of the latest change that we have seen.
+	reserved protocol.Amount           // Promised out of the balance, and not yet in an escrow.
+	low      bool                      // The operator has been warned.
+	outgoing map[protocol.Hash]*locked // By the keys of our slots that hold an escrow here.
+	room     room                      // For every forward to this ledger, until it says that the slot has settled.
 	early    liquidity.Early
 	pool     *liquidity.Pool
 	news     news
 	queue    queue
+}
+
+// locked is what a pool must know of one of our escrows. A letter may say otherwise, if a Lock filled the slot.
+type locked struct {
+	amount           protocol.Amount
+	deadline, expiry protocol.Instant
+	prompt           bool
+	nextHop          string // Empty unless it pays a connector.
+}
+
+func (c *Connector) lockedIn(out *protocol.Escrow) *locked {
+	l := &locked{amount: min(max(out.Amount, 0), protocol.MaxAmount), deadline: out.Terms.Deadline, expiry: out.Expiry, prompt: out.Terms.Prompt}
+	if c.config.Network.Is(out.Payee, config.Connector) {
+		l.nextHop = out.Payee
+	}
+	return l
 }
 
 // A hold keeps money aside from a proposal until it is in an escrow.
@@ -39,7 +57,7 @@ func (c *Connector) open(ledger string) *account {
 	if a := c.accounts[ledger]; a != nil {
 		return a
 	}
-	a := &account{venue: venue{ledger: c.ledgers.Of(ledger)}, outgoing: map[protocol.Hash]bool{}}
+	a := &account{venue: venue{ledger: c.ledgers.Of(ledger)}, outgoing: map[protocol.Hash]*locked{}, room: newRoom()}
 	a.pool = liquidity.New(c.settings.Limits, c.config.Secret("records"))
 	a.poll = poll{account: c.config.Name, executed: func(e *protocol.Escrow) { c.paid(a, e) }}
 	c.accounts[ledger] = a
@@ -62,14 +80,20 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 			c.paid(a, e)
 		}
 		// We are both payer and payee when a route takes two of our pairs in a row.
-		if e.Payee == c.config.Name && e.State == protocol.Prepared && c.venues.include(&a.venue) && a.has(e) {
+		switch {
+		case e.Payee != c.config.Name || !c.venues.include(&a.venue) || !a.has(e):
+		case e.State == protocol.Prepared:
 			c.incomingChanged(a, e)
+		default:
+			c.incomingSettled(a, e)
 		}
 	}
 	if m.Live && !a.rebuilt {
 		a.older = m.Older
 		a.setRebuilt()
-		c.lookForLosses(a, protocol.Present, lossHistory)
+		if c.venues.include(&a.venue) {
+			c.lookForLosses(a, protocol.Present, lossHistory)
+		}
 	}
 }
 
@@ -83,7 +107,7 @@ func (c *Connector) paid(a *account, e *protocol.Escrow) {
 	if e.State != protocol.Prepared {
 		delete(a.outgoing, e.Key)
 	} else if len(a.outgoing) < maxOutgoing {
-		a.outgoing[e.Key] = true
+		a.outgoing[e.Key] = c.lockedIn(e)
 	}
 	if forwarded {
 		c.outgoingChanged(f, e)

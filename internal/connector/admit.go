@@ -1,6 +1,9 @@
 package connector
 
 import (
+	"fmt"
+	"slices"
+
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/connector/liquidity"
 	"example.com/relay/protocol"
@@ -50,27 +53,54 @@ func (c *Connector) admit(payment protocol.PaymentID, ledger string, r liquidity
 	return d
 }
 
-// adopt counts money that we locked before we started.
-func (c *Connector) adopt(f *forward) {
-	if f.allotment == nil {
-		f.allotment = f.to.pool.Adopt(f.in.PreparedAt, c.request(f.in.Route.Origin, &f.in.Terms, &f.leg))
+// adopt counts money that another run locked. We have only the outgoing ledger's word for that, so it takes only that
+// ledger's room. If it shows more than we could have carried, we forget the forward. A claim needs none.
+func (c *Connector) adopt(f *forward, out *locked) {
+	if f.allotment != nil {
+		return
 	}
-	c.carry(f)
+	if !f.to.room.couldHold(f.place) {
+		c.untrack(f)
+		return
+	}
+	f.adopted, f.place.second = out, secondOf(out.expiry)
+	f.allotment = f.to.pool.Adopt(f.in.PreparedAt, c.requestOf(f))
+	f.take(&f.to.room)
 }
 
-// carry counts a payment against its sender's room.
-func (c *Connector) carry(f *forward) {
-	if !f.carried {
-		f.carried = true
-		c.room.take(f.place)
+// requestOf describes a forward to its pool.
+func (c *Connector) requestOf(f *forward) liquidity.Request {
+	terms, leg := f.in.Terms, f.leg
+	if out := f.adopted; out != nil {
+		terms.Deadline, terms.Prompt = out.deadline, out.prompt
+		leg.Out.Amount, leg.Out.Expiry, leg.Out.Payee = out.amount, out.expiry, out.nextHop
+	}
+	return c.request(f.in.Route.Origin, &terms, &leg)
+}
+
+// fits reports whether there is room for one more payment out of an account.
+func (c *Connector) fits(to *account, p place) bool { return c.room.fits(p) && to.room.fits(p) }
+
+// take gives a forward its place in a room.
+func (f *forward) take(r *room) {
+	if slices.Contains(f.rooms, r) {
+		panic(fmt.Sprintf("connector: the forward of escrow %s takes a second place in one room", f.in.ID))
+	}
+	f.rooms = append(f.rooms, r)
+	r.take(f.place)
+}
+
+// leave gives up a forward's place in a room, if it has one.
+func (f *forward) leave(r *room) {
+	if i := slices.Index(f.rooms, r); i >= 0 {
+		f.rooms = slices.Delete(f.rooms, i, i+1)
+		r.free(f.place)
 	}
 }
 
 func (c *Connector) endAllotment(f *forward, executed bool) {
-	if f.carried {
-		f.carried = false
-		c.room.free(f.place)
-	}
+	f.leave(&c.room)
+	f.leave(&f.to.room)
 	if f.advance != nil {
 		f.advance.End(c.now, executed)
 		f.advance = nil

@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -75,7 +74,6 @@ func (x *fabulist) disown(n int) {
 }
 
 func TestALedgerThatSaysWeHaveForwardedCannotExhaustOurMemory(t *testing.T) {
-	bugs.Open(t, 94, bugs.Always)
 	heap := func() int {
 		var m runtime.MemStats
 		runtime.GC()
@@ -102,7 +100,6 @@ func TestALedgerThatSaysWeHaveForwardedCannotExhaustOurMemory(t *testing.T) {
 }
 
 func TestALedgerThatSaysWeHaveForwardedCannotCloseOurOtherPairs(t *testing.T) {
-	bugs.Open(t, 94, bugs.Always)
 	padding := slices.Repeat([][]byte{make([]byte, protocol.MaxLetter)}, protocol.MaxHops-1) // Within the limits.
 	for name, lie := range map[string]func(*fabulist){
 		"it shows both ends":   func(x *fabulist) { x.invent(25_000, func() [][]byte { return padding }) },
@@ -114,5 +111,33 @@ func TestALedgerThatSaysWeHaveForwardedCannotCloseOurOtherPairs(t *testing.T) {
 			lie(x)
 			x.execute(x.fund(x.propose(2, 102, 100, protocol.OK)))
 		})
+	}
+}
+
+// B takes our escrows and never settles them. That is our risk on B, and must not shut the sender out of our other pairs.
+func TestALedgerThatSettlesNothingKeepsNoSharedRoom(t *testing.T) {
+	d := newDesk(t, vfs.NewMem())
+	in := d.forwards[d.fund(d.propose(1, 102, 100, protocol.OK)).Key].in
+	in.State = protocol.Refunded
+	d.show("A", in)
+	if shared, own := d.room.carried.Total(), d.accounts["B"].room.carried.Total(); shared != 0 || own == 0 {
+		t.Errorf("with nothing left to claim, it takes %d bytes of the shared room and %d of B's", shared, own)
+	}
+}
+
+func TestWhatWasAdoptedCountsAgainstNewPaymentsToThatLedger(t *testing.T) {
+	d := newDesk(t, vfs.NewMem())
+	expiry := d.clock.Add(5 * time.Second)
+	var ins, outs []protocol.Escrow
+	for d.offer(1, expiry) {
+		ins, outs = append(ins, d.forwards[d.prepare.Key].in), append(outs, protocol.Escrow{ID: d.prepare.On("B"), Prepare: *d.prepare})
+	}
+	d.Connector, _ = New(d.config, d.clock)
+	d.step("A/0", &protocol.Leading{Term: 1})
+	d.step("B/0", &protocol.Leading{Term: 1})
+	d.show("B", outs...)
+	d.show("A", ins...)
+	if d.offer(1, expiry) || !d.offer(2, expiry) {
+		t.Error("a restart has changed who may have more that fall due in that second")
 	}
 }

@@ -74,7 +74,7 @@ func (c *Connector) saveIssued() {
 
 func (c *Connector) saveRecords() {
 	a := &c.archive
-	if a.disk == nil || a.busy || c.now < a.due {
+	if a.disk == nil || a.busy || c.now < a.due && a.due.Sub(c.now) <= archiveEvery {
 		return
 	}
 	a.due = c.now.Add(archiveEvery)

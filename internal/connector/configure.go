@@ -67,7 +67,8 @@ func (c *Connector) Quiesce() bool {
 
 func (c *Connector) underWay() int {
 	n := len(c.proposals) + len(c.forwards)
-	for _, a := range c.accounts {
+	for _, v := range c.venues.all { // Any other ledger matters only while it has a forward.
+		a := c.accounts[v.ledger.Ledger.ID]
 		n += a.ledger.Pending() // A claim outlasts its forward.
 		for key := range a.outgoing {
 			if c.forwards[key] == nil { // We can no longer read its letter, or locked it early before we started.

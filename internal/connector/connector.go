@@ -55,10 +55,10 @@ type Connector struct {
 
 	proposals map[proposalKey]*hold
 	waiters   map[proposalKey]*waiter
-	lapses    node.Timers[*hold]
+	lapses    node.Delays[*hold]
 	forwards  map[protocol.Hash]*forward // By the key of the onward slot.
 	consents  consents
-	room      room
+	room      room // For the payments that we have admitted, until their incoming escrows settle.
 
 	books   books
 	archive archive
@@ -72,6 +72,7 @@ func New(c *config.Node, now protocol.Instant) (*Connector, error) {
 		accounts: map[string]*account{}, forged: flow.Limit{PerSecond: 1, Burst: 1},
 		proposals: map[proposalKey]*hold{}, forwards: map[protocol.Hash]*forward{}, room: newRoom(),
 		consents: consents{given: map[protocol.PaymentID][]*consent{}}, waiters: map[proposalKey]*waiter{},
+		lapses: node.Delays[*hold]{Wait: holdTime},
 	}
 	cn.ledgers = ledgerclient.NewSet(c.Network, &cn.out)
 	if err := cn.Configure(now, c); err != nil {

@@ -242,3 +242,17 @@ func TestRecordsOutliveARestart(t *testing.T) {
 		d.propose(1, 2000, 1000, want)
 	}
 }
+
+func TestAProposalLapsesThoughTheClockWasAhead(t *testing.T) {
+	d := newDesk(t, vfs.NewMem())
+	for _, r := range d.requests { // Or the ledgers would seem slow.
+		d.step("A/0", &protocol.Reply{Tag: r.Tag})
+		d.step("B/0", &protocol.Reply{Tag: r.Tag})
+	}
+	d.clock = d.clock.Add(time.Hour)
+	d.propose(1, 102, 100, protocol.OK)
+	d.clock = d.clock.Add(holdTime - time.Hour)
+	if d.step("", nil); d.accounts["B"].reserved != 0 {
+		t.Error("it keeps the money aside for the hour")
+	}
+}

@@ -23,7 +23,7 @@ func (c *Connector) lock(origin string, m *protocol.Lock) {
 	f.place = placeOf(origin, &f.leg, escrowSize+m.Route.Size())
 	key, to := f.slot().Key, c.accounts[f.leg.Out.Ledger]
 	switch {
-	case c.forwards[key] != nil, to.outgoing[key]:
+	case c.forwards[key] != nil, to.outgoing[key] != nil:
 		return // The slot is filled, or about to be.
 	case c.stopping, !f.from.rebuilt, !to.rebuilt, to.swamped(f.place.Party):
 		return

@@ -20,7 +20,8 @@ type forward struct {
 	hold      *hold                // While our Prepare is on its way.
 	allotment *liquidity.Allotment // While our money is locked, or about to be.
 	place     place
-	carried   bool // It has that place in the room, for as long as it has an allotment.
+	rooms     []*room // Those in which it has that place.
+	adopted   *locked // If another run filled the slot.
 
 	advance *liquidity.Advance // If we locked early.
 	consent *consent           // If we have consented.
@@ -73,21 +74,38 @@ func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
 	case old:
 		c.track(f, to)
 		to.whenRebuilt(func() { c.resume(f) })
-	case to.outgoing[f.slot().Key]:
+	case to.outgoing[f.slot().Key] != nil:
 		// We locked early, before we started.
 		c.track(f, to)
-		c.adopt(f)
+		c.adopt(f, to.outgoing[f.key])
 	case to.rebuilt:
 		c.track(f, to)
 		c.forward(f)
-	case c.room.fits(f.place):
-		// That ledger may never answer, so the wait takes room.
+	case to.room.fits(f.place):
+		// That ledger may never answer, so the wait takes its room.
 		c.track(f, to)
-		c.room.take(f.place)
+		waiting := f.place
+		to.room.take(waiting)
 		to.whenRebuilt(func() {
-			c.room.free(f.place)
+			to.room.free(waiting)
 			c.resume(f)
 		})
+	}
+}
+
+// incomingSettled frees what the outgoing ledger could otherwise keep from others for ever, since nothing is left to claim.
+// If we use that ledger we follow the slot to its end, because our money is there and we may have a loss to report.
+func (c *Connector) incomingSettled(a *account, e *protocol.Escrow) {
+	f := c.forwards[e.Terms.Onward(e.ID, e.Payee).Key]
+	if f == nil || f.from != a {
+		return
+	}
+	f.in.State = e.State
+	f.leave(&c.room)
+	if !c.venues.include(&f.to.venue) {
+		delete(f.to.outgoing, f.key)
+		c.untrack(f)
+		c.endAllotment(f, false)
 	}
 }
 
@@ -142,8 +160,11 @@ func (f *forward) inHop() protocol.Hop {
 // resume takes up an escrow that arrived before we started. It reads the
 // outgoing slot first, because a claim may be due and a read is quicker than a commit.
 func (c *Connector) resume(f *forward) {
-	if f.to.outgoing[f.key] {
-		c.adopt(f)
+	if c.forwards[f.key] != f {
+		return // It ended while it waited for the ledger.
+	}
+	if out := f.to.outgoing[f.key]; out != nil {
+		c.adopt(f, out)
 		return
 	}
 	f.to.findOnward(&c.now, &f.in, func(out *protocol.Escrow) {
@@ -232,8 +253,8 @@ func (c *Connector) secure(f *forward, key proposalKey, in protocol.Hop) protoco
 	if refusal == protocol.OK && !f.in.Route.Valid() { // Only a lying ledger shows one, and it could end our link to the next.
 		refusal = protocol.Malformed
 	}
-	placed := agreed != nil && agreed.place.Party == f.place.Party && c.room.fitsBytes(f.place)
-	if refusal == protocol.OK && !placed && !c.room.fits(f.place) {
+	placed := agreed != nil && agreed.place.Party == f.place.Party && c.room.fitsBytes(f.place) && f.to.room.fitsBytes(f.place)
+	if refusal == protocol.OK && !placed && !c.fits(f.to, f.place) {
 		refusal = protocol.OverLimit
 	}
 	if refusal != protocol.OK || agreed == nil {
@@ -244,7 +265,10 @@ func (c *Connector) secure(f *forward, key proposalKey, in protocol.Hop) protoco
 		f.allotment = d.Allotment
 	}
 	f.allotment.Lock(c.now)
-	c.carry(f)
+	f.take(&f.to.room)
+	if f.in.State == protocol.Prepared { // It may have settled while we waited for the outgoing ledger.
+		f.take(&c.room)
+	}
 	f.hold = f.to.reserve(key, pair, out, f.allotment)
 	return protocol.OK
 }
@@ -296,7 +320,7 @@ func (c *Connector) outgoingChanged(f *forward, e *protocol.Escrow) {
 		return
 	}
 	if e.State == protocol.Prepared {
-		c.adopt(f)
+		c.adopt(f, c.lockedIn(e))
 		return
 	}
 	c.untrack(f)

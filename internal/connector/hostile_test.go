@@ -282,7 +282,7 @@ func TestEscrowsThatWaitForASilentLedgerAreBounded(t *testing.T) {
 	if d.offer(2, d.clock.Add(time.Minute)); len(d.forwards) == before {
 		t.Error("it does not keep another's")
 	}
-	if d.show("B"); d.room.carried.Total() != 0 {
+	if d.show("B"); d.room.carried.Total()+d.accounts["B"].room.carried.Total() != 0 {
 		t.Error("their room did not come back")
 	}
 }

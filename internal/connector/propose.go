@@ -47,7 +47,7 @@ func (c *Connector) consider(origin string, m *protocol.Propose) protocol.Refusa
 		return refusal
 	case !c.room.proposed.Fits(origin, 1):
 		return protocol.Busy
-	case !c.room.fits(placeOf(origin, &m.Leg, escrowSize)):
+	case !c.fits(c.accounts[m.Leg.Out.Ledger], placeOf(origin, &m.Leg, escrowSize)):
 		return protocol.OverLimit
 	}
 	return protocol.OK
@@ -61,7 +61,7 @@ func (c *Connector) agree(origin string, m *protocol.Propose, allotment *liquidi
 	h.terms, h.place = m.Terms, placeOf(origin, &m.Leg, 0)
 	c.room.proposed.Take(origin, 1)
 	c.room.take(h.place)
-	c.lapses.Add(h.lapses, h)
+	c.lapses.Add(c.now, h)
 }
 
 func (c *Connector) answer(origin string, m *protocol.Propose, d admission) {

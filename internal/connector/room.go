@@ -47,7 +47,11 @@ type place struct {
 
 func placeOf(origin string, leg *protocol.Leg, size int) place {
 	sender := ledgerclient.Party{Member: origin, Account: strconv.FormatUint(leg.Sender, 36)}
-	return place{sender, size, leg.Out.Expiry / protocol.Instant(time.Second/time.Microsecond)}
+	return place{sender, size, secondOf(leg.Out.Expiry)}
+}
+
+func secondOf(t protocol.Instant) protocol.Instant {
+	return t / protocol.Instant(time.Second/time.Microsecond)
 }
 
 func (r *room) fits(p place) bool {
@@ -56,6 +60,9 @@ func (r *room) fits(p place) bool {
 }
 
 func (r *room) fitsBytes(p place) bool { return r.carried.Fits(p.Member, p.size, p.Account) }
+
+// couldHold reports whether the room and its reserve have the bytes, whatever the shares.
+func (r *room) couldHold(p place) bool { return r.carried.Total()+p.size <= allCarried*5/4 }
 
 func (r *room) take(p place) {
 	r.carried.Take(p.Member, p.size, p.Account)

@@ -173,7 +173,7 @@ func (c *Connector) accountStatus(a *account) AccountStatus {
 		if f.to != a || f.allotment == nil || f.hold != nil {
 			continue
 		}
-		r := c.request(f.in.Route.Origin, &f.in.Terms, &f.leg)
+		r := c.requestOf(f)
 		s.Locked, s.Payments = s.Locked+r.Amount, s.Payments+1
 		since, until := f.in.PreparedAt.Time(), max(f.in.Terms.Deadline, f.leg.Out.Expiry).Time()
 		names := [...]string{corridor(r.Origin, r.Destination), r.NextHop, party(r.Origin, r.Sender), party(r.Origin, r.Receiver)}

@@ -40,7 +40,7 @@ type Client struct {
 	lanes   [lanes]lane
 	pending map[uint64]*request // Those in their lanes' windows.
 	oldest  uint64              // No pending request has a lower tag.
-	again   node.Timers[uint64]
+	again   node.Delays[uint64]
 	copier  copier
 	narrows narrows
 	// unsent says that a new leader is owed all that is pending. That waits for the
@@ -54,8 +54,8 @@ type Client struct {
 	sounding  bool // See KeepSounding.
 	sounded   protocol.Instant
 
-	adopted   map[protocol.CommitteeID]protocol.Instant // How far the ledger's charters reach.
-	slowUntil protocol.Instant
+	adopted map[protocol.CommitteeID]protocol.Instant // How far the ledger's charters reach.
+	late    protocol.Instant                          // When the ledger last answered beyond its bounds, if that was lately.
 }
 
 type request struct {
@@ -73,6 +73,7 @@ type request struct {
 // New greets a ledger's replicas.
 func New(ledger *config.Ledger, out *node.Outbox) *Client {
 	c := &Client{Ledger: ledger, out: out, pending: map[uint64]*request{}, adopted: map[protocol.CommitteeID]protocol.Instant{}}
+	c.again.Wait = busyPause
 	for _, replica := range ledger.Replicas {
 		out.Send(replica, &protocol.Hello{})
 	}
@@ -183,7 +184,10 @@ func (c *Client) prepare(now protocol.Instant, party Party, p *protocol.Prepare,
 // published bounds, or broke them a moment ago.
 func (c *Client) Slow(now protocol.Instant) bool {
 	b := c.Ledger.Bounds()
-	return !c.live || now < c.slowUntil || c.Delay(now) > b.Worst()-b.Failover/2
+	if now < c.late || now.Sub(c.late) >= b.Worst() { // The first means that our clock was ahead, and the ledger was not late.
+		c.late = 0
+	}
+	return !c.live || c.late != 0 || c.Delay(now) > b.Worst()-b.Failover/2
 }
 
 // Pending is the number of requests not yet answered.
@@ -203,6 +207,7 @@ func (c *Client) Queued(party ...string) (n int) {
 func (c *Client) Delay(now protocol.Instant) time.Duration {
 	for ; c.oldest <= c.tag; c.oldest++ {
 		if r := c.pending[c.oldest]; r != nil && r.timed() {
+			r.sent = min(r.sent, now) // If our clock was ahead, this one would hide the wait of all that follow.
 			return now.Sub(r.sent)
 		}
 	}
@@ -279,13 +284,13 @@ func (c *Client) reply(now protocol.Instant, m *protocol.Reply) {
 	}
 	c.narrows.passed(r.place)
 	if m.Refusal == protocol.Busy {
-		c.again.Add(now.Add(busyPause), tag)
+		c.again.Add(now, tag)
 		return
 	}
 	delete(c.pending, tag)
 	c.lanes[r.lane].sent -= r.cost
-	if took := now.Sub(r.sent); r.timed() && took > c.Ledger.Bounds().Worst() {
-		c.slowUntil = now.Add(min(took, c.Ledger.Bounds().Worst()))
+	if r.timed() && now.Sub(r.sent) > c.Ledger.Bounds().Worst() {
+		c.late = now
 	}
 	if r.done != nil {
 		r.done(m)

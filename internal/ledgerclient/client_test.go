@@ -1,7 +1,9 @@
 package ledgerclient
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
@@ -142,5 +144,26 @@ func TestOnlyAPressingClaimThatIsUnansweredIsCopiedToTheFollowers(t *testing.T) 
 	}
 	if sent := out.Take().Send; len(sent) != 1 || sent[0].To != "L/1" || sent[0].Message.(*protocol.Request).Body != pressing {
 		t.Errorf("it sent %v", sent)
+	}
+}
+
+func TestABusyRequestIsRepeatedThoughTheClockWasAhead(t *testing.T) {
+	var out node.Outbox
+	c, now := New(&config.Ledger{Replicas: []string{"L/0"}}, &out), protocol.Instant(1e15)
+	c.Step(now, "L/0", &protocol.Leading{Term: 1})
+	c.Do(now, &protocol.Claim{}, nil)
+	c.Ready(now)
+	sent := out.Take().Send
+	c.Step(now.Add(time.Hour), "L/0", &protocol.Reply{Tag: sent[len(sent)-1].Message.(*protocol.Request).Tag, Refusal: protocol.Busy})
+	c.Ready(now.Add(busyPause))
+	isClaim := func(e node.Envelope) bool {
+		r, ok := e.Message.(*protocol.Request)
+		if ok {
+			_, ok = r.Body.(*protocol.Claim)
+		}
+		return ok
+	}
+	if !slices.ContainsFunc(out.Take().Send, isClaim) {
+		t.Error("it waits for the hour")
 	}
 }

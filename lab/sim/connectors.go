@@ -3,6 +3,8 @@ package sim
 import (
 	"slices"
 
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/connector"
 	"example.com/relay/protocol"
 )
 
@@ -10,8 +12,8 @@ import (
 // They fail well before money is lost, which takes an unlucky or a hostile neighbour as well.
 
 // handedBack checks the first: only the closing of the slot on the next ledger lets a connector hand back.
-func (a *audit) handedBack(connector *machine, in *entry) {
-	if a.deeds[deed{connector.Name, in.payment.id}] != "" {
+func (a *audit) handedBack(m *machine, in *entry) {
+	if a.deeds[deed{m.Name, in.payment.id}] != "" {
 		return
 	}
 	closed := func(out *entry) bool {
@@ -19,7 +21,7 @@ func (a *audit) handedBack(connector *machine, in *entry) {
 	}
 	open := func(out *entry) bool { return out.State == protocol.Prepared || out.State == protocol.Executed }
 	if !slices.ContainsFunc(in.onward, closed) || slices.ContainsFunc(in.onward, open) {
-		a.breach("one slot decides each incoming escrow", "%s hands back %s, and its onward slot is not closed", connector.Name, describe(&in.Escrow))
+		a.breach("one slot decides each incoming escrow", "%s hands back %s, and its onward slot is not closed", m.Name, describe(&in.Escrow))
 	}
 }
 
@@ -27,5 +29,19 @@ func (a *audit) handedBack(connector *machine, in *entry) {
 func (a *audit) checkGap(out *entry) {
 	if gap := out.in.Expiry.Sub(out.Expiry); gap < protocol.SafeGap(a.spec.bounds, a.spec.bounds, a.spec.downtime) {
 		a.breach("the gap covers every step of a claim", "%s has %v for %s", out.Payer, gap, describe(&out.Escrow))
+	}
+}
+
+// checkDrained checks the end of the fourth. Once every escrow has settled, each connector tells its operator that it holds nothing.
+func (a *audit) checkDrained() {
+	for _, m := range a.all(config.Connector) {
+		if m.process == nil {
+			continue
+		}
+		core := m.process.connector
+		holds := func(s connector.AccountStatus) bool { return s.Payments > 0 }
+		if !a.await(recovery, func() bool { return !slices.ContainsFunc(core.Status().Accounts, holds) }) {
+			a.breach("a forward ends with its escrows", "%s still has %+v", m.Name, core.Status().Accounts)
+		}
 	}
 }

@@ -96,6 +96,7 @@ func (a *audit) finish() {
 			a.breach("a loss is reported", "%s lost nothing on %.8s", d.node, d.payment)
 		}
 	}
+	a.checkDrained()
 	a.counts["losses beyond the bounds"] += len(a.losses)
 	for _, o := range a.orders {
 		a.checkOrder(o)

@@ -42,8 +42,8 @@ func (p *process) boot() (err error) {
 	case p.Role == config.Wallet:
 		p.core, err = wallet.New(p.config, p.clock())
 	case p.Role == config.Connector:
-		p.core, err = connector.New(p.config, p.clock())
-		p.core = cheats.Connector(p.core, p.config, p.will())
+		p.connector, err = connector.New(p.config, p.clock())
+		p.core = cheats.Connector(p.connector, p.config, p.will())
 	default:
 		p.core, err = connector.NewStandby(p.config, p.clock())
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/connector"
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
@@ -36,8 +37,9 @@ type machine struct {
 type process struct {
 	*machine
 	core      node.Core
-	detours   node.Core      // Around the core, as in the shell.
-	notary    *notary.Notary // Within the core, if it is one. Only for its status.
+	detours   node.Core            // Around the core, as in the shell.
+	notary    *notary.Notary       // Within the core, if it is one. Only for its status.
+	connector *connector.Connector // Likewise.
 	tickEvery time.Duration
 	close     func()
 
