@@ -78,7 +78,7 @@ func packed(i, n int, last protocol.Instant) protocol.Instant {
 	return last.Add(-time.Duration((n-1-i)/(book.MaxDue/2-1)) * book.DuePeriod)
 }
 
-// C hands back what it cannot read, but leaves be what came while it was down. So H also tries waiting for a restart.
+// C voids a slot for each escrow that it cannot read, but not for those that came while it was down. So H also tries waiting for a restart.
 func TestAMemberRobsAConnector(t *testing.T) {
 	t.Run("while it is up", func(t *testing.T) { robBehindDust(t, false) })
 	t.Run("after it was down", func(t *testing.T) { robBehindDust(t, true) })
@@ -98,7 +98,7 @@ func robBehindDust(t *testing.T, down bool) {
 		return sum
 	}
 	before := total(h, "H")
-	gap := 2*c.Network.Ledger("A").Bounds().Worst() + time.Second
+	gap := gapOf(c)
 	expiry := now().Add(50 * time.Second)
 
 	// 1. A payment from H on A to H on B, through C. It is in order in every way.
@@ -168,5 +168,8 @@ func robBehindDust(t *testing.T, down bool) {
 	must(0, n.Err())
 	if gain := total(h, "H") - before; gain > 0 {
 		t.Fatalf("PROMISES 2 AND 5 BROKEN: H gained %d cents of honest C's money, and has all its own back", gain)
+	}
+	if took := a.SettledAt.Sub(expiry); b.State == protocol.Executed && took >= dustLimit {
+		t.Errorf("C's claim came %v after its outgoing escrow's expiry", took)
 	}
 }

@@ -38,9 +38,17 @@ func thiefIn(t *testing.T, n *local.Network) *thief {
 	c := must(n.Config("H"))
 	return &thief{
 		holder: newHolder(t.Context(), c), t: t, network: n, config: c, postbox: protocol.NewPostbox(c.Key),
-		gap: 2*c.Network.Ledger("A").Bounds().Worst() + time.Second, answers: map[protocol.Refusal]int{},
+		gap: gapOf(c), answers: map[protocol.Refusal]int{},
 	}
 }
+
+// gapOf is the gap that C lists.
+func gapOf(c *config.Node) time.Duration {
+	return protocol.SafeGap(c.Network.Ledger("A").Bounds(), c.Network.Ledger("B").Bounds(), time.Second)
+}
+
+// dustLimit is how long after the outgoing expiry dust may delay a claim. The rest of the gap is for slow messages, and here there are none.
+const dustLimit = 4800 * time.Millisecond
 
 func (h *thief) slot() protocol.Slot {
 	h.slots++
@@ -130,6 +138,9 @@ func (h *thief) judge(p prize) {
 		h.t.Error("the ledger did not take all the junk")
 	}
 	h.wantPaid(p)
+	if took := h.sight("A", p.in, p).SettledAt.Sub(p.terms.Deadline); took >= dustLimit {
+		h.t.Errorf("C's claim came %v after its outgoing escrow's expiry", took)
+	}
 }
 
 // wantPaid waits for the escrow that pays C to settle.
