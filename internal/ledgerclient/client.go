@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -20,6 +21,10 @@ const busyPause = 50 * time.Millisecond
 
 // minSoundPeriod is for a ledger that publishes little or no time for a failover.
 const minSoundPeriod = 100 * time.Millisecond
+
+// maxUnsure is how many claims on another ledger's word are repeated in a busyPause, which is as many as can fall due in one.
+// A liar can have far more refused as Busy, and to repeat them all would put seconds of them ahead of every other request.
+const maxUnsure = 512
 
 // maxAdopted bounds the charters that we remember. Any others are sent with each escrow that needs them.
 const maxAdopted = 1 << 16
@@ -41,6 +46,8 @@ type Client struct {
 	pending map[uint64]*request // Those in their lanes' windows.
 	oldest  uint64              // No pending request has a lower tag.
 	again   node.Delays[uint64]
+	unsure  flow.Queue[uint64] // Such claims, by member, once their pause is over.
+	resumed protocol.Instant   // When some of those were last repeated.
 	copier  copier
 	narrows narrows
 	// unsent says that a new leader is owed all that is pending. That waits for the
@@ -265,15 +272,34 @@ func (c *Client) Ready(now protocol.Instant) {
 			c.sendWhenClear(r)
 		}
 	}
+	c.repeatBusy(now)
+	c.copyClaims(now)
+	c.fill(now)
+	c.soundIfDue(now)
+}
+
+func (c *Client) repeatBusy(now protocol.Instant) {
 	for tag := range c.again.Due(now) {
-		if r := c.pending[tag]; r != nil {
+		switch r := c.pending[tag]; {
+		case r == nil:
+		case r.unsure():
+			c.unsure.Push(tag, 1, r.member)
+		default:
 			c.sendWhenClear(r)
 		}
 	}
-	c.copyClaims(now)
-	c.fill(now)
+	if c.unsure.Len() > 0 && now.Sub(c.resumed).Abs() >= busyPause {
+		c.resumed = now
+		for range min(c.unsure.Len(), maxUnsure) {
+			if tag, _ := c.unsure.Pop(); c.pending[tag] != nil {
+				c.sendWhenClear(c.pending[tag])
+			}
+		}
+	}
 	c.out.WakeAt(c.again.Next())
-	c.soundIfDue(now)
+	if c.unsure.Len() > 0 {
+		c.out.WakeAt(c.resumed.Add(busyPause))
+	}
 }
 
 func (c *Client) reply(now protocol.Instant, m *protocol.Reply) {
@@ -335,6 +361,7 @@ func (c *Client) lose(replica string) {
 
 func (c *Client) follow(leader string, term uint64) {
 	c.leader, c.term, c.live, c.turn = leader, term, false, c.turn+1
+	c.unsure = flow.Queue[uint64]{}
 	c.narrows.clear()
 	c.resume()
 	c.unsent = true

@@ -58,15 +58,15 @@ func classify(body wire.Value) (lane, cost int) {
 // timed reports whether a request's wait shows that the ledger is slow. Anyone can make us
 // send voids and hand-backs by the thousand, and the ledger serves all else past them.
 // Executions are asked for whenever there is no leader, as before a ledger has first started.
-// A claim that names its payment rests on another ledger's word alone, and that one can make up any number.
 func (r *request) timed() bool {
-	switch m := r.Body.(type) {
-	case *protocol.Void, *protocol.HandBack, *protocol.Executions:
-		return false
-	case *protocol.Claim:
-		return m.Payment == nil
-	}
-	return true
+	_, void := r.Body.(*protocol.Void)
+	return !void && r.lane != handBacks && r.lane != executions && !r.unsure()
+}
+
+// unsure reports whether a request is a claim that names its payment. That rests on another ledger's word alone, which can make up any number.
+func (r *request) unsure() bool {
+	claim, ok := r.Body.(*protocol.Claim)
+	return ok && claim.Payment != nil
 }
 
 func accountIn(body wire.Value) string {
