@@ -1,17 +1,17 @@
 # 2. A paused connector that wakes hands back an escrow that its replacement has forwarded, and loses it
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: an ordinary fault
 - Found by: the opening review
 - Tests: `TestAConnectorThatWakesHandsBackNothingThatItsSuccessorHasForwarded`, `TestAMemberRobsAConnectorWhoseOldProcessWakes`
 
-**Seen at ccfae1d** (real processes): "H gained 30000000 cents of honest C's money", 2 of 2 runs, 37 s. Simulator: "c has lost 30000", 1 of 1, 0.3 s. Controls pass.
+**How it showed.** A connector froze, and was started on a spare machine, which forwarded a universal payment. The old process woke and handed the incoming escrow back, so the connector paid and was not paid. It was enough that the spare had one more pair, or that the sender dropped its letter key. On real processes "H gained 30000000 cents of honest C's money".
 
-**How it shows.** A connector freezes, and is started on a spare machine, which forwards a universal payment. The old process wakes, and hands the incoming escrow back. It is enough that the spare has one more pair; or the sender can drop its letter key.
+**Cause.** For an escrow whose letter it could not follow, a process reasoned "it is new, so we have not forwarded it". That is true only of that process. It voided the onward slot on the *incoming* ledger, and took that for the right to hand back. The filled slot was on another ledger.
 
-**Promise broken.** promises.md 2, "never loses money"; pauses are "within those assumptions". No document forbids a second process.
+**The fix.** Only the slot on the ledger that the letter names decides an incoming escrow: the first of [the connector's invariants](../../docs/protocol.md#a-connectors-invariants). The connector still voids on the incoming ledger and tells the origin why, but hands nothing back. Forwarding and handing back both assert the rule.
 
-**Cause.** `incomingChanged` (forward.go), case `to == nil`: "It is new, so we have not forwarded it". That is true only of this process. It voids the slot on the *incoming* ledger, and `outgoingChanged` hands back. The filled slot is on another ledger.
+**What it costs.** A universal payment whose letter cannot be read, or names a ledger that the connector does not use, now waits for its expiry and is not tried again. That includes an honest sender whose new letter key has not yet reached the connector. No format changes.
 
-**A way to fix it.** Hand back only when the closed slot is on the ledger that the opened letter names: `f.to.ledger.Ledger.ID == f.leg.Out.Ledger`. Tried: both tests pass, and so does the one for an escrow shown twice. The price: a universal payment with a bad letter or an unknown ledger waits for its expiry, and is not retried. `TestAnEscrowThatWeMayHaveHandedBackIsNeverForwarded` and the stories `cheats` and `framing` expect otherwise, and must change.
+**The tests.** Both failed without the fix and pass with it; the second is the case that first showed it, on real processes. The simulator now checks every hand-back, in every seed. `TestAnEscrowThatWeMayHaveHandedBackIsNeverForwarded` and the stories `cheats` and `framing` expected the hand-back, and now expect the wait.

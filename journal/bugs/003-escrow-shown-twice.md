@@ -1,17 +1,17 @@
 # 3. An escrow that a resumed stream shows again is both handed back and forwarded, at the connector's cost
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: a hostile member
 - Found by: the opening review
 - Tests: `TestAnEscrowThatIsShownTwiceIsNotBothHandedBackAndForwarded`
 
-**Seen at ccfae1d** (simulator): "c holds 30,000 on B for the thief, and its own escrow on A is refunded, 4m59s before its expiry", then the audit's loss; 1 of 1, 7 s. The control passes.
+**How it showed.** A wallet sealed a letter with its next key. The connector could not read it, and queued a hand-back behind the wallet's dust. The wallet published the key, a resumed stream showed the escrow again, and the connector forwarded it. The hand-back committed too, and the connector lost 30,000.
 
-**How it shows.** A wallet parks dust, and seals a letter with its *next* key. The connector cannot read it, and queues a hand-back behind the dust. The wallet publishes the key. The link ends twice, the escrow is shown again, and the connector forwards it. The hand-back commits too. It needs a restart and two well-timed resets, so it is hard to stage.
+**Cause.** As in [bug 2](002-woken-connector-hands-back.md), the hand-back rested on a slot voided on the incoming ledger. A stream that resumes before it is complete repeats escrows. The connector took the repeat for new, and forwarded it without reading that slot.
 
-**Promise broken.** promises.md 2. Nothing is late.
+**The fix.** That of bug 2. Both the forward and the hand-back now go through one slot, so it no longer matters how often an escrow is shown. Streams still repeat escrows.
 
-**Cause.** A stream that is not yet `Complete` resumes with `Held`, which repeats escrows that `ahead.sift` has forgotten. `changed` (account.go) sets `a.older` only once, so `venue.old` calls the repeat new. `outgoingChanged` dropped the forward when it *queued* the hand-back. A new escrow is forwarded without `trace`, so the void on the incoming ledger, which should stop this, is never read.
+**What it costs.** A universal payment whose letter cannot be read, or names a ledger that the connector does not use, now waits for its expiry and is not tried again. That includes an honest sender whose new letter key has not yet reached the connector. No format changes.
 
-**A way to fix it.** Hand back only when the closed slot is on the ledger that the opened letter names, as for the woken connector. Tried: passes. Raising `a.older` on every `Changes` also passes, but mends only this path.
+**The tests.** The test is the case that first showed it, in the simulator. It failed without the fix, and passes with it.

@@ -1,19 +1,19 @@
 # 11. A connector forwards under a gap that it knows is too short, if it was proposed before a bound grew
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: a hostile member
 - Found by: the opening review
 - Tests: `TestAConnectorLocksNothingUnderAGapThatItKnowsToBeTooShort`
 
-**Seen at ccfae1d** (simulator): "c now lists a gap of 14.8s, and is paid with one of 4.8s ... c has lost 10000", 1 of 1, 0.3 s. Both controls pass.
+**How it showed.** A ledger published a longer bound on commits, and used it minutes later. A wallet had a proposal open at the change, and funded it under the old gap. The connector forwarded, claimed late, and lost 10,000.
 
-**How it shows.** A ledger publishes a longer bound on commits, and minutes later uses it. A wallet had a proposal open at the change, and funds it under the old gap. The connector forwards, and its claim is late. The window is 2 s, but proposals are free to repeat.
+**Cause.** An escrow was judged by the pair that its proposal had agreed, and the pair holds the gap as well as the price.
 
-**Promise broken.** promises.md 2: no loss while "delays stay within the published bounds".
+**The fix.** `judge` computes the gap from the ledgers' present bounds every time. A proposal fixes only the price.
 
-**Cause.** `secure` (forward.go) judges the escrow by `agreed.pair`. "What was agreed stands" is right for the price, but the pair also holds `Gap`.
+No connector can lengthen an escrow that is already held. So promise 2 now says which bounds count, and the guide to changing an entry tells a ledger to keep to its old bounds until the escrows from before have expired. Nothing enforces that: a ledger that slows down sooner has broken the bounds under which the money was locked.
 
-**A way to fix it.** Judge by the larger of the agreed gap and the present one. Tried: the test passes.
+**What it costs.** A payment that was agreed in the 2 s before a bound or `downtime` grew is refused as `too_little_time`.
 
-The wider case needs no attacker, and no code in the connector can mend it: escrows that are *already held* when a bound grows are lost in the same way (also seen). keys.md, "Change an entry", gives no warning. It and promise 2 must say that a ledger keeps to its old bounds until the universal escrows from before the change have expired; `max_hold` is 1 h by default.
+**The tests.** The test is the case that first showed it. It failed without the fix, and passes with it.

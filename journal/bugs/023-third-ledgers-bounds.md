@@ -1,17 +1,17 @@
 # 23. A third ledger that publishes long bounds makes a restarted connector or standby late with other claims
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: a hostile member
 - Found by: the opening review
-- Tests: `TestAThirdLedgersBoundsDelayNoClaimAfterAStart`
+- Tests: `TestAThirdLedgersBoundsDelayNoClaimAfterAStart`, `TestHistoryIsReadBackToTheOldestSkippedEscrow`
 
-**Seen at ccfae1d** (unit test): "it heard at once that it had paid 30000 on B, and had not claimed when its 30301 on A expired"; 3 of 3 cases, 25 s; controls claim in 110 µs. On real processes the claim took 0.2 to 5.0 s (control: 2 ms), but was just in time in 10 of 10 runs on a quick machine.
+**How it showed.** Ledger X published bounds of a day. A connector that had paid out a million times on B restarted, and a sender claimed on B. The claim on A waited behind all that history, and came too late. So did a standby's.
 
-**How it shows.** X, with which the connector has one pair, publishes bounds of a day. The connector has paid out a million times on B, and restarts. A sender that has dropped its letter key then claims on B. The claim on A waits behind all that history.
+**Cause.** After a start, executions were read back by twice the longest gap of *any* pair, and served oldest first. Nothing new was read until that was done.
 
-**Promise broken.** promises.md 2; threat-model.md: a ledger cannot "cost a connector a payment between two others".
+**The fix.** The poll goes back one gap, by the polled ledger's own bounds. Anything older is history (`history.go`), which is read newest first, a page at a time, and checked only when no fresh execution waits. Each incoming ledger has its own reading, which goes only as fast as that ledger answers, so X's bounds slow only X. A claim whose gap has passed is never pressing. A standby likewise uses each pair's own gap to decide which escrows to look into.
 
-**Cause.** `lookBack` (claims.go) is twice the longest gap of *any* pair, and is used on every ledger. `venue.executed` queues what is read by earliest expiry, so dead executions go before the live one, which is dropped if 655,360 wait. A standby's claims all go this way.
+**What it costs.** A start makes one more read for each ordered pair of a connector's ledgers. A ledger with long bounds can still make a starting connector check much history, at 256 signatures a round for each ledger. Not measured.
 
-**A way to fix it.** Put executions that are too old to be pressing in a second, bounded queue, newest first, served only when the first is empty. Their claims must not be pressing. Tried: passes, and real processes claimed in 21 ms. A look-back for each ledger is not enough (tried): a pair from X to B defeats it. Also see that reading history does not hold up the poll for new executions.
+**The tests.** The test is the case that first showed it. It failed without the fix, and passes with it. The second has a ledger that asks for all history and answers no claim. `TestAMemberRobsAConnectorThatRestarts` claimed in 53 ms on real processes, and its standby in 58 ms.

@@ -1,17 +1,17 @@
 # 24. A connector that restarts behind parked dust never claims a payment, though it has minutes left to do so
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: a hostile member
 - Found by: the opening review
-- Tests: `TestAConnectorThatIsBackInTimeClaimsBehindParkedDust`
+- Tests: `TestAConnectorThatIsBackInTimeClaimsBehindParkedDust`, `TestHistoryIsReadBackToTheOldestSkippedEscrow`
 
-**Seen at ccfae1d** (simulator): "paid 30,000 on B, was back with 5m44s in which to claim, and its 30,001 on A was refunded. Losses that it reports: 0"; 1 of 1, 2 s. Both controls pass.
+**How it showed.** A wallet parked 4,500 padded cents, and paid itself through a connector. It claimed while the connector was down for 15 s. The connector came back with minutes to spare, never claimed, and logged no loss.
 
-**How it shows.** A wallet parks 4,500 padded cents, and pays itself through the connector. The connector is down for 15 s, in which the thief claims. It comes back in good time, never claims, and logs no loss.
+**Cause.** A starting connector skips older escrows beyond a party's share of memory, since the poll of executions finds those. But the poll went back only two gaps. An older execution whose incoming escrow was skipped was found by neither.
 
-**Promise broken.** ledger.md: skipping "loses no claim"; promises.md 2, "logs each loss". The outage exceeds `downtime`, so promise 2 itself is arguable. journal/claims-under-dust.md accepts this only for a sender who held more than could be forwarded, and the thief can arrange that.
+**The fix.** A connector or standby notes when the oldest universal escrow that it skips was prepared, and reads its other ledgers' executions back to then, less both clocks' error. That is exact, where `max_hold` would not be: an incoming escrow may outlive its outgoing one by any time. It also costs nothing if nothing was skipped. The reading is that of [bug 23](023-third-ledgers-bounds.md), so it delays no fresh claim.
 
-**Cause.** `venue.recovers` skips older escrows beyond a party's 40 MB, "since the poll of executions finds those". But `venues.ready` polls back only `lookBack`, twice the gap (9.6 s). An execution older than that, whose incoming escrow was skipped, is found by neither.
+**What it costs.** Whoever parks enough dust can have a starting connector go through its history since the dust's time, after all other claims. Not measured.
 
-**A way to fix it.** Read executions back by `max_hold` at least, or to the oldest skipped escrow. Tried with one hour: passes. First let fresh executions overtake old ones (see the third ledger's bounds), or this makes that bug the rule.
+**The tests.** The first is the case that showed it. It failed without the fix, and passes with it. The second checks a connector and a standby over many pages, and that the reading stops where it should.

@@ -1,17 +1,17 @@
 # 90. After its clock is briefly ahead, a connector or wallet refuses payments for as long as it was ahead by
 
-- State: open
+- State: fixed
 - Class: D
 - Takes: an ordinary fault
 - Found by: the opening review
-- Tests: `TestAConnectorTradesAgainOnceItsClockIsRight`, `TestANodeWorksAgainOnceItsClockIsPutRight`
+- Tests: `TestAConnectorTradesAgainOnceItsClockIsRight`, `TestANodeWorksAgainOnceItsClockIsPutRight`, `TestABusyRequestIsRepeatedThoughTheClockWasAhead`, `TestAProposalLapsesThoughTheClockWasAhead`
 
-**Seen at ccfae1d** (simulator): "ten minutes after the clock was put right: refused, ledger_slow by c", and "by B/wallet", 10 of 10 payments each; both tests fail, 1 of 1, 1 s. Controls pass.
+**How it showed.** A node's clock jumped an hour ahead for 200 ms, while a request to a ledger was open. From then on it refused every payment over that ledger as `ledger_slow`.
 
-**How it shows.** A node's clock jumps an hour ahead for 200 ms, while a request to a ledger is open. From then on it refuses every payment over that ledger as `ledger_slow`. By the code that lasts the hour, or until a restart. No money is lost.
+**Cause.** The ledger's client took the jump for a slow answer, and stored until when the ledger was slow, by the wrong clock.
 
-**Promise broken.** journal/timeouts.md: a late answer keeps it closed only "for that long again"; promises.md 2 refuses only "while a ledger is slow".
+**The fix.** A stored time that could only have come from a clock that was ahead counts as past. The client keeps when the late answer came, and forgets one that lies in the future. Four siblings follow the same rule: requests answered `busy` and a connector's proposals now wait in `node.Delays`; a request's time of sending is pulled back to the present; and the saving of a connector's records is not put off.
 
-**Cause.** `Client.reply` (client.go) takes the jump for a slow answer, and sets `slowUntil = now + worst` by the wrong clock. `Slow` tests `now < slowUntil`, and nothing ever lowers it.
+**What it costs.** A clock that is put back ends those waits early, which is harmless.
 
-**A way to fix it.** In `Slow`, clear `slowUntil` if it is more than `Worst()` ahead, as `copyClaims` and `pollExecutions` do for theirs. Tried: both tests pass. Siblings, by reading only: `Client.again` (a request answered `busy` is not repeated for the hour), and the connector's `lapses` (proposals keep their money).
+**The tests.** The first two are the cases that showed it. They failed without the fix, and pass with it. The others cover the first two siblings; the last two siblings have no test.

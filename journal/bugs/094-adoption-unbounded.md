@@ -1,17 +1,17 @@
 # 94. A lying ledger can exhaust a connector's memory, and close its pairs between other ledgers
 
-- State: open
+- State: fixed
 - Class: D
 - Takes: a hostile member
 - Found by: the opening review
-- Tests: `TestALedgerThatSaysWeHaveForwardedCannotExhaustOurMemory`, `TestALedgerThatSaysWeHaveForwardedCannotCloseOurOtherPairs`, `TestALedgerThatWeNeverUsedCannotCloseAllOurPairs`
+- Tests: `TestALedgerThatSaysWeHaveForwardedCannotExhaustOurMemory`, `TestALedgerThatSaysWeHaveForwardedCannotCloseOurOtherPairs`, `TestALedgerThatWeNeverUsedCannotCloseAllOurPairs`, `TestALedgerThatSettlesNothingKeepsNoSharedRoom`, `TestWhatWasAdoptedCountsAgainstNewPaymentsToThatLedger`
 
-**Seen at ccfae1d** (unit test): "a round of made-up escrows took 439 MB, and the next took 439 more"; an honest proposal from A to B is answered "over_limit". All 5 attacks fail, 1 of 1, 12 s in all. Controls pass.
+**How it showed.** Ledger X said that the connector had already forwarded escrows there. Memory grew by 439 MB with each round of lies, and payments between A and B were refused as `over_limit`. X needed no pair: parked cents whose letters named it were enough.
 
-**How it shows.** Ledger X says that the connector has already forwarded escrows there: it shows both ends, or answers each `Void` with a prepared escrow. Memory grows without end, and payments between A and B are refused. X needs no pair: parked cents whose letters name X make a starting connector ask it, and that room stays taken after they are refunded.
+**Cause.** A forward that was adopted on one ledger's word took the room that all pairs share, with no check, and only that ledger could end it.
 
-**Promise broken.** threat-model.md: a ledger cannot cost a connector "a payment between two others, or more than a bounded part of its memory".
+**The fix.** Each outgoing ledger has a room of its own, which every forward to it takes. Only payments that this process has admitted also take the shared room, and they leave it when their incoming escrow settles. So a ledger that never settles, or never answers after a start, fills only its own. An adoption beyond the 200 MB that we could have carried is forgotten, which loses no claim. A void on a ledger that the letter does not name adopts nothing.
 
-**Cause.** `adopt` and `carry` (admit.go) call `room.take` without `fits`, trusting that the payment was once admitted. That rests on one ledger's word, the room is shared by all pairs, and only that ledger can end the forward. `incomingChanged` opens any ledger that an old letter names.
+**What it costs.** After a restart the bounds on what a connector carries, and on what falls due in one second, hold for each outgoing ledger, and for all together only over new payments. Each incoming ledger still bounds what falls due there.
 
-**A way to fix it.** Charge adopted forwards to a budget of the outgoing ledger, not the shared room, and drop those beyond it. Tried, at 200 MB: all pass. Mind that a restarted connector then admits a full room on top of what it carries, which weakens `maxExpiring`.
+**The tests.** The first three are the cases that showed it. They failed without the fix, and pass with it. The others check that a ledger which settles nothing keeps no shared room, and that a restart gives a sender no second share.

@@ -1,17 +1,19 @@
 # 95. A ledger that makes up executions has a connector refuse payments between two other ledgers as ledger_slow
 
-- State: open
+- State: fixed
 - Class: E
 - Takes: a hostile member
 - Found by: the opening review
 - Tests: `TestALedgersMadeUpExecutionsCloseNoOtherPair`
 
-**Seen at ccfae1d** (real processes): "refused, ledger_slow: C ... 10 of 10 payments from A to B failed", 2 of 2 runs, 90 s, on four cores. The ten before the lies are paid.
+**How it showed.** Ledger X, on which the connector had one cent, showed it some 60,000 executions a second with good signatures. Meanwhile 10 of 10 payments from A to B were refused as `ledger_slow`.
 
-**How it shows.** The connector has one cent on X. X shows it some 60,000 executions a second, with good signatures. While that lasts, atomic payments from A to B through it are refused. No money is lost.
+**Cause.** The connector claims each such execution on every other ledger, so some 70,000 claims were open at A. Their wait counted as A's slowness. They also found no room there, and each that was answered `busy` was repeated 50 ms later, ahead of honest requests.
 
-**Promise broken.** threat-model.md: a ledger cannot "cost a connector a payment between two others".
+**The fix.** A claim that rests on another ledger's word alone is not timed. That was not enough on three cores: 9 of 10 payments then stalled instead. So such claims are also repeated at no more than 10,240 a second, in turns by the ledger that caused them. A true claim is reserved, and is not answered `busy` for want of room.
 
-**Cause.** `checkExecutions` (claims.go) sends a claim for each to every other ledger, and X chooses the expiry that makes them pressing. So some 70,000 are open at A, where they have no reservation and wait. `request.timed` (lanes.go) counts that wait, so `Client.Slow` blames A, and `judge` refuses. Voids and hand-backs are exempt for this very reason.
+We did not filter claims by the escrows that the connector knows of. A standby or a second process may not know them yet, and would lose money.
 
-**A way to fix it.** Do not time claims that rest on another ledger's word alone (`Claim.Payment != nil`). Tried: the test passes, 1 of 1. A still does the work. Better, and not tried: once a ledger's stream is complete and nothing was skipped, send it claims only for escrows that it holds for us.
+**What it costs.** The other ledgers still do the work of refusing the claims. Not measured.
+
+**The tests.** The test is the case that first showed it, on real processes. It failed without the fix, and with only its first half. With both it passes on three cores.
