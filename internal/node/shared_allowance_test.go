@@ -127,7 +127,7 @@ func TestOneLedgerCannotStopTheDetoursToAnother(t *testing.T) {
 			}
 			began := time.Now()
 			time.Sleep(12 * time.Second)
-			// A detour takes about a second to find, and the ordinary workloads' connectors have a gap of 4.8 s.
+			// A detour takes about a second to find, and the ordinary workloads' connectors have 4.8 s of their gap for it.
 			if silence := cores["L/0"].longestSilence(began, time.Now()); silence > 2*time.Second {
 				t.Errorf("none of C's claims reached L/0 for %v, though L's other replicas could talk to both", silence.Round(100*time.Millisecond))
 			} else {

@@ -21,4 +21,4 @@
 
 We looked for steps to shorten first. To fit, the usual gap would have to be 5.62 s. Suppose that a new leader never needed a new link and sent executions unasked, that a link took one round trip, that a client's greeting carried its read, and that reads took no time at the leader. That would save 14 messages and two commits, and leave 5.85 s. So we built none of it. A shorter published failover would fit, but nothing shows that a ledger could keep it.
 
-**The tests.** The first is the case that showed it: three of its cases failed without the fix, and all pass with it. The second has all three faults with delays close to their bounds, on ledgers of one replica and of three. Its claims used 35% to 62% of the gap, so it does not show that every term is needed. The simulator also checks the gap of every escrow that a connector prepares. The thieves in `lab/attacks` now pay the longer gap, and the three thefts by dust must still be beaten within 4.8 s.
+**The tests.** The first is the case that showed it: three of its cases failed without the fix, and all pass with it. The second has all three faults with delays close to their bounds, on ledgers of one replica and of three. Its claims used 35% to 62% of the gap, so it does not show that every term is needed. The simulator also checks the gap of every escrow that a connector prepares. The thieves in `lab/attacks` now pay the longer gap, and so that it hides nothing, the thefts by dust and the tests of bugs 4, 5, 6 and 8 still require a claim within 4.8 s.

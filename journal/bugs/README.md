@@ -16,16 +16,16 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | Bug | Class | What goes wrong | Found by | State | Test |
 |---|---|---|---|---|---|
 | [1](001-dial-passed-on.md) | A | Any member can cut two others' link by passing on a dial, and so rob an honest connector | the opening review | fixed | `TestAMemberCannotRobAConnectorByPassingOnDials` |
-| [2](002-woken-connector-hands-back.md) | A | A paused connector that wakes hands back an escrow that its replacement has forwarded, and loses it | the opening review | **open** | `TestAConnectorThatWakesHandsBackNothingThatItsSuccessorHasForwarded` |
-| [3](003-escrow-shown-twice.md) | A | An escrow that a resumed stream shows again is both handed back and forwarded, at the connector's cost | the opening review | **open** | `TestAnEscrowThatIsShownTwiceIsNotBothHandedBackAndForwarded` |
+| [2](002-woken-connector-hands-back.md) | A | A paused connector that wakes hands back an escrow that its replacement has forwarded, and loses it | the opening review | fixed | `TestAConnectorThatWakesHandsBackNothingThatItsSuccessorHasForwarded` |
+| [3](003-escrow-shown-twice.md) | A | An escrow that a resumed stream shows again is both handed back and forwarded, at the connector's cost | the opening review | fixed | `TestAnEscrowThatIsShownTwiceIsNotBothHandedBackAndForwarded` |
 | [4](004-idle-connector-cut.md) | A | One cut link between an idle connector and a ledger's leader costs the connector a universal payment | the opening review | fixed | `TestOneCutLinkDoesNotRobAnIdleConnector` |
 | [5](005-strained-node-ignores-cut.md) | A | On a busy machine a node does not go round a cut that its kernel has proved, and a connector loses money | the opening review | fixed | `TestAStrainedLeaderAndOneCutLinkDoNotRobAConnector` |
 | [6](006-replayed-entries.md) | A | A member that replays a ledger's old directory entries cuts a connector off from it, and robs it | the opening review | **open** | `TestAFirmsOldEntriesHoldUpNoneOfItsNewOnes` |
 | [7](007-borrowed-url.md) | A | A wallet that lists another wallet's URL receives the Open Payments meant for that wallet's merchants | the opening review | fixed | `TestAWalletThatBorrowsAnothersURLGetsNoneOfItsMoney` |
 | [8](008-standby-misses-power-cut.md) | A | A standby does not notice that a ledger lost power, and misses the claim that it exists to make | the opening review | fixed | `TestAStandbyClaimsAfterItsLedgerLostPower` |
-| [9](009-gap-counts-one-message.md) | A | The gap between timeouts omits the messages of a failover or restart, so a connector loses within all bounds | the opening review | **open** | `TestTheGapCoversDelaysThatAreWithinTheBounds` |
-| [10](010-generated-failover-too-short.md) | A | On slow ledgers `relay init` publishes a failover that none can keep, and a connector can lose money | the opening review | **open** | `TestGeneratedBoundsCoverAFailoverOfASlowLedger` |
-| [11](011-stale-gap.md) | A | A connector forwards under a gap that it knows is too short, if it was proposed before a bound grew | the opening review | **open** | `TestAConnectorLocksNothingUnderAGapThatItKnowsToBeTooShort` |
+| [9](009-gap-counts-one-message.md) | A | The gap between timeouts omits the messages of a failover or restart, so a connector loses within all bounds | the opening review | fixed | `TestTheGapCoversDelaysThatAreWithinTheBounds` |
+| [10](010-generated-failover-too-short.md) | A | On slow ledgers `relay init` publishes a failover that none can keep, and a connector can lose money | the opening review | fixed | `TestGeneratedBoundsCoverAFailoverOfASlowLedger` |
+| [11](011-stale-gap.md) | A | A connector forwards under a gap that it knows is too short, if it was proposed before a bound grew | the opening review | fixed | `TestAConnectorLocksNothingUnderAGapThatItKnowsToBeTooShort` |
 | [12](012-no-start-after-lost-disk.md) | A | A connector that trades on a ledger it only heard of cannot start without its disk, and misses its claims | the opening review | **open** | `TestAConnectorComesBackWithoutItsDiskAfterItHeardOfALedger` |
 | [13](013-replaced-machine-loses-commit.md) | A | A replaced replica's old machine answers a restart survey, and the ledger loses a confirmed transfer | the opening review | **open** | `TestAReplacedMachineThatStillRunsDoesNotHelpToLoseACommit` |
 | [14](014-lone-store-rolls-back.md) | A | A lone replica whose store's manifest is damaged starts without a word, and confirmed transfers are gone | the opening review | **open** | `TestALoneReplicaWithARottenStoreRefusesToStartOrHasEverything` |
@@ -37,8 +37,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [20](020-stale-clock-report.md) | A | A clock mended long ago helps another bad clock move a ledger's time a day ahead, robbing a connector | the opening review | fixed | `TestAClockThatWasMendedLongAgoDoesNotHelpAnotherToMoveTime` |
 | [21](021-hung-leader-disk.md) | D | If the leader's disk hangs, the ledger commits nothing and never fails over, and still reports ready | the opening review | fixed | `TestOneHungDiskDoesNotStopTheLedger` |
 | [22](022-failover-while-copying.md) | E | A follower that is copying from the leader doubles the time of a failover, beyond the published bound | the opening review | fixed | `TestAFollowerThatIsCopyingDoesNotPutOffAFailover` |
-| [23](023-third-ledgers-bounds.md) | A | A third ledger that publishes long bounds makes a restarted connector or standby late with other claims | the opening review | **open** | `TestAThirdLedgersBoundsDelayNoClaimAfterAStart` |
-| [24](024-skipped-escrow-never-claimed.md) | A | A connector that restarts behind parked dust never claims a payment, though it has minutes left to do so | the opening review | **open** | `TestAConnectorThatIsBackInTimeClaimsBehindParkedDust` |
+| [23](023-third-ledgers-bounds.md) | A | A third ledger that publishes long bounds makes a restarted connector or standby late with other claims | the opening review | fixed | `TestAThirdLedgersBoundsDelayNoClaimAfterAStart` |
+| [24](024-skipped-escrow-never-claimed.md) | A | A connector that restarts behind parked dust never claims a payment, though it has minutes left to do so | the opening review | fixed | `TestAConnectorThatIsBackInTimeClaimsBehindParkedDust` |
 | [25](025-lone-replica-late-claim.md) | A | Hundreds of hostile members make a connector's claim late at a ledger of one replica, and take its money | the opening review | fixed | `TestManyMembersKeepAClaimFromALoneReplica` |
 | [26](026-one-ledger-stops-detours.md) | E | One hostile ledger can use up a connector's allowance for detours, so its claims to another ledger stop | the opening review | fixed | `TestOneLedgerCannotStopTheDetoursToAnother` |
 | [27](027-wiped-notary-ready-at-once.md) | B | A wiped notary says at once that it is ready, so replacing disks by the guide can turn execute into abort | the opening review | fixed | `TestAWipedNotaryIsNotReadyBeforeItHasCaughtUp` |
@@ -104,14 +104,14 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [87](087-full-disk-kills-wallet.md) | D | A full disk ends a wallet that has Open Payments on, even if nobody uses Open Payments | the opening review | **open** | `TestAWalletWithAFullDiskGoesOnPaying` |
 | [88](088-full-disk-at-start.md) | D | A notary that is started on a full disk spins for ever, reports no error, and does not stop when asked | the opening review | **open** | `TestANotaryThatStartsOnAFullDiskStops` |
 | [89](089-committee-of-one-crashes.md) | D | A notary that is a committee of one crashes when it comes back from a power cut on a slow disk | the opening review | **open** | `TestACommitteeOfOneComesBackOnASlowDisk` |
-| [90](090-clock-glitch-ledger-slow.md) | D | After its clock is briefly ahead, a connector or wallet refuses payments for as long as it was ahead by | the opening review | **open** | `TestAConnectorTradesAgainOnceItsClockIsRight` |
+| [90](090-clock-glitch-ledger-slow.md) | D | After its clock is briefly ahead, a connector or wallet refuses payments for as long as it was ahead by | the opening review | fixed | `TestAConnectorTradesAgainOnceItsClockIsRight` |
 | [91](091-two-commands-at-once.md) | D | Two of an operator's commands at once cut each other off until both time out, though both have moved money | the opening review | **open** | `TestTwoOfAnOperatorsCommandsAtOnceAreBothAnswered` |
 | [92](092-lone-clock-step.md) | D | One second of a clock far ahead makes a ledger of one replica refuse every escrow until that date | the opening review | **open** | `TestALedgerOutlivesOneSecondOfABadClock` |
 | [93](093-copy-never-ends.md) | D | A distant replica that has lost its disk never catches up while one member keeps writing | the opening review | **open** | `TestAReplicaCatchesUpWhileOneMemberKeepsWriting` |
-| [94](094-adoption-unbounded.md) | D | A lying ledger can exhaust a connector's memory, and close its pairs between other ledgers | the opening review | **open** | `TestALedgerThatSaysWeHaveForwardedCannotExhaustOurMemory` |
-| [95](095-made-up-executions.md) | E | A ledger that makes up executions has a connector refuse payments between two other ledgers as ledger_slow | the opening review | **open** | `TestALedgersMadeUpExecutionsCloseNoOtherPair` |
-| [96](096-adopted-amount.md) | E | With three cents, a wallet can make a connector that has just restarted refuse everybody's payments | the opening review | **open** | `TestThreeCentsCannotShutARestartedConnector` |
-| [97](097-one-cent-blocks-draining.md) | D | One parked cent that names a silent ledger keeps a restarted connector from ever reporting that it has drained | the opening review | **open** | `TestACentThatNamesASilentLedgerDoesNotKeepUsFromDraining` |
+| [94](094-adoption-unbounded.md) | D | A lying ledger can exhaust a connector's memory, and close its pairs between other ledgers | the opening review | fixed | `TestALedgerThatSaysWeHaveForwardedCannotExhaustOurMemory` |
+| [95](095-made-up-executions.md) | E | A ledger that makes up executions has a connector refuse payments between two other ledgers as ledger_slow | the opening review | fixed | `TestALedgersMadeUpExecutionsCloseNoOtherPair` |
+| [96](096-adopted-amount.md) | E | With three cents, a wallet can make a connector that has just restarted refuse everybody's payments | the opening review | fixed | `TestThreeCentsCannotShutARestartedConnector` |
+| [97](097-one-cent-blocks-draining.md) | D | One parked cent that names a silent ledger keeps a restarted connector from ever reporting that it has drained | the opening review | fixed | `TestACentThatNamesASilentLedgerDoesNotKeepUsFromDraining` |
 | [98](098-keeper-stalls-nodes.md) | D | The keeper can make every payment take seconds, with idle ledgers that list their keys twice | the opening review | **open** | `TestTheKeepersEntriesCannotStallTheNodes` |
 | [99](099-empty-executions.md) | E | Eight members that ask for their own empty list of executions make a ledger sixty times slower for all | the opening review | **open** | `TestEmptyReadsOfExecutionsSlowNobodyElse` |
 | [100](100-key-change-locks-node-out.md) | E | `relay keys change`, run as root, leaves a key file that the node's own user cannot read | the opening review | **open** | `TestChangingAKeyLeavesItsFileReadableByTheNode` |

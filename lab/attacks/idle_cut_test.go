@@ -97,6 +97,9 @@ func TestOneCutLinkDoesNotRobAnIdleConnector(t *testing.T) {
 			p := must(a.Wait(ctx, "A:0", "second"))
 			received, charged := must(b.Account(ctx, "B:1")).Available-100000, 100000-must(a.Account(ctx, "A:0")).Available
 			t.Logf("the second payment was %s %v after the cut", p.State, time.Since(began.Add(apart)).Round(time.Millisecond))
+			if took := time.Since(deadline) - n.Directory.Ledger("B").Bounds().Worst(); took >= promptClaim {
+				t.Errorf("it ended %v after the outgoing escrow's expiry", took)
+			}
 			if charged < received {
 				t.Errorf("the connector paid the receiver %d, and was itself paid only %d", received, charged)
 			}

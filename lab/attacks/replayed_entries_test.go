@@ -79,6 +79,7 @@ func TestOldEntriesKeepNoConnectorFromItsLedger(t *testing.T) {
 			for h.sight("A", p.in, p).State == protocol.Prepared {
 				time.Sleep(50 * time.Millisecond)
 			}
+			h.wantPrompt(p)
 			if gain := balance("A") + balance("B") - before; gain > 0 {
 				t.Errorf("PROMISES 2 AND 8 BROKEN: H gained %d cents of honest C's money, and has all its own back", gain)
 			}

@@ -169,7 +169,7 @@ func robBehindDust(t *testing.T, down bool) {
 	if gain := total(h, "H") - before; gain > 0 {
 		t.Fatalf("PROMISES 2 AND 5 BROKEN: H gained %d cents of honest C's money, and has all its own back", gain)
 	}
-	if took := a.SettledAt.Sub(expiry); b.State == protocol.Executed && took >= dustLimit {
+	if took := a.SettledAt.Sub(expiry); b.State == protocol.Executed && took >= promptClaim {
 		t.Errorf("C's claim came %v after its outgoing escrow's expiry", took)
 	}
 }

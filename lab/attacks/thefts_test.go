@@ -47,8 +47,8 @@ func gapOf(c *config.Node) time.Duration {
 	return protocol.SafeGap(c.Network.Ledger("A").Bounds(), c.Network.Ledger("B").Bounds(), time.Second)
 }
 
-// dustLimit is how long after the outgoing expiry dust may delay a claim. The rest of the gap is for slow messages, and here there are none.
-const dustLimit = 4800 * time.Millisecond
+// promptClaim is how long after the outgoing expiry an attack may delay a claim. The rest of the gap is for slow messages, and here there are none.
+const promptClaim = 4800 * time.Millisecond
 
 func (h *thief) slot() protocol.Slot {
 	h.slots++
@@ -138,7 +138,11 @@ func (h *thief) judge(p prize) {
 		h.t.Error("the ledger did not take all the junk")
 	}
 	h.wantPaid(p)
-	if took := h.sight("A", p.in, p).SettledAt.Sub(p.terms.Deadline); took >= dustLimit {
+	h.wantPrompt(p)
+}
+
+func (h *thief) wantPrompt(p prize) {
+	if took := h.sight("A", p.in, p).SettledAt.Sub(p.terms.Deadline); took >= promptClaim {
 		h.t.Errorf("C's claim came %v after its outgoing escrow's expiry", took)
 	}
 }

@@ -175,3 +175,15 @@ func (c crossingCase) playWith(t *testing.T, replicas int) {
 			paid.Amount, owed.Amount, w.audit.reported[deed{"c", terms.ID()}])
 	}
 }
+
+// wantPromptClaim is for a story with one fault and a quick network. Much of the gap is for slow messages
+// and further faults, so it would hide a connector that is slow to notice this one.
+func (s *story) wantPromptClaim(t *testing.T, key string) {
+	t.Helper()
+	in := s.byKey[key].slots[0]
+	for _, out := range in.onward {
+		if took := in.SettledAt.Sub(out.Expiry); took >= 2*s.spec.bounds.Worst()+s.spec.downtime {
+			t.Errorf("the incoming escrow settled %v after the outgoing one's expiry", took)
+		}
+	}
+}

@@ -60,6 +60,7 @@ func TestAStrainedLeaderAndOneCutLinkDoNotRobAConnector(t *testing.T) {
 			s.play("pay late mode=universal deadline=3s receiver=deadline after=1700ms\nwait 4600ms")
 			s.sever(s.leader("B"), s.named["c0"])
 			s.play("wait 12s")
+			s.wantPromptClaim(t, "late")
 			if o := s.byKey["late"]; o.answer.State != client.Paid {
 				t.Error(s.tell(o))
 			}
