@@ -10,7 +10,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"example.com/relay/lab/bugs"
 )
 
 // A store is opened with pebble.FormatNewest. So the first start of a release that has a later Pebble
@@ -18,7 +17,6 @@ import (
 // and goes back to the present release. In the control, the name that it raises is that of the folder's own mark.
 // Either way the replicas must refuse to start, and have everything when the upgrade is made again.
 func TestAStoreOfALaterFormatIsNotTakenForCorrupt(t *testing.T) {
-	bugs.Open(t, 17, bugs.Always)
 	for _, mark := range []struct{ name, pattern, later string }{
 		{"folder", "format-*", "-99"},
 		{"store", "replica/state/marker.format-version.*", fmt.Sprintf(".%03d", uint64(pebble.FormatNewest)+10)},

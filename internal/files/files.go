@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/protocol/wire"
 )
 
 // Read returns all of a file.
@@ -47,6 +49,15 @@ func replace(disk vfs.FS, path string, data []byte, sync func(vfs.File) error) e
 	return disk.Rename(path+".new", path)
 }
 
+// Touch makes an empty file durably, for a mark whose name says all.
+func Touch(disk vfs.FS, path string) error {
+	file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Close(), SyncDir(disk, disk.PathDir(path)))
+}
+
 // SyncDir makes the names in a folder durable.
 func SyncDir(disk vfs.FS, dir string) error {
 	folder, err := disk.OpenDir(dir)
@@ -59,9 +70,10 @@ func SyncDir(disk vfs.FS, dir string) error {
 // Damaged reports whether a store failed to open because of what is in its
 // files, or is missing from them. Pebble does not label all the ways in which
 // they can be wrong, but the system labels all the ways in which a disk can fail.
+// What a later release wrote is not damaged.
 func Damaged(err error) bool {
 	errno, ok := errors.AsType[syscall.Errno](err)
-	return err != nil && (!ok || errno == syscall.ENOENT)
+	return err != nil && !errors.Is(err, wire.ErrTooNew) && (!ok || errno == syscall.ENOENT)
 }
 
 // SetAside moves a damaged file or folder out of the way, so that the node can

@@ -1,41 +1,113 @@
 package files
 
 import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strconv"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
+
+	"example.com/relay/protocol/wire"
 )
 
-// ForPebble returns the disk that a Pebble store should be opened on.
+// PebbleFormat is the format of every store. It is named here so that a later Pebble does
+// not raise it unasked. Earlier releases cannot read a higher one: raise admin.DataFormat with it.
+const PebbleFormat = pebble.FormatValueSeparation
+
+// OpenPebble opens or creates a store, and sets the disk and the format in its options. It changes
+// nothing in a store that is too new, or whose manifest is damaged. Damaged tells the errors apart.
+func OpenPebble(disk vfs.FS, dir string, options *pebble.Options) (*pebble.DB, error) {
+	if err := inspectPebble(disk, dir); err != nil {
+		return nil, err
+	}
+	options.FS, options.FormatMajorVersion = pebbleDisk{disk, dir}, PebbleFormat
+	return pebble.Open(dir, options)
+}
+
+// inspectPebble finds what Pebble would not. That takes a store with no marker for a new one, and a
+// damaged manifest for a torn one. It then opens with less than it had, and deletes the rest.
+func inspectPebble(disk vfs.FS, dir string) error {
+	names, err := disk.List(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	format, err := atomicfs.ReadMarker(disk, dir, "format-version")
+	if err != nil {
+		return err
+	}
+	if n, _ := strconv.ParseUint(format, 10, 64); n > uint64(PebbleFormat) {
+		return fmt.Errorf("%w (the store has Pebble's format %d, and it knows only %d)", wire.ErrTooNew, n, PebbleFormat)
+	}
+	manifest, err := atomicfs.ReadMarker(disk, dir, "manifest")
+	if err != nil {
+		return err
+	}
+	if manifest != "" {
+		return checkManifest(disk, dir, manifest, names)
+	}
+	// A new store marks its manifest before it makes any of these.
+	holdsData := func(name string) bool { return strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".log") }
+	if format != "" || slices.ContainsFunc(names, holdsData) {
+		return errors.New("the marker of the store's manifest is missing")
+	}
+	return nil
+}
+
+// A pebbleDisk is the disk as Pebble sees it. It gives each manifest a witness, and keeps changes to markers in order.
 //
 // Pebble finds its manifest by the name of a marker file. At each start it creates
 // a manifest, creates a marker, removes the old marker, and only then syncs the
 // folder. A file system that keeps those changes out of order could leave a marker
-// with no manifest, which looks like corruption, or no marker, which looks like a
-// new store. So the folder is synced before each change to a marker.
-func ForPebble(disk vfs.FS) vfs.FS { return ordered{disk} }
+// with no manifest, or no marker, and both look like corruption. So the folder is
+// synced before each change to a marker.
+type pebbleDisk struct {
+	vfs.FS
+	dir string
+}
 
-type ordered struct{ vfs.FS }
-
-func (o ordered) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := o.syncBeforeMarker(path); err != nil {
+func (d pebbleDisk) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := d.syncBeforeMarker(path); err != nil {
 		return nil, err
 	}
-	return o.FS.Create(path, category)
+	file, err := d.FS.Create(path, category)
+	if err != nil || !d.isManifest(path) {
+		return file, err
+	}
+	// A crash may have left the witness of a manifest that had this name.
+	if err := d.removeWitnesses(d.PathBase(path)); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &manifestFile{File: file, disk: d.FS, dir: d.dir, name: d.PathBase(path)}, nil
 }
 
-func (o ordered) Remove(path string) error {
-	if err := o.syncBeforeMarker(path); err != nil {
+func (d pebbleDisk) Remove(path string) error {
+	if err := d.syncBeforeMarker(path); err != nil {
 		return err
 	}
-	return o.FS.Remove(path)
+	if d.isManifest(path) {
+		if err := d.removeWitnesses(d.PathBase(path)); err != nil {
+			return err
+		}
+	}
+	return d.FS.Remove(path)
 }
 
-func (o ordered) Unwrap() vfs.FS { return o.FS }
+func (d pebbleDisk) Unwrap() vfs.FS { return d.FS }
 
-func (o ordered) syncBeforeMarker(path string) error {
-	if !strings.HasPrefix(o.PathBase(path), "marker.") {
+func (d pebbleDisk) isManifest(path string) bool {
+	return strings.HasPrefix(d.PathBase(path), "MANIFEST-")
+}
+
+func (d pebbleDisk) syncBeforeMarker(path string) error {
+	if !strings.HasPrefix(d.PathBase(path), "marker.") {
 		return nil
 	}
-	return SyncDir(o.FS, o.PathDir(path))
+	return SyncDir(d.FS, d.dir)
 }

@@ -1,17 +1,17 @@
 # 17. A store in a later Pebble format is taken for corrupt, so going back a release restarts a ledger from genesis
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: an ordinary fault
 - Found by: the opening review
-- Tests: `TestAStoreOfALaterFormatIsNotTakenForCorrupt`
+- Tests: `TestAStoreOfALaterFormatIsNotTakenForCorrupt`, `TestALaterFormatOfPebbleIsTooNewAndNotDamaged`, `TestAStoreTellsDamageFromALaterFormat`, `TestAStoreOfALaterFormatIsNotSetAside`
 
-**Seen at ccfae1d** (real processes): "3 of 3 replicas set their data aside. The ledger confirmed 500 in A:1, and answers 0"; 4 of 4 runs failed; 6 s. The control passes.
+**How it showed.** A release with a later Pebble would have raised each store's format at its first start. If the operator then went back, each replica set its data aside as corrupt, and together they served an empty ledger. A notary and Open Payments set theirs aside too. No such release exists yet: the test renames Pebble's format marker.
 
-**How it shows.** A release with a later Pebble raises each store's format at its first start. If the operator goes back, each replica sets its data aside as corrupt. If all go back together, they serve an empty ledger. A notary and Open Payments also set theirs aside (seen by hand). No such release exists yet: the test renames Pebble's format marker.
+**Cause.** `files.Damaged` took every error without an errno for corruption, and so Pebble's refusal of a later format. The ledger and the notary asked for `pebble.FormatNewest`, so a new dependency alone would have changed the format.
 
-**Promise broken.** operations.md, Versions: "A node refuses a format that it does not know"; data that is too new "is never taken for corrupt".
+**The fix.** `files.PebbleFormat` names the format of all three stores. `files.OpenPebble` reads the store's marker first, and returns `wire.ErrTooNew` for a later one, which is not damage. The node stops, says to upgrade it, and changes no file.
 
-**Cause.** `files.Damaged` calls every error without an errno corruption, including Pebble's "written in unknown format major version". The ledger and the notary open with `pebble.FormatNewest`, so a new dependency alone changes the format. No test then asks for a higher `DataFormat`.
+**What it costs.** The Open Payments store was in Pebble's oldest format, and is raised to that of the others at its next start. The previous release has the same Pebble, which reads that format.
 
-**A way to fix it.** Pin `FormatMajorVersion` to a constant, and raise `DataFormat` with it. Read Pebble's marker before opening, and return `ErrTooNew` for a later one. A cruder form, which matches the error's text, was tried: this test passes. Bug 16's fix would stop the empty ledger, but not the setting aside.
+**The tests.** The first showed the bug, on real processes. Without the fix: "3 of 3 replicas set their data aside. The ledger confirmed 500 in A:1, and answers 0". With it none does, and the ledger has the 500 once the upgrade is made again. The others cover the shared code, the notary's store and Open Payments.

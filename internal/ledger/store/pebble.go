@@ -8,9 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/relay/internal/files"
 	"example.com/relay/internal/node"
 )
 
@@ -18,15 +16,13 @@ import (
 // order and costs the same at any size. The slot index is what gets dearer: its
 // keys are random, and every Prepare must find that its own is not among them.
 
-func (s *Store) options(disk vfs.FS) *pebble.Options {
+func (s *Store) options() *pebble.Options {
 	o := &pebble.Options{
-		FS:                 files.ForPebble(disk),
-		FormatMajorVersion: pebble.FormatNewest,
-		DisableWAL:         true,
-		DisableTableStats:  true, // Or each start would open every file of the history.
-		Cache:              s.cache.Cache,
-		MemTableSize:       256 << 10, // A checkpoint is larger, and goes round it.
-		MaxOpenFiles:       1024,
+		DisableWAL:        true,
+		DisableTableStats: true, // Or each start would open every file of the history.
+		Cache:             s.cache.Cache,
+		MemTableSize:      256 << 10, // A checkpoint is larger, and goes round it.
+		MaxOpenFiles:      1024,
 		// Each compaction of level 0 rewrites all the slots in the level
 		// below it. So have few, and keep that level small.
 		L0CompactionThreshold: 12,

@@ -83,7 +83,7 @@ func Open(disk vfs.FS, dir string) (*Store, error) {
 	s.cache = newCache()
 	defer s.cache.Unref() // Pebble takes its own reference.
 	err := s.guard(s.stuck, func() (err error) {
-		s.db, err = pebble.Open(dir, s.options(disk))
+		s.db, err = files.OpenPebble(disk, dir, s.options())
 		return err
 	})
 	if err != nil {

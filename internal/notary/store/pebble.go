@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/files"
+	"example.com/relay/protocol/wire"
 )
 
 var (
@@ -34,11 +35,9 @@ type Pebble struct {
 func Open(disk vfs.FS, dir string, failed func(error)) (*Pebble, error) {
 	p := &Pebble{failed: failed}
 	options := &pebble.Options{
-		FS:                 files.ForPebble(disk),
-		Logger:             logger{},
-		FormatMajorVersion: pebble.FormatNewest,
-		CacheSize:          48 << 20, // Memtables are charged to it, and must leave room for filters.
-		MemTableSize:       8 << 20,
+		Logger:       logger{},
+		CacheSize:    48 << 20, // Memtables are charged to it, and must leave room for filters.
+		MemTableSize: 8 << 20,
 		EventListener: &pebble.EventListener{
 			BackgroundError: p.fail,
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { p.fail(info.Details) },
@@ -57,7 +56,7 @@ func Open(disk vfs.FS, dir string, failed func(error)) (*Pebble, error) {
 		return pebble.SpanPolicy{}, end, nil
 	}
 	p.use(func() (err error) {
-		p.db, err = pebble.Open(dir, options)
+		p.db, err = files.OpenPebble(disk, dir, options)
 		if files.Damaged(err) {
 			p.err.CompareAndSwap(nil, new(fmt.Errorf("%w: %w", ErrCorrupt, err)))
 		}
@@ -161,7 +160,7 @@ func (p *Pebble) fail(err error) {
 	}
 	if pebble.IsCorruptionError(err) {
 		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
-	} else {
+	} else if !errors.Is(err, wire.ErrTooNew) {
 		err = fmt.Errorf("the disk failed: %w", err)
 	}
 	if p.err.CompareAndSwap(nil, &err) {

@@ -77,7 +77,7 @@ func openSound(disk vfs.FS, dir string) (*store, error) {
 				"cause", errors.Join(info.Details, files.Replace(disk, mark, nil)))
 		})
 	}}
-	db, err := pebble.Open(dir, &pebble.Options{FS: files.ForPebble(disk), Logger: quiet{pebble.DefaultLogger}, EventListener: events})
+	db, err := files.OpenPebble(disk, dir, &pebble.Options{Logger: quiet{pebble.DefaultLogger}, EventListener: events})
 	if files.Damaged(err) {
 		return nil, fmt.Errorf("%w: %w", errCorrupt, err)
 	} else if err != nil {
