@@ -1,12 +1,11 @@
 package raftlog
 
 import (
-	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
+	"io/fs"
 	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -25,6 +24,7 @@ type disk struct {
 	offset     int64
 	checksum   uint32 // Each record's continues the last one's, so leftovers never pass.
 	buffer     []byte
+	witness    witness
 
 	checkpoint Position
 	dirty      bool
@@ -52,49 +52,52 @@ const (
 	maxAhead   = 256 << 10
 )
 
+// ErrDamaged means that the log, or the checkpoint before it, lacks something that was synced.
+var ErrDamaged = errors.New("data that was synced is missing")
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Open reads the log in a folder, or creates it, given where the state's last
-// checkpoint is. The log ends at the first record that is damaged: a torn write
-// looks no different from a disk gone bad, and the restart rule covers both.
-func Open(fs vfs.FS, dir string, checkpoint Position) (*Log, error) {
+// checkpoint is. A write that was torn ends the log. If anything that was synced
+// is missing, Open writes nothing and returns ErrDamaged.
+func Open(disk vfs.FS, dir string, checkpoint Position) (*Log, error) {
 	l := new(Log)
-	if err := l.open(fs, dir, checkpoint); err != nil {
+	if err := l.open(disk, dir, checkpoint); err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the log: %w", err), l.Close())
 	}
 	return l, nil
 }
 
-func (l *Log) open(fs vfs.FS, dir string, checkpoint Position) (err error) {
-	var newest []record
+// End reads where a log ends, and writes nothing. There must be a log in the folder.
+func End(disk vfs.FS, dir string) (Position, error) {
+	l := new(Log)
+	err := l.load(disk, dir)
+	if err == nil && l.generation == 0 {
+		err = fmt.Errorf("%w: there is no log", ErrDamaged)
+	}
+	return l.End(), err
+}
+
+func fileName(generation uint64) string { return fmt.Sprint("log-", generation%2) }
+
+func (l *Log) open(disk vfs.FS, dir string, checkpoint Position) (err error) {
+	if err := l.load(disk, dir); err != nil {
+		return err
+	}
+	if l.base.Index > checkpoint.Index {
+		return fmt.Errorf("%w: the log follows a checkpoint at entry %d, and the store ends at %d", ErrDamaged, l.base.Index, checkpoint.Index)
+	}
 	for i := range l.files {
-		name := fs.PathJoin(dir, fmt.Sprintf("log-%d", i))
-		if l.files[i], err = fs.OpenReadWrite(name, vfs.WriteCategoryUnspecified); err != nil {
+		if l.files[i], err = disk.OpenReadWrite(disk.PathJoin(dir, fileName(uint64(i))), vfs.WriteCategoryUnspecified); err != nil {
 			return err
-		}
-		info, err := l.files[i].Stat()
-		if err != nil {
-			return err
-		}
-		l.sizes[i] = info.Size()
-		records, err := read(l.files[i], info.Size())
-		if err != nil {
-			return err
-		}
-		if len(records) > 0 && records[0].Generation > l.generation {
-			newest, l.generation, l.base = records, records[0].Generation, records[0].After
 		}
 	}
-	for _, r := range newest {
-		if !l.Has(r.After) {
-			break
-		}
-		l.SetVote(r.Term, r.Vote)
-		l.Append(Raft(r.After.Index, r.Entries))
+	if l.witness.file, err = disk.OpenReadWrite(disk.PathJoin(dir, witnessFile), vfs.WriteCategoryUnspecified); err != nil {
+		return err
 	}
 	// What was read may be only in the page cache. It must be durable before the
 	// other file, which may be all that a power cut would leave, is written over.
-	if err := errors.Join(l.files[l.generation%2].Sync(), files.SyncDir(fs, dir)); err != nil {
+	if err := errors.Join(l.files[l.generation%2].Sync(), files.SyncDir(disk, dir)); err != nil {
 		return err
 	}
 	l.Checkpointed(checkpoint)
@@ -102,35 +105,63 @@ func (l *Log) open(fs vfs.FS, dir string, checkpoint Position) (err error) {
 	return l.Sync()()
 }
 
-func read(file vfs.File, left int64) (records []record, err error) {
-	in := bufio.NewReader(io.NewSectionReader(file, 0, left))
-	for checksum := uint32(0); left >= headerSize; {
-		var header [headerSize]byte
-		if _, err := io.ReadFull(in, header[:]); err != nil {
-			return nil, err
+// load reads the newer of the two files, and holds it against the witness.
+func (l *Log) load(disk vfs.FS, dir string) error {
+	var newest []record
+	for i := range l.files {
+		data, err := readIfAny(disk, disk.PathJoin(dir, fileName(uint64(i))))
+		if err != nil {
+			return err
 		}
-		size := int64(binary.BigEndian.Uint32(header[:]))
-		left -= headerSize + size
-		if left < 0 {
+		l.sizes[i] = int64(len(data))
+		records, size, err := parse(data)
+		if err != nil {
+			return err
+		}
+		if len(records) > 0 && records[0].Generation > l.generation {
+			newest, l.generation, l.offset, l.base = records, records[0].Generation, size, records[0].After
+		}
+	}
+	for _, r := range newest {
+		if !l.Has(r.After) {
+			return fmt.Errorf("%w: a record of %s follows entry %d, which it lacks", ErrDamaged, fileName(l.generation), r.After.Index)
+		}
+		l.SetVote(r.Term, r.Vote)
+		l.Append(Raft(r.After.Index, r.Entries))
+	}
+	return checkWitness(disk, dir, extent{l.generation, l.offset})
+}
+
+func readIfAny(disk vfs.FS, path string) ([]byte, error) {
+	data, err := files.Read(disk, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return data, err
+}
+
+// parse returns the whole records at the start of a file, and how many bytes they take.
+func parse(file []byte) (records []record, size int64, err error) {
+	for checksum := uint32(0); int64(len(file)) >= size+headerSize; {
+		header := file[size:]
+		end := size + headerSize + int64(binary.BigEndian.Uint32(header))
+		if end > int64(len(file)) {
 			break
 		}
-		data := make([]byte, size)
-		if _, err := io.ReadFull(in, data); err != nil {
-			return nil, err
-		}
-		var r record
+		data := file[size+headerSize : end]
 		checksum = crc32.Update(checksum, castagnoli, data)
 		if checksum != binary.BigEndian.Uint32(header[4:]) {
 			break
 		}
+		var r record
 		if err := wire.Decode(data, &r); errors.Is(err, wire.ErrTooNew) {
-			return nil, err // It is whole, so the log does not end here.
+			return nil, 0, err // It is whole, so the log does not end here.
 		} else if err != nil {
 			break
 		}
-		records = append(records, r)
+		records, size = append(records, r), end
 	}
-	return records, nil
+	return records, size, nil
 }
 
 // Dirty reports whether there are changes that no sync has been given.
@@ -154,6 +185,7 @@ func (l *Log) Sync() func() error {
 
 	file, offset := l.files[l.generation%2], l.offset
 	l.offset += int64(len(data))
+	end := extent{l.generation, l.offset}
 	if l.offset > l.sizes[l.generation%2] {
 		// A sync that lengthens a file must also write its inode, so let few of them.
 		ahead := min(l.offset, maxAhead)
@@ -170,12 +202,12 @@ func (l *Log) Sync() func() error {
 		if err := file.SyncData(); err != nil {
 			return fmt.Errorf("syncing the log: %w", err)
 		}
-		return nil
+		return l.witness.write(end)
 	}
 }
 
 // Done takes note that the job from Sync has ended.
-func (l *Log) Done() { l.synced = l.written }
+func (l *Log) Done() { l.synced, l.witness.dirty = l.written, true }
 
 // unwrite takes note that the entries after an index are not those on disk.
 func (l *Log) unwrite(after uint64) {
@@ -184,7 +216,7 @@ func (l *Log) unwrite(after uint64) {
 
 // Close releases the files. It saves nothing.
 func (l *Log) Close() (err error) {
-	for _, file := range l.files {
+	for _, file := range append(l.files[:], l.witness.file) {
 		if file != nil {
 			err = errors.Join(err, file.Close())
 		}
