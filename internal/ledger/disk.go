@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -15,11 +17,13 @@ import (
 
 // The names in a replica's data folder.
 const (
-	lockFile    = "lock"
-	currentDir  = "replica"         // The log's files, and:
-	stateDir    = "state"           // the store.
-	corruptFile = "corrupt"         // Left in currentDir when the store is found corrupt while running.
-	asideDir    = "replica.corrupt" // The last currentDir that was corrupt, kept for the operator.
+	lockFile     = "lock"
+	currentDir   = "replica"         // The log's files, and:
+	stateDir     = "state"           // the store.
+	corruptFile  = "corrupt"         // Left in currentDir when the store is found corrupt while running.
+	foundersFile = "founders"        // In currentDir: which history of the ledger this is.
+	unfilledFile = "unfilled"        // In currentDir, from when it is empty until it has caught up.
+	asideDir     = "replica.corrupt" // A currentDir that was corrupt, kept for the operator. Later ones add a number.
 )
 
 // disk is a replica's data folder, opened.
@@ -33,6 +37,14 @@ type disk struct {
 
 func (d *disk) path(names ...string) string {
 	return d.fs.PathJoin(append([]string{d.root}, names...)...)
+}
+
+func (d *disk) has(names ...string) (bool, error) {
+	_, err := d.fs.Stat(d.path(names...))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 func (d *disk) acquire() (err error) {
@@ -54,7 +66,7 @@ func (d *disk) acquire() (err error) {
 
 func (d *disk) open() (err error) {
 	if _, err := d.fs.Stat(d.path(currentDir, corruptFile)); err == nil {
-		return store.ErrCorrupt
+		return fmt.Errorf("%w: a read found that before this start, and left the file %s", store.ErrCorrupt, corruptFile)
 	}
 	if err := d.fs.MkdirAll(d.path(currentDir, stateDir), 0o700); err != nil {
 		return err
@@ -65,29 +77,41 @@ func (d *disk) open() (err error) {
 	if d.store, err = store.Open(d.fs, d.path(currentDir, stateDir)); err != nil {
 		return err
 	}
-	mark := d.store.Mark()
+	err = d.openLog(d.store.Mark())
+	if errors.Is(err, raftlog.ErrDamaged) {
+		return fmt.Errorf("%w: %w", store.ErrCorrupt, err)
+	}
+	return err
+}
+
+func (d *disk) openLog(mark store.Mark) (err error) {
+	// The log is made before the store's first mark, so a store with a mark must not be given a new log.
+	if mark != (store.Mark{}) {
+		if _, err := raftlog.End(d.fs, d.path(currentDir)); err != nil {
+			return fmt.Errorf("reading the log: %w", err)
+		}
+	}
 	d.log, err = raftlog.Open(d.fs, d.path(currentDir), raftlog.Position{Index: mark.Index, Term: mark.Term})
 	return err
 }
 
-// setAside makes way for an empty disk.
+// setAside makes way for an empty disk. It removes nothing that was set aside before, which may be the best copy left.
 func (d *disk) setAside(cause error) error {
-	slog.Error("setting the data aside, to copy it afresh from the other replicas", "to", d.path(asideDir), "cause", cause)
-	_ = d.closeFiles() // It would only report the corruption again.
-	if err := d.fs.RemoveAll(d.path(asideDir)); err != nil {
-		return err
-	}
-	return d.fs.Rename(d.path(currentDir), d.path(asideDir))
-}
-
-// markCorrupt has the next start set the data aside.
-func (d *disk) markCorrupt() error {
-	file, err := d.fs.Create(d.path(currentDir, corruptFile), vfs.WriteCategoryUnspecified)
+	names, err := d.fs.List(d.root)
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Close(), files.SyncDir(d.fs, d.path(currentDir)))
+	aside := asideDir
+	for n := 2; slices.Contains(names, aside); n++ {
+		aside = fmt.Sprint(asideDir, ".", n)
+	}
+	slog.Error("setting the data aside, to copy it afresh from the other replicas", "to", d.path(aside), "cause", cause)
+	_ = d.closeFiles() // It would only report the corruption again.
+	return d.fs.Rename(d.path(currentDir), d.path(aside))
 }
+
+// markCorrupt has the next start set the data aside.
+func (d *disk) markCorrupt() error { return files.Touch(d.fs, d.path(currentDir, corruptFile)) }
 
 func (d *disk) closeFiles() (err error) {
 	if d.log != nil {

@@ -56,18 +56,20 @@ func Open(c *config.Node, fs vfs.FS, o Options) (*Replica, error) {
 		key: c.Key, seed: o.Seed,
 	}
 	genesis := r.digestGenesis()
-	if err := r.load(genesis); err != nil {
+	past, err := r.load(genesis)
+	if err != nil {
 		_ = r.Close() // The first error is the one that matters.
 		return nil, fmt.Errorf("opening %s: %w", r.root, err)
 	}
 	r.store.Retention = c.Retention.Duration
-	if o.Vouched && r.log.End().Index == 0 {
-		slog.Warn("an empty disk cannot be vouched for")
+	if o.Vouched && past.Unfilled {
+		slog.Warn("a disk that began empty cannot be vouched for until it has caught up")
 		o.Vouched = false
 	}
 	bounds := r.ledger.Bounds()
 	r.group = replication.New(replication.Options{
 		Self: c.Name, Replicas: slices.Sorted(slices.Values(r.ledger.Replicas)), Genesis: genesis,
+		Keys: r.digestKeys(c.Network), Past: past, Marks: &r.disk,
 		Log: r.log, Store: r.store, Machine: machine{r}, Out: &r.out, Random: rand.New(rand.NewChaCha8(o.Seed)),
 		Vouched: o.Vouched, CheckpointBytes: cmp.Or(o.CheckpointBytes, defaultCheckpointBytes), ChunkBytes: r.chunk,
 		ClockSlack: bounds.Message + 2*bounds.Skew, CommitBound: bounds.Commit,
@@ -85,18 +87,40 @@ func (r *Replica) digestGenesis() protocol.Hash {
 	return protocol.Digest("genesis", fields...)
 }
 
-func (r *Replica) load(genesis protocol.Hash) error {
+// digestKeys says which machines a directory takes for this ledger's replicas.
+func (r *Replica) digestKeys(d *config.Directory) protocol.Hash {
+	var keys []any
+	for _, name := range slices.Sorted(slices.Values(d.Ledger(r.ledger.ID).Replicas)) {
+		keys = append(keys, &d.Member(name).Key)
+	}
+	return protocol.Digest("replicas' keys", keys...)
+}
+
+func (r *Replica) load(genesis protocol.Hash) (past replication.Past, err error) {
 	if err := r.acquire(); err != nil {
-		return err
+		return past, err
 	}
-	err := r.loadBook(genesis)
-	// A lone replica has nobody to copy from, and must not start again from genesis.
-	if errors.Is(err, store.ErrCorrupt) && len(r.ledger.Replicas) > 1 {
-		if err = r.setAside(err); err == nil {
-			err = r.loadBook(genesis)
+	err = r.loadBook(genesis)
+	if len(r.ledger.Replicas) == 1 {
+		// It has nobody to copy from or compare with, and must not start again from genesis.
+		if errors.Is(err, store.ErrCorrupt) {
+			err = fmt.Errorf(`%w: a lone replica cannot mend that: see "Restore a ledger from a backup" in the ledger's guide`, err)
 		}
+		return past, err
 	}
-	return err
+	if err == nil {
+		past, err = r.recall()
+	}
+	if !errors.Is(err, store.ErrCorrupt) {
+		return past, err
+	}
+	if err := r.setAside(err); err != nil {
+		return past, err
+	}
+	if err := r.loadBook(genesis); err != nil {
+		return past, err
+	}
+	return r.recall()
 }
 
 func (r *Replica) loadBook(genesis protocol.Hash) (err error) {
@@ -128,6 +152,12 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 		r.directory, r.ledger = m.Config.Network, m.Config.Network.Ledger(r.ledger.ID)
 		r.key = m.Config.Key
 		r.store.Retention = m.Config.Retention.Duration
+		r.group.SetKeys(r.digestKeys(r.directory))
+		if r.directory.Signed == nil { // It can have come only from the operator's file.
+			r.group.KeptKeys(r.digestKeys(r.directory))
+		}
+	case node.Remembered:
+		r.group.KeptKeys(r.digestKeys(m.Network))
 	case node.Strain:
 		r.strain = m
 	case node.Tick:

@@ -291,6 +291,7 @@ func scribble(t *testing.T, h *host, dir, suffix string) {
 
 func TestACorruptDiskIsCopiedAfresh(t *testing.T) {
 	t.Parallel()
+	logsSetAside := 0
 	for _, files := range [][2]string{{"/data/replica/state", ".sst"}, {"/data/replica/state", ""}, {"/data/replica", "-0"}, {"/data/replica", "-1"}} {
 		c := newCluster(t, 3, 0).up()
 		c.pay(200)
@@ -298,9 +299,15 @@ func TestACorruptDiskIsCopiedAfresh(t *testing.T) {
 		c.kill(h)
 		scribble(t, h, files[0], files[1])
 		c.wantAgreement(200)
-		if _, err := h.disk.Stat("/data/" + asideDir); (err == nil) != strings.HasSuffix(files[0], stateDir) {
+		switch _, err := h.disk.Stat("/data/" + asideDir); {
+		case strings.HasSuffix(files[0], stateDir) && err != nil:
 			t.Fatalf("%v: looking for the data set aside: %v", files, err)
+		case !strings.HasSuffix(files[0], stateDir) && err == nil:
+			logsSetAside++
 		}
+	}
+	if logsSetAside != 1 {
+		t.Errorf("damage to %d of the log's files had the data set aside, and just one of them is in use", logsSetAside)
 	}
 }
 

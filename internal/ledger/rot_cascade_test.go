@@ -9,12 +9,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
-// rotHistory flips one bit in the nth of a replica's files of history, which no start and no payment reads.
-func rotHistory(t *testing.T, h *host, nth int) {
+// rotHistory flips one bit in the nth of a replica's files of history, which no start and no payment reads, and returns its name.
+func rotHistory(t *testing.T, h *host, nth int) (name string) {
 	const dir = "/data/replica/state/"
 	names, err := h.disk.List(dir)
 	must(t, err)
@@ -35,27 +34,32 @@ func rotHistory(t *testing.T, h *host, nth int) {
 		b[0] ^= 4
 		_, err = file.WriteAt(b, 1000)
 		must(t, errors.Join(err, file.Sync(), file.Close()))
-		return
+		return name
 	}
 	t.Fatal("there are too few files of history")
+	return ""
+}
+
+// payWithLongNotes is like pay, and makes the files of history large.
+func (c *cluster) payWithLongNotes(transfers int) {
+	for i := range transfers {
+		note := make([]byte, protocol.MaxNote)
+		for j := range note {
+			note[j] = byte(c.random.Uint32())
+		}
+		c.member("wallet").ok(&protocol.Transfer{Slot: slot("1", i), Payee: "carol", Amount: 1, Note: note})
+	}
 }
 
 // Each replica has one flipped bit, in a different old record. So every record has two good copies, and every log and every
 // balance has three. The ledger may mend itself, or stop for its operator. It may not serve as if nothing had ever happened.
 func TestOneBadBitOnEachReplicaDoesNotStartTheLedgerAgainFromGenesis(t *testing.T) {
-	bugs.Open(t, 16, bugs.Always)
 	t.Parallel()
 	const transfers = 200
 	for name, rotten := range map[string]int{"control, on one replica": 1, "on each replica": 3} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 3, 0).up()
-			for i := range transfers {
-				note := make([]byte, protocol.MaxNote)
-				for j := range note {
-					note[j] = byte(c.random.Uint32())
-				}
-				c.member("wallet").ok(&protocol.Transfer{Slot: slot("1", i), Payee: "carol", Amount: 1, Note: note})
-			}
+			c.payWithLongNotes(transfers)
 			c.pass(time.Second)
 			for i, h := range c.replicas[:rotten] {
 				c.kill(h)

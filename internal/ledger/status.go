@@ -36,6 +36,9 @@ func (r *Replica) Status() Status {
 
 // Unready says why the replica cannot yet do its work, or is nil.
 func (r *Replica) Unready() error {
+	if doubt := r.group.Doubt(); doubt != nil {
+		return doubt
+	}
 	if r.stopped || !r.group.Serving() {
 		return errors.New("it has not caught up with the other replicas")
 	}

@@ -28,7 +28,13 @@ type Updates struct {
 // An Introduction is an entry that has come in a handshake, from a node with a new key.
 type Introduction struct{ Entry *protocol.Entry }
 
-type directorySaved struct{ failure error }
+// Remembered tells a core that a directory, which it has had in a Reload, is now on its disk.
+type Remembered struct{ Network *config.Directory }
+
+type directorySaved struct {
+	network *config.Directory
+	failure error
+}
 
 // WithUpdates wraps the core of a node whose directory is signed. It calls changed after each Reload that the core takes.
 func WithUpdates(c *config.Node, disk vfs.FS, core Core, changed func(protocol.Instant, *config.Node)) *Updates {
@@ -49,6 +55,8 @@ func (u *Updates) Step(now protocol.Instant, from string, input any) {
 		if m.failure != nil { // Peers would put right whatever a restart forgot, so the node need not stop.
 			slog.Error("could not keep the directory on disk", "cause", m.failure)
 			u.saved, u.retry = nil, now.Add(directory.CompareEvery)
+		} else {
+			u.core.Step(now, "", Remembered{m.network})
 		}
 	case Down:
 		u.gossip.Lost(from)
@@ -96,7 +104,7 @@ func (u *Updates) Ready(now protocol.Instant) Effects {
 		u.out.WakeAt(u.retry)
 	default:
 		u.saved, u.saving = c.Network.Signed, true
-		effects.Jobs = append(effects.Jobs, func() (any, error) { return directorySaved{c.Remember(u.disk)}, nil })
+		effects.Jobs = append(effects.Jobs, func() (any, error) { return directorySaved{c.Network, c.Remember(u.disk)}, nil })
 	}
 	ours := u.out.Take()
 	effects.Wake = ours.Wake

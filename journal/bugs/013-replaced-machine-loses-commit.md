@@ -1,17 +1,17 @@
 # 13. A replaced replica's old machine answers a restart survey, and the ledger loses a confirmed transfer
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: an ordinary fault
 - Found by: the opening review
-- Tests: `TestAReplacedMachineThatStillRunsDoesNotHelpToLoseACommit`
+- Tests: `TestAReplacedMachineThatStillRunsDoesNotHelpToLoseACommit`, `TestASuccessorWaitsUntilItsPeersHaveItsKeyOnDisk`, `TestAChangeOfKeysVoidsTheAnswersSoFar`
 
-**Seen at ccfae1d** (real nodes in one process): "the ledger confirmed 1001 in the account, and with every replica up it answers Available:1"; 2 of 2 runs failed; 32 s.
+**How it showed.** Replica a was cut off and replaced as the guide says, but went on running. The new a and b confirmed a transfer. Then the new a crashed, and b lost its disk and started with its old `directory.json`. The old a and c answered b's survey, and b and c went on without the transfer, for good. Only one disk had been lost.
 
-**How it shows.** Replica a is cut off and replaced as the guide says, but still runs. The new a and b confirm a transfer. The new a crashes; b loses its disk and starts with its old `directory.json`. The old a and c answer b's survey, and b and c go on without the transfer, for good.
+**Cause.** A starting replica filed each answer under the peer's name. Nothing said which machine had that name. c knew of the replacement, but its answer could not say so.
 
-**Promise broken.** promises.md 3 and 8: a node "catches up before it votes or answers". Only one disk was lost.
+**The fix.** An answer (`Standing`) has a digest of the replicas' keys, and counts only if that is the asker's own. If the asker's directory changes the digest, its survey begins again. A replica reports the digest of the directory that is *on its disk*, which `node.Remembered` tells it of. So a successor rejoins only once every other replica would still know of it after a crash, and one of those is in any later survey.
 
-**Cause.** `hearStanding` (replication/restart.go) files an answer under the peer's name. Nothing says which key gave it, and `Group.lose` keeps it when that key is revoked. c knew of the replacement, but its answer cannot say so.
+**What it costs.** `Standing` has a new field. An answer from an earlier release lacks it and still counts, so that replicas can be upgraded one at a time; the protection is whole once all are. A replica that starts while a key is being changed waits until the entry has reached its peers' disks, and asks again each half second. Speed was not measured.
 
-**A way to fix it.** Put a digest of the replicas' keys in `Standing`. Count only answers whose digest is ours, and survey again when ours changes. Tried: this test and internal/ledger's own pass. It changes a message. A replica should also have a successor's entry on disk before it answers that successor. A key change during a restart needs a test.
+**The tests.** The first is the case that showed the bug, on real nodes. Without the fix: "the ledger confirmed 1001 in the account, and with every replica up it answers Available:1". With it, it passes. The other two are deterministic, and cover a peer that has heard of the successor but not yet saved that, and a change of key in the middle of a survey.

@@ -1,17 +1,17 @@
 # 14. A lone replica whose store's manifest is damaged starts without a word, and confirmed transfers are gone
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: an ordinary fault
 - Found by: the opening review
-- Tests: `TestALoneReplicaWithARottenStoreRefusesToStartOrHasEverything`, `TestALoneReplicaDoesNotStartAfreshOnADamagedStore`
+- Tests: `TestALoneReplicaWithARottenStoreRefusesToStartOrHasEverything`, `TestALoneReplicaDoesNotStartAfreshOnADamagedStore`, `TestAnyDamageToAManifestIsFoundAndLeftAsItIs`, `TestALoneReplicaRefusesToStartWithPartOfItsDataMissing`, `TestAStoreTellsDamageFromALaterFormat`
 
-**Seen at ccfae1d** (real processes): "serves a book with 0 of the 300 transfers that it had confirmed" (also 66, 132, 198), 0.1 s; "A:2 had 106000, and now has 100000", 11 s; each failed in 1 of 1 runs.
+**How it showed.** One bit flipped in Pebble's manifest, or it was cut short, or its marker file was missing. A lone replica started from an older checkpoint, or from genesis, and served.
 
-**How it shows.** One bit flips in Pebble's manifest, or it is cut short, or its marker file is missing. The log is whole. The replica starts from an older checkpoint, or from genesis, and serves.
+**Cause.** Pebble takes a bad record in its manifest for a torn tail, and a store with no marker for a new one. It opens with no error, and deletes the tables that it no longer knows of. The log then began after the store's end, which proved the loss, but the replica threw that log away. The notary's store and that of Open Payments opened in the same way.
 
-**Promise broken.** ledger.md: a lone replica "refuses to start on a corrupt store"; promises.md 8.
+**The fix.** All three stores open through `files.OpenPebble`. After each sync of a manifest, that notes its length and checksum in the name of an empty file, the *witness*. Before Pebble may touch a store, the manifest is held against its witness, and a store with data must have a marker. Besides, a replica is corrupt if its log begins after its store ends, or if its store has a mark and there is no log. A lone replica then refuses to start, at every try, and names [the guide's section](../../docs/guides/ledger.md#restore-a-ledger-from-a-backup). Other nodes set the store aside.
 
-**Cause.** Pebble takes a bad manifest record for a torn tail, and no marker for a new store, so it opens with no error. The log then begins after the store's mark, which proves the loss. But `Log.open` (raftlog/disk.go) calls `Checkpointed`, where "a log that does not lead to p starts afresh". So it throws the log away and writes over it.
+**What it costs.** Each flush or compaction renames a file and syncs its folder, and a start reads the log twice. Speed was not measured. A store that an earlier release wrote has no witness until its next flush, and opens as before; earlier releases ignore the file.
 
-**A way to fix it.** In `Log.open`, a base beyond the checkpoint is `store.ErrCorrupt`. Tried: both tests and internal/ledger's own pass. Check before anything is written, so that the operator keeps the evidence: Pebble's open may delete tables that its manifest no longer names. The notary's Pebble store may have the same blind spot.
+**The tests.** The first two showed the bug, the second on real processes. Without the fix: "serves a book with 0 of the 300 transfers that it had confirmed" (also 66, 132 and 198), and "A:2 had 106000, and now has 100000". With it the replica refuses each time. The third damages each byte of a manifest and cuts it at each length, and checks that no file changes. `TestStoresSurviveTornWrites` still shows that no power cut is taken for damage.

@@ -1,17 +1,17 @@
 # 18. `--vouch` takes a new disk that has copied only part of the log, and the ledger loses confirmed transfers
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: an ordinary fault
 - Found by: the opening review
-- Tests: `TestAVouchDoesNotPassAHalfCopiedDisk`
+- Tests: `TestAVouchDoesNotPassAHalfCopiedDisk`, `TestAVouchIsRefusedUntilADiskThatBeganEmptyHasCaughtUp`
 
-**Seen at ccfae1d** (real processes): "the ledger confirmed 500 in A:3, and answers 0", and "with every replica up again, A:3 has 0"; 4 of 4 runs failed; 35 s. The control passes.
+**How it showed.** Replica c was down while a and b confirmed transfers. Then a got a new disk, c returned, and b crashed while they were copying from it. The operator vouched for both, as their logs suggested. They served without the transfers, and b dropped them when it returned.
 
-**How it shows.** Replica c is down while a and b confirm transfers. Then a gets a new disk, c returns, and b crashes while they copy from it. Both log "cannot rejoin until … an operator vouches for this disk", and the operator does. They serve without the transfers, and b drops them when it returns. Only one disk was lost, but it takes the operator's misjudgment too.
+**Cause.** A vouch was refused only while the log was empty, and the first part of a copy ended that. Nothing on disk said that the copy had never finished.
 
-**Promise broken.** ledger.md: vouch "if you know that its disk has all that it ever synced". That is true of the new disk, and only backups are warned of. The program refuses the same word while that disk is empty.
+**The fix.** A replica that starts with an empty log leaves the file `unfilled`, and removes it once the restart rule is met and the copy is synced. While it is there a vouch is refused, the replica is not ready, and its warning about a silent peer says that a vouch will be refused. A disk that was set aside as corrupt begins empty, and is treated alike.
 
-**Cause.** `Open` (replica.go) ignores a vouch only if `log.End().Index == 0`. The first part of a copy defeats that. Nothing on disk says that the restart rule was never completed. A store that was set aside as corrupt begins empty too.
+**What it costs.** A ledger in this position is down until the third replica is back. A replica that crashes just after its copy, before the file is gone, cannot be vouched for either. A disk that an earlier release left half copied has no such file.
 
-**A way to fix it.** Leave a mark when a replica starts empty, remove it once the copy is synced, and refuse a vouch while it is there. Tried: this test passes. `tickSurvey` should not suggest a vouch then. Bug 16's fix needs a like mark.
+**The tests.** The first showed the bug, on real processes. Without the fix: "the ledger confirmed 500 in A:3, and answers 0", and "with every replica up again, A:3 has 0". With it the ledger does not answer until the third replica is back, and then has the 500. The second is deterministic, adds a power cut, and shows that the same disk can be vouched for once it has caught up.

@@ -1,17 +1,21 @@
 # 19. One replica restored from a backup of its ledger's trial run erases confirmed transfers and mints money
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: a rare fault
 - Found by: the opening review
-- Tests: `TestABackupOfAnEarlierLifeDoesNotReplaceTheLedger`
+- Tests: `TestABackupOfAnEarlierLifeDoesNotReplaceTheLedger`, `TestADiskOfAnotherHistoryStaysOutEvenIfItIsVouchedFor`, `TestNobodyCopiesFromADiskOfAnotherHistory`, `TestReplicasThatStartAmidCrashesAreOfOneHistory`, `TestDisksOfAnEarlierReleaseTakeFoundersOneAtATime`, `TestAnOperatorGetsALedgerOutOfDoubtByTheGuide`
 
-**Seen at ccfae1d** (real processes): "the ledger confirmed 500 in A:1 and nothing in A:4, and now answers 400 and 1000000"; with a higher term, "has not answered for 20 s"; both in 6 of 6 runs; 50 s. The control passes.
+**How it showed.** After a trial, the operator emptied all three data folders and went live with the same keys. Later one replica was restored from a backup of the trial, and rejoined without a word. When it next led, a deposit was gone and the play money was real. If the trial had reached a higher term, the ledger hung.
 
-**How it shows.** After a trial, the operator empties all three data folders and goes live with the same keys. Later one replica is restored from a backup of the trial. It rejoins without a word. When it next leads, a deposit is gone and the play money is real. If the trial reached a higher term, it unseats the sound leader and the ledger hangs.
+**Cause.** The two histories had the same genesis digest, and their terms and indexes both began at 1. So different entries at one position were taken for the same.
 
-**Promise broken.** promises.md 8: a node "catches up before it votes or answers, whether its disk is old, empty or corrupt". Only the deliberate reset is outside the assumptions. Nothing warns of it.
+**The fix.** Each start of a replica already had a random number, its *life*. A new disk now keeps, before its first entry, the lives of all who answer its first survey and all that they have kept: its *founders*. Any two disks of one history have a founder in common. Two that have none do not count each other's answers or copy from each other, and an empty disk that hears from both waits. The replica keeps its data, and its log and `/readyz` name [the guide's section](../../docs/guides/ledger.md#empty-a-disk-of-another-history).
 
-**Cause.** `digestGenesis` (replica.go) covers only names and settings, so both lives share it. Terms and indexes start again at 1. `hearStretch` (copy.go) and Raft then take two different entries at one position for the same.
+A replica that is vouched for used to skip the survey, and would have got round this. It now waits for good answers from a majority, without which it could do nothing anyway.
 
-**A way to fix it.** Give each life a random ID, keep it on disk, and send it in `Standing`. A replica whose ID is not its peers' stops. Tried roughly: this test passes. The ID is best agreed in the first entry. Restoring all replicas from one backup also forks the history (not tested), and needs a command that renews the ID.
+Restoring a whole ledger from a backup also forks its history. The guide's steps for that remove `founders`, so the restored ledger takes new ones. We did not agree an ID in the log's first entry, as that could not be renewed so, and disks that exist would have had none.
+
+**What it costs.** While such a disk is in place, a sound replica that restarts waits too, as it does when a peer is down. `Standing` and `Fetch` have a new field, and a disk has a new file. A backup made before this release has no founders, and can still pass for any history. Nor is a fork noticed if the operator rolls a majority of the disks back and leaves out the guide's step.
+
+**The tests.** The first showed the bug, on real processes. Without the fix: "the ledger confirmed 500 in A:1 and nothing in A:4, and now answers 400 and 1000000", and with the higher term "has not answered for 20 s". With it the two sound replicas go on with every transfer. The next four are deterministic. The last runs the guide's commands on real processes, with a backup from the branch that a restore gave up.

@@ -17,7 +17,6 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger"
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/loopback"
 	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
@@ -66,7 +65,6 @@ func (s *replicaSite) setCut(cut bool) {
 }
 
 func TestAReplacedMachineThatStillRunsDoesNotHelpToLoseACommit(t *testing.T) {
-	bugs.Open(t, 13, bugs.Always)
 	slow.Test(t)
 	binary := os.Getenv("RELAY_BINARY")
 	if binary == "" {

@@ -50,7 +50,7 @@ func (g *Group) fetch() {
 	case !g.Log.End().Behind(c.target):
 		g.rejoin(c.leaderless)
 	default:
-		c.next.Nonce, c.tick = g.nonce(), g.ticks
+		c.next.Nonce, c.next.Founders, c.tick = g.nonce(), g.Founders, g.ticks
 		g.Out.Send(c.source.name, new(c.next))
 	}
 }
@@ -165,6 +165,10 @@ func (g *Group) install(c *copying, mark store.Mark) {
 }
 
 func (g *Group) lend(p *peer, m *Fetch) {
+	if estranged(g.Founders, m.Founders) {
+		g.Out.Send(p.name, &Stretch{Nonce: m.Nonce}) // This disk has been changed since the asker chose it.
+		return
+	}
 	p.fetchTick = g.ticks
 	if m.Part == 0 {
 		p.stopLending()

@@ -34,11 +34,14 @@ type Options struct {
 	Self     string
 	Replicas []string // In the same order on every replica.
 	Genesis  protocol.Hash
-	Log      *raftlog.Log
-	Store    *store.Store
-	Machine  Machine
-	Out      *node.Outbox
-	Random   *rand.Rand
+	Keys     protocol.Hash // A digest of the replicas' keys.
+	Past
+	Marks   Marks
+	Log     *raftlog.Log
+	Store   *store.Store
+	Machine Machine
+	Out     *node.Outbox
+	Random  *rand.Rand
 
 	Vouched         bool          // The disk has all that this replica ever synced.
 	CheckpointBytes int           // How much log to apply between checkpoints.
@@ -69,8 +72,12 @@ type Group struct {
 	joinedAt raftlog.Position // The end of the log on first joining raft.
 	barriers barriers
 
-	survey *survey // Nil once the restart rule is satisfied.
-	copy   *copying
+	survey       *survey // Nil once the restart rule is satisfied.
+	copy         *copying
+	keptKeys     protocol.Hash // Keys, as a restart would find them.
+	founding     bool          // A job is writing the founders.
+	doubt        error
+	complainTick int // When a doubt may next be logged.
 
 	syncing            bool
 	syncTick           int      // When the sync under way began.
@@ -91,6 +98,7 @@ type peer struct {
 	acked     raftlog.Position // The last entry that it acknowledged, and the term in which it did.
 	preVote   *Raft            // What it asked while we were loyal to the leader.
 	standing  *Standing
+	doubted   bool // It has answered this survey, with something that cannot count.
 	lending   *lending
 	fetchTick int // When it last fetched.
 }
@@ -101,7 +109,7 @@ type finished func()
 // New starts a replica's part. The machine must be as of the store's checkpoint.
 func New(o Options) *Group {
 	mark := o.Store.Mark()
-	g := &Group{Options: o, applied: position(mark), commit: mark.Index, life: o.Random.Uint64()}
+	g := &Group{Options: o, applied: position(mark), commit: mark.Index, life: o.Random.Uint64(), keptKeys: o.Keys}
 	for i, name := range o.Replicas {
 		if id := uint64(i + 1); name == o.Self {
 			g.id = id
@@ -109,12 +117,7 @@ func New(o Options) *Group {
 			g.peers = append(g.peers, &peer{name: name, id: id, fetchTick: -lendTicks})
 		}
 	}
-	if o.Vouched {
-		g.joinedAt = g.Log.End()
-		g.join(false)
-	} else {
-		g.startSurvey()
-	}
+	g.startSurvey()
 	return g
 }
 
@@ -122,7 +125,7 @@ func position(m store.Mark) raftlog.Position { return raftlog.Position{Index: m.
 
 // Serving reports whether the machine has all that was committed before this replica started.
 func (g *Group) Serving() bool {
-	return g.raft != nil && g.applied.Index > 0 && !g.applied.Behind(g.joinedAt)
+	return g.raft != nil && !g.Unfilled && g.applied.Index > 0 && !g.applied.Behind(g.joinedAt)
 }
 
 // Term is the current term.
@@ -151,6 +154,9 @@ func (g *Group) Step(now protocol.Instant, from string, input any) {
 		g.tickRaft()
 		g.tickSurvey()
 		g.tickCopies()
+		if sync := g.Log.SyncWitness(); sync != nil {
+			g.do(sync, func() {})
+		}
 	case node.Strain:
 		g.strained(time.Duration(m))
 	case finished:

@@ -103,22 +103,30 @@ type Standing struct {
 	Term    uint64
 	End     raftlog.Position
 	Leading bool
+	Keys    protocol.Hash // A digest of the replicas' keys, as the directory on the sender's disk has them.
+	Past
 }
 
+// noKeys is what an earlier release answers. It counts, or replicas could not be upgraded one at a time.
+var noKeys protocol.Hash
+
 func (m *Standing) Code(c *wire.Coder) {
-	c.Fields(&m.Nonce, &m.Life, &m.Genesis, &m.Term, &m.End, &m.Leading)
+	c.Fields(&m.Nonce, &m.Life, &m.Genesis, &m.Term, &m.End, &m.Leading, &m.Keys, &m.Founders, &m.Unfilled, &m.SetAside)
 }
 
 // Fetch asks for the Stretch of log after a position. If the log no longer goes
 // back that far, the answer is the first part of a Snapshot.
 type Fetch struct {
-	Nonce  uint64
-	After  raftlog.Position
-	Cursor uint64 // The asker has the history up to here.
-	Part   int    // If not zero, it asks instead for this part of the snapshot already begun.
+	Nonce    uint64
+	After    raftlog.Position
+	Cursor   uint64 // The asker has the history up to here.
+	Part     int    // If not zero, it asks instead for this part of the snapshot already begun.
+	Founders []uint64
 }
 
-func (m *Fetch) Code(c *wire.Coder) { c.Fields(&m.Nonce, &m.After, &m.Cursor, &m.Part) }
+func (m *Fetch) Code(c *wire.Coder) {
+	c.Fields(&m.Nonce, &m.After, &m.Cursor, &m.Part, &m.Founders)
+}
 
 // A Stretch is part of a log. It has no entries if the Fetch cannot be answered.
 type Stretch struct {

@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+
+	"example.com/relay/internal/ledger/raftlog"
+	"example.com/relay/protocol"
 )
 
 // An old disk looks like any other, so every start is suspect. Whatever this
@@ -24,6 +27,7 @@ type survey struct {
 	nonce uint64
 	tick  int      // When it began.
 	lives []uint64 // Of the peers, in the round before.
+	spent bool     // All have answered, and that was not enough.
 }
 
 func (g *Group) startSurvey() {
@@ -33,13 +37,26 @@ func (g *Group) startSurvey() {
 }
 
 func (g *Group) askAll(lives []uint64) {
-	g.survey = &survey{g.nonce(), g.ticks, lives}
+	g.survey = &survey{nonce: g.nonce(), tick: g.ticks, lives: lives}
 	for _, p := range g.peers {
-		p.standing = nil
+		p.standing, p.doubted = nil, false
 		g.Out.Send(p.name, &Survey{g.survey.nonce})
 	}
 	g.concludeSurvey()
 }
+
+// SetKeys takes a new digest of the replicas' keys. A peer's name may now be another machine's, so the answers so far are void.
+func (g *Group) SetKeys(keys protocol.Hash) {
+	changed := keys != g.Keys
+	g.Keys = keys
+	if changed && g.survey != nil && g.copy == nil {
+		g.askAll(nil)
+	}
+}
+
+// KeptKeys takes the digest of the keys that are now on disk. Only those are reported to peers. So a successor
+// rejoins only when every other replica knows of it for good, and can keep one that loses its disk from counting the old machine.
+func (g *Group) KeptKeys(keys protocol.Hash) { g.keptKeys = keys }
 
 func (g *Group) nonce() uint64 { return g.Random.Uint64() | 1 }
 
@@ -48,20 +65,39 @@ func (g *Group) tickSurvey() {
 		return
 	}
 	waited := g.ticks - g.survey.tick
+	if g.survey.spent && waited%surveyTicks == 0 {
+		g.askAll(nil)
+		return
+	}
 	for _, p := range g.peers {
 		if p.standing == nil && waited%surveyTicks == 0 {
 			g.Out.Send(p.name, &Survey{g.survey.nonce})
 		}
-		if p.standing == nil && waited%complainTicks == 0 {
-			slog.Warn("cannot rejoin until every replica answers, or an operator vouches for this disk", "silent", p.name)
+		if p.standing == nil && !p.doubted && waited%complainTicks == 0 {
+			g.complain(p)
 		}
+	}
+}
+
+func (g *Group) complain(silent *peer) {
+	const rule = "cannot rejoin until every replica answers, or an operator vouches for this disk"
+	switch {
+	case g.Vouched:
+		slog.Warn("cannot rejoin, even on an operator's word, until a majority of the replicas are in touch", "silent", silent.name)
+	case g.Unfilled:
+		slog.Warn(rule, "silent", silent.name, "but", "this disk began empty and has not caught up, so a vouch will be refused")
+	default:
+		slog.Warn(rule, "silent", silent.name)
 	}
 }
 
 // answerSurvey answers even while this replica is itself starting, or a ledger
 // would never recover from a power cut.
 func (g *Group) answerSurvey(p *peer, m *Survey) {
-	standing := &Standing{Nonce: m.Nonce, Life: g.life, Genesis: g.Genesis, Term: g.Term(), End: g.Log.End(), Leading: g.leading}
+	standing := &Standing{
+		Nonce: m.Nonce, Life: g.life, Genesis: g.Genesis, Term: g.Term(), End: g.Log.End(), Leading: g.leading,
+		Keys: g.keptKeys, Past: g.Past,
+	}
 	g.afterSync(func() { g.Out.Send(p.name, standing) })
 }
 
@@ -69,8 +105,7 @@ func (g *Group) hearStanding(p *peer, m *Standing) {
 	switch {
 	case g.survey == nil || m.Nonce != g.survey.nonce || p.standing != nil:
 	case m.Genesis == g.Genesis:
-		p.standing = m
-		g.concludeSurvey()
+		g.countStanding(p, m)
 	case g.Log.End().Index == 0:
 		g.do(func() error { return fmt.Errorf("comparing with %s: %w", p.name, ErrGenesis) }, nil)
 	default:
@@ -79,9 +114,40 @@ func (g *Group) hearStanding(p *peer, m *Standing) {
 	}
 }
 
+func (g *Group) countStanding(p *peer, m *Standing) {
+	if why := g.objection(m); why != nil {
+		p.doubted = true // It will be asked again.
+		g.hesitate(fmt.Errorf("comparing with %s: %w", p.name, why))
+		return
+	}
+	p.standing = m
+	g.concludeSurvey()
+}
+
+// concludeVouched needs only a majority, as raft would. Their answers show that the disk is of the ledger's own history.
+func (g *Group) concludeVouched() {
+	answered := 1
+	for _, p := range g.peers {
+		if p.standing != nil {
+			answered++
+		}
+	}
+	if 2*answered > len(g.Replicas) {
+		g.rejoin(false)
+	}
+}
+
 func (g *Group) concludeSurvey() {
+	switch {
+	case g.founding:
+		return
+	case g.Vouched:
+		g.concludeVouched()
+		return
+	}
 	term, leaderless := g.Term(), true
 	var best *peer
+	var end raftlog.Position // Of its log.
 	var lives []uint64
 	for _, p := range g.peers {
 		if p.standing == nil {
@@ -89,8 +155,8 @@ func (g *Group) concludeSurvey() {
 		}
 		term, leaderless = max(term, p.standing.Term), leaderless && !p.standing.Leading
 		lives = append(lives, p.standing.Life)
-		if best == nil || best.standing.End.Behind(p.standing.End) {
-			best = p
+		if best == nil || end.Behind(p.standing.End) {
+			best, end = p, p.standing.End
 		}
 	}
 	// Where two replicas may be empty at once, one peer can answer while empty and
@@ -100,9 +166,19 @@ func (g *Group) concludeSurvey() {
 		g.askAll(lives)
 		return
 	}
+	if why := g.misgiving(end); why != nil {
+		g.survey.spent = true
+		g.hesitate(why)
+		return
+	}
+	if len(g.Founders) == 0 && len(g.peers) > 0 {
+		g.takeFounders()
+		return
+	}
+	g.doubt = nil
 	g.adopt(term)
-	if best != nil && g.Log.End().Behind(best.standing.End) {
-		g.startCopy(best, best.standing.End)
+	if g.Log.End().Behind(end) {
+		g.startCopy(best, end)
 		g.copy.leaderless = leaderless
 	} else {
 		g.rejoin(leaderless)
@@ -121,7 +197,10 @@ func (g *Group) adopt(term uint64) {
 // adopted term and the copied log are synced.
 func (g *Group) rejoin(leaderless bool) {
 	if g.survey != nil {
-		g.joinedAt = g.Log.End()
+		g.joinedAt, g.Vouched, g.doubt = g.Log.End(), false, nil
+		if g.Unfilled {
+			g.markFilled()
+		}
 	}
 	g.join(leaderless)
 }

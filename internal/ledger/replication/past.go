@@ -1,0 +1,122 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"example.com/relay/internal/ledger/raftlog"
+)
+
+// A survey's answers are enough only if they come from the ledger's present machines, with disks of one
+// history, of which a majority have lost nothing. This file is how a starting replica finds that they are not.
+
+// These keep a replica waiting until its operator has acted. docs/guides/ledger.md has the steps.
+var (
+	ErrOtherHistory = errors.New(`one of the disks is from another history of this ledger: see "Empty a disk of another history" in the ledger's guide`)
+	ErrSetAside     = errors.New(`most of the replicas have lost their data, and what they set aside goes further than what is left: see "Put corrupt disks back" in the ledger's guide`)
+)
+
+// These pass by themselves, as a rule.
+var (
+	errOtherKeys = errors.New("the replicas' directories give them different keys: if a machine was replaced, stop the old one")
+	errUnfilled  = errors.New("it has not caught up, so it cannot make a majority with a disk that is vouched for")
+)
+
+// estranged reports whether two disks' founders are those of different histories. A disk that has none yet is of any.
+//
+// Terms and indexes cannot tell: after a trial, both begin again at 1. So a disk takes as its founders, once, the lives of all who
+// answer its first survey, and all their founders. Any two disks of one history then have a founder in common, and nobody has had to agree.
+func estranged(a, b []uint64) bool {
+	shared := slices.ContainsFunc(a, func(life uint64) bool { return slices.Contains(b, life) })
+	return len(a) > 0 && len(b) > 0 && !shared
+}
+
+// A Past is what a replica knows of its disk, beside what is in the log.
+type Past struct {
+	Founders []uint64         // Which history of the ledger it is of: see estranged.
+	Unfilled bool             // The disk began empty, and has not yet satisfied the restart rule.
+	SetAside raftlog.Position // While it is unfilled: how far the logs that it set aside as corrupt may go.
+}
+
+// Marks keeps a Past on disk. Its methods run in jobs, and what they write is durable when they return.
+type Marks interface {
+	MarkFounders([]uint64) error
+	MarkFilled() error
+}
+
+// objection says why an answer cannot count, or is nil.
+func (g *Group) objection(m *Standing) error {
+	switch {
+	case m.Keys != g.Keys && m.Keys != noKeys:
+		return errOtherKeys
+	case estranged(g.Founders, m.Founders):
+		return ErrOtherHistory
+	case g.Vouched && m.Unfilled:
+		return errUnfilled
+	}
+	return nil
+}
+
+// misgiving says why a whole round of answers is not enough, or is nil.
+func (g *Group) misgiving(best raftlog.Position) error {
+	if best.Behind(g.Log.End()) {
+		best = g.Log.End()
+	}
+	unfilled, lost := 1, best.Behind(g.SetAside)
+	for i, p := range g.peers {
+		// Our founders may be newer than the answer, if the survey began again while they were being written.
+		if estranged(g.Founders, p.standing.Founders) {
+			return fmt.Errorf("comparing with %s: %w", p.name, ErrOtherHistory)
+		}
+		for _, earlier := range g.peers[:i] {
+			if estranged(p.standing.Founders, earlier.standing.Founders) {
+				return fmt.Errorf("comparing %s with %s: %w", earlier.name, p.name, ErrOtherHistory)
+			}
+		}
+		if p.standing.Unfilled {
+			unfilled++
+		}
+		lost = lost || best.Behind(p.standing.SetAside)
+	}
+	// While only a minority are unfilled, the others have all that was committed, whatever was set aside.
+	if g.Unfilled && 2*unfilled > len(g.Replicas) && lost {
+		return ErrSetAside
+	}
+	return nil
+}
+
+// hesitate notes why this replica stays out, and tells the operator now and then.
+func (g *Group) hesitate(why error) {
+	g.doubt = why
+	if g.ticks >= g.complainTick {
+		g.complainTick = g.ticks + complainTicks
+		slog.Error("cannot rejoin", "cause", why)
+	}
+}
+
+// Doubt is the last thing that a starting replica found wrong with its peers' answers, or nil.
+func (g *Group) Doubt() error { return g.doubt }
+
+// takeFounders puts the disk's founders on it, ahead of any entry, and then goes on with the survey.
+func (g *Group) takeFounders() {
+	founders := []uint64{g.life}
+	for _, p := range g.peers {
+		founders = append(append(founders, p.standing.Life), p.standing.Founders...)
+	}
+	slices.Sort(founders)
+	founders = slices.Compact(founders)
+	g.founding = true
+	g.do(func() error { return g.Marks.MarkFounders(founders) }, func() {
+		g.Founders, g.founding = founders, false
+		g.concludeSurvey()
+	})
+}
+
+// markFilled lets the disk be vouched for, once all that it has copied is synced.
+func (g *Group) markFilled() {
+	g.afterSync(func() {
+		g.do(g.Marks.MarkFilled, func() { g.Unfilled, g.SetAside = false, raftlog.Position{} })
+	})
+}
