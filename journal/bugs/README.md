@@ -27,13 +27,13 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [10](010-generated-failover-too-short.md) | A | On slow ledgers `relay init` publishes a failover that none can keep, and a connector can lose money | the opening review | fixed | `TestGeneratedBoundsCoverAFailoverOfASlowLedger` |
 | [11](011-stale-gap.md) | A | A connector forwards under a gap that it knows is too short, if it was proposed before a bound grew | the opening review | fixed | `TestAConnectorLocksNothingUnderAGapThatItKnowsToBeTooShort` |
 | [12](012-no-start-after-lost-disk.md) | A | A connector that trades on a ledger it only heard of cannot start without its disk, and misses its claims | the opening review | **open** | `TestAConnectorComesBackWithoutItsDiskAfterItHeardOfALedger` |
-| [13](013-replaced-machine-loses-commit.md) | A | A replaced replica's old machine answers a restart survey, and the ledger loses a confirmed transfer | the opening review | **open** | `TestAReplacedMachineThatStillRunsDoesNotHelpToLoseACommit` |
-| [14](014-lone-store-rolls-back.md) | A | A lone replica whose store's manifest is damaged starts without a word, and confirmed transfers are gone | the opening review | **open** | `TestALoneReplicaWithARottenStoreRefusesToStartOrHasEverything` |
-| [15](015-damaged-log.md) | A | One flipped bit in the middle of a replica's log silently drops the confirmed transfers after it | the opening review | **open** | `TestABitFlippedInTheLogLosesNothingInSilence` |
-| [16](016-rot-cascade.md) | A | One bad bit in old history on each replica makes all three discard their disks and serve from genesis | the opening review | **open** | `TestOneBadBitOnEachReplicaDoesNotStartTheLedgerAgainFromGenesis` |
-| [17](017-later-store-format.md) | A | A store in a later Pebble format is taken for corrupt, so going back a release restarts a ledger from genesis | the opening review | **open** | `TestAStoreOfALaterFormatIsNotTakenForCorrupt` |
-| [18](018-vouch-half-copied.md) | A | `--vouch` takes a new disk that has copied only part of the log, and the ledger loses confirmed transfers | the opening review | **open** | `TestAVouchDoesNotPassAHalfCopiedDisk` |
-| [19](019-backup-of-an-earlier-life.md) | A | One replica restored from a backup of its ledger's trial run erases confirmed transfers and mints money | the opening review | **open** | `TestABackupOfAnEarlierLifeDoesNotReplaceTheLedger` |
+| [13](013-replaced-machine-loses-commit.md) | A | A replaced replica's old machine answers a restart survey, and the ledger loses a confirmed transfer | the opening review | fixed | `TestAReplacedMachineThatStillRunsDoesNotHelpToLoseACommit` |
+| [14](014-lone-store-rolls-back.md) | A | A lone replica whose store's manifest is damaged starts without a word, and confirmed transfers are gone | the opening review | fixed | `TestALoneReplicaWithARottenStoreRefusesToStartOrHasEverything` |
+| [15](015-damaged-log.md) | A | One flipped bit in the middle of a replica's log silently drops the confirmed transfers after it | the opening review | fixed | `TestABitFlippedInTheLogLosesNothingInSilence` |
+| [16](016-rot-cascade.md) | A | One bad bit in old history on each replica makes all three discard their disks and serve from genesis | the opening review | fixed | `TestOneBadBitOnEachReplicaDoesNotStartTheLedgerAgainFromGenesis` |
+| [17](017-later-store-format.md) | A | A store in a later Pebble format is taken for corrupt, so going back a release restarts a ledger from genesis | the opening review | fixed | `TestAStoreOfALaterFormatIsNotTakenForCorrupt` |
+| [18](018-vouch-half-copied.md) | A | `--vouch` takes a new disk that has copied only part of the log, and the ledger loses confirmed transfers | the opening review | fixed | `TestAVouchDoesNotPassAHalfCopiedDisk` |
+| [19](019-backup-of-an-earlier-life.md) | A | One replica restored from a backup of its ledger's trial run erases confirmed transfers and mints money | the opening review | fixed | `TestABackupOfAnEarlierLifeDoesNotReplaceTheLedger` |
 | [20](020-stale-clock-report.md) | A | A clock mended long ago helps another bad clock move a ledger's time a day ahead, robbing a connector | the opening review | fixed | `TestAClockThatWasMendedLongAgoDoesNotHelpAnotherToMoveTime` |
 | [21](021-hung-leader-disk.md) | D | If the leader's disk hangs, the ledger commits nothing and never fails over, and still reports ready | the opening review | fixed | `TestOneHungDiskDoesNotStopTheLedger` |
 | [22](022-failover-while-copying.md) | E | A follower that is copying from the leader doubles the time of a failover, beyond the published bound | the opening review | fixed | `TestAFollowerThatIsCopyingDoesNotPutOffAFailover` |
