@@ -1,17 +1,17 @@
 # 32. One faulty notary keeps a busy log to itself for good, by keeping a member from fetching a decided block
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: a hostile member
 - Found by: the opening review
 - Tests: `TestOneFaultyMemberCannotKeepABusyLogToItselfByWithholdingBlocks`, `TestMembersThatAreKeptMovingStillLearnOfADecision`
 
-**Seen at ccfae1d** (simulator): "no honest entry is in the log after 1m0s: all 118 blocks since were the faulty member's", 5 of 5 runs, 6 s; treadmill: "waited 7.25s for the log", 5 of 5, 0.2 s; controls pass.
+**How it showed.** Each honest member of four has 256 KiB waiting. The faulty one keeps its block from one member, claims to be far ahead, and is asked for it. It answers only when all three honest rounds have failed, and repeats this at every height. In the second test it keeps two members voting at a height that the third has decided. The promise was in threat-model.md: f notaries cannot "prevent" a verdict. Its known gap about withheld blocks admits only lateness, and only "far apart".
 
-**How it shows.** Each honest member of four has 256 KiB waiting. The faulty one keeps its block from one member, claims to be far ahead, and is asked for it. It answers only when all three honest rounds have failed, and repeats this at every height. In the second test it keeps two members voting at a height that the third has decided.
+**Cause.** Nobody announced a decision. A member that was behind asked one other, on its unproved word, and then nobody for up to 800 ms. If it was only one block behind, it asked only once its own engine had stood still for that long. A faulty member controlled both timers.
 
-**Promise broken.** threat-model.md: f notaries cannot "prevent" a verdict. Its known gap about withheld blocks admits only lateness, and only "far apart".
+**The fix.** A member sends all the others the precommits of each block that it decides or fetches (`announce`). One that has them and lacks the block asks f+1 members at once, of whom one is honest (`fetchDecided`). If the announcement is lost, the old way of asking remains, but counts from when another member was first seen ahead, whatever the engine is doing.
 
-**Cause.** Nobody announces a decision. `Log.chase` (`gossip.go`) asks one member, on its unproved word, and then nobody for `lag`, which a backlog stretches to 800 ms. A member that is one block behind asks only once its own engine has stood still that long. A faulty member controls both timers.
+**What it costs.** One more packet to each member at each height. A member that lacks a decided block may be sent f+1 copies, and drops all but the first without checking them. Not measured with full blocks far apart.
 
-**A way to fix it.** Send the deciding precommits to all. A member that has them and lacks the block asks f+1 members at once. Count `lag` from when a peer was first seen ahead. The risk is f+1 copies of a large block. Tried in a rough trial: both pass.
+**The tests.** Without the fix no honest entry was in the log after a minute, and the treadmill's entry waited 7.25 s. With it they wait 40 ms, or 330 ms where a packet takes 40; five runs of five. The scripts still pass if only one part of the fix is removed. The adversary's timed phase then reports a member left behind: in 39 of 60 schedules for `bugs/unannounced-blocks.patch`, 43 of 60 for `slow-fetch`, and 4 of 80 for `unannounced-fetches`.

@@ -1,17 +1,17 @@
 # 34. Two faulty notaries of seven spoil every honest round with one late lock, and verdicts miss the 2 s bound
 
-- State: open
+- State: fixed
 - Class: E
 - Takes: a hostile member
 - Found by: the opening review
 - Tests: `TestALateLockDoesNotSpoilEveryHonestRound`, `TestPlanner`
 
-**Seen at ccfae1d** (simulator): "the entry waited 3.53s for the log", 5 of 5 runs, 0.1 s, the control takes 320 ms; TestPlanner: "7 members: the longest wait in 323 plans was 4s", 4 of 4 runs (1 or 2 of its 8 searches), 30 s on four cores.
+**How it showed.** Packets take 1 ms. The faulty members have one honest member lock on their empty block just after the rest have left the round. Every honest round then fails until that member proposes the block again. `TestPlanner` knows no attack, and searches for delays. Its plans were not traced, and may need the whole family's fix. The promise was in notary.md: "refunded within 2 s". Its formula counts only faulty proposers' rounds as failed, and it reports 1.0 s for withheld blocks where d is 1 ms.
 
-**How it shows.** Packets take 1 ms. The faulty members have one honest member lock on their empty block just after the rest have left the round. Every honest round then fails until that member proposes the block again. `TestPlanner` knows no attack, and searches for delays. Its plans were not traced, and may need the whole family's fix.
+**Cause.** CometBFT v0.38 has a locked member prevote only its lock. The others adopt that block for their own proposals only if its quorum of prevotes comes while they are still in that round. A faulty proposer can have one member lock just after the rest have left.
 
-**Promise broken.** notary.md: "refunded within 2 s". Its formula counts only faulty proposers' rounds as failed, and it reports 1.0 s for withheld blocks where d is 1 ms.
+**The fix.** A member that proposes next looks for the latest quorum of prevotes of the height, fetches its block from f+1 of the members that precommitted it, and proposes that (`seekMissed`, `favourFound`). Safety does not depend on what is proposed. A faulty turn can now spoil one honest round, which the [bound](../../docs/notary.md#from-deadline-to-verdict) counts; see [bug 30](030-hidden-locks.md). In a backlog the wait can still pass 2 s, for another reason: that is [bug 221](221-backlog-stretches-faulty-turns.md).
 
-**Cause.** CometBFT v0.38 has a locked member prevote only its lock. The others adopt that block for their own proposals only if its quorum of prevotes comes while they are still in that round (`addVote`). `precommitTimeout` is 5 ms, so it need not, even if quorums are passed on.
+**What it costs.** Up to f+1 more copies of a block, in a height whose rounds fail. The log reaches into one more private field of CometBFT's, the function that proposes.
 
-**A way to fix it.** On learning of an earlier round's quorum, fetch its block and propose that. Safety does not depend on what is proposed. Tried in a rough trial (`seekMissed`, `favourMissed`): 680 ms, and `TestPlanner` passes. Or else allow n failed rounds a height in the bound.
+**The tests.** Without the fix the entry waited 3.53 s, and with it 190 ms; five runs of five. That script is timed to the old 5 ms wait for precommits, and also passes if only this part is removed. With this part alone removed (`bugs/missed-lock.patch`), the adversary's timed phase reported spoiled rounds in 5 of 150 schedules. `TestPlanner` shares its faulty members with that phase now, knows the new timeouts, and is held to the derived bound, which is stricter than its 2 s.

@@ -44,11 +44,11 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [27](027-wiped-notary-ready-at-once.md) | B | A wiped notary says at once that it is ready, so replacing disks by the guide can turn execute into abort | the opening review | fixed | `TestAWipedNotaryIsNotReadyBeforeItHasCaughtUp` |
 | [28](028-ready-on-lapsed-charter.md) | E | A notary on a disk that is over two hours old says that it is ready before it has caught up | the opening review | fixed | `TestANotaryOnYesterdaysDiskIsNotReadyBeforeItHasCaughtUp` |
 | [29](029-lost-disk-after-member-left.md) | A | A notary that loses its disk never regains a seat whose committee has lost a member, so money stays locked | the opening review | fixed | `TestALostDiskIsMadeGoodAfterAnotherMemberHasLeftTheDirectory` |
-| [30](030-hidden-locks.md) | A | One faulty notary of four keeps every honest entry out of the log for good, so no verdict comes | the opening review | **open** | `TestOneFaultyMemberCannotKeepEveryHonestEntryOutOfTheLog` |
-| [31](031-deaf-member.md) | A | After one lost packet or a restart, a faulty notary that lies for two seconds stops the committee for good | the opening review | **open** | `TestAMemberThatMissedOneVoteRejoinsItsHeight` |
-| [32](032-stolen-fetch.md) | A | One faulty notary keeps a busy log to itself for good, by keeping a member from fetching a decided block | the opening review | **open** | `TestOneFaultyMemberCannotKeepABusyLogToItselfByWithholdingBlocks` |
-| [33](033-framed-proposers.md) | E | One faulty notary has honest proposers suspected, and then holds up every verdict for 31 s | the opening review | **open** | `TestAFaultyMemberCannotHaveHonestProposersHurried` |
-| [34](034-late-lock.md) | E | Two faulty notaries of seven spoil every honest round with one late lock, and verdicts miss the 2 s bound | the opening review | **open** | `TestALateLockDoesNotSpoilEveryHonestRound` |
+| [30](030-hidden-locks.md) | A | One faulty notary of four keeps every honest entry out of the log for good, so no verdict comes | the opening review | fixed | `TestOneFaultyMemberCannotKeepEveryHonestEntryOutOfTheLog` |
+| [31](031-deaf-member.md) | A | After one lost packet or a restart, a faulty notary that lies for two seconds stops the committee for good | the opening review | fixed | `TestAMemberThatMissedOneVoteRejoinsItsHeight` |
+| [32](032-stolen-fetch.md) | A | One faulty notary keeps a busy log to itself for good, by keeping a member from fetching a decided block | the opening review | fixed | `TestOneFaultyMemberCannotKeepABusyLogToItselfByWithholdingBlocks` |
+| [33](033-framed-proposers.md) | E | One faulty notary has honest proposers suspected, and then holds up every verdict for 31 s | the opening review | fixed | `TestAFaultyMemberCannotHaveHonestProposersHurried` |
+| [34](034-late-lock.md) | E | Two faulty notaries of seven spoil every honest round with one late lock, and verdicts miss the 2 s bound | the opening review | fixed | `TestALateLockDoesNotSpoilEveryHonestRound` |
 | [35](035-kept-from-catching-up.md) | A | Faulty notaries keep a restarted member from ever catching up, so no payment gets a certificate | the opening review | fixed | `TestFaultyMembersCannotKeepARestartedOneFromCatchingUp` |
 | [36](036-second-name-ends-committee.md) | D | One notary stops its committee's atomic payments by having a second name admitted under its identity | the opening review | **open** | `TestANotarysSecondNameStopsNoAtomicPayment` |
 | [37](037-listing-hides-cheapest-route.md) | A | A connector's decoy prices hide the cheapest route, so a sender pays it 1,002 for what costs 104 | the opening review | fixed | `TestAListingCannotHideTheCheapestRoute` |
@@ -103,7 +103,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [86](086-stolen-keeper-admits-for-good.md) | C | A firm that was admitted with a stolen keeper's key cannot be expelled, even by a new keeper | the opening review | **open** | `TestANewKeeperCanExpelWhomAThiefAdmitted` |
 | [87](087-full-disk-kills-wallet.md) | D | A full disk ends a wallet that has Open Payments on, even if nobody uses Open Payments | the opening review | **open** | `TestAWalletWithAFullDiskGoesOnPaying` |
 | [88](088-full-disk-at-start.md) | D | A notary that is started on a full disk spins for ever, reports no error, and does not stop when asked | the opening review | **open** | `TestANotaryThatStartsOnAFullDiskStops` |
-| [89](089-committee-of-one-crashes.md) | D | A notary that is a committee of one crashes when it comes back from a power cut on a slow disk | the opening review | **open** | `TestACommitteeOfOneComesBackOnASlowDisk` |
+| [89](089-committee-of-one-crashes.md) | D | A notary that is a committee of one crashes when it comes back from a power cut on a slow disk | the opening review | fixed | `TestACommitteeOfOneComesBackOnASlowDisk` |
 | [90](090-clock-glitch-ledger-slow.md) | D | After its clock is briefly ahead, a connector or wallet refuses payments for as long as it was ahead by | the opening review | fixed | `TestAConnectorTradesAgainOnceItsClockIsRight` |
 | [91](091-two-commands-at-once.md) | D | Two of an operator's commands at once cut each other off until both time out, though both have moved money | the opening review | **open** | `TestTwoOfAnOperatorsCommandsAtOnceAreBothAnswered` |
 | [92](092-lone-clock-step.md) | D | One second of a clock far ahead makes a ledger of one replica refuse every escrow until that date | the opening review | **open** | `TestALedgerOutlivesOneSecondOfABadClock` |
@@ -128,8 +128,11 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [111](111-stranger-stalls-open-payments.md) | E | One stranger with no account makes every Open Payments payment at a wallet take over five seconds | the opening review | **open** | `TestAStrangersGrantsDoNotStopOthersPayments` |
 | [112](112-strangers-spend-allowance.md) | E | Three strangers at one wallet use up its allowance at another, so honest Open Payments clients get 503 | the opening review | **open** | `TestStrangersCannotSpendAWalletsAllowanceAtAnother` |
 | [113](113-two-wallets-take-every-seat.md) | E | Two hostile wallets take all of a notary's seats for good, with no faulty notary's help | the opening review | **open** | `TestTwoWalletsCannotTakeAllOfANotarysSeatsForGood` |
-| [114](114-skipped-share.md) | E | Two faulty notaries of seven cut an honest member's share of the log to a seventh, by skipping proposers | the opening review | **open** | `TestSkippingCannotTakeAwayAnHonestMembersShareOfTheLog` |
+| [114](114-skipped-share.md) | E | Two faulty notaries of seven cut an honest member's share of the log to a seventh, by skipping proposers | the opening review | fixed | `TestSkippingCannotTakeAwayAnHonestMembersShareOfTheLog` |
 | [115](115-guide-ledger-shares-no-room.md) | E | On a ledger set up by the guide, one customer's dust has all customers' universal payments refused | the opening review | **open** | `TestALedgerFromTheGuideSharesItsRoomAmongCustomers` |
 | [116](116-members-fill-due-room.md) | E | Ten members that pay themselves dust have nearly all customers' universal payments refused | the opening review | **open** | `TestMembersCannotUseUpTheRoomForEverybodysUniversalPayments` |
+| [221](221-backlog-stretches-faulty-turns.md) | E | In a flood, two faulty notaries of seven can hold up refunds for more than 2 s | a developer of the notaries' log | **open** | `TestTwoFaultyProposersCannotHoldUpABackloggedLog` |
+| [222](222-slow-spell-kept.md) | E | Long after a slow spell, a faulty notary is still given seconds for its turn | a developer of the notaries' log | fixed | `TestASlowSpellIsForgottenByAnIdleLog` |
+| [223](223-one-honest-proposer.md) | E | Two faulty notaries of seven can halve a very busy member's share of the log | a developer of the notaries' log | **open** | `TestSkippingAndCrowdingCannotTakeAwayAnHonestMembersShareOfTheLog` |
 
 <!-- lab/bugs/list ends here. -->

@@ -74,7 +74,7 @@ type packet struct {
 	items        [][]byte
 }
 
-const consensusPacket = 2
+const statusPacket, consensusPacket = 0, 2
 
 func (p *packet) Code(c *wire.Coder) { c.Fields(&p.kind, &p.height, &p.items) }
 
@@ -125,6 +125,9 @@ func (v *voter) rewrite(wants []How, data []byte) []byte {
 		for _, m := range v.twist(how, decode(item)) {
 			p.items = append(p.items, encode(m))
 		}
+	}
+	if len(p.items) == 0 { // Or it would ask for a proposal.
+		p.kind = statusPacket
 	}
 	return wire.Encode(&p)
 }

@@ -30,7 +30,7 @@ var (
 )
 
 // recovery is how long the log may take to deliver an entry once the network has healed.
-// The faults may have stretched each failed round to maxStretch times its length.
+// The faults may have stretched each failed round to maxProposeTimeout and more.
 const recovery = time.Minute
 
 // TestAdversary runs real logs on a simulated clock, against f members that do
@@ -84,6 +84,10 @@ type schedule struct {
 	history   hash.Hash // Of every packet, to tell whether two runs of a seed were the same.
 	stirred   chan struct{}
 	healed    bool
+	offered   [][]byte
+	keeper    *timekeeper // Nil before the timed phase.
+	pardon    bool        // Of the faulty members, at every height.
+	deaf      *machine    // It loses every packet that is larger than a vote, and some that are not.
 }
 
 type event struct {
@@ -217,6 +221,10 @@ func (s *schedule) play() {
 	}
 	s.t.Logf("heights=%d signatures=%d recovery=%.3f history=%.6x",
 		len(s.referee.delivered), len(s.referee.signed), time.Since(healed).Seconds(), s.history.Sum(nil))
+	if !s.t.Failed() {
+		longest := s.playTimed()
+		s.t.Logf("members=%d delay=%v longest=%.3f", len(s.committee.Members), s.delay, longest.Seconds())
+	}
 }
 
 // heal ends the faults of the network and the power. Faulty members either stop, so that every honest one is needed, or carry on.
@@ -247,7 +255,7 @@ func (s *schedule) run(limit time.Duration, done func() bool) bool {
 			return done()
 		}
 		next := end
-		if len(s.agenda) > 0 {
+		if len(s.agenda) > 0 && s.agenda[0].at.Before(end) {
 			next = s.agenda[0].at
 		}
 		if time.Now().Before(next) {
@@ -290,6 +298,9 @@ func (s *schedule) collect() (busy bool) {
 		for _, o := range outputs {
 			busy = true
 			fresh := m.honest && s.referee.see(m.member, o)
+			if m.honest && s.keeper != nil {
+				s.watch(m, o)
+			}
 			switch {
 			case o.packet != nil:
 				s.forger.overhear(o.packet)
@@ -319,7 +330,7 @@ func (s *schedule) collect() (busy bool) {
 
 func (s *schedule) transmit(from *machine, member int, data []byte) {
 	for _, to := range s.machines {
-		if to.member != member || s.chance(s.loss) {
+		if to.member != member || s.chance(s.loss) || to == s.deaf && (len(data) > 256 || s.chance(0.3)) {
 			continue
 		}
 		// Packets that leave together keep their order, as the parts of a block must, unless one straggles.
@@ -371,6 +382,7 @@ func (s *schedule) offer() {
 	if s.chance(0.01) {
 		entry = append(entry, make([]byte, 100<<10)...)
 	}
+	s.offered = append(s.offered, entry)
 	for _, m := range s.machines {
 		if m.log != nil && s.chance(0.7) {
 			m.log.Offer(m.member, entry)

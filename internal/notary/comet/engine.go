@@ -18,6 +18,7 @@ import (
 	cmtlog "github.com/cometbft/cometbft/libs/log"
 	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/p2p"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/proxy"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
@@ -29,19 +30,26 @@ import (
 const (
 	// blockGap is the least time between blocks. Each costs every member milliseconds of CPU.
 	blockGap = 25 * time.Millisecond
-	// proposeTimeout covers a proposer that is 100 ms away: it hears of the last
-	// block that much later, and its own takes as long to arrive.
-	proposeTimeout = 250 * time.Millisecond
-	// suspectTimeout is all the time given to a proposer that missed its last turn.
-	suspectTimeout = 5 * time.Millisecond
+	// proposeTimeout covers a proposer that is 60 ms away: it hears of the last block that much later, and its
+	// own takes as long to arrive. Two faulty members can use it up three times before an entry is in the log.
+	proposeTimeout = 150 * time.Millisecond
 	prevoteTimeout = 50 * time.Millisecond
-	// precommitTimeout is all that a member waits once it has precommitted. Late precommits still decide
-	// a block, and a proposer that lingered longer than the rest would miss its turn in the next round.
-	precommitTimeout = 5 * time.Millisecond
-	// roundDelta is added to each timeout with each round, and is never stretched. Members wait for
+	// precommitTimeout lets the next proposer hear of a lock that was taken just as the others gave
+	// up waiting for prevotes: two messages and a sync. Late precommits still decide a block.
+	precommitTimeout = 20 * time.Millisecond
+	// roundDelta is how much the timeouts grow with each round, and is never stretched. Members wait for
 	// each other's timeouts, so long ones in late rounds would pass for slowness and keep themselves long.
 	roundDelta = 25 * time.Millisecond
 )
+
+// growth is added to each of a round's timeouts. Faulty members can make 2f rounds fail
+// however long those are, and would use all the time, so only later rounds get any.
+func growth(round int32, f int) time.Duration {
+	if int(round) <= 2*f {
+		return 0
+	}
+	return time.Duration(round) * roundDelta
+}
 
 // window is how many messages may wait for the engine before the log stops reading packets.
 const window = 8
@@ -55,8 +63,11 @@ type engine struct {
 	work     chan struct{}
 	stats    reflect.Value
 	queued   atomic.Int32 // Messages that it has been given, and has not begun on.
-	position atomic.Pointer[position]
 	stopping atomic.Bool
+
+	view   atomic.Pointer[cstypes.RoundState] // A copy from its last step, which can be read while it waits for the disk.
+	found  atomic.Pointer[found]
+	passed map[quorum]bool // At this height. It belongs to the engine's goroutine.
 }
 
 type position struct {
@@ -70,9 +81,7 @@ func startEngine(l *Log) (*engine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the log's last block: %w", err)
 	}
-	e := &engine{log: l, work: make(chan struct{}, 1), config: &config.ConsensusConfig{
-		TimeoutPrevoteDelta: roundDelta, TimeoutPrecommitDelta: roundDelta,
-	}}
+	e := &engine{log: l, work: make(chan struct{}, 1), config: new(config.ConsensusConfig), passed: map[quorum]bool{}}
 	blocks, evidence := &blockStore{log: l, commit: commit}, sm.EmptyEvidencePool{}
 	executor := sm.NewBlockExecutor(stateStore{members: state.Validators.Copy()}, cmtlog.NewNopLogger(),
 		application{engine: e}, &mempool.NopMempool{}, evidence, blocks)
@@ -92,9 +101,18 @@ func startEngine(l *Log) (*engine, error) {
 	e.state.SetPrivValidator(journal)
 	e.private("wal").Set(reflect.ValueOf(tap{e}))
 	e.stats = e.private("statsMsgQueue")
+	propose := e.private("decideProposal").Addr().Interface().(*func(int64, int32))
+	usual := *propose
+	*propose = func(height int64, round int32) {
+		e.favourFound(&e.state.RoundState)
+		usual(height, round)
+	}
 	e.stepped()
 	if err := e.state.Start(); err != nil {
 		return nil, fmt.Errorf("starting the log's engine: %w", err)
+	}
+	if commit != nil { // It may have fetched that block from a faulty member, which told nobody else.
+		l.announce(commit)
 	}
 	if len(votes) > 0 { // The last is its own, and the power may have failed before that was sent.
 		l.send(everyone, consensusPacket, l.chain.height(), encode(votes[len(votes)-1]))
@@ -111,8 +129,8 @@ func startEngine(l *Log) (*engine, error) {
 	return e, nil
 }
 
-// private reaches a field for which CometBFT has no accessor. There are two: the
-// write-ahead log, whose place the tap takes,
+// private reaches a field for which CometBFT has no accessor. There are three: the
+// write-ahead log, whose place the tap takes, the function that proposes,
 // and a queue of statistics that blocks the engine unless its gossip drains it.
 func (e *engine) private(name string) reflect.Value {
 	field := reflect.ValueOf(e.state).Elem().FieldByName(name)
@@ -122,7 +140,7 @@ func (e *engine) private(name string) reflect.Value {
 // give queues a message for the engine.
 func (e *engine) give(message consensus.Message, from p2p.ID) {
 	if m, ok := message.(*consensus.VoteSetMaj23Message); ok {
-		if s := e.state.GetRoundState(); s.Height == m.Height {
+		if s := e.view.Load(); s.Height == m.Height {
 			_ = s.Votes.SetPeerMaj23(m.Round, m.Type, from, m.BlockID) // A false claim is only ignored.
 		}
 		return
@@ -136,6 +154,20 @@ func (e *engine) give(message consensus.Message, from p2p.ID) {
 	case *consensus.VoteMessage:
 		sure(e.state.AddVote(m.Vote, from))
 	}
+}
+
+// holds reports whether the engine has counted a vote, as it has most of those that are passed on.
+func (e *engine) holds(vote *types.Vote) bool {
+	s := e.view.Load()
+	votes := s.Votes.Prevotes(vote.Round)
+	if vote.Type == cmtproto.PrecommitType {
+		votes = s.Votes.Precommits(vote.Round)
+	}
+	if vote.Height != s.Height || int(vote.ValidatorIndex) >= votes.Size() {
+		return false
+	}
+	held := votes.GetByIndex(vote.ValidatorIndex)
+	return held != nil && held.BlockID.Equals(vote.BlockID)
 }
 
 // A tap stands where the engine expects its write-ahead log, and so is shown each step
@@ -187,47 +219,45 @@ func (e *engine) wake() {
 	}
 }
 
-// stepped runs on the engine's goroutine after each step, and sets how long it
-// will wait for the next proposer. Once every member has had a turn at this
-// height, suspicion is set aside, so that it cannot keep the log from moving.
+// stepped runs on the engine's goroutine after each step.
 func (e *engine) stepped() {
 	l, s := e.log, &e.state.RoundState
 	release(s)
+	e.passOn(s)
 	switch s.Step {
 	case cstypes.RoundStepNewHeight:
 		s.Validators = l.chain.validators(l.chain.turn(s.Height, 0))
 	case cstypes.RoundStepPrecommit: // What this member has by now will reach the next proposer about as soon as its vote.
 		l.pool.expect(s.Height + 1)
 	}
-	if s.Step == cstypes.RoundStepPrevote && (s.Proposal == nil || s.ProposalBlock == nil) {
-		if missed := l.chain.proposer(s.Height, s.Round); missed != l.me {
-			l.suspects.missed(time.Now(), missed)
-		}
+	l.tempo.step(time.Now(), s, l.chain.proposer(s.Height, s.Round))
+	e.setTimeouts(s)
+	if s.Step == cstypes.RoundStepPropose && int(s.Round) > l.Committee.F()+1 {
+		slog.Warn("the committee's rounds keep failing", "height", s.Height, "round", s.Round, "timeout", l.proposalWait())
+	}
+	view := *s
+	e.view.Store(&view)
+	l.poke()
+}
+
+// setTimeouts sets how long the engine will wait for the rest of this round's votes, and for the next proposer.
+func (e *engine) setTimeouts(s *cstypes.RoundState) {
+	l, c, f := e.log, e.config, e.log.Committee.F()
+	c.TimeoutCommit = l.tempo.gap()
+	c.TimeoutPrevote = l.prevoteWait() + growth(s.Round, f)
+	c.TimeoutPrecommit = precommitTimeout + growth(s.Round, f)
+	if cstypes.RoundStepPropose <= s.Step && s.Step < cstypes.RoundStepPrecommit { // To leave the round now would be to precommit nil.
+		c.TimeoutPrecommit = max(precommitTimeout, l.tempo.stragglers()) + growth(s.Round, f)
 	}
 	next := s.Round
 	if s.Step >= cstypes.RoundStepPropose {
 		next++
 	}
-	l.tempo.step(time.Now(), s, l.chain.proposer(s.Height, s.Round))
-	e.config.TimeoutPrevote = max(l.stretch(prevoteTimeout), l.tempo.stragglers())
-	e.config.TimeoutCommit, e.config.TimeoutPrecommit = l.tempo.gap(), precommitTimeout
-	if cstypes.RoundStepPropose <= s.Step && s.Step < cstypes.RoundStepPrecommit { // To leave the round now would be to precommit nil.
-		e.config.TimeoutPrecommit = max(precommitTimeout, l.tempo.stragglers())
+	c.TimeoutPropose = l.proposalWait() + growth(next, f)
+	// Extra time is for one that is slow like the rest. Once all have had a turn, none is taken for absent.
+	if int(next) < len(l.peers) && l.absent(l.chain.proposer(s.Height, next), s.Height) {
+		c.TimeoutPropose = proposeTimeout + growth(next, f)
 	}
-	switch proposer, firstTurn := l.chain.proposer(s.Height, next), int(next) < len(l.peers); {
-	case firstTurn && l.suspects.has(proposer):
-		e.config.TimeoutPropose, e.config.TimeoutProposeDelta = suspectTimeout, 0
-	case firstTurn && l.absent(proposer, s.Height):
-		// Extra time is for one that is slow like the rest.
-		e.config.TimeoutPropose, e.config.TimeoutProposeDelta = proposeTimeout, roundDelta
-	default:
-		e.config.TimeoutPropose, e.config.TimeoutProposeDelta = l.stretch(proposeTimeout), roundDelta
-	}
-	if s.Step == cstypes.RoundStepPropose && int(s.Round) > l.Committee.F()+1 {
-		slog.Warn("the committee's rounds keep failing", "height", s.Height, "round", s.Round, "timeout", l.stretch(proposeTimeout))
-	}
-	e.position.Store(&position{s.Height, s.Round, s.Step})
-	l.poke()
 }
 
 // release gives up a lock if a quorum has prevoted something else in a later round that the
@@ -298,7 +328,9 @@ func (b *blockStore) SaveBlock(block *types.Block, _ *types.PartSet, commit *typ
 	due := b.log.pool.due(block.Height)
 	b.log.pool.remove(payloadOf(block.Txs.ToSliceOfBytes()).entries)
 	b.log.judge(block, commit.Round, due)
+	b.log.space.decided(block.ProposerAddress, len(b.log.peers))
 	b.log.keepBlock(block, commit)
+	b.log.announce(commit)
 }
 
 // keepBlock encodes it afresh: a liar may have padded it, until too large to pass on.

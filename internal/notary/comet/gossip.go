@@ -18,12 +18,13 @@ import (
 )
 
 const (
-	// A member that has not moved for lagAfter asks for blocks, if anyone claims
-	// to have more. After stallAfter it repeats what it knows of its height.
+	// A member asks for blocks once another has claimed for lagAfter to have more.
+	// When it has not moved for stallAfter, it repeats what it knows of its height.
 	lagAfter   = 100 * time.Millisecond
 	stallAfter = 300 * time.Millisecond
 	// These bound what is kept of one member's messages for a later round or height.
-	maxEarly      = 64
+	// The count is for each seat of the committee, since the quorums that are passed on grow with it.
+	maxEarly      = 16
 	maxEarlyBytes = 4 << 20
 	// A reply to a fetch stops after this many bytes.
 	maxFetchBytes = 1 << 20
@@ -41,12 +42,13 @@ type peer struct {
 	held   int     // The size of that.
 	block  assembly
 	asked  time.Time     // For blocks. Zero once it has answered.
+	after  uint64        // The height after which it was asked for them.
 	took   time.Duration // To answer, the last time.
 }
 
 // An input is a message for the engine, which its sender has paid for.
 type input struct {
-	message consensus.Message
+	message consensus.Message // Nil if the sender only asks for a proposal.
 	height  int64
 	round   int32
 	block   []byte // The whole block, if the message is its last part.
@@ -64,6 +66,13 @@ func (l *Log) send(to int, k kind, height uint64, items ...[]byte) {
 	}
 }
 
+// broadcast sends messages for the engine to all the other members.
+func (l *Log) broadcast(height uint64, items [][]byte) {
+	for some := range slices.Chunk(items, maxItems) {
+		l.send(everyone, consensusPacket, height, some...)
+	}
+}
+
 func (l *Log) receive(now time.Time, from int, data []byte) {
 	var p packet
 	if from == l.me || wire.Decode(data, &p) != nil {
@@ -74,6 +83,9 @@ func (l *Log) receive(now time.Time, from int, data []byte) {
 	case helloPacket:
 		l.send(from, statusPacket, l.chain.height())
 	case consensusPacket:
+		if len(p.items) == 0 {
+			l.feed(from, input{height: int64(p.height + 1)})
+		}
 		for _, item := range p.items {
 			l.hear(now, from, item)
 		}
@@ -89,14 +101,14 @@ func (l *Log) receive(now time.Time, from int, data []byte) {
 // hear decodes a message, and charges its sender for the signatures in it.
 func (l *Log) hear(now time.Time, from int, item []byte) {
 	message, height, round := decode(item)
-	if message != nil && height >= l.position.height-1 {
-		l.suspects.heard(now, from)
-	}
 	if m, ok := message.(*consensus.VoteMessage); ok && m.Vote.Type == cmtproto.PrecommitType && int(m.Vote.ValidatorIndex) == slices.Index(l.chain.turns, from) {
 		l.conduct.precommitted(from, m.Vote)
 	}
 	l.spoke[from].Store(max(l.spoke[from].Load(), min(height, l.position.height)))
 	if message == nil || height < l.position.height {
+		return
+	}
+	if m, ok := message.(*consensus.VoteMessage); ok && l.engine != nil && l.engine.holds(m.Vote) {
 		return
 	}
 	in, checks := input{message: message, height: height, round: round}, 1
@@ -114,22 +126,28 @@ func (l *Log) hear(now time.Time, from int, item []byte) {
 // feed gives the engine a message, or keeps it if the engine would drop it as early.
 func (l *Log) feed(from int, in input) {
 	at, sender := l.position, &l.peers[from]
-	_, isVote := in.message.(*consensus.VoteMessage) // Votes of a later round are how the engine learns of it.
+	// Votes of a later round are how the engine learns of it, and they may need their claim.
+	_, isVote := in.message.(*consensus.VoteMessage)
+	_, isClaim := in.message.(*consensus.VoteSetMaj23Message)
 	running := l.engine != nil && at.height > 0
 	switch {
 	case in.height < at.height || running && in.height > at.height+2:
 		return
-	case !running || in.height > at.height || in.round > at.round && !isVote:
-		if len(sender.early) < maxEarly && sender.held+len(in.block) <= maxEarlyBytes {
+	case !running || in.height > at.height || in.round > at.round && !isVote && !isClaim:
+		if len(sender.early) < maxEarly*len(l.peers) && sender.held+len(in.block) <= maxEarlyBytes {
 			sender.early, sender.held = append(sender.early, in), sender.held+len(in.block)
 		}
 		return
 	}
-	// The engine follows each name into only two later rounds, so names change with the round.
-	name := p2p.ID(fmt.Sprint(from, "/", at.round))
-	if in.block == nil {
+	// The engine follows each name into only two later rounds. So names change with the round, and with each
+	// repeat: a member that is stuck may have spent both on rounds whose quorums it will never hear.
+	name := p2p.ID(fmt.Sprint(from, "/", at.round, "/", l.repeated.UnixNano()))
+	switch {
+	case in.message == nil:
+	case in.block == nil:
 		l.engine.give(in.message, name)
-	} else {
+	default:
+		l.findMissed(in.block)
 		for _, part := range l.chain.canonical(in.block) {
 			l.engine.give(&consensus.BlockPartMessage{Height: in.height, Round: in.round, Part: part}, name)
 		}
@@ -144,9 +162,13 @@ func (l *Log) follow(now time.Time) {
 	if l.engine == nil {
 		return
 	}
-	was, at := l.position, *l.engine.position.Load()
+	s := l.engine.view.Load()
+	was, at := l.position, position{s.Height, s.Round, s.Step}
 	if at != was {
 		l.position, l.since = at, now
+	}
+	if at.height != was.height {
+		l.behind = time.Time{}
 	}
 	if at.height != was.height || at.round != was.round {
 		for i := range l.peers {
@@ -162,10 +184,8 @@ func (l *Log) follow(now time.Time) {
 	}
 }
 
-// chase makes up for lost messages, and reports whether to look again soon.
+// chase makes up for messages that were lost or withheld, and reports whether to look again soon.
 func (l *Log) chase(now time.Time) (busy bool) {
-	have, still := l.have(), now.Sub(l.since)
-	lag := l.laden(lagAfter) // The block may be on its way, and a second copy would delay it.
 	if l.engine == nil && now.Sub(l.announced) >= lagAfter {
 		l.announced = now
 		l.send(everyone, helloPacket, l.chain.height())
@@ -173,26 +193,53 @@ func (l *Log) chase(now time.Time) (busy bool) {
 		l.announced = now
 		l.send(everyone, statusPacket, l.chain.height())
 	}
-	for i := range l.peers {
-		next := (l.source + 1 + i) % len(l.peers)
-		ahead := l.peers[next].height
-		if ahead <= have {
-			continue
-		}
-		busy = true
-		if (l.engine == nil || still >= lag || ahead > have+2) && now.Sub(l.fetched) >= max(lag, l.fetchWait()) {
-			l.source, l.fetched, l.peers[next].asked = next, now, now
-			l.send(next, fetchPacket, have)
-			break
-		}
+	if l.engine == nil {
+		l.catchUp(now)
+		return true
 	}
-	voting := l.engine != nil && l.position.step > cstypes.RoundStepNewRound
+	l.remind(now)
+	l.seekMissed()
+	l.fetchDecided(now)
+	behind := l.catchUp(now)
+	voting := l.position.step > cstypes.RoundStepNewRound
 	// Repeats ignore the tempo, which counts the wait for them: each loss would make the next cost more.
-	if voting && min(still, now.Sub(l.repeated)) >= stallAfter {
+	if voting && min(now.Sub(l.since), now.Sub(l.repeated)) >= stallAfter {
 		l.repeated = now
 		l.repeat(now)
 	}
-	return busy || voting || l.engine == nil
+	return behind || voting
+}
+
+// catchUp asks the members that claim to be ahead, one at a time, and reports whether there are any.
+// It does not wait for the engine to stand still, since a faulty member can keep that moving.
+func (l *Log) catchUp(now time.Time) (behind bool) {
+	have := l.have()
+	if !slices.ContainsFunc(l.peers, func(p peer) bool { return p.height > have }) {
+		l.behind = time.Time{}
+		return false
+	}
+	if l.behind.IsZero() {
+		l.behind = now
+	}
+	lag := l.laden(lagAfter) // The block may be on its way, and a second copy would delay it.
+	if now.Sub(l.fetched) < max(lag, l.fetchWait()) {
+		return true
+	}
+	overdue := l.engine == nil || now.Sub(l.behind) >= lag
+	for i := range l.peers {
+		next := (l.source + 1 + i) % len(l.peers)
+		if ahead := l.peers[next].height; ahead > have && overdue || ahead > have+2 {
+			l.source, l.fetched = next, now
+			l.fetch(now, next)
+			break
+		}
+	}
+	return true
+}
+
+func (l *Log) fetch(now time.Time, from int) {
+	l.peers[from].asked, l.peers[from].after = now, l.have()
+	l.send(from, fetchPacket, l.have())
 }
 
 // fetchWait is how long an answer to a fetch is given. Late answers slow the asking,
@@ -220,21 +267,15 @@ func (l *Log) repeat(now time.Time) {
 	s := l.engine.state.GetRoundState()
 	var items [][]byte
 	for _, votes := range justification(s) {
-		// The claim lets a receiver count a vote whose author told it something else.
-		if block, ok := votes.TwoThirdsMajority(); ok {
-			claim := consensus.VoteSetMaj23Message{Height: s.Height, Round: votes.GetRound(), BlockID: block}
-			claim.Type = cmtproto.SignedMsgType(votes.Type())
-			items = append(items, encode(&claim))
-		}
-		items = append(items, encodeVotes(votes)...)
+		items = append(items, encodeClaimed(votes)...)
 	}
 	if s.Proposal != nil {
 		items = append(items, encode(&consensus.ProposalMessage{Proposal: s.Proposal}))
 	}
-	for some := range slices.Chunk(items, maxItems) {
-		l.send(everyone, consensusPacket, uint64(s.Height-1), some...)
-	}
-	if s.ProposalBlock == nil && s.ProposalBlockParts != nil && min(now.Sub(l.since), now.Sub(l.lacked)) >= l.laden(stallAfter) {
+	l.broadcast(uint64(s.Height-1), items)
+	lacks := s.ProposalBlock == nil && s.ProposalBlockParts != nil
+	// A committee of one has nobody to ask. Its next round makes another block.
+	if lacks && len(l.peers) > 1 && min(now.Sub(l.since), now.Sub(l.lacked)) >= l.laden(stallAfter) {
 		l.lacked = now
 		l.lender = (l.lender + 1) % (len(l.peers) - 1)
 		l.send((l.me+1+l.lender)%len(l.peers), lackPacket, uint64(s.Height-1), s.ProposalBlockParts.Hash())
@@ -314,7 +355,10 @@ func (l *Log) adopt(now time.Time, from int, p packet) {
 	if len(p.items) == 0 {
 		l.Pruned()
 	}
-	for _, data := range p.items {
+	for i, data := range p.items {
+		if sender.after+uint64(i) < l.have() { // Another member's answer came first.
+			continue
+		}
 		if !l.inbox.charge(now, from, time.Duration(2+len(l.peers))*checkCost) {
 			return
 		}

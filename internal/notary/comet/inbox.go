@@ -18,7 +18,8 @@ const (
 	checkCost  = 60 * time.Microsecond
 
 	// share is what each member may use in a second: 20 MB, or 1,400 votes. At the fastest
-	// pace of blocks an honest one sends 80 votes, and 10 MB if it is one of four and all are full.
+	// pace of blocks an honest one of seven sends 80 votes of its own and passes on some 600, which cost
+	// a check only if they are news. It sends 10 MB if it is one of four and all blocks are full.
 	share = 100 * time.Millisecond
 )
 

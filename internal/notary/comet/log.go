@@ -1,7 +1,7 @@
 // Package comet is a committee's log: CometBFT's consensus state machine, with
 // none of the node that usually surrounds it. Members push their own votes to
-// each other once, and repeat or relay only when a height stalls, so an idle
-// log costs one message a second to each member.
+// each other once, pass on each quorum, and repeat only when a height stalls.
+// An idle log costs one message a second to each member.
 //
 // Entries are opaque here. Every honest member is given the same blocks, in order.
 package comet
@@ -40,17 +40,16 @@ const (
 // A Log is one member's copy. Its methods never block.
 type Log struct {
 	Config
-	id       protocol.CommitteeID
-	me       int
-	chain    *chain
-	pool     *pool
-	suspects *suspects
-	spoke    []atomic.Int64 // The last height at which each member was heard to vote, since its link was last lost.
-	conduct  *conduct
-	tempo    tempo
-	space    space
-	inbox    *inbox
-	poked    chan struct{}
+	id      protocol.CommitteeID
+	me      int
+	chain   *chain
+	pool    *pool
+	spoke   []atomic.Int64 // The last height at which each member was heard to vote, since its link was last lost.
+	conduct *conduct
+	tempo   tempo
+	space   space
+	inbox   *inbox
+	poked   chan struct{}
 
 	mu      sync.Mutex
 	applied uint64
@@ -67,15 +66,19 @@ type Log struct {
 	lacked    time.Time
 	announced time.Time
 	fetched   time.Time
-	source    int // Who was last asked for blocks,
-	lender    int // and for the one being voted on, counting on from this member.
+	source    int       // Who was last asked for blocks,
+	lender    int       // and for the one being voted on, counting on from this member.
+	behind    time.Time // Since when another has claimed to have the next block. Zero if none does.
+	reminded  int64     // The last height whose proposer was reminded.
+	decided   search
+	missed    missed
 }
 
 // New returns a log, which does nothing until it is Run.
 func New(c Config) *Log {
 	n := len(c.Committee.Members)
 	l := &Log{
-		Config: c, id: c.Committee.ID(), pool: newPool(n), suspects: newSuspects(n), conduct: newConduct(n),
+		Config: c, id: c.Committee.ID(), pool: newPool(n), conduct: newConduct(n),
 		spoke: make([]atomic.Int64, n), poked: make(chan struct{}, 1), inbox: newInbox(), space: newSpace(n), peers: make([]peer, n),
 		applied: c.Applied, answers: flow.Limit{PerSecond: answerRate, Burst: 2 * maxFetchBytes},
 	}
@@ -139,6 +142,7 @@ func (l *Log) Run(ctx context.Context) {
 		l.read(now)
 		l.deliver()
 		l.chain.prune(keep)
+		l.forgetTempo(now)
 		l.startEngine()
 		l.follow(now)
 		if l.chase(now) {

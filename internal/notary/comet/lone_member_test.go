@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/firms"
 	"example.com/relay/lab/memstore"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
@@ -47,7 +47,7 @@ func runAlone(t *testing.T, disk syncSpy) (panicked any) {
 
 // The power fails just after the member has synced its prevote. When it comes back, its disk is slow, except in the control.
 func TestACommitteeOfOneComesBackOnASlowDisk(t *testing.T) {
-	bugs.Open(t, 89, bugs.Always)
+	slow.Test(t)
 	for _, sync := range []time.Duration{0, 500 * time.Millisecond} {
 		t.Run(fmt.Sprint("sync=", sync), func(t *testing.T) {
 			var left []*memstore.Store // By a power cut at each sync: of the proposal, the prevote, and so on.

@@ -7,6 +7,7 @@ import (
 	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/p2p"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -25,7 +26,7 @@ type kind uint8
 const (
 	statusPacket    kind = iota
 	helloPacket          // A status that asks for one in return.
-	consensusPacket      // Each item is a proposal, a part of a block, a vote or a claim of a quorum.
+	consensusPacket      // Each item is a proposal, a part of a block, a vote or a claim of a quorum. None asks for a proposal.
 	fetchPacket          // Asks for the blocks after Height.
 	blocksPacket         // Each item is a decided block. None means that they were pruned.
 	lackPacket           // Asks for a block that is being voted on. The item is the hash of its parts.
@@ -104,6 +105,16 @@ func decode(item []byte) (message consensus.Message, height int64, round int32) 
 
 func encode(m consensus.Message) []byte {
 	return sure(sure(consensus.MsgToProto(m)).(p2p.Wrapper).Wrap().(*cmtcons.Message).Marshal())
+}
+
+// encodeClaimed begins with a claim of the votes' quorum, which lets a receiver count a vote whose author told it something else.
+func encodeClaimed(votes *types.VoteSet) (items [][]byte) {
+	if block, ok := votes.TwoThirdsMajority(); ok {
+		claim := consensus.VoteSetMaj23Message{Height: votes.GetHeight(), Round: votes.GetRound(), BlockID: block}
+		claim.Type = cmtproto.SignedMsgType(votes.Type())
+		items = append(items, encode(&claim))
+	}
+	return append(items, encodeVotes(votes)...)
 }
 
 func encodeVotes(set *types.VoteSet) (items [][]byte) {

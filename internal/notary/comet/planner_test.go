@@ -10,12 +10,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cometbft/cometbft/consensus"
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
-	"github.com/cometbft/cometbft/types"
+	"github.com/cometbft/cometbft/crypto/ed25519"
 
 	"example.com/relay/lab/bugs"
-	"example.com/relay/protocol/wire"
+	"example.com/relay/lab/slow"
 )
 
 var (
@@ -44,7 +42,7 @@ const (
 	doPrevoteNil
 	doPrecommit
 	doPrecommitNil
-	doBoast // Of being far ahead.
+	doBoast // Of being far ahead. A member that has asked is sent the round's block, if the faulty members' precommits would decide it.
 	deeds
 )
 
@@ -61,7 +59,7 @@ func (p plan) vary(d dice) plan {
 	for range 1 + d.IntN(4) {
 		fresh := habit{
 			turn: pick(d, 0, p.second, d.IntN(p.members), d.IntN(p.members)), cue: d.IntN(3), grows: d.chance(0.3), deed: deed(d.IntN(int(deeds))),
-			wait: pick[time.Duration](d, 0, 0, 0, 0, 2, 4, 6, 20, 45, 95, 145, 190, 240, 290, 540, 740) * time.Millisecond,
+			wait: pick[time.Duration](d, 0, 0, 0, 0, 2, 4, 6, 15, 19, 45, 65, 95, 135, 145, 190, 240, 290, 540, 740) * time.Millisecond,
 			to:   pick(d, 1<<d.IntN(p.members), d.UintN(1<<p.members), 1<<p.members-1-1<<d.IntN(p.members)),
 		}
 		i := d.IntN(len(p.habits) + 1)
@@ -90,7 +88,7 @@ func (p plan) vary(d dice) plan {
 }
 
 // play returns how long the plan keeps an entry that every honest member has out of the log. Every packet takes the same time, and none is lost.
-func (p plan) play(t *testing.T, watched time.Duration) (waited time.Duration) {
+func (p plan) play(t *testing.T, laden bool, watched time.Duration) (waited time.Duration) {
 	delay := *transit
 	c := newGeneration(t, p.members, 0)
 	for time.Sleep(time.Second); c.logs[0].chain.height() == 0; { // The engine always makes a first block.
@@ -119,92 +117,16 @@ func (p plan) play(t *testing.T, watched time.Duration) (waited time.Duration) {
 		})
 	}
 
-	type cue struct {
-		position
-		number int
+	keys := map[int]ed25519.PrivKey{}
+	for _, member := range faulty {
+		keys[member] = c.signer(member)
 	}
-	views, ids, cued := map[int64]*chain{}, map[position]types.BlockID{}, map[cue]bool{}
-	blocks := map[position][2]*types.Block{}
-	act := func(h habit, at position) {
-		view := views[at.height]
-		send := func(from int, p *packet) {
-			data := wire.Encode(p)
-			for place, to := range order {
-				if h.to>>place&1 == 1 && !slices.Contains(faulty, to) {
-					carry(from, to, data)
-				}
-			}
-		}
-		say := func(from int, m consensus.Message) {
-			send(from, &packet{consensusPacket, uint64(at.height - 1), [][]byte{encode(m)}})
-		}
-		if proposer := view.proposer(at.height, at.round); h.deed <= doProposeJunk && slices.Contains(faulty, proposer) {
-			block := blocks[at][h.deed]
-			parts := sure(block.MakePartSet(types.BlockPartSizeBytes))
-			proposal := types.NewProposal(at.height, at.round, -1, types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()})
-			proposal.Signature = sure(c.signer(proposer).Sign(types.ProposalSignBytes(view.genesis.ChainID, proposal.ToProto())))
-			say(proposer, &consensus.ProposalMessage{Proposal: proposal})
-			say(proposer, &consensus.BlockPartMessage{Height: at.height, Round: at.round, Part: parts.GetPart(0)})
-		}
-		for _, me := range faulty {
-			v := &types.Vote{Type: cmtproto.PrevoteType, Height: at.height, Round: at.round, Timestamp: blockTime(at.height + 1)}
-			switch h.deed {
-			case doPropose, doProposeJunk:
-				continue
-			case doBoast:
-				send(me, &packet{kind: statusPacket, height: 1 << 40})
-				continue
-			case doPrevote:
-				v.BlockID = ids[at]
-			case doPrecommit:
-				v.Type, v.BlockID = cmtproto.PrecommitType, ids[at]
-			case doPrecommitNil:
-				v.Type = cmtproto.PrecommitType
-			}
-			if !v.BlockID.IsZero() { // So that it counts even after a nil.
-				say(me, &consensus.VoteSetMaj23Message{Height: at.height, Round: at.round, Type: v.Type, BlockID: v.BlockID})
-			}
-			key := c.signer(me)
-			v.ValidatorAddress, v.ValidatorIndex = key.PubKey().Address(), int32(slices.Index(view.turns, me))
-			v.Signature = sure(key.Sign(types.VoteSignBytes(view.genesis.ChainID, v.ToProto())))
-			say(me, &consensus.VoteMessage{Vote: v})
-		}
-	}
-	empties := map[int64]func(author int, skip uint64) *types.Block{}
-	give := func(at position, number int, wait time.Duration) {
-		view := views[at.height]
-		if view == nil || cued[cue{at, number}] {
-			return
-		}
-		cued[cue{at, number}] = true
-		proposer := view.proposer(at.height, at.round)
-		if _, ok := blocks[at]; !ok && slices.Contains(faulty, proposer) {
-			good, junk := empties[at.height](proposer, p.skip*uint64(max(1-at.round, 0))), empties[at.height](proposer, 0)
-			junk.ChainID = "another"
-			blocks[at] = [2]*types.Block{good, junk}
-			ids[at] = types.BlockID{Hash: good.Hash(), PartSetHeader: sure(good.MakePartSet(types.BlockPartSizeBytes)).Header()}
-		}
-		for i, h := range p.habits {
-			if h.cue == number && order[h.turn] == proposer {
-				if h.grows {
-					h.wait += time.Duration(at.round) * roundDelta
-				}
-				after(wait+h.wait+time.Duration(i)*time.Microsecond, func() { act(h, at) })
-			}
-		}
-	}
-	// look notices a new height. The faulty members could make the last block and its commit from what they have heard, but read it off a disk.
+	plot := newPlot(p, order, keys)
+	plot.after, plot.send = after, func(from, to int, data []byte) { carry(from, to, data) }
 	look := func() {
 		for _, member := range honest {
-			if height := int64(c.logs[member].chain.height() + 1); views[height] == nil {
-				view := openChain(&c.logs[member].Committee, c.disks[member])
-				state, commit, err := view.state()
-				must(err)
-				height = state.LastBlockHeight + 1
-				views[height], empties[height] = view, func(author int, skip uint64) *types.Block {
-					return sure(state.MakeBlock(height, types.Txs{wire.Encode(&payload{skip: skip})}, commit, nil, c.signer(author).PubKey().Address()))
-				}
-				give(position{height: height}, 0, blockGap*time.Duration(min(height-first, 1)))
+			if height := int64(c.logs[member].chain.height() + 1); plot.views[height] == nil {
+				plot.look(&c.logs[member].Committee, c.disks[member], blockGap*time.Duration(min(height-first, 1)))
 			}
 		}
 	}
@@ -214,21 +136,8 @@ func (p plan) play(t *testing.T, watched time.Duration) (waited time.Duration) {
 		}
 		after(delay, func() {
 			look()
-			for _, message := range messages(data) {
-				switch m := message.(type) {
-				case *consensus.ProposalMessage:
-					if at := (position{height: m.Proposal.Height, round: m.Proposal.Round}); ids[at].Hash == nil {
-						ids[at] = m.Proposal.BlockID
-					}
-				case *consensus.VoteMessage:
-					if v := m.Vote; c.logs[from].chain.turns[v.ValidatorIndex] == from {
-						give(position{height: v.Height, round: v.Round}, int(v.Type), 0)
-						if v.Type == cmtproto.PrecommitType {
-							give(position{height: v.Height, round: v.Round + 1}, 0, precommitTimeout+time.Duration(v.Round)*roundDelta)
-							after(2*delay, look)
-						}
-					}
-				}
+			if plot.hear(from, data) {
+				after(2*delay, look)
 			}
 		})
 		return true
@@ -236,7 +145,7 @@ func (p plan) play(t *testing.T, watched time.Duration) (waited time.Duration) {
 
 	after(0, look)
 	for _, member := range honest {
-		if pool := c.logs[member].pool; *laden {
+		if pool := c.logs[member].pool; laden {
 			pool.mu.Lock()
 			pool.sizes[member] += maxBlock
 			pool.mu.Unlock()
@@ -254,14 +163,13 @@ func (p plan) play(t *testing.T, watched time.Duration) (waited time.Duration) {
 	return waited
 }
 
+// attackBound is what is left for the log of the 2 s in which a payment is refunded under attack, if nothing else takes any time.
+const attackBound = 2 * time.Second
+
 // TestPlanner holds the log to its bound while the faulty members are at work, with nothing else amiss. It knows no attack.
 // It varies a plan at random, and keeps each change that makes an honest entry wait no less.
 func TestPlanner(t *testing.T) {
-	bugs.Open(t, 34, bugs.Sometimes)
-	bound := 2 * time.Second
-	if *laden {
-		bound = 3 * time.Second
-	}
+	slow.Test(t)
 	level := slog.SetLogLoggerLevel(slog.LevelError) // Rounds do keep failing.
 	t.Cleanup(func() { slog.SetLogLoggerLevel(level) })
 	oneThreadIfRacing(t)
@@ -269,6 +177,10 @@ func TestPlanner(t *testing.T) {
 		for seed := *firstSeed; seed < *firstSeed+*searches; seed++ {
 			t.Run(fmt.Sprint(members, "/", seed), func(t *testing.T) {
 				t.Parallel()
+				bound := logBound(members/3, *transit, 0)
+				if *laden {
+					bound = attackBound
+				}
 				d, best, longest := dice{rand.New(rand.NewPCG(seed, 0))}, plan{members: members}, time.Duration(0)
 				if members == 7 {
 					best.second = 1 + int(seed%3)
@@ -277,7 +189,7 @@ func TestPlanner(t *testing.T) {
 				for ; tried < *plans && longest < 2*bound; tried++ {
 					next := best.vary(d)
 					synctest.Test(t, func(t *testing.T) {
-						if waited := next.play(t, 2*bound); waited >= longest {
+						if waited := next.play(t, *laden, 2*bound); waited >= longest {
 							best, longest = next, waited
 						}
 					})
@@ -288,4 +200,36 @@ func TestPlanner(t *testing.T) {
 			})
 		}
 	}
+}
+
+// threeTurns is the worst case of the bound. The two faulty members of seven propose one after the other, and each at the last moment has three
+// honest members lock on an empty block. The first one's is decided after both their rounds have failed, so the second opens the next height.
+func threeTurns(firstWait, laterWait time.Duration) plan {
+	const lastThree, all = 0b1110000, 0b1111111
+	return plan{members: 7, second: 1, habits: []habit{
+		{turn: 0, wait: firstWait, deed: doPropose, to: lastThree}, {turn: 0, cue: 1, deed: doPrevote, to: all},
+		{turn: 1, wait: laterWait, deed: doPropose, to: lastThree}, {turn: 1, cue: 1, deed: doPrevote, to: all},
+	}}
+}
+
+func TestTwoFaultyProposersCannotHoldUpTheLog(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		p, bound := threeTurns(proposeTimeout-10*time.Millisecond, proposeTimeout-10*time.Millisecond), logBound(2, *transit, 0)
+		waited := p.play(t, false, 2*bound)
+		t.Logf("the entry waited %v", waited)
+		if waited > bound || waited < 3*proposeTimeout {
+			t.Errorf("three turns should take over %v, and at most %v", 3*proposeTimeout, bound)
+		}
+	})
+}
+
+// Every member has a full block waiting. The first height's timeout was set before that came.
+func TestTwoFaultyProposersCannotHoldUpABackloggedLog(t *testing.T) {
+	bugs.Open(t, 221, bugs.Always)
+	p := threeTurns(proposeTimeout-10*time.Millisecond, fullProposeTimeout-10*time.Millisecond)
+	simulate(t, func(t *testing.T) {
+		if waited := p.play(t, true, 2*attackBound); waited > attackBound {
+			t.Errorf("the entry waited %v", waited)
+		}
+	})
 }

@@ -1,6 +1,9 @@
 package comet
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestLargeEntriesDoNotCrowdOutSmallOnes(t *testing.T) {
 	const honest = 3 * 20
@@ -27,7 +30,7 @@ func TestABacklogGivesAFaultyProposerLittleMoreTime(t *testing.T) {
 	for member := range 4 {
 		l.pool.add(member, make([]byte, MaxEntry-member))
 	}
-	if timeout := l.stretch(proposeTimeout); timeout != 3*proposeTimeout {
+	if timeout := l.proposalWait(); timeout != 750*time.Millisecond {
 		t.Errorf("with a whole block waiting, a proposer has %v", timeout)
 	}
 }

@@ -9,13 +9,24 @@ import (
 	"time"
 
 	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/slow"
 )
 
 // Two members of seven, three turns apart, propose only their own junk and vote as they should. In the attack each of their blocks
 // also skips two honest proposers, which the rules allow. All seven are up, every packet takes 1 ms, and none is lost.
 func TestSkippingCannotTakeAwayAnHonestMembersShareOfTheLog(t *testing.T) {
-	bugs.Open(t, 114, bugs.Always)
-	const seconds, entry, perSecond = 5, 25 << 10, 40 // 1,000 KiB a second, which is half of the share that is promised.
+	offerUnderSkippers(t, 40, false) // 1,000 KiB a second, which is half of the share that is promised.
+}
+
+// One of the two also offers the honest proposers as many entries as the honest author does.
+func TestSkippingAndCrowdingCannotTakeAwayAnHonestMembersShareOfTheLog(t *testing.T) {
+	bugs.Open(t, 223, bugs.Sometimes)
+	slow.Test(t)
+	offerUnderSkippers(t, 80, true) // Nearly the whole share.
+}
+
+func offerUnderSkippers(t *testing.T, perSecond int, crowding bool) {
+	const seconds, entry = 5, 25 << 10
 	for _, attack := range []bool{false, true} {
 		t.Run(fmt.Sprint("attack=", attack), func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
@@ -37,6 +48,9 @@ func TestSkippingCannotTakeAwayAnHonestMembersShareOfTheLog(t *testing.T) {
 							if i < len(offered) {
 								l.Offer(author, []byte(offered[i]))
 							}
+							if crowding {
+								l.Offer(faulty[0], fmt.Append(make([]byte, entry), "junk ", i))
+							}
 							continue
 						}
 						l.Offer(member, fmt.Append(nil, "junk ", i))
@@ -52,7 +66,7 @@ func TestSkippingCannotTakeAwayAnHonestMembersShareOfTheLog(t *testing.T) {
 							l.spoke[other].Store(math.MaxInt32)
 						}
 					}
-					time.Sleep(time.Second / perSecond)
+					time.Sleep(time.Second / time.Duration(perSecond))
 				}
 				c.setLoss(func(int, int, []byte) bool { return true })
 				time.Sleep(time.Second) // For the packets on their way.

@@ -1,6 +1,7 @@
 package comet
 
 import (
+	"slices"
 	"strconv"
 	"time"
 
@@ -24,6 +25,7 @@ type space struct {
 	authors flow.Limit // In this member's proposals.
 	own     flow.Limit // All of those together.
 	seen    flow.Limit // By proposer. It is more lenient, since blocks may arrive closer together than they were sent.
+	recent  []string   // The authors of the last blocks, as many as there are members.
 }
 
 func newSpace(members int) space {
@@ -34,6 +36,23 @@ func newSpace(members int) space {
 	}
 }
 
+// decided notes who made a block.
+func (s *space) decided(proposer []byte, members int) {
+	s.recent = append(s.recent, string(proposer))
+	s.recent = s.recent[max(len(s.recent)-members, 0):]
+}
+
+// weigh returns what an entry costs its author. An author's allowance is 1/n of the rate, as if all n members proposed
+// its entries. But some may get no turns, and f of the rest may censor, so those that remain must each give it more.
+func (s *space) weigh(members int) func(size int) int {
+	carriers := members
+	if len(s.recent) == members {
+		proposers := len(slices.Compact(slices.Sorted(slices.Values(s.recent))))
+		carriers = max(proposers-(members-1)/3, 1)
+	}
+	return func(size int) int { return size * carriers / members }
+}
+
 // fill returns the payload of a block that no honest member will find too large.
 // It asks how many members to skip once it knows whether there is a backlog, which f authors alone cannot make.
 func (s *space) fill(now time.Time, from *pool, first int, skip func(backlog bool) uint64) []byte {
@@ -42,13 +61,14 @@ func (s *space) fill(now time.Time, from *pool, first int, skip func(backlog boo
 	if spent {
 		room = smallBlock - overhead
 	}
+	cost := s.weigh(len(from.queues))
 	entries := from.pack(first, room, func(author, size int) bool {
 		name := strconv.Itoa(author)
 		if s.authors.Wait(at, name, 0) > 0 {
 			limited++
 			return false
 		}
-		s.authors.Charge(at, name, size)
+		s.authors.Charge(at, name, cost(size))
 		return true
 	})
 	block := wire.Encode(&payload{entries, skip(spent || 3*limited >= len(from.queues))})

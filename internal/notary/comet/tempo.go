@@ -10,12 +10,19 @@ import (
 
 const (
 	// A proposer is given this many times as long as a round's votes take.
-	votesPerProposal = 3
-	maxStretch       = 32
+	votesPerProposal  = 3
+	maxProposeTimeout = 8 * time.Second
+	maxPrevoteTimeout = 1600 * time.Millisecond
+	// farProposeTimeout covers a proposer that is 100 ms away. One slow round earns the next that much, so that
+	// none need fail while the tempo is being learned. If a faulty member made it slow, that is all that it gains.
+	farProposeTimeout = 250 * time.Millisecond
 	// fullStretch is the stretch while a whole block is waiting. A round that fails has sent one for nothing.
 	fullStretch = 8
-	// Anyone can make a backlog, and a faulty proposer uses all the time that it is given, so a round gets no more than this.
-	fullRoundStretch = 3
+	// Anyone can make a backlog, and faulty members use all the time that they are given, so a backlog stretches a round's waits only to these.
+	fullProposeTimeout = 750 * time.Millisecond
+	fullPrevoteTimeout = 150 * time.Millisecond
+	// tempoKept is how long a slow round counts without being confirmed.
+	tempoKept = 30 * time.Second
 	// maxStragglers is more than the way round the world.
 	maxStragglers = 400 * time.Millisecond
 )
@@ -29,8 +36,10 @@ const (
 // for a quorum. If it counted the timeouts that it stretches, it would feed on itself.
 type tempo struct {
 	voting   []time.Duration // By proposer.
+	timed    []time.Time     // When each of those ended.
 	proposer int
 	waited   time.Duration // So far in that proposer's round.
+	latest   time.Duration // The same, kept until the next round's voting begins.
 	began    time.Time     // Zero unless this member is waiting for a quorum.
 	usual    atomic.Int64
 }
@@ -39,22 +48,48 @@ type tempo struct {
 func (t *tempo) step(now time.Time, s *cstypes.RoundState, proposer int) {
 	if !t.began.IsZero() {
 		t.waited, t.began = t.waited+now.Sub(t.began), time.Time{}
+		t.latest = t.waited
 	}
 	voting := cstypes.RoundStepPrevote <= s.Step && s.Step < cstypes.RoundStepCommit
 	if t.waited > 0 && (!voting || proposer != t.proposer) {
-		t.voting[t.proposer], t.waited = t.waited, 0
-		sorted := slices.Sorted(slices.Values(t.voting))
-		t.usual.Store(int64(sorted[len(sorted)*2/3]))
+		t.endRound(now)
 	}
 	if voting && s.Step != cstypes.RoundStepPrevoteWait && !s.TriggeredTimeoutPrecommit {
 		t.proposer, t.began, t.waited = proposer, now, max(t.waited, 1)
 	}
 }
 
+// endRound records the round that was being timed. It also stands in for old ones that were slower: faulty members
+// can keep a proposer from having turns, and its one slow round would then stretch the timeouts for good.
+func (t *tempo) endRound(now time.Time) {
+	if t.timed == nil {
+		t.timed = make([]time.Time, len(t.voting))
+	}
+	for member, timed := range t.timed {
+		if now.Sub(timed) >= tempoKept {
+			t.voting[member] = min(t.voting[member], t.waited)
+		}
+	}
+	t.timed[t.proposer] = now
+	t.voting[t.proposer], t.waited = t.waited, 0
+	sorted := slices.Sorted(slices.Values(t.voting))
+	t.usual.Store(int64(sorted[len(sorted)*2/3]))
+}
+
+// slowness is how long a round's votes take, or zero if the plain timeouts allow for that. Faulty members can
+// make an honest round a few messages longer, and must not be able to turn that into longer timeouts.
+func (t *tempo) slowness() time.Duration {
+	usual := time.Duration(t.usual.Load())
+	if votesPerProposal*usual <= proposeTimeout {
+		return 0
+	}
+	return usual
+}
+
 // stragglers is how long the last honest vote may follow the first 2f+1. Faulty members that are
 // near, and vote the other way, make those come early, and then every honest vote is needed.
 func (t *tempo) stragglers() time.Duration {
-	return min(2*time.Duration(t.usual.Load()), maxStragglers)
+	return min(2*t.slowness(), maxStragglers)
 }
 
 // gap is the wait between blocks. Those whose voting takes much longer are few enough without one.
@@ -65,11 +100,28 @@ func (t *tempo) gap() time.Duration {
 	return blockGap
 }
 
-// stretch lengthens a wait by the tempo, or by the backlog, which gives warning before
-// any round has failed. It may be called from any goroutine.
-func (l *Log) stretch(timeout time.Duration) time.Duration {
-	slow := votesPerProposal * float64(l.tempo.usual.Load()) / float64(proposeTimeout)
-	return max(time.Duration(float64(timeout)*min(slow, maxStretch)), min(l.laden(timeout), fullRoundStretch*timeout))
+// forgetTempo keeps a slow spell from outliving an idle one. The engine holds the timeouts for its next round already, so it is started afresh.
+func (l *Log) forgetTempo(now time.Time) {
+	if l.engine != nil && l.position.step <= cstypes.RoundStepNewRound && now.Sub(l.since) >= tempoKept && l.tempo.slowness() > 0 {
+		l.stopEngine()
+		clear(l.tempo.voting)
+		l.tempo.usual.Store(0)
+	}
+}
+
+// proposalWait is stretched by the tempo, or by the backlog, which gives warning before any round has failed.
+func (l *Log) proposalWait() time.Duration {
+	return max(
+		min(votesPerProposal*l.tempo.slowness(), maxProposeTimeout),
+		min(votesPerProposal*l.tempo.latest, farProposeTimeout),
+		min(l.laden(proposeTimeout), fullProposeTimeout),
+	)
+}
+
+// prevoteWait is stretched likewise.
+func (l *Log) prevoteWait() time.Duration {
+	overloaded := min(l.tempo.slowness()*3/5, maxPrevoteTimeout) // Where votes take seconds, the last is later than distance explains.
+	return max(l.tempo.stragglers(), overloaded, min(l.laden(prevoteTimeout), fullPrevoteTimeout))
 }
 
 // laden lengthens a wait by the backlog alone. It is for making up losses, whose cost the tempo includes.

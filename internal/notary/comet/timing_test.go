@@ -2,12 +2,15 @@ package comet
 
 import (
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"runtime"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 )
 
 // These run on a simulated clock, so they measure the timeouts and not the machine.
@@ -52,6 +55,9 @@ func TestTimeoutsFollowACommitteeThatIsSlowAllOver(t *testing.T) {
 		}
 	})
 }
+
+// minSuspicion is for how long members once hurried a proposer after its first miss. The attack of bug 33 is timed by it.
+const minSuspicion = 250 * time.Millisecond
 
 // racing is whether the race detector is on.
 var racing bool
@@ -126,23 +132,6 @@ func (c *committee) waits(member, entries int, every time.Duration) (waits []tim
 	return waits
 }
 
-// When more than f miss their turns the fault is not theirs, and hurried rounds would only fail too.
-func TestNoMoreThanFProposersAreHurried(t *testing.T) {
-	s := newSuspects(7)
-	for member, want := range []int{1, 2, 0, 1, 2, 0} {
-		s.missed(time.Now(), member)
-		hurried := 0
-		for i := range 7 {
-			if s.has(i) {
-				hurried++
-			}
-		}
-		if hurried != want {
-			t.Errorf("after %d missed turns, %d are hurried", member+1, hurried)
-		}
-	}
-}
-
 // A wait for a repeat counts as slow voting. If slow voting put off repeats, each loss would make the next cost more.
 func TestLossesDoNotCompound(t *testing.T) {
 	simulate(t, func(t *testing.T) {
@@ -160,21 +149,51 @@ func TestLossesDoNotCompound(t *testing.T) {
 	})
 }
 
-func TestALiarCannotWinBackItsTimeoutForEveryTurn(t *testing.T) {
-	s, now, stalls := newSuspects(7), time.Now(), 0
-	for range 600 { // A turn every 100 ms, with a proposal between each two.
-		now = now.Add(100 * time.Millisecond)
-		if s.heard(now, 0); !s.has(0) {
-			stalls++
+// Every packet takes a second for a while, and then 1 ms. A minute later, a proposer that votes and does not propose is given no more than the plain timeout.
+func TestASlowSpellIsForgottenByAnIdleLog(t *testing.T) {
+	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelError)) // Rounds do keep failing.
+	simulate(t, func(t *testing.T) {
+		c := newCommittee(t)
+		c.commit("first")
+		c.delayIf(func(int, int) bool { return true }, time.Second)
+		for i := range 4 {
+			c.commit(fmt.Sprint("slowly ", i))
 		}
-		s.missed(now, 0)
+		time.Sleep(10 * time.Second)
+		c.delayIf(func(int, int) bool { return true }, time.Millisecond)
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		carry, mute := c.lose, c.logs[0].chain.proposer(int64(c.logs[0].chain.height()+1), 0)
+		c.setLoss(func(from, to int, data []byte) bool {
+			return from == mute && slices.ContainsFunc(messages(data), isPart) || carry(from, to, data)
+		})
+		start := time.Now()
+		c.commit("a lapse")
+		if waited := time.Since(start); waited > logBound(1, time.Millisecond, 0) {
+			t.Errorf("the entry waited %v", waited)
+		}
+		c.setLoss(nil)
+		time.Sleep(time.Second) // For the packets on their way.
+	})
+}
+
+// Members 0 and 3 of seven are faulty, and make their own rounds slow. They skip all the honest proposers but the last.
+func TestASlowSpellIsForgottenThoughProposersAreSkipped(t *testing.T) {
+	tempo, now := tempo{voting: make([]time.Duration, 7)}, time.Now()
+	round := func(proposer int, lasts time.Duration) {
+		tempo.step(now, &cstypes.RoundState{Step: cstypes.RoundStepPrevote}, proposer)
+		now = now.Add(lasts)
+		tempo.step(now, &cstypes.RoundState{Step: cstypes.RoundStepCommit}, proposer)
 	}
-	if stalls > 10 {
-		t.Errorf("it was waited for %d times in a minute", stalls)
+	for proposer := range 7 {
+		round(proposer, 2*time.Second)
 	}
-	s.missed(now, 1)
-	s.missed(now, 2)
-	if !s.has(0) || s.has(1) || s.has(2) {
-		t.Error("when two others were slow for once, they should have been excused, and it not")
+	for end := now.Add(time.Minute); now.Before(end); {
+		round(0, time.Second)
+		round(3, time.Second)
+		round(6, 2*time.Millisecond)
+	}
+	if usual := time.Duration(tempo.usual.Load()); usual > 3*time.Millisecond {
+		t.Errorf("a minute after the slow spell, votes are thought to take %v", usual)
 	}
 }

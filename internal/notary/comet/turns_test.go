@@ -203,7 +203,7 @@ func TestContraryVotesDoNotEndARoundEarly(t *testing.T) {
 					vote.Vote.BlockID = types.BlockID{}
 					vote.Vote.Signature = sure(c.signer(from).Sign(types.VoteSignBytes(chainID, vote.Vote.ToProto())))
 					p.items[i] = encode(vote)
-				} else if ok && !slices.Contains(liars, from) && vote.Vote.Type == cmtproto.PrecommitType && vote.Vote.BlockID.IsZero() {
+				} else if ok && !slices.Contains(liars, turns[vote.Vote.ValidatorIndex]) && vote.Vote.Type == cmtproto.PrecommitType && vote.Vote.BlockID.IsZero() {
 					failed[vote.Vote.Height] = true
 				}
 			}
