@@ -35,7 +35,7 @@ func (a *audit) checkGap(out *entry) {
 // checkDrained checks the end of the fourth. Once every escrow has settled, each connector tells its operator that it holds nothing.
 func (a *audit) checkDrained() {
 	for _, m := range a.all(config.Connector) {
-		if m.process == nil {
+		if m.process == nil || m.process.connector == nil { // The flooder only poses as one.
 			continue
 		}
 		core := m.process.connector
