@@ -11,6 +11,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -222,5 +223,31 @@ func TestAnOldEscrowThatComesAfterTheStreamIsLiveIsNotHandedBack(t *testing.T) {
 		if d.show("A", in); (asked[*protocol.Void](d) == nil) != old || (asked[*protocol.Find](d) != nil) != old {
 			t.Errorf("with cursor %d, it asks for %v", cursor, d.requests)
 		}
+	}
+}
+
+// The connector has paid out on B for an escrow on A. It loses its disk, and starts with a file that names only one of the two.
+func TestAForwardedEscrowIsClaimedThoughItsLedgerAndTheDiskAreGone(t *testing.T) {
+	bugs.Open(t, 210, bugs.Always)
+	for name, pair := range map[string]config.Pair{
+		"control: both are named":  {From: "B", To: "A"},
+		"the incoming one is gone": {From: "D", To: "B"},
+		"the outgoing one is gone": {From: "A", To: "D"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDesk(t, vfs.NewMem())
+			out := d.fund(d.propose(1, 102, 100, protocol.OK))
+			in := d.forwards[out.Key].in
+			out.State, out.Acceptance = protocol.Executed, accepted(out.Terms)
+			d.config.Network.Ledgers = append(d.config.Network.Ledgers, config.Ledger{ID: "D"})
+			d.join("D/0", config.Replica, protocol.KeyFromSeed([32]byte{1}))
+			d.rekey(wallet, protocol.KeyFromSeed([32]byte{9}), false) // Or its letter would name the outgoing ledger.
+			pair.Rate = [2]uint64{1, 1}
+			d.config.Connector.Pairs = []config.Pair{pair}
+			l := start(t, d.config, false, vfs.NewMem(), d.clock, map[string]*protocol.Escrow{"A": &in, "B": &out})
+			if !slices.Contains(l.commands, "A Claim") {
+				t.Errorf("it has paid out on B, and its commands are %q", l.commands)
+			}
+		})
 	}
 }
