@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // Bounds on an entry, since every node keeps every firm's.
@@ -66,6 +67,8 @@ func check(e *protocol.Entry) error {
 	case len(e.Nodes) > maxNodes || len(e.Grants) > maxGrants || len(e.Revocations) > maxRevocations ||
 		len(e.Features) > maxFeatures || slices.ContainsFunc(e.Features, long):
 		return errors.New("it lists too much")
+	case !readsBack(e):
+		return errors.New("it has a value that the protocol does not know")
 	case len(e.Nodes) == 0 || len(slices.Compact(nodeNames(e))) < len(e.Nodes):
 		return errors.New("it must list a node, and each only once")
 	case (e.Abilities != nil) != (e.Role == protocol.LedgerRole):
@@ -94,6 +97,11 @@ func check(e *protocol.Entry) error {
 		return errors.New("it must grant a key for signing and one for letters, with no end")
 	}
 	return nil
+}
+
+// readsBack reports whether an entry could be read from a link and from a disk. JSON can hold more than either.
+func readsBack(e *protocol.Entry) bool {
+	return wire.Decode(wire.Encode(e), new(protocol.Entry)) == nil && wire.Unmarshal(wire.Marshal(e), new(protocol.Entry)) == nil
 }
 
 func checkAbilities(a *protocol.Abilities) error {

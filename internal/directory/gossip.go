@@ -16,6 +16,9 @@ const (
 	// CompareEvery is how often a node compares again with a peer that it does not know to agree with it.
 	CompareEvery = 10 * time.Second
 
+	// IntroduceEvery is how often a firm can go on changing keys without its nodes being refused.
+	IntroduceEvery = time.Second
+
 	maxFirms = 1 << 13 // Beyond this, only the directory's file can add one.
 	pageSize = 64      // The firms in one message.
 
@@ -29,6 +32,11 @@ const (
 	// Every node reloads for each entry, so a firm may have five taken at once, and then one every 10 s.
 	entryCost  = 10
 	entryBurst = 5 * entryCost
+	// Anyone can use that up by replaying old entries. So a node also takes the first of a firm that each peer brings
+	// in an hour, which from an honest peer is the latest. Counted in seconds.
+	firstCost = 3600
+	// A node with a new key has no link until its entry is taken, so handshakes have an allowance of their own.
+	introductionBurst = maxNodes
 	// The keeper may have one new firm taken a second.
 	admissionBurst = 1024
 )
@@ -41,17 +49,26 @@ type Gossip struct {
 	peers map[string]protocol.Hash // The last digest of each that has spoken on its present link.
 	next  protocol.Instant         // When to compare again. Zero if all agree.
 
-	work, vain, entries, admissions flow.Limit
+	// waiting has the latest genuine entry of each firm that came beyond its allowances. It gets the firm's next turn.
+	waiting map[string]protocol.Entry
+	turn    protocol.Instant // The earliest of those turns. Zero if none is awaited.
+
+	// A peer's allowances: for comparisons; for changes and for newcomers that we check in vain; for entries that must wait.
+	work, vain, unwanted, early flow.Limit
+	// A firm's allowances, and the keeper's.
+	entries, firsts, introductions, admissions flow.Limit
 	// Other firms' news can use up an honest peer's work, so its list is also answered once in each CompareEvery.
 	regular flow.Limit
 }
 
 // NewGossip starts from what a node holds.
 func NewGossip(held *Register, send func(to string, m wire.Value)) *Gossip {
+	work := flow.Limit{PerSecond: workRate, Burst: workBurst}
+	seconds := func(burst int) flow.Limit { return flow.Limit{PerSecond: 1, Burst: burst} }
 	return &Gossip{
-		held: held, send: send, peers: map[string]protocol.Hash{}, work: flow.Limit{PerSecond: workRate, Burst: workBurst},
-		vain: flow.Limit{PerSecond: workRate, Burst: workBurst}, regular: flow.Limit{PerSecond: 1, Burst: regularCost},
-		entries: flow.Limit{PerSecond: 1, Burst: entryBurst}, admissions: flow.Limit{PerSecond: 1, Burst: admissionBurst},
+		held: held, send: send, peers: map[string]protocol.Hash{}, waiting: map[string]protocol.Entry{},
+		work: work, vain: work, unwanted: work, early: work, regular: seconds(regularCost),
+		entries: seconds(entryBurst), firsts: seconds(firstCost), introductions: seconds(introductionBurst), admissions: seconds(admissionBurst),
 	}
 }
 
@@ -60,6 +77,13 @@ func (g *Gossip) Held() *Register { return g.held }
 
 // Lost notes the end of a link.
 func (g *Gossip) Lost(peer string) { delete(g.peers, peer) }
+
+// Ask starts a comparison with a member to which there may be no link.
+func (g *Gossip) Ask(now protocol.Instant, member string) {
+	if _, linked := g.peers[member]; !linked {
+		g.compare(now, member)
+	}
+}
 
 // Hear is shown every message from a peer, and reports whether it was for the directory.
 func (g *Gossip) Hear(now protocol.Instant, from string, message any) bool {
@@ -71,9 +95,7 @@ func (g *Gossip) Hear(now protocol.Instant, from string, message any) bool {
 	case *protocol.Compare:
 		g.compared(now, from, m)
 	case *protocol.Directory:
-		if g.Take(now, from, m) {
-			g.send(from, &g.held.listing) // For the next page.
-		}
+		g.Take(now, from, m)
 	default:
 		return false
 	}
@@ -114,11 +136,21 @@ func (g *Gossip) compared(now protocol.Instant, from string, m *protocol.Compare
 	if len(m.Names) == 0 {
 		g.send(from, ours)
 	} else if lacking := later(ours, m); len(lacking) > 0 {
-		// The pages take turns, since the peer may go on lacking a whole page of hostile firms.
-		pages := slices.Collect(slices.Chunk(lacking, pageSize))
-		page := g.held.some(pages[int64(now)/CompareEvery.Microseconds()%int64(len(pages))])
-		g.work.Charge(now, from, cost(page)/namesPerWork)
-		g.send(from, page)
+		g.offer(now, from, lacking)
+	}
+}
+
+// offer sends a peer as many pages as its allowance pays for, and at least one. It cannot stop at
+// one, and the pages take turns at being first, since the peer may go on lacking hostile firms for ever.
+func (g *Gossip) offer(now protocol.Instant, peer string, lacking []string) {
+	pages := slices.Collect(slices.Chunk(lacking, pageSize))
+	first := int(int64(now) / CompareEvery.Microseconds() % int64(len(pages)))
+	for i := range pages {
+		page := g.held.some(pages[(first+i)%len(pages)])
+		g.send(peer, page)
+		if debt := g.work.Charge(now, peer, cost(page)/namesPerWork); debt > 0 {
+			return
+		}
 	}
 }
 
@@ -132,49 +164,118 @@ func later(ours, theirs *protocol.Compare) (names []string) {
 	return names
 }
 
-// Take keeps what is good in a peer's news, passes that on, and reports whether there was any.
-// What comes faster than its firm's limit is left for a later comparison.
-func (g *Gossip) Take(now protocol.Instant, from string, m *protocol.Directory) bool {
-	var news protocol.Directory
-	for _, a := range m.Admissions {
-		held := g.held.firms[a.Name].Admission
-		room := len(g.held.firms)+len(news.Admissions) < maxFirms && g.admissions.Wait(now, "", 1+len(news.Admissions)) == 0
-		if held == nil && room || held != nil && held.Identity != a.Identity {
-			news.Admissions = append(news.Admissions, a)
-		}
-	}
+// Take keeps what is good in a peer's news, and passes that on. From is empty for the entry in a handshake.
+func (g *Gossip) Take(now protocol.Instant, from string, m *protocol.Directory) {
+	g.takeWaiting(now)
+	changes, newcomers := new(protocol.Directory), &protocol.Directory{Admissions: g.newAdmissions(now, m.Admissions)}
 	for _, e := range m.Entries {
-		held := g.held.firms[e.Name].Entry
-		if held == nil || g.held.IsNews(&e) && g.entries.Wait(now, e.Name, entryCost) == 0 && check(&e) == nil && follows(&e, held) == nil {
-			news.Entries = append(news.Entries, e)
+		switch held := g.held.firms[e.Name].Entry; {
+		case held == nil:
+			newcomers.Entries = append(newcomers.Entries, e)
+		case e.Identity != held.Identity || !g.held.IsNews(&e) || CheckNext(&e, held) != nil:
+		case g.hasRoom(now, from, e.Name):
+			changes.Entries = append(changes.Entries, e)
+		case e.Serial > g.waiting[e.Name].Serial && g.early.Allow(now, from, 1) && g.held.signedBy(&e):
+			g.waiting[e.Name] = e
+			g.awaitTurn(now, e.Name)
 		}
 	}
-	if len(news.Admissions)+len(news.Entries) == 0 || g.vain.Wait(now, from, cost(&news)) > 0 {
-		return false
+	// An honest peer may go on offering newcomers that we refuse. That must not hold up the revocations that it brings.
+	g.take(now, from, changes, &g.vain)
+	g.take(now, from, newcomers, &g.unwanted)
+}
+
+// take checks some news, if the peer's allowance for what is checked in vain would cover it all.
+func (g *Gossip) take(now protocol.Instant, from string, news *protocol.Directory, vain *flow.Limit) {
+	if len(news.Admissions)+len(news.Entries) == 0 || vain.Wait(now, from, cost(news)) > 0 {
+		return
 	}
-	next, err := g.held.With(&news, Peer)
+	next, err := g.held.With(news, Peer)
 	taken := later(&next.listing, &g.held.listing)
 	if from != "" { // A handshake has paid for itself.
-		g.vain.Charge(now, from, 1+cost(&news)-cost(&protocol.Directory{Entries: next.some(taken).Entries}))
+		vain.Charge(now, from, 1+cost(news)-cost(&protocol.Directory{Entries: next.some(taken).Entries}))
 	}
 	if errors.Is(err, protocol.NameTaken) {
 		slog.Error("the directory's keeper has given one name to two identities", "from", from, "cause", err)
 	} else if err != nil {
 		slog.Debug("refused some of a peer's directory", "from", from, "cause", err)
 	}
-	if next == g.held {
-		return false
-	}
 	// Only what is genuine is charged to its signer, or a forger could hold up a firm's revocation.
 	g.admissions.Charge(now, "", len(next.firms)-len(g.held.firms))
 	for _, name := range taken {
-		g.entries.Charge(now, name, entryCost)
+		limit, bucket, tokens := g.ownAllowance(from, name)
+		limit.Allow(now, bucket, tokens)
+		g.entries.Allow(now, name, entryCost)
 	}
 	g.Adopt(now, next)
-	return true
 }
 
-// Adopt moves to a later register. The peers that agreed with the old one are sent the difference at once.
+// newAdmissions picks those that are worth checking. Of those that give a name to a second identity, one is enough for the log.
+func (g *Gossip) newAdmissions(now protocol.Instant, offered []protocol.Admission) []protocol.Admission {
+	var fresh, rival []protocol.Admission
+	for _, a := range offered {
+		switch held := g.held.firms[a.Name].Admission; {
+		case held == nil && len(g.held.firms)+len(fresh) < maxFirms && g.admissions.Wait(now, "", 1+len(fresh)) == 0:
+			fresh = append(fresh, a)
+		case held != nil && held.Identity != a.Identity && rival == nil:
+			rival = append(rival, a)
+		}
+	}
+	return append(fresh, rival...)
+}
+
+// hasRoom reports whether a firm's entry can be taken now.
+func (g *Gossip) hasRoom(now protocol.Instant, from, firm string) bool {
+	limit, bucket, tokens := g.ownAllowance(from, firm)
+	return g.entries.Wait(now, firm, entryCost) == 0 || limit.Wait(now, bucket, tokens) == 0
+}
+
+// ownAllowance is the one for a firm's entries that no other peer can use up.
+func (g *Gossip) ownAllowance(from, firm string) (limit *flow.Limit, bucket string, tokens int) {
+	if from == "" {
+		return &g.introductions, firm, int(IntroduceEvery / time.Second)
+	}
+	return &g.firsts, from + " " + firm, firstCost
+}
+
+func (g *Gossip) awaitTurn(now protocol.Instant, firm string) {
+	turn := now.Add(g.entries.Wait(now, firm, entryCost)) + 1 // Rounded up.
+	if g.turn == 0 || turn < g.turn {
+		g.turn = turn
+	}
+}
+
+// takeWaiting takes the entries whose firms have earned another turn.
+func (g *Gossip) takeWaiting(now protocol.Instant) {
+	if !due(now, g.turn) {
+		return
+	}
+	g.turn = 0
+	var news protocol.Directory
+	for _, name := range slices.Sorted(maps.Keys(g.waiting)) {
+		switch e := g.waiting[name]; {
+		case !g.held.IsNews(&e):
+			delete(g.waiting, name)
+		case g.entries.Allow(now, name, entryCost):
+			news.Entries = append(news.Entries, e)
+			delete(g.waiting, name)
+		default:
+			g.awaitTurn(now, name)
+		}
+	}
+	if len(news.Entries) > 0 {
+		next, _ := g.held.With(&news, Peer) // A firm that has signed a bad entry has wasted its own turn.
+		g.Adopt(now, next)
+	}
+}
+
+// due reports whether a timer is set and has run out. None is set for longer than CompareEvery, unless the clock was set back.
+func due(now, timer protocol.Instant) bool {
+	return timer != 0 && (now >= timer || timer.Sub(now) > CompareEvery+time.Second)
+}
+
+// Adopt moves to a later register, and sends every peer the difference at once. That
+// includes peers that disagree with it, since a two-faced firm can make two nodes do so for ever.
 func (g *Gossip) Adopt(now protocol.Instant, next *Register) {
 	was := &g.held.listing
 	g.held = next
@@ -184,16 +285,15 @@ func (g *Gossip) Adopt(now protocol.Instant, next *Register) {
 	}
 	news := next.some(names[:min(len(names), pageSize)])
 	for _, peer := range slices.Sorted(maps.Keys(g.peers)) {
-		if g.peers[peer] == was.Digest {
-			g.send(peer, news)
-		}
+		g.send(peer, news)
 		g.compare(now, peer)
 	}
 }
 
-// Ready ends a round, and returns when it next wants one, or zero.
+// Ready ends a round, in which Held may change. It returns when it next wants one, or zero.
 func (g *Gossip) Ready(now protocol.Instant) protocol.Instant {
-	if g.next != 0 && (now >= g.next || g.next.Sub(now) > CompareEvery) { // The clock may have been set back.
+	g.takeWaiting(now)
+	if due(now, g.next) {
 		g.next = 0
 		for _, peer := range slices.Sorted(maps.Keys(g.peers)) {
 			if g.peers[peer] != g.held.listing.Digest {
@@ -201,6 +301,9 @@ func (g *Gossip) Ready(now protocol.Instant) protocol.Instant {
 				g.compareLater(now)
 			}
 		}
+	}
+	if g.next == 0 || g.turn != 0 && g.turn < g.next {
+		return g.turn
 	}
 	return g.next
 }

@@ -18,8 +18,10 @@ type chain struct {
 	sent   int
 }
 
-func newChain(held ...*Register) *chain {
-	c := &chain{now: 1e15}
+func newChain(held ...*Register) *chain { return newChainAt(1e15, held...) }
+
+func newChainAt(now protocol.Instant, held ...*Register) *chain {
+	c := &chain{now: now}
 	for from, r := range held {
 		c.nodes = append(c.nodes, NewGossip(r, func(to string, m wire.Value) {
 			if at := int(to[0] - '0'); at < len(held) {

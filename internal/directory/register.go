@@ -74,7 +74,7 @@ func (r *Register) admit(admissions []protocol.Admission, from Source) (refused 
 	var fresh []protocol.Admission
 	var checks [][]protocol.Check
 	for _, a := range admissions {
-		if held := r.firms[a.Name].Admission; held == nil || held.Identity != a.Identity || from != Peer && a.Serial > held.Serial {
+		if held := r.firms[a.Name].Admission; held == nil || held.Identity != a.Identity || from != Peer && (a.Serial > held.Serial || r.supersedes(&a, held)) {
 			fresh, checks = append(fresh, a), append(checks, []protocol.Check{{Key: r.Keeper, Hash: a.Statement(), Signature: a.Signature}})
 		}
 	}
@@ -86,11 +86,24 @@ func (r *Register) admit(admissions []protocol.Admission, from Source) (refused 
 			refused = errors.Join(refused, refuse(a.Name, protocol.BadSignature, "the keeper did not sign its admission"))
 		case pinned && pin != a.Identity, f.Admission != nil && f.Admission.Identity != a.Identity:
 			refused = errors.Join(refused, refuse(a.Name, protocol.NameTaken, "that name belongs to another identity, for good"))
-		case f.Admission == nil || a.Serial > f.Admission.Serial:
+		case f.Admission == nil || r.supersedes(&a, f.Admission):
 			r.firms[a.Name] = Firm{&a, f.Entry}
 		}
 	}
 	return refused
+}
+
+// supersedes reports whether an admission takes the place of another. A node remembers those of earlier
+// keepers, whose serials say nothing against the present one's: a thief of the old key would use the highest.
+func (r *Register) supersedes(a, held *protocol.Admission) bool {
+	if *a == *held || a.Admitted == held.Admitted && a.Serial < held.Serial {
+		return false // It would change nothing, so an old file costs no signatures.
+	}
+	present, heldPresent := r.Keeper.Signed(a.Statement(), a.Signature), r.Keeper.Signed(held.Statement(), held.Signature)
+	if present != heldPresent {
+		return present
+	}
+	return a.Serial > held.Serial
 }
 
 func (r *Register) enter(entries []protocol.Entry, from Source) (refused error) {
@@ -146,10 +159,17 @@ func (r *Register) IsNews(e *protocol.Entry) bool {
 	return held == nil || e.Serial > held.Serial
 }
 
-// Introduces reports whether an entry is later than that of a firm that is known, and signed by it. It costs one signature at most.
-func (r *Register) Introduces(e *protocol.Entry) bool {
+// Introduces reports whether an entry lists a key, is later than that of a firm that is known, and is signed by it.
+// It costs one signature at most. Without the key, any stranger could replay a firm's old entries.
+func (r *Register) Introduces(e *protocol.Entry, key protocol.PublicKey) bool {
+	lists := slices.ContainsFunc(e.Nodes, func(n protocol.Node) bool { return n.Key == key })
+	return lists && r.IsNews(e) && check(e) == nil && r.signedBy(e)
+}
+
+// signedBy reports whether an entry bears the signature of the identity that its name belongs to.
+func (r *Register) signedBy(e *protocol.Entry) bool {
 	a := r.firms[e.Name].Admission
-	return a != nil && a.Identity == e.Identity && r.IsNews(e) && check(e) == nil && protocol.VerifyOnce(signatures(e)[:1])
+	return a != nil && a.Identity == e.Identity && protocol.VerifyOnce(signatures(e)[:1])
 }
 
 func (r *Register) list() {

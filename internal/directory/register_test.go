@@ -182,3 +182,23 @@ func TestAKeyChangesInThreeSteps(t *testing.T) {
 		t.Errorf("after many thefts: %v", err)
 	}
 }
+
+func TestANewKeepersWordCountsAtAReloadAndIsNotUndone(t *testing.T) {
+	thief, successor := connector("thief"), key("successor")
+	admission := protocol.Admission{Name: "thief", Identity: thief.Identity, Serial: 1<<64 - 1, Admitted: true}
+	admission.Signature = keeper.Sign(admission.Statement())
+	news := &protocol.Directory{Admissions: []protocol.Admission{admission}, Entries: []protocol.Entry{thief.Sign()}}
+	running, _ := New(keeper.Public(), nil).With(news, Peer)
+
+	file := New(successor.Public(), nil)
+	file, _ = file.With(&protocol.Directory{Admissions: []protocol.Admission{file.Admission(successor, "thief", thief.Identity, false)}}, Operator)
+	reloaded, err := file.After(running)
+	if err != nil || reloaded.Firm("thief").Admission.Admitted {
+		t.Fatalf("the thief is still admitted, or: %v", err)
+	}
+	for _, from := range []Source{Peer, Operator, Self} {
+		if next, _ := reloaded.With(news, from); next.Firm("thief").Admission.Admitted {
+			t.Errorf("the old admission is back, from the source %d", from)
+		}
+	}
+}

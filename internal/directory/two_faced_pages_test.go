@@ -2,17 +2,18 @@ package directory
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
 // Some firms have told one node that they are clients, and later another that they are connectors. They do nothing more. The two nodes
 // are honest, and have a perfect link. Whenever a firm revokes its key at the one, the other must hear of it within 20 s.
 func TestTwoFacedFirmsHoldUpNoRevocation(t *testing.T) {
-	bugs.Open(t, 85, bugs.Always)
 	for _, hostile := range []int{0, 1, 1000} { // The keeper can have 1,024 taken at once, with no operator asked.
 		t.Run(fmt.Sprint(hostile), func(t *testing.T) {
 			victim := connector("victim")
@@ -48,5 +49,58 @@ func TestTwoFacedFirmsHoldUpNoRevocation(t *testing.T) {
 				t.Errorf("PROMISE 10 BROKEN: a revocation took %v to cross one honest link", worst)
 			}
 		})
+	}
+}
+
+// revocationAfterOutage has a firm revoke its key while two nodes have no link, and returns the longest
+// that this takes to cross their next. The one holds some firms that the other will never take from it.
+func revocationAfterOutage(t *testing.T, hostile int, twoFaced func(first *Draft) *Draft) (worst time.Duration) {
+	victim := connector("victim")
+	r := register(t, victim)
+	victim.Replace("victim", key("next"), 1)
+	ahead, behind := entries(victim.Sign()), new(protocol.Directory)
+	for i := range hostile {
+		f := connector(fmt.Sprintf("C%04d", i))
+		behind.Admissions, behind.Entries = append(behind.Admissions, r.Admission(keeper, f.Name, f.Identity, true)), append(behind.Entries, f.Sign())
+		f = twoFaced(f)
+		ahead.Admissions, ahead.Entries = append(ahead.Admissions, r.Admission(keeper, f.Name, f.Identity, true)), append(ahead.Entries, f.Sign())
+	}
+	knows, _ := r.With(ahead, Self)
+	lacks, _ := r.With(behind, Self)
+	for _, late := range []time.Duration{0, 5 * CompareEvery, 40 * CompareEvery} { // The pages take turns by the clock.
+		c := newChainAt(protocol.Instant(1e15).Add(late), knows, lacks)
+		began := c.now
+		for c.last().Firm("victim").Entry.Serial < victim.Serial && c.now.Sub(began) < 5*time.Minute {
+			c.pass(time.Second)
+		}
+		worst = max(worst, c.now.Sub(began))
+	}
+	return worst
+}
+
+func otherRole(f *Draft) *Draft {
+	f.Role = protocol.ClientRole
+	return f
+}
+
+func TestTwoFacedFirmsHoldUpNoRevocationOnANewLink(t *testing.T) {
+	otherIdentity := func(f *Draft) *Draft { return Edit(f.Entry, key("the keeper's own "+f.Name)) }
+	for name, twoFaced := range map[string]func(*Draft) *Draft{"two roles": otherRole, "two identities": otherIdentity} {
+		if took := revocationAfterOutage(t, 1000, twoFaced); took > 20*time.Second {
+			t.Errorf("PROMISE 10 BROKEN: among firms with %s, a revocation took %v to cross one honest link", name, took)
+		}
+	}
+}
+
+// Together their entries are more than a peer is sent in 20 s.
+func TestThousandsOfLargeTwoFacedFirmsHoldUpNoRevocation(t *testing.T) {
+	bugs.Open(t, 231, bugs.Always)
+	slow.Test(t)
+	large := func(f *Draft) *Draft {
+		f.Grants = append(slices.Repeat(f.Grants[1:], maxGrants-1), f.Grants[0])
+		return otherRole(f)
+	}
+	if took := revocationAfterOutage(t, 4000, large); took > 20*time.Second {
+		t.Errorf("PROMISE 10 BROKEN: a revocation took %v to cross one honest link", took)
 	}
 }

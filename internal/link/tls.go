@@ -77,7 +77,7 @@ func (m *Mesh) identify(ctx context.Context, state tls.ConnectionState) (*config
 	}
 	if key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey); ok {
 		if m.directory.Load().Holder(protocol.PublicKey(key)) == nil {
-			m.introduce(ctx, state.PeerCertificates[0])
+			m.introduce(ctx, state.PeerCertificates[0], protocol.PublicKey(key))
 		}
 		if member := m.directory.Load().Holder(protocol.PublicKey(key)); member != nil {
 			return member, nil
@@ -86,11 +86,11 @@ func (m *Mesh) identify(ctx context.Context, state tls.ConnectionState) (*config
 	return nil, errors.New("the peer's key is not in the directory")
 }
 
-// introduce passes on the entry in a stranger's certificate, if that is news from a firm that is known.
-func (m *Mesh) introduce(ctx context.Context, certificate *x509.Certificate) {
+// introduce passes on the entry in a stranger's certificate, if that is news from a firm that is known, and lists the stranger's key.
+func (m *Mesh) introduce(ctx context.Context, certificate *x509.Certificate, key protocol.PublicKey) {
 	known, entry := m.directory.Load().Signed, new(protocol.Entry)
 	i := slices.IndexFunc(certificate.Extensions, func(e pkix.Extension) bool { return e.Id.Equal(entryExtension) })
-	if m.Introduce != nil && i >= 0 && wire.Unmarshal(certificate.Extensions[i].Value, entry) == nil && known.Introduces(entry) {
+	if m.Introduce != nil && i >= 0 && wire.Unmarshal(certificate.Extensions[i].Value, entry) == nil && known.Introduces(entry, key) {
 		m.Introduce(ctx, entry)
 	}
 }

@@ -18,12 +18,10 @@ import (
 	"example.com/relay/internal/directory"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
 func TestOldEntriesKeepNoConnectorFromItsLedger(t *testing.T) {
-	bugs.Open(t, 6, bugs.Always)
 	n := start(t, strings.Replace(spec, "50000002", "90000000", 1), "H", "C")
 	superseded := rotateKeysOfA(n, 3)
 	h := thiefIn(t, n)
