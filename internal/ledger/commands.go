@@ -359,11 +359,15 @@ func (l *leader) verifyCharter(m *protocol.Charter) (_ protocol.Refusal, needed 
 	if adopted := l.book.Charter(m.Committee.ID()); adopted != nil && adopted.Until >= m.Until {
 		return protocol.OK, false
 	}
+	// The ledger must be able to ask a quorum for verdicts. To demand all would let one member end the committee by being expelled.
+	unlisted := 0
 	for _, notary := range m.Committee.Members {
-		// The ledger must be able to ask each member for verdicts.
 		if member := l.directory.Identified(notary.Identity); member == nil || member.Role != config.Notary {
-			return protocol.UntrustedCommittee, false
+			unlisted++
 		}
+	}
+	if unlisted > m.Committee.F() {
+		return protocol.UntrustedCommittee, false
 	}
 	if !m.Genuine() {
 		return protocol.BadCertificate, false

@@ -123,6 +123,7 @@ func TestEveryRefusalChangesNothing(t *testing.T) {
 		{"hand back once paid", "carol", &protocol.HandBack{Escrow: universal("executed").On("L")}, protocol.AlreadyExecuted},
 
 		{"charter of strangers", "wallet", newCommittee("mallory").charter(later), protocol.UntrustedCommittee},
+		{"charter of f+1 who are not notaries", "wallet", newCommittee("n0", "n1", "carol", "mallory").charter(later), protocol.UntrustedCommittee},
 		{"charter stretched", "wallet", with(ours.charter(later), func(c *protocol.Charter) { c.Until++ }), protocol.BadCertificate},
 		{"charter of two", "wallet", newCommittee("n0", "n1").charter(later), protocol.BadCertificate},
 		{"seal of f+1", "mallory", forged(func(v *protocol.Verdicts) { v.Seal.Votes = v.Seal.Votes[:2] }), protocol.BadCertificate},
@@ -149,6 +150,13 @@ func TestEveryRefusalChangesNothing(t *testing.T) {
 	}
 	c.wantBalance("1", opening-30, 20)
 	c.wantBalance("carol", opening+10, 0)
+}
+
+func TestOneExpelledMemberDoesNotEndACommittee(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0).up()
+	later := c.now.Add(time.Hour)
+	c.member("wallet").ok(newCommittee("n0", "n1", "n2", "expelled").charter(later))
 }
 
 func TestABarOutlastsRestartsAndThenRunsOut(t *testing.T) {
