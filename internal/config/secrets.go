@@ -6,9 +6,11 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -54,11 +56,37 @@ func AddKey(path string, key protocol.PrivateKey) error {
 	if err != nil {
 		return err
 	}
-	_ = os.Remove(path + ".new") // A crash may have left one.
-	if err := writeSecret(path+".new", fmt.Sprintln(strings.TrimSpace(string(old)))+protocol.Hash(key.Seed()).String()); err != nil {
+	return replaceFile(path, fmt.Appendf(nil, "%s\n%s\n", strings.TrimSpace(string(old)), protocol.Hash(key.Seed())))
+}
+
+// replaceFile is files.Replace for a file that an operator edits, perhaps as root, and that a node
+// reads as a user of its own. The new file gets the owner, the group and the mode of the old.
+func replaceFile(path string, data []byte) error {
+	old, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return files.Replace(vfs.Default, path, data)
+	} else if err != nil {
 		return err
 	}
-	return errors.Join(os.Rename(path+".new", path), files.SyncDir(vfs.Default, filepath.Dir(path)))
+	_ = os.Remove(path + ".new") // A crash may have left one.
+	file, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err := errors.Join(err, giveAway(file, old), file.Sync(), file.Close()); err != nil {
+		return errors.Join(fmt.Errorf("%s is unchanged: %w", path, err), os.Remove(file.Name()))
+	}
+	return errors.Join(os.Rename(file.Name(), path), files.SyncDir(vfs.Default, filepath.Dir(path)))
+}
+
+// giveAway leaves a file readable by all who could read another.
+func giveAway(file *os.File, like fs.FileInfo) error {
+	owner, public := like.Sys().(*syscall.Stat_t), like.Mode()&0o004 != 0
+	if err := file.Chown(int(owner.Uid), int(owner.Gid)); err != nil && !public {
+		return err
+	}
+	return file.Chmod(like.Mode().Perm())
 }
 
 // ReadKey returns the first key in a file.

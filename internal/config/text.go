@@ -2,18 +2,18 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"reflect"
 	"strings"
+	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
-
-	"example.com/relay/internal/files"
 )
 
 // readTOML refuses a setting that it does not know, and shows the line of any mistake.
@@ -42,7 +42,8 @@ func writeTOML(path string, v any) error {
 	return os.WriteFile(path, text, 0o644)
 }
 
-// DecodeJSON reads one value with no unknown field. An error names its line, if that is known.
+// DecodeJSON reads one value that no other reader could take for another: each name is exactly a field's, and given once.
+// An error names its line, if that is known.
 func DecodeJSON(text []byte, into any) error {
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
@@ -53,13 +54,82 @@ func DecodeJSON(text []byte, into any) error {
 	if e, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
 		return fmt.Errorf("line %d: %s cannot be a %s", lineAt(text, int(e.Offset)-1), e.Field, e.Value)
 	}
-	switch {
+	switch rest := bytes.TrimLeft(text[decoder.InputOffset():], " \t\r\n"); {
 	case err == io.EOF:
 		return errors.New("it is empty")
-	case err == nil && decoder.More():
-		return fmt.Errorf("line %d: there is more text after the end", lineAt(text, int(decoder.InputOffset())))
+	case err != nil:
+		return err
+	case len(rest) > 0:
+		return fmt.Errorf("line %d: there is more text after the end", lineAt(text, len(text)-len(rest)))
 	}
+	return CheckNames(text, into)
+}
+
+// CheckNames refuses a repeated or misspelt name in JSON that has been decoded into a value. The
+// standard decoder matches names in any case, and takes the last of several, where other readers may not.
+func CheckNames(text []byte, into any) error {
+	walker := json.NewDecoder(bytes.NewReader(text))
+	walker.UseNumber()
+	if err := checkNames(walker, reflect.TypeOf(into)); err != nil {
+		return fmt.Errorf("line %d: %w", lineAt(text, int(walker.InputOffset())), err)
+	}
+	return nil
+}
+
+// checkNames walks over the next value, which is of some type.
+func checkNames(walker *json.Decoder, t reflect.Type) error {
+	token, err := walker.Token()
+	if _, nested := token.(json.Delim); err != nil || !nested {
+		return err
+	}
+	for t.Kind() == reflect.Pointer {
+		t = t.Elem()
+	}
+	inner := reflect.TypeFor[any]()
+	if t.Kind() == reflect.Slice || t.Kind() == reflect.Array || t.Kind() == reflect.Map {
+		inner = t.Elem()
+	}
+	for seen := map[string]bool{}; walker.More(); {
+		if token == json.Delim('{') {
+			key, err := walker.Token()
+			if err != nil {
+				return err
+			}
+			name := key.(string)
+			if t.Kind() == reflect.Struct {
+				inner = fieldsOf(t)[name]
+			}
+			switch {
+			case inner == nil:
+				return fmt.Errorf("unknown field %.64q", name)
+			case seen[name]:
+				return fmt.Errorf("%.64q is given twice", name)
+			}
+			seen[name] = true
+		}
+		if err := checkNames(walker, inner); err != nil {
+			return err
+		}
+	}
+	_, err = walker.Token()
 	return err
+}
+
+var fieldTypes sync.Map // What fieldsOf has found, by structure.
+
+// fieldsOf returns the types of a structure's fields, by their names in JSON.
+func fieldsOf(t reflect.Type) map[string]reflect.Type {
+	if known, ok := fieldTypes.Load(t); ok {
+		return known.(map[string]reflect.Type)
+	}
+	fields := map[string]reflect.Type{}
+	for _, f := range reflect.VisibleFields(t) {
+		if name, _, _ := strings.Cut(f.Tag.Get("json"), ","); f.IsExported() && name != "-" {
+			fields[cmp.Or(name, f.Name)] = f.Type
+		}
+	}
+	fieldTypes.Store(t, fields)
+	return fields
 }
 
 // WriteJSON replaces a file in one step, so that nobody ever reads half of it.
@@ -68,7 +138,7 @@ func WriteJSON(path string, v any) error {
 	if err != nil {
 		return err
 	}
-	return files.Replace(vfs.Default, path, append(text, '\n'))
+	return replaceFile(path, append(text, '\n'))
 }
 
 // lineOf finds a setting such as connector.pairs.0.fee in a TOML file. If that

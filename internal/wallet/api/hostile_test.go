@@ -1,6 +1,8 @@
 package api_test
 
 import (
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -20,6 +22,26 @@ func customer(n *pocket.Network, address string) *client.Client {
 }
 
 func refused(err error, code protocol.Refusal) bool { return wallet.RefusalOf(err) == code }
+
+// A proxy that checks orders may take the first amount, or only the one that is spelt as the format has it.
+func TestAnOrderThatReadsInTwoWaysIsRefused(t *testing.T) {
+	n := pocket.New(t, local.Options{AutoAccept: true})
+	url, token, err := n.Local.API("A")
+	n.Check(err)
+	for amounts, good := range map[string]bool{`"amount": 9`: true, `"amount": 1, "amount": 9`: false, `"amount": 1, "Amount": 9`: false} {
+		order := `{"key": "k", "sender": "A:1", "receiver": "A:2", "max_cost": 9, ` + amounts + `}`
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, url+"/v1/payments", strings.NewReader(order))
+		n.Check(err)
+		request.Header.Set("Authorization", "Bearer "+token)
+		request.Header.Set("Content-Type", "application/json")
+		response, err := http.DefaultClient.Do(request)
+		n.Check(err)
+		response.Body.Close()
+		if good != (response.StatusCode < 300) {
+			t.Errorf("%s: %s", amounts, response.Status)
+		}
+	}
+}
 
 func TestAHostileCustomer(t *testing.T) {
 	n := pocket.New(t, local.Options{})

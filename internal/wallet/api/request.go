@@ -17,6 +17,7 @@ import (
 	"unicode/utf8"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/protocol"
 )
@@ -160,10 +161,13 @@ func (r *request) decode(into any) error {
 	if err == nil && !isText(body.Bytes()) {
 		return wallet.Refuse(protocol.Malformed, "the body is not UTF-8, or has half a surrogate pair")
 	}
-	decoder := json.NewDecoder(&body)
+	decoder := json.NewDecoder(bytes.NewReader(body.Bytes()))
 	decoder.DisallowUnknownFields()
 	if err == nil {
 		err = decoder.Decode(into)
+	}
+	if err == nil {
+		err = config.CheckNames(body.Bytes(), into) // A proxy that checks orders must read the same one.
 	}
 	switch {
 	case err != nil:
