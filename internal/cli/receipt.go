@@ -2,12 +2,15 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -44,13 +47,15 @@ func (s *session) saveReceipt(wallet *client.Client, sender, key, path string) e
 
 func verifyCommand() *cobra.Command {
 	var s session
-	var trust string
+	var trust, directory string
 	cmd := &cobra.Command{
 		Use: "verify RECEIPT", Short: "Check a receipt, offline, against the keys that you trust",
-		Long:    "Check a receipt, offline, against the keys that you trust. RECEIPT is a file, or - for standard input.",
+		Long: `Check a receipt, offline, against the keys that you trust. RECEIPT is a file, or - for standard input.
+It also warns of any signer whose key the directory shows as stolen.`,
 		GroupID: GroupPayments, Args: cobra.ExactArgs(1),
 	}
 	cmd.Flags().StringVar(&trust, "trust", "", "the `file` of keys that you trust (default: "+local.TrustFile+" in the network's folder)")
+	cmd.Flags().StringVar(&directory, "directory", "", "the `file` to look for revocations in (default: "+local.DirectoryFile+" in the network's folder, if any)")
 	cmd.Flags().BoolVar(&s.json, "json", false, "print JSON")
 	return s.command(cmd, func(args []string) (err error) {
 		var text []byte
@@ -62,7 +67,13 @@ func verifyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return s.verify(text, cmp.Or(trust, filepath.Join(s.net, local.TrustFile)))
+		network, err := config.ReadDirectory(cmp.Or(directory, filepath.Join(s.net, local.DirectoryFile)))
+		if err != nil && directory != "" {
+			return err
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			fmt.Fprintln(cmd.ErrOrStderr(), "warning: revocations are not checked:", err)
+		}
+		return s.verify(text, cmp.Or(trust, filepath.Join(s.net, local.TrustFile)), network)
 	})
 }
 
@@ -74,7 +85,8 @@ var flaws = map[protocol.Refusal]string{
 	protocol.UntrustedCommittee: "its committee is too small, or has a notary that you do not trust",
 }
 
-func (s *session) verify(text []byte, trustFile string) error {
+// verify looks for revocations in the directory, which may be nil.
+func (s *session) verify(text []byte, trustFile string, network *config.Directory) error {
 	verifier, err := config.ReadVerifier(trustFile)
 	if err != nil {
 		return err
@@ -92,6 +104,10 @@ func (s *session) verify(text []byte, trustFile string) error {
 		return refusal(flaw, "the receipt is NOT valid: %s", flaws[flaw])
 	}
 	result := map[string]any{"valid": true, "id": r.Terms.ID(), "mode": r.Terms.Mode, "details": d}
+	stolen := stolenKeys(&r, network)
+	if network != nil {
+		result["revoked"] = stolen
+	}
 	return s.answer(result, func() {
 		amount := currency{Asset: ledger.Asset, Scale: int(ledger.Scale)}.format(int64(d.Amount))
 		from := strings.TrimSpace(d.Sender.String() + " " + memoOf(d.Memo))
@@ -99,7 +115,40 @@ func (s *session) verify(text []byte, trustFile string) error {
 		if r.Terms.Mode == protocol.Atomic {
 			s.say("The verdict to execute is signed by %s, of a committee of %d.", signers(&r, verifier), len(r.Committee.Members))
 		}
+		for _, key := range stolen {
+			s.say("%s %s has revoked a key that signed this, as stolen since %s. A thief can sign for any date, so confirm the payment with the receiver's provider.",
+				bold.of("Warning:"), key.Signer, key.Since.Time().UTC().Format(time.RFC3339))
+		}
 	})
+}
+
+// A stolenKey is one that signed a receipt, and that its firm has revoked.
+type stolenKey struct {
+	Signer string `json:"signer"`
+	protocol.Revocation
+}
+
+// stolenKeys looks at the signers of a receipt that has been verified. They do not make it
+// invalid: a firm revokes all its old keys, and its honest receipts cannot be told from a thief's.
+func stolenKeys(r *protocol.Receipt, network *config.Directory) []stolenKey {
+	stolen := []stolenKey{}
+	if network == nil {
+		return stolen
+	}
+	signers := []protocol.Member{{Identity: r.Grant.Identity, Key: r.Terms.Signer()}}
+	if r.Terms.Mode == protocol.Atomic {
+		for _, v := range r.Certificate.Seal.Votes {
+			signers = append(signers, r.Committee.Members[v.Member])
+		}
+	}
+	for _, e := range network.Signed.All().Entries { // Those of expelled firms too.
+		for _, revocation := range e.Revocations {
+			if slices.ContainsFunc(signers, func(m protocol.Member) bool { return m.Identity == e.Identity && m.Key.Key() == revocation.Key }) {
+				stolen = append(stolen, stolenKey{e.Name, revocation})
+			}
+		}
+	}
+	return stolen
 }
 
 // signers names the notaries in the certificate of a receipt that has been verified.
