@@ -33,7 +33,6 @@ func TestMistakesInFilesNameTheirLineAndTheirFix(test *testing.T) {
 		{"[connector]", "[webhook]\nsecret_file = 'key'\n[connector]", "must start with http"},
 		{"max_hold = '1h0m0s'", "max_hold = 'soon'", "soon"},
 		{"max_hold = '1h0m0s'", "max_hlod = '1h'", "max_hlod"},
-		{"to = 'A'", "to = 'Z'", `no ledger "Z"`},
 		{"rate = [2, 1]", "rate = [2, 0]", "two positive integers"},
 	} {
 		t.write("C/node.toml", strings.Replace(good, m.was, m.is, 1))
@@ -45,6 +44,13 @@ func TestMistakesInFilesNameTheirLineAndTheirFix(test *testing.T) {
 	t.write("C/node.toml", good)
 	t.write("C/data/format-1", "")
 	t.expect(1, "relay connector C/node.toml", "has format-1")
+
+	// A start cannot tell this mistake from a ledger that it heard of on a lost disk. So it warns, and goes on to open its data.
+	t.write("C/node.toml", strings.Replace(good, "to = 'A'", "to = 'Z'", 1))
+	at := fmt.Sprintf("C/node.toml:%d: ", 1+strings.Count(good[:strings.Index(good, "to = 'A'")], "\n"))
+	t.expect(1, "relay check C/node.toml", at, `no ledger "Z"`)
+	t.expect(1, "relay connector C/node.toml", "WARN", at, `no ledger \"Z\"`, "has format-1")
+	t.write("C/node.toml", good)
 
 	t.run("relay keygen wallet A/wallet --address 127.0.0.1:1 >A.wallet.json && relay directory add A.wallet.json")
 	t.expect(1, `echo "cert_file = 'none'" >>A.wallet/node.toml && relay check A.wallet/node.toml`, "A.wallet/node.toml:", "HTTPS needs")

@@ -97,6 +97,11 @@ func (s *signing) add(paths []string) (*protocol.Directory, error) {
 			if a := s.listed.Firm(e.Name).Admission; a != nil && a.Admitted && a.Identity == e.Identity {
 				continue
 			}
+			for _, a := range append(s.listed.All().Admissions, news.Admissions...) {
+				if a.Identity == e.Identity && a.Name != e.Name {
+					return nil, fmt.Errorf("%q has the identity of %q: each firm needs its own", e.Name, a.Name)
+				}
+			}
 			keeper, err := s.keeper()
 			if err != nil {
 				return nil, err

@@ -108,6 +108,7 @@ func (s *signing) change(cmd *cobra.Command, path string, edit func(*directory.D
 	if d.Node(c.Name) == nil {
 		return fmt.Errorf("the entry in %s does not list %s", s.safe, c.Name)
 	}
+	time.Sleep(config.Safe(s.safe).Pause(d.Name))
 	key := config.NewKey()
 	edit(d, c.Name, key)
 	if err := config.AddKey(c.Resolve(c.KeyFile), key); err != nil {

@@ -85,11 +85,14 @@ func nodeCommand(role config.Role, short string, variants ...variant) *cobra.Com
 
 func checkCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: "check CONFIG...", Short: "Check a node's configuration, key and directory, as it does when it starts", GroupID: GroupFirms,
+		Use: "check CONFIG...", Short: "Check a node's configuration, key and directory, before it starts or reloads", GroupID: GroupFirms,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) (problems error) {
 			for _, path := range paths {
 				c, err := config.Load(path)
+				if err == nil {
+					err = c.CheckLedgers()
+				}
 				problems = errors.Join(problems, err)
 				if err != nil {
 					continue

@@ -132,7 +132,7 @@ func (s *session) wallet(account string) (*client.Client, error) {
 		if err != nil {
 			return nil, err
 		}
-		if wallet, err = n.Client(address.Ledger); err != nil {
+		if wallet, err = n.CheckedClient(address.Ledger); err != nil {
 			return nil, err
 		}
 	}

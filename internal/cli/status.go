@@ -98,7 +98,7 @@ func (status *nodeStatus) ask(ctx context.Context, n *local.Network) {
 			conn.Close()
 			status.State = "up"
 		}
-	} else if wallet, err := n.Client(member.Ledger); err == nil {
+	} else if wallet, err := n.CheckedClient(member.Ledger); err == nil {
 		if info, err := wallet.Info(ctx); err == nil && info.Ready {
 			status.State, status.Unheard = "up", info.Unheard
 		} else if err == nil {

@@ -40,6 +40,7 @@ func (n *Node) check(text []byte) error {
 			"use that key's file, or give the node a new one with \"relay keygen --replace\"", n.Key.Public(), self.Key, n.Name) {
 		return errors.Join(r.problems...)
 	}
+	r.need(n.ownIdentity(), "directory", "the directory lists %s under the identity %s, which its key has not agreed to", n.Name, self.Identity())
 	r.need(n.Data != "", "data", "say where to write, as in data = 'data'")
 	if self.Role != Client {
 		r.address("listen", n.Listen)
@@ -80,6 +81,13 @@ func (n *Node) check(text []byte) error {
 	}
 	slices.SortFunc(r.problems, func(a, b error) int { return strings.Compare(a.Error(), b.Error()) })
 	return errors.Join(r.problems...)
+}
+
+// ownIdentity reports whether the node is listed under its own firm's identity. If it
+// remembers nothing, the keeper could list its key under another, but could not make the proof.
+func (n *Node) ownIdentity() bool {
+	self := n.Self()
+	return n.Remembered.Firm(self.Firm.Name).Admission != nil || self.Key.Signed(protocol.Possession(self.Identity(), n.Name), self.proof)
 }
 
 func (r *review) address(setting, address string) {
@@ -123,13 +131,8 @@ func (r *review) connector(c *ConnectorSettings) {
 	r.need(len(c.Pairs) <= protocol.MaxPairs, "connector.pairs", "wallets ignore a list of more than %d pairs", protocol.MaxPairs)
 	err := c.Limits.Check()
 	r.need(err == nil, "connector.limits", "%v", err)
-	ledger := func(setting, id string) {
-		r.need(r.Network.Ledger(id) != nil, setting, "the directory has no ledger %q: correct the name, or add the ledger's entries", id)
-	}
 	for i, p := range c.Pairs {
 		at := fmt.Sprintf("connector.pairs.%d.", i)
-		ledger(at+"from", p.From)
-		ledger(at+"to", p.To)
 		twin := slices.ContainsFunc(c.Pairs[:i], func(q Pair) bool { return q.From == p.From && q.To == p.To })
 		r.need(p.From != p.To, at+"to", "a pair joins two different ledgers")
 		r.need(!twin, at+"from", "there is already a pair from %s to %s: keep one", p.From, p.To)
@@ -137,16 +140,51 @@ func (r *review) connector(c *ConnectorSettings) {
 			"write two positive integers: rate = [3, 2] asks 3 on 'from' for every 2 on 'to'")
 		r.need(p.Fee >= 0, at+"fee", "the fee must not be negative")
 	}
-	for id := range c.LowLiquidity {
-		ledger("connector.low_liquidity."+id, id)
+}
+
+// UnknownLedgers maps each of a connector's settings that names a ledger outside the directory to that ledger.
+func (n *Node) UnknownLedgers() map[string]string {
+	if n.Connector == nil {
+		return nil
 	}
+	named := map[string]string{}
+	for i, p := range n.Connector.Pairs {
+		named[fmt.Sprintf("connector.pairs.%d.from", i)] = p.From
+		named[fmt.Sprintf("connector.pairs.%d.to", i)] = p.To
+	}
+	for id := range n.Connector.LowLiquidity {
+		named["connector.low_liquidity."+id] = id
+	}
+	maps.DeleteFunc(named, func(_, id string) bool { return n.Network.Ledger(id) != nil })
+	return named
+}
+
+// CheckLedgers refuses the names of unknown ledgers, but for those excused, as mistakes in typing. Load
+// does not: the node may have heard of a ledger and then lost its disk, and must start and claim all the same.
+func (n *Node) CheckLedgers(excused ...string) error {
+	r := n.reviewFile()
+	r.ledgers("correct the name, or add the ledger's entries", excused)
+	return errors.Join(r.problems...)
+}
+
+func (r *review) ledgers(advice string, excused []string) {
+	unknown := r.UnknownLedgers()
+	for _, setting := range slices.Sorted(maps.Keys(unknown)) {
+		r.need(slices.Contains(excused, unknown[setting]), setting, "the directory has no ledger %q: %s", unknown[setting], advice)
+	}
+}
+
+func (n *Node) reviewFile() *review {
+	text, _ := os.ReadFile(n.Path) // It is only for the lines.
+	return &review{Node: n, text: text}
 }
 
 // Warnings lists what is allowed, and probably not meant. None stops a node,
 // since some can come of another firm's edit to the directory.
 func (n *Node) Warnings() []error {
-	text, _ := os.ReadFile(n.Path) // It is only for the lines.
-	r := &review{Node: n, text: text}
+	r := n.reviewFile()
+	r.ledgers("its pairs are left out until a peer tells of it", nil)
+	r.need(n.Network.thief == "", "key_file", stolenKey, n.Network.thief)
 	if info, err := os.Stat(n.Resolve(n.KeyFile)); err == nil {
 		r.need(info.Mode()&0o077 == 0, "key_file", "others can read the key: chmod 600 %s", n.Resolve(n.KeyFile))
 	}

@@ -84,6 +84,9 @@ type Directory struct {
 	byKey       map[protocol.PublicKey]*Member
 	byIdentity  map[protocol.PublicKey]*Member
 	revocations bool // Some firm has made one.
+
+	proofs map[keyClaim]bool // Whether each is good, for the keys that several members list.
+	thief  string            // Another member that has proved that it holds our own key.
 }
 
 // Index checks the directory and makes it ready for look-ups.
@@ -128,7 +131,7 @@ func (d *Directory) addMember(m *Member) error {
 		d.byKey[m.Key] = m
 	}
 	d.revocations = d.revocations || len(m.Firm.Revocations) > 0
-	if d.byIdentity[m.Identity()] == nil {
+	if first := d.byIdentity[m.Identity()]; first == nil || m.Role == Notary && first.Role != Notary {
 		d.byIdentity[m.Identity()] = m
 	}
 	switch l := d.ledgers[m.Ledger]; {
@@ -157,6 +160,7 @@ func (d *Directory) Member(name string) *Member { return d.byName[name] }
 func (d *Directory) Holder(key protocol.PublicKey) *Member { return d.byKey[key] }
 
 // Identified returns the first member of the firm with this identity, or nil. Only a ledger has more than one.
+// If several firms share the identity, a notary comes first, since committees know their members by nothing else.
 func (d *Directory) Identified(identity protocol.PublicKey) *Member { return d.byIdentity[identity] }
 
 // Is reports whether name is a member with this role.

@@ -3,7 +3,9 @@ package config
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -72,7 +74,10 @@ func ReadMembers(path string) (*Directory, error) {
 }
 
 // DirectoryOf lists the members of the firms that are admitted.
-func DirectoryOf(r *directory.Register) *Directory {
+func DirectoryOf(r *directory.Register) *Directory { return directoryAt("", r, nil) }
+
+// directoryAt is DirectoryOf as one member sees it. It checks no proof that an earlier directory, which may be nil, has checked.
+func directoryAt(self string, r *directory.Register, earlier *Directory) *Directory {
 	d := &Directory{Format: Format, Signed: r}
 	for _, name := range r.Names() {
 		f := r.Firm(name)
@@ -89,7 +94,7 @@ func DirectoryOf(r *directory.Register) *Directory {
 			}
 		}
 	}
-	d.settleKeys()
+	d.settleKeys(self, earlier)
 	if err := d.Index(); err != nil {
 		panic(fmt.Sprintf("config: entries that were checked make no directory: %v", err))
 	}
@@ -123,23 +128,64 @@ func (d *Directory) listLedger(e *protocol.Entry, admitted bool) {
 	}
 }
 
+// A keyClaim is a node's proof that it holds the key that it lists.
+type keyClaim struct {
+	name          string
+	identity, key protocol.PublicKey
+	proof         protocol.Signature
+}
+
+// proven checks a member's proof, or takes the answer from an earlier directory, which may be nil.
+func (d *Directory) proven(m *Member, earlier *Directory) bool {
+	claim := keyClaim{m.Name, m.Identity(), m.Key, m.proof}
+	good, checked := false, false
+	if earlier != nil {
+		good, checked = earlier.proofs[claim]
+	}
+	if !checked {
+		good = m.Key.Signed(protocol.Possession(claim.identity, m.Name), m.proof)
+	}
+	d.proofs[claim] = good
+	return good
+}
+
 // settleKeys leaves a link key that several members list to the first that can show that it holds it.
-func (d *Directory) settleKeys() {
+// A node puts itself first, or a thief that listed its key would keep it from running, and so from revoking that.
+func (d *Directory) settleKeys(self string, earlier *Directory) {
 	listed := make(map[protocol.PublicKey]int, len(d.Members))
 	for _, m := range d.Members {
 		listed[m.Key]++
 	}
-	taken := map[protocol.PublicKey]bool{}
+	d.proofs = map[keyClaim]bool{}
+	holders := map[protocol.PublicKey]*Member{}
 	for i := range d.Members {
 		m := &d.Members[i]
-		switch {
+		switch holder := holders[m.Key]; {
 		case listed[m.Key] == 1 || m.Key == protocol.PublicKey{}:
-		case !taken[m.Key] && m.Key.Signed(protocol.Possession(m.Identity(), m.Name), m.proof):
-			taken[m.Key] = true
+		case !d.proven(m, earlier):
+			m.Key = protocol.PublicKey{}
+		case holder == nil:
+			holders[m.Key] = m
+		case m.Name == self:
+			holders[m.Key], d.thief = m, holder.Name
+			holder.Key = protocol.PublicKey{}
 		default:
+			if holder.Name == self {
+				d.thief = m.Name
+			}
 			m.Key = protocol.PublicKey{}
 		}
 	}
+}
+
+// ReadNetwork returns the directory as the node would have it at a start, with its pins and its memory. It needs no key.
+// Whoever sends one of the node's secrets to an address must take that from here, since the keeper writes the file.
+func (n *Node) ReadNetwork() (*Directory, error) {
+	r, err := n.readNetwork()
+	if err != nil {
+		return nil, err
+	}
+	return directoryAt(n.Name, r, nil), nil
 }
 
 // readNetwork adds the directory's file to what the node remembers. So it checks only the
@@ -150,7 +196,10 @@ func (n *Node) readNetwork() (*directory.Register, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.Remembered, err = directory.New(file.Keeper, n.Identities).With(n.recall(), directory.Self)
+	remembered, err := n.recall()
+	if err == nil {
+		n.Remembered, err = directory.New(file.Keeper, n.Identities).With(remembered, directory.Self)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", n.memory(), err)
 	}
@@ -166,14 +215,21 @@ const MemoryFile = "directory"
 
 func (n *Node) memory() string { return filepath.Join(n.Resolve(n.Data), MemoryFile) }
 
-// recall takes a file that is damaged for one that is lost. Peers make good either.
-func (n *Node) recall() *protocol.Directory {
-	data, _ := os.ReadFile(n.memory())
-	body, remembered := data[min(len(data), sha256.Size):], new(protocol.Directory)
-	if sum := sha256.Sum256(body); bytes.HasPrefix(data, sum[:]) && wire.Decode(body, remembered) == nil {
-		return remembered
+// recall takes a file that is damaged for one that is lost. Peers make good either. But one that is whole and
+// cannot be read is an error: to go on without it would let the keeper pass for every firm that it names.
+func (n *Node) recall() (*protocol.Directory, error) {
+	data, err := os.ReadFile(n.memory())
+	if errors.Is(err, fs.ErrPermission) {
+		return nil, err
 	}
-	return new(protocol.Directory)
+	body, remembered := data[min(len(data), sha256.Size):], new(protocol.Directory)
+	if sum := sha256.Sum256(body); !bytes.HasPrefix(data, sum[:]) {
+		return remembered, nil
+	}
+	if err := wire.Decode(body, remembered); err != nil {
+		return nil, fmt.Errorf("it is undamaged, but cannot be read: %w. To remove it is to forget every identity that is not pinned", err)
+	}
+	return remembered, nil
 }
 
 // Remember keeps the node's directory in its data folder.
@@ -186,10 +242,16 @@ func (n *Node) Remember(disk vfs.FS) error {
 	return files.Replace(disk, n.memory(), append(sum[:], body...))
 }
 
+const stolenKey = `%s has shown that it holds this node's key: revoke that with "relay keys change --stolen"`
+
 // With returns the node as it is under another directory, which must still list it.
 func (n *Node) With(r *directory.Register) *Node {
 	next := *n
-	if next.adopt(r) {
+	held := next.adopt(r)
+	if thief := next.Network.thief; thief != "" && (n.Network == nil || thief != n.Network.thief) {
+		slog.Error(fmt.Sprintf(stolenKey, thief))
+	}
+	if held {
 		return &next
 	}
 	// Its firm may have added the key to its file, and let the news go ahead of the reload.
@@ -204,7 +266,7 @@ func (n *Node) With(r *directory.Register) *Node {
 
 // adopt reports whether the node is listed, with a key that it holds.
 func (n *Node) adopt(r *directory.Register) (held bool) {
-	n.Network = DirectoryOf(r)
+	n.Network = directoryAt(n.Name, r, n.Network)
 	for name, address := range n.Addresses {
 		if m := n.Network.Member(name); m != nil {
 			m.Address = address

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -69,6 +71,10 @@ func Load(path string) (*Node, error) {
 func (n *Node) Reread() (*Node, error) {
 	next, err := Load(n.Path)
 	if err != nil {
+		return nil, err
+	}
+	// A ledger that it is already waiting for must not hold up another change, such as a revocation.
+	if err := next.CheckLedgers(slices.Collect(maps.Values(n.UnknownLedgers()))...); err != nil {
 		return nil, err
 	}
 	for _, fixed := range []struct {

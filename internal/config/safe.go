@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"example.com/relay/internal/directory"
 	"example.com/relay/protocol"
@@ -68,6 +69,15 @@ func (s Safe) Open(firm string, listed *protocol.Entry) (*directory.Draft, error
 		return nil, fmt.Errorf("%s is not the identity of any entry for %s", s.path(firm, ".key"), firm)
 	}
 	return directory.Edit(*last, identity), nil
+}
+
+// Pause is how long to wait before signing a firm's next change of key. Peers would refuse the keys of a firm that went on faster.
+func (s Safe) Pause(firm string) time.Duration {
+	last, err := os.Stat(s.path(firm, ".json"))
+	if err != nil {
+		return 0
+	}
+	return directory.IntroduceEvery - max(time.Since(last.ModTime()), 0)
 }
 
 // Sign signs a draft that nodes would take, and keeps it.

@@ -24,8 +24,9 @@ func (c *Connector) Configure(now protocol.Instant, next *config.Node) error {
 		return fmt.Errorf("%s: %w", next.Path, err)
 	}
 	offered := &protocol.Listing{Trust: listing.Trust}
-	for i, pair := range listing.Pairs {
-		if !settings.Pairs[i].Closed && !settings.Draining {
+	for _, pair := range listing.Pairs {
+		closed := slices.ContainsFunc(settings.Pairs, func(p config.Pair) bool { return p.Closed && p.From == pair.From && p.To == pair.To })
+		if !closed && !settings.Draining {
 			offered.Pairs = append(offered.Pairs, pair)
 		}
 	}

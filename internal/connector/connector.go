@@ -148,8 +148,11 @@ func newListing(c *config.Node, now protocol.Instant) (*protocol.Listing, error)
 	listing := &protocol.Listing{Issued: now, Trust: c.Trust.Keys()}
 	for _, p := range c.Connector.Pairs {
 		in, out := c.Network.Ledger(p.From), c.Network.Ledger(p.To)
-		if in == nil || out == nil || in == out || p.Rate[0] == 0 || p.Rate[1] == 0 || p.Fee < 0 {
-			return nil, fmt.Errorf("%s: the pair from %q to %q needs two different ledgers of the directory, "+
+		if in == nil || out == nil {
+			continue // We may have heard of it, and lost the disk. It comes back with a later directory.
+		}
+		if in == out || p.Rate[0] == 0 || p.Rate[1] == 0 || p.Fee < 0 {
+			return nil, fmt.Errorf("%s: the pair from %q to %q needs two different ledgers, "+
 				"a positive rate and a fee of at least 0", c.Path, p.From, p.To)
 		}
 		listing.Pairs = append(listing.Pairs, protocol.Pair{

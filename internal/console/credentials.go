@@ -18,7 +18,7 @@ type Credentials struct {
 }
 
 // ReadCredentials takes the tokens that some nodes' configurations name, and
-// the directory that the first does.
+// the directory as the first of those nodes knows it.
 func ReadCredentials(paths []string) (Credentials, error) {
 	c := Credentials{
 		admins: map[string]admin.Client{}, wallets: map[string]*client.Client{}, prices: map[string]*config.ConnectorSettings{},
@@ -39,12 +39,14 @@ func (c *Credentials) add(path string) error {
 	if err != nil {
 		return err
 	}
-	if c.directory == nil {
-		if c.directory, err = config.ReadDirectory(n.Resolve(n.Directory)); err != nil {
-			return err
-		}
+	network, err := n.ReadNetwork()
+	if err != nil {
+		return err
 	}
-	self := c.directory.Member(n.Name)
+	if c.directory == nil {
+		c.directory = network
+	}
+	self := network.Member(n.Name) // A token goes only where its own node's directory says.
 	if self == nil {
 		return fmt.Errorf("the directory does not list %q", n.Name)
 	} else if self.Role == config.Client {

@@ -115,3 +115,24 @@ func TestNoFirmIsTakenForAnotherByListingItsKey(t *testing.T) {
 		t.Errorf("the replica's key is taken for %+v", holder)
 	}
 }
+
+// The keeper lists the wallet's own key, under identities of its own and with its own URL.
+func TestTheKeepersFileCannotMoveAWallet(t *testing.T) {
+	o := newOffice(t)
+	remembering := o.run("L01/wallet")
+	for _, id := range []string{"L00", "L01"} {
+		ledger, wallet := directory.Edit(o.draft(id).Entry, config.NewKey()), directory.Edit(o.draft(Wallet(id)).Entry, config.NewKey())
+		ledger.Partner, wallet.Partner, wallet.Nodes[0].API = &wallet.Identity, &ledger.Identity, "http://127.0.0.1:1"
+		o.publish(ledger, wallet)
+		settings, err := config.ReadSettings(o.Path(Wallet(id), ConfigFile))
+		o.check(err)
+		settings.Identities = nil
+		o.check(settings.File.Write(settings.Path))
+		if _, err := o.Config(Wallet(id)); err == nil {
+			t.Errorf("%s starts as the keeper's", Wallet(id))
+		}
+	}
+	if _, err := o.CheckedClient(remembering.Self().Ledger); err == nil {
+		t.Error("the commands would send the provider's token to the keeper's URL")
+	}
+}

@@ -9,14 +9,12 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/directory"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
 
 // A connector hears of a new ledger from its peers, and its operator adds a pair to it. If that reload is taken, then a lost disk must not keep the node from starting.
 func TestAConnectorComesBackWithoutItsDiskAfterItHeardOfALedger(t *testing.T) {
-	bugs.Open(t, 12, bugs.Always)
 	for name, inFile := range map[string]bool{"control, the ledger is in its file too": true, "it has only heard of the ledger": false} {
 		t.Run(name, func(t *testing.T) {
 			o := newOffice(t)
@@ -48,5 +46,24 @@ func TestAConnectorComesBackWithoutItsDiskAfterItHeardOfALedger(t *testing.T) {
 				t.Errorf("with an empty disk and the files that it was running on, it does not start: %v", err)
 			}
 		})
+	}
+}
+
+func TestAnUnknownLedgerIsRefusedOnlyWhenItIsNewlyNamed(t *testing.T) {
+	o := newOffice(t)
+	running := o.run("C000")
+	settings, err := config.ReadSettings(running.Path)
+	o.check(err)
+	settings.Connector.Pairs = append(settings.Connector.Pairs, config.Pair{From: "L00", To: "L02", Rate: [2]uint64{1, 1}})
+	o.check(settings.File.Write(running.Path))
+	if _, err := running.Reread(); err == nil {
+		t.Error("a reload takes what may be a mistake in typing")
+	}
+	restarted := o.run("C000")
+	if restarted.CheckLedgers() == nil || len(restarted.Warnings()) != len(running.Warnings())+1 {
+		t.Errorf("relay check passes it, or a start does not warn of it: %v", restarted.Warnings())
+	}
+	if _, err := restarted.Reread(); err != nil {
+		t.Errorf("while it waits to hear of the ledger, it cannot be reloaded: %v", err)
 	}
 }

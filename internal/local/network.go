@@ -178,3 +178,25 @@ func (n *Network) Close() {
 	defer n.mu.Unlock()
 	n.ports.Release()
 }
+
+// CheckedClient is Client for a folder whose directory someone else may have written.
+// It sends the token only to the URL that the wallet itself would believe.
+func (n *Network) CheckedClient(ledger string) (*client.Client, error) {
+	_, token, err := n.API(ledger)
+	if err != nil {
+		return nil, err
+	}
+	settings, err := config.ReadSettings(n.Path(Wallet(ledger), ConfigFile))
+	if err != nil {
+		return nil, err
+	}
+	network, err := settings.ReadNetwork()
+	if err != nil {
+		return nil, err
+	}
+	wallet := network.Member(Wallet(ledger))
+	if wallet == nil {
+		return nil, fmt.Errorf("the directory of %s does not list it", settings.Path)
+	}
+	return client.New(wallet.API, token), nil
+}

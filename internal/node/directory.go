@@ -2,12 +2,24 @@ package node
 
 import (
 	"log/slog"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/directory"
+	"example.com/relay/internal/flow"
 	"example.com/relay/protocol"
+)
+
+const (
+	// Rebuilding the directory is counted in members, at about 2 µs each. So it may take a tenth of
+	// a core, and a network of 500 members can have 100 changes at once without any being put off.
+	rebuildRate = 50_000
+
+	// A connector that lacks a ledger asks this many members for news, and as many others after each pause.
+	askAtOnce = 8
+	askEvery  = time.Second
 )
 
 // Updates stands between a core and its links, and keeps the node's directory up to date. It hears other
@@ -19,6 +31,11 @@ type Updates struct {
 	changed func(protocol.Instant, *config.Node)
 	gossip  *directory.Gossip
 	out     Outbox
+
+	rebuilds  flow.Limit
+	knowsAll  *config.Node // The latest configuration that was found to name no unknown ledger.
+	nextAsk   protocol.Instant
+	lastAsked int // A place among the members.
 
 	saved  *directory.Register // What the disk has, or is being given.
 	saving bool
@@ -39,6 +56,7 @@ type directorySaved struct {
 // WithUpdates wraps the core of a node whose directory is signed. It calls changed after each Reload that the core takes.
 func WithUpdates(c *config.Node, disk vfs.FS, core Core, changed func(protocol.Instant, *config.Node)) *Updates {
 	u := &Updates{core: core, config: c, disk: disk, changed: changed, saved: c.Remembered}
+	u.rebuilds = flow.Limit{PerSecond: rebuildRate, Burst: rebuildRate}
 	u.gossip = directory.NewGossip(c.Network.Signed, u.out.Send)
 	return u
 }
@@ -68,11 +86,49 @@ func (u *Updates) Step(now protocol.Instant, from string, input any) {
 			return
 		}
 	}
-	if held := u.gossip.Held(); held != u.config.Network.Signed {
-		u.config = u.config.With(held)
-		u.core.Step(now, "", Reload{Config: u.config})
-		u.changed(now, u.config)
+	u.follow(now)
+}
+
+// follow gives the core what gossip has brought. That takes time in proportion to the
+// directory, which the keeper can make very large, so changes beyond an allowance are gathered.
+func (u *Updates) follow(now protocol.Instant) {
+	held := u.gossip.Held()
+	if held == u.config.Network.Signed {
+		return
 	}
+	if wait := u.rebuilds.Wait(now, "", 0); wait > 0 {
+		u.out.WakeAt(now.Add(wait) + 1)
+		return
+	}
+	u.config = u.config.With(held)
+	u.rebuilds.Charge(now, "", len(u.config.Network.Members))
+	u.core.Step(now, "", Reload{Config: u.config})
+	u.changed(now, u.config)
+}
+
+// askAround looks for the ledgers of a connector's pairs that the directory lacks. It may have no link on which to hear of them.
+func (u *Updates) askAround(now protocol.Instant) {
+	if u.knowsAll == u.config {
+		return
+	}
+	if wait := u.nextAsk.Sub(now); 0 < wait && wait <= askEvery {
+		u.out.WakeAt(u.nextAsk)
+		return
+	}
+	if len(u.config.UnknownLedgers()) == 0 {
+		u.knowsAll = u.config
+		return
+	}
+	members := u.config.Network.Members
+	for tried, asked := 0, 0; tried < len(members) && asked < askAtOnce; tried++ {
+		u.lastAsked = (u.lastAsked + 1) % len(members)
+		if m := &members[u.lastAsked]; m.Address != "" && m.Name != u.config.Name {
+			u.gossip.Ask(now, m.Name)
+			asked++
+		}
+	}
+	u.nextAsk = now.Add(askEvery)
+	u.out.WakeAt(u.nextAsk)
 }
 
 // reload takes the operator's files, but no entry that is older than one that it has heard.
@@ -94,9 +150,11 @@ func (u *Updates) reload(now protocol.Instant, m Reload) {
 
 // Ready implements Core.
 func (u *Updates) Ready(now protocol.Instant) Effects {
+	u.out.WakeAt(u.gossip.Ready(now))
+	u.follow(now)
+	u.askAround(now)
 	effects := u.core.Ready(now)
 	u.out.WakeAt(effects.Wake)
-	u.out.WakeAt(u.gossip.Ready(now))
 	c := u.config
 	switch {
 	case u.saved == c.Network.Signed || u.saving:

@@ -20,13 +20,13 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [3](003-escrow-shown-twice.md) | A | An escrow that a resumed stream shows again is both handed back and forwarded, at the connector's cost | the opening review | fixed | `TestAnEscrowThatIsShownTwiceIsNotBothHandedBackAndForwarded` |
 | [4](004-idle-connector-cut.md) | A | One cut link between an idle connector and a ledger's leader costs the connector a universal payment | the opening review | fixed | `TestOneCutLinkDoesNotRobAnIdleConnector` |
 | [5](005-strained-node-ignores-cut.md) | A | On a busy machine a node does not go round a cut that its kernel has proved, and a connector loses money | the opening review | fixed | `TestAStrainedLeaderAndOneCutLinkDoNotRobAConnector` |
-| [6](006-replayed-entries.md) | A | A member that replays a ledger's old directory entries cuts a connector off from it, and robs it | the opening review | **open** | `TestAFirmsOldEntriesHoldUpNoneOfItsNewOnes` |
+| [6](006-replayed-entries.md) | A | A member that replays a ledger's old directory entries cuts a connector off from it, and robs it | the opening review | fixed | `TestAFirmsOldEntriesHoldUpNoneOfItsNewOnes` |
 | [7](007-borrowed-url.md) | A | A wallet that lists another wallet's URL receives the Open Payments meant for that wallet's merchants | the opening review | fixed | `TestAWalletThatBorrowsAnothersURLGetsNoneOfItsMoney` |
 | [8](008-standby-misses-power-cut.md) | A | A standby does not notice that a ledger lost power, and misses the claim that it exists to make | the opening review | fixed | `TestAStandbyClaimsAfterItsLedgerLostPower` |
 | [9](009-gap-counts-one-message.md) | A | The gap between timeouts omits the messages of a failover or restart, so a connector loses within all bounds | the opening review | fixed | `TestTheGapCoversDelaysThatAreWithinTheBounds` |
 | [10](010-generated-failover-too-short.md) | A | On slow ledgers `relay init` publishes a failover that none can keep, and a connector can lose money | the opening review | fixed | `TestGeneratedBoundsCoverAFailoverOfASlowLedger` |
 | [11](011-stale-gap.md) | A | A connector forwards under a gap that it knows is too short, if it was proposed before a bound grew | the opening review | fixed | `TestAConnectorLocksNothingUnderAGapThatItKnowsToBeTooShort` |
-| [12](012-no-start-after-lost-disk.md) | A | A connector that trades on a ledger it only heard of cannot start without its disk, and misses its claims | the opening review | **open** | `TestAConnectorComesBackWithoutItsDiskAfterItHeardOfALedger` |
+| [12](012-no-start-after-lost-disk.md) | A | A connector that trades on a ledger it only heard of cannot start without its disk, and misses its claims | the opening review | fixed | `TestAConnectorComesBackWithoutItsDiskAfterItHeardOfALedger` |
 | [13](013-replaced-machine-loses-commit.md) | A | A replaced replica's old machine answers a restart survey, and the ledger loses a confirmed transfer | the opening review | fixed | `TestAReplacedMachineThatStillRunsDoesNotHelpToLoseACommit` |
 | [14](014-lone-store-rolls-back.md) | A | A lone replica whose store's manifest is damaged starts without a word, and confirmed transfers are gone | the opening review | fixed | `TestALoneReplicaWithARottenStoreRefusesToStartOrHasEverything` |
 | [15](015-damaged-log.md) | A | One flipped bit in the middle of a replica's log silently drops the confirmed transfers after it | the opening review | fixed | `TestABitFlippedInTheLogLosesNothingInSilence` |
@@ -50,14 +50,14 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [33](033-framed-proposers.md) | E | One faulty notary has honest proposers suspected, and then holds up every verdict for 31 s | the opening review | fixed | `TestAFaultyMemberCannotHaveHonestProposersHurried` |
 | [34](034-late-lock.md) | E | Two faulty notaries of seven spoil every honest round with one late lock, and verdicts miss the 2 s bound | the opening review | fixed | `TestALateLockDoesNotSpoilEveryHonestRound` |
 | [35](035-kept-from-catching-up.md) | A | Faulty notaries keep a restarted member from ever catching up, so no payment gets a certificate | the opening review | fixed | `TestFaultyMembersCannotKeepARestartedOneFromCatchingUp` |
-| [36](036-second-name-ends-committee.md) | D | One notary stops its committee's atomic payments by having a second name admitted under its identity | the opening review | **open** | `TestANotarysSecondNameStopsNoAtomicPayment` |
+| [36](036-second-name-ends-committee.md) | D | One notary stops its committee's atomic payments by having a second name admitted under its identity | the opening review | fixed | `TestANotarysSecondNameStopsNoAtomicPayment` |
 | [37](037-listing-hides-cheapest-route.md) | A | A connector's decoy prices hide the cheapest route, so a sender pays it 1,002 for what costs 104 | the opening review | fixed | `TestAListingCannotHideTheCheapestRoute` |
 | [38](038-max-lock-after-a-turn.md) | A | An order that waited its turn can have its money locked for 23 hours, though max_lock_ms says 10 s | the opening review | fixed | `TestMaxLockHoldsForAnOrderThatWaitedItsTurn` |
 | [39](039-clock-step-locks-money.md) | A | A wallet's clock that jumps ahead for one second locks a customer's money for the length of the jump | the opening review | fixed | `TestAWalletsClockThatIsAheadForASecondLocksNoMoneyForLong` |
 | [40](040-progress-crashes-wallet.md) | D | A connector can crash a sender's wallet with one new listing and two Progress messages | the opening review | fixed | `TestAConnectorsProgressCannotCrashTheSendersWallet` |
-| [41](041-console-token-to-keeper.md) | C | The console sends the provider's token, which spends all customers' money, to a URL of the keeper's choice | the opening review | **open** | `TestTheKeepersFileDoesNotGetAWalletsTokenFromItsConsole` |
-| [42](042-keeper-wipes-memory.md) | C | One odd number in the keeper's file makes a node forget every identity and revocation that it knew | the opening review | **open** | `TestNoFileOfTheKeepersWipesWhatANodeKnows` |
-| [43](043-thief-blocks-revocation.md) | C | A thief that lists a stolen key as its own keeps the victim from revoking it by the guide, and from starting | the opening review | **open** | `TestAThiefCannotKeepItsVictimFromRevoking` |
+| [41](041-console-token-to-keeper.md) | C | The console sends the provider's token, which spends all customers' money, to a URL of the keeper's choice | the opening review | fixed | `TestTheKeepersFileDoesNotGetAWalletsTokenFromItsConsole` |
+| [42](042-keeper-wipes-memory.md) | C | One odd number in the keeper's file makes a node forget every identity and revocation that it knew | the opening review | fixed | `TestNoFileOfTheKeepersWipesWhatANodeKnows` |
+| [43](043-thief-blocks-revocation.md) | C | A thief that lists a stolen key as its own keeps the victim from revoking it by the guide, and from starting | the opening review | fixed | `TestAThiefCannotKeepItsVictimFromRevoking` |
 | [44](044-refused-then-paid.md) | B | An order that is refused because its account is not yet open is paid when it is sent again | the opening review | fixed | `TestARefusalIsFinalThoughTheAccountIsOpenedLater` |
 | [45](045-pay-says-busy-after-paying.md) | B | `relay pay` can report `busy`, with no key and no warning, for a payment that was made | the opening review | fixed | `TestPayDoesNotReportAPaymentThatWasMadeAsRefused` |
 | [46](046-keys-not-utf8.md) | B | The Go client merges different keys that are not UTF-8, so an order is called paid and no money moves | the opening review | fixed | `TestKeysThatAreNotUTF8AreRefusedOrKeptApart` |
@@ -96,11 +96,11 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [79](079-one-id-refunded-and-paid.md) | B | A hostile wallet can have a merchant told that one incoming payment was both refunded and paid | the opening review | **open** | `TestAnIncomingPaymentHasOneFinalState` |
 | [80](080-two-processes-say-refused.md) | B | If two processes of one wallet have both been alive, an order whose hops were locked can be called refused | the opening review | **open** | `TestAnOrderThatAnotherLivingProcessLockedIsNotRefused` |
 | [81](081-charter-outlives-committee.md) | A | Two brief clock errors a day apart give a committee a year's charter, so money is locked after it has left | the opening review | **open** | `TestClocksThatWereMendedDoNotMakeACharterOutliveItsCommittee` |
-| [82](082-verify-two-faced-receipt.md) | C | `relay verify` accepts a receipt that every other JSON reader reads as a different, far larger payment | the opening review | **open** | `TestVerifyRefusesAReceiptThatReadsAsAnotherPayment` |
+| [82](082-verify-two-faced-receipt.md) | C | `relay verify` accepts a receipt that every other JSON reader reads as a different, far larger payment | the opening review | fixed | `TestVerifyRefusesAReceiptThatReadsAsAnotherPayment` |
 | [83](083-entry-aims-fetch.md) | C | Another firm's directory entry makes a wallet send GET to any private URL of its provider | the opening review | **open** | `TestAnotherFirmsEntryCannotAimAWalletAtItsProvidersNetwork` |
 | [84](084-key-steers-terminal.md) | C | A customer's key can hold terminal escapes, and so forge lines in `relay history` for its provider | the opening review | fixed | `TestACustomersKeyCannotSteerItsProvidersTerminal` |
-| [85](085-two-faced-firms-delay-revocation.md) | C | A thousand two-faced firms delay a revocation by 2m25s on one honest link, where 20 s is promised | the opening review | **open** | `TestTwoFacedFirmsHoldUpNoRevocation` |
-| [86](086-stolen-keeper-admits-for-good.md) | C | A firm that was admitted with a stolen keeper's key cannot be expelled, even by a new keeper | the opening review | **open** | `TestANewKeeperCanExpelWhomAThiefAdmitted` |
+| [85](085-two-faced-firms-delay-revocation.md) | C | A thousand two-faced firms delay a revocation by 2m25s on one honest link, where 20 s is promised | the opening review | fixed | `TestTwoFacedFirmsHoldUpNoRevocation` |
+| [86](086-stolen-keeper-admits-for-good.md) | C | A firm that was admitted with a stolen keeper's key cannot be expelled, even by a new keeper | the opening review | fixed | `TestANewKeeperCanExpelWhomAThiefAdmitted` |
 | [87](087-full-disk-kills-wallet.md) | D | A full disk ends a wallet that has Open Payments on, even if nobody uses Open Payments | the opening review | **open** | `TestAWalletWithAFullDiskGoesOnPaying` |
 | [88](088-full-disk-at-start.md) | D | A notary that is started on a full disk spins for ever, reports no error, and does not stop when asked | the opening review | **open** | `TestANotaryThatStartsOnAFullDiskStops` |
 | [89](089-committee-of-one-crashes.md) | D | A notary that is a committee of one crashes when it comes back from a power cut on a slow disk | the opening review | fixed | `TestACommitteeOfOneComesBackOnASlowDisk` |
@@ -112,11 +112,11 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [95](095-made-up-executions.md) | E | A ledger that makes up executions has a connector refuse payments between two other ledgers as ledger_slow | the opening review | fixed | `TestALedgersMadeUpExecutionsCloseNoOtherPair` |
 | [96](096-adopted-amount.md) | E | With three cents, a wallet can make a connector that has just restarted refuse everybody's payments | the opening review | fixed | `TestThreeCentsCannotShutARestartedConnector` |
 | [97](097-one-cent-blocks-draining.md) | D | One parked cent that names a silent ledger keeps a restarted connector from ever reporting that it has drained | the opening review | fixed | `TestACentThatNamesASilentLedgerDoesNotKeepUsFromDraining` |
-| [98](098-keeper-stalls-nodes.md) | D | The keeper can make every payment take seconds, with idle ledgers that list their keys twice | the opening review | **open** | `TestTheKeepersEntriesCannotStallTheNodes` |
+| [98](098-keeper-stalls-nodes.md) | D | The keeper can make every payment take seconds, with idle ledgers that list their keys twice | the opening review | fixed | `TestTheKeepersEntriesCannotStallTheNodes` |
 | [99](099-empty-executions.md) | E | Eight members that ask for their own empty list of executions make a ledger sixty times slower for all | the opening review | **open** | `TestEmptyReadsOfExecutionsSlowNobodyElse` |
-| [100](100-key-change-locks-node-out.md) | E | `relay keys change`, run as root, leaves a key file that the node's own user cannot read | the opening review | **open** | `TestChangingAKeyLeavesItsFileReadableByTheNode` |
+| [100](100-key-change-locks-node-out.md) | E | `relay keys change`, run as root, leaves a key file that the node's own user cannot read | the opening review | fixed | `TestChangingAKeyLeavesItsFileReadableByTheNode` |
 | [101](101-reload-keeps-old-url.md) | E | After a wallet's api URL is changed and reloaded, its Open Payments goes on using the old URL | the opening review | **open** | `TestAReloadGivesOpenPaymentsTheWalletsNewURL` |
-| [102](102-hasty-key-changes.md) | E | A sixth change of key in quick succession cuts a wallet off from its own ledger for up to 10 s | the opening review | **open** | `TestHastyChangesOfKeyCutNoWalletOff` |
+| [102](102-hasty-key-changes.md) | E | A sixth change of key in quick succession cuts a wallet off from its own ledger for up to 10 s | the opening review | fixed | `TestHastyChangesOfKeyCutNoWalletOff` |
 | [103](103-decline-names-one-ledger.md) | C | A hostile wallet keeps a quarter of a connector's money locked while locking almost none of its own | the opening review | **open** | `TestAWalletThatHasItsMoneyBackKeepsNoneOfAConnectorsLocked` |
 | [104](104-escrow-after-abort-and-failover.md) | E | After a change of leader, a connector's escrow stays locked until the deadline though its payment is aborted | the opening review | **open** | `TestAnEscrowThatFollowsItsAbortIsRefundedThoughItsLedgerHasANewLeader` |
 | [105](105-one-payment-closes-corridor.md) | E | One unanswered payment of 38% of a connector's account shuts its corridor to newcomers, even for a cent | the opening review | **open** | `TestOneUnansweredPaymentDoesNotCloseACorridor` |
@@ -135,5 +135,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [221](221-backlog-stretches-faulty-turns.md) | E | In a flood, two faulty notaries of seven can hold up refunds for more than 2 s | a developer of the notaries' log | **open** | `TestTwoFaultyProposersCannotHoldUpABackloggedLog` |
 | [222](222-slow-spell-kept.md) | E | Long after a slow spell, a faulty notary is still given seconds for its turn | a developer of the notaries' log | fixed | `TestASlowSpellIsForgottenByAnIdleLog` |
 | [223](223-one-honest-proposer.md) | E | Two faulty notaries of seven can halve a very busy member's share of the log | a developer of the notaries' log | **open** | `TestSkippingAndCrowdingCannotTakeAwayAnHonestMembersShareOfTheLog` |
+| [230](230-verify-ignores-revocations.md) | C | `relay verify` says nothing of a signer that its directory shows as revoked | the opening review | fixed | `TestVerifyWarnsOfARevokedSigner` |
+| [231](231-large-two-faced-firms.md) | C | Thousands of large two-faced firms delay a revocation that was made while a link was down | a developer of the directory | **open** | `TestThousandsOfLargeTwoFacedFirmsHoldUpNoRevocation` |
 
 <!-- lab/bugs/list ends here. -->
