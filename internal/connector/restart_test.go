@@ -241,7 +241,7 @@ func TestAForwardedEscrowIsClaimedThoughItsLedgerAndTheDiskAreGone(t *testing.T)
 			out.State, out.Acceptance = protocol.Executed, accepted(out.Terms)
 			d.config.Network.Ledgers = append(d.config.Network.Ledgers, config.Ledger{ID: "D"})
 			d.join("D/0", config.Replica, protocol.KeyFromSeed([32]byte{1}))
-			d.rekey(wallet, protocol.KeyFromSeed([32]byte{9}), false) // Or its letter would name the outgoing ledger.
+			in.Route.Letters = [][]byte{[]byte("sealed under a key that its origin has dropped")} // Or it would name the outgoing ledger.
 			pair.Rate = [2]uint64{1, 1}
 			d.config.Connector.Pairs = []config.Pair{pair}
 			l := start(t, d.config, false, vfs.NewMem(), d.clock, map[string]*protocol.Escrow{"A": &in, "B": &out})

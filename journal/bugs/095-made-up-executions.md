@@ -16,4 +16,4 @@ We did not filter claims by the escrows that the connector knows of. A standby o
 
 **What it costs.** The other ledgers still do the work of refusing the claims. Not measured.
 
-**The tests.** The test is the case that first showed it, on real processes. It failed without the fix, and with only its first half. With both it passes on three cores.
+**The tests.** The test is the case that first showed it, on real processes. It failed without the fix, and with only its first half. With both it passed five runs of five on three cores.

@@ -14,4 +14,4 @@
 
 **What it costs.** If the connector did once use that ledger, and has lost the disk that said so, a loss there goes unreported once the incoming escrow has expired.
 
-**The tests.** The test is the case that first showed it. It failed without the fix, and passes with it. The simulator also checks, after every seed, that no connector still counts a payment.
+**The tests.** The test is the case that first showed it. It failed without the fix, and passes with it. The simulator also checks, after every seed, that no honest connector still counts a payment.

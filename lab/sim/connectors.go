@@ -5,6 +5,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/connector"
+	"example.com/relay/lab/cheats"
 	"example.com/relay/protocol"
 )
 
@@ -34,8 +35,12 @@ func (a *audit) checkGap(out *entry) {
 
 // checkDrained checks the end of the fourth. Once every escrow has settled, each connector tells its operator that it holds nothing.
 func (a *audit) checkDrained() {
+	blind := map[string]bool{} // These cheats hide escrows from their own cores.
+	for d, how := range a.deeds {
+		blind[d.node] = blind[d.node] || how == cheats.Stall || how == cheats.Forge
+	}
 	for _, m := range a.all(config.Connector) {
-		if m.process == nil || m.process.connector == nil { // The flooder only poses as one.
+		if blind[m.Name] || m.process == nil || m.process.connector == nil { // The flooder only poses as one.
 			continue
 		}
 		core := m.process.connector
