@@ -171,6 +171,21 @@ func (m *Market) foundAhead() {
 	m.provided = true
 }
 
+// foundSuccessors replaces each committee that our ledger has used once a member has a new key, without waiting for
+// a payment. The old key may be lost or stolen, and founding takes every member, so it must be done while all are up.
+func (m *Market) foundSuccessors() {
+	for _, old := range m.running() {
+		if !old.superseded || old.charter.Until < m.now || m.records[old.charter.Committee.ID()] == nil {
+			continue
+		}
+		succeeds := func(c running) bool { return !c.superseded && c.members == old.members && c.charter.Until > m.now }
+		if _, willing := m.notariesUp(); old.members.Notaries&^willing == 0 && !slices.ContainsFunc(m.running(), succeeds) {
+			m.Found(old.members)
+			m.out.WakeAt(m.now.Add(foundAgain))
+		}
+	}
+}
+
 func (m *Market) committeeOf(members []*Peer) (c protocol.Committee) {
 	for _, member := range members {
 		c.Members = append(c.Members, member.Seat(m.now))

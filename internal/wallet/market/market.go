@@ -110,6 +110,7 @@ func (m *Market) Unlink(p *Peer) bool {
 // Ready ends a round.
 func (m *Market) Ready() {
 	m.foundAhead()
+	m.foundSuccessors()
 	m.inquire()
 	m.meter.Ready(m.now)
 	m.relist()

@@ -247,5 +247,6 @@ func (m *Market) Stands(p *Plan, mode protocol.Mode, usable Filter) bool {
 		}
 	}
 	up, _ := m.notariesUp()
-	return mode == protocol.Universal || p.Charter != nil && p.Club.Notaries&(^up|m.notariesLeaving()) == 0
+	return mode == protocol.Universal || p.Charter != nil && p.Club.Notaries&(^up|m.notariesLeaving()) == 0 &&
+		!slices.ContainsFunc(p.Charter.Committee.Members, m.rekeyed)
 }
