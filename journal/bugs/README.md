@@ -132,6 +132,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [115](115-guide-ledger-shares-no-room.md) | E | On a ledger set up by the guide, one customer's dust has all customers' universal payments refused | the opening review | **open** | `TestALedgerFromTheGuideSharesItsRoomAmongCustomers` |
 | [116](116-members-fill-due-room.md) | E | Ten members that pay themselves dust have nearly all customers' universal payments refused | the opening review | **open** | `TestMembersCannotUseUpTheRoomForEverybodysUniversalPayments` |
 | [201](201-no-successor-committee.md) | A | Wallets found no committee for a notary's new key, so after one notary is replaced the loss of another strands money | a tester of the core | fixed | `TestPaymentsMoveToACommitteeWithAReplacedNotarysNewKey` |
+| [202](202-true-order-told-key-reused.md) | B | A paid order that is sent again is told `key_reused` while a different order with its key is in the wallet | a tester of the clients | fixed | `TestAPaidOrderIsNeverToldThatItsKeyIsAnothers` |
+| [203](203-status-denies-waiting-order.md) | B | `relay status` says that there is no such payment of an order that is under way, and is then paid | a tester of the clients | fixed | `TestATraceDoesNotDenyAnOrderThatIsUnderWay` |
 | [210](210-ledger-dropped-and-disk-lost.md) | A | A connector that loses its disk, and starts with a file that lacks one of its ledgers, misses a claim | a developer of the connector | **open** | `TestAForwardedEscrowIsClaimedThoughItsLedgerAndTheDiskAreGone` |
 | [221](221-backlog-stretches-faulty-turns.md) | E | In a flood, two faulty notaries of seven can hold up refunds for more than 2 s | a developer of the notaries' log | **open** | `TestTwoFaultyProposersCannotHoldUpABackloggedLog` |
 | [222](222-slow-spell-kept.md) | E | Long after a slow spell, a faulty notary is still given seconds for its turn | a developer of the notaries' log | fixed | `TestASlowSpellIsForgottenByAnIdleLog` |

@@ -88,7 +88,7 @@ func (c core) Payment(ctx context.Context, sender, key string, final bool) (clie
 }
 
 func (c core) Trace(ctx context.Context, sender, key string) (client.Payment, error) {
-	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[client.Payment]) { w.Trace(sender, key, done) })
+	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[client.Payment]) { w.Trace(gone(ctx), sender, key, done) })
 }
 
 func (c core) offersTo(ctx context.Context, address string) ([]client.Event, error) {

@@ -83,7 +83,7 @@ func TestAnotherLedgerCannotSpoilATrace(t *testing.T) {
 	c.pay("A:0", "k", "B:0")
 	_, prepare := c.agree()
 	err := errors.New("no answer")
-	c.Trace("A:0", "k", func(p client.Payment, _ *client.Error) { _, err = json.Marshal(p) })
+	c.Trace(nil, "A:0", "k", func(p client.Payment, _ *client.Error) { _, err = json.Marshal(p) })
 	c.Round("")
 	answer := func(ledger string, body wire.Value) {
 		c.Round(ledger, &protocol.Reply{Tag: sent[*protocol.Request](c)[0].Tag, Body: body})

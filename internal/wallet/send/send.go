@@ -81,6 +81,9 @@ func (s *Sender) PayFor(gone customer.Gone, in client.Order, saved customer.Answ
 		p = s.take(slot, s.newNote(o))
 		p.ordered = s.now
 		defer s.admit(p)
+	case p.Order != o && p.saved == nil && saved != nil:
+		s.arbitrate(in, o, saved)
+		return nil
 	case p.Order != o:
 		return failure{Refusal: protocol.KeyReused}.explain()
 	}
@@ -90,19 +93,48 @@ func (s *Sender) PayFor(gone customer.Gone, in client.Order, saved customer.Answ
 	return nil
 }
 
+// arbitrate answers an order whose key another, unsaved order has here. This one may be the key's true owner, paid long ago.
+func (s *Sender) arbitrate(in client.Order, o order, done customer.Answer[client.Payment]) {
+	reused := failure{Refusal: protocol.KeyReused}.explain()
+	failed := func(none client.Payment, refusal *client.Error) {
+		if customer.RefusalOf(refusal) == protocol.NotFound {
+			refusal = reused
+		}
+		done(none, refusal)
+	}
+	s.find(in.Sender, o.Key, failed, func(e *protocol.Escrow, n *note) {
+		if n.Order == o {
+			done(s.outgoing(e, n), nil)
+		} else {
+			done(client.Payment{}, reused)
+		}
+	})
+}
+
 // Take is Pay for an order whose caller waits only to hear that it was taken, and then for events. The ledger
 // cannot save the refusal of an account that it does not have, so that is found out first.
 func (s *Sender) Take(in client.Order, taken func(*client.Error)) {
 	o, refusal := s.parse(in)
-	if refusal != nil || s.home.Knows(o.Sender) {
-		taken(s.Pay(in, nil))
+	take := func() {
+		if p := s.payments[paymentKey{o.Sender, protocol.KeyOf(o.Key)}]; p != nil && p.Order != o && p.saved == nil {
+			s.arbitrate(in, o, func(_ client.Payment, refusal *client.Error) { taken(refusal) })
+		} else {
+			taken(s.Pay(in, nil))
+		}
+	}
+	if refusal != nil {
+		taken(refusal)
+		return
+	}
+	if s.home.Knows(o.Sender) {
+		take()
 		return
 	}
 	balance := func(account string) wire.Value { return &protocol.GetBalance{Account: account} }
 	failed := func(_ struct{}, refusal *client.Error) { taken(refusal) }
 	customer.Read(s.home, in.Sender, balance, failed, func(*protocol.Balance) {
 		s.home.Learn(o.Sender)
-		taken(s.Pay(in, nil))
+		take()
 	})
 }
 
