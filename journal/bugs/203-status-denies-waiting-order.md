@@ -12,7 +12,7 @@
 
 **Cause.** `Sender.Trace` asked only the ledger, which does not have an order until it has stopped waiting.
 
-**The fix.** A trace first waits for an order that the wallet holds and the ledger does not, as a plain read always has.
+**The fix.** If the ledger has no such payment and the wallet holds the order, a trace waits until that is saved, as a plain read always has.
 
 **What it costs.** `relay status` waits, up to its timeout, for as long as the order does.
 

@@ -91,25 +91,24 @@ type trace struct {
 }
 
 // Trace reads a payment, and asks each ledger of its latest attempt about its hop.
-// Like Payment, it first waits for an order that our ledger does not have yet.
+// Like Payment, it waits for an order that our ledger does not have yet.
 func (s *Sender) Trace(gone customer.Gone, sender, key string, done customer.Answer[client.Payment]) {
-	account, _ := s.home.Account(sender)
-	p := s.payments[paymentKey{account, protocol.KeyOf(key)}]
-	if p == nil || p.saved != nil {
-		s.trace(sender, key, done)
-		return
-	}
-	s.wait(p, waiter{gone: gone, done: func(none client.Payment, refusal *client.Error) {
+	saved := func(none client.Payment, refusal *client.Error) {
 		if refusal != nil {
 			done(none, refusal)
 		} else {
-			s.trace(sender, key, done)
+			s.Trace(gone, sender, key, done)
 		}
-	}})
-}
-
-func (s *Sender) trace(sender, key string, done customer.Answer[client.Payment]) {
-	s.find(sender, key, done, func(e *protocol.Escrow, n *note) {
+	}
+	failed := func(none client.Payment, refusal *client.Error) {
+		account, _ := s.home.Account(sender)
+		if p := s.payments[paymentKey{account, protocol.KeyOf(key)}]; p != nil && refusal.Code == string(protocol.NotFound) {
+			s.wait(p, waiter{gone: gone, done: saved})
+		} else {
+			done(none, refusal)
+		}
+	}
+	s.find(sender, key, failed, func(e *protocol.Escrow, n *note) {
 		view := s.outgoing(e, n)
 		if len(view.Hops) == 0 {
 			done(view, nil)
