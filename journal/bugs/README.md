@@ -135,6 +135,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [202](202-true-order-told-key-reused.md) | B | A paid order that is sent again is told `key_reused` while a different order with its key is in the wallet | a tester of the clients | fixed | `TestAPaidOrderIsNeverToldThatItsKeyIsAnothers` |
 | [203](203-status-denies-waiting-order.md) | B | `relay status` says that there is no such payment of an order that is under way, and is then paid | a tester of the clients | fixed | `TestATraceDoesNotDenyAnOrderThatIsUnderWay` |
 | [210](210-ledger-dropped-and-disk-lost.md) | A | A connector that loses its disk, and starts with a file that lacks one of its ledgers, misses a claim | a developer of the connector | **open** | `TestAForwardedEscrowIsClaimedThoughItsLedgerAndTheDiskAreGone` |
+| [220](220-cheat-gets-no-turn.md) | E | A notary that misses one turn is skipped for a minute, so a test of a cheating one fails now and then | the opening review | fixed | `TestAMemberThatWasAwayOnceSoonHasTurnsAgain` |
 | [221](221-backlog-stretches-faulty-turns.md) | E | In a flood, two faulty notaries of seven can hold up refunds for more than 2 s | a developer of the notaries' log | **open** | `TestTwoFaultyProposersCannotHoldUpABackloggedLog` |
 | [222](222-slow-spell-kept.md) | E | Long after a slow spell, a faulty notary is still given seconds for its turn | a developer of the notaries' log | fixed | `TestASlowSpellIsForgottenByAnIdleLog` |
 | [223](223-one-honest-proposer.md) | E | Two faulty notaries of seven can halve a very busy member's share of the log | a developer of the notaries' log | **open** | `TestSkippingAndCrowdingCannotTakeAwayAnHonestMembersShareOfTheLog` |

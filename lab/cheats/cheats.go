@@ -5,6 +5,7 @@ package cheats
 
 import (
 	"encoding/binary"
+	"sync"
 
 	"example.com/relay/protocol"
 )
@@ -49,6 +50,19 @@ type Will struct {
 	Wants  func() []How      // The cheats to choose from just now. None, to be honest.
 	Decide func(Deed)        // Once for each payment that is cheated on.
 	Count  func(what string) // For each thing that a cheat does, such as "claims_forged".
+
+	// Censored is the set of committees in which a notary's links have censored a block. Its core
+	// and its links share one. It is nil if the links do not cheat.
+	Censored *sync.Map
+}
+
+// biding reports whether a censor has yet to censor its first block in a committee.
+func (w *Will) biding(committee protocol.CommitteeID) bool {
+	if w.Censored == nil {
+		return false
+	}
+	_, done := w.Censored.Load(committee)
+	return !done
 }
 
 // dice are the same for one payment however often they are thrown.

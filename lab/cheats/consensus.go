@@ -174,6 +174,9 @@ func (v *voter) propose(how How) []consensus.Message {
 		p.entries = slices.DeleteFunc(p.entries, holdsAcceptance)
 		if len(p.entries) < had {
 			v.censored = true
+			if v.will.Censored != nil {
+				v.will.Censored.Store(v.committee, true)
+			}
 			v.will.Count("blocks_censored")
 		}
 	case had > 0:

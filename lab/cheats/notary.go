@@ -91,8 +91,9 @@ func (n *crookedNotary) sift(now protocol.Instant, from string, input any) any {
 			return true
 		})}
 	case *tally.Entry:
-		// What never reaches its log is missing from the blocks that it proposes.
-		if slices.ContainsFunc(m.Observations, func(o tally.Observation) bool {
+		// What never reaches its log is missing from the blocks that it proposes. That costs it its
+		// turns, so until its links have censored a block it leaves them something to censor.
+		if !n.will.biding(m.Committee) && slices.ContainsFunc(m.Observations, func(o tally.Observation) bool {
 			return o.Finding == tally.Accepted && n.how(now, o.Payment(m.Committee)) == Censor
 		}) {
 			n.will.Count("entries_censored")

@@ -67,6 +67,8 @@ type agent struct {
 	disk    *frail.Disk // Nil without that gear.
 	orders  atomic.Pointer[orders]
 
+	censored sync.Map // For its cheats.
+
 	mu     sync.Mutex
 	unsent report
 }
@@ -140,7 +142,8 @@ func (a *agent) ackDelay(peer string, sending bool) (by time.Duration) {
 func (a *agent) will() cheats.Will {
 	var licences []licence // The latest that there were: a cheat may finish after its event.
 	return cheats.Will{
-		Seed: a.seed,
+		Seed:     a.seed,
+		Censored: &a.censored,
 		Wants: func() (wants []cheats.How) {
 			current := a.orders.Load().Cheats
 			for _, l := range current {

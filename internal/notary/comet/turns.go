@@ -17,10 +17,13 @@ import (
 const (
 	// maxSkip is so small that f faulty proposers, who move the turn on by 3f at most, cannot keep it among themselves.
 	maxSkip = 2
-	// These are for how long a member is skipped. An honest one now and then misses a vote, by being slow or being lied to.
-	badTurn   = time.Minute
-	badVote   = 5 * time.Second
+	// These are for how long a member is skipped. An honest one now and then misses a vote or a turn, by starting late or
+	// being slow, and its entries may be waiting for its own turn. So only bad turns add up: each costs thrice the last.
+	badVote   = 2 * time.Second
+	badTurn   = 2 * time.Second
 	mostBlame = 3 * time.Minute
+	// probation is how long after its blame has ended a member's bad turns are remembered.
+	probation = time.Minute
 	// heightsKept allows for members that are ahead of this one.
 	heightsKept = 4
 )
@@ -79,8 +82,15 @@ func (c *chain) pass(block *types.Block) {
 type conduct struct {
 	mu      sync.Mutex
 	until   []time.Time
+	turns   []badTurns
 	backed  [][heightsKept]choice // Each member's latest precommits, by height.
 	decided choice                // The last block that the engine decided.
+}
+
+// badTurns is a member's latest bad turn, and what that cost it.
+type badTurns struct {
+	at   time.Time
+	cost time.Duration
 }
 
 type choice struct {
@@ -89,12 +99,23 @@ type choice struct {
 }
 
 func newConduct(members int) *conduct {
-	return &conduct{until: make([]time.Time, members), backed: make([][heightsKept]choice, members)}
+	return &conduct{until: make([]time.Time, members), turns: make([]badTurns, members), backed: make([][heightsKept]choice, members)}
 }
 
-// blame adds up, so that a member that is always at fault ranks below one that was unlucky.
 func (c *conduct) blame(now time.Time, member int, by time.Duration) {
-	c.until[member] = now.Add(min(max(c.until[member].Sub(now), 0)+by, mostBlame))
+	if until := now.Add(by); until.After(c.until[member]) {
+		c.until[member] = until
+	}
+}
+
+// spoiled notes a bad turn.
+func (c *conduct) spoiled(now time.Time, member int) {
+	last := &c.turns[member]
+	if now.Sub(last.at) > last.cost+probation {
+		last.cost = 0
+	}
+	*last = badTurns{now, min(max(3*last.cost, badTurn), mostBlame)}
+	c.blame(now, member, last.cost)
 }
 
 func (c *conduct) blamed(now time.Time, member int) time.Duration {
@@ -117,7 +138,7 @@ func (c *conduct) judge(now time.Time, decided choice, spoilers []int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, member := range spoilers {
-		c.blame(now, member, badTurn)
+		c.spoiled(now, member)
 	}
 	for member, backed := range c.backed {
 		if last := c.decided; last.height > 0 && backed[last.height%heightsKept] != last {

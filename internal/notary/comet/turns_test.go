@@ -216,3 +216,45 @@ func TestContraryVotesDoNotEndARoundEarly(t *testing.T) {
 		}
 	})
 }
+
+// One member hears nothing for a moment, as when it takes its seat late or stalls. It misses votes, and a turn.
+// Later it has an entry that nobody else has, which must wait for its own turn.
+func TestAMemberThatWasAwayOnceSoonHasTurnsAgain(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c := newCommittee(t)
+		c.commit("first")
+		time.Sleep(time.Second)
+		synctest.Wait()
+		away := c.logs[0].chain.proposer(int64(c.logs[0].chain.height()+1), 0)
+		c.setLoss(func(from, to int, _ []byte) bool { return from == away || to == away })
+		for i := range 10 {
+			c.offer(fmt.Sprint("meanwhile ", i))
+			time.Sleep(30 * time.Millisecond)
+		}
+		c.setLoss(nil)
+		c.logs[away].Offer(away, []byte("its own"))
+		for start, i, logged := time.Now(), 0, false; !logged; i++ {
+			c.commit(fmt.Sprint(i))
+			if time.Since(start) > 3*time.Second {
+				t.Fatal("it is still being skipped")
+			}
+			c.mu.Lock()
+			logged = c.has[away]["its own"]
+			c.mu.Unlock()
+		}
+	})
+}
+
+func TestAMemberThatSpoilsEveryTurnGetsFew(t *testing.T) {
+	c, now, turns := newConduct(4), time.Now(), 0
+	for range 6000 { // Ten minutes.
+		now = now.Add(100 * time.Millisecond)
+		if c.blamed(now, 0) == 0 {
+			turns++
+			c.judge(now, choice{}, []int{0})
+		}
+	}
+	if turns > 10 {
+		t.Errorf("it had %d turns", turns)
+	}
+}
