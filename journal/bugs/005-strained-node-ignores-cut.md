@@ -15,7 +15,7 @@ Yet that proves a cut, since a starved peer's kernel still acknowledges. If the 
 **The fix.** As for [bug 4](004-idle-connector-cut.md), the end of a link starts a search at once. Until something comes by the direct link again, pings on it have no allowance for a lack of CPU.
 A link that is merely slow keeps that allowance.
 
-**What it costs.** A starved node now searches when a link ends, where before it mostly did not. No format changes.
+**What it costs.** A starved node now searches when a link ends, where before it mostly did not. No format changes. [Runs under overload](069-busy-leader-loses-ticks.md) were inconclusive.
 A cut is proved only by a link that exists. A starved node that has yet to dial a peer learns of one when its dial times out, after 2 s. Other systems than Linux have no watchdog, and keep the longer wait.
 
 **The tests.** All three failed without the fix, as above, and pass with it. They are deterministic. They used to imitate the watchdog themselves, and now use the simulator's, with the same 0.8 s.

@@ -16,5 +16,15 @@ So a busy node got a tick in one round of three to five, and a heartbeat needs t
 **What it costs.** A busy follower or notary now counts time as fast as an idle one, while its rounds are shorter than a tick.
 A round still brings at most one tick's worth of the time that it took, so that a pause does not look like others' silence. A leader whose rounds take over 350 ms is therefore still replaced.
 
+We ran `meridian` (seed 23, 3 million payments an hour, 20 s) on three cores of a busy machine, which is several times what they can carry. The runs vary too much to show a cost, or to rule one out.
+No run had any other kind of breach. It should be repeated on a quiet machine.
+
+| | Paid, % | Timely signatures left unpaid |
+|---|---|---|
+| Before the fixes of bugs 1, 4, 5, 8, 25, 26 and this | 18, 23, 12, 41, 14 | 10, 26, 21, 0, 72 |
+| With this one alone | 17, 12 | 62, 172 |
+| With the others alone | 24, 11 | 103, 114 |
+| With all | 14, 15, 20, 14 | 119, 50, 12, 100 |
+
 **The tests.** Without the fix, "with rounds of 130 ms and no fault, the ledger went through 11 terms in 15 s". With it that test passed five runs of five.
 The second test takes a fifth of a second. Without the fix, 35 of its 51 rounds had no tick.
