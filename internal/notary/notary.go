@@ -97,6 +97,7 @@ func New(c *config.Node, disk store.Store, openLog OpenLog, nonce protocol.Hash)
 		}
 		n.seats = append(n.seats, openSeat(n, charter))
 	})
+	n.roll.maxSilent = 1 + min(len(n.seats), 1)
 	return n
 }
 

@@ -15,16 +15,17 @@ import (
 
 const (
 	callAgain = time.Second
-	// After rollPatience it does without maxSilent answers. Any committee that
-	// can survive a lost disk has three other members, so one of them has spoken.
+	// After rollPatience it does without a few answers. Any committee that can survive a lost disk has three
+	// other members, of which one may have left the directory. So on an empty disk it does without only one.
+	// On any other it allows two, or two faulty members of seven could keep every restarted one unready.
 	rollPatience = 2 * time.Second
-	maxSilent    = 2
 )
 
 // A rollCall is what the other notaries have said of this one's seats, since it started.
 type rollCall struct {
-	shared map[string][]protocol.CommitteeID // By each notary that has answered.
-	next   protocol.Instant
+	shared    map[string][]protocol.CommitteeID // By each notary that has answered.
+	next      protocol.Instant
+	maxSilent int
 }
 
 func (n *Notary) silent() (names []string) {
@@ -71,7 +72,7 @@ func (n *Notary) hearCharters(from string, m *protocol.Charters) {
 // unanswered says who may yet know of a seat that this notary has forgotten, or is nil.
 func (n *Notary) unanswered() error {
 	silent := n.silent()
-	if len(silent) == 0 || len(silent) <= maxSilent && n.clock.Sub(firstClock) >= rollPatience {
+	if len(silent) == 0 || len(silent) <= n.roll.maxSilent && n.clock.Sub(firstClock) >= rollPatience {
 		return nil
 	}
 	return fmt.Errorf("it may have forgotten a seat, and has not heard from %s", strings.Join(silent, ", "))
