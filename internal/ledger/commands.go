@@ -60,6 +60,7 @@ type command struct {
 	expiry          protocol.Instant
 
 	arrival replication.Moment
+	within  time.Duration // As in its Request.
 }
 
 // intake holds the commands that have yet to be applied.
@@ -91,15 +92,12 @@ func (l *leader) queueCommand(c *caller, m *protocol.Request) {
 	if _, offer := m.Body.(*protocol.Offered); offer && !c.wallet {
 		refusal = protocol.NotAuthorized // It takes the payer's room.
 	}
-	if refusal == protocol.OK && l.tooFarOff(m) {
-		refusal = protocol.TooMuchTime
-	}
 	if refusal == protocol.OK && l.crowds(c, m.Body) {
 		refusal = protocol.OverLimit
 		l.noteCrowded(c, m.Body)
 	}
 	if refusal == protocol.OK {
-		refusal = l.admit(&command{Command: book.Command{Body: m.Body}, caller: c, tag: m.Tag})
+		refusal = l.admit(&command{Command: book.Command{Body: m.Body}, caller: c, tag: m.Tag, within: m.Within})
 	}
 	if refusal != protocol.OK {
 		l.refuse(c, m.Tag, refusal)
@@ -107,9 +105,9 @@ func (l *leader) queueCommand(c *caller, m *protocol.Request) {
 }
 
 // tooFarOff reports whether a new escrow's deadline is further off than its payer means it to be.
-func (l *leader) tooFarOff(m *protocol.Request) bool {
+func (l *leader) tooFarOff(m *command) bool {
 	p, ok := m.Body.(*protocol.Prepare)
-	return ok && m.Within != 0 && p.Terms.Deadline.Sub(max(l.group.Time(l.now), l.book.Now())) > m.Within &&
+	return ok && m.within != 0 && p.Terms.Deadline.Sub(max(l.group.Time(l.now), l.book.Now())) > m.within &&
 		l.book.Escrow(p.On(l.ledger.ID), false) == nil
 }
 
@@ -157,9 +155,13 @@ func (l *leader) enterQueue() {
 		if !l.group.Reached(m.arrival) {
 			break
 		}
+		entered++
+		if l.tooFarOff(m) { // Not sooner: after a pause, the log's time lags until now.
+			l.finish(m, book.Result{Refusal: protocol.TooMuchTime})
+			continue
+		}
 		account, work := l.appraise(m)
 		m.cost = m.size + work
-		entered++
 		if m.reserved {
 			l.reserved.queue.Add(m.expiry, m)
 		}

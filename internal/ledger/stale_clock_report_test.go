@@ -114,3 +114,60 @@ func (c *cluster) requireTrueTime() {
 		c.t.Errorf("the log's time is %v out", out)
 	}
 }
+
+// A replica is down, and a follower's clock is behind. The time that stands in for the dead one is aged by the leader's ticks, which a pause stops.
+func TestOneSlowClockDoesNotHoldTimeBackAfterTheLeaderHasPaused(t *testing.T) {
+	for _, skew := range []time.Duration{0, -time.Hour} {
+		t.Run(fmt.Sprint(skew), func(t *testing.T) {
+			c := newCluster(t, 3, 0).up()
+			c.pass(time.Second)
+			c.kill(c.follower())
+			c.pass(time.Second)
+			leader := c.leader()
+			for _, h := range c.replicas {
+				if h != leader {
+					h.skew = skew
+				}
+			}
+			c.pass(time.Second)
+			leader.paused = c.now.Add(10 * time.Second)
+			c.pass(5 * time.Minute)
+			c.pay(1)
+			c.requireTrueTime()
+
+			late := escrow(protocol.Universal, slot("1", "late"), "carol", c.now.Add(2*time.Second))
+			c.member("wallet").ok(late)
+			c.pass(late.Expiry.Sub(c.now) + 5*time.Second)
+			if r := c.member("carol").ask(claim(late)); r.Refusal == protocol.OK {
+				t.Error("a claim that came 5 s after the expiry has executed")
+			}
+		})
+	}
+}
+
+// Every clock is right. All the replicas pause, and a Prepare waits in the leader's link.
+func TestAPausedLedgerDoesNotCallAGoodDeadlineTooFarOff(t *testing.T) {
+	for _, pause := range []time.Duration{50 * time.Second, 70 * time.Second} {
+		t.Run(fmt.Sprint(pause), func(t *testing.T) {
+			c := newCluster(t, 3, 0).up()
+			c.pay(1)
+			leader, wallet := c.leader(), c.member("wallet")
+			for _, h := range c.replicas {
+				h.paused = c.now.Add(pause)
+			}
+			c.pass(pause - time.Second)
+			var reply *protocol.Reply
+			wallet.hear = func(_ string, input any) {
+				if r, ok := input.(*protocol.Reply); ok && r.Tag == 1<<40 {
+					reply = r
+				}
+			}
+			p := escrow(protocol.Universal, slot("1", "good"), "carol", c.now.Add(30*time.Second))
+			wallet.tell(leader, &protocol.Request{Tag: 1 << 40, Body: p, Within: 90 * time.Second})
+			c.pass(5 * time.Second)
+			if reply != nil && reply.Refusal != protocol.OK {
+				t.Errorf("a deadline that is 30 s off is refused as %s", reply.Refusal)
+			}
+		})
+	}
+}

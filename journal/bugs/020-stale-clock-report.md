@@ -4,7 +4,7 @@
 - Class: A
 - Takes: an ordinary fault
 - Found by: the opening review
-- Tests: `TestAClockThatWasMendedLongAgoDoesNotHelpAnotherToMoveTime`, `TestOneBadClockDoesNotMoveTimeWhileAReplicaIsDown`, `TestASlowClockDoesNotHoldTimeBackAfterAFailover`
+- Tests: `TestAClockThatWasMendedLongAgoDoesNotHelpAnotherToMoveTime`, `TestOneBadClockDoesNotMoveTimeWhileAReplicaIsDown`, `TestASlowClockDoesNotHoldTimeBackAfterAFailover`, `TestOneSlowClockDoesNotHoldTimeBackAfterTheLeaderHasPaused`
 
 **Seen at ccfae1d** (unit test): "the log's time is 23h59m56s ahead"; "the connector's claim, 56s before the expiry, is refused as already_refunded"; 1 of 1 runs failed (deterministic); 0.1 s.
 
@@ -14,7 +14,7 @@
 
 **Cause.** `Group.Time` (replication/clock.go) ages each peer's last report for ever. A leader's heartbeats carry no clock, so its followers keep what its request for votes said. That dead report is then one vote in the next leader's median.
 
-**The fix.** A report that is 500 ms older than those of a majority is dropped (`Group.liveTimes`). That alone would have
+**The fix.** A report that is 500 ms older than those of a majority is dropped (`Group.readings`). That alone would have
 made a *slow* clock worse: with one replica down, the median of the other two is the slower, and a time that lags lets a late claim execute.
 So the leader also notes each time on which a majority of live clocks agree (`compareClocks`), and that time, aged by ticks, stands in for
 each silent replica. It is never ahead of a good clock, and is replaced only by another agreement, so one clock cannot drag it along.
@@ -24,3 +24,7 @@ Heartbeats carry it to the followers, one of which is the next leader.
 
 **The tests.** The first failed as above, and passes. The second has a follower die with a bad clock, and another clock go wrong later, in either direction;
 8 of its 32 cases failed without the fix. The third guards against the simple fix: a slow clock after a failover.
+
+**What a tester of the fix found.** Ticks stop while a leader is paused. With one replica down and another's clock behind, nothing renewed the agreed time, so it lagged by the pause, and a late claim executed.
+It now also advances when a majority's clocks agree on how much time has gone by. The last test failed before that, and passes.
+If the pause also ends the leader's term, the time can still lag in that state; docs/ledger.md says so.

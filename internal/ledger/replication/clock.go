@@ -53,6 +53,7 @@ func (g *Group) askTime() {
 		g.barriers.dating = g.Barrier()
 	}
 	g.stalled = g.barriers.confirmed < g.barriers.dating
+	g.compareClocks()
 }
 
 func (g *Group) hearClock(from *peer, m *Raft) {
@@ -75,10 +76,10 @@ func (g *Group) read(c clock, now protocol.Instant) protocol.Instant {
 	return c.reported.Add(min(max(now.Sub(c.heard), ticked-TickEvery, 0), ticked+TickEvery))
 }
 
-// liveTimes are our own time and those of the peers that still report theirs, in order.
-// A peer that has stopped may have left a report from a bad clock, which has been mended since.
-// Reports are judged against the latest from a majority, so that a leader that is cut off keeps those.
-func (g *Group) liveTimes(now protocol.Instant) []protocol.Instant {
+// readings are the replicas' times, our own first. That of a peer which has stopped reporting is zero:
+// it may have left a report from a bad clock, which has been mended since. Reports are judged
+// against the latest from a majority, so that a leader that is cut off keeps those.
+func (g *Group) readings(now protocol.Instant) []protocol.Instant {
 	ticks := append(make([]int, 0, 5), g.ticks)
 	for _, p := range g.peers {
 		ticks = append(ticks, p.tick)
@@ -88,32 +89,66 @@ func (g *Group) liveTimes(now protocol.Instant) []protocol.Instant {
 
 	times := append(make([]protocol.Instant, 0, 5), now)
 	for _, p := range g.peers {
-		if p.reported != 0 && p.tick >= oldest {
+		if p.tick >= oldest {
 			times = append(times, g.read(p.clock, now))
+		} else {
+			times = append(times, 0)
 		}
 	}
-	slices.Sort(times)
 	return times
 }
 
-// compareClocks notes the time if a majority of the clocks agree on it. A leader's heartbeats pass it on.
-// It is the slowest of those clocks, so one bad clock cannot put it ahead.
-func (g *Group) compareClocks() {
-	times, others := g.liveTimes(g.now), len(g.Replicas)/2
+// agreement is the earliest of a majority of times that are within ClockSlack of each other, or zero.
+// One bad clock cannot put it ahead.
+func (g *Group) agreement(times []protocol.Instant) (agreed protocol.Instant) {
+	times, others := slices.Sorted(slices.Values(times)), len(g.Replicas)/2
 	for i := range len(times) - others {
-		if times[i+others].Sub(times[i]) <= g.ClockSlack {
-			g.agreed = clock{times[i], g.now, g.ticks}
+		if times[i] != 0 && times[i+others].Sub(times[i]) <= g.ClockSlack {
+			agreed = times[i]
 		}
 	}
+	return agreed
+}
+
+// A comparison is what the clocks said at a leader's last.
+type comparison struct {
+	term   uint64
+	agreed protocol.Instant // No later than the true time then.
+	times  []protocol.Instant
+}
+
+// compareClocks notes the time if a majority of the clocks agree on it. A leader's heartbeats pass it on.
+// Clocks that differ may still agree on how much time has gone by, which ticks cannot tell after a pause.
+func (g *Group) compareClocks() {
+	if g.stalled {
+		return
+	}
+	times, last := g.readings(g.now), g.compared
+	agreed := g.agreement(times)
+	if agreed == 0 && last.term == g.Term() && last.agreed != 0 {
+		since := make([]protocol.Instant, len(times))
+		for i := range times {
+			if times[i] != 0 && last.times[i] != 0 {
+				since[i] = last.agreed + times[i] - last.times[i]
+			}
+		}
+		if later := g.agreement(since); later > g.read(g.agreed, g.now) {
+			agreed = later
+		}
+	}
+	if agreed != 0 {
+		g.agreed = clock{agreed, g.now, g.ticks}
+	}
+	g.compared = comparison{g.Term(), g.read(g.agreed, 0), times} // Aged by ticks alone, or our own clock could drag it along.
 }
 
 // Time is the time for a leader to write in the log: one that a majority of the
 // replicas' clocks have reached, give or take ClockSlack. The time that was last
 // agreed stands in for each silent replica, and so settles which of the others is wrong.
 func (g *Group) Time(now protocol.Instant) protocol.Instant {
-	times := g.liveTimes(now)
-	for len(times) < len(g.Replicas) {
-		times = append(times, g.read(g.agreed, now))
+	times := g.readings(now)
+	for i := range times {
+		times[i] = cmp.Or(times[i], g.read(g.agreed, now))
 	}
 	slices.Sort(times)
 	// Reports are late by a trip, so our own clock is better if it agrees with them.

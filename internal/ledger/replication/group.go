@@ -61,8 +61,9 @@ type Group struct {
 	ticks int
 	slack int // Ticks added to the waits for others, on a machine that is short of CPU.
 	// stalled says that the peers' reports of the time may be from before a pause.
-	stalled bool
-	agreed  clock // The last time on which a majority of the clocks agreed.
+	stalled  bool
+	agreed   clock // The last time on which a majority of the clocks agreed.
+	compared comparison
 
 	raft *raft.RawNode // Nil while catching up.
 	election
