@@ -14,7 +14,7 @@
 
 **Cause.** `askAnyway` (`api/core.go`) returns when the caller's context ends, but never tells the core. The waiter stays in `payment.waiters` until the payment is final. `payment.wait` (`send.go`) applies `maxWaiters` even to a call that it could answer at once.
 
-**The fix.** Each waiter carries a way to tell that its caller has gone, and those that have are dropped before the rest are counted. A repeat of an order that is saved takes no place at all.
+**The fix.** Each waiter carries a way to tell that its caller has gone, and those that have are dropped before the rest are counted.
 Open Payments uses the same calls.
 
 **What it costs.** Nothing.

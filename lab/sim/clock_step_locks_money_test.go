@@ -22,11 +22,13 @@ func TestAWalletsClockThatIsAheadForASecondLocksNoMoneyForLong(t *testing.T) {
 		mode     client.Mode
 		receiver string
 		stalls   bool
+		dated    bool // The order has a deadline, 30 s off by the same clock, as `relay pay` sets it.
 	}{
-		{"atomic, and everybody is honest", 80 * time.Minute, client.Auto, "B:1", false},
-		{"atomic, by less than the longest deadline", 40 * time.Minute, client.Auto, "B:1", false},
-		{"universal, to a neighbour who does not answer", year, client.Universal, "A:1", false},
-		{"universal, and the connector stalls", year, client.Universal, "B:1", true},
+		{"atomic, and everybody is honest", 80 * time.Minute, client.Auto, "B:1", false, false},
+		{"atomic, by less than the longest deadline", 40 * time.Minute, client.Auto, "B:1", false, false},
+		{"universal, to a neighbour who does not answer", year, client.Universal, "A:1", false, false},
+		{"universal, and the connector stalls", year, client.Universal, "B:1", true, false},
+		{"universal, with a deadline from that clock", 40 * time.Minute, client.Universal, "B:1", true, true},
 	} {
 		for _, step := range []time.Duration{0, c.step} {
 			t.Run(fmt.Sprint(c.name, ", ", step), func(t *testing.T) {
@@ -40,6 +42,9 @@ func TestAWalletsClockThatIsAheadForASecondLocksNoMoneyForLong(t *testing.T) {
 				}
 				sender, o := s.named["A/wallet"], &order{action: workload.Never}
 				o.Order = client.Order{Key: "k", Memo: "k", Sender: "A:0", Receiver: c.receiver, Amount: 100, MaxCost: 200, Mode: c.mode}
+				if c.dated {
+					o.Deadline = s.now.Add(step + 30*time.Second).Time()
+				}
 				request := o.Order
 				mend := s.skewClock(step, sender)
 				// The audit expects each escrow to have the deadline that its order has.

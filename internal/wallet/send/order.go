@@ -94,11 +94,11 @@ func (o *order) deadline(now protocol.Instant) protocol.Instant {
 }
 
 // horizon is how far beyond our ledger's time the deadline may be. Our own clock set it, or judged it, and may have been wrong.
-func (o *order) horizon() time.Duration {
-	if o.Deadline == 0 {
-		return defaultDeadline + clockSlack
+func (p *payment) horizon() time.Duration {
+	if p.ordered == 0 { // An attempt before we started has passed that test.
+		return customer.MaxDeadline + clockSlack
 	}
-	return customer.MaxDeadline + clockSlack
+	return max(p.Deadline.Sub(p.ordered), 0) + clockSlack
 }
 
 // newNote settles what an order has left to us.

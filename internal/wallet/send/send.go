@@ -36,6 +36,7 @@ type payment struct {
 	saved       *client.Payment  // As the ledger last showed it. Nil until it has.
 	previous    *note            // Of the last attempt that was refunded, if any.
 	waiters     []waiter
+	reading     bool           // For waiters.
 	refused     []*market.Peer // Connectors not to ask again for this payment.
 
 	// These count changes of slot, hops or terms, and entries into a stage, for tickets.
@@ -55,6 +56,7 @@ type waiter struct {
 	order *order // If not nil, what the waiter believes was ordered.
 	final bool
 	first bool // Its call began the payment.
+	read  bool // It came before the read that is under way.
 	gone  customer.Gone
 	done  customer.Answer[client.Payment]
 }
@@ -146,7 +148,7 @@ func (s *Sender) take(slot protocol.Slot, n note) *payment {
 }
 
 func (s *Sender) wait(p *payment, wt waiter) {
-	if p.saved != nil && s.answer(p, wt) {
+	if p.answer(wt) {
 		return
 	}
 	p.waiters = slices.DeleteFunc(p.waiters, func(wt waiter) bool { return wt.gone != nil && wt.gone() })
@@ -155,21 +157,51 @@ func (s *Sender) wait(p *payment, wt waiter) {
 		return
 	}
 	p.waiters = append(p.waiters, wt)
+	s.readFor(p)
 }
 
-// answer reports whether a waiter need wait no longer for a payment that is saved.
-func (s *Sender) answer(p *payment, wt waiter) bool {
+// answer reports whether what we remember of a payment has answered a waiter.
+func (p *payment) answer(wt waiter) bool {
 	switch {
+	case p.saved == nil:
+		return false
 	case wt.order != nil && *wt.order != p.Order:
 		wt.done(client.Payment{}, failure{Refusal: protocol.KeyReused}.explain())
 	case p.saved.State.Final(), wt.first:
 		wt.done(*p.saved, nil)
-	case wt.final:
+	default:
 		return false
-	default: // Our stream may be behind, and a read may already have shown the payment's end.
-		s.find(p.saved.Sender, p.Order.Key, wt.done, func(e *protocol.Escrow, n *note) { wt.done(s.outgoing(e, n), nil) })
 	}
 	return true
+}
+
+// readFor asks the ledger on behalf of the waiters that would be told "pending". Our stream
+// may be behind, and another read may already have shown the payment's end.
+func (s *Sender) readFor(p *payment) {
+	if p.saved == nil || p.reading {
+		return
+	}
+	for i := range p.waiters {
+		p.waiters[i].read = !p.waiters[i].final
+		p.reading = p.reading || p.waiters[i].read
+	}
+	if !p.reading {
+		return
+	}
+	s.home.Do(s.now, p.slot.Find(), func(r *protocol.Reply) {
+		view := *p.saved
+		if e, ok := r.Body.(*protocol.Escrow); ok && s.noteOf(e) != nil {
+			view = s.outgoing(e, s.noteOf(e))
+		}
+		p.waiters = slices.DeleteFunc(p.waiters, func(wt waiter) bool {
+			if wt.read {
+				wt.done(view, nil)
+			}
+			return wt.read
+		})
+		p.reading = false
+		s.readFor(p)
+	})
 }
 
 // setHops makes stale every reply about other hops, which would be read against these.

@@ -50,7 +50,7 @@ func (s *Sender) prepare(p *payment, terms protocol.Terms) {
 		Slot: p.slot, Payee: first.Payee, Amount: first.Amount, Terms: p.terms, Expiry: first.Expiry,
 		Route: a.Route, Note: s.noteFor(p),
 	}
-	s.home.Prepare(s.now, prepare, p.Order.horizon(), p.plan.Charter, s.replyTo(p.ticket(), prepareSlot{}))
+	s.home.Prepare(s.now, prepare, p.horizon(), p.plan.Charter, s.replyTo(p.ticket(), prepareSlot{}))
 }
 
 func (s *Sender) prepared(p *payment, r *protocol.Reply) {
@@ -134,6 +134,7 @@ func (s *Sender) voided(p *payment, r *protocol.Reply) {
 	for _, wt := range p.waiters {
 		wt.done(client.Payment{}, failure{r.Refusal, s.home.Ledger.ID}.explain())
 	}
+	p.waiters = nil
 }
 
 func (s *Sender) forget(p *payment) {
@@ -195,7 +196,8 @@ func (s *Sender) recorded(p *payment, e *protocol.Escrow, n *note) {
 		s.setTerms(p, e.Terms)
 	}
 	s.home.Announce(e, view)
-	p.waiters = slices.DeleteFunc(p.waiters, func(wt waiter) bool { return s.answer(p, wt) })
+	p.waiters = slices.DeleteFunc(p.waiters, p.answer)
+	s.readFor(p)
 	delete(s.loose, paymentKey{e.Payer, e.Key})
 	switch e.State {
 	case protocol.Prepared:
