@@ -181,8 +181,9 @@ def tell(r, lies):
     return told
 
 
-def report(told):
+def report(told, checks=P.CHECKS):
+    """Fails unless every lie was caught, and each of these checks was told one."""
     missed = [f"{check}: {kind}" for check, kind, caught in told if not caught]
-    missed += [f"{check.__name__} has no lie" for check in P.CHECKS if check.__name__ not in {name for name, _, _ in told}]
+    missed += [f"{check.__name__} has no lie" for check in checks if check.__name__ not in {name for name, _, _ in told}]
     print(f"doctored: {len(told)} lies;", f"NOT CAUGHT: {missed}" if missed else "all caught")
     return not missed
