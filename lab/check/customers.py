@@ -5,6 +5,7 @@ import datetime
 import itertools
 import json
 import random
+import time
 import uuid
 
 from network import connect, http, now
@@ -144,10 +145,10 @@ class Customers:
             await self.call("theft", sender, method, path, body, by=self.neighbour(sender))
 
     async def load(self, rate):
-        due = now()
+        due = time.monotonic()
         while True:
-            due += self.rng.expovariate(rate) * 1e6
-            await asyncio.sleep((due - now()) / 1e6)
+            due += self.rng.expovariate(rate)
+            await asyncio.sleep(due - time.monotonic())
             self.spawn(self.sender(new_key(self.rng.getrandbits(48)), random.Random(self.rng.random())))
 
     async def limit_lock(self, key, sender, receiver, amount, max_cost, rng):

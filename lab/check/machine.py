@@ -54,6 +54,12 @@ def build(out):
     sh("go", "build", "-trimpath", "-overlay", out / "overlay.json", "-o", out / "relay", "./cmd/relay", cwd=HERE.parent.parent)
 
 
+def dialled(caller, callee, address):
+    """The address that a node dials says who is calling whom."""
+    a = caller << 12 | callee
+    return f"127.{a >> 16}.{a >> 8 & 255}.{a & 255}:{address.split(':')[1]}"
+
+
 class Machine(Network):
     def __init__(self, file, out, record):
         self.binary, self.record, self.folder, self.cuts = out / "relay", record, out / "net", itertools.count(1)
@@ -68,11 +74,8 @@ class Machine(Network):
 
         rng = random.Random(f"{record['seed']} clocks")
         for n in self.nodes:
-            def dialled(address):  # The address that a node dials says who is calling whom.
-                a = n.number << 12 | numbers[address]
-                return f"127.{a >> 16}.{a >> 8 & 255}.{a & 255}:{address.split(':')[1]}"
             n.number, n.skew, n.frail = numbers[n.address], rng.randint(-record["skew"], record["skew"]), False
-            n.dial({other.name: dialled(other.address) for other in self.nodes})
+            n.dial({other.name: dialled(n.number, numbers[other.address], other.address) for other in self.nodes})
             self.configure(n, f"'{n.address}'", f"'0.0.0.0:{n.address.split(':')[1]}'")
             (n.folder / "clock").write_bytes(struct.pack("q", 1000 * n.skew))
 

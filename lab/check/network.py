@@ -15,10 +15,11 @@ import time
 
 HERE = pathlib.Path(__file__).parent
 BROKEN = (OSError, EOFError)
+skipped = 0  # Microseconds by which every clock, ours too, has been moved on, to stand for a long outage.
 
 
 def now():
-    return time.time_ns() // 1000
+    return time.time_ns() // 1000 + skipped
 
 
 async def http(address, token, method, path, body=None, timeout=8):
