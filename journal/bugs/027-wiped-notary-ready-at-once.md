@@ -1,7 +1,7 @@
 # 27. A wiped notary says at once that it is ready, so replacing disks by the guide can turn execute into abort
 
 - State: fixed
-- Class: B
+- Class: A
 - Takes: an ordinary fault
 - Found by: the opening review
 - Tests: `TestAWipedNotaryIsNotReadyBeforeItHasCaughtUp`, `TestReplacingDisksOneReadyNotaryAtATimeKeepsEveryVerdict`, `TestAWipedNotaryThatIsCutOffIsNeverReady`, `TestAFaultyMemberCannotKeepAnotherUnready`, `TestASeatWithNoCharterIsNotHiddenFromAWipedMember`, `TestAWipedNotaryThatIsCutOffIsNotReadyThoughAMemberHasLeft`
@@ -29,3 +29,5 @@ Each notary makes one link to every other at its start. No format has changed.
 **What a tester of the fix found.** The first form had two holes, both shown on real processes. The answer left out seats with no charter, which a regained seat is while
 members are draining, so disks replaced by the guide still erased a committee. And an empty disk did without two answers, which is all that there are once a member has left.
 The last two tests failed on that form, and pass.
+
+The review took this for a wrong answer alone. A tester of the promises then showed that it strands money: 604 escrows were still held two minutes after the notaries had been wiped in turn.

@@ -41,7 +41,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [24](024-skipped-escrow-never-claimed.md) | A | A connector that restarts behind parked dust never claims a payment, though it has minutes left to do so | the opening review | fixed | `TestAConnectorThatIsBackInTimeClaimsBehindParkedDust` |
 | [25](025-lone-replica-late-claim.md) | A | Hundreds of hostile members make a connector's claim late at a ledger of one replica, and take its money | the opening review | fixed | `TestManyMembersKeepAClaimFromALoneReplica` |
 | [26](026-one-ledger-stops-detours.md) | E | One hostile ledger can use up a connector's allowance for detours, so its claims to another ledger stop | the opening review | fixed | `TestOneLedgerCannotStopTheDetoursToAnother` |
-| [27](027-wiped-notary-ready-at-once.md) | B | A wiped notary says at once that it is ready, so replacing disks by the guide can turn execute into abort | the opening review | fixed | `TestAWipedNotaryIsNotReadyBeforeItHasCaughtUp` |
+| [27](027-wiped-notary-ready-at-once.md) | A | A wiped notary says at once that it is ready, so replacing disks by the guide can turn execute into abort | the opening review | fixed | `TestAWipedNotaryIsNotReadyBeforeItHasCaughtUp` |
 | [28](028-ready-on-lapsed-charter.md) | E | A notary on a disk that is over two hours old says that it is ready before it has caught up | the opening review | fixed | `TestANotaryOnYesterdaysDiskIsNotReadyBeforeItHasCaughtUp` |
 | [29](029-lost-disk-after-member-left.md) | A | A notary that loses its disk never regains a seat whose committee has lost a member, so money stays locked | the opening review | fixed | `TestALostDiskIsMadeGoodAfterAnotherMemberHasLeftTheDirectory` |
 | [30](030-hidden-locks.md) | A | One faulty notary of four keeps every honest entry out of the log for good, so no verdict comes | the opening review | fixed | `TestOneFaultyMemberCannotKeepEveryHonestEntryOutOfTheLog` |
