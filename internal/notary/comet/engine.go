@@ -326,6 +326,7 @@ func (b *blockStore) LoadBlockMeta(int64) *types.BlockMeta { return &types.Block
 
 func (b *blockStore) SaveBlock(block *types.Block, _ *types.PartSet, commit *types.Commit) {
 	due := b.log.pool.due(block.Height)
+	b.log.tempo.busy = b.log.backlogged()
 	b.log.pool.remove(payloadOf(block.Txs.ToSliceOfBytes()).entries)
 	b.log.judge(block, commit.Round, due)
 	b.log.space.decided(block.ProposerAddress, len(b.log.peers))

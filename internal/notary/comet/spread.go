@@ -89,6 +89,10 @@ func (l *Log) fetchDecided(now time.Time) {
 	if s.CommitRound < 0 || s.Height != int64(have+1) || s.Step == cstypes.RoundStepCommit && s.ProposalBlock != nil {
 		return
 	}
+	// In a backlog the block is large, and most likely on its way. The others will wait longer than this for the member's next vote.
+	if now.Sub(l.since) < min(l.laden(prevoteTimeout), fullPrevoteTimeout)-prevoteTimeout-blockGap {
+		return
+	}
 	if l.decided.height != s.Height {
 		l.decided = search{height: s.Height}
 	}

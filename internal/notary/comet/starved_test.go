@@ -136,3 +136,35 @@ func TestAMemberThatLacksTheBlockIsLentIt(t *testing.T) {
 		}
 	})
 }
+
+// One member reads a full block 30 ms after the others have decided it. More copies would only slow it further.
+func TestAFullBlockThatIsOnItsWayIsNotFetched(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c, copies := newGeneration(t, 7, 0), 0
+		c.commit("first")
+		time.Sleep(time.Second)
+		height := int64(c.logs[0].chain.height() + 1)
+		proposer, slow := c.logs[0].chain.proposer(height, 0), c.logs[0].chain.proposer(height, 6)
+		c.delayBy(func(from, to int) time.Duration {
+			if from == proposer && to == slow {
+				return 30 * time.Millisecond
+			}
+			return time.Millisecond
+		})
+		carry := c.lose
+		c.setLoss(func(from, to int, data []byte) bool {
+			if kind(data[0]) == blocksPacket {
+				copies++
+			}
+			return carry(from, to, data)
+		})
+		for _, member := range []int{slow, proposer} {
+			c.logs[member].Offer(slow, make([]byte, 400<<10))
+		}
+		time.Sleep(time.Second)
+		c.setLoss(nil)
+		if copies > 0 {
+			t.Errorf("%d more copies were sent", copies)
+		}
+	})
+}

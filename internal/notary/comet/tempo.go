@@ -41,6 +41,7 @@ type tempo struct {
 	waited   time.Duration // So far in that proposer's round.
 	latest   time.Duration // The same, kept until the next round's voting begins.
 	began    time.Time     // Zero unless this member is waiting for a quorum.
+	busy     bool          // The last block was decided in a backlog, and the next proposer may still be counting it.
 	usual    atomic.Int64
 }
 
@@ -111,11 +112,15 @@ func (l *Log) forgetTempo(now time.Time) {
 
 // proposalWait is stretched by the tempo, or by the backlog, which gives warning before any round has failed.
 func (l *Log) proposalWait() time.Duration {
-	return max(
+	wait := max(
+		proposeTimeout,
 		min(votesPerProposal*l.tempo.slowness(), maxProposeTimeout),
 		min(votesPerProposal*l.tempo.latest, farProposeTimeout),
-		min(l.laden(proposeTimeout), fullProposeTimeout),
 	)
+	if l.tempo.busy || l.backlogged() {
+		wait = max(wait, min(l.laden(farProposeTimeout), fullProposeTimeout))
+	}
+	return wait
 }
 
 // prevoteWait is stretched likewise.
@@ -123,6 +128,8 @@ func (l *Log) prevoteWait() time.Duration {
 	overloaded := min(l.tempo.slowness()*3/5, maxPrevoteTimeout) // Where votes take seconds, the last is later than distance explains.
 	return max(l.tempo.stragglers(), overloaded, min(l.laden(prevoteTimeout), fullPrevoteTimeout))
 }
+
+func (l *Log) backlogged() bool { return fullStretch*l.pool.fullness(l.me) > 1 }
 
 // laden lengthens a wait by the backlog alone. It is for making up losses, whose cost the tempo includes.
 func (l *Log) laden(wait time.Duration) time.Duration {
