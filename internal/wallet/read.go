@@ -20,10 +20,16 @@ func (w *Wallet) Info() client.Info {
 func (w *Wallet) Account(address string, done Answer[client.Account]) {
 	ask := func(account string) wire.Value { return &protocol.GetBalance{Account: account} }
 	customer.Read(w.home, address, ask, done, func(b *protocol.Balance) {
-		done(client.Account{
-			Account: address, Asset: w.home.Ledger.Asset, Scale: w.home.Ledger.Scale,
-			Available: int64(b.Available), Held: int64(b.Held), AutoAccept: w.receiver.AutoAccepts(b.Account),
-		}, nil)
+		w.receiver.WithChoice(b.Account, func(refusal protocol.Refusal) {
+			if refusal != protocol.OK {
+				done(client.Account{}, customer.Explain(refusal, ""))
+				return
+			}
+			done(client.Account{
+				Account: address, Asset: w.home.Ledger.Asset, Scale: w.home.Ledger.Scale,
+				Available: int64(b.Available), Held: int64(b.Held), AutoAccept: w.receiver.AutoAccepts(b.Account),
+			}, nil)
+		})
 	})
 }
 

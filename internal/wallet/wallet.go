@@ -146,7 +146,9 @@ func (w *Wallet) Recall(saved []byte, write func([]byte) error) { w.market.Recal
 func (w *Wallet) Cursor() uint64 { return w.cursor }
 
 // Serving reports whether the wallet has caught up enough to answer customers.
-func (w *Wallet) Serving() bool { return w.rebuilt && !w.stopping && w.market.Surveyed() }
+func (w *Wallet) Serving() bool {
+	return w.rebuilt && w.receiver.Recalled() && !w.stopping && w.market.Surveyed()
+}
 
 // Quiesce stops taking customers' calls, and reports whether every payment under way has ended.
 func (w *Wallet) Quiesce() bool {

@@ -107,20 +107,15 @@ class Index:
         doubtful = any(start < seen and end > out["prepared"] for start, end in self.outages[out["ledger"]])  # A log's time may lag then.
         return not into or not self.skew and (seen if doubtful else out["prepared"]) < into["prepared"] + 3 * self.distance
 
-    def disks_lost(self, ledger, kinds, start, end):
-        return any(f["do"] in kinds and ledger + "/wallet" in f["nodes"] and f["start"] < end and f["end"] > start for f in self.faults)
-
     def maybe_automatic(self, last):
         """Whether its receiver may have been accepting automatically at some time while it was held."""
         choices, end = self.choices[f"{last['ledger']}:{last['payee']}"], max(last["settled"], last["expiry"], last["terms"]["deadline"])
         off = max((c["sent"] for c in choices if not c["body"] and c["status"] == 200 and c["got"] + 2 * self.skew < last["prepared"]), default=0)
-        return any(c["body"] and c["sent"] < end and (c["status"] != 200 or c["got"] > off or self.disks_lost(last["ledger"], ("old", "corrupt"), c["sent"], end))
-                   for c in choices)
+        return any(c["body"] and c["sent"] < end and (c["status"] != 200 or c["got"] > off) for c in choices)
 
     def surely_automatic(self, last):
         choices = self.choices[f"{last['ledger']}:{last['payee']}"]
-        return all(c["body"] for c in choices) and any(c["status"] == 200 and c["got"] + SECOND < last["prepared"] and not self.disks_lost(
-            last["ledger"], ("old", "empty", "corrupt"), c["sent"], last["settled"]) for c in choices)
+        return all(c["body"] for c in choices) and any(c["status"] == 200 and c["got"] + SECOND < last["prepared"] for c in choices)
 
     def versions(self, key):
         """The orders that the key may have been used for."""

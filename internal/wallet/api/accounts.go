@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"fmt"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
@@ -60,15 +59,8 @@ func (s *server) setAutoAccept(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.choices.Lock()
-	defer s.choices.Unlock()
-	if err := s.choices.save(address.Account, on); err != nil {
-		return nil, fmt.Errorf("saving a choice: %w", err)
-	}
-	// It is saved, so it is too late to refuse it.
-	return askAnyway(r.Context(), s.core, func(w *wallet.Wallet, done wallet.Answer[struct{}]) {
-		w.SetAutoAccept(address.Account, on)
-		done(struct{}{}, nil)
+	return ask(r.Context(), s.core, func(w *wallet.Wallet, done wallet.Answer[struct{}]) {
+		w.Choose(gone(r.Context()), address.Account, on, func(refusal *client.Error) { done(struct{}{}, refusal) })
 	})
 }
 

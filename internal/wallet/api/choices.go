@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,52 +12,39 @@ import (
 	"example.com/relay/protocol/wire"
 )
 
-// choices are the customers' settings. No money depends on them: after a lost
-// disk, every customer is back at the wallet's default.
-type choices struct {
-	sync.Mutex `json:"-"`
+// presets are the choices of accounts that have none on the ledger. A wallet only reads them:
+// they were written by a release that kept choices on its own disk, or by WriteChoices.
+type presets struct {
 	Format     int             `json:"format"`
 	AutoAccept map[string]bool `json:"auto_accept"`
-
-	disk vfs.FS
-	path string
 }
 
-const choicesFile = "choices.json"
+const (
+	choicesFile   = "choices.json"
+	choicesFormat = 1
+)
 
-func readChoices(disk vfs.FS, dir string) (*choices, error) {
-	c := &choices{Format: 1, AutoAccept: map[string]bool{}, disk: disk, path: disk.PathJoin(dir, choicesFile)}
-	data, err := files.Read(disk, c.path)
+func readPresets(disk vfs.FS, dir string) (map[string]bool, error) {
+	path := disk.PathJoin(dir, choicesFile)
+	data, err := files.Read(disk, path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return c, disk.MkdirAll(dir, 0o700)
+		return nil, disk.MkdirAll(dir, 0o700)
 	} else if err != nil {
 		return nil, err
 	}
-	var saved choices
+	var saved presets
 	err = json.Unmarshal(data, &saved)
-	if saved.Format > c.Format {
-		return nil, fmt.Errorf("reading %s: %w", c.path, wire.ErrTooNew)
+	if saved.Format > choicesFormat {
+		return nil, fmt.Errorf("reading %s: %w", path, wire.ErrTooNew)
 	}
-	if err != nil || saved.Format != c.Format {
-		return c, files.SetAside(disk, c.path, errors.New("it cannot be read, so every customer is back at the default"))
+	if err != nil || saved.Format != choicesFormat {
+		return nil, files.SetAside(disk, path, errors.New("it cannot be read, so a customer with no choice on the ledger is back at the default"))
 	}
-	maps.Copy(c.AutoAccept, saved.AutoAccept)
-	return c, nil
+	return saved.AutoAccept, nil
 }
 
-func (c *choices) save(account string, on bool) error {
-	next := &choices{Format: c.Format, AutoAccept: maps.Clone(c.AutoAccept)}
-	next.AutoAccept[account] = on
-	data, _ := json.Marshal(next) // Every field can be encoded.
-	if err := files.Replace(c.disk, c.path, data); err != nil {
-		return err
-	}
-	c.AutoAccept = next.AutoAccept
-	return nil
-}
-
-// WriteChoices sets which accounts accept automatically, in the data folder of a wallet that is not running.
+// WriteChoices presets which accounts accept automatically, in the data folder of a wallet that is not running.
 func WriteChoices(disk vfs.FS, dir string, autoAccept map[string]bool) error {
-	data, _ := json.Marshal(&choices{Format: 1, AutoAccept: autoAccept})
+	data, _ := json.Marshal(&presets{Format: choicesFormat, AutoAccept: autoAccept})
 	return errors.Join(disk.MkdirAll(dir, 0o700), files.Replace(disk, disk.PathJoin(dir, choicesFile), data))
 }

@@ -139,7 +139,7 @@ paths:
   /v1/accounts/{account}/auto-accept:
     put:
       summary: Choose whether future offers are accepted without asking.
-      description: The choice is kept on the wallet's own disk. If that is lost, the wallet's default applies again.
+      description: The choice is kept on the ledger. An offer that was made before it was turned on still waits for an answer.
       parameters: [{$ref: "#/components/parameters/account"}]
       requestBody: {required: true, content: {application/json: {schema: {type: boolean}}}}
       responses:

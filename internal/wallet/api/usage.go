@@ -25,7 +25,7 @@ const (
 	quoteCost    = 20
 	traceCost    = 50
 	pageCost     = 1000 // Of history.
-	choiceCost   = 1000 // For a setting, which is synced.
+	choiceCost   = 1000 // For a setting, which is saved.
 	eventCost    = 1
 
 	handshakeCost = 20

@@ -166,8 +166,12 @@ func TestAWalletCarriesOnFromACorruptDisk(t *testing.T) {
 			n.Check(files.Replace(b.Disk, filepath.Join(data, "open-payments", name), bytes.Repeat([]byte("junk"), 100)))
 		}
 	})
-	pay(n, "after", "A:1", "B:2", 10) // The default has accepted it.
-	_, err := n.Wallet("B").Grants(t.Context(), "B:2")
+	pay(n, "after", "A:1", "B:3", 10) // The default has accepted it.
+	account, err := n.Wallet("B").Account(t.Context(), "B:2")
+	if n.Check(err); account.AutoAccept {
+		t.Error("a customer's choice went with the disk")
+	}
+	_, err = n.Wallet("B").Grants(t.Context(), "B:2")
 	n.Check(err)
 	names, err := b.Disk.List(data)
 	if n.Check(err); strings.Count(strings.Join(names, " "), ".corrupt.") != 2 {

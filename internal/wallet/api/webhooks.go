@@ -3,7 +3,10 @@ package api
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"hash/crc32"
+	"io/fs"
 	"log/slog"
 	"slices"
 	"strings"
@@ -28,7 +31,7 @@ import (
 
 const (
 	progressFile   = "webhooks.json"
-	progressFormat = 1
+	progressFormat = 2 // Format 1 had no checksum.
 	// With maxOwed outcomes that the endpoint has not taken, later ones wait in the history.
 	maxOwed    = 1024
 	gatherTime = 50 * time.Millisecond // Under load, one read of the ledger serves many outcomes.
@@ -54,6 +57,12 @@ type progress struct {
 	Format int      `json:"format"`
 	Cursor uint64   `json:"cursor"`
 	Owed   []uint64 `json:"owed,omitempty"` // Their cursors, in order.
+	Sum    uint32   `json:"sum"`
+}
+
+// checksum covers all but Sum. A cursor that has gone wrong on the disk would skip outcomes without a word.
+func (p progress) checksum() uint32 {
+	return crc32.ChecksumIEEE(fmt.Append(nil, p.Format, p.Cursor, p.Owed))
 }
 
 // openHooks returns nil if the configuration asks for no webhook.
@@ -147,17 +156,30 @@ func (h *hooks) progress(cursor uint64, unread []uint64) progress {
 		owed = append(owed, c.(uint64))
 	}
 	slices.Sort(owed)
-	return progress{progressFormat, cursor, owed}
+	return progress{Format: progressFormat, Cursor: cursor, Owed: owed}
 }
 
-func (h *hooks) load() (p progress) {
-	if data, err := files.Read(h.disk, h.path); err != nil || json.Unmarshal(data, &p) != nil || p.Format != progressFormat {
+func (h *hooks) load() progress {
+	data, err := files.Read(h.disk, h.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return progress{}
+	}
+	var p progress
+	if err == nil {
+		err = json.Unmarshal(data, &p)
+	}
+	if err == nil && (p.Format != progressFormat || p.Sum != p.checksum()) {
+		err = errors.New("it is damaged, or of another release")
+	}
+	if err != nil {
+		slog.Warn("webhooks start again from the beginning", "file", h.path, "error", err)
 		return progress{}
 	}
 	return p
 }
 
 func (h *hooks) save(p progress) {
+	p.Sum = p.checksum()
 	data, _ := json.Marshal(p) // Every field can be encoded.
 	if err := files.Replace(h.disk, h.path, data); err != nil {
 		slog.Warn("webhooks will be repeated after a restart", "error", err)

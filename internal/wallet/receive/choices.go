@@ -1,0 +1,185 @@
+package receive
+
+import (
+	"bytes"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+// A customer's choices about automatic acceptance are on the ledger, since a wallet cannot tell that its own
+// disk is old. Each is the note of a voided slot of the account. A slot is filled only once, so they are numbered.
+
+// choiceMark starts such a note. No version of an attempt's note is this high, and an inscription has 0xff.
+const choiceMark = 0xfe
+
+// A choice is the latest that we know of an account. Before any, it is the wallet's default or a preset.
+type choice struct {
+	Number uint64 // From 1.
+	On     bool
+	// Since is the cursor from which it has been on. In a note, protocol.Present stands for the note's own.
+	Since uint64
+}
+
+func (c *choice) Code(coder *wire.Coder) { coder.Fields(&c.Number, &c.On, &c.Since) }
+
+func choiceKey(number uint64) protocol.Hash { return protocol.Digest("choice", &number) }
+
+// choiceIn returns the choice that an escrow records, if it does.
+func choiceIn(e *protocol.Escrow) (c choice, ok bool) {
+	text, marked := bytes.CutPrefix(e.Note, []byte{choiceMark})
+	if e.State != protocol.Voided || !marked || wire.Decode(text, &c) != nil || e.Key != choiceKey(c.Number) {
+		return choice{}, false
+	}
+	c.Since = min(c.Since, e.Cursor)
+	return c, true
+}
+
+func (r *Receiver) choiceOf(account string) choice {
+	if c, chosen := r.choices[account]; chosen {
+		return c
+	}
+	return choice{On: r.config.Wallet.AutoAccept}
+}
+
+// AutoAccepts reports whether an account's new offers are accepted without asking, as far as we have read.
+// That is good enough for a hint to a sender. A signature, or an answer to the customer, needs WithChoice first.
+func (r *Receiver) AutoAccepts(account string) bool { return r.choiceOf(account).On }
+
+// AllAutomatic reports whether we know of no customer whose offers wait for its answer. If we are
+// wrong, that customer's first prompt payment is declined and tried again, and then we know.
+func (r *Receiver) AllAutomatic() bool { return r.config.Wallet.AutoAccept && !r.optedOut }
+
+// SetAutoAccept presets an account's choice, in memory. One that is on the ledger overrides it.
+func (r *Receiver) SetAutoAccept(account string, on bool) { r.adopt(account, choice{On: on}) }
+
+func (r *Receiver) adopt(account string, c choice) {
+	if c.Number >= r.choices[account].Number {
+		r.choices[account] = c
+		r.optedOut = r.optedOut || !c.On
+	}
+}
+
+// learnChoice takes note of an escrow if it records a choice, and reports whether it does.
+func (r *Receiver) learnChoice(e *protocol.Escrow) bool {
+	c, ok := choiceIn(e)
+	if ok {
+		r.adopt(e.Payer, c)
+	}
+	return ok
+}
+
+// WithChoice calls use once we have an account's latest choice, or the ledger has refused to show it.
+// The ledger is asked once in our life: the stream brings whatever is chosen afterwards.
+func (r *Receiver) WithChoice(account string, use func(protocol.Refusal)) {
+	r.inOrder(account, func(next func()) {
+		done := func(refusal protocol.Refusal) {
+			use(refusal)
+			next()
+		}
+		if !r.ReadChoices || r.recalled[account] {
+			done(protocol.OK)
+		} else {
+			r.findChoice(account, 1, done)
+		}
+	})
+}
+
+// findChoice looks for the last of an account's choices, in strides that double while they find one.
+func (r *Receiver) findChoice(account string, stride uint64, done func(protocol.Refusal)) {
+	r.home.Do(r.now, &protocol.Find{Payer: account, Key: choiceKey(r.choices[account].Number + stride)}, func(reply *protocol.Reply) {
+		e, found := reply.Body.(*protocol.Escrow)
+		switch {
+		case found && r.learnChoice(e):
+			r.findChoice(account, 2*stride, done)
+		case found:
+			done(protocol.Unsupported) // A later release wrote it.
+		case reply.Refusal != protocol.NotFound:
+			done(reply.Refusal)
+		case stride > 1:
+			r.findChoice(account, stride/2, done)
+		default:
+			r.recalled[account] = true
+			done(protocol.OK)
+		}
+	})
+}
+
+// Choose saves a customer's choice for future offers, and answers once the ledger has it as the latest.
+func (r *Receiver) Choose(gone customer.Gone, account string, on bool, done func(*client.Error)) {
+	r.inOrder(account, func(next func()) {
+		finish := func(refusal protocol.Refusal) {
+			if refusal == protocol.OK {
+				done(nil)
+			} else {
+				done(customer.Explain(refusal, ""))
+			}
+			next()
+		}
+		if gone() { // Its customer may have chosen again since.
+			finish(protocol.Unavailable)
+			return
+		}
+		r.findChoice(account, 1, func(refusal protocol.Refusal) {
+			if refusal == protocol.OK {
+				r.saveChoice(account, on, finish)
+			} else {
+				finish(refusal)
+			}
+		})
+	})
+}
+
+// saveChoice fills the next slot even if nothing changes. An earlier process's command may still be on
+// its way to that slot, and must not overrule a choice that we have confirmed.
+func (r *Receiver) saveChoice(account string, on bool, done func(protocol.Refusal)) {
+	last := r.choiceOf(account)
+	c := choice{Number: last.Number + 1, On: on, Since: protocol.Present}
+	if last.On {
+		c.Since = last.Since
+	}
+	void := &protocol.Void{Slot: protocol.Slot{Payer: account, Key: choiceKey(c.Number)}, Note: wire.Append([]byte{choiceMark}, &c)}
+	r.home.Do(r.now, void, func(reply *protocol.Reply) {
+		if reply.Refusal != protocol.OK {
+			done(reply.Refusal)
+			return
+		}
+		r.findChoice(account, 1, func(refusal protocol.Refusal) {
+			if refusal == protocol.OK && r.AutoAccepts(account) != on {
+				r.saveChoice(account, on, done) // Another process got there first.
+			} else {
+				done(refusal)
+			}
+		})
+	})
+}
+
+// inOrder starts a task on an account's choice when the one before it has called next. So
+// nothing is said of an account, and nothing signed for it, while its choice is changing.
+func (r *Receiver) inOrder(account string, task func(next func())) {
+	var next func()
+	next = func() {
+		rest := r.choosing[account][1:]
+		if len(rest) == 0 {
+			delete(r.choosing, account)
+			return
+		}
+		r.choosing[account] = rest
+		rest[0](next)
+	}
+	r.choosing[account] = append(r.choosing[account], task)
+	if len(r.choosing[account]) == 1 {
+		task(next)
+	}
+}
+
+// recallAtStart reads the choice for an escrow that was held before we started. Until then our list of offers lacks it.
+func (r *Receiver) recallAtStart(account string) {
+	r.recalling++
+	r.WithChoice(account, func(protocol.Refusal) { r.recalling-- })
+}
+
+// Recalled reports whether no escrow that came before CaughtUp still waits for its receiver's choice.
+func (r *Receiver) Recalled() bool { return r.recalling == 0 }
