@@ -52,7 +52,7 @@ func (w *Wallet) History(address string, from uint64, backward bool, done Answer
 		for i := range m.Escrows {
 			e := &m.Escrows[i]
 			for _, p := range w.ends(e) {
-				if p.Mode == "" && p.Receiver == address {
+				if TransferTo(&p, address) {
 					p.Incoming = true
 				}
 				if Concerns(&p, address) {
@@ -66,6 +66,11 @@ func (w *Wallet) History(address string, from uint64, backward bool, done Answer
 
 // Concerns reports whether a view of a payment is for an account. All are for the empty address.
 func Concerns(p *client.Payment, address string) bool { return address == "" || address == Party(p) }
+
+// TransferTo reports whether a payment is a plain transfer to an address. It has one view, which is incoming only for that address.
+func TransferTo(p *client.Payment, address string) bool {
+	return p.State == client.Paid && p.Mode == "" && p.Receiver == address
+}
 
 // Party is the account that a view of a payment is for.
 func Party(p *client.Payment) string {
@@ -86,11 +91,16 @@ func (w *Wallet) ends(e *protocol.Escrow) (ends []client.Payment) {
 	if received {
 		ends = append(ends, in)
 	}
-	if !sent && !received && e.State == protocol.Executed { // A plain transfer, or an issue.
-		ends = append(ends, client.Payment{
-			ID: e.ID.String(), State: client.Paid, Amount: int64(e.Amount), Updated: customer.Updated(e),
-			Sender: w.home.Address(e.Payer).String(), Receiver: w.home.Address(e.Payee).String(),
-		})
+	if !sent && !received && e.State == protocol.Executed {
+		ends = append(ends, w.transfer(e))
 	}
 	return ends
+}
+
+// transfer describes an executed escrow that is neither a payment of our customers' nor one to them: a plain transfer, or an issue.
+func (w *Wallet) transfer(e *protocol.Escrow) client.Payment {
+	return client.Payment{
+		ID: e.ID.String(), State: client.Paid, Amount: int64(e.Amount), Updated: customer.Updated(e),
+		Sender: w.home.Address(e.Payer).String(), Receiver: w.home.Address(e.Payee).String(),
+	}
 }

@@ -28,10 +28,11 @@ type Wallet struct {
 	out      node.Outbox
 	stopping bool
 
-	ledgers *ledgerclient.Set
-	home    *customer.Home
-	rebuilt bool   // We have seen every escrow of our customers' own that was held when we started.
-	cursor  uint64 // Of the latest change that we have seen.
+	ledgers  *ledgerclient.Set
+	home     *customer.Home
+	rebuilt  bool   // We have seen every escrow of our customers' own that was held when we started.
+	cursor   uint64 // We have seen every change up to this,
+	furthest uint64 // and none beyond this.
 
 	market   *market.Market
 	sender   *send.Sender
@@ -112,8 +113,13 @@ func (w *Wallet) changed(m *protocol.Changes) {
 	w.market.Record(m.Charters)
 	for i := range m.Escrows {
 		w.market.Busy()
-		w.sender.Changed(&m.Escrows[i])
-		w.receiver.Changed(&m.Escrows[i])
+		e := &m.Escrows[i]
+		w.furthest = max(w.furthest, e.Cursor)
+		if e.State == protocol.Executed && !w.sender.Made(e) && !w.receiver.Takes(e) {
+			w.home.Announce(e, w.transfer(e))
+		}
+		w.sender.Changed(e)
+		w.receiver.Changed(e)
 	}
 	if m.Live && !w.rebuilt {
 		w.rebuilt = true
@@ -123,7 +129,7 @@ func (w *Wallet) changed(m *protocol.Changes) {
 	if m.Complete() {
 		w.receiver.SeenAll()
 	}
-	w.cursor = m.Cursor
+	w.cursor, w.furthest = m.Cursor, max(w.furthest, m.Cursor)
 	w.sender.Followed(m.Cursor)
 }
 
@@ -144,6 +150,9 @@ func (w *Wallet) Recall(saved []byte, write func([]byte) error) { w.market.Recal
 
 // Cursor is how far we have followed our ledger.
 func (w *Wallet) Cursor() uint64 { return w.cursor }
+
+// Furthest is the highest cursor that we have seen. It is beyond Cursor while the ledger sends changes ahead of their turn.
+func (w *Wallet) Furthest() uint64 { return w.furthest }
 
 // Serving reports whether the wallet has caught up enough to answer customers.
 func (w *Wallet) Serving() bool {

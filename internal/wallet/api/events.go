@@ -3,8 +3,8 @@ package api
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -45,8 +45,13 @@ func (f *feed) publish(news []any) {
 	for _, item := range news {
 		if e, ok := item.(client.Event); ok {
 			f.hand(&e, "")
-			if customer := wallet.Party(&e.Payment); customer != "" {
+			if customer := wallet.Party(&e.Payment); customer != "" && !wallet.TransferTo(&e.Payment, customer) {
 				f.hand(&e, customer)
+			}
+			if wallet.TransferTo(&e.Payment, e.Payment.Receiver) {
+				incoming := e
+				incoming.Payment.Incoming = true
+				f.hand(&incoming, e.Payment.Receiver)
 			}
 		}
 	}
@@ -94,6 +99,35 @@ func (f *feed) take(to *follower) (events []*client.Event) {
 	return events
 }
 
+// An opening is what the wallet knew when a stream began. All that it learns afterwards comes through the feed.
+type opening struct {
+	offers   []client.Event
+	unlisted int    // If there were too many offers to list before they are paid for.
+	through  uint64 // The wallet had seen every change up to this cursor,
+	furthest uint64 // and some up to this one, which the ledger sent ahead of their turn.
+}
+
+// open visits the core only once, unless a customer has many offers. Each visit waits for a round, which may be long.
+func (s *server) open(r *request) (opening, error) {
+	visit := func(limited bool) (opening, error) {
+		return ask(r.Context(), s.core, func(w *wallet.Wallet, done wallet.Answer[opening]) {
+			if count := w.CountOffers(r.customer); limited && count > callCost*offersPerUnit {
+				done(opening{unlisted: count}, nil)
+			} else {
+				done(opening{offers: w.Offers(r.customer), through: w.Cursor(), furthest: w.Furthest()}, nil)
+			}
+		})
+	}
+	o, err := visit(r.customer != "")
+	if err != nil || o.unlisted == 0 {
+		return o, err
+	}
+	if err := r.spend(o.unlisted / offersPerUnit); err != nil {
+		return opening{}, err
+	}
+	return visit(false)
+}
+
 // events streams server-sent events. It follows the feed first and reads the
 // past second, so an event may come twice but none falls between the two.
 func (s *server) events(r *request) (any, error) {
@@ -106,29 +140,25 @@ func (s *server) events(r *request) (any, error) {
 		return nil, wallet.Refuse(protocol.Busy, "too many streams are open")
 	}
 	defer s.feed.leave(to)
-	news, err := s.openOffers(r)
-	if err != nil {
-		return nil, err
-	}
-	through, err := ask(r.Context(), s.core, func(w *wallet.Wallet, done wallet.Answer[uint64]) { done(w.Cursor(), nil) })
-	if err != nil {
-		return nil, err
-	}
-	for i := range news {
-		news[i].Cursor = min(news[i].Cursor, through) // The ledger may have shown an offer before its turn.
-	}
 
 	r.response.Header().Set("Content-Type", "text/event-stream")
 	r.response.Header().Set("Cache-Control", "no-store")
-	out := &stream{to: r.response, customer: r.customer}
-	if after != protocol.Present {
-		out.cursor = after
-		if news, err = s.replay(r, out, to, news); err != nil {
-			return nil, nil
-		}
+	out, ticks := &stream{to: r.response, customer: r.customer}, time.Tick(client.Heartbeat)
+	var start opening
+	out.beatWhile(ticks, func() { start, err = s.open(r) })
+	if err != nil && out.begun {
+		return nil, nil // It is too late for a refusal.
+	} else if err != nil {
+		return nil, err
 	}
-	out.add(news...)
-	ticks := time.Tick(client.Heartbeat)
+	for i := range start.offers {
+		start.offers[i].Cursor = min(start.offers[i].Cursor, start.through) // The ledger may have shown an offer before its turn.
+	}
+	if after == protocol.Present {
+		out.add(start.offers...)
+	} else if s.replay(r, out, to, ticks, after, start) != nil {
+		return nil, nil
+	}
 	for out.flush() {
 		select {
 		case <-to.wake:
@@ -142,37 +172,96 @@ func (s *server) events(r *request) (any, error) {
 			break
 		}
 		for _, e := range events {
-			out.add(*e)
+			if !out.told.supersede(e) {
+				out.add(*e)
+			}
 		}
 	}
 	return nil, nil
 }
 
-var errBroken = errors.New("the follower has stopped reading, or fallen too far behind")
+// replay shows the payments that ended after a cursor, until it meets the feed. Meanwhile the feed's outcomes
+// wait, since they would move the cursor. Its other news does not: money is held until an offer is answered.
+func (s *server) replay(r *request, out *stream, to *follower, ticks <-chan time.Time, after uint64, start opening) error {
+	ctx, cutOff := context.WithCancel(r.Context())
+	defer cutOff()
+	reader := *r
+	reader.Request = r.WithContext(ctx)
 
-// replay shows the payments that ended beyond the stream's cursor, until it meets
-// the feed. It returns the news that has yet to be shown.
-func (s *server) replay(r *request, out *stream, to *follower, news []client.Event) ([]client.Event, error) {
-	present, err := s.core.Ended(r.Context(), protocol.Present)
-	// A payment between two of our customers has two events with one cursor, the
-	// incoming one second. The last stream may have broken between them.
-	after, ticks := out.cursor, time.Tick(client.Heartbeat)
-	seen := func(e client.Event) bool { return e.Cursor == after && !e.Payment.Incoming }
-	for page := (wallet.Page{Next: max(after, 1) - 1}); err == nil; {
-		out.beatWhile(ticks, func() { page, err = s.page(r, r.customer, page.Next, false) })
-		if out.add(slices.DeleteFunc(page.Events, seen)...); !page.More || page.Next >= present.Next {
-			break
-		}
+	var outcomes []client.Event
+	attend := func() {
 		events := s.feed.take(to)
 		for _, e := range events {
-			news = append(news, *e)
+			if e.Payment.State.Final() {
+				outcomes = append(outcomes, *e)
+			} else if !out.told.supersede(e) {
+				out.overtake(*e)
+			}
 		}
-		news = out.addOffers(news)
-		if !out.flush() || max(len(events), len(news)) > maxBacklog {
-			err = errBroken
+		if !out.flush() || max(len(events), len(outcomes)) > maxBacklog {
+			cutOff()
 		}
 	}
-	return news, err
+	out.cursor = after
+	for _, e := range start.offers {
+		out.overtake(e)
+	}
+	// A payment between two of our customers has two events with one cursor, the
+	// incoming one second. The last stream may have broken between them.
+	seen := func(e client.Event) bool { return e.Cursor == after && !e.Payment.Incoming }
+	for page := (wallet.Page{Next: max(after, 1) - 1}); ; {
+		var err error
+		attend()
+		out.attendWhile(ticks, to.wake, attend, func() { page, err = s.page(&reader, r.customer, page.Next, false) })
+		attend() // What was news before this page must not follow it.
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		page.Events = slices.DeleteFunc(page.Events, seen)
+		out.add(page.Events...)
+		out.told.note(page.Events, start.through)
+		if !page.More || page.Next >= start.furthest {
+			out.add(outcomes...)
+			return nil
+		}
+	}
+}
+
+// told has the outcomes that a stream read from the ledger before the wallet
+// had come to them. The feed may yet bring earlier states of those payments.
+type told struct {
+	ended map[side]time.Time
+	last  uint64 // The highest of their cursors.
+}
+
+// A side is one customer's view of a payment. An outgoing one keeps its key from attempt to attempt, but not its ID.
+type side struct{ id, sender, key string }
+
+func sideOf(p *client.Payment) side {
+	if p.Incoming {
+		return side{id: p.ID}
+	}
+	return side{sender: p.Sender, key: p.Key}
+}
+
+func (t *told) note(outcomes []client.Event, through uint64) {
+	for i := range outcomes {
+		if e := &outcomes[i]; e.Cursor > through {
+			if t.ended == nil {
+				t.ended = map[side]time.Time{}
+			}
+			t.ended[sideOf(&e.Payment)], t.last = e.Payment.Updated, e.Cursor
+		}
+	}
+}
+
+// supersede reports whether the feed's next event is older than an outcome that has been told.
+func (t *told) supersede(e *client.Event) bool {
+	if e.Cursor > t.last {
+		t.ended = nil // The feed has passed them all.
+	}
+	ended, ok := t.ended[sideOf(&e.Payment)]
+	return ok && !e.Payment.State.Final() && !e.Payment.Updated.After(ended) // The same terms can be offered again.
 }
 
 type stream struct {
@@ -180,6 +269,8 @@ type stream struct {
 	to       http.ResponseWriter
 	customer string
 	cursor   uint64 // The highest so far, which is where to resume.
+	begun    bool   // Its status has been sent.
+	told     told
 }
 
 func (s *stream) add(events ...client.Event) *stream {
@@ -209,22 +300,18 @@ func (s *stream) encode(e client.Event) {
 	}
 }
 
-// addOffers lets offers overtake the past, since money is held until they are
-// answered. They must not move the cursor. It returns the other events.
-func (s *stream) addOffers(events []client.Event) []client.Event {
-	return slices.DeleteFunc(events, func(e client.Event) bool {
-		if e.Payment.State != client.Offered {
-			return false
-		}
-		e.Cursor = min(e.Cursor, s.cursor)
-		s.add(e)
-		return true
-	})
+// overtake shows news ahead of the past that has yet to be told, so it must not move the cursor.
+func (s *stream) overtake(e client.Event) {
+	e.Cursor = min(e.Cursor, s.cursor)
+	s.add(e)
 }
 
 // beatWhile keeps the stream alive during work. A busy ledger's history can go
 // on for long with nothing to show, and a follower that gave up would only start it again.
-func (s *stream) beatWhile(ticks <-chan time.Time, work func()) {
+func (s *stream) beatWhile(ticks <-chan time.Time, work func()) { s.attendWhile(ticks, nil, nil, work) }
+
+// attendWhile is beatWhile that also calls attend whenever there is news.
+func (s *stream) attendWhile(ticks <-chan time.Time, news node.Bell, attend, work func()) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
@@ -234,6 +321,8 @@ func (s *stream) beatWhile(ticks <-chan time.Time, work func()) {
 		select {
 		case <-done:
 			return
+		case <-news:
+			attend()
 		case <-ticks:
 			s.WriteString(heartbeat)
 			s.flush() // The next flush reports a failure.
@@ -243,6 +332,7 @@ func (s *stream) beatWhile(ticks <-chan time.Time, work func()) {
 
 // flush reports whether the follower is still reading.
 func (s *stream) flush() bool {
+	s.begun = true
 	control := http.NewResponseController(s.to)
 	_ = control.SetWriteDeadline(time.Now().Add(writeTimeout))
 	_, err := s.WriteTo(s.to)

@@ -45,6 +45,17 @@ func TestAnEventGoesToItsCustomerAndTheProvider(t *testing.T) {
 	}
 }
 
+func TestATransferGoesOnceToEachOfItsAccounts(t *testing.T) {
+	var f feed
+	provider, payer, payee := f.follow(""), f.follow("A:0"), f.follow("A:1")
+	f.publish([]any{client.Event{Payment: client.Payment{State: client.Paid, Sender: "A:0", Receiver: "A:1"}}})
+	for _, to := range []*follower{provider, payer, payee} {
+		if got := f.take(to); len(got) != 1 || got[0].Payment.Incoming != (to == payee) {
+			t.Errorf("the follower of %q got %+v", to.customer, got)
+		}
+	}
+}
+
 // BenchmarkPublish is what an event costs the core while others have all the streams open that they may.
 func BenchmarkPublish(b *testing.B) {
 	var f feed

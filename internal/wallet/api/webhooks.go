@@ -35,7 +35,7 @@ const (
 	// With maxOwed outcomes that the endpoint has not taken, later ones wait in the history.
 	maxOwed    = 1024
 	gatherTime = 50 * time.Millisecond // Under load, one read of the ledger serves many outcomes.
-	idleTime   = 2 * time.Second       // We look this often even without news: a plain transfer makes none.
+	idleTime   = 2 * time.Second       // We look this often even without news.
 )
 
 type hooks struct {

@@ -51,6 +51,9 @@ func timeOf(t protocol.Instant) time.Time {
 	return t.Time()
 }
 
+// Made reports whether an escrow is an attempt at one of our payments.
+func (s *Sender) Made(e *protocol.Escrow) bool { return s.noteOf(e) != nil }
+
 // View returns the payment whose attempt an escrow is, if it is one of ours.
 func (s *Sender) View(e *protocol.Escrow) (client.Payment, bool) {
 	n := s.noteOf(e)
