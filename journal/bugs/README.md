@@ -62,27 +62,27 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [45](045-pay-says-busy-after-paying.md) | B | `relay pay` can report `busy`, with no key and no warning, for a payment that was made | the opening review | fixed | `TestPayDoesNotReportAPaymentThatWasMadeAsRefused` |
 | [46](046-keys-not-utf8.md) | B | The Go client merges different keys that are not UTF-8, so an order is called paid and no money moves | the opening review | fixed | `TestKeysThatAreNotUTF8AreRefusedOrKeptApart` |
 | [47](047-false-key-reused.md) | B | The same `relay pay --key` command, run twice at once, is told that its key belongs to a different order | the opening review | fixed | `TestTheSameCommandIsNotCalledAnotherOrder` |
-| [48](048-resumed-stream-skips-outcomes.md) | B | A stream of events that resumes while its wallet is catching up never tells of thousands of paid payments | the opening review | **open** | `TestAStreamThatResumesWhileItsWalletIsBehindMissesNoOutcome` |
+| [48](048-resumed-stream-skips-outcomes.md) | B | A stream of events that resumes while its wallet is catching up never tells of thousands of paid payments | the opening review | fixed | `TestAStreamThatResumesWhileItsWalletIsBehindMissesNoOutcome` |
 | [49](049-paid-then-pending.md) | B | A wallet that is catching up says that a payment is paid, and then says that it is pending | the opening review | fixed | `TestAPaymentThatWasReadAsPaidIsNeverPendingAgain` |
-| [50](050-open-stream-omits-transfers.md) | B | An open stream of events never tells of a plain transfer or an issue, though a resumed one does | the opening review | **open** | `TestAnOpenStreamTellsOfATransferAsAResumedOneDoes` |
+| [50](050-open-stream-omits-transfers.md) | B | An open stream of events never tells of a plain transfer or an issue, though a resumed one does | the opening review | fixed | `TestAnOpenStreamTellsOfATransferAsAResumedOneDoes` |
 | [51](051-abandoned-waits.md) | B | After 64 waits have timed out, every wait for a payment and every repeat of its order is told busy | the opening review | fixed | `TestWaitsThatHaveTimedOutDoNotLockAPayment` |
 | [52](052-history-rewritten.md) | B | A receiver's statement loses its payers, memos and IDs when the sender's wallet drops an old key or leaves | the opening review | **open** | `TestAReceiversHistoryDoesNotChange` |
 | [53](053-offer-lost-after-key-change.md) | B | A waiting offer is lost if its sender's wallet changes its key and the receiver's wallet then restarts | the opening review | **open** | `TestAnOfferOutlivesItsOriginsKeyChangeAndARestart` |
 | [54](054-offer-lost-after-distrust.md) | B | A waiting offer is lost if its wallet stops trusting a notary and then restarts, and the money stays locked | the opening review | **open** | `TestAnOfferOutlastsAChangeOfTrustAndARestart` |
 | [55](055-revoked-key-forges-letters.md) | C | With a wallet's revoked key, a thief can still pay that wallet's customers in any other sender's name | the opening review | **open** | `TestARevokedKeyCannotPayInAnothersName` |
-| [56](056-auto-accept-lost-with-disk.md) | A | A customer's confirmed "auto-accept off" is lost with the wallet's disk, and the wallet signs for it again | the opening review | **open** | `TestAConfirmedRefusalOfAutomaticAcceptanceOutlivesTheWalletsDisk` |
-| [57](057-restart-accepts-older-offer.md) | B | After a restart a wallet accepts an offer that its customer left unanswered before turning auto-accept on | the opening review | **open** | `TestARestartDoesNotAcceptAnOfferFromBeforeTheChoice` |
+| [56](056-auto-accept-lost-with-disk.md) | A | A customer's confirmed "auto-accept off" is lost with the wallet's disk, and the wallet signs for it again | the opening review | fixed | `TestAConfirmedRefusalOfAutomaticAcceptanceOutlivesTheWalletsDisk` |
+| [57](057-restart-accepts-older-offer.md) | B | After a restart a wallet accepts an offer that its customer left unanswered before turning auto-accept on | the opening review | fixed | `TestARestartDoesNotAcceptAnOfferFromBeforeTheChoice` |
 | [58](058-paid-bill-swept.md) | A | A wallet that goes back to an old disk deletes a paid bill instead of counting its payment | the opening review | **open** | `TestAPaidBillOnAnOldDiskIsRecountedAndNotSweptAway` |
 | [59](059-old-disk-answers.md) | B | On an old disk, Open Payments says that a paid bill is unpaid, and a paid payment pending, until it catches up | the opening review | **open** | `TestOpenPaymentsOnAnOldDiskCatchesUpBeforeItAnswers` |
 | [60](060-old-disk-hides-grant.md) | B | After a wallet goes back to a very recent disk, a grant that can spend is missing from its holder's list | the opening review | **open** | `TestAGrantThatCanSpendIsListedAfterAnOldDisk` |
 | [61](061-bill-swept-by-clock.md) | A | A wallet's clock that is over a month ahead for some seconds deletes every open Open Payments bill | the opening review | **open** | `TestAnOpenBillOutlastsAClockThatIsAheadForAMoment` |
-| [62](062-bad-bit-loses-webhooks.md) | A | One bad bit in webhooks.json makes a wallet silently skip the webhooks of later payments | the opening review | **open** | `TestOneBadBitLosesNoWebhook` |
+| [62](062-bad-bit-loses-webhooks.md) | A | One bad bit in webhooks.json makes a wallet silently skip the webhooks of later payments | the opening review | fixed | `TestOneBadBitLosesNoWebhook` |
 | [63](063-rotation-loses-grant.md) | E | If the answer to a token's rotation is lost, as when the ledger pauses, the client loses its grant for good | the opening review | **open** | `TestAPausedLedgerDoesNotCostAClientItsGrant` |
 | [64](064-accept-answered-before-sent.md) | B | A busy wallet answers an accept "signed and sent" in good time, sends it late, and the payment is refunded | the opening review | **open** | `TestAnAcceptanceThatIsAnsweredInGoodTimeIsPaid` |
 | [65](065-notary-stamps-late.md) | B | Busy notaries abort a payment whose signature reached all of them 600 ms before the deadline | the opening review | **open** | `TestASignatureThatReachesBusyMembersInTimeExecutes` |
 | [66](066-hub-streams-catch-up-one-by-one.md) | B | After a power cut a busy hub's wallet refuses every accept for a minute, and timely payments are refunded | the opening review | **open** | `TestStreamsShareAPageThoughTheLedgerHasACharter` |
-| [67](067-event-stream-never-opens.md) | E | At a busy wallet the stream of events never opens, so receivers hear of offers late or not at all | the opening review | **open** | `TestAStreamOpensAtAWalletWhoseRoundsAreLong` |
-| [68](068-offers-wait-for-history.md) | E | A resumed stream of events shows no offer, old or new, until the ledger has answered a page of history | the opening review | **open** | `TestAResumedStreamShowsOffersBeforeItsFirstPageHasCome` |
+| [67](067-event-stream-never-opens.md) | E | At a busy wallet the stream of events never opens, so receivers hear of offers late or not at all | the opening review | fixed | `TestAStreamOpensAtAWalletWhoseRoundsAreLong` |
+| [68](068-offers-wait-for-history.md) | E | A resumed stream of events shows no offer, old or new, until the ledger has answered a page of history | the opening review | fixed | `TestAResumedStreamShowsOffersBeforeItsFirstPageHasCome` |
 | [69](069-busy-leader-loses-ticks.md) | E | A busy leader with rounds of 130 ms misses its heartbeats, and is deposed again and again with no fault | the opening review | fixed | `TestALeaderWhoseRoundsAreShorterThanAHeartbeatIsNotDeposed` |
 | [70](070-one-ledger-fills-the-room.md) | B | One hostile ledger fills a committee's room, and payments that were accepted in time are aborted | the opening review | **open** | `TestOneLedgersReplicasCannotHaveTimelySignaturesAborted` |
 | [71](071-long-consents.md) | B | Dust with long consents makes a wallet deliver other customers' timely accepts too late, so they are refunded | the opening review | **open** | `TestDustWithLongConsentsCostsNobodyElseAPayment` |
@@ -141,5 +141,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [223](223-one-honest-proposer.md) | E | Two faulty notaries of seven can halve a very busy member's share of the log | a developer of the notaries' log | **open** | `TestSkippingAndCrowdingCannotTakeAwayAnHonestMembersShareOfTheLog` |
 | [230](230-verify-ignores-revocations.md) | C | `relay verify` says nothing of a signer that its directory shows as revoked | the opening review | fixed | `TestVerifyWarnsOfARevokedSigner` |
 | [231](231-large-two-faced-firms.md) | C | Thousands of large two-faced firms delay a revocation that was made while a link was down | a developer of the directory | **open** | `TestThousandsOfLargeTwoFacedFirmsHoldUpNoRevocation` |
+| [253](253-choice-flips-at-restart.md) | B | A call to turn auto-accept on that is cut short is saved but not applied, so the setting changes at the next restart | a tester of the clients | fixed | `TestAChoiceThatIsCutShortIsTheSameAfterARestart` |
+| [254](254-resumed-stream-goes-back.md) | B | A resumed stream of events says that a payment is paid, and then that it is offered or pending | a tester of the clients | fixed | `TestAResumedStreamTellsNoEarlierStateAfterAnOutcome` |
 
 <!-- lab/bugs/list ends here. -->
