@@ -16,7 +16,7 @@ We then derived the [bound on a verdict](../../docs/notary.md#from-deadline-to-v
 
 | | Before | Now |
 |---|---|---|
-| Proposal | 250 ms | 150 ms, or up to 250 after a slow round |
+| Proposal | 250 ms | 150 ms, or up to 250 after a slow round; as before in a backlog |
 | Last precommits | 5 ms | 20 ms, so that the next proposer hears of a late lock |
 | Growth by 25 ms a round | From round 1 | From round 2f+1 |
 | Stretching by the committee's tempo | Always | Only if votes take over 50 ms |
@@ -24,3 +24,13 @@ We then derived the [bound on a verdict](../../docs/notary.md#from-deadline-to-v
 **What it costs.** More traffic: in the trial of this design, a height of seven members took 186 packets and 106 KB, up from 96 and 23 KB, and bytes grow as n³. A vote that the engine already has is dropped before any check. A member that is more than some 60 ms from a quorum of near ones now loses its turns to propose, where 100 ms was allowed: with two such members of seven, the longest simulated wait rose from 27 to 125 ms. No format changed, and members of the old and the new version can read each other's packets.
 
 **The tests.** Without the fix: "no honest entry is in the log after 1m0s: all 146 blocks since were the faulty member's", and waits of 6.0 and 6.4 s in the second test. With it both pass, five runs of five. These scripts are defeated by more than one part of the family's fix, so they still pass if only this one is taken out. With this part alone removed (`bugs/private-quorums.patch`), the adversary's timed phase reported spoiled rounds in 7 of 60 schedules, and entries beyond the bound in 5. `TestTwoFaultyProposersCannotHoldUpTheLog` plays the three faulty turns that the bound allows for, and waits 0.8 s.
+
+With the whole family's fix, 1,000 schedules passed. Their longest timed wait was 0.41 s for four members and 0.79 s for seven. `TestPlanner`'s was 0.8 s.
+
+**On real processes,** the slow tests of `internal/notary` and the notary attacks of `lab/attacks` passed, with one exception. Before large blocks were [given time to arrive](032-stolen-fetch.md), on an overloaded machine, the flood "vouched for by their ledgers" once
+took 1.44 s for a tenth of its payments, against a limit of 1 s. We then ran that flood with the old log and the new by turns, and every run passed:
+
+| Log | Runs | Median payment, mean of the runs | Longest payment |
+|---|---|---|---|
+| Old | 12 | 0.47 s | 1.24 s |
+| New | 11 | 0.51 s | 1.26 s |
