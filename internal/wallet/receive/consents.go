@@ -70,12 +70,18 @@ func (r *Receiver) gather(o *offer) {
 	r.checkConsents(o)
 }
 
-// keepConsents leaves an offer's consents with our ledger, since a connector may not give them again after we
-// restart. The command leaves with the offer, which does not wait for it to commit.
-func (r *Receiver) keepConsents(o *offer) {
-	if len(o.consents) > 0 && !o.kept {
-		r.home.DoFor(r.now, o.party(), &protocol.Offered{Escrow: o.escrow.ID, Consents: o.consents}, nil)
+// keepConsents leaves an offer's consents with our ledger, and only then shows it, since a connector may not give them
+// again after we restart. The ledger refuses that only if the escrow has settled, and then there is nothing to show.
+func (r *Receiver) keepConsents(o *offer, show func()) {
+	if len(o.consents) == 0 || o.kept {
+		show()
+		return
 	}
+	r.home.DoFor(r.now, o.party(), &protocol.Offered{Escrow: o.escrow.ID, Consents: o.consents}, func(reply *protocol.Reply) {
+		if reply.Refusal == protocol.OK && r.offers[o.id] == o && o.answer == nil {
+			show()
+		}
+	})
 }
 
 // recall takes the consents that an earlier process left with the ledger, if it did.

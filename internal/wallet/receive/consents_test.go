@@ -42,7 +42,29 @@ func (p *parallel) consent(names ...string) {
 	}
 }
 
-func (p *parallel) offered() bool { return len(p.Offers("")) > 0 }
+// offered reports whether it is listed, or will be as soon as the ledger has its consents.
+func (p *parallel) offered() bool {
+	o := p.offers[p.escrow.Terms.ID()]
+	return len(p.Offers("")) > 0 || o != nil && o.consents != nil
+}
+
+func TestAnOfferIsListedOnceTheLedgerHasItsConsents(t *testing.T) {
+	for _, refusal := range []protocol.Refusal{protocol.OK, protocol.NotFound} {
+		p := newParallel(t)
+		p.Show(p.escrow)
+		p.consent("honest", "cheap")
+		commands := requests[*protocol.Offered](p.counter)
+		if len(commands) != 1 || len(p.Offers("")) > 0 {
+			t.Fatalf("it sent %d commands, and lists %d offers before any answer", len(commands), len(p.Offers("")))
+		}
+		for tag := range commands {
+			p.Round("A/0", &protocol.Reply{Tag: tag, Refusal: refusal})
+		}
+		if listed := len(p.Offers("")) > 0; listed != (refusal == protocol.OK) {
+			t.Errorf("the ledger answered %q; listed: %v", refusal, listed)
+		}
+	}
+}
 
 func TestAnOfferWaitsForEveryConsent(t *testing.T) {
 	p := newParallel(t)
