@@ -9,6 +9,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/slow"
 )
 
 const spareNotaryNetwork = `{"format": 1, "bounds": {"message_ms": 100, "commit_ms": 200, "skew_ms": 50, "down_ms": 0},
@@ -22,9 +23,23 @@ const spareNotaryNetwork = `{"format": 1, "bounds": {"message_ms": 100, "commit_
 // An offer waits for its customer while its wallet stops trusting a notary, as the ledger's guide says. The wallet
 // is then restarted. The offer must still be there, as it is after either event alone.
 func TestAnOfferOutlastsAChangeOfTrustAndARestart(t *testing.T) {
-	bugs.Open(t, 54, bugs.Always)
-	for _, c := range []struct{ distrust, restart bool }{{false, true}, {true, false}, {true, true}} {
-		t.Run(fmt.Sprintf("distrust=%v,restart=%v", c.distrust, c.restart), func(test *testing.T) {
+	slow.Test(t)
+	offerAfterDistrust(t, distrust{restart: true}, distrust{edit: true, reload: true}, distrust{edit: true, reload: true, restart: true})
+}
+
+// The wallet first reads its new trust as it starts.
+func TestAnOfferOutlastsARestartWithLessTrust(t *testing.T) {
+	bugs.Open(t, 256, bugs.Always)
+	slow.Test(t)
+	offerAfterDistrust(t, distrust{edit: true, restart: true})
+}
+
+// A distrust is what an operator does while an offer waits.
+type distrust struct{ edit, reload, restart bool }
+
+func offerAfterDistrust(t *testing.T, cases ...distrust) {
+	for _, c := range cases {
+		t.Run(fmt.Sprintf("distrust=%v,restart=%v", c.edit, c.restart), func(test *testing.T) {
 			t := newTerminal(test)
 			t.write("network.json", spareNotaryNetwork)
 			t.run("relay init network.json --auto-accept=false")
@@ -41,13 +56,15 @@ func TestAnOfferOutlastsAChangeOfTrustAndARestart(t *testing.T) {
 			var offers []client.Payment
 			t.eventually("an offer", func() bool { offers, _ = b.Offers(t.Context()); return len(offers) == 1 })
 
-			if c.distrust {
+			if c.edit {
 				member := "N1" // The committee has four of the five.
 				if strings.Contains(t.run("relay admin status relay-net/nodes/N0/node.toml"), `"committee"`) {
 					member = "N0"
 				}
 				t.run("sed -i.bak '/^" + member + " = /d' relay-net/nodes/B.wallet/node.toml")
 				t.expect(1, "cmp relay-net/nodes/B.wallet/node.toml relay-net/nodes/B.wallet/node.toml.bak")
+			}
+			if c.reload {
 				t.run("relay admin reload relay-net/nodes/B.wallet/node.toml")
 				time.Sleep(6 * time.Second) // It honours its former trust for 5 s.
 			}

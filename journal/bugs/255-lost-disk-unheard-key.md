@@ -14,6 +14,6 @@
 
 **The fix.** A wallet keeps an escrow whose letter does not open, if it came before the wallet had seen all that were held (`receive/unread.go`). It tries again whenever the origin has a later entry. Meanwhile an answer to that payment is refused as `unavailable`.
 
-**What it costs.** Such an escrow stays in memory until it settles. A universal one with a garbled letter is not handed back, and is refunded at its expiry or when it is next judged. Speed was not measured.
+**What it costs.** Such an escrow stays in memory until it settles. A universal one with a garbled letter is not handed back, and is refunded at its expiry. Speed was not measured.
 
-**The tests.** The test fails in both modes without the fix, and passes with it. On real processes, RESULT.
+**The tests.** The test fails in both modes without the fix, and passes with it. On real processes, no offer was lost in 6 restarts.

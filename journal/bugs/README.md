@@ -67,8 +67,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [50](050-open-stream-omits-transfers.md) | B | An open stream of events never tells of a plain transfer or an issue, though a resumed one does | the opening review | fixed | `TestAnOpenStreamTellsOfATransferAsAResumedOneDoes` |
 | [51](051-abandoned-waits.md) | B | After 64 waits have timed out, every wait for a payment and every repeat of its order is told busy | the opening review | fixed | `TestWaitsThatHaveTimedOutDoNotLockAPayment` |
 | [52](052-history-rewritten.md) | B | A receiver's statement loses its payers, memos and IDs when the sender's wallet drops an old key or leaves | the opening review | **open** | `TestAReceiversHistoryDoesNotChange` |
-| [53](053-offer-lost-after-key-change.md) | B | A waiting offer is lost if its sender's wallet changes its key and the receiver's wallet then restarts | the opening review | **open** | `TestAnOfferOutlivesItsOriginsKeyChangeAndARestart` |
-| [54](054-offer-lost-after-distrust.md) | B | A waiting offer is lost if its wallet stops trusting a notary and then restarts, and the money stays locked | the opening review | **open** | `TestAnOfferOutlastsAChangeOfTrustAndARestart` |
+| [53](053-offer-lost-after-key-change.md) | B | A waiting offer is lost if its sender's wallet changes its key and the receiver's wallet then restarts | the opening review | fixed | `TestAnOfferOutlivesItsOriginsKeyChangeAndARestart` |
+| [54](054-offer-lost-after-distrust.md) | B | A waiting offer is lost if its wallet stops trusting a notary and then restarts, and the money stays locked | the opening review | fixed | `TestAnOfferOutlastsAChangeOfTrustAndARestart` |
 | [55](055-revoked-key-forges-letters.md) | C | With a wallet's revoked key, a thief can still pay that wallet's customers in any other sender's name | the opening review | **open** | `TestARevokedKeyCannotPayInAnothersName` |
 | [56](056-auto-accept-lost-with-disk.md) | A | A customer's confirmed "auto-accept off" is lost with the wallet's disk, and the wallet signs for it again | the opening review | fixed | `TestAConfirmedRefusalOfAutomaticAcceptanceOutlivesTheWalletsDisk` |
 | [57](057-restart-accepts-older-offer.md) | B | After a restart a wallet accepts an offer that its customer left unanswered before turning auto-accept on | the opening review | fixed | `TestARestartDoesNotAcceptAnOfferFromBeforeTheChoice` |
@@ -87,8 +87,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [70](070-one-ledger-fills-the-room.md) | B | One hostile ledger fills a committee's room, and payments that were accepted in time are aborted | the opening review | **open** | `TestOneLedgersReplicasCannotHaveTimelySignaturesAborted` |
 | [71](071-long-consents.md) | B | Dust with long consents makes a wallet deliver other customers' timely accepts too late, so they are refunded | the opening review | **open** | `TestDustWithLongConsentsCostsNobodyElseAPayment` |
 | [72](072-held-signature-lost.md) | B | A timely acceptance is forgotten by notaries that restart before they have caught up, and the payment aborts | the opening review | **open** | `TestATimelySignatureOutlivesARestartOfMembersThatHaveNotCaughtUp` |
-| [73](073-withdraw-while-catching-up.md) | E | A sender can take back a standing offer while the receiver's wallet is still reading its older escrows | the opening review | **open** | `TestASenderCannotWithdrawAnOfferFromAWalletThatIsCatchingUp` |
-| [74](074-offer-before-consents-are-stored.md) | E | An offer that was shown is lost if the wallet crashes at once and a connector is then down | the opening review | **open** | `TestAnOfferThatWasShownStandsWithoutItsConnectors` |
+| [73](073-withdraw-while-catching-up.md) | E | A sender can take back a standing offer while the receiver's wallet is still reading its older escrows | the opening review | fixed | `TestASenderCannotWithdrawAnOfferFromAWalletThatIsCatchingUp` |
+| [74](074-offer-before-consents-are-stored.md) | E | An offer that was shown is lost if the wallet crashes at once and a connector is then down | the opening review | fixed | `TestAnOfferThatWasShownStandsWithoutItsConnectors` |
 | [75](075-clock-step-order-sleeps.md) | D | An order taken while the wallet's clock is ahead gets no answer, and is paid hours or a year later | the opening review | **open** | `TestAnOrderEndsThoughItsWalletsClockWasAheadForASecond` |
 | [76](076-refund-never-ends.md) | D | A payment refunded while its wallet was down never ends, if 100,000 escrows came after it | the opening review | fixed | `TestARefundEndsHoweverManyEscrowsCameAfterIt` |
 | [77](077-repeat-refused-over-limit.md) | B | A repeat of a committed transfer or escrow is refused as over_limit, though the money has moved | the opening review | fixed | `TestARepeatOfACommittedCommandIsNotRefusedAsOverLimit` |
@@ -143,5 +143,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [231](231-large-two-faced-firms.md) | C | Thousands of large two-faced firms delay a revocation that was made while a link was down | a developer of the directory | **open** | `TestThousandsOfLargeTwoFacedFirmsHoldUpNoRevocation` |
 | [253](253-choice-flips-at-restart.md) | B | A call to turn auto-accept on that is cut short is saved but not applied, so the setting changes at the next restart | a tester of the clients | fixed | `TestAChoiceThatIsCutShortIsTheSameAfterARestart` |
 | [254](254-resumed-stream-goes-back.md) | B | A resumed stream of events says that a payment is paid, and then that it is offered or pending | a tester of the clients | fixed | `TestAResumedStreamTellsNoEarlierStateAfterAnOutcome` |
+| [255](255-lost-disk-unheard-key.md) | B | A wallet that loses its disk drops the waiting offers whose sender's key it has yet to hear of | a tester of the clients | fixed | `TestAnOlderOfferWaitsForItsOriginsNewKey` |
+| [256](256-restart-with-less-trust.md) | B | A waiting offer is lost if its wallet is restarted with less trust, and was not reloaded first | a developer of the wallet | **open** | `TestAnOfferOutlastsARestartWithLessTrust` |
 
 <!-- lab/bugs/list ends here. -->

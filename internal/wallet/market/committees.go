@@ -78,6 +78,11 @@ func (m *Market) Check(terms *protocol.Terms) protocol.Refusal {
 	return m.charters.Check(terms, m.listing.Trust)
 }
 
+// Trusts is like Check, without the grace for our former trust.
+func (m *Market) Trusts(terms *protocol.Terms) bool {
+	return m.charters.Check(terms, m.listing.Trust) != protocol.UntrustedCommittee
+}
+
 // Show sends a charter to a peer, unless it has had it on this link.
 func (m *Market) Show(to *Peer, id protocol.CommitteeID, c *protocol.Charter) {
 	if c != nil && to.shown[id] < c.Until {

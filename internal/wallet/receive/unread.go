@@ -10,7 +10,7 @@ import (
 // A wallet that starts with an old directory can be shown an escrow before it hears of the key that sealed its letter.
 // It may have offered that payment in an earlier life, so it keeps the escrow, and tries again with each later entry.
 
-// An unread is a held escrow, from before we had seen them all, whose letter does not open.
+// An unread is a held escrow, from before we had seen them all, that we cannot judge yet.
 type unread struct {
 	escrow protocol.Escrow
 	serial uint64 // Of its origin's entry when we last tried.
