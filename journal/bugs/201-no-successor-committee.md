@@ -4,7 +4,7 @@
 - Class: A
 - Takes: an ordinary fault
 - Found by: a tester of the core
-- Tests: `TestPaymentsMoveToACommitteeWithAReplacedNotarysNewKey`
+- Tests: `TestPaymentsMoveToACommitteeWithAReplacedNotarysNewKey`, `TestAWalletOutlivesANewKeyOfANotaryThatItHasDropped`
 
 **How it showed.** One notary of four was given a new key with `relay keygen --replace`. Hundreds of atomic payments followed, all under the old committee, on which it could no longer vote.
 When a second notary was replaced, or only killed, an accepted payment got no verdict, and the sender's and the connector's money stayed locked. After `keys change --stolen`, the thief likewise stayed a member.
@@ -19,3 +19,6 @@ hears of the key (`Market.foundSuccessors`), so a quiet network is not left expo
 **What it costs.** A change of a notary's key now always takes the one more seat at each member that the guide speaks of.
 
 **The tests.** The test is the case on real processes, with and without payments meanwhile. Both cases failed without the fix, and pass with it.
+
+**What a tester of the fix found.** The first form also asked for the successor of a committee with a member that the wallet no longer trusted, and panicked for want of notaries.
+Such a committee is now passed over, and `Market.Found` ignores a club that is too small. The second test failed on the first form, and passes.

@@ -102,6 +102,9 @@ const (
 // Found asks for a committee from a club's notaries. It takes the first 3f+1 in
 // order of key, so that wallets which ask at the same time ask for the same one.
 func (m *Market) Found(club route.Club) {
+	if !club.Viable() {
+		return
+	}
 	var notaries []*Peer
 	for i, p := range m.notaries {
 		if club.Notaries>>i&1 == 1 {
@@ -180,7 +183,8 @@ func (m *Market) foundAhead() {
 // a payment. The old key may be lost or stolen, and founding takes every member, so it must be done while all are up.
 func (m *Market) foundSuccessors() {
 	for _, old := range m.running() {
-		if !old.superseded || old.charter.Until < m.now || m.records[old.charter.Committee.ID()] == nil {
+		trusted := old.members.Viable() // A member that we no longer trust is not in the club.
+		if !old.superseded || !trusted || old.charter.Until < m.now || m.records[old.charter.Committee.ID()] == nil {
 			continue
 		}
 		succeeds := func(c running) bool { return !c.superseded && c.members == old.members && c.charter.Until > m.now }
