@@ -16,6 +16,7 @@ type account struct {
 	low      bool                      // The operator has been warned.
 	outgoing map[protocol.Hash]*locked // By the keys of our slots that hold an escrow here.
 	room     room                      // For every forward to this ledger, until it says that the slot has settled.
+	owed     owed
 	early    liquidity.Early
 	pool     *liquidity.Pool
 	news     news
@@ -57,7 +58,7 @@ func (c *Connector) open(ledger string) *account {
 	if a := c.accounts[ledger]; a != nil {
 		return a
 	}
-	a := &account{venue: venue{ledger: c.ledgers.Of(ledger)}, outgoing: map[protocol.Hash]*locked{}, room: newRoom()}
+	a := &account{venue: venue{ledger: c.ledgers.Of(ledger)}, outgoing: map[protocol.Hash]*locked{}, room: newRoom(), owed: owed{}}
 	a.pool = liquidity.New(c.settings.Limits, c.config.Secret("records"))
 	a.poll = poll{account: c.config.Name, executed: func(e *protocol.Escrow) { c.paid(a, e) }}
 	c.accounts[ledger] = a

@@ -60,26 +60,6 @@ func (c *Connector) issue(l *protocol.Listing) {
 	c.offered = l
 }
 
-// Quiesce refuses proposals for a passing reason, and reports whether nothing is under way.
-func (c *Connector) Quiesce() bool {
-	c.stopping = true
-	return c.underWay() == 0
-}
-
-func (c *Connector) underWay() int {
-	n := len(c.proposals) + len(c.forwards)
-	for _, v := range c.venues.all { // Any other ledger matters only while it has a forward.
-		a := c.accounts[v.ledger.Ledger.ID]
-		n += a.ledger.Pending() // A claim outlasts its forward.
-		for key := range a.outgoing {
-			if c.forwards[key] == nil { // We can no longer read its letter, or locked it early before we started.
-				n++
-			}
-		}
-	}
-	return n
-}
-
 // checkDropped keeps a pair in the configuration while payments use it. If we
 // then lost our disk we would not look for them, and could miss a claim.
 func (c *Connector) checkDropped(listing *protocol.Listing) error {

@@ -96,6 +96,7 @@ func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
 // incomingSettled frees what the outgoing ledger could otherwise keep from others for ever, since nothing is left to claim.
 // If we use that ledger we follow the slot to its end, because our money is there and we may have a loss to report.
 func (c *Connector) incomingSettled(a *account, e *protocol.Escrow) {
+	delete(a.owed, e.ID)
 	f := c.forwards[e.Terms.Onward(e.ID, e.Payee).Key]
 	if f == nil || f.from != a {
 		return
@@ -195,6 +196,7 @@ func (c *Connector) trace(f *forward, done func(elsewhere bool)) {
 			done(elsewhere)
 		}
 	}
+	f.from.owed.follow(&f.in)
 	for _, v := range c.venues.all {
 		if f.to != nil && v == &f.to.venue {
 			continue
@@ -202,6 +204,7 @@ func (c *Connector) trace(f *forward, done func(elsewhere bool)) {
 		unanswered++
 		v.findOnward(&c.now, &f.in, func(out *protocol.Escrow) {
 			elsewhere = elsewhere || out != nil
+			f.from.owed.note(f.in.ID, out)
 			if claimable(out) && f.in.Terms.Accepted(&protocol.Proof{Signature: out.Acceptance.Signature}) {
 				c.claim(f, v, out)
 			}
@@ -332,7 +335,11 @@ func (c *Connector) outgoingChanged(f *forward, e *protocol.Escrow) {
 	c.enter(f, e)
 	switch {
 	case f.in.Terms.Mode != protocol.Universal:
-		// The verdict that settled this settles the incoming escrow too.
+		// The verdict that settled this settles the incoming escrow too, but may reach its ledger much later.
+		if e.State == protocol.Executed {
+			f.from.owed.follow(&f.in)
+			f.from.owed.note(f.in.ID, e)
+		}
 	case e.State != protocol.Executed:
 		c.handBack(f)
 	case e.Acceptance != nil:

@@ -23,6 +23,7 @@ type truthfulLedgers struct {
 	streams  map[string]uint64
 	commands []string // As "A Claim".
 	claims   []*protocol.Claim
+	older    uint64 // What each stream says of escrows that are still to come.
 }
 
 func (l *truthfulLedgers) step(from string, input any) {
@@ -39,7 +40,7 @@ func (l *truthfulLedgers) step(from string, input any) {
 			l.step(sent.To, &protocol.Leading{Term: 1})
 		case *protocol.Watch:
 			l.streams[ledger] = m.Stream
-			held := &protocol.Changes{Stream: m.Stream, Live: true, Balance: money}
+			held := &protocol.Changes{Stream: m.Stream, Live: true, Balance: money, Older: l.older}
 			if e != nil && e.State == protocol.Prepared {
 				held.Escrows = append(held.Escrows, *e)
 			}

@@ -16,7 +16,7 @@ import (
 type Status struct {
 	Since    time.Time                   `json:"since"`
 	Draining bool                        `json:"draining"`
-	UnderWay int                         `json:"under_way"` // Proposals, payments and claims. It may leave at zero.
+	UnderWay int                         `json:"under_way"` // Proposals, payments, claims, and escrows that are owed to it. It may leave at zero.
 	Accounts []AccountStatus             `json:"accounts"`
 	Earnings []Earnings                  `json:"earnings"`
 	Refusals map[protocol.Refusal]uint64 `json:"refusals"`
@@ -139,7 +139,7 @@ func (c *Connector) enter(f *forward, out *protocol.Escrow) {
 func (c *Connector) Status() Status {
 	b := &c.books
 	s := Status{
-		Since: b.since.Time(), Draining: c.settings.Draining, UnderWay: c.underWay(), Refusals: maps.Clone(b.refusals), Losses: b.losses,
+		Since: b.since.Time(), Draining: c.settings.Draining, UnderWay: c.underWay() + c.awaited(), Refusals: maps.Clone(b.refusals), Losses: b.losses,
 	}
 	for _, ledger := range slices.Sorted(maps.Keys(c.accounts)) {
 		s.Accounts = append(s.Accounts, c.accountStatus(c.accounts[ledger]))

@@ -96,6 +96,9 @@ func (c *Client) Watch(w protocol.Watch, onChanges func(*protocol.Changes)) {
 // Live reports whether the stream is connected and has caught up.
 func (c *Client) Live() bool { return c.live }
 
+// Complete reports whether the stream has shown every escrow that was held when it began.
+func (c *Client) Complete() bool { return !c.watch.Held }
+
 // Leader names the replica that leads, or is empty.
 func (c *Client) Leader() string { return c.leader }
 
