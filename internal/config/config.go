@@ -118,6 +118,10 @@ type NotarySettings struct {
 // NewNotarySettings are those that a notary starts out with.
 func NewNotarySettings() *NotarySettings { return &NotarySettings{MaxCommittees: 16} }
 
+// FirstRunFile, in a connector's data folder, says that it was made with its network and has never run. It then has no
+// payments to look for on ledgers that it does not use, so a network does not start by linking every connector to every ledger.
+const FirstRunFile = "first-run"
+
 // ConnectorSettings are a connector's prices and limits. Its account on each
 // ledger has the connector's name.
 type ConnectorSettings struct {

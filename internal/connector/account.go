@@ -67,6 +67,34 @@ func (c *Connector) open(ledger string) *account {
 	return a
 }
 
+func (c *Connector) tradesOn(ledger string) bool {
+	a := c.accounts[ledger]
+	return a != nil && c.venues.include(&a.venue)
+}
+
+// watchEveryLedger is called unless the disk says that we have never run, and at any sign on a ledger that we have.
+// An earlier run may have traded on ledgers that neither our pairs nor our disk name.
+func (c *Connector) watchEveryLedger() {
+	if !c.restarted {
+		c.restarted = true
+		c.watchTheRest()
+	}
+}
+
+func (c *Connector) watchTheRest() {
+	for _, ledger := range c.config.Network.Ledgers {
+		c.venues.addToRest(&c.open(ledger.ID).venue)
+	}
+}
+
+// heldElsewhere takes an escrow that pays us on a ledger where we do not trade. An earlier run may have forwarded it.
+func (c *Connector) heldElsewhere(a *account, e *protocol.Escrow) {
+	if e.State == protocol.Prepared && e.Terms.Mode == protocol.Universal && a.old(e) {
+		a.show(c.now)
+		a.seek(&c.now, e, c.venues.watched())
+	}
+}
+
 func (c *Connector) changed(a *account, m *protocol.Changes) {
 	for i := range m.Charters {
 		c.addCharter(a.name(), &m.Charters[i])
@@ -77,12 +105,17 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 	}
 	for i := range m.Escrows {
 		e := &m.Escrows[i]
+		if a.old(e) && e.Terms.Mode != protocol.Plain {
+			c.watchEveryLedger()
+		}
 		if e.Payer == c.config.Name {
 			c.paid(a, e)
 		}
 		// We are both payer and payee when a route takes two of our pairs in a row.
 		switch {
-		case e.Payee != c.config.Name || !c.venues.include(&a.venue) || !a.has(e):
+		case e.Payee != c.config.Name || !a.has(e):
+		case !c.venues.include(&a.venue):
+			c.heldElsewhere(a, e)
 		case e.State == protocol.Prepared:
 			c.incomingChanged(a, e)
 		default:
@@ -103,7 +136,8 @@ func (c *Connector) paid(a *account, e *protocol.Escrow) {
 	f := c.forwards[e.Key]
 	forwarded := f != nil && f.to == a && f.outID == e.ID
 	if !forwarded && !c.venues.include(&a.venue) {
-		return // Anyone's letter can have us watch any ledger, so we hear it only about that payment.
+		a.executed(e) // Nobody chose that ledger, so we take only a signature from it.
+		return
 	}
 	if e.State != protocol.Prepared {
 		delete(a.outgoing, e.Key)

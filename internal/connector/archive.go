@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/connector/liquidity"
 	"example.com/relay/internal/files"
 	"example.com/relay/protocol"
@@ -39,6 +40,9 @@ func (c *Connector) Recall(disk vfs.FS) {
 	}
 	for _, ledger := range c.venues.recall(disk, c.config) {
 		c.venues.add(&c.open(ledger).venue)
+	}
+	if firstRun := disk.Remove(c.dataPath(config.FirstRunFile)) == nil; !firstRun {
+		c.watchEveryLedger()
 	}
 	for _, ledger := range ledgersOf(c.listing) {
 		data, err := files.Read(disk, c.recordsPath(ledger))

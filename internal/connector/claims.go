@@ -106,18 +106,18 @@ func (v *venue) executed(out *protocol.Escrow) {
 
 // checkExecutions takes a round's worth of one ledger's, from those that expire first.
 // The outgoing slot's key names the incoming escrow but not its ledger, so it tries each.
-func (vs *venues) checkExecutions(paidOn *venue) {
+func (v *venue) checkExecutions(claimedOn []*venue) {
 	var batch []*execution
-	for x := range paidOn.unchecked.Due(math.MaxInt64) {
+	for x := range v.unchecked.Due(math.MaxInt64) {
 		batch = append(batch, x)
 		if len(batch) == checksPerRound {
 			break
 		}
 	}
-	for _, x := range paidOn.genuine(batch) {
-		for _, v := range vs.all {
-			if v != paidOn {
-				v.claim(paidOn, x.Claim, x.expiry, nil)
+	for _, x := range v.genuine(batch) {
+		for _, in := range claimedOn {
+			if in != v {
+				in.claim(v, x.Claim, x.expiry, nil)
 			}
 		}
 	}
@@ -182,6 +182,7 @@ func (v *venue) pollExecutions(now *protocol.Instant, downtime time.Duration) pr
 	if p.began == 0 || p.began > *now {
 		p.began = *now
 	}
+	v.shown = min(v.shown, *now)
 	switch wait := p.next.Sub(*now); {
 	case p.reading:
 	case p.covered:

@@ -43,6 +43,9 @@ func (c *Connector) Configure(now protocol.Instant, next *config.Node) error {
 		a.news.due = now // Wallets that expect a yes must hear of tighter limits.
 		c.venues.add(&a.venue)
 	}
+	if c.restarted {
+		c.watchTheRest() // A lost disk may have taken part of the directory with it.
+	}
 	for _, wallet := range slices.Sorted(maps.Keys(c.watchers)) {
 		if news {
 			c.out.Send(wallet, offered)

@@ -52,6 +52,8 @@ type Connector struct {
 	ledgers  *ledgerclient.Set
 	accounts map[string]*account // By ledger.
 	venues   venues
+	// restarted says that there may have been an earlier run.
+	restarted bool
 
 	proposals map[proposalKey]*hold
 	waiters   map[proposalKey]*waiter

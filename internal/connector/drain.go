@@ -13,6 +13,11 @@ func (c *Connector) underWay() int {
 	for _, v := range c.venues.all { // Any other ledger matters only while it has a forward.
 		a := c.accounts[v.ledger.Ledger.ID]
 		n += a.ledger.Pending() // A claim outlasts its forward.
+		for _, q := range v.claims {
+			if !c.venues.include(q.paidOn) { // A ledger that nobody chose could keep those coming for ever.
+				n -= q.sent
+			}
+		}
 		for key := range a.outgoing {
 			if c.forwards[key] == nil { // We can no longer read its letter, or locked it early before we started.
 				n++

@@ -60,7 +60,7 @@ func (c *Connector) checkLock(origin string, m *protocol.Lock, f *forward) proto
 		return protocol.Revoked // Whoever else has that key could consent for us.
 	case !slices.Contains(m.Requirements, protocol.Require(*f.leg.Consent, protocol.Link(m.Incoming, m.In, f.leg.Out))):
 		return protocol.BadTerms
-	case f.from == nil || c.accounts[f.leg.Out.Ledger] == nil:
+	case !c.tradesOn(m.In.Ledger) || !c.tradesOn(f.leg.Out.Ledger):
 		return protocol.NoSuchPair
 	case !f.leg.Out.Amount.Valid():
 		return protocol.BadAmount

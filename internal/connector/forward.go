@@ -48,11 +48,7 @@ func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
 	if old && !a.recovers(e, f.place.Party, f.place.size) {
 		return
 	}
-	onward := f.leg.Out.Ledger
-	if old && c.accounts[onward] == nil && c.config.Network.Ledger(onward) != nil {
-		c.open(onward) // We may have had a pair to it, and lost the disk that said so.
-	}
-	to := c.accounts[onward]
+	to := c.accounts[f.leg.Out.Ledger]
 	if !old && to != nil && !c.venues.include(&to.venue) {
 		to = nil // We watch that ledger only for an older escrow's sake.
 	}
@@ -60,6 +56,7 @@ func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
 	case to == nil && old:
 		// We may have forwarded it before its origin changed its key or left the directory.
 		c.trace(f, func(bool) {})
+		a.seek(&c.now, e, c.venues.rest)
 	case to == nil && a.swamped(f.place.Party), to != nil && !old && to.swamped(f.place.Party):
 		// We leave it be. If another process of ours forwards it, we claim when we see that execute.
 	case to == nil:

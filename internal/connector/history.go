@@ -31,7 +31,7 @@ type bookmark struct {
 // owedSince is the time of the oldest execution on another ledger for which we may be owed here, and not know it.
 // An escrow that we look into tells us of its own, but only when its turn in the stream comes. So we go back two gaps in any case.
 func (v *venue) owedSince(paidOn *venue, downtime time.Duration) protocol.Instant {
-	since := paidOn.poll.began.Add(-2 * gap(v, paidOn, downtime))
+	since := max(paidOn.poll.began, v.shown).Add(-2 * gap(v, paidOn, downtime))
 	if v.skipped != 0 {
 		since = min(since, v.skipped.Add(-v.ledger.Ledger.Bounds().Skew-paidOn.ledger.Ledger.Bounds().Skew))
 	}
@@ -39,28 +39,33 @@ func (v *venue) owedSince(paidOn *venue, downtime time.Duration) protocol.Instan
 }
 
 // readHistory asks for a ledger's next page, once the last has been checked.
-func (vs *venues) readHistory(now *protocol.Instant, paidOn *venue, downtime time.Duration) {
-	h := &paidOn.history
-	if h.reading || len(h.page) > 0 || paidOn.poll.oldest == 0 || paidOn.forged {
+func (v *venue) readHistory(now *protocol.Instant, readers []*venue, downtime time.Duration) {
+	h := &v.history
+	if h.reading || len(h.page) > 0 || v.poll.oldest == 0 || v.forged {
 		return
 	}
-	for range vs.all {
-		h.turn = (h.turn + 1) % len(vs.all)
-		v := vs.all[h.turn]
-		if v == paidOn {
+	for range readers {
+		h.turn = (h.turn + 1) % len(readers)
+		reader := readers[h.turn]
+		if reader == v {
 			continue
 		}
-		q, since := v.claimsFor(paidOn), v.owedSince(paidOn, downtime)
+		q, since := reader.claimsFor(v), reader.owedSince(v, downtime)
 		if done := q.read.since != 0 && q.read.since <= since; !done && !q.forged && q.waiting < maxClaiming {
-			h.reading, h.reader = true, v
-			paidOn.readPage(*now, &q.read, since)
+			h.reading, h.reader = true, reader
+			v.readPage(*now, &q.read, since)
 			return
 		}
 	}
 }
 
 func (v *venue) readPage(now protocol.Instant, mark *bookmark, since protocol.Instant) {
-	if mark.before == 0 {
+	late := v.history.reader.shown != 0 // It had no claim for what the poll and the stream told us before that.
+	switch {
+	case mark.before != 0:
+	case late:
+		mark.before = protocol.Present
+	default:
 		mark.before = v.poll.oldest
 	}
 	v.ledger.Do(now, &protocol.Executions{Account: v.poll.account, Before: mark.before, Since: since}, func(r *protocol.Reply) {
@@ -69,7 +74,7 @@ func (v *venue) readPage(now protocol.Instant, mark *bookmark, since protocol.In
 			out := &page.Escrows[i]
 			mark.before = out.Cursor
 			switch {
-			case out.SettledAt >= v.poll.began:
+			case out.SettledAt >= v.poll.began && !late:
 				v.poll.executed(out) // It is no history, and the ledger hurries only its first reading.
 			case claimable(out):
 				v.history.page = append(v.history.page, executionOf(out))

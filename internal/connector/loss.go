@@ -47,6 +47,9 @@ func (c *Connector) lookForLosses(a *account, from uint64, limit int) {
 		}
 		for i := range page.Escrows {
 			in := &page.Escrows[i]
+			if in.Terms.Mode != protocol.Plain && in.PreparedAt < c.books.since {
+				c.watchEveryLedger()
+			}
 			expired := in.Terms.Mode == protocol.Universal && in.State == protocol.Refunded && in.SettledAt >= in.Expiry
 			for _, v := range c.venues.all {
 				if expired && in.Payee == c.config.Name && v != &a.venue {

@@ -11,7 +11,6 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -130,9 +129,6 @@ func TestAForwardedEscrowIsClaimedWhateverChangedMeanwhile(t *testing.T) {
 	} {
 		for _, standby := range []bool{false, true} {
 			for _, whileDown := range []bool{false, true} {
-				if standby && name == "a ledger and the disk are gone" {
-					continue // A standby cannot read letters, so nothing could tell it of that ledger.
-				}
 				t.Run(fmt.Sprintf("%s/standby=%v/executed while down=%v", name, standby, whileDown), func(t *testing.T) {
 					w := &world{disk: vfs.NewMem()}
 					w.desk = newDesk(t, w.disk)
@@ -229,7 +225,6 @@ func TestAnOldEscrowThatComesAfterTheStreamIsLiveIsNotHandedBack(t *testing.T) {
 
 // The connector has paid out on B for an escrow on A. It loses its disk, and starts with a file that names only one of the two.
 func TestAForwardedEscrowIsClaimedThoughItsLedgerAndTheDiskAreGone(t *testing.T) {
-	bugs.Open(t, 210, bugs.Always)
 	for name, pair := range map[string]config.Pair{
 		"control: both are named":  {From: "B", To: "A"},
 		"the incoming one is gone": {From: "D", To: "B"},

@@ -26,6 +26,7 @@ func RunStandby(ctx context.Context, c *config.Node, world node.World) error {
 
 // A Standby carries signatures from a connector's outgoing escrows to its
 // incoming ones. That takes no spending key, and claiming twice does no harm.
+// It watches every ledger, since its connector may take up a pair at any time, and be down before it could say so.
 type Standby struct {
 	connector string
 	listing   *protocol.Listing
@@ -33,14 +34,14 @@ type Standby struct {
 	out       node.Outbox
 	now       protocol.Instant
 	ledgers   *ledgerclient.Set
-	watched   map[string]bool // By ledger.
+	watched   map[string]*venue // By ledger.
 	venues    venues
-	began     protocol.Instant // When the last of the watches first went live.
+	began     protocol.Instant // When the last watch of a ledger with a pair first went live.
 }
 
 // NewStandby returns the core of a standby.
 func NewStandby(c *config.Node, now protocol.Instant) (*Standby, error) {
-	s := &Standby{connector: strings.TrimSuffix(c.Name, "/standby"), watched: map[string]bool{}}
+	s := &Standby{connector: strings.TrimSuffix(c.Name, "/standby"), watched: map[string]*venue{}}
 	s.ledgers = ledgerclient.NewSet(c.Network, &s.out)
 	return s, s.configure(now, c)
 }
@@ -53,7 +54,10 @@ func (s *Standby) configure(now protocol.Instant, c *config.Node) error {
 	s.listing, s.downtime = listing, c.Connector.Downtime.Duration
 	s.ledgers.SetDirectory(c.Network)
 	for _, ledger := range ledgersOf(listing) {
-		s.watch(ledger)
+		s.venues.add(s.watch(ledger))
+	}
+	for _, ledger := range c.Network.Ledgers {
+		s.venues.addToRest(s.watch(ledger.ID))
 	}
 	return nil
 }
@@ -61,28 +65,30 @@ func (s *Standby) configure(now protocol.Instant, c *config.Node) error {
 // Recall watches the ledgers that an earlier run did, and has ours saved from now on.
 func (s *Standby) Recall(c *config.Node, disk vfs.FS) {
 	for _, ledger := range s.venues.recall(disk, c) {
-		s.watch(ledger)
+		s.venues.add(s.watch(ledger))
 	}
 }
 
-func (s *Standby) watch(ledger string) {
-	if s.watched[ledger] {
-		return
+func (s *Standby) watch(ledger string) *venue {
+	if v := s.watched[ledger]; v != nil {
+		return v
 	}
-	s.watched[ledger] = true
 	v := &venue{ledger: s.ledgers.Of(ledger)}
+	s.watched[ledger] = v
 	v.ledger.KeepSounding()
 	v.poll = poll{account: s.connector, executed: v.executed}
-	s.venues.add(v)
 	v.ledger.Watch(protocol.Watch{After: protocol.Present, Held: true}, func(m *protocol.Changes) {
 		for i := range m.Escrows {
 			s.changed(v, &m.Escrows[i])
 		}
 		if m.Live && !v.rebuilt {
-			s.began = s.now
 			v.setRebuilt()
+			if s.venues.include(v) {
+				s.began = s.now
+			}
 		}
 	})
+	return v
 }
 
 func (s *Standby) changed(at *venue, e *protocol.Escrow) {
@@ -91,16 +97,23 @@ func (s *Standby) changed(at *venue, e *protocol.Escrow) {
 	case e.Payer == s.connector && e.State == protocol.Executed:
 		at.executed(e)
 	case e.Payee == s.connector && e.State == protocol.Prepared:
-		// It may have been forwarded and executed before we began to watch.
-		for _, v := range s.venues.all {
-			if v == at || v.rebuilt && e.PreparedAt > s.began.Add(2*gap(at, v, s.downtime)) {
-				continue
-			}
-			if !at.recovers(e, stranger(e), escrowSize) {
-				return
-			}
+		s.incoming(at, e)
+	}
+}
+
+// incoming looks for an escrow's onward slot wherever that may have executed unheard, or unclaimed on this ledger.
+func (s *Standby) incoming(at *venue, e *protocol.Escrow) {
+	if !s.venues.include(at) {
+		at.show(s.now)
+	}
+	early := func(v *venue) bool { return e.PreparedAt <= max(s.began, at.shown).Add(2*gap(at, v, s.downtime)) }
+	for _, v := range s.venues.all {
+		if v != at && (!v.rebuilt || early(v)) && at.recovers(e, stranger(e), escrowSize) {
 			v.findOnward(&s.now, e, v.executed)
 		}
+	}
+	if e.PreparedAt <= max(at.poll.began, at.shown) { // The poll tells of any later one, and a silent ledger must not make us keep those.
+		at.seek(&s.now, e, s.venues.rest)
 	}
 }
 

@@ -142,7 +142,9 @@ func (c *Connector) Status() Status {
 		Since: b.since.Time(), Draining: c.settings.Draining, UnderWay: c.underWay() + c.awaited(), Refusals: maps.Clone(b.refusals), Losses: b.losses,
 	}
 	for _, ledger := range slices.Sorted(maps.Keys(c.accounts)) {
-		s.Accounts = append(s.Accounts, c.accountStatus(c.accounts[ledger]))
+		if a := c.accounts[ledger]; c.tradesOn(ledger) || a.balance > 0 || len(a.outgoing) > 0 {
+			s.Accounts = append(s.Accounts, c.accountStatus(a))
+		}
 	}
 	for _, e := range b.earnings {
 		s.Earnings = append(s.Earnings, *e)

@@ -24,9 +24,11 @@ type venue struct {
 	rebuilt bool     // We have seen every escrow that was held when we started,
 	older   uint64   // but for some that only pay us, up to this cursor.
 	waiting []func() // For that.
-	// recovered is the memory that its older escrows have taken, for good.
-	recovered flow.Room
-	skipped   protocol.Instant // When the oldest universal one that did not fit there was prepared, or zero.
+	// The memory that its older escrows have taken, for good: in being taken up, and in being sought where we do not trade.
+	recovered, sought flow.Room
+	skipped           protocol.Instant // When the oldest universal one that did not fit there was prepared, or zero.
+	// shown is when it first showed an escrow that we may have to claim, if we do not trade here. Zero until then.
+	shown protocol.Instant
 
 	claims  []*claims
 	poll    poll
@@ -48,15 +50,35 @@ func (v *venue) has(e *protocol.Escrow) bool {
 // A ledger can make up any number, so each party gets only as much as we could have been carrying for it.
 // Leaving one out loses no claim, since we then read the other ledgers' executions back to its time.
 func (v *venue) recovers(in *protocol.Escrow, p ledgerclient.Party, size int) bool {
-	v.recovered.Size, v.recovered.Reserve = allCarried, true
-	if !v.recovered.Fits(p.Member, size, p.Account) {
+	return v.takeOrSkip(&v.recovered, in, p, size)
+}
+
+func (v *venue) takeOrSkip(memory *flow.Room, in *protocol.Escrow, p ledgerclient.Party, size int) bool {
+	memory.Size, memory.Reserve = allCarried, true
+	if !memory.Fits(p.Member, size, p.Account) {
 		if in.Terms.Mode == protocol.Universal && (v.skipped == 0 || in.PreparedAt < v.skipped) {
 			v.skipped = max(in.PreparedAt, 1)
 		}
 		return false
 	}
-	v.recovered.Take(p.Member, size, p.Account)
+	memory.Take(p.Member, size, p.Account)
 	return true
+}
+
+// show has claims made from now on, on a ledger where we do not trade.
+func (v *venue) show(now protocol.Instant) {
+	if v.shown == 0 {
+		v.shown = now
+	}
+}
+
+// seek claims one of this ledger's escrows if it has been paid out on any of some others. Nothing waits for their answers.
+func (v *venue) seek(now *protocol.Instant, in *protocol.Escrow, among []*venue) {
+	for _, other := range among {
+		if other != v && in.Terms.Mode == protocol.Universal && v.takeOrSkip(&v.sought, in, stranger(in), escrowSize) {
+			other.findOnward(now, in, other.executed)
+		}
+	}
 }
 
 // old reports whether an earlier run may have acted on an escrow that pays us.
@@ -96,8 +118,12 @@ func (v *venue) findOnward(now *protocol.Instant, in *protocol.Escrow, done func
 // venues are the ledgers on which a connector has, or ever had, a pair. What it
 // is owed is looked for on all of them, since pairs can change while it is down.
 // Each is remembered by an empty file.
+//
+// The pairs and the files may both be out of date, so the rest of the directory's ledgers can be watched too.
+// Nobody chose those, and they serve for claims alone: nothing is forwarded, refused, saved or waited for on their word.
 type venues struct {
 	all    []*venue
+	rest   []*venue
 	disk   vfs.FS // Nil if none is remembered.
 	folder string
 	saved  int // How many of all have their file.
@@ -108,24 +134,52 @@ const venueFile = "ledger-"
 func (vs *venues) add(v *venue) {
 	if !vs.include(v) {
 		v.ledger.KeepClear()
-		vs.all = append(vs.all, v)
+		vs.all, vs.rest = append(vs.all, v), slices.DeleteFunc(vs.rest, func(other *venue) bool { return other == v })
 	}
+}
+
+func (vs *venues) addToRest(v *venue) {
+	if !vs.watch(v) {
+		v.ledger.KeepClear()
+		vs.rest = append(vs.rest, v)
+	}
+}
+
+func (vs *venues) watch(v *venue) bool { return vs.include(v) || slices.Contains(vs.rest, v) }
+
+func (vs *venues) watched() []*venue {
+	if len(vs.rest) == 0 {
+		return vs.all
+	}
+	return slices.Concat(vs.all, vs.rest)
+}
+
+// claimedOn returns those on which an incoming escrow may be. The others need not hear of our payments.
+func (vs *venues) claimedOn() []*venue {
+	on := slices.Clip(vs.all)
+	for _, v := range vs.rest {
+		if v.shown != 0 {
+			on = append(on, v)
+		}
+	}
+	return on
 }
 
 func (vs *venues) include(v *venue) bool { return slices.Contains(vs.all, v) }
 
 // ready does what is due on each ledger to get claims made. It is called before the clients' own.
 func (vs *venues) ready(now *protocol.Instant, downtime time.Duration, out *node.Outbox) {
-	for _, v := range vs.all {
+	watched, claimedOn := vs.watched(), vs.claimedOn()
+	for _, v := range watched {
 		if v.unchecked.Len() > 0 {
-			vs.checkExecutions(v)
+			v.checkExecutions(claimedOn)
 			out.WakeAt(1)
 		} else if len(v.history.page) > 0 {
 			v.checkHistory(*now, downtime)
 			out.WakeAt(1)
 		}
 	}
-	for _, v := range vs.all {
+	for _, v := range watched {
 		out.WakeAt(v.pollExecutions(now, downtime))
 		for _, q := range v.claims {
 			q.send(*now, v.ledger)
@@ -133,10 +187,12 @@ func (vs *venues) ready(now *protocol.Instant, downtime time.Duration, out *node
 				out.WakeAt(next)
 			}
 		}
-		out.Favour(node.Favour{Sender: v.ledger.Leader(), Time: newsTime})
 	}
 	for _, v := range vs.all {
-		vs.readHistory(now, v, downtime)
+		out.Favour(node.Favour{Sender: v.ledger.Leader(), Time: newsTime})
+	}
+	for _, v := range watched {
+		v.readHistory(now, claimedOn, downtime)
 	}
 }
 

@@ -197,6 +197,11 @@ func (c *creation) enrol(node Node) (err error) {
 			MaxLock: config.Duration{Duration: c.maxLock()},
 		}
 	}
+	if node.Role == config.Connector {
+		if err := os.WriteFile(filepath.Join(c.Path(node.Name, DataFolder), config.FirstRunFile), nil, 0o600); err != nil {
+			return err
+		}
+	}
 	key := config.NewKey()
 	c.firm(config.FirmOf(node.Name), node.Role).Add(member, key)
 	c.files[node.Name] = file

@@ -1,16 +1,23 @@
 # 210. A connector that loses its disk, and starts with a file that lacks one of its ledgers, misses a claim
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: an ordinary fault
 - Found by: a developer of the connector
-- Tests: `TestAForwardedEscrowIsClaimedThoughItsLedgerAndTheDiskAreGone`
+- Tests: `TestAForwardedEscrowIsClaimedThoughItsLedgerAndTheDiskAreGone`, `TestAConnectorClaimsOnLedgersThatItHasForgotten`, `TestOnlyAFirstRunKeepsToItsOwnLedgers`, `TestALedgerThatNobodyChoseCannotKeepUsFromDraining`
 
-**How it shows.** A connector has forwarded a universal payment from A to B. It starts again with an empty disk, and with no pair that names A. It never claims. The same happens with no pair that names B, if it can no longer read the letter. The guide tells an operator not to remove pairs after a lost disk, but a spare machine with an older file does so by mistake. The test's two cases fail, and its control passes.
+**How it showed.** A connector had forwarded a universal payment from A to B. It started again with an empty disk, and with no pair that named A. It never claimed. The same happened with no pair that named B, if it could no longer read the letter. A spare machine with an older file does this by mistake.
 
-**Cause.** Only the pairs and the files on its disk say which ledgers a connector has used. An outgoing escrow does not name the incoming one's ledger. The fix of [bug 24](024-skipped-escrow-never-claimed.md) does not help, since it reads only ledgers that the connector knows of.
+**Cause.** Only the pairs and the files on its disk said which ledgers a connector had used. An outgoing escrow does not name the incoming one's ledger.
 
-**Ways to fix it.** Neither has been tried.
+**The fix.** After a start the connector watches the rest of the directory's ledgers too, for claims alone. It does so whatever its disk names, since that may be old as well.
 
-- After a lost disk, ask every ledger of the directory whether the connector has an account there. Any ledger could then make itself one of the connector's, and hold up its draining and its older escrows, as in [bug 97](097-one-cent-blocks-draining.md). So such a ledger would have to be used for claims alone, and only for a while.
-- Keep the list of ledgers on each of them, as a wallet keeps its notes. That needs no survey, and is a new record for ledgers to hold.
+- An execution there is claimed if its signature verifies.
+- A held universal escrow there is sought on the other ledgers, and only then does that ledger get claims.
+- Nothing is forwarded, saved or waited for on such a ledger's word, so it cannot [block draining](097-one-cent-blocks-draining.md).
+
+`relay init` leaves a file, `first-run`, in each connector's data folder, and the first start removes it. That one start keeps to its own ledgers, or 300 connectors would begin by linking to the replicas of 40 ledgers. It too watches them all if a ledger shows it an escrow from before. So one case is left out: a copy of such a folder from before its first run, with a file that names only ledgers on which no escrow of the connector's is on record.
+
+**What it costs.** Any other start keeps a link to every replica of every ledger. Any ledger can then lie to the connector about executions as its own could, within the [same bounds](../../docs/ledger.md#a-ledger-that-lies). Neither was measured. `drained` does not wait for what is owed on a ledger that neither the pairs nor the disk name.
+
+**The tests.** The first is the case that first showed it, unchanged. It and the second failed without the fix, and pass with it. The other two hold the fix to its limits. None runs real processes.

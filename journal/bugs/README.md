@@ -134,7 +134,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [201](201-no-successor-committee.md) | A | Wallets found no committee for a notary's new key, so after one notary is replaced the loss of another strands money | a tester of the core | fixed | `TestPaymentsMoveToACommitteeWithAReplacedNotarysNewKey` |
 | [202](202-true-order-told-key-reused.md) | B | A paid order that is sent again is told `key_reused` while a different order with its key is in the wallet | a tester of the clients | fixed | `TestAPaidOrderIsNeverToldThatItsKeyIsAnothers` |
 | [203](203-status-denies-waiting-order.md) | B | `relay status` says that there is no such payment of an order that is under way, and is then paid | a tester of the clients | fixed | `TestATraceDoesNotDenyAnOrderThatIsUnderWay` |
-| [210](210-ledger-dropped-and-disk-lost.md) | A | A connector that loses its disk, and starts with a file that lacks one of its ledgers, misses a claim | a developer of the connector | **open** | `TestAForwardedEscrowIsClaimedThoughItsLedgerAndTheDiskAreGone` |
+| [210](210-ledger-dropped-and-disk-lost.md) | A | A connector that loses its disk, and starts with a file that lacks one of its ledgers, misses a claim | a developer of the connector | fixed | `TestAForwardedEscrowIsClaimedThoughItsLedgerAndTheDiskAreGone` |
 | [220](220-cheat-gets-no-turn.md) | E | A notary that misses one turn is skipped for a minute, so a test of a cheating one fails now and then | the opening review | fixed | `TestAMemberThatWasAwayOnceSoonHasTurnsAgain` |
 | [221](221-backlog-stretches-faulty-turns.md) | E | In a flood, two faulty notaries of seven can hold up refunds for more than 2 s | a developer of the notaries' log | **open** | `TestTwoFaultyProposersCannotHoldUpABackloggedLog` |
 | [222](222-slow-spell-kept.md) | E | Long after a slow spell, a faulty notary is still given seconds for its turn | a developer of the notaries' log | fixed | `TestASlowSpellIsForgottenByAnIdleLog` |
@@ -145,5 +145,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [254](254-resumed-stream-goes-back.md) | B | A resumed stream of events says that a payment is paid, and then that it is offered or pending | a tester of the clients | fixed | `TestAResumedStreamTellsNoEarlierStateAfterAnOutcome` |
 | [255](255-lost-disk-unheard-key.md) | B | A wallet that loses its disk drops the waiting offers whose sender's key it has yet to hear of | a tester of the clients | fixed | `TestAnOlderOfferWaitsForItsOriginsNewKey` |
 | [256](256-restart-with-less-trust.md) | B | A waiting offer is lost if its wallet is restarted with less trust, and was not reloaded first | a developer of the wallet | **open** | `TestAnOfferOutlastsARestartWithLessTrust` |
+| [260](260-standby-misses-added-pair.md) | A | A standby never claims on a pair that its connector added later, though it says that it is ready | a tester of the clients | fixed | `TestAStandbyClaimsOnAPairThatItsFileLacks` |
+| [261](261-drained-before-paid.md) | A | A connector says that it has drained while it is still owed an atomic payment, and leaves that money behind | a tester of the core, and a tester of the clients | fixed | `TestAConnectorCountsWhatItIsStillOwed` |
 
 <!-- lab/bugs/list ends here. -->
