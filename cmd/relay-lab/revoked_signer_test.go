@@ -1,10 +1,13 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"example.com/relay/lab/slow"
 )
 
 const revokedSignerNetwork = `{"format": 1, "bounds": {"message_ms": 100, "commit_ms": 4000, "skew_ms": 50, "down_ms": 0},
@@ -39,4 +42,22 @@ func TestVerifyWarnsOfARevokedSigner(test *testing.T) {
 	t.check(os.Rename(filepath.Join(t.dir, "relay-net", "directory.json"), filepath.Join(t.dir, "elsewhere.json")))
 	t.run("relay verify paid.json", "Valid.")
 	t.run("relay verify paid.json --directory elsewhere.json --json", `"valid": true`, `"signer": "B/wallet"`)
+}
+
+// The entry has room for the grants of 16 keys, and a theft revokes only those. The stolen file has the older ones too.
+func TestVerifyWarnsOfAKeyTooOldToBeRevoked(test *testing.T) {
+	const files = " --directory relay-net/directory.json --identities relay-net/identities"
+	const change = "relay keys change relay-net/nodes/B.wallet/node.toml%s >entry.json && relay directory add entry.json" + files
+	slow.Test(test)
+	t := newTerminal(test)
+	t.write("network.json", revokedSignerNetwork)
+	t.run("relay init network.json")
+	t.check(t.network().Up(t.Context()))
+	t.run("relay pay A:1 B:1 10 --mode universal --receipt paid.json", "Paid.")
+	for range 17 {
+		t.run(fmt.Sprintf(change, files))
+	}
+	t.run("relay verify paid.json --json", `"revoked": []`)
+	t.run(fmt.Sprintf(change, " --stolen 24h"+files))
+	t.run("relay verify paid.json", "Valid.", "B/wallet has revoked")
 }

@@ -16,10 +16,11 @@ import (
 func directoryCommand() *cobra.Command {
 	var s signing
 	var asJSON bool
+	var node string
 	cmd := &cobra.Command{
 		Use: "directory", Short: "List the directory's members and their identities, or add and remove firms", GroupID: GroupFirms, Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			network, err := config.ReadDirectory(s.directory)
+			network, err := s.known(node)
 			if err != nil {
 				return err
 			}
@@ -34,15 +35,30 @@ func directoryCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	cmd.PersistentFlags().StringVar(&node, "config", "", "list, or expel from, the members that the node configured in this `file` knows of")
 	s.flags(cmd)
 	cmd.AddCommand(&cobra.Command{
 		Use: "add ENTRY...", Short: "Add firms' signed entries; a new firm takes the keeper's key", Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error { return s.edit(cmd, paths, s.add) },
 	}, &cobra.Command{
 		Use: "remove FIRM...", Short: "Expel firms, with the keeper's key", Args: cobra.MinimumNArgs(1),
-		RunE: func(cmd *cobra.Command, names []string) error { return s.edit(cmd, names, s.remove) },
+		RunE: func(cmd *cobra.Command, names []string) error {
+			return s.edit(cmd, names, func(names []string) (*protocol.Directory, error) { return s.remove(names, node) })
+		},
 	}, pinCommand(&s.directory))
 	return cmd
+}
+
+// known is the directory in the file, or as a node has it. A node also knows the firms that a stolen keeper's key has admitted.
+func (s *signing) known(node string) (*config.Directory, error) {
+	if node == "" {
+		return config.ReadDirectory(s.directory)
+	}
+	settings, err := config.ReadSettings(node)
+	if err != nil {
+		return nil, err
+	}
+	return settings.ReadNetwork()
 }
 
 func (s *signing) edit(cmd *cobra.Command, args []string, change func([]string) (*protocol.Directory, error)) error {
@@ -112,10 +128,14 @@ func (s *signing) add(paths []string) (*protocol.Directory, error) {
 	return news, nil
 }
 
-func (s *signing) remove(names []string) (*protocol.Directory, error) {
+func (s *signing) remove(names []string, node string) (*protocol.Directory, error) {
+	known, err := s.known(node)
+	if err != nil {
+		return nil, err
+	}
 	news := new(protocol.Directory)
 	for _, name := range names {
-		held := s.listed.Firm(name).Admission
+		held := known.Signed.Firm(name).Admission
 		if held == nil || !held.Admitted {
 			return nil, fmt.Errorf("%s is not a firm that is listed, and a ledger's nodes must keep their names", name)
 		}
@@ -123,7 +143,11 @@ func (s *signing) remove(names []string) (*protocol.Directory, error) {
 		if err != nil {
 			return nil, err
 		}
-		news.Admissions = append(news.Admissions, s.listed.Admission(keeper, name, held.Identity, false))
+		expulsion := s.listed.Admission(keeper, name, held.Identity, false)
+		if later := known.Signed.Admission(keeper, name, held.Identity, false); known.Signed.Keeper == s.listed.Keeper && later.Serial > expulsion.Serial {
+			expulsion = later
+		}
+		news.Admissions = append(news.Admissions, expulsion)
 	}
 	return news, nil
 }

@@ -142,13 +142,24 @@ func stolenKeys(r *protocol.Receipt, network *config.Directory) []stolenKey {
 		}
 	}
 	for _, e := range network.Signed.All().Entries { // Those of expelled firms too.
-		for _, revocation := range e.Revocations {
-			if slices.ContainsFunc(signers, func(m protocol.Member) bool { return m.Identity == e.Identity && m.Key.Key() == revocation.Key }) {
+		for _, m := range signers {
+			if revocation, ok := revocationOf(&e, m.Key.Key()); ok && m.Identity == e.Identity {
 				stolen = append(stolen, stolenKey{e.Name, revocation})
 			}
 		}
 	}
 	return stolen
+}
+
+// revocationOf also counts a key that is too old for the entry to list, if the firm has revoked any. It lay in the same file.
+func revocationOf(e *protocol.Entry, key protocol.Key) (_ protocol.Revocation, ok bool) {
+	if i := slices.IndexFunc(e.Revocations, func(r protocol.Revocation) bool { return r.Key == key }); i >= 0 {
+		return e.Revocations[i], true
+	}
+	if len(e.Revocations) == 0 || slices.ContainsFunc(e.Grants, func(g protocol.Grant) bool { return g.Key == key }) {
+		return protocol.Revocation{}, false
+	}
+	return protocol.Revocation{Key: key, Since: e.Revocations[0].Since}, true
 }
 
 // signers names the notaries in the certificate of a receipt that has been verified.

@@ -72,6 +72,7 @@ type host struct {
 	wrap     func(vfs.FS) vfs.FS
 	data     string
 	slowDisk time.Duration
+	earlier  bool // It and its peers see in surveys only what the earlier release knew of.
 }
 
 // A wireLink is one direction of a link.
@@ -303,6 +304,9 @@ func (c *cluster) send(from, to *host, m wire.Value) {
 	}
 	copied, err := wire.DecodeMessage(data)
 	must(c.t, err)
+	if standing, ok := copied.(*replication.Standing); ok && (from.earlier || to.earlier) {
+		standing.Keys, standing.Past = protocol.Hash{}, replication.Past{}
+	}
 	delay := c.upTo(c.trip)
 	if from.disk != nil && to.disk != nil {
 		delay += c.apart

@@ -4,7 +4,7 @@
 - Class: A
 - Takes: a rare fault
 - Found by: the opening review
-- Tests: `TestABackupOfAnEarlierLifeDoesNotReplaceTheLedger`, `TestADiskOfAnotherHistoryStaysOutEvenIfItIsVouchedFor`, `TestNobodyCopiesFromADiskOfAnotherHistory`, `TestReplicasThatStartAmidCrashesAreOfOneHistory`, `TestDisksOfAnEarlierReleaseTakeFoundersOneAtATime`, `TestAnOperatorGetsALedgerOutOfDoubtByTheGuide`
+- Tests: `TestABackupOfAnEarlierLifeDoesNotReplaceTheLedger`, `TestADiskOfAnotherHistoryStaysOutEvenIfItIsVouchedFor`, `TestNobodyCopiesFromADiskOfAnotherHistory`, `TestReplicasThatStartAmidCrashesAreOfOneHistory`, `TestDisksOfAnEarlierReleaseTakeFoundersOneAtATime`, `TestAnOperatorGetsALedgerOutOfDoubtByTheGuide`, `TestACanaryThatWasPutBackIsOfTheSameHistory`
 
 **How it showed.** After a trial, the operator emptied all three data folders and went live with the same keys. Later one replica was restored from a backup of the trial, and rejoined without a word. When it next led, a deposit was gone and the play money was real. If the trial had reached a higher term, the ledger hung.
 
@@ -19,3 +19,6 @@ Restoring a whole ledger from a backup also forks its history. The guide's steps
 **What it costs.** While such a disk is in place, a sound replica that restarts waits too, as it does when a peer is down. `Standing` and `Fetch` have a new field, and a disk has a new file. A backup made before this release has no founders, and can still pass for any history. Nor is a fork noticed if the operator rolls a majority of the disks back and leaves out the guide's step.
 
 **The tests.** The first showed the bug, on real processes. Without the fix: "the ledger confirmed 500 in A:1 and nothing in A:4, and now answers 400 and 1000000", and with the higher term "has not answered for 20 s". With it the two sound replicas go on with every transfer. The next four are deterministic. The last runs the guide's commands on real processes, with a backup from the branch that a restore gave up.
+
+**What a tester of the fix found.** A replica that was upgraded, put back and upgraded again kept founders that its peers had never heard of, and was taken for another history.
+A disk now takes founders only in a survey that no replica of the earlier release answers. The last test failed before that, and passes; so does the case on real processes of both releases.

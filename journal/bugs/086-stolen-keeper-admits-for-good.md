@@ -4,7 +4,7 @@
 - Class: C
 - Takes: a rare fault
 - Found by: the opening review
-- Tests: `TestANewKeeperCanExpelWhomAThiefAdmitted`, `TestANewKeepersWordCountsAtAReloadAndIsNotUndone`
+- Tests: `TestANewKeeperCanExpelWhomAThiefAdmitted`, `TestANewKeepersWordCountsAtAReloadAndIsNotUndone`, `TestAKeeperCanExpelAFirmThatOnlyTheNodesKnow`
 
 **Seen at ccfae1d** (unit test): "the node has started on the new keeper's file, which expels the thief, and still takes the thief's links"; 1 of 1 run, 0.1 s. The control passes.
 
@@ -19,3 +19,6 @@
 **What it costs.** Two signatures are checked for each admission that differs. No format changes.
 
 **The tests.** Without the fix the node still took the thief's links. With it the test passes. The second test covers a reload, and the old admission's being offered again.
+
+**What a tester of the fix found.** The remedy could not be followed, because expelling a firm took its signed entry, which only the nodes had.
+`relay directory` and `relay directory remove` now take `--config`, and read the members that a node knows. The last test failed before that, and passes.

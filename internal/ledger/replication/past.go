@@ -80,7 +80,7 @@ func (g *Group) misgiving(best raftlog.Position) error {
 		}
 		lost = lost || best.Behind(p.standing.SetAside)
 	}
-	// While only a minority are unfilled, the others have all that was committed, whatever was set aside.
+	// While only a minority are unfilled, the others have all that was committed, unless one of them is on an old disk (bug 204).
 	if g.Unfilled && 2*unfilled > len(g.Replicas) && lost {
 		return ErrSetAside
 	}

@@ -171,7 +171,9 @@ func (g *Group) concludeSurvey() {
 		g.hesitate(why)
 		return
 	}
-	if len(g.Founders) == 0 && len(g.peers) > 0 {
+	// A peer of an earlier release may have founders from an upgrade that was undone, which it cannot report.
+	earlier := slices.ContainsFunc(g.peers, func(p *peer) bool { return p.standing.Keys == noKeys })
+	if len(g.Founders) == 0 && len(g.peers) > 0 && !earlier {
 		g.takeFounders()
 		return
 	}
