@@ -121,6 +121,9 @@ func (c *conn) read(socket net.Conn) error {
 		}
 		cost = n + extra
 		if len(e.messages) > 0 {
+			if c.mesh.Now != nil {
+				e.read = c.mesh.Now()
+			}
 			c.waiting.Add(int64(e.Weight()))
 			c.post(e)
 		}

@@ -35,6 +35,9 @@ const (
 	maxQueue   = 32 << 20 // Unsent bytes, beyond which a slow reader is cut off.
 	minBackoff = 20 * time.Millisecond
 	maxBackoff = 500 * time.Millisecond
+
+	// notaryEvents lets a notary's links go on reading through a long round, since a signature has arrived only once it is read.
+	notaryEvents = 1 << 14
 )
 
 // Down says that the link with a peer has ended, or could not be made. Sending
@@ -50,6 +53,8 @@ type Mesh struct {
 	Socket func(peer string, c syscall.RawConn)
 	// Shortcut, if set before Listen or Send, has the first look at what arrives.
 	Shortcut Shortcut
+	// Now, if set before Listen or Send, is the clock by which messages are stamped as they are read.
+	Now func() protocol.Instant
 	// Introduce, if set before Listen or Send, is given a later entry that has come in a handshake. It returns once the directory has that.
 	Introduce func(context.Context, *protocol.Entry)
 
@@ -89,6 +94,7 @@ type Event struct {
 	accepted *config.Member
 	ended    bool
 	messages []message
+	read     protocol.Instant
 }
 
 type message struct {
@@ -98,6 +104,14 @@ type message struct {
 
 // From names the peer, and says whether its link is urgent.
 func (e Event) From() (peer string, urgent bool) { return e.conn.peer, e.conn.window == urgentWindow }
+
+// First returns the event's first message, or nil, and when that was read.
+func (e Event) First() (wire.Value, protocol.Instant) {
+	if len(e.messages) == 0 {
+		return nil, 0
+	}
+	return e.messages[0].value, e.read
+}
 
 // Weight is roughly the work of reading the event's messages: their bytes, and something for each.
 func (e Event) Weight() (weight int) {
@@ -110,7 +124,7 @@ func (e Event) Weight() (weight int) {
 // Split yields events that together are the same as e, and have at most one message each.
 func (e Event) Split(yield func(Event) bool) {
 	for len(e.messages) > 1 {
-		if !yield(Event{conn: e.conn, messages: e.messages[:1]}) {
+		if !yield(Event{conn: e.conn, messages: e.messages[:1], read: e.read}) {
 			return
 		}
 		e.messages = e.messages[1:]
@@ -127,6 +141,9 @@ func New(ctx context.Context, key protocol.PrivateKey, directory *config.Directo
 	m.directory.Store(directory)
 	if self := directory.Holder(key.Public()); self != nil {
 		m.role = self.Role
+		if self.Role == config.Notary {
+			m.events = make(chan Event, notaryEvents)
+		}
 		if self.Role == config.Replica || self.Role == config.Wallet {
 			m.ledger = self.Ledger
 		}

@@ -30,6 +30,16 @@ type Down = link.Down
 // Tick is an input that comes at a steady pace, whatever the wall clock does.
 type Tick struct{}
 
+// Queued says that a message which Shell.Timed picks has been read, and waits for its sender's turn.
+// Before each Ready, the core has been told of all that were read by that Ready's time.
+type Queued struct {
+	Message wire.Value
+	Read    protocol.Instant
+}
+
+// Dequeued says that such a message has had its Step, or has been lost with its link.
+type Dequeued struct{ Message wire.Value }
+
 // Effects is what a round asks of the shell.
 type Effects struct {
 	Send   []Envelope

@@ -69,6 +69,7 @@ type Notary struct {
 	watchers []string // Of charters.
 	ledgers  deliver.Ledgers
 	credit   observe.Credit
+	unread   observe.Unread
 	limits   limits
 
 	// What must wait for the sync under way, and for the one after it.
@@ -85,7 +86,7 @@ func New(c *config.Node, disk store.Store, openLog OpenLog, nonce protocol.Hash)
 		name: c.Name,
 		disk: disk, openLog: openLog, nonce: nonce, clock: firstClock,
 		roll:   rollCall{shared: map[string][]protocol.CommitteeID{}},
-		limits: newLimits(), credit: observe.NewCredit(), seating: openSeating(disk),
+		limits: newLimits(), credit: observe.NewCredit(), unread: observe.NewUnread(), seating: openSeating(disk),
 	}
 	n.configure(c)
 	disk.Scan([]byte{byte(store.Seats)}, func(row []byte) {
@@ -132,6 +133,10 @@ func (n *Notary) Step(now protocol.Instant, from string, input any) {
 		n.ledgers.Watch(from, m.Term)
 	case *protocol.Arrivals:
 		n.credit.Grant(from, m)
+	case node.Queued:
+		n.unread.Add(m.Message.(*protocol.Submit), m.Read)
+	case node.Dequeued:
+		n.unread.Remove(m.Message.(*protocol.Submit))
 	case *protocol.Submit:
 		if s := n.seat(m.Committee); s != nil && n.maySubmit(from, len(m.Responses)) {
 			s.submit(from, m)

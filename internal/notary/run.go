@@ -41,6 +41,7 @@ func run(parent context.Context, c *config.Node, w node.World, dir string) error
 
 	logs := &logs{shell: node.NewShell(c, w), disk: disk, ctx: ctx, failed: stop}
 	logs.shell.Shortcut, logs.shell.Bottleneck = logs.receive, true
+	logs.shell.Timed = func(m wire.Value) bool { _, submit := m.(*protocol.Submit); return submit }
 	var nonce protocol.Hash
 	rand.Read(nonce[:])
 

@@ -50,7 +50,8 @@ type Submission struct {
 	id       protocol.PaymentID
 	checks   []protocol.Check // The receiver's signature, and the consents that an acceptance needs.
 	consents []protocol.Consent
-	at       protocol.Instant
+	at       protocol.Instant // When it reached the notary.
+	queued   protocol.Instant // When it was put in line.
 	absent   protocol.Instant // When the archive was last found not to have the payment, on the clock.
 	taken    bool             // For checking.
 	promoted int              // How many of its payment's sources it also queues under.
@@ -79,8 +80,9 @@ func (o *Observer) Submit(now Time, from string, m *protocol.Submit, fast bool) 
 	}
 	// Only the root that the member has computed itself is ever checked, or voted for.
 	signed := []protocol.Check{{Key: m.Responses[0].Terms.Signer(), Hash: protocol.Answers(b.Sheet.Root()), Signature: m.Signature}}
+	arrived := o.member.Unread.arrival(m, now.Wall)
 	for i := range m.Responses {
-		if sub := o.newSubmission(now, b, i, &m.Responses[i], signed); sub != nil && o.queueSubmission(now, sub) {
+		if sub := o.newSubmission(now, arrived, b, i, &m.Responses[i], signed); sub != nil && o.queueSubmission(now, sub) {
 			b.Submissions = append(b.Submissions, sub)
 		}
 	}
@@ -92,7 +94,7 @@ func (o *Observer) Submit(now Time, from string, m *protocol.Submit, fast bool) 
 }
 
 // newSubmission returns nil for an answer that is not for this committee, or that no signatures could make good.
-func (o *Observer) newSubmission(now Time, b *Batch, i int, r *protocol.Response, signed []protocol.Check) *Submission {
+func (o *Observer) newSubmission(now Time, arrived protocol.Instant, b *Batch, i int, r *protocol.Response, signed []protocol.Check) *Submission {
 	if !r.Terms.Valid() || r.Terms.Committee != o.member.Committee || r.Terms.Signer() != signed[0].Key || r.Terms.Deadline.Sub(now.Wall) > o.member.Reach {
 		return nil
 	}
@@ -108,7 +110,8 @@ func (o *Observer) newSubmission(now Time, b *Batch, i int, r *protocol.Response
 	}
 	return &Submission{
 		Observation: tally.Observe(&r.Terms, finding, &protocol.Proof{Path: b.Sheet.At(i).Path(), Signature: b.Signature}),
-		batch:       b, id: b.Sheet.At(i).Verdict().Payment, checks: checks, consents: given, Ledgers: o.member.Ledgers.Known(r.Ledgers), at: now.Wall,
+		batch:       b, id: b.Sheet.At(i).Verdict().Payment, checks: checks, consents: given, Ledgers: o.member.Ledgers.Known(r.Ledgers),
+		at: arrived, queued: now.Wall,
 	}
 }
 
@@ -162,7 +165,7 @@ func (o *Observer) mayCheck(now Time, c checkable) bool {
 // stale reports whether an answer should make way for its caller's newer ones. A wallet's credit keeps its real
 // payments moving, so what has waited this long was most likely made up, and could take minutes to clear.
 func (o *Observer) stale(now Time, c checkable) bool {
-	return !c.pressing && !c.demoted && !c.taken && now.Wall.Sub(c.at) > staleAfter
+	return !c.pressing && !c.demoted && !c.taken && now.Wall.Sub(c.queued) > staleAfter
 }
 
 // Unheard counts the signatures in an entry that would be checked on its author's word alone.
@@ -189,6 +192,10 @@ func (o *Observer) mayBeTimely(now Time, p *Payment) bool {
 			o.wakeAt(now, now.Steady)
 		}
 		sub.promoted = len(p.sources)
+	}
+	if o.member.Unread.names(p) {
+		o.deadlines.Add(now.Wall.Add(lookAgain), p)
+		return true
 	}
 	return len(o.timely[p.id]) > 0
 }

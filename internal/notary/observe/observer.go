@@ -51,6 +51,7 @@ type Member struct {
 	Desk     *deliver.Desk
 	Ledgers  *deliver.Ledgers
 	Credit   *Credit
+	Unread   Unread
 	Verified *protocol.Verified
 	Pushes   *flow.Limit  // Of verdicts that are sent to ledgers again, by caller.
 	Out      *node.Outbox // Only to ask for a round.

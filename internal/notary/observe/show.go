@@ -62,6 +62,9 @@ func (o *Observer) Lacks(id protocol.PaymentID) bool {
 
 // Shown checks an answer for a payment that it Lacks, as it would a Submit's.
 func (o *Observer) Shown(now Time, e Evidence) {
+	if e.Observation.Finding != tally.Declined && now.Wall > e.Observation.Deadline {
+		return // Its lapse is left to the end of the round, when all that came in time is known.
+	}
 	if checks, ok := e.Observation.Checks(o.member.Committee, e.Consents); ok && o.member.Verified.All(checks) {
 		o.observeAnswer(now, o.payments[e.Observation.Payment(o.member.Committee)], e, now.Wall, nil)
 	}

@@ -1,0 +1,37 @@
+package notary_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/relay/internal/node"
+)
+
+// A Submit waits in every member's inbox until long after its deadline, as behind a flood from its sender.
+func TestAnUnreadSubmitHoldsBackOnlyItsOwnPayment(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		s := newStory(t, 4)
+		deadline := s.now.Add(time.Second)
+		answer, other := s.submit(s.terms(deadline), true), s.terms(deadline)
+		s.tell(ask(termsOf(answer)), s.names...)
+		s.tell(ask(other), s.names...)
+		everywhere := func(from string, m any) {
+			for member := range s.names {
+				s.members[member].inbox = append(s.members[member].inbox, input{from, m})
+			}
+		}
+		everywhere("", node.Queued{Message: answer, Read: s.now})
+		s.run(3 * time.Second)
+		if _, decided := s.verdicts[other.ID()]; !decided {
+			t.Error("a payment that it does not name has no verdict")
+		}
+		if !lost {
+			everywhere("wallet", answer)
+		}
+		everywhere("", node.Dequeued{Message: answer})
+		s.run(2 * time.Second)
+		if execute, decided := s.verdicts[idOf(answer)]; !decided || execute == lost {
+			t.Errorf("lost with its link: %v; decided: %v; execute: %v", lost, decided, execute)
+		}
+	}
+}
