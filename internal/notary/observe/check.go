@@ -121,7 +121,7 @@ func (o *Observer) queueSubmission(now Time, sub *Submission) bool {
 	switch {
 	case o.unchecked.Cost(from) >= maxUnchecked:
 		return false
-	case !o.undecided.Fits(from, 1) && o.payments[sub.id] == nil:
+	case !o.hasRoom(Source{from, Answers}) && o.payments[sub.id] == nil:
 		return false
 	case slices.ContainsFunc(others, func(other *Submission) bool { return other.batch.From == from }):
 		return false

@@ -15,11 +15,11 @@ import (
 func (o *Observer) Ask(now Time, by Source, terms *protocol.Terms) {
 	id, from := terms.ID(), by.Name
 	p := o.payments[id]
-	if p == nil && o.undecided.Fits(from, 1) {
+	if p == nil && o.hasRoom(by) {
 		if verdict, decided := o.member.Desk.LookUp(now.Steady, from, id, terms.Deadline); decided {
 			o.member.Desk.Order(verdict, from)
 		} else if terms.Deadline.Sub(now.Wall) <= askEarly {
-			p = o.await(now, from, id, tally.Observe(terms, tally.Lapsed, nil))
+			p = o.await(now, by, id, tally.Observe(terms, tally.Lapsed, nil))
 		}
 	}
 	switch {
@@ -54,8 +54,8 @@ func (o *Observer) announcesTo(p *Payment, caller string) bool {
 }
 
 // await tracks a payment. Unless a Submit comes, it lapses at its deadline.
-func (o *Observer) await(now Time, caller string, id protocol.PaymentID, terms tally.Observation) *Payment {
-	p := o.track(caller, id, terms)
+func (o *Observer) await(now Time, by Source, id protocol.PaymentID, terms tally.Observation) *Payment {
+	p := o.track(by, id, terms)
 	if p != nil && terms.Finding != tally.Declined {
 		o.lapseAtDeadline(now, p)
 	}
@@ -81,7 +81,7 @@ func (o *Observer) fireDeadlines(now Time) {
 func (o *Observer) accept(now Time, sub *Submission) {
 	p := o.payments[sub.id]
 	if p == nil && !o.answerFromArchive(now, sub) {
-		p = o.track(sub.batch.From, sub.id, sub.Observation)
+		p = o.track(Source{sub.batch.From, Answers}, sub.id, sub.Observation)
 	}
 	if p == nil {
 		return
@@ -144,7 +144,7 @@ func (o *Observer) Notice(now Time, t *tally.Tally) *Payment {
 	me := uint64(1) << o.member.Place
 	premature := t.Evidence.Finding == tally.Lapsed && t.No&me == 0 && t.Evidence.Deadline.Sub(now.Wall) > askEarly
 	if p == nil && !premature && o.member.Archive.Find(t.ID, t.Evidence.Deadline) == 0 {
-		p = o.await(now, "", t.ID, t.Evidence)
+		p = o.await(now, Source{}, t.ID, t.Evidence)
 	}
 	switch {
 	case p == nil:

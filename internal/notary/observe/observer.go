@@ -24,10 +24,8 @@ const (
 	// It allows for the asker's clock.
 	askEarly = 2 * time.Second
 	// maxPayments bounds the payments in memory. The rooms bound all but those that are filed.
-	maxPayments = 1 << 19
-	// undecidedRoom is shared among the callers' payments that the log has not decided. One alone may have half.
-	undecidedRoom = 1 << 16
-	longestTimer  = 5 * time.Second
+	maxPayments  = 1 << 19
+	longestTimer = 5 * time.Second
 	// linger keeps a decided payment in memory for the messages that are still on their way.
 	linger = 2 * time.Second
 )
@@ -64,6 +62,7 @@ type Observer struct {
 
 	payments  map[protocol.PaymentID]*Payment
 	undecided flow.Room             // Those without a verdict, by the caller that started them.
+	kept      flow.Room             // Those of wallets that found no room there. It only counts them.
 	owed      int                   // Those that are observed, and have no verdict.
 	unsaved   []*Payment            // Observed, but not yet written.
 	deadlines node.Timers[*Payment] // On the wall clock.
@@ -128,9 +127,6 @@ func (o *Observer) Len() int { return len(o.payments) }
 // Owed is how many payments it has observed for a caller, and has no verdict on.
 func (o *Observer) Owed() int { return o.owed }
 
-// Undecided is how many of the payments that a caller started the log has yet to decide.
-func (o *Observer) Undecided(caller string) int { return o.undecided.Held(caller) }
-
 // Payments returns all that are in memory, in the order of their IDs.
 func (o *Observer) Payments() []*Payment {
 	return slices.SortedFunc(maps.Values(o.payments), func(a, b *Payment) int { return a.id.Compare(b.id) })
@@ -156,14 +152,15 @@ func (o *Observer) wakeAt(now Time, t protocol.Instant) {
 
 // track returns a new payment, or nil if there is no room. One that comes from
 // the log has no caller, and always has room, since the count bounds those.
-func (o *Observer) track(caller string, id protocol.PaymentID, terms tally.Observation) *Payment {
+func (o *Observer) track(by Source, id protocol.PaymentID, terms tally.Observation) *Payment {
 	p := &Payment{id: id, observation: terms.AsLapsed()}
-	if caller != "" {
-		if !o.undecided.Fits(caller, 1) || len(o.payments) >= maxPayments {
+	if by.Name != "" {
+		b, ok := o.berthFor(by)
+		if !ok || len(o.payments) >= maxPayments {
 			return nil
 		}
-		o.undecided.Take(caller, 1)
-		p.starter = caller
+		b.room.Take(b.holder, 1)
+		p.berth = b
 	}
 	o.payments[id] = p
 	return p

@@ -43,7 +43,7 @@ type Payment struct {
 	stored      bool // The observation has a row.
 
 	sources   []Source // The callers that want its verdict. With none, it is a rumour.
-	starter   string   // Who holds room for it among the undecided.
+	berth     berth    // Zero unless a caller holds room for it.
 	submitted bool     // The receiver's wallet has been heard from.
 	credited  bool     // Its ledger had counted the payment.
 	ledgers   []string

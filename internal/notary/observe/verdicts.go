@@ -16,7 +16,7 @@ func (o *Observer) File(now Time, page *archive.Page, sheet *deliver.Sheet) {
 	for i, l := range page.Lines {
 		p := o.payments[l.Verdict.Payment]
 		if p == nil {
-			p = o.track("", l.Verdict.Payment, tally.Observation{Deadline: l.Deadline})
+			p = o.track(Source{}, l.Verdict.Payment, tally.Observation{Deadline: l.Deadline})
 		}
 		rows = append(rows, o.file(p)...)
 		o.lingering.Add(now.Steady.Add(linger), p)
@@ -27,14 +27,14 @@ func (o *Observer) File(now Time, page *archive.Page, sheet *deliver.Sheet) {
 
 // file notes that the log has a payment's verdict, and returns the change that drops its observation.
 func (o *Observer) file(p *Payment) (changes []store.Change) {
-	if p.starter != "" { // Not at the seal, which a faulty carrier can keep from the log.
-		o.undecided.Free(p.starter, 1)
+	if b := p.berth; b.room != nil { // Not at the seal, which a faulty carrier can keep from the log.
+		b.room.Free(b.holder, 1)
 	}
 	if p.stored {
 		changes = append(changes, o.row(p, nil))
 	}
 	p.stood = p.stood || p.stage == Saved || p.stage == Counted
-	p.stage, p.starter, p.stored, p.consents = Filed, "", false, nil
+	p.stage, p.berth, p.stored, p.consents = Filed, berth{}, false, nil
 	o.owe(p, false)
 	o.emit(Event{Kind: Closed, Payment: p})
 	return changes

@@ -1,0 +1,52 @@
+package observe
+
+import (
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/flow"
+)
+
+const (
+	// undecidedRoom is shared among the callers' payments that the log has not decided. One alone may have half.
+	undecidedRoom = 1 << 16
+	// keptRoom is divided equally among wallets, for their answers. A question that finds no room is only
+	// asked again, but an answer that finds none may be the last to come in time.
+	keptRoom = 1 << 16
+	// fewestParts keeps a wallet's part of that far below what it may have of the shared room.
+	fewestParts = 16
+)
+
+// A berth is the room that one undecided payment holds.
+type berth struct {
+	room   *flow.Room
+	holder string
+}
+
+// holder is whose room a caller uses. A ledger's replicas have one between them, since their firm lists as many as it likes.
+func (o *Observer) holder(caller string) string {
+	if m := o.member.Ledgers.Network.Member(caller); m != nil && m.Role == config.Replica {
+		return "ledger " + m.Ledger
+	}
+	return caller
+}
+
+// berthFor returns where a caller's next payment would go, if there is room for it.
+func (o *Observer) berthFor(by Source) (berth, bool) {
+	holder := o.holder(by.Name)
+	if o.undecided.Fits(holder, 1) {
+		return berth{&o.undecided, holder}, true
+	}
+	network := o.member.Ledgers.Network
+	caller, part := network.Member(by.Name), keptRoom/max(len(network.Ledgers), fewestParts)
+	return berth{&o.kept, holder}, by.Lane == Answers && caller != nil && caller.Role == config.Wallet && o.Undecided(by.Name) < part
+}
+
+func (o *Observer) hasRoom(by Source) bool {
+	_, ok := o.berthFor(by)
+	return ok
+}
+
+// Undecided is how many of the payments that a caller, or its ledger, started the log has yet to decide.
+func (o *Observer) Undecided(caller string) int {
+	holder := o.holder(caller)
+	return o.undecided.Held(holder) + o.kept.Held(holder)
+}
