@@ -68,7 +68,13 @@ func (s *seat) check() []*observe.Batch {
 }
 
 func (s *seat) saveObservations() {
-	if !s.observer.Unsaved() || !s.observing() {
+	if !s.observer.Unsaved() {
+		return
+	}
+	if !s.observing() {
+		if s.observer.Hold() {
+			s.afterSync(func() {}) // Nothing waits for the sync, but there must be one.
+		}
 		return
 	}
 	written := s.observer.Save()

@@ -41,7 +41,7 @@ func (o *Observer) Promise(b *Batch) {
 		p.signed = true
 		o.emit(Event{Kind: Promised, Payment: p, By: Source{b.From, Answers}})
 		if p.stored {
-			rows = append(rows, o.row(p, wire.Encode((*observationRow)(p))))
+			rows = append(rows, o.row(store.Observations, p, wire.Encode((*observationRow)(p))))
 		}
 	}
 	if rows != nil {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/relay/internal/notary/store"
+	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol/wire"
 )
 
@@ -16,13 +17,29 @@ func (o *Observer) Unsaved() bool { return len(o.unsaved) > 0 }
 // before anyone sees them, or a member that restarted could observe one payment both ways.
 func (o *Observer) Save() []*Payment {
 	written := slices.DeleteFunc(o.unsaved, func(p *Payment) bool { return p.stage != Held })
-	o.unsaved = nil
+	o.unsaved, o.looked = nil, 0
 	changes := make([]store.Change, len(written))
 	for i, p := range written {
-		p.stage, p.stored, changes[i] = Written, true, o.row(p, wire.Encode((*observationRow)(p)))
+		p.stage, p.stored, changes[i] = Written, true, o.row(store.Observations, p, wire.Encode((*observationRow)(p)))
 	}
 	o.member.Disk.Write(changes...)
 	return written
+}
+
+// Hold is Save for a member that may not observe yet, and reports whether it wrote anything. A wallet's repeat could be
+// too late, so that an acceptance came in time must outlive a restart. It is not an observation, and nobody is shown it.
+func (o *Observer) Hold() bool {
+	var changes []store.Change
+	for _, p := range o.unsaved[o.looked:] {
+		if p.stage == Held && p.observation.Finding == tally.Accepted && !p.held {
+			p.held, changes = true, append(changes, o.row(store.Held, p, wire.Encode((*observationRow)(p))))
+		}
+	}
+	o.looked = len(o.unsaved)
+	if len(changes) > 0 {
+		o.member.Disk.Write(changes...)
+	}
+	return len(changes) > 0
 }
 
 // Synced notes that what Save wrote is durable.
@@ -33,30 +50,46 @@ func (o *Observer) Synced(written []*Payment) {
 	}
 }
 
-// Recall takes up the observations that the disk holds, unless the count has reached their verdicts.
+// Recall takes up the observations and the held acceptances that the disk has, unless the count has reached their verdicts.
 func (o *Observer) Recall() {
-	o.member.Disk.Scan(store.Observations.Key(o.member.Committee), func(row []byte) {
-		p := &Payment{stage: Saved, stored: true}
+	o.scan(store.Observations, func(p *Payment) {
+		if o.payments[p.id] != nil {
+			return
+		}
+		o.payments[p.id], p.stage, p.stored = p, Saved, true
+		if p.signed {
+			o.emit(Event{Kind: Promised, Payment: p, By: p.sources[0]})
+		}
+		o.emit(Event{Kind: Needed, Payment: p})
+	})
+	o.scan(store.Held, func(p *Payment) {
+		if o.payments[p.id] == nil {
+			o.payments[p.id], p.stage, o.unsaved = p, Held, append(o.unsaved, p)
+			p.signed = false // No vote leaves before an observation is saved.
+			o.emit(Event{Kind: Needed, Payment: p})
+		}
+		o.payments[p.id].held = true
+	})
+}
+
+// scan visits the payments of a table that are undecided, and drops the rest.
+func (o *Observer) scan(table store.Table, visit func(*Payment)) {
+	o.member.Disk.Scan(table.Key(o.member.Committee), func(row []byte) {
+		p := &Payment{sources: []Source{{Name: o.member.Name, Lane: Answers}}}
 		if err := wire.Decode(row, (*observationRow)(p)); err != nil {
 			panic(err) // The member stored it itself, under the store's checksums.
 		}
 		p.id = p.observation.Payment(o.member.Committee)
-		switch {
-		case o.payments[p.id] != nil:
-		case o.member.Archive.Holds(p.id, p.observation.Deadline, o.member.Count.Pages):
-			o.member.Disk.Write(o.row(p, nil))
-		default:
-			o.payments[p.id], p.sources = p, []Source{{Name: o.member.Name, Lane: Answers}}
-			if p.signed {
-				o.emit(Event{Kind: Promised, Payment: p, By: p.sources[0]})
-			}
-			o.emit(Event{Kind: Needed, Payment: p})
+		if o.payments[p.id] == nil && o.member.Archive.Holds(p.id, p.observation.Deadline, o.member.Count.Pages) {
+			o.member.Disk.Write(o.row(table, p, nil))
+		} else {
+			visit(p)
 		}
 	})
 }
 
-func (o *Observer) row(p *Payment, value []byte) store.Change {
-	return store.Change{Key: store.Observations.PaymentKey(o.member.Committee, p.id, p.observation.Deadline), Value: value}
+func (o *Observer) row(table store.Table, p *Payment, value []byte) store.Change {
+	return store.Change{Key: table.PaymentKey(o.member.Committee, p.id, p.observation.Deadline), Value: value}
 }
 
 // ArchiveChanged notes that a snapshot has added to the archive.

@@ -65,6 +65,7 @@ type Observer struct {
 	kept      flow.Room             // Those of wallets that found no room there. It only counts them.
 	owed      int                   // Those that are observed, and have no verdict.
 	unsaved   []*Payment            // Observed, but not yet written.
+	looked    int                   // How many of those Hold has seen.
 	deadlines node.Timers[*Payment] // On the wall clock.
 	lingering node.Timers[*Payment] // Filed, and soon to be forgotten.
 	showings  []showing             // In order.

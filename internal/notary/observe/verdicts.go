@@ -31,10 +31,13 @@ func (o *Observer) file(p *Payment) (changes []store.Change) {
 		b.room.Free(b.holder, 1)
 	}
 	if p.stored {
-		changes = append(changes, o.row(p, nil))
+		changes = append(changes, o.row(store.Observations, p, nil))
+	}
+	if p.held {
+		changes = append(changes, o.row(store.Held, p, nil))
 	}
 	p.stood = p.stood || p.stage == Saved || p.stage == Counted
-	p.stage, p.berth, p.stored, p.consents = Filed, berth{}, false, nil
+	p.stage, p.berth, p.stored, p.held, p.consents = Filed, berth{}, false, false, nil
 	o.owe(p, false)
 	o.emit(Event{Kind: Closed, Payment: p})
 	return changes

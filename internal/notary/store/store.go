@@ -29,6 +29,7 @@ const (
 	Seats        Table = 's' // The charter of each committee.
 	Foundings    Table = 'f' // The wallet for which it signed each founding.
 	Observations Table = 'o' // This member's own, until the log has decided.
+	Held         Table = 'h' // Acceptances that came in time while it could not observe.
 	Pages        Table = 'p' // Verdicts, by page number.
 	Seals        Table = 'e' // Assembled seals, by page number.
 	Index        Table = 'i' // The page of each payment.
