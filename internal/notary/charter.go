@@ -17,21 +17,48 @@ const (
 	charterStep = 5 * time.Minute
 )
 
-// wish is the charter to ask the log for, or zero. A committee retires once a member has left the directory, or
-// it is compromised, and not on one member's word alone: a faulty one could then end a committee that has no successor.
-func (s *seat) wish() protocol.Instant {
-	if s.draining || slices.Contains(s.names, "") || s.count.Members[s.me].Wish.Sub(s.now) > charterLow || s.network.Compromised(&s.charter) {
-		return 0
-	}
+// willing reports whether the member would have its committee go on. A committee retires once a member has left the directory,
+// or it is compromised, and not on one member's word alone: a faulty one could then end a committee that has no successor.
+func (s *seat) willing() bool {
+	return !s.draining && !slices.Contains(s.names, "") && !s.network.Compromised(&s.charter)
+}
+
+// horizon is how far a charter should reach, by this member's clock.
+func (s *seat) horizon() protocol.Instant {
 	until := s.now.Add(charterSpan + charterStep)
 	return until - until%protocol.Instant(charterStep.Microseconds())
+}
+
+// beyondHorizon reports whether no true clock can have asked for a charter. It allows a step for the asker's.
+func (s *seat) beyondHorizon(until protocol.Instant) bool {
+	return until > s.horizon().Add(charterStep)
+}
+
+// wish is the charter to ask the log for, or zero.
+func (s *seat) wish() protocol.Instant {
+	if !s.willing() || s.count.Members[s.me].Wish.Sub(s.now) > charterLow {
+		return 0
+	}
+	return s.horizon()
+}
+
+// agreed is the charter to sign, or zero. The log keeps each member's furthest request for ever, so clocks that were
+// each wrong for a moment can leave it with one that is years off. Members then go by their own, while they are willing.
+func (s *seat) agreed() protocol.Instant {
+	switch until := s.count.Until(); {
+	case !s.beyondHorizon(until):
+		return until
+	case s.willing():
+		return s.horizon()
+	}
+	return 0
 }
 
 // signCharter signs what the log has agreed, if the charter falls short of it. Wallets move to a committee as soon
 // as it has one, so the first waits until this member can vote: far apart, that is a second after the log has agreed.
 func (s *seat) signCharter(again bool) {
-	until := s.count.Until()
-	fresh := s.renewals[s.me].Until < until && !s.draining && (s.serving || s.charter.Until != 0)
+	until, signed := s.agreed(), s.renewals[s.me].Until
+	fresh := until != 0 && (signed < until || s.beyondHorizon(signed)) && !s.draining && (s.serving || s.charter.Until != 0)
 	if fresh {
 		s.renewal(s.me, &Renewal{Within: s.within, Until: until, Signature: s.key.Sign(s.id.Renewal(until))})
 	}
