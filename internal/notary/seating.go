@@ -78,5 +78,6 @@ func (g seating) hasShare(wallet string, id protocol.CommitteeID, seats []*seat,
 			open++
 		}
 	}
-	return g.signed[id] != nil || seated < limit-g.taken(seats, limit) && lately < limit && open < livesOfFoundings*limit
+	// One that was signed before adds nothing to the unfinished, but the wallet may have been given seats since.
+	return seated < limit-g.taken(seats, limit) && (g.signed[id] != nil || lately < limit && open < livesOfFoundings*limit)
 }
