@@ -98,6 +98,7 @@ func (w *Wallet) Ready(now protocol.Instant) node.Effects {
 	w.out.WakeAt(coarse(w.sender.Ready()))
 	w.market.Ready()
 	w.out.WakeAt(coarse(w.receiver.Ready()))
+	w.receiver.Serving(w.Serving())
 	w.ledgers.Ready(now)
 	return w.out.Take()
 }
@@ -162,5 +163,6 @@ func (w *Wallet) Serving() bool {
 // Quiesce stops taking customers' calls, and reports whether every payment under way has ended.
 func (w *Wallet) Quiesce() bool {
 	w.stopping = true
+	w.receiver.Serving(false)
 	return w.sender.Idle() && w.home.Pending() == 0 && w.receiver.Idle()
 }

@@ -16,6 +16,7 @@ import (
 	"example.com/relay/internal/ledger"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/notary"
 	"example.com/relay/internal/wallet/api"
 	"example.com/relay/lab/faults/drop"
 	"example.com/relay/lab/slow"
@@ -30,6 +31,10 @@ const idleSpec = `{"format": 1, "bounds": {"message_ms": 100, "commit_ms": 0, "s
  "connectors": [
   {"id": "C", "trust": "none", "accounts": {"A": 0, "B": 1000000}, "pairs": [{"from": "A", "to": "B", "rate": [1, 1], "fee": 2}]}]}`
 
+var runs = map[config.Role]func(context.Context, *config.Node, node.World) error{
+	config.Replica: ledger.Run, config.Connector: connector.Run, config.Wallet: api.Run, config.Notary: notary.Run,
+}
+
 func startInProcess(t *testing.T) (*local.Network, map[string]*drop.Board) {
 	n := must(local.Create(t.TempDir(), must(local.ParseSpec([]byte(idleSpec))), local.Options{}))
 	var nodes sync.WaitGroup
@@ -39,11 +44,8 @@ func startInProcess(t *testing.T) (*local.Network, map[string]*drop.Board) {
 		c, world := must(n.Config(member.Name)), node.Real()
 		boards[member.Name] = drop.NewBoard(func(int, string, int64) {})
 		world.Socket = boards[member.Name].Add
-		run := map[config.Role]func(context.Context, *config.Node, node.World) error{
-			config.Replica: ledger.Run, config.Connector: connector.Run, config.Wallet: api.Run,
-		}[c.Self().Role]
 		nodes.Go(func() {
-			if err := run(t.Context(), c, world); err != nil {
+			if err := runs[c.Self().Role](t.Context(), c, world); err != nil {
 				t.Errorf("%s: %v", member.Name, err)
 			}
 		})

@@ -50,12 +50,6 @@ func askAnyway[T any](ctx context.Context, c core, f func(*wallet.Wallet, wallet
 
 func gone(ctx context.Context) func() bool { return func() bool { return ctx.Err() != nil } }
 
-// do is ask for a change that is made, or refused, at once.
-func (c core) do(ctx context.Context, f func(*wallet.Wallet) *client.Error) error {
-	_, err := ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[struct{}]) { done(struct{}{}, f(w)) })
-	return err
-}
-
 // untilServing returns once the wallet has caught up, or ctx has ended.
 func (c core) untilServing(ctx context.Context) {
 	for {
@@ -95,9 +89,16 @@ func (c core) offersTo(ctx context.Context, address string) ([]client.Event, err
 	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[[]client.Event]) { done(w.Offers(address), nil) })
 }
 
-// Decide answers an offer for a customer, or for whichever it is made to if that is empty.
+// Decide answers an offer for a customer, or for whichever it is made to if that is empty. It returns once the answer has left.
 func (c core) Decide(ctx context.Context, offer, customer string, accept bool) error {
-	return c.do(ctx, func(w *wallet.Wallet) *client.Error { return decide(w, offer, customer, accept) })
+	_, err := ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[struct{}]) {
+		if refusal := decide(w, offer, customer, accept); refusal != nil {
+			done(struct{}{}, refusal)
+		} else {
+			w.WhenSent(func() { done(struct{}{}, nil) })
+		}
+	})
+	return err
 }
 
 func decide(w *wallet.Wallet, offer, customer string, accept bool) *client.Error {

@@ -28,6 +28,7 @@ const (
 // otherwise is kept out of the fast batches, or its sender could spoil them for everyone else.
 type batches struct {
 	queues   []*queue
+	waiters  []waiter
 	strain   time.Duration
 	answered flow.Recent[protocol.PaymentID, bool] // A sender can have the same terms offered again.
 }
@@ -38,6 +39,37 @@ type queue struct {
 	key        protocol.PublicKey
 	fast, slow []protocol.Response
 	batcher    flow.Batcher
+	left       int // How many times the fast ones have.
+}
+
+// A waiter waits for each of some queues to have left once more than it had.
+type waiter struct {
+	sent Sent
+	left map[*queue]int
+}
+
+func (b *batches) await(sent Sent) {
+	w := waiter{sent, map[*queue]int{}}
+	for _, q := range b.queues {
+		if len(q.fast) > 0 {
+			w.left[q] = q.left
+		}
+	}
+	b.waiters = append(b.waiters, w)
+}
+
+// passed returns the waiters whose answers have all been flushed, and forgets them.
+func (b *batches) passed() (sent []Sent) {
+	b.waiters = slices.DeleteFunc(b.waiters, func(w waiter) bool {
+		for q, left := range w.left {
+			if q.left == left {
+				return false
+			}
+		}
+		sent = append(sent, w.sent)
+		return true
+	})
+	return sent
 }
 
 func newBatches() batches {
@@ -71,6 +103,7 @@ func (b *batches) flush(now protocol.Instant, send func(answers []protocol.Respo
 				send(some, true)
 			}
 			q.fast = nil
+			q.left++
 		case wake == 0 || next < wake:
 			wake = next
 		}

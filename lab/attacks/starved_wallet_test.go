@@ -1,7 +1,8 @@
 //go:build linux
 
-// Package starvedwallet_test has a receiver accept in good time at a wallet that is short of CPU.
-package starvedwallet_test
+package attacks_test
+
+// A receiver accepts in good time at a wallet that is short of CPU.
 
 import (
 	"context"
@@ -19,20 +20,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.com/relay/client"
-	"example.com/relay/internal/config"
-	"example.com/relay/internal/connector"
-	"example.com/relay/internal/ledger"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
-	"example.com/relay/internal/notary"
 	"example.com/relay/internal/wallet"
-	"example.com/relay/internal/wallet/api"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
-const spec = `{"format": 1, "bounds": {"message_ms": 100, "commit_ms": 0, "skew_ms": 50, "down_ms": 0},
+const starvedSpec = `{"format": 1, "bounds": {"message_ms": 100, "commit_ms": 0, "skew_ms": 50, "down_ms": 0},
  "ledgers": [
   {"id": "A", "asset": "USD", "scale": 2, "replicas": 1, "customers": 1000, "balance": 1000000, "trust": "all"},
   {"id": "B", "asset": "USD", "scale": 2, "replicas": 1, "customers": 1000, "balance": 1000000, "trust": "all"}],
@@ -44,16 +39,9 @@ const spec = `{"format": 1, "bounds": {"message_ms": 100, "commit_ms": 0, "skew_
 // goodTime is how early lab/check calls an acceptance timely. The audit's figure is 0.5 s.
 const goodTime = 2 * time.Second
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-// start runs every node in this process, but for B's wallet if wrap is nil: that is then a process with one thread, as on a crowded machine.
-func start(t *testing.T, wrap func(node.Core) node.Core) (n *local.Network, a, b *client.Client) {
-	n = must(local.Create(t.TempDir(), must(local.ParseSpec([]byte(spec))), local.Options{}))
+// startStarved runs every node in this process, but for B's wallet if wrap is nil: that is then a process with one thread, as on a crowded machine.
+func startStarved(t *testing.T, wrap func(node.Core) node.Core) (n *local.Network, a, b *client.Client) {
+	n = must(local.Create(t.TempDir(), must(local.ParseSpec([]byte(starvedSpec))), local.Options{}))
 	var nodes sync.WaitGroup
 	t.Cleanup(func() { nodes.Wait(); n.Close() })
 	for _, member := range n.Spec.Nodes() {
@@ -67,24 +55,21 @@ func start(t *testing.T, wrap func(node.Core) node.Core) (n *local.Network, a, b
 		} else if member.Name == "B/wallet" {
 			world.Wrap = wrap
 		}
-		run := map[config.Role]func(context.Context, *config.Node, node.World) error{
-			config.Replica: ledger.Run, config.Connector: connector.Run, config.Wallet: api.Run, config.Notary: notary.Run,
-		}[c.Self().Role]
-		nodes.Go(func() { _ = run(t.Context(), c, world) })
+		nodes.Go(func() { _ = runs[c.Self().Role](t.Context(), c, world) })
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	must(0, n.WaitReady(ctx))
 	a, b = must(n.Client("A")), must(n.Client("B"))
 	must(0, a.SetAutoAccept(ctx, "A:1", true))
-	must(b.Pay(ctx, order("warm", "B:0", "A:1", 20*time.Second)))
+	must(b.Pay(ctx, atomicOrder("warm", "B:0", "A:1", 20*time.Second)))
 	if p := must(b.Wait(ctx, "B:0", "warm")); p.State != client.Paid {
 		t.Fatalf("set-up: the first payment is %s", p.State)
 	}
 	return n, a, b
 }
 
-func order(key, from, to string, deadline time.Duration) client.Order {
+func atomicOrder(key, from, to string, deadline time.Duration) client.Order {
 	return client.Order{Key: key, Memo: key, Sender: from, Receiver: to, Amount: 100, MaxCost: 102, Mode: client.Atomic, Deadline: time.Now().Add(deadline)}
 }
 
@@ -113,12 +98,12 @@ func (l *longRound) Ready(protocol.Instant) node.Effects {
 
 // The API says that 200 means "Signed and sent". If that is said in good time, and nothing fails, the receiver must be paid.
 func TestAnAcceptanceThatIsAnsweredInGoodTimeIsPaid(t *testing.T) {
-	bugs.Open(t, 64, bugs.Sometimes)
+	slow.Test(t)
 	for name, rest := range map[string]time.Duration{"control, a round of 1 s": time.Second, "a round of 3 s": 3 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			var next atomic.Int64
-			_, a, b := start(t, func(core node.Core) node.Core { return &longRound{Core: core, rest: &next} })
-			ctx, o := t.Context(), order("timely", "A:0", "B:1", 8*time.Second)
+			_, a, b := startStarved(t, func(core node.Core) node.Core { return &longRound{Core: core, rest: &next} })
+			ctx, o := t.Context(), atomicOrder("timely", "A:0", "B:1", 8*time.Second)
 			must(a.Pay(ctx, o))
 			time.Sleep(time.Until(o.Deadline) - goodTime - 500*time.Millisecond)
 			offers := must(b.Offers(ctx))
@@ -165,11 +150,10 @@ func starve(t *testing.T, pid int) {
 // The same without any model. The wallet is as starved in the control, where its own customers order nothing,
 // so it has CPU enough for every acceptance. It may refuse orders, and need not show offers. What it shows and has accepted in good time must be paid.
 func TestAStarvedWalletPutsAcceptancesAheadOfOrders(t *testing.T) {
-	bugs.Open(t, 64, bugs.Sometimes)
 	slow.Test(t)
 	for name, perSecond := range map[string]int{"control, no orders": 0, "1,000 orders a second": 1000} {
 		t.Run(name, func(t *testing.T) {
-			n, a, b := start(t, nil)
+			n, a, b := startStarved(t, nil)
 			ctx := t.Context()
 			stream := must(b.Events(ctx, client.Now))
 			defer stream.Close()
@@ -202,11 +186,11 @@ func TestAStarvedWalletPutsAcceptancesAheadOfOrders(t *testing.T) {
 			for tick := range 10 * (seconds + 12) {
 				time.Sleep(100 * time.Millisecond)
 				if tick%5 == 0 && tick < 10*seconds {
-					go a.Batch(ctx, client.Batch{Orders: []client.Order{order(fmt.Sprint("in-", tick), fmt.Sprint("A:", 2+tick), "B:1", 12*time.Second)}})
+					go a.Batch(ctx, client.Batch{Orders: []client.Order{atomicOrder(fmt.Sprint("in-", tick), fmt.Sprint("A:", 2+tick), "B:1", 12*time.Second)}})
 				}
 				var batch client.Batch
 				for i := range perSecond / 10 {
-					batch.Orders = append(batch.Orders, order(fmt.Sprint("out-", tick, "-", i), fmt.Sprint("B:", 2+(tick*37+i)%990), "A:1", 12*time.Second))
+					batch.Orders = append(batch.Orders, atomicOrder(fmt.Sprint("out-", tick, "-", i), fmt.Sprint("B:", 2+(tick*37+i)%990), "A:1", 12*time.Second))
 				}
 				if len(batch.Orders) > 0 {
 					go b.Batch(ctx, batch)
