@@ -1,17 +1,24 @@
 # 64. A busy wallet answers an accept "signed and sent" in good time, sends it late, and the payment is refunded
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: plain use
 - Found by: the opening review
-- Tests: `TestAnAcceptanceThatIsAnsweredInGoodTimeIsPaid`, `TestAStarvedWalletPutsAcceptancesAheadOfOrders`
+- Tests: `TestAnAcceptanceThatIsAnsweredInGoodTimeIsPaid`, `TestAStarvedWalletPutsAcceptancesAheadOfOrders`, `TestOrdersDoNotHoldTheirCallerThroughALongRound`, `TestAnOfferHasOneAnswerWhoeverGivesIt`, `TestTheCoreSendsWhatTheFrontEndCouldNotAndRepeatsIt`, `TestAnAnswerIsNotCalledSentWhileItWaitsForItsBatch`, `TestAStarvedWalletJudgesAnOfferWhenItsRoundEnds`
 
-**Seen at ccfae1d** (real processes): "told "signed and sent" 2.398s before the deadline, and the payment was refunded", 2 of 2 runs, 16 s; with a starved process, "7 of 22 timely acceptances were not paid", 1 of 2 runs, 75 s.
+**How it showed.** A receiver accepted over 2 s before the deadline, and was answered "signed and sent". The wallet's round went on for seconds, the signature left too late, and the payment was refunded. This is the bench's `timely_unpaid`.
 
-**How it shows.** A receiver accepts over 2 s before the deadline, and is answered 200. The wallet's round goes on for seconds, and the signature leaves too late. The first test models that round; the second starves a real wallet that is taking orders. This is the bench's `timely_unpaid`.
+**Cause.** The call was answered inside the core's step, when the answer was only queued. It was signed and sent at the end of the round, and on a starved machine no clock bounds a round.
+Two more causes showed under load. A caller that sends one batch at a time could not send its acceptances while its orders waited for the core. And an offer was judged to have time enough when its escrow came, but shown only at the end of the round.
 
-**Promise broken.** openapi.yaml: 200 is "Signed and sent". promises.md 4, as `timely_unpaid` checks it.
+**The fix.**
 
-**Cause.** `askAnyway` (api/core.go) answers inside the core's step, when `Decide` has only queued the answer. It is signed in `Wallet.Ready`, after the sender's work, and sent after that. `Strain.discount` (node/pace.go) charges a starved input 50 µs however long it took, so no clock bounds the round.
+- A starved wallet's API signs and sends an atomic acceptance itself (`receive/express.go`). Whoever would answer an offer must first take it from under one lock, so it has one answer. The core does the repeats, and sends at once whatever found no link.
+- Otherwise a call for one offer returns only when the answer has gone to the links. A batch still says only that its items were taken in.
+- With 2 s of lag or more, a batch's orders are refused as `busy` if the core has not come to them in 0.5 s.
+- A starved wallet judges an offer at the end of the round.
 
-**A way to fix it.** Answer only once the signature has left, which makes the 200 true. To get it paid, let the handler sign and send without the core. That was tried for starved wallets: the first test passes, and the second left 0 of 40 unpaid, twice. The offer must keep one answer if a decline races it.
+**What it costs.** A call for one offer waits for its batch to leave, which is up to 30 ms at a busy wallet. A starved wallet signs once for each call, and refuses more orders. No format changed.
+Universal acceptances, automatic ones and those of Open Payments still wait for the core.
+
+**The tests.** Without the fix, the first says 'told "signed and sent" 2.398s before the deadline, and the payment was refunded'. With it, that passed five runs of five. Both of the original tests moved to `lab/attacks`, and the first is now marked slow.

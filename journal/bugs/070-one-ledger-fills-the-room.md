@@ -1,17 +1,20 @@
 # 70. One hostile ledger fills a committee's room, and payments that were accepted in time are aborted
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: a hostile member
 - Found by: the opening review
-- Tests: `TestOneLedgersReplicasCannotHaveTimelySignaturesAborted`
+- Tests: `TestOneLedgersReplicasCannotHaveTimelySignaturesAborted`, `TestADozenLedgersCannotHaveTimelySignaturesAborted`
 
-**Seen at ccfae1d** (simulator): "of 500 acceptances that reached every notary in time, 435 were not executed", "the last verdict came 4.5s after the deadline"; 3 of 3 runs, 17 s; the control, with one replica, passes.
+**How it showed.** One firm listed twelve replicas, which asked about made-up payments. An honest wallet then submitted 500 acceptances 400 ms before their deadline, and 435 were aborted, against promise 4.
 
-**How it shows.** All notaries are honest. A firm lists twelve replicas, which one after another ask about made-up payments. An honest wallet, with its ledger's credit, submits 500 acceptances once, 400 ms before their deadline. Most are dropped, and those payments are refunded. No money is lost.
+**Cause.** A committee's room for undecided payments was shared by node. Each replica took half of what was left, so others had only the reserve of 64. An answer that found no room was dropped.
 
-**Promise broken.** promises.md 4: "execute if the signature reached every honest notary by the deadline". The threat model admits that many members can slow a committee, but not this. Its remedy, to admit "only firms that are known to be distinct", does not help, since a firm lists its own replicas.
+**The fix.** A ledger's replicas count as one caller. A dozen firms could do the same, so each wallet also has room for its answers that nobody else can take: an equal part of a further 65,536, and at most 4,096 (`observe/room.go`).
 
-**Cause.** `Observer.undecided` (`observer.go`) is shared by node name, and `mayAsk` sets no rate for a replica. Each takes half of what is left, so twelve leave others only the reserve of 64. `queueSubmission` (`check.go`) then drops a timely answer, and the payment lapses.
+**What it costs.** A seat may hold 65,536 more payments under attack. No format changed, and speed was not measured.
+While a dozen firms keep the shared room full, a wallet with more undecided answers than its part still has the rest dropped, and must repeat them. With 200 ledgers a part is 327.
+The publisher's queues and the rate limits still go by node.
 
-**A way to fix it.** Charge a ledger's replicas to one name. Tried in a rough trial: this test and the package's pass. A dozen firms could still do it, so also keep room for answers that have their ledger's credit. The publisher's queues and `limits` also go by node name.
+**The tests.** Without the fix, "of 500 acceptances that reached every notary in time, 435 were not executed", and the last verdict came 4.5 s late. With it all execute, and every verdict comes within 2 s.
+The second test uses twelve ledgers. With only the first half of the fix it loses the same 435, and with both none. The two share their body, and are marked slow.

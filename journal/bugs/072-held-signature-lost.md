@@ -1,17 +1,18 @@
 # 72. A timely acceptance is forgotten by notaries that restart before they have caught up, and the payment aborts
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: an ordinary fault
 - Found by: the opening review
 - Tests: `TestATimelySignatureOutlivesARestartOfMembersThatHaveNotCaughtUp`
 
-**Seen at ccfae1d** (simulator): "the signature reached every member in time, and the payment does not execute; it has a verdict: true"; 3 of 3 runs, 0.1 s; the control, with one restart, passes.
+**How it showed.** All members restarted while the log was stalled. An acceptance reached each 5 s before its deadline. They restarted again with their disks intact, and the verdict was abort, against promise 4.
 
-**How it shows.** All members restart while the log is stalled. The acceptance reaches each 5 s before its deadline. Ten seconds later they restart again, with their disks intact, and the verdict is abort. Every hop refunds, so no money is lost. It takes two restarts and a stall, so it is rare.
+**Cause.** A member may not observe until it has caught up, so it wrote nothing. That the answer had come in time was only in its memory, and the wallet's repeat was late.
 
-**Promise broken.** promises.md 4: "execute if the signature reached every honest notary by the deadline", with power cuts "even of every node at once" within the assumptions. notary.md: a signature that came in time meanwhile "still counts as in time".
+**The fix.** Such a member syncs each timely acceptance in a table of its own. After a restart it takes the row up as *held*, just as if it had stayed in memory. It is never taken for an observation, which could contradict one from a lost disk. The row goes when the payment is decided.
 
-**Cause.** `seat.saveObservations` (`observe.go`) writes nothing until the member has caught up, since it may not observe yet. So the answer, and the fact that it was timely, stay in memory for as long as that takes. After a restart the wallet's repeat is late.
+**What it costs.** A write for each acceptance, and a sync for each round that has one, only while catching up. Speed was not measured. The store has a new table, `h`, whose rows have the format of observations. An older release ignores it.
+No fix covers a member that crashes between reading a signature and syncing it, whether or not it has caught up.
 
-**A way to fix it.** Sync such answers as rows of their own kind, and recall them as `Held`. They must not come back as `Saved`, or a member could contradict an observation from a lost disk. Not tried. No fix covers a crash before the sync, so promise 4 should say so; it could simply exclude members that are catching up.
+**The tests.** Without the fix, "the signature reached every member in time, and the payment does not execute". With it the test passes. It is deterministic, and is the case that first showed the bug.

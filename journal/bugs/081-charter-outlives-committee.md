@@ -1,17 +1,21 @@
 # 81. Two brief clock errors a day apart give a committee a year's charter, so money is locked after it has left
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: a rare fault
 - Found by: the opening review
 - Tests: `TestClocksThatWereMendedDoNotMakeACharterOutliveItsCommittee`
 
-**Seen at ccfae1d** (simulator): "the charter has 8711h0m0s left"; "a month after its deadline, B still holds 500 of c's"; 1 of 1 run (deterministic), 0.1 s; the control with one step passes.
+**How it showed.** Two notaries' clocks were each a year ahead for one second, on different days. The committee signed a charter for a year. Two members later left as the guide says, and money that was then locked under that committee never got a verdict.
 
-**How it shows.** Two notaries' clocks are each a year ahead for one second, on different days. The committee signs a charter for a year. Later two members drain and leave as the guide says. A wallet then has a connector lock money under that committee, and no verdict ever comes. The guide asks for true clocks, and this needs a chain of rare events.
+**Cause.** The count keeps each member's furthest request for ever, so the two errors added up to f+1 requests. Members signed the result without looking at their own clocks.
 
-**Promise broken.** notary.md: "no liar or bad clock sets it". guides/notary.md: "A charter reaches 2 h 5 min ahead, so stay that long after draining."
+**The fix.** A member signs nothing that is over 5 minutes beyond what it would ask for now. If the log has agreed on more, it signs what it would ask for, as long as it wants the committee to go on. Those values are rounded, so members agree on them, and renewals continue.
+A member that signed too far ahead while its own clock was wrong signs again once that is mended.
 
-**Cause.** `tally/count.go` keeps each member's furthest request for ever (`m.Wish = max(m.Wish, e.Renew)`), so one bad second makes a member count as a liar for a year. One more bad second, or by the code one faulty member, then sets `Count.Until`. `signCharter` (`charter.go`) signs that without looking at its own clock.
+We did not let a later request replace an earlier one. That would change the count's rule on all members at once, and let a faulty member move the agreed value up and down.
 
-**A way to fix it.** Never sign beyond one's own clock plus `charterSpan` and some slack. Let a member's later request replace its earlier, and have it ask again if its own is too far ahead; otherwise renewals would stop. Tried: the test passes. A proposer may repeat old entries, so keep the guard on signing. The count's rule must change on all members together.
+**What it costs.** No format changed. A member whose clock is some minutes behind signs a shorter charter than the rest, and so does not help to renew. A committee in the state above renews every 5 minutes instead of every 30.
+If 2f+1 members' clocks are wrong alike, or those members are faulty, they can still sign a long charter.
+
+**The tests.** Without the fix, "the charter has 8711h0m0s left", and "a month after its deadline, B still holds 500 of c's". With it the test passes. It is deterministic, and is the case that first showed the bug.

@@ -1,17 +1,17 @@
 # 113. Two hostile wallets take all of a notary's seats for good, with no faulty notary's help
 
-- State: open
+- State: fixed
 - Class: E
 - Takes: a hostile member
 - Found by: the opening review
 - Tests: `TestTwoWalletsCannotTakeAllOfANotarysSeatsForGood`
 
-**Seen at ccfae1d** (unit test): "the honest wallet gets no committee with n0, which has 16 seats; willing: false"; 3 of 3 runs, 0.2 s; the control, with one wallet, passes.
+**How it showed.** Each of two wallets put eight committees to their members one at a time, so that none was finished. It then asked for each again, of all at once. Together they took all 16 of a notary's seats, where the threat model says that takes five.
 
-**How it shows.** Each wallet puts eight committees to their members one at a time, so that none is finished. Then it asks for each again, of all at once, and gets eight seats. Running committees go on, but no new one can include that notary until its operator raises `max_committees`. The harm is a known one; only its price is lower than stated.
+**Cause.** `seating.hasShare` passed any founding that the notary had signed before. Unfinished foundings take no seat, so all passed the first check, and none was checked again.
 
-**Promise broken.** threat-model.md: "five wallets, or two with a faulty notary's help, can take all the seats". notary.md: a member signs only if it "has more seats free ... than that wallet has ever founded".
+**The fix.** The wallet's seats are checked against the free ones at every signing. A repeat is exempt only from the limits on unfinished foundings.
 
-**Cause.** `seating.hasShare` (`seating.go`) returns true for any founding that this notary has signed before. Unfinished foundings take no seat, so all pass the first check, and none is checked again.
+**What it costs.** An honest founding that is repeated after its wallet has reached its share is now refused. No format changed. Foundings that are finished at the same moment can still overshoot, since none has a seat when the others are checked.
 
-**A way to fix it.** Check the wallet's seats against the free ones at every signing, and exempt a repeat only from the limits on unfinished foundings. Tried in a rough trial (one line): this test and the package's pass. Foundings that are finished at the same moment may still overshoot a little.
+**The tests.** Without the fix, "the honest wallet gets no committee with n0, which has 16 seats". With it the test passes. It is the case that first showed the bug.

@@ -121,6 +121,26 @@ func TestAnAcceptanceThatIsAnsweredInGoodTimeIsPaid(t *testing.T) {
 	}
 }
 
+// A caller that sends one batch at a time must get its turn back, since its next batch may hold an acceptance.
+func TestOrdersDoNotHoldTheirCallerThroughALongRound(t *testing.T) {
+	slow.Test(t)
+	var next atomic.Int64
+	_, _, b := startStarved(t, func(core node.Core) node.Core { return &longRound{Core: core, rest: &next} })
+	ctx, o := t.Context(), atomicOrder("shed", "B:2", "A:1", time.Minute)
+	next.Store(int64(5 * time.Second))
+	go b.Offers(ctx)
+	for next.Load() != 0 {
+		time.Sleep(time.Millisecond)
+	}
+	_, err := b.Batch(ctx, client.Batch{Orders: []client.Order{o}})
+	if wallet.RefusalOf(err) != protocol.Busy {
+		t.Fatalf("the batch waited for the round: %v", err)
+	}
+	if p, err := b.Payment(ctx, o.Sender, o.Key); wallet.RefusalOf(err) != protocol.NotFound {
+		t.Errorf("the refused order was taken: %+v, %v", p, err)
+	}
+}
+
 // starve leaves a process some 1.5% of one processor, which is what a wallet of `meridian` gets on four or five cores.
 func starve(t *testing.T, pid int) {
 	var ours, one unix.CPUSet

@@ -31,3 +31,18 @@ func TestAStarvedWalletAsksForNoAnswerThatItMightDeliverLate(t *testing.T) {
 		}
 	}
 }
+
+func TestAStarvedWalletJudgesAnOfferWhenItsRoundEnds(t *testing.T) {
+	c := newCounter(t)
+	c.Round("B/wallet", wallettest.Charter(clock.Add(time.Hour)))
+	c.Strain(node.Strain(20 * time.Millisecond))
+	c.SetAutoAccept("0", false)
+	terms, details := madeUp("0")
+	terms.Deadline = clock.Add(6 * time.Second)
+	escrow := lastHop(terms, details)
+	escrow.PreparedAt = clock
+	c.Changed(&escrow)
+	if c.At(5 * time.Second); len(c.Offers("")) != 0 {
+		t.Error("it is shown with a second left")
+	}
+}
