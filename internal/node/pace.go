@@ -16,13 +16,16 @@ func (s Strain) Period() time.Duration { return min(periodPerWait*time.Duration(
 // Lag is how long a peer that shares the machine may be silent under this strain, though it is only waiting for a CPU.
 // It is zero until rounds are as far apart as they get.
 func (s Strain) Lag() time.Duration {
-	return min(lagPerWait*max(time.Duration(s)-maxPeriod/periodPerWait, 0), maxLag)
+	return min(lagPerWait*max(time.Duration(s)-maxPeriod/periodPerWait, 0), MaxLag)
 }
+
+// MaxLag is the most that Lag returns.
+const MaxLag = 4 * time.Second
 
 // discount returns what a sender is charged for an input that took so long. On an overloaded machine a long time
 // is nearly all a wait for a CPU. Were that to end the sender's turn, it would get one input a round, and rounds take seconds.
 func (s Strain) discount(took time.Duration) time.Duration {
-	if s.Lag() == maxLag {
+	if s.Lag() == MaxLag {
 		return min(took, starvedCharge)
 	}
 	return took
@@ -31,7 +34,6 @@ func (s Strain) discount(took time.Duration) time.Duration {
 const (
 	starvedCharge = 50 * time.Microsecond
 	lagPerWait    = 500
-	maxLag        = 4 * time.Second
 	periodPerWait = 6
 	// A six-hop payment waits for some forty rounds, and has a second.
 	maxPeriod    = 6 * time.Millisecond

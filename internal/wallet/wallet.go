@@ -4,6 +4,7 @@
 package wallet
 
 import (
+	"cmp"
 	"fmt"
 
 	"example.com/relay/internal/config"
@@ -27,6 +28,7 @@ type Wallet struct {
 	config   *config.Node
 	out      node.Outbox
 	stopping bool
+	began    protocol.Instant // Of this round. Zero until it has had an input.
 
 	ledgers  *ledgerclient.Set
 	home     *customer.Home
@@ -67,6 +69,7 @@ func (w *Wallet) setTime(now protocol.Instant) {
 // Step implements node.Core.
 func (w *Wallet) Step(now protocol.Instant, from string, input any) {
 	w.setTime(now)
+	w.began = cmp.Or(w.began, now)
 	switch m := input.(type) {
 	case Call:
 		m(w)
@@ -93,6 +96,8 @@ func (w *Wallet) Step(now protocol.Instant, from string, input any) {
 // Ready implements node.Core.
 func (w *Wallet) Ready(now protocol.Instant) node.Effects {
 	w.setTime(now)
+	w.receiver.RoundBegan(cmp.Or(w.began, now))
+	w.began = 0
 	w.market.ListStanding(w.receiver.AllAutomatic())
 	w.market.ReadListings()
 	w.out.WakeAt(coarse(w.sender.Ready()))

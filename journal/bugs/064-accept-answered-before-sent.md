@@ -17,6 +17,7 @@ Two more causes showed under load. A caller that sends one batch at a time could
 - Otherwise a call for one offer returns only when the answer has gone to the links. A batch still says only that its items were taken in.
 - With 2 s of lag or more, a batch's orders are refused as `busy` if the core has not come to them in 0.5 s.
 - A starved wallet judges an offer at the end of the round.
+- A round of 0.5 s counts as starvation. Traces showed rounds of over a second while the wallet's measure of its wait for a CPU was near zero.
 
 **What it costs.** A call for one offer waits for its batch to leave, which is up to 30 ms at a busy wallet. A starved wallet signs once for each call, and refuses more orders. No format changed.
 Universal acceptances, automatic ones and those of Open Payments still wait for the core.

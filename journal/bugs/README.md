@@ -78,15 +78,15 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [61](061-bill-swept-by-clock.md) | A | A wallet's clock that is over a month ahead for some seconds deletes every open Open Payments bill | the opening review | **open** | `TestAnOpenBillOutlastsAClockThatIsAheadForAMoment` |
 | [62](062-bad-bit-loses-webhooks.md) | A | One bad bit in webhooks.json makes a wallet silently skip the webhooks of later payments | the opening review | fixed | `TestOneBadBitLosesNoWebhook` |
 | [63](063-rotation-loses-grant.md) | E | If the answer to a token's rotation is lost, as when the ledger pauses, the client loses its grant for good | the opening review | **open** | `TestAPausedLedgerDoesNotCostAClientItsGrant` |
-| [64](064-accept-answered-before-sent.md) | B | A busy wallet answers an accept "signed and sent" in good time, sends it late, and the payment is refunded | the opening review | **open** | `TestAnAcceptanceThatIsAnsweredInGoodTimeIsPaid` |
-| [65](065-notary-stamps-late.md) | B | Busy notaries abort a payment whose signature reached all of them 600 ms before the deadline | the opening review | **open** | `TestASignatureThatReachesBusyMembersInTimeExecutes` |
+| [64](064-accept-answered-before-sent.md) | B | A busy wallet answers an accept "signed and sent" in good time, sends it late, and the payment is refunded | the opening review | fixed | `TestAnAcceptanceThatIsAnsweredInGoodTimeIsPaid` |
+| [65](065-notary-stamps-late.md) | B | Busy notaries abort a payment whose signature reached all of them 600 ms before the deadline | the opening review | fixed | `TestASignatureThatReachesBusyMembersInTimeExecutes` |
 | [66](066-hub-streams-catch-up-one-by-one.md) | B | After a power cut a busy hub's wallet refuses every accept for a minute, and timely payments are refunded | the opening review | **open** | `TestStreamsShareAPageThoughTheLedgerHasACharter` |
 | [67](067-event-stream-never-opens.md) | E | At a busy wallet the stream of events never opens, so receivers hear of offers late or not at all | the opening review | fixed | `TestAStreamOpensAtAWalletWhoseRoundsAreLong` |
 | [68](068-offers-wait-for-history.md) | E | A resumed stream of events shows no offer, old or new, until the ledger has answered a page of history | the opening review | fixed | `TestAResumedStreamShowsOffersBeforeItsFirstPageHasCome` |
 | [69](069-busy-leader-loses-ticks.md) | E | A busy leader with rounds of 130 ms misses its heartbeats, and is deposed again and again with no fault | the opening review | fixed | `TestALeaderWhoseRoundsAreShorterThanAHeartbeatIsNotDeposed` |
-| [70](070-one-ledger-fills-the-room.md) | B | One hostile ledger fills a committee's room, and payments that were accepted in time are aborted | the opening review | **open** | `TestOneLedgersReplicasCannotHaveTimelySignaturesAborted` |
-| [71](071-long-consents.md) | B | Dust with long consents makes a wallet deliver other customers' timely accepts too late, so they are refunded | the opening review | **open** | `TestDustWithLongConsentsCostsNobodyElseAPayment` |
-| [72](072-held-signature-lost.md) | B | A timely acceptance is forgotten by notaries that restart before they have caught up, and the payment aborts | the opening review | **open** | `TestATimelySignatureOutlivesARestartOfMembersThatHaveNotCaughtUp` |
+| [70](070-one-ledger-fills-the-room.md) | B | One hostile ledger fills a committee's room, and payments that were accepted in time are aborted | the opening review | fixed | `TestOneLedgersReplicasCannotHaveTimelySignaturesAborted` |
+| [71](071-long-consents.md) | B | Dust with long consents makes a wallet deliver other customers' timely accepts too late, so they are refunded | the opening review | fixed | `TestDustWithLongConsentsCostsNobodyElseAPayment` |
+| [72](072-held-signature-lost.md) | B | A timely acceptance is forgotten by notaries that restart before they have caught up, and the payment aborts | the opening review | fixed | `TestATimelySignatureOutlivesARestartOfMembersThatHaveNotCaughtUp` |
 | [73](073-withdraw-while-catching-up.md) | E | A sender can take back a standing offer while the receiver's wallet is still reading its older escrows | the opening review | fixed | `TestASenderCannotWithdrawAnOfferFromAWalletThatIsCatchingUp` |
 | [74](074-offer-before-consents-are-stored.md) | E | An offer that was shown is lost if the wallet crashes at once and a connector is then down | the opening review | fixed | `TestAnOfferThatWasShownStandsWithoutItsConnectors` |
 | [75](075-clock-step-order-sleeps.md) | D | An order taken while the wallet's clock is ahead gets no answer, and is paid hours or a year later | the opening review | **open** | `TestAnOrderEndsThoughItsWalletsClockWasAheadForASecond` |
@@ -95,7 +95,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [78](078-reply-before-change.md) | E | A caller whose stream is behind gets the reply to a Prepare before it has been shown the escrow | the opening review | fixed | `TestAReplyFollowsItsChangeThoughTheEscrowSettlesWhileTheStreamIsBehind` |
 | [79](079-one-id-refunded-and-paid.md) | B | A hostile wallet can have a merchant told that one incoming payment was both refunded and paid | the opening review | **open** | `TestAnIncomingPaymentHasOneFinalState` |
 | [80](080-two-processes-say-refused.md) | B | If two processes of one wallet have both been alive, an order whose hops were locked can be called refused | the opening review | **open** | `TestAnOrderThatAnotherLivingProcessLockedIsNotRefused` |
-| [81](081-charter-outlives-committee.md) | A | Two brief clock errors a day apart give a committee a year's charter, so money is locked after it has left | the opening review | **open** | `TestClocksThatWereMendedDoNotMakeACharterOutliveItsCommittee` |
+| [81](081-charter-outlives-committee.md) | A | Two brief clock errors a day apart give a committee a year's charter, so money is locked after it has left | the opening review | fixed | `TestClocksThatWereMendedDoNotMakeACharterOutliveItsCommittee` |
 | [82](082-verify-two-faced-receipt.md) | C | `relay verify` accepts a receipt that every other JSON reader reads as a different, far larger payment | the opening review | fixed | `TestVerifyRefusesAReceiptThatReadsAsAnotherPayment` |
 | [83](083-entry-aims-fetch.md) | C | Another firm's directory entry makes a wallet send GET to any private URL of its provider | the opening review | **open** | `TestAnotherFirmsEntryCannotAimAWalletAtItsProvidersNetwork` |
 | [84](084-key-steers-terminal.md) | C | A customer's key can hold terminal escapes, and so forge lines in `relay history` for its provider | the opening review | fixed | `TestACustomersKeyCannotSteerItsProvidersTerminal` |
@@ -127,7 +127,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [110](110-four-accounts-fill-window.md) | E | Four accounts whose payments stall make a restarted wallet's other customers wait over two seconds | the opening review | **open** | `TestAFewAccountsThatStallDelayNobodyElse` |
 | [111](111-stranger-stalls-open-payments.md) | E | One stranger with no account makes every Open Payments payment at a wallet take over five seconds | the opening review | **open** | `TestAStrangersGrantsDoNotStopOthersPayments` |
 | [112](112-strangers-spend-allowance.md) | E | Three strangers at one wallet use up its allowance at another, so honest Open Payments clients get 503 | the opening review | **open** | `TestStrangersCannotSpendAWalletsAllowanceAtAnother` |
-| [113](113-two-wallets-take-every-seat.md) | E | Two hostile wallets take all of a notary's seats for good, with no faulty notary's help | the opening review | **open** | `TestTwoWalletsCannotTakeAllOfANotarysSeatsForGood` |
+| [113](113-two-wallets-take-every-seat.md) | E | Two hostile wallets take all of a notary's seats for good, with no faulty notary's help | the opening review | fixed | `TestTwoWalletsCannotTakeAllOfANotarysSeatsForGood` |
 | [114](114-skipped-share.md) | E | Two faulty notaries of seven cut an honest member's share of the log to a seventh, by skipping proposers | the opening review | fixed | `TestSkippingCannotTakeAwayAnHonestMembersShareOfTheLog` |
 | [115](115-guide-ledger-shares-no-room.md) | E | On a ledger set up by the guide, one customer's dust has all customers' universal payments refused | the opening review | **open** | `TestALedgerFromTheGuideSharesItsRoomAmongCustomers` |
 | [116](116-members-fill-due-room.md) | E | Ten members that pay themselves dust have nearly all customers' universal payments refused | the opening review | **open** | `TestMembersCannotUseUpTheRoomForEverybodysUniversalPayments` |

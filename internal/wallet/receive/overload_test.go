@@ -32,17 +32,22 @@ func TestAStarvedWalletAsksForNoAnswerThatItMightDeliverLate(t *testing.T) {
 	}
 }
 
+// The round itself shows that the wallet is starved, even if its strain does not.
 func TestAStarvedWalletJudgesAnOfferWhenItsRoundEnds(t *testing.T) {
-	c := newCounter(t)
-	c.Round("B/wallet", wallettest.Charter(clock.Add(time.Hour)))
-	c.Strain(node.Strain(20 * time.Millisecond))
-	c.SetAutoAccept("0", false)
-	terms, details := madeUp("0")
-	terms.Deadline = clock.Add(6 * time.Second)
-	escrow := lastHop(terms, details)
-	escrow.PreparedAt = clock
-	c.Changed(&escrow)
-	if c.At(5 * time.Second); len(c.Offers("")) != 0 {
-		t.Error("it is shown with a second left")
+	for _, strain := range []time.Duration{20 * time.Millisecond, time.Microsecond} {
+		c := newCounter(t)
+		c.Round("B/wallet", wallettest.Charter(clock.Add(time.Hour)))
+		c.Strain(node.Strain(strain))
+		c.SetAutoAccept("0", false)
+		terms, details := madeUp("0")
+		terms.Deadline = clock.Add(6 * time.Second)
+		escrow := lastHop(terms, details)
+		escrow.PreparedAt = clock
+		c.Changed(&escrow)
+		c.SetTime(clock.Add(5 * time.Second))
+		c.RoundBegan(clock)
+		if c.At(5 * time.Second); len(c.Offers("")) != 0 {
+			t.Errorf("with a strain of %v, it is shown with a second left", strain)
+		}
 	}
 }
