@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"strings"
+
+	"example.com/relay/internal/wallet/openpayments"
 )
 
 // Customers' tokens are derived from the provider's, so there is no table of
@@ -29,4 +31,10 @@ func (t tokens) holder(token string) (customer string, genuine bool) {
 func (t tokens) actFor(token, address string) bool {
 	customer, genuine := t.holder(token)
 	return genuine && (customer == "" || customer == address)
+}
+
+func (t tokens) forOpenPayments() openpayments.Tokens {
+	mac := hmac.New(sha256.New, t.provider)
+	mac.Write([]byte("relay/2 open payments secret"))
+	return openpayments.Tokens{ActFor: t.actFor, Secret: mac.Sum(nil)}
 }

@@ -168,7 +168,7 @@ func (c app) askToSpend(limits object) answer {
 
 // consent answers as a browser would, with an account's token.
 func (c app) consent(pending answer, account, answer, site string) answer {
-	token, err := c.Wallet("A").Token(c.Context(), account)
+	token, err := c.Wallet(account[:1]).Token(c.Context(), account)
 	c.Check(err)
 	r, _ := http.NewRequest("POST", pending.at("interact.redirect"), strings.NewReader(url.Values{"token": {token}, "answer": {answer}}.Encode()))
 	r.Header.Set("Sec-Fetch-Site", site)

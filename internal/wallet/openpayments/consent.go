@@ -67,7 +67,7 @@ func (s *Server) takeConsent(r *request) (any, error) {
 		switch {
 		case !s.awaitsConsent(g):
 			return notFound(grants)
-		case !s.actsFor(strings.TrimSpace(form.Get("token")), s.address(g.account())):
+		case !s.tokens.ActFor(strings.TrimSpace(form.Get("token")), s.address(g.account())):
 			return errNotHolder
 		case form.Get("answer") == "allow":
 			g.State, g.Reference, g.Perishes = approved, digest(reference), s.now().Add(consentTime)

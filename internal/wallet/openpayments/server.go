@@ -8,6 +8,7 @@ package openpayments
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -54,7 +55,7 @@ const (
 // A Server is the Open Payments side of one wallet.
 type Server struct {
 	wallet   Wallet
-	actsFor  func(token, address string) bool
+	tokens   Tokens
 	network  atomic.Pointer[config.Directory]
 	ledger   *config.Ledger
 	api      string // The wallet's public URL.
@@ -68,15 +69,18 @@ type Server struct {
 	requests flow.Room // By source.
 }
 
-// Open opens the store, which Run closes. Only a token that actsFor an address can consent for it.
-func Open(c *config.Node, world node.World, w Wallet, actsFor func(token, address string) bool) (*Server, error) {
+// Open opens the store, which Run closes.
+func Open(c *config.Node, world node.World, w Wallet, tokens Tokens) (*Server, error) {
 	self := c.Self()
 	store, err := openStore(world.Disk, world.Disk.PathJoin(c.Resolve(c.Data), "open-payments"))
 	if err != nil {
 		return nil, fmt.Errorf("opening the Open Payments store: %w", err)
 	}
+	if err := store.adopt(tokens.Secret); err != nil {
+		return nil, errors.Join(fmt.Errorf("checking the Open Payments store against the provider's token: %w", err), store.close())
+	}
 	s := &Server{
-		wallet: w, actsFor: actsFor, ledger: c.Network.Ledger(self.Ledger), api: strings.TrimSuffix(self.API, "/"),
+		wallet: w, tokens: tokens, ledger: c.Network.Ledger(self.Ledger), api: strings.TrimSuffix(self.API, "/"),
 		now: func() time.Time { return world.Now().Time() }, store: store,
 		requests: flow.Room{Size: maxRequests}, unsent: node.NewBell(), received: node.NewBell(),
 	}

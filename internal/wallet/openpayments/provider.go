@@ -1,0 +1,32 @@
+package openpayments
+
+import "strings"
+
+// Tokens are the wallet's own, by which it knows account holders.
+type Tokens struct {
+	// ActFor reports whether a token can consent for an address.
+	ActFor func(token, address string) bool
+	// Secret is known only to the wallet, outlives its disk, and changes when its customers' tokens do.
+	Secret []byte
+}
+
+// adopt forgets all that was done on the word of tokens that have since been changed: that is the remedy for
+// a leak, and we cannot tell the thief's consents and keys from the holders'. An old disk has the old
+// fingerprint, so it brings none of them back.
+func (s *store) adopt(secret []byte) error {
+	fingerprint := digest("fingerprint " + string(secret))
+	return s.do(func(t *tx) error {
+		if was := ""; t.get("tokens", &was) && was != fingerprint {
+			for key := range t.scan("keys/", "", false) {
+				t.delete(key)
+			}
+			for key := range t.scan(grants.key(""), "", false) {
+				if accountIn(strings.TrimPrefix(key, grants.key(""))) != "" {
+					t.remove(key)
+				}
+			}
+		}
+		t.set("tokens", fingerprint)
+		return nil
+	})
+}
