@@ -1,17 +1,17 @@
 # 58. A wallet that goes back to an old disk deletes a paid bill instead of counting its payment
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: an ordinary fault
 - Found by: the opening review
 - Tests: `TestAPaidBillOnAnOldDiskIsRecountedAndNotSweptAway`
 
-**Seen at ccfae1d** (real nodes in one process): "want receivedAmount.value=100, got 404 ... there is no such incoming-payment"; 2 of 2 runs, 5 s each; the control an hour later passes.
+**How it showed.** A bill that lasts 15 minutes was made, the disk was copied, and the bill was paid. Two days later the wallet was restored from the copy, and the bill was gone for good.
 
-**How it shows.** A bill that lasts 15 minutes is made, the disk is copied, and the bill is paid. Two days later the wallet is restored from the copy. The bill, which that disk has, is gone for good. The money is safe, and the account's history still shows it.
+**Cause.** `Server.Run` began to sweep and to count side by side. On the old disk the bill was unpaid and had perished, so it was deleted before its payment was counted.
 
-**Promise broken.** guides/application.md: only incoming payments "that the disk lacks are gone". Promise 8: a node catches up first.
+**The fix.** After every start the wallet first counts the ledger's history, then reads every grant's acts, and only then sweeps (`recall.go`). Later sweeps go no further than the time up to which payments have been counted (`horizon.go`).
 
-**Cause.** `Server.Run` (`openpayments/server.go`) starts `sweep` and `receive` side by side. On the old disk the bill is unpaid and past its `Perishes`, so `sweep` deletes it at once. `count` then finds no bill for the payment.
+**What it costs.** One read of the ledger at each start for each grant that needs consent, in the background. Not measured.
 
-**A way to fix it.** Sweep only after `receive` has reached the ledger's present. Tried: the test passes. Grants perish in the same way, while their acts are on the ledger. Mend it together with the answers from an old disk, and the sweep by a wrong clock.
+**The tests.** The test got 404 without the fix, and passes with it.

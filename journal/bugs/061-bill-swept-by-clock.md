@@ -1,17 +1,17 @@
 # 61. A wallet's clock that is over a month ahead for some seconds deletes every open Open Payments bill
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: an ordinary fault
 - Found by: the opening review
-- Tests: `TestAnOpenBillOutlastsAClockThatIsAheadForAMoment`
+- Tests: `TestAnOpenBillOutlastsAClockThatIsAheadForAMoment`, `TestSweepingNeedsBothTheWalletsClockAndTheLedgers`
 
-**Seen at ccfae1d** (real nodes in one process): "want relay.open=true, got 404 ... there is no such incoming-payment"; 2 of 2 runs, 12 s each; the control passes.
+**How it showed.** A wallet's clock was a year ahead for twelve seconds. Every open bill was deleted.
 
-**How it shows.** A merchant makes an incoming payment. The wallet's clock is a year ahead for twelve seconds, and is put right. The bill is gone for good. No money moves wrongly, and the merchant can make a new bill. Such a step is rare: it must pass the bill's expiry by a day.
+**Cause.** The sweep deleted for good on one reading of the wallet's clock.
 
-**Promise broken.** guides/application.md: "Whatever a wallet has confirmed is synced to its disk", and is gone only if that disk is lost, is corrupt or goes back in time.
+**The fix.** A record is swept only once it has perished by two clocks: the wallet's, and a horizon that the wallet's clock cannot move. That is the ledger's stamp on the latest payment that ended, plus the time that the process has run since. It is saved at each sweep, so a start with a wrong clock deletes nothing either. Only a store that has no horizon yet begins from the wallet's clock, until the first payment ends.
 
-**Cause.** `Server.Run` (`openpayments/server.go`) calls `store.sweep(s.now())` every 10 s. That deletes for good on one reading of the wallet's own clock. Quotes and grants without consent go the same way.
+**What it costs.** One small sync every 10 s, and one more entry in the store, `horizon`. After downtime, sweeping is late by that much until some payment ends.
 
-**A way to fix it.** Sweep by a time that advances no faster than the process's monotonic clock, starting from a time that the ledger has confirmed or from the last sweep's. Late sweeping only takes room. Not tried. Mend it together with the sweep that runs before the recount on an old disk.
+**The tests.** The first got 404 without the fix, and passes with it. The second, written with the fix, restarts with each clock wrong in turn, and checks that sweeping still happens when they agree.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"example.com/relay/client"
 	"example.com/relay/protocol"
 )
 
@@ -63,10 +64,28 @@ func (s *Server) advance(ctx context.Context, g *grant, text []byte) (_ *grant, 
 	if err := json.Unmarshal(found, &a); err != nil {
 		return nil, nil, fmt.Errorf("reading act %d of grant %s: %w", number, g.ID, err)
 	}
-	g, err = edit(s.store, grants, g.ID, func(t *tx, g *grant) error {
-		if g.Acts == number {
-			g.Acts++
-			a.apply(t, g)
+	// A payment that we had forgotten may have ended long ago, and must not be seen as pending again.
+	var outcome client.Payment
+	if a.Payment != nil && !bytes.Equal(found, text) {
+		if outcome, err = s.sofar(ctx, a.Payment); err != nil {
+			return nil, nil, err
+		}
+	}
+	key := grants.key(g.ID)
+	g = new(grant)
+	err = s.store.do(func(t *tx) error {
+		if !t.get(key, g) {
+			return notFound(grants)
+		}
+		if g.Acts != number {
+			return nil
+		}
+		g.Acts++
+		a.apply(t, g)
+		t.put(g)
+		if a.Payment != nil {
+			t.end(a.Payment.ID, &outcome)
+			t.get(key, g)
 		}
 		return nil
 	})

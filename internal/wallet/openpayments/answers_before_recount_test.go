@@ -1,16 +1,15 @@
 package openpayments_test
 
 import (
+	"net/url"
 	"testing"
 	"time"
 
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
 )
 
 // A wallet that is back with an old disk may say "try again". It may not take back what it has said.
 func TestOpenPaymentsOnAnOldDiskCatchesUpBeforeItAnswers(t *testing.T) {
-	bugs.Open(t, 59, bugs.Always)
 	c := newApp(t)
 	time.Sleep(500 * time.Millisecond) // For the new stores to note where they begin.
 	bill, reader, grant := c.bill(yen(100)), c.token(c.b, "incoming-payment", "read"), c.spender(nil)
@@ -41,3 +40,14 @@ func TestOpenPaymentsOnAnOldDiskCatchesUpBeforeItAnswers(t *testing.T) {
 }
 
 func (a answer) asCreated() answer { a.status = 201; return a }
+
+// One grant made the payment, and another, whose own acts say nothing of it, reads it.
+func TestAnotherGrantSeesAPaymentThatAnOldDiskLacks(t *testing.T) {
+	c := newApp(t)
+	grant, reader, quote := c.spender(nil), c.spender(nil).at("access_token.value"), c.quoteFor(100)
+	old := c.Backup("A/wallet")
+	paid := c.outcome(grant, c.pay(grant, quote)).at("id")
+	c.Restart("A/wallet", func(n *pocket.Node) { n.Disk = old })
+	c.call("GET", c.a+"/outgoing-payments?wallet-address="+url.QueryEscape(c.sender()), reader, nil).
+		want(200, "result.0.id="+paid, "result.0.metadata.relay.state=paid")
+}

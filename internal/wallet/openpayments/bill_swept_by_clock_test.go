@@ -5,12 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/slow"
 )
 
 // A bill is made. The wallet's clock is then ahead for twelve seconds, and is put right. No node stops, and no disk is lost.
 func TestAnOpenBillOutlastsAClockThatIsAheadForAMoment(t *testing.T) {
-	bugs.Open(t, 61, bugs.Always)
+	slow.Test(t)
 	for _, step := range []time.Duration{0, 365 * 24 * time.Hour} {
 		t.Run(fmt.Sprint(step), func(t *testing.T) {
 			t.Parallel()

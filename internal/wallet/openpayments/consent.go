@@ -49,10 +49,22 @@ func (s *Server) awaitsConsent(g *grant) bool { return g.State == asked && s.now
 
 var lapsed = consentPage{Message: "This request has lapsed, or already has its answer. Go back to the application."}
 
-func (s *Server) showConsent(r *request) (any, error) {
+// grantInQuestion is up to date: on an old disk, a holder must not be told that it has denied a grant that was issued.
+func (s *Server) grantInQuestion(r *request) (*grant, error) {
+	recalled := s.grantsRecalled.Load()
 	g, err := load[grant](s.store, grants, r.PathValue("id"))
-	if err != nil || !s.awaitsConsent(g) {
+	if err != nil || recalled {
+		return g, err
+	}
+	return s.catchUp(r.ctx, g)
+}
+
+func (s *Server) showConsent(r *request) (any, error) {
+	g, err := s.grantInQuestion(r)
+	if refused(err, protocol.NotFound) || err == nil && !s.awaitsConsent(g) {
 		return r.show(http.StatusNotFound, lapsed)
+	} else if err != nil {
+		return nil, err
 	}
 	return r.show(http.StatusOK, s.question(g, ""))
 }
@@ -60,6 +72,9 @@ func (s *Server) showConsent(r *request) (any, error) {
 func (s *Server) takeConsent(r *request) (any, error) {
 	if new(http.CrossOriginProtection).Check(r.Request) != nil {
 		return r.show(http.StatusForbidden, consentPage{Message: "Another site tried to answer for you. Nothing was allowed."})
+	}
+	if _, err := s.grantInQuestion(r); err != nil && !refused(err, protocol.NotFound) {
+		return nil, err
 	}
 	form, _ := url.ParseQuery(string(r.body))
 	reference := rand.Text()

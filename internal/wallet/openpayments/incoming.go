@@ -120,8 +120,8 @@ func (s *Server) completeIncoming(r *request) (any, error) {
 	return in.view(s), err
 }
 
-// receive counts the payments that have ended, and then answers the offers that are open.
-func (s *Server) receive(ctx context.Context) error {
+// countEnded counts the payments that have ended, up to the ledger's present.
+func (s *Server) countEnded(ctx context.Context) error {
 	cursor := protocol.Present // A new store has nothing that could have been paid.
 	if err := s.store.do(func(t *tx) error { t.get("cursor", &cursor); return nil }); err != nil {
 		return err
@@ -140,7 +140,19 @@ func (s *Server) receive(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if n := len(page.Events); n > 0 {
+			s.counted.set(page.Events[n-1].Payment.Updated)
+		}
 		cursor, more = page.Next, page.More
+	}
+	s.counted.advance()
+	return nil
+}
+
+// receive counts the payments that have ended, and then answers the offers that are open.
+func (s *Server) receive(ctx context.Context) error {
+	if err := s.countEnded(ctx); err != nil {
+		return err
 	}
 	for range maxAnswers {
 		offer := s.offers.next()

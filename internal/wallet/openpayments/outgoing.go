@@ -66,7 +66,7 @@ func (s *Server) listOutgoing(r *request) (any, error) { return list[outgoing](s
 
 // getReceipt needs only the URL, which cannot be guessed, so that it can be passed on.
 func (s *Server) getReceipt(r *request) (any, error) {
-	p, err := load[outgoing](s.store, outgoingPayments, r.PathValue("id"))
+	p, err := find[outgoing](s, r, outgoingPayments)
 	if err != nil {
 		return nil, err
 	} else if p.State != client.Paid {
@@ -188,24 +188,44 @@ func (s *Server) pursue(ctx context.Context, id string) error {
 	if err != nil {
 		return err
 	}
+	end = asOurs(o, end)
+	return s.store.do(func(t *tx) error { t.end(id, &end); return nil })
+}
+
+// sofar reads what has become of a payment, without sending it or waiting for it.
+func (s *Server) sofar(ctx context.Context, p *outgoing) (client.Payment, error) {
+	o := p.order(s)
+	found, err := s.wallet.Payment(ctx, o.Sender, o.Key, false)
+	if refused(err, protocol.NotFound) {
+		return client.Payment{State: client.Pending}, nil
+	} else if err != nil || !found.State.Final() {
+		return found, err
+	}
+	return asOurs(o, found), nil
+}
+
+// asOurs is the outcome of an order, given that of its key. The account's holder can use any key, and that must not pass for this payment.
+func asOurs(o client.Order, end client.Payment) client.Payment {
 	if end.Receiver != o.Receiver || end.Amount != o.Amount || end.Memo != o.Memo || end.Cost > o.MaxCost {
-		// The account's holder can use any key. That must not pass for this payment.
 		end.State, end.Failure = client.Refused, wallet.Refuse(protocol.KeyReused, "another payment has taken its key")
 	}
-	_, err = edit(s.store, outgoingPayments, id, func(t *tx, p *outgoing) error {
-		if p.State.Final() {
-			return nil
-		}
-		p.State, p.Failure = end.State, end.Failure
-		if end.State == client.Paid {
-			p.Sent = end.Cost
-		}
-		if g := new(grant); t.get(grants.key(p.Grant), g) {
-			g.Spent.settle(p)
-			t.put(g)
-		}
-		t.delete("pending/" + id)
-		return nil
-	})
-	return err
+	return end
+}
+
+// end records an outgoing payment's outcome, if that is final and new.
+func (t *tx) end(id string, outcome *client.Payment) {
+	p := new(outgoing)
+	if !outcome.State.Final() || !t.get(outgoingPayments.key(id), p) || p.State.Final() {
+		return
+	}
+	p.State, p.Failure = outcome.State, outcome.Failure
+	if outcome.State == client.Paid {
+		p.Sent = outcome.Cost
+	}
+	t.put(p)
+	if g := new(grant); t.get(grants.key(p.Grant), g) {
+		g.Spent.settle(p)
+		t.put(g)
+	}
+	t.delete("pending/" + id)
 }

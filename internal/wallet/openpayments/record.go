@@ -142,3 +142,27 @@ func (s *store) sweep(now time.Time) (err error) {
 	}
 	return err
 }
+
+// each visits the entries under a prefix. There may be very many, so it reads a few at a time, and visits them outside its turn.
+func each[V any](s *store, prefix string, visit func(key string, value *V) error) error {
+	for last := ""; ; {
+		var keys []string
+		values := make([]V, maxScan)
+		err := s.do(func(t *tx) error {
+			for key := range t.scan(prefix, last, false) {
+				t.get(key, &values[len(keys)])
+				keys, last = append(keys, key), key
+				if len(keys) == maxScan {
+					break
+				}
+			}
+			return nil
+		})
+		for i := 0; err == nil && i < len(keys); i++ {
+			err = visit(keys[i], &values[i])
+		}
+		if err != nil || len(keys) < maxScan {
+			return err
+		}
+	}
+}

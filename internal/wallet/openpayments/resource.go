@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+
+	"example.com/relay/protocol"
 )
 
 // This file is what the three kinds of resource have in common.
@@ -39,13 +41,26 @@ func (s *Server) creating(r *request, k kind, body any, walletAddress *string) (
 	return g, account, s.permit(g, k, "create", account, g.Client)
 }
 
+// find loads the resource that a request names. An old disk may lack an outgoing payment that some grant's acts have.
+func find[R any](s *Server, r *request, k kind) (*R, error) {
+	id, recalled := r.PathValue("id"), s.grantsRecalled.Load()
+	found, err := load[R](s.store, k, id)
+	if recalled || k != outgoingPayments || !refused(err, protocol.NotFound) {
+		return found, err
+	}
+	if err := s.recallGrants(r.ctx, accountIn(id)+"."); err != nil {
+		return nil, err
+	}
+	return load[R](s.store, k, id)
+}
+
 // reach returns the resource that a request names, if its grant allows the action.
 func reach[R any, P resource[R]](s *Server, r *request, k kind, action string) (P, error) {
 	g, err := s.authorize(r)
 	if err != nil {
 		return nil, err
 	}
-	found, err := load[R](s.store, k, r.PathValue("id"))
+	found, err := find[R](s, r, k)
 	if err != nil {
 		return nil, err
 	}
@@ -71,6 +86,9 @@ func list[R any, P resource[R]](s *Server, r *request, k kind) (any, error) {
 	account, err := s.accountAt(query.Get("wallet-address"))
 	if err == nil {
 		err = s.permit(g, k, "list", account, g.Client)
+	}
+	if err == nil && k == outgoingPayments {
+		err = s.recallGrants(r.ctx, account+".")
 	}
 	if err != nil {
 		return nil, err

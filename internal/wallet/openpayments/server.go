@@ -65,6 +65,10 @@ type Server struct {
 	unsent   node.Bell // There is a new outgoing payment.
 	received node.Bell // An offer to one of our incoming payments has come, or has ended.
 
+	paymentsRecalled chan struct{} // Closed once they are.
+	grantsRecalled   atomic.Bool
+	counted          horizon
+
 	mu       sync.Mutex
 	requests flow.Room // By source.
 }
@@ -83,6 +87,7 @@ func Open(c *config.Node, world node.World, w Wallet, tokens Tokens) (*Server, e
 		wallet: w, tokens: tokens, ledger: c.Network.Ledger(self.Ledger), api: strings.TrimSuffix(self.API, "/"),
 		now: func() time.Time { return world.Now().Time() }, store: store,
 		requests: flow.Room{Size: maxRequests}, unsent: node.NewBell(), received: node.NewBell(),
+		paymentsRecalled: make(chan struct{}),
 	}
 	s.network.Store(c.Network)
 	return s, nil
@@ -111,10 +116,17 @@ func (s *Server) Notify(news []any) {
 
 // Run answers offers, sends payments and clears out what has perished, until ctx ends.
 func (s *Server) Run(ctx context.Context) error {
+	if !insist(ctx, func() error { return s.recallPayments(ctx) }) {
+		return s.store.close()
+	}
+	close(s.paymentsRecalled)
 	var work sync.WaitGroup
 	work.Go(func() { s.send(ctx) })
 	work.Go(func() { repeat(ctx, s.received, func() error { return s.receive(ctx) }) })
-	work.Go(func() { repeat(ctx, nil, func() error { return s.store.sweep(s.now()) }) })
+	if insist(ctx, func() error { return s.recallGrants(ctx, "") }) {
+		s.grantsRecalled.Store(true)
+		repeat(ctx, nil, s.sweep)
+	}
 	work.Wait()
 	return s.store.close()
 }
@@ -123,12 +135,20 @@ func (s *Server) Run(ctx context.Context) error {
 func repeat(ctx context.Context, bell node.Bell, f func() error) {
 	for ctx.Err() == nil {
 		pause := 10 * time.Second
-		if err := f(); err != nil && ctx.Err() == nil {
-			slog.Warn("Open Payments will try again", "error", err.Error())
+		if failed(ctx, f()) {
 			pause = retryTime
 		}
 		bell.Await(ctx, pause)
 	}
+}
+
+// failed reports, and logs, an error that is worth another try.
+func failed(ctx context.Context, err error) bool {
+	if err == nil || ctx.Err() != nil {
+		return false
+	}
+	slog.Warn("Open Payments will try again", "error", err.Error())
+	return true
 }
 
 // Handler serves the paths under Prefix. The source is who to charge for a request.
@@ -219,6 +239,9 @@ func (s *Server) admit(r *request, h handler) (_ any, err error) {
 		return nil, wallet.Refuse(protocol.Busy, "too many requests are under way")
 	}
 	defer s.leave(r.source())
+	if err := s.awaitRecall(r.ctx); err != nil {
+		return nil, err
+	}
 	return h(r)
 }
 

@@ -24,6 +24,7 @@ import (
 //	pending/ID             an index of outgoing payments that have not ended
 //	keys/ACCOUNT           an account's public keys
 //	cursor                 how far the ledger's history has been counted
+//	horizon                a time that had surely passed at the last sweep
 //	tokens                 a fingerprint of the tokens with which holders gave their consents and keys
 //	format
 const (

@@ -4,13 +4,13 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/slow"
 )
 
 // A bill is made, the disk is copied, and the bill is paid. Some time later the wallet goes back to that copy.
 func TestAPaidBillOnAnOldDiskIsRecountedAndNotSweptAway(t *testing.T) {
-	bugs.Open(t, 58, bugs.Always)
+	slow.Test(t)
 	for name, later := range map[string]time.Duration{"control: an hour later": time.Hour, "two days later": 48 * time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			c := newApp(t)

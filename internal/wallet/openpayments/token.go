@@ -55,36 +55,19 @@ func (s *Server) revoke(ctx context.Context, g *grant) (err error) {
 
 // Grants lists what an account's holder has allowed and not revoked.
 func (s *Server) Grants(ctx context.Context, account string) ([]client.Grant, error) {
-	var live []*grant
-	var err error
-	// Anyone can ask for grants on an account, so there may be very many to look through.
-	for last, seen := "", maxScan; seen == maxScan && err == nil; {
-		seen = 0
-		err = s.store.do(func(t *tx) error {
-			for key := range t.scan(grants.key(account+"."), last, false) {
-				if g := new(grant); t.get(key, g) && (g.State == approved || g.State == issued) {
-					live = append(live, g)
-				}
-				last, seen = key, seen+1
-				if seen == maxScan {
-					break
-				}
-			}
-			return nil
-		})
-	}
-	if err != nil {
+	if err := s.recallGrants(ctx, account+"."); err != nil {
 		return nil, err
 	}
 	list := []client.Grant{}
-	for _, g := range live {
-		if g, err = s.catchUp(ctx, g); err != nil {
-			return nil, err
+	err := each(s.store, grants.key(account+"."), func(_ string, g *grant) (err error) {
+		if g.State != approved && g.State != issued {
+			return nil
 		}
-		if g.State != revoked {
+		if g, err = s.catchUp(ctx, g); err == nil && g.State != revoked {
 			list = append(list, client.Grant{ID: g.ID, Client: g.Client, Created: g.Created, Allows: g.inWords()})
 		}
-	}
+		return err
+	})
 	return list, err
 }
 
