@@ -21,8 +21,8 @@ func (s *server) handlers() map[string]handler {
 		"POST /v1/batch":               s.batch,
 		"GET /v1/events":               s.events,
 		"GET /v1/offers":               s.offers,
-		"POST /v1/offers/{id}/accept":  s.decide(true),
-		"POST /v1/offers/{id}/decline": s.decide(false),
+		"POST /v1/offers/{id}/accept":  s.accept,
+		"POST /v1/offers/{id}/decline": s.decline,
 
 		"GET /v1/accounts/{account}/payments/{key}":         s.payment,
 		"GET /v1/accounts/{account}/payments/{key}/trace":   s.trace,

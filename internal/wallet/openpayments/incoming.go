@@ -1,11 +1,13 @@
 package openpayments
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/wallet"
 	"example.com/relay/protocol"
 )
 
@@ -27,6 +29,7 @@ type incoming struct {
 	Expires  time.Time
 	Metadata metadata `json:",omitempty"`
 
+	Allowed   bool `json:",omitempty"` // It was made under a grant that has its account holder's consent.
 	Completed bool
 	Received  int64
 	Accepted  map[string]int64 // The offers that we have signed for, until they end.
@@ -72,7 +75,7 @@ func (s *Server) createIncoming(r *request) (any, error) {
 	}
 	in := &incoming{
 		head: s.newHead(incomingPayments, account, g.Client), Amount: body.IncomingAmount, Expires: body.ExpiresAt.UTC(),
-		Metadata: body.Metadata, Accepted: map[string]int64{},
+		Metadata: body.Metadata, Accepted: map[string]int64{}, Allowed: g.account() == account,
 	}
 	if in.Expires.IsZero() {
 		in.Expires = in.Created.Add(maxLifetime)
@@ -112,7 +115,7 @@ func (s *Server) getIncoming(r *request) (any, error) {
 }
 
 func (s *Server) completeIncoming(r *request) (any, error) {
-	in, err := reach[incoming](s, r, incomingPayments, "complete")
+	in, _, err := reach[incoming](s, r, incomingPayments, "complete")
 	if err != nil {
 		return nil, err
 	}
@@ -159,7 +162,10 @@ func (s *Server) receive(ctx context.Context) error {
 		if offer == nil {
 			return nil
 		}
-		if err := s.answer(ctx, offer); err != nil {
+		switch err := s.answer(ctx, offer); {
+		case refused(err, protocol.NotFound), refused(err, protocol.KeyReused), refused(err, protocol.TooLittleTime):
+			// It has ended, it has been declined, or it is about to expire.
+		case err != nil:
 			s.offers.add(offer)
 			return err
 		}
@@ -190,32 +196,45 @@ func (s *Server) count(t *tx, p *client.Payment) {
 	t.put(in)
 }
 
-// answer saves that it accepts an offer before it signs, so that a restart
-// cannot promise the same room to another.
-func (s *Server) answer(ctx context.Context, offer *client.Payment) error {
-	var accept, before bool
+// Accept is a receiver's own answer to an offer that is Ours. One that its bill has no room for is declined instead.
+func (s *Server) Accept(ctx context.Context, p *client.Payment) error {
+	if err := s.awaitRecall(ctx); err != nil {
+		return err
+	}
+	return s.answer(ctx, &offer{Payment: *p, willing: true})
+}
+
+// answer declines an offer that does not fit its bill. One that fits is accepted if its receiver is willing,
+// or stands behind the bill. Otherwise it is left to the receiver, since anybody can make a bill in its name.
+// It saves that it accepts an offer before it signs, so that a restart cannot promise the same room to another.
+func (s *Server) answer(ctx context.Context, o *offer) error {
+	var fits, accept, before bool
 	err := s.store.do(func(t *tx) error {
-		if in := s.paidBy(t, offer); in != nil {
-			_, before = in.Accepted[offer.ID]
-			accept = before || in.fits(offer.Amount, s.now())
-			if accept {
-				in.Accepted[offer.ID] = offer.Amount
-				t.put(in)
-			}
+		in := s.paidBy(t, &o.Payment)
+		if in == nil {
+			return nil
+		}
+		_, before = in.Accepted[o.ID]
+		fits = before || in.fits(o.Amount, s.now())
+		accept = before || fits && (o.willing || in.Allowed || in.Client == s.WalletAddress(in.account()))
+		if accept && !before {
+			in.Accepted[o.ID] = o.Amount
+			t.put(in)
 		}
 		return nil
 	})
-	if err != nil {
+	if err != nil || fits && !accept {
 		return err
 	}
-	switch err = s.wallet.Decide(ctx, offer.ID, offer.Receiver, accept); {
+	switch err = s.wallet.Decide(ctx, o.ID, o.Receiver, accept); {
+	case err == nil && !accept:
+		return wallet.Refuse(protocol.KeyReused, "this offer is declined: its incoming payment is unknown, complete or expired, or would be overpaid")
 	case refused(err, protocol.NotFound) && accept && !before: // Its end may have been counted already.
-		_, err = edit(s.store, incomingPayments, offer.Memo[len(memoPrefix):], func(_ *tx, in *incoming) error {
-			delete(in.Accepted, offer.ID)
+		_, undone := edit(s.store, incomingPayments, o.Memo[len(memoPrefix):], func(_ *tx, in *incoming) error {
+			delete(in.Accepted, o.ID)
 			return nil
 		})
-	case refused(err, protocol.NotFound), refused(err, protocol.KeyReused), refused(err, protocol.TooLittleTime):
-		return nil // It has ended, its receiver has answered it by hand, or it is about to expire.
+		return cmp.Or(undone, err)
 	}
 	return err
 }

@@ -13,10 +13,15 @@ import (
 type offers struct {
 	mu      sync.Mutex
 	waiting map[string]bool // By ID.
-	turns   flow.Queue[*client.Payment]
+	turns   flow.Queue[*offer]
 }
 
-func (o *offers) add(p *client.Payment) {
+type offer struct {
+	client.Payment
+	willing bool // Its receiver has accepted it, or had chosen to accept all.
+}
+
+func (o *offers) add(p *offer) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.waiting == nil {
@@ -34,7 +39,7 @@ func (o *offers) remove(id string) {
 }
 
 // next removes the offer whose turn it is. It returns nil if there is none.
-func (o *offers) next() *client.Payment {
+func (o *offers) next() *offer {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for p, ok := o.turns.Pop(); ok; p, ok = o.turns.Pop() {

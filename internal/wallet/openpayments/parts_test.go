@@ -195,9 +195,9 @@ func TestPublicAddresses(t *testing.T) {
 func TestOffersAreAnsweredInTheirSendersTurns(t *testing.T) {
 	var o offers
 	for _, id := range []string{"ended", "dust", "more dust", "yet more"} {
-		o.add(&client.Payment{ID: id, Sender: "B:flood"})
+		o.add(&offer{Payment: client.Payment{ID: id, Sender: "B:flood"}})
 	}
-	o.add(&client.Payment{ID: "other", Sender: "B:other"})
+	o.add(&offer{Payment: client.Payment{ID: "other", Sender: "B:other"}})
 	o.remove("ended")
 	var order []string
 	for p := o.next(); p != nil; p = o.next() {

@@ -165,7 +165,7 @@ func TestWhatWasConfirmedSurvivesAPowerCut(t *testing.T) {
 }
 
 func TestOffersToAnIncomingPayment(t *testing.T) {
-	c := newApp(t)
+	c := newApp(t).as("B:2") // Its own bills need no answer from it.
 	c.Check(c.Wallet("B").SetAutoAccept(t.Context(), "B:2", false))
 	wallet := c.Wallet("A")
 	offer := func(bill, receiver string, amount int64) client.State {

@@ -54,26 +54,30 @@ func find[R any](s *Server, r *request, k kind) (*R, error) {
 	return load[R](s.store, k, id)
 }
 
-// reach returns the resource that a request names, if its grant allows the action.
-func reach[R any, P resource[R]](s *Server, r *request, k kind, action string) (P, error) {
+// reach returns the resource that a request names, and its grant, if that allows the action.
+func reach[R any, P resource[R]](s *Server, r *request, k kind, action string) (P, *grant, error) {
 	g, err := s.authorize(r)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	found, err := find[R](s, r, k)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	h := P(found).header()
-	return found, s.permit(g, k, action, h.account(), h.Client)
+	return found, g, s.permit(g, k, action, h.account(), h.Client)
 }
 
 func get[R any, P resource[R]](s *Server, r *request, k kind) (object, error) {
-	found, err := reach[R, P](s, r, k, "read")
+	found, g, err := reach[R, P](s, r, k, "read")
 	if err != nil {
 		return nil, err
 	}
-	return found.view(s), nil
+	v := found.view(s)
+	if h := found.header(); h.Client != g.Client && h.account() != g.account() {
+		delete(v, "metadata") // Anybody can have read-all, and every payer has the URL.
+	}
+	return v, nil
 }
 
 // list pages through an account's resources, newest first.

@@ -101,7 +101,7 @@ func (s *Server) Notify(news []any) {
 			s.network.Store(item)
 		case wallet.OfferChange:
 			if item.Waiting && Ours(item.Payment.Memo) {
-				s.offers.add(&item.Payment)
+				s.offers.add(&offer{item.Payment, item.Automatic})
 				s.received.Ring()
 			} else {
 				s.offers.remove(item.Payment.ID)

@@ -1,0 +1,57 @@
+package api
+
+import (
+	"context"
+	"errors"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/openpayments"
+	"example.com/relay/protocol"
+)
+
+// acceptOrPass accepts an offer for a customer, in the core's turn. If it is to an Open Payments bill, it
+// returns the offer instead: only that package knows whether the bill has room, and its disk must not hold up the core.
+func (s *server) acceptOrPass(w *wallet.Wallet, offer, customer string) (*client.Payment, *client.Error) {
+	var id protocol.PaymentID
+	if s.openPayments != nil && id.UnmarshalText([]byte(offer)) == nil {
+		if p, open := w.Unanswered(id, customer); open && openpayments.Ours(p.Memo) {
+			return &p, nil
+		}
+	}
+	return nil, decide(w, offer, customer, true)
+}
+
+func (s *server) accept(r *request) (any, error) {
+	id := r.PathValue("id")
+	hurried := s.hurry([]string{id}, r.customer) // It never takes a bill's.
+	if hurried[id] {
+		return struct{}{}, nil
+	}
+	passed, err := ask(r.Context(), s.core, func(w *wallet.Wallet, done wallet.Answer[*client.Payment]) {
+		done(s.acceptOrPass(w, id, r.customer))
+	})
+	if passed != nil {
+		err = s.openPayments.Accept(r.Context(), passed)
+	}
+	if wallet.RefusalOf(err) != protocol.OK && hurried.accepted(id) {
+		err = nil
+	}
+	return struct{}{}, err
+}
+
+// acceptPassed accepts the offers of a batch that were passed on, and adds their refusals to the others.
+func (s *server) acceptPassed(ctx context.Context, passed []*client.Payment, refused map[int]*client.Error) error {
+	for i, offer := range passed {
+		if offer == nil {
+			continue
+		}
+		err := s.openPayments.Accept(ctx, offer)
+		if refusal, ok := errors.AsType[*client.Error](err); ok {
+			refused[i] = refusal
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
