@@ -1,17 +1,17 @@
 # 63. If the answer to a token's rotation is lost, as when the ledger pauses, the client loses its grant for good
 
-- State: open
+- State: fixed
 - Class: E
 - Takes: an ordinary fault
 - Found by: the opening review
-- Tests: `TestAPausedLedgerDoesNotCostAClientItsGrant`
+- Tests: `TestAPausedLedgerDoesNotCostAClientItsGrant`, `TestATokenIsHandedOutAgainUntilItIsUsed`
 
-**Seen at ccfae1d** (real nodes in one process): 504 outcome_unknown, then "the repeat: 404 invalid_rotation", "the old token: ... rotated or revoked"; 2 of 2 runs, 5 s each.
+**How it showed.** A client rotated its token while the ledger was paused, and got 504. The rotation then committed. The repeat was refused, the old token was dead, and nobody had the new one.
 
-**How it shows.** A client rotates its token while the ledger is paused for 5 s. It gets 504, and repeats the request as told. The rotation has meanwhile committed, so the old token is dead, and nobody has the new one. The holder still sees the grant, but a standing order has stopped until the holder consents again.
+**Cause.** The new token was random, and existed only in the one answer. A grant's first token was handed out in the same way.
 
-**Promise broken.** guides/application.md: "429, 503, 504: Repeat the request." Tokens "can be rotated" after they expire.
+**The fix.** A new token is a keyed hash of the one that it replaces, or of the continuation token. The key comes from the provider's token, so it outlives the disk. A repeat, signed afresh or not, gets the same new token until that is first used. The old token is good for nothing else. The first use is an act on the ledger, so an old disk cannot open that window again.
 
-**Cause.** `rotateToken` (`openpayments/token.go`) makes a random token, and inscribes only its digest. The token exists only in that one answer. A repeat is checked against the new digest, and refused. By the code, a crash or a broken connection does the same.
+**What it costs.** One more write to the ledger, or one more sync for a grant without consent, at each token's first use. Not measured. An act has a new field, `Used`, and a grant has `Unused`. An earlier release reads such an act as setting the token that the grant already has.
 
-**A way to fix it.** Derive the new token from the signed request, and answer a repeat with it if the grant already has that digest. Tried in four lines: the test passes. Mix in a secret that outlives the wallet's disk, and consider clients that sign the repeat afresh. `continueGrant` (`grant.go`) hands out the first token in the same way.
+**The tests.** Both failed without the fix, and pass with it. `TestConsent` and `TestTokensAndQuotesEnd` asserted that an immediate repeat is refused, which is the bug. They now use the new token first, and then expect the same refusals.

@@ -23,19 +23,30 @@ type act struct {
 	At      time.Time
 	Payment *outgoing `json:",omitempty"`
 	Token   string    `json:",omitempty"` // Without a payment or a token, the grant is revoked.
+	Used    bool      `json:",omitempty"` // The token is the one that the grant had, and the client has shown it.
 }
 
-// enact makes the act that decide comes up with, given the grant as it stands.
-func (s *Server) enact(ctx context.Context, g *grant, decide func(*grant) (act, error)) error {
+// enact makes the act that decide comes up with, given the grant as it stands, and returns the grant after it.
+// The acts of a grant without consent are kept only on our disk.
+func (s *Server) enact(ctx context.Context, g *grant, decide func(*grant) (act, error)) (*grant, error) {
+	if g.account() == "" {
+		return edit(s.store, grants, g.ID, func(t *tx, g *grant) error {
+			a, err := decide(g)
+			if err == nil {
+				a.apply(t, g)
+			}
+			return err
+		})
+	}
 	for {
 		a, err := decide(g)
 		if err != nil {
-			return err
+			return g, err
 		}
 		ours, _ := json.Marshal(a) // Every field can be encoded.
 		var found []byte
 		if g, found, err = s.advance(ctx, g, ours); err != nil || bytes.Equal(found, ours) {
-			return err
+			return g, err
 		}
 	}
 }
@@ -99,6 +110,7 @@ func (a *act) apply(t *tx, g *grant) {
 	p := a.Payment
 	if p == nil {
 		g.setToken(a.Token, a.At)
+		g.Unused = a.Token != "" && !a.Used
 		return
 	}
 	g.Spent = g.Spent.in(p.Period).plus(p)
@@ -116,13 +128,6 @@ func (a *act) apply(t *tx, g *grant) {
 
 // changeToken replaces a grant's token, or ends the grant, if check passes.
 func (s *Server) changeToken(ctx context.Context, g *grant, token string, check func(*grant) error) error {
-	if g.account() != "" {
-		return s.enact(ctx, g, func(g *grant) (act, error) { return act{At: s.now(), Token: token}, check(g) })
-	}
-	_, err := edit(s.store, grants, g.ID, func(_ *tx, g *grant) error {
-		err := check(g)
-		g.setToken(token, s.now())
-		return err
-	})
+	_, err := s.enact(ctx, g, func(g *grant) (act, error) { return act{At: s.now(), Token: token}, check(g) })
 	return err
 }

@@ -29,6 +29,7 @@ type grant struct {
 	Continuation string // Tokens are kept as digests.
 	Token        string
 	TokenExpires time.Time
+	Unused       bool `json:",omitempty"` // The answer with the token may have been lost, so the call that asked for it can be repeated.
 
 	// For the redirect that ends the consent.
 	Finish                     *finish `json:",omitempty"`
@@ -218,13 +219,13 @@ func (s *Server) continueGrant(r *request) (any, error) {
 	if g.State == asked && g.Finish == nil && s.now().Before(g.Perishes) {
 		return answer, nil // The client is polling.
 	}
-	token := g.newToken()
+	token := s.tokenAfter(g, r.token())
 	err = s.changeToken(r.ctx, g, digest(token), func(g *grant) error {
 		switch {
 		case g.State == asked || g.State == rejected:
 			return denied("the account holder has not allowed this")
-		case g.State != approved || !s.now().Before(g.Perishes):
-			return badContinuation("this grant has lapsed, or its token was already handed out")
+		case !g.awaitsUse(token) && (g.State != approved || !s.now().Before(g.Perishes)):
+			return badContinuation("this grant has lapsed, or its token is already in use")
 		case g.Finish != nil && digest(in.Reference) != g.Reference:
 			return badContinuation("interact_ref is not the one that ended the consent")
 		}

@@ -94,6 +94,7 @@ func TestConsent(t *testing.T) {
 	c.proceed(pending, "a guess").want(401, "error.code=invalid_continuation")
 	c.call("POST", pending.at("continue.uri"), "a guess", object{"interact_ref": reference}).want(401)
 	grant := c.proceed(pending, reference).want(200)
+	c.spent(grant).want(200) // Until then, the answer may have been lost.
 	c.proceed(pending, reference).want(401, "error.code=invalid_continuation")
 	elsewhere := object{"walletAddress": c.a + "/accounts/2", "incomingPayment": c.bill(nil), "debitAmount": usd(10)}
 	c.call("POST", c.a+"/outgoing-payments", grant.at("access_token.value"), elsewhere).want(403, insufficient)
@@ -128,9 +129,9 @@ func TestTokensAndQuotesEnd(t *testing.T) {
 	c.consent(pending, "A:1", "allow", "same-origin").want(404)
 	c.spent(grant).want(401, "error.code=invalid_token")
 	rotated := c.manage("POST", grant).want(200)
-	c.manage("POST", grant).want(404, "error.code=invalid_rotation")
 	c.manage("DELETE", grant).want(401)
 	c.spent(rotated).want(200)
+	c.manage("POST", grant).want(404, "error.code=invalid_rotation")
 	c.pay(rotated, quote).want(400)
 
 	holder := c.Wallet("A")

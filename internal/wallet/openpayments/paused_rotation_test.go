@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
@@ -29,7 +29,7 @@ func (p rotationPause) Step(now protocol.Instant, from string, input any) {
 
 // A standing order must rotate its token before each payment. A pause of the ledger may cost it time, but not its grant.
 func TestAPausedLedgerDoesNotCostAClientItsGrant(t *testing.T) {
-	bugs.Open(t, 63, bugs.Always)
+	slow.Test(t)
 	c, armed := newApp(t), new(atomic.Bool)
 	c.Restart("A/0", func(n *pocket.Node) { n.Wrap = func(core node.Core) node.Core { return rotationPause{core, armed} } })
 	c.Eventually("the ledger", func() bool { _, err := c.Wallet("A").Account(t.Context(), "A:1"); return err == nil })
@@ -58,4 +58,33 @@ func TestAPausedLedgerDoesNotCostAClientItsGrant(t *testing.T) {
 	c.Check(err)
 	t.Errorf("nobody revoked the grant (its holder still lists %d), and its client has no token that works or can be rotated:\nthe repeat: %d %sthe old token: %s",
 		len(listed), rotated.status, rotated.body, c.spent(grant).body)
+}
+
+// The official client signs each try afresh. Once the new token has been used, no disk makes the old one good for anything.
+func TestATokenIsHandedOutAgainUntilItIsUsed(t *testing.T) {
+	c := newApp(t)
+	pending := c.askToSpend(nil).want(200)
+	reference := c.consent(pending, "A:1", "allow", "same-origin").want(303).redirected("interact_ref")
+	first := c.proceed(pending, reference).want(200)
+	c.proceed(pending, "a guess").want(401)
+	c.proceed(pending, reference).want(200, "access_token.value="+first.at("access_token.value"))
+
+	second := c.manage("POST", first).want(200)
+	c.proceed(pending, reference).want(401)
+	c.spent(first).want(401)
+	c.Restart("A/wallet", nil)
+	c.ahead = 2 * time.Second
+	c.manage("POST", first).want(200, "access_token.value="+second.at("access_token.value"))
+
+	old := c.Backup("A/wallet")
+	c.spent(second).want(200)
+	c.Restart("A/wallet", func(n *pocket.Node) { n.Disk = old })
+	c.manage("POST", first).want(404)
+	c.spent(second).want(200)
+
+	plain := c.ask(c.a, object{"type": "quote", "actions": []string{"read"}}, nil).want(200)
+	rotated := c.manage("POST", plain).want(200)
+	c.manage("POST", plain).want(200, "access_token.value="+rotated.at("access_token.value"))
+	c.manage("DELETE", rotated).want(204)
+	c.manage("POST", plain).want(404)
 }

@@ -3,6 +3,10 @@ package openpayments
 import (
 	"cmp"
 	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
 	"slices"
 	"strings"
 
@@ -11,6 +15,35 @@ import (
 
 // This file is a grant's life once it is issued: using, rotating and revoking its token.
 
+// tokenAfter is the token that is given in exchange for another. It is not random, so that we can
+// give it again if the answer is lost, though neither our disk nor the ledger has more than its digest.
+func (s *Server) tokenAfter(g *grant, old string) string {
+	mac := hmac.New(sha256.New, s.tokens.Secret)
+	mac.Write([]byte("token after " + old))
+	return g.ID + "~" + hex.EncodeToString(mac.Sum(nil)[:16])
+}
+
+func (g *grant) awaitsUse(token string) bool { return g.Unused && g.Token == digest(token) }
+
+var errUsed = errors.New("the token was used before")
+
+// noteUse ends the time in which the token before this one can be exchanged for it.
+func (s *Server) noteUse(r *request, g *grant) (*grant, error) {
+	if !g.awaitsUse(r.token()) {
+		return g, nil
+	}
+	g, err := s.enact(r.ctx, g, func(g *grant) (act, error) {
+		if !g.awaitsUse(r.token()) {
+			return act{}, errUsed
+		}
+		return act{At: g.TokenExpires.Add(-tokenTime), Token: g.Token, Used: true}, nil
+	})
+	if err == errUsed {
+		return g, nil
+	}
+	return g, err
+}
+
 // rotateToken takes a token that has expired too.
 func (s *Server) rotateToken(r *request) (any, error) {
 	unknown := badRotation("there is no such token")
@@ -18,9 +51,9 @@ func (s *Server) rotateToken(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	token := g.newToken()
+	token := s.tokenAfter(g, r.token())
 	return object{"access_token": s.accessToken(g, token)}, s.changeToken(r.ctx, g, digest(token), func(g *grant) error {
-		if g.Token != digest(r.token()) {
+		if g.Token != digest(r.token()) && !g.awaitsUse(token) {
 			return unknown
 		}
 		return nil
@@ -87,6 +120,9 @@ func (s *Server) Revoke(ctx context.Context, account, id string) error {
 func (s *Server) authorize(r *request) (*grant, error) {
 	id, _, _ := strings.Cut(r.token(), "~")
 	g, err := s.signedGrant(r, id, badToken("send the header Authorization: GNAP TOKEN, with an access token of this wallet"))
+	if err == nil {
+		g, err = s.noteUse(r, g)
+	}
 	if err != nil {
 		return nil, err
 	}
