@@ -14,4 +14,4 @@
 
 **What it costs.** Just after a start, a list costs a read of the ledger for each grant on that account, those that strangers have asked for too. Not measured.
 
-**The tests.** Without the fix the holder was shown no grants, and one then spent. The test passes with it.
+**The tests.** Without the fix the holder was shown no grants, and one then spent. The test passes with it. `TestAnOldDiskForgetsNoSpendingAndNoRevocation` expected the wallet not to know that another grant had used a quote. It now expects `quote_used`, as on an intact disk, and `TestAQuoteThatAForgottenGrantPaidIsNotPaidAgain` keeps the old check for a grant that the disk lacks.

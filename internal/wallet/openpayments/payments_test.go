@@ -91,7 +91,9 @@ func TestAnOldDiskForgetsNoSpendingAndNoRevocation(t *testing.T) {
 	c.Restart("A/wallet", func(n *pocket.Node) { n.Disk = old })
 
 	// This bill would take a second payment, and nothing on the disk says that its quote was used.
-	c.outcome(other, c.pay(other, quotes[1])).want(200, "failed=false")
+	_, err := c.Wallet("A").Grants(t.Context(), "A:1") // By its answer, the wallet has read their acts.
+	c.Check(err)
+	c.pay(other, quotes[1]).want(409, "error.code=quote_used")
 	c.pay(grant, quotes[2]).want(401)
 	c.pay(doomed, quotes[2]).want(401)
 	c.pay(rotated, quotes[2]).want(403, insufficient)
@@ -100,6 +102,18 @@ func TestAnOldDiskForgetsNoSpendingAndNoRevocation(t *testing.T) {
 
 	c.Restart("A/wallet", func(*pocket.Node) { c.Wipe("A/wallet") })
 	c.pay(rotated, quotes[2]).want(401)
+}
+
+// The disk lacks the grant that paid, so not even its acts can say that the quote was used.
+func TestAQuoteThatAForgottenGrantPaidIsNotPaidAgain(t *testing.T) {
+	c := newApp(t)
+	other, quote := c.spender(nil), c.quote(c.bill(nil), "receiveAmount", yen(100))
+	old := c.Backup("A/wallet")
+	forgotten := c.spender(nil)
+	c.outcome(forgotten, c.pay(forgotten, quote))
+	c.Restart("A/wallet", func(n *pocket.Node) { n.Disk = old })
+	c.outcome(other, c.pay(other, quote)).want(200, "failed=false")
+	c.wantDebited(102)
 }
 
 func TestAReplayedRequestPaysOnce(t *testing.T) {
