@@ -181,9 +181,11 @@ type WalletSettings struct {
 	// OpenPayments lets standard clients pay and bill; that is no gain in speed, and none was measured. It is off because it
 	// answers strangers, and keeps grants and bills on the wallet's own disk. Turn it on when customers use such clients. See
 	// journal/open-payments.md.
-	OpenPayments bool   `toml:"open_payments" comment:"Also speak Open Payments, under /op/ at its URL in the directory."`
-	CertFile     string `toml:"cert_file,omitempty" comment:"With a certificate chain and its key, in PEM, it serves HTTPS."`
-	CertKeyFile  string `toml:"cert_key_file,omitempty"`
+	OpenPayments bool `toml:"open_payments" comment:"Also speak Open Payments, under /op/ at its URL in the directory."`
+	// PrivateWallets is off, except in generated networks, because any firm can list any address as its wallet's.
+	PrivateWallets bool   `toml:"private_wallets,omitempty" comment:"Let Open Payments call other wallets at private and loopback addresses."`
+	CertFile       string `toml:"cert_file,omitempty" comment:"With a certificate chain and its key, in PEM, it serves HTTPS."`
+	CertKeyFile    string `toml:"cert_key_file,omitempty"`
 }
 
 // A Duration is written as "1.5s".

@@ -194,7 +194,8 @@ func (c *creation) enrol(node Node) (err error) {
 		member.API = "http://" + api
 		file.Wallet = &config.WalletSettings{
 			Listen: listen, TokenFile: TokenFile, AutoAccept: c.AutoAccept, FoundAhead: true, OpenPayments: c.OpenPayments,
-			MaxLock: config.Duration{Duration: c.maxLock()},
+			PrivateWallets: c.OpenPayments,
+			MaxLock:        config.Duration{Duration: c.maxLock()},
 		}
 	}
 	if node.Role == config.Connector {

@@ -1,17 +1,17 @@
 # 83. Another firm's directory entry makes a wallet send GET to any private URL of its provider
 
-- State: open
+- State: fixed
 - Class: C
 - Takes: a hostile member
 - Found by: the opening review
-- Tests: `TestAnotherFirmsEntryCannotAimAWalletAtItsProvidersNetwork`, `TestAWalletsListedURLCannotAimUsAtAnyPrivatePath`
+- Tests: `TestAnotherFirmsEntryCannotAimAWalletAtItsProvidersNetwork`, `TestAWalletsListedURLCannotAimUsAtAnyPrivatePath`, `TestAWalletCallsNoPrivateAddressUnlessItsOperatorAllows`
 
-**Seen at ccfae1d** (real nodes in one process): "A's wallet sent GET /internal/jobs/purge?all=1 to ..., a private address of another firm's choosing"; each test failed 1 of 1 run, 0.3 s and 1.2 s.
+**How it showed.** A hostile wallet listed a private URL that ended in `#` or `?x=` as its `api`, and asked another wallet for a grant or a quote under it. That wallet sent GET to the attacker's choice of host, path and query.
 
-**How it shows.** A hostile wallet signs an entry whose `api` is a private URL that ends in `#` or `?x=`. It then asks the victim for a grant or a quote under that URL. The victim fetches it, with the attacker's host, path and query. The body of the answer is not shown to the attacker.
+**Cause.** Any URL under a listed `api` was fetched with no check on its form or on the address dialled.
 
-**Promise broken.** `openpayments/fetch.go`: nobody may "aim us at the provider's own network". The threat model trusts "no other party's ledger or wallet".
+**The fix.** A URL counts as listed only if it is plain http or https, with no user, query or fragment. And another wallet's URL is dialled under the same guard as a stranger's, so only at a public address, unless the wallet's own settings have `private_wallets = true`.
 
-**Cause.** `keysOf` (`address.go`) and `price` (`quote.go`) use the unguarded `neighbours` client for any URL under a listed `api`. `directory/entry.go` checks only that field's length. The `#` or `?` cuts off the path that the wallet adds.
+**What it costs.** There is a new setting. Generated networks have it, since they run on loopback. An existing network on private addresses must add it, or its wallets cannot read each other's keys and bills. With it on, another firm can still choose a private host and the start of a path, which must end in `/op/accounts/NAME/jwks.json` or `/op/incoming-payments/ID`.
 
-**A way to fix it.** In `listed`, ignore an `api` that is not a plain http or https URL without user, query or fragment. Then dial private addresses only if the operator's own settings allow it, as the demo's would; otherwise any private host can still be reached, with a fixed end to the path. Not tried.
+**The tests.** The first two failed without the fix, and pass with it, with the setting on. The third, written with the fix, turns it off.

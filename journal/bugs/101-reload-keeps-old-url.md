@@ -1,17 +1,17 @@
 # 101. After a wallet's api URL is changed and reloaded, its Open Payments goes on using the old URL
 
-- State: open
+- State: fixed
 - Class: E
 - Takes: plain use
 - Found by: the opening review
 - Tests: `TestAReloadGivesOpenPaymentsTheWalletsNewURL`
 
-**Seen at ccfae1d** (real processes): "the reload succeeded ... It went on making, and checking signatures for, URLs under" the old address; 1 of 1 run, 0.2 s.
+**How it showed.** A provider changed its `api` and reloaded. The wallet went on making URLs, and checking signatures, under the old one until it was restarted.
 
-**How it shows.** A provider changes its `api` as the guide says, and the reload succeeds. The wallet still hands out URLs under the old one. By the code, other wallets then refuse its bills, as at no wallet of this network, and requests signed for the new URL fail. A restart mends it.
+**Cause.** `Open` copied the URL once.
 
-**Promise broken.** guides/keys.md, "Change an entry": edit it to change "a wallet's `api`", and reload. operations.md: a reload takes the directory "whole, or not at all".
+**The fix.** The URL is taken from each new directory (`Server.setNetwork`).
 
-**Cause.** `Open` (`openpayments/server.go`) copies the URL into `Server.api` once. `Notify` stores each new directory, and never updates that copy.
+**What it costs.** Nothing new. Grants name the old URL, so they stop working at the reload, as they did at the restart. The guide says so.
 
-**A way to fix it.** Read the URL from the current directory each time. Or have `Node.Reread` refuse that change as needing a restart, and say so in the guide; the test allows both. Not tried. Stored grants hold the old URL in their `Identifier`, so they will stop working either way.
+**The tests.** The test, with real processes, failed without the fix and passes with it.

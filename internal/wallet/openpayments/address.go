@@ -43,7 +43,7 @@ func (s *Server) walletAddress(r *request) (any, error) {
 	account := r.PathValue("account")
 	return object{
 		"id": s.WalletAddress(account), "publicName": s.address(account), "assetCode": s.ledger.Asset, "assetScale": s.ledger.Scale,
-		"authServer": s.url("auth"), "resourceServer": s.api + Prefix,
+		"authServer": s.url("auth"), "resourceServer": s.api() + Prefix,
 	}, s.exists(r.ctx, account)
 }
 
@@ -87,14 +87,12 @@ func (s *Server) keysOf(ctx context.Context, walletAddress string) (set keySet, 
 	if account, err := s.accountAt(walletAddress); err == nil {
 		return s.ownKeys(account)
 	}
-	from := strangers
-	if s.isListedAccount(walletAddress) {
-		from = neighbours
-	} else if !plainHTTPS(walletAddress) {
+	listed := s.isListedAccount(walletAddress)
+	if !listed && !plainURL(walletAddress, "https") {
 		return set, errNoKeys
 	}
 	// The answer must not tell a stranger which of our private names exist.
-	err = fetch(ctx, from, walletAddress+"/jwks.json", &set)
+	err = s.fetch(ctx, walletAddress+"/jwks.json", listed, &set)
 	name, ok := errors.AsType[*net.DNSError](err)
 	if ok && name.IsNotFound || errors.Is(err, errNoKeys) || refused(err, protocol.NotFound) {
 		return set, errNoKeys
@@ -105,9 +103,10 @@ func (s *Server) keysOf(ctx context.Context, walletAddress string) (set keySet, 
 	return set, nil
 }
 
-func plainHTTPS(address string) bool {
+// plainURL reports whether a path can be added to an address, and still be a path.
+func plainURL(address string, schemes ...string) bool {
 	u, err := url.Parse(address)
-	return err == nil && u.Scheme == "https" && u.User == nil && !strings.ContainsAny(address, "?#")
+	return err == nil && slices.Contains(schemes, u.Scheme) && u.User == nil && !strings.ContainsAny(address, "?#")
 }
 
 var errNoKeys = badClient("the client's wallet address must exist, at a wallet of this network or on a public https host")
@@ -120,6 +119,9 @@ func (s *Server) isListedAccount(walletAddress string) bool {
 // listed finds the ledgers whose wallets say, in the directory, that they serve a URL in one of their folders.
 // Any wallet can say that of any URL, so only the server there can tell whose it is.
 func (s *Server) listed(url, folder string) (ledgers []string, name string) {
+	if !plainURL(url, "http", "https") {
+		return nil, ""
+	}
 	cut := strings.LastIndexByte(url, '/') + 1
 	network := s.network.Load()
 	for _, l := range network.Ledgers {

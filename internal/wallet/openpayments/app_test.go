@@ -46,7 +46,7 @@ func newApp(t *testing.T) app {
 func (c app) as(account string) app {
 	public, private, _ := ed25519.GenerateKey(nil)
 	jwk := client.Key{Type: "OKP", Curve: "Ed25519", X: base64.RawURLEncoding.EncodeToString(public)}
-	address, err := c.Wallet("B").PublishKey(c.Context(), account, "k", jwk)
+	address, err := c.Wallet(account[:1]).PublishKey(c.Context(), account, "k", jwk)
 	c.Check(err)
 	c.address, c.key = address, private
 	return c

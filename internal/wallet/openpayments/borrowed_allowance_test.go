@@ -10,12 +10,12 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/slow"
 )
 
 // Three strangers at A, with no account and no key, each within its 500 calls a second, say that their keys are at B.
 func TestStrangersCannotSpendAWalletsAllowanceAtAnother(t *testing.T) {
-	bugs.Open(t, 112, bugs.Always)
+	slow.Test(t)
 	c := newApp(t)
 	grant := c.spender(nil) // This application's keys are at B too.
 	from := func(last byte) *net.Dialer {

@@ -11,7 +11,6 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/directory"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/protocol"
 )
@@ -83,7 +82,6 @@ func TestAWalletThatListsAnothersURLGetsNoneOfItsPayments(t *testing.T) {
 
 // fetch.go: "A stranger chooses the URL of its keys, and must not be able to aim us at the provider's own network."
 func TestAWalletsListedURLCannotAimUsAtAnyPrivatePath(t *testing.T) {
-	bugs.Open(t, 83, bugs.Always)
 	var asked atomic.Pointer[string]
 	private := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { asked.Store(&r.URL.Path) }))
 	defer private.Close()
@@ -93,4 +91,18 @@ func TestAWalletsListedURLCannotAimUsAtAnyPrivatePath(t *testing.T) {
 	if path := asked.Load(); path != nil && *path == "/internal/drop-everything" {
 		t.Errorf("another firm had A's wallet get %s on its own loopback", *path)
 	}
+}
+
+// A plain URL can still name any host. B's is on loopback, and A's operator has not said that such will do.
+func TestAWalletCallsNoPrivateAddressUnlessItsOperatorAllows(t *testing.T) {
+	c := newApp(t)
+	theirs := c.bill(yen(1))
+	c.Restart("A/wallet", func(n *pocket.Node) { n.Config.Wallet.PrivateWallets = false })
+	c.ask(c.a, object{"type": "quote", "actions": []string{"create"}}, nil).want(401, "error.code=invalid_client")
+
+	c = c.as("A:8")
+	c.quote(theirs, "receiveAmount", nil).want(503)
+	body := object{"walletAddress": c.a + "/accounts/2", "incomingAmount": usd(1)}
+	ours := c.call("POST", c.a+"/incoming-payments", c.token(c.a, "incoming-payment", "create"), body).want(201).at("id")
+	c.quote(ours, "receiveAmount", nil).want(201)
 }

@@ -11,14 +11,14 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/directory"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
 // B's wallet is hostile. It signs an entry whose api is a private URL of A's provider, ending in #.
 func TestAnotherFirmsEntryCannotAimAWalletAtItsProvidersNetwork(t *testing.T) {
-	bugs.Open(t, 83, bugs.Always)
+	slow.Test(t)
 	c := newApp(t)
 	const secret = "/internal/jobs/purge?all=1"
 	var reached atomic.Bool

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/netip"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -23,7 +24,8 @@ const (
 
 // A stranger chooses the URL of its keys, and must not be able to aim us at the
 // provider's own network. The check is on the address being dialled, so no
-// trick with names gets round it. Only the directory's wallets are exempt.
+// trick with names gets round it. Another firm chooses its wallet's URL in the
+// same way, so only our own is exempt, unless our operator says otherwise.
 var (
 	neighbours = fetcher(nil)
 	strangers  = fetcher(func(_, address string, _ syscall.RawConn) error {
@@ -53,7 +55,15 @@ func public(ip netip.Addr) bool {
 	return ip.IsGlobalUnicast() && !ip.IsPrivate() && (ip.Is4() || within("2000::/3")) && !slices.ContainsFunc(special, within)
 }
 
-func fetch(ctx context.Context, from *http.Client, url string, into any) error {
+// fetch reads a URL in its caller's turn. A listed one is under some wallet's in the directory.
+func (s *Server) fetch(ctx context.Context, url string, listed bool, into any) error {
+	from := strangers
+	if listed && (s.private || strings.HasPrefix(url, s.url())) {
+		from = neighbours
+	}
+	if err := s.fetches.await(ctx, sourceOf(ctx)); err != nil {
+		return err
+	}
 	request, err := http.NewRequestWithContext(ctx, "GET", url, nil)
 	if err != nil {
 		return err

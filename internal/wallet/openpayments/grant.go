@@ -106,10 +106,10 @@ func (s *Server) requestGrant(r *request) (any, error) {
 		answer["access_token"] = s.accessToken(g, token)
 	} else {
 		g.State, g.Perishes = asked, g.Created.Add(consentTime)
-		g.Finish, g.Endpoint, g.Nonce = in.Interact.Finish, s.api+r.RequestURI, rand.Text()
+		g.Finish, g.Endpoint, g.Nonce = in.Interact.Finish, s.api()+r.RequestURI, rand.Text()
 		answer["interact"] = object{"redirect": s.url("auth/consent", g.ID), "finish": g.Nonce}
 	}
-	return answer, s.add(g, r.source())
+	return answer, s.add(g, sourceOf(r.ctx))
 }
 
 // checkRequest returns the account whose holder must consent, if any must. Anybody

@@ -84,7 +84,7 @@ func (s *Server) createIncoming(r *request) (any, error) {
 		return nil, invalid("expiresAt must be within the next 30 days")
 	}
 	in.Perishes = in.Expires.Add(grace)
-	return withMethods(in.view(s), s.add(in, r.source()))
+	return withMethods(in.view(s), s.add(in, sourceOf(r.ctx)))
 }
 
 func (s *Server) listIncoming(r *request) (any, error) { return list[incoming](s, r, incomingPayments) }

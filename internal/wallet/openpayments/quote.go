@@ -59,7 +59,7 @@ func (s *Server) createQuote(r *request) (any, error) {
 	if q.price, err = s.price(r.ctx, account, body.Receiver, body.DebitAmount, body.ReceiveAmount); err != nil {
 		return nil, err
 	}
-	return q.view(s), s.add(q, r.source())
+	return q.view(s), s.add(q, sourceOf(r.ctx))
 }
 
 var idSyntax = regexp.MustCompile(`^[\w-]{1,64}\.[\w-]{1,64}$`)
@@ -74,7 +74,7 @@ func (s *Server) price(ctx context.Context, account, receiver string, debit, rec
 		return p, err
 	}
 	var public struct{ Relay invoice }
-	if err := fetch(ctx, neighbours, receiver, &public); refused(err, protocol.NotFound) {
+	if err := s.fetch(ctx, receiver, true, &public); refused(err, protocol.NotFound) {
 		return p, invalid("there is no such incoming payment")
 	} else if err != nil {
 		return p, wallet.Refuse(protocol.Unavailable, "the receiver's wallet does not answer")

@@ -54,16 +54,19 @@ const (
 
 // A Server is the Open Payments side of one wallet.
 type Server struct {
-	wallet   Wallet
-	tokens   Tokens
-	network  atomic.Pointer[config.Directory]
-	ledger   *config.Ledger
-	api      string // The wallet's public URL.
-	now      func() time.Time
-	store    *store
-	offers   offers
-	unsent   node.Bell // There is a new outgoing payment.
-	received node.Bell // An offer to one of our incoming payments has come, or has ended.
+	wallet    Wallet
+	tokens    Tokens
+	network   atomic.Pointer[config.Directory]
+	ledger    *config.Ledger
+	name      string // Ours, in the directory.
+	publicURL atomic.Pointer[string]
+	private   bool // Other wallets may be at private addresses.
+	fetches   pacer
+	now       func() time.Time
+	store     *store
+	offers    offers
+	unsent    node.Bell // There is a new outgoing payment.
+	received  node.Bell // An offer to one of our incoming payments has come, or has ended.
 
 	paymentsRecalled chan struct{} // Closed once they are.
 	grantsRecalled   atomic.Bool
@@ -84,21 +87,32 @@ func Open(c *config.Node, world node.World, w Wallet, tokens Tokens) (*Server, e
 		return nil, errors.Join(fmt.Errorf("checking the Open Payments store against the provider's token: %w", err), store.close())
 	}
 	s := &Server{
-		wallet: w, tokens: tokens, ledger: c.Network.Ledger(self.Ledger), api: strings.TrimSuffix(self.API, "/"),
+		wallet: w, tokens: tokens, ledger: c.Network.Ledger(self.Ledger), name: self.Name, private: c.Wallet.PrivateWallets,
 		now: func() time.Time { return world.Now().Time() }, store: store,
 		requests: flow.Room{Size: maxRequests}, unsent: node.NewBell(), received: node.NewBell(),
-		paymentsRecalled: make(chan struct{}),
+		paymentsRecalled: make(chan struct{}), fetches: pacer{limit: flow.Limit{PerSecond: fetchRate, Burst: fetchBurst}},
 	}
-	s.network.Store(c.Network)
+	s.setNetwork(c.Network)
 	return s, nil
 }
+
+func (s *Server) setNetwork(network *config.Directory) {
+	s.network.Store(network)
+	if self := network.Member(s.name); self != nil && self.API != "" {
+		url := strings.TrimSuffix(self.API, "/")
+		s.publicURL.Store(&url)
+	}
+}
+
+// api is the wallet's public URL: the latest that the directory has had.
+func (s *Server) api() string { return *s.publicURL.Load() }
 
 // Notify takes the news of the wallet's core, and does not block.
 func (s *Server) Notify(news []any) {
 	for _, item := range news {
 		switch item := item.(type) {
 		case *config.Directory:
-			s.network.Store(item)
+			s.setNetwork(item)
 		case wallet.OfferChange:
 			if item.Waiting && Ours(item.Payment.Memo) {
 				s.offers.add(&offer{item.Payment, item.Automatic})
@@ -188,7 +202,7 @@ func (s *Server) Handler() func(w http.ResponseWriter, r *http.Request, source s
 
 type sourceKey struct{}
 
-func (r *request) source() string { return r.ctx.Value(sourceKey{}).(string) }
+func sourceOf(ctx context.Context) string { return ctx.Value(sourceKey{}).(string) }
 
 type request struct {
 	*http.Request
@@ -235,10 +249,10 @@ func (s *Server) admit(r *request, h handler) (_ any, err error) {
 	if r.body, err = io.ReadAll(http.MaxBytesReader(r.response, r.Body, maxBody)); err != nil {
 		return nil, invalid("the body must be at most %d bytes", maxBody)
 	}
-	if !s.enter(r.source()) {
+	if !s.enter(sourceOf(r.ctx)) {
 		return nil, wallet.Refuse(protocol.Busy, "too many requests are under way")
 	}
-	defer s.leave(r.source())
+	defer s.leave(sourceOf(r.ctx))
 	if err := s.awaitRecall(r.ctx); err != nil {
 		return nil, err
 	}
@@ -275,4 +289,4 @@ func (r *request) noContent(err error) (any, error) {
 	return nil, err
 }
 
-func (s *Server) url(path ...string) string { return s.api + Prefix + "/" + strings.Join(path, "/") }
+func (s *Server) url(path ...string) string { return s.api() + Prefix + "/" + strings.Join(path, "/") }

@@ -79,7 +79,7 @@ func (s *Server) verify(r *request, p *party) error {
 			return nil
 		}
 	}
-	return badClient("the signature is not that of the client's key %q over a request to %s", id, s.api+r.RequestURI)
+	return badClient("the signature is not that of the client's key %q over a request to %s", id, s.api()+r.RequestURI)
 }
 
 func firstSignature(r *request) (input httpsfv.InnerList, signature []byte, ok bool) {
@@ -136,7 +136,7 @@ func (s *Server) signatureBase(r *request, input httpsfv.InnerList) ([]byte, err
 		case "@method":
 			values = []string{r.Method}
 		case "@target-uri":
-			values = []string{s.api + r.RequestURI}
+			values = []string{s.api() + r.RequestURI}
 		}
 		if len(values) == 0 || covered[name] || name != strings.ToLower(name) || len(item.Params.Names()) > 0 {
 			return nil, badClient("a signature may cover @method, @target-uri and the request's headers, once each; not %q", name)
