@@ -6,7 +6,7 @@ import (
 	"time"
 	"unsafe"
 
-	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/slow"
 )
 
 const walletsFullDiskNetwork = `{"format": 1, "bounds": {"message_ms": 100, "commit_ms": 4000, "skew_ms": 50, "down_ms": 0},
@@ -15,7 +15,7 @@ const walletsFullDiskNetwork = `{"format": 1, "bounds": {"message_ms": 100, "com
 
 // Every write of the wallet's to a file begins to fail. Nobody uses Open Payments.
 func TestAWalletWithAFullDiskGoesOnPaying(test *testing.T) {
-	bugs.Open(test, 87, bugs.Always)
+	slow.Test(test)
 	for name, flag := range map[string]string{"control": "", "with open_payments": "--open-payments"} {
 		test.Run(name, func(test *testing.T) {
 			test.Parallel()

@@ -1,17 +1,17 @@
 # 87. A full disk ends a wallet that has Open Payments on, even if nobody uses Open Payments
 
-- State: open
+- State: fixed
 - Class: D
 - Takes: an ordinary fault
 - Found by: the opening review
-- Tests: `TestAWalletWithAFullDiskGoesOnPaying`
+- Tests: `TestAWalletWithAFullDiskGoesOnPaying`, `TestAFullDiskStopsOnlyOpenPayments`
 
-**Seen at ccfae1d** (real processes): "kenya/wallet ended (exit status 1)", and the next payment finds no wallet; 2 of 2 runs, 13 s each; the control without open_payments passes.
+**How it showed.** Writes to a wallet's files began to fail. Within 10 s of an ordinary payment the process exited, though nobody used Open Payments.
 
-**How it shows.** Writes to the wallet's files begin to fail. One ordinary payment is made. Within 10 s the process exits, and all its customers can neither pay nor be paid. No money is lost.
+**Cause.** Open Payments saves its place in the ledger's history. Pebble meets a failed write with `Logger.Fatalf`, which by default ends the process.
 
-**Promise broken.** Promise 8: "A failed sync or a full disk stops a replica or a notary; the others sync nothing for a payment."
+**The fix.** The store's logger is a fuse (`fuse.go`). `Fatalf`, in any goroutine, or a panic in a write, blows it. The call under way gets 504, the loops stop, later calls get 503, and the store is not touched again. A wallet that cannot open the store for lack of room starts without it.
 
-**Cause.** `receive` (`openpayments/incoming.go`) syncs its cursor whenever any payment has ended. Pebble answers a failed commit with `Logger.Fatalf`. The `quiet` logger in `store.go` overrides only `Infof`, so the default exits the process. The store guards against that for corruption, but not for a failed write.
+**What it costs.** Open Payments stays off until a restart, and offers to its bills go unanswered until they expire. The failed store's memory and files stay held until then.
 
-**A way to fix it.** Give the logger a `Fatalf` that panics, recover in `store.do`, and mark the store as failed, so that Open Payments answers 503 and the rest goes on. Tried: the test passes. Pebble can also call `Fatalf` from its own goroutines, where that recovery does not reach. `Open` needs a write too, so a restart on a full disk should go on without Open Payments.
+**The tests.** The first, with real processes, failed without the fix and passes with it. The second, written with the fix, also starts on a full disk, and checks that a confirmed bill is there afterwards.

@@ -54,6 +54,8 @@ func (s *Server) awaitRecall(ctx context.Context) error {
 	select {
 	case <-s.paymentsRecalled:
 		return nil
+	case <-s.store.fuse.blown:
+		return errNoStore
 	case <-ctx.Done():
 		return wallet.Refuse(protocol.Unavailable, "the wallet is catching up with its ledger")
 	}

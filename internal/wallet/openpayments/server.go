@@ -80,11 +80,15 @@ type Server struct {
 func Open(c *config.Node, world node.World, w Wallet, tokens Tokens) (*Server, error) {
 	self := c.Self()
 	store, err := openStore(world.Disk, world.Disk.PathJoin(c.Resolve(c.Data), "open-payments"))
-	if err != nil {
-		return nil, fmt.Errorf("opening the Open Payments store: %w", err)
+	if err == nil {
+		if err = store.adopt(tokens.Secret); err != nil {
+			err = errors.Join(err, store.close())
+		}
 	}
-	if err := store.adopt(tokens.Secret); err != nil {
-		return nil, errors.Join(fmt.Errorf("checking the Open Payments store against the provider's token: %w", err), store.close())
+	if cannotWrite(err) {
+		store = noStore(err)
+	} else if err != nil {
+		return nil, fmt.Errorf("opening the Open Payments store: %w", err)
 	}
 	s := &Server{
 		wallet: w, tokens: tokens, ledger: c.Network.Ledger(self.Ledger), name: self.Name, private: c.Wallet.PrivateWallets,
@@ -114,7 +118,7 @@ func (s *Server) Notify(news []any) {
 		case *config.Directory:
 			s.setNetwork(item)
 		case wallet.OfferChange:
-			if item.Waiting && Ours(item.Payment.Memo) {
+			if item.Waiting && Ours(item.Payment.Memo) && !s.store.fuse.isBlown() {
 				s.offers.add(&offer{item.Payment, item.Automatic})
 				s.received.Ring()
 			} else {
@@ -128,10 +132,27 @@ func (s *Server) Notify(news []any) {
 	}
 }
 
-// Run answers offers, sends payments and clears out what has perished, until ctx ends.
+// Run answers offers, sends payments and clears out what has perished, until ctx ends or the store fails.
 func (s *Server) Run(ctx context.Context) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() {
+		select {
+		case <-s.store.fuse.blown:
+			stop()
+		case <-ctx.Done():
+		}
+	}()
+	s.work(ctx)
+	if err := s.store.close(); !cannotWrite(err) {
+		return err
+	}
+	return nil // All that was confirmed is synced.
+}
+
+func (s *Server) work(ctx context.Context) {
 	if !insist(ctx, func() error { return s.recallPayments(ctx) }) {
-		return s.store.close()
+		return
 	}
 	close(s.paymentsRecalled)
 	var work sync.WaitGroup
@@ -142,7 +163,6 @@ func (s *Server) Run(ctx context.Context) error {
 		repeat(ctx, nil, s.sweep)
 	}
 	work.Wait()
-	return s.store.close()
 }
 
 // repeat runs f at each ring, and now and then without one.

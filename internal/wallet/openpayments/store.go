@@ -1,12 +1,16 @@
 package openpayments
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
 	"log/slog"
+	"slices"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -40,14 +44,16 @@ const (
 )
 
 type store struct {
-	mu   sync.Mutex // Held across the sync, so that nobody reads what a crash could take back.
-	db   *pebble.DB
-	room flow.Room // Of perishable records, by their holders.
+	mu      sync.Mutex // Held for a turn, but not for its sync.
+	db      *pebble.DB
+	room    flow.Room     // Of perishable records, by their holders.
+	written atomic.Uint64 // How many turns have changed anything.
+
+	syncing sync.Mutex // Taken after mu, if both are.
+	synced  uint64     // How many of those turns are on the disk.
+
+	fuse *fuse
 }
-
-type quiet struct{ pebble.Logger }
-
-func (quiet) Infof(format string, args ...any) { slog.Debug(fmt.Sprintf(format, args...)) }
 
 // corruptMark is a file that we leave in a store once a read has found it corrupt.
 const corruptMark = "CORRUPT"
@@ -71,21 +77,24 @@ func openSound(disk vfs.FS, dir string) (*store, error) {
 	if _, err := disk.Stat(mark); err == nil {
 		return nil, errCorrupt
 	}
+	s := &store{room: flow.Room{Size: maxPerishable, Reserve: true}, fuse: newFuse()}
 	// By default Pebble would end the process, and with it the payments that need no store.
 	var once sync.Once
-	events := &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
+	events := &pebble.EventListener{BackgroundError: s.fuse.backgroundError, DataCorruption: func(info pebble.DataCorruptionInfo) {
 		once.Do(func() {
 			slog.Error("the Open Payments store is corrupt: restart the wallet to set it aside",
 				"cause", errors.Join(info.Details, files.Replace(disk, mark, nil)))
 		})
 	}}
-	db, err := files.OpenPebble(disk, dir, &pebble.Options{Logger: quiet{pebble.DefaultLogger}, EventListener: events})
-	if files.Damaged(err) {
+	err := s.fuse.guard(func() (err error) {
+		s.db, err = files.OpenPebble(disk, dir, &pebble.Options{Logger: s.fuse, EventListener: events})
+		return err
+	})
+	if !s.fuse.isBlown() && files.Damaged(err) { // A write that failed says nothing against what is there.
 		return nil, fmt.Errorf("%w: %w", errCorrupt, err)
 	} else if err != nil {
 		return nil, err
 	}
-	s := &store{db: db, room: flow.Room{Size: maxPerishable, Reserve: true}}
 	err = s.do(func(t *tx) error {
 		for key := range t.scan("perishes/", "", false) {
 			var h holder
@@ -107,9 +116,27 @@ func openSound(disk vfs.FS, dir string) (*store, error) {
 func (s *store) close() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.syncing.Lock()
+	defer s.syncing.Unlock()
+	if s.fuse.isBlown() {
+		return nil
+	}
 	db := s.db
 	s.db = nil
-	return db.Close()
+	return s.fuse.guard(db.Close)
+}
+
+// cannotWrite reports whether an error is that of a full disk, or of another failed write.
+func cannotWrite(err error) bool {
+	causes := []error{errWrite, errNoStore, syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG, syscall.EROFS, syscall.EIO}
+	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
+}
+
+// noStore refuses every turn.
+func noStore(cause error) *store {
+	s := &store{fuse: newFuse()}
+	s.fuse.blow(cause)
+	return s
 }
 
 // A tx is one turn at the store. A failure of the disk spoils the whole turn.
@@ -120,23 +147,53 @@ type tx struct {
 }
 
 // do runs f alone. Its changes are all synced when do returns nil, and all dropped if f fails.
+// So is whatever it has read, even if it fails: nobody may act on what a crash could take back.
 func (s *store) do(f func(*tx) error) error {
+	if s.fuse.isBlown() {
+		return errNoStore
+	}
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.db == nil {
+	err := s.turn(f)
+	seen := s.written.Load()
+	s.mu.Unlock()
+	return cmp.Or(s.sync(seen), err)
+}
+
+// sync returns once so many turns are on the disk. One sync serves all who are
+// waiting, so a flood of writes costs anybody else two syncs at most.
+func (s *store) sync(turns uint64) error {
+	s.syncing.Lock()
+	defer s.syncing.Unlock()
+	switch {
+	case s.fuse.isBlown():
+		return errWrite
+	case s.synced >= turns:
+		return nil
+	case s.db == nil:
+		return pebble.ErrClosed
+	}
+	written := s.written.Load()
+	if err := s.fuse.guard(func() error { return s.db.LogData(nil, pebble.Sync) }); err != nil {
+		return err
+	}
+	s.synced = written
+	return nil
+}
+
+func (s *store) turn(f func(*tx) error) error {
+	if s.fuse.isBlown() {
+		return errNoStore
+	} else if s.db == nil {
 		return pebble.ErrClosed
 	}
 	t := &tx{batch: s.db.NewIndexedBatch()}
-	defer t.batch.Close()
-	switch err := f(t); {
-	case t.err != nil:
-		return t.err
-	case err != nil || t.batch.Empty():
+	if err := f(t); t.err != nil || err != nil || t.batch.Empty() {
+		return cmp.Or(t.err, err, t.batch.Close())
+	}
+	if err := s.fuse.guard(func() error { return cmp.Or(t.batch.Commit(pebble.NoSync), t.batch.Close()) }); err != nil {
 		return err
 	}
-	if err := t.batch.Commit(pebble.Sync); err != nil {
-		return err
-	}
+	s.written.Add(1)
 	for _, h := range t.taken {
 		s.room.Take(h.Ledger, 1, h.Name)
 	}

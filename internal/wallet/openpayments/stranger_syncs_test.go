@@ -18,12 +18,12 @@ import (
 
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/api"
-	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/slow"
 )
 
 // One stranger, with no account and one address, asks for grants that need no consent. The wallet's disk takes 10 ms to sync.
 func TestAStrangersGrantsDoNotStopOthersPayments(t *testing.T) {
-	bugs.Open(t, 111, bugs.Always)
+	slow.Test(t)
 	c := newApp(t)
 	c.Stop("A/wallet")
 	wallet := c.Nodes["A/wallet"]
