@@ -14,4 +14,4 @@
 
 **What it costs.** An application that reads another's metadata needs the holder's consent, which it gets by asking for `list-all` too.
 
-**The tests.** Without the fix the stranger read the metadata. With it, only the maker and the allowed application do.
+**The tests.** Without the fix the stranger read the metadata. With it, only the maker and the allowed application do. A rerun with real processes showed the stranger no metadata.
