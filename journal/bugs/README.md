@@ -72,12 +72,12 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [55](055-revoked-key-forges-letters.md) | C | With a wallet's revoked key, a thief can still pay that wallet's customers in any other sender's name | the opening review | **open** | `TestARevokedKeyCannotPayInAnothersName` |
 | [56](056-auto-accept-lost-with-disk.md) | A | A customer's confirmed "auto-accept off" is lost with the wallet's disk, and the wallet signs for it again | the opening review | fixed | `TestAConfirmedRefusalOfAutomaticAcceptanceOutlivesTheWalletsDisk` |
 | [57](057-restart-accepts-older-offer.md) | B | After a restart a wallet accepts an offer that its customer left unanswered before turning auto-accept on | the opening review | fixed | `TestARestartDoesNotAcceptAnOfferFromBeforeTheChoice` |
-| [58](058-paid-bill-swept.md) | A | A wallet that goes back to an old disk deletes a paid bill instead of counting its payment | the opening review | **open** | `TestAPaidBillOnAnOldDiskIsRecountedAndNotSweptAway` |
-| [59](059-old-disk-answers.md) | B | On an old disk, Open Payments says that a paid bill is unpaid, and a paid payment pending, until it catches up | the opening review | **open** | `TestOpenPaymentsOnAnOldDiskCatchesUpBeforeItAnswers` |
-| [60](060-old-disk-hides-grant.md) | B | After a wallet goes back to a very recent disk, a grant that can spend is missing from its holder's list | the opening review | **open** | `TestAGrantThatCanSpendIsListedAfterAnOldDisk` |
-| [61](061-bill-swept-by-clock.md) | A | A wallet's clock that is over a month ahead for some seconds deletes every open Open Payments bill | the opening review | **open** | `TestAnOpenBillOutlastsAClockThatIsAheadForAMoment` |
+| [58](058-paid-bill-swept.md) | A | A wallet that goes back to an old disk deletes a paid bill instead of counting its payment | the opening review | fixed | `TestAPaidBillOnAnOldDiskIsRecountedAndNotSweptAway` |
+| [59](059-old-disk-answers.md) | B | On an old disk, Open Payments says that a paid bill is unpaid, and a paid payment pending, until it catches up | the opening review | fixed | `TestOpenPaymentsOnAnOldDiskCatchesUpBeforeItAnswers` |
+| [60](060-old-disk-hides-grant.md) | B | After a wallet goes back to a very recent disk, a grant that can spend is missing from its holder's list | the opening review | fixed | `TestAGrantThatCanSpendIsListedAfterAnOldDisk` |
+| [61](061-bill-swept-by-clock.md) | A | A wallet's clock that is over a month ahead for some seconds deletes every open Open Payments bill | the opening review | fixed | `TestAnOpenBillOutlastsAClockThatIsAheadForAMoment` |
 | [62](062-bad-bit-loses-webhooks.md) | A | One bad bit in webhooks.json makes a wallet silently skip the webhooks of later payments | the opening review | fixed | `TestOneBadBitLosesNoWebhook` |
-| [63](063-rotation-loses-grant.md) | E | If the answer to a token's rotation is lost, as when the ledger pauses, the client loses its grant for good | the opening review | **open** | `TestAPausedLedgerDoesNotCostAClientItsGrant` |
+| [63](063-rotation-loses-grant.md) | E | If the answer to a token's rotation is lost, as when the ledger pauses, the client loses its grant for good | the opening review | fixed | `TestAPausedLedgerDoesNotCostAClientItsGrant` |
 | [64](064-accept-answered-before-sent.md) | B | A busy wallet answers an accept "signed and sent" in good time, sends it late, and the payment is refunded | the opening review | fixed | `TestAnAcceptanceThatIsAnsweredInGoodTimeIsPaid` |
 | [65](065-notary-stamps-late.md) | B | Busy notaries abort a payment whose signature reached all of them 600 ms before the deadline | the opening review | fixed | `TestASignatureThatReachesBusyMembersInTimeExecutes` |
 | [66](066-hub-streams-catch-up-one-by-one.md) | B | After a power cut a busy hub's wallet refuses every accept for a minute, and timely payments are refunded | the opening review | **open** | `TestStreamsShareAPageThoughTheLedgerHasACharter` |
@@ -97,11 +97,11 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [80](080-two-processes-say-refused.md) | B | If two processes of one wallet have both been alive, an order whose hops were locked can be called refused | the opening review | **open** | `TestAnOrderThatAnotherLivingProcessLockedIsNotRefused` |
 | [81](081-charter-outlives-committee.md) | A | Two brief clock errors a day apart give a committee a year's charter, so money is locked after it has left | the opening review | fixed | `TestClocksThatWereMendedDoNotMakeACharterOutliveItsCommittee` |
 | [82](082-verify-two-faced-receipt.md) | C | `relay verify` accepts a receipt that every other JSON reader reads as a different, far larger payment | the opening review | fixed | `TestVerifyRefusesAReceiptThatReadsAsAnotherPayment` |
-| [83](083-entry-aims-fetch.md) | C | Another firm's directory entry makes a wallet send GET to any private URL of its provider | the opening review | **open** | `TestAnotherFirmsEntryCannotAimAWalletAtItsProvidersNetwork` |
+| [83](083-entry-aims-fetch.md) | C | Another firm's directory entry makes a wallet send GET to any private URL of its provider | the opening review | fixed | `TestAnotherFirmsEntryCannotAimAWalletAtItsProvidersNetwork` |
 | [84](084-key-steers-terminal.md) | C | A customer's key can hold terminal escapes, and so forge lines in `relay history` for its provider | the opening review | fixed | `TestACustomersKeyCannotSteerItsProvidersTerminal` |
 | [85](085-two-faced-firms-delay-revocation.md) | C | A thousand two-faced firms delay a revocation by 2m25s on one honest link, where 20 s is promised | the opening review | fixed | `TestTwoFacedFirmsHoldUpNoRevocation` |
 | [86](086-stolen-keeper-admits-for-good.md) | C | A firm that was admitted with a stolen keeper's key cannot be expelled, even by a new keeper | the opening review | fixed | `TestANewKeeperCanExpelWhomAThiefAdmitted` |
-| [87](087-full-disk-kills-wallet.md) | D | A full disk ends a wallet that has Open Payments on, even if nobody uses Open Payments | the opening review | **open** | `TestAWalletWithAFullDiskGoesOnPaying` |
+| [87](087-full-disk-kills-wallet.md) | D | A full disk ends a wallet that has Open Payments on, even if nobody uses Open Payments | the opening review | fixed | `TestAWalletWithAFullDiskGoesOnPaying` |
 | [88](088-full-disk-at-start.md) | D | A notary that is started on a full disk spins for ever, reports no error, and does not stop when asked | the opening review | **open** | `TestANotaryThatStartsOnAFullDiskStops` |
 | [89](089-committee-of-one-crashes.md) | D | A notary that is a committee of one crashes when it comes back from a power cut on a slow disk | the opening review | fixed | `TestACommitteeOfOneComesBackOnASlowDisk` |
 | [90](090-clock-glitch-ledger-slow.md) | D | After its clock is briefly ahead, a connector or wallet refuses payments for as long as it was ahead by | the opening review | fixed | `TestAConnectorTradesAgainOnceItsClockIsRight` |
@@ -115,7 +115,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [98](098-keeper-stalls-nodes.md) | D | The keeper can make every payment take seconds, with idle ledgers that list their keys twice | the opening review | fixed | `TestTheKeepersEntriesCannotStallTheNodes` |
 | [99](099-empty-executions.md) | E | Eight members that ask for their own empty list of executions make a ledger sixty times slower for all | the opening review | **open** | `TestEmptyReadsOfExecutionsSlowNobodyElse` |
 | [100](100-key-change-locks-node-out.md) | E | `relay keys change`, run as root, leaves a key file that the node's own user cannot read | the opening review | fixed | `TestChangingAKeyLeavesItsFileReadableByTheNode` |
-| [101](101-reload-keeps-old-url.md) | E | After a wallet's api URL is changed and reloaded, its Open Payments goes on using the old URL | the opening review | **open** | `TestAReloadGivesOpenPaymentsTheWalletsNewURL` |
+| [101](101-reload-keeps-old-url.md) | E | After a wallet's api URL is changed and reloaded, its Open Payments goes on using the old URL | the opening review | fixed | `TestAReloadGivesOpenPaymentsTheWalletsNewURL` |
 | [102](102-hasty-key-changes.md) | E | A sixth change of key in quick succession cuts a wallet off from its own ledger for up to 10 s | the opening review | fixed | `TestHastyChangesOfKeyCutNoWalletOff` |
 | [103](103-decline-names-one-ledger.md) | C | A hostile wallet keeps a quarter of a connector's money locked while locking almost none of its own | the opening review | **open** | `TestAWalletThatHasItsMoneyBackKeepsNoneOfAConnectorsLocked` |
 | [104](104-escrow-after-abort-and-failover.md) | E | After a change of leader, a connector's escrow stays locked until the deadline though its payment is aborted | the opening review | **open** | `TestAnEscrowThatFollowsItsAbortIsRefundedThoughItsLedgerHasANewLeader` |
@@ -125,8 +125,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [108](108-pause-resets-overload-guard.md) | E | An overloaded wallet locks money for a payment that is already too late, if that payment has paused | the opening review | fixed | `TestOverloadLocksNothingLateEvenAfterAPause` |
 | [109](109-stampede-after-restart.md) | E | Wallets that restart together on a starved machine let in three times what can arrive by its deadline | the opening review | **open** | `TestWalletsThatComeBackTogetherLetInOnlyWhatCanArrive` |
 | [110](110-four-accounts-fill-window.md) | E | Four accounts whose payments stall make a restarted wallet's other customers wait over two seconds | the opening review | **open** | `TestAFewAccountsThatStallDelayNobodyElse` |
-| [111](111-stranger-stalls-open-payments.md) | E | One stranger with no account makes every Open Payments payment at a wallet take over five seconds | the opening review | **open** | `TestAStrangersGrantsDoNotStopOthersPayments` |
-| [112](112-strangers-spend-allowance.md) | E | Three strangers at one wallet use up its allowance at another, so honest Open Payments clients get 503 | the opening review | **open** | `TestStrangersCannotSpendAWalletsAllowanceAtAnother` |
+| [111](111-stranger-stalls-open-payments.md) | E | One stranger with no account makes every Open Payments payment at a wallet take over five seconds | the opening review | fixed | `TestAStrangersGrantsDoNotStopOthersPayments` |
+| [112](112-strangers-spend-allowance.md) | E | Three strangers at one wallet use up its allowance at another, so honest Open Payments clients get 503 | the opening review | fixed | `TestStrangersCannotSpendAWalletsAllowanceAtAnother` |
 | [113](113-two-wallets-take-every-seat.md) | E | Two hostile wallets take all of a notary's seats for good, with no faulty notary's help | the opening review | fixed | `TestTwoWalletsCannotTakeAllOfANotarysSeatsForGood` |
 | [114](114-skipped-share.md) | E | Two faulty notaries of seven cut an honest member's share of the log to a seventh, by skipping proposers | the opening review | fixed | `TestSkippingCannotTakeAwayAnHonestMembersShareOfTheLog` |
 | [115](115-guide-ledger-shares-no-room.md) | E | On a ledger set up by the guide, one customer's dust has all customers' universal payments refused | the opening review | **open** | `TestALedgerFromTheGuideSharesItsRoomAmongCustomers` |
@@ -142,6 +142,10 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [223](223-one-honest-proposer.md) | E | Two faulty notaries of seven can halve a very busy member's share of the log | a developer of the notaries' log | **open** | `TestSkippingAndCrowdingCannotTakeAwayAnHonestMembersShareOfTheLog` |
 | [230](230-verify-ignores-revocations.md) | C | `relay verify` says nothing of a signer that its directory shows as revoked | the opening review | fixed | `TestVerifyWarnsOfARevokedSigner` |
 | [231](231-large-two-faced-firms.md) | C | Thousands of large two-faced firms delay a revocation that was made while a link was down | a developer of the directory | **open** | `TestThousandsOfLargeTwoFacedFirmsHoldUpNoRevocation` |
+| [245](245-grant-outlives-token.md) | A | After a wallet's leaked token is changed, the thief can still empty an account by an Open Payments grant that it gave itself | a tester of the clients | fixed | `TestAGrantDoesNotOutliveTheTokenThatAllowedIt` |
+| [246](246-bill-overpaid-by-accept.md) | B | A completed Open Payments bill is paid again if the merchant accepts the offers that its stream shows | a tester of the clients | fixed | `TestAMerchantThatAcceptsEveryOfferIsNotPaidTwiceForABill` |
+| [247](247-stranger-signs-for-customer.md) | C | With Open Payments on, a stranger can have a wallet sign for a payment to a customer who has turned auto-accept off | a tester of the clients | fixed | `TestAStrangersBillDoesNotSignForACustomerWhoChoseToBeAsked` |
+| [248](248-read-all-without-consent.md) | C | Whoever has a bill's URL can read the merchant's metadata, with a grant that nobody consented to | a tester of the clients | fixed | `TestABillsMetadataIsOnlyForItsMakerAndThoseThatItsHolderAllows` |
 | [253](253-choice-flips-at-restart.md) | B | A call to turn auto-accept on that is cut short is saved but not applied, so the setting changes at the next restart | a tester of the clients | fixed | `TestAChoiceThatIsCutShortIsTheSameAfterARestart` |
 | [254](254-resumed-stream-goes-back.md) | B | A resumed stream of events says that a payment is paid, and then that it is offered or pending | a tester of the clients | fixed | `TestAResumedStreamTellsNoEarlierStateAfterAnOutcome` |
 | [255](255-lost-disk-unheard-key.md) | B | A wallet that loses its disk drops the waiting offers whose sender's key it has yet to hear of | a tester of the clients | fixed | `TestAnOlderOfferWaitsForItsOriginsNewKey` |
