@@ -190,6 +190,10 @@ func (c *cluster) startWith(h *host, o Options) {
 	c.t.Helper()
 	replica, err := c.open(h, o)
 	must(c.t, err)
+	c.run(h, replica)
+}
+
+func (c *cluster) run(h *host, replica *Replica) {
 	h.replica, h.err = replica, nil
 	c.boot(h, replica)
 	life := h.life

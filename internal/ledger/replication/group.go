@@ -118,6 +118,9 @@ func New(o Options) *Group {
 			g.peers = append(g.peers, &peer{name: name, id: id, fetchTick: -lendTicks})
 		}
 	}
+	if len(g.peers) > 0 {
+		g.supersede(g.incarnation())
+	}
 	g.startSurvey()
 	return g
 }
@@ -190,7 +193,7 @@ func (g *Group) lose(p *peer) {
 	if g.copy != nil && g.copy.source == p {
 		g.abandonCopy()
 	} else if g.survey != nil && p.standing == nil {
-		g.Out.Send(p.name, &Survey{g.survey.nonce})
+		g.ask(p)
 	}
 	if g.raft != nil {
 		g.raft.ReportUnreachable(p.id)

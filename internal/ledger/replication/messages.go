@@ -33,11 +33,13 @@ type Raft struct {
 	Hint    uint64
 	Reads   uint64           // In a heartbeat and its answer: how many read barriers that confirms.
 	Clock   protocol.Instant // The sender's, or zero. In a heartbeat, the time on which the clocks agree.
+	// The incarnations of the sender, and of the receiver as the sender knows it. A message with nothing else tells a process that it is superseded.
+	From, To uint64
 }
 
 func (m *Raft) Code(c *wire.Coder) {
 	wire.Enum(c, &m.Type, uint8(pb.MsgPreVoteResp))
-	c.Fields(&m.Term, &m.At, wire.List(&m.Entries), &m.Commit, &m.Reject, &m.Hint, &m.Reads, &m.Clock)
+	c.Fields(&m.Term, &m.At, wire.List(&m.Entries), &m.Commit, &m.Reject, &m.Hint, &m.Reads, &m.Clock, &m.From, &m.To)
 }
 
 func (m *Raft) kind() pb.MessageType { return pb.MessageType(m.Type) }
@@ -91,9 +93,12 @@ func ordered(after raftlog.Position, entries []raftlog.Entry, term uint64) bool 
 }
 
 // A Survey is a starting replica's question to every other.
-type Survey struct{ Nonce uint64 }
+type Survey struct {
+	Nonce       uint64
+	Incarnation uint64 // The sender's.
+}
 
-func (m *Survey) Code(c *wire.Coder) { c.Fields(&m.Nonce) }
+func (m *Survey) Code(c *wire.Coder) { c.Fields(&m.Nonce, &m.Incarnation) }
 
 // A Standing answers a Survey. What it reports is synced.
 type Standing struct {
@@ -105,13 +110,14 @@ type Standing struct {
 	Leading bool
 	Keys    protocol.Hash // A digest of the replicas' keys, as the directory on the sender's disk has them.
 	Past
+	Incarnations []uint64 // The latest that the sender knows of, for each replica in order.
 }
 
 // noKeys is what an earlier release answers. It counts, or replicas could not be upgraded one at a time.
 var noKeys protocol.Hash
 
 func (m *Standing) Code(c *wire.Coder) {
-	c.Fields(&m.Nonce, &m.Life, &m.Genesis, &m.Term, &m.End, &m.Leading, &m.Keys, &m.Founders, &m.Unfilled, &m.SetAside)
+	c.Fields(&m.Nonce, &m.Life, &m.Genesis, &m.Term, &m.End, &m.Leading, &m.Keys, &m.Founders, &m.Unfilled, &m.SetAside, &m.Incarnations)
 }
 
 // Fetch asks for the Stretch of log after a position. If the log no longer goes

@@ -130,6 +130,7 @@ func (g *Group) peer(id uint64) *peer {
 }
 
 func (g *Group) sendRaft(to *peer, m *Raft) {
+	m.From, m.To = g.incarnation(), g.Log.Incarnation(to.id)
 	if m.kind() == pb.MsgHeartbeat {
 		m.Clock = g.read(g.agreed, g.now)
 	}
@@ -174,7 +175,7 @@ func (g *Group) spare(p *peer) bool {
 }
 
 func (g *Group) stepRaft(from *peer, m *Raft) {
-	if g.raft == nil || !g.plausible(m) {
+	if g.raft == nil || g.fenced(from, m) || !g.plausible(m) {
 		return
 	}
 	from.spokeTick = g.ticks

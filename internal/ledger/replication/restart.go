@@ -40,9 +40,15 @@ func (g *Group) askAll(lives []uint64) {
 	g.survey = &survey{nonce: g.nonce(), tick: g.ticks, lives: lives}
 	for _, p := range g.peers {
 		p.standing, p.doubted = nil, false
-		g.Out.Send(p.name, &Survey{g.survey.nonce})
+		g.ask(p)
 	}
 	g.concludeSurvey()
+}
+
+// ask waits for the incarnation to be synced, so that the next start from this disk takes a higher one.
+func (g *Group) ask(p *peer) {
+	m := &Survey{Nonce: g.survey.nonce, Incarnation: g.incarnation()}
+	g.afterSync(func() { g.Out.Send(p.name, m) })
 }
 
 // SetKeys takes a new digest of the replicas' keys. A peer's name may now be another machine's, so the answers so far are void.
@@ -71,7 +77,7 @@ func (g *Group) tickSurvey() {
 	}
 	for _, p := range g.peers {
 		if p.standing == nil && waited%surveyTicks == 0 {
-			g.Out.Send(p.name, &Survey{g.survey.nonce})
+			g.ask(p)
 		}
 		if p.standing == nil && !p.doubted && waited%complainTicks == 0 {
 			g.complain(p)
@@ -94,9 +100,10 @@ func (g *Group) complain(silent *peer) {
 // answerSurvey answers even while this replica is itself starting, or a ledger
 // would never recover from a power cut.
 func (g *Group) answerSurvey(p *peer, m *Survey) {
+	g.Log.RaiseIncarnation(p.id, m.Incarnation)
 	standing := &Standing{
 		Nonce: m.Nonce, Life: g.life, Genesis: g.Genesis, Term: g.Term(), End: g.Log.End(), Leading: g.leading,
-		Keys: g.keptKeys, Past: g.Past,
+		Keys: g.keptKeys, Past: g.Past, Incarnations: g.Log.Incarnations(),
 	}
 	g.afterSync(func() { g.Out.Send(p.name, standing) })
 }
@@ -120,12 +127,18 @@ func (g *Group) countStanding(p *peer, m *Standing) {
 		g.hesitate(fmt.Errorf("comparing with %s: %w", p.name, why))
 		return
 	}
+	if known := m.incarnationOf(g.id); known > g.incarnation() {
+		g.supersede(known)
+		g.askAll(nil)
+		return
+	}
 	p.standing = m
 	g.concludeSurvey()
 }
 
 // concludeVouched needs only a majority, as raft would. Their answers show that the disk is of the ledger's own history.
 func (g *Group) concludeVouched() {
+	g.siftAnswers()
 	answered := 1
 	for _, p := range g.peers {
 		if p.standing != nil {
@@ -169,6 +182,9 @@ func (g *Group) concludeSurvey() {
 	if why := g.misgiving(end); why != nil {
 		g.survey.spent = true
 		g.hesitate(why)
+		return
+	}
+	if !g.siftAnswers() {
 		return
 	}
 	// A peer of an earlier release may have founders from an upgrade that was undone, which it cannot report.

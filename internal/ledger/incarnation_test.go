@@ -1,0 +1,118 @@
+package ledger
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/relay/internal/ledger/replication"
+	"example.com/relay/lab/memdisk"
+)
+
+// A frozen is a replica's process on a machine that has stopped, and may go on.
+type frozen struct {
+	replica *Replica
+	disk    *memdisk.Disk
+}
+
+// freeze takes a process away from its name, between two of its jobs.
+func (c *cluster) freeze(h *host) frozen {
+	c.await("its sync", time.Second, func() bool { return !h.replica.group.Syncing() })
+	f := frozen{h.replica, h.disk}
+	h.replica = nil // So that it is not closed.
+	c.kill(h)
+	return f
+}
+
+// thaw kills whichever process has the name, and gives that back.
+func (c *cluster) thaw(h *host, f frozen) {
+	c.kill(h)
+	h.disk = f.disk
+	c.run(h, f.replica)
+}
+
+// The successor confirms a transfer with one peer. The other, which lacks it, is then left alone with the old machine.
+func TestAThawedReplicaDoesNotHelpToLoseWhatItsSuccessorConfirmed(t *testing.T) {
+	t.Parallel()
+	for _, forgets := range []string{"nothing", "its memory", "its disk"} {
+		t.Run("the other peer forgets "+forgets, func(t *testing.T) {
+			c := newCluster(t, 3, 0).up()
+			c.pay(1)
+			c.pass(time.Second)
+			twin, witness, lagging := c.replicas[0], c.replicas[1], c.replicas[2]
+			old := c.freeze(twin)
+			c.restart(twin, memdisk.New())
+			c.up().pass(time.Second)
+			switch forgets {
+			case "its memory":
+				c.powerOff(lagging, 0)
+			case "its disk":
+				c.restart(lagging, memdisk.New())
+			}
+			c.up().pass(time.Second)
+
+			lagging.cut = true
+			c.pay(1)
+			successor := twin.disk
+			c.thaw(twin, old)
+			witness.cut = true
+			for _, h := range []*host{twin, witness} {
+				l := c.link(h, lagging)
+				l.queue = slices.DeleteFunc(l.queue, func(p parcel) bool {
+					_, raft := p.input.(*replication.Raft)
+					return raft
+				})
+			}
+			lagging.cut = false
+			c.wantWaiting(replication.ErrSuperseded, twin)
+
+			witness.cut = false
+			c.restart(twin, successor)
+			c.wantAgreement(2)
+		})
+	}
+}
+
+// Only one disk is lost: that of the peer with which the successor confirmed the transfer.
+func TestAThawedReplicasAnswerDoesNotCount(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	c.pay(1)
+	c.pass(time.Second)
+	twin, wiped, lagging := c.replicas[0], c.replicas[1], c.replicas[2]
+	old := c.freeze(twin)
+	c.restart(twin, memdisk.New())
+	c.up().pass(time.Second)
+	c.powerOff(lagging, 0)
+	c.pay(1)
+
+	successor := twin.disk
+	c.kill(wiped)
+	c.thaw(twin, old)
+	c.restart(wiped, memdisk.New())
+	c.start(lagging)
+	if c.pass(10 * time.Second); wiped.serving() || lagging.serving() {
+		t.Error("they rejoined on the old machine's word")
+	}
+	c.restart(twin, successor)
+	c.wantAgreement(2)
+}
+
+// It is the successor that is given up. A restart makes the old machine the latest again.
+func TestASupersededReplicaRejoinsWhenItIsRestarted(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	c.pay(1)
+	c.pass(time.Second)
+	h := c.leader()
+	old := c.freeze(h)
+	for range 3 {
+		c.restart(h, memdisk.New())
+		c.up().pay(1)
+	}
+	c.thaw(h, old)
+	c.wantWaiting(replication.ErrSuperseded, h)
+	c.pay(1)
+	c.restart(h, h.disk)
+	c.wantAgreement(5)
+}
