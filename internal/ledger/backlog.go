@@ -149,6 +149,14 @@ func (l *leader) overtake(c *caller, id protocol.EscrowID, reply *protocol.Reply
 	return true
 }
 
+// showAhead sends the escrow that a command found in its slot, if the news of that may be in the backlog.
+// The command may repeat one from an earlier link, whose change did not go ahead as a caller's own do.
+func (l *leader) showAhead(c *caller, e *protocol.Escrow) {
+	if s := c.stream; s != nil && s.present != 0 && e.Cursor >= s.backlog.oldest() && e.Cursor > s.After {
+		l.show(c, c.party(e, l.book), e)
+	}
+}
+
 // through is the cursor before which a stream has had every change.
 func (s *stream) through() uint64 { return min(s.cursor, max(s.backlog.oldest()-1, s.After)) }
 

@@ -275,6 +275,7 @@ func (l *leader) finish(m *command, result book.Result) {
 	r := reply{Reply: &protocol.Reply{Tag: m.tag, Refusal: result.Refusal}}
 	if result.Escrow != nil {
 		r.Body = new(m.caller.view(result.Escrow, l.book))
+		l.showAhead(m.caller, result.Escrow)
 	}
 	if claim, ok := m.Body.(*protocol.Claim); ok && l.overtake(m.caller, claim.Escrow, r.Reply) {
 		return
