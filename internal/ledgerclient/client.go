@@ -36,7 +36,8 @@ type Client struct {
 	out    *node.Outbox
 	now    protocol.Instant // Of the latest Step.
 	leader string           // Empty while none is known.
-	term   uint64
+	term   uint64           // The leader's.
+	rival  string           // The last to claim an earlier term. It is asked again when the leader is lost.
 	// turn counts changes of leader, and is the low byte of each tag as sent. A
 	// reply from an earlier turn is dropped: the Changes before it may have been.
 	turn uint8
@@ -240,6 +241,8 @@ func (c *Client) Step(now protocol.Instant, from string, input any) {
 			c.lose(from)
 		} else if m.Term >= c.term {
 			c.follow(from, m.Term)
+		} else {
+			c.rival = from
 		}
 	case *protocol.Reply:
 		c.reply(now, m)
@@ -355,16 +358,24 @@ func (c *Client) sound(except string) {
 	}
 }
 
+// lose forgets a leader's term too, since a ledger that is restored from a backup goes back to an earlier one.
+// To follow a deposed leader costs only time: it can confirm nothing, and its successor's term is higher.
 func (c *Client) lose(replica string) {
-	if replica == c.leader {
-		c.leader, c.live, c.turn = "", false, c.turn+1
-		c.narrows.clear()
+	if replica != c.leader {
+		return
+	}
+	c.leader, c.term, c.live, c.turn = "", 0, false, c.turn+1
+	c.narrows.clear()
+	if c.rival != "" {
+		c.out.Send(c.rival, &protocol.Hello{})
+		c.rival = ""
 	}
 }
 
 func (c *Client) follow(leader string, term uint64) {
 	c.leader, c.term, c.live, c.turn = leader, term, false, c.turn+1
 	c.unsure = flow.Queue[uint64]{}
+	clear(c.adopted) // The stream begins with those that the ledger has, which after a restore are fewer.
 	c.narrows.clear()
 	c.resume()
 	c.unsent = true

@@ -1,0 +1,55 @@
+package ledgerclient
+
+import (
+	"slices"
+	"testing"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/node"
+	"example.com/relay/protocol"
+)
+
+// A ledger that is restored from a backup goes back to an earlier term.
+func TestALowerTermIsFollowedOnlyOnceTheLeaderIsGone(t *testing.T) {
+	var out node.Outbox
+	c := New(&config.Ledger{Replicas: []string{"L/0", "L/1"}}, &out)
+	c.Step(1, "L/0", &protocol.Leading{Term: 7})
+	if c.Step(1, "L/1", &protocol.Leading{Term: 2}); c.Leader() != "L/0" {
+		t.Fatal("it left its leader for one of an earlier term")
+	}
+	out.Take()
+	c.Step(1, "L/0", node.Down{})
+	for _, e := range out.Take().Send {
+		if _, hello := e.Message.(*protocol.Hello); hello && e.To == "L/1" {
+			c.Step(1, "L/1", &protocol.Leading{Term: 2})
+		}
+	}
+	if c.Leader() != "L/1" {
+		t.Fatalf("it follows %q", c.Leader())
+	}
+	if c.Step(1, "L/0", &protocol.Leading{Term: 7}); c.Leader() != "L/0" {
+		t.Error("it stays with a leader that was deposed")
+	}
+}
+
+func TestACharterIsSentAgainToALedgerThatHasLostIt(t *testing.T) {
+	var out node.Outbox
+	c := New(&config.Ledger{Replicas: []string{"L/0"}}, &out)
+	c.Watch(protocol.Watch{}, func(*protocol.Changes) {})
+	charter := &protocol.Charter{Until: 100}
+	p := &protocol.Prepare{Terms: protocol.Terms{Mode: protocol.Atomic, Committee: charter.Committee.ID(), Deadline: 50}}
+	for i, has := range [][]protocol.Charter{{*charter}, {*charter}, nil} {
+		c.Step(1, "L/0", node.Down{})
+		c.Step(1, "L/0", &protocol.Leading{Term: 1})
+		c.Step(1, "L/0", &protocol.Changes{Stream: c.watch.Stream, Live: true, Charters: has})
+		c.Prepare(1, p, 0, charter, nil)
+		c.Ready(1)
+		sent := slices.ContainsFunc(out.Take().Send, func(e node.Envelope) bool {
+			r, ok := e.Message.(*protocol.Request)
+			return ok && r.Body == charter
+		})
+		if sent != (has == nil) {
+			t.Errorf("leader %d has %d charters, and is sent it: %v", i, len(has), sent)
+		}
+	}
+}
