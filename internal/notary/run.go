@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"sync"
 
 	"example.com/relay/internal/config"
@@ -16,6 +17,9 @@ import (
 	"example.com/relay/protocol/wire"
 )
 
+// aloneMark is a file beside the store, from when the notary first sits as a committee of one.
+const aloneMark = "sits-alone"
+
 // Run is a notary, until ctx ends or its disk fails.
 func Run(ctx context.Context, c *config.Node, w node.World) error {
 	dir := w.Disk.PathJoin(c.Resolve(c.Data), "store")
@@ -23,11 +27,18 @@ func Run(ctx context.Context, c *config.Node, w node.World) error {
 	if !errors.Is(err, store.ErrCorrupt) {
 		return err
 	}
+	if _, missing := w.Disk.Stat(alonePath(c, w)); !errors.Is(missing, fs.ErrNotExist) {
+		return fmt.Errorf(`%w: nobody else has the verdicts of a committee of one: see "When things go wrong" in the notary's guide`, err)
+	}
 	// The other members have all that matters, so a corrupt disk is no worse than an empty one.
 	if err := files.SetAside(w.Disk, dir, err); err != nil {
 		return err
 	}
 	return run(ctx, c, w, dir)
+}
+
+func alonePath(c *config.Node, w node.World) string {
+	return w.Disk.PathJoin(c.Resolve(c.Data), aloneMark)
 }
 
 func run(parent context.Context, c *config.Node, w node.World, dir string) error {
@@ -40,6 +51,7 @@ func run(parent context.Context, c *config.Node, w node.World, dir string) error
 	defer disk.Close()
 
 	logs := &logs{shell: node.NewShell(c, w), disk: disk, ctx: ctx, failed: stop}
+	logs.markAlone = sync.OnceValue(func() error { return files.Touch(w.Disk, alonePath(c, w)) })
 	logs.shell.Shortcut, logs.shell.Bottleneck = logs.receive, true
 	logs.shell.Timed = func(m wire.Value) bool { _, submit := m.(*protocol.Submit); return submit }
 	var nonce protocol.Hash
@@ -61,11 +73,18 @@ type logs struct {
 	shell  *node.Shell
 	disk   store.Store
 
+	markAlone func() error
+
 	byID    sync.Map
 	running sync.WaitGroup
 }
 
 func (l *logs) open(committee protocol.Committee, key protocol.PrivateKey, applied uint64) Log {
+	if len(committee.Members) == 1 {
+		if err := l.markAlone(); err != nil {
+			l.failed(fmt.Errorf("marking the store as the only copy: %w", err))
+		}
+	}
 	within := Within{committee.ID()}
 	post := func(input any) { _ = l.shell.Post(l.ctx, input) } // It fails only when the node is stopping.
 	log := comet.New(comet.Config{

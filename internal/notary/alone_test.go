@@ -1,0 +1,48 @@
+package notary_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/relay/internal/files"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/notary"
+	"example.com/relay/internal/notary/store"
+)
+
+// Nobody else has its verdicts, and some ledger may still lack one.
+func TestACommitteeOfOneKeepsItsCorruptStoreAndDoesNotStart(t *testing.T) {
+	c := newCluster(t, 1)
+	c.start(0)
+	c.found()
+	c.pay()
+	c.kill(0)
+	disk := c.disks[0]
+	names, _ := disk.List("/data/store")
+	for _, name := range names {
+		if strings.HasPrefix(name, "MANIFEST") {
+			if err := files.Replace(disk, "/data/store/"+name, []byte("not a manifest")); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+
+	w, settings := node.Real(), c.config(c.names[0])
+	w.Disk, settings.Data = disk, c.dirs[0]
+	for range 2 { // The first try must not make it look sound.
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		err := notary.Run(ctx, settings, w)
+		cancel()
+		if !errors.Is(err, store.ErrCorrupt) {
+			t.Fatalf("starting it gives %v", err)
+		}
+	}
+	names, _ = disk.List("/data")
+	if slices.ContainsFunc(names, func(name string) bool { return strings.Contains(name, "corrupt") }) {
+		t.Errorf("its store was set aside: %v", names)
+	}
+}
