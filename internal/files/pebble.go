@@ -1,12 +1,14 @@
 package files
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,7 +28,49 @@ func OpenPebble(disk vfs.FS, dir string, options *pebble.Options) (*pebble.DB, e
 		return nil, err
 	}
 	options.FS, options.FormatMajorVersion = pebbleDisk{disk, dir}, PebbleFormat
-	return pebble.Open(dir, options)
+	return openUnlessDiskFails(dir, options)
+}
+
+// openUnlessDiskFails gives up when the disk does. Pebble's Open waits for a flush, which on a full disk it would try
+// for ever. That cannot be stopped, and keeps the folder locked, so after an error that is not Damaged the process should end.
+func openUnlessDiskFails(dir string, options *pebble.Options) (*pebble.DB, error) {
+	failed := make(chan error, 1)
+	options.EventListener = cmp.Or(options.EventListener, new(pebble.EventListener))
+	options.EventListener.EnsureDefaults(options.Logger) // Or adding another would silence them.
+	options.AddEventListener(pebble.EventListener{BackgroundError: func(err error) {
+		if _, ofDisk := errors.AsType[syscall.Errno](err); !ofDisk || Damaged(err) {
+			return
+		}
+		select {
+		case failed <- err:
+		default:
+		}
+	}})
+	var db *pebble.DB
+	opened, panicked := make(chan error, 1), make(chan any, 1)
+	go func() {
+		defer func() {
+			if cause := recover(); cause != nil {
+				panicked <- cause
+			}
+		}()
+		var err error
+		db, err = pebble.Open(dir, options)
+		opened <- err
+	}()
+	select {
+	case cause := <-panicked:
+		panic(cause) // That is how Pebble reports some failed writes, and the caller may expect it.
+	case err := <-opened:
+		return db, err
+	case err := <-failed:
+		go func() {
+			if <-opened == nil {
+				_ = db.Close() // Nothing was written to it.
+			}
+		}()
+		return nil, err
+	}
 }
 
 // inspectPebble finds what Pebble would not. That takes a store with no marker for a new one, and a
