@@ -28,34 +28,62 @@ func (l *leader) catchUp(now protocol.Instant) {
 	w.paged = min(w.paged, now)
 	if now >= w.paged.Add(pageGap) {
 		w.paged = now
-		for turns, work := len(w.behind), 0; turns > 0 && len(w.behind) > 0 && work < 2*maxScan; turns-- {
-			c := w.behind[0]
-			w.behind = append(w.behind[1:], c)
-			if l.full(c.stream) || !c.operator && w.scans.Wait(now, c.name, 0) > 0 {
-				continue
-			}
-			before := work
-			if l.showCharters(c) && l.showHeld(c, &work) {
-				l.showChanges(c.stream, &work)
-			}
-			w.scans.Charge(now, c.name, work-before)
-			l.changes(c, true)
-			w.behind = slices.DeleteFunc(w.behind, func(c *caller) bool { return c.stream.current })
-		}
+		l.takeTurns(now)
 	}
 	if len(w.behind) > 0 {
 		l.out.WakeAt(w.paged.Add(pageGap))
 	}
 }
 
-// showCharters reports whether a stream has now had them all.
-func (l *leader) showCharters(c *caller) bool {
+func (l *leader) takeTurns(now protocol.Instant) {
+	w, work := &l.watchers, 0
+	// A stream can share a page only once it has had the charters, so all get those first.
+	for _, c := range w.behind {
+		if l.mayCatchUp(now, c) {
+			l.showCharters(c)
+		}
+	}
+	// Every customer waits for the wallet's stream, so that has a turn in every round. It leaves the others at least half of one.
+	if i := slices.IndexFunc(w.behind, func(c *caller) bool { return c.wallet }); i >= 0 {
+		work = min(l.takeTurn(now, w.behind[i]), maxScan)
+	}
+	for turns := len(w.behind); turns > 0 && len(w.behind) > 0 && work < 2*maxScan; turns-- {
+		c := w.behind[0]
+		w.behind = append(w.behind[1:], c)
+		if !c.wallet {
+			work += l.takeTurn(now, c)
+		}
+	}
+}
+
+func (l *leader) mayCatchUp(now protocol.Instant, c *caller) bool {
+	return !l.full(c.stream) && (c.operator || l.watchers.scans.Wait(now, c.name, 0) <= 0)
+}
+
+// takeTurn returns how many escrows it read.
+func (l *leader) takeTurn(now protocol.Instant, c *caller) (work int) {
+	if !l.mayCatchUp(now, c) {
+		return 0
+	}
+	w, s := &l.watchers, c.stream
+	// After a restart all ask for their held escrows. One that has had them leaves a long page to its next turn, when others can share it.
+	waits := s.Held && !c.wallet && l.book.Cursor()-min(s.cursor, l.book.Cursor()) > maxPage/4
+	if len(s.charters) == 0 && l.showHeld(c, &work) && !waits {
+		l.showChanges(s, &work)
+	}
+	w.scans.Charge(now, c.name, work)
+	l.changes(c, true)
+	w.behind = slices.DeleteFunc(w.behind, func(c *caller) bool { return c.stream.current })
+	return work
+}
+
+// showCharters sends a stream as many as fit in its next message.
+func (l *leader) showCharters(c *caller) {
 	s := c.stream
 	for ; len(s.charters) > 0 && s.size < l.chunk; s.charters = s.charters[1:] {
 		m := l.changes(c, true)
 		m.Charters, s.size = append(m.Charters, s.charters[0]), s.size+book.Size(&s.charters[0])
 	}
-	return len(s.charters) == 0
 }
 
 // showHeld reports whether a stream has now had all the held escrows that it asked for.

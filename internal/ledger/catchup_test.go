@@ -26,6 +26,7 @@ func TestManyStreamsCatchUpWithABusyLedger(t *testing.T) {
 	}
 	must(t, c.directory.Index())
 	wallet, sent := c.up().member("wallet"), 0
+	wallet.ok(ours.charter(epoch.Add(time.Hour)))
 	pay := func() {
 		for range perTick {
 			sent++
