@@ -205,7 +205,7 @@ func (g *Group) lose(p *peer) {
 func (g *Group) Advance(now protocol.Instant) {
 	g.setNow(now)
 	g.drainRaft()
-	for g.raft != nil && g.applied.Index < min(g.commit, g.Log.Synced()) {
+	for g.raft != nil && g.Store.Err() == nil && g.applied.Index < min(g.commit, g.Log.Synced()) {
 		e := g.Log.Entry(g.applied.Index + 1)
 		g.applied = raftlog.Position{Index: g.applied.Index + 1, Term: e.Term}
 		g.unsaved += raftlog.Size(e.Data)

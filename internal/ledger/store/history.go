@@ -7,7 +7,6 @@ import (
 	"iter"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -44,26 +43,42 @@ func (s *Store) Add(r *Record) {
 	s.scratch = wire.Append(s.scratch[:0], r)
 	s.recent = append(s.recent, summarize(r, bytes.Clone(s.scratch)))
 	s.byID[r.ID] = r.Cursor
+	s.recent[len(s.recent)-1].listIn(s.byAccount)
+}
+
+// listIn adds a record to an index of cursors by account.
+func (r *settled) listIn(index map[string][]uint64) {
+	index[r.payer] = append(index[r.payer], r.cursor)
+	if r.claimed {
+		index[r.payer+executions] = append(index[r.payer+executions], r.cursor)
+	}
+	if r.payee != r.payer && r.payee != "" {
+		index[r.payee] = append(index[r.payee], r.cursor)
+	}
+}
+
+func indexAccounts(history []settled) map[string][]uint64 {
+	index := map[string][]uint64{}
+	for i := range history {
+		history[i].listIn(index)
+	}
+	return index
 }
 
 // writeHistory adds records and their indexes to a batch. An account gets one
 // key however many of them it is in, because Pebble's work is by the key.
 func writeHistory(batch *pebble.Batch, history []settled) {
-	cursors := map[string][]byte{}
 	for _, r := range history {
-		key := historyKey(r.cursor)
-		_ = batch.Set(key, r.data, nil)
+		_ = batch.Set(historyKey(r.cursor), r.data, nil)
 		_ = batch.Set(slotKey(r.id), binary.AppendUvarint(nil, r.cursor), nil)
-		cursors[r.payer] = append(cursors[r.payer], key[1:]...)
-		if r.claimed {
-			cursors[r.payer+executions] = append(cursors[r.payer+executions], key[1:]...)
-		}
-		if r.payee != r.payer && r.payee != "" {
-			cursors[r.payee] = append(cursors[r.payee], key[1:]...)
-		}
 	}
+	cursors := indexAccounts(history)
+	var list []byte
 	for _, account := range slices.Sorted(maps.Keys(cursors)) {
-		list := cursors[account]
+		list = list[:0]
+		for _, cursor := range cursors[account] {
+			list = binary.BigEndian.AppendUint64(list, cursor)
+		}
 		_ = batch.Set(append(accountPrefix(account, 0), list[len(list)-8:]...), list, nil)
 	}
 }
@@ -79,7 +94,7 @@ func (s *Store) Find(id protocol.EscrowID) *Record {
 	if cursor, ok := s.byID[id]; ok {
 		return s.at(cursor)
 	}
-	if s.mark.Cursor == 0 {
+	if s.mark.Cursor == 0 || s.Err() != nil {
 		return nil
 	}
 	if !s.slots.SeekPrefixGE(slotKey(id)) {
@@ -148,21 +163,36 @@ func (s *Store) Executions(payer string, before uint64) iter.Seq[*Record] {
 	return s.History(payer+executions, before, true)
 }
 
+// inMemory passes over no record that it does not yield, since a reader is charged only for what it gets.
 func (s *Store) inMemory(account string, from uint64, backward bool, yield func(*Record) bool) bool {
-	payer, onlyClaimed := strings.CutSuffix(account, executions)
-	i := s.search(from)
-	records := slices.All(s.recent[i:])
-	if backward {
-		records = slices.Backward(s.recent[:i])
+	visit := func(r *settled) bool {
+		record := new(Record)
+		return r.cursor == from || s.Decode(r.data, record) && yield(record)
 	}
-	for _, r := range records {
-		if r.cursor != from && (account == "" || account == r.payer || account == r.payee || onlyClaimed && r.claimed && payer == r.payer) {
-			if record := new(Record); !s.Decode(r.data, record) || !yield(record) {
+	if account == "" {
+		for _, r := range beyond(s.recent, s.search(from), backward) {
+			if !visit(&r) {
 				return false
 			}
 		}
+		return true
+	}
+	cursors := s.byAccount[account]
+	i, _ := slices.BinarySearch(cursors, from)
+	for _, cursor := range beyond(cursors, i, backward) {
+		if !visit(&s.recent[s.search(cursor)]) {
+			return false
+		}
 	}
 	return true
+}
+
+// beyond yields a list from a place to its end, or back from just before that place.
+func beyond[T any](list []T, place int, backward bool) iter.Seq2[int, T] {
+	if backward {
+		return slices.Backward(list[:place])
+	}
+	return slices.All(list[place:])
 }
 
 func (s *Store) onDisk(account string, from uint64, backward bool, yield func(*Record) bool) bool {

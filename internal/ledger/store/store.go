@@ -57,6 +57,7 @@ func (p *Pair) Code(c *wire.Coder) { c.Fields(&p.Key, &p.Value) }
 //
 // Reads report no errors, which keeps the money rules plain. A read that fails
 // finds nothing and sets Err, and the core checks Err before anything leaves it.
+// No later read goes to the disk: Pebble would search a bad block for its flipped bit each time.
 type Store struct {
 	Retention time.Duration // If not zero, checkpoints prune the records that are older.
 
@@ -65,10 +66,11 @@ type Store struct {
 	mark  Mark
 	slots *pebble.Iterator // Kept open between checkpoints: every Prepare uses it.
 
-	recent  []settled // History beyond the mark, in order of cursor.
-	byID    map[protocol.EscrowID]uint64
-	scratch []byte
-	sources map[*Source]bool
+	recent    []settled // History beyond the mark, in order of cursor.
+	byID      map[protocol.EscrowID]uint64
+	byAccount map[string][]uint64 // Their cursors, under the same names as on disk.
+	scratch   []byte
+	sources   map[*Source]bool
 
 	once, onceStuck sync.Once
 	err             error
@@ -133,6 +135,7 @@ func (s *Store) Saved(mark Mark) {
 		delete(s.byID, r.id)
 	}
 	s.mark, s.recent = mark, append([]settled(nil), s.recent[n:]...)
+	s.byAccount = indexAccounts(s.recent)
 	s.cache.sweep(mark.Cursor)
 	if s.slots != nil {
 		s.check(s.slots.Close())
@@ -225,6 +228,9 @@ func (s *Store) guard(giveUp <-chan struct{}, call func() error) error {
 }
 
 func (s *Store) get(key []byte, into wire.Value) bool {
+	if s.Err() != nil {
+		return false
+	}
 	value, closer, err := s.db.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) || !s.check(err) {
 		return false
@@ -246,6 +252,9 @@ func (s *Store) Decode(data []byte, into wire.Value) bool {
 
 // scan yields the pairs with keys from low up to high, and reports whether yield wants more.
 func (s *Store) scan(low, high []byte, backward bool, yield func(key, value []byte) bool) bool {
+	if s.Err() != nil {
+		return false
+	}
 	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: low, UpperBound: high})
 	if !s.check(err) {
 		return false
