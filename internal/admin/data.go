@@ -12,21 +12,33 @@ import (
 // DataFormat is the version of all that a node keeps in its data folder.
 const DataFormat = 3
 
+var formatMark = fmt.Sprint("format-", DataFormat)
+
 // claimData marks a data folder with its format, or refuses one of another. A
 // node would take what it cannot read for corruption, and set it aside. The mark
 // is the name of an empty file, so that it cannot itself be torn.
 func claimData(folder string) error {
-	mark := fmt.Sprint("format-", DataFormat)
-	err := os.MkdirAll(folder, 0o700)
+	if err := CheckData(folder); err != nil {
+		return err
+	}
+	mark := filepath.Join(folder, formatMark)
+	if _, err := os.Stat(mark); err == nil {
+		return nil
+	}
+	return errors.Join(os.MkdirAll(folder, 0o700), os.WriteFile(mark, nil, 0o600))
+}
+
+// CheckData refuses a data folder of another format, and writes nothing.
+func CheckData(folder string) error {
 	files, _ := os.ReadDir(folder) // If it cannot be read, the node will say so.
 	for _, file := range files {
-		if name := file.Name(); name == mark {
+		if name := file.Name(); name == formatMark {
 			return nil
 		} else if strings.HasPrefix(name, "format-") {
-			return fmt.Errorf("%s has %s, and this program reads only %s: %s", folder, name, mark, remedy(name))
+			return fmt.Errorf("%s has %s, and this program reads only %s: %s", folder, name, formatMark, remedy(name))
 		}
 	}
-	return errors.Join(err, os.WriteFile(filepath.Join(folder, mark), nil, 0o600))
+	return nil
 }
 
 func remedy(mark string) string {

@@ -83,6 +83,15 @@ func nodeCommand(role config.Role, short string, variants ...variant) *cobra.Com
 	return cmd
 }
 
+// checkStart makes the checks of a start that come after loading.
+func checkStart(c *config.Node) error {
+	err := errors.Join(c.CheckLedgers(), admin.CheckData(c.Resolve(c.Data)))
+	if err == nil && c.Self().Role == config.Replica {
+		return ledger.Check(c, node.Real().Disk)
+	}
+	return err
+}
+
 func checkCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "check CONFIG...", Short: "Check a node's configuration, key and directory, before it starts or reloads", GroupID: GroupFirms,
@@ -91,7 +100,7 @@ func checkCommand() *cobra.Command {
 			for _, path := range paths {
 				c, err := config.Load(path)
 				if err == nil {
-					err = c.CheckLedgers()
+					err = checkStart(c)
 				}
 				problems = errors.Join(problems, err)
 				if err != nil {

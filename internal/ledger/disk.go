@@ -22,6 +22,7 @@ const (
 	stateDir     = "state"           // the store.
 	corruptFile  = "corrupt"         // Left in currentDir when the store is found corrupt while running.
 	foundersFile = "founders"        // In currentDir: which history of the ledger this is.
+	genesisFile  = "genesis"         // In currentDir: the digest of the settings, for Check.
 	unfilledFile = "unfilled"        // In currentDir, from when it is empty until it has caught up.
 	asideDir     = "replica.corrupt" // A currentDir that was corrupt, kept for the operator. Later ones add a number.
 )
@@ -110,8 +111,13 @@ func (d *disk) setAside(cause error) error {
 	return d.fs.Rename(d.path(currentDir), d.path(aside))
 }
 
-// markCorrupt has the next start set the data aside.
-func (d *disk) markCorrupt() error { return files.Touch(d.fs, d.path(currentDir, corruptFile)) }
+// markIfCorrupt has the next start set the data aside, if a read has found it corrupt.
+func (d *disk) markIfCorrupt() error {
+	if d.store == nil || !errors.Is(d.store.Err(), store.ErrCorrupt) {
+		return nil
+	}
+	return files.Touch(d.fs, d.path(currentDir, corruptFile))
+}
 
 func (d *disk) closeFiles() (err error) {
 	if d.log != nil {
@@ -126,10 +132,8 @@ func (d *disk) closeFiles() (err error) {
 
 // Close releases the replica's files, once none of its jobs is running. It saves
 // nothing, so to stop is the same as to crash.
-func (d *disk) Close() (err error) {
-	if d.store != nil && errors.Is(d.store.Err(), store.ErrCorrupt) {
-		err = d.markCorrupt()
-	}
+func (d *disk) Close() error {
+	err := d.markIfCorrupt()
 	err = errors.Join(err, d.closeFiles())
 	if d.lock != nil {
 		err = errors.Join(err, d.lock.Close())

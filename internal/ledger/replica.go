@@ -18,7 +18,6 @@ import (
 	"example.com/relay/internal/ledger/store"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
-	"example.com/relay/protocol/wire"
 )
 
 // A Replica is a node.Core. It reads its disk as it goes, and writes it only in jobs.
@@ -47,15 +46,15 @@ type Replica struct {
 
 // Open reads a replica's disk, and returns it ready for its first round.
 func Open(c *config.Node, fs vfs.FS, o Options) (*Replica, error) {
-	if !c.Network.Is(c.Name, config.Replica) || c.Ledger == nil {
-		return nil, fmt.Errorf("%s must be a ledger's replica in the directory, and have a [ledger] section", c.Name)
+	if err := checkSettings(c); err != nil {
+		return nil, err
 	}
 	r := &Replica{
 		disk: disk{fs: fs, root: c.Resolve(c.Data)}, name: c.Name, ledger: c.Network.Ledger(c.Self().Ledger), genesis: c.Ledger,
 		directory: c.Network, chunk: cmp.Or(o.ChunkBytes, defaultChunkBytes), greeted: map[string]bool{},
 		key: c.Key, seed: o.Seed,
 	}
-	genesis := r.digestGenesis()
+	genesis := digestGenesis(r.ledger, r.genesis)
 	past, err := r.load(genesis)
 	if err != nil {
 		_ = r.Close() // The first error is the one that matters.
@@ -75,16 +74,6 @@ func Open(c *config.Node, fs vfs.FS, o Options) (*Replica, error) {
 		ClockSlack: bounds.Message + 2*bounds.Skew, CommitBound: bounds.Commit,
 	})
 	return r, nil
-}
-
-func (r *Replica) digestGenesis() protocol.Hash {
-	g, replicas := r.genesis, slices.Sorted(slices.Values(r.ledger.Replicas))
-	fields := []any{&r.ledger.ID, &replicas, &g.Customers, &g.CustomerBalance, &g.CustomerOwner}
-	byName := func(a, b config.Account) int { return cmp.Compare(a.Name, b.Name) }
-	for _, a := range slices.SortedFunc(slices.Values(g.Accounts), byName) {
-		fields = append(fields, &a.Name, &a.Owner, wire.Optional(&a.Watcher), &a.Balance)
-	}
-	return protocol.Digest("genesis", fields...)
 }
 
 // digestKeys says which machines a directory takes for this ledger's replicas.
@@ -128,10 +117,14 @@ func (r *Replica) loadBook(genesis protocol.Hash) (err error) {
 		return err
 	}
 	mark := r.store.Mark()
-	if mark != (store.Mark{}) && mark.Genesis != genesis {
-		return errors.New("it was written under other [ledger] settings, or another list of replicas")
+	// Nothing rests on the settings until the log has an entry, so till then an operator may correct them.
+	if mark.Genesis != genesis && mark != (store.Mark{}) && r.log.End().Index > 0 {
+		return errOtherSettings
 	}
-	if r.book, err = book.New(r.ledger.ID, r.genesis, r.store); err != nil || mark != (store.Mark{}) {
+	if r.book, err = book.New(r.ledger.ID, r.genesis, r.store); err != nil {
+		return err
+	}
+	if err := r.noteGenesis(genesis); err != nil || mark.Genesis == genesis {
 		return err
 	}
 	mark.Genesis = genesis
@@ -200,7 +193,10 @@ func (r *Replica) Ready(now protocol.Instant) node.Effects {
 	if err := r.store.Err(); err != nil {
 		// Some answer in this round may rest on a read that failed.
 		r.stopped = true
-		stop := func() (any, error) { return nil, fmt.Errorf("the store in %s: %w", r.root, err) }
+		stop := func() (any, error) {
+			// Not only in Close: that waits for other jobs, and the process may be killed first.
+			return nil, errors.Join(fmt.Errorf("the store in %s: %w", r.root, err), r.markIfCorrupt())
+		}
 		return node.Effects{Jobs: []node.Job{stop}}
 	}
 	return effects

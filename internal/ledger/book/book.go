@@ -51,6 +51,15 @@ func New(ledger string, genesis *config.LedgerSettings, s *store.Store) (*Book, 
 	return b, b.load()
 }
 
+// CheckGenesis says why no book can begin with some settings, or is nil.
+func CheckGenesis(genesis *config.LedgerSettings) error {
+	b := &Book{genesis: genesis, customers: new(Holders), accounts: map[string]*account{}}
+	if err := b.openAccounts(); err != nil {
+		return fmt.Errorf("the ledger's genesis: %w", err)
+	}
+	return nil
+}
+
 // openAccounts makes the book as it is at genesis.
 func (b *Book) openAccounts() error {
 	g, tooMuch := b.genesis, errors.New("balances must not be negative, and their sum must fit in 63 bits")
