@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -11,7 +12,6 @@ import (
 // One clock is a year ahead for a second, and is then put right. A restart follows, as an operator would try one.
 // Ten minutes later the ledger must take payments again.
 func TestALedgerOutlivesOneSecondOfABadClock(t *testing.T) {
-	bugs.Open(t, 92, bugs.Always)
 	t.Parallel()
 	for name, replicas := range map[string]int{"control, three replicas": 3, "one replica": 1} {
 		t.Run(name, func(t *testing.T) {
@@ -35,4 +35,51 @@ func TestALedgerOutlivesOneSecondOfABadClock(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALoneReplicaBelievesALeapThatLasts(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0).up()
+	h, p := c.leader(), escrow(protocol.Universal, slot("1", 1), "carol", c.now.Add(time.Minute))
+	c.member("wallet").ok(p)
+	h.paused = c.now.Add(10 * time.Minute)
+	c.pass(10*time.Minute + 5*time.Second)
+	if err := h.replica.Unready(); !errors.Is(err, errLeap) {
+		t.Errorf("5 s after a pause of 10 minutes it says: %v", err)
+	}
+	began := c.now
+	if c.member("carol").ask(claim(p)).Refusal == protocol.OK {
+		t.Error("a claim that was sent after the expiry succeeded")
+	}
+	if waited := c.now.Sub(began); waited > 6*time.Second {
+		t.Errorf("it took %v more to answer", waited)
+	}
+}
+
+func TestALoneReplicaDoesNotDoubtAClockThatWasBehindAndIsPutRight(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0).up()
+	h := c.leader()
+	h.skew = -365 * 24 * time.Hour
+	c.pass(5 * time.Minute)
+	h.skew = 0
+	if c.pass(TickEvery); h.replica.Unready() != nil {
+		t.Error(h.replica.Unready())
+	}
+	c.pay(1)
+}
+
+func TestALoneReplicaOutlivesAStartWithItsClockAhead(t *testing.T) {
+	bugs.Open(t, 243, bugs.Always)
+	t.Parallel()
+	c := newCluster(t, 1, 0).up()
+	c.pay(1)
+	h := c.leader()
+	h.skew = 365 * 24 * time.Hour
+	c.restart(h, h.disk)
+	c.member("wallet").do(&protocol.Transfer{Slot: slot("1", "meanwhile"), Payee: "2", Amount: 1}, nil)
+	c.pass(time.Second)
+	h.skew = 0
+	c.pass(5 * time.Minute)
+	c.member("wallet").ok(escrow(protocol.Universal, slot("1", "later"), "carol", c.now.Add(time.Hour)))
 }

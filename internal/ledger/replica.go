@@ -41,6 +41,7 @@ type Replica struct {
 	copies    copies
 	favoured  []node.Favour
 	strain    node.Strain
+	leap      leapGuard
 	stopped   bool
 }
 
@@ -137,7 +138,7 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 	if r.stopped {
 		return
 	}
-	r.clock = now
+	r.setClock(now)
 	r.group.Step(now, from, input)
 	r.checkLeading()
 	switch m := input.(type) {
@@ -154,6 +155,7 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 	case node.Strain:
 		r.strain = m
 	case node.Tick:
+		r.leap.tick()
 		r.favourPayees()
 	case node.Down:
 		delete(r.greeted, from)
@@ -180,7 +182,7 @@ func (r *Replica) Ready(now protocol.Instant) node.Effects {
 	if r.stopped {
 		return node.Effects{}
 	}
-	r.clock = now
+	r.setClock(now)
 	r.group.Advance(now)
 	r.checkLeading()
 	if r.leader != nil {
@@ -202,8 +204,15 @@ func (r *Replica) Ready(now protocol.Instant) node.Effects {
 	return effects
 }
 
+func (r *Replica) setClock(now protocol.Instant) {
+	r.clock = now
+	if len(r.ledger.Replicas) == 1 {
+		r.leap.see(now, r.book.Now())
+	}
+}
+
 func (r *Replica) checkLeading() {
-	leading := r.group.Leading()
+	leading := r.group.Leading() && !r.leap.doubts
 	// A follower announces each new term too: its callers' links to the winner may be dead.
 	if leading == (r.leader != nil) && r.announced == r.group.Term() {
 		return

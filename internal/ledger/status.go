@@ -42,6 +42,9 @@ func (r *Replica) Unready() error {
 	if r.stopped || !r.group.Serving() {
 		return errors.New("it has not caught up with the other replicas")
 	}
+	if r.leap.doubts {
+		return errLeap
+	}
 	if r.group.Hung() {
 		return errors.New("its disk has not finished a sync for some seconds")
 	}
