@@ -10,7 +10,7 @@ import (
 )
 
 // A replica that is behind copies from one peer, outside raft and with no need
-// of a leader. It asks for one part at a time, so it is never sent more than it
+// of a leader. It asks for each part, so it is never sent more than it
 // can take, and a late answer is known by its nonce.
 
 const (
@@ -26,10 +26,15 @@ type copying struct {
 	source     *peer
 	target     raftlog.Position // It is done when the log is as good as this.
 	leaderless bool
-	next       Fetch // Its nonce is zero unless an answer is awaited.
-	tick       int   // When it was sent.
+	next       Fetch // Its nonce is zero unless its answer is awaited. Its part is zero unless a snapshot has begun.
+	tick       int   // When a part was last asked for, or came.
 	heardTick  int   // When anything last came from the source.
-	live       []store.Pair
+
+	// Of the snapshot under way.
+	parts  []part
+	ended  bool  // Its last part has come.
+	stored []int // The ticks at which parts were lately stored.
+	live   []store.Pair
 }
 
 type lending struct {
@@ -46,7 +51,10 @@ func (g *Group) startCopy(source *peer, target raftlog.Position) {
 // fetch asks for the next part, once the store is free to take it.
 func (g *Group) fetch() {
 	switch c := g.copy; {
-	case c == nil || g.storing || c.next.Nonce != 0:
+	case c == nil:
+	case c.next.Part > 0:
+		g.fetchParts(c)
+	case g.storing || c.next.Nonce != 0:
 	case !g.Log.End().Behind(c.target):
 		g.rejoin(c.leaderless)
 	default:
@@ -60,7 +68,8 @@ func (g *Group) fetch() {
 func (g *Group) abandonCopy() {
 	switch {
 	case g.storing:
-		// The job may be replacing the state. The next Fetch will fail in its turn.
+		// The job may be replacing the state. The next part will fail in its turn.
+		g.copy.failParts()
 	case g.survey != nil:
 		g.startSurvey()
 	default:
@@ -103,6 +112,10 @@ func (g *Group) awaited(p *peer, nonce uint64) bool {
 }
 
 func (g *Group) hearStretch(p *peer, m *Stretch) {
+	if g.awaitedPart(p, m.Nonce) >= 0 {
+		g.abandonCopy() // The source has let go of the snapshot.
+		return
+	}
 	if !g.awaited(p, m.Nonce) {
 		return
 	}
@@ -128,30 +141,6 @@ func (g *Group) hearStretch(p *peer, m *Stretch) {
 	g.fetch()
 }
 
-func (g *Group) hearSnapshot(p *peer, m *Snapshot) {
-	if !g.awaited(p, m.Nonce) {
-		return
-	}
-	c, at := g.copy, position(m.Mark)
-	receive, cursor, err := g.Store.Receive(m.History)
-	if err != nil || m.Mark.Genesis != g.Genesis || !c.next.After.Behind(at) || at.Index <= g.applied.Index {
-		g.abandonCopy()
-		return
-	}
-	c.live = append(c.live, m.Live...)
-	c.next.Cursor, c.next.Part = max(c.next.Cursor, cursor), c.next.Part+1
-	g.storing = true
-	g.do(receive, func() {
-		if m.Last {
-			g.adopt(at.Term)
-			g.afterSync(func() { g.install(c, m.Mark) })
-		} else {
-			g.storing = false
-			g.fetch()
-		}
-	})
-}
-
 func (g *Group) install(c *copying, mark store.Mark) {
 	g.do(g.Store.Install(mark, c.live), func() {
 		slog.Info("installed a snapshot", "from", c.source.name, "index", mark.Index)
@@ -159,7 +148,7 @@ func (g *Group) install(c *copying, mark store.Mark) {
 		g.Store.Saved(mark)
 		g.Log.Checkpointed(g.applied)
 		g.Machine.Load()
-		c.live, c.next = nil, Fetch{After: g.applied, Cursor: mark.Cursor}
+		c.live, c.ended, c.next = nil, false, Fetch{After: g.applied, Cursor: mark.Cursor}
 		g.fetch()
 	})
 }

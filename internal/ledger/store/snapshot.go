@@ -75,10 +75,9 @@ func (s *Source) Close() {
 	}
 }
 
-// Receive returns a job that stores a snapshot's history, and the last cursor in
-// that. The history stays out of sight until a checkpoint passes it.
-func (s *Store) Receive(records [][]byte) (job func() error, last uint64, err error) {
-	history := make([]settled, len(records))
+// Receive returns a job that stores a snapshot's history. That stays out of sight until a checkpoint passes it.
+func (s *Store) Receive(records [][]byte) (job func() error, err error) {
+	history, last := make([]settled, len(records)), uint64(0)
 	for i, data := range records {
 		var r Record
 		err := wire.Decode(data, &r)
@@ -86,7 +85,7 @@ func (s *Store) Receive(records [][]byte) (job func() error, last uint64, err er
 			s.fail(err) // No other replica's copy will be older.
 		}
 		if err != nil || r.Cursor <= last {
-			return nil, 0, wire.ErrMalformed
+			return nil, wire.ErrMalformed
 		}
 		history[i], last = summarize(&r, data), r.Cursor
 	}
@@ -97,7 +96,7 @@ func (s *Store) Receive(records [][]byte) (job func() error, last uint64, err er
 			return fmt.Errorf("saving a snapshot: %w", err)
 		}
 		return batch.Close()
-	}, last, nil
+	}, nil
 }
 
 // Install is like Checkpoint, for a snapshot whose history has all been received.
