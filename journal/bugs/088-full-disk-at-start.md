@@ -1,17 +1,17 @@
 # 88. A notary that is started on a full disk spins for ever, reports no error, and does not stop when asked
 
-- State: open
+- State: fixed
 - Class: D
 - Takes: an ordinary fault
 - Found by: the opening review
-- Tests: `TestANotaryThatStartsOnAFullDiskStops`
+- Tests: `TestANotaryThatStartsOnAFullDiskStops`, `TestOpeningAStoreOnAFullDiskFails`
 
-**Seen at ccfae1d** (real nodes in one process): "after 5 s and 88945 failed writes, it has not stopped", "it does not stop when it is asked to, as by SIGTERM"; 3 of 3 runs, 16 s; the control passes.
+**How it showed.** A full disk stops a notary, and its supervisor starts it again before anyone has made room. It then retries a write some 10,000 times a second, and `Run` never returns, even when its context ends.
 
-**How it shows.** A full disk stops a notary, and its supervisor starts it again before anyone has made room. It then retries a write some 10,000 times a second, and `Run` never returns, even when its context ends.
+**Cause.** Opening a Pebble store flushes its replayed log, and waits until no flush is running. Pebble starts a failed flush again at once.
 
-**Promise broken.** promises.md 8: "A failed sync or a full disk stops a replica or a notary".
+**The fix.** `files.OpenPebble` returns at the first failure of the disk. The notary's store, the ledger's and the wallet's Open Payments store all open through it. It does not give up for corruption, after which a node opens a new store in the same folder.
 
-**Cause.** `store.Open` (`pebble.go`) calls `pebble.Open` and waits for it. That flushes the replayed log, and waits until no flush is running. Pebble starts a failed flush again at once. `BackgroundError` records the failure, but nothing looks at it until `pebble.Open` returns.
+**What it costs.** Pebble goes on trying until the process ends, or until there is room, when the store is closed.
 
-**A way to fix it.** Open in a goroutine, and return at the first failure, as the ledger's store does with `guard`. The abandoned goroutine still holds the folder, so the process must then exit: take care with `Run`, which opens again after `ErrCorrupt`. Tried in a rough trial: this test and the package's pass. The wallet's Open Payments store calls `pebble.Open` in the same unguarded way (not tested).
+**The tests.** Without the fix: "after 5 s and 21427 failed writes, it has not stopped". With it the notary stops with the error. That test waits on real time, so it is now among the slow ones; the second is quick. A wallet's start on a full disk was not tried.

@@ -1,17 +1,17 @@
 # 92. One second of a clock far ahead makes a ledger of one replica refuse every escrow until that date
 
-- State: open
+- State: fixed
 - Class: D
 - Takes: a rare fault
 - Found by: the opening review
-- Tests: `TestALedgerOutlivesOneSecondOfABadClock`
+- Tests: `TestALedgerOutlivesOneSecondOfABadClock`, `TestALoneReplicaBelievesALeapThatLasts`, `TestALoneReplicaDoesNotDoubtAClockThatWasBehindAndIsPutRight`
 
-**Seen at ccfae1d** (unit test): "an escrow in atomic mode that is due in an hour is refused as expired: the log's time is 8760h0m0s ahead"; 1 of 1 runs failed (deterministic); 0.2 s.
+**How it showed.** A lone replica's clock is a year ahead for one second, in which a transfer commits. The clock is put right, and the replica restarted. Every escrow is then refused as `expired`, in both modes. The operator has no way back. Three replicas shrug the same fault off.
 
-**How it shows.** A lone replica's clock is a year ahead for one second, in which a transfer commits. The clock is put right, and the replica restarted. Every escrow is then refused as `expired`, in both modes. The operator has no way back. Three replicas shrug the same fault off.
+**Cause.** With no peers, the median of the clocks is the replica's own, and the time in the log never goes back.
 
-**Promise broken.** ledger.md: "one bad clock moves it by at most that sum and 100 ms". It makes no exception for a lone replica, though such a clock breaks the published `skew`.
+**The fix.** After its clock leaps ahead by over a minute, a lone replica does not lead until the new time has lasted a second for each minute of the leap, or the clock is put right. So a bad clock puts the log ahead by at most a minute, or sixty times as long as it was bad. A clock that is wrong at a start is still believed: that is [bug 243](243-lone-start-ahead.md).
 
-**Cause.** With no peers, the median in `Group.Time` (replication/clock.go) is the replica's own clock. The check after a jump, `askTime`, asks a majority, which is itself. `Book.Advance` never goes back.
+**What it costs.** A real pause of over a minute is a sixtieth longer, unless the operator restarts the replica. So is a correction of a clock that was behind from the start, as far as it goes beyond the log's time: that can be days, and `/readyz` says what to do. Ledgers of several replicas are as before.
 
-**A way to fix it.** When a lone replica's clock jumps far beyond its ticks, hold commands until the new time has lasted a while, and beyond some limit until the operator confirms it. Do not write the old time meanwhile: after a real pause that would make late claims timely. A clock that is wrong at start needs the same check against the log. Not tried.
+**The tests.** Without the fix: "the log's time is 8760h0m0s ahead". With it, it passes. The others show that a pause of ten minutes costs ten seconds and makes no late claim timely, and that a clock which goes back and is put right costs nothing.
