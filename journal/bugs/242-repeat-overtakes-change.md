@@ -14,4 +14,4 @@
 
 **What it costs.** Such an escrow may be sent twice. Speed was not measured.
 
-**The tests.** The first is deterministic. Without the fix: "it is the reply to a repeat: true; its change came first: false". At 109ed06 seed 173 of the second failed, and passed with this fix alone. With all of this day's fixes to the ledger, 2,000 seeds pass.
+**The tests.** The first is deterministic. Without the fix: "it is the reply to a repeat: true; its change came first: false". At 109ed06 seed 173 of the second failed, and passed with this fix alone. With the fixes for bugs 66, 92, 93 and 235 too, 2,000 seeds pass.

@@ -80,7 +80,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [63](063-rotation-loses-grant.md) | E | If the answer to a token's rotation is lost, as when the ledger pauses, the client loses its grant for good | the opening review | fixed | `TestAPausedLedgerDoesNotCostAClientItsGrant` |
 | [64](064-accept-answered-before-sent.md) | B | A busy wallet answers an accept "signed and sent" in good time, sends it late, and the payment is refunded | the opening review | fixed | `TestAnAcceptanceThatIsAnsweredInGoodTimeIsPaid` |
 | [65](065-notary-stamps-late.md) | B | Busy notaries abort a payment whose signature reached all of them 600 ms before the deadline | the opening review | fixed | `TestASignatureThatReachesBusyMembersInTimeExecutes` |
-| [66](066-hub-streams-catch-up-one-by-one.md) | B | After a power cut a busy hub's wallet refuses every accept for a minute, and timely payments are refunded | the opening review | **open** | `TestStreamsShareAPageThoughTheLedgerHasACharter` |
+| [66](066-hub-streams-catch-up-one-by-one.md) | B | After a power cut a busy hub's wallet refuses every accept for a minute, and timely payments are refunded | the opening review | fixed | `TestStreamsShareAPageThoughTheLedgerHasACharter` |
 | [67](067-event-stream-never-opens.md) | E | At a busy wallet the stream of events never opens, so receivers hear of offers late or not at all | the opening review | fixed | `TestAStreamOpensAtAWalletWhoseRoundsAreLong` |
 | [68](068-offers-wait-for-history.md) | E | A resumed stream of events shows no offer, old or new, until the ledger has answered a page of history | the opening review | fixed | `TestAResumedStreamShowsOffersBeforeItsFirstPageHasCome` |
 | [69](069-busy-leader-loses-ticks.md) | E | A busy leader with rounds of 130 ms misses its heartbeats, and is deposed again and again with no fault | the opening review | fixed | `TestALeaderWhoseRoundsAreShorterThanAHeartbeatIsNotDeposed` |
@@ -102,18 +102,18 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [85](085-two-faced-firms-delay-revocation.md) | C | A thousand two-faced firms delay a revocation by 2m25s on one honest link, where 20 s is promised | the opening review | fixed | `TestTwoFacedFirmsHoldUpNoRevocation` |
 | [86](086-stolen-keeper-admits-for-good.md) | C | A firm that was admitted with a stolen keeper's key cannot be expelled, even by a new keeper | the opening review | fixed | `TestANewKeeperCanExpelWhomAThiefAdmitted` |
 | [87](087-full-disk-kills-wallet.md) | D | A full disk ends a wallet that has Open Payments on, even if nobody uses Open Payments | the opening review | fixed | `TestAWalletWithAFullDiskGoesOnPaying` |
-| [88](088-full-disk-at-start.md) | D | A notary that is started on a full disk spins for ever, reports no error, and does not stop when asked | the opening review | **open** | `TestANotaryThatStartsOnAFullDiskStops` |
+| [88](088-full-disk-at-start.md) | D | A notary that is started on a full disk spins for ever, reports no error, and does not stop when asked | the opening review | fixed | `TestANotaryThatStartsOnAFullDiskStops` |
 | [89](089-committee-of-one-crashes.md) | D | A notary that is a committee of one crashes when it comes back from a power cut on a slow disk | the opening review | fixed | `TestACommitteeOfOneComesBackOnASlowDisk` |
 | [90](090-clock-glitch-ledger-slow.md) | D | After its clock is briefly ahead, a connector or wallet refuses payments for as long as it was ahead by | the opening review | fixed | `TestAConnectorTradesAgainOnceItsClockIsRight` |
 | [91](091-two-commands-at-once.md) | D | Two of an operator's commands at once cut each other off until both time out, though both have moved money | the opening review | **open** | `TestTwoOfAnOperatorsCommandsAtOnceAreBothAnswered` |
-| [92](092-lone-clock-step.md) | D | One second of a clock far ahead makes a ledger of one replica refuse every escrow until that date | the opening review | **open** | `TestALedgerOutlivesOneSecondOfABadClock` |
-| [93](093-copy-never-ends.md) | D | A distant replica that has lost its disk never catches up while one member keeps writing | the opening review | **open** | `TestAReplicaCatchesUpWhileOneMemberKeepsWriting` |
+| [92](092-lone-clock-step.md) | D | One second of a clock far ahead makes a ledger of one replica refuse every escrow until that date | the opening review | fixed | `TestALedgerOutlivesOneSecondOfABadClock` |
+| [93](093-copy-never-ends.md) | D | A distant replica that has lost its disk never catches up while one member keeps writing | the opening review | fixed | `TestAReplicaCatchesUpWhileOneMemberKeepsWriting` |
 | [94](094-adoption-unbounded.md) | D | A lying ledger can exhaust a connector's memory, and close its pairs between other ledgers | the opening review | fixed | `TestALedgerThatSaysWeHaveForwardedCannotExhaustOurMemory` |
 | [95](095-made-up-executions.md) | E | A ledger that makes up executions has a connector refuse payments between two other ledgers as ledger_slow | the opening review | fixed | `TestALedgersMadeUpExecutionsCloseNoOtherPair` |
 | [96](096-adopted-amount.md) | E | With three cents, a wallet can make a connector that has just restarted refuse everybody's payments | the opening review | fixed | `TestThreeCentsCannotShutARestartedConnector` |
 | [97](097-one-cent-blocks-draining.md) | D | One parked cent that names a silent ledger keeps a restarted connector from ever reporting that it has drained | the opening review | fixed | `TestACentThatNamesASilentLedgerDoesNotKeepUsFromDraining` |
 | [98](098-keeper-stalls-nodes.md) | D | The keeper can make every payment take seconds, with idle ledgers that list their keys twice | the opening review | fixed | `TestTheKeepersEntriesCannotStallTheNodes` |
-| [99](099-empty-executions.md) | E | Eight members that ask for their own empty list of executions make a ledger sixty times slower for all | the opening review | **open** | `TestEmptyReadsOfExecutionsSlowNobodyElse` |
+| [99](099-empty-executions.md) | E | Eight members that ask for their own empty list of executions make a ledger sixty times slower for all | the opening review | fixed | `TestEmptyReadsOfExecutionsSlowNobodyElse` |
 | [100](100-key-change-locks-node-out.md) | E | `relay keys change`, run as root, leaves a key file that the node's own user cannot read | the opening review | fixed | `TestChangingAKeyLeavesItsFileReadableByTheNode` |
 | [101](101-reload-keeps-old-url.md) | E | After a wallet's api URL is changed and reloaded, its Open Payments goes on using the old URL | the opening review | fixed | `TestAReloadGivesOpenPaymentsTheWalletsNewURL` |
 | [102](102-hasty-key-changes.md) | E | A sixth change of key in quick succession cuts a wallet off from its own ledger for up to 10 s | the opening review | fixed | `TestHastyChangesOfKeyCutNoWalletOff` |
@@ -142,6 +142,15 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [223](223-one-honest-proposer.md) | E | Two faulty notaries of seven can halve a very busy member's share of the log | a developer of the notaries' log | **open** | `TestSkippingAndCrowdingCannotTakeAwayAnHonestMembersShareOfTheLog` |
 | [230](230-verify-ignores-revocations.md) | C | `relay verify` says nothing of a signer that its directory shows as revoked | the opening review | fixed | `TestVerifyWarnsOfARevokedSigner` |
 | [231](231-large-two-faced-firms.md) | C | Thousands of large two-faced firms delay a revocation that was made while a link was down | a developer of the directory | **open** | `TestThousandsOfLargeTwoFacedFirmsHoldUpNoRevocation` |
+| [235](235-thawed-replica.md) | A | A frozen replica that thaws after it was started elsewhere votes with its old log, and the ledger loses a confirmed transfer | a tester of the core | fixed | `TestAReplicaThatThawsAfterItsSuccessorStartedLosesNothing` |
+| [236](236-lone-notary-sets-store-aside.md) | A | A notary that is a committee of one throws away a corrupt store, and leaves a payment half done | a tester of the core | fixed | `TestACommitteeOfOneKeepsItsCorruptStoreAndDoesNotStart` |
+| [237](237-manifest-tail-panics.md) | D | One bad bit at the end of a replica's manifest makes it panic at every start | a tester of the core | fixed | `TestAReplicaComesBackFromOneBadBit` |
+| [238](238-bad-filter-hangs.md) | D | One bad bit in a table's filter hangs a starting replica for minutes, and a kill starts it over | a tester of the core | fixed | `TestAReplicaComesBackFromOneBadBit` |
+| [239](239-restored-ledger-ignored.md) | D | After a ledger is restored from a backup, its wallet and connectors ignore it, or fail atomic payments, until they are restarted | a tester of the core | fixed | `TestALowerTermIsFollowedOnlyOnceTheLeaderIsGone` |
+| [240](240-check-passes-bad-replica.md) | E | `relay check` says "ok" for a replica that cannot start | a tester of the core | fixed | `TestCheckRefusesAReplicaThatCouldNotStart` |
+| [241](241-wrong-settings-stick.md) | E | A new replica that is first started with the wrong `[ledger]` settings cannot start with the right ones | a tester of the core | fixed | `TestAnEmptyReplicaJoinsOnceItsSettingsAreCorrected` |
+| [242](242-repeat-overtakes-change.md) | E | The reply to a repeated command can come before the change that the first caused | a developer of the ledger | fixed | `TestTheReplyToARepeatFollowsTheFirstCommandsChange` |
+| [243](243-lone-start-ahead.md) | D | A ledger of one replica that starts with its clock far ahead refuses every escrow until that date | a developer of the ledger | **open** | `TestALoneReplicaOutlivesAStartWithItsClockAhead` |
 | [245](245-grant-outlives-token.md) | A | After a wallet's leaked token is changed, the thief can still empty an account by an Open Payments grant that it gave itself | a tester of the clients | fixed | `TestAGrantDoesNotOutliveTheTokenThatAllowedIt` |
 | [246](246-bill-overpaid-by-accept.md) | B | A completed Open Payments bill is paid again if the merchant accepts the offers that its stream shows | a tester of the clients | fixed | `TestAMerchantThatAcceptsEveryOfferIsNotPaidTwiceForABill` |
 | [247](247-stranger-signs-for-customer.md) | C | With Open Payments on, a stranger can have a wallet sign for a payment to a customer who has turned auto-accept off | a tester of the clients | fixed | `TestAStrangersBillDoesNotSignForACustomerWhoChoseToBeAsked` |
