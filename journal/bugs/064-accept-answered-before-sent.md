@@ -1,6 +1,6 @@
 # 64. A busy wallet answers an accept "signed and sent" in good time, sends it late, and the payment is refunded
 
-- State: fixed
+- State: open
 - Class: B
 - Takes: plain use
 - Found by: the opening review
@@ -23,3 +23,4 @@ Two more causes showed under load. A caller that sends one batch at a time could
 Universal acceptances, automatic ones and those of Open Payments still wait for the core.
 
 **The tests.** Without the fix, the first says 'told "signed and sent" 2.398s before the deadline, and the payment was refunded'. With it, that passed five runs of five. Both of the original tests moved to `lab/attacks`, and the first is now marked slow.
+The second still fails at times, so the bug stays open.

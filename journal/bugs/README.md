@@ -78,7 +78,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [61](061-bill-swept-by-clock.md) | A | A wallet's clock that is over a month ahead for some seconds deletes every open Open Payments bill | the opening review | fixed | `TestAnOpenBillOutlastsAClockThatIsAheadForAMoment` |
 | [62](062-bad-bit-loses-webhooks.md) | A | One bad bit in webhooks.json makes a wallet silently skip the webhooks of later payments | the opening review | fixed | `TestOneBadBitLosesNoWebhook` |
 | [63](063-rotation-loses-grant.md) | E | If the answer to a token's rotation is lost, as when the ledger pauses, the client loses its grant for good | the opening review | fixed | `TestAPausedLedgerDoesNotCostAClientItsGrant` |
-| [64](064-accept-answered-before-sent.md) | B | A busy wallet answers an accept "signed and sent" in good time, sends it late, and the payment is refunded | the opening review | fixed | `TestAnAcceptanceThatIsAnsweredInGoodTimeIsPaid` |
+| [64](064-accept-answered-before-sent.md) | B | A busy wallet answers an accept "signed and sent" in good time, sends it late, and the payment is refunded | the opening review | **open** | `TestAnAcceptanceThatIsAnsweredInGoodTimeIsPaid` |
 | [65](065-notary-stamps-late.md) | B | Busy notaries abort a payment whose signature reached all of them 600 ms before the deadline | the opening review | fixed | `TestASignatureThatReachesBusyMembersInTimeExecutes` |
 | [66](066-hub-streams-catch-up-one-by-one.md) | B | After a power cut a busy hub's wallet refuses every accept for a minute, and timely payments are refunded | the opening review | fixed | `TestStreamsShareAPageThoughTheLedgerHasACharter` |
 | [67](067-event-stream-never-opens.md) | E | At a busy wallet the stream of events never opens, so receivers hear of offers late or not at all | the opening review | fixed | `TestAStreamOpensAtAWalletWhoseRoundsAreLong` |

@@ -23,6 +23,7 @@ import (
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
@@ -170,6 +171,7 @@ func starve(t *testing.T, pid int) {
 // The same without any model. The wallet is as starved in the control, where its own customers order nothing,
 // so it has CPU enough for every acceptance. It may refuse orders, and need not show offers. What it shows and has accepted in good time must be paid.
 func TestAStarvedWalletPutsAcceptancesAheadOfOrders(t *testing.T) {
+	bugs.Open(t, 64, bugs.Sometimes)
 	slow.Test(t)
 	for name, perSecond := range map[string]int{"control, no orders": 0, "1,000 orders a second": 1000} {
 		t.Run(name, func(t *testing.T) {
