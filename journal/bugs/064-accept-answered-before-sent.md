@@ -4,7 +4,7 @@
 - Class: B
 - Takes: plain use
 - Found by: the opening review
-- Tests: `TestAnAcceptanceThatIsAnsweredInGoodTimeIsPaid`, `TestAStarvedWalletPutsAcceptancesAheadOfOrders`, `TestOrdersDoNotHoldTheirCallerThroughALongRound`, `TestAnOfferHasOneAnswerWhoeverGivesIt`, `TestTheCoreSendsWhatTheFrontEndCouldNotAndRepeatsIt`, `TestAnAnswerIsNotCalledSentWhileItWaitsForItsBatch`, `TestAStarvedWalletJudgesAnOfferWhenItsRoundEnds`
+- Tests: `TestAnAcceptanceThatIsAnsweredInGoodTimeIsPaid`, `TestAStarvedWalletPutsAcceptancesAheadOfOrders`, `TestAnAcceptanceIsNotAnsweredBeforeItsRoundHasEnded`, `TestOrdersDoNotHoldTheirCallerThroughALongRound`, `TestAnOfferHasOneAnswerWhoeverGivesIt`, `TestTheCoreSendsWhatTheFrontEndCouldNotAndRepeatsIt`, `TestAnAnswerIsNotCalledSentWhileItWaitsForItsBatch`, `TestAStarvedWalletJudgesAnOfferWhenItsRoundEnds`
 
 **How it showed.** A receiver accepted over 2 s before the deadline, and was answered "signed and sent". The wallet's round went on for seconds, the signature left too late, and the payment was refunded. This is the bench's `timely_unpaid`.
 

@@ -77,8 +77,9 @@ func atomicOrder(key, from, to string, deadline time.Duration) client.Order {
 // A longRound is a wallet's core that is told that it waits 20 ms for a CPU, and whose round goes on for a while after the next call.
 type longRound struct {
 	node.Core
-	rest   *atomic.Int64
-	called bool
+	rest    *atomic.Int64
+	called  bool
+	unaware bool // It is told of no wait.
 }
 
 func (l *longRound) Step(now protocol.Instant, from string, input any) {
@@ -93,7 +94,9 @@ func (l *longRound) Ready(protocol.Instant) node.Effects {
 	}
 	l.called = false
 	now := node.Real().Now()
-	l.Core.Step(now, "", node.Strain(20*time.Millisecond))
+	if !l.unaware {
+		l.Core.Step(now, "", node.Strain(20*time.Millisecond))
+	}
 	return l.Core.Ready(now)
 }
 
@@ -119,6 +122,26 @@ func TestAnAcceptanceThatIsAnsweredInGoodTimeIsPaid(t *testing.T) {
 				t.Errorf("the receiver was told \"signed and sent\" %v before the deadline, and the payment was %s", left.Round(time.Millisecond), p.State)
 			}
 		})
+	}
+}
+
+// A wallet that does not know itself starved leaves an acceptance to its core. It must not say "sent" before it is.
+func TestAnAcceptanceIsNotAnsweredBeforeItsRoundHasEnded(t *testing.T) {
+	slow.Test(t)
+	var next atomic.Int64
+	_, a, b := startStarved(t, func(core node.Core) node.Core { return &longRound{Core: core, rest: &next, unaware: true} })
+	ctx := t.Context()
+	must(a.Pay(ctx, atomicOrder("patient", "A:0", "B:1", time.Minute)))
+	var offers []client.Payment
+	for began := time.Now(); len(offers) == 0 && time.Since(began) < time.Minute; time.Sleep(100 * time.Millisecond) {
+		offers = must(b.Offers(ctx))
+	}
+	const round = time.Second
+	began := time.Now()
+	next.Store(int64(round))
+	must(0, b.Accept(ctx, offers[0].ID))
+	if took := time.Since(began); took < round {
+		t.Errorf("it was answered after %v, and the round that sends it took %v", took, round)
 	}
 }
 

@@ -29,7 +29,8 @@ func (s *server) accept(r *request) (any, error) {
 		return struct{}{}, nil
 	}
 	passed, err := ask(r.Context(), s.core, func(w *wallet.Wallet, done wallet.Answer[*client.Payment]) {
-		done(s.acceptOrPass(w, id, r.customer))
+		passed, refusal := s.acceptOrPass(w, id, r.customer)
+		w.WhenSent(func() { done(passed, refusal) })
 	})
 	if passed != nil {
 		err = s.openPayments.Accept(r.Context(), passed)
