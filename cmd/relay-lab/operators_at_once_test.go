@@ -12,7 +12,6 @@ import (
 // The replicas are 50 ms apart, there and back, so a commit takes a tenth of what the ledger publishes.
 // Two of the operator's commands must be answered, whether they are given one after the other or at once.
 func TestTwoOfAnOperatorsCommandsAtOnceAreBothAnswered(t *testing.T) {
-	bugs.Open(t, 91, bugs.Always)
 	for _, together := range []bool{false, true} {
 		t.Run(fmt.Sprint("together=", together), func(test *testing.T) {
 			b := newBank(test)
@@ -39,4 +38,23 @@ func TestTwoOfAnOperatorsCommandsAtOnceAreBothAnswered(t *testing.T) {
 			commands.Wait()
 		})
 	}
+}
+
+// No lock reaches from one machine to another, which a copy of the operator's folder stands for.
+func TestAnOperatorsCommandsFromTwoMachinesAreBothAnswered(test *testing.T) {
+	bugs.Open(test, 265, bugs.Sometimes)
+	b := newBank(test)
+	b.carry(&longLine{delay: 25 * time.Millisecond})
+	b.check(b.net.Up(b.Context()))
+	b.wait(bankReplicas...)
+	b.run("cp -Rp relay-net/nodes/A.operator relay-net/nodes/copy")
+	var commands sync.WaitGroup
+	for _, folder := range []string{"A.operator", "copy"} {
+		commands.Go(func() {
+			if output, status := b.try("relay issue A:1 100 --timeout 20s --config relay-net/nodes/" + folder + "/node.toml"); status != 0 {
+				b.Errorf("from %s, the command says: %s", folder, output)
+			}
+		})
+	}
+	commands.Wait()
 }

@@ -64,6 +64,7 @@ func Serve(ctx context.Context, c *config.Node, run func(context.Context, *confi
 			return fmt.Errorf("opening the admin endpoint: %w", err)
 		}
 		defer web.Close()
+		defer occupy(c.Resolve(c.Data))()
 	}
 	world := node.Real()
 	world.Attach = func(shell *node.Shell) {

@@ -19,6 +19,8 @@ const maxAnswer = 16 << 20
 type Client struct {
 	URL, Token string
 	HTTP       *http.Client // Nil for the default.
+
+	data string // The node's folder, if it is on this machine.
 }
 
 // An Error is a node's own word on why it cannot do as it was asked.
@@ -32,9 +34,12 @@ func (e *Error) Error() string { return e.Message }
 // ClientOf returns a client, on the same machine, of the node that a file configures.
 // It reads little else of the file, so that it can tell a node to judge a bad one.
 func ClientOf(path string) (*Client, error) {
-	url, token, err := config.ReadAdmin(path)
-	return &Client{URL: url, Token: token}, err
+	url, token, data, err := config.ReadAdmin(path)
+	return &Client{URL: url, Token: token, data: data}, err
 }
+
+// Running reports whether a node on this machine is seen to use the data folder, wherever it listens.
+func (c *Client) Running() bool { return occupied(c.data) }
 
 // Status asks the node how it is.
 func (c *Client) Status(ctx context.Context) (*Status, error) {

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 )
 
 // DataFormat is the version of all that a node keeps in its data folder.
@@ -46,4 +47,23 @@ func remedy(mark string) string {
 		return "upgrade it"
 	}
 	return "run the version that wrote it"
+}
+
+// occupy shows that a node runs in a data folder, until release is called or its process ends. The lock is shared, and keeps nobody out.
+func occupy(folder string) (release func()) {
+	dir, err := os.Open(folder)
+	if err != nil {
+		return func() {}
+	}
+	_ = syscall.Flock(int(dir.Fd()), syscall.LOCK_SH) // A disk without locks is no reason not to run.
+	return func() { dir.Close() }
+}
+
+func occupied(folder string) bool {
+	dir, err := os.Open(folder)
+	if err != nil {
+		return false
+	}
+	defer dir.Close()
+	return errors.Is(syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK)
 }

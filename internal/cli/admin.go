@@ -74,8 +74,12 @@ func awaitReady(ctx context.Context, endpoint *admin.Client) (any, error) {
 }
 
 func reload(ctx context.Context, endpoint *admin.Client) (any, error) {
-	if err := endpoint.Reload(ctx); !absent(err) {
+	err := endpoint.Reload(ctx)
+	switch {
+	case !absent(err):
 		return "reloaded", err
+	case endpoint.Running():
+		return nil, errElsewhere
 	}
 	return "not running", nil
 }
@@ -100,9 +104,14 @@ func stopNode(ctx context.Context, endpoint *admin.Client) (any, error) {
 		if err := endpoint.Stop(ctx); !absent(err) {
 			return errors.Join(err, errors.New("it is still running"))
 		}
+		if endpoint.Running() {
+			return errElsewhere
+		}
 		return nil
 	})
 }
+
+var errElsewhere = errors.New("it is running, but not at the file's [admin] listen: put back the address that it started with")
 
 func absent(err error) bool { return errors.Is(err, syscall.ECONNREFUSED) }
 

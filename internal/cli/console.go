@@ -44,7 +44,7 @@ func (s *session) consoleFlag(cmd *cobra.Command) {
 }
 
 func everyCredential(n *local.Network) (paths []string) {
-	for _, node := range n.Spec.Nodes() {
+	for _, node := range n.Nodes() {
 		paths = append(paths, n.Path(node.Name, local.ConfigFile))
 	}
 	return paths

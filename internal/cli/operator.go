@@ -3,8 +3,12 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net"
+	"os"
 	"strings"
+	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -168,6 +172,11 @@ func (o *operator) move(verb, from, to string, words []string) error {
 func (o *operator) do(command wire.Value) error {
 	ctx, stop := context.WithCancel(o.ctx)
 	defer stop()
+	turn, err := o.awaitTurn()
+	if err != nil {
+		return err
+	}
+	defer turn.Close()
 	var reply *protocol.Reply
 	e, world := new(errand), node.Real()
 	e.Client = ledgerclient.New(o.ledger, &e.out)
@@ -184,6 +193,22 @@ func (o *operator) do(command wire.Value) error {
 		return refusal(reply.Refusal, "%s refused %s, and changed nothing", o.ledger.ID, o.config.Name)
 	}
 	return nil
+}
+
+// awaitTurn waits until no other command on this machine is using the key, since a ledger keeps one link for each member.
+// The turn lasts until the file is closed.
+func (o *operator) awaitTurn() (*os.File, error) {
+	key, err := os.Open(o.config.Resolve(o.config.KeyFile))
+	if err != nil {
+		return nil, err
+	}
+	for errors.Is(syscall.Flock(int(key.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK) {
+		if !node.Sleep(o.ctx, 10*time.Millisecond) {
+			key.Close()
+			return nil, refusal(protocol.Busy, "another command is still using the key of %s, so this one was not sent", o.config.Name)
+		}
+	}
+	return key, nil
 }
 
 // An errand is a core that is nothing but a ledger's client.

@@ -58,7 +58,7 @@ func (s *session) networkStatus() error {
 	if err != nil {
 		return err
 	}
-	nodes := n.Spec.Nodes()
+	nodes := n.Nodes()
 	statuses := make([]nodeStatus, len(nodes))
 	var replicas []string
 	var asking sync.WaitGroup

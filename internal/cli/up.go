@@ -79,7 +79,7 @@ func (s *session) startAll(n *local.Network) error {
 		return err
 	}
 	s.say("%s %d processes are up, after %s. Their keys, logs and data are in %s.",
-		green.of("Ready."), len(n.Spec.Nodes()), brief(time.Since(began)), s.net)
+		green.of("Ready."), len(n.Nodes()), brief(time.Since(began)), s.net)
 	return nil
 }
 

@@ -107,23 +107,25 @@ func ReadSettings(path string) (*Node, error) {
 // ErrNoAdmin is ReadAdmin's answer for a node without an endpoint.
 var ErrNoAdmin = errors.New("it has no [admin] section")
 
-// ReadAdmin returns how to call a node's admin endpoint from its own machine.
+// ReadAdmin returns how to call a node's admin endpoint from its own machine, and its data folder.
 // It reads nothing else of the configuration.
-func ReadAdmin(path string) (url, token string, err error) {
+func ReadAdmin(path string) (url, token, data string, err error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
-		return "", "", err
+		return "", "", "", err
 	}
 	var file struct {
 		Admin *Admin `toml:"admin"`
+		Data  string `toml:"data"`
 	}
 	if err := toml.Unmarshal(text, &file); err != nil {
-		return "", "", located(path, err)
+		return "", "", "", located(path, err)
 	}
 	if file.Admin == nil {
-		return "", "", ErrNoAdmin
+		return "", "", "", ErrNoAdmin
 	}
 	host, port, _ := net.SplitHostPort(file.Admin.Listen)
-	token, err = ReadToken((&Node{Path: path}).Resolve(file.Admin.TokenFile))
-	return "http://" + net.JoinHostPort(cmp.Or(host, "127.0.0.1"), port), token, err
+	n := &Node{Path: path}
+	token, err = ReadToken(n.Resolve(file.Admin.TokenFile))
+	return "http://" + net.JoinHostPort(cmp.Or(host, "127.0.0.1"), port), token, n.Resolve(file.Data), err
 }

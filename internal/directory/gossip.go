@@ -90,16 +90,41 @@ func (g *Gossip) Hear(now protocol.Instant, from string, message any) bool {
 	if _, known := g.peers[from]; !known {
 		g.peers[from] = protocol.Hash{}
 		g.compare(now, from)
+		g.showExpulsions(from)
 	}
 	switch m := message.(type) {
 	case *protocol.Compare:
 		g.compared(now, from, m)
 	case *protocol.Directory:
 		g.Take(now, from, m)
+		g.answerExpulsions(from, m.Admissions)
 	default:
 		return false
 	}
 	return true
+}
+
+// showExpulsions has a peer tell us of any that the keeper has undone. No digest would, since those cover only entries.
+func (g *Gossip) showExpulsions(peer string) {
+	for page := range slices.Chunk(g.held.expulsions, pageSize) {
+		g.send(peer, &protocol.Directory{Admissions: page})
+	}
+}
+
+func (g *Gossip) answerExpulsions(peer string, theirs []protocol.Admission) {
+	if undone := g.held.readmissions(theirs[:min(len(theirs), pageSize)]); len(undone) > 0 {
+		g.send(peer, &protocol.Directory{Admissions: undone})
+	}
+}
+
+// readmissions returns what the register holds that undoes any of some expulsions.
+func (r *Register) readmissions(expulsions []protocol.Admission) (undone []protocol.Admission) {
+	for i := range expulsions {
+		if a := r.firms[expulsions[i].Name].Admission; readmits(a, &expulsions[i]) {
+			undone = append(undone, *a)
+		}
+	}
+	return undone
 }
 
 func cost(m *protocol.Directory) (signatures int) {
@@ -217,6 +242,8 @@ func (g *Gossip) newAdmissions(now protocol.Instant, offered []protocol.Admissio
 		switch held := g.held.firms[a.Name].Admission; {
 		case held == nil && len(g.held.firms)+len(fresh) < maxFirms && g.admissions.Wait(now, "", 1+len(fresh)) == 0:
 			fresh = append(fresh, a)
+		case readmits(&a, held):
+			fresh = append(fresh, a)
 		case held != nil && held.Identity != a.Identity && rival == nil:
 			rival = append(rival, a)
 		}
@@ -277,9 +304,14 @@ func due(now, timer protocol.Instant) bool {
 // Adopt moves to a later register, and sends every peer the difference at once. That
 // includes peers that disagree with it, since a two-faced firm can make two nodes do so for ever.
 func (g *Gossip) Adopt(now protocol.Instant, next *Register) {
-	was := &g.held.listing
+	was := g.held
 	g.held = next
-	names := later(&next.listing, was)
+	for page := range slices.Chunk(next.readmissions(was.expulsions), pageSize) {
+		for _, peer := range slices.Sorted(maps.Keys(g.peers)) {
+			g.send(peer, &protocol.Directory{Admissions: page})
+		}
+	}
+	names := later(&next.listing, &was.listing)
 	if len(names) == 0 {
 		return
 	}

@@ -168,3 +168,38 @@ func TestManyNoisyFirmsHoldUpNoRevocation(t *testing.T) {
 		}
 	}
 }
+
+// Every operator has taken a firm's expulsion, and only the first has its readmission in its file.
+func TestAReadmissionSpreads(t *testing.T) {
+	firm := connector("C")
+	decide := func(r *Register, admitted bool) *Register {
+		next, _ := r.With(&protocol.Directory{Admissions: []protocol.Admission{r.Admission(keeper, "C", firm.Identity, admitted)}}, Operator)
+		return next
+	}
+	first := register(t, firm)
+	expelled := decide(first, false)
+	readmitted := decide(expelled, true)
+
+	linked := newChain(expelled, expelled, expelled)
+	linked.nodes[0].Adopt(linked.now, readmitted)
+	for name, c := range map[string]*chain{"were linked": linked, "were away": newChain(readmitted, expelled, expelled)} {
+		if c.pass(0); !c.last().Firm("C").Admission.Admitted {
+			t.Errorf("nodes that %s still shut it out", name)
+		}
+		sent := c.sent
+		if c.pass(time.Minute); c.sent > sent {
+			t.Errorf("nodes that %s, and now agree, sent %d messages", name, c.sent-sent)
+		}
+	}
+
+	forged := *readmitted.Firm("C").Admission
+	forged.Serial++
+	c := newChain(first, expelled)
+	c.nodes[1].Hear(c.now, "0", &protocol.Directory{Admissions: []protocol.Admission{*first.Firm("C").Admission, forged}})
+	if c.pass(time.Minute); c.last().Firm("C").Admission.Admitted {
+		t.Error("an old or a forged admission let it back in")
+	}
+	if !c.nodes[0].Held().Firm("C").Admission.Admitted {
+		t.Error("the expulsion has spread")
+	}
+}

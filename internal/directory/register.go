@@ -21,6 +21,8 @@ type Register struct {
 	pinned  map[string]protocol.PublicKey
 	firms   map[string]Firm
 	listing protocol.Compare
+
+	expulsions []protocol.Admission // In order of name.
 }
 
 // A Firm is what is known under one name.
@@ -40,7 +42,7 @@ func New(keeper protocol.PublicKey, pinned map[string]protocol.PublicKey) *Regis
 type Source int
 
 const (
-	// Peer is any other node. It can bring a firm's first admission, but no later one. If expulsions spread by
+	// Peer is any other node. It can bring a firm's first admission or its readmission, but no expulsion. If those spread by
 	// themselves, the keeper could cut a connector off from its ledgers between its paying out and its claiming.
 	Peer     Source = iota
 	Operator        // The directory's file.
@@ -74,7 +76,7 @@ func (r *Register) admit(admissions []protocol.Admission, from Source) (refused 
 	var fresh []protocol.Admission
 	var checks [][]protocol.Check
 	for _, a := range admissions {
-		if held := r.firms[a.Name].Admission; held == nil || held.Identity != a.Identity || from != Peer && (a.Serial > held.Serial || r.supersedes(&a, held)) {
+		if held := r.firms[a.Name].Admission; held == nil || held.Identity != a.Identity || readmits(&a, held) || from != Peer && (a.Serial > held.Serial || r.supersedes(&a, held)) {
 			fresh, checks = append(fresh, a), append(checks, []protocol.Check{{Key: r.Keeper, Hash: a.Statement(), Signature: a.Signature}})
 		}
 	}
@@ -91,6 +93,11 @@ func (r *Register) admit(admissions []protocol.Admission, from Source) (refused 
 		}
 	}
 	return refused
+}
+
+// readmits reports whether an admission, if genuine, undoes an expulsion.
+func readmits(a, held *protocol.Admission) bool {
+	return a != nil && held != nil && a.Identity == held.Identity && a.Admitted && !held.Admitted && a.Serial > held.Serial
 }
 
 // supersedes reports whether an admission takes the place of another. A node remembers those of earlier
@@ -174,7 +181,11 @@ func (r *Register) signedBy(e *protocol.Entry) bool {
 
 func (r *Register) list() {
 	var l protocol.Compare
+	r.expulsions = nil
 	for _, name := range slices.Sorted(maps.Keys(r.firms)) {
+		if a := r.firms[name].Admission; !a.Admitted {
+			r.expulsions = append(r.expulsions, *a)
+		}
 		if e := r.firms[name].Entry; e != nil {
 			l.Names, l.Serials = append(l.Names, name), append(l.Serials, e.Serial)
 		}

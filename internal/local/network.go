@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -120,9 +121,14 @@ func (n *Network) OnCrash(crashed func(name string, err error)) {
 	n.crashed = crashed
 }
 
+// Nodes are those of the spec whose firms have not left the directory.
+func (n *Network) Nodes() []Node {
+	return slices.DeleteFunc(n.Spec.Nodes(), func(node Node) bool { return n.Directory.Member(node.Name) == nil })
+}
+
 // Up starts every node, and waits until the network is ready for payments.
 func (n *Network) Up(ctx context.Context) error {
-	for _, member := range n.Spec.Nodes() {
+	for _, member := range n.Nodes() {
 		if err := n.Start(member.Name); err != nil {
 			return err
 		}
@@ -134,6 +140,9 @@ func (n *Network) Up(ctx context.Context) error {
 // ledger and heard from everyone. It gives up if a process crashes.
 func (n *Network) WaitReady(ctx context.Context) error {
 	for _, l := range n.Spec.Ledgers {
+		if n.Directory.Member(Wallet(l.ID)) == nil {
+			continue // It has left.
+		}
 		wallet, err := n.Client(l.ID)
 		if err != nil {
 			return err

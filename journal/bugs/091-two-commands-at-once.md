@@ -1,17 +1,17 @@
 # 91. Two of an operator's commands at once cut each other off until both time out, though both have moved money
 
-- State: open
+- State: fixed
 - Class: D
 - Takes: plain use
 - Found by: the opening review
 - Tests: `TestTwoOfAnOperatorsCommandsAtOnceAreBothAnswered`
 
-**Seen at ccfae1d** (real processes): "after 20.02s, and with 100 in A:1 … unavailable: A did not answer, and may or may not have done it", for both commands; 4 of 4 runs failed; 22 s. One after the other, each takes 80 ms.
+**How it showed.** The replicas were 50 ms apart, there and back. Two `relay issue` commands started together. Both were committed, and neither was answered before its timeout. No answer was wrong, and no key paid twice.
 
-**How it shows.** The replicas are 50 ms apart, there and back. Two `relay issue` commands start together. Both are committed, and neither is answered before its timeout, a minute by default. Both exit 1 and blame the ledger. With replicas 20 ms apart they got through. No answer was ever wrong, and no key paid twice.
+**Cause.** Each command links as `LEDGER/operator`, and a ledger ends a member's link when it dials again. So each ended the other's link before its reply.
 
-**Promise broken.** running.md offers these commands to scripts, and no document says to run one at a time. A healthy ledger is called `unavailable`.
+**The fix.** A command waits for a lock on its key file. If its time runs out first, it says `busy`, and that it sent nothing. Commands on different machines still collide, which is [bug 265](265-operators-on-two-machines.md).
 
-**Cause.** Each command links as `LEDGER/operator`. `Mesh.Handle` (link/mesh.go) ends a member's link when it dials again, and `leader.forget` drops its replies. The loser dials again within 20 ms, and repeats its command, which needs a new commit. So each ends the other's link before its reply. `operator.load` (cli/operator.go) guards against this only for a node's key.
+**What it costs.** Commands with one key run one after another, and a paused one holds up the rest.
 
-**A way to fix it.** Have `operator.do` wait for a lock on the key file. Tried: this test passes. That covers one machine. For several, add a random pause that grows with each lost link.
+**The tests.** The test is the case that first showed it. It failed three runs of four without the fix, and passed five runs of five with it.

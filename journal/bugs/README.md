@@ -105,7 +105,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [88](088-full-disk-at-start.md) | D | A notary that is started on a full disk spins for ever, reports no error, and does not stop when asked | the opening review | fixed | `TestANotaryThatStartsOnAFullDiskStops` |
 | [89](089-committee-of-one-crashes.md) | D | A notary that is a committee of one crashes when it comes back from a power cut on a slow disk | the opening review | fixed | `TestACommitteeOfOneComesBackOnASlowDisk` |
 | [90](090-clock-glitch-ledger-slow.md) | D | After its clock is briefly ahead, a connector or wallet refuses payments for as long as it was ahead by | the opening review | fixed | `TestAConnectorTradesAgainOnceItsClockIsRight` |
-| [91](091-two-commands-at-once.md) | D | Two of an operator's commands at once cut each other off until both time out, though both have moved money | the opening review | **open** | `TestTwoOfAnOperatorsCommandsAtOnceAreBothAnswered` |
+| [91](091-two-commands-at-once.md) | D | Two of an operator's commands at once cut each other off until both time out, though both have moved money | the opening review | fixed | `TestTwoOfAnOperatorsCommandsAtOnceAreBothAnswered` |
 | [92](092-lone-clock-step.md) | D | One second of a clock far ahead makes a ledger of one replica refuse every escrow until that date | the opening review | fixed | `TestALedgerOutlivesOneSecondOfABadClock` |
 | [93](093-copy-never-ends.md) | D | A distant replica that has lost its disk never catches up while one member keeps writing | the opening review | fixed | `TestAReplicaCatchesUpWhileOneMemberKeepsWriting` |
 | [94](094-adoption-unbounded.md) | D | A lying ledger can exhaust a connector's memory, and close its pairs between other ledgers | the opening review | fixed | `TestALedgerThatSaysWeHaveForwardedCannotExhaustOurMemory` |
@@ -161,5 +161,9 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [256](256-restart-with-less-trust.md) | B | A waiting offer is lost if its wallet is restarted with less trust, and was not reloaded first | a developer of the wallet | **open** | `TestAnOfferOutlastsARestartWithLessTrust` |
 | [260](260-standby-misses-added-pair.md) | A | A standby never claims on a pair that its connector added later, though it says that it is ready | a tester of the clients | fixed | `TestAStandbyClaimsOnAPairThatItsFileLacks` |
 | [261](261-drained-before-paid.md) | A | A connector says that it has drained while it is still owed an atomic payment, and leaves that money behind | a tester of the core, and a tester of the clients | fixed | `TestAConnectorCountsWhatItIsStillOwed` |
+| [262](262-stop-of-a-running-node.md) | B | `relay admin stop` says "stopped" of a node that still runs, once its admin port has been edited | a tester of the core | fixed | `TestANodeIsNotCalledStoppedBecauseItsAdminPortWasEdited` |
+| [263](263-up-after-a-firm-left.md) | E | `relay up` cannot start a network once a firm has left it | a tester of the core | fixed | `TestANetworkStartsAfterAFirmHasLeft` |
+| [264](264-readmission-does-not-spread.md) | E | A notary that rejoins by the guide is not heard, and the escrow that waits for it stays locked | a tester of the core | fixed | `TestAReadmissionSpreads` |
+| [265](265-operators-on-two-machines.md) | D | An operator's commands from two machines at once cut each other off until both time out | a developer of the connector | **open** | `TestAnOperatorsCommandsFromTwoMachinesAreBothAnswered` |
 
 <!-- lab/bugs/list ends here. -->
