@@ -69,7 +69,7 @@ func (c *Connector) open(ledger string) *account {
 
 func (c *Connector) tradesOn(ledger string) bool {
 	a := c.accounts[ledger]
-	return a != nil && c.venues.include(&a.venue)
+	return a != nil && a.chosen
 }
 
 // watchEveryLedger is called unless the disk says that we have never run, and at any sign on a ledger that we have.
@@ -114,7 +114,7 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 		// We are both payer and payee when a route takes two of our pairs in a row.
 		switch {
 		case e.Payee != c.config.Name || !a.has(e):
-		case !c.venues.include(&a.venue):
+		case !a.chosen:
 			c.heldElsewhere(a, e)
 		case e.State == protocol.Prepared:
 			c.incomingChanged(a, e)
@@ -125,7 +125,7 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 	if m.Live && !a.rebuilt {
 		a.older = m.Older
 		a.setRebuilt()
-		if c.venues.include(&a.venue) {
+		if a.chosen {
 			c.lookForLosses(a, protocol.Present, lossHistory)
 		}
 	}
@@ -135,7 +135,7 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 func (c *Connector) paid(a *account, e *protocol.Escrow) {
 	f := c.forwards[e.Key]
 	forwarded := f != nil && f.to == a && f.outID == e.ID
-	if !forwarded && !c.venues.include(&a.venue) {
+	if !forwarded && !a.chosen {
 		a.executed(e) // Nobody chose that ledger, so we take only a signature from it.
 		return
 	}

@@ -23,6 +23,8 @@ const (
 	// maxPressing is the same for claims that cannot wait. The ledger serves those first, and may leave the
 	// others in its queue for long, so they must not share a window. It is all that can expire in a gap.
 	maxPressing = 8 * maxExpiring
+	// maxUnchosen replaces both for a ledger on which we do not trade. Any could fill the link in which a true claim must go.
+	maxUnchosen = 32
 	// maxClaims is how many more may wait. Only a liar reaches it.
 	maxClaims = 2 * maxOutgoing
 	// checksPerRound keeps a round short, however many executions a ledger makes up.
@@ -146,7 +148,12 @@ func (q *claims) close(ledger *ledgerclient.Client) {
 
 // leaving yields the claims that there is room to send.
 func (q *claims) leaving(now protocol.Instant) iter.Seq[*claim] {
-	fits := func() bool { return q.sent < maxClaiming || q.sent < maxClaiming+maxPressing && q.due.Next() <= now }
+	fits := func() bool {
+		if !q.paidOn.chosen {
+			return q.sent < maxUnchosen
+		}
+		return q.sent < maxClaiming || q.sent < maxClaiming+maxPressing && q.due.Next() <= now
+	}
 	return func(yield func(*claim) bool) {
 		if !fits() {
 			return

@@ -182,3 +182,15 @@ func TestWhatWouldFallDueTogetherIsRefusedAsAProposal(t *testing.T) {
 		d.fund(m)
 	}
 }
+
+// Whoever knows the signature can execute the incoming escrow first. Its claim would then only be in the way of others.
+func TestAnEscrowThatHasPaidUsIsNotClaimed(t *testing.T) {
+	d := newDesk(t, vfs.NewMem())
+	out := d.fund(d.propose(1, 102, 100, protocol.OK))
+	in := d.forwards[out.Key].in
+	in.State, out.Acceptance = protocol.Executed, accepted(out.Terms)
+	d.show("A", in)
+	if d.execute(out); claimed(d, out) {
+		t.Error("it claims")
+	}
+}

@@ -14,7 +14,7 @@ func (c *Connector) underWay() int {
 		a := c.accounts[v.ledger.Ledger.ID]
 		n += a.ledger.Pending() // A claim outlasts its forward.
 		for _, q := range v.claims {
-			if !c.venues.include(q.paidOn) { // A ledger that nobody chose could keep those coming for ever.
+			if !q.paidOn.chosen { // A ledger that nobody chose could keep those coming for ever.
 				n -= q.sent
 			}
 		}

@@ -49,7 +49,7 @@ func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
 		return
 	}
 	to := c.accounts[f.leg.Out.Ledger]
-	if !old && to != nil && !c.venues.include(&to.venue) {
+	if !old && to != nil && !to.chosen {
 		to = nil // We watch that ledger only for an older escrow's sake.
 	}
 	switch {
@@ -100,7 +100,7 @@ func (c *Connector) incomingSettled(a *account, e *protocol.Escrow) {
 	}
 	f.in.State = e.State
 	f.leave(&c.room)
-	if !c.venues.include(&f.to.venue) {
+	if !f.to.chosen {
 		delete(f.to.outgoing, f.key)
 		c.untrack(f)
 		c.endAllotment(f, false)
@@ -352,6 +352,9 @@ func (c *Connector) handBack(f *forward) {
 }
 
 func (c *Connector) claim(f *forward, paidOn *venue, out *protocol.Escrow) {
+	if f.in.State == protocol.Executed {
+		return // Such a claim earns no time at that ledger, and would only be in the way of others.
+	}
 	spare := f.in.Expiry.Sub(out.Expiry) - gap(&f.from.venue, paidOn, c.settings.Downtime.Duration)
 	f.from.claim(paidOn, protocol.Claim{Escrow: f.in.ID, Signature: out.Acceptance.Signature}, out.Expiry.Add(spare), func(r *protocol.Reply) {
 		if r.Refusal != protocol.OK {

@@ -83,7 +83,7 @@ func (s *Standby) watch(ledger string) *venue {
 		}
 		if m.Live && !v.rebuilt {
 			v.setRebuilt()
-			if s.venues.include(v) {
+			if v.chosen {
 				s.began = s.now
 			}
 		}
@@ -103,7 +103,7 @@ func (s *Standby) changed(at *venue, e *protocol.Escrow) {
 
 // incoming looks for an escrow's onward slot wherever that may have executed unheard, or unclaimed on this ledger.
 func (s *Standby) incoming(at *venue, e *protocol.Escrow) {
-	if !s.venues.include(at) {
+	if !at.chosen {
 		at.show(s.now)
 	}
 	early := func(v *venue) bool { return e.PreparedAt <= max(s.began, at.shown).Add(2*gap(at, v, s.downtime)) }

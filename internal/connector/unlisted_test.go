@@ -125,3 +125,15 @@ func TestALedgerThatNobodyChoseCannotKeepUsFromDraining(t *testing.T) {
 		t.Errorf("%d are under way (unready: %v)", n, c.Unready())
 	}
 }
+
+// Pressing claims enter a link at once, where a true one would wait behind them.
+func TestALedgerThatNobodyChoseHasFewClaimsInALink(t *testing.T) {
+	d, _, _ := forwardedUnlisted(t, "A", "B")
+	l := start(t, d.config, false, vfs.NewMem(), d.clock, nil)
+	c := l.core.(*Connector)
+	c.Step(l.now, "E/0", &protocol.Changes{Stream: l.streams["E"], Escrows: slices.Repeat([]protocol.Escrow{executed(1, 1)}, checksPerRound)})
+	c.Ready(l.now)
+	if n := c.accounts["A"].ledger.Pending(); n == 0 || n > 32 {
+		t.Errorf("it has %d claims at A", n)
+	}
+}

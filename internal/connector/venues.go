@@ -21,6 +21,7 @@ import (
 // A venue is a ledger on which a connector's escrows are watched.
 type venue struct {
 	ledger  *ledgerclient.Client
+	chosen  bool     // We have, or had, a pair here.
 	rebuilt bool     // We have seen every escrow that was held when we started,
 	older   uint64   // but for some that only pay us, up to this cursor.
 	waiting []func() // For that.
@@ -132,20 +133,19 @@ type venues struct {
 const venueFile = "ledger-"
 
 func (vs *venues) add(v *venue) {
-	if !vs.include(v) {
+	if !v.chosen {
 		v.ledger.KeepClear()
+		v.chosen = true
 		vs.all, vs.rest = append(vs.all, v), slices.DeleteFunc(vs.rest, func(other *venue) bool { return other == v })
 	}
 }
 
 func (vs *venues) addToRest(v *venue) {
-	if !vs.watch(v) {
+	if !v.chosen && !slices.Contains(vs.rest, v) {
 		v.ledger.KeepClear()
 		vs.rest = append(vs.rest, v)
 	}
 }
-
-func (vs *venues) watch(v *venue) bool { return vs.include(v) || slices.Contains(vs.rest, v) }
 
 func (vs *venues) watched() []*venue {
 	if len(vs.rest) == 0 {
@@ -164,8 +164,6 @@ func (vs *venues) claimedOn() []*venue {
 	}
 	return on
 }
-
-func (vs *venues) include(v *venue) bool { return slices.Contains(vs.all, v) }
 
 // ready does what is due on each ledger to get claims made. It is called before the clients' own.
 func (vs *venues) ready(now *protocol.Instant, downtime time.Duration, out *node.Outbox) {

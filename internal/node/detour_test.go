@@ -343,7 +343,12 @@ func TestOneLedgersSeeksUseUpOnlyItsOwnAllowance(t *testing.T) {
 		for range times {
 			c.Step(1, ledger+"/1", m)
 		}
-		return len(c.Ready(1).Send)
+		for _, e := range c.Ready(1).Send {
+			if e.To == ledger+"/1" { // And not the ping that goes by the direct route.
+				answers++
+			}
+		}
+		return answers
 	}
 	if flood := relayRate / messageCost; seek("H", flood) == flood {
 		t.Fatal("the flood is within the allowance")

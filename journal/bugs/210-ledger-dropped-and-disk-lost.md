@@ -4,7 +4,7 @@
 - Class: A
 - Takes: an ordinary fault
 - Found by: a developer of the connector
-- Tests: `TestAForwardedEscrowIsClaimedThoughItsLedgerAndTheDiskAreGone`, `TestAConnectorClaimsOnLedgersThatItHasForgotten`, `TestOnlyAFirstRunKeepsToItsOwnLedgers`, `TestALedgerThatNobodyChoseCannotKeepUsFromDraining`
+- Tests: `TestAForwardedEscrowIsClaimedThoughItsLedgerAndTheDiskAreGone`, `TestAConnectorClaimsOnLedgersThatItHasForgotten`, `TestOnlyAFirstRunKeepsToItsOwnLedgers`, `TestALedgerThatNobodyChoseCannotKeepUsFromDraining`, `TestALedgerThatNobodyChoseHasFewClaimsInALink`
 
 **How it showed.** A connector had forwarded a universal payment from A to B. It started again with an empty disk, and with no pair that named A. It never claimed. The same happened with no pair that named B, if it could no longer read the letter. A spare machine with an older file does this by mistake.
 
@@ -14,10 +14,11 @@
 
 - An execution there is claimed if its signature verifies.
 - A held universal escrow there is sought on the other ledgers, and only then does that ledger get claims.
+- Only 32 claims on its word are at a ledger at once, so it cannot [fill a link](268-pressing-claims-fill-a-link.md).
 - Nothing is forwarded, saved or waited for on such a ledger's word, so it cannot [block draining](097-one-cent-blocks-draining.md).
 
 `relay init` leaves a file, `first-run`, in each connector's data folder, and the first start removes it. That one start keeps to its own ledgers, or 300 connectors would begin by linking to the replicas of 40 ledgers. It too watches them all if a ledger shows it an escrow from before. So one case is left out: a copy of such a folder from before its first run, with a file that names only ledgers on which no escrow of the connector's is on record.
 
 **What it costs.** Any other start keeps a link to every replica of every ledger. Any ledger can then lie to the connector about executions as its own could, within the [same bounds](../../docs/ledger.md#a-ledger-that-lies). Neither was measured. `drained` does not wait for what is owed on a ledger that neither the pairs nor the disk name.
 
-**The tests.** The first is the case that first showed it, unchanged. It and the second failed without the fix, and pass with it. The other two hold the fix to its limits. None runs real processes.
+**The tests.** The first is the case that first showed it, unchanged. It and the second failed without the fix, and pass with it. The others hold the fix to its limits. None runs real processes.

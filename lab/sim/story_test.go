@@ -151,6 +151,8 @@ func declare(s *spec, l line) {
 		s.roomless = true
 	case "automatic": // Every account accepts automatically, until it chooses otherwise.
 		s.autoAccept = true
+	case "downtime": // DURATION
+		s.downtime = l.duration(l.word(0))
 	case "found-ahead":
 		s.foundAhead = true
 	case "ledger": // ID [replicas=3] [trust=(...)] [padding=0s]
