@@ -4,7 +4,7 @@
 - Class: A
 - Takes: an ordinary fault
 - Found by: a tester of the core, and a tester of the clients
-- Tests: `TestAConnectorCountsWhatItIsStillOwed`, `TestAConnectorHasNotDrainedBeforeItHasSeenItsOlderEscrows`
+- Tests: `TestAConnectorThatIsStillOwedHasNotDrained`, `TestAConnectorCountsWhatItIsStillOwed`, `TestAConnectorHasNotDrainedBeforeItHasSeenItsOlderEscrows`
 
 **How it showed.** The incoming ledger was cut off from the notaries, and the outgoing escrow executed. `relay admin drained` succeeded at once. The operator took out what was free, and left the directory. When the cut ended, the payment arrived in an account whose owner no ledger would hear.
 
@@ -14,4 +14,4 @@
 
 **What it costs.** Draining takes as long as the slower ledger's verdict. Each atomic payment takes an entry in a map between its two settlements (not measured). An escrow that a restarted connector [had no memory to look into](../../docs/ledger.md#a-ledger-that-lies) is not counted.
 
-**The tests.** Both failed without the fix, and pass with it. In the case that first showed it, with real processes, `drained` now gives up with one under way (one run).
+**The tests.** The first has real processes. It failed for its finder, and passed six runs of six with the fix. The other two failed without the fix, and pass with it. In the case that first showed it, with real processes, `drained` now gives up with one under way (one run).

@@ -14,4 +14,4 @@
 
 **What it costs.** Nothing.
 
-**The tests.** The first failed without the fix, and passes with it. The second is the case that first showed it. Its finder lost the payment in two runs of two, on three cores. With the fix it was paid in RUNS, on eight cores.
+**The tests.** The first failed without the fix, and passes with it. The second is the case that first showed it. Its finder lost the payment in two runs of two, on three cores. With the fix it was paid in three runs of three, after 0.2 s, on eight cores.

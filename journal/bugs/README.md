@@ -160,10 +160,13 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [255](255-lost-disk-unheard-key.md) | B | A wallet that loses its disk drops the waiting offers whose sender's key it has yet to hear of | a tester of the clients | fixed | `TestAnOlderOfferWaitsForItsOriginsNewKey` |
 | [256](256-restart-with-less-trust.md) | B | A waiting offer is lost if its wallet is restarted with less trust, and was not reloaded first | a developer of the wallet | **open** | `TestAnOfferOutlastsARestartWithLessTrust` |
 | [260](260-standby-misses-added-pair.md) | A | A standby never claims on a pair that its connector added later, though it says that it is ready | a tester of the clients | fixed | `TestAStandbyClaimsOnAPairThatItsFileLacks` |
-| [261](261-drained-before-paid.md) | A | A connector says that it has drained while it is still owed an atomic payment, and leaves that money behind | a tester of the core, and a tester of the clients | fixed | `TestAConnectorCountsWhatItIsStillOwed` |
+| [261](261-drained-before-paid.md) | A | A connector says that it has drained while it is still owed an atomic payment, and leaves that money behind | a tester of the core, and a tester of the clients | fixed | `TestAConnectorThatIsStillOwedHasNotDrained` |
 | [262](262-stop-of-a-running-node.md) | B | `relay admin stop` says "stopped" of a node that still runs, once its admin port has been edited | a tester of the core | fixed | `TestANodeIsNotCalledStoppedBecauseItsAdminPortWasEdited` |
 | [263](263-up-after-a-firm-left.md) | E | `relay up` cannot start a network once a firm has left it | a tester of the core | fixed | `TestANetworkStartsAfterAFirmHasLeft` |
 | [264](264-readmission-does-not-spread.md) | E | A notary that rejoins by the guide is not heard, and the escrow that waits for it stays locked | a tester of the core | fixed | `TestAReadmissionSpreads` |
 | [265](265-operators-on-two-machines.md) | D | An operator's commands from two machines at once cut each other off until both time out | a developer of the connector | **open** | `TestAnOperatorsCommandsFromTwoMachinesAreBothAnswered` |
+| [266](266-paused-while-sought.md) | A | A connector that is paused while its link to a leader is cut is given up, and loses a payment | a tester of the fix | fixed | `TestAConnectorIsFoundThoughItWasPausedWhileItWasSought` |
+| [267](267-claims-for-paid-dust.md) | A | A thief fills a connector's link with claims for escrows that have already paid it, and takes its money | a tester of the fix | fixed | `TestAnEscrowThatHasPaidUsIsNotClaimed` |
+| [268](268-pressing-claims-fill-a-link.md) | A | Hundreds of hostile members and a lying ledger rob a connector, by filling its link with its own pressing claims | a tester of the fix | **open** | `TestALedgersLiesKeepAClaimFromALoneReplica` |
 
 <!-- lab/bugs/list ends here. -->
