@@ -78,7 +78,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [61](061-bill-swept-by-clock.md) | A | A wallet's clock that is over a month ahead for some seconds deletes every open Open Payments bill | the opening review | fixed | `TestAnOpenBillOutlastsAClockThatIsAheadForAMoment` |
 | [62](062-bad-bit-loses-webhooks.md) | A | One bad bit in webhooks.json makes a wallet silently skip the webhooks of later payments | the opening review | fixed | `TestOneBadBitLosesNoWebhook` |
 | [63](063-rotation-loses-grant.md) | E | If the answer to a token's rotation is lost, as when the ledger pauses, the client loses its grant for good | the opening review | fixed | `TestAPausedLedgerDoesNotCostAClientItsGrant` |
-| [64](064-accept-answered-before-sent.md) | B | A busy wallet answers an accept "signed and sent" in good time, sends it late, and the payment is refunded | the opening review | **open** | `TestAnAcceptanceThatIsAnsweredInGoodTimeIsPaid` |
+| [64](064-accept-answered-before-sent.md) | B | A busy wallet answers an accept "signed and sent" in good time, sends it late, and the payment is refunded | the opening review | fixed | `TestAnAcceptanceThatIsAnsweredInGoodTimeIsPaid` |
 | [65](065-notary-stamps-late.md) | B | Busy notaries abort a payment whose signature reached all of them 600 ms before the deadline | the opening review | fixed | `TestASignatureThatReachesBusyMembersInTimeExecutes` |
 | [66](066-hub-streams-catch-up-one-by-one.md) | B | After a power cut a busy hub's wallet refuses every accept for a minute, and timely payments are refunded | the opening review | fixed | `TestStreamsShareAPageThoughTheLedgerHasACharter` |
 | [67](067-event-stream-never-opens.md) | E | At a busy wallet the stream of events never opens, so receivers hear of offers late or not at all | the opening review | fixed | `TestAStreamOpensAtAWalletWhoseRoundsAreLong` |
@@ -168,5 +168,6 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [266](266-paused-while-sought.md) | A | A connector that is paused while its link to a leader is cut is given up, and loses a payment | a tester of the fix | fixed | `TestAConnectorIsFoundThoughItWasPausedWhileItWasSought` |
 | [267](267-claims-for-paid-dust.md) | A | A thief fills a connector's link with claims for escrows that have already paid it, and takes its money | a tester of the fix | fixed | `TestAnEscrowThatHasPaidUsIsNotClaimed` |
 | [268](268-pressing-claims-fill-a-link.md) | A | Hundreds of hostile members and a lying ledger rob a connector, by filling its link with its own pressing claims | a tester of the fix | **open** | `TestALedgersLiesKeepAClaimFromALoneReplica` |
+| [270](270-a-universal-acceptance-waits-for-a-long-round.md) | B | A universal acceptance waits for a starved wallet's round, and can miss its expiry | a developer of the wallet | **open** | `TestAUniversalAcceptanceThatIsGivenInGoodTimeIsPaid` |
 
 <!-- lab/bugs/list ends here. -->

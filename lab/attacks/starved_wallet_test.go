@@ -125,6 +125,28 @@ func TestAnAcceptanceThatIsAnsweredInGoodTimeIsPaid(t *testing.T) {
 	}
 }
 
+// Only the core can talk to the ledger, so a universal acceptance has no way round a long round.
+func TestAUniversalAcceptanceThatIsGivenInGoodTimeIsPaid(t *testing.T) {
+	bugs.Open(t, 270, bugs.Sometimes)
+	slow.Test(t)
+	var next atomic.Int64
+	_, a, b := startStarved(t, func(core node.Core) node.Core { return &longRound{Core: core, rest: &next} })
+	ctx, o := t.Context(), atomicOrder("universal", "A:0", "B:1", 8*time.Second)
+	o.Mode = client.Universal
+	must(a.Pay(ctx, o))
+	time.Sleep(time.Until(o.Deadline) - goodTime - 500*time.Millisecond)
+	offers := must(b.Offers(ctx))
+	if len(offers) != 1 {
+		t.Fatalf("set-up: the offers are %v", offers)
+	}
+	time.Sleep(100 * time.Millisecond)
+	next.Store(int64(5 * time.Second))
+	err := b.Accept(ctx, offers[0].ID)
+	if p := must(a.Wait(ctx, o.Sender, o.Key)); p.State != client.Paid {
+		t.Errorf("it was accepted over %v before its deadline (error: %v), and was %s", goodTime, err, p.State)
+	}
+}
+
 // A wallet that does not know itself starved leaves an acceptance to its core. It must not say "sent" before it is.
 func TestAnAcceptanceIsNotAnsweredBeforeItsRoundHasEnded(t *testing.T) {
 	slow.Test(t)
@@ -194,7 +216,6 @@ func starve(t *testing.T, pid int) {
 // The same without any model. The wallet is as starved in the control, where its own customers order nothing,
 // so it has CPU enough for every acceptance. It may refuse orders, and need not show offers. What it shows and has accepted in good time must be paid.
 func TestAStarvedWalletPutsAcceptancesAheadOfOrders(t *testing.T) {
-	bugs.Open(t, 64, bugs.Sometimes)
 	slow.Test(t)
 	for name, perSecond := range map[string]int{"control, no orders": 0, "1,000 orders a second": 1000} {
 		t.Run(name, func(t *testing.T) {

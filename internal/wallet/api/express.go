@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"runtime"
 	"sync/atomic"
@@ -75,6 +76,15 @@ func (h hurried) correct(b client.Batch, result client.BatchResult, err error) (
 		}
 	}
 	return result, err
+}
+
+// shedUnread refuses a batch with no answers in it, if the wallet is starved and its caller has another open.
+// Merely to decode orders can take all the CPU that there is, and an acceptance would wait behind them for its handler.
+func (s *server) shedUnread(body []byte, open int) error {
+	if open > 1 && s.express.Lag() >= shedLag && !bytes.Contains(body, []byte(`"accept"`)) && !bytes.Contains(body, []byte(`"decline"`)) {
+		return wallet.Refuse(protocol.Busy, "the wallet is overloaded, and this token has a batch open already")
+	}
+	return nil
 }
 
 // askOrShed is ask, but refuses the call if the core has not begun it within shedAfter. It then has no effect.

@@ -150,12 +150,20 @@ func (r *request) mayUse(address string) *client.Error {
 }
 
 func (r *request) decode(into any) error {
+	return r.decodeUnless(into, func([]byte) error { return nil })
+}
+
+// decodeUnless gives refuse a look at the body before the cost of decoding it.
+func (r *request) decodeUnless(into any, refuse func(body []byte) error) error {
 	var body bytes.Buffer
 	_, err := body.ReadFrom(&fewValues{from: http.MaxBytesReader(r.response, r.Body, maxBody)})
 	if errors.Is(err, os.ErrDeadlineExceeded) { // It may be we who were slow.
 		return err
 	}
 	if err := r.spend(body.Len() / bytesPerUnit); err != nil {
+		return err
+	}
+	if err := refuse(body.Bytes()); err != nil {
 		return err
 	}
 	if err == nil && !isText(body.Bytes()) {
