@@ -19,3 +19,4 @@ We did not let a later request replace an earlier one. That would change the cou
 If 2f+1 members' clocks are wrong alike, or those members are faulty, they can still sign a long charter.
 
 **The tests.** Without the fix, "the charter has 8711h0m0s left", and "a month after its deadline, B still holds 500 of c's". With it the test passes. It is deterministic, and is the case that first showed the bug.
+The test skips days by pausing every node, and since [bug 92](092-lone-clock-step.md) a lone replica waits after such a leap. So its ledgers now have three replicas. It still fails without the fix.

@@ -148,6 +148,7 @@ func TestManyMembersKeepAClaimFromALoneReplica(t *testing.T) {
 			s.claim(s.prize)
 			end()
 			s.wantPaid(s.prize)
+			s.wantPrompt(s.prize)
 		})
 	}
 }

@@ -206,11 +206,8 @@ func (c *conn) write(messages [][]byte) {
 func (c *conn) transmit(messages [][]byte, wait time.Duration) {
 	w, to := c.owner.world, c.other
 	at := w.now.Add(wait + w.latency(c.owner.machine, to.owner.machine))
-	// The end of one of a link's two connections does not overtake what is in the other. Only a lossy network loses that.
-	for _, c := range append([]*conn{to}, to.peer.conns...) {
-		if n := len(c.incoming); n > 0 && (c == to || messages == nil) {
-			at = max(at, c.incoming[n-1].at)
-		}
+	if n := len(to.incoming); n > 0 {
+		at = max(at, to.incoming[n-1].at)
 	}
 	to.incoming = append(to.incoming, packet{at, messages})
 	w.agenda.Add(at, to.pump)
