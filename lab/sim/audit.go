@@ -270,6 +270,20 @@ func (e *entry) cheated(a *audit) bool {
 	return e.payer != nil && a.deeds[deed{e.Payer, a.locks[onwardSlot{e.Payer, e.Key}]}] != ""
 }
 
+// carriesAnOrder reports whether the escrow with some ID is a hop of a customer's payment, which no cheat has touched on its way there.
+func (a *audit) carriesAnOrder(escrow string) bool {
+	var id protocol.EscrowID
+	if id.UnmarshalText([]byte(escrow)) != nil {
+		return false
+	}
+	for hop := a.escrows[id]; hop != nil && !hop.cheated(a); hop = hop.in {
+		if hop.order != nil {
+			return a.byKey[hop.order.Key] == hop.order
+		}
+	}
+	return false
+}
+
 // signedByTamperer reports whether a cheat on this route made itself the receiver, and signed for its own money.
 func (e *entry) signedByTamperer(a *audit) bool {
 	for hop := e; hop != nil; hop = hop.in {

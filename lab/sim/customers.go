@@ -125,7 +125,7 @@ func (p *process) hear(news any) {
 	case client.Event:
 		o := p.byKey[news.Payment.Memo]
 		switch {
-		case wallet.TransferTo(&news.Payment, news.Payment.Receiver): // A cheat may give its own money away.
+		case wallet.TransferTo(&news.Payment, news.Payment.Receiver) && !p.audit.carriesAnOrder(news.Payment.ID): // A cheat or a thief may give its own money away.
 		case o == nil:
 			p.breach("a payment has an order", "%s tells of %+v", p.Name, news.Payment)
 		case !news.Payment.Incoming:
