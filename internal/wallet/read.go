@@ -38,6 +38,14 @@ type Page struct {
 	Events []client.Event
 	Next   uint64
 	More   bool
+	Latest Landmark // Of all the escrows that were read, whether or not they ended a payment.
+}
+
+// A Landmark is a settled escrow's place in the ledger's history. A ledger that is restored
+// from a backup gives its cursors out again, but at later times.
+type Landmark struct {
+	Cursor uint64
+	Time   protocol.Instant
 }
 
 // History reads the payments that ended beyond a cursor: those of one account,
@@ -51,6 +59,9 @@ func (w *Wallet) History(address string, from uint64, backward bool, done Answer
 		page := Page{Next: m.Next, More: m.More}
 		for i := range m.Escrows {
 			e := &m.Escrows[i]
+			if e.Cursor > page.Latest.Cursor {
+				page.Latest = Landmark{e.Cursor, protocol.InstantOf(customer.Updated(e))}
+			}
 			for _, p := range w.ends(e) {
 				if TransferTo(&p, address) {
 					p.Incoming = true

@@ -21,7 +21,7 @@ What a wallet tells senders about standing consent is only a hint, and does not 
 
 **What it costs.** Each account's first offer after a start waits for one read of the ledger, or a few if it has chosen often. A starting wallet serves only once it has read the choices for the offers that it has found.
 A choice takes a commit, and needs the ledger to be up. The effect on speed was not measured. The note is a new format, which an older wallet ignores.
-`choices.json` is now only read, for accounts with no choice on the ledger. It is not copied there, so a choice that was made under an earlier release outlives the disk only if it is made again.
+`choices.json` is now only read, for accounts with no choice on the ledger. At first it was not copied there, which was bug 277. Offers also waited behind choices that were being saved, which was bug 275.
 The simulator's wallets still have their choices preset in memory, so it does not run this code.
 
 **The tests.** The first test failed without the fix with an old and with an empty disk, and passed 5 runs of 5 with it. So did the other two, which failed 3 of 3 without it.

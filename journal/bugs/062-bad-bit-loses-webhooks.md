@@ -14,9 +14,10 @@
 
 **Cause.** `hooks.load` (`api/webhooks.go`) believes any file that parses as JSON. It has no checksum, and `postOutcomes` never compares the cursor with the ledger's.
 
-**The fix.** The file has a checksum. One that fails it counts as lost, and the wallet logs that and posts every outcome again from the beginning, under the same IDs.
+**The fix.** The file has a checksum. One that fails it counts as lost, and the wallet logs that and posts every outcome again from the beginning. A repeat has the same ID, unless its letter no longer opens: then it comes as a transfer, under another ([bug 52](052-history-rewritten.md)).
+A cursor that a restored ledger has given out again is bug 276.
 Customers' choices are no longer written to a file (bug 56). `penalties.json` still has no checksum: it only steers the choice of connectors.
 
-**What it costs.** `webhooks.json` has format 2. A file of format 1 cannot be checked, so it counts as lost too: the first start after an upgrade repeats the old webhooks.
+**What it costs.** `webhooks.json` has format 2. At first a file of format 1 counted as lost too, which was bug 278.
 
 **The tests.** Both failed without the fix, as above. With it the first passed 5 runs of 5, and the second, on real processes, 1 of 1.

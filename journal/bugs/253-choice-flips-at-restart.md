@@ -12,7 +12,7 @@
 
 **Cause.** `setAutoAccept` (`api/accounts.go`) saved `choices.json`, and then told the core under the caller's context. If that had ended, the core might never hear.
 
-**The fix.** The core itself saves a choice, on the ledger (bug 56), and finishes whether or not the caller waits. Reads of the account, and offers to it, wait behind a choice that is being saved.
+**The fix.** The core itself saves a choice, on the ledger (bug 56), and finishes whether or not the caller waits. Reads of the account wait behind a choice that is being saved. At first offers did too, which was bug 275.
 
 **What it costs.** Nothing beyond bug 56.
 

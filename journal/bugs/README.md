@@ -169,5 +169,11 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [267](267-claims-for-paid-dust.md) | A | A thief fills a connector's link with claims for escrows that have already paid it, and takes its money | a tester of the fix | fixed | `TestAnEscrowThatHasPaidUsIsNotClaimed` |
 | [268](268-pressing-claims-fill-a-link.md) | A | Hundreds of hostile members and a lying ledger rob a connector, by filling its link with its own pressing claims | a tester of the fix | **open** | `TestALedgersLiesKeepAClaimFromALoneReplica` |
 | [270](270-a-universal-acceptance-waits-for-a-long-round.md) | B | A universal acceptance waits for a starved wallet's round, and can miss its expiry | a developer of the wallet | **open** | `TestAUniversalAcceptanceThatIsGivenInGoodTimeIsPaid` |
+| [275](275-choices-hold-up-prompt-payments.md) | E | A customer can hold up its prompt payments for seconds by repeating "auto-accept on" | a tester of the fix of bug 56 | fixed | `TestAChoiceThatIsBeingSavedDoesNotHoldUpAPromptPayment` |
+| [276](276-no-webhooks-after-a-restore.md) | A | After a ledger is restored from a backup, the wallet silently posts no webhook for new payments | a tester of the fix of bug 62 | fixed | `TestOutcomesArePostedAfterTheLedgerIsRestored` |
+| [277](277-choice-from-before-an-upgrade.md) | A | A choice about auto-accept that was made before an upgrade is still lost with the wallet's disk | a tester of the fix of bug 56 | fixed | `TestAChoiceFromAnEarlierReleaseOutlivesTheDisk` |
+| [278](278-upgrade-repeats-webhooks.md) | B | An upgrade posts every old webhook again, some under new IDs, so the endpoint counts the money twice | a tester of the fix of bug 62 | fixed | `TestAnUpgradeRepeatsNoWebhook` |
+| [279](279-restart-after-a-stolen-key.md) | B | Waiting offers are lost at a restart if their sender's wallet has since reported its key stolen | a tester of the fix of bug 53 | **open** | `TestARestartDoesNotDecideAnOfferUnderAStolenKey` |
+| [280](280-webhook-ids-after-a-restore.md) | A | After a ledger is restored from a backup, new outcomes come under the webhook IDs of lost ones | a tester of the fix of bug 62 | **open** | `TestAnOutcomeAfterARestoreHasAnIDOfItsOwn` |
 
 <!-- lab/bugs/list ends here. -->

@@ -1,14 +1,22 @@
 package api
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/files"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet"
+	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
 
@@ -17,6 +25,8 @@ import (
 type presets struct {
 	Format     int             `json:"format"`
 	AutoAccept map[string]bool `json:"auto_accept"`
+	// Unchosen says that WriteChoices made them up. Otherwise customers chose them, and they must outlive this disk.
+	Unchosen bool `json:"unchosen,omitempty"`
 }
 
 const (
@@ -24,27 +34,50 @@ const (
 	choicesFormat = 1
 )
 
-func readPresets(disk vfs.FS, dir string) (map[string]bool, error) {
+func readPresets(disk vfs.FS, dir string) (presets, error) {
 	path := disk.PathJoin(dir, choicesFile)
 	data, err := files.Read(disk, path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, disk.MkdirAll(dir, 0o700)
+		return presets{}, disk.MkdirAll(dir, 0o700)
 	} else if err != nil {
-		return nil, err
+		return presets{}, err
 	}
 	var saved presets
 	err = json.Unmarshal(data, &saved)
 	if saved.Format > choicesFormat {
-		return nil, fmt.Errorf("reading %s: %w", path, wire.ErrTooNew)
+		return presets{}, fmt.Errorf("reading %s: %w", path, wire.ErrTooNew)
 	}
 	if err != nil || saved.Format != choicesFormat {
-		return nil, files.SetAside(disk, path, errors.New("it cannot be read, so a customer with no choice on the ledger is back at the default"))
+		return presets{}, files.SetAside(disk, path, errors.New("it cannot be read, so a customer with no choice on the ledger is back at the default"))
 	}
-	return saved.AutoAccept, nil
+	return saved, nil
+}
+
+// save copies customers' presets to the ledger, one at a time, while the wallet serves. What is refused is tried at the next start.
+func (p presets) save(ctx context.Context, c core) {
+	if p.Unchosen || len(p.AutoAccept) == 0 {
+		return
+	}
+	for left := slices.Sorted(maps.Keys(p.AutoAccept)); len(left) > 0; {
+		refusal, err := ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[protocol.Refusal]) {
+			w.SavePreset(left[0], func(refusal protocol.Refusal) { done(refusal, nil) })
+		})
+		if err != nil || refusal == protocol.Unavailable || refusal == protocol.Busy {
+			if !node.Sleep(ctx, 50*time.Millisecond) {
+				return
+			}
+			continue
+		}
+		if refusal != protocol.OK {
+			slog.Warn("the ledger has refused a choice from "+choicesFile, "account", left[0], "refusal", refusal)
+		}
+		left = left[1:]
+	}
+	slog.Info("finished copying " + choicesFile + " to the ledger")
 }
 
 // WriteChoices presets which accounts accept automatically, in the data folder of a wallet that is not running.
 func WriteChoices(disk vfs.FS, dir string, autoAccept map[string]bool) error {
-	data, _ := json.Marshal(&presets{Format: choicesFormat, AutoAccept: autoAccept})
+	data, _ := json.Marshal(&presets{Format: choicesFormat, AutoAccept: autoAccept, Unchosen: true})
 	return errors.Join(disk.MkdirAll(dir, 0o700), files.Replace(disk, disk.PathJoin(dir, choicesFile), data))
 }

@@ -2,14 +2,19 @@ package api_test
 
 import (
 	"context"
+	"fmt"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/files"
 	"example.com/relay/internal/local"
+	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/api"
 	"example.com/relay/lab/pocket"
+	"example.com/relay/protocol"
 )
 
 func autoAccepts(n *pocket.Network, address string) bool {
@@ -75,5 +80,85 @@ func TestAChoiceThatIsCutShortIsTheSameAfterARestart(t *testing.T) {
 		if autoAccepts(n, address) != before {
 			t.Errorf("auto_accept of %s was %v, and a restart has changed it", address, before)
 		}
+	}
+}
+
+// slowToVoid is a ledger that has yet to get round to any Void.
+type slowToVoid struct {
+	node.Core
+	asked node.Bell
+}
+
+func (s slowToVoid) Step(now protocol.Instant, from string, input any) {
+	if m, ok := input.(*protocol.Request); ok {
+		if _, void := m.Body.(*protocol.Void); void {
+			s.asked.Ring()
+			return
+		}
+	}
+	s.Core.Step(now, from, input)
+}
+
+// A customer can always have a choice on its way to the ledger, and 63 more behind it.
+func TestAChoiceThatIsBeingSavedDoesNotHoldUpAPromptPayment(t *testing.T) {
+	for _, chooser := range []string{"B:2", "B:1"} {
+		t.Run(chooser, func(t *testing.T) {
+			n := pocket.New(t, local.Options{AutoAccept: true})
+			voiding := node.NewBell()
+			n.Restart("B/0", func(l *pocket.Node) { l.Wrap = func(c node.Core) node.Core { return slowToVoid{c, voiding} } })
+			pay(n, "first", "A:1", "B:1", 1)
+			b := n.Wallet("B")
+			go func() { _ = b.SetAutoAccept(t.Context(), chooser, true) }()
+			voiding.Await(t.Context(), 10*time.Second)
+			_, err := n.Wallet("A").Pay(t.Context(), client.Order{Key: "k", Sender: "A:1", Receiver: "B:1", Amount: 1, MaxCost: 3})
+			n.Check(err)
+			n.Eventually("the payment, while the choice is still unsaved", func() bool {
+				p, _ := n.Wallet("A").Payment(t.Context(), "A:1", "k")
+				return p.State == client.Paid
+			})
+		})
+	}
+}
+
+// A voidWatcher is a ledger that tells when it is asked to void one of an account's slots.
+type voidWatcher struct {
+	node.Core
+	account string
+	asked   *atomic.Bool
+}
+
+func (w voidWatcher) Step(now protocol.Instant, from string, input any) {
+	if m, ok := input.(*protocol.Request); ok {
+		if void, ok := m.Body.(*protocol.Void); ok && void.Payer == w.account {
+			w.asked.Store(true)
+		}
+	}
+	w.Core.Step(now, from, input)
+}
+
+func TestAChoiceFromAnEarlierReleaseOutlivesTheDisk(t *testing.T) {
+	for _, standard := range []bool{true, false} {
+		t.Run(fmt.Sprint("default=", standard), func(t *testing.T) {
+			n := pocket.New(t, local.Options{AutoAccept: standard})
+			var copied atomic.Bool
+			n.Restart("B/0", func(l *pocket.Node) { l.Wrap = func(c node.Core) node.Core { return voidWatcher{c, "2", &copied} } })
+			n.Check(n.Wallet("B").SetAutoAccept(t.Context(), "B:1", standard))
+			n.Restart("B/wallet", func(w *pocket.Node) {
+				file := fmt.Appendf(nil, `{"format":1,"auto_accept":{"0-gone":%[1]v,"1":%[1]v,"2":%[1]v}}`, !standard)
+				n.Check(files.Replace(w.Disk, w.Disk.PathJoin(w.Config.Resolve(w.Config.Data), "choices.json"), file))
+			})
+			if autoAccepts(n, "B:2") == standard {
+				t.Fatal("the file was not read")
+			}
+			n.Eventually("the copy", copied.Load)
+			autoAccepts(n, "B:2") // It waits behind the copy.
+			n.Restart("B/wallet", func(*pocket.Node) { n.Wipe("B/wallet") })
+			if autoAccepts(n, "B:2") == standard {
+				t.Error("the customer's confirmed choice went with the disk")
+			}
+			if autoAccepts(n, "B:1") != standard {
+				t.Error("the file has overruled a later choice")
+			}
+		})
 	}
 }

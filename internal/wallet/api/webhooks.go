@@ -22,6 +22,7 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/webhook"
+	"example.com/relay/protocol"
 )
 
 // The ledger's history is the queue of outcomes, so an endpoint can be down for
@@ -57,12 +58,27 @@ type progress struct {
 	Format int      `json:"format"`
 	Cursor uint64   `json:"cursor"`
 	Owed   []uint64 `json:"owed,omitempty"` // Their cursors, in order.
-	Sum    uint32   `json:"sum"`
+	// Settled is when the escrow at Cursor settled, or zero if we do not know.
+	Settled protocol.Instant `json:"settled,omitempty"`
+	Sum     uint32           `json:"sum"`
 }
 
 // checksum covers all but Sum. A cursor that has gone wrong on the disk would skip outcomes without a word.
 func (p progress) checksum() uint32 {
-	return crc32.ChecksumIEEE(fmt.Append(nil, p.Format, p.Cursor, p.Owed))
+	text := fmt.Append(nil, p.Format, p.Cursor, p.Owed)
+	if p.Settled != 0 {
+		text = fmt.Append(text, int64(p.Settled))
+	}
+	return crc32.ChecksumIEEE(text)
+}
+
+func (p progress) equal(q progress) bool {
+	return p.Format == q.Format && p.Cursor == q.Cursor && p.Settled == q.Settled && slices.Equal(p.Owed, q.Owed)
+}
+
+// sound reports whether a file can be believed. One of format 1 must be, or every upgrade would repeat every webhook.
+func (p progress) sound() bool {
+	return p.Format == progressFormat && p.Sum == p.checksum() || p.Format == 1 && p.Sum == 0
 }
 
 // openHooks returns nil if the configuration asks for no webhook.
@@ -113,7 +129,8 @@ func (h *hooks) postOutcomes(ctx context.Context) {
 	posting.SetLimit(maxOwed)
 	defer func() { _ = posting.Wait() }() // They return no errors.
 	saved := h.load()
-	cursor, unread := saved.Cursor, saved.Owed // The last life's debts come first.
+	latest, unread := h.resume(ctx, saved) // The last life's debts come first.
+	cursor := latest.Cursor
 	for ctx.Err() == nil {
 		from := cursor
 		if len(unread) > 0 {
@@ -132,7 +149,10 @@ func (h *hooks) postOutcomes(ctx context.Context) {
 		}
 		cursor = max(cursor, page.Next)
 		unread = slices.DeleteFunc(slices.Clone(unread), func(c uint64) bool { return c <= page.Next })
-		if now := h.progress(cursor, unread); now.Cursor != saved.Cursor || !slices.Equal(now.Owed, saved.Owed) {
+		if page.Latest.Cursor >= latest.Cursor {
+			latest = page.Latest
+		}
+		if now := h.progress(latest, unread); !now.equal(saved) {
 			saved = now
 			h.save(saved)
 		}
@@ -143,6 +163,29 @@ func (h *hooks) postOutcomes(ctx context.Context) {
 	}
 }
 
+// resume returns where to go on from, and what is owed from before that. It is the
+// beginning if the progress was made in a history that the ledger has since given up.
+func (h *hooks) resume(ctx context.Context, p progress) (from wallet.Landmark, owed []uint64) {
+	saved := wallet.Landmark{Cursor: p.Cursor, Time: p.Settled}
+	for p.Cursor > 0 && ctx.Err() == nil {
+		page, err := h.core.History(ctx, "", p.Cursor+1, true)
+		switch {
+		case err != nil:
+			node.Sleep(ctx, gatherTime)
+		case page.Latest == saved:
+			return saved, p.Owed
+		case p.Settled != 0:
+			slog.Warn("webhooks start again from the beginning: the ledger no longer has the last outcome that was read", "cursor", p.Cursor)
+			return wallet.Landmark{}, nil
+		case page.Latest.Cursor == 0 && page.More:
+			return saved, p.Owed
+		default: // An earlier release saved no time. We can still keep from being ahead of the ledger.
+			return page.Latest, slices.DeleteFunc(slices.Clone(p.Owed), func(c uint64) bool { return c > page.Latest.Cursor })
+		}
+	}
+	return wallet.Landmark{}, nil
+}
+
 func (h *hooks) postOutcome(ctx context.Context, e *client.Event) {
 	if h.endpoint.Deliver(ctx, h.message(*e)); ctx.Err() == nil {
 		h.owed.Delete(e)
@@ -150,13 +193,13 @@ func (h *hooks) postOutcome(ctx context.Context, e *client.Event) {
 	}
 }
 
-func (h *hooks) progress(cursor uint64, unread []uint64) progress {
+func (h *hooks) progress(latest wallet.Landmark, unread []uint64) progress {
 	owed := slices.Clone(unread)
 	for _, c := range h.owed.Range {
 		owed = append(owed, c.(uint64))
 	}
 	slices.Sort(owed)
-	return progress{Format: progressFormat, Cursor: cursor, Owed: owed}
+	return progress{Format: progressFormat, Cursor: latest.Cursor, Settled: latest.Time, Owed: owed}
 }
 
 func (h *hooks) load() progress {
@@ -168,7 +211,7 @@ func (h *hooks) load() progress {
 	if err == nil {
 		err = json.Unmarshal(data, &p)
 	}
-	if err == nil && (p.Format != progressFormat || p.Sum != p.checksum()) {
+	if err == nil && !p.sound() {
 		err = errors.New("it is damaged, or of another release")
 	}
 	if err != nil {

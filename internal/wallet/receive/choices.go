@@ -45,7 +45,7 @@ func (r *Receiver) choiceOf(account string) choice {
 }
 
 // AutoAccepts reports whether an account's new offers are accepted without asking, as far as we have read.
-// That is good enough for a hint to a sender. A signature, or an answer to the customer, needs WithChoice first.
+// That is good enough for a hint to a sender. A signature, or an answer to the customer, needs recallChoice first.
 func (r *Receiver) AutoAccepts(account string) bool { return r.choiceOf(account).On }
 
 // AllAutomatic reports whether we know of no customer whose offers wait for its answer. If we are
@@ -72,9 +72,21 @@ func (r *Receiver) learnChoice(e *protocol.Escrow) bool {
 }
 
 // WithChoice calls use once we have an account's latest choice, or the ledger has refused to show it.
-// The ledger is asked once in our life: the stream brings whatever is chosen afterwards.
+// It waits behind those that are being saved, so that the customer is told nothing that is about to change.
 func (r *Receiver) WithChoice(account string, use func(protocol.Refusal)) {
-	r.inOrder(account, func(next func()) {
+	r.choosing.take(account, func(next func()) {
+		r.recallChoice(account, func(refusal protocol.Refusal) {
+			use(refusal)
+			next()
+		})
+	})
+}
+
+// recallChoice calls use once we have every choice that an account has had confirmed, or the ledger has refused
+// to show them. The ledger is asked once in our life: the stream brings whatever is chosen afterwards.
+// It waits for none that is being saved, or a customer could hold up its prompt payments by choosing again and again.
+func (r *Receiver) recallChoice(account string, use func(protocol.Refusal)) {
+	r.recalls.take(account, func(next func()) {
 		done := func(refusal protocol.Refusal) {
 			use(refusal)
 			next()
@@ -109,7 +121,7 @@ func (r *Receiver) findChoice(account string, stride uint64, done func(protocol.
 
 // Choose saves a customer's choice for future offers, and answers once the ledger has it as the latest.
 func (r *Receiver) Choose(gone customer.Gone, account string, on bool, done func(*client.Error)) {
-	r.inOrder(account, func(next func()) {
+	r.choosing.take(account, func(next func()) {
 		finish := func(refusal protocol.Refusal) {
 			if refusal == protocol.OK {
 				done(nil)
@@ -135,13 +147,7 @@ func (r *Receiver) Choose(gone customer.Gone, account string, on bool, done func
 // saveChoice fills the next slot even if nothing changes. An earlier process's command may still be on
 // its way to that slot, and must not overrule a choice that we have confirmed.
 func (r *Receiver) saveChoice(account string, on bool, done func(protocol.Refusal)) {
-	last := r.choiceOf(account)
-	c := choice{Number: last.Number + 1, On: on, Since: protocol.Present}
-	if last.On {
-		c.Since = last.Since
-	}
-	void := &protocol.Void{Slot: protocol.Slot{Payer: account, Key: choiceKey(c.Number)}, Note: wire.Append([]byte{choiceMark}, &c)}
-	r.home.Do(r.now, void, func(reply *protocol.Reply) {
+	r.home.Do(r.now, r.nextChoice(account, on), func(reply *protocol.Reply) {
 		if reply.Refusal != protocol.OK {
 			done(reply.Refusal)
 			return
@@ -156,21 +162,51 @@ func (r *Receiver) saveChoice(account string, on bool, done func(protocol.Refusa
 	})
 }
 
-// inOrder starts a task on an account's choice when the one before it has called next. So
-// nothing is said of an account, and nothing signed for it, while its choice is changing.
-func (r *Receiver) inOrder(account string, task func(next func())) {
+// nextChoice is the command that fills an account's next slot.
+func (r *Receiver) nextChoice(account string, on bool) *protocol.Void {
+	last := r.choiceOf(account)
+	c := choice{Number: last.Number + 1, On: on, Since: protocol.Present}
+	if last.On {
+		c.Since = last.Since
+	}
+	return &protocol.Void{Slot: protocol.Slot{Payer: account, Key: choiceKey(c.Number)}, Note: wire.Append([]byte{choiceMark}, &c)}
+}
+
+// SavePreset copies an account's preset to the ledger. It tries only the first slot, and so overrules no choice.
+func (r *Receiver) SavePreset(account string, done func(protocol.Refusal)) {
+	r.choosing.take(account, func(next func()) {
+		finish := func(refusal protocol.Refusal) {
+			done(refusal)
+			next()
+		}
+		r.recallChoice(account, func(refusal protocol.Refusal) {
+			preset := r.choiceOf(account)
+			if refusal != protocol.OK || preset.Number > 0 {
+				finish(refusal)
+				return
+			}
+			r.home.Do(r.now, r.nextChoice(account, preset.On), func(reply *protocol.Reply) { finish(reply.Refusal) })
+		})
+	})
+}
+
+// turns are the tasks that each account has waiting, behind the one that is running.
+type turns map[string][]func(next func())
+
+// take starts a task when the account's one before it has called next.
+func (t turns) take(account string, task func(next func())) {
 	var next func()
 	next = func() {
-		rest := r.choosing[account][1:]
+		rest := t[account][1:]
 		if len(rest) == 0 {
-			delete(r.choosing, account)
+			delete(t, account)
 			return
 		}
-		r.choosing[account] = rest
+		t[account] = rest
 		rest[0](next)
 	}
-	r.choosing[account] = append(r.choosing[account], task)
-	if len(r.choosing[account]) == 1 {
+	t[account] = append(t[account], task)
+	if len(t[account]) == 1 {
 		task(next)
 	}
 }
@@ -178,7 +214,7 @@ func (r *Receiver) inOrder(account string, task func(next func())) {
 // recallAtStart reads the choice for an escrow that was held before we started. Until then our list of offers lacks it.
 func (r *Receiver) recallAtStart(account string) {
 	r.recalling++
-	r.WithChoice(account, func(protocol.Refusal) { r.recalling-- })
+	r.recallChoice(account, func(protocol.Refusal) { r.recalling-- })
 }
 
 // Recalled reports whether no escrow that came before CaughtUp still waits for its receiver's choice.
