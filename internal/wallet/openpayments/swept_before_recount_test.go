@@ -23,9 +23,13 @@ func TestAPaidBillOnAnOldDiskIsRecountedAndNotSweptAway(t *testing.T) {
 
 			c.Restart("B/wallet", func(n *pocket.Node) {
 				n.Disk = old
+				c.Stop("A/0") // A replica that is running doubts a clock that leaps.
+				c.Stop("B/0")
 				for _, every := range c.Nodes {
 					every.Ahead.Store(int64(later))
 				}
+				c.Start("A/0")
+				c.Start("B/0")
 			})
 			time.Sleep(2 * time.Second)
 			c.fetch(bill).want(200, "receivedAmount.value=100")
