@@ -16,6 +16,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/directory"
 	"example.com/relay/internal/local"
 	"example.com/relay/protocol"
 )
@@ -116,7 +117,11 @@ func (s *session) verify(text []byte, trustFile string, network *config.Director
 			s.say("The verdict to execute is signed by %s, of a committee of %d.", signers(&r, verifier), len(r.Committee.Members))
 		}
 		for _, key := range stolen {
-			s.say("%s %s has revoked a key that signed this, as stolen since %s. A thief can sign for any date, so confirm the payment with the receiver's provider.",
+			what := "a key that signed this, as stolen since %s."
+			if key.Unlisted {
+				what = "keys as stolen since %s, and does not list one that signed this. That is older, and may be stolen too, unless your directory is out of date."
+			}
+			s.say("%s %s has revoked "+what+" A thief can sign for any date, so confirm the payment with the receiver's provider.",
 				bold.of("Warning:"), key.Signer, key.Since.Time().UTC().Format(time.RFC3339))
 		}
 	})
@@ -126,6 +131,7 @@ func (s *session) verify(text []byte, trustFile string, network *config.Director
 type stolenKey struct {
 	Signer string `json:"signer"`
 	protocol.Revocation
+	Unlisted bool `json:"unlisted,omitempty"` // It may instead be an honest key that is newer than the directory.
 }
 
 // stolenKeys looks at the signers of a receipt that has been verified. They do not make it
@@ -143,23 +149,25 @@ func stolenKeys(r *protocol.Receipt, network *config.Directory) []stolenKey {
 	}
 	for _, e := range network.Signed.All().Entries { // Those of expelled firms too.
 		for _, m := range signers {
-			if revocation, ok := revocationOf(&e, m.Key.Key()); ok && m.Identity == e.Identity {
-				stolen = append(stolen, stolenKey{e.Name, revocation})
+			if key, ok := revocationOf(&e, m.Key.Key()); ok && m.Identity == e.Identity {
+				stolen = append(stolen, key)
 			}
 		}
 	}
 	return stolen
 }
 
-// revocationOf also counts a key that is too old for the entry to list, if the firm has revoked any. It lay in the same file.
-func revocationOf(e *protocol.Entry, key protocol.Key) (_ protocol.Revocation, ok bool) {
+// revocationOf also counts a key that may be too old for the entry to list, if the firm has revoked any: it would have lain
+// in the same file. An entry with room to spare has left none out, so a key that it lacks is newer than the entry.
+func revocationOf(e *protocol.Entry, key protocol.Key) (_ stolenKey, ok bool) {
 	if i := slices.IndexFunc(e.Revocations, func(r protocol.Revocation) bool { return r.Key == key }); i >= 0 {
-		return e.Revocations[i], true
+		return stolenKey{Signer: e.Name, Revocation: e.Revocations[i]}, true
 	}
-	if len(e.Revocations) == 0 || slices.ContainsFunc(e.Grants, func(g protocol.Grant) bool { return g.Key == key }) {
-		return protocol.Revocation{}, false
+	listed := slices.ContainsFunc(e.Grants, func(g protocol.Grant) bool { return g.Key == key })
+	if len(e.Revocations) == 0 || listed || !directory.Full(e) {
+		return stolenKey{}, false
 	}
-	return protocol.Revocation{Key: key, Since: e.Revocations[0].Since}, true
+	return stolenKey{Signer: e.Name, Revocation: protocol.Revocation{Key: key, Since: e.Revocations[0].Since}, Unlisted: true}, true
 }
 
 // signers names the notaries in the certificate of a receipt that has been verified.

@@ -82,6 +82,9 @@ func (d *Draft) grant(node string, key protocol.PrivateKey, from protocol.Instan
 	}
 }
 
+// Full reports whether an entry has as many grants as it may, so that Sign may have left older ones out.
+func Full(e *protocol.Entry) bool { return len(e.Grants) >= maxGrants }
+
 // Sign gives the entry its next serial. It leaves out the oldest grants and revocations, if there are too many.
 func (d *Draft) Sign() protocol.Entry {
 	d.Serial++
