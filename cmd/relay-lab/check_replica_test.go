@@ -35,3 +35,19 @@ func TestCheckRefusesAReplicaThatCouldNotStart(t *testing.T) {
 	b.check(os.Rename(marks[0], filepath.Join(b.data("A/0"), "format-99")))
 	b.run("! "+check, "upgrade it")
 }
+
+// A start would write the file again.
+func TestCheckDoesNotBlameTheSettingsForABadBit(t *testing.T) {
+	b := newBank(t)
+	b.up(bankReplicas...)
+	b.wait(bankReplicas...)
+	file := filepath.Join(b.data("A/0"), "replica", "genesis")
+	note, err := os.ReadFile(file)
+	b.check(err)
+	for _, i := range []int{0, len(note) - 1} {
+		note[i] ^= 1
+		b.check(os.WriteFile(file, note, 0o644))
+		b.run("relay check "+b.net.Path("A/0", local.ConfigFile), "ok")
+		note[i] ^= 1
+	}
+}

@@ -3,8 +3,10 @@ package ledger
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"slices"
 
@@ -32,7 +34,11 @@ func Check(c *config.Node, disks vfs.FS) error {
 	} else if err != nil {
 		return err
 	}
-	if genesis := digestGenesis(c.Network.Ledger(c.Self().Ledger), c.Ledger); bytes.Equal(noted, genesis[:]) {
+	if genesis := digestGenesis(c.Network.Ledger(c.Self().Ledger), c.Ledger); bytes.Equal(noted, genesisNote(genesis[:])) {
+		return nil
+	}
+	// A damaged note says nothing of the settings, and a start writes it again.
+	if !bytes.Equal(noted, genesisNote(noted[:min(len(noted), len(protocol.Hash{}))])) {
 		return nil
 	}
 	if end, err := raftlog.End(d.fs, d.path(currentDir)); err == nil && end.Index == 0 {
@@ -60,9 +66,14 @@ func digestGenesis(ledger *config.Ledger, g *config.LedgerSettings) protocol.Has
 
 // noteGenesis copies the store's digest to where Check can read it, since a running replica has its store locked.
 func (d *disk) noteGenesis(genesis protocol.Hash) error {
-	path := d.path(currentDir, genesisFile)
-	if noted, _ := files.Read(d.fs, path); bytes.Equal(noted, genesis[:]) {
+	path, note := d.path(currentDir, genesisFile), genesisNote(genesis[:])
+	if noted, _ := files.Read(d.fs, path); bytes.Equal(noted, note) {
 		return nil
 	}
-	return files.Replace(d.fs, path, genesis[:])
+	return files.Replace(d.fs, path, note)
+}
+
+// genesisNote is a digest followed by its checksum.
+func genesisNote(digest []byte) []byte {
+	return binary.BigEndian.AppendUint32(slices.Clone(digest), crc32.ChecksumIEEE(digest))
 }
