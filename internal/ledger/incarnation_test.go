@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/ledger/replication"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 )
 
@@ -115,4 +116,129 @@ func TestASupersededReplicaRejoinsWhenItIsRestarted(t *testing.T) {
 	c.pay(1)
 	c.restart(h, h.disk)
 	c.wantAgreement(5)
+}
+
+// replaceWhileStarting restarts a replica that can reach nobody, freezes it while it waits, and starts its successor.
+// Each of its starts takes a higher incarnation. The last has the options.
+func (c *cluster) replaceWhileStarting(h *host, starts int, o Options) frozen {
+	h.cut = true
+	for range starts - 1 {
+		c.restart(h, h.disk)
+		c.pass(time.Second)
+	}
+	c.kill(h)
+	c.startWith(h, o)
+	c.pass(time.Second)
+	old := c.freeze(h)
+	for _, peer := range c.replicas {
+		if peer != h {
+			c.link(h, peer).queue = nil
+		}
+	}
+	h.cut = false
+	c.restart(h, memdisk.New())
+	c.up().pass(time.Second)
+	return old
+}
+
+// The vouch was true when it was given. It must not outlast a later start of the replica.
+func TestAVouchDoesNotOutlastASuccessor(t *testing.T) {
+	t.Parallel()
+	for name, starts := range map[string]int{"started once": 1, "started more often than its successor": 5} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 3, 0).up()
+			c.pay(1)
+			c.pass(time.Second)
+			twin, witness, lagging := c.replicas[0], c.replicas[1], c.replicas[2]
+			o := c.options
+			o.Vouched = true
+			old := c.replaceWhileStarting(twin, starts, o)
+
+			lagging.cut = true
+			c.pay(1)
+			successor := twin.disk
+			c.thaw(twin, old)
+			witness.cut = true
+			for _, h := range []*host{twin, witness} {
+				l := c.link(h, lagging)
+				l.queue = slices.DeleteFunc(l.queue, func(p parcel) bool {
+					_, raft := p.input.(*replication.Raft)
+					return raft
+				})
+			}
+			lagging.cut = false
+			if c.pass(10 * time.Second); twin.serving() {
+				t.Fatal("the old machine serves with a peer that also lacks the confirmed transfer")
+			}
+			c.wantWaiting(replication.ErrVouchOutlived, twin)
+
+			witness.cut = false
+			c.restart(twin, successor)
+			c.wantAgreement(2)
+		})
+	}
+}
+
+// The peer knows of one of the disk's own starts, which is neither the last to have rejoined nor the last of all.
+func TestAVouchOutlastsTheDisksOwnStarts(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	c.pay(1)
+	c.pass(time.Second)
+	h := c.replicas[0]
+	c.kill(c.replicas[1])
+	for _, cut := range []bool{false, false, true, true} {
+		h.cut = cut
+		c.restart(h, h.disk)
+		c.pass(time.Second)
+	}
+	c.kill(h)
+	c.link(h, c.replicas[2]).queue = nil
+	h.cut = false
+	c.startWith(h, Options{Vouched: true})
+	c.await("it to serve", 10*time.Second, h.serving)
+}
+
+func TestAReplicaThatFrozeWhileStartingDoesNotDeposeItsSuccessor(t *testing.T) {
+	bugs.Open(t, 284, bugs.Always)
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	c.pay(1)
+	c.pass(time.Second)
+	twin := c.replicas[0]
+	old := c.replaceWhileStarting(twin, 1, c.options)
+	c.pay(1)
+	c.thaw(twin, old)
+	if c.pass(10 * time.Second); twin.serving() {
+		t.Error("the old machine has taken the place of one that started after it")
+	}
+}
+
+func TestTwoReplicasThatFrozeTogetherDoNotMakeASecondLedger(t *testing.T) {
+	bugs.Open(t, 286, bugs.Always)
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	c.pay(1)
+	c.pass(time.Second)
+	a, b, third := c.replicas[0], c.replicas[1], c.replicas[2]
+	oldA, oldB := c.freeze(a), c.freeze(b)
+	c.restart(a, memdisk.New())
+	c.restart(b, memdisk.New())
+	c.up().pay(1)
+
+	c.kill(third)
+	c.kill(a)
+	c.kill(b)
+	for _, from := range c.replicas {
+		for _, to := range c.replicas {
+			if from != to {
+				c.link(from, to).queue = nil
+			}
+		}
+	}
+	c.thaw(a, oldA)
+	c.thaw(b, oldB)
+	if c.pass(10 * time.Second); oldA.replica.group.Leading() || oldB.replica.group.Leading() {
+		t.Error("the old machines have a leader, and lack a confirmed transfer")
+	}
 }

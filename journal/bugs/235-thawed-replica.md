@@ -10,7 +10,7 @@
 
 **Cause.** The restart rule ran only at a start, and took it that the replica's earlier process had ended. A/2 had answered the successor's survey, but kept nothing of that, and took any message under A/0's name. The fix for bug 13 did not help, since the key was the same.
 
-**The fix.** Each process takes an *incarnation*, higher than any that is known for its replica. Peers sync it before they answer its survey, and from then on ignore Raft's messages, and answers to surveys, from any lower one. Answers list all known incarnations, so a wiped peer learns them again. A process that hears of a higher one stays out until it is restarted. [ledger.md](../../docs/ledger.md#a-process-that-was-only-frozen) has the rule.
+**The fix.** Each process takes an *incarnation*, higher than any that is known for its replica. Peers sync it before they answer its survey, and from then on ignore Raft's messages, and answers to surveys, from any lower one. Answers list all known incarnations, so a wiped peer learns them again. A process that has rejoined and hears of a higher one stays out until it is restarted (bugs 283, 284 and 286 are what this left). [ledger.md](../../docs/ledger.md#a-process-that-was-only-frozen) has the rule.
 
 **What it costs.** `Raft`, `Survey` and `Standing` have new fields, some 14 bytes on each of Raft's messages, and a replica has a new file, `incarnations`. An earlier release ignores both, and is not fenced. A start syncs that file on every replica, and one with an old or empty disk surveys once more. A second process that is started by mistake now takes the replica's place from the first. A vouched start tells only a majority, so a vouch now includes the operator's word that no other process is left. Speed was not measured. The model in `lab/models` has no second process.
 

@@ -175,5 +175,10 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [278](278-upgrade-repeats-webhooks.md) | B | An upgrade posts every old webhook again, some under new IDs, so the endpoint counts the money twice | a tester of the fix of bug 62 | fixed | `TestAnUpgradeRepeatsNoWebhook` |
 | [279](279-restart-after-a-stolen-key.md) | B | Waiting offers are lost at a restart if their sender's wallet has since reported its key stolen | a tester of the fix of bug 53 | **open** | `TestARestartDoesNotDecideAnOfferUnderAStolenKey` |
 | [280](280-webhook-ids-after-a-restore.md) | A | After a ledger is restored from a backup, new outcomes come under the webhook IDs of lost ones | a tester of the fix of bug 62 | **open** | `TestAnOutcomeAfterARestoreHasAnIDOfItsOwn` |
+| [283](283-vouch-outlives-successor.md) | A | A replica that was waiting with `--vouch` when it was replaced takes its place back, and the ledger loses a confirmed transfer | a tester of the fix of bug 235 | fixed | `TestAVouchDoesNotOutlastASuccessor` |
+| [284](284-starting-twin.md) | E | A machine that froze while its replica was starting deposes its successor when it thaws | a tester of the fix of bug 235 | **open** | `TestAReplicaThatFrozeWhileStartingDoesNotDeposeItsSuccessor` |
+| [285](285-check-genesis-bit.md) | E | One bad bit in the file `genesis` has `relay check` refuse a sound replica, and blame its settings | a tester of the fix of bug 240 | fixed | `TestCheckDoesNotBlameTheSettingsForABadBit` |
+| [286](286-two-frozen.md) | A | Two replicas that froze together and were both started elsewhere make a second ledger when they thaw | a tester of the fix of bug 235 | **open** | `TestTwoReplicasThatFrozeTogetherDoNotMakeASecondLedger` |
+| [287](287-verify-newer-key.md) | E | `relay verify` calls an honest key revoked if it is newer than the directory's file | a tester of the fix of bug 230 | fixed | `TestAKeyNewerThanTheDirectoryIsNotCalledRevoked` |
 
 <!-- lab/bugs/list ends here. -->

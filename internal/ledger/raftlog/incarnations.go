@@ -35,6 +35,17 @@ func (l *Log) Incarnations() []uint64 { return slices.Clone(l.incarnations.lates
 
 // RaiseIncarnation takes note of one, unless a later is known.
 func (l *Log) RaiseIncarnation(id, incarnation uint64) {
+	if incarnation > l.Incarnation(id) {
+		l.NoteIncarnation(id, incarnation)
+		l.WantIncarnations()
+	}
+}
+
+// WantIncarnations makes the log dirty if any have been noted and not saved.
+func (l *Log) WantIncarnations() { l.dirty = l.dirty || l.incarnations.dirty }
+
+// NoteIncarnation is RaiseIncarnation for one that nothing need wait for. It asks for no Sync, and goes with the next.
+func (l *Log) NoteIncarnation(id, incarnation uint64) {
 	if incarnation <= l.Incarnation(id) {
 		return
 	}
@@ -42,7 +53,7 @@ func (l *Log) RaiseIncarnation(id, incarnation uint64) {
 	for uint64(len(in.latest)) < id {
 		in.latest = append(in.latest, 0)
 	}
-	in.latest[id-1], in.dirty, l.dirty = incarnation, true, true
+	in.latest[id-1], in.dirty = incarnation, true
 }
 
 // load finds none on a new disk, or on one that an earlier release wrote.

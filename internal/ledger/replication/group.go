@@ -75,6 +75,7 @@ type Group struct {
 
 	survey       *survey // Nil once the restart rule is satisfied.
 	copy         *copying
+	lineage      Lineage
 	keptKeys     protocol.Hash // Keys, as a restart would find them.
 	founding     bool          // A job is writing the founders.
 	doubt        error
@@ -119,6 +120,7 @@ func New(o Options) *Group {
 		}
 	}
 	if len(g.peers) > 0 {
+		g.lineage = Lineage{Confirmed: g.Log.Incarnation(g.confirmedSlot()), Previous: g.incarnation()}
 		g.supersede(g.incarnation())
 	}
 	g.startSurvey()
@@ -158,6 +160,9 @@ func (g *Group) Step(now protocol.Instant, from string, input any) {
 		g.tickRaft()
 		g.tickSurvey()
 		g.tickCopies()
+		if g.ticks%surveyTicks == 0 {
+			g.Log.WantIncarnations()
+		}
 		if sync := g.Log.SyncWitness(); sync != nil {
 			g.do(sync, func() {})
 		}

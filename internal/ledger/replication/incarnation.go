@@ -13,9 +13,27 @@ import (
 // ErrSuperseded keeps a process out for good. If it surveyed again, the two would take turns.
 var ErrSuperseded = errors.New("this replica has been started again elsewhere: stop one of the two processes, and if this is the one to keep, restart it")
 
+// ErrVouchOutlived keeps out a process whose disk was vouched for, but may lack what another has promised since.
+var ErrVouchOutlived = errors.New("the vouch does not hold, since this replica has been started from another disk: stop one of the two processes, and if this is the one to keep, restart it without --vouch")
+
 var errAnswerSuperseded = errors.New("the answer is from a process that a later start has superseded: if that is still running, stop it")
 
 func (g *Group) incarnation() uint64 { return g.Log.Incarnation(g.id) }
+
+// A Lineage is what a disk knew of its own incarnations when a process started from it. To have the higher
+// incarnation does not show that a process is the later, since a machine that is cut off takes one at every start.
+type Lineage struct {
+	Confirmed uint64 // The last that a peer said it had. A successor asks every peer, so it takes a higher one.
+	Previous  uint64 // The last of all. A peer may have it, and its answer have been lost.
+}
+
+// accountsFor reports whether an incarnation is surely not a successor's.
+func (l Lineage) accountsFor(incarnation uint64) bool {
+	return incarnation <= l.Confirmed || incarnation == l.Previous
+}
+
+// confirmedSlot is where the log keeps Lineage.Confirmed: after the incarnation of the last replica.
+func (g *Group) confirmedSlot() uint64 { return uint64(len(g.Replicas)) + 1 }
 
 // supersede takes an incarnation beyond another. Its lower half is random, since two processes may do so at once.
 func (g *Group) supersede(earlier uint64) {
@@ -43,7 +61,10 @@ func (g *Group) siftAnswers() (sound bool) {
 			continue
 		}
 		for _, other := range g.peers {
-			g.Log.RaiseIncarnation(other.id, p.standing.incarnationOf(other.id))
+			// A vouched process's own comes only by its survey, or it could hide a successor's.
+			if other != p || !p.standing.Vouched {
+				g.Log.RaiseIncarnation(other.id, p.standing.incarnationOf(other.id))
+			}
 		}
 	}
 	sound = true

@@ -96,9 +96,13 @@ func ordered(after raftlog.Position, entries []raftlog.Entry, term uint64) bool 
 type Survey struct {
 	Nonce       uint64
 	Incarnation uint64 // The sender's.
+	Vouched     bool   // If so, the incarnation is taken only in place of one that Lineage accounts for.
+	Lineage
 }
 
-func (m *Survey) Code(c *wire.Coder) { c.Fields(&m.Nonce, &m.Incarnation) }
+func (m *Survey) Code(c *wire.Coder) {
+	c.Fields(&m.Nonce, &m.Incarnation, &m.Vouched, &m.Confirmed, &m.Previous)
+}
 
 // A Standing answers a Survey. What it reports is synced.
 type Standing struct {
@@ -111,13 +115,14 @@ type Standing struct {
 	Keys    protocol.Hash // A digest of the replicas' keys, as the directory on the sender's disk has them.
 	Past
 	Incarnations []uint64 // The latest that the sender knows of, for each replica in order.
+	Vouched      bool     // The sender waits to rejoin on an operator's word.
 }
 
 // noKeys is what an earlier release answers. It counts, or replicas could not be upgraded one at a time.
 var noKeys protocol.Hash
 
 func (m *Standing) Code(c *wire.Coder) {
-	c.Fields(&m.Nonce, &m.Life, &m.Genesis, &m.Term, &m.End, &m.Leading, &m.Keys, &m.Founders, &m.Unfilled, &m.SetAside, &m.Incarnations)
+	c.Fields(&m.Nonce, &m.Life, &m.Genesis, &m.Term, &m.End, &m.Leading, &m.Keys, &m.Founders, &m.Unfilled, &m.SetAside, &m.Incarnations, &m.Vouched)
 }
 
 // Fetch asks for the Stretch of log after a position. If the log no longer goes

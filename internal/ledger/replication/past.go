@@ -55,6 +55,8 @@ func (g *Group) objection(m *Standing) error {
 		return ErrOtherHistory
 	case g.Vouched && m.Unfilled:
 		return errUnfilled
+	case g.Vouched && m.incarnationOf(g.id) != 0 && m.incarnationOf(g.id) != g.incarnation():
+		return ErrVouchOutlived
 	}
 	return nil
 }

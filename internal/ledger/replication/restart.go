@@ -47,7 +47,7 @@ func (g *Group) askAll(lives []uint64) {
 
 // ask waits for the incarnation to be synced, so that the next start from this disk takes a higher one.
 func (g *Group) ask(p *peer) {
-	m := &Survey{Nonce: g.survey.nonce, Incarnation: g.incarnation()}
+	m := &Survey{Nonce: g.survey.nonce, Incarnation: g.incarnation(), Vouched: g.Vouched, Lineage: g.lineage}
 	g.afterSync(func() { g.Out.Send(p.name, m) })
 }
 
@@ -100,10 +100,12 @@ func (g *Group) complain(silent *peer) {
 // answerSurvey answers even while this replica is itself starting, or a ledger
 // would never recover from a power cut.
 func (g *Group) answerSurvey(p *peer, m *Survey) {
-	g.Log.RaiseIncarnation(p.id, m.Incarnation)
+	if !m.Vouched || m.accountsFor(g.Log.Incarnation(p.id)) {
+		g.Log.RaiseIncarnation(p.id, m.Incarnation)
+	}
 	standing := &Standing{
 		Nonce: m.Nonce, Life: g.life, Genesis: g.Genesis, Term: g.Term(), End: g.Log.End(), Leading: g.leading,
-		Keys: g.keptKeys, Past: g.Past, Incarnations: g.Log.Incarnations(),
+		Keys: g.keptKeys, Past: g.Past, Incarnations: g.Log.Incarnations(), Vouched: g.Vouched,
 	}
 	g.afterSync(func() { g.Out.Send(p.name, standing) })
 }
@@ -127,11 +129,13 @@ func (g *Group) countStanding(p *peer, m *Standing) {
 		g.hesitate(fmt.Errorf("comparing with %s: %w", p.name, why))
 		return
 	}
-	if known := m.incarnationOf(g.id); known > g.incarnation() {
+	known := m.incarnationOf(g.id)
+	if known > g.incarnation() {
 		g.supersede(known)
 		g.askAll(nil)
 		return
 	}
+	g.Log.NoteIncarnation(g.confirmedSlot(), known) // To lose it can only have a vouch refused.
 	p.standing = m
 	g.concludeSurvey()
 }
