@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"time"
@@ -9,12 +10,12 @@ import (
 )
 
 // The time in the log never goes back, so a clock that is ahead costs an outage as long as its error. A lone replica has
-// no other clock to ask, and cannot tell a bad one from a pause. So it does not lead after a long leap until the new time has
-// lasted. It cannot go on with the old time meanwhile: after a real pause that would make late claims timely.
+// no other clock to ask, but its machine counts the time of most pauses. After a long leap beyond that,
+// it does not lead until the new time has lasted. It cannot go on with the old time meanwhile: after a real pause that would make late claims timely.
 const (
 	// maxLeap is believed at once. It is longer than any pause that a ledger's bounds should allow for.
 	maxLeap = time.Minute
-	// leapRatio makes a longer leap last a second for each minute. That is what a real pause costs, and it bounds what a bad clock can.
+	// leapRatio makes a longer leap last a second for each minute. That is what an uncounted pause costs, and it bounds what a bad clock can.
 	leapRatio = 60
 )
 
@@ -41,8 +42,8 @@ func (g *leapGuard) see(now, logTime protocol.Instant) {
 	g.doubts = true
 }
 
-func (g *leapGuard) tick() {
-	g.believed = g.believed.Add(TickEvery)
+func (g *leapGuard) tick(passed time.Duration) {
+	g.believed = g.believed.Add(cmp.Or(passed, TickEvery))
 	if g.doubts {
 		g.lasted += TickEvery
 	}

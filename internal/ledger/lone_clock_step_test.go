@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/internal/node"
 	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
@@ -53,6 +54,35 @@ func TestALoneReplicaBelievesALeapThatLasts(t *testing.T) {
 	}
 	if waited := c.now.Sub(began); waited > 6*time.Second {
 		t.Errorf("it took %v more to answer", waited)
+	}
+}
+
+// pausedFor pauses a lone replica, and reports whether it serves a second later. Its machine may have counted the pause.
+func pausedFor(t *testing.T, pause time.Duration, counted bool) error {
+	c := newCluster(t, 1, 0).up()
+	h := c.leader()
+	h.paused = c.now.Add(pause)
+	c.pass(pause)
+	if counted {
+		c.round(h, "", node.Tick{Passed: pause})
+	}
+	c.pass(time.Second)
+	return h.replica.Unready()
+}
+
+func TestALoneReplicaServesAtOnceAfterAPauseThatItsMachineCounted(t *testing.T) {
+	t.Parallel()
+	if err := pausedFor(t, time.Hour, true); err != nil {
+		t.Error(err)
+	}
+}
+
+// A virtual machine may be suspended without its knowledge, and then only finds that its clock has been set.
+func TestALoneReplicaServesAtOnceAfterAPauseThatItsMachineMissed(t *testing.T) {
+	bugs.Open(t, 206, bugs.Always)
+	t.Parallel()
+	if err := pausedFor(t, time.Hour, false); err != nil {
+		t.Error(err)
 	}
 }
 

@@ -155,7 +155,7 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 	case node.Strain:
 		r.strain = m
 	case node.Tick:
-		r.leap.tick()
+		r.leap.tick(m.Passed)
 		r.favourPayees()
 	case node.Down:
 		delete(r.greeted, from)

@@ -28,7 +28,10 @@ type Core interface {
 type Down = link.Down
 
 // Tick is an input that comes at a steady pace, whatever the wall clock does.
-type Tick struct{}
+type Tick struct {
+	// Passed is the time since the last, which is longer if the process was paused or its machine asleep. Zero if that is not known.
+	Passed time.Duration
+}
 
 // Queued says that a message which Shell.Timed picks has been read, and waits for its sender's turn.
 // Before each Ready, the core has been told of all that were read by that Ready's time.

@@ -2,7 +2,7 @@
 
 - State: open
 - Class: D
-- Takes: outside the assumptions
+- Takes: a rare fault
 - Found by: a developer of the ledger
 - Tests: `TestALoneReplicaOutlivesAStartWithItsClockAhead`
 
