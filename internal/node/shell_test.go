@@ -198,7 +198,10 @@ func TestABusyNodeGetsATickInEachRoundThatOutlastsOne(t *testing.T) {
 	shell := NewShell(&config.Node{Key: protocol.KeyFromSeed([32]byte{}), Network: &config.Directory{}}, Real())
 	shell.TickEvery = time.Millisecond
 	ticked, rounds, missed := true, 0, 0
-	step := func(input any) { ticked = ticked || input == Tick{} }
+	step := func(input any) {
+		_, tick := input.(Tick)
+		ticked = ticked || tick
+	}
 	ready := func() Effects {
 		if !ticked {
 			missed++

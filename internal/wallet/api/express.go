@@ -19,6 +19,8 @@ import (
 const (
 	shedLag   = 2 * time.Second
 	shedAfter = 500 * time.Millisecond
+	// cheapBatch is in bytes, some twenty orders. A provider sends all its customers' small batches with one token.
+	cheapBatch = 4 << 10
 )
 
 // hurried is the offers of a call that were accepted without the core, and whether each has left for its whole committee.
@@ -78,10 +80,13 @@ func (h hurried) correct(b client.Batch, result client.BatchResult, err error) (
 	return result, err
 }
 
-// shedUnread refuses a batch with no answers in it, if the wallet is starved and its caller has another open.
+// shedUnread refuses a large batch with no answers in it, if the wallet is starved and its caller has another open.
 // Merely to decode orders can take all the CPU that there is, and an acceptance would wait behind them for its handler.
-func (s *server) shedUnread(body []byte, open int) error {
-	if open > 1 && s.express.Lag() >= shedLag && !bytes.Contains(body, []byte(`"accept"`)) && !bytes.Contains(body, []byte(`"decline"`)) {
+func shedUnread(body []byte, open int, lag time.Duration) error {
+	answers := func() bool {
+		return bytes.Contains(body, []byte(`"accept"`)) || bytes.Contains(body, []byte(`"decline"`))
+	}
+	if open > 1 && lag >= shedLag && len(body) > cheapBatch && !answers() {
 		return wallet.Refuse(protocol.Busy, "the wallet is overloaded, and this token has a batch open already")
 	}
 	return nil
