@@ -90,13 +90,11 @@ func TestAnOldDiskForgetsNoSpendingAndNoRevocation(t *testing.T) {
 	c.manage("DELETE", doomed).want(204)
 	c.Restart("A/wallet", func(n *pocket.Node) { n.Disk = old })
 
-	// This bill would take a second payment, and nothing on the disk says that its quote was used.
-	_, err := c.Wallet("A").Grants(t.Context(), "A:1") // By its answer, the wallet has read their acts.
-	c.Check(err)
-	c.pay(other, quotes[1]).want(409, "error.code=quote_used")
 	c.pay(grant, quotes[2]).want(401)
 	c.pay(doomed, quotes[2]).want(401)
 	c.pay(rotated, quotes[2]).want(403, insufficient)
+	// This bill would take a second payment, and nothing on the old disk says that its quote was used.
+	c.pay(other, quotes[1]).want(409, "error.code=quote_used")
 	c.outcome(rotated, c.pay(rotated, quotes[0])).want(200, "sentAmount.value=102")
 	c.wantDebited(204)
 
