@@ -12,6 +12,6 @@
 
 **The fix.** The store keeps a fingerprint of the provider's token. When it is opened under another, it forgets every grant that needs consent, and every published key, before it answers anything (`store.adopt`). An old disk has the old fingerprint, so the same happens to it. Bills, quotes and payments stay.
 
-**What it costs.** After a change of token, honest applications must publish their keys and ask for consent again. That is so even if the wallet was started once with a wrong token. The store has one more entry, `tokens`. A store from an earlier release has none, and is taken to belong to the token that it first meets: so change a token after the upgrade, and restore no backup from before it.
+**What it costs.** After a change of token, honest applications must publish their keys and ask for consent again. That is so even if the wallet was started once with a wrong token. The store has one more entry, `tokens`. A store from an earlier release has none. It was at first taken to belong to the token that it met, which was bug 294.
 
 **The tests.** All three failed without the fix (the grant paid with 201; an allowed grant gave its token; the key was still published), and pass with it. In a rerun of the theft with real processes, the thief's rotation gave it no token.

@@ -12,11 +12,12 @@ type Tokens struct {
 
 // adopt forgets all that was done on the word of tokens that have since been changed: that is the remedy for
 // a leak, and we cannot tell the thief's consents and keys from the holders'. An old disk has the old
-// fingerprint, so it brings none of them back.
+// fingerprint, so it brings none of them back. An earlier release's has no fingerprint, so we cannot
+// tell that its tokens were these.
 func (s *store) adopt(secret []byte) error {
 	fingerprint := digest("fingerprint " + string(secret))
 	return s.do(func(t *tx) error {
-		if was := ""; t.get("tokens", &was) && was != fingerprint {
+		if was := ""; !t.get("tokens", &was) || was != fingerprint {
 			for key := range t.scan("keys/", "", false) {
 				t.delete(key)
 			}
