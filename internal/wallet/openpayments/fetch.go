@@ -55,10 +55,17 @@ func public(ip netip.Addr) bool {
 	return ip.IsGlobalUnicast() && !ip.IsPrivate() && (ip.Is4() || within("2000::/3")) && !slices.ContainsFunc(special, within)
 }
 
+// isOwnBill goes by more than the prefix, since a proxy would resolve dots and escapes to some other path.
+// Our own keys are never fetched.
+func (s *Server) isOwnBill(url string) bool {
+	id, ours := strings.CutPrefix(url, s.url("incoming-payments", ""))
+	return ours && protocol.ValidName(accountIn(id)) && !strings.ContainsAny(id, `/\%`)
+}
+
 // fetch reads a URL in its caller's turn. A listed one is under some wallet's in the directory.
 func (s *Server) fetch(ctx context.Context, url string, listed bool, into any) error {
 	from := strangers
-	if listed && (s.private || strings.HasPrefix(url, s.url())) {
+	if listed && (s.private || s.isOwnBill(url)) {
 		from = neighbours
 	}
 	if err := s.fetches.await(ctx, sourceOf(ctx)); err != nil {
