@@ -12,6 +12,6 @@
 
 **The fix.** A proposer gives each author 1/(p−f) of its rate, where p members made the last n blocks (`weigh` in `space.go`). A lone honest proposer may thus give an author all of its 2 MiB a second. That it has no more than that to share among several busy authors is [bug 223](223-one-honest-proposer.md).
 
-**What it costs.** A faulty author too gets more: with every proposer up, 2 MiB a second through the honest ones where it had (n−f)/n of that. Not measured on real processes.
+**What it costs.** A faulty author too gets more: with every proposer up, 2 MiB a second through the honest ones where it had (n−f)/n of that. Not measured on real processes. At first f faulty authors could also spend a proposer's whole allowance, which was [bug 290](290-crowded-proposer.md). So an author now gets more than 1/n only while that allowance is whole.
 
 **The tests.** Without the fix, 97 of 200 entries were not in the log 2 s after the last was offered. With it all are, five runs of five.

@@ -6,7 +6,7 @@
 - Found by: a developer of the notaries' log
 - Tests: `TestSkippingAndCrowdingCannotTakeAwayAnHonestMembersShareOfTheLog`
 
-**How it shows.** This is what remains of [bug 114](114-skipped-share.md). The two skip all the honest proposers but one, and offer that one entries of their own. An honest member offers 2,000 KiB a second for 5 s, and 2 s later 32 of its 400 entries are not in the log. That rate is some 5,000 acceptances a second from one member.
+**How it shows.** This is what remains of [bug 114](114-skipped-share.md). The two skip all the honest proposers but one, and offer that one entries of their own. An honest member offers 2,000 KiB a second for 5 s, and 2 s later 128 of its 400 entries are not in the log. It was 32 until the fix of [bug 290](290-crowded-proposer.md) had the proposer keep a reserve. That rate is some 5,000 acceptances a second from one member.
 
 **Promise broken.** notary.md: an honest member "can count on 2 MiB while all the proposers are up".
 

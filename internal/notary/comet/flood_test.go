@@ -150,7 +150,7 @@ func TestAProposerFillsOnlyItsShareOfTheLog(t *testing.T) {
 		time.Sleep(time.Second)
 		synctest.Wait()
 		unlimited := flow.Limit{PerSecond: 1 << 40, Burst: 1 << 40}
-		c.logs[traitor].space = space{authors: unlimited, own: unlimited, seen: unlimited}
+		c.logs[traitor].space = space{authors: unlimited, equal: unlimited, own: unlimited, seen: unlimited}
 		for start, i := time.Now(), 0; time.Since(start) < seconds*time.Second; i++ {
 			c.forgive()
 			c.logs[traitor].Offer(traitor, fmt.Append(make([]byte, MaxEntry-1<<10), i))

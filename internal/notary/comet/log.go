@@ -1,7 +1,7 @@
 // Package comet is a committee's log: CometBFT's consensus state machine, with
 // none of the node that usually surrounds it. Members push their own votes to
 // each other once, pass on each quorum, and repeat only when a height stalls.
-// An idle log costs one message a second to each member.
+// An idle log costs one message a second to each member, and a slow one a few empty blocks a minute.
 //
 // Entries are opaque here. Every honest member is given the same blocks, in order.
 package comet
@@ -142,7 +142,7 @@ func (l *Log) Run(ctx context.Context) {
 		l.read(now)
 		l.deliver()
 		l.chain.prune(keep)
-		l.forgetTempo(now)
+		l.confirmTempo(now)
 		l.startEngine()
 		l.follow(now)
 		if l.chase(now) {

@@ -79,3 +79,27 @@ func offerUnderSkippers(t *testing.T, perSecond int, crowding bool) {
 		})
 	}
 }
+
+// Two faulty members of seven have skipped all the honest proposers but one, and offer that one large entries. It has a turn every 85 ms.
+func TestFaultyAuthorsAloneCannotSpendAProposersAllowance(t *testing.T) {
+	s, p, now, backlogs := newSpace(7), newPool(7), time.Now(), 0
+	for i := range 100 {
+		for _, proposer := range []string{"faulty", "also faulty", "honest"} {
+			s.decided([]byte(proposer), 7)
+		}
+		for author := range 2 {
+			p.add(author, fmt.Append(make([]byte, MaxEntry-1<<10), author, i))
+		}
+		now = now.Add(85 * time.Millisecond)
+		block := s.fill(now, p, i%7, func(backlog bool) uint64 {
+			if backlog {
+				backlogs++
+			}
+			return 0
+		})
+		p.remove(payloadOf([][]byte{block}).entries)
+	}
+	if backlogs > 10 {
+		t.Errorf("in %d of 100 turns it had room only for a small block, and skipped nobody for blame", backlogs)
+	}
+}

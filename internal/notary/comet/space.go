@@ -23,7 +23,8 @@ const (
 // proposer different entries. It belongs to the engine's goroutine.
 type space struct {
 	authors flow.Limit // In this member's proposals.
-	own     flow.Limit // All of those together.
+	equal   flow.Limit // The part of that which an author has however busy the others are: 1/n of the rate.
+	own     flow.Limit // All the authors together.
 	seen    flow.Limit // By proposer. It is more lenient, since blocks may arrive closer together than they were sent.
 	recent  []string   // The authors of the last blocks, as many as there are members.
 }
@@ -31,6 +32,7 @@ type space struct {
 func newSpace(members int) space {
 	return space{
 		authors: flow.Limit{PerSecond: blockRate / members, Burst: maxBlock / 2},
+		equal:   flow.Limit{PerSecond: blockRate / members, Burst: maxBlock / 2},
 		own:     flow.Limit{PerSecond: blockRate, Burst: 2 * maxBlock},
 		seen:    flow.Limit{PerSecond: blockRate, Burst: 4 * maxBlock},
 	}
@@ -54,19 +56,24 @@ func (s *space) weigh(members int) func(size int) int {
 }
 
 // fill returns the payload of a block that no honest member will find too large.
-// It asks how many members to skip once it knows whether there is a backlog, which f authors alone cannot make.
+// It asks how many members to skip once it knows whether there is a backlog, which f authors alone cannot keep up.
+// Their weighed allowances can add up to this member's own, so they get more than an equal part only while that is whole.
 func (s *space) fill(now time.Time, from *pool, first int, skip func(backlog bool) uint64) []byte {
 	at, room := protocol.InstantOf(now), maxBlock
 	spent, limited := s.own.Wait(at, "", 0) > 0, 0
 	if spent {
 		room = smallBlock - overhead
 	}
-	cost := s.weigh(len(from.queues))
+	cost, whole := s.weigh(len(from.queues)), s.own.Wait(at, "", s.own.Burst) == 0
 	entries := from.pack(first, room, func(author, size int) bool {
 		name := strconv.Itoa(author)
-		if s.authors.Wait(at, name, 0) > 0 {
+		beyond := s.equal.Wait(at, name, 0) > 0
+		if s.authors.Wait(at, name, 0) > 0 || beyond && !whole {
 			limited++
 			return false
+		}
+		if !beyond {
+			s.equal.Charge(at, name, size)
 		}
 		s.authors.Charge(at, name, cost(size))
 		return true

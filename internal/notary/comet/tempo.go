@@ -43,6 +43,8 @@ type tempo struct {
 	began    time.Time     // Zero unless this member is waiting for a quorum.
 	busy     bool          // The last block was decided in a backlog, and the next proposer may still be counting it.
 	usual    atomic.Int64
+	// confirmed is since when f+1 proposers have had slow rounds. It is nil unless the timeouts are stretched.
+	confirmed atomic.Pointer[time.Time]
 }
 
 // step is told of each of the engine's steps.
@@ -75,13 +77,33 @@ func (t *tempo) endRound(now time.Time) {
 	t.voting[t.proposer], t.waited = t.waited, 0
 	sorted := slices.Sorted(slices.Values(t.voting))
 	t.usual.Store(int64(sorted[len(sorted)*2/3]))
+	t.confirmed.Store(t.lastConfirmed())
 }
+
+// lastConfirmed is when the (f+1)-th newest slow round ended, or nil if there are not so many.
+func (t *tempo) lastConfirmed() *time.Time {
+	var ends []time.Time
+	for member, voting := range t.voting {
+		if slowRound(voting) {
+			ends = append(ends, t.timed[member])
+		}
+	}
+	enough := len(t.voting) - len(t.voting)*2/3
+	if len(ends) < enough {
+		return nil
+	}
+	slices.SortFunc(ends, time.Time.Compare)
+	return &ends[len(ends)-enough]
+}
+
+// slowRound reports whether votes took longer than the plain timeouts allow for.
+func slowRound(voting time.Duration) bool { return votesPerProposal*voting > proposeTimeout }
 
 // slowness is how long a round's votes take, or zero if the plain timeouts allow for that. Faulty members can
 // make an honest round a few messages longer, and must not be able to turn that into longer timeouts.
 func (t *tempo) slowness() time.Duration {
 	usual := time.Duration(t.usual.Load())
-	if votesPerProposal*usual <= proposeTimeout {
+	if !slowRound(usual) {
 		return 0
 	}
 	return usual
@@ -101,12 +123,12 @@ func (t *tempo) gap() time.Duration {
 	return blockGap
 }
 
-// forgetTempo keeps a slow spell from outliving an idle one. The engine holds the timeouts for its next round already, so it is started afresh.
-func (l *Log) forgetTempo(now time.Time) {
-	if l.engine != nil && l.position.step <= cstypes.RoundStepNewRound && now.Sub(l.since) >= tempoKept && l.tempo.slowness() > 0 {
-		l.stopEngine()
-		clear(l.tempo.voting)
-		l.tempo.usual.Store(0)
+// confirmTempo has an idle log decide empty blocks once its timeouts rest on old rounds, since only a new round can tell
+// whether a slow spell is over. They are spaced, because a member that fetches them all would time none, and never stop.
+func (l *Log) confirmTempo(now time.Time) {
+	idle := l.engine != nil && l.position.step <= cstypes.RoundStepNewRound && now.Sub(l.since) >= heartbeat
+	if confirmed := l.tempo.confirmed.Load(); idle && confirmed != nil && now.Sub(*confirmed) >= tempoKept {
+		l.engine.wake()
 	}
 }
 

@@ -197,3 +197,58 @@ func TestASlowSpellIsForgottenThoughProposersAreSkipped(t *testing.T) {
 		t.Errorf("a minute after the slow spell, votes are thought to take %v", usual)
 	}
 }
+
+// Every packet takes 300 ms, which stands for a message and a slow sync, and all seven are honest. Once
+// that has been learned, an entry needs one round. A pause in which nothing has changed must not cost it more.
+func TestASlowCommitteeIsNoSlowerAfterAPause(t *testing.T) {
+	const delay = 300 * time.Millisecond
+	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelError)) // Rounds do keep failing.
+	for _, pause := range []time.Duration{20 * time.Second, 35 * time.Second} {
+		t.Run(fmt.Sprint("pause=", pause), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				c := newGeneration(t, 7, 0)
+				c.commit("first")
+				c.delayIf(func(int, int) bool { return true }, delay)
+				for i := range 5 {
+					c.commit(fmt.Sprint("learning ", i))
+				}
+				time.Sleep(pause)
+				start := time.Now()
+				c.commit("a lapse")
+				if waited := time.Since(start); waited > 7*delay { // Allows for one round that fails.
+					t.Errorf("the entry waited %v", waited)
+				}
+				c.setLoss(func(int, int, []byte) bool { return true })
+				time.Sleep(time.Second) // For the packets on their way.
+			})
+		})
+	}
+}
+
+// Empty blocks confirm a slow committee's tempo. They must be few, and must end with the slowness.
+func TestAnIdleLogMakesFewBlocksWhileSlowAndNoneAfter(t *testing.T) {
+	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelError)) // Rounds do keep failing.
+	simulate(t, func(t *testing.T) {
+		c := newCommittee(t)
+		blocksIn := func(pause time.Duration) uint64 {
+			before := c.logs[0].chain.height()
+			time.Sleep(pause)
+			return c.logs[0].chain.height() - before
+		}
+		c.commit("first")
+		c.delayIf(func(int, int) bool { return true }, 100*time.Millisecond)
+		for i := range 4 {
+			c.commit(fmt.Sprint("slowly ", i))
+		}
+		if blocks := blocksIn(4 * tempoKept); blocks == 0 || blocks > 12 {
+			t.Errorf("%d blocks in two slow minutes", blocks)
+		}
+		c.delayIf(func(int, int) bool { return true }, time.Millisecond)
+		time.Sleep(time.Minute)
+		if blocks := blocksIn(4 * tempoKept); blocks > 0 {
+			t.Errorf("%d blocks in two quick minutes", blocks)
+		}
+		c.setLoss(nil)
+		time.Sleep(time.Second) // For the packets on their way.
+	})
+}
