@@ -183,6 +183,9 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [285](285-check-genesis-bit.md) | E | One bad bit in the file `genesis` has `relay check` refuse a sound replica, and blame its settings | a tester of the fix of bug 240 | fixed | `TestCheckDoesNotBlameTheSettingsForABadBit` |
 | [286](286-two-frozen.md) | A | Two replicas that froze together and were both started elsewhere make a second ledger when they thaw | a tester of the fix of bug 235 | **open** | `TestTwoReplicasThatFrozeTogetherDoNotMakeASecondLedger` |
 | [287](287-verify-newer-key.md) | E | `relay verify` calls an honest key revoked if it is newer than the directory's file | a tester of the fix of bug 230 | fixed | `TestAKeyNewerThanTheDirectoryIsNotCalledRevoked` |
+| [289](289-slow-after-idle.md) | E | A committee with slow disks or links fails five to seven rounds after every idle half minute | a tester of the fix of bug 222 | fixed | `TestASlowCommitteeIsNoSlowerAfterAPause` |
+| [290](290-crowded-proposer.md) | E | Two faulty notaries of seven can spend the last honest proposer's whole allowance | a tester of the fix of bug 114 | fixed | `TestFaultyAuthorsAloneCannotSpendAProposersAllowance` |
+| [291](291-far-liars-get-turns.md) | E | With two lying notaries of seven on four continents, payments miss their mark for speed | a tester of the fix of bug 220 | **open** | `TestKnownCensorsFarAwayDelayFewEntries` |
 | [294](294-upgrade-keeps-thief.md) | A | A thief's Open Payments grant outlives the change of token if the store comes from an earlier release | a tester of the fix of bug 245 | fixed | `TestAStoreWithNoFingerprintKeepsNoConsent` |
 | [299](299-dots-under-our-url.md) | C | Another firm's entry can aim a wallet at other paths of the wallet's own private host | a tester of the fix of bug 83 | fixed | `TestOnlyOurOwnBillsAreExemptFromTheGuardOnFetches` |
 

@@ -15,6 +15,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
+	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -57,6 +58,34 @@ func TestFaultyProposersFarAwayAreSkipped(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Two members of seven censor every entry, and every packet takes 100 ms. Once each has been
+// seen to spoil a turn, 99% of the next half minute's entries should wait only for two heights.
+func TestKnownCensorsFarAwayDelayFewEntries(t *testing.T) {
+	bugs.Open(t, 291, bugs.Sometimes)
+	const delay = 100 * time.Millisecond
+	simulate(t, func(t *testing.T) {
+		c := newGeneration(t, 7, 0)
+		c.commit("first")
+		time.Sleep(time.Second)
+		synctest.Wait()
+		turns := c.logs[0].chain.turns
+		for _, censor := range turns[:2] {
+			for author := range c.keys {
+				c.logs[censor].space.authors.Charge(protocol.InstantOf(time.Now()), strconv.Itoa(author), 1<<30)
+			}
+		}
+		c.delayIf(func(int, int) bool { return true }, delay)
+		for i := range 200 {
+			c.offer(fmt.Sprint("learning ", i))
+			time.Sleep(30 * time.Millisecond)
+		}
+		waits := c.waits(turns[6], 1000, 30*time.Millisecond)
+		if usual := waits[len(waits)*99/100]; usual > 6*delay+blockGap {
+			t.Errorf("a hundredth of the entries took over %v", usual)
+		}
+	})
 }
 
 func TestFaultyProposersCannotKeepTheTurn(t *testing.T) {
