@@ -35,9 +35,10 @@ func openSeating(disk store.Store) seating {
 	return g
 }
 
-// sign notes a founding under the wallet that first asked for it. It needs no sync: a power cut forgives only the last few.
+// sign notes a founding under the wallet that last asked for it, which is the one whose share was checked.
+// It needs no sync: a power cut forgives only the last few.
 func (g seating) sign(id protocol.CommitteeID, wallet string) {
-	if g.signed[id] == nil {
+	if f := g.signed[id]; f == nil || f.Wallet != wallet {
 		g.signed[id] = &signedFounding{id, wallet, true}
 		g.disk.Write(store.Change{Key: store.Foundings.Key(id), Value: wire.Encode(g.signed[id])})
 	}
@@ -78,6 +79,7 @@ func (g seating) hasShare(wallet string, id protocol.CommitteeID, seats []*seat,
 			open++
 		}
 	}
-	// One that was signed before adds nothing to the unfinished, but the wallet may have been given seats since.
-	return seated < limit-g.taken(seats, limit) && (g.signed[id] != nil || lately < limit && open < livesOfFoundings*limit)
+	// One that was signed for it before adds nothing to its unfinished, but it may have been given seats since.
+	again := g.signed[id] != nil && g.signed[id].Wallet == wallet
+	return seated < limit-g.taken(seats, limit) && (again || lately < limit && open < livesOfFoundings*limit)
 }
