@@ -16,3 +16,6 @@ An invitation may still name one requirement twice, since seven different ones w
 **What it costs.** Each answer is encoded once more. A wallet whose answers average over 840 bytes now sends fewer than 10,000 a second. Speed was not measured.
 
 **The tests.** At ccfae1d, 11 of 80 and 13 of 81 honest payments were refunded. With the fix none was, and the slowest took 0.2 s, while 20,877 pieces of the dust were paid. The test is the case that first showed the bug.
+
+**What a tester of the fix found.** Dust that its holder accepts through the API is not paced: that is [bug 208](208-dust-accepted-by-hand.md). The first form of this fix also let such answers run up a debt that stalled every automatic acceptance,
+and 61 of 81 were refunded. They are no longer charged to that account, and in one run 2 of 80 were.
