@@ -78,3 +78,71 @@ Each check of operate.py and ordeal.py catches the lies that every run now tells
 - `squeeze` did not meet the late acceptances of bugs 64 and 65, since `receiver_decides` allows 2 s.
 - Under load every connector has a standby, which hides a claim that the connector misses. Only `aim` takes it away.
 - Nothing yet tries Open Payments, the console, damage on every replica, a ledger known only from peers, or hostile members and notaries (kinds 1 and 2).
+
+## After the fixes
+
+We repeated the runs that had failed, here and in the list, and added new seeds. Fixes were still landing, so each row has its commit.
+**No run split an atomic payment, failed `money_conserved`, lost a confirmed change, or cost a connector money.** These breaches remain:
+
+| Promise | What broke it | [Bug](bugs/README.md) |
+|---|---|---|
+| P17, P30, P31, P34, P65 | 16 or more changes of a wallet's key. | 52 |
+| P19 | An order taken while its wallet's clock was ahead got no answer. | 75 |
+| P52 | *The second batch.* A wallet that is short of CPU tells one customer `busy` because another's batch is open under the provider's token, even while it answers in milliseconds. | 207, from bug 64's fix in 552fa1d. Fixed in 6c12d3e. |
+| P52 | *Shed orders.* A starved wallet refuses a batch as `busy` after 0.5 s, whoever sent it. wallet.md says so and P60 allows a refusal, but the rule fails, and we left it as it is. | None yet. It is from bug 64's fix. |
+| P25 | On a starved machine, an automatic receiver left two payments unanswered. | Probably 270 |
+| P9, P39 | *The lone replica.* After a suspension of 3 hours it doubts its clock, which is right, and serves nobody. That lasts a sixtieth of the pause, or until it is restarted. | 205 and 206, from bug 92's fix. The run moves only the wall clock, which is 206, and we did not repeat it after 205 was fixed. |
+
+The second batch also shows with one ledger and its wallet alone. Two customers sent one order each at a time, with three busy loops on the wallet's processor and the priority that `relay up` gives it.
+At 552fa1d, 21 of 120 were `busy`, and the slowest call took 14 ms. None was at its parent, or without the loops, or at ordinary priority, or at 54246f0.
+
+Two to five runs shared five cores, with disks in memory. `PLAIN` stands for `kill pause hold mute deaf reset hidden old empty`.
+The list does not give the whole commands of seeds 7202 to 7211, so their lengths, and the faults of 7202, 7209 and 7211, are our reading of it. Seed 9210 needed an edit that was not kept, and was not repeated. Nor was 7201, which was never judged.
+
+| Command | Seed | Commit | Paid, of orders | Result |
+|---|---|---|---|---|
+| `known.py --seconds 60` | 9103 | d6741c8 |  | Not judged: the lone replica now refuses a damaged log, and known.py took that for a crash. Mended. |
+| `ordeal.py --rate 20 --seconds 70 --only in_turn ghost hung:connector hung:wallet full:wallet full:connector failing:wallet` | 9205 | 0f2db43 | 2,562 of 3,848 | Passed |
+| `ordeal.py --rate 0 --seconds 170 --only aim` | 9204 | 0f2db43 | 2,320 of 2,320 | Passed |
+| `operate.py --lanes 2 --only outage stolen replace vouch` | 7106 | 0f2db43 | 3,468 of 6,563 | **Failed** `told_the_truth` and `books_agree`: bug 52. All 49 missing payments came from a wallet that changed its key 16 times. |
+| `ordeal.py --rate 15 --seconds 30 --only hung sluggish failing full` | 9201 | edf0dcc | 1,492 of 1,800 | Passed |
+| `known.py --seconds 60` | 9103 | edf0dcc | 3,840 of 5,664 | Passed |
+| `ordeal.py --rate 15 --seconds 60 --only ahead:wallet ahead:connector` | 9208 | edf0dcc | 2,110 of 2,919 | Passed, but settling took 280 s, as in 9223. The record was not kept. |
+| `ordeal.py --rate 20 --seconds 30 --only ghost expel` | 9219 | 6119ced | 1,561 of 2,315 | Passed |
+| `run.py --distance 30 --cheat` | 11001 | 05a2a6b | 7,326 of 12,840 | Passed |
+| `ordeal.py --rate 0 --seconds 45 --only aim who=standby out=apart into=none` | 9207 | 05a2a6b | 702 of 702 | Passed |
+| `ordeal.py --rate 15 --seconds 60 --only misset:notary ahead:notary misset:wallet kill:notary` | 9223 | 05a2a6b | 2,129 of 3,005 | Passed, but **two orders had no answer in 30 tries**: bug 75. No rule judges that. |
+| `ordeal.py --rate 0 --seconds 200 --only aim` | 9213 | 05a2a6b | 2,732 of 2,732 | Passed |
+| `ordeal.py --rate 20 --seconds 40 --only ghost expel` | 9214 | 7f451fa | 1,998 of 2,956 | Passed |
+| `known.py --seconds 50 --distance 30 --only twin kill pause hold empty` | 9106 | 7f451fa | 2,905 of 4,609 | Passed |
+| `known.py --seconds 40 --only rot` | 7208 | 552fa1d | 2,611 of 3,461 | Passed |
+| `ordeal.py --rate 0 --seconds 200 --only aim` | 11002 | 552fa1d | 2,747 of 2,747 | Passed |
+| `known.py --seconds 40 --only cursor` | 7207 | 552fa1d | 2,927 of 3,996 | **Failed** `busy_only_for_the_busy`, once: the second batch |
+| `known.py --seconds 40 --only leap` | 7203 | 552fa1d | 2,883 of 4,266 | Passed |
+| `known.py --seconds 40 --rate 30 --only churn full empty` | 9108 | 552fa1d | 1,676 of 2,303 | **Failed** 6 checks of history, streams, receipts and webhooks: bug 52 |
+| `ordeal.py --rate 20 --seconds 60 --only full:notary full:ledger sluggish:connector` | 9224 | 552fa1d | 3,639 of 4,502 | **Failed** `busy_only_for_the_busy`, once: the second batch |
+| `known.py --distance 30 --only PLAIN rekey stolen rekey-down` | 7211 | 552fa1d | 2,949 of 6,113 | **Failed** `busy_only_for_the_busy`, 13 times: the second batch. Also `nothing_stranded`, 3 times, and `consents_under_any_key`, 5 times: starved, see below. |
+| `known.py --seconds 60 --only PLAIN` | 7202 | e4e4e4f | 2,524 of 3,866 | Passed |
+| `known.py --seconds 40 --only churn` | 7206 | e4e4e4f | 2,691 of 3,631 | **Failed** 4 checks of history and webhooks: bug 52. Also `consents_under_any_key`, 3 times: starved, see below. |
+| `known.py --seconds 40 --only full` | 7205 | e4e4e4f | 3,098 of 4,170 | Passed |
+| `known.py --seconds 40 --only twin` | 7204 | e4e4e4f | 2,493 of 3,421 | Passed |
+| `known.py --seconds 40 --only PLAIN` | 7209 | e4e4e4f | 2,977 of 4,271 | Passed |
+| `known.py --only twin` | 7210 | e4e4e4f | 5,281 of 7,181 | Passed |
+| `ordeal.py --rate 200 --seconds 50 --blackout --only squeeze cut partial kill dark` | 9218 | e4e4e4f | 5,108 of 22,734 | **Failed** `busy_only_for_the_busy`, for 5,814 orders: the second batch. We read only the first. Of all 8,966 `busy` orders, 8,413 had its message. |
+| `ordeal.py --rate 20 --seconds 70 --only closure damaged relapse empty old kill` | 11003 | e4e4e4f | 3,476 of 5,302 | **Failed** `recovers`, `nothing_stranded` and `ledgers_fail_over`: the lone replica |
+| `known.py --distance 30 --only PLAIN rekey stolen rekey-down` | 7211 | e4e4e4f | 5,116 of 7,617 | Passed. This was the control for the run above, with fewer runs beside it. |
+| `peak.py` | 11004 | e4e4e4f | 16,621 of 24,417 | **Failed** `busy_only_for_the_busy`, for 48 orders: the second batch |
+| `ordeal.py --rate 20 --seconds 60 --only closure` | 9209 | e4e4e4f | 2,524 of 3,296 | Passed. Every closure was a kill, and none a suspension. |
+| `known.py --seconds 60 --blackout` | 11005 | e4e4e4f | 3,223 of 4,978 | **Failed** 6 checks of history, streams, receipts and webhooks: bug 52. All 322 changed payments came from the wallet that had `churn`. |
+| `known.py --seconds 60 --blackout --only PLAIN term rekey stolen rekey-down replace vouch drain outage leap twin full cursor rot` | 11007 | 78c67f5 | 3,374 of 5,531 | Passed |
+| `run.py` | 11006 | 78c67f5 | 6,817 of 12,497 | Passed |
+| `ordeal.py --rate 20 --seconds 70 --only closure damaged relapse empty old kill` | 11003 | 78c67f5 | 3,507 of 5,430 | **Failed** `recovers`, `nothing_stranded` and `ledgers_fail_over`: the lone replica. Also `busy_only_for_the_busy`, twice: the second batch |
+| `ordeal.py --rate 20 --seconds 45 --only hung failing full relapse damaged dark in_turn ghost behind unset ahead:ledger ahead:notary misset:connector cut partial` | 11008 | 54246f0 | 2,533 of 3,347 | Passed |
+| `operate.py --seconds 60 --blackout --lanes 2` | 11009 | 54246f0 | 2,889 of 6,353 | Passed |
+| `peak.py` | 11004 | 50c3648 | 15,094 of 24,416 | **Failed** `busy_only_for_the_busy`, for 102 orders: shed orders. We read only the first. |
+| `ordeal.py --rate 200 --seconds 50 --blackout --only squeeze cut partial kill dark` | 9218 | 50c3648 | 4,677 of 24,714 | **Failed** `busy_only_for_the_busy`, for 1,026 orders: shed orders. We read only the first. Also `standing_consent`, twice: probably bug 270, not traced. |
+
+**The starved runs.** In 7206 and the first 7211, five runs shared the cores, and messages broke their published bound for 63 and 93 s. No open bug explains these two breaches, and we have not proved their cause.
+
+- Three atomic refunds came 5.0 to 5.5 s after their deadlines. Each time a notary was away, and a replica of that ledger had a fault just after the deadline.
+- Eight hops seemed to be locked early, by the times in two ledgers' logs. We saw each incoming escrow well before its outgoing one, so a starved leader's time had probably lagged.
