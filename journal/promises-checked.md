@@ -146,3 +146,6 @@ The list does not give the whole commands of seeds 7202 to 7211, so their length
 
 - Three atomic refunds came 5.0 to 5.5 s after their deadlines. Each time a notary was away, and a replica of that ledger had a fault just after the deadline.
 - Eight hops seemed to be locked early, by the times in two ledgers' logs. We saw each incoming escrow well before its outgoing one, so a starved leader's time had probably lagged.
+
+One more run, of `run.py --seed 1` on a crowded machine shortly before a4524d4 was merged, **failed** `early_only_with_consent` 14 times. All 14 escrows were dated within 50 ms of each other, and were first seen over 300 ms later.
+So that ledger's time probably lagged while its leader was starved, as docs/ledger.md allows, and made them look earlier than their incoming hops. That is not proved.
