@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"sync"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
@@ -33,7 +34,10 @@ func (s *server) accept(r *request) (any, error) {
 		w.WhenSent(func() { done(passed, refusal) })
 	})
 	if passed != nil {
-		err = s.openPayments.Accept(r.Context(), passed)
+		var refusals []*client.Error
+		if refusals, err = s.openPayments.Accept(r.Context(), passed); err == nil && refusals[0] != nil {
+			err = refusals[0]
+		}
 	}
 	if wallet.RefusalOf(err) != protocol.OK && hurried.accepted(id) {
 		err = nil
@@ -41,18 +45,36 @@ func (s *server) accept(r *request) (any, error) {
 	return struct{}{}, err
 }
 
-// acceptPassed accepts the offers of a batch that were passed on, and adds their refusals to the others.
-func (s *server) acceptPassed(ctx context.Context, passed []*client.Payment, refused map[int]*client.Error) error {
+// acceptPassed starts to accept the offers of a batch that were passed on, so that they do not wait for its orders.
+// What it returns waits for that, and adds their refusals to the others.
+func (s *server) acceptPassed(ctx context.Context, passed []*client.Payment) func(refused map[int]*client.Error) error {
+	var offers []*client.Payment
+	var places []int
 	for i, offer := range passed {
-		if offer == nil {
-			continue
-		}
-		err := s.openPayments.Accept(ctx, offer)
-		if refusal, ok := errors.AsType[*client.Error](err); ok {
-			refused[i] = refusal
-		} else if err != nil {
-			return err
+		if offer != nil {
+			offers, places = append(offers, offer), append(places, i)
 		}
 	}
-	return nil
+	if len(offers) == 0 {
+		return func(map[int]*client.Error) error { return nil }
+	}
+	var accepting sync.WaitGroup
+	var refusals []*client.Error
+	var err error
+	accepting.Go(func() { refusals, err = s.openPayments.Accept(ctx, offers...) })
+	return func(refused map[int]*client.Error) error {
+		accepting.Wait()
+		all, isRefusal := errors.AsType[*client.Error](err)
+		if err != nil && !isRefusal {
+			return err
+		}
+		for i, place := range places {
+			if isRefusal {
+				refused[place] = all
+			} else if refusals[i] != nil {
+				refused[place] = refusals[i]
+			}
+		}
+		return nil
+	}
 }

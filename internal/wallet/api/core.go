@@ -2,11 +2,13 @@ package api
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/internal/wallet/openpayments"
 	"example.com/relay/protocol"
 )
 
@@ -99,6 +101,20 @@ func (c core) Decide(ctx context.Context, offer, customer string, accept bool) e
 		}
 	})
 	return err
+}
+
+func (c core) Answer(ctx context.Context, answers []openpayments.Answer) ([]*client.Error, error) {
+	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[[]*client.Error]) {
+		var refusals []*client.Error
+		for _, a := range answers {
+			refusals = append(refusals, decide(w, a.Offer, a.Receiver, a.Accept))
+		}
+		if slices.Contains(refusals, nil) {
+			w.WhenSent(func() { done(refusals, nil) })
+		} else {
+			done(refusals, nil)
+		}
+	})
 }
 
 func decide(w *wallet.Wallet, offer, customer string, accept bool) *client.Error {

@@ -1,8 +1,8 @@
 package openpayments
 
 import (
-	"cmp"
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -29,7 +29,10 @@ type incoming struct {
 	Expires  time.Time
 	Metadata metadata `json:",omitempty"`
 
-	Allowed   bool `json:",omitempty"` // It was made under a grant that has its account holder's consent.
+	// What speaks for the account's holder, for as long as it stands.
+	Grant string `json:",omitempty"` // The grant that made it, if that has the holder's consent.
+	Key   string `json:",omitempty"` // The key that made it, if that is published at the holder's own wallet address.
+
 	Completed bool
 	Received  int64
 	Accepted  map[string]int64 // The offers that we have signed for, until they end.
@@ -75,7 +78,13 @@ func (s *Server) createIncoming(r *request) (any, error) {
 	}
 	in := &incoming{
 		head: s.newHead(incomingPayments, account, g.Client), Amount: body.IncomingAmount, Expires: body.ExpiresAt.UTC(),
-		Metadata: body.Metadata, Accepted: map[string]int64{}, Allowed: g.account() == account,
+		Metadata: body.Metadata, Accepted: map[string]int64{},
+	}
+	if g.account() == account {
+		in.Grant = g.ID
+	}
+	if g.Client == s.WalletAddress(account) {
+		in.Key = r.signer
 	}
 	if in.Expires.IsZero() {
 		in.Expires = in.Created.Add(maxLifetime)
@@ -162,7 +171,7 @@ func (s *Server) receive(ctx context.Context) error {
 		if offer == nil {
 			return nil
 		}
-		switch err := s.answer(ctx, offer); {
+		switch err := s.answerUnasked(ctx, offer); {
 		case refused(err, protocol.NotFound), refused(err, protocol.KeyReused), refused(err, protocol.TooLittleTime):
 			// It has ended, it has been declined, or it is about to expire.
 		case err != nil:
@@ -189,6 +198,7 @@ func (s *Server) count(t *tx, p *client.Payment) {
 		return
 	}
 	delete(in.Accepted, p.ID)
+	s.ended.add(p.ID)
 	if p.State == client.Paid {
 		in.Received, in.Perishes = in.Received+p.Amount, time.Time{}
 		in.Completed = in.Completed || in.Amount != nil && in.Received >= in.Amount.Value
@@ -196,47 +206,87 @@ func (s *Server) count(t *tx, p *client.Payment) {
 	t.put(in)
 }
 
-// Accept is a receiver's own answer to an offer that is Ours. One that its bill has no room for is declined instead.
-func (s *Server) Accept(ctx context.Context, p *client.Payment) error {
+// Accept is a receiver's own answer to offers that are Ours. One that its bill has no room for is declined instead.
+// It returns a refusal or nil for each.
+func (s *Server) Accept(ctx context.Context, payments ...*client.Payment) ([]*client.Error, error) {
 	if err := s.awaitRecall(ctx); err != nil {
-		return err
+		return nil, err
 	}
-	return s.answer(ctx, &offer{Payment: *p, willing: true})
+	var offers []*offer
+	for _, p := range payments {
+		offers = append(offers, &offer{Payment: *p, willing: true})
+	}
+	return s.answer(ctx, offers...)
 }
 
-// answer declines an offer that does not fit its bill. One that fits is accepted if its receiver is willing,
-// or stands behind the bill. Otherwise it is left to the receiver, since anybody can make a bill in its name.
-// It saves that it accepts an offer before it signs, so that a restart cannot promise the same room to another.
-func (s *Server) answer(ctx context.Context, o *offer) error {
-	var fits, accept, before bool
+func (s *Server) answerUnasked(ctx context.Context, o *offer) error {
+	if err := s.recallGrantBehind(ctx, o); err != nil {
+		return err
+	}
+	refusals, err := s.answer(ctx, o)
+	if err == nil && refusals[0] != nil {
+		return refusals[0]
+	}
+	return err
+}
+
+// answer saves which offers it accepts before it signs, so that a restart cannot promise the same room to another.
+// All share one sync and one turn of the core, since their deadlines are running.
+func (s *Server) answer(ctx context.Context, offers ...*offer) ([]*client.Error, error) {
+	refusals := make([]*client.Error, len(offers))
+	var answers []Answer
+	var places []int // Of the answers, among the offers.
 	err := s.store.do(func(t *tx) error {
-		in := s.paidBy(t, &o.Payment)
-		if in == nil {
-			return nil
-		}
-		_, before = in.Accepted[o.ID]
-		fits = before || in.fits(o.Amount, s.now())
-		accept = before || fits && (o.willing || in.Allowed || in.Client == s.WalletAddress(in.account()))
-		if accept && !before {
-			in.Accepted[o.ID] = o.Amount
-			t.put(in)
+		for i, o := range offers {
+			if s.ended.has(o.ID) {
+				refusals[i] = wallet.Refuse(protocol.NotFound, "this offer has ended")
+			} else if accept, decided := s.takeRoom(t, o); decided {
+				answers, places = append(answers, Answer{o.ID, o.Receiver, accept}), append(places, i)
+			}
 		}
 		return nil
 	})
-	if err != nil || fits && !accept {
-		return err
+	if err != nil || len(answers) == 0 {
+		return refusals, err
 	}
-	switch err = s.wallet.Decide(ctx, o.ID, o.Receiver, accept); {
-	case err == nil && !accept:
-		return wallet.Refuse(protocol.KeyReused, "this offer is declined: its incoming payment is unknown, complete or expired, or would be overpaid")
-	case refused(err, protocol.NotFound) && accept && !before: // Its end may have been counted already.
-		_, undone := edit(s.store, incomingPayments, o.Memo[len(memoPrefix):], func(_ *tx, in *incoming) error {
-			delete(in.Accepted, o.ID)
-			return nil
-		})
-		return cmp.Or(undone, err)
+	given, err := s.wallet.Answer(ctx, answers)
+	for i, refusal := range given {
+		if refusal == nil && !answers[i].Accept {
+			refusal = wallet.Refuse(protocol.KeyReused, "this offer is declined: its incoming payment is unknown, complete or expired, or would be overpaid")
+		}
+		refusals[places[i]] = refusal
 	}
-	return err
+	return refusals, err
+}
+
+// takeRoom declines an offer that does not fit its bill. One that fits is accepted if its receiver is willing,
+// or stands behind the bill. Otherwise it is left to the receiver, since anybody can make a bill in its name.
+func (s *Server) takeRoom(t *tx, o *offer) (accept, decided bool) {
+	in := s.paidBy(t, &o.Payment)
+	if in == nil {
+		return false, true
+	}
+	switch _, before := in.Accepted[o.ID]; {
+	case before:
+		return true, true
+	case !in.fits(o.Amount, s.now()):
+		return false, true
+	case !o.willing && !in.backed(t):
+		return false, false
+	}
+	in.Accepted[o.ID] = o.Amount
+	t.put(in)
+	return true, true
+}
+
+// backed reports whether the holder still stands behind a bill. A thief may have made it, so this ends with its grant or key.
+func (in *incoming) backed(t *tx) bool {
+	if g := new(grant); in.Grant != "" && t.get(grants.key(in.Grant), g) && g.State == issued {
+		return true
+	}
+	var set keySet
+	t.get("keys/"+in.account(), &set)
+	return slices.ContainsFunc(set.Keys, func(k client.Key) bool { return k.X == in.Key })
 }
 
 func (in *incoming) fits(more int64, now time.Time) bool {

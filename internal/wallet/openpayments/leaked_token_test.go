@@ -34,7 +34,7 @@ func TestNoDiskBringsBackWhatALeakedTokenAllowed(t *testing.T) {
 	c.spent(anew).want(200)
 }
 
-// Whoever has a key at a wallet address is that application. Bills needed no token, and stay.
+// Whoever has a key at a wallet address is that application. Bills stay open, though they no longer speak for their holder.
 func TestAPublishedKeyDoesNotOutliveTheTokenThatPublishedIt(t *testing.T) {
 	c := newApp(t)
 	bill := c.bill(yen(100))

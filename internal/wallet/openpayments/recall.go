@@ -49,6 +49,19 @@ func (s *Server) recallGrants(ctx context.Context, prefix string) error {
 	})
 }
 
+// recallGrantBehind catches up the grant that made an offer's bill, which an old disk may not know to be revoked.
+func (s *Server) recallGrantBehind(ctx context.Context, o *offer) error {
+	if o.willing || s.grantsRecalled.Load() {
+		return nil
+	}
+	var in *incoming
+	err := s.store.do(func(t *tx) error { in = s.paidBy(t, &o.Payment); return nil })
+	if err != nil || in == nil || in.Grant == "" {
+		return err
+	}
+	return s.recallGrants(ctx, in.Grant)
+}
+
 // awaitRecall holds a request back until the store's payments can be believed.
 func (s *Server) awaitRecall(ctx context.Context) error {
 	select {

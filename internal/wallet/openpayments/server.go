@@ -34,12 +34,19 @@ type Wallet interface {
 	Pay(ctx context.Context, o client.Order) (client.Payment, error)
 	Payment(ctx context.Context, sender, key string, final bool) (client.Payment, error)
 
-	Decide(ctx context.Context, offer, customer string, accept bool) error
+	// Answer gives all the answers in one turn, and returns once they have left, with a refusal or nil for each.
+	Answer(ctx context.Context, answers []Answer) ([]*client.Error, error)
 	// Ended reads on from a cursor. From protocol.Present, it only says where that is.
 	Ended(ctx context.Context, after uint64) (wallet.Page, error)
 
 	// Inscribe is wallet.Wallet's: what it returns outlives the wallet's disk.
 	Inscribe(ctx context.Context, address, name string, text []byte) ([]byte, error)
+}
+
+// An Answer accepts or declines an offer.
+type Answer struct {
+	Offer, Receiver string
+	Accept          bool
 }
 
 const (
@@ -65,6 +72,7 @@ type Server struct {
 	now       func() time.Time
 	store     *store
 	offers    offers
+	ended     ended
 	unsent    node.Bell // There is a new outgoing payment.
 	received  node.Bell // An offer to one of our incoming payments has come, or has ended.
 
@@ -234,6 +242,7 @@ type request struct {
 	// What the client signed and when, once that is verified. A replay can change neither.
 	signed   string
 	signedAt time.Time
+	signer   string // The public key.
 }
 
 // A handler returns what to answer, or nil if it has answered by itself.

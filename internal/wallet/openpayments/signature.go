@@ -75,7 +75,7 @@ func (s *Server) verify(r *request, p *party) error {
 	id, _ := param[string](input, "keyid")
 	if i := slices.IndexFunc(set.Keys, func(k client.Key) bool { return k.ID == id }); i >= 0 {
 		if key, ok := publicKey(&set.Keys[i]); ok && ed25519.Verify(key, base, signature) {
-			r.signed, r.signedAt = string(base), time.Unix(created, 0)
+			r.signed, r.signedAt, r.signer = string(base), time.Unix(created, 0), set.Keys[i].X
 			return nil
 		}
 	}
