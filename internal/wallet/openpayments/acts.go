@@ -40,6 +40,9 @@ func (s *Server) enact(ctx context.Context, g *grant, decide func(*grant) (act, 
 	}
 	for {
 		a, err := decide(g)
+		if err == nil && g.Acts == 0 {
+			err = s.enrol(ctx, g)
+		}
 		if err != nil {
 			return g, err
 		}

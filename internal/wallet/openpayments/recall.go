@@ -43,7 +43,17 @@ func (s *Server) recallGrants(ctx context.Context, prefix string) error {
 	if s.grantsRecalled.Load() {
 		return nil
 	}
+	account := "" // The last whose roll was read. An account's grants lie together.
 	return each(s.store, grants.key(prefix), func(_ string, g *grant) error {
+		if g.account() != "" && g.account() != account {
+			account = g.account()
+			if err := s.recallRoll(ctx, account); err != nil {
+				return err
+			}
+		}
+		if g.State == asked || g.State == rejected {
+			return nil // If it was allowed after all, the roll had it.
+		}
 		_, err := s.catchUp(ctx, g)
 		return err
 	})

@@ -27,6 +27,7 @@ import (
 //	perishes/TIME/KIND/ID  an index of what is to be cleared out, with its holder
 //	pending/ID             an index of outgoing payments that have not ended
 //	keys/ACCOUNT           an account's public keys
+//	roll/ACCOUNT           how much of an account's roll of grants has been read
 //	cursor                 how far the ledger's history has been counted
 //	horizon                a time that had surely passed at the last sweep
 //	tokens                 a fingerprint of the tokens with which holders gave their consents and keys
