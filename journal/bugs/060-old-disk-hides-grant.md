@@ -12,6 +12,6 @@
 
 **The fix.** After each start, every grant is caught up once in the background, whatever its state (`recallGrants`). Until that is done, the list catches up its own account's grants first. So does the consent page for its grant, or a holder could be told that it had denied one that was issued.
 
-**What it costs.** Just after a start, a list costs a read of the ledger for each grant on that account, those that strangers have asked for too. Not measured.
+**What it costs.** Just after a start, a list costs a read of the ledger for each grant on that account, and at first for those that strangers had asked for too, which was bug 298.
 
 **The tests.** Without the fix the holder was shown no grants, and one then spent. The test passes with it. `TestAnOldDiskForgetsNoSpendingAndNoRevocation` expected the wallet not to know that another grant had used a quote. It now expects `quote_used`, as on an intact disk, and `TestAQuoteThatAForgottenGrantPaidIsNotPaidAgain` keeps the old check for a grant that the disk lacks.

@@ -12,6 +12,6 @@
 
 **The fix.** An accept of an offer whose memo names a bill, alone or in a batch, goes through `openpayments.Server.Accept`. That takes room in the bill just as the wallet's own answer does. If there is none, the offer is declined, and the caller gets `key_reused`.
 
-**What it costs.** Such an accept waits for a sync, and those in one batch wait one after another. Not measured.
+**What it costs.** Such an accept waits for a sync, and those in one batch at first waited one after another. That was bug 296, and this fix also brought bug 295.
 
 **The tests.** Without the fix, one bill was paid in full 79 times in 100 tries. With it, once. The second test, written with the fix, accepts by a batch. A rerun with real processes overpaid 0 of 30 bills.

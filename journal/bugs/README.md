@@ -189,6 +189,10 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [290](290-crowded-proposer.md) | E | Two faulty notaries of seven can spend the last honest proposer's whole allowance | a tester of the fix of bug 114 | fixed | `TestFaultyAuthorsAloneCannotSpendAProposersAllowance` |
 | [291](291-far-liars-get-turns.md) | E | With two lying notaries of seven on four continents, payments miss their mark for speed | a tester of the fix of bug 220 | **open** | `TestKnownCensorsFarAwayDelayFewEntries` |
 | [294](294-upgrade-keeps-thief.md) | A | A thief's Open Payments grant outlives the change of token if the store comes from an earlier release | a tester of the fix of bug 245 | fixed | `TestAStoreWithNoFingerprintKeepsNoConsent` |
+| [295](295-stale-accept-blocks-bill.md) | E | An accept that is cut short leaves a half-paid bill open, and unpayable for good | a tester of the fix of bug 246 | fixed | `TestALateAcceptTakesNoRoomInABill` |
+| [296](296-batch-of-bills.md) | E | A batch that accepts offers to bills is signed one offer at a time, so timely accepts are refunded | a tester of the fix of bug 246 | fixed | `TestABatchOfAcceptsSharesOneSyncAndOneTurn` |
+| [297](297-thiefs-bill.md) | C | After a leaked token is changed, the thief's bill still makes the wallet sign for a customer with auto-accept off | a tester of the fix of bug 247 | fixed | `TestABillDoesNotSignOnTheWordOfALeakedToken` |
+| [298](298-grant-flood.md) | E | Grants that nobody allowed put another customer's lists out of service after each restart | a tester of the fix of bug 60 | fixed | `TestGrantsThatNobodyAllowedCostAListNoReadsOfTheLedger` |
 | [299](299-dots-under-our-url.md) | C | Another firm's entry can aim a wallet at other paths of the wallet's own private host | a tester of the fix of bug 83 | fixed | `TestOnlyOurOwnBillsAreExemptFromTheGuardOnFetches` |
 
 <!-- lab/bugs/list ends here. -->
