@@ -14,4 +14,4 @@
 
 **What it costs.** At the upgrade, and after restoring a backup from before it, applications must publish their keys and ask for consent again. Bills, quotes and payments stay.
 
-**The tests.** Without the fix the grant was still in the store. With it, it is gone. In reruns of both forms with real processes, the thief got no further than asking for a quote, since its key was gone too.
+**The tests.** Without the fix the grant was still in the store. With it, it is gone. In reruns of both forms with real processes, in which the thief published a new key at its own wallet, its payment got 401 and nothing moved.
