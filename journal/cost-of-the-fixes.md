@@ -39,7 +39,7 @@ Each bug's page has its own cost. These are the ones that an operator will meet.
 | A notary is unready until nearly all the directory's notaries have answered it. | 27 |
 | A lone replica waits after its clock leaps. | 92, 206 |
 | A wallet whose clock is over a minute ahead has its orders refused. | 39 |
-| Standbys and restarted connectors link to every ledger. | 210, 260 |
+| Standbys and restarted connectors link to every ledger. On three cores, 30 of `meridian`'s connectors took 17.7 s to restart, against 4.2 s, and all 300 took over 150 s, against 54 s (one run each). | 210, 260 |
 | A wallet needs `private_wallets` to reach other wallets at private addresses. | 83 |
 | A change of a wallet's token ends its Open Payments grants. | 245 |
 | A bill at a wallet of the earlier release cannot be quoted for. | 7 |
