@@ -31,6 +31,18 @@ func TestANodeIsNotCalledStoppedBecauseItsAdminPortWasEdited(test *testing.T) {
 	b.run("relay admin reload "+path, "not running")
 }
 
+func TestANetworkStartsAfterALedgerHasLeft(test *testing.T) {
+	t := newTerminal(test)
+	t.write("network.json", `{"format": 1, "bounds": {"message_ms": 100, "commit_ms": 400, "skew_ms": 50, "down_ms": 0},
+	 "ledgers": [{"id": "A", "asset": "USD", "scale": 0, "replicas": 1, "customers": 5, "balance": 0, "trust": "none"},
+	  {"id": "B", "asset": "USD", "scale": 0, "replicas": 1, "customers": 5, "balance": 0, "trust": "none"}],
+	 "notaries": [], "trust": {"none": {"notaries": [], "f": 0}}, "connectors": []}`)
+	t.run("relay init network.json")
+	t.run("relay directory remove B B/wallet --directory relay-net/directory.json --identities relay-net/identities")
+	t.start("relay up", "2 processes are up")
+	t.run("relay status")
+}
+
 func TestANetworkStartsAfterAFirmHasLeft(test *testing.T) {
 	t := newTerminal(test)
 	t.write("network.json", `{"format": 1, "bounds": {"message_ms": 100, "commit_ms": 400, "skew_ms": 50, "down_ms": 0},

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -126,6 +127,13 @@ func (s *session) printNetwork(n *local.Network, statuses []nodeStatus) {
 	}
 	var rows [][]string
 	for _, l := range n.Directory.Ledgers {
+		if !slices.ContainsFunc(l.Replicas, func(name string) bool { return byName[name].Name != "" }) {
+			continue // It has left.
+		}
+		wallet, api := "none", ""
+		if member := n.Directory.Member(l.Wallet); member != nil {
+			wallet, api = byName[l.Wallet].String(), member.API
+		}
 		replicas, escrows := "", "?"
 		for _, name := range l.Replicas {
 			status := byName[name]
@@ -135,7 +143,7 @@ func (s *session) printNetwork(n *local.Network, statuses []nodeStatus) {
 				escrows = fmt.Sprint(status.Escrows)
 			}
 		}
-		rows = append(rows, []string{l.ID, l.Asset, replicas, escrows, byName[l.Wallet].String(), n.Directory.Member(l.Wallet).API})
+		rows = append(rows, []string{l.ID, l.Asset, replicas, escrows, wallet, api})
 	}
 	s.table("lllrll", []string{"ledger", "asset", "replicas", "escrows held", "wallet", "API"}, rows)
 	s.say("")

@@ -123,7 +123,10 @@ func (n *Network) OnCrash(crashed func(name string, err error)) {
 
 // Nodes are those of the spec whose firms have not left the directory.
 func (n *Network) Nodes() []Node {
-	return slices.DeleteFunc(n.Spec.Nodes(), func(node Node) bool { return n.Directory.Member(node.Name) == nil })
+	return slices.DeleteFunc(n.Spec.Nodes(), func(node Node) bool {
+		member := n.Directory.Member(node.Name)
+		return member == nil || member.Role == config.Replica && member.Address == "" // A ledger that has left is listed by name alone.
+	})
 }
 
 // Up starts every node, and waits until the network is ready for payments.
