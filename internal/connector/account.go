@@ -17,6 +17,7 @@ type account struct {
 	outgoing map[protocol.Hash]*locked // By the keys of our slots that hold an escrow here.
 	room     room                      // For every forward to this ledger, until it says that the slot has settled.
 	owed     owed
+	traced   map[protocol.EscrowID]*protocol.Escrow // Old atomic escrows, to look for on any ledger that we choose later.
 	early    liquidity.Early
 	pool     *liquidity.Pool
 	news     news
@@ -59,6 +60,7 @@ func (c *Connector) open(ledger string) *account {
 		return a
 	}
 	a := &account{venue: venue{ledger: c.ledgers.Of(ledger)}, outgoing: map[protocol.Hash]*locked{}, room: newRoom(), owed: owed{}}
+	a.traced = map[protocol.EscrowID]*protocol.Escrow{}
 	a.pool = liquidity.New(c.settings.Limits, c.config.Secret("records"))
 	a.poll = poll{account: c.config.Name, executed: func(e *protocol.Escrow) { c.paid(a, e) }}
 	c.accounts[ledger] = a
@@ -110,6 +112,9 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 		}
 		if e.Payer == c.config.Name {
 			c.paid(a, e)
+		}
+		if e.State != protocol.Prepared {
+			delete(a.held, e.ID)
 		}
 		// We are both payer and payee when a route takes two of our pairs in a row.
 		switch {

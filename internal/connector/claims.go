@@ -23,8 +23,11 @@ const (
 	// maxPressing is the same for claims that cannot wait. The ledger serves those first, and may leave the
 	// others in its queue for long, so they must not share a window. It is all that can expire in a gap.
 	maxPressing = 8 * maxExpiring
-	// maxUnchosen replaces both for a ledger on which we do not trade. Any could fill the link in which a true claim must go.
-	maxUnchosen = 32
+	// maxDoubtful replaces both for claims that rest only on the word of a ledger on which we do not trade.
+	// Any could fill the link in which a true claim must go.
+	maxDoubtful = 32
+	// maxHeld is how many of a ledger's escrows we remember, to tell which of those claims are true.
+	maxHeld = 1 << 17
 	// maxClaims is how many more may wait. Only a liar reaches it.
 	maxClaims = 2 * maxOutgoing
 	// checksPerRound keeps a round short, however many executions a ledger makes up.
@@ -39,7 +42,9 @@ const (
 type claims struct {
 	paidOn        *venue
 	due           node.Timers[*claim] // Those yet to be sent, by when they become pressing.
+	doubtful      node.Timers[*claim] // The same, for those that maxDoubtful limits.
 	waiting, sent int
+	sentDoubtful  int
 	read          bookmark // In that ledger's history.
 	// forged says that one had a bad signature. We cannot tell which ledger lied, but we make
 	// no more of these, since a ledger checks none of our claims while we send it forgeries.
@@ -50,6 +55,7 @@ type claim struct {
 	protocol.Claim
 	pressing protocol.Instant
 	done     func(*protocol.Reply)
+	doubtful bool
 }
 
 func (v *venue) claimsFor(paidOn *venue) *claims {
@@ -63,18 +69,39 @@ func (v *venue) claimsFor(paidOn *venue) *claims {
 
 // claim makes one on this ledger for what we paid on another. It becomes pressing when the
 // outgoing escrow would have expired, or as much later as the incoming one is known to have to spare.
-func (v *venue) claim(paidOn *venue, m protocol.Claim, pressing protocol.Instant, done func(*protocol.Reply)) {
+// A claim is proven if it has the right signature for an escrow that this ledger has shown as held.
+func (v *venue) claim(paidOn *venue, m protocol.Claim, pressing protocol.Instant, proven bool, done func(*protocol.Reply)) {
 	if q := v.claimsFor(paidOn); q.waiting < maxClaims && !q.forged {
 		q.waiting++
-		q.due.Add(max(pressing, 1), &claim{m, pressing, done})
+		queue, doubtful := &q.due, !paidOn.chosen && !proven
+		if doubtful {
+			queue = &q.doubtful
+		}
+		queue.Add(max(pressing, 1), &claim{m, pressing, done, doubtful})
 	}
+}
+
+// claimFor makes the claim for a genuine execution. Each held escrow proves only one.
+func (v *venue) claimFor(paidOn *venue, x *execution, pressing protocol.Instant) {
+	payment, held := v.held[x.Escrow]
+	proven := held && payment == *x.Payment
+	if proven {
+		delete(v.held, x.Escrow)
+	}
+	v.claim(paidOn, x.Claim, pressing, proven, nil)
 }
 
 func (q *claims) send(now protocol.Instant, ledger *ledgerclient.Client) {
 	for next := range q.leaving(now) {
 		q.waiting, q.sent = q.waiting-1, q.sent+1
+		if next.doubtful {
+			q.sentDoubtful++
+		}
 		ledger.ClaimNow(now, q.paidOn.name(), &next.Claim, next.pressing, func(r *protocol.Reply) {
 			q.sent--
+			if next.doubtful {
+				q.sentDoubtful--
+			}
 			if r.Refusal == protocol.BadSignature {
 				q.close(ledger)
 			}
@@ -119,7 +146,7 @@ func (v *venue) checkExecutions(claimedOn []*venue) {
 	for _, x := range v.genuine(batch) {
 		for _, in := range claimedOn {
 			if in != v {
-				in.claim(v, x.Claim, x.expiry, nil)
+				in.claimFor(v, x, x.expiry)
 			}
 		}
 	}
@@ -148,19 +175,24 @@ func (q *claims) close(ledger *ledgerclient.Client) {
 
 // leaving yields the claims that there is room to send.
 func (q *claims) leaving(now protocol.Instant) iter.Seq[*claim] {
-	fits := func() bool {
-		if !q.paidOn.chosen {
-			return q.sent < maxUnchosen
+	fits := func(queue *node.Timers[*claim]) bool {
+		if queue == &q.doubtful && !q.paidOn.chosen {
+			return q.sentDoubtful < maxDoubtful
 		}
-		return q.sent < maxClaiming || q.sent < maxClaiming+maxPressing && q.due.Next() <= now
+		return q.sent < maxClaiming || q.sent < maxClaiming+maxPressing && queue.Next() <= now
 	}
 	return func(yield func(*claim) bool) {
-		if !fits() {
-			return
-		}
-		for next := range q.due.Due(math.MaxInt64) {
-			if !yield(next) || !fits() {
-				return
+		for _, queue := range [...]*node.Timers[*claim]{&q.due, &q.doubtful} {
+			if !fits(queue) {
+				continue
+			}
+			for next := range queue.Due(math.MaxInt64) {
+				if !yield(next) {
+					return
+				}
+				if !fits(queue) {
+					break
+				}
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package connector
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -41,7 +42,9 @@ func (c *Connector) Configure(now protocol.Instant, next *config.Node) error {
 		a := c.open(ledger)
 		a.pool.SetLimits(settings.Limits)
 		a.news.due = now // Wallets that expect a yes must hear of tighter limits.
-		c.venues.add(&a.venue)
+		if !a.chosen {
+			c.choose(a)
+		}
 	}
 	if c.restarted {
 		c.watchTheRest() // A lost disk may have taken part of the directory with it.
@@ -52,6 +55,21 @@ func (c *Connector) Configure(now protocol.Instant, next *config.Node) error {
 		}
 	}
 	return nil
+}
+
+// choose takes up a ledger on which an earlier run may have traded.
+func (c *Connector) choose(a *account) {
+	if slices.Contains(c.venues.rest, &a.venue) { // We have passed over all that it holds, but for claims.
+		a.rebuilt = false
+		a.ledger.ShowHeldAgain()
+	}
+	for _, v := range c.venues.all {
+		from := c.accounts[v.ledger.Ledger.ID]
+		for _, id := range slices.SortedFunc(maps.Keys(from.traced), func(x, y protocol.EscrowID) int { return bytes.Compare(x[:], y[:]) }) {
+			a.findOnward(&c.now, from.traced[id], func(out *protocol.Escrow) { from.owed.note(id, out) })
+		}
+	}
+	c.venues.add(&a.venue)
 }
 
 // issue dates a listing later than all before it, even if the clock was set back.

@@ -94,6 +94,7 @@ func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
 // If we use that ledger we follow the slot to its end, because our money is there and we may have a loss to report.
 func (c *Connector) incomingSettled(a *account, e *protocol.Escrow) {
 	delete(a.owed, e.ID)
+	delete(a.traced, e.ID)
 	f := c.forwards[e.Terms.Onward(e.ID, e.Payee).Key]
 	if f == nil || f.from != a {
 		return
@@ -194,6 +195,9 @@ func (c *Connector) trace(f *forward, done func(elsewhere bool)) {
 		}
 	}
 	f.from.owed.follow(&f.in)
+	if _, followed := f.from.owed[f.in.ID]; followed {
+		f.from.traced[f.in.ID] = &f.in
+	}
 	for _, v := range c.venues.all {
 		if f.to != nil && v == &f.to.venue {
 			continue
@@ -356,7 +360,8 @@ func (c *Connector) claim(f *forward, paidOn *venue, out *protocol.Escrow) {
 		return // Such a claim earns no time at that ledger, and would only be in the way of others.
 	}
 	spare := f.in.Expiry.Sub(out.Expiry) - gap(&f.from.venue, paidOn, c.settings.Downtime.Duration)
-	f.from.claim(paidOn, protocol.Claim{Escrow: f.in.ID, Signature: out.Acceptance.Signature}, out.Expiry.Add(spare), func(r *protocol.Reply) {
+	proven := !paidOn.chosen && f.in.Terms.Accepted(&protocol.Proof{Signature: out.Acceptance.Signature}) // No other needs the check.
+	f.from.claim(paidOn, protocol.Claim{Escrow: f.in.ID, Signature: out.Acceptance.Signature}, out.Expiry.Add(spare), proven, func(r *protocol.Reply) {
 		if r.Refusal != protocol.OK {
 			c.reportLoss(f.from, &f.in, paidOn, out)
 		}

@@ -97,6 +97,6 @@ func (v *venue) checkHistory(now protocol.Instant, downtime time.Duration) {
 		if now.Sub(x.expiry) > gap(h.reader, v, downtime) {
 			pressing = never
 		}
-		h.reader.claim(v, x.Claim, pressing, nil)
+		h.reader.claimFor(v, x, pressing)
 	}
 }

@@ -23,6 +23,8 @@ type truthfulLedgers struct {
 	commands []string // As "A Claim".
 	claims   []*protocol.Claim
 	older    uint64 // What each stream says of escrows that are still to come.
+
+	listsExecutions bool
 }
 
 func (l *truthfulLedgers) step(from string, input any) {
@@ -50,7 +52,11 @@ func (l *truthfulLedgers) step(from string, input any) {
 				l.claims = append(l.claims, claim)
 			}
 			switch body := m.Body.(type) {
-			case *protocol.History, *protocol.Executions:
+			case *protocol.History:
+			case *protocol.Executions:
+				if l.listsExecutions && claimable(e) && body.After < e.Cursor && e.Cursor < body.Before && e.SettledAt >= body.Since {
+					reply.Body = &protocol.Page{Escrows: []protocol.Escrow{*e}}
+				}
 			case *protocol.Find:
 				for _, e := range []*protocol.Escrow{e, l.escrows[ledger+" slot"]} {
 					if e != nil && e.Key == body.Key {

@@ -92,11 +92,15 @@ func (s *Standby) watch(ledger string) *venue {
 }
 
 func (s *Standby) changed(at *venue, e *protocol.Escrow) {
+	if e.State != protocol.Prepared {
+		delete(at.held, e.ID)
+	}
 	switch {
 	case e.Terms.Mode != protocol.Universal:
 	case e.Payer == s.connector && e.State == protocol.Executed:
 		at.executed(e)
 	case e.Payee == s.connector && e.State == protocol.Prepared:
+		at.hold(e)
 		s.incoming(at, e)
 	}
 }

@@ -28,6 +28,10 @@ type venue struct {
 	// The memory that its older escrows have taken, for good: in being taken up, and in being sought where we do not trade.
 	recovered, sought flow.Room
 	skipped           protocol.Instant // When the oldest universal one that did not fit there was prepared, or zero.
+	// oldestSought is when the oldest escrow that we have sought on other ledgers was prepared, or zero.
+	oldestSought protocol.Instant
+	// held has universal escrows that pay us here, for which a ledger where we do not trade may have paid out.
+	held map[protocol.EscrowID]protocol.PaymentID
 	// shown is when it first showed an escrow that we may have to claim, if we do not trade here. Zero until then.
 	shown protocol.Instant
 
@@ -57,13 +61,31 @@ func (v *venue) recovers(in *protocol.Escrow, p ledgerclient.Party, size int) bo
 func (v *venue) takeOrSkip(memory *flow.Room, in *protocol.Escrow, p ledgerclient.Party, size int) bool {
 	memory.Size, memory.Reserve = allCarried, true
 	if !memory.Fits(p.Member, size, p.Account) {
-		if in.Terms.Mode == protocol.Universal && (v.skipped == 0 || in.PreparedAt < v.skipped) {
-			v.skipped = max(in.PreparedAt, 1)
+		if in.Terms.Mode == protocol.Universal {
+			v.skipped = earlier(v.skipped, max(in.PreparedAt, 1))
 		}
 		return false
 	}
 	memory.Take(p.Member, size, p.Account)
 	return true
+}
+
+// earlier takes zero for no instant at all.
+func earlier(a, b protocol.Instant) protocol.Instant {
+	if a == 0 || b != 0 && b < a {
+		return b
+	}
+	return a
+}
+
+// hold notes a universal escrow that pays us, until it settles or is claimed.
+func (v *venue) hold(in *protocol.Escrow) {
+	if v.held == nil {
+		v.held = map[protocol.EscrowID]protocol.PaymentID{}
+	}
+	if len(v.held) < maxHeld {
+		v.held[in.ID] = in.Terms.ID()
+	}
 }
 
 // show has claims made from now on, on a ledger where we do not trade.
@@ -75,8 +97,13 @@ func (v *venue) show(now protocol.Instant) {
 
 // seek claims one of this ledger's escrows if it has been paid out on any of some others. Nothing waits for their answers.
 func (v *venue) seek(now *protocol.Instant, in *protocol.Escrow, among []*venue) {
+	if in.Terms.Mode != protocol.Universal {
+		return
+	}
+	v.hold(in)
+	v.oldestSought = earlier(v.oldestSought, max(in.PreparedAt, 1))
 	for _, other := range among {
-		if other != v && in.Terms.Mode == protocol.Universal && v.takeOrSkip(&v.sought, in, stranger(in), escrowSize) {
+		if other != v && v.takeOrSkip(&v.sought, in, stranger(in), escrowSize) {
 			other.findOnward(now, in, other.executed)
 		}
 	}
@@ -134,7 +161,7 @@ const venueFile = "ledger-"
 
 func (vs *venues) add(v *venue) {
 	if !v.chosen {
-		v.ledger.KeepClear()
+		vs.addToRest(v)
 		v.chosen = true
 		vs.all, vs.rest = append(vs.all, v), slices.DeleteFunc(vs.rest, func(other *venue) bool { return other == v })
 	}
@@ -143,6 +170,9 @@ func (vs *venues) add(v *venue) {
 func (vs *venues) addToRest(v *venue) {
 	if !v.chosen && !slices.Contains(vs.rest, v) {
 		v.ledger.KeepClear()
+		for _, other := range vs.watched() { // What they sought was not sought here, so its history must go back that far.
+			other.skipped = earlier(other.skipped, other.oldestSought)
+		}
 		vs.rest = append(vs.rest, v)
 	}
 }

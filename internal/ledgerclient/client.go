@@ -94,6 +94,12 @@ func (c *Client) Watch(w protocol.Watch, onChanges func(*protocol.Changes)) {
 	c.resume()
 }
 
+// ShowHeldAgain has the stream show every held escrow once more. It keeps its place, so no change is missed.
+func (c *Client) ShowHeldAgain() {
+	c.watch.Held, c.live, c.ahead = true, false, ahead{}
+	c.resume()
+}
+
 // Live reports whether the stream is connected and has caught up.
 func (c *Client) Live() bool { return c.live }
 

@@ -12,6 +12,6 @@
 
 **The fix.** It watches every ledger of the directory. Following the connector's listing would not do: the standby may be down when a pair is added, and the connector when it is back. A ledger that its pairs do not name serves for claims alone, as in [bug 210](210-ledger-dropped-and-disk-lost.md).
 
-**What it costs.** A standby keeps a link to every replica of every ledger, and sounds each. Any ledger can now lie to it as its own could, within the [same bounds](../../docs/ledger.md#a-ledger-that-lies). Neither was measured. No format changed. It makes only 32 claims at a time for an outgoing ledger that its file lacks, so a burst of thousands there could still be late, and the guide says to add the pair.
+**What it costs.** A standby keeps a link to every replica of every ledger, and sounds each. Any ledger can now lie to it as its own could, within the [same bounds](../../docs/ledger.md#a-ledger-that-lies). Neither was measured. No format changed. It made only 32 claims at a time for an outgoing ledger that its file lacks, which was [bug 302](302-burst-on-a-lacking-pair.md).
 
 **The tests.** The test lacks the incoming ledger, the outgoing one or both, with the news in either order or from before the start. Its nine cases failed without the fix, and pass with it. `TestAForwardedEscrowIsClaimedWhateverChangedMeanwhile` no longer leaves out a standby that has lost a ledger and its disk. The case that first showed it, with real processes, now has both payments claimed (one run).
