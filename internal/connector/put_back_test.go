@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -79,7 +80,6 @@ func TestAConnectorClaimsForALedgerOfWhichItHearsLate(t *testing.T) {
 
 // A holds many escrows, and has yet to answer any claim. The file has no pair with B, which says that each was paid out.
 func TestABurstIsClaimedAtOnceOnAPairThatTheFileLacks(t *testing.T) {
-	const burst = 100
 	for _, standby := range []bool{false, true} {
 		for _, lie := range []bool{false, true} {
 			t.Run(fmt.Sprintf("standby=%v/for another payment=%v", standby, lie), func(t *testing.T) {
@@ -89,29 +89,55 @@ func TestABurstIsClaimedAtOnceOnAPairThatTheFileLacks(t *testing.T) {
 				if lie {
 					terms.Deadline++
 				}
-				var ins, outs []protocol.Escrow
-				for i := range burst {
-					in, out := onA(protocol.PaymentID{byte(i)}, protocol.Prepare{Payee: "C", Amount: 102, Terms: terms}), executed(i, 1)
-					out.Key = protocol.Hash(in.ID)
-					ins, outs = append(ins, in), append(outs, out)
-				}
+				ins, outs := burstOf(terms, l.now)
 				if c, ok := l.core.(*Connector); ok {
 					c.accounts["A"].older = 1 // They are from before it started.
 				}
 				l.step("A/0", &protocol.Changes{Stream: l.streams["A"], Live: true, Escrows: ins})
 				l.core.Step(l.now, "B/0", &protocol.Changes{Stream: l.streams["B"], Live: true, Escrows: slices.Concat(outs, outs)})
-				claims := 0
-				for _, sent := range l.core.Ready(l.now).Send {
-					if r, ok := sent.Message.(*protocol.Request); ok && sent.To == "A/0" {
-						if _, ok := r.Body.(*protocol.Claim); ok {
-							claims++
-						}
-					}
-				}
+				claims := claimsSentToA(l)
 				if lie && claims > 32 || !lie && (claims < burst || claims > burst+32) {
 					t.Errorf("it has %d claims at A, for %d escrows", claims, burst)
 				}
 			})
 		}
 	}
+}
+
+func TestABurstIsClaimedAtOnceThoughTheIncomingLedgerShowsItLate(t *testing.T) {
+	bugs.Open(t, 306, bugs.Always)
+	d, _, _ := forwardedUnlisted(t, "A", "D")
+	l := start(t, d.config, true, vfs.NewMem(), d.clock, nil)
+	l.now = l.now.Add(time.Hour)
+	ins, outs := burstOf(dustTerms, l.now)
+	l.core.Step(l.now, "B/0", &protocol.Changes{Stream: l.streams["B"], Live: true, Escrows: outs})
+	claims := claimsSentToA(l)
+	l.core.Step(l.now, "A/0", &protocol.Changes{Stream: l.streams["A"], Live: true, Escrows: ins})
+	if claims += claimsSentToA(l); claims < burst {
+		t.Errorf("it has %d claims at A, for %d escrows", claims, burst)
+	}
+}
+
+const burst = 100
+
+// burstOf returns escrows that A holds, and B's word that each has been paid out on dustTerms.
+func burstOf(terms protocol.Terms, prepared protocol.Instant) (ins, outs []protocol.Escrow) {
+	for i := range burst {
+		in, out := onA(protocol.PaymentID{byte(i)}, protocol.Prepare{Payee: "C", Amount: 102, Terms: terms}), executed(i, 1)
+		in.PreparedAt, out.Key = prepared, protocol.Hash(in.ID)
+		ins, outs = append(ins, in), append(outs, out)
+	}
+	return ins, outs
+}
+
+// claimsSentToA ends a round, and answers nothing.
+func claimsSentToA(l *truthfulLedgers) (n int) {
+	for _, sent := range l.core.Ready(l.now).Send {
+		if r, ok := sent.Message.(*protocol.Request); ok && sent.To == "A/0" {
+			if _, ok := r.Body.(*protocol.Claim); ok {
+				n++
+			}
+		}
+	}
+	return n
 }

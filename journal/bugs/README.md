@@ -194,5 +194,11 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [297](297-thiefs-bill.md) | C | After a leaked token is changed, the thief's bill still makes the wallet sign for a customer with auto-accept off | a tester of the fix of bug 247 | fixed | `TestABillDoesNotSignOnTheWordOfALeakedToken` |
 | [298](298-grant-flood.md) | E | Grants that nobody allowed put another customer's lists out of service after each restart | a tester of the fix of bug 60 | fixed | `TestGrantsThatNobodyAllowedCostAListNoReadsOfTheLedger` |
 | [299](299-dots-under-our-url.md) | C | Another firm's entry can aim a wallet at other paths of the wallet's own private host | a tester of the fix of bug 83 | fixed | `TestOnlyOurOwnBillsAreExemptFromTheGuardOnFetches` |
+| [301](301-pair-put-back.md) | A | A connector whose missing pair is put back by a reload says that it has drained while it is still owed | a tester of the fix of bug 261 | fixed | `TestAConnectorCountsWhatItIsOwedOnAPairThatIsPutBack` |
+| [302](302-burst-on-a-lacking-pair.md) | A | A standby or a restarted connector whose file lacks a pair loses part of a burst | a tester of the fix of bug 260 | fixed | `TestABurstIsClaimedAtOnceOnAPairThatTheFileLacks` |
+| [303](303-ledger-heard-of-late.md) | A | A connector that hears late of an outgoing ledger misses a claim | a tester of the fix of bug 210 | fixed | `TestAConnectorClaimsForALedgerOfWhichItHearsLate` |
+| [304](304-outgoing-ledger-put-back.md) | A | A connector whose outgoing ledger is put back by a reload says that it has drained while it is still owed | a developer of the connector | fixed | `TestAConnectorCountsWhatItPaidOnALedgerThatIsPutBack` |
+| [305](305-up-after-a-ledger-left.md) | E | `relay up` cannot start a network once a ledger has left it | a tester of the fix of bug 263 | fixed | `TestANetworkStartsAfterALedgerHasLeft` |
+| [306](306-burst-shown-late.md) | A | A standby whose file lacks a pair claims a burst slowly if the incoming ledger shows it late | a developer of the connector | **open** | `TestABurstIsClaimedAtOnceThoughTheIncomingLedgerShowsItLate` |
 
 <!-- lab/bugs/list ends here. -->
