@@ -1,13 +1,16 @@
 package main
 
 import (
+	"context"
 	"net"
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/relay/internal/admin"
 	"example.com/relay/internal/local"
+	"example.com/relay/lab/bugs"
 )
 
 // An operator edits the admin port for the next start, and then stops the node. A guide goes on to delete its data.
@@ -31,16 +34,30 @@ func TestANodeIsNotCalledStoppedBecauseItsAdminPortWasEdited(test *testing.T) {
 	b.run("relay admin reload "+path, "not running")
 }
 
-func TestANetworkStartsAfterALedgerHasLeft(test *testing.T) {
+func twoLedgers(test *testing.T) terminal {
 	t := newTerminal(test)
 	t.write("network.json", `{"format": 1, "bounds": {"message_ms": 100, "commit_ms": 400, "skew_ms": 50, "down_ms": 0},
 	 "ledgers": [{"id": "A", "asset": "USD", "scale": 0, "replicas": 1, "customers": 5, "balance": 0, "trust": "none"},
 	  {"id": "B", "asset": "USD", "scale": 0, "replicas": 1, "customers": 5, "balance": 0, "trust": "none"}],
 	 "notaries": [], "trust": {"none": {"notaries": [], "f": 0}}, "connectors": []}`)
 	t.run("relay init network.json")
+	return t
+}
+
+func TestANetworkStartsAfterALedgerHasLeft(test *testing.T) {
+	t := twoLedgers(test)
 	t.run("relay directory remove B B/wallet --directory relay-net/directory.json --identities relay-net/identities")
 	t.start("relay up", "2 processes are up")
 	t.run("relay status")
+}
+
+func TestANetworkStartsAfterALedgerHasLeftWithoutItsWallet(test *testing.T) {
+	bugs.Open(test, 308, bugs.Always)
+	t := twoLedgers(test)
+	t.run("relay directory remove B --directory relay-net/directory.json --identities relay-net/identities")
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	t.check(t.network().Up(ctx))
 }
 
 func TestANetworkStartsAfterAFirmHasLeft(test *testing.T) {

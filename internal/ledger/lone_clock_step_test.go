@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"errors"
+	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
@@ -74,6 +76,20 @@ func TestALoneReplicaServesAtOnceAfterAPauseThatItsMachineCounted(t *testing.T) 
 	t.Parallel()
 	if err := pausedFor(t, time.Hour, true); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestALoneReplicaDoesNotBlameItsClockForAPause(t *testing.T) {
+	bugs.Open(t, 309, bugs.Always)
+	var log strings.Builder
+	defer slog.SetDefault(slog.Default())
+	slog.SetDefault(slog.New(slog.NewTextHandler(&log, nil)))
+	c := newCluster(t, 1, 0).up()
+	c.now = c.now.Add(time.Hour)
+	c.round(c.replicas[0], "", nil)
+	c.round(c.replicas[0], "", node.Tick{Passed: time.Hour})
+	if strings.Contains(log.String(), "leapt") {
+		t.Error(log.String())
 	}
 }
 

@@ -15,3 +15,5 @@
 **Cause.** An incoming payment's ID is that of its terms, which a sender can use again. `Receiver.Changed` (`receive.go`) announces the end of any escrow whose letter opens, even one that it turned away and never offered.
 
 **A way to fix it.** Remember the escrows that were turned away, and announce no refund for them. Not tried. `View` has the same fault in the history, where the wallet has no memory. To mend that too, give each incoming event its escrow's ID, and say that this is what ends only once.
+
+**A lead, from reading only.** Open Payments remembers ended offers by their payment's ID, since bug 295. A twin escrow that is refunded first may therefore have the true offer to a bill refused as `not_found`.

@@ -13,3 +13,5 @@
 **Cause.** A customer's own answers go straight to the notaries' links, however long they are, and the merchant's wait behind them. Only automatic answers and repeats are paced by their size.
 
 **A way to fix it.** Not tried. Charge a customer's token for the bytes of its answers, or queue them in its own turn.
+
+**A lead, from reading only.** An offer to a bill is answered outside the queue even if its account accepts automatically, so dust to bills may still run up the debt that automatic answers wait for.

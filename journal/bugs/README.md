@@ -200,5 +200,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [304](304-outgoing-ledger-put-back.md) | A | A connector whose outgoing ledger is put back by a reload says that it has drained while it is still owed | a developer of the connector | fixed | `TestAConnectorCountsWhatItPaidOnALedgerThatIsPutBack` |
 | [305](305-up-after-a-ledger-left.md) | E | `relay up` cannot start a network once a ledger has left it | a tester of the fix of bug 263 | fixed | `TestANetworkStartsAfterALedgerHasLeft` |
 | [306](306-burst-shown-late.md) | A | A standby whose file lacks a pair claims a burst slowly if the incoming ledger shows it late | a developer of the connector | **open** | `TestABurstIsClaimedAtOnceThoughTheIncomingLedgerShowsItLate` |
+| [307](307-seats-two-at-once.md) | E | Three hostile wallets take all of a notary's seats for good, by asking for two committees at once | a tester of the fix of bug 113 | **open** | `TestWalletsThatFoundTwoAtOnceCannotTakeAllSeats` |
+| [308](308-up-waits-for-orphan-wallet.md) | E | `relay up` never becomes ready, and does not say why, if a ledger was removed without its wallet | a tester of the fix of bug 305 | **open** | `TestANetworkStartsAfterALedgerHasLeftWithoutItsWallet` |
+| [309](309-pause-logs-a-leap.md) | E | After a pause of over a minute, a lone replica logs a false error about its clock | a tester of the fix of bug 205 | **open** | `TestALoneReplicaDoesNotBlameItsClockForAPause` |
 
 <!-- lab/bugs/list ends here. -->
