@@ -13,6 +13,7 @@ import hashlib
 import itertools
 import json
 import pathlib
+import secrets
 import ssl
 import sys
 import time
@@ -58,14 +59,14 @@ def letter_key(seed, writer, own):
     return raw(wire.H("letter key", canonical("bytes", secret), canonical("Key", writer), canonical("Key", own)))
 
 
-async def messages(link):
-    """Yields what a peer sends, but for the echoes, which every node answers."""
+async def messages(source, link):
+    """Yields what a peer sends, but for its echoes, which every node answers."""
     while True:
-        name, m = await link.receive()
-        if name != "echo":
-            yield name, m
-        elif not m["answer"]:
+        name, m = await source.receive()
+        if name == "echo" and not m["answer"]:
             link.send(echo=m | dict(answer=True))
+        else:
+            yield name, m
 
 
 def dialling(folder, key):
@@ -103,8 +104,18 @@ class Ledger:
         self.settlements = {}  # Futures, by the ID of an outgoing escrow.
 
     async def talk(self, link):
-        link.send(hello={})
-        async for name, m in messages(link):
+        """A replica that has dialled us too answers on that connection. A secret number in an echo shows which it is."""
+        number = secrets.randbits(63) + 1
+        self.connector.echoes[number] = lambda called: self.follow(link, called)
+        link.send(echo=dict(number=number))
+        try:
+            await self.follow(link, link)
+        finally:
+            del self.connector.echoes[number]
+
+    async def follow(self, link, source):
+        link.send(hello={})  # Afresh for each source, since what came on it before was not believed.
+        async for name, m in messages(source, link):
             if name == "leading" and m["term"] >= max(self.term, 1):
                 self.leader, self.term = link, m["term"]
                 link.send(watch=dict(stream=self.term, after=self.cursor, held=True, account=self.connector.name))
@@ -153,6 +164,7 @@ class Connector:
         self.listing["signature"] = wire.sign(self.key, wire.H("listing", canonical("Listing", self.listing, signature=False)))
         self.ledgers = {name: Ledger(self.firms[name], self) for pair in self.pairs for name in pair}
         self.wallets, self.charters = {}, {}
+        self.echoes = {}  # What reads a connection on which one of these numbers comes back.
         self.forwards = set()  # The IDs of the incoming escrows that we have taken on.
         self.consents = {}  # By the ID of the incoming escrow: the wallet, and the message.
 
@@ -168,7 +180,7 @@ class Connector:
                     self.tasks.create_task(keep_dialling(firm["nodes"][0], self.folder, lambda link, name=firm["name"]: self.talk(link, name)))
 
     async def accept(self, *ends):
-        # Python's TLS cannot ask for a certificate that it does not know. So a caller is nobody, and nothing that it says moves money.
+        # Python's TLS cannot ask for a certificate that it does not know. So a caller is nobody, and nothing that it says moves money, until it returns an echo.
         link = wire.Link(None, None)
         link.reader, link.writer = ends
         with contextlib.suppress(*BROKEN):
@@ -177,8 +189,10 @@ class Connector:
     async def talk(self, link, wallet=None):
         if wallet:
             self.wallets[wallet] = link
-        async for name, m in messages(link):
-            if name == "watch_listing":
+        async for name, m in messages(link, link):
+            if name == "echo" and m["number"] in self.echoes:
+                await self.echoes[m["number"]](link)
+            elif name == "watch_listing":
                 for ledger in self.ledgers.values():
                     await ledger.live.wait()  # Until then we know no balance, and would refuse everything.
                 link.send(listing=self.listing)
