@@ -149,3 +149,14 @@ The list does not give the whole commands of seeds 7202 to 7211, so their length
 
 One more run, of `run.py --seed 1` on a crowded machine shortly before a4524d4 was merged, **failed** `early_only_with_consent` 14 times. All 14 escrows were dated within 50 ms of each other, and were first seen over 300 ms later.
 So that ledger's time probably lagged while its leader was starved, as docs/ledger.md allows, and made them look earlier than their incoming hops. That is not proved.
+
+## After the fixes up to bug 310
+
+These ran on 4863716, side by side, on eight cores each. They leave out the changes of key that show [bug 52](bugs/052-history-rewritten.md), and the overload that shows bug 209.
+
+| Command | Seed | Paid | Result |
+|---|---|---|---|
+| `run.py` | 12001 | 8,170 | Passed |
+| `operate.py --blackout --lanes 2` | 12002 | 4,204 | Passed |
+| `known.py --seconds 50 --only twin kill pause hold empty full cursor leap rot` | 12003 | 3,349 | Passed |
+| `ordeal.py --rate 20 --seconds 60 --only in_turn ghost hung dark damaged behind kill empty` | 12004 | 2,818 | All 44 rules held. The script then crashed while deleting its folder, in which disks were still mounted. |
