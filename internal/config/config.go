@@ -182,7 +182,9 @@ type WalletSettings struct {
 	// answers strangers, and keeps grants and bills on the wallet's own disk. Turn it on when customers use such clients. See
 	// journal/open-payments.md.
 	OpenPayments bool `toml:"open_payments" comment:"Also speak Open Payments, under /op/ at its URL in the directory."`
-	// PrivateWallets is off, except in generated networks, because any firm can list any address as its wallet's.
+	// PrivateWallets lets Open Payments work between wallets on one machine or a private network; there is no gain to measure.
+	// It is off, except in generated networks, because any firm can list any address as its wallet's. Turn it on if other
+	// wallets have such addresses, and nothing private there trusts a GET. See journal/bugs/083-entry-aims-fetch.md.
 	PrivateWallets bool   `toml:"private_wallets,omitempty" comment:"Let Open Payments call other wallets at private and loopback addresses."`
 	CertFile       string `toml:"cert_file,omitempty" comment:"With a certificate chain and its key, in PEM, it serves HTTPS."`
 	CertKeyFile    string `toml:"cert_key_file,omitempty"`
