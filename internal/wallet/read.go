@@ -39,6 +39,8 @@ type Page struct {
 	Next   uint64
 	More   bool
 	Latest Landmark // Of all the escrows that were read, whether or not they ended a payment.
+	// Parties are the addresses of those escrows' payers and payees, in order.
+	Parties []string
 }
 
 // A Landmark is a settled escrow's place in the ledger's history. A ledger that is restored
@@ -59,6 +61,7 @@ func (w *Wallet) History(address string, from uint64, backward bool, done Answer
 		page := Page{Next: m.Next, More: m.More}
 		for i := range m.Escrows {
 			e := &m.Escrows[i]
+			page.Parties = append(page.Parties, w.home.Address(e.Payer).String(), w.home.Address(e.Payee).String())
 			if e.Cursor > page.Latest.Cursor {
 				page.Latest = Landmark{e.Cursor, protocol.InstantOf(customer.Updated(e))}
 			}

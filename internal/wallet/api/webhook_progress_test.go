@@ -3,12 +3,14 @@ package api_test
 import (
 	"encoding/json"
 	"fmt"
+	"regexp"
+	"slices"
 	"strconv"
 	"testing"
 
 	"example.com/relay/internal/files"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/memdisk"
 	"example.com/relay/lab/pocket"
 )
 
@@ -76,7 +78,6 @@ func TestOutcomesArePostedAfterTheLedgerIsRestored(t *testing.T) {
 }
 
 func TestAnOutcomeAfterARestoreHasAnIDOfItsOwn(t *testing.T) {
-	bugs.Open(t, 280, bugs.Always)
 	e, lost := restoreAfterPosting(t)
 	e.Restart("A/wallet", func(w *pocket.Node) { w.Config.Webhook = e.hook })
 	for _, id := range e.post("after", 3) {
@@ -84,6 +85,48 @@ func TestAnOutcomeAfterARestoreHasAnIDOfItsOwn(t *testing.T) {
 			if id == old {
 				t.Errorf("%s was the ID of a lost payment, so the endpoint takes this one for a repeat", id)
 			}
+		}
+	}
+}
+
+func TestAnOutcomeAfterARestoreHasAnIDOfItsOwnThoughTheWalletLostItsDiskToo(t *testing.T) {
+	n := pocket.New(t, local.Options{})
+	e := newEndpoint(n)
+	n.Restart("A/wallet", func(w *pocket.Node) { w.Config.Webhook = e.hook })
+	kept := e.post("kept", 1)
+	backup := n.Backup("A/0")
+	lost := e.post("lost", 3)
+	n.Restart("A/wallet", func(w *pocket.Node) {
+		w.Config.Webhook, w.Disk = nil, memdisk.New()
+		n.Stop("A/0")
+		n.Nodes["A/0"].Disk = backup
+		n.Start("A/0")
+	})
+	pay(n, "early", "A:1", "A:nobody", 10)
+	n.Restart("A/wallet", func(w *pocket.Node) { w.Config.Webhook = e.hook })
+	for _, id := range append(e.post("after", 2), e.await("outgoing.refused early", 1)...) {
+		if slices.Contains(lost, id) {
+			t.Errorf("%s was the ID of a lost payment", id)
+		}
+	}
+	if ids := e.await("outgoing.refused kept0", 2); ids[1] != kept[0] {
+		t.Errorf("one outcome came as %q", ids)
+	}
+}
+
+func TestOutcomesKeepTheirIDsAcrossAnUpgradeAndALostDisk(t *testing.T) {
+	n := pocket.New(t, local.Options{})
+	e := newEndpoint(n)
+	pay(n, "old", "A:1", "A:nobody", 10) // An earlier release may have posted it.
+	n.Restart("A/wallet", func(w *pocket.Node) { w.Config.Webhook = e.hook })
+	if id := e.await("outgoing.refused old", 1)[0]; !regexp.MustCompile(`^A-\d+-outgoing$`).MatchString(id) {
+		t.Errorf("%s is not the ID that an earlier release gave it", id)
+	}
+	e.post("new", 1)
+	n.Restart("A/wallet", func(w *pocket.Node) { w.Disk = memdisk.New() })
+	for _, memo := range []string{"old", "new0"} {
+		if ids := e.await("outgoing.refused "+memo, 2); ids[0] != ids[1] {
+			t.Errorf("one outcome came as %q", ids)
 		}
 	}
 }

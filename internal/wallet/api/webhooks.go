@@ -46,7 +46,7 @@ type hooks struct {
 	disk     vfs.FS
 	path     string // Of the saved progress.
 
-	owed           sync.Map // The cursor of each *client.Event that is being posted.
+	owed           sync.Map // The cursor of each *webhook.Message that is being posted.
 	ended, offered node.Bell
 
 	mu      sync.Mutex
@@ -130,7 +130,8 @@ func (h *hooks) postOutcomes(ctx context.Context) {
 	defer func() { _ = posting.Wait() }() // They return no errors.
 	saved := h.load()
 	latest, unread := h.resume(ctx, saved) // The last life's debts come first.
-	cursor := latest.Cursor
+	cursor, proposed := latest.Cursor, h.proposeSeam(ctx, saved, latest)
+	seam := sync.OnceValue(func() protocol.Instant { return h.agreeSeam(ctx, proposed) })
 	for ctx.Err() == nil {
 		from := cursor
 		if len(unread) > 0 {
@@ -143,8 +144,9 @@ func (h *hooks) postOutcomes(ctx context.Context) {
 		}
 		for _, e := range page.Events {
 			if e.Cursor > cursor || slices.Contains(unread, e.Cursor) {
-				h.owed.Store(&e, e.Cursor)
-				posting.Go(func() error { h.postOutcome(ctx, &e); return nil })
+				m := h.message(e, seam())
+				h.owed.Store(&m, e.Cursor)
+				posting.Go(func() error { h.postOutcome(ctx, &m); return nil })
 			}
 		}
 		cursor = max(cursor, page.Next)
@@ -186,9 +188,9 @@ func (h *hooks) resume(ctx context.Context, p progress) (from wallet.Landmark, o
 	return wallet.Landmark{}, nil
 }
 
-func (h *hooks) postOutcome(ctx context.Context, e *client.Event) {
-	if h.endpoint.Deliver(ctx, h.message(*e)); ctx.Err() == nil {
-		h.owed.Delete(e)
+func (h *hooks) postOutcome(ctx context.Context, m *webhook.Message) {
+	if h.endpoint.Deliver(ctx, *m); ctx.Err() == nil {
+		h.owed.Delete(m)
 		h.ended.Ring() // To have that saved.
 	}
 }
@@ -243,7 +245,7 @@ func (h *hooks) postOffers(ctx context.Context) {
 				delete(open, id)
 				continue
 			}
-			m := h.message(change.Event)
+			m := h.message(change.Event, 0) // It cannot wait for the seam, and to answer one twice does no harm.
 			open[id] = make(chan struct{})
 			m.Stale = open[id]
 			posting.Go(func() { h.endpoint.Deliver(ctx, m) })
@@ -251,13 +253,12 @@ func (h *hooks) postOffers(ctx context.Context) {
 	}
 }
 
-func (h *hooks) message(e client.Event) webhook.Message {
+func (h *hooks) message(e client.Event, seam protocol.Instant) webhook.Message {
 	p, side := &e.Payment, "outgoing"
 	if p.Incoming {
 		side = "incoming"
 	} else if p.Key == "" {
 		side = "transfer"
 	}
-	id := fmt.Sprintf("%s-%d-%s", h.ledger, e.Cursor, side)
-	return webhook.Message{ID: id, Type: side + "." + string(p.State), Time: p.Updated, Data: p, Cause: strings.SplitN(p.Sender, ":", 2)}
+	return webhook.Message{ID: h.id(&e, side, seam), Type: side + "." + string(p.State), Time: p.Updated, Data: p, Cause: strings.SplitN(p.Sender, ":", 2)}
 }
