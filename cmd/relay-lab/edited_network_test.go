@@ -10,7 +10,6 @@ import (
 
 	"example.com/relay/internal/admin"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/bugs"
 )
 
 // An operator edits the admin port for the next start, and then stops the node. A guide goes on to delete its data.
@@ -52,7 +51,6 @@ func TestANetworkStartsAfterALedgerHasLeft(test *testing.T) {
 }
 
 func TestANetworkStartsAfterALedgerHasLeftWithoutItsWallet(test *testing.T) {
-	bugs.Open(test, 308, bugs.Always)
 	t := twoLedgers(test)
 	t.run("relay directory remove B --directory relay-net/directory.json --identities relay-net/identities")
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)

@@ -3,6 +3,7 @@ package local
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"os/exec"
@@ -123,10 +124,12 @@ func (n *Network) OnCrash(crashed func(name string, err error)) {
 
 // Nodes are those of the spec whose firms have not left the directory.
 func (n *Network) Nodes() []Node {
-	return slices.DeleteFunc(n.Spec.Nodes(), func(node Node) bool {
-		member := n.Directory.Member(node.Name)
-		return member == nil || member.Role == config.Replica && member.Address == "" // A ledger that has left is listed by name alone.
-	})
+	return slices.DeleteFunc(n.Spec.Nodes(), func(node Node) bool { return n.hasLeft(node.Name) })
+}
+
+func (n *Network) hasLeft(name string) bool {
+	member := n.Directory.Member(name)
+	return member == nil || member.Role == config.Replica && member.Address == "" // A ledger that has left is listed by name alone.
 }
 
 // Up starts every node, and waits until the network is ready for payments.
@@ -142,11 +145,14 @@ func (n *Network) Up(ctx context.Context) error {
 // WaitReady returns once every wallet, wherever it runs, has caught up with its
 // ledger and heard from everyone. It gives up if a process crashes.
 func (n *Network) WaitReady(ctx context.Context) error {
-	for _, l := range n.Spec.Ledgers {
-		if n.Directory.Member(Wallet(l.ID)) == nil {
-			continue // It has left.
+	for _, member := range n.Nodes() {
+		if member.Role != config.Wallet {
+			continue
+		} else if n.hasLeft(Replica(member.Ledger, 0)) {
+			slog.Warn("a wallet will never be ready, since its ledger has left the directory", "wallet", member.Name)
+			continue
 		}
-		wallet, err := n.Client(l.ID)
+		wallet, err := n.Client(member.Ledger)
 		if err != nil {
 			return err
 		}
@@ -155,7 +161,7 @@ func (n *Network) WaitReady(ctx context.Context) error {
 				return err
 			}
 			if !node.Sleep(ctx, 50*time.Millisecond) {
-				return fmt.Errorf("waiting for %s (%v): %w", Wallet(l.ID), why, ctx.Err())
+				return fmt.Errorf("waiting for %s (%v): %w", member.Name, why, ctx.Err())
 			}
 		}
 	}
