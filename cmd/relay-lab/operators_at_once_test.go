@@ -5,8 +5,6 @@ import (
 	"sync"
 	"testing"
 	"time"
-
-	"example.com/relay/lab/bugs"
 )
 
 // The replicas are 50 ms apart, there and back, so a commit takes a tenth of what the ledger publishes.
@@ -42,7 +40,6 @@ func TestTwoOfAnOperatorsCommandsAtOnceAreBothAnswered(t *testing.T) {
 
 // No lock reaches from one machine to another, which a copy of the operator's folder stands for.
 func TestAnOperatorsCommandsFromTwoMachinesAreBothAnswered(test *testing.T) {
-	bugs.Open(test, 265, bugs.Sometimes)
 	b := newBank(test)
 	b.carry(&longLine{delay: 25 * time.Millisecond})
 	b.check(b.net.Up(b.Context()))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"os"
 	"strings"
@@ -170,18 +171,16 @@ func (o *operator) move(verb, from, to string, words []string) error {
 
 // do sends one command to the ledger's leader, and waits until it is committed or refused.
 func (o *operator) do(command wire.Value) error {
-	ctx, stop := context.WithCancel(o.ctx)
-	defer stop()
 	turn, err := o.awaitTurn()
 	if err != nil {
 		return err
 	}
 	defer turn.Close()
-	var reply *protocol.Reply
-	e, world := new(errand), node.Real()
-	e.Client = ledgerclient.New(o.ledger, &e.out)
-	e.Do(world.Now(), command, func(r *protocol.Reply) { reply = r; stop() })
-	switch err := node.NewShell(o.config, world).Run(ctx, e); {
+	reply, err := o.attempt(command)
+	for pause := firstPause; reply == nil && err == nil && node.Sleep(o.ctx, pause+rand.N(pause)); pause *= 2 {
+		reply, err = o.attempt(command)
+	}
+	switch {
 	case err != nil:
 		return err
 	case reply == nil && o.key != "":
@@ -193,6 +192,21 @@ func (o *operator) do(command wire.Value) error {
 		return refusal(reply.Refusal, "%s refused %s, and changed nothing", o.ledger.ID, o.config.Name)
 	}
 	return nil
+}
+
+// firstPause is how long a command keeps silent after it is first cut off, at least.
+const firstPause = 250 * time.Millisecond
+
+// attempt gives no reply if time runs out, or if most of the replicas cut it off. They do that when
+// another machine dials with the same key, and to dial again at once would cut off that one in turn.
+func (o *operator) attempt(command wire.Value) (reply *protocol.Reply, err error) {
+	ctx, stop := context.WithCancel(o.ctx)
+	defer stop()
+	e, world := &errand{answered: map[string]bool{}, cut: map[string]bool{}, giveWay: stop}, node.Real()
+	e.Client, e.majority = ledgerclient.New(o.ledger, &e.out), len(o.ledger.Replicas)/2+1
+	e.Do(world.Now(), command, func(r *protocol.Reply) { reply = r; stop() })
+	err = node.NewShell(o.config, world).Run(ctx, e)
+	return reply, err
 }
 
 // awaitTurn waits until no other command on this machine is using the key, since a ledger keeps one link for each member.
@@ -214,7 +228,25 @@ func (o *operator) awaitTurn() (*os.File, error) {
 // An errand is a core that is nothing but a ledger's client.
 type errand struct {
 	*ledgerclient.Client
-	out node.Outbox
+	out           node.Outbox
+	answered, cut map[string]bool // The replicas that have answered, and those of them whose links have ended since.
+	majority      int
+	giveWay       func()
+}
+
+func (e *errand) Step(now protocol.Instant, from string, input any) {
+	switch input.(type) {
+	case *protocol.Leading:
+		e.answered[from] = true
+	case node.Down:
+		if e.answered[from] {
+			e.cut[from] = true
+		}
+	}
+	if len(e.cut) >= e.majority {
+		e.giveWay()
+	}
+	e.Client.Step(now, from, input)
 }
 
 func (e *errand) Ready(now protocol.Instant) node.Effects {

@@ -10,7 +10,7 @@
 
 **Cause.** Each command links as `LEDGER/operator`, and a ledger ends a member's link when it dials again. So each ended the other's link before its reply.
 
-**The fix.** A command waits for a lock on its key file. If its time runs out first, it says `busy`, and that it sent nothing. Commands on different machines still collide, which is [bug 265](265-operators-on-two-machines.md).
+**The fix.** A command waits for a lock on its key file. If its time runs out first, it says `busy`, and that it sent nothing. Commands on different machines still collided, which was [bug 265](265-operators-on-two-machines.md).
 
 **What it costs.** Commands with one key run one after another, and a paused one holds up the rest.
 

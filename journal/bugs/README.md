@@ -169,7 +169,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [262](262-stop-of-a-running-node.md) | B | `relay admin stop` says "stopped" of a node that still runs, once its admin port has been edited | a tester of the core | fixed | `TestANodeIsNotCalledStoppedBecauseItsAdminPortWasEdited` |
 | [263](263-up-after-a-firm-left.md) | E | `relay up` cannot start a network once a firm has left it | a tester of the core | fixed | `TestANetworkStartsAfterAFirmHasLeft` |
 | [264](264-readmission-does-not-spread.md) | E | A notary that rejoins by the guide is not heard, and the escrow that waits for it stays locked | a tester of the core | fixed | `TestAReadmissionSpreads` |
-| [265](265-operators-on-two-machines.md) | D | An operator's commands from two machines at once cut each other off until both time out | a developer of the connector | **open** | `TestAnOperatorsCommandsFromTwoMachinesAreBothAnswered` |
+| [265](265-operators-on-two-machines.md) | D | An operator's commands from two machines at once cut each other off until both time out | a developer of the connector | fixed | `TestAnOperatorsCommandsFromTwoMachinesAreBothAnswered` |
 | [266](266-paused-while-sought.md) | A | A connector that is paused while its link to a leader is cut is given up, and loses a payment | a tester of the fix | fixed | `TestAConnectorIsFoundThoughItWasPausedWhileItWasSought` |
 | [267](267-claims-for-paid-dust.md) | A | A thief fills a connector's link with claims for escrows that have already paid it, and takes its money | a tester of the fix | fixed | `TestAnEscrowThatHasPaidUsIsNotClaimed` |
 | [268](268-pressing-claims-fill-a-link.md) | A | Hundreds of hostile members and a lying ledger rob a connector, by filling its link with its own pressing claims | a tester of the fix | **open** | `TestALedgersLiesKeepAClaimFromALoneReplica` |
@@ -179,7 +179,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [277](277-choice-from-before-an-upgrade.md) | A | A choice about auto-accept that was made before an upgrade is still lost with the wallet's disk | a tester of the fix of bug 56 | fixed | `TestAChoiceFromAnEarlierReleaseOutlivesTheDisk` |
 | [278](278-upgrade-repeats-webhooks.md) | B | An upgrade posts every old webhook again, some under new IDs, so the endpoint counts the money twice | a tester of the fix of bug 62 | fixed | `TestAnUpgradeRepeatsNoWebhook` |
 | [279](279-restart-after-a-stolen-key.md) | B | Waiting offers are lost at a restart if their sender's wallet has since reported its key stolen | a tester of the fix of bug 53 | **open** | `TestARestartDoesNotDecideAnOfferUnderAStolenKey` |
-| [280](280-webhook-ids-after-a-restore.md) | A | After a ledger is restored from a backup, new outcomes come under the webhook IDs of lost ones | a tester of the fix of bug 62 | **open** | `TestAnOutcomeAfterARestoreHasAnIDOfItsOwn` |
+| [280](280-webhook-ids-after-a-restore.md) | A | After a ledger is restored from a backup, new outcomes come under the webhook IDs of lost ones | a tester of the fix of bug 62 | fixed | `TestAnOutcomeAfterARestoreHasAnIDOfItsOwn` |
 | [283](283-vouch-outlives-successor.md) | A | A replica that was waiting with `--vouch` when it was replaced takes its place back, and the ledger loses a confirmed transfer | a tester of the fix of bug 235 | fixed | `TestAVouchDoesNotOutlastASuccessor` |
 | [284](284-starting-twin.md) | E | A machine that froze while its replica was starting deposes its successor when it thaws | a tester of the fix of bug 235 | **open** | `TestAReplicaThatFrozeWhileStartingDoesNotDeposeItsSuccessor` |
 | [285](285-check-genesis-bit.md) | E | One bad bit in the file `genesis` has `relay check` refuse a sound replica, and blame its settings | a tester of the fix of bug 240 | fixed | `TestCheckDoesNotBlameTheSettingsForABadBit` |
@@ -201,7 +201,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [305](305-up-after-a-ledger-left.md) | E | `relay up` cannot start a network once a ledger has left it | a tester of the fix of bug 263 | fixed | `TestANetworkStartsAfterALedgerHasLeft` |
 | [306](306-burst-shown-late.md) | A | A standby whose file lacks a pair claims a burst slowly if the incoming ledger shows it late | a developer of the connector | **open** | `TestABurstIsClaimedAtOnceThoughTheIncomingLedgerShowsItLate` |
 | [307](307-seats-two-at-once.md) | E | Three hostile wallets take all of a notary's seats for good, by asking for two committees at once | a tester of the fix of bug 113 | **open** | `TestWalletsThatFoundTwoAtOnceCannotTakeAllSeats` |
-| [308](308-up-waits-for-orphan-wallet.md) | E | `relay up` never becomes ready, and does not say why, if a ledger was removed without its wallet | a tester of the fix of bug 305 | **open** | `TestANetworkStartsAfterALedgerHasLeftWithoutItsWallet` |
+| [308](308-up-waits-for-orphan-wallet.md) | E | `relay up` never becomes ready, and does not say why, if a ledger was removed without its wallet | a tester of the fix of bug 305 | fixed | `TestANetworkStartsAfterALedgerHasLeftWithoutItsWallet` |
 | [309](309-pause-logs-a-leap.md) | E | After a pause of over a minute, a lone replica logs a false error about its clock | a tester of the fix of bug 205 | **open** | `TestALoneReplicaDoesNotBlameItsClockForAPause` |
 | [310](310-python-connector-deaf.md) | A | The connector in Python never hears a ledger whose leader has dialled it first, and misses its claims | the full CI | fixed | `lab/connector/test.py` |
 
