@@ -16,4 +16,4 @@
 
 **What it costs.** Nothing that was measured.
 
-**The tests.** The test covers the rule. On real processes, 21 of 120 single orders had been told `busy`, and now none was.
+**The tests.** The test covers the rule, and fails if the limit on size is taken out. On real processes, 21 of 120 single orders had been told `busy`, and now none was.

@@ -14,4 +14,4 @@
 
 **What it costs.** Other users of the store wait for that one longer turn. Offers that the wallet answers unasked still cost a sync each.
 
-**The tests.** The test counts the writes and turns for a full batch. It calls the new form of `Accept`, so it was not run without the fix. The case with real processes, rerun once with data on a disk, took 0.06 s, and all 1,000 were paid.
+**The tests.** The test counts the writes and turns for a full batch. It calls the new form of `Accept`, so it cannot run on the old code; with `Accept` made to answer one offer at a time it fails, with 1,000 writes and turns. The case with real processes, rerun once with data on a disk, took 0.06 s, and all 1,000 were paid.
