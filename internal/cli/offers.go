@@ -21,6 +21,9 @@ func (s *session) offers(wallet *client.Client, account, prefix string) ([]clien
 	offers, err := wallet.Offers(s.ctx)
 	offers = slices.DeleteFunc(offers, func(p client.Payment) bool { return p.Receiver != account || !strings.HasPrefix(p.ID, prefix) })
 	slices.SortFunc(offers, func(a, b client.Payment) int { return cmp.Or(a.Deadline.Compare(b.Deadline), cmp.Compare(a.ID, b.ID)) })
+	if err == nil && len(offers) == 0 {
+		_, err = wallet.Account(s.ctx, account) // The list is also empty if this token cannot see the account.
+	}
 	return offers, err
 }
 
