@@ -12,6 +12,7 @@ import (
 
 	"example.com/relay/internal/files"
 	"example.com/relay/internal/ledger/raftlog"
+	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/ledger/store"
 )
 
@@ -34,6 +35,8 @@ type disk struct {
 	lock  io.Closer
 	store *store.Store
 	log   *raftlog.Log
+
+	remains []replication.Remains // Read at a start, and handed to the group.
 }
 
 func (d *disk) path(names ...string) string {
@@ -88,7 +91,7 @@ func (d *disk) open() (err error) {
 func (d *disk) openLog(mark store.Mark) (err error) {
 	// The log is made before the store's first mark, so a store with a mark must not be given a new log.
 	if mark != (store.Mark{}) {
-		if _, err := raftlog.End(d.fs, d.path(currentDir)); err != nil {
+		if _, err := raftlog.Read(d.fs, d.path(currentDir)); err != nil {
 			return fmt.Errorf("reading the log: %w", err)
 		}
 	}

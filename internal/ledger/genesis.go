@@ -41,7 +41,7 @@ func Check(c *config.Node, disks vfs.FS) error {
 	if !bytes.Equal(noted, genesisNote(noted[:min(len(noted), len(protocol.Hash{}))])) {
 		return nil
 	}
-	if end, err := raftlog.End(d.fs, d.path(currentDir)); err == nil && end.Index == 0 {
+	if log, err := raftlog.Read(d.fs, d.path(currentDir)); err == nil && log.End().Index == 0 {
 		return nil
 	}
 	return fmt.Errorf("%s: %w", d.root, errOtherSettings)

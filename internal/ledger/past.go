@@ -25,18 +25,18 @@ func (d *disk) recall() (past replication.Past, err error) {
 	if d.log.End().Index == 0 {
 		// An empty log is of no history, whatever founders an earlier start took.
 		past.Unfilled, err = true, files.Touch(d.fs, d.path(currentDir, unfilledFile))
-	} else if past.Founders, err = d.readFounders(); err == nil {
+	} else if past.Founders, err = d.readFounders(currentDir); err == nil {
 		past.Unfilled, err = d.has(currentDir, unfilledFile)
 	}
 	if err == nil && past.Unfilled {
-		past.SetAside, err = d.endOfSetAside()
+		past.SetAside, err = d.readSetAside()
 	}
 	return past, err
 }
 
 // readFounders finds none on a disk that an earlier release wrote, or that its operator has made the start of a new history.
-func (d *disk) readFounders() (founders []uint64, err error) {
-	data, err := files.Read(d.fs, d.path(currentDir, foundersFile))
+func (d *disk) readFounders(dir string) (founders []uint64, err error) {
+	data, err := files.Read(d.fs, d.path(dir, foundersFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
@@ -70,14 +70,18 @@ func (d *disk) MarkFilled() error {
 	return files.SyncDir(d.fs, d.path(currentDir))
 }
 
-// endOfSetAside is the end of the best log that was set aside. So an operator gives up on one by moving its folder away.
-func (d *disk) endOfSetAside() (best raftlog.Position, err error) {
+// readSetAside reads the logs that were set aside, and says how far they may go. So an operator gives up on one by moving its folder away.
+func (d *disk) readSetAside() (best raftlog.Position, err error) {
 	names, err := d.fs.List(d.root)
+	slices.Sort(names)
 	for _, name := range names {
 		if !strings.HasPrefix(name, asideDir) {
 			continue
 		}
-		end, damage := raftlog.End(d.fs, d.path(name))
+		log, damage := raftlog.Read(d.fs, d.path(name))
+		founders, _ := d.readFounders(name) // Without them the log is waited for, and not used.
+		d.remains = append(d.remains, replication.Remains{Log: log, Founders: founders})
+		end := log.End()
 		slog.Warn("there is data that was set aside", "in", d.path(name), "term", end.Term, "index", end.Index, "damage_to_its_log", damage)
 		if damage != nil {
 			end = raftlog.Position{Index: math.MaxUint64, Term: math.MaxUint64} // It may have gone any distance.

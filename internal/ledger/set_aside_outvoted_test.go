@@ -4,14 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/internal/files"
 	"example.com/relay/internal/ledger/replication"
-	"example.com/relay/lab/bugs"
+	"example.com/relay/protocol"
 )
 
 // One replica lags, one is restored from a backup, and the third finds its store corrupt. The log that
 // it sets aside is whole, and goes further than any that is left. The ledger may not go on without it.
 func TestAnOldDiskDoesNotOutvoteALogThatWasSetAside(t *testing.T) {
-	bugs.Open(t, 204, bugs.Always)
 	t.Parallel()
 	c := newCluster(t, 3, 0).up()
 	c.pay(3)
@@ -31,4 +31,73 @@ func TestAnOldDiskDoesNotOutvoteALogThatWasSetAside(t *testing.T) {
 	} else {
 		c.wantWaiting(replication.ErrSetAside, corrupt)
 	}
+}
+
+// outvote has some transfers confirmed after the first three, and leaves them only on the disk that it returns, which is corrupt.
+func (c *cluster) outvote(transfers int) (corrupt *host) {
+	c.up().pay(3)
+	c.pass(time.Second)
+	lagging := c.follower()
+	c.kill(lagging)
+	restored, corrupt := c.leader(), c.follower()
+	backup := restored.backUp()
+	c.pay(transfers)
+	c.condemn(corrupt) // At once, so that it has not heard of the last commit.
+	c.restart(restored, backup)
+	c.start(lagging)
+	return corrupt
+}
+
+func TestALogThatWasSetAsideIsSalvagedThoughItIsNotKnownToBeCommitted(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0)
+	c.outvote(1)
+	c.wantAgreement(4)
+}
+
+func TestALedgerWaitsForWhatIsOnlyInAStoreThatWasSetAside(t *testing.T) {
+	t.Parallel()
+	for _, damage := range []bool{false, true} {
+		c := newCluster(t, 3, 0)
+		corrupt := c.outvote(300)
+		sound := corrupt.backUp()
+		if damage {
+			must(t, files.Replace(corrupt.disk, "/data/replica/log-0", nil)) // The other file still has a checkpoint's place.
+		}
+		c.start(corrupt)
+		c.wantWaiting(replication.ErrSetAside, c.replicas...)
+		c.restart(corrupt, sound)
+		c.putBack(corrupt)
+		c.wantAgreement(303)
+	}
+}
+
+// Only one disk is affected, so nobody may have to wait for an operator.
+func TestACorruptLeaderWithAnUncommittedEntryRecoversFromAPowerCut(t *testing.T) {
+	t.Parallel()
+	for _, replicas := range []int{3, 5} {
+		c := newCluster(t, replicas, 0).up()
+		c.pay(300)
+		leader := c.leader()
+		leader.cut = true
+		c.member("wallet").do(&protocol.Transfer{Slot: slot("1", "last"), Payee: "carol", Amount: 1}, nil)
+		c.pass(100 * ms)
+		c.condemn(leader)
+		for _, h := range c.replicas {
+			c.powerOff(h, 0)
+		}
+		leader.cut = false
+		c.wantAgreement(301)
+	}
+}
+
+func TestALogOfAnotherHistoryIsNotSalvaged(t *testing.T) {
+	t.Parallel()
+	c, backup := afterATrial(t, 3)
+	must(t, backup.Rename("/data/replica", "/data/replica.corrupt"))
+	for _, h := range c.replicas {
+		c.kill(h)
+	}
+	c.replicas[0].disk = backup
+	c.wantAgreement(3)
 }

@@ -134,7 +134,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [201](201-no-successor-committee.md) | A | Wallets found no committee for a notary's new key, so after one notary is replaced the loss of another strands money | a tester of the core | fixed | `TestPaymentsMoveToACommitteeWithAReplacedNotarysNewKey` |
 | [202](202-true-order-told-key-reused.md) | B | A paid order that is sent again is told `key_reused` while a different order with its key is in the wallet | a tester of the clients | fixed | `TestAPaidOrderIsNeverToldThatItsKeyIsAnothers` |
 | [203](203-status-denies-waiting-order.md) | B | `relay status` says that there is no such payment of an order that is under way, and is then paid | a tester of the clients | fixed | `TestATraceDoesNotDenyAnOrderThatIsUnderWay` |
-| [204](204-set-aside-log-outvoted.md) | A | With one replica restored from a backup and one bad bit on another, a ledger goes on without confirmed transfers that it has set aside | a tester of the fix of bug 16 | **open** | `TestAnOldDiskDoesNotOutvoteALogThatWasSetAside` |
+| [204](204-set-aside-log-outvoted.md) | A | With one replica restored from a backup and one bad bit on another, a ledger goes on without confirmed transfers that it has set aside | a tester of the fix of bug 16 | fixed | `TestAnOldDiskDoesNotOutvoteALogThatWasSetAside` |
 | [205](205-lone-replica-doubts-a-pause.md) | D | A ledger of one replica stays down for a sixtieth of any long pause, though its clock is right | a tester of the promises | fixed | `TestALoneReplicaServesAtOnceAfterAPauseThatItsMachineCounted` |
 | [206](206-uncounted-pause.md) | D | A ledger of one replica stays down for a sixtieth of a pause that its machine did not count | a tester of the promises | **open** | `TestALoneReplicaServesAtOnceAfterAPauseThatItsMachineMissed` |
 | [207](207-second-batch-busy.md) | E | A customer's single order is told `busy` because another customer's batch is open under the provider's token | a tester of the promises | fixed | `TestOnlyALargeBatchIsRefusedUnread` |

@@ -70,14 +70,15 @@ func Open(disk vfs.FS, dir string, checkpoint Position) (*Log, error) {
 	return l, nil
 }
 
-// End reads where a log ends, and writes nothing. There must be a log in the folder.
-func End(disk vfs.FS, dir string) (Position, error) {
+// Read returns a log that is only for reading, and writes nothing. There must be one in the folder.
+// With an error it returns as much as is sound, which is the log as it once was.
+func Read(disk vfs.FS, dir string) (*Log, error) {
 	l := new(Log)
 	err := l.load(disk, dir)
 	if err == nil && l.generation == 0 {
 		err = fmt.Errorf("%w: there is no log", ErrDamaged)
 	}
-	return l.End(), err
+	return l, err
 }
 
 func fileName(generation uint64) string { return fmt.Sprint("log-", generation%2) }

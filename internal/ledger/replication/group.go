@@ -36,6 +36,7 @@ type Options struct {
 	Genesis  protocol.Hash
 	Keys     protocol.Hash // A digest of the replicas' keys.
 	Past
+	Remains []Remains // While the disk is unfilled.
 	Marks   Marks
 	Log     *raftlog.Log
 	Store   *store.Store

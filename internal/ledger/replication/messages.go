@@ -114,15 +114,17 @@ type Standing struct {
 	Leading bool
 	Keys    protocol.Hash // A digest of the replicas' keys, as the directory on the sender's disk has them.
 	Past
-	Incarnations []uint64 // The latest that the sender knows of, for each replica in order.
-	Vouched      bool     // The sender waits to rejoin on an operator's word.
+	Incarnations []uint64         // The latest that the sender knows of, for each replica in order.
+	Vouched      bool             // The sender waits to rejoin on an operator's word.
+	Remains      raftlog.Position // The end of the best log that the sender set aside, as far as it can be read.
 }
 
 // noKeys is what an earlier release answers. It counts, or replicas could not be upgraded one at a time.
 var noKeys protocol.Hash
 
 func (m *Standing) Code(c *wire.Coder) {
-	c.Fields(&m.Nonce, &m.Life, &m.Genesis, &m.Term, &m.End, &m.Leading, &m.Keys, &m.Founders, &m.Unfilled, &m.SetAside, &m.Incarnations, &m.Vouched)
+	c.Fields(&m.Nonce, &m.Life, &m.Genesis, &m.Term, &m.End, &m.Leading, &m.Keys, &m.Founders, &m.Unfilled, &m.SetAside, &m.Incarnations, &m.Vouched,
+		&m.Remains)
 }
 
 // Fetch asks for the Stretch of log after a position. If the log no longer goes

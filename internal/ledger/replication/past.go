@@ -15,7 +15,7 @@ import (
 // These keep a replica waiting until its operator has acted. docs/guides/ledger.md has the steps.
 var (
 	ErrOtherHistory = errors.New(`one of the disks is from another history of this ledger: see "Empty a disk of another history" in the ledger's guide`)
-	ErrSetAside     = errors.New(`most of the replicas have lost their data, and what they set aside goes further than what is left: see "Put corrupt disks back" in the ledger's guide`)
+	ErrSetAside     = errors.New(`what was set aside as corrupt goes further than the data that is left: see "Put corrupt disks back" in the ledger's guide`)
 )
 
 // These pass by themselves, as a rule.
@@ -82,11 +82,10 @@ func (g *Group) misgiving(best raftlog.Position) error {
 		}
 		lost = lost || best.Behind(p.standing.SetAside)
 	}
-	// While only a minority are unfilled, the others have all that was committed, unless one of them is on an old disk (bug 204).
 	if g.Unfilled && 2*unfilled > len(g.Replicas) && lost {
 		return ErrSetAside
 	}
-	return nil
+	return g.awaitSalvage(best)
 }
 
 // hesitate notes why this replica stays out, and tells the operator now and then.

@@ -105,7 +105,7 @@ func (g *Group) answerSurvey(p *peer, m *Survey) {
 	}
 	standing := &Standing{
 		Nonce: m.Nonce, Life: g.life, Genesis: g.Genesis, Term: g.Term(), End: g.Log.End(), Leading: g.leading,
-		Keys: g.keptKeys, Past: g.Past, Incarnations: g.Log.Incarnations(), Vouched: g.Vouched,
+		Keys: g.keptKeys, Past: g.Past, Incarnations: g.Log.Incarnations(), Vouched: g.Vouched, Remains: g.bestRemains().End(),
 	}
 	g.afterSync(func() { g.Out.Send(p.name, standing) })
 }
@@ -219,6 +219,12 @@ func (g *Group) adopt(term uint64) {
 // adopted term and the copied log are synced.
 func (g *Group) rejoin(leaderless bool) {
 	if g.survey != nil {
+		if !g.salvage() {
+			g.copy, g.survey.spent = nil, true
+			g.hesitate(ErrSetAside)
+			return
+		}
+		g.Remains = nil
 		g.joinedAt, g.Vouched, g.doubt = g.Log.End(), false, nil
 		if g.Unfilled {
 			g.markFilled()

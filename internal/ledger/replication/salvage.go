@@ -1,0 +1,60 @@
+package replication
+
+import (
+	"fmt"
+	"log/slog"
+	"math"
+
+	"example.com/relay/internal/ledger/raftlog"
+)
+
+// A log that was set aside with a corrupt store may go further than any that is left. Its tail may never have been
+// committed, or the peer that shared it may now be on an old disk, and nobody can tell which. To keep the tail is right
+// in both cases. So its replica copies from a peer as usual, and then from that log, and the others wait until it has.
+
+// Remains are as much as can be read of a log that was set aside.
+type Remains struct {
+	*raftlog.Log
+	Founders []uint64 // Of the disk that it was on, if they are known.
+}
+
+// bestRemains are those that go furthest, unless they are of another history. Their log is empty if there are none.
+func (g *Group) bestRemains() Remains {
+	best := Remains{Log: new(raftlog.Log)}
+	for _, r := range g.Remains {
+		if best.End().Behind(r.End()) && !estranged(g.Founders, r.Founders) {
+			best = r
+		}
+	}
+	return best
+}
+
+// awaitSalvage returns an error while a peer has yet to salvage a log that is better than any that this replica can have.
+func (g *Group) awaitSalvage(best raftlog.Position) error {
+	for _, p := range g.peers {
+		if theirs := p.standing.Remains; best.Behind(theirs) && g.bestRemains().End().Behind(theirs) {
+			return fmt.Errorf("waiting for %s to salvage its log, since %w", p.name, ErrSetAside)
+		}
+	}
+	return nil
+}
+
+// salvage makes the log as good as any that was set aside, and reports whether it could. It cannot if
+// that one begins beyond the end of ours. What lies between was committed, and is only in the corrupt store.
+func (g *Group) salvage() bool {
+	r := g.bestRemains()
+	if !g.Log.End().Behind(r.End()) {
+		return true
+	}
+	after := max(r.Base().Index, g.commit)
+	term, err := r.Term(after)
+	if err != nil || len(r.Founders) == 0 || !g.Log.Has(raftlog.Position{Index: after, Term: term}) {
+		return false
+	}
+	slog.Info("salvaged the end of a log that was set aside", "term", r.End().Term, "index", r.End().Index)
+	if lastTerm, _ := r.Vote(); lastTerm > g.Term() {
+		g.adopt(lastTerm)
+	}
+	g.Log.Append(raftlog.Raft(after, r.After(after, math.MaxInt)))
+	return true
+}
