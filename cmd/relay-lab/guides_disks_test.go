@@ -54,4 +54,10 @@ func TestAnOperatorGetsALedgerOutOfDoubtByTheGuide(test *testing.T) {
 	t.await("relay admin status kenya.b/node.toml", `"ready": false`, "Empty a disk of another history")
 	t.follow("ledger", "Empty a disk of another history")
 	wantDeposits(1)
+
+	t.run("relay admin stop kenya.[ab]/node.toml && rm -r kenya.[ab]/data/replica")
+	start("a", "b")
+	t.await("relay admin status kenya.a/node.toml", `"ready": false`, "Replace a majority of the machines")
+	t.follow("ledger", "Replace a majority of the machines")
+	wantDeposits(1)
 }

@@ -30,8 +30,12 @@ func nodeCommands() []*cobra.Command {
 			// Vouching brings a ledger back while one replica stays down; how much sooner was not measured. It is off because a false
 			// word, as for a disk from a backup, can lose confirmed transfers. Give it for one start, when you know the disk's
 			// history. See journal/restart-rule.md.
-			Flag: "vouch", Role: config.Replica, Run: ledger.RunVouched,
+			Flag: "vouch", Role: config.Replica, Run: ledger.RunWith(ledger.Options{Vouched: true}),
 			Usage: "give your word that this disk has all that it ever synced, so that it may rejoin while another replica is down",
+		}, variant{
+			// It is off because old machines that are only cut off go on as a second ledger. See journal/bugs/286-two-frozen.md.
+			Flag: "old-machines-off", Role: config.Replica, Run: ledger.RunWith(ledger.Options{OldMachinesOff: true}),
+			Usage: "give your word that the machines which were replaced are off for good, so that a majority of new disks may join",
 		}),
 		nodeCommand(config.Notary, "Run a notary"),
 		nodeCommand(config.Connector, "Run a connector", variant{

@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"example.com/relay/internal/ledger/replication"
+	"example.com/relay/internal/node"
 	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
+	"example.com/relay/protocol"
 )
 
 // A frozen is a replica's process on a machine that has stopped, and may go on.
@@ -200,7 +202,6 @@ func TestAVouchOutlastsTheDisksOwnStarts(t *testing.T) {
 }
 
 func TestAReplicaThatFrozeWhileStartingDoesNotDeposeItsSuccessor(t *testing.T) {
-	bugs.Open(t, 284, bugs.Always)
 	t.Parallel()
 	c := newCluster(t, 3, 0).up()
 	c.pay(1)
@@ -214,21 +215,53 @@ func TestAReplicaThatFrozeWhileStartingDoesNotDeposeItsSuccessor(t *testing.T) {
 	}
 }
 
-func TestTwoReplicasThatFrozeTogetherDoNotMakeASecondLedger(t *testing.T) {
-	bugs.Open(t, 286, bugs.Always)
+func TestAReplicaThatWasCutOffWhileStartingDoesNotDeposeItsSuccessor(t *testing.T) {
+	bugs.Open(t, 313, bugs.Always)
 	t.Parallel()
 	c := newCluster(t, 3, 0).up()
 	c.pay(1)
-	c.pass(time.Second)
-	a, b, third := c.replicas[0], c.replicas[1], c.replicas[2]
-	oldA, oldB := c.freeze(a), c.freeze(b)
-	c.restart(a, memdisk.New())
-	c.restart(b, memdisk.New())
-	c.up().pay(1)
+	twin := c.replicas[0]
+	old := c.replaceWhileStarting(twin, 1, c.options)
+	for old.replica.clock < c.now { // The old machine has run on, and what it sent was lost.
+		old.replica.Step(old.replica.clock.Add(TickEvery), "", node.Tick{})
+		old.replica.out.Take()
+	}
+	c.thaw(twin, old)
+	if c.pass(10 * time.Second); twin.serving() {
+		t.Error("the old machine has taken the place of one that started after it")
+	}
+}
 
-	c.kill(third)
-	c.kill(a)
-	c.kill(b)
+// After several starts the old machine has the higher incarnation. A survey of its own would have its peers take that.
+func TestAReplicaThatFrozeWhileStartingLeavesItsSuccessorsIncarnation(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	c.pay(1)
+	twin := c.replicas[0]
+	old := c.replaceWhileStarting(twin, 5, c.options)
+	c.pass(time.Second)
+	successor := c.freeze(twin)
+	c.thaw(twin, old)
+	c.wantWaiting(replication.ErrRival, twin)
+	c.thaw(twin, successor)
+	c.wantAgreement(1)
+}
+
+func TestASoleProcessThatIsPausedWhileStartingRejoinsByItself(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	c.pay(1)
+	h := c.leader()
+	c.restart(h, memdisk.New())
+	h.paused = c.now.Add(3 * time.Second)
+	c.wantAgreement(1)
+}
+
+// isolate takes two old machines back, with the successors and the third replica out of their reach.
+func (c *cluster) isolate(oldA, oldB frozen) {
+	for _, h := range c.replicas {
+		c.kill(h)
+	}
 	for _, from := range c.replicas {
 		for _, to := range c.replicas {
 			if from != to {
@@ -236,9 +269,108 @@ func TestTwoReplicasThatFrozeTogetherDoNotMakeASecondLedger(t *testing.T) {
 			}
 		}
 	}
-	c.thaw(a, oldA)
-	c.thaw(b, oldB)
-	if c.pass(10 * time.Second); oldA.replica.group.Leading() || oldB.replica.group.Leading() {
-		t.Error("the old machines have a leader, and lack a confirmed transfer")
+	c.thaw(c.replicas[0], oldA)
+	c.thaw(c.replicas[1], oldB)
+}
+
+func TestTwoReplicasThatFrozeTogetherDoNotMakeASecondLedger(t *testing.T) {
+	t.Parallel()
+	for _, disks := range []string{"new", "copied"} {
+		t.Run("the successors' disks are "+disks, func(t *testing.T) {
+			c := newCluster(t, 3, 0).up()
+			c.pay(1)
+			c.pass(time.Second)
+			a, b := c.replicas[0], c.replicas[1]
+			oldA, oldB := c.freeze(a), c.freeze(b)
+			c.pass(2 * time.Second)
+			a.disk, b.disk = a.backUp(), b.backUp()
+			if disks == "new" {
+				a.disk, b.disk = memdisk.New(), memdisk.New()
+				c.startWith(a, Options{OldMachinesOff: true}) // That is false.
+			}
+			c.up().pay(1)
+
+			c.isolate(oldA, oldB)
+			var reply *protocol.Reply
+			c.member("carol").do(&protocol.GetBalance{Account: "carol"}, func(r *protocol.Reply) { reply = r })
+			if c.pass(10 * time.Second); oldA.replica.group.Leading() || oldB.replica.group.Leading() || reply != nil {
+				t.Fatal("the old machines have a leader, and lack a confirmed transfer")
+			}
+			c.wantWaiting(replication.ErrPaused, a, b)
+			c.start(c.replicas[2])
+			c.wantWaiting(replication.ErrSuperseded, a, b)
+		})
+	}
+}
+
+func TestAMajorityOfNewDisksWaitForTheirOperatorsWord(t *testing.T) {
+	t.Parallel()
+	for _, replicas := range []int{3, 5} {
+		c := newCluster(t, replicas, 0).up()
+		c.pay(1)
+		c.pass(time.Second)
+		replaced := c.replicas[:replicas/2+1]
+		for _, h := range replaced {
+			c.restart(h, memdisk.New())
+		}
+		for range 2 { // A restart is no such word.
+			c.wantWaiting(replication.ErrMajorityNew, replaced...)
+			c.restart(replaced[0], replaced[0].disk)
+		}
+		c.kill(replaced[0])
+		c.startWith(replaced[0], Options{OldMachinesOff: true})
+		c.wantAgreement(1)
+	}
+}
+
+func TestAPauseStopsALedgerOnlyIfItIsOfAllThatAreUpAndOneIsDown(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	pause := func(hosts ...*host) {
+		for _, h := range hosts {
+			h.paused = c.now.Add(time.Minute)
+		}
+		c.pass(time.Minute)
+	}
+	pause(c.replicas...)
+	c.pay(1)
+	up, down := c.replicas[:2], c.replicas[2]
+	c.kill(down)
+	for _, h := range up {
+		pause(h)
+		c.pay(1)
+	}
+
+	pause(up...)
+	c.wantWaiting(replication.ErrPaused, up...)
+	c.kill(up[0])
+	c.startWith(up[0], Options{Vouched: true})
+	c.pay(1)
+	pause(up...)
+	c.wantWaiting(replication.ErrPaused, up...)
+	c.wantAgreement(4) // The third is back.
+}
+
+// The old machines run on, in a world of their own that has been the same as the other until then.
+func TestTwoReplicasThatAreCutOffAndStartedFromCopiesDoNotMakeASecondLedger(t *testing.T) {
+	bugs.Open(t, 311, bugs.Always)
+	t.Parallel()
+	oldSite, newSite := newCluster(t, 3, 0).up(), newCluster(t, 3, 0).up()
+	oldSite.kill(oldSite.replicas[2])
+	for i, h := range newSite.replicas[:2] {
+		newSite.restart(h, oldSite.replicas[i].backUp())
+	}
+	confirmed := 0
+	for i, c := range []*cluster{oldSite, newSite} {
+		all := &protocol.Transfer{Slot: slot("1", i), Payee: "carol", Amount: opening}
+		c.member("wallet").do(all, func(r *protocol.Reply) {
+			if r.Refusal == protocol.OK {
+				confirmed++
+			}
+		})
+		c.pass(time.Minute)
+	}
+	if confirmed > 1 {
+		t.Error("an account's whole balance was spent at each site")
 	}
 }

@@ -240,7 +240,9 @@ func TestNobodyCopiesFromADiskOfAnotherHistory(t *testing.T) {
 		}
 		c.start(h)
 		c.wantWaiting(replication.ErrOtherHistory, stranger, h)
-		c.restart(stranger, memdisk.New())
+		c.kill(stranger)
+		stranger.disk = memdisk.New()
+		c.startWith(stranger, Options{OldMachinesOff: empty}) // A majority of the disks are then new.
 		c.wantAgreement(3)
 	}
 }

@@ -71,7 +71,8 @@ func Open(c *config.Node, fs vfs.FS, o Options) (*Replica, error) {
 		Self: c.Name, Replicas: slices.Sorted(slices.Values(r.ledger.Replicas)), Genesis: genesis,
 		Keys: r.digestKeys(c.Network), Past: past, Remains: r.remains, Marks: &r.disk,
 		Log: r.log, Store: r.store, Machine: machine{r}, Out: &r.out, Random: rand.New(rand.NewChaCha8(o.Seed)),
-		Vouched: o.Vouched, CheckpointBytes: cmp.Or(o.CheckpointBytes, defaultCheckpointBytes), ChunkBytes: r.chunk,
+		Vouched: o.Vouched, OldMachinesOff: o.OldMachinesOff,
+		CheckpointBytes: cmp.Or(o.CheckpointBytes, defaultCheckpointBytes), ChunkBytes: r.chunk,
 		ClockSlack: bounds.Message + 2*bounds.Skew, CommitBound: bounds.Commit,
 	})
 	r.remains = nil

@@ -17,6 +17,7 @@ import (
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/ledger/store"
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/protocol"
 )
@@ -273,6 +274,30 @@ func TestAnOperatorCanVouchForADisk(t *testing.T) {
 	c.startWith(c.replicas[1], Options{Vouched: true})
 	c.pay(1)
 	c.wantBalance("carol", opening+4, 0)
+}
+
+// A majority are up and in touch, and neither has lost anything.
+func TestALedgerOutlastsARestartWhileAReplicaIsDown(t *testing.T) {
+	bugs.Open(t, 312, bugs.Always)
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	c.pay(1)
+	c.kill(c.replicas[0])
+	c.restart(c.replicas[1], c.replicas[1].disk)
+	c.pass(time.Minute)
+	c.pay(1)
+}
+
+func TestALedgerOutlastsAPauseOfBothReplicasThatAreUp(t *testing.T) {
+	bugs.Open(t, 312, bugs.Always)
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	c.kill(c.replicas[0])
+	for _, h := range c.replicas[1:] {
+		h.paused = c.now.Add(10 * time.Second)
+	}
+	c.pass(time.Minute)
+	c.pay(1)
 }
 
 // scribble damages the middle of each of a replica's files whose name has a suffix.

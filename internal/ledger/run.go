@@ -30,6 +30,9 @@ type Options struct {
 	// Vouched is an operator's word that the disk has all that the replica ever
 	// synced, so that it may rejoin while another replica is down.
 	Vouched bool
+	// OldMachinesOff is an operator's word that the replicas which have new disks have no earlier process left,
+	// so that they may join though they are a majority.
+	OldMachinesOff bool
 
 	// Tests make these small. Zero means the default.
 	CheckpointBytes int // How much log to apply between checkpoints.
@@ -51,10 +54,10 @@ const (
 // Run runs a replica until ctx ends or its disk fails.
 func Run(ctx context.Context, c *config.Node, w node.World) error { return run(ctx, c, w, Options{}) }
 
-// RunVouched is Run with Options.Vouched. That is no setting in the
+// RunWith returns Run with an operator's word. That is no setting in the
 // configuration, because it must never outlast the one start that it was meant for.
-func RunVouched(ctx context.Context, c *config.Node, w node.World) error {
-	return run(ctx, c, w, Options{Vouched: true})
+func RunWith(o Options) func(context.Context, *config.Node, node.World) error {
+	return func(ctx context.Context, c *config.Node, w node.World) error { return run(ctx, c, w, o) }
 }
 
 func run(ctx context.Context, c *config.Node, w node.World, o Options) error {

@@ -181,9 +181,9 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [279](279-restart-after-a-stolen-key.md) | B | Waiting offers are lost at a restart if their sender's wallet has since reported its key stolen | a tester of the fix of bug 53 | **open** | `TestARestartDoesNotDecideAnOfferUnderAStolenKey` |
 | [280](280-webhook-ids-after-a-restore.md) | A | After a ledger is restored from a backup, new outcomes come under the webhook IDs of lost ones | a tester of the fix of bug 62 | fixed | `TestAnOutcomeAfterARestoreHasAnIDOfItsOwn` |
 | [283](283-vouch-outlives-successor.md) | A | A replica that was waiting with `--vouch` when it was replaced takes its place back, and the ledger loses a confirmed transfer | a tester of the fix of bug 235 | fixed | `TestAVouchDoesNotOutlastASuccessor` |
-| [284](284-starting-twin.md) | E | A machine that froze while its replica was starting deposes its successor when it thaws | a tester of the fix of bug 235 | **open** | `TestAReplicaThatFrozeWhileStartingDoesNotDeposeItsSuccessor` |
+| [284](284-starting-twin.md) | E | A machine that froze while its replica was starting deposes its successor when it thaws | a tester of the fix of bug 235 | fixed | `TestAReplicaThatFrozeWhileStartingDoesNotDeposeItsSuccessor` |
 | [285](285-check-genesis-bit.md) | E | One bad bit in the file `genesis` has `relay check` refuse a sound replica, and blame its settings | a tester of the fix of bug 240 | fixed | `TestCheckDoesNotBlameTheSettingsForABadBit` |
-| [286](286-two-frozen.md) | A | Two replicas that froze together and were both started elsewhere make a second ledger when they thaw | a tester of the fix of bug 235 | **open** | `TestTwoReplicasThatFrozeTogetherDoNotMakeASecondLedger` |
+| [286](286-two-frozen.md) | A | Two replicas that froze together and were both started elsewhere make a second ledger when they thaw | a tester of the fix of bug 235 | fixed | `TestTwoReplicasThatFrozeTogetherDoNotMakeASecondLedger` |
 | [287](287-verify-newer-key.md) | E | `relay verify` calls an honest key revoked if it is newer than the directory's file | a tester of the fix of bug 230 | fixed | `TestAKeyNewerThanTheDirectoryIsNotCalledRevoked` |
 | [289](289-slow-after-idle.md) | E | A committee with slow disks or links fails five to seven rounds after every idle half minute | a tester of the fix of bug 222 | fixed | `TestASlowCommitteeIsNoSlowerAfterAPause` |
 | [290](290-crowded-proposer.md) | E | Two faulty notaries of seven can spend the last honest proposer's whole allowance | a tester of the fix of bug 114 | fixed | `TestFaultyAuthorsAloneCannotSpendAProposersAllowance` |
@@ -204,6 +204,9 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [308](308-up-waits-for-orphan-wallet.md) | E | `relay up` never becomes ready, and does not say why, if a ledger was removed without its wallet | a tester of the fix of bug 305 | fixed | `TestANetworkStartsAfterALedgerHasLeftWithoutItsWallet` |
 | [309](309-pause-logs-a-leap.md) | E | After a pause of over a minute, a lone replica logs a false error about its clock | a tester of the fix of bug 205 | **open** | `TestALoneReplicaDoesNotBlameItsClockForAPause` |
 | [310](310-python-connector-deaf.md) | A | The connector in Python never hears a ledger whose leader has dialled it first, and misses its claims | the full CI | fixed | `lab/connector/test.py` |
+| [311](311-majority-started-from-copies.md) | A | If a majority of replicas are started elsewhere from copies of their disks, while the old machines are only cut off, there are two ledgers | a developer of the ledger | **open** | `TestTwoReplicasThatAreCutOffAndStartedFromCopiesDoNotMakeASecondLedger` |
+| [312](312-restart-while-one-is-down.md) | E | With one replica of three down, a restart of a second, or a pause of both others, stops the ledger until the first is back or an operator vouches | the opening review | **open** | `TestALedgerOutlastsARestartWhileAReplicaIsDown` |
+| [313](313-cut-off-starting-twin.md) | E | A machine that was cut off while its replica was starting deposes its successor when it is back in touch | a developer of the ledger | **open** | `TestAReplicaThatWasCutOffWhileStartingDoesNotDeposeItsSuccessor` |
 | [360](360-offers-of-another-account.md) | B | `relay offers` says that nothing is waiting for an account that its token cannot see | a tester of the clients | fixed | `TestOffersDoesNotSayThatNothingWaitsForAnAccountThatItCannotSee` |
 
 <!-- lab/bugs/list ends here. -->

@@ -24,6 +24,9 @@ func (g *Group) setNow(now protocol.Instant) {
 	if g.now != 0 && now.Sub(g.now) > stall {
 		g.stalled, g.barriers.dating = true, 0
 	}
+	if g.now != 0 && g.mayBeReplaced(now.Sub(g.now)) {
+		g.wake()
+	}
 	g.now = now
 }
 

@@ -45,6 +45,7 @@ type Options struct {
 	Random  *rand.Rand
 
 	Vouched         bool          // The disk has all that this replica ever synced.
+	OldMachinesOff  bool          // No earlier process is left of the replicas whose disks are empty.
 	CheckpointBytes int           // How much log to apply between checkpoints.
 	ChunkBytes      int           // How much of a log or snapshot to send at once.
 	ClockSlack      time.Duration // How far a good clock can seem to be ahead of another.
@@ -75,6 +76,7 @@ type Group struct {
 	barriers barriers
 
 	survey       *survey // Nil once the restart rule is satisfied.
+	waking       *waking // Nil unless the process was paused, and may have been replaced.
 	copy         *copying
 	lineage      Lineage
 	keptKeys     protocol.Hash // Keys, as a restart would find them.
@@ -96,6 +98,7 @@ type peer struct {
 	id   uint64
 	clock
 	spokeTick int              // When a message of raft's last came from it.
+	spokeAs   uint64           // The incarnation that sent it.
 	emptyTick int              // When it was last sent an append with no entries.
 	counted   uint64           // The last entry that it acknowledged before that was committed.
 	acked     raftlog.Position // The last entry that it acknowledged, and the term in which it did.
@@ -132,7 +135,7 @@ func position(m store.Mark) raftlog.Position { return raftlog.Position{Index: m.
 
 // Serving reports whether the machine has all that was committed before this replica started.
 func (g *Group) Serving() bool {
-	return g.raft != nil && !g.Unfilled && g.applied.Index > 0 && !g.applied.Behind(g.joinedAt)
+	return g.raft != nil && g.waking == nil && !g.Unfilled && g.applied.Index > 0 && !g.applied.Behind(g.joinedAt)
 }
 
 // Term is the current term.
@@ -159,6 +162,7 @@ func (g *Group) Step(now protocol.Instant, from string, input any) {
 			g.slack = max(g.slack-1, 0)
 		}
 		g.tickRaft()
+		g.tickWaking()
 		g.tickSurvey()
 		g.tickCopies()
 		if g.ticks%surveyTicks == 0 {

@@ -92,7 +92,7 @@ func ordered(after raftlog.Position, entries []raftlog.Entry, term uint64) bool 
 	return last <= term && (after.Index == 0) == (after.Term == 0)
 }
 
-// A Survey is a starting replica's question to every other.
+// A Survey is a starting replica's question to every other, and that of one which was paused.
 type Survey struct {
 	Nonce       uint64
 	Incarnation uint64 // The sender's.
@@ -117,6 +117,8 @@ type Standing struct {
 	Incarnations []uint64         // The latest that the sender knows of, for each replica in order.
 	Vouched      bool             // The sender waits to rejoin on an operator's word.
 	Remains      raftlog.Position // The end of the best log that the sender set aside, as far as it can be read.
+	Sure         bool             // The sender is in raft, and has no pause to account for.
+	Heard        uint64           // The incarnation under the asker's name that it has lately heard in raft, or zero.
 }
 
 // noKeys is what an earlier release answers. It counts, or replicas could not be upgraded one at a time.
@@ -124,7 +126,7 @@ var noKeys protocol.Hash
 
 func (m *Standing) Code(c *wire.Coder) {
 	c.Fields(&m.Nonce, &m.Life, &m.Genesis, &m.Term, &m.End, &m.Leading, &m.Keys, &m.Founders, &m.Unfilled, &m.SetAside, &m.Incarnations, &m.Vouched,
-		&m.Remains)
+		&m.Remains, &m.Sure, &m.Heard)
 }
 
 // Fetch asks for the Stretch of log after a position. If the log no longer goes

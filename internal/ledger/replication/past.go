@@ -16,6 +16,7 @@ import (
 var (
 	ErrOtherHistory = errors.New(`one of the disks is from another history of this ledger: see "Empty a disk of another history" in the ledger's guide`)
 	ErrSetAside     = errors.New(`what was set aside as corrupt goes further than the data that is left: see "Put corrupt disks back" in the ledger's guide`)
+	ErrMajorityNew  = errors.New(`a majority of the replicas have new disks, and their old machines could still make a ledger of their own: see "Replace a majority of the machines" in the ledger's guide`)
 )
 
 // These pass by themselves, as a rule.
@@ -85,7 +86,28 @@ func (g *Group) misgiving(best raftlog.Position) error {
 	if g.Unfilled && 2*unfilled > len(g.Replicas) && lost {
 		return ErrSetAside
 	}
+	if g.replacesMajority() && !g.OldMachinesOff {
+		return ErrMajorityNew
+	}
 	return g.awaitSalvage(best)
+}
+
+// blank reports whether a disk is new, and has not yet got through a survey of a ledger that has had a leader.
+func blank(term uint64, past Past) bool { return term == 0 && past.SetAside == raftlog.Position{} }
+
+// replacesMajority reports whether this is one of a majority of new disks, in a history that began without it.
+// The old machines may only be cut off. They would then go on, as they must when the others have failed.
+func (g *Group) replacesMajority() bool {
+	blanks, begun := 1, false
+	for _, p := range g.peers {
+		m := p.standing
+		if blank(m.Term, m.Past) {
+			blanks++
+		}
+		// An operator who restores a backup begins a new history, by removing its founders.
+		begun = begun || m.End.Index > 0 && len(m.Founders) > 0 && !slices.Contains(m.Founders, g.life)
+	}
+	return begun && blank(g.Term(), g.Past) && 2*blanks > len(g.Replicas)
 }
 
 // hesitate notes why this replica stays out, and tells the operator now and then.
@@ -97,8 +119,13 @@ func (g *Group) hesitate(why error) {
 	}
 }
 
-// Doubt is the last thing that a starting replica found wrong with its peers' answers, or nil.
-func (g *Group) Doubt() error { return g.doubt }
+// Doubt is the last thing that a starting or waking replica found wrong with its peers' answers, or nil.
+func (g *Group) Doubt() error {
+	if g.doubt == nil && g.waking != nil {
+		return g.waking.why
+	}
+	return g.doubt
+}
 
 // takeFounders puts the disk's founders on it, ahead of any entry, and then goes on with the survey.
 func (g *Group) takeFounders() {

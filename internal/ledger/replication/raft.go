@@ -175,10 +175,10 @@ func (g *Group) spare(p *peer) bool {
 }
 
 func (g *Group) stepRaft(from *peer, m *Raft) {
-	if g.raft == nil || g.fenced(from, m) || !g.plausible(m) {
+	if g.raft == nil || g.fenced(from, m) || g.waking != nil || !g.plausible(m) {
 		return
 	}
-	from.spokeTick = g.ticks
+	from.spokeTick, from.spokeAs = g.ticks, m.From
 	g.hearClock(from, m)
 	if m.kind() == pb.MsgAppResp && !m.Reject && m.Term == g.Term() && (from.acked.Term < m.Term || from.acked.Index < m.At.Index) {
 		from.acked = raftlog.Position{Index: m.At.Index, Term: m.Term}

@@ -48,7 +48,11 @@ func (g *Group) askAll(lives []uint64) {
 // ask waits for the incarnation to be synced, so that the next start from this disk takes a higher one.
 func (g *Group) ask(p *peer) {
 	m := &Survey{Nonce: g.survey.nonce, Incarnation: g.incarnation(), Vouched: g.Vouched, Lineage: g.lineage}
-	g.afterSync(func() { g.Out.Send(p.name, m) })
+	g.afterSync(func() {
+		if g.waking == nil {
+			g.Out.Send(p.name, m)
+		}
+	})
 }
 
 // SetKeys takes a new digest of the replicas' keys. A peer's name may now be another machine's, so the answers so far are void.
@@ -67,7 +71,7 @@ func (g *Group) KeptKeys(keys protocol.Hash) { g.keptKeys = keys }
 func (g *Group) nonce() uint64 { return g.Random.Uint64() | 1 }
 
 func (g *Group) tickSurvey() {
-	if g.survey == nil {
+	if g.survey == nil || g.waking != nil {
 		return
 	}
 	waited := g.ticks - g.survey.tick
@@ -106,12 +110,15 @@ func (g *Group) answerSurvey(p *peer, m *Survey) {
 	standing := &Standing{
 		Nonce: m.Nonce, Life: g.life, Genesis: g.Genesis, Term: g.Term(), End: g.Log.End(), Leading: g.leading,
 		Keys: g.keptKeys, Past: g.Past, Incarnations: g.Log.Incarnations(), Vouched: g.Vouched, Remains: g.bestRemains().End(),
+		Sure: g.raft != nil && g.waking == nil, Heard: g.heard(p),
 	}
 	g.afterSync(func() { g.Out.Send(p.name, standing) })
 }
 
 func (g *Group) hearStanding(p *peer, m *Standing) {
 	switch {
+	case g.waking != nil:
+		g.hearWaking(p, m)
 	case g.survey == nil || m.Nonce != g.survey.nonce || p.standing != nil:
 	case m.Genesis == g.Genesis:
 		g.countStanding(p, m)

@@ -1,0 +1,25 @@
+# 311. If a majority of replicas are started elsewhere from copies of their disks, while the old machines are only cut off, there are two ledgers
+
+- State: open
+- Class: A
+- Takes: an operator's act
+- Found by: a developer of the ledger
+- Tests: `TestTwoReplicasThatAreCutOffAndStartedFromCopiesDoNotMakeASecondLedger`
+
+**How it shows.** A site with two replicas of three is cut off. Their operator starts both elsewhere, from snapshots of their disks and with the same keys, though the guide says never to. Both sites confirm transfers, and one account's balance is spent at each. This is what is left of [bug 286](286-two-frozen.md).
+A freeze of under 2 s comes to the same, and so does one across which the machine's clock stands still.
+
+**Promise broken.** The brief: "Never lose data that was confirmed as saved."
+
+**Cause.** Neither site can learn of the other, and each sees only a fault that it must outlast.
+
+**No fix is possible** among the replicas. Call the old processes A and B, their copies A' and B', and the third replica C.
+
+1. A and B see just what they would if C had failed. A ledger must serve while a minority has failed, so they go on.
+2. A', B' and C see just what they would if A and B had lost power and started again, since a copy has all that a process can read. A ledger must recover from that by itself, so they go on.
+3. No message passes between the two groups, so neither can behave differently when both happen at once.
+
+The same holds if only one successor has a copy and the other a new disk, which looks like a power cut that cost one disk. Any rule would have to give up 1 or 2: stop when one replica fails, or ask an operator after every power cut.
+Only something that a copy does not take along could help, such as a key in the machine's hardware, or a lock service outside the ledger.
+
+The cases that can be told apart are refused: a majority of new disks wait for the operator's word, and old machines that were frozen do not go on. The test runs the two sites as two simulated worlds with one past.
