@@ -16,6 +16,10 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.job }} has not caught up. Its /readyz says with what."}
+      - alert: RelayDiskFull
+        expr: relay_disk_full == 1
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.job }} is short of disk space, and refuses new work until it has more."}
       - alert: RelayReloadRefused
         expr: relay_reload_failed == 1
         labels: {severity: ticket}

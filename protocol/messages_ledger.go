@@ -276,7 +276,7 @@ type Sighting struct {
 	Route      Hash // Its digest, unless the escrow executed.
 	PreparedAt Instant
 	SettledAt  Instant
-	// Crowded says that the ledger lately refused this escrow as OverLimit. It is not Found, but Payee and Expiry are as asked for.
+	// Crowded says that the ledger lately refused this escrow as OverLimit or DiskFull. It is not Found, but Payee and Expiry are as asked for.
 	Crowded bool
 }
 

@@ -15,6 +15,7 @@ func init() {
 	wire.Register[Ask](46)
 	wire.Register[Verdicts](47)
 	wire.Register[Arrivals](48)
+	wire.Register[Shortage](49)
 	wire.Register[Votes](70)
 	wire.Register[Leaves](71)
 }
@@ -104,6 +105,17 @@ type Arrivals struct {
 }
 
 func (m *Arrivals) Code(c *wire.Coder) { c.Fields(&m.Payments, &m.Held) }
+
+// A Shortage says that a disk is nearly full, and is repeated for as long as that lasts. A notary
+// sends it to the other members of its committees and to ledgers' leaders, and a replica to the other replicas.
+type Shortage struct {
+	Short   bool
+	AtFloor bool // It has room for nothing but settling.
+	// Closed are the committees that a notary takes to be short of space, whether or not it is itself.
+	Closed []CommitteeID
+}
+
+func (m *Shortage) Code(c *wire.Coder) { c.Fields(&m.Short, &m.AtFloor, wire.List(&m.Closed)) }
 
 // MaxAsk bounds the payments in one Ask.
 const MaxAsk = 1024

@@ -23,7 +23,8 @@ const (
 	WrongReceiver  Refusal = "wrong_receiver"
 	NoCharter      Refusal = "no_charter"
 	NameTaken      Refusal = "name_taken"
-	Revoked        Refusal = "revoked" // A key that the payment names is no longer good for new business.
+	Revoked        Refusal = "revoked"   // A key that the payment names is no longer good for new business.
+	DiskFull       Refusal = "disk_full" // A ledger or a committee is short of space. The same request may succeed later.
 )
 
 // Refusals by a ledger.

@@ -77,9 +77,12 @@ func metrics(s *Status) *sheet {
 	return m
 }
 
+const diskFull = "Whether its disk is so short of space that it refuses new work."
+
 func (m *sheet) ledger(s *ledger.Status) {
 	m.flag("ledger_leading", "Whether this replica leads.", s.Leading, "ledger", s.ID)
 	m.flag("ledger_conserved", "Whether what was issued is all either available or held.", s.Issued == s.Available+s.Held, "ledger", s.ID)
+	m.flag("disk_full", diskFull, s.DiskFull)
 	m.counter("ledger_terms", "Elections since genesis.", s.Term, "ledger", s.ID)
 	m.counter("ledger_changes", "Changes applied since genesis.", s.Cursor, "ledger", s.ID)
 	m.gauge("ledger_escrows", "Escrows held.", float64(s.Escrows), "ledger", s.ID)
@@ -91,6 +94,7 @@ func (m *sheet) ledger(s *ledger.Status) {
 
 func (m *sheet) notary(s *notary.Status) {
 	m.flag("notary_willing", "Whether it would take another seat.", s.Willing)
+	m.flag("disk_full", diskFull, s.DiskFull)
 	for _, seat := range s.Seats {
 		id := seat.Committee.String()
 		m.counter("notary_blocks", "Blocks since the committee's founding.", seat.Height, "committee", id)

@@ -293,9 +293,15 @@ func (c *Connector) giveUp(f *forward, why protocol.Refusal) {
 		if e != nil && e.State == protocol.Voided {
 			c.tellOrigin(f, why)
 		}
-		if !c.found(f, e) {
+		if c.found(f, e) {
+			return
+		}
+		// The slot is still open, so the incoming escrow waits for its verdict or its expiry. If it is filled after all, we claim when that executes.
+		c.untrack(f)
+		if r.Refusal == protocol.DiskFull {
+			c.tellOrigin(f, why)
+		} else {
 			slog.Error("the ledger will not let us void our own slot", "payment", f.in.Terms.ID(), "refusal", r.Refusal)
-			c.untrack(f)
 		}
 	})
 }

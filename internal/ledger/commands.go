@@ -59,6 +59,9 @@ type command struct {
 	reserved, taken bool
 	expiry          protocol.Instant
 
+	// turnedAway says that there is no space for it. It is left out of its entry, and answered when that is applied.
+	turnedAway bool
+
 	arrival replication.Moment
 	within  time.Duration // As in its Request.
 }
@@ -256,7 +259,7 @@ func (l *leader) finish(m *command, result book.Result) {
 	}
 	l.intake.rooms[m.lane].Free(m.holder(), m.size)
 	switch result.Refusal {
-	case protocol.OverLimit:
+	case protocol.OverLimit, protocol.DiskFull:
 		l.noteCrowded(m.caller, m.Body)
 	case protocol.BadSignature:
 		l.forged(m.caller, 1)

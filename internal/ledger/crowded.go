@@ -20,7 +20,7 @@ type refused struct {
 	expiry  protocol.Instant
 }
 
-// noteCrowded takes note of a command that was refused as OverLimit.
+// noteCrowded takes note of a command that was refused as OverLimit or DiskFull.
 func (l *leader) noteCrowded(c *caller, command any) {
 	p, ok := command.(*protocol.Prepare)
 	if !ok || !c.connector {

@@ -211,9 +211,12 @@ func (l *leader) propose(now, logTime protocol.Instant) {
 		l.out.WakeAt(now.Add(time.Microsecond))
 		return
 	}
-	batch := book.Batch{Now: logTime, Commands: make([]book.Command, len(commands))}
-	for i, c := range commands {
-		batch.Commands[i] = c.Command
+	batch, level := book.Batch{Now: logTime, Commands: make([]book.Command, 0, len(commands))}, l.spaceLevel()
+	for _, c := range commands {
+		c.turnedAway = !l.hasSpaceFor(c, level)
+		if !c.turnedAway {
+			batch.Commands = append(batch.Commands, c.Command)
+		}
 	}
 	l.scratch = wire.Append(l.scratch[:0], &batch)
 	index := l.group.Propose(l.scratch)
@@ -232,7 +235,11 @@ func (l *leader) apply(at raftlog.Position) bool {
 	l.book.Advance(p.now)
 	for _, c := range p.commands {
 		l.applying = c.caller
-		l.finish(c, l.book.Apply(&c.Command))
+		if c.turnedAway {
+			l.finish(c, l.book.TurnAway(&c.Command))
+		} else {
+			l.finish(c, l.book.Apply(&c.Command))
+		}
 	}
 	l.applying = nil
 	return true

@@ -17,6 +17,7 @@ import (
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/ledger/store"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/space"
 	"example.com/relay/protocol"
 )
 
@@ -42,6 +43,8 @@ type Replica struct {
 	favoured  []node.Favour
 	strain    node.Strain
 	leap      leapGuard
+	gauge     space.Gauge
+	shortages space.Shortages // Of the other replicas, and of notaries.
 	stopped   bool
 }
 
@@ -159,6 +162,14 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 	case node.Tick:
 		r.leap.tick(m.Passed)
 		r.favourPayees()
+	case space.Reading:
+		r.readSpace(m)
+	case *protocol.Shortage:
+		if slices.Contains(r.ledger.Replicas, from) || r.directory.Is(from, config.Notary) {
+			r.shortages.Hear(from, m)
+		}
+	case *protocol.Echo:
+		r.shortages.Answered(from)
 	case node.Down:
 		delete(r.greeted, from)
 	case *protocol.Hello:

@@ -17,6 +17,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/space"
 )
 
 // TickEvery is how often a Replica needs a node.Tick.
@@ -68,6 +69,8 @@ func run(ctx context.Context, c *config.Node, w node.World, o Options) error {
 	}
 	shell := node.NewShell(c, w)
 	shell.TickEvery, shell.Bottleneck = TickEvery, true
+	replica.readSpace(space.Read(w.Disk, replica.root)) // Before any command can come.
+	defer space.Watch(ctx, shell, w.Disk, replica.root)()
 	if err = shell.Run(ctx, replica); err != nil {
 		_ = replica.Close() // It would only say the same again.
 		return err

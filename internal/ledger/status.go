@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 
+	"example.com/relay/internal/space"
 	"example.com/relay/protocol"
 )
 
@@ -13,6 +14,8 @@ type Status struct {
 	Term    uint64 `json:"term"`
 	Cursor  uint64 `json:"cursor"`  // How many changes it has applied.
 	Escrows int    `json:"escrows"` // How many are held.
+	// DiskFull says that its own disk is short of space. While any replica's is, the ledger refuses new work.
+	DiskFull bool `json:"disk_full,omitempty"`
 	// How many callers are still catching up with its changes, and how many changes the last of them lacks.
 	Behind int    `json:"behind"`
 	Lag    uint64 `json:"lag"`
@@ -25,6 +28,7 @@ type Status struct {
 // Status takes time in proportion to the accounts in use.
 func (r *Replica) Status() Status {
 	s := Status{ID: r.ledger.ID, Leading: r.leader != nil, Term: r.group.Term(), Cursor: r.book.Cursor(), Escrows: r.book.HeldCount()}
+	s.DiskFull = r.gauge.Level != space.Ample
 	s.Issued, s.Available, s.Held = r.book.Totals()
 	if r.leader != nil {
 		for _, c := range r.leader.watchers.behind {

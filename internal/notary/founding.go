@@ -89,7 +89,7 @@ func (n *Notary) willing() bool {
 			taken++
 		}
 	}
-	return !n.draining && taken < n.maxSeats
+	return !n.retiring() && taken < n.maxSeats
 }
 
 // found answers a request to start a committee. Seats are for good, so only a
@@ -222,7 +222,7 @@ func (n *Notary) watchCharters(name string) {
 }
 
 func (n *Notary) charters(to string) *protocol.Charters {
-	m := &protocol.Charters{Willing: n.willing() && n.foundsFor(to), Draining: n.draining, Behind: n.behindUntil != 0}
+	m := &protocol.Charters{Willing: n.willing() && n.foundsFor(to), Draining: n.retiring(), Behind: n.behindUntil != 0}
 	for _, s := range n.seats {
 		if s.charter.Until != 0 || n.network.Is(to, config.Notary) { // A wiped member needs every seat.
 			m.Charters = append(m.Charters, s.charter)

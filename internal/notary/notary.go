@@ -14,6 +14,7 @@
 //	rejoin, checkpoint  coming back
 //	fork                keeping to one branch, should the log ever fork
 //	behind              asking wallets to hold back
+//	space               keeping its disk from filling
 //
 // Package observe checks Submits and makes the member's one observation, publish puts observations into the log,
 // fastpath signs and adds up votes, tally counts the log, archive keeps verdicts for good,
@@ -33,6 +34,7 @@ import (
 	"example.com/relay/internal/notary/statesync"
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/internal/notary/tally"
+	"example.com/relay/internal/space"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -71,6 +73,10 @@ type Notary struct {
 	credit   observe.Credit
 	unread   observe.Unread
 	limits   limits
+
+	gauge     space.Gauge
+	shortages space.Shortages // Of the other notaries.
+	ration    observe.Ration
 
 	// What must wait for the sync under way, and for the one after it.
 	syncing, unsynced []func()
@@ -115,6 +121,14 @@ func (n *Notary) Step(now protocol.Instant, from string, input any) {
 		}
 	case node.Reload:
 		n.reload(m.Config)
+	case space.Reading:
+		n.readSpace(m)
+	case *protocol.Shortage:
+		if n.network.Is(from, config.Notary) {
+			n.shortages.Hear(from, m)
+		}
+	case *protocol.Echo:
+		n.shortages.Answered(from)
 	case synced:
 		done := n.syncing
 		n.syncing = nil

@@ -13,6 +13,7 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary/comet"
 	"example.com/relay/internal/notary/store"
+	"example.com/relay/internal/space"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -57,7 +58,10 @@ func run(parent context.Context, c *config.Node, w node.World, dir string) error
 	var nonce protocol.Hash
 	rand.Read(nonce[:])
 
-	stop(logs.shell.Run(ctx, New(c, disk, logs.open, nonce)))
+	core := New(c, disk, logs.open, nonce)
+	core.readSpace(space.Read(w.Disk, dir)) // Before it can be asked for a seat.
+	defer space.Watch(ctx, logs.shell, w.Disk, dir)()
+	stop(logs.shell.Run(ctx, core))
 	logs.running.Wait()
 	if cause := context.Cause(ctx); !errors.Is(cause, context.Cause(parent)) {
 		return cause // Even if it has since been asked to stop.

@@ -72,7 +72,7 @@ func openSeat(n *Notary, charter protocol.Charter) *seat {
 	s.observer = observe.New(observe.Member{
 		Committee: id, Place: s.me, Name: n.name, Reach: reach,
 		Count: s.count, Archive: s.archive, Disk: n.disk, Desk: s.desk, Ledgers: &n.ledgers,
-		Credit: &n.credit, Unread: n.unread, Verified: &s.verified, Pushes: &n.limits.pushes, Out: &n.out,
+		Credit: &n.credit, Ration: &n.ration, Unread: n.unread, Verified: &s.verified, Pushes: &n.limits.pushes, Out: &n.out,
 	})
 	s.publisher = publish.New(publish.Member{
 		Committee: s.committee, Names: s.names, Place: s.me, Name: n.name, Credit: &n.credit, Undecided: s.observer.Undecided,

@@ -12,6 +12,7 @@ import (
 type Status struct {
 	Willing  bool         `json:"willing"` // It would take another seat.
 	Draining bool         `json:"draining"`
+	DiskFull bool         `json:"disk_full,omitempty"` // Its disk is short of space.
 	Seats    []SeatStatus `json:"seats"`
 }
 
@@ -32,7 +33,7 @@ type SeatStatus struct {
 
 // Status takes time in proportion to the seats.
 func (n *Notary) Status() Status {
-	status := Status{Willing: n.willing(), Draining: n.draining, Seats: []SeatStatus{}}
+	status := Status{Willing: n.willing(), Draining: n.draining, DiskFull: n.short(), Seats: []SeatStatus{}}
 	for _, s := range n.seats {
 		seat := SeatStatus{
 			Committee: s.id, Members: slices.Clone(s.names), F: s.committee.F(), CaughtUp: s.observing(),

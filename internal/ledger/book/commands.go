@@ -80,6 +80,40 @@ func (b *Book) Apply(c *Command) Result {
 	return Result{Refusal: protocol.Malformed}
 }
 
+// TurnAway answers a command for which there is no space, and changes nothing. A repeat is still told what was done.
+func (b *Book) TurnAway(c *Command) (r Result) {
+	done := false
+	switch m := c.Body.(type) {
+	case *protocol.Open:
+		if !c.Operator || b.Holders(m.Account) != nil {
+			return Result{Refusal: b.open(c, m)}
+		}
+	case *protocol.Transfer:
+		if _, r = b.slot(c, m.Slot); r.Escrow != nil {
+			return b.transfer(c, m)
+		}
+	case *protocol.Prepare:
+		if _, r = b.slot(c, m.Slot); r.Escrow != nil {
+			return repeat(r.Escrow, m)
+		}
+	case *protocol.Void:
+		_, r = b.slot(c, m.Slot)
+	case *protocol.Bar:
+		done = b.Barred(m.Terms.ID())
+	case *protocol.Offered:
+		if !b.Holds(m.Escrow) || b.Consents(m.Escrow) != nil {
+			return Result{Refusal: b.offered(c, m)}
+		}
+	case *protocol.Charter:
+		adopted := b.charters[m.Committee.ID()]
+		done = adopted != nil && adopted.Until >= m.Until
+	}
+	if r == (Result{}) && !done {
+		r.Refusal = protocol.DiskFull
+	}
+	return r
+}
+
 func (b *Book) open(c *Command, m *protocol.Open) protocol.Refusal {
 	holders := Holders{m.Owner, m.Watcher}
 	switch existing := b.Holders(m.Account); {

@@ -39,6 +39,15 @@ func (l *Ledgers) Down(name string) {
 	}
 }
 
+// Leaders names the replicas that have said they lead, in order.
+func (l *Ledgers) Leaders() (names []string) {
+	for _, leader := range l.leaders {
+		names = append(names, leader.name)
+	}
+	slices.Sort(names)
+	return names
+}
+
 // Known returns the ledgers that exist among those that a Submit names, once each.
 func (l *Ledgers) Known(hints []string) (ledgers []string) {
 	for _, id := range hints[:min(len(hints), MaxLedgers)] {

@@ -138,12 +138,14 @@ func (o *Observer) observe(now Time, p *Payment, evidence tally.Observation, at 
 
 // Notice acts on observations in the log. Every member takes up a payment that
 // any has observed, or its tally could stay open for good. It returns the payment, if it has.
+// One for which no ration is left waits until a caller wants it.
 func (o *Observer) Notice(now Time, t *tally.Tally) *Payment {
 	p := o.payments[t.ID]
 	// A lapse long before its deadline is a lie, and is left to weigh on its author.
 	me := uint64(1) << o.member.Place
 	premature := t.Evidence.Finding == tally.Lapsed && t.No&me == 0 && t.Evidence.Deadline.Sub(now.Wall) > askEarly
-	if p == nil && !premature && o.member.Archive.Find(t.ID, t.Evidence.Deadline) == 0 {
+	wanted := !premature && ((t.Yes|t.No)&me != 0 || o.hasRation(Source{}))
+	if p == nil && wanted && o.member.Archive.Find(t.ID, t.Evidence.Deadline) == 0 {
 		p = o.await(now, Source{}, t.ID, t.Evidence)
 	}
 	switch {

@@ -49,6 +49,7 @@ type Member struct {
 	Desk     *deliver.Desk
 	Ledgers  *deliver.Ledgers
 	Credit   *Credit
+	Ration   *Ration
 	Unread   Unread
 	Verified *protocol.Verified
 	Pushes   *flow.Limit  // Of verdicts that are sent to ledgers again, by caller.
@@ -70,6 +71,8 @@ type Observer struct {
 	lingering node.Timers[*Payment] // Filed, and soon to be forgotten.
 	showings  []showing             // In order.
 	restored  protocol.Instant      // When a snapshot last changed the archive.
+
+	rationed bool // The committee is short of space.
 
 	checking
 }
@@ -162,6 +165,9 @@ func (o *Observer) track(by Source, id protocol.PaymentID, terms tally.Observati
 		}
 		b.room.Take(b.holder, 1)
 		p.berth = b
+	}
+	if o.rationed {
+		o.member.Ration.used.Take(o.holder(by.Name), 1)
 	}
 	o.payments[id] = p
 	return p

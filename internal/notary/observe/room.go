@@ -32,6 +32,9 @@ func (o *Observer) holder(caller string) string {
 // berthFor returns where a caller's next payment would go, if there is room for it.
 func (o *Observer) berthFor(by Source) (berth, bool) {
 	holder := o.holder(by.Name)
+	if !o.hasRation(by) {
+		return berth{}, false
+	}
 	if o.undecided.Fits(holder, 1) {
 		return berth{&o.undecided, holder}, true
 	}

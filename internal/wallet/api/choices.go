@@ -62,7 +62,7 @@ func (p presets) save(ctx context.Context, c core) {
 		refusal, err := ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[protocol.Refusal]) {
 			w.SavePreset(left[0], func(refusal protocol.Refusal) { done(refusal, nil) })
 		})
-		if err != nil || refusal == protocol.Unavailable || refusal == protocol.Busy {
+		if err != nil || refusal == protocol.Unavailable || refusal == protocol.Busy || refusal == protocol.DiskFull {
 			if !node.Sleep(ctx, 50*time.Millisecond) {
 				return
 			}

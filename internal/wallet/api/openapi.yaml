@@ -242,7 +242,7 @@ components:
     Error:
       description: |
         400 malformed or bad_amount; 401 unauthenticated; 403 not_authorized; 404 not_found or
-        unknown_account; 409 key_reused; 429 busy; 503 unavailable; 422 any other refusal.
+        unknown_account; 409 key_reused; 429 busy; 503 unavailable or disk_full; 422 any other refusal.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
   schemas:
     Order:

@@ -124,7 +124,7 @@ func status(refusal *client.Error) int {
 		return http.StatusConflict
 	case protocol.Busy:
 		return http.StatusTooManyRequests
-	case protocol.Unavailable:
+	case protocol.Unavailable, protocol.DiskFull:
 		return http.StatusServiceUnavailable
 	}
 	return http.StatusUnprocessableEntity

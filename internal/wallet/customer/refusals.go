@@ -60,6 +60,7 @@ var explanations = map[protocol.Refusal]string{
 	protocol.LedgerSlow:         "a ledger on the route is slow or out of reach",
 	protocol.Unavailable:        "a party that the payment needs cannot be reached",
 	protocol.Busy:               "too many payments are under way; try again shortly",
+	protocol.DiskFull:           "the ledger, or the payment's committee of notaries, is short of disk space and takes no new work",
 	protocol.Declined:           "the receiver declined",
 	protocol.NeedsApproval:      "the receiver has stopped accepting payments automatically",
 	protocol.Withdrawn:          "the payment was stuck on its way, and was called off",

@@ -58,7 +58,7 @@ func problemOf(err error) *problem {
 		p.status = http.StatusNotFound
 	case protocol.Busy:
 		p.status = http.StatusTooManyRequests
-	case protocol.Unavailable:
+	case protocol.Unavailable, protocol.DiskFull:
 		p.status = http.StatusServiceUnavailable
 	}
 	return p

@@ -36,6 +36,7 @@ type payment struct {
 	saved       *client.Payment  // As the ledger last showed it. Nil until it has.
 	previous    *note            // Of the last attempt that was refunded, if any.
 	waiters     []waiter
+	unattended  bool           // A caller has been told that it was taken, and waits only for events.
 	reading     bool           // For waiters.
 	refused     []*market.Peer // Connectors not to ask again for this payment.
 
@@ -91,6 +92,8 @@ func (s *Sender) PayFor(gone customer.Gone, in client.Order, saved customer.Answ
 	}
 	if saved != nil {
 		s.wait(p, waiter{order: &o, first: first, gone: gone, done: saved})
+	} else {
+		p.unattended = true
 	}
 	return nil
 }
@@ -114,13 +117,19 @@ func (s *Sender) arbitrate(in client.Order, o order, done customer.Answer[client
 }
 
 // Take is Pay for an order whose caller waits only to hear that it was taken, and then for events. The ledger
-// cannot save the refusal of an account that it does not have, so that is found out first.
+// cannot save the refusal of an account that it does not have, so that is found out first. Nor can one that is short of space.
 func (s *Sender) Take(in client.Order, taken func(*client.Error)) {
 	o, refusal := s.parse(in)
 	take := func() {
-		if p := s.payments[paymentKey{o.Sender, protocol.KeyOf(o.Key)}]; p != nil && p.Order != o && p.saved == nil {
-			s.arbitrate(in, o, func(_ client.Payment, refusal *client.Error) { taken(refusal) })
-		} else {
+		saved := func(_ client.Payment, refusal *client.Error) { taken(refusal) }
+		switch p := s.payments[paymentKey{o.Sender, protocol.KeyOf(o.Key)}]; {
+		case p != nil && p.Order != o && p.saved == nil:
+			s.arbitrate(in, o, saved)
+		case p == nil && s.shortOfSpace():
+			if refusal := s.Pay(in, saved); refusal != nil {
+				taken(refusal)
+			}
+		default:
 			taken(s.Pay(in, nil))
 		}
 	}

@@ -30,6 +30,8 @@ type Sender struct {
 	first   bool   // Our ledger had no history when we started, so no process before us can have sent a Lock.
 	cursor  uint64 // Of the latest change that we have seen.
 
+	diskFull protocol.Instant // When our ledger last refused a slot for want of space.
+
 	payments  map[paymentKey]*payment
 	attempts  map[protocol.PaymentID]*payment
 	questions map[uint64]question // Proposals that await an answer, by tag.

@@ -2,10 +2,17 @@ package send
 
 import (
 	"slices"
+	"time"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/protocol"
+)
+
+const (
+	// voidAgain is how often a payment tries to end, while our ledger has no space for that.
+	voidAgain = time.Second
+	shortFor  = 10 * voidAgain
 )
 
 func (s *Sender) prepare(p *payment, terms protocol.Terms) {
@@ -112,6 +119,10 @@ func (s *Sender) close(p *payment, why failure) {
 		p.Nonce, p.Early = was.Nonce, was.Early
 		p.setHops(was.Hops)
 	}
+	s.void(p)
+}
+
+func (s *Sender) void(p *payment) {
 	s.home.Do(s.now, &protocol.Void{Slot: p.slot, Note: s.noteFor(p)}, s.replyTo(p.ticket(), voidSlot{}))
 }
 
@@ -125,16 +136,30 @@ func (s *Sender) voided(p *payment, r *protocol.Reply) {
 		s.sent(&protocol.Escrow{Prepare: protocol.Prepare{Slot: p.slot}, State: protocol.Voided, SettledAt: s.now}, &p.note)
 		return
 	}
-	// The slot is still free, and a repeat may find the account open. So this is an error, and no final answer.
-	if p.saved == nil {
-		s.shares.saved(p.slot.Payer)
+	// The slot is still free, and a repeat may find the account open, or space on the disk. So this is an error, and no final answer.
+	if r.Refusal == protocol.DiskFull && (p.saved != nil || p.Locked || p.unattended) {
+		// It must still end unasked, and must not pass later for one that locked nothing.
+		s.park(p)
+		s.after(voidAgain, p)
+		if p.saved != nil {
+			return
+		}
+	} else {
+		if p.saved == nil {
+			s.shares.saved(p.slot.Payer)
+		}
+		s.enter(p, ended)
+		s.forget(p)
 	}
-	s.enter(p, ended)
-	s.forget(p)
 	for _, wt := range p.waiters {
 		wt.done(client.Payment{}, failure{r.Refusal, s.home.Ledger.ID}.explain())
 	}
 	p.waiters = nil
+}
+
+// shortOfSpace reports whether our ledger has lately had no space for a slot.
+func (s *Sender) shortOfSpace() bool {
+	return s.diskFull != 0 && s.now.Sub(s.diskFull).Abs() < shortFor
 }
 
 func (s *Sender) forget(p *payment) {

@@ -181,12 +181,17 @@ func (s *Sender) timedOut(p *payment) {
 		s.investigate(p)
 	case refunded:
 		s.abandon(p)
+	case closing:
+		s.void(p)
 	default:
 		panic(fmt.Sprintf("a payment has a timer while %v", p.stage))
 	}
 }
 
 func (s *Sender) replied(p *payment, request any, r *protocol.Reply) {
+	if r.Refusal == protocol.DiskFull && (request == prepareSlot{} || request == voidSlot{}) {
+		s.diskFull = s.now
+	}
 	switch request := request.(type) {
 	case readFunds:
 		s.funded(p, request, r)

@@ -1,0 +1,74 @@
+package ledger
+
+import (
+	"slices"
+
+	"example.com/relay/internal/space"
+	"example.com/relay/protocol"
+)
+
+// The replicas' disks differ, so the book knows nothing of them: the leader leaves out of the log what there is no space for.
+// It gives that refusal only when the entry that would have held the command is applied. Any sooner, an earlier copy
+// of the command might still commit, or another leader might have carried it out.
+
+// owedPerByte is what settling may write for each byte that is held: the escrow in the history, its certificate, and the end of its order.
+const owedPerByte = 4
+
+func (r *Replica) readSpace(reading space.Reading) {
+	r.gauge.Take(reading, owedPerByte*uint64(r.book.HeldBytes()))
+	r.gauge.Tell(&r.out, slices.DeleteFunc(slices.Clone(r.ledger.Replicas), func(name string) bool { return name == r.name }))
+	r.shortages.Age()
+	var notaries []string
+	if r.leader != nil && r.shortages.Any() {
+		for _, n := range r.leader.certificates.notaries {
+			notaries = append(notaries, n.name)
+		}
+	}
+	r.shortages.Sound(&r.out, notaries)
+}
+
+// spaceLevel is that of the fullest replica that is up. All of them write every entry.
+func (r *Replica) spaceLevel() space.Level {
+	return max(r.gauge.Level, r.shortages.Worst(r.ledger.Replicas))
+}
+
+// hasSpaceFor reports whether a command may be logged.
+func (l *leader) hasSpaceFor(c *command, level space.Level) bool {
+	switch m := c.Body.(type) {
+	case *protocol.Claim, *protocol.HandBack, *protocol.Verdicts:
+		return true // Each changes a held escrow, or nothing. The log's own files are used again.
+	case *protocol.Bar, *protocol.Offered:
+		return level < space.AtFloor
+	case *protocol.Void:
+		return level == space.Ample || level == space.Short && c.caller.wallet && l.followsRefund(m.Slot)
+	case *protocol.Prepare:
+		return level == space.Ample && !l.closed(m.Terms.Committee)
+	}
+	return level == space.Ample
+}
+
+// followsRefund reports whether a slot's void would record the end of an order whose money has come back.
+func (l *leader) followsRefund(s protocol.Slot) bool {
+	if s.Attempt == 0 {
+		return false
+	}
+	s.Attempt--
+	e := l.book.Escrow(s.On(l.ledger.ID), false)
+	return e != nil && e.State == protocol.Refunded
+}
+
+// closed reports whether a committee is too short of space for new payments. It must decide
+// whatever is locked under it, so only the ledgers can refuse those in its place.
+func (l *leader) closed(id protocol.CommitteeID) bool {
+	if !l.shortages.Any() || l.book.Charter(id) == nil {
+		return false
+	}
+	committee := &l.book.Charter(id).Committee
+	names := make([]string, len(committee.Members))
+	for i, m := range committee.Members {
+		if member := l.directory.Identified(m.Identity); member != nil {
+			names[i] = member.Name
+		}
+	}
+	return l.shortages.Closed(id, names, committee.F())
+}

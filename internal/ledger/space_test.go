@@ -1,0 +1,235 @@
+package ledger
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/space"
+	"example.com/relay/lab/memdisk"
+	"example.com/relay/protocol"
+)
+
+// Free space on a disk of 8 GiB, whose floor is 1 GiB.
+const (
+	ample   = 4 << 30
+	short   = 5 << 28
+	atFloor = 1 << 29
+)
+
+// disks gives each replica its readings, and returns their free space for the test to change.
+func (c *cluster) disks() map[*host]uint64 {
+	free := map[*host]uint64{}
+	for _, h := range c.replicas {
+		free[h] = ample
+	}
+	var read func()
+	read = func() {
+		c.after(space.ReadEvery, read)
+		for _, h := range c.replicas {
+			c.round(h, "", space.Reading{Free: free[h], Total: 8 << 30})
+		}
+	}
+	read()
+	return free
+}
+
+func transfer(key any) *protocol.Transfer {
+	return &protocol.Transfer{Slot: slot("1", key), Payee: "2", Amount: 1}
+}
+
+func voidAfter(p *protocol.Prepare) *protocol.Void {
+	next := p.Slot
+	next.Attempt++
+	return &protocol.Void{Slot: next}
+}
+
+func TestALedgerShortOfSpaceRefusesNewWorkAndSettlesWhatItHolds(t *testing.T) {
+	for name, pick := range map[string]func(*cluster) *host{"leader": (*cluster).leader, "follower": (*cluster).follower} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 3, 0).up()
+			free, full := c.disks(), pick(c)
+			wallet, carol, operator := c.member("wallet"), c.member("carol"), c.member("operator")
+			hour := c.now.Add(time.Hour)
+			wallet.ok(ours.charter(hour))
+			claimed, handed := escrow(protocol.Universal, slot("1", "a"), "carol", hour), escrow(protocol.Universal, slot("1", "b"), "carol", hour)
+			expiring := escrow(protocol.Universal, slot("1", "c"), "carol", c.now.Add(5*time.Second))
+			executed, aborted := escrow(protocol.Atomic, slot("1", "d"), "carol", hour), escrow(protocol.Atomic, slot("1", "e"), "carol", hour)
+			for _, p := range []*protocol.Prepare{claimed, handed, expiring, executed, aborted} {
+				wallet.ok(p)
+			}
+			wallet.ok(transfer("old"))
+			oldVoid, opened := &protocol.Void{Slot: slot("1", "void")}, &protocol.Open{Account: "ada", Owner: pub("wallet")}
+			wallet.ok(oldVoid)
+			operator.ok(opened)
+
+			free[full] = atFloor
+			c.pass(time.Second)
+			before := c.leader().replica.book.Cursor()
+			fresh := escrow(protocol.Atomic, slot("1", "new"), "2", hour)
+			wallet.want(protocol.DiskFull, transfer("new"))
+			wallet.want(protocol.DiskFull, fresh)
+			wallet.want(protocol.DiskFull, &protocol.Void{Slot: slot("1", "a choice, a mark or a refusal")})
+			wallet.want(protocol.DiskFull, &protocol.Void{Slot: protocol.Slot{Payer: "1", Key: oldVoid.Key, Attempt: 1}})
+			bar := &protocol.Bar{Terms: fresh.Terms}
+			bar.Terms.Receiver = pub("wallet").Key()
+			wallet.want(protocol.DiskFull, bar)
+			carol.want(protocol.DiskFull, overlapping.charter(hour))
+			operator.want(protocol.DiskFull, &protocol.Open{Account: "eve", Owner: pub("wallet")})
+			carol.want(protocol.NotAuthorized, transfer("old"))
+
+			// A repeat is told what was done.
+			operator.ok(opened)
+			if wallet.ok(transfer("old")) == nil || wallet.ok(oldVoid) == nil || wallet.ok(claimed) == nil {
+				t.Error("a repeat is not shown its slot")
+			}
+			if after := c.leader().replica.book.Cursor(); after != before {
+				t.Errorf("%d changes were made at the floor", after-before)
+			}
+			if !full.replica.Status().DiskFull {
+				t.Error("its status does not say so")
+			}
+
+			carol.ok(claim(claimed))
+			carol.ok(&protocol.HandBack{Escrow: handed.On("L")})
+			carol.ok(ours.decide(true, executed.Terms))
+			carol.ok(ours.decide(false, aborted.Terms))
+			wallet.want(protocol.DiskFull, voidAfter(aborted))
+			c.pass(6 * time.Second)
+			for _, h := range c.replicas {
+				if s := h.replica.Status(); s.Escrows != 0 || s.Cursor != before+5 {
+					t.Errorf("%s holds %d escrows, after %d changes", h.name, s.Escrows, s.Cursor-before)
+				}
+			}
+
+			// The margin is for the ends of orders that were refunded, and for bars.
+			free[full] = short
+			c.pass(time.Second)
+			wallet.ok(voidAfter(aborted))
+			wallet.ok(bar)
+			wallet.want(protocol.DiskFull, &protocol.Void{Slot: protocol.Slot{Payer: "1", Key: aborted.Key, Attempt: 2}})
+			wallet.want(protocol.DiskFull, transfer("new"))
+
+			free[full] = ample
+			c.pass(6 * time.Second)
+			wallet.ok(transfer("new"))
+		})
+	}
+}
+
+// A command is in the log when the disk runs short, and its repeat comes before it has committed.
+func TestARefusalForSpaceIsNotOvertakenByAnEarlierCopy(t *testing.T) {
+	c := newCluster(t, 3, 0).up()
+	free, wallet := c.disks(), c.member("wallet")
+	wallet.ok(transfer("first"))
+	c.ackDelay = 450 * ms
+	wallet.do(transfer("twice"), nil)
+	c.pass(50 * ms)
+	free[c.leader()] = atFloor
+	c.pass(space.ReadEvery)
+	wallet.ok(transfer("twice"))
+	wallet.want(protocol.DiskFull, transfer("other"))
+}
+
+// Its successor may have carried the command out.
+func TestALeaderThatIsCutOffRefusesNothingForSpace(t *testing.T) {
+	c := newCluster(t, 3, 0).up()
+	free, wallet, old := c.disks(), c.member("wallet"), c.leader()
+	wallet.ok(transfer("first"))
+	free[old], old.cut = atFloor, true
+	c.pass(space.ReadEvery)
+	wallet.do(transfer("next"), func(r *protocol.Reply) {
+		if r.Refusal != protocol.OK {
+			t.Errorf("it is refused as %s", r.Refusal)
+		}
+	})
+	c.await("the next leader's answer", 30*time.Second, func() bool { return wallet.client.Pending() == 0 })
+}
+
+func TestALedgerGoesOnOnceTheReplicaThatIsShortHasStopped(t *testing.T) {
+	c := newCluster(t, 3, 0).up()
+	free, wallet, full := c.disks(), c.member("wallet"), c.follower()
+	free[full] = short
+	c.pass(time.Second)
+	wallet.want(protocol.DiskFull, transfer(1))
+	c.kill(full)
+	c.pass(6 * time.Second)
+	c.member("mallory").tell(c.leader(), &protocol.Shortage{Short: true, AtFloor: true})
+	c.member("n0").tell(c.leader(), &protocol.Shortage{Short: true, AtFloor: true})
+	c.pass(100 * ms)
+	wallet.ok(transfer(1))
+}
+
+func TestHeldEscrowsRaiseTheFloor(t *testing.T) {
+	c := newCluster(t, 1, 0).up()
+	free, wallet := c.disks(), c.member("wallet")
+	free[c.leader()] = 3<<29 + 100<<10 // 100 KB more than the floor and the margin.
+	c.pass(time.Second)
+	wallet.prepareMany(50, "1", "carol", c.now.Add(time.Hour))
+	c.pass(time.Second)
+	wallet.want(protocol.DiskFull, transfer(1))
+}
+
+func TestNothingIsLockedUnderACommitteeThatIsShortOfSpace(t *testing.T) {
+	isShort := &protocol.Shortage{Short: true}
+	for name, test := range map[string]struct {
+		says map[string]*protocol.Shortage
+		down string
+		want protocol.Refusal
+	}{
+		"one member says so":         {says: map[string]*protocol.Shortage{"n0": isShort}},
+		"and so does an outsider":    {says: map[string]*protocol.Shortage{"n0": isShort, "n4": isShort}},
+		"two members say so":         {says: map[string]*protocol.Shortage{"n0": isShort, "n1": isShort}, want: protocol.DiskFull},
+		"one says so, one is down":   {says: map[string]*protocol.Shortage{"n0": isShort}, down: "n1", want: protocol.DiskFull},
+		"another has closed it":      {says: map[string]*protocol.Shortage{"n0": isShort, "n1": {Closed: []protocol.CommitteeID{ours.ID()}}}, want: protocol.DiskFull},
+		"another has closed another": {says: map[string]*protocol.Shortage{"n0": isShort, "n1": {Closed: []protocol.CommitteeID{overlapping.ID()}}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, 0).up()
+			c.disks()
+			wallet, hour := c.member("wallet"), c.now.Add(time.Hour)
+			wallet.ok(ours.charter(hour))
+			for range 7 {
+				for _, notary := range []string{"n0", "n1", "n2", "n3", "n4"} {
+					if notary != test.down {
+						c.member(notary).tell(c.leader(), &protocol.Echo{Answer: true})
+					}
+					if m := test.says[notary]; m != nil {
+						c.member(notary).tell(c.leader(), m)
+					}
+				}
+				c.pass(time.Second)
+			}
+			wallet.want(test.want, escrow(protocol.Atomic, slot("1", "atomic"), "carol", hour))
+			wallet.ok(escrow(protocol.Universal, slot("1", "universal"), "carol", hour))
+		})
+	}
+}
+
+// fullDisk has next to no space, but takes what is written.
+type fullDisk struct{ vfs.FS }
+
+func (fullDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: atFloor, TotalBytes: 8 << 30}, nil
+}
+
+func TestARunningReplicaReadsItsFreeSpace(t *testing.T) {
+	c, w := newCluster(t, 1, 0), node.Real()
+	ctx, stop := context.WithCancel(t.Context())
+	var status Status
+	w.Disk = fullDisk{memdisk.New()}
+	w.Attach = func(shell *node.Shell) {
+		go func() {
+			defer stop()
+			_ = shell.Inspect(ctx, func(_ protocol.Instant, core node.Core) { status = core.(*Replica).Status() })
+		}()
+	}
+	must(t, Run(ctx, &config.Node{File: config.File{Name: "L/0", Data: "/data", Ledger: &c.genesis}, Key: keyOf("L/0"), Network: c.directory}, w))
+	if !status.DiskFull {
+		t.Errorf("its status is %+v", status)
+	}
+}

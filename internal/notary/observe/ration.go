@@ -1,0 +1,20 @@
+package observe
+
+import "example.com/relay/internal/flow"
+
+// A Ration bounds the new payments that a notary takes up while a committee is short of space. It cannot tell a made-up
+// payment from one whose escrows are held, so each caller has a share, and so has the log. All its seats use one.
+type Ration struct{ used flow.Room }
+
+// SetSize says how many payments there is space for.
+func (r *Ration) SetSize(payments int) { r.used.Size, r.used.Reserve = payments, true }
+
+// Renew forgets what has been used.
+func (r *Ration) Renew() { r.used = flow.Room{} }
+
+// SetRationed says whether new payments come out of the member's ration.
+func (o *Observer) SetRationed(rationed bool) { o.rationed = rationed }
+
+func (o *Observer) hasRation(by Source) bool {
+	return !o.rationed || o.member.Ration.used.Fits(o.holder(by.Name), 1)
+}

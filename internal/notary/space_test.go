@@ -1,0 +1,135 @@
+package notary_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/relay/internal/space"
+	"example.com/relay/lab/bugs"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+// The disks have a floor of 4 MiB, which gives a ration of 1,024 payments.
+const (
+	smallDisk = 32 << 20
+	ration    = 1024
+)
+
+// A shortCommittee is a model whose members have readings of their disks.
+type shortCommittee struct {
+	*model
+	short     []int
+	verdicts  map[protocol.PaymentID]bool
+	shortages map[string]*protocol.Shortage // The last that the ledger had from each.
+}
+
+func newShortCommittee(t *testing.T, short ...int) *shortCommittee {
+	c := &shortCommittee{newModel(t, 4), short, map[protocol.PaymentID]bool{}, map[string]*protocol.Shortage{}}
+	c.addLedger("X", 1)
+	c.tamper = func(from, to string, message wire.Value) wire.Value {
+		if echo, ok := message.(*protocol.Echo); ok && !echo.Answer && c.members[slices.Index(c.names, to)].core != nil {
+			c.send(to, from, &protocol.Echo{Answer: true})
+			return nil
+		}
+		return message
+	}
+	c.heard = func(from string, message wire.Value) {
+		switch m := message.(type) {
+		case *protocol.Shortage:
+			c.shortages[from] = m
+		case *protocol.Verdicts:
+			for _, leaf := range m.Leaves {
+				c.verdicts[leaf.Payment] = leaf.Execute
+			}
+		}
+	}
+	c.tell(&protocol.WatchVerdicts{Term: 1}, c.names...)
+	c.pass(time.Second)
+	return c
+}
+
+func (c *shortCommittee) pass(d time.Duration) {
+	for range d / space.ReadEvery {
+		for i, it := range c.members {
+			reading := space.Reading{Free: smallDisk, Total: smallDisk}
+			if slices.Contains(c.short, i) {
+				reading.Free = 3 << 20
+			}
+			it.inbox = append(it.inbox, input{"", reading})
+		}
+		c.run(space.ReadEvery)
+	}
+}
+
+// decides has a ledger ask some members about payments that are overdue, and counts those that get a verdict.
+func (c *shortCommittee) decides(ledger string, payments []protocol.Terms, members ...string) (decided int) {
+	for range 4 {
+		for _, name := range members {
+			c.askAll(ledger, name, payments, false)
+		}
+		c.pass(time.Second)
+	}
+	for _, terms := range payments {
+		if _, ok := c.verdicts[terms.ID()]; ok {
+			decided++
+		}
+	}
+	return decided
+}
+
+func TestACommitteeShortOfSpaceRationsDustAndDecidesWhatIsHeld(t *testing.T) {
+	c := newShortCommittee(t, 0, 1)
+	if s := c.members[0].core.Status(); !s.DiskFull || s.Willing {
+		t.Errorf("its status is %+v", s)
+	}
+	for _, name := range c.names {
+		if m := c.shortages[name]; m == nil || !slices.Contains(m.Closed, c.committee.ID()) {
+			t.Errorf("%s has told the ledger %+v", name, m)
+		}
+	}
+	// The two that have space could decide dust by themselves, and the others would have to file it.
+	if dust := c.decides("X0", c.lapses(2*ration), "n2", "n3"); dust > ration {
+		t.Errorf("%d made-up payments were decided, on a ration of %d", dust, ration)
+	}
+	accepted := c.terms(c.now.Add(time.Minute))
+	for _, name := range c.names {
+		c.send("wallet", name, c.submit(accepted, true))
+	}
+	if refunds := c.decides("ledger", c.lapses(50), c.names...); refunds != 50 || !c.verdicts[accepted.ID()] {
+		t.Errorf("%d of 50 honest refunds were decided; the acceptance executed: %v", refunds, c.verdicts[accepted.ID()])
+	}
+
+	c.short = nil
+	c.pass(6 * time.Second)
+	if decided := c.decides("X0", c.lapses(ration), c.names...); decided != ration || !c.members[0].core.Status().Willing {
+		t.Errorf("with space again, %d of %d are decided, and its status is %+v", decided, ration, c.members[0].core.Status())
+	}
+}
+
+func TestOneMemberThatIsShortClosesItsCommitteeOnlyIfAnotherIsDown(t *testing.T) {
+	c := newShortCommittee(t, 0)
+	c.pass(6 * time.Second)
+	if m := c.shortages["n0"]; len(c.shortages) != 1 || m == nil || !m.Short || len(m.Closed) > 0 {
+		t.Errorf("the ledger has been told %+v", c.shortages)
+	}
+	if decided := c.decides("X0", c.lapses(ration), c.names...); decided != ration {
+		t.Errorf("%d of %d are decided", decided, ration)
+	}
+	c.kill(1)
+	c.pass(6 * time.Second)
+	if m := c.shortages["n2"]; m == nil || len(m.Closed) != 1 {
+		t.Errorf("with another member down, n2 has told the ledger %+v", m)
+	}
+}
+
+// One of an honest ledger's customers has parked more dust than the ledger's share of the ration, and it falls due first.
+func TestDustOnALedgerDoesNotUseUpItsRationAtTheFloor(t *testing.T) {
+	bugs.Open(t, 351, bugs.Always)
+	c := newShortCommittee(t, 0, 1)
+	c.decides("ledger", c.lapses(2*ration), c.names...)
+	if refunds := c.decides("ledger", c.lapses(50), c.names...); refunds != 50 {
+		t.Errorf("%d of 50 honest refunds were decided", refunds)
+	}
+}

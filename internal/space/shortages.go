@@ -1,0 +1,106 @@
+package space
+
+import (
+	"slices"
+	"time"
+
+	"example.com/relay/internal/node"
+	"example.com/relay/protocol"
+)
+
+// lastsFor is how many readings a peer's word holds, and how many it may leave an echo unanswered.
+const lastsFor = int(5 * time.Second / ReadEvery)
+
+// maxClosed is as many committees as a ledger knows of one notary.
+const maxClosed = 256
+
+// Tell sends a shortage to some peers, if there is one.
+func (g *Gauge) Tell(out *node.Outbox, peers []string, closed ...protocol.CommitteeID) {
+	if g.Level == Ample && len(closed) == 0 {
+		return
+	}
+	m := &protocol.Shortage{Short: g.Level != Ample, AtFloor: g.Level == AtFloor, Closed: closed}
+	for _, name := range peers {
+		out.Send(name, m)
+	}
+}
+
+// Shortages is what other nodes have said of their disks. Its time is counted in our own readings.
+type Shortages struct {
+	readings int
+	reports  map[string]report
+	asked    map[string]int // When the first echo left that each has yet to answer.
+}
+
+type report struct {
+	level  Level
+	closed []protocol.CommitteeID
+	heard  int
+}
+
+// Hear takes a peer's word.
+func (s *Shortages) Hear(from string, m *protocol.Shortage) {
+	if s.reports == nil {
+		s.reports = map[string]report{}
+	}
+	r := report{closed: slices.Clone(m.Closed[:min(len(m.Closed), maxClosed)]), heard: s.readings}
+	if m.AtFloor {
+		r.level = AtFloor
+	} else if m.Short {
+		r.level = Short
+	}
+	s.reports[from] = r
+}
+
+// Age follows each reading, and forgets what has not been repeated.
+func (s *Shortages) Age() {
+	s.readings++
+	for name, r := range s.reports {
+		if s.readings-r.heard > lastsFor {
+			delete(s.reports, name)
+		}
+	}
+}
+
+// Worst is the highest level among some peers.
+func (s *Shortages) Worst(peers []string) (worst Level) {
+	for _, name := range peers {
+		worst = max(worst, s.reports[name].level)
+	}
+	return worst
+}
+
+// Any reports whether any peer has lately told of a shortage.
+func (s *Shortages) Any() bool { return len(s.reports) > 0 }
+
+// Sound finds out which of some notaries are up, since one whose disk has filled says nothing. Any others are no longer in doubt.
+func (s *Shortages) Sound(out *node.Outbox, notaries []string) {
+	asked := make(map[string]int, len(notaries))
+	for _, name := range notaries {
+		since, waiting := s.asked[name]
+		if !waiting {
+			since = s.readings
+		}
+		asked[name] = since
+		out.Send(name, &protocol.Echo{})
+	}
+	s.asked = asked
+}
+
+// Answered takes the answer to any echo.
+func (s *Shortages) Answered(from string) { delete(s.asked, from) }
+
+// Closed reports whether a committee must take no new payments: a member has told of a shortage, and fewer than a quorum
+// are up and have not. So f members cannot close it by lying. One that has left the directory has an empty name.
+func (s *Shortages) Closed(id protocol.CommitteeID, members []string, f int) bool {
+	short, silent := 0, 0
+	for _, name := range members {
+		since, waiting := s.asked[name]
+		if r := s.reports[name]; r.level != Ample || slices.Contains(r.closed, id) {
+			short++
+		} else if name == "" || waiting && s.readings-since > lastsFor {
+			silent++
+		}
+	}
+	return short > 0 && short+silent > f
+}
