@@ -374,6 +374,7 @@ func TestAFailingDiskStopsTheReplica(t *testing.T) {
 			t.Fatalf("%s: the replica's error is %v", name, h.err)
 		}
 		h.wrap, h.disk = nil, h.disk.CrashClone(vfs.CrashCloneCfg{})
+		full.Store(false) // A store that was abandoned would go on trying, beside other tests.
 		c.wantAgreement(200)
 	}
 }

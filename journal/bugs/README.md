@@ -207,6 +207,9 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [311](311-majority-started-from-copies.md) | A | If a majority of replicas are started elsewhere from copies of their disks, while the old machines are only cut off, there are two ledgers | a developer of the ledger | **open** | `TestTwoReplicasThatAreCutOffAndStartedFromCopiesDoNotMakeASecondLedger` |
 | [312](312-restart-while-one-is-down.md) | E | With one replica of three down, a restart of a second, or a pause of both others, stops the ledger until the first is back or an operator vouches | the opening review | **open** | `TestALedgerOutlastsARestartWhileAReplicaIsDown` |
 | [313](313-cut-off-starting-twin.md) | E | A machine that was cut off while its replica was starting deposes its successor when it is back in touch | a developer of the ledger | **open** | `TestAReplicaThatWasCutOffWhileStartingDoesNotDeposeItsSuccessor` |
+| [350](350-full-disk-strands-money.md) | D | Any customer can fill a ledger's or a committee's disks, which stops them with their escrows held | the opening review | fixed | `TestALedgerShortOfSpaceRefusesNewWorkAndSettlesWhatItHolds` |
+| [351](351-dust-uses-up-a-ration.md) | D | When a committee's disks are at their floor, dust on a ledger can keep that ledger's other verdicts waiting for the operators | a developer of the notary | **open** | `TestDustOnALedgerDoesNotUseUpItsRationAtTheFloor` |
+| [353](353-full-disk-hangs-replica.md) | D | A replica whose disk fills during a large checkpoint hangs in silence, instead of stopping with the error | a developer of the ledger | fixed | `TestAStoreWhoseDiskFillsDuringALargeCheckpointCanBeClosed` |
 | [360](360-offers-of-another-account.md) | B | `relay offers` says that nothing is waiting for an account that its token cannot see | a tester of the clients | fixed | `TestOffersDoesNotSayThatNothingWaitsForAnAccountThatItCannotSee` |
 
 <!-- lab/bugs/list ends here. -->

@@ -31,7 +31,7 @@ func (s *Store) options() *pebble.Options {
 		Logger:                logger{s},
 		EventListener: &pebble.EventListener{
 			// Pebble would try again for ever, on a full disk too.
-			BackgroundError: s.fail,
+			BackgroundError: s.failInBackground,
 			CompactionBegin: func(pebble.CompactionInfo) { node.BorrowThread() },
 			CompactionEnd:   func(pebble.CompactionInfo) { node.ReturnThread() },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.fail(fmt.Errorf("%w: %w", ErrCorrupt, info.Details)) },
@@ -60,6 +60,16 @@ func (s *Store) options() *pebble.Options {
 	}
 	return o
 }
+
+// failInBackground also gives up on a write that is under way. It may wait for ever for a flush, with a lock that closing needs.
+func (s *Store) failInBackground(err error) {
+	s.fail(err)
+	if s.writing.Load() {
+		s.giveUp()
+	}
+}
+
+func (s *Store) giveUp() { s.onceStuck.Do(func() { close(s.stuck) }) }
 
 // A cache grows with the history, because a look-up costs many times more once
 // the slots' filters do not fit. It is not large from the start, because
@@ -110,6 +120,6 @@ func (l logger) Fatalf(format string, args ...any) {
 		}
 	}
 	l.store.fail(err)
-	l.store.onceStuck.Do(func() { close(l.store.stuck) })
+	l.store.giveUp()
 	select {} // Pebble must not go on, and guard does not wait for it.
 }

@@ -78,7 +78,11 @@ func slim(records []*Record, changed func(*Record)) {
 
 // flush applies a batch and makes it durable.
 func (s *Store) flush(batch *pebble.Batch) error {
+	s.writes.Add(1)
+	s.writing.Store(true)
 	return s.guard(s.failed, func() error {
+		defer s.writes.Done()
+		defer s.writing.Store(false)
 		if err := batch.Commit(pebble.NoSync); err != nil {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -74,8 +75,10 @@ type Store struct {
 
 	once, onceStuck sync.Once
 	err             error
-	failed          chan struct{} // Closed once err is set.
-	stuck           chan struct{} // Closed when Pebble can no longer even be closed.
+	failed          chan struct{}  // Closed once err is set.
+	stuck           chan struct{}  // Closed when Pebble can no longer even be closed.
+	writes          sync.WaitGroup // One may outlast the job that gave up on it.
+	writing         atomic.Bool
 }
 
 // Open opens the store in a folder, or creates it.
@@ -182,7 +185,10 @@ func (s *Store) Close() error {
 	if s.slots != nil {
 		s.check(s.slots.Close())
 	}
-	return s.guard(s.stuck, s.db.Close)
+	return s.guard(s.stuck, func() error {
+		s.writes.Wait()
+		return s.db.Close()
+	})
 }
 
 // Err is the first failure to read or write, after which nothing read can be trusted.
