@@ -123,3 +123,7 @@ func SafeGap(in, out Bounds, downtime time.Duration) time.Duration {
 	restart := in.Message + downtime + (handshake+2)*max(in.Message, out.Message) + read
 	return out.Skew + news + failover(out) + read + claim + failover(in) + restart + claim + in.Skew
 }
+
+// Pressing is how long before an escrow's expiry its claim can no longer wait, on a ledger with these bounds. From then on the
+// ledger sets time aside for it, and a connector hurries it. Neither another ledger's bounds nor a long downtime lengthen that.
+func (b Bounds) Pressing() time.Duration { return SafeGap(b, b, time.Second) }

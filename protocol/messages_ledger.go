@@ -113,13 +113,30 @@ type Changes struct {
 	// Older, unless zero, says that escrows up to this cursor may still come, if they only pay the watcher.
 	// Anyone can park those by the hundred thousand, so a live stream has them in turn with what is new.
 	Older uint64
+	// Due has held universal escrows that pay the watcher, and will soon expire. Each comes once, however far behind the stream is.
+	Due []Notice
+	// Settled names such escrows, due or not, that are no longer held, if the change that says so must wait its turn.
+	Settled []EscrowID
 }
+
+// A Notice is what a payee must know of a held escrow, to tell whether a claim for it is true and cannot wait.
+type Notice struct {
+	Slot
+	Payment PaymentID
+	Expiry  Instant
+}
+
+func (m *Notice) Code(c *wire.Coder) { c.Fields(&m.Slot, &m.Payment, &m.Expiry) }
+
+// Notice returns the escrow's.
+func (p *Prepare) Notice() Notice { return Notice{p.Slot, p.Terms.ID(), p.Expiry} }
 
 // Complete reports whether the stream has had all that was committed before the Watch.
 func (m *Changes) Complete() bool { return m.Live && m.Older == 0 }
 
 func (m *Changes) Code(c *wire.Coder) {
-	c.Fields(&m.Stream, wire.List(&m.Charters), wire.List(&m.Escrows), &m.Cursor, &m.Live, &m.Balance, &m.Older)
+	c.Fields(&m.Stream, wire.List(&m.Charters), wire.List(&m.Escrows), &m.Cursor, &m.Live, &m.Balance, &m.Older,
+		wire.List(&m.Due), wire.List(&m.Settled))
 }
 
 // Taken is a stream's flow control. A caller turns that on by sending one, with

@@ -59,7 +59,8 @@ func (c *Connector) open(ledger string) *account {
 	if a := c.accounts[ledger]; a != nil {
 		return a
 	}
-	a := &account{venue: venue{ledger: c.ledgers.Of(ledger)}, outgoing: map[protocol.Hash]*locked{}, room: newRoom(), owed: owed{}}
+	a := &account{outgoing: map[protocol.Hash]*locked{}, room: newRoom(), owed: owed{}}
+	a.open(c.ledgers.Of(ledger))
 	a.traced = map[protocol.EscrowID]*protocol.Escrow{}
 	a.pool = liquidity.New(c.settings.Limits, c.config.Secret("records"))
 	a.poll = poll{account: c.config.Name, executed: func(e *protocol.Escrow) { c.paid(a, e) }}
@@ -105,6 +106,7 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 		a.balance = m.Balance
 		c.warn(a)
 	}
+	a.hear(c.now, m, c.config.Name)
 	for i := range m.Escrows {
 		e := &m.Escrows[i]
 		if a.old(e) && e.Terms.Mode != protocol.Plain {
@@ -112,9 +114,6 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 		}
 		if e.Payer == c.config.Name {
 			c.paid(a, e)
-		}
-		if e.State != protocol.Prepared {
-			delete(a.held, e.ID)
 		}
 		// We are both payer and payee when a route takes two of our pairs in a row.
 		switch {

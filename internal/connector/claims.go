@@ -1,7 +1,6 @@
 package connector
 
 import (
-	"iter"
 	"log/slog"
 	"math"
 	"slices"
@@ -15,7 +14,7 @@ import (
 // A claim that comes late is money lost, so nothing that others can send may delay one.
 // The ledger sends the news of an execution ahead of all other changes, we read
 // it from an index while the stream is behind, and claims leave in order of expiry.
-// That is enough because room.go bounds how many can fall due together.
+// That is enough because room.go bounds how many can fall due together, and held.go which may be hurried.
 
 const (
 	// maxClaiming is how many claims a ledger has from us at once, on one other's word. They can no longer be overtaken.
@@ -23,11 +22,8 @@ const (
 	// maxPressing is the same for claims that cannot wait. The ledger serves those first, and may leave the
 	// others in its queue for long, so they must not share a window. It is all that can expire in a gap.
 	maxPressing = 8 * maxExpiring
-	// maxDoubtful replaces both for claims that rest only on the word of a ledger on which we do not trade.
-	// Any could fill the link in which a true claim must go.
-	maxDoubtful = 32
-	// maxHeld is how many of a ledger's escrows we remember, to tell which of those claims are true.
-	maxHeld = 1 << 17
+	// maxUnchosen replaces maxClaiming for the hearsay of a ledger on which we do not trade, since there may be many of those.
+	maxUnchosen = 32
 	// maxClaims is how many more may wait. Only a liar reaches it.
 	maxClaims = 2 * maxOutgoing
 	// checksPerRound keeps a round short, however many executions a ledger makes up.
@@ -37,14 +33,16 @@ const (
 	newsTime = 6 * time.Millisecond
 )
 
-// claims are those to be made on one ledger for what we paid on another. Each such
-// other has its own, since it could make up any number, and say that they are urgent.
+// claims are those to be made on one ledger for what we paid on another. Each such other has its own, since it could make
+// up any number. Those that the ledger has itself proven are kept as if they had been paid there.
 type claims struct {
-	paidOn        *venue
-	due           node.Timers[*claim] // Those yet to be sent, by when they become pressing.
-	doubtful      node.Timers[*claim] // The same, for those that maxDoubtful limits.
+	paidOn *venue
+	due    node.Timers[*claim] // Those yet to be sent for escrows that we have seen, by their expiry.
+	// hearsay is the unanswered claims for escrows that we have not seen. They are never pressing, and are proven if the escrow is shown.
+	hearsay       map[protocol.EscrowID]*claim
+	unsent        node.Timers[*claim] // Of those, by the outgoing escrow's expiry.
 	waiting, sent int
-	sentDoubtful  int
+	sentHearsay   int
 	read          bookmark // In that ledger's history.
 	// forged says that one had a bad signature. We cannot tell which ledger lied, but we make
 	// no more of these, since a ledger checks none of our claims while we send it forgeries.
@@ -53,63 +51,87 @@ type claims struct {
 
 type claim struct {
 	protocol.Claim
-	pressing protocol.Instant
-	done     func(*protocol.Reply)
-	doubtful bool
+	expiry protocol.Instant      // Of its escrow, unless it is hearsay.
+	done   func(*protocol.Reply) // If it is a forward's.
 }
 
 func (v *venue) claimsFor(paidOn *venue) *claims {
 	i := slices.IndexFunc(v.claims, func(q *claims) bool { return q.paidOn == paidOn })
 	if i < 0 {
 		i = len(v.claims)
-		v.claims = append(v.claims, &claims{paidOn: paidOn})
+		v.claims = append(v.claims, &claims{paidOn: paidOn, hearsay: map[protocol.EscrowID]*claim{}})
 	}
 	return v.claims[i]
 }
 
-// claim makes one on this ledger for what we paid on another. It becomes pressing when the
-// outgoing escrow would have expired, or as much later as the incoming one is known to have to spare.
-// A claim is proven if it has the right signature for an escrow that this ledger has shown as held.
-func (v *venue) claim(paidOn *venue, m protocol.Claim, pressing protocol.Instant, proven bool, done func(*protocol.Reply)) {
-	if q := v.claimsFor(paidOn); q.waiting < maxClaims && !q.forged {
+func (q *claims) hasRoom() bool { return q.waiting < maxClaims && !q.forged }
+
+// add queues a claim for an escrow that we have seen.
+func (q *claims) add(next *claim) {
+	if q.hasRoom() {
 		q.waiting++
-		queue, doubtful := &q.due, !paidOn.chosen && !proven
-		if doubtful {
-			queue = &q.doubtful
-		}
-		queue.Add(max(pressing, 1), &claim{m, pressing, done, doubtful})
+		q.due.Add(max(next.expiry, 1), next)
 	}
 }
 
-// claimFor makes the claim for a genuine execution. Each held escrow proves only one.
-func (v *venue) claimFor(paidOn *venue, x *execution, pressing protocol.Instant) {
-	payment, held := v.held[x.Escrow]
-	proven := held && payment == *x.Payment
-	if proven {
-		delete(v.held, x.Escrow)
+// claimFor makes the claim for a genuine execution on another ledger. If it is hearsay, it takes its place by a time.
+func (v *venue) claimFor(paidOn *venue, x *execution, place protocol.Instant) {
+	if v.knows(x.Escrow) {
+		v.prove(x.Claim)
+	} else if q := v.claimsFor(paidOn); q.hasRoom() && q.hearsay[x.Escrow] == nil {
+		q.waiting++
+		q.hearsay[x.Escrow] = &claim{Claim: x.Claim}
+		q.unsent.Add(max(place, 1), q.hearsay[x.Escrow])
 	}
-	v.claim(paidOn, x.Claim, pressing, proven, nil)
 }
 
-func (q *claims) send(now protocol.Instant, ledger *ledgerclient.Client) {
-	for next := range q.leaving(now) {
-		q.waiting, q.sent = q.waiting-1, q.sent+1
-		if next.doubtful {
-			q.sentDoubtful++
+// sendClaims sends those of one queue that there is room for, and returns when the next becomes pressing, or zero.
+func (v *venue) sendClaims(now protocol.Instant, q *claims) (wake protocol.Instant) {
+	for q.due.Len() > 0 {
+		pressing := q.due.Next().Add(-v.ledger.Ledger.Bounds().Pressing())
+		if q.sent >= maxClaiming && pressing > now {
+			wake = pressing
+			break
 		}
-		ledger.ClaimNow(now, q.paidOn.name(), &next.Claim, next.pressing, func(r *protocol.Reply) {
-			q.sent--
-			if next.doubtful {
-				q.sentDoubtful--
-			}
-			if r.Refusal == protocol.BadSignature {
-				q.close(ledger)
-			}
-			if next.done != nil {
-				next.done(r)
-			}
-		})
+		if q.sent >= maxClaiming+maxPressing {
+			break
+		}
+		if next := q.take(&q.due); next.done != nil || v.holds(next.Escrow) {
+			q.send(now, v.ledger, next, pressing)
+		}
 	}
+	for q.unsent.Len() > 0 && q.sent < maxClaiming && (q.paidOn.chosen || q.sentHearsay < maxUnchosen) {
+		if next := q.take(&q.unsent); q.hearsay[next.Escrow] == next {
+			q.sentHearsay++
+			next.done = func(*protocol.Reply) {
+				q.sentHearsay--
+				delete(q.hearsay, next.Escrow)
+			}
+			q.send(now, v.ledger, next, never)
+		}
+	}
+	return wake
+}
+
+func (q *claims) take(queue *node.Timers[*claim]) (first *claim) {
+	for first = range queue.Due(math.MaxInt64) {
+		break
+	}
+	q.waiting--
+	return first
+}
+
+func (q *claims) send(now protocol.Instant, ledger *ledgerclient.Client, next *claim, pressing protocol.Instant) {
+	q.sent++
+	ledger.ClaimNow(now, q.paidOn.name(), &next.Claim, pressing, func(r *protocol.Reply) {
+		q.sent--
+		if next.done != nil {
+			next.done(r)
+		}
+		if r.Refusal == protocol.BadSignature {
+			q.close(ledger)
+		}
+	})
 }
 
 // An execution is a ledger's word that one of our escrows there has executed, when we know of no such forward.
@@ -134,8 +156,8 @@ func (v *venue) executed(out *protocol.Escrow) {
 }
 
 // checkExecutions takes a round's worth of one ledger's, from those that expire first.
-// The outgoing slot's key names the incoming escrow but not its ledger, so it tries each.
-func (v *venue) checkExecutions(claimedOn []*venue) {
+// The outgoing slot's key names the incoming escrow but not its ledger, so it tries each unless one has shown the escrow.
+func (v *venue) checkExecutions(watched, claimedOn []*venue) {
 	var batch []*execution
 	for x := range v.unchecked.Due(math.MaxInt64) {
 		batch = append(batch, x)
@@ -144,7 +166,11 @@ func (v *venue) checkExecutions(claimedOn []*venue) {
 		}
 	}
 	for _, x := range v.genuine(batch) {
-		for _, in := range claimedOn {
+		on := claimedOn
+		if i := slices.IndexFunc(watched, func(in *venue) bool { return in.knows(x.Escrow) }); i >= 0 {
+			on = watched[i : i+1]
+		}
+		for _, in := range on {
 			if in != v {
 				in.claimFor(v, x, x.expiry)
 			}
@@ -171,31 +197,6 @@ func (q *claims) close(ledger *ledgerclient.Client) {
 	slog.Error("a ledger has lied about a signature, and this pair is closed", "from", ledger.Ledger.ID, "to", q.paidOn.ledger.Ledger.ID)
 	*q = claims{paidOn: q.paidOn, forged: true}
 	ledger.Abandon(q.paidOn.name())
-}
-
-// leaving yields the claims that there is room to send.
-func (q *claims) leaving(now protocol.Instant) iter.Seq[*claim] {
-	fits := func(queue *node.Timers[*claim]) bool {
-		if queue == &q.doubtful && !q.paidOn.chosen {
-			return q.sentDoubtful < maxDoubtful
-		}
-		return q.sent < maxClaiming || q.sent < maxClaiming+maxPressing && queue.Next() <= now
-	}
-	return func(yield func(*claim) bool) {
-		for _, queue := range [...]*node.Timers[*claim]{&q.due, &q.doubtful} {
-			if !fits(queue) {
-				continue
-			}
-			for next := range queue.Due(math.MaxInt64) {
-				if !yield(next) {
-					return
-				}
-				if !fits(queue) {
-					break
-				}
-			}
-		}
-	}
 }
 
 // A poll reads what a connector's outgoing escrows have done while its stream is not live: after

@@ -48,13 +48,14 @@ func TestTheClaimThatExpiresFirstGoesFirst(t *testing.T) {
 
 func TestAPressingClaimDoesNotWaitForAPlace(t *testing.T) {
 	d := newDesk(t, vfs.NewMem())
+	gap := d.config.Network.Ledger("A").Bounds().Pressing()
 	for i := range 3 * maxClaiming {
-		d.show("B", executed(i+1, d.clock.Add(time.Minute)))
+		d.show("B", d.notice(i+1, d.clock.Add(time.Minute+gap)))
 	}
-	pressing := executed(0, d.clock.Add(time.Second))
+	pressing := d.notice(0, d.clock.Add(time.Second+gap))
 	d.requests = nil
 	d.show("B", pressing)
-	d.clock = pressing.Expiry
+	d.clock = d.clock.Add(time.Second)
 	if d.step("", nil); !claimed(d, pressing) {
 		t.Error("it waits for claims that the ledger is in no hurry to answer")
 	}

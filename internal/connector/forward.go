@@ -128,6 +128,9 @@ func (c *Connector) track(f *forward, to *account) {
 	slot := f.slot()
 	f.to, f.key, f.outID = to, slot.Key, slot.On(to.ledger.Ledger.ID)
 	c.forwards[f.key] = f
+	if f.in.Terms.Mode == protocol.Universal && !f.from.knows(f.in.ID) {
+		f.from.hold(f.in.ID, f.in.Notice(), maxHeld)
+	}
 	if !f.advance.Unbacked() {
 		f.consent = c.consent(f)
 	}
@@ -365,13 +368,12 @@ func (c *Connector) claim(f *forward, paidOn *venue, out *protocol.Escrow) {
 	if f.in.State == protocol.Executed {
 		return // Such a claim earns no time at that ledger, and would only be in the way of others.
 	}
-	spare := f.in.Expiry.Sub(out.Expiry) - gap(&f.from.venue, paidOn, c.settings.Downtime.Duration)
-	proven := !paidOn.chosen && f.in.Terms.Accepted(&protocol.Proof{Signature: out.Acceptance.Signature}) // No other needs the check.
-	f.from.claim(paidOn, protocol.Claim{Escrow: f.in.ID, Signature: out.Acceptance.Signature}, out.Expiry.Add(spare), proven, func(r *protocol.Reply) {
+	m := protocol.Claim{Escrow: f.in.ID, Signature: out.Acceptance.Signature}
+	f.from.claimsFor(paidOn).add(&claim{m, f.in.Expiry, func(r *protocol.Reply) {
 		if r.Refusal != protocol.OK {
 			c.reportLoss(f.from, &f.in, paidOn, out)
 		}
-	})
+	}})
 }
 
 func (f *forward) release() {

@@ -11,7 +11,7 @@ import (
 // ledger's word decides how many we look through. So they are read newest first, a page at a time, and checked when nothing else waits.
 // Each incoming ledger has its own reading, which goes as far back as that ledger needs, and as fast as it answers.
 
-// never is when a claim becomes pressing if its gap has passed.
+// never is when hearsay becomes pressing, and its place in the queue once its gap has passed.
 const never = protocol.Instant(math.MaxInt64)
 
 // A history is the page of one ledger's executions that is being read or checked.
@@ -93,10 +93,10 @@ func (v *venue) checkHistory(now protocol.Instant, downtime time.Duration) {
 	batch := h.page[:min(len(h.page), checksPerRound)]
 	h.page = h.page[len(batch):]
 	for _, x := range v.genuine(batch) {
-		pressing := x.expiry
+		place := x.expiry
 		if now.Sub(x.expiry) > gap(h.reader, v, downtime) {
-			pressing = never
+			place = never
 		}
-		h.reader.claimFor(v, x, pressing)
+		h.reader.claimFor(v, x, place)
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -105,7 +104,6 @@ func TestABurstIsClaimedAtOnceOnAPairThatTheFileLacks(t *testing.T) {
 }
 
 func TestABurstIsClaimedAtOnceThoughTheIncomingLedgerShowsItLate(t *testing.T) {
-	bugs.Open(t, 306, bugs.Always)
 	d, _, _ := forwardedUnlisted(t, "A", "D")
 	l := start(t, d.config, true, vfs.NewMem(), d.clock, nil)
 	l.now = l.now.Add(time.Hour)

@@ -73,11 +73,13 @@ func (s *Standby) watch(ledger string) *venue {
 	if v := s.watched[ledger]; v != nil {
 		return v
 	}
-	v := &venue{ledger: s.ledgers.Of(ledger)}
+	v := new(venue)
+	v.open(s.ledgers.Of(ledger))
 	s.watched[ledger] = v
 	v.ledger.KeepSounding()
 	v.poll = poll{account: s.connector, executed: v.executed}
 	v.ledger.Watch(protocol.Watch{After: protocol.Present, Held: true}, func(m *protocol.Changes) {
+		v.hear(s.now, m, s.connector)
 		for i := range m.Escrows {
 			s.changed(v, &m.Escrows[i])
 		}
@@ -92,15 +94,11 @@ func (s *Standby) watch(ledger string) *venue {
 }
 
 func (s *Standby) changed(at *venue, e *protocol.Escrow) {
-	if e.State != protocol.Prepared {
-		delete(at.held, e.ID)
-	}
 	switch {
 	case e.Terms.Mode != protocol.Universal:
 	case e.Payer == s.connector && e.State == protocol.Executed:
 		at.executed(e)
 	case e.Payee == s.connector && e.State == protocol.Prepared:
-		at.hold(e)
 		s.incoming(at, e)
 	}
 }

@@ -30,8 +30,9 @@ type venue struct {
 	skipped           protocol.Instant // When the oldest universal one that did not fit there was prepared, or zero.
 	// oldestSought is when the oldest escrow that we have sought on other ledgers was prepared, or zero.
 	oldestSought protocol.Instant
-	// held has universal escrows that pay us here, for which a ledger where we do not trade may have paid out.
-	held map[protocol.EscrowID]protocol.PaymentID
+	// The universal escrows that pay us here, and the last to have settled, in two generations.
+	held    map[protocol.EscrowID]*heldEscrow
+	settled [2]map[protocol.EscrowID]bool
 	// shown is when it first showed an escrow that we may have to claim, if we do not trade here. Zero until then.
 	shown protocol.Instant
 
@@ -41,6 +42,12 @@ type venue struct {
 
 	unchecked node.Timers[*execution] // By expiry.
 	forged    bool                    // It has shown us one with a false signature.
+}
+
+// open ties a venue to its ledger.
+func (v *venue) open(ledger *ledgerclient.Client) {
+	v.ledger, v.held = ledger, map[protocol.EscrowID]*heldEscrow{}
+	ledger.Holds = v.holds
 }
 
 // name is one that no member could have.
@@ -78,16 +85,6 @@ func earlier(a, b protocol.Instant) protocol.Instant {
 	return a
 }
 
-// hold notes a universal escrow that pays us, until it settles or is claimed.
-func (v *venue) hold(in *protocol.Escrow) {
-	if v.held == nil {
-		v.held = map[protocol.EscrowID]protocol.PaymentID{}
-	}
-	if len(v.held) < maxHeld {
-		v.held[in.ID] = in.Terms.ID()
-	}
-}
-
 // show has claims made from now on, on a ledger where we do not trade.
 func (v *venue) show(now protocol.Instant) {
 	if v.shown == 0 {
@@ -100,7 +97,6 @@ func (v *venue) seek(now *protocol.Instant, in *protocol.Escrow, among []*venue)
 	if in.Terms.Mode != protocol.Universal {
 		return
 	}
-	v.hold(in)
 	v.oldestSought = earlier(v.oldestSought, max(in.PreparedAt, 1))
 	for _, other := range among {
 		if other != v && v.takeOrSkip(&v.sought, in, stranger(in), escrowSize) {
@@ -200,7 +196,7 @@ func (vs *venues) ready(now *protocol.Instant, downtime time.Duration, out *node
 	watched, claimedOn := vs.watched(), vs.claimedOn()
 	for _, v := range watched {
 		if v.unchecked.Len() > 0 {
-			v.checkExecutions(claimedOn)
+			v.checkExecutions(watched, claimedOn)
 			out.WakeAt(1)
 		} else if len(v.history.page) > 0 {
 			v.checkHistory(*now, downtime)
@@ -210,10 +206,7 @@ func (vs *venues) ready(now *protocol.Instant, downtime time.Duration, out *node
 	for _, v := range watched {
 		out.WakeAt(v.pollExecutions(now, downtime))
 		for _, q := range v.claims {
-			q.send(*now, v.ledger)
-			if next := q.due.Next(); *now < next && next != never {
-				out.WakeAt(next)
-			}
+			out.WakeAt(v.sendClaims(*now, q))
 		}
 	}
 	for _, v := range vs.all {

@@ -131,6 +131,7 @@ func (l *leader) offer(c *caller, p party, e *protocol.Escrow) {
 		b.sent += uint64(l.show(c, p, e))
 	} else {
 		b.push(c, p, e, l.book.Holders(e.Payer))
+		l.noticeSettled(c, p, e)
 	}
 }
 

@@ -176,6 +176,7 @@ func (l *leader) ready(now protocol.Instant) {
 	l.ask(now)
 	l.catchUp(now)
 	l.drainBacklogs()
+	l.giveNotices()
 	l.lister.ready(now, l.strain)
 	for _, c := range l.owed {
 		c.isOwed = false

@@ -21,9 +21,11 @@ const (
 	// reservedBytes is the part of a chunk for which an entry has one reserved claim, beside its other commands.
 	// That makes 2,048, which is five times as many escrows as those others can prepare.
 	reservedBytes = 256
-	// Those whose escrows expire within dueSoon share dueTime of each round, so that their claims are read as fast as they fall due.
+	// Those whose escrows expire within dueSoon, or as dueWithin says, share dueTime of each round, so that their claims are read as fast as they fall due.
 	dueSoon = 4 * time.Second
 	dueTime = 8 * time.Millisecond
+	// maxDueWithin bounds the periods that are looked through, if a ledger publishes very long bounds.
+	maxDueWithin = 3 * time.Minute
 	// replicaTime is the same for each other replica: no claim counts until the log has carried it.
 	replicaTime = 6 * time.Millisecond
 )
@@ -79,9 +81,14 @@ func (r *reserved) changed(e *protocol.Escrow) {
 	}
 }
 
+// dueWithin reaches as far as a claim is pressing, or one that earned no time yet could be in the way of one that is due.
+func (r *Replica) dueWithin() time.Duration {
+	return min(max(dueSoon, r.ledger.Bounds().Pressing()), maxDueWithin)
+}
+
 // favourPayees shares dueTime among those who may soon need to claim, by how many claims they may have.
 func (r *Replica) favourPayees() {
-	payees, total := r.book.FallingDue(r.clock, dueSoon)
+	payees, total := r.book.FallingDue(r.clock, r.dueWithin())
 	r.favoured = r.favoured[:0]
 	for _, account := range slices.Sorted(maps.Keys(payees)) {
 		holders := r.book.Holders(account)

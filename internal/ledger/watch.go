@@ -20,10 +20,12 @@ type watchers struct {
 	drained  int // Whose backlog, among all, was last read.
 	paged    protocol.Instant
 	scans    flow.Limit // Of the escrows read for each.
+	// firstNotices keeps a member from having all its notices worked out again and again, by watching anew.
+	firstNotices flow.Limit
 }
 
 func newWatchers() watchers {
-	return watchers{scans: flow.Limit{PerSecond: scansPerSecond, Burst: scanBurst}}
+	return watchers{scans: flow.Limit{PerSecond: scansPerSecond, Burst: scanBurst}, firstNotices: flow.Limit{PerSecond: 1, Burst: 2}}
 }
 
 // A stream is one Watch. It reads the book until it is current, and from then on
@@ -40,6 +42,7 @@ type stream struct {
 	// It is live once its backlog has none of the watcher's own from before that.
 	present uint64
 	backlog backlog
+	noticed protocol.Instant // It has had notice of the escrows that expire before this.
 
 	next    *protocol.Changes // What there is to send, or nil,
 	escrows []protocol.Escrow // except for these, which gather here to be copied once.
@@ -198,6 +201,7 @@ func (l *leader) publish(e *protocol.Escrow, payer, payee *book.Holders) {
 	}
 	l.reserved.changed(e)
 	for c, p := range l.audience(payer, payee) {
+		l.noticeLate(c, p, e)
 		switch s := c.stream; {
 		case !s.current:
 			continue

@@ -32,6 +32,8 @@ const maxAdopted = 1 << 16
 // A Client talks to one ledger.
 type Client struct {
 	Ledger *config.Ledger
+	// Holds, if set, reports whether the ledger is known to hold an escrow. Only a claim for such a one overtakes other requests.
+	Holds func(protocol.EscrowID) bool
 
 	out    *node.Outbox
 	now    protocol.Instant // Of the latest Step.

@@ -38,8 +38,11 @@ func (c *Client) copyClaims(now protocol.Instant) {
 }
 
 // sendCopies takes a claim past our other requests, by the followers or in the narrows.
-// It reports false if there is no leader, since the next one is sent claims first.
+// It reports false if the claim may not overtake yet, or if there is no leader, since the next one is sent claims first.
 func (c *Client) sendCopies(tag uint64) bool {
+	if !c.mayOvertake(c.pending[tag]) {
+		return false
+	}
 	c.press(c.pending[tag])
 	for _, replica := range c.Ledger.Replicas {
 		if c.leader != "" && replica != c.leader {

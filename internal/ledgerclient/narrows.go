@@ -32,6 +32,7 @@ func (c *Client) linkHasRoom() bool { return !c.narrow() || c.narrows.sent-c.nar
 
 // sendWhenClear sends a pending request, or holds it until the link has room.
 func (c *Client) sendWhenClear(r *request) {
+	r.pressing = r.pressing && c.mayOvertake(r)
 	switch {
 	case c.leader == "" || c.unsent || r.held:
 	case r.pressing || c.linkHasRoom():
@@ -40,6 +41,12 @@ func (c *Client) sendWhenClear(r *request) {
 		r.held = true
 		c.narrows.held.Push(r, r.cost, r.member)
 	}
+}
+
+// mayOvertake is false for a claim that would earn us no time at the ledger, and so be in the way of those that do.
+func (c *Client) mayOvertake(r *request) bool {
+	claim, ok := r.Body.(*protocol.Claim)
+	return !ok || c.Holds == nil || c.Holds(claim.Escrow)
 }
 
 // press lets a claim overtake all that is not yet in the link.

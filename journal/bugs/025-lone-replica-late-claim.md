@@ -13,7 +13,7 @@ The connector's claim was read after the expiry. That broke promise 2.
 
 **The fix.** With a lone replica, the queue is now at the connector, where a claim can overtake it (`ledgerclient/narrows.go`). At most 32 requests may be unread in the link. Replies, and the answers to an `Echo`, show what has been read.
 Pressing claims and polls for executions do not wait. The limit also covers what else could fill the link: claims that are not yet pressing, requests that were refused as `busy`, and those repeated on a new link.
-A replica reads at least one message in each round from a payee whose escrow is about to expire, so the wait behind those requests no longer grows with the number of members. The wait behind other pressing claims still does, which is [bug 268](268-pressing-claims-fill-a-link.md).
+A replica reads at least one message in each round from a payee whose escrow is about to expire, so the wait behind those requests no longer grows with the number of members. The wait behind other pressing claims still did, which was [bug 268](268-pressing-claims-fill-a-link.md).
 
 A second connection for claims would have cost no throughput. But it changes the protocol, and every rule that gives a member one link and one turn.
 

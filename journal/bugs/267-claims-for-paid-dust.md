@@ -10,7 +10,7 @@
 
 **Cause.** The connector claimed escrows that it knew to have executed. Pressing claims enter a link without limit, and a ledger sets time aside only for escrows that it still holds.
 
-**The fix.** It no longer claims those. Other ways to fill the link with pressing claims remain, and are [bug 268](268-pressing-claims-fill-a-link.md).
+**The fix.** It no longer claims those. Other ways to fill the link with pressing claims remained, and were [bug 268](268-pressing-claims-fill-a-link.md).
 
 **What it costs.** Nothing.
 

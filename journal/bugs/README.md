@@ -172,7 +172,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [265](265-operators-on-two-machines.md) | D | An operator's commands from two machines at once cut each other off until both time out | a developer of the connector | fixed | `TestAnOperatorsCommandsFromTwoMachinesAreBothAnswered` |
 | [266](266-paused-while-sought.md) | A | A connector that is paused while its link to a leader is cut is given up, and loses a payment | a tester of the fix | fixed | `TestAConnectorIsFoundThoughItWasPausedWhileItWasSought` |
 | [267](267-claims-for-paid-dust.md) | A | A thief fills a connector's link with claims for escrows that have already paid it, and takes its money | a tester of the fix | fixed | `TestAnEscrowThatHasPaidUsIsNotClaimed` |
-| [268](268-pressing-claims-fill-a-link.md) | A | Hundreds of hostile members and a lying ledger rob a connector, by filling its link with its own pressing claims | a tester of the fix | **open** | `TestALedgersLiesKeepAClaimFromALoneReplica` |
+| [268](268-pressing-claims-fill-a-link.md) | A | Hundreds of hostile members and a lying ledger rob a connector, by filling its link with its own pressing claims | a tester of the fix | fixed | `TestALedgersLiesKeepAClaimFromALoneReplica` |
 | [270](270-a-universal-acceptance-waits-for-a-long-round.md) | B | A universal acceptance waits for a starved wallet's round, and can miss its expiry | a developer of the wallet | **open** | `TestAUniversalAcceptanceThatIsGivenInGoodTimeIsPaid` |
 | [275](275-choices-hold-up-prompt-payments.md) | E | A customer can hold up its prompt payments for seconds by repeating "auto-accept on" | a tester of the fix of bug 56 | fixed | `TestAChoiceThatIsBeingSavedDoesNotHoldUpAPromptPayment` |
 | [276](276-no-webhooks-after-a-restore.md) | A | After a ledger is restored from a backup, the wallet silently posts no webhook for new payments | a tester of the fix of bug 62 | fixed | `TestOutcomesArePostedAfterTheLedgerIsRestored` |
@@ -199,7 +199,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [303](303-ledger-heard-of-late.md) | A | A connector that hears late of an outgoing ledger misses a claim | a tester of the fix of bug 210 | fixed | `TestAConnectorClaimsForALedgerOfWhichItHearsLate` |
 | [304](304-outgoing-ledger-put-back.md) | A | A connector whose outgoing ledger is put back by a reload says that it has drained while it is still owed | a developer of the connector | fixed | `TestAConnectorCountsWhatItPaidOnALedgerThatIsPutBack` |
 | [305](305-up-after-a-ledger-left.md) | E | `relay up` cannot start a network once a ledger has left it | a tester of the fix of bug 263 | fixed | `TestANetworkStartsAfterALedgerHasLeft` |
-| [306](306-burst-shown-late.md) | A | A standby whose file lacks a pair claims a burst slowly if the incoming ledger shows it late | a developer of the connector | **open** | `TestABurstIsClaimedAtOnceThoughTheIncomingLedgerShowsItLate` |
+| [306](306-burst-shown-late.md) | A | A standby whose file lacks a pair claims a burst slowly if the incoming ledger shows it late | a developer of the connector | fixed | `TestABurstIsClaimedAtOnceThoughTheIncomingLedgerShowsItLate` |
 | [307](307-seats-two-at-once.md) | E | Three hostile wallets take all of a notary's seats for good, by asking for two committees at once | a tester of the fix of bug 113 | **open** | `TestWalletsThatFoundTwoAtOnceCannotTakeAllSeats` |
 | [308](308-up-waits-for-orphan-wallet.md) | E | `relay up` never becomes ready, and does not say why, if a ledger was removed without its wallet | a tester of the fix of bug 305 | fixed | `TestANetworkStartsAfterALedgerHasLeftWithoutItsWallet` |
 | [309](309-pause-logs-a-leap.md) | E | After a pause of over a minute, a lone replica logs a false error about its clock | a tester of the fix of bug 205 | **open** | `TestALoneReplicaDoesNotBlameItsClockForAPause` |

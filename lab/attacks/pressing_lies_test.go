@@ -1,7 +1,7 @@
 package attacks_test
 
 // This is TestManyMembersKeepAClaimFromALoneReplica, but C's link to A is filled by X, a third ledger on which C has one cent.
-// X makes up executions that have expired, so C's claims for them are pressing, and pass the limit on what may be in that link.
+// X makes up executions that have expired, so that C should take its claims for them as pressing, and let them past the limit on that link.
 
 import (
 	"fmt"
@@ -9,12 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
 func TestALedgersLiesKeepAClaimFromALoneReplica(t *testing.T) {
-	bugs.Open(t, 268, bugs.Sometimes)
 	network, attackers, more := spec, []string{"H", "X/0", "X/wallet"}, ""
 	for i := range setting("MEMBERS", 600) {
 		attackers = append(attackers, fmt.Sprint("M", i))
@@ -26,7 +24,11 @@ func TestALedgersLiesKeepAClaimFromALoneReplica(t *testing.T) {
 		`100000000}, "pairs": [`, `100000000, "X": 1}, "pairs": [{"from": "A", "to": "X", "rate": [1, 1], "fee": 2}, `,
 		`"connectors": [`, `"connectors": [`+more,
 	).Replace(network)
-	for _, form := range []string{"attack", "only the flood", "only the lies"} {
+	forms := []string{"attack"}
+	if setting("CONTROLS", 0) > 0 { // Each takes a minute, and is a part of the attack.
+		forms = append(forms, "only the flood", "only the lies")
+	}
+	for _, form := range forms {
 		t.Run(form, func(t *testing.T) {
 			s := &ambush{thief: thiefIn(t, start(t, network, attackers...))}
 			x := newLiar(t, must(s.network.Config("X/0")))
@@ -42,11 +44,25 @@ func TestALedgersLiesKeepAClaimFromALoneReplica(t *testing.T) {
 			}
 			s.until(func() bool { return now() >= s.prize.lastMoment().Add(-5*time.Second) })
 			if form != "only the flood" {
-				x.tell(setting("LIES", 30), signed(paidOut(protocol.EscrowID{})), 1000)
+				x.invent(setting("LIES", 30), 1000)
 			}
 			s.claim(s.prize)
 			end()
 			s.wantPaid(s.prize)
 		})
+	}
+}
+
+// invent sends some messages of executions, each for another escrow.
+func (x *liar) invent(messages, each int) {
+	lie := signed(paidOut(protocol.EscrowID{}))
+	for i := range messages {
+		var m protocol.Changes
+		for j := range each {
+			lie.Key = protocol.KeyOf(fmt.Sprint(i, j))
+			lie.ID = lie.On("X")
+			m.Escrows = append(m.Escrows, lie)
+		}
+		x.lies <- m
 	}
 }

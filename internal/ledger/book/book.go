@@ -26,16 +26,17 @@ type Book struct {
 	customers *Holders
 	store     *store.Store
 
-	now      protocol.Instant
-	cursor   uint64
-	issued   protocol.Amount
-	accounts map[string]*account
-	pages    map[int]*[perPage]funds // The customers'.
-	charters map[protocol.CommitteeID]*protocol.Charter
-	escrows  escrows
-	due      due
-	bars     bars
-	unsaved  unsaved
+	now           protocol.Instant
+	cursor        uint64
+	issued        protocol.Amount
+	accounts      map[string]*account
+	pages         map[int]*[perPage]funds // The customers'.
+	charters      map[protocol.CommitteeID]*protocol.Charter
+	escrows       escrows
+	due           due
+	settledLately settledLately
+	bars          bars
+	unsaved       unsaved
 }
 
 // New returns the book as of the store's last checkpoint, or else at genesis.
@@ -44,6 +45,7 @@ func New(ledger string, genesis *config.LedgerSettings, s *store.Store) (*Book, 
 		ledger: ledger, genesis: genesis, customers: &Holders{Owner: genesis.CustomerOwner}, store: s,
 		accounts: map[string]*account{}, pages: map[int]*[perPage]funds{},
 		charters: map[protocol.CommitteeID]*protocol.Charter{}, escrows: newEscrows(), due: due{}, bars: bars{},
+		settledLately: settledLately{},
 	}
 	if err := b.openAccounts(); err != nil {
 		return nil, fmt.Errorf("the ledger's genesis: %w", err)

@@ -140,7 +140,7 @@ func (b *Book) restore(kind byte, name, value []byte) bool {
 		}
 		h.payment = paymentOf(&h.Terms)
 		b.escrows.add(h, b.Holders(h.Payer).Owner)
-		b.reserve(&h.Prepare)
+		b.reserve(h)
 		return true
 	case offerKey:
 		var m protocol.Offered

@@ -228,7 +228,7 @@ func (b *Book) prepare(c *Command, m *protocol.Prepare) Result {
 	b.cursor++
 	h := &held{Escrow: protocol.Escrow{ID: id, Prepare: *m, Cursor: b.cursor, PreparedAt: b.now}, payment: payment}
 	b.escrows.add(h, c.Caller)
-	b.reserve(m)
+	b.reserve(h)
 	b.changed(&h.Escrow)
 	return Result{}
 }

@@ -1,6 +1,9 @@
 package book
 
 import (
+	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"example.com/relay/internal/flow"
@@ -21,8 +24,14 @@ type due map[int64]*dueTogether
 
 type dueTogether struct {
 	payers flow.Room // By key, and for the wallet by customer.
-	payees map[string]int
+	payees map[string]map[*held]bool
 }
+
+// settledLately counts such escrows by the period in which they settled, and by payee. It decides nothing in the book, and is not saved.
+type settledLately map[int64]map[string]int
+
+// lately is in periods, and is long enough for the claims to be read.
+const lately = 2
 
 func periodOf(t protocol.Instant) int64 { return int64(t) / DuePeriod.Microseconds() }
 
@@ -55,43 +64,92 @@ func (b *Book) hasTimeFor(p *protocol.Prepare) bool {
 	return d.payers.Fits(key, 1, customer...)
 }
 
-func (b *Book) reserve(p *protocol.Prepare) {
+func (b *Book) reserve(h *held) {
+	p := &h.Prepare
 	if !b.Reserves(p) {
 		return
 	}
 	d := b.due[periodOf(p.Expiry)]
 	if d == nil {
-		d = &dueTogether{payers: flow.Room{Size: MaxDue, Reserve: true}, payees: map[string]int{}}
+		d = &dueTogether{payers: flow.Room{Size: MaxDue, Reserve: true}, payees: map[string]map[*held]bool{}}
 		b.due[periodOf(p.Expiry)] = d
 	}
 	key, customer := b.payerOf(p)
 	d.payers.Take(key, 1, customer...)
-	d.payees[p.Payee]++
+	if d.payees[p.Payee] == nil {
+		d.payees[p.Payee] = map[*held]bool{}
+	}
+	d.payees[p.Payee][h] = true
 }
 
-func (b *Book) unreserve(p *protocol.Prepare) {
+func (b *Book) unreserve(h *held) {
+	p := &h.Prepare
 	if !b.Reserves(p) {
 		return
 	}
 	d := b.due[periodOf(p.Expiry)]
 	key, customer := b.payerOf(p)
 	d.payers.Free(key, 1, customer...)
-	d.payees[p.Payee]--
+	delete(d.payees[p.Payee], h)
+	if len(d.payees[p.Payee]) == 0 {
+		delete(d.payees, p.Payee)
+	}
 	if d.payers.Total() == 0 {
 		delete(b.due, periodOf(p.Expiry))
 	}
+	b.settledLately.add(periodOf(b.now), p.Payee)
 }
 
-// FallingDue counts the escrows with reserved claims that expire soon, by payee and in all.
+func (s settledLately) add(now int64, payee string) {
+	if s[now] == nil {
+		maps.DeleteFunc(s, func(period int64, _ map[string]int) bool { return period < now-lately })
+		s[now] = map[string]int{}
+	}
+	s[now][payee]++
+}
+
+// FallingDue counts the escrows with reserved claims that expire soon, by payee and in all. It also counts those that have
+// settled lately. Their claims may still be unread, and whoever settled them first must not leave those in the way of others.
 func (b *Book) FallingDue(now protocol.Instant, within time.Duration) (payees map[string]int, total int) {
 	payees = map[string]int{}
 	for period := periodOf(now); period <= periodOf(now.Add(within)); period++ {
 		if d := b.due[period]; d != nil {
 			total += d.payers.Total()
-			for payee, n := range d.payees {
-				payees[payee] += n
+			for payee, escrows := range d.payees {
+				payees[payee] += len(escrows)
 			}
 		}
 	}
+	for period := periodOf(now) - lately; period <= periodOf(now); period++ {
+		for payee, n := range b.settledLately[period] {
+			payees[payee] += n
+			total += n
+		}
+	}
 	return payees, total
+}
+
+// EndOfPeriod is the first instant of the DuePeriod after that of t.
+func EndOfPeriod(t protocol.Instant) protocol.Instant {
+	return protocol.Instant((periodOf(t) + 1) * DuePeriod.Microseconds())
+}
+
+// DueTo returns the escrows with reserved claims that a key holds or watches, and that expire in the
+// periods from that of one instant until before that of another. They are in order of cursor.
+func (b *Book) DueTo(key protocol.PublicKey, from, until protocol.Instant) (escrows []*protocol.Escrow) {
+	for period := periodOf(from); period < periodOf(until); period++ {
+		d := b.due[period]
+		if d == nil {
+			continue
+		}
+		for payee, due := range d.payees {
+			if b.Holders(payee).Include(key) {
+				for h := range due {
+					escrows = append(escrows, &h.Escrow)
+				}
+			}
+		}
+	}
+	slices.SortFunc(escrows, func(x, y *protocol.Escrow) int { return cmp.Compare(x.Cursor, y.Cursor) })
+	return escrows
 }

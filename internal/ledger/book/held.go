@@ -102,7 +102,7 @@ type proof struct {
 // settle releases a held escrow.
 func (b *Book) settle(h *held, state protocol.State, acceptance *protocol.Proof, p *proof) {
 	b.escrows.remove(h, b.Holders(h.Payer).Owner)
-	b.unreserve(&h.Prepare)
+	b.unreserve(h)
 	b.dropConsents(h)
 	if h.Cursor <= b.unsaved.after {
 		b.unsaved.released = append(b.unsaved.released, h.Cursor)
