@@ -283,7 +283,15 @@ func TestAShortcutNeedsNeitherOwner(t *testing.T) {
 	}
 	client.send("server", &protocol.Leading{})
 	server.expect("client", first, &protocol.Leading{})
+	if !client.Linked(to) {
+		t.Error("an open link is not up")
+	}
 	server.stop()
+	for began := time.Now(); client.Linked(to); time.Sleep(time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("a link that has ended is up until its owner hears of it")
+		}
+	}
 	if client.expect("server", Down{}); client.SendNow(to, large) {
 		t.Error("it was sent on a link that has ended")
 	}

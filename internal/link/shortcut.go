@@ -20,3 +20,16 @@ func (m *Mesh) SendNow(to protocol.PublicKey, message wire.Value) bool {
 	}
 	return ok
 }
+
+// Linked reports whether SendNow would write to an open connection: not one that is still being dialled,
+// nor one that has ended without the owner having heard. Any goroutine may call it.
+func (m *Mesh) Linked(to protocol.PublicKey) bool {
+	found, ok := m.sending.Load(to)
+	if !ok {
+		return false
+	}
+	c := found.(*conn)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.socket != nil && c.ctx.Err() == nil
+}

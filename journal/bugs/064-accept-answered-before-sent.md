@@ -20,7 +20,7 @@ Two more causes showed under load. A caller that sends one batch at a time could
 - A round of 0.5 s counts as starvation. Traces showed rounds of over a second while the wallet's measure of its wait for a CPU was near zero.
 
 **What it costs.** A call for one offer waits for its batch to leave, which is up to 30 ms at a busy wallet. A starved wallet signs once for each call, and refuses more orders. No format changed.
-Universal acceptances, automatic ones and those of Open Payments still wait for the core. That is bug 270.
+Universal acceptances, automatic ones and those of Open Payments still waited for the core. That was [bug 270](270-a-universal-acceptance-waits-for-a-long-round.md).
 
 **The tests.** Without the fix, the first says 'told "signed and sent" 2.398s before the deadline, and the payment was refunded'. With it, that passed five runs of five. Both of the original tests moved to `lab/attacks`, and the first is now marked slow.
 The second failed in two runs of four until batches were refused undecoded, and showed as few as 4 of its 40 offers. Since then it has passed six of six, with 39 or 40 shown and all paid.

@@ -20,10 +20,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
@@ -42,6 +42,11 @@ const goodTime = 2 * time.Second
 
 // startStarved runs every node in this process, but for B's wallet if wrap is nil: that is then a process with one thread, as on a crowded machine.
 func startStarved(t *testing.T, wrap func(node.Core) node.Core) (n *local.Network, a, b *client.Client) {
+	return startStarvedUntil(t, t.Context(), wrap)
+}
+
+// startStarvedUntil stops the notaries when their context ends.
+func startStarvedUntil(t *testing.T, notaries context.Context, wrap func(node.Core) node.Core) (n *local.Network, a, b *client.Client) {
 	n = must(local.Create(t.TempDir(), must(local.ParseSpec([]byte(starvedSpec))), local.Options{}))
 	var nodes sync.WaitGroup
 	t.Cleanup(func() { nodes.Wait(); n.Close() })
@@ -56,7 +61,11 @@ func startStarved(t *testing.T, wrap func(node.Core) node.Core) (n *local.Networ
 		} else if member.Name == "B/wallet" {
 			world.Wrap = wrap
 		}
-		nodes.Go(func() { _ = runs[c.Self().Role](t.Context(), c, world) })
+		life := t.Context()
+		if c.Self().Role == config.Notary {
+			life = notaries
+		}
+		nodes.Go(func() { _ = runs[c.Self().Role](life, c, world) })
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
@@ -125,14 +134,32 @@ func TestAnAcceptanceThatIsAnsweredInGoodTimeIsPaid(t *testing.T) {
 	}
 }
 
-// Only the core can talk to the ledger, so a universal acceptance has no way round a long round.
 func TestAUniversalAcceptanceThatIsGivenInGoodTimeIsPaid(t *testing.T) {
-	bugs.Open(t, 270, bugs.Sometimes)
 	slow.Test(t)
+	acceptInALongRound(t, client.Universal, false, (*client.Client).Accept)
+}
+
+// A wallet learns that it is starved only when a round ends. A batch is answered in the round, before anything has been sent.
+func TestAnAcceptanceDoesNotWaitForAWalletsFirstLongRound(t *testing.T) {
+	slow.Test(t)
+	t.Run("universal, by itself", func(t *testing.T) {
+		t.Parallel()
+		acceptInALongRound(t, client.Universal, true, (*client.Client).Accept)
+	})
+	t.Run("atomic, in a batch", func(t *testing.T) {
+		t.Parallel()
+		acceptInALongRound(t, client.Atomic, true, func(b *client.Client, ctx context.Context, id string) error {
+			_, err := b.Batch(ctx, client.Batch{Accept: []string{id}})
+			return err
+		})
+	})
+}
+
+func acceptInALongRound(t *testing.T, mode client.Mode, unaware bool, accept func(*client.Client, context.Context, string) error) {
 	var next atomic.Int64
-	_, a, b := startStarved(t, func(core node.Core) node.Core { return &longRound{Core: core, rest: &next} })
-	ctx, o := t.Context(), atomicOrder("universal", "A:0", "B:1", 8*time.Second)
-	o.Mode = client.Universal
+	_, a, b := startStarved(t, func(core node.Core) node.Core { return &longRound{Core: core, rest: &next, unaware: unaware} })
+	ctx, o := t.Context(), atomicOrder("timely", "A:0", "B:1", 8*time.Second)
+	o.Mode = mode
 	must(a.Pay(ctx, o))
 	time.Sleep(time.Until(o.Deadline) - goodTime - 500*time.Millisecond)
 	offers := must(b.Offers(ctx))
@@ -141,8 +168,14 @@ func TestAUniversalAcceptanceThatIsGivenInGoodTimeIsPaid(t *testing.T) {
 	}
 	time.Sleep(100 * time.Millisecond)
 	next.Store(int64(5 * time.Second))
-	err := b.Accept(ctx, offers[0].ID)
-	if p := must(a.Wait(ctx, o.Sender, o.Key)); p.State != client.Paid {
+	if !unaware { // An acceptance that goes round the core would not begin the long round.
+		go b.Offers(ctx)
+		for next.Load() != 0 {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	err := accept(b, ctx, offers[0].ID)
+	if p := must(a.Wait(ctx, o.Sender, o.Key)); p.State != client.Paid || err != nil {
 		t.Errorf("it was accepted over %v before its deadline (error: %v), and was %s", goodTime, err, p.State)
 	}
 }
@@ -164,6 +197,34 @@ func TestAnAcceptanceIsNotAnsweredBeforeItsRoundHasEnded(t *testing.T) {
 	must(0, b.Accept(ctx, offers[0].ID))
 	if took := time.Since(began); took < round {
 		t.Errorf("it was answered after %v, and the round that sends it took %v", took, round)
+	}
+}
+
+// The core has yet to hear that its links to the notaries have ended.
+func TestAnAcceptanceIsNotCalledSentOnLinksThatHaveEnded(t *testing.T) {
+	slow.Test(t)
+	var next atomic.Int64
+	ctx := t.Context()
+	notaries, stop := context.WithCancel(ctx)
+	defer stop()
+	_, a, b := startStarvedUntil(t, notaries, func(core node.Core) node.Core { return &longRound{Core: core, rest: &next} })
+	must(a.Pay(ctx, atomicOrder("patient", "A:0", "B:1", time.Minute)))
+	var offers []client.Payment
+	for began := time.Now(); len(offers) == 0 && time.Since(began) < time.Minute; time.Sleep(100 * time.Millisecond) {
+		offers = must(b.Offers(ctx))
+	}
+	const round = 3 * time.Second
+	began := time.Now()
+	next.Store(int64(round))
+	go b.Offers(ctx)
+	for next.Load() != 0 {
+		time.Sleep(time.Millisecond)
+	}
+	stop()
+	time.Sleep(round / 2)
+	must(0, b.Accept(ctx, offers[0].ID))
+	if took := time.Since(began); took < round {
+		t.Errorf("it was called sent after %v, and the round lasted %v", took, round)
 	}
 }
 

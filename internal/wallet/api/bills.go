@@ -25,14 +25,17 @@ func (s *server) acceptOrPass(w *wallet.Wallet, offer, customer string) (*client
 
 func (s *server) accept(r *request) (any, error) {
 	id := r.PathValue("id")
-	hurried := s.hurry([]string{id}, r.customer) // It never takes a bill's.
-	if hurried[id] {
+	haste := wallet.Haste{Offers: paymentIDs(id), Customer: r.customer}
+	hurried := s.hurry(r.Context(), haste)
+	if hurried.covers([]string{id}) {
 		return struct{}{}, nil
 	}
+	backup := s.backUp(r.Context(), haste)
 	passed, err := ask(r.Context(), s.core, func(w *wallet.Wallet, done wallet.Answer[*client.Payment]) {
 		passed, refusal := s.acceptOrPass(w, id, r.customer)
-		w.WhenSent(func() { done(passed, refusal) })
+		w.WhenSent(func() { done(passed, refusal) }, haste.Offers...)
 	})
+	backup.report(hurried)
 	if passed != nil {
 		var refusals []*client.Error
 		if refusals, err = s.openPayments.Accept(r.Context(), passed); err == nil && refusals[0] != nil {

@@ -14,7 +14,11 @@ import (
 
 // A core is the wallet's core as plain calls. A refusal is a *client.Error.
 // After any other error, the call may yet take effect.
-type core struct{ shell *node.Shell }
+type core struct {
+	shell   *node.Shell
+	express *wallet.Express
+	now     func() protocol.Instant
+}
 
 // ask runs f in the core's turn, if the wallet is serving, and waits for its answer.
 func ask[T any](ctx context.Context, c core, f func(*wallet.Wallet, wallet.Answer[T])) (T, error) {
@@ -97,24 +101,51 @@ func (c core) Decide(ctx context.Context, offer, customer string, accept bool) e
 		if refusal := decide(w, offer, customer, accept); refusal != nil {
 			done(struct{}{}, refusal)
 		} else {
-			w.WhenSent(func() { done(struct{}{}, nil) })
+			w.WhenSent(func() { done(struct{}{}, nil) }, paymentIDs(offer)...)
 		}
 	})
 	return err
 }
 
+// Answer gives Open Payments' answers. It returns once those that a caller awaits have left.
 func (c core) Answer(ctx context.Context, answers []openpayments.Answer) ([]*client.Error, error) {
-	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[[]*client.Error]) {
+	var all, accepts, awaited []string
+	for _, a := range answers {
+		all = append(all, a.Offer)
+		if a.Accept {
+			accepts = append(accepts, a.Offer)
+		}
+		if a.Awaited {
+			awaited = append(awaited, a.Offer)
+		}
+	}
+	haste := wallet.Haste{Offers: paymentIDs(accepts...), Agreed: true}
+	hurried := c.hurry(haste)
+	if hurried.covers(all) {
+		return make([]*client.Error, len(answers)), nil
+	}
+	backup := startBackup(haste, c.hurry)
+	refusals, err := ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[[]*client.Error]) {
 		var refusals []*client.Error
 		for _, a := range answers {
 			refusals = append(refusals, decide(w, a.Offer, a.Receiver, a.Accept))
 		}
 		if slices.Contains(refusals, nil) {
-			w.WhenSent(func() { done(refusals, nil) })
+			w.WhenSent(func() { done(refusals, nil) }, paymentIDs(awaited...)...)
 		} else {
 			done(refusals, nil)
 		}
 	})
+	backup.report(hurried)
+	if refusal, ok := err.(*client.Error); ok && len(hurried) > 0 {
+		refusals, err = slices.Repeat([]*client.Error{refusal}, len(answers)), nil
+	}
+	for i := range refusals {
+		if hurried.accepted(answers[i].Offer) {
+			refusals[i] = nil
+		}
+	}
+	return refusals, err
 }
 
 func decide(w *wallet.Wallet, offer, customer string, accept bool) *client.Error {

@@ -74,6 +74,10 @@ func TestAHostileCustomer(t *testing.T) {
 	if _, err := mallory.Pay(ctx, order); !refused(err, protocol.Malformed) {
 		t.Errorf("an order with a deadline in the year -1: %v", err)
 	}
+	order.Deadline = time.Unix(0, 0)
+	if _, err := mallory.Pay(ctx, order); !refused(err, protocol.Malformed) {
+		t.Errorf("an order whose deadline is the first instant of 1970 is taken for one with none: %v", err)
+	}
 
 	for streams := 0; ; streams++ {
 		stream, err := mallory.Events(ctx, client.Now)

@@ -214,7 +214,7 @@ func (s *Server) Accept(ctx context.Context, payments ...*client.Payment) ([]*cl
 	}
 	var offers []*offer
 	for _, p := range payments {
-		offers = append(offers, &offer{Payment: *p, willing: true})
+		offers = append(offers, &offer{Payment: *p, willing: true, awaited: true})
 	}
 	return s.answer(ctx, offers...)
 }
@@ -241,7 +241,7 @@ func (s *Server) answer(ctx context.Context, offers ...*offer) ([]*client.Error,
 			if s.ended.has(o.ID) {
 				refusals[i] = wallet.Refuse(protocol.NotFound, "this offer has ended")
 			} else if accept, decided := s.takeRoom(t, o); decided {
-				answers, places = append(answers, Answer{o.ID, o.Receiver, accept}), append(places, i)
+				answers, places = append(answers, Answer{o.ID, o.Receiver, accept, o.awaited}), append(places, i)
 			}
 		}
 		return nil

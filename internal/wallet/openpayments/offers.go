@@ -19,6 +19,7 @@ type offers struct {
 type offer struct {
 	client.Payment
 	willing bool // Its receiver has accepted it, or had chosen to accept all.
+	awaited bool // It has accepted it in a call that is still open.
 }
 
 func (o *offers) add(p *offer) {

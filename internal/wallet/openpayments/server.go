@@ -47,6 +47,7 @@ type Wallet interface {
 type Answer struct {
 	Offer, Receiver string
 	Accept          bool
+	Awaited         bool // A caller waits to hear that it has been sent. Any other answer may be left waiting for its turn.
 }
 
 const (
@@ -127,7 +128,7 @@ func (s *Server) Notify(news []any) {
 			s.setNetwork(item)
 		case wallet.OfferChange:
 			if item.Waiting && Ours(item.Payment.Memo) && !s.store.fuse.isBlown() {
-				s.offers.add(&offer{item.Payment, item.Automatic})
+				s.offers.add(&offer{Payment: item.Payment, willing: item.Automatic})
 				s.received.Ring()
 			} else {
 				s.offers.remove(item.Payment.ID)

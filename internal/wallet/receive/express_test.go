@@ -7,6 +7,7 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/wallettest"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // starvedWithOffer returns a starved wallet that has listed one offer.
@@ -25,7 +26,7 @@ func starvedWithOffer(t *testing.T) (*counter, protocol.PaymentID) {
 
 // hurry accepts as the front end does, and reports whether a signature was made.
 func (c *counter) hurry(id protocol.PaymentID, customer string, linked bool) (signed bool) {
-	c.Express.Accept(clock, []protocol.PaymentID{id}, customer, func(protocol.PublicKey, *protocol.Submit) bool {
+	c.Express.Accept(clock, Haste{Offers: []protocol.PaymentID{id}, Customer: customer}, func(protocol.PublicKey, wire.Value) bool {
 		signed = true
 		return linked
 	})
@@ -93,5 +94,22 @@ func TestAnAnswerIsNotCalledSentWhileItWaitsForItsBatch(t *testing.T) {
 	}
 	if !held {
 		t.Error("set-up: no answer waited")
+	}
+}
+
+func TestOneSendersDustCannotFillTheWayRoundTheCore(t *testing.T) {
+	c, _ := starvedWithOffer(t)
+	signed := 0
+	for i := range expressBytes / leastAnswer {
+		dust, _ := incoming("flood", i)
+		dust.PreparedAt = clock
+		if c.Show(dust); c.hurry(dust.Terms.ID(), "", true) {
+			signed++
+		}
+	}
+	other, _ := incoming("other", 0)
+	other.PreparedAt = clock
+	if c.Show(other); !c.hurry(other.Terms.ID(), "", true) || signed*leastAnswer > expressBytes/2+leastAnswer {
+		t.Errorf("%d of the dust went round the core, which must leave room for another sender", signed)
 	}
 }

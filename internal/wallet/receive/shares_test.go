@@ -142,3 +142,57 @@ func TestAWalletGainsNoWithdrawalsByInventingSenders(t *testing.T) {
 		t.Errorf("it spent %d of its quota with the notary", submits)
 	}
 }
+
+// Answers to bills come by the same call, also for an account that accepts automatically.
+func TestDustThatIsAnsweredByACallWaitsItsTurn(t *testing.T) {
+	for _, automatic := range []bool{false, true} {
+		c := accepting(t)
+		c.SetAutoAccept("0", automatic)
+		c.NeverAutoAccept = func(string) bool { return true }
+		var escrows []protocol.Escrow
+		for i := range 4 * customer.MaxChores {
+			dust, _ := incoming("flood", i)
+			escrows = append(escrows, dust)
+		}
+		other, _ := incoming("other", 0)
+		escrows = append(escrows, other)
+		c.Show(escrows...)
+		c.bytes.Charge(clock, "", submitBytesBurst)
+		for _, e := range escrows {
+			if refusal := c.Decide(e.Terms.ID(), "", true); refusal != nil {
+				t.Fatal(refusal)
+			}
+		}
+		told := map[string]bool{}
+		c.WhenSent(func() { told["other"] = true }, other.Terms.ID())
+		c.WhenSent(func() { told["flood"] = true }, escrows[len(escrows)-2].Terms.ID())
+		var answers []protocol.Response
+		round := func(later time.Duration) {
+			effects := c.Counter.Ready(clock.Add(later))
+			for _, e := range effects.Send {
+				if m, ok := e.Message.(*protocol.Submit); ok {
+					answers = append(answers, m.Responses...)
+				}
+			}
+			for _, news := range effects.Notify {
+				if sent, ok := news.(Sent); ok {
+					sent()
+				}
+			}
+		}
+		round(0)
+		if len(answers) != 1 || len(told) > 0 {
+			t.Fatalf("with no quota left, %d answers were sent, and callers were told: %v", len(answers), told)
+		}
+		round(100 * time.Millisecond)
+		if !slices.ContainsFunc(answers, func(a protocol.Response) bool { return a.Terms == other.Terms }) || !told["other"] || told["flood"] {
+			t.Errorf("%d were sent, which should include the other sender's; callers were told: %v", len(answers), told)
+		}
+		for later := 100 * time.Millisecond; !told["flood"] && later < time.Minute; later += longestGap {
+			round(later)
+		}
+		if !told["flood"] || len(answers) < len(escrows) {
+			t.Errorf("in the end %d of %d were sent", len(answers), len(escrows))
+		}
+	}
+}

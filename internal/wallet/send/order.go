@@ -78,8 +78,9 @@ func (s *Sender) parse(in client.Order) (order, *client.Error) {
 		return o, customer.Refuse(protocol.Malformed, "max_lock_ms must be from 1 to %d", config.LongestLock.Milliseconds())
 	case o.Urgency < 0 || o.Urgency > client.MaxUrgency:
 		return o, customer.Refuse(protocol.Malformed, "urgency must be from 0 to %d", client.MaxUrgency)
-	case o.Deadline < 0: // The year 0 in some zones is one that JSON cannot say, and would spoil the provider's events.
-		return o, customer.Refuse(protocol.Malformed, "the deadline is before 1970")
+	case !in.Deadline.IsZero() && o.Deadline <= 0:
+		// Zero would pass for no deadline. The year 0 in some zones is one that JSON cannot say, and would spoil the provider's events.
+		return o, customer.Refuse(protocol.Malformed, "the deadline must be after the start of 1970")
 	case o.Deadline.Sub(s.now) > customer.MaxDeadline:
 		return o, customer.Refuse(protocol.TooMuchTime, "the deadline must be within %v", customer.MaxDeadline)
 	}
