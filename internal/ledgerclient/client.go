@@ -42,7 +42,8 @@ type Client struct {
 	rival  string           // The last to claim an earlier term. It is asked again when the leader is lost.
 	// turn counts changes of leader, and is the low byte of each tag as sent. A
 	// reply from an earlier turn is dropped: the Changes before it may have been.
-	turn uint8
+	turn     uint64
+	informed bool // The stream has caught up in this turn.
 
 	tag     uint64
 	lanes   [lanes]lane
@@ -74,6 +75,7 @@ type request struct {
 	lane, cost int
 	sent       protocol.Instant // When it entered the window.
 	done       func(*protocol.Reply)
+	revise     func() wire.Value // See DoInformed.
 
 	place    uint64 // Among all that have been sent, when it last was.
 	held     bool   // It waits for room in the link.
@@ -111,6 +113,9 @@ func (c *Client) Complete() bool { return !c.watch.Held }
 // Leader names the replica that leads, or is empty.
 func (c *Client) Leader() string { return c.leader }
 
+// Session changes whenever our link to the leader ends, or another leads.
+func (c *Client) Session() uint64 { return c.turn }
+
 // Cursor is how far the stream has come, with no change missing.
 func (c *Client) Cursor() uint64 { return c.watch.After }
 
@@ -126,9 +131,29 @@ func (c *Client) DoFor(now protocol.Instant, party Party, body wire.Value, done 
 	c.queue(now, party, protocol.Request{Body: body}, done)
 }
 
+// DoInformed is Do for a command that depends on what others may have done while we had no link.
+// In each session it waits until the stream has caught up, and what is then sent is what revise returns.
+func (c *Client) DoInformed(now protocol.Instant, body wire.Value, revise func() wire.Value, done func(*protocol.Reply)) {
+	c.enqueue(now, Party{Account: accountIn(body)}, &request{Request: protocol.Request{Body: body}, done: done, revise: revise})
+}
+
+// inform sends the commands that have waited for the stream.
+func (c *Client) inform() {
+	c.informed = true
+	for _, tag := range slices.Sorted(maps.Keys(c.pending)) {
+		if r := c.pending[tag]; r.revise != nil {
+			c.sendWhenClear(r)
+		}
+	}
+}
+
 func (c *Client) queue(now protocol.Instant, party Party, m protocol.Request, done func(*protocol.Reply)) {
-	r := &request{Request: m, member: party.Member, done: done}
-	r.lane, r.cost = classify(m.Body)
+	c.enqueue(now, party, &request{Request: m, done: done})
+}
+
+func (c *Client) enqueue(now protocol.Instant, party Party, r *request) {
+	r.member = party.Member
+	r.lane, r.cost = classify(r.Body)
 	r.pressing = r.lane == executions // A claim waits for its answer.
 	if l := &c.lanes[r.lane]; l.waiting.Len() > 0 || l.sent >= window || !r.pressing && !c.linkHasRoom() {
 		l.waiting.Push(r, r.cost, party.Member, party.Account)
@@ -267,6 +292,9 @@ func (c *Client) Step(now protocol.Instant, from string, input any) {
 			}
 		}
 		c.onChanges(c.ahead.sift(m))
+		if m.Live && !c.informed {
+			c.inform()
+		}
 	case *protocol.Echo:
 		c.narrows.passed(m.Number)
 	case *protocol.Taken:
@@ -319,7 +347,7 @@ func (c *Client) repeatBusy(now protocol.Instant) {
 func (c *Client) reply(now protocol.Instant, m *protocol.Reply) {
 	tag := m.Tag >> 8
 	r := c.pending[tag]
-	if r == nil || r.held || uint8(m.Tag) != c.turn {
+	if r == nil || r.held || uint8(m.Tag) != uint8(c.turn) {
 		return
 	}
 	c.narrows.passed(r.place)
@@ -373,6 +401,7 @@ func (c *Client) lose(replica string) {
 		return
 	}
 	c.leader, c.term, c.live, c.turn = "", 0, false, c.turn+1
+	c.informed = false
 	c.narrows.clear()
 	if c.rival != "" {
 		c.out.Send(c.rival, &protocol.Hello{})
@@ -382,6 +411,7 @@ func (c *Client) lose(replica string) {
 
 func (c *Client) follow(leader string, term uint64) {
 	c.leader, c.term, c.live, c.turn = leader, term, false, c.turn+1
+	c.informed = false
 	c.unsure = flow.Queue[uint64]{}
 	clear(c.adopted) // The stream begins with those that the ledger has, which after a restore are fewer.
 	c.narrows.clear()
@@ -402,6 +432,9 @@ func (c *Client) send(r *request) {
 	if !r.pressing { // Or a steady stream of claims would keep all else out of the link.
 		c.narrows.sent++
 	}
+	if r.revise != nil {
+		r.Body = r.revise()
+	}
 	r.place, r.held = c.narrows.sent, false
-	c.out.Send(c.leader, &protocol.Request{Tag: r.Tag<<8 | uint64(c.turn), Body: r.Body, Within: r.Within})
+	c.out.Send(c.leader, &protocol.Request{Tag: r.Tag<<8 | c.turn&0xff, Body: r.Body, Within: r.Within})
 }

@@ -34,7 +34,7 @@ func (c *Client) linkHasRoom() bool { return !c.narrow() || c.narrows.sent-c.nar
 func (c *Client) sendWhenClear(r *request) {
 	r.pressing = r.pressing && c.mayOvertake(r)
 	switch {
-	case c.leader == "" || c.unsent || r.held:
+	case c.leader == "" || c.unsent || r.held || r.revise != nil && !c.informed:
 	case r.pressing || c.linkHasRoom():
 		c.send(r)
 	default:

@@ -7,15 +7,18 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
 // A wallet's process is paused and taken for dead, so a second is started. The first wakes, takes the links back, is
 // given an order, sends its Locks and dies before its Prepare has left the machine. The customer sends the order again.
 func TestAnOrderThatAnotherLivingProcessLockedIsNotRefused(t *testing.T) {
-	bugs.Open(t, 80, bugs.Always)
-	for _, name := range []string{"control: it goes to a new process", "it goes to the second process"} {
+	const (
+		control = "control: it goes to a new process"
+		rival   = "it goes to the second process"
+		unseen  = "the first has left no trace since it woke, and so must not lock"
+	)
+	for _, name := range []string{control, rival, unseen} {
 		t.Run(name, func(t *testing.T) {
 			s := newStory(t, lines(t, "ledger A\nledger B\nledger C\nconnector c0 on=(A,B)\nconnector c1 on=(B,C)"))
 			defer s.close()
@@ -48,6 +51,9 @@ func TestAnOrderThatAnotherLivingProcessLockedIsNotRefused(t *testing.T) {
 			second := m.process.core
 			switchTo(first)
 			play("wait 3s")
+			if name != unseen {
+				play("pay again\nsettle")
+			}
 
 			// Its Prepare is still in its socket when it dies. A connector goes down too, so that the order must fail.
 			s.listener = func(from *machine, e node.Envelope) {
@@ -59,14 +65,20 @@ func TestAnOrderThatAnotherLivingProcessLockedIsNotRefused(t *testing.T) {
 				}
 			}
 			key := client.KeyAt(s.now.Time(), [10]byte{})
-			play("pay %s\nuntil A/wallet sends=Lock\nwait 300ms\nkill c1", key)
-			if name == "it goes to the second process" {
-				switchTo(second)
+			want := client.Refunded
+			if name == unseen {
+				want = client.Refused // The audit checks that no Lock has left.
+				play("pay %s\nwait 600ms\nkill c1", key)
 			} else {
+				play("pay %s\nuntil A/wallet sends=Lock\nwait 300ms\nkill c1", key)
+			}
+			if name == control {
 				switchTo(nil)
+			} else {
+				switchTo(second)
 			}
 			o := s.byKey[key]
-			if !s.await(20*time.Second, func() bool { return o.answer != nil && o.answer.State.Final() }) || o.answer.State != client.Refunded {
+			if !s.await(20*time.Second, func() bool { return o.answer != nil && o.answer.State.Final() }) || o.answer.State != want {
 				t.Error(s.tell(o))
 			}
 		})

@@ -65,20 +65,23 @@ func (s *Sender) mayLockAtOnce(p *payment) bool {
 		return false // Our ledger may refuse the escrow as expired.
 	case p.slot.Attempt > 0:
 		return true
-	case s.mayPredate(p):
-		return false // An earlier process may have refused it, and its Void may yet commit.
+	case !s.alone(p):
+		return false // Another process may have refused it, and its Void may yet commit.
 	case p.slot.Time != 0:
 		return p.slot.Time <= s.now.Add(bounds.Skew)
 	}
 	return p.Order.Deadline != 0 && p.Deadline.Sub(s.now) <= brief
 }
 
-// mayPredate reports whether an earlier process of this wallet may have sent Locks for an order, and left no trace.
+// mayPredate reports whether another process of this wallet may have sent Locks for an order, and left no trace.
+func (s *Sender) mayPredate(p *payment) bool { return !s.first && s.mayBeOlder(p, s.started) }
+
+// mayBeOlder reports whether a process could have locked an order at once by some time.
 // Each of the two clocks may be a skew out, and a key's time may be a skew ahead.
-func (s *Sender) mayPredate(p *payment) bool {
-	o, latest := &p.Order, s.started.Add(3*s.home.Ledger.Bounds().Skew)
+func (s *Sender) mayBeOlder(p *payment, than protocol.Instant) bool {
+	o, latest := &p.Order, than.Add(3*s.home.Ledger.Bounds().Skew)
 	switch {
-	case s.first, o.Mode == client.Universal, o.Receiver.Ledger == s.home.Ledger.ID:
+	case o.Mode == client.Universal, o.Receiver.Ledger == s.home.Ledger.ID:
 		return false
 	case p.slot.Time != 0:
 		return p.slot.Time <= latest
@@ -115,7 +118,7 @@ func (s *Sender) readOne(p *payment, well bool) {
 	if well {
 		p.unread--
 	}
-	if p.unread == 0 {
+	if p.unread == 0 && (p.slot.Attempt > 0 || s.alone(p)) { // The reads may have been answered in a later session.
 		s.sendLocks(p)
 	}
 }

@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/wallettest"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // newFarCounter has one connector with plenty of room, a committee, and ledgers that are slow enough to lock in parallel.
@@ -20,6 +22,7 @@ func newFarCounter(t *testing.T) *counter {
 	c.Round("N", &protocol.Charters{Charters: []protocol.Charter{*wallettest.Charter(clock.Add(time.Hour))}})
 	c.Round("honest", &protocol.Room{Ledger: "B", Room: 1024, Share: 1024})
 	c.Round("A/0", &protocol.Changes{Stream: 1, Live: true, Cursor: 1, Charters: []protocol.Charter{*wallettest.Charter(clock.Add(time.Hour))}})
+	c.shown = true // As if it had made a payment already.
 	return c
 }
 
@@ -217,5 +220,36 @@ func TestAFullQueueAtOneConnectorDoesNotEndTheWaitAtAnother(t *testing.T) {
 		if !waits {
 			t.Errorf("%s has not waited at the connector that has room in its queue", key)
 		}
+	}
+}
+
+// Its Void is made, and lost with its link, before it can know that another process has been alive.
+func TestAVoidWaitsToLearnWhetherAnotherProcessHasLived(t *testing.T) {
+	for other, want := range map[bool]client.State{false: client.Refused, true: client.Refunded} {
+		c := newFarCounter(t)
+		c.order("before", 10, brief)
+		_, prepares := asked[*protocol.Prepare](c)
+		filled := protocol.Escrow{Prepare: *prepares[0], State: protocol.Prepared, PreparedAt: clock, Cursor: 2}
+		if other {
+			n := c.noteOf(&filled)
+			n.Tidy.Secret ^= 2
+			filled.Note = wire.Encode(n)
+		}
+		c.order("too dear", 5000, brief/2)
+		if c.Round("A/0", node.Down{}, &protocol.Leading{Term: 1}); len(requests[*protocol.Void](c)) > 0 {
+			t.Error("it repeats the Void before it has caught up")
+		}
+		if c.Round("A/0", &protocol.Changes{Stream: 2, Live: true, Cursor: 2, Escrows: []protocol.Escrow{filled}}); c.voidedAs() != want {
+			t.Errorf("another process has filled a slot: %v; the order is %s", other, c.voidedAs())
+		}
+	}
+}
+
+func TestNoLockLeavesOnReadsThatOutliveTheirLink(t *testing.T) {
+	c := newFarCounter(t)
+	c.order("k", 10, brief)
+	c.Round("A/0", node.Down{}, &protocol.Leading{Term: 1}, &protocol.Changes{Stream: 2, Live: true, Cursor: 1})
+	if reads, locks := len(requests[*protocol.Find](c)), c.answerReads(100, nil); reads != 1 || locks > 0 {
+		t.Errorf("%d reads of the slot were repeated, and %d Locks left", reads, locks)
 	}
 }

@@ -26,8 +26,6 @@ type Sender struct {
 	ledgers *ledgerclient.Set
 	market  *market.Market
 	postbox *protocol.Postbox
-	started protocol.Instant
-	first   bool   // Our ledger had no history when we started, so no process before us can have sent a Lock.
 	cursor  uint64 // Of the latest change that we have seen.
 
 	diskFull protocol.Instant // When our ledger last refused a slot for want of space.
@@ -43,6 +41,7 @@ type Sender struct {
 
 	standing flow.Recent[protocol.Address, bool] // Receivers that lately accepted automatically.
 
+	tenure
 	sweeping
 	gate
 	shares   shares
@@ -62,7 +61,12 @@ func New(c *config.Node, out *node.Outbox, home *customer.Home, ledgers *ledgerc
 }
 
 // SetTime begins a step or a round.
-func (s *Sender) SetTime(now protocol.Instant) { s.now = now }
+func (s *Sender) SetTime(now protocol.Instant) {
+	s.now = now
+	if s.process == 0 {
+		s.nameProcess()
+	}
+}
 
 // Reload adopts a new configuration. Payments under way keep the route and the committee that they have.
 func (s *Sender) Reload(c *config.Node) { s.config = c }
@@ -89,6 +93,7 @@ func (s *Sender) Step(from *market.Peer, input any) {
 // Changed acts on a change to an escrow, if it is one of our attempts.
 func (s *Sender) Changed(e *protocol.Escrow) {
 	if n := s.noteOf(e); n != nil {
+		s.witness(e, n)
 		s.sent(e, n)
 	}
 }
@@ -96,14 +101,19 @@ func (s *Sender) Changed(e *protocol.Escrow) {
 // CaughtUp says that Changed has had every escrow that was held when we started, as of a cursor.
 func (s *Sender) CaughtUp(cursor uint64) {
 	s.sweep(&sweep{from: cursor + 1, later: map[paymentKey]bool{}})
-	s.started, s.first = s.now, cursor == 0
+	s.session, s.started, s.first = s.home.Session(), s.now, cursor == 0
 	if cursor > 0 { // Otherwise the ledger is new, and nobody has been waiting.
 		s.startSlowly()
 	}
 }
 
 // Followed says that Changed has had every change up to a cursor.
-func (s *Sender) Followed(cursor uint64) { s.cursor = cursor }
+func (s *Sender) Followed(cursor uint64) {
+	s.cursor = cursor
+	if s.home.Live() && !s.current() {
+		s.resumeTenure()
+	}
+}
 
 // Ready ends a round, and returns when the next timer falls due, or zero.
 func (s *Sender) Ready() protocol.Instant {

@@ -7,6 +7,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 const (
@@ -114,7 +115,7 @@ func (s *Sender) invitation(p *payment) *protocol.Invitation {
 // the key may have been used before a crash that we remember nothing of.
 func (s *Sender) close(p *payment, why failure) {
 	s.enter(p, closing)
-	p.Failure, p.Locked = why, p.Locked || s.mayPredate(p)
+	p.Failure = why
 	if was := p.previous; was != nil { // The note describes the last attempt that was made, and not one that was only planned.
 		p.Nonce, p.Early = was.Nonce, was.Early
 		p.setHops(was.Hops)
@@ -123,7 +124,14 @@ func (s *Sender) close(p *payment, why failure) {
 }
 
 func (s *Sender) void(p *payment) {
-	s.home.Do(s.now, &protocol.Void{Slot: p.slot, Note: s.noteFor(p)}, s.replyTo(p.ticket(), voidSlot{}))
+	t, void := p.ticket(), &protocol.Void{Slot: p.slot, Note: s.noteFor(p)}
+	s.home.DoInformed(s.now, void, func() wire.Value {
+		if !t.stale() && !p.Locked && s.mayPredate(p) {
+			p.Locked = true
+			void = &protocol.Void{Slot: p.slot, Note: s.noteFor(p)}
+		}
+		return void
+	}, s.replyTo(t, voidSlot{}))
 }
 
 func (s *Sender) voided(p *payment, r *protocol.Reply) {

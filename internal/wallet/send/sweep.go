@@ -21,14 +21,15 @@ type sweeping struct {
 	tidied protocol.Instant
 }
 
-// A mark is such a cursor. We also see the notes of accounts that we only watch, so it shows who made it.
+// A mark is such a cursor. We also see the notes of accounts that we only watch, so it shows who made it:
+// the wallet by the high bits of Secret, and which of its processes by the rest.
 type mark struct{ Cursor, Secret uint64 }
 
 func (m *mark) Code(c *wire.Coder) { c.Fields(&m.Cursor, &m.Secret) }
 
 func (s *Sender) mark(cursor uint64) mark {
 	secret := s.config.Secret("tidy", &cursor)
-	return mark{cursor, binary.BigEndian.Uint64(secret[:])}
+	return mark{cursor, binary.BigEndian.Uint64(secret[:])&^processMask | s.process}
 }
 
 // A sweep is that reading, as far as it has come.
@@ -60,8 +61,8 @@ func (s *Sender) sweep(sw *sweep) {
 			}
 			if key, n := (paymentKey{e.Payer, e.Key}), s.noteOf(e); n != nil && !sw.later[key] {
 				sw.later[key] = true
-				if n.Tidy.Cursor > s.tidy.Cursor && n.Tidy == s.mark(n.Tidy.Cursor) {
-					s.tidy = n.Tidy
+				if n.Tidy.Cursor > s.tidy.Cursor && n.Tidy.Secret>>processBits == s.mark(n.Tidy.Cursor).Secret>>processBits {
+					s.tidy = s.mark(n.Tidy.Cursor)
 				}
 				if e.State == protocol.Refunded {
 					s.resume(key, e)
