@@ -76,6 +76,8 @@ func (w *Wallet) Step(now protocol.Instant, from string, input any) {
 	case node.Strain:
 		w.receiver.Strain(m)
 		w.market.Strain(m)
+	case market.ListingsKept:
+		w.market.Kept(m)
 	case node.Reload:
 		w.reload(m.Config)
 	case *protocol.Listing:
@@ -153,6 +155,11 @@ func (w *Wallet) reload(c *config.Node) {
 
 // Recall has the wallet keep its record of bad connectors, as market.Recall says. It must be called before the first step.
 func (w *Wallet) Recall(saved []byte, write func([]byte) error) { w.market.Recall(saved, write) }
+
+// RecallListings has the wallet keep connectors' listings, as market.RecallListings says. It must be called before the first step.
+func (w *Wallet) RecallListings(saved []byte, write func([]byte) error) {
+	w.market.RecallListings(saved, write)
+}
 
 // Cursor is how far we have followed our ledger.
 func (w *Wallet) Cursor() uint64 { return w.cursor }

@@ -98,7 +98,10 @@ func TestOpenPaymentsOpensNothingUnlessConfigured(t *testing.T) {
 	n.Check(err)
 	wallet := n.Nodes["B/wallet"]
 	files, err := wallet.Disk.List(wallet.Config.Resolve(wallet.Config.Data))
-	if n.Check(err); slices.ContainsFunc(files, func(name string) bool { return !strings.HasPrefix(name, "directory") }) || account.Available != 100001 {
+	unexpected := func(name string) bool {
+		return !strings.HasPrefix(name, "directory") && strings.TrimSuffix(name, ".new") != "listings"
+	}
+	if n.Check(err); slices.ContainsFunc(files, unexpected) || account.Available != 100001 {
 		t.Errorf("files %q, account %+v", files, account)
 	}
 	if _, err := n.Wallet("B").Grants(t.Context(), "B:2"); err == nil || !strings.Contains(err.Error(), "open_payments = true") {

@@ -86,6 +86,7 @@ func (m *Market) adopt(p *Peer, l *protocol.Listing) bool {
 	if !p.Firm.Signed(m.now, l.Statement(), l.Signature) {
 		return false
 	}
+	m.keeper.relisted(p, l)
 	p.listing, p.club, m.edges = l, route.ClubOf(l.Trust, m.listing.Trust.Notaries), nil
 	if p.Role == config.Wallet {
 		delete(m.atlas, p.Ledger)

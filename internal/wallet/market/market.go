@@ -35,6 +35,7 @@ type Market struct {
 	atlas    atlas
 	timings  timings
 	archive  archive
+	keeper   keeper
 	edges    *route.Graph[*Peer] // Nil when a listing or a charge has changed.
 	committees
 }
@@ -115,6 +116,7 @@ func (m *Market) Ready() {
 	m.meter.Ready(m.now)
 	m.relist()
 	m.save()
+	m.keepListings()
 }
 
 // trustGrace is how long after a change of trust we still take an escrow under

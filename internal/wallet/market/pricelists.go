@@ -1,0 +1,95 @@
+package market
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+// A changed listing is written so long after the last write at the latest. Delays change all the
+// time and can wait, though not for ever: a listing that was signed with an old key may no longer verify.
+const (
+	keepRoutes = time.Second
+	keepRest   = time.Minute
+)
+
+// The keeper has connectors' listings outlast a restart. While one is down, only its listing says that a route
+// could be atomic. If every wallet forgot that, as in a power cut, the outage would make auto payments universal.
+type keeper struct {
+	write   func([]byte) error // Nil if nothing is kept.
+	gap     time.Duration      // From the last write to the next. Zero if nothing has changed.
+	writing bool
+	wrote   protocol.Instant
+}
+
+type keptListings struct{ All []protocol.Hearsay }
+
+func (k *keptListings) Code(c *wire.Coder) { c.Fields(wire.List(&k.All)) }
+
+func init() { wire.Stored[keptListings]("wallet listings", 1) }
+
+// ListingsKept is the input that follows a write of the listings.
+type ListingsKept struct{ failed bool }
+
+// RecallListings takes what an earlier run saved, as hearsay, and has write called in a job with each change from now on.
+func (m *Market) RecallListings(saved []byte, write func([]byte) error) {
+	var kept keptListings
+	if err := wire.Decode(saved, &kept); err != nil && len(saved) > 0 {
+		slog.Warn("carrying on without connectors' saved listings", "cause", err)
+		kept.All = nil
+	}
+	for i := range kept.All {
+		if p := m.peers[kept.All[i].Lister]; p != nil && p.unknown() {
+			m.adopt(p, &kept.All[i].Listing)
+		}
+	}
+	m.keeper = keeper{write: write}
+}
+
+// relisted notes that a listing is about to replace a peer's last.
+func (k *keeper) relisted(p *Peer, l *protocol.Listing) {
+	switch was := p.listing; {
+	case p.Role != config.Connector:
+	case was == nil || !slices.Equal(was.Pairs, l.Pairs) || !was.Trust.Equal(l.Trust):
+		k.gap = keepRoutes
+	case k.gap == 0:
+		k.gap = keepRest
+	}
+}
+
+// Kept takes the outcome of a write.
+func (m *Market) Kept(outcome ListingsKept) {
+	m.keeper.writing = false
+	if outcome.failed && m.keeper.gap == 0 {
+		m.keeper.gap = keepRest
+	}
+}
+
+func (m *Market) keepListings() {
+	k := &m.keeper
+	if k.write == nil || k.gap == 0 || k.writing {
+		return
+	}
+	if m.now.Sub(k.wrote).Abs() < k.gap {
+		m.out.WakeAt(k.wrote.Add(k.gap))
+		return
+	}
+	k.gap, k.writing, k.wrote = 0, true, m.now
+	kept, write := new(keptListings), k.write
+	for _, p := range m.listers {
+		if p.Role == config.Connector && p.listing != nil {
+			kept.All = append(kept.All, protocol.Hearsay{Lister: p.Name, Listing: *p.listing})
+		}
+	}
+	m.out.Do(func() (any, error) {
+		err := write(wire.Encode(kept))
+		if err != nil {
+			slog.Warn("could not save connectors' listings", "error", err)
+		}
+		return ListingsKept{err != nil}, nil
+	})
+}
