@@ -3,6 +3,7 @@ package node
 import (
 	"container/heap"
 	"iter"
+	"time"
 
 	"example.com/relay/protocol"
 )
@@ -46,6 +47,19 @@ func (t *Timers[T]) Due(now protocol.Instant) iter.Seq[T] {
 		for len(t.instants) > 0 && t.Next() <= now && yield(t.take()) {
 		}
 	}
+}
+
+// StepBack is the least by which a clock must go back for timers to need Rewind.
+const StepBack = time.Second
+
+// Rewind makes every item fall due so much sooner. It is for when the clock has gone back by that.
+func (t *Timers[T]) Rewind(by time.Duration) {
+	items := make(map[protocol.Instant][]T, len(t.items))
+	for i, at := range t.instants {
+		t.instants[i] = at.Add(-by)
+		items[t.instants[i]] = t.items[at]
+	}
+	t.items = items
 }
 
 func (t *Timers[T]) take() T {

@@ -1,17 +1,21 @@
 # 75. An order taken while the wallet's clock is ahead gets no answer, and is paid hours or a year later
 
-- State: open
+- State: fixed
 - Class: D
 - Takes: an ordinary fault
 - Found by: the opening review
-- Tests: `TestAnOrderEndsThoughItsWalletsClockWasAheadForASecond`
+- Tests: `TestAnOrderEndsThoughItsWalletsClockWasAheadForASecond`, `TestAnAnswerIsRepeatedThoughTheClockWasAheadWhenItWasGiven`
 
-**Seen at ccfae1d** (simulator): "five minutes after the clock was put right: k: no answer"; "3h0m1s after it was ordered: k: paid, atomic"; 2 of 2 cases in 1 run (deterministic), 0.2 s; the control passes.
+**How it showed.** The wallet's clock is three hours ahead for one second, and an order with no deadline arrives. The call was not answered, and no ledger knew of the order. Three hours later the wallet paid it.
+A customer who had given up and used a new key had then paid twice.
 
-**How it shows.** The wallet's clock is three hours ahead for one second, and an order with no deadline arrives. The call is not answered, and no ledger knows of the order. Three hours later the wallet pays it, if it has not restarted. A customer who gave up and used a new key has paid twice.
+**Cause.** No charter reached the false deadline, so the payment paused. Its timer, the time at which it would give up, and its deadline were all instants of the wrong clock.
 
-**Promise broken.** wallet.md: the default deadline "is 30 s", and an order "that has waited for half of its time is refused". Promise 7 holds by its letter.
+**The fix.** When the clock goes back by a second or more, the sender moves its timers and its payments' waits back by as much (`Timers.Rewind`, `send/clock.go`).
+A payment that has locked nothing, and whose deadline is now over a minute further off than it was meant to be, is refused as `too_much_time`, as its ledger would refuse it.
+The receiver's timers had the same flaw: an answer that was given while the clock was ahead was not repeated for hours. They are moved too.
 
-**Cause.** No charter reaches the false deadline, so `hesitate` (`send/propose.go`) pauses the payment. `Sender.after` (`send/step.go`) sets its timer as a wall-clock instant, and so are `giveUp` and the deadline. When the clock goes back, all three are hours off. The payment was seen in the stage `pausing`, with its timer 10,799 s ahead.
+**What it costs.** If the clock is wrongly *behind* for a moment, the payments that are being planned are refused, and other timers fire early once it is right. No format changed.
+The timers of ledgers, notaries and connectors were not examined for this fix.
 
-**A way to fix it.** In `Sender.SetTime`, notice a clock that has gone back, wake every waiting payment, and let those that have locked nothing give up. Tried in eight lines: the test passes. Every other `node.Timers` has the same flaw, in connectors too, so one shared way to shift timers would be better. It must be in the cores: the simulator gives them their time directly.
+**The tests.** Without the fix, the simulator's test said "five minutes after the clock was put right: k: no answer", for steps of three hours and of a year. With it both orders end. That is the case that first showed the bug.

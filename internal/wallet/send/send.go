@@ -42,7 +42,7 @@ type payment struct {
 
 	// These count changes of slot, hops or terms, and entries into a stage, for tickets.
 	attempts, visits uint32
-	wake             protocol.Instant // When its timer fires. Zero if it has none.
+	wake             protocol.Instant // When its timer was set to fire. Zero if it has none.
 
 	turn          turn
 	needsApproval bool // Its receiver's wallet has declined a prompt attempt.

@@ -62,9 +62,12 @@ func New(c *config.Node, out *node.Outbox, home *customer.Home, ledgers *ledgerc
 
 // SetTime begins a step or a round.
 func (s *Sender) SetTime(now protocol.Instant) {
+	back := s.now.Sub(now)
 	s.now = now
 	if s.process == 0 {
 		s.nameProcess()
+	} else if back >= node.StepBack {
+		s.rewind(back)
 	}
 }
 
