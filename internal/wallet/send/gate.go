@@ -23,6 +23,7 @@ import (
 type gate struct {
 	window  float64
 	moving  int
+	movers  int               // The accounts that have any moving.
 	queue   []*payment        // Oldest first.
 	through []*payment        // Those lately let in, in that order.
 	lines   map[string]*line  // By sender.
@@ -56,8 +57,9 @@ const (
 	headroom = 64 // How far a careful wallet's window may exceed its use.
 	share    = 16 // What a window gains in each transit, so that longer routes are not starved.
 	// One account's part is at most half the window, and this. The network works through so many in a tenth of a second.
-	maxPart   = 256
-	smallPart = 8 // One in this many places.
+	maxPart     = 256
+	smallPart   = 8 // One in this many places.
+	fewAccounts = headroom / 2
 
 	// The reasons for care, besides notaries that are behind.
 	overStrain = node.Strain(time.Millisecond) // Beyond this, rounds are as far apart as they get.
@@ -125,7 +127,7 @@ func (s *Sender) next() *payment {
 	for range s.parkOlder(stuck) {
 		s.learn(maxTransit) // Nothing has overtaken it, so everything is slow.
 	}
-	if p := s.newest(&s.queue, int(s.window)); p != nil {
+	if p := s.newest(&s.queue, int(s.window), s.heldByFew()); p != nil {
 		return p
 	}
 	if p := s.nextInLine(); p != nil {
@@ -134,21 +136,25 @@ func (s *Sender) next() *payment {
 	return s.nextBesieging()
 }
 
-// newest moves the last payment of a queue that may move, if fewer than so many are moving.
-func (s *Sender) newest(queue *[]*payment, window int) *payment {
+// heldByFew reports whether so few accounts have payments in the window that, if it is full, the trouble may be theirs alone.
+// Any other account may then have one beyond it. In real overload the window is shared by many, and this adds nothing.
+func (s *Sender) heldByFew() bool { return s.movers < min(int(s.window), fewAccounts) }
+
+// newest moves the last payment of a queue that may move, if fewer than so many are moving, or if it may go beyond that.
+func (s *Sender) newest(queue *[]*payment, window int, beyond bool) *payment {
 	q := *queue
 	defer func() { *queue = q }()
 	for len(q) > 0 && q[0].stage != queued {
 		q[0], q = nil, q[1:]
 	}
-	for last := len(q) - 1; last >= 0 && s.moving < window; last-- {
+	for last := len(q) - 1; last >= 0 && (s.moving < window || beyond); last-- {
 		p := q[last]
 		q[last], q = nil, q[:last]
 		if p.stage != queued {
 			continue
 		}
 		l := s.lineOf(p.Order.Sender)
-		if len(l.waiting) == 0 && s.mayMove(l) {
+		if len(l.waiting) == 0 && (l.moving == 0 || s.moving < window && s.mayMove(l)) {
 			return s.move(p, l)
 		}
 		// It waits only for its sender's own, so it may wait longer than for a full network.
@@ -161,8 +167,11 @@ func (s *Sender) newest(queue *[]*payment, window int) *payment {
 
 // nextInLine moves the oldest payment of the line whose turn it is.
 func (s *Sender) nextInLine() (p *payment) {
-	for p == nil && s.turns.Len() > 0 && s.moving < int(s.window) {
-		l, _ := s.turns.Pop()
+	for p == nil && s.turns.Len() > 0 {
+		l := s.nextTurn()
+		if l == nil {
+			break
+		}
 		if len(l.waiting) > 0 && s.mayMove(l) {
 			first := l.waiting[0]
 			l.waiting[0], l.waiting = nil, l.waiting[1:]
@@ -175,6 +184,20 @@ func (s *Sender) nextInLine() (p *payment) {
 	return p
 }
 
+// nextTurn takes the turn of a line that has a place in the window or beyond it, or returns nil.
+func (s *Sender) nextTurn() *line {
+	if s.moving < int(s.window) {
+		l, _ := s.turns.Pop()
+		return l
+	}
+	if s.heldByFew() {
+		for l := range s.turns.Serve(func(l *line) bool { return l.moving == 0 }) {
+			return l
+		}
+	}
+	return nil
+}
+
 // mayMove reports whether an account has less than its part. As in a flow.Room it may hold
 // no more than is left free, or two whose payments are stuck would fill the window. But the
 // window is meant to be full in overload, and then any account may have a small part.
@@ -184,6 +207,9 @@ func (s *Sender) mayMove(l *line) bool {
 
 func (s *Sender) move(p *payment, l *line) *payment {
 	p.letIn, s.through = s.now, append(s.through, p)
+	if l.moving == 0 {
+		s.movers++
+	}
 	s.moving++
 	l.moving++
 	return p
@@ -246,6 +272,9 @@ func (s *Sender) park(p *payment) {
 		s.moving--
 		l := s.lines[p.Order.Sender]
 		l.moving--
+		if l.moving == 0 {
+			s.movers--
+		}
 		s.review(l)
 	}
 }

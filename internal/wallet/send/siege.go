@@ -38,7 +38,7 @@ func (s *Sender) nextBesieging() *payment {
 	if s.siege.most != 0 && s.siege.admitted >= s.siege.most {
 		return nil
 	}
-	p := s.newest(&s.siege.queue, int(s.window)/2)
+	p := s.newest(&s.siege.queue, int(s.window)/2, false)
 	if p != nil {
 		s.siege.admitted++
 	}
