@@ -24,6 +24,7 @@ import (
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
@@ -245,6 +246,24 @@ func TestOrdersDoNotHoldTheirCallerThroughALongRound(t *testing.T) {
 	}
 	if p, err := b.Payment(ctx, o.Sender, o.Key); wallet.RefusalOf(err) != protocol.NotFound {
 		t.Errorf("the refused order was taken: %+v, %v", p, err)
+	}
+}
+
+// The customer has one order, and no offer whose acceptance its call could hold up.
+func TestAStarvedWalletDoesNotTellAQuietCustomerThatItIsBusy(t *testing.T) {
+	bugs.Open(t, 209, bugs.Sometimes)
+	slow.Test(t)
+	var next atomic.Int64
+	n, _, b := startStarved(t, func(core node.Core) node.Core { return &longRound{Core: core, rest: &next} })
+	ctx := t.Context()
+	quiet := ownConnections(n.Directory.Member("B/wallet").API, must(b.Token(ctx, "B:2")))
+	next.Store(int64(2 * time.Second))
+	go b.Offers(ctx)
+	for next.Load() != 0 {
+		time.Sleep(time.Millisecond)
+	}
+	if _, err := quiet.Batch(ctx, client.Batch{Orders: []client.Order{atomicOrder("only", "B:2", "A:1", time.Minute)}}); err != nil {
+		t.Errorf("its only order was refused: %v", err)
 	}
 }
 
