@@ -25,9 +25,10 @@ func (m *Ping) Code(c *wire.Coder) { c.Fields(&m.Number, &m.Answer) }
 type Echo struct {
 	Number uint64
 	Answer bool
+	Clock  Instant // In an answer, the sender's. A ledger of one replica checks its own against it.
 }
 
-func (m *Echo) Code(c *wire.Coder) { c.Fields(&m.Number, &m.Answer) }
+func (m *Echo) Code(c *wire.Coder) { c.Fields(&m.Number, &m.Answer, &m.Clock) }
 
 // A Seek tries a route, and is answered by the same route.
 type Seek struct {

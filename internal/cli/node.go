@@ -36,6 +36,10 @@ func nodeCommands() []*cobra.Command {
 			// It is off because old machines that are only cut off go on as a second ledger. See journal/bugs/286-two-frozen.md.
 			Flag: "old-machines-off", Role: config.Replica, Run: ledger.RunWith(ledger.Options{OldMachinesOff: true}),
 			Usage: "give your word that the machines which were replaced are off for good, so that a majority of new disks may join",
+		}, variant{
+			// It is off because a false word gives the ledger a wrong time. See journal/bugs/243-lone-start-ahead.md.
+			Flag: "clock-is-right", Role: config.Replica, Run: ledger.RunWith(ledger.Options{ClockIsRight: true}),
+			Usage: "give your word that a lone replica's clock is right, whatever its callers' clocks or its log say",
 		}),
 		nodeCommand(config.Notary, "Run a notary"),
 		nodeCommand(config.Connector, "Run a connector", variant{
@@ -81,9 +85,12 @@ func nodeCommand(role config.Role, short string, variants ...variant) *cobra.Com
 			return admin.Serve(cmd.Context(), c, run)
 		},
 	}
+	var flags []string
 	for _, v := range variants {
 		cmd.Flags().Bool(v.Flag, false, v.Usage)
+		flags = append(flags, v.Flag)
 	}
+	cmd.MarkFlagsMutuallyExclusive(flags...)
 	return cmd
 }
 

@@ -4,47 +4,147 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
+	"maps"
+	"slices"
 	"time"
 
+	"example.com/relay/internal/config"
 	"example.com/relay/protocol"
 )
 
-// The time in the log never goes back, so a clock that is ahead costs an outage as long as its error. A lone replica has
-// no other clock to ask, but its machine counts the time of most pauses. After a long leap beyond that,
-// it does not lead until the new time has lasted. It cannot go on with the old time meanwhile: after a real pause that would make late claims timely.
+// The time in the log does not go back, so a clock that is ahead costs an outage as long as its error. A lone replica has
+// no peer's clock to ask. So it does not lead with a time that it cannot account for, by its log and its machine's uptime,
+// until most of its callers' clocks have reached that time, or it has lasted. It cannot go on with the old time
+// meanwhile: after a real pause that would make late claims timely.
 const (
 	// maxLeap is believed at once. It is longer than any pause that a ledger's bounds should allow for.
 	maxLeap = time.Minute
-	// leapRatio makes a longer leap last a second for each minute. That is what an uncounted pause costs, and it bounds what a bad clock can.
+	// leapRatio lets a longer leap be believed once it has lasted a second for each minute, in case it is the callers who are wrong.
 	leapRatio = 60
+	// pollTime lets distant callers answer, or a near one that shares the replica's clock would always decide.
+	pollTime = 3 * TickEvery
+	// horizon is the furthest that a wallet puts an expiry: an hour to the deadline, and the longest lock after it.
+	horizon = time.Hour + config.LongestLock
 )
 
-var errLeap = errors.New("its clock has leapt ahead: put the clock right, or if it is right, wait a second for each minute of the leap or restart the replica")
+var errLeap = errors.New("its clock has leapt ahead, and its callers' clocks have not: put the clock right, or if it is right, restart the replica with --clock-is-right")
 
 // A leapGuard watches a lone replica's clock.
 type leapGuard struct {
-	started  bool
+	vouched  bool             // The operator says that the clock is right at this start.
+	started  bool             // It has believed some reading.
 	believed protocol.Instant // The latest time that it has believed, aged by ticks.
-	doubts   bool
-	lasted   time.Duration // How long it has doubted.
+	doubt    *leapDoubt
 }
 
-// see takes a reading of the clock. It believes the first, and any that the log has reached.
-func (g *leapGuard) see(now, logTime protocol.Instant) {
-	g.believed = max(g.believed, logTime)
-	if !g.started || now <= g.believed.Add(max(maxLeap, leapRatio*g.lasted)) {
-		*g = leapGuard{started: true, believed: max(g.believed, now)}
+type leapDoubt struct {
+	lasted time.Duration
+	// What the callers' clocks last said: those of the wallet, the operator and the holders of accounts, and the rest.
+	parties, others map[string]protocol.Instant
+	disputed        bool // Callers have answered, and did not bear it out.
+}
+
+// trustsClock reports whether a replica that has applied its whole log may lead with its clock as it is.
+func (r *Replica) trustsClock() bool {
+	if len(r.ledger.Replicas) > 1 {
+		return true
+	}
+	g := &r.leap
+	if g.vouched {
+		r.setTimeBack()
+	}
+	g.believed = max(g.believed, r.book.Now())
+	limit := maxLeap
+	if g.doubt != nil {
+		limit = max(limit, leapRatio*g.doubt.lasted)
+	}
+	switch {
+	case g.vouched, !g.started && r.book.Now() == 0, r.clock <= g.believed.Add(limit):
+		g.believe(r.clock)
+	case g.doubt == nil:
+		g.doubt = &leapDoubt{parties: map[string]protocol.Instant{}, others: map[string]protocol.Instant{}}
+	}
+	return g.doubt == nil && !r.group.Saving()
+}
+
+func (g *leapGuard) believe(now protocol.Instant) {
+	*g = leapGuard{started: true, believed: max(g.believed, now)}
+}
+
+// setTimeBack undoes a wrong time in the log, as far as is safe. Callers have been told that escrows were
+// too late, and may have acted on that. It stays true of every one that a wallet with a right clock can have sent.
+func (r *Replica) setTimeBack() {
+	if to := r.clock.Add(horizon); to < r.book.Now() {
+		slog.Warn("setting the ledger's time back: it takes escrows again once that time has come", "from", r.book.Now().Time(), "to", to.Time())
+		r.book.SetBack(to)
+		r.group.Save() // No entry says this, so none may follow until a checkpoint does.
+	}
+}
+
+// tickLeap polls the callers' clocks, if the time that the machine has counted does not explain a leap.
+func (r *Replica) tickLeap(passed time.Duration) {
+	g := &r.leap
+	g.believed = g.believed.Add(cmp.Or(passed, TickEvery))
+	d := g.doubt
+	if d == nil || r.clock <= g.believed.Add(maxLeap) {
 		return
 	}
-	if !g.doubts {
-		slog.Error(errLeap.Error(), "from", g.believed.Time(), "to", now.Time())
+	due := d.lasted%pollTime == 0
+	d.lasted += TickEvery
+	if !due {
+		return
 	}
-	g.doubts = true
+	if d.borneOut(r.clock) {
+		g.believe(r.clock)
+		return
+	}
+	if len(d.parties)+len(d.others) > 0 && !d.disputed {
+		d.disputed = true
+		slog.Error(errLeap.Error(), "from", g.believed.Time(), "to", r.clock.Time())
+	}
+	r.greetListeners()
+	for _, name := range slices.Sorted(maps.Keys(r.greeted)) {
+		r.out.Send(name, &protocol.Echo{})
+	}
 }
 
-func (g *leapGuard) tick(passed time.Duration) {
-	g.believed = g.believed.Add(cmp.Or(passed, TickEvery))
-	if g.doubts {
-		g.lasted += TickEvery
+// borneOut reports whether most of the callers that have answered have clocks that have about reached a time.
+// Any member may call, so the others count only if none of the ledger's own parties has answered.
+func (d *leapDoubt) borneOut(now protocol.Instant) bool {
+	clocks := d.parties
+	if len(clocks) == 0 {
+		clocks = d.others
+	}
+	reached := 0
+	for _, clock := range clocks {
+		if clock >= now.Add(-maxLeap) {
+			reached++
+		}
+	}
+	return 2*reached > len(clocks)
+}
+
+func (r *Replica) hearClock(from string, clock protocol.Instant) {
+	d := r.leap.doubt
+	if d == nil {
+		return
+	}
+	if clock == 0 && !r.leap.started {
+		clock = r.clock // An earlier release gives no time, and would hold up the first start after an upgrade.
+	}
+	if from == r.ledger.Wallet || from == r.ledger.Operator || r.book.Holders(from) != nil {
+		d.parties[from] = clock
+	} else {
+		d.others[from] = clock
 	}
 }
+
+func (g *leapGuard) forget(caller string) {
+	if g.doubt != nil {
+		delete(g.doubt.parties, caller)
+		delete(g.doubt.others, caller)
+	}
+}
+
+// disputed reports whether the doubt keeps a caller waiting. With none in touch, the first to come will settle it.
+func (g *leapGuard) disputed() bool { return g.doubt != nil && g.doubt.disputed }

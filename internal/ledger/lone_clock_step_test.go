@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -45,12 +44,14 @@ func TestALoneReplicaBelievesALeapThatLasts(t *testing.T) {
 	c := newCluster(t, 1, 0).up()
 	h, p := c.leader(), escrow(protocol.Universal, slot("1", 1), "carol", c.now.Add(time.Minute))
 	c.member("wallet").ok(p)
+	c.hosts["wallet"].skew = -10 * time.Minute // So that nobody bears the leap out.
 	h.paused = c.now.Add(10 * time.Minute)
 	c.pass(10*time.Minute + 5*time.Second)
 	if err := h.replica.Unready(); !errors.Is(err, errLeap) {
 		t.Errorf("5 s after a pause of 10 minutes it says: %v", err)
 	}
 	began := c.now
+	c.hosts["carol"].skew = -10 * time.Minute
 	if c.member("carol").ask(claim(p)).Refusal == protocol.OK {
 		t.Error("a claim that was sent after the expiry succeeded")
 	}
@@ -80,7 +81,6 @@ func TestALoneReplicaServesAtOnceAfterAPauseThatItsMachineCounted(t *testing.T) 
 }
 
 func TestALoneReplicaDoesNotBlameItsClockForAPause(t *testing.T) {
-	bugs.Open(t, 309, bugs.Always)
 	var log strings.Builder
 	defer slog.SetDefault(slog.Default())
 	slog.SetDefault(slog.New(slog.NewTextHandler(&log, nil)))
@@ -95,7 +95,6 @@ func TestALoneReplicaDoesNotBlameItsClockForAPause(t *testing.T) {
 
 // A virtual machine may be suspended without its knowledge, and then only finds that its clock has been set.
 func TestALoneReplicaServesAtOnceAfterAPauseThatItsMachineMissed(t *testing.T) {
-	bugs.Open(t, 206, bugs.Always)
 	t.Parallel()
 	if err := pausedFor(t, time.Hour, false); err != nil {
 		t.Error(err)
@@ -116,7 +115,6 @@ func TestALoneReplicaDoesNotDoubtAClockThatWasBehindAndIsPutRight(t *testing.T) 
 }
 
 func TestALoneReplicaOutlivesAStartWithItsClockAhead(t *testing.T) {
-	bugs.Open(t, 243, bugs.Always)
 	t.Parallel()
 	c := newCluster(t, 1, 0).up()
 	c.pay(1)
@@ -128,4 +126,85 @@ func TestALoneReplicaOutlivesAStartWithItsClockAhead(t *testing.T) {
 	h.skew = 0
 	c.pass(5 * time.Minute)
 	c.member("wallet").ok(escrow(protocol.Universal, slot("1", "later"), "carol", c.now.Add(time.Hour)))
+}
+
+func TestALoneReplicasCallersBearOutAPauseThatItsMachineMissed(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0).up()
+	h, p := c.leader(), escrow(protocol.Universal, slot("1", 1), "carol", c.now.Add(time.Minute))
+	c.member("wallet").ok(p)
+	for _, liar := range []string{"mallory", "standby", colluders[0]} {
+		c.member(liar).host.skew = -24 * time.Hour
+	}
+	carol := c.member("carol")
+	c.pass(time.Second)
+	h.paused = c.now.Add(3 * time.Hour)
+	c.pass(3 * time.Hour)
+	began := c.now
+	if carol.ask(claim(p)).Refusal == protocol.OK {
+		t.Error("a claim that was sent after the expiry succeeded")
+	}
+	if waited := c.now.Sub(began); waited > time.Second {
+		t.Errorf("it took %v to answer", waited)
+	}
+	c.wantState(p, protocol.Refunded)
+}
+
+func TestOneCallerThatSharesALoneReplicasBadClockDoesNotBearItOut(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0).up()
+	h := c.leader()
+	c.member("carol")
+	c.pay(1)
+	h.skew, c.hosts["wallet"].skew = 24*time.Hour, 24*time.Hour
+	if c.pass(time.Minute); !errors.Is(h.replica.Unready(), errLeap) || c.leader() != nil {
+		t.Errorf("it says: %v", h.replica.Unready())
+	}
+}
+
+func TestALoneReplicaStartsPromptlyAfterALongTimeDown(t *testing.T) {
+	t.Parallel()
+	for _, witness := range []string{"its wallet", "a wallet of an earlier release", "its operator"} {
+		c := newCluster(t, 1, 0).up()
+		c.pay(1)
+		h, wallet := c.leader(), c.hosts["wallet"]
+		c.kill(wallet)
+		c.kill(h)
+		c.pass(40 * 24 * time.Hour)
+		wallet.earlier = witness == "a wallet of an earlier release"
+		if witness == "its operator" {
+			wallet.skew = -time.Hour
+		}
+		began := c.now
+		c.startWith(h, Options{ClockIsRight: witness == "its operator"})
+		if c.pay(1); c.now.Sub(began) > time.Second {
+			t.Errorf("on the word of %s it took %v", witness, c.now.Sub(began))
+		}
+	}
+}
+
+// Every clock is a year ahead, as when all are on one machine, so the log takes that time.
+func TestAnOperatorCanSetALoneReplicasTimeBack(t *testing.T) {
+	t.Parallel()
+	for _, cutAfter := range []time.Duration{0, ms, 2 * ms, 3 * ms, 4 * ms, time.Second} {
+		c := newCluster(t, 1, 0).up()
+		h, wallet := c.leader(), c.member("wallet")
+		c.pay(1)
+		h.skew, wallet.host.skew = 365*24*time.Hour, 365*24*time.Hour
+		refused := escrow(protocol.Universal, slot("1", "refused"), "carol", c.now.Add(horizon))
+		wallet.want(protocol.Expired, refused)
+		h.skew, wallet.host.skew = 0, 0
+
+		c.kill(h)
+		c.startWith(h, Options{ClockIsRight: true})
+		c.pass(cutAfter)
+		c.powerOff(h, 0)
+		c.startWith(h, Options{ClockIsRight: true})
+		wallet.want(protocol.Expired, refused) // That answer was final.
+		p := escrow(protocol.Universal, slot("1", "later"), "carol", c.now.Add(horizon+time.Hour))
+		wallet.ok(p)
+		c.powerOff(h, 0) // Its log must be replayed with the time that was set back.
+		c.up().wantState(p, protocol.Prepared)
+		c.wantBalance("carol", opening+1, 0)
+	}
 }

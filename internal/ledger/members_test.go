@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/firms"
@@ -39,6 +40,14 @@ func (m *member) Step(now protocol.Instant, from string, input any) {
 		m.heard = append(m.heard, input)
 	}
 	m.client.Step(now, from, input)
+	// A shell answers every echo. Only a lone replica's poll is answered here, since some tests need silent notaries.
+	if echo, ok := input.(*protocol.Echo); ok && *echo == (protocol.Echo{}) && !m.directory.Is(m.host.name, config.Notary) {
+		answer := &protocol.Echo{Answer: true, Clock: now}
+		if m.host.earlier {
+			answer.Clock = 0
+		}
+		m.out.Send(from, answer)
+	}
 }
 
 func (m *member) Ready(now protocol.Instant) node.Effects {

@@ -56,7 +56,10 @@ func Open(c *config.Node, fs vfs.FS, o Options) (*Replica, error) {
 	r := &Replica{
 		disk: disk{fs: fs, root: c.Resolve(c.Data)}, name: c.Name, ledger: c.Network.Ledger(c.Self().Ledger), genesis: c.Ledger,
 		directory: c.Network, chunk: cmp.Or(o.ChunkBytes, defaultChunkBytes), greeted: map[string]bool{},
-		key: c.Key, seed: o.Seed,
+		key: c.Key, seed: o.Seed, leap: leapGuard{vouched: o.ClockIsRight},
+	}
+	if o.ClockIsRight && len(r.ledger.Replicas) > 1 {
+		return nil, errors.New("--clock-is-right is for a ledger of one replica: this one goes by most of its replicas' clocks")
 	}
 	genesis := digestGenesis(r.ledger, r.genesis)
 	past, err := r.load(genesis)
@@ -143,7 +146,7 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 	if r.stopped {
 		return
 	}
-	r.setClock(now)
+	r.clock = now
 	r.group.Step(now, from, input)
 	r.checkLeading()
 	switch m := input.(type) {
@@ -160,7 +163,7 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 	case node.Strain:
 		r.strain = m
 	case node.Tick:
-		r.leap.tick(m.Passed)
+		r.tickLeap(m.Passed)
 		r.favourPayees()
 	case space.Reading:
 		r.readSpace(m)
@@ -170,8 +173,10 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 		}
 	case *protocol.Echo:
 		r.shortages.Answered(from)
+		r.hearClock(from, m.Clock)
 	case node.Down:
 		delete(r.greeted, from)
+		r.leap.forget(from)
 	case *protocol.Hello:
 		r.greeted[from] = true
 		r.announce(from)
@@ -195,7 +200,7 @@ func (r *Replica) Ready(now protocol.Instant) node.Effects {
 	if r.stopped {
 		return node.Effects{}
 	}
-	r.setClock(now)
+	r.clock = now
 	r.group.Advance(now)
 	r.checkLeading()
 	if r.leader != nil {
@@ -217,15 +222,8 @@ func (r *Replica) Ready(now protocol.Instant) node.Effects {
 	return effects
 }
 
-func (r *Replica) setClock(now protocol.Instant) {
-	r.clock = now
-	if len(r.ledger.Replicas) == 1 {
-		r.leap.see(now, r.book.Now())
-	}
-}
-
 func (r *Replica) checkLeading() {
-	leading := r.group.Leading() && !r.leap.doubts
+	leading := r.group.Leading() && r.trustsClock()
 	// A follower announces each new term too: its callers' links to the winner may be dead.
 	if leading == (r.leader != nil) && r.announced == r.group.Term() {
 		return

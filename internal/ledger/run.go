@@ -34,6 +34,8 @@ type Options struct {
 	// OldMachinesOff is an operator's word that the replicas which have new disks have no earlier process left,
 	// so that they may join though they are a majority.
 	OldMachinesOff bool
+	// ClockIsRight is an operator's word for a lone replica's clock, against its callers' clocks and the time in its log.
+	ClockIsRight bool
 
 	// Tests make these small. Zero means the default.
 	CheckpointBytes int // How much log to apply between checkpoints.

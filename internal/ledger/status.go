@@ -46,7 +46,7 @@ func (r *Replica) Unready() error {
 	if r.stopped || !r.group.Serving() {
 		return errors.New("it has not caught up with the other replicas")
 	}
-	if r.leap.doubts {
+	if r.leap.disputed() {
 		return errLeap
 	}
 	if r.group.Hung() {

@@ -89,7 +89,7 @@ func (d *Detours) deliver(from string, input any) {
 		d.core.Step(d.now, from, input)
 		return
 	}
-	answer := &protocol.Echo{Number: echo.Number, Answer: true}
+	answer := &protocol.Echo{Number: echo.Number, Answer: true, Clock: d.now}
 	if p := d.path(from); p != nil {
 		p.carry(answer, false)
 	} else {

@@ -10,7 +10,7 @@
 
 **Cause.** With no peers, the median of the clocks is the replica's own, and the time in the log never goes back.
 
-**The fix.** After its clock leaps ahead by over a minute, a lone replica does not lead until the new time has lasted a second for each minute of the leap, or the clock is put right. So a bad clock puts the log ahead by at most a minute, or sixty times as long as it was bad. A clock that is wrong at a start is still believed: that is [bug 243](243-lone-start-ahead.md).
+**The fix.** After its clock leaps ahead by over a minute, a lone replica does not lead until the new time has lasted a second for each minute of the leap, or the clock is put right. So a bad clock puts the log ahead by at most a minute, or sixty times as long as it was bad. The fixes of bugs [206](206-uncounted-pause.md) and [243](243-lone-start-ahead.md) have since let its callers' clocks end that wait, and extended it to a start. The costs below are from before them.
 
 **What it costs.** A pause of over a minute that the machine has not counted ([205](205-lone-replica-doubts-a-pause.md), [206](206-uncounted-pause.md)) is a sixtieth longer, unless the operator restarts the replica. So is a correction of a clock that was behind from the start, as far as it goes beyond the log's time: that can be days, and `/readyz` says what to do. Ledgers of several replicas are as before.
 

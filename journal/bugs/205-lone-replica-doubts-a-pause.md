@@ -15,4 +15,4 @@ A pause that the machine itself does not know of is [bug 206](206-uncounted-paus
 
 **What it costs.** One system call for each tick.
 
-**The tests.** The test needs the new tick, so it cannot run on the old code. It fails if the replica ignores the time that has passed, and passes with the fix. A real replica that was stopped for 130 s served again at once. The run that first showed it moves only the wall clock, and so now shows bug 206.
+**The tests.** The test needs the new tick, so it cannot run on the old code. It fails if the replica ignores the time that has passed, and passes with the fix. A real replica that was stopped for 130 s served again at once. The run that first showed it moves only the wall clock, and so went on to show bug 206.

@@ -1,13 +1,17 @@
 # 309. After a pause of over a minute, a lone replica logs a false error about its clock
 
-- State: open
+- State: fixed
 - Class: E
 - Takes: an ordinary fault
 - Found by: a tester of the fix of bug 205
 - Tests: `TestALoneReplicaDoesNotBlameItsClockForAPause`
 
-**How it shows.** A lone replica that was stopped for 70 s or 150 s serves again at once, but logs that its clock has leapt ahead, and tells its operator to act.
+**How it showed.** A lone replica that was stopped for 70 s or 150 s served again at once, but logged that its clock had leapt ahead, and told its operator to act.
 
-**Cause.** `leapGuard.see` reads the clock before the next tick has said how long the pause was.
+**Cause.** It read the clock before the next tick had said how long the pause was.
 
-**A way to fix it.** Not tried. Log only a doubt that has outlasted a tick.
+**The fix.** It logs the error only when [its callers have been asked](206-uncounted-pause.md), and have not borne the time out. It asks them only after a tick has failed to explain the leap.
+
+**What it costs.** A true leap is logged some 0.4 s later, and only once a caller is in touch.
+
+**The tests.** Without the fix the test finds the error in the log. With it, it passes unchanged. A real replica that was stopped for 70 s logged no such error (one run).

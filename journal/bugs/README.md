@@ -136,7 +136,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [203](203-status-denies-waiting-order.md) | B | `relay status` says that there is no such payment of an order that is under way, and is then paid | a tester of the clients | fixed | `TestATraceDoesNotDenyAnOrderThatIsUnderWay` |
 | [204](204-set-aside-log-outvoted.md) | A | With one replica restored from a backup and one bad bit on another, a ledger goes on without confirmed transfers that it has set aside | a tester of the fix of bug 16 | fixed | `TestAnOldDiskDoesNotOutvoteALogThatWasSetAside` |
 | [205](205-lone-replica-doubts-a-pause.md) | D | A ledger of one replica stays down for a sixtieth of any long pause, though its clock is right | a tester of the promises | fixed | `TestALoneReplicaServesAtOnceAfterAPauseThatItsMachineCounted` |
-| [206](206-uncounted-pause.md) | D | A ledger of one replica stays down for a sixtieth of a pause that its machine did not count | a tester of the promises | **open** | `TestALoneReplicaServesAtOnceAfterAPauseThatItsMachineMissed` |
+| [206](206-uncounted-pause.md) | D | A ledger of one replica stays down for a sixtieth of a pause that its machine did not count | a tester of the promises | fixed | `TestALoneReplicaServesAtOnceAfterAPauseThatItsMachineMissed` |
 | [207](207-second-batch-busy.md) | E | A customer's single order is told `busy` because another customer's batch is open under the provider's token | a tester of the promises | fixed | `TestOnlyALargeBatchIsRefusedUnread` |
 | [208](208-dust-accepted-by-hand.md) | B | Dust with long consents that is accepted through the API makes a wallet deliver other customers' timely accepts too late | a tester of the fix of bug 71 | **open** | `TestDustThatIsAcceptedByHandCostsNobodyElseAPayment` |
 | [209](209-starved-wallet-sheds-quiet-customers.md) | E | A starved wallet tells quiet customers that it is `busy`, and not only those that send a lot | a tester of the promises | **open** | `TestAStarvedWalletDoesNotTellAQuietCustomerThatItIsBusy` |
@@ -155,7 +155,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [240](240-check-passes-bad-replica.md) | E | `relay check` says "ok" for a replica that cannot start | a tester of the core | fixed | `TestCheckRefusesAReplicaThatCouldNotStart` |
 | [241](241-wrong-settings-stick.md) | E | A new replica that is first started with the wrong `[ledger]` settings cannot start with the right ones | a tester of the core | fixed | `TestAnEmptyReplicaJoinsOnceItsSettingsAreCorrected` |
 | [242](242-repeat-overtakes-change.md) | E | The reply to a repeated command can come before the change that the first caused | a developer of the ledger | fixed | `TestTheReplyToARepeatFollowsTheFirstCommandsChange` |
-| [243](243-lone-start-ahead.md) | D | A ledger of one replica that starts with its clock far ahead refuses every escrow until that date | a developer of the ledger | **open** | `TestALoneReplicaOutlivesAStartWithItsClockAhead` |
+| [243](243-lone-start-ahead.md) | D | A ledger of one replica that starts with its clock far ahead refuses every escrow until that date | a developer of the ledger | fixed | `TestALoneReplicaOutlivesAStartWithItsClockAhead` |
 | [245](245-grant-outlives-token.md) | A | After a wallet's leaked token is changed, the thief can still empty an account by an Open Payments grant that it gave itself | a tester of the clients | fixed | `TestAGrantDoesNotOutliveTheTokenThatAllowedIt` |
 | [246](246-bill-overpaid-by-accept.md) | B | A completed Open Payments bill is paid again if the merchant accepts the offers that its stream shows | a tester of the clients | fixed | `TestAMerchantThatAcceptsEveryOfferIsNotPaidTwiceForABill` |
 | [247](247-stranger-signs-for-customer.md) | C | With Open Payments on, a stranger can have a wallet sign for a payment to a customer who has turned auto-accept off | a tester of the clients | fixed | `TestAStrangersBillDoesNotSignForACustomerWhoChoseToBeAsked` |
@@ -202,7 +202,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [306](306-burst-shown-late.md) | A | A standby whose file lacks a pair claims a burst slowly if the incoming ledger shows it late | a developer of the connector | fixed | `TestABurstIsClaimedAtOnceThoughTheIncomingLedgerShowsItLate` |
 | [307](307-seats-two-at-once.md) | E | Three hostile wallets take all of a notary's seats for good, by asking for two committees at once | a tester of the fix of bug 113 | **open** | `TestWalletsThatFoundTwoAtOnceCannotTakeAllSeats` |
 | [308](308-up-waits-for-orphan-wallet.md) | E | `relay up` never becomes ready, and does not say why, if a ledger was removed without its wallet | a tester of the fix of bug 305 | fixed | `TestANetworkStartsAfterALedgerHasLeftWithoutItsWallet` |
-| [309](309-pause-logs-a-leap.md) | E | After a pause of over a minute, a lone replica logs a false error about its clock | a tester of the fix of bug 205 | **open** | `TestALoneReplicaDoesNotBlameItsClockForAPause` |
+| [309](309-pause-logs-a-leap.md) | E | After a pause of over a minute, a lone replica logs a false error about its clock | a tester of the fix of bug 205 | fixed | `TestALoneReplicaDoesNotBlameItsClockForAPause` |
 | [310](310-python-connector-deaf.md) | A | The connector in Python never hears a ledger whose leader has dialled it first, and misses its claims | the full CI | fixed | `lab/connector/test.py` |
 | [311](311-majority-started-from-copies.md) | A | If a majority of replicas are started elsewhere from copies of their disks, while the old machines are only cut off, there are two ledgers | a developer of the ledger | **open** | `TestTwoReplicasThatAreCutOffAndStartedFromCopiesDoNotMakeASecondLedger` |
 | [312](312-restart-while-one-is-down.md) | E | With one replica of three down, a restart of a second, or a pause of both others, stops the ledger until the first is back or an operator vouches | the opening review | **open** | `TestALedgerOutlastsARestartWhileAReplicaIsDown` |

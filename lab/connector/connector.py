@@ -64,7 +64,7 @@ async def messages(source, link):
     while True:
         name, m = await source.receive()
         if name == "echo" and not m["answer"]:
-            link.send(echo=m | dict(answer=True))
+            link.send(echo=m | dict(answer=True, clock=now()))
         else:
             yield name, m
 

@@ -45,6 +45,9 @@ func (b *Book) Advance(now protocol.Instant) {
 	b.now = max(b.now, now)
 }
 
+// SetBack moves the time in the log back. No entry does that, so it is only for a lone replica.
+func (b *Book) SetBack(now protocol.Instant) { b.now = min(b.now, now) }
+
 // expire refunds an escrow if it has expired. Every command that could release it does this first.
 func (b *Book) expire(id protocol.EscrowID) {
 	if h := b.escrows.byID[id]; h != nil && h.Terms.Mode == protocol.Universal && h.Expiry <= b.now {

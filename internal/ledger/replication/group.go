@@ -91,6 +91,7 @@ type Group struct {
 	storing            bool     // A job is writing to the store.
 	unsaved            int      // Bytes of log applied since the last checkpoint began.
 	checkpointTick     int
+	owed, saving       bool // A checkpoint that Save asked for has yet to begin, or to end.
 }
 
 type peer struct {
@@ -269,10 +270,16 @@ func (g *Group) do(job func() error, then finished) {
 // idleCheckpointTicks lets a quiet ledger give back its memory in the end.
 const idleCheckpointTicks = int(2 * time.Minute / TickEvery)
 
+// Save asks for a checkpoint of the machine as it is now.
+func (g *Group) Save() { g.owed = true }
+
+// Saving reports whether that is not yet durable.
+func (g *Group) Saving() bool { return g.owed || g.saving }
+
 func (g *Group) checkpoint() {
 	// A checkpoint rewrites the log that is not yet applied. When commits are
 	// slow that is long, and they must be rarer for the cost to stay in proportion.
-	due := g.unsaved >= g.CheckpointBytes && g.unsaved >= g.Log.Size()/3 ||
+	due := g.owed || g.unsaved >= g.CheckpointBytes && g.unsaved >= g.Log.Size()/3 ||
 		g.unsaved > 0 && g.ticks-g.checkpointTick >= idleCheckpointTicks
 	if !due || g.storing || g.raft == nil || g.Store.Err() != nil {
 		return
@@ -281,12 +288,13 @@ func (g *Group) checkpoint() {
 	mark := store.Mark{Genesis: g.Genesis, Index: g.applied.Index, Term: g.applied.Term, Cursor: cursor}
 	save, saved := g.Store.Checkpoint(mark), g.unsaved
 	g.storing, g.unsaved, g.checkpointTick = true, 0, g.ticks
+	g.saving, g.owed = g.owed, false
 	g.do(func() error {
 		node.BorrowThread()
 		defer node.ReturnThread()
 		return save(changes())
 	}, func() {
-		g.storing = false
+		g.storing, g.saving = false, false
 		g.Store.Saved(mark)
 		g.Log.Checkpointed(position(mark))
 		g.Log.Trim(g.retain(saved))
