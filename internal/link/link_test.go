@@ -113,6 +113,22 @@ func TestARestartIsReportedBeforeWhatFollowsIt(t *testing.T) {
 	server.expect("client", Down{}, &protocol.Leading{Term: 2})
 }
 
+func TestWhatWasSentToAPeerWithNoAddressIsReportedLostWhenItHasOne(t *testing.T) {
+	d := directory(t)
+	expelled := &config.Directory{Format: d.Format, Members: slices.Clone(d.Members)}
+	expelled.Members[0].Address = ""
+	if err := expelled.Index(); err != nil {
+		t.Fatal(err)
+	}
+	client := start(t, "client", expelled, false)
+	client.send("server", &protocol.Hello{})
+	var told []any
+	client.SetDirectory(d, func(_ string, m any) { told = append(told, m) })
+	if !slices.Equal(told, []any{Down{}}) {
+		t.Errorf("its owner is told %v, and will never say Hello again", told)
+	}
+}
+
 func TestOnlyTheListedKeyWillDo(t *testing.T) {
 	d := directory(t)
 	start(t, "server", d, true)

@@ -153,10 +153,12 @@ func New(ctx context.Context, key protocol.PrivateKey, directory *config.Directo
 
 // SetDirectory changes who may connect. The links of those who no longer may
 // end at once, so that nothing from an old key is taken for its successor's word.
+// A peer that can be dialled again gets a Down too, for what was sent while it could not.
 func (m *Mesh) SetDirectory(directory *config.Directory, deliver func(from string, message any)) {
 	old := m.directory.Swap(directory)
 	for name, p := range m.peers {
-		if was, is := old.Member(name), directory.Member(name); len(p.conns) > 0 && !same(was, is) {
+		was, is := old.Member(name), directory.Member(name)
+		if linked := len(p.conns) > 0; linked && !same(was, is) || !linked && !dialable(was) && dialable(is) {
 			m.drop(p, deliver)
 		}
 	}
@@ -180,6 +182,8 @@ func (m *Mesh) SetKey(key protocol.PrivateKey, deliver func(from string, message
 }
 
 func same(a, b *config.Member) bool { return a != nil && b != nil && a.Key == b.Key }
+
+func dialable(m *config.Member) bool { return m != nil && m.Address != "" }
 
 // IsUrgent reports whether a peer's link is urgent. Those of replicas and notaries are few, and carry the logs and the verdicts.
 // To a notary, though, replicas are callers: their questions can be answered only once its log has moved.
@@ -321,7 +325,7 @@ func (m *Mesh) connect(p *peer) bool {
 		return true
 	}
 	member := m.directory.Load().Member(p.name)
-	if member == nil || member.Address == "" {
+	if !dialable(member) {
 		return false
 	}
 	c := m.newConn(member, false)
