@@ -20,7 +20,7 @@ import (
 	"example.com/relay/protocol/wire"
 )
 
-// presets are the choices of accounts that have none on the ledger. A wallet only reads them:
+// presets are the choices of accounts that have none on the ledger. A wallet never changes them:
 // they were written by a release that kept choices on its own disk, or by WriteChoices.
 type presets struct {
 	Format     int             `json:"format"`
@@ -31,8 +31,25 @@ type presets struct {
 
 const (
 	choicesFile   = "choices.json"
-	choicesFormat = 1
+	choicesFormat = 2 // The same as 1, but a release that reads no choice from the ledger refuses to start with it.
 )
+
+// openPresets leaves a file of our format, so that no earlier release takes it for all that customers have chosen.
+func openPresets(disk vfs.FS, dir string) (presets, error) {
+	p, err := readPresets(disk, dir)
+	if err == nil && p.Format != choicesFormat {
+		if err := p.write(disk, dir); err != nil {
+			slog.Warn("an earlier release would not refuse this data folder", "error", err)
+		}
+	}
+	return p, err
+}
+
+func (p presets) write(disk vfs.FS, dir string) error {
+	p.Format = choicesFormat
+	data, _ := json.Marshal(&p) // Every field can be encoded.
+	return errors.Join(disk.MkdirAll(dir, 0o700), files.Replace(disk, disk.PathJoin(dir, choicesFile), data))
+}
 
 func readPresets(disk vfs.FS, dir string) (presets, error) {
 	path := disk.PathJoin(dir, choicesFile)
@@ -47,7 +64,7 @@ func readPresets(disk vfs.FS, dir string) (presets, error) {
 	if saved.Format > choicesFormat {
 		return presets{}, fmt.Errorf("reading %s: %w", path, wire.ErrTooNew)
 	}
-	if err != nil || saved.Format != choicesFormat {
+	if err != nil || saved.Format < 1 {
 		return presets{}, files.SetAside(disk, path, errors.New("it cannot be read, so a customer with no choice on the ledger is back at the default"))
 	}
 	return saved, nil
@@ -78,6 +95,5 @@ func (p presets) save(ctx context.Context, c core) {
 
 // WriteChoices presets which accounts accept automatically, in the data folder of a wallet that is not running.
 func WriteChoices(disk vfs.FS, dir string, autoAccept map[string]bool) error {
-	data, _ := json.Marshal(&presets{Format: choicesFormat, AutoAccept: autoAccept, Unchosen: true})
-	return errors.Join(disk.MkdirAll(dir, 0o700), files.Replace(disk, disk.PathJoin(dir, choicesFile), data))
+	return presets{AutoAccept: autoAccept, Unchosen: true}.write(disk, dir)
 }

@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"strconv"
 	"sync/atomic"
@@ -134,6 +135,25 @@ func (w voidWatcher) Step(now protocol.Instant, from string, input any) {
 		}
 	}
 	w.Core.Step(now, from, input)
+}
+
+// An earlier release reads no choice from the ledger. It stops at a file whose format is above 1.
+func TestAnEarlierReleaseIsKeptFromAWalletsFolder(t *testing.T) {
+	n := pocket.New(t, local.Options{})
+	w := n.Nodes["B/wallet"]
+	path := w.Disk.PathJoin(w.Config.Resolve(w.Config.Data), "choices.json")
+	for _, old := range []string{"", `{"format":1,"auto_accept":{"1":true}}`} {
+		if old != "" {
+			n.Restart("B/wallet", func(w *pocket.Node) { n.Check(files.Replace(w.Disk, path, []byte(old))) })
+		}
+		var saved struct{ Format int }
+		if data, err := files.Read(n.Backup("B/wallet"), path); json.Unmarshal(data, &saved) != nil || saved.Format <= 1 {
+			t.Errorf("an earlier release would start, and go by %q (%v)", data, err)
+		}
+	}
+	if n.Restart("B/wallet", nil); !autoAccepts(n, "B:1") {
+		t.Error("the file's choice is lost")
+	}
 }
 
 func TestAChoiceFromAnEarlierReleaseOutlivesTheDisk(t *testing.T) {
