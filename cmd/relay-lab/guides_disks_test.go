@@ -47,6 +47,9 @@ func TestAnOperatorGetsALedgerOutOfDoubtByTheGuide(test *testing.T) {
 	t.follow("ledger", "Restore a ledger from a backup")
 	wantDeposits(0)
 	issue("third")
+	t.follow("ledger", "Restore a ledger from a backup") // As when the first backup turns out to be bad.
+	wantDeposits(0)
+	issue("third")
 
 	// The later backup shares its past with the restored ledger, and then went another way.
 	t.run("relay admin stop kenya.b/node.toml && rm -r kenya.b/data/replica && cp -R later-backup kenya.b/data/replica")
