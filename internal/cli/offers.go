@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -98,15 +99,18 @@ func (s *session) answerOffer(wallet *client.Client, offer client.Payment, answe
 		return offer, err
 	}
 	defer events.Close()
-	if err := answer(wallet, s.ctx, offer.ID); err != nil {
+	err = answer(wallet, s.ctx, offer.ID)
+	if refused, ok := errors.AsType[*client.Error](err); ok && refused.Code != string(protocol.Unavailable) {
 		return offer, err
 	}
-	for {
-		e, err := events.Next()
-		if p := e.Payment; err != nil || p.ID == offer.ID && p.Incoming && p.State.Final() {
-			return p, err
+	for err == nil {
+		var e client.Event
+		if e, err = events.Next(); err == nil && e.Payment.ID == offer.ID && e.Payment.Incoming && e.Payment.State.Final() {
+			return e.Payment, nil
 		}
 	}
+	return offer, refusal(protocol.Unavailable, "%s\nThe wallet may have sent the answer, and the offer may still be paid. The account's history will show it, as %s.",
+		strings.TrimPrefix(err.Error(), string(protocol.Unavailable)+": "), offer.ID)
 }
 
 func autoAcceptCommand() *cobra.Command {

@@ -38,9 +38,9 @@ func (s *session) saveReceipt(wallet *client.Client, sender, key, path string) e
 	if err == nil {
 		err = os.WriteFile(path, append(receipt, '\n'), 0o644)
 	}
-	if err != nil {
-		return fmt.Errorf("the payment was made, but its receipt was not saved: %w\nTo get it: %s",
-			err, s.pasteable("receipt", sender, key))
+	if err != nil { // A program has had its answer, and must not take a second for a refusal.
+		return &ExitError{1, fmt.Errorf("the payment was made, but its receipt was not saved: %w\nTo get it: %s",
+			err, s.pasteable("receipt", sender, key))}
 	}
 	s.say("The receipt is in %s.", path)
 	return nil
