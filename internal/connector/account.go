@@ -54,13 +54,13 @@ type hold struct {
 	place  place // Among the escrows that expire together. Its bytes are not yet known.
 }
 
-// open returns our account on a ledger, which is watched from then on.
+// open returns our account on a ledger, which is watched from when we choose it or it greets us.
 func (c *Connector) open(ledger string) *account {
 	if a := c.accounts[ledger]; a != nil {
 		return a
 	}
 	a := &account{outgoing: map[protocol.Hash]*locked{}, room: newRoom(), owed: owed{}}
-	a.open(c.ledgers.Of(ledger))
+	a.open(c.ledgers.Dormant(ledger))
 	a.traced = map[protocol.EscrowID]*protocol.Escrow{}
 	a.pool = liquidity.New(c.settings.Limits, c.config.Secret("records"))
 	a.poll = poll{account: c.config.Name, executed: func(e *protocol.Escrow) { c.paid(a, e) }}
@@ -76,7 +76,8 @@ func (c *Connector) tradesOn(ledger string) bool {
 }
 
 // watchEveryLedger is called unless the disk says that we have never run, and at any sign on a ledger that we have.
-// An earlier run may have traded on ledgers that neither our pairs nor our disk name.
+// An earlier run may have traded on ledgers that neither our pairs nor our disk name. We dial none of those: a leader
+// greets each connector that has an account, and hundreds that all dialled every replica would starve their own claims.
 func (c *Connector) watchEveryLedger() {
 	if !c.restarted {
 		c.restarted = true

@@ -70,7 +70,7 @@ func TestAConnectorClaimsForALedgerOfWhichItHearsLate(t *testing.T) {
 			if err := l.core.(*Connector).Configure(l.now, d.config); err != nil {
 				t.Fatal(err)
 			}
-			if l.step("", nil); !slices.Contains(l.commands, "A Claim") {
+			if l.step("B/0", &protocol.Leading{Term: 1}); !slices.Contains(l.commands, "A Claim") {
 				t.Errorf("its commands are %q", l.commands)
 			}
 		})

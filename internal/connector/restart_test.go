@@ -81,8 +81,8 @@ func (l *truthfulLedgers) change(ledger string, e protocol.Escrow) {
 	}
 }
 
-// start runs a connector or its standby until it has nothing more to ask.
-func start(t *testing.T, c *config.Node, standby bool, disk vfs.FS, now protocol.Instant, escrows map[string]*protocol.Escrow) *truthfulLedgers {
+// startUngreeted runs a connector or its standby until it has nothing more to ask.
+func startUngreeted(t *testing.T, c *config.Node, standby bool, disk vfs.FS, now protocol.Instant, escrows map[string]*protocol.Escrow) *truthfulLedgers {
 	l := &truthfulLedgers{now: now, escrows: escrows, streams: map[string]uint64{}}
 	if err := c.Network.Index(); err != nil {
 		t.Fatal(err)
@@ -103,6 +103,17 @@ func start(t *testing.T, c *config.Node, standby bool, disk vfs.FS, now protocol
 		l.core = cn
 	}
 	l.step("", nil)
+	return l
+}
+
+// start is startUngreeted, after which each ledger's leader announces itself to a connector that has not asked.
+func start(t *testing.T, c *config.Node, standby bool, disk vfs.FS, now protocol.Instant, escrows map[string]*protocol.Escrow) *truthfulLedgers {
+	l := startUngreeted(t, c, standby, disk, now, escrows)
+	for _, ledger := range c.Network.Ledgers {
+		if _, watched := l.streams[ledger.ID]; !watched && !standby {
+			l.step(ledger.ID+"/0", &protocol.Leading{Term: 1})
+		}
+	}
 	return l
 }
 

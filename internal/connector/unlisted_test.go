@@ -111,6 +111,34 @@ func TestOnlyAFirstRunKeepsToItsOwnLedgers(t *testing.T) {
 	}
 }
 
+// B calls while the copied folder still passes for a first run. Only then does A show an escrow from before.
+func TestAGreetingIsNotLostOnAFirstRun(t *testing.T) {
+	d, in, out := forwardedUnlisted(t, "A", "D")
+	l := startUngreeted(t, d.config, false, firstRun(t), d.clock, map[string]*protocol.Escrow{"B": new(paidOut(out))})
+	l.step("B/0", &protocol.Leading{Term: 1})
+	l.core.(*Connector).accounts["A"].rebuilt = false
+	if l.change("A", in); !slices.Contains(l.commands, "A Claim") {
+		t.Errorf("its commands are %q", l.commands)
+	}
+}
+
+// Hundreds that restart together must not each dial every replica of every ledger.
+func TestARestartedConnectorDialsOnlyItsOwnLedgersAndThoseThatGreetIt(t *testing.T) {
+	for _, order := range []string{"AB", "BA"} {
+		d, in, out := forwardedUnlisted(t, "D", "E")
+		l := startUngreeted(t, d.config, false, vfs.NewMem(), d.clock, map[string]*protocol.Escrow{"A": &in, "B": new(paidOut(out))})
+		for i, ledger := range order {
+			if len(l.streams) != 2+i {
+				t.Errorf("it watches %d ledgers, and should watch %d", len(l.streams), 2+i)
+			}
+			l.step(string(ledger)+"/0", &protocol.Leading{Term: 1})
+		}
+		if !slices.Contains(l.commands, "A Claim") {
+			t.Errorf("greeted in the order %s, its commands are %q", order, l.commands)
+		}
+	}
+}
+
 // E makes up executions, and the connector's own ledgers have yet to answer the claims for them.
 func TestALedgerThatNobodyChoseCannotKeepUsFromDraining(t *testing.T) {
 	d, _, out := forwardedUnlisted(t, "A", "B")

@@ -158,6 +158,7 @@ const venueFile = "ledger-"
 func (vs *venues) add(v *venue) {
 	if !v.chosen {
 		vs.addToRest(v)
+		v.ledger.Wake()
 		v.chosen = true
 		vs.all, vs.rest = append(vs.all, v), slices.DeleteFunc(vs.rest, func(other *venue) bool { return other == v })
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -36,6 +37,8 @@ type leader struct {
 	watchers     watchers
 	certificates certificates
 	lister       lister
+
+	absent map[string]int // The tick at which the link ended with each connector that has an account.
 }
 
 // A caller is a member on one link. Tags mean nothing on the next, so a caller
@@ -71,6 +74,7 @@ type proposal struct {
 
 func newLeader(r *Replica) *leader {
 	l := &leader{Replica: r, term: r.group.Term(), callers: map[protocol.PublicKey]*caller{}, intake: newIntake(), watchers: newWatchers()}
+	l.absent = map[string]int{}
 	l.reserved.used = map[protocol.EscrowID]bool{}
 	r.book.ResetExpired()
 	r.book.OnChange, r.book.OnCharter = l.publish, l.adopted
@@ -87,6 +91,7 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 		l.tickStreams()
 		l.reads.first.tick(l.ticks)
 		l.tickVerdicts()
+		l.callAbsent()
 	}
 	if _, ok := input.(node.Reload); ok {
 		l.review()
@@ -106,6 +111,9 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 	case node.Down:
 		l.forget(member.Identity())
 		l.loseNotary(from)
+		if l.hasConnector(from) {
+			l.absent[from] = l.ticks
+		}
 	case *protocol.Watch:
 		l.watch(l.caller(member), m)
 		l.lister.watched(now, l.caller(member), l.directory)
@@ -125,6 +133,21 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 			l.queueRead(c, m)
 		default:
 			l.queueCommand(c, m)
+		}
+	}
+}
+
+// callAfter gives a connector time to dial us first. If we cannot reach it, our dial would end its link too.
+const callAfter = int(time.Second / TickEvery)
+
+// callAbsent greets the connectors that have not come back. One may have started with a file and a disk that do not name this ledger.
+func (l *leader) callAbsent() {
+	for _, name := range slices.Sorted(maps.Keys(l.absent)) {
+		if l.greeted[name] {
+			delete(l.absent, name)
+		} else if l.ticks >= l.absent[name]+callAfter {
+			l.greeted[name] = true
+			l.announce(name)
 		}
 	}
 }

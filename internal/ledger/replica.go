@@ -240,12 +240,16 @@ func (r *Replica) checkLeading() {
 	}
 }
 
+func (r *Replica) hasConnector(name string) bool {
+	return r.directory.Is(name, config.Connector) && r.book.Holders(name) != nil
+}
+
 // greetListeners has a new leader announce itself to the wallet and the connectors, though they have not asked. If all the replicas
 // have lost power, those who only listen do not know it, and none is left to tell them.
 func (r *Replica) greetListeners() {
 	for i := range r.directory.Members {
 		m := &r.directory.Members[i]
-		if m.Name == r.ledger.Wallet || m.Role == config.Connector && r.book.Holders(m.Name) != nil {
+		if m.Name == r.ledger.Wallet || r.hasConnector(m.Name) {
 			r.greeted[m.Name] = true
 		}
 	}

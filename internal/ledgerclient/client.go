@@ -67,6 +67,8 @@ type Client struct {
 
 	adopted map[protocol.CommitteeID]protocol.Instant // How far the ledger's charters reach.
 	late    protocol.Instant                          // When the ledger last answered beyond its bounds, if that was lately.
+
+	dormant bool // It has dialled nobody yet.
 }
 
 type request struct {
@@ -84,12 +86,25 @@ type request struct {
 
 // New greets a ledger's replicas.
 func New(ledger *config.Ledger, out *node.Outbox) *Client {
-	c := &Client{Ledger: ledger, out: out, pending: map[uint64]*request{}, adopted: map[protocol.CommitteeID]protocol.Instant{}}
-	c.again.Wait = busyPause
-	for _, replica := range ledger.Replicas {
-		out.Send(replica, &protocol.Hello{})
-	}
+	c := newDormant(ledger, out)
+	c.Wake()
 	return c
+}
+
+func newDormant(ledger *config.Ledger, out *node.Outbox) *Client {
+	c := &Client{Ledger: ledger, out: out, dormant: true, pending: map[uint64]*request{}, adopted: map[protocol.CommitteeID]protocol.Instant{}}
+	c.again.Wait = busyPause
+	return c
+}
+
+// Wake has a dormant client greet its replicas.
+func (c *Client) Wake() {
+	if c.dormant {
+		c.dormant = false
+		for _, replica := range c.Ledger.Replicas {
+			c.out.Send(replica, &protocol.Hello{})
+		}
+	}
 }
 
 // Watch starts the one stream of changes, which then outlasts every failover.
@@ -261,6 +276,10 @@ func (c *Client) Delay(now protocol.Instant) time.Duration {
 // Step takes an input from one of the ledger's replicas.
 func (c *Client) Step(now protocol.Instant, from string, input any) {
 	c.now = now
+	if c.dormant {
+		c.Wake() // The leader will say again who it is.
+		return
+	}
 	switch m := input.(type) {
 	case node.Down:
 		if from == c.leader {

@@ -29,9 +29,16 @@ func (s *Set) SetDirectory(network *config.Directory) {
 
 // Of returns the client of a ledger, which must be in the directory.
 func (s *Set) Of(ledger string) *Client {
+	c := s.Dormant(ledger)
+	c.Wake()
+	return c
+}
+
+// Dormant is Of, but a new client dials nobody until it is woken, or one of its replicas speaks first.
+func (s *Set) Dormant(ledger string) *Client {
 	c := s.byID[ledger]
 	if c == nil {
-		c = New(s.network.Ledger(ledger), s.out)
+		c = newDormant(s.network.Ledger(ledger), s.out)
 		s.byID[ledger], s.all = c, append(s.all, c)
 	}
 	return c
@@ -43,8 +50,9 @@ func (s *Set) Step(now protocol.Instant, from string, input any) bool {
 	if member == nil || member.Role != config.Replica {
 		return false
 	}
-	if c := s.byID[member.Ledger]; c != nil {
-		c.Step(now, from, input)
+	// A leader greets us only once, and we may want its ledger only later.
+	if _, greeting := input.(*protocol.Leading); greeting || s.byID[member.Ledger] != nil {
+		s.Dormant(member.Ledger).Step(now, from, input)
 	}
 	return true
 }

@@ -19,6 +19,6 @@
 
 `relay init` leaves a file, `first-run`, in each connector's data folder, and the first start removes it. That one start keeps to its own ledgers, or 300 connectors would begin by linking to the replicas of 40 ledgers. It too watches them all if a ledger shows it an escrow from before. So one case is left out: a copy of such a folder from before its first run, with a file that names only ledgers on which no escrow of the connector's is on record.
 
-**What it costs.** Any other start keeps a link to every replica of every ledger. Any ledger can then lie to the connector about executions as its own could, within the [same bounds](../../docs/ledger.md#a-ledger-that-lies). The links slow a restart of many connectors at once. On an idle `meridian`, with 470 processes on three busy cores and one run of each, 30 were ready in 17.7 s against 4.2 s without those links. With 300, not all were ready after 150 s, against 53.8 s. No payments ran, so it is not known whether that can lose a claim. `drained` does not wait for what is owed on a ledger that neither the pairs nor the disk name.
+**What it costs.** Any other start keeps a link to every replica of every ledger. Any ledger can then lie to the connector about executions as its own could, within the [same bounds](../../docs/ledger.md#a-ledger-that-lies). The links slow a restart of many connectors at once. On an idle `meridian`, with 470 processes on three busy cores and one run of each, 30 were ready in 17.7 s against 4.2 s without those links. With 300, not all were ready after 150 s, against 53.8 s. No payments ran, so it is not known whether that can lose a claim. It could: [bug 363](363-restart-storm.md) has since removed those links. `drained` does not wait for what is owed on a ledger that neither the pairs nor the disk name.
 
 **The tests.** The first is the case that first showed it, unchanged. It and the second failed without the fix, and pass with it. The others hold the fix to its limits. None runs real processes.

@@ -214,5 +214,11 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [351](351-dust-uses-up-a-ration.md) | D | When a committee's disks are at their floor, dust on a ledger can keep that ledger's other verdicts waiting for the operators | a developer of the notary | **open** | `TestDustOnALedgerDoesNotUseUpItsRationAtTheFloor` |
 | [353](353-full-disk-hangs-replica.md) | D | A replica whose disk fills during a large checkpoint hangs in silence, instead of stopping with the error | a developer of the ledger | fixed | `TestAStoreWhoseDiskFillsDuringALargeCheckpointCanBeClosed` |
 | [360](360-offers-of-another-account.md) | B | `relay offers` says that nothing is waiting for an account that its token cannot see | a tester of the clients | fixed | `TestOffersDoesNotSayThatNothingWaitsForAnAccountThatItCannotSee` |
+| [361](361-readmitted-ledger.md) | A | A ledger that is expelled and admitted again is never heard by its wallet or connectors, and a connector loses a payment | a tester of the operator's tools | fixed | `TestWhatWasSentToAPeerWithNoAddressIsReportedLostWhenItHasOne` |
+| [362](362-choice-after-going-back.md) | A | A wallet that goes back a release ignores a confirmed "auto-accept off", and signs unasked | a tester of the operator's tools | fixed | `TestAnEarlierReleaseIsKeptFromAWalletsFolder` |
+| [363](363-restart-storm.md) | A | Connectors that restart together lose money, and a large network does not come back from a power cut | a tester of the promises | fixed | `TestARestartedConnectorDialsOnlyItsOwnLedgersAndThoseThatGreetIt` |
+| [364](364-second-restore.md) | A | Following the guide's restore a second time starts the ledger from genesis | a tester of the operator's tools | fixed | `TestAnOperatorGetsALedgerOutOfDoubtByTheGuide` |
+| [365](365-stolen-operators-key.md) | C | After the guide's steps for a stolen operator's key, the thief can still issue money | a tester of the operator's tools | fixed | `TestAThiefCannotIssueAfterTheGuidesStepsForAnOperatorsKey` |
+| [366](366-accept-says-failed.md) | B | `relay accept` reports a plain failure for an offer that it has signed for, and that is then paid | a tester of the clients | fixed | `TestAcceptDoesNotReportAnOfferThatWasSignedForAsAFailure` |
 
 <!-- lab/bugs/list ends here. -->
