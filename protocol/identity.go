@@ -165,6 +165,21 @@ func (e *Entry) Revoked(key Key) bool {
 	return slices.ContainsFunc(e.Revocations, func(r Revocation) bool { return r.Key == key })
 }
 
+// Stolen reports whether a thief may have had one of the firm's own keys before some time. A key that is
+// too old to be listed lay in one file with those that are, so it counts as taken in the latest theft.
+func (e *Entry) Stolen(key Key, before Instant) bool {
+	if i := slices.IndexFunc(e.Revocations, func(r Revocation) bool { return r.Key == key }); i >= 0 {
+		return e.Revocations[i].Since < before
+	}
+	listed := slices.ContainsFunc(e.Grants, func(g Grant) bool { return g.Key == key })
+	return !listed && len(e.Revocations) > 0 && e.Revocations[len(e.Revocations)-1].Since < before
+}
+
+// WasCurrent reports whether a key was good at some time in the past, though it may have been stolen since.
+func (e *Entry) WasCurrent(use Use, key Key, at Instant) bool {
+	return !e.Stolen(key, at) && slices.ContainsFunc(e.Grants, func(g Grant) bool { return g.Use == use && g.Key == key && g.Lasts(at) })
+}
+
 // Granted reports whether a key is or was the firm's, as far as the entry goes back.
 func (e *Entry) Granted(use Use, key Key) bool {
 	return slices.ContainsFunc(e.Grants, func(g Grant) bool { return g.Use == use && g.Key == key })

@@ -61,23 +61,34 @@ func (p *Postbox) Seal(to PublicKey, payment PaymentID, escrow EscrowID, content
 
 // Open reads the first letter of an escrow's route, and reports whether it is genuine.
 func (p *Postbox) Open(from PublicKey, e *Escrow, content wire.Value) bool {
-	for _, own := range slices.Backward(p.held) {
-		if p.between(from, own.Public(), own, from).open(e, content) {
-			return true
-		}
-	}
-	return false
+	_, ok := p.open(from, e, content)
+	return ok
 }
 
-// OpenFrom is Open with each key for letters that a firm has granted, even if that is no longer current: an escrow
-// must be understood in order to be settled. A letter opens under one pair of keys at most, so it still has one meaning.
-func (p *Postbox) OpenFrom(firm *Entry, e *Escrow, content wire.Value) (writer Key, ok bool) {
-	for _, g := range slices.Backward(firm.Grants) {
-		if g.Use == Letters && p.Open(g.Key.Value, e, content) {
-			return g.Key, true
+func (p *Postbox) open(from PublicKey, e *Escrow, content wire.Value) (reader Key, ok bool) {
+	for _, own := range slices.Backward(p.held) {
+		if p.between(from, own.Public(), own, from).open(e, content) {
+			return own.Public().Key(), true
 		}
 	}
 	return Key{}, false
+}
+
+// LetterKeys are the two that a letter opened under. Whoever has either could have written it.
+type LetterKeys struct{ Writer, Reader Key }
+
+// OpenFrom is Open with each key for letters that a firm has granted, even if that is no longer current: an escrow
+// must be understood in order to be settled. A letter opens under one pair of keys at most, so it still has one meaning.
+func (p *Postbox) OpenFrom(firm *Entry, e *Escrow, content wire.Value) (LetterKeys, bool) {
+	for _, g := range slices.Backward(firm.Grants) {
+		if g.Use != Letters {
+			continue
+		}
+		if reader, ok := p.open(g.Key.Value, e, content); ok {
+			return LetterKeys{g.Key, reader}, true
+		}
+	}
+	return LetterKeys{}, false
 }
 
 func (k *letterKey) open(e *Escrow, content wire.Value) bool {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/slow"
 )
 
@@ -29,7 +28,6 @@ func TestAnOfferOutlastsAChangeOfTrustAndARestart(t *testing.T) {
 
 // The wallet first reads its new trust as it starts.
 func TestAnOfferOutlastsARestartWithLessTrust(t *testing.T) {
-	bugs.Open(t, 256, bugs.Always)
 	slow.Test(t)
 	offerAfterDistrust(t, distrust{edit: true, restart: true})
 }

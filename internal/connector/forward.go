@@ -14,7 +14,7 @@ type forward struct {
 	in        protocol.Escrow // If we locked early, as the Lock described it.
 	from, to  *account
 	leg       protocol.Leg
-	writer    protocol.Key  // Of the letter.
+	keys      protocol.LetterKeys
 	key       protocol.Hash // Of the onward slot.
 	outID     protocol.EscrowID
 	hold      *hold                // While our Prepare is on its way.
@@ -110,7 +110,7 @@ func (c *Connector) incomingSettled(a *account, e *protocol.Escrow) {
 
 func (c *Connector) openLetter(in *protocol.Escrow, f *forward) (opened bool) {
 	if origin := c.config.Network.Member(in.Route.Origin); origin != nil {
-		f.writer, opened = c.postbox.OpenFrom(origin.Firm, in, &f.leg)
+		f.keys, opened = c.postbox.OpenFrom(origin.Firm, in, &f.leg)
 	}
 	return opened
 }
@@ -119,7 +119,7 @@ func (c *Connector) openLetter(in *protocol.Escrow, f *forward) (opened bool) {
 func (c *Connector) revoked(f *forward) bool {
 	network, terms := c.config.Network, &f.in.Terms
 	origin := network.Member(f.in.Route.Origin)
-	return origin != nil && !origin.Firm.Current(protocol.Letters, f.writer, c.now) ||
+	return origin != nil && !origin.Firm.Current(protocol.Letters, f.keys.Writer, c.now) ||
 		network.Revoked(terms, f.leg.Destination, c.charters[terms.Committee])
 }
 
@@ -254,7 +254,9 @@ func (c *Connector) secure(f *forward, key proposalKey, in protocol.Hop) protoco
 		pair, f.allotment = agreed.pair, agreed.allotment
 	}
 	refusal := c.judge(terms, in, out, pair, agreed != nil)
-	if refusal == protocol.OK && c.revoked(f) {
+	// A thief of our own key can write a letter in any wallet's name, but cannot propose or lock on that wallet's link.
+	forgeable := agreed == nil && !f.advance.Unbacked() && c.config.Self().Firm.Stolen(f.keys.Reader, protocol.Never)
+	if refusal == protocol.OK && (forgeable || c.revoked(f)) {
 		refusal = protocol.Revoked
 	}
 	if refusal == protocol.OK && !f.in.Route.Valid() { // Only a lying ledger shows one, and it could end our link to the next.

@@ -59,6 +59,22 @@ func TestALetterToOurOldKeyStillOpens(t *testing.T) {
 	d.fund(m)
 }
 
+// Whoever has the reader's key can write a letter in any wallet's name.
+func TestALetterToOurStolenKeyNeedsItsOriginsProposal(t *testing.T) {
+	for _, stolen := range []bool{false, true} {
+		d := newDesk(t, vfs.NewMem())
+		m := d.propose(1, 102, 100, protocol.OK)
+		d.rekey("C", protocol.KeyFromSeed([32]byte{9}), stolen)
+		m.Terms.Details[0]++ // Nobody has proposed this one.
+		in := onA(m.Terms.ID(), protocol.Prepare{Payee: "C", Amount: m.In.Amount, Terms: m.Terms, Expiry: m.In.Expiry})
+		in.PreparedAt = d.clock
+		in.Route = protocol.Route{Origin: wallet, Letters: [][]byte{d.postbox.Seal(d.config.Key.Public(), m.Terms.ID(), in.ID, &m.Leg)}}
+		if d.show("A", in); (d.prepare == nil) != stolen {
+			t.Errorf("stolen: %v; forwarded: %v; refusals: %v", stolen, d.prepare != nil, d.Status().Recent)
+		}
+	}
+}
+
 func (d *desk) join(name string, role config.Role, key protocol.PrivateKey) {
 	network := d.config.Network
 	network.Members = append(network.Members, config.Member{Name: name, Role: role, Key: key.Public(), Ledger: name[:1]})

@@ -58,24 +58,30 @@ func (w *Wallet) History(address string, from uint64, backward bool, done Answer
 	}
 	customer.Read(w.home, address, ask, done, func(m *protocol.Page) {
 		w.market.Record(m.Charters)
-		page := Page{Next: m.Next, More: m.More}
-		for i := range m.Escrows {
-			e := &m.Escrows[i]
-			page.Parties = append(page.Parties, w.home.Address(e.Payer).String(), w.home.Address(e.Payee).String())
-			if e.Cursor > page.Latest.Cursor {
-				page.Latest = Landmark{e.Cursor, protocol.InstantOf(customer.Updated(e))}
+		account, _ := w.home.Account(address) // Read has checked it.
+		w.receiver.Views(account, m.Escrows, func(incoming []*client.Payment) { done(w.page(address, m, incoming), nil) })
+	})
+}
+
+// page lists what some escrows ended for an address, given the incoming payment of each, or nil.
+func (w *Wallet) page(address string, m *protocol.Page, incoming []*client.Payment) Page {
+	page := Page{Next: m.Next, More: m.More}
+	for i := range m.Escrows {
+		e := &m.Escrows[i]
+		page.Parties = append(page.Parties, w.home.Address(e.Payer).String(), w.home.Address(e.Payee).String())
+		if e.Cursor > page.Latest.Cursor {
+			page.Latest = Landmark{e.Cursor, protocol.InstantOf(customer.Updated(e))}
+		}
+		for _, p := range w.ends(e, incoming[i]) {
+			if TransferTo(&p, address) {
+				p.Incoming = true
 			}
-			for _, p := range w.ends(e) {
-				if TransferTo(&p, address) {
-					p.Incoming = true
-				}
-				if Concerns(&p, address) {
-					page.Events = append(page.Events, client.Event{Cursor: e.Cursor, Payment: p})
-				}
+			if Concerns(&p, address) {
+				page.Events = append(page.Events, client.Event{Cursor: e.Cursor, Payment: p})
 			}
 		}
-		done(page, nil)
-	})
+	}
+	return page
 }
 
 // Concerns reports whether a view of a payment is for an account. All are for the empty address.
@@ -96,16 +102,15 @@ func Party(p *client.Payment) string {
 
 // ends returns the payments that a settled escrow ended: one for each of its
 // two accounts that is our customer's.
-func (w *Wallet) ends(e *protocol.Escrow) (ends []client.Payment) {
+func (w *Wallet) ends(e *protocol.Escrow, in *client.Payment) (ends []client.Payment) {
 	out, sent := w.sender.View(e)
 	if sent && e.State != protocol.Refunded {
 		ends = append(ends, out)
 	}
-	in, received := w.receiver.View(e)
-	if received {
-		ends = append(ends, in)
+	if in != nil {
+		ends = append(ends, *in)
 	}
-	if !sent && !received && e.State == protocol.Executed {
+	if !sent && in == nil && e.State == protocol.Executed {
 		ends = append(ends, w.transfer(e))
 	}
 	return ends

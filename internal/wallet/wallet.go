@@ -55,6 +55,7 @@ func New(c *config.Node, now protocol.Instant) (*Wallet, error) {
 	w.market = market.New(c, &w.out, now)
 	w.sender = send.New(c, &w.out, w.home, w.ledgers, w.market, postbox)
 	w.receiver = receive.New(c, &w.out, w.home, w.market, postbox)
+	w.receiver.Untaken = w.untaken
 	w.setTime(now)
 	return w, nil
 }
@@ -104,6 +105,9 @@ func (w *Wallet) Ready(now protocol.Instant) node.Effects {
 	w.market.ReadListings()
 	w.out.WakeAt(coarse(w.sender.Ready()))
 	w.market.Ready()
+	if w.Serving() { // By now its peers have had time to bring its directory up to date.
+		w.receiver.Sweep()
+	}
 	w.out.WakeAt(coarse(w.receiver.Ready()))
 	w.receiver.Serving(w.Serving())
 	w.ledgers.Ready(now)
@@ -119,13 +123,11 @@ func coarse(t protocol.Instant) protocol.Instant {
 
 func (w *Wallet) changed(m *protocol.Changes) {
 	w.market.Record(m.Charters)
+	w.receiver.LearnRecords(m.Escrows)
 	for i := range m.Escrows {
 		w.market.Busy()
 		e := &m.Escrows[i]
 		w.furthest = max(w.furthest, e.Cursor)
-		if e.State == protocol.Executed && !w.sender.Made(e) && !w.receiver.Takes(e) {
-			w.home.Announce(e, w.transfer(e))
-		}
 		w.sender.Changed(e)
 		w.receiver.Changed(e)
 	}
@@ -139,6 +141,13 @@ func (w *Wallet) changed(m *protocol.Changes) {
 	}
 	w.cursor, w.furthest = m.Cursor, max(w.furthest, m.Cursor)
 	w.sender.Followed(m.Cursor)
+}
+
+// untaken tells of an executed escrow that is no payment to our customers, unless it is one of theirs.
+func (w *Wallet) untaken(e *protocol.Escrow) {
+	if !w.sender.Made(e) {
+		w.home.Announce(e, w.transfer(e))
+	}
 }
 
 func (w *Wallet) reload(c *config.Node) {
@@ -161,8 +170,8 @@ func (w *Wallet) RecallListings(saved []byte, write func([]byte) error) {
 	w.market.RecallListings(saved, write)
 }
 
-// Cursor is how far we have followed our ledger.
-func (w *Wallet) Cursor() uint64 { return w.cursor }
+// Cursor is how far we have followed our ledger, and told of what we saw.
+func (w *Wallet) Cursor() uint64 { return min(w.cursor, w.home.BeforeHolds()) }
 
 // Furthest is the highest cursor that we have seen. It is beyond Cursor while the ledger sends changes ahead of their turn.
 func (w *Wallet) Furthest() uint64 { return w.furthest }

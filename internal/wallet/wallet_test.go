@@ -15,13 +15,17 @@ func TestAConnectorCannotTakeACustomersName(t *testing.T) {
 		t.Fatal(err)
 	}
 	var prepare *protocol.Prepare
-	// round passes on what the wallet sends to itself, until it is quiet.
+	// round passes on what the wallet sends to itself, and has its ledger keep records, until it is quiet.
 	var round func(from string, input any)
 	round = func(from string, input any) {
 		w.Step(wallettest.Clock, from, input)
 		for _, e := range slices.Clone(w.Ready(wallettest.Clock).Send) {
 			if r, ok := e.Message.(*protocol.Request); ok {
 				prepare, _ = r.Body.(*protocol.Prepare)
+				if void, ok := r.Body.(*protocol.Void); ok {
+					kept := &protocol.Escrow{Prepare: protocol.Prepare{Slot: void.Slot, Note: void.Note}, State: protocol.Voided}
+					round("A/0", &protocol.Reply{Tag: r.Tag, Body: kept})
+				}
 			} else if e.To == "A/wallet" {
 				round(e.To, e.Message)
 			}

@@ -14,7 +14,7 @@
 
 **Cause.** A restarted wallet reads its held escrows as if they were new. `invitationIn` (`receive.go`) requires the letter's key to be current at `r.now`, and not when the escrow was made. The grace is a minute, and a deadline can be an hour away.
 
-**The fix.** `invitationIn` asks whether the letter's key was current when the escrow was prepared, by our own ledger's time. A key that has been revoked is refused whenever that was, so a restart still drops the offers that came under a stolen key. That is [bug 279](279-restart-after-a-stolen-key.md).
+**The fix.** `invitationIn` asks whether the letter's key was current when the escrow was prepared, by our own ledger's time. A key that has been revoked is refused whenever that was, so a restart still dropped the offers that came under a stolen key. That was [bug 279](279-restart-after-a-stolen-key.md).
 
 **What it costs.** Nothing that we know of.
 

@@ -14,9 +14,9 @@
 
 **Cause.** A restarted wallet reads its held escrows as new. `judge` (receive.go) calls `market.Check` with today's trust, and then `handBack`, which does nothing in atomic mode. This is a sibling of bug 53, whose fix does not reach it.
 
-**The fix.** When a running wallet stops trusting the committee of an open offer, it leaves a mark for that escrow on its ledger: a voided slot of the receiver's account (`receive/distrust.go`). So it does for an escrow that comes while it still honours its former trust.
+**The fix.** When a running wallet stops trusting the committee of an open offer, it leaves a mark for that escrow on its ledger: a voided slot of the receiver's account. So it does for an escrow that comes while it still honours its former trust.
 After a restart it takes an older escrow under a committee that it does not trust only if that has a mark, and sends the answer to the committee that the ledger has recorded.
-That covers the guide's procedure, which reloads the wallet. A wallet that first reads its new trust as it starts has left no marks: that remains open, as [bug 256](256-restart-with-less-trust.md).
+That covers the guide's procedure, which reloads the wallet. A wallet that first reads its new trust as it starts has left no marks: that was [bug 256](256-restart-with-less-trust.md), whose fix replaced the marks with a record of every offer. Marks are still read, and no longer written.
 
 **What it costs.** One write for each open offer whose committee loses trust, and one read after a restart for each held escrow under an untrusted committee. Nothing otherwise.
 

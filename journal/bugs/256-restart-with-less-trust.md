@@ -1,16 +1,22 @@
 # 256. A waiting offer is lost if its wallet is restarted with less trust, and was not reloaded first
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: an ordinary fault
 - Found by: a developer of the wallet
-- Tests: `TestAnOfferOutlastsARestartWithLessTrust`
+- Tests: `TestAnOfferOutlastsARestartWithLessTrust`, `TestAfterARestartOnlyARecordedOfferStandsDespiteAChange`
 
-**How it shows.** An atomic offer waits for its customer. The operator removes one of its committee from the wallet's trust, and restarts the wallet where the guide says to reload it. The offer is gone, an accept gets `not_found`, and every hop stays locked until the deadline. A crash between the reload and the commit of its marks should do the same. Seen on real processes, in 1 run of 1.
+**How it showed.** An atomic offer waited for its customer. The operator removed one of its committee from the wallet's trust, and restarted the wallet without reloading it first. The offer was gone, an accept got `not_found`, and every hop stayed locked until the deadline.
+In the same way, a restart handed back a universal offer once the ledger had published longer bounds.
 
 **Promise broken.** guides/ledger.md: "Payments under way keep their committee."
 
-**Cause.** This is what remains of [bug 54](054-offer-lost-after-distrust.md). Its fix marks offers on the ledger when a running wallet's trust changes. Without a mark, a wallet cannot tell its own offer from an escrow that came under a false committee while it was down.
-Bug 54's page also reports, without a test, that a restart hands back a universal offer once the ledger has published longer bounds. That has the same cause, and is not fixed either.
+**Cause.** The fix of [bug 54](054-offer-lost-after-distrust.md) marked offers on the ledger only when a running wallet's trust changed. Without a mark, a wallet could not tell its own offer from an escrow that came under a false committee while it was down.
 
-**A way to fix it.** Record every offer that waits for a customer on the ledger before showing it, as `Offered` does for those with consents, and do not judge such an escrow again. That changes a rule of the ledger, so its replicas must agree on when it starts, and adds a commit to each such offer. Not tried.
+**The fix.** Every offer is now recorded on the ledger before it is shown, and a recorded escrow is not judged again: see [bug 52](052-history-rewritten.md) and [bug 279](279-restart-after-a-stolen-key.md).
+The marks are no longer written. They are still read, for the offers that wait across an upgrade.
+
+**What it costs.** Nothing beyond those two fixes.
+
+**The tests.** The first, on real processes, failed without the fix and passes with it. The second has the case of longer bounds.
+Bug 54's `TestOnlyAMarkedEscrowIsTakenUnderADistrustedCommittee` was ported, since the wallet writes no marks. It now tries both a record and an earlier release's mark, and also an escrow with other terms.

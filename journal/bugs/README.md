@@ -66,10 +66,10 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [49](049-paid-then-pending.md) | B | A wallet that is catching up says that a payment is paid, and then says that it is pending | the opening review | fixed | `TestAPaymentThatWasReadAsPaidIsNeverPendingAgain` |
 | [50](050-open-stream-omits-transfers.md) | B | An open stream of events never tells of a plain transfer or an issue, though a resumed one does | the opening review | fixed | `TestAnOpenStreamTellsOfATransferAsAResumedOneDoes` |
 | [51](051-abandoned-waits.md) | B | After 64 waits have timed out, every wait for a payment and every repeat of its order is told busy | the opening review | fixed | `TestWaitsThatHaveTimedOutDoNotLockAPayment` |
-| [52](052-history-rewritten.md) | B | A receiver's statement loses its payers, memos and IDs when the sender's wallet drops an old key or leaves | the opening review | **open** | `TestAReceiversHistoryDoesNotChange` |
+| [52](052-history-rewritten.md) | B | A receiver's statement loses its payers, memos and IDs when the sender's wallet drops an old key or leaves | the opening review | fixed | `TestAReceiversHistoryDoesNotChange` |
 | [53](053-offer-lost-after-key-change.md) | B | A waiting offer is lost if its sender's wallet changes its key and the receiver's wallet then restarts | the opening review | fixed | `TestAnOfferOutlivesItsOriginsKeyChangeAndARestart` |
 | [54](054-offer-lost-after-distrust.md) | B | A waiting offer is lost if its wallet stops trusting a notary and then restarts, and the money stays locked | the opening review | fixed | `TestAnOfferOutlastsAChangeOfTrustAndARestart` |
-| [55](055-revoked-key-forges-letters.md) | C | With a wallet's revoked key, a thief can still pay that wallet's customers in any other sender's name | the opening review | **open** | `TestARevokedKeyCannotPayInAnothersName` |
+| [55](055-revoked-key-forges-letters.md) | C | With a wallet's revoked key, a thief can still pay that wallet's customers in any other sender's name | the opening review | fixed | `TestARevokedKeyCannotPayInAnothersName` |
 | [56](056-auto-accept-lost-with-disk.md) | A | A customer's confirmed "auto-accept off" is lost with the wallet's disk, and the wallet signs for it again | the opening review | fixed | `TestAConfirmedRefusalOfAutomaticAcceptanceOutlivesTheWalletsDisk` |
 | [57](057-restart-accepts-older-offer.md) | B | After a restart a wallet accepts an offer that its customer left unanswered before turning auto-accept on | the opening review | fixed | `TestARestartDoesNotAcceptAnOfferFromBeforeTheChoice` |
 | [58](058-paid-bill-swept.md) | A | A wallet that goes back to an old disk deletes a paid bill instead of counting its payment | the opening review | fixed | `TestAPaidBillOnAnOldDiskIsRecountedAndNotSweptAway` |
@@ -93,7 +93,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [76](076-refund-never-ends.md) | D | A payment refunded while its wallet was down never ends, if 100,000 escrows came after it | the opening review | fixed | `TestARefundEndsHoweverManyEscrowsCameAfterIt` |
 | [77](077-repeat-refused-over-limit.md) | B | A repeat of a committed transfer or escrow is refused as over_limit, though the money has moved | the opening review | fixed | `TestARepeatOfACommittedCommandIsNotRefusedAsOverLimit` |
 | [78](078-reply-before-change.md) | E | A caller whose stream is behind gets the reply to a Prepare before it has been shown the escrow | the opening review | fixed | `TestAReplyFollowsItsChangeThoughTheEscrowSettlesWhileTheStreamIsBehind` |
-| [79](079-one-id-refunded-and-paid.md) | B | A hostile wallet can have a merchant told that one incoming payment was both refunded and paid | the opening review | **open** | `TestAnIncomingPaymentHasOneFinalState` |
+| [79](079-one-id-refunded-and-paid.md) | B | A hostile wallet can have a merchant told that one incoming payment was both refunded and paid | the opening review | fixed | `TestAnIncomingPaymentHasOneFinalState` |
 | [80](080-two-processes-say-refused.md) | B | If two processes of one wallet have both been alive, an order whose hops were locked can be called refused | the opening review | fixed | `TestAnOrderThatAnotherLivingProcessLockedIsNotRefused` |
 | [81](081-charter-outlives-committee.md) | A | Two brief clock errors a day apart give a committee a year's charter, so money is locked after it has left | the opening review | fixed | `TestClocksThatWereMendedDoNotMakeACharterOutliveItsCommittee` |
 | [82](082-verify-two-faced-receipt.md) | C | `relay verify` accepts a receipt that every other JSON reader reads as a different, far larger payment | the opening review | fixed | `TestVerifyRefusesAReceiptThatReadsAsAnotherPayment` |
@@ -163,7 +163,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [253](253-choice-flips-at-restart.md) | B | A call to turn auto-accept on that is cut short is saved but not applied, so the setting changes at the next restart | a tester of the clients | fixed | `TestAChoiceThatIsCutShortIsTheSameAfterARestart` |
 | [254](254-resumed-stream-goes-back.md) | B | A resumed stream of events says that a payment is paid, and then that it is offered or pending | a tester of the clients | fixed | `TestAResumedStreamTellsNoEarlierStateAfterAnOutcome` |
 | [255](255-lost-disk-unheard-key.md) | B | A wallet that loses its disk drops the waiting offers whose sender's key it has yet to hear of | a tester of the clients | fixed | `TestAnOlderOfferWaitsForItsOriginsNewKey` |
-| [256](256-restart-with-less-trust.md) | B | A waiting offer is lost if its wallet is restarted with less trust, and was not reloaded first | a developer of the wallet | **open** | `TestAnOfferOutlastsARestartWithLessTrust` |
+| [256](256-restart-with-less-trust.md) | B | A waiting offer is lost if its wallet is restarted with less trust, and was not reloaded first | a developer of the wallet | fixed | `TestAnOfferOutlastsARestartWithLessTrust` |
 | [260](260-standby-misses-added-pair.md) | A | A standby never claims on a pair that its connector added later, though it says that it is ready | a tester of the clients | fixed | `TestAStandbyClaimsOnAPairThatItsFileLacks` |
 | [261](261-drained-before-paid.md) | A | A connector says that it has drained while it is still owed an atomic payment, and leaves that money behind | a tester of the core, and a tester of the clients | fixed | `TestAConnectorThatIsStillOwedHasNotDrained` |
 | [262](262-stop-of-a-running-node.md) | B | `relay admin stop` says "stopped" of a node that still runs, once its admin port has been edited | a tester of the core | fixed | `TestANodeIsNotCalledStoppedBecauseItsAdminPortWasEdited` |
@@ -178,7 +178,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [276](276-no-webhooks-after-a-restore.md) | A | After a ledger is restored from a backup, the wallet silently posts no webhook for new payments | a tester of the fix of bug 62 | fixed | `TestOutcomesArePostedAfterTheLedgerIsRestored` |
 | [277](277-choice-from-before-an-upgrade.md) | A | A choice about auto-accept that was made before an upgrade is still lost with the wallet's disk | a tester of the fix of bug 56 | fixed | `TestAChoiceFromAnEarlierReleaseOutlivesTheDisk` |
 | [278](278-upgrade-repeats-webhooks.md) | B | An upgrade posts every old webhook again, some under new IDs, so the endpoint counts the money twice | a tester of the fix of bug 62 | fixed | `TestAnUpgradeRepeatsNoWebhook` |
-| [279](279-restart-after-a-stolen-key.md) | B | Waiting offers are lost at a restart if their sender's wallet has since reported its key stolen | a tester of the fix of bug 53 | **open** | `TestARestartDoesNotDecideAnOfferUnderAStolenKey` |
+| [279](279-restart-after-a-stolen-key.md) | B | Waiting offers are lost at a restart if their sender's wallet has since reported its key stolen | a tester of the fix of bug 53 | fixed | `TestARestartDoesNotDecideAnOfferUnderAStolenKey` |
 | [280](280-webhook-ids-after-a-restore.md) | A | After a ledger is restored from a backup, new outcomes come under the webhook IDs of lost ones | a tester of the fix of bug 62 | fixed | `TestAnOutcomeAfterARestoreHasAnIDOfItsOwn` |
 | [283](283-vouch-outlives-successor.md) | A | A replica that was waiting with `--vouch` when it was replaced takes its place back, and the ledger loses a confirmed transfer | a tester of the fix of bug 235 | fixed | `TestAVouchDoesNotOutlastASuccessor` |
 | [284](284-starting-twin.md) | E | A machine that froze while its replica was starting deposes its successor when it thaws | a tester of the fix of bug 235 | fixed | `TestAReplicaThatFrozeWhileStartingDoesNotDeposeItsSuccessor` |
@@ -207,6 +207,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [311](311-majority-started-from-copies.md) | A | If a majority of replicas are started elsewhere from copies of their disks, while the old machines are only cut off, there are two ledgers | a developer of the ledger | **open** | `TestTwoReplicasThatAreCutOffAndStartedFromCopiesDoNotMakeASecondLedger` |
 | [312](312-restart-while-one-is-down.md) | E | With one replica of three down, a restart of a second, or a pause of both others, stops the ledger until the first is back or an operator vouches | the opening review | **open** | `TestALedgerOutlastsARestartWhileAReplicaIsDown` |
 | [313](313-cut-off-starting-twin.md) | E | A machine that was cut off while its replica was starting deposes its successor when it is back in touch | a developer of the ledger | **open** | `TestAReplicaThatWasCutOffWhileStartingDoesNotDeposeItsSuccessor` |
+| [330](330-own-payment-lost-at-a-late-reload.md) | B | A payment between two customers of one wallet is never offered if that wallet drops its old key just then | a developer of the wallet | fixed | `TestAPaymentBetweenOurCustomersOutlastsOurKeysGrant` |
 | [340](340-auto-forgets-atomic-route.md) | B | If every wallet restarts while a connector is down, a payment in `auto` mode goes universal | the threat model's list of what is not defended | fixed | `TestAnOutageDoesNotMakeAutoUniversalThoughEveryWalletRestarts` |
 | [341](341-sent-on-a-dead-link.md) | B | A starved wallet says "signed and sent" of an acceptance that it wrote to links that had ended | a developer of the wallet | fixed | `TestAnAcceptanceIsNotCalledSentOnLinksThatHaveEnded` |
 | [342](342-deadline-of-1970.md) | B | An order whose deadline is the first instant of 1970 is paid as if it had none | a developer of the wallet | fixed | `TestAHostileCustomer` |

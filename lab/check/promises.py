@@ -464,7 +464,7 @@ def every_payment_ends(r):
 @check
 def goes_round_a_cut(r):
     """While a minority of replicas is cut off, from everyone or from some, the ledger still serves each kind of peer."""
-    serves = dict(wallet=lambda e: e["payer"] not in r.connectors and e["state"] in ("prepared", "voided"),
+    serves = dict(wallet=lambda e: e["payer"] not in r.connectors and e["state"] in ("prepared", "voided") and e["key"] not in r.hops,  # An order's slot.
                   connector=lambda e: e["payer"] in r.connectors and e["state"] == "prepared",
                   notary=lambda e: e["terms"]["mode"] == "atomic" and e["state"] in ("executed", "refunded"))
     for cut in (f for f in r.faults if "peers" in f and not f["severe"] and r.members[f["nodes"][0]]["role"] == "ledger"):

@@ -220,6 +220,10 @@ func (a *audit) prepared(e *entry) {
 		a.findOnward(e)
 		return
 	}
+	if e.State == protocol.Voided && a.payments[protocol.PaymentID(e.Key)] != nil {
+		e.order = &order{} // It is the receiver's record of that payment, and belongs to no customer's order.
+		return
+	}
 	payer := a.named[e.Payer]
 	if payer != nil {
 		e.payer = payer

@@ -3,6 +3,8 @@
 package customer
 
 import (
+	"cmp"
+	"slices"
 	"strconv"
 	"time"
 
@@ -38,6 +40,13 @@ type Home struct {
 	numbered  int             // The accounts from 0 up to this are ours.
 	customers map[string]bool // Accounts beyond the numbered ones that we know to be ours.
 	reading   flow.Room       // Reads that our ledger has yet to answer.
+	holds     []*hold         // By cursor. The first has not been released.
+}
+
+// A hold is a change that we have seen, and cannot announce yet.
+type hold struct {
+	cursor   uint64
+	released bool
 }
 
 // NewHome wraps the client of the wallet's ledger.
@@ -54,7 +63,28 @@ func (h *Home) Reload(c *config.Node) { h.numbered = c.Wallet.Customers }
 // Announce tells the front end of a change. A customer resumes from the highest cursor that
 // it has seen, so a change that has come before its turn must not move that.
 func (h *Home) Announce(e *protocol.Escrow, view client.Payment) {
-	h.out.Notify(client.Event{Cursor: min(e.Cursor, h.Cursor()), Payment: view})
+	h.out.Notify(client.Event{Cursor: min(e.Cursor, h.Cursor(), h.BeforeHolds()), Payment: view})
+}
+
+// HoldCursor keeps announcements from moving a customer's cursor up to a change, until release is called.
+func (h *Home) HoldCursor(e *protocol.Escrow) (release func()) {
+	held := &hold{cursor: e.Cursor}
+	i, _ := slices.BinarySearchFunc(h.holds, held, func(a, b *hold) int { return cmp.Compare(a.cursor, b.cursor) })
+	h.holds = slices.Insert(h.holds, i, held)
+	return func() {
+		held.released = true
+		for len(h.holds) > 0 && h.holds[0].released {
+			h.holds = h.holds[1:]
+		}
+	}
+}
+
+// BeforeHolds is the last cursor that HoldCursor allows.
+func (h *Home) BeforeHolds() uint64 {
+	if len(h.holds) == 0 {
+		return protocol.Present
+	}
+	return max(h.holds[0].cursor, 1) - 1
 }
 
 // Knows reports whether we know, without asking, that an account is ours to act for.

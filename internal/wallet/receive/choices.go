@@ -213,9 +213,18 @@ func (t turns) take(account string, task func(next func())) {
 
 // recallAtStart reads the choice for an escrow that was held before we started. Until then our list of offers lacks it.
 func (r *Receiver) recallAtStart(account string) {
-	r.recalling++
-	r.recallChoice(account, func(protocol.Refusal) { r.recalling-- })
+	done := r.holdStart()
+	r.recallChoice(account, func(protocol.Refusal) { done() })
 }
 
-// Recalled reports whether no escrow that came before CaughtUp still waits for its receiver's choice.
+// holdStart, if it is called before CaughtUp, keeps Recalled false until done is.
+func (r *Receiver) holdStart() (done func()) {
+	if r.rebuilt {
+		return func() {}
+	}
+	r.recalling++
+	return func() { r.recalling-- }
+}
+
+// Recalled reports whether no escrow that came before CaughtUp still waits for its receiver's choice, or for its record.
 func (r *Receiver) Recalled() bool { return r.recalling == 0 }

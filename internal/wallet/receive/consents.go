@@ -52,9 +52,9 @@ func listsConsents(terms *protocol.Terms, in *protocol.Invitation) bool {
 }
 
 // gather begins the wait for an offer's consents.
-func (r *Receiver) gather(o *offer) {
+func (r *Receiver) gather(o *offer, stale bool) {
 	n := len(o.Requirements)
-	o.gathering = &gathering{consents: make([]protocol.Consent, n), heard: make([]bool, n), missing: n, stale: !r.rebuilt}
+	o.gathering = &gathering{consents: make([]protocol.Consent, n), heard: make([]bool, n), missing: n, stale: stale}
 	r.recall(o, o.escrow.Consents)
 	for _, need := range o.Requirements {
 		if room, key := r.ahead[need.Connector], (met{o.id, need.Hash}); room != nil && room.Get(key) != nil {
@@ -78,7 +78,7 @@ func (r *Receiver) keepConsents(o *offer, show func()) {
 		return
 	}
 	r.home.DoFor(r.now, o.party(), &protocol.Offered{Escrow: o.escrow.ID, Consents: o.consents}, func(reply *protocol.Reply) {
-		if reply.Refusal == protocol.OK && r.offers[o.id] == o && o.answer == nil {
+		if reply.Refusal == protocol.OK && r.waits(o) {
 			show()
 		}
 	})

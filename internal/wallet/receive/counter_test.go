@@ -1,6 +1,7 @@
 package receive
 
 import (
+	"slices"
 	"testing"
 
 	"example.com/relay/internal/wallet/wallettest"
@@ -11,6 +12,8 @@ import (
 type counter struct {
 	*wallettest.Counter
 	*Receiver
+	// slots are the voided slots of ledger A that hold records. Another counter with the same ones is the wallet after a restart.
+	slots map[protocol.Slot]*protocol.Escrow
 }
 
 func newCounter(t *testing.T) *counter {
@@ -20,7 +23,55 @@ func newCounter(t *testing.T) *counter {
 	r.CaughtUp()
 	r.SeenAll()
 	c.Part = r
-	return &counter{c, r}
+	return &counter{c, r, map[protocol.Slot]*protocol.Escrow{}}
+}
+
+// Show has ledger A report some escrows, and then answer for their records.
+func (c *counter) Show(escrows ...protocol.Escrow) {
+	c.Counter.Show(escrows...)
+	c.keepRecords()
+}
+
+// keepRecords answers the requests for records that have been sent, and takes them out of Sent. All else stays there.
+func (c *counter) keepRecords() {
+	var replies []any
+	others := slices.DeleteFunc(c.Sent, func(m wire.Value) bool {
+		reply := c.recordReply(m)
+		if reply != nil {
+			replies = append(replies, reply)
+		}
+		return reply != nil
+	})
+	c.Sent = nil
+	if len(replies) > 0 {
+		c.Round("A/0", replies...)
+		c.keepRecords()
+	}
+	c.Sent = append(others, c.Sent...)
+}
+
+// recordReply is ledger A's answer to a message, if that writes a record or reads a slot.
+func (c *counter) recordReply(m wire.Value) *protocol.Reply {
+	request, ok := m.(*protocol.Request)
+	if !ok {
+		return nil
+	}
+	var slot protocol.Slot
+	switch body := request.Body.(type) {
+	case *protocol.Void:
+		slot = body.Slot
+		if c.slots[slot] == nil {
+			c.slots[slot] = &protocol.Escrow{Prepare: protocol.Prepare{Slot: slot, Note: body.Note}, State: protocol.Voided}
+		}
+	case *protocol.Find:
+		slot = protocol.Slot{Payer: body.Payer, Key: body.Key}
+	default:
+		return nil
+	}
+	if c.slots[slot] == nil {
+		return &protocol.Reply{Tag: request.Tag, Refusal: protocol.NotFound}
+	}
+	return &protocol.Reply{Tag: request.Tag, Body: c.slots[slot]}
 }
 
 const clock = wallettest.Clock

@@ -1,6 +1,7 @@
 package receive
 
 import (
+	"maps"
 	"testing"
 	"time"
 
@@ -22,31 +23,31 @@ func TestOnlyAMarkedEscrowIsTakenUnderADistrustedCommittee(t *testing.T) {
 	first.Round("B/wallet", charter)
 	first.Show(e)
 	first.distrust()
-	marks := map[protocol.Hash]bool{}
-	for _, void := range requests[*protocol.Void](first) {
-		marks[void.Key] = true
-	}
+	// A release that kept no records left this instead.
+	mark := protocol.Slot{Payer: e.Payee, Key: protocol.Digest("trusted", &e.ID)}
+	marked := map[protocol.Slot]*protocol.Escrow{mark: {State: protocol.Voided}}
 
 	whileDown := e
 	whileDown.ID[0]++
 	whileDown.Route.Letters = [][]byte{postboxOfB.Seal(e.Terms.Signer(), e.Terms.ID(), whileDown.ID, &first.offers[e.Terms.ID()].Invitation)}
-	for _, shown := range []protocol.Escrow{e, whileDown} {
-		c := newCounter(t)
-		c.distrust()
-		c.Market.Record([]protocol.Charter{*charter})
-		c.seenAll = false
-		c.Show(shown)
-		for tag, find := range requests[*protocol.Find](c) {
-			reply := &protocol.Reply{Tag: tag, Refusal: protocol.NotFound}
-			if marks[find.Key] {
-				reply = &protocol.Reply{Tag: tag, Body: &protocol.Escrow{State: protocol.Voided}}
+	otherTerms, details := madeUp("0")
+	otherTerms.Deadline++
+	unrelated := lastHop(otherTerms, details)
+	unrelated.ID[0] += 2
+	unrelated.Route.Letters[0] = postboxOfB.Seal(otherTerms.Signer(), otherTerms.ID(), unrelated.ID, &protocol.Invitation{Details: details})
+	for _, slots := range []map[protocol.Slot]*protocol.Escrow{first.slots, marked} {
+		for _, shown := range []protocol.Escrow{e, whileDown, unrelated} {
+			c := newCounter(t)
+			c.slots = maps.Clone(slots)
+			c.distrust()
+			c.Market.Record([]protocol.Charter{*charter})
+			c.seenAll = false
+			c.Show(shown)
+			c.SeenAll()
+			_ = c.Decide(shown.Terms.ID(), "", true)
+			if c.Round(""); (len(submitted(c)) == 1) != (shown.ID == e.ID) {
+				t.Errorf("offered before the restart: %v; answers: %v", shown.ID == e.ID, submitted(c))
 			}
-			c.Round("A/0", reply)
-		}
-		c.SeenAll()
-		_ = c.Decide(e.Terms.ID(), "", true)
-		if c.Round(""); (len(submitted(c)) == 1) != (shown.ID == e.ID) {
-			t.Errorf("offered before the restart: %v; answers: %v", shown.ID == e.ID, submitted(c))
 		}
 	}
 }

@@ -8,13 +8,11 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet/wallettest"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
 // Another ledger's wallet has two escrows with the same universal terms made to our customer, from two of its slots.
 func TestAnIncomingPaymentHasOneFinalState(t *testing.T) {
-	bugs.Open(t, 79, bugs.Always)
 	for _, escrows := range []int{1, 2} {
 		t.Run(fmt.Sprint(escrows, " escrows"), func(t *testing.T) {
 			c := newCounter(t)
@@ -31,10 +29,15 @@ func TestAnIncomingPaymentHasOneFinalState(t *testing.T) {
 				held[e.ID], changes.Escrows = e, append(changes.Escrows, e)
 			}
 
-			// The ledger carries out each claim and hand-back.
+			// The ledger carries out each claim and hand-back, and keeps records.
 			var finals []client.State
-			for len(changes.Escrows) > 0 {
+			var replies []*protocol.Reply
+			for len(changes.Escrows)+len(replies) > 0 {
 				c.Step(clock, "A/0", changes)
+				for _, reply := range replies {
+					c.Step(clock, "A/0", reply)
+				}
+				replies = nil
 				effects := c.Counter.Ready(clock)
 				changes = &protocol.Changes{Stream: 1, Live: true}
 				settle := func(id protocol.EscrowID, state protocol.State) {
@@ -43,6 +46,9 @@ func TestAnIncomingPaymentHasOneFinalState(t *testing.T) {
 					changes.Escrows = append(changes.Escrows, e)
 				}
 				for _, sent := range effects.Send {
+					if reply := c.recordReply(sent.Message); reply != nil {
+						replies = append(replies, reply)
+					}
 					if r, ok := sent.Message.(*protocol.Request); ok {
 						switch m := r.Body.(type) {
 						case *protocol.Claim:

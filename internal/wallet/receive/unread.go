@@ -14,19 +14,23 @@ import (
 type unread struct {
 	escrow protocol.Escrow
 	serial uint64 // Of its origin's entry when we last tried.
+	asking bool   // We are reading its record.
+	stale  bool   // As in a gathering.
+}
+
+// rereading reports whether we are about to learn if a payment was offered before we started.
+func (r *Receiver) rereading(id protocol.PaymentID) bool {
+	return slices.ContainsFunc(r.unread[id], func(u *unread) bool { return u.asking || r.reloaded })
 }
 
 // keepUnread keeps an escrow if a later entry of its origin might open its letter, and reports whether it did.
 func (r *Receiver) keepUnread(e *protocol.Escrow, id protocol.PaymentID) bool {
-	if len(e.Route.Letters) != 1 {
-		return false
-	}
 	if origin := r.market.Peer(e.Route.Origin); origin != nil {
 		if _, opened := r.postbox.OpenFrom(origin.Firm, e, new(protocol.Invitation)); opened {
 			return false
 		}
 	}
-	r.unread[id] = append(r.unread[id], &unread{*e, r.serialOf(e.Route.Origin)})
+	r.unread[id] = append(r.unread[id], &unread{escrow: *e, serial: r.serialOf(e.Route.Origin)})
 	return true
 }
 

@@ -31,6 +31,7 @@ func TestAnOlderOfferWaitsForItsOriginsNewKey(t *testing.T) {
 					}
 				}
 			})
+			c.keepRecords()
 		}
 
 		c.seenAll = false
