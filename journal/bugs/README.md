@@ -138,7 +138,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [205](205-lone-replica-doubts-a-pause.md) | D | A ledger of one replica stays down for a sixtieth of any long pause, though its clock is right | a tester of the promises | fixed | `TestALoneReplicaServesAtOnceAfterAPauseThatItsMachineCounted` |
 | [206](206-uncounted-pause.md) | D | A ledger of one replica stays down for a sixtieth of a pause that its machine did not count | a tester of the promises | fixed | `TestALoneReplicaServesAtOnceAfterAPauseThatItsMachineMissed` |
 | [207](207-second-batch-busy.md) | E | A customer's single order is told `busy` because another customer's batch is open under the provider's token | a tester of the promises | fixed | `TestOnlyALargeBatchIsRefusedUnread` |
-| [208](208-dust-accepted-by-hand.md) | B | Dust with long consents that is accepted through the API makes a wallet deliver other customers' timely accepts too late | a tester of the fix of bug 71 | **open** | `TestDustThatIsAcceptedByHandCostsNobodyElseAPayment` |
+| [208](208-dust-accepted-by-hand.md) | B | Dust with long consents that is accepted through the API makes a wallet deliver other customers' timely accepts too late | a tester of the fix of bug 71 | fixed | `TestDustThatIsAcceptedByHandCostsNobodyElseAPayment` |
 | [209](209-starved-wallet-sheds-quiet-customers.md) | E | A starved wallet tells quiet customers that it is `busy`, and not only those that send a lot | a tester of the promises | **open** | `TestAStarvedWalletDoesNotTellAQuietCustomerThatItIsBusy` |
 | [210](210-ledger-dropped-and-disk-lost.md) | A | A connector that loses its disk, and starts with a file that lacks one of its ledgers, misses a claim | a developer of the connector | fixed | `TestAForwardedEscrowIsClaimedThoughItsLedgerAndTheDiskAreGone` |
 | [220](220-cheat-gets-no-turn.md) | E | A notary that misses one turn is skipped for a minute, so a test of a cheating one fails now and then | the opening review | fixed | `TestAMemberThatWasAwayOnceSoonHasTurnsAgain` |
