@@ -6,7 +6,6 @@ package attacks_test
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -15,6 +14,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/link"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -117,8 +117,8 @@ func (s *ambush) fillLink() {
 func TestManyMembersKeepAClaimFromBeingRead(t *testing.T) {
 	for _, way := range []string{"directly", "by detours"} {
 		t.Run(way, func(t *testing.T) {
-			if way == "by detours" && runtime.NumCPU() < 8 {
-				t.Skip("it needs 8 cores, or H is starved by its own flood, and misses its own claim")
+			if way == "by detours" {
+				slow.Cores(t, 8, "H is starved by its own flood, and misses its own claim")
 			}
 			s := newAmbush(t, spec, setting("MEMBERS", 300), 15*time.Second)
 			end := s.flood(way == "by detours")

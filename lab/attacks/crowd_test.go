@@ -6,7 +6,6 @@ package attacks_test
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -19,6 +18,7 @@ import (
 	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/internal/notary/statesync"
 	"example.com/relay/internal/notary/tally"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -228,10 +228,7 @@ func TestMadeUpPaymentsDelayNobody(t *testing.T) {
 }
 
 func startCrowd(t *testing.T) *crowd {
-	// Seven notaries and their attackers share this machine, and the bounds are on time. On two cores they measure only the wait for one.
-	if runtime.NumCPU() < 8 {
-		t.Skip("it needs 8 cores")
-	}
+	slow.Cores(t, 8, "it times only how long seven notaries and their attackers wait for one")
 	c := &crowd{Network: start(t, crowdSpec, outsiders...), receiver: protocol.KeyFromSeed([32]byte{1})}
 	c.committee = committeeOf(c.Network, 7)
 	for _, key := range c.committee.Identities() {

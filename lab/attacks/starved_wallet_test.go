@@ -271,9 +271,7 @@ func TestAStarvedWalletDoesNotTellAQuietCustomerThatItIsBusy(t *testing.T) {
 func starve(t *testing.T, pid int) {
 	var ours, one unix.CPUSet
 	must(0, unix.SchedGetaffinity(0, &ours))
-	if ours.Count() < 3 {
-		t.Skip("it needs three processors")
-	}
+	slow.Cores(t, 3, "the other nodes are starved too")
 	for cpu := 0; one.Count() == 0; cpu++ {
 		if ours.IsSet(cpu) {
 			one.Set(cpu)

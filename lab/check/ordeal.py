@@ -58,6 +58,11 @@ class Site(machine.Machine, operate.Firms):
             sh("mv", n.folder / "data", n.disk)
             self.configure(n, "data = 'data'", "data = 'disk/data'")
 
+    def stop(self):
+        super().stop()
+        for n in self.nodes:  # Or the run's folder cannot be deleted.
+            sh("umount", "--lazy", n.disk)
+
 
 class Customers(customers.Customers):
     def __init__(self, net, record, seed):

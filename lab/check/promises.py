@@ -16,6 +16,7 @@ TIMELY = 2 * SECOND   # An acceptance this long before the deadline must count.
 PROMPT = 2 * SECOND   # From a deadline until an atomic refund, while the ledger has a leader and messages are quick.
 PARALLEL = 20 * SECOND  # An order with a deadline this near may lock every hop at once, whatever its key.
 MAX_LOCK_MS = 120_000  # For an order that names none.
+MOST_STALLED = 5  # Seconds for which a stall of the checker may excuse anything.
 BUSY_PROBE = "probe-busy"
 CHECKS = []
 
@@ -552,4 +553,6 @@ def report(record, found, counts):
     serial = record.get("distance") and counts["hops seen locked early, and executed"] < 100
     if serial:
         print("Too few hops locked in parallel to call this a check of that.")
-    return not found and not idle and not serial
+    if stalled > MOST_STALLED:
+        print("The checker stalled for so long that it excused too much. Give it more cores.")
+    return not found and not idle and not serial and stalled <= MOST_STALLED

@@ -3,7 +3,9 @@
 package slow
 
 import (
+	"fmt"
 	"os"
+	"runtime"
 	"testing"
 )
 
@@ -12,5 +14,15 @@ func Test(t testing.TB) {
 	t.Helper()
 	if os.Getenv("RELAY_SLOW") == "" {
 		t.Skip("set RELAY_SLOW=1")
+	}
+}
+
+// Cores skips the test on a machine with fewer than n cores. It says so even without -v,
+// so that a pass on a small machine is not taken for a pass of this test.
+func Cores(t testing.TB, n int, otherwise string) {
+	t.Helper()
+	if runtime.NumCPU() < n {
+		fmt.Printf("SKIPPED %s: it needs %d cores, or %s\n", t.Name(), n, otherwise)
+		t.SkipNow()
 	}
 }
