@@ -67,12 +67,13 @@ type host struct {
 	cut    bool             // Its links hold all that is sent on them.
 	err    error            // What stopped it.
 
-	replica  *Replica
-	disk     *memdisk.Disk
-	wrap     func(vfs.FS) vfs.FS
-	data     string
-	slowDisk time.Duration
-	earlier  bool // It and its peers see in surveys only what the earlier release knew of.
+	replica     *Replica
+	disk        *memdisk.Disk
+	wrap        func(vfs.FS) vfs.FS
+	data        string
+	slowDisk    time.Duration
+	earlier     bool // It and its peers see in surveys only what the earlier release knew of.
+	firstFormat bool // It does not say what entries it can read, as a release that reads only the first version.
 }
 
 // A wireLink is one direction of a link.
@@ -310,6 +311,9 @@ func (c *cluster) send(from, to *host, m wire.Value) {
 	must(c.t, err)
 	if standing, ok := copied.(*replication.Standing); ok && (from.earlier || to.earlier) {
 		standing.Keys, standing.Past = protocol.Hash{}, replication.Past{}
+	}
+	if m, ok := copied.(*replication.Raft); ok && from.firstFormat {
+		m.Format = 0
 	}
 	delay := c.upTo(c.trip)
 	if from.disk != nil && to.disk != nil {

@@ -6,7 +6,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledger/book"
-	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/memdisk"
 	"example.com/relay/protocol"
 )
 
@@ -27,7 +27,6 @@ func startedByTheGuide(t *testing.T, control bool) *cluster {
 }
 
 func TestALedgerFromTheGuideSharesItsRoomAmongCustomers(t *testing.T) {
-	bugs.Open(t, 115, bugs.Always)
 	t.Parallel()
 	expiry := epoch.Add(time.Minute)
 	for name, control := range map[string]bool{"control": true, "as keygen writes it": false} {
@@ -47,5 +46,45 @@ func TestALedgerFromTheGuideSharesItsRoomAmongCustomers(t *testing.T) {
 				t.Errorf("after %d last hops to eve, the connector's first to ada is refused as over_limit", len(dust))
 			}
 		})
+	}
+}
+
+// Escrows are held from before the log names the wallet, which waits for a replica of an earlier release.
+func TestTheWalletIsNamedOnceAllReplicasCanReadThat(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0)
+	c.genesis = config.LedgerSettings{Accounts: []config.Account{
+		{Name: "ada", Owner: pub("wallet"), Balance: opening}, {Name: "carol", Owner: pub("carol"), Balance: opening},
+	}}
+	earlier, expiry := c.replicas[2], epoch.Add(time.Minute)
+	earlier.firstFormat = true
+	leader := c.up().leader()
+	wallet, carol := c.member("wallet"), c.member("carol")
+	wallet.prepareMany(30, "ada", "carol", expiry)
+	carol.prepareMany(30, "carol", "ada", expiry)
+	if leader.replica.book.Named() {
+		t.Fatal("it is named while a replica could not read the entry")
+	}
+
+	c.kill(earlier)
+	earlier.firstFormat = false
+	c.up()
+	wallet.prepareMany(30, "ada", "carol", expiry+1) // Enough for a checkpoint to follow.
+	carol.prepareMany(100, "carol", "ada", expiry+1)
+	restarted, wiped := c.follower(), c.leader()
+	c.kill(restarted)
+	c.up().kill(wiped)
+	wiped.disk = memdisk.New()
+	c.wantAgreement(190)
+	for _, h := range c.replicas {
+		if _, due := h.replica.book.FallingDue(expiry, 0); due != 60 || !h.replica.book.Named() {
+			t.Errorf("%s counts %d escrows as paying a member, where 60 do", h.name, due)
+		}
+	}
+	c.pass(time.Minute)
+	for _, h := range c.replicas {
+		if due := len(h.replica.book.DueTo(pub("carol"), epoch, c.now.Add(time.Minute))); due != 0 || h.replica.book.HeldCount() != 0 {
+			t.Errorf("%s still counts %d after their expiry", h.name, due)
+		}
 	}
 }

@@ -68,7 +68,8 @@ type reply struct {
 type proposal struct {
 	index    uint64
 	now      protocol.Instant
-	began    protocol.Instant // By our own clock.
+	began    protocol.Instant   // By our own clock.
+	wallet   protocol.PublicKey // If it names one.
 	commands []*command
 }
 
@@ -235,17 +236,29 @@ func (l *leader) propose(now, logTime protocol.Instant) {
 		l.out.WakeAt(now.Add(time.Microsecond))
 		return
 	}
-	batch, level := book.Batch{Now: logTime, Commands: make([]book.Command, 0, len(commands))}, l.spaceLevel()
+	batch, level := book.NamingBatch{Wallet: l.walletToName()}, l.spaceLevel()
+	batch.Now, batch.Commands = logTime, make([]book.Command, 0, len(commands))
 	for _, c := range commands {
 		c.turnedAway = !l.hasSpaceFor(c, level)
 		if !c.turnedAway {
 			batch.Commands = append(batch.Commands, c.Command)
 		}
 	}
-	l.scratch = wire.Append(l.scratch[:0], &batch)
+	l.scratch = batch.Append(l.scratch[:0])
 	index := l.group.Propose(l.scratch)
-	l.proposals = append(l.proposals, proposal{index, logTime, now, commands})
+	l.proposals = append(l.proposals, proposal{index, logTime, now, batch.Wallet, commands})
 	l.paced = l.paced.Add(l.entryGap())
+}
+
+// walletToName is the wallet's identity, if the book lacks it and every replica could read the entry. Otherwise it is zero.
+func (l *leader) walletToName() (none protocol.PublicKey) {
+	if l.book.Named() || !l.group.AllRead(book.NamingVersion) {
+		return none
+	}
+	if wallet := l.directory.Member(l.ledger.Wallet); wallet != nil {
+		return wallet.Identity()
+	}
+	return none
 }
 
 // apply carries out an entry, and answers its commands, if this leader proposed it.
@@ -256,6 +269,7 @@ func (l *leader) apply(at raftlog.Position) bool {
 	p := l.proposals[0]
 	l.proposals[0], l.proposals = proposal{}, l.proposals[1:]
 	l.lister.committed(l.clock, l.clock.Sub(p.began))
+	l.book.NameWallet(p.wallet)
 	l.book.Advance(p.now)
 	for _, c := range p.commands {
 		l.applying = c.caller

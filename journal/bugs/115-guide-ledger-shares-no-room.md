@@ -1,17 +1,23 @@
 # 115. On a ledger set up by the guide, one customer's dust has all customers' universal payments refused
 
-- State: open
+- State: fixed
 - Class: E
 - Takes: a hostile member
 - Found by: the opening review
-- Tests: `TestALedgerFromTheGuideSharesItsRoomAmongCustomers`
+- Tests: `TestALedgerFromTheGuideSharesItsRoomAmongCustomers`, `TestTheWalletIsNamedOnceAllReplicasCanReadThat`
 
-**Seen at ccfae1d** (unit test): "eve was allowed 4096 escrows with one expiry, and ada's first is refused as over_limit"; "after 4096 last hops to eve, the connector's first to ada is refused"; 1 of 1 runs failed (deterministic); 0.3 s.
+**How it showed.** `relay keygen ledger` leaves `customer_owner` empty, and the operator opens each customer's account. One customer could then use the wallet's whole share of the escrows that expire together.
+Escrows that paid customers counted against the connector's share too.
 
-**How it shows.** `relay keygen ledger` leaves `customer_owner` empty, and the operator opens each customer's account. One customer can then use the wallet's whole share of the escrows that expire together. Escrows that pay customers count against the connector's share too. Networks from `relay init` set the field, so no other test sees this.
+**Cause.** The book knew the wallet only by that setting, so the wallet passed for a connector. The setting is part of a ledger's genesis, and cannot be changed.
 
-**Promise broken.** ledger.md: "one customer can have 2,048 with one deadline. Escrows that pay the wallet's customers are not counted".
+**The fix.** The leader names the wallet's identity in an entry of the log, and checkpoints keep it. The book then counts its held escrows afresh, so that each is freed as it was charged.
+Until that entry the old rule holds, so a log that an earlier release wrote is applied as it was.
 
-**Cause.** `Reserves` and `payerOf` (book/due.go) know the wallet only as `b.customers.Owner`, which is that setting. When it is zero, the wallet passes for a connector.
+**What it costs.** The entry and its row are new stored formats, of version 2. Each of raft's messages now says which version its sender can read, in two bytes, and the leader writes them only once every replica has said so on its present link.
+So replicas can still be upgraded one at a time. After the last, a ledger cannot go back: an earlier release stops at them, and says to upgrade it. Speed was not measured.
 
-**A way to fix it.** Have the leader put the wallet's identity in the log, since the book may not read the directory. Changing only `keygen` mends no ledger that exists, because the setting is part of its genesis, and does not pass this test. Escrows that are held when the identity arrives must be freed as they were charged, or `Room.Free` panics. Not tried.
+**The tests.** Without the fix, "eve was allowed 4096 escrows with one expiry, and ada's first is refused as over_limit". With it the test passes. It is the case that first showed the bug.
+The second test has escrows held across the naming, a restart and a lost disk.
+A ledger of three real processes was also upgraded one replica at a time, from each of the last two releases, and issued money at every step.
+A first form of the fix took any replica that has incarnations for an upgraded one. In that run it stopped both of the last release's replicas.

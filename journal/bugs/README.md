@@ -129,8 +129,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [112](112-strangers-spend-allowance.md) | E | Three strangers at one wallet use up its allowance at another, so honest Open Payments clients get 503 | the opening review | fixed | `TestStrangersCannotSpendAWalletsAllowanceAtAnother` |
 | [113](113-two-wallets-take-every-seat.md) | E | Two hostile wallets take all of a notary's seats for good, with no faulty notary's help | the opening review | fixed | `TestTwoWalletsCannotTakeAllOfANotarysSeatsForGood` |
 | [114](114-skipped-share.md) | E | Two faulty notaries of seven cut an honest member's share of the log to a seventh, by skipping proposers | the opening review | fixed | `TestSkippingCannotTakeAwayAnHonestMembersShareOfTheLog` |
-| [115](115-guide-ledger-shares-no-room.md) | E | On a ledger set up by the guide, one customer's dust has all customers' universal payments refused | the opening review | **open** | `TestALedgerFromTheGuideSharesItsRoomAmongCustomers` |
-| [116](116-members-fill-due-room.md) | E | Ten members that pay themselves dust have nearly all customers' universal payments refused | the opening review | **open** | `TestMembersCannotUseUpTheRoomForEverybodysUniversalPayments` |
+| [115](115-guide-ledger-shares-no-room.md) | E | On a ledger set up by the guide, one customer's dust has all customers' universal payments refused | the opening review | fixed | `TestALedgerFromTheGuideSharesItsRoomAmongCustomers` |
+| [116](116-members-fill-due-room.md) | E | Ten members that pay themselves dust have nearly all customers' universal payments refused | the opening review | fixed | `TestMembersCannotUseUpTheRoomForEverybodysUniversalPayments` |
 | [201](201-no-successor-committee.md) | A | Wallets found no committee for a notary's new key, so after one notary is replaced the loss of another strands money | a tester of the core | fixed | `TestPaymentsMoveToACommitteeWithAReplacedNotarysNewKey` |
 | [202](202-true-order-told-key-reused.md) | B | A paid order that is sent again is told `key_reused` while a different order with its key is in the wallet | a tester of the clients | fixed | `TestAPaidOrderIsNeverToldThatItsKeyIsAnothers` |
 | [203](203-status-denies-waiting-order.md) | B | `relay status` says that there is no such payment of an order that is under way, and is then paid | a tester of the clients | fixed | `TestATraceDoesNotDenyAnOrderThatIsUnderWay` |
@@ -213,6 +213,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [342](342-deadline-of-1970.md) | B | An order whose deadline is the first instant of 1970 is paid as if it had none | a developer of the wallet | fixed | `TestAHostileCustomer` |
 | [350](350-full-disk-strands-money.md) | D | Any customer can fill a ledger's or a committee's disks, which stops them with their escrows held | the opening review | fixed | `TestALedgerShortOfSpaceRefusesNewWorkAndSettlesWhatItHolds` |
 | [351](351-dust-uses-up-a-ration.md) | D | When a committee's disks are at their floor, dust on a ledger can keep that ledger's other verdicts waiting for the operators | a developer of the notary | **open** | `TestDustOnALedgerDoesNotUseUpItsRationAtTheFloor` |
+| [352](352-members-crowd-out-hops.md) | E | Ten members that pay themselves dust have most of a connector's universal hops across a ledger refused | a developer of the ledger | **open** | `TestMembersCannotUseUpTheRoomForAConnectorsHops` |
 | [353](353-full-disk-hangs-replica.md) | D | A replica whose disk fills during a large checkpoint hangs in silence, instead of stopping with the error | a developer of the ledger | fixed | `TestAStoreWhoseDiskFillsDuringALargeCheckpointCanBeClosed` |
 | [360](360-offers-of-another-account.md) | B | `relay offers` says that nothing is waiting for an account that its token cannot see | a tester of the clients | fixed | `TestOffersDoesNotSayThatNothingWaitsForAnAccountThatItCannotSee` |
 | [361](361-readmitted-ledger.md) | A | A ledger that is expelled and admitted again is never heard by its wallet or connectors, and a connector loses a payment | a tester of the operator's tools | fixed | `TestWhatWasSentToAPeerWithNoAddressIsReportedLostWhenItHasOne` |

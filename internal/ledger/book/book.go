@@ -29,6 +29,7 @@ type Book struct {
 	now           protocol.Instant
 	cursor        uint64
 	issued        protocol.Amount
+	wallet        protocol.PublicKey // Zero until the log has named it.
 	accounts      map[string]*account
 	pages         map[int]*[perPage]funds // The customers'.
 	charters      map[protocol.CommitteeID]*protocol.Charter

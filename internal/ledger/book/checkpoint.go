@@ -17,7 +17,9 @@ const (
 	charterKey = 'c' // Committee ID: its Charter.
 	escrowKey  = 'e' // Cursor: a held Escrow.
 	offerKey   = 'o' // The ID of a held escrow: its Offered.
-	totalsKey  = 't' // The totals.
+	totalsKey  = 't' // The totals. With walletRow after it: a savedWallet.
+
+	walletRow = "wallet"
 )
 
 // unsaved is what has changed since the last checkpoint. Most escrows are
@@ -48,11 +50,18 @@ type totals struct {
 
 func (t *totals) Code(c *wire.Coder) { c.Fields(&t.now, &t.issued) }
 
+type savedWallet struct{ Identity protocol.PublicKey }
+
+func (w *savedWallet) Code(c *wire.Coder) { c.Fields(&w.Identity) }
+
 // Save returns the changes to live state since it was last called, for a checkpoint.
 // They are fixed now, and finished by the function, which may run beside the book:
 // a held escrow never changes, and encoding thousands would hold up payments.
 func (b *Book) Save() func() []store.Pair {
 	pairs := []store.Pair{{Key: []byte{totalsKey}, Value: wire.Encode(&totals{b.now, b.issued})}}
+	if b.Named() {
+		pairs = append(pairs, store.Pair{Key: append([]byte{totalsKey}, walletRow...), Value: wire.Encode(&savedWallet{b.wallet})})
+	}
 	cursorKey := func(cursor uint64) []byte { return binary.BigEndian.AppendUint64([]byte{escrowKey}, cursor) }
 	for _, name := range b.unsaved.accounts {
 		f := b.use(name)
@@ -150,6 +159,12 @@ func (b *Book) restore(kind byte, name, value []byte) bool {
 		b.keep(b.escrows.byID[m.Escrow], m.Consents)
 		return true
 	case totalsKey:
+		if string(name) == walletRow {
+			var w savedWallet
+			ok := b.store.Decode(value, &w)
+			b.NameWallet(w.Identity)
+			return ok
+		}
 		var t totals
 		ok := b.store.Decode(value, &t)
 		b.now, b.issued = t.now, t.issued

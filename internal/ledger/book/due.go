@@ -17,14 +17,21 @@ import (
 const (
 	MaxDue    = 8192
 	DuePeriod = 2 * time.Second
+
+	// The wallet stands for all the ledger's customers, so it has a part of that reserve to itself, whatever members hold.
+	// That part has a further quarter in reserve too.
+	customersDue  = 1024
+	keptForWallet = customersDue + customersDue/4
+	mostDue       = MaxDue + MaxDue/4
 )
 
 // due counts those escrows by the period in which they expire.
 type due map[int64]*dueTogether
 
 type dueTogether struct {
-	payers flow.Room // By key, and for the wallet by customer.
-	payees map[string]map[*held]bool
+	payers    flow.Room // By key, and for the wallet by customer.
+	customers flow.Room // The wallet's again, against its own part.
+	payees    map[string]map[*held]bool
 }
 
 // settledLately counts such escrows by the period in which they settled, and by payee. It decides nothing in the book, and is not saved.
@@ -35,6 +42,25 @@ const lately = 2
 
 func periodOf(t protocol.Instant) int64 { return int64(t) / DuePeriod.Microseconds() }
 
+// Named reports whether the log has named the ledger's wallet.
+func (b *Book) Named() bool { return b.wallet != protocol.PublicKey{} }
+
+// NameWallet takes that name, unless it is zero or the book has one. It counts the held escrows afresh, so that each is freed as it was charged.
+func (b *Book) NameWallet(identity protocol.PublicKey) {
+	if b.Named() || identity == (protocol.PublicKey{}) {
+		return
+	}
+	b.wallet, b.due = identity, due{}
+	for _, h := range b.escrows.byID {
+		b.reserve(h)
+	}
+}
+
+// forCustomers reports whether an account's owner acts for the ledger's customers.
+func (b *Book) forCustomers(owner protocol.PublicKey) bool {
+	return owner == b.customers.Owner || b.Named() && owner == b.wallet
+}
+
 // Reserves reports whether the ledger sets time aside for an escrow's claim. It does not for the
 // wallet's customers, who have paid nothing for what they claim.
 func (b *Book) Reserves(p *protocol.Prepare) bool {
@@ -42,13 +68,13 @@ func (b *Book) Reserves(p *protocol.Prepare) bool {
 		return false
 	}
 	payee := b.Holders(p.Payee)
-	return payee != nil && payee.Owner != b.customers.Owner
+	return payee != nil && !b.forCustomers(payee.Owner)
 }
 
 // payerOf is whom an escrow's place is charged to.
 func (b *Book) payerOf(p *protocol.Prepare) (key string, customer []string) {
 	owner := b.Holders(p.Payer).Owner
-	if owner == b.customers.Owner {
+	if b.forCustomers(owner) {
 		customer = []string{p.Payer}
 	}
 	return string(owner[:]), customer
@@ -61,7 +87,14 @@ func (b *Book) hasTimeFor(p *protocol.Prepare) bool {
 		return true
 	}
 	key, customer := b.payerOf(p)
-	return d.payers.Fits(key, 1, customer...)
+	fits, total := d.payers.Fits(key, 1, customer...), d.payers.Total()
+	switch {
+	case !b.Named(): // A replica of an earlier release may be applying the same log.
+		return fits
+	case customer != nil:
+		return total < mostDue && (fits || d.customers.Fits(p.Payer, 1))
+	}
+	return fits && total+max(keptForWallet-d.customers.Total(), 0) < mostDue
 }
 
 func (b *Book) reserve(h *held) {
@@ -72,10 +105,14 @@ func (b *Book) reserve(h *held) {
 	d := b.due[periodOf(p.Expiry)]
 	if d == nil {
 		d = &dueTogether{payers: flow.Room{Size: MaxDue, Reserve: true}, payees: map[string]map[*held]bool{}}
+		d.customers = flow.Room{Size: customersDue, Reserve: true}
 		b.due[periodOf(p.Expiry)] = d
 	}
 	key, customer := b.payerOf(p)
 	d.payers.Take(key, 1, customer...)
+	if customer != nil {
+		d.customers.Take(p.Payer, 1)
+	}
 	if d.payees[p.Payee] == nil {
 		d.payees[p.Payee] = map[*held]bool{}
 	}
@@ -90,6 +127,9 @@ func (b *Book) unreserve(h *held) {
 	d := b.due[periodOf(p.Expiry)]
 	key, customer := b.payerOf(p)
 	d.payers.Free(key, 1, customer...)
+	if customer != nil {
+		d.customers.Free(p.Payer, 1)
+	}
 	delete(d.payees[p.Payee], h)
 	if len(d.payees[p.Payee]) == 0 {
 		delete(d.payees, p.Payee)

@@ -41,6 +41,7 @@ type Options struct {
 	Log     *raftlog.Log
 	Store   *store.Store
 	Machine Machine
+	Format  uint64 // The latest version of an entry that the machine can read.
 	Out     *node.Outbox
 	Random  *rand.Rand
 
@@ -100,6 +101,7 @@ type peer struct {
 	clock
 	spokeTick int              // When a message of raft's last came from it.
 	spokeAs   uint64           // The incarnation that sent it.
+	format    uint64           // What that said it can read, or zero if its link has since ended.
 	emptyTick int              // When it was last sent an append with no entries.
 	counted   uint64           // The last entry that it acknowledged before that was committed.
 	acked     raftlog.Position // The last entry that it acknowledged, and the term in which it did.
@@ -200,6 +202,7 @@ func (g *Group) hear(p *peer, input any) {
 }
 
 func (g *Group) lose(p *peer) {
+	p.format = 0
 	p.stopLending()
 	if g.copy != nil && g.copy.source == p {
 		g.abandonCopy()

@@ -72,6 +72,17 @@ func (g *Group) Propose(data []byte) uint64 {
 	return g.Log.End().Index
 }
 
+// AllRead reports whether every other replica has said, on its present link, that it can read entries of some version.
+// One that is down has not, since it may come back as an earlier release.
+func (g *Group) AllRead(version uint64) bool {
+	for _, p := range g.peers {
+		if p.format < version {
+			return false
+		}
+	}
+	return true
+}
+
 // barriers counts the read barriers of one term.
 type barriers struct {
 	raised, confirmed uint64
@@ -130,7 +141,7 @@ func (g *Group) peer(id uint64) *peer {
 }
 
 func (g *Group) sendRaft(to *peer, m *Raft) {
-	m.From, m.To = g.incarnation(), g.Log.Incarnation(to.id)
+	m.From, m.To, m.Format = g.incarnation(), g.Log.Incarnation(to.id), g.Format
 	if m.kind() == pb.MsgHeartbeat {
 		m.Clock = g.read(g.agreed, g.now)
 	}
@@ -178,7 +189,7 @@ func (g *Group) stepRaft(from *peer, m *Raft) {
 	if g.raft == nil || g.fenced(from, m) || g.waking != nil || !g.plausible(m) {
 		return
 	}
-	from.spokeTick, from.spokeAs = g.ticks, m.From
+	from.spokeTick, from.spokeAs, from.format = g.ticks, m.From, m.Format
 	g.hearClock(from, m)
 	if m.kind() == pb.MsgAppResp && !m.Reject && m.Term == g.Term() && (from.acked.Term < m.Term || from.acked.Index < m.At.Index) {
 		from.acked = raftlog.Position{Index: m.At.Index, Term: m.Term}
