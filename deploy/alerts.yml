@@ -53,6 +53,11 @@ groups:
         expr: relay_notary_halted == 1 or relay_notary_forked_members > 0
         labels: {severity: page}
         annotations: {summary: "The log of committee {{ $labels.committee }} has forked, or a member lies about it. Payments may stay undecided. Keep every disk, and see 'If the log forks' in docs/notary.md."}
+      - alert: RelayCommitteeLostKey
+        expr: relay_notary_lost_key == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Committee {{ $labels.committee }} has a revoked key and no successor, so it survives one fault fewer. If wallets use it, see that every member is up and willing."}
       - alert: RelayCharterRunningOut
         expr: relay_notary_charter_seconds - time() > 0 < 3600
         labels: {severity: ticket}

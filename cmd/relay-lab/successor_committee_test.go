@@ -17,11 +17,17 @@ import (
 func TestPaymentsMoveToACommitteeWithAReplacedNotarysNewKey(t *testing.T) {
 	slow.Test(t)
 	for name, payments := range map[string]int{"payments go on meanwhile": 50, "the network is quiet meanwhile": 0} {
-		t.Run(name, func(t *testing.T) { replaceANotaryAndLoseAnother(t, payments) })
+		t.Run(name, func(t *testing.T) { replaceANotaryAndLoseAnother(t, 0, payments) })
 	}
 }
 
-func replaceANotaryAndLoseAnother(test *testing.T, payments int) {
+// The same, after the notary has had as many keys as routine changes may give it.
+func TestANotarysFifthKeyGetsASeat(t *testing.T) {
+	slow.Test(t)
+	replaceANotaryAndLoseAnother(t, 3, 0)
+}
+
+func replaceANotaryAndLoseAnother(test *testing.T, changes, payments int) {
 	t := newTerminal(test)
 	t.write("network.json", expelledMemberNetwork)
 	t.run("relay init network.json")
@@ -44,6 +50,13 @@ func replaceANotaryAndLoseAnother(test *testing.T, payments int) {
 	t.check(pay("first"))
 
 	const files = " --directory relay-net/directory.json --identities relay-net/identities"
+	for i := range changes {
+		t.run("relay keys change " + n.Path("N0", local.ConfigFile) + files + " >N0.json")
+		t.run("relay directory add N0.json" + files)
+		t.run("relay admin reload relay-net/nodes/*/node.toml")
+		time.Sleep(4 * time.Second)
+		t.check(pay(fmt.Sprint("changed-", i)))
+	}
 	n.Kill("N0")
 	t.check(os.RemoveAll(n.Path("N0", "")))
 	t.run("relay keygen notary N0 --replace --folder relay-net/nodes/N0 --address " + n.Directory.Member("N0").Address + files + " >N0.json")

@@ -55,18 +55,6 @@ func (n *Notary) grants(c *protocol.Committee) (grants []protocol.Grant) {
 	return grants
 }
 
-// restless reports whether a member would bring yet another key, when it has changed its key too often already.
-// Each change has wallets found new committees, and a seat is for good, so a faulty member could use them all up.
-func (n *Notary) restless(m protocol.Member) bool {
-	keys := map[protocol.PublicKey]bool{}
-	for _, s := range n.seats {
-		if place := s.committee.Place(m.Identity); place >= 0 {
-			keys[s.committee.Members[place].Key] = true
-		}
-	}
-	return !keys[m.Key] && len(keys) >= max(n.maxSeats/4, 2)
-}
-
 // names returns the members' names, if this notary is one and all are notaries.
 func (n *Notary) names(c *protocol.Committee) (names []string) {
 	if _, ok := keyOn(c, n.config); !ok || !c.Valid() {
@@ -101,8 +89,10 @@ func (n *Notary) found(caller string, c protocol.Committee) {
 	}
 	if n.seat(c.ID()) != nil {
 		n.out.Send(caller, n.charters(caller))
-	} else if !n.foundsFor(caller) || !n.seating.hasShare(caller, c.ID(), n.seats, n.maxSeats) {
+	} else if !n.foundsFor(caller) {
 		return
+	} else if !n.seating.hasShare(caller, c.ID(), n.seats, n.roomFor(&c).seats) || n.restless(&c) {
+		n.lackRoom(&c)
 	} else if p := n.pledge(caller, c); p != nil && p.repeat <= n.clock && (p.signed || n.willing()) {
 		n.seating.sign(p.id, caller)
 		n.signFounding(p, c, names)
@@ -125,7 +115,7 @@ func (n *Notary) pledge(caller string, c protocol.Committee) *pledge {
 	}
 	twin := slices.ContainsFunc(n.seats, func(s *seat) bool { return slices.Equal(s.committee.Members, c.Members) })
 	grants := n.grants(&c)
-	if twin || grants == nil || slices.ContainsFunc(c.Members, n.restless) || held >= pledgesPerCaller || !n.willing() {
+	if twin || grants == nil || n.restless(&c) || held >= pledgesPerCaller || !n.willing() {
 		return nil
 	}
 	p := &pledge{id: id, grants: grants, caller: caller, expires: n.clock.Add(pledgeFor), votes: make(votes, len(c.Members))}

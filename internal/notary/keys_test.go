@@ -40,18 +40,73 @@ func TestANotaryFoundsOnlyWithKeysThatLast(t *testing.T) {
 func TestAMemberCannotUseUpSeatsByChangingItsKey(t *testing.T) {
 	c := newCandidate(t, config.NotarySettings{MaxCommittees: 16})
 	for i := range 8 {
-		key := keyOf(fmt.Sprint("next ", i))
-		committee := c.grant(key, 0)
-		if !answers[*notary.Founding](c, "wallet", &protocol.Found{Committee: committee}) {
-			continue
-		}
-		founded := &notary.Founding{Committee: committee}
-		for member, signer := range []protocol.PrivateKey{c.keys["n0"], key, c.keys["n2"], c.keys["n3"]} {
-			founded.Founders = append(founded.Founders, protocol.Vote{Member: member, Signature: signer.Sign(committee.ID().Founding())})
-		}
-		c.Step(c.now, "n1", founded)
+		c.succeed(i, false, "wallet")
 	}
 	if seats := len(c.Status().Seats); seats != 4 {
 		t.Errorf("it has %d seats", seats)
+	}
+}
+
+// succeed gives n1 its i-th new key, and has some wallet found the successor if n0 will sign for that.
+func (c candidate) succeed(i int, revoke bool, wallets ...string) bool {
+	if firm := c.network.Member("n1").Firm; revoke {
+		for _, g := range firm.Grants {
+			firm.Revocations = append(firm.Revocations, protocol.Revocation{Key: g.Key})
+		}
+	}
+	key := keyOf(fmt.Sprint("next ", i))
+	return c.seat(c.grant(key, 0), key, wallets...)
+}
+
+// seat founds a committee on which n1 has some key, if n0 will sign for any of the wallets.
+func (c candidate) seat(committee protocol.Committee, key protocol.PrivateKey, wallets ...string) bool {
+	if !slices.ContainsFunc(wallets, func(w string) bool { return answers[*notary.Founding](c, w, &protocol.Found{Committee: committee}) }) {
+		return false
+	}
+	founded := &notary.Founding{Committee: committee}
+	for member, signer := range []protocol.PrivateKey{c.keys["n0"], key, c.keys["n2"], c.keys["n3"]} {
+		founded.Founders = append(founded.Founders, protocol.Vote{Member: member, Signature: signer.Sign(committee.ID().Founding())})
+	}
+	c.Step(c.now, "n1", founded)
+	return true
+}
+
+func TestRoutineChangesOfKeyLeaveRoomToReplaceALostOne(t *testing.T) {
+	for _, seats := range []int{4, 8, 16} {
+		c := newCandidate(t, config.NotarySettings{MaxCommittees: seats})
+		other := c.addCrook("M")
+		for i := range 8 {
+			c.succeed(i, false, "wallet")
+		}
+		if !c.succeed(8, true, "wallet", other) {
+			t.Errorf("with %d seats of %d it did not sign for the successor of a revoked key", len(c.Status().Seats), seats)
+		}
+	}
+}
+
+// The member whose key is lost has never changed it, but the successor must name the fifth key of another.
+func TestOneMembersChangesOfKeyDoNotKeepAnotherFromReplacingALostOne(t *testing.T) {
+	c := newCandidate(t, config.NotarySettings{MaxCommittees: 16})
+	for i := range 4 {
+		c.succeed(i, false, "wallet")
+	}
+	committee, key := c.grant(keyOf("fifth"), 0), keyOf("replacement").Public()
+	firm := c.network.Member("n2").Firm
+	firm.Revocations = []protocol.Revocation{{Key: committee.Members[2].Key.Key()}}
+	firm.Grants = append(firm.Grants, protocol.Grant{Use: protocol.Signing, Key: key.Key()}.SignedBy(c.keys["n2"]))
+	committee.Members[2].Key = key
+	if !answers[*notary.Founding](c, "wallet", &protocol.Found{Committee: committee}) {
+		t.Error("it did not sign")
+	}
+}
+
+func TestAMemberCannotUseUpSeatsByRevokingItsKeysAndTheOperatorIsTold(t *testing.T) {
+	c := newCandidate(t, config.NotarySettings{MaxCommittees: 16})
+	other := c.addCrook("M")
+	for i := range 9 {
+		c.succeed(i, true, "wallet", other)
+	}
+	if status := c.Status(); len(status.Seats) != 8 || status.Willing || !status.Seats[7].LostKey {
+		t.Errorf("its status is %+v", status)
 	}
 }

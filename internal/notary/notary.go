@@ -6,6 +6,7 @@
 // A Notary makes every decision, nearly all of them as one of its seats. In the order of a payment's life:
 //
 //	founding, seating   taking a seat, and sharing the seats among wallets
+//	succession          keeping room for the successor of a committee with a lost key
 //	charter             keeping its committee open for payments
 //	observe             routing between the observer and the publisher
 //	vote                the usual way to a seal, ahead of the log

@@ -18,6 +18,7 @@ func (n *Notary) configure(c *config.Node) {
 func (n *Notary) reload(c *config.Node) {
 	n.configure(c)
 	for _, s := range n.seats {
+		s.successorRefused = false
 		was := slices.Clone(s.names)
 		s.learnNames()
 		for member, name := range s.names {

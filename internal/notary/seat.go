@@ -26,6 +26,8 @@ type seat struct {
 	charter   protocol.Charter
 	renewals  []Renewal // The latest from each member.
 
+	successorRefused bool // For want of room, since the last reload.
+
 	log       Log
 	count     *tally.Count
 	archive   archive.Archive

@@ -10,7 +10,7 @@ import (
 
 // Status is what a notary's operator can see. Counts are since it started.
 type Status struct {
-	Willing  bool         `json:"willing"` // It would take another seat.
+	Willing  bool         `json:"willing"` // It would take another seat, and has refused none that is needed.
 	Draining bool         `json:"draining"`
 	DiskFull bool         `json:"disk_full,omitempty"` // Its disk is short of space.
 	Seats    []SeatStatus `json:"seats"`
@@ -23,8 +23,9 @@ type SeatStatus struct {
 	F         int                  `json:"f"`
 	Charter   time.Time            `json:"charter_until,omitzero"`
 	CaughtUp  bool                 `json:"caught_up"`
-	Halted    bool                 `json:"halted,omitempty"` // Its log contradicts its disk, so it signs nothing.
-	Forked    []string             `json:"forked,omitempty"` // The members that have spoken from another branch of the log.
+	Halted    bool                 `json:"halted,omitempty"`   // Its log contradicts its disk, so it signs nothing.
+	Forked    []string             `json:"forked,omitempty"`   // The members that have spoken from another branch of the log.
+	LostKey   bool                 `json:"lost_key,omitempty"` // A member's key is revoked, and no successor runs yet.
 	Height    uint64               `json:"height"`
 	Payments  int                  `json:"payments"` // Undecided, or decided a moment ago.
 	Executed  uint64               `json:"executed"`
@@ -37,11 +38,14 @@ func (n *Notary) Status() Status {
 	for _, s := range n.seats {
 		seat := SeatStatus{
 			Committee: s.id, Members: slices.Clone(s.names), F: s.committee.F(), CaughtUp: s.observing(),
-			Halted: s.fork.halted, Forked: s.dissenters(),
+			Halted: s.fork.halted, Forked: s.dissenters(), LostKey: s.awaitsSuccessor(),
 			Height: s.count.Height, Payments: s.observer.Len(), Executed: s.executed, Aborted: s.aborted,
 		}
 		if s.charter.Until != 0 {
 			seat.Charter = s.charter.Until.Time()
+		}
+		if seat.LostKey && s.successorRefused {
+			status.Willing = false
 		}
 		status.Seats = append(status.Seats, seat)
 	}
