@@ -71,7 +71,7 @@ func (n *Notary) names(c *protocol.Committee) (names []string) {
 }
 
 func (n *Notary) willing() bool {
-	taken := n.seating.taken(n.seats, n.maxSeats)
+	taken := n.seating.taken(idsOf(n.seats), n.maxSeats)
 	for _, p := range n.pledges {
 		if p.signed {
 			taken++
@@ -91,10 +91,10 @@ func (n *Notary) found(caller string, c protocol.Committee) {
 		n.out.Send(caller, n.charters(caller))
 	} else if !n.foundsFor(caller) {
 		return
-	} else if !n.seating.hasShare(caller, c.ID(), n.seats, n.roomFor(&c).seats) || n.restless(&c) {
+	} else if !n.seating.hasShare(n.clock, caller, c.ID(), n.seats, n.roomFor(&c).seats) || n.restless(&c) {
 		n.lackRoom(&c)
 	} else if p := n.pledge(caller, c); p != nil && p.repeat <= n.clock && (p.signed || n.willing()) {
-		n.seating.sign(p.id, caller)
+		n.seating.sign(n.clock, p.id, caller)
 		n.signFounding(p, c, names)
 	}
 }
