@@ -129,6 +129,25 @@ func TestWhatWasSentToAPeerWithNoAddressIsReportedLostWhenItHasOne(t *testing.T)
 	}
 }
 
+// The old process hangs with its sockets open, so its kernel goes on acknowledging what is sent.
+func TestALinkFollowsAPeerThatHasMoved(t *testing.T) {
+	d, moved := directory(t), directory(t)
+	old, client := start(t, "server", d, true), start(t, "client", d, false)
+	client.send("server", &protocol.Leading{Term: 1})
+	old.expect("client", &protocol.Leading{Term: 1})
+
+	server := start(t, "server", moved, true)
+	var told []any
+	for range 2 { // Only the first changes anything.
+		client.SetDirectory(moved, func(_ string, m any) { told = append(told, m) })
+		client.send("server", &protocol.Leading{Term: 2})
+	}
+	if !slices.Equal(told, []any{Down{}}) {
+		t.Fatalf("its owner is told %v", told)
+	}
+	server.expect("client", &protocol.Leading{Term: 2}, &protocol.Leading{Term: 2})
+}
+
 func TestOnlyTheListedKeyWillDo(t *testing.T) {
 	d := directory(t)
 	start(t, "server", d, true)

@@ -153,12 +153,14 @@ func New(ctx context.Context, key protocol.PrivateKey, directory *config.Directo
 
 // SetDirectory changes who may connect. The links of those who no longer may
 // end at once, so that nothing from an old key is taken for its successor's word.
-// A peer that can be dialled again gets a Down too, for what was sent while it could not.
+// A peer with a new address gets a Down too. What was sent while it had none is lost, and
+// a process that hangs at its old one would hold the link for as long as its kernel takes data.
 func (m *Mesh) SetDirectory(directory *config.Directory, deliver func(from string, message any)) {
 	old := m.directory.Swap(directory)
 	for name, p := range m.peers {
 		was, is := old.Member(name), directory.Member(name)
-		if linked := len(p.conns) > 0; linked && !same(was, is) || !linked && !dialable(was) && dialable(is) {
+		moved := dialable(is) && (was == nil || was.Address != is.Address)
+		if moved || len(p.conns) > 0 && !same(was, is) {
 			m.drop(p, deliver)
 		}
 	}

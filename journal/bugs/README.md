@@ -200,7 +200,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [304](304-outgoing-ledger-put-back.md) | A | A connector whose outgoing ledger is put back by a reload says that it has drained while it is still owed | a developer of the connector | fixed | `TestAConnectorCountsWhatItPaidOnALedgerThatIsPutBack` |
 | [305](305-up-after-a-ledger-left.md) | E | `relay up` cannot start a network once a ledger has left it | a tester of the fix of bug 263 | fixed | `TestANetworkStartsAfterALedgerHasLeft` |
 | [306](306-burst-shown-late.md) | A | A standby whose file lacks a pair claims a burst slowly if the incoming ledger shows it late | a developer of the connector | fixed | `TestABurstIsClaimedAtOnceThoughTheIncomingLedgerShowsItLate` |
-| [307](307-seats-two-at-once.md) | E | Three hostile wallets take all of a notary's seats for good, by asking for two committees at once | a tester of the fix of bug 113 | **open** | `TestWalletsThatFoundTwoAtOnceCannotTakeAllSeats` |
+| [307](307-seats-two-at-once.md) | E | Three hostile wallets take all of a notary's seats for good, by asking for two committees at once | a tester of the fix of bug 113 | fixed | `TestWalletsThatFoundTwoAtOnceCannotTakeAllSeats` |
 | [308](308-up-waits-for-orphan-wallet.md) | E | `relay up` never becomes ready, and does not say why, if a ledger was removed without its wallet | a tester of the fix of bug 305 | fixed | `TestANetworkStartsAfterALedgerHasLeftWithoutItsWallet` |
 | [309](309-pause-logs-a-leap.md) | E | After a pause of over a minute, a lone replica logs a false error about its clock | a tester of the fix of bug 205 | fixed | `TestALoneReplicaDoesNotBlameItsClockForAPause` |
 | [310](310-python-connector-deaf.md) | A | The connector in Python never hears a ledger whose leader has dialled it first, and misses its claims | the full CI | fixed | `lab/connector/test.py` |
@@ -222,5 +222,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [364](364-second-restore.md) | A | Following the guide's restore a second time starts the ledger from genesis | a tester of the operator's tools | fixed | `TestAnOperatorGetsALedgerOutOfDoubtByTheGuide` |
 | [365](365-stolen-operators-key.md) | C | After the guide's steps for a stolen operator's key, the thief can still issue money | a tester of the operator's tools | fixed | `TestAThiefCannotIssueAfterTheGuidesStepsForAnOperatorsKey` |
 | [366](366-accept-says-failed.md) | B | `relay accept` reports a plain failure for an offer that it has signed for, and that is then paid | a tester of the clients | fixed | `TestAcceptDoesNotReportAnOfferThatWasSignedForAsAFailure` |
+| [370](370-fifth-key.md) | A | After a notary's fourth key no committee is founded for its next, so replacing two notaries in turn strands money | a tester of the operator's tools | fixed | `TestANotarysFifthKeyGetsASeat` |
+| [371](371-link-stays-with-a-hung-peer.md) | D | When a node hangs and is moved to a new address, the others go on writing to the old one | a tester of the operator's tools | fixed | `TestALinkFollowsAPeerThatHasMoved` |
 
 <!-- lab/bugs/list ends here. -->
