@@ -113,9 +113,14 @@ type Shortage struct {
 	AtFloor bool // It has room for nothing but settling.
 	// Closed are the committees that a notary takes to be short of space, whether or not it is itself.
 	Closed []CommitteeID
+	// Rationed are those of them for which it will take up only Ration more of this ledger's questions, in all.
+	Rationed []CommitteeID
+	Ration   int
 }
 
-func (m *Shortage) Code(c *wire.Coder) { c.Fields(&m.Short, &m.AtFloor, wire.List(&m.Closed)) }
+func (m *Shortage) Code(c *wire.Coder) {
+	c.Fields(&m.Short, &m.AtFloor, wire.List(&m.Closed), wire.List(&m.Rationed), &m.Ration)
+}
 
 // MaxAsk bounds the payments in one Ask.
 const MaxAsk = 1024

@@ -29,6 +29,12 @@ func (r *Room) Fits(name string, n int, within ...string) bool {
 	return part.Total()+n <= size
 }
 
+// Left is how much more a name may take.
+func (r *Room) Left(name string) int {
+	most, part := r.limit(r.Size, name, r.Reserve)
+	return max(most-part.Total(), 0)
+}
+
 // limit returns the most that a name may hold, which as a rule is half of what the others leave, and its part.
 func (r *Room) limit(size int, name string, reserve bool) (most int, part *Room) {
 	if r != nil {

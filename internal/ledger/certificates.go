@@ -44,6 +44,7 @@ type certificates struct {
 	asked    protocol.Instant
 	arrivals int // Atomic escrows that are the last of their routes, and bars, since the notaries were last told.
 	overdue  []*questions
+	rationed flow.Room                     // The questions that committees have rationed, by sender. Each use sets its size.
 	foremost string                        // Who last brought a verdict that nobody else had.
 	queued   map[protocol.PaymentID]burden // Verdicts that wait for the log,
 	burdens  map[sender]int                // and the bytes of the escrows that they will settle.
@@ -75,8 +76,9 @@ type burden struct {
 
 // A notary is a member of some committee with an adopted charter.
 type notary struct {
-	name string
-	key  protocol.PublicKey
+	name   string
+	key    protocol.PublicKey
+	ration int // How many rationed questions it will have taken up in all, by its last word.
 	// It may have pushed verdicts that never arrived, so from this tick on it is
 	// asked once about the escrows held between these cursors.
 	tick           int
@@ -230,7 +232,7 @@ func (v *certificates) changed(e *protocol.Escrow) *verdicts.Roll {
 
 func (l *leader) askOverdue(now protocol.Instant) {
 	for _, qs := range l.certificates.overdue {
-		few, bulk := qs.take(now, l.book.Holds)
+		few, bulk := qs.take(now, l.book.Holds, l.rationOf(qs.committee))
 		for _, n := range l.certificates.notaries {
 			if len(few)+len(bulk) > 0 && l.sits(n, qs.committee) {
 				l.sendAsk(n, few, false)

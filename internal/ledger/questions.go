@@ -29,6 +29,7 @@ type questions struct {
 	committee protocol.CommitteeID
 	waiting   flow.Queue[*question]
 	stirred   bool // Some of those may now have room.
+	withheld  bool // Some have no ration. They may be very many, so they are looked over only when that is revised.
 	room      flow.Room
 	open      map[protocol.EscrowID]*question
 	repeats   node.Timers[*question]
@@ -49,7 +50,7 @@ func newQuestions(committee protocol.CommitteeID) *questions {
 // add takes an escrow that has become overdue.
 func (qs *questions) add(e *protocol.Escrow, path []string) {
 	qs.waiting.Push(&question{e, path, strings.Join(path, "/")}, 1, path...)
-	qs.stirred = true
+	qs.stirred = qs.stirred || !qs.withheld
 }
 
 // answered takes an escrow that has settled.
@@ -57,7 +58,7 @@ func (qs *questions) answered(now protocol.Instant, id protocol.EscrowID) {
 	if q := qs.open[id]; q != nil {
 		delete(qs.open, id)
 		qs.room.Free(q.payer, 1)
-		qs.heard, qs.stirred = now, true
+		qs.heard, qs.stirred = now, qs.stirred || !qs.withheld
 	}
 }
 
@@ -78,11 +79,11 @@ func (qs *questions) next(now protocol.Instant) protocol.Instant {
 }
 
 // take returns what to ask now: the questions of payers that have few, and the rest.
-func (qs *questions) take(now protocol.Instant, held func(protocol.EscrowID) bool) (few, bulk []protocol.Terms) {
+func (qs *questions) take(now protocol.Instant, held func(protocol.EscrowID) bool, r ration) (few, bulk []protocol.Terms) {
 	if len(qs.open) == 0 {
 		qs.heard = now
 	}
-	for _, q := range append(qs.fresh(held), qs.overdue(now)...) {
+	for _, q := range append(qs.fresh(held, r), qs.overdue(now)...) {
 		owed := qs.room.Held(q.payer) + qs.waiting.Len(q.path...)
 		wait := max(askAgain, askEach*time.Duration(len(qs.open)), now.Sub(q.Terms.Deadline))
 		qs.repeats.Add(now.Add(min(wait, askAtLeast)), q)
@@ -96,13 +97,19 @@ func (qs *questions) take(now protocol.Instant, held func(protocol.EscrowID) boo
 }
 
 // fresh opens questions for each payer in turn, as far as there is room.
-func (qs *questions) fresh(held func(protocol.EscrowID) bool) (opened []*question) {
+func (qs *questions) fresh(held func(protocol.EscrowID) bool, r ration) (opened []*question) {
 	if !qs.stirred {
 		return nil
 	}
 	qs.stirred = false
-	for q := range qs.waiting.Serve(func(q *question) bool { return qs.room.Fits(q.payer, 1) }) {
+	ready := func(q *question) bool {
+		allowed := r.allows(q.path)
+		qs.withheld = qs.withheld || !allowed
+		return allowed && qs.room.Fits(q.payer, 1)
+	}
+	for q := range qs.waiting.Serve(ready) {
 		if held(q.ID) {
+			r.take(q.path)
 			qs.room.Take(q.payer, 1)
 			qs.open[q.ID] = q
 			opened = append(opened, q)

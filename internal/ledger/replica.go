@@ -169,7 +169,7 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 		r.readSpace(m)
 	case *protocol.Shortage:
 		if slices.Contains(r.ledger.Replicas, from) || r.directory.Is(from, config.Notary) {
-			r.shortages.Hear(from, m)
+			r.hearShortage(from, m)
 		}
 	case *protocol.Echo:
 		r.shortages.Answered(from)

@@ -25,6 +25,16 @@ func (r *Replica) readSpace(reading space.Reading) {
 		}
 	}
 	r.shortages.Sound(&r.out, notaries)
+	if r.leader != nil {
+		r.leader.reviseRation()
+	}
+}
+
+func (r *Replica) hearShortage(from string, m *protocol.Shortage) {
+	r.shortages.Hear(from, m)
+	if r.leader != nil {
+		r.leader.hearRation(from, m.Ration)
+	}
 }
 
 // spaceLevel is that of the fullest replica that is up. All of them write every entry.

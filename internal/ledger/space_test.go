@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"math"
 	"testing"
 	"time"
 
@@ -206,6 +207,79 @@ func TestNothingIsLockedUnderACommitteeThatIsShortOfSpace(t *testing.T) {
 			}
 			wallet.want(test.want, escrow(protocol.Atomic, slot("1", "atomic"), "carol", hour))
 			wallet.ok(escrow(protocol.Universal, slot("1", "universal"), "carol", hour))
+		})
+	}
+}
+
+// Account 2 has parked more dust than the committee's ration for this ledger, and it falls due before account 1's escrows.
+// The notaries are scripted: they refund what they are asked about until the ration is used up. What n3 says is a lie.
+func TestDustOnALedgerDoesNotUseUpItsRationAtTheFloor(t *testing.T) {
+	const ration, honest = 1024, 50
+	for name, test := range map[string]struct {
+		apart time.Duration // The dust's deadlines.
+		lie   int
+	}{
+		"all at once":     {0, math.MaxInt},
+		"a few at a time": {5 * ms, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 1, 0)
+			c.options.CheckpointBytes = 1 << 30
+			wallet, due := c.up().member("wallet"), c.now.Add(30*time.Second)
+			notaries := []*member{c.member("n0"), c.member("n1"), c.member("n2"), c.member("n3")}
+			c.disks()
+			wallet.ok(ours.charter(c.now.Add(time.Hour)))
+			park := func(account string, i int, deadline protocol.Instant) *protocol.Prepare {
+				p := escrow(protocol.Atomic, slot(account, i), "3", deadline)
+				p.Amount = 1
+				wallet.ok(p)
+				return p
+			}
+			var dust, wanted []*protocol.Prepare
+			for i := range 2 * ration {
+				dust = append(dust, park("2", i, due.Add(time.Duration(i)*test.apart)))
+			}
+			last := dust[len(dust)-1].Terms.Deadline.Add(time.Second)
+			for i := range honest {
+				wanted = append(wanted, park("1", i, last))
+			}
+
+			decided, left := map[protocol.PaymentID]bool{}, ration
+			answer := func() {
+				asks := heard[*protocol.Ask](notaries[0])
+				notaries[0].heard = nil
+				for _, ask := range asks {
+					var fresh []protocol.Terms
+					for _, terms := range ask.Payments {
+						if id := terms.ID(); left > 0 && terms.Deadline <= c.now && !decided[id] {
+							decided[id], left, fresh = true, left-1, append(fresh, terms)
+						}
+					}
+					if len(fresh) > 0 {
+						wallet.ok(ours.decide(false, fresh...))
+					}
+				}
+				c.pass(space.ReadEvery)
+			}
+			c.pass(due.Sub(c.now) - time.Second)
+			for ids := []protocol.CommitteeID{ours.ID()}; c.now < last.Add(2*time.Second); answer() {
+				for i, says := range []int{left, left, left, test.lie} {
+					notaries[i].tell(c.leader(), &protocol.Shortage{Short: true, AtFloor: true, Closed: ids, Rationed: ids, Ration: says})
+				}
+			}
+			t.Logf("%d of the ration are left", left)
+			for _, p := range wanted {
+				c.wantState(p, protocol.Refunded)
+			}
+
+			left = math.MaxInt // The disks have space again, and the notaries say no more.
+			for end := c.now.Add(7 * time.Second); c.now < end; {
+				answer()
+			}
+			for _, p := range dust {
+				c.wantState(p, protocol.Refunded)
+			}
 		})
 	}
 }

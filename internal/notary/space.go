@@ -28,7 +28,7 @@ func (n *Notary) readSpace(reading space.Reading) {
 	}
 	n.shortages.Age()
 	if n.short() {
-		n.shortages.Hear(n.name, &protocol.Shortage{Short: true, AtFloor: n.gauge.Level == space.AtFloor}) // It counts itself as the others do.
+		n.shortages.Hear(n.name, n.gauge.Shortage()) // It counts itself as the others do.
 	}
 	var fellows []string
 	if n.shortages.Any() {
@@ -37,20 +37,37 @@ func (n *Notary) readSpace(reading space.Reading) {
 	n.gauge.Tell(&n.out, fellows)
 	n.shortages.Sound(&n.out, fellows)
 
-	var closed []protocol.CommitteeID
+	var closed, rationed []protocol.CommitteeID
 	for _, s := range n.seats {
 		isClosed := n.shortages.Closed(s.id, s.names, s.committee.F())
-		s.observer.SetRationed(isClosed && n.shortages.Worst(s.names) == space.AtFloor)
+		isRationed := isClosed && n.shortages.Worst(s.names) == space.AtFloor
+		s.observer.SetRationed(isRationed)
 		if isClosed {
 			closed = append(closed, s.id)
 		}
+		if isRationed {
+			rationed = append(rationed, s.id)
+		}
 	}
-	// A faulty member may tell the ledgers something else, and they must not go on locking what we will not decide.
-	n.gauge.Tell(&n.out, n.ledgers.Leaders(), closed...)
 	if len(closed) == 0 {
 		n.ration.Renew()
 	}
 	n.ration.SetSize(int(n.gauge.Last.Floor() / verdictBytes))
+	if n.short() || len(closed) > 0 {
+		n.tellLedgers(closed, rationed)
+	}
+}
+
+// tellLedgers is for members with space too. A faulty one may say something else, and ledgers must not go on locking what we will not decide.
+func (n *Notary) tellLedgers(closed, rationed []protocol.CommitteeID) {
+	for _, leader := range n.ledgers.Leaders() {
+		m := n.gauge.Shortage()
+		m.Closed, m.Rationed = closed, rationed
+		if len(rationed) > 0 {
+			m.Ration = n.ration.Left(n.network, leader)
+		}
+		n.out.Send(leader, m)
+	}
 }
 
 // fellows names the other members of all its committees.

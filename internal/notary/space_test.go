@@ -124,12 +124,41 @@ func TestOneMemberThatIsShortClosesItsCommitteeOnlyIfAnotherIsDown(t *testing.T)
 	}
 }
 
-// One of an honest ledger's customers has parked more dust than the ledger's share of the ration, and it falls due first.
-func TestDustOnALedgerDoesNotUseUpItsRationAtTheFloor(t *testing.T) {
-	bugs.Open(t, 351, bugs.Always)
+// The ledger divides its share among its senders, so it must be told just what is left of that.
+func TestALedgerIsToldWhatIsLeftOfItsRation(t *testing.T) {
 	c := newShortCommittee(t, 0, 1)
-	c.decides("ledger", c.lapses(2*ration), c.names...)
-	if refunds := c.decides("ledger", c.lapses(50), c.names...); refunds != 50 {
-		t.Errorf("%d of 50 honest refunds were decided", refunds)
+	c.decides("ledger", c.lapses(ration/4), c.names...)
+	left := ration
+	for _, name := range c.names {
+		m := c.shortages[name]
+		if !slices.Contains(m.Rationed, c.committee.ID()) || m.Ration != ration/4 {
+			t.Fatalf("%s has told the ledger %+v", name, m)
+		}
+		left = min(left, m.Ration)
+	}
+	if refunds := c.decides("ledger", c.lapses(left), c.names...); refunds != left || c.shortages["n2"].Ration != 0 {
+		t.Errorf("%d of %d refunds were decided, and n2 then says %+v", refunds, left, c.shortages["n2"])
+	}
+}
+
+// One of an honest wallet's customers accepts more parked dust than the wallet's share of the ration. Then another accepts in time.
+func TestDustDoesNotUseUpAWalletsRationAtTheFloor(t *testing.T) {
+	bugs.Open(t, 372, bugs.Always)
+	c := newShortCommittee(t, 0, 1)
+	answer := func() protocol.PaymentID {
+		terms := c.terms(c.now.Add(time.Minute))
+		for _, name := range c.names {
+			c.send("wallet", name, c.submit(terms, true))
+		}
+		return terms.ID()
+	}
+	for i := range ration {
+		if answer(); i%64 == 63 {
+			c.pass(time.Second)
+		}
+	}
+	honest := answer()
+	if c.pass(4 * time.Second); !c.verdicts[honest] {
+		t.Error("the acceptance was ignored")
 	}
 }

@@ -15,14 +15,19 @@ const lastsFor = int(5 * time.Second / ReadEvery)
 const maxClosed = 256
 
 // Tell sends a shortage to some peers, if there is one.
-func (g *Gauge) Tell(out *node.Outbox, peers []string, closed ...protocol.CommitteeID) {
-	if g.Level == Ample && len(closed) == 0 {
+func (g *Gauge) Tell(out *node.Outbox, peers []string) {
+	if g.Level == Ample {
 		return
 	}
-	m := &protocol.Shortage{Short: g.Level != Ample, AtFloor: g.Level == AtFloor, Closed: closed}
+	m := g.Shortage()
 	for _, name := range peers {
 		out.Send(name, m)
 	}
+}
+
+// Shortage is what there is to say of the disk.
+func (g *Gauge) Shortage() *protocol.Shortage {
+	return &protocol.Shortage{Short: g.Level != Ample, AtFloor: g.Level == AtFloor}
 }
 
 // Shortages is what other nodes have said of their disks. Its time is counted in our own readings.
@@ -33,9 +38,10 @@ type Shortages struct {
 }
 
 type report struct {
-	level  Level
-	closed []protocol.CommitteeID
-	heard  int
+	level    Level
+	closed   []protocol.CommitteeID
+	rationed []protocol.CommitteeID
+	heard    int
 }
 
 // Hear takes a peer's word.
@@ -44,6 +50,7 @@ func (s *Shortages) Hear(from string, m *protocol.Shortage) {
 		s.reports = map[string]report{}
 	}
 	r := report{closed: slices.Clone(m.Closed[:min(len(m.Closed), maxClosed)]), heard: s.readings}
+	r.rationed = slices.Clone(m.Rationed[:min(len(m.Rationed), maxClosed)])
 	if m.AtFloor {
 		r.level = AtFloor
 	} else if m.Short {
@@ -68,6 +75,11 @@ func (s *Shortages) Worst(peers []string) (worst Level) {
 		worst = max(worst, s.reports[name].level)
 	}
 	return worst
+}
+
+// Rations reports whether a notary has lately said that it rations a committee's verdicts.
+func (s *Shortages) Rations(notary string, id protocol.CommitteeID) bool {
+	return slices.Contains(s.reports[notary].rationed, id)
 }
 
 // Any reports whether any peer has lately told of a shortage.

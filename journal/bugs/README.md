@@ -212,7 +212,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [341](341-sent-on-a-dead-link.md) | B | A starved wallet says "signed and sent" of an acceptance that it wrote to links that had ended | a developer of the wallet | fixed | `TestAnAcceptanceIsNotCalledSentOnLinksThatHaveEnded` |
 | [342](342-deadline-of-1970.md) | B | An order whose deadline is the first instant of 1970 is paid as if it had none | a developer of the wallet | fixed | `TestAHostileCustomer` |
 | [350](350-full-disk-strands-money.md) | D | Any customer can fill a ledger's or a committee's disks, which stops them with their escrows held | the opening review | fixed | `TestALedgerShortOfSpaceRefusesNewWorkAndSettlesWhatItHolds` |
-| [351](351-dust-uses-up-a-ration.md) | D | When a committee's disks are at their floor, dust on a ledger can keep that ledger's other verdicts waiting for the operators | a developer of the notary | **open** | `TestDustOnALedgerDoesNotUseUpItsRationAtTheFloor` |
+| [351](351-dust-uses-up-a-ration.md) | D | When a committee's disks are at their floor, dust on a ledger can keep that ledger's other verdicts waiting for the operators | a developer of the notary | fixed | `TestDustOnALedgerDoesNotUseUpItsRationAtTheFloor` |
 | [352](352-members-crowd-out-hops.md) | E | Ten members that pay themselves dust have most of a connector's universal hops across a ledger refused | a developer of the ledger | **open** | `TestMembersCannotUseUpTheRoomForAConnectorsHops` |
 | [353](353-full-disk-hangs-replica.md) | D | A replica whose disk fills during a large checkpoint hangs in silence, instead of stopping with the error | a developer of the ledger | fixed | `TestAStoreWhoseDiskFillsDuringALargeCheckpointCanBeClosed` |
 | [360](360-offers-of-another-account.md) | B | `relay offers` says that nothing is waiting for an account that its token cannot see | a tester of the clients | fixed | `TestOffersDoesNotSayThatNothingWaitsForAnAccountThatItCannotSee` |
@@ -224,5 +224,6 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [366](366-accept-says-failed.md) | B | `relay accept` reports a plain failure for an offer that it has signed for, and that is then paid | a tester of the clients | fixed | `TestAcceptDoesNotReportAnOfferThatWasSignedForAsAFailure` |
 | [370](370-fifth-key.md) | A | After a notary's fourth key no committee is founded for its next, so replacing two notaries in turn strands money | a tester of the operator's tools | fixed | `TestANotarysFifthKeyGetsASeat` |
 | [371](371-link-stays-with-a-hung-peer.md) | D | When a node hangs and is moved to a new address, the others go on writing to the old one | a tester of the operator's tools | fixed | `TestALinkFollowsAPeerThatHasMoved` |
+| [372](372-dust-uses-up-a-wallets-ration.md) | E | When a committee's disks are at their floor, one customer's dust can have its wallet's other acceptances ignored | a developer of the notary | **open** | `TestDustDoesNotUseUpAWalletsRationAtTheFloor` |
 
 <!-- lab/bugs/list ends here. -->

@@ -1,6 +1,9 @@
 package observe
 
-import "example.com/relay/internal/flow"
+import (
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/flow"
+)
 
 // A Ration bounds the new payments that a notary takes up while a committee is short of space. It cannot tell a made-up
 // payment from one whose escrows are held, so each caller has a share, and so has the log. All its seats use one.
@@ -8,6 +11,11 @@ type Ration struct{ used flow.Room }
 
 // SetSize says how many payments there is space for.
 func (r *Ration) SetSize(payments int) { r.used.Size, r.used.Reserve = payments, true }
+
+// Left is how many more payments a caller may start.
+func (r *Ration) Left(network *config.Directory, caller string) int {
+	return r.used.Left(holder(network, caller))
+}
 
 // Renew forgets what has been used.
 func (r *Ration) Renew() { r.used = flow.Room{} }

@@ -22,12 +22,14 @@ type berth struct {
 }
 
 // holder is whose room a caller uses. A ledger's replicas have one between them, since their firm lists as many as it likes.
-func (o *Observer) holder(caller string) string {
-	if m := o.member.Ledgers.Network.Member(caller); m != nil && m.Role == config.Replica {
+func holder(network *config.Directory, caller string) string {
+	if m := network.Member(caller); m != nil && m.Role == config.Replica {
 		return "ledger " + m.Ledger
 	}
 	return caller
 }
+
+func (o *Observer) holder(caller string) string { return holder(o.member.Ledgers.Network, caller) }
 
 // berthFor returns where a caller's next payment would go, if there is room for it.
 func (o *Observer) berthFor(by Source) (berth, bool) {
