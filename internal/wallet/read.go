@@ -43,13 +43,6 @@ type Page struct {
 	Parties []string
 }
 
-// A Landmark is a settled escrow's place in the ledger's history. A ledger that is restored
-// from a backup gives its cursors out again, but at later times.
-type Landmark struct {
-	Cursor uint64
-	Time   protocol.Instant
-}
-
 // History reads the payments that ended beyond a cursor: those of one account,
 // or of all if address is empty.
 func (w *Wallet) History(address string, from uint64, backward bool, done Answer[Page]) {
@@ -70,7 +63,7 @@ func (w *Wallet) page(address string, m *protocol.Page, incoming []*client.Payme
 		e := &m.Escrows[i]
 		page.Parties = append(page.Parties, w.home.Address(e.Payer).String(), w.home.Address(e.Payee).String())
 		if e.Cursor > page.Latest.Cursor {
-			page.Latest = Landmark{e.Cursor, protocol.InstantOf(customer.Updated(e))}
+			page.Latest = landmarkOf(e)
 		}
 		for _, p := range w.ends(e, incoming[i]) {
 			if TransferTo(&p, address) {

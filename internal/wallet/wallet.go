@@ -36,6 +36,8 @@ type Wallet struct {
 	cursor   uint64 // We have seen every change up to this,
 	furthest uint64 // and none beyond this.
 
+	notifyLandmarks bool
+
 	market   *market.Market
 	sender   *send.Sender
 	receiver *receive.Receiver
@@ -130,6 +132,9 @@ func (w *Wallet) changed(m *protocol.Changes) {
 		w.furthest = max(w.furthest, e.Cursor)
 		w.sender.Changed(e)
 		w.receiver.Changed(e)
+	}
+	if n := len(m.Escrows); n > 0 && w.notifyLandmarks {
+		w.out.Notify(landmarkOf(&m.Escrows[n-1]))
 	}
 	if m.Live && !w.rebuilt {
 		w.rebuilt = true

@@ -169,6 +169,10 @@ func (c core) Ended(ctx context.Context, after uint64) (wallet.Page, error) {
 	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[wallet.Page]) { done(wallet.Page{Next: w.Cursor()}, nil) })
 }
 
+func (c core) Rejoin(ctx context.Context, saved wallet.Landmark) (wallet.Landmark, error) {
+	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[wallet.Landmark]) { w.Rejoin(saved, done) })
+}
+
 func (c core) Inscribe(ctx context.Context, address, name string, text []byte) ([]byte, error) {
 	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[[]byte]) { w.Inscribe(address, name, text, done) })
 }

@@ -145,7 +145,11 @@ func (s *server) events(r *request) (any, error) {
 	r.response.Header().Set("Cache-Control", "no-store")
 	out, ticks := &stream{to: r.response, customer: r.customer}, time.Tick(client.Heartbeat)
 	var start opening
-	out.beatWhile(ticks, func() { start, err = s.open(r) })
+	out.beatWhile(ticks, func() {
+		if start, err = s.open(r); err == nil {
+			after, err = s.witness.resume(r.Context(), after)
+		}
+	})
 	if err != nil && out.begun {
 		return nil, nil // It is too late for a refusal.
 	} else if err != nil {

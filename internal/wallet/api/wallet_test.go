@@ -99,7 +99,8 @@ func TestOpenPaymentsOpensNothingUnlessConfigured(t *testing.T) {
 	wallet := n.Nodes["B/wallet"]
 	files, err := wallet.Disk.List(wallet.Config.Resolve(wallet.Config.Data))
 	unexpected := func(name string) bool {
-		return !strings.HasPrefix(name, "directory") && strings.TrimSuffix(name, ".new") != "listings" && name != "choices.json"
+		return !strings.HasPrefix(name, "directory") && !slices.Contains([]string{"listings", "seen.json"}, strings.TrimSuffix(name, ".new")) &&
+			name != "choices.json"
 	}
 	if n.Check(err); slices.ContainsFunc(files, unexpected) || account.Available != 100001 {
 		t.Errorf("files %q, account %+v", files, account)

@@ -42,6 +42,8 @@ func (s *Server) enact(ctx context.Context, g *grant, decide func(*grant) (act, 
 		a, err := decide(g)
 		if err == nil && g.Acts == 0 {
 			err = s.enrol(ctx, g)
+		} else if err == nil {
+			err = s.mendActs(ctx, g)
 		}
 		if err != nil {
 			return g, err
@@ -71,7 +73,7 @@ func (s *Server) catchUp(ctx context.Context, g *grant) (*grant, error) {
 // advance offers the ledger a text as the grant's next act, and applies whichever it has.
 func (s *Server) advance(ctx context.Context, g *grant, text []byte) (_ *grant, found []byte, err error) {
 	number := g.Acts
-	if found, err = s.wallet.Inscribe(ctx, s.address(g.account()), fmt.Sprintf("grant %s act %d", g.ID, number), text); err != nil {
+	if found, err = s.wallet.Inscribe(ctx, s.address(g.account()), actName(g, number), text); err != nil {
 		return nil, nil, err
 	}
 	var a act

@@ -24,6 +24,10 @@ func (l stamper) Ended(context.Context, uint64) (page wallet.Page, _ error) {
 	return page, nil
 }
 
+func (stamper) Rejoin(_ context.Context, saved wallet.Landmark) (wallet.Landmark, error) {
+	return saved, nil
+}
+
 func TestSweepingNeedsBothTheWalletsClockAndTheLedgers(t *testing.T) {
 	store, err := openStore(vfs.NewMem(), "store")
 	if err != nil {

@@ -132,20 +132,52 @@ func (s *Server) completeIncoming(r *request) (any, error) {
 	return in.view(s), err
 }
 
+// counted is how far the ledger's history has been counted. A new store has nothing that could have been paid.
+func (t *tx) counted() wallet.Landmark {
+	cursor, at := protocol.Present, wallet.Landmark{}
+	t.get("cursor", &cursor)
+	if !t.get("landmark", &at) || at.Cursor != cursor { // An earlier release keeps only the cursor.
+		return wallet.Landmark{Cursor: cursor, Time: wallet.AnyTime}
+	}
+	return at
+}
+
+func (t *tx) setCounted(at wallet.Landmark) {
+	t.set("cursor", at.Cursor)
+	t.set("landmark", at)
+}
+
+// rejoin goes back to where the ledger's history parts from the one that was counted, if it does.
+func (s *Server) rejoin(ctx context.Context) error {
+	var saved wallet.Landmark
+	if err := s.store.do(func(t *tx) error { saved = t.counted(); return nil }); err != nil {
+		return err
+	}
+	at, err := s.wallet.Rejoin(ctx, saved)
+	if err != nil || at == saved {
+		return err
+	}
+	return s.store.do(func(t *tx) error { t.setCounted(at); return nil })
+}
+
 // countEnded counts the payments that have ended, up to the ledger's present.
 func (s *Server) countEnded(ctx context.Context) error {
-	cursor := protocol.Present // A new store has nothing that could have been paid.
-	if err := s.store.do(func(t *tx) error { t.get("cursor", &cursor); return nil }); err != nil {
+	var at wallet.Landmark
+	if err := s.store.do(func(t *tx) error { at = t.counted(); return nil }); err != nil {
 		return err
 	}
 	for more := true; more; {
-		page, err := s.wallet.Ended(ctx, cursor)
-		if err == nil && page.Next != cursor {
+		page, err := s.wallet.Ended(ctx, at.Cursor)
+		if err == nil && page.Next != at.Cursor {
+			at.Cursor = page.Next
+			if page.Latest.Cursor != 0 {
+				at.Time = page.Latest.Time
+			}
 			err = s.store.do(func(t *tx) error {
 				for _, e := range page.Events {
 					s.count(t, &e.Payment)
 				}
-				t.set("cursor", page.Next)
+				t.setCounted(at)
 				return nil
 			})
 		}
@@ -155,7 +187,7 @@ func (s *Server) countEnded(ctx context.Context) error {
 		if n := len(page.Events); n > 0 {
 			s.counted.set(page.Events[n-1].Payment.Updated)
 		}
-		cursor, more = page.Next, page.More
+		more = page.More
 	}
 	s.counted.advance()
 	return nil
@@ -199,7 +231,9 @@ func (s *Server) count(t *tx, p *client.Payment) {
 	}
 	delete(in.Accepted, p.ID)
 	s.ended.add(p.ID)
-	if p.State == client.Paid {
+	// An escrow that was held at the time of a backup is executed a second time after the restore.
+	if p.State == client.Paid && !t.get("paid/"+p.ID, new(struct{})) {
+		t.set("paid/"+p.ID, nil)
 		in.Received, in.Perishes = in.Received+p.Amount, time.Time{}
 		in.Completed = in.Completed || in.Amount != nil && in.Received >= in.Amount.Value
 	}

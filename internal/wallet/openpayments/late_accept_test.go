@@ -85,3 +85,18 @@ func TestABatchOfAcceptsSharesOneSyncAndOneTurn(t *testing.T) {
 		t.Errorf("%d of %d were accepted, in %d writes and %d turns: %v", w.accepted, len(offers), writes, w.turns, err)
 	}
 }
+
+// The escrow was held when the ledger's backup was made, and its verdict executes it again after the restore.
+func TestAPaymentThatEndsTwiceIsCountedOnce(t *testing.T) {
+	s := bareServer(t, nil)
+	bill, half := billOf200(t, s, "half")
+	half.State = client.Paid
+	for range 2 {
+		if err := s.store.do(func(t *tx) error { s.count(t, half); return nil }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if bill, err := load[incoming](s.store, incomingPayments, bill.ID); err != nil || bill.Received != 100 {
+		t.Errorf("the bill has received %d: %v", bill.Received, err)
+	}
+}

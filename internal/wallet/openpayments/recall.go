@@ -21,6 +21,9 @@ func (s *Server) recallPayments(ctx context.Context) error {
 	if err := s.resumeHorizon(); err != nil {
 		return err
 	}
+	if err := s.rejoin(ctx); err != nil {
+		return err
+	}
 	if err := s.countEnded(ctx); err != nil {
 		return err
 	}
@@ -54,8 +57,11 @@ func (s *Server) recallGrants(ctx context.Context, prefix string) error {
 		if g.State == asked || g.State == rejected {
 			return nil // If it was allowed after all, the roll had it.
 		}
-		_, err := s.catchUp(ctx, g)
-		return err
+		g, err := s.catchUp(ctx, g)
+		if err != nil || g.account() == "" {
+			return err
+		}
+		return s.mendActs(ctx, g)
 	})
 }
 

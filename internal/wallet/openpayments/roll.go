@@ -2,7 +2,6 @@ package openpayments
 
 import (
 	"context"
-	"fmt"
 
 	"example.com/relay/protocol"
 )
@@ -13,6 +12,9 @@ import (
 
 // enrol comes before a grant's first act.
 func (s *Server) enrol(ctx context.Context, g *grant) error {
+	if err := s.mendRoll(ctx, g.account()); err != nil {
+		return err
+	}
 	for {
 		if id, err := s.nextOnRoll(ctx, g.account(), []byte(g.ID)); err != nil || id == g.ID {
 			return err
@@ -22,6 +24,9 @@ func (s *Server) enrol(ctx context.Context, g *grant) error {
 
 // recallRoll catches up the grants that have been enrolled since the disk last knew.
 func (s *Server) recallRoll(ctx context.Context, account string) error {
+	if err := s.mendRoll(ctx, account); err != nil {
+		return err
+	}
 	for {
 		if _, err := s.nextOnRoll(ctx, account, nil); refused(err, protocol.NotFound) {
 			return nil
@@ -38,7 +43,7 @@ func (s *Server) nextOnRoll(ctx context.Context, account string, offered []byte)
 	if err := s.store.do(func(t *tx) error { t.get(key, &place); return nil }); err != nil {
 		return "", err
 	}
-	found, err := s.wallet.Inscribe(ctx, s.address(account), fmt.Sprintf("roll of grants %d", place), offered)
+	found, err := s.wallet.Inscribe(ctx, s.address(account), placeName(place), offered)
 	if err != nil {
 		return "", err
 	}

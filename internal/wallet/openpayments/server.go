@@ -38,6 +38,8 @@ type Wallet interface {
 	Answer(ctx context.Context, answers []Answer) ([]*client.Error, error)
 	// Ended reads on from a cursor. From protocol.Present, it only says where that is.
 	Ended(ctx context.Context, after uint64) (wallet.Page, error)
+	// Rejoin is wallet.Wallet's: where to read on from, though the ledger may have been restored from a backup.
+	Rejoin(ctx context.Context, saved wallet.Landmark) (wallet.Landmark, error)
 
 	// Inscribe is wallet.Wallet's: what it returns outlives the wallet's disk.
 	Inscribe(ctx context.Context, address, name string, text []byte) ([]byte, error)

@@ -29,6 +29,8 @@ import (
 //	keys/ACCOUNT           an account's public keys
 //	roll/ACCOUNT           how much of an account's roll of grants has been read
 //	cursor                 how far the ledger's history has been counted
+//	landmark               the same, with the time of the last escrow read
+//	paid/ID                an index of the payments that bills have counted
 //	horizon                a time that had surely passed at the last sweep
 //	tokens                 a fingerprint of the tokens with which holders gave their consents and keys
 //	format

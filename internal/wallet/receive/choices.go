@@ -21,7 +21,21 @@ type choice struct {
 	On     bool
 	// Since is the cursor from which it has been on. In a note, protocol.Present stands for the note's own.
 	Since uint64
+
+	at protocol.Instant // When the ledger took it.
 }
+
+// Chosen is news of an account's latest choice, which the front end keeps in case the ledger is restored from a backup.
+type Chosen struct {
+	Account string           `json:"-"`
+	Number  uint64           `json:"number"`
+	On      bool             `json:"on"`
+	At      protocol.Instant `json:"at"`
+}
+
+// outdates reports whether a choice came after another. A restored ledger gives numbers out
+// again, and a ledger's time can be put back, so neither would show that alone.
+func (c Chosen) outdates(other choice) bool { return c.Number > other.Number && c.At > other.at }
 
 func (c *choice) Code(coder *wire.Coder) { coder.Fields(&c.Number, &c.On, &c.Since) }
 
@@ -33,7 +47,7 @@ func choiceIn(e *protocol.Escrow) (c choice, ok bool) {
 	if e.State != protocol.Voided || !marked || wire.Decode(text, &c) != nil || e.Key != choiceKey(c.Number) {
 		return choice{}, false
 	}
-	c.Since = min(c.Since, e.Cursor)
+	c.Since, c.at = min(c.Since, e.Cursor), e.SettledAt
 	return c, true
 }
 
@@ -65,10 +79,14 @@ func (r *Receiver) adopt(account string, c choice) {
 // learnChoice takes note of an escrow if it records a choice, and reports whether it does.
 func (r *Receiver) learnChoice(e *protocol.Escrow) bool {
 	c, ok := choiceIn(e)
-	if ok {
-		r.adopt(e.Payer, c)
+	if !ok {
+		return false
 	}
-	return ok
+	if r.Remembered != nil && c.Number > r.choices[e.Payer].Number && !r.Remembered[e.Payer].outdates(c) {
+		r.out.Notify(Chosen{e.Payer, c.Number, c.On, c.at})
+	}
+	r.adopt(e.Payer, c)
+	return true
 }
 
 // WithChoice calls use once we have an account's latest choice, or the ledger has refused to show it.
@@ -93,9 +111,30 @@ func (r *Receiver) recallChoice(account string, use func(protocol.Refusal)) {
 		}
 		if !r.ReadChoices || r.recalled[account] {
 			done(protocol.OK)
-		} else {
-			r.findChoice(account, 1, done)
+			return
 		}
+		r.findChoice(account, 1, func(refusal protocol.Refusal) {
+			if refusal == protocol.OK && r.lostChoice(account) {
+				r.saveLostChoice(account, done)
+			} else {
+				done(refusal)
+			}
+		})
+	})
+}
+
+// lostChoice reports whether an earlier process saw a later choice than any that we have read.
+func (r *Receiver) lostChoice(account string) bool {
+	return r.Remembered[account].outdates(r.choices[account])
+}
+
+// saveLostChoice has the ledger take that choice again, for the offers that come from now on.
+func (r *Receiver) saveLostChoice(account string, done func(protocol.Refusal)) {
+	r.saveChoice(account, r.Remembered[account].On, func(refusal protocol.Refusal) {
+		if refusal == protocol.OK {
+			delete(r.Remembered, account)
+		}
+		done(refusal)
 	})
 }
 
@@ -113,7 +152,7 @@ func (r *Receiver) findChoice(account string, stride uint64, done func(protocol.
 		case stride > 1:
 			r.findChoice(account, stride/2, done)
 		default:
-			r.recalled[account] = true
+			r.recalled[account] = !r.lostChoice(account)
 			done(protocol.OK)
 		}
 	})
@@ -134,12 +173,18 @@ func (r *Receiver) Choose(gone customer.Gone, account string, on bool, done func
 			finish(protocol.Unavailable)
 			return
 		}
-		r.findChoice(account, 1, func(refusal protocol.Refusal) {
-			if refusal == protocol.OK {
-				r.saveChoice(account, on, finish)
-			} else {
+		r.recallChoice(account, func(refusal protocol.Refusal) { // A lost choice must not be saved again after this one.
+			if refusal != protocol.OK {
 				finish(refusal)
+				return
 			}
+			r.findChoice(account, 1, func(refusal protocol.Refusal) {
+				if refusal == protocol.OK {
+					r.saveChoice(account, on, finish)
+				} else {
+					finish(refusal)
+				}
+			})
 		})
 	})
 }

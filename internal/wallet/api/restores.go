@@ -1,0 +1,205 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/internal/files"
+	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet"
+	"example.com/relay/protocol"
+)
+
+// A ledger that is restored from a backup cannot tell what it has lost. So the wallet notes on its own disk how
+// far it has seen the ledger go, and what its customers have chosen. No call waits for these notes to be written,
+// and they count only where the ledger has lost something. To lose them, or go back to older ones, does no other harm.
+
+const (
+	seenFile   = "seen.json"
+	chosenFile = "chosen.json"
+	notePause  = time.Second // Between two writes of either.
+)
+
+// seen is how far the cursors go that a customer may have been given.
+type seen struct {
+	Furthest wallet.Landmark `json:"furthest"`
+	Reused   []reused        `json:"reused,omitempty"` // One for each restore, in order.
+}
+
+// reused are cursors that a restored ledger gives out a second time.
+type reused struct {
+	After   uint64 `json:"after"`
+	Through uint64 `json:"through"`
+}
+
+// A witness keeps those notes.
+type witness struct {
+	seen     *note[seen]
+	chosen   *note[map[string]wallet.Chosen]
+	compared chan struct{} // Closed once seen has been compared with the ledger.
+	before   wallet.Landmark
+}
+
+// newWitness must be called before the wallet's first step.
+func newWitness(disk vfs.FS, dir string, w *wallet.Wallet) *witness {
+	v := &witness{
+		seen: readNote(disk, disk.PathJoin(dir, seenFile), func(s seen) seen { return s }), compared: make(chan struct{}),
+		chosen: readNote(disk, disk.PathJoin(dir, chosenFile), maps.Clone[map[string]wallet.Chosen]),
+	}
+	if v.chosen.value == nil {
+		v.chosen.value = map[string]wallet.Chosen{}
+	}
+	v.before, v.seen.value.Furthest = v.seen.value.Furthest, wallet.Landmark{}
+	w.RememberChoices(maps.Clone(v.chosen.value))
+	w.NotifyLandmarks()
+	return v
+}
+
+func (v *witness) notify(news []any) {
+	for _, item := range news {
+		switch item := item.(type) {
+		case wallet.Landmark:
+			v.seen.change(func(s *seen) { s.reach(item) })
+		case wallet.Chosen:
+			v.chosen.change(func(all *map[string]wallet.Chosen) { (*all)[item.Account] = item })
+		}
+	}
+}
+
+func (s *seen) reach(at wallet.Landmark) {
+	if at.Cursor > s.Furthest.Cursor {
+		s.Furthest = at
+	}
+}
+
+func (v *witness) run(ctx context.Context, c core) {
+	var work sync.WaitGroup
+	defer work.Wait()
+	work.Go(func() { v.chosen.keep(ctx) })
+	for v.compare(ctx, c) != nil {
+		if !node.Sleep(ctx, gatherTime) {
+			return
+		}
+	}
+	close(v.compared)
+	v.seen.keep(ctx)
+}
+
+// compare finds out whether the ledger still has all that the last process saw.
+func (v *witness) compare(ctx context.Context, c core) error {
+	// The present is read first. If that is beyond a cursor, nothing can still settle before it.
+	present, err := ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[uint64]) { done(w.Furthest(), nil) })
+	if err != nil {
+		return err
+	}
+	var found [3]wallet.Landmark
+	for i, from := range []wallet.Landmark{v.before, {Cursor: v.before.Cursor, Time: wallet.AnyTime}, {Cursor: protocol.Present, Time: wallet.AnyTime}} {
+		if found[i], err = c.Rejoin(ctx, from); err != nil {
+			return err
+		}
+	}
+	shared, byCursor, latest := found[0], found[1], found[2]
+	restored := shared != byCursor || max(present, latest.Cursor) < v.before.Cursor
+	if restored {
+		slog.Warn("the ledger no longer has all that this wallet has seen", "kept", shared.Cursor, "seen", v.before.Cursor)
+	}
+	v.seen.change(func(s *seen) {
+		if s.reach(latest); restored {
+			s.Reused = append(slices.Clip(s.Reused), reused{shared.Cursor, v.before.Cursor})
+		} else {
+			s.reach(v.before)
+		}
+	})
+	return nil
+}
+
+// resume returns the cursor that a stream must go on from. One that was given out twice is taken for the lost one,
+// since an event may come twice but must not be missed.
+func (v *witness) resume(ctx context.Context, after uint64) (uint64, error) {
+	if after == 0 || after == protocol.Present {
+		return after, nil
+	}
+	select {
+	case <-v.compared:
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+	for _, r := range v.seen.get().Reused {
+		if r.After < after && after <= r.Through {
+			after = r.After
+		}
+	}
+	return after, nil
+}
+
+// A note is a value that is copied to a file in the background.
+type note[T any] struct {
+	disk    vfs.FS
+	path    string
+	clone   func(T) T
+	changed node.Bell
+
+	mu    sync.Mutex
+	value T
+}
+
+func readNote[T any](disk vfs.FS, path string, clone func(T) T) *note[T] {
+	n := &note[T]{disk: disk, path: path, clone: clone, changed: node.NewBell()}
+	data, err := files.Read(disk, path)
+	if err == nil {
+		err = json.Unmarshal(data, &n.value)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		slog.Warn("the wallet cannot tell whether its ledger was restored since its last start", "file", path, "error", err)
+		n.value = *new(T)
+	}
+	return n
+}
+
+func (n *note[T]) get() T {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.clone(n.value)
+}
+
+func (n *note[T]) change(f func(*T)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	f(&n.value)
+	n.changed.Ring()
+}
+
+// keep writes each change, until ctx has ended and none is left.
+func (n *note[T]) keep(ctx context.Context) {
+	for failing := false; ; node.Sleep(ctx, notePause) {
+		select {
+		case <-n.changed:
+		case <-ctx.Done():
+			if len(n.changed) == 0 {
+				return
+			}
+			<-n.changed
+		}
+		last := ctx.Err() != nil
+		data, _ := json.Marshal(n.get()) // Every field can be encoded.
+		err := files.Replace(n.disk, n.path, data)
+		if err != nil && !failing {
+			slog.Warn("the wallet may not notice if its ledger is restored", "file", n.path, "error", err)
+		}
+		failing = err != nil
+		if last {
+			return
+		} else if failing {
+			n.changed.Ring()
+		}
+	}
+}

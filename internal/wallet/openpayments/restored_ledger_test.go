@@ -1,0 +1,91 @@
+package openpayments_test
+
+import (
+	"path"
+	"testing"
+
+	"example.com/relay/lab/memdisk"
+	"example.com/relay/lab/pocket"
+)
+
+// restore puts a ledger's backup in place as its guide says, and lets change do what it likes with the stopped wallet.
+func (c app) restore(ledger string, backup *memdisk.Disk, change func(*pocket.Node)) {
+	c.Restart(ledger+"/wallet", func(w *pocket.Node) {
+		c.Stop("AB")
+		c.Stop(ledger + "/0")
+		c.Nodes[ledger+"/0"].Disk = backup
+		c.Start(ledger + "/0")
+		c.Start("AB")
+		if change != nil {
+			change(w)
+		}
+	})
+}
+
+func TestABillIsCountedAfterTheLedgerIsRestored(t *testing.T) {
+	c := newApp(t)
+	grant := c.spender(nil)
+	sell := func(bill string) {
+		c.outcome(grant, c.pay(grant, c.quote(bill, "receiveAmount", yen(100)))).want(200, "failed=false")
+	}
+	kept := c.bill(nil)
+	sell(kept)
+	c.awaitReceived(kept, "100")
+	backup := c.Backup("B/0")
+	for range 3 {
+		lost := c.bill(nil)
+		sell(lost)
+		c.awaitReceived(lost, "100")
+	}
+	c.restore("B", backup, nil)
+	bill := c.bill(nil)
+	sell(bill)
+	c.awaitReceived(bill, "100")
+	c.fetch(kept).want(200, "receivedAmount.value=100")
+}
+
+// The wallet's disk goes back in time after its ledger has. Each alone is harmless.
+func TestARevocationOutlivesARestoreAndThenAnOldDisk(t *testing.T) {
+	for _, when := range []string{"before the restore", "after it"} {
+		t.Run("revoked "+when, func(t *testing.T) {
+			c := newApp(t)
+			grant := c.spender(nil)
+			old, backup := c.Backup("A/wallet"), c.Backup("A/0")
+			c.outcome(grant, c.pay(grant, c.quoteFor(100)))
+			revoke := func() {
+				c.Check(c.Wallet("A").RevokeGrant(t.Context(), "A:1", path.Base(grant.at("access_token.manage"))))
+			}
+			if when == "before the restore" {
+				revoke()
+			}
+			c.restore("A", backup, nil)
+			if when == "after it" {
+				revoke()
+			}
+			_, err := c.Wallet("A").Grants(t.Context(), "A:1")
+			c.Check(err)
+			c.Restart("A/wallet", func(w *pocket.Node) { w.Disk = old })
+			c.pay(grant, c.quoteFor(100)).want(401)
+		})
+	}
+}
+
+func TestAGrantIsListedAfterARestoreAndThenAnOldDisk(t *testing.T) {
+	c := newApp(t)
+	pending := []answer{c.askToSpend(nil).want(200), c.askToSpend(nil).want(200)}
+	allow := func(p answer) {
+		c.proceed(p, c.consent(p, "A:1", "allow", "same-origin").want(303).redirected("interact_ref")).want(200)
+	}
+	wantBoth := func() {
+		if listed, err := c.Wallet("A").Grants(t.Context(), "A:1"); err != nil || len(listed) != 2 {
+			t.Fatalf("the holder is shown %d grants of 2: %v", len(listed), err)
+		}
+	}
+	old, backup := c.Backup("A/wallet"), c.Backup("A/0")
+	allow(pending[0])
+	c.restore("A", backup, nil)
+	allow(pending[1])
+	wantBoth()
+	c.Restart("A/wallet", func(w *pocket.Node) { w.Disk = old })
+	wantBoth()
+}
