@@ -2,6 +2,7 @@ package openpayments
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -284,6 +285,19 @@ func (s *Server) answer(ctx context.Context, offers ...*offer) ([]*client.Error,
 		return refusals, err
 	}
 	given, err := s.wallet.Answer(ctx, answers)
+	// If this turn fails, the rooms are freed when their offers end.
+	_ = s.store.do(func(t *tx) error {
+		for i, place := range places {
+			refusal, _ := errors.AsType[*client.Error](err)
+			if err == nil {
+				refusal = given[i]
+			}
+			if offers[place].onTrial {
+				s.endTrial(t, offers[place], refusal)
+			}
+		}
+		return nil
+	})
 	for i, refusal := range given {
 		if refusal == nil && !answers[i].Accept {
 			refusal = wallet.Refuse(protocol.KeyReused, "this offer is declined: its incoming payment is unknown, complete or expired, or would be overpaid")
@@ -296,19 +310,21 @@ func (s *Server) answer(ctx context.Context, offers ...*offer) ([]*client.Error,
 // takeRoom declines an offer that does not fit its bill. One that fits is accepted if its receiver is willing,
 // or stands behind the bill. Otherwise it is left to the receiver, since anybody can make a bill in its name.
 func (s *Server) takeRoom(t *tx, o *offer) (accept, decided bool) {
+	o.onTrial = false
 	in := s.paidBy(t, &o.Payment)
 	if in == nil {
 		return false, true
 	}
 	switch _, before := in.Accepted[o.ID]; {
 	case before:
+		o.onTrial = s.trials.join(o.ID, false)
 		return true, true
 	case !in.fits(o.Amount, s.now()):
 		return false, true
 	case !o.willing && !in.backed(t):
 		return false, false
 	}
-	in.Accepted[o.ID] = o.Amount
+	in.Accepted[o.ID], o.onTrial = o.Amount, s.trials.join(o.ID, true)
 	t.put(in)
 	return true, true
 }

@@ -10,6 +10,8 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/wallet"
+	"example.com/relay/protocol"
 )
 
 // bareServer has only a store, and no network.
@@ -98,5 +100,51 @@ func TestAPaymentThatEndsTwiceIsCountedOnce(t *testing.T) {
 	}
 	if bill, err := load[incoming](s.store, incomingPayments, bill.ID); err != nil || bill.Received != 100 {
 		t.Errorf("the bill has received %d: %v", bill.Received, err)
+	}
+}
+
+// An answering wallet answers as a test says.
+type answering struct {
+	Wallet
+	answer func() ([]*client.Error, error)
+}
+
+func (w *answering) Answer(context.Context, []Answer) ([]*client.Error, error) { return w.answer() }
+
+func TestAnAcceptKeepsItsRoomInABillOnlyIfItMayHaveBeenSigned(t *testing.T) {
+	unavailable := wallet.Refuse(protocol.Unavailable, "stopping")
+	type answer = func() ([]*client.Error, error)
+	var refusedWhole answer = func() ([]*client.Error, error) { return nil, unavailable }
+	var refusedItem answer = func() ([]*client.Error, error) { return []*client.Error{unavailable}, nil }
+	var signed answer = func() ([]*client.Error, error) { return []*client.Error{nil}, nil }
+	var unknown answer = func() ([]*client.Error, error) { return nil, context.Canceled }
+	for name, row := range map[string]struct {
+		earlier, meanwhile, own answer // Of three calls for one offer.
+		keeps                   bool
+	}{
+		"the call is refused":         {own: refusedWhole},
+		"the offer is refused":        {own: refusedItem},
+		"two calls are refused":       {meanwhile: refusedItem, own: refusedItem},
+		"its fate is unknown":         {own: unknown, keeps: true},
+		"an earlier call signed":      {earlier: signed, own: refusedItem, keeps: true},
+		"another has signed meantime": {meanwhile: signed, own: refusedWhole, keeps: true},
+	} {
+		w := new(answering)
+		s := bareServer(t, w)
+		bill, half := billOf200(t, s, "half")
+		accept := func(a answer) {
+			if a != nil {
+				w.answer = a
+				_, _ = s.Accept(t.Context(), half)
+			}
+		}
+		accept(row.earlier)
+		accept(func() ([]*client.Error, error) {
+			accept(row.meanwhile)
+			return row.own()
+		})
+		if bill, err := load[incoming](s.store, incomingPayments, bill.ID); err != nil || bill.fits(200, time.Now()) == row.keeps {
+			t.Errorf("%s: the bill has accepted %v: %v", name, bill.Accepted, err)
+		}
 	}
 }

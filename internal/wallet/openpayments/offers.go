@@ -20,6 +20,7 @@ type offer struct {
 	client.Payment
 	willing bool // Its receiver has accepted it, or had chosen to accept all.
 	awaited bool // It has accepted it in a call that is still open.
+	onTrial bool // This answer counts in its trial.
 }
 
 func (o *offers) add(p *offer) {

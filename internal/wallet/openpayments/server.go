@@ -76,6 +76,7 @@ type Server struct {
 	store     *store
 	offers    offers
 	ended     ended
+	trials    trials
 	unsent    node.Bell // There is a new outgoing payment.
 	received  node.Bell // An offer to one of our incoming payments has come, or has ended.
 
