@@ -101,6 +101,9 @@ func paying(t terminal) {
 	if p.State != client.Paid || p.Mode != client.Universal || p.Cost != 2100 || len(p.Hops) != 2 {
 		t.Errorf("got %+v", p)
 	}
+	t.expect(1, "relay pay kenya:1 japan:1 20 --mode atomic --key tea", "key_reused", "in universal mode, which is paid")
+	t.expect(1, "relay pay kenya:1 japan:1 20 --max-cost 20.99 --key tea", "key_reused", "at a cost of 21.00 KES, which is paid")
+	t.run("relay pay kenya:1 japan:1 20 --mode universal --max-cost '21.00 KES' --key tea", "will not pay twice", "Paid.")
 	t.run("relay balance kenya:1", "966.00 KES")
 	t.await("relay balance japan:1", "1,032 JPY")
 	t.run("relay history kenya:1", "-13.00 KES", "-21.00 KES", "rent", `"flat"`)

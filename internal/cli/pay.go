@@ -140,6 +140,7 @@ func (s *session) start(wallet *client.Client, o client.Order) (client.Payment, 
 	if p, err := s.earlier(wallet, o); !refused(err, protocol.NotFound) {
 		return p, err
 	}
+	asked := o
 	if o.MaxCost == 0 {
 		q, err := wallet.Quote(s.ctx, o)
 		if err != nil {
@@ -155,7 +156,7 @@ func (s *session) start(wallet *client.Client, o client.Order) (client.Payment, 
 		return p, err
 	}
 	// The same command may have got there first. Its deadline and its quote differ from ours.
-	if p, again := s.earlier(wallet, o); !refused(again, protocol.NotFound) {
+	if p, again := s.earlier(wallet, asked); !refused(again, protocol.NotFound) {
 		return p, again
 	}
 	return p, err
@@ -169,8 +170,16 @@ func (s *session) earlier(wallet *client.Client, o client.Order) (client.Payment
 		return p, err
 	case p.Receiver != o.Receiver || p.Amount != o.Amount || p.Memo != o.Memo:
 		return p, refusal(protocol.KeyReused, "%s has already used the key %s for another payment", o.Sender, o.Key)
+	case o.Mode != client.Auto && p.Mode != "" && p.Mode != o.Mode:
+		return p, refusal(protocol.KeyReused, "%s has already used the key %s for such a payment in %s mode, which is %s", o.Sender, o.Key, p.Mode, p.State)
+	case o.MaxCost != 0 && p.Cost > o.MaxCost:
+		return p, refusal(protocol.KeyReused, "%s has already used the key %s for such a payment at a cost of %s, which is %s",
+			o.Sender, o.Key, s.money.format(o.Sender, p.Cost), p.State)
 	}
 	s.say("%s has already ordered %s, and will not pay twice.", o.Sender, o.Key)
+	if o.MaxCost != 0 && p.State != client.Paid { // The wallet does not show a payment's limit, so we cannot compare.
+		s.say("That order keeps its own limit on the cost, whatever --max-cost says now.")
+	}
 	return p, nil
 }
 
