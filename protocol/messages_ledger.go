@@ -259,9 +259,10 @@ type Balance struct {
 	Account   string
 	Available Amount
 	Held      Amount // In the escrows that it pays.
+	Watched   bool   // In answer to GetBalance: the caller is only its watcher.
 }
 
-func (m *Balance) Code(c *wire.Coder) { c.Fields(&m.Account, &m.Available, &m.Held) }
+func (m *Balance) Code(c *wire.Coder) { c.Fields(&m.Account, &m.Available, &m.Held, &m.Watched) }
 
 // Find reads the payer's Escrow with the latest attempt under a key, with its Proof.
 type Find struct {

@@ -133,7 +133,9 @@ func (l *leader) read(c *caller, request wire.Value, now protocol.Instant, work 
 		if refusal := c.mayRead(m.Account, l.book); refusal != protocol.OK {
 			return nil, refusal
 		}
-		return new(l.book.Balance(m.Account)), protocol.OK
+		balance := l.book.Balance(m.Account)
+		balance.Watched = !c.operator && l.book.Holders(m.Account).Owner != c.key
+		return &balance, protocol.OK
 	case *protocol.Find:
 		if refusal := c.mayRead(m.Payer, l.book); refusal != protocol.OK {
 			return nil, refusal

@@ -39,6 +39,7 @@ type Home struct {
 	now       protocol.Instant
 	numbered  int             // The accounts from 0 up to this are ours.
 	customers map[string]bool // Accounts beyond the numbered ones that we know to be ours.
+	watched   map[string]bool // Those of them that we only watch.
 	reading   flow.Room       // Reads that our ledger has yet to answer.
 	holds     []*hold         // By cursor. The first has not been released.
 }
@@ -51,7 +52,10 @@ type hold struct {
 
 // NewHome wraps the client of the wallet's ledger.
 func NewHome(c *config.Node, ledger *ledgerclient.Client, out *node.Outbox) *Home {
-	return &Home{Client: ledger, out: out, numbered: c.Wallet.Customers, customers: map[string]bool{}, reading: flow.Room{Size: MaxReading}}
+	return &Home{
+		Client: ledger, out: out, numbered: c.Wallet.Customers,
+		customers: map[string]bool{}, watched: map[string]bool{}, reading: flow.Room{Size: MaxReading},
+	}
 }
 
 // SetTime begins a step or a round.
@@ -96,6 +100,17 @@ func (h *Home) Knows(account string) bool {
 // Learn notes that our ledger has shown us an account.
 func (h *Home) Learn(account string) { h.customers[account] = true }
 
+// LearnFrom is Learn for a reply to GetBalance, which also says whether we only watch the account.
+func (h *Home) LearnFrom(account string, reply wire.Value) {
+	h.Learn(account)
+	if b, ok := reply.(*protocol.Balance); ok && b.Watched {
+		h.watched[account] = true
+	}
+}
+
+// Watches reports whether we know that we may read an account, and not spend from it.
+func (h *Home) Watches(account string) bool { return h.watched[account] }
+
 // IsCustomer finds out whether an account on our ledger is ours to act for.
 func (h *Home) IsCustomer(asker ledgerclient.Party, account string, done func(bool)) {
 	if h.Knows(account) {
@@ -104,7 +119,7 @@ func (h *Home) IsCustomer(asker ledgerclient.Party, account string, done func(bo
 	}
 	h.DoFor(h.now, asker, &protocol.GetBalance{Account: account}, func(r *protocol.Reply) {
 		if r.Refusal == protocol.OK {
-			h.Learn(account)
+			h.LearnFrom(account, r.Body)
 		}
 		done(r.Refusal == protocol.OK)
 	})

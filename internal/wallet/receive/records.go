@@ -21,11 +21,12 @@ type record struct {
 	Escrow protocol.EscrowID
 	Writer protocol.PublicKey // Of its letter.
 	Tidy   uint64             // Every payment that had settled by this cursor had a record: see sweep.
+	Asked  bool               // It came when its receiver's offers waited for an answer.
 }
 
 func init() { wire.Stored[record]("wallet's record of an incoming payment", 1) }
 
-func (rec *record) Code(c *wire.Coder) { c.Fields(&rec.Escrow, &rec.Writer, &rec.Tidy) }
+func (rec *record) Code(c *wire.Coder) { c.Fields(&rec.Escrow, &rec.Writer, &rec.Tidy, &rec.Asked) }
 
 // names reports whether there is a record, and it is of this escrow rather than of another with the same terms.
 func (rec *record) names(e *protocol.Escrow) bool { return rec != nil && rec.Escrow == e.ID }
@@ -54,7 +55,7 @@ func (r *Receiver) findRecord(party ledgerclient.Party, e *protocol.Escrow, use 
 
 // keepRecord records an escrow unless its terms have a record already, and passes on the one that stands.
 func (r *Receiver) keepRecord(party ledgerclient.Party, e *protocol.Escrow, l *letter, use func(*record)) {
-	ours := &record{e.ID, l.writer, r.tidy}
+	ours := &record{e.ID, l.writer, r.tidy, !r.AutoAccepts(e.Payee)}
 	void := &protocol.Void{Slot: recordSlot(e), Note: wire.Append([]byte{recordMark}, ours)}
 	r.home.DoFor(r.now, party, void, func(reply *protocol.Reply) {
 		r.sweep.gap = r.sweep.gap || reply.Refusal == protocol.DiskFull
@@ -80,10 +81,17 @@ func (r *Receiver) LearnRecords(changes []protocol.Escrow) {
 // recordOffer begins the record of a new offer. Nothing is told to its receiver until the ledger has that.
 func (r *Receiver) recordOffer(o *offer) {
 	done := r.holdStart()
-	r.keepRecord(o.party(), o.escrow, &o.letter, func(rec *record) {
-		r.recorded(o, rec)
-		done()
-	})
+	keep := func(protocol.Refusal) {
+		r.keepRecord(o.party(), o.escrow, &o.letter, func(rec *record) {
+			r.recorded(o, rec)
+			done()
+		})
+	}
+	if r.AutoAccepts(o.escrow.Payee) {
+		keep(protocol.OK)
+	} else {
+		r.recallChoice(o.escrow.Payee, keep) // The record must not say Asked of a customer who has chosen otherwise.
+	}
 }
 
 // recorded acts on the record under an offer's terms.

@@ -117,12 +117,15 @@ func (s *Sender) arbitrate(in client.Order, o order, done customer.Answer[client
 }
 
 // Take is Pay for an order whose caller waits only to hear that it was taken, and then for events. The ledger
-// cannot save the refusal of an account that it does not have, so that is found out first. Nor can one that is short of space.
+// cannot save the refusal of an account that it does not have, or that we only watch, so that is found out first.
+// Nor can one that is short of space.
 func (s *Sender) Take(in client.Order, taken func(*client.Error)) {
 	o, refusal := s.parse(in)
 	take := func() {
 		saved := func(_ client.Payment, refusal *client.Error) { taken(refusal) }
 		switch p := s.payments[paymentKey{o.Sender, protocol.KeyOf(o.Key)}]; {
+		case s.home.Watches(o.Sender):
+			taken(failure{protocol.NotAuthorized, s.home.Ledger.ID}.explain())
 		case p != nil && p.Order != o && p.saved == nil:
 			s.arbitrate(in, o, saved)
 		case p == nil && s.shortOfSpace():
@@ -143,8 +146,8 @@ func (s *Sender) Take(in client.Order, taken func(*client.Error)) {
 	}
 	balance := func(account string) wire.Value { return &protocol.GetBalance{Account: account} }
 	failed := func(_ struct{}, refusal *client.Error) { taken(refusal) }
-	customer.Read(s.home, in.Sender, balance, failed, func(*protocol.Balance) {
-		s.home.Learn(o.Sender)
+	customer.Read(s.home, in.Sender, balance, failed, func(b *protocol.Balance) {
+		s.home.LearnFrom(o.Sender, b)
 		take()
 	})
 }
