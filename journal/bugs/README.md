@@ -225,5 +225,14 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [370](370-fifth-key.md) | A | After a notary's fourth key no committee is founded for its next, so replacing two notaries in turn strands money | a tester of the operator's tools | fixed | `TestANotarysFifthKeyGetsASeat` |
 | [371](371-link-stays-with-a-hung-peer.md) | D | When a node hangs and is moved to a new address, the others go on writing to the old one | a tester of the operator's tools | fixed | `TestALinkFollowsAPeerThatHasMoved` |
 | [372](372-dust-uses-up-a-wallets-ration.md) | E | When a committee's disks are at their floor, one customer's dust can have its wallet's other acceptances ignored | a developer of the notary | **open** | `TestDustDoesNotUseUpAWalletsRationAtTheFloor` |
+| [390](390-bill-uncounted-after-a-restore.md) | B | After its ledger is restored from a backup, a bill that is paid says for good that it has received nothing | a tester of the clients | fixed | `TestABillIsCountedAfterTheLedgerIsRestored` |
+| [391](391-stream-skips-after-a-restore.md) | B | A stream that is resumed by a cursor from before a restore silently skips later outcomes | a tester of the clients | fixed | `TestAStreamResumedFromBeforeARestoreMissesNoLaterOutcome` |
+| [392](392-gap-in-acts-after-a-restore.md) | C | A restore leaves a gap in a grant's acts, so that an old disk of the wallet brings a revoked token back | a tester of the clients | fixed | `TestARevocationOutlivesARestoreAndThenAnOldDisk` |
+| [393](393-restore-resets-choices.md) | B | A restore of the ledger undoes customers' later choices about automatic acceptance | a tester of the clients | fixed | `TestAChoiceOutlivesARestoreOfTheLedger` |
+| [394](394-batch-from-a-watched-account.md) | E | A batch takes an order from an account that the wallet only watches, and nothing more is ever heard of it | a tester of the clients | fixed | `TestABatchRefusesAnOrderFromAnAccountThatTheWalletOnlyWatches` |
+| [395](395-default-accepts-older-offers.md) | B | Turning the wallet's default of `auto_accept` on accepts older offers at the next start | a tester of the clients | fixed | `TestARestartDoesNotAcceptAnOfferFromBeforeTheDefaultWasTurnedOn` |
+| [396](396-refused-accept-keeps-its-room.md) | E | An accept that is refused keeps its room in a bill | a tester of the clients | fixed | `TestAnAcceptKeepsItsRoomInABillOnlyIfItMayHaveBeenSigned` |
+| [397](397-repeat-with-other-limits.md) | E | `relay pay` takes a key with another `--mode` or a lower `--max-cost` for the same order, and says "Paid" | a tester of the clients | fixed | `TestCommandsForPeople` |
+| [398](398-restore-with-no-witness.md) | B | If the wallet loses its disk when its ledger is restored, a stream resumed by an older cursor still skips outcomes | a tester of the clients | **open** | `TestAStreamMissesNothingThoughTheWalletLostItsDiskAtARestore` |
 
 <!-- lab/bugs/list ends here. -->

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/local"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/lab/pocket"
 )
@@ -91,5 +92,19 @@ func TestAChoiceOutlivesARestoreOfTheLedger(t *testing.T) {
 		if one, two, three := autoAccepts(n, "A:1"), autoAccepts(n, "A:2"), autoAccepts(n, "A:3"); one || !two || three {
 			t.Errorf("the customers chose false, true and false, and have %v, %v and %v", one, two, three)
 		}
+	}
+}
+
+func TestAStreamMissesNothingThoughTheWalletLostItsDiskAtARestore(t *testing.T) {
+	bugs.Open(t, 398, bugs.Always)
+	n := pocket.New(t, local.Options{})
+	backup := n.Backup("A/0")
+	refuse(n, "lost", 3)
+	_, lost := streamed(n, 0, "lost2")
+	restore(n, backup)
+	n.Restart("A/wallet", func(*pocket.Node) { n.Wipe("A/wallet") })
+	refuse(n, "new", 5)
+	if keys, _ := streamed(n, lost, "new4"); keys != "new0 new1 new2 new3 new4 " {
+		t.Errorf("the stream had %q", keys)
 	}
 }
