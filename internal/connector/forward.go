@@ -327,8 +327,10 @@ func (c *Connector) found(f *forward, e *protocol.Escrow) bool {
 
 func (c *Connector) outgoingChanged(f *forward, e *protocol.Escrow) {
 	f.release()
-	if f.in.Terms.NeedsConsents() && e.State != protocol.Voided && e.Terms != f.in.Terms {
-		c.tellOrigin(f, protocol.KeyReused) // Another Lock has spent the slot.
+	// Another Lock may have spent the slot, or a payment that the incoming ledger lost when it was restored from a backup.
+	spent := e.State != protocol.Voided && e.Terms != f.in.Terms
+	if spent && (f.in.Terms.NeedsConsents() || e.State == protocol.Executed) {
+		c.tellOrigin(f, protocol.KeyReused)
 	}
 	if !f.decides() {
 		c.untrack(f) // The incoming escrow waits for its verdict or its expiry.
@@ -343,16 +345,19 @@ func (c *Connector) outgoingChanged(f *forward, e *protocol.Escrow) {
 		c.endAllotment(f, false) // If it executed, this Lock was an old one, sent again to earn a reputation.
 		return
 	}
-	c.endAllotment(f, e.State == protocol.Executed)
-	c.enter(f, e)
+	paid := e.State == protocol.Executed && !spent
+	c.endAllotment(f, paid)
+	if !spent {
+		c.enter(f, e)
+	}
 	switch {
 	case f.in.Terms.Mode != protocol.Universal:
 		// The verdict that settled this settles the incoming escrow too, but may reach its ledger much later.
-		if e.State == protocol.Executed {
+		if paid {
 			f.from.owed.follow(&f.in)
 			f.from.owed.note(f.in.ID, e)
 		}
-	case e.State != protocol.Executed:
+	case !paid:
 		c.handBack(f)
 	case e.Acceptance != nil:
 		c.claim(f, &f.to.venue, e)

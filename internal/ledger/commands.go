@@ -263,6 +263,9 @@ func (l *leader) finish(m *command, result book.Result) {
 		l.noteCrowded(m.caller, m.Body)
 	case protocol.BadSignature:
 		l.forged(m.caller, 1)
+		if l.misdirected(m) { // Its escrow was not yet there when we looked.
+			result.Refusal = protocol.NotFound
+		}
 	case protocol.BadCertificate:
 		l.forged(m.caller, sealForgery)
 	}
@@ -307,6 +310,8 @@ func (l *leader) verify(commands []*command) []*command {
 			refusal = protocol.BadSignature
 		} else if m.signed() && !m.Verified && l.forging(m.caller) {
 			refusal = protocol.Busy
+		} else if !m.Verified && l.misdirected(m) {
+			refusal = protocol.NotFound
 		} else if charter, ok := m.Body.(*protocol.Charter); ok {
 			refusal, needed = l.verifyCharter(charter)
 		} else if verdicts, ok := m.Body.(*protocol.Verdicts); ok {
@@ -326,7 +331,7 @@ func (l *leader) verifyClaims(commands []*command) (forged map[*command]bool) {
 	for _, m := range commands {
 		if claim, ok := m.Body.(*protocol.Claim); ok && (m.reserved || !l.forging(m.caller)) {
 			switch e := l.book.Escrow(claim.Escrow, false); {
-			case e == nil || e.Terms.Mode != protocol.Universal:
+			case e == nil || e.Terms.Mode != protocol.Universal || !claim.IsFor(&e.Terms):
 			case e.Acceptance != nil && e.Terms.Mode == protocol.Universal && e.Acceptance.Signature == claim.Signature:
 				m.Verified = true
 			default:
@@ -340,6 +345,17 @@ func (l *leader) verifyClaims(commands []*command) (forged map[*command]bool) {
 		claims[i].Verified, forged[claims[i]] = valid, !valid
 	}
 	return forged
+}
+
+// misdirected reports whether a command is a claim that names another payment than its escrow's. That is no forgery:
+// a ledger that is restored from a backup gives out the IDs of the escrows that it lost again.
+func (l *leader) misdirected(m *command) bool {
+	claim, ok := m.Body.(*protocol.Claim)
+	if !ok || claim.Payment == nil {
+		return false
+	}
+	e := l.book.Escrow(claim.Escrow, false)
+	return e != nil && !claim.IsFor(&e.Terms)
 }
 
 // signed reports whether a command has signatures to check.

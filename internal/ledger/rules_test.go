@@ -113,6 +113,8 @@ func TestEveryRefusalChangesNothing(t *testing.T) {
 
 		{"claim nothing", "carol", claim(universal("new")), protocol.NotFound},
 		{"claim with another's receipt", "carol", &protocol.Claim{Escrow: universal("held").On("L"), Signature: claim(universal("executed")).Signature}, protocol.BadSignature},
+		{"claim for another payment", "carol", &protocol.Claim{Escrow: universal("held").On("L"), Payment: new(protocol.PaymentID)}, protocol.NotFound},
+		{"claim again for another payment", "carol", &protocol.Claim{Escrow: universal("executed").On("L"), Payment: new(protocol.PaymentID)}, protocol.NotFound},
 		{"claim again with a forgery", "carol", &protocol.Claim{Escrow: universal("executed").On("L")}, protocol.BadSignature},
 		{"claim a refund", "carol", claim(universal("refunded")), protocol.AlreadyRefunded},
 		{"claim with no verdict", "carol", claim(atomic("atomic")), protocol.WrongMode},

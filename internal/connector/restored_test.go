@@ -1,0 +1,46 @@
+package connector
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/protocol"
+)
+
+// heldAndPaid returns a universal escrow that pays us on A, and its onward one on B, which has executed.
+func (d *desk) heldAndPaid(name string) (in, out protocol.Escrow) {
+	terms := protocol.Terms{Mode: protocol.Universal, Deadline: d.clock.Add(time.Minute), Receiver: receiver.Public().Key(), Details: protocol.KeyOf(name)}
+	in = onA(terms.ID(), protocol.Prepare{Payee: "C", Amount: 102, Terms: terms, Expiry: d.clock.Add(time.Hour)})
+	in.PreparedAt = d.clock
+	d.address(&in)
+	slot := terms.Onward(in.ID, "C")
+	out = protocol.Escrow{
+		ID: slot.On("B"), Prepare: protocol.Prepare{Slot: slot, Payee: "1", Amount: 100, Terms: terms, Expiry: terms.Deadline},
+		State: protocol.Executed, Acceptance: accepted(terms), PreparedAt: d.clock, SettledAt: d.clock,
+	}
+	return in, out
+}
+
+// address gives an escrow a letter that asks for 100 on B.
+func (d *desk) address(in *protocol.Escrow) {
+	leg := &protocol.Leg{Out: protocol.Hop{Ledger: "B", Payee: "1", Amount: 100, Expiry: in.Terms.Deadline}}
+	in.Route = protocol.Route{Origin: wallet, Letters: [][]byte{d.postbox.Seal(d.config.Key.Public(), in.Terms.ID(), in.ID, leg)}}
+}
+
+// A has been restored from a backup, and has given a lost escrow's ID to a new one. The onward slot still has the old payment.
+func TestASlotThatAnotherPaymentHasSpentEarnsNoClaim(t *testing.T) {
+	d := newDesk(t, vfs.NewMem())
+	in, out := d.heldAndPaid("rent")
+	in.Terms.Deadline++
+	d.address(&in)
+	l := start(t, d.config, false, vfs.NewMem(), d.clock, map[string]*protocol.Escrow{"A": &in, "B": &out})
+	if !slices.Equal(l.commands, []string{"A HandBack"}) {
+		t.Errorf("it sends %q, and should only hand the escrow back", l.commands)
+	}
+	if s := l.core.(*Connector).Status(); len(s.Earnings) > 0 || s.UnderWay > 0 {
+		t.Errorf("it has %d under way, and has earned %+v", s.UnderWay, s.Earnings)
+	}
+}
