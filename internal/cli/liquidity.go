@@ -95,6 +95,9 @@ func (s *session) printEarnings(c *connector.Status, now time.Time) {
 		s.say("\n%s in the %v since it started:", bold.of("Earnings"), now.Sub(c.Since).Round(time.Second))
 		s.table("lrrrrr", []string{"pair", "executed", "refunded", "received", "paid", "margin"}, rows)
 	}
+	if c.Losses > 0 {
+		s.say("\n%s %d paid out and not claimed. The log says which, and why.", bold.of("Losses:"), c.Losses)
+	}
 }
 
 func (s *session) printRefusals(c *connector.Status, now time.Time) {

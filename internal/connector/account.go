@@ -17,6 +17,7 @@ type account struct {
 	outgoing map[protocol.Hash]*locked // By the keys of our slots that hold an escrow here.
 	room     room                      // For every forward to this ledger, until it says that the slot has settled.
 	owed     owed
+	losses   losses
 	traced   map[protocol.EscrowID]*protocol.Escrow // Old atomic escrows, to look for on any ledger that we choose later.
 	early    liquidity.Early
 	pool     *liquidity.Pool
@@ -131,7 +132,7 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 		a.older = m.Older
 		a.setRebuilt()
 		if a.chosen {
-			c.lookForLosses(a, protocol.Present, lossHistory)
+			c.lookForLosses(a, lookback{from: protocol.Present})
 		}
 	}
 }

@@ -34,6 +34,7 @@ type desk struct {
 	rooms     []protocol.Room // Of B.
 	prepare   *protocol.Prepare
 	requests  []*protocol.Request
+	askedOf   map[*protocol.Request]string // Unless it is nil.
 	consented []*protocol.Consented
 }
 
@@ -90,6 +91,9 @@ func (d *desk) step(from string, input any) {
 			d.shown = m
 		case *protocol.Request:
 			d.requests = append(d.requests, m)
+			if d.askedOf != nil {
+				d.askedOf[m] = e.To
+			}
 			if p, ok := m.Body.(*protocol.Prepare); ok {
 				d.prepare = p
 			}
@@ -164,6 +168,24 @@ func (d *desk) execute(out protocol.Escrow) {
 	d.show("B", out)
 }
 
+// accept executes an escrow with its receiver's signature.
+func (d *desk) accept(out protocol.Escrow) {
+	out.Acceptance = accepted(out.Terms)
+	d.execute(out)
+}
+
+// answerClaim has A answer the latest claim.
+func (d *desk) answerClaim(refusal protocol.Refusal) {
+	d.t.Helper()
+	for _, r := range slices.Backward(d.requests) {
+		if _, claim := r.Body.(*protocol.Claim); claim {
+			d.step("A/0", &protocol.Reply{Tag: r.Tag, Refusal: refusal})
+			return
+		}
+	}
+	d.t.Fatal("it has made no claim")
+}
+
 func (d *desk) configure(s *config.ConnectorSettings) error {
 	next := *d.config
 	next.Connector = s
@@ -199,7 +221,8 @@ func TestPricesChangeAndPromisesStand(t *testing.T) {
 
 func TestStatusShowsWhoHoldsWhatAndWhy(t *testing.T) {
 	d := newDesk(t, vfs.NewMem())
-	d.execute(d.fund(d.propose(1, 1011, 1000, protocol.OK)))
+	d.accept(d.fund(d.propose(1, 1011, 1000, protocol.OK)))
+	d.answerClaim(protocol.OK)
 	since := d.clock.Time()
 	d.fund(d.propose(7, 30_000, 20_000, protocol.OK))
 	d.clock = d.clock.Add(time.Second)

@@ -96,6 +96,9 @@ func (c *Connector) incomingSettled(a *account, e *protocol.Escrow) {
 	delete(a.owed, e.ID)
 	delete(a.traced, e.ID)
 	f := c.forwards[e.Terms.Onward(e.ID, e.Payee).Key]
+	if f == nil && c.mayBeUnclaimed(a, e) {
+		c.checkForLoss(a, e)
+	}
 	if f == nil || f.from != a {
 		return
 	}
@@ -210,7 +213,7 @@ func (c *Connector) trace(f *forward, done func(elsewhere bool)) {
 			elsewhere = elsewhere || out != nil
 			f.from.owed.note(f.in.ID, out)
 			if claimable(out) && f.in.Terms.Accepted(&protocol.Proof{Signature: out.Acceptance.Signature}) {
-				c.claim(f, v, out)
+				c.claim(f, v, out, nil)
 			}
 			answered()
 		})
@@ -347,20 +350,22 @@ func (c *Connector) outgoingChanged(f *forward, e *protocol.Escrow) {
 	}
 	paid := e.State == protocol.Executed && !spent
 	c.endAllotment(f, paid)
+	var due *receivable
 	if !spent {
-		c.enter(f, e)
+		due = c.enter(f, e)
 	}
 	switch {
 	case f.in.Terms.Mode != protocol.Universal:
 		// The verdict that settled this settles the incoming escrow too, but may reach its ledger much later.
 		if paid {
+			due.close(true)
 			f.from.owed.follow(&f.in)
 			f.from.owed.note(f.in.ID, e)
 		}
 	case !paid:
 		c.handBack(f)
 	case e.Acceptance != nil:
-		c.claim(f, &f.to.venue, e)
+		c.claim(f, &f.to.venue, e, due)
 	}
 }
 
@@ -371,12 +376,14 @@ func (c *Connector) handBack(f *forward) {
 	}
 }
 
-func (c *Connector) claim(f *forward, paidOn *venue, out *protocol.Escrow) {
+func (c *Connector) claim(f *forward, paidOn *venue, out *protocol.Escrow, due *receivable) {
 	if f.in.State == protocol.Executed {
+		due.close(true)
 		return // Such a claim earns no time at that ledger, and would only be in the way of others.
 	}
 	m := protocol.Claim{Escrow: f.in.ID, Signature: out.Acceptance.Signature}
 	f.from.claimsFor(paidOn).add(&claim{m, f.in.Expiry, func(r *protocol.Reply) {
+		due.close(r.Refusal == protocol.OK)
 		if r.Refusal != protocol.OK {
 			c.reportLoss(f.from, &f.in, paidOn, out)
 		}

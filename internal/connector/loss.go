@@ -3,7 +3,9 @@ package connector
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 
+	"example.com/relay/internal/flow"
 	"example.com/relay/protocol"
 )
 
@@ -16,13 +18,23 @@ type Loss struct {
 	Cause   string
 }
 
+// reportLoss reports an escrow once, though its claim, the stream and the history may each tell of it.
 func (c *Connector) reportLoss(from *account, in *protocol.Escrow, to *venue, out *protocol.Escrow) {
+	if from.losses.reported.Get(in.ID) {
+		return
+	}
+	from.losses.reported.Size = maxLookups
+	from.losses.reported.Put(in.ID, true)
+
 	loss := Loss{Payment: in.Terms.ID(), Ledger: from.ledger.Ledger.ID, Amount: in.Amount}
 	window := in.Expiry.Sub(out.SettledAt)
-	if started := c.books.since; started > out.SettledAt {
+	switch started := c.books.since; {
+	case from.claimsFor(to).forged:
+		loss.Cause = fmt.Sprintf("%s or %s has lied about a signature, and the claims between them were dropped", loss.Ledger, to.ledger.Ledger.ID)
+	case started > out.SettledAt:
 		loss.Cause = fmt.Sprintf("this connector was down until %v after its outgoing escrow executed, and had %v to claim",
 			started.Sub(out.SettledAt), window)
-	} else {
+	default:
 		loss.Cause = fmt.Sprintf("the news from %s and the claim on %s took %v, and had %v",
 			to.ledger.Ledger.ID, loss.Ledger, c.now.Sub(out.SettledAt), window)
 	}
@@ -32,37 +44,83 @@ func (c *Connector) reportLoss(from *account, in *protocol.Escrow, to *venue, ou
 }
 
 const (
-	lossHistory = 1000 // How many of an account's latest escrows a starting connector looks through.
+	lossHistory = 1000 // How many of an account's latest escrows a starting connector looks through, at least.
 	lossPage    = 50   // Payments wait while the ledger reads one, and nothing waits for these.
+	// maxLookups bounds the onward slots that are being read for one ledger's expired escrows, since anyone can let
+	// those expire. The history waits for its turn at a quarter of that, and leaves the rest to the stream, which cannot.
+	maxLookups = 1 << 14
 )
 
-// lookForLosses reads an account's history, back from a cursor, for escrows that expired
-// while we were down, which no change will ever tell us of.
-func (c *Connector) lookForLosses(a *account, from uint64, limit int) {
-	history := &protocol.History{Account: c.config.Name, From: from, Backward: true, Limit: min(limit, lossPage)}
+// losses is the search for one account's losses that no claim of ours will tell of.
+type losses struct {
+	lookups  int
+	paused   func() // Reads on in the history.
+	reported flow.Recent[protocol.EscrowID, bool]
+}
+
+// A lookback is how far an account's history has been read, from the present.
+type lookback struct {
+	from uint64 // The cursor to go on from.
+	read int
+	// alive is the latest time at which an earlier run is seen to have worked here. It will have reported what expired before.
+	alive protocol.Instant
+}
+
+// lookForLosses reads an account's history for escrows that expired while we were down, which no change will ever tell us of.
+func (c *Connector) lookForLosses(a *account, l lookback) {
+	if a.losses.lookups >= maxLookups/4 {
+		a.losses.paused = func() { c.lookForLosses(a, l) }
+		return
+	}
+	history := &protocol.History{Account: c.config.Name, From: l.from, Backward: true, Limit: lossPage}
 	a.ledger.Do(c.now, history, func(r *protocol.Reply) {
-		page, ok := r.Body.(*protocol.Page)
-		if !ok {
-			return
-		}
+		page, passed := pageIn(r), false
 		for i := range page.Escrows {
-			in := &page.Escrows[i]
-			if in.Terms.Mode != protocol.Plain && in.PreparedAt < c.books.since {
+			e := &page.Escrows[i]
+			if e.Terms.Mode != protocol.Plain && e.PreparedAt < c.books.since {
 				c.watchEveryLedger()
-			}
-			expired := in.Terms.Mode == protocol.Universal && in.State == protocol.Refunded && in.SettledAt >= in.Expiry
-			for _, v := range c.venues.all {
-				if expired && in.Payee == c.config.Name && v != &a.venue {
-					v.findOnward(&c.now, in, func(out *protocol.Escrow) {
-						if out != nil && out.State == protocol.Executed {
-							c.reportLoss(a, in, v, out)
-						}
-					})
+				if e.Payer == c.config.Name || e.State == protocol.Executed {
+					l.alive = max(l.alive, e.PreparedAt)
 				}
 			}
+			c.checkForLoss(a, e)
+			passed = e.SettledAt < l.alive
 		}
-		if left := limit - max(len(page.Escrows), 1); page.More && left > 0 {
-			c.lookForLosses(a, page.Next, left)
+		l.from, l.read = page.Next, l.read+len(page.Escrows)
+		if page.More && len(page.Escrows) > 0 && !c.stopping && (l.read < lossHistory || !passed) {
+			c.lookForLosses(a, l)
 		}
 	})
+}
+
+// mayBeUnclaimed reports whether we could have paid out for an incoming escrow, and have neither a forward nor a claim for it.
+func (c *Connector) mayBeUnclaimed(a *account, in *protocol.Escrow) bool {
+	return in.PreparedAt <= c.books.since.Add(a.ledger.Ledger.Bounds().Skew) || slices.ContainsFunc(a.claims, func(q *claims) bool { return q.forged })
+}
+
+// checkForLoss reports an escrow if it has expired without paying us, and we have paid out for it.
+func (c *Connector) checkForLoss(a *account, e *protocol.Escrow) {
+	expired := e.Terms.Mode == protocol.Universal && e.State == protocol.Refunded && e.SettledAt >= e.Expiry
+	if !expired || e.Payee != c.config.Name || len(e.Payer) > protocol.MaxName {
+		return
+	}
+	in := &protocol.Escrow{ID: e.ID, Prepare: protocol.Prepare{Payee: e.Payee, Amount: e.Amount, Terms: e.Terms, Expiry: e.Expiry}}
+	in.Payer = e.Payer // It is charged for the wait.
+	s := &a.losses
+	for _, v := range c.venues.all {
+		if v == &a.venue || s.lookups >= maxLookups {
+			continue
+		}
+		s.lookups++
+		v.findOnward(&c.now, in, func(out *protocol.Escrow) {
+			s.lookups--
+			if out != nil && out.State == protocol.Executed && out.Terms == in.Terms {
+				c.reportLoss(a, in, v, out)
+			}
+			if resume := s.paused; resume != nil {
+				s.paused = nil
+				resume()
+			}
+		})
+	}
 }

@@ -50,11 +50,11 @@ type Earnings struct {
 	To       string          `json:"to"`
 	Executed uint64          `json:"executed"`
 	Refunded uint64          `json:"refunded"`
-	Received protocol.Amount `json:"received"` // On From.
+	Received protocol.Amount `json:"received"` // On From. A universal payment counts once it is claimed.
 	Paid     protocol.Amount `json:"paid"`     // On To.
 	// Margin is what was received beyond the worth of what was paid, on From. It
 	// takes the true rate to be midway between our two, and without a reverse
-	// pair it is only the fees.
+	// pair it is only the fees. A claim that is refused counts against it.
 	Margin protocol.Amount `json:"margin"`
 }
 
@@ -108,10 +108,10 @@ func (b *books) refused(now protocol.Instant, payment protocol.PaymentID, ledger
 	b.count++
 }
 
-// enter books a forward whose outgoing escrow has settled.
-func (c *Connector) enter(f *forward, out *protocol.Escrow) {
+// enter books a forward whose outgoing escrow has settled, and returns what we are owed for it, or nil.
+func (c *Connector) enter(f *forward, out *protocol.Escrow) *receivable {
 	if out.State == protocol.Voided {
-		return
+		return nil
 	}
 	d := f.direction()
 	e := c.books.earnings[d]
@@ -121,17 +121,37 @@ func (c *Connector) enter(f *forward, out *protocol.Escrow) {
 	}
 	if out.State != protocol.Executed {
 		e.Refunded++
-		return
+		return nil
 	}
 	e.Executed++
-	e.Received, e.Paid = e.Received+f.in.Amount, e.Paid+out.Amount
+	e.Paid += out.Amount
+	due := &receivable{pair: e, amount: f.in.Amount, worth: f.in.Amount}
 	if pair := c.pair(d.from, d.to); pair != nil {
-		worth, _ := out.Amount.ScaleUp(pair.Num, pair.Den)
+		due.worth, _ = out.Amount.ScaleUp(pair.Num, pair.Den)
 		if back := c.pair(d.to, d.from); back != nil {
 			bid, _ := out.Amount.ScaleUp(back.Den, back.Num)
-			worth = (worth + bid) / 2
+			due.worth = (due.worth + bid) / 2
 		}
-		e.Margin += f.in.Amount - worth
+	}
+	return due
+}
+
+// A receivable is an incoming escrow that we have paid out for. It is earned once a verdict or a claim has made it ours.
+type receivable struct {
+	pair   *Earnings
+	amount protocol.Amount
+	worth  protocol.Amount // Of what we paid, on the incoming ledger. With no open pair to say, it is the amount.
+}
+
+// close books the outcome. It does nothing for nil.
+func (r *receivable) close(received bool) {
+	if r == nil {
+		return
+	}
+	r.pair.Margin -= r.worth
+	if received {
+		r.pair.Received += r.amount
+		r.pair.Margin += r.amount
 	}
 }
 
