@@ -60,6 +60,7 @@ type Ledger struct {
 
 	Replicas []string `json:"-"` // Its members, in the directory's order.
 	Wallet   string   `json:"-"`
+	Expelled bool     `json:"-"` // It has left the directory, and is not heard unless it is admitted again.
 }
 
 // Bounds are the delays that the operator undertakes to stay within.

@@ -113,7 +113,7 @@ func memberOf(e *protocol.Entry, n protocol.Node, role Role, ledger string) Memb
 func (d *Directory) listLedger(e *protocol.Entry, admitted bool) {
 	a, operator := e.Abilities, e.Name+"/operator"
 	d.Ledgers = append(d.Ledgers, Ledger{
-		ID: e.Name, Asset: a.Asset, Scale: a.Scale, Operator: operator,
+		ID: e.Name, Asset: a.Asset, Scale: a.Scale, Operator: operator, Expelled: !admitted,
 		MessageMS: ceilMS(a.Message), CommitMS: ceilMS(a.Commit), FailoverMS: ceilMS(a.Failover), SkewMS: ceilMS(a.Skew),
 	})
 	for _, n := range e.Nodes {

@@ -86,7 +86,9 @@ func (c *Connector) issue(l *protocol.Listing) {
 func (c *Connector) checkDropped(listing *protocol.Listing) error {
 	busy := map[direction]bool{}
 	for _, f := range c.forwards {
-		busy[f.direction()] = true
+		if !c.stranded(f) {
+			busy[f.direction()] = true
+		}
 	}
 	for key, h := range c.proposals {
 		busy[direction{key.ledger, h.out.Ledger}] = true

@@ -1,6 +1,10 @@
 package connector
 
-import "example.com/relay/protocol"
+import (
+	"slices"
+
+	"example.com/relay/protocol"
+)
 
 // Quiesce refuses proposals for a passing reason, and reports whether nothing is under way.
 func (c *Connector) Quiesce() bool {
@@ -9,8 +13,16 @@ func (c *Connector) Quiesce() bool {
 }
 
 func (c *Connector) underWay() int {
-	n := len(c.proposals) + len(c.forwards)
+	n := len(c.proposals)
+	for _, f := range c.forwards {
+		if !c.stranded(f) {
+			n++
+		}
+	}
 	for _, v := range c.venues.all { // Any other ledger matters only while it has a forward.
+		if v.left() {
+			continue
+		}
 		a := c.accounts[v.ledger.Ledger.ID]
 		n += a.ledger.Pending() // A claim outlasts its forward.
 		for _, q := range v.claims {
@@ -27,10 +39,22 @@ func (c *Connector) underWay() int {
 	return n
 }
 
+// stranded reports whether a forward waits only for a ledger that has left, and no money can come of it on one that has not.
+// We keep it all the same, since that ledger may be admitted again.
+func (c *Connector) stranded(f *forward) bool {
+	unanswered := f.to.left() || f.tracing && f.allotment == nil && slices.ContainsFunc(c.venues.all, (*venue).left)
+	unfunded := f.advance.Unbacked() && f.in.Terms.Deadline < c.now
+	return unanswered && (f.in.State != protocol.Prepared || unfunded || f.from.left())
+}
+
 // awaited counts what keeps us from leaving, though not from stopping: a later run would find it all again.
 func (c *Connector) awaited() (n int) {
 	for _, v := range c.venues.all {
-		n += c.accounts[v.ledger.Ledger.ID].owed.count() + v.unchecked.Len() + len(v.history.page)
+		n += v.unchecked.Len() + len(v.history.page)
+		if v.left() {
+			continue
+		}
+		n += c.accounts[v.ledger.Ledger.ID].owed.count()
 		if !v.ledger.Complete() { // An escrow that it has yet to show may be one that we have paid out for.
 			n++
 		}

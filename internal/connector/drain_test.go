@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/relay/internal/config"
 	"example.com/relay/protocol"
 )
 
@@ -68,5 +69,59 @@ func TestAConnectorHasNotDrainedBeforeItHasSeenItsOlderEscrows(t *testing.T) {
 	}
 	if n := c.Status().UnderWay; n != 0 {
 		t.Errorf("it has seen them all, and %d are under way", n)
+	}
+}
+
+// B has left the directory, and will never answer. Only money that may yet come to us on A keeps us from leaving.
+func TestALedgerThatHasLeftDoesNotKeepUsFromDraining(t *testing.T) {
+	for name, test := range map[string]struct {
+		onward  string
+		restart bool
+	}{
+		"it leaves with a payment under way":                 {"B", false},
+		"we restart with a payment under way":                {"B", true},
+		"we restart with an escrow that we would seek there": {"D", true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			disk := vfs.NewMem()
+			d := newDesk(t, disk)
+			d.config.Network.Ledgers = append(d.config.Network.Ledgers, config.Ledger{ID: "D"})
+			d.join("D/0", config.Replica, protocol.KeyFromSeed([32]byte{1}))
+			in, out := d.heldAndPaid("rent")
+			leg := &protocol.Leg{Out: protocol.Hop{Ledger: test.onward, Payee: "1", Amount: 100, Expiry: in.Terms.Deadline}}
+			in.Route.Letters = [][]byte{d.postbox.Seal(d.config.Key.Public(), in.Terms.ID(), in.ID, leg)}
+			out.State, out.Acceptance = protocol.Prepared, nil
+
+			l := &truthfulLedgers{now: d.clock, escrows: map[string]*protocol.Escrow{"A": &in, "B": &out}, streams: map[string]uint64{}}
+			rest := settings(1)
+			rest.Pairs = []config.Pair{{From: "A", To: "D", Rate: [2]uint64{1, 1}}}
+			if test.restart {
+				d.config.Connector, l.silent = rest, "B"
+			}
+			c, err := New(d.config, d.clock)
+			if err != nil {
+				t.Fatal(err)
+			}
+			c.Recall(disk)
+			l.core = c
+			l.step("", nil)
+			l.silent, d.config.Network.Ledger("B").Expelled = "B", true
+			if c.Status().UnderWay == 0 {
+				t.Error("it would leave while an escrow that it may have paid out for is held")
+			}
+			in.State = protocol.Refunded
+			l.change("A", in)
+			next := *d.config
+			next.Connector = rest
+			if err := c.Configure(d.clock, &next); err != nil {
+				t.Errorf("giving up the pair: %v", err)
+			}
+			if l.step("", nil); c.Status().UnderWay != 0 || !c.Quiesce() {
+				t.Errorf("%d are under way", c.Status().UnderWay)
+			}
+			if d.config.Network.Ledger("B").Expelled = false; c.Status().UnderWay == 0 {
+				t.Error("B has been admitted again, and it does not wait for it")
+			}
+		})
 	}
 }

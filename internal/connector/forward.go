@@ -22,6 +22,7 @@ type forward struct {
 	place     place
 	rooms     []*room // Those in which it has that place.
 	adopted   *locked // If another run filled the slot.
+	tracing   bool    // It waits for the other ledgers to say that none has the slot filled.
 
 	advance *liquidity.Advance // If we locked early.
 	consent *consent           // If we have consented.
@@ -177,7 +178,9 @@ func (c *Connector) resume(f *forward) {
 			c.found(f, out)
 			return
 		}
+		f.tracing = true
 		c.trace(f, func(elsewhere bool) {
+			f.tracing = false
 			switch {
 			case c.forwards[f.key] != f || f.allotment != nil: // A Prepare from before we started has come in.
 			case elsewhere:

@@ -108,7 +108,7 @@ func (c *Connector) checkForLoss(a *account, e *protocol.Escrow) {
 	in.Payer = e.Payer // It is charged for the wait.
 	s := &a.losses
 	for _, v := range c.venues.all {
-		if v == &a.venue || s.lookups >= maxLookups {
+		if v == &a.venue || v.left() || s.lookups >= maxLookups {
 			continue
 		}
 		s.lookups++

@@ -25,6 +25,7 @@ type truthfulLedgers struct {
 	older    uint64 // What each stream says of escrows that are still to come.
 
 	listsExecutions bool
+	silent          string // A ledger that answers nothing.
 }
 
 func (l *truthfulLedgers) step(from string, input any) {
@@ -35,6 +36,9 @@ func (l *truthfulLedgers) step(from string, input any) {
 	}
 	for _, sent := range slices.Clone(effects.Send) {
 		ledger, _, _ := strings.Cut(sent.To, "/")
+		if ledger == l.silent {
+			continue
+		}
 		e := l.escrows[ledger]
 		switch m := sent.Message.(type) {
 		case *protocol.Hello:

@@ -53,6 +53,9 @@ func (v *venue) open(ledger *ledgerclient.Client) {
 // name is one that no member could have.
 func (v *venue) name() string { return "ledger " + v.ledger.Ledger.ID }
 
+// left reports whether the ledger has left the directory, so that it is in vain to wait for it.
+func (v *venue) left() bool { return v.ledger.Ledger.Expelled }
+
 // has reports whether an escrow can be on this ledger. One that lies might speak of another's, or pad what we would keep.
 func (v *venue) has(e *protocol.Escrow) bool {
 	return max(len(e.Payer), len(e.Route.Origin)) <= protocol.MaxName && len(e.Route.Letters) <= protocol.MaxHops && e.ID == e.On(v.ledger.Ledger.ID)

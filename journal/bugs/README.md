@@ -225,6 +225,11 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [370](370-fifth-key.md) | A | After a notary's fourth key no committee is founded for its next, so replacing two notaries in turn strands money | a tester of the operator's tools | fixed | `TestANotarysFifthKeyGetsASeat` |
 | [371](371-link-stays-with-a-hung-peer.md) | D | When a node hangs and is moved to a new address, the others go on writing to the old one | a tester of the operator's tools | fixed | `TestALinkFollowsAPeerThatHasMoved` |
 | [372](372-dust-uses-up-a-wallets-ration.md) | E | When a committee's disks are at their floor, one customer's dust can have its wallet's other acceptances ignored | a developer of the notary | **open** | `TestDustDoesNotUseUpAWalletsRationAtTheFloor` |
+| [380](380-repeated-order-after-restore.md) | A | An order that is repeated after a ledger's restore makes a connector miss the claims of other payments | a tester of the operator's tools | fixed | `TestAnOrderThatIsRepeatedAfterARestoreCostsNoOtherClaim` |
+| [381](381-lost-payment-earned.md) | B | A connector counts a payment that it has lost as earned | a tester of the clients | fixed | `TestAPaymentIsEarnedOnlyOnceItIsClaimed` |
+| [382](382-losses-not-logged.md) | E | A connector does not log all its losses | a tester of the clients | fixed | `TestEveryLossOfADowntimeIsReported` |
+| [383](383-former-ledger-blocks-draining.md) | D | A connector never drains once a ledger on which it used to trade has left | a tester of the operator's tools | fixed | `TestAConnectorDrainsAfterAFormerLedgerHasLeft` |
+| [384](384-loss-left-by-an-earlier-run.md) | E | A connector never logs a loss that an earlier run had no time to look into, if that run traded much afterwards | a developer of the connector | **open** | `TestALossThatAnEarlierRunLeftUnreportedIsReported` |
 | [390](390-bill-uncounted-after-a-restore.md) | B | After its ledger is restored from a backup, a bill that is paid says for good that it has received nothing | a tester of the clients | fixed | `TestABillIsCountedAfterTheLedgerIsRestored` |
 | [391](391-stream-skips-after-a-restore.md) | B | A stream that is resumed by a cursor from before a restore silently skips later outcomes | a tester of the clients | fixed | `TestAStreamResumedFromBeforeARestoreMissesNoLaterOutcome` |
 | [392](392-gap-in-acts-after-a-restore.md) | C | A restore leaves a gap in a grant's acts, so that an old disk of the wallet brings a revoked token back | a tester of the clients | fixed | `TestARevocationOutlivesARestoreAndThenAnOldDisk` |
