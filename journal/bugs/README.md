@@ -222,6 +222,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [364](364-second-restore.md) | A | Following the guide's restore a second time starts the ledger from genesis | a tester of the operator's tools | fixed | `TestAnOperatorGetsALedgerOutOfDoubtByTheGuide` |
 | [365](365-stolen-operators-key.md) | C | After the guide's steps for a stolen operator's key, the thief can still issue money | a tester of the operator's tools | fixed | `TestAThiefCannotIssueAfterTheGuidesStepsForAnOperatorsKey` |
 | [366](366-accept-says-failed.md) | B | `relay accept` reports a plain failure for an offer that it has signed for, and that is then paid | a tester of the clients | fixed | `TestAcceptDoesNotReportAnOfferThatWasSignedForAsAFailure` |
+| [367](367-last-voter-taken-for-dead.md) | E | A distant notary whose votes come last is taken for dead, so its turn fails and verdicts wait | a run of the tests | fixed | `TestAMemberWhoseVotesComeLastIsNotTakenForDead` |
 | [370](370-fifth-key.md) | A | After a notary's fourth key no committee is founded for its next, so replacing two notaries in turn strands money | a tester of the operator's tools | fixed | `TestANotarysFifthKeyGetsASeat` |
 | [371](371-link-stays-with-a-hung-peer.md) | D | When a node hangs and is moved to a new address, the others go on writing to the old one | a tester of the operator's tools | fixed | `TestALinkFollowsAPeerThatHasMoved` |
 | [372](372-dust-uses-up-a-wallets-ration.md) | E | When a committee's disks are at their floor, one customer's dust can have its wallet's other acceptances ignored | a developer of the notary | **open** | `TestDustDoesNotUseUpAWalletsRationAtTheFloor` |

@@ -255,7 +255,11 @@ func (e *engine) setTimeouts(s *cstypes.RoundState) {
 	}
 	c.TimeoutPropose = l.proposalWait() + growth(next, f)
 	// Extra time is for one that is slow like the rest. Once all have had a turn, none is taken for absent.
-	if int(next) < len(l.peers) && l.absent(l.chain.proposer(s.Height, next), s.Height) {
+	height := s.Height
+	if next == 0 { // The last block has only just been decided, and the votes of f honest members may be on their way.
+		height--
+	}
+	if int(next) < len(l.peers) && l.absent(l.chain.proposer(s.Height, next), height) {
 		c.TimeoutPropose = proposeTimeout + growth(next, f)
 	}
 }

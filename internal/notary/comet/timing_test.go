@@ -41,6 +41,28 @@ func TestEntriesWaitNoLongerThanTheTimeoutsAllow(t *testing.T) {
 	}
 }
 
+// The others decide the block before its turn just before its votes come. It must still be given time to propose.
+func TestAMemberWhoseVotesComeLastIsNotTakenForDead(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c := newGeneration(t, 7, 0)
+		c.commit("first")
+		turns := c.logs[0].chain.turns
+		c.delayBy(func(from, to int) time.Duration {
+			far, chain := turns[:3], c.logs[from].chain
+			switch {
+			case slices.Contains(far, from) == slices.Contains(far, to):
+				return 0
+			case from == far[0] && chain.proposer(int64(chain.height())+1, 1) == from:
+				return 105 * time.Millisecond
+			}
+			return 100 * time.Millisecond
+		})
+		if worst := slices.Max(c.waits(turns[6], 200, 20*time.Millisecond)); worst > 700*time.Millisecond {
+			t.Errorf("an entry took %v", worst)
+		}
+	})
+}
+
 // Slow disks and starved processes look like this too.
 func TestTimeoutsFollowACommitteeThatIsSlowAllOver(t *testing.T) {
 	const delay = 600 * time.Millisecond
