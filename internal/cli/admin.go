@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"syscall"
 	"time"
 
@@ -14,8 +15,8 @@ import (
 	"example.com/relay/internal/node"
 )
 
-// An adminTask is done to one node. It returns a word for people, or else a value to print as JSON.
-type adminTask func(context.Context, *admin.Client) (any, error)
+// An adminTask is done to the node that a file configures. It returns a word for people, or else a value to print as JSON.
+type adminTask func(ctx context.Context, path string, endpoint *admin.Client) (any, error)
 
 func adminCommand() *cobra.Command {
 	var timeout time.Duration
@@ -56,7 +57,7 @@ func (s *session) administer(path string, task adminTask) error {
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, s.timeout)
 	defer cancel()
-	result, err := task(ctx, endpoint)
+	result, err := task(ctx, path, endpoint)
 	if err != nil {
 		return err
 	}
@@ -67,24 +68,50 @@ func (s *session) administer(path string, task adminTask) error {
 	return s.printJSON(result)
 }
 
-func getStatus(ctx context.Context, endpoint *admin.Client) (any, error) { return endpoint.Status(ctx) }
+func getStatus(ctx context.Context, _ string, endpoint *admin.Client) (any, error) {
+	return endpoint.Status(ctx)
+}
 
-func awaitReady(ctx context.Context, endpoint *admin.Client) (any, error) {
+func awaitReady(ctx context.Context, _ string, endpoint *admin.Client) (any, error) {
 	return "ready", until(ctx, endpoint.Ready)
 }
 
-func reload(ctx context.Context, endpoint *admin.Client) (any, error) {
+func reload(ctx context.Context, path string, endpoint *admin.Client) (any, error) {
+	forked := checkForks(path)
 	err := endpoint.Reload(ctx)
 	switch {
 	case !absent(err):
-		return "reloaded", err
+		return "reloaded", errors.Join(err, forked)
 	case endpoint.Running():
 		return nil, errElsewhere
 	}
-	return "not running", nil
+	return "not running", forked
 }
 
-func awaitDrained(ctx context.Context, endpoint *admin.Client) (any, error) {
+// checkForks keeps an operator from taking a revocation for done, when the node holds a rival entry. Another
+// firm's fork earns only a warning, or any firm could have everybody's reloads fail.
+func checkForks(path string) (own error) {
+	settings, err := config.ReadSettings(path)
+	if err != nil {
+		return nil // The node will say.
+	}
+	firms, err := settings.Forks()
+	if err != nil {
+		slog.Warn("cannot compare the directory's file with what the node has", "cause", err)
+	}
+	for _, firm := range firms {
+		fork := fmt.Errorf("the entry of %s in the directory's file contradicts the one that the node has, so a change or a revocation may not hold: "+
+			`the firm must run "relay keys sign %[1]s --config %s", and publish that`, firm, path)
+		if firm == config.FirmOf(settings.Name) {
+			own = fork
+		} else {
+			slog.Warn(fork.Error())
+		}
+	}
+	return own
+}
+
+func awaitDrained(ctx context.Context, _ string, endpoint *admin.Client) (any, error) {
 	if s, err := endpoint.Status(ctx); err != nil {
 		return nil, err
 	} else if s.Connector == nil || !s.Connector.Draining {
@@ -99,7 +126,7 @@ func awaitDrained(ctx context.Context, endpoint *admin.Client) (any, error) {
 	})
 }
 
-func stopNode(ctx context.Context, endpoint *admin.Client) (any, error) {
+func stopNode(ctx context.Context, _ string, endpoint *admin.Client) (any, error) {
 	return "stopped", until(ctx, func(ctx context.Context) error {
 		if err := endpoint.Stop(ctx); !absent(err) {
 			return errors.Join(err, errors.New("it is still running"))

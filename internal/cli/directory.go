@@ -4,23 +4,25 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
+	"slices"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/directory"
+	"example.com/relay/internal/files"
 	"example.com/relay/protocol"
 )
 
 func directoryCommand() *cobra.Command {
 	var s signing
 	var asJSON bool
-	var node string
 	cmd := &cobra.Command{
 		Use: "directory", Short: "List the directory's members and their identities, or add and remove firms", GroupID: GroupFirms, Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			network, err := s.known(node)
+			network, err := s.known()
 			if err != nil {
 				return err
 			}
@@ -35,26 +37,24 @@ func directoryCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
-	cmd.PersistentFlags().StringVar(&node, "config", "", "list, or expel from, the members that the node configured in this `file` knows of")
+	cmd.PersistentFlags().StringVar(&s.node, "config", "", "list, or expel from, the members that the node configured in this `file` knows of")
 	s.flags(cmd)
 	cmd.AddCommand(&cobra.Command{
 		Use: "add ENTRY...", Short: "Add firms' signed entries; a new firm takes the keeper's key", Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error { return s.edit(cmd, paths, s.add) },
 	}, &cobra.Command{
 		Use: "remove FIRM...", Short: "Expel firms, with the keeper's key", Args: cobra.MinimumNArgs(1),
-		RunE: func(cmd *cobra.Command, names []string) error {
-			return s.edit(cmd, names, func(names []string) (*protocol.Directory, error) { return s.remove(names, node) })
-		},
+		RunE: func(cmd *cobra.Command, names []string) error { return s.edit(cmd, names, s.remove) },
 	}, pinCommand(&s.directory))
 	return cmd
 }
 
 // known is the directory in the file, or as a node has it. A node also knows the firms that a stolen keeper's key has admitted.
-func (s *signing) known(node string) (*config.Directory, error) {
-	if node == "" {
+func (s *signing) known() (*config.Directory, error) {
+	if s.node == "" {
 		return config.ReadDirectory(s.directory)
 	}
-	settings, err := config.ReadSettings(node)
+	settings, err := config.ReadSettings(s.node)
 	if err != nil {
 		return nil, err
 	}
@@ -62,6 +62,7 @@ func (s *signing) known(node string) (*config.Directory, error) {
 }
 
 func (s *signing) edit(cmd *cobra.Command, args []string, change func([]string) (*protocol.Directory, error)) error {
+	defer files.TakeTurn(filepath.Dir(s.directory))()
 	if _, err := s.read(); err != nil {
 		return err
 	}
@@ -110,6 +111,11 @@ func (s *signing) add(paths []string) (*protocol.Directory, error) {
 			continue // It is a directory, and has its own admissions.
 		}
 		for _, e := range file.Entries {
+			forked := func(other protocol.Entry) bool { return directory.Forked(&e, &other) }
+			if slices.ContainsFunc(news.Entries, forked) || directory.Forked(&e, s.listed.Firm(e.Name).Entry) {
+				return nil, fmt.Errorf("%s contradicts another entry of %s, so one was made from an old copy: "+
+					`the firm must run "relay keys sign %[2]s" where its directory has the other`, path, e.Name)
+			}
 			if a := s.listed.Firm(e.Name).Admission; a != nil && a.Admitted && a.Identity == e.Identity {
 				continue
 			}
@@ -128,8 +134,8 @@ func (s *signing) add(paths []string) (*protocol.Directory, error) {
 	return news, nil
 }
 
-func (s *signing) remove(names []string, node string) (*protocol.Directory, error) {
-	known, err := s.known(node)
+func (s *signing) remove(names []string) (*protocol.Directory, error) {
+	known, err := s.known()
 	if err != nil {
 		return nil, err
 	}

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"net"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -16,6 +18,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/directory"
+	"example.com/relay/internal/files"
 	"example.com/relay/internal/local"
 	"example.com/relay/protocol"
 )
@@ -30,9 +33,9 @@ type starter struct {
 	scale, f               int
 	trust                  []string
 
-	file config.File
-	node protocol.Node
-	role config.Role
+	file   config.File
+	member protocol.Node
+	role   config.Role
 }
 
 func keygenCommand() *cobra.Command {
@@ -65,6 +68,10 @@ no peers that call it, and takes only the operator's.`,
 			if err := s.plan(args[0], args[1], network); err != nil {
 				return &ExitError{2, err}
 			}
+			if err := errors.Join(s.hear(s.node), os.MkdirAll(s.safe, 0o700)); err != nil {
+				return err
+			}
+			defer files.TakeTurn(s.safe)()
 			drafts, err := s.write()
 			if err != nil {
 				return err
@@ -81,6 +88,7 @@ no peers that call it, and takes only the operator's.`,
 	// --replace lets a firm carry on when a node's key file is lost; there is no gain to measure. It is off because it revokes
 	// that node's keys for good. Turn it on only when the files cannot be had. See journal/identity.md.
 	flags.BoolVar(&s.replace, "replace", false, "take the place of a node whose files are lost, and revoke its keys")
+	flags.StringVar(&s.node, "config", "", aboutConfig)
 	flags.StringSliceVar(&s.trust, "trust", nil,
 		"the `notaries` that a wallet or connector trusts; their identities are copied from the directory")
 	flags.IntVar(&s.f, "f", config.DefaultF, aboutF)
@@ -92,7 +100,7 @@ no peers that call it, and takes only the operator's.`,
 // plan decides everything but the key, so that a mistake leaves no files behind.
 func (s *starter) plan(kind, name string, network *config.Directory) (err error) {
 	owner, part, _ := strings.Cut(name, "/")
-	s.node.Name, s.role = name, config.Role(kind)
+	s.member.Name, s.role = name, config.Role(kind)
 	s.file = config.File{Format: config.Format, Name: name, KeyFile: local.KeyFile, Data: local.DataFolder}
 	want := owner + "/" + kind
 	switch kind {
@@ -148,10 +156,10 @@ func (s *starter) place() error {
 	if host == "localhost" || net.ParseIP(host).IsLoopback() {
 		bind = host
 	}
-	s.node.Address, s.file.Listen = s.address, at(bind, 0)
+	s.member.Address, s.file.Listen = s.address, at(bind, 0)
 	if s.file.Wallet != nil {
 		// Until it has a certificate, its tokens must not cross a network.
-		s.file.Wallet.Listen, s.node.API = at("127.0.0.1", 2), "http://"+at(host, 2)
+		s.file.Wallet.Listen, s.member.API = at("127.0.0.1", 2), "http://"+at(host, 2)
 	}
 	return nil
 }
@@ -175,7 +183,7 @@ var firstBounds = protocol.Bounds{Message: 250 * time.Millisecond, Commit: 500 *
 
 // draft returns the next entry of the node's firm, which it founds if need be.
 func (s *starter) draft() (*directory.Draft, error) {
-	firm := config.FirmOf(s.node.Name)
+	firm := config.FirmOf(s.member.Name)
 	d, err := s.open(firm)
 	switch {
 	case !errors.Is(err, fs.ErrNotExist):
@@ -184,7 +192,7 @@ func (s *starter) draft() (*directory.Draft, error) {
 		return nil, fmt.Errorf("the name %s is taken, and only its identity can sign for it: %w", firm, err)
 	case s.role == config.Replica:
 		return nil, fmt.Errorf("first found the ledger, with \"relay keygen operator %s\"", local.Operator(firm))
-	case s.node.Name == local.Operator(firm):
+	case s.member.Name == local.Operator(firm):
 		abilities := directory.NewAbilities(s.asset, s.scale, firstBounds)
 		return directory.Edit(protocol.Entry{Name: firm, Role: protocol.LedgerRole, Abilities: abilities}, config.NewKey()), nil
 	}
@@ -205,9 +213,16 @@ func (s *starter) partner(wallet *directory.Draft) ([]*directory.Draft, error) {
 	return []*directory.Draft{ledger}, nil
 }
 
+// ownAPI reports whether an operator chose a wallet's URL. This program writes only plain ones, on the node's own host.
+func ownAPI(n *protocol.Node) bool {
+	host, _, _ := net.SplitHostPort(n.Address)
+	api, err := url.Parse(n.API)
+	return n.API != "" && (err != nil || api.Scheme != "http" || api.Hostname() != host)
+}
+
 // write makes the node's files, once it knows that the drafts that it returns are good.
 func (s *starter) write() (drafts []*directory.Draft, err error) {
-	if files, _ := os.ReadDir(s.folder); len(files) > 0 {
+	if present, _ := os.ReadDir(s.folder); len(present) > 0 {
 		return nil, fmt.Errorf("%s is not empty, and a key is never written over: choose another --folder", s.folder)
 	}
 	d, err := s.draft()
@@ -218,14 +233,19 @@ func (s *starter) write() (drafts []*directory.Draft, err error) {
 		return nil, err
 	}
 	key := config.NewKey()
-	switch old := d.Node(s.node.Name); {
+	switch old := d.Node(s.member.Name); {
 	case old == nil:
-		d.Add(s.node, key)
+		d.Add(s.member, key)
 	case !s.replace:
-		return nil, fmt.Errorf("%s already has a key: if this is its successor, add --replace", s.node.Name)
+		return nil, fmt.Errorf("%s already has a key: if this is its successor, add --replace", s.member.Name)
 	default:
-		old.Address, old.API = s.node.Address, s.node.API
-		d.Replace(s.node.Name, key, protocol.InstantOf(time.Now()))
+		if ownAPI(old) {
+			slog.Warn("the entry keeps the api that you gave it: set the wallet up to serve that, or edit the entry", "api", old.API)
+		} else {
+			old.API = s.member.API
+		}
+		old.Address = s.member.Address
+		d.Replace(s.member.Name, key, protocol.InstantOf(time.Now()))
 	}
 	drafts = append(drafts, d)
 	for _, d := range drafts {

@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/directory"
+	"example.com/relay/internal/files"
 	"example.com/relay/internal/local"
 	"example.com/relay/protocol"
 )
@@ -17,8 +19,12 @@ import (
 // A signing is the work of a command that needs offline keys.
 type signing struct {
 	safe, directory string
+	node            string // The configuration of a node that may know better than the directory's file.
 	listed          *directory.Register
+	heard           []protocol.Entry // By nodes, which may have been stolen.
 }
+
+const aboutConfig = "also follow the firm's entry as the node configured in this `file` has it"
 
 func (s *signing) flags(cmd *cobra.Command) {
 	cmd.PersistentFlags().StringVar(&s.safe, "identities", local.SafeFolder, "the `folder` of your offline keys")
@@ -37,8 +43,31 @@ func (s *signing) read() (*config.Directory, error) {
 	return d, err
 }
 
+// hear adds what a node has of the directory.
+func (s *signing) hear(node string) error {
+	if node == "" {
+		return nil
+	}
+	settings, err := config.ReadSettings(node)
+	if err != nil {
+		return err
+	}
+	filed, remembered, err := settings.Copies()
+	if err == nil {
+		s.heard = slices.Concat(s.heard, filed.Entries, remembered.Entries)
+	}
+	return err
+}
+
+// open starts a firm's next entry. The caller must have its turn at the safe until that is signed.
 func (s *signing) open(firm string) (*directory.Draft, error) {
-	return config.Safe(s.safe).Open(firm, s.listed.Firm(firm).Entry)
+	published := []*protocol.Entry{s.listed.Firm(firm).Entry}
+	for i := range s.heard {
+		if s.heard[i].Name == firm {
+			published = append(published, &s.heard[i])
+		}
+	}
+	return config.Safe(s.safe).Open(firm, published...)
 }
 
 // print signs drafts, and prints them as a firm hands them over.
@@ -68,21 +97,26 @@ func keysCommand() *cobra.Command {
 the node's directory, and reload the node: the others hear from it.`,
 		Example: "  relay keys change accra/node.toml --stolen 24h >accra.json",
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return s.change(cmd, args[0], func(d *directory.Draft, node string, key protocol.PrivateKey) {
+			return s.change(cmd, args[0], func(d *directory.Draft, c *config.Node, key protocol.PrivateKey) {
 				if now := protocol.InstantOf(time.Now()); cmd.Flags().Changed("stolen") {
-					d.Replace(node, key, now.Add(-stolen))
+					d.RevokeFile(c.Held(), now.Add(-stolen))
+					d.Replace(c.Name, key, now.Add(-stolen))
 				} else {
-					d.Change(node, key, now, grace)
+					d.Change(c.Name, key, now, grace)
 				}
 			})
 		},
 	}
 	change.Flags().DurationVar(&grace, "grace", time.Minute, "how long the old key stays good for new payments")
 	change.Flags().DurationVar(&stolen, "stolen", 0, "revoke the node's old keys at once, as stolen up to this `long` ago")
-	cmd.AddCommand(change, &cobra.Command{
+	sign := &cobra.Command{
 		Use: "sign FIRM", Short: "Sign the entry in your folder of offline keys, which you have edited, and print it", Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			defer files.TakeTurn(s.safe)()
 			if _, err := s.read(); err != nil {
+				return err
+			}
+			if err := s.hear(s.node); err != nil {
 				return err
 			}
 			d, err := s.open(args[0])
@@ -91,26 +125,35 @@ the node's directory, and reload the node: the others hear from it.`,
 			}
 			return s.print(cmd, d)
 		},
-	})
+	}
+	sign.Flags().StringVar(&s.node, "config", "", aboutConfig)
+	cmd.AddCommand(change, sign)
 	return cmd
 }
 
-func (s *signing) change(cmd *cobra.Command, path string, edit func(*directory.Draft, string, protocol.PrivateKey)) error {
+func (s *signing) change(cmd *cobra.Command, path string, edit func(*directory.Draft, *config.Node, protocol.PrivateKey)) error {
+	defer files.TakeTurn(s.safe)()
 	c, err := config.Load(path)
 	if err != nil {
 		return err
 	}
+	// The pause comes before the entry is read, or an edit that was saved during it would be lost.
+	time.Sleep(config.Safe(s.safe).Pause(config.FirmOf(c.Name)))
 	s.listed = c.Network.Signed
+	if err := s.hear(path); err != nil {
+		return err
+	}
 	d, err := s.open(config.FirmOf(c.Name))
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("only its firm's identity can change a node's key: %w", err)
+	} else if err != nil {
+		return err
 	}
 	if d.Node(c.Name) == nil {
 		return fmt.Errorf("the entry in %s does not list %s", s.safe, c.Name)
 	}
-	time.Sleep(config.Safe(s.safe).Pause(d.Name))
 	key := config.NewKey()
-	edit(d, c.Name, key)
+	edit(d, c, key)
 	if err := config.AddKey(c.Resolve(c.KeyFile), key); err != nil {
 		return err
 	}

@@ -210,6 +210,34 @@ func (n *Node) readNetwork() (*directory.Register, error) {
 	return r, nil
 }
 
+// Copies returns the entries in the node's directory file, and those that it remembers. It checks no signature.
+func (n *Node) Copies() (filed, remembered *protocol.Directory, err error) {
+	file, err := ReadEntries(n.Resolve(n.Directory))
+	if err != nil {
+		return nil, nil, err
+	}
+	remembered, err = n.recall()
+	return &file.Directory, remembered, err
+}
+
+// Forks names the firms whose entries in the node's file contradict those that it has. A reload cannot make both hold.
+func (n *Node) Forks() (firms []string, err error) {
+	filed, remembered, err := n.Copies()
+	if err != nil {
+		return nil, err
+	}
+	held := map[string]*protocol.Entry{}
+	for i, e := range remembered.Entries {
+		held[e.Name] = &remembered.Entries[i]
+	}
+	for _, e := range filed.Entries {
+		if directory.Forked(&e, held[e.Name]) {
+			firms = append(firms, e.Name)
+		}
+	}
+	return firms, nil
+}
+
 // MemoryFile, in a node's data folder, holds the directory as the node has checked it.
 const MemoryFile = "directory"
 

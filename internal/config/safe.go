@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -50,26 +52,62 @@ func (s Safe) put(path string, key protocol.PrivateKey) error {
 	return WriteKey(path, key)
 }
 
-// Open returns a draft of a firm's next entry, from the later of the safe's and the listed one, which may be nil.
-// The error is fs.ErrNotExist if the safe lacks the firm's identity.
-func (s Safe) Open(firm string, listed *protocol.Entry) (*directory.Draft, error) {
+// Open returns a draft of a firm's next entry, which follows the safe's and those that have been published.
+// Any of those may be nil, and the last counts most. The error is fs.ErrNotExist if the safe lacks the firm's identity.
+func (s Safe) Open(firm string, published ...*protocol.Entry) (*directory.Draft, error) {
 	identity, err := ReadKey(s.path(firm, ".key"))
 	if err != nil {
 		return nil, err
 	}
-	last := listed
-	file, err := ReadEntries(s.path(firm, ".json"))
-	switch {
-	case err == nil && len(file.Entries) == 1 && (listed == nil || file.Entries[0].Serial >= listed.Serial):
-		last = &file.Entries[0]
-	case err != nil && !errors.Is(err, fs.ErrNotExist):
+	var last *protocol.Entry
+	path := s.path(firm, ".json")
+	switch file, err := ReadEntries(path); {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
 		return nil, err
+	case len(file.Entries) != 1:
+		return nil, fmt.Errorf("%s must hold one entry", path)
+	case file.Entries[0].Identity == identity.Public():
+		last = &file.Entries[0]
 	}
-	if last == nil || last.Identity != identity.Public() {
+	edited := last != nil && !directory.SignedBy(last, identity.Public())
+	for _, e := range genuine(published, identity.Public()) {
+		switch forked := directory.Forked(last, e); {
+		case last != nil && !forked && e.Serial <= last.Serial:
+		case edited:
+			return nil, fmt.Errorf(staleEdit, path, firm)
+		case forked:
+			joined := directory.Edit(*e, identity)
+			slog.Warn(joinedFork, "firm", firm, "nodes_to_change_again", joined.Join(last))
+			last = &joined.Entry
+		default:
+			last = e
+		}
+	}
+	if last == nil {
 		return nil, fmt.Errorf("%s is not the identity of any entry for %s", s.path(firm, ".key"), firm)
 	}
 	return directory.Edit(*last, identity), nil
 }
+
+// genuine leaves out repeats, and whatever a thief has written in a node's copy of the directory.
+func genuine(entries []*protocol.Entry, identity protocol.PublicKey) (kept []*protocol.Entry) {
+	for _, e := range entries {
+		if directory.SignedBy(e, identity) {
+			kept = append(slices.DeleteFunc(kept, func(k *protocol.Entry) bool { return k.Signature == e.Signature }), e)
+		} else if e != nil && e.Identity == identity {
+			slog.Warn(`ignoring a forged entry: stop the node, and remove its "data/directory", or it will go on believing that`, "firm", e.Name)
+		}
+	}
+	return kept
+}
+
+const (
+	staleEdit = `%s has been edited, but does not follow the entry that is published: ` +
+		`move it aside, have "relay keys sign %s" write the latest there, and edit that`
+	joinedFork = "the published entry was signed from another copy of the offline keys. This one follows it, with the revocations of both " +
+		"and their successors. If you have made any other change since the copies parted, make it again"
+)
 
 // Pause is how long to wait before signing a firm's next change of key. Peers would refuse the keys of a firm that went on faster.
 func (s Safe) Pause(firm string) time.Duration {
@@ -83,6 +121,9 @@ func (s Safe) Pause(firm string) time.Duration {
 // Sign signs a draft that nodes would take, and keeps it.
 func (s Safe) Sign(d *directory.Draft, listed *protocol.Entry) (protocol.Entry, error) {
 	e := d.Sign()
+	if !directory.SignedBy(listed, e.Identity) {
+		listed = nil
+	}
 	if err := directory.CheckNext(&e, listed); err != nil {
 		return e, err
 	}

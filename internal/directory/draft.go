@@ -59,16 +59,28 @@ func (d *Draft) Change(node string, key protocol.PrivateKey, now protocol.Instan
 
 // Replace gives a node a new key, and revokes all that it has had, since they lay in one file.
 func (d *Draft) Replace(node string, key protocol.PrivateKey, since protocol.Instant) {
-	stolen := []protocol.Key{d.Node(node).Key.Key()}
 	for _, g := range d.Grants {
-		stolen = append(stolen, g.Key)
+		d.Revoke(g.Key, since)
 	}
-	for _, key := range stolen {
-		if !d.Revoked(key) {
-			d.Revocations = append(d.Revocations, protocol.Revocation{Key: key, Since: since})
-		}
-	}
+	d.Revoke(d.Node(node).Key.Key(), since)
 	d.grant(node, key, 0)
+}
+
+// Revoke says that a thief may have had a key since some time. Of two such times it keeps the earlier.
+func (d *Draft) Revoke(key protocol.Key, since protocol.Instant) {
+	if i := slices.IndexFunc(d.Revocations, func(r protocol.Revocation) bool { return r.Key == key }); i >= 0 {
+		d.Revocations[i].Since = min(d.Revocations[i].Since, since)
+	} else {
+		d.Revocations = append(d.Revocations, protocol.Revocation{Key: key, Since: since})
+	}
+}
+
+// RevokeFile revokes the keys in a node's file, which are the oldest first, as far back as an entry's grants go.
+// A ledger's entry lists only the latest, and one that was made from an old copy could list any.
+func (d *Draft) RevokeFile(keys []protocol.PrivateKey, since protocol.Instant) {
+	for _, key := range keys[max(len(keys)-maxGrants/2, 0):] {
+		d.Revoke(key.Public().Key(), since)
+	}
 }
 
 func (d *Draft) grant(node string, key protocol.PrivateKey, from protocol.Instant) {

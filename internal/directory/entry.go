@@ -130,6 +130,8 @@ func follows(e, was *protocol.Entry) error {
 		return fmt.Errorf("its nodes must keep their names, %v: give a replacement the name of the one it replaces", nodeNames(was))
 	case e.Role == protocol.LedgerRole && (e.Abilities.Asset != was.Abilities.Asset || e.Abilities.Scale != was.Abilities.Scale):
 		return errors.New("it has another asset or scale: that is a new ledger, and needs a new name")
+	case revives(e, was):
+		return errors.New("it brings back a key that has been revoked, so it was made from an old copy")
 	}
 	return nil
 }

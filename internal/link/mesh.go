@@ -166,14 +166,22 @@ func (m *Mesh) SetDirectory(directory *config.Directory, deliver func(from strin
 	}
 }
 
-// SetKey ends every link, if the mesh had another key. Call it after SetDirectory.
+// SetKey ends every link, if the mesh had another key. Call it after SetDirectory. Even with
+// the same key, handshakes then show the latest entry: peers may have refused the one before.
 func (m *Mesh) SetKey(key protocol.PrivateKey, deliver func(from string, message any)) {
-	if key.Public() == m.own.Load().key.Public() {
+	was, directory := m.own.Load(), m.directory.Load()
+	sameKey := key.Public() == was.key.Public()
+	if entry := carried(key, directory); sameKey && (entry == nil || was.entry != nil && entry.Serial == was.entry.Serial) {
 		return
 	}
-	own, err := newCredentials(key, m.directory.Load())
+	own, err := newCredentials(key, directory)
 	if err != nil {
 		panic(err) // It has made one from the same template.
+	}
+	if sameKey {
+		own.handshakes = was.handshakes
+		m.own.Store(own)
+		return
 	}
 	m.own.Store(own)
 	for _, p := range m.peers {

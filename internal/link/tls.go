@@ -36,6 +36,7 @@ var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interva
 type credentials struct {
 	*tls.Config
 	*handshakes
+	entry *protocol.Entry // What the certificate carries, or nil.
 }
 
 // entryExtension is in the arc that is set aside for examples and private use.
@@ -45,8 +46,9 @@ func newCredentials(key protocol.PrivateKey, directory *config.Directory) (*cred
 	seed := key.Seed()
 	private := ed25519.NewKeyFromSeed(seed[:])
 	template := new(x509.Certificate)
-	if self := directory.Holder(key.Public()); self != nil && self.Firm.Serial > 1 {
-		template.ExtraExtensions = []pkix.Extension{{Id: entryExtension, Value: wire.Marshal(self.Firm)}}
+	entry := carried(key, directory)
+	if entry != nil {
+		template.ExtraExtensions = []pkix.Extension{{Id: entryExtension, Value: wire.Marshal(entry)}}
 	}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
 	return &credentials{&tls.Config{
@@ -57,7 +59,14 @@ func newCredentials(key protocol.PrivateKey, directory *config.Directory) (*cred
 		InsecureSkipVerify:          true, // identify checks the key instead.
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
-	}, newHandshakes(key)}, err
+	}, newHandshakes(key), entry}, err
+}
+
+func carried(key protocol.PrivateKey, directory *config.Directory) *protocol.Entry {
+	if self := directory.Holder(key.Public()); self != nil && self.Firm.Serial > 1 {
+		return self.Firm
+	}
+	return nil
 }
 
 // authenticate completes a caller's handshake, and returns the member at the other end.

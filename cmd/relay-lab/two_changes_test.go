@@ -1,0 +1,166 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/directory"
+	"example.com/relay/lab/slow"
+	"example.com/relay/protocol"
+)
+
+// An office has a ledger's and a notary's files, and runs no node. The folder "old" has a backup of its identities and its directory.
+type office struct{ terminal }
+
+const fromBackup = " --identities old/identities --directory old/directory.json"
+
+func newOffice(test *testing.T) office {
+	test.Parallel()
+	t := office{newTerminal(test)}
+	t.run(`set -e
+		relay keygen notary N --address 127.0.0.1:1 >N.json
+		relay directory add N.json
+		relay keygen operator A/operator --asset USD >A.0.json
+		relay keygen ledger A/a --address 127.0.0.1:1 >A.1.json
+		relay keygen wallet A/wallet --address 127.0.0.1:1 --trust N --f 0 >A.2.json
+		relay directory add A.*.json
+		touch -t 202001010000 identities/*
+		mkdir old && cp -Rp identities directory.json old`)
+	return t
+}
+
+func (t office) entry(file string) *protocol.Entry {
+	t.Helper()
+	read, err := config.ReadEntries(filepath.Join(t.dir, file))
+	t.check(err)
+	return &read.Entries[0]
+}
+
+func (t office) node(folder string) *config.Node {
+	t.Helper()
+	c, err := config.Load(filepath.Join(t.dir, folder, "node.toml"))
+	t.check(err)
+	return c
+}
+
+func (t office) wantRevoked(file string, keys ...protocol.PrivateKey) {
+	t.Helper()
+	for i, key := range keys {
+		if !t.entry(file).Revoked(key.Public().Key()) {
+			t.Errorf("%s does not revoke stolen key %d", file, i)
+		}
+	}
+}
+
+func TestTwoThievesKeysThatAreRevokedAtOnceBothStayRevoked(test *testing.T) {
+	t := newOffice(test)
+	stolen := []protocol.PrivateKey{t.node("A.a").Key, t.node("A.operator").Key}
+	t.run(`touch identities/A.json # So that both commands pause.
+		relay keys change A.a/node.toml --stolen 1h >1.json & first=$!
+		relay keys change A.operator/node.toml --stolen 1h >2.json && wait $first`)
+	t.wantRevoked("identities/A.json", stolen...)
+}
+
+func TestEntriesThatAreAddedAtOnceAreAllListed(test *testing.T) {
+	t := newOffice(test)
+	t.run(`for n in 1 2 3 4 5 6; do relay keygen notary new$n --address 127.0.0.1:1 >new$n.json; done
+		for n in 1 2 3 4 5 6; do relay directory add new$n.json & done; wait`)
+	if listed := t.run("relay directory"); strings.Count(listed, "new") != 6 {
+		t.Errorf("six were added, and it lists:\n%s", listed)
+	}
+}
+
+func TestAnEntryFromABackupIsRefusedUntilItHasBothRevocations(test *testing.T) {
+	t := newOffice(test)
+	stolen := []protocol.PrivateKey{t.node("A.a").Key, t.node("A.operator").Key}
+	t.run("relay keys change A.operator/node.toml --stolen 1h >1.json && relay directory add 1.json")
+	t.run("relay keygen ledger A/a --address 127.0.0.1:2 --replace --folder successor" + fromBackup + " >2.json")
+	t.expect(1, "relay directory add 2.json", "contradicts")
+	t.expect(1, "relay keys sign A"+fromBackup+" >3.json && relay directory add 3.json", "contradicts")
+
+	t.run("relay keys sign A --identities old/identities >4.json && relay directory add 4.json")
+	t.wantRevoked("4.json", stolen...)
+	t.run("cp directory.json old && relay check successor/node.toml && relay check A.operator/node.toml")
+}
+
+func TestAReloadFailsIfTheNodeHasARivalOfItsFirmsEntry(test *testing.T) {
+	t := newOffice(test)
+	t.run("relay keys change A.a/node.toml >1.json && relay directory add 1.json")
+	t.check(t.node("A.a").Remember(vfs.Default))
+	t.run("cp old/directory.json . && relay keys change A.operator/node.toml --stolen 1h --identities old/identities >2.json && relay directory add 2.json")
+	t.expect(1, "relay admin reload A.a/node.toml", "a revocation may not hold")
+	t.run("relay keys sign A --identities old/identities --config A.a/node.toml >3.json && relay directory add 3.json && relay admin reload A.a/node.toml")
+	t.wantRevoked("3.json", t.node("A.operator").Held()[0])
+}
+
+func TestATheftRevokesEveryKeyInTheFileSinceTheEarliestTimeGiven(test *testing.T) {
+	t := newOffice(test)
+	t.run("relay keys change A.a/node.toml && touch -t 202001010000 identities/* && relay keys change A.a/node.toml --stolen 1h >1.json")
+	t.wantRevoked("1.json", t.node("A.a").Held()[:2]...)
+
+	t.run("relay keys change N/node.toml --stolen 1h && touch -t 202001010000 identities/* && relay keys change N/node.toml --stolen 24h >2.json")
+	if !t.entry("2.json").Stolen(t.node("N").Held()[0].Public().Key(), protocol.InstantOf(time.Now().Add(-2*time.Hour))) {
+		t.Error("the key passes for good two hours ago, though the firm has since said that it was stolen a day ago")
+	}
+}
+
+// The thief had a replica's machine, and left a later entry in its data folder, with its own key as the operator's.
+func TestRevokingAKeySignsNothingThatItsThiefWrote(test *testing.T) {
+	t := newOffice(test)
+	c, thiefs := t.node("A.a"), config.NewKey()
+	forged := directory.Edit(*c.Self().Firm, thiefs)
+	forged.Identity, forged.Serial = c.Self().Identity(), 100
+	forged.Change("A/operator", thiefs, 0, 0)
+	poisoned, err := c.Network.Signed.With(&protocol.Directory{Entries: []protocol.Entry{forged.Entry}}, directory.Self)
+	t.check(err)
+	t.check(c.With(poisoned).Remember(vfs.Default))
+
+	t.run("relay keys change A.a/node.toml --stolen 1h >1.json")
+	if directory.Edit(*t.entry("1.json"), thiefs).Node("A/operator").Key == thiefs.Public() {
+		t.Error("the firm has signed the thief's key in as its operator's")
+	}
+	t.wantRevoked("1.json", c.Key)
+}
+
+func TestAnEditIsSignedOrRefusedButNeverDropped(test *testing.T) {
+	t := newOffice(test)
+	const edit = `sed -i.bak 's#%s#%s#' identities/%s.json`
+	t.run("relay keys sign N" + fromBackup + " >1.json && relay directory add 1.json")
+	t.run(fmt.Sprintf(edit, "127.0.0.1:1", "127.0.0.1:9", "N"))
+	t.expect(1, "relay keys sign N", "has been edited")
+
+	t.run(fmt.Sprintf(edit, "http://127.0.0.1:3", "https://pay.example", "A.wallet") + " && relay keys sign A/wallet")
+	t.run("relay keygen wallet A/wallet --address 127.0.0.1:5 --trust N --f 0 --replace --folder successor >2.json")
+	if api := t.entry("2.json").Nodes[0].API; api != "https://pay.example" {
+		t.Errorf("the wallet's successor is listed at %s", api)
+	}
+}
+
+// The successor starts with an entry whose serial its peers have already, and is reloaded with a better one.
+func TestAMachineThatWasReplacedFromABackupJoinsByTheGuide(test *testing.T) {
+	slow.Test(test)
+	t := reader{newTerminal(test), map[string]int{}}
+	t.follow("notary", "Start")
+	t.follow("ledger", "Start")
+	t.run(`set -e
+		mkdir old && cp -Rp identities directory.json old
+		relay keys change kenya.b/node.toml >entry.json && relay directory add entry.json && relay admin reload kenya.[abc]/node.toml
+		relay admin wait kenya.[abc]/node.toml
+		relay admin stop kenya.a/node.toml && rm -r kenya.a identities && cp -Rp old/* .
+		relay keygen ledger kenya/a --replace --address 127.0.0.1:` + t.port("7150") + ` >entry.json && relay directory add entry.json`)
+	successor := t.command("exec relay ledger kenya.a/node.toml")
+	t.check(successor.Start())
+	defer successor.Wait()
+	defer successor.Process.Kill()
+	t.eventually("the successor runs", func() bool {
+		_, status := t.try("relay admin status kenya.a/node.toml")
+		return status == 0
+	})
+	t.follow("keys", "Sign from a backup")
+}
