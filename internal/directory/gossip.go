@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"maps"
@@ -29,6 +30,12 @@ const (
 	namesPerWork = 16
 	regularCost  = int(CompareEvery / time.Second)
 
+	// What a peer lacks when its link comes up is all sent once, from an allowance that repeats cannot use up.
+	// That pays for the largest directory, in nine rounds a second apart, and fills again in three minutes.
+	backlogBurst = maxFirms * (maxGrants + 3) / namesPerWork
+	backlogRound = backlogBurst / 9
+	backlogEvery = time.Second
+
 	// Every node reloads for each entry, so a firm may have five taken at once, and then one every 10 s.
 	entryCost  = 10
 	entryBurst = 5 * entryCost
@@ -53,6 +60,11 @@ type Gossip struct {
 	waiting map[string]protocol.Entry
 	turn    protocol.Instant // The earliest of those turns. Zero if none is awaited.
 
+	// backlogs has the pages that each peer is still owed. One that has had its first offer on its present link is in it, even with none.
+	backlogs    map[string][][]string
+	backlogTurn protocol.Instant // Zero if none are owed.
+	backlog     flow.Limit
+
 	// A peer's allowances: for comparisons; for changes and for newcomers that we check in vain; for entries that must wait.
 	work, vain, unwanted, early flow.Limit
 	// A firm's allowances, and the keeper's.
@@ -67,6 +79,7 @@ func NewGossip(held *Register, send func(to string, m wire.Value)) *Gossip {
 	seconds := func(burst int) flow.Limit { return flow.Limit{PerSecond: 1, Burst: burst} }
 	return &Gossip{
 		held: held, send: send, peers: map[string]protocol.Hash{}, waiting: map[string]protocol.Entry{},
+		backlogs: map[string][][]string{}, backlog: flow.Limit{PerSecond: workRate, Burst: backlogBurst},
 		work: work, vain: work, unwanted: work, early: work, regular: seconds(regularCost),
 		entries: seconds(entryBurst), firsts: seconds(firstCost), introductions: seconds(introductionBurst), admissions: seconds(admissionBurst),
 	}
@@ -76,7 +89,10 @@ func NewGossip(held *Register, send func(to string, m wire.Value)) *Gossip {
 func (g *Gossip) Held() *Register { return g.held }
 
 // Lost notes the end of a link.
-func (g *Gossip) Lost(peer string) { delete(g.peers, peer) }
+func (g *Gossip) Lost(peer string) {
+	delete(g.peers, peer)
+	delete(g.backlogs, peer)
+}
 
 // Ask starts a comparison with a member to which there may be no link.
 func (g *Gossip) Ask(now protocol.Instant, member string) {
@@ -170,11 +186,42 @@ func (g *Gossip) compared(now protocol.Instant, from string, m *protocol.Compare
 func (g *Gossip) offer(now protocol.Instant, peer string, lacking []string) {
 	pages := slices.Collect(slices.Chunk(lacking, pageSize))
 	first := int(int64(now) / CompareEvery.Microseconds() % int64(len(pages)))
-	for i := range pages {
-		page := g.held.some(pages[(first+i)%len(pages)])
-		g.send(peer, page)
-		if debt := g.work.Charge(now, peer, cost(page)/namesPerWork); debt > 0 {
-			return
+	pages = slices.Concat(pages[first:], pages[:first])
+	for debt := time.Duration(0); debt == 0 && len(pages) > 0; pages = pages[1:] {
+		debt = g.work.Charge(now, peer, g.sendPage(peer, pages[0]))
+	}
+	if _, offered := g.backlogs[peer]; offered {
+		return
+	}
+	g.backlogs[peer] = nil
+	if len(pages) > 0 {
+		g.backlogs[peer], g.backlogTurn = pages, cmp.Or(g.backlogTurn, now.Add(backlogEvery))
+	}
+}
+
+// sendPage returns the work of it.
+func (g *Gossip) sendPage(peer string, names []string) int {
+	page := g.held.some(names)
+	g.send(peer, page)
+	return cost(page) / namesPerWork
+}
+
+// sendBacklogs goes on with first offers. No list shows which of the entries that a peer lacks is an honest firm's revocation.
+func (g *Gossip) sendBacklogs(now protocol.Instant) {
+	if !due(now, g.backlogTurn) {
+		return
+	}
+	g.backlogTurn = 0
+	for _, peer := range slices.Sorted(maps.Keys(g.backlogs)) {
+		pages := g.backlogs[peer]
+		for sent := 0; len(pages) > 0 && sent < backlogRound && g.backlog.Wait(now, peer, 0) == 0; pages = pages[1:] {
+			work := g.sendPage(peer, pages[0])
+			g.backlog.Charge(now, peer, work)
+			sent += work
+		}
+		g.backlogs[peer] = nil
+		if len(pages) > 0 && g.backlog.Wait(now, peer, 0) == 0 {
+			g.backlogs[peer], g.backlogTurn = pages, now.Add(backlogEvery)
 		}
 	}
 }
@@ -325,6 +372,7 @@ func (g *Gossip) Adopt(now protocol.Instant, next *Register) {
 // Ready ends a round, in which Held may change. It returns when it next wants one, or zero.
 func (g *Gossip) Ready(now protocol.Instant) protocol.Instant {
 	g.takeWaiting(now)
+	g.sendBacklogs(now)
 	if due(now, g.next) {
 		g.next = 0
 		for _, peer := range slices.Sorted(maps.Keys(g.peers)) {
@@ -334,8 +382,13 @@ func (g *Gossip) Ready(now protocol.Instant) protocol.Instant {
 			}
 		}
 	}
-	if g.next == 0 || g.turn != 0 && g.turn < g.next {
-		return g.turn
+	return sooner(g.next, sooner(g.turn, g.backlogTurn))
+}
+
+// sooner takes zero for never.
+func sooner(a, b protocol.Instant) protocol.Instant {
+	if a == 0 || b != 0 && b < a {
+		return b
 	}
-	return g.next
+	return a
 }

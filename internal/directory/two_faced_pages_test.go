@@ -9,6 +9,7 @@ import (
 	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // Some firms have told one node that they are clients, and later another that they are connectors. They do nothing more. The two nodes
@@ -94,7 +95,6 @@ func TestTwoFacedFirmsHoldUpNoRevocationOnANewLink(t *testing.T) {
 
 // Together their entries are more than a peer is sent in 20 s.
 func TestThousandsOfLargeTwoFacedFirmsHoldUpNoRevocation(t *testing.T) {
-	bugs.Open(t, 231, bugs.Always)
 	slow.Test(t)
 	large := func(f *Draft) *Draft {
 		f.Grants = append(slices.Repeat(f.Grants[1:], maxGrants-1), f.Grants[0])
@@ -102,5 +102,78 @@ func TestThousandsOfLargeTwoFacedFirmsHoldUpNoRevocation(t *testing.T) {
 	}
 	if took := revocationAfterOutage(t, 4000, large); took > 20*time.Second {
 		t.Errorf("PROMISE 10 BROKEN: a revocation took %v to cross one honest link", took)
+	}
+}
+
+// fullest has as many firms as peers can bring, each with the largest entry. Nothing in it is signed.
+func fullest(role protocol.Role, serial uint64) *Register {
+	r, shape := New(keeper.Public(), nil), connector("C").Entry
+	shape.Grants, shape.Role, shape.Serial = slices.Repeat(shape.Grants, maxGrants/2), role, serial
+	for i := range maxFirms {
+		e := shape
+		e.Name = fmt.Sprintf("C%04d", i)
+		r.firms[e.Name] = Firm{&protocol.Admission{Name: e.Name, Identity: e.Identity, Admitted: true}, &e}
+	}
+	r.list()
+	return r
+}
+
+// A drawer is a peer that lacks the whole of the largest directory, and takes none of it.
+type drawer struct {
+	from *Gossip
+	list *protocol.Compare
+	now  protocol.Instant
+	sent map[string]bool // On its latest link.
+	work int
+}
+
+func newDrawer() *drawer {
+	d := &drawer{list: &fullest(protocol.ClientRole, 1).listing, now: 1e15}
+	d.from = NewGossip(fullest(protocol.ConnectorRole, 2), func(_ string, m wire.Value) {
+		if page, ok := m.(*protocol.Directory); ok {
+			d.work += cost(page) / namesPerWork
+			for _, e := range page.Entries {
+				d.sent[e.Name] = true
+			}
+		}
+	})
+	return d
+}
+
+// link makes a new one that lasts for some seconds, and returns how many entries crossed it.
+func (d *drawer) link(seconds int) int {
+	d.from.Lost("peer")
+	d.sent = map[string]bool{}
+	for second := range seconds {
+		if second%regularCost == 0 {
+			d.from.Hear(d.now, "peer", d.list)
+		}
+		d.from.Ready(d.now)
+		d.now = d.now.Add(time.Second)
+	}
+	return len(d.sent)
+}
+
+func TestANewLinkCarriesEveryEntryOnceAndReconnectingDrawsLittleMore(t *testing.T) {
+	d := newDrawer()
+	d.link(300) // Repeats use up its ordinary allowance.
+	if sent := d.link(10); sent < maxFirms {
+		t.Errorf("in 10 s a new link carried %d entries of %d", sent, maxFirms)
+	}
+	d.work = 0
+	for range 100 {
+		d.link(3)
+	}
+	if earned := 2 * 300 * workRate; d.work > earned+workBurst {
+		t.Errorf("it drew %d, having earned %d", d.work, earned)
+	}
+}
+
+func TestASecondNewLinkSoonAfterCarriesEveryEntryToo(t *testing.T) {
+	bugs.Open(t, 406, bugs.Always)
+	d := newDrawer()
+	d.link(30)
+	if sent := d.link(20); sent < maxFirms {
+		t.Errorf("in 20 s it carried %d entries of %d, and a revocation could be any of the rest", sent, maxFirms)
 	}
 }

@@ -14,7 +14,7 @@
 
 **Cause.** `Gossip.Adopt` pushed news only to peers whose digest agreed. The others got one page of what they lacked in each 10 s, by turns. Entries that a peer refuses are lacking for ever, and filled those pages.
 
-**The fix.** News is pushed to every peer. For a link that was down at the time, a comparison is answered with as many pages as the peer's allowance pays for, so the receiver no longer asks for the next. The receiver drops what it can never take without checking signatures, and counts refused newcomers apart from changes to known firms. **A part remains, as [bug 231](231-large-two-faced-firms.md):** a link that was down, among more than its allowance can carry.
+**The fix.** News is pushed to every peer. For a link that was down at the time, a comparison is answered with as many pages as the peer's allowance pays for, so the receiver no longer asks for the next. The receiver drops what it can never take without checking signatures, and counts refused newcomers apart from changes to known firms. **A part remained, as [bug 231](231-large-two-faced-firms.md):** a link that was down, among more than its allowance can carry.
 
 **What it costs.** Two nodes that disagree send each other all the disputed entries every 10 s, within the same allowance as before. A node that is far behind a peer of an earlier release gets one page in 10 s from it. No format changes.
 
