@@ -8,6 +8,8 @@
 package liquidity
 
 import (
+	"math"
+	"math/bits"
 	"time"
 
 	"example.com/relay/internal/config"
@@ -234,14 +236,14 @@ func (p *Pool) Room(now protocol.Instant, origin string, free protocol.Amount) (
 	room := func(class Class) protocol.Amount {
 		limit := percent(p.freeFor(now, class, free), p.percentage(Heavy))
 		if p.held[class] == 0 {
-			return min(limit, free)
+			return min(limit, free, protocol.MaxAmount)
 		}
 		// No corridor holds more than its origin, and no destination or next hop more than everyone.
 		own := protocol.Amount(0)
 		if h := p.holdings[key{kind: Origin, class: class, name: origin}]; h != nil {
 			own = h.amount
 		}
-		return max(min(limit-own, 2*limit-p.held[class], free), 0)
+		return max(min(limit-own, 2*limit-p.held[class], free, protocol.MaxAmount), 0)
 	}
 	share = min(room(Brief), room(Long))
 	return share, max(share, room(Prompt))
@@ -270,9 +272,15 @@ func (p *Pool) percentage(s Reputation) uint64 {
 	return uint64([...]int{Suspect: l.Suspect, Heavy: l.Heavy, Newcomer: l.Newcomer, knownSender: l.Known, knownReceiver: l.Known}[s])
 }
 
+// mostLimit leaves room to double a limit.
+const mostLimit = math.MaxInt64 / 2
+
+// percent rounds up. A limit is on a sum of payments, so it may be more than one payment can move.
 func percent(a protocol.Amount, n uint64) protocol.Amount {
-	if scaled, ok := a.ScaleUp(n, 100); ok {
-		return scaled
+	hi, lo := bits.Mul64(uint64(max(a, 0)), n)
+	if hi >= 100 {
+		return mostLimit
 	}
-	return protocol.MaxAmount
+	quotient, remainder := bits.Div64(hi, lo, 100)
+	return protocol.Amount(min(quotient, mostLimit-1) + min(remainder, 1))
 }

@@ -275,3 +275,20 @@ func BenchmarkPayment(b *testing.B) {
 		open[i%100].Lock(a.now)
 	}
 }
+
+// On a ledger with 18 decimal places, the largest payment is under a hundredth of a coin.
+func TestSharesArePercentagesOfMoreThanOnePaymentCanMove(t *testing.T) {
+	for _, money := range []protocol.Amount{100 * protocol.MaxAmount, math.MaxInt64} {
+		a := newAccount()
+		a.free = money
+		for a.lock(a.stranger("W", "L", protocol.MaxAmount)) {
+		}
+		if locked := money - a.free; locked < money/5 || locked > money/5*2 {
+			t.Errorf("a corridor got %d of %d", locked, money)
+		}
+		a.expect(t, true, "another corridor", a.stranger("V", "M", protocol.MaxAmount))
+		if share, _ := a.Room(a.now, "U", a.free); share != protocol.MaxAmount {
+			t.Errorf("another origin is told to expect %d", share)
+		}
+	}
+}

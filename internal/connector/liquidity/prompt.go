@@ -23,7 +23,7 @@ type standing struct{ corridors, origins Privilege[corridor] }
 func newStanding() standing { return standing{origins: Privilege[corridor]{deeper: overdraft}} }
 
 func (s *standing) allows(now protocol.Instant, c corridor, money protocol.Amount) bool {
-	return s.origins.Allows(now, corridor{origin: c.origin}, corridorsPerOrigin*money) && s.corridors.Allows(now, c, money)
+	return s.origins.Allows(now, corridor{origin: c.origin}, corridorsPerOrigin*min(money, mostLimit)) && s.corridors.Allows(now, c, money)
 }
 
 func (s *standing) begin(c corridor, amount protocol.Amount, overdue protocol.Instant) []*Use[corridor] {
@@ -48,7 +48,7 @@ func (p *Pool) freeFor(now protocol.Instant, class Class, free protocol.Amount) 
 		return free
 	}
 	quarter := (free + p.Held()) / 4
-	reserve := min(max(headroom*peak, quarter), 3*quarter)
+	reserve := min(max(headroom*min(peak, quarter), quarter), 3*quarter)
 	return max(free-max(reserve-p.held[Prompt], 0), 0)
 }
 
