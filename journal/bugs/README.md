@@ -146,7 +146,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [222](222-slow-spell-kept.md) | E | Long after a slow spell, a faulty notary is still given seconds for its turn | a developer of the notaries' log | fixed | `TestASlowSpellIsForgottenByAnIdleLog` |
 | [223](223-one-honest-proposer.md) | E | Two faulty notaries of seven can halve a very busy member's share of the log | a developer of the notaries' log | **open** | `TestSkippingAndCrowdingCannotTakeAwayAnHonestMembersShareOfTheLog` |
 | [230](230-verify-ignores-revocations.md) | C | `relay verify` says nothing of a signer that its directory shows as revoked | the opening review | fixed | `TestVerifyWarnsOfARevokedSigner` |
-| [231](231-large-two-faced-firms.md) | C | Thousands of large two-faced firms delay a revocation that was made while a link was down | a developer of the directory | **open** | `TestThousandsOfLargeTwoFacedFirmsHoldUpNoRevocation` |
+| [231](231-large-two-faced-firms.md) | C | Thousands of large two-faced firms delay a revocation that was made while a link was down | a developer of the directory | fixed | `TestThousandsOfLargeTwoFacedFirmsHoldUpNoRevocation` |
 | [235](235-thawed-replica.md) | A | A frozen replica that thaws after it was started elsewhere votes with its old log, and the ledger loses a confirmed transfer | a tester of the core | fixed | `TestAReplicaThatThawsAfterItsSuccessorStartedLosesNothing` |
 | [236](236-lone-notary-sets-store-aside.md) | A | A notary that is a committee of one throws away a corrupt store, and leaves a payment half done | a tester of the core | fixed | `TestACommitteeOfOneKeepsItsCorruptStoreAndDoesNotStart` |
 | [237](237-manifest-tail-panics.md) | D | One bad bit at the end of a replica's manifest makes it panic at every start | a tester of the core | fixed | `TestAReplicaComesBackFromOneBadBit` |
@@ -240,5 +240,13 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [396](396-refused-accept-keeps-its-room.md) | E | An accept that is refused keeps its room in a bill | a tester of the clients | fixed | `TestAnAcceptKeepsItsRoomInABillOnlyIfItMayHaveBeenSigned` |
 | [397](397-repeat-with-other-limits.md) | E | `relay pay` takes a key with another `--mode` or a lower `--max-cost` for the same order, and says "Paid" | a tester of the clients | fixed | `TestCommandsForPeople` |
 | [398](398-restore-with-no-witness.md) | B | If the wallet loses its disk when its ledger is restored, a stream resumed by an older cursor still skips outcomes | a tester of the clients | **open** | `TestAStreamMissesNothingThoughTheWalletLostItsDiskAtARestore` |
+| [400](400-two-changes-at-once.md) | C | Of two changes of key that overlap, one is lost, even if it is a revocation | a tester of the operator's tools | fixed | `TestTwoThievesKeysThatAreRevokedAtOnceBothStayRevoked` |
+| [401](401-entry-from-an-old-copy.md) | C | An entry that is signed from a backup brings a stolen key back, or its own revocation is ignored | a tester of the operator's tools | fixed | `TestNoEntryFromAnOldCopyBringsARevokedKeyBack` |
+| [402](402-forged-entry-signed.md) | C | Revoking a replica's key signs an entry that its thief has forged, and so can give the thief the mint | a developer of the directory | fixed | `TestRevokingAKeySignsNothingThatItsThiefWrote` |
+| [403](403-edit-dropped.md) | E | An operator's edit of an entry is dropped without a word | a tester of the operator's tools | fixed | `TestAnEditIsSignedOrRefusedButNeverDropped` |
+| [404](404-successor-with-a-used-serial.md) | E | A machine that is replaced from a backup gets a serial that is already used, and never joins | a tester of the operator's tools | fixed | `TestAMachineThatWasReplacedFromABackupJoinsByTheGuide` |
+| [405](405-rival-entries.md) | C | A revocation does not spread to nodes that hold a rival entry with its serial | a developer of the directory | **open** | `TestARevocationSpreadsPastARivalWithItsSerial` |
+| [406](406-second-outage-delays-revocation.md) | C | Thousands of large two-faced firms delay a revocation across a link that has ended twice in three minutes | a developer of the directory | **open** | `TestASecondNewLinkSoonAfterCarriesEveryEntryToo` |
+| [407](407-limits-capped-at-one-payment.md) | E | On a ledger with many decimal places, one large payment fills a connector's limits | a developer of the connector | fixed | `TestSharesArePercentagesOfMoreThanOnePaymentCanMove` |
 
 <!-- lab/bugs/list ends here. -->
