@@ -21,8 +21,13 @@ const (
 	maxLeap = time.Minute
 	// leapRatio lets a longer leap be believed once it has lasted a second for each minute, in case it is the callers who are wrong.
 	leapRatio = 60
-	// pollTime lets distant callers answer, or a near one that shares the replica's clock would always decide.
+	// pollTime is how often the callers are asked.
 	pollTime = 3 * TickEvery
+	// answerMessages lets a distant party answer, or a near one that shares the replica's clock would always decide.
+	// It is a round trip each to find that a link is dead, for TCP, for TLS and for the question.
+	answerMessages = 8
+	// payeePatience is for a connector whose escrow the leap would refund. It may be down for a while, and still be owed its claim.
+	payeePatience = time.Minute
 	// horizon is the furthest that a wallet puts an expiry: an hour to the deadline, and the longest lock after it.
 	horizon = time.Hour + config.LongestLock
 )
@@ -38,10 +43,13 @@ type leapGuard struct {
 }
 
 type leapDoubt struct {
-	lasted time.Duration
+	lasted  time.Duration
+	reached protocol.Instant // By most of the callers' clocks, at the last tick. Only the rest of the leap is in doubt.
 	// What the callers' clocks last said: those of the wallet, the operator and the holders of accounts, and the rest.
 	parties, others map[string]protocol.Instant
-	disputed        bool // Callers have answered, and did not bear it out.
+	// How long the wallet and each connector count against the leap if they are silent.
+	awaited  map[string]time.Duration
+	disputed bool // Callers have answered, and did not bear it out.
 }
 
 // trustsClock reports whether a replica that has applied its whole log may lead with its clock as it is.
@@ -54,12 +62,12 @@ func (r *Replica) trustsClock() bool {
 		r.setTimeBack()
 	}
 	g.believed = max(g.believed, r.book.Now())
-	limit := maxLeap
-	if g.doubt != nil {
-		limit = max(limit, leapRatio*g.doubt.lasted)
+	limit := g.believed.Add(maxLeap)
+	if d := g.doubt; d != nil {
+		limit = max(g.believed, min(d.reached, r.clock)).Add(max(maxLeap, leapRatio*d.lasted))
 	}
 	switch {
-	case g.vouched, !g.started && r.book.Now() == 0, r.clock <= g.believed.Add(limit):
+	case g.vouched, !g.started && r.book.Now() == 0, r.clock <= limit:
 		g.believe(r.clock)
 	case g.doubt == nil:
 		g.doubt = &leapDoubt{parties: map[string]protocol.Instant{}, others: map[string]protocol.Instant{}}
@@ -89,18 +97,23 @@ func (r *Replica) tickLeap(passed time.Duration) {
 	if d == nil || r.clock <= g.believed.Add(maxLeap) {
 		return
 	}
-	due := d.lasted%pollTime == 0
-	d.lasted += TickEvery
-	if !due {
-		return
+	if d.awaited == nil {
+		d.awaited = r.awaitedParties()
 	}
-	if d.borneOut(r.clock) {
+	due := d.lasted%pollTime == 0
+	d.reached = d.count()
+	overdue := d.lasted >= r.answerTime()
+	d.lasted += TickEvery
+	if r.clock.Add(-maxLeap) <= d.reached {
 		g.believe(r.clock)
 		return
 	}
-	if len(d.parties)+len(d.others) > 0 && !d.disputed {
+	if overdue && len(d.parties)+len(d.others) > 0 && !d.disputed {
 		d.disputed = true
 		slog.Error(errLeap.Error(), "from", g.believed.Time(), "to", r.clock.Time())
+	}
+	if !due {
+		return
 	}
 	r.greetListeners()
 	for _, name := range slices.Sorted(maps.Keys(r.greeted)) {
@@ -108,20 +121,43 @@ func (r *Replica) tickLeap(passed time.Duration) {
 	}
 }
 
-// borneOut reports whether most of the callers that have answered have clocks that have about reached a time.
-// Any member may call, so the others count only if none of the ledger's own parties has answered.
-func (d *leapDoubt) borneOut(now protocol.Instant) bool {
-	clocks := d.parties
-	if len(clocks) == 0 {
-		clocks = d.others
-	}
-	reached := 0
-	for _, clock := range clocks {
-		if clock >= now.Add(-maxLeap) {
-			reached++
+func (r *Replica) answerTime() time.Duration {
+	return max(pollTime, answerMessages*r.ledger.Bounds().Message)
+}
+
+// awaitedParties says how long to wait for the wallet and for each connector.
+func (r *Replica) awaitedParties() map[string]time.Duration {
+	awaited := map[string]time.Duration{}
+	for i := range r.directory.Members {
+		if name := r.directory.Members[i].Name; name == r.ledger.Wallet || r.hasConnector(name) {
+			awaited[name] = r.answerTime()
 		}
 	}
-	return 2*reached > len(clocks)
+	for e := range r.book.Held(0) {
+		if e.Terms.Mode == protocol.Universal && r.leap.believed < e.Expiry && e.Expiry <= r.clock && r.hasConnector(e.Payee) {
+			awaited[e.Payee] = max(payeePatience, r.answerTime())
+		}
+	}
+	return awaited
+}
+
+// count returns the latest time that most of the callers' clocks have reached. A party that may yet answer has reached none.
+// Any member may call, so the others count only if none of the ledger's own parties has answered.
+func (d *leapDoubt) count() protocol.Instant {
+	clocks := slices.Collect(maps.Values(d.parties))
+	for name, patience := range d.awaited {
+		if _, answered := d.parties[name]; !answered && d.lasted < patience {
+			clocks = append(clocks, 0)
+		}
+	}
+	if len(clocks) == 0 {
+		clocks = slices.Collect(maps.Values(d.others))
+	}
+	if len(clocks) == 0 {
+		return 0
+	}
+	slices.Sort(clocks)
+	return clocks[(len(clocks)-1)/2]
 }
 
 func (r *Replica) hearClock(from string, clock protocol.Instant) {

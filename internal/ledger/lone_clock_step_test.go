@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -207,4 +208,70 @@ func TestAnOperatorCanSetALoneReplicasTimeBack(t *testing.T) {
 		c.up().wantState(p, protocol.Prepared)
 		c.wantBalance("carol", opening+1, 0)
 	}
+}
+
+// The wallet is on the replica's machine, which starts with its clock a day ahead. The connector's answer takes a while.
+func TestALoneReplicaHearsItsConnectorBeforeItBelievesItsWallet(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		silence time.Duration
+		owed    bool
+	}{"it must make a link from afar": {600 * ms, false}, "it is down, and has an escrow to claim": {20 * time.Second, true}} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, 0).up()
+			h, carol := c.leader(), c.member("carol")
+			p := escrow(protocol.Universal, slot("1", "held"), "carol", c.now.Add(time.Hour))
+			if c.pay(1); test.owed {
+				c.member("wallet").ok(p)
+			}
+			h.skew, c.hosts["wallet"].skew = 24*time.Hour, 24*time.Hour
+			carol.host.paused = c.now.Add(test.silence)
+			c.restart(h, h.disk)
+			if c.until(2*time.Minute, func() bool { return c.leader() != nil }) {
+				t.Fatal("it leads with the wrong time")
+			}
+			h.skew, c.hosts["wallet"].skew = 0, 0
+			if c.pay(1); test.owed {
+				carol.ok(claim(p))
+			}
+		})
+	}
+}
+
+func TestALoneReplicaWaitsOnlyAMinuteForAConnectorThatIsGone(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0).up()
+	h, p := c.leader(), escrow(protocol.Universal, slot("1", 1), "carol", c.now.Add(time.Hour))
+	c.member("wallet").ok(p)
+	c.kill(c.hosts["wallet"])
+	c.kill(h)
+	c.pass(24 * time.Hour)
+	c.member("wallet")
+	c.start(h)
+	c.await("it to lead", time.Minute+time.Second, func() bool { return c.leader() != nil })
+}
+
+// startWithASlowConnector starts a lone replica after a day. Only the connector's clock is wrong.
+func startWithASlowConnector(t *testing.T, slow time.Duration) {
+	c := newCluster(t, 1, 0).up()
+	c.pay(1)
+	h := c.leader()
+	c.kill(c.hosts["wallet"])
+	c.kill(h)
+	c.pass(24 * time.Hour)
+	c.member("wallet")
+	c.member("carol").host.skew = -slow
+	c.start(h)
+	c.await("it to lead", 3*time.Second, func() bool { return c.leader() != nil })
+}
+
+func TestALoneReplicaWaitsOnlyForThePartOfALeapThatItsCallersDispute(t *testing.T) {
+	t.Parallel()
+	startWithASlowConnector(t, 2*time.Minute)
+}
+
+func TestALoneReplicaIsNotHeldUpByItsOnlyConnectorsClock(t *testing.T) {
+	bugs.Open(t, 432, bugs.Always)
+	t.Parallel()
+	startWithASlowConnector(t, 24*time.Hour)
 }

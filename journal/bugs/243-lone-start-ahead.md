@@ -18,5 +18,7 @@ No wallet puts an expiry further ahead than that, so an escrow that was refused 
 **What it costs.** A lone replica whose last entry is over a minute old leads about 0.4 s later after a start, and only once a caller has answered. If its callers' clocks are behind, it waits a sixtieth of the gap, or for the flag; a restart no longer ends that wait.
 At a start, a caller of an earlier release counts as agreeing. The way back costs two hours without payments. No format on disk changes.
 
+The count of the callers' clocks was later mended, in bugs [430](430-lone-poll-too-short.md) and [431](431-one-slow-caller.md).
+
 **The tests.** Without the fix the first has its escrow refused as `expired`. With it, it passes unchanged. The others cover a start after 40 days, and power cuts while the time is set back.
 On real processes, a replica that started a year ahead stayed out, and a payment was paid once its clock was right. With every clock a year ahead it took that time, and after the flag and two hours on the clocks a payment was paid again (one run).
