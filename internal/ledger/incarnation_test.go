@@ -374,3 +374,52 @@ func TestTwoReplicasThatAreCutOffAndStartedFromCopiesDoNotMakeASecondLedger(t *t
 		t.Error("an account's whole balance was spent at each site")
 	}
 }
+
+// Only the third replica knew of the successors, and it has lost its disk.
+func TestTwoFrozenReplicasDoNotTakeTheWordOfAnEmptyThird(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	c.pay(1)
+	c.pass(time.Second)
+	a, b, third := c.replicas[0], c.replicas[1], c.replicas[2]
+	oldA, oldB := c.freeze(a), c.freeze(b)
+	c.pass(2 * time.Second)
+	a.disk, b.disk = a.backUp(), b.backUp()
+	c.up().pay(1)
+	newA, newB := a.disk, b.disk
+
+	c.isolate(oldA, oldB)
+	third.disk = memdisk.New()
+	for range 2 {
+		c.restart(third, third.disk)
+		c.wantWaiting(replication.ErrPaused, a, b)
+		c.wantWaiting(replication.ErrPeersPaused, third)
+	}
+	c.restart(a, newA)
+	c.restart(b, newB)
+	c.wantAgreement(2)
+}
+
+func TestAPauseAndAnEmptyDiskNeedAnOperatorOnlyIfAllWhoKnowWerePaused(t *testing.T) {
+	t.Parallel()
+	for _, replicas := range []int{3, 5} {
+		c := newCluster(t, replicas, 0).up()
+		c.pay(1)
+		empty, others := c.replicas[0], c.replicas[1:]
+		pause := func(hosts []*host) {
+			c.kill(empty)
+			for _, h := range hosts {
+				h.paused = c.now.Add(5 * time.Second)
+			}
+			c.restart(empty, memdisk.New())
+		}
+		pause(others[1:])
+		c.wantAgreement(1)
+
+		pause(others)
+		c.wantWaiting(replication.ErrPaused, others...)
+		c.kill(others[0])
+		c.startWith(others[0], Options{Vouched: true})
+		c.wantAgreement(1)
+	}
+}

@@ -16,7 +16,7 @@
   So it is enough to hear that from them all, or from one that is in Raft and has no pause of its own to account for.
 - A majority of new disks do not join a ledger that has begun, until one is started with `--old-machines-off`. This also covers old machines that are only cut off. A restore from a backup needs no flag, since it begins a new history.
 
-Successors on *copies* of the disks, beside old machines that noticed no pause, are [bug 311](311-majority-started-from-copies.md), for which no fix is possible.
+Successors on *copies* of the disks, beside old machines that noticed no pause, are [bug 311](311-majority-started-from-copies.md), for which no fix is possible. A third replica that has lost its disk was [bug 433](433-frozen-pair-and-empty-third.md).
 
 **What it costs.** A replica that was paused for 2 s, or whose clock was stepped that far ahead, drops Raft's messages for a round trip and a sync. If one replica is down and all the others are paused together, the ledger stops until it is back or an operator vouches: see [bug 312](312-restart-while-one-is-down.md).
 A ledger that loses a majority of its disks now waits for its operator, where it used to go on from what was left. `Standing` has two new fields. A replica of an earlier release never counts as the one peer that is enough. Speed was not measured.

@@ -9,6 +9,9 @@
 **How it shows.** A site with two replicas of three is cut off. Their operator starts both elsewhere, from snapshots of their disks and with the same keys, though the guide says never to. Both sites confirm transfers, and one account's balance is spent at each. This is what is left of [bug 286](286-two-frozen.md).
 A freeze of under 2 s comes to the same, and so does one across which the machine's clock stands still.
 
+Old machines that noticed their freeze rely on the third replica to remember the successors. So, by reading the code, they also go on if the successors are out of reach and the third comes back on a disk from before them.
+An empty third disk is [not believed](433-frozen-pair-and-empty-third.md), unless one of the old machines is then restarted, or was still starting when it froze: that is a majority with old or empty disks.
+
 **Promise broken.** The brief: "Never lose data that was confirmed as saved."
 
 **Cause.** Neither site can learn of the other, and each sees only a fault that it must outlast.
@@ -22,4 +25,4 @@ A freeze of under 2 s comes to the same, and so does one across which the machin
 The same holds if only one successor has a copy and the other a new disk, which looks like a power cut that cost one disk. Any rule would have to give up 1 or 2: stop when one replica fails, or ask an operator after every power cut.
 Only something that a copy does not take along could help, such as a key in the machine's hardware, or a lock service outside the ledger.
 
-The cases that can be told apart are refused: a majority of new disks wait for the operator's word, and old machines that were frozen do not go on. The test runs the two sites as two simulated worlds with one past.
+The cases that can be told apart are refused: a majority of new disks wait for the operator's word, and old machines that were frozen do not go on while the third replica is silent, remembers the successors, or is empty. The test runs the two sites as two simulated worlds with one past.

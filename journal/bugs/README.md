@@ -248,5 +248,9 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [405](405-rival-entries.md) | C | A revocation does not spread to nodes that hold a rival entry with its serial | a developer of the directory | **open** | `TestARevocationSpreadsPastARivalWithItsSerial` |
 | [406](406-second-outage-delays-revocation.md) | C | Thousands of large two-faced firms delay a revocation across a link that has ended twice in three minutes | a developer of the directory | **open** | `TestASecondNewLinkSoonAfterCarriesEveryEntryToo` |
 | [407](407-limits-capped-at-one-payment.md) | E | On a ledger with many decimal places, one large payment fills a connector's limits | a developer of the connector | fixed | `TestSharesArePercentagesOfMoreThanOnePaymentCanMove` |
+| [430](430-lone-poll-too-short.md) | A | A lone replica believes its machine's wrong clock on its own wallet's word, before distant connectors can answer | a tester of the ledger | fixed | `TestALoneReplicaHearsItsConnectorBeforeItBelievesItsWallet` |
+| [431](431-one-slow-caller.md) | D | One connector whose clock is two minutes slow keeps a lone replica from serving after a restart | a tester of the ledger | fixed | `TestALoneReplicaWaitsOnlyForThePartOfALeapThatItsCallersDispute` |
+| [432](432-only-connector-far-behind.md) | D | If a lone replica's only connector has a clock that is hours behind, a restart after a long idle time waits a sixtieth of that | a tester of the ledger | **open** | `TestALoneReplicaIsNotHeldUpByItsOnlyConnectorsClock` |
+| [433](433-frozen-pair-and-empty-third.md) | A | Two frozen replicas take the word of an empty third disk that they were not replaced, and serve without a confirmed transfer | a tester of the ledger | fixed | `TestTwoFrozenReplicasDoNotTakeTheWordOfAnEmptyThird` |
 
 <!-- lab/bugs/list ends here. -->

@@ -120,6 +120,7 @@ type Standing struct {
 	Remains      raftlog.Position // The end of the best log that the sender set aside, as far as it can be read.
 	Sure         bool             // The sender is in raft, and has no pause to account for.
 	Heard        uint64           // The incarnation under the asker's name that it has lately heard in raft, or zero.
+	Paused       bool             // The sender had rejoined, was paused, and has yet to hear that it was not replaced.
 }
 
 // noKeys is what an earlier release answers. It counts, or replicas could not be upgraded one at a time.
@@ -127,7 +128,7 @@ var noKeys protocol.Hash
 
 func (m *Standing) Code(c *wire.Coder) {
 	c.Fields(&m.Nonce, &m.Life, &m.Genesis, &m.Term, &m.End, &m.Leading, &m.Keys, &m.Founders, &m.Unfilled, &m.SetAside, &m.Incarnations, &m.Vouched,
-		&m.Remains, &m.Sure, &m.Heard)
+		&m.Remains, &m.Sure, &m.Heard, &m.Paused)
 }
 
 // Fetch asks for the Stretch of log after a position. If the log no longer goes

@@ -89,6 +89,9 @@ func (g *Group) misgiving(best raftlog.Position) error {
 	if g.replacesMajority() && !g.OldMachinesOff {
 		return ErrMajorityNew
 	}
+	if g.amongPaused() {
+		return ErrPeersPaused
+	}
 	return g.awaitSalvage(best)
 }
 

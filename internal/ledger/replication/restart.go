@@ -110,7 +110,7 @@ func (g *Group) answerSurvey(p *peer, m *Survey) {
 	standing := &Standing{
 		Nonce: m.Nonce, Life: g.life, Genesis: g.Genesis, Term: g.Term(), End: g.Log.End(), Leading: g.leading,
 		Keys: g.keptKeys, Past: g.Past, Incarnations: g.Log.Incarnations(), Vouched: g.Vouched, Remains: g.bestRemains().End(),
-		Sure: g.raft != nil && g.waking == nil, Heard: g.heard(p),
+		Sure: g.raft != nil && g.waking == nil, Heard: g.heard(p), Paused: g.survey == nil && g.waking != nil,
 	}
 	g.afterSync(func() { g.Out.Send(p.name, standing) })
 }

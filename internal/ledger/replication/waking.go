@@ -25,6 +25,9 @@ const (
 // ErrPaused keeps out a process that may have been replaced, until the silent peer is back or its operator has acted.
 var ErrPaused = errors.New("it was paused, and so was every peer that answers: if it has not been started elsewhere meanwhile, restart it with --vouch")
 
+// ErrPeersPaused keeps out an empty disk, which would otherwise make a ledger with processes that may have been replaced.
+var ErrPeersPaused = errors.New("a majority of the replicas were paused, and this disk is too new to know whether they have been replaced: see what they say")
+
 // ErrRival keeps a process from finishing a start that it began before another's, for as long as that one runs.
 var ErrRival = errors.New("it was paused while it was starting, and another process of this replica has lately been heard: if both are running, stop this one")
 
@@ -79,6 +82,8 @@ func (g *Group) hearWaking(p *peer, m *Standing) {
 		g.leave()
 		g.hesitate(ErrSuperseded)
 		return
+	case !starting && known == 0 && m.Unfilled:
+		return // It would have forgotten a successor too.
 	case g.surveysAll() && known != g.incarnation() && !g.lineage.accountsFor(m.Heard):
 		// A higher incarnation alone may be an earlier process's, which an old disk has forgotten.
 		w.why, w.answered = ErrRival, slices.DeleteFunc(w.answered, func(q *peer) bool { return q == p })
@@ -96,6 +101,18 @@ func (g *Group) hearWaking(p *peer, m *Standing) {
 	if starting && g.copy == nil {
 		g.askAll(nil) // The answers so far are from before the pause.
 	}
+}
+
+// amongPaused reports whether a majority wait to hear that they were not replaced, and this disk cannot tell them.
+// If it filled itself from them and joined raft, they would take its word.
+func (g *Group) amongPaused() bool {
+	paused := 0
+	for _, p := range g.peers {
+		if p.standing.Paused && g.Log.Incarnation(p.id) == 0 {
+			paused++
+		}
+	}
+	return g.Unfilled && 2*paused > len(g.Replicas)
 }
 
 // heard is the incarnation of a peer that has lately spoken in raft, or zero.
