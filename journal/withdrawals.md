@@ -32,4 +32,4 @@ We had a story for that, and had taken the loss for granted. We had also seen ti
 - Withdrawals that were past their deadline freed their place at once, so a hostile wallet could queue bars without end. A refused bar was never asked for again.
 - Our rewritten test no longer metered repeats of one withdrawal.
 
-**Left.** Sixty-four hostile wallets together could use up a ledger's bars, and fewer if its wallet restarts, since that counts them only in memory. Stalled payments to it would then wait for their deadlines.
+**Left.** Sixty-four hostile wallets together could use up a ledger's bars, and fewer if its wallet restarts, since that counts them only in memory. Stalled payments to it would then wait for their deadlines. That was [mended later](bugs/411-bars-used-up.md).

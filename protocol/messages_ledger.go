@@ -231,6 +231,9 @@ type Bar struct{ Terms Terms }
 // BarTime is how long a bar outlasts its payment's deadline, at least. It is gone after twice that.
 const BarTime = time.Minute
 
+// MaxBars is how many bars a ledger holds. Only its own wallet makes them.
+const MaxBars = 1 << 20
+
 func (m *Bar) Code(c *wire.Coder) { c.Fields(&m.Terms) }
 
 // Offered is the command of the ledger's wallet to keep a payment's consents for as long as its last escrow is held.

@@ -9,11 +9,8 @@ import (
 // bars are the payments that their receiver has turned away, with their deadlines.
 type bars map[protocol.PaymentID]protocol.Instant
 
-const (
-	maxBars = 1 << 20 // Only the ledger's own wallet makes them.
-	// Those that have run out are lifted at whole multiples of this, and so at the same entry on every replica.
-	liftEvery = protocol.Instant(protocol.BarTime / time.Microsecond)
-)
+// Those that have run out are lifted at whole multiples of liftEvery, and so at the same entry on every replica.
+const liftEvery = protocol.Instant(protocol.BarTime / time.Microsecond)
 
 // Barred reports whether new escrows of a payment are refused.
 func (b *Book) Barred(payment protocol.PaymentID) bool { return b.bars[payment] != 0 }
@@ -25,7 +22,7 @@ func (b *Book) bar(m *protocol.Bar) protocol.Refusal {
 		return protocol.OK
 	case m.Terms.Deadline < b.now:
 		return protocol.Expired // It might be lifted before the sender has seen it.
-	case len(b.bars) >= maxBars:
+	case len(b.bars) >= protocol.MaxBars:
 		return protocol.OverLimit
 	}
 	b.bars[id], b.unsaved.bars = m.Terms.Deadline, append(b.unsaved.bars, id)

@@ -156,12 +156,14 @@ func (r *Receiver) remindConnectors(o *offer) {
 // barHeld withdraws a payment whose escrow has come, and that we have not offered. The bar marks the escrow, so that
 // we cannot forget our decline in a restart, and then offer the payment when its last consent comes.
 func (r *Receiver) barHeld(o *offer) {
-	o.withdrawn, o.reported = true, true
-	r.home.DoFor(r.now, o.party(), &protocol.Bar{Terms: o.terms}, func(reply *protocol.Reply) {
-		if reply.Refusal == protocol.OK && r.offers[o.id] == o {
+	asked := r.askBar(o, func(barred bool) {
+		if barred && r.offers[o.id] == o {
 			r.declineWithdrawn(o)
 		}
 	})
+	if asked {
+		o.withdrawn, o.reported = true, true
+	}
 }
 
 // markedBarred acts on the ledger's word that we barred a payment, perhaps before we started.
