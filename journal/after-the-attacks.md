@@ -82,4 +82,4 @@ under faults, and caught all 72 planted lies. It excused lateness for 4 s in whi
 
 ## What is still open
 
-[The threat model](../docs/threat-model.md#known-gaps) lists the gaps. [open-attacks/](open-attacks) has attacks that still work. The worst, in which many members robbed a connector, was [mended later](reserved-claims.md).
+[The threat model](../docs/threat-model.md#known-gaps) lists the gaps, and [bugs/](bugs/README.md) has the attacks that still work. The worst, in which many members robbed a connector, was [mended later](reserved-claims.md).

@@ -10,6 +10,7 @@ import (
 
 	"example.com/relay/internal/notary/statesync"
 	"example.com/relay/internal/notary/tally"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memstore"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -78,6 +79,38 @@ func TestAnEvenSplitRaisesTheAlarmAndAnOperatorCanEndIt(t *testing.T) {
 		if seat := f.seat(i); !seat.CaughtUp || seat.Forked != nil {
 			t.Errorf("n%d is not well: %+v", i, seat)
 		}
+	}
+}
+
+// Every member's engine forgets the block that decided a payment, and all halt. One ledger has had the verdict, and another has yet to ask.
+// The operators may do only what docs/notary.md allows, which is to restart them.
+func TestACommitteeWhoseMembersHaveAllHaltedCanSettleItsPayments(t *testing.T) {
+	bugs.Open(t, 410, bugs.Always)
+	f := newForest(t, 4, nobody)
+	before := f.split(f.on[0], 0)
+	f.branches = f.branches[:1]
+	p := f.payment("p")
+	f.answer(p, true, 0, 1, 2, 3)
+	f.grow(time.Second)
+	f.want(p, "execute")
+
+	f.branches = []*branch{before}
+	for range 2 {
+		for i := range f.members {
+			f.restart(i, before, nil)
+		}
+		f.grow(time.Second)
+	}
+	answered := false
+	f.heard = func(_ string, m wire.Value) {
+		_, verdicts := m.(*protocol.Verdicts)
+		answered = answered || verdicts
+	}
+	for _, name := range f.names {
+		f.send("ledger", name, ask(p))
+	}
+	if f.grow(5 * time.Second); !answered {
+		t.Errorf("a ledger that asks gets no certificate; halted: %v %v %v %v", f.seat(0).Halted, f.seat(1).Halted, f.seat(2).Halted, f.seat(3).Halted)
 	}
 }
 

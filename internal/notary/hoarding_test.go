@@ -8,8 +8,10 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/notary/tally"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // These tests are of wallets that make up payments with far deadlines, to take a member's room or memory for hours.
@@ -84,6 +86,38 @@ func TestWalletsThatSplitTheirBatchesCannotFillACommittee(t *testing.T) {
 		}
 		if paid := m.terms(m.now.Add(time.Minute)); !m.decidedWithin(time.Second, "wallet", m.submit(paid, true), paid) {
 			t.Errorf("%d crooks: an accepted payment has no verdict", crooks)
+		}
+	}
+}
+
+// Each crook tells one member alone of as many payments as it will vote for. An honest wallet then has a batch of 50.
+func TestWalletsThatTellOneMemberDoNotKeepItsVoteFromOthers(t *testing.T) {
+	bugs.Open(t, 417, bugs.Always)
+	for _, crooks := range []int{1, 12} {
+		m := newModel(t, 4)
+		for i := range crooks {
+			wallet := m.addCrook(fmt.Sprint("X", i, "-"))
+			for left := 1 << 12 >> i; left > 0; left -= protocol.MaxAnswers {
+				batch := m.farBatch(min(left, protocol.MaxAnswers))
+				batch.Fast = true
+				m.send(wallet, "n0", batch)
+			}
+			m.run(50 * time.Millisecond)
+		}
+		voters := map[string]bool{}
+		m.tamper = func(from, _ string, message wire.Value) wire.Value {
+			if v, ok := message.(*protocol.Votes); ok && v.Fast {
+				voters[from] = true
+			}
+			return message
+		}
+		honest := m.farBatch(50)
+		honest.Fast = true
+		for _, name := range m.names {
+			m.send("wallet", name, honest)
+		}
+		if m.run(400 * time.Millisecond); len(voters) != len(m.names) {
+			t.Errorf("%d crooks: only %v voted for the honest batch", crooks, voters)
 		}
 	}
 }

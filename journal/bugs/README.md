@@ -248,6 +248,16 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [405](405-rival-entries.md) | C | A revocation does not spread to nodes that hold a rival entry with its serial | a developer of the directory | **open** | `TestARevocationSpreadsPastARivalWithItsSerial` |
 | [406](406-second-outage-delays-revocation.md) | C | Thousands of large two-faced firms delay a revocation across a link that has ended twice in three minutes | a developer of the directory | **open** | `TestASecondNewLinkSoonAfterCarriesEveryEntryToo` |
 | [407](407-limits-capped-at-one-payment.md) | E | On a ledger with many decimal places, one large payment fills a connector's limits | a developer of the connector | fixed | `TestSharesArePercentagesOfMoreThanOnePaymentCanMove` |
+| [410](410-all-members-halted.md) | A | If a bug in the consensus engine halts all of a committee's members, no tool repairs it, and its escrows stay locked | a review of the known gaps | **open** | `TestACommitteeWhoseMembersHaveAllHaltedCanSettleItsPayments` |
+| [411](411-bars-used-up.md) | E | Hostile wallets can use up a ledger's bars, so that others' stalled payments stay locked until their deadlines | a review of the known gaps | fixed | `TestWalletsShareTheLedgersBars` |
+| [412](412-congestion-unnoticed.md) | E | Wallets go on admitting payments into a congested network, until most miss their deadlines | a review of the known gaps | **open** | `TestACongestedNetworkKeepsThoseLetInPrompt` |
+| [413](413-connection-flood.md) | E | A stranger's tens of thousands of connections a second delay a wallet's other new connections by seconds | a review of the known gaps | **open** | `TestTensOfThousandsOfNewConnectionsDelayNobodyElses` |
+| [414](414-flood-on-two-cores.md) | E | When notaries share too few cores, a flood of made-up payments makes refunds seconds late | a review of the known gaps | **open** | `TestMadeUpPaymentsDelayNobodyOnTwoCores` |
+| [415](415-dust-delays-list-of-offers.md) | E | Dust from a dozen accounts at six wallets delays a merchant that lists its offers | a review of the known gaps | **open** | `TestDustFromSixWalletsDoesNotDelayAMerchantThatListsItsOffers` |
+| [417](417-room-for-votes.md) | E | A dozen hostile wallets can keep a notary from voting for others' payments, which then take the slow path | a review of the known gaps | **open** | `TestWalletsThatTellOneMemberDoNotKeepItsVoteFromOthers` |
+| [418](418-receiver-frames-connector.md) | E | A receiver's wallet that stalls has an honest connector charged for the delay, and passed over for other ledgers too | a review of the known gaps | **open** | `TestAReceiverThatStallsCostsAConnectorNoPaymentsElsewhere` |
+| [419](419-later-connector-spoils-consent.md) | E | A connector that stalls one prompt payment costs two honest wallets their standing consent at the connector before it | a review of the known gaps | **open** | `TestALaterConnectorCannotSpoilACorridorsStandingConsent` |
+| [420](420-endless-new-accounts.md) | E | A griefer with endless new accounts can shut a corridor to new customers' payments that wait for their receiver | a review of the known gaps | **open** | `TestAGriefersNewAccountsLeaveRoomForAPaymentThatWaitsForItsReceiver` |
 | [430](430-lone-poll-too-short.md) | A | A lone replica believes its machine's wrong clock on its own wallet's word, before distant connectors can answer | a tester of the ledger | fixed | `TestALoneReplicaHearsItsConnectorBeforeItBelievesItsWallet` |
 | [431](431-one-slow-caller.md) | D | One connector whose clock is two minutes slow keeps a lone replica from serving after a restart | a tester of the ledger | fixed | `TestALoneReplicaWaitsOnlyForThePartOfALeapThatItsCallersDispute` |
 | [432](432-only-connector-far-behind.md) | D | If a lone replica's only connector has a clock that is hours behind, a restart after a long idle time waits a sixtieth of that | a tester of the ledger | **open** | `TestALoneReplicaIsNotHeldUpByItsOnlyConnectorsClock` |

@@ -6,6 +6,7 @@ package attacks_test
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -18,6 +19,7 @@ import (
 	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/internal/notary/statesync"
 	"example.com/relay/internal/notary/tally"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -208,27 +210,44 @@ func TestMadeUpPaymentsDelayNobody(t *testing.T) {
 		{"vouched for, with false consents", vouches, consenting(), nil},
 	} {
 		t.Run(attack.name, func(t *testing.T) {
-			c := startCrowd(t)
-			scripts := map[string]script{outsiders[0]: attack.ledgers, outsiders[1]: attack.ledgers, outsiders[2]: attack.wallets, outsiders[3]: attack.wallets}
-			if attack.notaries != nil { // Their turns to propose follow each other.
-				scripts[c.members[0]], scripts[c.members[1]] = attack.notaries, attack.notaries
-			}
-			var work, ready sync.WaitGroup
-			begin := make(chan struct{})
-			for attacker, script := range scripts {
-				ready.Add(1)
-				work.Go(func() { c.attack(t.Context(), attacker, script, ready.Done, begin) })
-			}
-			ready.Wait()
-			close(begin)
-			c.watch(t, time.Now().Add(time.Second), crowdTime-time.Second)
-			work.Wait()
+			startCrowd(t).flood(t, attack.ledgers, attack.wallets, attack.notaries)
 		})
 	}
 }
 
+// Run this one under taskset, so that the nodes and their attackers have two cores.
+func TestMadeUpPaymentsDelayNobodyOnTwoCores(t *testing.T) {
+	bugs.Open(t, 414, bugs.Sometimes)
+	if runtime.NumCPU() > 2 {
+		t.Skip("it needs a machine of two cores")
+	}
+	newCrowd(t).flood(t, asks(false), submits(false, false), faulty(false))
+}
+
+// flood runs the attackers' scripts, and watches the other customers' payments meanwhile.
+func (c *crowd) flood(t *testing.T, ledgers, wallets, notaries script) {
+	scripts := map[string]script{outsiders[0]: ledgers, outsiders[1]: ledgers, outsiders[2]: wallets, outsiders[3]: wallets}
+	if notaries != nil { // Their turns to propose follow each other.
+		scripts[c.members[0]], scripts[c.members[1]] = notaries, notaries
+	}
+	var work, ready sync.WaitGroup
+	begin := make(chan struct{})
+	for attacker, script := range scripts {
+		ready.Add(1)
+		work.Go(func() { c.attack(t.Context(), attacker, script, ready.Done, begin) })
+	}
+	ready.Wait()
+	close(begin)
+	c.watch(t, time.Now().Add(time.Second), crowdTime-time.Second)
+	work.Wait()
+}
+
 func startCrowd(t *testing.T) *crowd {
 	slow.Cores(t, 8, "it times only how long seven notaries and their attackers wait for one")
+	return newCrowd(t)
+}
+
+func newCrowd(t *testing.T) *crowd {
 	c := &crowd{Network: start(t, crowdSpec, outsiders...), receiver: protocol.KeyFromSeed([32]byte{1})}
 	c.committee = committeeOf(c.Network, 7)
 	for _, key := range c.committee.Identities() {

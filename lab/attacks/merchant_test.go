@@ -3,14 +3,33 @@ package attacks_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/lab/bugs"
 )
 
 // A merchant lists its offers ten times a second. Two accounts send it all the dust that they may, which it ignores.
 func TestDustDoesNotDelayAMerchantThatListsItsOffers(t *testing.T) {
+	dustAMerchant(t, spec, "A:5", "A:6")
+}
+
+// One wallet has only so many payments under way, so this dust comes from two accounts at each of six.
+func TestDustFromSixWalletsDoesNotDelayAMerchantThatListsItsOffers(t *testing.T) {
+	bugs.Open(t, 415, bugs.Sometimes)
+	wide, senders := spec, []string{"A:5", "A:6"}
+	for _, id := range []string{"V", "W", "X", "Y", "Z"} {
+		ledger := fmt.Sprintf(`{"id": %q, "asset": "USD", "scale": 2, "replicas": 1, "customers": 10, "balance": 1000000, "trust": "all"},`, id)
+		connector := fmt.Sprintf(`{"id": "C%s", "trust": "all", "accounts": {%[1]q: 0, "A": 100000000}, "pairs": [{"from": %[1]q, "to": "A", "rate": [1, 1], "fee": 0}]},`, id)
+		wide = strings.NewReplacer(`"ledgers": [`, `"ledgers": [`+ledger, `"connectors": [`, `"connectors": [`+connector).Replace(wide)
+		senders = append(senders, id+":5", id+":6")
+	}
+	dustAMerchant(t, wide, senders...)
+}
+
+func dustAMerchant(t *testing.T, spec string, senders ...string) {
 	n := start(t, spec)
 	url, _, _ := n.API("A")
 	a := must(n.Client("A"))
@@ -30,8 +49,10 @@ func TestDustDoesNotDelayAMerchantThatListsItsOffers(t *testing.T) {
 			time.Sleep(100 * time.Millisecond)
 		}
 	}()
-	for _, sender := range []string{"A:5", "A:6"} {
-		c := ownConnections(url, must(a.Token(ctx, sender)))
+	for _, sender := range senders {
+		ledger, _, _ := strings.Cut(sender, ":")
+		url, _, _ := n.API(ledger)
+		c := ownConnections(url, must(must(n.Client(ledger)).Token(ctx, sender)))
 		s.repeat(ctx, 1, func() {
 			var b client.Batch
 			for i := range client.MaxBatch {

@@ -8,15 +8,27 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"example.com/relay/lab/bugs"
 )
 
 // A stranger at one address opens some 6,000 connections a second, and says nothing on them.
 // The wallet's customers make a new connection for each call, as most phones do.
 func TestAStrangersNewConnectionsDelayNobodyElses(t *testing.T) {
+	floodWithConnections(t, map[string]int{"control": 0, "attack": 10})
+}
+
+// The same with ten times as many dialers, which need cores of their own.
+func TestTensOfThousandsOfNewConnectionsDelayNobodyElses(t *testing.T) {
+	bugs.Open(t, 413, bugs.Sometimes)
+	floodWithConnections(t, map[string]int{"attack": 100})
+}
+
+func floodWithConnections(t *testing.T, forms map[string]int) {
 	n := start(t, spec)
 	must(0, must(n.Client("B")).SetAutoAccept(t.Context(), "B:2", true))
 	url, _, _ := n.API("A")
-	for name, dialers := range map[string]int{"control": 0, "attack": 10} {
+	for name, dialers := range forms {
 		t.Run(name, func(t *testing.T) {
 			ctx, stop := context.WithTimeout(t.Context(), siegeTime)
 			var s siege

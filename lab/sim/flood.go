@@ -31,27 +31,31 @@ const (
 // RunFlood is Run, in a flood. Nothing else in the program may check signatures meanwhile.
 func RunFlood(seed uint64, trace io.Writer) Result {
 	return play(seed, trace, func(p *plot) {
-		p.weather, p.span = flood, 2*time.Second
-		s := p.drawSpec()
-		s.costs, s.flooded, s.autoAccept, s.foundAhead = modest, true, false, true
-		s.idleBlocks, s.checkpointBytes, s.chunkBytes = 0, 0, 0 // Production's sizes: the tiny ones would limit the rate.
-		p.open(s)
-		p.audit.untimely = true
-		p.runUntil(p.now.Add(warmUp))
-
-		f := &floods{plot: p, samples: map[string][]sample{}}
-		p.listener = f.overhear
-		f.drawOrders(0) // For the flooders to learn from.
-		p.runUntil(p.now.Add(p.span + time.Second))
-		p.listener = nil
-		f.drawOrders(leadTime)
-		for range 1 + p.rand.IntN(3) {
-			pick(p.world, []func(){f.escrows, f.orders, f.replay, f.replay})()
-		}
+		f := p.awaitFlood()
+		f.drawAttacks()
 		if f.oneIn(2) {
 			f.bury()
 		}
 	})
+}
+
+// awaitFlood draws a network, and the honest orders that the flooders will aim at.
+func (p *plot) awaitFlood() *floods {
+	p.weather, p.span = flood, 2*time.Second
+	s := p.drawSpec()
+	s.costs, s.flooded, s.autoAccept, s.foundAhead = modest, true, false, true
+	s.idleBlocks, s.checkpointBytes, s.chunkBytes = 0, 0, 0 // Production's sizes: the tiny ones would limit the rate.
+	p.open(s)
+	p.audit.untimely = true
+	p.runUntil(p.now.Add(warmUp))
+
+	f := &floods{plot: p, samples: map[string][]sample{}}
+	p.listener = f.overhear
+	f.drawOrders(0) // For the flooders to learn from.
+	p.runUntil(p.now.Add(p.span + time.Second))
+	p.listener = nil
+	f.drawOrders(leadTime)
+	return f
 }
 
 type floods struct {
@@ -88,6 +92,13 @@ func (f *floods) drawOrders(wait time.Duration) {
 		}
 		f.targets, f.end = append(f.targets, o), max(f.end, w.now.Add(start))
 		w.after(start, func() { w.place(o, o.Order) })
+	}
+}
+
+// drawAttacks starts one to three kinds of flood.
+func (f *floods) drawAttacks() {
+	for range 1 + f.rand.IntN(3) {
+		pick(f.world, []func(){f.escrows, f.orders, f.replay, f.replay})()
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -291,4 +292,18 @@ func TestSharesArePercentagesOfMoreThanOnePaymentCanMove(t *testing.T) {
 			t.Errorf("another origin is told to expect %d", share)
 		}
 	}
+}
+
+// Nothing tells the griefer's new accounts from the honest ones. The honest payment may wait its turn for all of its time, but the griefer's stay for longer.
+func TestAGriefersNewAccountsLeaveRoomForAPaymentThatWaitsForItsReceiver(t *testing.T) {
+	bugs.Open(t, 420, bugs.Always)
+	a := newAccount()
+	waiting := func(wait time.Duration, amount protocol.Amount) Request {
+		r := a.stranger("W", "L", amount)
+		r.Wait = wait
+		return r
+	}
+	a.fill(func(amount protocol.Amount) Request { return waiting(9*time.Minute, amount) })
+	a.now = a.now.Add(2 * time.Minute)
+	a.expect(t, true, "a newcomer's payment of a thousandth of the account", waiting(2*time.Minute, capital/1000))
 }

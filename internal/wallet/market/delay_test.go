@@ -13,6 +13,7 @@ import (
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/internal/wallet/route"
 	"example.com/relay/internal/wallet/wallettest"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/firms"
 	"example.com/relay/protocol"
 )
@@ -273,6 +274,24 @@ func TestAnHonestConnectorOutlivesASlowNeighbour(t *testing.T) {
 	g.pay(15*time.Minute, protocol.Universal, slow)
 	if used := g.pay(10*time.Minute, protocol.Universal, slow); used["AH HB2"] < 5700 {
 		t.Errorf("the payments went %v", used)
+	}
+}
+
+// "near" is the cheapest way to B and to H, and is prompt. B's wallet holds every payment to it for 400 ms, whoever brings it.
+func TestAReceiverThatStallsCostsAConnectorNoPaymentsElsewhere(t *testing.T) {
+	bugs.Open(t, 418, bugs.Always)
+	g := newGlobe(t)
+	pairs := []protocol.Pair{{From: "A", To: "B", Num: 1, Den: 1, Fee: 100}, {From: "A", To: "H", Num: 1, Den: 1, Fee: 100}}
+	g.Step(g.Peer("near"), g.signed("near", protocol.Listing{Trust: g.trust, Pairs: pairs}))
+	g.offer("AH", "A", "H", 110)
+	toH := func() string {
+		o := &market.Order{Receiver: protocol.Address{Ledger: "H"}, Amount: 1e6, MaxCost: 2e6, MaxLock: time.Hour, Urgency: client.DefaultUrgency}
+		return by(g.Search(o, protocol.Universal, g.now, func(*market.Edge, protocol.Amount) bool { return true }))
+	}
+	before := toH()
+	g.pay(15*time.Second, protocol.Universal, func(string) time.Duration { return 400 * ms })
+	if after := toH(); before != "near" || after != "near" {
+		t.Errorf("payments to H went by %s, and now go by %s", before, after)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -84,6 +85,15 @@ func TestDistanceIsNotTakenForOverload(t *testing.T) {
 func TestOverloadKeepsThoseLetInPrompt(t *testing.T) {
 	m := newMill(t, 100*time.Millisecond, time.Millisecond, 2*overStrain) // At most 1,000 a second.
 	if waiting, transit := m.run(8*time.Second, 20); waiting == 0 || transit < transitTime*3/4 || transit > transitTime*5/4 {
+		t.Errorf("%d wait, and the others take %v", waiting, transit)
+	}
+}
+
+// The same overload, but the queue is in the network, and no machine is short of CPU.
+func TestACongestedNetworkKeepsThoseLetInPrompt(t *testing.T) {
+	bugs.Open(t, 412, bugs.Always)
+	m := newMill(t, 100*time.Millisecond, time.Millisecond, 0)
+	if waiting, transit := m.run(20*time.Second, 20); transit > maxTransit {
 		t.Errorf("%d wait, and the others take %v", waiting, transit)
 	}
 }

@@ -1,0 +1,31 @@
+# The gaps that had no page
+
+**Problem.** The README and the threat model admitted defects that had no page and no test.
+
+**Decision.** Each that breaks [a promise](../lab/check/PROMISES.md) is now a bug, from 410 to 420 in [the list](bugs/README.md). One of those is fixed.
+The rest are in the threat model under [what costs only time or choice](../docs/threat-model.md#what-costs-only-time-or-choice). Two needed runs to decide, which follow.
+
+## Overload and connectors' money
+
+Starving a machine once [cost connectors 28 hops](acceptance.md#starved-on-purpose). We could not make that happen again, with the code of ad940a1. Each row is one run, and the nodes and the driver shared the cores.
+
+| Workload | An hour | Cores | Paid | `connector_lost` | Other breaches |
+|---|---|---|---|---|---|
+| `universal`, seed 23, 20 s | 12 million | 8 | 79% | 0 | None |
+| | 40 million | 8 | 11% | 0 | None |
+| | 12 million | 3 | 19% | 0 | None |
+| … with half the receivers signing 300 ms before the deadline | 12 million | 3 | 6% | 0 | None |
+| … as generated | 12 million | 2 | 1% | 0 | 7 `timely_unpaid` |
+| `tiny`, seed 1, 30 s, with 80 busy loops from 6 s on: the case that lost | 2 million | 1 | 9% | 0 | 52 `held_too_long`, 12 `timely_unpaid` |
+| … with its honest atomic payments made universal | 2 million | 1 | 7% | 0 | 90 `held_too_long`, 44 `timely_unpaid` |
+
+We read three of the last row's unpaid payments. The wallet had answered none of the calls to accept them before their deadlines, and had not said that they were signed. The other rows' were not read.
+
+This is no proof. A process that gets no CPU is as good as paused, and no timeout is safe against a pause that outlasts it. The brief promises a connector its universal claim only within the published bounds for that reason.
+
+## A notary that leaves a verdict out
+
+The threat model said that this could make a refund take 2.1 s. That figure was from before a leader favoured any notary, and the attack had never been run.
+We ran it in the simulator's floods, seeds 1 to 48, always with the largest dust, and with f notaries that have the quickest links and leave the honest payments out of their `Verdicts`.
+No refund was late. The longest took 1.8 s, in a seed that takes 1.7 s with no faulty notary. Some thirty runs with more dust, or dust at other moments, were no worse.
+`TestNotariesThatLeaveOutAVerdictDelayNoRefundUnderDust` keeps one seed.
