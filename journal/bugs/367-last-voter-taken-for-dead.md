@@ -14,4 +14,4 @@
 
 **What it costs.** A member that has just died may be given the longer wait for one more height. The bound is as before, since a faulty member could always vote and then use all that time.
 
-**The tests.** The new test delays one member's votes by 5 ms just before its turn. It failed 20 times in 20 without the fix, and passed 330 in 330 with it. The old one then passed 300 in 300.
+**The tests.** The new test delays one member's votes by 5 ms just before its turn. It failed 20 times in 20 without the fix, and passed 30 in 30 with it. The old one then passed 300 in 300.
