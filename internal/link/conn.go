@@ -41,7 +41,6 @@ type conn struct {
 	paced   bool
 	ctx     context.Context
 	close   context.CancelFunc
-	wake    chan struct{} // Cuts short the pause before dialling.
 
 	older   sync.Once     // Warns that the peer is of an older release.
 	heard   bool          // A message has been read.
@@ -53,13 +52,14 @@ type conn struct {
 	fd           syscall.RawConn // Of that socket.
 	queue, spare []byte
 	writing      bool
+	shown        bool // The dial has got so far that the peer may take it for a link.
 	watched      bool // The mesh's watchdog has it.
 }
 
 func (m *Mesh) newConn(peer *config.Member, inbound bool) *conn {
 	c := &conn{
 		mesh: m, peer: peer.Name, key: peer.Identity(), events: m.events, window: window, inbound: inbound,
-		wake: make(chan struct{}, 1), handled: make(chan struct{}, 1),
+		handled: make(chan struct{}, 1),
 	}
 	if IsUrgent(m.role, peer.Role) {
 		c.events, c.window = m.urgent, urgentWindow
@@ -83,6 +83,27 @@ func (c *conn) post(e Event) {
 	case c.events <- e:
 	case <-c.mesh.ctx.Done():
 	}
+}
+
+// show reports whether a dial is still wanted, just before it proves who we are.
+func (c *conn) show() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.shown = c.ctx.Err() == nil
+	return c.shown
+}
+
+// giveWay ends a dial, and moves what it was to carry to the peer's own connection. It refuses once the dial is shown,
+// since the peer would see a link end. A connection is shown before it is accepted, so both ends cannot give way.
+func (c *conn) giveWay(accepted *conn) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.shown || c.ctx.Err() != nil {
+		return false
+	}
+	c.close()
+	accepted.write(c.queue)
+	return true
 }
 
 // serve runs an authenticated connection until it ends.

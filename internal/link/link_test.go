@@ -103,6 +103,26 @@ func TestMessagesOfAllSizesArriveInOrder(t *testing.T) {
 	client.expect("server", Down{})
 }
 
+func TestAPeerThatCannotBeDialledIsAnsweredWhenItCalls(t *testing.T) {
+	frozen, err := net.Listen("tcp", loopback.Address(t))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer frozen.Close()
+	d := directory(t)
+	d.Member("client").Address = frozen.Addr().String()
+	server, client := start(t, "server", d, true), start(t, "client", d, false)
+	server.send("client", &protocol.Leading{Term: 1})
+	client.send("server", &protocol.Hello{})
+	server.expect("client", &protocol.Hello{})
+	server.send("client", &protocol.Leading{Term: 2})
+	client.expect("server", &protocol.Leading{Term: 1}, &protocol.Leading{Term: 2})
+
+	frozen.Close() // The end of the dial must not end the link.
+	client.send("server", &protocol.Hello{})
+	server.expect("client", &protocol.Hello{})
+}
+
 func TestARestartIsReportedBeforeWhatFollowsIt(t *testing.T) {
 	d := directory(t)
 	server := start(t, "server", d, true)

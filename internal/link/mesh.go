@@ -224,8 +224,9 @@ func (m *Mesh) Handle(e Event, deliver func(from string, message any)) {
 		if slices.ContainsFunc(p.conns, func(c *conn) bool { return c.inbound }) {
 			m.drop(p, deliver)
 		}
-		for _, c := range p.conns {
-			signal(c.wake)
+		// Our own dial may never be answered, and must not hold up a link that works.
+		if len(p.conns) > 0 && p.conns[0].giveWay(e.conn) {
+			p.conns = nil
 		}
 		m.add(p, e.conn)
 	case !slices.Contains(p.conns, e.conn):

@@ -179,7 +179,6 @@ func fdOf(raw net.Conn) syscall.RawConn {
 func (c *conn) dial(want *config.Member, pause time.Duration) {
 	select {
 	case <-time.After(pause):
-	case <-c.wake:
 	case <-c.ctx.Done():
 	}
 	dialer := net.Dialer{KeepAliveConfig: keepAlive}
@@ -192,7 +191,7 @@ func (c *conn) dial(want *config.Member, pause time.Duration) {
 	raw, err := connectSoon(c.ctx, &dialer, want.Address)
 	if err == nil {
 		var socket net.Conn
-		if socket, err = c.mesh.greet(c.ctx, raw, want); err == nil {
+		if socket, err = c.greet(raw, want); err == nil {
 			go c.serve(socket, raw)
 			return
 		}
@@ -205,18 +204,23 @@ func (c *conn) dial(want *config.Member, pause time.Duration) {
 
 // greet makes the dialler's half of a handshake. It checks who has answered before it proves who we are. Otherwise
 // the member that we dialled could pass the bytes on to another, which would end our real link with it for this one.
-func (m *Mesh) greet(ctx context.Context, raw net.Conn, want *config.Member) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+func (c *conn) greet(raw net.Conn, want *config.Member) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(c.ctx, handshakeTimeout)
 	defer cancel()
-	own := m.own.Load()
+	own := c.mesh.own.Load()
 	settings := own.Clone()
 	settings.ServerName = own.ticket(want.Key)
 	settings.VerifyConnection = func(state tls.ConnectionState) error {
-		member, err := m.identify(ctx, state)
-		if err == nil && (member.Name != want.Name || !same(member, want)) {
+		member, err := c.mesh.identify(ctx, state)
+		switch {
+		case err != nil:
+			return err
+		case member.Name != want.Name || !same(member, want):
 			return fmt.Errorf("%s has answered in its place", member.Name)
+		case !c.show():
+			return context.Canceled
 		}
-		return err
+		return nil
 	}
 	socket := tls.Client(raw, settings)
 	return socket, socket.HandshakeContext(ctx)
