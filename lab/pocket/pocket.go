@@ -42,12 +42,13 @@ type Network struct {
 	Nodes map[string]*Node
 }
 
-// A Node is one member. Its Config, Disk and Wrap may be changed while it is stopped.
+// A Node is one member. Its Config, Disk, Wrap and Flags may be changed while it is stopped.
 type Node struct {
 	Config *config.Node
 	Disk   *memdisk.Disk
 	Wrap   func(node.Core) node.Core
-	Ahead  atomic.Int64 // How far its clock is ahead, as a time.Duration.
+	Flags  ledger.Options // For a replica.
+	Ahead  atomic.Int64   // How far its clock is ahead, as a time.Duration.
 
 	stop func()
 }
@@ -84,7 +85,7 @@ func (n *Network) Check(err error) {
 func (n *Network) Start(name string) {
 	one := n.Nodes[name]
 	run := map[config.Role]func(context.Context, *config.Node, node.World) error{
-		config.Replica: ledger.Run, config.Connector: connector.Run, config.Wallet: api.Run,
+		config.Replica: ledger.RunWith(one.Flags), config.Connector: connector.Run, config.Wallet: api.Run,
 	}[one.Config.Self().Role]
 	world := node.World{Disk: one.Disk, Now: func() protocol.Instant { return node.Real().Now().Add(time.Duration(one.Ahead.Load())) }}
 	world.Wrap = one.Wrap

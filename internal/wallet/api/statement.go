@@ -27,9 +27,8 @@ func (s *server) statement(r *request) (any, error) {
 		page, err = s.page(r, account.Account, page.Next, false)
 		_ = http.NewResponseController(r.response).SetWriteDeadline(time.Now().Add(writeTimeout))
 		for _, e := range page.Events {
-			if p := &e.Payment; !until.IsZero() && !p.Updated.Before(until) {
-				page.More = false // The ledger's time never goes back.
-			} else if !p.Updated.Before(from) {
+			// A later page may have earlier times, if an operator has put the ledger's time back.
+			if p := &e.Payment; !p.Updated.Before(from) && (until.IsZero() || p.Updated.Before(until)) {
 				_ = out.Write(statementLine(p, account))
 			}
 		}

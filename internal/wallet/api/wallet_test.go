@@ -70,6 +70,29 @@ func TestAStatement(t *testing.T) {
 	}
 }
 
+func TestAStatementIsWholeAfterTheLedgersTimeIsPutBack(t *testing.T) {
+	n := pocket.New(t, local.Options{})
+	setClocks := func(ahead time.Duration) {
+		n.Restart("A/wallet", func(w *pocket.Node) {
+			n.Stop("A/0")
+			w.Ahead.Store(int64(ahead))
+			n.Nodes["A/0"].Ahead.Store(int64(ahead))
+			n.Nodes["A/0"].Flags.ClockIsRight = true
+			n.Start("A/0")
+		})
+	}
+	const month, lines = 30 * 24 * time.Hour, 210 // More than a page.
+	setClocks(12 * month)
+	refuse(n, "next year", 1)
+	setClocks(0)
+	refuse(n, "today", lines)
+	var text strings.Builder
+	n.Check(n.Wallet("A").Statement(t.Context(), "A:1", time.Time{}, time.Now().Add(month), &text))
+	if got := strings.Count(text.String(), "\n") - 1; got != lines {
+		t.Errorf("the statement has %d lines of %d", got, lines)
+	}
+}
+
 func TestHTTPS(t *testing.T) {
 	n := pocket.New(t, local.Options{})
 	donor := httptest.NewTLSServer(nil) // For its certificate, and a client that trusts it.
