@@ -61,7 +61,7 @@ func (c *counter) recordReply(m wire.Value) *protocol.Reply {
 	case *protocol.Void:
 		slot = body.Slot
 		if c.slots[slot] == nil {
-			c.slots[slot] = &protocol.Escrow{Prepare: protocol.Prepare{Slot: slot, Note: body.Note}, State: protocol.Voided}
+			c.slots[slot] = &protocol.Escrow{Prepare: protocol.Prepare{Slot: slot, Note: body.Note}, State: protocol.Voided, SettledAt: clock}
 		}
 	case *protocol.Find:
 		slot = protocol.Slot{Payer: body.Payer, Key: body.Key}

@@ -22,6 +22,8 @@ type record struct {
 	Writer protocol.PublicKey // Of its letter.
 	Tidy   uint64             // Every payment that had settled by this cursor had a record: see sweep.
 	Asked  bool               // It came when its receiver's offers waited for an answer.
+
+	written protocol.Instant // By the ledger's word. It is not in the note.
 }
 
 func init() { wire.Stored[record]("wallet's record of an incoming payment", 1) }
@@ -29,7 +31,10 @@ func init() { wire.Stored[record]("wallet's record of an incoming payment", 1) }
 func (rec *record) Code(c *wire.Coder) { c.Fields(&rec.Escrow, &rec.Writer, &rec.Tidy, &rec.Asked) }
 
 // names reports whether there is a record, and it is of this escrow rather than of another with the same terms.
-func (rec *record) names(e *protocol.Escrow) bool { return rec != nil && rec.Escrow == e.ID }
+// One that is older than the escrow was left by a thief of our key, for use after the key's revocation.
+func (rec *record) names(e *protocol.Escrow) bool {
+	return rec != nil && rec.Escrow == e.ID && rec.written >= e.PreparedAt
+}
 
 func recordSlot(e *protocol.Escrow) protocol.Slot {
 	return protocol.Slot{Payer: e.Payee, Key: protocol.Hash(e.Terms.ID())}
@@ -41,7 +46,7 @@ func recordIn(shown wire.Value) *record {
 	if !ok || e.State != protocol.Voided {
 		return nil
 	}
-	rec := new(record)
+	rec := &record{written: e.SettledAt}
 	if text, marked := bytes.CutPrefix(e.Note, []byte{recordMark}); !marked || wire.Decode(text, rec) != nil {
 		return nil
 	}
@@ -55,7 +60,7 @@ func (r *Receiver) findRecord(party ledgerclient.Party, e *protocol.Escrow, use 
 
 // keepRecord records an escrow unless its terms have a record already, and passes on the one that stands.
 func (r *Receiver) keepRecord(party ledgerclient.Party, e *protocol.Escrow, l *letter, use func(*record)) {
-	ours := &record{e.ID, l.writer, r.tidy, !r.AutoAccepts(e.Payee)}
+	ours := &record{e.ID, l.writer, r.tidy, !r.AutoAccepts(e.Payee), e.PreparedAt}
 	void := &protocol.Void{Slot: recordSlot(e), Note: wire.Append([]byte{recordMark}, ours)}
 	r.home.DoFor(r.now, party, void, func(reply *protocol.Reply) {
 		r.sweep.gap = r.sweep.gap || reply.Refusal == protocol.DiskFull
@@ -173,7 +178,7 @@ func (r *Receiver) findMark(e *protocol.Escrow, rec *record, use func(*record)) 
 	mark := protocol.Slot{Payer: e.Payee, Key: protocol.Digest("trusted", &e.ID)}
 	r.home.DoFor(r.now, payerOf(e), mark.Find(), func(reply *protocol.Reply) {
 		if reply.Refusal == protocol.OK {
-			rec = &record{Escrow: e.ID, Writer: l.writer}
+			rec = &record{Escrow: e.ID, Writer: l.writer, written: e.PreparedAt}
 		}
 		use(rec)
 	})

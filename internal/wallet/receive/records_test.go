@@ -255,3 +255,15 @@ func TestAPaymentBetweenOurCustomersOutlastsOurKeysGrant(t *testing.T) {
 		}
 	}
 }
+
+// A thief of our key can write a record before the key is revoked, and make the escrow afterwards.
+func TestARecordThatIsOlderThanItsEscrowProvesNothing(t *testing.T) {
+	c, e := newCounter(t), universal(1)
+	c.Show(e)
+	c = c.restarted()
+	c.Counter.Reload(revoke("A/wallet", 0))
+	e.PreparedAt = clock.Add(time.Millisecond)
+	if line := c.history(settled(e, protocol.Executed)); line != "no payment" {
+		t.Errorf("history says: %s", line)
+	}
+}

@@ -54,7 +54,7 @@ func (r *Receiver) sweepPage(reply *protocol.Reply) {
 	for ; untidy < len(page.Escrows) && page.Escrows[untidy].Cursor > s.tidy; untidy++ {
 		e := &page.Escrows[untidy]
 		if rec := recordIn(e); rec != nil {
-			s.tidy = max(s.tidy, rec.Tidy)
+			s.tidy = max(s.tidy, min(rec.Tidy, e.Cursor))
 		}
 	}
 	r.Views("", page.Escrows[:untidy], func([]*client.Payment) {
