@@ -125,8 +125,14 @@ func coarse(t protocol.Instant) protocol.Instant {
 
 func (w *Wallet) changed(m *protocol.Changes) {
 	w.market.Record(m.Charters)
+	// The stream's cursor is past all of these already, and what came ahead of its turn may be told before them.
+	releases := make([]func(), len(m.Escrows))
+	for i := range m.Escrows {
+		releases[i] = w.home.HoldCursor(&m.Escrows[i])
+	}
 	w.receiver.LearnRecords(m.Escrows)
 	for i := range m.Escrows {
+		releases[i]()
 		w.market.Busy()
 		e := &m.Escrows[i]
 		w.furthest = max(w.furthest, e.Cursor)

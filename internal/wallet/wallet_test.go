@@ -44,3 +44,27 @@ func TestAConnectorCannotTakeACustomersName(t *testing.T) {
 		t.Error("another customer's call makes a view of it")
 	}
 }
+
+// A change may come ahead of its turn, and a customer resumes from the highest cursor that it has seen.
+func TestNoEventsCursorPassesAChangeThatIsYetToBeTold(t *testing.T) {
+	w, err := New(wallettest.New(t).Config, wallettest.Clock)
+	if err != nil {
+		t.Fatal(err)
+	}
+	gift := func(cursor uint64) protocol.Escrow {
+		transfer := protocol.Prepare{Slot: protocol.Slot{Payer: "stranger"}, Payee: "1", Amount: protocol.Amount(cursor)}
+		return protocol.Escrow{ID: protocol.EscrowID{byte(cursor)}, Prepare: transfer, State: protocol.Executed, Cursor: cursor}
+	}
+	w.Step(wallettest.Clock, "A/0", &protocol.Leading{Term: 1})
+	w.Step(wallettest.Clock, "A/0", &protocol.Changes{Stream: 1, Live: true, Cursor: 10})
+	w.Step(wallettest.Clock, "A/0", &protocol.Changes{Stream: 1, Live: true, Cursor: 13, Escrows: []protocol.Escrow{gift(20), gift(11), gift(12)}})
+	var cursors []uint64
+	for _, item := range w.Ready(wallettest.Clock).Notify {
+		if e, ok := item.(client.Event); ok {
+			cursors = append(cursors, e.Cursor)
+		}
+	}
+	if want := []uint64{10, 11, 12}; !slices.Equal(cursors, want) {
+		t.Errorf("the events' cursors are %v, and not %v", cursors, want)
+	}
+}
