@@ -223,6 +223,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [365](365-stolen-operators-key.md) | C | After the guide's steps for a stolen operator's key, the thief can still issue money | a tester of the operator's tools | fixed | `TestAThiefCannotIssueAfterTheGuidesStepsForAnOperatorsKey` |
 | [366](366-accept-says-failed.md) | B | `relay accept` reports a plain failure for an offer that it has signed for, and that is then paid | a tester of the clients | fixed | `TestAcceptDoesNotReportAnOfferThatWasSignedForAsAFailure` |
 | [367](367-last-voter-taken-for-dead.md) | E | A distant notary whose votes come last is taken for dead, so its turn fails and verdicts wait | a run of the tests | fixed | `TestAMemberWhoseVotesComeLastIsNotTakenForDead` |
+| [368](368-undialable-peer.md) | A | A connector or wallet that cannot be dialled never gets back to its ledgers after a restart, and the connector loses money | a tester of the ledger | fixed | `TestAPeerThatCannotBeDialledIsAnsweredWhenItCalls` |
+| [369](369-paid-receiver-said-not-to-have-signed.md) | B | A sender is told that the receiver never signed, though it signed and was paid | a tester of the clients | fixed | `TestStories` |
 | [370](370-fifth-key.md) | A | After a notary's fourth key no committee is founded for its next, so replacing two notaries in turn strands money | a tester of the operator's tools | fixed | `TestANotarysFifthKeyGetsASeat` |
 | [371](371-link-stays-with-a-hung-peer.md) | D | When a node hangs and is moved to a new address, the others go on writing to the old one | a tester of the operator's tools | fixed | `TestALinkFollowsAPeerThatHasMoved` |
 | [372](372-dust-uses-up-a-wallets-ration.md) | E | When a committee's disks are at their floor, one customer's dust can have its wallet's other acceptances ignored | a developer of the notary | **open** | `TestDustDoesNotUseUpAWalletsRationAtTheFloor` |
@@ -262,5 +264,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [431](431-one-slow-caller.md) | D | One connector whose clock is two minutes slow keeps a lone replica from serving after a restart | a tester of the ledger | fixed | `TestALoneReplicaWaitsOnlyForThePartOfALeapThatItsCallersDispute` |
 | [432](432-only-connector-far-behind.md) | D | If a lone replica's only connector has a clock that is hours behind, a restart after a long idle time waits a sixtieth of that | a tester of the ledger | **open** | `TestALoneReplicaIsNotHeldUpByItsOnlyConnectorsClock` |
 | [433](433-frozen-pair-and-empty-third.md) | A | Two frozen replicas take the word of an empty third disk that they were not replaced, and serve without a confirmed transfer | a tester of the ledger | fixed | `TestTwoFrozenReplicasDoNotTakeTheWordOfAnEmptyThird` |
+| [450](450-cursor-passes-untold-outcomes.md) | B | A stream's cursor passes outcomes that it has not told, so a client that resumes never hears of them | a tester of the clients | fixed | `TestNoEventsCursorPassesAChangeThatIsYetToBeTold` |
+| [451](451-thief-plants-a-record.md) | C | A thief that left a record before its key was revoked can pay in another's name afterwards | a tester of the clients | fixed | `TestARecordThatIsOlderThanItsEscrowProvesNothing` |
+| [452](452-statement-after-time-set-back.md) | B | After a ledger's time is put back, a statement with an end date leaves out payments | a tester of the ledger | fixed | `TestAStatementIsWholeAfterTheLedgersTimeIsPutBack` |
 
 <!-- lab/bugs/list ends here. -->

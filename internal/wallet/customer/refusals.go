@@ -64,8 +64,8 @@ var explanations = map[protocol.Refusal]string{
 	protocol.Declined:           "the receiver declined",
 	protocol.NeedsApproval:      "the receiver has stopped accepting payments automatically",
 	protocol.Withdrawn:          "the payment was stuck on its way, and was called off",
-	protocol.Stalled:            "took its escrow and did not pass the payment on as agreed",
-	protocol.DeadlinePassed:     "the deadline passed without the receiver's signature",
+	protocol.Stalled:            "took its escrow and did not pass the payment on, or the signature back, as agreed",
+	protocol.DeadlinePassed:     "the deadline passed, and no signature came back from the receiver",
 	protocol.Expired:            "the deadline passed before any money was locked",
 }
 
