@@ -56,6 +56,7 @@ func (c *Connector) admit(payment protocol.PaymentID, ledger string, r liquidity
 // adopt counts money that another run locked. We have only the outgoing ledger's word for that, so it takes only that
 // ledger's room. If it shows more than we could have carried, we forget the forward. A claim needs none.
 func (c *Connector) adopt(f *forward, out *locked) {
+	c.doubts.outgoingHeld(c.now, f)
 	if f.allotment != nil {
 		return
 	}

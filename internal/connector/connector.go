@@ -59,6 +59,7 @@ type Connector struct {
 	waiters   map[proposalKey]*waiter
 	lapses    node.Delays[*hold]
 	forwards  map[protocol.Hash]*forward // By the key of the onward slot.
+	doubts    doubts
 	consents  consents
 	room      room // For the payments that we have admitted, until their incoming escrows settle.
 
@@ -74,7 +75,7 @@ func New(c *config.Node, now protocol.Instant) (*Connector, error) {
 		accounts: map[string]*account{}, forged: flow.Limit{PerSecond: 1, Burst: 1},
 		proposals: map[proposalKey]*hold{}, forwards: map[protocol.Hash]*forward{}, room: newRoom(),
 		consents: consents{given: map[protocol.PaymentID][]*consent{}}, waiters: map[proposalKey]*waiter{},
-		lapses: node.Delays[*hold]{Wait: holdTime},
+		lapses: node.Delays[*hold]{Wait: holdTime}, doubts: newDoubts(),
 	}
 	cn.ledgers = ledgerclient.NewSet(c.Network, &cn.out)
 	if err := cn.Configure(now, c); err != nil {
@@ -133,6 +134,7 @@ func (c *Connector) addCharter(source string, m *protocol.Charter) {
 func (c *Connector) Ready(now protocol.Instant) node.Effects {
 	c.now = now
 	c.serveWaiters()
+	c.promptLedgers()
 	c.announceRoom()
 	c.consents.send(&c.out)
 	c.saveIssued()

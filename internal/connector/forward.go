@@ -23,6 +23,8 @@ type forward struct {
 	rooms     []*room // Those in which it has that place.
 	adopted   *locked // If another run filled the slot.
 	tracing   bool    // It waits for the other ledgers to say that none has the slot filled.
+	outHeld   bool    // We have seen the outgoing escrow prepared,
+	aborted   bool    // and the incoming one refunded.
 
 	advance *liquidity.Advance // If we locked early.
 	consent *consent           // If we have consented.
@@ -105,6 +107,7 @@ func (c *Connector) incomingSettled(a *account, e *protocol.Escrow) {
 	}
 	f.in.State = e.State
 	f.leave(&c.room)
+	c.doubts.incomingSettled(c.now, f)
 	if !f.to.chosen {
 		delete(f.to.outgoing, f.key)
 		c.untrack(f)

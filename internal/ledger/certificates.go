@@ -26,6 +26,8 @@ const (
 	// within sweepMargin of their deadlines: a notary would start on those, out of their payers' turn.
 	sweepLimit  = 1024
 	sweepMargin = 3 * time.Second
+	// maxPrompts is how often a connector may have us ask about one escrow: once if it stays unbacked, and once on seeing its abort.
+	maxPrompts = 2
 	// answerTime is what the notaries share of each round, beyond their turns, while any escrow is overdue.
 	answerTime = 16 * time.Millisecond
 	// quietTicks without a Down is taken to mean that a notary's link is up again.
@@ -53,7 +55,8 @@ type certificates struct {
 	// strays are payments that were said to be decided, and had no escrow here. One that is locked early may yet come.
 	strays                     flow.Recent[protocol.PaymentID, bool]
 	strayAborts, strayExecutes flow.Limit
-	missed                     []protocol.PaymentID // Those that have come since the last round.
+	missed                     []protocol.PaymentID      // Those that have come since the last round, and those that were prompted.
+	prompted                   map[protocol.EscrowID]int // How often each held escrow's payer has had us ask about it.
 	bearers                    map[protocol.PublicKey]*caller
 }
 
@@ -90,6 +93,7 @@ func (l *leader) startVerdicts() {
 	l.certificates.tally = verdicts.New(l.awaits, &l.certificates.verified)
 	limit := flow.Limit{PerSecond: strayRate, Burst: strayRate}
 	l.certificates.strays.Size, l.certificates.strayAborts, l.certificates.strayExecutes = strayKept, limit, limit
+	l.certificates.prompted = map[protocol.EscrowID]int{}
 	l.book.ResetOverdue()
 	for _, charter := range l.book.Charters() {
 		l.meet(&charter.Committee)
@@ -134,6 +138,15 @@ func (l *leader) tickVerdicts() {
 		if n.through == protocol.Present && l.ticks >= n.tick {
 			n.through = l.book.Cursor()
 		}
+	}
+}
+
+// prompt takes note that a connector has tried to void a slot that holds an escrow. It does so when it
+// has reason to think that the payment is aborted, and that we were never told, or only before the escrow came.
+func (v *certificates) prompt(e *protocol.Escrow) {
+	if e.State == protocol.Prepared && e.Terms.Mode == protocol.Atomic && v.prompted[e.ID] < maxPrompts {
+		v.prompted[e.ID]++
+		v.missed = append(v.missed, e.Terms.ID())
 	}
 }
 
@@ -219,6 +232,7 @@ func (v *certificates) changed(e *protocol.Escrow) *verdicts.Roll {
 	}
 	id := e.Terms.ID()
 	if e.State != protocol.Prepared {
+		delete(v.prompted, e.ID)
 		return v.tally.Settled(id)
 	}
 	if v.strays.Get(id) {

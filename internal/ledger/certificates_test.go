@@ -208,3 +208,19 @@ func TestAVerdictDoesNotWaitForDustToSettle(t *testing.T) {
 	}
 	c.await("the dust's refunds", time.Minute, func() bool { return b.HeldCount() == 0 })
 }
+
+func TestAConnectorsVoidOfAHeldEscrowRaisesAQuestion(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0).up()
+	carol, notary := c.member("carol"), c.member("n3")
+	carol.ok(ours.charter(c.now.Add(time.Hour)))
+	p := escrow(protocol.Atomic, slot("carol", 0), "3", c.now.Add(time.Minute))
+	carol.ok(p)
+	for voids := range maxPrompts + 2 {
+		c.pass(time.Second)
+		if asked := len(heard[*protocol.Ask](notary)); asked != min(voids, maxPrompts) {
+			t.Errorf("%d questions after %d voids", asked, voids)
+		}
+		carol.ask(&protocol.Void{Slot: p.Slot})
+	}
+}

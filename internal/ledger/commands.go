@@ -275,6 +275,9 @@ func (l *leader) finish(m *command, result book.Result) {
 	if _, bar := m.Body.(*protocol.Bar); bar && result.Refusal == protocol.OK {
 		l.certificates.arrivals++ // The wallet will decline it, and any other wallet can make it do so.
 	}
+	if _, void := m.Body.(*protocol.Void); void && m.caller.connector && result.Escrow != nil {
+		l.certificates.prompt(result.Escrow)
+	}
 	if m.bare {
 		return
 	}

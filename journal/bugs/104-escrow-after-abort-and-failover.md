@@ -1,17 +1,18 @@
 # 104. After a change of leader, a connector's escrow stays locked until the deadline though its payment is aborted
 
-- State: open
+- State: fixed
 - Class: E
 - Takes: an ordinary fault
 - Found by: the opening review
-- Tests: `TestAnEscrowThatFollowsItsAbortIsRefundedThoughItsLedgerHasANewLeader`
+- Tests: `TestAnEscrowThatFollowsItsAbortIsRefundedThoughItsLedgerHasANewLeader`, `TestTheOutgoingLedgerIsPromptedOnlyIfItMayHaveMissedAnAbort`
 
-**Seen at ccfae1d** (simulator): "five minutes after the abort, 101 of c0's is still locked"; 1 of 1 run (deterministic), 0.4 s; the control with the same leader passes.
+**How it showed.** A connector was paused, and the sender withdrew. The next ledger heard of the abort while it held nothing, and then changed its leader. The connector resumed and forwarded. Its escrow stayed locked until the deadline, here nine minutes and usually 30 s. Nothing was lost.
 
-**How it shows.** A connector is paused, and the sender withdraws. The next ledger hears of the abort while it holds nothing, and then changes its leader. The connector resumes and forwards. Its escrow stays locked until the deadline, here nine minutes and usually 30 s. Nothing is lost.
+**Cause.** Verdicts that matched nothing are only in the leader's memory, and a new leader's one sweep covers only the escrows that it held when it took over. So nothing asked about a later escrow before its deadline.
 
-**Promise broken.** protocol.md, "A ledger": "It remembers recent verdicts that matched nothing, and asks at once if their escrows arrive." No numbered promise is broken.
+**The fix.** It is that of [bug 103](103-decline-names-one-ledger.md): the connector sees its incoming escrow refunded, and has the outgoing ledger ask. If it locked early there may be no incoming escrow, so it does the same when none has come after 2 s. Neither rests on what a leader remembers.
+Asking once about every escrow that is 10 s old was tried too. It lets dust cause questions beyond its payer's share, and was dropped.
 
-**Cause.** Those verdicts are `certificates.strays` (`ledger/certificates.go`), which is only in the leader's memory. `startVerdicts` begins it empty, and the new leader's one sweep covers only escrows that it held when it took over. So nothing asks about a later escrow before its deadline.
+**What it costs.** One command and one question for each early escrow that stays unbacked for 2 s. A connector that dies between its forward and its void leaves that escrow until the deadline.
 
-**A way to fix it.** Sweep held atomic escrows every 10 s (two lines in `tickVerdicts`). Tried: this test passes, and so does the one for a decline that names one ledger. The cost under load was not measured, so sweep only old escrows. That also covers verdicts that `strayRate` or `strayKept` dropped.
+**The tests.** Without the fix, 101 of the connector's was still locked five minutes after the abort. With it nothing is. That test is the case that first showed it, in the simulator.
