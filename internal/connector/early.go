@@ -32,7 +32,9 @@ func (c *Connector) lock(origin string, m *protocol.Lock) {
 	}
 	// The incoming escrow's command leaves when the Lock does, and then takes a commit and its news.
 	bounds := f.from.ledger.Ledger.Bounds()
-	f.advance = to.early.Advance(c.now, origin, f.leg.Out.Amount, bounds.Commit+2*bounds.Message, to.free(), to.free()+to.pool.Held())
+	// Each later connector will forward our escrow, and cannot tell that nothing backs it. So the origin answers to us for theirs too.
+	escrows := protocol.Amount(max(len(m.Route.Letters)-1, 1))
+	f.advance = to.early.Advance(c.now, origin, escrows*f.leg.Out.Amount, bounds.Commit+2*bounds.Message, to.free(), to.free()+to.pool.Held())
 	if f.advance != nil {
 		c.track(f, to)
 		c.forward(f)

@@ -270,3 +270,19 @@ func TestTheTermsThatFindTheirSlotSpentAreToldSo(t *testing.T) {
 		t.Errorf("it says %+v", d.progress)
 	}
 }
+
+func TestALockCountsOnceForEachConnectorOfItsRoute(t *testing.T) {
+	for connectors := 1; connectors < protocol.MaxHops; connectors++ {
+		most := money / 4 / protocol.Amount(connectors)
+		for amount, want := range map[protocol.Amount]bool{most: true, most + 1: false} {
+			d := earlyDesk(t)
+			p := d.plan(amount)
+			for len(p.Legs) < connectors {
+				p.Legs, p.Readers = append(p.Legs, protocol.Leg{Out: p.Legs[0].Out}), append(p.Readers, p.Readers[0])
+			}
+			if locked := d.sendLock(d.postbox.Attempt(p).Locks[0]) != nil; locked != want || d.progress != nil {
+				t.Errorf("%d through %d connectors: locked early is %v, and it says %+v", amount, connectors, locked, d.progress)
+			}
+		}
+	}
+}

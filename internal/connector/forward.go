@@ -271,6 +271,9 @@ func (c *Connector) secure(f *forward, key proposalKey, in protocol.Hop) protoco
 	if refusal == protocol.OK && !f.in.Route.Valid() { // Only a lying ledger shows one, and it could end our link to the next.
 		refusal = protocol.Malformed
 	}
+	if refusal == protocol.OK && terms.NeedsConsents() && len(f.in.Route.Letters) < 2 {
+		refusal = protocol.BadLetter // None is left for the receiver, so whoever locked early may not have counted our escrow.
+	}
 	placed := agreed != nil && agreed.place.Party == f.place.Party && c.room.fitsBytes(f.place) && f.to.room.fitsBytes(f.place)
 	if refusal == protocol.OK && !placed && !c.fits(f.to, f.place) {
 		refusal = protocol.OverLimit
