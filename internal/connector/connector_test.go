@@ -262,7 +262,7 @@ func TestRecordsOutliveARestart(t *testing.T) {
 	for want, disk := range map[protocol.Refusal]vfs.FS{protocol.OK: disk, protocol.OverLimit: vfs.NewMem()} {
 		d = newDesk(t, disk)
 		d.fund(d.propose(7, 60_000, 50_000, protocol.OK))
-		d.propose(1, 2000, 1000, want)
+		d.propose(1, 4000, 2000, want) // Too much for a light newcomer.
 	}
 }
 

@@ -1,17 +1,17 @@
 # 105. One unanswered payment of 38% of a connector's account shuts its corridor to newcomers, even for a cent
 
-- State: open
+- State: fixed
 - Class: E
 - Takes: plain use
 - Found by: the opening review
-- Tests: `TestOneUnansweredPaymentDoesNotCloseACorridor`
+- Tests: `TestOneUnansweredPaymentDoesNotCloseACorridor`, `TestAFewHeavyPaymentsLeaveRoomForLightOnes`
 
-**Seen at ccfae1d** (simulator): "with 62000 of the connector's 100,000 free, an honest payment of one cent ends so: refused, over_limit"; 1 of 1, 0.3 s. The control (20%) passes.
+**How it showed.** One customer ordered one payment with a deadline of nine minutes, and its receiver never answered. Until then, payments on that corridor failed if they were of the same class and their parties had no record, even for a cent.
 
-**How it shows.** One customer orders one payment with a deadline of nine minutes, and its receiver never answers. Until then, payments on that corridor fail if they are of the same class and their parties have no record. It costs the customer nothing. Other classes are counted apart.
+**Cause.** The room between the limit for heavy parties and that for newcomers is meant for small payments. But the first payment in an idle corridor may take 60% of what is free, and every limit then falls with the free money. So heavy payments could hold more than a newcomer's whole limit. Two could do it without that exemption, if the second was of another class.
 
-**Promise broken.** The brief's "Liquidity lockup. A few stalled payments...". The code follows the rule in liquidity.md, so this is a flaw of design. The threat model admits it only for "a griefer with endless new accounts".
+**The fix.** Each bucket counts what it holds for heavy parties. Whatever that is, a corridor's light newcomers may hold 1/16 of the free money, as long as the light holdings alone are within each limit. The largest payment is as large as before.
 
-**Cause.** `reputation` (record.go) exempts the first payment in an idle corridor from `heavy`, so it may take 60% of what is free. Newcomers fit only while the corridor holds under 60% of what is *left*, which is 37% of the account. So one payment takes the room that `heavy` keeps for small ones.
+**What it costs.** A griefer with endless new accounts can have that sixteenth too. Escrows that a connector finds at its start count as heavy, so a restart in a siege can give it that once more.
 
-**A way to fix it.** Not tried. Count one party's holdings against light newcomers only up to the `heavy` limit, in the wider buckets too. Or drop the exemption for long deadlines, which lowers the largest such payment to 35%; the test allows that.
+**The tests.** Without the fix neither payment of a cent was paid, with 62,000 of 100,000 free. With it both are paid. That test is the case that first showed it, in the simulator. `TestRecordsOutliveARestart` used this bug to fill its corridor, and now asks for an amount that is not light.

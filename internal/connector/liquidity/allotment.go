@@ -10,6 +10,7 @@ type Allotment struct {
 	amount        protocol.Amount
 	risk          float64
 	since         protocol.Instant
+	heavy         bool // See holding.
 	onSendersWord bool
 	uses          []*Use[corridor] // If it is prompt, and locked.
 }
@@ -17,13 +18,13 @@ type Allotment struct {
 // Adopt counts an escrow that was prepared before we started.
 func (p *Pool) Adopt(preparedAt protocol.Instant, r Request) *Allotment {
 	keys := p.keys(preparedAt, &r)
-	a := p.allot(preparedAt, &r, &keys, &[kinds]*holding{})
+	a := p.allot(preparedAt, &r, &keys, &[kinds]*holding{}, r.Amount > p.money/lightness)
 	a.Lock(preparedAt)
 	return a
 }
 
-func (p *Pool) allot(now protocol.Instant, r *Request, keys *[kinds]key, found *[kinds]*holding) *Allotment {
-	a := &Allotment{pool: p, keys: *keys, amount: r.Amount, risk: r.risk(), since: now}
+func (p *Pool) allot(now protocol.Instant, r *Request, keys *[kinds]key, found *[kinds]*holding, heavy bool) *Allotment {
+	a := &Allotment{pool: p, keys: *keys, amount: r.Amount, risk: r.risk(), since: now, heavy: heavy}
 	p.held[a.class()] += a.amount
 	for kind, h := range found {
 		if Kind(kind) == NextHop && r.NextHop == "" {
@@ -33,6 +34,9 @@ func (p *Pool) allot(now protocol.Instant, r *Request, keys *[kinds]key, found *
 			h = p.holding(keys[kind])
 		}
 		h.amount, h.allotments, h.risk = h.amount+a.amount, h.allotments+1, h.risk+a.risk
+		if a.heavy {
+			h.heavy += a.amount
+		}
 		a.holdings[kind] = h
 	}
 	return a
@@ -61,6 +65,9 @@ func (a *Allotment) leave(kind Kind) {
 	}
 	a.holdings[kind] = nil
 	h.amount, h.allotments, h.risk = h.amount-a.amount, h.allotments-1, h.risk-a.risk
+	if a.heavy {
+		h.heavy -= a.amount
+	}
 	if h.allotments == 0 {
 		*h = holding{}
 		delete(a.pool.holdings, a.keys[kind])

@@ -81,6 +81,10 @@ var width = [...]uint64{Corridor: 2, Origin: 4, Destination: 4, NextHop: 4, Ever
 // this than the rest, since it can invent destinations.
 var quiet = [...]protocol.Amount{Origin: 32, Destination: 8, NextHop: 8, Everyone: 8}
 
+// Heavy payments can come to hold more than a newcomer's whole limit, as the first in a corridor or as the free money
+// shrinks. Whatever they hold, a corridor's light newcomers may have one part in this many of what is free.
+const keptLight = 16
+
 // A key names a bucket or a party. Pseudonyms count only within their origin, so
 // a wallet that lies can harm none but its own customers.
 type key struct {
@@ -110,9 +114,12 @@ func (p *Pool) keys(now protocol.Instant, r *Request) [kinds]key {
 // A holding is what one bucket or party has now.
 type holding struct {
 	amount     protocol.Amount
+	heavy      protocol.Amount // The part that was let in for parties who were neither light nor known.
 	allotments int
 	risk       float64 // The value × time that its allotments could cost at worst.
 }
+
+func (h *holding) light() protocol.Amount { return h.amount - h.heavy }
 
 // A Pool rations one account. It does not know the balance: callers say what is free.
 type Pool struct {
@@ -182,13 +189,14 @@ func (p *Pool) admit(now protocol.Instant, r *Request, free protocol.Amount) Dec
 			return d
 		}
 	}
-	d.Allotment = p.allot(now, r, &keys, &found)
+	heavy := d.Reputation == Heavy || d.Reputation == Newcomer && r.Amount > free/lightness
+	d.Allotment = p.allot(now, r, &keys, &found, heavy)
 	d.Allotment.onSendersWord = d.Reputation == knownSender
 	return d
 }
 
 func (p *Pool) judge(now protocol.Instant, r *Request, keys *[kinds]key, held *[kinds]holding, free protocol.Amount) Decision {
-	room := func(s Reputation) (least protocol.Amount, full Kind) {
+	room := func(s Reputation, light bool) (least protocol.Amount, full Kind) {
 		least = protocol.MaxAmount
 		for kind, w := range width {
 			limit := percent(free, p.percentage(s)*w/2)
@@ -196,14 +204,17 @@ func (p *Pool) judge(now protocol.Instant, r *Request, keys *[kinds]key, held *[
 			if Kind(kind) != Corridor {
 				left = max(left, min(left+limit, free/quiet[kind]-held[Corridor].amount))
 			}
+			if light {
+				left = max(left, min(limit-held[kind].light(), free/keptLight-held[Corridor].light()))
+			}
 			if left < least {
 				least, full = left, Kind(kind)
 			}
 		}
 		return least, full
 	}
-	heavy, _ := room(Heavy)
-	light, _ := room(Newcomer)
+	heavy, _ := room(Heavy, false)
+	light, _ := room(Newcomer, held[Corridor].allotments > 0)
 	if held[Corridor].allotments > 0 {
 		light = min(light, free/lightness)
 	}
@@ -212,12 +223,12 @@ func (p *Pool) judge(now protocol.Instant, r *Request, keys *[kinds]key, held *[
 		d.Full = Proposals
 		return d
 	}
-	left, full := room(d.Reputation)
+	left, full := room(d.Reputation, d.Reputation == Newcomer && r.Amount <= free/lightness)
 	if r.Amount > left {
 		// A record is put at stake only when the payment needs it.
 		if s, ok := p.vouch(now, r, keys, held, d.Reputation); ok {
 			d.Reputation = s
-			left, full = room(s)
+			left, full = room(s, false)
 		}
 	}
 	d.Full = kinds

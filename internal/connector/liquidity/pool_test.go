@@ -307,3 +307,28 @@ func TestAGriefersNewAccountsLeaveRoomForAPaymentThatWaitsForItsReceiver(t *test
 	a.now = a.now.Add(2 * time.Minute)
 	a.expect(t, true, "a newcomer's payment of a thousandth of the account", waiting(2*time.Minute, capital/1000))
 }
+
+func TestAFewHeavyPaymentsLeaveRoomForLightOnes(t *testing.T) {
+	for name, hold := range map[string]func(*account){
+		"the largest that is let in": func(a *account) { a.expect(t, true, "60%", a.stranger("W", "L", 60_000)) },
+		"one within its limit, and then another class takes the free money": func(a *account) {
+			a.lock(a.stranger("W", "L", 1))
+			a.expect(t, true, "34%", a.stranger("W", "L", 34_000))
+			long := a.stranger("W", "L", 39_000)
+			long.Wait = time.Minute
+			a.expect(t, true, "60% of the rest", long)
+		},
+		"one from before a restart": func(a *account) {
+			a.Adopt(a.now, a.stranger("W", "L", 60_000))
+			a.free -= 60_000
+		},
+	} {
+		a := newAccount()
+		hold(a)
+		free := a.free
+		a.expect(t, false, name+": another heavy one", a.stranger("W", "L", free/16))
+		if got := a.besiege("W", "L"); got < free/18 || got > free/16 {
+			t.Errorf("%s: light newcomers got %d of the %d that was free, and should get a 17th", name, got, free)
+		}
+	}
+}
