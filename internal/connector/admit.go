@@ -24,7 +24,7 @@ func (c *Connector) request(origin string, terms *protocol.Terms, leg *protocol.
 	if network.Is(leg.Out.Payee, config.Connector) {
 		r.NextHop = leg.Out.Payee
 	}
-	r.Wait = max(terms.Deadline.Sub(c.now), 0)
+	r.Wait, r.Due = max(terms.Deadline.Sub(c.now), 0), max(terms.Deadline, leg.Out.Expiry)
 	if l := network.Ledger(leg.Out.Ledger); l != nil && leg.Out.Expiry != 0 {
 		onward := onwardGaps * protocol.SafeGap(l.Bounds(), l.Bounds(), c.settings.Downtime.Duration)
 		r.Wait = max(r.Wait, leg.Out.Expiry.Sub(c.now)-onward)

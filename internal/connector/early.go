@@ -36,6 +36,7 @@ func (c *Connector) lock(origin string, m *protocol.Lock) {
 	escrows := protocol.Amount(max(len(m.Route.Letters)-1, 1))
 	f.advance = to.early.Advance(c.now, origin, escrows*f.leg.Out.Amount, bounds.Commit+2*bounds.Message, to.free(), to.free()+to.pool.Held())
 	if f.advance != nil {
+		f.advance.Until(m.Terms.Deadline)
 		c.track(f, to)
 		c.forward(f)
 	}

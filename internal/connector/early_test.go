@@ -286,3 +286,17 @@ func TestALockCountsOnceForEachConnectorOfItsRoute(t *testing.T) {
 		}
 	}
 }
+
+func TestAWalletMayLockEarlyAfterItsCommitteesOutage(t *testing.T) {
+	d := earlyDesk(t)
+	out := d.sendLock(d.postbox.Attempt(d.plan(money / 5)).Locks[0])
+	d.clock = d.clock.Add(3 * time.Hour)
+	d.refund(*out)
+	for _, r := range d.requests { // Or the ledgers would seem slow.
+		d.step("A/0", &protocol.Reply{Tag: r.Tag})
+		d.step("B/0", &protocol.Reply{Tag: r.Tag})
+	}
+	if d.sendLock(d.postbox.Attempt(d.plan(money / 5)).Locks[0]) == nil {
+		t.Errorf("it does not lock early, and says %+v", d.progress)
+	}
+}

@@ -1,17 +1,17 @@
 # 107. A three-hour outage of a committee costs an honest corridor its standing consent for days
 
-- State: open
+- State: fixed
 - Class: E
 - Takes: an ordinary fault
 - Found by: the opening review
-- Tests: `TestAMerchantIsPayableInASiegeTwoDaysAfterAnOutage`
+- Tests: `TestAMerchantIsPayableInASiegeTwoDaysAfterAnOutage`, `TestAnOutageIsHeldAgainstNoParty`, `TestAnOutageEmptiesNoAllowance`, `TestAWalletMayLockEarlyAfterItsCommitteesOutage`
 
-**Seen at ccfae1d** (simulator): "prompt: refused, over_limit by c" two days after a 3 h outage; 1 of 1 run (deterministic), 0.2 s; an outage of 5 s passes.
+**How it showed.** One prompt payment, of a quarter of a connector's account, was under way when its committee lost its quorum for three hours. Two days after all was well, that merchant still could not be paid during a siege.
 
-**How it shows.** One prompt payment, of a quarter of a connector's account, is under way when its committee loses its quorum for three hours. Two days after all is well, that merchant still cannot be paid during a siege. Without a siege nothing shows.
+**Cause.** A corridor's bucket drained for as long as the money was held, and refills at 1% of the account a second. Here that took 25 times the outage. The allowance for locking early, and a receiver's credit, were charged in the same way.
 
-**Promise broken.** liquidity.md: "A merchant that must be payable during a siege should accept automatically." The threat model lists this as a known gap ("until they earn it back"), but not that it can take days.
+**The fix.** All three stop at the payment's deadline, or in universal mode at our escrow's expiry. No wallet or customer can keep the money beyond that, so no abuse becomes cheaper.
 
-**Cause.** `Privilege.bucket` (`liquidity/privilege.go`) lets `missing` grow for as long as the money is held, and refills 1% of the account a second. Here that is 25 times the outage, or 75 hours. `prompt.go` assumes an overdraft of at most 8 s, as if every payment ended by its deadline. So by the code the origin's bucket empties too, for all its destinations.
+**What it costs.** Nothing that was measured. The time up to the deadline still counts, since a connector cannot tell who stalled a payment. By arithmetic, a quarter of an account that is held for 60 s takes 25 minutes to earn back.
 
-**A way to fix it.** Cap `missing`. Tried at 60 s of the account: the test passes. Or stop the draining at the payment's deadline, beyond which neither wallet can be the cause. Locking early uses the same `Privilege`, so check that a cap makes no abuse cheaper there.
+**The tests.** Without the fix the prompt payment was refused as `over_limit`, two days after the outage. With it the merchant is paid. The first test is the case that first showed it, in the simulator. The others are for the siblings. The second and the last each failed with its part of the fix taken out.

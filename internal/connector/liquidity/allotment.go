@@ -1,6 +1,10 @@
 package liquidity
 
-import "example.com/relay/protocol"
+import (
+	"time"
+
+	"example.com/relay/protocol"
+)
 
 // An Allotment is one payment's part of a pool, from its proposal until it settles.
 type Allotment struct {
@@ -9,7 +13,7 @@ type Allotment struct {
 	holdings      [kinds]*holding // Nil where it does not count, or no longer.
 	amount        protocol.Amount
 	risk          float64
-	since         protocol.Instant
+	since, due    protocol.Instant
 	heavy         bool // See holding.
 	onSendersWord bool
 	uses          []*Use[corridor] // If it is prompt, and locked.
@@ -24,7 +28,7 @@ func (p *Pool) Adopt(preparedAt protocol.Instant, r Request) *Allotment {
 }
 
 func (p *Pool) allot(now protocol.Instant, r *Request, keys *[kinds]key, found *[kinds]*holding, heavy bool) *Allotment {
-	a := &Allotment{pool: p, keys: *keys, amount: r.Amount, risk: r.risk(), since: now, heavy: heavy}
+	a := &Allotment{pool: p, keys: *keys, amount: r.Amount, risk: r.risk(), since: now, due: r.Due, heavy: heavy}
 	p.held[a.class()] += a.amount
 	for kind, h := range found {
 		if Kind(kind) == NextHop && r.NextHop == "" {
@@ -82,6 +86,17 @@ func (a *Allotment) Lock(now protocol.Instant) {
 	if k := a.keys[Corridor]; k.class == Prompt {
 		a.uses = a.pool.prompt.begin(corridor{k.name, k.to}, a.amount, now.Add(a.pool.limits.Prompt.Duration))
 	}
+	for _, use := range a.uses {
+		use.Until(a.due)
+	}
+}
+
+// took is how long the parties have kept the money. An outage can keep it for any time, and that is held against nobody.
+func (a *Allotment) took(now protocol.Instant) time.Duration {
+	if a.due != 0 {
+		now = min(now, a.due)
+	}
+	return max(now.Sub(a.since), 0)
 }
 
 // End gives the allotment up, and enters the outcome in the records.

@@ -51,6 +51,9 @@ func (e *Early) Advance(now protocol.Instant, origin string, amount protocol.Amo
 	return a
 }
 
+// Until sets the payment's deadline, after which an advance costs its origin no more.
+func (a *Advance) Until(deadline protocol.Instant) { a.use.Until(deadline) }
+
 // Unbacked reports whether there is an advance, and its incoming escrow has yet to arrive.
 func (a *Advance) Unbacked() bool { return a != nil && a.use != nil }
 

@@ -46,3 +46,14 @@ func TestASlowLedgersAbortsCostItsWalletNothing(t *testing.T) {
 		a.End(now, false)
 	}
 }
+
+func TestAnOutageEmptiesNoAllowance(t *testing.T) {
+	var e Early
+	now := protocol.Instant(1e15)
+	a := e.Advance(now, "W", 200, time.Second, 1000, 1000)
+	a.Until(now.Add(10 * time.Second))
+	now = now.Add(3 * time.Hour)
+	if a.End(now, false); e.Advance(now, "W", 200, time.Second, 1000, 1000) == nil {
+		t.Error("the wallet pays for the hours in which its committee could not abort")
+	}
+}

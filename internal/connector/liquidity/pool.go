@@ -23,9 +23,10 @@ type Request struct {
 	Sender, Receiver uint64
 	NextHop          string // Empty if we pay the receiver.
 	Amount           protocol.Amount
-	Wait             time.Duration // How long the receiver may take.
-	Prompt           bool          // The terms say that no customer can delay it.
-	Repeated         bool          // It was refused before, and has waited its turn.
+	Wait             time.Duration    // How long the receiver may take.
+	Due              protocol.Instant // The deadline, or our escrow's expiry. No party can keep the money for longer. Zero if unknown.
+	Prompt           bool             // The terms say that no customer can delay it.
+	Repeated         bool             // It was refused before, and has waited its turn.
 }
 
 // A Class is how long payments may keep money waiting. Each class has buckets of

@@ -271,7 +271,7 @@ func BenchmarkPayment(b *testing.B) {
 		if a.now += 1000; open[i%100] != nil {
 			open[i%100].End(a.now, true)
 		}
-		r := Request{"L03/wallet", "L17", i * 7 % 10_000, i * 13 % 10_000, "C042", 10, 10 * time.Second, false, false}
+		r := Request{"L03/wallet", "L17", i * 7 % 10_000, i * 13 % 10_000, "C042", 10, 10 * time.Second, 0, false, false}
 		open[i%100] = a.Admit(a.now, r, capital).Allotment
 		open[i%100].Lock(a.now)
 	}
@@ -331,4 +331,18 @@ func TestAFewHeavyPaymentsLeaveRoomForLightOnes(t *testing.T) {
 			t.Errorf("%s: light newcomers got %d of the %d that was free, and should get a 17th", name, got, free)
 		}
 	}
+}
+
+func TestAnOutageIsHeldAgainstNoParty(t *testing.T) {
+	a := newAccount()
+	a.lock(regular(1000, 0))
+	a.settle(0, true)
+	caught := regular(1000, 0)
+	caught.Due = a.now.Add(caught.Wait)
+	a.lock(caught)
+	a.settle(3*time.Hour, false)
+	a.besiege("W", "L")
+	other := regular(100, 0)
+	other.Sender++
+	a.expect(t, true, "paying a receiver that had a record", other)
 }

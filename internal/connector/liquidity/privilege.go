@@ -36,6 +36,7 @@ type Use[K comparable] struct {
 	of              *Privilege[K]
 	key             K
 	amount          protocol.Amount
+	until           protocol.Instant // Zero if it drains for as long as it lasts.
 	draining, ended bool
 }
 
@@ -60,9 +61,16 @@ func (p *Privilege[K]) Begin(key K, amount protocol.Amount, overdue protocol.Ins
 	return u
 }
 
+// Until sets when the money is due back. If it is held for longer, a committee or a ledger is to blame, and the key pays nothing for that.
+func (u *Use[K]) Until(due protocol.Instant) { u.until = due }
+
 // End ends a use. Ending it again does nothing.
 func (u *Use[K]) End(now protocol.Instant) {
 	u.of.catchUp(now)
+	u.stop(now)
+}
+
+func (u *Use[K]) stop(now protocol.Instant) {
 	if u.draining {
 		u.of.bucket(now, u.key).draining -= u.amount
 	}
@@ -77,13 +85,20 @@ func (p *Privilege[K]) Charge(now protocol.Instant, key K, amount protocol.Amoun
 	}
 }
 
-// catchUp starts the draining of uses that have fallen overdue, each as of its own time.
+// catchUp starts the draining of uses that have fallen overdue, and stops it for those that are due back, each as of its own time.
 func (p *Privilege[K]) catchUp(now protocol.Instant) {
 	for at := p.overdue.Next(); at != 0 && at <= now; at = p.overdue.Next() {
 		for u := range p.overdue.Due(at) {
-			if !u.ended {
+			switch {
+			case u.ended:
+			case u.until != 0 && u.until <= at:
+				u.stop(at)
+			default:
 				u.draining = true
 				p.bucket(at, u.key).draining += u.amount
+				if u.until != 0 {
+					p.overdue.Add(u.until, u)
+				}
 			}
 		}
 	}

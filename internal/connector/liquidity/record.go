@@ -89,9 +89,9 @@ func (rs *records) vouch(now protocol.Instant, r *Request, keys *[kinds]key, hel
 func (rs *records) enter(now protocol.Instant, a *Allotment, locked, executed bool) {
 	rs.changed = true
 	rs.asked.age(now) // Refusals may have stopped.
-	amount, took := float64(a.amount), max(now.Sub(a.since), 0)
+	amount, took := float64(a.amount), a.took(now)
 	if !locked {
-		rs.charge(now, a.keys[Proposals], penalty*amount*took.Seconds())
+		rs.charge(now, a.keys[Proposals], penalty*amount*max(now.Sub(a.since), 0).Seconds())
 		return
 	}
 	cost := penalty * amount * max(took-grace, 0).Seconds()
