@@ -11,7 +11,7 @@
 **Cause.** Verdicts that matched nothing are only in the leader's memory, and a new leader's one sweep covers only the escrows that it held when it took over. So nothing asked about a later escrow before its deadline.
 
 **The fix.** It is that of [bug 103](103-decline-names-one-ledger.md): the connector sees its incoming escrow refunded, and has the outgoing ledger ask. If it locked early there may be no incoming escrow, so it does the same when none has come after 2 s. Neither rests on what a leader remembers.
-Asking once about every escrow that is 10 s old was tried too. It lets dust cause questions beyond its payer's share, and was dropped.
+To ask about every escrow that is 10 s old would let dust cause questions beyond its payer's share.
 
 **What it costs.** One command and one question for each early escrow that stays unbacked for 2 s. A connector that dies between its forward and its void leaves that escrow until the deadline.
 

@@ -117,11 +117,11 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [100](100-key-change-locks-node-out.md) | E | `relay keys change`, run as root, leaves a key file that the node's own user cannot read | the opening review | fixed | `TestChangingAKeyLeavesItsFileReadableByTheNode` |
 | [101](101-reload-keeps-old-url.md) | E | After a wallet's api URL is changed and reloaded, its Open Payments goes on using the old URL | the opening review | fixed | `TestAReloadGivesOpenPaymentsTheWalletsNewURL` |
 | [102](102-hasty-key-changes.md) | E | A sixth change of key in quick succession cuts a wallet off from its own ledger for up to 10 s | the opening review | fixed | `TestHastyChangesOfKeyCutNoWalletOff` |
-| [103](103-decline-names-one-ledger.md) | C | A hostile wallet keeps a quarter of a connector's money locked while locking almost none of its own | the opening review | **open** | `TestAWalletThatHasItsMoneyBackKeepsNoneOfAConnectorsLocked` |
-| [104](104-escrow-after-abort-and-failover.md) | E | After a change of leader, a connector's escrow stays locked until the deadline though its payment is aborted | the opening review | **open** | `TestAnEscrowThatFollowsItsAbortIsRefundedThoughItsLedgerHasANewLeader` |
-| [105](105-one-payment-closes-corridor.md) | E | One unanswered payment of 38% of a connector's account shuts its corridor to newcomers, even for a cent | the opening review | **open** | `TestOneUnansweredPaymentDoesNotCloseACorridor` |
-| [106](106-one-lock-funds-a-route.md) | E | With no money of its own, a wallet locks two thirds of a connector's account, where the limit is a quarter | the opening review | **open** | `TestAWalletWithNoMoneyLocksNoMoreThanAQuarter` |
-| [107](107-outage-spoils-standing-consent.md) | E | A three-hour outage of a committee costs an honest corridor its standing consent for days | the opening review | **open** | `TestAMerchantIsPayableInASiegeTwoDaysAfterAnOutage` |
+| [103](103-decline-names-one-ledger.md) | C | A hostile wallet keeps a quarter of a connector's money locked while locking almost none of its own | the opening review | fixed | `TestAWalletThatHasItsMoneyBackKeepsNoneOfAConnectorsLocked` |
+| [104](104-escrow-after-abort-and-failover.md) | E | After a change of leader, a connector's escrow stays locked until the deadline though its payment is aborted | the opening review | fixed | `TestAnEscrowThatFollowsItsAbortIsRefundedThoughItsLedgerHasANewLeader` |
+| [105](105-one-payment-closes-corridor.md) | E | One unanswered payment of 38% of a connector's account shuts its corridor to newcomers, even for a cent | the opening review | fixed | `TestOneUnansweredPaymentDoesNotCloseACorridor` |
+| [106](106-one-lock-funds-a-route.md) | E | With no money of its own, a wallet locks two thirds of a connector's account, where the limit is a quarter | the opening review | fixed | `TestAWalletWithNoMoneyLocksNoMoreThanAQuarter` |
+| [107](107-outage-spoils-standing-consent.md) | E | A three-hour outage of a committee costs an honest corridor its standing consent for days | the opening review | fixed | `TestAMerchantIsPayableInASiegeTwoDaysAfterAnOutage` |
 | [108](108-pause-resets-overload-guard.md) | E | An overloaded wallet locks money for a payment that is already too late, if that payment has paused | the opening review | fixed | `TestOverloadLocksNothingLateEvenAfterAPause` |
 | [109](109-stampede-after-restart.md) | E | Wallets that restart together on a starved machine let in three times what can arrive by its deadline | the opening review | **open** | `TestWalletsThatComeBackTogetherLetInOnlyWhatCanArrive` |
 | [110](110-four-accounts-fill-window.md) | E | Four accounts whose payments stall make a restarted wallet's other customers wait over two seconds | the opening review | fixed | `TestAFewAccountsThatStallDelayNobodyElse` |
@@ -207,6 +207,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [311](311-majority-started-from-copies.md) | A | If a majority of replicas are started elsewhere from copies of their disks, while the old machines are only cut off, there are two ledgers | a developer of the ledger | **open** | `TestTwoReplicasThatAreCutOffAndStartedFromCopiesDoNotMakeASecondLedger` |
 | [312](312-restart-while-one-is-down.md) | E | With one replica of three down, a restart of a second, or a pause of both others, stops the ledger until the first is back or an operator vouches | the opening review | **open** | `TestALedgerOutlastsARestartWhileAReplicaIsDown` |
 | [313](313-cut-off-starting-twin.md) | E | A machine that was cut off while its replica was starting deposes its successor when it is back in touch | a developer of the ledger | **open** | `TestAReplicaThatWasCutOffWhileStartingDoesNotDeposeItsSuccessor` |
+| [320](320-unfunded-lock-fills-a-smaller-connector.md) | E | With no money of its own, a wallet locks more than a quarter of a small connector's account, by way of a large one | a developer of the connector | **open** | `TestAWalletWithNoMoneyLocksNoMoreThanAQuarterOfASmallerConnectors` |
 | [330](330-own-payment-lost-at-a-late-reload.md) | B | A payment between two customers of one wallet is never offered if that wallet drops its old key just then | a developer of the wallet | fixed | `TestAPaymentBetweenOurCustomersOutlastsOurKeysGrant` |
 | [340](340-auto-forgets-atomic-route.md) | B | If every wallet restarts while a connector is down, a payment in `auto` mode goes universal | the threat model's list of what is not defended | fixed | `TestAnOutageDoesNotMakeAutoUniversalThoughEveryWalletRestarts` |
 | [341](341-sent-on-a-dead-link.md) | B | A starved wallet says "signed and sent" of an acceptance that it wrote to links that had ended | a developer of the wallet | fixed | `TestAnAcceptanceIsNotCalledSentOnLinksThatHaveEnded` |
