@@ -10,7 +10,7 @@
 
 **Cause.** CometBFT v0.38 has a locked member prevote only its lock. The others adopt that block for their own proposals only if its quorum of prevotes comes while they are still in that round. A faulty proposer can have one member lock just after the rest have left.
 
-**The fix.** A member that proposes next looks for the latest quorum of prevotes of the height, fetches its block from f+1 of the members that precommitted it, and proposes that (`seekMissed`, `favourFound`). Safety does not depend on what is proposed. A faulty turn can now spoil one honest round, which the [bound](../../docs/notary.md#from-deadline-to-verdict) counts; see [bug 30](030-hidden-locks.md). In a backlog the wait can still pass 2 s, for another reason: that is [bug 221](221-backlog-stretches-faulty-turns.md).
+**The fix.** A member that proposes next looks for the latest quorum of prevotes of the height, fetches its block from f+1 of the members that precommitted it, and proposes that (`seekMissed`, `favourFound`). Safety does not depend on what is proposed. A faulty turn can now spoil one honest round, which the [bound](../../docs/notary.md#from-deadline-to-verdict) counts; see [bug 30](030-hidden-locks.md). In a backlog the wait could still pass 2 s, for another reason: that was [bug 221](221-backlog-stretches-faulty-turns.md).
 
 **What it costs.** Up to f+1 more copies of a block, in a height whose rounds fail. The log reaches into one more private field of CometBFT's, the function that proposes.
 

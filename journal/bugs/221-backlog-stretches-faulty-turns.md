@@ -1,17 +1,21 @@
 # 221. In a flood, two faulty notaries of seven can hold up refunds for more than 2 s
 
-- State: open
+- State: fixed
 - Class: E
 - Takes: a hostile member
 - Found by: a developer of the notaries' log
-- Tests: `TestTwoFaultyProposersCannotHoldUpABackloggedLog`
+- Tests: `TestTwoFaultyProposersCannotHoldUpABackloggedLog`, `TestABacklogGivesAFaultyProposerLittleMoreTime`, `TestAFullBlockIsGivenTimeToArrive`
 
-**How it shows.** Every member has a full block waiting, and packets take 1 ms. The two faulty members propose one after the other, and use all their time. An entry waits 2.4 s for the log, in five simulated runs of five. The same plan takes 0.8 s without the backlog. No money is at risk.
+**How it showed.** Every member has a full block waiting, and packets take 1 ms. The two faulty members propose one after the other, and use all their time. An entry waited 2.4 s for the log, where notary.md promises a refund within 2 s. No money was at risk.
 
-**Promise broken.** notary.md: every hop is "refunded within 2 s of its deadline, whatever other customers, other members and f notaries send".
+**Cause.** A backlog stretched the wait for a proposal to 750 ms, so that a block of 1 MiB had time to arrive. Anyone can make a backlog, and two faulty members can have three turns before an honest block is decided.
+The wait alone could not be cut, since a member cannot tell a large block from a faulty proposer's delay.
 
-**Cause.** A backlog stretches the wait for a proposal to 750 ms, and for the last prevotes to 150 ms, so that a full block has time to arrive. Anyone can make a backlog, and two faulty members can have three turns before an honest block is decided.
+**The fix.** The wait and the block shrink together. A proposer has 375 ms in a backlog, and an honest one puts at most 576 KiB in its block, so members that need 600 ms to read a megabyte still lose no round.
+A committee that is slow all over adds the time that its votes take, up to the old 750 ms, and its blocks grow in proportion. Which blocks are valid has not changed.
 
-**What was tried.** The plain timeouts were shortened until the bound holds without a backlog ([bug 30](030-hidden-locks.md)). By the same sum, 2 s allows a proposer only some 250 ms in a backlog. But `TestAFullBlockIsGivenTimeToArrive` requires that members which need 600 ms to read a block lose no round, at the very first full block, and a member cannot tell that block from a faulty proposer's delay. Hurrying a proposer only in its second turn is not enough by that sum, and is the mechanism behind [bug 33](033-framed-proposers.md). No such change was made.
+**What it costs.** A backlog takes up to twice as many blocks. A faulty author's largest entry can leave only 64 KiB of an honest block for the others, as often as its allowance lets it.
+During an upgrade, an older member's full block has only the shorter wait. In `BenchmarkCommittee` with 20,000 lapses on three cores, their p99 was 4.5 to 5.3 s before and 4.8 to 5.5 s after, in three runs each. A distant committee's highest rate was not measured.
 
-**A way to fix it.** Have an honest proposer size its block by how fast the last ones were read, so that no timeout need grow with the backlog.
+**The tests.** The same plan now takes 1.65 s, on a simulated clock. Had the backlog stretched the first turn too, the sum would be about 1.9 s, which leaves the ledgers little. So the 2 s is still tested and not derived.
+The second test pinned the old wait, and now pins the new one. The third is unchanged. On real processes, the seven floods of `TestMadeUpPaymentsDelayNobody` passed once each, and the longest refund took 1.2 s.

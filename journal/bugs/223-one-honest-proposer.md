@@ -1,17 +1,18 @@
 # 223. Two faulty notaries of seven can halve a very busy member's share of the log
 
-- State: open
+- State: fixed
 - Class: E
 - Takes: a hostile member
 - Found by: a developer of the notaries' log
 - Tests: `TestSkippingAndCrowdingCannotTakeAwayAnHonestMembersShareOfTheLog`
 
-**How it shows.** This is what remains of [bug 114](114-skipped-share.md). The two skip all the honest proposers but one, and offer that one entries of their own. An honest member offers 2,000 KiB a second for 5 s, and 2 s later 128 of its 400 entries are not in the log. It was 32 until the fix of [bug 290](290-crowded-proposer.md) had the proposer keep a reserve. That rate is some 5,000 acceptances a second from one member.
+**How it showed.** This was what remained of [bug 114](114-skipped-share.md). The two skip all the honest proposers but one, and offer that one entries of their own. An honest member offered 2,000 KiB a second for 5 s, and 2 s later 128 of its 400 entries were not in the log.
 
-**Promise broken.** notary.md: an honest member "can count on 2 MiB while all the proposers are up".
+**Cause.** A proposer may put 2 MiB a second into the log, and one honest proposer was left to share that among all the authors. It kept handing the turn back to a faulty one, who had done nothing that earns blame.
 
-**Cause.** A proposer may put 2 MiB a second into the log, which the others enforce, and one honest proposer is left to share that among all the authors.
+**The fix.** The honest proposer can skip too. If it has had to leave an entry out for want of an allowance, it passes the turn to a member in reach that is voting, has no blame, and made none of the last 2n blocks.
+Whom to skip was always the proposer's own opinion, so no rule of the log has changed. With n in place of 2n, a member that was skipped once would be made up for by skipping another, without end.
 
-**What was tried.** Bug 114's fix lets one author have all of it. The opening review found that forbidding skips helps, but then dead members far away cost every entry a failed round, and `TestFaultyProposersFarAwayAreSkipped` fails.
+**What it costs.** Under load, a member whose blame has run out may have its next turn a little sooner. No format changed.
 
-**A way to fix it.** Limit skips by a rule that all members can check from the blocks alone, such as none after a large block.
+**The tests.** With the fix every entry is in the log, in five runs of five on a simulated clock. It was not run on real processes.

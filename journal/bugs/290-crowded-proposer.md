@@ -12,7 +12,7 @@
 
 **The fix.** An author gets more than 1/n of the rate only in a block that the proposer begins with its whole allowance, which is two blocks' worth (`fill` in `space.go`). So what it gives away leaves a block in reserve, and f authors cannot keep the allowance spent.
 
-**What it costs.** What a busy author offers beyond 1/n of a proposer's rate waits until that allowance has refilled, which takes half a second after a full block. Not measured on real processes. [Bug 223](223-one-honest-proposer.md) stays open, and is worse: its test leaves 128 of 400 entries waiting, where it left 32. The reserve accounts for some 80 of those, once, and not for each second. No format changes.
+**What it costs.** What a busy author offers beyond 1/n of a proposer's rate waits until that allowance has refilled, which takes half a second after a full block. Not measured on real processes. [Bug 223](223-one-honest-proposer.md) grew worse, until it was fixed: its test left 128 of 400 entries waiting, where it had left 32. The reserve accounts for some 80 of those, once, and not for each second. No format changes.
 
 **The tests.** Without the fix the allowance was spent in 57 of 100 turns. With it the test passes, ten runs of ten, and so does bug 114's, five of five. In two reruns of the first case the longest wait was 100 and 200 ms. That case varies: our one run without the fix had 350 ms.
 

@@ -142,9 +142,9 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [209](209-starved-wallet-sheds-quiet-customers.md) | E | A starved wallet tells quiet customers that it is `busy`, and not only those that send a lot | a tester of the promises | **open** | `TestAStarvedWalletDoesNotTellAQuietCustomerThatItIsBusy` |
 | [210](210-ledger-dropped-and-disk-lost.md) | A | A connector that loses its disk, and starts with a file that lacks one of its ledgers, misses a claim | a developer of the connector | fixed | `TestAForwardedEscrowIsClaimedThoughItsLedgerAndTheDiskAreGone` |
 | [220](220-cheat-gets-no-turn.md) | E | A notary that misses one turn is skipped for a minute, so a test of a cheating one fails now and then | the opening review | fixed | `TestAMemberThatWasAwayOnceSoonHasTurnsAgain` |
-| [221](221-backlog-stretches-faulty-turns.md) | E | In a flood, two faulty notaries of seven can hold up refunds for more than 2 s | a developer of the notaries' log | **open** | `TestTwoFaultyProposersCannotHoldUpABackloggedLog` |
+| [221](221-backlog-stretches-faulty-turns.md) | E | In a flood, two faulty notaries of seven can hold up refunds for more than 2 s | a developer of the notaries' log | fixed | `TestTwoFaultyProposersCannotHoldUpABackloggedLog` |
 | [222](222-slow-spell-kept.md) | E | Long after a slow spell, a faulty notary is still given seconds for its turn | a developer of the notaries' log | fixed | `TestASlowSpellIsForgottenByAnIdleLog` |
-| [223](223-one-honest-proposer.md) | E | Two faulty notaries of seven can halve a very busy member's share of the log | a developer of the notaries' log | **open** | `TestSkippingAndCrowdingCannotTakeAwayAnHonestMembersShareOfTheLog` |
+| [223](223-one-honest-proposer.md) | E | Two faulty notaries of seven can halve a very busy member's share of the log | a developer of the notaries' log | fixed | `TestSkippingAndCrowdingCannotTakeAwayAnHonestMembersShareOfTheLog` |
 | [230](230-verify-ignores-revocations.md) | C | `relay verify` says nothing of a signer that its directory shows as revoked | the opening review | fixed | `TestVerifyWarnsOfARevokedSigner` |
 | [231](231-large-two-faced-firms.md) | C | Thousands of large two-faced firms delay a revocation that was made while a link was down | a developer of the directory | fixed | `TestThousandsOfLargeTwoFacedFirmsHoldUpNoRevocation` |
 | [235](235-thawed-replica.md) | A | A frozen replica that thaws after it was started elsewhere votes with its old log, and the ledger loses a confirmed transfer | a tester of the core | fixed | `TestAReplicaThatThawsAfterItsSuccessorStartedLosesNothing` |
@@ -187,7 +187,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [287](287-verify-newer-key.md) | E | `relay verify` calls an honest key revoked if it is newer than the directory's file | a tester of the fix of bug 230 | fixed | `TestAKeyNewerThanTheDirectoryIsNotCalledRevoked` |
 | [289](289-slow-after-idle.md) | E | A committee with slow disks or links fails five to seven rounds after every idle half minute | a tester of the fix of bug 222 | fixed | `TestASlowCommitteeIsNoSlowerAfterAPause` |
 | [290](290-crowded-proposer.md) | E | Two faulty notaries of seven can spend the last honest proposer's whole allowance | a tester of the fix of bug 114 | fixed | `TestFaultyAuthorsAloneCannotSpendAProposersAllowance` |
-| [291](291-far-liars-get-turns.md) | E | With two lying notaries of seven on four continents, payments miss their mark for speed | a tester of the fix of bug 220 | **open** | `TestKnownCensorsFarAwayDelayFewEntries` |
+| [291](291-far-liars-get-turns.md) | E | With two lying notaries of seven on four continents, payments miss their mark for speed | a tester of the fix of bug 220 | **open** | `TestKnownSpoilersFarAwayDelayFewEntries` |
 | [294](294-upgrade-keeps-thief.md) | A | A thief's Open Payments grant outlives the change of token if the store comes from an earlier release | a tester of the fix of bug 245 | fixed | `TestAStoreWithNoFingerprintKeepsNoConsent` |
 | [295](295-stale-accept-blocks-bill.md) | E | An accept that is cut short leaves a half-paid bill open, and unpayable for good | a tester of the fix of bug 246 | fixed | `TestALateAcceptTakesNoRoomInABill` |
 | [296](296-batch-of-bills.md) | E | A batch that accepts offers to bills is signed one offer at a time, so timely accepts are refunded | a tester of the fix of bug 246 | fixed | `TestABatchOfAcceptsSharesOneSyncAndOneTurn` |

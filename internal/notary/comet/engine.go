@@ -287,6 +287,7 @@ type application struct {
 func (a application) PrepareProposal(_ context.Context, r *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
 	l, now := a.log, time.Now()
 	skip := func(backlog bool) uint64 { return l.skip(now, r.Height, a.state.Round, backlog) }
+	l.space.size = l.blockSize()
 	block := l.space.fill(now, l.pool, int(r.Height%int64(len(l.peers))), skip)
 	return &abci.ResponsePrepareProposal{Txs: [][]byte{block}}, nil
 }

@@ -12,7 +12,6 @@ import (
 
 	"github.com/cometbft/cometbft/crypto/ed25519"
 
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/slow"
 )
 
@@ -225,7 +224,6 @@ func TestTwoFaultyProposersCannotHoldUpTheLog(t *testing.T) {
 
 // Every member has a full block waiting. The first height's timeout was set before that came.
 func TestTwoFaultyProposersCannotHoldUpABackloggedLog(t *testing.T) {
-	bugs.Open(t, 221, bugs.Always)
 	p := threeTurns(proposeTimeout-10*time.Millisecond, fullProposeTimeout-10*time.Millisecond)
 	simulate(t, func(t *testing.T) {
 		if waited := p.play(t, true, 2*attackBound); waited > attackBound {

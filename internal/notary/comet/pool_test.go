@@ -30,7 +30,7 @@ func TestABacklogGivesAFaultyProposerLittleMoreTime(t *testing.T) {
 	for member := range 4 {
 		l.pool.add(member, make([]byte, MaxEntry-member))
 	}
-	if timeout := l.proposalWait(); timeout != 750*time.Millisecond {
+	if timeout := l.proposalWait(); timeout != 375*time.Millisecond {
 		t.Errorf("with a whole block waiting, a proposer has %v", timeout)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/slow"
 )
 
@@ -20,7 +19,6 @@ func TestSkippingCannotTakeAwayAnHonestMembersShareOfTheLog(t *testing.T) {
 
 // One of the two also offers the honest proposers as many entries as the honest author does.
 func TestSkippingAndCrowdingCannotTakeAwayAnHonestMembersShareOfTheLog(t *testing.T) {
-	bugs.Open(t, 223, bugs.Sometimes)
 	slow.Test(t)
 	offerUnderSkippers(t, 80, true) // Nearly the whole share.
 }

@@ -16,6 +16,8 @@ const (
 	blockRate = 2 * maxBlock
 	// A smallBlock needs no allowance, so that light members' entries never wait for one.
 	smallBlock = 32 << 10
+	// A nearBlock is the most that a quick committee's members propose. No one entry can fill it.
+	nearBlock = MaxEntry + 64<<10
 )
 
 // space shares the log among the members, since each must count all that is in it. A faulty one
@@ -26,11 +28,14 @@ type space struct {
 	equal   flow.Limit // The part of that which an author has however busy the others are: 1/n of the rate.
 	own     flow.Limit // All the authors together.
 	seen    flow.Limit // By proposer. It is more lenient, since blocks may arrive closer together than they were sent.
-	recent  []string   // The authors of the last blocks, as many as there are members.
+	recent  []string   // The authors of the last blocks, twice as many as there are members.
+	size    int        // The most that this member now puts in a block.
+	crowded bool       // This member's latest proposal left entries out for want of an allowance.
 }
 
 func newSpace(members int) space {
 	return space{
+		size:    maxBlock,
 		authors: flow.Limit{PerSecond: blockRate / members, Burst: maxBlock / 2},
 		equal:   flow.Limit{PerSecond: blockRate / members, Burst: maxBlock / 2},
 		own:     flow.Limit{PerSecond: blockRate, Burst: 2 * maxBlock},
@@ -41,15 +46,21 @@ func newSpace(members int) space {
 // decided notes who made a block.
 func (s *space) decided(proposer []byte, members int) {
 	s.recent = append(s.recent, string(proposer))
-	s.recent = s.recent[max(len(s.recent)-members, 0):]
+	s.recent = s.recent[max(len(s.recent)-2*members, 0):]
+}
+
+// idle reports whether a member has made no block while each could have made two, so that its allowance goes unused.
+func (s *space) idle(proposer []byte, members int) bool {
+	return len(s.recent) == 2*members && !slices.Contains(s.recent, string(proposer))
 }
 
 // weigh returns what an entry costs its author. An author's allowance is 1/n of the rate, as if all n members proposed
 // its entries. But some may get no turns, and f of the rest may censor, so those that remain must each give it more.
 func (s *space) weigh(members int) func(size int) int {
 	carriers := members
-	if len(s.recent) == members {
-		proposers := len(slices.Compact(slices.Sorted(slices.Values(s.recent))))
+	if len(s.recent) >= members {
+		last := s.recent[len(s.recent)-members:]
+		proposers := len(slices.Compact(slices.Sorted(slices.Values(last))))
 		carriers = max(proposers-(members-1)/3, 1)
 	}
 	return func(size int) int { return size * carriers / members }
@@ -59,7 +70,7 @@ func (s *space) weigh(members int) func(size int) int {
 // It asks how many members to skip once it knows whether there is a backlog, which f authors alone cannot keep up.
 // Their weighed allowances can add up to this member's own, so they get more than an equal part only while that is whole.
 func (s *space) fill(now time.Time, from *pool, first int, skip func(backlog bool) uint64) []byte {
-	at, room := protocol.InstantOf(now), maxBlock
+	at, room := protocol.InstantOf(now), s.size
 	spent, limited := s.own.Wait(at, "", 0) > 0, 0
 	if spent {
 		room = smallBlock - overhead
@@ -78,6 +89,7 @@ func (s *space) fill(now time.Time, from *pool, first int, skip func(backlog boo
 		s.authors.Charge(at, name, cost(size))
 		return true
 	})
+	s.crowded = spent || limited > 0
 	block := wire.Encode(&payload{entries, skip(spent || 3*limited >= len(from.queues))})
 	if len(block) > smallBlock {
 		s.own.Charge(at, "", len(block))

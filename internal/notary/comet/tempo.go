@@ -19,8 +19,11 @@ const (
 	// fullStretch is the stretch while a whole block is waiting. A round that fails has sent one for nothing.
 	fullStretch = 8
 	// Anyone can make a backlog, and faulty members use all the time that they are given, so a backlog stretches a round's waits only to these.
-	fullProposeTimeout = 750 * time.Millisecond
+	// Three turns of them must fit within the 2 s of a refund.
+	fullProposeTimeout = 375 * time.Millisecond
 	fullPrevoteTimeout = 150 * time.Millisecond
+	// maxBlockTime is what the largest block is given to arrive. A proposer that is given less makes a smaller one.
+	maxBlockTime = 750 * time.Millisecond
 	// tempoKept is how long a slow round counts without being confirmed.
 	tempoKept = 30 * time.Second
 	// maxStragglers is more than the way round the world.
@@ -140,10 +143,18 @@ func (l *Log) proposalWait() time.Duration {
 		min(votesPerProposal*l.tempo.latest, farProposeTimeout),
 	)
 	if l.tempo.busy || l.backlogged() {
-		wait = max(wait, min(l.laden(farProposeTimeout), fullProposeTimeout))
+		wait = max(wait, min(l.laden(farProposeTimeout), l.blockTime()))
 	}
 	return wait
 }
+
+// blockTime is how long a proposer has in a backlog.
+func (l *Log) blockTime() time.Duration {
+	return min(fullProposeTimeout+l.tempo.slowness(), maxBlockTime)
+}
+
+// blockSize is as much as can arrive in that time.
+func (l *Log) blockSize() int { return max(int(maxBlock*l.blockTime()/maxBlockTime), nearBlock) }
 
 // prevoteWait is stretched likewise.
 func (l *Log) prevoteWait() time.Duration {

@@ -22,6 +22,8 @@ const (
 	badVote   = 2 * time.Second
 	badTurn   = 2 * time.Second
 	mostBlame = 3 * time.Minute
+	// censorship is for a member whose last two blocks each left out what was due. A stall does not explain that, as it does a failed round.
+	censorship = time.Minute
 	// probation is how long after its blame has ended a member's bad turns are remembered.
 	probation = time.Minute
 	// heightsKept allows for members that are ahead of this one.
@@ -43,6 +45,11 @@ func (c *chain) turn(height int64, round int32) int {
 }
 
 func (c *chain) proposer(height int64, round int32) int { return c.turns[c.turn(height, round)] }
+
+// address is that of a round's proposer.
+func (c *chain) address(height int64, round int32) []byte {
+	return c.genesis.Validators.Validators[c.turn(height, round)].Address
+}
 
 func (c *chain) mostSkipped() int { return min(maxSkip, (len(c.turns)-1)/3) }
 
@@ -83,6 +90,7 @@ type conduct struct {
 	mu      sync.Mutex
 	until   []time.Time
 	turns   []badTurns
+	ignored []bool                // Whether each member's last block left out what was due.
 	backed  [][heightsKept]choice // Each member's latest precommits, by height.
 	decided choice                // The last block that the engine decided.
 }
@@ -99,7 +107,10 @@ type choice struct {
 }
 
 func newConduct(members int) *conduct {
-	return &conduct{until: make([]time.Time, members), turns: make([]badTurns, members), backed: make([][heightsKept]choice, members)}
+	return &conduct{
+		until: make([]time.Time, members), turns: make([]badTurns, members),
+		ignored: make([]bool, members), backed: make([][heightsKept]choice, members),
+	}
 }
 
 func (c *conduct) blame(now time.Time, member int, by time.Duration) {
@@ -116,6 +127,16 @@ func (c *conduct) spoiled(now time.Time, member int) {
 	}
 	*last = badTurns{now, min(max(3*last.cost, badTurn), mostBlame)}
 	c.blame(now, member, last.cost)
+}
+
+// proposed notes whether a member's block left out what was due.
+func (c *conduct) proposed(now time.Time, member int, ignored bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if ignored && c.ignored[member] {
+		c.blame(now, member, censorship)
+	}
+	c.ignored[member] = ignored
 }
 
 func (c *conduct) blamed(now time.Time, member int) time.Duration {
@@ -163,14 +184,21 @@ func (l *Log) judge(block *types.Block, round int32, due []int) {
 			ignored++
 		}
 	}
-	if ignored > max(served, l.Committee.F()) { // Faulty authors may have told only this member.
-		spoilers = append(spoilers, l.chain.proposer(block.Height, round))
+	proposer := l.chain.proposer(block.Height, round)
+	censored := ignored > max(served, l.Committee.F()) // Faulty authors may have told only this member.
+	if censored {
+		spoilers = append(spoilers, proposer)
+	}
+	// A later round's proposer may be bound to another's block, and in a backlog one may have no allowance left.
+	if round == 0 && !l.tempo.busy {
+		l.conduct.proposed(time.Now(), proposer, censored)
 	}
 	l.conduct.judge(time.Now(), choice{block.Height, string(block.Hash())}, spoilers)
 }
 
 // skip is how many members to pass over after this one's turn. Of those in reach it picks the first with the
 // least blame. A backlog needs every proposer's allowance, so then it passes over only those that are absent.
+// Faulty members can skip all the honest proposers but one. So one that is short of allowance first looks for a member that has been left out for nothing.
 func (l *Log) skip(now time.Time, height int64, round int32, backlog bool) (skip uint64) {
 	if round > 0 {
 		return 0
@@ -179,10 +207,16 @@ func (l *Log) skip(now time.Time, height int64, round int32, backlog bool) (skip
 	for i := range int32(l.chain.mostSkipped() + 1) {
 		member := l.chain.proposer(height, 1+i)
 		blamed := l.conduct.blamed(now, member)
+		if l.absent(member, height) {
+			continue
+		}
+		if l.space.crowded && blamed == 0 && l.space.idle(l.chain.address(height, 1+i), len(l.peers)) {
+			return uint64(i)
+		}
 		if backlog {
 			blamed = 0
 		}
-		if blamed < least && !l.absent(member, height) {
+		if blamed < least {
 			least, skip = blamed, uint64(i)
 		}
 	}

@@ -63,7 +63,6 @@ func TestFaultyProposersFarAwayAreSkipped(t *testing.T) {
 // Two members of seven censor every entry, and every packet takes 100 ms. Once each has been
 // seen to spoil a turn, 99% of the next half minute's entries should wait only for two heights.
 func TestKnownCensorsFarAwayDelayFewEntries(t *testing.T) {
-	bugs.Open(t, 291, bugs.Sometimes)
 	const delay = 100 * time.Millisecond
 	simulate(t, func(t *testing.T) {
 		c := newGeneration(t, 7, 0)
@@ -77,6 +76,32 @@ func TestKnownCensorsFarAwayDelayFewEntries(t *testing.T) {
 			}
 		}
 		c.delayIf(func(int, int) bool { return true }, delay)
+		for i := range 200 {
+			c.offer(fmt.Sprint("learning ", i))
+			time.Sleep(30 * time.Millisecond)
+		}
+		waits := c.waits(turns[6], 1000, 30*time.Millisecond)
+		if usual := waits[len(waits)*99/100]; usual > 6*delay+blockGap {
+			t.Errorf("a hundredth of the entries took over %v", usual)
+		}
+	})
+}
+
+// The same, but the two vote as they should and show nobody a block, so that their rounds fail.
+func TestKnownSpoilersFarAwayDelayFewEntries(t *testing.T) {
+	bugs.Open(t, 291, bugs.Sometimes)
+	const delay = 100 * time.Millisecond
+	simulate(t, func(t *testing.T) {
+		c := newGeneration(t, 7, 0)
+		c.commit("first")
+		time.Sleep(time.Second)
+		synctest.Wait()
+		turns := c.logs[0].chain.turns
+		c.delayIf(func(int, int) bool { return true }, delay)
+		carry := c.lose
+		c.setLoss(func(from, to int, data []byte) bool {
+			return slices.Contains(turns[:2], from) && slices.ContainsFunc(messages(data), isPart) || carry(from, to, data)
+		})
 		for i := range 200 {
 			c.offer(fmt.Sprint("learning ", i))
 			time.Sleep(30 * time.Millisecond)
