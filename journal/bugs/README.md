@@ -268,5 +268,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [450](450-cursor-passes-untold-outcomes.md) | B | A stream's cursor passes outcomes that it has not told, so a client that resumes never hears of them | a tester of the clients | fixed | `TestNoEventsCursorPassesAChangeThatIsYetToBeTold` |
 | [451](451-thief-plants-a-record.md) | C | A thief that left a record before its key was revoked can pay in another's name afterwards | a tester of the clients | fixed | `TestARecordThatIsOlderThanItsEscrowProvesNothing` |
 | [452](452-statement-after-time-set-back.md) | B | After a ledger's time is put back, a statement with an end date leaves out payments | a tester of the ledger | fixed | `TestAStatementIsWholeAfterTheLedgersTimeIsPutBack` |
+| [453](453-starved-blackout.md) | E | On a machine far too small, escrows settle late after a power cut, and a receiver that answers at once can be too late | a tester of the promises | **open** | `relay-lab bench` |
+| [454](454-starved-automatic-receiver.md) | E | A starved wallet comes too late to some payments that it would accept automatically, and they are refunded | a tester of the promises | **open** | `lab/check/ordeal.py --seed 13141 --rate 200 --seconds 40 --blackout --only squeeze kill` |
 
 <!-- lab/bugs/list ends here. -->

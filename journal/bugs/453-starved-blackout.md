@@ -1,0 +1,27 @@
+# 453. On a machine far too small, escrows settle late after a power cut, and a receiver that answers at once can be too late
+
+- State: open
+- Class: E
+- Takes: overload and an ordinary fault
+- Found by: a tester of the promises
+- Tests: `relay-lab bench`, of the workload `blackout` with seed 1, on eight cores
+
+**How it shows.** The workload runs 470 processes at 2 million payments an hour, and cuts the power of all of them twice. No money was lost, and no payment was split. Each row is one run of ad940a1, on a busy machine.
+
+| Seed | Paid | `held_too_long` | `timely_unpaid` |
+|---|---|---|---|
+| 1 | 68% | 60 | 1 |
+| 13031 | 65% | 2,669 | 1 |
+
+Both unpaid payments were offered in their last second. The driver was starved too, and its accepts left 364 and 244 ms before the deadline, so neither was a timely signature that was refunded.
+Runs that were starved yet more had [up to 44 unpaid](../known-gaps.md#overload-and-connectors-money). In the three that were read, the wallet had not answered the accept.
+
+**Promises broken.** P9 and P12: money is free within seconds of a deadline, once the faults have ended.
+
+**Cause.** Much of it is the machine: in the second run the driver took 34 s to start the nodes again, where the audit allows for 5. The rest is ours.
+
+- Starved replicas depose each other. Two ledgers had six terms each in 11 and 22 s, with no fault, and applied their verdicts 9 s after the others.
+- A committee caught up 21 s after its last member had started.
+- A starved wallet took 13 s to show an offer whose hops were locked. See [bug 454](454-starved-automatic-receiver.md).
+
+**What was tried.** Bugs 64 to 69 mended the causes that were found at first. Nothing has been tried for these three.
