@@ -19,7 +19,7 @@ groups:
       - alert: RelayDiskFull
         expr: relay_disk_full == 1
         labels: {severity: page}
-        annotations: {summary: "{{ $labels.job }} is short of disk space, and refuses new work until it has more."}
+        annotations: {summary: "{{ $labels.job }} is short of disk space. Give it more, before it stops or new work is refused."}
       - alert: RelayReloadRefused
         expr: relay_reload_failed == 1
         labels: {severity: ticket}

@@ -77,7 +77,7 @@ func metrics(s *Status) *sheet {
 	return m
 }
 
-const diskFull = "Whether its disk is so short of space that it refuses new work."
+const diskFull = "Whether its disk is short of space."
 
 func (m *sheet) ledger(s *ledger.Status) {
 	m.flag("ledger_leading", "Whether this replica leads.", s.Leading, "ledger", s.ID)

@@ -37,9 +37,22 @@ func (r *Replica) hearShortage(from string, m *protocol.Shortage) {
 	}
 }
 
-// spaceLevel is that of the fullest replica that is up. All of them write every entry.
-func (r *Replica) spaceLevel() space.Level {
-	return max(r.gauge.Level, r.shortages.Worst(r.ledger.Replicas))
+// spaceLevel is the best that a majority of the replicas that are up can offer, since a commit needs no more.
+// A minority that is short, be it the leader, goes on writing until a write fails, and the ledger outlives it.
+func (l *leader) spaceLevel() space.Level {
+	worst := max(l.gauge.Level, l.shortages.Worst(l.ledger.Replicas))
+	if worst == space.Ample {
+		return worst
+	}
+	levels := []space.Level{l.gauge.Level}
+	for _, name := range l.group.Following() {
+		levels = append(levels, l.shortages.Level(name))
+	}
+	slices.Sort(levels)
+	if last := len(l.ledger.Replicas) / 2; last < len(levels) {
+		return levels[last]
+	}
+	return worst // Nothing commits until some replica is back, and that may be the fullest.
 }
 
 // hasSpaceFor reports whether a command may be logged.

@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -39,6 +40,10 @@ func (c *cluster) disks() map[*host]uint64 {
 	return free
 }
 
+func (c *cluster) allBut(one *host) []*host {
+	return slices.DeleteFunc(slices.Clone(c.replicas), func(h *host) bool { return h == one })
+}
+
 func transfer(key any) *protocol.Transfer {
 	return &protocol.Transfer{Slot: slot("1", key), Payee: "2", Amount: 1}
 }
@@ -50,10 +55,10 @@ func voidAfter(p *protocol.Prepare) *protocol.Void {
 }
 
 func TestALedgerShortOfSpaceRefusesNewWorkAndSettlesWhatItHolds(t *testing.T) {
-	for name, pick := range map[string]func(*cluster) *host{"leader": (*cluster).leader, "follower": (*cluster).follower} {
+	for name, pick := range map[string]func(*cluster) *host{"leader and a follower": (*cluster).follower, "followers": (*cluster).leader} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 3, 0).up()
-			free, full := c.disks(), pick(c)
+			free, full := c.disks(), c.allBut(pick(c))
 			wallet, carol, operator := c.member("wallet"), c.member("carol"), c.member("operator")
 			hour := c.now.Add(time.Hour)
 			wallet.ok(ours.charter(hour))
@@ -68,7 +73,7 @@ func TestALedgerShortOfSpaceRefusesNewWorkAndSettlesWhatItHolds(t *testing.T) {
 			wallet.ok(oldVoid)
 			operator.ok(opened)
 
-			free[full] = atFloor
+			free[full[0]], free[full[1]] = atFloor, atFloor
 			c.pass(time.Second)
 			before := c.leader().replica.book.Cursor()
 			fresh := escrow(protocol.Atomic, slot("1", "new"), "2", hour)
@@ -91,7 +96,7 @@ func TestALedgerShortOfSpaceRefusesNewWorkAndSettlesWhatItHolds(t *testing.T) {
 			if after := c.leader().replica.book.Cursor(); after != before {
 				t.Errorf("%d changes were made at the floor", after-before)
 			}
-			if !full.replica.Status().DiskFull {
+			if !full[0].replica.Status().DiskFull {
 				t.Error("its status does not say so")
 			}
 
@@ -108,14 +113,14 @@ func TestALedgerShortOfSpaceRefusesNewWorkAndSettlesWhatItHolds(t *testing.T) {
 			}
 
 			// The margin is for the ends of orders that were refunded, and for bars.
-			free[full] = short
+			free[full[0]], free[full[1]] = short, short
 			c.pass(time.Second)
 			wallet.ok(voidAfter(aborted))
 			wallet.ok(bar)
 			wallet.want(protocol.DiskFull, &protocol.Void{Slot: protocol.Slot{Payer: "1", Key: aborted.Key, Attempt: 2}})
 			wallet.want(protocol.DiskFull, transfer("new"))
 
-			free[full] = ample
+			free[full[0]] = ample
 			c.pass(6 * time.Second)
 			wallet.ok(transfer("new"))
 		})
@@ -131,6 +136,7 @@ func TestARefusalForSpaceIsNotOvertakenByAnEarlierCopy(t *testing.T) {
 	wallet.do(transfer("twice"), nil)
 	c.pass(50 * ms)
 	free[c.leader()] = atFloor
+	c.round(c.leader(), c.follower().name, &protocol.Shortage{Short: true, AtFloor: true})
 	c.pass(space.ReadEvery)
 	wallet.ok(transfer("twice"))
 	wallet.want(protocol.DiskFull, transfer("other"))
@@ -141,6 +147,7 @@ func TestALeaderThatIsCutOffRefusesNothingForSpace(t *testing.T) {
 	c := newCluster(t, 3, 0).up()
 	free, wallet, old := c.disks(), c.member("wallet"), c.leader()
 	wallet.ok(transfer("first"))
+	c.round(old, c.follower().name, &protocol.Shortage{Short: true, AtFloor: true})
 	free[old], old.cut = atFloor, true
 	c.pass(space.ReadEvery)
 	wallet.do(transfer("next"), func(r *protocol.Reply) {
@@ -151,12 +158,43 @@ func TestALeaderThatIsCutOffRefusesNothingForSpace(t *testing.T) {
 	c.await("the next leader's answer", 30*time.Second, func() bool { return wallet.client.Pending() == 0 })
 }
 
-func TestALedgerGoesOnOnceTheReplicaThatIsShortHasStopped(t *testing.T) {
+func TestALedgerTakesNewWorkWhileAMajorityIsUpAndHasSpace(t *testing.T) {
+	const down = 0
+	for name, test := range map[string]struct {
+		free []uint64 // The leader's comes first.
+		want protocol.Refusal
+	}{
+		"a follower is short":              {free: []uint64{ample, atFloor, ample}},
+		"the leader is short":              {free: []uint64{atFloor, ample, ample}},
+		"one is down":                      {free: []uint64{ample, ample, down}},
+		"one is down, a follower is short": {[]uint64{ample, short, down}, protocol.DiskFull},
+		"one is down, the leader is short": {[]uint64{short, ample, down}, protocol.DiskFull},
+		"two of five are short":            {free: []uint64{atFloor, short, ample, ample, ample}},
+		"of five, one short and one down":  {free: []uint64{ample, short, down, ample, ample}},
+		"of five, one short and two down":  {[]uint64{ample, short, down, down, ample}, protocol.DiskFull},
+		"two of four are short":            {[]uint64{ample, ample, short, short}, protocol.DiskFull},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, len(test.free), 0).up()
+			free, wallet := c.disks(), c.member("wallet")
+			for i, h := range append([]*host{c.leader()}, c.allBut(c.leader())...) {
+				if test.free[i] == down {
+					c.kill(h)
+				} else {
+					free[h] = test.free[i]
+				}
+			}
+			c.pass(2 * time.Second)
+			wallet.want(test.want, transfer(1))
+		})
+	}
+}
+
+func TestOnlyReplicasCanSayThatALedgerIsShort(t *testing.T) {
 	c := newCluster(t, 3, 0).up()
 	free, wallet, full := c.disks(), c.member("wallet"), c.follower()
 	free[full] = short
 	c.pass(time.Second)
-	wallet.want(protocol.DiskFull, transfer(1))
 	c.kill(full)
 	c.pass(6 * time.Second)
 	c.member("mallory").tell(c.leader(), &protocol.Shortage{Short: true, AtFloor: true})

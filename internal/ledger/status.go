@@ -14,7 +14,7 @@ type Status struct {
 	Term    uint64 `json:"term"`
 	Cursor  uint64 `json:"cursor"`  // How many changes it has applied.
 	Escrows int    `json:"escrows"` // How many are held.
-	// DiskFull says that its own disk is short of space. While any replica's is, the ledger refuses new work.
+	// DiskFull says that its own disk is short of space. The ledger refuses new work unless a majority is up and has space.
 	DiskFull bool `json:"disk_full,omitempty"`
 	// How many callers are still catching up with its changes, and how many changes the last of them lacks.
 	Behind int    `json:"behind"`

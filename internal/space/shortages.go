@@ -69,6 +69,9 @@ func (s *Shortages) Age() {
 	}
 }
 
+// Level is what a peer has lately said. One that has space says nothing, and nor does one that is down.
+func (s *Shortages) Level(peer string) Level { return s.reports[peer].level }
+
 // Worst is the highest level among some peers.
 func (s *Shortages) Worst(peers []string) (worst Level) {
 	for _, name := range peers {

@@ -86,7 +86,7 @@ func (g *Gauge) Take(r Reading, owed uint64) {
 		g.Level = Ample
 	}
 	if g.Level > was {
-		slog.Error("the disk is nearly full, so new work is refused as disk_full: give it more space",
+		slog.Error("the disk is nearly full: give it more space, or new work may be refused as disk_full",
 			"free_mb", r.Free>>20, "needs_mb", (floor+margin+slack)>>20+1, "only_settling", g.Level == AtFloor)
 	} else if g.Level == Ample && was != Ample {
 		slog.Info("the disk has space again", "free_mb", r.Free>>20)

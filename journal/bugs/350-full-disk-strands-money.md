@@ -4,7 +4,7 @@
 - Class: D
 - Takes: a hostile member
 - Found by: the opening review
-- Tests: `TestALedgerShortOfSpaceRefusesNewWorkAndSettlesWhatItHolds`, `TestARefusalForSpaceIsNotOvertakenByAnEarlierCopy`, `TestALeaderThatIsCutOffRefusesNothingForSpace`, `TestALedgerGoesOnOnceTheReplicaThatIsShortHasStopped`, `TestHeldEscrowsRaiseTheFloor`, `TestNothingIsLockedUnderACommitteeThatIsShortOfSpace`, `TestARunningReplicaReadsItsFreeSpace`, `TestACommitteeShortOfSpaceRationsDustAndDecidesWhatIsHeld`, `TestOneMemberThatIsShortClosesItsCommitteeOnlyIfAnotherIsDown`, `TestAnOrderThatTheLedgerHasNoSpaceForGetsAnErrorAndIsForgotten`, `TestAnOrderThatWasTakenEndsOnceThereIsSpace`, `TestAConnectorHandsNothingBackWhenItsSlotCannotBeVoided`
+- Tests: `TestALedgerShortOfSpaceRefusesNewWorkAndSettlesWhatItHolds`, `TestARefusalForSpaceIsNotOvertakenByAnEarlierCopy`, `TestALeaderThatIsCutOffRefusesNothingForSpace`, `TestOnlyReplicasCanSayThatALedgerIsShort`, `TestHeldEscrowsRaiseTheFloor`, `TestNothingIsLockedUnderACommitteeThatIsShortOfSpace`, `TestARunningReplicaReadsItsFreeSpace`, `TestACommitteeShortOfSpaceRationsDustAndDecidesWhatIsHeld`, `TestOneMemberThatIsShortClosesItsCommitteeOnlyIfAnotherIsDown`, `TestAnOrderThatTheLedgerHasNoSpaceForGetsAnErrorAndIsForgotten`, `TestAnOrderThatWasTakenEndsOnceThereIsSpace`, `TestAConnectorHandsNothingBackWhenItsSlotCannotBeVoided`
 
 **How it showed.** Nothing is ever deleted, and a payment of one cent costs its sender nothing. All of a ledger's replicas write the same, and so do a committee's members, so they fill together. Honest load does the same in time.
 
@@ -20,7 +20,7 @@
 
 **What it costs.**
 
-- A disk's last 1.5 GiB, or three sixteenths of a small one, are not used for new work. One replica that is short stops its ledger's new work, until it has space or is stopped. A hostile customer can still bring that about.
+- A disk's last 1.5 GiB, or three sixteenths of a small one, are not used for new work. At first one short replica stopped its ledger's new work, which was [bug 440](440-one-short-disk-stops-a-ledger.md).
 - Up to f notaries that are short go on filing verdicts, and then stop, if wallets have no other committee.
 - A universal payment whose next hop is on a full ledger is refunded at its expiry, and not at once.
 - A customer cannot change `auto-accept`, or revoke an Open Payments grant, while its ledger is short. It is told so.

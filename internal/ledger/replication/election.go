@@ -108,6 +108,16 @@ func (g *Group) deaf() bool {
 	return g.leading && 2*heard <= len(g.Replicas)
 }
 
+// Following names the replicas that have lately answered this leader, or have not yet had the time to.
+func (g *Group) Following() (names []string) {
+	for _, p := range g.peers {
+		if g.ticks-max(p.spokeTick, g.stoodTick) < quorumTicks+g.slack {
+			names = append(names, p.name)
+		}
+	}
+	return names
+}
+
 // outrun reports whether enough followers have synced this leader's whole log to be a majority without it.
 func (g *Group) outrun() bool {
 	synced := 0
