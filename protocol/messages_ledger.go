@@ -299,10 +299,12 @@ type Sighting struct {
 	SettledAt  Instant
 	// Crowded says that the ledger lately refused this escrow as OverLimit or DiskFull. It is not Found, but Payee and Expiry are as asked for.
 	Crowded bool
+	// Unvoided says that the ledger has no space to let the payer void this slot, or lately refused that, so the payer can hand nothing back.
+	Unvoided bool
 }
 
 func (m *Sighting) Code(c *wire.Coder) {
-	c.Fields(&m.Now, &m.Found, &m.State, &m.Payee, &m.Amount, &m.Expiry, &m.Route, &m.PreparedAt, &m.SettledAt, &m.Crowded)
+	c.Fields(&m.Now, &m.Found, &m.State, &m.Payee, &m.Amount, &m.Expiry, &m.Route, &m.PreparedAt, &m.SettledAt, &m.Crowded, &m.Unvoided)
 }
 
 // History reads a Page of settled escrows, with proofs, in order of cursor.

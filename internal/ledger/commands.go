@@ -97,7 +97,7 @@ func (l *leader) queueCommand(c *caller, m *protocol.Request) {
 	}
 	if refusal == protocol.OK && l.crowds(c, m.Body) {
 		refusal = protocol.OverLimit
-		l.noteCrowded(c, m.Body)
+		l.noteCrowded(c, m.Body, refusal)
 	}
 	if refusal == protocol.OK {
 		refusal = l.admit(&command{Command: book.Command{Body: m.Body}, caller: c, tag: m.Tag, within: m.Within})
@@ -260,7 +260,7 @@ func (l *leader) finish(m *command, result book.Result) {
 	l.intake.rooms[m.lane].Free(m.holder(), m.size)
 	switch result.Refusal {
 	case protocol.OverLimit, protocol.DiskFull:
-		l.noteCrowded(m.caller, m.Body)
+		l.noteCrowded(m.caller, m.Body, result.Refusal)
 	case protocol.BadSignature:
 		l.forged(m.caller, 1)
 		if l.misdirected(m) { // Its escrow was not yet there when we looked.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"example.com/relay/internal/space"
 	"example.com/relay/protocol"
 )
 
@@ -15,35 +16,54 @@ type refusals struct {
 }
 
 type refused struct {
-	payment protocol.PaymentID
-	payee   string
-	expiry  protocol.Instant
+	payment  protocol.PaymentID // Zero if only its Void was refused.
+	payee    string
+	expiry   protocol.Instant
+	unvoided bool
 }
 
 // noteCrowded takes note of a command that was refused as OverLimit or DiskFull.
-func (l *leader) noteCrowded(c *caller, command any) {
-	p, ok := command.(*protocol.Prepare)
-	if !ok || !c.connector {
+func (l *leader) noteCrowded(c *caller, command any, why protocol.Refusal) {
+	switch m := command.(type) {
+	case *protocol.Prepare:
+		l.noteRefused(c, m.Slot, func(r *refused) { r.payment, r.payee, r.expiry = m.Terms.ID(), m.Payee, m.Expiry })
+	case *protocol.Void:
+		if why == protocol.DiskFull {
+			l.noteRefused(c, m.Slot, func(r *refused) { r.unvoided = true })
+		}
+	}
+}
+
+// noteRefused changes what is remembered of a slot, if it is a connector's own.
+func (l *leader) noteRefused(c *caller, slot protocol.Slot, change func(*refused)) {
+	if payer := l.book.Holders(slot.Payer); !c.connector || payer == nil || payer.Owner != c.key {
 		return
 	}
-	if payer := l.book.Holders(p.Payer); payer == nil || payer.Owner != c.key {
-		return
-	}
-	r, id := &l.refusals, p.On(l.ledger.ID)
+	r, id := &l.refusals, slot.On(l.ledger.ID)
 	if r.escrows == nil {
 		r.escrows, r.order = map[protocol.EscrowID]refused{}, map[string][]protocol.EscrowID{}
 	}
-	order := append(r.order[c.name], id)
-	if len(order) > maxCrowded {
-		delete(r.escrows, order[0])
-		order = order[1:]
+	note, known := r.escrows[id]
+	if !known {
+		order := append(r.order[c.name], id)
+		if len(order) > maxCrowded {
+			delete(r.escrows, order[0])
+			order = order[1:]
+		}
+		r.order[c.name] = order
 	}
-	r.escrows[id], r.order[c.name] = refused{p.Terms.ID(), p.Payee, p.Expiry}, order
+	change(&note)
+	r.escrows[id] = note
 }
 
 // explain adds to a sighting that found nothing.
-func (c *refusals) explain(m *protocol.Probe, s *protocol.Sighting) *protocol.Sighting {
-	if r, ok := c.escrows[m.Escrow]; ok && !s.Found && r.payment == m.Payment {
+func (c *refusals) explain(m *protocol.Probe, s *protocol.Sighting, level space.Level) *protocol.Sighting {
+	if s.Found {
+		return s
+	}
+	r, ok := c.escrows[m.Escrow]
+	s.Unvoided = r.unvoided || level != space.Ample // An earlier leader may have refused the void, and we would.
+	if ok && r.payment == m.Payment {
 		s.Crowded, s.Payee, s.Expiry = true, r.payee, r.expiry
 	}
 	return s

@@ -203,6 +203,33 @@ func TestOnlyReplicasCanSayThatALedgerIsShort(t *testing.T) {
 	wallet.ok(transfer(1))
 }
 
+func TestAProbeShowsThatAConnectorHadNoSpaceToVoidItsSlot(t *testing.T) {
+	c := newCluster(t, 1, 0).up()
+	free, wallet, carol := c.disks(), c.member("wallet"), c.member("carol")
+	p := escrow(protocol.Universal, slot("carol", "k"), "2", c.now.Add(time.Hour))
+	check := func(crowded, unvoided bool) {
+		t.Helper()
+		if s := wallet.ask(&protocol.Probe{Escrow: p.On("L"), Payment: p.Terms.ID()}).Body.(*protocol.Sighting); s.Crowded != crowded || s.Unvoided != unvoided {
+			t.Errorf("it shows %+v", s)
+		}
+	}
+	free[c.leader()] = short
+	c.pass(time.Second)
+	wallet.want(protocol.NotAuthorized, &protocol.Void{Slot: p.Slot})
+	check(false, true)
+	free[c.leader()] = ample
+	c.pass(time.Second)
+	check(false, false)
+
+	free[c.leader()] = short
+	c.pass(time.Second)
+	carol.want(protocol.DiskFull, p)
+	carol.want(protocol.DiskFull, &protocol.Void{Slot: p.Slot})
+	free[c.leader()] = ample
+	c.pass(time.Second)
+	check(true, true)
+}
+
 func TestHeldEscrowsRaiseTheFloor(t *testing.T) {
 	c := newCluster(t, 1, 0).up()
 	free, wallet := c.disks(), c.member("wallet")

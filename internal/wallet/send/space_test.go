@@ -2,6 +2,7 @@ package send
 
 import (
 	"testing"
+	"time"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet/customer"
@@ -66,4 +67,43 @@ func TestAnOrderThatWasTakenEndsOnceThereIsSpace(t *testing.T) {
 		}
 	}
 	t.Error("it has not ended")
+}
+
+// A connector that cannot void its slot must keep the sender's escrow until it expires.
+func TestAConnectorIsNotBlamedForALedgerThatHasNoSpace(t *testing.T) {
+	for name, test := range map[string]struct {
+		excuse            protocol.Refusal
+		crowded, unvoided bool
+		want              failure
+	}{
+		"its escrow was refused":      {protocol.DiskFull, true, true, failure{protocol.DiskFull, "B"}},
+		"its word is lost":            {protocol.OK, true, true, failure{protocol.DiskFull, "B"}},
+		"it had a reason of its own":  {protocol.NoLiquidity, false, true, failure{protocol.DiskFull, "B"}},
+		"the ledger does not back it": {protocol.DiskFull, true, false, failure{protocol.Stalled, "honest"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCounter(t)
+			c.Pay(spaceOrder, nil)
+			c.Round("")
+			tag, prepare := c.agree()
+			c.Round("A/0", &protocol.Reply{Tag: tag, Body: &protocol.Escrow{Prepare: *prepare, PreparedAt: clock}})
+			p := c.attempts[prepare.Terms.ID()]
+			if test.excuse != protocol.OK {
+				p.quitters = []failure{{test.excuse, "honest"}}
+			}
+			see := func(out protocol.Sighting) {
+				l := &look{clock, []*protocol.Sighting{{Found: true, PreparedAt: clock}, nil}}
+				c.sighted(p, l, 1, &protocol.Reply{Body: &out})
+				c.Round("B/0", &protocol.Leading{Term: 1})
+				for tag := range requests[*protocol.GetBalance](c) {
+					c.Round("B/0", &protocol.Reply{Tag: tag, Body: &protocol.Balance{}})
+				}
+			}
+			see(protocol.Sighting{Now: clock, Crowded: test.crowded, Unvoided: test.unvoided, Payee: "0", Expiry: p.Hops[1].Expiry})
+			see(protocol.Sighting{Now: clock.Add(10 * time.Second)}) // A new leader remembers nothing.
+			if got := p.cause(); got != test.want || c.Market.Peer("honest").Shunned(clock) != (got.By == "honest") {
+				t.Errorf("the payment fails by %+v", got)
+			}
+		})
+	}
 }
