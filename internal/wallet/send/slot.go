@@ -144,21 +144,19 @@ func (s *Sender) voided(p *payment, r *protocol.Reply) {
 		s.sent(&protocol.Escrow{Prepare: protocol.Prepare{Slot: p.slot}, State: protocol.Voided, SettledAt: s.now}, &p.note)
 		return
 	}
-	// The slot is still free, and a repeat may find the account open, or space on the disk. So this is an error, and no final answer.
-	if r.Refusal == protocol.DiskFull && (p.saved != nil || p.Locked || p.unattended) {
-		// It must still end unasked, and must not pass later for one that locked nothing.
+	// An order that was taken must still end unasked. Nor may we forget Locks that have left, unless mayPredate
+	// would tell a repeat of them. Its callers wait for that end, since an error would say that nothing has changed.
+	if r.Refusal == protocol.DiskFull && (p.saved != nil || p.unattended || p.Locked && !s.mayPredate(p)) {
 		s.park(p)
 		s.after(voidAgain, p)
-		if p.saved != nil {
-			return
-		}
-	} else {
-		if p.saved == nil {
-			s.shares.saved(p.slot.Payer)
-		}
-		s.enter(p, ended)
-		s.forget(p)
+		return
 	}
+	// The slot is still free, and a repeat may find the account open, or space on the disk. So this is an error, and no final answer.
+	if p.saved == nil {
+		s.shares.saved(p.slot.Payer)
+	}
+	s.enter(p, ended)
+	s.forget(p)
 	for _, wt := range p.waiters {
 		wt.done(client.Payment{}, failure{r.Refusal, s.home.Ledger.ID}.explain())
 	}

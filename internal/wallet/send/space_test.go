@@ -1,6 +1,7 @@
 package send
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -103,6 +104,54 @@ func TestAConnectorIsNotBlamedForALedgerThatHasNoSpace(t *testing.T) {
 			see(protocol.Sighting{Now: clock.Add(10 * time.Second)}) // A new leader remembers nothing.
 			if got := p.cause(); got != test.want || c.Market.Peer("honest").Shunned(clock) != (got.By == "honest") {
 				t.Errorf("the payment fails by %+v", got)
+			}
+		})
+	}
+}
+
+func TestAnOrderThatGetsAnErrorForSpaceDoesNotUseUpItsKey(t *testing.T) {
+	for name, restarted := range map[string]bool{"an earlier process may have locked it": true, "its Lock has left": false} {
+		t.Run(name, func(t *testing.T) {
+			c := newFarCounter(t)
+			if restarted {
+				c.first, c.started = false, clock.Add(-time.Second)
+			}
+			var told []string
+			o := client.Order{Key: "k", Sender: "A:0", Receiver: "B:0", Amount: 10, MaxCost: 2000, Mode: client.Atomic, Deadline: clock.Add(brief / 2).Time()}
+			order := func() {
+				c.Pay(o, func(p client.Payment, refusal *client.Error) {
+					if refusal != nil {
+						told = append(told, refusal.Code)
+					} else {
+						told = append(told, string(p.State))
+					}
+				})
+				c.Round("")
+			}
+			order()
+			tags, _ := asked[*protocol.Prepare](c)
+			if locks := c.answerReads(100, nil); restarted != (locks == 0) {
+				t.Fatalf("%d Locks left", locks)
+			}
+			c.Round("A/0", &protocol.Reply{Tag: tags[0], Refusal: protocol.DiskFull})
+			c.refuseVoid()
+			c.At(voidAgain)
+			want := []string{"refunded"}
+			if restarted {
+				if len(requests[*protocol.Void](c)) > 0 {
+					t.Fatalf("it is told %v, and the wallet goes on voiding its slot", told)
+				}
+				order()
+				for range 2 { // The repeat finds no funds, by a stale read and a fresh one. It must still not be called refused.
+					c.answerReads(0, nil)
+				}
+				want = []string{"disk_full", "refunded"}
+			}
+			for _, void := range requests[*protocol.Void](c) {
+				c.Show(protocol.Escrow{ID: void.On("A"), Prepare: protocol.Prepare{Slot: void.Slot, Note: void.Note}, State: protocol.Voided, Cursor: 2})
+			}
+			if !slices.Equal(told, want) {
+				t.Errorf("it is told %v", told)
 			}
 		})
 	}
