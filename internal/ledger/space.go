@@ -11,7 +11,8 @@ import (
 // It gives that refusal only when the entry that would have held the command is applied. Any sooner, an earlier copy
 // of the command might still commit, or another leader might have carried it out.
 
-// owedPerByte is what settling may write for each byte that is held: the escrow in the history, its certificate, and the end of its order.
+// owedPerByte is what settling may write for each byte that is held: the escrow in the history, its certificate,
+// and the wallet's record of its offer or of its order's end.
 const owedPerByte = 4
 
 func (r *Replica) readSpace(reading space.Reading) {
@@ -58,12 +59,12 @@ func (l *leader) spaceLevel() space.Level {
 // hasSpaceFor reports whether a command may be logged.
 func (l *leader) hasSpaceFor(c *command, level space.Level) bool {
 	switch m := c.Body.(type) {
-	case *protocol.Claim, *protocol.HandBack, *protocol.Verdicts:
+	case *protocol.Claim, *protocol.HandBack, *protocol.Verdicts, *protocol.Offered:
 		return true // Each changes a held escrow, or nothing. The log's own files are used again.
-	case *protocol.Bar, *protocol.Offered:
-		return level < space.AtFloor
+	case *protocol.Bar:
+		return level < space.AtFloor || l.book.Awaiting(m.Terms.ID()) > 0
 	case *protocol.Void:
-		return level == space.Ample || level == space.Short && c.caller.wallet && l.followsRefund(m.Slot)
+		return level == space.Ample || c.caller.wallet && (l.followsRefund(m.Slot) || l.recordsOffer(m.Slot))
 	case *protocol.Prepare:
 		return level == space.Ample && !l.closed(m.Terms.Committee)
 	}
@@ -78,6 +79,11 @@ func (l *leader) followsRefund(s protocol.Slot) bool {
 	s.Attempt--
 	e := l.book.Escrow(s.On(l.ledger.ID), false)
 	return e != nil && e.State == protocol.Refunded
+}
+
+// recordsOffer reports whether a slot's void would be the wallet's record of an atomic payment that is held. Its key is the payment's ID.
+func (l *leader) recordsOffer(s protocol.Slot) bool {
+	return s.Attempt == 0 && l.book.Awaiting(protocol.PaymentID(s.Key)) > 0
 }
 
 // closed reports whether a committee is too short of space for new payments. It must decide

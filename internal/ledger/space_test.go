@@ -12,6 +12,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/space"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/protocol"
 )
@@ -104,7 +105,6 @@ func TestALedgerShortOfSpaceRefusesNewWorkAndSettlesWhatItHolds(t *testing.T) {
 			carol.ok(&protocol.HandBack{Escrow: handed.On("L")})
 			carol.ok(ours.decide(true, executed.Terms))
 			carol.ok(ours.decide(false, aborted.Terms))
-			wallet.want(protocol.DiskFull, voidAfter(aborted))
 			c.pass(6 * time.Second)
 			for _, h := range c.replicas {
 				if s := h.replica.Status(); s.Escrows != 0 || s.Cursor != before+5 {
@@ -112,10 +112,10 @@ func TestALedgerShortOfSpaceRefusesNewWorkAndSettlesWhatItHolds(t *testing.T) {
 				}
 			}
 
-			// The margin is for the ends of orders that were refunded, and for bars.
+			// The margin is for bars.
+			wallet.ok(voidAfter(aborted))
 			free[full[0]], free[full[1]] = short, short
 			c.pass(time.Second)
-			wallet.ok(voidAfter(aborted))
 			wallet.ok(bar)
 			wallet.want(protocol.DiskFull, &protocol.Void{Slot: protocol.Slot{Payer: "1", Key: aborted.Key, Attempt: 2}})
 			wallet.want(protocol.DiskFull, transfer("new"))
@@ -125,6 +125,49 @@ func TestALedgerShortOfSpaceRefusesNewWorkAndSettlesWhatItHolds(t *testing.T) {
 			wallet.ok(transfer("new"))
 		})
 	}
+}
+
+// Without its consents an offer is never shown, without its record it may not outlast a restart, and without its void an order does not end.
+func TestALedgerAtItsFloorTakesWhatAHeldPaymentNeeds(t *testing.T) {
+	c := newCluster(t, 1, 0).up()
+	free, wallet, carol, hour := c.disks(), c.member("wallet"), c.member("carol"), c.now.Add(time.Hour)
+	wallet.ok(ours.charter(hour))
+	payment := func(key string) *protocol.Prepare {
+		p := escrow(protocol.Atomic, slot("1", key), "2", hour)
+		p.Terms.Receiver, p.Terms.Consents = pub("wallet").Key(), protocol.Hash{1}
+		return p
+	}
+	record := func(account string, p *protocol.Prepare) *protocol.Void {
+		return &protocol.Void{Slot: protocol.Slot{Payer: account, Key: protocol.Hash(p.Terms.ID())}}
+	}
+	held, other := payment("held"), payment("other")
+	wallet.ok(held)
+	free[c.leader()] = atFloor
+	c.pass(time.Second)
+
+	wallet.want(protocol.OK, &protocol.Offered{Escrow: held.On("L"), Consents: []protocol.Consent{{Link: protocol.Hash{7}}}})
+	wallet.want(protocol.OK, record("2", held))
+	wallet.want(protocol.OK, &protocol.Bar{Terms: held.Terms})
+	wallet.want(protocol.DiskFull, record("2", other))
+	wallet.want(protocol.DiskFull, &protocol.Bar{Terms: other.Terms})
+	carol.want(protocol.DiskFull, record("carol", held))
+
+	wallet.ok(ours.decide(false, held.Terms))
+	wallet.want(protocol.OK, voidAfter(held))
+}
+
+// The disks shrink by what the ledger records.
+func TestOneCustomersDustLeavesSpaceForTheOthers(t *testing.T) {
+	bugs.Open(t, 444, bugs.Always)
+	c := newCluster(t, 1, 0).up()
+	free, wallet := c.disks(), c.member("wallet")
+	for i := range 100 {
+		if wallet.ask(transfer(i)).Refusal == protocol.OK {
+			free[c.leader()] -= 32 << 20
+		}
+		c.pass(space.ReadEvery)
+	}
+	wallet.want(protocol.OK, &protocol.Transfer{Slot: slot("2", "its first"), Payee: "3", Amount: 1})
 }
 
 // A command is in the log when the disk runs short, and its repeat comes before it has committed.

@@ -58,7 +58,7 @@ type Level uint8
 // The levels, from the best.
 const (
 	Ample   Level = iota
-	Short         // No new work. A margin of half the floor is left for what ends old work sooner, or records its end.
+	Short         // No new work. A margin of half the floor is left for what ends old work sooner.
 	AtFloor       // Nothing but settling.
 )
 

@@ -14,7 +14,7 @@
 
 - *The book knows nothing of disks.* Replicas tell each other when they are short, and the leader leaves new work out of the log. So they agree whatever their disks hold.
 - *The refusal waits for the entry that would have held the command.* An earlier copy has then been applied, and a deposed leader refuses nothing. A repeat is shown its slot.
-- *`disk_full` is a final answer only if the ledger has recorded it.* Otherwise the wallet gives the error 503. It keeps trying to end an order that locked something, or that a batch was told it had taken.
+- *`disk_full` is a final answer only if the ledger has recorded it.* Otherwise the wallet gives the error 503. It keeps trying instead to end an order that locked something, or that a batch was told it had taken.
 - *A connector that cannot void its slot hands nothing back.* It tells the origin, which withdraws the attempt and blames nobody.
 - *Ledgers refuse in a committee's place,* since it must decide whatever is locked under it. That takes more than f members, so that liars cannot stop it. At the floor its members also ration new payments.
 
@@ -24,10 +24,9 @@
 - Up to f notaries that are short go on filing verdicts, and then stop, if wallets have no other committee.
 - A universal payment whose next hop is on a full ledger is refunded at its expiry, and not at once.
 - A customer cannot change `auto-accept`, or revoke an Open Payments grant, while its ledger is short. It is told so.
-- A wallet cannot mark an offer under a committee that it has ceased to trust. If it then restarts, that offer is refunded at its deadline.
 - The connector in Python waits for ever on a slot that it could not void. That loses no money.
 - There is a new message, `Shortage`, which an older node answers with `Unknown`, and a new refusal. No stored format changed. Speed was not measured.
-- [Bug 351](351-dust-uses-up-a-ration.md) remains.
+- It left [bug 351](351-dust-uses-up-a-ration.md) and [bug 444](444-one-customer-uses-up-the-space.md), and brought bugs [441](441-short-disk-blames-connector.md), [442](442-error-for-space-uses-key.md) and [443](443-floor-holds-up-held-payments.md).
 
 **The tests.** The unit tests supply the readings, and were written with the fix. The case itself was run on 13 real processes, with eight payments awaiting their receiver while 180 customers sent some 4,000 cents a second.
 

@@ -265,6 +265,11 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [431](431-one-slow-caller.md) | D | One connector whose clock is two minutes slow keeps a lone replica from serving after a restart | a tester of the ledger | fixed | `TestALoneReplicaWaitsOnlyForThePartOfALeapThatItsCallersDispute` |
 | [432](432-only-connector-far-behind.md) | D | If a lone replica's only connector has a clock that is hours behind, a restart after a long idle time waits a sixtieth of that | a tester of the ledger | **open** | `TestALoneReplicaIsNotHeldUpByItsOnlyConnectorsClock` |
 | [433](433-frozen-pair-and-empty-third.md) | A | Two frozen replicas take the word of an empty third disk that they were not replaced, and serve without a confirmed transfer | a tester of the ledger | fixed | `TestTwoFrozenReplicasDoNotTakeTheWordOfAnEmptyThird` |
+| [440](440-one-short-disk-stops-a-ledger.md) | D | One replica's short disk stops the whole ledger's payments | a tester of the promises | fixed | `TestALedgerTakesNewWorkWhileAMajorityIsUpAndHasSpace` |
+| [441](441-short-disk-blames-connector.md) | B | When a ledger is short of space, senders blame the honest connector | a tester of the ledger | fixed | `TestAConnectorIsNotBlamedForALedgerThatHasNoSpace` |
+| [442](442-error-for-space-uses-key.md) | E | An order that gets only the error `disk_full` can use up its key | a tester of the ledger | fixed | `TestAnOrderThatGetsAnErrorForSpaceDoesNotUseUpItsKey` |
+| [443](443-floor-holds-up-held-payments.md) | E | A ledger that is short of space keeps a held payment from being offered, and a refunded order from ending | a review of the fix of bug 350 | fixed | `TestALedgerAtItsFloorTakesWhatAHeldPaymentNeeds` |
+| [444](444-one-customer-uses-up-the-space.md) | D | One customer's dust can use up a ledger's disks, and everybody's new work is then refused | a review of the fix of bug 350 | **open** | `TestOneCustomersDustLeavesSpaceForTheOthers` |
 | [450](450-cursor-passes-untold-outcomes.md) | B | A stream's cursor passes outcomes that it has not told, so a client that resumes never hears of them | a tester of the clients | fixed | `TestNoEventsCursorPassesAChangeThatIsYetToBeTold` |
 | [451](451-thief-plants-a-record.md) | C | A thief that left a record before its key was revoked can pay in another's name afterwards | a tester of the clients | fixed | `TestARecordThatIsOlderThanItsEscrowProvesNothing` |
 | [452](452-statement-after-time-set-back.md) | B | After a ledger's time is put back, a statement with an end date leaves out payments | a tester of the ledger | fixed | `TestAStatementIsWholeAfterTheLedgersTimeIsPutBack` |
