@@ -35,6 +35,7 @@ func (d *disk) recall() (past replication.Past, err error) {
 }
 
 // readFounders finds none on a disk that an earlier release wrote, or that its operator has made the start of a new history.
+// If the file is damaged it returns what that now holds, with the error.
 func (d *disk) readFounders(dir string) (founders []uint64, err error) {
 	data, err := files.Read(d.fs, d.path(dir, foundersFile))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -43,11 +44,11 @@ func (d *disk) readFounders(dir string) (founders []uint64, err error) {
 		return nil, err
 	}
 	body := data[min(len(data), sha256.Size):]
-	if sum := sha256.Sum256(body); !bytes.HasPrefix(data, sum[:]) || len(body)%8 != 0 {
-		return nil, fmt.Errorf("%w: the file %s fails its checksum", store.ErrCorrupt, foundersFile)
+	for rest := body; len(rest) >= 8; rest = rest[8:] {
+		founders = append(founders, binary.BigEndian.Uint64(rest))
 	}
-	for life := range slices.Chunk(body, 8) {
-		founders = append(founders, binary.BigEndian.Uint64(life))
+	if sum := sha256.Sum256(body); !bytes.HasPrefix(data, sum[:]) || len(body)%8 != 0 {
+		return founders, fmt.Errorf("%w: the file %s fails its checksum", store.ErrCorrupt, foundersFile)
 	}
 	return founders, nil
 }
@@ -79,8 +80,8 @@ func (d *disk) readSetAside() (best raftlog.Position, err error) {
 			continue
 		}
 		log, damage := raftlog.Read(d.fs, d.path(name))
-		founders, _ := d.readFounders(name) // Without them the log is waited for, and not used.
-		d.remains = append(d.remains, replication.Remains{Log: log, Founders: founders})
+		founders, unsound := d.readFounders(name)
+		d.remains = append(d.remains, replication.Remains{Log: log, Founders: founders, Unsure: unsound != nil})
 		end := log.End()
 		slog.Warn("there is data that was set aside", "in", d.path(name), "term", end.Term, "index", end.Index, "damage_to_its_log", damage)
 		if damage != nil {

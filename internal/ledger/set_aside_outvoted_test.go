@@ -6,6 +6,8 @@ import (
 
 	"example.com/relay/internal/files"
 	"example.com/relay/internal/ledger/replication"
+	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/memdisk"
 	"example.com/relay/protocol"
 )
 
@@ -100,4 +102,109 @@ func TestALogOfAnotherHistoryIsNotSalvaged(t *testing.T) {
 	}
 	c.replicas[0].disk = backup
 	c.wantAgreement(3)
+}
+
+// cutPowerWithATail cuts the power when the leader has an entry that nobody else has. It returns that replica.
+func (c *cluster) cutPowerWithATail() *host {
+	leader := c.leader()
+	leader.cut = true
+	c.member("wallet").do(&protocol.Transfer{Slot: slot("1", "last"), Payee: "carol", Amount: 1}, nil)
+	c.pass(100 * ms)
+	for _, h := range c.replicas {
+		c.powerOff(h, 0)
+	}
+	leader.cut = false
+	return leader
+}
+
+// spoilFounders flips a bit of a replica's founders, or leaves nothing of them.
+func spoilFounders(t *testing.T, h *host, wholly bool) {
+	const path = "/data/replica/" + foundersFile
+	data, err := files.Read(h.disk, path)
+	must(t, err)
+	data[40] ^= 1
+	if wholly {
+		clear(data)
+	}
+	must(t, files.Replace(h.disk, path, data))
+}
+
+// untilCheckpoint leaves the logs with no entry to compare.
+const untilCheckpoint = 3 * time.Minute
+
+func TestDamageToOneReplicasFoundersDoesNotStopTheLedger(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		wholly bool
+		idle   time.Duration
+	}{"one bit": {false, untilCheckpoint}, "the whole file": {true, time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 3, 0).up()
+			c.pay(3)
+			c.pass(test.idle)
+			spoilFounders(t, c.cutPowerWithATail(), test.wholly)
+			c.wantAgreement(4)
+		})
+	}
+}
+
+func TestALedgerOutlastsALogThatNothingTiesToItsHistory(t *testing.T) {
+	bugs.Open(t, 436, bugs.Always)
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	c.pay(3)
+	c.pass(untilCheckpoint)
+	spoilFounders(t, c.cutPowerWithATail(), true)
+	c.wantAgreement(4)
+}
+
+func TestALogOfAnotherHistoryIsNotSalvagedForHavingDamagedFounders(t *testing.T) {
+	t.Parallel()
+	for _, wholly := range []bool{false, true} {
+		c, backup := afterATrial(t, 3)
+		for _, h := range c.replicas {
+			c.kill(h)
+		}
+		c.replicas[0].disk = backup
+		spoilFounders(t, c.replicas[0], wholly)
+		for _, h := range c.replicas {
+			c.start(h)
+		}
+		c.wantWaiting(replication.ErrSetAside, c.replicas...)
+	}
+}
+
+// upgraded is a ledger that began under a release without founders. Each replica has since been restarted once, in turn.
+func upgraded(t *testing.T) *cluster {
+	c := newCluster(t, 3, 0)
+	for _, h := range c.replicas {
+		h.earlier = true
+	}
+	c.up().pay(3)
+	for _, h := range c.replicas {
+		c.kill(h)
+		h.earlier = false
+		c.up().pass(time.Second)
+	}
+	return c
+}
+
+func TestAnUpgradedLedgerSalvagesWithoutASecondRestart(t *testing.T) {
+	t.Parallel()
+	c := upgraded(t)
+	c.pass(untilCheckpoint)
+	if c.leader() == c.replicas[2] {
+		t.Fatal("the last to be upgraded leads, and it always had founders")
+	}
+	must(t, files.Touch(c.cutPowerWithATail().disk, "/data/replica/"+corruptFile))
+	c.wantAgreement(4)
+}
+
+func TestAnUpgradedLedgerKnowsAMajorityOfNewDisksWithoutASecondRestart(t *testing.T) {
+	t.Parallel()
+	c := upgraded(t)
+	for _, h := range c.replicas[1:] {
+		c.restart(h, memdisk.New())
+	}
+	c.wantWaiting(replication.ErrMajorityNew, c.replicas[1:]...)
 }

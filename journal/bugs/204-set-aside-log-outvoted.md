@@ -13,7 +13,7 @@ All three then said that they were ready, and the transfers were gone. Two disks
 
 **The fix.** A replica now uses the log that it set aside (replication/salvage.go). It copies from a peer as before. If the old log goes further, it then appends that log's tail, as if from one more peer.
 It reports how far that log goes in its answers to surveys, and other starting replicas wait until a live log has got there. If the old log begins at a checkpoint that no live log reaches, the gap was committed, and they all wait for the operator.
-A damaged log is used as far as it is sound. One of another history is ignored, and one whose history is unknown is waited for, and not used.
+A damaged log is used as far as it is sound. One of another history is ignored, and one whose history is unknown is waited for, and not used: see [bug 434](434-damaged-founders.md).
 
 Two simpler rules were rejected. To wait whenever such a log goes furthest would stop a sound ledger after one corrupt disk and a power cut. To wait only for what is known to be committed would lose the last transfers, since a follower learns of a commit after the client does.
 

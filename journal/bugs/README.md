@@ -265,6 +265,9 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [431](431-one-slow-caller.md) | D | One connector whose clock is two minutes slow keeps a lone replica from serving after a restart | a tester of the ledger | fixed | `TestALoneReplicaWaitsOnlyForThePartOfALeapThatItsCallersDispute` |
 | [432](432-only-connector-far-behind.md) | D | If a lone replica's only connector has a clock that is hours behind, a restart after a long idle time waits a sixtieth of that | a tester of the ledger | **open** | `TestALoneReplicaIsNotHeldUpByItsOnlyConnectorsClock` |
 | [433](433-frozen-pair-and-empty-third.md) | A | Two frozen replicas take the word of an empty third disk that they were not replaced, and serve without a confirmed transfer | a tester of the ledger | fixed | `TestTwoFrozenReplicasDoNotTakeTheWordOfAnEmptyThird` |
+| [434](434-damaged-founders.md) | D | One bad bit in a replica's `founders`, with a power cut, stops all three replicas | a tester of the ledger | fixed | `TestDamageToOneReplicasFoundersDoesNotStopTheLedger` |
+| [435](435-upgraded-without-founders.md) | A | After an upgrade, all but one replica lack founders until they restart again, so the ledger neither salvages a log nor notices a majority of new disks | a tester of the ledger | fixed | `TestAnUpgradedLedgerSalvagesWithoutASecondRestart` |
+| [436](436-log-of-unknown-history.md) | D | If a replica's `founders` is wholly destroyed in a power cut, and its log has no entry to compare, the ledger waits for an operator | a developer of the ledger | **open** | `TestALedgerOutlastsALogThatNothingTiesToItsHistory` |
 | [440](440-one-short-disk-stops-a-ledger.md) | D | One replica's short disk stops the whole ledger's payments | a tester of the promises | fixed | `TestALedgerTakesNewWorkWhileAMajorityIsUpAndHasSpace` |
 | [441](441-short-disk-blames-connector.md) | B | When a ledger is short of space, senders blame the honest connector | a tester of the ledger | fixed | `TestAConnectorIsNotBlamedForALedgerThatHasNoSpace` |
 | [442](442-error-for-space-uses-key.md) | E | An order that gets only the error `disk_full` can use up its key | a tester of the ledger | fixed | `TestAnOrderThatGetsAnErrorForSpaceDoesNotUseUpItsKey` |

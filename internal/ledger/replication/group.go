@@ -170,6 +170,7 @@ func (g *Group) Step(now protocol.Instant, from string, input any) {
 		g.tickCopies()
 		if g.ticks%surveyTicks == 0 {
 			g.Log.WantIncarnations()
+			g.askFounders()
 		}
 		if sync := g.Log.SyncWitness(); sync != nil {
 			g.do(sync, func() {})

@@ -29,9 +29,10 @@ var (
 //
 // Terms and indexes cannot tell: after a trial, both begin again at 1. So a disk takes as its founders, once, the lives of all who
 // answer its first survey, and all their founders. Any two disks of one history then have a founder in common, and nobody has had to agree.
-func estranged(a, b []uint64) bool {
-	shared := slices.ContainsFunc(a, func(life uint64) bool { return slices.Contains(b, life) })
-	return len(a) > 0 && len(b) > 0 && !shared
+func estranged(a, b []uint64) bool { return len(a) > 0 && len(b) > 0 && !related(a, b) }
+
+func related(a, b []uint64) bool {
+	return slices.ContainsFunc(a, func(life uint64) bool { return slices.Contains(b, life) })
 }
 
 // A Past is what a replica knows of its disk, beside what is in the log.
@@ -137,12 +138,31 @@ func (g *Group) takeFounders() {
 		founders = append(append(founders, p.standing.Life), p.standing.Founders...)
 	}
 	slices.Sort(founders)
-	founders = slices.Compact(founders)
+	g.keepFounders(slices.Compact(founders))
+}
+
+func (g *Group) keepFounders(founders []uint64) {
 	g.founding = true
 	g.do(func() error { return g.Marks.MarkFounders(founders) }, func() {
 		g.Founders, g.founding = founders, false
-		g.concludeSurvey()
+		if g.survey != nil {
+			g.concludeSurvey()
+		}
 	})
+}
+
+// lacksFounders reports whether this replica rejoined without any, as it does beside a peer of an earlier release.
+func (g *Group) lacksFounders() bool {
+	return len(g.Founders) == 0 && g.survey == nil && !g.founding
+}
+
+// askFounders looks out for the last peer's upgrade. That one takes founders, and this process is among them.
+func (g *Group) askFounders() {
+	if g.lacksFounders() {
+		for _, p := range g.peers {
+			g.Out.Send(p.name, &Survey{})
+		}
+	}
 }
 
 // markFilled lets the disk be vouched for, once all that it has copied is synced.

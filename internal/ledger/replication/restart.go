@@ -119,6 +119,8 @@ func (g *Group) hearStanding(p *peer, m *Standing) {
 	switch {
 	case g.waking != nil:
 		g.hearWaking(p, m)
+	case g.lacksFounders() && slices.Contains(m.Founders, g.life):
+		g.keepFounders(m.Founders)
 	case g.survey == nil || m.Nonce != g.survey.nonce || p.standing != nil:
 	case m.Genesis == g.Genesis:
 		g.countStanding(p, m)

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"bytes"
 	"fmt"
 	"log/slog"
 	"math"
@@ -16,17 +17,36 @@ import (
 type Remains struct {
 	*raftlog.Log
 	Founders []uint64 // Of the disk that it was on, if they are known.
+	Unsure   bool     // Their file is damaged, so they can show that the log is of this history, but not that it is of another.
 }
 
 // bestRemains are those that go furthest, unless they are of another history. Their log is empty if there are none.
 func (g *Group) bestRemains() Remains {
 	best := Remains{Log: new(raftlog.Log)}
 	for _, r := range g.Remains {
-		if best.End().Behind(r.End()) && !estranged(g.Founders, r.Founders) {
+		if best.End().Behind(r.End()) && (r.Unsure || !estranged(g.Founders, r.Founders)) {
 			best = r
 		}
 	}
 	return best
+}
+
+// owns reports whether some remains are surely of this history. A founder in common shows that, being a random number.
+// So does our last entry that is not empty, which has the microsecond at which it was made. An earlier one would not
+// do, since a history that was restored from a backup begins like the one that was given up.
+func (g *Group) owns(r Remains) bool {
+	if len(r.Founders) > 0 && !r.Unsure || related(g.Founders, r.Founders) {
+		return true
+	}
+	if !r.Has(g.Log.End()) {
+		return false
+	}
+	for i := g.Log.End().Index; i > max(r.Base().Index, g.Log.Base().Index); i-- {
+		if ours := g.Log.Entry(i).Data; len(ours) > 0 {
+			return bytes.Equal(r.Entry(i).Data, ours)
+		}
+	}
+	return false
 }
 
 // awaitSalvage returns an error while a peer has yet to salvage a log that is better than any that this replica can have.
@@ -41,6 +61,7 @@ func (g *Group) awaitSalvage(best raftlog.Position) error {
 
 // salvage makes the log as good as any that was set aside, and reports whether it could. It cannot if
 // that one begins beyond the end of ours. What lies between was committed, and is only in the corrupt store.
+// Nor can it if nothing shows which history that one is of.
 func (g *Group) salvage() bool {
 	r := g.bestRemains()
 	if !g.Log.End().Behind(r.End()) {
@@ -48,7 +69,7 @@ func (g *Group) salvage() bool {
 	}
 	after := max(r.Base().Index, g.commit)
 	term, err := r.Term(after)
-	if err != nil || len(r.Founders) == 0 || !g.Log.Has(raftlog.Position{Index: after, Term: term}) {
+	if err != nil || !g.owns(r) || !g.Log.Has(raftlog.Position{Index: after, Term: term}) {
 		return false
 	}
 	slog.Info("salvaged the end of a log that was set aside", "term", r.End().Term, "index", r.End().Index)
