@@ -487,6 +487,23 @@ func TestReplicasFarApartKeepTheirLeaderAndReplaceIt(t *testing.T) {
 	}
 }
 
+// A message takes as long as a follower's turn, so two requests for pre-votes often cross. It takes many seeds to see both rivals give way.
+func TestDistantRivalsDoNotBothMakeWay(t *testing.T) {
+	t.Parallel()
+	const roundTrip = 400 * ms
+	for seed := range uint64(100) {
+		c := newCluster(t, 3+2*int(seed%2), seed)
+		c.apart = roundTrip / 2
+		c.up().pay(1)
+		c.pass(5*time.Second + c.upTo(time.Second))
+		start := c.now
+		c.leader().paused = c.now.Add(time.Hour)
+		if c.pay(1); c.now.Sub(start) > 1200*ms+4*roundTrip {
+			t.Errorf("seed %d: the next reply took %v", seed, c.now.Sub(start))
+		}
+	}
+}
+
 func TestADeafLeaderIsReplacedAsQuickly(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(*seeds) {

@@ -37,6 +37,7 @@ type election struct {
 	downs     int    // How often its link has failed since.
 	standTick int    // When to stand next.
 	stoodTick int
+	askedTick int  // When it began to ask for the pre-votes that it wants.
 	asking    bool // It still wants the pre-votes that it last asked for.
 	yielded   bool // It has made way for a rival, which it does only once: the rival may be deaf.
 }
@@ -69,6 +70,9 @@ func (g *Group) patience(term uint64) int { return voteTicks << min(max(term-g.l
 
 // stand asks for pre-votes. That disturbs nobody, so it can be repeated often.
 func (g *Group) stand() {
+	if g.role != raft.StatePreCandidate || !g.asking {
+		g.askedTick = g.ticks
+	}
 	g.stoodTick, g.asking = g.ticks, true
 	g.standByChance(1)
 	_ = g.raft.Campaign() // It cannot fail.
@@ -187,12 +191,15 @@ func (g *Group) forgetLeader() {
 // hearPreVote settles which of two rivals goes on, and reports whether raft should see the request.
 func (g *Group) hearPreVote(rival *peer, m *Raft) bool {
 	end := g.Log.End()
-	justStood := g.role == raft.StatePreCandidate && g.asking && g.ticks-g.stoodTick < turnTicks
+	asking := g.role == raft.StatePreCandidate && g.asking
+	justStood := asking && g.ticks-g.stoodTick < turnTicks
+	// A distant rival may have stood before it heard us. It will make way, so we must not, while our answers may still come.
+	hopeful := asking && g.ticks-g.askedTick < voteTicks
 	switch {
 	case g.leader != raft.None:
 		rival.preVote = m
 	case m.Term != g.Term()+1 || g.role == raft.StateCandidate:
-	case justStood && end == m.At && g.id < rival.id:
+	case (justStood || hopeful) && end == m.At && g.id < rival.id:
 		return false
 	case m.At.Behind(end):
 		if !justStood && !g.yielded {
