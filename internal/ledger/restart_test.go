@@ -288,6 +288,19 @@ func TestALedgerOutlastsARestartWhileAReplicaIsDown(t *testing.T) {
 	c.pay(1)
 }
 
+func TestFiveReplicasOutlastRestartsInTurnWhileOneIsDown(t *testing.T) {
+	bugs.Open(t, 438, bugs.Always)
+	t.Parallel()
+	c := newCluster(t, 5, 0).up()
+	c.pay(1)
+	c.kill(c.replicas[4])
+	for _, h := range c.replicas[:2] {
+		c.restart(h, h.disk)
+		c.pass(time.Minute)
+	}
+	c.pay(1)
+}
+
 func TestALedgerOutlastsAPauseOfBothReplicasThatAreUp(t *testing.T) {
 	bugs.Open(t, 312, bugs.Always)
 	t.Parallel()

@@ -13,7 +13,7 @@ It is the same if Y and Z are paused together for 2 s or more. Nothing is lost, 
 
 **Cause.** [Every start is suspect](../../docs/ledger.md#every-start-is-suspect), and so is [a pause](286-two-frozen.md).
 
-**No fix is possible** that keeps confirmed data. Compare two runs, in both of which Z is out of touch with the others for a while.
+**No fix is possible** with three replicas that keeps confirmed data. The argument does not cover five, which are [bug 438](438-five-replicas-one-down.md). Compare two runs, in both of which Z is out of touch with the others for a while.
 
 1. X fails. Y is killed, and starts on its own disk.
 2. Y's disk is backed up. X and Y confirm a transfer, as they must be able to without Z. X fails. Y is killed, and starts on the backup.

@@ -268,6 +268,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [434](434-damaged-founders.md) | D | One bad bit in a replica's `founders`, with a power cut, stops all three replicas | a tester of the ledger | fixed | `TestDamageToOneReplicasFoundersDoesNotStopTheLedger` |
 | [435](435-upgraded-without-founders.md) | A | After an upgrade, all but one replica lack founders until they restart again, so the ledger neither salvages a log nor notices a majority of new disks | a tester of the ledger | fixed | `TestAnUpgradedLedgerSalvagesWithoutASecondRestart` |
 | [436](436-log-of-unknown-history.md) | D | If a replica's `founders` is wholly destroyed in a power cut, and its log has no entry to compare, the ledger waits for an operator | a developer of the ledger | **open** | `TestALedgerOutlastsALogThatNothingTiesToItsHistory` |
+| [437](437-distant-rivals.md) | E | Between replicas that are 400 ms apart, one election in thirty takes up to twice as long as the documents say | a run of the tests with more seeds | fixed | `TestDistantRivalsDoNotBothMakeWay` |
+| [438](438-five-replicas-one-down.md) | E | With one replica of five down, restarts of two others stop the ledger, however far apart they are | a tester of the ledger | **open** | `TestFiveReplicasOutlastRestartsInTurnWhileOneIsDown` |
 | [440](440-one-short-disk-stops-a-ledger.md) | D | One replica's short disk stops the whole ledger's payments | a tester of the promises | fixed | `TestALedgerTakesNewWorkWhileAMajorityIsUpAndHasSpace` |
 | [441](441-short-disk-blames-connector.md) | B | When a ledger is short of space, senders blame the honest connector | a tester of the ledger | fixed | `TestAConnectorIsNotBlamedForALedgerThatHasNoSpace` |
 | [442](442-error-for-space-uses-key.md) | E | An order that gets only the error `disk_full` can use up its key | a tester of the ledger | fixed | `TestAnOrderThatGetsAnErrorForSpaceDoesNotUseUpItsKey` |
