@@ -1,6 +1,6 @@
 # 109. Wallets that restart together on a starved machine let in three times what can arrive by its deadline
 
-- State: open
+- State: fixed
 - Class: E
 - Takes: an ordinary fault
 - Found by: the opening review
@@ -14,4 +14,20 @@
 
 **Cause.** In send/gate.go, `startSlowly` opens 64 places in each wallet, and `learn` never goes below 16, however starved the machine is. After 2 s, `next` parks payments that are still costing the machine, and fills their places.
 
-**A way to fix it.** When starved, use a window of 8 and a floor of 4, and park only after the lag. Tried in a rough trial: this passes, but eight of the package's tests fail, two because prompt payments are held back. Narrowing only once the lag is 2 s passes them all. That form was not run under load, and a real wallet starts with no lag measured.
+**The fix.** For its first 15 s, a wallet whose lag is 2 s or more keeps only 8 places beyond those in use, and may narrow its window to 4. It takes a payment out of the window only after the lag has passed too.
+Narrowing at any lag was tried first, and held back prompt payments. With 16 and 8 in place of 8 and 4, the test still fails.
+
+**What it costs.** Such a wallet pays far less of a burst: about a third as much in the runs below. It turns the rest away as `busy`, before they lock anything. That is so even on a machine that would have coped, as with 20 wallets. No format changed.
+
+**The tests.** The test failed as above without the fix, and passes with it.
+We also ran a ring of ledgers, each with one replica, a wallet and a connector, and four notaries, all as processes on one core. All were killed and started again. Each wallet was then given 100 atomic orders over four ledgers, with deadlines of 5 s.
+The two builds ran side by side, on a machine whose other cores were busy. Each figure is one run.
+
+| Wallets | Code | Paid | Locked, and refunded at the deadline | Refunds over 2 s late |
+|---|---|---|---|---|
+| 40 | Before | 1,374; 2,036 | 362; 209 | 334; 209 |
+| 40 | After | 440; 592 | 8; 0 | 0; 0 |
+| 20 | Before | 1,157; 1,208 | not counted; 0 | 0; 0 |
+| 20 | After | 644; 462 | not counted; 0 | 0; 0 |
+
+The blackout of `meridian` under `peak.py`, which first showed the late refunds, was not rerun.

@@ -56,6 +56,10 @@ const (
 
 	headroom = 64 // How far a careful wallet's window may exceed its use.
 	share    = 16 // What a window gains in each transit, so that longer routes are not starved.
+	// The same two for a wallet that comes back on a machine with starvedLag or more, where every wallet's window adds up.
+	starvedHeadroom = 8
+	starvedShare    = 4
+	starvedLag      = 2 * time.Second
 	// One account's part is at most half the window, and this. The network works through so many in a tenth of a second.
 	maxPart     = 256
 	smallPart   = 8 // One in this many places.
@@ -116,6 +120,10 @@ func (s *Sender) letIn() {
 // next moves the newest payment that waits into the window, if there is room.
 func (s *Sender) next() *payment {
 	stuck := s.now.Add(-maxTransit - 2*s.usual)
+	if s.stampede() {
+		s.window = min(s.window, float64(s.moving+starvedHeadroom))
+		stuck = stuck.Add(-s.strain.Lag()) // Until then it is still costing the machine, and its place is not free.
+	}
 	for _, p := range s.through {
 		if p.letIn >= stuck {
 			break
@@ -262,7 +270,11 @@ func (s *Sender) arrived(p *payment) {
 func (s *Sender) learn(took time.Duration) {
 	took = max(took, 0)
 	spare := float64(transitTime-took) / float64(max(transitTime, took))
-	s.window = max(s.window+spare+share/s.window, share)
+	gain := float64(share)
+	if s.stampede() {
+		gain = starvedShare
+	}
+	s.window = max(s.window+spare+gain/s.window, gain)
 }
 
 // park takes a payment out of the window.
@@ -291,6 +303,9 @@ func (s *Sender) parkOlder(than protocol.Instant) (parked int) {
 // startSlowly is for a wallet that comes back. It finds all the orders that
 // waited for it, and after a power cut so does every other.
 func (s *Sender) startSlowly() { s.window, s.warm = headroom, s.now.Add(warmUp) }
+
+// stampede reports whether we have just come back on a starved machine.
+func (s *Sender) stampede() bool { return s.now < s.warm && s.strain.Lag() >= starvedLag }
 
 // timeRound notices a wallet that has more to do than its one thread can. Strain
 // does not show that: it may get a CPU at once, and still be seconds behind.
