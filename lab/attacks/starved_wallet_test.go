@@ -249,21 +249,45 @@ func TestOrdersDoNotHoldTheirCallerThroughALongRound(t *testing.T) {
 	}
 }
 
-// The customer has one order, and no offer whose acceptance its call could hold up.
-func TestAStarvedWalletDoesNotTellAQuietCustomerThatItIsBusy(t *testing.T) {
-	bugs.Open(t, 209, bugs.Sometimes)
-	slow.Test(t)
+// orderInALongRound has B:2 send its only order, while its wallet's round goes on for 2 s.
+func orderInALongRound(t *testing.T, ownToken, hasOffer bool) error {
 	var next atomic.Int64
-	n, _, b := startStarved(t, func(core node.Core) node.Core { return &longRound{Core: core, rest: &next} })
-	ctx := t.Context()
-	quiet := ownConnections(n.Directory.Member("B/wallet").API, must(b.Token(ctx, "B:2")))
+	n, a, b := startStarved(t, func(core node.Core) node.Core { return &longRound{Core: core, rest: &next} })
+	ctx, quiet := t.Context(), b
+	if ownToken {
+		quiet = ownConnections(n.Directory.Member("B/wallet").API, must(b.Token(ctx, "B:2")))
+	}
+	if hasOffer {
+		must(a.Pay(ctx, atomicOrder("patient", "A:0", "B:2", time.Minute)))
+		for began := time.Now(); len(must(b.Offers(ctx))) == 0 && time.Since(began) < time.Minute; {
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
 	next.Store(int64(2 * time.Second))
 	go b.Offers(ctx)
 	for next.Load() != 0 {
 		time.Sleep(time.Millisecond)
 	}
-	if _, err := quiet.Batch(ctx, client.Batch{Orders: []client.Order{atomicOrder("only", "B:2", "A:1", time.Minute)}}); err != nil {
+	_, err := quiet.Batch(ctx, client.Batch{Orders: []client.Order{atomicOrder("only", "B:2", "A:1", time.Minute)}})
+	return err
+}
+
+// The customer has one order, and no offer whose acceptance its call could hold up.
+func TestAStarvedWalletDoesNotTellAQuietCustomerThatItIsBusy(t *testing.T) {
+	slow.Test(t)
+	if err := orderInALongRound(t, true, false); err != nil {
 		t.Errorf("its only order was refused: %v", err)
+	}
+}
+
+func TestAStarvedWalletDoesNotTellAQuietProviderOrReceiverThatItIsBusy(t *testing.T) {
+	bugs.Open(t, 209, bugs.Sometimes)
+	slow.Test(t)
+	if err := orderInALongRound(t, false, false); err != nil {
+		t.Errorf("under its provider's token, its only order was refused: %v", err)
+	}
+	if err := orderInALongRound(t, true, true); err != nil {
+		t.Errorf("with an offer waiting, its only order was refused: %v", err)
 	}
 }
 

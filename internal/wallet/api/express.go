@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -25,6 +26,8 @@ const (
 	shedAfter = 500 * time.Millisecond
 	// cheapBatch is in bytes, some twenty orders. A provider sends all its customers' small batches with one token.
 	cheapBatch = 4 << 10
+	// fewOrders is as many as a quiet customer's batch has.
+	fewOrders = 20
 )
 
 // overdueAfter is how long an acceptance is left to a core that seems to be keeping up. A batch waits a quarter of that at most.
@@ -158,16 +161,18 @@ func shedUnread(body []byte, open int, lag time.Duration) error {
 }
 
 // askOrShed is ask, but refuses the call if the core has not begun it within shedAfter. It then has no effect.
-func askOrShed[T any](ctx context.Context, c core, f func(*wallet.Wallet, wallet.Answer[T])) (T, error) {
+// While spared says so, the call is given as long again.
+func askOrShed[T any](ctx context.Context, c core, spared func() bool, f func(*wallet.Wallet, wallet.Answer[T])) (T, error) {
 	var settled atomic.Bool // By the core or by the timer, whichever comes first.
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	timer := time.AfterFunc(shedAfter, func() {
-		if settled.CompareAndSwap(false, true) {
-			stop(wallet.Refuse(protocol.Busy, "the wallet is overloaded"))
+	go func() {
+		for node.Sleep(ctx, shedAfter) && !settled.Load() {
+			if !spared() && settled.CompareAndSwap(false, true) {
+				stop(wallet.Refuse(protocol.Busy, "the wallet is overloaded"))
+			}
 		}
-	})
-	defer timer.Stop()
+	}()
 	result, err := ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[T]) {
 		if settled.CompareAndSwap(false, true) {
 			f(w, done)
