@@ -123,7 +123,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [106](106-one-lock-funds-a-route.md) | E | With no money of its own, a wallet locks two thirds of a connector's account, where the limit is a quarter | the opening review | fixed | `TestAWalletWithNoMoneyLocksNoMoreThanAQuarter` |
 | [107](107-outage-spoils-standing-consent.md) | E | A three-hour outage of a committee costs an honest corridor its standing consent for days | the opening review | fixed | `TestAMerchantIsPayableInASiegeTwoDaysAfterAnOutage` |
 | [108](108-pause-resets-overload-guard.md) | E | An overloaded wallet locks money for a payment that is already too late, if that payment has paused | the opening review | fixed | `TestOverloadLocksNothingLateEvenAfterAPause` |
-| [109](109-stampede-after-restart.md) | E | Wallets that restart together on a starved machine let in three times what can arrive by its deadline | the opening review | **open** | `TestWalletsThatComeBackTogetherLetInOnlyWhatCanArrive` |
+| [109](109-stampede-after-restart.md) | E | Wallets that restart together on a starved machine let in three times what can arrive by its deadline | the opening review | fixed | `TestWalletsThatComeBackTogetherLetInOnlyWhatCanArrive` |
 | [110](110-four-accounts-fill-window.md) | E | Four accounts whose payments stall make a restarted wallet's other customers wait over two seconds | the opening review | fixed | `TestAFewAccountsThatStallDelayNobodyElse` |
 | [111](111-stranger-stalls-open-payments.md) | E | One stranger with no account makes every Open Payments payment at a wallet take over five seconds | the opening review | fixed | `TestAStrangersGrantsDoNotStopOthersPayments` |
 | [112](112-strangers-spend-allowance.md) | E | Three strangers at one wallet use up its allowance at another, so honest Open Payments clients get 503 | the opening review | fixed | `TestStrangersCannotSpendAWalletsAllowanceAtAnother` |
@@ -139,7 +139,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [206](206-uncounted-pause.md) | D | A ledger of one replica stays down for a sixtieth of a pause that its machine did not count | a tester of the promises | fixed | `TestALoneReplicaServesAtOnceAfterAPauseThatItsMachineMissed` |
 | [207](207-second-batch-busy.md) | E | A customer's single order is told `busy` because another customer's batch is open under the provider's token | a tester of the promises | fixed | `TestOnlyALargeBatchIsRefusedUnread` |
 | [208](208-dust-accepted-by-hand.md) | B | Dust with long consents that is accepted through the API makes a wallet deliver other customers' timely accepts too late | a tester of the fix of bug 71 | fixed | `TestDustThatIsAcceptedByHandCostsNobodyElseAPayment` |
-| [209](209-starved-wallet-sheds-quiet-customers.md) | E | A starved wallet tells quiet customers that it is `busy`, and not only those that send a lot | a tester of the promises | **open** | `TestAStarvedWalletDoesNotTellAQuietCustomerThatItIsBusy` |
+| [209](209-starved-wallet-sheds-quiet-customers.md) | E | A starved wallet tells quiet customers that it is `busy`, and not only those that send a lot | a tester of the promises | **open** | `TestAStarvedWalletDoesNotTellAQuietProviderOrReceiverThatItIsBusy` |
 | [210](210-ledger-dropped-and-disk-lost.md) | A | A connector that loses its disk, and starts with a file that lacks one of its ledgers, misses a claim | a developer of the connector | fixed | `TestAForwardedEscrowIsClaimedThoughItsLedgerAndTheDiskAreGone` |
 | [220](220-cheat-gets-no-turn.md) | E | A notary that misses one turn is skipped for a minute, so a test of a cheating one fails now and then | the opening review | fixed | `TestAMemberThatWasAwayOnceSoonHasTurnsAgain` |
 | [221](221-backlog-stretches-faulty-turns.md) | E | In a flood, two faulty notaries of seven can hold up refunds for more than 2 s | a developer of the notaries' log | fixed | `TestTwoFaultyProposersCannotHoldUpABackloggedLog` |
