@@ -21,6 +21,7 @@ type Register struct {
 	pinned  map[string]protocol.PublicKey
 	firms   map[string]Firm
 	listing protocol.Compare
+	nodes   int
 
 	expulsions []protocol.Admission // In order of name.
 }
@@ -181,13 +182,14 @@ func (r *Register) signedBy(e *protocol.Entry) bool {
 
 func (r *Register) list() {
 	var l protocol.Compare
-	r.expulsions = nil
+	r.expulsions, r.nodes = nil, 0
 	for _, name := range slices.Sorted(maps.Keys(r.firms)) {
 		if a := r.firms[name].Admission; !a.Admitted {
 			r.expulsions = append(r.expulsions, *a)
 		}
 		if e := r.firms[name].Entry; e != nil {
 			l.Names, l.Serials = append(l.Names, name), append(l.Serials, e.Serial)
+			r.nodes += len(e.Nodes)
 		}
 	}
 	l.Digest = protocol.Digest("directory", &l.Names, &l.Serials)
@@ -199,6 +201,9 @@ func (r *Register) Firm(name string) Firm { return r.firms[name] }
 
 // Names are those of the firms with entries, in order, expelled or not.
 func (r *Register) Names() []string { return r.listing.Names }
+
+// Nodes is how many the entries list.
+func (r *Register) Nodes() int { return r.nodes }
 
 // All returns everything that the register holds, in order of name.
 func (r *Register) All() *protocol.Directory { return r.some(slices.Sorted(maps.Keys(r.firms))) }

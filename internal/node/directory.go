@@ -16,6 +16,11 @@ const (
 	// Rebuilding the directory is counted in members, at about 2 µs each. So it may take a tenth of
 	// a core, and a network of 500 members can have 100 changes at once without any being put off.
 	rebuildRate = 50_000
+	// A large directory is rebuilt in a job, since the proofs of its keys can take seconds to check. It is charged for the time
+	// that it took, or on a starved machine the allowance would fill as fast as it was used. That puts the next off by longestRest at most.
+	largeDirectory = 2000
+	perMember      = 2 * time.Microsecond
+	longestRest    = 5 * time.Second
 
 	// A connector that lacks a ledger asks this many members for news, and as many others after each pause.
 	askAtOnce = 8
@@ -33,6 +38,7 @@ type Updates struct {
 	out     Outbox
 
 	rebuilds  flow.Limit
+	building  bool         // A job is rebuilding the directory.
 	knowsAll  *config.Node // The latest configuration that was found to name no unknown ledger.
 	nextAsk   protocol.Instant
 	lastAsked int // A place among the members.
@@ -47,6 +53,11 @@ type Introduction struct{ Entry *protocol.Entry }
 
 // Remembered tells a core that a directory, which it has had in a Reload, is now on its disk.
 type Remembered struct{ Network *config.Directory }
+
+type directoryBuilt struct {
+	from, next *config.Node
+	began      protocol.Instant
+}
 
 type directorySaved struct {
 	network *config.Directory
@@ -68,6 +79,13 @@ func (u *Updates) Step(now protocol.Instant, from string, input any) {
 		u.reload(now, m)
 	case Introduction:
 		u.gossip.Take(now, "", &protocol.Directory{Entries: []protocol.Entry{*m.Entry}})
+	case directoryBuilt:
+		u.building = false
+		took := min(int(now.Sub(m.began)/perMember), rebuildRate*int(longestRest/time.Second))
+		u.rebuilds.Charge(now, "", max(took, len(m.next.Network.Members)))
+		if u.config == m.from { // Otherwise the operator's reload has come between, with all that this has.
+			u.adopt(now, m.next)
+		}
 	case directorySaved:
 		u.saving = false
 		if m.failure != nil { // Peers would put right whatever a restart forgot, so the node need not stop.
@@ -93,17 +111,26 @@ func (u *Updates) Step(now protocol.Instant, from string, input any) {
 // directory, which the keeper can make very large, so changes beyond an allowance are gathered.
 func (u *Updates) follow(now protocol.Instant) {
 	held := u.gossip.Held()
-	if held == u.config.Network.Signed {
+	if held == u.config.Network.Signed || u.building {
 		return
 	}
 	if wait := u.rebuilds.Wait(now, "", 0); wait > 0 {
 		u.out.WakeAt(now.Add(wait) + 1)
 		return
 	}
-	u.config = u.config.With(held)
+	if from := u.config; held.Nodes() >= largeDirectory {
+		u.building = true
+		u.out.Do(func() (any, error) { return directoryBuilt{from, from.With(held), now}, nil })
+		return
+	}
+	u.adopt(now, u.config.With(held))
 	u.rebuilds.Charge(now, "", len(u.config.Network.Members))
-	u.core.Step(now, "", Reload{Config: u.config})
-	u.changed(now, u.config)
+}
+
+func (u *Updates) adopt(now protocol.Instant, c *config.Node) {
+	u.config = c
+	u.core.Step(now, "", Reload{Config: c})
+	u.changed(now, c)
 }
 
 // askAround looks for the ledgers of a connector's pairs that the directory lacks. It may have no link on which to hear of them.
@@ -165,7 +192,7 @@ func (u *Updates) Ready(now protocol.Instant) Effects {
 		effects.Jobs = append(effects.Jobs, func() (any, error) { return directorySaved{c.Network, c.Remember(u.disk)}, nil })
 	}
 	ours := u.out.Take()
-	effects.Wake = ours.Wake
+	effects.Wake, effects.Jobs = ours.Wake, append(effects.Jobs, ours.Jobs...)
 	if len(ours.Send) > 0 {
 		effects.Send = append(ours.Send[:len(ours.Send):len(ours.Send)], effects.Send...) // News goes ahead of what rests on it.
 	}

@@ -16,6 +16,6 @@
 
 **The fix.** A directory takes the results of those checks from the one before it, so each proof is checked once. Rebuilds also share an allowance of 50,000 members a second. Changes that come faster are gathered into the next rebuild.
 
-**What it costs.** With 16,000 members, a change can take effect a third of a second late. A network of 500 can have 100 changes at once with none put off. The first sight of such ledgers still costs their 16,000 signatures, once. No format changes.
+**What it costs.** With 16,000 members, a change can take effect a third of a second late. A network of 500 can have 100 changes at once with none put off. The first sight of such ledgers still costs their 16,000 signatures, once, which was part of [bug 445](445-rebuilds-starve-a-slow-node.md). No format changes.
 
 **The tests.** On two cores, a payment took 4.3 s without the fix. With it the slowest of five took 135 ms, and the control's 150 ms. A higher rate of entries than the test's two a second was not run.

@@ -275,6 +275,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [442](442-error-for-space-uses-key.md) | E | An order that gets only the error `disk_full` can use up its key | a tester of the ledger | fixed | `TestAnOrderThatGetsAnErrorForSpaceDoesNotUseUpItsKey` |
 | [443](443-floor-holds-up-held-payments.md) | E | A ledger that is short of space keeps a held payment from being offered, and a refunded order from ending | a review of the fix of bug 350 | fixed | `TestALedgerAtItsFloorTakesWhatAHeldPaymentNeeds` |
 | [444](444-one-customer-uses-up-the-space.md) | D | One customer's dust can use up a ledger's disks, and everybody's new work is then refused | a review of the fix of bug 350 | **open** | `TestOneCustomersDustLeavesSpaceForTheOthers` |
+| [445](445-rebuilds-starve-a-slow-node.md) | D | With a very large directory, a node that is short of CPU does little but rebuild it | a test that failed on a busy machine | fixed | `TestALargeDirectoryIsRebuiltAsideAndPaysForItsTime` |
 | [450](450-cursor-passes-untold-outcomes.md) | B | A stream's cursor passes outcomes that it has not told, so a client that resumes never hears of them | a tester of the clients | fixed | `TestNoEventsCursorPassesAChangeThatIsYetToBeTold` |
 | [451](451-thief-plants-a-record.md) | C | A thief that left a record before its key was revoked can pay in another's name afterwards | a tester of the clients | fixed | `TestARecordThatIsOlderThanItsEscrowProvesNothing` |
 | [452](452-statement-after-time-set-back.md) | B | After a ledger's time is put back, a statement with an end date leaves out payments | a tester of the ledger | fixed | `TestAStatementIsWholeAfterTheLedgersTimeIsPutBack` |
