@@ -19,3 +19,4 @@ Replicas that fill together are protected as before. So are the last two of thre
 
 **The tests.** Four of the test's nine cases fail without the fix. The others hold the ledger to refusing when a majority with space is lacking.
 On real processes, with a follower's disk full, the leader's full, and the leader's nearly full, every order was paid. The full replicas exited with "no space left on device".
+The outside check that had also shown it, `lab/check/ordeal.py --seed 13102 --rate 20 --seconds 60 --only full`, now passes.
