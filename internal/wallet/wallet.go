@@ -187,6 +187,12 @@ func (w *Wallet) Cursor() uint64 { return min(w.cursor, w.home.BeforeHolds()) }
 // Furthest is the highest cursor that we have seen. It is beyond Cursor while the ledger sends changes ahead of their turn.
 func (w *Wallet) Furthest() uint64 { return w.furthest }
 
+// Began is the cursor from which a wallet that keeps records first followed our ledger, as far as we know.
+func (w *Wallet) Began() uint64 { return w.receiver.Began() }
+
+// RememberBegan takes an earlier process's Began. It must be called before the first step.
+func (w *Wallet) RememberBegan(cursor uint64) { w.receiver.RememberBegan(cursor) }
+
 // Serving reports whether the wallet has caught up enough to answer customers.
 func (w *Wallet) Serving() bool {
 	return w.rebuilt && w.receiver.Recalled() && !w.stopping && w.market.Surveyed()

@@ -19,6 +19,6 @@ An entry revokes only the keys that it still lists, so after a theft a key that 
 A connector forwards under its own revoked key only what the origin has proposed, or locked, over its own link.
 
 **What it costs.** An honest attempt that is sealed to the old key, and reaches its reader after the revocation, is refunded and made again.
-A payment that has no record, because an earlier release took it, is listed as a transfer if the wallet's own key is reported stolen since before that payment, and the wallet has not recorded it by then.
+At first this fix also rewrote the payments that an earlier release had taken, which was [bug 460](460-upgrade-rewrites-history-after-a-theft.md).
 
 **The tests.** The first, on real processes, failed without the fix and passes with it. The others were written with the fix. `TestAStolenKeyBringsNoOffer` is unchanged: its escrow is no later than the theft.

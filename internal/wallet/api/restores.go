@@ -33,6 +33,7 @@ const (
 type seen struct {
 	Furthest wallet.Landmark `json:"furthest"`
 	Reused   []reused        `json:"reused,omitempty"` // One for each restore, in order.
+	Began    *uint64         `json:"began,omitempty"`  // See Wallet.Began.
 }
 
 // reused are cursors that a restored ledger gives out a second time.
@@ -61,6 +62,9 @@ func newWitness(disk vfs.FS, dir string, w *wallet.Wallet) *witness {
 	v.before, v.seen.value.Furthest = v.seen.value.Furthest, wallet.Landmark{}
 	w.RememberChoices(maps.Clone(v.chosen.value))
 	w.NotifyLandmarks()
+	if began := v.seen.value.Began; began != nil {
+		w.RememberBegan(*began)
+	}
 	return v
 }
 
@@ -101,6 +105,11 @@ func (v *witness) compare(ctx context.Context, c core) error {
 	if err != nil {
 		return err
 	}
+	began, err := ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[uint64]) { done(w.Began(), nil) })
+	if err != nil {
+		return err
+	}
+	v.seen.change(func(s *seen) { s.Began = &began })
 	var found [3]wallet.Landmark
 	for i, from := range []wallet.Landmark{v.before, {Cursor: v.before.Cursor, Time: wallet.AnyTime}, {Cursor: protocol.Present, Time: wallet.AnyTime}} {
 		if found[i], err = c.Rejoin(ctx, from); err != nil {

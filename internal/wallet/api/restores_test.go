@@ -2,10 +2,13 @@ package api_test
 
 import (
 	"context"
+	"encoding/json"
+	"path/filepath"
 	"strconv"
 	"testing"
 	"time"
 
+	"example.com/relay/internal/files"
 	"example.com/relay/internal/local"
 	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
@@ -106,5 +109,27 @@ func TestAStreamMissesNothingThoughTheWalletLostItsDiskAtARestore(t *testing.T) 
 	refuse(n, "new", 5)
 	if keys, _ := streamed(n, lost, "new4"); keys != "new0 new1 new2 new3 new4 " {
 		t.Errorf("the stream had %q", keys)
+	}
+}
+
+// Until the ledger has a record, only this says that a later forgery is not an earlier release's payment.
+func TestAWalletRemembersWhereItFirstFollowedItsLedger(t *testing.T) {
+	n := pocket.New(t, local.Options{})
+	noted := func() (seen struct {
+		Furthest struct{ Cursor uint64 }
+		Began    *uint64
+	}) {
+		data, _ := files.Read(n.Nodes["A/wallet"].Disk, filepath.Join(n.Nodes["A/wallet"].Config.Resolve(n.Nodes["A/wallet"].Config.Data), "seen.json"))
+		_ = json.Unmarshal(data, &seen)
+		return seen
+	}
+	n.Eventually("the first process has written its note", func() bool { return noted().Began != nil })
+	refuse(n, "before", 2)
+	restore(n, n.Backup("A/0"))
+	refuse(n, "after", 1)
+	_, latest := streamed(n, 1, "after0")
+	n.Eventually("the second process has written its note", func() bool { return noted().Furthest.Cursor >= latest })
+	if began := *noted().Began; began != 0 {
+		t.Errorf("it began on an empty ledger, and now notes %d", began)
 	}
 }

@@ -55,10 +55,20 @@ func (r *Receiver) view(party ledgerclient.Party, e *protocol.Escrow, use func(*
 	r.findRecord(party, e, func(rec *record) {
 		if rec != nil {
 			use(r.viewBy(e, rec))
-		} else if l := r.letterIn(e); l != nil {
-			r.keepRecord(party, e, l, func(rec *record) { use(r.viewBy(e, rec)) })
+			return
+		}
+		l, believed := r.openLetter(e)
+		judged := func(payment bool) {
+			if payment {
+				r.keepRecord(party, e, l, func(rec *record) { use(r.viewBy(e, rec)) })
+			} else {
+				use(nil)
+			}
+		}
+		if l != nil && !believed {
+			r.isLegacy(e, judged)
 		} else {
-			use(nil)
+			judged(believed)
 		}
 	})
 }

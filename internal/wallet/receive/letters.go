@@ -20,26 +20,37 @@ func hasLastLetter(e *protocol.Escrow) bool {
 // letterIn returns nil unless, by our present directory, the escrow is the last hop
 // of a payment to one of our customers, just as its sender meant it to be.
 func (r *Receiver) letterIn(e *protocol.Escrow) *letter {
+	if l, believed := r.openLetter(e); believed {
+		return l
+	}
+	return nil
+}
+
+// openLetter is letterIn, but also returns a letter whose only fault is that we do not believe its keys.
+func (r *Receiver) openLetter(e *protocol.Escrow) (l *letter, believed bool) {
 	origin := r.market.Peer(e.Route.Origin)
 	if origin == nil || !hasLastLetter(e) {
-		return nil
+		return nil, false
 	}
-	l := new(letter)
+	l = new(letter)
 	keys, opened := r.postbox.OpenFrom(origin.Firm, e, &l.Invitation)
 	l.writer = keys.Writer.Value
-	if !opened || !r.believes(origin.Firm, keys, e) {
-		l = r.ownLetter(e)
+	believed = opened && r.believes(origin.Firm, keys, e)
+	if !believed {
+		if own := r.ownLetter(e); own != nil {
+			l, opened, believed = own, true, true
+		}
 	}
-	if l == nil || !r.genuine(origin.Name, &e.Terms, &l.Details) || !r.describes(&l.Invitation, e) {
-		return nil
+	if !opened || !r.genuine(origin.Name, &e.Terms, &l.Details) || !r.describes(&l.Invitation, e) {
+		return nil, false
 	}
-	return l
+	return l, believed
 }
 
 // ownLetter opens the letter of a payment from one of our customers to another, or returns
 // nil. Any key that we have had will do, since the ledger itself shows who the sender is.
 func (r *Receiver) ownLetter(e *protocol.Escrow) *letter {
-	if !r.home.Knows(e.Payer) {
+	if len(e.Note) == 0 && !r.home.Knows(e.Payer) { // The ledger shows a note only to those who hold the payer's account.
 		return nil
 	}
 	for _, key := range slices.Backward(r.config.Held()) {

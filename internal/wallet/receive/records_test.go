@@ -243,15 +243,22 @@ func TestAKeyThatIsTooOldToBeRevokedBringsNoOfferAfterATheft(t *testing.T) {
 
 // The wallet changes its key many times, and is reloaded once, just as one of its customers pays another.
 func TestAPaymentBetweenOurCustomersOutlastsOurKeysGrant(t *testing.T) {
-	for payer, want := range map[string]int{"2": 1, "3": 0, "honest": 0} {
+	for _, row := range []struct {
+		sender, payer string
+		note          []byte // Shown only to the payer's wallet.
+		offers        int
+	}{
+		{"2", "2", nil, 1}, {"2", "3", nil, 0}, {"2", "honest", nil, 0},
+		{"shop", "shop", []byte{1}, 1}, {"shop", "cafe", []byte{1}, 0}, {"honest", "honest", nil, 0},
+	} {
 		c, e := newCounter(t), universal(1)
-		details := protocol.Details{Sender: c.Home.Address("2"), Receiver: c.Home.Address("0"), Amount: e.Amount}
-		e.Payer, e.Terms.Details = payer, details.Digest()
+		details := protocol.Details{Sender: c.Home.Address(row.sender), Receiver: c.Home.Address("0"), Amount: e.Amount}
+		e.Payer, e.Note, e.Terms.Details = row.payer, row.note, details.Digest()
 		letter := protocol.NewPostbox(c.Config.Key).Seal(e.Terms.Signer(), e.Terms.ID(), e.ID, &protocol.Invitation{Details: details})
 		e.Route = protocol.Route{Origin: "A/wallet", Letters: [][]byte{letter}}
 		c.Rekey("A/wallet")
-		if c.Show(e); len(c.Offers("")) != want {
-			t.Errorf("the letter names account 2, and %s pays; offers: %v", payer, c.Offers(""))
+		if c.Show(e); len(c.Offers("")) != row.offers {
+			t.Errorf("the letter names account %s, and %s pays; offers: %v", row.sender, row.payer, c.Offers(""))
 		}
 	}
 }

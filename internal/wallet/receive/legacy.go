@@ -1,0 +1,69 @@
+package receive
+
+import (
+	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/protocol"
+)
+
+// Releases that kept no records listed a settled escrow as a payment even if a thief could have sealed its letter.
+// What they told our customers must stand, and nothing later may be believed so. The legacy is the part of the
+// ledger's history that they had. It ends at the first record, or where we first began to follow if that is sooner.
+type legacy struct {
+	end     uint64 // Its last cursor. Until found is set, it may yet prove to be lower.
+	found   bool
+	waiting []func() // For that.
+}
+
+// Began is the cursor from which this process, or an earlier one that kept records, first followed the ledger.
+// It is known once CaughtUp has been called.
+func (r *Receiver) Began() uint64 { return r.began }
+
+// RememberBegan takes an earlier process's Began, before the first step. It matters only while the ledger has no record.
+func (r *Receiver) RememberBegan(cursor uint64) { r.began = cursor }
+
+// beginLegacy is called when the stream is first live.
+func (r *Receiver) beginLegacy() {
+	r.began = min(r.began, r.home.Cursor())
+	r.legacy.end = r.began
+	if len(r.legacy.waiting) > 0 {
+		r.findLegacy(0)
+	}
+}
+
+// isLegacy finds out whether an escrow settled under a release that kept no records.
+func (r *Receiver) isLegacy(e *protocol.Escrow, use func(bool)) {
+	l := &r.legacy
+	if l.found || r.rebuilt && e.Cursor > l.end {
+		use(e.Cursor <= l.end)
+		return
+	}
+	l.waiting = append(l.waiting, func() { use(e.Cursor <= l.end) })
+	if r.rebuilt && len(l.waiting) == 1 {
+		r.findLegacy(0)
+	}
+}
+
+// findLegacy reads history forwards from a cursor, as far as the first record.
+func (r *Receiver) findLegacy(from uint64) {
+	r.home.Do(r.now, &protocol.History{From: from, Limit: customer.PageSize}, func(reply *protocol.Reply) {
+		l := &r.legacy
+		page, ok := reply.Body.(*protocol.Page)
+		for i := 0; ok && i < len(page.Escrows); i++ {
+			if e := &page.Escrows[i]; recordIn(e) != nil {
+				l.end = min(l.end, e.Cursor)
+			}
+		}
+		switch {
+		case !ok:
+			l.end = min(l.end, from) // We know nothing of the rest.
+		case page.More && page.Next < l.end:
+			r.findLegacy(page.Next)
+			return
+		}
+		waiting := l.waiting
+		l.found, l.waiting = true, nil
+		for _, next := range waiting {
+			next()
+		}
+	})
+}

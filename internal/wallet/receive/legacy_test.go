@@ -1,0 +1,59 @@
+package receive
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/wallet/wallettest"
+	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
+)
+
+func TestWhatAnEarlierReleaseListedStandsDespiteATheft(t *testing.T) {
+	const never = protocol.Present
+	for name, row := range map[string]struct {
+		start, remembered, record uint64 // The escrow settles at 11.
+		listed                    bool
+	}{
+		"this is the upgrade":                          {start: 20, remembered: never, record: never, listed: true},
+		"an earlier process began the sweep":           {start: 20, remembered: 15, record: 16, listed: true},
+		"that process's disk is lost":                  {start: 20, remembered: never, record: 16, listed: true},
+		"it is forged while we run":                    {start: 10, remembered: never, record: never},
+		"it is forged while we are down":               {start: 20, remembered: 10, record: never},
+		"it is forged while we are down, with no disk": {start: 20, remembered: never, record: 10},
+	} {
+		for firm, state := range map[string]protocol.State{"A/wallet": protocol.Executed, "B/wallet": protocol.Refunded} {
+			w, e := wallettest.New(t), settled(universal(1), state)
+			c := &counter{w, New(w.Config, &w.Out, w.Home, w.Market, protocol.NewPostbox(w.Config.Key)), map[protocol.Slot]*protocol.Escrow{}}
+			w.Part = c.Receiver
+			c.RememberBegan(row.remembered)
+			c.Counter.Reload(revoke(firm, 0))
+			c.Round("A/0", &protocol.Changes{Stream: 1, Live: true, Cursor: row.start})
+			c.CaughtUp()
+
+			history := []protocol.Escrow{{Cursor: 1}, e}
+			if row.record != never {
+				other := protocol.Escrow{Cursor: row.record, State: protocol.Voided}
+				other.Note = wire.Append([]byte{recordMark}, new(record))
+				history = append(history, other)
+			}
+			slices.SortFunc(history, func(a, b protocol.Escrow) int { return cmp.Compare(a.Cursor, b.Cursor) })
+			var views []*client.Payment
+			c.Views("0", []protocol.Escrow{e}, func(v []*client.Payment) { views = v })
+			c.Round("")
+			c.keepRecords()
+			for i := range history { // One in each page.
+				for tag := range requests[*protocol.History](c) {
+					page := &protocol.Page{Escrows: history[i : i+1], Next: history[i].Cursor, More: i+1 < len(history)}
+					c.Round("A/0", &protocol.Reply{Tag: tag, Body: page})
+				}
+			}
+			c.keepRecords()
+			if len(views) != 1 || (views[0] != nil) != row.listed || (len(c.slots) == 1) != row.listed {
+				t.Errorf("%s, and %s's key is stolen: the views are %v, with %d records", name, firm, views, len(c.slots))
+			}
+		}
+	}
+}
