@@ -83,15 +83,31 @@ func (m *Market) readListing(p *Peer) bool {
 
 // adopt takes a listing if its lister signed it.
 func (m *Market) adopt(p *Peer, l *protocol.Listing) bool {
-	if !p.Firm.Signed(m.now, l.Statement(), l.Signature) {
+	return m.adoptUnder(p, l, func(key protocol.Key) bool { return p.Firm.Current(protocol.Signing, key, m.now) })
+}
+
+// adoptUnder takes a listing if it is signed with one of its lister's keys that is good enough.
+func (m *Market) adoptUnder(p *Peer, l *protocol.Listing, good func(protocol.Key) bool) bool {
+	signer, signed := signerOf(p.Firm, l, good)
+	if !signed {
 		return false
 	}
-	m.keeper.relisted(p, l)
-	p.listing, p.club, m.edges = l, route.ClubOf(l.Trust, m.listing.Trust.Notaries), nil
+	m.keeper.relisted(p, l, signer)
+	p.listing, p.signer, p.club, m.edges = l, signer, route.ClubOf(l.Trust, m.listing.Trust.Notaries), nil
 	if p.Role == config.Wallet {
 		delete(m.atlas, p.Ledger)
 	}
 	return true
+}
+
+func signerOf(firm *protocol.Entry, l *protocol.Listing, good func(protocol.Key) bool) (protocol.Key, bool) {
+	statement := l.Statement()
+	for _, g := range slices.Backward(firm.Grants) {
+		if g.Use == protocol.Signing && good(g.Key) && protocol.PublicKey(g.Key.Value).Signed(statement, l.Signature) {
+			return g.Key, true
+		}
+	}
+	return protocol.Key{}, false
 }
 
 // ListStanding has our listing say whether every account accepts automatically.

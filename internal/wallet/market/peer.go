@@ -18,6 +18,7 @@ type Peer struct {
 	behind   bool // A notary owes many verdicts.
 
 	listing   *protocol.Listing // Kept while the peer is down.
+	signer    protocol.Key      // Of that.
 	unread    *protocol.Listing // A later one, which waits its turn.
 	ledgers   *protocol.Listing // The latest that a wallet has passed on from its ledger.
 	firstHand bool              // The listing is not hearsay.

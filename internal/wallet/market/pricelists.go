@@ -10,8 +10,8 @@ import (
 	"example.com/relay/protocol/wire"
 )
 
-// A changed listing is written so long after the last write at the latest. Delays change all the
-// time and can wait, though not for ever: a listing that was signed with an old key may no longer verify.
+// A changed listing is written so long after the last write at the latest. Delays change all
+// the time and can wait. A new key cannot, since other wallets take no hearsay under the old one.
 const (
 	keepRoutes = time.Second
 	keepRest   = time.Minute
@@ -44,17 +44,18 @@ func (m *Market) RecallListings(saved []byte, write func([]byte) error) {
 	}
 	for i := range kept.All {
 		if p := m.peers[kept.All[i].Lister]; p != nil && p.unknown() {
-			m.adopt(p, &kept.All[i].Listing)
+			// Its key was current when we took it. Had we stayed up, we would keep it whatever has become of that key.
+			m.adoptUnder(p, &kept.All[i].Listing, func(protocol.Key) bool { return true })
 		}
 	}
 	m.keeper = keeper{write: write}
 }
 
 // relisted notes that a listing is about to replace a peer's last.
-func (k *keeper) relisted(p *Peer, l *protocol.Listing) {
+func (k *keeper) relisted(p *Peer, l *protocol.Listing, signer protocol.Key) {
 	switch was := p.listing; {
 	case p.Role != config.Connector:
-	case was == nil || !slices.Equal(was.Pairs, l.Pairs) || !was.Trust.Equal(l.Trust):
+	case was == nil || !slices.Equal(was.Pairs, l.Pairs) || !was.Trust.Equal(l.Trust) || signer != p.signer:
 		k.gap = keepRoutes
 	case k.gap == 0:
 		k.gap = keepRest

@@ -1,0 +1,50 @@
+package market_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/wallet/market"
+	"example.com/relay/internal/wallet/wallettest"
+	"example.com/relay/lab/firms"
+	"example.com/relay/protocol"
+)
+
+func TestASavedListingOutlastsAChangeOfKey(t *testing.T) {
+	var saved []byte
+	start := func() *wallettest.Counter {
+		c := wallettest.New(t)
+		c.Market.RecallListings(nil, func(data []byte) error { saved = data; return nil })
+		return c
+	}
+	list := func(c *wallettest.Counter, key string, at time.Duration) {
+		c.Step(clock.Add(at), "cheap", wallettest.Signed(key, clock.Add(at), 7))
+		for _, job := range c.Ready(clock.Add(at)).Jobs {
+			outcome, _ := job()
+			c.Market.Kept(outcome.(market.ListingsKept))
+		}
+	}
+	rekey := func(c *wallettest.Counter, stolen bool) {
+		members := c.Config.Network.Members
+		m := &members[slices.IndexFunc(members, func(m config.Member) bool { return m.Name == "cheap" })]
+		m.Firm = firms.Rekeyed(m.Firm, wallettest.Key("next").Public(), stolen)
+	}
+	recalled := func() *protocol.Listing {
+		c := wallettest.New(t)
+		rekey(c, true)
+		c.Market.RecallListings(saved, nil)
+		return c.Market.Peer("cheap").Listing()
+	}
+
+	c := start()
+	if list(c, "cheap", 0); recalled() == nil {
+		t.Error("its key was revoked while the connector was down, and the wallet has forgotten it")
+	}
+	rekey(c, false)
+	list(c, "next", 2*time.Second)
+	if l := recalled(); l == nil || l.Issued != clock.Add(2*time.Second) {
+		t.Errorf("it had a listing under the new key, which other wallets would take, and saved %+v", l)
+	}
+}
