@@ -17,7 +17,8 @@ publishing odd trust. It keeps no cache: prices depend on the amount, through fe
 
 **Running committees first.** The same search, started from a committee's members, finds the best route under that
 committee. If any such route fits the cost limit it wins, even over a cheaper one that needs a new committee. So the sender
-may pay a little more than the least possible, never more than it allowed.
+may pay a little more than the least possible, never more than it allowed. That turned out to be [bug 463](bugs/463-dearer-connector-for-good.md), and the
+wallet now founds the cheaper route's committee.
 
 **Founding without a coordinator.** A committee's ID is the hash of its sorted members and a generation, with no nonce, and
 a wallet takes the first 3f+1 willing notaries in order of key. Forty wallets that ask at once ask for the same one. If

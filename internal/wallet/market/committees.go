@@ -27,6 +27,9 @@ type committees struct {
 	provided   bool                        // It needs no committee founded ahead.
 	notaryNews protocol.Instant            // When a link to a notary was last made or lost.
 
+	bargain *bargain         // Nil unless one is being founded.
+	letDown protocol.Instant // When the last began that failed.
+
 	formerTrust protocol.Trust
 	formerUntil protocol.Instant
 }

@@ -33,7 +33,8 @@ type Peer struct {
 	conduct
 	outlook
 
-	forged protocol.Instant // When it last sent a forged charter.
+	unseated protocol.Instant // When we last asked in vain for a committee for one of its routes.
+	forged   protocol.Instant // When it last sent a forged charter.
 }
 
 // A Lane is a connector's account on a ledger or, with a destination, the part

@@ -101,13 +101,11 @@ func (m *Market) WalletOf(ledger string) *Peer {
 	return nil
 }
 
-// Search returns the best plan within the order's limits, or nil. Each
-// committee has a fixed cost, so a running one is preferred to a cheaper route.
+// Search returns the best plan within the order's limits, or nil. A running
+// committee is preferred to a cheaper route that has none: it is for Bargain to found that.
 // With a filter it counts only on notaries that are up.
 func (m *Market) Search(o *Order, mode protocol.Mode, deadline protocol.Instant, usable Filter) *Plan {
-	s := search{m, o, mode, m.WalletOf(o.Receiver.Ledger), route.Query[*Peer]{
-		From: m.home.ID, To: o.Receiver.Ledger, Amount: o.Amount, MaxHops: config.MaxRoute, Usable: usable,
-	}}
+	s := m.newSearch(o, mode, usable)
 	if mode == protocol.Universal {
 		s.query.MaxGaps = new(o.MaxLock - m.config.Network.Ledger(o.Receiver.Ledger).Bounds().Worst())
 		return s.best(nil, nil)
@@ -148,6 +146,12 @@ type search struct {
 	mode     protocol.Mode
 	receiver *Peer
 	query    route.Query[*Peer]
+}
+
+func (m *Market) newSearch(o *Order, mode protocol.Mode, usable Filter) search {
+	return search{m, o, mode, m.WalletOf(o.Receiver.Ledger), route.Query[*Peer]{
+		From: m.home.ID, To: o.Receiver.Ledger, Amount: o.Amount, MaxHops: config.MaxRoute, Usable: usable,
+	}}
 }
 
 // under returns the best plan that has one of some committees, or nil.

@@ -236,11 +236,11 @@ func (s *Sender) choose(p *payment) (*market.Plan, failure) {
 		return reliable(e, out) && e.Connector.Promising(s.now, p.lane(e.Pair.To), out)
 	}
 	if listed != nil && s.market.Stands(listed, p.Mode, promising) {
-		return s.runnable(p, s.market.Uncrowded(listed, o, p.Mode, p.Deadline, promising))
+		return s.runnable(p, o, listed, promising)
 	}
 	for _, usable := range []market.Filter{promising, reliable, possible} {
 		if plan := s.market.Search(o, p.Mode, p.Deadline, usable); plan != nil && p.rounds < maxRounds {
-			return s.runnable(p, s.market.Uncrowded(plan, o, p.Mode, p.Deadline, usable))
+			return s.runnable(p, o, plan, usable)
 		}
 	}
 	s.unquote(p, possible)
@@ -250,8 +250,12 @@ func (s *Sender) choose(p *payment) (*market.Plan, failure) {
 	return nil, p.Failure
 }
 
-// runnable returns a plan, unless its committee has first to be founded.
-func (s *Sender) runnable(p *payment, plan *market.Plan) (*market.Plan, failure) {
+// runnable returns the plan to use, given the best, unless its committee or a cheaper route's has first to be founded.
+func (s *Sender) runnable(p *payment, o *market.Order, best *market.Plan, usable market.Filter) (*market.Plan, failure) {
+	if best.Charter != nil && s.market.Bargain(best, o, p.Deadline, usable) && s.canWait(p, market.BargainWait) {
+		return nil, failure{Refusal: protocol.NoCharter}
+	}
+	plan := s.market.Uncrowded(best, o, p.Mode, p.Deadline, usable)
 	if p.Mode == protocol.Universal || plan.Charter != nil {
 		return plan, failure{}
 	}
@@ -259,6 +263,11 @@ func (s *Sender) runnable(p *payment, plan *market.Plan) (*market.Plan, failure)
 		s.market.Found(plan.Club)
 	}
 	return nil, failure{Refusal: protocol.NoCharter}
+}
+
+// canWait reports whether hesitate would let a payment wait so long, and leave it ample time.
+func (s *Sender) canWait(p *payment, d time.Duration) bool {
+	return s.now.Add(2*d) < min(p.giveUp, p.Deadline.Add(-minRetryTime)) && s.shares.hesitating.Fits(strconv.FormatBool(p.prompt), 1, p.Order.Sender)
 }
 
 // passing reports whether the same question may get another answer in a moment.
