@@ -281,5 +281,10 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [452](452-statement-after-time-set-back.md) | B | After a ledger's time is put back, a statement with an end date leaves out payments | a tester of the ledger | fixed | `TestAStatementIsWholeAfterTheLedgersTimeIsPutBack` |
 | [453](453-starved-blackout.md) | E | On a machine far too small, escrows settle late after a power cut, and a receiver that answers at once can be too late | a tester of the promises | **open** | `relay-lab bench` |
 | [454](454-starved-automatic-receiver.md) | E | A starved wallet comes too late to some payments that it would accept automatically, and they are refunded | a tester of the promises | **open** | `lab/check/ordeal.py --seed 13141 --rate 200 --seconds 40 --blackout --only squeeze kill` |
+| [460](460-upgrade-rewrites-history-after-a-theft.md) | B | The upgrade rewrites a receiver's history if a wallet's key was ever reported stolen | a tester of the clients | fixed | `TestWhatAnEarlierReleaseListedStandsDespiteATheft` |
+| [461](461-own-payment-lost-for-named-accounts.md) | B | Bug 330 was fixed only for numbered accounts | a tester of the clients | fixed | `TestAPaymentBetweenOurCustomersOutlastsOurKeysGrant` |
+| [462](462-saved-listing-under-an-old-key.md) | B | Bug 340 comes back if the connector changed its key just before the outage | a tester of the clients | fixed | `TestASavedListingOutlastsAChangeOfKey` |
+| [463](463-dearer-connector-for-good.md) | E | A wallet pays a dearer connector for good, because a committee is already running for it | a tester of the promises | fixed | `TestStories` |
+| [464](464-record-makes-offer-stale.md) | B | A busy wallet never shows an offer that was held up only by its own record | a tester of the clients | fixed | `TestTheWaitForItsRecordDoesNotMakeAnOfferStale` |
 
 <!-- lab/bugs/list ends here. -->

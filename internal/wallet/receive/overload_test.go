@@ -51,3 +51,26 @@ func TestAStarvedWalletJudgesAnOfferWhenItsRoundEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestTheWaitForItsRecordDoesNotMakeAnOfferStale(t *testing.T) {
+	const ms = time.Millisecond
+	for _, test := range []struct {
+		age, wait time.Duration // Its deadline is 4 s after it is seen.
+		offers    int
+	}{{600 * ms, 600 * ms, 1}, {600 * ms, 1500 * ms, 1}, {1100 * ms, 100 * ms, 0}, {0, 2500 * ms, 0}} {
+		c := newCounter(t)
+		c.Round("B/wallet", wallettest.Charter(clock.Add(time.Hour)))
+		c.Strain(node.Strain(20 * ms))
+		terms, details := madeUp("0")
+		terms.Deadline = clock.Add(4 * time.Second)
+		escrow := lastHop(terms, details)
+		escrow.PreparedAt = clock.Add(-test.age)
+		c.Counter.Show(escrow)
+		for _, m := range c.Sent {
+			c.Step(clock.Add(test.wait), "A/0", c.recordReply(m))
+		}
+		if c.At(test.wait); len(c.Offers("")) != test.offers {
+			t.Errorf("%+v: there are %d offers", test, len(c.Offers("")))
+		}
+	}
+}
