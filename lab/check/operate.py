@@ -31,6 +31,7 @@ import doctor
 import faults
 import network
 import promises
+import privacy
 import run
 import wire
 from network import HERE, Node, now
@@ -57,6 +58,8 @@ class Firms(network.Network):
         for folder in (self.folder / "nodes").iterdir():
             shutil.copy(self.folder / "directory.json", folder)
             text = (folder / "node.toml").read_text().replace("../../directory.json", "directory.json").replace("max_committees = 16", "max_committees = 200")
+            if folder.name in privacy.VERBOSE:
+                text = text.replace("level = 'INFO'", "level = 'DEBUG'")
             if folder.name.endswith(".wallet"):
                 (folder / "webhook-secret").write_bytes(base64.b64encode(SECRET))
                 text += f"\n[webhook]\nurl = 'http://{self.hooks}/{folder.name[:-7]}'\nsecret_file = 'webhook-secret'\n"
@@ -246,6 +249,7 @@ async def play(net, record, args):
         if count == len(record["hooks"]) and {h["id"] for h in record["hooks"] if h["type"] != "incoming.offered"} <= {h["id"] for h in record["hooks"] if h["taken"]}:
             break
     server.close()
+    await privacy.probe(net)
 
 
 class AnyOf(list):
@@ -327,7 +331,7 @@ def lies(r):
     yield webhooks_arrive, "two events under one ID", (r.__dict__, dict(hooks=[hook, hook | dict(payment=hook["payment"] | dict(state=""))]))
 
 
-LIES = [lies]
+LIES = [lies, privacy.lies]
 
 
 def judge(record):
@@ -343,7 +347,7 @@ def judge(record):
     found = promises.breaches(index, [promises.told_the_truth])  # Only this check sees the webhooks.
     index.events = [e for e in index.events if e["by"] != "webhook"]
     promises.CHECKS[:] = [c for c in promises.CHECKS if c is not promises.early_only_with_consent] + [
-        consents_under_any_key, standby_claims, revoked_starts_nothing, commands_work, operators_move_money_once, webhooks_arrive]
+        consents_under_any_key, standby_claims, revoked_starts_nothing, commands_work, operators_move_money_once, webhooks_arrive, *privacy.CHECKS]
     found |= promises.breaches(index, [c for c in promises.CHECKS if c is not promises.told_the_truth])
     counts = promises.count(index) + collections.Counter(webhooks=len(record["hooks"]), commands=len(record["commands"]), rounds=sum(record["rounds"].values()))
     return promises.report(record, found, counts) & doctor.report([told for some in LIES for told in doctor.tell(index, some)], checks=[])

@@ -143,6 +143,16 @@ def ledgers_fail_over(r):
                 yield f"slow during {' and '.join(during) or 'no fault'}", (key, f"{(c['got'] - c['sent']) / SECOND:.1f} s", c["sent"])
 
 
+def one_full_disk_refuses_nothing(r):
+    """`ledgers_fail_over` would take a quick refusal for service."""
+    for key, calls in r.pays.items():
+        for c in (c for c in calls if key.startswith("pulse-") and "disk_full" in json.dumps(c["answer"])):
+            id = c["account"].split(":")[0]
+            excuses = r.troubles(lambda m, f: m.get("ledger") == id and f["severe"])
+            if not promises.covered(excuses, c["sent"] - 10 * SECOND, c["got"]):  # Work may take that long to resume.
+                yield "refused though a majority had space", c
+
+
 def stops_on_a_bad_disk(r):
     for d in (d for d in r.disks if d["role"] in ("ledger", "notary") and d["failed"]):
         if d["status"] is None and d["until"] - d["failed"] > 3 * SECOND:
@@ -174,7 +184,7 @@ def commands_tell_the_truth(r):
     yield from (("verify took an edited receipt" if v["edited"] else "verify refused a true receipt", v) for v in r.verified if v["edited"] != bool(v["status"]))
 
 
-CHECKS = [claims_survive_aimed_faults, ledgers_fail_over, stops_on_a_bad_disk, ready_means_caught_up, deadline_by_default, commands_tell_the_truth]
+CHECKS = [claims_survive_aimed_faults, ledgers_fail_over, one_full_disk_refuses_nothing, stops_on_a_bad_disk, ready_means_caught_up, deadline_by_default, commands_tell_the_truth]
 
 
 def lies(r):
@@ -188,6 +198,7 @@ def lies(r):
 
     yield claims_survive_aimed_faults, "lost", (r.orders[key], dict(aim={})), (first, dict(state="refunded"))
     yield ledgers_fail_over, "slow during no fault", (pulse, dict(got=pulse["sent"] + 3 * SECOND)), given(faults=[], squeezed=False)
+    yield one_full_disk_refuses_nothing, "refused though a majority had space", (pulse, dict(answer=dict(code="disk_full"))), given(faults=[])
     yield stops_on_a_bad_disk, "a notary ran on", given(disks=[disk])
     yield stops_on_a_bad_disk, "a notary stopped without the error", given(disks=[disk | dict(status=1)])
     yield ready_means_caught_up, "ready without its seats", given(readied=[dict(lacks=["a committee"])])
