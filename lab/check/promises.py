@@ -279,6 +279,12 @@ def receiver_decides(r):
     def executed_before(e, time):  # A log's own time lags after an outage of its ledger.
         return seen.get(e["id"], time) < time or e["settled"] + SECOND < time and not covered(outages[e["ledger"]], e["settled"], time)
 
+    def too_many_clocks_ahead(hops):  # Such a notary observes no for good, so they add up over a payment's life, even if they take turns.
+        members = {m["identity"] for m in r.committees[hops[0]["terms"]["committee"]]["members"]}
+        ahead = {r.members[n]["identity"] for f in r.faults if f["do"] in ("leap", "ahead", "misset") for n in f["nodes"]
+                 if f["end"] > min(e["prepared"] for e in hops) and f["start"] < min(e["settled"] for e in hops)}
+        return len(ahead & members) > (len(members) - 1) // 3
+
     for id, hops in r.hops.items():
         deadline, atomic = hops[0]["terms"]["deadline"], hops[0]["terms"]["mode"] == "atomic"
         accepts = r.answers["accept", id]
@@ -292,7 +298,8 @@ def receiver_decides(r):
         elif not r.answers["decline", id]:
             for c in accepts:
                 if c["status"] == 200 and c["got"] < deadline - TIMELY and not covered(spans[c["account"].split(":")[0], atomic], c["sent"], deadline):
-                    yield "refunded despite a timely accept", (id, hops[0]["terms"], c["sent"])
+                    if not (atomic and too_many_clocks_ahead(hops)):
+                        yield "refunded despite a timely accept", (id, hops[0]["terms"], c["sent"])
                     break
 
 
