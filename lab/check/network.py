@@ -154,10 +154,10 @@ class Network:
                     n.process, not_before[n] = None, now() + 500_000
                 if not n.process and not n.kept_down and now() > not_before[n]:
                     self.start(n)
-            asleep = now()
+            asleep = time.monotonic()  # A closure moves `now` on by hours, and is no stall.
             await asyncio.sleep(0.05)
-            if now() - asleep > 1_000_000:  # The machine stalled us, and so perhaps everyone.
-                self.record["faults"].append(dict(do="stall", nodes=[n.name for n in self.nodes], severe=True, start=asleep, end=now()))
+            if (slept := int(1e6 * (time.monotonic() - asleep))) > 1_000_000:  # The machine stalled us, and so perhaps everyone.
+                self.record["faults"].append(dict(do="stall", nodes=[n.name for n in self.nodes], severe=True, start=now() - slept, end=now()))
 
     async def sound(self):
         """Notes when a message through the proxy takes twice its published bound. That excuses only a refund that misses its 2 s."""
