@@ -148,8 +148,9 @@ def one_full_disk_refuses_nothing(r):
     for key, calls in r.pays.items():
         for c in (c for c in calls if key.startswith("pulse-") and "disk_full" in json.dumps(c["answer"])):
             id = c["account"].split(":")[0]
-            excuses = r.troubles(lambda m, f: m.get("ledger") == id and f["severe"])
-            if not promises.covered(excuses, c["sent"] - 10 * SECOND, c["got"]):  # Work may take that long to resume.
+            lately = {n for f in r.faults if f["start"] < c["got"] and f["end"] > c["sent"] - 10 * SECOND  # Work may take that long to resume.
+                      for n in f["nodes"] if r.members[n]["role"] == "ledger" and r.members[n]["ledger"] == id}
+            if 2 * len(lately) < r.ledgers[id]["replicas"]:
                 yield "refused though a majority had space", c
 
 

@@ -99,7 +99,7 @@ async def suffer(net, n, syncs=None):
             await asyncio.sleep(0.05)
         failed = re.search(r"(\d+)\.(\d{6}) .* = -1 (ENOSPC|EIO)", path.read_text())
         net.record["disks"].append(dict(node=n.name, role=n.role, failed=failed and int(failed[1] + failed[2]), until=now(), status=process.poll(),
-                                        log=(n.folder / "log").read_bytes()[length:].decode(errors="replace")[:3000]))
+                                        log=re.sub(r".* level=DEBUG .*\n", "", (n.folder / "log").read_bytes()[length:].decode(errors="replace"))[:3000]))
     if stores(n):
         process.kill()
         process.wait()
