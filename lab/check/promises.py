@@ -279,10 +279,12 @@ def receiver_decides(r):
     def executed_before(e, time):  # A log's own time lags after an outage of its ledger.
         return seen.get(e["id"], time) < time or e["settled"] + SECOND < time and not covered(outages[e["ledger"]], e["settled"], time)
 
-    def too_many_clocks_ahead(hops):  # Such a notary observes no for good, so they add up over a payment's life, even if they take turns.
+    def too_many_clocks_ahead(hops, accept):
+        """Such a notary may sign that the deadline has passed, which is a lie, and cannot take that back. So they add up even if they take turns,
+        but only until the signature has had its time to arrive: a notary that has observed it cannot take that back either."""
         members = {m["identity"] for m in r.committees[hops[0]["terms"]["committee"]]["members"]}
-        ahead = {r.members[n]["identity"] for f in r.faults if f["do"] in ("leap", "ahead", "misset") for n in f["nodes"]
-                 if f["end"] > min(e["prepared"] for e in hops) and f["start"] < min(e["settled"] for e in hops)}
+        since, until = min(e["prepared"] for e in hops), min(accept["got"] + TIMELY, *(e["settled"] for e in hops))
+        ahead = {r.members[n]["identity"] for f in r.faults if f["do"] in ("leap", "ahead", "misset") and f["end"] > since and f["start"] < until for n in f["nodes"]}
         return len(ahead & members) > (len(members) - 1) // 3
 
     for id, hops in r.hops.items():
@@ -298,7 +300,7 @@ def receiver_decides(r):
         elif not r.answers["decline", id]:
             for c in accepts:
                 if c["status"] == 200 and c["got"] < deadline - TIMELY and not covered(spans[c["account"].split(":")[0], atomic], c["sent"], deadline):
-                    if not (atomic and too_many_clocks_ahead(hops)):
+                    if not (atomic and too_many_clocks_ahead(hops, c)):
                         yield "refunded despite a timely accept", (id, hops[0]["terms"], c["sent"])
                     break
 
