@@ -25,6 +25,7 @@ const (
 	foundersFile = "founders"        // In currentDir: which history of the ledger this is.
 	genesisFile  = "genesis"         // In currentDir: the digest of the settings, for Check.
 	unfilledFile = "unfilled"        // In currentDir, from when it is empty until it has caught up.
+	restoredFile = "restored"        // In currentDir, from the operator: this is a backup. A start removes it.
 	asideDir     = "replica.corrupt" // A currentDir that was corrupt, kept for the operator. Later ones add a number.
 )
 

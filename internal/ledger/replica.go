@@ -98,7 +98,9 @@ func (r *Replica) load(genesis protocol.Hash) (past replication.Past, err error)
 	if err := r.acquire(); err != nil {
 		return past, err
 	}
-	err = r.loadBook(genesis)
+	if err = r.loadBook(genesis); err == nil {
+		err = r.noteRestore(len(r.ledger.Replicas) == 1)
+	}
 	if len(r.ledger.Replicas) == 1 {
 		// It has nobody to copy from or compare with, and must not start again from genesis.
 		if errors.Is(err, store.ErrCorrupt) {
@@ -267,7 +269,7 @@ func (r *Replica) announce(to string) {
 type machine struct{ *Replica }
 
 func (m machine) Apply(at raftlog.Position, data []byte) {
-	if m.leader != nil && m.leader.apply(at) || len(data) == 0 {
+	if m.leader != nil && m.leader.apply(at) || len(data) == 0 || m.book.ApplyRestored(data) {
 		return
 	}
 	var batch book.NamingBatch

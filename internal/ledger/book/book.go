@@ -28,6 +28,7 @@ type Book struct {
 
 	now           protocol.Instant
 	cursor        uint64
+	skipDue       bool // The log has a Restored, and no batch since.
 	issued        protocol.Amount
 	wallet        protocol.PublicKey // Zero until the log has named it.
 	accounts      map[string]*account

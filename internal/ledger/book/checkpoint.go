@@ -17,9 +17,10 @@ const (
 	charterKey = 'c' // Committee ID: its Charter.
 	escrowKey  = 'e' // Cursor: a held Escrow.
 	offerKey   = 'o' // The ID of a held escrow: its Offered.
-	totalsKey  = 't' // The totals. With walletRow after it: a savedWallet.
+	totalsKey  = 't' // The totals. With walletRow after it: a savedWallet. With restoredRow: a Restored.
 
-	walletRow = "wallet"
+	walletRow   = "wallet"
+	restoredRow = "restored"
 )
 
 // unsaved is what has changed since the last checkpoint. Most escrows are
@@ -31,6 +32,7 @@ type unsaved struct {
 	charters []protocol.CommitteeID
 	offers   []protocol.EscrowID // Whose consents were kept or dropped.
 	released []uint64            // The cursors of escrows that it has as held.
+	skipDue  bool
 }
 
 type savedAccount struct {
@@ -61,6 +63,9 @@ func (b *Book) Save() func() []store.Pair {
 	pairs := []store.Pair{{Key: []byte{totalsKey}, Value: wire.Encode(&totals{b.now, b.issued})}}
 	if b.Named() {
 		pairs = append(pairs, store.Pair{Key: append([]byte{totalsKey}, walletRow...), Value: wire.Encode(&savedWallet{b.wallet})})
+	}
+	if b.unsaved.skipDue {
+		pairs = append(pairs, b.saveSkip())
 	}
 	cursorKey := func(cursor uint64) []byte { return binary.BigEndian.AppendUint64([]byte{escrowKey}, cursor) }
 	for _, name := range b.unsaved.accounts {
@@ -164,6 +169,10 @@ func (b *Book) restore(kind byte, name, value []byte) bool {
 			ok := b.store.Decode(value, &w)
 			b.NameWallet(w.Identity)
 			return ok
+		}
+		if string(name) == restoredRow {
+			b.skipDue = true
+			return b.store.Decode(value, new(Restored))
 		}
 		var t totals
 		ok := b.store.Decode(value, &t)

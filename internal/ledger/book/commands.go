@@ -69,6 +69,7 @@ const maxSeats = 256
 func (b *Book) Advance(now protocol.Instant) {
 	b.liftBars(now)
 	b.now = max(b.now, now)
+	b.skipLostCursors()
 }
 
 // SetBack moves the time in the log back. No entry does that, so it is only for a lone replica.

@@ -10,7 +10,6 @@ import (
 
 	"example.com/relay/internal/files"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/lab/pocket"
 )
@@ -99,16 +98,20 @@ func TestAChoiceOutlivesARestoreOfTheLedger(t *testing.T) {
 }
 
 func TestAStreamMissesNothingThoughTheWalletLostItsDiskAtARestore(t *testing.T) {
-	bugs.Open(t, 398, bugs.Always)
 	n := pocket.New(t, local.Options{})
-	backup := n.Backup("A/0")
+	c, backups := n.Nodes["A/0"].Config, []*memdisk.Disk{n.Backup("A/0"), n.Backup("A/0")}
 	refuse(n, "lost", 3)
 	_, lost := streamed(n, 0, "lost2")
-	restore(n, backup)
-	n.Restart("A/wallet", func(*pocket.Node) { n.Wipe("A/wallet") })
-	refuse(n, "new", 5)
-	if keys, _ := streamed(n, lost, "new4"); keys != "new0 new1 new2 new3 new4 " {
-		t.Errorf("the stream had %q", keys)
+	for _, backup := range backups { // The second restore loses all that followed the first.
+		n.Check(files.Touch(backup, filepath.Join(c.Resolve(c.Data), "replica", "restored"))) // As the guide says.
+		restore(n, backup)
+		n.Restart("A/wallet", func(*pocket.Node) { n.Wipe("A/wallet") })
+		refuse(n, "new", 5)
+		keys, latest := streamed(n, lost, "new4")
+		if keys != "new0 new1 new2 new3 new4 " {
+			t.Errorf("the stream had %q", keys)
+		}
+		lost = latest
 	}
 }
 
