@@ -132,7 +132,7 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 		a.older = m.Older
 		a.setRebuilt()
 		if a.chosen {
-			c.lookForLosses(a, lookback{from: protocol.Present})
+			c.lookForLosses(a, lookback{from: protocol.Present, mark: a.losses.recalled})
 		}
 	}
 }

@@ -24,6 +24,8 @@ type archive struct {
 	due    protocol.Instant
 	busy   bool
 	issued protocol.Instant // The date of our latest listing, as saved.
+	marked protocol.Instant // When the marks of the search for losses were last saved. Zero has them saved at once.
+	lost   protocol.Instant // When a loss was last reported.
 }
 
 type archived struct{}
@@ -40,6 +42,10 @@ func (c *Connector) Recall(disk vfs.FS) {
 	}
 	for _, ledger := range c.venues.recall(disk, c.config) {
 		c.venues.add(&c.open(ledger).venue)
+	}
+	for _, v := range c.venues.all {
+		a := c.accounts[v.ledger.Ledger.ID]
+		a.losses.recalled = c.recallLossMark(a)
 	}
 	if firstRun := disk.Remove(c.dataPath(config.FirstRunFile)) == nil; !firstRun {
 		c.watchEveryLedger()

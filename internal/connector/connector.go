@@ -139,6 +139,7 @@ func (c *Connector) Ready(now protocol.Instant) node.Effects {
 	c.consents.send(&c.out)
 	c.saveIssued()
 	c.saveRecords()
+	c.saveLossMarks()
 	c.venues.save(&c.out)
 	c.venues.ready(&c.now, c.settings.Downtime.Duration, &c.out)
 	c.ledgers.Ready(now)

@@ -391,7 +391,9 @@ func (c *Connector) claim(f *forward, paidOn *venue, out *protocol.Escrow, due *
 		return // Such a claim earns no time at that ledger, and would only be in the way of others.
 	}
 	m := protocol.Claim{Escrow: f.in.ID, Signature: out.Acceptance.Signature}
+	f.from.losses.await(f.in.Expiry)
 	f.from.claimsFor(paidOn).add(&claim{m, f.in.Expiry, func(r *protocol.Reply) {
+		f.from.losses.answered(f.in.Expiry)
 		due.close(r.Refusal == protocol.OK)
 		if r.Refusal != protocol.OK {
 			c.reportLoss(f.from, &f.in, paidOn, out)

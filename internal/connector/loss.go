@@ -32,7 +32,7 @@ func (c *Connector) reportLoss(from *account, in *protocol.Escrow, to *venue, ou
 	case from.claimsFor(to).forged:
 		loss.Cause = fmt.Sprintf("%s or %s has lied about a signature, and the claims between them were dropped", loss.Ledger, to.ledger.Ledger.ID)
 	case started > out.SettledAt:
-		loss.Cause = fmt.Sprintf("this connector was down until %v after its outgoing escrow executed, and had %v to claim",
+		loss.Cause = fmt.Sprintf("this connector was down or cut off, last started %v after its outgoing escrow executed, and had %v to claim",
 			started.Sub(out.SettledAt), window)
 	default:
 		loss.Cause = fmt.Sprintf("the news from %s and the claim on %s took %v, and had %v",
@@ -40,6 +40,7 @@ func (c *Connector) reportLoss(from *account, in *protocol.Escrow, to *venue, ou
 	}
 	slog.Error("lost money", "payment", loss.Payment, "ledger", loss.Ledger, "amount", loss.Amount, "cause", loss.Cause)
 	c.books.losses++
+	c.archive.lost = c.now
 	c.out.Notify(loss)
 }
 
@@ -56,13 +57,21 @@ type losses struct {
 	lookups  int
 	paused   func() // Reads on in the history.
 	reported flow.Recent[protocol.EscrowID, bool]
+
+	searched  bool                     // The history has been read as far back as it need be.
+	awaited   map[protocol.Instant]int // Lookups and claims that have no answer, by their escrows' expiries.
+	unchecked protocol.Instant         // The earliest expiry of those that had no room for a lookup, or zero.
+	recalled  lossMark                 // What the disk had at the start.
+	saved     lossMark
+	savedAt   protocol.Instant
 }
 
 // A lookback is how far an account's history has been read, from the present.
 type lookback struct {
 	from uint64 // The cursor to go on from.
 	read int
-	// alive is the latest time at which an earlier run is seen to have worked here. It will have reported what expired before.
+	mark lossMark // An earlier run's. Zero if the disk has none.
+	// alive is the latest time at which an earlier run is seen to have worked here. With no mark, we take it to have reported what expired before.
 	alive protocol.Instant
 }
 
@@ -83,11 +92,15 @@ func (c *Connector) lookForLosses(a *account, l lookback) {
 					l.alive = max(l.alive, e.PreparedAt)
 				}
 			}
-			c.checkForLoss(a, e)
-			passed = e.SettledAt < l.alive
+			if !l.mark.covers(e) {
+				c.checkForLoss(a, e)
+			}
+			passed = l.mark.passed(e) || l.mark == lossMark{} && e.SettledAt < l.alive
 		}
 		l.from, l.read = page.Next, l.read+len(page.Escrows)
-		if page.More && len(page.Escrows) > 0 && !c.stopping && (l.read < lossHistory || !passed) {
+		if !page.More || len(page.Escrows) == 0 || l.read >= lossHistory && passed {
+			a.losses.searched, c.archive.marked = true, 0
+		} else if !c.stopping {
 			c.lookForLosses(a, l)
 		}
 	})
@@ -108,12 +121,18 @@ func (c *Connector) checkForLoss(a *account, e *protocol.Escrow) {
 	in.Payer = e.Payer // It is charged for the wait.
 	s := &a.losses
 	for _, v := range c.venues.all {
-		if v == &a.venue || v.left() || s.lookups >= maxLookups {
+		if v == &a.venue || v.left() {
+			continue
+		}
+		if s.lookups >= maxLookups {
+			s.unchecked = earlier(s.unchecked, max(in.Expiry, 1))
 			continue
 		}
 		s.lookups++
+		s.await(in.Expiry)
 		v.findOnward(&c.now, in, func(out *protocol.Escrow) {
 			s.lookups--
+			s.answered(in.Expiry)
 			if out != nil && out.State == protocol.Executed && out.Terms == in.Terms {
 				c.reportLoss(a, in, v, out)
 			}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -18,6 +17,9 @@ type past struct {
 	*desk
 	onA []protocol.Escrow // In order of cursor.
 	onB map[protocol.Hash]*protocol.Escrow
+
+	disk   vfs.FS // If set, it outlasts a restart.
+	cutOff bool   // From B.
 }
 
 func newPast(t *testing.T) *past {
@@ -50,11 +52,20 @@ func (p *past) restart() (read int) {
 	if p.Connector, err = New(p.config, p.clock); err != nil {
 		p.t.Fatal(err)
 	}
+	if p.disk != nil {
+		p.Recall(p.disk)
+	}
 	for _, ledger := range []string{"A", "B"} {
 		p.step(ledger+"/0", &protocol.Leading{Term: 1})
 		p.show(ledger)
 	}
 	return p.answerReads()
+}
+
+// catchUp has A's stream come to its present, and lets the connector save its marks.
+func (p *past) catchUp() {
+	p.clock = p.clock.Add(archiveEvery)
+	p.step("A/0", &protocol.Changes{Stream: p.streams["A/0"], Live: true, Balance: p.balance, Cursor: uint64(len(p.onA))})
 }
 
 // answerReads answers every History and Find.
@@ -73,6 +84,9 @@ func (p *past) answerReads() (read int) {
 				reply.Body, read = page, read+end-begin
 			}
 		case *protocol.Find:
+			if p.cutOff {
+				continue
+			}
 			if out := p.onB[m.Key]; out != nil && to == "B/0" {
 				reply.Body = out
 			}
@@ -105,14 +119,35 @@ func TestEveryLossOfADowntimeIsReported(t *testing.T) {
 
 // The run that could have reported the loss was stopped before B answered it, and had forwarded much else meanwhile.
 func TestALossThatAnEarlierRunLeftUnreportedIsReported(t *testing.T) {
-	bugs.Open(t, 384, bugs.Always)
 	p := newPast(t)
+	p.disk, p.cutOff = vfs.NewMem(), true
 	p.add(1, protocol.Refunded)
+	p.restart()
 	for range 4 {
 		p.add(lossHistory/2, protocol.Executed)
 	}
+	p.catchUp()
+	p.wantLosses(0)
+	p.cutOff = false
 	p.restart()
 	p.wantLosses(1)
+
+	p.catchUp()
+	if read := p.restart(); read == len(p.onA) {
+		t.Error("it reads the whole history again")
+	}
+	p.wantLosses(0)
+}
+
+func TestARestartDoesNotReportALossAgain(t *testing.T) {
+	p := newPast(t)
+	p.disk = vfs.NewMem()
+	for range 2 {
+		p.add(3, protocol.Refunded)
+		p.restart()
+		p.wantLosses(3)
+		p.catchUp()
+	}
 }
 
 // The escrow was held when the connector started, and expired before its turn in the stream came.

@@ -233,7 +233,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [381](381-lost-payment-earned.md) | B | A connector counts a payment that it has lost as earned | a tester of the clients | fixed | `TestAPaymentIsEarnedOnlyOnceItIsClaimed` |
 | [382](382-losses-not-logged.md) | E | A connector does not log all its losses | a tester of the clients | fixed | `TestEveryLossOfADowntimeIsReported` |
 | [383](383-former-ledger-blocks-draining.md) | D | A connector never drains once a ledger on which it used to trade has left | a tester of the operator's tools | fixed | `TestAConnectorDrainsAfterAFormerLedgerHasLeft` |
-| [384](384-loss-left-by-an-earlier-run.md) | E | A connector never logs a loss that an earlier run had no time to look into, if that run traded much afterwards | a developer of the connector | **open** | `TestALossThatAnEarlierRunLeftUnreportedIsReported` |
+| [384](384-loss-left-by-an-earlier-run.md) | E | A connector never logs a loss that an earlier run had no time to look into, if that run traded much afterwards | a developer of the connector | fixed | `TestALossThatAnEarlierRunLeftUnreportedIsReported` |
 | [390](390-bill-uncounted-after-a-restore.md) | B | After its ledger is restored from a backup, a bill that is paid says for good that it has received nothing | a tester of the clients | fixed | `TestABillIsCountedAfterTheLedgerIsRestored` |
 | [391](391-stream-skips-after-a-restore.md) | B | A stream that is resumed by a cursor from before a restore silently skips later outcomes | a tester of the clients | fixed | `TestAStreamResumedFromBeforeARestoreMissesNoLaterOutcome` |
 | [392](392-gap-in-acts-after-a-restore.md) | C | A restore leaves a gap in a grant's acts, so that an old disk of the wallet brings a revoked token back | a tester of the clients | fixed | `TestARevocationOutlivesARestoreAndThenAnOldDisk` |
@@ -242,7 +242,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [395](395-default-accepts-older-offers.md) | B | Turning the wallet's default of `auto_accept` on accepts older offers at the next start | a tester of the clients | fixed | `TestARestartDoesNotAcceptAnOfferFromBeforeTheDefaultWasTurnedOn` |
 | [396](396-refused-accept-keeps-its-room.md) | E | An accept that is refused keeps its room in a bill | a tester of the clients | fixed | `TestAnAcceptKeepsItsRoomInABillOnlyIfItMayHaveBeenSigned` |
 | [397](397-repeat-with-other-limits.md) | E | `relay pay` takes a key with another `--mode` or a lower `--max-cost` for the same order, and says "Paid" | a tester of the clients | fixed | `TestCommandsForPeople` |
-| [398](398-restore-with-no-witness.md) | B | If the wallet loses its disk when its ledger is restored, a stream resumed by an older cursor still skips outcomes | a tester of the clients | **open** | `TestAStreamMissesNothingThoughTheWalletLostItsDiskAtARestore` |
+| [398](398-restore-with-no-witness.md) | B | If the wallet loses its disk when its ledger is restored, a stream resumed by an older cursor still skips outcomes | a tester of the clients | fixed | `TestAStreamMissesNothingThoughTheWalletLostItsDiskAtARestore` |
 | [400](400-two-changes-at-once.md) | C | Of two changes of key that overlap, one is lost, even if it is a revocation | a tester of the operator's tools | fixed | `TestTwoThievesKeysThatAreRevokedAtOnceBothStayRevoked` |
 | [401](401-entry-from-an-old-copy.md) | C | An entry that is signed from a backup brings a stolen key back, or its own revocation is ignored | a tester of the operator's tools | fixed | `TestNoEntryFromAnOldCopyBringsARevokedKeyBack` |
 | [402](402-forged-entry-signed.md) | C | Revoking a replica's key signs an entry that its thief has forged, and so can give the thief the mint | a developer of the directory | fixed | `TestRevokingAKeySignsNothingThatItsThiefWrote` |
