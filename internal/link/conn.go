@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"crypto/x509"
 	"encoding/binary"
 	"fmt"
 	"log/slog"
@@ -52,8 +53,9 @@ type conn struct {
 	fd           syscall.RawConn // Of that socket.
 	queue, spare []byte
 	writing      bool
-	shown        bool // The dial has got so far that the peer may take it for a link.
-	watched      bool // The mesh's watchdog has it.
+	// certificate is the peer's, which each of its processes makes afresh. A dial has none until it is about to show ours.
+	certificate *x509.Certificate
+	watched     bool // The mesh's watchdog has it.
 }
 
 func (m *Mesh) newConn(peer *config.Member, inbound bool) *conn {
@@ -85,12 +87,20 @@ func (c *conn) post(e Event) {
 	}
 }
 
-// show reports whether a dial is still wanted, just before it proves who we are.
-func (c *conn) show() bool {
+// show takes the answerer's certificate, and reports whether the dial is still wanted, just before it proves who we are.
+func (c *conn) show(answerer *x509.Certificate) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.shown = c.ctx.Err() == nil
-	return c.shown
+	c.certificate = answerer
+	return c.ctx.Err() == nil
+}
+
+// replacedBy reports whether a new connection from the peer shows that this one is dead to it. A process dials only when it
+// has no link, though its dial may cross ours. Another process may have taken the place of one that hangs, and holds this open.
+func (c *conn) replacedBy(accepted *conn) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.inbound || c.certificate != nil && !c.certificate.Equal(accepted.certificate)
 }
 
 // giveWay ends a dial, and moves what it was to carry to the peer's own connection. It refuses once the dial is shown,
@@ -98,7 +108,7 @@ func (c *conn) show() bool {
 func (c *conn) giveWay(accepted *conn) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.shown || c.ctx.Err() != nil {
+	if c.certificate != nil || c.ctx.Err() != nil {
 		return false
 	}
 	c.close()

@@ -123,6 +123,24 @@ func TestAPeerThatCannotBeDialledIsAnsweredWhenItCalls(t *testing.T) {
 	server.expect("client", &protocol.Hello{})
 }
 
+func TestASuccessorsCallEndsTheLinkThatWeDialledToAHungProcess(t *testing.T) {
+	d := directory(t)
+	d.Member("client").Address = loopback.Address(t)
+	server, hung := start(t, "server", d, true), start(t, "client", d, false)
+	if err := hung.Listen(d.Member("client").Address); err != nil {
+		t.Fatal(err)
+	}
+	server.send("client", &protocol.Leading{Term: 1})
+	hung.expect("server", &protocol.Leading{Term: 1})
+
+	successor := start(t, "client", d, false)
+	successor.send("server", &protocol.Hello{})
+	server.expect("client", Down{})
+	server.expect("client", &protocol.Hello{})
+	server.send("client", &protocol.Leading{Term: 2})
+	successor.expect("server", &protocol.Leading{Term: 2})
+}
+
 func TestARestartIsReportedBeforeWhatFollowsIt(t *testing.T) {
 	d := directory(t)
 	server := start(t, "server", d, true)

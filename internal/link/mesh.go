@@ -220,13 +220,12 @@ func (m *Mesh) Handle(e Event, deliver func(from string, message any)) {
 	case e.accepted != nil && !same(e.accepted, m.directory.Load().Member(p.name)):
 		e.conn.close() // The directory changed during its handshake.
 	case e.accepted != nil:
-		// A peer dials only when it has no link, so it has lost an earlier one.
-		if slices.ContainsFunc(p.conns, func(c *conn) bool { return c.inbound }) {
-			m.drop(p, deliver)
-		}
 		// Our own dial may never be answered, and must not hold up a link that works.
-		if len(p.conns) > 0 && p.conns[0].giveWay(e.conn) {
+		if len(p.conns) == 1 && p.conns[0].giveWay(e.conn) {
 			p.conns = nil
+		}
+		if slices.ContainsFunc(p.conns, func(c *conn) bool { return c.replacedBy(e.conn) }) {
+			m.drop(p, deliver)
 		}
 		m.add(p, e.conn)
 	case !slices.Contains(p.conns, e.conn):

@@ -45,7 +45,7 @@ var entryExtension = asn1.ObjectIdentifier{2, 999, 2}
 func newCredentials(key protocol.PrivateKey, directory *config.Directory) (*credentials, error) {
 	seed := key.Seed()
 	private := ed25519.NewKeyFromSeed(seed[:])
-	template := new(x509.Certificate)
+	template := new(x509.Certificate) // It is given a random serial number, by which peers tell our processes apart.
 	entry := carried(key, directory)
 	if entry != nil {
 		template.ExtraExtensions = []pkix.Extension{{Id: entryExtension, Value: wire.Marshal(entry)}}
@@ -167,6 +167,7 @@ func (m *Mesh) accept(evicted context.Context, raw net.Conn, host string, leave 
 		m.Socket(member.Name, fdOf(raw))
 	}
 	c := m.newConn(member, true)
+	c.certificate = socket.ConnectionState().PeerCertificates[0]
 	c.post(Event{accepted: member})
 	go c.serve(socket, raw) // On a new stack: the handshake has swollen this one.
 }
@@ -217,7 +218,7 @@ func (c *conn) greet(raw net.Conn, want *config.Member) (net.Conn, error) {
 			return err
 		case member.Name != want.Name || !same(member, want):
 			return fmt.Errorf("%s has answered in its place", member.Name)
-		case !c.show():
+		case !c.show(state.PeerCertificates[0]):
 			return context.Canceled
 		}
 		return nil
