@@ -400,6 +400,19 @@ func TestTwoFrozenReplicasDoNotTakeTheWordOfAnEmptyThird(t *testing.T) {
 	c.wantAgreement(2)
 }
 
+func TestALedgerOutlivesALostDiskAndAPauseOfTheOthers(t *testing.T) {
+	bugs.Open(t, 457, bugs.Always)
+	c := newCluster(t, 3, 0).up()
+	c.pay(1)
+	c.kill(c.replicas[0])
+	for _, h := range c.replicas[1:] {
+		h.paused = c.now.Add(2500 * ms)
+	}
+	c.pass(3 * time.Second)
+	c.restart(c.replicas[0], memdisk.New())
+	c.wantAgreement(1)
+}
+
 func TestAPauseAndAnEmptyDiskNeedAnOperatorOnlyIfAllWhoKnowWerePaused(t *testing.T) {
 	t.Parallel()
 	for _, replicas := range []int{3, 5} {

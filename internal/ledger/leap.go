@@ -45,7 +45,7 @@ type leapGuard struct {
 type leapDoubt struct {
 	lasted  time.Duration
 	reached protocol.Instant // By most of the callers' clocks, at the last tick. Only the rest of the leap is in doubt.
-	// What the callers' clocks last said: those of the wallet, the operator and the holders of accounts, and the rest.
+	// What the callers' clocks last said: those of the wallet and the holders of accounts, and the rest.
 	parties, others map[string]protocol.Instant
 	// How long the wallet and each connector count against the leap if they are silent.
 	awaited  map[string]time.Duration
@@ -168,7 +168,8 @@ func (r *Replica) hearClock(from string, clock protocol.Instant) {
 	if clock == 0 && !r.leap.started {
 		clock = r.clock // An earlier release gives no time, and would hold up the first start after an upgrade.
 	}
-	if from == r.ledger.Wallet || from == r.ledger.Operator || r.book.Holders(from) != nil {
+	// The operator is no party: its commands mostly run on the replica's own machine, and just when the ledger does not answer.
+	if from == r.ledger.Wallet || r.book.Holders(from) != nil {
 		d.parties[from] = clock
 	} else {
 		d.others[from] = clock

@@ -163,6 +163,20 @@ func TestOneCallerThatSharesALoneReplicasBadClockDoesNotBearItOut(t *testing.T) 
 	}
 }
 
+func TestAnOperatorsCommandDoesNotBearOutALoneReplicasBadClock(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0).up()
+	h := c.leader()
+	c.member("carol")
+	c.pay(1)
+	h.skew, c.hosts["wallet"].skew = 24*time.Hour, 24*time.Hour
+	c.pass(time.Second)
+	c.member("operator").host.skew = 24 * time.Hour
+	if c.pass(time.Minute); c.leader() != nil {
+		t.Error("it leads with the wrong time")
+	}
+}
+
 func TestALoneReplicaStartsPromptlyAfterALongTimeDown(t *testing.T) {
 	t.Parallel()
 	for _, witness := range []string{"its wallet", "a wallet of an earlier release", "its operator"} {
