@@ -14,9 +14,15 @@ type Compare struct {
 	Digest  Hash
 	Names   []string // In ascending order.
 	Serials []uint64
+
+	// Entries with one serial may differ in what they revoke. An earlier release sends neither of these.
+	Revoked Hash     // The digest of the marks.
+	Marks   []uint64 // For each name, of the keys that are revoked. Zero if none is.
 }
 
-func (m *Compare) Code(c *wire.Coder) { c.Fields(&m.Digest, &m.Names, &m.Serials) }
+func (m *Compare) Code(c *wire.Coder) {
+	c.Fields(&m.Digest, &m.Names, &m.Serials, &m.Revoked, &m.Marks)
+}
 
 // A Directory is some admissions and entries. They are signed, so they may come from anyone.
 type Directory struct {

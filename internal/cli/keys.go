@@ -61,7 +61,10 @@ func (s *signing) hear(node string) error {
 
 // open starts a firm's next entry. The caller must have its turn at the safe until that is signed.
 func (s *signing) open(firm string) (*directory.Draft, error) {
-	published := []*protocol.Entry{s.listed.Firm(firm).Entry}
+	var published []*protocol.Entry
+	for _, e := range s.listed.Signed(firm) {
+		published = append(published, &e)
+	}
 	for i := range s.heard {
 		if s.heard[i].Name == firm {
 			published = append(published, &s.heard[i])

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -226,12 +227,12 @@ func (n *Node) Forks() (firms []string, err error) {
 	if err != nil {
 		return nil, err
 	}
-	held := map[string]*protocol.Entry{}
+	held := map[string][]*protocol.Entry{}
 	for i, e := range remembered.Entries {
-		held[e.Name] = &remembered.Entries[i]
+		held[e.Name] = append(held[e.Name], &remembered.Entries[i])
 	}
 	for _, e := range filed.Entries {
-		if directory.Forked(&e, held[e.Name]) {
+		if slices.ContainsFunc(held[e.Name], func(other *protocol.Entry) bool { return directory.Forked(&e, other) }) {
 			firms = append(firms, e.Name)
 		}
 	}

@@ -15,8 +15,14 @@ type Draft struct {
 
 // Edit starts from a copy of an entry. A firm's first needs only a name and a role, and a ledger's its abilities.
 func Edit(e protocol.Entry, identity protocol.PrivateKey) *Draft {
-	e.Identity, e.Nodes, e.Grants, e.Revocations = identity.Public(), slices.Clone(e.Nodes), slices.Clone(e.Grants), slices.Clone(e.Revocations)
-	return &Draft{e, identity}
+	e.Identity = identity.Public()
+	d := &Draft{e, identity}
+	d.unshare()
+	return d
+}
+
+func (d *Draft) unshare() {
+	d.Nodes, d.Grants, d.Revocations = slices.Clone(d.Nodes), slices.Clone(d.Grants), slices.Clone(d.Revocations)
 }
 
 // NewAbilities are those of a ledger that this program runs.

@@ -77,8 +77,6 @@ func check(e *protocol.Entry) error {
 	for _, n := range e.Nodes {
 		if !validNode(e, n.Name) || long(n.Address) || long(n.API) {
 			return fmt.Errorf("it cannot have a node named %.64q, or one with such an address", n.Name)
-		} else if n.Key == (protocol.PublicKey{}) || e.Revoked(n.Key.Key()) {
-			return fmt.Errorf("%s needs a key that is not revoked", n.Name)
 		}
 	}
 	for _, g := range e.Grants {
@@ -86,10 +84,20 @@ func check(e *protocol.Entry) error {
 			return errors.New("each grant must be the firm's own, of an Ed25519 key")
 		}
 	}
-	switch e.Role {
-	case protocol.LedgerRole:
-		return checkAbilities(e.Abilities)
-	case protocol.ClientRole:
+	if err := checkKeys(e); err != nil || e.Role != protocol.LedgerRole {
+		return err
+	}
+	return checkAbilities(e.Abilities)
+}
+
+// checkKeys says which key an entry lacks.
+func checkKeys(e *protocol.Entry) error {
+	for _, n := range e.Nodes {
+		if n.Key == (protocol.PublicKey{}) || e.Revoked(n.Key.Key()) {
+			return fmt.Errorf("%s needs a key that is not revoked", n.Name)
+		}
+	}
+	if e.Role == protocol.LedgerRole || e.Role == protocol.ClientRole {
 		return nil
 	}
 	// So there is always a key for terms to name.

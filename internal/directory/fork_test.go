@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/lab/bugs"
+	"example.com/relay/protocol"
 )
 
 func TestNoEntryFromAnOldCopyBringsARevokedKeyBack(t *testing.T) {
@@ -29,7 +29,6 @@ func TestNoEntryFromAnOldCopyBringsARevokedKeyBack(t *testing.T) {
 
 // A firm signs from two copies of its offline folder, and gives each entry to a node that has yet to hear of the other.
 func TestARevocationSpreadsPastARivalWithItsSerial(t *testing.T) {
-	bugs.Open(t, 405, bugs.Always)
 	firm := connector("C")
 	r := register(t, firm)
 	backup := Edit(firm.Entry, firm.Signer())
@@ -39,5 +38,66 @@ func TestARevocationSpreadsPastARivalWithItsSerial(t *testing.T) {
 	c := newChain(revoking, rival)
 	if c.pass(time.Minute); !c.last().Firm("C").Entry.Revoked(key("C").Public().Key()) {
 		t.Error("the revocation has not crossed an honest link in a minute")
+	}
+}
+
+// Each branch revokes a key that the other grants, and one has gone further. Nodes that have neither stand between and beyond.
+func TestTheRevocationsOfBothRivalsHoldEverywhereUntilAnEntryFollowsBoth(t *testing.T) {
+	firm := connector("C")
+	firm.Change("C", key("second"), 1e15, time.Hour)
+	firm.Change("C", key("third"), 1e15, time.Hour)
+	firm.Sign()
+	r := register(t, firm)
+	backup := Edit(firm.Entry, firm.Signer())
+	firm.Revoke(key("C").Public().Key(), 1)
+	backup.Revoke(key("second").Public().Key(), 1)
+	backup.Sign()
+	one, _ := r.With(entries(firm.Sign()), Operator)
+	other, _ := r.With(entries(backup.Sign()), Operator)
+	c := newChain(one, r, other, r)
+	c.pass(20 * time.Second)
+	for i, n := range c.nodes {
+		recalled, err := New(r.Keeper, nil).With(n.Held().All(), Self)
+		if err != nil || recalled.listing.Digest != n.Held().listing.Digest {
+			t.Errorf("node %d recalls another entry after a restart: %v", i, err)
+		}
+		for _, held := range []*Register{n.Held(), recalled} {
+			if e := held.Firm("C").Entry; !e.Revoked(key("C").Public().Key()) || !e.Revoked(key("second").Public().Key()) {
+				t.Errorf("node %d has only the revocations %v", i, e.Revocations)
+			}
+		}
+	}
+
+	firm.Join(&backup.Entry)
+	c.nodes[0].Take(c.now, "", entries(firm.Sign()))
+	c.pass(time.Minute)
+	sent := c.sent
+	if c.pass(time.Minute); c.sent > sent || len(c.last().Signed("C")) != 1 || c.last().Firm("C").Entry.Serial != firm.Serial {
+		t.Errorf("after it was mended, nodes sent %d messages and the last holds %d entries", c.sent-sent, len(c.last().Signed("C")))
+	}
+}
+
+func TestARivalBringsItsSuccessorButNeverLeavesANodeWithNoKey(t *testing.T) {
+	firm := connector("C")
+	r := register(t, firm)
+	backup, hostile := Edit(firm.Entry, firm.Signer()), Edit(firm.Entry, firm.Signer())
+	r, _ = r.With(entries(backup.Sign()), Peer)
+	firm.Replace("C", key("next"), 1)
+	rival := firm.Sign()
+	forged := rival
+	forged.Signature = protocol.Signature{}
+	if next, _ := r.With(entries(forged), Peer); next != r {
+		t.Error("a forged rival is taken")
+	}
+	if !r.Introduces(&rival, key("next").Public()) {
+		t.Error("the successor cannot introduce itself")
+	}
+	r, _ = r.With(entries(rival), Peer)
+	if e := r.Firm("C").Entry; e.Nodes[0].Key != key("next").Public() || e.Newest(protocol.Signing, protocol.Never).Key != key("next").Public().Key() {
+		t.Errorf("the node has the key %v", e.Nodes[0].Key)
+	}
+	hostile.Revoke(key("next").Public().Key(), 1)
+	if next, _ := r.With(entries(hostile.Sign()), Peer); next != r {
+		t.Error("rivals that revoke each other's keys are joined")
 	}
 }

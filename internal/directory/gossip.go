@@ -53,15 +53,15 @@ const (
 type Gossip struct {
 	held  *Register
 	send  func(to string, m wire.Value)
-	peers map[string]protocol.Hash // The last digest of each that has spoken on its present link.
-	next  protocol.Instant         // When to compare again. Zero if all agree.
+	peers map[string]digests // The last of each that has spoken on its present link.
+	next  protocol.Instant   // When to compare again. Zero if all agree.
 
 	// waiting has the latest genuine entry of each firm that came beyond its allowances. It gets the firm's next turn.
 	waiting map[string]protocol.Entry
 	turn    protocol.Instant // The earliest of those turns. Zero if none is awaited.
 
 	// backlogs has the pages that each peer is still owed. One that has had its first offer on its present link is in it, even with none.
-	backlogs    map[string][][]string
+	backlogs    map[string][]page
 	backlogTurn protocol.Instant // Zero if none are owed.
 	backlog     flow.Limit
 
@@ -73,13 +73,26 @@ type Gossip struct {
 	regular flow.Limit
 }
 
+// digests are those of a peer's Compare.
+type digests struct{ entries, revoked protocol.Hash }
+
+func (d digests) agree(ours *protocol.Compare) bool {
+	return d.entries == ours.Digest && (d.revoked == ours.Revoked || d.revoked == protocol.Hash{})
+}
+
+// A page is some firms' entries, or else their rivals.
+type page struct {
+	names  []string
+	rivals bool
+}
+
 // NewGossip starts from what a node holds.
 func NewGossip(held *Register, send func(to string, m wire.Value)) *Gossip {
 	work := flow.Limit{PerSecond: workRate, Burst: workBurst}
 	seconds := func(burst int) flow.Limit { return flow.Limit{PerSecond: 1, Burst: burst} }
 	return &Gossip{
-		held: held, send: send, peers: map[string]protocol.Hash{}, waiting: map[string]protocol.Entry{},
-		backlogs: map[string][][]string{}, backlog: flow.Limit{PerSecond: workRate, Burst: backlogBurst},
+		held: held, send: send, peers: map[string]digests{}, waiting: map[string]protocol.Entry{},
+		backlogs: map[string][]page{}, backlog: flow.Limit{PerSecond: workRate, Burst: backlogBurst},
 		work: work, vain: work, unwanted: work, early: work, regular: seconds(regularCost),
 		entries: seconds(entryBurst), firsts: seconds(firstCost), introductions: seconds(introductionBurst), admissions: seconds(admissionBurst),
 	}
@@ -104,7 +117,7 @@ func (g *Gossip) Ask(now protocol.Instant, member string) {
 // Hear is shown every message from a peer, and reports whether it was for the directory.
 func (g *Gossip) Hear(now protocol.Instant, from string, message any) bool {
 	if _, known := g.peers[from]; !known {
-		g.peers[from] = protocol.Hash{}
+		g.peers[from] = digests{}
 		g.compare(now, from)
 		g.showExpulsions(from)
 	}
@@ -151,7 +164,7 @@ func cost(m *protocol.Directory) (signatures int) {
 }
 
 func (g *Gossip) compare(now protocol.Instant, peer string) {
-	g.send(peer, &protocol.Compare{Digest: g.held.listing.Digest})
+	g.send(peer, &protocol.Compare{Digest: g.held.listing.Digest, Revoked: g.held.listing.Revoked})
 	g.compareLater(now)
 }
 
@@ -163,12 +176,12 @@ func (g *Gossip) compareLater(now protocol.Instant) {
 
 func (g *Gossip) compared(now protocol.Instant, from string, m *protocol.Compare) {
 	ours := &g.held.listing
-	g.peers[from] = m.Digest
-	if m.Digest == ours.Digest {
+	g.peers[from] = digests{m.Digest, m.Revoked}
+	if g.peers[from].agree(ours) {
 		return
 	}
 	g.compareLater(now)
-	if len(m.Names) != len(m.Serials) {
+	if len(m.Names) != len(m.Serials) || len(m.Marks) != 0 && len(m.Marks) != len(m.Names) {
 		return
 	}
 	if !g.work.Allow(now, from, 1+(len(ours.Names)+len(m.Names))/namesPerWork) && (len(m.Names) == 0 || !g.regular.Allow(now, from, regularCost)) {
@@ -184,9 +197,8 @@ func (g *Gossip) compared(now protocol.Instant, from string, m *protocol.Compare
 // offer sends a peer as many pages as its allowance pays for, and at least one. It cannot stop at
 // one, and the pages take turns at being first, since the peer may go on lacking hostile firms for ever.
 func (g *Gossip) offer(now protocol.Instant, peer string, lacking []string) {
-	pages := slices.Collect(slices.Chunk(lacking, pageSize))
-	first := int(int64(now) / CompareEvery.Microseconds() % int64(len(pages)))
-	pages = slices.Concat(pages[first:], pages[:first])
+	forked := slices.DeleteFunc(slices.Clone(lacking), func(name string) bool { return g.held.branches[name] == nil })
+	pages := slices.Concat(inTurn(now, lacking, false), inTurn(now, forked, true))
 	for debt := time.Duration(0); debt == 0 && len(pages) > 0; pages = pages[1:] {
 		debt = g.work.Charge(now, peer, g.sendPage(peer, pages[0]))
 	}
@@ -199,11 +211,26 @@ func (g *Gossip) offer(now protocol.Instant, peer string, lacking []string) {
 	}
 }
 
+// inTurn returns the pages of some firms, from the one whose turn it is to be first.
+func inTurn(now protocol.Instant, names []string, rivals bool) (pages []page) {
+	for some := range slices.Chunk(names, pageSize) {
+		pages = append(pages, page{some, rivals})
+	}
+	first := int(int64(now) / CompareEvery.Microseconds() % int64(max(len(pages), 1)))
+	return slices.Concat(pages[first:], pages[:first])
+}
+
 // sendPage returns the work of it.
-func (g *Gossip) sendPage(peer string, names []string) int {
-	page := g.held.some(names)
-	g.send(peer, page)
-	return cost(page) / namesPerWork
+func (g *Gossip) sendPage(peer string, p page) (work int) {
+	messages := g.held.rivals(p.names)
+	if !p.rivals {
+		messages = []*protocol.Directory{g.held.some(p.names)}
+	}
+	for _, m := range messages {
+		g.send(peer, m)
+		work += cost(m) / namesPerWork
+	}
+	return work
 }
 
 // sendBacklogs goes on with first offers. No list shows which of the entries that a peer lacks is an honest firm's revocation.
@@ -226,10 +253,11 @@ func (g *Gossip) sendBacklogs(now protocol.Instant) {
 	}
 }
 
-// later returns the names whose entries are later in one list than in another.
+// later returns the names whose entries are later in one list than in another, or may revoke a key that the other's do not.
 func later(ours, theirs *protocol.Compare) (names []string) {
 	for i, name := range ours.Names {
-		if at, found := slices.BinarySearch(theirs.Names, name); !found || theirs.Serials[at] < ours.Serials[i] {
+		at, found := slices.BinarySearch(theirs.Names, name)
+		if !found || theirs.Serials[at] < ours.Serials[i] || len(theirs.Marks) > 0 && ours.Marks[i] != 0 && ours.Marks[i] != theirs.Marks[at] {
 			names = append(names, name)
 		}
 	}
@@ -244,7 +272,12 @@ func (g *Gossip) Take(now protocol.Instant, from string, m *protocol.Directory) 
 		switch held := g.held.firms[e.Name].Entry; {
 		case held == nil:
 			newcomers.Entries = append(newcomers.Entries, e)
-		case e.Identity != held.Identity || !g.held.IsNews(&e) || CheckNext(&e, held) != nil:
+		case e.Identity != held.Identity:
+		case !g.held.IsNews(&e) || CheckNext(&e, held) != nil:
+			// A rival that comes out of turn is offered again, since the marks go on differing.
+			if g.held.isRival(&e) && g.hasRoom(now, from, e.Name) {
+				changes.Entries = append(changes.Entries, e)
+			}
 		case g.hasRoom(now, from, e.Name):
 			changes.Entries = append(changes.Entries, e)
 		case e.Serial > g.waiting[e.Name].Serial && g.early.Allow(now, from, 1) && g.held.signedBy(&e):
@@ -265,7 +298,12 @@ func (g *Gossip) take(now protocol.Instant, from string, news *protocol.Director
 	next, err := g.held.With(news, Peer)
 	taken := later(&next.listing, &g.held.listing)
 	if from != "" { // A handshake has paid for itself.
-		vain.Charge(now, from, 1+cost(news)-cost(&protocol.Directory{Entries: next.some(taken).Entries}))
+		kept := new(protocol.Directory)
+		for _, name := range taken {
+			signed := next.Signed(name)
+			kept.Entries = append(kept.Entries, signed[len(signed)-1])
+		}
+		vain.Charge(now, from, 1+cost(news)-cost(kept))
 	}
 	if errors.Is(err, protocol.NameTaken) {
 		slog.Error("the directory's keeper has given one name to two identities", "from", from, "cause", err)
@@ -362,9 +400,13 @@ func (g *Gossip) Adopt(now protocol.Instant, next *Register) {
 	if len(names) == 0 {
 		return
 	}
-	news := next.some(names[:min(len(names), pageSize)])
+	names = names[:min(len(names), pageSize)]
+	news, rivals := next.some(names), next.rivals(names)
 	for _, peer := range slices.Sorted(maps.Keys(g.peers)) {
 		g.send(peer, news)
+		for _, m := range rivals {
+			g.send(peer, m)
+		}
 		g.compare(now, peer)
 	}
 }
@@ -376,7 +418,7 @@ func (g *Gossip) Ready(now protocol.Instant) protocol.Instant {
 	if due(now, g.next) {
 		g.next = 0
 		for _, peer := range slices.Sorted(maps.Keys(g.peers)) {
-			if g.peers[peer] != g.held.listing.Digest {
+			if !g.peers[peer].agree(&g.held.listing) {
 				g.send(peer, &g.held.listing)
 				g.compareLater(now)
 			}

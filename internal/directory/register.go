@@ -22,6 +22,9 @@ type Register struct {
 	firms   map[string]Firm
 	listing protocol.Compare
 	nodes   int
+	marks   map[*protocol.Entry]uint64 // The revokedMark of each that revokes anything.
+
+	branches map[string][]protocol.Entry // What Signed returns, for the firms that have rivals.
 
 	expulsions []protocol.Admission // In order of name.
 }
@@ -29,12 +32,12 @@ type Register struct {
 // A Firm is what is known under one name.
 type Firm struct {
 	Admission *protocol.Admission
-	Entry     *protocol.Entry // Nil until one has come.
+	Entry     *protocol.Entry // Nil until one has come. If it has rivals it is joined with them, and its signature does not hold.
 }
 
 // New returns an empty register. Pinned has the identities that its owner has confirmed for itself, by name.
 func New(keeper protocol.PublicKey, pinned map[string]protocol.PublicKey) *Register {
-	r := &Register{Keeper: keeper, pinned: pinned, firms: map[string]Firm{}}
+	r := &Register{Keeper: keeper, pinned: pinned, firms: map[string]Firm{}, branches: map[string][]protocol.Entry{}}
 	r.list()
 	return r
 }
@@ -53,7 +56,7 @@ const (
 
 // With returns a register that also has whatever is good in some news, or r itself if nothing is. The error lists what was refused.
 func (r *Register) With(news *protocol.Directory, from Source) (*Register, error) {
-	next := &Register{Keeper: r.Keeper, pinned: r.pinned, firms: maps.Clone(r.firms)}
+	next := &Register{Keeper: r.Keeper, pinned: r.pinned, firms: maps.Clone(r.firms), marks: r.marks, branches: maps.Clone(r.branches)}
 	err := errors.Join(next.admit(news.Admissions, from), next.enter(news.Entries, from))
 	if maps.Equal(next.firms, r.firms) {
 		return r, err
@@ -122,31 +125,41 @@ func (r *Register) enter(entries []protocol.Entry, from Source) (refused error) 
 		switch f := r.firms[e.Name]; {
 		case f.Admission == nil || f.Admission.Identity != e.Identity:
 			refused = errors.Join(refused, refuse(e.Name, protocol.NotAuthorized, "its name and identity have no admission"))
-		case !r.IsNews(e):
+		case !r.IsNews(e) && !r.isRival(e):
 		case check(e) != nil:
 			refused = errors.Join(refused, refuse(e.Name, protocol.Malformed, check(e)))
 		default:
 			fresh = append(fresh, *e)
 		}
 	}
-	// The latest goes first, so that a firm's drafts need not follow one another.
-	slices.SortStableFunc(fresh, func(a, b protocol.Entry) int { return cmp.Compare(b.Serial, a.Serial) })
+	// The latest goes first, so that a firm's drafts need not follow one another. Our own are in the order that Signed gave them.
+	if from != Self {
+		slices.SortStableFunc(fresh, func(a, b protocol.Entry) int { return cmp.Compare(b.Serial, a.Serial) })
+	}
 	for i := range fresh {
 		checks = append(checks, signatures(&fresh[i]))
 	}
 	for i, genuine := range verify(checks, from) {
 		e, f := fresh[i], r.firms[fresh[i].Name]
-		switch flaw := follows(&e, f.Entry); {
+		flaw := follows(&e, f.Entry)
+		switch {
 		case !genuine:
 			refused = errors.Join(refused, refuse(e.Name, protocol.BadSignature, "its identity did not sign its entry"))
+		case r.IsNews(&e) && flaw == nil:
+			r.firms[e.Name] = Firm{f.Admission, &e}
+			delete(r.branches, e.Name)
+		case from != Editor && r.isRival(&e):
+			r.branches[e.Name], f.Entry = r.withRival(&e)
+			r.firms[e.Name] = f
+			if from != Self {
+				slog.Warn("a firm has signed entries that contradict each other, and the revocations of each hold", "firm", e.Name)
+			}
 		case !r.IsNews(&e):
-		case flaw != nil && (from == Operator || from == Self):
+		case from == Operator || from == Self:
 			// The firm has told the nodes one thing and the keeper another. That must not spoil the rest of the file.
 			slog.Warn("keeping a firm's earlier entry", "firm", e.Name, "cause", flaw)
-		case flaw != nil:
-			refused = errors.Join(refused, refuse(e.Name, protocol.Malformed, flaw))
 		default:
-			r.firms[e.Name] = Firm{f.Admission, &e}
+			refused = errors.Join(refused, refuse(e.Name, protocol.Malformed, flaw))
 		}
 	}
 	return refused
@@ -167,11 +180,11 @@ func (r *Register) IsNews(e *protocol.Entry) bool {
 	return held == nil || e.Serial > held.Serial
 }
 
-// Introduces reports whether an entry lists a key, is later than that of a firm that is known, and is signed by it.
+// Introduces reports whether an entry lists a key, is later than that of a firm that is known or a rival of it, and is signed by it.
 // It costs one signature at most. Without the key, any stranger could replay a firm's old entries.
 func (r *Register) Introduces(e *protocol.Entry, key protocol.PublicKey) bool {
 	lists := slices.ContainsFunc(e.Nodes, func(n protocol.Node) bool { return n.Key == key })
-	return lists && r.IsNews(e) && check(e) == nil && r.signedBy(e)
+	return lists && (r.IsNews(e) || r.isRival(e)) && check(e) == nil && r.signedBy(e)
 }
 
 // signedBy reports whether an entry bears the signature of the identity that its name belongs to.
@@ -182,7 +195,8 @@ func (r *Register) signedBy(e *protocol.Entry) bool {
 
 func (r *Register) list() {
 	var l protocol.Compare
-	r.expulsions, r.nodes = nil, 0
+	known := r.marks
+	r.expulsions, r.nodes, r.marks = nil, 0, map[*protocol.Entry]uint64{}
 	for _, name := range slices.Sorted(maps.Keys(r.firms)) {
 		if a := r.firms[name].Admission; !a.Admitted {
 			r.expulsions = append(r.expulsions, *a)
@@ -190,9 +204,18 @@ func (r *Register) list() {
 		if e := r.firms[name].Entry; e != nil {
 			l.Names, l.Serials = append(l.Names, name), append(l.Serials, e.Serial)
 			r.nodes += len(e.Nodes)
+			mark, ok := known[e]
+			if !ok {
+				mark = revokedMark(e)
+			}
+			if mark != 0 {
+				r.marks[e] = mark
+			}
+			l.Marks = append(l.Marks, mark)
 		}
 	}
 	l.Digest = protocol.Digest("directory", &l.Names, &l.Serials)
+	l.Revoked = protocol.Digest("directory's revocations", &l.Marks)
 	r.listing = l
 }
 
@@ -205,16 +228,23 @@ func (r *Register) Names() []string { return r.listing.Names }
 // Nodes is how many the entries list.
 func (r *Register) Nodes() int { return r.nodes }
 
-// All returns everything that the register holds, in order of name.
-func (r *Register) All() *protocol.Directory { return r.some(slices.Sorted(maps.Keys(r.firms))) }
+// All returns everything that the register holds, in order of name, and then the rivals.
+func (r *Register) All() *protocol.Directory {
+	all := r.some(slices.Sorted(maps.Keys(r.firms)))
+	for _, page := range r.rivals(r.Names()) {
+		all.Entries = append(all.Entries, page.Entries...)
+	}
+	return all
+}
 
+// some leaves out the rivals.
 func (r *Register) some(names []string) *protocol.Directory {
 	d := new(protocol.Directory)
 	for _, name := range names {
 		f := r.firms[name]
 		d.Admissions = append(d.Admissions, *f.Admission)
 		if f.Entry != nil {
-			d.Entries = append(d.Entries, *f.Entry)
+			d.Entries = append(d.Entries, r.Signed(name)[0])
 		}
 	}
 	return d

@@ -63,10 +63,25 @@ func newCredentials(key protocol.PrivateKey, directory *config.Directory) (*cred
 }
 
 func carried(key protocol.PrivateKey, directory *config.Directory) *protocol.Entry {
-	if self := directory.Holder(key.Public()); self != nil && self.Firm.Serial > 1 {
-		return self.Firm
+	self := directory.Holder(key.Public())
+	if self == nil {
+		return nil
 	}
-	return nil
+	entry := self.Firm
+	if directory.Signed != nil {
+		// One that is joined with its rivals would not pass for genuine.
+		if signed := directory.Signed.Signed(entry.Name); len(signed) > 1 {
+			for i := range signed {
+				if slices.ContainsFunc(signed[i].Nodes, func(n protocol.Node) bool { return n.Key == self.Key }) {
+					entry = &signed[i]
+				}
+			}
+		}
+	}
+	if entry.Serial <= 1 {
+		return nil
+	}
+	return entry
 }
 
 // authenticate completes a caller's handshake, and returns the member at the other end.

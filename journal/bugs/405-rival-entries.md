@@ -1,17 +1,24 @@
 # 405. A revocation does not spread to nodes that hold a rival entry with its serial
 
-- State: open
+- State: fixed
 - Class: C
 - Takes: an operator's act
 - Found by: a developer of the directory
-- Tests: `TestARevocationSpreadsPastARivalWithItsSerial`
+- Tests: `TestARevocationSpreadsPastARivalWithItsSerial`, `TestTheRevocationsOfBothRivalsHoldEverywhereUntilAnEntryFollowsBoth`, `TestARivalBringsItsSuccessorButNeverLeavesANodeWithNoKey`
 
-**How it shows.** This is what remains of [bug 401](401-entry-from-an-old-copy.md). A firm signs from two copies of its offline folder, and gives each entry to a node that has not yet heard of the other.
-No command sees both, so all succeed. Each node keeps the one that it hears first, and those with the rival go on taking the stolen key.
-If the firm goes on from the rival, the nodes that hold the revocation refuse its later entries. Either lasts until it [signs one that follows both](../../docs/guides/keys.md#sign-from-a-backup).
+**How it showed.** This was what remained of [bug 401](401-entry-from-an-old-copy.md). A firm signs from two copies of its offline folder, and gives each entry to a node that has not yet heard of the other.
+No command sees both, so all succeed. Each node kept the one that it heard first, and those with the rival went on taking the stolen key.
 
 **Promise broken.** promises.md 10: a revoked key is refused "within 20 s for each step".
 
-**Cause.** A node holds one entry of each firm, and peers compare only serials.
+**Cause.** A node held one entry of each firm, and peers compared only serials.
 
-**A way to fix it.** Not tried. Breaking the tie is not enough, since both may revoke something. A node could keep and pass on a rival that revokes a key in use, and go by the revocations of both. The digest would have to cover those.
+**The fix.** Breaking the tie is not enough, since both may revoke something. So a node keeps any genuine entry that revokes a key which the held one lets be used, whatever its serial.
+It goes by the revocations of both and their successors, keeps both on disk, and passes both on (`directory/rivals.go`). Peers also compare a mark of what each firm has revoked.
+Other changes still part the network until the firm [signs an entry that follows both](../../docs/guides/keys.md#sign-from-a-backup).
+
+**What it costs.** `Compare` has two more fields. An earlier release ignores them, and ignores rivals, so it has the bug still. If it reads this release's `data/directory`, it takes the branch with the highest serial.
+A two-faced firm can have every node keep four entries in place of one. That bound means that a firm which revokes different keys from five copies at once must mend that before all its revocations hold.
+Branches that revoke each other's successors are not joined. Rivals are offered after all other entries.
+
+**The tests.** The first is the case that showed the bug, unchanged, and now passes. None uses real links or processes.
