@@ -65,6 +65,11 @@ type Gossip struct {
 	backlogTurn protocol.Instant // Zero if none are owed.
 	backlog     flow.Limit
 
+	// A peer that is linked is sent each change for nothing, and so is one that comes back. Changes are numbered from 1.
+	changes uint64
+	changed map[string]uint64    // Each firm's latest.
+	offered map[string][2]uint64 // The latest at the first offers on a peer's last two links, in order.
+
 	// A peer's allowances: for comparisons; for changes and for newcomers that we check in vain; for entries that must wait.
 	work, vain, unwanted, early flow.Limit
 	// A firm's allowances, and the keeper's.
@@ -84,6 +89,7 @@ func (d digests) agree(ours *protocol.Compare) bool {
 type page struct {
 	names  []string
 	rivals bool
+	free   bool // No allowance pays for it.
 }
 
 // NewGossip starts from what a node holds.
@@ -93,6 +99,7 @@ func NewGossip(held *Register, send func(to string, m wire.Value)) *Gossip {
 	return &Gossip{
 		held: held, send: send, peers: map[string]digests{}, waiting: map[string]protocol.Entry{},
 		backlogs: map[string][]page{}, backlog: flow.Limit{PerSecond: workRate, Burst: backlogBurst},
+		changed: map[string]uint64{}, offered: map[string][2]uint64{},
 		work: work, vain: work, unwanted: work, early: work, regular: seconds(regularCost),
 		entries: seconds(entryBurst), firsts: seconds(firstCost), introductions: seconds(introductionBurst), admissions: seconds(admissionBurst),
 	}
@@ -197,24 +204,58 @@ func (g *Gossip) compared(now protocol.Instant, from string, m *protocol.Compare
 // offer sends a peer as many pages as its allowance pays for, and at least one. It cannot stop at
 // one, and the pages take turns at being first, since the peer may go on lacking hostile firms for ever.
 func (g *Gossip) offer(now protocol.Instant, peer string, lacking []string) {
-	forked := slices.DeleteFunc(slices.Clone(lacking), func(name string) bool { return g.held.branches[name] == nil })
-	pages := slices.Concat(inTurn(now, lacking, false), inTurn(now, forked, true))
+	_, offered := g.backlogs[peer]
+	var missed []page
+	if !offered {
+		missed, lacking = g.missed(now, peer, lacking)
+	}
+	pages := g.pages(now, lacking)
 	for debt := time.Duration(0); debt == 0 && len(pages) > 0; pages = pages[1:] {
 		debt = g.work.Charge(now, peer, g.sendPage(peer, pages[0]))
 	}
-	if _, offered := g.backlogs[peer]; offered {
+	if offered {
 		return
 	}
+	pages = slices.Concat(missed, pages)
 	g.backlogs[peer] = nil
 	if len(pages) > 0 {
 		g.backlogs[peer], g.backlogTurn = pages, cmp.Or(g.backlogTurn, now.Add(backlogEvery))
 	}
 }
 
+// missed parts what a peer lacks on a new link into the pages that have changed lately, and the other names. So entries that it
+// has already refused cannot hold up a revocation. It goes back two links, since the last may have ended before its offer arrived.
+func (g *Gossip) missed(now protocol.Instant, peer string, lacking []string) (pages []page, rest []string) {
+	before, known := g.offered[peer]
+	if !known {
+		before = [2]uint64{g.changes, g.changes} // Its allowance is full.
+	}
+	g.offered[peer] = [2]uint64{before[1], g.changes}
+	var changed []string
+	for _, name := range lacking {
+		if g.changed[name] > before[0] {
+			changed = append(changed, name)
+		} else {
+			rest = append(rest, name)
+		}
+	}
+	pages = g.pages(now, changed)
+	for i := range pages {
+		pages[i].free = true
+	}
+	return pages, rest
+}
+
+// pages returns those of some firms' entries, and then those of their rivals.
+func (g *Gossip) pages(now protocol.Instant, names []string) []page {
+	forked := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return g.held.branches[name] == nil })
+	return slices.Concat(inTurn(now, names, false), inTurn(now, forked, true))
+}
+
 // inTurn returns the pages of some firms, from the one whose turn it is to be first.
 func inTurn(now protocol.Instant, names []string, rivals bool) (pages []page) {
 	for some := range slices.Chunk(names, pageSize) {
-		pages = append(pages, page{some, rivals})
+		pages = append(pages, page{names: some, rivals: rivals})
 	}
 	first := int(int64(now) / CompareEvery.Microseconds() % int64(max(len(pages), 1)))
 	return slices.Concat(pages[first:], pages[:first])
@@ -241,13 +282,16 @@ func (g *Gossip) sendBacklogs(now protocol.Instant) {
 	g.backlogTurn = 0
 	for _, peer := range slices.Sorted(maps.Keys(g.backlogs)) {
 		pages := g.backlogs[peer]
-		for sent := 0; len(pages) > 0 && sent < backlogRound && g.backlog.Wait(now, peer, 0) == 0; pages = pages[1:] {
+		more := func() bool { return len(pages) > 0 && (pages[0].free || g.backlog.Wait(now, peer, 0) == 0) }
+		for sent := 0; sent < backlogRound && more(); pages = pages[1:] {
 			work := g.sendPage(peer, pages[0])
-			g.backlog.Charge(now, peer, work)
+			if !pages[0].free {
+				g.backlog.Charge(now, peer, work)
+			}
 			sent += work
 		}
 		g.backlogs[peer] = nil
-		if len(pages) > 0 && g.backlog.Wait(now, peer, 0) == 0 {
+		if more() {
 			g.backlogs[peer], g.backlogTurn = pages, now.Add(backlogEvery)
 		}
 	}
@@ -399,6 +443,10 @@ func (g *Gossip) Adopt(now protocol.Instant, next *Register) {
 	names := later(&next.listing, &was.listing)
 	if len(names) == 0 {
 		return
+	}
+	g.changes++
+	for _, name := range names {
+		g.changed[name] = g.changes
 	}
 	names = names[:min(len(names), pageSize)]
 	news, rivals := next.some(names), next.rivals(names)

@@ -169,11 +169,48 @@ func TestANewLinkCarriesEveryEntryOnceAndReconnectingDrawsLittleMore(t *testing.
 	}
 }
 
-func TestASecondNewLinkSoonAfterCarriesEveryEntryToo(t *testing.T) {
-	bugs.Open(t, 406, bugs.Always)
-	d := newDrawer()
-	d.link(30)
+// change has every firm's entry replaced while the link is down, so any of them could be a revocation.
+func (d *drawer) change() {
+	d.from.Lost("peer")
+	d.from.Adopt(d.now, fullest(protocol.ConnectorRole, d.from.Held().listing.Serials[0]+1))
+}
+
+func (d *drawer) wantEveryEntry(t *testing.T) {
+	t.Helper()
 	if sent := d.link(20); sent < maxFirms {
 		t.Errorf("in 20 s it carried %d entries of %d, and a revocation could be any of the rest", sent, maxFirms)
 	}
+}
+
+func TestASecondNewLinkSoonAfterCarriesEveryEntryToo(t *testing.T) {
+	d := newDrawer()
+	d.link(30)
+	for range 2 {
+		d.change()
+		d.wantEveryEntry(t)
+	}
+	d.change()
+	d.link(1) // This one ends before its offer is through.
+	d.now = d.now.Add(CompareEvery)
+	d.wantEveryEntry(t)
+
+	d.work = 0
+	for range 100 {
+		d.link(3)
+	}
+	if earned := 2 * 300 * workRate; d.work > earned+workBurst {
+		t.Errorf("with nothing new it drew %d, having earned %d", d.work, earned)
+	}
+}
+
+func TestALinkThatFollowsTwoShortOnesCarriesEveryChange(t *testing.T) {
+	bugs.Open(t, 470, bugs.Always)
+	d := newDrawer()
+	d.link(30)
+	d.change()
+	for range 2 {
+		d.link(1)
+		d.now = d.now.Add(CompareEvery)
+	}
+	d.wantEveryEntry(t)
 }
