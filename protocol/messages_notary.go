@@ -108,12 +108,13 @@ func (m *Arrivals) Code(c *wire.Coder) { c.Fields(&m.Payments, &m.Held) }
 
 // A Shortage says that a disk is nearly full, and is repeated for as long as that lasts. A notary
 // sends it to the other members of its committees and to ledgers' leaders, and a replica to the other replicas.
+// A wallet is told only of rations.
 type Shortage struct {
 	Short   bool
 	AtFloor bool // It has room for nothing but settling.
 	// Closed are the committees that a notary takes to be short of space, whether or not it is itself.
 	Closed []CommitteeID
-	// Rationed are those of them for which it will take up only Ration more of this ledger's questions, in all.
+	// Rationed are those of them for which it will take up only Ration more of this ledger's questions, or this wallet's answers, in all.
 	Rationed []CommitteeID
 	Ration   int
 }

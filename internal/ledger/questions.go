@@ -6,6 +6,7 @@ import (
 
 	"example.com/relay/internal/flow"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/space"
 	"example.com/relay/protocol"
 )
 
@@ -79,7 +80,7 @@ func (qs *questions) next(now protocol.Instant) protocol.Instant {
 }
 
 // take returns what to ask now: the questions of payers that have few, and the rest.
-func (qs *questions) take(now protocol.Instant, held func(protocol.EscrowID) bool, r ration) (few, bulk []protocol.Terms) {
+func (qs *questions) take(now protocol.Instant, held func(protocol.EscrowID) bool, r space.Ration) (few, bulk []protocol.Terms) {
 	if len(qs.open) == 0 {
 		qs.heard = now
 	}
@@ -97,19 +98,19 @@ func (qs *questions) take(now protocol.Instant, held func(protocol.EscrowID) boo
 }
 
 // fresh opens questions for each payer in turn, as far as there is room.
-func (qs *questions) fresh(held func(protocol.EscrowID) bool, r ration) (opened []*question) {
+func (qs *questions) fresh(held func(protocol.EscrowID) bool, r space.Ration) (opened []*question) {
 	if !qs.stirred {
 		return nil
 	}
 	qs.stirred = false
 	ready := func(q *question) bool {
-		allowed := r.allows(q.path)
+		allowed := r.Allows(q.path)
 		qs.withheld = qs.withheld || !allowed
 		return allowed && qs.room.Fits(q.payer, 1)
 	}
 	for q := range qs.waiting.Serve(ready) {
 		if held(q.ID) {
-			r.take(q.path)
+			r.Take(q.path)
 			qs.room.Take(q.payer, 1)
 			qs.open[q.ID] = q
 			opened = append(opened, q)

@@ -5,31 +5,12 @@ import (
 	"slices"
 
 	"example.com/relay/internal/flow"
+	"example.com/relay/internal/space"
 	"example.com/relay/protocol"
 )
 
 // A committee whose disks are at their floor takes up only so many more of a ledger's questions, and cannot tell
 // whose they are. So the leader divides them among the senders, and withholds the questions of those that have had their part.
-
-// A ration is what one committee allows. The zero value has no limit.
-type ration struct {
-	used *flow.Room
-	size int
-}
-
-func (r ration) allows(path []string) bool {
-	if r.used == nil {
-		return true
-	}
-	r.used.Size, r.used.Reserve = r.size/5*4, true // The reserve is a further quarter.
-	return r.used.Total() < r.size && r.used.Fits(path[0], 1, path[1:]...)
-}
-
-func (r ration) take(path []string) {
-	if r.used != nil {
-		r.used.Take(path[0], 1, path[1:]...)
-	}
-}
 
 // hearRation takes a notary's word on what is left. It may not have counted the questions that are open.
 func (l *leader) hearRation(from string, left int) {
@@ -45,7 +26,7 @@ func (l *leader) hearRation(from string, left int) {
 }
 
 // rationOf goes by the (f+1)-th smallest that the members have told of, so that liars can neither withhold a question nor waste the ration.
-func (l *leader) rationOf(id protocol.CommitteeID) ration {
+func (l *leader) rationOf(id protocol.CommitteeID) space.Ration {
 	var sizes []int
 	for _, n := range l.certificates.notaries {
 		if l.shortages.Rations(n.name, id) && l.sits(n, id) {
@@ -54,10 +35,10 @@ func (l *leader) rationOf(id protocol.CommitteeID) ration {
 	}
 	f := l.book.Charter(id).Committee.F()
 	if len(sizes) <= f {
-		return ration{}
+		return space.Ration{}
 	}
 	slices.Sort(sizes)
-	return ration{&l.certificates.rationed, sizes[f]}
+	return space.Ration{Used: &l.certificates.rationed, Size: sizes[f]}
 }
 
 // reviseRation has withheld questions looked at again, and forgets what was used once no committee rations.
@@ -70,7 +51,7 @@ func (l *leader) reviseRation() {
 		return
 	}
 	for _, charter := range l.book.Charters() {
-		if l.rationOf(charter.Committee.ID()).used != nil {
+		if l.rationOf(charter.Committee.ID()).Used != nil {
 			return
 		}
 	}

@@ -3,6 +3,7 @@ package notary
 import (
 	"slices"
 
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/space"
 	"example.com/relay/protocol"
 )
@@ -55,6 +56,18 @@ func (n *Notary) readSpace(reading space.Reading) {
 	n.ration.SetSize(int(n.gauge.Last.Floor() / verdictBytes))
 	if n.short() || len(closed) > 0 {
 		n.tellLedgers(closed, rationed)
+	}
+	if len(rationed) > 0 {
+		n.tellWallets(rationed)
+	}
+}
+
+// tellWallets lets each divide its share of the ration among its senders.
+func (n *Notary) tellWallets(rationed []protocol.CommitteeID) {
+	for _, name := range n.watchers {
+		if n.network.Is(name, config.Wallet) {
+			n.out.Send(name, &protocol.Shortage{Rationed: rationed, Ration: n.ration.Left(n.network, name)})
+		}
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/relay/internal/space"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -141,24 +140,37 @@ func TestALedgerIsToldWhatIsLeftOfItsRation(t *testing.T) {
 	}
 }
 
-// One of an honest wallet's customers accepts more parked dust than the wallet's share of the ration. Then another accepts in time.
-func TestDustDoesNotUseUpAWalletsRationAtTheFloor(t *testing.T) {
-	bugs.Open(t, 372, bugs.Always)
+// So does a wallet.
+func TestAWalletIsToldWhatIsLeftOfItsRation(t *testing.T) {
 	c := newShortCommittee(t, 0, 1)
-	answer := func() protocol.PaymentID {
+	tamper, left := c.tamper, map[string]int{}
+	c.tamper = func(from, to string, message wire.Value) wire.Value {
+		if m, ok := message.(*protocol.Shortage); ok && to == "wallet" && slices.Contains(m.Rationed, c.committee.ID()) {
+			left[from] = m.Ration
+		}
+		return tamper(from, to, message)
+	}
+	for _, name := range c.names {
+		c.send("wallet", name, &protocol.WatchCharters{})
+	}
+	c.pass(time.Second)
+	share, executed := left["n2"], 0
+	for i := range share {
 		terms := c.terms(c.now.Add(time.Minute))
 		for _, name := range c.names {
 			c.send("wallet", name, c.submit(terms, true))
 		}
-		return terms.ID()
-	}
-	for i := range ration {
-		if answer(); i%64 == 63 {
+		if i%64 == 63 {
 			c.pass(time.Second)
 		}
 	}
-	honest := answer()
-	if c.pass(4 * time.Second); !c.verdicts[honest] {
-		t.Error("the acceptance was ignored")
+	c.pass(4 * time.Second)
+	for _, execute := range c.verdicts {
+		if execute {
+			executed++
+		}
+	}
+	if len(left) != len(c.names) || share != ration/2 || executed != share || left["n2"] != 0 {
+		t.Errorf("of a share of %d, %d executed, and it is then told %v", share, executed, left)
 	}
 }

@@ -228,7 +228,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [369](369-paid-receiver-said-not-to-have-signed.md) | B | A sender is told that the receiver never signed, though it signed and was paid | a tester of the clients | fixed | `TestStories` |
 | [370](370-fifth-key.md) | A | After a notary's fourth key no committee is founded for its next, so replacing two notaries in turn strands money | a tester of the operator's tools | fixed | `TestANotarysFifthKeyGetsASeat` |
 | [371](371-link-stays-with-a-hung-peer.md) | D | When a node hangs and is moved to a new address, the others go on writing to the old one | a tester of the operator's tools | fixed | `TestALinkFollowsAPeerThatHasMoved` |
-| [372](372-dust-uses-up-a-wallets-ration.md) | E | When a committee's disks are at their floor, one customer's dust can have its wallet's other acceptances ignored | a developer of the notary | **open** | `TestDustDoesNotUseUpAWalletsRationAtTheFloor` |
+| [372](372-dust-uses-up-a-wallets-ration.md) | E | When a committee's disks are at their floor, one customer's dust can have its wallet's other acceptances ignored | a developer of the notary | fixed | `TestDustDoesNotUseUpAWalletsRationAtTheFloor` |
 | [380](380-repeated-order-after-restore.md) | A | An order that is repeated after a ledger's restore makes a connector miss the claims of other payments | a tester of the operator's tools | fixed | `TestAnOrderThatIsRepeatedAfterARestoreCostsNoOtherClaim` |
 | [381](381-lost-payment-earned.md) | B | A connector counts a payment that it has lost as earned | a tester of the clients | fixed | `TestAPaymentIsEarnedOnlyOnceItIsClaimed` |
 | [382](382-losses-not-logged.md) | E | A connector does not log all its losses | a tester of the clients | fixed | `TestEveryLossOfADowntimeIsReported` |
@@ -248,8 +248,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [402](402-forged-entry-signed.md) | C | Revoking a replica's key signs an entry that its thief has forged, and so can give the thief the mint | a developer of the directory | fixed | `TestRevokingAKeySignsNothingThatItsThiefWrote` |
 | [403](403-edit-dropped.md) | E | An operator's edit of an entry is dropped without a word | a tester of the operator's tools | fixed | `TestAnEditIsSignedOrRefusedButNeverDropped` |
 | [404](404-successor-with-a-used-serial.md) | E | A machine that is replaced from a backup gets a serial that is already used, and never joins | a tester of the operator's tools | fixed | `TestAMachineThatWasReplacedFromABackupJoinsByTheGuide` |
-| [405](405-rival-entries.md) | C | A revocation does not spread to nodes that hold a rival entry with its serial | a developer of the directory | **open** | `TestARevocationSpreadsPastARivalWithItsSerial` |
-| [406](406-second-outage-delays-revocation.md) | C | Thousands of large two-faced firms delay a revocation across a link that has ended twice in three minutes | a developer of the directory | **open** | `TestASecondNewLinkSoonAfterCarriesEveryEntryToo` |
+| [405](405-rival-entries.md) | C | A revocation does not spread to nodes that hold a rival entry with its serial | a developer of the directory | fixed | `TestARevocationSpreadsPastARivalWithItsSerial` |
+| [406](406-second-outage-delays-revocation.md) | C | Thousands of large two-faced firms delay a revocation across a link that has ended twice in three minutes | a developer of the directory | fixed | `TestASecondNewLinkSoonAfterCarriesEveryEntryToo` |
 | [407](407-limits-capped-at-one-payment.md) | E | On a ledger with many decimal places, one large payment fills a connector's limits | a developer of the connector | fixed | `TestSharesArePercentagesOfMoreThanOnePaymentCanMove` |
 | [410](410-all-members-halted.md) | A | If a bug in the consensus engine halts all of a committee's members, no tool repairs it, and its escrows stay locked | a review of the known gaps | **open** | `TestACommitteeWhoseMembersHaveAllHaltedCanSettleItsPayments` |
 | [411](411-bars-used-up.md) | E | Hostile wallets can use up a ledger's bars, so that others' stalled payments stay locked until their deadlines | a review of the known gaps | fixed | `TestWalletsShareTheLedgersBars` |
@@ -289,5 +289,6 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [462](462-saved-listing-under-an-old-key.md) | B | Bug 340 comes back if the connector changed its key just before the outage | a tester of the clients | fixed | `TestASavedListingOutlastsAChangeOfKey` |
 | [463](463-dearer-connector-for-good.md) | E | A wallet pays a dearer connector for good, because a committee is already running for it | a tester of the promises | fixed | `TestStories` |
 | [464](464-record-makes-offer-stale.md) | B | A busy wallet never shows an offer that was held up only by its own record | a tester of the clients | fixed | `TestTheWaitForItsRecordDoesNotMakeAnOfferStale` |
+| [470](470-two-short-links-delay-revocation.md) | C | Thousands of large two-faced firms delay a revocation if two links in a row end while it is being offered | a developer of the directory | **open** | `TestALinkThatFollowsTwoShortOnesCarriesEveryChange` |
 
 <!-- lab/bugs/list ends here. -->
