@@ -20,6 +20,7 @@ type account struct {
 	losses   losses
 	traced   map[protocol.EscrowID]*protocol.Escrow // Old atomic escrows, to look for on any ledger that we choose later.
 	early    liquidity.Early
+	unproven liquidity.Unproven
 	pool     *liquidity.Pool
 	news     news
 	queue    queue

@@ -102,6 +102,7 @@ func (f *forward) leave(r *room) {
 func (c *Connector) endAllotment(f *forward, executed bool) {
 	f.leave(&c.room)
 	f.leave(&f.to.room)
+	f.prove()
 	if f.advance != nil {
 		f.advance.End(c.now, executed)
 		f.advance = nil

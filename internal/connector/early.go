@@ -27,6 +27,8 @@ func (c *Connector) lock(origin string, m *protocol.Lock) {
 		return // The slot is filled, or about to be.
 	case c.stopping, !f.from.rebuilt, !to.rebuilt, to.swamped(f.place.Party):
 		return
+	case !to.fitsUnproven(origin, f.leg.Out.Amount, false):
+		return
 	case m.Terms.Deadline.Sub(c.now) > config.EarlyBriefs*c.settings.Limits.OrDefaults().Brief.Duration:
 		return // Nothing but the receiver can free the money before the deadline.
 	}
@@ -97,8 +99,31 @@ func (c *Connector) back(early, arrived *forward, opened bool) {
 	} else {
 		early.advance.Back(c.now, arrived.in.PreparedAt)
 		early.consent = c.consent(arrived)
+		if !c.unproven(arrived) {
+			early.prove()
+		}
 	}
 	if arrived.in.Route.Origin != early.in.Route.Origin || arrived.in.Terms != early.in.Terms {
 		c.tellOrigin(arrived, protocol.KeyReused) // The Lock was another wallet's, or its own from before a crash. We must not be blamed for that.
 	}
+}
+
+// unproven reports whether, for all that we can see, a forward's origin has locked nothing. Another connector's escrow is no proof: that may have locked early.
+func (c *Connector) unproven(f *forward) bool {
+	return f.advance.Unbacked() || f.in.Terms.NeedsConsents() && c.config.Network.Is(f.in.Payer, config.Connector)
+}
+
+// fitsUnproven is told whether the pool has the amount already, for a proposal.
+func (a *account) fitsUnproven(origin string, amount protocol.Amount, allotted bool) bool {
+	money := a.free() + a.pool.Held()
+	if allotted {
+		money -= amount
+	}
+	return a.unproven.Fits(origin, amount, money)
+}
+
+// prove takes a forward out of its origin's share of unproven ones.
+func (f *forward) prove() {
+	f.to.unproven.Free(f.in.Route.Origin, f.unproven)
+	f.unproven = 0
 }

@@ -26,8 +26,9 @@ type forward struct {
 	outHeld   bool    // We have seen the outgoing escrow prepared,
 	aborted   bool    // and the incoming one refunded.
 
-	advance *liquidity.Advance // If we locked early.
-	consent *consent           // If we have consented.
+	advance  *liquidity.Advance // If we locked early.
+	unproven protocol.Amount    // What it counts for in its origin's share of such.
+	consent  *consent           // If we have consented.
 }
 
 func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
@@ -274,6 +275,10 @@ func (c *Connector) secure(f *forward, key proposalKey, in protocol.Hop) protoco
 	if refusal == protocol.OK && terms.NeedsConsents() && len(f.in.Route.Letters) < 2 {
 		refusal = protocol.BadLetter // None is left for the receiver, so whoever locked early may not have counted our escrow.
 	}
+	unproven := c.unproven(f)
+	if refusal == protocol.OK && unproven && !f.to.fitsUnproven(key.origin, out.Amount, agreed != nil) {
+		refusal = protocol.KeyReused // As for a slot that another Lock has filled, the origin then tries again without consents.
+	}
 	placed := agreed != nil && agreed.place.Party == f.place.Party && c.room.fitsBytes(f.place) && f.to.room.fitsBytes(f.place)
 	if refusal == protocol.OK && !placed && !c.fits(f.to, f.place) {
 		refusal = protocol.OverLimit
@@ -286,6 +291,10 @@ func (c *Connector) secure(f *forward, key proposalKey, in protocol.Hop) protoco
 		f.allotment = d.Allotment
 	}
 	f.allotment.Lock(c.now)
+	if unproven {
+		f.unproven = out.Amount
+		f.to.unproven.Take(key.origin, f.unproven)
+	}
 	f.take(&f.to.room)
 	if f.in.State == protocol.Prepared { // It may have settled while we waited for the outgoing ledger.
 		f.take(&c.room)

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -37,7 +36,6 @@ func TestAWalletCannotHideAConnectorFromItsAllowance(t *testing.T) {
 
 // The two escrows together are within a quarter of c's money, but the second is a third of the smaller connector's.
 func TestAWalletWithNoMoneyLocksNoMoreThanAQuarterOfASmallerConnectors(t *testing.T) {
-	bugs.Open(t, 320, bugs.Always)
 	hops := []protocol.Hop{{Ledger: "A", Payee: "c"}, {Ledger: "B", Payee: "small"}, {Ledger: "A", Payee: "0"}}
 	unfundedRoute{victim: "small", money: 37_000, hops: hops}.lock(t, 12_000)
 }

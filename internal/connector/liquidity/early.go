@@ -78,3 +78,29 @@ func (a *Advance) End(now protocol.Instant, executed bool) {
 		a.early.privilege.Charge(now, a.origin, a.weight, min(a.backed, a.overdue).Sub(a.began)-now.Sub(a.backed))
 	}
 }
+
+// Unproven is what each origin holds of one account by escrows that may rest on an early one further back. The
+// connector that granted that may be far larger, and so its allowance does not protect us. The zero value holds nothing.
+type Unproven struct{ held map[string]protocol.Amount }
+
+// Fits reports whether an origin may hold an amount more, of an account that has some money in all.
+func (u *Unproven) Fits(origin string, amount, money protocol.Amount) bool {
+	return amount <= money/originShare-u.held[origin]
+}
+
+// Take counts an amount that fits.
+func (u *Unproven) Take(origin string, amount protocol.Amount) {
+	if u.held == nil {
+		u.held = map[string]protocol.Amount{}
+	}
+	u.held[origin] += amount
+}
+
+// Free is the reverse of Take.
+func (u *Unproven) Free(origin string, amount protocol.Amount) {
+	if u.held[origin] > amount {
+		u.held[origin] -= amount
+	} else {
+		delete(u.held, origin)
+	}
+}
