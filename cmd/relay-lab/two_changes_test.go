@@ -164,3 +164,17 @@ func TestAMachineThatWasReplacedFromABackupJoinsByTheGuide(test *testing.T) {
 	})
 	t.follow("keys", "Sign from a backup")
 }
+
+func TestMendingAForkKeepsTheChangesOfANodeThatHasTheRivalToo(test *testing.T) {
+	t := newOffice(test)
+	t.run("relay keys change A.a/node.toml >1.json && relay directory add 1.json")
+	c := t.node("A.a")
+	t.run("cp old/directory.json . && relay keys change A.operator/node.toml --stolen 1h --identities old/identities >2.json && relay directory add 2.json")
+	both, err := c.Network.Signed.With(&protocol.Directory{Entries: []protocol.Entry{*t.entry("2.json")}}, directory.Peer)
+	t.check(err)
+	t.check(c.With(both).Remember(vfs.Default))
+	t.run("relay keys sign A --identities old/identities --config A.a/node.toml >3.json")
+	if directory.Edit(*t.entry("3.json"), c.Key).Node("A/a").Key != c.Self().Key {
+		t.Error("the entry has undone the replica's change of key")
+	}
+}

@@ -54,6 +54,7 @@ func (s *signing) hear(node string) error {
 	}
 	filed, remembered, err := settings.Copies()
 	if err == nil {
+		slices.Reverse(remembered.Entries) // The last counts most, and that must be the node's own entry and not a rival.
 		s.heard = slices.Concat(s.heard, filed.Entries, remembered.Entries)
 	}
 	return err
@@ -62,7 +63,7 @@ func (s *signing) hear(node string) error {
 // open starts a firm's next entry. The caller must have its turn at the safe until that is signed.
 func (s *signing) open(firm string) (*directory.Draft, error) {
 	var published []*protocol.Entry
-	for _, e := range s.listed.Signed(firm) {
+	for _, e := range slices.Backward(s.listed.Signed(firm)) {
 		published = append(published, &e)
 	}
 	for i := range s.heard {

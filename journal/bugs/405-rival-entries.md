@@ -22,3 +22,4 @@ A two-faced firm can have every node keep four entries in place of one. That bou
 Branches that revoke each other's successors are not joined. Rivals are offered after all other entries.
 
 **The tests.** The first is the case that showed the bug, unchanged, and now passes. None uses real links or processes.
+The guide's test of [mending a fork](../../docs/guides/keys.md#sign-from-a-backup) does, and showed that `relay keys sign` then followed the rival in place of the node's own entry. That is mended, and `TestMendingAForkKeepsTheChangesOfANodeThatHasTheRivalToo` guards it.

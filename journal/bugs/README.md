@@ -207,7 +207,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [311](311-majority-started-from-copies.md) | A | If a majority of replicas are started elsewhere from copies of their disks, while the old machines are only cut off, there are two ledgers | a developer of the ledger | **open** | `TestTwoReplicasThatAreCutOffAndStartedFromCopiesDoNotMakeASecondLedger` |
 | [312](312-restart-while-one-is-down.md) | E | With one replica of three down, a restart of a second, or a pause of both others, stops the ledger until the first is back or an operator vouches | the opening review | **open** | `TestALedgerOutlastsARestartWhileAReplicaIsDown` |
 | [313](313-cut-off-starting-twin.md) | E | A machine that was cut off while its replica was starting deposes its successor when it is back in touch | a developer of the ledger | **open** | `TestAReplicaThatWasCutOffWhileStartingDoesNotDeposeItsSuccessor` |
-| [320](320-unfunded-lock-fills-a-smaller-connector.md) | E | With no money of its own, a wallet locks more than a quarter of a small connector's account, by way of a large one | a developer of the connector | **open** | `TestAWalletWithNoMoneyLocksNoMoreThanAQuarterOfASmallerConnectors` |
+| [320](320-unfunded-lock-fills-a-smaller-connector.md) | E | With no money of its own, a wallet locks more than a quarter of a small connector's account, by way of a large one | a developer of the connector | fixed | `TestAWalletWithNoMoneyLocksNoMoreThanAQuarterOfASmallerConnectors` |
 | [330](330-own-payment-lost-at-a-late-reload.md) | B | A payment between two customers of one wallet is never offered if that wallet drops its old key just then | a developer of the wallet | fixed | `TestAPaymentBetweenOurCustomersOutlastsOurKeysGrant` |
 | [340](340-auto-forgets-atomic-route.md) | B | If every wallet restarts while a connector is down, a payment in `auto` mode goes universal | the threat model's list of what is not defended | fixed | `TestAnOutageDoesNotMakeAutoUniversalThoughEveryWalletRestarts` |
 | [341](341-sent-on-a-dead-link.md) | B | A starved wallet says "signed and sent" of an acceptance that it wrote to links that had ended | a developer of the wallet | fixed | `TestAnAcceptanceIsNotCalledSentOnLinksThatHaveEnded` |
