@@ -160,3 +160,83 @@ These ran on 4863716, side by side, on eight cores each. They leave out the chan
 | `operate.py --blackout --lanes 2` | 12002 | 4,204 | Passed |
 | `known.py --seconds 50 --only twin kill pause hold empty full cursor leap rot` | 12003 | 3,349 | Passed |
 | `ordeal.py --rate 20 --seconds 60 --only in_turn ghost hung dark damaged behind kill empty` | 12004 | 2,818 | All 44 rules held. The script then crashed while deleting its folder, in which disks were still mounted. |
+
+## After the fixes up to bug 440
+
+We ran the checks again on new seeds, and added rules for secrets in logs, for strangers, and for one replica's full disk.
+**No run split an atomic payment or failed `money_conserved`.** They found bugs [440](bugs/440-one-short-disk-stops-a-ledger.md), [453](bugs/453-starved-blackout.md), [454](bugs/454-starved-automatic-receiver.md) and [463](bugs/463-dearer-connector-for-good.md), and met bug 209 again.
+
+Every run is below, in order. Up to two, and at first the small scripts too, shared the same three cores. Disks were in memory, except the benches'.
+From seed 13103 on, operate.py, known.py and ordeal.py had the new rules. *Dearer route* and *One disk* are small scripts, which are not kept here, for the cases on the pages of bugs 463 and 440.
+
+| Run | Code | Cores | Paid | Result |
+|---|---|---|---|---|
+| Bench of `blackout --seed 1` | ad940a1 | 8 | 68.38% of 111,112 | **Failed** `held_too_long` 60, `timely_unpaid` 1. Bug 453. |
+| `known.py --seed 13101 --seconds 40 --only churn` | ad940a1 | 3 | 4,350 | Passed |
+| Dearer route | ad940a1 | 3 |  | **Failed**. Bug 463. |
+| One disk full | ad940a1 | 3 |  | **Failed**. Bug 440. |
+| One disk nearly full | ad940a1 | 3 |  | **Failed**. Bug 440. |
+| Dearer route, control | ad940a1 | 3 |  | Passed |
+| Dearer route | ad940a1 | 3 |  | **Failed**. Bug 463. |
+| One disk, control | ad940a1 | 3 |  | Passed |
+| One disk nearly full | 05015f6 | 3 |  | Passed |
+| One disk full | 05015f6 | 3 |  | Passed |
+| One disk full, the leader's | ad940a1 | 3 |  | **Failed**. Bug 440. |
+| `ordeal.py --seed 13102 --rate 20 --seconds 60 --only full` | ad940a1 | 3 | 1,504 | **Failed** `every_payment_ends` 111. A refund's void was refused for lack of space, as in bugs 440 and 443. One was traced. |
+| Dearer route | 05015f6 | 3 |  | **Failed**. Bug 463. |
+| `known.py --seed 13103 --seconds 60 --only leap twin full cursor rot` | ad940a1 | 3 | 3,588 | **Failed** `receiver_decides` 1. Two of a committee's four notaries had a clock 1 h ahead, in turn, during one payment. See below. |
+| `run.py --seed 13104` | ad940a1 | 3 | 7,324 | Passed |
+| Bench of `meridian --rate 6000000 --seconds 20 --seed 23` | ad940a1 | 4 | 23.19% of 33,501 | **Failed**. No breach. It missed only its marks for speed and for the share paid. |
+| Bench of `meridian --rate 6000000 --seconds 20 --seed 13032` | ad940a1 | 4 | 23.55% of 33,501 | **Failed**. The same. |
+| `ordeal.py --seed 13105 --rate 15 --seconds 40 --only full:ledger full:notary` | ad940a1 | 3 | 1,021 | **Failed** `every_payment_ends` 40, `one_full_disk_refuses_nothing` 199. Bugs 440 and 443. |
+| `operate.py --seed 13112 --rate 40 --seconds 70 --blackout --lanes 2` | ad940a1 | 3 | 2,396 | Passed |
+| `ordeal.py --seed 13106 --rate 0 --seconds 120 --only aim` | ad940a1 | 3 | 1,717 | Passed |
+| `ordeal.py --seed 13107 --rate 15 --seconds 60 --only in_turn ghost hung dark damaged relapse` | ad940a1 | 3 | 2,036 | Passed |
+| `known.py --seed 13113 --rate 30 --seconds 60 --only churn empty kill old` | ad940a1 | 3 | 2,054 | Passed |
+| `ordeal.py --seed 13108 --rate 15 --seconds 80 --only closure damaged relapse empty old kill` | ad940a1 | 3 | 4,451 | **Failed**. Every rule held. The checker took a closure's jump of the clock for its own stall, which is mended. |
+| `known.py --seed 13114 --rate 30 --seconds 50 --only twin` | ad940a1 | 3 | 2,761 | **Failed**. Every rule held, but the checker stalled for 10 s, because a build shared its cores. Seed 13125 has the same arguments. |
+| Bench of `blackout --seed 13031` | ad940a1 | 8 | 64.94% of 111,112 | **Failed** `held_too_long` 2,669, `timely_unpaid` 1. Bug 453. |
+| `known.py --seed 13115 --rate 30 --seconds 40 --only cursor rot full` | ad940a1 | 3 | 1,646 | Passed |
+| `ordeal.py --seed 13109 --rate 15 --seconds 60 --only ahead behind unset misset` | bc9852d | 3 | 2,199 | Passed |
+| `known.py --seed 13116 --rate 30 --seconds 70 --blackout` | bc9852d | 3 | 1,835 | Passed |
+| `operate.py --seed 13117 --rate 30 --lanes 2 --only outage stolen replace vouch` | bc9852d | 3 | 2,384 | Passed |
+| `ordeal.py --seed 13110 --rate 15 --seconds 30 --only ghost expel` | bc9852d | 3 | 1,211 | Passed |
+| `known.py --seed 13118 --rate 30 --seconds 40 --only leap` | bc9852d | 3 | 1,627 | Passed |
+| `ordeal.py --seed 13111 --rate 15 --seconds 60 --blackout --only sluggish failing cut mute partial old empty kill pause term` | bc9852d | 3 | 3,870 | Passed |
+| `known.py --seed 13125 --rate 30 --seconds 50 --only twin` | bc9852d | 3 | 2,075 | Passed |
+| `ordeal.py --seed 13121 --rate 200 --seconds 50 --blackout --only squeeze cut partial kill dark` | bc9852d | 2 | 3,310 | **Failed** `standing_consent` 5, `busy_only_for_the_busy` 1,128, `goes_round_a_cut` 1. Bugs 454 and 209; only the first `busy` was read. The detours were made in 1.5 s, but starved wallets then started nothing for 7 s. The checker also stalled for 7 s. |
+| `peak.py --seed 13120` | bc9852d | 4 | 17,406 | Passed |
+| `ordeal.py --seed 13124 --rate 25 --seconds 60 --only kill:ledger pause:ledger dark:ledger cut:ledger partial:ledger hung:ledger ahead:ledger kill:notary kill:wallet` | bc9852d | 3 | 2,635 | Passed |
+| `known.py --seed 13134 --rate 30 --seconds 70 --blackout` | c851722 | 3 | 2,646 | Passed |
+| `ordeal.py --seed 13108 --rate 15 --seconds 80 --only closure damaged relapse empty old kill` | c851722 | 3 | 4,206 | **Failed** `busy_only_for_the_busy` 1. Run again with the checker mended. A batch that came during a suspension was shed, as in bug 209. |
+| `run.py --seed 13122 --distance 30 --cheat` | c851722 | 4 | 7,448 | Passed |
+| `run.py --seed 13123 --flood 10000` | c851722 | 4 | 6,457 | Passed |
+| `operate.py --seed 13135 --rate 30 --seconds 70 --lanes 3 --only old empty kill pause term drain outage` | c851722 | 3 | 1,684 | Passed |
+| `ordeal.py --seed 13131 --rate 0 --seconds 120 --only aim` | c851722 | 3 | 1,717 | Passed |
+| `known.py --seed 13136 --rate 30 --seconds 50 --only churn twin cursor rot full leap empty old` | c851722 | 3 | 2,205 | Passed |
+| `ordeal.py --seed 13132 --rate 15 --seconds 60 --only in_turn ghost hung dark damaged relapse failing old` | c851722 | 3 | 2,346 | **Failed** `one_full_disk_refuses_nothing` 7. Bug 440: `relapse` had filled one replica's disk. |
+| `known.py --seed 13137 --rate 30 --seconds 50 --distance 30 --only twin kill pause hold empty old rekey stolen` | c851722 | 3 | 2,129 | Passed |
+| `ordeal.py --seed 13133 --rate 15 --seconds 60 --only ahead behind unset misset old:wallet empty:wallet` | c851722 | 3 | 2,196 | Passed |
+| `ordeal.py --seed 13141 --rate 200 --seconds 40 --blackout --only squeeze kill` | 4277602 | 3 | 4,051 | **Failed** `standing_consent` 3, `busy_only_for_the_busy` 469. Bugs 454 and 209. One universal loss was excused, since the blackout kept its ledger away until after the expiry. |
+| `known.py --seed 13142 --rate 40 --seconds 70 --blackout` | 4277602 | 3 | 2,966 | Passed |
+| Bench of `blackout --seed 1` | 4277602 | 8 | 67.28% of 111,112 | **Failed** `held_too_long` 62, `timely_unpaid` 3. Bug 453. |
+| `operate.py --seed 13143 --rate 40 --seconds 60 --lanes 2 --only rekey stolen rekey-down replace vouch empty` | 4277602 | 3 | 2,212 | Passed |
+| `ordeal.py --seed 13144 --rate 20 --seconds 60 --only closure` | 4277602 | 3 | 2,145 | Passed |
+| `run.py --seed 13145 --seconds 60` | 4277602 | 3 | 4,793 | Passed |
+| Dearer route | a5441b0 | 3 |  | **Failed**. Bug 463, whose fix came later. |
+| One disk full | a5441b0 | 3 |  | Passed. But it refused everything for some 30 s, until a write failed. The script judges only the last 10 s. |
+| One disk nearly full | a5441b0 | 3 |  | **Failed**. Bug 440. |
+| One disk full, the leader's | a5441b0 | 3 |  | **Failed**. Bug 440. |
+| `known.py --seed 13150 --rate 40 --seconds 50 --blackout` | a5441b0 | 3 | 3,180 | Passed |
+| One disk full | 81d4b05 | 3 |  | Passed. Bug 440 is fixed from here on. |
+| One disk full, the leader's | 81d4b05 | 3 |  | Passed |
+| One disk nearly full | 81d4b05 | 3 |  | Passed |
+| One disk nearly full, the leader's | 81d4b05 | 3 |  | Passed |
+| `ordeal.py --seed 13105 --rate 15 --seconds 40 --only full:ledger full:notary` | 81d4b05 | 3 | 1,780 | **Failed** `one_full_disk_refuses_nothing` 12, `stops_on_a_bad_disk` 1. Both were mistakes in the new rules. `DEBUG` lines had pushed the error out of the excerpt of the log, and the refusals came within 3 s of a second replica's having been full. |
+| `ordeal.py --seed 13105 --rate 15 --seconds 40 --only full:ledger full:notary` | 81d4b05 | 3 | 1,686 | Passed. With those two mended. |
+
+**Two rules changed after they had failed,** and someone who had written neither change checked both.
+
+- `receiver_decides` now excuses a refund if more than f of the committee had a clock far ahead. Such a notary signs that a deadline has passed when it has not, so we count it among the f that may lie.
+  The list of promises does not say that in words. The record of seed 13103 passed with this change. It was then narrowed to clocks that went wrong within 2 s of the acceptance or before it; that record had not been kept, and was not judged again.
+- `one_full_disk_refuses_nothing` now allows a ledger 10 s to resume after a second replica's fault. With seed 13105 it still fails on ad940a1, 132 times, and passes on 81d4b05.

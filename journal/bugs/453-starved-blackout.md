@@ -6,15 +6,18 @@
 - Found by: a tester of the promises
 - Tests: `relay-lab bench`, of the workload `blackout` with seed 1, on eight cores
 
-**How it shows.** The workload runs 470 processes at 2 million payments an hour, and cuts the power of all of them twice. No money was lost, and no payment was split. Each row is one run of ad940a1, on a busy machine.
+**How it shows.** The workload runs 470 processes at 2 million payments an hour, and cuts the power of all of them twice. No money was lost, and no payment was split. Each row is one run, on a busy machine.
 
-| Seed | Paid | `held_too_long` | `timely_unpaid` |
-|---|---|---|---|
-| 1 | 68% | 60 | 1 |
-| 13031 | 65% | 2,669 | 1 |
+| Seed | Code | Paid | `held_too_long` | `timely_unpaid` |
+|---|---|---|---|---|
+| 1 | ad940a1 | 68% | 60 | 1 |
+| 13031 | ad940a1 | 65% | 2,669 | 1 |
+| 1 | 4277602 | 67% | 62 | 3 |
 
-Both unpaid payments were offered in their last second. The driver was starved too, and its accepts left 364 and 244 ms before the deadline, so neither was a timely signature that was refunded.
+In the first two runs, the unpaid payments were offered in their last second. The driver was starved too, and its accepts left 364 and 244 ms before the deadline, so neither was a timely signature that was refunded.
+In the third, the offers were read 7 to 13 s after their hops were locked, and the accepts left 41 ms before, and 0.4 and 3.4 s after, their deadlines. We could not tell how much of that was the wallet's and how much the driver's.
 Runs that were starved yet more had [up to 44 unpaid](../known-gaps.md#overload-and-connectors-money). In the three that were read, the wallet had not answered the accept.
+That needs no power cut: in [one overloaded run](../old-record.md#the-runs) with no fault, a wallet left an accept unanswered for 4.5 s.
 
 **Promises broken.** P9 and P12: money is free within seconds of a deadline, once the faults have ended.
 
