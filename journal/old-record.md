@@ -1,0 +1,88 @@
+# What became of the old record
+
+**Problem.** At ccfae1d, the documents, this journal and the history admitted 51 things: failures that nobody had mended, limits that were written after a failure, checks that were loosened, and leads that nobody had followed.
+The review that began [the list of bugs](bugs/README.md) collected them.
+
+**Outcome.** Most became bugs, and most of those are fixed. The table says how each ended, with links to the bugs' pages. *Not settled* means that there is neither a fix nor a test that fails.
+P18 and the like are in [the list of promises](../lab/check/PROMISES.md). The rows that only a run could decide were [run again](#the-runs).
+
+| | What the record admitted | How it ended |
+|---|---|---|
+| 1 | A starved node takes 5 to 8 s to go round a cut link. | **Fixed:** [4](bugs/004-idle-connector-cut.md), [5](bugs/005-strained-node-ignores-cut.md). |
+| 2 | A standby hears late that a ledger lost power. | **Fixed:** [8](bugs/008-standby-misses-power-cut.md). |
+| 3 | Hostile members make a claim late at a ledger of one replica. | **Fixed:** [25](bugs/025-lone-replica-late-claim.md). |
+| 4 | `relay init` publishes a failover that is too short. | **Fixed:** [9](bugs/009-gap-counts-one-message.md), [10](bugs/010-generated-failover-too-short.md). |
+| 5 | A lone replica takes a damaged log for a good one. | **Fixed:** [15](bugs/015-damaged-log.md). |
+| 6 | A starting connector misses a claim behind dust, or on a ledger that it has dropped. | **Fixed:** [24](bugs/024-skipped-escrow-never-claimed.md), [210](bugs/210-ledger-dropped-and-disk-lost.md). |
+| 7 | Overload refunds payments that were accepted in time. | **Fixed:** [64](bugs/064-accept-answered-before-sent.md), [65](bugs/065-notary-stamps-late.md). **Open:** [453](bugs/453-starved-blackout.md), in which a starved wallet does not come to the accept at all. |
+| 8 | Any customer can fill the disks, which stops the nodes. | **Fixed:** [350](bugs/350-full-disk-strands-money.md). **Open:** [372](bugs/372-dust-uses-up-a-wallets-ration.md), [444](bugs/444-one-customer-uses-up-the-space.md), in which others' new work is refused instead. |
+| 9 | With one replica down, restarting a second stops the ledger. | **Open:** [312](bugs/312-restart-while-one-is-down.md), whose page shows that no fix is possible for three replicas; [438](bugs/438-five-replicas-one-down.md) for five. |
+| 10 | Faulty notaries spoil honest rounds, beyond the bound on a verdict. | **Fixed:** [30](bugs/030-hidden-locks.md), [32](bugs/032-stolen-fetch.md), [34](bugs/034-late-lock.md). |
+| 11 | A few wallets can take all of a notary's seats. | **Fixed** for two or three wallets: [113](bugs/113-two-wallets-take-every-seat.md), [307](bugs/307-seats-two-at-once.md). **Not settled** for five: no committee retires, and the threat model still lists it. |
+| 12 | `peak.py` failed on eight slow cores, with late escrows and pending payments. | Neither came back in the two runs below. Both failed for other reasons. **Open:** [209](bugs/209-starved-wallet-sheds-quiet-customers.md). |
+| 13 | Wallets do not notice a congested network. | **Open:** [412](bugs/412-congestion-unnoticed.md). |
+| 14 | On two cores, a flood makes refunds seconds late. | **Open:** [414](bugs/414-flood-on-two-cores.md). |
+| 15 | Some overloaded runs had breaches that nobody read. | **Not settled:** the old records are gone. In two runs below no check of money failed; the one breach was [453](bugs/453-starved-blackout.md). |
+| 16 | After the power cut of `amnesia`, escrows were late and too few were paid. | No escrow was late in the run below. It still pays too few, because the machine is slow to start the nodes. **Open:** [453](bugs/453-starved-blackout.md). |
+| 17 | The power cut on 124 cores paid under 99%, and had one unexplained pause. | **Not settled:** we had no such machine. Row 16 is the same test in small. |
+| 18 | A wallet's old disk undoes what customers had confirmed. | **Fixed** for automatic acceptance and paid bills: [56](bugs/056-auto-accept-lost-with-disk.md), [58](bugs/058-paid-bill-swept.md), [59](bugs/059-old-disk-answers.md). **Not settled** for the rest: promises.md still excepts some Open Payments state. |
+| 19 | After a restart, an offer is lost, a refund never ends, or an order that locked nothing is called `refunded`. | **Fixed:** [74](bugs/074-offer-before-consents-are-stored.md), [76](bugs/076-refund-never-ends.md). The third is **no bug:** P18 allows it. |
+| 20 | Griefers tie up a connector, a ledger's room or a wallet's window. | **Fixed:** [105](bugs/105-one-payment-closes-corridor.md), [106](bugs/106-one-lock-funds-a-route.md), [110](bugs/110-four-accounts-fill-window.md), [116](bugs/116-members-fill-due-room.md). **Open:** [320](bugs/320-unfunded-lock-fills-a-smaller-connector.md), [352](bugs/352-members-crowd-out-hops.md), [420](bugs/420-endless-new-accounts.md). |
+| 21 | `relay verify` knows of no revocations. | **Fixed:** [230](bugs/230-verify-ignores-revocations.md). It warns; a thief's receipt still cannot be told from an honest one. |
+| 22 | A stranger's connections delay a wallet's customers. | **Open:** [413](bugs/413-connection-flood.md). |
+| 23 | No tool repairs a committee whose members have all halted. | **Open:** [410](bugs/410-all-members-halted.md). |
+| 24 | `auto` goes universal if every wallet restarts while a connector is down. | **Fixed:** [340](bugs/340-auto-forgets-atomic-route.md). |
+| 25 | The threat model's lesser delays. | **Fixed:** [411](bugs/411-bars-used-up.md). **Open:** [417](bugs/417-room-for-votes.md), [418](bugs/418-receiver-frames-connector.md), [419](bugs/419-later-connector-spoils-consent.md). The others are **no bug:** P51 leaves out hundreds of members, P46 allows a withheld vote, and a refund under dust [kept its 2 s](known-gaps.md#a-notary-that-leaves-a-verdict-out). |
+| 26 | `storm` and `grief` had failed, and protocol 2 had had no soak. | **Not settled:** none was run again. |
+| 27 | The documents excused a starved node from the times for a failover, a detour and a signature. | The detour and the signature are **fixed:** [5](bugs/005-strained-node-ignores-cut.md), [64](bugs/064-accept-answered-before-sent.md), [65](bugs/065-notary-stamps-late.md), and promises.md has no such excuse. The failover is **not settled:** ledger.md still puts it outside promise 2 once a replica waits 8 ms for a CPU, as P39 does. |
+| 28 | The bound on a verdict gained conditions after tests had failed. | Withheld blocks are **fixed,** and no longer excepted: [32](bugs/032-stolen-fetch.md). promises.md still asks for "prompt touch", and its "within 2 s" links to conditions: a processor each, and a handful of attackers. The first of those is **open:** [414](bugs/414-flood-on-two-cores.md). |
+| 29 | A split universal payment "may fall on a blameless connector". | **No bug.** promises.md says so only of delays beyond the published bounds. The known losses within them are fixed. |
+| 30 | Overload was said to lose no money, but once cost connectors 28 hops. | **Not settled:** [seven runs](known-gaps.md#overload-and-connectors-money) lost nothing, which is no proof. performance.md now claims only that. |
+| 31 | `refunded` may have only a void behind it, and `refused` needs a good clock. | **No bug:** it followed from the design, and is P18. |
+| 32 | `lab/check` takes `refunded` for nearly any order that has only a void. | **Not settled.** Links are encrypted, so it cannot see a `Lock`. Only the simulator holds the strict rule. |
+| 33 | Two attacks were skipped in silence on a small machine. | **Fixed** in 41f6b85: CI prints each skip. |
+| 34 | A failing attack "by detours" had been taken out of its test. | **Fixed:** it is back in `TestManyMembersKeepAClaimFromBeingRead`, on eight cores or more. |
+| 35 | CI never ran `lab/check`, a full workload or the planted bugs. | **Fixed** in 41f6b85 for `lab/check`. It still runs no full workload, and only applies the planted bugs. |
+| 36 | CI's fault tests allow a minute or two to settle, and are blind to lateness. | **Not settled:** they are unchanged. |
+| 37 | A stall of the checker excused any lateness, and `peak.py` skips the 2 s refund. | **Fixed** in 41f6b85: a run fails if it stalls for over 5 s. `peak.py` still skips that rule. |
+| 38 | In `flood`, wallets may leave the committee of the flooding notaries. | **Not settled:** `flood-seated`, in which they cannot, was not run again. |
+| 39 | A liar that pads blocks was given longer to propose. | **No bug:** the bound is the same, and the count is stricter. |
+| 40 | A censor first votes honestly, and padding is timed without the race detector. | **No bug:** the review found both changes justified. |
+| 41 | Four tests had failed now and then. | **Fixed** before the review. Each passed 10 runs of 10 again, which is too few to show a failure in 100. |
+| 42 | A test of the commands and one of the log each failed once, and a refund was dated 0.08 s early. | **Not settled:** the causes were guessed or are unknown, and we did not look again. |
+| 43 | The notaries' engine crashed under the race detector. | **No bug** of ours: it is Go's issue 78156, which b25e7e8 avoids. |
+| 44 | Two seeds of the simulator's flood refunded late. | **Fixed** before the review. Nine new seeds passed. |
+| 45 | Clients ignore a ledger that was restored from a backup. | **Fixed:** [239](bugs/239-restored-ledger-ignored.md). |
+| 46 | A connector says that it has drained while it is still owed. | **Fixed:** [261](bugs/261-drained-before-paid.md). |
+| 47 | operations.md said to "export first", and no command does that. | **Fixed:** it now says what to do, and that there is no command. |
+| 48 | A wallet that loses its key file loses its received history. | **Fixed** as far as can be: [52](bugs/052-history-rewritten.md). IDs, amounts and states stay. Payers and memos were sealed to the lost key. |
+| 49 | Never attacked: retention, `deploy/`, two live replicas with one key, and `init` or `up` run twice. | Two live replicas are **fixed:** [235](bugs/235-thawed-replica.md), [286](bugs/286-two-frozen.md), and **open:** [311](bugs/311-majority-started-from-copies.md), [313](bugs/313-cut-off-starting-twin.md). A second `init` or `up` is **no bug:** tried once each, both refused and did no harm. Retention and `deploy/` are **not settled:** we know of no attack on either. |
+| 50 | `TestPromisesHoldWithACheatingCarrier` failed once in CI. | **Fixed:** [220](bugs/220-cheat-gets-no-turn.md). |
+| 51 | One run of `flood` had three breaches, whose seed and kind were not kept. | **Not settled:** that was on 32 cores, and we had eight. There, the breaches below are all of lateness or of an attack that missed. **Open:** [414](bugs/414-flood-on-two-cores.md). |
+
+## The runs
+
+**No run split an atomic payment, lost a confirmed change or broke a rule of money, but every run of real processes failed.** Each had about 470 processes on a few cores of one busy machine, so they say little about a machine that is large enough.
+`amnesia` and `peak.py` ran on 81d4b05, and the others on 1365c52.
+
+| Row | Run | Cores | Paid | Result |
+|---|---|---|---|---|
+| 12 | `peak.py --seed 1475`, on `meridian` at 1 million an hour for 120 s | 8 | 31,581 | **Failed:** 252 `busy_only_for_the_busy`, and the checker stalled for 7 s |
+| 12 | The same, with `--seed 1485` | 8 | 31,561 | **Failed:** 269 `busy_only_for_the_busy`, and it stalled for 8 s |
+| 15 | `meridian`, seed 17, 3 million an hour for 15 s | 3 | 8% | **Failed** its marks, and 1 `timely_unpaid` |
+| 15 | The same | 3 | 9% | **Failed** its marks, with no breach |
+| 16 | `amnesia`, from `meridian` with seed 1 at 150,000 an hour for 150 s | 8 | 93% | **Failed** one mark, with no breach |
+| 51 | `flood`, seed 13201, at a quarter of its rate: 500,000 an hour | 8 | 95% | **Failed** its marks, 2,284 `held_too_long`, 62 `refund_late` and 1 `attack_missed` |
+| 44 | `relay-lab sim --flood --seed 13201 --seeds 9` | 3 | | Passed |
+
+**`peak.py`.** The one `busy` that we read in each run was a batch that a starved wallet had shed, which is bug [209](bugs/209-starved-wallet-sheds-quiet-customers.md). The stalls all came while the nodes were being killed and started again in the blackout.
+We judged the second record again with the stalls taken out, and no other rule failed. Faults excused 493 and 750 late escrows, and 1 and 2 universal hops that connectors lost beyond their bounds. We did not try fewer cores.
+
+**Overload.** The unpaid payment's accept was sent 3.1 s before its deadline. Its wallet was then silent from 2.8 s before the deadline until 1.4 s after it, and only then answered that batch. So nobody was told that it had been signed. That is bug [453](bugs/453-starved-blackout.md), with no power cut.
+
+**`amnesia`.** From 110 s it paid 96.8%, where the mark asks for 99.5%. The power cut should have ended at 102.5 s, but starting the nodes took until 112.5 s. Of the 53 unpaid, 51 were ordered before 113 s, and the last before 116 s.
+The run that first failed also had slower commits and some slow receivers, which this one lacked.
+
+**`flood`.** The attackers do not slow down with the rate. In seed 13201, the late refunds were the hops of some 30 payments, up to about 4.5 s after their deadlines, and all came while two notaries flooded. Ten notaries shared the cores with everybody else, as in bug [414](bugs/414-flood-on-two-cores.md).
+The escrows that were held too long were all on the attacked ledger, while everybody attacked at once. The flooding connector's own dust was 1,945 of them, up to 36 s late, which P45 leaves out. The other 339 were tiny escrows of the honest connector that the attackers paid through, up to 8 s late.
+The attack that missed was a theft which, in that phase, claimed nothing.
