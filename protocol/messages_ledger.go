@@ -211,7 +211,7 @@ func (m *Void) Code(c *wire.Coder) { c.Fields(&m.Slot, &m.Note) }
 type Claim struct {
 	Escrow    EscrowID
 	Signature Signature
-	// Payment is what a claimer that has not seen the escrow takes it to be for.
+	// Payment is what the claimer takes the escrow to be for. A connector always names it.
 	Payment *PaymentID
 }
 

@@ -399,7 +399,8 @@ func (c *Connector) claim(f *forward, paidOn *venue, out *protocol.Escrow, due *
 		due.close(true)
 		return // Such a claim earns no time at that ledger, and would only be in the way of others.
 	}
-	m := protocol.Claim{Escrow: f.in.ID, Signature: out.Acceptance.Signature}
+	// It names its payment, since a ledger that has been restored from a backup may have given the ID to another escrow.
+	m := protocol.Claim{Escrow: f.in.ID, Signature: out.Acceptance.Signature, Payment: new(f.in.Terms.ID())}
 	f.from.losses.await(f.in.Expiry)
 	f.from.claimsFor(paidOn).add(&claim{m, f.in.Expiry, func(r *protocol.Reply) {
 		f.from.losses.answered(f.in.Expiry)

@@ -44,3 +44,25 @@ func TestASlotThatAnotherPaymentHasSpentEarnsNoClaim(t *testing.T) {
 		t.Errorf("it has %d under way, and has earned %+v", s.UnderWay, s.Earnings)
 	}
 }
+
+// A is restored while we run, and may give the ID of a forward's escrow to a new one. It would take a bare claim for a forgery.
+func TestAForwardsClaimNamesItsPayment(t *testing.T) {
+	d := newDesk(t, vfs.NewMem())
+	in, out := d.heldAndPaid("rent")
+	held := out
+	held.State, held.Acceptance = protocol.Prepared, nil
+	l := start(t, d.config, false, vfs.NewMem(), d.clock, map[string]*protocol.Escrow{"A": &in, "B": &held})
+	repeated := in
+	repeated.Terms.Deadline++
+	d.address(&repeated)
+	l.change("A", repeated)
+	l.change("B", out)
+	if len(l.claims) == 0 {
+		t.Fatal("it makes no claim")
+	}
+	for _, claim := range l.claims {
+		if !claim.IsFor(&in.Terms) || claim.IsFor(&repeated.Terms) {
+			t.Errorf("its claim names the payment %v, and should name %v", claim.Payment, in.Terms.ID())
+		}
+	}
+}
