@@ -12,7 +12,7 @@
 
 **The fix.** Each bucket counts what it holds for heavy parties. Whatever that is, a corridor's light newcomers may hold 1/16 of the free money, as long as the light holdings alone are within each limit. The largest payment is as large as before.
 
-**What it costs.** A griefer with endless new accounts can have that sixteenth too. Escrows that a connector finds at its start count as heavy, so a restart in a siege can give it that once more.
+**What it costs.** A griefer with endless new accounts can have that sixteenth too. At first each restart gave it that again: see [bug 484](484-light-room-grows.md).
 
 **The tests.** Without the fix neither payment of a cent was paid, with 62,000 of 100,000 free. With it both are paid. That test is the case that first showed it, in the simulator. `TestRecordsOutliveARestart` used this bug to fill its corridor, and now asks for an amount that is not light.
 

@@ -22,9 +22,25 @@ type Allotment struct {
 // Adopt counts an escrow that was prepared before we started.
 func (p *Pool) Adopt(preparedAt protocol.Instant, r Request) *Allotment {
 	keys := p.keys(preparedAt, &r)
-	a := p.allot(preparedAt, &r, &keys, &[kinds]*holding{}, r.Amount > p.money/lightness)
+	a := p.allot(preparedAt, &r, &keys, &[kinds]*holding{}, p.money > 0 && r.Amount > p.money/lightness)
+	if p.money == 0 {
+		p.unweighed = append(p.unweighed, a)
+	}
 	a.Lock(preparedAt)
 	return a
+}
+
+// weigh finds the heavy ones among those that were adopted before we knew what the account has.
+func (p *Pool) weigh() {
+	for _, a := range p.unweighed {
+		a.heavy = a.amount > p.money/lightness
+		for _, h := range a.holdings {
+			if h != nil && a.heavy {
+				h.heavy += a.amount
+			}
+		}
+	}
+	p.unweighed = nil
 }
 
 func (p *Pool) allot(now protocol.Instant, r *Request, keys *[kinds]key, found *[kinds]*holding, heavy bool) *Allotment {

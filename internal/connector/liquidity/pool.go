@@ -84,7 +84,8 @@ var quiet = [...]protocol.Amount{Origin: 32, Destination: 8, NextHop: 8, Everyon
 
 // Heavy payments can come to hold more than a newcomer's whole limit, as the first in a corridor or as the free money
 // shrinks. Whatever they hold, a corridor's light newcomers may have one part in this many of what is free.
-const keptLight = 16
+// That is never more than one part in keptOfLimit of their limit, and never takes a bucket past the known parties' limit.
+const keptLight, keptOfLimit = 16, 8
 
 // A key names a bucket or a party. Pseudonyms count only within their origin, so
 // a wallet that lies can harm none but its own customers.
@@ -124,13 +125,14 @@ func (h *holding) light() protocol.Amount { return h.amount - h.heavy }
 
 // A Pool rations one account. It does not know the balance: callers say what is free.
 type Pool struct {
-	limits   config.Limits
-	holdings map[key]*holding // Bounded by the allotments that are open.
-	spare    []*holding
-	held     [Classes]protocol.Amount
-	money    protocol.Amount // Free or held, at the last request.
-	demand   demand
-	prompt   standing
+	limits    config.Limits
+	holdings  map[key]*holding // Bounded by the allotments that are open.
+	spare     []*holding
+	held      [Classes]protocol.Amount
+	money     protocol.Amount // Free or held, at the last request.
+	unweighed []*Allotment    // See weigh.
+	demand    demand
+	prompt    standing
 	records
 }
 
@@ -158,6 +160,7 @@ const maxProposals = 4096
 // Admit decides on a request for some of the free money.
 func (p *Pool) Admit(now protocol.Instant, r Request, free protocol.Amount) Decision {
 	p.money = free + p.Held()
+	p.weigh()
 	d := p.admit(now, &r, free)
 	if d.Allotment == nil && p.Class(now, &r) == Prompt {
 		// A wallet that stalls can fill this class for a while, and being prompt must never make a payment worse off.
@@ -206,7 +209,9 @@ func (p *Pool) judge(now protocol.Instant, r *Request, keys *[kinds]key, held *[
 				left = max(left, min(left+limit, free/quiet[kind]-held[Corridor].amount))
 			}
 			if light {
-				left = max(left, min(limit-held[kind].light(), free/keptLight-held[Corridor].light()))
+				kept := min(free/keptLight, percent(free, p.percentage(s))/keptOfLimit)
+				highest := percent(free, p.percentage(knownSender)*w/2)
+				left = max(left, min(limit-held[kind].light(), kept-held[Corridor].light(), highest-held[kind].amount))
 			}
 			if left < least {
 				least, full = left, Kind(kind)

@@ -346,3 +346,28 @@ func TestAnOutageIsHeldAgainstNoParty(t *testing.T) {
 	other.Sender++
 	a.expect(t, true, "paying a receiver that had a record", other)
 }
+
+func TestARestartMakesNoMoreRoomForLightPayments(t *testing.T) {
+	a := newAccount()
+	a.expect(t, true, "38%", a.stranger("W", "L", 38_000))
+	a.besiege("W", "L")
+	restarted := newAccount()
+	for _, c := range a.open {
+		restarted.Adopt(a.now, restarted.stranger("W", "L", c.amount))
+	}
+	restarted.free = a.free
+	if got := restarted.besiege("W", "L"); got > 0 {
+		t.Errorf("a corridor that was full takes %d more after a restart", got)
+	}
+}
+
+func TestTheRoomForLightPaymentsFollowsTheLimits(t *testing.T) {
+	for known, most := range map[int]protocol.Amount{5: (capital - 4700) * 5 / 100, 300: 4700 + capital*5/100/8} {
+		a := newAccount()
+		a.SetLimits(config.Limits{Suspect: 1, Heavy: 3, Newcomer: 5, Known: known})
+		a.expect(t, true, "the first", a.stranger("W", "L", 4700))
+		if a.besiege("W", "L"); a.Held() > most {
+			t.Errorf("with limits of 5%% and %d%%, a corridor's newcomers hold %d, and should hold %d at most", known, a.Held(), most)
+		}
+	}
+}
