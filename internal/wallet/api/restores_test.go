@@ -12,6 +12,7 @@ import (
 	"example.com/relay/internal/local"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/lab/pocket"
+	"example.com/relay/protocol"
 )
 
 // restore puts a backup of A's ledger in place. The wallet is stopped in good order, as the guide says, and so keeps all that it wrote.
@@ -134,5 +135,46 @@ func TestAWalletRemembersWhereItFirstFollowedItsLedger(t *testing.T) {
 	n.Eventually("the second process has written its note", func() bool { return noted().Furthest.Cursor >= latest })
 	if began := *noted().Began; began != 0 {
 		t.Errorf("it began on an empty ledger, and now notes %d", began)
+	}
+}
+
+// chosenOn is the ledger's time of the choice that A's wallet has noted for an account.
+func chosenOn(n *pocket.Network, account string) protocol.Instant {
+	w := n.Nodes["A/wallet"]
+	var noted map[string]struct{ At protocol.Instant }
+	data, _ := files.Read(w.Disk, filepath.Join(w.Config.Resolve(w.Config.Data), "chosen.json"))
+	_ = json.Unmarshal(data, &noted)
+	return noted[account].At
+}
+
+func TestALostChoiceIsSavedAgainThoughItsAccountIsNotUsed(t *testing.T) {
+	n := pocket.New(t, local.Options{AutoAccept: true})
+	backup := n.Backup("A/0")
+	n.Check(n.Wallet("A").SetAutoAccept(t.Context(), "A:1", false))
+	n.Eventually("the choice is noted", func() bool { return chosenOn(n, "1") != 0 })
+	lost := chosenOn(n, "1")
+	restore(n, backup)
+	n.Eventually("the choice is saved again", func() bool { return chosenOn(n, "1") != lost })
+	n.Restart("A/wallet", func(*pocket.Node) { n.Wipe("A/wallet") })
+	if autoAccepts(n, "A:1") {
+		t.Error("the customer's choice is undone")
+	}
+}
+
+func TestAChoiceOutlivesRestoresOfAnOlderBackupAndThenANewer(t *testing.T) {
+	n := pocket.New(t, local.Options{AutoAccept: true})
+	choose := func(on bool) { n.Check(n.Wallet("A").SetAutoAccept(t.Context(), "A:1", on)) }
+	older := n.Backup("A/0")
+	choose(false)
+	choose(true)
+	newer := n.Backup("A/0")
+	choose(false)
+	choose(true)
+	newest := n.Backup("A/0")
+	choose(false)
+	for i, backup := range []*memdisk.Disk{older, newer, newest} {
+		if restore(n, backup); autoAccepts(n, "A:1") {
+			t.Errorf("restore %d undoes the customer's choice", i+1)
+		}
 	}
 }

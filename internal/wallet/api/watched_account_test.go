@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"testing"
+	"time"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
@@ -28,6 +29,43 @@ func TestABatchRefusesAnOrderFromAnAccountThatTheWalletOnlyWatches(t *testing.T)
 		result, err := n.Wallet("B").Batch(t.Context(), client.Batch{Orders: []client.Order{order("B:watched"), order("B:owned")}})
 		if n.Check(err); len(result.Orders) != 1 || result.Orders[0] == nil || result.Orders[0].Code != string(protocol.NotAuthorized) {
 			t.Errorf("the batch's refusals are %v", result.Orders)
+		}
+	}
+}
+
+// Such an offer has no record, like one that an earlier release took. That release left no note of its default either.
+func TestTheDefaultDoesNotCoverAnOlderOfferThatHasNoRecord(t *testing.T) {
+	for _, noted := range []bool{true, false} {
+		n := pocket.New(t, local.Options{AutoAccept: true})
+		identity := func(name string) protocol.PublicKey { return n.Nodes[name].Config.Self().Identity() }
+		n.Restart("B/0", func(l *pocket.Node) {
+			n.Wipe("B/0")
+			l.Config.Ledger.Accounts = append(l.Config.Ledger.Accounts, config.Account{Name: "watched", Owner: identity("AB"), Watcher: new(identity("B/wallet"))})
+		})
+		n.Restart("B/wallet", func(w *pocket.Node) { w.Config.Wallet.AutoAccept = false })
+		order := client.Order{Key: "unwanted", Sender: "A:1", Receiver: "B:watched", Amount: 100, MaxCost: 200, Deadline: time.Now().Add(time.Minute)}
+		_, err := n.Wallet("A").Pay(t.Context(), order)
+		n.Check(err)
+		waiting := func() bool {
+			offers, _ := n.Wallet("B").Offers(t.Context())
+			return len(offers) == 1
+		}
+		n.Eventually("the offer", waiting)
+		for start := range 2 {
+			n.Restart("B/wallet", func(w *pocket.Node) {
+				w.Config.Wallet.AutoAccept = true
+				if !noted {
+					n.Wipe("B/wallet")
+				}
+			})
+			var p client.Payment
+			n.Eventually("the offer to end, or to be shown again", func() bool {
+				p, _ = n.Wallet("A").Payment(t.Context(), order.Sender, order.Key)
+				return waiting() || p.State.Final()
+			})
+			if p.State == client.Paid {
+				t.Fatalf("at start %d (with its disk: %v), the wallet signs for an offer that its customer had left unanswered", start+1, noted)
+			}
 		}
 	}
 }

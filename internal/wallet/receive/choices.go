@@ -28,7 +28,7 @@ type choice struct {
 // Chosen is news of an account's latest choice, which the front end keeps in case the ledger is restored from a backup.
 type Chosen struct {
 	Account string           `json:"-"`
-	Number  uint64           `json:"number"`
+	Number  uint64           `json:"number"` // It only rises, so it is above the choice's own after a restore.
 	On      bool             `json:"on"`
 	At      protocol.Instant `json:"at"`
 }
@@ -82,11 +82,35 @@ func (r *Receiver) learnChoice(e *protocol.Escrow) bool {
 	if !ok {
 		return false
 	}
-	if r.Remembered != nil && c.Number > r.choices[e.Payer].Number && !r.Remembered[e.Payer].outdates(c) {
-		r.out.Notify(Chosen{e.Payer, c.Number, c.On, c.at})
-	}
 	r.adopt(e.Payer, c)
+	if r.recalled[e.Payer] || c.Number > r.Remembered[e.Payer].Number {
+		r.remember(e.Payer)
+	}
 	return true
+}
+
+// remember has the front end keep an account's choice, which we know to be later than the one that it has.
+func (r *Receiver) remember(account string) {
+	c, last := r.choices[account], r.Remembered[account]
+	if r.Remembered == nil || c.Number == 0 || c.Number <= last.Number && c.at == last.At && c.On == last.On {
+		return
+	}
+	r.Remembered[account] = Chosen{account, max(c.Number, last.Number+1), c.On, c.at}
+	r.out.Notify(r.Remembered[account])
+}
+
+// maxReviewing is how many accounts' choices we read at once, when nobody is waiting for them.
+const maxReviewing = 16
+
+// reviewChoices goes through the remembered choices after a start. One that
+// the ledger has lost must not wait for its account to be used, since our disk has the only copy.
+func (r *Receiver) reviewChoices() {
+	for r.reviewing < maxReviewing && len(r.unreviewed) > 0 {
+		account := r.unreviewed[0]
+		r.unreviewed = r.unreviewed[1:]
+		r.reviewing++
+		r.recallChoice(account, func(protocol.Refusal) { r.reviewing-- })
+	}
 }
 
 // WithChoice calls use once we have an account's latest choice, or the ledger has refused to show it.
@@ -132,7 +156,7 @@ func (r *Receiver) lostChoice(account string) bool {
 func (r *Receiver) saveLostChoice(account string, done func(protocol.Refusal)) {
 	r.saveChoice(account, r.Remembered[account].On, func(refusal protocol.Refusal) {
 		if refusal == protocol.OK {
-			delete(r.Remembered, account)
+			r.remember(account)
 		}
 		done(refusal)
 	})
@@ -152,7 +176,10 @@ func (r *Receiver) findChoice(account string, stride uint64, done func(protocol.
 		case stride > 1:
 			r.findChoice(account, stride/2, done)
 		default:
-			r.recalled[account] = !r.lostChoice(account)
+			if !r.lostChoice(account) {
+				r.recalled[account] = true
+				r.remember(account)
+			}
 			done(protocol.OK)
 		}
 	})

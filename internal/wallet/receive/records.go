@@ -60,7 +60,7 @@ func (r *Receiver) findRecord(party ledgerclient.Party, e *protocol.Escrow, use 
 
 // keepRecord records an escrow unless its terms have a record already, and passes on the one that stands.
 func (r *Receiver) keepRecord(party ledgerclient.Party, e *protocol.Escrow, l *letter, use func(*record)) {
-	ours := &record{e.ID, l.writer, r.tidy, !r.AutoAccepts(e.Payee), e.PreparedAt}
+	ours := &record{e.ID, l.writer, r.tidy, !r.AutoAccepts(e.Payee) || r.predatesDefault(e), e.PreparedAt}
 	void := &protocol.Void{Slot: recordSlot(e), Note: wire.Append([]byte{recordMark}, ours)}
 	r.home.DoFor(r.now, party, void, func(reply *protocol.Reply) {
 		r.sweep.gap = r.sweep.gap || reply.Refusal == protocol.DiskFull
@@ -70,6 +70,12 @@ func (r *Receiver) keepRecord(party ledgerclient.Party, e *protocol.Escrow, l *l
 			use(ours) // The ledger has no space, we only watch the account, or a later release wrote the record. The payment must still end.
 		}
 	})
+}
+
+// predatesDefault reports whether only the default would accept an escrow, and that may have been off when it came.
+func (r *Receiver) predatesDefault(e *protocol.Escrow) bool {
+	_, chosen := r.choices[e.Payee]
+	return !chosen && !e.Terms.Prompt && r.mayBeInherited(e) && e.PreparedAt < r.DefaultSince
 }
 
 // LearnRecords takes the records among some changes, before Changed has them. A claim and
@@ -92,7 +98,7 @@ func (r *Receiver) recordOffer(o *offer) {
 			done()
 		})
 	}
-	if r.AutoAccepts(o.escrow.Payee) {
+	if r.AutoAccepts(o.escrow.Payee) && !r.predatesDefault(o.escrow) {
 		keep(protocol.OK)
 	} else {
 		r.recallChoice(o.escrow.Payee, keep) // The record must not say Asked of a customer who has chosen otherwise.
