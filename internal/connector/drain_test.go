@@ -125,3 +125,21 @@ func TestALedgerThatHasLeftDoesNotKeepUsFromDraining(t *testing.T) {
 		})
 	}
 }
+
+// "relay admin drained" also waits for the connector to be ready.
+func TestADrainingConnectorIsReadyWithoutALedgerThatHasLeft(t *testing.T) {
+	d := newDesk(t, vfs.NewMem())
+	d.config.Connector.Draining = true
+	c, err := New(d.config, d.clock)
+	if err != nil {
+		t.Fatal(err)
+	}
+	l := &truthfulLedgers{core: c, now: d.clock, streams: map[string]uint64{}, silent: "B"}
+	if l.step("", nil); c.Unready() == nil {
+		t.Error("it is ready, though B is a member and has not answered")
+	}
+	d.config.Network.Ledger("B").Expelled = true
+	if err, n := c.Unready(), c.Status().UnderWay; err != nil || n != 0 {
+		t.Errorf("B has left, but %d are under way, and: %v", n, err)
+	}
+}

@@ -220,14 +220,18 @@ func (c *Connector) accountStatus(a *account) AccountStatus {
 	return s
 }
 
-// Unready says why the connector cannot trade on all its pairs, or is nil.
-func (c *Connector) Unready() error { return unready(c.ledgers, c.listing) }
+// Unready says why the connector cannot trade on all its pairs, or is nil. One that is draining needs no ledger that has left.
+func (c *Connector) Unready() error {
+	return unready(c.ledgers, slices.DeleteFunc(ledgersOf(c.listing), func(ledger string) bool {
+		return c.settings.Draining && c.ledgers.Of(ledger).Ledger.Expelled
+	}))
+}
 
 // Unready says why the standby could not claim, or is nil.
-func (s *Standby) Unready() error { return unready(s.ledgers, s.listing) }
+func (s *Standby) Unready() error { return unready(s.ledgers, ledgersOf(s.listing)) }
 
-func unready(ledgers *ledgerclient.Set, listing *protocol.Listing) error {
-	for _, ledger := range ledgersOf(listing) {
+func unready(ledgers *ledgerclient.Set, needed []string) error {
+	for _, ledger := range needed {
 		if !ledgers.Of(ledger).Live() {
 			return fmt.Errorf("it has not caught up with ledger %s", ledger)
 		}
