@@ -290,5 +290,12 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [463](463-dearer-connector-for-good.md) | E | A wallet pays a dearer connector for good, because a committee is already running for it | a tester of the promises | fixed | `TestStories` |
 | [464](464-record-makes-offer-stale.md) | B | A busy wallet never shows an offer that was held up only by its own record | a tester of the clients | fixed | `TestTheWaitForItsRecordDoesNotMakeAnOfferStale` |
 | [470](470-two-short-links-delay-revocation.md) | C | Thousands of large two-faced firms delay a revocation if two links in a row end while it is being offered | a developer of the directory | **open** | `TestALinkThatFollowsTwoShortOnesCarriesEveryChange` |
+| [480](480-claim-for-a-lost-escrow.md) | A | A connector that runs on through a ledger's restore closes its pair, and misses other payments' claims | a tester of the fixes | fixed | `TestAForwardsClaimNamesItsPayment` |
+| [481](481-lost-choice-waits-for-use.md) | B | A choice that a restore has lost is saved again only when its account is next used | a tester of the fixes | fixed | `TestALostChoiceIsSavedAgainThoughItsAccountIsNotUsed` |
+| [482](482-choice-after-two-restores.md) | B | Restoring an older backup and then a newer one undoes a customer's choice | a tester of the fixes | fixed | `TestAChoiceOutlivesRestoresOfAnOlderBackupAndThenANewer` |
+| [483](483-default-and-offers-with-no-record.md) | B | Turning the default of `auto_accept` on accepts older offers that have no record | a tester of the fixes | fixed | `TestTheDefaultDoesNotCoverAnOlderOfferThatHasNoRecord` |
+| [484](484-light-room-grows.md) | E | The room for light payments takes a corridor past its limit, and further at each restart | a tester of the fixes | fixed | `TestARestartMakesNoMoreRoomForLightPayments` |
+| [485](485-paid-receiver-and-a-silent-ledger.md) | B | A ledger's outage is blamed on a connector, or is told to the sender as if the receiver had not signed | a tester of the fixes | fixed | `TestStories` |
+| [486](486-drain-with-a-pair-that-left.md) | D | A connector never drains while its file has a pair with a ledger that has left | a tester of the fixes | fixed | `TestADrainingConnectorIsReadyWithoutALedgerThatHasLeft` |
 
 <!-- lab/bugs/list ends here. -->

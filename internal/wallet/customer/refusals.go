@@ -32,6 +32,8 @@ func Explain(refusal protocol.Refusal, by string) *client.Error {
 	}
 	if by != "" {
 		words = by + ": " + words
+	} else if refusal == protocol.Stalled {
+		words = "the receiver was paid, but its signature did not come back in time"
 	}
 	return &client.Error{Code: string(refusal), Message: words, By: by}
 }
