@@ -178,3 +178,66 @@ func TestMendingAForkKeepsTheChangesOfANodeThatHasTheRivalToo(test *testing.T) {
 		t.Error("the entry has undone the replica's change of key")
 	}
 }
+
+// The machine is carried off with a key that the backup has never heard of, and is replaced from that backup.
+func TestMendingAForkKeepsTheSuccessorOfALostMachine(test *testing.T) {
+	const (
+		operator = "operator A/operator --asset USD"
+		later    = " && relay keys sign A >1.json && relay directory add 1.json"
+	)
+	for name, c := range map[string]struct{ firm, folder, node, flags, then string }{
+		"an operator":        {"A", "A.operator", operator, "", ""},
+		"a notary":           {"N", "N", "notary N --address 127.0.0.1:2", "", ""},
+		"after a theft":      {"A", "A.operator", operator, " --stolen 1h", ""},
+		"long after a theft": {"A", "A.operator", operator, " --stolen 1h", later},
+	} {
+		test.Run(name, func(test *testing.T) {
+			t := newOffice(test)
+			t.run("relay keys change " + c.folder + "/node.toml" + c.flags + " >1.json && relay directory add 1.json")
+			t.check(t.node("A.a").Remember(vfs.Default))
+			t.run("true" + c.then)
+			t.check(t.node("A.a").Remember(vfs.Default))
+			lost := t.node(c.folder).Held()
+			t.run("rm -r identities " + c.folder + " && cp -Rp old/* . && relay keygen " + c.node + " --replace >2.json && relay directory add 2.json")
+
+			t.run("relay keys sign " + c.firm + " --config A.a/node.toml >3.json && relay directory add 3.json")
+			t.wantRevoked("3.json", lost...)
+			t.run("relay check " + c.folder + "/node.toml")
+		})
+	}
+}
+
+// A ledger's entry does not say whose a revoked key was, and here two nodes have had keys that the backup lacks.
+func TestAForkIsNotMendedByGuessingWhichMachineWasLost(test *testing.T) {
+	t := newOffice(test)
+	t.run(`set -e
+		for node in A.a A.operator; do
+			touch -t 202001010000 identities/* && relay keys change $node/node.toml >1.json && relay directory add 1.json
+		done`)
+	lost := t.node("A.operator").Held()
+	const replace = "rm -r A.operator && relay keygen operator A/operator --asset USD --replace"
+	t.run(replace + fromBackup)
+	t.expect(1, "relay keys sign A --identities old/identities", "A/operator", "--replace")
+
+	t.run(replace + " --identities old/identities >2.json && relay directory add 2.json && relay check A.a/node.toml")
+	t.wantRevoked("2.json", lost...)
+}
+
+// The edit's serial is below the node's, and it revokes nothing, so it looks like any entry that the node has left behind.
+func TestAReloadFailsIfAnEditWasSignedFromAnOlderBackup(test *testing.T) {
+	t := newOffice(test)
+	for range 2 {
+		t.run("cp directory.json stale.json && relay keys sign A >1.json && relay directory add 1.json")
+		t.check(t.node("A.a").Remember(vfs.Default))
+	}
+	t.run("cp stale.json directory.json && relay admin reload A.a/node.toml") // A file may be merely old.
+
+	t.run(`cp -Rp old/* . && sed -i.bak 's/"commit_ns": 5/"commit_ns": 7/' identities/A.json && relay keys sign A >2.json && relay directory add 2.json`)
+	t.expect(1, "relay admin reload A.a/node.toml", "contradicts")
+	t.expect(0, "relay keys sign A --config A.a/node.toml >3.json", "make it again")
+	t.run("relay directory add 3.json && relay admin reload A.a/node.toml")
+
+	t.run("rm A.a/data/directory") // It no longer knows what had the edit's serial.
+	t.check(t.node("A.a").Remember(vfs.Default))
+	t.expect(1, "cp old/directory.json . && relay directory add 2.json && relay admin reload A.a/node.toml", "contradicts")
+}

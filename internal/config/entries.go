@@ -232,11 +232,19 @@ func (n *Node) Forks() (firms []string, err error) {
 		held[e.Name] = append(held[e.Name], &remembered.Entries[i])
 	}
 	for _, e := range filed.Entries {
-		if slices.ContainsFunc(held[e.Name], func(other *protocol.Entry) bool { return directory.Forked(&e, other) }) {
+		forked := slices.ContainsFunc(held[e.Name], func(other *protocol.Entry) bool { return directory.Forked(&e, other) })
+		if forked || e.Name == FirmOf(n.Name) && lostEdit(&e, held[e.Name]) {
 			firms = append(firms, e.Name)
 		}
 	}
 	return firms, nil
+}
+
+// lostEdit reports whether an entry comes too late to be taken, and has settings that the node has never held.
+// That shows a fork even to a node that missed the other entry with its serial.
+func lostEdit(e *protocol.Entry, held []*protocol.Entry) bool {
+	return len(held) > 0 && e.Identity == held[0].Identity && e.Serial < held[0].Serial &&
+		!slices.ContainsFunc(held, func(other *protocol.Entry) bool { return directory.SameSettings(e, other) })
 }
 
 // MemoryFile, in a node's data folder, holds the directory as the node has checked it.
@@ -263,12 +271,32 @@ func (n *Node) recall() (*protocol.Directory, error) {
 
 // Remember keeps the node's directory in its data folder.
 func (n *Node) Remember(disk vfs.FS) error {
-	body := wire.Encode(n.Network.Signed.All())
+	all := n.Network.Signed.All()
+	all.Entries = append(all.Entries, n.earlierEntries()...)
+	body := wire.Encode(all)
 	sum := sha256.Sum256(body)
 	if err := disk.MkdirAll(n.Resolve(n.Data), 0o700); err != nil {
 		return err
 	}
 	return files.Replace(disk, n.memory(), append(sum[:], body...))
+}
+
+// maxEarlier is how many of its own firm's earlier entries a node remembers.
+const maxEarlier = 64
+
+// earlierEntries returns those of its own firm that the node has held, the latest first. Only they can tell an entry that
+// was signed from an old backup, whose serial has been used, from one that the firm has merely left behind.
+func (n *Node) earlierEntries() []protocol.Entry {
+	held := n.Network.Signed.Firm(FirmOf(n.Name)).Entry
+	remembered, err := n.recall()
+	if held == nil || err != nil {
+		return nil
+	}
+	earlier := slices.DeleteFunc(remembered.Entries, func(e protocol.Entry) bool {
+		rival := slices.ContainsFunc(n.Network.Signed.Signed(held.Name), func(r protocol.Entry) bool { return r.Signature == e.Signature })
+		return e.Name != held.Name || e.Identity != held.Identity || e.Serial >= held.Serial || rival
+	})
+	return earlier[:min(len(earlier), maxEarlier)]
 }
 
 const stolenKey = `%s has shown that it holds this node's key: revoke that with "relay keys change --stolen"`

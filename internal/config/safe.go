@@ -71,23 +71,31 @@ func (s Safe) Open(firm string, published ...*protocol.Entry) (*directory.Draft,
 		last = &file.Entries[0]
 	}
 	edited := last != nil && !directory.SignedBy(last, identity.Public())
-	for _, e := range genuine(published, identity.Public()) {
-		switch forked := directory.Forked(last, e); {
+	published = genuine(published, identity.Public())
+	// If another entry has the serial of the safe's, then those that come later may follow that one instead.
+	parted := slices.ContainsFunc(published, func(e *protocol.Entry) bool { return directory.Forked(last, e) && e.Serial == last.Serial })
+	var disputed []string
+	for _, e := range published {
+		switch forked := directory.Forked(last, e) || parted && e.Serial > last.Serial; {
 		case last != nil && !forked && e.Serial <= last.Serial:
 		case edited:
 			return nil, fmt.Errorf(staleEdit, path, firm)
 		case forked:
 			joined := directory.Edit(*e, identity)
-			slog.Warn(joinedFork, "firm", firm, "nodes_to_change_again", joined.Join(last))
-			last = &joined.Entry
+			slog.Warn(joinedFork, "firm", firm, "nodes_to_change_again", joined.Mend(last))
+			last, disputed = &joined.Entry, append(disputed, joined.Disputed...)
 		default:
-			last = e
+			last, disputed = e, nil // It follows both branches of any earlier fork.
 		}
 	}
 	if last == nil {
 		return nil, fmt.Errorf("%s is not the identity of any entry for %s", s.path(firm, ".key"), firm)
 	}
-	return directory.Edit(*last, identity), nil
+	d := directory.Edit(*last, identity)
+	if d.Disputed = slices.Compact(slices.Sorted(slices.Values(disputed))); len(disputed) > 0 {
+		slog.Warn(repeatReplacements, "firm", firm, "nodes", d.Disputed)
+	}
+	return d, nil
 }
 
 // genuine leaves out repeats, and whatever a thief has written in a node's copy of the directory.
@@ -107,6 +115,8 @@ const (
 		`move it aside, have "relay keys sign %s" write the latest there, and edit that`
 	joinedFork = "the published entry was signed from another copy of the offline keys. This one follows it, with the revocations of both " +
 		"and their successors. If you have made any other change since the copies parted, make it again"
+	repeatReplacements = `a node was replaced from one copy of the offline keys, and nothing shows which, so a lost key may still be good: ` +
+		`repeat each "relay keygen --replace", with --config, and each "relay keys change --stolen" since the copies parted`
 )
 
 // Pause is how long to wait before signing a firm's next change of key. Peers would refuse the keys of a firm that went on faster.
@@ -120,6 +130,9 @@ func (s Safe) Pause(firm string) time.Duration {
 
 // Sign signs a draft that nodes would take, and keeps it.
 func (s Safe) Sign(d *directory.Draft, listed *protocol.Entry) (protocol.Entry, error) {
+	if len(d.Disputed) > 0 {
+		return protocol.Entry{}, fmt.Errorf("%v have other keys in another entry: %s", d.Disputed, repeatReplacements)
+	}
 	e := d.Sign()
 	if !directory.SignedBy(listed, e.Identity) {
 		listed = nil

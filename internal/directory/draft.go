@@ -10,13 +10,15 @@ import (
 // A Draft is a firm's next entry, in the hands of whoever holds its identity.
 type Draft struct {
 	protocol.Entry
+	// Disputed are nodes of which Mend could not tell which has been replaced. Only to replace one again settles that.
+	Disputed []string
 	identity protocol.PrivateKey
 }
 
 // Edit starts from a copy of an entry. A firm's first needs only a name and a role, and a ledger's its abilities.
 func Edit(e protocol.Entry, identity protocol.PrivateKey) *Draft {
 	e.Identity = identity.Public()
-	d := &Draft{e, identity}
+	d := &Draft{Entry: e, identity: identity}
 	d.unshare()
 	return d
 }
@@ -70,6 +72,7 @@ func (d *Draft) Replace(node string, key protocol.PrivateKey, since protocol.Ins
 	}
 	d.Revoke(d.Node(node).Key.Key(), since)
 	d.grant(node, key, 0)
+	d.Disputed = nil
 }
 
 // Revoke says that a thief may have had a key since some time. Of two such times it keeps the earlier.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // A firm's entries form one line, as long as each is made from the one before. They fork when it signs from two
@@ -23,6 +24,18 @@ func Forked(a, b *protocol.Entry) bool {
 	return a.Serial == b.Serial && a.Signature != b.Signature || forgets(a, b) || forgets(b, a)
 }
 
+// SameSettings reports whether two entries agree in all that an operator edits by hand.
+func SameSettings(a, b *protocol.Entry) bool {
+	settings := func(e *protocol.Entry) []byte {
+		kept := protocol.Entry{Role: e.Role, Partner: e.Partner, Abilities: e.Abilities, Features: e.Features}
+		for _, n := range e.Nodes {
+			kept.Nodes = append(kept.Nodes, protocol.Node{Name: n.Name, Address: n.Address, API: n.API})
+		}
+		return wire.Encode(&kept)
+	}
+	return slices.Equal(settings(a), settings(b))
+}
+
 // forgets reports whether an entry lacks a revocation of one that is no later, and not for want of room.
 func forgets(e, was *protocol.Entry) bool {
 	lacks := func(r protocol.Revocation) bool { return !e.Revoked(r.Key) }
@@ -40,6 +53,14 @@ func revives(e, was *protocol.Entry) bool {
 // the keys that those end. Nothing shows which branch made any other difference, so it takes no more.
 // It returns the nodes that are still not as the other has them.
 func (d *Draft) Join(other *protocol.Entry) (differ []string) {
+	// Sign leaves out the first revocations. Those that a full entry has left out already must not come back as its latest.
+	if len(d.Revocations) >= maxRevocations {
+		shared := slices.IndexFunc(other.Revocations, func(r protocol.Revocation) bool { return d.Revoked(r.Key) })
+		if shared < 0 && other.Serial < d.Serial {
+			shared = len(other.Revocations) - maxGrants/2 // Its last theft may be news.
+		}
+		d.Revocations = slices.Concat(other.Revocations[:max(shared, 0)], d.Revocations)
+	}
 	d.Serial = max(d.Serial, other.Serial)
 	for _, r := range other.Revocations {
 		d.Revoke(r.Key, r.Since)
@@ -59,4 +80,61 @@ func (d *Draft) Join(other *protocol.Entry) (differ []string) {
 		}
 	}
 	return differ
+}
+
+// Mend is Join for whoever signs. To replace a node is to revoke every key that it has had, but one branch could not name
+// those that only the other gave it. So if a node has a good key in each, the later replacement revokes the other's.
+// A ledger's entry does not say whose a revoked key was: if several nodes have two keys, the draft is Disputed.
+func (d *Draft) Mend(other *protocol.Entry) (differ []string) {
+	var rivals []string
+	for _, theirs := range other.Nodes {
+		good := func(n *protocol.Node) bool { return !d.Revoked(n.Key.Key()) && !other.Revoked(n.Key.Key()) }
+		if ours := d.Node(theirs.Name); ours != nil && ours.Key != theirs.Key && good(ours) && good(&theirs) {
+			rivals = append(rivals, theirs.Name)
+		}
+	}
+	switch ours, theirs := unheardReplacement(&d.Entry, other), unheardReplacement(other, &d.Entry); {
+	case len(rivals) == 0 || ours == 0 && theirs == 0:
+	case len(rivals) > 1:
+		d.Disputed = rivals
+	case theirs > ours:
+		d.revokeBranch(&d.Entry, other, rivals[0], theirs)
+	default:
+		d.revokeBranch(other, &d.Entry, rivals[0], ours)
+	}
+	return d.Join(other)
+}
+
+// unheardReplacement returns the time of an entry's latest replacement that another has not heard of, and that has missed
+// the keys that the other lists. It is zero if there is none. The revocations that one replacement makes share their time.
+func unheardReplacement(e, other *protocol.Entry) (latest protocol.Instant) {
+	accounted := map[protocol.Instant]bool{}
+	for _, r := range other.Revocations {
+		accounted[r.Since] = true
+	}
+	for _, r := range e.Revocations {
+		if slices.ContainsFunc(other.Nodes, func(n protocol.Node) bool { return n.Key.Key() == r.Key }) {
+			accounted[r.Since] = true
+		}
+	}
+	for _, r := range e.Revocations {
+		if !accounted[r.Since] {
+			latest = max(latest, r.Since)
+		}
+	}
+	return latest
+}
+
+// revokeBranch revokes the keys that one branch has given a node, and that the branch that is kept has not.
+func (d *Draft) revokeBranch(lost, kept *protocol.Entry, node string, since protocol.Instant) {
+	for _, g := range lost.Grants {
+		if !slices.ContainsFunc(kept.Grants, func(k protocol.Grant) bool { return k.Key == g.Key }) {
+			d.Revoke(g.Key, since)
+		}
+	}
+	for _, n := range lost.Nodes {
+		if n.Name == node {
+			d.Revoke(n.Key.Key(), since)
+		}
+	}
 }

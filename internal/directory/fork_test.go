@@ -1,6 +1,8 @@
 package directory
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -99,5 +101,23 @@ func TestARivalBringsItsSuccessorButNeverLeavesANodeWithNoKey(t *testing.T) {
 	hostile.Revoke(key("next").Public().Key(), 1)
 	if next, _ := r.With(entries(hostile.Sign()), Peer); next != r {
 		t.Error("rivals that revoke each other's keys are joined")
+	}
+}
+
+func TestJoiningAnOldCopyPushesOutNoLaterRevocation(t *testing.T) {
+	firm := ledger(key("identity"))
+	revoke := func(from, to int) protocol.Entry {
+		for i := from; i < to; i++ {
+			firm.Revoke(key(fmt.Sprint(i)).Public().Key(), 1)
+		}
+		return firm.Sign()
+	}
+	old := revoke(0, maxRevocations)
+	latest := revoke(maxRevocations, 2*maxRevocations-1)
+	for _, pair := range [][2]protocol.Entry{{old, latest}, {latest, old}} {
+		d := Edit(pair[0], firm.Signer())
+		if d.Join(&pair[1]); !slices.Equal(d.Sign().Revocations, latest.Revocations) {
+			t.Errorf("entry %d, joined with %d, does not keep the latest revocations", pair[0].Serial, pair[1].Serial)
+		}
 	}
 }
