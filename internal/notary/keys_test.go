@@ -110,3 +110,18 @@ func TestAMemberCannotUseUpSeatsByRevokingItsKeysAndTheOperatorIsTold(t *testing
 		t.Errorf("its status is %+v", status)
 	}
 }
+
+// This notary has been replaced, so it has only the latest seat. It signs for routine changes that the others have no more room for.
+func TestRoutineFoundingsThatOthersRefuseLeaveRoomToMend(t *testing.T) {
+	c := newCandidate(t, config.NotarySettings{MaxCommittees: 16})
+	c.succeed(0, false, "wallet")
+	signed := 0
+	for i := range 20 {
+		if answers[*notary.Founding](c, "wallet", &protocol.Found{Committee: c.grant(keyOf(fmt.Sprint("routine ", i)), 0)}) {
+			signed++
+		}
+	}
+	if mended := c.succeed(1, true, "wallet"); !mended || signed < 8 {
+		t.Errorf("after %d unfinished foundings, it signs for the successor of a revoked key: %v", signed, mended)
+	}
+}
