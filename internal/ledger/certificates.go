@@ -105,6 +105,7 @@ func (l *leader) meet(committee *protocol.Committee) {
 		known := slices.ContainsFunc(l.certificates.notaries, func(n *notary) bool { return n.key == key })
 		if member := l.directory.Identified(key); member != nil && !known {
 			l.certificates.notaries = append(l.certificates.notaries, &notary{name: member.Name, key: key, through: l.book.Cursor()})
+			l.hearRation(member.Name, l.shortages.Left(member.Name))
 			l.greet(member.Name)
 		}
 	}

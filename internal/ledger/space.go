@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/space"
 	"example.com/relay/protocol"
 )
@@ -23,6 +24,11 @@ func (r *Replica) readSpace(reading space.Reading) {
 	if r.leader != nil && r.shortages.Any() {
 		for _, n := range r.leader.certificates.notaries {
 			notaries = append(notaries, n.name)
+		}
+	}
+	for _, name := range r.shortages.Rationing() {
+		if r.directory.Is(name, config.Notary) && !slices.Contains(notaries, name) {
+			notaries = append(notaries, name)
 		}
 	}
 	r.shortages.Sound(&r.out, notaries)

@@ -322,17 +322,43 @@ func TestNothingIsLockedUnderACommitteeThatIsShortOfSpace(t *testing.T) {
 // Account 2 has parked more dust than the committee's ration for this ledger, and it falls due before account 1's escrows.
 // The notaries are scripted: they refund what they are asked about until the ration is used up. What n3 says is a lie.
 func TestDustOnALedgerDoesNotUseUpItsRationAtTheFloor(t *testing.T) {
+	dustAtTheFloor(t, map[string]dustCase{
+		"all at once":     {replicas: 1, lie: math.MaxInt},
+		"a few at a time": {replicas: 1, apart: 5 * ms},
+	})
+}
+
+func TestARationOutlastsAPauseOfTheNotariesAndAChangeOfLeader(t *testing.T) {
+	dustAtTheFloor(t, map[string]dustCase{
+		"a pause":      {replicas: 1, fault: func(c *cluster) { c.pass(8 * time.Second) }},
+		"a new leader": {replicas: 3, fault: func(c *cluster) { c.kill(c.leader()); c.pass(8 * time.Second) }},
+	})
+}
+
+func TestALoneReplicaKeepsToItsRationAfterARestart(t *testing.T) {
+	bugs.Open(t, 494, bugs.Always)
+	dustAtTheFloor(t, map[string]dustCase{"a restart": {replicas: 1, fault: func(c *cluster) {
+		h := c.leader()
+		c.kill(h)
+		c.pass(2 * time.Second)
+		c.start(h)
+		c.pass(3 * time.Second)
+	}}})
+}
+
+type dustCase struct {
+	replicas int
+	apart    time.Duration // The dust's deadlines.
+	lie      int
+	fault    func(*cluster) // It comes just before the dust is due, and the notaries say nothing until it is over.
+}
+
+func dustAtTheFloor(t *testing.T, cases map[string]dustCase) {
 	const ration, honest = 1024, 50
-	for name, test := range map[string]struct {
-		apart time.Duration // The dust's deadlines.
-		lie   int
-	}{
-		"all at once":     {0, math.MaxInt},
-		"a few at a time": {5 * ms, 0},
-	} {
+	for name, test := range cases {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := newCluster(t, 1, 0)
+			c := newCluster(t, test.replicas, 0)
 			c.options.CheckpointBytes = 1 << 30
 			wallet, due := c.up().member("wallet"), c.now.Add(30*time.Second)
 			notaries := []*member{c.member("n0"), c.member("n1"), c.member("n2"), c.member("n3")}
@@ -349,6 +375,9 @@ func TestDustOnALedgerDoesNotUseUpItsRationAtTheFloor(t *testing.T) {
 				dust = append(dust, park("2", i, due.Add(time.Duration(i)*test.apart)))
 			}
 			last := dust[len(dust)-1].Terms.Deadline.Add(time.Second)
+			if test.fault != nil {
+				last = last.Add(9 * time.Second)
+			}
 			for i := range honest {
 				wanted = append(wanted, park("1", i, last))
 			}
@@ -368,13 +397,27 @@ func TestDustOnALedgerDoesNotUseUpItsRationAtTheFloor(t *testing.T) {
 						wallet.ok(ours.decide(false, fresh...))
 					}
 				}
+				for _, n := range notaries {
+					n.tell(c.leader(), &protocol.Echo{Answer: true})
+				}
 				c.pass(space.ReadEvery)
 			}
-			c.pass(due.Sub(c.now) - time.Second)
-			for ids := []protocol.CommitteeID{ours.ID()}; c.now < last.Add(2*time.Second); answer() {
+			tell := func() {
+				ids := []protocol.CommitteeID{ours.ID()}
 				for i, says := range []int{left, left, left, test.lie} {
-					notaries[i].tell(c.leader(), &protocol.Shortage{Short: true, AtFloor: true, Closed: ids, Rationed: ids, Ration: says})
+					for _, h := range c.allBut(nil) {
+						notaries[i].tell(h, &protocol.Shortage{Short: true, AtFloor: true, Closed: ids, Rationed: ids, Ration: says})
+					}
 				}
+			}
+			c.pass(due.Sub(c.now) - time.Second)
+			if test.fault != nil {
+				tell()
+				c.pass(space.ReadEvery)
+				test.fault(c)
+			}
+			for ; c.now < last.Add(2*time.Second); answer() {
+				tell()
 			}
 			t.Logf("%d of the ration are left", left)
 			for _, p := range wanted {

@@ -73,13 +73,17 @@ func (n *Notary) tellWallets(rationed []protocol.CommitteeID) {
 
 // tellLedgers is for members with space too. A faulty one may say something else, and ledgers must not go on locking what we will not decide.
 func (n *Notary) tellLedgers(closed, rationed []protocol.CommitteeID) {
-	for _, leader := range n.ledgers.Leaders() {
+	replicas := n.ledgers.Leaders()
+	if len(rationed) > 0 {
+		replicas = n.ledgers.Replicas() // The next leader must know before it asks.
+	}
+	for _, replica := range replicas {
 		m := n.gauge.Shortage()
 		m.Closed, m.Rationed = closed, rationed
 		if len(rationed) > 0 {
-			m.Ration = n.ration.Left(n.network, leader)
+			m.Ration = n.ration.Left(n.network, replica)
 		}
-		n.out.Send(leader, m)
+		n.out.Send(replica, m)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/internal/node"
 	"example.com/relay/internal/space"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -172,5 +173,25 @@ func TestAWalletIsToldWhatIsLeftOfItsRation(t *testing.T) {
 	}
 	if len(left) != len(c.names) || share != ration/2 || executed != share || left["n2"] != 0 {
 		t.Errorf("of a share of %d, %d executed, and it is then told %v", share, executed, left)
+	}
+}
+
+// Any replica may be the next to lead, and would otherwise ask about all the dust before it was told.
+func TestEveryReplicaIsToldOfTheRationEvenWithNoLeader(t *testing.T) {
+	c := newShortCommittee(t, 0, 1)
+	c.addLedger("Y", 3)
+	c.send("Y0", "n2", &protocol.WatchVerdicts{Term: 1})
+	c.pass(time.Second)
+	c.members[2].inbox = append(c.members[2].inbox, input{"Y0", node.Down{}})
+	c.pass(time.Second)
+	told, tamper := false, c.tamper
+	c.tamper = func(from, to string, message wire.Value) wire.Value {
+		if m, ok := message.(*protocol.Shortage); ok && to == "Y2" && m.Ration > 0 {
+			told = true
+		}
+		return tamper(from, to, message)
+	}
+	if c.pass(time.Second); !told {
+		t.Error("a follower is not told")
 	}
 }

@@ -1,6 +1,7 @@
 package space
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -34,23 +35,32 @@ func (g *Gauge) Shortage() *protocol.Shortage {
 type Shortages struct {
 	readings int
 	reports  map[string]report
+	rations  map[string]*rationWord
 	asked    map[string]int // When the first echo left that each has yet to answer.
 }
 
 type report struct {
-	level    Level
-	closed   []protocol.CommitteeID
-	rationed []protocol.CommitteeID
-	heard    int
+	level  Level
+	closed []protocol.CommitteeID
+	heard  int
+}
+
+// A rationWord ages only while its notary answers echoes. One that is paused has not said that it has space.
+type rationWord struct {
+	committees []protocol.CommitteeID
+	left, age  int
 }
 
 // Hear takes a peer's word.
 func (s *Shortages) Hear(from string, m *protocol.Shortage) {
 	if s.reports == nil {
-		s.reports = map[string]report{}
+		s.reports, s.rations = map[string]report{}, map[string]*rationWord{}
 	}
 	r := report{closed: slices.Clone(m.Closed[:min(len(m.Closed), maxClosed)]), heard: s.readings}
-	r.rationed = slices.Clone(m.Rationed[:min(len(m.Rationed), maxClosed)])
+	delete(s.rations, from)
+	if len(m.Rationed) > 0 {
+		s.rations[from] = &rationWord{committees: slices.Clone(m.Rationed[:min(len(m.Rationed), maxClosed)]), left: m.Ration}
+	}
 	if m.AtFloor {
 		r.level = AtFloor
 	} else if m.Short {
@@ -67,6 +77,14 @@ func (s *Shortages) Age() {
 			delete(s.reports, name)
 		}
 	}
+	for name, r := range s.rations {
+		if _, waiting := s.asked[name]; !waiting {
+			r.age++
+		}
+		if r.age > lastsFor {
+			delete(s.rations, name)
+		}
+	}
 }
 
 // Level is what a peer has lately said. One that has space says nothing, and nor does one that is down.
@@ -80,10 +98,22 @@ func (s *Shortages) Worst(peers []string) (worst Level) {
 	return worst
 }
 
-// Rations reports whether a notary has lately said that it rations a committee's verdicts.
+// Rations reports whether a notary has said that it rations a committee's verdicts.
 func (s *Shortages) Rations(notary string, id protocol.CommitteeID) bool {
-	return slices.Contains(s.reports[notary].rationed, id)
+	r := s.rations[notary]
+	return r != nil && slices.Contains(r.committees, id)
 }
+
+// Left is what a notary last said was left of our ration.
+func (s *Shortages) Left(notary string) int {
+	if r := s.rations[notary]; r != nil {
+		return r.left
+	}
+	return 0
+}
+
+// Rationing names the notaries that ration any committee, in order.
+func (s *Shortages) Rationing() []string { return slices.Sorted(maps.Keys(s.rations)) }
 
 // Any reports whether any peer has lately told of a shortage.
 func (s *Shortages) Any() bool { return len(s.reports) > 0 }

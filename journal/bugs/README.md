@@ -297,5 +297,10 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [484](484-light-room-grows.md) | E | The room for light payments takes a corridor past its limit, and further at each restart | a tester of the fixes | fixed | `TestARestartMakesNoMoreRoomForLightPayments` |
 | [485](485-paid-receiver-and-a-silent-ledger.md) | B | A ledger's outage is blamed on a connector, or is told to the sender as if the receiver had not signed | a tester of the fixes | fixed | `TestStories` |
 | [486](486-drain-with-a-pair-that-left.md) | D | A connector never drains while its file has a pair with a ledger that has left | a tester of the fixes | fixed | `TestADrainingConnectorIsReadyWithoutALedgerThatHasLeft` |
+| [490](490-mended-fork-keeps-lost-key.md) | C | Mending a fork drops a machine's replacement, and leaves its thief's key good | a tester of the operator's tools | fixed | `TestMendingAForkKeepsTheSuccessorOfALostMachine` |
+| [491](491-edit-from-an-older-backup.md) | E | An edit that is signed from a backup two entries old is ignored, and every command succeeds | a tester of the operator's tools | fixed | `TestAReloadFailsIfAnEditWasSignedFromAnOlderBackup` |
+| [492](492-old-revocations-push-out-new.md) | E | Joining an old copy of an entry pushes out later revocations | a tester of the operator's tools | fixed | `TestJoiningAnOldCopyPushesOutNoLaterRevocation` |
+| [493](493-ration-forgotten.md) | D | A pause of the notaries, or a new leader, lets dust use up a ledger's ration | a tester of the ledger | fixed | `TestARationOutlastsAPauseOfTheNotariesAndAChangeOfLeader` |
+| [494](494-ration-unknown-after-a-restart.md) | D | A replica that leads before it has heard of a ration lets dust use that up | a developer of the ledger | **open** | `TestALoneReplicaKeepsToItsRationAfterARestart` |
 
 <!-- lab/bugs/list ends here. -->

@@ -15,6 +15,7 @@ const MaxLedgers = 16
 type Ledgers struct {
 	Network *config.Directory
 	leaders map[string]leader // By ledger.
+	known   map[string]bool   // The ledgers that have ever had one.
 }
 
 type leader struct {
@@ -25,10 +26,10 @@ type leader struct {
 // Watch takes a replica's word that it leads.
 func (l *Ledgers) Watch(from string, term uint64) {
 	if l.leaders == nil {
-		l.leaders = map[string]leader{}
+		l.leaders, l.known = map[string]leader{}, map[string]bool{}
 	}
 	if m := l.Network.Member(from); m != nil && m.Role == config.Replica && term >= l.leaders[m.Ledger].term {
-		l.leaders[m.Ledger] = leader{from, term}
+		l.leaders[m.Ledger], l.known[m.Ledger] = leader{from, term}, true
 	}
 }
 
@@ -45,6 +46,16 @@ func (l *Ledgers) Leaders() (names []string) {
 		names = append(names, leader.name)
 	}
 	slices.Sort(names)
+	return names
+}
+
+// Replicas names all the replicas of the ledgers that have had a leader, in order.
+func (l *Ledgers) Replicas() (names []string) {
+	for _, ledger := range l.Network.Ledgers {
+		if l.known[ledger.ID] {
+			names = append(names, ledger.Replicas...)
+		}
+	}
 	return names
 }
 
