@@ -15,7 +15,7 @@ P18 and the like are in [the list of promises](../lab/check/PROMISES.md). The ro
 | 5 | A lone replica takes a damaged log for a good one. | **Fixed:** [15](bugs/015-damaged-log.md). |
 | 6 | A starting connector misses a claim behind dust, or on a ledger that it has dropped. | **Fixed:** [24](bugs/024-skipped-escrow-never-claimed.md), [210](bugs/210-ledger-dropped-and-disk-lost.md). |
 | 7 | Overload refunds payments that were accepted in time. | **Fixed:** [64](bugs/064-accept-answered-before-sent.md), [65](bugs/065-notary-stamps-late.md). **Open:** [453](bugs/453-starved-blackout.md), in which a starved wallet does not come to the accept at all. |
-| 8 | Any customer can fill the disks, which stops the nodes. | **Fixed:** [350](bugs/350-full-disk-strands-money.md). **Open:** [372](bugs/372-dust-uses-up-a-wallets-ration.md), [444](bugs/444-one-customer-uses-up-the-space.md), in which others' new work is refused instead. |
+| 8 | Any customer can fill the disks, which stops the nodes. | **Fixed:** [350](bugs/350-full-disk-strands-money.md), [372](bugs/372-dust-uses-up-a-wallets-ration.md). **Open:** [444](bugs/444-one-customer-uses-up-the-space.md), in which others' new work is refused instead. |
 | 9 | With one replica down, restarting a second stops the ledger. | **Open:** [312](bugs/312-restart-while-one-is-down.md), whose page shows that no fix is possible for three replicas; [438](bugs/438-five-replicas-one-down.md) for five. |
 | 10 | Faulty notaries spoil honest rounds, beyond the bound on a verdict. | **Fixed:** [30](bugs/030-hidden-locks.md), [32](bugs/032-stolen-fetch.md), [34](bugs/034-late-lock.md). |
 | 11 | A few wallets can take all of a notary's seats. | **Fixed** for two or three wallets: [113](bugs/113-two-wallets-take-every-seat.md), [307](bugs/307-seats-two-at-once.md). **Not settled** for five: no committee retires, and the threat model still lists it. |
@@ -27,13 +27,13 @@ P18 and the like are in [the list of promises](../lab/check/PROMISES.md). The ro
 | 17 | The power cut on 124 cores paid under 99%, and had one unexplained pause. | **Not settled:** we had no such machine. Row 16 is the same test in small. |
 | 18 | A wallet's old disk undoes what customers had confirmed. | **Fixed** for automatic acceptance and paid bills: [56](bugs/056-auto-accept-lost-with-disk.md), [58](bugs/058-paid-bill-swept.md), [59](bugs/059-old-disk-answers.md). **Not settled** for the rest: promises.md still excepts some Open Payments state. |
 | 19 | After a restart, an offer is lost, a refund never ends, or an order that locked nothing is called `refunded`. | **Fixed:** [74](bugs/074-offer-before-consents-are-stored.md), [76](bugs/076-refund-never-ends.md). The third is **no bug:** P18 allows it. |
-| 20 | Griefers tie up a connector, a ledger's room or a wallet's window. | **Fixed:** [105](bugs/105-one-payment-closes-corridor.md), [106](bugs/106-one-lock-funds-a-route.md), [110](bugs/110-four-accounts-fill-window.md), [116](bugs/116-members-fill-due-room.md). **Open:** [320](bugs/320-unfunded-lock-fills-a-smaller-connector.md), [352](bugs/352-members-crowd-out-hops.md), [420](bugs/420-endless-new-accounts.md). |
+| 20 | Griefers tie up a connector, a ledger's room or a wallet's window. | **Fixed:** [105](bugs/105-one-payment-closes-corridor.md), [106](bugs/106-one-lock-funds-a-route.md), [110](bugs/110-four-accounts-fill-window.md), [116](bugs/116-members-fill-due-room.md), [320](bugs/320-unfunded-lock-fills-a-smaller-connector.md). **Open:** [352](bugs/352-members-crowd-out-hops.md), [420](bugs/420-endless-new-accounts.md). |
 | 21 | `relay verify` knows of no revocations. | **Fixed:** [230](bugs/230-verify-ignores-revocations.md). It warns; a thief's receipt still cannot be told from an honest one. |
 | 22 | A stranger's connections delay a wallet's customers. | **Open:** [413](bugs/413-connection-flood.md). |
 | 23 | No tool repairs a committee whose members have all halted. | **Open:** [410](bugs/410-all-members-halted.md). |
 | 24 | `auto` goes universal if every wallet restarts while a connector is down. | **Fixed:** [340](bugs/340-auto-forgets-atomic-route.md). |
 | 25 | The threat model's lesser delays. | **Fixed:** [411](bugs/411-bars-used-up.md). **Open:** [417](bugs/417-room-for-votes.md), [418](bugs/418-receiver-frames-connector.md), [419](bugs/419-later-connector-spoils-consent.md). The others are **no bug:** P51 leaves out hundreds of members, P46 allows a withheld vote, and a refund under dust [kept its 2 s](known-gaps.md#a-notary-that-leaves-a-verdict-out). |
-| 26 | `storm` and `grief` had failed, and protocol 2 had had no soak. | **Not settled:** none was run again. |
+| 26 | `storm` and `grief` had failed, and protocol 2 had had no soak. | `storm` fails on eight cores, with late refunds, as it did at ccfae1d. **Open:** [453](bugs/453-starved-blackout.md). `grief` and the soak are **not settled:** neither was run again. |
 | 27 | The documents excused a starved node from the times for a failover, a detour and a signature. | The detour and the signature are **fixed:** [5](bugs/005-strained-node-ignores-cut.md), [64](bugs/064-accept-answered-before-sent.md), [65](bugs/065-notary-stamps-late.md), and promises.md has no such excuse. The failover is **not settled:** ledger.md still puts it outside promise 2 once a replica waits 8 ms for a CPU, as P39 does. |
 | 28 | The bound on a verdict gained conditions after tests had failed. | Withheld blocks are **fixed,** and no longer excepted: [32](bugs/032-stolen-fetch.md). promises.md still asks for "prompt touch", and its "within 2 s" links to conditions: a processor each, and a handful of attackers. The first of those is **open:** [414](bugs/414-flood-on-two-cores.md). |
 | 29 | A split universal payment "may fall on a blameless connector". | **No bug.** promises.md says so only of delays beyond the published bounds. The known losses within them are fixed. |
@@ -62,8 +62,8 @@ P18 and the like are in [the list of promises](../lab/check/PROMISES.md). The ro
 
 ## The runs
 
-**No run split an atomic payment, lost a confirmed change or broke a rule of money, but every run of real processes failed.** Each had about 470 processes on a few cores of one busy machine, so they say little about a machine that is large enough.
-`amnesia` and `peak.py` ran on 81d4b05, and the others on 1365c52.
+**No run split an atomic payment, lost a confirmed change or broke a rule of money, but every run of real processes that was judged failed.** Each had about 470 processes on a few cores of one busy machine, so they say little about a machine that is large enough.
+`amnesia` and `peak.py` ran on 81d4b05, and the others on 1365c52 unless the table says otherwise.
 
 | Row | Run | Cores | Paid | Result |
 |---|---|---|---|---|
@@ -72,7 +72,11 @@ P18 and the like are in [the list of promises](../lab/check/PROMISES.md). The ro
 | 15 | `meridian`, seed 17, 3 million an hour for 15 s | 3 | 8% | **Failed** its marks, and 1 `timely_unpaid` |
 | 15 | The same | 3 | 9% | **Failed** its marks, with no breach |
 | 16 | `amnesia`, from `meridian` with seed 1 at 150,000 an hour for 150 s | 8 | 93% | **Failed** one mark, with no breach |
+| 26 | `storm`, seed 1315, at its full 2 million an hour | 8 | 88% of the honest | **Failed** its marks, and 82,607 `held_too_long` |
+| 26 | The same | 8 | 92% of the honest | **Failed** its marks, and 65,233 `held_too_long` |
+| 26 | The same, on ccfae1d | 8 | 91% of the honest | **Failed** its marks, and 63,666 `held_too_long` |
 | 51 | `flood`, seed 13201, at a quarter of its rate: 500,000 an hour | 8 | 95% | **Failed** its marks, 2,284 `held_too_long`, 62 `refund_late` and 1 `attack_missed` |
+| 51 | The same, with seed 13202 | 8 | | Not judged. We stopped it after 25 s, to free the cores for `storm`. |
 | 44 | `relay-lab sim --flood --seed 13201 --seeds 9` | 3 | | Passed |
 
 **`peak.py`.** The one `busy` that we read in each run was a batch that a starved wallet had shed, which is bug [209](bugs/209-starved-wallet-sheds-quiet-customers.md). The stalls all came while the nodes were being killed and started again in the blackout.
@@ -82,6 +86,9 @@ We judged the second record again with the stalls taken out, and no other rule f
 
 **`amnesia`.** From 110 s it paid 96.8%, where the mark asks for 99.5%. The power cut should have ended at 102.5 s, but starting the nodes took until 112.5 s. Of the 53 unpaid, 51 were ordered before 113 s, and the last before 116 s.
 The run that first failed also had slower commits and some slow receivers, which this one lacked.
+
+**`storm`.** Its 20,000 deadlines fall in one second. On the four hubs, the last refunds came 18 and 14 s after theirs. In the second run the cores were under 10% idle before the storm, and 1 to 2% during it.
+So the machine was full, with no fault and no attacker. We did not trace it further, or try a lower rate.
 
 **`flood`.** The attackers do not slow down with the rate. In seed 13201, the late refunds were the hops of some 30 payments, up to about 4.5 s after their deadlines, and all came while two notaries flooded. Ten notaries shared the cores with everybody else, as in bug [414](bugs/414-flood-on-two-cores.md).
 The escrows that were held too long were all on the attacked ledger, while everybody attacked at once. The flooding connector's own dust was 1,945 of them, up to 36 s late, which P45 leaves out. The other 339 were tiny escrows of the honest connector that the attackers paid through, up to 8 s late.

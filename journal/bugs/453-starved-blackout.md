@@ -18,6 +18,7 @@ In the first two runs, the unpaid payments were offered in their last second. Th
 In the third, the offers were read 7 to 13 s after their hops were locked, and the accepts left 41 ms before, and 0.4 and 3.4 s after, their deadlines. We could not tell how much of that was the wallet's and how much the driver's.
 Runs that were starved yet more had [up to 44 unpaid](../known-gaps.md#overload-and-connectors-money). In the three that were read, the wallet had not answered the accept.
 That needs no power cut: in [one overloaded run](../old-record.md#the-runs) with no fault, a wallet left an accept unanswered for 4.5 s.
+Nor do late escrows: on the same eight cores, the 20,000 deadlines of `storm` were refunded up to 18 s late, and ccfae1d fails that run too.
 
 **Promises broken.** P9 and P12: money is free within seconds of a deadline, once the faults have ended.
 
