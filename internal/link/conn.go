@@ -48,6 +48,8 @@ type conn struct {
 	waiting atomic.Int64  // The weight of what has been read and not yet handled.
 	handled chan struct{} // Says that this is back within the window.
 
+	wrote, answered atomic.Bool // Since followName last looked. An answer undoes wrote.
+
 	mu           sync.Mutex
 	socket       net.Conn        // Nil until the handshake is done.
 	fd           syscall.RawConn // Of that socket.
@@ -143,6 +145,8 @@ func (c *conn) read(socket net.Conn) error {
 		if err != nil {
 			return err
 		}
+		c.wrote.Store(false)
+		c.answered.Store(true)
 		buf = buf[:len(buf)+n]
 		e, extra, rest, err := c.split(buf)
 		if err != nil {
@@ -225,6 +229,7 @@ func (c *conn) drain() {
 		batch := c.queue
 		c.queue = c.spare
 		c.mu.Unlock()
+		c.wrote.Store(true)
 		err := c.socket.SetWriteDeadline(time.Now().Add(writeTimeout))
 		if err == nil {
 			_, err = c.socket.Write(batch)

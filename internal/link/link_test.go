@@ -8,11 +8,13 @@ import (
 	"io"
 	"maps"
 	"net"
+	"net/netip"
 	"os"
 	"reflect"
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -139,6 +141,41 @@ func TestASuccessorsCallEndsTheLinkThatWeDialledToAHungProcess(t *testing.T) {
 	server.expect("client", &protocol.Hello{})
 	server.send("client", &protocol.Leading{Term: 2})
 	successor.expect("server", &protocol.Leading{Term: 2})
+}
+
+func TestALinkToASilentPeerEndsOnceItsNameLeadsElsewhere(t *testing.T) {
+	d := directory(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, port, _ := net.SplitHostPort(listener.Addr().String())
+	d.Member("server").Address = "localhost:" + port
+	hung, client := start(t, "server", d, false), start(t, "client", d, false)
+	context.AfterFunc(hung.ctx, func() { listener.Close() })
+	go hung.listen(listener)
+	// The name is as before, then cannot be looked up, and then has moved.
+	var looks atomic.Int32
+	client.lookUp = func(context.Context, string, string) ([]netip.Addr, error) {
+		switch looks.Add(1) {
+		case 1:
+			return []netip.Addr{netip.MustParseAddr("::ffff:127.0.0.1")}, nil
+		case 2:
+			return nil, io.EOF
+		}
+		return []netip.Addr{netip.MustParseAddr("192.0.2.1")}, nil
+	}
+	client.send("server", &protocol.Hello{})
+	hung.expect("client", &protocol.Hello{})
+	for began := time.Now(); client.Linked(key("server").Public()); time.Sleep(lookEvery / 5) {
+		if client.send("server", &protocol.Hello{}); time.Since(began) > time.Minute {
+			t.Fatal("the link stands")
+		}
+	}
+	client.expect("server", Down{})
+	if n := looks.Load(); n < 3 {
+		t.Errorf("it ended after %d looks", n)
+	}
 }
 
 func TestARestartIsReportedBeforeWhatFollowsIt(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"runtime"
 	"slices"
 	"sync"
@@ -59,6 +60,7 @@ type Mesh struct {
 	Introduce func(context.Context, *protocol.Entry)
 
 	ctx       context.Context
+	lookUp    func(ctx context.Context, network, host string) ([]netip.Addr, error)
 	own       atomic.Pointer[credentials]
 	role      config.Role // Of its own member,
 	ledger    string      // and that member's, if it is a replica or a wallet.
@@ -136,6 +138,7 @@ func (e Event) Split(yield func(Event) bool) {
 func New(ctx context.Context, key protocol.PrivateKey, directory *config.Directory) (*Mesh, error) {
 	own, err := newCredentials(key, directory)
 	m := &Mesh{ctx: ctx, urgent: make(chan Event, 1024), events: make(chan Event, 64), peers: map[string]*peer{}}
+	m.lookUp = net.DefaultResolver.LookupNetIP
 	m.rate = flow.Limit{PerSecond: peerRate(runtime.GOMAXPROCS(0)), Burst: peerBurst}
 	m.own.Store(own)
 	m.directory.Store(directory)

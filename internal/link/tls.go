@@ -209,6 +209,7 @@ func (c *conn) dial(want *config.Member, pause time.Duration) {
 		var socket net.Conn
 		if socket, err = c.greet(raw, want); err == nil {
 			go c.serve(socket, raw)
+			go c.followName(want.Address, raw.RemoteAddr().(*net.TCPAddr).AddrPort().Addr())
 			return
 		}
 		raw.Close()

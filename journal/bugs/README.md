@@ -284,6 +284,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [455](455-successor-unheard.md) | A | A hung node's successor on another machine gets no answers, and a connector loses money | a tester of the fix of bug 368 | fixed | `TestASuccessorsCallEndsTheLinkThatWeDialledToAHungProcess` |
 | [456](456-operators-command-bears-out-a-clock.md) | A | An operator's command makes a lone replica believe its machine's wrong clock, and a connector loses money | a tester of the fix of bug 430 | fixed | `TestAnOperatorsCommandDoesNotBearOutALoneReplicasBadClock` |
 | [457](457-lost-disk-and-a-pause.md) | D | If one replica has lost its disk and both others pause for 2 s, the ledger waits for an operator | a tester of the fix of bug 433 | **open** | `TestALedgerOutlivesALostDiskAndAPauseOfTheOthers` |
+| [458](458-name-of-a-hung-peer-moves.md) | A | Callers stay linked to a hung node whose host name now leads to its successor, and a standby misses its claim | a tester of the fix of bug 455 | fixed | `TestALinkToASilentPeerEndsOnceItsNameLeadsElsewhere` |
 | [460](460-upgrade-rewrites-history-after-a-theft.md) | B | The upgrade rewrites a receiver's history if a wallet's key was ever reported stolen | a tester of the clients | fixed | `TestWhatAnEarlierReleaseListedStandsDespiteATheft` |
 | [461](461-own-payment-lost-for-named-accounts.md) | B | Bug 330 was fixed only for numbered accounts | a tester of the clients | fixed | `TestAPaymentBetweenOurCustomersOutlastsOurKeysGrant` |
 | [462](462-saved-listing-under-an-old-key.md) | B | Bug 340 comes back if the connector changed its key just before the outage | a tester of the clients | fixed | `TestASavedListingOutlastsAChangeOfKey` |
