@@ -2,23 +2,29 @@
 
 **Problem.** [Over a hundred bugs](bugs/README.md) were fixed with no regard to speed. We had to know what that cost.
 
-**Result.** On one machine nothing changed that we could measure. Across continents a payment is a fifth slower, and `world` now misses its mark for speed.
+**Result.** On one machine a payment takes a tenth more CPU, and some 10 ms longer. Across continents it is a quarter slower, and `world` now misses its marks for speed.
 A universal payment of six hops can lock its money for 41 s, where it was under 30. We did no work to win any of this back.
 
-| Median, and range, of three runs | ccfae1d | e4e4e4f |
+| Median, and range, of three runs | ccfae1d | 7de372b |
 |---|---|---|
-| `meridian`: CPU for each payment, ms | 19.3 (19.2–20.7) | 19.9 (19.1–20.3) |
-| `meridian`: p50, ms | 23.6 (22.6–25.5) | 24.3 (23.9–24.8) |
-| `meridian`: p99, ms | 48 (42–59) | 51 (50–52) |
-| `world`: p50, ms | 557 (537–557) | **668** (658–669) |
-| `world`: p99, ms | 1,180 (1,176–1,181) | **1,480** (1,464–1,486) |
-| `world`: its marks | met | **missed** |
+| `meridian`: CPU for each payment, ms | 23.5 (21.4–23.7) | 26.0 (25.1–26.0) |
+| `meridian`: p50, ms | 34 (29–40) | 48 (38–63) |
+| `meridian`: p99, ms | 65 (62–111) | 152 (92–248) |
+| `grief`: paid | 77.7% | 77.7% |
+| `grief`: p50, ms | 31 (31–31) | 44 (39–48) |
+| `grief`: p99, ms | 66 (64–73) | 127 (90–384) |
+| `world`: p50, ms | 546 (544–548) | **695** (689–914) |
+| `world`: p99, ms | 1,150 (1,145–1,169) | **1,529** (1,522–1,705) |
+| Marks | all met | met, but for **`world`'s two for speed** |
 
-The two commits ran by turns on a quiet machine of 32 cores, at 2 million payments an hour: `meridian` for 20 s on seed 9601, and `world` for 15 s on seed 9602. No run had a breach, and each pair paid the same payments.
+The two commits ran by turns on a virtual machine of 32 cores, at 2 million payments an hour on seed 9701: `meridian` for 20 s, `grief` for 60 s and `world` for 15 s. No run had a breach.
+The host was busy during two of the newer commit's runs and one of the older's, so the upper ends overstate the cost. In the quietest run of each, `meridian`'s p50 was 29 and 38 ms, and its p99 62 and 92 ms.
+
+At e4e4e4f, before [bug 52](bugs/052-history-rewritten.md)'s fix added a ledger command to every incoming payment, `meridian` was as quick as at ccfae1d, and `world` had a p50 of 668 ms.
 We did not trace `world`'s delay. The likely part is [bug 74](bugs/074-offer-before-consents-are-stored.md)'s fix, which shows an offer one commit later. The highest rate was not measured again.
 
 With two of seven notaries lying, `world-seven` at 150,000 an hour had a p99 of 2,627 ms against 1,696, in one run each on eight cores, and missed its mark.
-That was not traced either. The guess is that a liar now gets its turns back sooner, since [bug 220](bugs/220-cheat-gets-no-turn.md)'s fix.
+That is [bug 291](bugs/291-far-liars-get-turns.md).
 
 ## Longer locks
 
@@ -39,12 +45,18 @@ Each bug's page has its own cost. These are the ones that an operator will meet.
 | A notary is unready until nearly all the directory's notaries have answered it. | 27 |
 | A lone replica waits after its clock leaps. | 92, 206 |
 | A wallet whose clock is over a minute ahead has its orders refused. | 39 |
-| Standbys and restarted connectors link to every ledger. On three cores, 30 of `meridian`'s connectors took 17.7 s to restart, against 4.2 s, and all 300 took over 150 s, against 54 s (one run each). | 210, 260 |
+| A standby links to every ledger. A connector that has lost both its file and its disk must be reachable by its ledgers. | 260, 363 |
+| If one replica is down or empty and all the others pause for 2 s, the ledger waits. | 286, 433 |
+| A disk's last 1.5 GiB are not used for new work. | 350 |
+| Wallets that restart on a starved machine pay about a third as much of a burst, and call the rest `busy`. | 109 |
+| A restore has one more step, and cursors then jump far ahead. | 398 |
 | A wallet needs `private_wallets` to reach other wallets at private addresses. | 83 |
 | A change of a wallet's token ends its Open Payments grants. | 245 |
 | A bill at a wallet of the earlier release cannot be quoted for. | 7 |
 
 ## Formats
 
-Data folders of ccfae1d are still read, and replicas can be upgraded one at a time. Messages have only gained fields at their ends: `Request`, and the replicas' `Raft`, `Survey`, `Standing` and `Fetch`.
-A replica has new small files beside its log, and a notary's store has a new table. A wallet keeps its customers' choices on its ledger, and `webhooks.json` is format 2.
+Data folders of ccfae1d are still read, and nodes can be upgraded one at a time. Messages have only gained fields at their ends, and there is one new one, `Shortage`.
+**Some upgrades cannot be undone.** Once all its replicas are upgraded, a ledger writes entries that earlier releases refuse by name (115). A wallet's folder is refused by them likewise (362).
+
+A replica, a connector and a wallet each have new small files, and a notary's store has a new table. A wallet keeps its customers' choices, and a record of each incoming payment, on its ledger. Webhooks' IDs have a new form (280).
