@@ -49,7 +49,8 @@ type leapDoubt struct {
 	parties, others map[string]protocol.Instant
 	// How long the wallet and each connector count against the leap if they are silent.
 	awaited  map[string]time.Duration
-	disputed bool // Callers have answered, and did not bear it out.
+	standbys map[string]string // By connector: the watcher of its account.
+	disputed bool              // Callers have answered, and did not bear it out.
 }
 
 // trustsClock reports whether a replica that has applied its whole log may lead with its clock as it is.
@@ -99,6 +100,7 @@ func (r *Replica) tickLeap(passed time.Duration) {
 	}
 	if d.awaited == nil {
 		d.awaited = r.awaitedParties()
+		d.standbys = r.standbysOf(d.awaited)
 	}
 	due := d.lasted%pollTime == 0
 	d.reached = d.count()
@@ -141,13 +143,33 @@ func (r *Replica) awaitedParties() map[string]time.Duration {
 	return awaited
 }
 
+// standbysOf names the watcher of each party's account, if it has one.
+func (r *Replica) standbysOf(parties map[string]time.Duration) map[string]string {
+	standbys := map[string]string{}
+	for name := range parties {
+		if holders := r.book.Holders(name); holders != nil {
+			if watcher := r.directory.Identified(holders.Watcher); watcher != nil {
+				standbys[name] = watcher.Name
+			}
+		}
+	}
+	return standbys
+}
+
 // count returns the latest time that most of the callers' clocks have reached. A party that may yet answer has reached none.
+// A standby speaks for a connector that stays silent, but does not cut the wait short: it may share the replica's clock.
 // Any member may call, so the others count only if none of the ledger's own parties has answered.
 func (d *leapDoubt) count() protocol.Instant {
 	clocks := slices.Collect(maps.Values(d.parties))
 	for name, patience := range d.awaited {
-		if _, answered := d.parties[name]; !answered && d.lasted < patience {
+		_, answered := d.parties[name]
+		standbyClock, standbyAnswered := d.others[d.standbys[name]]
+		switch {
+		case answered:
+		case d.lasted < patience:
 			clocks = append(clocks, 0)
+		case standbyAnswered:
+			clocks = append(clocks, standbyClock)
 		}
 	}
 	if len(clocks) == 0 {

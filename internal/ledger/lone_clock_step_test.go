@@ -289,3 +289,20 @@ func TestALoneReplicaIsNotHeldUpByItsOnlyConnectorsClock(t *testing.T) {
 	t.Parallel()
 	startWithASlowConnector(t, 24*time.Hour)
 }
+
+// The wallet shares the replica's wrong clock, and the connector stays down for longer than it is waited for.
+func TestALoneReplicaHearsAStandbyInPlaceOfItsConnector(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0).up()
+	h, p := c.leader(), escrow(protocol.Universal, slot("1", "held"), "carol", c.now.Add(time.Hour))
+	c.member("wallet").ok(p)
+	standby := c.member("standby")
+	standby.ok(&protocol.GetBalance{Account: "carol"})
+	h.skew, c.hosts["wallet"].skew = 24*time.Hour, 24*time.Hour
+	c.restart(h, h.disk)
+	if c.until(2*time.Minute, func() bool { return c.leader() != nil }) {
+		t.Fatal("it leads with the wrong time")
+	}
+	h.skew, c.hosts["wallet"].skew = 0, 0
+	standby.ok(claim(p))
+}
