@@ -378,6 +378,15 @@ func TestTwoReplicasThatAreCutOffAndStartedFromCopiesDoNotMakeASecondLedger(t *t
 // Only the third replica knew of the successors, and it has lost its disk.
 func TestTwoFrozenReplicasDoNotTakeTheWordOfAnEmptyThird(t *testing.T) {
 	t.Parallel()
+	thawBesideAThirdThatForgot(t, func(third *host) { third.disk = memdisk.New() })
+}
+
+func TestTwoFrozenReplicasDoNotTakeTheWordOfAThirdThatLostItsIncarnations(t *testing.T) {
+	t.Parallel()
+	thawBesideAThirdThatForgot(t, func(third *host) { must(t, third.disk.Remove("/data/replica/incarnations")) })
+}
+
+func thawBesideAThirdThatForgot(t *testing.T, forget func(third *host)) {
 	c := newCluster(t, 3, 0).up()
 	c.pay(1)
 	c.pass(time.Second)
@@ -389,7 +398,7 @@ func TestTwoFrozenReplicasDoNotTakeTheWordOfAnEmptyThird(t *testing.T) {
 	newA, newB := a.disk, b.disk
 
 	c.isolate(oldA, oldB)
-	third.disk = memdisk.New()
+	forget(third)
 	for range 2 {
 		c.restart(third, third.disk)
 		c.wantWaiting(replication.ErrPaused, a, b)

@@ -303,5 +303,9 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [492](492-old-revocations-push-out-new.md) | E | Joining an old copy of an entry pushes out later revocations | a tester of the operator's tools | fixed | `TestJoiningAnOldCopyPushesOutNoLaterRevocation` |
 | [493](493-ration-forgotten.md) | D | A pause of the notaries, or a new leader, lets dust use up a ledger's ration | a tester of the ledger | fixed | `TestARationOutlastsAPauseOfTheNotariesAndAChangeOfLeader` |
 | [494](494-ration-unknown-after-a-restart.md) | D | A replica that leads before it has heard of a ration lets dust use that up | a developer of the ledger | **open** | `TestALoneReplicaKeepsToItsRationAfterARestart` |
+| [500](500-standby-has-no-say.md) | A | A standby has no say on a lone replica's clock, so a connector that is down for a minute loses money | a tester of the fix of bug 456 | fixed | `TestALoneReplicaHearsAStandbyInPlaceOfItsConnector` |
+| [501](501-third-lost-its-incarnations.md) | A | Two frozen replicas believe a third that has lost only its incarnations, and a confirmed transfer is lost | a tester of the fix of bug 433 | fixed | `TestTwoFrozenReplicasDoNotTakeTheWordOfAThirdThatLostItsIncarnations` |
+| [502](502-second-upgrade-stops.md) | D | An upgrade that is undone, and made again after a disk was replaced, stops the ledger | a tester of the ledger | fixed | `TestAnUpgradeThatWasUndoneCanBeMadeAgainWithANewDisk` |
+| [503](503-second-upgrade-without-founders.md) | A | After an upgrade that was undone and made again, a new disk lacks founders until it restarts | a tester of the ledger | fixed | `TestANewDiskTakesFoundersInASecondUpgrade` |
 
 <!-- lab/bugs/list ends here. -->

@@ -80,6 +80,7 @@ type Group struct {
 	waking       *waking // Nil unless the process was paused, and may have been replaced.
 	copy         *copying
 	lineage      Lineage
+	dated        bool          // This process has taken an incarnation by its clock.
 	keptKeys     protocol.Hash // Keys, as a restart would find them.
 	founding     bool          // A job is writing the founders.
 	doubt        error
@@ -101,6 +102,7 @@ type peer struct {
 	clock
 	spokeTick int              // When a message of raft's last came from it.
 	spokeAs   uint64           // The incarnation that sent it.
+	founders  []uint64         // Those that it has reported, while this replica had none.
 	format    uint64           // What that said it can read, or zero if its link has since ended.
 	emptyTick int              // When it was last sent an append with no entries.
 	counted   uint64           // The last entry that it acknowledged before that was committed.

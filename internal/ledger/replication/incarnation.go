@@ -3,6 +3,7 @@ package replication
 import (
 	"errors"
 	"fmt"
+	"math"
 )
 
 // The restart rule takes it that a replica's earlier process has ended. It may only be frozen, and would thaw
@@ -38,6 +39,15 @@ func (g *Group) confirmedSlot() uint64 { return uint64(len(g.Replicas)) + 1 }
 // supersede takes an incarnation beyond another. Its lower half is random, since two processes may do so at once.
 func (g *Group) supersede(earlier uint64) {
 	g.Log.RaiseIncarnation(g.id, (earlier>>32+1)<<32|uint64(uint32(g.life)))
+}
+
+// dateIncarnation takes one whose upper half is at least the time in seconds. A peer of an earlier release cannot say which
+// incarnations its disk has from an upgrade that was undone. A replica starts less than once a second, so this is beyond them.
+func (g *Group) dateIncarnation() {
+	const latest = math.MaxUint32 - 1<<24 // However wrong the clock, there is room for later starts.
+	seconds := uint64(min(max(g.now.Time().Unix(), 0), latest))
+	g.supersede(max(g.incarnation(), seconds<<32))
+	g.dated = true
 }
 
 // superseded reports whether an incarnation of a peer is one that no longer counts.

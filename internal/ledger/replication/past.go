@@ -165,6 +165,21 @@ func (g *Group) askFounders() {
 	}
 }
 
+// inheritFounders is for when every peer has founders from an upgrade that was undone, so that none will take new ones.
+// It takes them all, as a restart would. Each peer was in raft when it answered, so they are of this history.
+func (g *Group) inheritFounders(from *peer, theirs []uint64) {
+	from.founders = theirs
+	founders := []uint64{g.life}
+	for _, p := range g.peers {
+		if len(p.founders) == 0 {
+			return
+		}
+		founders = append(founders, p.founders...)
+	}
+	slices.Sort(founders)
+	g.keepFounders(slices.Compact(founders))
+}
+
 // markFilled lets the disk be vouched for, once all that it has copied is synced.
 func (g *Group) markFilled() {
 	g.afterSync(func() {

@@ -121,6 +121,8 @@ func (g *Group) hearStanding(p *peer, m *Standing) {
 		g.hearWaking(p, m)
 	case g.lacksFounders() && slices.Contains(m.Founders, g.life):
 		g.keepFounders(m.Founders)
+	case g.lacksFounders() && m.Sure && m.Genesis == g.Genesis:
+		g.inheritFounders(p, m.Founders)
 	case g.survey == nil || m.Nonce != g.survey.nonce || p.standing != nil:
 	case m.Genesis == g.Genesis:
 		g.countStanding(p, m)
@@ -202,6 +204,11 @@ func (g *Group) concludeSurvey() {
 	}
 	// A peer of an earlier release may have founders from an upgrade that was undone, which it cannot report.
 	earlier := slices.ContainsFunc(g.peers, func(p *peer) bool { return p.standing.Keys == noKeys })
+	if earlier && !g.dated {
+		g.dateIncarnation()
+		g.askAll(nil)
+		return
+	}
 	if len(g.Founders) == 0 && len(g.peers) > 0 && !earlier {
 		g.takeFounders()
 		return

@@ -25,7 +25,7 @@ const (
 // ErrPaused keeps out a process that may have been replaced, until the silent peer is back or its operator has acted.
 var ErrPaused = errors.New("it was paused, and so was every peer that answers: if it has not been started elsewhere meanwhile, restart it with --vouch")
 
-// ErrPeersPaused keeps out an empty disk, which would otherwise make a ledger with processes that may have been replaced.
+// ErrPeersPaused keeps out a disk that is empty or has lost its incarnations, which would otherwise make a ledger with processes that may have been replaced.
 var ErrPeersPaused = errors.New("a majority of the replicas were paused, and this disk is too new to know whether they have been replaced: see what they say")
 
 // ErrRival keeps a process from finishing a start that it began before another's, for as long as that one runs.
@@ -82,7 +82,7 @@ func (g *Group) hearWaking(p *peer, m *Standing) {
 		g.leave()
 		g.hesitate(ErrSuperseded)
 		return
-	case !starting && known == 0 && m.Unfilled:
+	case !starting && known == 0 && m.mayHaveForgotten():
 		return // It would have forgotten a successor too.
 	case g.surveysAll() && known != g.incarnation() && !g.lineage.accountsFor(m.Heard):
 		// A higher incarnation alone may be an earlier process's, which an old disk has forgotten.
@@ -103,6 +103,10 @@ func (g *Group) hearWaking(p *peer, m *Standing) {
 	}
 }
 
+// mayHaveForgotten reports whether a disk that knows no incarnation of a peer may once have. One that has founders
+// has been through a survey with incarnations. One that is filled and has none is as an earlier release left it.
+func (p Past) mayHaveForgotten() bool { return p.Unfilled || len(p.Founders) > 0 }
+
 // amongPaused reports whether a majority wait to hear that they were not replaced, and this disk cannot tell them.
 // If it filled itself from them and joined raft, they would take its word.
 func (g *Group) amongPaused() bool {
@@ -112,7 +116,7 @@ func (g *Group) amongPaused() bool {
 			paused++
 		}
 	}
-	return g.Unfilled && 2*paused > len(g.Replicas)
+	return g.mayHaveForgotten() && 2*paused > len(g.Replicas)
 }
 
 // heard is the incarnation of a peer that has lately spoken in raft, or zero.
