@@ -15,3 +15,5 @@
 **What it costs.** Nothing in ordinary use. If a lone replica's time is put back between an escrow and its record, that escrow is handed back, or is shown as a transfer if it has executed. That needs a wallet that also stopped between the two.
 
 **The tests.** The test fails without the fix. The tester's case was rerun once on real processes, and showed a transfer from the thief.
+
+**A sibling.** See [bug 521](521-mark-older-than-escrow.md).

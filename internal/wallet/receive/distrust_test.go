@@ -51,3 +51,20 @@ func TestOnlyAMarkedEscrowIsTakenUnderADistrustedCommittee(t *testing.T) {
 		}
 	}
 }
+
+// A thief of our key can leave a mark before the key is revoked, and make the escrow afterwards.
+func TestAMarkThatIsOlderThanItsEscrowProvesNothing(t *testing.T) {
+	for marked, want := range map[protocol.Instant]int{clock - 1: 0, clock: 1, clock + 1: 1} {
+		c, e := newCounter(t), lastHop(madeUp("0"))
+		e.PreparedAt = clock
+		c.slots[protocol.Slot{Payer: e.Payee, Key: protocol.Digest("trusted", &e.ID)}] = &protocol.Escrow{State: protocol.Voided, SettledAt: marked}
+		c.distrust()
+		c.Market.Record([]protocol.Charter{*wallettest.Charter(clock.Add(time.Hour))})
+		c.seenAll = false
+		c.Show(e)
+		c.SeenAll()
+		if offers := len(c.Offers("")); offers != want {
+			t.Errorf("marked %v after the escrow was prepared, it makes %d offers", marked.Sub(clock), offers)
+		}
+	}
+}

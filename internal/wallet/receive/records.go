@@ -174,7 +174,7 @@ func (r *Receiver) canAnswer(terms *protocol.Terms) bool {
 }
 
 // findMark passes on an escrow's record. Releases that kept none marked the offers
-// whose committees they had ceased to trust, and such a mark will do in its place.
+// whose committees they had ceased to trust, and such a mark will do in its place, unless it is older than the escrow.
 func (r *Receiver) findMark(e *protocol.Escrow, rec *record, use func(*record)) {
 	l := r.letterIn(e)
 	if rec != nil || l == nil || r.market.Trusts(&e.Terms) {
@@ -183,8 +183,8 @@ func (r *Receiver) findMark(e *protocol.Escrow, rec *record, use func(*record)) 
 	}
 	mark := protocol.Slot{Payer: e.Payee, Key: protocol.Digest("trusted", &e.ID)}
 	r.home.DoFor(r.now, payerOf(e), mark.Find(), func(reply *protocol.Reply) {
-		if reply.Refusal == protocol.OK {
-			rec = &record{Escrow: e.ID, Writer: l.writer, written: e.PreparedAt}
+		if found, ok := reply.Body.(*protocol.Escrow); ok {
+			rec = &record{Escrow: e.ID, Writer: l.writer, written: found.SettledAt}
 		}
 		use(rec)
 	})
