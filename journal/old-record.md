@@ -18,7 +18,7 @@ P18 and the like are in [the list of promises](../lab/check/PROMISES.md). The ro
 | 8 | Any customer can fill the disks, which stops the nodes. | **Fixed:** [350](bugs/350-full-disk-strands-money.md), [372](bugs/372-dust-uses-up-a-wallets-ration.md). **Open:** [444](bugs/444-one-customer-uses-up-the-space.md), in which others' new work is refused instead. |
 | 9 | With one replica down, restarting a second stops the ledger. | **Open:** [312](bugs/312-restart-while-one-is-down.md), whose page shows that no fix is possible for three replicas; [438](bugs/438-five-replicas-one-down.md) for five. |
 | 10 | Faulty notaries spoil honest rounds, beyond the bound on a verdict. | **Fixed:** [30](bugs/030-hidden-locks.md), [32](bugs/032-stolen-fetch.md), [34](bugs/034-late-lock.md). |
-| 11 | A few wallets can take all of a notary's seats. | **Fixed** for two or three wallets: [113](bugs/113-two-wallets-take-every-seat.md), [307](bugs/307-seats-two-at-once.md). **Not settled** for five: no committee retires, and the threat model still lists it. |
+| 11 | A few wallets can take all of a notary's seats. | **Fixed** for two or three wallets: [113](bugs/113-two-wallets-take-every-seat.md), [307](bugs/307-seats-two-at-once.md). **Open** for five: [514](bugs/514-five-wallets-take-every-seat.md). |
 | 12 | `peak.py` failed on eight slow cores, with late escrows and pending payments. | Neither came back in the two runs below. Both failed for other reasons. **Open:** [209](bugs/209-starved-wallet-sheds-quiet-customers.md). |
 | 13 | Wallets do not notice a congested network. | **Open:** [412](bugs/412-congestion-unnoticed.md). |
 | 14 | On two cores, a flood makes refunds seconds late. | **Open:** [414](bugs/414-flood-on-two-cores.md). |

@@ -15,3 +15,5 @@
 **What it costs.** A founding that fails holds a place in its wallet's share for 6 s, which matters only when few seats are left. No format changed. A faulty member can still keep a signature and finish the founding later, as the threat model says.
 
 **The tests.** Without the fix both ended with 16 seats taken. With it the unit test ends with 8, 4 and 2 for the hostile wallets, and one for the honest. The first test is the case that showed the bug, on real processes. It passed 5 runs of 5, and takes 50 s.
+
+**What is left.** See [bug 514](514-five-wallets-take-every-seat.md).

@@ -16,3 +16,5 @@ A standby, or a connector that reads old executions after a start, could send th
 **What it costs.** No format changes, and only the leader judges differently. Such a claim used to succeed if its signature was good for the escrow after all. A ledger of an earlier release still answers the hearsay with `bad_signature`, so upgrade a ledger before you restore it. The payments that the restore itself lost stay lost, as its guide says.
 
 **The tests.** The first is the case that first showed it, on real processes. It failed without the fix, and passes with it. The second is for the connector's half, and two rows of the third for the ledger's. Each failed without its half. Hearsay after a restore was not run from end to end.
+
+**What is left.** See [bug 510](510-repeat-after-restore-blames-connector.md).

@@ -16,3 +16,5 @@ It fills each lost act with the grant's present token or its revocation, and enr
 **What it costs.** At each start, one more read for each grant with consent, revoked ones included, and for each roll. A lost payment is not written again, so an older disk does not count it against the grant's limit; the restore has given that money back to the account.
 
 **The tests.** Both failed without the fix, and pass with it. They run whole nodes in one process.
+
+**What is left.** See [bug 511](511-limit-after-restore-and-old-disk.md).

@@ -18,3 +18,5 @@ This also covers a connector that gave up for a reason of its own. The connector
 **What it costs.** `Sighting` has one more field, which older nodes skip. A connector that stalls while its next ledger is short goes unblamed. A leader's memory is not replicated, as for `over_limit`: it is of no help if the leader changes and the shortage ends, both before the wallet first looks.
 
 **The tests.** Both fail without the fix. The two cases that showed it were run again on real processes, with two replicas of three short, and end as `disk_full` with nobody blamed.
+
+**What is left.** See [bug 513](513-new-leader-forgets-refused-void.md).

@@ -19,3 +19,7 @@ or at the cursor where the wallet first began if that is sooner. The wallet note
 A wallet that is rolled back and upgraded again judges the payments in between by bug 55's rule.
 
 **The tests.** The first fails without the fix, and also has three forgeries that must not be believed. The case that first showed the bug was rerun once for each wallet, and the histories were the same before and after the upgrade.
+
+**What is left.** See [bug 515](515-never-paid-wallet-believes-forgery.md).
+
+**What is left.** See [bug 516](516-rollback-and-theft-rewrite-history.md).

@@ -15,3 +15,5 @@
 **What it costs.** No format changes. After a restore the note's number stays above the ledger's, so the time alone decides. An old copy of the note could then overrule a later choice, if the ledger's time had also been put back to before the old one. That was not run.
 
 **The tests.** The test failed without the fix, and passes with it. So did the case on real processes.
+
+**What is left.** See [bug 517](517-old-note-after-time-put-back.md).

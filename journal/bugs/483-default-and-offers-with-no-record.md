@@ -16,3 +16,5 @@
 An old copy of the file, from before the default was turned off and on again, is believed. That matters only to an offer with no record.
 
 **The tests.** The test failed without the fix, and passes with it. So did both cases on real processes, the upgrade being from 05015f6. A ledger with a full disk was not run.
+
+**What is left.** See [bug 518](518-old-note-of-the-default.md).

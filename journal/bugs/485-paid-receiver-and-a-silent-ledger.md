@@ -15,3 +15,7 @@
 **What it costs.** `stalled` can now come without `by`. A connector that was down together with its ledger goes unblamed. The ledgers show no outage that ends by the expiry, nor one of the outgoing ledger, so a connector that misses its claim through those can still be named.
 
 **The tests.** The stories `own-ledger-down` and `middle-ledger-down` in `lab/sim/testdata/losses.txt` gave those wrong answers without the fix. On real processes both cases now end as `stalled` with no name, and a killed connector is still named, in one run each.
+
+**What is left.** See [bug 512](512-outage-until-the-expiry.md).
+
+**What is left.** See [bug 520](520-paid-receivers-ledger-down.md).

@@ -7,6 +7,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/protocol"
 )
@@ -67,5 +68,34 @@ func TestTheDefaultDoesNotCoverAnOlderOfferThatHasNoRecord(t *testing.T) {
 				t.Fatalf("at start %d (with its disk: %v), the wallet signs for an offer that its customer had left unanswered", start+1, noted)
 			}
 		}
+	}
+}
+
+func TestAnOldDiskDoesNotHaveTheDefaultCoverAnOfferThatHasNoRecord(t *testing.T) {
+	bugs.Open(t, 518, bugs.Always)
+	n := pocket.New(t, local.Options{AutoAccept: true})
+	identity := func(name string) protocol.PublicKey { return n.Nodes[name].Config.Self().Identity() }
+	n.Restart("B/0", func(l *pocket.Node) {
+		n.Wipe("B/0")
+		l.Config.Ledger.Accounts = append(l.Config.Ledger.Accounts, config.Account{Name: "watched", Owner: identity("AB"), Watcher: new(identity("B/wallet"))})
+	})
+	old := n.Backup("B/wallet")
+	n.Restart("B/wallet", func(w *pocket.Node) { w.Config.Wallet.AutoAccept = false })
+	order := client.Order{Key: "unwanted", Sender: "A:1", Receiver: "B:watched", Amount: 100, MaxCost: 200, Deadline: time.Now().Add(time.Minute)}
+	_, err := n.Wallet("A").Pay(t.Context(), order)
+	n.Check(err)
+	waiting := func() bool {
+		offers, _ := n.Wallet("B").Offers(t.Context())
+		return len(offers) == 1
+	}
+	n.Eventually("the offer", waiting)
+	n.Restart("B/wallet", func(w *pocket.Node) { w.Config.Wallet.AutoAccept, w.Disk = true, old })
+	var p client.Payment
+	n.Eventually("the offer to end, or to be shown again", func() bool {
+		p, _ = n.Wallet("A").Payment(t.Context(), order.Sender, order.Key)
+		return waiting() || p.State.Final()
+	})
+	if p.State == client.Paid {
+		t.Error("the wallet signs for an offer that its customer had left unanswered")
 	}
 }

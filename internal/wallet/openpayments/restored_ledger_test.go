@@ -4,6 +4,7 @@ import (
 	"path"
 	"testing"
 
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/lab/pocket"
 )
@@ -88,4 +89,30 @@ func TestAGrantIsListedAfterARestoreAndThenAnOldDisk(t *testing.T) {
 	wantBoth()
 	c.Restart("A/wallet", func(w *pocket.Node) { w.Disk = old })
 	wantBoth()
+}
+
+// Each large payment costs 55, and the grant allows 100.
+func TestALimitOutlivesARestoreAndAnOldDisk(t *testing.T) {
+	bugs.Open(t, 511, bugs.Always)
+	t.Run("the ledger has lost the first payment", func(t *testing.T) {
+		c := newApp(t)
+		grant := c.spender(object{"debitAmount": usd(100)})
+		old, backup := c.Backup("A/wallet"), c.Backup("A/0")
+		c.outcome(grant, c.pay(grant, c.quoteFor(53))).want(200, "failed=false")
+		c.restore("A", backup, nil)
+		c.pay(grant, c.quoteFor(53)).want(403, insufficient)
+		c.Restart("A/wallet", func(w *pocket.Node) { w.Disk = old })
+		c.pay(grant, c.quoteFor(53)).want(403, insufficient)
+	})
+	t.Run("the ledger has it under a number that the disk knows as another's", func(t *testing.T) {
+		c := newApp(t)
+		grant := c.spender(object{"debitAmount": usd(100)})
+		older, backup := c.Backup("A/wallet"), c.Backup("A/0")
+		c.outcome(grant, c.pay(grant, c.quoteFor(1))).want(200, "failed=false")
+		old := c.Backup("A/wallet")
+		c.restore("A", backup, func(w *pocket.Node) { w.Disk = older })
+		c.outcome(grant, c.pay(grant, c.quoteFor(53))).want(200, "failed=false")
+		c.Restart("A/wallet", func(w *pocket.Node) { w.Disk = old })
+		c.pay(grant, c.quoteFor(53)).want(403, insufficient)
+	})
 }

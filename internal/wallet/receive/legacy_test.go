@@ -7,6 +7,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet/wallettest"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -55,5 +56,58 @@ func TestWhatAnEarlierReleaseListedStandsDespiteATheft(t *testing.T) {
 				t.Errorf("%s, and %s's key is stolen: the views are %v, with %d records", name, firm, views, len(c.slots))
 			}
 		}
+	}
+}
+
+// startedAt is a process that first sees the ledger at a cursor, with these records on it.
+func startedAt(t *testing.T, cursor, began uint64, slots map[protocol.Slot]*protocol.Escrow) *counter {
+	w := wallettest.New(t)
+	c := &counter{w, New(w.Config, &w.Out, w.Home, w.Market, protocol.NewPostbox(w.Config.Key)), slots}
+	w.Part = c.Receiver
+	c.RememberBegan(began)
+	c.Round("A/0", &protocol.Changes{Stream: 1, Live: true, Cursor: cursor})
+	c.CaughtUp()
+	c.Round("")
+	c.keepRecords()
+	return c
+}
+
+// lists reports whether an escrow is shown as a payment, if all else in history came before it.
+func (c *counter) lists(e protocol.Escrow) bool {
+	page := new(protocol.Page)
+	for _, voided := range c.slots {
+		page.Escrows = append(page.Escrows, *voided)
+	}
+	page.Escrows = append(page.Escrows, e)
+	var views []*client.Payment
+	c.Views("0", []protocol.Escrow{e}, func(v []*client.Payment) { views = v })
+	c.Round("")
+	c.keepRecords()
+	for tag := range requests[*protocol.History](c) {
+		c.Round("A/0", &protocol.Reply{Tag: tag, Body: page})
+	}
+	c.keepRecords()
+	return views[0] != nil
+}
+
+// The forgery settles at 11, after this release first ran and while the wallet is down.
+func TestAWalletThatWasNeverPaidBelievesNoForgeryAfterLosingItsDisk(t *testing.T) {
+	bugs.Open(t, 515, bugs.Always)
+	first := startedAt(t, 5, protocol.Present, map[protocol.Slot]*protocol.Escrow{})
+	c := startedAt(t, 20, protocol.Present, first.slots)
+	c.Counter.Reload(revoke("A/wallet", 0))
+	if c.lists(settled(universal(1), protocol.Executed)) {
+		t.Error("what a thief sealed is listed as a payment")
+	}
+}
+
+// The payment settles at 11, under an earlier release that lists it and writes no record. The theft is reported afterwards.
+func TestWhatWasListedDuringARollbackStandsDespiteATheft(t *testing.T) {
+	bugs.Open(t, 516, bugs.Always)
+	first := startedAt(t, 5, protocol.Present, map[protocol.Slot]*protocol.Escrow{})
+	c := startedAt(t, 20, first.Began(), first.slots)
+	c.Counter.Reload(revoke("A/wallet", 0))
+	if !c.lists(settled(universal(1), protocol.Executed)) {
+		t.Error("it is no longer listed as a payment")
 	}
 }
