@@ -154,7 +154,12 @@ func TestALinkToASilentPeerEndsOnceItsNameLeadsElsewhere(t *testing.T) {
 	hung, client := start(t, "server", d, false), start(t, "client", d, false)
 	context.AfterFunc(hung.ctx, func() { listener.Close() })
 	go hung.listen(listener)
-	// The name is as before, then cannot be looked up, and then has moved.
+	successor, err := net.Listen("tcp", "127.0.0.2:"+port)
+	if err != nil {
+		t.Skip("this machine has no second loopback address: ", err)
+	}
+	defer successor.Close()
+	// The name is as before, cannot be looked up, leads to nothing, and at last leads to the successor.
 	var looks atomic.Int32
 	client.lookUp = func(context.Context, string, string) ([]netip.Addr, error) {
 		switch looks.Add(1) {
@@ -162,8 +167,10 @@ func TestALinkToASilentPeerEndsOnceItsNameLeadsElsewhere(t *testing.T) {
 			return []netip.Addr{netip.MustParseAddr("::ffff:127.0.0.1")}, nil
 		case 2:
 			return nil, io.EOF
+		case 3:
+			return []netip.Addr{netip.MustParseAddr("127.0.0.3")}, nil
 		}
-		return []netip.Addr{netip.MustParseAddr("192.0.2.1")}, nil
+		return []netip.Addr{netip.MustParseAddr("127.0.0.2")}, nil
 	}
 	client.send("server", &protocol.Hello{})
 	hung.expect("client", &protocol.Hello{})
@@ -173,7 +180,7 @@ func TestALinkToASilentPeerEndsOnceItsNameLeadsElsewhere(t *testing.T) {
 		}
 	}
 	client.expect("server", Down{})
-	if n := looks.Load(); n < 3 {
+	if n := looks.Load(); n < 4 {
 		t.Errorf("it ended after %d looks", n)
 	}
 }

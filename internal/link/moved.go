@@ -17,7 +17,7 @@ const lookEvery = 500 * time.Millisecond
 
 // followName ends a dialled connection once its peer is silent, and the name that was dialled leads elsewhere.
 func (c *conn) followName(address string, reached netip.Addr) {
-	host, _, _ := net.SplitHostPort(address)
+	host, port, _ := net.SplitHostPort(address)
 	if _, err := netip.ParseAddr(host); err == nil {
 		return
 	}
@@ -30,17 +30,26 @@ func (c *conn) followName(address string, reached netip.Addr) {
 			return
 		case <-ticker.C:
 		}
-		if asked && !c.answered.Load() && c.mesh.leadsElsewhere(c.ctx, host, reached) {
+		if asked && !c.answered.Load() && c.mesh.hasMoved(c.ctx, host, port, reached) {
 			slog.Info("a silent peer's name now leads to another machine", "peer", c.peer)
 			c.close()
 		}
 	}
 }
 
-// leadsElsewhere is false if the name cannot be looked up, since a link that is ended could then not be made again.
-func (m *Mesh) leadsElsewhere(ctx context.Context, host string, reached netip.Addr) bool {
+// hasMoved is false unless something listens where the name now leads, since a link that is ended could not be made again.
+func (m *Mesh) hasMoved(ctx context.Context, host, port string, reached netip.Addr) bool {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	found, err := m.lookUp(ctx, "ip", host)
-	return err == nil && !slices.ContainsFunc(found, func(a netip.Addr) bool { return a.Unmap() == reached.Unmap() })
+	if err != nil || slices.ContainsFunc(found, func(a netip.Addr) bool { return a.Unmap() == reached.Unmap() }) {
+		return false
+	}
+	return slices.ContainsFunc(found, func(a netip.Addr) bool {
+		probe, err := new(net.Dialer).DialContext(ctx, "tcp", net.JoinHostPort(a.Unmap().String(), port))
+		if err == nil {
+			probe.Close()
+		}
+		return err == nil
+	})
 }

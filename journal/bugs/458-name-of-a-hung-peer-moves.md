@@ -11,7 +11,7 @@ Wallets likewise never reached a moved notary, so no committee could be founded 
 
 **Cause.** A hung process's kernel acknowledges what it is sent, so the link never ends. [Bug 455](455-successor-unheard.md)'s fix needs the successor to call, and nobody can call a standby.
 
-**The fix** (link/moved.go). If a peer that was dialled by name has left something unanswered for half a second, the name is looked up again. The link ends if the name no longer leads to that machine.
+**The fix** (link/moved.go). If a peer that was dialled by name has left something unanswered for half a second, the name is looked up again. The link ends if the name now leads to another machine, and something listens there ([bug 459](459-name-moved-early.md)).
 Ending every link that goes unanswered would also do, but would add handshakes and repeated requests just when a peer is starved.
 
 **What it costs.** Two lookups a second for each silent peer that is being written to, and a timer for each link that was dialled by name. Links to numeric addresses are as before.
