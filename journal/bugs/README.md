@@ -285,6 +285,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [456](456-operators-command-bears-out-a-clock.md) | A | An operator's command makes a lone replica believe its machine's wrong clock, and a connector loses money | a tester of the fix of bug 430 | fixed | `TestAnOperatorsCommandDoesNotBearOutALoneReplicasBadClock` |
 | [457](457-lost-disk-and-a-pause.md) | D | If one replica has lost its disk and both others pause for 2 s, the ledger waits for an operator | a tester of the fix of bug 433 | **open** | `TestALedgerOutlivesALostDiskAndAPauseOfTheOthers` |
 | [458](458-name-of-a-hung-peer-moves.md) | A | Callers stay linked to a hung node whose host name now leads to its successor, and a standby misses its claim | a tester of the fix of bug 455 | fixed | `TestALinkToASilentPeerEndsOnceItsNameLeadsElsewhere` |
+| [459](459-name-moved-early.md) | A | A good link is ended for good if its peer's name is pointed at a machine where nothing runs yet | a tester of the fix of bug 458 | fixed | `TestALinkToASilentPeerEndsOnceItsNameLeadsElsewhere` |
 | [460](460-upgrade-rewrites-history-after-a-theft.md) | B | The upgrade rewrites a receiver's history if a wallet's key was ever reported stolen | a tester of the clients | fixed | `TestWhatAnEarlierReleaseListedStandsDespiteATheft` |
 | [461](461-own-payment-lost-for-named-accounts.md) | B | Bug 330 was fixed only for numbered accounts | a tester of the clients | fixed | `TestAPaymentBetweenOurCustomersOutlastsOurKeysGrant` |
 | [462](462-saved-listing-under-an-old-key.md) | B | Bug 340 comes back if the connector changed its key just before the outage | a tester of the clients | fixed | `TestASavedListingOutlastsAChangeOfKey` |
@@ -319,5 +320,6 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [519](519-own-payment-with-lost-key.md) | B | A payment between one wallet's customers is missing from the receiver's history, if it has no record and its key has left the key file | a tester of the clients | **open** | `TestAnUnrecordedPaymentBetweenOurCustomersIsListedThoughItsKeyIsLost` |
 | [520](520-paid-receivers-ledger-down.md) | B | If a paid receiver's ledger is down until after the refund, the sender gets `deadline_passed`, as if nobody had signed | a review of the known gaps | **open** | `TestAPaidReceiverWhoseLedgerIsDownIsNotSaidToHaveMissedTheDeadline` |
 | [521](521-mark-older-than-escrow.md) | C | A thief that left a mark before its key was revoked can have an offer shown under a committee that the wallet does not trust | a review of the known gaps | fixed | `TestAMarkThatIsOlderThanItsEscrowProvesNothing` |
+| [530](530-replaced-majority-reuses-cursors.md) | B | After a majority of replicas are replaced and changes are lost, a wallet that is not restarted on its own disk omits new outcomes | a tester of the fix of bug 398 | **open** | `TestALedgerWhoseMajorityWasReplacedGivesNoCursorOutTwice` |
 
 <!-- lab/bugs/list ends here. -->
