@@ -18,3 +18,5 @@ The second of silence matters: a dial that cannot succeed ends the link that the
 A standby has no address, and still dials every ledger: many that restart together on one machine were not measured.
 
 **The tests.** The first failed with the old connector, and the second, which has real ledgers, failed without the leader's call. Both pass with the fix. In one rerun of the case with 150 connectors, none lost money and there was no breach. The made-up ledgers of bug 210's tests now greet a connector as real ones do.
+
+One case of `TestALedgerRobsAConnectorOnOtherLedgers` then gave up in its set-up, waiting for the connector to dial a lying ledger that it has no pair with. That ledger now calls first, as any may. Its lies and the checks are the same.

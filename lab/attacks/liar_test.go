@@ -16,6 +16,7 @@ import (
 
 // A liar is X's one replica.
 type liar struct {
+	calls   atomic.Bool // It greets C, as a leader does. C dials a ledger that it has no pair with only then.
 	watched atomic.Bool
 	lies    chan protocol.Changes
 }
@@ -39,6 +40,9 @@ func newLiar(t *testing.T, c *config.Node) *liar {
 		}
 	}
 	go serve(t.Context(), mesh, step, 30*time.Millisecond, func(int) {
+		if x.calls.Load() && !x.watched.Load() {
+			mesh.Send("C", &protocol.Leading{Term: 1}, false)
+		}
 		if len(x.lies) > 0 {
 			lie := <-x.lies
 			lie.Stream, lie.Live = stream, true
@@ -73,7 +77,7 @@ func signed(e protocol.Escrow) protocol.Escrow {
 	return e
 }
 
-// lure has C watch X, with which it has nothing to do. When it starts, it looks wherever a letter says that it may have paid.
+// lure has C watch X, with which it has nothing to do. When it starts, it looks on any ledger that calls, where it may have paid.
 func (h *thief) lure() {
 	h.network.Kill("C")
 	p := h.junk(protocol.Terms{Mode: protocol.Universal, Deadline: now()}, now().Add(time.Hour))
@@ -110,6 +114,7 @@ func TestALedgerRobsAConnectorOnOtherLedgers(t *testing.T) {
 			x := newLiar(t, must(h.network.Config("X/0")))
 			if attack.spec == unknown {
 				h.lure()
+				x.calls.Store(true)
 			}
 			h.until(x.watched.Load)
 			p := h.bait(4 * time.Second)
