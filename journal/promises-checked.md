@@ -240,3 +240,15 @@ From seed 13103 on, operate.py, known.py and ordeal.py had the new rules. *Deare
 - `receiver_decides` now excuses a refund if more than f of the committee had a clock far ahead. Such a notary signs that a deadline has passed when it has not, so we count it among the f that may lie.
   The list of promises does not say that in words. The record of seed 13103 passed with this change. It was then narrowed to clocks that went wrong within 2 s of the acceptance or before it; that record had not been kept, and was not judged again.
 - `one_full_disk_refuses_nothing` now allows a ledger 10 s to resume after a second replica's fault. With seed 13105 it still fails on ad940a1, 132 times, and passes on 81d4b05.
+
+## After the fixes up to bug 503
+
+These ran on a49a756, one at a time on four cores, with disks in memory. Only bug 521's fix came later. They leave out the overload that shows bugs 209, 453 and 454.
+
+| Command | Seed | Paid | Result |
+|---|---|---|---|
+| `known.py --rate 40 --seconds 60 --blackout --lanes 2` | 14001 | 2,883 | Passed |
+| `ordeal.py --rate 15 --seconds 60 --only in_turn ghost hung full dark damaged relapse ahead behind kill pause cut empty old` | 14002 | 2,191 | Passed |
+| `run.py --distance 30 --cheat` | 14003 | 6,698 | Passed |
+| `ordeal.py --rate 0 --seconds 120 --only aim` | 14004 | 1,717 | Passed |
+| `operate.py --rate 40 --seconds 60 --lanes 2` | 14005 | 2,273 | Passed |
