@@ -12,6 +12,8 @@
 
 **The fix.** It first finds that something listens there.
 
-**What it costs.** One connection that is closed at once. Some other program on that port would still be taken for the successor.
+**What it costs.** One connection that is closed at once.
+
+**Leads.** A reader of the fix saw three, which nobody has run. Any program on that port is taken for the successor. A new address that drops packets keeps a later one from being tried. And a peer that answers during the probe still loses its link.
 
 **The tests.** The test's name now leads to nothing before it leads to the successor, and it fails without the fix. The tester's case and bug 458's standby were rerun once each, and the connector was paid.

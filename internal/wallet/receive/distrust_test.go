@@ -52,6 +52,20 @@ func TestOnlyAMarkedEscrowIsTakenUnderADistrustedCommittee(t *testing.T) {
 	}
 }
 
+// The thief may also leave a held escrow in the mark's slot, and settle that later.
+func TestOnlyAVoidIsAMark(t *testing.T) {
+	c, e := newCounter(t), lastHop(madeUp("0"))
+	c.slots[protocol.Slot{Payer: e.Payee, Key: protocol.Digest("trusted", &e.ID)}] = &protocol.Escrow{State: protocol.Refunded, SettledAt: clock}
+	c.distrust()
+	c.Market.Record([]protocol.Charter{*wallettest.Charter(clock.Add(time.Hour))})
+	c.seenAll = false
+	c.Show(e)
+	c.SeenAll()
+	if len(c.Offers("")) > 0 {
+		t.Error("it makes an offer")
+	}
+}
+
 // A thief of our key can leave a mark before the key is revoked, and make the escrow afterwards.
 func TestAMarkThatIsOlderThanItsEscrowProvesNothing(t *testing.T) {
 	for marked, want := range map[protocol.Instant]int{clock - 1: 0, clock: 1, clock + 1: 1} {

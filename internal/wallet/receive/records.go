@@ -183,7 +183,7 @@ func (r *Receiver) findMark(e *protocol.Escrow, rec *record, use func(*record)) 
 	}
 	mark := protocol.Slot{Payer: e.Payee, Key: protocol.Digest("trusted", &e.ID)}
 	r.home.DoFor(r.now, payerOf(e), mark.Find(), func(reply *protocol.Reply) {
-		if found, ok := reply.Body.(*protocol.Escrow); ok {
+		if found, ok := reply.Body.(*protocol.Escrow); ok && found.State == protocol.Voided {
 			rec = &record{Escrow: e.ID, Writer: l.writer, written: found.SettledAt}
 		}
 		use(rec)
