@@ -324,7 +324,7 @@ func TestAMajorityOfNewDisksWaitForTheirOperatorsWord(t *testing.T) {
 }
 
 func TestALedgerWhoseMajorityWasReplacedGivesNoCursorOutTwice(t *testing.T) {
-	bugs.Open(t, 530, bugs.Always)
+	t.Parallel()
 	c := newCluster(t, 3, 0).up()
 	c.pay(1)
 	replaced, behind := c.replicas[:2], c.replicas[2]

@@ -32,6 +32,7 @@ type leader struct {
 	applying  *caller          // Whose command is being applied.
 	scratch   []byte
 	earliest  protocol.Instant // No entry may be dated before this, the latest expiry that has been queued.
+	setback   protocol.Instant // The latest for which this leader has logged a skip.
 
 	reads        reads
 	watchers     watchers
@@ -244,6 +245,7 @@ func (l *leader) propose(now, logTime protocol.Instant) {
 			batch.Commands = append(batch.Commands, c.Command)
 		}
 	}
+	l.skipAfterSetback()
 	l.scratch = batch.Append(l.scratch[:0])
 	index := l.group.Propose(l.scratch)
 	l.proposals = append(l.proposals, proposal{index, logTime, now, batch.Wallet, commands})

@@ -41,3 +41,18 @@ func (d *disk) noteRestore(lone bool) error {
 	}
 	return files.SyncDir(d.fs, d.path(currentDir))
 }
+
+// skipAfterSetback logs book.Restored ahead of a batch, if the ledger may have lost changes since it last skipped.
+// A skip moves the cursor up to the time, so one that is beyond a setback has been made since.
+func (l *leader) skipAfterSetback() {
+	at := l.group.Setback()
+	if at <= l.setback || uint64(at) <= l.book.Cursor() {
+		return
+	}
+	// The entry may stop a replica of an earlier release, which the ledger may now be unable to spare.
+	if l.group.LinkedRead(book.RestoredVersion) {
+		slog.Warn("the ledger may have gone on without some of its disks, so it skips the cursors of whatever was lost", "since", at.Time())
+		l.group.Propose(wire.Encode(new(book.Restored)))
+		l.setback = at
+	}
+}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"example.com/relay/internal/files"
+	"example.com/relay/internal/ledger/replication"
+	"example.com/relay/lab/memdisk"
 )
 
 func TestARestoredLedgerSkipsItsCursorsOnceOnEveryReplica(t *testing.T) {
@@ -48,4 +50,109 @@ func TestARestoredLedgerSkipsItsCursorsOnceOnEveryReplica(t *testing.T) {
 			}
 		})
 	}
+}
+
+// payBeyond has a payment made, which must have a later cursor than a lost one.
+func (c *cluster) payBeyond(lost uint64) {
+	c.t.Helper()
+	c.pay(1)
+	if cursor := c.leader().replica.book.Cursor(); cursor <= lost {
+		c.t.Fatalf("a new payment has the cursor %d, and a lost one had %d", cursor, lost)
+	}
+}
+
+// Each way leaves a ledger that has lost some payments, and returns their last cursor.
+func TestALedgerSkipsTheCursorsThatItsOperatorGaveUp(t *testing.T) {
+	t.Parallel()
+	lag := func(c *cluster) (lost uint64) {
+		c.kill(c.replicas[2])
+		c.pay(3)
+		return c.leader().replica.book.Cursor()
+	}
+	giveUp := func(c *cluster, corrupt ...*host) {
+		for _, h := range corrupt {
+			c.start(h)
+		}
+		c.wantWaiting(replication.ErrSetAside, corrupt...)
+		for _, h := range corrupt {
+			c.kill(h)
+			must(c.t, h.disk.RemoveAll("/data/"+asideDir))
+		}
+	}
+	for name, lose := range map[string]func(*cluster) uint64{
+		"two new disks, of which one is given the word": func(c *cluster) uint64 {
+			lost := lag(c)
+			c.kill(c.replicas[0])
+			c.restart(c.replicas[1], memdisk.New())
+			c.replicas[0].disk = memdisk.New()
+			c.startWith(c.replicas[0], Options{OldMachinesOff: true})
+			return lost
+		},
+		"two corrupt disks": func(c *cluster) uint64 {
+			lost := lag(c)
+			c.condemn(c.replicas[0])
+			c.condemn(c.replicas[1])
+			c.start(c.replicas[2])
+			giveUp(c, c.replicas[:2]...)
+			c.startWith(c.replicas[0], Options{OldMachinesOff: true})
+			return lost
+		},
+		"a corrupt disk beside an old one": func(c *cluster) uint64 {
+			corrupt := c.outvote(300)
+			lost := corrupt.replica.book.Cursor()
+			giveUp(c, corrupt)
+			return lost
+		},
+		"a vouch for an old disk": func(c *cluster) uint64 {
+			h := c.replicas[0]
+			backup, lost := h.backUp(), lag(c)
+			c.kill(h)
+			c.kill(c.replicas[1])
+			h.disk, c.replicas[1].disk = backup, memdisk.New()
+			c.startWith(c.replicas[2], Options{Vouched: true})
+			c.startWith(h, Options{Vouched: true})
+			c.await("a leader", 10*time.Second, func() bool { return c.leader() != nil })
+			return lost
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 3, 0).up()
+			c.pay(1)
+			c.pass(time.Second)
+			lost := lose(c)
+			cutPower := func() {
+				c.up().pass(time.Second)
+				for _, h := range c.replicas {
+					c.powerOff(h, 0)
+				}
+				c.up()
+			}
+			cutPower() // No batch has followed the loss, and the operator's word is gone.
+			c.payBeyond(lost)
+			skipped := c.leader().replica.book.Cursor()
+			cutPower()
+			if c.pay(1); c.leader().replica.book.Cursor() != skipped+1 {
+				t.Error("it has skipped again")
+			}
+		})
+	}
+}
+
+func TestASkipWaitsForAReplicaOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0)
+	vouched := c.replicas[0]
+	for _, h := range c.replicas { // Either may come to lead.
+		h.firstFormat = true
+	}
+	c.up().pay(1)
+	c.kill(c.replicas[2])
+	c.kill(vouched)
+	c.startWith(vouched, Options{Vouched: true})
+	if c.pay(1); c.leader().replica.book.Cursor() != 2 {
+		t.Error("it has logged an entry that its only peer may not read")
+	}
+	vouched.firstFormat, c.replicas[1].firstFormat = false, false
+	c.pass(time.Second)
+	c.payBeyond(3)
 }

@@ -320,6 +320,6 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [519](519-own-payment-with-lost-key.md) | B | A payment between one wallet's customers is missing from the receiver's history, if it has no record and its key has left the key file | a tester of the clients | **open** | `TestAnUnrecordedPaymentBetweenOurCustomersIsListedThoughItsKeyIsLost` |
 | [520](520-paid-receivers-ledger-down.md) | B | If a paid receiver's ledger is down until after the refund, the sender gets `deadline_passed`, as if nobody had signed | a review of the known gaps | **open** | `TestAPaidReceiverWhoseLedgerIsDownIsNotSaidToHaveMissedTheDeadline` |
 | [521](521-mark-older-than-escrow.md) | C | A thief that left a mark before its key was revoked can have an offer shown under a committee that the wallet does not trust | a review of the known gaps | fixed | `TestAMarkThatIsOlderThanItsEscrowProvesNothing` |
-| [530](530-replaced-majority-reuses-cursors.md) | B | After a majority of replicas are replaced and changes are lost, a wallet that is not restarted on its own disk omits new outcomes | a tester of the fix of bug 398 | **open** | `TestALedgerWhoseMajorityWasReplacedGivesNoCursorOutTwice` |
+| [530](530-replaced-majority-reuses-cursors.md) | B | After a majority of replicas are replaced and changes are lost, a wallet that is not restarted on its own disk omits new outcomes | a tester of the fix of bug 398 | fixed | `TestALedgerWhoseMajorityWasReplacedGivesNoCursorOutTwice` |
 
 <!-- lab/bugs/list ends here. -->

@@ -104,6 +104,7 @@ type peer struct {
 	spokeAs   uint64           // The incarnation that sent it.
 	founders  []uint64         // Those that it has reported, while this replica had none.
 	format    uint64           // What that said it can read, or zero if its link has since ended.
+	linked    bool             // It has spoken in raft on its present link.
 	emptyTick int              // When it was last sent an append with no entries.
 	counted   uint64           // The last entry that it acknowledged before that was committed.
 	acked     raftlog.Position // The last entry that it acknowledged, and the term in which it did.
@@ -205,7 +206,7 @@ func (g *Group) hear(p *peer, input any) {
 }
 
 func (g *Group) lose(p *peer) {
-	p.format = 0
+	p.format, p.linked = 0, false
 	p.stopLending()
 	if g.copy != nil && g.copy.source == p {
 		g.abandonCopy()

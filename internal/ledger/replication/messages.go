@@ -35,12 +35,13 @@ type Raft struct {
 	Clock   protocol.Instant // The sender's, or zero. In a heartbeat, the time on which the clocks agree.
 	// The incarnations of the sender, and of the receiver as the sender knows it. A message with nothing else tells a process that it is superseded.
 	From, To uint64
-	Format   uint64 // The latest version of an entry that the sender can read. An earlier release leaves it zero.
+	Format   uint64           // The latest version of an entry that the sender can read. An earlier release leaves it zero.
+	Setback  protocol.Instant // The latest that the sender knows of.
 }
 
 func (m *Raft) Code(c *wire.Coder) {
 	wire.Enum(c, &m.Type, uint8(pb.MsgPreVoteResp))
-	c.Fields(&m.Term, &m.At, wire.List(&m.Entries), &m.Commit, &m.Reject, &m.Hint, &m.Reads, &m.Clock, &m.From, &m.To, &m.Format)
+	c.Fields(&m.Term, &m.At, wire.List(&m.Entries), &m.Commit, &m.Reject, &m.Hint, &m.Reads, &m.Clock, &m.From, &m.To, &m.Format, &m.Setback)
 }
 
 func (m *Raft) kind() pb.MessageType { return pb.MessageType(m.Type) }

@@ -68,7 +68,7 @@ func (g *Group) misgiving(best raftlog.Position) error {
 	if best.Behind(g.Log.End()) {
 		best = g.Log.End()
 	}
-	unfilled, lost := 1, best.Behind(g.SetAside)
+	lost := best.Behind(g.SetAside)
 	for i, p := range g.peers {
 		// Our founders may be newer than the answer, if the survey began again while they were being written.
 		if estranged(g.Founders, p.standing.Founders) {
@@ -79,12 +79,9 @@ func (g *Group) misgiving(best raftlog.Position) error {
 				return fmt.Errorf("comparing %s with %s: %w", earlier.name, p.name, ErrOtherHistory)
 			}
 		}
-		if p.standing.Unfilled {
-			unfilled++
-		}
 		lost = lost || best.Behind(p.standing.SetAside)
 	}
-	if g.Unfilled && 2*unfilled > len(g.Replicas) && lost {
+	if g.majorityUnfilled() && lost {
 		return ErrSetAside
 	}
 	if g.replacesMajority() && !g.OldMachinesOff {
@@ -102,16 +99,13 @@ func blank(term uint64, past Past) bool { return term == 0 && past.SetAside == r
 // replacesMajority reports whether this is one of a majority of new disks, in a history that began without it.
 // The old machines may only be cut off. They would then go on, as they must when the others have failed.
 func (g *Group) replacesMajority() bool {
-	blanks, begun := 1, false
+	blanks := 1
 	for _, p := range g.peers {
-		m := p.standing
-		if blank(m.Term, m.Past) {
+		if blank(p.standing.Term, p.standing.Past) {
 			blanks++
 		}
-		// An operator who restores a backup begins a new history, by removing its founders.
-		begun = begun || m.End.Index > 0 && len(m.Founders) > 0 && !slices.Contains(m.Founders, g.life)
 	}
-	return begun && blank(g.Term(), g.Past) && 2*blanks > len(g.Replicas)
+	return g.begunWithout() && blank(g.Term(), g.Past) && 2*blanks > len(g.Replicas)
 }
 
 // hesitate notes why this replica stays out, and tells the operator now and then.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"log"
 	"math"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -83,6 +84,11 @@ func (g *Group) AllRead(version uint64) bool {
 	return true
 }
 
+// LinkedRead is AllRead for only those that have spoken on their present links.
+func (g *Group) LinkedRead(version uint64) bool {
+	return !slices.ContainsFunc(g.peers, func(p *peer) bool { return p.linked && p.format < version })
+}
+
 // barriers counts the read barriers of one term.
 type barriers struct {
 	raised, confirmed uint64
@@ -142,6 +148,7 @@ func (g *Group) peer(id uint64) *peer {
 
 func (g *Group) sendRaft(to *peer, m *Raft) {
 	m.From, m.To, m.Format = g.incarnation(), g.Log.Incarnation(to.id), g.Format
+	m.Setback = g.Setback()
 	if m.kind() == pb.MsgHeartbeat {
 		m.Clock = g.read(g.agreed, g.now)
 	}
@@ -190,6 +197,8 @@ func (g *Group) stepRaft(from *peer, m *Raft) {
 		return
 	}
 	from.spokeTick, from.spokeAs, from.format = g.ticks, m.From, m.Format
+	from.linked = true
+	g.noteSetback(m.Setback)
 	g.hearClock(from, m)
 	if m.kind() == pb.MsgAppResp && !m.Reject && m.Term == g.Term() && (from.acked.Term < m.Term || from.acked.Index < m.At.Index) {
 		from.acked = raftlog.Position{Index: m.At.Index, Term: m.Term}

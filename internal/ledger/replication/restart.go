@@ -147,6 +147,7 @@ func (g *Group) countStanding(p *peer, m *Standing) {
 		return
 	}
 	g.Log.NoteIncarnation(g.confirmedSlot(), known) // To lose it can only have a vouch refused.
+	g.noteSetback(protocol.Instant(m.incarnationOf(g.setbackSlot())))
 	p.standing = m
 	g.concludeSurvey()
 }
@@ -161,6 +162,7 @@ func (g *Group) concludeVouched() {
 		}
 	}
 	if 2*answered > len(g.Replicas) {
+		g.noteSetback(g.now) // Nothing can check the vouch.
 		g.rejoin(false)
 	}
 }
@@ -213,6 +215,9 @@ func (g *Group) concludeSurvey() {
 		g.takeFounders()
 		return
 	}
+	if g.majorityUnfilled() && g.begunWithout() {
+		g.noteSetback(g.now)
+	}
 	g.doubt = nil
 	g.adopt(term)
 	if g.Log.End().Behind(end) {
@@ -237,6 +242,7 @@ func (g *Group) rejoin(leaderless bool) {
 	if g.survey != nil {
 		if !g.salvage() {
 			g.copy, g.survey.spent = nil, true
+			g.noteSetback(g.now) // If the operator gives that log up, the next start finds no trace of it.
 			g.hesitate(ErrSetAside)
 			return
 		}
