@@ -90,9 +90,13 @@ func (c *conn) post(e Event) {
 }
 
 // show takes the answerer's certificate, and reports whether the dial is still wanted, just before it proves who we are.
+// If several of the peer's addresses answer, only the first is.
 func (c *conn) show(answerer *x509.Certificate) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.certificate != nil {
+		return false
+	}
 	c.certificate = answerer
 	return c.ctx.Err() == nil
 }

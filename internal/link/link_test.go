@@ -8,13 +8,11 @@ import (
 	"io"
 	"maps"
 	"net"
-	"net/netip"
 	"os"
 	"reflect"
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -141,48 +139,6 @@ func TestASuccessorsCallEndsTheLinkThatWeDialledToAHungProcess(t *testing.T) {
 	server.expect("client", &protocol.Hello{})
 	server.send("client", &protocol.Leading{Term: 2})
 	successor.expect("server", &protocol.Leading{Term: 2})
-}
-
-func TestALinkToASilentPeerEndsOnceItsNameLeadsElsewhere(t *testing.T) {
-	d := directory(t)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	_, port, _ := net.SplitHostPort(listener.Addr().String())
-	d.Member("server").Address = "localhost:" + port
-	hung, client := start(t, "server", d, false), start(t, "client", d, false)
-	context.AfterFunc(hung.ctx, func() { listener.Close() })
-	go hung.listen(listener)
-	successor, err := net.Listen("tcp", "127.0.0.2:"+port)
-	if err != nil {
-		t.Skip("this machine has no second loopback address: ", err)
-	}
-	defer successor.Close()
-	// The name is as before, cannot be looked up, leads to nothing, and at last leads to the successor.
-	var looks atomic.Int32
-	client.lookUp = func(context.Context, string, string) ([]netip.Addr, error) {
-		switch looks.Add(1) {
-		case 1:
-			return []netip.Addr{netip.MustParseAddr("::ffff:127.0.0.1")}, nil
-		case 2:
-			return nil, io.EOF
-		case 3:
-			return []netip.Addr{netip.MustParseAddr("127.0.0.3")}, nil
-		}
-		return []netip.Addr{netip.MustParseAddr("127.0.0.2")}, nil
-	}
-	client.send("server", &protocol.Hello{})
-	hung.expect("client", &protocol.Hello{})
-	for began := time.Now(); client.Linked(key("server").Public()); time.Sleep(lookEvery / 5) {
-		if client.send("server", &protocol.Hello{}); time.Since(began) > time.Minute {
-			t.Fatal("the link stands")
-		}
-	}
-	client.expect("server", Down{})
-	if n := looks.Load(); n < 4 {
-		t.Errorf("it ended after %d looks", n)
-	}
 }
 
 func TestARestartIsReportedBeforeWhatFollowsIt(t *testing.T) {

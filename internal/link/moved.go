@@ -2,11 +2,14 @@ package link
 
 import (
 	"context"
+	"crypto/x509"
 	"log/slog"
 	"net"
 	"net/netip"
 	"slices"
 	"time"
+
+	"example.com/relay/internal/config"
 )
 
 // A process that hangs keeps its links open, and its successor on another machine cannot call everybody. If the
@@ -16,9 +19,8 @@ import (
 const lookEvery = 500 * time.Millisecond
 
 // followName ends a dialled connection once its peer is silent, and the name that was dialled leads elsewhere.
-func (c *conn) followName(address string, reached netip.Addr) {
-	host, port, _ := net.SplitHostPort(address)
-	if _, err := netip.ParseAddr(host); err == nil {
+func (c *conn) followName(member *config.Member, reached netip.Addr) {
+	if host, _, _ := net.SplitHostPort(member.Address); !isName(host) {
 		return
 	}
 	ticker := time.NewTicker(lookEvery)
@@ -30,26 +32,29 @@ func (c *conn) followName(address string, reached netip.Addr) {
 			return
 		case <-ticker.C:
 		}
-		if asked && !c.answered.Load() && c.mesh.hasMoved(c.ctx, host, port, reached) {
+		// A probe may take seconds, in which the peer may answer after all.
+		if asked && !c.answered.Load() && c.mesh.hasMoved(c.ctx, member, reached) && !c.answered.Load() {
 			slog.Info("a silent peer's name now leads to another machine", "peer", c.peer)
 			c.close()
 		}
 	}
 }
 
-// hasMoved is false unless something listens where the name now leads, since a link that is ended could not be made again.
-func (m *Mesh) hasMoved(ctx context.Context, host, port string, reached netip.Addr) bool {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+// hasMoved is false unless the member itself answers where its name now leads, since a link that is ended could not be made again.
+// It breaks the handshake off before showing who we are, so the successor sees no link come and go.
+func (m *Mesh) hasMoved(ctx context.Context, member *config.Member, reached netip.Addr) bool {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout+maxHandshakeWait)
 	defer cancel()
-	found, err := m.lookUp(ctx, "ip", host)
-	if err != nil || slices.ContainsFunc(found, func(a netip.Addr) bool { return a.Unmap() == reached.Unmap() }) {
+	host, port, _ := net.SplitHostPort(member.Address)
+	found := m.addresses(ctx, host)
+	if slices.Contains(found, reached.Unmap()) {
 		return false
 	}
-	return slices.ContainsFunc(found, func(a netip.Addr) bool {
-		probe, err := new(net.Dialer).DialContext(ctx, "tcp", net.JoinHostPort(a.Unmap().String(), port))
-		if err == nil {
-			probe.Close()
-		}
-		return err == nil
+	return race(ctx, port, found, nil, func(ctx context.Context, address string) (proved bool) {
+		_, _ = m.call(ctx, member, address, func(*x509.Certificate) bool {
+			proved = true
+			return false
+		})
+		return proved
 	})
 }

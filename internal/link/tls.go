@@ -197,48 +197,69 @@ func (c *conn) dial(want *config.Member, pause time.Duration) {
 	case <-time.After(pause):
 	case <-c.ctx.Done():
 	}
-	dialer := net.Dialer{KeepAliveConfig: keepAlive}
-	dialer.Control = func(_, _ string, fd syscall.RawConn) error {
-		if c.mesh.Socket != nil {
-			c.mesh.Socket(want.Name, fd)
+	linked := c.mesh.search(c.ctx, want.Address, func(ctx context.Context, address string) bool {
+		socket, err := c.mesh.call(ctx, want, address, c.show)
+		if err != nil {
+			slog.Debug("could not reach a peer", "peer", want.Name, "cause", err)
+			return false
 		}
-		return nil
+		go c.serve(socket, socket.NetConn())
+		go c.followName(want, socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr())
+		return true
+	})
+	if !linked {
+		c.close()
+		c.post(Event{ended: true})
 	}
-	raw, err := connectSoon(c.ctx, &dialer, want.Address)
-	if err == nil {
-		var socket net.Conn
-		if socket, err = c.greet(raw, want); err == nil {
-			go c.serve(socket, raw)
-			go c.followName(want.Address, raw.RemoteAddr().(*net.TCPAddr).AddrPort().Addr())
-			return
-		}
-		raw.Close()
-	}
-	slog.Debug("could not reach a peer", "peer", want.Name, "cause", err)
-	c.close()
-	c.post(Event{ended: true})
 }
 
-// greet makes the dialler's half of a handshake. It checks who has answered before it proves who we are. Otherwise
-// the member that we dialled could pass the bytes on to another, which would end our real link with it for this one.
-func (c *conn) greet(raw net.Conn, want *config.Member) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(c.ctx, handshakeTimeout)
-	defer cancel()
-	own := c.mesh.own.Load()
-	settings := own.Clone()
-	settings.ServerName = own.ticket(want.Key)
-	settings.VerifyConnection = func(state tls.ConnectionState) error {
-		member, err := c.mesh.identify(ctx, state)
-		switch {
-		case err != nil:
-			return err
-		case member.Name != want.Name || !same(member, want):
-			return fmt.Errorf("%s has answered in its place", member.Name)
-		case !c.show(state.PeerCertificates[0]):
-			return context.Canceled
+// call connects to an address, and makes the dialler's half of a handshake. It checks who has answered before it proves who we are.
+// Otherwise the member that we dialled could pass the bytes on to another, which would end our real link with it for this one.
+// Once the answerer has proved that it holds the member's key, goOn is given its certificate, and says whether to show ours.
+func (m *Mesh) call(ctx context.Context, want *config.Member, address string, goOn func(*x509.Certificate) bool) (*tls.Conn, error) {
+	dialer := net.Dialer{KeepAliveConfig: keepAlive}
+	dialer.Control = func(_, _ string, fd syscall.RawConn) error {
+		if m.Socket != nil {
+			m.Socket(want.Name, fd)
 		}
 		return nil
 	}
+	raw, err := connectSoon(ctx, &dialer, address)
+	if err != nil {
+		return nil, err
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	own := m.own.Load()
+	settings := own.Clone()
+	settings.ServerName = own.ticket(want.Key)
+	var answerer *x509.Certificate
+	settings.VerifyConnection = func(state tls.ConnectionState) error {
+		answerer = state.PeerCertificates[0]
+		member, err := m.identify(ctx, state)
+		if err == nil && (member.Name != want.Name || !same(member, want)) {
+			err = fmt.Errorf("%s has answered in its place", member.Name)
+		}
+		return err
+	}
+	// TLS checks the answerer's signature only after VerifyConnection, and anybody can copy a certificate.
+	shown := false
+	settings.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		shown = goOn(answerer)
+		if !shown {
+			return nil, context.Canceled
+		}
+		return &own.Certificates[0], nil
+	}
 	socket := tls.Client(raw, settings)
-	return socket, socket.HandshakeContext(ctx)
+	err = socket.HandshakeContext(ctx)
+	if err == nil && !shown {
+		err = errors.New("it has not asked who we are")
+	}
+	if err != nil {
+		raw.Close()
+		return nil, err
+	}
+	return socket, nil
 }

@@ -14,6 +14,6 @@
 
 **What it costs.** One connection that is closed at once.
 
-**Leads.** A reader of the fix saw three, which nobody has run. Any program on that port is taken for the successor. A new address that drops packets keeps a later one from being tried. And a peer that answers during the probe still loses its link.
+**What it left.** A reader of the fix found bugs [580](580-stranger-taken-for-successor.md), [581](581-dead-address-hides-successor.md) and [582](582-answer-during-probe.md).
 
 **The tests.** The test's name now leads to nothing before it leads to the successor, and it fails without the fix. The tester's case and bug 458's standby were rerun once each, and the connector was paid.
