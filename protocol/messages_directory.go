@@ -7,6 +7,8 @@ import "example.com/relay/protocol/wire"
 func init() {
 	wire.Register[Compare](91)
 	wire.Register[Directory](92)
+	wire.Register[PageSent](93)
+	wire.Register[PageHeard](94)
 }
 
 // Compare says which entries the sender has. It lists them only for a peer whose digest differs.
@@ -31,3 +33,13 @@ type Directory struct {
 }
 
 func (m *Directory) Code(c *wire.Coder) { c.Fields(wire.List(&m.Admissions), wire.List(&m.Entries)) }
+
+// PageSent follows a page of a long offer, and asks for PageHeard. No earlier release knows either.
+type PageSent struct{ Page uint64 }
+
+func (m *PageSent) Code(c *wire.Coder) { c.Fields(&m.Page) }
+
+// PageHeard says that a page has arrived, whether or not its entries were taken.
+type PageHeard struct{ Page uint64 }
+
+func (m *PageHeard) Code(c *wire.Coder) { c.Fields(&m.Page) }

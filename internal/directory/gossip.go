@@ -70,6 +70,10 @@ type Gossip struct {
 	changed map[string]uint64    // Each firm's latest.
 	offered map[string][2]uint64 // The latest at the first offers on a peer's last two links, in order.
 
+	sweeps    map[string]*sweep // Those under way, each on its peer's present link.
+	confirmed map[string]place  // How far each peer has confirmed any.
+	swept     uint64            // The number of the latest page of any.
+
 	// A peer's allowances: for comparisons; for changes and for newcomers that we check in vain; for entries that must wait.
 	work, vain, unwanted, early flow.Limit
 	// A firm's allowances, and the keeper's.
@@ -99,7 +103,7 @@ func NewGossip(held *Register, send func(to string, m wire.Value)) *Gossip {
 	return &Gossip{
 		held: held, send: send, peers: map[string]digests{}, waiting: map[string]protocol.Entry{},
 		backlogs: map[string][]page{}, backlog: flow.Limit{PerSecond: workRate, Burst: backlogBurst},
-		changed: map[string]uint64{}, offered: map[string][2]uint64{},
+		changed: map[string]uint64{}, offered: map[string][2]uint64{}, sweeps: map[string]*sweep{}, confirmed: map[string]place{},
 		work: work, vain: work, unwanted: work, early: work, regular: seconds(regularCost),
 		entries: seconds(entryBurst), firsts: seconds(firstCost), introductions: seconds(introductionBurst), admissions: seconds(admissionBurst),
 	}
@@ -112,6 +116,7 @@ func (g *Gossip) Held() *Register { return g.held }
 func (g *Gossip) Lost(peer string) {
 	delete(g.peers, peer)
 	delete(g.backlogs, peer)
+	delete(g.sweeps, peer)
 }
 
 // Ask starts a comparison with a member to which there may be no link.
@@ -134,6 +139,10 @@ func (g *Gossip) Hear(now protocol.Instant, from string, message any) bool {
 	case *protocol.Directory:
 		g.Take(now, from, m)
 		g.answerExpulsions(from, m.Admissions)
+	case *protocol.PageSent:
+		g.send(from, &protocol.PageHeard{Page: m.Page})
+	case *protocol.PageHeard:
+		g.heard(from, m.Page)
 	default:
 		return false
 	}
@@ -206,12 +215,16 @@ func (g *Gossip) compared(now protocol.Instant, from string, m *protocol.Compare
 func (g *Gossip) offer(now protocol.Instant, peer string, lacking []string) {
 	_, offered := g.backlogs[peer]
 	var missed []page
+	rest := lacking
 	if !offered {
-		missed, lacking = g.missed(now, peer, lacking)
+		missed, rest = g.missed(now, peer, lacking)
 	}
-	pages := g.pages(now, lacking)
+	pages := g.pages(now, rest)
 	for debt := time.Duration(0); debt == 0 && len(pages) > 0; pages = pages[1:] {
 		debt = g.work.Charge(now, peer, g.sendPage(peer, pages[0]))
+	}
+	if len(pages) > 0 {
+		g.beginSweep(now, peer, lacking)
 	}
 	if offered {
 		return

@@ -125,11 +125,17 @@ type drawer struct {
 	now  protocol.Instant
 	sent map[string]bool // On its latest link.
 	work int
+
+	confirms int      // How many more pages it will confirm.
+	asked    []uint64 // Those that it has yet to.
 }
 
 func newDrawer() *drawer {
 	d := &drawer{list: &fullest(protocol.ClientRole, 1).listing, now: 1e15}
 	d.from = NewGossip(fullest(protocol.ConnectorRole, 2), func(_ string, m wire.Value) {
+		if ask, ok := m.(*protocol.PageSent); ok {
+			d.asked = append(d.asked, ask.Page)
+		}
 		if page, ok := m.(*protocol.Directory); ok {
 			d.work += cost(page) / namesPerWork
 			for _, e := range page.Entries {
@@ -140,14 +146,26 @@ func newDrawer() *drawer {
 	return d
 }
 
+// confirm makes a second's round trips, of half a second each.
+func (d *drawer) confirm() {
+	for range 2 {
+		asked := d.asked[:min(len(d.asked), d.confirms)]
+		d.asked, d.confirms = nil, d.confirms-len(asked)
+		for _, page := range asked {
+			d.from.Hear(d.now, "peer", &protocol.PageHeard{Page: page})
+		}
+	}
+}
+
 // link makes a new one that lasts for some seconds, and returns how many entries crossed it.
 func (d *drawer) link(seconds int) int {
 	d.from.Lost("peer")
-	d.sent = map[string]bool{}
+	d.sent, d.asked = map[string]bool{}, nil
 	for second := range seconds {
 		if second%regularCost == 0 {
 			d.from.Hear(d.now, "peer", d.list)
 		}
+		d.confirm()
 		d.from.Ready(d.now)
 		d.now = d.now.Add(time.Second)
 	}
@@ -204,7 +222,6 @@ func TestASecondNewLinkSoonAfterCarriesEveryEntryToo(t *testing.T) {
 }
 
 func TestALinkThatFollowsTwoShortOnesCarriesEveryChange(t *testing.T) {
-	bugs.Open(t, 470, bugs.Always)
 	d := newDrawer()
 	d.link(30)
 	d.change()
@@ -212,5 +229,104 @@ func TestALinkThatFollowsTwoShortOnesCarriesEveryChange(t *testing.T) {
 		d.link(1)
 		d.now = d.now.Add(CompareEvery)
 	}
+	d.confirms = maxFirms
 	d.wantEveryEntry(t)
+}
+
+// The peer hangs up on the pages that its confirmations have earned. It goes on long after it has been through them all.
+func TestConfirmingPagesDrawsEachChangeOnlyTwiceMore(t *testing.T) {
+	drawn := func(confirms int) int {
+		d := newDrawer()
+		for range 2 * maxFirms / pageSize {
+			d.confirms = confirms
+			d.link(1)
+			d.now = d.now.Add(CompareEvery)
+		}
+		return d.work
+	}
+	directory := cost(fullest(protocol.ConnectorRole, 2).All()) / namesPerWork
+	silent := drawn(0) // The two may end with different savings.
+	for _, confirms := range []int{1, maxFirms} {
+		if more := drawn(confirms) - silent; more > 2*directory+workBurst {
+			t.Errorf("by confirming %d pages a link it drew %d more, and the directory is %d", confirms, more, directory)
+		}
+	}
+}
+
+// An outage is two real nodes that have just spent their allowances on large firms that they disagree about. Their link is down.
+type outage struct {
+	*chain
+	lacks *Register // What the second holds.
+}
+
+func newOutage(t *testing.T) *outage {
+	victim := connector("victim")
+	r := register(t, victim)
+	knows, lacks := fullest(protocol.ConnectorRole, 2), fullest(protocol.ClientRole, 1)
+	for _, held := range []*Register{knows, lacks} {
+		held.firms["victim"] = r.Firm("victim")
+		for _, f := range held.firms {
+			if f.Entry.Name != "victim" {
+				f.Entry.Nodes = nil // So it is refused at a glance, and the test is short.
+			}
+		}
+		held.list()
+	}
+	// By this clock it is the first page's turn, and the victim is on the last.
+	o := &outage{chain: &chain{now: protocol.Instant(0).Add((maxFirms/pageSize + 1) * 1e6 * CompareEvery)}, lacks: lacks}
+	o.nodes = []*Gossip{NewGossip(knows, o.sender(0)), NewGossip(lacks, o.sender(1))}
+	o.link(true, 10*time.Second)
+	victim.Replace("victim", key("next"), 1)
+	o.nodes[0].Take(o.now, "", entries(victim.Sign()))
+	return o
+}
+
+func (o *outage) sender(from int) func(string, wire.Value) {
+	return func(_ string, m wire.Value) {
+		o.flying = append(o.flying, func() { o.nodes[1-from].Hear(o.now, fmt.Sprint(from), m) })
+	}
+}
+
+// link makes one and ends it. Unless it works, it carries the lists, and loses all that follows.
+func (o *outage) link(works bool, lasts time.Duration) {
+	if works {
+		o.nodes[1].Hear(o.now, "0", &protocol.Ping{})
+		o.pass(lasts)
+	} else {
+		o.nodes[0].Hear(o.now, "1", &o.last().listing)
+		for end := o.now.Add(lasts); o.now < end; o.now = o.now.Add(time.Second) {
+			o.nodes[0].Ready(o.now)
+		}
+	}
+	o.flying = nil
+	o.nodes[0].Lost("1")
+	o.nodes[1].Lost("0")
+}
+
+func (o *outage) wantRevocation(t *testing.T) {
+	t.Helper()
+	if o.link(true, 20*time.Second); len(o.last().Firm("victim").Entry.Revocations) == 0 {
+		t.Error("PROMISE 10 BROKEN: a revocation has not crossed an honest link in 20 s")
+	}
+}
+
+func TestARevocationCrossesHoweverManyLinksHaveLostIt(t *testing.T) {
+	for _, lost := range []int{2, 7} {
+		o := newOutage(t)
+		for range lost {
+			o.link(false, CompareEvery)
+		}
+		o.wantRevocation(t)
+	}
+}
+
+func TestARevocationCrossesAgainToAPeerThatHasForgottenIt(t *testing.T) {
+	bugs.Open(t, 583, bugs.Always)
+	o := newOutage(t)
+	for range 2 {
+		o.link(false, CompareEvery)
+	}
+	o.wantRevocation(t)
+	o.nodes[1] = NewGossip(o.lacks, o.sender(1)) // It crashes before it has stored that.
+	o.wantRevocation(t)
 }
