@@ -200,7 +200,12 @@ func TestMendingAForkKeepsTheSuccessorOfALostMachine(test *testing.T) {
 			lost := t.node(c.folder).Held()
 			t.run("rm -r identities " + c.folder + " && cp -Rp old/* . && relay keygen " + c.node + " --replace >2.json && relay directory add 2.json")
 
-			t.run("relay keys sign " + c.firm + " --config A.a/node.toml >3.json && relay directory add 3.json")
+			mend := "relay keys sign " + c.firm + " --config A.a/node.toml"
+			if c.flags != "" { // Each branch has replaced the node, and only their clocks say which did so last.
+				t.expect(1, mend, "A/operator", "--replace")
+				mend = "rm -r " + c.folder + " && relay keygen " + c.node + " --replace --config A.a/node.toml"
+			}
+			t.run(mend + " >3.json && relay directory add 3.json")
 			t.wantRevoked("3.json", lost...)
 			t.run("relay check " + c.folder + "/node.toml")
 		})

@@ -74,25 +74,31 @@ func (s Safe) Open(firm string, published ...*protocol.Entry) (*directory.Draft,
 	published = genuine(published, identity.Public())
 	// If another entry has the serial of the safe's, then those that come later may follow that one instead.
 	parted := slices.ContainsFunc(published, func(e *protocol.Entry) bool { return directory.Forked(last, e) && e.Serial == last.Serial })
-	var disputed []string
+	var d *directory.Draft
+	known := published
+	if last != nil {
+		d, known = directory.Edit(*last, identity), append(slices.Clip(published), last)
+	}
 	for _, e := range published {
 		switch forked := directory.Forked(last, e) || parted && e.Serial > last.Serial; {
 		case last != nil && !forked && e.Serial <= last.Serial:
+			continue
 		case edited:
 			return nil, fmt.Errorf(staleEdit, path, firm)
 		case forked:
 			joined := directory.Edit(*e, identity)
-			slog.Warn(joinedFork, "firm", firm, "nodes_to_change_again", joined.Mend(last))
-			last, disputed = &joined.Entry, append(disputed, joined.Disputed...)
+			slog.Warn(joinedFork, "firm", firm, "nodes_to_change_again", joined.Mend(d))
+			d = joined
 		default:
-			last, disputed = e, nil // It follows both branches of any earlier fork.
+			d = directory.Edit(*e, identity) // It follows both branches of any earlier fork, unless Doubt finds otherwise.
 		}
+		last = &d.Entry
 	}
-	if last == nil {
+	if d == nil {
 		return nil, fmt.Errorf("%s is not the identity of any entry for %s", s.path(firm, ".key"), firm)
 	}
-	d := directory.Edit(*last, identity)
-	if d.Disputed = slices.Compact(slices.Sorted(slices.Values(disputed))); len(disputed) > 0 {
+	d.Doubt(known)
+	if len(d.Disputed) > 0 {
 		slog.Warn(repeatReplacements, "firm", firm, "nodes", d.Disputed)
 	}
 	return d, nil

@@ -12,7 +12,14 @@ type Draft struct {
 	protocol.Entry
 	// Disputed are nodes of which Mend could not tell which has been replaced. Only to replace one again settles that.
 	Disputed []string
+	doubted  []doubtedKey
 	identity protocol.PrivateKey
+}
+
+// A doubtedKey is one that some branch has given a disputed node.
+type doubtedKey struct {
+	node string
+	protocol.Revocation
 }
 
 // Edit starts from a copy of an entry. A firm's first needs only a name and a role, and a ledger's its abilities.
@@ -67,6 +74,11 @@ func (d *Draft) Change(node string, key protocol.PrivateKey, now protocol.Instan
 
 // Replace gives a node a new key, and revokes all that it has had, since they lay in one file.
 func (d *Draft) Replace(node string, key protocol.PrivateKey, since protocol.Instant) {
+	for _, k := range d.doubted {
+		if k.node == node {
+			d.Revoke(k.Key, k.Since)
+		}
+	}
 	for _, g := range d.Grants {
 		d.Revoke(g.Key, since)
 	}

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/relay/protocol"
@@ -83,26 +84,88 @@ func (d *Draft) Join(other *protocol.Entry) (differ []string) {
 }
 
 // Mend is Join for whoever signs. To replace a node is to revoke every key that it has had, but one branch could not name
-// those that only the other gave it. So if a node has a good key in each, the later replacement revokes the other's.
-// A ledger's entry does not say whose a revoked key was: if several nodes have two keys, the draft is Disputed.
-func (d *Draft) Mend(other *protocol.Entry) (differ []string) {
-	var rivals []string
-	for _, theirs := range other.Nodes {
-		good := func(n *protocol.Node) bool { return !d.Revoked(n.Key.Key()) && !other.Revoked(n.Key.Key()) }
-		if ours := d.Node(theirs.Name); ours != nil && ours.Key != theirs.Key && good(ours) && good(&theirs) {
-			rivals = append(rivals, theirs.Name)
-		}
-	}
+// those that only the other gave it. So if a node has a good key in each, the branch that replaced it revokes the other's.
+// The draft is Disputed if both have replaced it, since their times come from two clocks, and may be backdated.
+// So it is if several nodes have two keys, since a ledger's entry does not say whose a revoked key was.
+func (d *Draft) Mend(earlier *Draft) (differ []string) {
+	other := &earlier.Entry
+	d.Disputed, d.doubted = slices.Clone(earlier.Disputed), slices.Clone(earlier.doubted)
+	rivals := d.rivalNodes(other)
 	switch ours, theirs := unheardReplacement(&d.Entry, other), unheardReplacement(other, &d.Entry); {
 	case len(rivals) == 0 || ours == 0 && theirs == 0:
-	case len(rivals) > 1:
-		d.Disputed = rivals
-	case theirs > ours:
-		d.revokeBranch(&d.Entry, other, rivals[0], theirs)
+	case len(rivals) > 1 || ours != 0 && theirs != 0:
+		d.dispute(other, rivals, min(cmp.Or(ours, theirs), cmp.Or(theirs, ours)))
+	case theirs != 0:
+		d.revokeAll(branchKeys(&d.Entry, other, rivals[0]), theirs)
 	default:
-		d.revokeBranch(other, &d.Entry, rivals[0], ours)
+		d.revokeAll(branchKeys(other, &d.Entry, rivals[0]), ours)
 	}
 	return d.Join(other)
+}
+
+// Doubt makes the draft Disputed if it has missed a replacement in one of the firm's entries that it seems to follow. Two
+// branches that each replace a node revoke the same key, so neither forgets a revocation of the other's. Only their times differ.
+func (d *Draft) Doubt(known []*protocol.Entry) {
+	for _, other := range known {
+		for _, theirs := range other.Revocations {
+			// A later entry of its branch speaks for it.
+			goesOn := func(e *protocol.Entry) bool { return e.Serial > other.Serial && slices.Contains(e.Revocations, theirs) }
+			if !d.hasMissed(other, theirs) || slices.ContainsFunc(known, goesOn) {
+				continue
+			}
+			rivals := d.rivalNodes(other)
+			if owner := ownerOf(other, theirs.Since, known); owner != "" {
+				rivals = slices.DeleteFunc(rivals, func(node string) bool { return node != owner })
+			}
+			d.dispute(other, rivals, theirs.Since)
+		}
+	}
+}
+
+// hasMissed reports whether the draft has an entry's revocation from some other replacement.
+// If it has only backdated that for a later theft, it has revoked the key that came after with it.
+func (d *Draft) hasMissed(other *protocol.Entry, theirs protocol.Revocation) bool {
+	i := slices.IndexFunc(d.Revocations, func(r protocol.Revocation) bool { return r.Key == theirs.Key })
+	return i >= 0 && !slices.ContainsFunc(d.Revocations, func(r protocol.Revocation) bool {
+		return r.Since == theirs.Since || r.Since == d.Revocations[i].Since && lists(other, r.Key)
+	})
+}
+
+// ownerOf names the node that an entry has replaced at some time. It is empty if no known entry lists any of the keys that this revoked.
+func ownerOf(e *protocol.Entry, since protocol.Instant, known []*protocol.Entry) string {
+	for _, k := range known {
+		for _, n := range k.Nodes {
+			if slices.Contains(e.Revocations, protocol.Revocation{Key: n.Key.Key(), Since: since}) {
+				return n.Name
+			}
+		}
+	}
+	return ""
+}
+
+// rivalNodes have one good key in the draft, and another in an entry.
+func (d *Draft) rivalNodes(other *protocol.Entry) (names []string) {
+	good := func(n *protocol.Node) bool { return !d.Revoked(n.Key.Key()) && !other.Revoked(n.Key.Key()) }
+	for _, theirs := range other.Nodes {
+		if ours := d.Node(theirs.Name); ours != nil && ours.Key != theirs.Key && good(ours) && good(&theirs) {
+			names = append(names, theirs.Name)
+		}
+	}
+	return names
+}
+
+// dispute notes both branches' keys for some nodes, so that to replace one again revokes them all.
+func (d *Draft) dispute(other *protocol.Entry, nodes []string, since protocol.Instant) {
+	for _, node := range nodes {
+		for _, key := range slices.Concat(branchKeys(other, &d.Entry, node), branchKeys(&d.Entry, other, node)) {
+			d.doubted = append(d.doubted, doubtedKey{node, protocol.Revocation{Key: key, Since: since}})
+		}
+	}
+	d.Disputed = slices.Compact(slices.Sorted(slices.Values(append(d.Disputed, nodes...))))
+}
+
+func lists(e *protocol.Entry, key protocol.Key) bool {
+	return slices.ContainsFunc(e.Nodes, func(n protocol.Node) bool { return n.Key.Key() == key })
 }
 
 // unheardReplacement returns the time of an entry's latest replacement that another has not heard of, and that has missed
@@ -113,7 +176,7 @@ func unheardReplacement(e, other *protocol.Entry) (latest protocol.Instant) {
 		accounted[r.Since] = true
 	}
 	for _, r := range e.Revocations {
-		if slices.ContainsFunc(other.Nodes, func(n protocol.Node) bool { return n.Key.Key() == r.Key }) {
+		if lists(other, r.Key) {
 			accounted[r.Since] = true
 		}
 	}
@@ -125,16 +188,23 @@ func unheardReplacement(e, other *protocol.Entry) (latest protocol.Instant) {
 	return latest
 }
 
-// revokeBranch revokes the keys that one branch has given a node, and that the branch that is kept has not.
-func (d *Draft) revokeBranch(lost, kept *protocol.Entry, node string, since protocol.Instant) {
-	for _, g := range lost.Grants {
-		if !slices.ContainsFunc(kept.Grants, func(k protocol.Grant) bool { return k.Key == g.Key }) {
-			d.Revoke(g.Key, since)
+// branchKeys are those that one branch has given a node, and another has not.
+func branchKeys(branch, other *protocol.Entry, node string) (keys []protocol.Key) {
+	for _, g := range branch.Grants {
+		if !slices.ContainsFunc(other.Grants, func(k protocol.Grant) bool { return k.Key == g.Key }) {
+			keys = append(keys, g.Key)
 		}
 	}
-	for _, n := range lost.Nodes {
+	for _, n := range branch.Nodes {
 		if n.Name == node {
-			d.Revoke(n.Key.Key(), since)
+			keys = append(keys, n.Key.Key())
 		}
+	}
+	return keys
+}
+
+func (d *Draft) revokeAll(keys []protocol.Key, since protocol.Instant) {
+	for _, key := range keys {
+		d.Revoke(key, since)
 	}
 }

@@ -11,7 +11,7 @@ Every command succeeded, but the entry listed the lost key and not the successor
 
 **Cause.** `--replace` means every key that the node has had, but a backup can name only those that it knows. The join took a successor only for a key that was revoked by name.
 
-**The fix.** Whoever signs now looks for a replacement that the other branch has not heard of (`Draft.Mend`). If one node has a good key in each branch, the later replacement wins, and the other branch's keys for that node are revoked.
+**The fix.** Whoever signs now looks for a replacement that the other branch has not heard of (`Draft.Mend`). If one node has a good key in each branch, the replacement wins, and the other branch's keys for that node are revoked. (If both had replaced it the later won, which was [bug 584](584-mending-trusts-clocks.md).)
 A ledger's entry does not say whose a revoked key was. So if several nodes have two keys, nothing is signed until the operator repeats the replacement, from the published entry.
 
 **What it costs.** That refusal. It names the nodes and the commands, and does not hold up `--replace` or `--stolen`, which only warn. No format changes.

@@ -291,7 +291,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [462](462-saved-listing-under-an-old-key.md) | B | Bug 340 comes back if the connector changed its key just before the outage | a tester of the clients | fixed | `TestASavedListingOutlastsAChangeOfKey` |
 | [463](463-dearer-connector-for-good.md) | E | A wallet pays a dearer connector for good, because a committee is already running for it | a tester of the promises | fixed | `TestStories` |
 | [464](464-record-makes-offer-stale.md) | B | A busy wallet never shows an offer that was held up only by its own record | a tester of the clients | fixed | `TestTheWaitForItsRecordDoesNotMakeAnOfferStale` |
-| [470](470-two-short-links-delay-revocation.md) | C | Thousands of large two-faced firms delay a revocation if two links in a row end while it is being offered | a developer of the directory | **open** | `TestALinkThatFollowsTwoShortOnesCarriesEveryChange` |
+| [470](470-two-short-links-delay-revocation.md) | C | Thousands of large two-faced firms delay a revocation if two links in a row end while it is being offered | a developer of the directory | fixed | `TestALinkThatFollowsTwoShortOnesCarriesEveryChange` |
 | [480](480-claim-for-a-lost-escrow.md) | A | A connector that runs on through a ledger's restore closes its pair, and misses other payments' claims | a tester of the fixes | fixed | `TestAForwardsClaimNamesItsPayment` |
 | [481](481-lost-choice-waits-for-use.md) | B | A choice that a restore has lost is saved again only when its account is next used | a tester of the fixes | fixed | `TestALostChoiceIsSavedAgainThoughItsAccountIsNotUsed` |
 | [482](482-choice-after-two-restores.md) | B | Restoring an older backup and then a newer one undoes a customer's choice | a tester of the fixes | fixed | `TestAChoiceOutlivesRestoresOfAnOlderBackupAndThenANewer` |
@@ -321,5 +321,11 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [520](520-paid-receivers-ledger-down.md) | B | If a paid receiver's ledger is down until after the refund, the sender gets `deadline_passed`, as if nobody had signed | a review of the known gaps | **open** | `TestAPaidReceiverWhoseLedgerIsDownIsNotSaidToHaveMissedTheDeadline` |
 | [521](521-mark-older-than-escrow.md) | C | A thief that left a mark before its key was revoked can have an offer shown under a committee that the wallet does not trust | a review of the known gaps | fixed | `TestAMarkThatIsOlderThanItsEscrowProvesNothing` |
 | [530](530-replaced-majority-reuses-cursors.md) | B | After a majority of replicas are replaced and changes are lost, a wallet that is not restarted on its own disk omits new outcomes | a tester of the fix of bug 398 | fixed | `TestALedgerWhoseMajorityWasReplacedGivesNoCursorOutTwice` |
+| [580](580-stranger-taken-for-successor.md) | A | Any program that listens where a silent peer's name now leads is taken for its successor | a reader of the fix of bug 459 | fixed | `TestAnotherProgramOnThePortIsNotTakenForTheSuccessor` |
+| [581](581-dead-address-hides-successor.md) | A | One address of a name that never answers hides the peer at the next | a reader of the fix of bug 459 | fixed | `TestAnAddressThatNeverAnswersDoesNotHideTheSuccessorsOwn` |
+| [582](582-answer-during-probe.md) | E | A peer that answers while its name is being looked up still loses its link | a reader of the fix of bug 459 | fixed | `TestAPeerThatAnswersWhileItsNameIsLookedUpKeepsItsLink` |
+| [583](583-confirmed-and-forgotten.md) | C | Thousands of large two-faced firms delay a revocation to a node that has had it and lost it, just after several outages | a developer of the directory | **open** | `TestARevocationCrossesAgainToAPeerThatHasForgottenIt` |
+| [584](584-mending-trusts-clocks.md) | C | Mending a fork goes by two clocks, and can keep the lost machine's key and revoke its successor's | a reader of the fix of bug 490 | fixed | `TestMendingLeavesNoLostKeyGoodWhateverTheClocksAndWhicheverCopySigns` |
+| [585](585-two-replacements-look-like-one.md) | C | Two copies that have each replaced a node show no fork, so a lost key stays listed | a search of short histories with three copies of the offline keys | fixed | `TestMendingLeavesNoLostKeyGoodWhateverTheClocksAndWhicheverCopySigns` |
 
 <!-- lab/bugs/list ends here. -->

@@ -1,0 +1,126 @@
+package config
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/relay/internal/directory"
+	"example.com/relay/protocol"
+)
+
+// copies are three of one firm's offline folder, and what its machines hold.
+type copies struct {
+	t         *testing.T
+	safes     []Safe
+	nodes     []string
+	held      map[string][]protocol.PrivateKey
+	lost      []protocol.PrivateKey
+	own       map[string]*protocol.Entry // The entry that each machine was last given.
+	published []*protocol.Entry
+}
+
+func newCopies(t *testing.T, role protocol.Role) *copies {
+	c := &copies{t: t, nodes: []string{"F"}, held: map[string][]protocol.PrivateKey{}, own: map[string]*protocol.Entry{}}
+	d := directory.Edit(protocol.Entry{Name: "F", Role: role}, NewKey())
+	if role == protocol.LedgerRole {
+		c.nodes, d.Abilities = []string{"F/a", "F/b"}, directory.NewAbilities("USD", 2, protocol.Bounds{})
+	}
+	for _, name := range c.nodes {
+		c.held[name] = []protocol.PrivateKey{NewKey()}
+		d.Add(protocol.Node{Name: name}, c.held[name][0])
+	}
+	for range 3 {
+		c.safes = append(c.safes, Safe(t.TempDir()))
+		c.published = []*protocol.Entry{c.sign(len(c.safes)-1, directory.Edit(d.Entry, d.Signer()))}
+	}
+	return c
+}
+
+func (c *copies) open(safe int, published ...*protocol.Entry) *directory.Draft {
+	d, err := c.safes[safe].Open("F", published...)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return d
+}
+
+func (c *copies) sign(safe int, d *directory.Draft) *protocol.Entry {
+	e, err := c.safes[safe].Sign(d, nil)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.published = append(c.published, &e)
+	return &e
+}
+
+// do is what the commands do. Only a successor is made without asking the node.
+func (c *copies) do(command string, safe int, node string, now protocol.Instant, asked ...*protocol.Entry) {
+	if command != "replace" {
+		asked = append(asked, c.own[node])
+	}
+	d, key := c.open(safe, asked...), NewKey()
+	switch command {
+	case "change":
+		d.Change(node, key, now, time.Minute)
+	case "stolen":
+		d.RevokeFile(c.held[node], now)
+		d.Replace(node, key, now)
+		c.lost = append(c.lost, c.held[node]...)
+	case "replace":
+		d.Replace(node, key, now)
+		c.lost, c.held[node] = append(c.lost, c.held[node]...), nil
+	}
+	c.held[node], c.own[node] = append(c.held[node], key), c.sign(safe, d)
+}
+
+// Each step is a command, the copy that signs, and a node. The last replaces a machine that has been carried off.
+func TestMendingLeavesNoLostKeyGoodWhateverTheClocksAndWhicheverCopySigns(t *testing.T) {
+	for _, story := range []string{
+		"replace 0 0, replace 1 0",
+		"stolen 0 0, replace 1 0",
+		"change 0 0, stolen 0 0, replace 1 0",
+		"replace 0 0, replace 0 1, replace 1 1",
+		"change 0 0, stolen 1 0, replace 2 0",
+		"replace 0 0, replace 1 0, replace 2 0",
+	} {
+		for _, role := range []protocol.Role{protocol.NotaryRole, protocol.LedgerRole} {
+			for _, step := range []time.Duration{time.Hour, -time.Hour} {
+				for mender := range 3 {
+					t.Run(fmt.Sprintf("%s/%v/%v/%d", story, role, step, mender), func(t *testing.T) {
+						t.Parallel()
+						mend(newCopies(t, role), story, step, mender)
+					})
+				}
+			}
+		}
+	}
+}
+
+func mend(c *copies, story string, step time.Duration, mender int) {
+	now, node := protocol.Instant(1e15), ""
+	for line := range strings.SplitSeq(story, ", ") {
+		words := strings.Fields(line)
+		now, node = now.Add(step), c.nodes[int(words[2][0]-'0')%len(c.nodes)]
+		c.do(words[0], int(words[1][0]-'0'), node, now)
+	}
+	if d := c.open(mender, c.published...); len(d.Disputed) > 0 {
+		c.do("replace", mender, node, now.Add(step), c.published...)
+	} else {
+		c.sign(mender, d)
+	}
+	d := c.open(mender)
+	for _, key := range c.lost {
+		listed := slices.ContainsFunc(d.Nodes, func(n protocol.Node) bool { return n.Key == key.Public() })
+		if listed || d.Granted(protocol.Signing, key.Public().Key()) && !d.Revoked(key.Public().Key()) {
+			c.t.Error("a lost key is still good")
+		}
+	}
+	// The fork stays mended, though nodes remember its entries.
+	c.do("change", mender, c.nodes[len(c.nodes)-1], now, c.published...)
+	if d := c.open(mender, c.published...); len(d.Disputed) > 0 {
+		c.t.Errorf("%v are still disputed", d.Disputed)
+	}
+}
