@@ -78,4 +78,4 @@ The first row is within the difference between two runs of one binary. The secon
 
 A member on a losing branch does not move by itself. It could, but that is safe only if it counts as one of the f faulty
 members meanwhile, and no member can know that another is not doing the same. So that is the operators' decision.
-If every member's engine loses blocks that the members had filed, all halt, and no tool repairs that.
+If every member's engine loses blocks that the members had filed, all halt. They [still certify what they had filed](bugs/410-all-members-halted.md), but no tool makes them decide again.

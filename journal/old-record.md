@@ -30,7 +30,7 @@ P18 and the like are in [the list of promises](../lab/check/PROMISES.md). The ro
 | 20 | Griefers tie up a connector, a ledger's room or a wallet's window. | **Fixed:** [105](bugs/105-one-payment-closes-corridor.md), [106](bugs/106-one-lock-funds-a-route.md), [110](bugs/110-four-accounts-fill-window.md), [116](bugs/116-members-fill-due-room.md), [320](bugs/320-unfunded-lock-fills-a-smaller-connector.md). **Open:** [352](bugs/352-members-crowd-out-hops.md), [420](bugs/420-endless-new-accounts.md). |
 | 21 | `relay verify` knows of no revocations. | **Fixed:** [230](bugs/230-verify-ignores-revocations.md). It warns; a thief's receipt still cannot be told from an honest one. |
 | 22 | A stranger's connections delay a wallet's customers. | **Open:** [413](bugs/413-connection-flood.md). |
-| 23 | No tool repairs a committee whose members have all halted. | **Open:** [410](bugs/410-all-members-halted.md). |
+| 23 | No tool repairs a committee whose members have all halted. | **Open:** [570](bugs/570-halted-committee-decides-nothing.md), which is what is left of [410](bugs/410-all-members-halted.md). |
 | 24 | `auto` goes universal if every wallet restarts while a connector is down. | **Fixed:** [340](bugs/340-auto-forgets-atomic-route.md). |
 | 25 | The threat model's lesser delays. | **Fixed:** [411](bugs/411-bars-used-up.md). **Open:** [417](bugs/417-room-for-votes.md), [418](bugs/418-receiver-frames-connector.md), [419](bugs/419-later-connector-spoils-consent.md). The others are **no bug:** P51 leaves out hundreds of members, P46 allows a withheld vote, and a refund under dust [kept its 2 s](known-gaps.md#a-notary-that-leaves-a-verdict-out). |
 | 26 | `storm` and `grief` had failed, and protocol 2 had had no soak. | `storm` fails on eight cores, with late refunds, as it did at ccfae1d. **Open:** [453](bugs/453-starved-blackout.md). `grief` and the soak are **not settled:** neither was run again. |

@@ -54,4 +54,7 @@ func TestEnginesThatForgetTheirLogGiveNoSecondVerdict(t *testing.T) {
 	c.until("the alarm", func() { c.send(ask(terms), 0, 1, 2, 3) }, func() bool {
 		return protocol.InstantOf(time.Now()) > over && halted[0].Load() && halted[1].Load() && halted[2].Load()
 	})
+
+	// Those that halted still answer for what they had filed.
+	c.expect(terms, true, ask(terms), 0, 1, 2, 3)
 }

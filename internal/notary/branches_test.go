@@ -10,6 +10,7 @@ import (
 	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/archive"
 	"example.com/relay/internal/notary/deliver"
+	"example.com/relay/internal/notary/muster"
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/internal/notary/tally"
 	"example.com/relay/lab/memstore"
@@ -29,7 +30,7 @@ type forest struct {
 	// carries reports whether an entry gets into a branch. At first, only those of its own members do.
 	carries func(b *branch, author int) bool
 
-	// The liar has no core. It flushes for everyone, and signs whatever anyone else does.
+	// The liar has no core. It flushes for everyone, claims to have every page, and signs whatever anyone else does.
 	liar    int
 	motions map[protocol.Hash]*motion            // By what a vote for it alone would sign.
 	batches map[protocol.Hash][]protocol.Verdict // By root.
@@ -180,6 +181,10 @@ func (f *forest) overhear(from int, message wire.Value) {
 			echo := *m
 			echo.Signature, echo.Reply = f.keys[f.names[f.liar]].Sign(statement), false
 			f.send(f.names[f.liar], f.names[from], &echo)
+		}
+	case *muster.Call:
+		if f.liar != nobody {
+			f.send(f.names[f.liar], f.names[from], &muster.Reply{Call: *m, Life: protocol.Hash{1}, Held: true})
 		}
 	case *protocol.Submit:
 		f.batches[protocol.NewTree(m.Verdicts()).Root()] = m.Verdicts()

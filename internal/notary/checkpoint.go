@@ -36,7 +36,7 @@ func (s *seat) piece(from int, m *statesync.Piece) {
 		s.observer.ArchiveChanged(s.time())
 	}
 	if news.Forked {
-		s.halt("a snapshot")
+		s.halt("a snapshot", s.count.Position())
 	}
 	if news.Restored != nil {
 		s.restore(news.Restored)

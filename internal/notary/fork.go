@@ -3,6 +3,7 @@ package notary
 import (
 	"log/slog"
 
+	"example.com/relay/internal/notary/statesync"
 	"example.com/relay/protocol"
 )
 
@@ -26,11 +27,11 @@ type fork struct {
 }
 
 // halt is for when the log would replace a page on the disk. The count is of no more use,
-// so the seat signs nothing until the next start. It still hands out the seals that it has.
-func (s *seat) halt(cause string) {
-	s.fork.halted = true
+// so until the next start the seat signs only the pages that a quorum has (stranded.go). It is given where the count last matched the disk.
+func (s *seat) halt(cause string, matched statesync.Position) {
+	s.fork.halted, s.unbroken = true, matched
 	s.snapshots.Stop()
-	slog.Error("the committee's log has forked from this member's disk, so it will sign nothing more",
+	slog.Error("the committee's log has forked from this member's disk, so it will decide nothing more",
 		"committee", s.id, "shown_by", cause, "height", s.count.Height)
 }
 

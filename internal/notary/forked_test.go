@@ -10,7 +10,6 @@ import (
 
 	"example.com/relay/internal/notary/statesync"
 	"example.com/relay/internal/notary/tally"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memstore"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -85,7 +84,6 @@ func TestAnEvenSplitRaisesTheAlarmAndAnOperatorCanEndIt(t *testing.T) {
 // Every member's engine forgets the block that decided a payment, and all halt. One ledger has had the verdict, and another has yet to ask.
 // The operators may do only what docs/notary.md allows, which is to restart them.
 func TestACommitteeWhoseMembersHaveAllHaltedCanSettleItsPayments(t *testing.T) {
-	bugs.Open(t, 410, bugs.Always)
 	f := newForest(t, 4, nobody)
 	before := f.split(f.on[0], 0)
 	f.branches = f.branches[:1]

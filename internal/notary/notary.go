@@ -14,12 +14,13 @@
 //	rollcall            finding the seats that its disk has forgotten
 //	rejoin, checkpoint  coming back
 //	fork                keeping to one branch, should the log ever fork
+//	stranded            answering for the past without the log
 //	behind              asking wallets to hold back
 //	space               keeping its disk from filling
 //
 // Package observe checks Submits and makes the member's one observation, publish puts observations into the log,
 // fastpath signs and adds up votes, tally counts the log, archive keeps verdicts for good,
-// deliver gets them to the ledgers, and statesync fetches snapshots.
+// deliver gets them to the ledgers, statesync fetches snapshots, and muster finds the pages that a quorum has.
 // Only run.go does I/O, with package comet as the log and package store as the disk.
 package notary
 
@@ -31,6 +32,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary/deliver"
+	"example.com/relay/internal/notary/muster"
 	"example.com/relay/internal/notary/observe"
 	"example.com/relay/internal/notary/statesync"
 	"example.com/relay/internal/notary/store"
@@ -161,6 +163,10 @@ func (n *Notary) Step(now protocol.Instant, from string, input any) {
 	case *tally.Entry:
 		n.pass(m.Committee, from, m)
 	case *deliver.Endorsement:
+		n.pass(m.Committee, from, m)
+	case *muster.Call:
+		n.pass(m.Committee, from, m)
+	case *muster.Reply:
 		n.pass(m.Committee, from, m)
 	case *statesync.Fetch:
 		n.pass(m.Committee, from, m)

@@ -6,6 +6,7 @@ import (
 	"example.com/relay/internal/notary/archive"
 	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/internal/notary/fastpath"
+	"example.com/relay/internal/notary/muster"
 	"example.com/relay/internal/notary/observe"
 	"example.com/relay/internal/notary/publish"
 	"example.com/relay/internal/notary/statesync"
@@ -41,6 +42,7 @@ type seat struct {
 	executed, aborted uint64 // Verdicts counted in this life.
 
 	rejoining
+	stranding
 	voting
 }
 
@@ -70,6 +72,7 @@ func openSeat(n *Notary, charter protocol.Charter) *seat {
 	member := deliver.Member{Committee: s.committee, Names: s.names, Place: s.me, Key: s.key, Endorses: s.endorses}
 	s.desk = deliver.New(member, s.archive, &n.ledgers, &n.limits.loads, &n.out)
 	s.fast = fastpath.New[*observe.Batch](s.committee, s.me, s.key, &s.verified)
+	s.muster, s.lastBlock = muster.New(s.committee), n.clock
 	s.loadCheckpoint()
 	s.observer = observe.New(observe.Member{
 		Committee: id, Place: s.me, Name: n.name, Reach: reach,
@@ -122,7 +125,11 @@ func (s *seat) step(from string, input any) {
 		}
 	case *deliver.Endorsement:
 		s.compare(member, m.Height, m.History)
-		s.desk.Hear(s.clock, member, m, s.count.Pages)
+		s.desk.Hear(s.clock, member, m, max(s.count.Pages, s.mustered))
+	case *muster.Call:
+		s.answerMuster(from, m)
+	case *muster.Reply:
+		s.hearMuster(member, m)
 	case *protocol.Votes:
 		if s.limits.votes.Allow(s.clock, from, 1) {
 			s.fast.Hear(member, m)
@@ -176,6 +183,7 @@ func (s *seat) ready(chores bool) {
 	s.desk.Ready(s.clock)
 	if chores {
 		s.show()
+		s.callMuster()
 		s.desk.Tidy(s.clock, s.count.Pages)
 	}
 	s.wakeAt(s.snapshots.Ready(s.clock, s.count.Position()))
@@ -203,9 +211,11 @@ func (s *seat) publish(chores bool) {
 
 // apply counts the next block, and acts on what it decided.
 func (s *seat) apply(entries [][]byte) {
+	before := s.count.Position()
 	result := s.count.Apply(entries, s.observer)
+	s.lastBlock = s.clock
 	if slices.ContainsFunc(result.Pages, s.archive.Contradicts) {
-		s.halt("a block")
+		s.halt("a block", before)
 		return
 	}
 	for _, pg := range result.Pages {

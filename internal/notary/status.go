@@ -23,7 +23,7 @@ type SeatStatus struct {
 	F         int                  `json:"f"`
 	Charter   time.Time            `json:"charter_until,omitzero"`
 	CaughtUp  bool                 `json:"caught_up"`
-	Halted    bool                 `json:"halted,omitempty"`   // Its log contradicts its disk, so it signs nothing.
+	Halted    bool                 `json:"halted,omitempty"`   // Its log contradicts its disk, so it decides nothing.
 	Forked    []string             `json:"forked,omitempty"`   // The members that have spoken from another branch of the log.
 	LostKey   bool                 `json:"lost_key,omitempty"` // A member's key is revoked, and no successor runs yet.
 	Height    uint64               `json:"height"`

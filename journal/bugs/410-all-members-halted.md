@@ -1,24 +1,31 @@
-# 410. If a bug in the consensus engine halts all of a committee's members, no tool repairs it, and its escrows stay locked
+# 410. If a bug in the consensus engine halts all of a committee's members, it no longer certifies the verdicts that it has filed
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: a bug in the engine, of which none is known
 - Found by: a review of the known gaps
-- Tests: `TestACommitteeWhoseMembersHaveAllHaltedCanSettleItsPayments`
+- Tests: `TestACommitteeWhoseMembersHaveAllHaltedCanSettleItsPayments`, `TestMembersThatGetNoBlocksStillCertifyWhatAQuorumHasFiled`, `TestHaltedMembersCertifyOnlyThePagesThatAQuorumShares`, `TestAHaltedMemberEndorsesNothingOfABranchThatLost`, `TestEnginesThatForgetTheirLogGiveNoSecondVerdict`
 
-**How it shows.** The test runs four real members over a modelled log. They decide a payment, and the log then forgets that block at every member. All four halt, as they should, and restarts do not help.
-A ledger that has yet to hear the verdict asks, and gets no certificate. So its hop stays locked, though another ledger may have executed its own. No verdict is contradicted.
+**How it showed.** Four real members decide a payment over a modelled log, which then forgets that block at every member. All four halt, as they should, and restarts do not help.
+A ledger that had yet to hear the verdict asked, and got no certificate. So its hop stayed locked, though another ledger might have executed its own. No verdict was contradicted.
+An older committee is stuck in the same way without halting, since its checkpoints are beyond the end of the log and it gets no block at all.
 
-No fault within the promises' assumptions is known to lead there. A block and the pages made from it are in one store, in that order, so a power cut or an old disk loses both or only the pages.
-`TestEnginesThatForgetTheirLogGiveNoSecondVerdict` has to erase the engine's tables on every disk to get there with the real engine.
+No fault within the promises' assumptions is known to lead there. With the real engine, a test has to erase its tables on every disk.
 
-**Promise broken.** notary.md: a committee "still answers for its past". The brief: an atomic payment is never half done.
+**Cause.** A member endorsed an old page only once a quorum had sealed one of its present life, and that needs a log that agrees with its disk. It cannot simply trust its disk, which may be an old one, from a branch that has lost.
 
-**Cause.** A member signs a page only once a quorum has sealed one of its present life, and that needs a log that agrees with its disk. Seals are kept only in memory. The guide's repair wipes one member at a time, and needs others to copy from.
+**The fix.** Such a member [musters](../../docs/notary.md#without-a-log) the others, with no log and no operator. It endorses the pages that it finds were on 2f+1 disks at one instant.
+Payments that are on no such page stay locked, which is [bug 570](570-halted-committee-decides-nothing.md).
 
-**What was considered.** Neither was built, since each fails on paper.
+The rule went into `lab/models/fork.pml` first, with members that start on a disk of any branch.
 
-- *Let a halted member endorse the pages on its disk.* That disk may be an old one, from a branch that the member has since left. It is the rule "endorse no older page until caught up", without which [both certificates can be made](../forks.md).
-- *Wipe every member.* The new log would abort a payment that the old one executed.
+| Rule | The model |
+|---|---|
+| 2f+1 disks at one instant | Holds: for four members with a liar or with old disks, with and without the payment, and for seven with a liar and old disks. `lab/models/check` has the bounds. A search with three blocks and all four on old disks did not finish. |
+| 2f disks (`HOLDERS=2`), or the member's own alone | Pages of two branches are sealed. |
+| 2f+1 disks, each at some time (`MUSTER_AT_LEISURE`) | The same. This is why a muster takes two replies from each member. |
 
-**A way to fix it.** A new command, with which 2f+1 operators agree on the last page, and begin a new log from the archive and the observations on their disks. It must be added to `lab/models/fork.pml` first, since a mistake in it would give a payment two verdicts.
+**What it costs.** Two new messages among members, `Call` (121) and `Reply` (122). An older notary does not know them, so a muster needs 2f+1 upgraded members. Nothing on disk changes.
+A member sends calls only if it has halted, or has not caught up and has had no block for 10 s. `TestAHealthyCommitteeNeverMusters` checks that.
+
+**The tests.** The first three fail without the fix. So does the last, which has the real engine, sockets and store, and now also wants the certificate. The fourth fails if a halted member trusts its own disk. None was run with each member as its own process.

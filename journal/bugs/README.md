@@ -251,7 +251,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [405](405-rival-entries.md) | C | A revocation does not spread to nodes that hold a rival entry with its serial | a developer of the directory | fixed | `TestARevocationSpreadsPastARivalWithItsSerial` |
 | [406](406-second-outage-delays-revocation.md) | C | Thousands of large two-faced firms delay a revocation across a link that has ended twice in three minutes | a developer of the directory | fixed | `TestASecondNewLinkSoonAfterCarriesEveryEntryToo` |
 | [407](407-limits-capped-at-one-payment.md) | E | On a ledger with many decimal places, one large payment fills a connector's limits | a developer of the connector | fixed | `TestSharesArePercentagesOfMoreThanOnePaymentCanMove` |
-| [410](410-all-members-halted.md) | A | If a bug in the consensus engine halts all of a committee's members, no tool repairs it, and its escrows stay locked | a review of the known gaps | **open** | `TestACommitteeWhoseMembersHaveAllHaltedCanSettleItsPayments` |
+| [410](410-all-members-halted.md) | A | If a bug in the consensus engine halts all of a committee's members, it no longer certifies the verdicts that it has filed | a review of the known gaps | fixed | `TestACommitteeWhoseMembersHaveAllHaltedCanSettleItsPayments` |
 | [411](411-bars-used-up.md) | E | Hostile wallets can use up a ledger's bars, so that others' stalled payments stay locked until their deadlines | a review of the known gaps | fixed | `TestWalletsShareTheLedgersBars` |
 | [412](412-congestion-unnoticed.md) | E | Wallets go on admitting payments into a congested network, until most miss their deadlines | a review of the known gaps | **open** | `TestACongestedNetworkKeepsThoseLetInPrompt` |
 | [413](413-connection-flood.md) | E | A stranger's tens of thousands of connections a second delay a wallet's other new connections by seconds | a review of the known gaps | **open** | `TestTensOfThousandsOfNewConnectionsDelayNobodyElses` |
@@ -321,6 +321,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [520](520-paid-receivers-ledger-down.md) | B | If a paid receiver's ledger is down until after the refund, the sender gets `deadline_passed`, as if nobody had signed | a review of the known gaps | **open** | `TestAPaidReceiverWhoseLedgerIsDownIsNotSaidToHaveMissedTheDeadline` |
 | [521](521-mark-older-than-escrow.md) | C | A thief that left a mark before its key was revoked can have an offer shown under a committee that the wallet does not trust | a review of the known gaps | fixed | `TestAMarkThatIsOlderThanItsEscrowProvesNothing` |
 | [530](530-replaced-majority-reuses-cursors.md) | B | After a majority of replicas are replaced and changes are lost, a wallet that is not restarted on its own disk omits new outcomes | a tester of the fix of bug 398 | fixed | `TestALedgerWhoseMajorityWasReplacedGivesNoCursorOutTwice` |
+| [570](570-halted-committee-decides-nothing.md) | A | If a bug in the consensus engine halts all of a committee's members, the payments that it had not filed stay locked | the developer of the fix of bug 410 | **open** | `TestACommitteeWhoseMembersHaveAllHaltedCanDecideWhatItHadNotFiled` |
 | [580](580-stranger-taken-for-successor.md) | A | Any program that listens where a silent peer's name now leads is taken for its successor | a reader of the fix of bug 459 | fixed | `TestAnotherProgramOnThePortIsNotTakenForTheSuccessor` |
 | [581](581-dead-address-hides-successor.md) | A | One address of a name that never answers hides the peer at the next | a reader of the fix of bug 459 | fixed | `TestAnAddressThatNeverAnswersDoesNotHideTheSuccessorsOwn` |
 | [582](582-answer-during-probe.md) | E | A peer that answers while its name is being looked up still loses its link | a reader of the fix of bug 459 | fixed | `TestAPeerThatAnswersWhileItsNameIsLookedUpKeepsItsLink` |

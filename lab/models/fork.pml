@@ -9,6 +9,9 @@
  * Without PAYMENT the blocks hold only rejoins, and the claim is that all sealed pages lie on
  * one branch. With it there is also one payment, whose receiver has signed both ways, and both
  * ways to a certificate. The two verdicts are alike, so only a unanimous YES is followed.
+ *
+ * A member that has halted, or that no log reaches, is one that follows no block. It may muster:
+ * it endorses a page that a quorum's disks held at one instant of its present life.
  */
 #ifndef F
 #define F 1
@@ -24,6 +27,9 @@
 #endif
 #ifndef QUORUM
 #define QUORUM (2 * F + 1)
+#endif
+#ifndef HOLDERS
+#define HOLDERS (2 * F + 1) /* That a muster must find, the member's own disk among them. */
 #endif
 #ifndef EVIDENCE
 #define EVIDENCE (F + 1)
@@ -50,6 +56,9 @@ typedef Block {
 	byte past;    /* This block and those before it. */
 	byte lives;   /* Members whose present life has begun. */
 	byte signers; /* Those that have endorsed its page. */
+#ifdef MUSTER_AT_LEISURE
+	byte holders; /* Those that have ever said that they hold it. */
+#endif
 #ifdef PAYMENT
 	byte epoch, verdict;
 	byte yes, no;       /* Counted. */
@@ -68,12 +77,18 @@ byte serving, lost;
 #define JOINED(m) HAS(log[at[m]].lives, m)
 #ifdef PAYMENT
 byte observed[HONEST];
+#ifdef NEW_LOG
+byte saved[HONEST]; /* What a member takes from the log is not written. That matters only if a count can be lost. */
+#define SAVE(m) saved[m] = observed[m]
+#else
+#define SAVE(m) skip
+#endif
 byte flushed[HONEST * HONEST]; /* For one member, by another: the blocks that its flushes name. */
 #define COUNTED(m, b) (HAS(log[b].yes, m) * YES + HAS(log[b].no, m) * NO)
 #endif
 
 /* Whether it matters that a member's disk may be behind its count. */
-#if defined(PAYMENT) || defined(ENDORSE_BEFORE_SYNC)
+#if defined(PAYMENT) && !defined(NEW_LOG) || defined(ENDORSE_BEFORE_SYNC)
 #define LAGS(m) (m < SHAKY)
 #else
 #define LAGS(m) false
@@ -121,7 +136,7 @@ byte flushed[HONEST * HONEST]; /* For one member, by another: the blocks that it
 #define SAME_EPOCH(a, b) (a == b)
 #endif
 
-hidden byte i, j, a, b, voted, certified, flushers, serves;
+hidden byte i, j, a, b, voted, certified, flushers, serves, holders, rest;
 
 inline forget(m) {
 #ifdef PAYMENT
@@ -159,7 +174,21 @@ inline speak(i) {
 }
 #endif
 
+inline muster() {
+	for (a : 1 .. last) {
+		holders = 0;
+		for (i : 0 .. HONEST - 1) { holders = holders | EXTENDS(disk[i], a) << i };
+#ifdef MUSTER_AT_LEISURE
+		log[a].holders = log[a].holders | holders; holders = log[a].holders;
+#endif
+		for (i : 0 .. HONEST - 1) {
+			log[a].signers = log[a].signers | (EXTENDS(disk[i], a) && SIZE(holders) + LIARS >= HOLDERS) << i
+		}
+	}
+}
+
 inline sign() {
+	muster();
 	for (i : 0 .. HONEST - 1) {
 		for (a : 1 .. last) {
 			for (b : 1 .. last) {
@@ -199,6 +228,11 @@ inline settle() {
 		/* With more members, one that recanted and the liars would be enough for NO. */
 		assert(log[a].voters != ALL || !log[a].recanted)
 	};
+#ifdef ABORT_THE_REST /* A quorum whose archives lack the payment certifies NO, however the members go on. */
+	rest = 0;
+	for (i : 0 .. HONEST - 1) { rest = rest + (!HAS(serving, i) && !log[disk[i]].verdict) };
+	certified = certified | (rest + LIARS >= QUORUM -> NO : NONE);
+#endif
 	assert(certified != (YES | NO))
 #else
 	for (a : 1 .. last) {
@@ -226,14 +260,13 @@ inline join(m) {
 #endif
 }
 
-/* A member can do nothing between a restart and its first join, so the two are one step. */
-inline restart(m) {
-	d_step {
-		at[m] = disk[m]; DROP(serving, m); forget(m);
-		for (a : 0 .. last) { DROP(log[a].lives, m) };
-		join(m)
-	}
+inline stop(m) {
+	at[m] = disk[m]; DROP(serving, m); forget(m);
+	for (a : 0 .. last) { DROP(log[a].lives, m) }
 }
+
+/* A member need never follow the block that it joins in, so a restart and its first join are one step. */
+inline restart(m) { d_step { stop(m); join(m) } }
 
 /* A liar's observation is counted when it tips the scale. */
 #define TIPS(side) (!NEW.verdict && SIZE(side) + LIARS >= EVIDENCE)
@@ -244,23 +277,41 @@ inline count(side, v, m) {
 	if :: TIPPED(side) -> decide(v) :: else fi
 }
 
+/* NEW_LOG needs four blocks to fail, which are too many to search. So there all count each block before the next, and but for joins it concerns one given member. */
+#ifdef NEW_LOG
+#define IN_STEP (at[0] == last && at[1] == last && at[2] == last && at[3] == last)
+#define ACTS(m) (m == (last < NEW_LOG -> 0 : last + 1 - NEW_LOG))
+#else
+#define IN_STEP true
+#define ACTS(m) true
+#endif
+
 active proctype adversary() {
 	byte m, k;
 	d_step { serving = ALL; log[0].past = 1; log[0].lives = ALL };
 end:
 	do
 	:: atomic {
-		last < BLOCKS -> select (k : 0 .. last); grow(k);
+		last < BLOCKS && IN_STEP ->
+#ifdef NEW_LOG /* Not built. The log never forks, but at this block all restart with a new one, which has the archive and no tallies. */
+		k = last; grow(k);
+		if
+		:: last == NEW_LOG -> NEW.yes = 0; NEW.no = 0; for (m : 0 .. HONEST - 1) { stop(m); observed[m] = saved[m] }
+		:: else
+		fi;
+#else
+		select (k : 0 .. last); grow(k);
+#endif
 		for (m : 0 .. HONEST - 1) {
 			if
 			:: !HAS(NEW.lives, m) -> join(m)
-			:: m < SHAKY -> restart(m)
-			/* An old disk can do no more than an empty one, but for the observation that it may hold. */
-			:: m < SHAKY && SIZE(lost | 1 << m) <= LOSSES -> ADD(lost, m); disk[m] = 0; restart(m);
+			:: ACTS(m) && m < SHAKY -> restart(m)
+			/* A log can fill an empty disk with any branch, so an old one adds only its observation. OLD_DISKS spares that block. */
+			:: ACTS(m) && m < SHAKY && SIZE(lost | 1 << m) <= LOSSES -> ADD(lost, m); disk[m] = 0; restart(m);
 #ifdef PAYMENT
-				if :: observed[m] = NONE :: observed[m] fi
-			:: HAS(NEW.mayYes, m) -> count(NEW.yes, YES, m)
-			:: HAS(NEW.mayNo, m) -> count(NEW.no, NO, m)
+				if :: observed[m] = NONE; SAVE(m) :: observed[m] fi
+			:: ACTS(m) && HAS(NEW.mayYes, m) -> count(NEW.yes, YES, m)
+			:: ACTS(m) && HAS(NEW.mayNo, m) -> count(NEW.no, NO, m)
 #endif
 			:: true
 			fi
@@ -279,6 +330,19 @@ end:
 			settle(); m = 0; k = 0
 		}
 	}
+#ifdef OLD_DISKS
+	/* A member starts on a disk with any branch, and joins no log. */
+	:: atomic {
+		select (m : 0 .. SHAKY - 1); select (k : 0 .. last);
+		d_step {
+			if
+			:: SIZE(lost | 1 << m) <= LOSSES -> ADD(lost, m); disk[m] = k; stop(m); settle()
+			:: else
+			fi;
+			m = 0; k = 0
+		}
+	}
+#endif
 	od
 }
 
@@ -298,9 +362,9 @@ end:
 	:: d_step { disk[me] != at[me] -> disk[me] = at[me]; settle() }
 #ifdef PAYMENT
 #define MAY_OBSERVE (HAS(serving, me) && !observed[me] && !VERDICT(me))
-	:: d_step { MAY_OBSERVE -> observed[me] = YES; settle() }
+	:: d_step { MAY_OBSERVE -> observed[me] = YES; SAVE(me); settle() }
 	/* A NO from a member that never restarts would rule out the unanimous seal, unless a liar helps. */
-	:: d_step { MAY_OBSERVE && (me < SHAKY || LIARS) -> observed[me] = NO;
+	:: d_step { MAY_OBSERVE && (me < SHAKY || LIARS) -> observed[me] = NO; SAVE(me);
 		for (a : 0 .. last) { log[a].recanted = log[a].recanted | HAS(log[a].voters, me) }; settle() }
 #endif
 	od

@@ -67,6 +67,7 @@ type Desk struct {
 	early   map[uint64][]*protocol.Signature // For pages that this member has yet to reach.
 	ordered []*Sheet                         // Those with orders.
 	synced  uint64                           // No page up to this one can be lost to a power cut, and the count has matched them all.
+	agreed  uint64                           // Up to this one the pages are on this member's disk, and have been on a quorum's all at once.
 }
 
 // New returns a desk with nothing in memory.
@@ -91,6 +92,9 @@ func (d *Desk) Filed(now protocol.Instant, p *archive.Page) *Sheet {
 
 // Synced says that the pages up to one are safe on the disk, and that the count has matched them all.
 func (d *Desk) Synced(number uint64) { d.synced = max(d.synced, number) }
+
+// Mustered says that the pages up to one are safe on the disk, and that a quorum has had them all at once.
+func (d *Desk) Mustered(number uint64) { d.agreed = max(d.agreed, number) }
 
 // LookUp finds a verdict in the archive. If the caller has had too many pages read, it is decided and yet not Known.
 func (d *Desk) LookUp(now protocol.Instant, caller string, id protocol.PaymentID, deadline protocol.Instant) (_ Place, decided bool) {
@@ -147,7 +151,7 @@ func (d *Desk) Tidy(now protocol.Instant, filed uint64) {
 
 // mayEndorse is the rule for every signature on a page. One on the disk stops the member from following any branch without it.
 func (d *Desk) mayEndorse(s *Sheet) bool {
-	return s.page.Number <= d.synced && d.member.Endorses(s.page.Height)
+	return s.page.Number <= d.agreed || s.page.Number <= d.synced && d.member.Endorses(s.page.Height)
 }
 
 func (d *Desk) endorsement(s *Sheet, reply bool) *Endorsement {

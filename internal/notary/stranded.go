@@ -1,0 +1,92 @@
+package notary
+
+import (
+	"log/slog"
+	"time"
+
+	"example.com/relay/internal/notary/muster"
+	"example.com/relay/internal/notary/statesync"
+	"example.com/relay/protocol"
+)
+
+// This file is how a committee answers for its past without a log. A member that cannot catch up may not trust its own
+// disk, which could be an old one (rejoin.go). So it musters the others, and endorses the pages that a quorum's disks agree on.
+
+// strandedAfter is how long a member that has not caught up goes without a block before it musters. Only cost depends on it.
+const strandedAfter = 10 * time.Second
+
+// stranding is the part of a seat that does without the log.
+type stranding struct {
+	muster    *muster.Muster
+	lastBlock protocol.Instant   // When one was last counted, or else the seat opened.
+	unbroken  statesync.Position // The last page that is known to follow from all those before it on the disk,
+	kept      uint64             // and the last of them that is known to be synced.
+	mustered  uint64             // The last that a quorum has.
+}
+
+// stranded reports whether the member gets nothing from the log that would let it endorse its pages.
+func (s *seat) stranded() bool {
+	return s.fork.halted || !s.serving && s.clock.Sub(s.lastBlock) >= strandedAfter
+}
+
+// lastPage returns the end of the chain on the disk. The disk may be ahead of the count, and beyond
+// that have pages from half a snapshot of another branch, which do not keep the member to that branch.
+func (s *seat) lastPage() uint64 {
+	at := &s.unbroken
+	if !s.fork.halted && s.count.Pages > at.Pages {
+		*at = s.count.Position()
+	}
+	for p := s.archive.Load(at.Pages + 1); p != nil && p.Previous == at.Last; p = s.archive.Load(at.Pages + 1) {
+		at.Pages, at.Last = p.Number, p.Digest()
+	}
+	return at.Pages
+}
+
+// keeps reports whether the chain is synced up to a page, and if not sees to that.
+func (s *seat) keeps(page uint64) bool {
+	if page > s.kept {
+		s.afterSync(func() { s.kept = max(s.kept, page) })
+	}
+	return page <= s.kept
+}
+
+// callMuster is a chore.
+func (s *seat) callMuster() {
+	if !s.stranded() {
+		return
+	}
+	last := s.lastPage()
+	if last == s.mustered || !s.keeps(last) {
+		return
+	}
+	round := s.muster.Begin()
+	for member, name := range s.names {
+		if member != s.me {
+			page := s.muster.Next(member, last)
+			s.out.Send(name, &muster.Call{Committee: s.id, Caller: s.nonce, Round: round, Page: page, Digest: s.archive.Digest(page)})
+		}
+	}
+}
+
+// answerMuster says nothing of a page that is not yet synced, since the caller asks again.
+func (s *seat) answerMuster(from string, m *muster.Call) {
+	if !s.limits.loads.Allow(s.clock, from, 1) {
+		return
+	}
+	held := m.Page <= s.lastPage() && s.archive.Digest(m.Page) == m.Digest
+	if !held || s.keeps(m.Page) {
+		s.out.Send(from, &muster.Reply{Call: *m, Life: s.nonce, Held: held})
+	}
+}
+
+func (s *seat) hearMuster(member int, m *muster.Reply) {
+	if m.Caller != s.nonce || m.Page > s.kept {
+		return
+	}
+	s.muster.Hear(member, m)
+	if page := s.muster.Agreed(); page > s.mustered {
+		s.mustered = page
+		s.desk.Mustered(page)
+		slog.Warn("a quorum has the same pages, so this member will endorse those without the log", "committee", s.id, "pages", page)
+	}
+}

@@ -1,0 +1,26 @@
+# 570. If a bug in the consensus engine halts all of a committee's members, the payments that it had not filed stay locked
+
+- State: open
+- Class: A
+- Takes: a bug in the engine, of which none is known
+- Found by: the developer of the fix of bug 410
+- Tests: `TestACommitteeWhoseMembersHaveAllHaltedCanDecideWhatItHadNotFiled`
+
+**How it shows.** Four real members run over a modelled log, which loses blocks that they had filed. All halt. A ledger asks about a payment whose deadline has passed, and never gets a verdict.
+Since [bug 410](410-all-members-halted.md) was fixed they certify whatever is on a page that 2f+1 running members have. Every other payment stays locked. That includes one whose fast seal had reached some ledgers and not yet the log, which stays half done unless the certificate is carried to the rest.
+
+**Promise broken.** The brief: an atomic payment is never half done, and money is not locked for good.
+
+**Cause.** A new verdict needs a log that continues the members' pages, and there is none.
+
+**What was tried.** Two designs were put into `lab/models/fork.pml`. Spin refuted both, so neither was built. `lab/models/check` keeps them as variants that must fail.
+
+1. *Abort whatever a quorum's archives lack* (`ABORT_THE_REST`). All four members vote for a batch, which is a certificate to execute. Two restart before they have filed it. With a liar they are a quorum whose archives lack the payment, so it has both certificates.
+2. *Begin a new log from the archive and the observations on the disks* (`NEW_LOG`). The open tallies are lost, and a vote may rest on one:
+   - The log counts n0's yes. n0 loses its disk, catches up, and takes its yes back from the log, which it does not write down.
+   - All four vote, so the payment has a fast seal.
+   - The new log begins, and n1 loses its disk. n0 catches up on the flushes of n1 and n2, which hold only one yes.
+   - n0 observes no, against its own vote, and the model stops there. n1 is free to do the same, and two make an abort.
+
+**A way to fix it.** The second design may be sound if a member also syncs an observation that it takes from the log before it votes on it. That variant held with two blocks, which shows little, since the failure above takes four.
+It would change what a healthy member writes. It also needs a command with which operators name the last page, a way for members with fewer pages to fetch the rest, and an engine that can begin at a height with no block before it.
