@@ -289,7 +289,7 @@ func (m *Probe) Code(c *wire.Coder) { c.Fields(&m.Escrow, &m.Payment) }
 // A Sighting is what a ledger tells those who follow a payment.
 type Sighting struct {
 	Now        Instant
-	Found      bool  // The slot holds an escrow of this payment. If not, the rest is zero,
+	Found      bool  // The slot holds an escrow of this payment. If not, the escrow's fields are zero,
 	State      State // except that this is Voided if the receiver has barred the payment.
 	Payee      string
 	Amount     Amount
@@ -301,10 +301,14 @@ type Sighting struct {
 	Crowded bool
 	// Unvoided says that the ledger has no space to let the payer void this slot, or lately refused that, so the payer can hand nothing back.
 	Unvoided bool
+	// Since is when the leader began to serve without a break. It cannot say what anybody could do, or was refused, before that.
+	Since Instant
+	// Filled is when the slot was filled, if it is not Found and its payer has lately come up against what is there.
+	Filled Instant
 }
 
 func (m *Sighting) Code(c *wire.Coder) {
-	c.Fields(&m.Now, &m.Found, &m.State, &m.Payee, &m.Amount, &m.Expiry, &m.Route, &m.PreparedAt, &m.SettledAt, &m.Crowded, &m.Unvoided)
+	c.Fields(&m.Now, &m.Found, &m.State, &m.Payee, &m.Amount, &m.Expiry, &m.Route, &m.PreparedAt, &m.SettledAt, &m.Crowded, &m.Unvoided, &m.Since, &m.Filled)
 }
 
 // History reads a Page of settled escrows, with proofs, in order of cursor.

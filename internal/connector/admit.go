@@ -60,6 +60,9 @@ func (c *Connector) adopt(f *forward, out *locked) {
 	if f.allotment != nil {
 		return
 	}
+	if out.deadline != f.in.Terms.Deadline || out.amount != f.leg.Out.Amount {
+		c.showSpent(f)
+	}
 	if !f.to.room.couldHold(f.place) {
 		c.untrack(f)
 		return

@@ -34,6 +34,9 @@ type forward struct {
 func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
 	known := c.forwards[e.Terms.Onward(e.ID, e.Payee).Key]
 	if known != nil && !known.advance.Unbacked() {
+		if known.in.Terms != e.Terms {
+			c.showSpent(known)
+		}
 		return
 	}
 	f := &forward{in: protocol.Escrow{ID: e.ID, Prepare: e.Prepare, PreparedAt: e.PreparedAt}, from: a}
@@ -330,6 +333,14 @@ func (c *Connector) giveUp(f *forward, why protocol.Refusal) {
 			slog.Error("the ledger will not let us void our own slot", "payment", f.in.Terms.ID(), "refusal", r.Refusal)
 		}
 	})
+}
+
+// showSpent has the outgoing ledger witness that a slot was no longer ours to fill, by a Void that comes too late.
+// A ledger that is restored from a backup may give an escrow's ID to a second payment, whose sender would blame us.
+func (c *Connector) showSpent(f *forward) {
+	if !f.in.Terms.NeedsConsents() && !f.to.swamped(f.place.Party) {
+		f.to.ledger.DoFor(c.now, f.place.Party, &protocol.Void{Slot: f.slot()}, nil)
+	}
 }
 
 func (c *Connector) tellOrigin(f *forward, why protocol.Refusal) {

@@ -66,3 +66,23 @@ func TestAForwardsClaimNamesItsPayment(t *testing.T) {
 		}
 	}
 }
+
+// The onward slot holds the lost payment. Only the ledger's word of that keeps the repeat's sender from blaming us.
+func TestALedgerIsMadeToWitnessASlotThatALostPaymentHolds(t *testing.T) {
+	for _, restarted := range []bool{false, true} {
+		d := newDesk(t, vfs.NewMem())
+		in, out := d.heldAndPaid("rent")
+		out.State, out.Acceptance = protocol.Prepared, nil
+		repeated := in
+		repeated.Terms.Deadline++
+		d.address(&repeated)
+		if restarted {
+			in = repeated
+		}
+		l := start(t, d.config, false, vfs.NewMem(), d.clock, map[string]*protocol.Escrow{"A": &in, "B": &out})
+		l.change("A", repeated)
+		if !slices.Equal(l.commands, []string{"B Void"}) {
+			t.Errorf("restarted %v: it sends %q", restarted, l.commands)
+		}
+	}
+}

@@ -261,6 +261,10 @@ func (l *leader) finish(m *command, result book.Result) {
 	switch result.Refusal {
 	case protocol.OverLimit, protocol.DiskFull:
 		l.noteCrowded(m.caller, m.Body, result.Refusal)
+	case protocol.KeyReused:
+		if result.Escrow != nil {
+			l.noteFilled(m.caller, result.Escrow)
+		}
 	case protocol.BadSignature:
 		l.forged(m.caller, 1)
 		if l.misdirected(m) { // Its escrow was not yet there when we looked.
@@ -277,6 +281,9 @@ func (l *leader) finish(m *command, result book.Result) {
 	}
 	if _, void := m.Body.(*protocol.Void); void && m.caller.connector && result.Escrow != nil {
 		l.certificates.prompt(result.Escrow)
+		if result.Escrow.State != protocol.Voided {
+			l.noteFilled(m.caller, result.Escrow)
+		}
 	}
 	if m.bare {
 		return

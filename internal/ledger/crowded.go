@@ -8,7 +8,7 @@ import (
 // maxCrowded is how many refusals are remembered for each connector. Their senders ask within a second or two.
 const maxCrowded = 4096
 
-// refusals are the escrows that connectors were refused for want of room that others can use up.
+// refusals are the escrows that connectors were refused for want of room that others can use up, or of an empty slot.
 // A probe shows them, so that the sender does not blame a connector that did try to pay.
 type refusals struct {
 	escrows map[protocol.EscrowID]refused
@@ -20,6 +20,7 @@ type refused struct {
 	payee    string
 	expiry   protocol.Instant
 	unvoided bool
+	filled   protocol.Instant // If the slot was not empty.
 }
 
 // noteCrowded takes note of a command that was refused as OverLimit or DiskFull.
@@ -32,6 +33,12 @@ func (l *leader) noteCrowded(c *caller, command any, why protocol.Refusal) {
 			l.noteRefused(c, m.Slot, func(r *refused) { r.unvoided = true })
 		}
 	}
+}
+
+// noteFilled takes note of a command that found its slot filled. Only then does a probe say
+// so, or a member that guessed a sender's key could tell whether and when it was used.
+func (l *leader) noteFilled(c *caller, e *protocol.Escrow) {
+	l.noteRefused(c, e.Slot, func(r *refused) { r.filled = e.PreparedAt })
 }
 
 // noteRefused changes what is remembered of a slot, if it is a connector's own.
@@ -63,6 +70,7 @@ func (c *refusals) explain(m *protocol.Probe, s *protocol.Sighting, level space.
 	}
 	r, ok := c.escrows[m.Escrow]
 	s.Unvoided = r.unvoided || level != space.Ample // An earlier leader may have refused the void, and we would.
+	s.Filled = r.filled
 	if ok && r.payment == m.Payment {
 		s.Crowded, s.Payee, s.Expiry = true, r.payee, r.expiry
 	}

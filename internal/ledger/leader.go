@@ -20,6 +20,8 @@ type leader struct {
 	term  uint64
 	ticks int
 	now   protocol.Instant // Of the latest input or round, by our own clock.
+	round protocol.Instant // Of the latest round, likewise.
+	since protocol.Instant // We have served without a break since then, by the log's time.
 
 	callers map[protocol.PublicKey]*caller // By identity.
 	owed    []*caller                      // Those with something to be sent.
@@ -190,6 +192,7 @@ func (l *leader) review() {
 func (l *leader) ready(now protocol.Instant) {
 	logTime := max(l.group.Time(now), l.book.Now())
 	l.now = now
+	l.noteBreak(now, logTime)
 	// Votes wait for the next entry, since to count them sooner would settle nothing sooner, and signatures are cheaper by the batch.
 	if !l.certificates.tally.Heard() || l.mayPropose(now) {
 		l.countVotes()
@@ -208,6 +211,16 @@ func (l *leader) ready(now protocol.Instant) {
 		l.flush(c)
 	}
 	l.owed = l.owed[:0]
+}
+
+// noteBreak begins our service anew in the first round, after a pause, and while a commit is overdue.
+// The limit leaves room for the tick that an idle leader waits for, and is less than a sender allows a connector.
+func (l *leader) noteBreak(now, logTime protocol.Instant) {
+	limit := l.ledger.Bounds().Commit + 3*TickEvery
+	if l.round == 0 || now.Sub(l.round).Abs() > limit || len(l.proposals) > 0 && now.Sub(l.proposals[0].began) > limit {
+		l.since = logTime
+	}
+	l.round = now
 }
 
 func (l *leader) entryGap() time.Duration { return max(entryGap, roundsPerEntry*l.strain.Period()) }

@@ -149,7 +149,9 @@ func (l *leader) read(c *caller, request wire.Value, now protocol.Instant, work 
 		// Probes come in floods when a ledger is late. They give way only while CPU is scarce:
 		// those that pile up are refused and repeated, which costs more than answering.
 		*work += min(max(int(time.Duration(l.strain)/time.Millisecond), 1), maxProbeCost) - 1
-		return l.refusals.explain(m, sight(l.book, m, now), l.spaceLevel()), protocol.OK
+		s := sight(l.book, m, now)
+		s.Since = l.since
+		return l.refusals.explain(m, s, l.spaceLevel()), protocol.OK
 	case *protocol.History:
 		if refusal := c.mayRead(m.Account, l.book); m.Account != "" && refusal != protocol.OK {
 			return nil, refusal

@@ -17,4 +17,4 @@ A standby, or a connector that reads old executions after a start, could send th
 
 **The tests.** The first is the case that first showed it, on real processes. It failed without the fix, and passes with it. The second is for the connector's half, and two rows of the third for the ledger's. Each failed without its half. Hearsay after a restore was not run from end to end.
 
-**What is left.** See [bug 510](510-repeat-after-restore-blames-connector.md).
+**What was left.** See [bug 510](510-repeat-after-restore-blames-connector.md).

@@ -19,4 +19,4 @@ This also covers a connector that gave up for a reason of its own. The connector
 
 **The tests.** Both fail without the fix. The two cases that showed it were run again on real processes, with two replicas of three short, and end as `disk_full` with nobody blamed.
 
-**What is left.** See [bug 513](513-new-leader-forgets-refused-void.md).
+**What was left.** See [bug 513](513-new-leader-forgets-refused-void.md).

@@ -16,6 +16,6 @@
 
 **The tests.** The stories `own-ledger-down` and `middle-ledger-down` in `lab/sim/testdata/losses.txt` gave those wrong answers without the fix. On real processes both cases now end as `stalled` with no name, and a killed connector is still named, in one run each.
 
-**What is left.** See [bug 512](512-outage-until-the-expiry.md).
+**What was left.** See [bug 512](512-outage-until-the-expiry.md).
 
-**What is left.** See [bug 520](520-paid-receivers-ledger-down.md).
+**What was left.** See [bug 520](520-paid-receivers-ledger-down.md).

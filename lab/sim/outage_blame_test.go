@@ -5,29 +5,35 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
+func (s *story) playAll(script string) {
+	for _, l := range lines(s.t, script) {
+		s.step(l)
+	}
+}
+
+const loneLedgers = "ledger A replicas=1\nledger B replicas=1\nconnector c0 on=(A,B)"
+
 // failureAfterAnOutage is what a sender is told if its receiver is paid, and one ledger
-// is down from then until some time after the sender's escrow has expired.
-func failureAfterAnOutage(t *testing.T, ledger string, beyondExpiry time.Duration) *client.Error {
-	s := newStory(t, lines(t, "ledger A replicas=1\nledger B replicas=1\nconnector c0 on=(A,B)"))
+// is killed or paused from then until some time after the sender's escrow has expired.
+func failureAfterAnOutage(t *testing.T, how, ledger string, beyondExpiry time.Duration) *client.Error {
+	s := newStory(t, lines(t, loneLedgers))
 	defer s.close()
-	play := func(script string) {
-		for _, l := range lines(t, script) {
-			s.step(l)
-		}
-	}
-	play("beyond-bounds\npay k mode=universal deadline=4s after=1500ms\nuntil c0 sends=Prepare\nwait 600ms")
+	s.playAll("beyond-bounds\npay k mode=universal deadline=4s after=1500ms\nuntil c0 sends=Prepare\nwait 600ms")
 	if ledger == "B" { // It dies before the connector has heard of the execution.
-		play("until B/wallet sends=Request\ncut B c0\nwait 30ms")
+		s.playAll("until B/wallet sends=Request\ncut B c0\nwait 30ms")
 	}
-	play("kill " + ledger)
+	s.playAll(how + " " + ledger)
 	o := s.byKey["k"]
 	in := o.slots[0]
 	s.runUntil(in.Expiry.Add(beyondExpiry))
-	play("heal\nstart " + ledger + "\nsettle")
+	s.playAll("heal")
+	if how == "kill" {
+		s.playAll("start " + ledger)
+	}
+	s.playAll("settle")
 	if in.State != protocol.Refunded || in.onward[0].State != protocol.Executed {
 		t.Fatalf("set-up: %s", s.tell(o))
 	}
@@ -35,17 +41,56 @@ func failureAfterAnOutage(t *testing.T, ledger string, beyondExpiry time.Duratio
 }
 
 func TestAConnectorIsNotBlamedForAnOutageThatEndsAtTheExpiry(t *testing.T) {
-	bugs.Open(t, 512, bugs.Always)
-	for _, ledger := range []string{"A", "B"} {
-		if why := failureAfterAnOutage(t, ledger, 200*ms); why.By == "c0" {
-			t.Errorf("%s was down, and the order ends as %s by %s", ledger, why.Code, why.By)
+	for _, how := range []string{"kill", "pause"} {
+		for _, ledger := range []string{"A", "B"} {
+			if why := failureAfterAnOutage(t, how, ledger, 200*ms); why.By == "c0" {
+				t.Errorf("after %s %s, the order ends as %s by %s", how, ledger, why.Code, why.By)
+			}
 		}
 	}
 }
 
 func TestAPaidReceiverWhoseLedgerIsDownIsNotSaidToHaveMissedTheDeadline(t *testing.T) {
-	bugs.Open(t, 520, bugs.Always)
-	if why := failureAfterAnOutage(t, "B", 30*time.Second); why.Code == string(protocol.DeadlinePassed) {
-		t.Errorf("the receiver was paid, and the order ends as %s", why.Code)
+	if why := failureAfterAnOutage(t, "kill", "B", 30*time.Second); why.Code != string(protocol.Stalled) || why.By != "" {
+		t.Errorf("the receiver was paid, and the order ends as %s by %q", why.Code, why.By)
+	}
+}
+
+func TestABriefOutageExcusesNoConnectorThatWillNotClaim(t *testing.T) {
+	s := newStory(t, lines(t, loneLedgers))
+	defer s.close()
+	s.playAll("cheat c0 withhold\npay k mode=universal deadline=4s after=1500ms\nwait 2s\nreboot A\nreboot B\nsettle")
+	if why := s.byKey["k"].answer.Failure; why.Code != string(protocol.Stalled) || why.By != "c0" {
+		t.Errorf("the order ends as %s by %q", why.Code, why.By)
+	}
+}
+
+func TestAnUnansweredOrderMissesItsDeadlineThoughTheLastLedgerIsSlowToSaySo(t *testing.T) {
+	for fault, within := range map[string]time.Duration{"wait 0s": time.Second, "delay A/wallet B 300ms": 4 * time.Second, "pause B": 4 * time.Second} {
+		s := newStory(t, lines(t, loneLedgers))
+		s.playAll("pay k mode=universal deadline=4s receiver=never\nwait 3s\n" + fault)
+		o := s.byKey["k"]
+		in := o.slots[0]
+		for in.State != protocol.Refunded {
+			s.playAll("wait 10ms")
+		}
+		refunded := s.now
+		if fault == "pause B" {
+			s.playAll("wait 3s\nheal")
+		}
+		s.runUntil(refunded.Add(within))
+		if o.answer == nil || o.answer.Failure == nil || o.answer.Failure.Code != string(protocol.DeadlinePassed) {
+			t.Errorf("with %q, %v after the refund: %s", fault, within, s.tell(o))
+		}
+		s.close()
+	}
+}
+
+func TestAConnectorIsNotNamedForALedgerOnTheWayThatIsDown(t *testing.T) {
+	s := newStory(t, lines(t, loneLedgers+"\nledger C\nconnector c1 on=(B,C)"))
+	defer s.close()
+	s.playAll("beyond-bounds\npay k to=C:1 mode=universal\nuntil A/wallet sends=Prepare\nkill B\nwait 1m\nstart B\nsettle")
+	if why := s.byKey["k"].answer.Failure; why.Code != string(protocol.LedgerSlow) || why.By != "B" {
+		t.Errorf("the order ends as %s by %q", why.Code, why.By)
 	}
 }

@@ -6,13 +6,14 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/slow"
 )
 
 // The repeat has the lost escrow's ID, so the connector's slot on B is taken by the old offer.
 func TestAConnectorIsNotBlamedForAnOrderThatIsRepeatedAfterARestore(t *testing.T) {
-	bugs.Open(t, 510, bugs.Sometimes) // The old offer must still be open when the wallet loses patience.
+	slow.Test(t)
+	t.Parallel() // It only waits, for the repeat's deadline.
 	n := pocket.New(t, local.Options{})
 	backup := n.Backup("A/0")
 	order := client.Order{Key: "rent", Sender: "A:1", Receiver: "B:1", Amount: 100, MaxCost: 200, Mode: client.Universal}

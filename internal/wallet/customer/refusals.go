@@ -33,7 +33,7 @@ func Explain(refusal protocol.Refusal, by string) *client.Error {
 	if by != "" {
 		words = by + ": " + words
 	} else if refusal == protocol.Stalled {
-		words = "the receiver was paid, but its signature did not come back in time"
+		words = "the receiver may have been paid, but no signature came back in time: ask it before you pay again"
 	}
 	return &client.Error{Code: string(refusal), Message: words, By: by}
 }

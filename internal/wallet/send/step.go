@@ -180,7 +180,11 @@ func (s *Sender) timedOut(p *payment) {
 	case held:
 		s.investigate(p)
 	case refunded:
-		s.abandon(p)
+		if s.inDoubt(p) && p.waits < maxWaits {
+			s.readReceiver(p)
+		} else {
+			s.abandon(p)
+		}
 	case closing:
 		s.void(p)
 	default:

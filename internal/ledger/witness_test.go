@@ -1,0 +1,52 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"example.com/relay/protocol"
+)
+
+func (m *member) sight(p *protocol.Prepare) *protocol.Sighting {
+	return m.ask(&protocol.Probe{Escrow: p.On("L"), Payment: p.Terms.ID()}).Body.(*protocol.Sighting)
+}
+
+func TestAProbeShowsABreakInServiceAndNothingLess(t *testing.T) {
+	c := newCluster(t, 1, 0).up()
+	wallet, p := c.member("wallet"), escrow(protocol.Universal, slot("carol", "k"), "2", c.now.Add(time.Hour))
+	began := wallet.sight(p).Since
+	c.pass(10 * time.Second)
+	c.pay(1)
+	if since := wallet.sight(p).Since; began == 0 || since != began {
+		t.Errorf("it has served since %v, and says %v", began, since)
+	}
+	hung := c.now
+	c.leader().slowDisk = 2 * time.Second
+	c.pay(2)
+	if since := wallet.sight(p).Since; since.Sub(hung) < time.Second {
+		t.Errorf("its disk hung for 2 s, and it says that it has served since %v into that", since.Sub(hung))
+	}
+}
+
+func TestAProbeShowsThatASlotIsFilledOnceItsPayerHasFoundItSo(t *testing.T) {
+	for _, by := range []string{"void", "prepare"} {
+		c := newCluster(t, 1, 0).up()
+		wallet, carol := c.member("wallet"), c.member("carol")
+		old := escrow(protocol.Universal, slot("carol", "k"), "2", c.now.Add(time.Hour))
+		carol.ok(old)
+		carol.ok(old)
+		repeat := *old
+		repeat.Terms.Deadline++
+		if s := wallet.sight(&repeat); s.Found || s.Filled != 0 {
+			t.Errorf("one who only guesses at the slot is shown %+v", s)
+		}
+		if by == "void" {
+			carol.ask(&protocol.Void{Slot: old.Slot})
+		} else {
+			carol.want(protocol.KeyReused, &repeat)
+		}
+		if s := wallet.sight(&repeat); s.Found || s.Crowded || s.Filled != wallet.sight(old).PreparedAt {
+			t.Errorf("after a %s it shows %+v", by, s)
+		}
+	}
+}

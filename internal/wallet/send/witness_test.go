@@ -1,0 +1,53 @@
+package send
+
+import (
+	"testing"
+	"time"
+
+	"example.com/relay/protocol"
+)
+
+func TestAMissingHopIsBlamedOnlyIfItsLedgersShowThatItCouldHaveBeenMade(t *testing.T) {
+	const long = time.Minute
+	before, after, blamed := clock.Add(-long), clock.Add(time.Millisecond), failure{protocol.Stalled, "honest"}
+	for name, test := range map[string]struct {
+		inSince, outSince, filled protocol.Instant
+		want                      failure
+	}{
+		"nothing was in its way":              {before, before, 0, blamed},
+		"the ledgers are of an older release": {0, 0, 0, blamed},
+		"the next ledger has a new leader":    {before, after, 0, failure{protocol.LedgerSlow, "B"}},
+		"our own has":                         {after, before, 0, failure{protocol.LedgerSlow, "A"}},
+		"a lost order has its slot":           {before, before, before.Add(-time.Second), failure{protocol.KeyReused, "B"}},
+		"it filled its slot itself":           {before, before, after, blamed},
+		"it did so beforehand":                {before, before, clock.Add(-time.Second), blamed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCounter(t)
+			c.List("1", protocol.Pair{From: "A", To: "B", Num: 1, Den: 1, Fee: 9})
+			c.Pay(spaceOrder, nil)
+			c.Round("")
+			tag, prepare := c.agree()
+			c.Round("A/0", &protocol.Reply{Tag: tag, Body: &protocol.Escrow{Prepare: *prepare, PreparedAt: clock}})
+			p := c.attempts[prepare.Terms.ID()]
+			l := &look{clock, []*protocol.Sighting{{Found: true, PreparedAt: clock, Since: test.inSince}, nil}}
+			c.sighted(p, l, 1, &protocol.Reply{Body: &protocol.Sighting{Now: clock.Add(10 * time.Second), Since: test.outSince, Filled: test.filled}})
+			c.Round("B/0", &protocol.Leading{Term: 1})
+			for tag := range requests[*protocol.GetBalance](c) {
+				c.Round("B/0", &protocol.Reply{Tag: tag, Body: &protocol.Balance{}})
+			}
+			if got := p.cause(); got != test.want || c.Market.Peer("honest").Shunned(clock) != (got == blamed) {
+				t.Errorf("the payment fails by %+v", got)
+			}
+
+			// Named or not, it does not get the next payment.
+			next := spaceOrder
+			next.Key = "next"
+			c.Pay(next, nil)
+			c.Round("")
+			if _, prepare := c.agree(); prepare.Payee != "1" {
+				t.Errorf("the next payment goes by %s", prepare.Payee)
+			}
+		})
+	}
+}
