@@ -136,6 +136,9 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 			c.lookForLosses(a, lookback{from: protocol.Present, mark: a.losses.recalled})
 		}
 	}
+	if a.startsAfresh() {
+		c.setBack(a)
+	}
 }
 
 // paid acts on a change to one of our outgoing escrows.

@@ -25,6 +25,7 @@ type forward struct {
 	tracing   bool    // It waits for the other ledgers to say that none has the slot filled.
 	outHeld   bool    // We have seen the outgoing escrow prepared,
 	aborted   bool    // and the incoming one refunded.
+	unshown   bool    // The incoming ledger may have lost changes, and has not shown the escrow since.
 
 	advance  *liquidity.Advance // If we locked early.
 	unproven protocol.Amount    // What it counts for in its origin's share of such.
@@ -37,6 +38,7 @@ func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
 		if known.in.Terms != e.Terms {
 			c.showSpent(known)
 		}
+		known.unshown = known.unshown && (known.from != a || known.in.Terms != e.Terms)
 		return
 	}
 	f := &forward{in: protocol.Escrow{ID: e.ID, Prepare: e.Prepare, PreparedAt: e.PreparedAt}, from: a}

@@ -2,6 +2,7 @@ package connector
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -83,6 +84,50 @@ func TestALedgerIsMadeToWitnessASlotThatALostPaymentHolds(t *testing.T) {
 		l.change("A", repeated)
 		if !slices.Equal(l.commands, []string{"B Void"}) {
 			t.Errorf("restarted %v: it sends %q", restarted, l.commands)
+		}
+	}
+}
+
+// setBack has a ledger's stream come to one cursor and then to another, at which it holds some escrow or none.
+func (l *truthfulLedgers) setBack(ledger string, from, to uint64, e *protocol.Escrow) {
+	l.step(ledger+"/0", &protocol.Changes{Stream: l.streams[ledger], Live: true, Balance: money, Cursor: from})
+	l.escrows[ledger], l.commands = e, nil
+	l.step(ledger+"/0", &protocol.Changes{Stream: l.streams[ledger], Live: true, Balance: money, Cursor: to})
+}
+
+func TestAClaimThatARestoreHasLostIsMadeAgain(t *testing.T) {
+	for _, standby := range []bool{false, true} {
+		for cursor, claims := range map[uint64]bool{7: true, 1e15: true, 9: false, 100_000: false} {
+			d := newDesk(t, vfs.NewMem())
+			in, out := d.heldAndPaid("rent")
+			l := start(t, d.config, standby, vfs.NewMem(), d.clock, map[string]*protocol.Escrow{"A": &in, "B": &out})
+			claimed := in
+			claimed.State = protocol.Executed
+			l.change("A", claimed)
+			l.now = l.now.Add(30 * time.Minute)
+			l.setBack("A", 9, cursor, &in)
+			if slices.Contains(l.commands, "A Claim") != claims {
+				t.Errorf("standby %v: after the cursors 9 and %d it sends %q", standby, cursor, l.commands)
+			}
+		}
+	}
+}
+
+func TestAForwardIsRedoneIfARestoreHasLostOnlyItsOutgoingEscrow(t *testing.T) {
+	for lost, want := range map[string]string{"": "", "A": "", "B": "B Prepare", "AB": "B Void"} {
+		d := newDesk(t, vfs.NewMem())
+		in, out := d.heldAndPaid("rent")
+		out.State, out.Acceptance = protocol.Prepared, nil
+		l := start(t, d.config, false, vfs.NewMem(), d.clock, map[string]*protocol.Escrow{"A": &in, "B": &out})
+		for _, ledger := range []string{"A", "B"} {
+			if strings.Contains(lost, ledger) {
+				l.setBack(ledger, 9, 1e15, nil)
+			} else {
+				l.setBack(ledger, 9, 1e15, l.escrows[ledger])
+			}
+		}
+		if first := append(l.commands, "")[0]; first != want {
+			t.Errorf("%q lost its escrow: it sends %q, and should begin with %q", lost, l.commands, want)
 		}
 	}
 }

@@ -89,6 +89,9 @@ func (s *Standby) watch(ledger string) *venue {
 				s.began = s.now
 			}
 		}
+		if v.startsAfresh() && v.chosen {
+			s.began = s.now
+		}
 	})
 	return v
 }

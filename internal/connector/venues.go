@@ -113,6 +113,17 @@ func (v *venue) old(in *protocol.Escrow) bool {
 	return !v.rebuilt || v.older != 0 && in.Cursor <= v.older
 }
 
+// startsAfresh has the ledger show all that it holds, as at a start, if it may have lost changes. It reports whether it did.
+func (v *venue) startsAfresh() bool {
+	if !v.ledger.TakeSetback() {
+		return false
+	}
+	slog.Warn("a ledger may have lost changes, so its escrows are read again", "ledger", v.ledger.Ledger.ID)
+	v.rebuilt = false
+	v.ledger.ShowHeldAgain()
+	return true
+}
+
 // whenRebuilt runs f once the watch can miss nothing. Before that, an escrow could
 // be read as prepared, and then execute before the place from which the watch begins.
 func (v *venue) whenRebuilt(f func()) {

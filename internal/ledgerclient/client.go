@@ -62,6 +62,7 @@ type Client struct {
 	onChanges func(*protocol.Changes)
 	live      bool
 	ahead     ahead
+	setback   setback
 	sounding  bool // See KeepSounding.
 	sounded   protocol.Instant
 
@@ -232,11 +233,23 @@ func (c *Client) PrepareFor(now protocol.Instant, party Party, p *protocol.Prepa
 
 func (c *Client) prepare(now protocol.Instant, party Party, p *protocol.Prepare, within time.Duration, charter *protocol.Charter, done func(*protocol.Reply)) {
 	m := protocol.Request{Body: p, Within: within}
-	if charter == nil || c.adopted[p.Terms.Committee] >= p.Terms.Deadline {
+	if charter == nil {
 		c.queue(now, party, m, done)
 		return
 	}
-	c.DoFor(now, party, charter, func(*protocol.Reply) { c.queue(c.now, party, m, done) })
+	turn := c.turn
+	answered := func(r *protocol.Reply) {
+		if r.Refusal == protocol.NoCharter && c.turn != turn { // It was repeated to a ledger that has lost the charter in a restore.
+			c.prepare(c.now, party, p, within, charter, done)
+		} else if done != nil {
+			done(r)
+		}
+	}
+	if c.adopted[p.Terms.Committee] >= p.Terms.Deadline {
+		c.queue(now, party, m, answered)
+		return
+	}
+	c.DoFor(now, party, charter, func(*protocol.Reply) { c.queue(c.now, party, m, answered) })
 }
 
 // Slow reports whether the ledger is out of reach, is close to breaking its
@@ -303,6 +316,7 @@ func (c *Client) Step(now protocol.Instant, from string, input any) {
 			return
 		}
 		c.live, c.watch.Held = m.Live, c.watch.Held && !m.Complete()
+		c.noteSetback(m.Cursor)
 		// Even before that, the watcher must hear what becomes of the escrows that it has been shown.
 		c.watch.After = m.Cursor
 		for _, charter := range m.Charters {

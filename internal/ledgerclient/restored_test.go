@@ -53,3 +53,33 @@ func TestACharterIsSentAgainToALedgerThatHasLostIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAPrepareThatARestoreOvertookBringsItsCharterAgain(t *testing.T) {
+	var out node.Outbox
+	c := New(&config.Ledger{Replicas: []string{"L/0"}}, &out)
+	c.Watch(protocol.Watch{}, func(*protocol.Changes) {})
+	charter := &protocol.Charter{Until: 100}
+	c.Step(1, "L/0", &protocol.Leading{Term: 1})
+	c.Step(1, "L/0", &protocol.Changes{Stream: c.watch.Stream, Live: true, Charters: []protocol.Charter{*charter}})
+	var answers []protocol.Refusal
+	p := &protocol.Prepare{Terms: protocol.Terms{Mode: protocol.Atomic, Committee: charter.Committee.ID(), Deadline: 50}}
+	c.Prepare(1, p, 0, charter, func(r *protocol.Reply) { answers = append(answers, r.Refusal) })
+	c.Step(1, "L/0", node.Down{})
+	c.Step(1, "L/0", &protocol.Leading{Term: 1})
+	out.Take()
+	refusal := protocol.NoCharter
+	for range 3 {
+		c.Ready(1)
+		for _, e := range slices.Clone(out.Take().Send) {
+			if r, ok := e.Message.(*protocol.Request); ok {
+				if r.Body == charter {
+					refusal = protocol.OK
+				}
+				c.Step(1, "L/0", &protocol.Reply{Tag: r.Tag, Refusal: refusal})
+			}
+		}
+	}
+	if !slices.Equal(answers, []protocol.Refusal{protocol.OK}) {
+		t.Errorf("it is answered %v", answers)
+	}
+}
