@@ -73,6 +73,9 @@ func (r *Replica) trustsClock() bool {
 	case g.doubt == nil:
 		g.doubt = &leapDoubt{parties: map[string]protocol.Instant{}, others: map[string]protocol.Instant{}}
 	}
+	if g.doubt == nil && r.book.SkipByClock(r.clock) {
+		r.group.Save() // No entry says this, so none may follow until a checkpoint does.
+	}
 	return g.doubt == nil && !r.group.Saving()
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"example.com/relay/internal/files"
 	"example.com/relay/internal/ledger/replication"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 )
 
@@ -155,4 +156,62 @@ func TestASkipWaitsForAReplicaOfAnEarlierRelease(t *testing.T) {
 	vouched.firstFormat, c.replicas[1].firstFormat = false, false
 	c.pass(time.Second)
 	c.payBeyond(3)
+}
+
+// restoreLone gives a lone replica a copy of a backup, marked as the guide says, and returns the cursor that is lost.
+func (c *cluster) restoreLone(backup *memdisk.Disk, o Options) (lost uint64) {
+	h := c.replicas[0]
+	lost = h.replica.book.Cursor()
+	c.kill(h)
+	h.disk = backup
+	h.disk = h.backUp()
+	must(c.t, files.Touch(h.disk, "/data/replica/"+restoredFile))
+	c.startWith(h, o)
+	return lost
+}
+
+// setClocks puts the clocks of a lone replica and its wallet ahead, or right.
+func (c *cluster) setClocks(ahead time.Duration) {
+	c.replicas[0].skew, c.member("wallet").host.skew = ahead, ahead
+}
+
+const year = 365 * 24 * time.Hour
+
+// The backup has a time that is ahead, so the log's time stands still after each restore.
+func TestASecondRestoreSkipsFurtherThoughTheLogsTimeIsAhead(t *testing.T) {
+	t.Parallel()
+	for name, restoredAhead := range map[string]bool{"by the right clock": false, "after one by the wrong clock": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, 0).up()
+			h := c.replicas[0]
+			c.pay(1)
+			c.setClocks(year)
+			if c.pay(1); restoredAhead {
+				c.payBeyond(c.restoreLone(h.backUp(), c.options))
+			}
+			c.setClocks(0)
+			c.kill(h)
+			c.startWith(h, Options{ClockIsRight: true})
+			c.pay(1)
+			backup := h.backUp()
+			for range 2 {
+				c.pay(3)
+				c.pass(time.Minute)
+				lost := c.restoreLone(backup, c.options)
+				c.up().powerOff(h, 0)
+				c.up().payBeyond(lost)
+			}
+		})
+	}
+}
+
+func TestARestoreSkipsWhatFollowedARestoreByAWrongClock(t *testing.T) {
+	bugs.Open(t, 561, bugs.Always)
+	c := newCluster(t, 1, 0).up()
+	c.pay(1)
+	backup := c.replicas[0].backUp()
+	c.setClocks(year)
+	c.payBeyond(c.restoreLone(backup, c.options))
+	c.setClocks(0)
+	c.payBeyond(c.restoreLone(backup, c.options))
 }

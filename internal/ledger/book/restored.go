@@ -2,6 +2,7 @@ package book
 
 import (
 	"example.com/relay/internal/ledger/store"
+	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
 
@@ -29,6 +30,25 @@ func (b *Book) skipLostCursors() {
 		b.skipDue, b.unsaved.skipDue = false, true
 	}
 }
+
+// SkipByClock makes a skip that is due, and reports whether one was. No entry does that, so it is only for a lone replica.
+// The time in that one's log may be ahead and standing still, and would then take two restores to the same cursor.
+func (b *Book) SkipByClock(now protocol.Instant) bool {
+	if !b.skipDue {
+		return false
+	}
+	if b.cursor < uint64(now) {
+		b.cursor = uint64(now)
+	} else {
+		b.cursor += uint64(now) / slowSkip
+	}
+	b.skipDue, b.unsaved.skipDue = false, true
+	return true
+}
+
+// slowSkip is for a cursor that a wrong clock has taken beyond the time. The skip must still grow with the time, since one backup
+// may be restored twice. This allows for 3,900 changes a second in between, and for a thousand such skips within 53 bits.
+const slowSkip = 256
 
 // saveSkip makes or removes the row that a checkpoint has while a skip is due.
 func (b *Book) saveSkip() store.Pair {
