@@ -37,7 +37,8 @@ type disk struct {
 	store *store.Store
 	log   *raftlog.Log
 
-	remains []replication.Remains // Read at a start, and handed to the group.
+	remains  []replication.Remains // Read at a start, and handed to the group.
+	recalled []uint64              // The incarnations on the disk that this process has set aside.
 }
 
 func (d *disk) path(names ...string) string {
@@ -112,6 +113,7 @@ func (d *disk) setAside(cause error) error {
 	}
 	slog.Error("setting the data aside, to copy it afresh from the other replicas", "to", d.path(aside), "cause", cause)
 	_ = d.closeFiles() // It would only report the corruption again.
+	d.recalled = raftlog.ReadIncarnations(d.fs, d.path(currentDir))
 	return d.fs.Rename(d.path(currentDir), d.path(aside))
 }
 

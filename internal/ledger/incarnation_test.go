@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/internal/files"
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/bugs"
@@ -409,6 +410,11 @@ func TestTwoFrozenReplicasDoNotTakeTheWordOfAThirdThatLostItsIncarnations(t *tes
 	thawBesideAThirdThatForgot(t, func(third *host) { must(t, third.disk.Remove("/data/replica/incarnations")) })
 }
 
+func TestTwoFrozenReplicasDoNotTakeTheWordOfACorruptThirdThatKnewTheirSuccessors(t *testing.T) {
+	t.Parallel()
+	thawBesideAThirdThatForgot(t, func(third *host) { must(t, files.Touch(third.disk, "/data/replica/"+corruptFile)) })
+}
+
 func thawBesideAThirdThatForgot(t *testing.T, forget func(third *host)) {
 	c := newCluster(t, 3, 0).up()
 	c.pay(1)
@@ -442,6 +448,18 @@ func TestALedgerOutlivesALostDiskAndAPauseOfTheOthers(t *testing.T) {
 	}
 	c.pass(3 * time.Second)
 	c.restart(c.replicas[0], memdisk.New())
+	c.wantAgreement(1)
+}
+
+func TestALedgerOutlivesACorruptDiskAndAPauseOfTheOthers(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	c.pay(1)
+	c.condemn(c.replicas[0])
+	for _, h := range c.replicas[1:] {
+		h.paused = c.now.Add(2500 * ms)
+	}
+	c.pass(3 * time.Second)
 	c.wantAgreement(1)
 }
 

@@ -321,6 +321,9 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [520](520-paid-receivers-ledger-down.md) | B | If a paid receiver's ledger is down until after the refund, the sender gets `deadline_passed`, as if nobody had signed | a review of the known gaps | fixed | `TestAPaidReceiverWhoseLedgerIsDownIsNotSaidToHaveMissedTheDeadline` |
 | [521](521-mark-older-than-escrow.md) | C | A thief that left a mark before its key was revoked can have an offer shown under a committee that the wallet does not trust | a review of the known gaps | fixed | `TestAMarkThatIsOlderThanItsEscrowProvesNothing` |
 | [530](530-replaced-majority-reuses-cursors.md) | B | After a majority of replicas are replaced and changes are lost, a wallet that is not restarted on its own disk omits new outcomes | a tester of the fix of bug 398 | fixed | `TestALedgerWhoseMajorityWasReplacedGivesNoCursorOutTwice` |
+| [560](560-restore-after-time-set-back.md) | B | A second restore gives the same cursors out again, if the time in the backup is ahead | a developer of the ledger | fixed | `TestASecondRestoreSkipsFurtherThoughTheLogsTimeIsAhead` |
+| [561](561-restore-by-a-wrong-clock.md) | B | After a restore by a clock that was ahead, a restore of an older backup does not skip the lost cursors | a developer of the ledger | **open** | `TestARestoreSkipsWhatFollowedARestoreByAWrongClock` |
+| [562](562-running-connector-after-a-restore.md) | A | A connector that runs on through a ledger's restore does not claim what the restore has put back in escrow | a developer of the ledger | fixed | `TestAClaimThatARestoreHasLostIsMadeAgain` |
 | [570](570-halted-committee-decides-nothing.md) | A | If a bug in the consensus engine halts all of a committee's members, the payments that it had not filed stay locked | the developer of the fix of bug 410 | **open** | `TestACommitteeWhoseMembersHaveAllHaltedCanDecideWhatItHadNotFiled` |
 | [580](580-stranger-taken-for-successor.md) | A | Any program that listens where a silent peer's name now leads is taken for its successor | a reader of the fix of bug 459 | fixed | `TestAnotherProgramOnThePortIsNotTakenForTheSuccessor` |
 | [581](581-dead-address-hides-successor.md) | A | One address of a name that never answers hides the peer at the next | a reader of the fix of bug 459 | fixed | `TestAnAddressThatNeverAnswersDoesNotHideTheSuccessorsOwn` |
