@@ -1,12 +1,12 @@
 # 511. After a restore of the ledger and an old disk of the wallet, a grant can spend more than its limit
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: an operator's act
 - Found by: a tester of the fixes
-- Tests: `TestALimitOutlivesARestoreAndAnOldDisk`
+- Tests: `TestALimitOutlivesARestoreAndAnOldDisk`, `TestEveryDiskCountsEachPaymentOnceAfterARestore`, `TestAPaymentCountsThoughTheBackupHasOnlyItsAct`, `TestATokenStaysEndedWhicheverOfTwoDisksEndedIt`, `TestAGrantIsListedThoughTheDiskKnowsItsPlaceAsAnothers`
 
-**How it shows.** A grant that is limited to 100 is allowed two payments of 55, in either of two ways.
+**How it showed.** A grant that is limited to 100 is allowed two payments of 55, in either of two ways.
 
 - It pays, the ledger is restored to before that, and the wallet's disk then goes back too. The restore has given the first 55 back to the account, but a receiver on another ledger keeps it.
 - It pays 3, and both the ledger and the wallet's disk go back to before that. It pays 55. The wallet is then given a disk from just after the payment of 3. Here both payments of 55 come out of the account.
@@ -15,4 +15,26 @@
 
 **Cause.** The fix of [bug 392](392-gap-in-acts-after-a-restore.md) fills a lost payment's place among the grant's acts with a token, so the ledger no longer has its amount. In the second case the disk knows another act under the same number, and the wallet checks only that the ledger has one there.
 
-**A way to fix it.** No fix has been tried. The act that fills a gap could carry what the grant has spent, which changes its format. The store could keep a digest of its last act, and read all the acts again if the ledger's differs.
+The same cause brought a rotated or revoked token back, and hid a grant from its holder when the disk knew its place on the roll as another's.
+
+**The fix.** Each act names the digest of the one before, and the store keeps the digest of a grant's last act and the ID of its last payment. After a start, a grant is not used until the ledger has shown both.
+If it cannot, the wallet reads all the grant's acts, and counts each payment that it lacks. It then writes as new acts the payments that the ledger lacks, with their outcomes, so that no disk sends them again (`openpayments/mend.go`).
+A revocation on either side stands, and of two tokens the later does. The disk no longer says how far a roll has been read: each process reads it from the start.
+
+**What it costs.** Acts and stored grants have new JSON fields. An earlier release skips them, and takes a payment that was written again for a repeat of the token, as it would have written itself.
+Each start reads one more payment for each grant, and each account's whole roll; a new grant's first token waits for its account's roll.
+At the first start after the upgrade, and after a restore that touched it, a grant's acts are all read once. Its requests wait for that, and may time out if it has thousands. We did not time this.
+A payment that a restore gave back to the account still counts against its grant, since its receiver may have kept it.
+
+**What cannot be fixed.** If the ledger and the wallet's disk both go back to before a payment, and no later disk is ever started, nothing that the wallet can read has a trace of it.
+
+| | First run | Second run |
+|---|---|---|
+| Before | Both backups are made | Both backups are made |
+| Then | The grant pays 55 | Nothing happens |
+| Then | Both are put back | Both are put back |
+| A payment of 55 | should be refused | should be allowed |
+
+The wallet has the same bytes in both, and allows it. The account is then down by 55, which is within the limit.
+
+**The tests.** Each failed without the fix, and passes with it. They run whole nodes in one process.

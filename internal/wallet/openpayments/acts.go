@@ -2,6 +2,7 @@ package openpayments
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -24,16 +25,42 @@ type act struct {
 	Payment *outgoing `json:",omitempty"`
 	Token   string    `json:",omitempty"` // Without a payment or a token, the grant is revoked.
 	Used    bool      `json:",omitempty"` // The token is the one that the grant had, and the client has shown it.
+	// Lost is a payment whose own act a restore has taken, with its outcome if that was known. The act has the token too.
+	Lost *outgoing `json:",omitempty"`
+	// After is the digest of the act before, so that an act's text stands for all the earlier ones.
+	After string `json:",omitempty"`
+}
+
+func actName(g *grant, number int) string { return fmt.Sprintf("grant %s act %d", g.ID, number) }
+func actDigest(text []byte) string        { return digest(string(text))[:32] }
+
+func (a act) text() []byte {
+	text, _ := json.Marshal(a) // Every field can be encoded.
+	return text
+}
+
+func (a act) payment() *outgoing { return cmp.Or(a.Payment, a.Lost) }
+
+// tokenAct gives a grant the token that it has, or revokes it again.
+func (g *grant) tokenAct() act {
+	return act{At: g.TokenExpires.Add(-tokenTime), Token: g.Token, Used: !g.Unused}
+}
+
+func (a act) sameToken(b act) bool { return a.Token == b.Token && a.Used == b.Used && a.At.Equal(b.At) }
+
+func (a act) setToken(g *grant) {
+	g.setToken(a.Token, a.At)
+	g.Unused = a.Token != "" && !a.Used
 }
 
 // enact makes the act that decide comes up with, given the grant as it stands, and returns the grant after it.
 // The acts of a grant without consent are kept only on our disk.
 func (s *Server) enact(ctx context.Context, g *grant, decide func(*grant) (act, error)) (*grant, error) {
 	if g.account() == "" {
-		return edit(s.store, grants, g.ID, func(t *tx, g *grant) error {
+		return edit(s.store, grants, g.ID, func(_ *tx, g *grant) error {
 			a, err := decide(g)
 			if err == nil {
-				a.apply(t, g)
+				a.setToken(g) // Only a grant with consent can pay.
 			}
 			return err
 		})
@@ -42,13 +69,12 @@ func (s *Server) enact(ctx context.Context, g *grant, decide func(*grant) (act, 
 		a, err := decide(g)
 		if err == nil && g.Acts == 0 {
 			err = s.enrol(ctx, g)
-		} else if err == nil {
-			err = s.mendActs(ctx, g)
 		}
 		if err != nil {
 			return g, err
 		}
-		ours, _ := json.Marshal(a) // Every field can be encoded.
+		a.After = g.Last
+		ours := a.text()
 		var found []byte
 		if g, found, err = s.advance(ctx, g, ours); err != nil || bytes.Equal(found, ours) {
 			return g, err
@@ -58,6 +84,10 @@ func (s *Server) enact(ctx context.Context, g *grant, decide func(*grant) (act, 
 
 // catchUp applies the acts that are on the ledger and not on our disk.
 func (s *Server) catchUp(ctx context.Context, g *grant) (*grant, error) {
+	g, err := s.mendActs(ctx, g)
+	if err != nil {
+		return nil, err
+	}
 	for g.account() != "" && g.State != revoked {
 		next, _, err := s.advance(ctx, g, nil)
 		if refused(err, protocol.NotFound) {
@@ -82,8 +112,9 @@ func (s *Server) advance(ctx context.Context, g *grant, text []byte) (_ *grant, 
 	}
 	// A payment that we had forgotten may have ended long ago, and must not be seen as pending again.
 	var outcome client.Payment
-	if a.Payment != nil && !bytes.Equal(found, text) {
-		if outcome, err = s.sofar(ctx, a.Payment); err != nil {
+	p := a.payment()
+	if p != nil && !bytes.Equal(found, text) {
+		if outcome, err = s.sofar(ctx, p); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -96,39 +127,56 @@ func (s *Server) advance(ctx context.Context, g *grant, text []byte) (_ *grant, 
 		if g.Acts != number {
 			return nil
 		}
-		g.Acts++
-		a.apply(t, g)
+		g.Acts, g.Last = number+1, actDigest(found)
+		if a.Payment == nil {
+			a.setToken(g)
+		}
 		t.put(g)
-		if a.Payment != nil {
-			t.end(a.Payment.ID, &outcome)
-			t.get(key, g)
+		if p != nil {
+			t.count(g, p, &outcome)
 		}
 		return nil
 	})
-	if a.Payment != nil {
+	if p != nil {
 		s.unsent.Ring()
 	}
 	return g, found, err
 }
 
-func (a *act) apply(t *tx, g *grant) {
-	p := a.Payment
-	if p == nil {
-		g.setToken(a.Token, a.At)
-		g.Unused = a.Token != "" && !a.Used
-		return
+func sharedKey(g *grant, p *outgoing) string { return "shared/" + g.ID + "/" + p.ID }
+
+// counts reports whether an act's payment counts against a grant already.
+// One that was paid before a restore does not, if we have since taken it for failed.
+func (t *tx) counts(g *grant, p *outgoing) bool {
+	var known outgoing
+	if t.get(outgoingPayments.key(p.ID), &known) && known.Grant == g.ID {
+		return known.Failure == nil || p.State != client.Paid
 	}
-	g.Spent = g.Spent.in(p.Period).plus(p)
-	// If two grants took up one quote, it is paid once. We cannot tell on whose
-	// word, so it counts against both.
-	if !t.get(outgoingPayments.key(p.ID), new(head)) {
-		t.put(p)
-		t.set("pending/"+p.ID, nil)
+	return t.get(sharedKey(g, p), new(struct{}))
+}
+
+// count has an act's payment count against a grant once, with what has become of it, and saves the grant.
+func (t *tx) count(g *grant, p *outgoing, outcome *client.Payment) {
+	if !t.counts(g, p) {
+		g.Spent = g.Spent.in(p.Period).plus(p)
+		t.put(g)
+		// If two grants took up one quote, it is paid once. We cannot tell on whose
+		// word, so it counts against both.
+		if known := new(outgoing); t.get(outgoingPayments.key(p.ID), known) && known.Grant != g.ID {
+			t.set(sharedKey(g, p), nil)
+		} else {
+			pending := *p
+			pending.State, pending.Client = client.Pending, g.Client
+			t.put(&pending)
+			t.set("pending/"+p.ID, nil)
+		}
 	}
 	if q := new(quote); t.get(quotes.key(p.ID), q) {
 		q.Perishes = time.Time{}
 		t.put(q)
 	}
+	t.end(p.ID, outcome)
+	t.get(grants.key(g.ID), g)
 }
 
 // changeToken replaces a grant's token, or ends the grant, if check passes.

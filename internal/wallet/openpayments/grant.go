@@ -35,8 +35,16 @@ type grant struct {
 	Finish                     *finish `json:",omitempty"`
 	Endpoint, Nonce, Reference string
 
-	Acts  int // How many of its acts on the ledger it reflects.
+	Acts  int    // How many of its acts on the ledger it reflects,
+	Last  string `json:",omitempty"` // and the digest of the last. Earlier releases kept none.
 	Spent spending
+	Paid  lastPaid `json:",omitzero"`
+}
+
+// lastPaid is the last of a grant's payments to have been paid on the ledger.
+type lastPaid struct {
+	ID string
+	At time.Time
 }
 
 type grantState string

@@ -1,53 +1,206 @@
 package openpayments
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
+	"strings"
 
+	"example.com/relay/client"
 	"example.com/relay/protocol"
 )
 
-// Acts, and the places of a roll, are read in order up to the first that is missing. A ledger that is restored from
-// a backup lacks the last of those that our disk knows of. If we wrote on beyond such a gap, an older disk of ours
-// would stop there, and never learn of a revocation. So after a start, gaps are closed before anything is written.
+// A ledger that is restored from a backup lacks the last of the acts that our disk knows of, and another disk of ours
+// may have given their numbers to others since. So after a start a grant is not used until the ledger has shown its
+// last act, word for word. Failing that we read all its acts, take what the disk lacks, and write what the ledger lacks.
 
-func actName(g *grant, number int) string { return fmt.Sprintf("grant %s act %d", g.ID, number) }
-func placeName(place int) string          { return fmt.Sprintf("roll of grants %d", place) }
+// A reading is a grant's acts as the ledger has them, from the first.
+type reading struct {
+	grant                    // With their count, the last one's digest, and the token that they leave.
+	payments map[string]bool // Those that a disk which read these acts would count as ours does, by ID.
+	hadToken bool            // One of them has the token that our disk has.
+}
 
-// kept returns how many of a series of inscriptions the ledger still has, of those that we know were made.
-func (s *Server) kept(ctx context.Context, account string, made int, name func(int) string) (int, error) {
-	for ; made > 0 && !s.grantsRecalled.Load(); made-- {
-		if _, err := s.wallet.Inscribe(ctx, s.address(account), name(made-1), nil); !refused(err, protocol.NotFound) {
-			return made, err
+// mendActs returns a grant once the ledger has all that our disk knows of it.
+func (s *Server) mendActs(ctx context.Context, g *grant) (*grant, error) {
+	if g.Acts == 0 || s.grantsRecalled.Load() {
+		return g, nil
+	}
+	kept, err := s.keptAll(ctx, g)
+	if kept || err != nil {
+		return g, err
+	}
+	r := &reading{grant: grant{head: g.head}, payments: map[string]bool{}}
+	for whole := false; !whole && r.State != revoked; {
+		if _, err = s.readAct(ctx, g, r, nil); refused(err, protocol.NotFound) {
+			whole, err = s.writeLost(ctx, g, r)
+		}
+		if err != nil {
+			return nil, err
 		}
 	}
-	return made, nil
+	return edit(s.store, grants, g.ID, func(_ *tx, now *grant) error {
+		if now.Acts == g.Acts && now.Last == g.Last { // Or else another request has mended it.
+			now.Acts, now.Last, now.Paid = r.Acts, r.Last, lastPaid{}
+			r.tokenAct().setToken(now)
+		}
+		return nil
+	})
 }
 
-// mendActs fills the place of each lost act with the grant's present token, or its revocation.
-// A lost payment is not written again: the restore has undone it on this ledger.
-func (s *Server) mendActs(ctx context.Context, g *grant) error {
-	kept, err := s.kept(ctx, g.account(), g.Acts, func(number int) string { return actName(g, number) })
-	if err == nil && kept == 0 && g.Acts > 0 {
-		err = s.enrol(ctx, g)
+// keptAll reports whether the ledger has a grant's last act, and its last payment: a backup can fall between a payment and its act.
+func (s *Server) keptAll(ctx context.Context, g *grant) (bool, error) {
+	last, err := s.wallet.Inscribe(ctx, s.address(g.account()), actName(g, g.Acts-1), nil)
+	if refused(err, protocol.NotFound) {
+		return false, nil
+	} else if err != nil || actDigest(last) != g.Last {
+		return false, err
 	}
-	text, _ := json.Marshal(act{At: g.TokenExpires.Add(-tokenTime), Token: g.Token, Used: !g.Unused}) // Every field can be encoded.
-	for number := kept; err == nil && number < g.Acts; number++ {
-		_, err = s.wallet.Inscribe(ctx, s.address(g.account()), actName(g, number), text)
-	}
-	return err
+	return s.keptOutcome(ctx, g.Paid.ID)
 }
 
-// mendRoll goes back to the end of the roll that the ledger has. The grants that it lost are enrolled again by mendActs.
-func (s *Server) mendRoll(ctx context.Context, account string) error {
-	key, known := "roll/"+account, 0
-	if err := s.store.do(func(t *tx) error { t.get(key, &known); return nil }); err != nil {
+// keptOutcome reports false if our disk has a payment as paid, and the ledger has not.
+func (s *Server) keptOutcome(ctx context.Context, id string) (bool, error) {
+	var p outgoing
+	if err := s.store.do(func(t *tx) error { t.get(outgoingPayments.key(id), &p); return nil }); err != nil || p.State != client.Paid {
+		return true, err
+	}
+	p.State = client.Pending
+	outcome, err := s.sofar(ctx, &p)
+	return outcome.State == client.Paid, err
+}
+
+// readAct offers the ledger a text as the next act of a reading, takes whichever it has, and reports whether that is ours.
+func (s *Server) readAct(ctx context.Context, g *grant, r *reading, text []byte) (ours bool, err error) {
+	found, err := s.wallet.Inscribe(ctx, s.address(g.account()), actName(g, r.Acts), text)
+	if err != nil {
+		return false, err
+	}
+	var a act
+	if err := json.Unmarshal(found, &a); err != nil {
+		return false, fmt.Errorf("reading act %d of grant %s: %w", r.Acts, g.ID, err)
+	}
+	r.Acts, r.Last = r.Acts+1, actDigest(found)
+	if a.Payment == nil {
+		a.setToken(&r.grant)
+		r.hadToken = r.hadToken || a.Token == g.Token
+	}
+	if p := a.payment(); p != nil {
+		kept := p.State == client.Paid
+		if err = s.recount(ctx, g, p); err == nil && !kept {
+			kept, err = s.keptOutcome(ctx, p.ID)
+		}
+		if kept {
+			r.payments[p.ID] = true
+		}
+	}
+	return bytes.Equal(found, text), err
+}
+
+// recount has a payment count against a grant, unless it does.
+func (s *Server) recount(ctx context.Context, g *grant, p *outgoing) error {
+	var counted bool
+	if err := s.store.do(func(t *tx) error { counted = t.counts(g, p); return nil }); err != nil || counted && !p.State.Final() {
 		return err
 	}
-	kept, err := s.kept(ctx, account, known, placeName)
-	if err != nil || kept == known {
+	outcome, err := s.sofar(ctx, p)
+	if err != nil {
 		return err
 	}
-	return s.store.do(func(t *tx) error { t.set(key, kept); return nil })
+	defer s.unsent.Ring()
+	return s.store.do(func(t *tx) error {
+		if now := new(grant); t.get(grants.key(g.ID), now) {
+			t.count(now, p, &outcome)
+		}
+		return nil
+	})
+}
+
+// writeLost goes on from the end of a reading with what only our disk knows. It reports false if another's act came first.
+// It leaves no fewer acts than the disk knew of, since a release that only counted them would write on beyond a gap.
+func (s *Server) writeLost(ctx context.Context, g *grant, r *reading) (whole bool, err error) {
+	if r.Acts == 0 {
+		if err := s.enrol(ctx, g); err != nil {
+			return false, err
+		}
+	}
+	lost, err := s.lostPayments(g, r)
+	if err != nil {
+		return false, err
+	}
+	token := r.latestToken(g)
+	for r.State != revoked && (len(lost) > 0 || r.Acts < g.Acts || !token.sameToken(r.tokenAct())) {
+		a := token
+		a.After = r.Last
+		if len(lost) > 0 {
+			a.Lost, lost = lost[0], lost[1:]
+		}
+		text := a.text()
+		if len(text) >= protocol.MaxNote && a.Lost != nil {
+			a.Lost.Receiver, a.Lost.Client = "", "" // It only just fitted when it was made, and its order needs neither.
+			text = a.text()
+		}
+		if ours, err := s.readAct(ctx, g, r, text); err != nil || !ours {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// latestToken chooses between the token that a whole reading leaves and the one on our disk. Each token is
+// made from the one before, so a ledger that has had ours is no further back than we are.
+func (r *reading) latestToken(g *grant) act {
+	ours, theirs := g.tokenAct(), r.tokenAct()
+	switch {
+	case g.State == revoked:
+		return ours
+	case ours.Token == theirs.Token:
+		ours.Used = ours.Used || theirs.Used
+		if theirs.At.After(ours.At) {
+			ours.At = theirs.At
+		}
+		return ours
+	case !r.hadToken && (r.Acts < g.Acts || ours.At.After(theirs.At)):
+		return ours
+	}
+	return theirs
+}
+
+// lostPayments lists the payments that count against a grant on our disk, and are not in a whole reading.
+func (s *Server) lostPayments(g *grant, r *reading) (lost []*outgoing, err error) {
+	var spent spending
+	var explained int64
+	err = s.store.do(func(t *tx) error {
+		var now grant
+		t.get(grants.key(g.ID), &now)
+		spent = now.Spent
+		for id := range r.payments {
+			if p := new(outgoing); t.get(outgoingPayments.key(id), p) && p.Grant == g.ID && p.Period == spent.Period {
+				explained += p.debit()
+			}
+		}
+		return nil
+	})
+	if err != nil || explained == spent.Debit || g.State == revoked {
+		return nil, err // The search below reads all that the client has paid from the account.
+	}
+	index := madeBy(g.Client) + outgoingPayments.key("")
+	err = each(s.store, index+g.account()+".", func(key string, _ *struct{}) error {
+		p, err := load[outgoing](s.store, outgoingPayments, strings.TrimPrefix(key, index))
+		if err == nil && p.Grant == g.ID && p.Period == spent.Period && p.Failure == nil && !r.payments[p.ID] {
+			p.Metadata = nil
+			lost = append(lost, p)
+		}
+		return err
+	})
+	return lost, err
+}
+
+// debit is how much of a grant's limit a payment takes, as far as we know its outcome.
+func (p *outgoing) debit() int64 {
+	if p.State == client.Pending {
+		return p.Debit.Value
+	}
+	return p.Sent
 }

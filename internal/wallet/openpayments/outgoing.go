@@ -194,6 +194,9 @@ func (s *Server) pursue(ctx context.Context, id string) error {
 
 // sofar reads what has become of a payment, without sending it or waiting for it.
 func (s *Server) sofar(ctx context.Context, p *outgoing) (client.Payment, error) {
+	if p.State == client.Paid { // By the word of an act that was written again: the ledger has lost the payment.
+		return client.Payment{State: client.Paid, Cost: p.Sent}, nil
+	}
 	o := p.order(s)
 	found, err := s.wallet.Payment(ctx, o.Sender, o.Key, false)
 	if refused(err, protocol.NotFound) {
@@ -225,6 +228,9 @@ func (t *tx) end(id string, outcome *client.Payment) {
 	t.put(p)
 	if g := new(grant); t.get(grants.key(p.Grant), g) {
 		g.Spent.settle(p)
+		if p.State == client.Paid && outcome.Updated.After(g.Paid.At) {
+			g.Paid = lastPaid{id, outcome.Updated}
+		}
 		t.put(g)
 	}
 	t.delete("pending/" + id)

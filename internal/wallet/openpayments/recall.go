@@ -57,11 +57,8 @@ func (s *Server) recallGrants(ctx context.Context, prefix string) error {
 		if g.State == asked || g.State == rejected {
 			return nil // If it was allowed after all, the roll had it.
 		}
-		g, err := s.catchUp(ctx, g)
-		if err != nil || g.account() == "" {
-			return err
-		}
-		return s.mendActs(ctx, g)
+		_, err := s.catchUp(ctx, g)
+		return err
 	})
 }
 

@@ -2,11 +2,14 @@ package openpayments_test
 
 import (
 	"path"
+	"sync/atomic"
 	"testing"
+	"time"
 
-	"example.com/relay/lab/bugs"
+	"example.com/relay/internal/node"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/lab/pocket"
+	"example.com/relay/protocol"
 )
 
 // restore puts a ledger's backup in place as its guide says, and lets change do what it likes with the stopped wallet.
@@ -93,7 +96,6 @@ func TestAGrantIsListedAfterARestoreAndThenAnOldDisk(t *testing.T) {
 
 // Each large payment costs 55, and the grant allows 100.
 func TestALimitOutlivesARestoreAndAnOldDisk(t *testing.T) {
-	bugs.Open(t, 511, bugs.Always)
 	t.Run("the ledger has lost the first payment", func(t *testing.T) {
 		c := newApp(t)
 		grant := c.spender(object{"debitAmount": usd(100)})
@@ -115,4 +117,106 @@ func TestALimitOutlivesARestoreAndAnOldDisk(t *testing.T) {
 		c.Restart("A/wallet", func(w *pocket.Node) { w.Disk = old })
 		c.pay(grant, c.quoteFor(53)).want(403, insufficient)
 	})
+}
+
+// Two disks have each made a payment of 32 that the other lacks, and a third knows of neither.
+func TestEveryDiskCountsEachPaymentOnceAfterARestore(t *testing.T) {
+	c := newApp(t)
+	grant := c.spender(object{"debitAmount": usd(100)})
+	pay := func() { c.outcome(grant, c.pay(grant, c.quoteFor(30))).want(200, "failed=false") }
+	neither, older, backup := c.Backup("A/wallet"), c.Backup("A/wallet"), c.Backup("A/0")
+	pay()
+	first, again := c.Backup("A/wallet"), c.Backup("A/wallet")
+	c.restore("A", backup, func(w *pocket.Node) { w.Disk = older })
+	pay()
+	second := c.Backup("A/wallet")
+	for _, disk := range []*memdisk.Disk{first, second, neither, again} {
+		c.Restart("A/wallet", func(w *pocket.Node) { w.Disk = disk })
+		c.spent(grant).want(200, "spentDebitAmount.value=64")
+	}
+	c.wantDebited(32) // The lost payment is not made again.
+}
+
+// The ledger and the disk go back together, and a later disk then has another act under the same number.
+func TestATokenStaysEndedWhicheverOfTwoDisksEndedIt(t *testing.T) {
+	for _, method := range []string{"POST", "DELETE"} {
+		for _, lost := range []bool{true, false} {
+			c := newApp(t)
+			grant := c.spender(nil)
+			c.spent(grant).want(200)
+			var next answer
+			act := func(end bool) {
+				if end {
+					next = c.manage(method, grant)
+				} else {
+					c.outcome(grant, c.pay(grant, c.quoteFor(1))).want(200)
+				}
+			}
+			older, oldest, backup := c.Backup("A/wallet"), c.Backup("A/wallet"), c.Backup("A/0")
+			act(lost)
+			old := c.Backup("A/wallet")
+			c.restore("A", backup, func(w *pocket.Node) { w.Disk = older })
+			act(!lost)
+			for _, disk := range []*memdisk.Disk{old, oldest} {
+				c.Restart("A/wallet", func(w *pocket.Node) { w.Disk = disk })
+				if c.spent(grant).want(401); method == "POST" {
+					c.spent(next).want(200)
+				}
+			}
+		}
+	}
+}
+
+func TestAGrantIsListedThoughTheDiskKnowsItsPlaceAsAnothers(t *testing.T) {
+	c := newApp(t)
+	pending := []answer{c.askToSpend(nil).want(200), c.askToSpend(nil).want(200)}
+	allow := func(p answer) {
+		c.proceed(p, c.consent(p, "A:1", "allow", "same-origin").want(303).redirected("interact_ref")).want(200)
+	}
+	older, backup := c.Backup("A/wallet"), c.Backup("A/0")
+	allow(pending[0])
+	old := c.Backup("A/wallet")
+	c.restore("A", backup, func(w *pocket.Node) { w.Disk = older })
+	allow(pending[1])
+	c.Restart("A/wallet", func(w *pocket.Node) { w.Disk = old })
+	if listed, err := c.Wallet("A").Grants(t.Context(), "A:1"); err != nil || len(listed) != 2 {
+		t.Errorf("the holder is shown %d grants of 2: %v", len(listed), err)
+	}
+}
+
+// deafToPayments is a ledger that has yet to get round to any Prepare.
+type deafToPayments struct {
+	node.Core
+	deaf *atomic.Bool
+}
+
+func (d deafToPayments) Step(now protocol.Instant, from string, input any) {
+	if m, ok := input.(*protocol.Request); ok && d.deaf.Load() {
+		if _, prepare := m.Body.(*protocol.Prepare); prepare {
+			return
+		}
+	}
+	d.Core.Step(now, from, input)
+}
+
+func TestAPaymentCountsThoughTheBackupHasOnlyItsAct(t *testing.T) {
+	c := newApp(t)
+	var deaf atomic.Bool
+	c.Restart("A/0", func(l *pocket.Node) { l.Wrap = func(core node.Core) node.Core { return deafToPayments{core, &deaf} } })
+	grant := c.spender(object{"debitAmount": usd(100)})
+	old, quote := c.Backup("A/wallet"), c.quoteFor(53)
+	deaf.Store(true)
+	payment := c.pay(grant, quote).want(201)
+	backup := c.Backup("A/0")
+	deaf.Store(false)
+	c.Restart("A/wallet", nil)
+	c.outcome(grant, payment).want(200, "failed=false")
+	c.restore("A", backup, nil)
+	c.spent(grant).want(200, "spentDebitAmount.value=55")
+	c.Restart("A/wallet", func(w *pocket.Node) {
+		w.Disk = old
+		w.Ahead.Store(int64(35 * time.Second)) // It is too late to send the payment again.
+	})
+	c.outcome(grant, payment).want(200, "failed=false")
+	c.spent(grant).want(200, "spentDebitAmount.value=55")
 }

@@ -2,6 +2,8 @@ package openpayments
 
 import (
 	"context"
+	"fmt"
+	"sync"
 
 	"example.com/relay/protocol"
 )
@@ -10,11 +12,27 @@ import (
 // which of the grants that it has as only asked for were later allowed. A stranger can ask for very many,
 // so we read the roll rather than look for the acts of each.
 
+// rolls says how much of each account's roll this process has read. Our disk cannot,
+// since a ledger that is restored from a backup gives the places out again.
+type rolls struct {
+	mu   sync.Mutex
+	read map[string]int
+}
+
+// reach notes that so many places have been read, and returns the most that have.
+func (r *rolls) reach(account string, places int) int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if places > r.read[account] {
+		r.read[account] = places
+	}
+	return r.read[account]
+}
+
+func placeName(place int) string { return fmt.Sprintf("roll of grants %d", place) }
+
 // enrol comes before a grant's first act.
 func (s *Server) enrol(ctx context.Context, g *grant) error {
-	if err := s.mendRoll(ctx, g.account()); err != nil {
-		return err
-	}
 	for {
 		if id, err := s.nextOnRoll(ctx, g.account(), []byte(g.ID)); err != nil || id == g.ID {
 			return err
@@ -22,11 +40,8 @@ func (s *Server) enrol(ctx context.Context, g *grant) error {
 	}
 }
 
-// recallRoll catches up the grants that have been enrolled since the disk last knew.
+// recallRoll catches up the grants on the roll that the disk knows no act of.
 func (s *Server) recallRoll(ctx context.Context, account string) error {
-	if err := s.mendRoll(ctx, account); err != nil {
-		return err
-	}
 	for {
 		if _, err := s.nextOnRoll(ctx, account, nil); refused(err, protocol.NotFound) {
 			return nil
@@ -37,12 +52,9 @@ func (s *Server) recallRoll(ctx context.Context, account string) error {
 }
 
 // nextOnRoll offers the ledger an ID for the roll's next place, and returns whichever it has there.
-// The disk moves past a place only once it has caught up that grant.
+// We move past a place only once the disk knows that its grant has acts, if it has.
 func (s *Server) nextOnRoll(ctx context.Context, account string, offered []byte) (string, error) {
-	key, place := "roll/"+account, 0
-	if err := s.store.do(func(t *tx) error { t.get(key, &place); return nil }); err != nil {
-		return "", err
-	}
+	place := s.rolls.reach(account, 0)
 	found, err := s.wallet.Inscribe(ctx, s.address(account), placeName(place), offered)
 	if err != nil {
 		return "", err
@@ -50,17 +62,13 @@ func (s *Server) nextOnRoll(ctx context.Context, account string, offered []byte)
 	id := string(found)
 	if id != string(offered) {
 		g, err := load[grant](s.store, grants, id)
-		if err == nil {
+		if err == nil && g.Acts == 0 {
 			_, err = s.catchUp(ctx, g)
 		}
 		if err != nil && !refused(err, protocol.NotFound) {
 			return "", err
 		}
 	}
-	return id, s.store.do(func(t *tx) error {
-		known := 0
-		t.get(key, &known)
-		t.set(key, max(known, place+1))
-		return nil
-	})
+	s.rolls.reach(account, place+1)
+	return id, nil
 }

@@ -83,6 +83,7 @@ type Server struct {
 	paymentsRecalled chan struct{} // Closed once they are.
 	grantsRecalled   atomic.Bool
 	counted          horizon
+	rolls            rolls
 
 	mu       sync.Mutex
 	requests flow.Room // By source.
@@ -106,7 +107,7 @@ func Open(c *config.Node, world node.World, w Wallet, tokens Tokens) (*Server, e
 		wallet: w, tokens: tokens, ledger: c.Network.Ledger(self.Ledger), name: self.Name, private: c.Wallet.PrivateWallets,
 		now: func() time.Time { return world.Now().Time() }, store: store,
 		requests: flow.Room{Size: maxRequests}, unsent: node.NewBell(), received: node.NewBell(),
-		paymentsRecalled: make(chan struct{}), fetches: pacer{limit: flow.Limit{PerSecond: fetchRate, Burst: fetchBurst}},
+		rolls: rolls{read: map[string]int{}}, paymentsRecalled: make(chan struct{}), fetches: pacer{limit: flow.Limit{PerSecond: fetchRate, Burst: fetchBurst}},
 	}
 	s.setNetwork(c.Network)
 	return s, nil
