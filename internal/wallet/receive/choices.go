@@ -2,6 +2,7 @@ package receive
 
 import (
 	"bytes"
+	"slices"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet/customer"
@@ -28,14 +29,29 @@ type choice struct {
 // Chosen is news of an account's latest choice, which the front end keeps in case the ledger is restored from a backup.
 type Chosen struct {
 	Account string           `json:"-"`
-	Number  uint64           `json:"number"` // It only rises, so it is above the choice's own after a restore.
+	Number  uint64           `json:"number"` // It only rises, so it can be above the choice's own after a restore.
 	On      bool             `json:"on"`
 	At      protocol.Instant `json:"at"`
+	// Earlier has the times of the last choices that we saw before this one. It is nil in an earlier release's note.
+	Earlier []protocol.Instant `json:"earlier"`
 }
 
-// outdates reports whether a choice came after another. A restored ledger gives numbers out
-// again, and a ledger's time can be put back, so neither would show that alone.
-func (c Chosen) outdates(other choice) bool { return c.Number > other.Number && c.At > other.at }
+// maxEarlier bounds a note, however often its customer chooses.
+const maxEarlier = 32
+
+// outdates reports whether a choice came after another. That is sure only if we saw it do so, since a restored ledger gives
+// numbers out again, and its time can be put back. Both together are good enough, except to overrule a choice to be asked.
+func (c Chosen) outdates(other choice, now protocol.Instant) bool {
+	switch {
+	case c.Number <= other.Number:
+		return false
+	case slices.Contains(c.Earlier, other.at):
+		return true
+	case c.On && !other.On && other.Number > 0 && (c.Earlier != nil || c.At > now):
+		return false
+	}
+	return c.At > other.at
+}
 
 func (c *choice) Code(coder *wire.Coder) { coder.Fields(&c.Number, &c.On, &c.Since) }
 
@@ -92,11 +108,19 @@ func (r *Receiver) learnChoice(e *protocol.Escrow) bool {
 // remember has the front end keep an account's choice, which we know to be later than the one that it has.
 func (r *Receiver) remember(account string) {
 	c, last := r.choices[account], r.Remembered[account]
-	if r.Remembered == nil || c.Number == 0 || c.Number <= last.Number && c.at == last.At && c.On == last.On {
+	known := c.On == last.On && (c.Number < last.Number || c.Number == last.Number && c.at == last.At)
+	if r.Remembered == nil || c.Number == 0 || known {
 		return
 	}
-	r.Remembered[account] = Chosen{account, max(c.Number, last.Number+1), c.On, c.at}
-	r.out.Notify(r.Remembered[account])
+	next := Chosen{account, max(c.Number, last.Number), c.On, c.at, []protocol.Instant{}}
+	if c.On != last.On {
+		next.Number = max(next.Number, last.Number+1)
+	}
+	if last.Number > 0 {
+		next.Earlier = slices.Concat(last.Earlier[max(len(last.Earlier)+1-maxEarlier, 0):], []protocol.Instant{last.At})
+	}
+	r.Remembered[account] = next
+	r.out.Notify(next)
 }
 
 // maxReviewing is how many accounts' choices we read at once, when nobody is waiting for them.
@@ -149,7 +173,7 @@ func (r *Receiver) recallChoice(account string, use func(protocol.Refusal)) {
 
 // lostChoice reports whether an earlier process saw a later choice than any that we have read.
 func (r *Receiver) lostChoice(account string) bool {
-	return r.Remembered[account].outdates(r.choices[account])
+	return r.Remembered[account].outdates(r.choices[account], r.now)
 }
 
 // saveLostChoice has the ledger take that choice again, for the offers that come from now on.
@@ -217,7 +241,8 @@ func (r *Receiver) Choose(gone customer.Gone, account string, on bool, done func
 }
 
 // saveChoice fills the next slot even if nothing changes. An earlier process's command may still be on
-// its way to that slot, and must not overrule a choice that we have confirmed.
+// its way to that slot, and must not overrule a choice that we have confirmed. After a restore it fills
+// every slot up to the note's number, so that no old copy of the note can pass for a later choice.
 func (r *Receiver) saveChoice(account string, on bool, done func(protocol.Refusal)) {
 	r.home.Do(r.now, r.nextChoice(account, on), func(reply *protocol.Reply) {
 		if reply.Refusal != protocol.OK {
@@ -225,8 +250,9 @@ func (r *Receiver) saveChoice(account string, on bool, done func(protocol.Refusa
 			return
 		}
 		r.findChoice(account, 1, func(refusal protocol.Refusal) {
-			if refusal == protocol.OK && r.AutoAccepts(account) != on {
-				r.saveChoice(account, on, done) // Another process got there first.
+			overruled := r.AutoAccepts(account) != on // Another process got there first.
+			if refusal == protocol.OK && (overruled || r.choices[account].Number < r.Remembered[account].Number) {
+				r.saveChoice(account, on, done)
 			} else {
 				done(refusal)
 			}

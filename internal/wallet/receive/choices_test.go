@@ -1,17 +1,16 @@
 package receive
 
 import (
+	"encoding/json"
 	"testing"
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
 // The note was written while the ledger's time was an hour ahead. A restore then took its choices, and put the time back.
 func TestAnOldNoteDoesNotOverruleAChoiceMadeAfterTheTimeWasPutBack(t *testing.T) {
-	bugs.Open(t, 517, bugs.Always)
 	old := Chosen{Account: "0", Number: 3, On: true, At: clock.Add(time.Hour)}
 	start := func(c *counter) {
 		c.ReadChoices, c.Remembered = true, map[string]Chosen{"0": old}
@@ -30,5 +29,58 @@ func TestAnOldNoteDoesNotOverruleAChoiceMadeAfterTheTimeWasPutBack(t *testing.T)
 	c = c.restarted()
 	if start(c); c.AutoAccepts("0") {
 		t.Error("the customer's last choice is undone")
+	}
+}
+
+// withNote is the wallet's next process, once it has compared a note with the ledger.
+func (c *counter) withNote(note Chosen) *counter {
+	c = c.restarted()
+	var copied Chosen
+	text, _ := json.Marshal(note)
+	_ = json.Unmarshal(text, &copied)
+	c.ReadChoices, c.Remembered = true, map[string]Chosen{"0": copied}
+	c.WithChoice("0", func(protocol.Refusal) {})
+	c.Round("")
+	c.keepRecords()
+	return c
+}
+
+func (c *counter) choose(on bool) {
+	c.Choose(func() bool { return false }, "0", on, func(*client.Error) {})
+	c.Round("")
+	c.keepRecords()
+}
+
+func TestANoteOverrulesOnlyTheChoicesThatCameBeforeIt(t *testing.T) {
+	soon, early := clock.Add(time.Hour), clock.Add(-time.Hour)
+	others := []protocol.Instant{early - 2, early - 1}
+	for name, row := range map[string]struct {
+		note    Chosen
+		present bool // The wallet had the note when the ledger took its choice, which is the opposite and at the time clock.
+		stands  bool
+	}{
+		"an old note that is off":                    {Chosen{Number: 3, At: soon}, true, false},
+		"an old note that never saw the choice":      {Chosen{Number: 3, On: true, At: soon, Earlier: others}, false, false},
+		"the same, from an earlier release":          {Chosen{Number: 3, On: true, At: soon}, false, false},
+		"a later note":                               {Chosen{Number: 2, On: true, At: soon, Earlier: []protocol.Instant{clock}}, false, true},
+		"a later note, from after time was put back": {Chosen{Number: 2, At: early, Earlier: []protocol.Instant{clock}}, false, true},
+	} {
+		c := newCounter(t).withNote(Chosen{})
+		if row.present {
+			c = c.withNote(row.note)
+		}
+		c.choose(!row.note.On)
+		if on := c.withNote(row.note).AutoAccepts("0"); (on == row.note.On) != row.stands {
+			t.Errorf("%s: automatic acceptance is %v", name, on)
+		}
+	}
+}
+
+func TestAnEarlierReleasesNoteStillMendsARestore(t *testing.T) {
+	c := newCounter(t).withNote(Chosen{})
+	c.choose(false)
+	c.slots[protocol.Slot{Payer: "0", Key: choiceKey(1)}].SettledAt = clock - 2
+	if !c.withNote(Chosen{Number: 2, On: true, At: clock - 1}).AutoAccepts("0") {
+		t.Error("the customer's last choice is lost")
 	}
 }
