@@ -7,7 +7,6 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/protocol"
 )
@@ -72,7 +71,6 @@ func TestTheDefaultDoesNotCoverAnOlderOfferThatHasNoRecord(t *testing.T) {
 }
 
 func TestAnOldDiskDoesNotHaveTheDefaultCoverAnOfferThatHasNoRecord(t *testing.T) {
-	bugs.Open(t, 518, bugs.Always)
 	n := pocket.New(t, local.Options{AutoAccept: true})
 	identity := func(name string) protocol.PublicKey { return n.Nodes[name].Config.Self().Identity() }
 	n.Restart("B/0", func(l *pocket.Node) {

@@ -73,9 +73,10 @@ func (r *Receiver) keepRecord(party ledgerclient.Party, e *protocol.Escrow, l *l
 }
 
 // predatesDefault reports whether only the default would accept an escrow, and that may have been off when it came.
+// We know the default only since our start: a note of it on our disk could be old.
 func (r *Receiver) predatesDefault(e *protocol.Escrow) bool {
 	_, chosen := r.choices[e.Payee]
-	return !chosen && !e.Terms.Prompt && r.mayBeInherited(e) && e.PreparedAt < r.DefaultSince
+	return !chosen && !e.Terms.Prompt && (!r.rebuilt || e.Cursor <= r.started && r.started != 0)
 }
 
 // LearnRecords takes the records among some changes, before Changed has them. A claim and
