@@ -57,7 +57,7 @@ func New(c *config.Node, now protocol.Instant) (*Wallet, error) {
 	w.market = market.New(c, &w.out, now)
 	w.sender = send.New(c, &w.out, w.home, w.ledgers, w.market, postbox)
 	w.receiver = receive.New(c, &w.out, w.home, w.market, postbox)
-	w.receiver.Untaken = w.untaken
+	w.receiver.Untaken, w.receiver.Ordered = w.untaken, w.sender.Details
 	w.setTime(now)
 	return w, nil
 }

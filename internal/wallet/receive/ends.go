@@ -58,6 +58,10 @@ func (r *Receiver) view(party ledgerclient.Party, e *protocol.Escrow, use func(*
 			return
 		}
 		l, believed := r.openLetter(e)
+		if l == nil {
+			l = r.notedLetter(e)
+			believed = l != nil
+		}
 		judged := func(payment bool) {
 			if payment {
 				r.keepRecord(party, e, l, func(rec *record) { use(r.viewBy(e, rec)) })
@@ -78,6 +82,9 @@ func (r *Receiver) viewBy(e *protocol.Escrow, rec *record) *client.Payment {
 		return nil
 	}
 	if l := r.reopen(e, rec); l != nil {
+		return new(r.incoming(e, &l.Invitation))
+	}
+	if l := r.notedLetter(e); l != nil {
 		return new(r.incoming(e, &l.Invitation))
 	}
 	// Its sender and memo went with our key. It is still the same payment.

@@ -62,6 +62,20 @@ func (r *Receiver) ownLetter(e *protocol.Escrow) *letter {
 	return nil
 }
 
+// notedLetter stands in for the letter of a settled payment from one of our customers to another, or
+// returns nil. It needs no key: the sender's note has the same details, and the terms have their digest.
+func (r *Receiver) notedLetter(e *protocol.Escrow) *letter {
+	if r.Ordered == nil || e.Route.Origin != r.config.Name {
+		return nil
+	}
+	d, ours := r.Ordered(e)
+	l := &letter{protocol.Invitation{Details: d}, e.Terms.Signer()}
+	if !ours || !r.describes(&l.Invitation, e) {
+		return nil
+	}
+	return l
+}
+
 // believes reports whether a letter's keys show that its origin wrote it. With
 // an old key of either wallet's, anyone could say that any customer was the sender.
 func (r *Receiver) believes(origin *protocol.Entry, keys protocol.LetterKeys, e *protocol.Escrow) bool {

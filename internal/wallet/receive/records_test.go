@@ -9,7 +9,6 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/wallet/wallettest"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/firms"
 	"example.com/relay/protocol"
 )
@@ -278,13 +277,13 @@ func TestARecordThatIsOlderThanItsEscrowProvesNothing(t *testing.T) {
 
 // The sender's history has such an escrow as a payment, so it is not listed as a transfer either.
 func TestAnUnrecordedPaymentBetweenOurCustomersIsListedThoughItsKeyIsLost(t *testing.T) {
-	bugs.Open(t, 519, bugs.Always)
 	for _, name := range []string{"A/wallet", "lost"} { // The first is the control.
 		c, e, key := newCounter(t), universal(1), wallettest.Key(name)
 		details := protocol.Details{Sender: c.Home.Address("2"), Receiver: c.Home.Address("0"), Amount: e.Amount}
 		e.Payer, e.Note, e.Terms.Details, e.Terms.Receiver = "2", []byte{1}, details.Digest(), key.Public().Key()
 		letter := protocol.NewPostbox(key).Seal(e.Terms.Signer(), e.Terms.ID(), e.ID, &protocol.Invitation{Details: details})
 		e.Route = protocol.Route{Origin: "A/wallet", Letters: [][]byte{letter}}
+		c.Ordered = func(*protocol.Escrow) (protocol.Details, bool) { return details, true } // As the sender reads its note.
 		if line := c.history(settled(e, protocol.Executed)); line != "paid from A:2" {
 			t.Errorf("under the key %q, the receiver's history says: %s", name, line)
 		}

@@ -54,6 +54,15 @@ func timeOf(t protocol.Instant) time.Time {
 // Made reports whether an escrow is an attempt at one of our payments.
 func (s *Sender) Made(e *protocol.Escrow) bool { return s.noteOf(e) != nil }
 
+// Details returns those of the payment whose attempt an escrow is, if it is one of ours.
+func (s *Sender) Details(e *protocol.Escrow) (protocol.Details, bool) {
+	n := s.noteOf(e)
+	if n == nil {
+		return protocol.Details{}, false
+	}
+	return s.details(n), true
+}
+
 // View returns the payment whose attempt an escrow is, if it is one of ours.
 func (s *Sender) View(e *protocol.Escrow) (client.Payment, bool) {
 	n := s.noteOf(e)
