@@ -20,6 +20,7 @@ func (w *Wallet) Info() client.Info {
 func (w *Wallet) Account(address string, done Answer[client.Account]) {
 	ask := func(account string) wire.Value { return &protocol.GetBalance{Account: account} }
 	customer.Read(w.home, address, ask, done, func(b *protocol.Balance) {
+		w.home.LearnFrom(b.Account, b)
 		w.receiver.WithChoice(b.Account, func(refusal protocol.Refusal) {
 			if refusal != protocol.OK {
 				done(client.Account{}, customer.Explain(refusal, ""))

@@ -190,7 +190,7 @@ func (w *Wallet) Furthest() uint64 { return w.furthest }
 // Began is the cursor from which a wallet that keeps records first followed our ledger, as far as we know.
 func (w *Wallet) Began() uint64 { return w.receiver.Began() }
 
-// RememberBegan takes an earlier process's Began. It must be called before the first step.
+// RememberBegan takes an earlier process's Began, or protocol.Present. It must be called before the first step.
 func (w *Wallet) RememberBegan(cursor uint64) { w.receiver.RememberBegan(cursor) }
 
 // Serving reports whether the wallet has caught up enough to answer customers.

@@ -1,15 +1,31 @@
 # 515. A wallet that has never been paid, and has lost its disk, lists a forgery made with its stolen key as a payment
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: a hostile member and a lost disk
 - Found by: a review of the known gaps
-- Tests: `TestAWalletThatWasNeverPaidBelievesNoForgeryAfterLosingItsDisk`
+- Tests: `TestAWalletThatWasNeverPaidBelievesNoForgeryAfterLosingItsDisk`, `TestAWalletWithNamedAccountsMarksItsLedgerOnceItKnowsOne`
 
-**How it shows.** The wallet has run under this release, and has written no record. While it is down, a thief of its key settles an escrow with a forged letter. It starts with no disk, and lists that as a payment from the sender that the thief named.
+**How it showed.** The wallet has run under this release, and has written no record. While it is down, a thief of its key settles an escrow with a forged letter. It starts with no disk, and lists that as a payment from the sender that the thief named.
 
 **Promise broken.** History lists each payment truly.
 
 **Cause.** The fix of [bug 460](460-upgrade-rewrites-history-after-a-theft.md) believes what settled before the ledger's first record, and before the cursor in `seen.json`. With neither, the wallet takes itself to have just been upgraded.
 
-**A way to fix it.** No fix has been tried. The wallet could leave a mark on the ledger at its first start. It needs an account of its own to write that in.
+**The fix.** At each start the wallet leaves a record that names no escrow, in a fixed slot of account 0 (`markLegacy`). What settles after the first of those is never taken for an earlier release's.
+A wallet that has only named accounts does so as soon as it learns of one that it owns: at its first order, invitation or reading of a balance.
+
+**What it costs.** One command at each start, and one voided slot for each account that is used so. The note is an ordinary record, so the last release reads it, and gains by it too.
+
+**What cannot be fixed.** A wallet that has never had an account to write in, or whose ledger has never had space, leaves nothing. Nor did the last release, if the disk is lost before this one first starts.
+
+| | First run | Second run |
+|---|---|---|
+| 1 | A release that keeps no records runs | A release that keeps records runs, and writes nothing |
+| 2 | An honest payment settles, and is listed | It is down, and a thief's forgery settles |
+| 3 | The theft is reported, and the disk is lost | The theft is reported, and the disk is lost |
+| The escrow is | a payment | no payment |
+
+The ledger, the directory and the disk are the same in both, since the thief has the key. The wallet lists the escrow, as the earlier release did.
+
+**The tests.** The first failed without the fix, and passes with it. The second was written with the fix.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -62,9 +63,7 @@ func newWitness(disk vfs.FS, dir string, w *wallet.Wallet) *witness {
 	v.before, v.seen.value.Furthest = v.seen.value.Furthest, wallet.Landmark{}
 	w.RememberChoices(maps.Clone(v.chosen.value))
 	w.NotifyLandmarks()
-	if began := v.seen.value.Began; began != nil {
-		w.RememberBegan(*began)
-	}
+	w.RememberBegan(*cmp.Or(v.seen.value.Began, new(uint64(protocol.Present))))
 	return v
 }
 

@@ -3,6 +3,7 @@ package receive
 import (
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // Releases that kept no records listed a settled escrow as a payment even if a thief could have sealed its letter.
@@ -12,14 +13,32 @@ type legacy struct {
 	end     uint64 // Its last cursor. Until found is set, it may yet prove to be lower.
 	found   bool
 	waiting []func() // For that.
+
+	unmarked bool   // The ledger may have no record, and we are to leave one: see markLegacy.
+	tried    string // The account in which we last tried to.
 }
 
 // Began is the cursor from which this process, or an earlier one that kept records, first followed the ledger.
 // It is known once CaughtUp has been called.
 func (r *Receiver) Began() uint64 { return r.began }
 
-// RememberBegan takes an earlier process's Began, before the first step. It matters only while the ledger has no record.
-func (r *Receiver) RememberBegan(cursor uint64) { r.began = cursor }
+// RememberBegan takes an earlier process's Began, or protocol.Present, before the first step. It matters only
+// while the ledger has no record, so we then leave one.
+func (r *Receiver) RememberBegan(cursor uint64) { r.began, r.legacy.unmarked = cursor, true }
+
+// markLegacy writes a record that names no escrow. Without it, a wallet that has never been paid
+// would take the loss of its disk for an upgrade, and believe what was forged since.
+func (r *Receiver) markLegacy() {
+	l, account := &r.legacy, r.home.Owned()
+	if !l.unmarked || !r.rebuilt || account == l.tried {
+		return
+	}
+	l.unmarked, l.tried = false, account
+	slot := protocol.Slot{Payer: account, Key: protocol.Digest("began")}
+	r.home.Do(r.now, &protocol.Void{Slot: slot, Note: wire.Append([]byte{recordMark}, new(record))}, func(reply *protocol.Reply) {
+		l.unmarked = recordIn(reply.Body) == nil
+	})
+}
 
 // beginLegacy is called when the stream is first live.
 func (r *Receiver) beginLegacy() {

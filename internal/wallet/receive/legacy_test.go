@@ -52,6 +52,7 @@ func TestWhatAnEarlierReleaseListedStandsDespiteATheft(t *testing.T) {
 				}
 			}
 			c.keepRecords()
+			delete(c.slots, protocol.Slot{Payer: "0", Key: protocol.Digest("began")}) // It names no escrow.
 			if len(views) != 1 || (views[0] != nil) != row.listed || (len(c.slots) == 1) != row.listed {
 				t.Errorf("%s, and %s's key is stolen: the views are %v, with %d records", name, firm, views, len(c.slots))
 			}
@@ -92,7 +93,6 @@ func (c *counter) lists(e protocol.Escrow) bool {
 
 // The forgery settles at 11, after this release first ran and while the wallet is down.
 func TestAWalletThatWasNeverPaidBelievesNoForgeryAfterLosingItsDisk(t *testing.T) {
-	bugs.Open(t, 515, bugs.Always)
 	first := startedAt(t, 5, protocol.Present, map[protocol.Slot]*protocol.Escrow{})
 	c := startedAt(t, 20, protocol.Present, first.slots)
 	c.Counter.Reload(revoke("A/wallet", 0))
@@ -109,5 +109,19 @@ func TestWhatWasListedDuringARollbackStandsDespiteATheft(t *testing.T) {
 	c.Counter.Reload(revoke("A/wallet", 0))
 	if !c.lists(settled(universal(1), protocol.Executed)) {
 		t.Error("it is no longer listed as a payment")
+	}
+}
+
+func TestAWalletWithNamedAccountsMarksItsLedgerOnceItKnowsOne(t *testing.T) {
+	c := newCounter(t)
+	c.Config.Wallet.Customers = 0
+	c.Home.Reload(c.Config)
+	c.RememberBegan(protocol.Present)
+	for i, b := range []protocol.Balance{{Account: "watched", Watched: true}, {Account: "shop"}, {Account: "cafe"}} {
+		c.Home.LearnFrom(b.Account, &b)
+		c.Round("")
+		if c.keepRecords(); len(c.slots) != min(i, 1) {
+			t.Errorf("once it knows of %s, it has left %d marks", b.Account, len(c.slots))
+		}
 	}
 }
