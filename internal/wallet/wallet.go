@@ -193,6 +193,12 @@ func (w *Wallet) Began() uint64 { return w.receiver.Began() }
 // RememberBegan takes an earlier process's Began, or protocol.Present. It must be called before the first step.
 func (w *Wallet) RememberBegan(cursor uint64) { w.receiver.RememberBegan(cursor) }
 
+// RememberRollbacks has what an earlier release listed in them stand. It must be called before the first step.
+func (w *Wallet) RememberRollbacks(all []Rollback) { w.receiver.RememberRollbacks(all) }
+
+// Rollbacks returns them with their ends, once the wallet is serving.
+func (w *Wallet) Rollbacks() []Rollback { return w.receiver.Rollbacks() }
+
 // Serving reports whether the wallet has caught up enough to answer customers.
 func (w *Wallet) Serving() bool {
 	return w.rebuilt && w.receiver.Recalled() && !w.stopping && w.market.Surveyed()

@@ -27,7 +27,9 @@ import (
 const (
 	seenFile   = "seen.json"
 	chosenFile = "chosen.json"
-	notePause  = time.Second // Between two writes of either.
+	// rolledBackFile is the operator's word that a release which keeps no records has run since our last process.
+	rolledBackFile = "rolled-back"
+	notePause      = time.Second // Between two writes of either.
 )
 
 // seen is how far the cursors go that a customer may have been given.
@@ -35,6 +37,8 @@ type seen struct {
 	Furthest wallet.Landmark `json:"furthest"`
 	Reused   []reused        `json:"reused,omitempty"` // One for each restore, in order.
 	Began    *uint64         `json:"began,omitempty"`  // See Wallet.Began.
+
+	Rollbacks []wallet.Rollback `json:"rollbacks,omitempty"`
 }
 
 // reused are cursors that a restored ledger gives out a second time.
@@ -45,10 +49,11 @@ type reused struct {
 
 // A witness keeps those notes.
 type witness struct {
-	seen     *note[seen]
-	chosen   *note[map[string]wallet.Chosen]
-	compared chan struct{} // Closed once seen has been compared with the ledger.
-	before   wallet.Landmark
+	seen       *note[seen]
+	chosen     *note[map[string]wallet.Chosen]
+	compared   chan struct{} // Closed once seen has been compared with the ledger.
+	before     wallet.Landmark
+	rolledBack string // The path of that file, if it is there.
 }
 
 // newWitness must be called before the wallet's first step.
@@ -64,6 +69,11 @@ func newWitness(disk vfs.FS, dir string, w *wallet.Wallet) *witness {
 	w.RememberChoices(maps.Clone(v.chosen.value))
 	w.NotifyLandmarks()
 	w.RememberBegan(*cmp.Or(v.seen.value.Began, new(uint64(protocol.Present))))
+	rollbacks, path := v.seen.value.Rollbacks, disk.PathJoin(dir, rolledBackFile)
+	if _, err := disk.Stat(path); err == nil {
+		v.rolledBack, rollbacks = path, append(rollbacks, wallet.Rollback{After: v.before.Cursor, Through: protocol.Present})
+	}
+	w.RememberRollbacks(rollbacks)
 	return v
 }
 
@@ -94,7 +104,22 @@ func (v *witness) run(ctx context.Context, c core) {
 		}
 	}
 	close(v.compared)
+	if err := v.takeWord(); err != nil {
+		slog.Warn("the next start may take itself to follow a rollback too", "file", v.rolledBack, "error", err)
+	}
 	v.seen.keep(ctx)
+}
+
+// takeWord removes the operator's file once its rollback is noted, so that it covers no later stop.
+func (v *witness) takeWord() error {
+	if v.rolledBack == "" {
+		return nil
+	}
+	if err := v.seen.write(); err != nil {
+		return err
+	}
+	disk := v.seen.disk
+	return errors.Join(disk.Remove(v.rolledBack), files.SyncDir(disk, disk.PathDir(v.rolledBack)))
 }
 
 // compare finds out whether the ledger still has all that the last process saw.
@@ -108,7 +133,11 @@ func (v *witness) compare(ctx context.Context, c core) error {
 	if err != nil {
 		return err
 	}
-	v.seen.change(func(s *seen) { s.Began = &began })
+	rollbacks, err := ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[[]wallet.Rollback]) { done(w.Rollbacks(), nil) })
+	if err != nil {
+		return err
+	}
+	v.seen.change(func(s *seen) { s.Began, s.Rollbacks = &began, rollbacks })
 	var found [3]wallet.Landmark
 	for i, from := range []wallet.Landmark{v.before, {Cursor: v.before.Cursor, Time: wallet.AnyTime}, {Cursor: protocol.Present, Time: wallet.AnyTime}} {
 		if found[i], err = c.Rejoin(ctx, from); err != nil {
@@ -186,6 +215,11 @@ func (n *note[T]) change(f func(*T)) {
 	n.changed.Ring()
 }
 
+func (n *note[T]) write() error {
+	data, _ := json.Marshal(n.get()) // Every field can be encoded.
+	return files.Replace(n.disk, n.path, data)
+}
+
 // keep writes each change, until ctx has ended and none is left.
 func (n *note[T]) keep(ctx context.Context) {
 	for failing := false; ; node.Sleep(ctx, notePause) {
@@ -198,8 +232,7 @@ func (n *note[T]) keep(ctx context.Context) {
 			<-n.changed
 		}
 		last := ctx.Err() != nil
-		data, _ := json.Marshal(n.get()) // Every field can be encoded.
-		err := files.Replace(n.disk, n.path, data)
+		err := n.write()
 		if err != nil && !failing {
 			slog.Warn("the wallet may not notice if its ledger is restored", "file", n.path, "error", err)
 		}

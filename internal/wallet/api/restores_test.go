@@ -178,3 +178,31 @@ func TestAChoiceOutlivesRestoresOfAnOlderBackupAndThenANewer(t *testing.T) {
 		}
 	}
 }
+
+func TestTheOperatorsWordOfARollbackIsNotedOnce(t *testing.T) {
+	n := pocket.New(t, local.Options{})
+	w := n.Nodes["A/wallet"]
+	dir := w.Config.Resolve(w.Config.Data)
+	refuse(n, "during", 2)
+	_, last := streamed(n, 0, "during1")
+	n.Restart("A/wallet", func(w *pocket.Node) { n.Check(files.Touch(w.Disk, filepath.Join(dir, "rolled-back"))) })
+	n.Eventually("the file is removed", func() bool {
+		_, err := n.Backup("A/wallet").Stat(filepath.Join(dir, "rolled-back"))
+		return err != nil
+	})
+	refuse(n, "after", 1)
+	_, after := streamed(n, last, "after0")
+	n.Restart("A/wallet", nil)
+	refuse(n, "next", 1)
+	var seen struct {
+		Furthest  struct{ Cursor uint64 }
+		Rollbacks []struct{ Through uint64 }
+	}
+	n.Eventually("the next process has written its note", func() bool {
+		data, _ := files.Read(w.Disk, filepath.Join(dir, "seen.json"))
+		return json.Unmarshal(data, &seen) == nil && seen.Furthest.Cursor > after
+	})
+	if all := seen.Rollbacks; len(all) != 1 || all[0].Through < last || all[0].Through >= after {
+		t.Errorf("the rollback ended between %d and %d, and the wallet notes %v", last, after, all)
+	}
+}

@@ -1,6 +1,8 @@
 package receive
 
 import (
+	"slices"
+
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -14,9 +16,28 @@ type legacy struct {
 	found   bool
 	waiting []func() // For that.
 
+	rollbacks []Rollback // They had these parts too.
+
 	unmarked bool   // The ledger may have no record, and we are to leave one: see markLegacy.
 	tried    string // The account in which we last tried to.
 }
+
+// A Rollback is the cursors for which such a release ran again, by its operator's word.
+// Nothing else can tell a payment that it took from a forgery that was made while we were down.
+type Rollback struct {
+	After   uint64 `json:"after"`
+	Through uint64 `json:"through"` // If it is protocol.Present, our own start.
+}
+
+func (l *legacy) has(cursor uint64) bool {
+	return cursor <= l.end || slices.ContainsFunc(l.rollbacks, func(b Rollback) bool { return b.After < cursor && cursor <= b.Through })
+}
+
+// RememberRollbacks takes them before the first step.
+func (r *Receiver) RememberRollbacks(all []Rollback) { r.legacy.rollbacks = slices.Clone(all) }
+
+// Rollbacks returns them with their ends, once CaughtUp has been called.
+func (r *Receiver) Rollbacks() []Rollback { return slices.Clone(r.legacy.rollbacks) }
 
 // Began is the cursor from which this process, or an earlier one that kept records, first followed the ledger.
 // It is known once CaughtUp has been called.
@@ -44,6 +65,11 @@ func (r *Receiver) markLegacy() {
 func (r *Receiver) beginLegacy() {
 	r.began = min(r.began, r.home.Cursor())
 	r.legacy.end = r.began
+	for i, b := range r.legacy.rollbacks {
+		if b.Through == protocol.Present {
+			r.legacy.rollbacks[i].Through = r.started
+		}
+	}
 	if len(r.legacy.waiting) > 0 {
 		r.findLegacy(0)
 	}
@@ -53,10 +79,10 @@ func (r *Receiver) beginLegacy() {
 func (r *Receiver) isLegacy(e *protocol.Escrow, use func(bool)) {
 	l := &r.legacy
 	if l.found || r.rebuilt && e.Cursor > l.end {
-		use(e.Cursor <= l.end)
+		use(l.has(e.Cursor))
 		return
 	}
-	l.waiting = append(l.waiting, func() { use(e.Cursor <= l.end) })
+	l.waiting = append(l.waiting, func() { use(l.has(e.Cursor)) })
 	if r.rebuilt && len(l.waiting) == 1 {
 		r.findLegacy(0)
 	}

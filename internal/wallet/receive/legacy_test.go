@@ -7,7 +7,6 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet/wallettest"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -61,11 +60,12 @@ func TestWhatAnEarlierReleaseListedStandsDespiteATheft(t *testing.T) {
 }
 
 // startedAt is a process that first sees the ledger at a cursor, with these records on it.
-func startedAt(t *testing.T, cursor, began uint64, slots map[protocol.Slot]*protocol.Escrow) *counter {
+func startedAt(t *testing.T, cursor, began uint64, slots map[protocol.Slot]*protocol.Escrow, rollbacks ...Rollback) *counter {
 	w := wallettest.New(t)
 	c := &counter{w, New(w.Config, &w.Out, w.Home, w.Market, protocol.NewPostbox(w.Config.Key)), slots}
 	w.Part = c.Receiver
 	c.RememberBegan(began)
+	c.RememberRollbacks(rollbacks)
 	c.Round("A/0", &protocol.Changes{Stream: 1, Live: true, Cursor: cursor})
 	c.CaughtUp()
 	c.Round("")
@@ -103,12 +103,18 @@ func TestAWalletThatWasNeverPaidBelievesNoForgeryAfterLosingItsDisk(t *testing.T
 
 // The payment settles at 11, under an earlier release that lists it and writes no record. The theft is reported afterwards.
 func TestWhatWasListedDuringARollbackStandsDespiteATheft(t *testing.T) {
-	bugs.Open(t, 516, bugs.Always)
 	first := startedAt(t, 5, protocol.Present, map[protocol.Slot]*protocol.Escrow{})
-	c := startedAt(t, 20, first.Began(), first.slots)
+	c := startedAt(t, 20, first.Began(), first.slots, Rollback{After: 5, Through: protocol.Present}) // The operator's word.
 	c.Counter.Reload(revoke("A/wallet", 0))
 	if !c.lists(settled(universal(1), protocol.Executed)) {
 		t.Error("it is no longer listed as a payment")
+	}
+	for _, cursor := range []uint64{3, 25} { // Forgeries from before the rollback, and from a later stop.
+		next, forged := startedAt(t, 30, 0, map[protocol.Slot]*protocol.Escrow{}, c.Rollbacks()...), settled(universal(1), protocol.Executed)
+		next.Counter.Reload(revoke("A/wallet", 0))
+		if forged.Cursor = cursor; next.lists(forged) {
+			t.Errorf("what settled at %d is believed too", cursor)
+		}
 	}
 }
 
