@@ -16,6 +16,7 @@
 A wallet that has only named accounts does so as soon as it learns of one that it owns: at its first order, invitation or reading of a balance.
 
 **What it costs.** One command at each start, and one voided slot for each account that is used so. The note is an ordinary record, so the last release reads it, and gains by it too.
+A ledger whose wallet has run is no longer empty, so the benchmark allows that one slot on a network that must be unused. An earlier `relay-lab bench` refuses such a network.
 
 **What cannot be fixed.** A wallet that has never had an account to write in, or whose ledger has never had space, leaves nothing. Nor did the last release, if the disk is lost before this one first starts.
 

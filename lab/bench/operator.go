@@ -9,6 +9,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/node"
+	"example.com/relay/internal/wallet/receive"
 	"example.com/relay/lab/history"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -38,6 +39,7 @@ type operator struct {
 type view struct {
 	live       bool
 	cursor     uint64 // Of the latest change.
+	used       bool   // It has had a change, other than the record that a wallet leaves at its start.
 	leader     string
 	term       uint64
 	committees map[protocol.CommitteeID]protocol.Committee
@@ -113,6 +115,7 @@ func (o *operator) changes(m *protocol.Changes) {
 		e := &m.Escrows[i]
 		o.log.Add(&history.Shown{At: at, Change: history.ChangeOf(e)})
 		o.view.cursor = max(o.view.cursor, e.Cursor)
+		o.view.used = o.view.used || e.State != protocol.Voided || e.Key != receive.BeganKey
 		o.view.escrows[e.Terms.Committee]++
 		if e.State == protocol.Prepared {
 			o.holding[e.ID] = struct{}{}

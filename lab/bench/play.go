@@ -111,7 +111,7 @@ func (r *run) awaitOperators(ctx context.Context) error {
 				return fmt.Errorf("watching %s: %w", o.ledger.ID, ctx.Err())
 			}
 		}
-		if o.look().cursor > 0 {
+		if o.look().used {
 			return fmt.Errorf("%w: %s has been used already, and a run needs a network as it was at genesis", ErrUnusable, o.ledger.ID)
 		}
 	}

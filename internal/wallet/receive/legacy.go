@@ -47,6 +47,9 @@ func (r *Receiver) Began() uint64 { return r.began }
 // while the ledger has no record, so we then leave one.
 func (r *Receiver) RememberBegan(cursor uint64) { r.began, r.legacy.unmarked = cursor, true }
 
+// BeganKey is that of the slot which a wallet voids at its start, unasked.
+var BeganKey = protocol.Digest("began")
+
 // markLegacy writes a record that names no escrow. Without it, a wallet that has never been paid
 // would take the loss of its disk for an upgrade, and believe what was forged since.
 func (r *Receiver) markLegacy() {
@@ -55,7 +58,7 @@ func (r *Receiver) markLegacy() {
 		return
 	}
 	l.unmarked, l.tried = false, account
-	slot := protocol.Slot{Payer: account, Key: protocol.Digest("began")}
+	slot := protocol.Slot{Payer: account, Key: BeganKey}
 	r.home.Do(r.now, &protocol.Void{Slot: slot, Note: wire.Append([]byte{recordMark}, new(record))}, func(reply *protocol.Reply) {
 		l.unmarked = recordIn(reply.Body) == nil
 	})

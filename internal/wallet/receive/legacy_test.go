@@ -51,7 +51,7 @@ func TestWhatAnEarlierReleaseListedStandsDespiteATheft(t *testing.T) {
 				}
 			}
 			c.keepRecords()
-			delete(c.slots, protocol.Slot{Payer: "0", Key: protocol.Digest("began")}) // It names no escrow.
+			delete(c.slots, protocol.Slot{Payer: "0", Key: BeganKey}) // It names no escrow.
 			if len(views) != 1 || (views[0] != nil) != row.listed || (len(c.slots) == 1) != row.listed {
 				t.Errorf("%s, and %s's key is stolen: the views are %v, with %d records", name, firm, views, len(c.slots))
 			}
