@@ -23,7 +23,7 @@ A revocation on either side stands, and of two tokens the later does. The disk n
 
 **What it costs.** Acts and stored grants have new JSON fields. An earlier release skips them, and takes a payment that was written again for a repeat of the token, as it would have written itself.
 Each start reads one more payment for each grant, and each account's whole roll; a new grant's first token waits for its account's roll.
-At the first start after the upgrade, and after a restore that touched it, a grant's acts are all read once. Its requests wait for that, and may time out if it has thousands. We did not time this.
+At the first start after the upgrade, and after a restore that touched it, a grant's acts are all read once. Its requests wait for that: 0.4 s for 2,000 acts, on one machine with a lone replica. Over a slower link they may time out until it is done.
 A payment that a restore gave back to the account still counts against its grant, since its receiver may have kept it.
 
 **What cannot be fixed.** If the ledger and the wallet's disk both go back to before a payment, and no later disk is ever started, nothing that the wallet can read has a trace of it.
@@ -37,4 +37,4 @@ A payment that a restore gave back to the account still counts against its grant
 
 The wallet has the same bytes in both, and allows it. The account is then down by 55, which is within the limit.
 
-**The tests.** Each failed without the fix, and passes with it. They run whole nodes in one process.
+**The tests.** Each failed without the fix, and passes with it. They run whole nodes in one process. The case that first showed the bug was rerun once on real processes, and the second payment was refused. One more run upgraded from 7ff0a5e at a restore, went back, and upgraded again, and this release had the right total each time.

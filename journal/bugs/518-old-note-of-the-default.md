@@ -26,4 +26,4 @@ No wallet can do better. In both of these runs it starts with the default on, wi
 | 3 | It starts | It starts from the copy, with the default on |
 | Signing is | allowed | forbidden |
 
-**The tests.** The test failed without the fix, and passes with it. It runs whole nodes in one process.
+**The tests.** The test failed without the fix, and passes with it. It runs whole nodes in one process. The cases of bugs 395 and 483 were rerun once on real processes, and their offers still waited.

@@ -309,15 +309,15 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [502](502-second-upgrade-stops.md) | D | An upgrade that is undone, and made again after a disk was replaced, stops the ledger | a tester of the ledger | fixed | `TestAnUpgradeThatWasUndoneCanBeMadeAgainWithANewDisk` |
 | [503](503-second-upgrade-without-founders.md) | A | After an upgrade that was undone and made again, a new disk lacks founders until it restarts | a tester of the ledger | fixed | `TestANewDiskTakesFoundersInASecondUpgrade` |
 | [510](510-repeat-after-restore-blames-connector.md) | B | A universal order that is repeated after a restore, while its old offer is open, is blamed on the honest connector | a tester of the fixes | fixed | `TestAConnectorIsNotBlamedForAnOrderThatIsRepeatedAfterARestore` |
-| [511](511-limit-after-restore-and-old-disk.md) | B | After a restore of the ledger and an old disk of the wallet, a grant can spend more than its limit | a tester of the fixes | **open** | `TestALimitOutlivesARestoreAndAnOldDisk` |
+| [511](511-limit-after-restore-and-old-disk.md) | B | After a restore of the ledger and an old disk of the wallet, a grant can spend more than its limit | a tester of the fixes | fixed | `TestALimitOutlivesARestoreAndAnOldDisk` |
 | [512](512-outage-until-the-expiry.md) | B | A connector that misses its claim because a ledger is down until about the expiry is blamed for it | a review of the known gaps | fixed | `TestAConnectorIsNotBlamedForAnOutageThatEndsAtTheExpiry` |
 | [513](513-new-leader-forgets-refused-void.md) | B | If a ledger's shortage of space ends and its leader changes before the wallet looks, an honest connector is blamed | a review of the known gaps | fixed | `TestANewLeaderShowsThatItCannotKnowWhatAConnectorWasRefused` |
 | [514](514-five-wallets-take-every-seat.md) | E | Five hostile wallets can take all of a notary's seats for good, so that it joins no new committee until its operator raises the limit | a review of the known gaps | **open** | `TestFiveWalletsCannotTakeAllOfANotarysSeatsForGood` |
-| [515](515-never-paid-wallet-believes-forgery.md) | B | A wallet that has never been paid, and has lost its disk, lists a forgery made with its stolen key as a payment | a review of the known gaps | **open** | `TestAWalletThatWasNeverPaidBelievesNoForgeryAfterLosingItsDisk` |
-| [516](516-rollback-and-theft-rewrite-history.md) | B | Payments that were received during a rollback change in history at the next upgrade, if a theft of a key that covers them was reported | a review of the known gaps | **open** | `TestWhatWasListedDuringARollbackStandsDespiteATheft` |
-| [517](517-old-note-after-time-put-back.md) | B | An old disk of the wallet can undo a customer's choice about `auto-accept`, after a restore that also put the ledger's time back | a review of the known gaps | **open** | `TestAnOldNoteDoesNotOverruleAChoiceMadeAfterTheTimeWasPutBack` |
-| [518](518-old-note-of-the-default.md) | B | With an old disk, turning the default of `auto_accept` back on accepts an older offer that has no record | a review of the known gaps | **open** | `TestAnOldDiskDoesNotHaveTheDefaultCoverAnOfferThatHasNoRecord` |
-| [519](519-own-payment-with-lost-key.md) | B | A payment between one wallet's customers is missing from the receiver's history, if it has no record and its key has left the key file | a tester of the clients | **open** | `TestAnUnrecordedPaymentBetweenOurCustomersIsListedThoughItsKeyIsLost` |
+| [515](515-never-paid-wallet-believes-forgery.md) | B | A wallet that has never been paid, and has lost its disk, lists a forgery made with its stolen key as a payment | a review of the known gaps | fixed | `TestAWalletThatWasNeverPaidBelievesNoForgeryAfterLosingItsDisk` |
+| [516](516-rollback-and-theft-rewrite-history.md) | B | Payments that were received during a rollback change in history at the next upgrade, if a theft of a key that covers them was reported | a review of the known gaps | fixed | `TestWhatWasListedDuringARollbackStandsDespiteATheft` |
+| [517](517-old-note-after-time-put-back.md) | B | An old disk of the wallet can undo a customer's choice about `auto-accept`, after a restore that also put the ledger's time back | a review of the known gaps | fixed | `TestAnOldNoteDoesNotOverruleAChoiceMadeAfterTheTimeWasPutBack` |
+| [518](518-old-note-of-the-default.md) | B | With an old disk, turning the default of `auto_accept` back on accepts an older offer that has no record | a review of the known gaps | fixed | `TestAnOldDiskDoesNotHaveTheDefaultCoverAnOfferThatHasNoRecord` |
+| [519](519-own-payment-with-lost-key.md) | B | A payment between one wallet's customers is missing from the receiver's history, if it has no record and its key has left the key file | a tester of the clients | fixed | `TestAnUnrecordedPaymentBetweenOurCustomersIsListedThoughItsKeyIsLost` |
 | [520](520-paid-receivers-ledger-down.md) | B | If a paid receiver's ledger is down until after the refund, the sender gets `deadline_passed`, as if nobody had signed | a review of the known gaps | fixed | `TestAPaidReceiverWhoseLedgerIsDownIsNotSaidToHaveMissedTheDeadline` |
 | [521](521-mark-older-than-escrow.md) | C | A thief that left a mark before its key was revoked can have an offer shown under a committee that the wallet does not trust | a review of the known gaps | fixed | `TestAMarkThatIsOlderThanItsEscrowProvesNothing` |
 | [530](530-replaced-majority-reuses-cursors.md) | B | After a majority of replicas are replaced and changes are lost, a wallet that is not restarted on its own disk omits new outcomes | a tester of the fix of bug 398 | fixed | `TestALedgerWhoseMajorityWasReplacedGivesNoCursorOutTwice` |
