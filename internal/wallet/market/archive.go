@@ -29,6 +29,7 @@ type sanction struct {
 	Until     protocol.Instant `json:"until"`
 	Strikes   int              `json:"strikes,omitempty"`
 	Charge    time.Duration    `json:"charge_ns,omitempty"`
+	Only      string           `json:"only_to,omitempty"`
 }
 
 // Recall takes what an earlier run saved, if that can be read, and has write called in a job with each change from now on.
@@ -42,7 +43,7 @@ func (m *Market) Recall(saved []byte, write func([]byte) error) {
 		kept := penalty{min(s.Until, m.now.Add(maxPenalty)), min(max(s.Strikes, 0), 10)}
 		switch c := m.peers[s.Connector]; {
 		case s.Strikes == 0:
-			m.timings.parties[party{s.Connector, s.Ledger}] = &timing{since: m.now, charge: plausible(s.Charge), until: kept.until}
+			m.timings.parties[party{s.Connector, s.Ledger}] = &timing{since: m.now, charge: plausible(s.Charge), until: kept.until, only: s.Only}
 		case c == nil:
 		case s.Between == span{}:
 			c.penalty = kept
@@ -87,7 +88,7 @@ func (m *Market) sanctions() (all []sanction) {
 		}
 	}
 	for who, r := range m.timings.parties {
-		add(sanction{Connector: who.connector, Ledger: who.ledger, Until: r.until, Charge: r.charge})
+		add(sanction{Connector: who.connector, Ledger: who.ledger, Until: r.until, Charge: r.charge, Only: r.only})
 	}
 	slices.SortFunc(all, func(a, b sanction) int {
 		return cmp.Or(cmp.Compare(a.Until, b.Until), cmp.Compare(a.Connector+" "+a.Ledger, b.Connector+" "+b.Ledger), slices.Compare(a.Between[:], b.Between[:]))

@@ -13,7 +13,6 @@ import (
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/internal/wallet/route"
 	"example.com/relay/internal/wallet/wallettest"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/firms"
 	"example.com/relay/protocol"
 )
@@ -279,7 +278,6 @@ func TestAnHonestConnectorOutlivesASlowNeighbour(t *testing.T) {
 
 // "near" is the cheapest way to B and to H, and is prompt. B's wallet holds every payment to it for 400 ms, whoever brings it.
 func TestAReceiverThatStallsCostsAConnectorNoPaymentsElsewhere(t *testing.T) {
-	bugs.Open(t, 418, bugs.Always)
 	g := newGlobe(t)
 	pairs := []protocol.Pair{{From: "A", To: "B", Num: 1, Den: 1, Fee: 100}, {From: "A", To: "H", Num: 1, Den: 1, Fee: 100}}
 	g.Step(g.Peer("near"), g.signed("near", protocol.Listing{Trust: g.trust, Pairs: pairs}))
@@ -292,6 +290,34 @@ func TestAReceiverThatStallsCostsAConnectorNoPaymentsElsewhere(t *testing.T) {
 	g.pay(15*time.Second, protocol.Universal, func(string) time.Duration { return 400 * ms })
 	if after := toH(); before != "near" || after != "near" {
 		t.Errorf("payments to H went by %s, and now go by %s", before, after)
+	}
+}
+
+func TestAChargeSpreadsOnceAConnectorIsSlowToASecondLedger(t *testing.T) {
+	g := newGlobe(t)
+	pairs := []protocol.Pair{{From: "A", To: "B", Num: 1, Den: 1, Fee: 100}, {From: "A", To: "H", Num: 1, Den: 1, Fee: 100}}
+	g.Step(g.Peer("near"), g.signed("near", protocol.Listing{Trust: g.trust, Pairs: pairs}))
+	g.offer("AH", "A", "H", 110)
+	g.offer("far", "A", "B", 110)
+	g.place["far"] = 0
+	g.survey()
+	to := func(ledger string) *market.Plan {
+		o := &market.Order{Receiver: protocol.Address{Ledger: ledger}, Amount: 1e6, MaxCost: 2e6, MaxLock: time.Hour, Urgency: client.DefaultUrgency}
+		return g.Search(o, protocol.Universal, g.now, func(*market.Edge, protocol.Amount) bool { return true })
+	}
+	for _, step := range []struct {
+		ledger string
+		late   time.Duration
+		want   string
+	}{{"B", 400 * ms, "far near"}, {"H", 0, "far near"}, {"H", 400 * ms, "far AH"}} {
+		for range 250 {
+			p := to(step.ledger)
+			g.pass(100 * ms)
+			g.Timed(p, market.HopByHop, "0", p.Delay.Locked[market.HopByHop]+p.Delay.Receipt+map[string]time.Duration{"near": step.late}[by(p)])
+		}
+		if got := by(to("B")) + " " + by(to("H")); got != step.want {
+			t.Errorf("after payments to %s that near made %v late, those to B and H go by %s", step.ledger, step.late, got)
+		}
 	}
 }
 

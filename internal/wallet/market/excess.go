@@ -1,6 +1,7 @@
 package market
 
 import (
+	"cmp"
 	"hash/crc32"
 	"slices"
 	"time"
@@ -41,6 +42,8 @@ type timings struct {
 	count   int
 	load    time.Duration    // A moving average of the excess, in which no one payment counts for much.
 	lapse   protocol.Instant // When the next charge ends, or zero.
+	// singled are the destinations to which some charge is confined.
+	singled map[string]bool
 }
 
 type timed struct {
@@ -48,11 +51,15 @@ type timed struct {
 	excess time.Duration
 }
 
+func (t timed) destination() string { return t.plan.Edges[len(t.plan.Edges)-1].Pair.To }
+
 type timing struct {
 	since    protocol.Instant
-	excesses []time.Duration // The latest since then.
+	payments []timed // The latest since then.
 	charge   time.Duration
 	until    protocol.Instant // When the charge ends or ended. Zero if the party has been cleared.
+	// only is the one destination to which the charge applies, if it was slow to no other. That receiver's wallet may be the cause.
+	only string
 }
 
 // Timed takes the time from a payment's first command to its receipt, if it waited for no customer.
@@ -67,8 +74,8 @@ func (m *Market) Timed(p *Plan, how Locking, sender string, took time.Duration) 
 			r = &timing{since: m.now}
 			t.parties[who] = r
 		}
-		r.excesses = append(r.excesses[max(len(r.excesses)-mostTimed+1, 0):], excess)
-		if len(r.excesses) >= fewestTimed && (m.now.Sub(r.since).Abs() >= judgeTime || r.until != 0 && r.charge == 0) {
+		r.payments = append(r.payments[max(len(r.payments)-mostTimed+1, 0):], timed{p, excess})
+		if len(r.payments) >= fewestTimed && (m.now.Sub(r.since).Abs() >= judgeTime || r.until != 0 && r.charge == 0) {
 			m.judge(who, r)
 		}
 	}
@@ -80,19 +87,42 @@ func (m *Market) Timed(p *Plan, how Locking, sender string, took time.Duration) 
 // judge charges a party if three in four of its payments were slower than the usual one that it had no part in.
 // So load, which slows all, counts against nobody. Nor does a slow neighbour on some of its routes.
 func (m *Market) judge(who party, r *timing) {
-	slices.Sort(r.excesses)
-	excess, was := r.excesses[len(r.excesses)/4], r.charge
-	if excess >= Worthwhile {
-		excess -= m.timings.usualWithout(who)
+	slices.SortFunc(r.payments, func(a, b timed) int { return cmp.Compare(a.excess, b.excess) })
+	was, usual := *r, time.Duration(0)
+	if lowerQuartile(was.payments) >= Worthwhile {
+		usual = m.timings.usualWithout(who)
 	}
-	*r = timing{since: m.now, excesses: r.excesses[:0]}
-	if excess >= Worthwhile {
+	*r = timing{since: m.now}
+	switch excess := lowerQuartile(was.payments) - usual; {
+	case excess >= Worthwhile:
 		share := float64(crc32.ChecksumIEEE([]byte(who.connector+who.ledger+m.now.Time().String()))) / (1 << 32)
 		r.charge, r.until = 2*plausible(excess), m.now.Add(chargeTime+time.Duration(share*float64(chargeTime)))
+		to, rest := setAsideCommonest(was.payments)
+		slowElsewhere := was.until != 0 && was.only != to || len(rest) >= fewestTimed/2 && lowerQuartile(rest)-usual >= Worthwhile
+		if !slowElsewhere {
+			r.only = to
+		}
+	case was.only != "" && was.charge != 0 && !slices.ContainsFunc(was.payments, func(t timed) bool { return t.destination() == was.only }):
+		r.charge, r.until, r.only = was.charge, was.until, was.only // These payments say nothing of that destination.
 	}
-	if r.charge != was {
+	if r.charge != was.charge || r.only != was.only {
 		m.recharge()
 	}
+}
+
+func lowerQuartile(sorted []timed) time.Duration { return sorted[len(sorted)/4].excess }
+
+// setAsideCommonest returns the destination that most payments had, and the other payments, in order.
+func setAsideCommonest(payments []timed) (commonest string, rest []timed) {
+	counts := map[string]int{}
+	for _, t := range payments {
+		to := t.destination()
+		counts[to]++
+		if counts[to] > counts[commonest] {
+			commonest = to
+		}
+	}
+	return commonest, slices.DeleteFunc(slices.Clone(payments), func(t timed) bool { return t.destination() == commonest })
 }
 
 // usualWithout is the median excess of the latest payments that left a party out. It is zero if there are none, so that we try another way.
@@ -113,20 +143,20 @@ func (t *timings) usualWithout(who party) time.Duration {
 // recharge ends the charges that have run out, and has routes found by the rest.
 func (m *Market) recharge() {
 	t := &m.timings
-	m.edges, t.lapse = nil, 0
+	m.edges, t.lapse, t.singled = nil, 0, map[string]bool{}
 	for _, r := range t.parties {
 		switch {
 		case r.charge == 0:
 		case r.until <= m.now:
-			r.charge, r.excesses = 0, nil
-		case t.lapse == 0 || r.until < t.lapse:
-			t.lapse = r.until
+			r.charge, r.payments = 0, nil
+		default:
+			t.lapse, t.singled[r.only] = min(cmp.Or(t.lapse, r.until), r.until), true
 		}
 	}
 }
 
-func (t *timings) chargeOf(who party) time.Duration {
-	if r := t.parties[who]; r != nil {
+func (t *timings) chargeOf(who party, destination string) time.Duration {
+	if r := t.parties[who]; r != nil && (r.only == "" || r.only == destination) {
 		return r.charge
 	}
 	return 0

@@ -36,7 +36,7 @@ type Market struct {
 	timings  timings
 	archive  archive
 	keeper   keeper
-	edges    *route.Graph[*Peer] // Nil when a listing or a charge has changed.
+	edges    map[string]*route.Graph[*Peer] // Nil when a listing or a charge has changed.
 	committees
 }
 
@@ -234,14 +234,18 @@ func (m *Market) setLinked(p *Peer, linked bool) {
 	p.linked = linked
 }
 
-func (m *Market) graph() *route.Graph[*Peer] {
+// graph has the edges for a search to a destination. Those that have no charges of their own share one.
+func (m *Market) graph(destination string) *route.Graph[*Peer] {
 	if m.timings.lapse != 0 && m.timings.lapse <= m.now {
 		m.recharge()
 	}
-	if m.edges != nil {
-		return m.edges
+	if !m.timings.singled[destination] {
+		destination = ""
 	}
-	m.edges = new(route.Graph[*Peer])
+	if g := m.edges[destination]; g != nil {
+		return g
+	}
+	g := new(route.Graph[*Peer])
 	for _, p := range m.listers {
 		// A connector's accounts have its name, so it must have one that an account can.
 		if p.Role != config.Connector || p.listing == nil || !protocol.ValidName(p.Name) || p.Name == protocol.Mint {
@@ -249,10 +253,14 @@ func (m *Market) graph() *route.Graph[*Peer] {
 		}
 		for _, pair := range p.listing.Pairs {
 			if m.joins(&pair) && 0 <= pair.Gap && pair.Gap <= config.LongestLock {
-				charge := m.timings.chargeOf(party{connector: p.Name}) + m.timings.chargeOf(party{ledger: pair.To})
-				m.edges.Add(route.Edge[*Peer]{Connector: p, Pair: pair, Club: p.club, Delay: m.crossing(p.Name, &pair) + charge})
+				charge := m.timings.chargeOf(party{connector: p.Name}, destination) + m.timings.chargeOf(party{ledger: pair.To}, destination)
+				g.Add(route.Edge[*Peer]{Connector: p, Pair: pair, Club: p.club, Delay: m.crossing(p.Name, &pair) + charge})
 			}
 		}
 	}
-	return m.edges
+	if m.edges == nil {
+		m.edges = map[string]*route.Graph[*Peer]{}
+	}
+	m.edges[destination] = g
+	return g
 }

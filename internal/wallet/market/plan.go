@@ -175,7 +175,7 @@ func (s *search) under(committees []running) (best *Plan) {
 func (s *search) best(club *route.Club, committees []running) *Plan {
 	q := s.query
 	q.Club = club
-	r := s.graph().Cheapest(q)
+	r := s.graph(q.To).Cheapest(q)
 	if r == nil || r.Cost() > s.order.MaxCost {
 		return nil
 	}
@@ -185,7 +185,7 @@ func (s *search) best(club *route.Club, committees []running) *Plan {
 		q.Urgency *= 2 // Each delay comes again on the way back.
 	}
 	for tries := 0; tries < 3 && cheapest != nil && r.Delay > 0 && q.Urgency > 0; tries++ {
-		if quick := s.graph().Cheapest(q); quick != nil && quick.Cost() <= s.order.MaxCost {
+		if quick := s.graph(q.To).Cheapest(q); quick != nil && quick.Cost() <= s.order.MaxCost {
 			return s.better(cheapest, s.plan(quick, committees))
 		}
 		q.Urgency /= 4
@@ -208,7 +208,7 @@ func (s *search) plan(r *path, committees []running) *Plan {
 		p.trusted, p.sites = p.trusted.Join(e.Club), append(p.sites, s.site(e.Pair.To))
 	}
 	for who := range p.parties {
-		p.charge += s.timings.chargeOf(who)
+		p.charge += s.timings.chargeOf(who, s.query.To)
 	}
 	s.estimate(p, s.mode)
 	if committees != nil && !s.seat(p, committees) {
