@@ -20,8 +20,6 @@ type leader struct {
 	term  uint64
 	ticks int
 	now   protocol.Instant // Of the latest input or round, by our own clock.
-	round protocol.Instant // Of the latest round, likewise.
-	since protocol.Instant // We have served without a break since then, by the log's time.
 
 	callers map[protocol.PublicKey]*caller // By identity.
 	owed    []*caller                      // Those with something to be sent.
@@ -40,6 +38,7 @@ type leader struct {
 	watchers     watchers
 	certificates certificates
 	lister       lister
+	service      service
 
 	absent map[string]int // The tick at which the link ended with each connector that has an account.
 }
@@ -96,6 +95,7 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 		l.reads.first.tick(l.ticks)
 		l.tickVerdicts()
 		l.callAbsent()
+		l.soundCallers(now)
 	}
 	if _, ok := input.(node.Reload); ok {
 		l.review()
@@ -110,6 +110,9 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 	member := l.directory.Member(from)
 	if member == nil || member.Role == config.Replica { // Another ledger would have a turn for each of its replicas.
 		return
+	}
+	if _, down := input.(node.Down); !down && from != l.ledger.Operator { // That mostly runs on a replica's own machine.
+		l.service.heard, l.service.sounded = now, 0
 	}
 	switch m := input.(type) {
 	case node.Down:
@@ -211,16 +214,6 @@ func (l *leader) ready(now protocol.Instant) {
 		l.flush(c)
 	}
 	l.owed = l.owed[:0]
-}
-
-// noteBreak begins our service anew in the first round, after a pause, and while a commit is overdue.
-// The limit leaves room for the tick that an idle leader waits for, and is less than a sender allows a connector.
-func (l *leader) noteBreak(now, logTime protocol.Instant) {
-	limit := l.ledger.Bounds().Commit + 3*TickEvery
-	if l.round == 0 || now.Sub(l.round).Abs() > limit || len(l.proposals) > 0 && now.Sub(l.proposals[0].began) > limit {
-		l.since = logTime
-	}
-	l.round = now
 }
 
 func (l *leader) entryGap() time.Duration { return max(entryGap, roundsPerEntry*l.strain.Period()) }

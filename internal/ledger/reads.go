@@ -150,7 +150,7 @@ func (l *leader) read(c *caller, request wire.Value, now protocol.Instant, work 
 		// those that pile up are refused and repeated, which costs more than answering.
 		*work += min(max(int(time.Duration(l.strain)/time.Millisecond), 1), maxProbeCost) - 1
 		s := sight(l.book, m, now)
-		s.Since = l.since
+		s.Since = l.service.since
 		return l.refusals.explain(m, s, l.spaceLevel()), protocol.OK
 	case *protocol.History:
 		if refusal := c.mayRead(m.Account, l.book); m.Account != "" && refusal != protocol.OK {

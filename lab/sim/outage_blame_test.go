@@ -17,7 +17,7 @@ func (s *story) playAll(script string) {
 const loneLedgers = "ledger A replicas=1\nledger B replicas=1\nconnector c0 on=(A,B)"
 
 // failureAfterAnOutage is what a sender is told if its receiver is paid, and one ledger
-// is killed or paused from then until some time after the sender's escrow has expired.
+// is killed, paused or isolated from then until some time after the sender's escrow has expired.
 func failureAfterAnOutage(t *testing.T, how, ledger string, beyondExpiry time.Duration) *client.Error {
 	s := newStory(t, lines(t, loneLedgers))
 	defer s.close()
@@ -25,7 +25,11 @@ func failureAfterAnOutage(t *testing.T, how, ledger string, beyondExpiry time.Du
 	if ledger == "B" { // It dies before the connector has heard of the execution.
 		s.playAll("until B/wallet sends=Request\ncut B c0\nwait 30ms")
 	}
-	s.playAll(how + " " + ledger)
+	if how == "isolate" {
+		s.undo = append(s.undo, s.partition(s.nodes(ledger), s.others(s.nodes(ledger)...), false))
+	} else {
+		s.playAll(how + " " + ledger)
+	}
 	o := s.byKey["k"]
 	in := o.slots[0]
 	s.runUntil(in.Expiry.Add(beyondExpiry))
@@ -45,6 +49,16 @@ func TestAConnectorIsNotBlamedForAnOutageThatEndsAtTheExpiry(t *testing.T) {
 		for _, ledger := range []string{"A", "B"} {
 			if why := failureAfterAnOutage(t, how, ledger, 200*ms); why.By == "c0" {
 				t.Errorf("after %s %s, the order ends as %s by %s", how, ledger, why.Code, why.By)
+			}
+		}
+	}
+}
+
+func TestAConnectorIsNotBlamedForALedgerThatIsCutOffFromEverybody(t *testing.T) {
+	for _, ledger := range []string{"A", "B"} {
+		for _, until := range []time.Duration{200 * ms, 3 * time.Second} {
+			if why := failureAfterAnOutage(t, "isolate", ledger, until); why.By == "c0" {
+				t.Errorf("%s was cut off until %v after the expiry, and the order ends as %s by %s", ledger, until, why.Code, why.By)
 			}
 		}
 	}

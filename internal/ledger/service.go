@@ -1,0 +1,46 @@
+package ledger
+
+import (
+	"cmp"
+
+	"example.com/relay/protocol"
+)
+
+// A service is how long a leader has been there for its callers without a break. A probe
+// shows that, so that a sender does not blame a connector for what the ledger kept it from doing.
+type service struct {
+	since protocol.Instant // By the log's time. The rest are by our own clock.
+
+	round   protocol.Instant // The latest.
+	heard   protocol.Instant // When any member last spoke.
+	sounded protocol.Instant // When we first asked since then whether any can. Zero if we have not.
+}
+
+// noteBreak begins the service anew in the first round, after a pause, while a commit is overdue, and while nobody can be reached.
+// The limit leaves room for the tick that an idle leader waits for, and is less than a sender allows a connector.
+func (l *leader) noteBreak(now, logTime protocol.Instant) {
+	s, bounds := &l.service, l.ledger.Bounds()
+	limit := bounds.Commit + 3*TickEvery
+	paused := s.round == 0 || now.Sub(s.round).Abs() > limit
+	stuck := len(l.proposals) > 0 && now.Sub(l.proposals[0].began) > limit
+	cutOff := s.sounded != 0 && now.Sub(s.sounded) > limit+2*bounds.Message
+	if paused || stuck || cutOff {
+		s.since = logTime
+	}
+	s.round = now
+}
+
+// soundCallers tells a quiet ledger from one that is cut off. Any answer will do. It asks the connectors in turn,
+// and the wallet each time, or a few connectors could make up a break by their silence.
+func (l *leader) soundCallers(now protocol.Instant) {
+	s, all := &l.service, l.watchers.all
+	if now.Sub(s.heard).Abs() < 2*TickEvery {
+		return
+	}
+	for i, c := range all {
+		if c.wallet || c.connector && i == l.ticks%len(all) {
+			s.sounded = cmp.Or(s.sounded, now)
+			l.out.Send(c.name, &protocol.Echo{})
+		}
+	}
+}
