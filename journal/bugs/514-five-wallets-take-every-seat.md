@@ -12,4 +12,7 @@
 
 **Cause.** A committee answers for its past for good, so it never gives up a seat. Any rule that shares out a fixed number of seats is used up by enough wallets.
 
-**A way to fix it.** No fix has been tried. A committee that has long had no charter could sleep on disk, and not count as a seat. Meanwhile a notary can list its `founders`, or raise `max_committees`.
+**A way to fix it.** No fix has been built, since no change to the sharing rule can be one. While seats are for good and a notary keeps to `max_committees`, that many wallets fill it with one founding each, and a notary cannot tell that a committee will not be needed.
+A seat for each new wallet beyond the limit would pass the test, but the limit would then bound nothing.
+
+It takes two new mechanisms. A committee that has long decided nothing must stop renewing its charter, which today it renews for ever, used or not. And one with no charter must sleep on disk, not count as a seat, and wake for a question. Meanwhile a notary can list its `founders`, or raise `max_committees`.
