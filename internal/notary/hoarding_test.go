@@ -8,7 +8,6 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/notary/tally"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -92,7 +91,6 @@ func TestWalletsThatSplitTheirBatchesCannotFillACommittee(t *testing.T) {
 
 // Each crook tells one member alone of as many payments as it will vote for. An honest wallet then has a batch of 50.
 func TestWalletsThatTellOneMemberDoNotKeepItsVoteFromOthers(t *testing.T) {
-	bugs.Open(t, 417, bugs.Always)
 	for _, crooks := range []int{1, 12} {
 		m := newModel(t, 4)
 		for i := range crooks {

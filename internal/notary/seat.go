@@ -80,7 +80,7 @@ func openSeat(n *Notary, charter protocol.Charter) *seat {
 		Credit: &n.credit, Ration: &n.ration, Unread: n.unread, Verified: &s.verified, Pushes: &n.limits.pushes, Out: &n.out,
 	})
 	s.publisher = publish.New(publish.Member{
-		Committee: s.committee, Names: s.names, Place: s.me, Name: n.name, Credit: &n.credit, Undecided: s.observer.Undecided,
+		Committee: s.committee, Names: s.names, Place: s.me, Name: n.name, Credit: &n.credit, Undecided: s.observer.Undecided, Part: s.observer.Part,
 	}, s.count)
 	s.recall()
 	s.log = n.openLog(*s.committee, s.key, s.count.Height)

@@ -1,16 +1,21 @@
 # 417. A dozen hostile wallets can keep a notary from voting for others' payments, which then take the slow path
 
-- State: open
+- State: fixed
 - Class: E
 - Takes: a hostile member
 - Found by: a review of the known gaps
 - Tests: `TestWalletsThatTellOneMemberDoNotKeepItsVoteFromOthers`
 
-**How it shows.** Twelve wallets, whose ledgers vouch for them, each tell one member alone of made-up payments. That member then does not vote for an honest wallet's batch of 50. With one such wallet it does.
-The batch goes by the log, so it is later, and is still decided: `TestWalletsThatSplitTheirBatchesCannotFillACommittee` shows that within a second, with forty of them.
+**How it showed.** Twelve wallets, whose ledgers vouch for them, each tell one member alone of made-up payments. That member then did not vote for an honest wallet's batch of 50. With one such wallet it did.
+The batch went by the log, so it was later, and was still decided: `TestWalletsThatSplitTheirBatchesCannotFillACommittee` shows that within a second, with forty of them.
 
 **Promise broken.** notary.md: "Whoever makes a lot of work delays only itself".
 
 **Cause.** A member keeps room for 8,192 payments that it has voted for and that have no verdict, and each caller may take half of what the others leave. The other members take up a payment that only one was told of slowly, so the places are held for long.
 
-**A way to fix it.** Not tried. The room's usual reserve would give a newcomer eight places, which is no use to a busy wallet. Wallets whose batches have lately failed to get a seal could share one part between them, but each would first have had its fill.
+**The fix.** A quarter of that room is divided equally among the wallets, as the room for undecided payments already is. Whatever the others hold, a wallet may have 2,048 ÷ the number of ledgers, and at most 128. Beyond its part it gets room only while the total stays within 6,144.
+
+**What it costs.** Three or more very busy wallets have 6,144 places between them, where they had nearly 8,192. One alone still has 4,096, and two have 2,730 each.
+Under this attack a wallet has only its part, which is 51 payments at a time in a network of 40 ledgers. What it sends beyond that still goes by the log.
+
+**The tests.** The test failed before the fix, and passes. By hand, over the same modelled log, 12, 24 and 40 wallets took all that they could, with and without asking for votes, and all members still voted for an honest batch of 40. It was not run on real processes.

@@ -257,7 +257,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [413](413-connection-flood.md) | E | A stranger's tens of thousands of connections a second delay a wallet's other new connections by seconds | a review of the known gaps | **open** | `TestTensOfThousandsOfNewConnectionsDelayNobodyElses` |
 | [414](414-flood-on-two-cores.md) | E | When notaries share too few cores, a flood of made-up payments makes refunds seconds late | a review of the known gaps | **open** | `TestMadeUpPaymentsDelayNobodyOnTwoCores` |
 | [415](415-dust-delays-list-of-offers.md) | E | Dust from a dozen accounts at six wallets delays a merchant that lists its offers | a review of the known gaps | **open** | `TestDustFromSixWalletsDoesNotDelayAMerchantThatListsItsOffers` |
-| [417](417-room-for-votes.md) | E | A dozen hostile wallets can keep a notary from voting for others' payments, which then take the slow path | a review of the known gaps | **open** | `TestWalletsThatTellOneMemberDoNotKeepItsVoteFromOthers` |
+| [417](417-room-for-votes.md) | E | A dozen hostile wallets can keep a notary from voting for others' payments, which then take the slow path | a review of the known gaps | fixed | `TestWalletsThatTellOneMemberDoNotKeepItsVoteFromOthers` |
 | [418](418-receiver-frames-connector.md) | E | A receiver's wallet that stalls has an honest connector charged for the delay, and passed over for other ledgers too | a review of the known gaps | fixed | `TestAReceiverThatStallsCostsAConnectorNoPaymentsElsewhere` |
 | [419](419-later-connector-spoils-consent.md) | E | A connector that stalls one prompt payment costs two honest wallets their standing consent at the connector before it | a review of the known gaps | **open** | `TestALaterConnectorCannotSpoilACorridorsStandingConsent` |
 | [420](420-endless-new-accounts.md) | E | A griefer with endless new accounts can shut a corridor to new customers' payments that wait for their receiver | a review of the known gaps | **open** | `TestAGriefersNewAccountsLeaveRoomForAPaymentThatWaitsForItsReceiver` |

@@ -40,9 +40,16 @@ func (o *Observer) berthFor(by Source) (berth, bool) {
 	if o.undecided.Fits(holder, 1) {
 		return berth{&o.undecided, holder}, true
 	}
+	return berth{&o.kept, holder}, by.Lane == Answers && o.Undecided(by.Name) < o.Part(by.Name, keptRoom)
+}
+
+// Part is a caller's part of a room that is divided equally among the wallets. Any other caller has none.
+func (o *Observer) Part(caller string, room int) int {
 	network := o.member.Ledgers.Network
-	caller, part := network.Member(by.Name), keptRoom/max(len(network.Ledgers), fewestParts)
-	return berth{&o.kept, holder}, by.Lane == Answers && caller != nil && caller.Role == config.Wallet && o.Undecided(by.Name) < part
+	if !network.Is(caller, config.Wallet) {
+		return 0
+	}
+	return room / max(len(network.Ledgers), fewestParts)
 }
 
 func (o *Observer) hasRoom(by Source) bool {

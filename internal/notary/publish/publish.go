@@ -41,6 +41,8 @@ const (
 	// promisedRoom is shared among the callers' payments that the member has voted for, and that have no verdict.
 	// A wallet can keep a batch from the other members, and its payments then stay here until their deadlines.
 	promisedRoom = 1 << 13
+	// So keptPromises of that room is divided equally among the wallets, and nobody may take another's part.
+	keptPromises = promisedRoom / 4
 	// Each member's rumours go at rumourRate. Those that no caller wants keep that up only for a while.
 	rumourRate  = 800
 	hearsayRate = 100
@@ -70,6 +72,8 @@ type Member struct {
 	Credit    *observe.Credit
 	// Undecided is how many of the payments that a caller started the log has yet to decide.
 	Undecided func(caller string) int
+	// Part is a caller's part of a room that is divided equally among the wallets.
+	Part func(caller string, room int) int
 }
 
 // A Publisher is one seat's.
@@ -140,7 +144,9 @@ func (pub *Publisher) Promise(p *observe.Payment, caller string) {
 
 // MayPromise reports whether there is that room for so many of a caller's payments.
 func (pub *Publisher) MayPromise(caller string, payments int) bool {
-	return pub.promised.Fits(caller, payments) && pub.mayOpen()
+	own := pub.promised.Held(caller)+payments <= pub.member.Part(caller, keptPromises)
+	shared := pub.promised.Fits(caller, payments) && pub.promised.Total()+payments <= promisedRoom-keptPromises
+	return (own || shared) && pub.mayOpen()
 }
 
 // Decided frees the room of a promise, since the payment has a verdict.
