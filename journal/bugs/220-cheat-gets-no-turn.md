@@ -20,7 +20,7 @@
 
 A machine so starved that three of the cheat's first turns fail, and none of the next member's, could still fail the test.
 
-**What it costs.** A member that spoils every turn has four in its first minute, where it had one, and soon only one in three minutes. Each costs the entries of that moment up to 340 ms in a near committee. Across continents it costs more, which is the likely cause of [bug 291](291-far-liars-get-turns.md).
+**What it costs.** A member that spoils every turn has four in its first minute, where it had one, and soon only one in three minutes. Each costs the entries of that moment up to 340 ms in a near committee. Across continents it costs more, so since [bug 291](291-far-liars-get-turns.md) a first bad turn costs a minute there.
 
 **The tests.** We forced both ways on real processes, with the cheat fixed as N3. For the first, its log dropped 15 ms of input and its first proposal was lost. For the second, its first 40 payments were all censored.
 

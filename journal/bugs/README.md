@@ -187,7 +187,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [287](287-verify-newer-key.md) | E | `relay verify` calls an honest key revoked if it is newer than the directory's file | a tester of the fix of bug 230 | fixed | `TestAKeyNewerThanTheDirectoryIsNotCalledRevoked` |
 | [289](289-slow-after-idle.md) | E | A committee with slow disks or links fails five to seven rounds after every idle half minute | a tester of the fix of bug 222 | fixed | `TestASlowCommitteeIsNoSlowerAfterAPause` |
 | [290](290-crowded-proposer.md) | E | Two faulty notaries of seven can spend the last honest proposer's whole allowance | a tester of the fix of bug 114 | fixed | `TestFaultyAuthorsAloneCannotSpendAProposersAllowance` |
-| [291](291-far-liars-get-turns.md) | E | With two lying notaries of seven on four continents, payments miss their mark for speed | a tester of the fix of bug 220 | **open** | `TestKnownSpoilersFarAwayDelayFewEntries` |
+| [291](291-far-liars-get-turns.md) | E | With two lying notaries of seven on four continents, payments miss their mark for speed | a tester of the fix of bug 220 | fixed | `TestKnownSpoilersFarAwayDelayFewEntries` |
 | [294](294-upgrade-keeps-thief.md) | A | A thief's Open Payments grant outlives the change of token if the store comes from an earlier release | a tester of the fix of bug 245 | fixed | `TestAStoreWithNoFingerprintKeepsNoConsent` |
 | [295](295-stale-accept-blocks-bill.md) | E | An accept that is cut short leaves a half-paid bill open, and unpayable for good | a tester of the fix of bug 246 | fixed | `TestALateAcceptTakesNoRoomInABill` |
 | [296](296-batch-of-bills.md) | E | A batch that accepts offers to bills is signed one offer at a time, so timely accepts are refunded | a tester of the fix of bug 246 | fixed | `TestABatchOfAcceptsSharesOneSyncAndOneTurn` |

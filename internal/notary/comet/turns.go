@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	cstypes "github.com/cometbft/cometbft/consensus/types"
@@ -22,6 +23,10 @@ const (
 	badVote   = 2 * time.Second
 	badTurn   = 2 * time.Second
 	mostBlame = 3 * time.Minute
+	// Where a round's votes take over farVotes, a failed round costs most of a second, and a proposer has so long that
+	// a stall seldom explains one. There even the first bad turn costs farTurn.
+	farVotes = 100 * time.Millisecond
+	farTurn  = time.Minute
 	// censorship is for a member whose last two blocks each left out what was due. A stall does not explain that, as it does a failed round.
 	censorship = time.Minute
 	// probation is how long after its blame has ended a member's bad turns are remembered.
@@ -93,6 +98,7 @@ type conduct struct {
 	ignored []bool                // Whether each member's last block left out what was due.
 	backed  [][heightsKept]choice // Each member's latest precommits, by height.
 	decided choice                // The last block that the engine decided.
+	far     atomic.Bool           // Votes take over farVotes.
 }
 
 // badTurns is a member's latest bad turn, and what that cost it.
@@ -125,7 +131,11 @@ func (c *conduct) spoiled(now time.Time, member int) {
 	if now.Sub(last.at) > last.cost+probation {
 		last.cost = 0
 	}
-	*last = badTurns{now, min(max(3*last.cost, badTurn), mostBlame)}
+	least := badTurn
+	if c.far.Load() {
+		least = farTurn
+	}
+	*last = badTurns{now, min(max(3*last.cost, least), mostBlame)}
 	c.blame(now, member, last.cost)
 }
 
@@ -193,6 +203,7 @@ func (l *Log) judge(block *types.Block, round int32, due []int) {
 	if round == 0 && !l.tempo.busy {
 		l.conduct.proposed(time.Now(), proposer, censored)
 	}
+	l.conduct.far.Store(l.tempo.slowness() > farVotes)
 	l.conduct.judge(time.Now(), choice{block.Height, string(block.Hash())}, spoilers)
 }
 

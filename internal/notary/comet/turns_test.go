@@ -15,7 +15,6 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -89,7 +88,6 @@ func TestKnownCensorsFarAwayDelayFewEntries(t *testing.T) {
 
 // The same, but the two vote as they should and show nobody a block, so that their rounds fail.
 func TestKnownSpoilersFarAwayDelayFewEntries(t *testing.T) {
-	bugs.Open(t, 291, bugs.Sometimes)
 	const delay = 100 * time.Millisecond
 	simulate(t, func(t *testing.T) {
 		c := newGeneration(t, 7, 0)
@@ -297,6 +295,17 @@ func TestAMemberThatWasAwayOnceSoonHasTurnsAgain(t *testing.T) {
 			c.mu.Unlock()
 		}
 	})
+}
+
+// Stalls are common on a busy machine, and in a near committee a failed round costs little.
+func TestTwoBadTurnsCostANearMemberOnlySeconds(t *testing.T) {
+	c, now := newConduct(4), time.Now()
+	c.judge(now, choice{}, []int{0})
+	now = now.Add(badTurn)
+	c.judge(now, choice{}, []int{0})
+	if blamed := c.blamed(now, 0); blamed > 6*time.Second {
+		t.Errorf("it is skipped for %v", blamed)
+	}
 }
 
 func TestAMemberThatSpoilsEveryTurnGetsFew(t *testing.T) {
