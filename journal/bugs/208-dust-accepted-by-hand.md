@@ -19,4 +19,4 @@ The [way round the core](270-a-universal-acceptance-waits-for-a-long-round.md) w
 
 **The tests.** On three cores without the fix, 7 of 55 timely acceptances and 20 of 81 automatic ones were refunded. With it, five runs in a row on those cores paid every honest payment.
 Two earlier runs with the fix had failed there, one beside a build, with 3 and 1 of 161 payments unpaid. None of those had been accepted over 3 s early. We traced the second: the offer was never shown, when the wallet was seeing escrows a second late.
-The dust keeps over two cores busy, so the test wants the eight that it has in CI.
+The dust keeps over two cores busy. The cause of those failures was [bug 586](586-long-consents-lengthen-rounds.md).

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/internal/wallet/wallettest"
 	"example.com/relay/protocol"
 )
@@ -174,5 +175,50 @@ func TestRemindersAreBounded(t *testing.T) {
 	}
 	if reminders < 1000 || reminders > 15_000 {
 		t.Errorf("it sent %d reminders in 10 s", reminders)
+	}
+}
+
+// withLongConsents is incoming for a payment that names one consent of the greatest length as often as it may.
+func withLongConsents(n int) (protocol.Escrow, *protocol.Consented) {
+	e, invite := incoming("flood", n)
+	key := wallettest.Key("cheap")
+	need := protocol.Requirement{Connector: "cheap", Hash: protocol.Require(key.Public(), protocol.Hash{1})}
+	in := protocol.Invitation{Details: invite.Details, Requirements: slices.Repeat([]protocol.Requirement{need}, protocol.MaxConsents)}
+	e.Terms.Consents = protocol.ConsentsOf(protocol.HashesOf(in.Requirements))
+	e.Route.Letters[0] = postboxOfB.Seal(e.Terms.Signer(), e.Terms.ID(), e.ID, &in)
+	m := &protocol.Consented{Payment: e.Terms.ID(), Consent: protocol.Consent{Key: key.Public(), Link: protocol.Hash{1}}}
+	m.Consent.Proof.Path = make([]protocol.Hash, protocol.MaxPath)
+	check, _ := m.Consent.Check(m.Payment)
+	m.Consent.Proof.Signature = key.Sign(check.Hash)
+	return e, m
+}
+
+// Every step of another customer's payment waits for a round, and on a crowded machine a full one of these took most of a second.
+func TestARoundTakesOnlyAFewLongConsents(t *testing.T) {
+	const pieces, few = 100, customer.MaxChores / 10
+	c := newCounter(t)
+	c.Round("B/wallet", wallettest.Charter(clock.Add(time.Hour)))
+	var escrows []protocol.Escrow
+	for i := range pieces {
+		e, consent := withLongConsents(i)
+		c.Round("cheap", consent)
+		escrows = append(escrows, e)
+	}
+	c.Round("A/0", &protocol.Changes{Stream: 1, Live: true, Escrows: escrows})
+	if n := len(requests[*protocol.Offered](c)); n == 0 || n > few {
+		t.Errorf("one round checked %d", n)
+	}
+	for range pieces / 10 {
+		c.Round("")
+	}
+
+	for _, e := range escrows {
+		if refusal := c.Decide(e.Terms.ID(), "", true); refusal != nil {
+			t.Fatal(refusal)
+		}
+	}
+	c.Round("")
+	if n := len(submitted(c)); n == 0 || n > few {
+		t.Errorf("one round signed for %d", n)
 	}
 }
