@@ -259,7 +259,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [415](415-dust-delays-list-of-offers.md) | E | Dust from a dozen accounts at six wallets delays a merchant that lists its offers | a review of the known gaps | **open** | `TestDustFromSixWalletsDoesNotDelayAMerchantThatListsItsOffers` |
 | [417](417-room-for-votes.md) | E | A dozen hostile wallets can keep a notary from voting for others' payments, which then take the slow path | a review of the known gaps | fixed | `TestWalletsThatTellOneMemberDoNotKeepItsVoteFromOthers` |
 | [418](418-receiver-frames-connector.md) | E | A receiver's wallet that stalls has an honest connector charged for the delay, and passed over for other ledgers too | a review of the known gaps | fixed | `TestAReceiverThatStallsCostsAConnectorNoPaymentsElsewhere` |
-| [419](419-later-connector-spoils-consent.md) | E | A connector that stalls one prompt payment costs two honest wallets their standing consent at the connector before it | a review of the known gaps | **open** | `TestALaterConnectorCannotSpoilACorridorsStandingConsent` |
+| [419](419-later-connector-spoils-consent.md) | E | A connector that stalls one prompt payment costs two honest wallets their standing consent at the connector before it | a review of the known gaps | fixed | `TestALaterConnectorCannotSpoilACorridorsStandingConsent` |
 | [420](420-endless-new-accounts.md) | E | A griefer with endless new accounts can shut a corridor to new customers' payments that wait for their receiver | a review of the known gaps | **open** | `TestAGriefersNewAccountsLeaveRoomForAPaymentThatWaitsForItsReceiver` |
 | [430](430-lone-poll-too-short.md) | A | A lone replica believes its machine's wrong clock on its own wallet's word, before distant connectors can answer | a tester of the ledger | fixed | `TestALoneReplicaHearsItsConnectorBeforeItBelievesItsWallet` |
 | [431](431-one-slow-caller.md) | D | One connector whose clock is two minutes slow keeps a lone replica from serving after a restart | a tester of the ledger | fixed | `TestALoneReplicaWaitsOnlyForThePartOfALeapThatItsCallersDispute` |
@@ -331,5 +331,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [583](583-confirmed-and-forgotten.md) | C | Thousands of large two-faced firms delay a revocation to a node that has had it and lost it, just after several outages | a developer of the directory | **open** | `TestARevocationCrossesAgainToAPeerThatHasForgottenIt` |
 | [584](584-mending-trusts-clocks.md) | C | Mending a fork goes by two clocks, and can keep the lost machine's key and revoke its successor's | a reader of the fix of bug 490 | fixed | `TestMendingLeavesNoLostKeyGoodWhateverTheClocksAndWhicheverCopySigns` |
 | [585](585-two-replacements-look-like-one.md) | C | Two copies that have each replaced a node show no fork, so a lost key stays listed | a search of short histories with three copies of the offline keys | fixed | `TestMendingLeavesNoLostKeyGoodWhateverTheClocksAndWhicheverCopySigns` |
+| [586](586-long-consents-lengthen-rounds.md) | E | On a crowded machine, dust with long consents lengthens a wallet's rounds until other customers' offers are never shown | a tester of the clients | fixed | `TestARoundTakesOnlyAFewLongConsents` |
+| [587](587-stall-beyond-the-next-hop.md) | E | A connector that stalls two hops further on costs two honest wallets their standing consent by that way | a developer of the connector | **open** | `TestAConnectorBeyondTheNextHopCannotSpoilStandingConsent` |
 
 <!-- lab/bugs/list ends here. -->

@@ -16,7 +16,7 @@ type Allotment struct {
 	since, due    protocol.Instant
 	heavy         bool // See holding.
 	onSendersWord bool
-	uses          []*Use[corridor] // If it is prompt, and locked.
+	uses          []*Use[way] // If it is prompt, and locked.
 }
 
 // Adopt counts an escrow that was prepared before we started.
@@ -100,7 +100,7 @@ func (a *Allotment) Lock(now protocol.Instant) {
 	a.leave(Proposals)
 	a.since = now
 	if k := a.keys[Corridor]; k.class == Prompt {
-		a.uses = a.pool.prompt.begin(corridor{k.name, k.to}, a.amount, now.Add(a.pool.limits.Prompt.Duration))
+		a.uses = a.pool.prompt.begin(way{k.name, a.keys[NextHop].name, k.to}, a.amount, now.Add(a.pool.limits.Prompt.Duration))
 	}
 	for _, use := range a.uses {
 		use.Until(a.due)

@@ -45,7 +45,7 @@ func (c Class) String() string { return [...]string{"brief", "long", "prompt"}[c
 // Class is the class in which a request would be counted now.
 func (p *Pool) Class(now protocol.Instant, r *Request) Class {
 	switch {
-	case r.Prompt && r.Wait <= promptBriefs*p.limits.Brief.Duration && p.prompt.allows(now, corridor{r.Origin, r.Destination}, p.money):
+	case r.Prompt && r.Wait <= promptBriefs*p.limits.Brief.Duration && p.prompt.allows(now, way{r.Origin, r.NextHop, r.Destination}, p.money):
 		return Prompt
 	case r.Wait > p.limits.Brief.Duration:
 		return Long

@@ -6,28 +6,45 @@ import (
 	"example.com/relay/protocol"
 )
 
-// A corridor is what answers for a prompt payment that stalls. We cannot tell which of its two wallets is to blame,
-// and need not: a hostile one spoils only the corridors that it is an end of.
-type corridor struct{ origin, destination string }
+// A way is what answers for a prompt payment that stalls. We cannot tell whether its origin, its next hop or its
+// destination is to blame, and need not: a hostile one spoils only the ways that it is part of.
+type way struct{ origin, nextHop, destination string }
 
-// An origin can name any destination, and so have as many corridors as there are ledgers. So it also has one bucket for them all.
-// One hostile destination must not empty that, so it fills as two corridors' do, and has room for one's worst overdraft.
+// A hostile party is part of many ways. So an origin's ways to one destination also share a bucket, as do those by one next hop.
+// These fill only as one way's does. An origin can name any of either, so all its ways share another, which fills as two do.
+// Each bucket has room for the worst overdraft of one below it, or a single hostile party could empty it.
 const (
-	corridorsPerOrigin = 2
-	overdraft          = 8.0 // Seconds, for each of the two.
+	waysPerOrigin = 2
+	overdraft     = 21.0 // Seconds: 0.7 of the account, for the longest deadline.
 )
 
-// standing rations the privilege of being prompt.
-type standing struct{ corridors, origins Privilege[corridor] }
+// standing rations the privilege of being prompt. A wider bucket's key leaves out what its ways do not share.
+type standing struct{ ways, corridors, nextHops, origins Privilege[way] }
 
-func newStanding() standing { return standing{origins: Privilege[corridor]{deeper: overdraft}} }
-
-func (s *standing) allows(now protocol.Instant, c corridor, money protocol.Amount) bool {
-	return s.origins.Allows(now, corridor{origin: c.origin}, corridorsPerOrigin*min(money, mostLimit)) && s.corridors.Allows(now, c, money)
+func newStanding() standing {
+	return standing{
+		corridors: Privilege[way]{deeper: overdraft}, nextHops: Privilege[way]{deeper: overdraft},
+		origins: Privilege[way]{deeper: (burst+2*overdraft)/waysPerOrigin - burst},
+	}
 }
 
-func (s *standing) begin(c corridor, amount protocol.Amount, overdue protocol.Instant) []*Use[corridor] {
-	return []*Use[corridor]{s.corridors.Begin(c, amount, overdue), s.origins.Begin(corridor{origin: c.origin}, amount, overdue)}
+func (s *standing) allows(now protocol.Instant, w way, money protocol.Amount) bool {
+	return s.origins.Allows(now, way{origin: w.origin}, waysPerOrigin*min(money, mostLimit)) &&
+		s.corridors.Allows(now, way{origin: w.origin, destination: w.destination}, money) &&
+		s.nextHops.Allows(now, way{origin: w.origin, nextHop: w.nextHop}, money) &&
+		s.ways.Allows(now, w, money)
+}
+
+func (s *standing) begin(w way, amount protocol.Amount, overdue protocol.Instant) []*Use[way] {
+	uses := []*Use[way]{
+		s.ways.Begin(w, amount, overdue),
+		s.corridors.Begin(way{origin: w.origin, destination: w.destination}, amount, overdue),
+		s.origins.Begin(way{origin: w.origin}, amount, overdue),
+	}
+	if w.nextHop != "" {
+		uses = append(uses, s.nextHops.Begin(way{origin: w.origin, nextHop: w.nextHop}, amount, overdue))
+	}
+	return uses
 }
 
 // A prompt payment's deadline may be this many times the brief limit, which covers an order's default.

@@ -116,3 +116,36 @@ func TestOneDestinationCannotSpoilAnOriginsOtherCorridors(t *testing.T) {
 		}
 	})
 }
+
+// A hostile party stalls all that it can for an hour, by every way that it is part of.
+func TestAPartyThatStallsSpoilsOnlyItsOwnWays(t *testing.T) {
+	for name, hostile := range map[string]func(i int) way{
+		"a next hop, to one destination": func(int) way { return way{"W", "hostile", "L"} },
+		"a next hop, to many":            func(i int) way { return way{"W", "hostile", fmt.Sprint("L", i%40)} },
+		"a destination, by many":         func(i int) way { return way{"W", fmt.Sprint("C", i%40), "hostile"} },
+		"another origin, by any":         func(i int) way { return way{"hostile", fmt.Sprint("C", i%41), fmt.Sprint("L", i%40)} },
+	} {
+		const rounds = 120
+		a, held, spoilt := newAccount(), protocol.Amount(0), 0
+		by := func(w way, amount protocol.Amount) Request {
+			r := a.prompt(w.origin, w.destination, amount)
+			r.NextHop = w.nextHop
+			return r
+		}
+		for round := range rounds {
+			for i := range 5 {
+				a.fill(func(amount protocol.Amount) Request { return by(hostile(5*round+i), amount) })
+			}
+			held += a.held[Prompt]
+			a.settle(30*time.Second, false)
+			for _, honest := range []way{{"W", "C0", "L"}, {"W", "C0", "L0"}} {
+				if a.Class(a.now, new(by(honest, 1))) != Prompt {
+					spoilt++
+				}
+			}
+		}
+		if spoilt > 0 || held/rounds > capital/25 {
+			t.Errorf("%s: an honest way lacked the privilege %d times, and %d of %d was kept idle", name, spoilt, held/rounds, capital)
+		}
+	}
+}

@@ -98,6 +98,10 @@ func (rs *records) enter(now protocol.Instant, a *Allotment, locked, executed bo
 	if a.onSendersWord {
 		rs.credit.take(now, a.keys[Sender], cost)
 	}
+	if !executed && a.class() == Prompt {
+		rs.credit.take(now, a.keys[Receiver], cost) // No customer can delay it, so its way bears the rest.
+		return
+	}
 	if !executed {
 		rs.charge(now, a.keys[Receiver], cost)
 		return
