@@ -108,7 +108,12 @@ type Bounds struct {
 }
 
 // Worst is the sum of the bounds.
-func (b Bounds) Worst() time.Duration { return b.Message + b.Commit + b.Failover + b.Skew }
+func (b Bounds) Worst() time.Duration { return roundUp(b.Message + b.Commit + b.Failover + b.Skew) }
+
+// roundUp makes a margin a whole number of microseconds. Instant.Add drops the rest, and the margin would then be too short.
+func roundUp(d time.Duration) time.Duration {
+	return (d + time.Microsecond - 1).Truncate(time.Microsecond)
+}
 
 // SafeGap is how much longer a connector's incoming escrow must live than its outgoing one. That may execute at its last
 // instant. Each ledger may then lose its leader once, and the connector may be down once, each at the worst moment.
@@ -121,7 +126,7 @@ func SafeGap(in, out Bounds, downtime time.Duration) time.Duration {
 	claim := in.Message + in.Commit    // Likewise lost, just before it is committed.
 	// A second claim is lost with the connector. It then makes its links, greets the replicas, hears who leads, and reads again.
 	restart := in.Message + downtime + (handshake+2)*max(in.Message, out.Message) + read
-	return out.Skew + news + failover(out) + read + claim + failover(in) + restart + claim + in.Skew
+	return roundUp(out.Skew + news + failover(out) + read + claim + failover(in) + restart + claim + in.Skew)
 }
 
 // Pressing is how long before an escrow's expiry its claim can no longer wait, on a ledger with these bounds. From then on the
