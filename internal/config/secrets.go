@@ -61,11 +61,15 @@ func AddKey(path string, key protocol.PrivateKey) error {
 
 // replaceFile is files.Replace for a file that an operator edits, perhaps as root, and that a node
 // reads as a user of its own. The new file gets the owner, the group and the mode of the old.
+// If the path is a link, it is the link's target that is replaced, which may be the copy that is backed up.
 func replaceFile(path string, data []byte) error {
 	old, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return files.Replace(vfs.Default, path, data)
 	} else if err != nil {
+		return err
+	}
+	if path, err = filepath.EvalSymlinks(path); err != nil {
 		return err
 	}
 	_ = os.Remove(path + ".new") // A crash may have left one.
