@@ -55,3 +55,18 @@ func TestAnOperatorsCommandsFromTwoMachinesAreBothAnswered(test *testing.T) {
 	}
 	commands.Wait()
 }
+
+func TestStatusesAtOnceCallNoHealthyReplicaDown(test *testing.T) {
+	b := newBank(test)
+	b.check(b.net.Up(b.Context()))
+	b.wait(bankReplicas...)
+	var asking sync.WaitGroup
+	for range 16 {
+		asking.Go(func() {
+			if answers, err := b.net.Statuses(b.Context(), bankReplicas, patience); len(answers) != len(bankReplicas) {
+				b.Errorf("%d replicas answered: %v", len(answers), err)
+			}
+		})
+	}
+	asking.Wait()
+}

@@ -3,18 +3,17 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math/rand/v2"
 	"net"
 	"os"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/files"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
@@ -209,20 +208,13 @@ func (o *operator) attempt(command wire.Value) (reply *protocol.Reply, err error
 	return reply, err
 }
 
-// awaitTurn waits until no other command on this machine is using the key, since a ledger keeps one link for each member.
-// The turn lasts until the file is closed.
+// awaitTurn waits until no other command on this machine is using the key. The turn lasts until the file is closed.
 func (o *operator) awaitTurn() (*os.File, error) {
-	key, err := os.Open(o.config.Resolve(o.config.KeyFile))
-	if err != nil {
-		return nil, err
+	key, err := files.AwaitKey(o.ctx, o.config.Resolve(o.config.KeyFile))
+	if err != nil && o.ctx.Err() != nil {
+		return nil, refusal(protocol.Busy, "another command is still using the key of %s, so this one was not sent", o.config.Name)
 	}
-	for errors.Is(syscall.Flock(int(key.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK) {
-		if !node.Sleep(o.ctx, 10*time.Millisecond) {
-			key.Close()
-			return nil, refusal(protocol.Busy, "another command is still using the key of %s, so this one was not sent", o.config.Name)
-		}
-	}
-	return key, nil
+	return key, err
 }
 
 // An errand is a core that is nothing but a ledger's client.

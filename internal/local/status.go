@@ -2,19 +2,26 @@ package local
 
 import (
 	"context"
+	"fmt"
 	"time"
 
+	"example.com/relay/internal/files"
 	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )
 
 // Statuses asks replicas how they are. Those that cannot be reached, or take
-// longer than patience, are left out.
+// longer than patience, are left out. Callers take turns, or they would end each other's links.
 func (n *Network) Statuses(ctx context.Context, replicas []string, patience time.Duration) (map[string]*protocol.Status, error) {
 	monitor, err := n.Config(Monitor)
 	if err != nil || len(replicas) == 0 {
 		return nil, err
 	}
+	turn, err := files.AwaitKey(ctx, monitor.Resolve(monitor.KeyFile))
+	if err != nil {
+		return nil, fmt.Errorf("waiting for a turn with the key of %s: %w", Monitor, err)
+	}
+	defer turn.Close()
 	ctx, stop := context.WithTimeout(ctx, patience)
 	defer stop()
 	s := &survey{stop: stop, tries: map[string]int{}, answers: map[string]*protocol.Status{}}
@@ -45,7 +52,7 @@ func (s *survey) Step(_ protocol.Instant, from string, input any) {
 		}
 		delete(s.tries, from)
 	case node.Down:
-		if s.tries[from] == 1 { // Another survey may have taken the link.
+		if s.tries[from] == 1 { // The replica may have just restarted.
 			s.ask(from)
 		} else {
 			delete(s.tries, from)
