@@ -72,3 +72,18 @@ func TestMistakesInFilesNameTheirLineAndTheirFix(test *testing.T) {
 	t.run("cmp directory.json before")
 	t.run("relay version && relay completion bash", "links: relay/2", "complete ")
 }
+
+func TestCheckRefusesAFolderOrAnAddressThatAStartCannotHave(test *testing.T) {
+	t := newTerminal(test)
+	t.run("relay keygen notary N --address 127.0.0.1:7000 >N.json && relay directory add N.json && cp N/node.toml good")
+	t.run("ls -A N >before && relay check N/node.toml && ls -A N | cmp - before")
+	for edit, complaint := range map[string]string{
+		"s|^data = .*|data = 'key'|":       "cannot be a data folder",
+		"s|^data = .*|data = 'key/below'|": "cannot be a data folder",
+		"s|^data = .*|data = '/proc/x'|":   "cannot be a data folder",
+		"s|127.0.0.1:7000|192.0.2.1:7000|": "cannot listen at 192.0.2.1:7000",
+		"s|127.0.0.1:7001|192.0.2.1:7001|": "cannot listen at 192.0.2.1:7001",
+	} {
+		t.expect(1, `sed "`+edit+`" good >N/node.toml && relay check N/node.toml`, complaint)
+	}
+}

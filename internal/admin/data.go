@@ -1,8 +1,10 @@
 package admin
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -19,7 +21,7 @@ var formatMark = fmt.Sprint("format-", DataFormat)
 // node would take what it cannot read for corruption, and set it aside. The mark
 // is the name of an empty file, so that it cannot itself be torn.
 func claimData(folder string) error {
-	if err := CheckData(folder); err != nil {
+	if err := checkFormat(folder); err != nil {
 		return err
 	}
 	mark := filepath.Join(folder, formatMark)
@@ -29,8 +31,28 @@ func claimData(folder string) error {
 	return errors.Join(os.MkdirAll(folder, 0o700), os.WriteFile(mark, nil, 0o600))
 }
 
-// CheckData refuses a data folder of another format, and writes nothing.
+// CheckData refuses a data folder that a start could not claim, and leaves nothing behind.
 func CheckData(folder string) error {
+	if err := checkFormat(folder); err != nil {
+		return err
+	}
+	if _, err := os.Stat(filepath.Join(folder, formatMark)); err == nil {
+		return nil
+	}
+	nearest := folder
+	for _, err := os.Lstat(nearest); errors.Is(err, fs.ErrNotExist) && nearest != filepath.Dir(nearest); _, err = os.Lstat(nearest) {
+		nearest = filepath.Dir(nearest)
+	}
+	// Permissions do not tell: root seems to be allowed in /proc.
+	trial, err := os.MkdirTemp(nearest, ".relay-check")
+	if err != nil {
+		return fmt.Errorf("%s cannot be a data folder: %w", folder, cmp.Or(errors.Unwrap(err), err))
+	}
+	return os.Remove(trial)
+}
+
+// checkFormat refuses a data folder of another format.
+func checkFormat(folder string) error {
 	files, _ := os.ReadDir(folder) // If it cannot be read, the node will say so.
 	for _, file := range files {
 		if name := file.Name(); name == formatMark {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 
 	"github.com/spf13/cobra"
 
@@ -96,11 +97,30 @@ func nodeCommand(role config.Role, short string, variants ...variant) *cobra.Com
 
 // checkStart makes the checks of a start that come after loading.
 func checkStart(c *config.Node) error {
-	err := errors.Join(c.CheckLedgers(), admin.CheckData(c.Resolve(c.Data)))
+	err := errors.Join(c.CheckLedgers(), admin.CheckData(c.Resolve(c.Data)), checkListen(c, c.Listen))
+	if c.Admin != nil {
+		err = errors.Join(err, checkListen(c, c.Admin.Listen))
+	}
+	if c.Wallet != nil {
+		err = errors.Join(err, checkListen(c, c.Wallet.Listen))
+	}
 	if err == nil && c.Self().Role == config.Replica {
 		return ledger.Check(c, node.Real().Disk)
 	}
 	return err
+}
+
+// checkListen tries an address with another port, since the node may be running.
+func checkListen(c *config.Node, address string) error {
+	if address == "" {
+		return nil
+	}
+	host, _, _ := net.SplitHostPort(address) // Loading has checked it.
+	listener, err := net.Listen("tcp", net.JoinHostPort(host, "0"))
+	if err != nil {
+		return fmt.Errorf("%s: this machine cannot listen at %s: %w", c.Path, address, errors.Unwrap(err))
+	}
+	return listener.Close()
 }
 
 func checkCommand() *cobra.Command {
