@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"text/tabwriter"
@@ -162,15 +164,28 @@ func pinCommand(path *string) *cobra.Command {
 	var f int
 	cmd := &cobra.Command{
 		Use: "pin FILE NOTARY...", Short: "Write the identities of some notaries and of every wallet, for \"relay verify --trust\"",
+		Long: `Write the identities of some notaries and of every wallet, for "relay verify --trust".
+If FILE is there already, it keeps the wallets that have left the directory, and those of the named notaries that have.`,
 		Args: cobra.MinimumNArgs(1),
-		RunE: func(_ *cobra.Command, args []string) error {
+		RunE: func(cmd *cobra.Command, args []string) error {
 			network, err := config.ReadDirectory(*path)
 			if err != nil {
 				return err
 			}
-			v, err := network.Verifier(f, args[1:])
+			old := new(config.Verifier)
+			if file, err := os.Stat(args[0]); err == nil && file.Mode().IsRegular() {
+				if old, err = config.ReadVerifier(args[0]); err != nil {
+					return fmt.Errorf("%s is unchanged, so mend it or remove it: %w", args[0], err)
+				}
+			}
+			v, err := network.Repin(old, f, args[1:])
 			if err != nil {
 				return err
+			}
+			for _, name := range slices.Sorted(maps.Keys(old.Trust.Notaries)) {
+				if identity := old.Trust.Notaries[name]; v.Trust.Notaries[name] != identity {
+					fmt.Fprintf(cmd.ErrOrStderr(), "warning: %s no longer trusts %s as %s, so receipts from its committees will not verify\n", args[0], identity, name)
+				}
 			}
 			return v.Write(args[0])
 		},

@@ -3,6 +3,7 @@ package config
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"example.com/relay/protocol"
 )
@@ -45,6 +46,30 @@ func (d *Directory) Verifier(f int, notaries []string) (*Verifier, error) {
 	for _, l := range d.Ledgers {
 		if wallet := d.Member(l.Wallet); wallet != nil {
 			v.Ledgers[l.ID] = PinnedLedger{Wallet: wallet.Identity(), Asset: l.Asset, Scale: uint8(l.Scale)}
+		}
+	}
+	return v, nil
+}
+
+// Repin is Verifier for one that is to replace another. Receipts outlive their signers' membership, so it takes
+// from the old one the ledgers, and those of the named notaries, that are no longer listed.
+func (d *Directory) Repin(old *Verifier, f int, notaries []string) (*Verifier, error) {
+	departed := func(name string) bool {
+		_, pinned := old.Trust.Notaries[name]
+		return pinned && !d.Is(name, Notary)
+	}
+	v, err := d.Verifier(f, slices.DeleteFunc(slices.Clone(notaries), departed))
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range notaries {
+		if departed(name) {
+			v.Trust.Notaries[name] = old.Trust.Notaries[name]
+		}
+	}
+	for id, ledger := range old.Ledgers {
+		if _, listed := v.Ledgers[id]; !listed {
+			v.Ledgers[id] = ledger
 		}
 	}
 	return v, nil

@@ -1,0 +1,14 @@
+package main
+
+import "testing"
+
+func TestPinningAgainKeepsWhatOldReceiptsNeed(test *testing.T) {
+	t := newTerminal(test)
+	t.run(`relay keygen operator A/operator --asset X >A.json && relay keygen ledger A/0 --address 127.0.0.1:1 >A.0.json &&
+	relay keygen wallet A/wallet --address 127.0.0.1:1 >A.wallet.json &&
+	for N in old kept; do relay keygen notary $N --address 127.0.0.1:1 >$N.json; done && relay directory add *.json`)
+	t.run("relay directory pin trust.toml old kept && cp trust.toml before && relay directory remove old && relay directory remove A")
+	t.run("relay directory pin trust.toml old kept && cmp trust.toml before")
+	t.run("relay directory pin trust.toml kept", "warning", "as old, so receipts")
+	t.expect(1, "grep '^old' trust.toml")
+}
