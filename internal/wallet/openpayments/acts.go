@@ -160,8 +160,8 @@ func (t *tx) count(g *grant, p *outgoing, outcome *client.Payment) {
 	if !t.counts(g, p) {
 		g.Spent = g.Spent.in(p.Period).plus(p)
 		t.put(g)
-		// If two grants took up one quote, it is paid once. We cannot tell on whose
-		// word, so it counts against both.
+		// A disk that had forgotten one grant can let another take up the same quote. It is paid
+		// once. We cannot tell on whose word, so it counts against both.
 		if known := new(outgoing); t.get(outgoingPayments.key(p.ID), known) && known.Grant != g.ID {
 			t.set(sharedKey(g, p), nil)
 		} else {

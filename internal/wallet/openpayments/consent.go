@@ -1,10 +1,11 @@
 package openpayments
 
 import (
-	"crypto/rand"
+	"crypto/hmac"
 	"crypto/sha256"
 	_ "embed"
 	"encoding/base64"
+	"encoding/hex"
 	"fmt"
 	"html/template"
 	"net/http"
@@ -77,14 +78,21 @@ func (s *Server) takeConsent(r *request) (any, error) {
 		return nil, err
 	}
 	form, _ := url.ParseQuery(string(r.body))
-	reference := rand.Text()
+	answer := rejected
+	if form.Get("answer") == "allow" {
+		answer = approved
+	}
+	reference := s.reference(r.PathValue("id"))
 	g, err := edit(s.store, grants, r.PathValue("id"), func(_ *tx, g *grant) error {
+		// After a double click, the browser heeds only the second answer.
+		repeat := g.State == answer && s.now().Before(g.Perishes) && (answer == rejected || g.Reference == digest(reference))
 		switch {
-		case !s.awaitsConsent(g):
+		case !s.awaitsConsent(g) && !repeat:
 			return notFound(grants)
 		case !s.tokens.ActFor(strings.TrimSpace(form.Get("token")), s.address(g.account())):
 			return errNotHolder
-		case form.Get("answer") == "allow":
+		case repeat:
+		case answer == approved:
 			g.State, g.Reference, g.Perishes = approved, digest(reference), s.now().Add(consentTime)
 		default:
 			g.State = rejected
@@ -103,6 +111,13 @@ func (s *Server) takeConsent(r *request) (any, error) {
 	}
 	http.Redirect(r.response, r.Request, g.finishURL(reference), http.StatusSeeOther)
 	return nil, nil
+}
+
+// reference is the secret that ends a grant's consent. As with tokenAfter, we keep only its digest, and can give it again.
+func (s *Server) reference(grant string) string {
+	mac := hmac.New(sha256.New, s.tokens.Secret)
+	mac.Write([]byte("consent to " + grant))
+	return hex.EncodeToString(mac.Sum(nil)[:16])
 }
 
 var errNotHolder = forbidden("that is not the account's token")

@@ -90,10 +90,11 @@ func TestConsent(t *testing.T) {
 	if done.redirected("hash") != base64.StdEncoding.EncodeToString(hash[:]) || done.redirected("x") != "1" {
 		t.Errorf("redirected to %s", done.header.Get("Location"))
 	}
-	c.consent(pending, "A:1", "allow", "same-origin").want(404)
+	c.consent(pending, "A:1", "deny", "same-origin").want(404)
 	c.proceed(pending, "a guess").want(401, "error.code=invalid_continuation")
 	c.call("POST", pending.at("continue.uri"), "a guess", object{"interact_ref": reference}).want(401)
 	grant := c.proceed(pending, reference).want(200)
+	c.consent(pending, "A:1", "allow", "same-origin").want(404)
 	c.spent(grant).want(200) // Until then, the answer may have been lost.
 	c.proceed(pending, reference).want(401, "error.code=invalid_continuation")
 	elsewhere := object{"walletAddress": c.a + "/accounts/2", "incomingPayment": c.bill(nil), "debitAmount": usd(10)}
@@ -108,6 +109,21 @@ func TestConsent(t *testing.T) {
 	pending = c.askToSpend(nil)
 	c.call("DELETE", pending.at("continue.uri"), pending.at("continue.access_token.value"), nil).want(204)
 	c.consent(pending, "A:1", "allow", "same-origin").want(404)
+}
+
+// A browser drops the answer to the first click.
+func TestADoubleClickOnTheConsentPageStillRedirects(t *testing.T) {
+	c := newApp(t)
+	for button, status := range map[string]int{"allow": 200, "deny": 401} {
+		pending := c.askToSpend(nil)
+		first := c.consent(pending, "A:1", button, "same-origin").want(303)
+		c.consent(pending, "A:2", button, "same-origin").want(403)
+		second := c.consent(pending, "A:1", button, "same-origin").want(303)
+		if first.header.Get("Location") != second.header.Get("Location") {
+			t.Errorf("redirected to %s, and then to %s", first.header.Get("Location"), second.header.Get("Location"))
+		}
+		c.proceed(pending, second.redirected("interact_ref")).want(status)
+	}
 }
 
 func TestAClientPollsToLearnWhoseAnAccountIs(t *testing.T) {

@@ -109,7 +109,7 @@ func (s *Server) createOutgoing(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	_, err = s.enact(r.ctx, g, func(g *grant) (act, error) {
+	err = s.enactPayment(r.ctx, g, p, func(g *grant) (act, error) {
 		if err := s.current(r, g); err != nil {
 			return act{}, err
 		}

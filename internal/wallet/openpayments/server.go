@@ -77,6 +77,7 @@ type Server struct {
 	offers    offers
 	ended     ended
 	trials    trials
+	takers    takers
 	unsent    node.Bell // There is a new outgoing payment.
 	received  node.Bell // An offer to one of our incoming payments has come, or has ended.
 
