@@ -67,10 +67,11 @@ func (w *Wallet) page(address string, m *protocol.Page, incoming []*client.Payme
 			page.Latest = landmarkOf(e)
 		}
 		for _, p := range w.ends(e, incoming[i]) {
+			if Concerns(&p, address) {
+				page.Events = append(page.Events, client.Event{Cursor: e.Cursor, Payment: p})
+			}
 			if TransferTo(&p, address) {
 				p.Incoming = true
-			}
-			if Concerns(&p, address) {
 				page.Events = append(page.Events, client.Event{Cursor: e.Cursor, Payment: p})
 			}
 		}
@@ -81,9 +82,10 @@ func (w *Wallet) page(address string, m *protocol.Page, incoming []*client.Payme
 // Concerns reports whether a view of a payment is for an account. All are for the empty address.
 func Concerns(p *client.Payment, address string) bool { return address == "" || address == Party(p) }
 
-// TransferTo reports whether a payment is a plain transfer to an address. It has one view, which is incoming only for that address.
+// TransferTo reports whether a payment is a plain transfer to an address. That address sees it as incoming, and
+// as outgoing too if it is also the sender.
 func TransferTo(p *client.Payment, address string) bool {
-	return p.State == client.Paid && p.Mode == "" && p.Receiver == address
+	return p.State == client.Paid && p.Mode == "" && !p.Incoming && p.Receiver == address
 }
 
 // Party is the account that a view of a payment is for.

@@ -21,13 +21,16 @@ type Status struct {
 	Latency  Histogram               `json:"latency"` // Of those paid, from order to receipt.
 }
 
-// Unready says why the wallet cannot answer customers, or is nil.
+// Unready says why the wallet cannot answer every call at once, or is nil.
 func (w *Wallet) Unready() error {
 	if w.stopping {
 		return errors.New("it is stopping")
 	}
 	if !w.Serving() || !w.home.Live() {
 		return errors.New("it has not caught up with its ledger")
+	}
+	if !w.Relisted() {
+		return errors.New("it is still reading older offers from its ledger")
 	}
 	return nil
 }

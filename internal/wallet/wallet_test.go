@@ -3,6 +3,7 @@ package wallet
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet/wallettest"
@@ -66,5 +67,37 @@ func TestNoEventsCursorPassesAChangeThatIsYetToBeTold(t *testing.T) {
 	}
 	if want := []uint64{10, 11, 12}; !slices.Equal(cursors, want) {
 		t.Errorf("the events' cursors are %v, and not %v", cursors, want)
+	}
+}
+
+func TestATransferToItsOwnAccountIsADebitAndACredit(t *testing.T) {
+	w, err := New(wallettest.New(t).Config, wallettest.Clock)
+	if err != nil {
+		t.Fatal(err)
+	}
+	transfer := protocol.Prepare{Slot: protocol.Slot{Payer: "1"}, Payee: "1", Amount: 5}
+	history := &protocol.Page{Escrows: []protocol.Escrow{{Prepare: transfer, State: protocol.Executed, Cursor: 1}}}
+	if got := w.page("A:1", history, []*client.Payment{nil}).Events; len(got) != 2 || got[0].Payment.Incoming || !got[1].Payment.Incoming {
+		t.Errorf("the account's history is %+v", got)
+	}
+	if got := w.page("", history, []*client.Payment{nil}).Events; len(got) != 1 {
+		t.Errorf("the provider's is %+v", got)
+	}
+}
+
+func TestAWalletIsUnreadyUntilItHasReadItsOlderOffers(t *testing.T) {
+	w, err := New(wallettest.New(t).Config, wallettest.Clock)
+	if err != nil {
+		t.Fatal(err)
+	}
+	now := wallettest.Clock
+	w.Step(now, "A/0", &protocol.Leading{Term: 1})
+	for _, older := range []uint64{5, 0} {
+		w.Ready(now)
+		now = now.Add(time.Minute) // It no longer waits for its peers.
+		w.Step(now, "A/0", &protocol.Changes{Stream: 1, Live: true, Cursor: 10, Older: older})
+		if w.Ready(now); !w.Serving() || (w.Unready() == nil) != (older == 0) {
+			t.Errorf("with escrows up to %d to come, it is serving: %v, and unready: %v", older, w.Serving(), w.Unready())
+		}
 	}
 }

@@ -333,5 +333,18 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [585](585-two-replacements-look-like-one.md) | C | Two copies that have each replaced a node show no fork, so a lost key stays listed | a search of short histories with three copies of the offline keys | fixed | `TestMendingLeavesNoLostKeyGoodWhateverTheClocksAndWhicheverCopySigns` |
 | [586](586-long-consents-lengthen-rounds.md) | E | On a crowded machine, dust with long consents lengthens a wallet's rounds until other customers' offers are never shown | a tester of the clients | fixed | `TestARoundTakesOnlyAFewLongConsents` |
 | [587](587-stall-beyond-the-next-hop.md) | E | A connector that stalls two hops further on costs two honest wallets their standing consent by that way | a developer of the connector | **open** | `TestAConnectorBeyondTheNextHopCannotSpoilStandingConsent` |
+| [600](600-ready-wallet-omits-offers.md) | B | A restarted wallet that says it is ready lists only some of its open offers | a tester of the clients | fixed | `TestARestartedWalletListsAllItsOffersOrWaits` |
+| [601](601-cut-statement-passes-for-whole.md) | B | Over HTTP/1.0, a statement that is cut short passes for the whole | a tester of the clients | fixed | `TestAStatementOverHTTP10SaysHowLongItIs` |
+| [602](602-statuses-at-once.md) | B | Several `relay status` commands at once call healthy replicas down | a tester of the clients | fixed | `TestStatusesAtOnceCallNoHealthyReplicaDown` |
+| [603](603-transfer-to-itself.md) | B | A transfer from an account to itself is listed as a credit with no debit | a tester of the clients | fixed | `TestATransferToItsOwnAccountIsADebitAndACredit` |
+| [604](604-refused-payment-spends-grant.md) | E | An Open Payments request that is refused as `quote_used` still uses up its grant's limit | a tester of the clients | fixed | `TestAGrantThatIsRefusedAQuoteSpendsNothing` |
+| [605](605-no-heartbeat-in-debt.md) | E | A customer's stream has no heartbeat while its token is in debt | a tester of the clients | fixed | `TestAStreamHasAHeartbeatWhileItsTokenIsInDebt` |
+| [606](606-margin-in-nanoseconds.md) | E | A `downtime` or a bound that is no whole number of microseconds fails every universal payment | a tester of the clients | fixed | `TestAMarginIsNotShortenedByBeingAddedToAnInstant` |
+| [607](607-check-passes-bad-folder.md) | E | `relay check` passes a `data` path or a `listen` address with which the node cannot start | a tester of the clients | fixed | `TestCheckRefusesAFolderOrAnAddressThatAStartCannotHave` |
+| [608](608-linked-key-file.md) | E | `relay keys change` replaces a link to a key file, so the file itself never gets the new key | a tester of the clients | fixed | `TestChangingAKeyFollowsALinkToItsFile` |
+| [609](609-lengths-in-characters.md) | E | The API's document bounds `key` and `memo` in characters, and the wallet counts bytes | a tester of the clients | fixed | `TestTheWalletTakesTheLongestTextThatTheDocumentAllows` |
+| [610](610-upgrade-renames-offers-webhook.md) | E | After an upgrade, an open offer's webhook comes again under a new ID | a tester of the clients | fixed | `TestOffersKeepTheirIDsAcrossAnUpgradeAndALostDisk` |
+| [611](611-pin-again.md) | E | Running `relay directory pin` again drops firms that have left, so their old receipts no longer verify | a tester of the clients | fixed | `TestPinningAgainKeepsWhatOldReceiptsNeed` |
+| [612](612-double-click-on-consent.md) | E | A double click on the consent page loses the redirect | a tester of the clients | fixed | `TestADoubleClickOnTheConsentPageStillRedirects` |
 
 <!-- lab/bugs/list ends here. -->

@@ -56,11 +56,12 @@ func askAnyway[T any](ctx context.Context, c core, f func(*wallet.Wallet, wallet
 
 func gone(ctx context.Context) func() bool { return func() bool { return ctx.Err() != nil } }
 
-// untilServing returns once the wallet has caught up, or ctx has ended.
-func (c core) untilServing(ctx context.Context) {
+// untilServing returns once the wallet has caught up, or ctx has ended. No earlier process has seen beyond the cursor.
+func (c core) untilServing(ctx context.Context) (cursor uint64) {
 	for {
-		if _, err := c.Ended(ctx, protocol.Present); err == nil || !node.Sleep(ctx, 50*time.Millisecond) {
-			return
+		cursor, err := ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[uint64]) { done(w.Furthest(), nil) })
+		if err == nil || !node.Sleep(ctx, 50*time.Millisecond) {
+			return cursor
 		}
 	}
 }
@@ -89,6 +90,26 @@ func (c core) Payment(ctx context.Context, sender, key string, final bool) (clie
 
 func (c core) Trace(ctx context.Context, sender, key string) (client.Payment, error) {
 	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[client.Payment]) { w.Trace(gone(ctx), sender, key, done) })
+}
+
+// countOffers waits until a restarted wallet's list is whole.
+func (c core) countOffers(ctx context.Context, address string) (int, error) {
+	const unknown = -1
+	for {
+		count, err := ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[int]) {
+			if w.Relisted() {
+				done(w.CountOffers(address), nil)
+			} else {
+				done(unknown, nil)
+			}
+		})
+		if count != unknown {
+			return count, err
+		}
+		if !node.Sleep(ctx, 50*time.Millisecond) {
+			return 0, ctx.Err()
+		}
+	}
 }
 
 func (c core) offersTo(ctx context.Context, address string) ([]client.Event, error) {

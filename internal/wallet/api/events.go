@@ -45,7 +45,7 @@ func (f *feed) publish(news []any) {
 	for _, item := range news {
 		if e, ok := item.(client.Event); ok {
 			f.hand(&e, "")
-			if customer := wallet.Party(&e.Payment); customer != "" && !wallet.TransferTo(&e.Payment, customer) {
+			if customer := wallet.Party(&e.Payment); customer != "" {
 				f.hand(&e, customer)
 			}
 			if wallet.TransferTo(&e.Payment, e.Payment.Receiver) {
@@ -133,11 +133,11 @@ func (s *server) open(r *request) (opening, error) {
 func (s *server) events(r *request) (any, error) {
 	after, err := parseCursor("after", cmp.Or(r.Header.Get("Last-Event-ID"), r.query("after")))
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(r.spend(callCost), err)
 	}
 	to := s.feed.follow(r.customer)
 	if to == nil {
-		return nil, wallet.Refuse(protocol.Busy, "too many streams are open")
+		return nil, cmp.Or[error](r.spend(callCost), wallet.Refuse(protocol.Busy, "too many streams are open"))
 	}
 	defer s.feed.leave(to)
 
@@ -146,6 +146,9 @@ func (s *server) events(r *request) (any, error) {
 	out, ticks := &stream{to: r.response, customer: r.customer}, time.Tick(client.Heartbeat)
 	var start opening
 	out.beatWhile(ticks, func() {
+		if err = r.spend(callCost); err != nil {
+			return
+		}
 		if start, err = s.open(r); err == nil {
 			after, err = s.witness.resume(r.Context(), after)
 		}
@@ -172,8 +175,11 @@ func (s *server) events(r *request) (any, error) {
 			return nil, nil
 		}
 		events := s.feed.take(to)
-		if len(events) > maxBacklog || r.spend(eventCost*len(events)) != nil {
+		if len(events) > maxBacklog {
 			break
+		}
+		if wait := r.usage.charge(r.payer(), eventCost*len(events)); wait > 0 && len(events) > 0 {
+			out.beatWhile(ticks, func() { node.Sleep(r.Context(), wait) })
 		}
 		for _, e := range events {
 			if !out.told.supersede(e) {

@@ -56,6 +56,15 @@ func TestATransferGoesOnceToEachOfItsAccounts(t *testing.T) {
 	}
 }
 
+func TestATransferToItsOwnAccountGoesOutAndComesIn(t *testing.T) {
+	var f feed
+	to := f.follow("A:0")
+	f.publish([]any{client.Event{Payment: client.Payment{State: client.Paid, Sender: "A:0", Receiver: "A:0"}}})
+	if got := f.take(to); len(got) != 2 || got[0].Payment.Incoming || !got[1].Payment.Incoming {
+		t.Errorf("its follower got %+v", got)
+	}
+}
+
 // BenchmarkPublish is what an event costs the core while others have all the streams open that they may.
 func BenchmarkPublish(b *testing.B) {
 	var f feed

@@ -87,6 +87,7 @@ paths:
   /v1/offers:
     get:
       summary: List the incoming payments that await an answer.
+      description: After a restart, the call waits until the wallet has read them all from its ledger.
       responses:
         "200": {description: Oldest first., content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Payment"}}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -177,6 +178,7 @@ paths:
         The columns are time, id, state, counterparty, debit, credit, asset, key, memo and failure.
         Amounts are decimals in whole units. Text that a spreadsheet would take for a formula starts
         with an added apostrophe. If the statement cannot be finished, the connection is broken.
+        HTTP/1.0 cannot show that, so there the wallet first reads the whole statement, to send its Content-Length.
       parameters:
         - $ref: "#/components/parameters/account"
         - {name: from, in: query, schema: {type: string}, description: "A day in UTC, or an RFC 3339 time."}
@@ -250,7 +252,7 @@ components:
       additionalProperties: false
       required: [sender, receiver, amount]
       properties:
-        key: {type: string, maxLength: 128, description: 'A sender pays at most once for each key. Required to pay. Any text but ".", ".." and "/".'}
+        key: {type: string, x-maxBytes: 128, description: 'A sender pays at most once for each key. Required to pay. Any text of at most 128 bytes in UTF-8, but not ".", ".." and "/".'}
         sender: {type: string, examples: ["L00:7"]}
         receiver: {type: string, examples: ["L03:12"]}
         amount: {type: integer, minimum: 1, maximum: 9007199254740991, description: Exactly what the receiver gets.}
@@ -259,7 +261,7 @@ components:
         deadline: {type: string, format: date-time, description: "For the receiver's signature: within an hour, and in 30 s if absent."}
         max_lock_ms: {type: integer, minimum: 1, maximum: 3600000, description: "The longest that a universal payment may keep the sender's money locked after the deadline, on any attempt. If absent, the wallet's own limit, as a rule 2 minutes. The wallet takes the best route within it, and refuses as lock_too_long if there is none. It does not limit an atomic payment, which waits for its verdict."}
         urgency: {type: integer, minimum: 0, maximum: 1000000, default: 100, description: "How many hundredths of a percent the sender would pay to save a second. The wallet takes the route within max_cost that has the least cost × (1 + urgency × seconds ÷ 10,000), so 0 asks for the cheapest."}
-        memo: {type: string, maxLength: 256}
+        memo: {type: string, x-maxBytes: 256, description: Any text of at most 256 bytes in UTF-8.}
     Quote:
       type: object
       properties:

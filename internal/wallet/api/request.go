@@ -75,8 +75,10 @@ func (s *server) admit(r *request, h handler) (any, error) {
 			return nil, wallet.Refuse(protocol.Busy, "this token has %d calls open already", maxCalls)
 		}
 	}
-	if err := r.spend(callCost); err != nil {
-		return nil, err
+	if r.Pattern != eventsRoute { // A stream pays by itself, so that it has a heartbeat meanwhile.
+		if err := r.spend(callCost); err != nil {
+			return nil, err
+		}
 	}
 	if account := r.PathValue("account"); account != "" {
 		if refusal := r.mayUse(account); refusal != nil {

@@ -13,13 +13,15 @@ import (
 //go:embed openapi.yaml
 var openAPI []byte
 
+const eventsRoute = "GET /v1/events"
+
 func (s *server) handlers() map[string]handler {
 	return map[string]handler{
 		"GET /v1/info":                 s.info,
 		"POST /v1/quotes":              s.quote,
 		"POST /v1/payments":            s.pay,
 		"POST /v1/batch":               s.batch,
-		"GET /v1/events":               s.events,
+		eventsRoute:                    s.events,
 		"GET /v1/offers":               s.offers,
 		"POST /v1/offers/{id}/accept":  s.accept,
 		"POST /v1/offers/{id}/decline": s.decline,

@@ -3,12 +3,15 @@ package api
 import (
 	"cmp"
 	"encoding/csv"
+	"io"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/protocol"
 )
 
 // statement streams an account's ended payments as CSV, oldest first.
@@ -19,25 +22,60 @@ func (s *server) statement(r *request) (any, error) {
 	if err := cmp.Or(badFrom, badUntil, badAccount); err != nil {
 		return nil, err
 	}
+	st := statement{account: account, from: from, until: until, through: protocol.Present}
+	if !r.ProtoAtLeast(1, 1) {
+		// There are no chunks, so without a length a broken connection would look like the end.
+		// We read the statement twice, since to keep it would let a customer fill our memory.
+		var length byteCount
+		last, err := s.writeStatement(r, st, &length)
+		if err != nil {
+			return nil, err
+		}
+		st.through = last
+		r.response.Header().Set("Content-Length", strconv.FormatInt(int64(length), 10))
+	}
 	r.response.Header().Set("Content-Type", "text/csv; charset=utf-8")
-	out := csv.NewWriter(r.response)
+	if _, err := s.writeStatement(r, st, r.response); err != nil {
+		panic(http.ErrAbortHandler) // Part of a statement must not pass for the whole.
+	}
+	return nil, nil
+}
+
+// A statement is of the payments that ended between two times, and by a cursor.
+type statement struct {
+	account     client.Account
+	from, until time.Time
+	through     uint64
+}
+
+// writeStatement returns the cursor of the last line.
+func (s *server) writeStatement(r *request, st statement, to io.Writer) (last uint64, err error) {
+	out := csv.NewWriter(to)
 	_ = out.Write([]string{"time", "id", "state", "counterparty", "debit", "credit", "asset", "key", "memo", "failure"})
-	for page := (wallet.Page{More: true}); page.More; {
-		var err error
-		page, err = s.page(r, account.Account, page.Next, false)
+	for page := (wallet.Page{More: true}); page.More && page.Next <= st.through; {
+		page, err = s.page(r, st.account.Account, page.Next, false)
 		_ = http.NewResponseController(r.response).SetWriteDeadline(time.Now().Add(writeTimeout))
 		for _, e := range page.Events {
 			// A later page may have earlier times, if an operator has put the ledger's time back.
-			if p := &e.Payment; !p.Updated.Before(from) && (until.IsZero() || p.Updated.Before(until)) {
-				_ = out.Write(statementLine(p, account))
+			p := &e.Payment
+			if e.Cursor <= st.through && !p.Updated.Before(st.from) && (st.until.IsZero() || p.Updated.Before(st.until)) {
+				_ = out.Write(statementLine(p, st.account))
+				last = e.Cursor
 			}
 		}
 		out.Flush()
-		if err != nil || out.Error() != nil {
-			panic(http.ErrAbortHandler) // Part of a statement must not pass for the whole.
+		if err = cmp.Or(err, out.Error()); err != nil {
+			return 0, err
 		}
 	}
-	return nil, nil
+	return last, nil
+}
+
+type byteCount int64
+
+func (n *byteCount) Write(p []byte) (int, error) {
+	*n += byteCount(len(p))
+	return len(p), nil
 }
 
 func statementLine(p *client.Payment, a client.Account) []string {

@@ -54,11 +54,18 @@ func (u *usage) spend(ctx context.Context, caller string, units int) error {
 	if caller == "" {
 		return nil
 	}
-	u.mu.Lock()
-	wait := u.work.Charge(protocol.InstantOf(time.Now()), caller, units)
-	u.mu.Unlock()
-	node.Sleep(ctx, wait)
+	node.Sleep(ctx, u.charge(caller, units))
 	return ctx.Err()
+}
+
+// charge returns how long a caller must wait to have paid.
+func (u *usage) charge(caller string, units int) time.Duration {
+	if caller == "" {
+		return 0
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.work.Charge(protocol.InstantOf(time.Now()), caller, units)
 }
 
 // trySpend is spend, unless the caller is so far in debt that it should be refused.

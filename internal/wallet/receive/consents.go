@@ -29,6 +29,7 @@ type gathering struct {
 	reminders int
 	stale     bool // The escrow was shown before the stream was live, perhaps by a deposed leader that knew of no bar.
 	checked   bool // All have come, and are verified or in line for that.
+	forged    bool // One has failed that.
 }
 
 // ahead has the consents that came before their escrows, by connector.
@@ -129,6 +130,7 @@ func (r *Receiver) checkConsents(o *offer) {
 		}
 		checks, ok := o.terms.ConsentChecks(g.consents)
 		if !ok || slices.Contains(r.verified.Each(checks), false) {
+			g.forged = true
 			r.barHeld(o) // It can never execute, so the money need not wait for the deadline.
 			return
 		}

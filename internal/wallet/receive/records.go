@@ -141,6 +141,7 @@ func (r *Receiver) recollect(e *protocol.Escrow, id protocol.PaymentID) {
 		r.recallAtStart(e.Payee)
 	}
 	done := r.holdStart()
+	r.relisting.reading++
 	r.findRecord(payerOf(e), e, func(rec *record) {
 		r.findMark(&u.escrow, rec, func(rec *record) {
 			defer done()
@@ -148,6 +149,7 @@ func (r *Receiver) recollect(e *protocol.Escrow, id protocol.PaymentID) {
 				r.dropUnread(&u.escrow, id)
 				r.recollected(u, id, rec)
 			}
+			r.relisting.reading--
 		})
 	})
 }

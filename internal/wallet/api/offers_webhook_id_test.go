@@ -1,0 +1,63 @@
+package api_test
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/local"
+	"example.com/relay/internal/node"
+	"example.com/relay/lab/pocket"
+)
+
+// A wallet that gets no Void out leaves the ledger as a release that kept no records did. Those put no time in an ID.
+func TestOffersKeepTheirIDsAcrossAnUpgradeAndALostDisk(t *testing.T) {
+	n, tried := pocket.New(t, local.Options{}), new(atomic.Bool)
+	n.Restart("B/wallet", func(w *pocket.Node) {
+		n.Stop("B/0")
+		n.Wipe("B/0")
+		n.Start("B/0")
+		w.Wrap = func(c node.Core) node.Core { return voidless{c, tried} }
+	})
+	_, err := n.Wallet("A").Pay(t.Context(), client.Order{
+		Key: "old", Sender: "A:1", Receiver: "B:2", Amount: 1, MaxCost: 3, Deadline: time.Now().Add(5 * time.Minute),
+	})
+	n.Check(err)
+	n.Eventually("the last hop", func() bool {
+		p, _ := n.Wallet("A").Trace(t.Context(), "A:1", "old")
+		return len(p.Hops) == 2 && p.Hops[1].State == "prepared"
+	})
+
+	e := newEndpoint(n)
+	e.setDown(true)
+	posted := func() (ids []string) {
+		n.Eventually("both offers", func() bool {
+			e.Lock()
+			defer e.Unlock()
+			ids = slices.Sorted(maps.Keys(e.tried))
+			return len(ids) == 2
+		})
+		return ids
+	}
+	afresh := func(w *pocket.Node) {
+		n.Wipe("B/wallet")
+		w.Wrap, w.Config.Webhook = nil, e.hook
+		e.Lock()
+		defer e.Unlock()
+		clear(e.tried)
+	}
+	n.Restart("B/wallet", afresh)
+	offer(n, "new")
+	ids := posted()
+	if strings.HasSuffix(ids[0], "-incoming") == strings.HasSuffix(ids[1], "-incoming") {
+		t.Errorf("just the offer from before the upgrade should have no time in its ID: %q", ids)
+	}
+	n.Restart("B/wallet", afresh)
+	if again := posted(); !slices.Equal(again, ids) {
+		t.Errorf("the IDs were %q, and with a new disk are %q", ids, again)
+	}
+}
