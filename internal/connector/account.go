@@ -91,6 +91,9 @@ func (c *Connector) watchTheRest() {
 	for _, ledger := range c.config.Network.Ledgers {
 		c.venues.addToRest(&c.open(ledger.ID).venue)
 	}
+	for _, v := range c.venues.rest {
+		c.inquireAll(v)
+	}
 }
 
 // heldElsewhere takes an escrow that pays us on a ledger where we do not trade. An earlier run may have forwarded it.

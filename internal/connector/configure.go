@@ -69,6 +69,7 @@ func (c *Connector) choose(a *account) {
 			a.findOnward(&c.now, from.traced[id], func(out *protocol.Escrow) { from.owed.note(id, out) })
 		}
 	}
+	c.inquireAll(&a.venue)
 	c.venues.add(&a.venue)
 }
 

@@ -38,6 +38,9 @@ func (c *Connector) reportLoss(from *account, in *protocol.Escrow, to *venue, ou
 		loss.Cause = fmt.Sprintf("the news from %s and the claim on %s took %v, and had %v",
 			to.ledger.Ledger.ID, loss.Ledger, c.now.Sub(out.SettledAt), window)
 	}
+	if !to.chosen {
+		loss.Cause += fmt.Sprintf("; that is by the word of %s, on which it has no pair", to.ledger.Ledger.ID)
+	}
 	slog.Error("lost money", "payment", loss.Payment, "ledger", loss.Ledger, "amount", loss.Amount, "cause", loss.Cause)
 	c.books.losses++
 	c.archive.lost = c.now
@@ -58,12 +61,23 @@ type losses struct {
 	paused   func() // Reads on in the history.
 	reported flow.Recent[protocol.EscrowID, bool]
 
+	// expired holds the first maxLookups escrows that were looked into, for the ledgers that we had not chosen
+	// by then. Most of those never answer, so each goes through the list at its own pace, and holds up nothing.
+	expired   []*protocol.Escrow
+	inquiries map[*venue]*inquiry
+
 	searched  bool                     // The history has been read as far back as it need be.
 	awaited   map[protocol.Instant]int // Lookups and claims that have no answer, by their escrows' expiries.
 	unchecked protocol.Instant         // The earliest expiry of those that had no room for a lookup, or zero.
 	recalled  lossMark                 // What the disk had at the start.
 	saved     lossMark
 	savedAt   protocol.Instant
+}
+
+// An inquiry is how far one ledger has been asked about an account's expired escrows.
+type inquiry struct {
+	next int
+	busy bool
 }
 
 // A lookback is how far an account's history has been read, from the present.
@@ -133,7 +147,7 @@ func (c *Connector) checkForLoss(a *account, e *protocol.Escrow) {
 		v.findOnward(&c.now, in, func(out *protocol.Escrow) {
 			s.lookups--
 			s.answered(in.Expiry)
-			if out != nil && out.State == protocol.Executed && out.Terms == in.Terms {
+			if paysFor(in, out) {
 				c.reportLoss(a, in, v, out)
 			}
 			if resume := s.paused; resume != nil {
@@ -142,4 +156,48 @@ func (c *Connector) checkForLoss(a *account, e *protocol.Escrow) {
 			}
 		})
 	}
+	if len(s.expired) < maxLookups {
+		s.expired = append(s.expired, in)
+		for _, v := range c.venues.rest {
+			c.inquire(a, v)
+		}
+	}
+}
+
+func paysFor(in, out *protocol.Escrow) bool {
+	return out != nil && out.State == protocol.Executed && out.Terms == in.Terms
+}
+
+// inquireAll asks a ledger about the expired escrows that were looked into without it.
+func (c *Connector) inquireAll(v *venue) {
+	for _, from := range c.venues.all {
+		c.inquire(c.accounts[from.ledger.Ledger.ID], v)
+	}
+}
+
+// inquire asks a ledger about the next of an account's expired escrows, and so on to the last.
+func (c *Connector) inquire(a *account, v *venue) {
+	s := &a.losses
+	if len(s.expired) == 0 || v == &a.venue || v.left() || c.stopping {
+		return
+	}
+	if s.inquiries == nil {
+		s.inquiries = map[*venue]*inquiry{}
+	}
+	if s.inquiries[v] == nil {
+		s.inquiries[v] = new(inquiry)
+	}
+	q := s.inquiries[v]
+	if q.busy || q.next == len(s.expired) {
+		return
+	}
+	in := s.expired[q.next]
+	q.busy = true
+	v.findOnward(&c.now, in, func(out *protocol.Escrow) {
+		q.next, q.busy = q.next+1, false
+		if paysFor(in, out) {
+			c.reportLoss(a, in, v, out)
+		}
+		c.inquire(a, v)
+	})
 }

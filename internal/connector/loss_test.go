@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -204,4 +205,36 @@ func TestAClaimThatIsDroppedIsReportedAsALoss(t *testing.T) {
 	p.show("A", in)
 	p.answerReads()
 	p.wantLosses(2)
+}
+
+// It starts with an empty disk, and with a file that has no pair on the ledger where it paid out.
+func TestALossOnALedgerThatItHasForgottenIsReported(t *testing.T) {
+	p := newPast(t)
+	p.add(3, protocol.Refunded)
+	unlisted, _, _ := forwardedUnlisted(t, "A", "D")
+	p.config, p.disk = unlisted.config, vfs.NewMem()
+	p.restart()
+	p.hearFromB()
+	p.wantLosses(3)
+}
+
+// hearFromB has B answer the greeting of a connector that had not chosen it.
+func (p *past) hearFromB() {
+	p.step("B/0", &protocol.Leading{Term: 1})
+	p.show("B")
+	p.answerReads()
+}
+
+// The same, but that ledger says nothing until the connector has saved its marks and restarted.
+func TestALossOnAForgottenLedgerThatWasSilentIsReported(t *testing.T) {
+	bugs.Open(t, 623, bugs.Always)
+	p := newPast(t)
+	p.add(3, protocol.Refunded)
+	unlisted, _, _ := forwardedUnlisted(t, "A", "D")
+	p.config, p.disk = unlisted.config, vfs.NewMem()
+	p.restart()
+	p.catchUp()
+	p.restart()
+	p.hearFromB()
+	p.wantLosses(3)
 }
