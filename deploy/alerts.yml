@@ -53,6 +53,10 @@ groups:
         expr: relay_notary_halted == 1 or relay_notary_forked_members > 0
         labels: {severity: page}
         annotations: {summary: "The log of committee {{ $labels.committee }} has forked, or a member lies about it. Payments may stay undecided. Keep every disk, and see 'If the log forks' in docs/notary.md."}
+      - alert: RelayNotaryStoreDamaged
+        expr: relay_notary_store_damaged == 1
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.job }} cannot read some old verdicts, and goes on without them. See 'Mend a damaged store' in docs/guides/notary.md."}
       - alert: RelayCommitteeLostKey
         expr: relay_notary_lost_key == 1
         for: 10m

@@ -64,3 +64,42 @@ func TestAnOperatorGetsALedgerOutOfDoubtByTheGuide(test *testing.T) {
 	t.follow("ledger", "Replace a majority of the machines")
 	wantDeposits(1)
 }
+
+// The steps that a notary names when its store is damaged, as the notary's guide has them.
+func TestOperatorsGetACommitteeGoingAgainByTheGuide(test *testing.T) {
+	slow.Test(test)
+	t := reader{newTerminal(test), map[string]int{}}
+	t.follow("notary", "Start")
+	t.follow("ledger", "Start")
+	t.follow("ledger", "Start", "L=japan ASSET=JPY SCALE=0 PORT=7200")
+	t.follow("connector", "Start")
+	pay := func() {
+		t.run("RELAY_TOKEN=$(cat kenya.wallet/token) relay pay kenya:ada japan:ada 1,500 --mode atomic --wallet http://127.0.0.1:" + t.port("7142"))
+	}
+	pay()
+	allReady := "relay admin wait accra/node.toml delhi/node.toml lima/node.toml oslo/node.toml"
+	t.run(allReady)
+	t.await("ls */data/seat-*", "accra", "delhi", "lima", "oslo")
+	t.follow("notary", "Mend a damaged store")
+	pay()
+	height := t.status("oslo").Notary.Seats[0].Height
+
+	notaries := []string{"accra", "delhi", "lima"}
+	for _, name := range notaries {
+		t.run("relay admin stop " + name + "/node.toml")
+	}
+	for _, name := range notaries {
+		t.run("cd " + name + "/data && mv store store.corrupt.$(date +%s)999999")
+		t.start("relay notary "+name+"/node.toml 2>>"+name+"/log", "")
+	}
+	for _, name := range notaries {
+		t.await("relay admin status "+name+"/node.toml", `"ready": false`, `"unfilled": true`, "Put corrupt stores back")
+		t.await("cat "+name+"/log", "too many members have lost the committee's log")
+	}
+	t.follow("notary", "Put corrupt stores back")
+	t.run(allReady)
+	if seat := t.status("delhi").Notary.Seats[0]; seat.Height <= height {
+		t.Errorf("the log was at height %d, and a seat is now %+v", height, seat)
+	}
+	pay()
+}

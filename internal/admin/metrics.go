@@ -94,6 +94,7 @@ func (m *sheet) ledger(s *ledger.Status) {
 
 func (m *sheet) notary(s *notary.Status) {
 	m.flag("notary_willing", "Whether it would take another seat.", s.Willing)
+	m.flag("notary_store_damaged", "Whether it has met an old page that it cannot read.", s.Damaged)
 	m.flag("disk_full", diskFull, s.DiskFull)
 	for _, seat := range s.Seats {
 		id := seat.Committee.String()

@@ -132,7 +132,7 @@ func (n *Notary) signFounding(p *pledge, c protocol.Committee, names []string) {
 			n.out.Send(name, &Founding{Committee: c, Founders: []protocol.Vote{own}})
 		}
 	}
-	n.sit(c, p.grants, p.votes.list())
+	n.sit(protocol.Charter{Committee: c, Grants: p.grants, Founders: p.votes.list()})
 }
 
 func (n *Notary) founding(from string, m *Founding) {
@@ -140,26 +140,42 @@ func (n *Notary) founding(from string, m *Founding) {
 	switch s := n.seat(id); {
 	case !n.network.Is(from, config.Notary) || c.Place(n.network.Member(from).Identity()) < 0 || !n.allow(from, foundingCost):
 	case s != nil && len(m.Founders) < len(c.Members):
-		n.out.Send(from, &Founding{c, s.charter.Grants, s.charter.Founders})
+		s.introduce(from)
 	case s != nil:
 	case len(m.Founders) == len(c.Members):
-		n.regain(c, m.Grants, m.Founders)
+		n.regain(protocol.Charter{Committee: c, Grants: m.Grants, Founders: m.Founders})
 	case n.names(&c) != nil && c.Signed(id.Founding(), m.Founders, 1):
 		p := n.pledge(from, c)
 		if p == nil {
 			return
 		}
 		p.votes[m.Founders[0].Member] = &m.Founders[0].Signature
-		n.sit(c, p.grants, p.votes.list())
+		n.sit(protocol.Charter{Committee: c, Grants: p.grants, Founders: p.votes.list()})
 	}
+}
+
+// introduce gives a member what it needs to take its seat. Any charter goes first, since that says that the committee is not new.
+func (s *seat) introduce(member string) {
+	if s.charter.Until != 0 {
+		s.out.Send(member, s.charters(member))
+	}
+	s.out.Send(member, &Founding{*s.committee, s.charter.Grants, s.charter.Founders})
 }
 
 // regain takes a seat on a committee that is already founded. This notary's own signature shows that it once
 // agreed to, so it does not matter that a member may since have left the directory.
-func (n *Notary) regain(c protocol.Committee, grants []protocol.Grant, founders []protocol.Vote) {
-	if _, ok := keyOn(&c, n.config); ok && c.Signed(c.ID().Founding(), founders, len(c.Members)) {
-		n.sit(c, n.recoverGrants(&c, grants), founders)
+func (n *Notary) regain(charter protocol.Charter) {
+	c := &charter.Committee
+	if _, ok := keyOn(c, n.config); !ok || !c.Signed(c.ID().Founding(), charter.Founders, len(c.Members)) {
+		return
 	}
+	if charter.Until == 0 {
+		charter.Renewers = nil
+	} else if !renewed(&charter) {
+		return
+	}
+	charter.Grants = n.recoverGrants(c, charter.Grants)
+	n.sit(charter)
 }
 
 // recoverGrants returns grants for a committee that is already founded: the directory's, or else genuine ones that a member has shown.
@@ -183,11 +199,15 @@ func (n *Notary) askAbout(member string, id protocol.CommitteeID) {
 // sit takes a seat, if every member has signed. This notary is one, and keeps its word
 // even beyond its limit: the others may lock money under the committee without it, and
 // a faulty one could then strand that money by falling silent.
-func (n *Notary) sit(c protocol.Committee, grants []protocol.Grant, founders []protocol.Vote) {
-	if len(founders) < len(c.Members) || grants == nil {
+func (n *Notary) sit(charter protocol.Charter) {
+	if len(charter.Founders) < len(charter.Committee.Members) || charter.Grants == nil {
 		return
 	}
-	s := openSeat(n, protocol.Charter{Committee: c, Grants: grants, Founders: founders})
+	if charter.Until != 0 {
+		n.markUnfilled(charter.Committee.ID()) // Before its log runs.
+	}
+	s := openSeat(n, charter)
+	s.taken = true
 	s.saveCharter()
 	n.seats = append(n.seats, s)
 	n.pledges = slices.DeleteFunc(n.pledges, func(p *pledge) bool { return p.id == s.id })

@@ -13,6 +13,7 @@
 //	limits              how fast each sender may make work
 //	rollcall            finding the seats that its disk has forgotten
 //	rejoin, checkpoint  coming back
+//	unfilled            never beginning a log again
 //	fork                keeping to one branch, should the log ever fork
 //	stranded            answering for the past without the log
 //	behind              asking wallets to hold back
@@ -60,6 +61,8 @@ type Notary struct {
 	openLog  OpenLog
 	nonce    protocol.Hash
 	out      node.Outbox
+	// keepCharter, if set, puts a charter where it outlasts the store. It is called from jobs.
+	keepCharter func(*protocol.Charter) error
 
 	// now is the wall clock, and is only for deadlines and charters. Every wait
 	// is measured on clock, which follows it but never goes back.

@@ -57,6 +57,7 @@ func (s *seat) catchUp(chores bool) {
 	s.awaited = cmp.Or(s.awaited, s.count.Marker)
 	if s.desk.Gather(s.clock, s.awaited, chores) {
 		s.serving = true
+		s.filled()
 		s.wakeAt(s.clock) // For the observations that have waited.
 		slog.Info("caught up", "committee", s.id, "height", s.count.Height)
 	}

@@ -59,9 +59,9 @@ func (n *Notary) hearCharters(from string, m *protocol.Charters) {
 		}
 		id := charter.Committee.ID()
 		if n.seat(id) == nil {
-			n.regain(charter.Committee, charter.Grants, charter.Founders)
+			n.regain(charter)
 		}
-		if n.seat(id) == nil || slices.Contains(shared, id) {
+		if s := n.seat(id); s == nil || slices.Contains(shared, id) || !s.learnCharter(&charter) {
 			break
 		}
 		shared = append(shared, id)
@@ -78,14 +78,23 @@ func (n *Notary) unanswered() error {
 	return fmt.Errorf("it may have forgotten a seat, and has not heard from %s", strings.Join(silent, ", "))
 }
 
-// abandoned reports whether a committee has no charter and can have no quorum: more than f of its members have left
-// the directory, or say that they do not sit on it. The charter alone does not show that, since this disk may be old.
+// abandoned reports whether a committee can have no quorum: more than f of its members have left the directory, or say that they
+// do not sit on it. One that says so may only have lost its disk, so unless its key is revoked it counts only once the charter
+// has ended. The charter alone shows nothing, since this disk may be old.
 func (s *seat) abandoned() bool {
 	gone := 0
-	for _, name := range s.names {
-		if shared, answered := s.roll.shared[name]; name == "" || answered && !slices.Contains(shared, s.id) {
+	for place, name := range s.names {
+		shared, answered := s.roll.shared[name]
+		absent := answered && !slices.Contains(shared, s.id)
+		if name == "" || absent && (s.charter.Until <= s.now || s.revoked(place)) {
 			gone++
 		}
 	}
-	return s.charter.Until <= s.now && gone > s.committee.F()
+	return gone > s.committee.F()
+}
+
+func (s *seat) revoked(place int) bool {
+	m := s.committee.Members[place]
+	member := s.network.Identified(m.Identity)
+	return member != nil && member.Firm.Revoked(m.Key.Key())
 }

@@ -6,7 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
+	"slices"
+	"strings"
 	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/files"
@@ -21,6 +26,9 @@ import (
 // aloneMark is a file beside the store, from when the notary first sits as a committee of one.
 const aloneMark = "sits-alone"
 
+// seatFile begins the name of a file beside the store that holds a charter of some other committee.
+const seatFile = "seat-"
+
 // Run is a notary, until ctx ends or its disk fails.
 func Run(ctx context.Context, c *config.Node, w node.World) error {
 	dir := w.Disk.PathJoin(c.Resolve(c.Data), "store")
@@ -31,7 +39,7 @@ func Run(ctx context.Context, c *config.Node, w node.World) error {
 	if _, missing := w.Disk.Stat(alonePath(c, w)); !errors.Is(missing, fs.ErrNotExist) {
 		return fmt.Errorf(`%w: nobody else has the verdicts of a committee of one: see "When things go wrong" in the notary's guide`, err)
 	}
-	// The other members have all that matters, so a corrupt disk is no worse than an empty one.
+	// The other members have all that matters, so a corrupt disk is no worse than an empty one. If they have not, it waits (unfilled.go).
 	if err := files.SetAside(w.Disk, dir, err); err != nil {
 		return err
 	}
@@ -60,11 +68,43 @@ func run(parent context.Context, c *config.Node, w node.World, dir string) error
 
 	core := New(c, disk, logs.open, nonce)
 	core.readSpace(space.Read(w.Disk, dir)) // Before it can be asked for a seat.
+	if err := recallSeats(core, w.Disk, c.Resolve(c.Data)); err != nil {
+		stop(fmt.Errorf("reading the seats beside the store: %w", err))
+	}
 	defer space.Watch(ctx, logs.shell, w.Disk, dir)()
 	stop(logs.shell.Run(ctx, core))
 	logs.running.Wait()
 	if cause := context.Cause(ctx); !errors.Is(cause, context.Cause(parent)) {
 		return cause // Even if it has since been asked to stop.
+	}
+	return nil
+}
+
+// recallSeats gives the core the charters that are kept in a folder, and has it keep any others there.
+func recallSeats(core *Notary, disk vfs.FS, folder string) error {
+	path := func(c *protocol.Charter) string { return disk.PathJoin(folder, seatFile+c.Committee.ID().String()) }
+	core.keepCharter = func(c *protocol.Charter) error {
+		if err := files.Replace(disk, path(c), wire.Encode(c)); err != nil {
+			return fmt.Errorf("the disk failed to keep a charter: %w", err)
+		}
+		return nil
+	}
+	names, err := disk.List(folder)
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		if !strings.HasPrefix(name, seatFile) || strings.Contains(name, ".") { // A crash may leave half of a new one.
+			continue
+		}
+		data, err := files.Read(disk, disk.PathJoin(folder, name))
+		var charter protocol.Charter
+		if err != nil || wire.Decode(data, &charter) != nil || !charter.Genuine() {
+			slog.Warn("a seat's file is damaged, and will be written again from the store or from another member", "file", name, "error", err)
+			continue
+		}
+		core.recallSeat(charter)
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"example.com/relay/internal/notary/observe"
 	"example.com/relay/internal/notary/publish"
 	"example.com/relay/internal/notary/statesync"
+	"example.com/relay/internal/notary/store"
 	"example.com/relay/internal/notary/tally"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -41,6 +42,7 @@ type seat struct {
 
 	executed, aborted uint64 // Verdicts counted in this life.
 
+	filling
 	rejoining
 	stranding
 	voting
@@ -73,6 +75,7 @@ func openSeat(n *Notary, charter protocol.Charter) *seat {
 	s.desk = deliver.New(member, s.archive, &n.ledgers, &n.limits.loads, &n.out)
 	s.fast = fastpath.New[*observe.Batch](s.committee, s.me, s.key, &s.verified)
 	s.muster, s.lastBlock = muster.New(s.committee), n.clock
+	s.unfilled = n.disk.Get(store.Unfilled.Key(id)) != nil
 	s.loadCheckpoint()
 	s.observer = observe.New(observe.Member{
 		Committee: id, Place: s.me, Name: n.name, Reach: reach,
@@ -109,7 +112,7 @@ func (s *seat) step(from string, input any) {
 	switch m := input.(type) {
 	case *Stranger:
 		if s.allow(from, foundingCost) {
-			s.out.Send(from, &Founding{*s.committee, s.charter.Grants, s.charter.Founders})
+			s.introduce(from)
 		}
 	case *Renewal:
 		if s.allow(from, foundingCost) {
@@ -180,6 +183,7 @@ func (s *seat) ready(chores bool) {
 	} else if !s.fork.halted {
 		s.askToJoin(chores)
 	}
+	s.remember()
 	s.desk.Ready(s.clock)
 	if chores {
 		s.show()

@@ -13,6 +13,7 @@ type Status struct {
 	Willing  bool         `json:"willing"` // It would take another seat, and has refused none that is needed.
 	Draining bool         `json:"draining"`
 	DiskFull bool         `json:"disk_full,omitempty"` // Its disk is short of space.
+	Damaged  bool         `json:"damaged,omitempty"`   // It has met an old page that it cannot read.
 	Seats    []SeatStatus `json:"seats"`
 }
 
@@ -23,6 +24,7 @@ type SeatStatus struct {
 	F         int                  `json:"f"`
 	Charter   time.Time            `json:"charter_until,omitzero"`
 	CaughtUp  bool                 `json:"caught_up"`
+	Unfilled  bool                 `json:"unfilled,omitempty"` // The committee has a log, which this member has yet to copy.
 	Halted    bool                 `json:"halted,omitempty"`   // Its log contradicts its disk, so it decides nothing.
 	Forked    []string             `json:"forked,omitempty"`   // The members that have spoken from another branch of the log.
 	LostKey   bool                 `json:"lost_key,omitempty"` // A member's key is revoked, and no successor runs yet.
@@ -34,10 +36,10 @@ type SeatStatus struct {
 
 // Status takes time in proportion to the seats.
 func (n *Notary) Status() Status {
-	status := Status{Willing: n.willing(), Draining: n.draining, DiskFull: n.short(), Seats: []SeatStatus{}}
+	status := Status{Willing: n.willing(), Draining: n.draining, DiskFull: n.short(), Damaged: n.disk.Damaged(), Seats: []SeatStatus{}}
 	for _, s := range n.seats {
 		seat := SeatStatus{
-			Committee: s.id, Members: slices.Clone(s.names), F: s.committee.F(), CaughtUp: s.observing(),
+			Committee: s.id, Members: slices.Clone(s.names), F: s.committee.F(), CaughtUp: s.observing(), Unfilled: s.unfilled,
 			Halted: s.fork.halted, Forked: s.dissenters(), LostKey: s.awaitsSuccessor(),
 			Height: s.count.Height, Payments: s.observer.Len(), Executed: s.executed, Aborted: s.aborted,
 		}
@@ -58,9 +60,14 @@ func (n *Notary) Unready() error {
 		if s.fork.halted {
 			return fmt.Errorf("the log of committee %.8s has forked from its disk", s.id)
 		}
-		if !s.serving && !s.abandoned() {
-			return fmt.Errorf("it has not caught up with committee %.8s", s.id)
+		if s.serving || s.abandoned() {
+			continue
 		}
+		if s.unfilled {
+			return fmt.Errorf(`it has not caught up with committee %.8s, and needs %d members that still have its log: if fewer do, wipe nothing, and see "Put corrupt stores back" in the notary's guide`,
+				s.id, s.committee.F()+1)
+		}
+		return fmt.Errorf("it has not caught up with committee %.8s", s.id)
 	}
 	return n.unanswered()
 }

@@ -73,7 +73,8 @@ func (s *seat) answerMuster(from string, m *muster.Call) {
 	if !s.limits.loads.Allow(s.clock, from, 1) {
 		return
 	}
-	held := m.Page <= s.lastPage() && s.archive.Digest(m.Page) == m.Digest
+	named := m.Page == 0 || m.Digest != protocol.Hash{} // Two damaged pages are not the same page.
+	held := named && m.Page <= s.lastPage() && s.archive.Digest(m.Page) == m.Digest
 	if !held || s.keeps(m.Page) {
 		s.out.Send(from, &muster.Reply{Call: *m, Life: s.nonce, Held: held})
 	}

@@ -41,6 +41,10 @@ func (m *Store) Get(key []byte) []byte {
 	return m.rows[string(key)]
 }
 
+func (m *Store) Try(key []byte) []byte { return m.Get(key) }
+
+func (m *Store) Damaged() bool { return false }
+
 func (m *Store) Scan(prefix []byte, visit func([]byte)) {
 	var keys []string
 	m.mu.Lock()

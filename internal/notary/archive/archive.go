@@ -75,9 +75,17 @@ func (a Archive) Holds(id protocol.PaymentID, deadline protocol.Instant, pages u
 
 // Contradicts reports whether the archive has another page under the same number.
 func (a Archive) Contradicts(p *Page) bool {
-	row := a.Row(p.Number)
+	row := a.needed(p.Number)
 	return row != nil && !bytes.Equal(row, wire.Encode(p))
 }
+
+// Has reports whether the page of some number has a digest. Page 0 has the zero digest.
+func (a Archive) Has(number uint64, digest protocol.Hash) bool {
+	return digestOf(load[Page](a.needed(number))) == digest
+}
+
+// needed reads a page on which the member's own branch depends. The store fails if it is damaged.
+func (a Archive) needed(number uint64) []byte { return a.disk.Get(store.Pages.Key(a.id, number)) }
 
 // File adds a page that the archive does not contradict. It does not sync.
 func (a Archive) File(p *Page) {
@@ -89,15 +97,18 @@ func (a Archive) File(p *Page) {
 	a.disk.Write(changes...)
 }
 
-// Row returns a page as it is stored, or nil.
-func (a Archive) Row(number uint64) []byte { return a.disk.Get(store.Pages.Key(a.id, number)) }
+// Row returns a page as it is stored, or nil. A damaged page is missing, here and for Load and Digest. Others
+// choose which old pages are read, and the same question may go to every member, so it must not cost the store.
+func (a Archive) Row(number uint64) []byte { return a.disk.Try(store.Pages.Key(a.id, number)) }
 
 // Load returns nil if there is no such page.
 func (a Archive) Load(number uint64) *Page { return load[Page](a.Row(number)) }
 
 // Digest returns that of a page, or zero if there is no such page.
-func (a Archive) Digest(number uint64) protocol.Hash {
-	if p := a.Load(number); p != nil {
+func (a Archive) Digest(number uint64) protocol.Hash { return digestOf(a.Load(number)) }
+
+func digestOf(p *Page) protocol.Hash {
+	if p != nil {
 		return p.Digest()
 	}
 	return protocol.Hash{}
@@ -105,7 +116,7 @@ func (a Archive) Digest(number uint64) protocol.Hash {
 
 // Seal returns the one that this member has put together for a page, or nil. Members gather different ones.
 func (a Archive) Seal(number uint64) *protocol.Seal {
-	return load[protocol.Seal](a.disk.Get(store.Seals.Key(a.id, number)))
+	return load[protocol.Seal](a.disk.Try(store.Seals.Key(a.id, number)))
 }
 
 // SaveSeal keeps a page's seal.

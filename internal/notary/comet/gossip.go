@@ -37,13 +37,16 @@ const (
 type peer struct {
 	heard  bool
 	height uint64
-	level  bool    // Since this member started, it has been as far as that one said it was.
-	early  []input // What it sent for a round or height that the engine has not reached.
-	held   int     // The size of that.
-	block  assembly
-	asked  time.Time     // For blocks. Zero once it has answered.
-	after  uint64        // The height after which it was asked for them.
-	took   time.Duration // To answer, the last time.
+	level  bool // Since this member started, it has been as far as that one said it was.
+	// unfilled is its word that it has yet to copy the log. A witness has been level while it did not say so.
+	unfilled, witness bool
+
+	early []input // What it sent for a round or height that the engine has not reached.
+	held  int     // The size of that.
+	block assembly
+	asked time.Time     // For blocks. Zero once it has answered.
+	after uint64        // The height after which it was asked for them.
+	took  time.Duration // To answer, the last time.
 }
 
 // An input is a message for the engine, which its sender has paid for.
@@ -66,6 +69,15 @@ func (l *Log) send(to int, k kind, height uint64, items ...[]byte) {
 	}
 }
 
+// report sends one of the packets that an unfilled member begins, and says in it whether this is one.
+func (l *Log) report(to int, k kind, height uint64) {
+	if l.unfilled {
+		l.send(to, k, height, []byte{1})
+	} else {
+		l.send(to, k, height)
+	}
+}
+
 // broadcast sends messages for the engine to all the other members.
 func (l *Log) broadcast(height uint64, items [][]byte) {
 	for some := range slices.Chunk(items, maxItems) {
@@ -78,10 +90,17 @@ func (l *Log) receive(now time.Time, from int, data []byte) {
 	if from == l.me || wire.Decode(data, &p) != nil {
 		return
 	}
-	l.peers[from].heard, l.peers[from].height = true, p.height
+	sender := &l.peers[from]
+	sender.height = p.height
+	switch p.kind {
+	case statusPacket, helloPacket, fetchPacket:
+		sender.heard, sender.unfilled = true, len(p.items) > 0
+	case consensusPacket, lackPacket: // Its engine runs.
+		sender.heard, sender.unfilled = true, false
+	}
 	switch p.kind {
 	case helloPacket:
-		l.send(from, statusPacket, l.chain.height())
+		l.report(from, statusPacket, l.chain.height())
 	case consensusPacket:
 		if len(p.items) == 0 {
 			l.feed(from, input{height: int64(p.height + 1)})
@@ -188,10 +207,10 @@ func (l *Log) follow(now time.Time) {
 func (l *Log) chase(now time.Time) (busy bool) {
 	if l.engine == nil && now.Sub(l.announced) >= lagAfter {
 		l.announced = now
-		l.send(everyone, helloPacket, l.chain.height())
+		l.report(everyone, helloPacket, l.chain.height())
 	} else if now.Sub(l.announced) >= heartbeat {
 		l.announced = now
-		l.send(everyone, statusPacket, l.chain.height())
+		l.report(everyone, statusPacket, l.chain.height())
 	}
 	if l.engine == nil {
 		l.catchUp(now)
@@ -239,7 +258,7 @@ func (l *Log) catchUp(now time.Time) (behind bool) {
 
 func (l *Log) fetch(now time.Time, from int) {
 	l.peers[from].asked, l.peers[from].after = now, l.have()
-	l.send(from, fetchPacket, l.have())
+	l.report(from, fetchPacket, l.have())
 }
 
 // fetchWait is how long an answer to a fetch is given. Late answers slow the asking,

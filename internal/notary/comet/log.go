@@ -8,6 +8,7 @@ package comet
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -57,6 +58,9 @@ type Log struct {
 
 	// The rest belongs to Run.
 	engine    *engine // Nil while catching up.
+	started   bool    // An engine has run.
+	unfilled  bool    // None has, and the store says that this member has yet to copy a log that exists.
+	warned    bool    // Of too many such members.
 	peers     []peer
 	delivered uint64
 	position  position  // Where the engine was when last looked at,
@@ -138,6 +142,7 @@ func (l *Log) Run(ctx context.Context) {
 
 		now := time.Now()
 		l.delivered = max(l.delivered, applied)
+		l.unfilled = !l.started && l.Store.Get(store.Unfilled.Key(l.id)) != nil
 		l.follow(now)
 		l.read(now)
 		l.deliver()
@@ -183,20 +188,39 @@ func (l *Log) deliver() {
 
 // startEngine lets the member vote, once it is level with enough others to make
 // a quorum. Its disk may be old or empty, and one lagging peer proves nothing.
+//
+// More than f of that quorum must not be unfilled. At most f members missed any one block, so
+// one of those has the last, however many disks are lost. Unfilled members would otherwise be
+// level with each other at height 0, or with one that lags, and decide the same heights again.
 func (l *Log) startEngine() {
 	if l.engine != nil || l.chain.height() < l.delivered {
 		return
 	}
-	level := 1
+	var level, witnesses, unfilled int
+	l.peers[l.me] = peer{heard: true, unfilled: l.unfilled}
 	for i := range l.peers {
 		p := &l.peers[i]
-		if p.level = p.level || p.heard && p.height <= l.chain.height(); p.level {
+		reached := p.heard && p.height <= l.chain.height()
+		p.level, p.witness = p.level || reached, p.witness || reached && !p.unfilled
+		if p.level {
 			level++
 		}
+		if p.witness {
+			witnesses++
+		}
+		if p.unfilled {
+			unfilled++
+		}
 	}
-	if level < l.Committee.Quorum() {
+	if unfilled >= l.Committee.Quorum() && !l.warned {
+		l.warned = true
+		slog.Error(`too many members have lost the committee's log, so it decides nothing: wipe nothing, and see "Put corrupt stores back" in the notary's guide`,
+			"committee", l.id, "lost", unfilled)
+	}
+	if level < l.Committee.Quorum() || witnesses <= l.Committee.F() {
 		return
 	}
+	l.started, l.unfilled = true, false
 	var err error
 	if l.engine, err = startEngine(l); err != nil {
 		l.Failed(err)

@@ -21,6 +21,7 @@ const (
 	maxFraming = 1 << 10
 )
 
+// A status, a hello or a fetch has an item only if its sender is unfilled.
 type kind uint8
 
 const (

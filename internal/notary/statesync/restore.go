@@ -87,7 +87,7 @@ func (s *Sync) Piece(now protocol.Instant, at Position, from int, m *Piece) (new
 		s.nextSource(now, at)
 	case r.reach != nil && r.next <= at.Pages:
 		s.Stop()
-		news.Forked = r.reach.Pages < at.Pages || s.archive.Digest(r.next) != r.digest
+		news.Forked = r.reach.Pages < at.Pages || !s.archive.Has(r.next, r.digest)
 		if !news.Forked {
 			news.Restored = r.data
 		}

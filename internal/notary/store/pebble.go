@@ -29,6 +29,9 @@ type Pebble struct {
 	open   sync.RWMutex // Held to read by whoever is using db.
 	err    atomic.Pointer[error]
 	failed func(error)
+
+	damaged atomic.Bool
+	unread  sync.Map // The keys that Try could not read. Pebble searches for the flipped bit at every attempt, which is slow.
 }
 
 // Open opens or creates a store. It will call failed at its first failure.
@@ -40,7 +43,7 @@ func Open(disk vfs.FS, dir string, failed func(error)) (*Pebble, error) {
 		MemTableSize: 8 << 20,
 		EventListener: &pebble.EventListener{
 			BackgroundError: p.fail,
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { p.fail(info.Details) },
+			DataCorruption:  func(pebble.DataCorruptionInfo) {}, // The read or compaction that found it also fails.
 		},
 	}
 	for i := range options.Levels {
@@ -70,17 +73,42 @@ func Open(disk vfs.FS, dir string, failed func(error)) (*Pebble, error) {
 }
 
 func (p *Pebble) Get(key []byte) (value []byte) {
-	p.use(func() error {
-		found, closer, err := p.db.Get(key)
-		if errors.Is(err, pebble.ErrNotFound) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		value = bytes.Clone(found)
-		return closer.Close()
+	p.use(func() (err error) {
+		value, err = p.get(key)
+		return err
 	})
 	return value
+}
+
+func (p *Pebble) Try(key []byte) (value []byte) {
+	if _, known := p.unread.Load(string(key)); known {
+		return nil
+	}
+	p.use(func() (err error) {
+		value, err = p.get(key)
+		if !pebble.IsCorruptionError(err) {
+			return err
+		}
+		p.unread.Store(string(key), true)
+		if !p.damaged.Swap(true) {
+			slog.Error(`an old page is damaged, and this notary goes on without it: see "Mend a damaged store" in the notary's guide`, "cause", err)
+		}
+		return nil
+	})
+	return value
+}
+
+func (p *Pebble) Damaged() bool { return p.damaged.Load() }
+
+func (p *Pebble) get(key []byte) ([]byte, error) {
+	found, closer, err := p.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	value := bytes.Clone(found)
+	return value, closer.Close()
 }
 
 func (p *Pebble) Scan(prefix []byte, visit func([]byte)) {

@@ -13,6 +13,9 @@ import (
 // Err and Sync report the failure. Check one of them before acting on what was read.
 type Store interface {
 	Get(key []byte) []byte // Nil if there is none.
+	// Try is Get for a row that can be done without. One that is damaged is nil too, and no failure.
+	Try(key []byte) []byte
+	Damaged() bool // Try has met such a row.
 	Scan(prefix []byte, visit func(value []byte))
 	Write(changes ...Change) // All or none.
 	Sync() error
@@ -38,6 +41,7 @@ const (
 	Ends         Table = 'n' // The heights of the first and last of those.
 	Journal      Table = 'j' // The engine's round, lock and votes as of its last vote.
 	LastSigned   Table = 'l' // What it last signed.
+	Unfilled     Table = 'u' // Present from when it takes a seat on a chartered committee until it has caught up.
 )
 
 // Key names a committee's row. Rows sort by their numbers.
