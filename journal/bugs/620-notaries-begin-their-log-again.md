@@ -30,4 +30,4 @@ If every member loses its whole data folder, nobody knows better. A liar can giv
 
 **The tests.** The first has real engines, sockets and stores. It loses all four stores, or three whole disks beside a member that is sound or lags, starts everyone twice, and then puts two stores back. Each case fails without the rule.
 The second flips a bit in each of three real stores, and fails if pages are read as before. The third guards against a rule that is too strict. The last follows the guide on real processes, with stores that it moves aside itself.
-RERUNS
+The case that first showed it was rerun five times, with two and with three bad bits, and with the fourth member wiped or behind. The payment was paid each time, and no store was set aside.

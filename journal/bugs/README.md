@@ -346,5 +346,9 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [610](610-upgrade-renames-offers-webhook.md) | E | After an upgrade, an open offer's webhook comes again under a new ID | a tester of the clients | fixed | `TestOffersKeepTheirIDsAcrossAnUpgradeAndALostDisk` |
 | [611](611-pin-again.md) | E | Running `relay directory pin` again drops firms that have left, so their old receipts no longer verify | a tester of the clients | fixed | `TestPinningAgainKeepsWhatOldReceiptsNeed` |
 | [612](612-double-click-on-consent.md) | E | A double click on the consent page loses the redirect | a tester of the clients | fixed | `TestADoubleClickOnTheConsentPageStillRedirects` |
+| [620](620-notaries-begin-their-log-again.md) | A | Bad bits in old pages make a committee discard its stores in turn, begin its log again, and contradict a verdict | a tester of the core | fixed | `TestMembersThatHaveLostTheLogDoNotBeginItAgain` |
+| [621](621-unready-after-two-keys.md) | E | After two members' keys are replaced, a notary that restarts is unready for two hours | a tester of the core | fixed | `TestAMemberDoesNotWaitForACommitteeThatHasLostTwoKeys` |
+| [622](622-loss-on-a-forgotten-ledger.md) | E | A connector that starts without its disk and without a pair never logs that pair's losses | a tester of the core | fixed | `TestALossOnALedgerThatItHasForgottenIsReported` |
+| [623](623-loss-on-a-silent-forgotten-ledger.md) | E | A connector never logs a loss on a ledger that it has forgotten, if that ledger is silent until its next restart | a developer of the connector | **open** | `TestALossOnAForgottenLedgerThatWasSilentIsReported` |
 
 <!-- lab/bugs/list ends here. -->
