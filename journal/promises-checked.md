@@ -252,3 +252,45 @@ These ran on a49a756, one at a time on four cores, with disks in memory. Only bu
 | `run.py --distance 30 --cheat` | 14003 | 6,698 | Passed |
 | `ordeal.py --rate 0 --seconds 120 --only aim` | 14004 | 1,717 | Passed |
 | `operate.py --rate 40 --seconds 60 --lanes 2` | 14005 | 2,273 | Passed |
+
+## Every promise, at 7ff0a5e
+
+A tester who had written none of the code checked all 73, with lab/check and with checkers of their own for what it does not judge. Those are not in the tree, and were not tried against planted lies.
+**No run split an atomic payment, failed to conserve money or lost a confirmed commit.** The runs had three cores, often shared, and disks in memory.
+
+| Promises | Result |
+|---|---|
+| P11 | Broken, by bug 420 |
+| P12, P17, P38, P39 | Broken, by bugs 312, 438, 457 and 520 |
+| P33, P55 | Broken, by bug 630, which was new |
+| P52 | Broken, by bug 209 |
+| P9, P14, P25, P30, P31, P34, P35, P51, P54, P57, P64 | Held in the runs, but the test of a bug that was then open failed |
+| The other 54 | Held, some of them checked only in part |
+
+Not tried were notaries that collude inside their log, that a fork raises the alarm, a 503 from `/healthz`, retention, and hundreds of hostile members.
+
+| Command | Seed | Paid | Result |
+|---|---|---|---|
+| `run.py --seconds 60 --rate 80 --distance 30 --cheat` | 5001 | 3,609 | Passed |
+| `operate.py --rate 40 --seconds 60 --lanes 2 --blackout` | 5002 | 2,369 | Passed |
+| `known.py --rate 30 --seconds 60 --only churn twin cursor rot full leap empty old` | 5003 | 2,447 | Passed |
+| `ordeal.py --rate 0 --seconds 120 --only aim` | 5004 | 1,722 | Passed |
+| `ordeal.py --rate 15 --seconds 60 --only in_turn ghost expel` | 5005 | 2,308 | Every rule held. The script then crashed while deleting a folder with a mounted disk (as with seed 12004). |
+| `ordeal.py --rate 15 --seconds 60 --only hung sluggish failing full damaged relapse dark` | 5006 | 2,379 | Passed |
+| `ordeal.py --rate 15 --seconds 60 --only ahead behind unset misset old:wallet empty:wallet` | 5007 | 2,423 | Passed |
+| `ordeal.py --rate 200 --seconds 40 --blackout --only squeeze cut partial kill dark` | 5008 | 5,093 | **Failed** `busy_only_for_the_busy`, 93 orders. Bug 209; only the first was read. |
+| `ordeal.py --rate 15 --seconds 60 --only closure damaged relapse empty old kill` | 5009 | 2,518 | Passed |
+| `run.py --seconds 50 --rate 60 --flood 10000` | 5010 | 2,892 | Passed |
+| `known.py --rate 30 --seconds 70 --blackout --lanes 2` | 5011 | 1,836 | Passed |
+| `ordeal.py --rate 15 --seconds 60 --only cut mute partial old empty kill pause term rekey stolen replace` | 5012 | 2,358 | Passed |
+| `operate.py --rate 30 --seconds 60 --lanes 3 --distance 30 --only outage stolen replace vouch reprice drain empty` | 5013 | 1,644 | **Failed** `refunds_are_prompt`, 2 escrows on one ledger, 2.05 and 2.2 s. A member had been killed, and eight notaries were founding some ten committees after `--stolen`, on 3 cores with 29 other nodes. P45 assumes a CPU each, so this is probably outside it. Not proved, not rerun. |
+| `ordeal.py --rate 15 --seconds 70 --only ahead:ledger behind:ledger misset:ledger dark hung:ledger rekey:wallet empty:wallet` | 5014 | 2,672 | Passed |
+| `ordeal.py --rate 10 --seconds 100 --only aim` | 5015 | 3,721 | Passed |
+| `ordeal.py --rate 200 --seconds 40 --blackout --only squeeze kill` | 5016 | 3,432 | **Failed** `busy_only_for_the_busy`, 382 orders (bug 209; only the first read), and `every_payment_ends`, once: final 6 s after its refund, where 5 s are allowed, with 37 nodes on one core. Like bug 453; not traced. |
+| `known.py --rate 30 --seconds 60 --distance 30 --lanes 2 --only twin rekey stolen rekey-down empty old pause kill` | 5017 | 2,052 | Passed |
+| `ordeal.py --rate 20 --seconds 70 --only in_turn:notary full ahead:notary dark sluggish partial` | 5018 | 3,434 | Passed |
+| Bench of `liars` | 5111 | | Passed |
+| Bench of `flood`, on eight cores | 5114 | | Passed |
+
+Two things were seen once by the tester's own scripts, and not explained. A connector lost a universal payment and served no more; its logs were lost, and another network had probably taken its port, as one did in a later run. That did not recur in 54 tries.
+And a reload of a file with a false entry exited with 0, and changed nothing. That did not recur in some 30.
