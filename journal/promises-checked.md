@@ -294,3 +294,21 @@ Not tried were notaries that collude inside their log, that a fork raises the al
 
 Two things were seen once by the tester's own scripts, and not explained. A connector lost a universal payment and served no more; its logs were lost, and another network had probably taken its port, as one did in a later run. That did not recur in 54 tries.
 And a reload of a file with a false entry exited with 0, and changed nothing. That did not recur in some 30.
+
+### The workloads, and the review's own tests
+
+Each workload ran once at 7ff0a5e on a new seed, with the audit, on eight cores of a busy machine, and so at a fraction of its rate. **None had a breach.**
+
+| Workload | Seed | Payments an hour, and seconds | Result |
+|---|---|---|---|
+| `tiny` | 15001 | 72,000, 30 | Passed |
+| `universal` | 15002 | 300,000, 40 | Passed |
+| `race` | 15003 | 300,000, 40 | Passed |
+| `slow-ledger` | 15004 | 300,000, 60 | Passed |
+| `grief` | 15005 | 300,000, 60 | Passed |
+| `chaos` | 15006 | 300,000, 150 | Passed |
+| `corridor` | 15007 | 4 million, 20 | Passed |
+| `world` | 15008 | 300,000, 30 | **Failed** a mark for speed: 96.5% within 1,337 ms, where it asks for 99%. That is [a cost of the fixes](cost-of-the-fixes.md). |
+| `inflight` | 15009 | 300,000, 90 | Passed |
+
+The tests that the opening review named for bugs 1 to 116 all ran and passed at that commit, in the form that the tree has them.
