@@ -37,8 +37,7 @@ type disk struct {
 	store *store.Store
 	log   *raftlog.Log
 
-	remains  []replication.Remains // Read at a start, and handed to the group.
-	recalled []uint64              // The incarnations on the disk that this process has set aside.
+	remains []replication.Remains // Read at a start, and handed to the group.
 }
 
 func (d *disk) path(names ...string) string {
@@ -113,7 +112,6 @@ func (d *disk) setAside(cause error) error {
 	}
 	slog.Error("setting the data aside, to copy it afresh from the other replicas", "to", d.path(aside), "cause", cause)
 	_ = d.closeFiles() // It would only report the corruption again.
-	d.recalled = raftlog.ReadIncarnations(d.fs, d.path(currentDir))
 	return d.fs.Rename(d.path(currentDir), d.path(aside))
 }
 

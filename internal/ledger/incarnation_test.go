@@ -402,32 +402,41 @@ func TestTwoReplicasThatAreCutOffAndStartedFromCopiesDoNotMakeASecondLedger(t *t
 // Only the third replica knew of the successors, and it has lost its disk.
 func TestTwoFrozenReplicasDoNotTakeTheWordOfAnEmptyThird(t *testing.T) {
 	t.Parallel()
-	thawBesideAThirdThatForgot(t, func(third *host) { third.disk = memdisk.New() })
+	thawBesideAThirdThatForgot(t, func(third *host, _ *memdisk.Disk) { third.disk = memdisk.New() })
 }
 
 func TestTwoFrozenReplicasDoNotTakeTheWordOfAThirdThatLostItsIncarnations(t *testing.T) {
 	t.Parallel()
-	thawBesideAThirdThatForgot(t, func(third *host) { must(t, third.disk.Remove("/data/replica/incarnations")) })
+	thawBesideAThirdThatForgot(t, func(third *host, _ *memdisk.Disk) { must(t, third.disk.Remove("/data/replica/incarnations")) })
 }
 
 func TestTwoFrozenReplicasDoNotTakeTheWordOfACorruptThirdThatKnewTheirSuccessors(t *testing.T) {
 	t.Parallel()
-	thawBesideAThirdThatForgot(t, func(third *host) { must(t, files.Touch(third.disk, "/data/replica/"+corruptFile)) })
+	thawBesideAThirdThatForgot(t, func(third *host, _ *memdisk.Disk) { must(t, files.Touch(third.disk, "/data/replica/"+corruptFile)) })
 }
 
-func thawBesideAThirdThatForgot(t *testing.T, forget func(third *host)) {
+// Its file of incarnations is sound, and names the very processes that ask.
+func TestTwoFrozenReplicasDoNotTakeTheWordOfAnOldAndCorruptThird(t *testing.T) {
+	t.Parallel()
+	thawBesideAThirdThatForgot(t, func(third *host, old *memdisk.Disk) {
+		third.disk = old
+		must(t, files.Touch(old, "/data/replica/"+corruptFile))
+	})
+}
+
+func thawBesideAThirdThatForgot(t *testing.T, forget func(third *host, old *memdisk.Disk)) {
 	c := newCluster(t, 3, 0).up()
 	c.pay(1)
 	c.pass(time.Second)
 	a, b, third := c.replicas[0], c.replicas[1], c.replicas[2]
-	oldA, oldB := c.freeze(a), c.freeze(b)
+	oldA, oldB, old := c.freeze(a), c.freeze(b), third.backUp()
 	c.pass(2 * time.Second)
 	a.disk, b.disk = a.backUp(), b.backUp()
 	c.up().pay(1)
 	newA, newB := a.disk, b.disk
 
 	c.isolate(oldA, oldB)
-	forget(third)
+	forget(third, old)
 	for range 2 {
 		c.restart(third, third.disk)
 		c.wantWaiting(replication.ErrPaused, a, b)
@@ -452,6 +461,7 @@ func TestALedgerOutlivesALostDiskAndAPauseOfTheOthers(t *testing.T) {
 }
 
 func TestALedgerOutlivesACorruptDiskAndAPauseOfTheOthers(t *testing.T) {
+	bugs.Open(t, 457, bugs.Always)
 	t.Parallel()
 	c := newCluster(t, 3, 0).up()
 	c.pay(1)

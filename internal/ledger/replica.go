@@ -75,7 +75,7 @@ func Open(c *config.Node, fs vfs.FS, o Options) (*Replica, error) {
 	bounds := r.ledger.Bounds()
 	r.group = replication.New(replication.Options{
 		Self: c.Name, Replicas: slices.Sorted(slices.Values(r.ledger.Replicas)), Genesis: genesis,
-		Keys: r.digestKeys(c.Network), Past: past, Remains: r.remains, Recalled: r.recalled, Marks: &r.disk,
+		Keys: r.digestKeys(c.Network), Past: past, Remains: r.remains, Marks: &r.disk,
 		Log: r.log, Store: r.store, Machine: machine{r}, Format: book.RestoredVersion, Out: &r.out, Random: rand.New(rand.NewChaCha8(o.Seed)),
 		Vouched: o.Vouched, OldMachinesOff: o.OldMachinesOff,
 		CheckpointBytes: cmp.Or(o.CheckpointBytes, defaultCheckpointBytes), ChunkBytes: r.chunk,

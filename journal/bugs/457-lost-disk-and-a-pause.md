@@ -4,9 +4,9 @@
 - Class: D
 - Takes: ordinary faults
 - Found by: a tester of the fix of bug 433
-- Tests: `TestALedgerOutlivesALostDiskAndAPauseOfTheOthers`
+- Tests: `TestALedgerOutlivesALostDiskAndAPauseOfTheOthers`, `TestALedgerOutlivesACorruptDiskAndAPauseOfTheOthers`
 
-**How it shows.** One replica of three is down, with an empty disk. The other two are paused together for 2.5 s, and nobody is replaced. When all three run again, none is ready until one of the two is restarted. Each says why. Nothing is lost. It showed in 2 runs of 2 on real processes.
+**How it shows.** One replica of three is down, with an empty or corrupt disk. The other two are paused together for 2.5 s, and nobody is replaced. When all three run again, none is ready until one of the two is restarted. Each says why. Nothing is lost. It showed in 2 runs of 2 on real processes.
 
 **Promises broken.** P12, P13 and P38: nodes come back by themselves.
 
@@ -14,6 +14,5 @@
 
 **A way to fix it.** With an empty disk there is none, for that reason.
 
-**What was done.** It used to be the same with a corrupt disk. The process that sets one aside now reads its file of incarnations, and a paused replica takes its answer if that names the very process that asks.
-`Standing` has a new field for it. A later process does not use that file, since another disk may have heard of a successor in between. So the ledger still waits if that replica is restarted first, or if the file is what was damaged.
-`TestALedgerOutlivesACorruptDiskAndAPauseOfTheOthers` fails without this, and `TestTwoFrozenReplicasDoNotTakeTheWordOfACorruptThirdThatKnewTheirSuccessors` guards bug 433.
+**What was tried.** For a corrupt disk, we had the process that sets it aside answer from its file of incarnations. A paused replica took that answer if it named the very process that asked.
+That ended the wait, but a disk that is both old and corrupt gives the same answer, and lost a confirmed transfer ([bug 660](660-old-and-corrupt-third.md)). Nothing on such a disk says that it is old, so the change was undone.

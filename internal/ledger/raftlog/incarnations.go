@@ -56,15 +56,6 @@ func (l *Log) NoteIncarnation(id, incarnation uint64) {
 	in.latest[id-1], in.dirty = incarnation, true
 }
 
-// ReadIncarnations returns those in a log's folder, or none if their file is not sound.
-func ReadIncarnations(disk vfs.FS, dir string) []uint64 {
-	var in incarnations
-	if in.load(disk, dir) != nil {
-		return nil
-	}
-	return in.latest
-}
-
 // load finds none on a new disk, or on one that an earlier release wrote.
 func (in *incarnations) load(disk vfs.FS, dir string) error {
 	in.fs, in.path = disk, disk.PathJoin(dir, incarnationsFile)

@@ -37,16 +37,13 @@ type Options struct {
 	Keys     protocol.Hash // A digest of the replicas' keys.
 	Past
 	Remains []Remains // While the disk is unfilled.
-	// Recalled are the incarnations on the disk that this process has set aside. One that was set aside
-	// earlier will not do, since another disk may have heard of a successor and been lost since.
-	Recalled []uint64
-	Marks    Marks
-	Log      *raftlog.Log
-	Store    *store.Store
-	Machine  Machine
-	Format   uint64 // The latest version of an entry that the machine can read.
-	Out      *node.Outbox
-	Random   *rand.Rand
+	Marks   Marks
+	Log     *raftlog.Log
+	Store   *store.Store
+	Machine Machine
+	Format  uint64 // The latest version of an entry that the machine can read.
+	Out     *node.Outbox
+	Random  *rand.Rand
 
 	Vouched         bool          // The disk has all that this replica ever synced.
 	OldMachinesOff  bool          // No earlier process is left of the replicas whose disks are empty.

@@ -122,7 +122,6 @@ type Standing struct {
 	Sure         bool             // The sender is in raft, and has no pause to account for.
 	Heard        uint64           // The incarnation under the asker's name that it has lately heard in raft, or zero.
 	Paused       bool             // The sender had rejoined, was paused, and has yet to hear that it was not replaced.
-	Recalled     uint64           // The asker's incarnation, as the disk had it that the sender set aside at this start, or zero.
 }
 
 // noKeys is what an earlier release answers. It counts, or replicas could not be upgraded one at a time.
@@ -130,7 +129,7 @@ var noKeys protocol.Hash
 
 func (m *Standing) Code(c *wire.Coder) {
 	c.Fields(&m.Nonce, &m.Life, &m.Genesis, &m.Term, &m.End, &m.Leading, &m.Keys, &m.Founders, &m.Unfilled, &m.SetAside, &m.Incarnations, &m.Vouched,
-		&m.Remains, &m.Sure, &m.Heard, &m.Paused, &m.Recalled)
+		&m.Remains, &m.Sure, &m.Heard, &m.Paused)
 }
 
 // Fetch asks for the Stretch of log after a position. If the log no longer goes

@@ -112,9 +112,6 @@ func (g *Group) answerSurvey(p *peer, m *Survey) {
 		Keys: g.keptKeys, Past: g.Past, Incarnations: g.Log.Incarnations(), Vouched: g.Vouched, Remains: g.bestRemains().End(),
 		Sure: g.raft != nil && g.waking == nil, Heard: g.heard(p), Paused: g.survey == nil && g.waking != nil,
 	}
-	if p.id <= uint64(len(g.Recalled)) {
-		standing.Recalled = g.Recalled[p.id-1]
-	}
 	g.afterSync(func() { g.Out.Send(p.name, standing) })
 }
 

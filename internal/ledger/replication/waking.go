@@ -82,8 +82,8 @@ func (g *Group) hearWaking(p *peer, m *Standing) {
 		g.leave()
 		g.hesitate(ErrSuperseded)
 		return
-	case !starting && known == 0 && m.mayHaveForgotten() && m.Recalled != g.incarnation():
-		return // It would have forgotten a successor too. A corrupt disk that names this very process is of this history, and has not.
+	case !starting && known == 0 && m.mayHaveForgotten():
+		return // It would have forgotten a successor too.
 	case g.surveysAll() && known != g.incarnation() && !g.lineage.accountsFor(m.Heard):
 		// A higher incarnation alone may be an earlier process's, which an old disk has forgotten.
 		w.why, w.answered = ErrRival, slices.DeleteFunc(w.answered, func(q *peer) bool { return q == p })
