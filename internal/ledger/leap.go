@@ -20,6 +20,7 @@ const (
 	// maxLeap is believed at once. It is longer than any pause that a ledger's bounds should allow for.
 	maxLeap = time.Minute
 	// leapRatio lets a longer leap be believed once it has lasted a second for each minute, in case it is the callers who are wrong.
+	// That does not hold against a payee who would lose by it.
 	leapRatio = 60
 	// pollTime is how often the callers are asked.
 	pollTime = 3 * TickEvery
@@ -49,8 +50,9 @@ type leapDoubt struct {
 	parties, others map[string]protocol.Instant
 	// How long the wallet and each connector count against the leap if they are silent.
 	awaited  map[string]time.Duration
-	standbys map[string]string // By connector: the watcher of its account.
-	disputed bool              // Callers have answered, and did not bear it out.
+	standbys map[string]string           // By connector: the watcher of its account.
+	owed     map[string]protocol.Instant // By connector: the last expiry of the universal escrows that are held for it.
+	disputed bool                        // Callers have answered, and did not bear it out.
 }
 
 // trustsClock reports whether a replica that has applied its whole log may lead with its clock as it is.
@@ -65,7 +67,11 @@ func (r *Replica) trustsClock() bool {
 	g.believed = max(g.believed, r.book.Now())
 	limit := g.believed.Add(maxLeap)
 	if d := g.doubt; d != nil {
-		limit = max(g.believed, min(d.reached, r.clock)).Add(max(maxLeap, leapRatio*d.lasted))
+		margin := maxLeap
+		if !r.payeeObjects() {
+			margin = max(maxLeap, leapRatio*d.lasted)
+		}
+		limit = max(g.believed, min(d.reached, r.clock)).Add(margin)
 	}
 	switch {
 	case g.vouched, !g.started && r.book.Now() == 0, r.clock <= limit:
@@ -102,7 +108,7 @@ func (r *Replica) tickLeap(passed time.Duration) {
 		return
 	}
 	if d.awaited == nil {
-		d.awaited = r.awaitedParties()
+		d.awaited, d.owed = r.awaitedParties()
 		d.standbys = r.standbysOf(d.awaited)
 	}
 	due := d.lasted%pollTime == 0
@@ -130,20 +136,52 @@ func (r *Replica) answerTime() time.Duration {
 	return max(pollTime, answerMessages*r.ledger.Bounds().Message)
 }
 
-// awaitedParties says how long to wait for the wallet and for each connector.
-func (r *Replica) awaitedParties() map[string]time.Duration {
-	awaited := map[string]time.Duration{}
+// awaitedParties says how long to wait for the wallet and for each connector, and until when each is owed an escrow.
+func (r *Replica) awaitedParties() (awaited map[string]time.Duration, owed map[string]protocol.Instant) {
+	awaited, owed = map[string]time.Duration{}, map[string]protocol.Instant{}
 	for i := range r.directory.Members {
 		if name := r.directory.Members[i].Name; name == r.ledger.Wallet || r.hasConnector(name) {
 			awaited[name] = r.answerTime()
 		}
 	}
 	for e := range r.book.Held(0) {
-		if e.Terms.Mode == protocol.Universal && r.leap.believed < e.Expiry && e.Expiry <= r.clock && r.hasConnector(e.Payee) {
+		if e.Terms.Mode != protocol.Universal || e.Expiry <= r.leap.believed || !r.hasConnector(e.Payee) {
+			continue
+		}
+		owed[e.Payee] = max(owed[e.Payee], e.Expiry)
+		if e.Expiry <= r.clock {
 			awaited[e.Payee] = max(payeePatience, r.answerTime())
 		}
 	}
-	return awaited
+	return awaited, owed
+}
+
+// payeeObjects reports whether the leap would cut short the escrow of a connector that disputes it, or may yet.
+func (r *Replica) payeeObjects() bool {
+	for payee := range r.leap.doubt.owed {
+		if r.objects(payee) {
+			return true
+		}
+	}
+	return false
+}
+
+// objects is payeeObjects for one connector. That one may lie, and may have made the escrow itself. So the objection ends
+// once the time that we have counted reaches the expiry, or any expiry that a wallet can have set.
+func (r *Replica) objects(payee string) bool {
+	d := r.leap.doubt
+	expiry := d.owed[payee]
+	if expiry <= r.leap.believed || d.lasted >= horizon {
+		return false
+	}
+	clock, answered := d.parties[payee]
+	if !answered {
+		clock, answered = d.others[d.standbys[payee]]
+	}
+	if !answered {
+		return d.lasted < d.awaited[payee]
+	}
+	return clock < min(expiry, r.clock.Add(-maxLeap))
 }
 
 // standbysOf names the watcher of each party's account, if it has one.
@@ -201,11 +239,19 @@ func (r *Replica) hearClock(from string, clock protocol.Instant) {
 	}
 }
 
-func (g *leapGuard) forget(caller string) {
-	if g.doubt != nil {
-		delete(g.doubt.parties, caller)
-		delete(g.doubt.others, caller)
+// forgetClock is for a caller that has gone. A payee's objection stands, or its restart would leave the vote to the wallet.
+func (r *Replica) forgetClock(caller string) {
+	d := r.leap.doubt
+	if d == nil {
+		return
 	}
+	for payee := range d.owed {
+		if (caller == payee || caller == d.standbys[payee]) && r.objects(payee) {
+			return
+		}
+	}
+	delete(d.parties, caller)
+	delete(d.others, caller)
 }
 
 // disputed reports whether the doubt keeps a caller waiting. With none in touch, the first to come will settle it.

@@ -52,7 +52,7 @@ func TestALoneReplicaBelievesALeapThatLasts(t *testing.T) {
 		t.Errorf("5 s after a pause of 10 minutes it says: %v", err)
 	}
 	began := c.now
-	c.hosts["carol"].skew = -10 * time.Minute
+	c.hosts["carol"].skew = -8 * time.Minute // She disputes the leap, but not that her escrow has expired.
 	if c.member("carol").ask(claim(p)).Refusal == protocol.OK {
 		t.Error("a claim that was sent after the expiry succeeded")
 	}
@@ -305,4 +305,54 @@ func TestALoneReplicaHearsAStandbyInPlaceOfItsConnector(t *testing.T) {
 	}
 	h.skew, c.hosts["wallet"].skew = 0, 0
 	standby.ok(claim(p))
+}
+
+// leapBesideAPayee restarts a lone replica and its wallet ten minutes ahead, while a connector is owed an escrow.
+func leapBesideAPayee(t *testing.T, expiry time.Duration, caller string) (*cluster, *protocol.Prepare) {
+	c := newCluster(t, 1, 0).up()
+	h, p := c.leader(), escrow(protocol.Universal, slot("1", "held"), "carol", c.now.Add(expiry))
+	c.member("wallet").ok(p)
+	c.member(caller).ask(&protocol.GetBalance{Account: "carol"})
+	c.setClocks(10 * time.Minute)
+	c.restart(h, h.disk)
+	return c, p
+}
+
+func TestALeapThatLastsCutsShortNoEscrowWhosePayeeDisputesIt(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		expiry, wait time.Duration
+		caller       string
+		goes         bool
+	}{
+		"the connector disputes it":          {3 * time.Minute, 2 * time.Minute, "carol", false},
+		"its standby does":                   {3 * time.Minute, 2 * time.Minute, "standby", false},
+		"the connector does, and goes down":  {3 * time.Minute, 2 * time.Minute, "carol", true},
+		"its standby does, and goes down":    {3 * time.Minute, 2 * time.Minute, "standby", true},
+		"the expiry is just beyond the leap": {11 * time.Minute, 2 * time.Minute, "carol", false},
+		"the connector has yet to answer":    {3 * time.Minute, 50 * time.Second, "wallet", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, p := leapBesideAPayee(t, test.expiry, test.caller)
+			if c.pass(5 * time.Second); test.goes {
+				c.kill(c.hosts[test.caller])
+			}
+			if c.until(test.wait, func() bool { return c.leader() != nil }) {
+				t.Fatal("it leads with the wrong time")
+			}
+			c.setClocks(0)
+			c.member("carol").ok(claim(p))
+		})
+	}
+}
+
+// It may be the payee whose clock is wrong, or who lies.
+func TestAPayeeHoldsALeapOffOnlyWhileItsEscrowCouldBeAlive(t *testing.T) {
+	t.Parallel()
+	for expiry, wait := range map[time.Duration]time.Duration{3 * time.Minute: 3 * time.Minute, year: horizon} {
+		c, _ := leapBesideAPayee(t, expiry, "carol")
+		c.hosts["carol"].skew = -time.Hour
+		c.pass(wait)
+		c.await("it to lead", 2*time.Second, func() bool { return c.leader() != nil })
+	}
 }

@@ -178,7 +178,7 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 		r.hearClock(from, m.Clock)
 	case node.Down:
 		delete(r.greeted, from)
-		r.leap.forget(from)
+		r.forgetClock(from)
 	case *protocol.Hello:
 		r.greeted[from] = true
 		r.announce(from)

@@ -14,7 +14,7 @@
 One that is silent drops out of the count after eight times the ledger's `message_ms`. A connector that is the payee of a held escrow which the leap would refund drops out only after a minute, since it may be down for a moment, and its downtime is not published.
 
 **What it costs.** If half or more of those parties are down, a lone replica that starts over a minute after its last entry leads after 0.9 s at the usual bounds, in place of 0.4 s. If such payees are among them it waits up to a minute. No format changes.
-As before, any leap is believed once it has lasted a second for each minute, whoever disputes it or is silent.
+As before, any leap is believed once it has lasted a second for each minute, whoever disputes it or is silent. [Bug 661](661-disputed-leap.md) has since made an exception for payees.
 
 **The tests.** Without the fix the first says "it leads with the wrong time", both for a connector that is far away and for one that is down. The second bounds the wait.
 In the case that first showed it, on real processes, the replica now says that its clock has leapt, goes on when that is put right, and the connector is whole (one run).

@@ -6,7 +6,7 @@
 - Found by: a tester of the ledger
 - Tests: `TestALoneReplicaIsNotHeldUpByItsOnlyConnectorsClock`
 
-**How it shows.** A lone replica restarts after a day without entries. Its parties are its wallet and one connector, whose clock is a day behind, or which says so. The replica says that its clock has leapt ahead, and waits for 24 minutes, or for `relay ledger --clock-is-right`. Nothing is lost. This is what is left of [bug 431](431-one-slow-caller.md).
+**How it shows.** A lone replica restarts after a day without entries. Its parties are its wallet and one connector, whose clock is a day behind, or which says so. The replica says that its clock has leapt ahead, and waits for 24 minutes, or for `relay ledger --clock-is-right`. If a universal escrow is held for that connector, the wait lasts until it would have expired too ([bug 661](661-disputed-leap.md)). Nothing is lost. This is what is left of [bug 431](431-one-slow-caller.md).
 
 **Promise broken.** Every node recovers by being started again.
 

@@ -350,5 +350,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [621](621-unready-after-two-keys.md) | E | After two members' keys are replaced, a notary that restarts is unready for two hours | a tester of the core | fixed | `TestAMemberDoesNotWaitForACommitteeThatHasLostTwoKeys` |
 | [622](622-loss-on-a-forgotten-ledger.md) | E | A connector that starts without its disk and without a pair never logs that pair's losses | a tester of the core | fixed | `TestALossOnALedgerThatItHasForgottenIsReported` |
 | [623](623-loss-on-a-silent-forgotten-ledger.md) | E | A connector never logs a loss on a ledger that it has forgotten, if that ledger is silent until its next restart | a developer of the connector | **open** | `TestALossOnAForgottenLedgerThatWasSilentIsReported` |
+| [660](660-old-and-corrupt-third.md) | A | Two frozen replicas take the word of a third disk that is both old and corrupt, and serve without a confirmed transfer | a tester of the ledger | fixed | `TestTwoFrozenReplicasDoNotTakeTheWordOfAnOldAndCorruptThird` |
+| [661](661-disputed-leap.md) | A | A lone replica believes a leap of ten minutes after ten seconds, though the payee disputes it, and the connector loses money | a tester of the fix of bug 500 | fixed | `TestALeapThatLastsCutsShortNoEscrowWhosePayeeDisputesIt` |
 
 <!-- lab/bugs/list ends here. -->
