@@ -24,6 +24,9 @@ type account struct {
 	pool     *liquidity.Pool
 	news     news
 	queue    queue
+
+	doubted    bool // It has been set back, and has not shown all its escrows since.
+	readBefore bool // It had been read before that.
 }
 
 // locked is what a pool must know of one of our escrows. A letter may say otherwise, if a Lock filled the slot.
@@ -66,6 +69,7 @@ func (c *Connector) open(ledger string) *account {
 	a.traced = map[protocol.EscrowID]*protocol.Escrow{}
 	a.pool = liquidity.New(c.settings.Limits, c.config.Secret("records"))
 	a.poll = poll{account: c.config.Name, executed: func(e *protocol.Escrow) { c.paid(a, e) }}
+	a.ledger.OnSetback = func() { c.setBack(a) }
 	c.accounts[ledger] = a
 	watch := protocol.Watch{After: protocol.Present, Held: true, Account: c.config.Name}
 	a.ledger.Watch(watch, func(m *protocol.Changes) { c.changed(a, m) })
@@ -135,12 +139,17 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 	if m.Live && !a.rebuilt {
 		a.older = m.Older
 		a.setRebuilt()
-		if a.chosen {
+		if a.doubted {
+			c.redoLost(a)
+		}
+		if a.chosen && !a.losses.begun { // The stream tells of any that a setback brings.
+			a.losses.begun = true
 			c.lookForLosses(a, lookback{from: protocol.Present, mark: a.losses.recalled})
 		}
 	}
-	if a.startsAfresh() {
-		c.setBack(a)
+	if m.Complete() && a.doubted {
+		a.doubted = false
+		c.writeOff(a)
 	}
 }
 

@@ -64,25 +64,43 @@ func (c *Connector) awaited() (n int) {
 
 // owed has atomic escrows that are held for us on one ledger, and says of each whether we have paid out for it, or may yet.
 // They need nothing from us, but would pay into an account that we had left. The others do not count, since anyone can park those.
-type owed map[protocol.EscrowID]bool
+type owed map[protocol.EscrowID]*debt
 
-// follow takes an escrow on until it settles. Only a ledger that never settles them reaches the bound.
-func (o owed) follow(in *protocol.Escrow) {
-	if in.Terms.Mode == protocol.Atomic && in.State == protocol.Prepared && !o[in.ID] && len(o) < maxOutgoing {
-		o[in.ID] = false
+type debt struct {
+	payment protocol.PaymentID
+	amount  protocol.Amount
+	paidOut bool
+	// executed says that the outgoing escrow has, and earned is what this run has booked for that.
+	executed bool
+	earned   *receivable
+	unshown  bool // As for a forward.
+}
+
+// follow takes a forward's incoming escrow on until it settles. Only a ledger that never settles them reaches the bound.
+func (o owed) follow(f *forward) {
+	if in := &f.in; in.Terms.Mode == protocol.Atomic && in.State == protocol.Prepared && o[in.ID] == nil && len(o) < maxOutgoing {
+		o[in.ID] = &debt{payment: in.Terms.ID(), amount: in.Amount, unshown: f.unshown}
 	}
 }
 
 // note takes what was found in an escrow's onward slot, unless the escrow has settled meanwhile.
 func (o owed) note(in protocol.EscrowID, out *protocol.Escrow) {
-	if _, held := o[in]; held && out != nil && (out.State == protocol.Prepared || out.State == protocol.Executed) {
-		o[in] = true
+	if d := o[in]; d != nil && out != nil && (out.State == protocol.Prepared || out.State == protocol.Executed) {
+		d.paidOut = true
+		d.executed = d.executed || out.State == protocol.Executed && out.Terms.ID() == d.payment
+	}
+}
+
+// shown takes note that the ledger holds an escrow.
+func (o owed) shown(in *protocol.Escrow) {
+	if d := o[in.ID]; d != nil && d.unshown {
+		d.unshown = d.payment != in.Terms.ID()
 	}
 }
 
 func (o owed) count() (n int) {
-	for _, paidOut := range o {
-		if paidOut {
+	for _, d := range o {
+		if d.paidOut {
 			n++
 		}
 	}

@@ -26,6 +26,7 @@ type forward struct {
 	outHeld   bool    // We have seen the outgoing escrow prepared,
 	aborted   bool    // and the incoming one refunded.
 	unshown   bool    // The incoming ledger may have lost changes, and has not shown the escrow since.
+	retaken   bool    // We took it up when that ledger was read again, and may have seen it to its end before.
 
 	advance  *liquidity.Advance // If we locked early.
 	unproven protocol.Amount    // What it counts for in its origin's share of such.
@@ -33,12 +34,13 @@ type forward struct {
 }
 
 func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
+	a.owed.shown(e)
 	known := c.forwards[e.Terms.Onward(e.ID, e.Payee).Key]
 	if known != nil && !known.advance.Unbacked() {
 		if known.in.Terms != e.Terms {
 			c.showSpent(known)
 		}
-		known.unshown = known.unshown && (known.from != a || known.in.Terms != e.Terms)
+		c.shownAgain(known, a, e)
 		return
 	}
 	f := &forward{in: protocol.Escrow{ID: e.ID, Prepare: e.Prepare, PreparedAt: e.PreparedAt}, from: a}
@@ -54,6 +56,7 @@ func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
 		f.place = place{Party: stranger(e), size: escrowSize}
 	}
 	old := a.old(e)
+	f.retaken = old && a.readBefore
 	if old && !a.recovers(e, f.place.Party, f.place.size) {
 		return
 	}
@@ -141,6 +144,11 @@ func (c *Connector) track(f *forward, to *account) {
 	slot := f.slot()
 	f.to, f.key, f.outID = to, slot.Key, slot.On(to.ledger.Ledger.ID)
 	c.forwards[f.key] = f
+	c.standBehind(f)
+}
+
+// standBehind readies the claim or the consent that a forward's incoming escrow calls for.
+func (c *Connector) standBehind(f *forward) {
 	if f.in.Terms.Mode == protocol.Universal && !f.from.knows(f.in.ID) {
 		f.from.hold(f.in.ID, f.in.Notice(), maxHeld)
 	}
@@ -212,7 +220,7 @@ func (c *Connector) trace(f *forward, done func(elsewhere bool)) {
 			done(elsewhere)
 		}
 	}
-	f.from.owed.follow(&f.in)
+	f.from.owed.follow(f)
 	if _, followed := f.from.owed[f.in.ID]; followed {
 		f.from.traced[f.in.ID] = &f.in
 	}
@@ -249,9 +257,18 @@ func (c *Connector) forward(f *forward) {
 		Slot: f.slot(), Payee: out.Payee, Amount: out.Amount, Terms: e.Terms, Expiry: out.Expiry,
 		Route: e.Route.Rest(), Sender: f.leg.Sender % senderBuckets,
 	}
-	f.to.ledger.PrepareFor(c.now, f.place.Party, prepare, c.charters[e.Terms.Committee], func(r *protocol.Reply) {
+	withdrawn := false
+	withdraw := func() bool { // The incoming ledger may be restored while this waits for the outgoing one.
+		withdrawn = f.unshown
+		return withdrawn
+	}
+	f.to.ledger.PrepareFor(c.now, f.place.Party, prepare, c.charters[e.Terms.Committee], withdraw, func(r *protocol.Reply) {
 		f.release()
-		if e, _ := r.Body.(*protocol.Escrow); !c.found(f, e) && r.Refusal != protocol.OK {
+		e, _ := r.Body.(*protocol.Escrow)
+		if withdrawn && e != nil && e.State == protocol.Voided {
+			c.tellOrigin(f, protocol.LedgerSlow)
+		}
+		if !c.found(f, e) && r.Refusal != protocol.OK {
 			c.giveUp(f, r.Refusal)
 		}
 	})
@@ -380,23 +397,36 @@ func (c *Connector) outgoingChanged(f *forward, e *protocol.Escrow) {
 		return
 	}
 	paid := e.State == protocol.Executed && !spent
+	booked := f.retaken && f.allotment == nil && !f.outHeld // It had settled when we took it up.
 	c.endAllotment(f, paid)
 	var due *receivable
-	if !spent {
+	if !spent && !booked {
 		due = c.enter(f, e)
 	}
 	switch {
 	case f.in.Terms.Mode != protocol.Universal:
 		// The verdict that settled this settles the incoming escrow too, but may reach its ledger much later.
 		if paid {
-			due.close(true)
-			f.from.owed.follow(&f.in)
-			f.from.owed.note(f.in.ID, e)
+			c.awaitVerdict(f, e, due)
 		}
 	case !paid:
 		c.handBack(f)
 	case e.Acceptance != nil:
 		c.claim(f, &f.to.venue, e, due)
+	}
+}
+
+// awaitVerdict books an atomic payment that we have paid out, and follows its incoming escrow until that executes too.
+func (c *Connector) awaitVerdict(f *forward, out *protocol.Escrow, due *receivable) {
+	due.close(f.in.State != gone)
+	if f.in.State == gone {
+		c.reportGone(f.from, f.in.ID, f.in.Terms.ID(), f.in.Amount)
+		return
+	}
+	f.from.owed.follow(f)
+	f.from.owed.note(f.in.ID, out)
+	if d := f.from.owed[f.in.ID]; d != nil && due != nil {
+		d.earned = due
 	}
 }
 

@@ -60,7 +60,9 @@ func (v *venue) readHistory(now *protocol.Instant, readers []*venue, downtime ti
 }
 
 func (v *venue) readPage(now protocol.Instant, mark *bookmark, since protocol.Instant) {
-	late := v.history.reader.shown != 0 // It had no claim for what the poll and the stream told us before that.
+	reader := v.history.reader
+	shown := reader.shown
+	late := shown != 0 // It had no claim for what the poll and the stream told us before that.
 	switch {
 	case mark.before != 0:
 	case late:
@@ -69,6 +71,10 @@ func (v *venue) readPage(now protocol.Instant, mark *bookmark, since protocol.In
 		mark.before = v.poll.oldest
 	}
 	v.ledger.Do(now, &protocol.Executions{Account: v.poll.account, Before: mark.before, Since: since}, func(r *protocol.Reply) {
+		v.history.reading = false
+		if reader.shown != shown {
+			return // It has been set back, and begins again.
+		}
 		page := pageIn(r)
 		for i := range page.Escrows {
 			out := &page.Escrows[i]
@@ -80,7 +86,6 @@ func (v *venue) readPage(now protocol.Instant, mark *bookmark, since protocol.In
 				v.history.page = append(v.history.page, executionOf(out))
 			}
 		}
-		v.history.reading = false
 		if !page.More {
 			mark.since = since
 		}

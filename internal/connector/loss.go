@@ -9,8 +9,8 @@ import (
 	"example.com/relay/protocol"
 )
 
-// A Loss is a universal payment that we paid out and could not claim. It can
-// happen only when a ledger's delays, or our downtime, exceed their bounds.
+// A Loss is a payment that we paid out and could not claim. It can happen only when a ledger has lost
+// the incoming escrow, or in universal mode when a ledger's delays, or our downtime, exceed their bounds.
 type Loss struct {
 	Payment protocol.PaymentID
 	Ledger  string
@@ -18,14 +18,12 @@ type Loss struct {
 	Cause   string
 }
 
-// reportLoss reports an escrow once, though its claim, the stream and the history may each tell of it.
+// reportLoss reports a universal escrow that we could not claim.
 func (c *Connector) reportLoss(from *account, in *protocol.Escrow, to *venue, out *protocol.Escrow) {
-	if from.losses.reported.Get(in.ID) {
+	if in.State == gone {
+		c.reportGone(from, in.ID, in.Terms.ID(), in.Amount)
 		return
 	}
-	from.losses.reported.Size = maxLookups
-	from.losses.reported.Put(in.ID, true)
-
 	loss := Loss{Payment: in.Terms.ID(), Ledger: from.ledger.Ledger.ID, Amount: in.Amount}
 	window := in.Expiry.Sub(out.SettledAt)
 	switch started := c.books.since; {
@@ -41,6 +39,21 @@ func (c *Connector) reportLoss(from *account, in *protocol.Escrow, to *venue, ou
 	if !to.chosen {
 		loss.Cause += fmt.Sprintf("; that is by the word of %s, on which it has no pair", to.ledger.Ledger.ID)
 	}
+	c.report(from, in.ID, loss)
+}
+
+func (c *Connector) reportGone(from *account, id protocol.EscrowID, payment protocol.PaymentID, amount protocol.Amount) {
+	ledger := from.ledger.Ledger.ID
+	c.report(from, id, Loss{payment, ledger, amount, ledger + " has lost the incoming escrow, as in a restore from a backup"})
+}
+
+// report tells of an escrow once, though its claim, the stream and the history may each show the loss.
+func (c *Connector) report(from *account, id protocol.EscrowID, loss Loss) {
+	if from.losses.reported.Get(id) {
+		return
+	}
+	from.losses.reported.Size = maxLookups
+	from.losses.reported.Put(id, true)
 	slog.Error("lost money", "payment", loss.Payment, "ledger", loss.Ledger, "amount", loss.Amount, "cause", loss.Cause)
 	c.books.losses++
 	c.archive.lost = c.now
@@ -66,6 +79,7 @@ type losses struct {
 	expired   []*protocol.Escrow
 	inquiries map[*venue]*inquiry
 
+	begun     bool                     // The history is read once in a run.
 	searched  bool                     // The history has been read as far back as it need be.
 	awaited   map[protocol.Instant]int // Lookups and claims that have no answer, by their escrows' expiries.
 	unchecked protocol.Instant         // The earliest expiry of those that had no room for a lookup, or zero.
@@ -122,7 +136,7 @@ func (c *Connector) lookForLosses(a *account, l lookback) {
 
 // mayBeUnclaimed reports whether we could have paid out for an incoming escrow, and have neither a forward nor a claim for it.
 func (c *Connector) mayBeUnclaimed(a *account, in *protocol.Escrow) bool {
-	return in.PreparedAt <= c.books.since.Add(a.ledger.Ledger.Bounds().Skew) || slices.ContainsFunc(a.claims, func(q *claims) bool { return q.forged })
+	return in.PreparedAt <= max(c.books.since, a.shown).Add(a.ledger.Ledger.Bounds().Skew) || slices.ContainsFunc(a.claims, func(q *claims) bool { return q.forged })
 }
 
 // checkForLoss reports an escrow if it has expired without paying us, and we have paid out for it.

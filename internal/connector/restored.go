@@ -2,19 +2,111 @@ package connector
 
 import (
 	"bytes"
+	"log/slog"
+	"maps"
 	"slices"
 
+	"example.com/relay/internal/flow"
 	"example.com/relay/protocol"
 )
 
+// A ledger that is restored from a backup holds escrows again that it showed as settled, and has lost others. No change says so.
+// So at a setback nothing that it has shown counts until it shows it again. What only saved us work is forgotten, as at a start.
+// What stands for money on another ledger is kept, and is called unshown. So is the proof of a lie: a liar must not shed either.
+
+// startAfresh forgets what a ledger has shown, and has claims made there as on one that we have only now come to watch.
+func (vs *venues) startAfresh(now protocol.Instant, v *venue) {
+	slog.Warn("a ledger may have lost changes, so its escrows are read again", "ledger", v.ledger.Ledger.ID)
+	last := v.reading
+	v.reading = newReading()
+	if vs.backlog() > maxQueued { // The last reading may still be using that memory.
+		v.recovered, v.sought = last.recovered, last.sought
+	}
+	if v.chosen || last.shown != 0 {
+		v.shown = now
+	}
+	for _, q := range v.claims {
+		q.read = bookmark{}
+	}
+	v.poll.after, v.poll.covered = 0, false
+}
+
+// A reading is all that a venue has learnt from its ledger's stream, since we started or it was last set back.
+type reading struct {
+	rebuilt bool   // We have seen every escrow that was held when it began,
+	older   uint64 // but for some that only pay us, up to this cursor.
+	// The memory that its older escrows have taken: in being taken up, and in being sought where we do not trade.
+	recovered, sought flow.Room
+	skipped           protocol.Instant // When the oldest universal one that did not fit there was prepared, or zero.
+	// oldestSought is when the oldest escrow that we have sought on other ledgers was prepared, or zero.
+	oldestSought protocol.Instant
+	// The universal escrows that pay us here, and the last to have settled, in two generations.
+	held    map[protocol.EscrowID]*heldEscrow
+	settled [2]map[protocol.EscrowID]bool
+	// shown is when we began to claim here, if that was after the start: at a setback, or when a ledger where
+	// we do not trade first showed an escrow that we may have to claim. Otherwise it is zero.
+	shown protocol.Instant
+}
+
+func newReading() reading { return reading{held: map[protocol.EscrowID]*heldEscrow{}} }
+
+// backlog is how much waits for any ledger to be read, or to have room for a request.
+func (vs *venues) backlog() (n int) {
+	for _, v := range vs.watched() {
+		n += len(v.waiting) + v.ledger.Queued()
+	}
+	return n
+}
+
 // setBack doubts all that a ledger has shown, until it has shown it again.
 func (c *Connector) setBack(a *account) {
+	a.readBefore = a.readBefore || a.rebuilt
+	c.venues.startAfresh(c.now, &a.venue)
 	clear(a.outgoing)
 	for _, f := range c.forwards {
-		f.unshown = f.unshown || f.from == a
+		if f.from == a && !f.advance.Unbacked() {
+			f.unshown = true
+			c.consents.forget(f.consent)
+			f.consent = nil
+		}
 	}
-	a.whenRebuilt(func() { c.redoLost(a) })
+	for _, d := range a.owed {
+		d.unshown = true
+	}
+	a.doubted = true
 }
+
+// shownAgain takes an incoming escrow that is held in a forward's slot. A restored ledger may have given the ID to another.
+func (c *Connector) shownAgain(f *forward, a *account, e *protocol.Escrow) {
+	if !f.unshown || f.from != a || f.in.Terms != e.Terms || f.in.Amount != e.Amount || f.in.Expiry != e.Expiry {
+		return
+	}
+	f.unshown, f.in.State = false, protocol.Prepared
+	c.standBehind(f)
+}
+
+// writeOff gives up the incoming escrows that a ledger has not shown again, now that it has shown all.
+func (c *Connector) writeOff(a *account) {
+	for _, f := range c.forwards {
+		if f.from == a && f.unshown && f.in.State == protocol.Prepared {
+			f.in.State = gone
+			f.leave(&c.room)
+		}
+	}
+	for _, id := range slices.SortedFunc(maps.Keys(a.owed), func(x, y protocol.EscrowID) int { return bytes.Compare(x[:], y[:]) }) {
+		if d := a.owed[id]; d.unshown {
+			delete(a.owed, id)
+			delete(a.traced, id)
+			if d.executed {
+				d.earned.undo()
+				c.reportGone(a, id, d.payment, d.amount)
+			}
+		}
+	}
+}
+
+// gone is the state of a forward's incoming escrow that its ledger has lost.
+const gone = protocol.Voided
 
 // redoLost takes up the forwards whose outgoing escrows a ledger no longer shows, as a start would.
 // They would wait for ever for those to settle. Either way the slot is looked at first, in case it is filled after all.

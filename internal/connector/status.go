@@ -155,6 +155,14 @@ func (r *receivable) close(received bool) {
 	}
 }
 
+// undo takes back what close booked as received.
+func (r *receivable) undo() {
+	if r != nil {
+		r.pair.Received -= r.amount
+		r.pair.Margin -= r.amount
+	}
+}
+
 // Status takes time in proportion to the payments under way.
 func (c *Connector) Status() Status {
 	b := &c.books

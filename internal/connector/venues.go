@@ -20,21 +20,10 @@ import (
 
 // A venue is a ledger on which a connector's escrows are watched.
 type venue struct {
-	ledger  *ledgerclient.Client
-	chosen  bool     // We have, or had, a pair here.
-	rebuilt bool     // We have seen every escrow that was held when we started,
-	older   uint64   // but for some that only pay us, up to this cursor.
-	waiting []func() // For that.
-	// The memory that its older escrows have taken, for good: in being taken up, and in being sought where we do not trade.
-	recovered, sought flow.Room
-	skipped           protocol.Instant // When the oldest universal one that did not fit there was prepared, or zero.
-	// oldestSought is when the oldest escrow that we have sought on other ledgers was prepared, or zero.
-	oldestSought protocol.Instant
-	// The universal escrows that pay us here, and the last to have settled, in two generations.
-	held    map[protocol.EscrowID]*heldEscrow
-	settled [2]map[protocol.EscrowID]bool
-	// shown is when it first showed an escrow that we may have to claim, if we do not trade here. Zero until then.
-	shown protocol.Instant
+	ledger *ledgerclient.Client
+	chosen bool // We have, or had, a pair here.
+	reading
+	waiting []func() // For it to be rebuilt.
 
 	claims  []*claims
 	poll    poll
@@ -46,7 +35,7 @@ type venue struct {
 
 // open ties a venue to its ledger.
 func (v *venue) open(ledger *ledgerclient.Client) {
-	v.ledger, v.held = ledger, map[protocol.EscrowID]*heldEscrow{}
+	v.ledger, v.reading = ledger, newReading()
 	ledger.Holds = v.holds
 }
 
@@ -111,17 +100,6 @@ func (v *venue) seek(now *protocol.Instant, in *protocol.Escrow, among []*venue)
 // old reports whether an earlier run may have acted on an escrow that pays us.
 func (v *venue) old(in *protocol.Escrow) bool {
 	return !v.rebuilt || v.older != 0 && in.Cursor <= v.older
-}
-
-// startsAfresh has the ledger show all that it holds, as at a start, if it may have lost changes. It reports whether it did.
-func (v *venue) startsAfresh() bool {
-	if !v.ledger.TakeSetback() {
-		return false
-	}
-	slog.Warn("a ledger may have lost changes, so its escrows are read again", "ledger", v.ledger.Ledger.ID)
-	v.rebuilt = false
-	v.ledger.ShowHeldAgain()
-	return true
 }
 
 // whenRebuilt runs f once the watch can miss nothing. Before that, an escrow could

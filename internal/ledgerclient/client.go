@@ -34,6 +34,9 @@ type Client struct {
 	Ledger *config.Ledger
 	// Holds, if set, reports whether the ledger is known to hold an escrow. Only a claim for such a one overtakes other requests.
 	Holds func(protocol.EscrowID) bool
+	// OnSetback, if set, is called when the ledger may have lost changes, as in a restore from a backup. Escrows that it showed as
+	// settled may be held again, and others may be gone, and no change will say so. The stream then shows every held escrow once more.
+	OnSetback func()
 
 	out    *node.Outbox
 	now    protocol.Instant // Of the latest Step.
@@ -79,6 +82,7 @@ type request struct {
 	sent       protocol.Instant // When it entered the window.
 	done       func(*protocol.Reply)
 	revise     func() wire.Value // See DoInformed.
+	withdrawn  func() bool       // See PrepareFor.
 
 	place    uint64 // Among all that have been sent, when it last was.
 	held     bool   // It waits for room in the link.
@@ -144,7 +148,7 @@ func (c *Client) Do(now protocol.Instant, body wire.Value, done func(*protocol.R
 
 // DoFor is Do on a party's behalf. However many requests a party has, it delays others only by its turn.
 func (c *Client) DoFor(now protocol.Instant, party Party, body wire.Value, done func(*protocol.Reply)) {
-	c.queue(now, party, protocol.Request{Body: body}, done)
+	c.enqueue(now, party, &request{Request: protocol.Request{Body: body}, done: done})
 }
 
 // DoInformed is Do for a command that depends on what others may have done while we had no link.
@@ -161,10 +165,6 @@ func (c *Client) inform() {
 			c.sendWhenClear(r)
 		}
 	}
-}
-
-func (c *Client) queue(now protocol.Instant, party Party, m protocol.Request, done func(*protocol.Reply)) {
-	c.enqueue(now, party, &request{Request: m, done: done})
 }
 
 func (c *Client) enqueue(now protocol.Instant, party Party, r *request) {
@@ -223,33 +223,34 @@ func (c *Client) startWaiting(now protocol.Instant, l *lane) bool {
 // Prepare is Do for a Prepare whose deadline must be within some time of the ledger's.
 // It first has the ledger adopt the charter, if the escrow needs that.
 func (c *Client) Prepare(now protocol.Instant, p *protocol.Prepare, within time.Duration, charter *protocol.Charter, done func(*protocol.Reply)) {
-	c.prepare(now, Party{Account: p.Payer}, p, within, charter, done)
+	c.prepare(now, Party{Account: p.Payer}, p, within, charter, nil, done)
 }
 
 // PrepareFor is Prepare on behalf of a party, which has chosen the deadline.
-func (c *Client) PrepareFor(now protocol.Instant, party Party, p *protocol.Prepare, charter *protocol.Charter, done func(*protocol.Reply)) {
-	c.prepare(now, party, p, 0, charter, done)
+// If it has been withdrawn when it is to be sent or repeated, a Void of its slot goes in its place.
+func (c *Client) PrepareFor(now protocol.Instant, party Party, p *protocol.Prepare, charter *protocol.Charter, withdrawn func() bool, done func(*protocol.Reply)) {
+	c.prepare(now, party, p, 0, charter, withdrawn, done)
 }
 
-func (c *Client) prepare(now protocol.Instant, party Party, p *protocol.Prepare, within time.Duration, charter *protocol.Charter, done func(*protocol.Reply)) {
-	m := protocol.Request{Body: p, Within: within}
+func (c *Client) prepare(now protocol.Instant, party Party, p *protocol.Prepare, within time.Duration, charter *protocol.Charter, withdrawn func() bool, done func(*protocol.Reply)) {
+	r := &request{Request: protocol.Request{Body: p, Within: within}, withdrawn: withdrawn, done: done}
 	if charter == nil {
-		c.queue(now, party, m, done)
+		c.enqueue(now, party, r)
 		return
 	}
 	turn := c.turn
-	answered := func(r *protocol.Reply) {
-		if r.Refusal == protocol.NoCharter && c.turn != turn { // It was repeated to a ledger that has lost the charter in a restore.
-			c.prepare(c.now, party, p, within, charter, done)
+	r.done = func(reply *protocol.Reply) {
+		if reply.Refusal == protocol.NoCharter && c.turn != turn { // It was repeated to a ledger that has lost the charter in a restore.
+			c.prepare(c.now, party, p, within, charter, withdrawn, done)
 		} else if done != nil {
-			done(r)
+			done(reply)
 		}
 	}
 	if c.adopted[p.Terms.Committee] >= p.Terms.Deadline {
-		c.queue(now, party, m, answered)
+		c.enqueue(now, party, r)
 		return
 	}
-	c.DoFor(now, party, charter, func(*protocol.Reply) { c.queue(c.now, party, m, answered) })
+	c.DoFor(now, party, charter, func(*protocol.Reply) { c.enqueue(c.now, party, r) })
 }
 
 // Slow reports whether the ledger is out of reach, is close to breaking its
@@ -324,6 +325,12 @@ func (c *Client) Step(now protocol.Instant, from string, input any) {
 				c.adopted[charter.Committee.ID()] = charter.Until
 			}
 		}
+		if c.takeSetback(now) {
+			last := *m // Of the stream that has now been replaced, so it completes nothing.
+			last.Live = false
+			c.onChanges(&last)
+			return
+		}
 		c.onChanges(c.ahead.sift(m))
 		if m.Live && !c.informed {
 			c.inform()
@@ -340,6 +347,7 @@ func (c *Client) Step(now protocol.Instant, from string, input any) {
 // Ready repeats the requests that a new leader lacks, claims first, and those
 // refused as Busy. Then it fills the windows.
 func (c *Client) Ready(now protocol.Instant) {
+	c.takeSetback(now)
 	if c.unsent {
 		c.unsent = false
 		byLane := func(a, b *request) int { return cmp.Or(cmp.Compare(a.lane, b.lane), cmp.Compare(a.Tag, b.Tag)) }
@@ -446,6 +454,7 @@ func (c *Client) follow(leader string, term uint64) {
 	c.leader, c.term, c.live, c.turn = leader, term, false, c.turn+1
 	c.informed = false
 	c.unsure = flow.Queue[uint64]{}
+	c.setback.asked = c.now
 	clear(c.adopted) // The stream begins with those that the ledger has, which after a restore are fewer.
 	c.narrows.clear()
 	c.resume()
@@ -467,6 +476,9 @@ func (c *Client) send(r *request) {
 	}
 	if r.revise != nil {
 		r.Body = r.revise()
+	}
+	if p, ok := r.Body.(*protocol.Prepare); ok && r.withdrawn != nil && r.withdrawn() {
+		r.Body = &protocol.Void{Slot: p.Slot}
 	}
 	r.place, r.held = c.narrows.sent, false
 	c.out.Send(c.leader, &protocol.Request{Tag: r.Tag<<8 | c.turn&0xff, Body: r.Body, Within: r.Within})

@@ -16,7 +16,8 @@ A forward whose outgoing escrow is not shown is made again (`connector/restored.
 A `Prepare` that is repeated to a ledger which has lost its charter now brings that again.
 
 **What it costs.** The connector offers no room on that ledger until the stream is live again. That also follows [a vouch](530-replaced-majority-reuses-cursors.md), and a ledger that lies can cause it every 10 s. No format changes.
-By reading, a payment that is claimed twice counts twice in the running connector's earnings.
+
+**What it missed.** A tester found several ways round this fix. See [bug 650](650-standby-remembers-a-lost-escrow.md), which has the rule that replaced it, and bugs 651 to 656.
 
 **What no fix can save.** If the restore loses an incoming escrow whose offer is then accepted, the connector pays out and has nothing to claim. One that has run on logs that as lost money, which is true.
 

@@ -350,6 +350,13 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [621](621-unready-after-two-keys.md) | E | After two members' keys are replaced, a notary that restarts is unready for two hours | a tester of the core | fixed | `TestAMemberDoesNotWaitForACommitteeThatHasLostTwoKeys` |
 | [622](622-loss-on-a-forgotten-ledger.md) | E | A connector that starts without its disk and without a pair never logs that pair's losses | a tester of the core | fixed | `TestALossOnALedgerThatItHasForgottenIsReported` |
 | [623](623-loss-on-a-silent-forgotten-ledger.md) | E | A connector never logs a loss on a ledger that it has forgotten, if that ledger is silent until its next restart | a developer of the connector | **open** | `TestALossOnAForgottenLedgerThatWasSilentIsReported` |
+| [650](650-standby-remembers-a-lost-escrow.md) | A | After a restore, a standby takes a new escrow for the lost one that had its ID, and does not claim | a tester of the ledger | fixed | `TestAStandbyClaimsAnEscrowThatHasALostOnesID` |
+| [651](651-standby-unlisted-pair-after-restore.md) | A | After a restore, a standby does not claim again on a pair that its file lacks | a tester of the ledger | fixed | `TestAStandbyClaimsAgainOnAPairThatItsFileLacks` |
+| [652](652-prepare-for-a-lost-escrow.md) | A | A connector pays out for an escrow that it has seen a restore lose | a tester of the ledger | fixed | `TestAWaitingPrepareIsNotSentForAnEscrowThatIsGone` |
+| [653](653-second-restore-unnoticed.md) | A | A connector does not notice a second restore within 17 seconds of the first | a tester of the ledger | fixed | `TestASecondRestoreIsNoticedHoweverSoon` |
+| [654](654-lost-atomic-escrow-keeps-from-draining.md) | E | A connector can never drain once a restore has lost an atomic escrow that it paid out for | a tester of the ledger | fixed | `TestAnAtomicEscrowThatIsGoneIsALossAndNotAwaited` |
+| [655](655-earnings-count-twice.md) | B | A payment counts twice in the earnings when its ledger is read again | a tester of the ledger | fixed | `TestAPaymentIsBookedOnceThoughItsLedgerIsReadAgain` |
+| [656](656-second-reading-has-no-room.md) | A | A ledger that is read again may find its room used up, and then misses claims | a tester of the ledger | fixed | `TestAClaimIsMadeAgainThoughTheFirstReadingFilledItsRoom` |
 | [660](660-old-and-corrupt-third.md) | A | Two frozen replicas take the word of a third disk that is both old and corrupt, and serve without a confirmed transfer | a tester of the ledger | fixed | `TestTwoFrozenReplicasDoNotTakeTheWordOfAnOldAndCorruptThird` |
 | [661](661-disputed-leap.md) | A | A lone replica believes a leap of ten minutes after ten seconds, though the payee disputes it, and the connector loses money | a tester of the fix of bug 500 | fixed | `TestALeapThatLastsCutsShortNoEscrowWhosePayeeDisputesIt` |
 
