@@ -115,7 +115,7 @@ func (o *operator) changes(m *protocol.Changes) {
 		e := &m.Escrows[i]
 		o.log.Add(&history.Shown{At: at, Change: history.ChangeOf(e)})
 		o.view.cursor = max(o.view.cursor, e.Cursor)
-		o.view.used = o.view.used || e.State != protocol.Voided || e.Key != receive.BeganKey
+		o.view.used = o.view.used || e.State != protocol.Voided || e.Key != receive.BeganKey && e.Key != receive.DefaultKey(1)
 		o.view.escrows[e.Terms.Committee]++
 		if e.State == protocol.Prepared {
 			o.holding[e.ID] = struct{}{}

@@ -98,9 +98,29 @@ func WriteChoices(disk vfs.FS, dir string, autoAccept map[string]bool) error {
 	return presets{AutoAccept: autoAccept, Unchosen: true}.write(disk, dir)
 }
 
-// dropDefault removes an earlier release's note of since when its default had been on. After a rollback it would be out of date.
-func dropDefault(disk vfs.FS, dir string) {
-	if err := disk.Remove(disk.PathJoin(dir, "default.json")); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		slog.Warn("an earlier release would believe this data folder's default.json", "error", err)
+const defaultFile = "default.json"
+
+// noteDefault returns the time since which every process has accepted by default, or zero if
+// this one does not. With no note that is now, since we cannot tell what the last one did.
+func noteDefault(disk vfs.FS, dir string, on bool, now protocol.Instant) protocol.Instant {
+	var note struct {
+		Since protocol.Instant `json:"auto_accept_since"`
 	}
+	path := disk.PathJoin(dir, defaultFile)
+	data, err := files.Read(disk, path)
+	known := errors.Is(err, fs.ErrNotExist) || err == nil && json.Unmarshal(data, &note) == nil
+	was := note.Since
+	switch {
+	case !on:
+		note.Since = 0
+	case was <= 0 || was > now:
+		note.Since = now
+	}
+	if !known || note.Since != was {
+		data, _ = json.Marshal(&note) // Every field can be encoded.
+		if err := files.Replace(disk, path, data); err != nil {
+			slog.Warn("the next start may not know whether auto_accept was on", "file", path, "error", err)
+		}
+	}
+	return note.Since
 }

@@ -1,12 +1,15 @@
 package api_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
+	"example.com/relay/internal/node"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/protocol"
 )
@@ -71,13 +74,37 @@ func TestTheDefaultDoesNotCoverAnOlderOfferThatHasNoRecord(t *testing.T) {
 }
 
 func TestAnOldDiskDoesNotHaveTheDefaultCoverAnOfferThatHasNoRecord(t *testing.T) {
+	leaveUnansweredThenStartOldDisk(pocket.New(t, local.Options{AutoAccept: true}), func() {})
+}
+
+// withoutNumberedAccounts has B's wallet start as one whose accounts all have names.
+func withoutNumberedAccounts(n *pocket.Network) {
+	n.Restart("B/wallet", func(w *pocket.Node) { w.Config.Wallet.Customers = 0 })
+}
+
+func TestAWalletWithNamedAccountsFindsTheDefaultsChanges(t *testing.T) {
 	n := pocket.New(t, local.Options{AutoAccept: true})
+	withoutNumberedAccounts(n)
+	leaveUnansweredThenStartOldDisk(n, func() { pay(n, "first", "A:1", "B:3", 1) })
+}
+
+func TestAnOldDiskAcceptsNoUnansweredOfferThoughTheWalletCouldWriteNothing(t *testing.T) {
+	bugs.Open(t, 551, bugs.Always)
+	n := pocket.New(t, local.Options{AutoAccept: true})
+	withoutNumberedAccounts(n)
+	leaveUnansweredThenStartOldDisk(n, func() {})
+}
+
+// leaveUnansweredThenStartOldDisk has an offer wait while the default is off. The disk is from before that, and from before use is called.
+func leaveUnansweredThenStartOldDisk(n *pocket.Network, use func()) {
+	t := n.T
 	identity := func(name string) protocol.PublicKey { return n.Nodes[name].Config.Self().Identity() }
 	n.Restart("B/0", func(l *pocket.Node) {
 		n.Wipe("B/0")
 		l.Config.Ledger.Accounts = append(l.Config.Ledger.Accounts, config.Account{Name: "watched", Owner: identity("AB"), Watcher: new(identity("B/wallet"))})
 	})
 	old := n.Backup("B/wallet")
+	use()
 	n.Restart("B/wallet", func(w *pocket.Node) { w.Config.Wallet.AutoAccept = false })
 	order := client.Order{Key: "unwanted", Sender: "A:1", Receiver: "B:watched", Amount: 100, MaxCost: 200, Deadline: time.Now().Add(time.Minute)}
 	_, err := n.Wallet("A").Pay(t.Context(), order)
@@ -96,4 +123,47 @@ func TestAnOldDiskDoesNotHaveTheDefaultCoverAnOfferThatHasNoRecord(t *testing.T)
 	if p.State == client.Paid {
 		t.Error("the wallet signs for an offer that its customer had left unanswered")
 	}
+}
+
+// deafToChanges is a wallet that is about to stop, and reads no more of its ledger's stream.
+type deafToChanges struct {
+	node.Core
+	deaf, missed *atomic.Bool
+}
+
+func (d deafToChanges) Step(now protocol.Instant, from string, input any) {
+	if m, ok := input.(*protocol.Changes); ok && d.deaf.Load() {
+		for _, e := range m.Escrows {
+			if e.State == protocol.Prepared {
+				d.missed.Store(true)
+			}
+		}
+		return
+	}
+	d.Core.Step(now, from, input)
+}
+
+// One customer has chosen to be asked, so a first payment to another is not prompt.
+func TestTheDefaultCoversAnOfferThatCameDuringARestart(t *testing.T) {
+	n := pocket.New(t, local.Options{AutoAccept: true})
+	n.Check(n.Wallet("B").SetAutoAccept(t.Context(), "B:0", false))
+	var deaf, missed atomic.Bool
+	n.Restart("B/wallet", func(w *pocket.Node) {
+		w.Wrap = func(core node.Core) node.Core { return deafToChanges{core, &deaf, &missed} }
+	})
+	autoAccepts(n, "B:0")
+	n.Restart("A/wallet", func(*pocket.Node) { n.Wipe("A/wallet") })
+	deaf.Store(true)
+	order := client.Order{Key: "k", Sender: "A:1", Receiver: "B:1", Amount: 100, MaxCost: 200, Deadline: time.Now().Add(time.Minute)}
+	_, err := n.Wallet("A").Pay(t.Context(), order)
+	n.Check(err)
+	n.Eventually("the escrow", missed.Load)
+	n.Restart("B/wallet", func(w *pocket.Node) { w.Wrap = nil })
+	n.Eventually("the payment", func() bool {
+		if offers, _ := n.Wallet("B").Offers(t.Context()); len(offers) > 0 {
+			t.Fatal("the offer waits for a customer who accepts automatically")
+		}
+		p, _ := n.Wallet("A").Payment(t.Context(), order.Sender, order.Key)
+		return p.State == client.Paid
+	})
 }

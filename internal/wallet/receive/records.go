@@ -72,13 +72,6 @@ func (r *Receiver) keepRecord(party ledgerclient.Party, e *protocol.Escrow, l *l
 	})
 }
 
-// predatesDefault reports whether only the default would accept an escrow, and that may have been off when it came.
-// We know the default only since our start: a note of it on our disk could be old.
-func (r *Receiver) predatesDefault(e *protocol.Escrow) bool {
-	_, chosen := r.choices[e.Payee]
-	return !chosen && !e.Terms.Prompt && (!r.rebuilt || e.Cursor <= r.started && r.started != 0)
-}
-
 // LearnRecords takes the records among some changes, before Changed has them. A claim and
 // its payment's record often commit together, and the end can then be told in its turn.
 func (r *Receiver) LearnRecords(changes []protocol.Escrow) {
@@ -99,11 +92,13 @@ func (r *Receiver) recordOffer(o *offer) {
 			done()
 		})
 	}
-	if r.AutoAccepts(o.escrow.Payee) && !r.predatesDefault(o.escrow) {
-		keep(protocol.OK)
-	} else {
-		r.recallChoice(o.escrow.Payee, keep) // The record must not say Asked of a customer who has chosen otherwise.
-	}
+	r.withDefault(func() {
+		if r.AutoAccepts(o.escrow.Payee) && !r.predatesDefault(o.escrow) {
+			keep(protocol.OK)
+		} else {
+			r.recallChoice(o.escrow.Payee, keep) // The record must not say Asked of a customer who has chosen otherwise.
+		}
+	})
 }
 
 // recorded acts on the record under an offer's terms.

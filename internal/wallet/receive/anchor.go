@@ -1,0 +1,64 @@
+package receive
+
+import (
+	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/protocol"
+)
+
+// The anchor is the account that holds the wallet's own notes. Every process must come to the same one, whatever disk
+// it has. It is account 0, or without numbered accounts the first that we own in the first page of our ledger's history.
+type anchor struct {
+	account  string
+	searched bool // At least once.
+	busy     bool
+	cursor   uint64          // Of the stream, when the last search began.
+	full     bool            // The first page can grow no more.
+	others   map[string]bool // The accounts in it that are not ours to write in.
+}
+
+// anchorAccount is empty while we know of none.
+func (r *Receiver) anchorAccount() string {
+	if r.config.Wallet.Customers > 0 {
+		return "0"
+	}
+	return r.anchor.account
+}
+
+// findAnchor searches at our start, and again when history has grown.
+func (r *Receiver) findAnchor() {
+	a := &r.anchor
+	if !r.defaults.kept || !r.rebuilt || r.anchorAccount() != "" || a.busy || a.full || a.searched && a.cursor == r.home.Cursor() {
+		return
+	}
+	a.busy, a.cursor = true, r.home.Cursor()
+	r.home.Do(r.now, &protocol.History{Limit: customer.PageSize}, func(reply *protocol.Reply) {
+		var accounts []string
+		if page, ok := reply.Body.(*protocol.Page); ok {
+			a.full = page.More
+			for i := range page.Escrows {
+				accounts = append(accounts, page.Escrows[i].Payee, page.Escrows[i].Payer)
+			}
+		}
+		r.tryAnchors(accounts)
+	})
+}
+
+// tryAnchors takes the first of some accounts that we own.
+func (r *Receiver) tryAnchors(accounts []string) {
+	a := &r.anchor
+	for len(accounts) > 0 && (a.others[accounts[0]] || !protocol.ValidName(accounts[0])) {
+		accounts = accounts[1:]
+	}
+	if len(accounts) == 0 {
+		a.searched, a.busy = true, false
+		return
+	}
+	r.home.Do(r.now, &protocol.GetBalance{Account: accounts[0]}, func(reply *protocol.Reply) {
+		if b, ok := reply.Body.(*protocol.Balance); ok && !b.Watched {
+			a.account, a.searched, a.busy = accounts[0], true, false
+			return
+		}
+		a.others[accounts[0]] = true
+		r.tryAnchors(accounts[1:])
+	})
+}
