@@ -206,7 +206,7 @@ func (w *Wallet) Serving() bool {
 
 // Quiesce stops taking customers' calls, and reports whether every payment under way has ended.
 func (w *Wallet) Quiesce() bool {
-	w.stopping = true
+	w.stopping, w.receiver.Stopping = true, true
 	w.receiver.Serving(false)
 	return w.sender.Idle() && w.home.Pending() == 0 && w.receiver.Idle()
 }

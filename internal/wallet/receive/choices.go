@@ -34,20 +34,23 @@ type Chosen struct {
 	At      protocol.Instant `json:"at"`
 	// Earlier has the times of the last choices that we saw before this one. It is nil in an earlier release's note.
 	Earlier []protocol.Instant `json:"earlier"`
+	// Unseen is the time before which Earlier may lack a choice: we have dropped it, or never saw it.
+	Unseen protocol.Instant `json:"unseen,omitempty"`
 }
 
 // maxEarlier bounds a note, however often its customer chooses.
 const maxEarlier = 32
 
 // outdates reports whether a choice came after another. That is sure only if we saw it do so, since a restored ledger gives
-// numbers out again, and its time can be put back. Both together are good enough, except to overrule a choice to be asked.
+// numbers out again, and its time can be put back. Both together are good enough, except to overrule a choice to be asked
+// that we would have seen if it had come first.
 func (c Chosen) outdates(other choice, now protocol.Instant) bool {
 	switch {
 	case c.Number <= other.Number:
 		return false
 	case slices.Contains(c.Earlier, other.at):
 		return true
-	case c.On && !other.On && other.Number > 0 && (c.Earlier != nil || c.At > now):
+	case c.On && !other.On && other.Number > 0 && (c.Earlier != nil && other.at >= c.Unseen || c.At > now):
 		return false
 	}
 	return c.At > other.at
@@ -108,16 +111,21 @@ func (r *Receiver) learnChoice(e *protocol.Escrow) bool {
 // remember has the front end keep an account's choice, which we know to be later than the one that it has.
 func (r *Receiver) remember(account string) {
 	c, last := r.choices[account], r.Remembered[account]
-	known := c.On == last.On && (c.Number < last.Number || c.Number == last.Number && c.at == last.At)
-	if r.Remembered == nil || c.Number == 0 || known {
+	if r.Remembered == nil || c.Number == 0 || c.Number <= last.Number && c.at == last.At && c.On == last.On {
 		return
 	}
-	next := Chosen{account, max(c.Number, last.Number), c.On, c.at, []protocol.Instant{}}
+	next := Chosen{account, max(c.Number, last.Number), c.On, c.at, []protocol.Instant{}, last.Unseen}
 	if c.On != last.On {
 		next.Number = max(next.Number, last.Number+1)
 	}
 	if last.Number > 0 {
-		next.Earlier = slices.Concat(last.Earlier[max(len(last.Earlier)+1-maxEarlier, 0):], []protocol.Instant{last.At})
+		next.Earlier = slices.Concat(last.Earlier, []protocol.Instant{last.At})
+	}
+	if c.Number != last.Number+1 || last.Number > 0 && last.Earlier == nil {
+		next.Unseen = max(next.Unseen, c.at)
+	}
+	if len(next.Earlier) > maxEarlier {
+		next.Unseen, next.Earlier = max(next.Unseen, next.Earlier[0]+1), next.Earlier[1:]
 	}
 	r.Remembered[account] = next
 	r.out.Notify(next)
@@ -180,9 +188,41 @@ func (r *Receiver) lostChoice(account string) bool {
 func (r *Receiver) saveLostChoice(account string, done func(protocol.Refusal)) {
 	r.saveChoice(account, r.Remembered[account].On, func(refusal protocol.Refusal) {
 		if refusal == protocol.OK {
-			r.remember(account)
+			r.settleChoice(account)
 		}
 		done(refusal)
+	})
+}
+
+// settleChoice notes that the ledger has an account's latest choice.
+func (r *Receiver) settleChoice(account string) {
+	r.remember(account)
+	if !r.recalled[account] && r.lacksSlots(account) {
+		r.unfilled = append(r.unfilled, account)
+	}
+	r.recalled[account] = true
+}
+
+func (r *Receiver) lacksSlots(account string) bool {
+	return r.choices[account].Number < r.Remembered[account].Number
+}
+
+// fillSlots repeats a choice after a restore, until its number is the note's. No old copy of the note can then pass for a later choice.
+// A customer decides how many that takes, so nothing waits for it, and the whole wallet fills one slot at a time.
+func (r *Receiver) fillSlots() {
+	if r.filling || r.Stopping || len(r.unfilled) == 0 {
+		return
+	}
+	account := r.unfilled[0]
+	r.filling, r.unfilled = true, r.unfilled[1:]
+	r.choosing.take(account, func(next func()) {
+		r.home.Do(r.now, r.nextChoice(account, r.AutoAccepts(account)), func(reply *protocol.Reply) {
+			if e, found := reply.Body.(*protocol.Escrow); found && r.learnChoice(e) && r.lacksSlots(account) {
+				r.unfilled = append(r.unfilled, account) // After a refusal, the next start goes on.
+			}
+			r.filling = false
+			next()
+		})
 	})
 }
 
@@ -201,8 +241,7 @@ func (r *Receiver) findChoice(account string, stride uint64, done func(protocol.
 			r.findChoice(account, stride/2, done)
 		default:
 			if !r.lostChoice(account) {
-				r.recalled[account] = true
-				r.remember(account)
+				r.settleChoice(account)
 			}
 			done(protocol.OK)
 		}
@@ -241,8 +280,7 @@ func (r *Receiver) Choose(gone customer.Gone, account string, on bool, done func
 }
 
 // saveChoice fills the next slot even if nothing changes. An earlier process's command may still be on
-// its way to that slot, and must not overrule a choice that we have confirmed. After a restore it fills
-// every slot up to the note's number, so that no old copy of the note can pass for a later choice.
+// its way to that slot, and must not overrule a choice that we have confirmed.
 func (r *Receiver) saveChoice(account string, on bool, done func(protocol.Refusal)) {
 	r.home.Do(r.now, r.nextChoice(account, on), func(reply *protocol.Reply) {
 		if reply.Refusal != protocol.OK {
@@ -250,9 +288,8 @@ func (r *Receiver) saveChoice(account string, on bool, done func(protocol.Refusa
 			return
 		}
 		r.findChoice(account, 1, func(refusal protocol.Refusal) {
-			overruled := r.AutoAccepts(account) != on // Another process got there first.
-			if refusal == protocol.OK && (overruled || r.choices[account].Number < r.Remembered[account].Number) {
-				r.saveChoice(account, on, done)
+			if refusal == protocol.OK && r.AutoAccepts(account) != on {
+				r.saveChoice(account, on, done) // Another process got there first.
 			} else {
 				done(refusal)
 			}

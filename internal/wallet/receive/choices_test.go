@@ -2,11 +2,15 @@ package receive
 
 import (
 	"encoding/json"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // The note was written while the ledger's time was an hour ahead. A restore then took its choices, and put the time back.
@@ -82,5 +86,67 @@ func TestAnEarlierReleasesNoteStillMendsARestore(t *testing.T) {
 	c.slots[protocol.Slot{Payer: "0", Key: choiceKey(1)}].SettledAt = clock - 2
 	if !c.withNote(Chosen{Number: 2, On: true, At: clock - 1}).AutoAccepts("0") {
 		t.Error("the customer's last choice is lost")
+	}
+}
+
+// took has the ledger take an account's next choice at a time, and returns it.
+func (c *counter) took(on bool, at protocol.Instant) *protocol.Escrow {
+	number := uint64(len(c.slots) + 1)
+	e := &protocol.Escrow{State: protocol.Voided, SettledAt: at}
+	e.Slot, e.Note = protocol.Slot{Payer: "0", Key: choiceKey(number)}, wire.Append([]byte{choiceMark}, &choice{Number: number, On: on})
+	c.slots[e.Slot] = e
+	return e
+}
+
+// The backup has only the first choice, which is to be asked. The last is to accept.
+func TestAPlainRestoreLosesNoChoiceToAccept(t *testing.T) {
+	began := clock.Add(-time.Hour)
+	for name, row := range map[string]struct {
+		note  Chosen // What the wallet starts with,
+		first int    // before it sees these choices.
+		last  int
+		turns bool // Every other one is to be asked.
+	}{
+		"it is repeated":           {first: 1, last: 40},
+		"it goes back and forth":   {first: 1, last: 80, turns: true},
+		"the wallet was upgraded":  {note: Chosen{Number: 2, On: true, At: began + 2}, first: 3, last: 3},
+		"the wallet lost its disk": {first: 2, last: 3},
+	} {
+		c := newCounter(t)
+		c.Remembered = map[string]Chosen{"0": row.note}
+		var backup map[protocol.Slot]*protocol.Escrow
+		for i := 1; i <= row.last; i++ {
+			e := c.took(i > 1 && (!row.turns || i%2 == 0), began+protocol.Instant(i))
+			if i == 1 {
+				backup = maps.Clone(c.slots)
+			}
+			if i >= row.first {
+				c.learnChoice(e)
+			}
+		}
+		if c.slots = backup; !c.withNote(c.Remembered["0"]).AutoAccepts("0") {
+			t.Errorf("%s: the customer's last choice is lost", name)
+		}
+	}
+}
+
+func TestNothingWaitsForTheSlotsOfManyLostChoices(t *testing.T) {
+	c := newCounter(t).restarted()
+	c.ReadChoices, c.Remembered = true, map[string]Chosen{"0": {Number: 100, On: true, At: clock - 1}}
+	var filled []int
+	c.WithChoice("0", func(protocol.Refusal) { filled = append(filled, len(c.slots)) })
+	c.Round("")
+	if c.keepRecords(); !slices.Equal(filled, []int{1}) || len(c.slots) != 100 {
+		t.Errorf("the choice was known after %v slots, and %d are filled in the end", filled, len(c.slots))
+	}
+}
+
+// The note is from before a restore that put the time back, and a lost disk. Its time has since come round again.
+func TestAnOldNoteDoesNotOverruleAChoiceThatNoDiskSawWithIt(t *testing.T) {
+	bugs.Open(t, 554, bugs.Always)
+	c := newCounter(t)
+	c.took(false, clock.Add(-time.Hour))
+	if c.withNote(Chosen{Number: 3, On: true, At: clock.Add(-time.Minute)}).AutoAccepts("0") {
+		t.Error("the customer's last choice is undone")
 	}
 }
