@@ -26,15 +26,7 @@ Each start reads one more payment for each grant, and each account's whole roll;
 At the first start after the upgrade, and after a restore that touched it, a grant's acts are all read once. Its requests wait for that: 0.4 s for 2,000 acts, on one machine with a lone replica. Over a slower link they may time out until it is done.
 A payment that a restore gave back to the account still counts against its grant, since its receiver may have kept it.
 
-**What cannot be fixed.** If the ledger and the wallet's disk both go back to before a payment, and no later disk is ever started, nothing that the wallet can read has a trace of it.
-
-| | First run | Second run |
-|---|---|---|
-| Before | Both backups are made | Both backups are made |
-| Then | The grant pays 55 | Nothing happens |
-| Then | Both are put back | Both are put back |
-| A payment of 55 | should be refused | should be allowed |
-
-The wallet has the same bytes in both, and allows it. The account is then down by 55, which is within the limit.
+**Later.** A tester found ways round this fix and two wrong totals: bugs [555](555-unopened-account-stops-mending.md), [556](556-revoked-grants-quote-paid-twice.md), [557](557-rotated-token-after-two-restores.md), [558](558-upgrade-counts-shared-payment-twice.md), [559](559-late-payment-in-wrong-period.md) and [640](640-gap-under-a-running-wallet.md).
+A payment that neither the ledger nor the disk has is [bug 642](642-ledger-and-disk-back-together.md), which is open.
 
 **The tests.** Each failed without the fix, and passes with it. They run whole nodes in one process. The case that first showed the bug was rerun once on real processes, and the second payment was refused. One more run upgraded from 7ff0a5e at a restore, went back, and upgraded again, and this release had the right total each time.

@@ -25,6 +25,7 @@ type act struct {
 	Payment *outgoing `json:",omitempty"`
 	Token   string    `json:",omitempty"` // Without a payment or a token, the grant is revoked.
 	Used    bool      `json:",omitempty"` // The token is the one that the grant had, and the client has shown it.
+	Turn    int       `json:",omitempty"` // The token's: see grant.Turn.
 	// Lost is a payment whose own act a restore has taken, with its outcome if that was known. The act has the token too.
 	Lost *outgoing `json:",omitempty"`
 	// After is the digest of the act before, so that an act's text stands for all the earlier ones.
@@ -43,14 +44,25 @@ func (a act) payment() *outgoing { return cmp.Or(a.Payment, a.Lost) }
 
 // tokenAct gives a grant the token that it has, or revokes it again.
 func (g *grant) tokenAct() act {
-	return act{At: g.TokenExpires.Add(-tokenTime), Token: g.Token, Used: !g.Unused}
+	return act{At: g.TokenExpires.Add(-tokenTime), Token: g.Token, Used: !g.Unused, Turn: g.Turn}
 }
 
 func (a act) sameToken(b act) bool { return a.Token == b.Token && a.Used == b.Used && a.At.Equal(b.At) }
 
+// setToken leaves a revoked grant so. Acts can follow a revocation, since lost payments are written after it.
 func (a act) setToken(g *grant) {
-	g.setToken(a.Token, a.At)
-	g.Unused = a.Token != "" && !a.Used
+	if g.State != revoked {
+		g.setToken(a.Token, a.At)
+		g.Unused, g.Turn = a.Token != "" && !a.Used, a.Turn
+	}
+}
+
+// turnOf is the Turn of a token that a grant has, or is about to have.
+func (g *grant) turnOf(token string) int {
+	if token == g.Token || g.Turn == 0 && g.Token != "" {
+		return g.Turn
+	}
+	return g.Turn + 1
 }
 
 // enact makes the act that decide comes up with, given the grant as it stands, and returns the grant after it.
@@ -74,6 +86,9 @@ func (s *Server) enact(ctx context.Context, g *grant, decide func(*grant) (act, 
 			return g, err
 		}
 		a.After = g.Last
+		if a.Token != "" {
+			a.Turn = g.turnOf(a.Token)
+		}
 		ours := a.text()
 		var found []byte
 		if g, found, err = s.advance(ctx, g, ours); err != nil || bytes.Equal(found, ours) {
@@ -88,7 +103,7 @@ func (s *Server) catchUp(ctx context.Context, g *grant) (*grant, error) {
 	if err != nil {
 		return nil, err
 	}
-	for g.account() != "" && g.State != revoked {
+	for g.account() != "" && (g.State != revoked || !s.grantsRecalled.Load()) {
 		next, _, err := s.advance(ctx, g, nil)
 		if refused(err, protocol.NotFound) {
 			break
@@ -109,6 +124,9 @@ func (s *Server) advance(ctx context.Context, g *grant, text []byte) (_ *grant, 
 	var a act
 	if err := json.Unmarshal(found, &a); err != nil {
 		return nil, nil, fmt.Errorf("reading act %d of grant %s: %w", number, g.ID, err)
+	}
+	if err := s.closeGap(ctx, g); err != nil {
+		return nil, nil, err
 	}
 	// A payment that we had forgotten may have ended long ago, and must not be seen as pending again.
 	var outcome client.Payment
@@ -158,7 +176,9 @@ func (t *tx) counts(g *grant, p *outgoing) bool {
 // count has an act's payment count against a grant once, with what has become of it, and saves the grant.
 func (t *tx) count(g *grant, p *outgoing, outcome *client.Payment) {
 	if !t.counts(g, p) {
-		g.Spent = g.Spent.in(p.Period).plus(p)
+		if spent := g.Spent.in(p.Period); spent.Period == p.Period { // Or else it is of a period that is over.
+			g.Spent = spent.plus(p)
+		}
 		t.put(g)
 		// A disk that had forgotten one grant can let another take up the same quote. It is paid
 		// once. We cannot tell on whose word, so it counts against both.

@@ -30,6 +30,7 @@ type grant struct {
 	Token        string
 	TokenExpires time.Time
 	Unused       bool `json:",omitempty"` // The answer with the token may have been lost, so the call that asked for it can be repeated.
+	Turn         int  `json:",omitempty"` // How many tokens it has had, or zero if an earlier release gave one of them.
 
 	// For the redirect that ends the consent.
 	Finish                     *finish `json:",omitempty"`

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"strings"
+	"time"
 
 	"example.com/relay/client"
 	"example.com/relay/protocol"
@@ -24,15 +25,31 @@ type reading struct {
 
 // mendActs returns a grant once the ledger has all that our disk knows of it.
 func (s *Server) mendActs(ctx context.Context, g *grant) (*grant, error) {
-	if g.Acts == 0 || s.grantsRecalled.Load() {
+	_, unopened := s.unopened.Load(g.account())
+	if g.Acts == 0 || s.grantsRecalled.Load() && !unopened {
 		return g, nil
 	}
 	kept, err := s.keptAll(ctx, g)
 	if kept || err != nil {
 		return g, err
 	}
+	return s.rereadActs(ctx, g)
+}
+
+// closeGap comes between the ledger's showing a grant's next act and our disk's taking it. If the ledger has gone back
+// while we ran, that act lies beyond a gap, and once the disk had it keptAll would see nothing wrong.
+func (s *Server) closeGap(ctx context.Context, g *grant) error {
+	kept, err := s.keptLast(ctx, g)
+	if !kept && err == nil {
+		_, err = s.rereadActs(ctx, g)
+	}
+	return err
+}
+
+// rereadActs reads all of a grant's acts, and leaves the disk and the ledger with what either had.
+func (s *Server) rereadActs(ctx context.Context, g *grant) (_ *grant, err error) {
 	r := &reading{grant: grant{head: g.head}, payments: map[string]bool{}}
-	for whole := false; !whole && r.State != revoked; {
+	for whole := false; !whole; {
 		if _, err = s.readAct(ctx, g, r, nil); refused(err, protocol.NotFound) {
 			whole, err = s.writeLost(ctx, g, r)
 		}
@@ -51,13 +68,22 @@ func (s *Server) mendActs(ctx context.Context, g *grant) (*grant, error) {
 
 // keptAll reports whether the ledger has a grant's last act, and its last payment: a backup can fall between a payment and its act.
 func (s *Server) keptAll(ctx context.Context, g *grant) (bool, error) {
-	last, err := s.wallet.Inscribe(ctx, s.address(g.account()), actName(g, g.Acts-1), nil)
-	if refused(err, protocol.NotFound) {
-		return false, nil
-	} else if err != nil || actDigest(last) != g.Last {
+	if kept, err := s.keptLast(ctx, g); !kept {
 		return false, err
 	}
 	return s.keptOutcome(ctx, g.Paid.ID)
+}
+
+// keptLast reports whether the ledger has the last act that our disk knows of, word for word.
+func (s *Server) keptLast(ctx context.Context, g *grant) (bool, error) {
+	if g.Acts == 0 {
+		return true, nil
+	}
+	last, err := s.wallet.Inscribe(ctx, s.address(g.account()), actName(g, g.Acts-1), nil)
+	if refused(err, protocol.NotFound) {
+		return false, nil
+	}
+	return err == nil && actDigest(last) == g.Last, err
 }
 
 // keptOutcome reports false if our disk has a payment as paid, and the ledger has not.
@@ -88,7 +114,7 @@ func (s *Server) readAct(ctx context.Context, g *grant, r *reading, text []byte)
 	}
 	if p := a.payment(); p != nil {
 		kept := p.State == client.Paid
-		if err = s.recount(ctx, g, p); err == nil && !kept {
+		if err = s.recount(ctx, g, p, g.Last == "" && r.Acts <= g.Acts); err == nil && !kept {
 			kept, err = s.keptOutcome(ctx, p.ID)
 		}
 		if kept {
@@ -98,10 +124,18 @@ func (s *Server) readAct(ctx context.Context, g *grant, r *reading, text []byte)
 	return bytes.Equal(found, text), err
 }
 
-// recount has a payment count against a grant, unless it does.
-func (s *Server) recount(ctx context.Context, g *grant, p *outgoing) error {
+// recount has a payment count against a grant, unless it does. It is inherited if an earlier release has applied its act.
+// That counted another grant's payment against this one too, and left no note of it.
+func (s *Server) recount(ctx context.Context, g *grant, p *outgoing, inherited bool) error {
 	var counted bool
-	if err := s.store.do(func(t *tx) error { counted = t.counts(g, p); return nil }); err != nil || counted && !p.State.Final() {
+	err := s.store.do(func(t *tx) error {
+		if known := new(outgoing); inherited && t.get(outgoingPayments.key(p.ID), known) && known.Grant != g.ID {
+			t.set(sharedKey(g, p), nil)
+		}
+		counted = t.counts(g, p)
+		return nil
+	})
+	if err != nil || counted && !p.State.Final() {
 		return err
 	}
 	outcome, err := s.sofar(ctx, p)
@@ -129,8 +163,8 @@ func (s *Server) writeLost(ctx context.Context, g *grant, r *reading) (whole boo
 	if err != nil {
 		return false, err
 	}
-	token := r.latestToken(g)
-	for r.State != revoked && (len(lost) > 0 || r.Acts < g.Acts || !token.sameToken(r.tokenAct())) {
+	token := r.latestToken(g, s.now())
+	for len(lost) > 0 || r.State != revoked && (r.Acts < g.Acts || !token.sameToken(r.tokenAct())) {
 		a := token
 		a.After = r.Last
 		if len(lost) > 0 {
@@ -149,25 +183,34 @@ func (s *Server) writeLost(ctx context.Context, g *grant, r *reading) (whole boo
 }
 
 // latestToken chooses between the token that a whole reading leaves and the one on our disk. Each token is
-// made from the one before, so a ledger that has had ours is no further back than we are.
-func (r *reading) latestToken(g *grant) act {
+// made from the one before, so a ledger that has had ours is no further back than we are, and their turns put any two in order.
+func (r *reading) latestToken(g *grant, now time.Time) act {
 	ours, theirs := g.tokenAct(), r.tokenAct()
 	switch {
+	case r.State == revoked:
+		return theirs
 	case g.State == revoked:
 		return ours
 	case ours.Token == theirs.Token:
-		ours.Used = ours.Used || theirs.Used
+		ours.Used, ours.Turn = ours.Used || theirs.Used, max(ours.Turn, theirs.Turn)
 		if theirs.At.After(ours.At) {
 			ours.At = theirs.At
 		}
 		return ours
-	case !r.hadToken && (r.Acts < g.Acts || ours.At.After(theirs.At)):
+	case r.hadToken:
+		return theirs
+	case ours.Turn > 0 && theirs.Turn > 0:
+		if ours.Turn > theirs.Turn {
+			return ours
+		}
+	case ours.At.After(theirs.At) || theirs.At.After(now) && r.Acts < g.Acts: // The second is for a clock that has been put back.
 		return ours
 	}
 	return theirs
 }
 
-// lostPayments lists the payments that count against a grant on our disk, and are not in a whole reading.
+// lostPayments lists the payments that a grant has made by our disk's word, and are not in a whole reading.
+// Those of a revoked grant or an earlier period matter too, or an old disk would pay their quotes again.
 func (s *Server) lostPayments(g *grant, r *reading) (lost []*outgoing, err error) {
 	var spent spending
 	var explained int64
@@ -182,13 +225,13 @@ func (s *Server) lostPayments(g *grant, r *reading) (lost []*outgoing, err error
 		}
 		return nil
 	})
-	if err != nil || explained == spent.Debit || g.State == revoked {
+	if err != nil || explained == spent.Debit && spent.Period == 0 {
 		return nil, err // The search below reads all that the client has paid from the account.
 	}
 	index := madeBy(g.Client) + outgoingPayments.key("")
 	err = each(s.store, index+g.account()+".", func(key string, _ *struct{}) error {
 		p, err := load[outgoing](s.store, outgoingPayments, strings.TrimPrefix(key, index))
-		if err == nil && p.Grant == g.ID && p.Period == spent.Period && p.Failure == nil && !r.payments[p.ID] {
+		if err == nil && p.Grant == g.ID && p.Failure == nil && !r.payments[p.ID] {
 			p.Metadata = nil
 			lost = append(lost, p)
 		}

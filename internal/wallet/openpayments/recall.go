@@ -34,7 +34,9 @@ func (s *Server) recallPayments(ctx context.Context) error {
 			return err
 		}
 		end, err := s.sofar(ctx, p)
-		if err != nil {
+		if refused(err, protocol.UnknownAccount) { // A restore has taken it.
+			return nil
+		} else if err != nil {
 			return err
 		}
 		return s.store.do(func(t *tx) error { t.end(id, &end); return nil })
@@ -46,20 +48,45 @@ func (s *Server) recallGrants(ctx context.Context, prefix string) error {
 	if s.grantsRecalled.Load() {
 		return nil
 	}
-	account := "" // The last whose roll was read. An account's grants lie together.
+	return s.catchUpAll(ctx, prefix)
+}
+
+// catchUpAll passes over an account that a restore has taken from the ledger, and notes it for recallReopened.
+func (s *Server) catchUpAll(ctx context.Context, prefix string) error {
+	account, missing := "", false // The last whose roll was read. An account's grants lie together.
 	return each(s.store, grants.key(prefix), func(_ string, g *grant) error {
 		if g.account() != "" && g.account() != account {
 			account = g.account()
-			if err := s.recallRoll(ctx, account); err != nil {
+			err := s.recallRoll(ctx, account)
+			if missing = refused(err, protocol.UnknownAccount); missing {
+				s.unopened.Store(account, true)
+			} else if err != nil {
 				return err
 			}
 		}
-		if g.State == asked || g.State == rejected {
+		if missing || g.State == asked || g.State == rejected {
 			return nil // If it was allowed after all, the roll had it.
 		}
 		_, err := s.catchUp(ctx, g)
 		return err
 	})
+}
+
+// recallReopened catches up the grants of each such account that has been opened again.
+func (s *Server) recallReopened(ctx context.Context) error {
+	for key := range s.unopened.Range {
+		account := key.(string)
+		if err := s.exists(ctx, account); refused(err, protocol.UnknownAccount) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if err := s.catchUpAll(ctx, account+"."); err != nil {
+			return err
+		}
+		s.unopened.Delete(account)
+	}
+	return nil
 }
 
 // recallGrantBehind catches up the grant that made an offer's bill, which an old disk may not know to be revoked.

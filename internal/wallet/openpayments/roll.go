@@ -29,6 +29,12 @@ func (r *rolls) reach(account string, places int) int {
 	return r.read[account]
 }
 
+func (r *rolls) forget(account string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.read, account)
+}
+
 func placeName(place int) string { return fmt.Sprintf("roll of grants %d", place) }
 
 // enrol comes before a grant's first act.
@@ -51,13 +57,22 @@ func (s *Server) recallRoll(ctx context.Context, account string) error {
 	}
 }
 
-// nextOnRoll offers the ledger an ID for the roll's next place, and returns whichever it has there.
+// nextOnRoll offers the ledger an ID for the roll's next place, and returns whichever it has there, or none if we must begin again.
 // We move past a place only once the disk knows that its grant has acts, if it has.
 func (s *Server) nextOnRoll(ctx context.Context, account string, offered []byte) (string, error) {
 	place := s.rolls.reach(account, 0)
 	found, err := s.wallet.Inscribe(ctx, s.address(account), placeName(place), offered)
 	if err != nil {
 		return "", err
+	}
+	if offered != nil && place > 0 {
+		// A ledger that has gone back while we ran lacks the places before, and no reader would get this far.
+		if _, err := s.wallet.Inscribe(ctx, s.address(account), placeName(place-1), nil); refused(err, protocol.NotFound) {
+			s.rolls.forget(account)
+			return "", nil
+		} else if err != nil {
+			return "", err
+		}
 	}
 	id := string(found)
 	if id != string(offered) {

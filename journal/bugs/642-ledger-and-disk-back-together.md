@@ -1,0 +1,24 @@
+# 642. If the ledger and the wallet's disk both go back, a grant's later payments and its revocation are forgotten
+
+- State: open
+- Class: B
+- Takes: an operator's act
+- Found by: a tester of the fixes
+- Tests: `TestARevocationOutlivesTheLedgerAndTheDiskGoingBackTogether`
+
+**How it shows.** The ledger and the wallet's disk both go back to before a payment, a rotation or a revocation, and no later disk has mended the ledger in between. The token works again, and the grant can spend that amount again. The account has had the money back, but a receiver on another ledger keeps it.
+
+**Promise broken.** Even after an old disk, no limit is exceeded and no revoked token works.
+
+**Cause.** Nothing that the wallet can read has a trace of it. It has the same bytes in both of these runs.
+
+| | First run | Second run |
+|---|---|---|
+| Before | Both backups are made | Both backups are made |
+| Then | The grant pays 55, or is revoked | Nothing happens |
+| Then | Both are put back | Both are put back |
+| A payment of 55 | should be refused | should be allowed |
+
+By reading, a smaller case is alike. If an earlier release gave a grant a token, its tokens have only their times to put them in order ([bug 557](557-rotated-token-after-two-restores.md)). After a restore, and a clock that went back between two rotations, the older may stand.
+
+**A way to fix it.** None within the wallet, short of ending every grant at each restore that it is told of. The restore guide says to keep the wallet's data folder as it is.
