@@ -18,15 +18,6 @@ A wallet that has only named accounts does so as soon as it learns of one that i
 **What it costs.** One command at each start, and one voided slot for each account that is used so. The note is an ordinary record, so the last release reads it, and gains by it too.
 A ledger whose wallet has run is no longer empty, so the benchmark allows that one slot on a network that must be unused. An earlier `relay-lab bench` refuses such a network.
 
-**What cannot be fixed.** A wallet that has never had an account to write in, or whose ledger has never had space, leaves nothing. Nor did the last release, if the disk is lost before this one first starts.
-
-| | First run | Second run |
-|---|---|---|
-| 1 | A release that keeps no records runs | A release that keeps records runs, and writes nothing |
-| 2 | An honest payment settles, and is listed | It is down, and a thief's forgery settles |
-| 3 | The theft is reported, and the disk is lost | The theft is reported, and the disk is lost |
-| The escrow is | a payment | no payment |
-
-The ledger, the directory and the disk are the same in both, since the thief has the key. The wallet lists the escrow, as the earlier release did.
+**Later.** [Bug 641](641-named-accounts-leave-no-mark.md) has two more cases. A wallet that can write nothing is [bug 646](646-no-mark-and-a-lost-disk.md), which is open.
 
 **The tests.** The first failed without the fix, and passes with it. The second was written with the fix.

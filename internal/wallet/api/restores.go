@@ -71,10 +71,30 @@ func newWitness(disk vfs.FS, dir string, w *wallet.Wallet) *witness {
 	w.RememberBegan(*cmp.Or(v.seen.value.Began, new(uint64(protocol.Present))))
 	rollbacks, path := v.seen.value.Rollbacks, disk.PathJoin(dir, rolledBackFile)
 	if _, err := disk.Stat(path); err == nil {
-		v.rolledBack, rollbacks = path, append(rollbacks, wallet.Rollback{After: v.before.Cursor, Through: protocol.Present})
+		v.rolledBack = path
+		if v.seen.value.Began != nil {
+			rollbacks = append(rollbacks, wallet.Rollback{After: v.before.Cursor, Through: protocol.Present})
+		} else { // It would cover all of history, and so every forgery.
+			slog.Warn("the wallet ignores a rollback, since it has no "+seenFile+" to say where that began", "file", path)
+		}
 	}
 	w.RememberRollbacks(rollbacks)
 	return v
+}
+
+// noticeRollback gives the operator's word for it, if the folder shows a rollback. Every release that writes seen.json
+// leaves a choices.json which one that keeps no records refuses. It must be called before that file is written again.
+func noticeRollback(disk vfs.FS, dir string) {
+	var saved presets
+	data, err := files.Read(disk, disk.PathJoin(dir, choicesFile))
+	removed := errors.Is(err, fs.ErrNotExist) || err == nil && json.Unmarshal(data, &saved) == nil && saved.Format == 1
+	if _, err := disk.Stat(disk.PathJoin(dir, seenFile)); err != nil || !removed {
+		return
+	}
+	slog.Warn("the wallet takes it that an earlier release has run, since its " + choicesFile + " was removed")
+	if err := files.Touch(disk, disk.PathJoin(dir, rolledBackFile)); err != nil {
+		slog.Warn("the wallet cannot note the rollback", "error", err)
+	}
 }
 
 func (v *witness) notify(news []any) {

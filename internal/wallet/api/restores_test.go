@@ -185,6 +185,7 @@ func TestTheOperatorsWordOfARollbackIsNotedOnce(t *testing.T) {
 	dir := w.Config.Resolve(w.Config.Data)
 	refuse(n, "during", 2)
 	_, last := streamed(n, 0, "during1")
+	awaitSeen(n)
 	n.Restart("A/wallet", func(w *pocket.Node) { n.Check(files.Touch(w.Disk, filepath.Join(dir, "rolled-back"))) })
 	n.Eventually("the file is removed", func() bool {
 		_, err := n.Backup("A/wallet").Stat(filepath.Join(dir, "rolled-back"))
@@ -204,5 +205,45 @@ func TestTheOperatorsWordOfARollbackIsNotedOnce(t *testing.T) {
 	})
 	if all := seen.Rollbacks; len(all) != 1 || all[0].Through < last || all[0].Through >= after {
 		t.Errorf("the rollback ended between %d and %d, and the wallet notes %v", last, after, all)
+	}
+}
+
+func inFolder(n *pocket.Network, name string) string {
+	c := n.Nodes["A/wallet"].Config
+	return filepath.Join(c.Resolve(c.Data), name)
+}
+
+// awaitSeen waits until A's wallet has synced its seen.json, and has no word of a rollback left. It returns how many it has noted.
+func awaitSeen(n *pocket.Network) int {
+	var seen struct{ Rollbacks []struct{} }
+	n.Eventually("the note", func() bool {
+		disk := n.Backup("A/wallet")
+		data, _ := files.Read(disk, inFolder(n, "seen.json"))
+		_, err := disk.Stat(inFolder(n, "rolled-back"))
+		return err != nil && json.Unmarshal(data, &seen) == nil
+	})
+	return len(seen.Rollbacks)
+}
+
+func TestAWalletNoticesARollbackByItself(t *testing.T) {
+	n := pocket.New(t, local.Options{})
+	awaitSeen(n)
+	n.Restart("A/wallet", func(w *pocket.Node) { n.Check(w.Disk.Remove(inFolder(n, "choices.json"))) }) // Or the earlier release would not start.
+	for start := range 2 {
+		if noted := awaitSeen(n); noted != 1 {
+			t.Fatalf("at start %d it has noted %d rollbacks", start+1, noted)
+		}
+		n.Restart("A/wallet", nil)
+	}
+}
+
+func TestTheWordOfARollbackDoesNotCoverAllOfHistory(t *testing.T) {
+	n := pocket.New(t, local.Options{})
+	n.Restart("A/wallet", func(w *pocket.Node) {
+		n.Wipe("A/wallet")
+		n.Check(files.Touch(w.Disk, inFolder(n, "rolled-back")))
+	})
+	if awaitSeen(n) != 0 {
+		t.Error("with no note of where the rollback began, the wallet believes all that has ever settled")
 	}
 }

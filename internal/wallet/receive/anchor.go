@@ -55,6 +55,7 @@ func (r *Receiver) tryAnchors(accounts []string) {
 	}
 	r.home.Do(r.now, &protocol.GetBalance{Account: accounts[0]}, func(reply *protocol.Reply) {
 		if b, ok := reply.Body.(*protocol.Balance); ok && !b.Watched {
+			r.home.LearnFrom(accounts[0], b) // For markLegacy.
 			a.account, a.searched, a.busy = accounts[0], true, false
 			return
 		}

@@ -5,7 +5,6 @@ import (
 
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/protocol"
-	"example.com/relay/protocol/wire"
 )
 
 // Releases that kept no records listed a settled escrow as a payment even if a thief could have sealed its letter.
@@ -18,11 +17,12 @@ type legacy struct {
 
 	rollbacks []Rollback // They had these parts too.
 
-	unmarked bool   // The ledger may have no record, and we are to leave one: see markLegacy.
-	tried    string // The account in which we last tried to.
+	unmarked bool             // The ledger may have no record, and we are to leave one: see markLegacy.
+	tried    string           // The account in which we last tried to, unless the ledger only lacked space.
+	retry    protocol.Instant // If it did.
 }
 
-// A Rollback is the cursors for which such a release ran again, by its operator's word.
+// A Rollback is the cursors for which such a release ran again, by its operator's word or the traces in our data folder.
 // Nothing else can tell a payment that it took from a forgery that was made while we were down.
 type Rollback struct {
 	After   uint64 `json:"after"`
@@ -54,13 +54,15 @@ var BeganKey = protocol.Digest("began")
 // would take the loss of its disk for an upgrade, and believe what was forged since.
 func (r *Receiver) markLegacy() {
 	l, account := &r.legacy, r.home.Owned()
-	if !l.unmarked || !r.rebuilt || account == l.tried {
+	if !l.unmarked || !r.rebuilt || account == l.tried || r.resting(l.retry) {
 		return
 	}
 	l.unmarked, l.tried = false, account
-	slot := protocol.Slot{Payer: account, Key: BeganKey}
-	r.home.Do(r.now, &protocol.Void{Slot: slot, Note: wire.Append([]byte{recordMark}, new(record))}, func(reply *protocol.Reply) {
+	r.home.Do(r.now, blankRecord(account, BeganKey), func(reply *protocol.Reply) {
 		l.unmarked = recordIn(reply.Body) == nil
+		if reply.Refusal == protocol.DiskFull {
+			l.tried, l.retry = "", r.now.Add(ledgerRetry)
+		}
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet/wallettest"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -129,5 +130,71 @@ func TestAWalletWithNamedAccountsMarksItsLedgerOnceItKnowsOne(t *testing.T) {
 		if c.keepRecords(); len(c.slots) != min(i, 1) {
 			t.Errorf("once it knows of %s, it has left %d marks", b.Account, len(c.slots))
 		}
+	}
+}
+
+// withNamedAccounts is a process that has no numbered accounts, once it has been shown a history in which it owns only "shop".
+func withNamedAccounts(t *testing.T, history ...protocol.Escrow) *counter {
+	c := newCounter(t)
+	c.Config.Wallet.Customers, c.Config.Wallet.AutoAccept = 0, true
+	c.Home.Reload(c.Config)
+	c.RememberBegan(protocol.Present)
+	c.RememberDefault(0)
+	c.Round("")
+	for tag := range requests[*protocol.History](c) {
+		c.Round("A/0", &protocol.Reply{Tag: tag, Body: &protocol.Page{Escrows: history}})
+	}
+	for range 2 * len(history) {
+		c.keepRecords()
+		for tag, m := range requests[*protocol.GetBalance](c) {
+			c.Round("A/0", &protocol.Reply{Tag: tag, Body: &protocol.Balance{Account: m.Account, Watched: m.Account != "shop"}})
+		}
+	}
+	c.keepRecords()
+	return c
+}
+
+func TestAWalletMarksItsLedgerThoughNobodyUsesItsNamedAccounts(t *testing.T) {
+	c := withNamedAccounts(t, protocol.Escrow{Prepare: protocol.Prepare{Slot: protocol.Slot{Payer: "shop"}, Payee: "watched"}})
+	if c.slots[protocol.Slot{Payer: "shop", Key: BeganKey}] == nil {
+		t.Error("it has left no mark")
+	}
+}
+
+func TestAWalletMarksItsLedgerOnceThatHasSpace(t *testing.T) {
+	c := newCounter(t)
+	c.RememberBegan(protocol.Present)
+	c.Round("")
+	for tag := range requests[*protocol.Void](c) {
+		c.Round("A/0", &protocol.Reply{Tag: tag, Refusal: protocol.DiskFull})
+	}
+	if c.keepRecords(); len(c.slots) != 0 {
+		t.Fatal("it tries again at once")
+	}
+	c.At(ledgerRetry)
+	if c.keepRecords(); len(c.slots) != 1 {
+		t.Error("it has left no mark")
+	}
+}
+
+// Its accounts have no history, so it knows of none.
+func TestAWalletThatCouldLeaveNoMarkBelievesNoForgeryAfterLosingItsDisk(t *testing.T) {
+	bugs.Open(t, 646, bugs.Always)
+	c := startedAt(t, 20, protocol.Present, map[protocol.Slot]*protocol.Escrow{})
+	c.slots = withNamedAccounts(t).slots // What the first process left. The second's own mark comes after the forgery.
+	c.Counter.Reload(revoke("A/wallet", 0))
+	if c.lists(settled(universal(1), protocol.Executed)) {
+		t.Error("what a thief sealed is listed as a payment")
+	}
+}
+
+// The earlier release ran in a folder of its own, and nobody has told the wallet.
+func TestWhatWasListedDuringAnUntoldRollbackStandsDespiteATheft(t *testing.T) {
+	bugs.Open(t, 647, bugs.Always)
+	first := startedAt(t, 5, protocol.Present, map[protocol.Slot]*protocol.Escrow{})
+	c := startedAt(t, 20, first.Began(), first.slots)
+	c.Counter.Reload(revoke("A/wallet", 0))
+	if !c.lists(settled(universal(1), protocol.Executed)) {
+		t.Error("it is no longer listed as a payment")
 	}
 }
