@@ -321,6 +321,16 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [520](520-paid-receivers-ledger-down.md) | B | If a paid receiver's ledger is down until after the refund, the sender gets `deadline_passed`, as if nobody had signed | a review of the known gaps | fixed | `TestAPaidReceiverWhoseLedgerIsDownIsNotSaidToHaveMissedTheDeadline` |
 | [521](521-mark-older-than-escrow.md) | C | A thief that left a mark before its key was revoked can have an offer shown under a committee that the wallet does not trust | a review of the known gaps | fixed | `TestAMarkThatIsOlderThanItsEscrowProvesNothing` |
 | [530](530-replaced-majority-reuses-cursors.md) | B | After a majority of replicas are replaced and changes are lost, a wallet that is not restarted on its own disk omits new outcomes | a tester of the fix of bug 398 | fixed | `TestALedgerWhoseMajorityWasReplacedGivesNoCursorOutTwice` |
+| [550](550-restart-refunds-automatic-payments.md) | E | A wallet's restart refunds payments to accounts that accept automatically | a tester of the fixes | fixed | `TestTheDefaultCoversAnOfferThatCameDuringARestart` |
+| [551](551-default-off-and-nowhere-to-write.md) | B | An old disk has the default of `auto_accept` accept an unanswered offer, if the wallet could write nothing on its ledger while the default was off | a tester of the fixes | **open** | `TestAnOldDiskAcceptsNoUnansweredOfferThoughTheWalletCouldWriteNothing` |
+| [552](552-restore-loses-choice-to-accept.md) | B | A plain restore loses a confirmed choice to accept automatically | a tester of the fixes | fixed | `TestAPlainRestoreLosesNoChoiceToAccept` |
+| [553](553-lost-choices-hold-up-the-start.md) | E | After a restore, one customer's lost choices keep the whole wallet from starting | a tester of the fixes | fixed | `TestNothingWaitsForTheSlotsOfManyLostChoices` |
+| [554](554-note-and-choice-never-seen-together.md) | B | After a restore that put the ledger's time back, an old disk of the wallet can still undo a choice about `auto-accept` that it cannot place | a tester of the fixes | **open** | `TestAnOldNoteDoesNotOverruleAChoiceThatNoDiskSawWithIt` |
+| [555](555-unopened-account-stops-mending.md) | B | After a restore, a grant on an account that the backup lacks stops the mending of all later grants | a tester of the fixes | fixed | `TestAnAccountThatTheBackupLacksStopsNoOtherFromBeingMended` |
+| [556](556-revoked-grants-quote-paid-twice.md) | B | After a restore and an old disk, a quote is paid twice if the grant that paid it was revoked | a tester of the fixes | fixed | `TestAQuoteIsPaidOnceThoughItsGrantWasRevokedBeforeARestore` |
+| [557](557-rotated-token-after-two-restores.md) | B | After two restores, an old disk with many acts brings a rotated token back | a tester of the fixes | fixed | `TestARotatedTokenStaysDeadAfterTwoRestores` |
+| [558](558-upgrade-counts-shared-payment-twice.md) | B | The upgrade counts a payment twice against a grant that lost a race for its quote | a tester of the fixes | fixed | `TestAnUpgradeDoesNotCountASharedPaymentAgain` |
+| [559](559-late-payment-in-wrong-period.md) | B | A payment that is found after a restore is charged to the present period, though it was made in an earlier one | a tester of the fixes | fixed | `TestAPaymentThatIsFoundLateCountsInItsOwnPeriod` |
 | [560](560-restore-after-time-set-back.md) | B | A second restore gives the same cursors out again, if the time in the backup is ahead | a developer of the ledger | fixed | `TestASecondRestoreSkipsFurtherThoughTheLogsTimeIsAhead` |
 | [561](561-restore-by-a-wrong-clock.md) | B | After a restore by a clock that was ahead, a restore of an older backup does not skip the lost cursors | a developer of the ledger | **open** | `TestARestoreSkipsWhatFollowedARestoreByAWrongClock` |
 | [562](562-running-connector-after-a-restore.md) | A | A connector that runs on through a ledger's restore does not claim what the restore has put back in escrow | a developer of the ledger | fixed | `TestAClaimThatARestoreHasLostIsMadeAgain` |
@@ -350,6 +360,13 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [621](621-unready-after-two-keys.md) | E | After two members' keys are replaced, a notary that restarts is unready for two hours | a tester of the core | fixed | `TestAMemberDoesNotWaitForACommitteeThatHasLostTwoKeys` |
 | [622](622-loss-on-a-forgotten-ledger.md) | E | A connector that starts without its disk and without a pair never logs that pair's losses | a tester of the core | fixed | `TestALossOnALedgerThatItHasForgottenIsReported` |
 | [623](623-loss-on-a-silent-forgotten-ledger.md) | E | A connector never logs a loss on a ledger that it has forgotten, if that ledger is silent until its next restart | a developer of the connector | **open** | `TestALossOnAForgottenLedgerThatWasSilentIsReported` |
+| [640](640-gap-under-a-running-wallet.md) | B | A ledger that goes back under a running wallet leaves a gap in a grant's acts, and an old disk then misses a revocation | a tester of the fixes | fixed | `TestALedgerThatGoesBackUnderItsWalletLeavesNoGapInActs` |
+| [641](641-named-accounts-leave-no-mark.md) | B | A wallet whose named accounts nobody has used, or whose ledger was full at its start, still believes a forgery after losing its disk | a tester of the fixes | fixed | `TestAWalletMarksItsLedgerThoughNobodyUsesItsNamedAccounts` |
+| [642](642-ledger-and-disk-back-together.md) | B | If the ledger and the wallet's disk both go back, a grant's later payments and its revocation are forgotten | a tester of the fixes | **open** | `TestARevocationOutlivesTheLedgerAndTheDiskGoingBackTogether` |
+| [643](643-rollback-goes-unnoticed.md) | B | A wallet does not notice a rollback that its data folder shows, so a theft's report changes history | a tester of the fixes | fixed | `TestAWalletNoticesARollbackByItself` |
+| [644](644-rollback-covers-all-history.md) | B | The file `rolled-back` in a folder with no `seen.json` has the wallet believe every forgery in its history | a tester of the fixes | fixed | `TestTheWordOfARollbackDoesNotCoverAllOfHistory` |
+| [646](646-no-mark-and-a-lost-disk.md) | B | A wallet that has left no record on its ledger, and has lost its disk, lists a forgery made with its stolen key as a payment | a tester of the fixes | **open** | `TestAWalletThatCouldLeaveNoMarkBelievesNoForgeryAfterLosingItsDisk` |
+| [647](647-untold-rollback-in-another-folder.md) | B | Payments that were received during a rollback change in history after a theft, if the wallet's folder does not show the rollback | a tester of the fixes | **open** | `TestWhatWasListedDuringAnUntoldRollbackStandsDespiteATheft` |
 | [650](650-standby-remembers-a-lost-escrow.md) | A | After a restore, a standby takes a new escrow for the lost one that had its ID, and does not claim | a tester of the ledger | fixed | `TestAStandbyClaimsAnEscrowThatHasALostOnesID` |
 | [651](651-standby-unlisted-pair-after-restore.md) | A | After a restore, a standby does not claim again on a pair that its file lacks | a tester of the ledger | fixed | `TestAStandbyClaimsAgainOnAPairThatItsFileLacks` |
 | [652](652-prepare-for-a-lost-escrow.md) | A | A connector pays out for an escrow that it has seen a restore lose | a tester of the ledger | fixed | `TestAWaitingPrepareIsNotSentForAnEscrowThatIsGone` |
