@@ -246,3 +246,40 @@ func TestAReloadFailsIfAnEditWasSignedFromAnOlderBackup(test *testing.T) {
 	t.check(t.node("A.a").Remember(vfs.Default))
 	t.expect(1, "cp old/directory.json . && relay directory add 2.json && relay admin reload A.a/node.toml", "contradicts")
 }
+
+func TestRevokingAnotherNodesKeysDoesNotEndADisputeWithTheLostKeyListed(test *testing.T) {
+	const now = "touch -t 202001010000 identities/* && "
+	for name, flags := range map[string]string{"both copies replaced it": " --stolen 1h", "two nodes changed keys": ""} {
+		test.Run(name, func(test *testing.T) {
+			t := newOffice(test)
+			t.run("relay keys change A.operator/node.toml" + flags + " >1.json && relay directory add 1.json")
+			t.run(now + "relay keys change A.a/node.toml >1.json && relay directory add 1.json")
+			lost := t.node("A.operator").Held()
+			t.run("rm -r identities A.operator && cp -Rp old/identities . && relay keygen operator A/operator --asset USD --replace --directory old/directory.json")
+
+			t.expect(0, now+"relay keys change A.a/node.toml --stolen 1h >2.json && relay directory add 2.json", "nobody holds")
+			t.wantRevoked("2.json", lost...)
+			t.run("relay check A.a/node.toml")
+			t.run("rm -r A.operator && relay keygen operator A/operator --asset USD --replace >3.json && relay directory add 3.json")
+			t.run("relay check A.operator/node.toml && relay check A.a/node.toml")
+		})
+	}
+}
+
+// The backup revokes only a key that the main copy has revoked too, and its serial is the lower.
+func TestASecondReplacementOfOneKeyIsRefusedUntilItIsMended(test *testing.T) {
+	t := newOffice(test)
+	t.run(`set -e
+		relay keys change N/node.toml --stolen 1h >1.json && touch -t 202001010000 identities/*
+		relay directory add 1.json && relay keys change N/node.toml >1.json && relay directory add 1.json`)
+	t.check(t.node("A.a").Remember(vfs.Default))
+	const replace = "rm -r N && relay keygen notary N --address 127.0.0.1:2 --replace"
+	t.run(replace + fromBackup + " >2.json")
+	t.expect(1, "relay directory add 2.json", "contradicts")
+	t.expect(0, "cp old/directory.json . && relay directory add 2.json && relay admin reload A.a/node.toml", "contradicts")
+
+	t.run(replace + " --identities old/identities --config A.a/node.toml >3.json && relay directory add 3.json")
+	if forks, err := t.node("A.a").Forks(); len(forks) > 0 || err != nil {
+		t.Errorf("it is mended, and a reload finds forks of %v: %v", forks, err)
+	}
+}

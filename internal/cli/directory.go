@@ -113,8 +113,11 @@ func (s *signing) add(paths []string) (*protocol.Directory, error) {
 			continue // It is a directory, and has its own admissions.
 		}
 		for _, e := range file.Entries {
-			forked := func(other protocol.Entry) bool { return directory.Forked(&e, &other) }
-			if slices.ContainsFunc(news.Entries, forked) || directory.Forked(&e, s.listed.Firm(e.Name).Entry) {
+			others := []*protocol.Entry{s.listed.Firm(e.Name).Entry}
+			for i := range news.Entries {
+				others = append(others, &news.Entries[i])
+			}
+			if directory.Contradicts(&e, others) {
 				return nil, fmt.Errorf("%s contradicts another entry of %s, so one was made from an old copy: "+
 					`the firm must run "relay keys sign %[2]s" where its directory has the other`, path, e.Name)
 			}

@@ -232,8 +232,7 @@ func (n *Node) Forks() (firms []string, err error) {
 		held[e.Name] = append(held[e.Name], &remembered.Entries[i])
 	}
 	for _, e := range filed.Entries {
-		forked := slices.ContainsFunc(held[e.Name], func(other *protocol.Entry) bool { return directory.Forked(&e, other) })
-		if forked || e.Name == FirmOf(n.Name) && lostEdit(&e, held[e.Name]) {
+		if directory.Contradicts(&e, held[e.Name]) || e.Name == FirmOf(n.Name) && lostEdit(&e, held[e.Name]) {
 			firms = append(firms, e.Name)
 		}
 	}

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -77,7 +78,16 @@ func (s Safe) Open(firm string, published ...*protocol.Entry) (*directory.Draft,
 	var d *directory.Draft
 	known := published
 	if last != nil {
-		d, known = directory.Edit(*last, identity), append(slices.Clip(published), last)
+		known = append(slices.Clip(published), last)
+	}
+	owners := s.owners(firm, known)
+	edit := func(e *protocol.Entry) *directory.Draft {
+		d := directory.Edit(*e, identity)
+		d.Owners = owners
+		return d
+	}
+	if last != nil {
+		d = edit(last)
 	}
 	for _, e := range published {
 		switch forked := directory.Forked(last, e) || parted && e.Serial > last.Serial; {
@@ -86,11 +96,11 @@ func (s Safe) Open(firm string, published ...*protocol.Entry) (*directory.Draft,
 		case edited:
 			return nil, fmt.Errorf(staleEdit, path, firm)
 		case forked:
-			joined := directory.Edit(*e, identity)
+			joined := edit(e)
 			slog.Warn(joinedFork, "firm", firm, "nodes_to_change_again", joined.Mend(d))
 			d = joined
 		default:
-			d = directory.Edit(*e, identity) // It follows both branches of any earlier fork, unless Doubt finds otherwise.
+			d = edit(e) // It follows both branches of any earlier fork, unless Doubt finds otherwise.
 		}
 		last = &d.Entry
 	}
@@ -102,6 +112,18 @@ func (s Safe) Open(firm string, published ...*protocol.Entry) (*directory.Draft,
 		slog.Warn(repeatReplacements, "firm", firm, "nodes", d.Disputed)
 	}
 	return d, nil
+}
+
+// owners returns whose the keys are that the safe has noted, or that some entries list. Without the note more nodes are disputed, never fewer.
+func (s Safe) owners(firm string, known []*protocol.Entry) directory.Owners {
+	owners := directory.Owners{}
+	if note, err := os.ReadFile(s.path(firm, ".owners")); err == nil && (json.Unmarshal(note, &owners) != nil || owners == nil) {
+		owners = directory.Owners{}
+	}
+	for _, e := range known {
+		owners.Learn(e)
+	}
+	return owners
 }
 
 // genuine leaves out repeats, and whatever a thief has written in a node's copy of the directory.
@@ -123,6 +145,8 @@ const (
 		"and their successors. If you have made any other change since the copies parted, make it again"
 	repeatReplacements = `a node was replaced from one copy of the offline keys, and nothing shows which, so a lost key may still be good: ` +
 		`repeat each "relay keygen --replace", with --config, and each "relay keys change --stolen" since the copies parted`
+	lockedOut = `a lost key may have been listed for this other node, so the entry revokes its keys too, and lists one that nobody holds: ` +
+		`replace it with "relay keygen --replace"`
 )
 
 // Pause is how long to wait before signing a firm's next change of key. Peers would refuse the keys of a firm that went on faster.
@@ -136,6 +160,11 @@ func (s Safe) Pause(firm string) time.Duration {
 
 // Sign signs a draft that nodes would take, and keeps it.
 func (s Safe) Sign(d *directory.Draft, listed *protocol.Entry) (protocol.Entry, error) {
+	// A revocation must not wait. But its entry will follow both branches, and nothing could show the dispute again.
+	for d.Replaced != 0 && len(d.Disputed) > 0 {
+		slog.Warn(lockedOut, "node", d.Disputed[0])
+		d.Replace(d.Disputed[0], NewKey(), d.Replaced)
+	}
 	if len(d.Disputed) > 0 {
 		return protocol.Entry{}, fmt.Errorf("%v have other keys in another entry: %s", d.Disputed, repeatReplacements)
 	}
@@ -148,6 +177,11 @@ func (s Safe) Sign(d *directory.Draft, listed *protocol.Entry) (protocol.Entry, 
 	}
 	if err := s.PutIdentity(d); err != nil {
 		return e, err
+	}
+	if len(e.Nodes) > 1 && d.Owners != nil {
+		if err := WriteJSON(s.path(e.Name, ".owners"), d.Owners); err != nil {
+			return e, err
+		}
 	}
 	return e, WriteJSON(s.path(e.Name, ".json"), Entries{Format: Format, Directory: protocol.Directory{Entries: []protocol.Entry{e}}})
 }

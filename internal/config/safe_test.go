@@ -124,3 +124,22 @@ func mend(c *copies, story string, step time.Duration, mender int) {
 		c.t.Errorf("%v are still disputed", d.Disputed)
 	}
 }
+
+// Both copies have replaced F/a, and the entry that lists its lost key is the one that counts most.
+func TestRevokingAnotherNodesKeysDuringADisputeLeavesNoLostKeyListed(t *testing.T) {
+	for _, command := range []string{"stolen", "replace"} {
+		c := newCopies(t, protocol.LedgerRole)
+		c.do("stolen", 0, "F/a", 1e15)
+		c.do("replace", 1, "F/a", 2e15)
+		c.do(command, 1, "F/b", 3e15, c.own["F/a"], c.published[1])
+		d := c.open(1, c.published...)
+		for _, key := range c.lost {
+			if !d.Revoked(key.Public().Key()) || d.Node("F/a").Key == key.Public() {
+				t.Errorf("after %s, a lost key is still good", command)
+			}
+		}
+		if len(d.Disputed) > 0 || d.Node("F/b").Key != c.held["F/b"][len(c.held["F/b"])-1].Public() {
+			t.Errorf("after %s, %v are disputed, or F/b lacks its new key", command, d.Disputed)
+		}
+	}
+}

@@ -10,8 +10,12 @@ import (
 // A Draft is a firm's next entry, in the hands of whoever holds its identity.
 type Draft struct {
 	protocol.Entry
-	// Disputed are nodes of which Mend could not tell which has been replaced. Only to replace one again settles that.
+	// Disputed are nodes for which a lost key may be listed. Only to replace each again settles that.
 	Disputed []string
+	// Replaced is the time given for a replacement that has been made in this draft, or zero.
+	Replaced protocol.Instant
+	// Owners says whose some keys are or were, since a ledger's entry does not.
+	Owners   Owners
 	doubted  []doubtedKey
 	identity protocol.PrivateKey
 }
@@ -84,7 +88,8 @@ func (d *Draft) Replace(node string, key protocol.PrivateKey, since protocol.Ins
 	}
 	d.Revoke(d.Node(node).Key.Key(), since)
 	d.grant(node, key, 0)
-	d.Disputed = nil
+	d.Disputed = slices.DeleteFunc(d.Disputed, func(name string) bool { return name == node })
+	d.Replaced = since
 }
 
 // Revoke says that a thief may have had a key since some time. Of two such times it keeps the earlier.

@@ -25,6 +25,63 @@ func Forked(a, b *protocol.Entry) bool {
 	return a.Serial == b.Serial && a.Signature != b.Signature || forgets(a, b) || forgets(b, a)
 }
 
+// Contradicts reports whether an entry is on another branch than some of its firm's. Unlike Forked, it sees two replacements of one key.
+func Contradicts(e *protocol.Entry, others []*protocol.Entry) bool {
+	known := slices.DeleteFunc(append(slices.Clone(others), e), func(k *protocol.Entry) bool { return k == nil || k.Identity != e.Identity })
+	owners := Owners{}
+	for _, k := range known {
+		owners.Learn(k)
+	}
+	return slices.ContainsFunc(known, func(other *protocol.Entry) bool {
+		earlier, later := other, e
+		if earlier.Serial > later.Serial {
+			earlier, later = later, earlier
+		}
+		return Forked(e, other) || slices.ContainsFunc(earlier.Revocations, func(r protocol.Revocation) bool {
+			return hasMissed(later, earlier, r) && !goesOn(earlier, r, known) && !owners.mayHaveMended(later, earlier, r.Since)
+		})
+	})
+}
+
+// mayHaveMended reports whether an entry may list or revoke the successor that another gave a node at some time.
+// In doubt it has, since to refuse the entry that mends a fork would hold up its revocations.
+func (o Owners) mayHaveMended(e, other *protocol.Entry, since protocol.Instant) bool {
+	var revoked []string
+	for _, n := range other.Nodes {
+		if e.Revoked(n.Key.Key()) {
+			revoked = append(revoked, n.Name)
+		}
+	}
+	return len(o.suspects(revoked, other, since)) > 0 || len(o.suspects((&Draft{Entry: *e}).rivalNodes(other), other, since)) == 0
+}
+
+// Owners are the keys that a firm's nodes have had, with the nodes' names.
+type Owners map[protocol.Key]string
+
+// Learn takes those that an entry lists.
+func (o Owners) Learn(e *protocol.Entry) {
+	for _, n := range e.Nodes {
+		o[n.Key.Key()] = n.Name
+	}
+}
+
+// suspects are those of some nodes that an entry may have replaced at one of some times.
+func (o Owners) suspects(nodes []string, e *protocol.Entry, times ...protocol.Instant) []string {
+	replaced := map[string]bool{}
+	for _, since := range times {
+		known := false
+		for _, r := range e.Revocations {
+			if owner := o[r.Key]; owner != "" && r.Since == since {
+				replaced[owner], known = true, true
+			}
+		}
+		if !known {
+			return nodes
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return !replaced[node] })
+}
+
 // SameSettings reports whether two entries agree in all that an operator edits by hand.
 func SameSettings(a, b *protocol.Entry) bool {
 	settings := func(e *protocol.Entry) []byte {
@@ -89,12 +146,14 @@ func (d *Draft) Join(other *protocol.Entry) (differ []string) {
 // So it is if several nodes have two keys, since a ledger's entry does not say whose a revoked key was.
 func (d *Draft) Mend(earlier *Draft) (differ []string) {
 	other := &earlier.Entry
-	d.Disputed, d.doubted = slices.Clone(earlier.Disputed), slices.Clone(earlier.doubted)
+	d.Disputed, d.doubted, d.Owners = slices.Clone(earlier.Disputed), slices.Clone(earlier.doubted), earlier.Owners
 	rivals := d.rivalNodes(other)
-	switch ours, theirs := unheardReplacement(&d.Entry, other), unheardReplacement(other, &d.Entry); {
+	ourTimes, theirTimes := unheardReplacements(&d.Entry, other), unheardReplacements(other, &d.Entry)
+	switch ours, theirs := slices.Max(append(ourTimes, 0)), slices.Max(append(theirTimes, 0)); {
 	case len(rivals) == 0 || ours == 0 && theirs == 0:
 	case len(rivals) > 1 || ours != 0 && theirs != 0:
-		d.dispute(other, rivals, min(cmp.Or(ours, theirs), cmp.Or(theirs, ours)))
+		suspects := slices.Concat(d.Owners.suspects(rivals, &d.Entry, ourTimes...), d.Owners.suspects(rivals, other, theirTimes...))
+		d.dispute(other, suspects, min(cmp.Or(ours, theirs), cmp.Or(theirs, ours)))
 	case theirs != 0:
 		d.revokeAll(branchKeys(&d.Entry, other, rivals[0]), theirs)
 	default:
@@ -108,39 +167,31 @@ func (d *Draft) Mend(earlier *Draft) (differ []string) {
 func (d *Draft) Doubt(known []*protocol.Entry) {
 	for _, other := range known {
 		for _, theirs := range other.Revocations {
-			// A later entry of its branch speaks for it.
-			goesOn := func(e *protocol.Entry) bool { return e.Serial > other.Serial && slices.Contains(e.Revocations, theirs) }
-			if !d.hasMissed(other, theirs) || slices.ContainsFunc(known, goesOn) {
+			if !hasMissed(&d.Entry, other, theirs) {
 				continue
 			}
-			rivals := d.rivalNodes(other)
-			if owner := ownerOf(other, theirs.Since, known); owner != "" {
-				rivals = slices.DeleteFunc(rivals, func(node string) bool { return node != owner })
+			suspects := d.Owners.suspects(d.rivalNodes(other), other, theirs.Since)
+			if goesOn(other, theirs, known) {
+				d.doubt(other, suspects, theirs.Since) // Or whoever holds only this entry would not see the fork mended.
+			} else {
+				d.dispute(other, suspects, theirs.Since)
 			}
-			d.dispute(other, rivals, theirs.Since)
 		}
 	}
 }
 
-// hasMissed reports whether the draft has an entry's revocation from some other replacement.
+// goesOn reports whether a later entry of some entry's branch has one of its revocations, and so speaks for it.
+func goesOn(e *protocol.Entry, r protocol.Revocation, known []*protocol.Entry) bool {
+	return slices.ContainsFunc(known, func(k *protocol.Entry) bool { return k.Serial > e.Serial && slices.Contains(k.Revocations, r) })
+}
+
+// hasMissed reports whether an entry has another's revocation from some other replacement.
 // If it has only backdated that for a later theft, it has revoked the key that came after with it.
-func (d *Draft) hasMissed(other *protocol.Entry, theirs protocol.Revocation) bool {
-	i := slices.IndexFunc(d.Revocations, func(r protocol.Revocation) bool { return r.Key == theirs.Key })
-	return i >= 0 && !slices.ContainsFunc(d.Revocations, func(r protocol.Revocation) bool {
-		return r.Since == theirs.Since || r.Since == d.Revocations[i].Since && lists(other, r.Key)
+func hasMissed(e, other *protocol.Entry, theirs protocol.Revocation) bool {
+	i := slices.IndexFunc(e.Revocations, func(r protocol.Revocation) bool { return r.Key == theirs.Key })
+	return i >= 0 && !slices.ContainsFunc(e.Revocations, func(r protocol.Revocation) bool {
+		return r.Since == theirs.Since || r.Since == e.Revocations[i].Since && lists(other, r.Key)
 	})
-}
-
-// ownerOf names the node that an entry has replaced at some time. It is empty if no known entry lists any of the keys that this revoked.
-func ownerOf(e *protocol.Entry, since protocol.Instant, known []*protocol.Entry) string {
-	for _, k := range known {
-		for _, n := range k.Nodes {
-			if slices.Contains(e.Revocations, protocol.Revocation{Key: n.Key.Key(), Since: since}) {
-				return n.Name
-			}
-		}
-	}
-	return ""
 }
 
 // rivalNodes have one good key in the draft, and another in an entry.
@@ -154,13 +205,17 @@ func (d *Draft) rivalNodes(other *protocol.Entry) (names []string) {
 	return names
 }
 
-// dispute notes both branches' keys for some nodes, so that to replace one again revokes them all.
-func (d *Draft) dispute(other *protocol.Entry, nodes []string, since protocol.Instant) {
+// doubt notes both branches' keys for some nodes, so that to replace one again revokes them all.
+func (d *Draft) doubt(other *protocol.Entry, nodes []string, since protocol.Instant) {
 	for _, node := range nodes {
 		for _, key := range slices.Concat(branchKeys(other, &d.Entry, node), branchKeys(&d.Entry, other, node)) {
 			d.doubted = append(d.doubted, doubtedKey{node, protocol.Revocation{Key: key, Since: since}})
 		}
 	}
+}
+
+func (d *Draft) dispute(other *protocol.Entry, nodes []string, since protocol.Instant) {
+	d.doubt(other, nodes, since)
 	d.Disputed = slices.Compact(slices.Sorted(slices.Values(append(d.Disputed, nodes...))))
 }
 
@@ -168,9 +223,9 @@ func lists(e *protocol.Entry, key protocol.Key) bool {
 	return slices.ContainsFunc(e.Nodes, func(n protocol.Node) bool { return n.Key.Key() == key })
 }
 
-// unheardReplacement returns the time of an entry's latest replacement that another has not heard of, and that has missed
-// the keys that the other lists. It is zero if there is none. The revocations that one replacement makes share their time.
-func unheardReplacement(e, other *protocol.Entry) (latest protocol.Instant) {
+// unheardReplacements returns the times of an entry's replacements that another has not heard of, and that have missed
+// the keys that the other lists. The revocations that one replacement makes share their time.
+func unheardReplacements(e, other *protocol.Entry) (times []protocol.Instant) {
 	accounted := map[protocol.Instant]bool{}
 	for _, r := range other.Revocations {
 		accounted[r.Since] = true
@@ -182,10 +237,10 @@ func unheardReplacement(e, other *protocol.Entry) (latest protocol.Instant) {
 	}
 	for _, r := range e.Revocations {
 		if !accounted[r.Since] {
-			latest = max(latest, r.Since)
+			times = append(times, r.Since)
 		}
 	}
-	return latest
+	return times
 }
 
 // branchKeys are those that one branch has given a node, and another has not.

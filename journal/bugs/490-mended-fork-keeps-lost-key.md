@@ -14,7 +14,7 @@ Every command succeeded, but the entry listed the lost key and not the successor
 **The fix.** Whoever signs now looks for a replacement that the other branch has not heard of (`Draft.Mend`). If one node has a good key in each branch, the replacement wins, and the other branch's keys for that node are revoked. (If both had replaced it the later won, which was [bug 584](584-mending-trusts-clocks.md).)
 A ledger's entry does not say whose a revoked key was. So if several nodes have two keys, nothing is signed until the operator repeats the replacement, from the published entry.
 
-**What it costs.** That refusal. It names the nodes and the commands, and does not hold up `--replace` or `--stolen`, which only warn. No format changes.
+**What it costs.** That refusal. It names the nodes and the commands, and does not hold up `--replace` or `--stolen`, which only warn. (That was [bug 670](670-other-node-ends-dispute.md).) No format changes.
 Until the fork is mended the lost key stays good, as the guide says, since no entry has revoked it.
 
 **The tests.** They run the real commands, and fail without the fix. The three cases were rerun on real processes.

@@ -14,7 +14,7 @@ The new entry listed the lost key, and not the successor's. All the clocks were 
 **The fix** (`Draft.Doubt`). The two revocations differ in their times. Whoever signs now looks in every entry that it is shown for a replacement whose time the draft lacks, and refuses as in [bug 584](584-mending-trusts-clocks.md).
 A later theft can backdate a revocation honestly. That is told apart because it also revokes the key that the replacement brought.
 
-**What it costs.** That refusal. As before, it does not hold up `--replace` or `--stolen`, which warn and sign, even if they are for another node. No format changes.
+**What it costs.** That refusal. As before, it does not hold up `--replace` or `--stolen`, which warn and sign, even if they are for another node. (That was [bug 670](670-other-node-ends-dispute.md).) No format changes.
 
 **The tests.** Three of the test's stories fail without the fix when the clocks are right. The search that found them ran every history of three commands, and a sample of those of four, with the clock going either way.
 With the fix it found no lost key that stayed good, and no dispute that outlived a repeat. It left out the histories in which a command warns of a dispute and signs.
