@@ -177,7 +177,7 @@ func (m *Mesh) SetKey(key protocol.PrivateKey, deliver func(from string, message
 	if entry := carried(key, directory); sameKey && (entry == nil || was.entry != nil && entry.Serial == was.entry.Serial) {
 		return
 	}
-	own, err := newCredentials(key, directory)
+	own, err := numberedCredentials(key, directory, was.serial)
 	if err != nil {
 		panic(err) // It has made one from the same template.
 	}

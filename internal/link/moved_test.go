@@ -22,6 +22,7 @@ type move struct {
 	directory   *config.Directory
 	port        string
 	old, client *end
+	listeners   []net.Listener
 	linked      atomic.Bool
 	looks       atomic.Int32 // Since the link was made.
 }
@@ -58,6 +59,7 @@ func (m *move) listen(host string) net.Listener {
 		m.t.Skip("this machine lacks a loopback address: ", err)
 	}
 	m.t.Cleanup(func() { listener.Close() })
+	m.listeners = append(m.listeners, listener)
 	return listener
 }
 
@@ -176,5 +178,43 @@ func TestAPeerThatAnswersWhileItsNameIsLookedUpKeepsItsLink(t *testing.T) {
 	close(answered)
 	if !m.askUntil(func() bool { return m.looks.Load() > 2 }) {
 		t.Error("the link has ended")
+	}
+}
+
+func TestANameThatListsAHungPeerAndItsSuccessorIsFollowed(t *testing.T) {
+	m := newMove(t, func(int32) []string { return []string{"127.0.0.1", "127.0.0.2"} })
+	m.listeners[0].Close() // Its link stays open.
+	m.wantFollowed(m.serve("server", "127.0.0.2"))
+}
+
+func TestASlowPeerWithTwoAddressesKeepsItsLink(t *testing.T) {
+	m := newMove(t, func(int32) []string { return []string{"127.0.0.1", "127.0.0.2"} })
+	go m.old.listen(m.listen("127.0.0.2"))
+	// It has made a certificate since the link's, as it does for a new entry.
+	was := m.old.own.Load()
+	renewed, _ := numberedCredentials(key("server"), m.directory, was.serial)
+	m.old.own.Store(renewed)
+	if !m.askUntil(func() bool { return m.looks.Load() > 2 }) {
+		t.Error("the link has ended")
+	}
+}
+
+func TestAnAddressThatHasRefusedIsTriedAgainWhileAnotherHangs(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), handshakeTimeout)
+	defer cancel()
+	both := func(context.Context) []netip.Addr {
+		return []netip.Addr{netip.MustParseAddr("127.0.0.1"), netip.MustParseAddr("127.0.0.2")}
+	}
+	var calls atomic.Int32
+	found := race(ctx, "1", both(ctx), both, func(ctx context.Context, address string) bool {
+		if address == "127.0.0.1:1" {
+			<-ctx.Done()
+			return false
+		}
+		return calls.Add(1) > 1
+	})
+	if !found {
+		t.Error("the successor started after the first attempt, and was not found")
 	}
 }

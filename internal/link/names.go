@@ -28,35 +28,44 @@ func (m *Mesh) search(ctx context.Context, address string, try attempt) bool {
 }
 
 // race tries each address once. It goes on to the next when an attempt fails or has taken dialEvery, since one that drops packets,
-// or at which a process hangs, must not hide the rest. While attempts hang and no address is left, it asks more, unless that is nil.
+// or at which a process hangs, must not hide the rest. While attempts hang and no address is left, it asks more, unless that is nil,
+// and then tries again those that have failed: the successor of a hung process may have started since.
 func race(ctx context.Context, port string, untried []netip.Addr, more func(context.Context) []netip.Addr, try attempt) bool {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	tried, results := map[netip.Addr]bool{}, make(chan bool)
+	type result struct {
+		at netip.Addr
+		ok bool
+	}
+	tried, results := map[netip.Addr]bool{}, make(chan result)
+	var failed []netip.Addr
 	for running, found := 0, false; ; {
 		untried = slices.DeleteFunc(untried, func(a netip.Addr) bool { return tried[a] })
 		if len(untried) > 0 && ctx.Err() == nil {
-			address := net.JoinHostPort(untried[0].String(), port)
-			tried[untried[0]] = true
+			at := untried[0]
+			tried[at] = true
 			running++
 			go func() {
-				ok := try(ctx, address)
+				ok := try(ctx, net.JoinHostPort(at.String(), port))
 				if ok {
 					stop() // The other attempts, and any lookup.
 				}
-				results <- ok
+				results <- result{at, ok}
 			}()
 		}
 		if running == 0 {
 			return found
 		}
 		select {
-		case ok := <-results:
+		case r := <-results:
 			running--
-			found = found || ok
+			found, failed = found || r.ok, append(failed, r.at)
 		case <-time.After(dialEvery):
 			if more != nil && !slices.ContainsFunc(untried, func(a netip.Addr) bool { return !tried[a] }) {
-				untried = more(ctx)
+				for _, a := range failed {
+					delete(tried, a)
+				}
+				untried, failed = more(ctx), nil
 			}
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/big"
 	"net"
 	"slices"
 	"sync"
@@ -36,16 +37,25 @@ var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interva
 type credentials struct {
 	*tls.Config
 	*handshakes
-	entry *protocol.Entry // What the certificate carries, or nil.
+	entry  *protocol.Entry // What the certificate carries, or nil.
+	serial *big.Int        // Random. By it peers tell our processes apart.
 }
 
 // entryExtension is in the arc that is set aside for examples and private use.
 var entryExtension = asn1.ObjectIdentifier{2, 999, 2}
 
 func newCredentials(key protocol.PrivateKey, directory *config.Directory) (*credentials, error) {
+	serial, err := rand.Int(rand.Reader, new(big.Int).Lsh(big.NewInt(1), 128))
+	if err != nil {
+		return nil, err
+	}
+	return numberedCredentials(key, directory, serial)
+}
+
+func numberedCredentials(key protocol.PrivateKey, directory *config.Directory, serial *big.Int) (*credentials, error) {
 	seed := key.Seed()
 	private := ed25519.NewKeyFromSeed(seed[:])
-	template := new(x509.Certificate) // It is given a random serial number, by which peers tell our processes apart.
+	template := &x509.Certificate{SerialNumber: serial}
 	entry := carried(key, directory)
 	if entry != nil {
 		template.ExtraExtensions = []pkix.Extension{{Id: entryExtension, Value: wire.Marshal(entry)}}
@@ -59,8 +69,11 @@ func newCredentials(key protocol.PrivateKey, directory *config.Directory) (*cred
 		InsecureSkipVerify:          true, // identify checks the key instead.
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
-	}, newHandshakes(key), entry}, err
+	}, newHandshakes(key), entry, serial}, err
 }
+
+// sameProcess reports whether two certificates of one key were made by one process, which makes another for each new entry.
+func sameProcess(a, b *x509.Certificate) bool { return a.SerialNumber.Cmp(b.SerialNumber) == 0 }
 
 func carried(key protocol.PrivateKey, directory *config.Directory) *protocol.Entry {
 	self := directory.Holder(key.Public())
@@ -204,7 +217,7 @@ func (c *conn) dial(want *config.Member, pause time.Duration) {
 			return false
 		}
 		go c.serve(socket, socket.NetConn())
-		go c.followName(want, socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr())
+		go c.followName(want, socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), socket.ConnectionState().PeerCertificates[0])
 		return true
 	})
 	if !linked {
