@@ -111,8 +111,12 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 	if member == nil || member.Role == config.Replica { // Another ledger would have a turn for each of its replicas.
 		return
 	}
-	if _, down := input.(node.Down); !down && from != l.ledger.Operator { // That mostly runs on a replica's own machine.
-		l.service.heard, l.service.sounded = now, 0
+	switch _, down := input.(node.Down); {
+	case from == l.ledger.Operator: // That mostly runs on a replica's own machine.
+	case !down:
+		l.service.heard, l.service.sounded, l.service.linked = now, 0, true
+	case l.callers[member.Identity()] != nil:
+		l.service.linked = false
 	}
 	switch m := input.(type) {
 	case node.Down:

@@ -9,11 +9,12 @@ import (
 // A service is how long a leader has been there for its callers without a break. A probe
 // shows that, so that a sender does not blame a connector for what the ledger kept it from doing.
 type service struct {
-	since protocol.Instant // By the log's time. The rest are by our own clock.
+	since, logTime protocol.Instant // By the log's time, as is that of the latest round. The rest are by our own clock.
 
 	round   protocol.Instant // The latest.
 	heard   protocol.Instant // When any member last spoke.
 	sounded protocol.Instant // When we first asked since then whether any can. Zero if we have not.
+	linked  bool             // A member has spoken since the term began, and since a caller's link last ended.
 }
 
 // noteBreak begins the service anew in the first round, after a pause, while a commit is overdue, and while nobody can be reached.
@@ -22,12 +23,14 @@ func (l *leader) noteBreak(now, logTime protocol.Instant) {
 	s, bounds := &l.service, l.ledger.Bounds()
 	limit := bounds.Commit + 3*TickEvery
 	paused := s.round == 0 || now.Sub(s.round).Abs() > limit
+	// If its peers were paused too, the log's time stands still until they report, which is some rounds later.
+	jumped := logTime.Sub(s.logTime) > limit
 	stuck := len(l.proposals) > 0 && now.Sub(l.proposals[0].began) > limit
 	cutOff := s.sounded != 0 && now.Sub(s.sounded) > limit+2*bounds.Message
-	if paused || stuck || cutOff {
+	if paused || jumped || stuck || cutOff {
 		s.since = logTime
 	}
-	s.round = now
+	s.round, s.logTime = now, logTime
 }
 
 // soundCallers tells a quiet ledger from one that is cut off. Any answer will do. It asks the connectors in turn,
@@ -36,6 +39,9 @@ func (l *leader) soundCallers(now protocol.Instant) {
 	s, all := &l.service, l.watchers.all
 	if now.Sub(s.heard).Abs() < 2*TickEvery {
 		return
+	}
+	if !s.linked {
+		s.sounded = cmp.Or(s.sounded, now) // Nobody may be left to ask.
 	}
 	for i, c := range all {
 		if c.wallet || c.connector && i == l.ticks%len(all) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/internal/node"
 	"example.com/relay/protocol"
 )
 
@@ -48,5 +49,30 @@ func TestAProbeShowsThatASlotIsFilledOnceItsPayerHasFoundItSo(t *testing.T) {
 		if s := wallet.sight(&repeat); s.Found || s.Crowded || s.Filled != wallet.sight(old).PreparedAt {
 			t.Errorf("after a %s it shows %+v", by, s)
 		}
+	}
+}
+
+func TestAPauseOfEveryReplicaIsABreakUntilItsEnd(t *testing.T) {
+	c := newCluster(t, 3, 0).up()
+	wallet, p := c.member("wallet"), escrow(protocol.Universal, slot("carol", "k"), "2", c.now.Add(time.Hour))
+	wallet.sight(p)
+	end := c.now.Add(5 * time.Second)
+	for _, h := range c.allBut(nil) {
+		h.paused = end
+	}
+	c.pass(6 * time.Second)
+	if since := wallet.sight(p).Since; since < end {
+		t.Errorf("it says that it has served since %v before the pause ended", end.Sub(since))
+	}
+}
+
+func TestALedgerWhoseLinksHaveAllEndedShowsABreak(t *testing.T) {
+	c := newCluster(t, 1, 0).up()
+	wallet, p := c.member("wallet"), escrow(protocol.Universal, slot("carol", "k"), "2", c.now.Add(time.Hour))
+	wallet.sight(p)
+	c.round(c.leader(), wallet.host.name, node.Down{})
+	c.pass(5 * time.Second)
+	if served := c.now.Sub(wallet.sight(p).Since); served > time.Second {
+		t.Errorf("nobody could reach it for 5 s, and it says that it has served for %v", served)
 	}
 }
