@@ -31,6 +31,7 @@ type account struct {
 
 // locked is what a pool must know of one of our escrows. A letter may say otherwise, if a Lock filled the slot.
 type locked struct {
+	payment          protocol.PaymentID
 	amount           protocol.Amount
 	deadline, expiry protocol.Instant
 	prompt           bool
@@ -39,6 +40,7 @@ type locked struct {
 
 func (c *Connector) lockedIn(out *protocol.Escrow) *locked {
 	l := &locked{amount: min(max(out.Amount, 0), protocol.MaxAmount), deadline: out.Terms.Deadline, expiry: out.Expiry, prompt: out.Terms.Prompt}
+	l.payment = out.Terms.ID()
 	if c.config.Network.Is(out.Payee, config.Connector) {
 		l.nextHop = out.Payee
 	}

@@ -60,7 +60,7 @@ func (c *Connector) adopt(f *forward, out *locked) {
 	if f.allotment != nil {
 		return
 	}
-	if out.deadline != f.in.Terms.Deadline || out.amount != f.leg.Out.Amount {
+	if out.payment != f.in.Terms.ID() || out.amount != f.leg.Out.Amount {
 		c.showSpent(f)
 	}
 	if !f.to.room.couldHold(f.place) {

@@ -131,3 +131,16 @@ func TestAForwardIsRedoneIfARestoreHasLostOnlyItsOutgoingEscrow(t *testing.T) {
 		}
 	}
 }
+
+func TestARestartedConnectorShowsASlotSpentThoughOnlyTheDetailsDiffer(t *testing.T) {
+	d := newDesk(t, vfs.NewMem())
+	in, out := d.heldAndPaid("rent")
+	out.State, out.Acceptance = protocol.Prepared, nil
+	in.Terms.Details[0]++
+	d.address(&in)
+	l := start(t, d.config, false, vfs.NewMem(), d.clock, map[string]*protocol.Escrow{"A": &in, "B": &out})
+	l.change("A", in)
+	if !slices.Equal(l.commands, []string{"B Void"}) {
+		t.Errorf("it sends %q", l.commands)
+	}
+}
