@@ -293,7 +293,8 @@ func TestAReceiverThatStallsCostsAConnectorNoPaymentsElsewhere(t *testing.T) {
 	}
 }
 
-func TestAChargeSpreadsOnceAConnectorIsSlowToASecondLedger(t *testing.T) {
+// twoDestinations has near serve B and H, and a dearer connector each. It returns the best plan to either.
+func twoDestinations(t *testing.T) (*globe, func(ledger string) *market.Plan) {
 	g := newGlobe(t)
 	pairs := []protocol.Pair{{From: "A", To: "B", Num: 1, Den: 1, Fee: 100}, {From: "A", To: "H", Num: 1, Den: 1, Fee: 100}}
 	g.Step(g.Peer("near"), g.signed("near", protocol.Listing{Trust: g.trust, Pairs: pairs}))
@@ -301,10 +302,42 @@ func TestAChargeSpreadsOnceAConnectorIsSlowToASecondLedger(t *testing.T) {
 	g.offer("far", "A", "B", 110)
 	g.place["far"] = 0
 	g.survey()
-	to := func(ledger string) *market.Plan {
+	return g, func(ledger string) *market.Plan {
 		o := &market.Order{Receiver: protocol.Address{Ledger: ledger}, Amount: 1e6, MaxCost: 2e6, MaxLock: time.Hour, Urgency: client.DefaultUrgency}
 		return g.Search(o, protocol.Universal, g.now, func(*market.Edge, protocol.Amount) bool { return true })
 	}
+}
+
+func TestPaymentsThatWereUnderWayDoNotClearAChargeUnlessTheyArePrompt(t *testing.T) {
+	for _, c := range []struct {
+		underWay int
+		late     time.Duration
+		want     string
+	}{{1, 400 * ms, "far"}, {16, 400 * ms, "far"}, {16, 0, "near"}} {
+		g, to := twoDestinations(t)
+		finish := func(p *market.Plan, late time.Duration) {
+			g.Timed(p, market.HopByHop, "0", p.Delay.Locked[market.HopByHop]+p.Delay.Receipt+late)
+		}
+		slow := to("B")
+		for by(to("B")) == "near" {
+			g.pass(100 * ms)
+			finish(slow, 400*ms)
+		}
+		for range c.underWay {
+			finish(slow, c.late)
+		}
+		for range 50 {
+			g.pass(500 * ms)
+			finish(to("H"), 0)
+		}
+		if got := by(to("B")); got != c.want {
+			t.Errorf("after %d more that were %v late, and prompt ones to H, payments to B go by %s", c.underWay, c.late, got)
+		}
+	}
+}
+
+func TestAChargeSpreadsOnceAConnectorIsSlowToASecondLedger(t *testing.T) {
+	g, to := twoDestinations(t)
 	for _, step := range []struct {
 		ledger string
 		late   time.Duration

@@ -102,12 +102,19 @@ func (m *Market) judge(who party, r *timing) {
 		if !slowElsewhere {
 			r.only = to
 		}
-	case was.only != "" && was.charge != 0 && !slices.ContainsFunc(was.payments, func(t timed) bool { return t.destination() == was.only }):
-		r.charge, r.until, r.only = was.charge, was.until, was.only // These payments say nothing of that destination.
+	case was.only != "" && was.charge != 0 && !m.timings.promptTo(was.only, who, was.payments):
+		r.charge, r.until, r.only = was.charge, was.until, was.only
 	}
 	if r.charge != was.charge || r.only != was.only {
 		m.recharge()
 	}
+}
+
+// promptTo reports whether a party's payments, in order of excess, show that it is no longer slow to one destination.
+// Those to others say nothing of that, and the slow ones that were under way when it was charged must not clear it.
+func (t *timings) promptTo(destination string, who party, sorted []timed) bool {
+	own := slices.DeleteFunc(slices.Clone(sorted), func(p timed) bool { return p.destination() != destination })
+	return len(own) >= fewestTimed/2 && lowerQuartile(own)-t.usualWithout(who) < Worthwhile
 }
 
 func lowerQuartile(sorted []timed) time.Duration { return sorted[len(sorted)/4].excess }

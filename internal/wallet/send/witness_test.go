@@ -51,3 +51,19 @@ func TestAMissingHopIsBlamedOnlyIfItsLedgersShowThatItCouldHaveBeenMade(t *testi
 		})
 	}
 }
+
+// The ledger has woken from a pause, and answers our probe before it has committed the connector's queued command.
+func TestAConnectorHasItsLeewayAgainAfterALedgersBreak(t *testing.T) {
+	c := newCounter(t)
+	c.Pay(spaceOrder, nil)
+	c.Round("")
+	tag, prepare := c.agree()
+	c.Round("A/0", &protocol.Reply{Tag: tag, Body: &protocol.Escrow{Prepare: *prepare, PreparedAt: clock}})
+	p, woke := c.attempts[prepare.Terms.ID()], clock.Add(10*time.Second)
+	for served, want := range map[time.Duration]int{0: 0, 10 * time.Second: 1} {
+		in := &protocol.Sighting{Found: true, State: protocol.Prepared, PreparedAt: clock}
+		if hop := c.blame(p, []*protocol.Sighting{in, {Now: woke.Add(served), Since: woke}}); hop != want {
+			t.Errorf("%v after the break, the hop that is overdue is %d", served, hop)
+		}
+	}
+}
