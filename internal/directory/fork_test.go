@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -119,5 +120,32 @@ func TestJoiningAnOldCopyPushesOutNoLaterRevocation(t *testing.T) {
 		if d.Join(&pair[1]); !slices.Equal(d.Sign().Revocations, latest.Revocations) {
 			t.Errorf("entry %d, joined with %d, does not keep the latest revocations", pair[0].Serial, pair[1].Serial)
 		}
+	}
+}
+
+// secondReplacement has the main copy replace both of a ledger's nodes, and a backup then replace the second again.
+func secondReplacement() (first, latest, fromBackup protocol.Entry) {
+	firm := Edit(protocol.Entry{Name: "L", Role: protocol.LedgerRole}, key("L"))
+	firm.Add(protocol.Node{Name: "L/a"}, key("a"))
+	firm.Add(protocol.Node{Name: "L/b"}, key("b"))
+	first = firm.Sign()
+	firm.Replace("L/a", key("a's successor"), 1)
+	firm.Sign()
+	firm.Replace("L/b", key("lost"), 2)
+	backup := Edit(first, key("L"))
+	backup.Replace("L/b", key("b's successor"), 3)
+	return first, firm.Sign(), backup.Sign()
+}
+
+func TestASecondReplacementAmongOthersShowsToANodeThatRemembersTheFirstEntry(t *testing.T) {
+	if first, latest, fromBackup := secondReplacement(); !Contradicts(&fromBackup, []*protocol.Entry{&latest, &first}) {
+		t.Error("the backup's entry passes for an ancestor")
+	}
+}
+
+func TestASecondReplacementAmongOthersShowsBesideTheLatestEntryAlone(t *testing.T) {
+	bugs.Open(t, 678, bugs.Always)
+	if _, latest, fromBackup := secondReplacement(); !Contradicts(&fromBackup, []*protocol.Entry{&latest}) {
+		t.Error("the backup's entry passes for an ancestor")
 	}
 }

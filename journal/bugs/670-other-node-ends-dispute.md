@@ -19,4 +19,4 @@ If neither the note nor any entry that the command is shown tells whose key was 
 
 **The tests.** Both fail without the fix. The second runs the real commands, for 584's dispute and for 490's. The tester's case was rerun once on real processes, and the thief was refused.
 The search of [bug 585](585-two-replacements-look-like-one.md) was repeated with the histories that it had left out: all those of three commands, and a sixteenth of those of four. No lost key stayed good.
-In one history, with a clock that ran backwards, a later command found a dispute again.
+In one history, with a clock that ran backwards, a later command found a dispute again, which one more replacement settled.

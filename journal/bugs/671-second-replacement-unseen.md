@@ -14,7 +14,7 @@ The successor never becomes ready, and nothing says why. The thief's notary vote
 **The fix** (`directory.Contradicts`). They too look for a replacement whose time the later entry lacks. They let it pass if that entry lists or revokes the successor, or may do so, since to refuse the entry that mends a fork would hold up its revocations.
 
 **What it costs.** That refusal, which names the command that mends the fork. No format changes.
-A ledger's two entries alone may not say whose key was revoked. If the later has also replaced another node, `directory add` then says nothing, and it is left to a reload of the ledger's own nodes, which remember its earlier entries.
+A ledger's two entries alone may not say whose key was revoked. That leaves [bug 678](678-second-replacement-among-others.md).
 
 **The tests.** The test runs the real commands, and fails without the fix. In the search of [bug 670](670-other-node-ends-dispute.md), no mended entry was refused, whichever earlier entries it was compared with.
 The tester's case was rerun once: the add failed, and each reload warned.

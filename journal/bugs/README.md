@@ -376,5 +376,14 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [656](656-second-reading-has-no-room.md) | A | A ledger that is read again may find its room used up, and then misses claims | a tester of the ledger | fixed | `TestAClaimIsMadeAgainThoughTheFirstReadingFilledItsRoom` |
 | [660](660-old-and-corrupt-third.md) | A | Two frozen replicas take the word of a third disk that is both old and corrupt, and serve without a confirmed transfer | a tester of the ledger | fixed | `TestTwoFrozenReplicasDoNotTakeTheWordOfAnOldAndCorruptThird` |
 | [661](661-disputed-leap.md) | A | A lone replica believes a leap of ten minutes after ten seconds, though the payee disputes it, and the connector loses money | a tester of the fix of bug 500 | fixed | `TestALeapThatLastsCutsShortNoEscrowWhosePayeeDisputesIt` |
+| [670](670-other-node-ends-dispute.md) | C | Revoking another node's keys ends a dispute, and leaves a thief's key listed | a tester of the fixes | fixed | `TestRevokingAnotherNodesKeysDuringADisputeLeavesNoLostKeyListed` |
+| [671](671-second-replacement-unseen.md) | C | A second replacement of one key is taken by `directory add` and `admin reload` without a word | a tester of the fixes | fixed | `TestASecondReplacementOfOneKeyIsRefusedUntilItIsMended` |
+| [672](672-name-with-both-addresses.md) | A | A name that lists both a hung machine and its successor is never followed | a tester of the fixes | fixed | `TestANameThatListsAHungPeerAndItsSuccessorIsFollowed` |
+| [673](673-paused-replicas-show-no-break.md) | B | A ledger whose replicas were all paused shows no break, so an honest connector is blamed | a tester of the fixes | fixed | `TestAPauseOfEveryReplicaIsABreakUntilItsEnd` |
+| [674](674-reset-links-show-no-break.md) | B | A ledger whose links have all been reset shows no break, so an honest connector is blamed | a tester of the fixes | fixed | `TestALedgerWhoseLinksHaveAllEndedShowsABreak` |
+| [675](675-straggler-clears-charge.md) | E | A slow payment that was under way clears its connector's charge | a tester of the fixes | fixed | `TestPaymentsThatWereUnderWayDoNotClearAChargeUnlessTheyArePrompt` |
+| [676](676-restarted-connector-not-shown-spent.md) | B | After a restore, a restarted connector is blamed for a reused key with the same deadline and amount | a tester of the fixes | fixed | `TestARestartedConnectorShowsASlotSpentThoughOnlyTheDetailsDiffer` |
+| [677](677-pause-within-bounds.md) | E | A ledger's pause within its published bounds has an honest connector passed over | a tester of the clients | fixed | `TestAConnectorHasItsLeewayAgainAfterALedgersBreak` |
+| [678](678-second-replacement-among-others.md) | C | `directory add` misses a second replacement of a ledger's key if another of its nodes was replaced too | a developer of the directory | **open** | `TestASecondReplacementAmongOthersShowsBesideTheLatestEntryAlone` |
 
 <!-- lab/bugs/list ends here. -->

@@ -1,0 +1,19 @@
+# 678. `directory add` misses a second replacement of a ledger's key if another of its nodes was replaced too
+
+- State: open
+- Class: C
+- Takes: an operator's act
+- Found by: a developer of the directory
+- Tests: `TestASecondReplacementAmongOthersShowsBesideTheLatestEntryAlone`
+
+**How it shows.** This is what remains of [bug 671](671-second-replacement-unseen.md). Two of a ledger's nodes are replaced from the main copy of the offline folder. One is then lost, and replaced from a backup.
+`relay directory add` says nothing of the backup's entry, though the later one stands, with the lost key. It was shown with the code that the command calls.
+A reload of one of the ledger's own nodes does see the fork, since those remember the earlier entries.
+
+**Promise broken.** guides/keys.md: "`relay directory add` and `relay admin reload` fail when they see both."
+
+**Cause.** A ledger's entry does not say whose a revoked key was. The later entry revokes a key that the backup's lists, so by those two alone it could be the one that has mended the fork.
+
+**What was tried.** To refuse on the times of the revocations alone also refused entries that had mended a fork, in a search of short histories. That would hold up their revocations, which is worse.
+
+**A way to fix it.** An entry could name the node of each revoked key, or the entries that it follows. Either changes what is signed.
