@@ -51,7 +51,8 @@ class Site(machine.Machine, operate.Firms):
             (n.folder / "clock").write_bytes(bytes(8))
             config.write_text(config.read_text().partition("[addresses]")[0])
             n.dial({other.name: machine.dialled(n.number, other.number, other.address) for other in self.nodes})
-        for n in self.nodes:  # Each has a file system that can fill.
+        self.mounted = list(self.nodes)  # One that is expelled leaves self.nodes, and keeps its disk.
+        for n in self.mounted:  # Each has a file system that can fill.
             n.disk = n.folder / "disk"
             n.disk.mkdir()
             sh("mount", "-t", "tmpfs", "-o", f"size={trials.DISK_SIZE}", "disk", n.disk)
@@ -60,7 +61,7 @@ class Site(machine.Machine, operate.Firms):
 
     def stop(self):
         super().stop()
-        for n in self.nodes:  # Or the run's folder cannot be deleted.
+        for n in self.mounted:  # Or the run's folder cannot be deleted.
             sh("umount", "--lazy", n.disk)
 
 
