@@ -59,6 +59,7 @@ type Connector struct {
 	waiters   map[proposalKey]*waiter
 	lapses    node.Delays[*hold]
 	forwards  map[protocol.Hash]*forward // By the key of the onward slot.
+	searches  node.Delays[*search]
 	doubts    doubts
 	consents  consents
 	room      room // For the payments that we have admitted, until their incoming escrows settle.
@@ -75,7 +76,7 @@ func New(c *config.Node, now protocol.Instant) (*Connector, error) {
 		accounts: map[string]*account{}, forged: flow.Limit{PerSecond: 1, Burst: 1},
 		proposals: map[proposalKey]*hold{}, forwards: map[protocol.Hash]*forward{}, room: newRoom(),
 		consents: consents{given: map[protocol.PaymentID][]*consent{}}, waiters: map[proposalKey]*waiter{},
-		lapses: node.Delays[*hold]{Wait: holdTime}, doubts: newDoubts(),
+		lapses: node.Delays[*hold]{Wait: holdTime}, searches: node.Delays[*search]{Wait: thirdLedgerTime}, doubts: newDoubts(),
 	}
 	cn.ledgers = ledgerclient.NewSet(c.Network, &cn.out)
 	if err := cn.Configure(now, c); err != nil {
@@ -133,6 +134,7 @@ func (c *Connector) addCharter(source string, m *protocol.Charter) {
 // Ready implements node.Core.
 func (c *Connector) Ready(now protocol.Instant) node.Effects {
 	c.now = now
+	c.endSearches()
 	c.serveWaiters()
 	c.promptLedgers()
 	c.announceRoom()

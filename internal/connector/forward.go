@@ -22,7 +22,7 @@ type forward struct {
 	place     place
 	rooms     []*room // Those in which it has that place.
 	adopted   *locked // If another run filled the slot.
-	tracing   bool    // It waits for the other ledgers to say that none has the slot filled.
+	tracing   bool    // It waits for the other ledgers to say that none has the slot filled. See trace.
 	outHeld   bool    // We have seen the outgoing escrow prepared,
 	aborted   bool    // and the incoming one refunded.
 	unshown   bool    // The incoming ledger may have lost changes, and has not shown the escrow since.
@@ -67,7 +67,7 @@ func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
 	switch {
 	case to == nil && old:
 		// We may have forwarded it before its origin changed its key or left the directory.
-		c.trace(f, func(bool) {})
+		c.trace(f, nil)
 		a.seek(&c.now, e, c.venues.rest)
 	case to == nil && a.swamped(f.place.Party), to != nil && !old && to.swamped(f.place.Party):
 		// We leave it be. If another process of ours forwards it, we claim when we see that execute.
@@ -207,38 +207,6 @@ func (c *Connector) resume(f *forward) {
 			}
 		})
 	})
-}
-
-// trace looks for an old escrow's outgoing slot on every ledger but the one that its
-// letter names, and claims if that has executed. It tells done whether any was filled.
-// Such an escrow is never handed back, or one ledger's lie could cost us money on two others.
-func (c *Connector) trace(f *forward, done func(elsewhere bool)) {
-	unanswered, elsewhere := 1, false
-	answered := func() {
-		unanswered--
-		if unanswered == 0 {
-			done(elsewhere)
-		}
-	}
-	f.from.owed.follow(f)
-	if _, followed := f.from.owed[f.in.ID]; followed {
-		f.from.traced[f.in.ID] = &f.in
-	}
-	for _, v := range c.venues.all {
-		if f.to != nil && v == &f.to.venue {
-			continue
-		}
-		unanswered++
-		v.findOnward(&c.now, &f.in, func(out *protocol.Escrow) {
-			elsewhere = elsewhere || out != nil
-			f.from.owed.note(f.in.ID, out)
-			if claimable(out) && f.in.Terms.Accepted(&protocol.Proof{Signature: out.Acceptance.Signature}) {
-				c.claim(f, v, out, nil)
-			}
-			answered()
-		})
-	}
-	answered()
 }
 
 // senderBuckets is enough to keep senders apart in a ledger's queues, and too few for it to follow one of them.
