@@ -250,20 +250,29 @@ func TestOrdersDoNotHoldTheirCallerThroughALongRound(t *testing.T) {
 }
 
 // orderInALongRound has B:2 send its only order, while its wallet's round goes on for 2 s.
+// If it has an offer, the deadline of that is a minute away.
 func orderInALongRound(t *testing.T, ownToken, hasOffer bool) error {
+	if hasOffer {
+		return orderBesideAnOffer(t, ownToken, time.Minute, 2*time.Second)
+	}
+	return orderBesideAnOffer(t, ownToken, 0, 2*time.Second)
+}
+
+// orderBesideAnOffer makes no offer if deadline is zero.
+func orderBesideAnOffer(t *testing.T, ownToken bool, deadline, round time.Duration) error {
 	var next atomic.Int64
 	n, a, b := startStarved(t, func(core node.Core) node.Core { return &longRound{Core: core, rest: &next} })
 	ctx, quiet := t.Context(), b
 	if ownToken {
 		quiet = ownConnections(n.Directory.Member("B/wallet").API, must(b.Token(ctx, "B:2")))
 	}
-	if hasOffer {
-		must(a.Pay(ctx, atomicOrder("patient", "A:0", "B:2", time.Minute)))
+	if deadline > 0 {
+		must(a.Pay(ctx, atomicOrder("patient", "A:0", "B:2", deadline)))
 		for began := time.Now(); len(must(b.Offers(ctx))) == 0 && time.Since(began) < time.Minute; {
 			time.Sleep(100 * time.Millisecond)
 		}
 	}
-	next.Store(int64(2 * time.Second))
+	next.Store(int64(round))
 	go b.Offers(ctx)
 	for next.Load() != 0 {
 		time.Sleep(time.Millisecond)
@@ -281,13 +290,37 @@ func TestAStarvedWalletDoesNotTellAQuietCustomerThatItIsBusy(t *testing.T) {
 }
 
 func TestAStarvedWalletDoesNotTellAQuietProviderOrReceiverThatItIsBusy(t *testing.T) {
-	bugs.Open(t, 209, bugs.Sometimes)
 	slow.Test(t)
 	if err := orderInALongRound(t, false, false); err != nil {
 		t.Errorf("under its provider's token, its only order was refused: %v", err)
 	}
 	if err := orderInALongRound(t, true, true); err != nil {
 		t.Errorf("with an offer waiting, its only order was refused: %v", err)
+	}
+}
+
+// The caller's next batch may hold the acceptance, so it must not wait for the round.
+func TestQuietOrdersDoNotHoldUpAPressingAcceptance(t *testing.T) {
+	slow.Test(t)
+	for name, ownToken := range map[string]bool{"the provider's token": false, "its own token": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if err := orderBesideAnOffer(t, ownToken, 8*time.Second, 2*time.Second); wallet.RefusalOf(err) != protocol.Busy {
+				t.Errorf("the batch waited for the round: %v", err)
+			}
+		})
+	}
+}
+
+// This is what the last test and TestOrdersDoNotHoldTheirCallerThroughALongRound cost. The wallet cannot tell whether a caller waits.
+func TestAStarvedWalletNeverTellsAQuietCustomerThatItIsBusy(t *testing.T) {
+	bugs.Open(t, 209, bugs.Sometimes)
+	slow.Test(t)
+	if err := orderBesideAnOffer(t, false, 8*time.Second, 2*time.Second); err != nil {
+		t.Errorf("with an offer near its deadline, its only order was refused: %v", err)
+	}
+	if err := orderBesideAnOffer(t, false, 0, 5*time.Second); err != nil {
+		t.Errorf("in a round of 5 s, its only order was refused: %v", err)
 	}
 }
 

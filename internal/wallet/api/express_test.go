@@ -20,3 +20,22 @@ func TestOnlyALargeBatchIsRefusedUnread(t *testing.T) {
 		}
 	}
 }
+
+func TestALoudSenderLeavesRoomForAQuietOneUnderTheSameToken(t *testing.T) {
+	var room waitingRoom
+	loud, quiet := []client.Order{{Sender: "A:1"}}, []client.Order{{Sender: "A:2"}}
+	seated := 0
+	for room.enter(loud) {
+		seated++
+	}
+	if seated != fewOrders || room.enter(slices.Concat(quiet, loud)) || room.orders.Total() != seated {
+		t.Errorf("the loud sender has %d places, and all have %d", seated, room.orders.Total())
+	}
+	if !room.enter(quiet) {
+		t.Error("the quiet sender has no place")
+	}
+	room.leave(loud)
+	if !room.enter(loud) {
+		t.Error("a place that was left is not free")
+	}
+}
