@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -410,6 +411,56 @@ func TestAStarvedWalletPutsAcceptancesAheadOfOrders(t *testing.T) {
 			if perSecond == 0 && timely == 0 {
 				t.Error("set-up: nothing was offered")
 			}
+		})
+	}
+}
+
+// The same for a receiver that accepts automatically. The wallet may refuse a payment, but one that is locked in good time must be paid.
+func TestAStarvedWalletPutsAutomaticAcceptancesAheadOfOrders(t *testing.T) {
+	bugs.Open(t, 454, bugs.Sometimes)
+	slow.Test(t)
+	for name, perSecond := range map[string]int{"control, no orders": 0, "200 orders a second": 200} {
+		t.Run(name, func(t *testing.T) {
+			n, a, b := startStarved(t, nil)
+			ctx := t.Context()
+			must(0, b.SetAutoAccept(ctx, "B:1", true))
+			starve(t, n.PID("B/wallet"))
+
+			var incoming []client.Order
+			for tick := range 150 {
+				time.Sleep(100 * time.Millisecond)
+				o := atomicOrder(fmt.Sprint("in-", tick), fmt.Sprint("A:", 2+tick), "B:1", goodTime+500*time.Millisecond)
+				must(a.Pay(ctx, o))
+				incoming = append(incoming, o)
+				for i := range perSecond / 10 {
+					go b.Pay(ctx, atomicOrder(fmt.Sprint("out-", tick, "-", i), fmt.Sprint("B:", 2+(tick*37+i)%990), "A:1", 12*time.Second))
+				}
+			}
+
+			var waits []time.Duration
+			unpaid := 0
+			for _, o := range incoming {
+				must(a.Wait(ctx, o.Sender, o.Key))
+				p := must(a.Trace(ctx, o.Sender, o.Key))
+				if len(p.Hops) == 0 {
+					continue
+				}
+				last := p.Hops[len(p.Hops)-1]
+				if last.PreparedAt.IsZero() || o.Deadline.Sub(last.PreparedAt) < goodTime {
+					continue
+				}
+				if p.State == client.Paid {
+					waits = append(waits, last.SettledAt.Sub(last.PreparedAt).Round(time.Millisecond))
+				} else {
+					unpaid++
+					t.Errorf("%s was locked %v before its deadline, and was %s: %v", o.Key, o.Deadline.Sub(last.PreparedAt), p.State, p.Failure)
+				}
+			}
+			if len(waits) == 0 {
+				t.Fatal("nothing was paid")
+			}
+			slices.Sort(waits)
+			t.Logf("%d were not paid, and %d were, after a median of %v and at most %v", unpaid, len(waits), waits[len(waits)/2], waits[len(waits)-1])
 		})
 	}
 }

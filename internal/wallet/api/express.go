@@ -34,8 +34,8 @@ const (
 	pressing = 2 * node.MaxLag
 	// longestSpared bounds how long quiet orders hold up an acceptance that is not pressing, since somebody is waiting for that too.
 	longestSpared = node.MaxLag - shedAfter
-	// sparedRoom is how many quiet orders may wait so, since the core must then do them all.
-	sparedRoom = 1024
+	// sparedRoom is how many quiet orders may wait so, since the core must then do them all, and automatic acceptances wait for its round.
+	sparedRoom = 128
 )
 
 // overdueAfter is how long an acceptance is left to a core that seems to be keeping up. A batch waits a quarter of that at most.
