@@ -89,32 +89,46 @@ func TestWalletsThatSplitTheirBatchesCannotFillACommittee(t *testing.T) {
 	}
 }
 
-// Each crook tells one member alone of as many payments as it will vote for. An honest wallet then has a batch of 50.
+// votersBesideCrooks has each crook tell n0 alone of as many payments as it will vote for. It returns who then votes for an honest wallet's batch.
+func votersBesideCrooks(t *testing.T, crooks, payments int) map[string]bool {
+	m := newModel(t, 4)
+	for i := range crooks {
+		wallet := m.addCrook(fmt.Sprint("X", i, "-"))
+		for left := 1 << 12 >> i; left > 0; left -= protocol.MaxAnswers {
+			batch := m.farBatch(min(left, protocol.MaxAnswers))
+			batch.Fast = true
+			m.send(wallet, "n0", batch)
+		}
+		m.run(50 * time.Millisecond)
+	}
+	voters := map[string]bool{}
+	m.tamper = func(from, _ string, message wire.Value) wire.Value {
+		if v, ok := message.(*protocol.Votes); ok && v.Fast {
+			voters[from] = true
+		}
+		return message
+	}
+	honest := m.farBatch(payments)
+	honest.Fast = true
+	for _, name := range m.names {
+		m.send("wallet", name, honest)
+	}
+	m.run(400 * time.Millisecond)
+	return voters
+}
+
 func TestWalletsThatTellOneMemberDoNotKeepItsVoteFromOthers(t *testing.T) {
 	for _, crooks := range []int{1, 12} {
-		m := newModel(t, 4)
-		for i := range crooks {
-			wallet := m.addCrook(fmt.Sprint("X", i, "-"))
-			for left := 1 << 12 >> i; left > 0; left -= protocol.MaxAnswers {
-				batch := m.farBatch(min(left, protocol.MaxAnswers))
-				batch.Fast = true
-				m.send(wallet, "n0", batch)
-			}
-			m.run(50 * time.Millisecond)
+		if voters := votersBesideCrooks(t, crooks, 50); len(voters) != 4 {
+			t.Errorf("%d crooks: only %v voted for the honest batch", crooks, voters)
 		}
-		voters := map[string]bool{}
-		m.tamper = func(from, _ string, message wire.Value) wire.Value {
-			if v, ok := message.(*protocol.Votes); ok && v.Fast {
-				voters[from] = true
-			}
-			return message
-		}
-		honest := m.farBatch(50)
-		honest.Fast = true
-		for _, name := range m.names {
-			m.send("wallet", name, honest)
-		}
-		if m.run(400 * time.Millisecond); len(voters) != len(m.names) {
+	}
+}
+
+// A full batch is more than a wallet's own part, so it needs what the others must leave of the shared room.
+func TestAFewWalletsDoNotKeepAMembersVoteFromAFullBatch(t *testing.T) {
+	for _, crooks := range []int{2, 4} {
+		if voters := votersBesideCrooks(t, crooks, protocol.MaxAnswers); len(voters) != 4 {
 			t.Errorf("%d crooks: only %v voted for the honest batch", crooks, voters)
 		}
 	}

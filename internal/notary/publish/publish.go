@@ -41,7 +41,7 @@ const (
 	// promisedRoom is shared among the callers' payments that the member has voted for, and that have no verdict.
 	// A wallet can keep a batch from the other members, and its payments then stay here until their deadlines.
 	promisedRoom = 1 << 13
-	// So keptPromises of that room is divided equally among the wallets, and nobody may take another's part.
+	// So a further keptPromises is divided equally among the wallets, and each may hold its part however full that room is.
 	keptPromises = promisedRoom / 4
 	// Each member's rumours go at rumourRate. Those that no caller wants keep that up only for a while.
 	rumourRate  = 800
@@ -145,8 +145,7 @@ func (pub *Publisher) Promise(p *observe.Payment, caller string) {
 // MayPromise reports whether there is that room for so many of a caller's payments.
 func (pub *Publisher) MayPromise(caller string, payments int) bool {
 	own := pub.promised.Held(caller)+payments <= pub.member.Part(caller, keptPromises)
-	shared := pub.promised.Fits(caller, payments) && pub.promised.Total()+payments <= promisedRoom-keptPromises
-	return (own || shared) && pub.mayOpen()
+	return (own || pub.promised.Fits(caller, payments)) && pub.mayOpen()
 }
 
 // Decided frees the room of a promise, since the payment has a verdict.
