@@ -20,6 +20,7 @@ type limits struct {
 	shown   flow.Limit // Signatures that a member shows outside the log.
 	votes   flow.Limit // Of a member. An honest one has some 300 rounds a second at most.
 	loads   flow.Limit // Old pages, read from the disk.
+	musters flow.Limit // Calls of a member, by seat. Each reads a page, and an honest member sends one with each chore.
 	pieces  flow.Limit // Bytes of snapshots. A Fetch beyond this waits.
 }
 
@@ -38,6 +39,7 @@ func newLimits() limits {
 		shown:   flow.Limit{PerSecond: 1000, Burst: 4 * observe.MaxShown},
 		votes:   flow.Limit{PerSecond: 1000, Burst: 4000},
 		loads:   flow.Limit{PerSecond: 1000, Burst: 2 * deliver.MaxCached},
+		musters: flow.Limit{PerSecond: 5, Burst: 8},
 		pieces:  flow.Limit{PerSecond: 8 * statesync.MaxPiece, Burst: 4 * statesync.MaxPiece},
 	}
 }

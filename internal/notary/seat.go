@@ -74,7 +74,7 @@ func openSeat(n *Notary, charter protocol.Charter) *seat {
 	member := deliver.Member{Committee: s.committee, Names: s.names, Place: s.me, Key: s.key, Endorses: s.endorses}
 	s.desk = deliver.New(member, s.archive, &n.ledgers, &n.limits.loads, &n.out)
 	s.fast = fastpath.New[*observe.Batch](s.committee, s.me, s.key, &s.verified)
-	s.muster, s.lastBlock = muster.New(s.committee), n.clock
+	s.muster, s.opened = muster.New(s.committee), n.clock
 	s.unfilled = n.disk.Get(store.Unfilled.Key(id)) != nil
 	s.loadCheckpoint()
 	s.observer = observe.New(observe.Member{
@@ -217,7 +217,6 @@ func (s *seat) publish(chores bool) {
 func (s *seat) apply(entries [][]byte) {
 	before := s.count.Position()
 	result := s.count.Apply(entries, s.observer)
-	s.lastBlock = s.clock
 	if slices.ContainsFunc(result.Pages, s.archive.Contradicts) {
 		s.halt("a block", before)
 		return

@@ -12,13 +12,16 @@ import (
 // This file is how a committee answers for its past without a log. A member that cannot catch up may not trust its own
 // disk, which could be an old one (rejoin.go). So it musters the others, and endorses the pages that a quorum's disks agree on.
 
-// strandedAfter is how long a member that has not caught up goes without a block before it musters. Only cost depends on it.
+// strandedAfter is how long a member tries to catch up before it musters too, and how long it then keeps to
+// the same pages. Only cost depends on it. Blocks do not put it off, since a liar can make those at will.
 const strandedAfter = 10 * time.Second
 
 // stranding is the part of a seat that does without the log.
 type stranding struct {
 	muster    *muster.Muster
-	lastBlock protocol.Instant   // When one was last counted, or else the seat opened.
+	opened    protocol.Instant
+	goal      uint64             // The last page that it musters for,
+	goalUntil protocol.Instant   // and until when. Nobody can be shown to have had a page all the while if each round asks about a newer one.
 	unbroken  statesync.Position // The last page that is known to follow from all those before it on the disk,
 	kept      uint64             // and the last of them that is known to be synced.
 	mustered  uint64             // The last that a quorum has.
@@ -26,7 +29,7 @@ type stranding struct {
 
 // stranded reports whether the member gets nothing from the log that would let it endorse its pages.
 func (s *seat) stranded() bool {
-	return s.fork.halted || !s.serving && s.clock.Sub(s.lastBlock) >= strandedAfter
+	return s.fork.halted || !s.serving && s.clock.Sub(s.opened) >= strandedAfter
 }
 
 // lastPage returns the end of the chain on the disk. The disk may be ahead of the count, and beyond
@@ -55,14 +58,20 @@ func (s *seat) callMuster() {
 	if !s.stranded() {
 		return
 	}
-	last := s.lastPage()
-	if last == s.mustered || !s.keeps(last) {
+	if s.goalUntil <= s.clock {
+		s.goal, s.goalUntil = s.lastPage(), s.clock.Add(strandedAfter)
+	}
+	if s.goal == s.mustered || !s.keeps(s.goal) {
+		return
+	}
+	if s.committee.Quorum() == 1 {
+		s.agree(s.goal) // Its own disk is a quorum's.
 		return
 	}
 	round := s.muster.Begin()
 	for member, name := range s.names {
 		if member != s.me {
-			page := s.muster.Next(member, last)
+			page := s.muster.Next(member, s.goal)
 			s.out.Send(name, &muster.Call{Committee: s.id, Caller: s.nonce, Round: round, Page: page, Digest: s.archive.Digest(page)})
 		}
 	}
@@ -70,7 +79,7 @@ func (s *seat) callMuster() {
 
 // answerMuster says nothing of a page that is not yet synced, since the caller asks again.
 func (s *seat) answerMuster(from string, m *muster.Call) {
-	if !s.limits.loads.Allow(s.clock, from, 1) {
+	if !s.limits.musters.Allow(s.clock, string(s.id[:])+from, 1) {
 		return
 	}
 	named := m.Page == 0 || m.Digest != protocol.Hash{} // Two damaged pages are not the same page.
@@ -85,7 +94,12 @@ func (s *seat) hearMuster(member int, m *muster.Reply) {
 		return
 	}
 	s.muster.Hear(member, m)
-	if page := s.muster.Agreed(); page > s.mustered {
+	s.agree(s.muster.Agreed())
+}
+
+// agree takes the last page that a quorum's disks have had at one instant.
+func (s *seat) agree(page uint64) {
+	if page > s.mustered {
 		s.mustered = page
 		s.desk.Mustered(page)
 		slog.Warn("a quorum has the same pages, so this member will endorse those without the log", "committee", s.id, "pages", page)

@@ -6,6 +6,7 @@ import (
 
 	"example.com/relay/internal/notary/archive"
 	"example.com/relay/internal/notary/muster"
+	"example.com/relay/internal/notary/tally"
 	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memstore"
 	"example.com/relay/protocol"
@@ -107,6 +108,84 @@ func TestAHaltedMemberEndorsesNothingOfABranchThatLost(t *testing.T) {
 	}
 	if signers := f.motions[seal.Statement(page.Tree().Root())].signers; signers != 0b0010 {
 		t.Errorf("the page that lost was signed by %04b", signers)
+	}
+}
+
+// n1 has halted, and n3 flushes for nobody, so n0 cannot catch up after a restart. Yet n3 keeps the log going.
+func TestALiarsBlocksDoNotKeepAMemberFromMustering(t *testing.T) {
+	for name, pages := range map[string]bool{"blocks that file nothing": false, "a page in every block": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newForest(t, 4, nobody)
+			p, q, trunk := f.payment("p"), f.payment("q"), f.on[0]
+			f.answer(p, true, 0, 1, 2, 3)
+			f.grow(time.Second)
+			f.kill(3)
+			f.restart(1, f.split(trunk, 0), nil)
+			f.grow(time.Second)
+			f.answer(q, true, 0, 2)
+			f.grow(time.Second)
+			f.restart(1, trunk, nil)
+			f.restart(0, trunk, nil)
+
+			for life := uint64(2); life < 150; life++ {
+				e := tally.Entry{Committee: f.committee.ID(), Member: 3}
+				if pages {
+					e.Life, e.Nonce = life, protocol.Hash{byte(life)}
+				}
+				e.Signature = f.keys["n3"].Sign(e.Digest())
+				trunk.blocks = append(trunk.blocks, [][]byte{wire.Encode(&e)})
+				f.grow(100 * time.Millisecond)
+			}
+			filed := archive.Open(f.members[0].disk, f.committee.ID()).Load(140) != nil
+			if !f.seat(1).Halted || f.seat(0).CaughtUp || filed != pages {
+				t.Fatalf("not the case that was meant: %+v, %+v, many pages: %v", f.seat(0), f.seat(1), filed)
+			}
+			// One round of asking, which is over before the liar's silence could let n0 muster.
+			answered := false
+			f.heard = func(_ string, m wire.Value) {
+				verdicts, ok := m.(*protocol.Verdicts)
+				answered = answered || ok && f.proves(verdicts)
+			}
+			f.send("ledger", "n0", ask(p))
+			if f.grow(100 * time.Millisecond); !answered {
+				t.Error("n0 has no certificate for a page that a quorum has")
+			}
+		})
+	}
+}
+
+// Its own disk is a quorum's.
+func TestACommitteeOfOneThatHasLostItsLogStillCertifiesItsPages(t *testing.T) {
+	f := newForest(t, 1, nobody)
+	f.tamper = f.meddle // The forest learns of pages from endorsements, and this member sends none.
+	p, kept := f.payment("p"), len(f.on[0].blocks)
+	f.answer(p, true, 0)
+	f.grow(time.Second)
+	f.forget(kept, 0)
+	if !f.seat(0).Halted || !f.certifies(p, 3*time.Second) {
+		t.Errorf("no certificate, or not for the reason meant: %+v", f.seat(0))
+	}
+}
+
+// Each call costs the reading of a page, and an honest member sends four a second.
+func TestAMemberAnswersFewMoreCallsThanAnHonestOneSends(t *testing.T) {
+	m, replies := newModel(t, 4), map[string]int{}
+	m.tamper = func(_, to string, message wire.Value) wire.Value {
+		if _, ok := message.(*muster.Reply); ok {
+			replies[to]++
+		}
+		return message
+	}
+	call := &muster.Call{Committee: m.committee.ID(), Page: 1, Digest: protocol.Hash{1}}
+	for range 20 {
+		for range 250 {
+			m.send("n3", "n0", call)
+		}
+		m.send("n2", "n0", call)
+		m.run(250 * time.Millisecond)
+	}
+	if replies["n3"] > 40 || replies["n2"] != 20 {
+		t.Errorf("in 5 s n0 answered %d of a flood of calls, and %d of 20 honest ones", replies["n3"], replies["n2"])
 	}
 }
 

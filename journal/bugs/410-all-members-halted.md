@@ -26,6 +26,7 @@ The rule went into `lab/models/fork.pml` first, with members that start on a dis
 | 2f+1 disks, each at some time (`MUSTER_AT_LEISURE`) | The same. This is why a muster takes two replies from each member. |
 
 **What it costs.** Two new messages among members, `Call` (121) and `Reply` (122). An older notary does not know them, so a muster needs 2f+1 upgraded members. Nothing on disk changes.
-A member sends calls only if it has halted, or has not caught up and has had no block for 10 s. `TestAHealthyCommitteeNeverMusters` checks that.
+A member sends calls only if it has halted, or has not caught up after 10 s. `TestAHealthyCommitteeNeverMusters` checks that.
+Bugs [681](681-muster-calls-take-a-core.md), [682](682-blocks-put-off-a-muster.md) and [683](683-committee-of-one-never-musters.md) were faults of this fix.
 
 **The tests.** The first three fail without the fix. So does the last, which has the real engine, sockets and store, and now also wants the certificate. The fourth fails if a halted member trusts its own disk. None was run with each member as its own process.
