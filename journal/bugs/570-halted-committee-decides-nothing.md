@@ -1,13 +1,17 @@
-# 570. If a bug in the consensus engine halts all of a committee's members, the payments that it had not filed stay locked
+# 570. If a committee loses its log, to a bug in the consensus engine or with too many of its stores, its undecided payments stay locked
 
 - State: open
 - Class: A
-- Takes: a bug in the engine, of which none is known
+- Takes: damage to, or loss of, all but f of a committee's stores, or else a bug in the engine, of which none is known
 - Found by: the developer of the fix of bug 410
 - Tests: `TestACommitteeWhoseMembersHaveAllHaltedCanDecideWhatItHadNotFiled`
 
 **How it shows.** Four real members run over a modelled log, which loses blocks that they had filed. All halt. A ledger asks about a payment whose deadline has passed, and never gets a verdict.
 Since [bug 410](410-all-members-halted.md) was fixed they certify whatever is on a page that 2f+1 running members have. Every other payment stays locked. That includes one whose fast seal had reached some ledgers and not yet the log, which stays half done unless the certificate is carried to the rest.
+
+**Damaged or lost stores lead there too,** with no bug in the engine. Since [bug 620](620-notaries-begin-their-log-again.md) was fixed, a committee with f or fewer stores left waits, so as not to begin its log again. For four members that is three stores, and one flipped bit in each can be enough, if it is outside the old pages or a compaction meets it.
+That is worse than a halt, since the members that lost their stores have no pages to muster, and so even a filed verdict gets no new seal. It ends if operators can [put stores back](../../docs/guides/notary.md#put-corrupt-stores-back) until f+1 members have the log, and otherwise it is for good.
+`TestMembersThatHaveLostTheLogDoNotBeginItAgain` shows the wait, with real engines and stores. The marked test has only the halt.
 
 **Promise broken.** The brief: an atomic payment is never half done, and money is not locked for good.
 
@@ -24,3 +28,4 @@ Since [bug 410](410-all-members-halted.md) was fixed they certify whatever is on
 
 **A way to fix it.** The second design may be sound if a member also syncs an observation that it takes from the log before it votes on it. That variant held with two blocks, which shows little, since the failure above takes four.
 It would change what a healthy member writes. It also needs a command with which operators name the last page, a way for members with fewer pages to fetch the rest, and an engine that can begin at a height with no block before it.
+It would not help where the stores are gone: the f or fewer that are left may lack a verdict that some ledger has acted on.
