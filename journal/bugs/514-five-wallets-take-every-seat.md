@@ -1,18 +1,24 @@
 # 514. Five hostile wallets can take all of a notary's seats for good, so that it joins no new committee until its operator raises the limit
 
-- State: open
+- State: fixed
 - Class: E
 - Takes: hostile members
 - Found by: a review of the known gaps
-- Tests: `TestFiveWalletsCannotTakeAllOfANotarysSeatsForGood`
+- Tests: `TestFiveWalletsCannotTakeAllOfANotarysSeatsForGood`, `TestEightWalletsLeaveASeatForOneThatHasNone`, `TestIdleWalletsHaveOnlyHalfOfTheSeatsKeptForThem`
 
-**How it shows.** Five wallets found 8, 4, 2, 1 and 1 committees that nobody needs. A day later an honest wallet gets no committee with that notary, which has all 16 seats taken. Running committees go on.
+**How it showed.** Five wallets found 8, 4, 2, 1 and 1 committees that nobody needs. A day later an honest wallet got no committee with that notary, which had all 16 seats taken. Running committees went on.
 
-**Promise broken.** Whoever sends a lot slows only itself. The narrower promise, that one wallet takes at most half of the seats, holds, and the threat model describes this attack.
+**Promise broken.** Whoever sends a lot slows only itself. The narrower promise, that one wallet takes at most half of the seats, held.
 
-**Cause.** A committee answers for its past for good, so it never gives up a seat. Any rule that shares out a fixed number of seats is used up by enough wallets.
+**Cause.** A committee answers for its past for good, so it never gives up a seat. Each wallet could take half of what the others had left, with no regard for those that had none yet.
 
-**A way to fix it.** No fix has been built, since no change to the sharing rule can be one. While seats are for good and a notary keeps to `max_committees`, that many wallets fill it with one founding each, and a notary cannot tell that a committee will not be needed.
-A seat for each new wallet beyond the limit would pass the test, but the limit would then bound nothing.
+**The fix.** A wallet that has a seat must leave one free for each wallet of the directory that has none, up to half of `max_committees`. If the notary lists its `founders`, only those count.
+Successors after a change of key keep their own rule, and may use those seats.
 
-It takes two new mechanisms. A committee that has long decided nothing must stop renewing its charter, which today it renews for ever, used or not. And one with no charter must sleep on disk, not count as a seat, and wake for a question. Meanwhile a notary can list its `founders`, or raise `max_committees`.
+Only half are kept because most wallets of a large network use committees that others have founded. With a seat kept for every one, no wallet in a directory of more than 16 could ever found a second committee.
+So it now takes nine wallets, or the help of a faulty notary, which is [bug 684](684-nine-wallets-take-every-seat.md).
+
+**What it costs.** While eight or more wallets have no seat, a notary that has 8 of its 16 taken signs only a wallet's first founding, and successors. An honest wallet that needs a second committee is then refused, though the notary shows `willing`.
+Its operator raises `max_committees`, or lists the `founders`.
+
+**The tests.** The first two fail without the fix. The third guards against keeping too many. They run real notaries' cores with logs that do nothing, and none was run on real processes.

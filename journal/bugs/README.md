@@ -312,7 +312,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [511](511-limit-after-restore-and-old-disk.md) | B | After a restore of the ledger and an old disk of the wallet, a grant can spend more than its limit | a tester of the fixes | fixed | `TestALimitOutlivesARestoreAndAnOldDisk` |
 | [512](512-outage-until-the-expiry.md) | B | A connector that misses its claim because a ledger is down until about the expiry is blamed for it | a review of the known gaps | fixed | `TestAConnectorIsNotBlamedForAnOutageThatEndsAtTheExpiry` |
 | [513](513-new-leader-forgets-refused-void.md) | B | If a ledger's shortage of space ends and its leader changes before the wallet looks, an honest connector is blamed | a review of the known gaps | fixed | `TestANewLeaderShowsThatItCannotKnowWhatAConnectorWasRefused` |
-| [514](514-five-wallets-take-every-seat.md) | E | Five hostile wallets can take all of a notary's seats for good, so that it joins no new committee until its operator raises the limit | a review of the known gaps | **open** | `TestFiveWalletsCannotTakeAllOfANotarysSeatsForGood` |
+| [514](514-five-wallets-take-every-seat.md) | E | Five hostile wallets can take all of a notary's seats for good, so that it joins no new committee until its operator raises the limit | a review of the known gaps | fixed | `TestFiveWalletsCannotTakeAllOfANotarysSeatsForGood` |
 | [515](515-never-paid-wallet-believes-forgery.md) | B | A wallet that has never been paid, and has lost its disk, lists a forgery made with its stolen key as a payment | a review of the known gaps | fixed | `TestAWalletThatWasNeverPaidBelievesNoForgeryAfterLosingItsDisk` |
 | [516](516-rollback-and-theft-rewrite-history.md) | B | Payments that were received during a rollback change in history at the next upgrade, if a theft of a key that covers them was reported | a review of the known gaps | fixed | `TestWhatWasListedDuringARollbackStandsDespiteATheft` |
 | [517](517-old-note-after-time-put-back.md) | B | An old disk of the wallet can undo a customer's choice about `auto-accept`, after a restore that also put the ledger's time back | a review of the known gaps | fixed | `TestAnOldNoteDoesNotOverruleAChoiceMadeAfterTheTimeWasPutBack` |
@@ -334,7 +334,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [560](560-restore-after-time-set-back.md) | B | A second restore gives the same cursors out again, if the time in the backup is ahead | a developer of the ledger | fixed | `TestASecondRestoreSkipsFurtherThoughTheLogsTimeIsAhead` |
 | [561](561-restore-by-a-wrong-clock.md) | B | After a restore by a clock that was ahead, a restore of an older backup does not skip the lost cursors | a developer of the ledger | **open** | `TestARestoreSkipsWhatFollowedARestoreByAWrongClock` |
 | [562](562-running-connector-after-a-restore.md) | A | A connector that runs on through a ledger's restore does not claim what the restore has put back in escrow | a developer of the ledger | fixed | `TestAClaimThatARestoreHasLostIsMadeAgain` |
-| [570](570-halted-committee-decides-nothing.md) | A | If a bug in the consensus engine halts all of a committee's members, the payments that it had not filed stay locked | the developer of the fix of bug 410 | **open** | `TestACommitteeWhoseMembersHaveAllHaltedCanDecideWhatItHadNotFiled` |
+| [570](570-halted-committee-decides-nothing.md) | A | If a committee loses its log, to a bug in the consensus engine or with too many of its stores, its undecided payments stay locked | the developer of the fix of bug 410 | **open** | `TestACommitteeWhoseMembersHaveAllHaltedCanDecideWhatItHadNotFiled` |
 | [580](580-stranger-taken-for-successor.md) | A | Any program that listens where a silent peer's name now leads is taken for its successor | a reader of the fix of bug 459 | fixed | `TestAnotherProgramOnThePortIsNotTakenForTheSuccessor` |
 | [581](581-dead-address-hides-successor.md) | A | One address of a name that never answers hides the peer at the next | a reader of the fix of bug 459 | fixed | `TestAnAddressThatNeverAnswersDoesNotHideTheSuccessorsOwn` |
 | [582](582-answer-during-probe.md) | E | A peer that answers while its name is being looked up still loses its link | a reader of the fix of bug 459 | fixed | `TestAPeerThatAnswersWhileItsNameIsLookedUpKeepsItsLink` |
@@ -386,5 +386,10 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [676](676-restarted-connector-not-shown-spent.md) | B | After a restore, a restarted connector is blamed for a reused key with the same deadline and amount | a tester of the fixes | fixed | `TestARestartedConnectorShowsASlotSpentThoughOnlyTheDetailsDiffer` |
 | [677](677-pause-within-bounds.md) | E | A ledger's pause within its published bounds has an honest connector passed over | a tester of the clients | fixed | `TestAConnectorHasItsLeewayAgainAfterALedgersBreak` |
 | [678](678-second-replacement-among-others.md) | C | `directory add` misses a second replacement of a ledger's key if another of its nodes was replaced too | a developer of the directory | **open** | `TestASecondReplacementAmongOthersShowsBesideTheLatestEntryAlone` |
+| [680](680-three-wallets-keep-a-vote.md) | E | Three hostile wallets can keep a notary from voting for others' full batches | a tester of the notaries | fixed | `TestAFewWalletsDoNotKeepAMembersVoteFromAFullBatch` |
+| [681](681-muster-calls-take-a-core.md) | E | One faulty member's muster calls take a whole core from each of the others | a tester of the notaries | fixed | `TestAMemberAnswersFewMoreCallsThanAnHonestOneSends` |
+| [682](682-blocks-put-off-a-muster.md) | A | A liar that keeps the log going can keep a stranded member from ever mustering | a tester of the notaries | fixed | `TestALiarsBlocksDoNotKeepAMemberFromMustering` |
+| [683](683-committee-of-one-never-musters.md) | A | A committee of one whose engine has lost its log certifies none of the verdicts that it has filed | a tester of the notaries | fixed | `TestACommitteeOfOneThatHasLostItsLogStillCertifiesItsPages` |
+| [684](684-nine-wallets-take-every-seat.md) | E | Nine hostile wallets can take all of a notary's seats for good, so that it joins no new committee until its operator raises the limit | the developer of the fix of bug 514 | **open** | `TestNineWalletsCannotTakeAllOfANotarysSeatsForGood` |
 
 <!-- lab/bugs/list ends here. -->
