@@ -15,4 +15,4 @@ Offers that were on their way are put to customers who are not listening, and ar
 
 **The fix.** That fix is replaced. `default.json` is back, and the ledger has the default's changes, as bug 518's page now says, with the costs.
 
-**The tests.** The test fails without the fix, and passes with it.
+**The tests.** The test fails without the fix, and passes with it. On real processes, three runs with a SIGTERM and three with a freeze refunded nothing.

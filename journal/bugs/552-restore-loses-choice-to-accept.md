@@ -16,4 +16,4 @@
 
 **What it costs.** A field in `chosen.json`. An old note is then believed against such a choice, which widens [bug 554](554-note-and-choice-never-seen-together.md).
 
-**The tests.** Each of the test's four cases fails without the fix, and passes with it.
+**The tests.** Each of the test's four cases fails without the fix, and passes with it. Both first cases were rerun once on real processes, and the choice was kept.

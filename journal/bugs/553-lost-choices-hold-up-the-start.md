@@ -16,4 +16,4 @@
 
 **What it costs.** Until the slots are filled, only the note's list and its time protect a new choice from an old copy of the note: see [bug 554](554-note-and-choice-never-seen-together.md).
 
-**The tests.** The test fails without the fix, and passes with it.
+**The tests.** The test fails without the fix, and passes with it. On real processes the wallet was ready after 0.2 s, in one run.

@@ -16,4 +16,4 @@
 
 **What it costs.** One read every 10 s for each such account.
 
-**The tests.** The test fails without the fix, and passes with it. It does not open the account again, and has no pending payment.
+**The tests.** The test fails without the fix, and passes with it. It does not open the account again, and has no pending payment. The case that first showed the bug was rerun once on real processes, and came out right.

@@ -17,4 +17,4 @@ Until all grants have been read after a start, a request to pay a quote first re
 
 **What it costs.** One more read at each start for each revoked grant, and that wait. An earlier release stops reading at the revocation.
 
-**The tests.** The test fails without the fix, and passes with it. No test has a payment of an earlier period.
+**The tests.** The test fails without the fix, and passes with it. No test has a payment of an earlier period. The case that first showed the bug was rerun once on real processes, and came out right.

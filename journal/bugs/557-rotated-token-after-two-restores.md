@@ -17,4 +17,4 @@ A grant that an earlier release has given a token has no numbers. The later time
 
 **What it costs.** A JSON field in acts and stored grants, which an earlier release skips.
 
-**The tests.** The test fails without the fix, and passes with it.
+**The tests.** The test fails without the fix, and passes with it. The case that first showed the bug was rerun once on real processes, and came out right.

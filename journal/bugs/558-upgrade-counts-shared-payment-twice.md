@@ -16,4 +16,4 @@
 
 **What it costs.** Nothing.
 
-**The tests.** The test fails if the note is not written, and passes with it.
+**The tests.** The test fails if the note is not written, and passes with it. The case that first showed the bug was rerun once on real processes, and came out right.

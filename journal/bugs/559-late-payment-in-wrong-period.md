@@ -14,4 +14,4 @@
 
 **The fix.** A payment of a period that is over is kept, and adds to no total. It costs nothing.
 
-**The tests.** The test fails without the fix, and passes with it.
+**The tests.** The test fails without the fix, and passes with it. The case that first showed the bug was rerun once on real processes, and came out right.

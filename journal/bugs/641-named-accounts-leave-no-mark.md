@@ -16,4 +16,4 @@
 
 **What it costs.** With no numbered accounts, a page of history and some balances at each start. One refused command a second while the ledger is full.
 
-**The tests.** Each fails without its part of the fix, and passes with it.
+**The tests.** Each fails without its part of the fix, and passes with it. The first case was rerun once on real processes, with an earlier release's payment in place of a forgery, and came out right.

@@ -16,4 +16,4 @@
 
 **What it costs.** An operator who removes the file for another reason has the wallet believe what settled during that one stop. See [bug 647](647-untold-rollback-in-another-folder.md).
 
-**The tests.** The test fails without the fix, and passes with it.
+**The tests.** The test fails without the fix, and passes with it. The case that first showed the bug was rerun once on real processes, and came out right.
