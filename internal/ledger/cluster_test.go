@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/internal/ledger/book"
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/memdisk"
@@ -74,6 +75,7 @@ type host struct {
 	slowDisk    time.Duration
 	earlier     bool // It and its peers see in surveys only what the earlier release knew of.
 	firstFormat bool // It does not say what entries it can read, as a release that reads only the first version.
+	thirdFormat bool // It says that it reads the second version, as the release does that brought the third.
 }
 
 // A wireLink is one direction of a link.
@@ -314,6 +316,8 @@ func (c *cluster) send(from, to *host, m wire.Value) {
 	}
 	if m, ok := copied.(*replication.Raft); ok && from.firstFormat {
 		m.Format = 0
+	} else if ok && from.thirdFormat {
+		m.Format = book.NamingVersion
 	}
 	delay := c.upTo(c.trip)
 	if from.disk != nil && to.disk != nil {

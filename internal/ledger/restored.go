@@ -50,7 +50,8 @@ func (l *leader) skipAfterSetback() {
 		return
 	}
 	// The entry may stop a replica of an earlier release, which the ledger may now be unable to spare.
-	if l.group.LinkedRead(book.RestoredVersion) {
+	// The one release that reports NamingVersion can read Restored too.
+	if l.group.LinkedRead(book.NamingVersion) {
 		slog.Warn("the ledger may have gone on without some of its disks, so it skips the cursors of whatever was lost", "since", at.Time())
 		l.group.Propose(wire.Encode(new(book.Restored)))
 		l.setback = at

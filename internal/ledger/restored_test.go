@@ -158,6 +158,42 @@ func TestASkipWaitsForAReplicaOfAnEarlierRelease(t *testing.T) {
 	c.payBeyond(3)
 }
 
+// replaceMajority loses a payment with two disks of three, and has another made, which must have a later cursor.
+func (c *cluster) replaceMajority() {
+	c.up().pay(1)
+	c.pass(time.Second)
+	c.kill(c.replicas[2])
+	c.pay(1)
+	lost := c.leader().replica.book.Cursor()
+	for _, h := range c.replicas[:2] {
+		c.kill(h)
+		h.disk = memdisk.New()
+	}
+	c.start(c.replicas[2])
+	for _, h := range c.replicas[:2] {
+		c.startWith(h, Options{OldMachinesOff: true})
+	}
+	c.payBeyond(lost)
+}
+
+func TestASkipDoesNotWaitForAReplicaThatCanReadIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0)
+	for _, h := range c.replicas { // Any may come to lead.
+		h.thirdFormat = true
+	}
+	c.replaceMajority()
+}
+
+func TestNoCursorIsGivenOutTwiceBesideAReplicaOfAnEarlierRelease(t *testing.T) {
+	bugs.Open(t, 664, bugs.Always)
+	c := newCluster(t, 3, 0)
+	for _, h := range c.replicas {
+		h.firstFormat = true
+	}
+	c.replaceMajority()
+}
+
 // restoreLone gives a lone replica a copy of a backup, marked as the guide says, and returns the cursor that is lost.
 func (c *cluster) restoreLone(backup *memdisk.Disk, o Options) (lost uint64) {
 	h := c.replicas[0]
