@@ -7,11 +7,12 @@
 - Tests: `TestARestoreSkipsWhatFollowedARestoreByAWrongClock`
 
 **How it shows.** A ledger is restored while its clocks and its callers' are all a year ahead, so it skips to that time. The clocks are put right, and a backup from before that restore is restored. New payments now have lower cursors than the lost ones. It showed in a unit test.
-By reading, a wallet that has kept its disk notices, as in [bug 391](391-stream-skips-after-a-restore.md). One that has not tells a stream that is resumed by a lost cursor nothing new.
+By reading, a wallet that has kept its disk notices, as in [bug 391](391-stream-skips-after-a-restore.md). One that has not now notices too, in nearly all cases ([bug 665](665-cursor-of-another-history.md)).
+What is left, by reading, is a stream that is resumed only once the ledger has itself reached the lost cursor, or come within 2^20 of it. That takes a further skip just before the wrong time, or as many changes as the clock was microseconds ahead. Such a stream misses the outcomes in between.
 
 **Promise broken.** P30.
 
 **Cause.** The skip goes by the clock, since that is all that a backup does not take back.
 
 **What was tried.** The fix of [bug 560](560-restore-after-time-set-back.md) covers a backup from after the wrong skip, which has its cursor. An older backup is byte for byte what it would be had the wrong skip never been made, and so are the clock and an empty wallet.
-So no node can know how far to skip, and a fixed further distance would have been added to the wrong skip too. Applications must drop their cursors.
+So no node can know how far to skip, and a fixed further distance would have been added to the wrong skip too. Once the ledger has given a cursor out twice, a wallet with no disk cannot tell which is meant.

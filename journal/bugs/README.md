@@ -377,6 +377,10 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [656](656-second-reading-has-no-room.md) | A | A ledger that is read again may find its room used up, and then misses claims | a tester of the ledger | fixed | `TestAClaimIsMadeAgainThoughTheFirstReadingFilledItsRoom` |
 | [660](660-old-and-corrupt-third.md) | A | Two frozen replicas take the word of a third disk that is both old and corrupt, and serve without a confirmed transfer | a tester of the ledger | fixed | `TestTwoFrozenReplicasDoNotTakeTheWordOfAnOldAndCorruptThird` |
 | [661](661-disputed-leap.md) | A | A lone replica believes a leap of ten minutes after ten seconds, though the payee disputes it, and the connector loses money | a tester of the fix of bug 500 | fixed | `TestALeapThatLastsCutsShortNoEscrowWhosePayeeDisputesIt` |
+| [662](662-tail-of-a-former-leader.md) | B | After a majority of replicas are replaced, an outcome from the tail of the survivor's log is missing from streams, webhooks and bills | a tester of the fix of bug 530 | fixed | `TestAResumedStreamTellsOfTheTailOfASurvivorsLog` |
+| [663](663-skip-waits-for-the-last-release.md) | B | A leader puts off its skip for a replica of the last release, which can read it | a tester of the fix of bug 530 | fixed | `TestASkipDoesNotWaitForAReplicaThatCanReadIt` |
+| [664](664-no-skip-beside-an-earlier-release.md) | B | If a majority of replicas are replaced and one of an earlier release then leads, lost cursors are given out again | a tester of the fix of bug 530 | **open** | `TestNoCursorIsGivenOutTwiceBesideAReplicaOfAnEarlierRelease` |
+| [665](665-cursor-of-another-history.md) | B | A stream that is resumed by a cursor far beyond the ledger's is accepted, and tells of nothing that has ended | a tester of the ledger | fixed | `TestAStreamResumedByTheCursorOfAWrongClockMissesNothing` |
 | [670](670-other-node-ends-dispute.md) | C | Revoking another node's keys ends a dispute, and leaves a thief's key listed | a tester of the fixes | fixed | `TestRevokingAnotherNodesKeysDuringADisputeLeavesNoLostKeyListed` |
 | [671](671-second-replacement-unseen.md) | C | A second replacement of one key is taken by `directory add` and `admin reload` without a word | a tester of the fixes | fixed | `TestASecondReplacementOfOneKeyIsRefusedUntilItIsMended` |
 | [672](672-name-with-both-addresses.md) | A | A name that lists both a hung machine and its successor is never followed | a tester of the fixes | fixed | `TestANameThatListsAHungPeerAndItsSuccessorIsFollowed` |

@@ -182,9 +182,6 @@ func (v *witness) compare(ctx context.Context, c core) error {
 // resume returns the cursor that a stream must go on from. One that was given out twice is taken for the lost one,
 // since an event may come twice but must not be missed.
 func (v *witness) resume(ctx context.Context, after uint64) (uint64, error) {
-	if after == 0 || after == protocol.Present {
-		return after, nil
-	}
 	select {
 	case <-v.compared:
 	case <-ctx.Done():

@@ -132,12 +132,20 @@ func (h *hooks) postOutcomes(ctx context.Context) {
 	latest, unread := h.resume(ctx, saved) // The last life's debts come first.
 	cursor, proposed := latest.Cursor, h.proposeSeam(ctx, saved, latest)
 	seam := sync.OnceValue(func() protocol.Instant { return h.agreeSeam(ctx, proposed) })
+	var crossed uint64 // A cursor beyond the last skip that we have looked behind.
 	for ctx.Err() == nil {
 		from := cursor
 		if len(unread) > 0 {
 			from = unread[0] - 1
 		}
 		page, err := h.core.Ended(ctx, from)
+		if err == nil && cursor >= crossed && wallet.Skipped(cursor, page.Next) {
+			var at wallet.Landmark
+			if at, err = h.rejoin(ctx, latest); err == nil {
+				latest, cursor, crossed = at, at.Cursor, page.Next
+				continue
+			}
+		}
 		if err != nil {
 			node.Sleep(ctx, gatherTime)
 			continue
@@ -163,6 +171,15 @@ func (h *hooks) postOutcomes(ctx context.Context) {
 			node.Sleep(ctx, gatherTime)
 		}
 	}
+}
+
+// rejoin returns where to go on from at a skip. The ledger may have lost what we last read, and gained something older.
+func (h *hooks) rejoin(ctx context.Context, read wallet.Landmark) (wallet.Landmark, error) {
+	at, err := h.core.Rejoin(ctx, read)
+	if err != nil || !read.LostBy(at) {
+		return at, err
+	}
+	return h.core.Rejoin(ctx, at.BeforeTail())
 }
 
 // resume returns where to go on from, and what is owed from before that. It is the

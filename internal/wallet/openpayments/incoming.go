@@ -151,14 +151,32 @@ func (t *tx) setCounted(at wallet.Landmark) {
 // rejoin goes back to where the ledger's history parts from the one that was counted, if it does.
 func (s *Server) rejoin(ctx context.Context) error {
 	var saved wallet.Landmark
-	if err := s.store.do(func(t *tx) error { saved = t.counted(); return nil }); err != nil {
+	marked := protocol.Present // An earlier release may have counted up to here, and left nothing to keep us from counting twice.
+	err := s.store.do(func(t *tx) error {
+		if saved = t.counted(); saved.Time != wallet.AnyTime {
+			t.get("marked", &marked)
+		}
+		return nil
+	})
+	if err != nil {
 		return err
 	}
 	at, err := s.wallet.Rejoin(ctx, saved)
-	if err != nil || at == saved {
+	marked = min(marked, at.Cursor)
+	if err == nil && saved.LostBy(at) {
+		at, err = s.wallet.Rejoin(ctx, at.BeforeTail())
+		if err == nil && at.Cursor < marked {
+			at, err = s.wallet.Rejoin(ctx, wallet.Landmark{Cursor: marked, Time: wallet.AnyTime})
+		}
+	}
+	if err != nil {
 		return err
 	}
-	return s.store.do(func(t *tx) error { t.setCounted(at); return nil })
+	return s.store.do(func(t *tx) error {
+		t.setCounted(at)
+		t.set("marked", marked)
+		return nil
+	})
 }
 
 // countEnded counts the payments that have ended, up to the ledger's present.
@@ -167,8 +185,17 @@ func (s *Server) countEnded(ctx context.Context) error {
 	if err := s.store.do(func(t *tx) error { at = t.counted(); return nil }); err != nil {
 		return err
 	}
+	var crossed uint64 // A cursor beyond the last skip that we have looked behind.
 	for more := true; more; {
 		page, err := s.wallet.Ended(ctx, at.Cursor)
+		if err == nil && at.Cursor >= crossed && wallet.Skipped(at.Cursor, page.Next) {
+			if err = s.rejoin(ctx); err == nil {
+				crossed, err = page.Next, s.store.do(func(t *tx) error { at = t.counted(); return nil })
+			}
+			if err == nil {
+				continue
+			}
+		}
 		if err == nil && page.Next != at.Cursor {
 			at.Cursor = page.Next
 			if page.Latest.Cursor != 0 {

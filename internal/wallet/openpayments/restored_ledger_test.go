@@ -220,3 +220,25 @@ func TestAPaymentCountsThoughTheBackupHasOnlyItsAct(t *testing.T) {
 	c.outcome(grant, payment).want(200, "failed=false")
 	c.spent(grant).want(200, "spentDebitAmount.value=55")
 }
+
+// The ledger ends up with a payment that is older than those that it has lost, as from the tail of a former leader's log.
+func TestABillCountsAPaymentFromTheTailOfASurvivorsLog(t *testing.T) {
+	c := newApp(t)
+	grant := c.spender(nil)
+	sell := func(bill string) {
+		c.outcome(grant, c.pay(grant, c.quote(bill, "receiveAmount", yen(100)))).want(200, "failed=false")
+		c.awaitReceived(bill, "100")
+	}
+	kept, tail := c.bill(nil), c.bill(nil)
+	sell(kept)
+	shared, unaware := c.Backup("B/0"), c.Backup("B/wallet")
+	sell(tail)
+	survivor := c.Backup("B/0")
+	c.restore("B", shared, func(w *pocket.Node) { w.Disk = unaware })
+	for range 3 {
+		sell(c.bill(nil))
+	}
+	c.restore("B", survivor, nil)
+	c.awaitReceived(tail, "100")
+	c.fetch(kept).want(200, "receivedAmount.value=100")
+}

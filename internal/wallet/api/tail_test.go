@@ -1,0 +1,111 @@
+package api_test
+
+import (
+	"context"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/relay/internal/files"
+	"example.com/relay/internal/local"
+	"example.com/relay/lab/memdisk"
+	"example.com/relay/lab/pocket"
+)
+
+// markRestored has A's ledger skip its cursors when it starts on a disk.
+func markRestored(n *pocket.Network, disk *memdisk.Disk) *memdisk.Disk {
+	c := n.Nodes["A/0"].Config
+	n.Check(files.Touch(disk, filepath.Join(c.Resolve(c.Data), "replica", "restored")))
+	return disk
+}
+
+// leaveTail returns a disk like that of a leader that was cut off. It ends in the payments "tail0" and "tail1",
+// which A's ledger goes on without, and of which its wallet knows nothing.
+func leaveTail(n *pocket.Network) *memdisk.Disk {
+	refuse(n, "kept", 1)
+	shared := n.Backup("A/0")
+	refuse(n, "tail", 2)
+	survivor := n.Backup("A/0")
+	n.Restart("A/wallet", func(*pocket.Node) {
+		n.Wipe("A/wallet")
+		swapLedger(n, shared)
+	})
+	return markRestored(n, survivor)
+}
+
+func swapLedger(n *pocket.Network, disk *memdisk.Disk) {
+	n.Stop("A/0")
+	n.Nodes["A/0"].Disk = disk
+	n.Start("A/0")
+}
+
+func TestAResumedStreamTellsOfTheTailOfASurvivorsLog(t *testing.T) {
+	n := pocket.New(t, local.Options{})
+	survivor := leaveTail(n)
+	refuse(n, "lost", 5)
+	_, givenTwice := streamed(n, 0, "lost0")
+	_, skipped := streamed(n, 0, "lost4")
+	restore(n, survivor)
+	refuse(n, "new", 1)
+	for _, disk := range []string{"its own", "a new one"} {
+		for _, lost := range []uint64{givenTwice, skipped} {
+			if keys, _ := streamed(n, lost, "new0"); !strings.HasSuffix(keys, "tail0 tail1 new0 ") {
+				t.Errorf("with the wallet's disk %s, the stream from %d had %q", disk, lost, keys)
+			}
+		}
+		n.Restart("A/wallet", func(*pocket.Node) { n.Wipe("A/wallet") })
+	}
+}
+
+func TestARunningWalletTellsOfTheTailOfASurvivorsLog(t *testing.T) {
+	n := pocket.New(t, local.Options{})
+	survivor, e := leaveTail(n), newEndpoint(n)
+	n.Restart("A/wallet", func(w *pocket.Node) { w.Config.Webhook = e.hook })
+	e.post("lost", 5)
+	_, lost := streamed(n, 0, "lost3")
+	ctx, cancel := context.WithTimeout(n.Context(), 10*time.Second)
+	defer cancel()
+	stream, err := n.Wallet("A").Events(ctx, lost)
+	n.Check(err)
+	defer stream.Close()
+	readTo := func(key string) (keys string) {
+		for !strings.HasSuffix(keys, key+" ") {
+			event, err := stream.Next()
+			n.Check(err)
+			keys += event.Payment.Key + " "
+		}
+		return keys
+	}
+	readTo("lost4")
+
+	swapLedger(n, survivor)
+	n.Ready()
+	refuse(n, "new", 1)
+	if keys := readTo("new0"); !strings.Contains(keys, "tail0 tail1 ") {
+		t.Errorf("the open stream had %q", keys)
+	}
+	e.await("outgoing.refused tail0", 1)
+}
+
+// A cursor that no change has had is from another history. Only a wrong clock takes one so far from this history's.
+func TestAStreamResumedByTheCursorOfAWrongClockMissesNothing(t *testing.T) {
+	n := pocket.New(t, local.Options{})
+	restore(n, markRestored(n, n.Backup("A/0")))
+	refuse(n, "early", 1)
+	_, early := streamed(n, 0, "early0")
+	wrong := early + uint64(time.Hour.Microseconds())
+	if keys, _ := streamed(n, wrong, "early0"); keys != "early0 " {
+		t.Errorf("while the cursor is beyond the ledger's, the stream had %q", keys)
+	}
+
+	n.Nodes["A/0"].Flags.ClockIsRight = true
+	for _, node := range n.Nodes {
+		node.Ahead.Store(int64(2 * time.Hour))
+	}
+	restore(n, markRestored(n, n.Backup("A/0")))
+	refuse(n, "late", 1)
+	if keys, _ := streamed(n, wrong, "late0"); keys != "early0 late0 " {
+		t.Errorf("once the ledger has skipped over the cursor, the stream had %q", keys)
+	}
+}
