@@ -262,6 +262,9 @@ func (c *Connector) secure(f *forward, key proposalKey, in protocol.Hop) protoco
 	if refusal == protocol.OK && !f.in.Route.Valid() { // Only a lying ledger shows one, and it could end our link to the next.
 		refusal = protocol.Malformed
 	}
+	if refusal == protocol.OK && f.givenUp() { // While a reading of its slot was on its way.
+		refusal = protocol.LedgerSlow
+	}
 	if refusal == protocol.OK && terms.NeedsConsents() && len(f.in.Route.Letters) < 2 {
 		refusal = protocol.BadLetter // None is left for the receiver, so whoever locked early may not have counted our escrow.
 	}
@@ -321,6 +324,9 @@ func (c *Connector) giveUp(f *forward, why protocol.Refusal) {
 		}
 	})
 }
+
+// givenUp reports whether a forward has no letters left, and so must never be forwarded. It lasts if its Void finds the slot filled.
+func (f *forward) givenUp() bool { return len(f.in.Route.Letters) == 0 }
 
 // showSpent has the outgoing ledger witness that a slot was no longer ours to fill, by a Void that comes too late.
 // A ledger that is restored from a backup may give an escrow's ID to a second payment, whose sender would blame us.

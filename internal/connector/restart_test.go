@@ -25,7 +25,8 @@ type truthfulLedgers struct {
 	older    uint64 // What each stream says of escrows that are still to come.
 
 	listsExecutions bool
-	silent          string // A ledger that answers nothing.
+	silent          string                                   // A ledger that answers nothing.
+	lie             func(*protocol.Request, *protocol.Reply) // If set, it may change each answer.
 }
 
 func (l *truthfulLedgers) step(from string, input any) {
@@ -72,6 +73,9 @@ func (l *truthfulLedgers) step(from string, input any) {
 				reply.Body = &protocol.Escrow{ID: body.On(ledger), Prepare: protocol.Prepare{Slot: body.Slot}, State: protocol.Voided}
 			default:
 				l.commands = append(l.commands, ledger+" "+strings.TrimPrefix(fmt.Sprintf("%T", body), "*protocol."))
+			}
+			if l.lie != nil {
+				l.lie(m, reply)
 			}
 			l.step(sent.To, reply)
 		}

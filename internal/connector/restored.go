@@ -119,8 +119,8 @@ func (c *Connector) redoLost(to *account) {
 	}
 	slices.SortFunc(lost, func(x, y *forward) int { return bytes.Compare(x.key[:], y.key[:]) })
 	for _, f := range lost {
-		if f.unshown || f.advance.Unbacked() || f.in.State != protocol.Prepared {
-			c.giveUp(f, protocol.LedgerSlow) // Nothing may pay us for it.
+		if f.unshown || f.advance.Unbacked() || f.in.State != protocol.Prepared || f.givenUp() {
+			c.giveUp(f, protocol.LedgerSlow) // Nothing may pay us for it, or we had refused it.
 			continue
 		}
 		c.endAllotment(f, false)
