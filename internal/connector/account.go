@@ -25,8 +25,9 @@ type account struct {
 	news     news
 	queue    queue
 
-	doubted    bool // It has been set back, and has not shown all its escrows since.
+	doubted    bool // It has been set back, and has yet to be asked about the escrows that it does not show again.
 	readBefore bool // It had been read before that.
+	asking     int  // So many of those questions have no answer.
 }
 
 // locked is what a pool must know of one of our escrows. A letter may say otherwise, if a Lock filled the slot.
@@ -149,10 +150,7 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 			c.lookForLosses(a, lookback{from: protocol.Present, mark: a.losses.recalled})
 		}
 	}
-	if m.Complete() && a.doubted {
-		a.doubted = false
-		c.writeOff(a)
-	}
+	c.askAfterUnshown(a)
 }
 
 // paid acts on a change to one of our outgoing escrows.

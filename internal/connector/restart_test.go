@@ -68,6 +68,11 @@ func (l *truthfulLedgers) step(from string, input any) {
 						reply.Body = new(*e)
 					}
 				}
+			case *protocol.Probe:
+				reply.Body = new(protocol.Sighting)
+				if e != nil && e.ID == body.Escrow && e.Terms.ID() == body.Payment {
+					reply.Body = &protocol.Sighting{Found: true, State: e.State, Payee: e.Payee, Amount: e.Amount, Expiry: e.Expiry}
+				}
 			case *protocol.Void:
 				l.commands = append(l.commands, ledger+" Void")
 				reply.Body = &protocol.Escrow{ID: body.On(ledger), Prepare: protocol.Prepare{Slot: body.Slot}, State: protocol.Voided}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"example.com/relay/internal/flow"
+	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/protocol"
 )
 
@@ -85,23 +86,74 @@ func (c *Connector) shownAgain(f *forward, a *account, e *protocol.Escrow) {
 	c.standBehind(f)
 }
 
-// writeOff gives up the incoming escrows that a ledger has not shown again, now that it has shown all.
-func (c *Connector) writeOff(a *account) {
+// askAfterUnshown asks a ledger about each incoming escrow that it has not shown again, once it has shown all that it holds.
+// Its silence proves nothing: an escrow that settles before its turn in the stream is shown only later.
+func (c *Connector) askAfterUnshown(a *account) {
+	if !a.doubted || !a.ledger.Complete() || a.asking > 0 { // Or a liar could pile up questions.
+		return
+	}
+	a.doubted = false
+	var unshown []*forward
 	for _, f := range c.forwards {
 		if f.from == a && f.unshown && f.in.State == protocol.Prepared {
-			f.in.State = gone
-			f.leave(&c.room)
+			unshown = append(unshown, f)
 		}
+	}
+	slices.SortFunc(unshown, func(x, y *forward) int { return bytes.Compare(x.key[:], y.key[:]) })
+	for _, f := range unshown {
+		c.askAfter(a, protocol.Probe{Escrow: f.in.ID, Payment: f.in.Terms.ID()}, f)
 	}
 	for _, id := range slices.SortedFunc(maps.Keys(a.owed), func(x, y protocol.EscrowID) int { return bytes.Compare(x[:], y[:]) }) {
 		if d := a.owed[id]; d.unshown {
-			delete(a.owed, id)
-			delete(a.traced, id)
-			if d.executed {
-				d.earned.undo()
-				c.reportGone(a, id, d.payment, d.amount)
+			c.askAfter(a, protocol.Probe{Escrow: id, Payment: d.payment}, nil)
+		}
+	}
+}
+
+// askAfter acts on a ledger's word of one incoming escrow. Its forward, if it has one, may have left a debt by then.
+func (c *Connector) askAfter(a *account, m protocol.Probe, f *forward) {
+	a.asking++
+	a.ledger.DoFor(c.now, ledgerclient.Party{Member: a.name()}, &m, func(r *protocol.Reply) {
+		a.asking--
+		if s, ok := r.Body.(*protocol.Sighting); ok {
+			if f != nil && f.unshown {
+				c.sighted(f, stateOf(s, c.config.Name, f.in.Amount))
+			}
+			if d := a.owed[m.Escrow]; d != nil && d.unshown && d.payment == m.Payment {
+				c.closeDebt(a, m.Escrow, stateOf(s, c.config.Name, d.amount))
 			}
 		}
+		c.askAfterUnshown(a)
+	})
+}
+
+func stateOf(s *protocol.Sighting, payee string, amount protocol.Amount) protocol.State {
+	if !s.Found || s.Payee != payee || s.Amount != amount {
+		return gone
+	}
+	return s.State
+}
+
+// sighted takes the state of an unshown forward's incoming escrow. If it is held, the stream has yet to show it.
+func (c *Connector) sighted(f *forward, state protocol.State) {
+	if state != protocol.Prepared {
+		f.in.State = state
+		f.leave(&c.room)
+		c.doubts.incomingSettled(c.now, f)
+	}
+}
+
+// closeDebt stops waiting for an escrow unless it is held, and writes it off if it is gone.
+func (c *Connector) closeDebt(a *account, id protocol.EscrowID, state protocol.State) {
+	if state == protocol.Prepared {
+		return
+	}
+	d := a.owed[id]
+	delete(a.owed, id)
+	delete(a.traced, id)
+	if state == gone && d.executed {
+		d.earned.undo()
+		c.reportGone(a, id, d.payment, d.amount)
 	}
 }
 

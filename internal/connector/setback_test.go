@@ -238,3 +238,42 @@ func TestALedgerThatKeepsGoingBackIsReadAgainOnlyNowAndThen(t *testing.T) {
 		t.Error("the last setback is never acted on, since the stream has gone quiet")
 	}
 }
+
+// carryAtomic starts a connector that has forwarded an atomic payment. It returns the incoming escrow, and the onward one as it will execute.
+func carryAtomic(t *testing.T) (d *desk, l *truthfulLedgers, in, out protocol.Escrow) {
+	d = newDesk(t, vfs.NewMem())
+	in, out = d.heldAndPaid("rent")
+	in.Terms.Mode, in.Expiry = protocol.Atomic, 0
+	d.address(&in)
+	out.Slot, out.Terms = in.Terms.Onward(in.ID, "C"), in.Terms
+	out.ID = out.On("B")
+	held := out
+	held.State, held.Acceptance = protocol.Prepared, nil
+	return d, start(t, d.config, false, vfs.NewMem(), d.clock, map[string]*protocol.Escrow{"A": new(in), "B": &held}), in, out
+}
+
+// wantBooks checks a connector that has carried one payment, and has nothing under way.
+func (l *truthfulLedgers) wantBooks(t *testing.T, losses uint64, received, paid protocol.Amount) {
+	t.Helper()
+	s := l.core.(*Connector).Status()
+	if e := s.Earnings[0]; s.UnderWay != 0 || s.Losses != losses || e.Received != received || e.Paid != paid || e.Margin != received-paid {
+		t.Errorf("%d are under way, with %d losses and %+v", s.UnderWay, s.Losses, e)
+	}
+}
+
+// The escrow executes while it waits in A's backlog, so the stream is complete before it has shown it at all.
+func TestAnEscrowThatSettlesWhileItsLedgerIsReadAgainIsNoLoss(t *testing.T) {
+	for _, paidFirst := range []bool{false, true} {
+		_, l, in, out := carryAtomic(t)
+		if paidFirst {
+			l.change("B", out)
+		}
+		in.State = protocol.Executed
+		l.restore("A", &in)
+		if !paidFirst {
+			l.change("B", out)
+		}
+		l.change("A", in)
+		l.wantBooks(t, 0, in.Amount, out.Amount)
+	}
+}

@@ -10,7 +10,7 @@
 
 **Cause.** Only a change to the escrow would end the wait for it, and a lost escrow has none.
 
-**The fix.** What we are owed is unshown too, by [the rule of bug 650](650-standby-remembers-a-lost-escrow.md). Once the ledger has shown all that it holds, the rest is written off. If it was paid out, then or later, the loss is logged and counted, and is taken off what was received.
+**The fix.** What we are owed is unshown too, by [the rule of bug 650](650-standby-remembers-a-lost-escrow.md). Once the ledger has shown all that it holds, the rest is written off, if [the ledger says that it is gone](658-false-write-offs.md). If it was paid out, then or later, the loss is logged and counted, and is taken off what was received.
 
 **What it costs.** Some 80 bytes for each atomic escrow that is awaited.
 

@@ -376,6 +376,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [655](655-earnings-count-twice.md) | B | A payment counts twice in the earnings when its ledger is read again | a tester of the ledger | fixed | `TestAPaymentIsBookedOnceThoughItsLedgerIsReadAgain` |
 | [656](656-second-reading-has-no-room.md) | A | A ledger that is read again may find its room used up, and then misses claims | a tester of the ledger | fixed | `TestAClaimIsMadeAgainThoughTheFirstReadingFilledItsRoom` |
 | [657](657-given-up-forward-redone.md) | C | A ledger that lies and then goes back crashes a connector | a tester of the connector | fixed | `TestAForwardThatWasGivenUpIsNotRedone` |
+| [658](658-false-write-offs.md) | B | After a true vouch, a connector writes off escrows that paid it | a tester of the connector | fixed | `TestAnEscrowThatSettlesWhileItsLedgerIsReadAgainIsNoLoss` |
 | [660](660-old-and-corrupt-third.md) | A | Two frozen replicas take the word of a third disk that is both old and corrupt, and serve without a confirmed transfer | a tester of the ledger | fixed | `TestTwoFrozenReplicasDoNotTakeTheWordOfAnOldAndCorruptThird` |
 | [661](661-disputed-leap.md) | A | A lone replica believes a leap of ten minutes after ten seconds, though the payee disputes it, and the connector loses money | a tester of the fix of bug 500 | fixed | `TestALeapThatLastsCutsShortNoEscrowWhosePayeeDisputesIt` |
 | [662](662-tail-of-a-former-leader.md) | B | After a majority of replicas are replaced, an outcome from the tail of the survivor's log is missing from streams, webhooks and bills | a tester of the fix of bug 530 | fixed | `TestAResumedStreamTellsOfTheTailOfASurvivorsLog` |
