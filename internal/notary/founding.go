@@ -91,7 +91,7 @@ func (n *Notary) found(caller string, c protocol.Committee) {
 		n.out.Send(caller, n.charters(caller))
 	} else if !n.foundsFor(caller) {
 		return
-	} else if !n.seating.hasShare(n.clock, caller, c.ID(), n.seats, n.roomFor(&c)) || n.restless(&c) {
+	} else if !n.seating.hasShare(n.clock, caller, c.ID(), n.seats, n.roomFor(&c).seats) || n.restless(&c) {
 		n.lackRoom(&c)
 	} else if p := n.pledge(caller, c); p != nil && p.repeat <= n.clock && (p.signed || n.willing()) {
 		n.seating.sign(n.clock, p.id, caller)
@@ -101,16 +101,6 @@ func (n *Notary) found(caller string, c protocol.Committee) {
 
 func (n *Notary) foundsFor(wallet string) bool {
 	return len(n.founders) == 0 || slices.Contains(n.founders, wallet)
-}
-
-// possibleFounders returns the wallets of the directory that this notary would found a committee for.
-func (n *Notary) possibleFounders() (wallets []string) {
-	for _, m := range n.network.Members {
-		if m.Role == config.Wallet && n.foundsFor(m.Name) {
-			wallets = append(wallets, m.Name)
-		}
-	}
-	return wallets
 }
 
 // pledge returns this notary's pledge to a committee, making one if its limits allow.

@@ -2,11 +2,13 @@ package notary_test
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/notary"
+	"example.com/relay/lab/memstore"
 	"example.com/relay/protocol"
 )
 
@@ -108,6 +110,44 @@ func TestAMemberCannotUseUpSeatsByRevokingItsKeysAndTheOperatorIsTold(t *testing
 	}
 	if status := c.Status(); len(status.Seats) != 8 || status.Willing || !status.Seats[7].LostKey {
 		t.Errorf("its status is %+v", status)
+	}
+}
+
+// Three wallets pay, and eight never found anything. Seven routine changes of key take half of n0's seats, and then n3 leaves.
+func TestIdleWalletsDoNotKeepACommitteeFromReplacingAMember(t *testing.T) {
+	m := newModel(t, 5)
+	var wallets []string
+	for i := range 10 {
+		wallets = append(wallets, m.addCrook(fmt.Sprint("M", i)))
+	}
+	paying := []string{"wallet", wallets[0], wallets[1]}
+	openLog := func(protocol.Committee, protocol.PrivateKey, uint64) notary.Log { return idleLog{} }
+	c := candidate{m, notary.New(m.config("n0"), memstore.New(), openLog, protocol.Hash{1})}
+
+	members, keys := slices.Clone(c.committee.Members), maps.Clone(c.keys)
+	for seats := range 8 {
+		if place := 1 + seats%3; seats > 0 {
+			name, key := c.names[place], keyOf(fmt.Sprint("next ", seats))
+			firm := c.network.Member(name).Firm
+			firm.Grants = append(firm.Grants, protocol.Grant{Use: protocol.Signing, Key: key.Public().Key()}.SignedBy(c.keys[name]))
+			members[place].Key, keys[name] = key.Public(), key
+		}
+		founded := &notary.Founding{Committee: protocol.Committee{Members: slices.Clone(members[:4])}}
+		answers[*notary.Founding](c, paying[seats%3], &protocol.Found{Committee: founded.Committee})
+		for place, name := range c.names[:4] {
+			founded.Founders = append(founded.Founders, protocol.Vote{Member: place, Signature: keys[name].Sign(founded.Committee.ID().Founding())})
+		}
+		c.Step(c.now, "n1", founded)
+	}
+	if seats := len(c.Status().Seats); seats != 8 {
+		t.Fatalf("not the case that was meant: n0 has %d seats", seats)
+	}
+
+	replacement := protocol.Committee{Members: slices.Delete(members, 3, 4)}
+	for _, wallet := range paying {
+		if !answers[*notary.Founding](c, wallet, &protocol.Found{Committee: replacement}) {
+			t.Errorf("with half of its seats free, n0 does not sign for %q", wallet)
+		}
 	}
 }
 

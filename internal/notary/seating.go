@@ -70,20 +70,13 @@ func (g seating) taken(seats map[protocol.CommitteeID]bool, limit int) (taken in
 
 // hasShare reports whether a wallet may have a founding signed: it has founded fewer of the seats than are still
 // free, and has not left too many unfinished. Any other founding that may be about to finish counts as a seat.
-//
-// One that has a seat must also leave one for each of the founders that has none. Only half of the seats
-// are kept so, since most wallets of a large network never found a committee, and the rest may need several.
-func (g seating) hasShare(now protocol.Instant, wallet string, id protocol.CommitteeID, seats []*seat, r room) bool {
-	limit, served := r.seats, map[string]bool{}
+func (g seating) hasShare(now protocol.Instant, wallet string, id protocol.CommitteeID, seats []*seat, limit int) bool {
 	finished := idsOf(seats)
 	counted := maps.Clone(finished)
 	var seated, open, lately int
 	for _, f := range g.signed {
 		if f.liveUntil > now && f.Committee != id {
 			counted[f.Committee] = true
-		}
-		if counted[f.Committee] {
-			served[f.Wallet] = true
 		}
 		if f.Wallet != wallet {
 			continue
@@ -99,15 +92,9 @@ func (g seating) hasShare(now protocol.Instant, wallet string, id protocol.Commi
 			open++
 		}
 	}
-	kept := 0
-	for _, founder := range r.founders {
-		if seated > 0 && !served[founder] {
-			kept = min(kept+1, limit/2)
-		}
-	}
 	// One that was signed for it before adds nothing to its unfinished, but it may have been given seats since.
 	again := g.signed[id] != nil && g.signed[id].Wallet == wallet
-	return max(seated, kept) < limit-g.taken(counted, limit) && (again || lately < limit && open < livesOfFoundings*limit)
+	return seated < limit-g.taken(counted, limit) && (again || lately < limit && open < livesOfFoundings*limit)
 }
 
 func idsOf(seats []*seat) map[protocol.CommitteeID]bool {

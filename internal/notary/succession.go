@@ -15,8 +15,6 @@ import (
 type room struct {
 	seats int
 	keys  int // Of any one member, or a faulty one could use up the seats by changing its key.
-	// founders are the wallets for each of which a first seat is kept. A successor may use those seats.
-	founders []string
 }
 
 func (n *Notary) roomFor(c *protocol.Committee) room {
@@ -26,8 +24,6 @@ func (n *Notary) roomFor(c *protocol.Committee) room {
 		r.keys *= 2
 	case len(n.seatsWith(c)) > 0:
 		r.seats -= n.maxSeats / 4
-	default:
-		r.founders = n.possibleFounders()
 	}
 	return r
 }

@@ -1,24 +1,25 @@
 # 514. Five hostile wallets can take all of a notary's seats for good, so that it joins no new committee until its operator raises the limit
 
-- State: fixed
+- State: open
 - Class: E
 - Takes: hostile members
 - Found by: a review of the known gaps
-- Tests: `TestFiveWalletsCannotTakeAllOfANotarysSeatsForGood`, `TestEightWalletsLeaveASeatForOneThatHasNone`, `TestIdleWalletsHaveOnlyHalfOfTheSeatsKeptForThem`
+- Tests: `TestFiveWalletsCannotTakeAllOfANotarysSeatsForGood`
 
-**How it showed.** Five wallets found 8, 4, 2, 1 and 1 committees that nobody needs. A day later an honest wallet got no committee with that notary, which had all 16 seats taken. Running committees went on.
+**How it shows.** Five wallets found 8, 4, 2, 1 and 1 committees that nobody needs. A day later an honest wallet gets no committee with that notary, which has all 16 seats taken. Running committees go on.
 
-**Promise broken.** Whoever sends a lot slows only itself. The narrower promise, that one wallet takes at most half of the seats, held.
+**Promise broken.** Whoever sends a lot slows only itself. The narrower promise, that one wallet takes at most half of the seats, holds, and the threat model describes this attack.
 
-**Cause.** A committee answers for its past for good, so it never gives up a seat. Each wallet could take half of what the others had left, with no regard for those that had none yet.
+**Cause.** A committee answers for its past for good, so it never gives up a seat. Any rule that shares out a fixed number of seats is used up by enough wallets.
 
-**The fix.** A wallet that has a seat must leave one free for each wallet of the directory that has none, up to half of `max_committees`. If the notary lists its `founders`, only those count.
-Successors after a change of key keep their own rule, and may use those seats.
+**What was tried.** A wallet that had a seat had to leave one free for each wallet of the directory that had none, up to half of `max_committees`. That passed the test, and failed in two ways.
 
-Only half are kept because most wallets of a large network use committees that others have founded. With a seat kept for every one, no wallet in a directory of more than 16 could ever found a second committee.
-So it now takes nine wallets, or the help of a faulty notary, which is [bug 684](684-nine-wallets-take-every-seat.md).
+- Nine wallets still took every seat: one founded eight committees, and eight others one each. That remainder was briefly filed as bug 684, and is part of this one.
+- Most wallets never found a committee, so the seats kept for them stayed empty, and honest wallets were refused the committees that they needed. That is [bug 685](685-kept-seats-refuse-honest-committees.md). It took nobody hostile, so the change was undone.
 
-**What it costs.** While eight or more wallets have no seat, a notary that has 8 of its 16 taken signs only a wallet's first founding, and successors. An honest wallet that needs a second committee is then refused, though the notary shows `willing`.
-Its operator raises `max_committees`, or lists the `founders`.
+Keeping every seat in that way would take 16 hostile wallets, but in a larger directory no honest wallet could then found a second committee.
 
-**The tests.** The first two fail without the fix. The third guards against keeping too many. They run real notaries' cores with logs that do nothing, and none was run on real processes.
+**A way to fix it.** No change to the sharing rule can be a fix. While seats are for good and a notary keeps to `max_committees`, that many wallets fill it with one founding each, and a notary cannot tell that a committee will not be needed.
+A seat for each new wallet beyond the limit would pass the test, but the limit would then bound nothing.
+
+It takes two new mechanisms. A committee that has long decided nothing must stop renewing its charter, which today it renews for ever, used or not. And one with no charter must sleep on disk, not count as a seat, and wake for a question. Meanwhile a notary can list its `founders`, or raise `max_committees`.
