@@ -6,8 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/internal/notary"
+	"example.com/relay/internal/notary/archive"
 	"example.com/relay/internal/notary/deliver"
+	"example.com/relay/internal/notary/store"
 	"example.com/relay/internal/notary/tally"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -177,6 +181,55 @@ func TestQuestionsAboutDecidedPaymentsCostNobodyAnAnswer(t *testing.T) {
 		if m.run(time.Millisecond); !answered {
 			t.Errorf("%s: the wallet got no answer", attack)
 		}
+	}
+}
+
+// pageCounter counts the pages that are read from a store.
+type pageCounter struct {
+	store.Store
+	reads int
+}
+
+func (c *pageCounter) Try(key []byte) []byte {
+	if store.Table(key[0]) == store.Pages {
+		c.reads++
+	}
+	return c.Store.Try(key)
+}
+
+// n3 asks for n0's endorsement of each page in turn, and there are more than n0 keeps in memory.
+// A full one takes about a millisecond to read and hash, so 250 a second are a quarter of a core.
+func TestAMemberThatAsksForEveryPageInTurnHasFewRead(t *testing.T) {
+	bugs.Open(t, 686, bugs.Always)
+	const pages, seconds, allowed = deliver.MaxCached + 100, 1, 250
+	m := newModel(t, 4)
+	for range pages {
+		m.tell(ask(m.terms(m.now)), m.names...)
+		m.run(2 * modelBlock)
+	}
+	it, disk := m.members[0], &pageCounter{Store: m.members[0].disk}
+	it.core = notary.New(m.config("n0"), disk, func(_ protocol.Committee, _ protocol.PrivateKey, applied uint64) notary.Log {
+		it.delivered = applied
+		return it
+	}, protocol.Hash{1})
+	m.run(15 * time.Second)
+	// To decide a million payments would take too long, so n0's pages are padded.
+	old := archive.Open(it.disk, m.committee.ID())
+	for number := uint64(1); number <= pages; number++ {
+		p := old.Load(number)
+		p.Lines = append(p.Lines, make([]archive.Line, archive.MaxLines-len(p.Lines))...)
+		it.disk.Write(store.Change{Key: store.Pages.Key(m.committee.ID(), number), Value: wire.Encode(p)})
+	}
+
+	for i := range uint64(1000 * (seconds + 1)) {
+		if i == 1000 { // The first second may use up a burst.
+			disk.reads = 0
+		}
+		m.send("n3", "n0", &deliver.Endorsement{Committee: m.committee.ID(), Page: 1 + i%pages, Reply: true})
+		m.run(time.Millisecond)
+	}
+	if disk.reads > seconds*allowed {
+		t.Errorf("in %d s n0 read %d full pages for n3", seconds, disk.reads)
 	}
 }
 

@@ -312,7 +312,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [511](511-limit-after-restore-and-old-disk.md) | B | After a restore of the ledger and an old disk of the wallet, a grant can spend more than its limit | a tester of the fixes | fixed | `TestALimitOutlivesARestoreAndAnOldDisk` |
 | [512](512-outage-until-the-expiry.md) | B | A connector that misses its claim because a ledger is down until about the expiry is blamed for it | a review of the known gaps | fixed | `TestAConnectorIsNotBlamedForAnOutageThatEndsAtTheExpiry` |
 | [513](513-new-leader-forgets-refused-void.md) | B | If a ledger's shortage of space ends and its leader changes before the wallet looks, an honest connector is blamed | a review of the known gaps | fixed | `TestANewLeaderShowsThatItCannotKnowWhatAConnectorWasRefused` |
-| [514](514-five-wallets-take-every-seat.md) | E | Five hostile wallets can take all of a notary's seats for good, so that it joins no new committee until its operator raises the limit | a review of the known gaps | fixed | `TestFiveWalletsCannotTakeAllOfANotarysSeatsForGood` |
+| [514](514-five-wallets-take-every-seat.md) | E | Five hostile wallets can take all of a notary's seats for good, so that it joins no new committee until its operator raises the limit | a review of the known gaps | **open** | `TestFiveWalletsCannotTakeAllOfANotarysSeatsForGood` |
 | [515](515-never-paid-wallet-believes-forgery.md) | B | A wallet that has never been paid, and has lost its disk, lists a forgery made with its stolen key as a payment | a review of the known gaps | fixed | `TestAWalletThatWasNeverPaidBelievesNoForgeryAfterLosingItsDisk` |
 | [516](516-rollback-and-theft-rewrite-history.md) | B | Payments that were received during a rollback change in history at the next upgrade, if a theft of a key that covers them was reported | a review of the known gaps | fixed | `TestWhatWasListedDuringARollbackStandsDespiteATheft` |
 | [517](517-old-note-after-time-put-back.md) | B | An old disk of the wallet can undo a customer's choice about `auto-accept`, after a restore that also put the ledger's time back | a review of the known gaps | fixed | `TestAnOldNoteDoesNotOverruleAChoiceMadeAfterTheTimeWasPutBack` |
@@ -396,6 +396,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [681](681-muster-calls-take-a-core.md) | E | One faulty member's muster calls take a whole core from each of the others | a tester of the notaries | fixed | `TestAMemberAnswersFewMoreCallsThanAnHonestOneSends` |
 | [682](682-blocks-put-off-a-muster.md) | A | A liar that keeps the log going can keep a stranded member from ever mustering | a tester of the notaries | fixed | `TestALiarsBlocksDoNotKeepAMemberFromMustering` |
 | [683](683-committee-of-one-never-musters.md) | A | A committee of one whose engine has lost its log certifies none of the verdicts that it has filed | a tester of the notaries | fixed | `TestACommitteeOfOneThatHasLostItsLogStillCertifiesItsPages` |
-| [684](684-nine-wallets-take-every-seat.md) | E | Nine hostile wallets can take all of a notary's seats for good, so that it joins no new committee until its operator raises the limit | the developer of the fix of bug 514 | **open** | `TestNineWalletsCannotTakeAllOfANotarysSeatsForGood` |
+| [685](685-kept-seats-refuse-honest-committees.md) | E | Seats kept for idle wallets make a half-empty notary refuse the committees that honest wallets need | a tester of the notaries | fixed | `TestIdleWalletsDoNotKeepACommitteeFromReplacingAMember` |
+| [686](686-cycled-pages-take-a-core.md) | E | One faulty member's requests for old endorsements take a core from each of the others | a tester of the notaries | **open** | `TestAMemberThatAsksForEveryPageInTurnHasFewRead` |
 
 <!-- lab/bugs/list ends here. -->
