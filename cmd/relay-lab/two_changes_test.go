@@ -11,6 +11,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/directory"
+	"example.com/relay/internal/files"
 	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
@@ -282,4 +283,14 @@ func TestASecondReplacementOfOneKeyIsRefusedUntilItIsMended(test *testing.T) {
 	if forks, err := t.node("A.a").Forks(); len(forks) > 0 || err != nil {
 		t.Errorf("it is mended, and a reload finds forks of %v: %v", forks, err)
 	}
+}
+
+func TestAnAddThroughALinkWaitsForItsTurnAtTheTarget(test *testing.T) {
+	t := newOffice(test)
+	t.run("relay keygen notary new --address 127.0.0.1:1 >new.json && ln -s ../directory.json new/link")
+	const add = "relay directory add new.json --directory new/link"
+	end := files.TakeTurn(t.dir)
+	t.expect(137, "timeout -s KILL 0.5 "+add+"; exit $?")
+	end()
+	t.run(add+" && relay directory", "new")
 }

@@ -31,13 +31,16 @@ func claimData(folder string) error {
 	return errors.Join(os.MkdirAll(folder, 0o700), os.WriteFile(mark, nil, 0o600))
 }
 
+// stateFolders is where systemd makes a node's folder just before its first start: see deploy/relay@.service.
+const stateFolders = "/var/lib/relay"
+
 // CheckData refuses a data folder that a start could not claim, and leaves nothing behind.
 func CheckData(folder string) error {
 	if err := checkFormat(folder); err != nil {
 		return err
 	}
 	if _, err := os.Stat(filepath.Join(folder, formatMark)); err == nil {
-		return nil
+		return checkWritable(folder)
 	}
 	nearest := folder
 	for _, err := os.Lstat(nearest); errors.Is(err, fs.ErrNotExist) && nearest != filepath.Dir(nearest); _, err = os.Lstat(nearest) {
@@ -45,10 +48,25 @@ func CheckData(folder string) error {
 	}
 	// Permissions do not tell: root seems to be allowed in /proc.
 	trial, err := os.MkdirTemp(nearest, ".relay-check")
-	if err != nil {
+	if errors.Is(err, fs.ErrPermission) && nearest != folder && strings.HasSuffix(filepath.Dir(folder), stateFolders) {
+		return nil
+	} else if err != nil {
 		return fmt.Errorf("%s cannot be a data folder: %w", folder, cmp.Or(errors.Unwrap(err), err))
 	}
 	return os.Remove(trial)
+}
+
+// checkWritable refuses a folder that a start or a restore as another user has left. It writes nothing, since a node may be running there.
+func checkWritable(folder string) error {
+	const readWrite = 0o6
+	locks, _ := fs.Glob(os.DirFS(folder), "*/LOCK") // Each store has one.
+	for _, name := range append([]string{"."}, locks...) {
+		path := filepath.Join(folder, name)
+		if err := syscall.Access(path, readWrite); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%s cannot be a data folder: %s: %w", folder, path, err)
+		}
+	}
+	return nil
 }
 
 // checkFormat refuses a data folder of another format.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -64,7 +65,8 @@ func (s *signing) known() (*config.Directory, error) {
 }
 
 func (s *signing) edit(cmd *cobra.Command, args []string, change func([]string) (*protocol.Directory, error)) error {
-	defer files.TakeTurn(filepath.Dir(s.directory))()
+	target, _ := filepath.EvalSymlinks(s.directory) // It is a link's target that is replaced. A new directory has none.
+	defer files.TakeTurn(filepath.Dir(cmp.Or(target, s.directory)))()
 	if _, err := s.read(); err != nil {
 		return err
 	}
@@ -188,6 +190,12 @@ If FILE is there already, it keeps the wallets that have left the directory, and
 			for _, name := range slices.Sorted(maps.Keys(old.Trust.Notaries)) {
 				if identity := old.Trust.Notaries[name]; v.Trust.Notaries[name] != identity {
 					fmt.Fprintf(cmd.ErrOrStderr(), "warning: %s no longer trusts %s as %s, so receipts from its committees will not verify\n", args[0], identity, name)
+				}
+			}
+			for _, id := range slices.Sorted(maps.Keys(old.Ledgers)) {
+				if was, now := old.Ledgers[id], v.Ledgers[id]; now != was {
+					fmt.Fprintf(cmd.ErrOrStderr(), "warning: %s now trusts %s (%s, scale %d) for ledger %s, and no longer %s (%s, scale %d), so its earlier receipts may not verify\n",
+						args[0], now.Wallet, now.Asset, now.Scale, id, was.Wallet, was.Asset, was.Scale)
 				}
 			}
 			return v.Write(args[0])
