@@ -12,6 +12,6 @@
 
 **The fix.** Requests for one quote take turns, so the second finds the payment before it acts (`openpayments/takers.go`). If the first ends before the ledger has answered, the quote notes its grant. The next request under another grant first makes an act of the noted grant that changes nothing, which settles whether the earlier one landed.
 
-**What it costs.** A stored quote has one more optional field, which earlier releases ignore. The turn is kept in memory, so an act that is on its way when the wallet is killed, and lands only after the next start has read the grants, would still count twice. That errs on the safe side, and we did not produce it.
+**What it costs.** A stored quote has one more optional field, which earlier releases ignore. The turn is kept in memory, so a kill got round it: see [bug 618](618-kill-charges-both-grants.md).
 
 **The tests.** Both of its cases fail without the fix. On real processes the refused grant had spent nothing, in 6 runs of 6.

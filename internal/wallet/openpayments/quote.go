@@ -18,7 +18,7 @@ const quoteTime = 10 * time.Minute // As long as an account holder has for the c
 type quote struct {
 	head
 	price
-	Doubted string `json:",omitempty"` // A grant whose request to pay it ended before the ledger had answered.
+	Doubted string `json:",omitempty"` // The last grant to have sent an act that pays it.
 }
 
 type price struct {

@@ -43,15 +43,21 @@ func (s *Server) enactPayment(ctx context.Context, g *grant, p *outgoing, decide
 	if err := s.settleDoubt(ctx, g, p.ID); err != nil {
 		return err
 	}
-	if _, err = s.enact(ctx, g, decide); err != nil && ctx.Err() != nil {
-		// The request has failed in any case. Without the note, the worst is that both grants are charged.
-		_, _ = edit(s.store, quotes, p.ID, func(_ *tx, q *quote) error { q.Doubted = g.ID; return nil })
-	}
+	_, err = s.enact(ctx, g, func(g *grant) (act, error) {
+		a, err := decide(g)
+		if err == nil { // The note comes first, since we may be killed while the act is on its way.
+			_, err = edit(s.store, quotes, p.ID, func(_ *tx, q *quote) error { q.Doubted = g.ID; return nil })
+		}
+		return a, err
+	})
 	return err
 }
 
 // settleDoubt learns the fate of another grant's act for a quote, which may still be on its way to the ledger.
 func (s *Server) settleDoubt(ctx context.Context, g *grant, id string) error {
+	if _, err := load[outgoing](s.store, outgoingPayments, id); !refused(err, protocol.NotFound) {
+		return err // It has been taken up, so nobody will act.
+	}
 	q, err := load[quote](s.store, quotes, id)
 	if err == nil && q.Doubted != "" && q.Doubted != g.ID {
 		if err = s.fence(ctx, q.Doubted); err == nil {

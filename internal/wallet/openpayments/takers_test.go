@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/protocol"
 )
@@ -70,4 +71,61 @@ func TestAGrantThatIsRefusedAQuoteSpendsNothing(t *testing.T) {
 			c.spent(first).want(200, "spentDebitAmount.value=102")
 		})
 	}
+}
+
+// A latePen is a ledger that puts off one Void, and when it is told to, takes it just before the next.
+type latePen struct {
+	node.Core
+	catch, release atomic.Bool
+	held           atomic.Pointer[protocol.Request]
+}
+
+func (l *latePen) Step(now protocol.Instant, from string, input any) {
+	if r, ok := input.(*protocol.Request); ok {
+		if _, void := r.Body.(*protocol.Void); void && l.catch.Swap(false) {
+			l.held.Store(&protocol.Request{Body: r.Body}) // With no tag, since its answer is for a process that has gone.
+			return
+		} else if void && l.release.Swap(false) {
+			l.Core.Step(now, from, l.held.Load())
+		}
+	}
+	l.Core.Step(now, from, input)
+}
+
+// takeAcrossAKill has one grant's act for a quote land when the next process is asked to pay it under another.
+func takeAcrossAKill(t *testing.T, oldDisk bool) {
+	c, ledger := newApp(t), new(latePen)
+	c.Restart("A/0", func(n *pocket.Node) { n.Wrap = func(core node.Core) node.Core { ledger.Core = core; return ledger } })
+	first, second, quote := c.spender(nil), c.spender(nil), c.quoteFor(100)
+	c.spent(first).want(200)
+	c.spent(second).want(200)
+	old := c.Backup("A/wallet")
+
+	ledger.catch.Store(true)
+	var paying sync.WaitGroup
+	paying.Go(func() { c.pay(first, quote) })
+	c.Eventually("the first act", func() bool { return ledger.held.Load() != nil })
+	c.Restart("A/wallet", func(n *pocket.Node) {
+		if paying.Wait(); oldDisk {
+			n.Disk = old
+		}
+	})
+	c.spent(first).want(200)
+	ledger.release.Store(true)
+	answers := []answer{c.pay(second, quote), c.pay(first, quote)}
+	for i, grant := range []answer{second, first} {
+		if answers[i].status == 409 {
+			c.spent(grant).want(200, "spentDebitAmount=<nil>")
+		}
+	}
+	if answers[0].status+answers[1].status != 201+409 {
+		t.Errorf("one should be refused, and they got %d and %d", answers[0].status, answers[1].status)
+	}
+}
+
+func TestAGrantThatIsRefusedAQuoteAfterAKillSpendsNothing(t *testing.T) { takeAcrossAKill(t, false) }
+
+func TestAGrantThatIsRefusedAQuoteOnAnOldDiskSpendsNothing(t *testing.T) {
+	bugs.Open(t, 619, bugs.Always)
+	takeAcrossAKill(t, true)
 }
