@@ -263,9 +263,14 @@ type Balance struct {
 	Available Amount
 	Held      Amount // In the escrows that it pays.
 	Watched   bool   // In answer to GetBalance: the caller is only its watcher.
+	// Shown, in answer to GetBalance and unless zero, names the caller's stream. It has been sent
+	// all the older escrows that pay this account, though it may not be Complete.
+	Shown uint64
 }
 
-func (m *Balance) Code(c *wire.Coder) { c.Fields(&m.Account, &m.Available, &m.Held, &m.Watched) }
+func (m *Balance) Code(c *wire.Coder) {
+	c.Fields(&m.Account, &m.Available, &m.Held, &m.Watched, &m.Shown)
+}
 
 // Find reads the payer's Escrow with the latest attempt under a key, with its Proof.
 type Find struct {

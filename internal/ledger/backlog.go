@@ -38,6 +38,7 @@ type backlog struct {
 	own   int       // How many of them must be sent before the stream is live.
 	// unseen is the held escrows among those. If one settles before its turn, the news of that takes its place.
 	unseen map[protocol.EscrowID]bool
+	older  map[string]int // By payee, how many are from before the stream came to the present.
 }
 
 // A change names an escrow, which is read again when its turn comes.
@@ -45,7 +46,8 @@ type change struct {
 	id     protocol.EscrowID
 	cursor uint64
 	party  party
-	own    bool // The watcher paid it, before the stream came to the present.
+	payee  string // If it counts among the older.
+	own    bool   // The watcher paid it, before the stream came to the present.
 	sent   bool
 }
 
@@ -57,6 +59,13 @@ func path(owner protocol.PublicKey, p *protocol.Prepare) []string {
 func (b *backlog) push(c *caller, p party, e *protocol.Escrow, payer *book.Holders) {
 	next := &change{id: e.ID, cursor: e.Cursor, party: p, own: p.payer && (c.stream.present == 0 || b.unseen[e.ID])}
 	b.order = append(b.order, next)
+	if c.stream.present == 0 && e.Payee != "" {
+		if b.older == nil {
+			b.older = map[string]int{}
+		}
+		next.payee = e.Payee
+		b.older[e.Payee]++
+	}
 	if next.own {
 		b.own++
 	}
@@ -79,6 +88,11 @@ func (b *backlog) push(c *caller, p party, e *protocol.Escrow, payer *book.Holde
 func (b *backlog) pop() *change {
 	next, _ := b.queue.Pop()
 	next.sent = true
+	if b.older[next.payee] > 1 {
+		b.older[next.payee]--
+	} else {
+		delete(b.older, next.payee)
+	}
 	if next.own {
 		b.own--
 		delete(b.unseen, next.id)
@@ -167,6 +181,16 @@ func (s *stream) catchingUp() bool { return !s.current || s.backlog.own > 0 }
 // incomplete is the same for all changes.
 func (s *stream) incomplete() bool {
 	return !s.current || s.backlog.queue.Len() > 0 && (s.present == 0 || s.backlog.oldest() < s.present)
+}
+
+// shownTo returns Balance.Shown, which a complete stream does not need. The reply must follow the changes that it speaks of, so those are sent first.
+func (l *leader) shownTo(c *caller, payee string) uint64 {
+	s := c.stream
+	if s == nil || s.present == 0 || !s.incomplete() || s.catchingUp() || s.backlog.older[payee] > 0 {
+		return 0
+	}
+	l.sendChanges(c)
+	return s.Stream
 }
 
 // drainBacklogs reads a chunk for each stream that has room. If there are many they take turns, to keep the round short.

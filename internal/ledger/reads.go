@@ -135,6 +135,7 @@ func (l *leader) read(c *caller, request wire.Value, now protocol.Instant, work 
 		}
 		balance := l.book.Balance(m.Account)
 		balance.Watched = !c.operator && l.book.Holders(m.Account).Owner != c.key
+		balance.Shown = l.shownTo(c, m.Account)
 		return &balance, protocol.OK
 	case *protocol.Find:
 		if refusal := c.mayRead(m.Payer, l.book); refusal != protocol.OK {

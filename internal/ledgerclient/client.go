@@ -130,6 +130,9 @@ func (c *Client) Live() bool { return c.live }
 // Complete reports whether the stream has shown every escrow that was held when it began.
 func (c *Client) Complete() bool { return !c.watch.Held }
 
+// Shown reports whether a balance says that the present stream has shown every such escrow that pays its account.
+func (c *Client) Shown(b *protocol.Balance) bool { return b.Shown != 0 && b.Shown == c.watch.Stream }
+
 // Leader names the replica that leads, or is empty.
 func (c *Client) Leader() string { return c.leader }
 

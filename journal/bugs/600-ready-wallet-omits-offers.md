@@ -12,6 +12,6 @@
 
 **The fix.** The list waits, and `/readyz` says 503, until every escrow that was held at the start has been through those steps (`receive/relisting.go`). Consents are verified as soon as the last escrow has been seen. An offer whose consents the ledger lacks was never shown, so it is not waited for, and no stranger can hold the list up for good. Streams, webhooks and Open Payments are told of each offer as it is listed, and an answer to an offer that has not been read was `unavailable` already.
 
-**What it costs.** After a restart, the list and `/readyz` wait for all the held escrows, dust to other customers included. Every other call is served as soon as before.
+**What it costs.** After a restart, the list and `/readyz` wait for all the held escrows, dust to other customers included. A customer's own list no longer does: see [bug 617](617-dust-holds-everybodys-list.md). Every other call is served as soon as before.
 
 **The tests.** The first two fail without the fix. The others test the new mechanism, with offers that lock in parallel. On real processes all 7,000 were listed at once, in 10 restarts of 10.

@@ -353,9 +353,16 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [607](607-check-passes-bad-folder.md) | E | `relay check` passes a `data` path or a `listen` address with which the node cannot start | a tester of the clients | fixed | `TestCheckRefusesAFolderOrAnAddressThatAStartCannotHave` |
 | [608](608-linked-key-file.md) | E | `relay keys change` replaces a link to a key file, so the file itself never gets the new key | a tester of the clients | fixed | `TestChangingAKeyFollowsALinkToItsFile` |
 | [609](609-lengths-in-characters.md) | E | The API's document bounds `key` and `memo` in characters, and the wallet counts bytes | a tester of the clients | fixed | `TestTheWalletTakesTheLongestTextThatTheDocumentAllows` |
-| [610](610-upgrade-renames-offers-webhook.md) | E | After an upgrade, an open offer's webhook comes again under a new ID | a tester of the clients | fixed | `TestOffersKeepTheirIDsAcrossAnUpgradeAndALostDisk` |
+| [610](610-upgrade-renames-offers-webhook.md) | E | After an upgrade, an open offer's webhook comes again under a new ID | a tester of the clients | **open** | `TestOffersKeepTheirIDsAcrossAnUpgradeAndALostDisk` |
 | [611](611-pin-again.md) | E | Running `relay directory pin` again drops firms that have left, so their old receipts no longer verify | a tester of the clients | fixed | `TestPinningAgainKeepsWhatOldReceiptsNeed` |
 | [612](612-double-click-on-consent.md) | E | A double click on the consent page loses the redirect | a tester of the clients | fixed | `TestADoubleClickOnTheConsentPageStillRedirects` |
+| [613](613-adds-through-a-link.md) | E | Two `relay directory add` at once lose an entry if one names the file through a link | a tester of the clients | fixed | `TestAnAddThroughALinkWaitsForItsTurnAtTheTarget` |
+| [614](614-check-and-the-services-folder.md) | E | `relay check` refuses a data folder that systemd has yet to make, and passes one that cannot be written | a tester of the clients | fixed | `TestCheckJudgesADataFolderAsTheServiceWillFindIt` |
+| [615](615-pin-replaces-a-ledger-in-silence.md) | E | Pinning again replaces a ledger's identity with no warning | a tester of the clients | fixed | `TestPinningAgainWarnsOfALedgerWithAnotherIdentity` |
+| [616](616-first-offers-renamed-after-a-lost-disk.md) | E | A ledger's first offers change their webhook IDs after a lost disk | a tester of the clients | fixed | `TestAnOfferFromBeforeTheFirstRecordKeepsItsIDAfterALostDisk` |
+| [617](617-dust-holds-everybodys-list.md) | E | After a restart, dust to one customer holds up every customer's list of offers | a tester of the clients | fixed | `TestACustomersListWaitsOnlyForItsOwnEscrows` |
+| [618](618-kill-charges-both-grants.md) | E | After a kill, a quote counts against the grant that is refused it | a tester of the clients | fixed | `TestAGrantThatIsRefusedAQuoteAfterAKillSpendsNothing` |
+| [619](619-old-disk-charges-both-grants.md) | E | A quote counts against two grants if an act for it outlives the wallet's disk | a developer of the wallet | **open** | `TestAGrantThatIsRefusedAQuoteOnAnOldDiskSpendsNothing` |
 | [620](620-notaries-begin-their-log-again.md) | A | Bad bits in old pages make a committee discard its stores in turn, begin its log again, and contradict a verdict | a tester of the core | fixed | `TestMembersThatHaveLostTheLogDoNotBeginItAgain` |
 | [621](621-unready-after-two-keys.md) | E | After two members' keys are replaced, a notary that restarts is unready for two hours | a tester of the core | fixed | `TestAMemberDoesNotWaitForACommitteeThatHasLostTwoKeys` |
 | [622](622-loss-on-a-forgotten-ledger.md) | E | A connector that starts without its disk and without a pair never logs that pair's losses | a tester of the core | fixed | `TestALossOnALedgerThatItHasForgottenIsReported` |
@@ -398,5 +405,6 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [683](683-committee-of-one-never-musters.md) | A | A committee of one whose engine has lost its log certifies none of the verdicts that it has filed | a tester of the notaries | fixed | `TestACommitteeOfOneThatHasLostItsLogStillCertifiesItsPages` |
 | [685](685-kept-seats-refuse-honest-committees.md) | E | Seats kept for idle wallets make a half-empty notary refuse the committees that honest wallets need | a tester of the notaries | fixed | `TestIdleWalletsDoNotKeepACommitteeFromReplacingAMember` |
 | [686](686-cycled-pages-take-a-core.md) | E | One faulty member's requests for old endorsements take a core from each of the others | a tester of the notaries | **open** | `TestAMemberThatAsksForEveryPageInTurnHasFewRead` |
+| [690](690-commands-wait-for-all-offers.md) | E | With the wallet's own token, `relay offers` and `relay accept` wait for dust to other customers after a restart | a developer of the wallet | **open** | `TestOneAccountsOffersDoNotWaitForEverybodys` |
 
 <!-- lab/bugs/list ends here. -->

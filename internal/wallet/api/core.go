@@ -56,12 +56,11 @@ func askAnyway[T any](ctx context.Context, c core, f func(*wallet.Wallet, wallet
 
 func gone(ctx context.Context) func() bool { return func() bool { return ctx.Err() != nil } }
 
-// untilServing returns once the wallet has caught up, or ctx has ended. No earlier process has seen beyond the cursor.
-func (c core) untilServing(ctx context.Context) (cursor uint64) {
+// untilServing returns once the wallet has caught up, or ctx has ended.
+func (c core) untilServing(ctx context.Context) {
 	for {
-		cursor, err := ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[uint64]) { done(w.Furthest(), nil) })
-		if err == nil || !node.Sleep(ctx, 50*time.Millisecond) {
-			return cursor
+		if _, err := c.Ended(ctx, protocol.Present); err == nil || !node.Sleep(ctx, 50*time.Millisecond) {
+			return
 		}
 	}
 }
@@ -97,7 +96,7 @@ func (c core) countOffers(ctx context.Context, address string) (int, error) {
 	const unknown = -1
 	for {
 		count, err := ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[int]) {
-			if w.Relisted() {
+			if w.RelistedFor(address) {
 				done(w.CountOffers(address), nil)
 			} else {
 				done(unknown, nil)

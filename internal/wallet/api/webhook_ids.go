@@ -28,25 +28,6 @@ func (h *hooks) id(e *client.Event, side string, seam protocol.Instant) string {
 	return id
 }
 
-// offerSeam stands in for the seam, which an offer may be later than though an earlier release has posted it.
-// Those releases kept no records either, and the ledger shows where records begin. It fails only if ctx has ended.
-func (h *hooks) offerSeam(ctx context.Context, cursor, started uint64) (seam protocol.Instant, ok bool) {
-	for cursor <= started {
-		legacy, err := ask(ctx, h.core, func(w *wallet.Wallet, done wallet.Answer[bool]) {
-			w.Legacy(cursor, func(legacy bool) { done(legacy, nil) })
-		})
-		switch {
-		case legacy:
-			return math.MaxInt64, true
-		case err == nil:
-			return 0, true
-		case !node.Sleep(ctx, gatherTime):
-			return 0, false
-		}
-	}
-	return 0, true
-}
-
 // proposeSeam returns a time after which no earlier release has posted anything in the ledger's present history.
 // If that is another history than the saved progress was made in, whatever came after the progress is new.
 func (h *hooks) proposeSeam(ctx context.Context, saved progress, resumed wallet.Landmark) protocol.Instant {

@@ -253,7 +253,7 @@ func (h *hooks) save(p progress) {
 func (h *hooks) postOffers(ctx context.Context) {
 	var posting sync.WaitGroup
 	defer posting.Wait()
-	started := h.core.untilServing(ctx)
+	h.core.untilServing(ctx)
 	for open := map[string]chan struct{}{}; ctx.Err() == nil; h.offered.Await(ctx, idleTime) {
 		for _, change := range h.takeChanges() {
 			id := change.Payment.ID
@@ -262,15 +262,10 @@ func (h *hooks) postOffers(ctx context.Context) {
 				delete(open, id)
 				continue
 			}
-			stale := make(chan struct{})
-			open[id] = stale
-			posting.Go(func() {
-				if seam, ok := h.offerSeam(ctx, change.Cursor, started); ok {
-					m := h.message(change.Event, seam)
-					m.Stale = stale
-					h.endpoint.Deliver(ctx, m)
-				}
-			})
+			m := h.message(change.Event, 0) // It cannot wait for the seam, and to answer one twice does no harm.
+			open[id] = make(chan struct{})
+			m.Stale = open[id]
+			posting.Go(func() { h.endpoint.Deliver(ctx, m) })
 		}
 	}
 }

@@ -120,7 +120,7 @@ func (o *offer) take(need protocol.Requirement, consent *protocol.Consent) {
 // checkConsents verifies the consents once all have come, in the sender's turn, and then makes the offer.
 func (r *Receiver) checkConsents(o *offer) {
 	g := o.gathering
-	if g.missing > 0 || g.checked || g.stale && !r.seenAll {
+	if g.missing > 0 || g.checked || g.stale && !r.seenAllTo(o.escrow.Payee) {
 		return
 	}
 	g.checked = true

@@ -93,11 +93,6 @@ func (r *Receiver) isLegacy(e *protocol.Escrow, use func(bool)) {
 	}
 }
 
-// Legacy finds out whether such a release had the ledger's history at a cursor.
-func (r *Receiver) Legacy(cursor uint64, use func(bool)) {
-	r.isLegacy(&protocol.Escrow{Cursor: cursor}, use)
-}
-
 // findLegacy reads history forwards from a cursor, as far as the first record.
 func (r *Receiver) findLegacy(from uint64) {
 	r.home.Do(r.now, &protocol.History{From: from, Limit: customer.PageSize}, func(reply *protocol.Reply) {

@@ -136,7 +136,9 @@ func (r *Receiver) recollect(e *protocol.Escrow, id protocol.PaymentID) {
 		r.recallAtStart(e.Payee)
 	}
 	done := r.holdStart()
+	part := r.relisting.of(e.Payee)
 	r.relisting.reading++
+	part.reading++
 	r.findRecord(payerOf(e), e, func(rec *record) {
 		r.findMark(&u.escrow, rec, func(rec *record) {
 			defer done()
@@ -145,6 +147,7 @@ func (r *Receiver) recollect(e *protocol.Escrow, id protocol.PaymentID) {
 				r.recollected(u, id, rec)
 			}
 			r.relisting.reading--
+			part.reading--
 		})
 	})
 }

@@ -1,6 +1,10 @@
 package receive
 
-import "slices"
+import (
+	"slices"
+
+	"example.com/relay/protocol"
+)
 
 // A restarted wallet serves before it has read the escrows that pay it, since anyone can park those by the hundred
 // thousand. An offer that it showed in its last life is listed again only when it has read the escrow, its record and
@@ -10,6 +14,71 @@ import "slices"
 type relisting struct {
 	offers  []*offer
 	reading int // Escrows that may become offers: see recollect.
+	payees  map[string]*payeesPart
+}
+
+// A payeesPart is the same for one account, whose list must not wait for dust to others.
+type payeesPart struct {
+	offers  []*offer
+	reading int
+	seen    bool // The stream has shown all its older escrows.
+	asking  bool // Whether it has.
+}
+
+func (l *relisting) of(account string) *payeesPart {
+	if l.payees == nil {
+		l.payees = map[string]*payeesPart{}
+	}
+	if l.payees[account] == nil {
+		l.payees[account] = new(payeesPart)
+	}
+	return l.payees[account]
+}
+
+// seenAllTo is seenAll for the escrows that pay one account.
+func (r *Receiver) seenAllTo(account string) bool {
+	p := r.relisting.payees[account]
+	return r.seenAll || p != nil && p.seen
+}
+
+// awaitOffer has the lists wait for an offer, if an earlier process may have shown it.
+func (r *Receiver) awaitOffer(o *offer) {
+	l, payee := &r.relisting, o.escrow.Payee
+	if !r.seenAll || l.reading > 0 && r.mayBeInherited(o.escrow) {
+		l.offers = append(l.offers, o)
+		if p := l.of(payee); !r.seenAllTo(payee) || p.reading > 0 {
+			p.offers = append(p.offers, o)
+		}
+	}
+}
+
+// RelistedFor is Relisted for the offers to one address. It asks the ledger what it must, so call it until it is true.
+func (r *Receiver) RelistedFor(address string) bool {
+	account, refusal := r.home.Account(address)
+	if r.Relisted() || refusal != nil {
+		return r.Relisted()
+	}
+	p := r.relisting.of(account)
+	if !r.seenAllTo(account) {
+		r.askIfShown(account, p)
+		return false
+	}
+	p.offers = r.fromFirstReturning(p.offers)
+	return p.reading == 0 && len(p.offers) == 0
+}
+
+func (r *Receiver) askIfShown(account string, p *payeesPart) {
+	if p.asking {
+		return
+	}
+	p.asking = true
+	r.home.Do(r.now, &protocol.GetBalance{Account: account, Stale: true}, func(reply *protocol.Reply) {
+		p.asking = false
+		if b, ok := reply.Body.(*protocol.Balance); ok && r.home.Shown(b) {
+			p.seen = true
+			r.checkOlderConsents(p.offers)
+		}
+	})
 }
 
 // Relisted reports whether Offers has every open offer that an earlier process showed.
@@ -18,8 +87,8 @@ func (r *Receiver) Relisted() bool {
 }
 
 // checkOlderConsents takes up the offers whose consents had to wait for SeenAll.
-func (r *Receiver) checkOlderConsents() {
-	for _, o := range r.relisting.offers {
+func (r *Receiver) checkOlderConsents(offers []*offer) {
+	for _, o := range offers {
 		if o.gathering != nil && r.waits(o) {
 			r.checkConsents(o)
 		}
@@ -31,11 +100,17 @@ func (r *Receiver) pruneRelisting() {
 	if !r.seenAll { // An escrow may yet be shown again, with consents that a deposed leader lacked.
 		return
 	}
-	if i := slices.IndexFunc(r.relisting.offers, r.returning); i >= 0 {
-		r.relisting.offers = r.relisting.offers[i:]
-	} else {
-		r.relisting.offers = nil
+	r.relisting.offers = r.fromFirstReturning(r.relisting.offers)
+	if r.Relisted() {
+		r.relisting.payees = nil
 	}
+}
+
+func (r *Receiver) fromFirstReturning(offers []*offer) []*offer {
+	if i := slices.IndexFunc(offers, r.returning); i >= 0 {
+		return offers[i:]
+	}
+	return nil
 }
 
 // returning reports whether an offer is on its way back to the list. Only we and our ledger can hold that up:

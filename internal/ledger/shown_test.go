@@ -1,0 +1,33 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/internal/node"
+	"example.com/relay/protocol"
+)
+
+func TestABalanceSaysWhetherItsOlderEscrowsHaveBeenSent(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0).up()
+	carol, wallet := c.member("carol"), c.member("wallet")
+	carol.prepareMany(windowChunks*c.leader().replica.chunk/100, "carol", "1", c.now.Add(time.Hour))
+	wallet.client = ledgerclient.New(c.directory.Ledger("L"), new(node.Outbox)) // So it never moves its stream's window.
+	var got *protocol.Balance
+	wallet.hear = func(_ string, input any) {
+		if m, ok := input.(*protocol.Reply); ok {
+			got, _ = m.Body.(*protocol.Balance)
+		}
+	}
+	wallet.tell(c.leader(), &protocol.Watch{Stream: 7, After: protocol.Present, Held: true})
+	wallet.tell(c.leader(), &protocol.Taken{Stream: 7})
+	c.pass(time.Second)
+	for account, want := range map[string]uint64{"1": 0, "2": 7} {
+		wallet.tell(c.leader(), &protocol.Request{Tag: 1, Body: &protocol.GetBalance{Account: account, Stale: true}})
+		if c.pass(100 * time.Millisecond); got == nil || got.Account != account || got.Shown != want {
+			t.Errorf("account %s has %+v, and should be shown in stream %d", account, got, want)
+		}
+	}
+}
