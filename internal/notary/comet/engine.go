@@ -18,6 +18,7 @@ import (
 	cmtlog "github.com/cometbft/cometbft/libs/log"
 	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/p2p"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/proxy"
 	sm "github.com/cometbft/cometbft/state"
@@ -129,8 +130,8 @@ func startEngine(l *Log) (*engine, error) {
 	return e, nil
 }
 
-// private reaches a field for which CometBFT has no accessor. There are three: the
-// write-ahead log, whose place the tap takes, the function that proposes,
+// private reaches a field for which CometBFT has no accessor. There are four: the
+// write-ahead log, whose place the tap takes, the function that proposes, the timer,
 // and a queue of statistics that blocks the engine unless its gossip drains it.
 func (e *engine) private(name string) reflect.Value {
 	field := reflect.ValueOf(e.state).Elem().FieldByName(name)
@@ -159,15 +160,32 @@ func (e *engine) give(message consensus.Message, from p2p.ID) {
 // holds reports whether the engine has counted a vote, as it has most of those that are passed on.
 func (e *engine) holds(vote *types.Vote) bool {
 	s := e.view.Load()
-	votes := s.Votes.Prevotes(vote.Round)
-	if vote.Type == cmtproto.PrecommitType {
-		votes = s.Votes.Precommits(vote.Round)
-	}
+	votes := votesAt(s, vote.Round, vote.Type)
 	if vote.Height != s.Height || int(vote.ValidatorIndex) >= votes.Size() {
 		return false
 	}
 	held := votes.GetByIndex(vote.ValidatorIndex)
 	return held != nil && held.BlockID.Equals(vote.BlockID)
+}
+
+func votesAt(s *cstypes.RoundState, round int32, kind cmtproto.SignedMsgType) *types.VoteSet {
+	if kind == cmtproto.PrecommitType {
+		return s.Votes.Precommits(round)
+	}
+	return s.Votes.Prevotes(round)
+}
+
+// endPrevotes starts the timeout that leads from a quorum of prevotes to the precommit. CometBFT starts it only as it
+// adds a prevote in that step, and counts on the member's own when the quorum came first. A member that has lost its
+// journal may have none to add, and would wait for good. Precommits need no such help, since they count in any step.
+//
+// It may also have precommitted, so the timeout is long enough for each of the others to repeat that to it.
+func (e *engine) endPrevotes(s *cstypes.RoundState) {
+	schedule := e.private("timeoutTicker").MethodByName("ScheduleTimeout")
+	timeout := sure(consensus.WALFromProto(&cmtcons.WALMessage{Sum: &cmtcons.WALMessage_TimeoutInfo{TimeoutInfo: &cmtcons.TimeoutInfo{
+		Duration: 2*stallAfter + e.config.Prevote(s.Round), Height: s.Height, Round: s.Round, Step: uint32(cstypes.RoundStepPrevoteWait),
+	}}})) // Its type is private.
+	schedule.Call([]reflect.Value{reflect.ValueOf(timeout)})
 }
 
 // A tap stands where the engine expects its write-ahead log, and so is shown each step

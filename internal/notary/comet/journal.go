@@ -117,6 +117,9 @@ func (j *journal) SignProposal(chain string, p *cmtproto.Proposal) error {
 // SignVote runs on the engine's goroutine, after the engine has taken the lock that the vote implies.
 // The engine's messages are longer than a Hash, so they cannot pass for the protocol's own.
 func (j *journal) SignVote(chain string, v *cmtproto.Vote) error {
+	if err := j.recall(v); err != nil {
+		return err
+	}
 	v.Timestamp = blockTime(v.Height + 1)
 	l, s, message := j.engine.log, &j.engine.state.RoundState, types.VoteSignBytes(chain, v)
 	own := sure(types.VoteFromProto(v))
@@ -136,6 +139,24 @@ func (j *journal) SignVote(chain string, v *cmtproto.Vote) error {
 		return err
 	}
 	j.locked, v.Signature = s.LockedBlock, own.Signature
+	return nil
+}
+
+// recall looks for a vote of this member's at the step that it is about to sign. The others
+// repeat such votes to a member that has lost its journal, and what it signed then stands.
+func (j *journal) recall(v *cmtproto.Vote) error {
+	s := &j.engine.state.RoundState
+	votes := votesAt(s, v.Round, v.Type)
+	old := votes.GetByIndex(v.ValidatorIndex)
+	if old == nil {
+		return nil
+	}
+	if v.Type == cmtproto.PrevoteType && votes.HasTwoThirdsAny() {
+		j.engine.endPrevotes(s)
+	}
+	if !old.BlockID.Equals(*sure(types.BlockIDFromProto(&v.BlockID))) {
+		return errSignedOther
+	}
 	return nil
 }
 
