@@ -277,3 +277,26 @@ func TestAnEscrowThatSettlesWhileItsLedgerIsReadAgainIsNoLoss(t *testing.T) {
 		l.wantBooks(t, 0, in.Amount, out.Amount)
 	}
 }
+
+// Soon after a restore, each restart has the ledger read again, in case it hides another. That must not put off a real one.
+func TestRestartsDoNotUseUpTheReadingsThatARestoreNeeds(t *testing.T) {
+	for name, skip := range map[string]protocol.Instant{"soon": 1e6, "later": 20e6} {
+		d := newDesk(t, vfs.NewMem())
+		cursor := d.clock
+		restart := func() (readAgain bool) {
+			d.step("A/0", &protocol.Leading{Term: 1})
+			resumed := d.streams["A/0"]
+			d.step("A/0", &protocol.Changes{Stream: resumed, Cursor: uint64(cursor), Live: true})
+			d.step("A/0", &protocol.Changes{Stream: d.streams["A/0"], Cursor: uint64(cursor), Live: true})
+			return d.streams["A/0"] != resumed
+		}
+		for range 30 {
+			restart()
+			cursor += 100
+		}
+		d.clock += skip
+		if cursor = d.clock; !restart() {
+			t.Errorf("a restore that comes %s is put off", name)
+		}
+	}
+}
