@@ -66,7 +66,7 @@ func (c *Connector) choose(a *account) {
 	for _, v := range c.venues.all {
 		from := c.accounts[v.ledger.Ledger.ID]
 		for _, id := range slices.SortedFunc(maps.Keys(from.traced), func(x, y protocol.EscrowID) int { return bytes.Compare(x[:], y[:]) }) {
-			a.findOnward(&c.now, from.traced[id], func(out *protocol.Escrow) { from.owed.note(id, out) })
+			a.findOnward(&c.now, from.traced[id], func(out *protocol.Escrow) { from.owed.note(id, &a.venue, out) })
 		}
 	}
 	c.inquireAll(&a.venue)

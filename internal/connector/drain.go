@@ -70,24 +70,27 @@ type debt struct {
 	payment protocol.PaymentID
 	amount  protocol.Amount
 	paidOut bool
-	// executed says that the outgoing escrow has, and earned is what this run has booked for that.
-	executed bool
-	earned   *receivable
-	unshown  bool // As for a forward.
+	onward  protocol.Hash // The key of the outgoing slot.
+	// paidOn is where the outgoing escrow has executed, if it has, and earned is what this run has booked for that.
+	paidOn  *venue
+	earned  *receivable
+	unshown bool // As for a forward.
 }
 
 // follow takes a forward's incoming escrow on until it settles. Only a ledger that never settles them reaches the bound.
 func (o owed) follow(f *forward) {
 	if in := &f.in; in.Terms.Mode == protocol.Atomic && in.State == protocol.Prepared && o[in.ID] == nil && len(o) < maxOutgoing {
-		o[in.ID] = &debt{payment: in.Terms.ID(), amount: in.Amount, unshown: f.unshown}
+		o[in.ID] = &debt{payment: in.Terms.ID(), amount: in.Amount, onward: f.slot().Key, unshown: f.unshown}
 	}
 }
 
 // note takes what was found in an escrow's onward slot, unless the escrow has settled meanwhile.
-func (o owed) note(in protocol.EscrowID, out *protocol.Escrow) {
+func (o owed) note(in protocol.EscrowID, on *venue, out *protocol.Escrow) {
 	if d := o[in]; d != nil && out != nil && (out.State == protocol.Prepared || out.State == protocol.Executed) {
 		d.paidOut = true
-		d.executed = d.executed || out.State == protocol.Executed && out.Terms.ID() == d.payment
+		if out.State == protocol.Executed && out.Terms.ID() == d.payment {
+			d.paidOn = on
+		}
 	}
 }
 

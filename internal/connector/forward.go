@@ -105,9 +105,15 @@ func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
 // incomingSettled frees what the outgoing ledger could otherwise keep from others for ever, since nothing is left to claim.
 // If we use that ledger we follow the slot to its end, because our money is there and we may have a loss to report.
 func (c *Connector) incomingSettled(a *account, e *protocol.Escrow) {
-	delete(a.owed, e.ID)
-	delete(a.traced, e.ID)
+	// A restored ledger may have given a lost escrow's ID to this one, whose end says nothing of that.
+	if d := a.owed[e.ID]; d == nil || !d.unshown || d.payment == e.Terms.ID() {
+		delete(a.owed, e.ID)
+		delete(a.traced, e.ID)
+	}
 	f := c.forwards[e.Terms.Onward(e.ID, e.Payee).Key]
+	if f != nil && f.unshown && f.in.Terms != e.Terms {
+		f = nil
+	}
 	if f == nil && c.mayBeUnclaimed(a, e) {
 		c.checkForLoss(a, e)
 	}
@@ -398,7 +404,7 @@ func (c *Connector) awaitVerdict(f *forward, out *protocol.Escrow, due *receivab
 		return
 	}
 	f.from.owed.follow(f)
-	f.from.owed.note(f.in.ID, out)
+	f.from.owed.note(f.in.ID, &f.to.venue, out)
 	if d := f.from.owed[f.in.ID]; d != nil && due != nil {
 		d.earned = due
 	}

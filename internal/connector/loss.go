@@ -29,6 +29,9 @@ func (c *Connector) reportLoss(from *account, in *protocol.Escrow, to *venue, ou
 	switch started := c.books.since; {
 	case from.claimsFor(to).forged:
 		loss.Cause = fmt.Sprintf("%s or %s has lied about a signature, and the claims between them were dropped", loss.Ledger, to.ledger.Ledger.ID)
+	case from.readBefore && from.shown > out.SettledAt && started < in.Expiry:
+		loss.Cause = fmt.Sprintf("%s was out of reach or lost the claim, as in a restore from a backup: it was read again %v after the outgoing escrow executed, and there were %v to claim",
+			loss.Ledger, from.shown.Sub(out.SettledAt), window)
 	case started > out.SettledAt:
 		loss.Cause = fmt.Sprintf("this connector was down or cut off, last started %v after its outgoing escrow executed, and had %v to claim",
 			started.Sub(out.SettledAt), window)

@@ -22,6 +22,7 @@ type truthfulLedgers struct {
 	streams  map[string]uint64
 	commands []string // As "A Claim".
 	claims   []*protocol.Claim
+	losses   []Loss
 	older    uint64 // What each stream says of escrows that are still to come.
 
 	listsExecutions bool
@@ -32,6 +33,11 @@ type truthfulLedgers struct {
 func (l *truthfulLedgers) step(from string, input any) {
 	l.core.Step(l.now, from, input)
 	effects := l.core.Ready(l.now)
+	for _, event := range effects.Notify {
+		if loss, ok := event.(Loss); ok {
+			l.losses = append(l.losses, loss)
+		}
+	}
 	for _, job := range slices.Clone(effects.Jobs) {
 		job()
 	}

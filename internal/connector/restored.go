@@ -95,7 +95,7 @@ func (c *Connector) askAfterUnshown(a *account) {
 	a.doubted = false
 	var unshown []*forward
 	for _, f := range c.forwards {
-		if f.from == a && f.unshown && f.in.State == protocol.Prepared {
+		if f.from == a && f.unshown && f.in.State != gone {
 			unshown = append(unshown, f)
 		}
 	}
@@ -151,10 +151,31 @@ func (c *Connector) closeDebt(a *account, id protocol.EscrowID, state protocol.S
 	d := a.owed[id]
 	delete(a.owed, id)
 	delete(a.traced, id)
-	if state == gone && d.executed {
-		d.earned.undo()
-		c.reportGone(a, id, d.payment, d.amount)
+	if state == gone && d.paidOn != nil {
+		c.writeOff(a, id, d)
 	}
+}
+
+// writeOff reports an escrow that is gone as a loss, unless the outgoing ledger has lost the payment too.
+func (c *Connector) writeOff(a *account, id protocol.EscrowID, d *debt) {
+	d.earned.undo()
+	if d.paidOn.left() {
+		c.reportGone(a, id, d.payment, d.amount)
+		return
+	}
+	d.paidOn.ledger.DoFor(c.now, ledgerclient.Party{Member: a.name()}, &protocol.Find{Payer: c.config.Name, Key: d.onward}, func(r *protocol.Reply) {
+		out, _ := r.Body.(*protocol.Escrow)
+		if r.Refusal == protocol.NotFound || r.Refusal == protocol.OK && !d.standsIn(out) {
+			d.earned.cancel()
+		} else {
+			c.reportGone(a, id, d.payment, d.amount)
+		}
+	})
+}
+
+// standsIn reports whether an onward slot still has a debt's payment. If it is held again, the same verdict will execute it.
+func (d *debt) standsIn(out *protocol.Escrow) bool {
+	return out != nil && out.Terms.ID() == d.payment && (out.State == protocol.Prepared || out.State == protocol.Executed)
 }
 
 // gone is the state of a forward's incoming escrow that its ledger has lost.

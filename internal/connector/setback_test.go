@@ -2,6 +2,7 @@ package connector
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -298,5 +299,71 @@ func TestRestartsDoNotUseUpTheReadingsThatARestoreNeeds(t *testing.T) {
 		if cursor = d.clock; !restart() {
 			t.Errorf("a restore that comes %s is put off", name)
 		}
+	}
+}
+
+// The repeated order gets the lost escrow's ID, and is refunded. That may be the first that A shows of it.
+func TestARepeatedOrderDoesNotHideALoss(t *testing.T) {
+	for _, paidFirst := range []bool{false, true} {
+		d, l, in, out := carryAtomic(t)
+		repeated := in
+		repeated.Terms.Deadline++
+		repeated.State = protocol.Refunded
+		if paidFirst {
+			l.change("B", out)
+		}
+		l.escrows["A"] = nil
+		l.step("A/0", &protocol.Changes{Stream: l.streams["A"], Cursor: uint64(d.clock), Escrows: []protocol.Escrow{repeated}})
+		l.change("A", repeated)
+		if !paidFirst {
+			l.change("B", out)
+		}
+		l.wantBooks(t, 1, 0, out.Amount)
+	}
+}
+
+// The verdict reached A first.
+func TestAnEscrowThatHadExecutedIsALossIfItIsGoneWhenWePayOut(t *testing.T) {
+	_, l, in, out := carryAtomic(t)
+	in.State = protocol.Executed
+	l.change("A", in)
+	l.restore("A", nil)
+	l.change("B", out)
+	l.wantBooks(t, 1, 0, out.Amount)
+}
+
+// If B holds its escrow again, the verdict will execute that again.
+func TestAPaymentThatBothLedgersHaveLostIsNoLoss(t *testing.T) {
+	for _, heldAgain := range []bool{false, true} {
+		_, l, _, out := carryAtomic(t)
+		l.change("B", out)
+		if out.State = protocol.Prepared; heldAgain {
+			l.restore("B", &out)
+		} else {
+			l.restore("B", nil)
+		}
+		l.restore("A", nil)
+		if out.State = protocol.Executed; heldAgain {
+			l.change("B", out)
+			l.wantBooks(t, 1, 0, out.Amount)
+		} else {
+			l.wantBooks(t, 0, 0, 0)
+		}
+	}
+}
+
+// The first claim was in time. The backup has the escrow as held, and it has expired since.
+func TestALossThatARestoreBringsIsPutDownToIt(t *testing.T) {
+	d := newDesk(t, vfs.NewMem())
+	in, out := d.heldAndPaid("rent")
+	l := start(t, d.config, false, vfs.NewMem(), d.clock, map[string]*protocol.Escrow{"A": &in, "B": &out})
+	l.now = in.Expiry.Add(time.Second)
+	l.lie = func(r *protocol.Request, reply *protocol.Reply) {
+		if _, claim := r.Body.(*protocol.Claim); claim {
+			reply.Refusal = protocol.Expired
+		}
+	}
+	if l.restore("A", &in); len(l.losses) != 1 || !strings.Contains(l.losses[0].Cause, "restore") {
+		t.Errorf("it reports %+v", l.losses)
 	}
 }

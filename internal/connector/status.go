@@ -125,7 +125,7 @@ func (c *Connector) enter(f *forward, out *protocol.Escrow) *receivable {
 	}
 	e.Executed++
 	e.Paid += out.Amount
-	due := &receivable{pair: e, amount: f.in.Amount, worth: f.in.Amount}
+	due := &receivable{pair: e, amount: f.in.Amount, paid: out.Amount, worth: f.in.Amount}
 	if pair := c.pair(d.from, d.to); pair != nil {
 		due.worth, _ = out.Amount.ScaleUp(pair.Num, pair.Den)
 		if back := c.pair(d.to, d.from); back != nil {
@@ -140,6 +140,7 @@ func (c *Connector) enter(f *forward, out *protocol.Escrow) *receivable {
 type receivable struct {
 	pair   *Earnings
 	amount protocol.Amount
+	paid   protocol.Amount
 	worth  protocol.Amount // Of what we paid, on the incoming ledger. With no open pair to say, it is the amount.
 }
 
@@ -160,6 +161,15 @@ func (r *receivable) undo() {
 	if r != nil {
 		r.pair.Received -= r.amount
 		r.pair.Margin -= r.amount
+	}
+}
+
+// cancel takes back the rest, for a payment that neither ledger has any longer.
+func (r *receivable) cancel() {
+	if r != nil {
+		r.pair.Executed--
+		r.pair.Paid -= r.paid
+		r.pair.Margin += r.worth
 	}
 }
 

@@ -1,0 +1,17 @@
+# 706. A connector logs a loss for a payment that both ledgers have lost
+
+- State: fixed
+- Class: B
+- Takes: an operator's act
+- Found by: a tester of the connector
+- Tests: `TestAPaymentThatBothLedgersHaveLostIsNoLoss`
+
+**How it showed.** An atomic payment was paid out while the incoming ledger was down, and both ledgers were then restored from before it. No balance had moved, but the connector logged a loss of 50,001, in 3 runs of 3 on real processes.
+
+**Cause.** The write-off rested on what the outgoing ledger had said before its own restore.
+
+**The fix.** The outgoing slot is read again before a loss is reported. If the payment is gone there too, it is taken out of the earnings altogether.
+
+**What it costs.** One read for each write-off. The log waits for the outgoing ledger's answer. If that ledger is restored only afterwards, the loss was true when it was logged, and stays counted.
+
+**The tests.** The test fails without the fix. The case that first showed it was rerun once, with no loss and no earnings.
