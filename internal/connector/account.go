@@ -17,6 +17,7 @@ type account struct {
 	outgoing map[protocol.Hash]*locked // By the keys of our slots that hold an escrow here.
 	room     room                      // For every forward to this ledger, until it says that the slot has settled.
 	owed     owed
+	received received
 	losses   losses
 	traced   map[protocol.EscrowID]*protocol.Escrow // Old atomic escrows, to look for on any ledger that we choose later.
 	early    liquidity.Early

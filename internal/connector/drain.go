@@ -64,6 +64,7 @@ func (c *Connector) awaited() (n int) {
 
 // owed has atomic escrows that are held for us on one ledger, and says of each whether we have paid out for it, or may yet.
 // They need nothing from us, but would pay into an account that we had left. The others do not count, since anyone can park those.
+// After a setback it also has what that ledger had lately paid us, in either mode.
 type owed map[protocol.EscrowID]*debt
 
 type debt struct {

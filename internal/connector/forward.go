@@ -106,9 +106,8 @@ func (c *Connector) incomingChanged(a *account, e *protocol.Escrow) {
 // If we use that ledger we follow the slot to its end, because our money is there and we may have a loss to report.
 func (c *Connector) incomingSettled(a *account, e *protocol.Escrow) {
 	// A restored ledger may have given a lost escrow's ID to this one, whose end says nothing of that.
-	if d := a.owed[e.ID]; d == nil || !d.unshown || d.payment == e.Terms.ID() {
-		delete(a.owed, e.ID)
-		delete(a.traced, e.ID)
+	if d := a.owed[e.ID]; d != nil && (!d.unshown || d.payment == e.Terms.ID()) {
+		c.closeDebt(a, e.ID, e.State)
 	}
 	f := c.forwards[e.Terms.Onward(e.ID, e.Payee).Key]
 	if f != nil && f.unshown && f.in.Terms != e.Terms {
@@ -405,8 +404,10 @@ func (c *Connector) awaitVerdict(f *forward, out *protocol.Escrow, due *receivab
 	}
 	f.from.owed.follow(f)
 	f.from.owed.note(f.in.ID, &f.to.venue, out)
-	if d := f.from.owed[f.in.ID]; d != nil && due != nil {
+	if d := f.from.owed[f.in.ID]; d != nil && due != nil && d.payment == f.in.Terms.ID() {
 		d.earned = due
+	} else if f.in.State == protocol.Executed {
+		f.received(due)
 	}
 }
 
@@ -420,6 +421,7 @@ func (c *Connector) handBack(f *forward) {
 func (c *Connector) claim(f *forward, paidOn *venue, out *protocol.Escrow, due *receivable) {
 	if f.in.State == protocol.Executed {
 		due.close(true)
+		f.received(due)
 		return // Such a claim earns no time at that ledger, and would only be in the way of others.
 	}
 	// It names its payment, since a ledger that has been restored from a backup may have given the ID to another escrow.
@@ -428,7 +430,9 @@ func (c *Connector) claim(f *forward, paidOn *venue, out *protocol.Escrow, due *
 	f.from.claimsFor(paidOn).add(&claim{m, f.in.Expiry, func(r *protocol.Reply) {
 		f.from.losses.answered(f.in.Expiry)
 		due.close(r.Refusal == protocol.OK)
-		if r.Refusal != protocol.OK {
+		if r.Refusal == protocol.OK {
+			f.received(due)
+		} else {
 			c.reportLoss(f.from, &f.in, paidOn, out)
 		}
 	}})

@@ -71,6 +71,7 @@ func (c *Connector) setBack(a *account) {
 			f.consent = nil
 		}
 	}
+	a.owed.reopen(&a.received)
 	for _, d := range a.owed {
 		d.unshown = true
 	}
@@ -143,7 +144,7 @@ func (c *Connector) sighted(f *forward, state protocol.State) {
 	}
 }
 
-// closeDebt stops waiting for an escrow unless it is held, and writes it off if it is gone.
+// closeDebt stops waiting for an escrow unless it is held, and writes it off if we have paid out and it has not paid us.
 func (c *Connector) closeDebt(a *account, id protocol.EscrowID, state protocol.State) {
 	if state == protocol.Prepared {
 		return
@@ -151,31 +152,75 @@ func (c *Connector) closeDebt(a *account, id protocol.EscrowID, state protocol.S
 	d := a.owed[id]
 	delete(a.owed, id)
 	delete(a.traced, id)
-	if state == gone && d.paidOn != nil {
-		c.writeOff(a, id, d)
+	switch {
+	case d.paidOn == nil:
+	case state == protocol.Executed:
+		a.received.add(id, d)
+	default:
+		c.writeOff(a, id, d, state)
 	}
 }
 
-// writeOff reports an escrow that is gone as a loss, unless the outgoing ledger has lost the payment too.
-func (c *Connector) writeOff(a *account, id protocol.EscrowID, d *debt) {
+// writeOff takes an escrow off what we have received, and the whole payment off the books if the outgoing ledger has lost it too.
+// Otherwise one that is gone is reported. One that has expired is found by its claim, or by checkForLoss.
+func (c *Connector) writeOff(a *account, id protocol.EscrowID, d *debt, state protocol.State) {
 	d.earned.undo()
+	decide := func(stands bool) {
+		if !stands {
+			d.earned.cancel()
+		} else if state == gone {
+			c.reportGone(a, id, d.payment, d.amount)
+		}
+	}
 	if d.paidOn.left() {
-		c.reportGone(a, id, d.payment, d.amount)
+		decide(true)
 		return
 	}
 	d.paidOn.ledger.DoFor(c.now, ledgerclient.Party{Member: a.name()}, &protocol.Find{Payer: c.config.Name, Key: d.onward}, func(r *protocol.Reply) {
 		out, _ := r.Body.(*protocol.Escrow)
-		if r.Refusal == protocol.NotFound || r.Refusal == protocol.OK && !d.standsIn(out) {
-			d.earned.cancel()
-		} else {
-			c.reportGone(a, id, d.payment, d.amount)
-		}
+		answered := r.Refusal == protocol.OK || r.Refusal == protocol.NotFound
+		decide(!answered || d.standsIn(out))
 	})
 }
 
 // standsIn reports whether an onward slot still has a debt's payment. If it is held again, the same verdict will execute it.
 func (d *debt) standsIn(out *protocol.Escrow) bool {
 	return out != nil && out.Terms.ID() == d.payment && (out.State == protocol.Prepared || out.State == protocol.Executed)
+}
+
+// received has the latest debts that one ledger has paid, in two generations, since a restore may take them back.
+type received [2]map[protocol.EscrowID]*debt
+
+// maxReceived is the size of a generation. Each is asked about at a setback, and both together do not swamp a ledger.
+const maxReceived = maxQueued / 2
+
+func (r *received) add(id protocol.EscrowID, d *debt) {
+	if r[0] == nil || len(r[0]) == maxReceived {
+		r[0], r[1] = map[protocol.EscrowID]*debt{}, r[0]
+	}
+	r[0][id] = d
+}
+
+// received remembers a forward whose incoming escrow has paid us, if this run has booked it.
+func (f *forward) received(due *receivable) {
+	if due != nil {
+		f.from.received.add(f.in.ID, &debt{payment: f.in.Terms.ID(), amount: f.in.Amount, onward: f.key, paidOn: &f.to.venue, earned: due})
+	}
+}
+
+// reopen makes debts again of what a ledger has paid, until it says that it still has.
+func (o owed) reopen(r *received) {
+	if len(o) >= maxOutgoing {
+		return
+	}
+	for _, generation := range r {
+		for id, d := range generation {
+			if o[id] == nil {
+				o[id] = d
+			}
+		}
+	}
+	*r = received{}
 }
 
 // gone is the state of a forward's incoming escrow that its ledger has lost.

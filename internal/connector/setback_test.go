@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -364,6 +365,58 @@ func TestALossThatARestoreBringsIsPutDownToIt(t *testing.T) {
 		}
 	}
 	if l.restore("A", &in); len(l.losses) != 1 || !strings.Contains(l.losses[0].Cause, "restore") {
+		t.Errorf("it reports %+v", l.losses)
+	}
+}
+
+// completed starts a connector that has seen one payment to its end on both ledgers.
+func completed(t *testing.T, mode protocol.Mode) (d *desk, l *truthfulLedgers, in, out protocol.Escrow) {
+	if mode == protocol.Atomic {
+		d, l, in, out = carryAtomic(t)
+		l.change("B", out)
+	} else {
+		d = newDesk(t, vfs.NewMem())
+		in, out = d.heldAndPaid("rent")
+		l = start(t, d.config, false, vfs.NewMem(), d.clock, map[string]*protocol.Escrow{"A": new(in), "B": new(out)})
+	}
+	in.State = protocol.Executed
+	l.change("A", in)
+	return d, l, in, out
+}
+
+func TestACompletedPaymentThatARestoreTakesBackIsALoss(t *testing.T) {
+	for _, mode := range []protocol.Mode{protocol.Atomic, protocol.Universal} {
+		_, l, in, out := completed(t, mode)
+		l.restore("A", &in)
+		l.wantBooks(t, 0, in.Amount, out.Amount)
+		for range 2 {
+			l.restore("A", nil)
+			l.wantBooks(t, 1, 0, out.Amount)
+		}
+
+		_, l, _, _ = completed(t, mode)
+		l.restore("B", nil)
+		l.restore("A", nil)
+		l.wantBooks(t, 0, 0, 0)
+	}
+}
+
+func TestAnEscrowThatIsHeldAgainAndExpiresIsTakenOffTheEarnings(t *testing.T) {
+	_, l, in, out := completed(t, protocol.Universal)
+	l.now = in.Expiry
+	in.State, in.SettledAt = protocol.Refunded, in.Expiry
+	l.restore("A", &in)
+	l.change("A", in)
+	l.wantBooks(t, 1, 0, out.Amount)
+}
+
+func TestARestartedConnectorReportsWhatARestoreTakesBack(t *testing.T) {
+	bugs.Open(t, 709, bugs.Always)
+	d, l, _, _ := completed(t, protocol.Universal)
+	l.escrows["B"].Cursor = 5
+	l = start(t, d.config, false, vfs.NewMem(), d.clock.Add(time.Second), l.escrows)
+	l.listsExecutions = true
+	if l.restore("A", nil); len(l.losses) != 1 {
 		t.Errorf("it reports %+v", l.losses)
 	}
 }

@@ -12,6 +12,6 @@
 
 **The fix.** A forward that is taken up in a second reading is not booked if its outgoing escrow has already settled.
 
-**What it costs.** Such a payment is left out of the earnings if this run had not booked it, as when a second process forwarded it while our link was down. If its second claim is refused, the loss is logged and counted, but the earnings stay as they were.
+**What it costs.** Such a payment is left out of the earnings if this run had not booked it, as when a second process forwarded it while our link was down. For a second claim that is refused, see [bug 708](708-completed-payment-taken-back.md).
 
 **The tests.** The test fails without the fix. The restore that first showed it was rerun once in each mode, and the vouches under load once with three replicas and once with five. The counts were exact.

@@ -384,6 +384,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [656](656-second-reading-has-no-room.md) | A | A ledger that is read again may find its room used up, and then misses claims | a tester of the ledger | fixed | `TestAClaimIsMadeAgainThoughTheFirstReadingFilledItsRoom` |
 | [657](657-given-up-forward-redone.md) | C | A ledger that lies and then goes back crashes a connector | a tester of the connector | fixed | `TestAForwardThatWasGivenUpIsNotRedone` |
 | [658](658-false-write-offs.md) | B | After a true vouch, a connector writes off escrows that paid it | a tester of the connector | fixed | `TestAnEscrowThatSettlesWhileItsLedgerIsReadAgainIsNoLoss` |
+| [659](659-restarts-use-up-setbacks.md) | A | Plain restarts use up a ledger's setbacks, and a real restore is then put off until a claim is too late | a tester of the connector | fixed | `TestRestartsDoNotUseUpTheReadingsThatARestoreNeeds` |
 | [660](660-old-and-corrupt-third.md) | A | Two frozen replicas take the word of a third disk that is both old and corrupt, and serve without a confirmed transfer | a tester of the ledger | fixed | `TestTwoFrozenReplicasDoNotTakeTheWordOfAnOldAndCorruptThird` |
 | [661](661-disputed-leap.md) | A | A lone replica believes a leap of ten minutes after ten seconds, though the payee disputes it, and the connector loses money | a tester of the fix of bug 500 | fixed | `TestALeapThatLastsCutsShortNoEscrowWhosePayeeDisputesIt` |
 | [662](662-tail-of-a-former-leader.md) | B | After a majority of replicas are replaced, an outcome from the tail of the survivor's log is missing from streams, webhooks and bills | a tester of the fix of bug 530 | fixed | `TestAResumedStreamTellsOfTheTailOfASurvivorsLog` |
@@ -407,5 +408,10 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [686](686-cycled-pages-take-a-core.md) | E | One faulty member's requests for old endorsements take a core from each of the others | a tester of the notaries | **open** | `TestAMemberThatAsksForEveryPageInTurnHasFewRead` |
 | [690](690-commands-wait-for-all-offers.md) | E | With the wallet's own token, `relay offers` and `relay accept` wait for dust to other customers after a restart | a developer of the wallet | **open** | `TestOneAccountsOffersDoNotWaitForEverybodys` |
 | [700](700-stall-on-a-forgotten-prevote.md) | A | A notary that loses its disk in the middle of a height stalls on its own old prevote | a tester of the notaries | fixed | `TestAMemberGoesOnFromVotesThatItHasForgotten` |
+| [705](705-repeated-order-hides-a-loss.md) | B | After a restore, a repeated order hides a connector's loss | a tester of the connector | fixed | `TestARepeatedOrderDoesNotHideALoss` |
+| [706](706-both-ledgers-restored.md) | B | A connector logs a loss for a payment that both ledgers have lost | a tester of the connector | fixed | `TestAPaymentThatBothLedgersHaveLostIsNoLoss` |
+| [707](707-wrong-cause-after-a-restore.md) | B | A loss that a restore brings is put down to a slow claim | a tester of the connector | fixed | `TestALossThatARestoreBringsIsPutDownToIt` |
+| [708](708-completed-payment-taken-back.md) | B | A connector logs no loss when a restore takes back a payment that it has just completed | a tester of the connector | fixed | `TestACompletedPaymentThatARestoreTakesBackIsALoss` |
+| [709](709-older-payments-taken-back.md) | B | A connector logs no loss when a restore takes back a payment from before its start, or from thousands of payments ago | a developer of the connector | **open** | `TestARestartedConnectorReportsWhatARestoreTakesBack` |
 
 <!-- lab/bugs/list ends here. -->
