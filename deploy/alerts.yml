@@ -56,7 +56,7 @@ groups:
       - alert: RelayNotaryStoreDamaged
         expr: relay_notary_store_damaged == 1
         labels: {severity: ticket}
-        annotations: {summary: "{{ $labels.job }} cannot read some old verdicts, and goes on without them. See 'Mend a damaged store' in docs/guides/notary.md."}
+        annotations: {summary: "{{ $labels.job }} cannot read some old verdicts, and depends on the others for them. See 'Mend a damaged store' in docs/guides/notary.md."}
       - alert: RelayCommitteeLostKey
         expr: relay_notary_lost_key == 1
         for: 10m

@@ -5,6 +5,7 @@ import (
 
 	"example.com/relay/internal/notary/statesync"
 	"example.com/relay/internal/notary/tally"
+	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
 
@@ -41,6 +42,24 @@ func (s *seat) piece(from int, m *statesync.Piece) {
 	if news.Restored != nil {
 		s.restore(news.Restored)
 	}
+}
+
+// missing has a damaged page fetched again. The count of a member that has halted may be on another branch than its disk.
+func (s *seat) missing(page uint64) {
+	at := s.count.Position()
+	if s.fork.halted {
+		at = s.unbroken
+	}
+	s.snapshots.Missing(at, page)
+}
+
+// digest returns that of a page, or zero while it is missing.
+func (s *seat) digest(page uint64) protocol.Hash {
+	digest := s.archive.Digest(page)
+	if digest == (protocol.Hash{}) {
+		s.missing(page)
+	}
+	return digest
 }
 
 func (s *seat) restore(checkpoint []byte) {

@@ -71,7 +71,7 @@ func openSeat(n *Notary, charter protocol.Charter) *seat {
 	s.me = s.committee.Place(n.config.Self().Identity())
 	s.key, _ = keyOn(s.committee, n.config)
 	s.renewals = make([]Renewal, len(s.names))
-	member := deliver.Member{Committee: s.committee, Names: s.names, Place: s.me, Key: s.key, Endorses: s.endorses}
+	member := deliver.Member{Committee: s.committee, Names: s.names, Place: s.me, Key: s.key, Endorses: s.endorses, Missing: s.missing}
 	s.desk = deliver.New(member, s.archive, &n.ledgers, &n.limits.loads, &n.out)
 	s.fast = fastpath.New[*observe.Batch](s.committee, s.me, s.key, &s.verified)
 	s.muster, s.opened = muster.New(s.committee), n.clock

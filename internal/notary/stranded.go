@@ -72,7 +72,7 @@ func (s *seat) callMuster() {
 	for member, name := range s.names {
 		if member != s.me {
 			page := s.muster.Next(member, s.goal)
-			s.out.Send(name, &muster.Call{Committee: s.id, Caller: s.nonce, Round: round, Page: page, Digest: s.archive.Digest(page)})
+			s.out.Send(name, &muster.Call{Committee: s.id, Caller: s.nonce, Round: round, Page: page, Digest: s.digest(page)})
 		}
 	}
 }
@@ -83,7 +83,7 @@ func (s *seat) answerMuster(from string, m *muster.Call) {
 		return
 	}
 	named := m.Page == 0 || m.Digest != protocol.Hash{} // Two damaged pages are not the same page.
-	held := named && m.Page <= s.lastPage() && s.archive.Digest(m.Page) == m.Digest
+	held := named && m.Page <= s.lastPage() && s.digest(m.Page) == m.Digest
 	if !held || s.keeps(m.Page) {
 		s.out.Send(from, &muster.Reply{Call: *m, Life: s.nonce, Held: held})
 	}

@@ -22,7 +22,7 @@ That showed in 7 runs of 7 on real processes. With two bad bits, 6 runs of 17 le
 **What it costs.**
 
 - A committee with f or fewer stores left is down until an operator puts one back, and for good if none can be. Before, it sometimes recovered from one sound member, if no block had been pruned.
-- A damaged page stays until an operator acts. Before, the member threw its store away and copied afresh. If more than f members lack the same page, its verdicts get no new seal.
+- A damaged page stays until an operator acts. Before, the member threw its store away and copied afresh. That left its verdicts without a seal if another member was down, until [bug 624](624-damaged-page-strands-an-escrow.md) had the page fetched again.
 - The store has a new table, and the data folder a file for each committee. Three of the log's packets may carry a flag, which an older member ignores. So the rule holds only among upgraded members, and a notary has its files only after one sound start of this release.
 
 **What it does not cover.** Damage outside the old pages and their seals, or that a compaction or the replay after a start meets, still has that one store set aside. A store from a backup does not know that it is old.

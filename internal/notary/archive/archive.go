@@ -97,9 +97,20 @@ func (a Archive) File(p *Page) {
 	a.disk.Write(changes...)
 }
 
-// Row returns a page as it is stored, or nil. A damaged page is missing, here and for Load and Digest. Others
+// Row returns a page as it is stored, or nil. A damaged page is missing until it is mended, here and for Load and Digest. Others
 // choose which old pages are read, and the same question may go to every member, so it must not cost the store.
-func (a Archive) Row(number uint64) []byte { return a.disk.Try(store.Pages.Key(a.id, number)) }
+func (a Archive) Row(number uint64) []byte {
+	if row := a.disk.Try(store.Pages.Key(a.id, number)); row != nil {
+		return row
+	}
+	return a.disk.Try(store.Mended.Key(a.id, number))
+}
+
+// Mend keeps a true copy of a damaged page, in a table of its own. Written over the
+// old one it would bring a compaction to the damaged file, and that costs the store.
+func (a Archive) Mend(p *Page) {
+	a.disk.Write(store.Change{Key: store.Mended.Key(a.id, p.Number), Value: wire.Encode(p)})
+}
 
 // Load returns nil if there is no such page.
 func (a Archive) Load(number uint64) *Page { return load[Page](a.Row(number)) }

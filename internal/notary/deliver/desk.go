@@ -52,6 +52,8 @@ type Member struct {
 	Key       protocol.PrivateKey
 	// Endorses reports whether the member may sign, just now, for the pages of some height.
 	Endorses func(height uint64) bool
+	// Missing is told of each page that is wanted and cannot be read.
+	Missing func(number uint64)
 }
 
 // A Desk is one seat's.
@@ -119,6 +121,7 @@ func (d *Desk) page(now protocol.Instant, caller string, number uint64) *Sheet {
 	}
 	p := d.archive.Load(number)
 	if p == nil {
+		d.member.Missing(number)
 		return nil
 	}
 	s := d.cache(now, p)

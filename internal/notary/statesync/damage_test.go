@@ -14,6 +14,7 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary/archive"
 	"example.com/relay/internal/notary/store"
+	"example.com/relay/lab/memstore"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -79,17 +80,7 @@ func TestASnapshotIsPiecedTogetherFromDamagedStores(t *testing.T) {
 		if now.Sub(1) > time.Minute {
 			t.Fatal("the snapshot is never whole")
 		}
-		for from := range syncs {
-			syncs[from].Ready(now, Position{})
-			for _, e := range outs[from].Take().Send {
-				switch m := e.Message.(type) {
-				case *Fetch:
-					syncs[slices.Index(names, e.To)].Fetched(from, m)
-				case *Piece:
-					restored = restored || syncs[3].Piece(now, Position{}, from, m).Restored != nil
-				}
-			}
-		}
+		restored = exchange(now, names, syncs[:], outs[:])
 	}
 	for i, s := range stores {
 		missing := 0
@@ -102,4 +93,56 @@ func TestASnapshotIsPiecedTogetherFromDamagedStores(t *testing.T) {
 			t.Errorf("n%d lacks %d pages, and says that it is damaged: %v", i, missing, s.Damaged())
 		}
 	}
+}
+
+// Every source lacks every third page, so no piece is whole.
+func TestARestoreGoesOnWhileShortPiecesBringPages(t *testing.T) {
+	committee, names := &protocol.Committee{Members: make([]protocol.Member, 4)}, []string{"n0", "n1", "n2", "n3"}
+	var (
+		reach = Position{Height: Every}
+		disks [4]*memstore.Store
+		syncs [4]*Sync
+		outs  [4]node.Outbox
+	)
+	for i := range names {
+		disks[i] = memstore.New()
+		member := Member{committee, names, i, func([]byte) (Position, error) { return reach, nil }}
+		syncs[i], _ = Open(member, disks[i], &flow.Limit{PerSecond: 1 << 30, Burst: 1 << 30}, &outs[i])
+	}
+	for reach.Pages < 60 {
+		reach.Pages++
+		p := &archive.Page{Number: reach.Pages, Previous: reach.Last}
+		reach.Last = p.Digest()
+		for i, disk := range disks[:3] {
+			if int(p.Number)%3 != i {
+				archive.Open(disk, committee.ID()).File(p)
+			}
+		}
+	}
+	for _, source := range syncs[:3] {
+		source.Save(1, reach.Height, []byte("the count"))
+	}
+	for now := protocol.Instant(1); now.Sub(1) < time.Minute; now = now.Add(time.Millisecond) {
+		syncs[3].Start(now) // As the log has it do, whenever it has given up.
+		if exchange(now, names, syncs[:], outs[:]) {
+			return
+		}
+	}
+	t.Fatal("the snapshot is never whole")
+}
+
+// exchange runs a round of each member, and reports whether the last has restored a snapshot.
+func exchange(now protocol.Instant, names []string, syncs []*Sync, outs []node.Outbox) (restored bool) {
+	for from := range syncs {
+		syncs[from].Ready(now, Position{})
+		for _, e := range outs[from].Take().Send {
+			switch m := e.Message.(type) {
+			case *Fetch:
+				syncs[slices.Index(names, e.To)].Fetched(from, m)
+			case *Piece:
+				restored = restored || syncs[3].Piece(now, Position{}, from, m).Restored != nil
+			}
+		}
+	}
+	return restored
 }

@@ -63,6 +63,7 @@ func (s *Sync) wanted(at Position) *Fetch {
 
 // Piece takes a member's.
 func (s *Sync) Piece(now protocol.Instant, at Position, from int, m *Piece) (news News) {
+	s.mend(m)
 	r := s.restore
 	if r == nil || r.target.Height != 0 && from != r.source {
 		return news
@@ -78,6 +79,9 @@ func (s *Sync) Piece(now protocol.Instant, at Position, from int, m *Piece) (new
 		progress = s.takeCheckpoint(m.Data)
 	default:
 		progress = s.takePages(at, m.Data, &news)
+	}
+	if news.Filed {
+		r.failures = 0 // Each damaged page cuts a piece short, and the next restore would meet the same ones.
 	}
 	switch {
 	case news.Forked:

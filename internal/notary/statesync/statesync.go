@@ -93,6 +93,8 @@ type Sync struct {
 	fetches     []*Fetch     // The latest from each member, until it is answered.
 	restore     *restore
 	voucher     int // The first source of the last restore.
+	gaps        []gap
+	nextMend    protocol.Instant
 }
 
 // A loan is what is kept for one member that is catching up.
@@ -163,6 +165,7 @@ func (s *Sync) Fetched(member int, m *Fetch) { s.fetches[member] = m }
 // allow: a short question buys a long answer. It returns when one of those may be answered, or zero.
 func (s *Sync) Ready(now protocol.Instant, at Position) (wake protocol.Instant) {
 	s.chase(now, at)
+	s.askToMend(now)
 	for member, m := range s.fetches {
 		if m == nil {
 			continue

@@ -91,7 +91,7 @@ func (p *Pebble) Try(key []byte) (value []byte) {
 		}
 		p.unread.Store(string(key), true)
 		if !p.damaged.Swap(true) {
-			slog.Error(`an old page is damaged, and this notary goes on without it: see "Mend a damaged store" in the notary's guide`, "cause", err)
+			slog.Error(`an old page is damaged, and this notary asks the others for it when it is needed: see "Mend a damaged store" in the notary's guide`, "cause", err)
 		}
 		return nil
 	})
@@ -132,6 +132,9 @@ func (p *Pebble) Write(changes ...Change) {
 	p.use(func() (err error) {
 		batch := p.db.NewBatch()
 		for _, c := range changes {
+			if p.Damaged() {
+				p.unread.Delete(string(c.Key))
+			}
 			if c.Value == nil {
 				err = errors.Join(err, batch.Delete(c.Key, nil))
 			} else {

@@ -34,6 +34,7 @@ const (
 	Observations Table = 'o' // This member's own, until the log has decided.
 	Held         Table = 'h' // Acceptances that came in time while it could not observe.
 	Pages        Table = 'p' // Verdicts, by page number.
+	Mended       Table = 'm' // Other members' copies of pages that are damaged here.
 	Seals        Table = 'e' // Assembled seals, by page number.
 	Index        Table = 'i' // The page of each payment.
 	Checkpoints  Table = 'c' // The state of the count, by height.
