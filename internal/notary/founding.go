@@ -27,6 +27,8 @@ type pledge struct {
 	repeat  protocol.Instant // When it may next tell the other members, who charge this one for that.
 	votes   votes
 	signed  bool // By this notary. Until then it holds no seat, or other members could hold them all.
+	// held is the committee, while this notary's signature waits for the members to answer its roll call.
+	held *protocol.Committee
 }
 
 // keyOn returns this notary's key on a committee, if it is a member and holds that.
@@ -95,7 +97,11 @@ func (n *Notary) found(caller string, c protocol.Committee) {
 		n.lackRoom(&c)
 	} else if p := n.pledge(caller, c); p != nil && p.repeat <= n.clock && (p.signed || n.willing()) {
 		n.seating.sign(n.clock, p.id, caller)
-		n.signFounding(p, c, names)
+		p.signed, p.held, p.repeat = true, &c, n.clock.Add(choreEvery)
+		for _, name := range n.unheard(names) {
+			n.out.Send(name, new(protocol.WatchCharters))
+		}
+		n.signFounding(p)
 	}
 }
 
@@ -123,15 +129,31 @@ func (n *Notary) pledge(caller string, c protocol.Committee) *pledge {
 	return p
 }
 
-func (n *Notary) signFounding(p *pledge, c protocol.Committee, names []string) {
+// signFounding waits until every member has answered the roll call, which would have given this notary the seat if
+// the committee were not new. The store says so before the signature leaves, since the others then go on without it.
+func (n *Notary) signFounding(p *pledge) {
+	if p.held == nil {
+		return
+	}
+	c := *p.held
+	names := n.names(&c)
+	if names == nil || n.unheard(names) != nil {
+		return
+	}
+	p.held = nil
+	if !slices.ContainsFunc(names, func(name string) bool { return n.roll.unsure[name] }) {
+		n.markBeginning(p.id)
+	}
 	key, _ := keyOn(&c, n.config) // It has names.
 	own := protocol.Vote{Member: slices.Index(names, n.name), Signature: key.Sign(p.id.Founding())}
-	p.votes[own.Member], p.signed, p.repeat = &own.Signature, true, n.clock.Add(choreEvery)
-	for _, name := range names {
-		if name != n.name {
-			n.out.Send(name, &Founding{Committee: c, Founders: []protocol.Vote{own}})
+	p.votes[own.Member] = &own.Signature
+	n.afterSync(func() {
+		for _, name := range names {
+			if name != n.name {
+				n.out.Send(name, &Founding{Committee: c, Founders: []protocol.Vote{own}})
+			}
 		}
-	}
+	})
 	n.sit(protocol.Charter{Committee: c, Grants: p.grants, Founders: p.votes.list()})
 }
 
@@ -203,7 +225,7 @@ func (n *Notary) sit(charter protocol.Charter) {
 	if len(charter.Founders) < len(charter.Committee.Members) || charter.Grants == nil {
 		return
 	}
-	if charter.Until != 0 {
+	if charter.Until != 0 && !n.sawBeginning(charter.Committee.ID()) {
 		n.markUnfilled(charter.Committee.ID()) // Before its log runs.
 	}
 	s := openSeat(n, charter)

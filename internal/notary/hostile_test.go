@@ -29,9 +29,33 @@ func newCandidate(t *testing.T, settings config.NotarySettings) candidate {
 // answers reports whether a message, after any pledge has lapsed, gets one of some kind in return.
 func answers[M wire.Value](c candidate, from string, m wire.Value) bool {
 	c.now = c.now.Add(time.Minute)
-	c.Ready(c.now)
+	c.sends()
 	c.Step(c.now, from, m)
-	return slices.ContainsFunc(c.Ready(c.now).Send, func(e node.Envelope) bool { _, ok := e.Message.(M); return ok })
+	return slices.ContainsFunc(c.sends(), func(e node.Envelope) bool { _, ok := e.Message.(M); return ok })
+}
+
+// sends returns what the candidate has to say, once the others have answered its roll call with no seat.
+func (c candidate) sends() []node.Envelope {
+	sent := synced(c.Notary, c.now)
+	for _, e := range sent {
+		if _, ok := e.Message.(*protocol.WatchCharters); ok {
+			c.Step(c.now, e.To, new(protocol.Charters))
+		}
+	}
+	return append(sent, synced(c.Notary, c.now)...)
+}
+
+// synced returns what a core sends in a round, if its syncs take no time.
+func synced(core *notary.Notary, now protocol.Instant) []node.Envelope {
+	effects := core.Ready(now)
+	if len(effects.Jobs) == 0 {
+		return effects.Send
+	}
+	for _, job := range effects.Jobs {
+		result, _ := job() // A store in memory does not fail.
+		core.Step(now, "", result)
+	}
+	return append(effects.Send, synced(core, now)...)
 }
 
 // A faulty member holds back its signature until n0 is full, and then starts the committee.

@@ -85,15 +85,28 @@ func newModel(t testing.TB, members int) *model { return newTampered(t, members,
 
 // newTampered tampers with messages from the founding on.
 func newTampered(t testing.TB, members int, tamper func(from, to string, m wire.Value) wire.Value) *model {
-	m := &model{cast: newCast(t, members, func() string { return "" }), t: t, now: dawn, tally: newTally(), tamper: tamper}
+	m := newUnfounded(t, members)
+	m.tamper = tamper
+	m.found()
+	return m
+}
+
+// newUnfounded returns notaries that have just started, with no seat.
+func newUnfounded(t testing.TB, members int) *model {
+	m := &model{cast: newCast(t, members, func() string { return "" }), t: t, now: dawn, tally: newTally()}
 	m.clock = func() protocol.Instant { return m.now }
 	for i := range members {
 		m.members = append(m.members, &member{model: m})
 		m.start(i, memstore.New())
-		m.send("wallet", m.names[i], &protocol.Found{Committee: m.committee})
+	}
+	return m
+}
+
+func (m *model) found() {
+	for _, name := range m.names {
+		m.send("wallet", name, &protocol.Found{Committee: m.committee})
 	}
 	m.run(time.Second)
-	return m
 }
 
 func (m *model) start(i int, disk *memstore.Store) {

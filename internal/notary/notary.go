@@ -97,7 +97,7 @@ func New(c *config.Node, disk store.Store, openLog OpenLog, nonce protocol.Hash)
 	n := &Notary{
 		name: c.Name,
 		disk: disk, openLog: openLog, nonce: nonce, clock: firstClock,
-		roll:   rollCall{shared: map[string][]protocol.CommitteeID{}},
+		roll:   rollCall{shared: map[string][]protocol.CommitteeID{}, unsure: map[string]bool{}},
 		limits: newLimits(), credit: observe.NewCredit(), unread: observe.NewUnread(), seating: openSeating(disk),
 	}
 	n.configure(c)

@@ -24,6 +24,7 @@ const (
 // A rollCall is what the other notaries have said of this one's seats, since it started.
 type rollCall struct {
 	shared    map[string][]protocol.CommitteeID // By each notary that has answered.
+	unsure    map[string]bool                   // Those that have shown a seat which this notary could not take.
 	next      protocol.Instant
 	maxSilent int
 }
@@ -35,6 +36,16 @@ func (n *Notary) silent() (names []string) {
 		}
 	}
 	return names
+}
+
+// unheard returns those of some notaries that have yet to answer.
+func (n *Notary) unheard(names []string) (unheard []string) {
+	for _, name := range n.silent() {
+		if slices.Contains(names, name) {
+			unheard = append(unheard, name)
+		}
+	}
+	return unheard
 }
 
 func (n *Notary) callRoll() {
@@ -62,11 +73,15 @@ func (n *Notary) hearCharters(from string, m *protocol.Charters) {
 			n.regain(charter)
 		}
 		if s := n.seat(id); s == nil || slices.Contains(shared, id) || !s.learnCharter(&charter) {
+			n.roll.unsure[from] = true
 			break
 		}
 		shared = append(shared, id)
 	}
 	n.roll.shared[from] = shared
+	for _, p := range slices.Clone(n.pledges) {
+		n.signFounding(p)
+	}
 }
 
 // unanswered says who may yet know of a seat that this notary has forgotten, or is nil.

@@ -11,6 +11,8 @@ import (
 // a seat on a chartered committee is unfilled until it has caught up. Its log then says so, and is nobody's
 // evidence of where the log ends (comet.Log.startEngine). The charter reaches it with the seat, from whichever
 // member gives it that, or from a file that outlasts its own store.
+//
+// A store that was there when the committee was new has lost nothing, however late it takes the seat.
 
 // filling is the part of a seat that knows whether this member may lack what it once had.
 type filling struct {
@@ -32,6 +34,17 @@ func (n *Notary) markUnfilled(id protocol.CommitteeID) {
 	n.disk.Write(store.Change{Key: store.Unfilled.Key(id), Value: []byte{1}})
 }
 
+// markBeginning is for a notary that signs a founding when no member has the seat. To have signed is
+// not enough: any wallet can have a wiped member sign again.
+func (n *Notary) markBeginning(id protocol.CommitteeID) {
+	n.disk.Write(store.Change{Key: store.Beginnings.Key(id), Value: []byte{1}})
+}
+
+// sawBeginning reports whether the store is older than the committee's log, and so has all that this member ever had of it.
+func (n *Notary) sawBeginning(id protocol.CommitteeID) bool {
+	return n.disk.Get(store.Beginnings.Key(id)) != nil
+}
+
 // filled is for when the member has caught up.
 func (s *seat) filled() {
 	if s.unfilled {
@@ -41,8 +54,7 @@ func (s *seat) filled() {
 	}
 }
 
-// learnCharter takes another member's charter for a seat that has none, and reports false for a forgery. Those that
-// signed a committee's first charter had caught up, so this leaves more than f honest members that are not unfilled.
+// learnCharter takes another member's charter for a seat that has none, and reports false for a forgery.
 func (s *seat) learnCharter(c *protocol.Charter) bool {
 	if s.charter.Until != 0 || c.Until == 0 {
 		return true
@@ -50,7 +62,7 @@ func (s *seat) learnCharter(c *protocol.Charter) bool {
 	if !renewed(c) {
 		return false
 	}
-	if s.taken && !s.serving {
+	if s.taken && !s.serving && !s.sawBeginning(s.id) {
 		s.unfilled = true
 		s.markUnfilled(s.id)
 	}
@@ -74,6 +86,7 @@ func (s *seat) remember() {
 func (n *Notary) recallSeat(c protocol.Charter) {
 	id := c.Committee.ID()
 	if n.seat(id) == nil {
+		n.disk.Write(store.Change{Key: store.Beginnings.Key(id)}) // The file shows that it has sat since.
 		n.regain(c)
 	}
 	if s := n.seat(id); s != nil {

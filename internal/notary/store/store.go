@@ -31,6 +31,7 @@ type Table byte
 const (
 	Seats        Table = 's' // The charter of each committee.
 	Foundings    Table = 'f' // The wallet for which it signed each founding.
+	Beginnings   Table = 'g' // Present if it signed the founding while no other member had the seat.
 	Observations Table = 'o' // This member's own, until the log has decided.
 	Held         Table = 'h' // Acceptances that came in time while it could not observe.
 	Pages        Table = 'p' // Verdicts, by page number.
