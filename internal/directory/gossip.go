@@ -112,6 +112,12 @@ func NewGossip(held *Register, send func(to string, m wire.Value)) *Gossip {
 // Held is the latest register.
 func (g *Gossip) Held() *Register { return g.held }
 
+// Differs reports whether a message is a peer's comparison that shows other entries than those held.
+func (g *Gossip) Differs(message any) bool {
+	m, ok := message.(*protocol.Compare)
+	return ok && m.Digest != g.held.listing.Digest
+}
+
 // Lost notes the end of a link.
 func (g *Gossip) Lost(peer string) {
 	delete(g.peers, peer)

@@ -222,6 +222,11 @@ func (r *Register) list() {
 // Firm returns the zero Firm if nothing is known under a name.
 func (r *Register) Firm(name string) Firm { return r.firms[name] }
 
+// Expelled reports whether the keeper's last word on an identity is an expulsion. Of one that is unknown it is not.
+func (r *Register) Expelled(identity protocol.PublicKey) bool {
+	return slices.ContainsFunc(r.expulsions, func(a protocol.Admission) bool { return a.Identity == identity })
+}
+
 // Names are those of the firms with entries, in order, expelled or not.
 func (r *Register) Names() []string { return r.listing.Names }
 

@@ -54,6 +54,9 @@ type Introduction struct{ Entry *protocol.Entry }
 // Remembered tells a core that a directory, which it has had in a Reload, is now on its disk.
 type Remembered struct{ Network *config.Directory }
 
+// Differs tells a notary that a peer has other entries, so its own directory may be about to grow.
+type Differs struct{}
+
 type directoryBuilt struct {
 	from, next *config.Node
 	began      protocol.Instant
@@ -102,6 +105,9 @@ func (u *Updates) Step(now protocol.Instant, from string, input any) {
 		if from == "" || !u.gossip.Hear(now, from, input) {
 			u.core.Step(now, from, input)
 			return
+		}
+		if u.gossip.Differs(input) && u.config.Network.Is(u.config.Name, config.Notary) {
+			u.core.Step(now, from, Differs{})
 		}
 	}
 	u.follow(now)

@@ -120,6 +120,8 @@ func (n *Notary) Step(now protocol.Instant, from string, input any) {
 	switch m := input.(type) {
 	case node.Down:
 		n.down(from)
+	case node.Differs:
+		n.doubtRoll(from)
 	case node.Strain:
 		for _, s := range n.seats {
 			s.observer.Strain(time.Duration(m))

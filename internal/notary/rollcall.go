@@ -1,6 +1,7 @@
 package notary
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -27,6 +28,7 @@ type rollCall struct {
 	unsure    map[string]bool                   // Those that have shown a seat which this notary could not take.
 	next      protocol.Instant
 	maxSilent int
+	doubted   protocol.Instant // When it first saw that its directory may lack some notaries. Zero if it has not.
 }
 
 func (n *Notary) silent() (names []string) {
@@ -84,8 +86,19 @@ func (n *Notary) hearCharters(from string, m *protocol.Charters) {
 	}
 }
 
+// doubtRoll is for when a peer's directory differs. An empty disk has lost the entries that peers had brought, and
+// those who know of its seats may be among them. A peer compares before it answers, and is heeded once, since it may lie.
+func (n *Notary) doubtRoll(from string) {
+	if len(n.seats) == 0 && n.roll.doubted == 0 && slices.Contains(n.silent(), from) {
+		n.roll.doubted = n.clock
+	}
+}
+
 // unanswered says who may yet know of a seat that this notary has forgotten, or is nil.
 func (n *Notary) unanswered() error {
+	if n.roll.doubted != 0 && n.clock.Sub(n.roll.doubted) < rollPatience {
+		return errors.New("it may have forgotten a seat, and its directory may not yet list all the notaries")
+	}
 	silent := n.silent()
 	if len(silent) == 0 || len(silent) <= n.roll.maxSilent && n.clock.Sub(firstClock) >= rollPatience {
 		return nil
@@ -93,7 +106,7 @@ func (n *Notary) unanswered() error {
 	return fmt.Errorf("it may have forgotten a seat, and has not heard from %s", strings.Join(silent, ", "))
 }
 
-// abandoned reports whether a committee can have no quorum: more than f of its members have left the directory, or say that they
+// abandoned reports whether a committee can have no quorum: more than f of its members are known to be expelled, or say that they
 // do not sit on it. One that says so may only have lost its disk, so unless its key is revoked it counts only once the charter
 // has ended. The charter alone shows nothing, since this disk may be old.
 func (s *seat) abandoned() bool {
@@ -101,11 +114,20 @@ func (s *seat) abandoned() bool {
 	for place, name := range s.names {
 		shared, answered := s.roll.shared[name]
 		absent := answered && !slices.Contains(shared, s.id)
-		if name == "" || absent && (s.charter.Until <= s.now || s.revoked(place)) {
+		if name == "" && s.expelled(place) || absent && (s.charter.Until <= s.now || s.revoked(place)) {
 			gone++
 		}
 	}
 	return gone > s.committee.F()
+}
+
+// expelled tells a member that has left from one that the directory has yet to hear of. A member that has lost its store may
+// also have lost a readmission, so it waits for the charter to end, and for its peers to have shown their directories.
+func (s *seat) expelled(place int) bool {
+	if s.unfilled && (s.charter.Until > s.now || s.clock.Sub(s.opened) < rollPatience) {
+		return false
+	}
+	return s.network.Signed != nil && s.network.Signed.Expelled(s.committee.Members[place].Identity)
 }
 
 func (s *seat) revoked(place int) bool {

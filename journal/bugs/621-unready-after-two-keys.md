@@ -11,7 +11,7 @@ which could never have a quorum again. So `relay admin wait` failed, and a rolli
 
 **Cause.** A member gave up on a committee only once its charter had ended, since those that deny having a seat may only have lost their disks.
 
-**The fix.** A member that denies the seat counts as gone at once if its key is revoked. So does one that has left the directory. The others still count only when the charter has ended.
+**The fix.** A member that denies the seat counts as gone at once if its key is revoked. So does one that has been expelled: at first any that the directory lacked did, which was [bug 627](627-ready-on-an-old-directory.md). The others still count only when the charter has ended.
 
 **What it costs.** Nothing.
 

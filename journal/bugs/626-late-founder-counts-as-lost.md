@@ -18,4 +18,4 @@ A store with the note is older than the log, and is not unfilled when it takes i
 A member gets no note for a signature that an older release made, or if another member has shown it a seat that it could not take. It is then unfilled if it comes late, as before.
 
 **The tests.** The first cuts a member's power as its signature leaves, and fails without the fix. The second fails if a member signs, and makes its note, before all have answered.
-The case that first showed it was rerun six times on real processes, and the escrow was refunded each time.
+The case that first showed it was rerun six times on real processes, and missed the moment each time. With more delay on the links, so that the kill always lands in it, the escrow stayed locked in 3 runs of 3 without the fix, and in 0 of 6 with it.

@@ -1,0 +1,100 @@
+package notary_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/directory"
+	"example.com/relay/internal/node"
+	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/memstore"
+	"example.com/relay/protocol"
+)
+
+// restartWithout restarts n0 with a directory that lacks some notaries, and may have their expulsions. The log stands still.
+func (m *model) restartWithout(disk *memstore.Store, expelled bool, names ...string) {
+	whole, keeper := m.network, keyOf("keeper")
+	old := &config.Directory{Format: config.Format, Ledgers: []config.Ledger{{ID: "L"}}, Signed: directory.New(keeper.Public(), nil)}
+	var news protocol.Directory
+	for _, member := range whole.Members {
+		if !slices.Contains(names, member.Name) {
+			old.Members = append(old.Members, member)
+		} else if expelled {
+			news.Admissions = append(news.Admissions, old.Signed.Admission(keeper, member.Name, member.Identity(), false))
+		}
+	}
+	var err error
+	if old.Signed, err = old.Signed.With(&news, directory.Operator); err != nil {
+		m.t.Fatal(err)
+	}
+	if err := old.Index(); err != nil {
+		m.t.Fatal(err)
+	}
+	m.network, m.stalled = old, true
+	m.kill(0)
+	m.start(0, disk)
+	m.network = whole
+}
+
+// readyWithin reports whether n0 says at any moment that it is ready.
+func (m *model) readyWithin(d time.Duration) (ready bool) {
+	for range d / time.Millisecond {
+		m.run(time.Millisecond)
+		ready = ready || m.members[0].core.Unready() == nil
+	}
+	return ready
+}
+
+func TestOnlyAnExpulsionShowsThatAMemberHasLeft(t *testing.T) {
+	for name, test := range map[string]struct{ wiped, expelled, ended, ready bool }{
+		"unknown":                            {},
+		"unknown, wiped":                     {wiped: true},
+		"unknown, wiped, the charter ended":  {wiped: true, ended: true},
+		"expelled":                           {expelled: true, ready: true},
+		"expelled, wiped":                    {expelled: true, wiped: true}, // They may have been admitted again.
+		"expelled, wiped, the charter ended": {expelled: true, wiped: true, ended: true, ready: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newModel(t, 4)
+			disk := m.members[0].disk
+			if test.wiped {
+				disk = memstore.New()
+			}
+			if test.ended {
+				m.now = m.now.Add(3 * time.Hour)
+			}
+			m.restartWithout(disk, test.expelled, "n2", "n3")
+			if ready := m.readyWithin(3 * time.Second); ready != test.ready {
+				t.Errorf("it says that it is ready: %v. Its seats are %+v", ready, m.members[0].core.Status().Seats)
+			}
+		})
+	}
+}
+
+// The only other notary that n0's file lists says that they share no seat.
+func TestAWipedNotaryWaitsForADirectoryThatDiffers(t *testing.T) {
+	m := newModel(t, 4)
+	m.kill(1)
+	m.deliver = func(int) []input { return nil }
+	m.restartWithout(memstore.New(), false, "n2", "n3")
+	m.members[0].seated = true // No log calls it.
+	m.members[0].inbox = []input{{"n1", node.Differs{}}, {"n1", new(protocol.Charters)}}
+	if m.readyWithin(time.Second) {
+		t.Error("it is ready before it can have heard of the other members")
+	}
+	m.members[0].inbox = []input{{"n1", node.Differs{}}}
+	if !m.readyWithin(1100 * time.Millisecond) {
+		t.Error("a liar keeps it unready")
+	}
+}
+
+func TestAWipedNotaryWhoseFileListsNoOtherIsNotReady(t *testing.T) {
+	bugs.Open(t, 628, bugs.Always)
+	m := newModel(t, 4)
+	m.restartWithout(memstore.New(), false, "n1", "n2", "n3")
+	if m.readyWithin(3 * time.Second) {
+		t.Error("it has forgotten its seat, and says that it is ready")
+	}
+}
