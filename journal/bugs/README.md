@@ -367,6 +367,11 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [621](621-unready-after-two-keys.md) | E | After two members' keys are replaced, a notary that restarts is unready for two hours | a tester of the core | fixed | `TestAMemberDoesNotWaitForACommitteeThatHasLostTwoKeys` |
 | [622](622-loss-on-a-forgotten-ledger.md) | E | A connector that starts without its disk and without a pair never logs that pair's losses | a tester of the core | fixed | `TestALossOnALedgerThatItHasForgottenIsReported` |
 | [623](623-loss-on-a-silent-forgotten-ledger.md) | E | A connector never logs a loss on a ledger that it has forgotten, if that ledger is silent until its next restart | a developer of the connector | **open** | `TestALossOnAForgottenLedgerThatWasSilentIsReported` |
+| [624](624-damaged-page-strands-an-escrow.md) | A | One bad bit in a notary's old page, with another member down, leaves an escrow locked | a tester of the fix of bug 620 | fixed | `TestADamagedPageIsFetchedAgain` |
+| [625](625-restore-gives-up-on-short-pieces.md) | A | A snapshot is never whole if its sources have many damaged pages | a tester of the fix of bug 620, by reading | fixed | `TestARestoreGoesOnWhileShortPiecesBringPages` |
+| [626](626-late-founder-counts-as-lost.md) | A | A member that was killed during the founding counts as a lost disk, so one real lost disk stops the committee | a tester of the fix of bug 620 | fixed | `TestAMemberThatWasDownSinceTheFoundingHasLostNothing` |
+| [627](627-ready-on-an-old-directory.md) | A | A wiped notary with an old directory file says that it is ready too soon, and replacing disks in turn then stops the committee for good | a tester of the fix of bug 621 | fixed | `TestOnlyAnExpulsionShowsThatAMemberHasLeft` |
+| [628](628-ready-before-any-directory.md) | A | A wiped notary whose directory file lists none of its committee can say that it is ready before it has heard of them | a developer of the notary | **open** | `TestAWipedNotaryWhoseFileListsNoOtherIsNotReady` |
 | [630](630-third-ledger-stalls-resumed-payments.md) | E | While a third ledger is down or lies, a restarted connector drops payments between two healthy ledgers, and is blamed | a tester of the promises | fixed | `TestAThirdLedgerCannotKeepAnOlderEscrowFromBeingForwarded` |
 | [640](640-gap-under-a-running-wallet.md) | B | A ledger that goes back under a running wallet leaves a gap in a grant's acts, and an old disk then misses a revocation | a tester of the fixes | fixed | `TestALedgerThatGoesBackUnderItsWalletLeavesNoGapInActs` |
 | [641](641-named-accounts-leave-no-mark.md) | B | A wallet whose named accounts nobody has used, or whose ledger was full at its start, still believes a forgery after losing its disk | a tester of the fixes | fixed | `TestAWalletMarksItsLedgerThoughNobodyUsesItsNamedAccounts` |
