@@ -11,7 +11,7 @@ Since the fix of [bug 512](512-outage-until-the-expiry.md) it named nobody, but 
 
 **Cause.** A connector's leeway ran from its incoming escrow, through the pause. A ledger that wakes answers the wallet's probe before it has committed the connector's command.
 
-**The fix.** While the incoming escrow is held, the leeway begins anew with either ledger's service. A ledger that shows one break after another gains nothing by it, since the wallet still gives the hop up at the ledger's published bounds.
+**The fix.** While the incoming escrow is held, the leeway begins anew with either ledger's service. The wallet still gives the hop up at the ledger's published bounds. That was too late for a short order, which was [bug 710](710-breaks-shield-a-stall.md).
 
 **What it costs.** After a break, a connector that does not forward is gone round up to one leeway later.
 

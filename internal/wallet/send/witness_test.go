@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -65,5 +66,33 @@ func TestAConnectorHasItsLeewayAgainAfterALedgersBreak(t *testing.T) {
 		if hop := c.blame(p, []*protocol.Sighting{in, {Now: woke.Add(served), Since: woke}}); hop != want {
 			t.Errorf("%v after the break, the hop that is overdue is %d", served, hop)
 		}
+	}
+}
+
+// overdueOnWaking is the hop that is overdue when the next ledger has just woken from a pause, some time into an order.
+func overdueOnWaking(t *testing.T, deadline, woke time.Duration) int {
+	c := newCounter(t)
+	c.Pay(spaceOrder, nil)
+	c.Round("")
+	tag, prepare := c.agree()
+	c.Round("A/0", &protocol.Reply{Tag: tag, Body: &protocol.Escrow{Prepare: *prepare, PreparedAt: clock}})
+	p := c.attempts[prepare.Terms.ID()]
+	p.Deadline = clock.Add(deadline)
+	in := &protocol.Sighting{Found: true, State: protocol.Prepared, PreparedAt: clock}
+	return c.blame(p, []*protocol.Sighting{in, {Now: clock.Add(woke), Since: clock.Add(woke)}})
+}
+
+func TestBreaksLeaveAnOrderTimeForAnotherConnector(t *testing.T) {
+	for deadline, woke := range map[time.Duration]time.Duration{4 * time.Second: 1800 * time.Millisecond, time.Minute: 31 * time.Second} {
+		if overdueOnWaking(t, deadline, woke) != 1 {
+			t.Errorf("%v into an order of %v, it still waits for the connector", woke, deadline)
+		}
+	}
+}
+
+func TestOnePauseDuringAShortOrderHasNoConnectorPassedOver(t *testing.T) {
+	bugs.Open(t, 712, bugs.Always)
+	if overdueOnWaking(t, 4*time.Second, 1800*time.Millisecond) != 0 {
+		t.Error("the connector has had no time since the pause, and is overdue")
 	}
 }
