@@ -258,13 +258,33 @@ func TestRevokingAnotherNodesKeysDoesNotEndADisputeWithTheLostKeyListed(test *te
 			lost := t.node("A.operator").Held()
 			t.run("rm -r identities A.operator && cp -Rp old/identities . && relay keygen operator A/operator --asset USD --replace --directory old/directory.json")
 
-			t.expect(0, now+"relay keys change A.a/node.toml --stolen 1h >2.json && relay directory add 2.json", "nobody holds")
-			t.wantRevoked("2.json", lost...)
+			t.expect(0, now+"relay keys change A.a/node.toml --stolen 1h >2.json && relay directory add 2.json", "until you have dealt with each", "A/operator")
 			t.run("relay check A.a/node.toml")
+			t.expect(1, "relay keys sign A", "A/operator", "--replace")
 			t.run("rm -r A.operator && relay keygen operator A/operator --asset USD --replace >3.json && relay directory add 3.json")
+			t.wantRevoked("3.json", lost...)
+			t.run("relay keys sign A")
 			t.run("relay check A.operator/node.toml && relay check A.a/node.toml")
 		})
 	}
+}
+
+// Nothing shows whose key the main copy has revoked, so the healthy replica is disputed too.
+func TestRevokingOneNodesKeysDuringADisputeLocksNoOtherOut(test *testing.T) {
+	const now = "touch -t 202001010000 identities/* && "
+	t := newOffice(test)
+	for _, node := range []string{"A.a", "A.operator"} {
+		t.run(now + "relay keys change " + node + "/node.toml >1.json && relay directory add 1.json")
+	}
+	const replace = "relay keygen operator A/operator --asset USD --replace"
+	t.run("rm -r A.operator && " + replace + " >1.json && relay directory add 1.json")
+	t.run("rm -r identities && cp -Rp old/identities . && " + replace + " --folder spare --directory old/directory.json")
+	t.run(now + "relay keys change A.operator/node.toml --stolen 1h >2.json && relay directory add 2.json")
+	t.run("relay check A.a/node.toml")
+
+	t.expect(1, "relay keys sign A", "[A/a]")
+	t.run(now + "relay keys change A.a/node.toml --stolen 1h >3.json && relay directory add 3.json")
+	t.run("relay keys sign A && relay check A.a/node.toml && relay check A.operator/node.toml")
 }
 
 // The backup revokes only a key that the main copy has revoked too, and its serial is the lower.

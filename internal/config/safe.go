@@ -80,7 +80,10 @@ func (s Safe) Open(firm string, published ...*protocol.Entry) (*directory.Draft,
 	if last != nil {
 		known = append(slices.Clip(published), last)
 	}
-	owners := s.owners(firm, known)
+	owners := directory.Owners{}
+	for _, e := range known {
+		owners.Learn(e)
+	}
 	edit := func(e *protocol.Entry) *directory.Draft {
 		d := directory.Edit(*e, identity)
 		d.Owners = owners
@@ -108,22 +111,31 @@ func (s Safe) Open(firm string, published ...*protocol.Entry) (*directory.Draft,
 		return nil, fmt.Errorf("%s is not the identity of any entry for %s", s.path(firm, ".key"), firm)
 	}
 	d.Doubt(known)
+	standing, err := s.disputes(firm)
+	if err != nil {
+		return nil, err
+	}
+	d.Resume(standing)
 	if len(d.Disputed) > 0 {
 		slog.Warn(repeatReplacements, "firm", firm, "nodes", d.Disputed)
 	}
 	return d, nil
 }
 
-// owners returns whose the keys are that the safe has noted, or that some entries list. Without the note more nodes are disputed, never fewer.
-func (s Safe) owners(firm string, known []*protocol.Entry) directory.Owners {
-	owners := directory.Owners{}
-	if note, err := os.ReadFile(s.path(firm, ".owners")); err == nil && (json.Unmarshal(note, &owners) != nil || owners == nil) {
-		owners = directory.Owners{}
+// disputes returns what Sign has noted of those that were standing when a revocation had to be signed.
+func (s Safe) disputes(firm string) (keys []directory.DoubtedKey, err error) {
+	path := s.path(firm, ".disputed")
+	note, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
 	}
-	for _, e := range known {
-		owners.Learn(e)
+	if err == nil {
+		err = json.Unmarshal(note, &keys)
 	}
-	return owners
+	if err != nil {
+		return nil, fmt.Errorf("reading which nodes are disputed, in %s: %w", path, err)
+	}
+	return keys, nil
 }
 
 // genuine leaves out repeats, and whatever a thief has written in a node's copy of the directory.
@@ -144,9 +156,9 @@ const (
 	joinedFork = "the published entry was signed from another copy of the offline keys. This one follows it, with the revocations of both " +
 		"and their successors. If you have made any other change since the copies parted, make it again"
 	repeatReplacements = `a node was replaced from one copy of the offline keys, and nothing shows which, so a lost key may still be good: ` +
-		`repeat each "relay keygen --replace", with --config, and each "relay keys change --stolen" since the copies parted`
-	lockedOut = `a lost key may have been listed for this other node, so the entry revokes its keys too, and lists one that nobody holds: ` +
-		`replace it with "relay keygen --replace"`
+		`for each node that is named, run "relay keys change --stolen" if you still have its machine, and if not "relay keygen --replace", with --config`
+	stillDisputed = `this entry may list a lost key for these other nodes, so only revocations will be signed until you have dealt with each: ` +
+		`run "relay keys change --stolen" if you still have its machine, and if not "relay keygen --replace", with --config`
 )
 
 // Pause is how long to wait before signing a firm's next change of key. Peers would refuse the keys of a firm that went on faster.
@@ -160,12 +172,7 @@ func (s Safe) Pause(firm string) time.Duration {
 
 // Sign signs a draft that nodes would take, and keeps it.
 func (s Safe) Sign(d *directory.Draft, listed *protocol.Entry) (protocol.Entry, error) {
-	// A revocation must not wait. But its entry will follow both branches, and nothing could show the dispute again.
-	for d.Replaced != 0 && len(d.Disputed) > 0 {
-		slog.Warn(lockedOut, "node", d.Disputed[0])
-		d.Replace(d.Disputed[0], NewKey(), d.Replaced)
-	}
-	if len(d.Disputed) > 0 {
+	if len(d.Disputed) > 0 && !d.Replaced { // A revocation must not wait.
 		return protocol.Entry{}, fmt.Errorf("%v have other keys in another entry: %s", d.Disputed, repeatReplacements)
 	}
 	e := d.Sign()
@@ -178,10 +185,17 @@ func (s Safe) Sign(d *directory.Draft, listed *protocol.Entry) (protocol.Entry, 
 	if err := s.PutIdentity(d); err != nil {
 		return e, err
 	}
-	if len(e.Nodes) > 1 && d.Owners != nil {
-		if err := WriteJSON(s.path(e.Name, ".owners"), d.Owners); err != nil {
+	// The entry follows both branches, so only a note can show the dispute again. A crash must not leave the entry without it.
+	note := s.path(e.Name, ".disputed")
+	if len(d.Disputed) > 0 {
+		slog.Warn(stillDisputed, "nodes", d.Disputed)
+		if err := WriteJSON(note, d.Standing()); err != nil {
 			return e, err
 		}
 	}
-	return e, WriteJSON(s.path(e.Name, ".json"), Entries{Format: Format, Directory: protocol.Directory{Entries: []protocol.Entry{e}}})
+	err := WriteJSON(s.path(e.Name, ".json"), Entries{Format: Format, Directory: protocol.Directory{Entries: []protocol.Entry{e}}})
+	if err == nil && len(d.Disputed) == 0 {
+		_ = os.Remove(note) // If it stays, it names only revoked keys.
+	}
+	return e, err
 }

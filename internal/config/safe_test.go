@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/directory"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -125,14 +126,29 @@ func mend(c *copies, story string, step time.Duration, mender int) {
 	}
 }
 
-// Both copies have replaced F/a, and the entry that lists its lost key is the one that counts most.
+// revokeDuringADispute has both copies replace F/a, and then the second revoke F/b's keys. The entry that lists F/a's lost key counts most.
+func revokeDuringADispute(t *testing.T, command string) *copies {
+	c := newCopies(t, protocol.LedgerRole)
+	c.do("stolen", 0, "F/a", 1e15)
+	c.do("replace", 1, "F/a", 2e15)
+	c.do(command, 1, "F/b", 3e15, c.own["F/a"], c.published[1])
+	return c
+}
+
 func TestRevokingAnotherNodesKeysDuringADisputeLeavesNoLostKeyListed(t *testing.T) {
 	for _, command := range []string{"stolen", "replace"} {
-		c := newCopies(t, protocol.LedgerRole)
-		c.do("stolen", 0, "F/a", 1e15)
-		c.do("replace", 1, "F/a", 2e15)
-		c.do(command, 1, "F/b", 3e15, c.own["F/a"], c.published[1])
+		c := revokeDuringADispute(t, command)
+		c.do(command, 1, "F/b", 4e15) // The dispute outlasts any number of these.
 		d := c.open(1, c.published...)
+		if _, err := c.safes[1].Sign(d, nil); err == nil || !strings.Contains(err.Error(), "[F/a]") {
+			t.Errorf("after %s, to sign is not refused for F/a: %v", command, err)
+		}
+		if successor := c.held["F/a"][0]; d.Revoked(successor.Public().Key()) {
+			t.Errorf("%s of F/b has revoked the key that F/a is using", command)
+		}
+
+		c.do("replace", 1, "F/a", 5e15)
+		d = c.open(1, c.published...)
 		for _, key := range c.lost {
 			if !d.Revoked(key.Public().Key()) || d.Node("F/a").Key == key.Public() {
 				t.Errorf("after %s, a lost key is still good", command)
@@ -141,5 +157,14 @@ func TestRevokingAnotherNodesKeysDuringADisputeLeavesNoLostKeyListed(t *testing.
 		if len(d.Disputed) > 0 || d.Node("F/b").Key != c.held["F/b"][len(c.held["F/b"])-1].Public() {
 			t.Errorf("after %s, %v are disputed, or F/b lacks its new key", command, d.Disputed)
 		}
+	}
+}
+
+func TestADisputeThatOutlastsARevocationShowsInEveryCopy(t *testing.T) {
+	bugs.Open(t, 711, bugs.Always)
+	c := revokeDuringADispute(t, "stolen")
+	d := c.open(0, c.own["F/b"])
+	if len(d.Disputed) == 0 && slices.ContainsFunc(c.lost, func(key protocol.PrivateKey) bool { return d.Node("F/a").Key == key.Public() }) {
+		t.Error("the other copy would sign an entry that lists a lost key")
 	}
 }

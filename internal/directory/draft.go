@@ -12,17 +12,17 @@ type Draft struct {
 	protocol.Entry
 	// Disputed are nodes for which a lost key may be listed. Only to replace each again settles that.
 	Disputed []string
-	// Replaced is the time given for a replacement that has been made in this draft, or zero.
-	Replaced protocol.Instant
+	// Replaced says that a node has been replaced in this draft.
+	Replaced bool
 	// Owners says whose some keys are or were, since a ledger's entry does not.
 	Owners   Owners
-	doubted  []doubtedKey
+	doubted  []DoubtedKey
 	identity protocol.PrivateKey
 }
 
-// A doubtedKey is one that some branch has given a disputed node.
-type doubtedKey struct {
-	node string
+// A DoubtedKey is one that some branch has given a disputed node.
+type DoubtedKey struct {
+	Node string `json:"node"`
 	protocol.Revocation
 }
 
@@ -79,7 +79,7 @@ func (d *Draft) Change(node string, key protocol.PrivateKey, now protocol.Instan
 // Replace gives a node a new key, and revokes all that it has had, since they lay in one file.
 func (d *Draft) Replace(node string, key protocol.PrivateKey, since protocol.Instant) {
 	for _, k := range d.doubted {
-		if k.node == node {
+		if k.Node == node {
 			d.Revoke(k.Key, k.Since)
 		}
 	}
@@ -89,7 +89,7 @@ func (d *Draft) Replace(node string, key protocol.PrivateKey, since protocol.Ins
 	d.Revoke(d.Node(node).Key.Key(), since)
 	d.grant(node, key, 0)
 	d.Disputed = slices.DeleteFunc(d.Disputed, func(name string) bool { return name == node })
-	d.Replaced = since
+	d.Replaced = true
 }
 
 // Revoke says that a thief may have had a key since some time. Of two such times it keeps the earlier.

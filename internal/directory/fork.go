@@ -209,7 +209,7 @@ func (d *Draft) rivalNodes(other *protocol.Entry) (names []string) {
 func (d *Draft) doubt(other *protocol.Entry, nodes []string, since protocol.Instant) {
 	for _, node := range nodes {
 		for _, key := range slices.Concat(branchKeys(other, &d.Entry, node), branchKeys(&d.Entry, other, node)) {
-			d.doubted = append(d.doubted, doubtedKey{node, protocol.Revocation{Key: key, Since: since}})
+			d.doubted = append(d.doubted, DoubtedKey{node, protocol.Revocation{Key: key, Since: since}})
 		}
 	}
 }
@@ -217,6 +217,26 @@ func (d *Draft) doubt(other *protocol.Entry, nodes []string, since protocol.Inst
 func (d *Draft) dispute(other *protocol.Entry, nodes []string, since protocol.Instant) {
 	d.doubt(other, nodes, since)
 	d.Disputed = slices.Compact(slices.Sorted(slices.Values(append(d.Disputed, nodes...))))
+}
+
+// Standing returns the keys that Resume needs. Those that this draft revokes are among them, in case it is never kept.
+func (d *Draft) Standing() (keys []DoubtedKey) {
+	for _, k := range d.doubted {
+		if (slices.Contains(d.Disputed, k.Node) || d.Revoked(k.Key)) && !slices.Contains(keys, k) {
+			keys = append(keys, k)
+		}
+	}
+	return keys
+}
+
+// Resume takes up an earlier draft's dispute. It stands for each node until all that node's doubted keys are revoked.
+func (d *Draft) Resume(standing []DoubtedKey) {
+	for _, k := range standing {
+		if d.Node(k.Node) != nil && !d.Revoked(k.Key) {
+			d.doubted, d.Disputed = append(d.doubted, k), append(d.Disputed, k.Node)
+		}
+	}
+	d.Disputed = slices.Compact(slices.Sorted(slices.Values(d.Disputed)))
 }
 
 func lists(e *protocol.Entry, key protocol.Key) bool {

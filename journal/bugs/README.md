@@ -405,6 +405,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [676](676-restarted-connector-not-shown-spent.md) | B | After a restore, a restarted connector is blamed for a reused key with the same deadline and amount | a tester of the fixes | fixed | `TestARestartedConnectorShowsASlotSpentThoughOnlyTheDetailsDiffer` |
 | [677](677-pause-within-bounds.md) | E | A ledger's pause within its published bounds has an honest connector passed over | a tester of the clients | fixed | `TestAConnectorHasItsLeewayAgainAfterALedgersBreak` |
 | [678](678-second-replacement-among-others.md) | C | `directory add` misses a second replacement of a ledger's key if another of its nodes was replaced too | a developer of the directory | **open** | `TestASecondReplacementAmongOthersShowsBesideTheLatestEntryAlone` |
+| [679](679-mending-locks-out-replicas.md) | D | Mending a fork by the guide revokes the keys of healthy replicas | a tester of the fixes | fixed | `TestRevokingOneNodesKeysDuringADisputeLocksNoOtherOut` |
 | [680](680-three-wallets-keep-a-vote.md) | E | Three hostile wallets can keep a notary from voting for others' full batches | a tester of the notaries | fixed | `TestAFewWalletsDoNotKeepAMembersVoteFromAFullBatch` |
 | [681](681-muster-calls-take-a-core.md) | E | One faulty member's muster calls take a whole core from each of the others | a tester of the notaries | fixed | `TestAMemberAnswersFewMoreCallsThanAnHonestOneSends` |
 | [682](682-blocks-put-off-a-muster.md) | A | A liar that keeps the log going can keep a stranded member from ever mustering | a tester of the notaries | fixed | `TestALiarsBlocksDoNotKeepAMemberFromMustering` |
@@ -418,5 +419,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [707](707-wrong-cause-after-a-restore.md) | B | A loss that a restore brings is put down to a slow claim | a tester of the connector | fixed | `TestALossThatARestoreBringsIsPutDownToIt` |
 | [708](708-completed-payment-taken-back.md) | B | A connector logs no loss when a restore takes back a payment that it has just completed | a tester of the connector | fixed | `TestACompletedPaymentThatARestoreTakesBackIsALoss` |
 | [709](709-older-payments-taken-back.md) | B | A connector logs no loss when a restore takes back a payment from before its start, or from thousands of payments ago | a developer of the connector | **open** | `TestARestartedConnectorReportsWhatARestoreTakesBack` |
+| [710](710-breaks-shield-a-stall.md) | E | While a ledger keeps pausing, short orders never go round a stalled connector | a tester of the fixes | fixed | `TestBreaksLeaveAnOrderTimeForAnotherConnector` |
+| [711](711-dispute-in-one-copy.md) | C | A dispute that outlasts a revocation is known only to the copy of the offline folder that signed it | a developer of the directory | **open** | `TestADisputeThatOutlastsARevocationShowsInEveryCopy` |
+| [712](712-short-order-passes-over.md) | E | A ledger's pause during a short order has an honest connector passed over | a developer of the wallet | **open** | `TestOnePauseDuringAShortOrderHasNoConnectorPassedOver` |
 
 <!-- lab/bugs/list ends here. -->
