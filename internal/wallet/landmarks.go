@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"example.com/relay/client"
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -58,59 +57,17 @@ const (
 // Skipped reports whether a reader that has gone from one cursor to another has crossed a skip.
 func Skipped(from, to uint64) bool { return to > from && to-from > minSkip }
 
-// A Skip is notified before the first changes that follow one. Its value is how far we had followed the ledger.
-type Skip uint64
-
 // LostBy reports whether a reader's landmark is gone from the ledger, given the answer of Rejoin.
 func (l Landmark) LostBy(rejoined Landmark) bool { return l.Time != AnyTime && l.Time != rejoined.Time }
 
 // BeforeTail is where to Rejoin, to read the whole of any tail that the landmark may be in.
 func (l Landmark) BeforeTail() Landmark { return Landmark{l.Cursor, l.Time.Add(-tailSpan)} }
 
-// Resume finds where one who has only a cursor must go on from, though that may be of another history.
-func (w *Wallet) Resume(after uint64, done Answer[uint64]) {
-	switch {
-	case after > w.furthest:
-		w.resumeAhead(after, done)
-	case w.furthest-after > 2*minSkip:
-		w.resumeBehind(after, done)
-	default:
-		done(after, nil)
-	}
+// Reached reports whether the ledger has come as far as a cursor beyond Furthest. Only a page of history can have given one out.
+func (w *Wallet) Reached(cursor uint64, done Answer[bool]) {
+	ask := func(string) wire.Value { return &protocol.History{From: cursor - 1, Limit: 1} }
+	customer.Read(w.home, "", ask, done, func(m *protocol.Page) { done(m.Next >= cursor, nil) })
 }
 
-// resumeAhead starts from the beginning unless the ledger has come as far, since nothing says where the two histories part.
-func (w *Wallet) resumeAhead(after uint64, done Answer[uint64]) {
-	ask := func(string) wire.Value { return &protocol.History{From: after - 1, Limit: 1} }
-	customer.Read(w.home, "", ask, done, func(m *protocol.Page) {
-		if m.Next < after {
-			after = 0
-		}
-		done(after, nil) // If a skip lies ahead of us, we will yet notify it.
-	})
-}
-
-// resumeBehind looks for a skip that the cursor is in, or just before.
-func (w *Wallet) resumeBehind(after uint64, done Answer[uint64]) {
-	w.Rejoin(Landmark{after + 2*minSkip, AnyTime}, func(last Landmark, refusal *client.Error) {
-		start, known := w.tails[last]
-		switch {
-		case refusal != nil, Skipped(after, last.Cursor):
-			done(after, refusal)
-		case Skipped(last.Cursor, after):
-			done(0, nil) // It followed a skip that this history does not have.
-		case known:
-			done(min(after, start), nil)
-		default:
-			w.Rejoin(last.BeforeTail(), func(start Landmark, refusal *client.Error) {
-				if refusal == nil {
-					w.tails[last] = start.Cursor
-				}
-				done(min(after, start.Cursor), refusal)
-			})
-		}
-	})
-}
-
-// NotifyLandmarks, if called before the first step, has the furthest Landmark, and each Skip, notified as the ledger shows changes.
+// NotifyLandmarks, if called before the first step, has the furthest Landmark notified as the ledger shows changes.
 func (w *Wallet) NotifyLandmarks() { w.notifyLandmarks = true }

@@ -37,7 +37,6 @@ type Wallet struct {
 	furthest uint64 // and none beyond this.
 
 	notifyLandmarks bool
-	tails           map[Landmark]uint64 // By the last escrow before a skip: the cursor before any tail. It is a long read.
 
 	market   *market.Market
 	sender   *send.Sender
@@ -50,7 +49,7 @@ func New(c *config.Node, now protocol.Instant) (*Wallet, error) {
 		return nil, fmt.Errorf("%s: a wallet needs that role in the directory, a [wallet] section, and at most %d trusted notaries",
 			c.Path, protocol.MaxNotaries)
 	}
-	w, postbox := &Wallet{config: c, tails: map[Landmark]uint64{}}, protocol.NewPostbox(c.Key)
+	w, postbox := &Wallet{config: c}, protocol.NewPostbox(c.Key)
 	postbox.SetKeys(c.Key, c.Held())
 	w.ledgers = ledgerclient.NewSet(c.Network, &w.out)
 	w.home = customer.NewHome(c, w.ledgers.Of(c.Self().Ledger), &w.out)
@@ -125,9 +124,6 @@ func coarse(t protocol.Instant) protocol.Instant {
 }
 
 func (w *Wallet) changed(m *protocol.Changes) {
-	if w.notifyLandmarks && w.rebuilt && Skipped(w.cursor, m.Cursor) {
-		w.out.Notify(Skip(w.cursor))
-	}
 	w.market.Record(m.Charters)
 	// The stream's cursor is past all of these already, and what came ahead of its turn may be told before them.
 	releases := make([]func(), len(m.Escrows))

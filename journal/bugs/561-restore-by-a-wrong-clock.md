@@ -7,8 +7,8 @@
 - Tests: `TestARestoreSkipsWhatFollowedARestoreByAWrongClock`
 
 **How it shows.** A ledger is restored while its clocks and its callers' are all a year ahead, so it skips to that time. The clocks are put right, and a backup from before that restore is restored. New payments now have lower cursors than the lost ones. It showed in a unit test.
-By reading, a wallet that has kept its disk notices, as in [bug 391](391-stream-skips-after-a-restore.md). One that has not now notices too, in nearly all cases ([bug 665](665-cursor-of-another-history.md)).
-What is left, by reading, is a stream that is resumed only once the ledger has itself reached the lost cursor, or come within 2^20 of it. That takes a further skip just before the wrong time, or as many changes as the clock was microseconds ahead. Such a stream misses the outcomes in between.
+By reading, a wallet that has kept its disk notices, as in [bug 391](391-stream-skips-after-a-restore.md). One that has not notices only while the lost cursor is beyond the ledger's ([bug 665](665-cursor-of-another-history.md)).
+A stream that is resumed once the ledger has reached the lost cursor, or skipped over it ([bug 667](667-wrong-cursor-inside-a-skip.md)), misses the outcomes in between.
 
 **Promise broken.** P30.
 

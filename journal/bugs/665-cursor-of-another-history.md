@@ -4,7 +4,7 @@
 - Class: B
 - Takes: an operator's act, after a wrong clock and with the wallet's disk lost
 - Found by: a tester of the ledger
-- Tests: `TestAStreamResumedByTheCursorOfAWrongClockMissesNothing`
+- Tests: `TestAStreamResumedByACursorBeyondTheLedgersMissesNothing`
 
 **How it showed.** This is what a client saw of [bug 561](561-restore-by-a-wrong-clock.md). A stream that was resumed by a cursor a year ahead was answered with 200 and no events, where one from the start had 7. It showed in one run on real processes, with a made-up cursor.
 
@@ -12,9 +12,11 @@
 
 **Cause.** The wallet did not compare the cursor with its ledger's.
 
-**The fix** (`Wallet.Resume`). A cursor that is beyond the ledger's, or over 2^20 into a gap that the ledger has skipped, cannot be of this history. Nothing says where the two part, so the stream starts from the beginning.
+**The fix** (`Wallet.Reached`). A cursor that is beyond the ledger's cannot be of this history. Nothing says where the two part, so the stream starts from the beginning.
 Events may come twice, so clients need no change, as they would for a refusal.
 
-**What it costs.** Such a stream repeats all that its customer has ever had. So does one whose cursor followed over a million lost changes. To resume from beyond what the wallet has seen takes one more read.
+**What it costs.** Such a stream repeats all that its customer has ever had. To resume from beyond what the wallet has seen takes one more read, of one escrow, which is charged as a page.
 
 **The tests.** The test fails without the fix, and passes with it. In the case that first showed it, the stream now has every event (one run).
+
+**What is left.** A cursor that the ledger has since skipped over is [bug 667](667-wrong-cursor-inside-a-skip.md).

@@ -392,10 +392,12 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [659](659-restarts-use-up-setbacks.md) | A | Plain restarts use up a ledger's setbacks, and a real restore is then put off until a claim is too late | a tester of the connector | fixed | `TestRestartsDoNotUseUpTheReadingsThatARestoreNeeds` |
 | [660](660-old-and-corrupt-third.md) | A | Two frozen replicas take the word of a third disk that is both old and corrupt, and serve without a confirmed transfer | a tester of the ledger | fixed | `TestTwoFrozenReplicasDoNotTakeTheWordOfAnOldAndCorruptThird` |
 | [661](661-disputed-leap.md) | A | A lone replica believes a leap of ten minutes after ten seconds, though the payee disputes it, and the connector loses money | a tester of the fix of bug 500 | fixed | `TestALeapThatLastsCutsShortNoEscrowWhosePayeeDisputesIt` |
-| [662](662-tail-of-a-former-leader.md) | B | After a majority of replicas are replaced, an outcome from the tail of the survivor's log is missing from streams, webhooks and bills | a tester of the fix of bug 530 | fixed | `TestAResumedStreamTellsOfTheTailOfASurvivorsLog` |
+| [662](662-tail-of-a-former-leader.md) | B | After a majority of replicas are replaced, an outcome from the tail of the survivor's log is missing from streams | a tester of the fix of bug 530 | **open** | `TestAResumedStreamTellsOfTheTailOfASurvivorsLog` |
 | [663](663-skip-waits-for-the-last-release.md) | B | A leader puts off its skip for a replica of the last release, which can read it | a tester of the fix of bug 530 | fixed | `TestASkipDoesNotWaitForAReplicaThatCanReadIt` |
 | [664](664-no-skip-beside-an-earlier-release.md) | B | If a majority of replicas are replaced and one of an earlier release then leads, lost cursors are given out again | a tester of the fix of bug 530 | **open** | `TestNoCursorIsGivenOutTwiceBesideAReplicaOfAnEarlierRelease` |
-| [665](665-cursor-of-another-history.md) | B | A stream that is resumed by a cursor far beyond the ledger's is accepted, and tells of nothing that has ended | a tester of the ledger | fixed | `TestAStreamResumedByTheCursorOfAWrongClockMissesNothing` |
+| [665](665-cursor-of-another-history.md) | B | A stream that is resumed by a cursor far beyond the ledger's is accepted, and tells of nothing that has ended | a tester of the ledger | fixed | `TestAStreamResumedByACursorBeyondTheLedgersMissesNothing` |
+| [666](666-streams-stall-after-a-skip.md) | B | After any skip, resumed streams make no progress, open ones miss offers, and one customer can stall the rest | a tester of the fixes of bugs 662 and 665 | fixed | `TestAStreamResumedFromBeforeASkipGoesOnFromItsCursor` |
+| [667](667-wrong-cursor-inside-a-skip.md) | B | A stream that is resumed by a cursor of another history misses outcomes, once the ledger has skipped over that cursor | the developer of the fix of bug 665 | **open** | `TestAStreamResumedByAWrongCursorThatWasSkippedMissesNothing` |
 | [670](670-other-node-ends-dispute.md) | C | Revoking another node's keys ends a dispute, and leaves a thief's key listed | a tester of the fixes | fixed | `TestRevokingAnotherNodesKeysDuringADisputeLeavesNoLostKeyListed` |
 | [671](671-second-replacement-unseen.md) | C | A second replacement of one key is taken by `directory add` and `admin reload` without a word | a tester of the fixes | fixed | `TestASecondReplacementOfOneKeyIsRefusedUntilItIsMended` |
 | [672](672-name-with-both-addresses.md) | A | A name that lists both a hung machine and its successor is never followed | a tester of the fixes | fixed | `TestANameThatListsAHungPeerAndItsSuccessorIsFollowed` |

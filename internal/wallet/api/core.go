@@ -193,8 +193,8 @@ func (c core) Rejoin(ctx context.Context, saved wallet.Landmark) (wallet.Landmar
 	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[wallet.Landmark]) { w.Rejoin(saved, done) })
 }
 
-func (c core) Resume(ctx context.Context, after uint64) (uint64, error) {
-	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[uint64]) { w.Resume(after, done) })
+func (c core) Reached(ctx context.Context, cursor uint64) (bool, error) {
+	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[bool]) { w.Reached(cursor, done) })
 }
 
 func (c core) Inscribe(ctx context.Context, address, name string, text []byte) ([]byte, error) {

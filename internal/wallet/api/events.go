@@ -36,7 +36,6 @@ type follower struct {
 	customer string
 	backlog  []*client.Event
 	wake     node.Bell
-	skips    []wallet.Skip // Those that it has yet to look behind.
 }
 
 // publish runs in the core's turn, so an event must cost nothing for the followers whom it does not concern.
@@ -44,9 +43,6 @@ func (f *feed) publish(news []any) {
 	f.Lock()
 	defer f.Unlock()
 	for _, item := range news {
-		if skip, ok := item.(wallet.Skip); ok {
-			f.tellAll(skip)
-		}
 		if e, ok := item.(client.Event); ok {
 			f.hand(&e, "")
 			if customer := wallet.Party(&e.Payment); customer != "" {
@@ -57,15 +53,6 @@ func (f *feed) publish(news []any) {
 				incoming.Payment.Incoming = true
 				f.hand(&incoming, e.Payment.Receiver)
 			}
-		}
-	}
-}
-
-func (f *feed) tellAll(skip wallet.Skip) {
-	for _, followers := range f.followers {
-		for _, to := range followers {
-			to.skips = append(to.skips, skip)
-			to.wake.Ring()
 		}
 	}
 }
@@ -112,16 +99,6 @@ func (f *feed) take(to *follower) (events []*client.Event) {
 	return events
 }
 
-// takeSkipFirst is take, unless the ledger has skipped. What came before the skip must be told before the cursor passes it.
-func (f *feed) takeSkipFirst(to *follower) (events []*client.Event, skips []wallet.Skip) {
-	f.Lock()
-	defer f.Unlock()
-	if skips, to.skips = to.skips, nil; len(skips) == 0 {
-		events, to.backlog = to.backlog, nil
-	}
-	return events, skips
-}
-
 // An opening is what the wallet knew when a stream began. All that it learns afterwards comes through the feed.
 type opening struct {
 	offers   []client.Event
@@ -151,20 +128,21 @@ func (s *server) open(r *request) (opening, error) {
 	return visit(false)
 }
 
-// resume opens a stream, and returns the cursor that it must go on from.
-func (s *server) resume(r *request, after uint64) (opening, uint64, error) {
-	start, err := s.open(r)
-	for i := range start.offers {
-		start.offers[i].Cursor = min(start.offers[i].Cursor, start.through) // The ledger may have shown an offer before its turn.
+// resume returns the cursor that a stream must go on from. That is the beginning if the ledger has not
+// come as far as the client's cursor: it is of another history, and nothing says where the two part.
+func (s *server) resume(r *request, after uint64, start opening) (uint64, error) {
+	if after == 0 || after == protocol.Present {
+		return after, nil
 	}
-	if err != nil || after == 0 || after == protocol.Present {
-		return start, after, err
+	if after > start.furthest {
+		if err := r.spend(pageCost); err != nil {
+			return 0, err
+		}
+		if reached, err := s.core.Reached(r.Context(), after); !reached {
+			return 0, err
+		}
 	}
-	witnessed, err := s.witness.resume(r.Context(), after)
-	if err == nil {
-		after, err = s.core.Resume(r.Context(), after)
-	}
-	return start, min(after, witnessed), err
+	return s.witness.resume(r.Context(), after)
 }
 
 // events streams server-sent events. It follows the feed first and reads the
@@ -185,14 +163,20 @@ func (s *server) events(r *request) (any, error) {
 	out, ticks := &stream{to: r.response, customer: r.customer}, time.Tick(client.Heartbeat)
 	var start opening
 	out.beatWhile(ticks, func() {
-		if err = r.spend(callCost); err == nil {
-			start, after, err = s.resume(r, after)
+		if err = r.spend(callCost); err != nil {
+			return
+		}
+		if start, err = s.open(r); err == nil {
+			after, err = s.resume(r, after, start)
 		}
 	})
 	if err != nil && out.begun {
 		return nil, nil // It is too late for a refusal.
 	} else if err != nil {
 		return nil, err
+	}
+	for i := range start.offers {
+		start.offers[i].Cursor = min(start.offers[i].Cursor, start.through) // The ledger may have shown an offer before its turn.
 	}
 	if after == protocol.Present {
 		out.add(start.offers...)
@@ -207,13 +191,7 @@ func (s *server) events(r *request) (any, error) {
 		case <-r.Context().Done():
 			return nil, nil
 		}
-		events, skips := s.feed.takeSkipFirst(to)
-		if len(skips) > 0 {
-			out.beatWhile(ticks, func() { start, after, err = s.resume(r, uint64(slices.Min(skips))) })
-			if err != nil || s.replay(r, out, to, ticks, after, start) != nil {
-				break
-			}
-		}
+		events := s.feed.take(to)
 		if len(events) > maxBacklog {
 			break
 		}

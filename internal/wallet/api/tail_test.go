@@ -9,6 +9,7 @@ import (
 
 	"example.com/relay/internal/files"
 	"example.com/relay/internal/local"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/lab/pocket"
 )
@@ -41,6 +42,7 @@ func swapLedger(n *pocket.Network, disk *memdisk.Disk) {
 }
 
 func TestAResumedStreamTellsOfTheTailOfASurvivorsLog(t *testing.T) {
+	bugs.Open(t, 662, bugs.Always)
 	n := pocket.New(t, local.Options{})
 	survivor := leaveTail(n)
 	refuse(n, "lost", 5)
@@ -58,11 +60,22 @@ func TestAResumedStreamTellsOfTheTailOfASurvivorsLog(t *testing.T) {
 	}
 }
 
-func TestARunningWalletTellsOfTheTailOfASurvivorsLog(t *testing.T) {
+func TestARunningWalletPostsTheTailOfASurvivorsLog(t *testing.T) {
 	n := pocket.New(t, local.Options{})
 	survivor, e := leaveTail(n), newEndpoint(n)
 	n.Restart("A/wallet", func(w *pocket.Node) { w.Config.Webhook = e.hook })
 	e.post("lost", 5)
+	swapLedger(n, survivor)
+	n.Ready()
+	refuse(n, "new", 1)
+	e.await("outgoing.refused tail0", 1)
+}
+
+func TestAnOpenStreamTellsOfTheTailOfASurvivorsLog(t *testing.T) {
+	bugs.Open(t, 662, bugs.Always)
+	n := pocket.New(t, local.Options{})
+	survivor := leaveTail(n)
+	refuse(n, "lost", 5)
 	_, lost := streamed(n, 0, "lost3")
 	ctx, cancel := context.WithTimeout(n.Context(), 10*time.Second)
 	defer cancel()
@@ -85,20 +98,44 @@ func TestARunningWalletTellsOfTheTailOfASurvivorsLog(t *testing.T) {
 	if keys := readTo("new0"); !strings.Contains(keys, "tail0 tail1 ") {
 		t.Errorf("the open stream had %q", keys)
 	}
-	e.await("outgoing.refused tail0", 1)
 }
 
-// A cursor that no change has had is from another history. Only a wrong clock takes one so far from this history's.
-func TestAStreamResumedByTheCursorOfAWrongClockMissesNothing(t *testing.T) {
+// A client that takes one event at each call must get past a skip.
+func TestAStreamResumedFromBeforeASkipGoesOnFromItsCursor(t *testing.T) {
 	n := pocket.New(t, local.Options{})
+	refuse(n, "old", 3)
+	_, cursor := streamed(n, 0, "old0")
+	restore(n, markRestored(n, n.Backup("A/0"))) // This loses nothing.
+	refuse(n, "new", 1)
+	for _, next := range []string{"old1", "old2", "new0"} {
+		keys, reached := streamed(n, cursor, next)
+		if keys != next+" " {
+			t.Errorf("the stream from %d had %q, want only %s", cursor, keys, next)
+		}
+		cursor = reached
+	}
+}
+
+// wrongCursor returns one that no change has had, an hour beyond that of the payment "early0".
+// It is from another history. Only a wrong clock takes one so far from this history's.
+func wrongCursor(n *pocket.Network) uint64 {
 	restore(n, markRestored(n, n.Backup("A/0")))
 	refuse(n, "early", 1)
 	_, early := streamed(n, 0, "early0")
-	wrong := early + uint64(time.Hour.Microseconds())
-	if keys, _ := streamed(n, wrong, "early0"); keys != "early0 " {
-		t.Errorf("while the cursor is beyond the ledger's, the stream had %q", keys)
-	}
+	return early + uint64(time.Hour.Microseconds())
+}
 
+func TestAStreamResumedByACursorBeyondTheLedgersMissesNothing(t *testing.T) {
+	n := pocket.New(t, local.Options{})
+	if keys, _ := streamed(n, wrongCursor(n), "early0"); keys != "early0 " {
+		t.Errorf("the stream had %q", keys)
+	}
+}
+
+func TestAStreamResumedByAWrongCursorThatWasSkippedMissesNothing(t *testing.T) {
+	bugs.Open(t, 667, bugs.Always)
+	n := pocket.New(t, local.Options{})
+	wrong := wrongCursor(n)
 	n.Nodes["A/0"].Flags.ClockIsRight = true
 	for _, node := range n.Nodes {
 		node.Ahead.Store(int64(2 * time.Hour))
@@ -106,6 +143,6 @@ func TestAStreamResumedByTheCursorOfAWrongClockMissesNothing(t *testing.T) {
 	restore(n, markRestored(n, n.Backup("A/0")))
 	refuse(n, "late", 1)
 	if keys, _ := streamed(n, wrong, "late0"); keys != "early0 late0 " {
-		t.Errorf("once the ledger has skipped over the cursor, the stream had %q", keys)
+		t.Errorf("the stream had %q", keys)
 	}
 }
