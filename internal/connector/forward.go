@@ -429,10 +429,15 @@ func (c *Connector) claim(f *forward, paidOn *venue, out *protocol.Escrow, due *
 	f.from.losses.await(f.in.Expiry)
 	f.from.claimsFor(paidOn).add(&claim{m, f.in.Expiry, func(r *protocol.Reply) {
 		f.from.losses.answered(f.in.Expiry)
-		due.close(r.Refusal == protocol.OK)
-		if r.Refusal == protocol.OK {
+		switch r.Refusal {
+		case protocol.OK:
+			due.close(true)
 			f.received(due)
-		} else {
+		case protocol.NotFound: // The ledger has lost the escrow, and the other may have lost ours.
+			due.close(true)
+			c.writeOff(f.from, f.in.ID, f.debt(paidOn, due), gone)
+		default:
+			due.close(false)
 			c.reportLoss(f.from, &f.in, paidOn, out)
 		}
 	}})

@@ -204,8 +204,12 @@ func (r *received) add(id protocol.EscrowID, d *debt) {
 // received remembers a forward whose incoming escrow has paid us, if this run has booked it.
 func (f *forward) received(due *receivable) {
 	if due != nil {
-		f.from.received.add(f.in.ID, &debt{payment: f.in.Terms.ID(), amount: f.in.Amount, onward: f.key, paidOn: &f.to.venue, earned: due})
+		f.from.received.add(f.in.ID, f.debt(&f.to.venue, due))
 	}
+}
+
+func (f *forward) debt(paidOn *venue, earned *receivable) *debt {
+	return &debt{payment: f.in.Terms.ID(), amount: f.in.Amount, onward: f.slot().Key, paidOn: paidOn, earned: earned}
 }
 
 // reopen makes debts again of what a ledger has paid, until it says that it still has.

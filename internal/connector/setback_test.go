@@ -420,3 +420,27 @@ func TestARestartedConnectorReportsWhatARestoreTakesBack(t *testing.T) {
 		t.Errorf("it reports %+v", l.losses)
 	}
 }
+
+// The claim is on its way when A is restored, and perhaps B too.
+func TestAClaimThatFindsNoEscrowIsALossOnlyIfThePayoutStands(t *testing.T) {
+	for _, stands := range []bool{false, true} {
+		d := newDesk(t, vfs.NewMem())
+		in, out := d.heldAndPaid("rent")
+		held := out
+		held.State, held.Acceptance = protocol.Prepared, nil
+		l := start(t, d.config, false, vfs.NewMem(), d.clock, map[string]*protocol.Escrow{"A": &in, "B": &held})
+		l.lie = func(r *protocol.Request, reply *protocol.Reply) {
+			if _, claim := r.Body.(*protocol.Claim); claim {
+				reply.Refusal = protocol.NotFound
+				if !stands {
+					l.escrows["B"] = nil
+				}
+			}
+		}
+		if l.change("B", out); !stands {
+			l.wantBooks(t, 0, 0, 0)
+		} else if l.wantBooks(t, 1, 0, out.Amount); !strings.Contains(l.losses[0].Cause, "restore") {
+			t.Errorf("it reports %+v", l.losses)
+		}
+	}
+}
