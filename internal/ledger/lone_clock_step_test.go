@@ -356,3 +356,17 @@ func TestAPayeeHoldsALeapOffOnlyWhileItsEscrowCouldBeAlive(t *testing.T) {
 		c.await("it to lead", 2*time.Second, func() bool { return c.leader() != nil })
 	}
 }
+
+func TestALeapOfUnderAMinuteCutsShortNoEscrow(t *testing.T) {
+	bugs.Open(t, 668, bugs.Always)
+	t.Parallel()
+	c := newCluster(t, 1, 0).up()
+	h, p := c.leader(), escrow(protocol.Universal, slot("1", "held"), "carol", c.now.Add(30*time.Second))
+	c.member("wallet").ok(p)
+	c.member("carol").ask(&protocol.GetBalance{Account: "carol"})
+	c.setClocks(50 * time.Second)
+	c.restart(h, h.disk)
+	c.pass(15 * time.Second)
+	c.setClocks(0)
+	c.member("carol").ok(claim(p))
+}

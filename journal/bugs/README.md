@@ -398,6 +398,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [665](665-cursor-of-another-history.md) | B | A stream that is resumed by a cursor far beyond the ledger's is accepted, and tells of nothing that has ended | a tester of the ledger | fixed | `TestAStreamResumedByACursorBeyondTheLedgersMissesNothing` |
 | [666](666-streams-stall-after-a-skip.md) | B | After any skip, resumed streams make no progress, open ones miss offers, and one customer can stall the rest | a tester of the fixes of bugs 662 and 665 | fixed | `TestAStreamResumedFromBeforeASkipGoesOnFromItsCursor` |
 | [667](667-wrong-cursor-inside-a-skip.md) | B | A stream that is resumed by a cursor of another history misses outcomes, once the ledger has skipped over that cursor | the developer of the fix of bug 665 | **open** | `TestAStreamResumedByAWrongCursorThatWasSkippedMissesNothing` |
+| [668](668-leap-under-a-minute.md) | A | A lone replica believes a leap of under a minute at once, and the connector loses money | a tester of the fix of bug 661 | **open** | `TestALeapOfUnderAMinuteCutsShortNoEscrow` |
 | [670](670-other-node-ends-dispute.md) | C | Revoking another node's keys ends a dispute, and leaves a thief's key listed | a tester of the fixes | fixed | `TestRevokingAnotherNodesKeysDuringADisputeLeavesNoLostKeyListed` |
 | [671](671-second-replacement-unseen.md) | C | A second replacement of one key is taken by `directory add` and `admin reload` without a word | a tester of the fixes | fixed | `TestASecondReplacementOfOneKeyIsRefusedUntilItIsMended` |
 | [672](672-name-with-both-addresses.md) | A | A name that lists both a hung machine and its successor is never followed | a tester of the fixes | fixed | `TestANameThatListsAHungPeerAndItsSuccessorIsFollowed` |
