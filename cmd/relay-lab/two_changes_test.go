@@ -12,6 +12,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/directory"
 	"example.com/relay/internal/files"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
@@ -302,6 +303,28 @@ func TestASecondReplacementOfOneKeyIsRefusedUntilItIsMended(test *testing.T) {
 	t.run(replace + " --identities old/identities --config A.a/node.toml >3.json && relay directory add 3.json")
 	if forks, err := t.node("A.a").Forks(); len(forks) > 0 || err != nil {
 		t.Errorf("it is mended, and a reload finds forks of %v: %v", forks, err)
+	}
+}
+
+// Both entries have one serial and revoke one key. The replica has heard the first, which lists the key that is lost.
+func TestAForkThatAReloadHasFoundIsNotMendedWithTheLostKeyListed(test *testing.T) {
+	bugs.Open(test, 713, bugs.Always)
+	t := newOffice(test)
+	t.run("relay keys change A.operator/node.toml --stolen 1h >1.json && relay directory add 1.json && cp directory.json main.json")
+	t.check(t.node("A.a").Remember(vfs.Default))
+	lost := t.node("A.operator").Key.Public()
+
+	t.run("rm -r A.operator && relay keygen operator A/operator --asset USD --replace" + fromBackup + " >2.json")
+	t.expect(1, "cp old/directory.json . && relay directory add 2.json && relay admin reload A.a/node.toml", "contradicts")
+	t.check(t.node("A.a").Remember(vfs.Default))
+
+	// The main copy has its own file of the directory, so only the replica can show it the other entry.
+	if out, status := t.try("cp main.json directory.json && relay keys sign A --config A.a/node.toml >3.json"); status != 0 {
+		if !strings.Contains(out, "[A/operator]") {
+			t.Errorf("it is refused, but not for the operator: %s", out)
+		}
+	} else if (&directory.Draft{Entry: *t.entry("3.json")}).Node("A/operator").Key == lost {
+		t.Error("the entry that was to mend the fork lists the lost key")
 	}
 }
 
