@@ -380,6 +380,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [644](644-rollback-covers-all-history.md) | B | The file `rolled-back` in a folder with no `seen.json` has the wallet believe every forgery in its history | a tester of the fixes | fixed | `TestTheWordOfARollbackDoesNotCoverAllOfHistory` |
 | [646](646-no-mark-and-a-lost-disk.md) | B | A wallet that has left no record on its ledger, and has lost its disk, lists a forgery made with its stolen key as a payment | a tester of the fixes | **open** | `TestAWalletThatCouldLeaveNoMarkBelievesNoForgeryAfterLosingItsDisk` |
 | [647](647-untold-rollback-in-another-folder.md) | B | Payments that were received during a rollback change in history after a theft, if the wallet's folder does not show the rollback | a tester of the fixes | **open** | `TestWhatWasListedDuringAnUntoldRollbackStandsDespiteATheft` |
+| [648](648-quotes-stall-after-a-restart.md) | E | After a restart, the quotes of an account with many grants stall and time out | a tester of the fixes | fixed | `TestRequestsAfterAStartShareOnePassOverAnAccountsGrants` |
 | [650](650-standby-remembers-a-lost-escrow.md) | A | After a restore, a standby takes a new escrow for the lost one that had its ID, and does not claim | a tester of the ledger | fixed | `TestAStandbyClaimsAnEscrowThatHasALostOnesID` |
 | [651](651-standby-unlisted-pair-after-restore.md) | A | After a restore, a standby does not claim again on a pair that its file lacks | a tester of the ledger | fixed | `TestAStandbyClaimsAgainOnAPairThatItsFileLacks` |
 | [652](652-prepare-for-a-lost-escrow.md) | A | A connector pays out for an escrow that it has seen a restore lose | a tester of the ledger | fixed | `TestAWaitingPrepareIsNotSentForAnEscrowThatIsGone` |

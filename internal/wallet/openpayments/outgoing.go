@@ -98,7 +98,7 @@ func (s *Server) createOutgoing(r *request) (any, error) {
 		p.ID = recordID(account, r.signedAt, digest(r.signed)[:32]) // The token in it keeps it secret.
 		p.price, unpriced = s.price(r.ctx, account, body.IncomingPayment, body.DebitAmount, nil)
 	case ours && accountIn(id) == account && body.DebitAmount == nil && body.IncomingPayment == "":
-		if err := s.recallGrants(r.ctx, account+"."); err != nil { // An old disk may not know that another grant has paid it.
+		if err := s.recallAccount(r.ctx, account); err != nil { // An old disk may not know that another grant has paid it.
 			return nil, err
 		}
 		var q *quote

@@ -14,7 +14,7 @@ import (
 //
 // Payments come first, and no request is answered before them. Grants follow in
 // the background, because a stranger can ask for very many. Until that is done,
-// an answer that depends on all of an account's grants reads those for itself.
+// an answer that depends on all of an account's grants waits for a pass over those.
 
 // recallPayments counts what our bills have been paid, and ends the outgoing payments that have ended.
 func (s *Server) recallPayments(ctx context.Context) error {
@@ -43,33 +43,86 @@ func (s *Server) recallPayments(ctx context.Context) error {
 	})
 }
 
-// recallGrants catches up the grants whose IDs have a prefix, whatever state the disk has them in.
-func (s *Server) recallGrants(ctx context.Context, prefix string) error {
+// recallAllGrants is the work in the background.
+func (s *Server) recallAllGrants(ctx context.Context) error {
+	seen := map[string]bool{}
+	return each(s.store, grants.key(""), func(_ string, g *grant) error {
+		if seen[g.account()] {
+			return nil
+		}
+		seen[g.account()] = true
+		return s.recallAccount(ctx, g.account())
+	})
+}
+
+// A pass is the one reading of an account's grants after a start. All who need it take turns,
+// and each goes on from where the last one stopped, so no work is lost when a request's time runs out.
+type pass struct {
+	turn chan struct{} // Full while somebody has the turn, which guards the rest.
+	last string        // The key of the last grant that was caught up.
+	done bool
+}
+
+// recallAccount returns once an account's grants are caught up, whatever state the disk has them in.
+func (s *Server) recallAccount(ctx context.Context, account string) error {
 	if s.grantsRecalled.Load() {
 		return nil
 	}
-	return s.catchUpAll(ctx, prefix)
+	p, err := s.passOver(account)
+	if p == nil {
+		return err
+	}
+	select {
+	case p.turn <- struct{}{}:
+		defer func() { <-p.turn }()
+	case <-ctx.Done():
+		return errCatchingUp()
+	}
+	if p.done {
+		return nil
+	}
+	return s.catchUpAll(ctx, account+".", p)
 }
 
-// catchUpAll passes over an account that a restore has taken from the ledger, and notes it for recallReopened.
-func (s *Server) catchUpAll(ctx context.Context, prefix string) error {
-	account, missing := "", false // The last whose roll was read. An account's grants lie together.
-	return each(s.store, grants.key(prefix), func(_ string, g *grant) error {
-		if g.account() != "" && g.account() != account {
-			account = g.account()
-			err := s.recallRoll(ctx, account)
-			if missing = refused(err, protocol.UnknownAccount); missing {
-				s.unopened.Store(account, true)
-			} else if err != nil {
+// passOver returns no pass for an account without grants, since a stranger can name any account.
+func (s *Server) passOver(account string) (p *pass, err error) {
+	err = s.store.do(func(t *tx) error {
+		for range t.scan(grants.key(account+"."), "", false) {
+			known, _ := s.passes.LoadOrStore(account, &pass{turn: make(chan struct{}, 1)})
+			p = known.(*pass)
+			break
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+// catchUpAll goes on with a pass over those of one account's grants whose IDs have a prefix.
+// If a restore has taken the account from the ledger, it notes that for recallReopened, and the pass is still to be made.
+func (s *Server) catchUpAll(ctx context.Context, prefix string, p *pass) error {
+	if account := accountIn(prefix); account != "" {
+		if err := s.recallRoll(ctx, account); refused(err, protocol.UnknownAccount) {
+			s.unopened.Store(account, true)
+			p.last = ""
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	err := eachAfter(s.store, grants.key(prefix), p.last, func(key string, g *grant) error {
+		if g.State != asked && g.State != rejected { // If it was allowed after all, the roll had it.
+			if _, err := s.catchUp(ctx, g); err != nil {
 				return err
 			}
 		}
-		if missing || g.State == asked || g.State == rejected {
-			return nil // If it was allowed after all, the roll had it.
-		}
-		_, err := s.catchUp(ctx, g)
-		return err
+		p.last = key
+		return nil
 	})
+	p.done = err == nil
+	return err
 }
 
 // recallReopened catches up the grants of each such account that has been opened again.
@@ -81,7 +134,7 @@ func (s *Server) recallReopened(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
-		if err := s.catchUpAll(ctx, account+"."); err != nil {
+		if err := s.catchUpAll(ctx, account+".", new(pass)); err != nil {
 			return err
 		}
 		s.unopened.Delete(account)
@@ -99,7 +152,7 @@ func (s *Server) recallGrantBehind(ctx context.Context, o *offer) error {
 	if err != nil || in == nil || in.Grant == "" {
 		return err
 	}
-	return s.recallGrants(ctx, in.Grant)
+	return s.catchUpAll(ctx, in.Grant, new(pass))
 }
 
 // awaitRecall holds a request back until the store's payments can be believed.
@@ -110,8 +163,12 @@ func (s *Server) awaitRecall(ctx context.Context) error {
 	case <-s.store.fuse.blown:
 		return errNoStore
 	case <-ctx.Done():
-		return wallet.Refuse(protocol.Unavailable, "the wallet is catching up with its ledger")
+		return errCatchingUp()
 	}
+}
+
+func errCatchingUp() error {
+	return wallet.Refuse(protocol.Unavailable, "the wallet is catching up with its ledger")
 }
 
 // insist runs f until it succeeds, and reports whether it did before ctx ended.

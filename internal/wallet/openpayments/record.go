@@ -145,7 +145,12 @@ func (s *store) sweep(now time.Time) (err error) {
 
 // each visits the entries under a prefix. There may be very many, so it reads a few at a time, and visits them outside its turn.
 func each[V any](s *store, prefix string, visit func(key string, value *V) error) error {
-	for last := ""; ; {
+	return eachAfter(s, prefix, "", visit)
+}
+
+// eachAfter is each, for the keys after last.
+func eachAfter[V any](s *store, prefix, last string, visit func(key string, value *V) error) error {
+	for {
 		var keys []string
 		values := make([]V, maxScan)
 		err := s.do(func(t *tx) error {

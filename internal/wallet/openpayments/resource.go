@@ -48,7 +48,7 @@ func find[R any](s *Server, r *request, k kind) (*R, error) {
 	if recalled || k != outgoingPayments || !refused(err, protocol.NotFound) {
 		return found, err
 	}
-	if err := s.recallGrants(r.ctx, accountIn(id)+"."); err != nil {
+	if err := s.recallAccount(r.ctx, accountIn(id)); err != nil {
 		return nil, err
 	}
 	return load[R](s.store, k, id)
@@ -92,7 +92,7 @@ func list[R any, P resource[R]](s *Server, r *request, k kind) (any, error) {
 		err = s.permit(g, k, "list", account, g.Client)
 	}
 	if err == nil && k == outgoingPayments {
-		err = s.recallGrants(r.ctx, account+".")
+		err = s.recallAccount(r.ctx, account)
 	}
 	if err != nil {
 		return nil, err

@@ -83,6 +83,7 @@ type Server struct {
 
 	paymentsRecalled chan struct{} // Closed once they are.
 	grantsRecalled   atomic.Bool
+	passes           sync.Map // A *pass for each account that has grants.
 	unopened         sync.Map // The accounts that have grants on our disk, and were not on the ledger then.
 	counted          horizon
 	rolls            rolls
@@ -173,7 +174,7 @@ func (s *Server) work(ctx context.Context) {
 	var work sync.WaitGroup
 	work.Go(func() { s.send(ctx) })
 	work.Go(func() { repeat(ctx, s.received, func() error { return s.receive(ctx) }) })
-	if insist(ctx, func() error { return s.recallGrants(ctx, "") }) {
+	if insist(ctx, func() error { return s.recallAllGrants(ctx) }) {
 		s.grantsRecalled.Store(true)
 		work.Go(func() { repeat(ctx, nil, func() error { return s.recallReopened(ctx) }) })
 		repeat(ctx, nil, s.sweep)

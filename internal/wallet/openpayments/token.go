@@ -88,7 +88,7 @@ func (s *Server) revoke(ctx context.Context, g *grant) (err error) {
 
 // Grants lists what an account's holder has allowed and not revoked.
 func (s *Server) Grants(ctx context.Context, account string) ([]client.Grant, error) {
-	if err := s.recallGrants(ctx, account+"."); err != nil {
+	if err := s.recallAccount(ctx, account); err != nil {
 		return nil, err
 	}
 	list := []client.Grant{}
