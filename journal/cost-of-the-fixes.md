@@ -21,7 +21,7 @@ The two commits ran by turns on a virtual machine of 32 cores, at 2 million paym
 The host was busy during two of the newer commit's runs and one of the older's, so the upper ends overstate the cost. In the quietest run of each, `meridian`'s p50 was 29 and 38 ms, and its p99 62 and 92 ms.
 
 At e4e4e4f, before [bug 52](bugs/052-history-rewritten.md)'s fix added a ledger command to every incoming payment, `meridian` was as quick as at ccfae1d, and `world` had a p50 of 668 ms.
-We did not trace `world`'s delay. The likely part is [bug 74](bugs/074-offer-before-consents-are-stored.md)'s fix, which shows an offer one commit later. The highest rate was not measured again.
+We did not trace `world`'s delay. The likely part is [bug 74](bugs/074-offer-before-consents-are-stored.md)'s fix, which shows an offer one commit later. The highest rate was not measured again, and nor was the cost of the fixes that came after 7ff0a5e.
 
 With two of seven notaries lying, `world-seven` at 150,000 an hour had a p99 of 2,627 ms against 1,696, in one run each on eight cores, and missed its mark.
 That is [bug 291](bugs/291-far-liars-get-turns.md).
@@ -53,10 +53,18 @@ Each bug's page has its own cost. These are the ones that an operator will meet.
 | A wallet needs `private_wallets` to reach other wallets at private addresses. | 83 |
 | A change of a wallet's token ends its Open Payments grants. | 245 |
 | A bill at a wallet of the earlier release cannot be quoted for. | 7 |
+| A vouch makes a ledger's cursors jump, and its connectors read it again, with no room on it meanwhile. | 530, 562 |
+| After a stop of over a minute, a lone replica waits while a payee disputes its time, and for a minute if that payee is down. | 661 |
+| A committee with f or fewer stores left waits for an operator, and does not begin its log again. | 620 |
+| In a distant committee, a member that stalls once is passed over for a minute. | 291 |
+| A universal order whose last ledger is silent ends some 5 s later, as `stalled`. | 520 |
+| A starved wallet may hold a small batch for 3.5 s, where it said `busy`. | 209 |
+| Each act of an Open Payments grant takes one more read of the ledger, and each payment of a quote one more sync. | 640, 618 |
+| A wallet writes on its ledger at each start, so an older `relay-lab bench` takes a new network for a used one. | 515 |
 
 ## Formats
 
-Data folders of ccfae1d are still read, and nodes can be upgraded one at a time. Messages have only gained fields at their ends, and there is one new one, `Shortage`.
+Data folders of ccfae1d are still read, and nodes can be upgraded one at a time. Messages have only gained fields at their ends. The new ones are `Shortage`, the directory's `PageSent` and `PageHeard` (470), and the notaries' `Call` and `Reply` (410).
 **Some upgrades cannot be undone.** Once all its replicas are upgraded, a ledger writes entries that earlier releases refuse by name (115). A wallet's folder is refused by them likewise (362).
 
-A replica, a connector and a wallet each have new small files, and a notary's store has a new table. A wallet keeps its customers' choices, and a record of each incoming payment, on its ledger. Webhooks' IDs have a new form (280).
+A replica, a connector and a wallet each have new small files, and a notary has new tables and a file for each seat. A wallet keeps its customers' choices, and a record of each incoming payment, on its ledger. Webhooks' IDs have a new form (280).

@@ -32,8 +32,8 @@ P18 and the like are in [the list of promises](../lab/check/PROMISES.md). The ro
 | 22 | A stranger's connections delay a wallet's customers. | **Open:** [413](bugs/413-connection-flood.md). |
 | 23 | No tool repairs a committee whose members have all halted. | **Open:** [570](bugs/570-halted-committee-decides-nothing.md), which is what is left of [410](bugs/410-all-members-halted.md). |
 | 24 | `auto` goes universal if every wallet restarts while a connector is down. | **Fixed:** [340](bugs/340-auto-forgets-atomic-route.md). |
-| 25 | The threat model's lesser delays. | **Fixed:** [411](bugs/411-bars-used-up.md), [417](bugs/417-room-for-votes.md). **Open:** [418](bugs/418-receiver-frames-connector.md), [419](bugs/419-later-connector-spoils-consent.md). The others are **no bug:** P51 leaves out hundreds of members, P46 allows a withheld vote, and a refund under dust [kept its 2 s](known-gaps.md#a-notary-that-leaves-a-verdict-out). |
-| 26 | `storm` and `grief` had failed, and protocol 2 had had no soak. | `storm` fails on eight cores, with late refunds, as it did at ccfae1d. **Open:** [453](bugs/453-starved-blackout.md). `grief` and the soak are **not settled:** neither was run again. |
+| 25 | The threat model's lesser delays. | **Fixed:** [411](bugs/411-bars-used-up.md), [417](bugs/417-room-for-votes.md), [418](bugs/418-receiver-frames-connector.md), [419](bugs/419-later-connector-spoils-consent.md). **Open:** [587](bugs/587-stall-beyond-the-next-hop.md), which is what is left of 419. The others are **no bug:** P51 leaves out hundreds of members, P46 allows a withheld vote, and a refund under dust [kept its 2 s](known-gaps.md#a-notary-that-leaves-a-verdict-out). |
+| 26 | `storm` and `grief` had failed, and protocol 2 had had no soak. | `storm` fails on eight cores, with late refunds, as it did at ccfae1d. **Open:** [453](bugs/453-starved-blackout.md). `grief` has since [passed](cost-of-the-fixes.md). The soak is **not settled:** it was not run again. |
 | 27 | The documents excused a starved node from the times for a failover, a detour and a signature. | The detour and the signature are **fixed:** [5](bugs/005-strained-node-ignores-cut.md), [64](bugs/064-accept-answered-before-sent.md), [65](bugs/065-notary-stamps-late.md), and promises.md has no such excuse. The failover is **not settled:** ledger.md still puts it outside promise 2 once a replica waits 8 ms for a CPU, as P39 does. |
 | 28 | The bound on a verdict gained conditions after tests had failed. | Withheld blocks are **fixed,** and no longer excepted: [32](bugs/032-stolen-fetch.md). promises.md still asks for "prompt touch", and its "within 2 s" links to conditions: a processor each, and a handful of attackers. The first of those is **open:** [414](bugs/414-flood-on-two-cores.md). |
 | 29 | A split universal payment "may fall on a blameless connector". | **No bug.** promises.md says so only of delays beyond the published bounds. The known losses within them are fixed. |
