@@ -312,3 +312,27 @@ Each workload ran once at 7ff0a5e on a new seed, with the audit, on eight cores 
 | `inflight` | 15009 | 300,000, 90 | Passed |
 
 The tests that the opening review named for bugs 1 to 116 all ran and passed at that commit, in the form that the tree has them.
+
+## While the fixes up to bug 712 were landing
+
+These ran one at a time on three cores of a busy machine, with disks in memory. No code of the nodes changed after 3a6fb05. They leave out overload.
+
+| Command | Seed | Code | Paid | Result |
+|---|---|---|---|---|
+| `ordeal.py --rate 15 --seconds 60 --only in_turn ghost hung full dark damaged relapse ahead behind kill pause cut empty old` | 15101 | a748407 | 2,587 | **Failed** `stops_on_a_bad_disk` 1. Bug 715. |
+| `operate.py --rate 40 --seconds 60 --lanes 2 --only outage stolen replace rekey vouch drain empty` | 15102 | 544bb58 | 2,431 | **Failed** `streams_complete` 231. One ledger's stream never got past a vouch, as in bug 666. |
+| The same, once bug 666 was fixed | 15102 | e012318 | 2,124 | Passed |
+| `known.py --rate 30 --seconds 60 --blackout --lanes 2` | 15103 | e012318 | 3,030 | Passed |
+| `ordeal.py --rate 0 --seconds 120 --only aim` | 15104 | 3a6fb05 | 1,717 | Passed |
+| `run.py --seconds 60 --rate 80 --distance 30 --cheat` | 15105 | 712c558 | 3,825 | **Failed** `commits_kept` 1. See below. |
+
+**The checker changed after that last failure.** One follower's export lacked only its ledger's last change. That was a customer's choice, which the checker had sent 0.13 s before it stopped its customers and began to export, and had not been answered.
+An export is a replica's own state, so a follower may be that far behind. The checker now waits again for the replicas to be level before it exports, and compares them as before. We did not see that follower catch up, since the run had ended.
+
+Testers of the fixes left these leads, which nobody has traced. The first three also show at 7ff0a5e.
+
+- With both of its ledgers restored under load, an atomic payment is sometimes `paid` to its sender, while its receiver has nothing and the connector seems to keep the money. It is probably what the restore lost. It showed in 2 runs of 3.
+- Some 2 s after a wallet that had lost its disk was ready, the tokens of Open Payments grants that had already paid got 401.
+- With 16,000 orders, 40 ms of distance and a restart of the sender's wallet, some 2,200 ended as `stalled` by an honest connector. The tester's proxy was not ruled out.
+- Two more histories of key commands end with a replica's lost key listed, probably as in [bug 713](bugs/713-reload-forgets-the-other-entry.md). 7ff0a5e ends one of them clean: from one copy, replace A.0 and change the operator's key; from the other, replace A.0 and change A.1.
+- A page of the directory is confirmed even if its entries were refused (bug 470). One attempt to delay a revocation that way failed.

@@ -138,6 +138,7 @@ async def play(net, record, cheats, args):
         if task.done():
             task.result()  # A fault of ours must not pass for a quiet run.
         task.cancel()
+    await until_still(replicas)  # A customer's last choice may still be on its way to some of them.
     for r in replicas:
         record["replicas"][r.name] = await export(net, r, operators[r.ledger])
     if supervisor.done():
