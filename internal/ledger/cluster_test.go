@@ -76,6 +76,7 @@ type host struct {
 	earlier     bool // It and its peers see in surveys only what the earlier release knew of.
 	firstFormat bool // It does not say what entries it can read, as a release that reads only the first version.
 	thirdFormat bool // It says that it reads the second version, as the release does that brought the third.
+	noSetback   bool // It neither hears nor tells of a setback.
 }
 
 // A wireLink is one direction of a link.
@@ -318,6 +319,9 @@ func (c *cluster) send(from, to *host, m wire.Value) {
 		m.Format = 0
 	} else if ok && from.thirdFormat {
 		m.Format = book.NamingVersion
+	}
+	if m, ok := copied.(*replication.Raft); ok && (from.noSetback || to.noSetback) {
+		m.Setback = 0
 	}
 	delay := c.upTo(c.trip)
 	if from.disk != nil && to.disk != nil {

@@ -49,9 +49,9 @@ func (l *leader) skipAfterSetback() {
 	if at <= l.setback || uint64(at) <= l.book.Cursor() {
 		return
 	}
-	// The entry may stop a replica of an earlier release, which the ledger may now be unable to spare.
+	// The entry may stop a replica of an earlier release, so it waits while the ledger cannot spare that one.
 	// The one release that reports NamingVersion can read Restored too.
-	if l.group.LinkedRead(book.NamingVersion) {
+	if l.group.LinkedRead(book.NamingVersion) || l.group.MostRead(book.NamingVersion) {
 		slog.Warn("the ledger may have gone on without some of its disks, so it skips the cursors of whatever was lost", "since", at.Time())
 		l.group.Propose(wire.Encode(new(book.Restored)))
 		l.setback = at

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -169,6 +170,7 @@ func (c *cluster) replaceMajority() {
 		c.kill(h)
 		h.disk = memdisk.New()
 	}
+	clear(c.leaders) // A term that only the lost disks knew of may be used again.
 	c.start(c.replicas[2])
 	for _, h := range c.replicas[:2] {
 		c.startWith(h, Options{OldMachinesOff: true})
@@ -183,6 +185,21 @@ func TestASkipDoesNotWaitForAReplicaThatCanReadIt(t *testing.T) {
 		h.thirdFormat = true
 	}
 	c.replaceMajority()
+}
+
+func TestAReplacedMajoritySkipsThoughTheSurvivorIsOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	for name, first := range map[string]bool{"the last release": false, "one before it": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 3, 0)
+			slices.Reverse(c.replicas) // So that the survivor is the first to stand.
+			survivor := c.replicas[2]
+			survivor.noSetback, survivor.thirdFormat, survivor.firstFormat = true, true, first
+			if c.replaceMajority(); c.leader() == survivor {
+				t.Error("the survivor leads")
+			}
+		})
+	}
 }
 
 func TestNoCursorIsGivenOutTwiceBesideAReplicaOfAnEarlierRelease(t *testing.T) {

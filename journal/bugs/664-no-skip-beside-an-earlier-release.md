@@ -1,4 +1,4 @@
-# 664. If a majority of replicas are replaced and one of an earlier release then leads, lost cursors are given out again
+# 664. If replicas of an earlier release cannot be done without after disks are lost, lost cursors are given out again
 
 - State: open
 - Class: B
@@ -7,12 +7,12 @@
 - Tests: `TestNoCursorIsGivenOutTwiceBesideAReplicaOfAnEarlierRelease`
 
 **How it shows.** As [bug 530](530-replaced-majority-reuses-cursors.md) did: a wallet that is not restarted on its own disk omits new outcomes from webhooks and resumed streams. One that is restarted still omits a former leader's tail ([bug 662](662-tail-of-a-former-leader.md)), by reading.
-It is the same while a replica from before the last release is only in touch, which is the case that the test shows.
+The test has no majority that says it can read the skip. By reading, it is the same if a replica of an earlier release already leads, has a longer log than a vouched disk, or is elected by others of its release.
 
 **Promises broken.** P30 and P34.
 
 **Cause.** Only a leader can log the skip, and one of an earlier release knows of no setback. A replica from before the last release would stop at the entry.
 
-**What was tried.** [Bug 663](663-skip-waits-for-the-last-release.md) covers a follower of the last release. Nothing has been tried for the rest.
+**What was tried.** [Bug 663](663-skip-waits-for-the-last-release.md) covers a follower of the last release. [Bug 721](721-earlier-survivor-leads.md) covers the case that first showed this one: a majority that is replaced by this release, beside a survivor of any.
 
-**A way to fix it.** The new replicas could refuse to serve, or to vote for such a peer, while a skip is due, and say to upgrade it. That would keep a ledger down that has just lost its majority. Until then, the guide says to upgrade the survivor first.
+**Why the rest is left.** There the earlier release has a majority of its own, which no change to this one can stop, or the ledger has no majority without it. To refuse it would keep the ledger down until it is upgraded. The guide says to upgrade the survivor first.

@@ -89,6 +89,17 @@ func (g *Group) LinkedRead(version uint64) bool {
 	return !slices.ContainsFunc(g.peers, func(p *peer) bool { return p.linked && p.format < version })
 }
 
+// MostRead reports whether this replica and those that say they can read entries of some version are a majority.
+func (g *Group) MostRead(version uint64) bool {
+	readers := 1
+	for _, p := range g.peers {
+		if p.format >= version {
+			readers++
+		}
+	}
+	return 2*readers > len(g.Replicas)
+}
+
 // barriers counts the read barriers of one term.
 type barriers struct {
 	raised, confirmed uint64
@@ -221,6 +232,8 @@ func (g *Group) stepRaft(from *peer, m *Raft) {
 				g.stepRaft(from, m)
 			}
 		})
+		return
+	case kind == pb.MsgPreVote && g.passesOver(m):
 		return
 	case kind == pb.MsgPreVote && !g.hearPreVote(from, m), kind == pb.MsgPreVoteResp && !m.Reject && !g.asking:
 		return

@@ -16,6 +16,12 @@ func (g *Group) Setback() protocol.Instant {
 	return protocol.Instant(g.Log.Incarnation(g.setbackSlot()))
 }
 
+// passesOver reports whether to ignore a candidate that would lead without skipping, as an earlier release does.
+// This replica does so only if it could be elected instead.
+func (g *Group) passesOver(m *Raft) bool {
+	return m.Setback < g.Setback() && m.Format < g.Format && !g.Log.End().Behind(m.At)
+}
+
 // setbackSlot is where the log keeps it: with the incarnations, which also only rise, and are in every Standing.
 func (g *Group) setbackSlot() uint64 { return g.confirmedSlot() + 1 }
 
