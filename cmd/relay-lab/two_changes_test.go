@@ -328,6 +328,30 @@ func TestAForkThatAReloadHasFoundIsNotMendedWithTheLostKeyListed(test *testing.T
 	}
 }
 
+// Each copy replaces one replica, and then revokes the key of a different other node.
+func TestARevocationAfterTwoReplacementsDoesNotListTheLostKey(test *testing.T) {
+	bugs.Open(test, 750, bugs.Always)
+	const now = "touch -t 202001010000 identities/* old/identities/* && "
+	const replace = now + "relay keygen ledger A/a --address 127.0.0.1:1 --replace --folder "
+	const revoke = now + "relay keys change A.b/node.toml --stolen 1h --identities old/identities"
+	t := newOffice(test)
+	t.run(`set -e
+		rm directory.json && relay directory add N.json
+		relay keygen ledger A/b --address 127.0.0.1:2 >A.3.json
+		relay directory add A.*.json && cp -Rp identities directory.json old`)
+	t.run(replace + "lost >1.json && relay directory add 1.json")
+	t.run(now + "relay keys change A.operator/node.toml --stolen 1h >1.json && relay directory add 1.json")
+	lost := t.node("lost").Key.Public()
+
+	t.run("cp directory.json main.json && cp old/directory.json .")
+	t.run(replace + "successor --identities old/identities >2.json && relay directory add 2.json")
+	t.run(revoke + " >2.json")
+	t.run("cp main.json directory.json && " + revoke + " >3.json")
+	if (&directory.Draft{Entry: *t.entry("3.json")}).Node("A/a").Key == lost {
+		t.Error("the entry that follows both copies lists the lost key")
+	}
+}
+
 func TestAnAddThroughALinkWaitsForItsTurnAtTheTarget(test *testing.T) {
 	t := newOffice(test)
 	t.run("relay keygen notary new --address 127.0.0.1:1 >new.json && ln -s ../directory.json new/link")

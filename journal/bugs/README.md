@@ -430,5 +430,6 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [715](715-notary-runs-on-with-a-full-disk.md) | E | A notary whose full disk refuses only its copy of the directory runs on | a check of the promises | **open** | `lab/check/ordeal.py --seed 15101 --rate 15 --seconds 60 --only in_turn ghost hung full dark damaged relapse ahead behind kill pause cut empty old` |
 | [720](720-short-leap-that-stays.md) | A | A lone replica whose clock stays ahead by under a minute still cuts escrows short | a developer of the ledger | **open** | `TestAClaimSucceedsWhileALoneReplicasClockIsStillAhead` |
 | [721](721-earlier-survivor-leads.md) | B | A replaced majority elects a survivor of an earlier release, or waits for it, and gives lost cursors out again | a tester of the fix of bug 530 | fixed | `TestAReplacedMajoritySkipsThoughTheSurvivorIsOfAnEarlierRelease` |
+| [750](750-two-replacements-list-the-lost-key.md) | C | A revocation after two copies have replaced one replica lists its lost key, where the last release listed the successor | a tester of the fixes | **open** | `TestARevocationAfterTwoReplacementsDoesNotListTheLostKey` |
 
 <!-- lab/bugs/list ends here. -->
