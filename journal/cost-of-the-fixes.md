@@ -59,7 +59,7 @@ Each bug's page has its own cost. These are the ones that an operator will meet.
 | After disks are lost, a replica from before the last release stops at the skip if a majority can read it. | 721 |
 | A committee with f or fewer stores left waits for an operator, and does not begin its log again. | 620 |
 | In a distant committee, a member that stalls once is passed over for a minute. | 291 |
-| A universal order whose last ledger is silent ends some 5 s later, as `stalled`. | 520 |
+| A universal order whose last ledger is silent ends some 3 s later, as `stalled`. | 520, 760 |
 | A starved wallet may hold a small batch for 3.5 s, where it said `busy`. | 209 |
 | Each act of an Open Payments grant takes one more read of the ledger, and each payment of a quote one more sync. | 640, 618 |
 | A wallet writes on its ledger at each start, so an older `relay-lab bench` takes a new network for a used one. | 515 |

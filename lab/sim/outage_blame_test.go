@@ -108,3 +108,17 @@ func TestAConnectorIsNotNamedForALedgerOnTheWayThatIsDown(t *testing.T) {
 		t.Errorf("the order ends as %s by %q", why.Code, why.By)
 	}
 }
+
+func TestAnOrderEndsWithin5sOfItsRefundThoughTheLastLedgerIsSilent(t *testing.T) {
+	s := newStory(t, lines(t, loneLedgers))
+	defer s.close()
+	s.playAll("beyond-bounds\npay k mode=universal deadline=4s receiver=never\nwait 3s\npause B")
+	o := s.byKey["k"]
+	for o.slots[0].State != protocol.Refunded {
+		s.playAll("wait 10ms")
+	}
+	s.playAll("wait 5s")
+	if o.answer == nil || o.answer.Failure == nil || o.answer.Failure.Code != string(protocol.Stalled) {
+		t.Errorf("5 s after the refund: %s", s.tell(o))
+	}
+}
