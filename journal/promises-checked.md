@@ -336,3 +336,92 @@ Testers of the fixes left these leads, which nobody has traced. The first three 
 - With 16,000 orders, 40 ms of distance and a restart of the sender's wallet, some 2,200 ended as `stalled` by an honest connector. The tester's proxy was not ruled out.
 - Two more histories of key commands end with a replica's lost key listed, probably as in [bug 713](bugs/713-reload-forgets-the-other-entry.md). 7ff0a5e ends one of them clean: from one copy, replace A.0 and change the operator's key; from the other, replace A.0 and change A.1.
 - A page of the directory is confirmed even if its entries were refused (bug 470). One attempt to delay a revocation that way failed.
+
+## Every promise, at 797571f
+
+A tester who had written none of the code ran lab/check on new seeds, and scripts of their own for what earlier checks had tried least: retention, Open Payments under faults, an upgrade under load, `/healthz`, and the alarm of a fork.
+Those scripts are not in the tree, and were not tried against planted lies. **No run split an atomic payment, failed to conserve money or lost a ledger's confirmed commit.**
+Most runs shared three cores with one or two others, and disks were in memory. *Held* means only that these runs showed no breach.
+
+| Promises | Result |
+|---|---|
+| P13, P14, P36 | **Broken.** A wallet's old disk brings back a withdrawn Open Payments key, reopens a completed bill, lets a bill be overpaid, and loses confirmed bills. 7ff0a5e does the same. The guide admitted it, but no bug was on file. They are now bugs 770 to 773. |
+| P12, P38, P39 | **Broken,** by bugs 312, 438 and 457 |
+| P25, P52 | **Broken** under overload, by bugs 454 and 209 |
+| P19 | **Broken** under overload, by up to 0.2 s, probably as in bug 453. Held otherwise. |
+| P8, P45, P51 | Held with lab/check and with lying notaries. **In doubt** when seated notaries flood: seed 16053 |
+| P1, P2, P4 to P7, P15 to P18, P20 to P24, P26 to P29, P32, P37, P40, P42, P44, P48, P50, P56, P60, P62, P65, P68 to P70, P72 | Held |
+| P3, P9, P30, P31, P33 to P35, P41, P43, P49, P64 | Held in the runs, which did not have the triggers of the open bugs against them |
+| P10, P11, P46, P47, P53, P54, P57, P61, P63, P66, P67, P71, P73 | Held, but tried only in part: see below |
+| P55, P58, P59 | Not tried |
+
+P10 had 2,000 payments in flight, and not 50,000. P11 and P57 had `grief` alone, and P46, P53 and P54 only the benches' liars and floods. P61 had strangers, P63 a keeper that gives a known name away, P66 and P67 operate.py's steps, and P71 later formats.
+P73 had `examples/run`, and not the demo, the tests or the simulator. P33 was judged only for blame, in seeds 16021, 16061 to 16064, 16091 and 16092. P47 was not tried with a retired committee.
+The open bugs' own tests were not run, and nor was a restore of a ledger from a backup. Only `peak.py` lost unsynced writes.
+
+| Command | Seed | Paid | Result |
+|---|---|---|---|
+| `operate.py --rate 40 --seconds 60 --lanes 2 --blackout` | 16001 | 2,242 | Passed |
+| `ordeal.py --rate 15 --seconds 60 --only in_turn ghost expel full damaged relapse` | 16002 | 2,307 | Passed |
+| `known.py --rate 30 --seconds 60 --only churn twin cursor rot full leap empty old` | 16003 | 2,937 | Passed |
+| `ordeal.py --rate 15 --seconds 60 --only ahead behind unset misset old:wallet empty:wallet` | 16004 | 2,196 | Passed |
+| `ordeal.py --rate 15 --seconds 60 --only closure damaged relapse empty old kill` | 16005 | 3,026 | Passed. It excused 2 universal losses beyond the bounds. |
+| `ordeal.py --rate 0 --seconds 100 --only aim` | 16006 | 1,521 | Passed |
+| `ordeal.py --rate 15 --seconds 60 --only hung sluggish failing dark cut mute partial` | 16007 | 2,888 | Passed |
+| `operate.py --rate 30 --seconds 60 --lanes 3 --only outage stolen replace vouch reprice drain empty` | 16008 | 1,358 | Passed |
+| `known.py --rate 30 --seconds 60 --blackout --lanes 2` | 16009 | 1,439 | Passed |
+| `ordeal.py --rate 15 --seconds 60 --only in_turn:notary empty:notary old:notary kill:notary dark:notary pause:notary` | 16010 | 2,404 | Passed |
+| `ordeal.py --rate 15 --seconds 60 --blackout --only full:notary failing:notary relapse:notary ahead:ledger misset:ledger vouch empty:wallet old:wallet old:connector` | 16011 | 2,867 | Passed |
+| `ordeal.py --rate 200 --seconds 40 --blackout --only squeeze cut partial kill dark` | 16012 | 3,936 | **Failed** `busy_only_for_the_busy` 688, all "the wallet is overloaded" (bug 209); `standing_consent` 3 (bug 454); `every_payment_ends` 4. Those four ended 5.0 to 5.2 s after their refunds, just after their ledger's leader lost power, with 37 nodes on one core. |
+| `run.py --seconds 70 --distance 30 --cheat` | 16021 | 5,620 | **Failed** `every_payment_ends` 2. See below. |
+| `run.py --seconds 70 --flood 10000` | 16022 | 5,999 | Passed |
+| `peak.py` | 16023 | 16,091 | Passed |
+| As 16008, with `--distance 30` | 16024 | 1,930 | Passed |
+| *Upgrade:* `operate.py --rate 30 --seconds 60 --lanes 2 --blackout --only term kill pause hold old empty rekey stolen reprice drain`. Each node ran 7ff0a5e until its first restart. | 16031 | 1,891 | Passed |
+| `ordeal.py --rate 15 --seconds 80 --only closure kill empty:wallet empty:ledger`, with a `retention` of 24 h | 16032 | 3,040 | Passed. It excused 1 universal loss beyond the bounds. It probably wrote too little to prune anything. |
+| `run.py --rate 50 --seconds 70`, with over half of the faults drawn as corrupt disks | 16033 | 3,380 | Passed |
+| *Upgrade,* with `--rate 20 --seconds 60 --lanes 2 --only vouch replace empty old kill rekey-down outage` | 16034 | 1,007 | Passed |
+| As 16033, with `--rate 25 --seconds 60` | 16035 | 1,470 | Passed |
+| *Open Payments under load,* 20 s of kills and pauses | 16041 | | Not judged: our script misread a page of history. |
+| The same, mended, for 40 s | 16041 | 310 | Passed: limits, repeats, bills, and rotated and revoked tokens |
+| The same for 60 s, with the sender's wallet on old and empty disks; on old ones | 16042; 16046 | 593; 730 | Passed. Grants that the disk lacked were allowed to be gone. |
+| *Retention:* 1,227 answers about 240 orders, read again 3 days later, after pruning, and after each wallet and a replica were wiped | 16043 | 130 | Passed. None changed, though 104 of 168 certificates were dropped. |
+| *Operating:* bad reloads, formats, health, the console, `max_hold`, `relay pay` and `relay up` killed, a fork | 16044 | | **Failed** 4 checks, by one mistake of ours. The false entry kept its serial, so the node ignored it, as protocol.md says, and took the rest of the reload. Two more checks were void. |
+| The same, mended | 16045 | | Passed |
+| Bench of `world-seven`, 150,000 an hour, 40 s, on eight cores | 16051 | 1,667 | Passed |
+| Bench of `grief` | 16052 | | Not run: we called the wrong generator. |
+| Bench of `flood-seated`, 300,000 an hour, on eight cores | 16053 | 96.66% of 17,850 | **Failed** `refund_late` 58, and four marks for speed. See below. |
+| Bench of `inflight`, 300,000 an hour, 90 s, on eight cores | 16054 | 7,500 | Passed |
+| Bench of `grief`, 100,000 an hour, 60 s | 16056 | 77.67% of 2,190 | Passed |
+| *Blame:* a middle ledger is cut off for 2 s, five times in each run | 16061 to 16064 | 0 | No order was `stalled` by a connector. |
+| *Old disk:* a withdrawn key, a completed bill and a later bill | 16071, 16075; 16074 at 7ff0a5e | | **Failed** on all three, each time |
+| The same, with an empty disk | 16073 | | **Failed:** the bill is gone. |
+| *Old disk:* a bill with two offers under way | 16076, 16078; 16079 at 7ff0a5e | | **Failed** each time: the bill was paid twice. |
+| Both, with the disk kept | 16072, 16077 | | Passed |
+| The faults of bugs 312, 438 and 457 | 16081 | | **Failed:** each stopped the ledger for the 13 s that we waited. With one replica down and no more, it served. |
+| 16,000 orders, 40 ms of distance and a restart of the sender's wallet, in each mode | 16091; 16092 | 11,450; 9,009 | None was `stalled`, so that lead did not recur. In 16092 all the others were turned away as `busy`; in 16091 we did not count them. |
+| `examples/run` | | | Passed |
+
+**Seed 16021.** Two universal orders ended 5.3 and 5.9 s after their refunds, where the rule allows 5 s. Each receiver's ledger had no majority throughout, and since bug 520's fix the wallet waits for it.
+That was [bug 760](bugs/760-pending-after-its-refund.md): the wait is now shorter, and the rule is unchanged. In the same run one honest connector was named as `stalled` while its incoming ledger was cut off.
+That is probably because the run's cheat, which bypasses the proxy, stayed in touch with that ledger. It did not recur in 20 cuts with no cheat.
+
+**Seed 16053.** The five late refunds that the report shows took 2.3 to 2.9 s, as two seated notaries began to flood. Some 470 processes shared eight cores, and P45 assumes a CPU for each notary.
+So this is probably bug 414. It was not proved, rerun, or compared with an earlier release.
+
+**The fork** was made outside the assumptions: all four notaries went back to a copy and lived on, and one then got its disk of the first branch. Others raised the alarm, and the guide's steps mended it.
+But in both runs that member did not halt in the committee, as notary.md says it does. It exited with "the log's engine stopped". Started again, it showed the fork.
+
+### The review's own tests, as it wrote them
+
+The opening review's test files were also laid over 797571f unchanged, one bug at a time. Those of 108 bugs passed. The other eight pass only as the tree has ported them, for these reasons.
+
+| Bug | What the original does now | Why, and what the port changed |
+|---|---|---|
+| 1 | The connector refuses its bait, in the control too. | It offers the gap that bug 9 showed to be too short. The port offers the published one. |
+| 9, 16 | It does not build. | Later tests use helpers that were added to its file. |
+| 25 | It does not build, since the test has moved. With that clash removed, the thief's own claim is late, in the control too. | It reads 600 configurations after the bait is set. The port reads them first. |
+| 48 | It never gets its 10,000 payments. | It had a restart accept offers by a later default, which was bug 395. The port marks them as never asked. |
+| 79 | It is told of no payment, in the control too. | The ledger that it plays does not answer for the wallet's records, which bug 52's fix added. |
+| 80 | It waits for a `Lock` that is never sent, in the control too. | A woken process now sends none for its first order. The port pays once before, and keeps the old sequence as a third case. |
+| 113 | Nobody gets a seat, in the control too. | Its notaries have no roll call and never sync, and a founding now needs both. |
