@@ -432,5 +432,6 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [721](721-earlier-survivor-leads.md) | B | A replaced majority elects a survivor of an earlier release, or waits for it, and gives lost cursors out again | a tester of the fix of bug 530 | fixed | `TestAReplacedMajoritySkipsThoughTheSurvivorIsOfAnEarlierRelease` |
 | [750](750-two-replacements-list-the-lost-key.md) | C | A revocation after two copies have replaced one replica lists its lost key, where the last release listed the successor | a tester of the fixes | **open** | `TestARevocationAfterTwoReplacementsDoesNotListTheLostKey` |
 | [760](760-pending-after-its-refund.md) | E | A universal order stays pending for over 5 s after its refund, while the receiver's ledger is down | a tester of the promises, and a tester of the core | fixed | `TestAnOrderEndsWithin5sOfItsRefundThoughTheLastLedgerIsSilent` |
+| [770](770-withdrawn-key-comes-back.md) | A | A wallet's old disk brings back a withdrawn Open Payments key | a tester of the promises | fixed | `TestAnOldDiskBringsBackNoKeyThatWasWithdrawnOrReplaced` |
 
 <!-- lab/bugs/list ends here. -->

@@ -87,11 +87,11 @@ func (s *server) publishKey(r *request, account string) (any, error) {
 	if err := r.decode(&key); err != nil {
 		return nil, err
 	}
-	return s.openPayments.WalletAddress(account), s.openPayments.SetKey(account, r.PathValue("id"), &key)
+	return s.openPayments.WalletAddress(account), s.openPayments.SetKey(r.Context(), account, r.PathValue("id"), &key)
 }
 
 func (s *server) withdrawKey(r *request, account string) (any, error) {
-	return struct{}{}, s.openPayments.SetKey(account, r.PathValue("id"), nil)
+	return struct{}{}, s.openPayments.SetKey(r.Context(), account, r.PathValue("id"), nil)
 }
 
 func (s *server) grants(r *request, account string) (any, error) {

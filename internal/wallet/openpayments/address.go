@@ -8,17 +8,13 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/protocol"
 )
 
 // This file is wallet addresses and their keys: ours, and those that we fetch.
 
-const (
-	maxKeys = 16
-	maxURL  = 512
-)
+const maxURL = 512
 
 // WalletAddress is the URL by which Open Payments knows an account.
 func (s *Server) WalletAddress(account string) string { return s.url("accounts", account) }
@@ -47,45 +43,17 @@ func (s *Server) walletAddress(r *request) (any, error) {
 	}, s.exists(r.ctx, account)
 }
 
-type keySet struct {
-	Keys []client.Key `json:"keys"`
-}
-
 func (s *Server) publishKeys(r *request) (any, error) {
 	if err := s.exists(r.ctx, r.PathValue("account")); err != nil {
 		return nil, err
 	}
-	return s.ownKeys(r.PathValue("account"))
-}
-
-func (s *Server) ownKeys(account string) (keySet, error) {
-	set := keySet{[]client.Key{}}
-	err := s.store.do(func(t *tx) error { t.get("keys/"+account, &set); return nil })
-	return set, err
-}
-
-// SetKey publishes a key at an account's wallet address, or withdraws it if key is nil.
-func (s *Server) SetKey(account, id string, key *client.Key) error {
-	return s.store.do(func(t *tx) error {
-		set := keySet{[]client.Key{}}
-		t.get("keys/"+account, &set)
-		set.Keys = slices.DeleteFunc(set.Keys, func(k client.Key) bool { return k.ID == id })
-		if key != nil {
-			key.ID, key.Algorithm, key.Use = id, "EdDSA", "sig"
-			if _, ok := publicKey(key); !ok || len(id) > maxURL || len(set.Keys) >= maxKeys {
-				return wallet.Refuse(protocol.Malformed, "an account has up to %d keys, each an Ed25519 public key as a JWK", maxKeys)
-			}
-			set.Keys = append(set.Keys, *key)
-		}
-		t.set("keys/"+account, set)
-		return nil
-	})
+	return s.ownKeys(r.ctx, r.PathValue("account"))
 }
 
 // keysOf asks afresh each time, so that a withdrawn key stops working at once.
 func (s *Server) keysOf(ctx context.Context, walletAddress string) (set keySet, err error) {
 	if account, err := s.accountAt(walletAddress); err == nil {
-		return s.ownKeys(account)
+		return s.ownKeys(ctx, account)
 	}
 	listed := s.isListedAccount(walletAddress)
 	if !listed && !plainURL(walletAddress, "https") {

@@ -282,7 +282,7 @@ func (s *Server) Accept(ctx context.Context, payments ...*client.Payment) ([]*cl
 }
 
 func (s *Server) answerUnasked(ctx context.Context, o *offer) error {
-	if err := s.recallGrantBehind(ctx, o); err != nil {
+	if err := s.recallBacking(ctx, o); err != nil {
 		return err
 	}
 	refusals, err := s.answer(ctx, o)
@@ -361,9 +361,7 @@ func (in *incoming) backed(t *tx) bool {
 	if g := new(grant); in.Grant != "" && t.get(grants.key(in.Grant), g) && g.State == issued {
 		return true
 	}
-	var set keySet
-	t.get("keys/"+in.account(), &set)
-	return slices.ContainsFunc(set.Keys, func(k client.Key) bool { return k.X == in.Key })
+	return slices.ContainsFunc(t.keys(in.account()).Keys, func(k client.Key) bool { return k.X == in.Key })
 }
 
 func (in *incoming) fits(more int64, now time.Time) bool {

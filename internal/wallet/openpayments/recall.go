@@ -142,14 +142,17 @@ func (s *Server) recallReopened(ctx context.Context) error {
 	return nil
 }
 
-// recallGrantBehind catches up the grant that made an offer's bill, which an old disk may not know to be revoked.
-func (s *Server) recallGrantBehind(ctx context.Context, o *offer) error {
-	if o.willing || s.grantsRecalled.Load() {
+// recallBacking catches up the key and the grant that made an offer's bill, which an old disk may not know to have ended.
+func (s *Server) recallBacking(ctx context.Context, o *offer) error {
+	if o.willing {
 		return nil
 	}
 	var in *incoming
 	err := s.store.do(func(t *tx) error { in = s.paidBy(t, &o.Payment); return nil })
-	if err != nil || in == nil || in.Grant == "" {
+	if err == nil && in != nil && in.Key != "" {
+		err = s.recallKeys(ctx, in.account())
+	}
+	if err != nil || in == nil || in.Grant == "" || s.grantsRecalled.Load() {
 		return err
 	}
 	return s.catchUpAll(ctx, in.Grant, new(pass))

@@ -85,6 +85,8 @@ type Server struct {
 	grantsRecalled   atomic.Bool
 	passes           sync.Map // A *pass for each account that has grants.
 	unopened         sync.Map // The accounts that have grants on our disk, and were not on the ledger then.
+	keysRecalled     sync.Map // The accounts whose keys the ledger has confirmed.
+	keyTurns         sync.Map // For each account, a channel that is full while one of its keys is being changed.
 	counted          horizon
 	rolls            rolls
 
@@ -174,6 +176,7 @@ func (s *Server) work(ctx context.Context) {
 	var work sync.WaitGroup
 	work.Go(func() { s.send(ctx) })
 	work.Go(func() { repeat(ctx, s.received, func() error { return s.receive(ctx) }) })
+	work.Go(func() { insist(ctx, func() error { return s.mendKeys(ctx) }) })
 	if insist(ctx, func() error { return s.recallAllGrants(ctx) }) {
 		s.grantsRecalled.Store(true)
 		work.Go(func() { repeat(ctx, nil, func() error { return s.recallReopened(ctx) }) })

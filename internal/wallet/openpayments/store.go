@@ -27,6 +27,7 @@ import (
 //	perishes/TIME/KIND/ID  an index of what is to be cleared out, with its holder
 //	pending/ID             an index of outgoing payments that have not ended
 //	keys/ACCOUNT           an account's public keys
+//	key-changes/ACCOUNT/H  how often the key whose ID has that digest has changed
 //	shared/GRANT/ID        an index of the payments that count against a grant, though another made them
 //	cursor                 how far the ledger's history has been counted
 //	landmark               the same, with the time of the last escrow read

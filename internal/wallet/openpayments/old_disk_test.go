@@ -1,0 +1,55 @@
+package openpayments_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/relay/lab/memdisk"
+	"example.com/relay/lab/pocket"
+)
+
+func (c app) restartWith(wallet string, disk *memdisk.Disk) {
+	c.Restart(wallet, func(n *pocket.Node) { n.Disk = disk })
+}
+
+func TestAnOldDiskBringsBackNoKeyThatWasWithdrawnOrReplaced(t *testing.T) {
+	withdraw := func(c app) { c.Check(c.Wallet("A").WithdrawKey(c.Context(), "A:8", "k")) }
+	for name, end := range map[string]func(app){
+		"withdrawn":                         withdraw,
+		"replaced":                          func(c app) { c.as("A:8") },
+		"withdrawn while the disk was away": func(c app) { c.restartWith("A/wallet", memdisk.New()); withdraw(c) },
+		"withdrawn before a restore": func(c app) {
+			backup := c.Backup("A/0")
+			withdraw(c)
+			c.restore("A", backup, nil)
+			time.Sleep(time.Second) // Nothing shows when the ledger has been mended.
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newApp(t).as("A:8").as("A:8").as("A:8")
+			other := c.as("A:7")
+			grant, quote := c.spender(nil), c.quoteFor(100)
+			old := c.Backup("A/wallet")
+			end(c)
+			c.restartWith("A/wallet", old)
+			c.pay(grant, quote).want(401)
+			c.fetch(c.address+"/jwks.json").want(200, "keys=[]")
+
+			anew := c.as("A:8")
+			c.Restart("A/wallet", nil)
+			anew.token(c.a, "quote", "create")
+			other.token(c.a, "quote", "create")
+		})
+	}
+}
+
+func TestABillDoesNotSignOnTheWordOfAWithdrawnKey(t *testing.T) {
+	c := newApp(t)
+	c.Check(c.Wallet("B").SetAutoAccept(t.Context(), "B:2", false))
+	bill := c.as("B:2").bill(nil)
+	old := c.Backup("B/wallet")
+	c.Check(c.Wallet("B").WithdrawKey(t.Context(), "B:2", "k"))
+	c.restartWith("B/wallet", old)
+	c.offer(bill, 100)
+	c.wantUnpaid(bill)
+}
