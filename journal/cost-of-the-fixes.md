@@ -55,8 +55,6 @@ Each bug's page has its own cost. These are the ones that an operator will meet.
 | A bill at a wallet of the earlier release cannot be quoted for. | 7 |
 | A vouch makes a ledger's cursors jump, and its connectors read it again, with no room on it meanwhile. | 530, 562 |
 | After a stop of over a minute, a lone replica waits while a payee disputes its time, and for a minute if that payee is down. | 661 |
-| After a shorter stop in which a universal escrow expired, it waits for the payee's clock: a round trip, eight times `message_ms` if the payee is down, or up to a minute if it disputes the time. | 668 |
-| After disks are lost, a replica from before the last release stops at the skip if a majority can read it. | 721 |
 | A committee with f or fewer stores left waits for an operator, and does not begin its log again. | 620 |
 | In a distant committee, a member that stalls once is passed over for a minute. | 291 |
 | A universal order whose last ledger is silent ends some 3 s later, as `stalled`. | 520, 760 |

@@ -17,7 +17,7 @@ import (
 // until most of its callers' clocks have reached that time, or it has lasted. It cannot go on with the old time
 // meanwhile: after a real pause that would make late claims timely.
 const (
-	// maxLeap is left to a shortLeap. It is longer than any pause that a ledger's bounds should allow for.
+	// maxLeap is believed at once. It is longer than any pause that a ledger's bounds should allow for.
 	maxLeap = time.Minute
 	// leapRatio lets a longer leap be believed once it has lasted a second for each minute, in case it is the callers who are wrong.
 	// That does not hold against a payee who would lose by it.
@@ -63,13 +63,6 @@ func (r *Replica) trustsClock() bool {
 	g := &r.leap
 	if g.vouched {
 		r.setTimeBack()
-	}
-	if s := &r.shortLeap; s.counted == 0 {
-		s.counted = cmp.Or(r.book.Now(), r.clock)
-		if g.vouched {
-			s.counted = r.clock
-		}
-		s.ticked = s.counted
 	}
 	g.believed = max(g.believed, r.book.Now())
 	limit := g.believed.Add(maxLeap)
@@ -143,20 +136,14 @@ func (r *Replica) answerTime() time.Duration {
 	return max(pollTime, answerMessages*r.ledger.Bounds().Message)
 }
 
-// parties says how long the wallet and each connector have to answer.
-func (r *Replica) parties() map[string]time.Duration {
-	awaited := map[string]time.Duration{}
+// awaitedParties says how long to wait for the wallet and for each connector, and until when each is owed an escrow.
+func (r *Replica) awaitedParties() (awaited map[string]time.Duration, owed map[string]protocol.Instant) {
+	awaited, owed = map[string]time.Duration{}, map[string]protocol.Instant{}
 	for i := range r.directory.Members {
 		if name := r.directory.Members[i].Name; name == r.ledger.Wallet || r.hasConnector(name) {
 			awaited[name] = r.answerTime()
 		}
 	}
-	return awaited
-}
-
-// awaitedParties says how long to wait for the wallet and for each connector, and until when each is owed an escrow.
-func (r *Replica) awaitedParties() (awaited map[string]time.Duration, owed map[string]protocol.Instant) {
-	awaited, owed = r.parties(), map[string]protocol.Instant{}
 	for e := range r.book.Held(0) {
 		if e.Terms.Mode != protocol.Universal || e.Expiry <= r.leap.believed || !r.hasConnector(e.Payee) {
 			continue
@@ -187,19 +174,14 @@ func (r *Replica) objects(payee string) bool {
 	if expiry <= r.leap.believed || d.lasted >= horizon {
 		return false
 	}
-	clock, answered := d.clockOf(payee)
+	clock, answered := d.parties[payee]
+	if !answered {
+		clock, answered = d.others[d.standbys[payee]]
+	}
 	if !answered {
 		return d.lasted < d.awaited[payee]
 	}
 	return clock < min(expiry, r.clock.Add(-maxLeap))
-}
-
-// clockOf is what a connector last said, or else its standby.
-func (d *leapDoubt) clockOf(connector string) (clock protocol.Instant, answered bool) {
-	if clock, answered = d.parties[connector]; !answered {
-		clock, answered = d.others[d.standbys[connector]]
-	}
-	return clock, answered
 }
 
 // standbysOf names the watcher of each party's account, if it has one.
@@ -249,10 +231,6 @@ func (r *Replica) hearClock(from string, clock protocol.Instant) {
 	if clock == 0 && !r.leap.started {
 		clock = r.clock // An earlier release gives no time, and would hold up the first start after an upgrade.
 	}
-	r.noteClock(d, from, clock)
-}
-
-func (r *Replica) noteClock(d *leapDoubt, from string, clock protocol.Instant) {
 	// The operator is no party: its commands mostly run on the replica's own machine, and just when the ledger does not answer.
 	if from == r.ledger.Wallet || r.book.Holders(from) != nil {
 		d.parties[from] = clock

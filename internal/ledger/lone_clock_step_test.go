@@ -357,76 +357,35 @@ func TestAPayeeHoldsALeapOffOnlyWhileItsEscrowCouldBeAlive(t *testing.T) {
 	}
 }
 
-// leapUnderAMinute puts a lone replica and its wallet 50 s ahead for 15 s, and returns an escrow that is held for a connector.
-func leapUnderAMinute(t *testing.T, expiry, idle time.Duration, caller string, restart bool) (*cluster, *protocol.Prepare) {
-	c := newCluster(t, 1, 0).up()
-	h, p := c.leader(), escrow(protocol.Universal, slot("1", "held"), "carol", c.now.Add(idle+expiry))
-	c.member("wallet").ok(p)
-	c.member(caller).ask(&protocol.GetBalance{Account: "carol"})
-	c.pass(idle)
-	if c.setClocks(50 * time.Second); restart {
-		c.restart(h, h.disk)
-	}
-	c.pass(15 * time.Second)
-	return c, p
-}
-
 func TestALeapOfUnderAMinuteCutsShortNoEscrow(t *testing.T) {
+	bugs.Open(t, 668, bugs.Always)
 	t.Parallel()
-	for name, test := range map[string]struct {
-		expiry, idle time.Duration
-		caller       string
-		restart      bool
-	}{
-		"at a start":                 {30 * time.Second, 0, "carol", true},
-		"while it runs":              {30 * time.Second, 0, "carol", false},
-		"after a time with no entry": {30 * time.Second, 40 * time.Second, "carol", true},
-		"the expiry is just beyond":  {55 * time.Second, 0, "carol", true},
-		"a standby disputes it":      {30 * time.Second, 0, "standby", true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c, p := leapUnderAMinute(t, test.expiry, test.idle, test.caller, test.restart)
-			c.setClocks(0)
-			c.member("carol").ok(claim(p))
-		})
-	}
-}
-
-func TestAClaimSucceedsWhileALoneReplicasClockIsStillAhead(t *testing.T) {
-	bugs.Open(t, 720, bugs.Always)
-	t.Parallel()
-	c, p := leapUnderAMinute(t, 30*time.Second, 0, "carol", true)
+	c := newCluster(t, 1, 0).up()
+	h, p := c.leader(), escrow(protocol.Universal, slot("1", "held"), "carol", c.now.Add(30*time.Second))
+	c.member("wallet").ok(p)
+	c.member("carol").ask(&protocol.GetBalance{Account: "carol"})
+	c.setClocks(50 * time.Second)
+	c.restart(h, h.disk)
+	c.pass(15 * time.Second)
+	c.setClocks(0)
 	c.member("carol").ok(claim(p))
 }
 
-// The replica's clock is right, and it is down for 5 s.
-func TestAPayeeCanAtMostDoubleAShortStop(t *testing.T) {
+// The replica's clock is right, and it is down for 5 s. Others' claims would expire while it waited.
+func TestASlowPayeeHoldsUpNobodyAfterAShortStop(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct {
-		first, slow, wait time.Duration
-		down              bool
-	}{
-		"its clock is right":            {first: time.Second, wait: 300 * ms},
-		"it is down":                    {first: time.Second, wait: 1200 * ms, down: true},
-		"it is slow":                    {first: time.Second, slow: time.Hour, wait: 5500 * ms},
-		"it is slow, with none yet due": {first: time.Minute, slow: time.Hour, wait: 300 * ms},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, 1, 0).up()
-			h, carol := c.leader(), c.member("carol")
-			for i := range 30 {
-				c.member("wallet").ok(escrow(protocol.Universal, slot("1", i), "carol", c.now.Add(test.first+time.Duration(i)*time.Second)))
-			}
-			c.kill(h)
-			if carol.host.skew = -test.slow; test.down {
-				c.kill(carol.host)
-			}
-			c.pass(5 * time.Second)
-			began := c.now
-			c.start(h)
-			if c.pay(1); c.now.Sub(began) > test.wait {
-				t.Errorf("it took %v", c.now.Sub(began))
-			}
-		})
+	c := newCluster(t, 1, 0).up()
+	h, carol := c.leader(), c.member("carol")
+	for i := range 30 {
+		c.member("wallet").ok(escrow(protocol.Universal, slot("1", i), "carol", c.now.Add(time.Duration(1+i)*time.Second)))
+	}
+	c.kill(h)
+	carol.host.skew = -time.Hour
+	c.pass(5 * time.Second)
+	began := c.now
+	c.start(h)
+	c.pay(1)
+	if took := c.now.Sub(began); took > 300*ms {
+		t.Errorf("the next payment took %v", took)
 	}
 }

@@ -43,7 +43,6 @@ type Replica struct {
 	favoured  []node.Favour
 	strain    node.Strain
 	leap      leapGuard
-	shortLeap shortLeap
 	gauge     space.Gauge
 	shortages space.Shortages // Of the other replicas, and of notaries.
 	stopped   bool
@@ -167,7 +166,6 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 		r.strain = m
 	case node.Tick:
 		r.tickLeap(m.Passed)
-		r.tickShortLeap(m.Passed)
 		r.favourPayees()
 	case space.Reading:
 		r.readSpace(m)
@@ -178,7 +176,6 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 	case *protocol.Echo:
 		r.shortages.Answered(from)
 		r.hearClock(from, m.Clock)
-		r.hearShortLeap(from, m.Clock)
 	case node.Down:
 		delete(r.greeted, from)
 		r.forgetClock(from)
@@ -208,7 +205,7 @@ func (r *Replica) Ready(now protocol.Instant) node.Effects {
 	r.clock = now
 	r.group.Advance(now)
 	r.checkLeading()
-	if r.leader != nil && !r.holdsBack() {
+	if r.leader != nil {
 		r.leader.ready(now)
 	}
 	r.group.Flush()

@@ -19,7 +19,7 @@ Its standby speaks for it while it is silent. If both are silent, it objects for
 **What it costs.** A payee whose clock is wrong, or who lies, can keep a lone replica waiting after a stop of over a minute, unless most of the parties bear the time out.
 That lasts until the time that the replica has counted reaches the expiry, for two hours at most, or until `--clock-is-right`. The minute's wait for a silent payee now also applies to leaps of under an hour. No format changes.
 
-**What it does not cover.** A leap of up to a minute is [bug 668](668-leap-under-a-minute.md). One that most of the parties bear out is believed at once ([bug 206](206-uncounted-pause.md)). A veto there would let any one connector stop the ledger against all the others.
+**What it does not cover.** As before, a leap of up to a minute is believed at once ([bug 668](668-leap-under-a-minute.md)), and so is one that most of the parties bear out ([bug 206](206-uncounted-pause.md)). A veto there would let any one connector stop the ledger against all the others.
 
 **The tests.** Without the fix the first says "it leads with the wrong time". The second bounds the wait. `TestALoneReplicaBelievesALeapThatLasts` had a payee by whose clock the escrow was still alive, which is this bug. Her clock now disputes the leap and not the expiry.
 In the cases that first showed it, on real processes, the connector is now whole (one run each).
