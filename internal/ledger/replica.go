@@ -204,6 +204,7 @@ func (r *Replica) Ready(now protocol.Instant) node.Effects {
 	}
 	r.clock = now
 	r.group.Advance(now)
+	r.group.Cursor = r.book.Cursor()
 	r.checkLeading()
 	if r.leader != nil {
 		r.leader.ready(now)

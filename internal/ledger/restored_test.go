@@ -160,9 +160,13 @@ func TestASkipWaitsForAReplicaOfAnEarlierRelease(t *testing.T) {
 }
 
 // replaceMajority loses a payment with two disks of three, and has another made, which must have a later cursor.
-func (c *cluster) replaceMajority() {
+func (c *cluster) replaceMajority() { c.payBeyond(c.loseMajority()) }
+
+// loseMajority replaces two disks of three, and returns the cursor of the payment that only they had.
+func (c *cluster) loseMajority() uint64 {
 	c.up().pay(1)
 	c.pass(time.Second)
+	known := c.replicas[2].replica.group.Term()
 	c.kill(c.replicas[2])
 	c.pay(1)
 	lost := c.leader().replica.book.Cursor()
@@ -170,12 +174,16 @@ func (c *cluster) replaceMajority() {
 		c.kill(h)
 		h.disk = memdisk.New()
 	}
-	clear(c.leaders) // A term that only the lost disks knew of may be used again.
+	for term := range c.leaders {
+		if term > known { // Only the lost disks knew of it, so it may be used again.
+			delete(c.leaders, term)
+		}
+	}
 	c.start(c.replicas[2])
 	for _, h := range c.replicas[:2] {
 		c.startWith(h, Options{OldMachinesOff: true})
 	}
-	c.payBeyond(lost)
+	return lost
 }
 
 func TestASkipDoesNotWaitForAReplicaThatCanReadIt(t *testing.T) {
@@ -199,6 +207,33 @@ func TestAReplacedMajoritySkipsThoughTheSurvivorIsOfAnEarlierRelease(t *testing.
 				t.Error("the survivor leads")
 			}
 		})
+	}
+}
+
+func TestAfterTheSkipAReplicaOfAnEarlierReleaseDoesNotSlowAFailover(t *testing.T) {
+	t.Parallel()
+	failOverBesideAnEarlierRelease(t, (*cluster).replaceMajority, 400*ms)
+}
+
+func TestBeforeTheSkipAFailoverBesideAnEarlierReleaseKeepsItsBound(t *testing.T) {
+	bugs.Open(t, 724, bugs.Always)
+	t.Parallel()
+	failOverBesideAnEarlierRelease(t, func(c *cluster) { c.loseMajority() }, 1500*ms)
+}
+
+func failOverBesideAnEarlierRelease(t *testing.T, setback func(*cluster), limit time.Duration) {
+	for seed := range uint64(10) {
+		c := newCluster(t, 3, seed)
+		slices.Reverse(c.replicas) // So that the survivor is the first to stand.
+		c.replicas[2].noSetback, c.replicas[2].thirdFormat = true, true
+		setback(c)
+		c.pass(10 * time.Second)
+		began := c.now
+		c.kill(c.leader())
+		c.pay(1)
+		if took := c.now.Sub(began); took > limit {
+			t.Errorf("seed %d: the failover took %v", seed, took)
+		}
 	}
 }
 

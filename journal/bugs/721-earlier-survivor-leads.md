@@ -15,6 +15,6 @@
 **The fix.** A replica that knows of a setback ignores the pre-vote of an earlier release that does not, unless that one's log is longer (`passesOver`). New disks copy the survivor's whole log before they vote, so one of them is elected.
 A leader logs the skip once a majority can read it.
 
-**What it costs.** A replica from before the last release then stops at the skip, and says to upgrade it, so the ledger has one fewer until then. After a setback, an election in a ledger of mixed releases may take some ticks longer. No format changes.
+**What it costs.** A replica from before the last release then stops at the skip, and says to upgrade it, so the ledger has one fewer until then. Until the skip is logged, an election among mixed releases can take seconds: see bugs [723](723-slow-elections-after-the-skip.md) and [724](724-slow-elections-before-the-skip.md). No format changes.
 
 **The test.** Both of its cases fail without the fix. On real processes, with a survivor of the last release, a new replica led and logged the skip (one run).

@@ -57,6 +57,9 @@ type Options struct {
 // raft, or out of it and catching up.
 type Group struct {
 	Options
+	// Cursor is the machine's, as its owner last gave it. A skip takes it beyond the setbacks so far.
+	Cursor uint64
+
 	id    uint64
 	life  uint64
 	peers []*peer

@@ -17,9 +17,9 @@ func (g *Group) Setback() protocol.Instant {
 }
 
 // passesOver reports whether to ignore a candidate that would lead without skipping, as an earlier release does.
-// This replica does so only if it could be elected instead.
+// This replica does so only while a skip is due, and if it could be elected instead.
 func (g *Group) passesOver(m *Raft) bool {
-	return m.Setback < g.Setback() && m.Format < g.Format && !g.Log.End().Behind(m.At)
+	return g.Cursor < uint64(g.Setback()) && m.Setback < g.Setback() && m.Format < g.Format && !g.Log.End().Behind(m.At)
 }
 
 // setbackSlot is where the log keeps it: with the incarnations, which also only rise, and are in every Standing.
