@@ -399,7 +399,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [665](665-cursor-of-another-history.md) | B | A stream that is resumed by a cursor far beyond the ledger's is accepted, and tells of nothing that has ended | a tester of the ledger | fixed | `TestAStreamResumedByACursorBeyondTheLedgersMissesNothing` |
 | [666](666-streams-stall-after-a-skip.md) | B | After any skip, resumed streams make no progress, open ones miss offers, and one customer can stall the rest | a tester of the fixes of bugs 662 and 665 | fixed | `TestAStreamResumedFromBeforeASkipGoesOnFromItsCursor` |
 | [667](667-wrong-cursor-inside-a-skip.md) | B | A stream that is resumed by a cursor of another history misses outcomes, once the ledger has skipped over that cursor | the developer of the fix of bug 665 | **open** | `TestAStreamResumedByAWrongCursorThatWasSkippedMissesNothing` |
-| [668](668-leap-under-a-minute.md) | A | A lone replica believes a leap of under a minute at once, and the connector loses money | a tester of the fix of bug 661 | fixed | `TestALeapOfUnderAMinuteCutsShortNoEscrow` |
+| [668](668-leap-under-a-minute.md) | A | A lone replica believes a leap of under a minute at once, and the connector loses money | a tester of the fix of bug 661 | **open** | `TestALeapOfUnderAMinuteCutsShortNoEscrow` |
 | [670](670-other-node-ends-dispute.md) | C | Revoking another node's keys ends a dispute, and leaves a thief's key listed | a tester of the fixes | fixed | `TestRevokingAnotherNodesKeysDuringADisputeLeavesNoLostKeyListed` |
 | [671](671-second-replacement-unseen.md) | C | A second replacement of one key is taken by `directory add` and `admin reload` without a word | a tester of the fixes | fixed | `TestASecondReplacementOfOneKeyIsRefusedUntilItIsMended` |
 | [672](672-name-with-both-addresses.md) | A | A name that lists both a hung machine and its successor is never followed | a tester of the fixes | fixed | `TestANameThatListsAHungPeerAndItsSuccessorIsFollowed` |
@@ -428,8 +428,10 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [712](712-short-order-passes-over.md) | E | A ledger's pause during a short order has an honest connector passed over | a developer of the wallet | **open** | `TestOnePauseDuringAShortOrderHasNoConnectorPassedOver` |
 | [713](713-reload-forgets-the-other-entry.md) | C | A fork that a reload has found is mended from the other copy with the lost key still listed | a tester of the fixes | **open** | `TestAForkThatAReloadHasFoundIsNotMendedWithTheLostKeyListed` |
 | [715](715-notary-runs-on-with-a-full-disk.md) | E | A notary whose full disk refuses only its copy of the directory runs on | a check of the promises | **open** | `lab/check/ordeal.py --seed 15101 --rate 15 --seconds 60 --only in_turn ghost hung full dark damaged relapse ahead behind kill pause cut empty old` |
-| [720](720-short-leap-that-stays.md) | A | A lone replica whose clock stays ahead by under a minute still cuts escrows short | a developer of the ledger | **open** | `TestAClaimSucceedsWhileALoneReplicasClockIsStillAhead` |
 | [721](721-earlier-survivor-leads.md) | B | A replaced majority elects a survivor of an earlier release, or waits for it, and gives lost cursors out again | a tester of the fix of bug 530 | fixed | `TestAReplacedMajoritySkipsThoughTheSurvivorIsOfAnEarlierRelease` |
+| [722](722-slow-payee-stops-a-lone-replica.md) | A | After a plain restart of a lone replica, a slow or lying payee makes an honest connector lose money | a tester of the fix of bug 668 | fixed | `TestASlowPayeeHoldsUpNobodyAfterAShortStop` |
+| [723](723-slow-elections-after-the-skip.md) | E | Once a ledger has had a setback, every failover beside a replica of the last release is slow | a tester of the fix of bug 721 | fixed | `TestAfterTheSkipAReplicaOfAnEarlierReleaseDoesNotSlowAFailover` |
+| [724](724-slow-elections-before-the-skip.md) | E | Between a setback and the ledger's next write, an election beside a replica of the last release can take seconds | a tester of the fix of bug 721 | **open** | `TestBeforeTheSkipAFailoverBesideAnEarlierReleaseKeepsItsBound` |
 | [750](750-two-replacements-list-the-lost-key.md) | C | A revocation after two copies have replaced one replica lists its lost key, where the last release listed the successor | a tester of the fixes | **open** | `TestARevocationAfterTwoReplacementsDoesNotListTheLostKey` |
 | [760](760-pending-after-its-refund.md) | E | A universal order stays pending for over 5 s after its refund, while the receiver's ledger is down | a tester of the promises, and a tester of the core | fixed | `TestAnOrderEndsWithin5sOfItsRefundThoughTheLastLedgerIsSilent` |
 | [770](770-withdrawn-key-comes-back.md) | A | A wallet's old disk brings back a withdrawn Open Payments key | a tester of the promises | fixed | `TestAnOldDiskBringsBackNoKeyThatWasWithdrawnOrReplaced` |
