@@ -34,6 +34,8 @@ type incoming struct {
 	Grant string `json:",omitempty"` // The grant that made it, if that has the holder's consent.
 	Key   string `json:",omitempty"` // The key that made it, if that is published at the holder's own wallet address.
 
+	Life string `json:",omitempty"` // That of the process that made it.
+
 	Completed bool
 	Received  int64
 	Accepted  map[string]int64 // The offers that we have signed for, until they end.
@@ -79,7 +81,7 @@ func (s *Server) createIncoming(r *request) (any, error) {
 	}
 	in := &incoming{
 		head: s.newHead(incomingPayments, account, g.Client), Amount: body.IncomingAmount, Expires: body.ExpiresAt.UTC(),
-		Metadata: body.Metadata, Accepted: map[string]int64{},
+		Metadata: body.Metadata, Accepted: map[string]int64{}, Life: s.life,
 	}
 	if g.account() == account {
 		in.Grant = g.ID
@@ -119,18 +121,12 @@ func (s *Server) getIncoming(r *request) (any, error) {
 		return withMethods(get[incoming](s, r, incomingPayments))
 	}
 	in, err := load[incoming](s.store, incomingPayments, r.PathValue("id"))
+	if err == nil {
+		err = s.recallBills(r.ctx, in)
+	}
 	invoice := in.invoice(s.now())
 	invoice.Ledger = s.ledger.ID
 	return object{"receivedAmount": amount{in.Received, assetOf(s.ledger)}, "authServer": s.url("auth"), "relay": invoice}, err
-}
-
-func (s *Server) completeIncoming(r *request) (any, error) {
-	in, _, err := reach[incoming](s, r, incomingPayments, "complete")
-	if err != nil {
-		return nil, err
-	}
-	in, err = edit(s.store, incomingPayments, in.ID, func(_ *tx, in *incoming) error { in.Completed = true; return nil })
-	return in.view(s), err
 }
 
 // counted is how far the ledger's history has been counted. A new store has nothing that could have been paid.
@@ -295,6 +291,9 @@ func (s *Server) answerUnasked(ctx context.Context, o *offer) error {
 // answer saves which offers it accepts before it signs, so that a restart cannot promise the same room to another.
 // All share one sync and one turn of the core, since their deadlines are running.
 func (s *Server) answer(ctx context.Context, offers ...*offer) ([]*client.Error, error) {
+	if err := s.recallFor(ctx, offers); err != nil {
+		return nil, err
+	}
 	refusals := make([]*client.Error, len(offers))
 	var answers []Answer
 	var places []int // Of the answers, among the offers.

@@ -1,9 +1,11 @@
 package openpayments_test
 
 import (
+	"net/url"
 	"testing"
 	"time"
 
+	"example.com/relay/client"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/lab/pocket"
 )
@@ -52,4 +54,28 @@ func TestABillDoesNotSignOnTheWordOfAWithdrawnKey(t *testing.T) {
 	c.restartWith("B/wallet", old)
 	c.offer(bill, 100)
 	c.wantUnpaid(bill)
+}
+
+// Each bill is first met in a different way.
+func TestABillThatWasCompletedByHandStaysSoOnAnOldDisk(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		c := newApp(t)
+		token := c.token(c.b, "incoming-payment", "complete", "read", "list")
+		open, offered, fetched, read, listed := c.bill(yen(100)), c.bill(yen(100)), c.bill(nil), c.bill(nil), c.bill(nil)
+		old, backup := c.Backup("B/wallet"), c.Backup("B/0")
+		for _, bill := range []string{offered, fetched, read, listed} {
+			c.call("POST", bill+"/complete", token, nil).want(200, "completed=true")
+		}
+		if restored {
+			c.restore("B", backup, nil)
+			time.Sleep(time.Second) // Nothing shows when the ledger has been mended.
+		}
+		c.restartWith("B/wallet", old)
+		c.wantEnd(c.offer(offered, 100), client.Refunded)
+		c.fetch(fetched).want(200, "relay.open=false")
+		c.call("GET", read, token, nil).want(200, "completed=true")
+		c.call("GET", c.b+"/incoming-payments?wallet-address="+url.QueryEscape(c.receiver()), token, nil).
+			want(200, "result.0.id="+listed, "result.0.completed=true", "result.4.completed=false")
+		c.wantEnd(c.offer(open, 100), client.Paid)
+	}
 }

@@ -158,6 +158,23 @@ func (s *Server) recallBacking(ctx context.Context, o *offer) error {
 	return s.catchUpAll(ctx, in.Grant, new(pass))
 }
 
+// recallFor catches up the bills that some offers ask for room in.
+func (s *Server) recallFor(ctx context.Context, offers []*offer) error {
+	var bills []*incoming
+	err := s.store.do(func(t *tx) error {
+		for _, o := range offers {
+			if in := s.paidBy(t, &o.Payment); in != nil && in.Accepted[o.ID] == 0 {
+				bills = append(bills, in)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return s.recallBills(ctx, bills...)
+}
+
 // awaitRecall holds a request back until the store's payments can be believed.
 func (s *Server) awaitRecall(ctx context.Context) error {
 	select {

@@ -135,6 +135,9 @@ func (s *store) sweep(now time.Time) (err error) {
 					break
 				}
 				t.remove(key[len(due):])
+				if id, isBill := strings.CutPrefix(key[len(due):], incomingPayments.key("")); isBill {
+					t.delete(completedPrefix + id)
+				}
 				swept++
 			}
 			return nil

@@ -73,6 +73,9 @@ func get[R any, P resource[R]](s *Server, r *request, k kind) (object, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := recallRecords(r.ctx, s, found); err != nil {
+		return nil, err
+	}
 	v := found.view(s)
 	if h := found.header(); h.Client != g.Client && h.account() != g.account() {
 		delete(v, "metadata") // Anybody can have read-all, and every payer has the URL.
@@ -108,7 +111,7 @@ func list[R any, P resource[R]](s *Server, r *request, k kind) (any, error) {
 	if cursor != "" {
 		cursor = index + k.key(cursor)
 	}
-	ids, views, more := []string{}, []object{}, false
+	ids, records, more := []string{}, []P{}, false
 	err = s.store.do(func(t *tx) error {
 		for key := range t.scan(index+k.key(account+"."), cursor, older) {
 			more = len(ids) == size
@@ -116,11 +119,18 @@ func list[R any, P resource[R]](s *Server, r *request, k kind) (any, error) {
 				break
 			}
 			if found := P(new(R)); t.get(key[len(index):], found) {
-				ids, views = append(ids, found.header().ID), append(views, found.view(s))
+				ids, records = append(ids, found.header().ID), append(records, found)
 			}
 		}
 		return nil
 	})
+	if err == nil {
+		err = recallRecords(r.ctx, s, records...)
+	}
+	views := []object{}
+	for _, found := range records {
+		views = append(views, found.view(s))
+	}
 	page := object{"hasNextPage": more, "hasPreviousPage": cursor != ""}
 	if !older {
 		slices.Reverse(ids)

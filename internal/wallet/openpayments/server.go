@@ -7,6 +7,7 @@ package openpayments
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -69,6 +70,7 @@ type Server struct {
 	network   atomic.Pointer[config.Directory]
 	ledger    *config.Ledger
 	name      string // Ours, in the directory.
+	life      string // Tells this process from any other.
 	publicURL atomic.Pointer[string]
 	private   bool // Other wallets may be at private addresses.
 	fetches   pacer
@@ -85,6 +87,7 @@ type Server struct {
 	grantsRecalled   atomic.Bool
 	passes           sync.Map // A *pass for each account that has grants.
 	unopened         sync.Map // The accounts that have grants on our disk, and were not on the ledger then.
+	billsRecalled    sync.Map // The IDs of the inherited bills that the ledger does not have as completed.
 	keysRecalled     sync.Map // The accounts whose keys the ledger has confirmed.
 	keyTurns         sync.Map // For each account, a channel that is full while one of its keys is being changed.
 	counted          horizon
@@ -110,7 +113,7 @@ func Open(c *config.Node, world node.World, w Wallet, tokens Tokens) (*Server, e
 	}
 	s := &Server{
 		wallet: w, tokens: tokens, ledger: c.Network.Ledger(self.Ledger), name: self.Name, private: c.Wallet.PrivateWallets,
-		now: func() time.Time { return world.Now().Time() }, store: store,
+		now: func() time.Time { return world.Now().Time() }, store: store, life: rand.Text(),
 		requests: flow.Room{Size: maxRequests}, unsent: node.NewBell(), received: node.NewBell(),
 		rolls: rolls{read: map[string]int{}}, paymentsRecalled: make(chan struct{}), fetches: pacer{limit: flow.Limit{PerSecond: fetchRate, Burst: fetchBurst}},
 	}
@@ -177,6 +180,7 @@ func (s *Server) work(ctx context.Context) {
 	work.Go(func() { s.send(ctx) })
 	work.Go(func() { repeat(ctx, s.received, func() error { return s.receive(ctx) }) })
 	work.Go(func() { insist(ctx, func() error { return s.mendKeys(ctx) }) })
+	work.Go(func() { insist(ctx, func() error { return s.mendBills(ctx) }) })
 	if insist(ctx, func() error { return s.recallAllGrants(ctx) }) {
 		s.grantsRecalled.Store(true)
 		work.Go(func() { repeat(ctx, nil, func() error { return s.recallReopened(ctx) }) })

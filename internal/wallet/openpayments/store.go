@@ -28,6 +28,7 @@ import (
 //	pending/ID             an index of outgoing payments that have not ended
 //	keys/ACCOUNT           an account's public keys
 //	key-changes/ACCOUNT/H  how often the key whose ID has that digest has changed
+//	completed/ID           an index of the bills that were completed by hand, with their expiries
 //	shared/GRANT/ID        an index of the payments that count against a grant, though another made them
 //	cursor                 how far the ledger's history has been counted
 //	landmark               the same, with the time of the last escrow read
