@@ -435,5 +435,6 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [750](750-two-replacements-list-the-lost-key.md) | C | A revocation after two copies have replaced one replica lists its lost key, where the last release listed the successor | a tester of the fixes | **open** | `TestARevocationAfterTwoReplacementsDoesNotListTheLostKey` |
 | [760](760-pending-after-its-refund.md) | E | A universal order stays pending for over 5 s after its refund, while the receiver's ledger is down | a tester of the promises, and a tester of the core | fixed | `TestAnOrderEndsWithin5sOfItsRefundThoughTheLastLedgerIsSilent` |
 | [770](770-withdrawn-key-comes-back.md) | A | A wallet's old disk brings back a withdrawn Open Payments key | a tester of the promises | fixed | `TestAnOldDiskBringsBackNoKeyThatWasWithdrawnOrReplaced` |
+| [771](771-completed-bill-opens-again.md) | A | A wallet's old disk opens a bill that was completed by hand, and it takes a payment | a tester of the promises | fixed | `TestABillThatWasCompletedByHandStaysSoOnAnOldDisk` |
 
 <!-- lab/bugs/list ends here. -->
