@@ -62,6 +62,7 @@ Each bug's page has its own cost. These are the ones that an operator will meet.
 | Each act of an Open Payments grant takes one more read of the ledger, and each payment of a quote one more sync. | 640, 618 |
 | Changing an Open Payments key takes a commit, and needs space on the ledger. Each key is read from there once after a start. | 770 |
 | Completing a bill by hand takes a commit and a slot on the ledger, even for a stranger. An open bill's first use after a start takes a read. | 771 |
+| After a wallet's restart, an offer to a bill waits for the refund of any older one that competes for its room. An acceptance can get 503 meanwhile. | 772 |
 | A wallet writes on its ledger at each start, so an older `relay-lab bench` takes a new network for a used one. | 515 |
 
 ## Formats

@@ -115,6 +115,18 @@ func (c core) offersTo(ctx context.Context, address string) ([]client.Event, err
 	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[[]client.Event]) { done(w.Offers(address), nil) })
 }
 
+func (c core) Inherited(ctx context.Context, address string) ([]client.Payment, bool, error) {
+	type list struct {
+		offers []client.Payment
+		whole  bool
+	}
+	l, err := ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[list]) {
+		offers, whole := w.Inherited(address)
+		done(list{offers, whole}, nil)
+	})
+	return l.offers, l.whole, err
+}
+
 // Decide answers an offer for a customer, or for whichever it is made to if that is empty. It returns once the answer has left.
 func (c core) Decide(ctx context.Context, offer, customer string, accept bool) error {
 	_, err := ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[struct{}]) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/protocol"
 )
@@ -177,6 +178,8 @@ func (s *Server) rejoin(ctx context.Context) error {
 
 // countEnded counts the payments that have ended, up to the ledger's present.
 func (s *Server) countEnded(ctx context.Context) error {
+	s.counting.Lock()
+	defer s.counting.Unlock()
 	var at wallet.Landmark
 	if err := s.store.do(func(t *tx) error { at = t.counted(); return nil }); err != nil {
 		return err
@@ -230,6 +233,11 @@ func (s *Server) receive(ctx context.Context) error {
 		switch err := s.answerUnasked(ctx, offer); {
 		case refused(err, protocol.NotFound), refused(err, protocol.KeyReused), refused(err, protocol.TooLittleTime):
 			// It has ended, it has been declined, or it is about to expire.
+		case err == errHeld:
+			time.AfterFunc(holdPause, func() {
+				s.offers.add(offer)
+				s.received.Ring()
+			})
 		case err != nil:
 			s.offers.add(offer)
 			return err
@@ -254,6 +262,7 @@ func (s *Server) count(t *tx, p *client.Payment) {
 		return
 	}
 	delete(in.Accepted, p.ID)
+	delete(s.rivals[in.account()].of(in.ID), p.ID)
 	s.ended.add(p.ID)
 	// An escrow that was held at the time of a backup is executed a second time after the restore.
 	if p.State == client.Paid && !t.get("paid/"+p.ID, new(struct{})) {
@@ -274,7 +283,27 @@ func (s *Server) Accept(ctx context.Context, payments ...*client.Payment) ([]*cl
 	for _, p := range payments {
 		offers = append(offers, &offer{Payment: *p, willing: true, awaited: true})
 	}
-	return s.answer(ctx, offers...)
+	refusals, err := s.answer(ctx, offers...)
+	for try := 1; err == nil && try < holdTries && slices.Contains(refusals, errHeld) && node.Sleep(ctx, holdPause); try++ {
+		s.answerHeld(ctx, offers, refusals)
+	}
+	return refusals, err
+}
+
+// answerHeld tries again the offers that waited for their rivals. If that fails, they still ask to be repeated.
+func (s *Server) answerHeld(ctx context.Context, offers []*offer, refusals []*client.Error) {
+	var waiting []*offer
+	for i, o := range offers {
+		if refusals[i] == errHeld {
+			waiting = append(waiting, o)
+		}
+	}
+	again, err := s.answer(ctx, waiting...)
+	for i := range refusals {
+		if err == nil && refusals[i] == errHeld {
+			refusals[i], again = again[0], again[1:]
+		}
+	}
 }
 
 func (s *Server) answerUnasked(ctx context.Context, o *offer) error {
@@ -295,22 +324,31 @@ func (s *Server) answer(ctx context.Context, offers ...*offer) ([]*client.Error,
 		return nil, err
 	}
 	refusals := make([]*client.Error, len(offers))
-	var answers []Answer
-	var places []int // Of the answers, among the offers.
+	var answers, declines []Answer // The latter are to rivals.
+	var places []int               // Of the answers, among the offers.
 	err := s.store.do(func(t *tx) error {
 		for i, o := range offers {
 			if s.ended.has(o.ID) {
 				refusals[i] = wallet.Refuse(protocol.NotFound, "this offer has ended")
-			} else if accept, decided := s.takeRoom(t, o); decided {
-				answers, places = append(answers, Answer{o.ID, o.Receiver, accept, o.awaited}), append(places, i)
+				continue
+			}
+			switch ruling, losers := s.takeRoom(t, o); ruling {
+			case accepted, declined:
+				answers, places = append(answers, Answer{o.ID, o.Receiver, ruling == accepted, o.awaited}), append(places, i)
+			case held:
+				refusals[i] = errHeld
+				for _, id := range losers {
+					declines = append(declines, Answer{Offer: id, Receiver: o.Receiver})
+				}
 			}
 		}
 		return nil
 	})
-	if err != nil || len(answers) == 0 {
+	if err != nil || len(answers)+len(declines) == 0 {
 		return refusals, err
 	}
-	given, err := s.wallet.Answer(ctx, answers)
+	given, err := s.wallet.Answer(ctx, slices.Concat(answers, declines))
+	given = given[:min(len(given), len(answers))]
 	// If this turn fails, the rooms are freed when their offers end.
 	_ = s.store.do(func(t *tx) error {
 		for i, place := range places {
@@ -333,26 +371,39 @@ func (s *Server) answer(ctx context.Context, offers ...*offer) ([]*client.Error,
 	return refusals, err
 }
 
+// A ruling is what a bill makes of an offer.
+type ruling int
+
+const (
+	declined ruling = iota
+	accepted
+	leftToReceiver
+	held // Until some of its rivals have ended.
+)
+
 // takeRoom declines an offer that does not fit its bill. One that fits is accepted if its receiver is willing,
 // or stands behind the bill. Otherwise it is left to the receiver, since anybody can make a bill in its name.
-func (s *Server) takeRoom(t *tx, o *offer) (accept, decided bool) {
+func (s *Server) takeRoom(t *tx, o *offer) (_ ruling, losers []string) {
 	o.onTrial = false
 	in := s.paidBy(t, &o.Payment)
 	if in == nil {
-		return false, true
+		return declined, nil
 	}
 	switch _, before := in.Accepted[o.ID]; {
 	case before:
 		o.onTrial = s.trials.join(o.ID, false)
-		return true, true
-	case !in.fits(o.Amount, s.now()):
-		return false, true
+		return accepted, nil
+	case !in.fits(o.Amount, s.now()), s.lost(in, o):
+		return declined, nil
 	case !o.willing && !in.backed(t):
-		return false, false
+		return leftToReceiver, nil
+	}
+	if wait, losers := s.contest(in, o); wait {
+		return held, losers
 	}
 	in.Accepted[o.ID], o.onTrial = o.Amount, s.trials.join(o.ID, true)
 	t.put(in)
-	return true, true
+	return accepted, nil
 }
 
 // backed reports whether the holder still stands behind a bill. A thief may have made it, so this ends with its grant or key.
@@ -364,8 +415,8 @@ func (in *incoming) backed(t *tx) bool {
 }
 
 func (in *incoming) fits(more int64, now time.Time) bool {
-	for _, accepted := range in.Accepted {
-		more += accepted
+	for _, taken := range in.Accepted {
+		more += taken
 	}
 	v := in.invoice(now)
 	return v.Open && len(in.Accepted) < maxAccepted && (in.Amount == nil || more <= v.Due)

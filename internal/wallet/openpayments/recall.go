@@ -158,19 +158,30 @@ func (s *Server) recallBacking(ctx context.Context, o *offer) error {
 	return s.catchUpAll(ctx, in.Grant, new(pass))
 }
 
-// recallFor catches up the bills that some offers ask for room in.
+// recallFor catches up the bills that some offers ask for room in, and their rivals.
 func (s *Server) recallFor(ctx context.Context, offers []*offer) error {
 	var bills []*incoming
+	unlisted := map[string]bool{}
 	err := s.store.do(func(t *tx) error {
 		for _, o := range offers {
-			if in := s.paidBy(t, &o.Payment); in != nil && in.Accepted[o.ID] == 0 {
-				bills = append(bills, in)
+			in := s.paidBy(t, &o.Payment)
+			if in == nil || in.Accepted[o.ID] != 0 {
+				continue
+			}
+			bills = append(bills, in)
+			if r := s.rivals[in.account()]; s.mayHaveRivals(in) && (r == nil || r.stale) {
+				unlisted[in.account()] = true
 			}
 		}
 		return nil
 	})
 	if err != nil {
 		return err
+	}
+	for account := range unlisted {
+		if err := s.recallRivals(ctx, account); err != nil {
+			return err
+		}
 	}
 	return s.recallBills(ctx, bills...)
 }

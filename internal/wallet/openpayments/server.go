@@ -37,6 +37,8 @@ type Wallet interface {
 
 	// Answer gives all the answers in one turn, and returns once they have left, with a refusal or nil for each.
 	Answer(ctx context.Context, answers []Answer) ([]*client.Error, error)
+	// Inherited lists the open offers to an address that an earlier process may have accepted, and says whether it knows them all yet.
+	Inherited(ctx context.Context, address string) (offers []client.Payment, whole bool, err error)
 	// Ended reads on from a cursor. From protocol.Present, it only says where that is.
 	Ended(ctx context.Context, after uint64) (wallet.Page, error)
 	// Rejoin is wallet.Wallet's: where to read on from, though the ledger may have been restored from a backup.
@@ -79,6 +81,8 @@ type Server struct {
 	offers    offers
 	ended     ended
 	trials    trials
+	rivals    map[string]*rivals // By account, once they are listed.
+	counting  sync.Mutex         // Held while the history is counted.
 	takers    takers
 	unsent    node.Bell // There is a new outgoing payment.
 	received  node.Bell // An offer to one of our incoming payments has come, or has ended.
@@ -113,7 +117,7 @@ func Open(c *config.Node, world node.World, w Wallet, tokens Tokens) (*Server, e
 	}
 	s := &Server{
 		wallet: w, tokens: tokens, ledger: c.Network.Ledger(self.Ledger), name: self.Name, private: c.Wallet.PrivateWallets,
-		now: func() time.Time { return world.Now().Time() }, store: store, life: rand.Text(),
+		now: func() time.Time { return world.Now().Time() }, store: store, life: rand.Text(), rivals: map[string]*rivals{},
 		requests: flow.Room{Size: maxRequests}, unsent: node.NewBell(), received: node.NewBell(),
 		rolls: rolls{read: map[string]int{}}, paymentsRecalled: make(chan struct{}), fetches: pacer{limit: flow.Limit{PerSecond: fetchRate, Burst: fetchBurst}},
 	}
