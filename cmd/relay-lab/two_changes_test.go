@@ -330,7 +330,6 @@ func TestAForkThatAReloadHasFoundIsNotMendedWithTheLostKeyListed(test *testing.T
 
 // Each copy replaces one replica, and then revokes the key of a different other node.
 func TestARevocationAfterTwoReplacementsDoesNotListTheLostKey(test *testing.T) {
-	bugs.Open(test, 750, bugs.Always)
 	const now = "touch -t 202001010000 identities/* old/identities/* && "
 	const replace = now + "relay keygen ledger A/a --address 127.0.0.1:1 --replace --folder "
 	const revoke = now + "relay keys change A.b/node.toml --stolen 1h --identities old/identities"
@@ -350,6 +349,8 @@ func TestARevocationAfterTwoReplacementsDoesNotListTheLostKey(test *testing.T) {
 	if (&directory.Draft{Entry: *t.entry("3.json")}).Node("A/a").Key == lost {
 		t.Error("the entry that follows both copies lists the lost key")
 	}
+	t.run("relay directory add 3.json && relay check successor/node.toml")
+	t.expect(1, "relay keys sign A --identities old/identities", "[A/a]")
 }
 
 func TestAnAddThroughALinkWaitsForItsTurnAtTheTarget(test *testing.T) {

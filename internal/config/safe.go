@@ -116,6 +116,7 @@ func (s Safe) Open(firm string, published ...*protocol.Entry) (*directory.Draft,
 		return nil, err
 	}
 	d.Resume(standing)
+	d.ListLastSuccessors(known)
 	if len(d.Disputed) > 0 {
 		slog.Warn(repeatReplacements, "firm", firm, "nodes", d.Disputed)
 	}

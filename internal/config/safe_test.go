@@ -160,6 +160,40 @@ func TestRevokingAnotherNodesKeysDuringADisputeLeavesNoLostKeyListed(t *testing.
 	}
 }
 
+// Each step is a command for F/a, and the copy that signs it. F/b's keys are then revoked from either copy.
+func TestARevocationDuringADisputeListsTheLastSuccessorAndRevokesNoKeyInUse(t *testing.T) {
+	for _, story := range []string{
+		"replace 0, replace 1",
+		"stolen 0, replace 1",
+		"replace 0, change 0, replace 1",
+		"replace 0, replace 1, replace 0",
+		"change 1, replace 0, replace 1",
+	} {
+		for _, step := range []time.Duration{time.Hour, -time.Hour} {
+			for _, order := range [][2]int{{0, 1}, {1, 0}} {
+				for signer := range 2 {
+					c, now, latest := newCopies(t, protocol.LedgerRole), protocol.Instant(1e15), [2]*protocol.Entry{}
+					for line := range strings.SplitSeq(story, ", ") {
+						command, digit, _ := strings.Cut(line, " ")
+						safe := int(digit[0] - '0')
+						now = now.Add(step)
+						c.do(command, safe, "F/a", now)
+						latest[safe] = c.own["F/a"]
+					}
+					c.do("stolen", signer, "F/b", now.Add(step), latest[order[0]], latest[order[1]])
+
+					d, inUse := c.open(signer), c.held["F/a"][0].Public()
+					revoked, listed := d.Revoked(inUse.Key()), d.Node("F/a").Key == inUse
+					if revoked || !listed && step > 0 || !slices.Equal(d.Disputed, []string{"F/a"}) {
+						t.Errorf("%s, %v apart, shown to copy %d in the order %v: F/a's key is revoked: %t, listed: %t, and %v are disputed",
+							story, step, signer, order, revoked, listed, d.Disputed)
+					}
+				}
+			}
+		}
+	}
+}
+
 func TestADisputeThatOutlastsARevocationShowsInEveryCopy(t *testing.T) {
 	bugs.Open(t, 711, bugs.Always)
 	c := revokeDuringADispute(t, "stolen")

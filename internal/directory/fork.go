@@ -154,6 +154,8 @@ func (d *Draft) Mend(earlier *Draft) (differ []string) {
 	case len(rivals) > 1 || ours != 0 && theirs != 0:
 		suspects := slices.Concat(d.Owners.suspects(rivals, &d.Entry, ourTimes...), d.Owners.suspects(rivals, other, theirTimes...))
 		d.dispute(other, suspects, min(cmp.Or(ours, theirs), cmp.Or(theirs, ours)))
+	case slices.Contains(d.Disputed, rivals[0]): // The earlier draft has both branches' times by now, so one only seems to be unheard.
+		d.dispute(other, rivals, max(ours, theirs))
 	case theirs != 0:
 		d.revokeAll(branchKeys(&d.Entry, other, rivals[0]), theirs)
 	default:
@@ -217,6 +219,40 @@ func (d *Draft) doubt(other *protocol.Entry, nodes []string, since protocol.Inst
 func (d *Draft) dispute(other *protocol.Entry, nodes []string, since protocol.Instant) {
 	d.doubt(other, nodes, since)
 	d.Disputed = slices.Compact(slices.Sorted(slices.Values(append(d.Disputed, nodes...))))
+}
+
+// ListLastSuccessors gives each disputed node the key of the branch that was the last to replace it, if some entries show that.
+// A revocation cannot wait for the dispute to end, and must list one key or another. This goes by clocks, so it
+// revokes nothing and the dispute stands.
+func (d *Draft) ListLastSuccessors(known []*protocol.Entry) {
+	known = slices.SortedStableFunc(slices.Values(known), func(a, b *protocol.Entry) int { return cmp.Compare(b.Serial, a.Serial) })
+	for _, e := range known {
+		for _, theirs := range e.Nodes {
+			ours := d.Node(theirs.Name)
+			if ours == nil || !slices.Contains(d.Disputed, ours.Name) || d.Revoked(theirs.Key.Key()) {
+				continue
+			}
+			stands := func(k *protocol.Entry) bool { return lists(k, ours.Key.Key()) && !d.Owners.replacedLast(ours.Name, e, k) }
+			if !slices.ContainsFunc(known, stands) {
+				*ours = theirs
+			}
+		}
+	}
+}
+
+// replacedLast reports whether an entry has replaced a node, at a later time than any at which another may have.
+// A replacement that could be that of several nodes counts for the other entry alone.
+func (o Owners) replacedLast(node string, e, other *protocol.Entry) bool {
+	rivals := (&Draft{Entry: *e}).rivalNodes(other)
+	var theirs protocol.Instant
+	for _, since := range unheardReplacements(other, e) {
+		if slices.Contains(o.suspects(rivals, other, since), node) {
+			theirs = max(theirs, since)
+		}
+	}
+	return slices.ContainsFunc(unheardReplacements(e, other), func(since protocol.Instant) bool {
+		return since > theirs && slices.Equal(o.suspects(rivals, e, since), []string{node})
+	})
 }
 
 // Standing returns the keys that Resume needs. Those that this draft revokes are among them, in case it is never kept.
