@@ -329,12 +329,14 @@ These ran one at a time on three cores of a busy machine, with disks in memory. 
 **The checker changed after that last failure.** One follower's export lacked only its ledger's last change. That was a customer's choice, which the checker had sent 0.13 s before it stopped its customers and began to export, and had not been answered.
 An export is a replica's own state, so a follower may be that far behind. The checker now waits again for the replicas to be level before it exports, and compares them as before. We did not see that follower catch up, since the run had ended.
 
-Testers of the fixes left these leads, which nobody has traced. The first three also show at 7ff0a5e.
+Testers of the fixes left these leads, which nobody has traced unless they say so. The first three also show at 7ff0a5e.
 
 - With both of its ledgers restored under load, an atomic payment is sometimes `paid` to its sender, while its receiver has nothing and the connector seems to keep the money. It is probably what the restore lost. It showed in 2 runs of 3.
 - Some 2 s after a wallet that had lost its disk was ready, the tokens of Open Payments grants that had already paid got 401.
 - With 16,000 orders, 40 ms of distance and a restart of the sender's wallet, some 2,200 ended as `stalled` by an honest connector. The tester's proxy was not ruled out.
 - Two more histories of key commands end with a replica's lost key listed, probably as in [bug 713](bugs/713-reload-forgets-the-other-entry.md). 7ff0a5e ends one of them clean: from one copy, replace A.0 and change the operator's key; from the other, replace A.0 and change A.1.
+  *Traced for that history:* it is [bug 750](bugs/750-two-replacements-list-the-lost-key.md) if the changes are revocations, and now lists the successor. If they are routine, and the command is shown no entry from before the copies parted,
+  nothing says which node was replaced: it lists the lost key and warns, as 7ff0a5e did in our runs. The other history was not recorded.
 - A page of the directory is confirmed even if its entries were refused (bug 470). One attempt to delay a revocation that way failed.
 
 ## Every promise, at 797571f

@@ -12,7 +12,6 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/directory"
 	"example.com/relay/internal/files"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
@@ -308,7 +307,6 @@ func TestASecondReplacementOfOneKeyIsRefusedUntilItIsMended(test *testing.T) {
 
 // Both entries have one serial and revoke one key. The replica has heard the first, which lists the key that is lost.
 func TestAForkThatAReloadHasFoundIsNotMendedWithTheLostKeyListed(test *testing.T) {
-	bugs.Open(test, 713, bugs.Always)
 	t := newOffice(test)
 	t.run("relay keys change A.operator/node.toml --stolen 1h >1.json && relay directory add 1.json && cp directory.json main.json")
 	t.check(t.node("A.a").Remember(vfs.Default))

@@ -232,7 +232,9 @@ func (d *Draft) ListLastSuccessors(known []*protocol.Entry) {
 			if ours == nil || !slices.Contains(d.Disputed, ours.Name) || d.Revoked(theirs.Key.Key()) {
 				continue
 			}
-			stands := func(k *protocol.Entry) bool { return lists(k, ours.Key.Key()) && !d.Owners.replacedLast(ours.Name, e, k) }
+			stands := func(k *protocol.Entry) bool {
+				return lists(k, ours.Key.Key()) && !d.Owners.replacedLast(ours.Name, e, k)
+			}
 			if !slices.ContainsFunc(known, stands) {
 				*ours = theirs
 			}

@@ -10,6 +10,9 @@
 The operator leaves that undone, and goes on from another copy, which is shown only the latest entry. That copy signs without a word, and the lost key stays listed. It was shown with the code that the commands call.
 Nor do `relay directory add` and `relay admin reload` repeat the warning.
 
+Since [bug 750](750-two-replacements-list-the-lost-key.md) the disputed entry lists the last successor by the clocks, so this is rarer while they are right.
+But the other copy can still bring the lost key back, if it has signed an entry of its own meanwhile. 7ff0a5e, which trusted the clocks and revoked that key, gets such a history right.
+
 **Promise broken.** guides/keys.md: the entry that mends a fork has "the revocations of both and their successors".
 
 **Cause.** The revocation's entry follows both branches. Only a note in the copy that signed it says that a dispute still stands.
