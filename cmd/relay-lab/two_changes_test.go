@@ -351,6 +351,22 @@ func TestARevocationAfterTwoReplacementsDoesNotListTheLostKey(test *testing.T) {
 	t.expect(1, "relay keys sign A --identities old/identities", "[A/a]")
 }
 
+// The replica's second successor is made from a backup and never used, so the entry lists a key that the first does not hold.
+func TestADisputedNodeThatIsNotListedWithItsKeyCanBeGivenANewOne(test *testing.T) {
+	const now = "touch -t 202001010000 identities/* old/identities/* && "
+	const replace = now + "relay keygen ledger A/a --address 127.0.0.1:1 --replace --folder "
+	const revoke = now + "relay keys change %s/node.toml --stolen 1h --identities old/identities >3.json && relay directory add 3.json"
+	t := newOffice(test)
+	t.run(replace + "successor >1.json && relay directory add 1.json")
+	t.run(replace + "spare" + fromBackup)
+	t.run(fmt.Sprintf(revoke, "A.operator"))
+	t.expect(1, now+"relay keys change successor/node.toml --identities old/identities", "the directory lists")
+
+	t.run(fmt.Sprintf(revoke, "successor"))
+	t.run("relay check successor/node.toml && relay keys sign A --identities old/identities")
+	t.expect(1, fmt.Sprintf(revoke, "spare"), "the directory lists") // No longer can a folder that was left behind take its place.
+}
+
 func TestAnAddThroughALinkWaitsForItsTurnAtTheTarget(test *testing.T) {
 	t := newOffice(test)
 	t.run("relay keygen notary new --address 127.0.0.1:1 >new.json && ln -s ../directory.json new/link")

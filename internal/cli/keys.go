@@ -137,9 +137,12 @@ the node's directory, and reload the node: the others hear from it.`,
 
 func (s *signing) change(cmd *cobra.Command, path string, edit func(*directory.Draft, *config.Node, protocol.PrivateKey)) error {
 	defer files.TakeTurn(s.safe)()
-	c, err := config.Load(path)
-	if err != nil {
-		return err
+	c, unfit := config.Load(path)
+	if unfit != nil && cmd.Flags().Changed("stolen") {
+		c = config.LoadDisplaced(path) // A dispute may have listed the other branch's key, and this is how to settle that.
+	}
+	if c == nil {
+		return unfit
 	}
 	// The pause comes before the entry is read, or an edit that was saved during it would be lost.
 	time.Sleep(config.Safe(s.safe).Pause(config.FirmOf(c.Name)))
@@ -155,6 +158,9 @@ func (s *signing) change(cmd *cobra.Command, path string, edit func(*directory.D
 	}
 	if d.Node(c.Name) == nil {
 		return fmt.Errorf("the entry in %s does not list %s", s.safe, c.Name)
+	}
+	if unfit != nil && !slices.Contains(d.Disputed, c.Name) {
+		return unfit // It has been replaced, and must not shut its successor out.
 	}
 	key := config.NewKey()
 	edit(d, c, key)

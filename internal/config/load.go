@@ -43,29 +43,45 @@ func (n *Node) Resolve(path string) string {
 
 // Load reads a configuration file, its directory and its key, and checks them.
 func Load(path string) (*Node, error) {
-	n := &Node{Path: path}
-	text, err := readTOML(path, &n.File)
+	n, text, err := read(path)
+	if err == nil {
+		err = n.check(text)
+	}
 	if err != nil {
-		return nil, err
-	}
-	n.Trust.fillIn(text)
-	if n.Format != Format {
-		return nil, fmt.Errorf("%s:%d: format is %d, and this program reads only format = %d",
-			path, lineOf(text, "format"), n.Format, Format)
-	}
-	if n.Keys, err = readKeys(n.Resolve(n.KeyFile)); err != nil {
-		return nil, fmt.Errorf("%s:%d: %w", path, lineOf(text, "key_file"), err)
-	}
-	r, err := n.readNetwork()
-	if err != nil {
-		return nil, fmt.Errorf("%s:%d: %w", path, lineOf(text, "directory"), err)
-	}
-	n.Key = n.Keys[len(n.Keys)-1]
-	n.adopt(r)
-	if err := n.check(text); err != nil {
 		return nil, err
 	}
 	return n, nil
+}
+
+// LoadDisplaced reads the files of a node that is listed with a key that it does not hold, and so cannot run. It is nil for any other.
+func LoadDisplaced(path string) *Node {
+	n, _, err := read(path)
+	if err != nil || n.Self() == nil || n.Self().Key == n.Key.Public() {
+		return nil
+	}
+	return n
+}
+
+func read(path string) (n *Node, text []byte, err error) {
+	n = &Node{Path: path}
+	if text, err = readTOML(path, &n.File); err != nil {
+		return nil, nil, err
+	}
+	n.Trust.fillIn(text)
+	if n.Format != Format {
+		return nil, nil, fmt.Errorf("%s:%d: format is %d, and this program reads only format = %d",
+			path, lineOf(text, "format"), n.Format, Format)
+	}
+	if n.Keys, err = readKeys(n.Resolve(n.KeyFile)); err != nil {
+		return nil, nil, fmt.Errorf("%s:%d: %w", path, lineOf(text, "key_file"), err)
+	}
+	r, err := n.readNetwork()
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s:%d: %w", path, lineOf(text, "directory"), err)
+	}
+	n.Key = n.Keys[len(n.Keys)-1]
+	n.adopt(r)
+	return n, text, nil
 }
 
 // Reread loads the node's files again. It refuses any change that only a
