@@ -55,6 +55,9 @@ Each bug's page has its own cost. These are the ones that an operator will meet.
 | A bill at a wallet of the earlier release cannot be quoted for. | 7 |
 | A vouch makes a ledger's cursors jump, and its connectors read it again, with no room on it meanwhile. | 530, 562 |
 | After a stop of over a minute, a lone replica waits while a payee disputes its time, and for a minute if that payee is down. | 661 |
+| After a shorter stop in which a universal escrow expired, it waits for the payee's clock: a round trip, eight times `message_ms` if the payee is down, or up to a minute if it disputes the time. | 668 |
+| After disks are lost, a replica from before the last release stops at the skip if a majority can read it. | 721 |
+| After a ledger has lost changes, a stream that had seen some repeats the last minute before them. If the lost history had a skip of its own, as when one backup is restored twice, it repeats all. | 667, 740 |
 | A committee with f or fewer stores left waits for an operator, and does not begin its log again. | 620 |
 | In a distant committee, a member that stalls once is passed over for a minute. | 291 |
 | A universal order whose last ledger is silent ends some 3 s later, as `stalled`. | 520, 760 |
@@ -69,6 +72,7 @@ Each bug's page has its own cost. These are the ones that an operator will meet.
 ## Formats
 
 Data folders of ccfae1d are still read, and nodes can be upgraded one at a time. Messages have only gained fields at their ends. The new ones are `Shortage`, the directory's `PageSent` and `PageHeard` (470), and the notaries' `Call` and `Reply` (410).
+A ledger keeps a row of its skips, where earlier releases do not look, and `Changes` and a snapshot's chunks each have a field for it (667).
 **Some upgrades cannot be undone.** Once all its replicas are upgraded, a ledger writes entries that earlier releases refuse by name (115). A wallet's folder is refused by them likewise (362).
 
 A replica, a connector and a wallet each have new small files, and a notary has new tables and a file for each seat. A wallet keeps its customers' choices, and a record of each incoming payment, on its ledger. Webhooks' IDs have a new form (280).

@@ -10,6 +10,7 @@ import (
 	"example.com/relay/internal/ledger/replication"
 	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
+	"example.com/relay/protocol"
 )
 
 func TestARestoredLedgerSkipsItsCursorsOnceOnEveryReplica(t *testing.T) {
@@ -51,6 +52,27 @@ func TestARestoredLedgerSkipsItsCursorsOnceOnEveryReplica(t *testing.T) {
 				t.Errorf("the two payments after the restore have the cursors %d and %d", skipped, last)
 			}
 		})
+	}
+}
+
+func TestEveryReplicaKeepsTheRecordOfASkip(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).up()
+	c.pay(2)
+	c.pass(61 * time.Second) // So those two are in no tail.
+	c.replaceMajority()
+	want := []protocol.Skip{{Tail: 2, From: 3, To: c.leader().replica.book.Cursor() - 1}}
+	c.pass(untilCheckpoint)
+	c.kill(c.replicas[0])
+	c.kill(c.replicas[1])
+	c.start(c.replicas[0])
+	c.replicas[1].disk = memdisk.New() // This one must copy it.
+	c.up().pay(1)
+	c.pass(time.Second)
+	for i, h := range c.replicas {
+		if got := h.replica.book.Skips(); !slices.Equal(got, want) {
+			t.Errorf("replica %d has the skips %v, want %v", i, got, want)
+		}
 	}
 }
 

@@ -40,9 +40,10 @@ type stream struct {
 	sharing  bool // In the page that is being read.
 	// present is the cursor at which it was first both current and past its barrier, plus one.
 	// It is live once its backlog has none of the watcher's own from before that.
-	present uint64
-	backlog backlog
-	noticed protocol.Instant // It has had notice of the escrows that expire before this.
+	present   uint64
+	backlog   backlog
+	noticed   protocol.Instant // It has had notice of the escrows that expire before this.
+	skipsTold int
 
 	next    *protocol.Changes // What there is to send, or nil,
 	escrows []protocol.Escrow // except for these, which gather here to be copied once.
@@ -134,6 +135,9 @@ func (l *leader) sendChanges(c *caller) {
 		if c.mayRead(s.Account, l.book) == protocol.OK {
 			s.next.Balance = l.book.Balance(s.Account).Available
 		}
+	}
+	if skips := l.book.Skips(); c.wallet && len(skips) > s.skipsTold {
+		s.next.Skips, s.skipsTold = skips, len(skips)
 	}
 	s.next.Escrows = slices.Clone(s.escrows)
 	slices.SortFunc(s.next.Escrows, func(a, b protocol.Escrow) int { return cmp.Compare(a.Cursor, b.Cursor) })

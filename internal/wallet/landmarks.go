@@ -69,5 +69,5 @@ func (w *Wallet) Reached(cursor uint64, done Answer[bool]) {
 	customer.Read(w.home, "", ask, done, func(m *protocol.Page) { done(m.Next >= cursor, nil) })
 }
 
-// NotifyLandmarks, if called before the first step, has the furthest Landmark notified as the ledger shows changes.
+// NotifyLandmarks, if called before the first step, has the furthest Landmark notified as the ledger shows changes, and SkipNews.
 func (w *Wallet) NotifyLandmarks() { w.notifyLandmarks = true }

@@ -35,6 +35,8 @@ type Wallet struct {
 	rebuilt  bool   // We have seen every escrow of our customers' own that was held when we started.
 	cursor   uint64 // We have seen every change up to this,
 	furthest uint64 // and none beyond this.
+	stream   uint64 // The one that told of skips.
+	skips    []protocol.Skip
 
 	notifyLandmarks bool
 
@@ -124,6 +126,7 @@ func coarse(t protocol.Instant) protocol.Instant {
 }
 
 func (w *Wallet) changed(m *protocol.Changes) {
+	w.learnSkips(m)
 	w.market.Record(m.Charters)
 	// The stream's cursor is past all of these already, and what came ahead of its turn may be told before them.
 	releases := make([]func(), len(m.Escrows))

@@ -23,7 +23,7 @@ The replica does not add the entry to its own log, as a backup does. Here the hi
 One that is down, and too old to know `Restored`, stops at that entry when it is back, and says to upgrade it.
 
 **What it does not cover.** A majority that go back to old disks with no word from an operator leave no sign. A wallet that restarts on its own disk is the defence, as before.
-An entry that only the surviving log has commits before the skip, which is [bug 662](662-tail-of-a-former-leader.md). For earlier releases, see bugs [663](663-skip-waits-for-the-last-release.md) and [664](664-no-skip-beside-an-earlier-release.md).
+An entry that only the surviving log has commits before the skip, which is bugs [662](662-tail-of-a-former-leader.md) and [740](740-stream-misses-a-tail.md). For earlier releases, see bugs [663](663-skip-waits-for-the-last-release.md) and [664](664-no-skip-beside-an-earlier-release.md).
 
 **The tests.** The first is the case that showed it. The second has four ways to lose payments, each with a power cut before the next payment. All fail without the fix. The third is for mixed releases.
 On real processes, with no restart of the wallet or the connector, the stream and the webhooks told of all 31 payments, and the bill counted what it was paid (one run).

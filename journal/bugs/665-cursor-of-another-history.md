@@ -19,4 +19,4 @@ Events may come twice, so clients need no change, as they would for a refusal.
 
 **The tests.** The test fails without the fix, and passes with it. In the case that first showed it, the stream now has every event (one run).
 
-**What is left.** A cursor that the ledger has since skipped over is [bug 667](667-wrong-cursor-inside-a-skip.md).
+**See also.** A cursor that the ledger has since skipped over was [bug 667](667-wrong-cursor-inside-a-skip.md).

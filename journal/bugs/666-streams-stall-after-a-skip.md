@@ -22,6 +22,6 @@ Those walks were not charged as pages, outlived their calls, and used the room o
 
 **The fix.** That part was undone: streams no longer look behind a skip. Webhooks and bills still do, once for each skip. The check of [bug 665](665-cursor-of-another-history.md) stays for a cursor beyond the ledger's, and its one read is now charged as a page.
 
-**What it costs.** Bug 662 is open again for streams, and a part of bug 665 as [bug 667](667-wrong-cursor-inside-a-skip.md). Both need lost changes and rarer faults than this one did. No format changes.
+**What it costs.** Bug 662 was open again for streams, and a part of bug 665 as [bug 667](667-wrong-cursor-inside-a-skip.md). Both need lost changes and rarer faults than this one did. No format changes. Bugs 667 and [740](740-stream-misses-a-tail.md) have since been fixed in another way.
 
 **The test.** It is the first case, with one event for each call. It fails with the attempt, and passes without it. The other three cases have no test of their own.

@@ -29,6 +29,7 @@ type Book struct {
 	now           protocol.Instant
 	cursor        uint64
 	skipDue       bool // The log has a Restored, and no batch since.
+	skips         []protocol.Skip
 	issued        protocol.Amount
 	wallet        protocol.PublicKey // Zero until the log has named it.
 	accounts      map[string]*account

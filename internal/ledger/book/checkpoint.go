@@ -19,6 +19,8 @@ const (
 	offerKey   = 'o' // The ID of a held escrow: its Offered.
 	totalsKey  = 't' // The totals. With walletRow after it: a savedWallet. With restoredRow: a Restored.
 
+	skipsKey = store.Optional // The savedSkips.
+
 	walletRow   = "wallet"
 	restoredRow = "restored"
 )
@@ -33,6 +35,7 @@ type unsaved struct {
 	offers   []protocol.EscrowID // Whose consents were kept or dropped.
 	released []uint64            // The cursors of escrows that it has as held.
 	skipDue  bool
+	skips    bool
 }
 
 type savedAccount struct {
@@ -66,6 +69,9 @@ func (b *Book) Save() func() []store.Pair {
 	}
 	if b.unsaved.skipDue {
 		pairs = append(pairs, b.saveSkip())
+	}
+	if b.unsaved.skips {
+		pairs = append(pairs, store.Pair{Key: []byte{skipsKey}, Value: wire.Encode(&savedSkips{b.skips})})
 	}
 	cursorKey := func(cursor uint64) []byte { return binary.BigEndian.AppendUint64([]byte{escrowKey}, cursor) }
 	for _, name := range b.unsaved.accounts {
@@ -163,6 +169,11 @@ func (b *Book) restore(kind byte, name, value []byte) bool {
 		}
 		b.keep(b.escrows.byID[m.Escrow], m.Consents)
 		return true
+	case skipsKey:
+		var saved savedSkips
+		ok := b.store.Decode(value, &saved)
+		b.skips = saved.Skips
+		return ok
 	case totalsKey:
 		if string(name) == walletRow {
 			var w savedWallet

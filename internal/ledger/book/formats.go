@@ -14,6 +14,7 @@ func init() {
 	wire.Stored[NamingBatch]("ledger log entry that names the wallet", NamingVersion)
 	wire.Stored[savedWallet]("ledger wallet", NamingVersion)
 	wire.Stored[Restored]("ledger log entry or row that notes a restore", RestoredVersion)
+	wire.Stored[savedSkips]("ledger skips", 1)
 	wire.Stored[savedAccount]("ledger account", 1)
 	wire.Stored[totals]("ledger totals", 1)
 }

@@ -1,6 +1,9 @@
 package book
 
 import (
+	"sort"
+	"time"
+
 	"example.com/relay/internal/ledger/store"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
@@ -26,8 +29,7 @@ func (b *Book) ApplyRestored(entry []byte) bool {
 
 func (b *Book) skipLostCursors() {
 	if b.skipDue {
-		b.cursor = max(b.cursor, uint64(b.now))
-		b.skipDue, b.unsaved.skipDue = false, true
+		b.skipTo(max(b.cursor, uint64(b.now)))
 	}
 }
 
@@ -38,13 +40,45 @@ func (b *Book) SkipByClock(now protocol.Instant) bool {
 		return false
 	}
 	if b.cursor < uint64(now) {
-		b.cursor = uint64(now)
+		b.skipTo(uint64(now))
 	} else {
-		b.cursor += uint64(now) / slowSkip
+		b.skipTo(b.cursor + uint64(now)/slowSkip)
 	}
-	b.skipDue, b.unsaved.skipDue = false, true
 	return true
 }
+
+func (b *Book) skipTo(cursor uint64) {
+	if cursor > b.cursor {
+		b.skips = append(b.skips, protocol.Skip{Tail: b.beforeTail(), From: b.cursor, To: cursor})
+		b.unsaved.skips = true
+	}
+	b.cursor, b.skipDue, b.unsaved.skipDue = cursor, false, true
+}
+
+// tailSpan is far longer than a leader goes on adding to its log without a majority.
+const tailSpan = time.Minute
+
+// beforeTail returns a cursor that comes before every settled escrow which only a former leader may have had in its log.
+func (b *Book) beforeTail() uint64 {
+	for last := range b.store.History("", protocol.Present, true) {
+		since := last.SettledAt.Add(-tailSpan)
+		return uint64(sort.Search(int(last.Cursor), func(after int) bool {
+			for next := range b.store.History("", uint64(after), false) {
+				return next.SettledAt >= since
+			}
+			return true
+		}))
+	}
+	return 0
+}
+
+// Skips returns those that this book has recorded, in order. They must not be changed.
+// No command reads them: a replica lacks any that it made, or copied, under an earlier release.
+func (b *Book) Skips() []protocol.Skip { return b.skips }
+
+type savedSkips struct{ Skips []protocol.Skip }
+
+func (s *savedSkips) Code(c *wire.Coder) { c.Fields(wire.List(&s.Skips)) }
 
 // slowSkip is for a cursor that a wrong clock has taken beyond the time. The skip must still grow with the time, since one backup
 // may be restored twice. This allows for 3,900 changes a second in between, and for a thousand such skips within 53 bits.

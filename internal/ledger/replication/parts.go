@@ -73,7 +73,7 @@ func (g *Group) storePart(c *copying, m *Snapshot) {
 		g.abandonCopy()
 		return
 	}
-	c.live = append(c.live, m.Live...)
+	c.live = append(append(c.live, m.Live...), m.Optional...)
 	g.storing = true
 	g.do(receive, func() {
 		if m.Last {

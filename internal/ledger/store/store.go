@@ -24,13 +24,18 @@ import (
 
 // A key's first byte says what it is.
 const (
-	historyKeys = 'h' // Cursor: a Record.
-	accountKeys = 'i' // Account, 0, cursor: the account's cursors up to that one, since its last key.
-	liveKeys    = 'l' // Whatever the book saves at a checkpoint.
-	markKey     = 'm' // The Mark.
-	prunedKey   = 'p' // A Mark of how far this replica has pruned. It is in no snapshot.
-	slotKeys    = 's' // The first half of an escrow's ID: its cursor.
+	historyKeys  = 'h' // Cursor: a Record.
+	accountKeys  = 'i' // Account, 0, cursor: the account's cursors up to that one, since its last key.
+	optionalKeys = 'k' // The part of the live state that is Optional.
+	liveKeys     = 'l' // Whatever the book saves at a checkpoint.
+	markKey      = 'm' // The Mark.
+	prunedKey    = 'p' // A Mark of how far this replica has pruned. It is in no snapshot.
+	slotKeys     = 's' // The first half of an escrow's ID: its cursor.
 )
+
+// Optional begins the key of live state that a replica can do without. An earlier release would take such a key for
+// damage. So it is kept and copied apart from the rest, where that release does not look.
+const Optional = '+'
 
 func init() {
 	wire.Stored[Mark]("ledger checkpoint mark", 1)
@@ -112,7 +117,7 @@ func (s *Store) Mark() Mark { return s.mark }
 // Live yields the live state as of the last checkpoint, in order of key. The
 // slices are valid only until the next.
 func (s *Store) Live(yield func(key, value []byte) bool) {
-	s.scan([]byte{liveKeys}, []byte{liveKeys + 1}, false, func(key, value []byte) bool { return yield(key[1:], value) })
+	s.scan([]byte{optionalKeys}, []byte{liveKeys + 1}, false, func(key, value []byte) bool { return yield(key[1:], value) })
 }
 
 // Checkpoint returns a job that saves the new history, the changes to live
@@ -161,9 +166,12 @@ func (s *Store) newBatch(history []settled, live []Pair) *pebble.Batch {
 
 // commit finishes a checkpoint. Adding to a batch without an index cannot fail.
 func (s *Store) commit(batch *pebble.Batch, mark Mark, live []Pair) error {
-	key := []byte{liveKeys}
+	var key []byte
 	for _, p := range live {
-		key = append(key[:1], p.Key...)
+		key = append(append(key[:0], liveKeys), p.Key...)
+		if len(p.Key) > 0 && p.Key[0] == Optional {
+			key[0] = optionalKeys
+		}
 		if len(p.Value) == 0 {
 			_ = batch.Delete(key, nil)
 		} else {

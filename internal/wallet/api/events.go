@@ -36,6 +36,9 @@ type follower struct {
 	customer string
 	backlog  []*client.Event
 	wake     node.Bell
+
+	skipped    *wallet.SkipNews // Unless it has been taken.
+	beforeSkip int              // How much of the backlog came before that.
 }
 
 // publish runs in the core's turn, so an event must cost nothing for the followers whom it does not concern.
@@ -43,6 +46,9 @@ func (f *feed) publish(news []any) {
 	f.Lock()
 	defer f.Unlock()
 	for _, item := range news {
+		if skipped, ok := item.(wallet.SkipNews); ok {
+			f.handSkip(skipped)
+		}
 		if e, ok := item.(client.Event); ok {
 			f.hand(&e, "")
 			if customer := wallet.Party(&e.Payment); customer != "" {
@@ -61,6 +67,21 @@ func (f *feed) hand(e *client.Event, customer string) {
 	for _, to := range f.followers[customer] {
 		if len(to.backlog) <= maxBacklog {
 			to.backlog = append(to.backlog, e)
+			to.wake.Ring()
+		}
+	}
+}
+
+func (f *feed) handSkip(news wallet.SkipNews) {
+	for _, followers := range f.followers {
+		for _, to := range followers {
+			own := news
+			if to.skipped == nil {
+				to.beforeSkip = len(to.backlog)
+			} else if wallet.Lost(news.Skips, to.skipped.Furthest) {
+				own.Furthest = to.skipped.Furthest
+			}
+			to.skipped = &own
 			to.wake.Ring()
 		}
 	}
@@ -95,8 +116,22 @@ func (f *feed) leave(to *follower) {
 func (f *feed) take(to *follower) (events []*client.Event) {
 	f.Lock()
 	defer f.Unlock()
-	events, to.backlog = to.backlog, nil
+	events, to.backlog, to.beforeSkip = to.backlog, nil, 0
 	return events
+}
+
+// takeToSkip is take, but stops at the news of a skip, and returns that too.
+func (f *feed) takeToSkip(to *follower) (events []*client.Event, skipped *wallet.SkipNews) {
+	f.Lock()
+	defer f.Unlock()
+	if to.skipped == nil || len(to.backlog) > maxBacklog {
+		events, to.backlog, to.beforeSkip = to.backlog, nil, 0
+		return events, nil
+	}
+	events, skipped = to.backlog[:to.beforeSkip], to.skipped
+	to.backlog, to.beforeSkip, to.skipped = to.backlog[to.beforeSkip:], 0, nil
+	to.wake.Ring()
+	return events, skipped
 }
 
 // An opening is what the wallet knew when a stream began. All that it learns afterwards comes through the feed.
@@ -105,6 +140,7 @@ type opening struct {
 	unlisted int    // If there were too many offers to list before they are paid for.
 	through  uint64 // The wallet had seen every change up to this cursor,
 	furthest uint64 // and some up to this one, which the ledger sent ahead of their turn.
+	skips    []protocol.Skip
 }
 
 // open visits the core only once, unless a customer has many offers. Each visit waits for a round, which may be long.
@@ -114,7 +150,11 @@ func (s *server) open(r *request) (opening, error) {
 			if count := w.CountOffers(r.customer); limited && count > callCost*offersPerUnit {
 				done(opening{unlisted: count}, nil)
 			} else {
-				done(opening{offers: w.Offers(r.customer), through: w.Cursor(), furthest: w.Furthest()}, nil)
+				offers := w.Offers(r.customer)
+				for i := range offers {
+					offers[i].Cursor = min(offers[i].Cursor, w.Cursor()) // The ledger may have shown an offer before its turn.
+				}
+				done(opening{offers: offers, through: w.Cursor(), furthest: w.Furthest(), skips: w.Skips()}, nil)
 			}
 		})
 	}
@@ -133,6 +173,9 @@ func (s *server) open(r *request) (opening, error) {
 func (s *server) resume(r *request, after uint64, start opening) (uint64, error) {
 	if after == 0 || after == protocol.Present {
 		return after, nil
+	}
+	if wallet.Lost(start.skips, after) {
+		return after, nil // The replay knows how far to go back.
 	}
 	if after > start.furthest {
 		if err := r.spend(pageCost); err != nil {
@@ -175,13 +218,13 @@ func (s *server) events(r *request) (any, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	for i := range start.offers {
-		start.offers[i].Cursor = min(start.offers[i].Cursor, start.through) // The ledger may have shown an offer before its turn.
-	}
 	if after == protocol.Present {
 		out.add(start.offers...)
 	} else if s.replay(r, out, to, ticks, after, start) != nil {
 		return nil, nil
+	}
+	if wallet.Lost(start.skips, after) {
+		after = 0 // The replay has made up for that.
 	}
 	for out.flush() {
 		select {
@@ -191,7 +234,7 @@ func (s *server) events(r *request) (any, error) {
 		case <-r.Context().Done():
 			return nil, nil
 		}
-		events := s.feed.take(to)
+		events, skipped := s.feed.takeToSkip(to)
 		if len(events) > maxBacklog {
 			break
 		}
@@ -203,8 +246,28 @@ func (s *server) events(r *request) (any, error) {
 				out.add(*e)
 			}
 		}
+		if skipped == nil {
+			continue
+		}
+		followed := skipped.Furthest
+		if wallet.Lost(skipped.Skips, after) { // The ledger may have skipped before the wallet heard of it.
+			followed, after = after, 0
+		}
+		if wallet.Lost(skipped.Skips, followed) && s.retell(r, out, to, ticks, followed, skipped.Skips) != nil {
+			break
+		}
 	}
 	return nil, nil
+}
+
+// retell takes an open stream back, after a skip has shown that it was following a lost history.
+func (s *server) retell(r *request, out *stream, to *follower, ticks <-chan time.Time, lost uint64, skips []protocol.Skip) (err error) {
+	var start opening
+	if out.beatWhile(ticks, func() { start, err = s.open(r) }); err != nil {
+		return err
+	}
+	start.skips = skips
+	return s.replay(r, out, to, ticks, lost, start)
 }
 
 // replay shows the payments that ended after a cursor, until it meets the feed. Meanwhile the feed's outcomes
@@ -229,10 +292,11 @@ func (s *server) replay(r *request, out *stream, to *follower, ticks <-chan time
 			cutOff()
 		}
 	}
-	out.cursor = after
+	out.cursor = max(out.cursor, after)
 	for _, e := range start.offers {
 		out.overtake(e)
 	}
+	after, retelling := wallet.Retell(start.skips, after)
 	// A payment between two of our customers has two events with one cursor, the
 	// incoming one second. The last stream may have broken between them.
 	seen := func(e client.Event) bool { return e.Cursor == after && !e.Payment.Incoming }
@@ -245,7 +309,10 @@ func (s *server) replay(r *request, out *stream, to *follower, ticks <-chan time
 			return err
 		}
 		page.Events = slices.DeleteFunc(page.Events, seen)
-		out.add(page.Events...)
+		for _, e := range page.Events {
+			e.Cursor = retelling.Cursor(e.Cursor)
+			out.add(e)
+		}
 		out.told.note(page.Events, start.through)
 		if !page.More || page.Next >= start.furthest {
 			out.add(outcomes...)

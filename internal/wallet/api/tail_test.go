@@ -41,22 +41,43 @@ func swapLedger(n *pocket.Network, disk *memdisk.Disk) {
 	n.Start("A/0")
 }
 
-func TestAResumedStreamTellsOfTheTailOfASurvivorsLog(t *testing.T) {
-	bugs.Open(t, 662, bugs.Always)
+// resumeAfterTail resumes a stream by the cursor of a lost payment, once the survivor's tail has committed.
+func resumeAfterTail(t *testing.T, lostKey string) {
 	n := pocket.New(t, local.Options{})
 	survivor := leaveTail(n)
 	refuse(n, "lost", 5)
-	_, givenTwice := streamed(n, 0, "lost0")
-	_, skipped := streamed(n, 0, "lost4")
+	_, lost := streamed(n, 0, lostKey)
 	restore(n, survivor)
 	refuse(n, "new", 1)
 	for _, disk := range []string{"its own", "a new one"} {
-		for _, lost := range []uint64{givenTwice, skipped} {
-			if keys, _ := streamed(n, lost, "new0"); !strings.HasSuffix(keys, "tail0 tail1 new0 ") {
-				t.Errorf("with the wallet's disk %s, the stream from %d had %q", disk, lost, keys)
-			}
+		if keys, _ := streamed(n, lost, "new0"); !strings.HasSuffix(keys, "tail0 tail1 new0 ") {
+			t.Errorf("with the wallet's disk %s, the stream from %d had %q", disk, lost, keys)
 		}
 		n.Restart("A/wallet", func(*pocket.Node) { n.Wipe("A/wallet") })
+	}
+}
+
+func TestAResumedStreamTellsOfTheTailOfASurvivorsLog(t *testing.T) { resumeAfterTail(t, "lost4") }
+
+func TestAStreamResumedByACursorThatTheTailHasTooTellsOfTheTail(t *testing.T) {
+	bugs.Open(t, 662, bugs.Always)
+	resumeAfterTail(t, "lost0")
+}
+
+// The client takes one event at each call, and resumes by the highest cursor that it has seen.
+func TestAStreamGetsThroughATailAnEventAtATime(t *testing.T) {
+	n := pocket.New(t, local.Options{})
+	survivor := leaveTail(n)
+	refuse(n, "lost", 5)
+	_, highest := streamed(n, 0, "lost4")
+	restore(n, survivor)
+	refuse(n, "new", 1)
+	for _, next := range []string{"kept0", "tail0", "tail1", "new0"} {
+		keys, reached := streamed(n, highest, next)
+		if keys != next+" " {
+			t.Fatalf("the stream from %d had %q, want only %s", highest, keys, next)
+		}
+		highest = max(highest, reached)
 	}
 }
 
@@ -72,7 +93,6 @@ func TestARunningWalletPostsTheTailOfASurvivorsLog(t *testing.T) {
 }
 
 func TestAnOpenStreamTellsOfTheTailOfASurvivorsLog(t *testing.T) {
-	bugs.Open(t, 662, bugs.Always)
 	n := pocket.New(t, local.Options{})
 	survivor := leaveTail(n)
 	refuse(n, "lost", 5)
@@ -116,6 +136,25 @@ func TestAStreamResumedFromBeforeASkipGoesOnFromItsCursor(t *testing.T) {
 	}
 }
 
+func TestAnOpenStreamRepeatsNothingAfterSkipsThatLostNothing(t *testing.T) {
+	n := pocket.New(t, local.Options{})
+	refuse(n, "old", 2)
+	_, cursor := streamed(n, 0, "old1")
+	ctx, cancel := context.WithTimeout(n.Context(), 30*time.Second)
+	defer cancel()
+	stream, err := n.Wallet("A").Events(ctx, cursor)
+	n.Check(err)
+	defer stream.Close()
+	for _, name := range []string{"first", "second"} {
+		swapLedger(n, markRestored(n, n.Backup("A/0")))
+		n.Ready()
+		refuse(n, name, 1)
+		if event, err := stream.Next(); err != nil || event.Payment.Key != name+"0" {
+			t.Fatalf("after the %s skip the stream had %q: %v", name, event.Payment.Key, err)
+		}
+	}
+}
+
 // wrongCursor returns one that no change has had, an hour beyond that of the payment "early0".
 // It is from another history. Only a wrong clock takes one so far from this history's.
 func wrongCursor(n *pocket.Network) uint64 {
@@ -133,7 +172,6 @@ func TestAStreamResumedByACursorBeyondTheLedgersMissesNothing(t *testing.T) {
 }
 
 func TestAStreamResumedByAWrongCursorThatWasSkippedMissesNothing(t *testing.T) {
-	bugs.Open(t, 667, bugs.Always)
 	n := pocket.New(t, local.Options{})
 	wrong := wrongCursor(n)
 	n.Nodes["A/0"].Flags.ClockIsRight = true
