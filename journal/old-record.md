@@ -25,7 +25,7 @@ P18 and the like are in [the list of promises](../lab/check/PROMISES.md). The ro
 | 15 | Some overloaded runs had breaches that nobody read. | **Not settled:** the old records are gone. In two runs below no check of money failed; the one breach was [453](bugs/453-starved-blackout.md). |
 | 16 | After the power cut of `amnesia`, escrows were late and too few were paid. | No escrow was late in the run below. It still pays too few, because the machine is slow to start the nodes. **Open:** [453](bugs/453-starved-blackout.md). |
 | 17 | The power cut on 124 cores paid under 99%, and had one unexplained pause. | **Not settled:** we had no such machine. Row 16 is the same test in small. |
-| 18 | A wallet's old disk undoes what customers had confirmed. | **Fixed** for automatic acceptance and paid bills: [56](bugs/056-auto-accept-lost-with-disk.md), [58](bugs/058-paid-bill-swept.md), [59](bugs/059-old-disk-answers.md). **Not settled** for the rest: promises.md still excepts some Open Payments state. |
+| 18 | A wallet's old disk undoes what customers had confirmed. | **Fixed** for automatic acceptance and paid bills: [56](bugs/056-auto-accept-lost-with-disk.md), [58](bugs/058-paid-bill-swept.md), [59](bugs/059-old-disk-answers.md). **Fixed** for Open Payments' withdrawn keys, and completed, overpaid and lost bills: [770](bugs/770-withdrawn-key-comes-back.md), [771](bugs/771-completed-bill-opens-again.md), [772](bugs/772-bill-overpaid-on-an-old-disk.md), [773](bugs/773-bills-lost-with-the-disk.md). **Open** for its newer grants, quotes, keys and metadata: [774](bugs/774-open-payments-state-lost-with-the-disk.md). |
 | 19 | After a restart, an offer is lost, a refund never ends, or an order that locked nothing is called `refunded`. | **Fixed:** [74](bugs/074-offer-before-consents-are-stored.md), [76](bugs/076-refund-never-ends.md). The third is **no bug:** P18 allows it. |
 | 20 | Griefers tie up a connector, a ledger's room or a wallet's window. | **Fixed:** [105](bugs/105-one-payment-closes-corridor.md), [106](bugs/106-one-lock-funds-a-route.md), [110](bugs/110-four-accounts-fill-window.md), [116](bugs/116-members-fill-due-room.md), [320](bugs/320-unfunded-lock-fills-a-smaller-connector.md). **Open:** [352](bugs/352-members-crowd-out-hops.md), [420](bugs/420-endless-new-accounts.md). |
 | 21 | `relay verify` knows of no revocations. | **Fixed:** [230](bugs/230-verify-ignores-revocations.md). It warns; a thief's receipt still cannot be told from an honest one. |

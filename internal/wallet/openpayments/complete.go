@@ -22,6 +22,9 @@ func completionName(id string) string { return "bill " + id + " completed" }
 func (s *Server) completeIncoming(r *request) (any, error) {
 	in, _, err := reach[incoming](s, r, incomingPayments, "complete")
 	if err == nil {
+		err = s.countAll(r.ctx, in)
+	}
+	if err == nil {
 		in, err = s.complete(in.ID)
 	}
 	if err != nil {
@@ -71,11 +74,14 @@ func (s *Server) recallBills(ctx context.Context, bills ...*incoming) error {
 	return lookups.Wait()
 }
 
-// recallRecords does so for those of some records that are bills.
+// recallRecords makes those of some records that are bills fit to be shown.
 func recallRecords[P record](ctx context.Context, s *Server, records ...P) error {
 	var bills []*incoming
 	for _, r := range records {
 		if in, ok := any(r).(*incoming); ok {
+			if err := s.countAll(ctx, in); err != nil {
+				return err
+			}
 			bills = append(bills, in)
 		}
 	}

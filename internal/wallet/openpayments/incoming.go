@@ -35,7 +35,8 @@ type incoming struct {
 	Grant string `json:",omitempty"` // The grant that made it, if that has the holder's consent.
 	Key   string `json:",omitempty"` // The key that made it, if that is published at the holder's own wallet address.
 
-	Life string `json:",omitempty"` // That of the process that made it.
+	Life      string  `json:",omitempty"` // That of the process that made it.
+	Uncounted *uint64 `json:",omitempty"` // If it came from the ledger: the cursor beyond which Received may lack payments.
 
 	Completed bool
 	Received  int64
@@ -97,7 +98,10 @@ func (s *Server) createIncoming(r *request) (any, error) {
 		return nil, invalid("expiresAt must be within the next 30 days")
 	}
 	in.Perishes = in.Expires.Add(grace)
-	return withMethods(in.view(s), s.add(in, sourceOf(r.ctx)))
+	if err := s.add(in, sourceOf(r.ctx)); err != nil { // First, so that its room bounds what a stranger has us inscribe.
+		return nil, err
+	}
+	return withMethods(in.view(s), s.inscribeBill(r.ctx, in))
 }
 
 func (s *Server) listIncoming(r *request) (any, error) { return list[incoming](s, r, incomingPayments) }
@@ -121,9 +125,9 @@ func (s *Server) getIncoming(r *request) (any, error) {
 	if r.token() != "" {
 		return withMethods(get[incoming](s, r, incomingPayments))
 	}
-	in, err := load[incoming](s.store, incomingPayments, r.PathValue("id"))
+	in, err := s.findBill(r.ctx, r.PathValue("id"))
 	if err == nil {
-		err = s.recallBills(r.ctx, in)
+		err = recallRecords(r.ctx, s, in)
 	}
 	invoice := in.invoice(s.now())
 	invoice.Ledger = s.ledger.ID
@@ -307,9 +311,6 @@ func (s *Server) answerHeld(ctx context.Context, offers []*offer, refusals []*cl
 }
 
 func (s *Server) answerUnasked(ctx context.Context, o *offer) error {
-	if err := s.recallBacking(ctx, o); err != nil {
-		return err
-	}
 	refusals, err := s.answer(ctx, o)
 	if err == nil && refusals[0] != nil {
 		return refusals[0]
@@ -378,7 +379,7 @@ const (
 	declined ruling = iota
 	accepted
 	leftToReceiver
-	held // Until some of its rivals have ended.
+	held // Until its bill's payments are counted, or some of its rivals have ended.
 )
 
 // takeRoom declines an offer that does not fit its bill. One that fits is accepted if its receiver is willing,
@@ -397,6 +398,9 @@ func (s *Server) takeRoom(t *tx, o *offer) (_ ruling, losers []string) {
 		return declined, nil
 	case !o.willing && !in.backed(t):
 		return leftToReceiver, nil
+	}
+	if in.Uncounted != nil {
+		return held, nil
 	}
 	if wait, losers := s.contest(in, o); wait {
 		return held, losers

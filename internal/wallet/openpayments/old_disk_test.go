@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/lab/pocket"
 )
@@ -78,4 +79,38 @@ func TestABillThatWasCompletedByHandStaysSoOnAnOldDisk(t *testing.T) {
 			want(200, "result.0.id="+listed, "result.0.completed=true", "result.4.completed=false")
 		c.wantEnd(c.offer(open, 100), client.Paid)
 	}
+}
+
+func TestABillOutlivesTheWalletsDisk(t *testing.T) {
+	for _, empty := range []bool{false, true} {
+		c := newApp(t).as("A:8")
+		disk := c.Backup("B/wallet")
+		if empty {
+			disk = memdisk.New()
+		}
+		paid, half, closed := c.bill(yen(100)), c.bill(yen(100)), c.bill(nil)
+		c.wantEnd(c.offer(paid, 100), client.Paid)
+		c.wantEnd(c.offer(half, 50), client.Paid)
+		c.call("POST", closed+"/complete", c.token(c.b, "incoming-payment", "complete"), nil).want(200)
+		c.restartWith("B/wallet", disk)
+
+		c.call("GET", paid, c.token(c.b, "incoming-payment", "read"), nil).
+			want(200, "completed=true", "incomingAmount.value=100", "receivedAmount.value=100")
+		c.fetch(closed).want(200, "relay.open=false")
+		c.wantEnd(c.offer(half, 51), client.Refunded)
+		c.wantEnd(c.offer(half, 50), client.Paid)
+		c.awaitReceived(half, "100")
+		c.fetch(half + "x").want(404)
+	}
+}
+
+func TestAllThatOpenPaymentsConfirmedOutlivesTheWalletsDisk(t *testing.T) {
+	bugs.Open(t, 774, bugs.Always)
+	c := newApp(t).as("A:8")
+	old := c.Backup("B/wallet")
+	token, other := c.token(c.b, "incoming-payment", "create", "list"), c.as("B:7")
+	c.call("POST", c.b+"/incoming-payments", token, object{"walletAddress": c.receiver(), "metadata": object{"order": "7"}}).want(201)
+	c.restartWith("B/wallet", old)
+	c.call("GET", c.b+"/incoming-payments?wallet-address="+url.QueryEscape(c.receiver()), token, nil).want(200, "result.0.metadata.order=7")
+	c.fetch(other.address+"/jwks.json").want(200, "keys.0.kid=k")
 }

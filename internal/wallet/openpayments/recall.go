@@ -158,8 +158,16 @@ func (s *Server) recallBacking(ctx context.Context, o *offer) error {
 	return s.catchUpAll(ctx, in.Grant, new(pass))
 }
 
-// recallFor catches up the bills that some offers ask for room in, and their rivals.
+// recallFor catches up the bills that some offers ask for room in, with what backs them and their rivals.
 func (s *Server) recallFor(ctx context.Context, offers []*offer) error {
+	if err := s.findBillsOf(ctx, offers); err != nil {
+		return err
+	}
+	for _, o := range offers {
+		if err := s.recallBacking(ctx, o); err != nil {
+			return err
+		}
+	}
 	var bills []*incoming
 	unlisted := map[string]bool{}
 	err := s.store.do(func(t *tx) error {

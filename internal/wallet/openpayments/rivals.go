@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/relay/internal/wallet"
@@ -20,7 +21,7 @@ const (
 )
 
 var errHeld = wallet.Refuse(protocol.Unavailable,
-	"the wallet may have accepted another offer to this incoming payment before it started, and is waiting for that to end")
+	"the wallet has yet to learn whether an offer from before its start has taken this one's room in the incoming payment")
 
 // rivals are those of one account's bills. They are used in the store's turns.
 type rivals struct {
@@ -51,18 +52,18 @@ func (s *Server) recallRivals(ctx context.Context, account string) error {
 	if err := s.countEnded(ctx); err != nil { // One that is no longer listed may have been paid.
 		return err
 	}
-	return s.store.do(func(t *tx) error {
+	return s.store.do(func(*tx) error {
 		listed := &rivals{byBill: map[string]map[string]*rival{}}
 		for _, p := range offers {
-			in := s.paidBy(t, &p)
-			if in == nil || s.ended.has(p.ID) {
+			bill, ours := strings.CutPrefix(p.Memo, memoPrefix) // The disk may lack it as yet.
+			if !ours || s.ended.has(p.ID) {
 				continue
 			}
-			if listed.byBill[in.ID] == nil {
-				listed.byBill[in.ID] = map[string]*rival{}
+			if listed.byBill[bill] == nil {
+				listed.byBill[bill] = map[string]*rival{}
 			}
-			before := s.rivals[account].of(in.ID)[p.ID]
-			listed.byBill[in.ID][p.ID] = &rival{p.Amount, before != nil && before.declined}
+			before := s.rivals[account].of(bill)[p.ID]
+			listed.byBill[bill][p.ID] = &rival{p.Amount, before != nil && before.declined}
 		}
 		s.rivals[account] = listed
 		return nil

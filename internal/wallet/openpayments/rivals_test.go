@@ -6,6 +6,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/memdisk"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/protocol"
 )
@@ -55,13 +56,22 @@ func (c app) unanswered(bill string, amounts ...int64) (keys, ids map[int64]stri
 }
 
 func TestAnOldDiskDoesNotOverpayABill(t *testing.T) {
-	c, ledger := newApp(t), new(slowAnswers)
+	newApp(t).acceptAcrossADisk(func(c app) *memdisk.Disk { return c.Backup("B/wallet") })
+}
+
+func TestAnEmptyDiskDoesNotOverpayABill(t *testing.T) {
+	newApp(t).acceptAcrossADisk(func(app) *memdisk.Disk { return memdisk.New() })
+}
+
+// acceptAcrossADisk accepts one offer to a bill before the wallet gets another disk, and one after.
+func (c app) acceptAcrossADisk(other func(app) *memdisk.Disk) {
+	t, ledger := c.T, new(slowAnswers)
 	c.Restart("B/0", func(n *pocket.Node) {
 		n.Wrap = func(core node.Core) node.Core { ledger.Core = core; return ledger }
 	})
 	bill := c.bill(yen(100))
 	keys, ids := c.unanswered(bill, 60, 70)
-	old := c.Backup("B/wallet")
+	old := other(c)
 	ledger.slow.Store(true)
 	c.Check(c.Wallet("B").Accept(t.Context(), ids[60]))
 	c.Eventually("the claim", func() bool { return ledger.came.Load() > 0 })

@@ -41,6 +41,8 @@ type Wallet interface {
 	Inherited(ctx context.Context, address string) (offers []client.Payment, whole bool, err error)
 	// Ended reads on from a cursor. From protocol.Present, it only says where that is.
 	Ended(ctx context.Context, after uint64) (wallet.Page, error)
+	// History is wallet.Wallet's: a page of the payments of one account that have ended.
+	History(ctx context.Context, address string, from uint64, backward bool) (wallet.Page, error)
 	// Rejoin is wallet.Wallet's: where to read on from, though the ledger may have been restored from a backup.
 	Rejoin(ctx context.Context, saved wallet.Landmark) (wallet.Landmark, error)
 

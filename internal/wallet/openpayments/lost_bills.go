@@ -1,0 +1,137 @@
+package openpayments
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"time"
+
+	"example.com/relay/protocol"
+)
+
+// This file lets a bill outlive the wallet's disk. Its terms are inscribed before it is confirmed. When somebody names
+// a bill that the disk lacks, we take it from the ledger, and count its payments again from its account's history.
+
+// terms are what the ledger keeps of a bill. They lack its ID, which is a secret, and its metadata, which may not fit.
+type terms struct {
+	Client           string
+	Created, Expires time.Time
+	Amount           *amount `json:",omitempty"`
+	Grant            string  `json:",omitempty"`
+	Key              string  `json:",omitempty"`
+	Cursor           uint64  // All its payments end after this.
+}
+
+func termsName(id string) string { return "bill " + id }
+
+func (s *Server) inscribeBill(ctx context.Context, in *incoming) error {
+	kept := terms{Client: in.Client, Created: in.Created, Expires: in.Expires, Amount: in.Amount, Grant: in.Grant, Key: in.Key}
+	if err := s.store.do(func(t *tx) error { kept.Cursor = t.counted().Cursor; return nil }); err != nil {
+		return err
+	}
+	text, _ := json.Marshal(kept) // Every field can be encoded.
+	if _, err := s.wallet.Inscribe(ctx, s.address(in.account()), termsName(in.ID), text); !takesNoMarks(err) {
+		return err
+	}
+	return nil
+}
+
+// findBill loads a bill, from the ledger if the disk lacks it. It may then have payments that are still to be counted.
+func (s *Server) findBill(ctx context.Context, id string) (*incoming, error) {
+	in, missing := load[incoming](s.store, incomingPayments, id)
+	if !refused(missing, protocol.NotFound) || !protocol.ValidName(accountIn(id)) {
+		return in, missing
+	}
+	text, err := s.wallet.Inscribe(ctx, s.address(accountIn(id)), termsName(id), nil)
+	if refused(err, protocol.NotFound) || takesNoMarks(err) {
+		return in, missing
+	} else if err != nil {
+		return in, err
+	}
+	var kept terms
+	if err := json.Unmarshal(text, &kept); err != nil {
+		return in, fmt.Errorf("reading a bill's terms: %w", err)
+	}
+	perishes := kept.Expires.Add(grace)
+	if perishes.Before(s.now()) { // We may have swept it, and a stranger must not have us read its history again and again.
+		return in, missing
+	}
+	return in, s.store.do(func(t *tx) error {
+		if !t.get(incomingPayments.key(id), in) {
+			*in = incoming{
+				head:   head{Kind: incomingPayments, ID: id, Client: kept.Client, Created: kept.Created, Perishes: perishes},
+				Amount: kept.Amount, Expires: kept.Expires, Grant: kept.Grant, Key: kept.Key,
+				Accepted: map[string]int64{}, Uncounted: &kept.Cursor,
+			}
+			t.put(in)
+		}
+		return nil
+	})
+}
+
+// countPage counts a page more of the payments to a bill that came from the ledger, and updates it.
+// Those that end from now on are counted as any bill's are.
+func (s *Server) countPage(ctx context.Context, in *incoming) error {
+	from := *in.Uncounted
+	page, err := s.wallet.History(ctx, s.address(in.account()), from, false)
+	if err != nil {
+		return err
+	}
+	return s.store.do(func(t *tx) error {
+		for _, e := range page.Events {
+			if e.Payment.Memo == memoPrefix+in.ID {
+				s.count(t, &e.Payment)
+			}
+		}
+		now := new(incoming)
+		if !t.get(incomingPayments.key(in.ID), now) {
+			return notFound(incomingPayments)
+		}
+		if !page.More {
+			now.Uncounted = nil
+		} else if now.Uncounted != nil {
+			*now.Uncounted = max(*now.Uncounted, page.Next)
+		}
+		t.put(now)
+		*in = *now
+		return nil
+	})
+}
+
+// countAll counts the rest. If the request's time runs out, its repeat goes on from there.
+func (s *Server) countAll(ctx context.Context, in *incoming) error {
+	for in.Uncounted != nil {
+		if err := s.countPage(ctx, in); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findBillsOf brings back the lost bills that some offers name. It counts only one page of each, since other offers are waiting.
+func (s *Server) findBillsOf(ctx context.Context, offers []*offer) error {
+	lost := map[string]bool{}
+	err := s.store.do(func(t *tx) error {
+		for _, o := range offers {
+			id := strings.TrimPrefix(o.Memo, memoPrefix)
+			if in := s.paidBy(t, &o.Payment); o.Receiver == s.address(accountIn(id)) && (in == nil || in.Uncounted != nil) {
+				lost[id] = true
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for id := range lost {
+		in, err := s.findBill(ctx, id)
+		if err == nil && in.Uncounted != nil {
+			err = s.countPage(ctx, in)
+		}
+		if err != nil && !refused(err, protocol.NotFound) {
+			return err
+		}
+	}
+	return nil
+}
