@@ -439,5 +439,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [770](770-withdrawn-key-comes-back.md) | A | A wallet's old disk brings back a withdrawn Open Payments key | a tester of the promises | fixed | `TestAnOldDiskBringsBackNoKeyThatWasWithdrawnOrReplaced` |
 | [771](771-completed-bill-opens-again.md) | A | A wallet's old disk opens a bill that was completed by hand, and it takes a payment | a tester of the promises | fixed | `TestABillThatWasCompletedByHandStaysSoOnAnOldDisk` |
 | [772](772-bill-overpaid-on-an-old-disk.md) | A | A wallet's old disk forgets an acceptance, and a bill is paid twice | a tester of the promises | fixed | `TestAnOldDiskDoesNotOverpayABill` |
+| [773](773-bills-lost-with-the-disk.md) | A | A bill is lost with the wallet's disk, even if it has been paid | a tester of the promises | fixed | `TestABillOutlivesTheWalletsDisk` |
+| [774](774-open-payments-state-lost-with-the-disk.md) | A | Open Payments' newer grants, quotes, keys and metadata are lost with the wallet's disk | a tester of the promises | **open** | `TestAllThatOpenPaymentsConfirmedOutlivesTheWalletsDisk` |
 
 <!-- lab/bugs/list ends here. -->
