@@ -207,7 +207,10 @@ func (c *Connector) resume(f *forward) {
 			case c.forwards[f.key] != f || f.allotment != nil: // A Prepare from before we started has come in.
 			case elsewhere:
 				c.untrack(f)
-			case !c.found(f, out):
+			case c.found(f, out):
+			case f.unshown: // Its ledger was set back while we waited. If that shows it again, we begin anew.
+				c.untrack(f)
+			default:
 				c.forward(f)
 			}
 		})

@@ -241,12 +241,25 @@ func (c *Connector) redoLost(to *account) {
 	}
 	slices.SortFunc(lost, func(x, y *forward) int { return bytes.Compare(x.key[:], y.key[:]) })
 	for _, f := range lost {
-		if f.unshown || f.advance.Unbacked() || f.in.State != protocol.Prepared || f.givenUp() {
+		if f.advance.Unbacked() || f.givenUp() {
 			c.giveUp(f, protocol.LedgerSlow) // Nothing may pay us for it, or we had refused it.
 			continue
 		}
 		c.endAllotment(f, false)
 		f.adopted = nil
+		to.findOnward(&c.now, &f.in, func(out *protocol.Escrow) { c.redo(f, out) })
+	}
+}
+
+// redo acts on what a lost forward's slot has. If the incoming escrow is not held, a start would know nothing of it, so we forget it.
+// We must not void the slot: a repeat of the order needs it, and so does this escrow if its ledger shows it again.
+func (c *Connector) redo(f *forward, out *protocol.Escrow) {
+	switch {
+	case c.found(f, out):
+	case f.allotment != nil: // The stream has shown the slot filled since.
+	case f.unshown || f.in.State != protocol.Prepared:
+		c.untrack(f)
+	default:
 		c.resume(f)
 	}
 }

@@ -114,7 +114,7 @@ func TestAClaimThatARestoreHasLostIsMadeAgain(t *testing.T) {
 }
 
 func TestAForwardIsRedoneIfARestoreHasLostOnlyItsOutgoingEscrow(t *testing.T) {
-	for lost, want := range map[string]string{"": "", "A": "", "B": "B Prepare", "AB": "B Void"} {
+	for lost, want := range map[string]string{"": "", "A": "", "B": "B Prepare", "AB": ""} {
 		d := newDesk(t, vfs.NewMem())
 		in, out := d.heldAndPaid("rent")
 		out.State, out.Acceptance = protocol.Prepared, nil

@@ -353,6 +353,46 @@ func TestAPaymentThatBothLedgersHaveLostIsNoLoss(t *testing.T) {
 	}
 }
 
+// The repeat has the lost escrow's ID, and so its onward slot. It may have its terms too, and then the old verdict charges the sender.
+func TestTheSlotOfAPaymentThatBothLedgersHaveLostIsLeftForItsRepeat(t *testing.T) {
+	for name, restore := range map[string]func(l *truthfulLedgers, in protocol.Escrow){
+		"A first": func(l *truthfulLedgers, _ protocol.Escrow) {
+			l.restore("A", nil)
+			l.restore("B", nil)
+		},
+		"B first, and A had executed": func(l *truthfulLedgers, in protocol.Escrow) {
+			in.State = protocol.Executed
+			l.change("A", in)
+			l.restore("B", nil)
+			l.restore("A", nil)
+		},
+		"B first, while A is down": func(l *truthfulLedgers, _ protocol.Escrow) {
+			l.silent = "A"
+			l.restore("B", nil)
+			l.restore("A", nil)
+			l.silent = ""
+			l.step("A/0", &protocol.Leading{Term: 2})
+		},
+	} {
+		d := newDesk(t, vfs.NewMem())
+		in, out := d.heldAndPaid("rent")
+		out.State, out.Acceptance = protocol.Prepared, nil
+		l := start(t, d.config, false, vfs.NewMem(), d.clock, map[string]*protocol.Escrow{"A": new(in), "B": &out})
+		l.lie = func(r *protocol.Request, _ *protocol.Reply) {
+			if _, void := r.Body.(*protocol.Void); void {
+				t.Errorf("%s: it voids the slot", name)
+			}
+		}
+		restore(l, in)
+		if n := l.core.(*Connector).Status().UnderWay; n != 0 {
+			t.Errorf("%s: %d are under way", name, n)
+		}
+		if l.change("A", in); !slices.Equal(l.commands, []string{"B Prepare"}) {
+			t.Errorf("%s: for the repeat it sends %q", name, l.commands)
+		}
+	}
+}
+
 // The first claim was in time. The backup has the escrow as held, and it has expired since.
 func TestALossThatARestoreBringsIsPutDownToIt(t *testing.T) {
 	d := newDesk(t, vfs.NewMem())

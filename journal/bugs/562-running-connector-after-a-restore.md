@@ -12,7 +12,7 @@ And if the outgoing ledger lost an escrow, the connector went on waiting for it,
 **Cause.** A stream resumes after a cursor, and no change says that an escrow is held again, or gone.
 
 **The fix.** A connector or standby whose stream goes back, or skips over 2²⁴ cursors, has that ledger show its held escrows again, and treats them as at a start (`ledgerclient/setback.go`).
-A forward whose outgoing escrow is not shown is made again (`connector/restored.go`). If its incoming escrow may be gone too, the slot is voided instead.
+A forward whose outgoing escrow is not shown is made again (`connector/restored.go`). If its incoming escrow may be gone too, the slot was voided instead, which caused [bug 790](790-slot-voided-after-a-restore.md).
 A `Prepare` that is repeated to a ledger which has lost its charter now brings that again.
 
 **What it costs.** The connector offers no room on that ledger until the stream is live again. That also follows [a vouch](530-replaced-majority-reuses-cursors.md), and a ledger that lies can cause it every 10 s. No format changes.
