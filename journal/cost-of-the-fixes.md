@@ -43,6 +43,7 @@ Each bug's page has its own cost. These are the ones that an operator will meet.
 |---|---|
 | A replica that finds damage, another history or a later process of itself stays out, and says what to do. | 14 to 19, 235 |
 | A notary is unready until nearly all the directory's notaries have answered it. | 27 |
+| A notary with an empty data folder, which knows fewer than two others, is unready until 2 s after some other member has answered. | 628 |
 | A lone replica waits after its clock leaps. | 92, 206 |
 | A wallet whose clock is over a minute ahead has its orders refused. | 39 |
 | A standby links to every ledger. A connector that has lost both its file and its disk must be reachable by its ledgers. | 260, 363 |

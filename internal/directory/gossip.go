@@ -56,6 +56,8 @@ type Gossip struct {
 	peers map[string]digests // The last of each that has spoken on its present link.
 	next  protocol.Instant   // When to compare again. Zero if all agree.
 
+	covered map[string]bool // The peers that Covered has yet to return.
+
 	// waiting has the latest genuine entry of each firm that came beyond its allowances. It gets the firm's next turn.
 	waiting map[string]protocol.Entry
 	turn    protocol.Instant // The earliest of those turns. Zero if none is awaited.
@@ -101,7 +103,7 @@ func NewGossip(held *Register, send func(to string, m wire.Value)) *Gossip {
 	work := flow.Limit{PerSecond: workRate, Burst: workBurst}
 	seconds := func(burst int) flow.Limit { return flow.Limit{PerSecond: 1, Burst: burst} }
 	return &Gossip{
-		held: held, send: send, peers: map[string]digests{}, waiting: map[string]protocol.Entry{},
+		held: held, send: send, peers: map[string]digests{}, covered: map[string]bool{}, waiting: map[string]protocol.Entry{},
 		backlogs: map[string][]page{}, backlog: flow.Limit{PerSecond: workRate, Burst: backlogBurst},
 		changed: map[string]uint64{}, offered: map[string][2]uint64{}, sweeps: map[string]*sweep{}, confirmed: map[string]place{},
 		work: work, vain: work, unwanted: work, early: work, regular: seconds(regularCost),
@@ -116,6 +118,15 @@ func (g *Gossip) Held() *Register { return g.held }
 func (g *Gossip) Differs(message any) bool {
 	m, ok := message.(*protocol.Compare)
 	return ok && m.Digest != g.held.listing.Digest
+}
+
+// Covered returns the peers that have been found, since the last call, to list no firm that Held lacks.
+func (g *Gossip) Covered() []string {
+	if len(g.covered) == 0 {
+		return nil
+	}
+	defer clear(g.covered)
+	return slices.Sorted(maps.Keys(g.covered))
 }
 
 // Lost notes the end of a link.
@@ -199,6 +210,9 @@ func (g *Gossip) compareLater(now protocol.Instant) {
 func (g *Gossip) compared(now protocol.Instant, from string, m *protocol.Compare) {
 	ours := &g.held.listing
 	g.peers[from] = digests{m.Digest, m.Revoked}
+	if m.Digest == ours.Digest {
+		g.covered[from] = true
+	}
 	if g.peers[from].agree(ours) {
 		return
 	}
@@ -211,7 +225,13 @@ func (g *Gossip) compared(now protocol.Instant, from string, m *protocol.Compare
 	}
 	if len(m.Names) == 0 {
 		g.send(from, ours)
-	} else if lacking := later(ours, m); len(lacking) > 0 {
+		return
+	}
+	// Digests are not enough, since a two-faced firm can keep them apart for ever.
+	if !slices.ContainsFunc(m.Names, func(name string) bool { return g.held.firms[name].Entry == nil }) {
+		g.covered[from] = true
+	}
+	if lacking := later(ours, m); len(lacking) > 0 {
 		g.offer(now, from, lacking)
 	}
 }
@@ -475,6 +495,9 @@ func (g *Gossip) Adopt(now protocol.Instant, next *Register) {
 			g.send(peer, m)
 		}
 		g.compare(now, peer)
+		if g.peers[peer].entries == next.listing.Digest { // It will not answer, since it agrees.
+			g.covered[peer] = true
+		}
 	}
 }
 

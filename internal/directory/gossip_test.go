@@ -203,3 +203,22 @@ func TestAReadmissionSpreads(t *testing.T) {
 		t.Error("the expulsion has spread")
 	}
 }
+
+func TestAPeerIsCoveredOnceAllItsFirmsAreHeld(t *testing.T) {
+	first, second := connector("A"), connector("B")
+	old, all := register(t, first), register(t, first, second)
+	for _, c := range []*chain{newChain(old, old), newChain(all, old), newChain(old, all)} {
+		for i, n := range c.nodes {
+			if got := n.Covered(); !slices.Equal(got, []string{fmt.Sprint(1 - i)}) {
+				t.Errorf("node %d has covered %v", i, got)
+			}
+		}
+	}
+
+	g := NewGossip(old, func(string, wire.Value) {})
+	g.Hear(1e15, "knows more", &all.listing)
+	g.Hear(1e15, "differs", &protocol.Compare{Digest: protocol.Hash{1}, Names: []string{"A"}, Serials: []uint64{9}})
+	if got := g.Covered(); !slices.Equal(got, []string{"differs"}) {
+		t.Errorf("it has covered %v", got)
+	}
+}

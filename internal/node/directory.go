@@ -57,6 +57,9 @@ type Remembered struct{ Network *config.Directory }
 // Differs tells a notary that a peer has other entries, so its own directory may be about to grow.
 type Differs struct{}
 
+// Covered tells a notary that the directory which it has been given has every firm that a peer lists.
+type Covered struct{}
+
 type directoryBuilt struct {
 	from, next *config.Node
 	began      protocol.Instant
@@ -164,6 +167,18 @@ func (u *Updates) askAround(now protocol.Instant) {
 	u.out.WakeAt(u.nextAsk)
 }
 
+// tellCovered waits until the core has all that gossip has brought.
+func (u *Updates) tellCovered(now protocol.Instant) {
+	if u.gossip.Held() != u.config.Network.Signed {
+		return
+	}
+	for _, peer := range u.gossip.Covered() {
+		if u.config.Network.Is(u.config.Name, config.Notary) {
+			u.core.Step(now, peer, Covered{})
+		}
+	}
+}
+
 // reload takes the operator's files, but no entry that is older than one that it has heard.
 func (u *Updates) reload(now protocol.Instant, m Reload) {
 	next, err := m.Config.Network.Signed.After(u.gossip.Held())
@@ -186,6 +201,7 @@ func (u *Updates) Ready(now protocol.Instant) Effects {
 	u.out.WakeAt(u.gossip.Ready(now))
 	u.follow(now)
 	u.askAround(now)
+	u.tellCovered(now)
 	effects := u.core.Ready(now)
 	u.out.WakeAt(effects.Wake)
 	c := u.config

@@ -12,6 +12,7 @@
 //	vote                the usual way to a seal, ahead of the log
 //	limits              how fast each sender may make work
 //	rollcall            finding the seats that its disk has forgotten
+//	stale               finding the notaries that its disk has forgotten
 //	rejoin, checkpoint  coming back
 //	unfilled            never beginning a log again
 //	fork                keeping to one branch, should the log ever fork
@@ -72,6 +73,7 @@ type Notary struct {
 
 	seats    []*seat
 	roll     rollCall
+	stale    *staleness // Nil unless it has lost the directory that it had.
 	pledges  []*pledge
 	seating  seating
 	watchers []string // Of charters.
@@ -122,6 +124,12 @@ func (n *Notary) Step(now protocol.Instant, from string, input any) {
 		n.down(from)
 	case node.Differs:
 		n.doubtRoll(from)
+	case node.Covered:
+		n.covered(from)
+	case node.Remembered:
+		if n.stale != nil {
+			n.stale.kept = m.Network.Signed
+		}
 	case node.Strain:
 		for _, s := range n.seats {
 			s.observer.Strain(time.Duration(m))
@@ -196,6 +204,7 @@ func (n *Notary) Ready(now protocol.Instant) node.Effects {
 		n.nextChores = n.clock.Add(choreEvery)
 		n.wakeAt(n.nextChores)
 		n.callRoll()
+		n.confirmDirectory()
 		n.expirePledges()
 		n.weighBacklog()
 	}

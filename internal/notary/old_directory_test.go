@@ -91,9 +91,50 @@ func TestAWipedNotaryWaitsForADirectoryThatDiffers(t *testing.T) {
 }
 
 func TestAWipedNotaryWhoseFileListsNoOtherIsNotReady(t *testing.T) {
-	bugs.Open(t, 628, bugs.Always)
 	m := newModel(t, 4)
 	m.restartWithout(memstore.New(), false, "n1", "n2", "n3")
+	m.members[0].core.DoubtDirectory(func() error { return nil })
+	if m.readyWithin(3 * time.Second) {
+		t.Error("it has forgotten its seat, and says that it is ready")
+	}
+}
+
+func TestAWipedNotaryWaitsForItsDirectoryToBeConfirmed(t *testing.T) {
+	for name, test := range map[string]struct {
+		unknown, confirming []string
+		ready               bool
+	}{
+		"the only notary that it knows is silent":   {unknown: []string{"n2", "n3"}},
+		"the only notary that it knows confirms":    {unknown: []string{"n2", "n3"}, confirming: []string{"n1"}, ready: true},
+		"it knows no notary, and a ledger confirms": {unknown: []string{"n1", "n2", "n3"}, confirming: []string{"ledger"}, ready: true},
+		"two notaries list firms that it lacks":     {confirming: []string{"n1", "ledger"}},
+		"one notary does, and may be lying":         {confirming: []string{"n1", "n2"}, ready: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, confirmed := newUnfounded(t, 4), false
+			m.restartWithout(memstore.New(), false, test.unknown...)
+			it := m.members[0]
+			it.core.DoubtDirectory(func() error { confirmed = true; return nil })
+			for _, member := range test.confirming {
+				it.inbox = append(it.inbox, input{member, node.Covered{}})
+			}
+			if m.readyWithin(time.Second) {
+				t.Error("it has not waited for the others")
+			}
+			if ready := m.readyWithin(5 * time.Second); ready != test.ready || confirmed != test.ready {
+				t.Errorf("ready: %v, confirmed: %v", ready, confirmed)
+			}
+		})
+	}
+}
+
+// The ledger has lost its disk too, and has the same old file. Nobody else can be reached.
+func TestAWipedNotaryIsNotMisledByAMemberThatKnowsNoMore(t *testing.T) {
+	bugs.Open(t, 730, bugs.Always)
+	m := newModel(t, 4)
+	m.restartWithout(memstore.New(), false, "n1", "n2", "n3")
+	m.members[0].core.DoubtDirectory(func() error { return nil })
+	m.members[0].inbox = []input{{"ledger", node.Covered{}}}
 	if m.readyWithin(3 * time.Second) {
 		t.Error("it has forgotten its seat, and says that it is ready")
 	}

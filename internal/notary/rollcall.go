@@ -99,11 +99,14 @@ func (n *Notary) unanswered() error {
 	if n.roll.doubted != 0 && n.clock.Sub(n.roll.doubted) < rollPatience {
 		return errors.New("it may have forgotten a seat, and its directory may not yet list all the notaries")
 	}
-	silent := n.silent()
-	if len(silent) == 0 || len(silent) <= n.roll.maxSilent && n.clock.Sub(firstClock) >= rollPatience {
-		return nil
+	if silent := n.silent(); !n.doesWithout(silent) {
+		return fmt.Errorf("it may have forgotten a seat, and has not heard from %s", strings.Join(silent, ", "))
 	}
-	return fmt.Errorf("it may have forgotten a seat, and has not heard from %s", strings.Join(silent, ", "))
+	return n.unconfirmed()
+}
+
+func (n *Notary) doesWithout(notaries []string) bool {
+	return len(notaries) == 0 || len(notaries) <= n.roll.maxSilent && n.clock.Sub(firstClock) >= rollPatience
 }
 
 // abandoned reports whether a committee can have no quorum: more than f of its members are known to be expelled, or say that they

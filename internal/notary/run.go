@@ -26,6 +26,9 @@ import (
 // aloneMark is a file beside the store, from when the notary first sits as a committee of one.
 const aloneMark = "sits-alone"
 
+// staleMark is a file beside the store, from a start with no memory of the directory until peers have confirmed the new one.
+const staleMark = "directory-unconfirmed"
+
 // seatFile begins the name of a file beside the store that holds a charter of some other committee.
 const seatFile = "seat-"
 
@@ -71,11 +74,39 @@ func run(parent context.Context, c *config.Node, w node.World, dir string) error
 	if err := recallSeats(core, w.Disk, c.Resolve(c.Data)); err != nil {
 		stop(fmt.Errorf("reading the seats beside the store: %w", err))
 	}
+	if err := recallDirectory(core, c, w.Disk); err != nil {
+		stop(fmt.Errorf("noting whether the directory was lost: %w", err))
+	}
 	defer space.Watch(ctx, logs.shell, w.Disk, dir)()
 	stop(logs.shell.Run(ctx, core))
 	logs.running.Wait()
 	if cause := context.Cause(ctx); !errors.Is(cause, context.Cause(parent)) {
 		return cause // Even if it has since been asked to stop.
+	}
+	return nil
+}
+
+// recallDirectory tells the core if the directory that it once had is lost. The mark outlasts
+// a restart, after which the data folder remembers the operator's file as if it were up to date.
+func recallDirectory(core *Notary, c *config.Node, disk vfs.FS) error {
+	if c.Network.Signed == nil {
+		return nil
+	}
+	folder := c.Resolve(c.Data)
+	firstRun, mark := disk.PathJoin(folder, config.FirstRunFile), disk.PathJoin(folder, staleMark)
+	if _, missing := disk.Stat(firstRun); missing == nil {
+		if err := c.Remember(disk); err != nil {
+			return err
+		}
+		return disk.Remove(firstRun)
+	}
+	if c.Remembered == nil || len(c.Remembered.Names()) == 0 {
+		if err := files.Touch(disk, mark); err != nil {
+			return err
+		}
+	}
+	if _, missing := disk.Stat(mark); !errors.Is(missing, fs.ErrNotExist) {
+		core.DoubtDirectory(func() error { return disk.Remove(mark) })
 	}
 	return nil
 }

@@ -20,6 +20,6 @@ If the file listed none of the other members, the notary was ready with no seat 
 The rest of the fix of bug 621 stays, since a revocation is never undone.
 
 **What it costs.** After more than f of a committee have been expelled, a wiped member is unready until the charter ends, which is two hours at most, and until its own file has the expulsions.
-A new notary whose directory differs from the others' is ready 2 s after it has met them. No format changed. [Bug 628](628-ready-before-any-directory.md) is what remains.
+A new notary whose directory differs from the others' is ready 2 s after it has met them. No format changed. [Bug 628](628-ready-before-any-directory.md) is what remained.
 
 **The tests.** Both fail without the fix. On real processes the notary was ready too soon in 0 starts of 10 with either old file, and the script that replaces disks left nothing locked in 2 runs.

@@ -371,7 +371,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [625](625-restore-gives-up-on-short-pieces.md) | A | A snapshot is never whole if its sources have many damaged pages | a tester of the fix of bug 620, by reading | fixed | `TestARestoreGoesOnWhileShortPiecesBringPages` |
 | [626](626-late-founder-counts-as-lost.md) | A | A member that was killed during the founding counts as a lost disk, so one real lost disk stops the committee | a tester of the fix of bug 620 | fixed | `TestAMemberThatWasDownSinceTheFoundingHasLostNothing` |
 | [627](627-ready-on-an-old-directory.md) | A | A wiped notary with an old directory file says that it is ready too soon, and replacing disks in turn then stops the committee for good | a tester of the fix of bug 621 | fixed | `TestOnlyAnExpulsionShowsThatAMemberHasLeft` |
-| [628](628-ready-before-any-directory.md) | A | A wiped notary whose directory file lists none of its committee can say that it is ready before it has heard of them | a developer of the notary | **open** | `TestAWipedNotaryWhoseFileListsNoOtherIsNotReady` |
+| [628](628-ready-before-any-directory.md) | A | A wiped notary whose directory file lists none of its committee can say that it is ready before it has heard of them | a developer of the notary | fixed | `TestAWipedNotaryWhoseFileListsNoOtherIsNotReady` |
 | [630](630-third-ledger-stalls-resumed-payments.md) | E | While a third ledger is down or lies, a restarted connector drops payments between two healthy ledgers, and is blamed | a tester of the promises | fixed | `TestAThirdLedgerCannotKeepAnOlderEscrowFromBeingForwarded` |
 | [640](640-gap-under-a-running-wallet.md) | B | A ledger that goes back under a running wallet leaves a gap in a grant's acts, and an old disk then misses a revocation | a tester of the fixes | fixed | `TestALedgerThatGoesBackUnderItsWalletLeavesNoGapInActs` |
 | [641](641-named-accounts-leave-no-mark.md) | B | A wallet whose named accounts nobody has used, or whose ledger was full at its start, still believes a forgery after losing its disk | a tester of the fixes | fixed | `TestAWalletMarksItsLedgerThoughNobodyUsesItsNamedAccounts` |
@@ -432,6 +432,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [722](722-slow-payee-stops-a-lone-replica.md) | A | After a plain restart of a lone replica, a slow or lying payee makes an honest connector lose money | a tester of the fix of bug 668 | fixed | `TestASlowPayeeHoldsUpNobodyAfterAShortStop` |
 | [723](723-slow-elections-after-the-skip.md) | E | Once a ledger has had a setback, every failover beside a replica of the last release is slow | a tester of the fix of bug 721 | fixed | `TestAfterTheSkipAReplicaOfAnEarlierReleaseDoesNotSlowAFailover` |
 | [724](724-slow-elections-before-the-skip.md) | E | Between a setback and the ledger's next write, an election beside a replica of the last release can take seconds | a tester of the fix of bug 721 | **open** | `TestBeforeTheSkipAFailoverBesideAnEarlierReleaseKeepsItsBound` |
+| [730](730-directory-confirmed-by-one-as-old.md) | A | A wiped notary whose directory file lists none of its committee is ready too soon if all whom it reaches know no more | a developer of the notary | **open** | `TestAWipedNotaryIsNotMisledByAMemberThatKnowsNoMore` |
 | [740](740-stream-misses-a-tail.md) | B | A stream that had gone beyond the end of a survivor's log misses the outcomes in its tail | a tester of the fix of bug 530 | fixed | `TestAResumedStreamTellsOfTheTailOfASurvivorsLog` |
 | [750](750-two-replacements-list-the-lost-key.md) | C | A revocation after two copies have replaced one replica lists its lost key, where the last release listed the successor | a tester of the fixes | fixed | `TestARevocationAfterTwoReplacementsDoesNotListTheLostKey` |
 | [751](751-displaced-node-cannot-settle.md) | D | The command that is to settle a dispute is refused for a node that is listed with the other branch's key | a developer of the directory | fixed | `TestADisputedNodeThatIsNotListedWithItsKeyCanBeGivenANewOne` |
