@@ -1,10 +1,14 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/directory"
@@ -90,5 +94,49 @@ func TestALargeDirectoryIsRebuiltAsideAndPaysForItsTime(t *testing.T) {
 	finish(jobs)
 	if latest.Retention.Duration != time.Hour {
 		t.Error("the job has undone the reload")
+	}
+}
+
+func TestADiskThatRefusesTheDirectoryStopsOnlyReplicasAndNotaries(t *testing.T) {
+	spec, err := local.ParseSpec([]byte(`{"format": 1, "bounds": {"message_ms": 100, "skew_ms": 50}, "trust": {"one": {"notaries": ["N"], "f": 0}},
+		"notaries": [{"id": "N"}], "ledgers": [{"id": "A", "asset": "USD", "scale": 2, "replicas": 1, "trust": "one"}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	n, err := local.Create(t.TempDir(), spec, local.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer n.Close()
+	for _, test := range []struct {
+		name    string
+		failure syscall.Errno
+		stops   bool
+	}{
+		{"N", syscall.ENOSPC, true},
+		{"N", syscall.EIO, true},
+		{"N", syscall.EMFILE, false},
+		{"A/0", syscall.ENOSPC, true},
+		{"A/wallet", syscall.ENOSPC, false},
+	} {
+		c, err := n.Config(test.name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.Remembered = nil // So all of it is news.
+		disk := errorfs.Wrap(memdisk.New(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileWrite {
+				return test.failure
+			}
+			return nil
+		}))
+		var stop error
+		for _, job := range node.WithUpdates(c, disk, new(claimer), nil).Ready(protocol.InstantOf(time.Now())).Jobs {
+			_, err := job()
+			stop = errors.Join(stop, err)
+		}
+		if errors.Is(stop, test.failure) != test.stops {
+			t.Errorf("at %q, %s stops with %v", test.failure, test.name, stop)
+		}
 	}
 }
