@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/statesync"
 	"example.com/relay/internal/notary/tally"
 	"example.com/relay/lab/memstore"
@@ -78,6 +79,15 @@ func TestAnEvenSplitRaisesTheAlarmAndAnOperatorCanEndIt(t *testing.T) {
 		if seat := f.seat(i); !seat.CaughtUp || seat.Forked != nil {
 			t.Errorf("n%d is not well: %+v", i, seat)
 		}
+	}
+}
+
+func TestAMemberWhoseLogHasPartedHalts(t *testing.T) {
+	m := newModel(t, 4)
+	it := m.members[0]
+	it.inbox = append(it.inbox, input{"", &notary.Parted{Within: notary.Within{Committee: m.committee.ID()}}})
+	if m.run(time.Second); !it.core.Status().Seats[0].Halted || it.core.Unready() == nil {
+		t.Errorf("it raises no alarm: %+v", it.core.Status().Seats)
 	}
 }
 

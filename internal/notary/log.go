@@ -38,3 +38,6 @@ type Outgoing struct {
 
 // Pruned is an input: the next block may no longer be had.
 type Pruned struct{ Within }
+
+// Parted is an input: a quorum is on another branch than this member's blocks, and no more will come.
+type Parted struct{ Within }

@@ -171,6 +171,7 @@ func (l *logs) open(committee protocol.Committee, key protocol.PrivateKey, appli
 		},
 		Deliver: func(height uint64, entries [][]byte) { post(&Block{within, height, entries}) },
 		Pruned:  func() { post(&Pruned{within}) },
+		Parted:  func() { post(&Parted{within}) },
 	})
 	l.byID.Store(within.Committee, log)
 	l.running.Go(func() { log.Run(l.ctx) })

@@ -159,6 +159,10 @@ func (s *seat) local(input any) {
 		if !s.fork.halted {
 			s.snapshots.Start(s.clock)
 		}
+	case *Parted:
+		if !s.fork.halted {
+			s.halt("a quorum's votes", s.count.Position())
+		}
 	case *checked:
 		s.observer.Checked(m.valid)
 	}

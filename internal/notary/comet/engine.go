@@ -87,7 +87,7 @@ func startEngine(l *Log) (*engine, error) {
 	executor := sm.NewBlockExecutor(stateStore{members: state.Validators.Copy()}, cmtlog.NewNopLogger(),
 		application{engine: e}, &mempool.NopMempool{}, evidence, blocks)
 	e.state = consensus.NewState(e.config, state, executor, blocks, e, evidence)
-	e.state.SetLogger(logger{cmtlog.NewNopLogger()})
+	e.state.SetLogger(logger{cmtlog.NewNopLogger(), l})
 
 	// The engine insists on an event bus. One that has stopped drops events at no cost.
 	bus := types.NewEventBus()
@@ -123,7 +123,7 @@ func startEngine(l *Log) (*engine, error) {
 	}
 	go func() {
 		e.state.Wait()
-		if !e.stopping.Load() {
+		if !e.stopping.Load() && !l.parted.Load() {
 			l.Failed(errors.New("the log's engine stopped"))
 		}
 	}()
@@ -366,12 +366,20 @@ func (l *Log) keepBlock(block *types.Block, commit *types.Commit) {
 }
 
 // logger passes on the engine's last words. Its other errors are about what peers sent.
-type logger struct{ cmtlog.Logger }
+// Only those words tell a fork from a bug: the engine panics when a quorum votes for a block of another branch.
+type logger struct {
+	cmtlog.Logger
+	log *Log
+}
 
-func (logger) Error(message string, fields ...any) {
-	if strings.HasPrefix(message, "CONSENSUS FAILURE") {
-		slog.Error(message, fields...)
-	} else {
+func (l logger) Error(message string, fields ...any) {
+	if !strings.HasPrefix(message, "CONSENSUS FAILURE") {
 		slog.Debug(message, fields...)
+		return
+	}
+	slog.Error(message, fields...)
+	if strings.Contains(fmt.Sprint(fields...), "invalid block: wrong Block.Header.LastBlockID") {
+		l.log.parted.Store(true)
+		l.log.poke()
 	}
 }

@@ -30,6 +30,7 @@ type Config struct {
 	Send    func(member int, packet []byte)
 	Deliver func(height uint64, entries [][]byte)
 	Pruned  func() // A member says that it no longer has the next block.
+	Parted  func() // A quorum has voted for a block that does not follow this member's last. The log has stopped.
 	Failed  func(error)
 }
 
@@ -51,6 +52,7 @@ type Log struct {
 	space   space
 	inbox   *inbox
 	poked   chan struct{}
+	parted  atomic.Bool
 
 	mu      sync.Mutex
 	applied uint64
@@ -125,7 +127,7 @@ func (l *Log) poke() {
 	}
 }
 
-// Run takes part in the log until ctx ends.
+// Run takes part in the log until ctx ends, or it has parted from a quorum.
 func (l *Log) Run(ctx context.Context) {
 	defer l.stopEngine()
 	alarm := time.NewTimer(0)
@@ -134,6 +136,10 @@ func (l *Log) Run(ctx context.Context) {
 		case <-l.poked:
 		case <-alarm.C:
 		case <-ctx.Done():
+			return
+		}
+		if l.parted.Load() {
+			l.Parted()
 			return
 		}
 		l.mu.Lock()

@@ -32,6 +32,7 @@ type committee struct {
 	blocks map[uint64]string
 	has    []map[string]bool // The entries that each member has been given.
 	lose   func(from, to int, packet []byte) bool
+	parted chan int // If set, it is sent each member that parts from the rest.
 
 	offered int // Members take turns at being the author.
 }
@@ -60,6 +61,13 @@ func (c *committee) start(i int) {
 		config.Committee.Members = append(config.Committee.Members, firms.Member(key.Public()))
 	}
 	config.Committee.Founded = protocol.Instant(c.generation)
+	config.Parted = func() {
+		select {
+		case c.parted <- i:
+		default:
+			c.t.Errorf("member %d has parted from the rest", i)
+		}
+	}
 	var log *Log
 	config.Send = func(to int, packet []byte) {
 		c.mu.Lock()
@@ -178,6 +186,42 @@ func TestLocksOutliveAPowerCut(t *testing.T) {
 		c.start(member)
 	}
 	c.commit("next")
+}
+
+// Two committees with the same keys stand for two branches. A member of one is given its disk from the other.
+func TestAMemberOnAnotherBranchPartsAndDoesNotFail(t *testing.T) {
+	c, other := newCommittee(t), newCommittee(t)
+	height := func(c *committee) uint64 { return c.logs[0].chain.height() }
+	c.commit("this branch")
+	other.commit("the other")
+	for i := 0; height(c) != height(other); i++ {
+		if height(c) < height(other) {
+			c.commit(fmt.Sprint(i))
+		} else {
+			other.commit(fmt.Sprint(i))
+		}
+	}
+	other.stops[0]()
+	c.cut(0)
+	c.setLoss(func(_, to int, data []byte) bool { // So it meets the next block in a vote.
+		var p packet
+		must(wire.Decode(data, &p))
+		return to == 0 && p.kind == blocksPacket
+	})
+	c.mu.Lock()
+	clear(c.blocks)
+	c.disks[0], c.parted = other.disks[0], make(chan int, 1)
+	c.mu.Unlock()
+	c.start(0)
+	c.offer("next")
+	select {
+	case member := <-c.parted:
+		if member != 0 {
+			t.Errorf("member %d has parted", member)
+		}
+	case <-time.After(20 * time.Second):
+		t.Error("it has not parted")
+	}
 }
 
 func isPrecommit(item []byte) bool {
