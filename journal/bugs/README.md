@@ -433,6 +433,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [723](723-slow-elections-after-the-skip.md) | E | Once a ledger has had a setback, every failover beside a replica of the last release is slow | a tester of the fix of bug 721 | fixed | `TestAfterTheSkipAReplicaOfAnEarlierReleaseDoesNotSlowAFailover` |
 | [724](724-slow-elections-before-the-skip.md) | E | Between a setback and the ledger's next write, an election beside a replica of the last release can take seconds | a tester of the fix of bug 721 | **open** | `TestBeforeTheSkipAFailoverBesideAnEarlierReleaseKeepsItsBound` |
 | [730](730-directory-confirmed-by-one-as-old.md) | A | A wiped notary whose directory file lists none of its committee is ready too soon if all whom it reaches know no more | a developer of the notary | **open** | `TestAWipedNotaryIsNotMisledByAMemberThatKnowsNoMore` |
+| [731](731-fork-stops-the-process.md) | D | A notary that meets another branch of the log in a vote exits, and does not halt in that committee | a check of the promises | fixed | `TestAMemberOnAnotherBranchPartsAndDoesNotFail` |
 | [740](740-stream-misses-a-tail.md) | B | A stream that had gone beyond the end of a survivor's log misses the outcomes in its tail | a tester of the fix of bug 530 | fixed | `TestAResumedStreamTellsOfTheTailOfASurvivorsLog` |
 | [750](750-two-replacements-list-the-lost-key.md) | C | A revocation after two copies have replaced one replica lists its lost key, where the last release listed the successor | a tester of the fixes | fixed | `TestARevocationAfterTwoReplacementsDoesNotListTheLostKey` |
 | [751](751-displaced-node-cannot-settle.md) | D | The command that is to settle a dispute is refused for a node that is listed with the other branch's key | a developer of the directory | fixed | `TestADisputedNodeThatIsNotListedWithItsKeyCanBeGivenANewOne` |
