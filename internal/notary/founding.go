@@ -14,6 +14,8 @@ const (
 	// A pledge holds a seat for pledgeFor, and one caller can hold only a few.
 	pledgeFor        = 3 * time.Second
 	pledgesPerCaller = 2
+	// holdFor is how long a signature waits for the roll call. It leaves the others time to get it before their pledges expire.
+	holdFor = pledgeFor / 2
 	// foundingCost is the quota taken by a message that may need every member's signature checked.
 	foundingCost = 100
 )
@@ -131,17 +133,19 @@ func (n *Notary) pledge(caller string, c protocol.Committee) *pledge {
 
 // signFounding waits until every member has answered the roll call, which would have given this notary the seat if
 // the committee were not new. The store says so before the signature leaves, since the others then go on without it.
+// A member that is cut off from this one alone must not stop the founding, so in the end it signs without that note.
 func (n *Notary) signFounding(p *pledge) {
 	if p.held == nil {
 		return
 	}
 	c := *p.held
 	names := n.names(&c)
-	if names == nil || n.unheard(names) != nil {
+	allHeard := n.unheard(names) == nil
+	if names == nil || !allHeard && p.expires.Sub(n.clock) > pledgeFor-holdFor {
 		return
 	}
 	p.held = nil
-	if !slices.ContainsFunc(names, func(name string) bool { return n.roll.unsure[name] }) {
+	if allHeard && !slices.ContainsFunc(names, func(name string) bool { return n.roll.unsure[name] }) {
 		n.markBeginning(p.id)
 	}
 	key, _ := keyOn(&c, n.config) // It has names.

@@ -57,10 +57,30 @@ func TestBeingAskedToFoundAgainDoesNotHideALostDisk(t *testing.T) {
 	}
 	m.kill(3)
 	m.start(3, memstore.New())
-	m.found()
+	for range 4 { // Long enough that it gives up waiting, and signs.
+		m.found()
+	}
 	m.kill(3)
 	m.start(3, m.members[3].disk)
 	if !m.unfilled(3) {
 		t.Error("it takes itself for a member that was only late")
+	}
+}
+
+func TestOneCutLinkDoesNotStopAFounding(t *testing.T) {
+	m := newUnfounded(t, 4)
+	m.tamper = func(from, to string, message wire.Value) wire.Value {
+		if from == "n0" && to == "n1" || from == "n1" && to == "n0" {
+			return nil
+		}
+		return message
+	}
+	for range 4 {
+		m.found()
+	}
+	for i, member := range m.members {
+		if seats := member.core.Status().Seats; len(seats) != 1 {
+			t.Errorf("n%d has %d seats", i, len(seats))
+		}
 	}
 }
