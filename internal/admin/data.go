@@ -59,8 +59,8 @@ func CheckData(folder string) error {
 // checkWritable refuses a folder that a start or a restore as another user has left. It writes nothing, since a node may be running there.
 func checkWritable(folder string) error {
 	const readWrite = 0o6
-	locks, _ := fs.Glob(os.DirFS(folder), "*/LOCK") // Each store has one.
-	for _, name := range append([]string{"."}, locks...) {
+	locks, _ := fs.Glob(os.DirFS(folder), "*/LOCK") // Each store has one. A replica's is a level further down.
+	for _, name := range append([]string{".", "replica/state/LOCK"}, locks...) {
 		path := filepath.Join(folder, name)
 		if err := syscall.Access(path, readWrite); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("%s cannot be a data folder: %s: %w", folder, path, err)

@@ -30,6 +30,7 @@ func TestCheckJudgesADataFolderAsTheServiceWillFindIt(t *testing.T) {
 		"it is in use":         {"data", "data/" + formatMark, true},
 		"it cannot be written": {"data", "data", false},
 		"its store is root's":  {"data", "data/store/LOCK", false},
+		"so is a replica's":    {"data", "data/replica/state/LOCK", false},
 	} {
 		root := t.TempDir()
 		must := func(err error) {
@@ -38,11 +39,11 @@ func TestCheckJudgesADataFolderAsTheServiceWillFindIt(t *testing.T) {
 			}
 		}
 		must(os.Chmod(filepath.Dir(root), 0o755))
-		for _, path := range []string{"var", "var/lib", "data", "data/store"} {
+		for _, path := range []string{"var", "var/lib", "data", "data/store", "data/replica", "data/replica/state"} {
 			must(os.Mkdir(filepath.Join(root, path), 0))
 			must(os.Chmod(filepath.Join(root, path), 0o777))
 		}
-		for _, path := range []string{"data/" + formatMark, "data/store/LOCK"} {
+		for _, path := range []string{"data/" + formatMark, "data/store/LOCK", "data/replica/state/LOCK"} {
 			must(os.WriteFile(filepath.Join(root, path), nil, 0))
 			must(os.Chmod(filepath.Join(root, path), 0o666))
 		}
