@@ -89,6 +89,23 @@ func TestALoneReplicaFindsDamageToItsLogAfterAPowerCut(t *testing.T) {
 	c.up()
 }
 
+// A supervisor starts it again in the middle of a restore.
+func TestALoneReplicaWhoseStoreWasMovedAwayDoesNotStartFromGenesis(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0).up()
+	c.pay(5)
+	h := c.replicas[0]
+	c.kill(h)
+	must(t, h.disk.Rename("/data/replica", "/data/given-up"))
+	for range 2 {
+		if _, err := c.open(h, c.options); err == nil {
+			t.Fatal("it starts")
+		}
+	}
+	must(t, h.disk.Rename("/data/given-up", "/data/replica"))
+	c.up().wantAgreement(5)
+}
+
 func TestAMajorityOfCorruptDisksAreCopiedAfreshOnlyFromOneThatHasEverything(t *testing.T) {
 	t.Parallel()
 	for _, lags := range []bool{false, true} {

@@ -98,10 +98,16 @@ func (r *Replica) load(genesis protocol.Hash) (past replication.Past, err error)
 	if err := r.acquire(); err != nil {
 		return past, err
 	}
-	if err = r.loadBook(genesis); err == nil {
-		err = r.noteRestore(len(r.ledger.Replicas) == 1)
+	lone := len(r.ledger.Replicas) == 1
+	if lone {
+		if err := r.beginOnce(); err != nil {
+			return past, err
+		}
 	}
-	if len(r.ledger.Replicas) == 1 {
+	if err = r.loadBook(genesis); err == nil {
+		err = r.noteRestore(lone)
+	}
+	if lone {
 		// It has nobody to copy from or compare with, and must not start again from genesis.
 		if errors.Is(err, store.ErrCorrupt) {
 			err = fmt.Errorf(`%w: a lone replica cannot mend that: see "Restore a ledger from a backup" in the ledger's guide`, err)
