@@ -438,6 +438,9 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [750](750-two-replacements-list-the-lost-key.md) | C | A revocation after two copies have replaced one replica lists its lost key, where the last release listed the successor | a tester of the fixes | fixed | `TestARevocationAfterTwoReplacementsDoesNotListTheLostKey` |
 | [751](751-displaced-node-cannot-settle.md) | D | The command that is to settle a dispute is refused for a node that is listed with the other branch's key | a developer of the directory | fixed | `TestADisputedNodeThatIsNotListedWithItsKeyCanBeGivenANewOne` |
 | [760](760-pending-after-its-refund.md) | E | A universal order stays pending for over 5 s after its refund, while the receiver's ledger is down | a tester of the promises, and a tester of the core | fixed | `TestAnOrderEndsWithin5sOfItsRefundThoughTheLastLedgerIsSilent` |
+| [761](761-cut-link-stops-a-founding.md) | D | One cut link between two notaries stops a founding, and every atomic order is refused | a tester of the core | fixed | `TestOneCutLinkDoesNotStopAFounding` |
+| [762](762-restore-under-a-supervisor.md) | A | A lone replica that its supervisor restarts during a restore serves from genesis | a tester of the operator's tools | fixed | `TestALoneReplicaWhoseStoreWasMovedAwayDoesNotStartFromGenesis` |
+| [763](763-check-misses-a-replicas-lock.md) | E | `relay check` passes a replica whose store belongs to another user | a tester of the operator's tools | fixed | `TestCheckJudgesADataFolderAsTheServiceWillFindIt` |
 | [770](770-withdrawn-key-comes-back.md) | A | A wallet's old disk brings back a withdrawn Open Payments key | a tester of the promises | fixed | `TestAnOldDiskBringsBackNoKeyThatWasWithdrawnOrReplaced` |
 | [771](771-completed-bill-opens-again.md) | A | A wallet's old disk opens a bill that was completed by hand, and it takes a payment | a tester of the promises | fixed | `TestABillThatWasCompletedByHandStaysSoOnAnOldDisk` |
 | [772](772-bill-overpaid-on-an-old-disk.md) | A | A wallet's old disk forgets an acceptance, and a bill is paid twice | a tester of the promises | fixed | `TestAnOldDiskDoesNotOverpayABill` |
