@@ -5,6 +5,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/connector/liquidity"
+	"example.com/relay/internal/flow"
 	"example.com/relay/protocol"
 )
 
@@ -18,6 +19,7 @@ type account struct {
 	room     room                      // For every forward to this ledger, until it says that the slot has settled.
 	owed     owed
 	received received
+	takings  takings
 	losses   losses
 	traced   map[protocol.EscrowID]*protocol.Escrow // Old atomic escrows, to look for on any ledger that we choose later.
 	early    liquidity.Early
@@ -29,6 +31,9 @@ type account struct {
 	doubted    bool // It has been set back, and has yet to be asked about the escrows that it does not show again.
 	readBefore bool // It had been read before that.
 	asking     int  // So many of those questions have no answer.
+
+	writtenOff flow.Recent[debtKey, bool] // Memory and the takings may each show the same one.
+	writingOff int                        // So many wait for the outgoing ledger's word.
 }
 
 // locked is what a pool must know of one of our escrows. A letter may say otherwise, if a Lock filled the slot.
@@ -69,6 +74,7 @@ func (c *Connector) open(ledger string) *account {
 		return a
 	}
 	a := &account{outgoing: map[protocol.Hash]*locked{}, room: newRoom(), owed: owed{}}
+	a.writtenOff.Size = maxLookups
 	a.open(c.ledgers.Dormant(ledger))
 	a.traced = map[protocol.EscrowID]*protocol.Escrow{}
 	a.pool = liquidity.New(c.settings.Limits, c.config.Secret("records"))
@@ -142,6 +148,7 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 	}
 	if m.Live && !a.rebuilt {
 		a.older = m.Older
+		a.takings.compare(m.Cursor)
 		a.setRebuilt()
 		if a.doubted {
 			c.redoLost(a)

@@ -1,6 +1,6 @@
 // Package connector trades between ledgers: it is paid on one, and pays on the
-// next. It trusts its ledgers and its notaries, and keeps nothing that it cannot
-// rebuild from those ledgers.
+// next. It trusts its ledgers and its notaries, and its payments need nothing that
+// it cannot rebuild from those ledgers.
 package connector
 
 import (
@@ -97,6 +97,8 @@ func (c *Connector) Step(now protocol.Instant, from string, input any) {
 	switch m := input.(type) {
 	case archived:
 		c.archive.busy = false
+	case pagesDone:
+		c.pagesDone(m)
 	case node.Reload:
 		m.Refuse(c.Configure(now, m.Config))
 	}
@@ -142,6 +144,11 @@ func (c *Connector) Ready(now protocol.Instant) node.Effects {
 	c.saveIssued()
 	c.saveRecords()
 	c.saveLossMarks()
+	if c.archive.disk != nil {
+		for _, v := range c.venues.all {
+			c.tendTakings(c.accounts[v.ledger.Ledger.ID])
+		}
+	}
 	c.venues.save(&c.out)
 	c.venues.ready(&c.now, c.settings.Downtime.Duration, &c.out)
 	c.ledgers.Ready(now)

@@ -9,6 +9,11 @@ import (
 // Quiesce refuses proposals for a passing reason, and reports whether nothing is under way.
 func (c *Connector) Quiesce() bool {
 	c.stopping = true
+	for _, v := range c.venues.all {
+		if c.archive.disk != nil && !c.accounts[v.ledger.Ledger.ID].takings.saved() {
+			return false
+		}
+	}
 	return c.underWay() == 0
 }
 
@@ -76,6 +81,7 @@ type debt struct {
 	paidOn  *venue
 	earned  *receivable
 	unshown bool // As for a forward.
+	written bool // It is among the takings.
 }
 
 // follow takes a forward's incoming escrow on until it settles. Only a ledger that never settles them reaches the bound.

@@ -20,12 +20,14 @@ type truthfulLedgers struct {
 	now      protocol.Instant
 	escrows  map[string]*protocol.Escrow // One for each ledger, and under "A slot" a second for A.
 	streams  map[string]uint64
-	commands []string // As "A Claim".
+	cursors  map[string]uint64 // Where each stream begins.
+	commands []string          // As "A Claim".
 	claims   []*protocol.Claim
 	losses   []Loss
 	older    uint64 // What each stream says of escrows that are still to come.
 
 	listsExecutions bool
+	endsJobs        bool                                     // The core is told what its jobs have done.
 	silent          string                                   // A ledger that answers nothing.
 	lie             func(*protocol.Request, *protocol.Reply) // If set, it may change each answer.
 }
@@ -38,9 +40,17 @@ func (l *truthfulLedgers) step(from string, input any) {
 			l.losses = append(l.losses, loss)
 		}
 	}
+	var results []any
 	for _, job := range slices.Clone(effects.Jobs) {
-		job()
+		if result, _ := job(); l.endsJobs {
+			results = append(results, result)
+		}
 	}
+	defer func() {
+		for _, result := range results {
+			l.step("", result)
+		}
+	}()
 	for _, sent := range slices.Clone(effects.Send) {
 		ledger, _, _ := strings.Cut(sent.To, "/")
 		if ledger == l.silent {
@@ -52,7 +62,7 @@ func (l *truthfulLedgers) step(from string, input any) {
 			l.step(sent.To, &protocol.Leading{Term: 1})
 		case *protocol.Watch:
 			l.streams[ledger] = m.Stream
-			held := &protocol.Changes{Stream: m.Stream, Live: true, Balance: money, Older: l.older}
+			held := &protocol.Changes{Stream: m.Stream, Live: true, Balance: money, Older: l.older, Cursor: l.cursors[ledger]}
 			if e != nil && e.State == protocol.Prepared {
 				held.Escrows = append(held.Escrows, *e)
 			}

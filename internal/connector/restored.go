@@ -75,7 +75,7 @@ func (c *Connector) setBack(a *account) {
 	for _, d := range a.owed {
 		d.unshown = true
 	}
-	a.doubted = true
+	a.doubted, a.takings.due = true, true
 }
 
 // shownAgain takes an incoming escrow that is held in a forward's slot. A restored ledger may have given the ID to another.
@@ -155,7 +155,7 @@ func (c *Connector) closeDebt(a *account, id protocol.EscrowID, state protocol.S
 	switch {
 	case d.paidOn == nil:
 	case state == protocol.Executed:
-		a.received.add(id, d)
+		a.receive(id, d)
 	default:
 		c.writeOff(a, id, d, state)
 	}
@@ -164,8 +164,14 @@ func (c *Connector) closeDebt(a *account, id protocol.EscrowID, state protocol.S
 // writeOff takes an escrow off what we have received, and the whole payment off the books if the outgoing ledger has lost it too.
 // Otherwise one that is gone is reported. One that has expired is found by its claim, or by checkForLoss.
 func (c *Connector) writeOff(a *account, id protocol.EscrowID, d *debt, state protocol.State) {
+	if a.writtenOff.Get(debtKey{id, d.payment}) {
+		return
+	}
+	a.writtenOff.Put(debtKey{id, d.payment}, true)
 	d.earned.undo()
+	a.writingOff++
 	decide := func(stands bool) {
+		a.writingOff--
 		if !stands {
 			d.earned.cancel()
 		} else if state == gone {
@@ -181,6 +187,12 @@ func (c *Connector) writeOff(a *account, id protocol.EscrowID, d *debt, state pr
 		answered := r.Refusal == protocol.OK || r.Refusal == protocol.NotFound
 		decide(!answered || d.standsIn(out))
 	})
+}
+
+// A debtKey names the payment too, since a restored ledger may give an escrow's ID to another.
+type debtKey struct {
+	escrow  protocol.EscrowID
+	payment protocol.PaymentID
 }
 
 // standsIn reports whether an onward slot still has a debt's payment. If it is held again, the same verdict will execute it.
@@ -201,10 +213,20 @@ func (r *received) add(id protocol.EscrowID, d *debt) {
 	r[0][id] = d
 }
 
+// receive remembers a debt that has been paid, in memory and on disk.
+func (a *account) receive(id protocol.EscrowID, d *debt) {
+	a.received.add(id, d)
+	a.writtenOff.Delete(debtKey{id, d.payment})
+	if !d.written {
+		d.written = true
+		a.takings.write(id, d)
+	}
+}
+
 // received remembers a forward whose incoming escrow has paid us, if this run has booked it.
 func (f *forward) received(due *receivable) {
 	if due != nil {
-		f.from.received.add(f.in.ID, f.debt(&f.to.venue, due))
+		f.from.receive(f.in.ID, f.debt(&f.to.venue, due))
 	}
 }
 

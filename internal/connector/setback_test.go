@@ -450,8 +450,9 @@ func TestAnEscrowThatIsHeldAgainAndExpiresIsTakenOffTheEarnings(t *testing.T) {
 	l.wantBooks(t, 1, 0, out.Amount)
 }
 
-func TestARestartedConnectorReportsWhatARestoreTakesBack(t *testing.T) {
-	bugs.Open(t, 709, bugs.Always)
+// The same holds for a payment that ended just before a crash, or while the connector was down.
+func TestAConnectorWithoutItsDiskReportsWhatARestoreTakesBack(t *testing.T) {
+	bugs.Open(t, 780, bugs.Always)
 	d, l, _, _ := completed(t, protocol.Universal)
 	l.escrows["B"].Cursor = 5
 	l = start(t, d.config, false, vfs.NewMem(), d.clock.Add(time.Second), l.escrows)

@@ -45,6 +45,13 @@ func (c *Client) noteSetback(cursor uint64) {
 	}
 }
 
+// MayHaveSkipped reports whether a ledger may have lost changes since it was at an earlier cursor, at some time.
+// It is for a watcher that has not followed the stream in between, and errs towards yes.
+func MayHaveSkipped(earlier uint64, at protocol.Instant, cursor uint64) bool {
+	blind := earlier > maxStride && earlier >= uint64(max(at.Add(-nearTime), 0))
+	return cursor < earlier || cursor-earlier > maxStride || blind
+}
+
 // takeSetback starts the stream afresh if that is due and allowed, and reports whether it did.
 func (c *Client) takeSetback(now protocol.Instant) bool {
 	s := &c.setback

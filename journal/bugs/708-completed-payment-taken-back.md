@@ -18,4 +18,4 @@ One that is gone or refunded is taken off what was received, and is a loss [if t
 
 **The tests.** Both fail without the fix. The three cases that first showed it were rerun once each: one loss was logged, and the margin was the true one.
 
-**What is left.** See [bug 709](709-older-payments-taken-back.md).
+**What is left.** Older payments were [bug 709](709-older-payments-taken-back.md).

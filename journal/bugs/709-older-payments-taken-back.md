@@ -1,19 +1,31 @@
 # 709. A connector logs no loss when a restore takes back a payment from before its start, or from thousands of payments ago
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: an operator's act
 - Found by: a developer of the connector
-- Tests: `TestARestartedConnectorReportsWhatARestoreTakesBack`
+- Tests: `TestARestartedConnectorReportsWhatARestoreTakesBack`, `TestARestoreOfThousandsOfPaymentsHasEachWrittenOffOnce`, `TestAPaymentOfAnEarlierRunThatBothLedgersHaveLostIsNoLoss`, `TestACheckThatACrashCutsShortIsMadeAgain`, `TestTakingsStayWithinTheirBoundOnDisk`
 
-**How it shows.** This is what remains of [bug 708](708-completed-payment-taken-back.md). A payment is completed, the connector restarts, and the incoming ledger is restored from before the payment. No loss is logged. It showed in a unit test.
-By reading, the same holds if the connector is down during the restore, or has since been paid over 2,048 to 4,096 times on that ledger. In that last case the earnings also keep the payment. The balances that it shows are right.
+**How it showed.** This is what remained of [bug 708](708-completed-payment-taken-back.md). Payments were completed, and the incoming ledger was restored from before them. P49 has a connector log each loss.
+On real processes, with one run in each cell and both modes mixed:
 
-**Promise broken.** P49: a connector logs each loss with its cause.
+| Case | Payments lost | Logged before | Logged now |
+|---|---|---|---|
+| The connector restarts, and then the ledger is restored | 50 | 0 | 50 |
+| It is killed, and is down during the restore | 50 | 0 | 50 |
+| It keeps running | 6,000 | 3,972, and a wrong margin | 6,000, and the true margin |
+| It is down while both ledgers are restored | 0 | Not run | 0 |
 
-**Cause.** A connector keeps no history, and the restored ledger has no trace of what it has lost.
+**Cause.** A connector remembered only its latest payments, in memory, and the restored ledger has no trace of what it has lost.
 
-**What was tried.** The fix of bug 708 keeps the latest payments in memory, which must be bounded and ends with the process.
-We looked at the outgoing ledger's history, which has every payout, and did not build on it. It does not name the incoming ledger or amount, and with consents its slot's key hides the incoming escrow's ID.
+**The fix.** It also writes them to disk, in pages of 1,024, and keeps 1,024 pages for each incoming ledger (`connector/takings.go`). The newest page has the ledger's cursor.
+At a setback, or at a start that finds the cursor to have jumped, it asks the ledger about every page, and writes off what is missing as it does for those in memory.
+A page is rewritten without its losses once they are in the log, and the saved cursor moves only when the check is over. So a crash may have one page's losses logged twice, but does not end the check.
 
-**A way to fix it.** A connector could keep a log of its payments on disk, with each ledger's cursor, and check it backwards after a setback or a start.
+**What it costs.** Up to about 130 MB of disk for each incoming ledger, and one file of up to 130 KB written each second, with no sync. No payment waits for it, but a stop does.
+After a restore the ledger is read once for each payment kept, at most 10,000 times a second. A plain restart reads nothing, unless the ledger was restored in the ten minutes before the last write, or has made 16 million changes since.
+The check waits while the outgoing ledger of a missing payment is down. The pages are a new stored format, which earlier releases ignore. The effect on throughput was not measured.
+
+**The tests.** They fail if nothing is written, but for the last, which checks the bound. The first used to restart the connector with an empty disk, and in that form is now the test of bug 780.
+
+**What is left.** See [bug 780](780-unwritten-payments-taken-back.md).
