@@ -90,6 +90,11 @@ func (c *Client) Offers(ctx context.Context) ([]Payment, error) {
 	return call[[]Payment](ctx, c, "GET", "/offers", nil)
 }
 
+// OffersTo lists one account's. A wallet of an earlier release lists all that the token can see.
+func (c *Client) OffersTo(ctx context.Context, account string) ([]Payment, error) {
+	return call[[]Payment](ctx, c, "GET", "/offers?account="+url.QueryEscape(account), nil)
+}
+
 // Accept signs for an offer. The money has arrived only when an event says Paid.
 func (c *Client) Accept(ctx context.Context, id string) error {
 	return c.tell(ctx, "POST", "/offers/"+segment(id)+"/accept", nil)

@@ -19,7 +19,7 @@ const shortID = 12
 
 // offers lists the open ones to an account whose IDs start with a prefix, the most urgent first.
 func (s *session) offers(wallet *client.Client, account, prefix string) ([]client.Payment, error) {
-	offers, err := wallet.Offers(s.ctx)
+	offers, err := wallet.OffersTo(s.ctx, account)
 	offers = slices.DeleteFunc(offers, func(p client.Payment) bool { return p.Receiver != account || !strings.HasPrefix(p.ID, prefix) })
 	slices.SortFunc(offers, func(a, b client.Payment) int { return cmp.Or(a.Deadline.Compare(b.Deadline), cmp.Compare(a.ID, b.ID)) })
 	if err == nil && len(offers) == 0 {

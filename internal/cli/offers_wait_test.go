@@ -10,12 +10,10 @@ import (
 	"time"
 
 	"example.com/relay/client"
-	"example.com/relay/lab/bugs"
 )
 
 // The stand-in is a restarted wallet that can list one customer's offers, but not yet everybody's.
 func TestOneAccountsOffersDoNotWaitForEverybodys(t *testing.T) {
-	bugs.Open(t, 690, bugs.Always)
 	wallet := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case strings.HasSuffix(r.URL.Path, "/token"):

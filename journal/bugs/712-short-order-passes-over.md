@@ -16,3 +16,4 @@ The wallet names nobody, but calls the attempt off and avoids the hop, so quotes
 **What was tried.** To wait all the same had short orders fail while a ledger kept pausing. That was [bug 710](710-breaks-shield-a-stall.md), and was worse.
 
 **A way to fix it.** The wallet could go round at once, but stop avoiding the hop if the connector's escrow appears within a leeway of the break.
+The test would then have to look at the avoidance. As it stands it asks the opposite of `TestBreaksLeaveAnOrderTimeForAnotherConnector` for the same input, so no wallet can pass both.

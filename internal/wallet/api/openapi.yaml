@@ -89,7 +89,8 @@ paths:
   /v1/offers:
     get:
       summary: List the incoming payments that await an answer.
-      description: After a restart, the call waits until the wallet has read them all from its ledger.
+      description: After a restart, the call waits until the wallet has read them all from its ledger. One account's list does not wait for the others'.
+      parameters: [{name: account, in: query, schema: {type: string}, description: Only those to this account. A customer's token may name only its own.}]
       responses:
         "200": {description: Oldest first., content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Payment"}}}}}
         default: {$ref: "#/components/responses/Error"}

@@ -34,6 +34,11 @@ type windowed struct {
 }
 
 func (w *windowed) Step(now protocol.Instant, from string, input any) {
+	if r, ok := input.(*protocol.Reply); ok {
+		if b, ok := r.Body.(*protocol.Balance); ok && b.Account == "3" {
+			b.Shown = w.last.Stream // As a ledger says of an account that has nothing in its backlog.
+		}
+	}
 	if m, ok := input.(*protocol.Changes); ok && !w.open.Load() {
 		w.last, w.held = *m, append(w.held, m.Escrows...)
 		m.Escrows, m.Older = nil, m.Cursor
@@ -58,4 +63,23 @@ func TestARestartedWalletListsAllItsOffersOrWaits(t *testing.T) {
 	if n.Check(err); len(offers) != 1 {
 		t.Errorf("once it has been shown the escrow, it lists %d offers of 1", len(offers))
 	}
+}
+
+// The wallet is told that older escrows are still to come, and the ledger says that none of those pays B:3.
+func TestAProvidersListForOneAccountDoesNotWaitForTheOthers(t *testing.T) {
+	n, open := pocket.New(t, local.Options{}), new(atomic.Bool)
+	offer(n, "k")
+	if _, err := customer(n, "B:3").OffersTo(t.Context(), "B:2"); !refused(err, protocol.NotAuthorized) {
+		t.Errorf("a customer asks for another's offers: %v", err)
+	}
+	for account, want := range map[string]int{"B:2": 1, "B:3": 0, "A:2": 0} {
+		if offers, err := n.Wallet("B").OffersTo(t.Context(), account); err != nil || len(offers) != want {
+			t.Errorf("%s has %d offers of %d: %v", account, len(offers), want, err)
+		}
+	}
+	n.Restart("B/wallet", func(w *pocket.Node) { w.Wrap = func(c node.Core) node.Core { return &windowed{Core: c, open: open} } })
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	_, err := n.Wallet("B").OffersTo(ctx, "B:3")
+	n.Check(err)
 }
