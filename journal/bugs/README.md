@@ -416,7 +416,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [683](683-committee-of-one-never-musters.md) | A | A committee of one whose engine has lost its log certifies none of the verdicts that it has filed | a tester of the notaries | fixed | `TestACommitteeOfOneThatHasLostItsLogStillCertifiesItsPages` |
 | [685](685-kept-seats-refuse-honest-committees.md) | E | Seats kept for idle wallets make a half-empty notary refuse the committees that honest wallets need | a tester of the notaries | fixed | `TestIdleWalletsDoNotKeepACommitteeFromReplacingAMember` |
 | [686](686-cycled-pages-take-a-core.md) | E | One faulty member's requests for old endorsements take a core from each of the others | a tester of the notaries | **open** | `TestAMemberThatAsksForEveryPageInTurnHasFewRead` |
-| [690](690-commands-wait-for-all-offers.md) | E | With the wallet's own token, `relay offers` and `relay accept` wait for dust to other customers after a restart | a developer of the wallet | **open** | `TestOneAccountsOffersDoNotWaitForEverybodys` |
+| [690](690-commands-wait-for-all-offers.md) | E | With the wallet's own token, `relay offers` and `relay accept` wait for dust to other customers after a restart | a developer of the wallet | fixed | `TestOneAccountsOffersDoNotWaitForEverybodys` |
 | [700](700-stall-on-a-forgotten-prevote.md) | A | A notary that loses its disk in the middle of a height stalls on its own old prevote | a tester of the notaries | fixed | `TestAMemberGoesOnFromVotesThatItHasForgotten` |
 | [705](705-repeated-order-hides-a-loss.md) | B | After a restore, a repeated order hides a connector's loss | a tester of the connector | fixed | `TestARepeatedOrderDoesNotHideALoss` |
 | [706](706-both-ledgers-restored.md) | B | A connector logs a loss for a payment that both ledgers have lost | a tester of the connector | fixed | `TestAPaymentThatBothLedgersHaveLostIsNoLoss` |
