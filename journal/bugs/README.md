@@ -448,5 +448,6 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [774](774-open-payments-state-lost-with-the-disk.md) | A | Open Payments' newer grants, quotes, keys and metadata are lost with the wallet's disk | a tester of the promises | **open** | `TestAllThatOpenPaymentsConfirmedOutlivesTheWalletsDisk` |
 | [780](780-unwritten-payments-taken-back.md) | B | A connector logs no loss when a restore takes back a payment that its own disk does not have | a developer of the connector | **open** | `TestAConnectorWithoutItsDiskReportsWhatARestoreTakesBack` |
 | [790](790-slot-voided-after-a-restore.md) | A | After both ledgers are restored, a connector voids the slot that the repeated order needs | a tester of the operator's tools | fixed | `TestTheSlotOfAPaymentThatBothLedgersHaveLostIsLeftForItsRepeat` |
+| [800](800-batch-to-a-distant-lone-replica.md) | B | A batch to a distant ledger of one replica is nearly all refunded, and an honest connector is blamed | a tester of the clients | **open** | `TestABatchToADistantLoneReplicaIsPaid` |
 
 <!-- lab/bugs/list ends here. -->
