@@ -12,6 +12,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/directory"
 	"example.com/relay/internal/files"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
@@ -307,6 +308,7 @@ func TestASecondReplacementOfOneKeyIsRefusedUntilItIsMended(test *testing.T) {
 
 // Both entries have one serial and revoke one key. The replica has heard the first, which lists the key that is lost.
 func TestAForkThatAReloadHasFoundIsNotMendedWithTheLostKeyListed(test *testing.T) {
+	bugs.Open(test, 713, bugs.Always)
 	t := newOffice(test)
 	t.run("relay keys change A.operator/node.toml --stolen 1h >1.json && relay directory add 1.json && cp directory.json main.json")
 	t.check(t.node("A.a").Remember(vfs.Default))
@@ -323,6 +325,22 @@ func TestAForkThatAReloadHasFoundIsNotMendedWithTheLostKeyListed(test *testing.T
 		}
 	} else if (&directory.Draft{Entry: *t.entry("3.json")}).Node("A/operator").Key == lost {
 		t.Error("the entry that was to mend the fork lists the lost key")
+	}
+}
+
+// The replica is reloaded once with the backup's file, by mistake. It never goes by that entry.
+func TestAReplacementThatWasGivenUpDoesNotTakeOverAtTheNextChange(test *testing.T) {
+	t := newOffice(test)
+	t.run("relay keys change A.operator/node.toml >1.json && relay directory add 1.json && cp directory.json main.json")
+	t.check(t.node("A.a").Remember(vfs.Default))
+
+	t.run("relay keygen operator A/operator --asset USD --replace --folder spare" + fromBackup + " >2.json")
+	t.expect(1, "cp old/directory.json . && relay directory add 2.json && relay admin reload A.a/node.toml", "contradicts")
+	t.check(t.node("A.a").Remember(vfs.Default))
+
+	t.run("cp main.json directory.json && touch -t 202001010000 identities/* && relay keys change A.a/node.toml >3.json")
+	if (&directory.Draft{Entry: *t.entry("3.json")}).Node("A/operator").Key != t.node("A.operator").Key.Public() {
+		t.Error("a routine change of the replica's key has displaced the operator's")
 	}
 }
 

@@ -208,12 +208,6 @@ func (n *Node) readNetwork() (*directory.Register, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	n.filed = nil
-	for _, e := range file.Entries {
-		if e.Name == FirmOf(n.Name) {
-			n.filed = append(n.filed, e)
-		}
-	}
 	return r, nil
 }
 
@@ -291,42 +285,17 @@ const maxEarlier = 64
 
 // earlierEntries returns those of its own firm that the node has held, the latest first. Only they can tell an entry that
 // was signed from an old backup, whose serial has been used, from one that the firm has merely left behind.
-// Among them are those that its file has had from another branch, since whoever mends the fork may not have that file.
 func (n *Node) earlierEntries() []protocol.Entry {
 	held := n.Network.Signed.Firm(FirmOf(n.Name)).Entry
 	remembered, err := n.recall()
 	if held == nil || err != nil {
 		return nil
 	}
-	signed := n.Network.Signed.Signed(held.Name)
-	isEarlier := func(e protocol.Entry) bool {
-		return e.Name == held.Name && e.Identity == held.Identity && e.Serial <= held.Serial && !hasEntry(signed, e)
-	}
-	earlier := slices.DeleteFunc(remembered.Entries, func(e protocol.Entry) bool { return !isEarlier(e) })
-	for _, e := range n.filed {
-		if isEarlier(e) && !hasEntry(earlier, e) && showsFork(&e, slices.Concat(signed, earlier)) {
-			place := 0
-			for place < len(earlier) && earlier[place].Serial >= e.Serial {
-				place++
-			}
-			earlier = slices.Insert(earlier, place, e)
-		}
-	}
+	earlier := slices.DeleteFunc(remembered.Entries, func(e protocol.Entry) bool {
+		rival := slices.ContainsFunc(n.Network.Signed.Signed(held.Name), func(r protocol.Entry) bool { return r.Signature == e.Signature })
+		return e.Name != held.Name || e.Identity != held.Identity || e.Serial >= held.Serial || rival
+	})
 	return earlier[:min(len(earlier), maxEarlier)]
-}
-
-func hasEntry(entries []protocol.Entry, e protocol.Entry) bool {
-	return slices.ContainsFunc(entries, func(other protocol.Entry) bool { return other.Signature == e.Signature })
-}
-
-// showsFork reports whether an entry contradicts some of its firm's, and is fit to be remembered.
-// A node checks no signature in its memory, and does not start if an entry there is malformed.
-func showsFork(e *protocol.Entry, held []protocol.Entry) bool {
-	var others []*protocol.Entry
-	for i := range held {
-		others = append(others, &held[i])
-	}
-	return directory.Contradicts(e, others) && directory.SignedBy(e, e.Identity) && directory.CheckNext(e, nil) == nil
 }
 
 const stolenKey = `%s has shown that it holds this node's key: revoke that with "relay keys change --stolen"`

@@ -110,33 +110,3 @@ func TestAWholeMemoryThatCannotBeReadIsNotForgotten(t *testing.T) {
 		}
 	}
 }
-
-// The file's entry has the serial of the node's own, so nothing has checked it.
-func TestANodeRemembersAContradictingEntryOfItsFirmOnlyIfItIsSound(t *testing.T) {
-	identity := NewKey()
-	held, twin := firm("M", protocol.ClientRole, identity, NewKey()), firm("M", protocol.ClientRole, identity, NewKey())
-	forged := twin
-	forged.Signature = protocol.Signature{}
-	malformed := directory.Edit(protocol.Entry{Name: "M", Role: protocol.ClientRole}, identity).Sign()
-	for name, c := range map[string]struct {
-		filed protocol.Entry
-		want  int
-	}{"its own": {held, 1}, "sound": {twin, 2}, "forged": {forged, 1}, "malformed": {malformed, 1}} {
-		r := admitted(t, held)
-		n := &Node{Path: filepath.Join(t.TempDir(), "node.toml"), File: File{Name: "M", Directory: "directory.json", Data: "data"}, Network: DirectoryOf(r)}
-		err := n.Remember(vfs.Default)
-		for _, e := range []protocol.Entry{c.filed, c.filed, held} {
-			file := Entries{Format, r.Keeper, protocol.Directory{Admissions: r.All().Admissions, Entries: []protocol.Entry{e}}}
-			if err = errors.Join(err, WriteJSON(n.Resolve(n.Directory), file)); err != nil {
-				t.Fatal(name, err)
-			}
-			if read, err := n.readNetwork(); err != nil || read.Firm("M").Entry.Signature != held.Signature {
-				t.Fatalf("%s: the node no longer starts with its own entry: %v", name, err)
-			}
-			err = n.Remember(vfs.Default)
-		}
-		if remembered, failure := n.recall(); errors.Join(err, failure) != nil || len(remembered.Entries) != c.want {
-			t.Errorf("%s: it remembers %v, and should have %d entries: %v", name, remembered, c.want, errors.Join(err, failure))
-		}
-	}
-}

@@ -26,8 +26,6 @@ type Node struct {
 	Network *Directory
 	// Remembered is what its data folder had of the directory.
 	Remembered *directory.Register
-
-	filed []protocol.Entry // Its own firm's entries in the directory's file, which may be unchecked.
 }
 
 // Self is the node's own entry in the directory.
