@@ -385,6 +385,20 @@ func TestADisputedNodeThatIsNotListedWithItsKeyCanBeGivenANewOne(test *testing.T
 	t.expect(1, fmt.Sprintf(revoke, "spare"), "the directory lists") // No longer can a folder that was left behind take its place.
 }
 
+// Both copies have replaced the replica, so both have revoked the key in its first folder.
+func TestAFolderThatBothBranchesReplacedCannotSettleTheirDispute(test *testing.T) {
+	const now = "touch -t 202001010000 identities/* old/identities/* && "
+	const replace = now + "relay keygen ledger A/a --address 127.0.0.1:1 --replace --folder "
+	const revoke = now + "relay keys change %s/node.toml --stolen 1h --identities old/identities >3.json && relay directory add 3.json"
+	t := newOffice(test)
+	t.run(replace + "successor >1.json && relay directory add 1.json")
+	t.run(replace + "spare" + fromBackup + " >2.json")
+	t.expect(0, fmt.Sprintf(revoke, "A.operator"), "[A/a]")
+
+	t.expect(1, fmt.Sprintf(revoke, "A.a"), "the directory lists")
+	t.run(fmt.Sprintf(revoke, "successor") + " && relay check successor/node.toml")
+}
+
 func TestAnAddThroughALinkWaitsForItsTurnAtTheTarget(test *testing.T) {
 	t := newOffice(test)
 	t.run("relay keygen notary new --address 127.0.0.1:1 >new.json && ln -s ../directory.json new/link")

@@ -159,7 +159,7 @@ func (s *signing) change(cmd *cobra.Command, path string, edit func(*directory.D
 	if d.Node(c.Name) == nil {
 		return fmt.Errorf("the entry in %s does not list %s", s.safe, c.Name)
 	}
-	if unfit != nil && !slices.Contains(d.Disputed, c.Name) {
+	if unfit != nil && (!slices.Contains(d.Disputed, c.Name) || d.Revoked(c.Key.Public().Key())) {
 		return unfit // It has been replaced, and must not shut its successor out.
 	}
 	key := config.NewKey()

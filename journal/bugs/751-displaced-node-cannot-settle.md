@@ -15,7 +15,7 @@ Only `relay keygen --replace` could bring the replica back. [Bug 750](750-two-re
 **Cause.** The command checked the node's files as a start does.
 
 **The fix.** With `--stolen` it goes on for such a node, if the node is disputed. It revokes both branches' keys for it, as for any disputed node.
-A folder whose node has been replaced beyond dispute is still refused, so that it cannot shut the successor out.
+A folder whose node has been replaced beyond dispute is still refused, so that it cannot shut the successor out. So is one whose latest key is revoked ([bug 753](753-replaced-folder-settles-a-dispute.md)).
 
 **What it costs.** The node's other settings are then not checked until it starts. No format changes.
 
