@@ -399,6 +399,38 @@ func TestAFolderThatBothBranchesReplacedCannotSettleTheirDispute(test *testing.T
 	t.run(fmt.Sprintf(revoke, "successor") + " && relay check successor/node.toml")
 }
 
+// Only the replica remembers the operator's first successor, which is lost. The second comes from a backup.
+func TestARevocationSettlesADisputeThatOnlyAnotherNodeShows(test *testing.T) {
+	bugs.Open(test, 754, bugs.Always)
+	const replace = "rm -r A.operator && relay keygen operator A/operator --asset USD --replace"
+	const sign = "relay keys sign A --identities old/identities --config A.a/node.toml"
+	t := newOffice(test)
+	t.run(replace + " >1.json && relay directory add 1.json")
+	t.check(t.node("A.a").Remember(vfs.Default))
+	lost := t.node("A.operator").Key
+
+	t.run("cp old/directory.json . && " + replace + " --identities old/identities >2.json && relay directory add 2.json")
+	t.expect(1, sign, "[A/operator]")
+	t.run("touch -t 202001010000 old/identities/* && relay keys change A.operator/node.toml --stolen 1h --identities old/identities >3.json")
+	t.wantRevoked("3.json", lost)
+	t.run("relay directory add 3.json && " + sign)
+}
+
+// The operator's key in use is the later of its two successors, but its revocation bears the earlier time.
+func TestABackdatedRevocationStillCountsAsTheLastReplacement(test *testing.T) {
+	bugs.Open(test, 755, bugs.Always)
+	t := newOffice(test)
+	t.run("relay keygen operator A/operator --asset USD --replace --folder lost" + fromBackup + " >1.json")
+	t.run("relay keys change A.operator/node.toml --stolen 24h >2.json && relay directory add 2.json")
+	inUse := t.node("A.operator").Key.Public()
+
+	t.run("cp old/directory.json . && relay directory add 1.json && touch -t 202001010000 identities/*")
+	t.expect(0, "relay keys change A.a/node.toml --stolen 1h >3.json", "[A/operator]")
+	if (&directory.Draft{Entry: *t.entry("3.json")}).Node("A/operator").Key != inUse {
+		t.Error("the entry lists the operator's earlier successor, which is lost")
+	}
+}
+
 func TestAnAddThroughALinkWaitsForItsTurnAtTheTarget(test *testing.T) {
 	t := newOffice(test)
 	t.run("relay keygen notary new --address 127.0.0.1:1 >new.json && ln -s ../directory.json new/link")

@@ -19,6 +19,7 @@ So `relay keys sign` still refuses, as the guide says. `Draft.Mend` no longer re
 
 **What it costs.** It is a guess, since two copies' entries show their order in nothing but their times. If the clocks put the replacements in the wrong order, or the later successor was never put to use,
 the node's key in use is not listed until the operator deals with that node, which the warning names. No format changes.
+The times are those of the revocations, which `--stolen` backdates, so two replacements can be put in the wrong order even with right clocks ([bug 755](755-backdating-misorders-replacements.md)).
 
 **The tests.** Both fail without the fix. The first runs the real commands. On real processes, with replicas upgraded from 7ff0a5e, the successor could not start before the fix, and joined after it.
 

@@ -439,6 +439,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [751](751-displaced-node-cannot-settle.md) | D | The command that is to settle a dispute is refused for a node that is listed with the other branch's key | a developer of the directory | fixed | `TestADisputedNodeThatIsNotListedWithItsKeyCanBeGivenANewOne` |
 | [752](752-given-up-entry-takes-over.md) | C | A replacement that was given up takes over at the next change of another node's key | a tester of the fix of bug 713 | fixed | `TestAReplacementThatWasGivenUpDoesNotTakeOverAtTheNextChange` |
 | [753](753-replaced-folder-settles-a-dispute.md) | D | During a dispute, `keys change --stolen` on a folder that was replaced long ago shuts the successor out | a tester of the fix of bug 751 | fixed | `TestAFolderThatBothBranchesReplacedCannotSettleTheirDispute` |
+| [754](754-stolen-does-not-settle.md) | D | `keys change --stolen` does not settle a dispute that only another node remembers | a tester of the fixes | **open** | `TestARevocationSettlesADisputeThatOnlyAnotherNodeShows` |
+| [755](755-backdating-misorders-replacements.md) | C | During a dispute, a backdated revocation passes for the earlier replacement, and a lost key is listed | a tester of the fixes | **open** | `TestABackdatedRevocationStillCountsAsTheLastReplacement` |
 | [760](760-pending-after-its-refund.md) | E | A universal order stays pending for over 5 s after its refund, while the receiver's ledger is down | a tester of the promises, and a tester of the core | fixed | `TestAnOrderEndsWithin5sOfItsRefundThoughTheLastLedgerIsSilent` |
 | [761](761-cut-link-stops-a-founding.md) | D | One cut link between two notaries stops a founding, and every atomic order is refused | a tester of the core | fixed | `TestOneCutLinkDoesNotStopAFounding` |
 | [762](762-restore-under-a-supervisor.md) | A | A lone replica that its supervisor restarts during a restore serves from genesis | a tester of the operator's tools | fixed | `TestALoneReplicaWhoseStoreWasMovedAwayDoesNotStartFromGenesis` |
