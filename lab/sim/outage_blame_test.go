@@ -122,3 +122,19 @@ func TestAnOrderEndsWithin5sOfItsRefundThoughTheLastLedgerIsSilent(t *testing.T)
 		t.Errorf("5 s after the refund: %s", s.tell(o))
 	}
 }
+
+func TestAnOrderEndsWithin5sOfItsRefundThoughTheLastLedgerAnswersLate(t *testing.T) {
+	s := newStory(t, lines(t, loneLedgers))
+	defer s.close()
+	s.playAll("beyond-bounds\ndelay A/wallet B/wallet 150ms\nwait 30s\npay k mode=universal deadline=4s after=1500ms\nuntil c0 sends=Prepare\nwait 900ms")
+	s.playAll("until B/wallet sends=Request\ncut B c0\nwait 30ms\npause B")
+	o := s.byKey["k"]
+	in := o.slots[0]
+	for in.State == protocol.Prepared {
+		s.playAll("wait 10ms")
+	}
+	s.playAll("wait 3950ms\nheal\nwait 1050ms")
+	if in.onward[0].State != protocol.Executed || o.answer == nil || o.answer.Failure == nil || o.answer.Failure.Code != string(protocol.Stalled) {
+		t.Errorf("5 s after the refund: %s", s.tell(o))
+	}
+}
