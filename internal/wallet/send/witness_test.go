@@ -11,6 +11,7 @@ import (
 func TestAMissingHopIsBlamedOnlyIfItsLedgersShowThatItCouldHaveBeenMade(t *testing.T) {
 	const long = time.Minute
 	before, after, blamed := clock.Add(-long), clock.Add(time.Millisecond), failure{protocol.Stalled, "honest"}
+	lately, earlier := clock.Add(-300*time.Millisecond), clock.Add(-5*time.Second)
 	for name, test := range map[string]struct {
 		inSince, outSince, filled protocol.Instant
 		want                      failure
@@ -19,6 +20,9 @@ func TestAMissingHopIsBlamedOnlyIfItsLedgersShowThatItCouldHaveBeenMade(t *testi
 		"the ledgers are of an older release": {0, 0, 0, blamed},
 		"the next ledger has a new leader":    {before, after, 0, failure{protocol.LedgerSlow, "B"}},
 		"our own has":                         {after, before, 0, failure{protocol.LedgerSlow, "A"}},
+		"the next one had just started":       {before, lately, 0, failure{protocol.LedgerSlow, "B"}},
+		"our own had":                         {lately, before, 0, failure{protocol.LedgerSlow, "A"}},
+		"both had long enough before":         {earlier, earlier, 0, blamed},
 		"a lost order has its slot":           {before, before, before.Add(-time.Second), failure{protocol.KeyReused, "B"}},
 		"it filled its slot itself":           {before, before, after, blamed},
 		"it did so beforehand":                {before, before, clock.Add(-time.Second), blamed},
@@ -65,6 +69,22 @@ func TestAConnectorHasItsLeewayAgainAfterALedgersBreak(t *testing.T) {
 		in := &protocol.Sighting{Found: true, State: protocol.Prepared, PreparedAt: clock}
 		if hop := c.blame(p, []*protocol.Sighting{in, {Now: woke.Add(served), Since: woke}}); hop != want {
 			t.Errorf("%v after the break, the hop that is overdue is %d", served, hop)
+		}
+	}
+}
+
+func TestAConnectorHasTimeToLinkAgainAfterALedgersRestart(t *testing.T) {
+	c := newCounter(t)
+	c.Pay(spaceOrder, nil)
+	c.Round("")
+	tag, prepare := c.agree()
+	c.Round("A/0", &protocol.Reply{Tag: tag, Body: &protocol.Escrow{Prepare: *prepare, PreparedAt: clock}})
+	p := c.attempts[prepare.Terms.ID()]
+	in := &protocol.Sighting{Found: true, State: protocol.Prepared, PreparedAt: clock, Since: clock.Add(-time.Millisecond)}
+	leeway := c.leeway(p.Hops[0], p.Hops[1])
+	for beyond, want := range map[time.Duration]int{400 * time.Millisecond: 0, 5 * time.Second: 1} {
+		if hop := c.blame(p, []*protocol.Sighting{in, {Now: clock.Add(leeway + beyond)}}); hop != want {
+			t.Errorf("%v beyond the leeway, the hop that is overdue is %d", beyond, hop)
 		}
 	}
 }
