@@ -64,6 +64,7 @@ Each bug's page has its own cost. These are the ones that an operator will meet.
 | A universal order whose last ledger is silent ends some 3 s later, as `stalled`. | 520, 760 |
 | If the last ledger answers only at the end of the wait after a refund, a connector that would not claim can go unnamed. | 812 |
 | Just after a ledger's break, a connector that stalls is gone round up to 500 ms and four round trips later, and is not named. | 810 |
+| A busy leader sends a few echoes a second. If nobody answers in time, a connector that stalls is avoided but not named. | 811 |
 | A starved wallet may hold a small batch for 3.5 s, where it said `busy`. | 209 |
 | Each act of an Open Payments grant takes one more read of the ledger, and each payment of a quote one more sync. | 640, 618 |
 | Changing an Open Payments key takes a commit, and needs space on the ledger. Each key is read from there once after a start. | 770 |

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"slices"
 
 	"example.com/relay/protocol"
 )
@@ -12,7 +13,7 @@ type service struct {
 	since, logTime protocol.Instant // By the log's time, as is that of the latest round. The rest are by our own clock.
 
 	round   protocol.Instant // The latest.
-	heard   protocol.Instant // When any member last spoke.
+	heard   protocol.Instant // When any member last showed that it hears us.
 	sounded protocol.Instant // When we first asked since then whether any can. Zero if we have not.
 	linked  bool             // A member has spoken since the term began, and since a caller's link last ended.
 }
@@ -33,6 +34,18 @@ func (l *leader) noteBreak(now, logTime protocol.Instant) {
 	s.round, s.logTime = now, logTime
 }
 
+// hear takes a member's word. Only an answer shows that we are heard too, or the first word on what may be a new link.
+func (s *service) hear(now protocol.Instant, input any) {
+	switch input.(type) {
+	case *protocol.Echo, *protocol.Taken: // The shell keeps the echoes that are questions.
+	default:
+		if s.linked {
+			return
+		}
+	}
+	s.heard, s.sounded, s.linked = now, 0, true
+}
+
 // soundCallers tells a quiet ledger from one that is cut off. Any answer will do. It asks the connectors in turn,
 // and the wallet each time, or a few connectors could make up a break by their silence.
 func (l *leader) soundCallers(now protocol.Instant) {
@@ -42,6 +55,8 @@ func (l *leader) soundCallers(now protocol.Instant) {
 	}
 	if !s.linked {
 		s.sounded = cmp.Or(s.sounded, now) // Nobody may be left to ask.
+	} else if !slices.ContainsFunc(all, func(c *caller) bool { return c.wallet || c.connector }) {
+		s.sounded = 0 // Whoever owed the answer has stopped watching.
 	}
 	for i, c := range all {
 		if c.wallet || c.connector && i == l.ticks%len(all) {

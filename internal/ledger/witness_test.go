@@ -76,3 +76,23 @@ func TestALedgerWhoseLinksHaveAllEndedShowsABreak(t *testing.T) {
 		t.Errorf("nobody could reach it for 5 s, and it says that it has served for %v", served)
 	}
 }
+
+func TestALedgerThatHearsButIsNotHeardShowsABreak(t *testing.T) {
+	for _, heard := range []bool{true, false} {
+		c := newCluster(t, 1, 0).up()
+		wallet, p := c.member("wallet"), escrow(protocol.Universal, slot("carol", "k"), "2", c.now.Add(time.Hour))
+		wallet.sight(p)
+		c.round(c.leader(), wallet.host.name, &protocol.Watch{})
+		began := c.now
+		if !heard {
+			wallet.host.paused = c.now.Add(3 * time.Second)
+		}
+		for range 60 {
+			c.round(c.leader(), wallet.host.name, &protocol.Hello{})
+			c.pass(50 * time.Millisecond)
+		}
+		if since := wallet.sight(p).Since.Sub(began); heard && since > 0 || !heard && since < 2*time.Second {
+			t.Errorf("it was heard for 3 s: %v. It says that it has served since %v into them", heard, since)
+		}
+	}
+}
