@@ -78,12 +78,13 @@ func run(parent context.Context, c *config.Node, w node.World, dir string) error
 		stop(fmt.Errorf("noting whether the directory was lost: %w", err))
 	}
 	defer space.Watch(ctx, logs.shell, w.Disk, dir)()
-	stop(logs.shell.Run(ctx, core))
+	err = logs.shell.Run(ctx, core)
+	stop(err)
 	logs.running.Wait()
 	if cause := context.Cause(ctx); !errors.Is(cause, context.Cause(parent)) {
 		return cause // Even if it has since been asked to stop.
 	}
-	return nil
+	return err // It may have been asked to stop while it waited for its other jobs.
 }
 
 // recallDirectory tells the core if the directory that it once had is lost. The mark outlasts

@@ -1,6 +1,8 @@
 package notary_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"net"
 	"strings"
@@ -133,6 +135,43 @@ func TestAFailedSyncStopsTheNode(t *testing.T) {
 		t.Errorf("it stopped with %v", err)
 	}
 	c.pay()
+}
+
+// employer hands its shell some jobs, once.
+type employer struct {
+	node.Core
+	jobs []node.Job
+}
+
+func (e *employer) Ready(now protocol.Instant) node.Effects {
+	effects := e.Core.Ready(now)
+	effects.Jobs, e.jobs = append(effects.Jobs, e.jobs...), nil
+	return effects
+}
+
+func TestAFailureIsReportedThoughTheNodeIsAskedToStopWhileItEnds(t *testing.T) {
+	c := newCluster(t, 1)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	failing := func() (any, error) { return nil, errorfs.ErrInjected }
+	slow := func() (any, error) {
+		for { // The node stops listening once it has seen the failure.
+			conn, err := net.Dial("tcp", c.network.Member("n0").Address)
+			if err != nil {
+				cancel()
+				return nil, nil
+			}
+			conn.Close()
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+	w := node.Real()
+	w.Disk, w.Wrap = c.disks[0], func(core node.Core) node.Core { return &employer{core, []node.Job{failing, slow}} }
+	settings := c.config("n0")
+	settings.Data = c.dirs[0]
+	if err := notary.Run(ctx, settings, w); !errors.Is(err, errorfs.ErrInjected) {
+		t.Errorf("it stopped with %v", err)
+	}
 }
 
 func TestAMemberWithAFileMissingStartsAfresh(t *testing.T) {
