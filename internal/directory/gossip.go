@@ -57,6 +57,8 @@ type Gossip struct {
 	next  protocol.Instant   // When to compare again. Zero if all agree.
 
 	covered map[string]bool // The peers that Covered has yet to return.
+	// expelled has, for each peer, the firms that it has shown as expelled and that are not held. Their admissions may be a former keeper's, which can never be taken.
+	expelled map[string][]string
 
 	// waiting has the latest genuine entry of each firm that came beyond its allowances. It gets the firm's next turn.
 	waiting map[string]protocol.Entry
@@ -103,7 +105,7 @@ func NewGossip(held *Register, send func(to string, m wire.Value)) *Gossip {
 	work := flow.Limit{PerSecond: workRate, Burst: workBurst}
 	seconds := func(burst int) flow.Limit { return flow.Limit{PerSecond: 1, Burst: burst} }
 	return &Gossip{
-		held: held, send: send, peers: map[string]digests{}, covered: map[string]bool{}, waiting: map[string]protocol.Entry{},
+		held: held, send: send, peers: map[string]digests{}, covered: map[string]bool{}, expelled: map[string][]string{}, waiting: map[string]protocol.Entry{},
 		backlogs: map[string][]page{}, backlog: flow.Limit{PerSecond: workRate, Burst: backlogBurst},
 		changed: map[string]uint64{}, offered: map[string][2]uint64{}, sweeps: map[string]*sweep{}, confirmed: map[string]place{},
 		work: work, vain: work, unwanted: work, early: work, regular: seconds(regularCost),
@@ -120,7 +122,7 @@ func (g *Gossip) Differs(message any) bool {
 	return ok && m.Digest != g.held.listing.Digest
 }
 
-// Covered returns the peers that have been found, since the last call, to list no firm that Held lacks.
+// Covered returns the peers that have been found, since the last call, to list no firm that Held lacks, other than expelled ones.
 func (g *Gossip) Covered() []string {
 	if len(g.covered) == 0 {
 		return nil
@@ -132,6 +134,7 @@ func (g *Gossip) Covered() []string {
 // Lost notes the end of a link.
 func (g *Gossip) Lost(peer string) {
 	delete(g.peers, peer)
+	delete(g.expelled, peer)
 	delete(g.backlogs, peer)
 	delete(g.sweeps, peer)
 }
@@ -228,7 +231,10 @@ func (g *Gossip) compared(now protocol.Instant, from string, m *protocol.Compare
 		return
 	}
 	// Digests are not enough, since a two-faced firm can keep them apart for ever.
-	if !slices.ContainsFunc(m.Names, func(name string) bool { return g.held.firms[name].Entry == nil }) {
+	lacked := func(name string) bool {
+		return g.held.firms[name].Entry == nil && !slices.Contains(g.expelled[from], name)
+	}
+	if !slices.ContainsFunc(m.Names, lacked) {
 		g.covered[from] = true
 	}
 	if lacking := later(ours, m); len(lacking) > 0 {
@@ -371,6 +377,18 @@ func (g *Gossip) Take(now protocol.Instant, from string, m *protocol.Directory) 
 	// An honest peer may go on offering newcomers that we refuse. That must not hold up the revocations that it brings.
 	g.take(now, from, changes, &g.vain)
 	g.take(now, from, newcomers, &g.unwanted)
+	g.noteExpelled(from, m.Admissions)
+}
+
+// noteExpelled takes a peer's word, since that bears only on whether this peer is covered.
+func (g *Gossip) noteExpelled(from string, admissions []protocol.Admission) {
+	const most = 256
+	for _, a := range admissions {
+		names := g.expelled[from]
+		if !a.Admitted && g.held.firms[a.Name].Entry == nil && len(a.Name) <= protocol.MaxName && len(names) < most && !slices.Contains(names, a.Name) {
+			g.expelled[from] = append(names, a.Name)
+		}
+	}
 }
 
 // take checks some news, if the peer's allowance for what is checked in vain would cover it all.

@@ -222,3 +222,19 @@ func TestAPeerIsCoveredOnceAllItsFirmsAreHeld(t *testing.T) {
 		t.Errorf("it has covered %v", got)
 	}
 }
+
+// The new keeper's directory was started from the entries of the members that were left.
+func TestAFirmThatAFormerKeeperExpelledKeepsNoPeerUncovered(t *testing.T) {
+	stays, leaves := connector("A"), connector("B")
+	for _, admitted := range []bool{false, true} { // One that is admitted may be a notary that knows of a seat.
+		peer := register(t, stays, leaves)
+		f := peer.firms["B"]
+		word := peer.Admission(key("another keeper"), "B", f.Entry.Identity, admitted)
+		peer.firms["B"] = Firm{&word, f.Entry}
+		c := newChain(register(t, stays), peer)
+		c.pass(2 * CompareEvery)
+		if covered := len(c.nodes[0].Covered()) > 0; covered == admitted {
+			t.Errorf("with a firm that is admitted: %v, the peer is covered: %v", admitted, covered)
+		}
+	}
+}
