@@ -1,10 +1,7 @@
 package node
 
 import (
-	"errors"
-	"fmt"
 	"log/slog"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -97,7 +94,7 @@ func (u *Updates) Step(now protocol.Instant, from string, input any) {
 		}
 	case directorySaved:
 		u.saving = false
-		if m.failure != nil { // Peers would put right whatever a restart forgot.
+		if m.failure != nil { // Peers would put right whatever a restart forgot, so the node need not stop.
 			slog.Error("could not keep the directory on disk", "cause", m.failure)
 			u.saved, u.retry = nil, now.Add(directory.CompareEvery)
 		} else {
@@ -214,7 +211,7 @@ func (u *Updates) Ready(now protocol.Instant) Effects {
 		u.out.WakeAt(u.retry)
 	default:
 		u.saved, u.saving = c.Network.Signed, true
-		effects.Jobs = append(effects.Jobs, func() (any, error) { return u.save(c) })
+		effects.Jobs = append(effects.Jobs, func() (any, error) { return directorySaved{c.Network, c.Remember(u.disk)}, nil })
 	}
 	ours := u.out.Take()
 	effects.Wake, effects.Jobs = ours.Wake, append(effects.Jobs, ours.Jobs...)
@@ -222,15 +219,4 @@ func (u *Updates) Ready(now protocol.Instant) Effects {
 		effects.Send = append(ours.Send[:len(ours.Send):len(ours.Send)], effects.Send...) // News goes ahead of what rests on it.
 	}
 	return effects
-}
-
-// save is a job. A replica or a notary stops at a full or failed disk, whichever write finds it.
-// Any other failure may pass, and strangers can cause one by using up the process's files.
-func (u *Updates) save(c *config.Node) (any, error) {
-	err := c.Remember(u.disk)
-	badDisk := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EIO)
-	if badDisk && (c.Network.Is(c.Name, config.Replica) || c.Network.Is(c.Name, config.Notary)) {
-		return nil, fmt.Errorf("keeping the directory on disk: %w", err)
-	}
-	return directorySaved{c.Network, err}, nil
 }

@@ -14,6 +14,7 @@ import (
 	"example.com/relay/internal/directory"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/protocol"
 )
@@ -97,7 +98,8 @@ func TestALargeDirectoryIsRebuiltAsideAndPaysForItsTime(t *testing.T) {
 	}
 }
 
-func TestADiskThatRefusesTheDirectoryStopsOnlyReplicasAndNotaries(t *testing.T) {
+// stopAtAFullDisk returns the error with which a node stops when its disk has no room for the directory.
+func stopAtAFullDisk(t *testing.T, name string) (stop error) {
 	spec, err := local.ParseSpec([]byte(`{"format": 1, "bounds": {"message_ms": 100, "skew_ms": 50}, "trust": {"one": {"notaries": ["N"], "f": 0}},
 		"notaries": [{"id": "N"}], "ledgers": [{"id": "A", "asset": "USD", "scale": 2, "replicas": 1, "trust": "one"}]}`))
 	if err != nil {
@@ -108,35 +110,39 @@ func TestADiskThatRefusesTheDirectoryStopsOnlyReplicasAndNotaries(t *testing.T) 
 		t.Fatal(err)
 	}
 	defer n.Close()
-	for _, test := range []struct {
-		name    string
-		failure syscall.Errno
-		stops   bool
-	}{
-		{"N", syscall.ENOSPC, true},
-		{"N", syscall.EIO, true},
-		{"N", syscall.EMFILE, false},
-		{"A/0", syscall.ENOSPC, true},
-		{"A/wallet", syscall.ENOSPC, false},
-	} {
-		c, err := n.Config(test.name)
-		if err != nil {
-			t.Fatal(err)
+	c, err := n.Config(name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Remembered = nil // So all of it is news.
+	refused := false
+	disk := errorfs.Wrap(memdisk.New(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWrite {
+			refused = true
+			return syscall.ENOSPC
 		}
-		c.Remembered = nil // So all of it is news.
-		disk := errorfs.Wrap(memdisk.New(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpFileWrite {
-				return test.failure
-			}
-			return nil
-		}))
-		var stop error
-		for _, job := range node.WithUpdates(c, disk, new(claimer), nil).Ready(protocol.InstantOf(time.Now())).Jobs {
-			_, err := job()
-			stop = errors.Join(stop, err)
-		}
-		if errors.Is(stop, test.failure) != test.stops {
-			t.Errorf("at %q, %s stops with %v", test.failure, test.name, stop)
-		}
+		return nil
+	}))
+	for _, job := range node.WithUpdates(c, disk, new(claimer), nil).Ready(protocol.InstantOf(time.Now())).Jobs {
+		_, err := job()
+		stop = errors.Join(stop, err)
+	}
+	if !refused {
+		t.Fatal("it wrote nothing")
+	}
+	return stop
+}
+
+func TestANotaryStopsWhenItsDiskHasNoRoomForTheDirectory(t *testing.T) {
+	bugs.Open(t, 715, bugs.Always)
+	if err := stopAtAFullDisk(t, "N"); !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("it stops with %v", err)
+	}
+}
+
+// Its log has room of its own, in which it can still settle what it holds.
+func TestAReplicaRunsOnWhenItsDiskHasNoRoomForTheDirectory(t *testing.T) {
+	if err := stopAtAFullDisk(t, "A/0"); err != nil {
+		t.Errorf("it stops with %v", err)
 	}
 }

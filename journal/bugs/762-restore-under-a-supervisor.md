@@ -18,3 +18,5 @@
 **What it costs.** One empty file, which earlier releases ignore. To begin a lone ledger afresh, remove its whole data folder. A lone replica that has lost that whole folder still cannot tell.
 
 **The test.** It starts from genesis without the fix.
+
+**What a tester of the fix found.** A store that is moved in the few milliseconds between this check and its opening is still made afresh: 6 of 738 moves that were aimed at a start. That takes an operator who skips the guide's step of stopping the supervisor.
