@@ -427,13 +427,15 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [711](711-dispute-in-one-copy.md) | C | A dispute that outlasts a revocation is known only to the copy of the offline folder that signed it | a developer of the directory | **open** | `TestADisputeThatOutlastsARevocationShowsInEveryCopy` |
 | [712](712-short-order-passes-over.md) | E | A ledger's pause during a short order has an honest connector passed over | a developer of the wallet | **open** | `TestOnePauseDuringAShortOrderHasNoConnectorPassedOver` |
 | [713](713-reload-forgets-the-other-entry.md) | C | A fork that a reload has found is mended from the other copy with the lost key still listed | a tester of the fixes | **open** | `TestAForkThatAReloadHasFoundIsNotMendedWithTheLostKeyListed` |
-| [715](715-notary-runs-on-with-a-full-disk.md) | E | A notary whose full disk refuses only its copy of the directory runs on | a check of the promises | fixed | `TestADiskThatRefusesTheDirectoryStopsOnlyReplicasAndNotaries` |
+| [715](715-notary-runs-on-with-a-full-disk.md) | E | A notary whose full disk refuses only its copy of the directory runs on | a check of the promises | **open** | `TestANotaryStopsWhenItsDiskHasNoRoomForTheDirectory` |
 | [721](721-earlier-survivor-leads.md) | B | A replaced majority elects a survivor of an earlier release, or waits for it, and gives lost cursors out again | a tester of the fix of bug 530 | fixed | `TestAReplacedMajoritySkipsThoughTheSurvivorIsOfAnEarlierRelease` |
 | [722](722-slow-payee-stops-a-lone-replica.md) | A | After a plain restart of a lone replica, a slow or lying payee makes an honest connector lose money | a tester of the fix of bug 668 | fixed | `TestASlowPayeeHoldsUpNobodyAfterAShortStop` |
 | [723](723-slow-elections-after-the-skip.md) | E | Once a ledger has had a setback, every failover beside a replica of the last release is slow | a tester of the fix of bug 721 | fixed | `TestAfterTheSkipAReplicaOfAnEarlierReleaseDoesNotSlowAFailover` |
 | [724](724-slow-elections-before-the-skip.md) | E | Between a setback and the ledger's next write, an election beside a replica of the last release can take seconds | a tester of the fix of bug 721 | **open** | `TestBeforeTheSkipAFailoverBesideAnEarlierReleaseKeepsItsBound` |
 | [730](730-directory-confirmed-by-one-as-old.md) | A | A wiped notary whose directory file lists none of its committee is ready too soon if all whom it reaches know no more | a developer of the notary | **open** | `TestAWipedNotaryIsNotMisledByAMemberThatKnowsNoMore` |
 | [731](731-fork-stops-the-process.md) | D | A notary that meets another branch of the log in a vote exits, and does not halt in that committee | a check of the promises | fixed | `TestAMemberOnAnotherBranchPartsAndDoesNotFail` |
+| [732](732-never-ready-after-a-new-keeper.md) | D | After the keeper's key is replaced, a wiped notary is never ready if any firm had left before | a tester of the fix of bug 628 | fixed | `TestAFirmThatAFormerKeeperExpelledKeepsNoPeerUncovered` |
+| [733](733-directory-change-stops-a-full-ledger.md) | A | Any change of the directory stops a ledger whose disks are full, and a connector loses money | a tester of the fix of bug 715 | fixed | `TestAReplicaRunsOnWhenItsDiskHasNoRoomForTheDirectory` |
 | [740](740-stream-misses-a-tail.md) | B | A stream that had gone beyond the end of a survivor's log misses the outcomes in its tail | a tester of the fix of bug 530 | fixed | `TestAResumedStreamTellsOfTheTailOfASurvivorsLog` |
 | [750](750-two-replacements-list-the-lost-key.md) | C | A revocation after two copies have replaced one replica lists its lost key, where the last release listed the successor | a tester of the fixes | fixed | `TestARevocationAfterTwoReplacementsDoesNotListTheLostKey` |
 | [751](751-displaced-node-cannot-settle.md) | D | The command that is to settle a dispute is refused for a node that is listed with the other branch's key | a developer of the directory | fixed | `TestADisputedNodeThatIsNotListedWithItsKeyCanBeGivenANewOne` |
@@ -445,6 +447,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [761](761-cut-link-stops-a-founding.md) | D | One cut link between two notaries stops a founding, and every atomic order is refused | a tester of the core | fixed | `TestOneCutLinkDoesNotStopAFounding` |
 | [762](762-restore-under-a-supervisor.md) | A | A lone replica that its supervisor restarts during a restore serves from genesis | a tester of the operator's tools | fixed | `TestALoneReplicaWhoseStoreWasMovedAwayDoesNotStartFromGenesis` |
 | [763](763-check-misses-a-replicas-lock.md) | E | `relay check` passes a replica whose store belongs to another user | a tester of the operator's tools | fixed | `TestCheckJudgesADataFolderAsTheServiceWillFindIt` |
+| [764](764-failure-lost-at-a-stop.md) | E | A notary whose disk has failed ends without the error, if it is asked to stop meanwhile | a run of the tests on crowded cores | fixed | `TestAFailureIsReportedThoughTheNodeIsAskedToStopWhileItEnds` |
 | [770](770-withdrawn-key-comes-back.md) | A | A wallet's old disk brings back a withdrawn Open Payments key | a tester of the promises | fixed | `TestAnOldDiskBringsBackNoKeyThatWasWithdrawnOrReplaced` |
 | [771](771-completed-bill-opens-again.md) | A | A wallet's old disk opens a bill that was completed by hand, and it takes a payment | a tester of the promises | fixed | `TestABillThatWasCompletedByHandStaysSoOnAnOldDisk` |
 | [772](772-bill-overpaid-on-an-old-disk.md) | A | A wallet's old disk forgets an acceptance, and a bill is paid twice | a tester of the promises | fixed | `TestAnOldDiskDoesNotOverpayABill` |
