@@ -45,6 +45,7 @@ Each bug's page has its own cost. These are the ones that an operator will meet.
 | A notary is unready until nearly all the directory's notaries have answered it. | 27 |
 | A notary with an empty data folder, which knows fewer than two others, is unready until 2 s after some other member has answered. | 628 |
 | A lone replica waits after its clock leaps. | 92, 206 |
+| A universal payment from a lone replica is not forwarded until the connector's link to that has cleared: up to a round trip, and longer in a flood. | 800 |
 | A wallet whose clock is over a minute ahead has its orders refused. | 39 |
 | A standby links to every ledger. A connector that has lost both its file and its disk must be reachable by its ledgers. | 260, 363 |
 | If one replica is down or empty and all the others pause for 2 s, the ledger waits. | 286, 433 |

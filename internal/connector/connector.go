@@ -138,6 +138,7 @@ func (c *Connector) Ready(now protocol.Instant) node.Effects {
 	c.now = now
 	c.endSearches()
 	c.serveWaiters()
+	c.endClearing()
 	c.promptLedgers()
 	c.announceRoom()
 	c.consents.send(&c.out)

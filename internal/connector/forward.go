@@ -233,12 +233,41 @@ func (c *Connector) forward(f *forward) {
 		Slot: f.slot(), Payee: out.Payee, Amount: out.Amount, Terms: e.Terms, Expiry: out.Expiry,
 		Route: e.Route.Rest(), Sender: f.leg.Sender % senderBuckets,
 	}
+	f.whenClaimable(func(claimable bool) { c.payOut(f, prepare, claimable) })
+}
+
+// whenClaimable puts off paying out until a claim could be read in time. The link to the incoming ledger may have
+// been filled while that held nothing to claim. If it is never read, our money waits no longer than it would in the escrow.
+func (f *forward) whenClaimable(pay func(claimable bool)) {
+	if f.in.Terms.Mode != protocol.Universal || f.from.ledger.Clear() {
+		pay(true)
+	} else {
+		f.from.clearing.Add(f.leg.Out.Expiry, pay)
+	}
+}
+
+// endClearing goes on with the forwards that have waited for a link to clear.
+func (c *Connector) endClearing() {
+	for _, v := range c.venues.all {
+		a, due, claimable := c.accounts[v.ledger.Ledger.ID], c.now, v.ledger.Clear()
+		if claimable {
+			due = protocol.Never
+		}
+		for pay := range a.clearing.Due(due) {
+			pay(claimable)
+		}
+		c.out.WakeAt(a.clearing.Next())
+	}
+}
+
+// payOut fills a forward's slot, or voids it if we might be unable to claim.
+func (c *Connector) payOut(f *forward, prepare *protocol.Prepare, claimable bool) {
 	withdrawn := false
 	withdraw := func() bool { // The incoming ledger may be restored while this waits for the outgoing one.
-		withdrawn = f.unshown
+		withdrawn = f.unshown || !claimable
 		return withdrawn
 	}
-	f.to.ledger.PrepareFor(c.now, f.place.Party, prepare, c.charters[e.Terms.Committee], withdraw, func(r *protocol.Reply) {
+	f.to.ledger.PrepareFor(c.now, f.place.Party, prepare, c.charters[prepare.Terms.Committee], withdraw, func(r *protocol.Reply) {
 		f.release()
 		e, _ := r.Body.(*protocol.Escrow)
 		if withdrawn && e != nil && e.State == protocol.Voided {

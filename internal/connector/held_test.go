@@ -167,3 +167,52 @@ func TestParkedDustKeepsNoEscrowFromBeingKnown(t *testing.T) {
 		s.wantNearTheFront(t, out)
 	})
 }
+
+// A thief fills the link to A while that holds nothing to claim, and only then brings its universal escrow.
+func TestNothingIsPaidOutUntilAClaimWouldFindTheLinkClear(t *testing.T) {
+	for _, read := range []bool{true, false} {
+		d := newDesk(t, vfs.NewMem())
+		m, link := d.propose(1, 102, 100, protocol.OK), d.accounts["A"].ledger
+		junk := func() (sent int, echo *protocol.Echo) {
+			for range 500 {
+				link.Do(d.clock, &protocol.Void{}, nil)
+			}
+			for _, e := range d.Ready(d.clock).Send {
+				switch m := e.Message.(type) {
+				case *protocol.Request:
+					sent++
+				case *protocol.Echo:
+					echo = &protocol.Echo{Number: m.Number, Answer: true}
+				}
+			}
+			return sent, echo
+		}
+		sent, echo := junk()
+		if sent != 500 {
+			t.Fatalf("with nothing to claim, %d requests of 500 are sent", sent)
+		}
+		in := onA(m.Terms.ID(), protocol.Prepare{Payee: "C", Amount: m.In.Amount, Terms: m.Terms, Expiry: m.In.Expiry})
+		in.Route = protocol.Route{Origin: wallet, Letters: [][]byte{d.postbox.Seal(d.config.Key.Public(), m.Terms.ID(), in.ID, &m.Leg)}}
+		d.show("A", in)
+		if sent, _ := junk(); sent > 0 || d.prepare != nil {
+			t.Fatalf("behind 500 unread requests it sends %d more, and pays out %v", sent, d.prepare)
+		}
+		if read {
+			d.step("A/0", echo)
+			if d.prepare == nil {
+				t.Error("the link is clear, and it does not pay out")
+			}
+			continue
+		}
+		d.clock = m.Leg.Out.Expiry
+		d.step("", nil)
+		last := d.requests[len(d.requests)-1]
+		if _, void := last.Body.(*protocol.Void); !void || d.prepare != nil {
+			t.Fatalf("the link never cleared, and it sends %T", last.Body)
+		}
+		d.step("B/0", &protocol.Reply{Tag: last.Tag, Body: &protocol.Escrow{State: protocol.Voided}})
+		if d.accounts["B"].reserved != 0 || d.progress == nil || d.progress.Refusal != protocol.LedgerSlow {
+			t.Errorf("it keeps %d aside, and says %+v", d.accounts["B"].reserved, d.progress)
+		}
+	}
+}

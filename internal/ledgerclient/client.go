@@ -34,6 +34,9 @@ type Client struct {
 	Ledger *config.Ledger
 	// Holds, if set, reports whether the ledger is known to hold an escrow. Only a claim for such a one overtakes other requests.
 	Holds func(protocol.EscrowID) bool
+	// NothingToClaim, if set, reports whether the stream has left no escrow held that may need a claim. The link is then not kept clear,
+	// so whoever sets this must wait until it is Clear before paying out against such an escrow.
+	NothingToClaim func() bool
 	// OnSetback, if set, is called when the ledger may have lost changes, as in a restore from a backup. Escrows that it showed as
 	// settled may be held again, and others may be gone, and no change will say so. The stream then shows every held escrow once more.
 	OnSetback func()
@@ -200,6 +203,7 @@ func (c *Client) Abandon(member string) {
 		if r.member == member {
 			delete(c.pending, tag)
 			c.lanes[r.lane].sent -= r.cost
+			c.lanes[r.lane].pending--
 		}
 	}
 }
@@ -210,6 +214,7 @@ func (c *Client) start(now protocol.Instant, r *request) {
 	r.Tag, r.sent = c.tag, now
 	c.pending[r.Tag] = r
 	c.lanes[r.lane].sent += r.cost
+	c.lanes[r.lane].pending++
 	c.sendWhenClear(r)
 }
 
@@ -401,6 +406,7 @@ func (c *Client) reply(now protocol.Instant, m *protocol.Reply) {
 	}
 	delete(c.pending, tag)
 	c.lanes[r.lane].sent -= r.cost
+	c.lanes[r.lane].pending--
 	if r.timed() && now.Sub(r.sent) > c.Ledger.Bounds().Worst() {
 		c.late = now
 	}

@@ -28,7 +28,8 @@ const window = 4 << 20
 
 type lane struct {
 	waiting flow.Queue[*request]
-	sent    int // The cost of those in the window.
+	sent    int // The cost of those in the window,
+	pending int // and their number, with the claims that have passed it.
 }
 
 // classify gives a request's lane, and its cost: about the bytes of it and its answer.

@@ -7,6 +7,7 @@ import (
 
 // A claim waits in its link behind all that we have sent, and the leader reads that link only in its turn among everybody's.
 // A ledger of one replica has no follower to pass the claim on. So there the requests wait on our side, where a claim can overtake them.
+// That is needless while the ledger holds nothing that we might have to claim, so long as we take on no claim until the link is clear again.
 
 // maxUnread is how many requests may be in the link when a pressing claim enters it. However many others are
 // sending, a replica reads at least one message in each round from a payee whose escrow is about to expire.
@@ -22,13 +23,25 @@ type narrows struct {
 }
 
 // KeepClear is for a member that loses money if its claim is late. It costs a lone replica's throughput,
-// which falls to maxUnread requests in each round trip.
+// which falls to maxUnread requests in each round trip, except while there is NothingToClaim.
 func (c *Client) KeepClear() { c.narrows.wanted = true }
 
 func (c *Client) narrow() bool { return c.narrows.wanted && len(c.Ledger.Replicas) == 1 }
 
 // linkHasRoom reports whether one more request may be put ahead of the next claim.
-func (c *Client) linkHasRoom() bool { return !c.narrow() || c.narrows.sent-c.narrows.read < maxUnread }
+func (c *Client) linkHasRoom() bool {
+	return !c.narrow() || c.narrows.sent-c.narrows.read < maxUnread || c.noClaimInSight()
+}
+
+// noClaimInSight reports whether we are making no claim, and a stream that has shown every held escrow has shown none that could need one.
+func (c *Client) noClaimInSight() bool {
+	current := c.live && c.Complete() && !c.setback.seen.due && !c.setback.suspected.due
+	return current && c.lanes[claims].pending == 0 && c.NothingToClaim != nil && c.NothingToClaim()
+}
+
+// Clear reports whether a pressing claim would find few enough requests ahead of it in the link.
+// If not, that is so within a round trip of when there is something to claim, unless the replica is slow to read.
+func (c *Client) Clear() bool { return !c.narrow() || c.narrows.sent-c.narrows.read <= maxUnread }
 
 // sendWhenClear sends a pending request, or holds it until the link has room.
 func (c *Client) sendWhenClear(r *request) {

@@ -30,8 +30,12 @@ func wantBatchPaidFarAway(t *testing.T, mode, before string) {
 }
 
 func TestABatchToADistantLoneReplicaIsPaid(t *testing.T) {
-	bugs.Open(t, 800, bugs.Always)
 	for _, mode := range []string{"atomic", "universal"} {
 		wantBatchPaidFarAway(t, mode, "wait 0s")
 	}
+}
+
+func TestABatchToADistantLoneReplicaIsPaidWhileAUniversalPaymentComesTheOtherWay(t *testing.T) {
+	bugs.Open(t, 801, bugs.Always)
+	wantBatchPaidFarAway(t, "atomic", "auto-accept account=A:1 off\nwait 1s\npay back from=B:0 to=A:1 mode=universal deadline=40s after=35s\nwait 2s")
 }
