@@ -455,7 +455,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [774](774-open-payments-state-lost-with-the-disk.md) | A | Open Payments' newer grants, quotes, keys and metadata are lost with the wallet's disk | a tester of the promises | **open** | `TestAllThatOpenPaymentsConfirmedOutlivesTheWalletsDisk` |
 | [780](780-unwritten-payments-taken-back.md) | B | A connector logs no loss when a restore takes back a payment that its own disk does not have | a developer of the connector | **open** | `TestAConnectorWithoutItsDiskReportsWhatARestoreTakesBack` |
 | [790](790-slot-voided-after-a-restore.md) | A | After both ledgers are restored, a connector voids the slot that the repeated order needs | a tester of the operator's tools | fixed | `TestTheSlotOfAPaymentThatBothLedgersHaveLostIsLeftForItsRepeat` |
-| [800](800-batch-to-a-distant-lone-replica.md) | B | A batch to a distant ledger of one replica is nearly all refunded, and an honest connector is blamed | a tester of the clients | **open** | `TestABatchToADistantLoneReplicaIsPaid` |
+| [800](800-batch-to-a-distant-lone-replica.md) | B | A batch to a distant ledger of one replica is nearly all refunded, and an honest connector is blamed | a tester of the clients | fixed | `TestABatchToADistantLoneReplicaIsPaid` |
+| [801](801-batch-against-a-universal-payment.md) | B | A batch to a distant ledger of one replica is mostly refunded, and its connector blamed, while a universal payment comes the other way | a developer | **open** | `TestABatchToADistantLoneReplicaIsPaidWhileAUniversalPaymentComesTheOtherWay` |
 | [810](810-convicted-while-linking-again.md) | B | Just after a ledger restarts, a distant honest connector is convicted | a tester of the clients | fixed | `TestAMissingHopIsBlamedOnlyIfItsLedgersShowThatItCouldHaveBeenMade` |
 | [811](811-heard-by-nobody.md) | B | A ledger that hears but is not heard shows no break, so an honest connector is named | a tester of the clients | fixed | `TestALedgerThatHearsButIsNotHeardShowsABreak` |
 | [812](812-late-answer-starts-a-new-wait.md) | E | An order can still end over 5 s after its refund, if the last ledger answers late | a tester of the clients | fixed | `TestAnOrderEndsWithin5sOfItsRefundThoughTheLastLedgerAnswersLate` |
