@@ -175,7 +175,12 @@ func (s *server) resume(r *request, after uint64, start opening) (uint64, error)
 		return after, nil
 	}
 	if wallet.Lost(start.skips, after) {
-		return after, nil // The replay knows how far to go back.
+		// The replay knows how far to go back, unless the wallet saw the histories part earlier still.
+		parted, err := s.witness.resume(r.Context(), after)
+		if from, retelling := wallet.Retell(start.skips, after); parted < from {
+			return retelling.Cursor(parted), err
+		}
+		return after, err
 	}
 	if after > start.furthest {
 		if err := r.spend(pageCost); err != nil {

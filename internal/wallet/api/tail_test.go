@@ -184,3 +184,25 @@ func TestAStreamResumedByAWrongCursorThatWasSkippedMissesNothing(t *testing.T) {
 		t.Errorf("the stream had %q", keys)
 	}
 }
+
+// The ledger goes back with no skip, which only the wallet notices. Over a minute later it skips beyond the client's cursor.
+func TestALaterSkipDoesNotHideWhereTheWalletSawTheHistoriesPart(t *testing.T) {
+	n := pocket.New(t, local.Options{})
+	refuse(n, "kept", 1)
+	backup := n.Backup("A/0")
+	refuse(n, "lost", 20)
+	_, lost := streamed(n, 0, "lost19")
+	restore(n, backup)
+	refuse(n, "early", 3)
+	for _, name := range []string{"late", "later"} {
+		for _, node := range n.Nodes {
+			node.Ahead.Add(int64(40 * time.Second))
+		}
+		refuse(n, name, 1)
+	}
+	restore(n, markRestored(n, n.Backup("A/0")))
+	refuse(n, "new", 1)
+	if keys, _ := streamed(n, lost, "new0"); !strings.HasSuffix(keys, "early0 early1 early2 late0 later0 new0 ") {
+		t.Errorf("the stream had %q", keys)
+	}
+}
