@@ -437,6 +437,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [732](732-never-ready-after-a-new-keeper.md) | D | After the keeper's key is replaced, a wiped notary is never ready if any firm had left before | a tester of the fix of bug 628 | fixed | `TestAFirmThatAFormerKeeperExpelledKeepsNoPeerUncovered` |
 | [733](733-directory-change-stops-a-full-ledger.md) | A | Any change of the directory stops a ledger whose disks are full, and a connector loses money | a tester of the fix of bug 715 | fixed | `TestAReplicaRunsOnWhenItsDiskHasNoRoomForTheDirectory` |
 | [740](740-stream-misses-a-tail.md) | B | A stream that had gone beyond the end of a survivor's log misses the outcomes in its tail | a tester of the fix of bug 530 | fixed | `TestAResumedStreamTellsOfTheTailOfASurvivorsLog` |
+| [741](741-skip-hides-the-wallets-note.md) | B | Once a skip covers a lost cursor, a resumed stream goes back less far than the wallet knows that it should | a tester of the fix of bug 740 | fixed | `TestALaterSkipDoesNotHideWhereTheWalletSawTheHistoriesPart` |
 | [750](750-two-replacements-list-the-lost-key.md) | C | A revocation after two copies have replaced one replica lists its lost key, where the last release listed the successor | a tester of the fixes | fixed | `TestARevocationAfterTwoReplacementsDoesNotListTheLostKey` |
 | [751](751-displaced-node-cannot-settle.md) | D | The command that is to settle a dispute is refused for a node that is listed with the other branch's key | a developer of the directory | fixed | `TestADisputedNodeThatIsNotListedWithItsKeyCanBeGivenANewOne` |
 | [752](752-given-up-entry-takes-over.md) | C | A replacement that was given up takes over at the next change of another node's key | a tester of the fix of bug 713 | fixed | `TestAReplacementThatWasGivenUpDoesNotTakeOverAtTheNextChange` |
