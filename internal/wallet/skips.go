@@ -23,6 +23,9 @@ func (w *Wallet) learnSkips(m *protocol.Changes) {
 		w.out.Notify(SkipNews{m.Skips, w.furthest})
 	}
 	w.stream, w.skips = m.Stream, m.Skips
+	if len(m.Skips) > 0 {
+		w.sender.Skipped(m.Skips[len(m.Skips)-1].To)
+	}
 }
 
 // Lost reports whether a cursor lies within a skip, as none of the ledger's present history does.

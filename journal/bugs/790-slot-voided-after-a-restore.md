@@ -13,7 +13,7 @@ The last release, whose guide has connectors restarted, paid them all. This came
 **Promises broken.** P1, P6, P16 and P17.
 
 **Cause.** A forward whose outgoing escrow was lost, and whose incoming one was no longer held, was given up, and that voids the onward slot. The repeat has the lost escrow's ID, and so needed that very slot.
-It also had the lost payment's ID, so the old verdict charged the sender all the same. That is bug 791.
+It also had the lost payment's ID, so the old verdict charged the sender all the same. That is [bug 791](791-repeat-settled-by-a-lost-verdict.md).
 
 **The fix.** The connector reads the slot, and if that is empty it forgets the forward, as a restart would. A void is needed only before a hand-back, and there is nothing to hand back.
 The same goes for an older escrow whose own ledger is set back while the connector waits to take it up. If that ledger shows the escrow again, it is taken up anew.

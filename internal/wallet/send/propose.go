@@ -49,6 +49,8 @@ type proposal struct {
 	inviting bool                 // It is asked in this one,
 	invited  protocol.Instant     // and has answered then.
 	suspects map[*market.Peer]int // Connectors that may have made others refuse, and in which round.
+
+	recall
 }
 
 // A question is a Propose, or an Invite if it is about the last hop.

@@ -30,6 +30,8 @@ type Sender struct {
 
 	diskFull protocol.Instant // When our ledger last refused a slot for want of space.
 
+	skipped protocol.Instant // When it last skipped cursors that it may have lost, or zero.
+
 	payments  map[paymentKey]*payment
 	attempts  map[protocol.PaymentID]*payment
 	questions map[uint64]question // Proposals that await an answer, by tag.

@@ -37,6 +37,10 @@ func (s *Sender) prepare(p *payment, terms protocol.Terms) {
 		s.propose(p) // Somebody has left the directory since it agreed.
 		return
 	}
+	if s.mustRecall(p, &a.Terms) {
+		s.askAfterLost(p, terms, &a.Terms)
+		return
+	}
 	s.enter(p, preparing)
 	s.market.Chosen(p.plan)
 	s.expect(p, p.plan.Delay.Locked[p.how]+p.plan.Delay.Receipt)
