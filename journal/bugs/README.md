@@ -456,6 +456,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [774](774-open-payments-state-lost-with-the-disk.md) | A | Open Payments' newer grants, quotes, keys and metadata are lost with the wallet's disk | a tester of the promises | **open** | `TestAllThatOpenPaymentsConfirmedOutlivesTheWalletsDisk` |
 | [780](780-unwritten-payments-taken-back.md) | B | A connector logs no loss when a restore takes back a payment that its own disk does not have | a developer of the connector | **open** | `TestAConnectorWithoutItsDiskReportsWhatARestoreTakesBack` |
 | [790](790-slot-voided-after-a-restore.md) | A | After both ledgers are restored, a connector voids the slot that the repeated order needs | a tester of the operator's tools | fixed | `TestTheSlotOfAPaymentThatBothLedgersHaveLostIsLeftForItsRepeat` |
+| [791](791-repeat-settled-by-a-lost-verdict.md) | A | An order that is repeated after both ledgers are restored is settled by the lost payment's verdict | a tester of the operator's tools | fixed | `TestARepeatedOrderIsANewPaymentOnlyIfBothLedgersHaveLostIt` |
+| [792](792-held-in-one-backup-only.md) | A | If a restore loses a payout whose incoming escrow survives, the connector keeps the money and logs nothing | a tester of the operator's tools | **open** | `TestAPayoutThatARestoreHasLostIsMadeAgainIfWeArePaidForIt` |
 | [800](800-batch-to-a-distant-lone-replica.md) | B | A batch to a distant ledger of one replica is nearly all refunded, and an honest connector is blamed | a tester of the clients | fixed | `TestABatchToADistantLoneReplicaIsPaid` |
 | [801](801-batch-against-a-universal-payment.md) | B | A batch to a distant ledger of one replica is mostly refunded, and its connector blamed, while a universal payment comes the other way | a developer | **open** | `TestABatchToADistantLoneReplicaIsPaidWhileAUniversalPaymentComesTheOtherWay` |
 | [810](810-convicted-while-linking-again.md) | B | Just after a ledger restarts, a distant honest connector is convicted | a tester of the clients | fixed | `TestAMissingHopIsBlamedOnlyIfItsLedgersShowThatItCouldHaveBeenMade` |
