@@ -16,7 +16,7 @@ const (
 	maxLookups      = 16 // At once, for one request.
 )
 
-func completionName(id string) string { return "bill " + id + " completed" }
+func completionName(id string) string { return "completion of bill " + id }
 
 // completeIncoming closes the bill at once, even if the ledger has no space.
 func (s *Server) completeIncoming(r *request) (any, error) {

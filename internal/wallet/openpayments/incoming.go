@@ -225,30 +225,37 @@ func (s *Server) countEnded(ctx context.Context) error {
 }
 
 // receive counts the payments that have ended, and then answers the offers that are open.
-func (s *Server) receive(ctx context.Context) error {
+// An offer that meets an error waits by itself, since anybody can send one. The last such error is returned.
+func (s *Server) receive(ctx context.Context) (failure error) {
 	if err := s.countEnded(ctx); err != nil {
 		return err
 	}
 	for range maxAnswers {
 		offer := s.offers.next()
 		if offer == nil {
-			return nil
+			return failure
 		}
 		switch err := s.answerUnasked(ctx, offer); {
 		case refused(err, protocol.NotFound), refused(err, protocol.KeyReused), refused(err, protocol.TooLittleTime):
 			// It has ended, it has been declined, or it is about to expire.
 		case err == errHeld:
-			time.AfterFunc(holdPause, func() {
-				s.offers.add(offer)
-				s.received.Ring()
-			})
-		case err != nil:
-			s.offers.add(offer)
+			s.answerAfter(holdPause, offer)
+		case err != nil && ctx.Err() != nil:
 			return err
+		case err != nil:
+			s.answerAfter(retryTime, offer)
+			failure = err
 		}
 	}
 	s.received.Ring()
-	return nil
+	return failure
+}
+
+func (s *Server) answerAfter(pause time.Duration, o *offer) {
+	time.AfterFunc(pause, func() {
+		s.offers.add(o)
+		s.received.Ring()
+	})
 }
 
 // paidBy returns nil unless a payment is to the incoming payment that its memo names.

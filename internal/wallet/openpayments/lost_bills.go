@@ -23,7 +23,8 @@ type terms struct {
 	Cursor           uint64  // All its payments end after this.
 }
 
-func termsName(id string) string { return "bill " + id }
+// termsName starts as no other inscription's name does, since the ID can be any text that a stranger likes.
+func termsName(id string) string { return "terms of bill " + id }
 
 func (s *Server) inscribeBill(ctx context.Context, in *incoming) error {
 	kept := terms{Client: in.Client, Created: in.Created, Expires: in.Expires, Amount: in.Amount, Grant: in.Grant, Key: in.Key}

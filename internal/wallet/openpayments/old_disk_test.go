@@ -104,6 +104,14 @@ func TestABillOutlivesTheWalletsDisk(t *testing.T) {
 	}
 }
 
+func TestACompletionIsNotTakenForABillsTerms(t *testing.T) {
+	c := newApp(t)
+	bill := c.bill(nil)
+	c.call("POST", bill+"/complete", c.token(c.b, "incoming-payment", "complete"), nil).want(200)
+	c.fetch(bill + "%20completed").want(404)
+	c.wantEnd(c.offer(bill+" completed", 100), client.Refunded)
+}
+
 func TestAllThatOpenPaymentsConfirmedOutlivesTheWalletsDisk(t *testing.T) {
 	bugs.Open(t, 774, bugs.Always)
 	c := newApp(t).as("A:8")

@@ -1,0 +1,33 @@
+package openpayments
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/wallet"
+)
+
+// An unreadable wallet answers offers, but cannot read an inscription.
+type unreadable struct{ tallying }
+
+func (*unreadable) Ended(_ context.Context, after uint64) (wallet.Page, error) {
+	return wallet.Page{Next: after}, nil
+}
+
+func (*unreadable) Inscribe(context.Context, string, string, []byte) ([]byte, error) {
+	return nil, errors.New("unreadable")
+}
+
+func TestOneOffersErrorDoesNotHoldUpTheNext(t *testing.T) {
+	w := new(unreadable)
+	s := bareServer(t, w)
+	bill, honest := billOf200(t, s, "honest")
+	dust := client.Payment{ID: "dust", Incoming: true, Receiver: "B:2", Amount: 1, Memo: memoPrefix + bill.ID + "x"}
+	s.offers.add(&offer{Payment: dust, willing: true})
+	s.offers.add(&offer{Payment: *honest, willing: true})
+	if err := s.receive(t.Context()); err == nil || w.accepted != 1 {
+		t.Errorf("want one offer accepted and the other's error, got %d and %v", w.accepted, err)
+	}
+}
