@@ -74,6 +74,7 @@ Each bug's page has its own cost. These are the ones that an operator will meet.
 | Completing a bill by hand takes a commit and a slot on the ledger, even for a stranger. An open bill's first use after a start takes a read. | 771 |
 | After a wallet's restart, an offer to a bill waits for the refund of any older one that competes for its room. An acceptance can get 503 meanwhile. | 772 |
 | Making a bill takes a commit and a slot on the ledger, even for a stranger. The ledger sees its client, amount and dates. | 773 |
+| A ledger leaves a voided slot whose note starts with 0xff out of its account's `History`. A replica of an earlier release still lists it. | 776 |
 | A wallet writes on its ledger at each start, so an older `relay-lab bench` takes a new network for a used one. | 515 |
 | While a node's key is disputed, a revocation of another's lists its last successor by the clocks. If they are wrong, or `--stolen` has backdated that replacement, the node is shut out until the operator deals with it. | 750, 755 |
 | A connector keeps up to 130 MB for each ledger that pays it, and writes a file a second there. After a restore it reads each of those payments from the ledger, for up to 100 s or more. | 709 |

@@ -104,6 +104,14 @@ func (e *Escrow) Code(c *wire.Coder) {
 		wire.Optional(&e.Acceptance), wire.Optional(&e.Certificate), wire.List(&e.Consents))
 }
 
+// InscriptionMark starts the note of a slot that is voided only to keep a text. No version of an attempt's note is this high.
+const InscriptionMark = 0xff
+
+// IsInscription reports whether a slot only keeps a text, and so is no part of its account's History.
+func (e *Escrow) IsInscription() bool {
+	return e.State == Voided && len(e.Note) > 0 && e.Note[0] == InscriptionMark
+}
+
 // Verdict is what the Certificate of a settled atomic escrow proves.
 func (e *Escrow) Verdict() Verdict { return Verdict{e.Terms.ID(), e.State == Executed} }
 

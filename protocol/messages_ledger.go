@@ -329,7 +329,7 @@ func (m *Sighting) Code(c *wire.Coder) {
 
 // History reads a Page of settled escrows, with proofs, in order of cursor.
 type History struct {
-	Account  string // Empty for all that a Watch by the caller would show.
+	Account  string // Empty for all that a Watch by the caller would show. Otherwise inscriptions may be left out.
 	From     uint64 // The cursor to start beyond.
 	Backward bool
 	Limit    int // The ledger may send fewer.

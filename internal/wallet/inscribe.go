@@ -6,9 +6,6 @@ import (
 	"example.com/relay/protocol/wire"
 )
 
-// inscription starts a note that is not an attempt's: no version of those is this high.
-const inscription = 0xff
-
 // Inscribe has the ledger keep a short text under a name, unless it already has
 // one, and answers with the text that it has. With no text it only reads. This
 // is for the few facts besides payments that must outlive the wallet's disk.
@@ -18,7 +15,7 @@ func (w *Wallet) Inscribe(address, name string, text []byte, done Answer[[]byte]
 		if text == nil {
 			return &protocol.Find{Payer: account, Key: key}
 		}
-		return &protocol.Void{Slot: protocol.Slot{Payer: account, Key: key}, Note: append([]byte{inscription}, text...)}
+		return &protocol.Void{Slot: protocol.Slot{Payer: account, Key: key}, Note: append([]byte{protocol.InscriptionMark}, text...)}
 	}
 	customer.Read(w.home, address, ask, done, func(e *protocol.Escrow) { done(e.Note[min(1, len(e.Note)):], nil) })
 }

@@ -31,11 +31,13 @@ type settled struct {
 	id           protocol.EscrowID
 	payer, payee string
 	claimed      bool // It is a universal escrow that executed.
+	inscription  bool
 	data         []byte
 }
 
 func summarize(r *Record, data []byte) settled {
-	return settled{r.Cursor, r.SettledAt, r.ID, r.Payer, r.Payee, r.State == protocol.Executed && r.Terms.Mode == protocol.Universal, data}
+	claimed := r.State == protocol.Executed && r.Terms.Mode == protocol.Universal
+	return settled{r.Cursor, r.SettledAt, r.ID, r.Payer, r.Payee, claimed, r.IsInscription(), data}
 }
 
 // Add appends a record to the history.
@@ -48,6 +50,9 @@ func (s *Store) Add(r *Record) {
 
 // listIn adds a record to an index of cursors by account.
 func (r *settled) listIn(index map[string][]uint64) {
+	if r.inscription {
+		return // A stranger can have a wallet write these in any account's name, and would bury its payments.
+	}
 	index[r.payer] = append(index[r.payer], r.cursor)
 	if r.claimed {
 		index[r.payer+executions] = append(index[r.payer+executions], r.cursor)

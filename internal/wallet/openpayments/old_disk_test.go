@@ -2,10 +2,12 @@ package openpayments_test
 
 import (
 	"net/url"
+	"sync"
 	"testing"
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/lab/pocket"
@@ -110,6 +112,25 @@ func TestACompletionIsNotTakenForABillsTerms(t *testing.T) {
 	c.call("POST", bill+"/complete", c.token(c.b, "incoming-payment", "complete"), nil).want(200)
 	c.fetch(bill + "%20completed").want(404)
 	c.wantEnd(c.offer(bill+" completed", 100), client.Refunded)
+}
+
+func TestBillsLeaveNoEmptyPagesInAnAccountsHistory(t *testing.T) {
+	c := newApp(t)
+	c.wantEnd(c.offer(c.bill(nil), 100), client.Paid)
+	token := c.token(c.b, "incoming-payment", "create", "complete")
+	var all sync.WaitGroup
+	for range 10 {
+		all.Go(func() {
+			for range customer.PageSize / 20 {
+				bill := c.call("POST", c.b+"/incoming-payments", token, object{"walletAddress": c.receiver()}).want(201).at("id")
+				c.call("POST", bill+"/complete", token, nil).want(200)
+			}
+		})
+	}
+	all.Wait()
+	if page, err := c.Wallet("B").History(t.Context(), "B:2", 0); err != nil || len(page.Events) != 1 {
+		t.Errorf("the first page lacks the account's one payment: %+v, %v", page, err)
+	}
 }
 
 func TestAllThatOpenPaymentsConfirmedOutlivesTheWalletsDisk(t *testing.T) {
