@@ -6,6 +6,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/protocol"
@@ -108,4 +109,19 @@ func TestOffersFromBeforeARestartStillFillTheirBill(t *testing.T) {
 		c.Restart("B/wallet", nil)
 		c.wantEnd(c.offer(bill, 100), client.Paid)
 	})
+}
+
+func TestAfterARestartTheHolderStillChoosesAmongOffersThatFit(t *testing.T) {
+	bugs.Open(t, 777, bugs.Always)
+	c := newApp(t)
+	keys, ids := c.unanswered(c.bill(yen(100)), 61, 60, 39)
+	wanted := int64(60)
+	if ids[61] > ids[60] { // The wallet keeps the rival whose ID is first.
+		wanted = 61
+	}
+	c.Restart("B/wallet", nil)
+	c.Eventually("the acceptance", func() bool { return c.Wallet("B").Accept(t.Context(), ids[39]) == nil })
+	c.wantEnd(keys[39], client.Paid)
+	c.Check(c.Wallet("B").Accept(t.Context(), ids[wanted]))
+	c.wantEnd(keys[wanted], client.Paid)
 }
