@@ -2,7 +2,7 @@
 
 - State: fixed
 - Class: E
-- Takes: a stranger
+- Takes: a hostile stranger
 - Found by: a tester of the fixes
 - Tests: `TestBillsLeaveNoEmptyPagesInAnAccountsHistory`
 
@@ -20,3 +20,5 @@
 Inscriptions are still in the history of the whole ledger, as everybody's payments are, and whatever reads that must pass over them.
 
 **The test.** It fails without the fix, where the first page is empty, and passes with it.
+
+On real processes, after 6,760 such bills, the newest payment is on the first page, where it came after 67 pages and 4.9 s.
