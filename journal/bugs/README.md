@@ -454,6 +454,9 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [772](772-bill-overpaid-on-an-old-disk.md) | A | A wallet's old disk forgets an acceptance, and a bill is paid twice | a tester of the promises | fixed | `TestAnOldDiskDoesNotOverpayABill` |
 | [773](773-bills-lost-with-the-disk.md) | A | A bill is lost with the wallet's disk, even if it has been paid | a tester of the promises | fixed | `TestABillOutlivesTheWalletsDisk` |
 | [774](774-open-payments-state-lost-with-the-disk.md) | A | Open Payments' newer grants, quotes, keys and metadata are lost with the wallet's disk | a tester of the promises | **open** | `TestAllThatOpenPaymentsConfirmedOutlivesTheWalletsDisk` |
+| [775](775-dust-names-a-completion.md) | D | Dust whose memo names a bill's completion stops every bill of a wallet | a tester of the fixes | fixed | `TestACompletionIsNotTakenForABillsTerms` |
+| [776](776-bills-bury-a-history.md) | E | A stranger's bills bury an account's history under empty pages | a tester of the fixes | fixed | `TestBillsLeaveNoEmptyPagesInAnAccountsHistory` |
+| [777](777-restart-declines-an-offer-that-fits.md) | E | After a wallet's restart, accepting one offer to a bill can decline another that would still fit | a tester of the fixes | **open** | `TestAfterARestartTheHolderStillChoosesAmongOffersThatFit` |
 | [780](780-unwritten-payments-taken-back.md) | B | A connector logs no loss when a restore takes back a payment that its own disk does not have | a developer of the connector | **open** | `TestAConnectorWithoutItsDiskReportsWhatARestoreTakesBack` |
 | [790](790-slot-voided-after-a-restore.md) | A | After both ledgers are restored, a connector voids the slot that the repeated order needs | a tester of the operator's tools | fixed | `TestTheSlotOfAPaymentThatBothLedgersHaveLostIsLeftForItsRepeat` |
 | [791](791-repeat-settled-by-a-lost-verdict.md) | A | An order that is repeated after both ledgers are restored is settled by the lost payment's verdict | a tester of the operator's tools | fixed | `TestARepeatedOrderIsANewPaymentOnlyIfBothLedgersHaveLostIt` |
