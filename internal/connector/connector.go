@@ -25,6 +25,7 @@ func Run(ctx context.Context, c *config.Node, world node.World) error {
 	}
 	core.Recall(world.Disk)
 	shell := node.NewShell(c, world)
+	shell.AbandonAfter = time.Second // It claims nothing while it waits for a hung disk, and its files survive a kill.
 	stop, err := postWarnings(c, world, shell)
 	if err != nil {
 		return err

@@ -218,3 +218,23 @@ func TestABusyNodeGetsATickInEachRoundThatOutlastsOne(t *testing.T) {
 		t.Errorf("%d rounds of %d had no tick (%v)", missed, rounds, err)
 	}
 }
+
+func TestAShellThatMayAbandonItsJobsStopsThoughOneHangs(t *testing.T) {
+	ctx, stop := context.WithCancel(t.Context())
+	shell := NewShell(&config.Node{Key: protocol.KeyFromSeed([32]byte{}), Network: &config.Directory{}}, Real())
+	shell.AbandonAfter = time.Millisecond
+	hang := func() (any, error) {
+		stop()
+		<-t.Context().Done()
+		return nil, nil
+	}
+	stopped := make(chan error, 1)
+	go func() {
+		stopped <- shell.Run(ctx, script{func(any) {}, func() Effects { return Effects{Jobs: []Job{hang}} }})
+	}()
+	select {
+	case <-stopped:
+	case <-time.After(20 * time.Second):
+		t.Error("it is still waiting for the job")
+	}
+}
