@@ -17,11 +17,10 @@ The last release did that in one run of two. [Bug 790](790-slot-voided-after-a-r
 In that case, on real processes, 10 of 12 lost orders paid their receivers twice, and all 12 cost the connector its payout. With the old ID all 12 had ended right. We dropped that.
 
 **The fix.** A ledger [tells its wallet of its skips](667-wrong-cursor-inside-a-skip.md). If an order's own deadline is early enough for it to have come before the last one, the wallet probes the receiver's ledger for the last hop before it locks anything (`send/recall.go`).
-If that is held or executed, the attempt keeps its terms. Otherwise, or with no answer, it gets a new nonce and is planned again. A wallet that has yet to hear from its ledger asks too.
+If that is held or executed, the attempt keeps its terms. If that ledger says otherwise, it gets a new nonce and is planned again. A wallet that has yet to hear from its ledger asks too.
 The slot is the same either way, and is filled once, so a wallet that has restarted or lost its disk still cannot pay a key twice.
 
-**What it costs.** After a skip, an order with a deadline of its own that falls within about an hour of it takes one read of the receiver's ledger, and usually a second round of proposals. If that ledger is silent it waits 0.75 s beyond the round trip.
-A repeat that gets no answer, or that is beyond its sender's share of probes, is a new payment, so its receiver may be paid twice at the connector's cost. No format changes.
+**What it costs.** After a skip, an order with a deadline of its own that falls within about an hour of it takes one read of the receiver's ledger, and usually a second round of proposals. With no answer, or beyond its sender's share of probes, it asks again 0.75 s later ([bug 793](793-silence-pays-a-repeat-twice.md)). No format changes.
 
 **What remains.** The sender's ledger must be of a release that tells of its skips. If the receiver's ledger is restored only after the probe, it loses that payout as it loses any other: see [bug 792](792-held-in-one-backup-only.md).
 

@@ -458,9 +458,11 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [776](776-bills-bury-a-history.md) | E | A stranger's bills bury an account's history under empty pages | a tester of the fixes | fixed | `TestBillsLeaveNoEmptyPagesInAnAccountsHistory` |
 | [777](777-restart-declines-an-offer-that-fits.md) | E | After a wallet's restart, accepting one offer to a bill can decline another that would still fit | a tester of the fixes | **open** | `TestAfterARestartTheHolderStillChoosesAmongOffersThatFit` |
 | [780](780-unwritten-payments-taken-back.md) | B | A connector logs no loss when a restore takes back a payment that its own disk does not have | a developer of the connector | **open** | `TestAConnectorWithoutItsDiskReportsWhatARestoreTakesBack` |
+| [781](781-stop-waits-for-a-hung-disk.md) | A | A connector that is stopped while its disk hangs neither claims nor exits, and loses money | a tester of the fix of bug 709 | fixed | `TestAShellThatMayAbandonItsJobsStopsThoughOneHangs` |
 | [790](790-slot-voided-after-a-restore.md) | A | After both ledgers are restored, a connector voids the slot that the repeated order needs | a tester of the operator's tools | fixed | `TestTheSlotOfAPaymentThatBothLedgersHaveLostIsLeftForItsRepeat` |
 | [791](791-repeat-settled-by-a-lost-verdict.md) | A | An order that is repeated after both ledgers are restored is settled by the lost payment's verdict | a tester of the operator's tools | fixed | `TestARepeatedOrderIsANewPaymentOnlyIfBothLedgersHaveLostIt` |
 | [792](792-held-in-one-backup-only.md) | A | If a restore loses a payout whose incoming escrow survives, the connector keeps the money and logs nothing | a tester of the operator's tools | **open** | `TestAPayoutThatARestoreHasLostIsMadeAgainIfWeArePaidForIt` |
+| [793](793-silence-pays-a-repeat-twice.md) | A | After the sender's ledger is restored, a pause of the receiver's has repeated orders paid twice | a tester of the fix of bug 791 | fixed | `TestARepeatHasALostPaymentsTermsOnlyIfTheReceiversLedgerHasIt` |
 | [800](800-batch-to-a-distant-lone-replica.md) | B | A batch to a distant ledger of one replica is nearly all refunded, and an honest connector is blamed | a tester of the clients | fixed | `TestABatchToADistantLoneReplicaIsPaid` |
 | [801](801-batch-against-a-universal-payment.md) | B | A batch to a distant ledger of one replica is mostly refunded, and its connector blamed, while a universal payment comes the other way | a developer | **open** | `TestABatchToADistantLoneReplicaIsPaidWhileAUniversalPaymentComesTheOtherWay` |
 | [810](810-convicted-while-linking-again.md) | B | Just after a ledger restarts, a distant honest connector is convicted | a tester of the clients | fixed | `TestAMissingHopIsBlamedOnlyIfItsLedgersShowThatItCouldHaveBeenMade` |

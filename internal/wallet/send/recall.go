@@ -35,19 +35,19 @@ func (s *Sender) askAfterLost(p *payment, draft protocol.Terms, terms *protocol.
 	last := len(p.Hops) - 1
 	question := &protocol.Probe{Escrow: terms.Escrows(p.slot, p.Hops)[last], Payment: terms.ID()}
 	s.after(answerTime+s.market.RoundTrip(p.plan.Receiver), p)
-	if !s.probe(p.Order.Sender, p.Hops[last].Ledger, question, s.replyTo(p.ticket(), readLost{draft, question.Payment})) {
-		s.renew(p)
-	}
+	// If there is no room for the question, the timer brings another try.
+	s.probe(p.Order.Sender, p.Hops[last].Ledger, question, s.replyTo(p.ticket(), readLost{draft, question.Payment}))
 }
 
 func (s *Sender) recalled(p *payment, asked readLost, r *protocol.Reply) {
-	hop, ok := r.Body.(*protocol.Sighting)
-	if !ok || !hop.Found || hop.State != protocol.Prepared && hop.State != protocol.Executed {
+	switch hop, ok := r.Body.(*protocol.Sighting); {
+	case !ok: // A refusal says no more than silence does.
+	case hop.Found && (hop.State == protocol.Prepared || hop.State == protocol.Executed):
+		p.stands = asked.payment
+		s.prepare(p, asked.draft)
+	default:
 		s.renew(p)
-		return
 	}
-	p.stands = asked.payment
-	s.prepare(p, asked.draft)
 }
 
 // renew plans an attempt again, with terms that no lost one had.

@@ -185,7 +185,7 @@ func (s *Sender) timedOut(p *payment) {
 	case waiting:
 		s.turnDue(p)
 	case recalling:
-		s.renew(p)
+		s.propose(p) // It will ask again. New terms could pay the receiver twice.
 	case held:
 		s.investigate(p)
 	case refunded:
