@@ -468,5 +468,6 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [810](810-convicted-while-linking-again.md) | B | Just after a ledger restarts, a distant honest connector is convicted | a tester of the clients | fixed | `TestAMissingHopIsBlamedOnlyIfItsLedgersShowThatItCouldHaveBeenMade` |
 | [811](811-heard-by-nobody.md) | B | A ledger that hears but is not heard shows no break, so an honest connector is named | a tester of the clients | fixed | `TestALedgerThatHearsButIsNotHeardShowsABreak` |
 | [812](812-late-answer-starts-a-new-wait.md) | E | An order can still end over 5 s after its refund, if the last ledger answers late | a tester of the clients | fixed | `TestAnOrderEndsWithin5sOfItsRefundThoughTheLastLedgerAnswersLate` |
+| [813](813-demo-blames-a-ledger.md) | B | The demo says that a healthy ledger is slow, when its connector has been killed | the console's test in a browser | fixed | `TestAConnectorThatHasCarriedAPaymentSinceABreakNeedsNoTimeToLink` |
 
 <!-- lab/bugs/list ends here. -->

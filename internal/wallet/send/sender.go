@@ -30,6 +30,8 @@ type Sender struct {
 
 	diskFull protocol.Instant // When our ledger last refused a slot for want of space.
 
+	carried flow.Recent[connectorAt, carriage] // The latest of each.
+
 	skipped protocol.Instant // When it last skipped cursors that it may have lost, or zero.
 
 	payments  map[paymentKey]*payment
@@ -58,6 +60,7 @@ func New(c *config.Node, out *node.Outbox, home *customer.Home, ledgers *ledgerc
 		payments: map[paymentKey]*payment{}, attempts: map[protocol.PaymentID]*payment{}, questions: map[uint64]question{},
 		covered: map[string]protocol.Amount{}, sweeping: sweeping{loose: map[paymentKey]uint64{}},
 		standing: flow.Recent[protocol.Address, bool]{Size: maxStanding},
+		carried:  flow.Recent[connectorAt, carriage]{Size: maxCarried},
 		gate:     gate{window: maxPayments}, shares: newShares(), counts: newCounts(),
 	}
 }

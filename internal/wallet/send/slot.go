@@ -255,6 +255,7 @@ func (s *Sender) recorded(p *payment, e *protocol.Escrow, n *note) {
 		}
 		if e.State == protocol.Executed {
 			s.timed(p)
+			s.noteCarried(p, carriage{e.PreparedAt, e.SettledAt})
 			s.arrived(p)
 		}
 		s.forget(p)

@@ -116,3 +116,27 @@ func TestOnePauseDuringAShortOrderHasNoConnectorPassedOver(t *testing.T) {
 		t.Error("the connector has had no time since the pause, and is overdue")
 	}
 }
+
+func TestAConnectorThatHasCarriedAPaymentSinceABreakNeedsNoTimeToLink(t *testing.T) {
+	const ms = time.Millisecond
+	for name, test := range map[string]struct {
+		since, settled time.Duration
+		want           protocol.Refusal
+	}{
+		"it was back":                     {-ms, 50 * ms, protocol.OK},
+		"that one began before the break": {ms, 50 * ms, protocol.LedgerSlow},
+		"it may have been back too late":  {-ms, 200 * ms, protocol.LedgerSlow},
+	} {
+		c := newCounter(t)
+		c.Pay(spaceOrder, nil)
+		c.Round("")
+		tag, prepare := c.agree()
+		p := c.attempts[prepare.Terms.ID()]
+		paid := &protocol.Escrow{Prepare: *prepare, PreparedAt: clock, SettledAt: clock.Add(test.settled), State: protocol.Executed, Acceptance: new(protocol.Proof)}
+		c.Round("A/0", &protocol.Reply{Tag: tag, Body: paid})
+		next := &protocol.Sighting{Found: true, PreparedAt: clock.Add(100 * ms)}
+		if why := c.hindrance(p, 1, next, &protocol.Sighting{Since: clock.Add(test.since)}); why.Refusal != test.want {
+			t.Errorf("%s: the next payment is hindered by %+v", name, why)
+		}
+	}
+}
