@@ -114,7 +114,7 @@ func (l *leader) step(now protocol.Instant, from string, input any) {
 	switch _, down := input.(node.Down); {
 	case from == l.ledger.Operator: // That mostly runs on a replica's own machine.
 	case !down:
-		l.service.hear(now, input)
+		l.service.hear(now, from, input)
 	case l.callers[member.Identity()] != nil:
 		l.service.linked = false
 	}

@@ -16,6 +16,7 @@ type service struct {
 	heard   protocol.Instant // When any member last showed that it hears us.
 	sounded protocol.Instant // When we first asked since then whether any can. Zero if we have not.
 	linked  bool             // A member has spoken since the term began, and since a caller's link last ended.
+	speaker string           // The last member that spoke.
 }
 
 // noteBreak begins the service anew in the first round, after a pause, while a commit is overdue, and while nobody can be reached.
@@ -35,7 +36,8 @@ func (l *leader) noteBreak(now, logTime protocol.Instant) {
 }
 
 // hear takes a member's word. Only an answer shows that we are heard too, or the first word on what may be a new link.
-func (s *service) hear(now protocol.Instant, input any) {
+func (s *service) hear(now protocol.Instant, from string, input any) {
+	s.speaker = from
 	switch input.(type) {
 	case *protocol.Echo, *protocol.Taken: // The shell keeps the echoes that are questions.
 	default:
@@ -47,7 +49,7 @@ func (s *service) hear(now protocol.Instant, input any) {
 }
 
 // soundCallers tells a quiet ledger from one that is cut off. Any answer will do. It asks the connectors in turn,
-// and the wallet each time, or a few connectors could make up a break by their silence.
+// and the wallet and the last speaker each time, or a few connectors could make up a break by their silence.
 func (l *leader) soundCallers(now protocol.Instant) {
 	s, all := &l.service, l.watchers.all
 	if now.Sub(s.heard).Abs() < 2*TickEvery {
@@ -59,7 +61,7 @@ func (l *leader) soundCallers(now protocol.Instant) {
 		s.sounded = 0 // Whoever owed the answer has stopped watching.
 	}
 	for i, c := range all {
-		if c.wallet || c.connector && i == l.ticks%len(all) {
+		if c.wallet || c.connector && (i == l.ticks%len(all) || c.name == s.speaker) {
 			s.sounded = cmp.Or(s.sounded, now)
 			l.out.Send(c.name, &protocol.Echo{})
 		}

@@ -96,3 +96,24 @@ func TestALedgerThatHearsButIsNotHeardShowsABreak(t *testing.T) {
 		}
 	}
 }
+
+// The wallet is down. One connector goes on using the ledger, and forty others watch it and answer nothing.
+func TestSilentWatchersMakeUpNoBreakAtABusyLedger(t *testing.T) {
+	c := newCluster(t, 1, 0).up()
+	carol, p := c.member("carol"), escrow(protocol.Universal, slot("carol", "k"), "2", c.now.Add(time.Hour))
+	c.openColluders()
+	for _, name := range append([]string{"carol"}, colluders...) {
+		c.member(name).sight(p)
+		c.round(c.leader(), name, &protocol.Watch{})
+	}
+	for _, name := range colluders {
+		c.hosts[name].paused = c.now.Add(time.Hour)
+	}
+	began := c.now
+	for range 100 {
+		c.pass(50 * time.Millisecond)
+		if since := carol.sight(p).Since; since > began {
+			t.Fatalf("it shows a break after %v", since.Sub(began))
+		}
+	}
+}

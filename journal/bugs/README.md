@@ -469,5 +469,6 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [811](811-heard-by-nobody.md) | B | A ledger that hears but is not heard shows no break, so an honest connector is named | a tester of the clients | fixed | `TestALedgerThatHearsButIsNotHeardShowsABreak` |
 | [812](812-late-answer-starts-a-new-wait.md) | E | An order can still end over 5 s after its refund, if the last ledger answers late | a tester of the clients | fixed | `TestAnOrderEndsWithin5sOfItsRefundThoughTheLastLedgerAnswersLate` |
 | [813](813-demo-blames-a-ledger.md) | B | The demo says that a healthy ledger is slow, when its connector has been killed | the console's test in a browser | fixed | `TestAConnectorThatHasCarriedAPaymentSinceABreakNeedsNoTimeToLink` |
+| [814](814-silent-watchers-make-up-a-break.md) | E | While a ledger's wallet is down, silent connectors make up breaks, and a stalling connector is not named | a tester of the fix of bug 811 | fixed | `TestSilentWatchersMakeUpNoBreakAtABusyLedger` |
 
 <!-- lab/bugs/list ends here. -->
