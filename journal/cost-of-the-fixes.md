@@ -60,7 +60,6 @@ Each bug's page has its own cost. These are the ones that an operator will meet.
 | After a shorter stop in which a universal escrow expired, it waits for the payee's clock: a round trip, eight times `message_ms` if the payee is down, or up to a minute if it disputes the time. | 668 |
 | After disks are lost, a replica from before the last release stops at the skip if a majority can read it. | 721 |
 | After a ledger has lost changes, a stream that had seen some repeats the last minute before them. If the lost history had a skip of its own, as when one backup is restored twice or a vouch came after the backup, it repeats all: with 40,000 payments, new outcomes then waited 5 to 21 s. | 667, 740 |
-| After a ledger has lost changes, a stream that had seen some repeats the last minute before them. If the lost history had a skip of its own, as when one backup is restored twice, it repeats all. | 667, 740 |
 | For about an hour after its ledger skips, a wallet reads the receiver's ledger before an order with a deadline of its own, and usually proposes it twice. | 791 |
 | A committee with f or fewer stores left waits for an operator, and does not begin its log again. | 620 |
 | In a distant committee, a member that stalls once is passed over for a minute. | 291 |

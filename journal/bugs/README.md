@@ -463,6 +463,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [791](791-repeat-settled-by-a-lost-verdict.md) | A | An order that is repeated after both ledgers are restored is settled by the lost payment's verdict | a tester of the operator's tools | fixed | `TestARepeatedOrderIsANewPaymentOnlyIfBothLedgersHaveLostIt` |
 | [792](792-held-in-one-backup-only.md) | A | If a restore loses a payout whose incoming escrow survives, the connector keeps the money and logs nothing | a tester of the operator's tools | **open** | `TestAPayoutThatARestoreHasLostIsMadeAgainIfWeArePaidForIt` |
 | [793](793-silence-pays-a-repeat-twice.md) | A | After the sender's ledger is restored, a pause of the receiver's has repeated orders paid twice | a tester of the fix of bug 791 | fixed | `TestARepeatHasALostPaymentsTermsOnlyIfTheReceiversLedgerHasIt` |
+| [794](794-repeat-after-two-skips.md) | A | An order that was taken within an hour after one skip, and is repeated after a restore, pays its receiver twice | a tester of the fix of bug 791 | **open** | `TestARepeatFindsALostPaymentThatWasMadeSoonAfterAnEarlierSkip` |
 | [800](800-batch-to-a-distant-lone-replica.md) | B | A batch to a distant ledger of one replica is nearly all refunded, and an honest connector is blamed | a tester of the clients | fixed | `TestABatchToADistantLoneReplicaIsPaid` |
 | [801](801-batch-against-a-universal-payment.md) | B | A batch to a distant ledger of one replica is mostly refunded, and its connector blamed, while a universal payment comes the other way | a developer | **open** | `TestABatchToADistantLoneReplicaIsPaidWhileAUniversalPaymentComesTheOtherWay` |
 | [810](810-convicted-while-linking-again.md) | B | Just after a ledger restarts, a distant honest connector is convicted | a tester of the clients | fixed | `TestAMissingHopIsBlamedOnlyIfItsLedgersShowThatItCouldHaveBeenMade` |

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -48,5 +49,38 @@ func TestARepeatHasALostPaymentsTermsOnlyIfTheReceiversLedgerHasIt(t *testing.T)
 				t.Errorf("it prepares %+v, and the lost one was %+v", repeat, lost)
 			}
 		})
+	}
+}
+
+// The order is first taken soon after one skip, and repeated after another. The receiver's ledger still has its payment.
+func TestARepeatFindsALostPaymentThatWasMadeSoonAfterAnEarlierSkip(t *testing.T) {
+	bugs.Open(t, 794, bugs.Always)
+	order := client.Order{Key: "rent", Sender: "A:0", Receiver: "B:0", Amount: 10, MaxCost: 20, Mode: client.Universal, Deadline: clock.Add(time.Minute).Time()}
+	var paid protocol.PaymentID
+	for skips := range 2 {
+		w := newCounter(t)
+		w.SetTime(clock)
+		for i := range skips + 1 {
+			w.Skipped(uint64(clock.Add(time.Duration(i-2) * time.Second)))
+		}
+		w.Pay(order, nil)
+		p := w.payments[paymentKey{"0", protocol.KeyOf("rent")}]
+		found := false
+		for range 5 {
+			for tag, q := range w.questions {
+				w.Step(clock, q.to.Name, &protocol.Answer{Tag: tag, Room: 1000, Share: 1000})
+			}
+			if p.stage == recalling {
+				found = found || p.id == paid
+				w.step(p.ticket(), reply{readLost{p.terms, p.id}, &protocol.Reply{Body: &protocol.Sighting{Found: p.id == paid, State: protocol.Executed}}})
+			}
+		}
+		if p.stage != preparing {
+			t.Fatalf("set-up: it is %v", p.stage)
+		}
+		if skips > 0 && !found {
+			t.Error("the wallet never asked about the payment that the receiver has")
+		}
+		paid = p.id
 	}
 }
