@@ -45,7 +45,7 @@ Each bug's page has its own cost. These are the ones that an operator will meet.
 | A notary is unready until nearly all the directory's notaries have answered it. | 27 |
 | A notary with an empty data folder, which knows fewer than two others, is unready until 2 s after some other member has answered. | 628 |
 | A lone replica waits after its clock leaps. | 92, 206 |
-| A universal payment from a lone replica is not forwarded until the connector's link to that has cleared: up to a round trip, and longer in a flood. | 800 |
+| A universal payment from a lone replica is not forwarded until the connector's link to that has cleared: up to a round trip, and longer in a flood. During a batch at 400 ms, such a hop took up to 1.2 s, against 0.4 s. | 800 |
 | A wallet whose clock is over a minute ahead has its orders refused. | 39 |
 | A standby links to every ledger. A connector that has lost both its file and its disk must be reachable by its ledgers. | 260, 363 |
 | If one replica is down or empty and all the others pause for 2 s, the ledger waits. | 286, 433 |
@@ -57,15 +57,14 @@ Each bug's page has its own cost. These are the ones that an operator will meet.
 | A bill at a wallet of the earlier release cannot be quoted for. | 7 |
 | A vouch makes a ledger's cursors jump, and its connectors read it again, with no room on it meanwhile. | 530, 562 |
 | After a stop of over a minute, a lone replica waits while a payee disputes its time, and for a minute if that payee is down. | 661 |
-| After a shorter stop in which a universal escrow expired, it waits for the payee's clock: a round trip, eight times `message_ms` if the payee is down, or up to a minute if it disputes the time. | 668 |
-| After disks are lost, a replica from before the last release stops at the skip if a majority can read it. | 721 |
+| After disks are lost, a replica from before the last release stops at the skip if a majority can read it. Until the skip, an election among mixed releases took up to 3.8 s. | 721, 724 |
 | After a ledger has lost changes, a stream that had seen some repeats the last minute before them. If the lost history had a skip of its own, as when one backup is restored twice or a vouch came after the backup, it repeats all: with 40,000 payments, new outcomes then waited 5 to 21 s. | 667, 740 |
-| For about an hour after its ledger skips, a wallet reads the receiver's ledger before an order with a deadline of its own, and usually proposes it twice. | 791 |
+| For about an hour after its ledger skips, a wallet reads the receiver's ledger before an order with a deadline of its own, and usually proposes it twice. It locks nothing while that ledger is silent. | 791, 793 |
 | A committee with f or fewer stores left waits for an operator, and does not begin its log again. | 620 |
 | In a distant committee, a member that stalls once is passed over for a minute. | 291 |
 | A universal order whose last ledger is silent ends some 3 s later, as `stalled`. | 520, 760 |
 | If the last ledger answers only at the end of the wait after a refund, a connector that would not claim can go unnamed. | 812 |
-| Just after a ledger's break, a connector that stalls is gone round up to 500 ms and four round trips later, and is not named. | 810 |
+| Just after a ledger's break, a connector that stalls is gone round up to 500 ms and four round trips later, and is not named, unless it has carried a payment since. | 810, 813 |
 | A busy leader sends a few echoes a second. If nobody answers in time, a connector that stalls is avoided but not named. | 811 |
 | A starved wallet may hold a small batch for 3.5 s, where it said `busy`. | 209 |
 | Each act of an Open Payments grant takes one more read of the ledger, and each payment of a quote one more sync. | 640, 618 |

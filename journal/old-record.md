@@ -45,7 +45,7 @@ P18 and the like are in [the list of promises](../lab/check/PROMISES.md). The ro
 | 35 | CI never ran `lab/check`, a full workload or the planted bugs. | **Fixed** in 41f6b85 for `lab/check`. It still runs no full workload, and only applies the planted bugs. |
 | 36 | CI's fault tests allow a minute or two to settle, and are blind to lateness. | **Not settled:** they are unchanged. |
 | 37 | A stall of the checker excused any lateness, and `peak.py` skips the 2 s refund. | **Fixed** in 41f6b85: a run fails if it stalls for over 5 s. `peak.py` still skips that rule. |
-| 38 | In `flood`, wallets may leave the committee of the flooding notaries. | **Not settled:** `flood-seated`, in which they cannot, was not run again. |
+| 38 | In `flood`, wallets may leave the committee of the flooding notaries. | **Not settled:** `flood-seated`, in which they cannot, was run once on eight cores and [had 58 late refunds](promises-checked.md#every-promise-at-797571f). That is probably [414](bugs/414-flood-on-two-cores.md), which was not proved. |
 | 39 | A liar that pads blocks was given longer to propose. | **No bug:** the bound is the same, and the count is stricter. |
 | 40 | A censor first votes honestly, and padding is timed without the race detector. | **No bug:** the review found both changes justified. |
 | 41 | Four tests had failed now and then. | **Fixed** before the review. Each passed 10 runs of 10 again, which is too few to show a failure in 100. |
@@ -56,7 +56,7 @@ P18 and the like are in [the list of promises](../lab/check/PROMISES.md). The ro
 | 46 | A connector says that it has drained while it is still owed. | **Fixed:** [261](bugs/261-drained-before-paid.md). |
 | 47 | operations.md said to "export first", and no command does that. | **Fixed:** it now says what to do, and that there is no command. |
 | 48 | A wallet that loses its key file loses its received history. | **Fixed** as far as can be: [52](bugs/052-history-rewritten.md). IDs, amounts and states stay. Payers and memos were sealed to the lost key. |
-| 49 | Never attacked: retention, `deploy/`, two live replicas with one key, and `init` or `up` run twice. | Two live replicas are **fixed:** [235](bugs/235-thawed-replica.md), [286](bugs/286-two-frozen.md), and **open:** [311](bugs/311-majority-started-from-copies.md), [313](bugs/313-cut-off-starting-twin.md). A second `init` or `up` is **no bug:** tried once each, both refused and did no harm. Retention and `deploy/` are **not settled:** we know of no attack on either. |
+| 49 | Never attacked: retention, `deploy/`, two live replicas with one key, and `init` or `up` run twice. | Two live replicas are **fixed:** [235](bugs/235-thawed-replica.md), [286](bugs/286-two-frozen.md), and **open:** [311](bugs/311-majority-started-from-copies.md), [313](bugs/313-cut-off-starting-twin.md). A second `init` or `up` is **no bug:** tried once each, both refused and did no harm. Retention [held](promises-checked.md#every-promise-at-797571f) in one attack. An attack on `deploy/`, with a loop in place of systemd, found two that are **fixed:** [762](bugs/762-restore-under-a-supervisor.md), [763](bugs/763-check-misses-a-replicas-lock.md). |
 | 50 | `TestPromisesHoldWithACheatingCarrier` failed once in CI. | **Fixed:** [220](bugs/220-cheat-gets-no-turn.md). |
 | 51 | One run of `flood` had three breaches, whose seed and kind were not kept. | **Not settled:** that was on 32 cores, and we had eight. There, the breaches below are all of lateness or of an attack that missed. **Open:** [414](bugs/414-flood-on-two-cores.md). |
 

@@ -332,8 +332,9 @@ An export is a replica's own state, so a follower may be that far behind. The ch
 Testers of the fixes left these leads, which nobody has traced unless they say so. The first three also show at 7ff0a5e.
 
 - With both of its ledgers restored under load, an atomic payment is sometimes `paid` to its sender, while its receiver has nothing and the connector seems to keep the money. It is probably what the restore lost. It showed in 2 runs of 3.
-- Some 2 s after a wallet that had lost its disk was ready, the tokens of Open Payments grants that had already paid got 401.
-- With 16,000 orders, 40 ms of distance and a restart of the sender's wallet, some 2,200 ended as `stalled` by an honest connector. The tester's proxy was not ruled out.
+  *Traced:* without repeats it is what the restore lost ([bug 792](bugs/792-held-in-one-backup-only.md)). With repeats it was bugs [790](bugs/790-slot-voided-after-a-restore.md) and [791](bugs/791-repeat-settled-by-a-lost-verdict.md).
+- Some 2 s after a wallet that had lost its disk was ready, the tokens of Open Payments grants that had already paid got 401. *Traced:* that is [bug 774](bugs/774-open-payments-state-lost-with-the-disk.md).
+- With 16,000 orders, 40 ms of distance and a restart of the sender's wallet, some 2,200 ended as `stalled` by an honest connector. The tester's proxy was not ruled out. It did not recur in two runs, and may have been [bug 800](bugs/800-batch-to-a-distant-lone-replica.md).
 - Two more histories of key commands end with a replica's lost key listed, probably as in [bug 713](bugs/713-reload-forgets-the-other-entry.md). 7ff0a5e ends one of them clean: from one copy, replace A.0 and change the operator's key; from the other, replace A.0 and change A.1.
   *Traced for that history:* it is [bug 750](bugs/750-two-replacements-list-the-lost-key.md) if the changes are revocations, and now lists the successor. If they are routine, and the command is shown no entry from before the copies parted,
   nothing says which node was replaced: it lists the lost key and warns, as 7ff0a5e did in our runs. The other history was not recorded.
@@ -412,7 +413,7 @@ That is probably because the run's cheat, which bypasses the proxy, stayed in to
 So this is probably bug 414. It was not proved, rerun, or compared with an earlier release.
 
 **The fork** was made outside the assumptions: all four notaries went back to a copy and lived on, and one then got its disk of the first branch. Others raised the alarm, and the guide's steps mended it.
-But in both runs that member did not halt in the committee, as notary.md says it does. It exited with "the log's engine stopped". Started again, it showed the fork.
+But in both runs that member did not halt in the committee, as notary.md says it does. It exited with "the log's engine stopped". Started again, it showed the fork. That was [bug 731](bugs/731-fork-stops-the-process.md).
 
 ### The review's own tests, as it wrote them
 
@@ -427,3 +428,17 @@ The opening review's test files were also laid over 797571f unchanged, one bug a
 | 79 | It is told of no payment, in the control too. | The ledger that it plays does not answer for the wallet's records, which bug 52's fix added. |
 | 80 | It waits for a `Lock` that is never sent, in the control too. | A woken process now sends none for its first order. The port pays once before, and keeps the old sequence as a third case. |
 | 113 | Nobody gets a seat, in the control too. | Its notaries have no roll call and never sync, and a founding now needs both. |
+
+## While the fixes up to bug 814 were landing
+
+Each fix was given to a tester who had not written it, and about half had brought a new bug. Three were undone, since the new bug was worse: those of 668, 713 and 715.
+Nobody else has attacked the fixes of 764, 775, 776, 781, 793, 813 and 814, and those of 723, 731 and 812 were only read. The changed case of bug 793's test has had no second reader.
+
+Testers left these leads, which nobody has traced.
+
+- After only the sender's ledger is restored, atomic repeats with the lost payment's ID were still `pending` 16 s later, with the sender's money held. Nobody waited for their deadline. 7ff0a5e does the same.
+- Of 900 such atomic repeats on a loaded machine, 133 to 843 paid their receivers twice, and 245 to 391 did before the fix of bug 791.
+- A replacement of an Open Payments key whose mark lands, but whose call fails, may leave neither key after a restart. Two tries did not show it.
+- A hostile connector's refusal codes may become unbounded labels of a metric, and a SIGHUP during a start may end a node in a way that systemd does not restart. Both are from reading.
+- A keeper that admits 8,192 firms, or gives one name to two identities, may keep a wiped notary unready for hours or for good. That is from reading.
+- `early_only_with_consent` flagged eight hops in a run with power cuts and wrong clocks. Each incoming ledger had a replica whose clock had just been stepped, and in real time the hops came in order. So the rule is probably at fault.
