@@ -49,7 +49,7 @@ func (s *service) hear(now protocol.Instant, from string, input any) {
 }
 
 // soundCallers tells a quiet ledger from one that is cut off. Any answer will do. It asks the connectors in turn,
-// and the wallet and the last speaker each time, or a few connectors could make up a break by their silence.
+// and the wallet each time, or a few connectors could make up a break by their silence. With no wallet to ask, it asks the last speaker.
 func (l *leader) soundCallers(now protocol.Instant) {
 	s, all := &l.service, l.watchers.all
 	if now.Sub(s.heard).Abs() < 2*TickEvery {
@@ -60,8 +60,9 @@ func (l *leader) soundCallers(now protocol.Instant) {
 	} else if !slices.ContainsFunc(all, func(c *caller) bool { return c.wallet || c.connector }) {
 		s.sounded = 0 // Whoever owed the answer has stopped watching.
 	}
+	noWallet := !slices.ContainsFunc(all, func(c *caller) bool { return c.wallet })
 	for i, c := range all {
-		if c.wallet || c.connector && (i == l.ticks%len(all) || c.name == s.speaker) {
+		if c.wallet || c.connector && (i == l.ticks%len(all) || noWallet && c.name == s.speaker) {
 			s.sounded = cmp.Or(s.sounded, now)
 			l.out.Send(c.name, &protocol.Echo{})
 		}

@@ -12,8 +12,8 @@
 
 **Cause.** Since the fix of [bug 811](811-heard-by-nobody.md), only an answer shows that the leader is heard. It asked one connector at each tick, and a run of silent ones outlasted the limit.
 
-**The fix.** It also asks the connector that spoke last.
+**The fix.** While no wallet is watching, it also asks the connector that spoke last.
 
-**What it does not cover.** With the wallet down, a connector that keeps speaking last and never answers can still have the same effect, if many others are silent too. That follows from the code, and was not run.
+**What it does not cover.** With the wallet down, a connector that keeps speaking last and never answers can still have the same effect, if many others are silent too. So can a wallet that is paused with its link up. That follows from the code, and was not run.
 
 **The test.** It fails without the fix.
