@@ -127,17 +127,17 @@ func mend(c *copies, story string, step time.Duration, mender int) {
 }
 
 // revokeDuringADispute has both copies replace F/a, and then the second revoke F/b's keys. The entry that lists F/a's lost key counts most.
-func revokeDuringADispute(t *testing.T, command string) *copies {
+func revokeDuringADispute(t *testing.T, command string, replaced protocol.Instant) *copies {
 	c := newCopies(t, protocol.LedgerRole)
 	c.do("stolen", 0, "F/a", 1e15)
-	c.do("replace", 1, "F/a", 2e15)
+	c.do("replace", 1, "F/a", replaced)
 	c.do(command, 1, "F/b", 3e15, c.own["F/a"], c.published[1])
 	return c
 }
 
 func TestRevokingAnotherNodesKeysDuringADisputeLeavesNoLostKeyListed(t *testing.T) {
 	for _, command := range []string{"stolen", "replace"} {
-		c := revokeDuringADispute(t, command)
+		c := revokeDuringADispute(t, command, 2e15)
 		c.do(command, 1, "F/b", 4e15) // The dispute outlasts any number of these.
 		d := c.open(1, c.published...)
 		if _, err := c.safes[1].Sign(d, nil); err == nil || !strings.Contains(err.Error(), "[F/a]") {
@@ -194,11 +194,20 @@ func TestARevocationDuringADisputeListsTheLastSuccessorAndRevokesNoKeyInUse(t *t
 	}
 }
 
-func TestADisputeThatOutlastsARevocationShowsInEveryCopy(t *testing.T) {
-	bugs.Open(t, 711, bugs.Always)
-	c := revokeDuringADispute(t, "stolen")
+func wantNoLostKeyFromTheOtherCopy(t *testing.T, replaced protocol.Instant) {
+	c := revokeDuringADispute(t, "stolen", replaced)
 	d := c.open(0, c.own["F/b"])
 	if len(d.Disputed) == 0 && slices.ContainsFunc(c.lost, func(key protocol.PrivateKey) bool { return d.Node("F/a").Key == key.Public() }) {
 		t.Error("the other copy would sign an entry that lists a lost key")
 	}
+}
+
+func TestTheOtherCopyListsNoLostKeyAfterADisputeIfTheClocksAreRight(t *testing.T) {
+	wantNoLostKeyFromTheOtherCopy(t, 2e15)
+}
+
+// The second copy's clock is behind the first's.
+func TestADisputeThatOutlastsARevocationShowsInEveryCopy(t *testing.T) {
+	bugs.Open(t, 711, bugs.Always)
+	wantNoLostKeyFromTheOtherCopy(t, 5e14)
 }
