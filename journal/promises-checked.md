@@ -432,7 +432,7 @@ The opening review's test files were also laid over 797571f unchanged, one bug a
 ## While the fixes up to bug 814 were landing
 
 Each fix was given to a tester who had not written it, and about half had brought a new bug. Three were undone, since the new bug was worse: those of 668, 713 and 715.
-Nobody else has attacked the fixes of 764, 775, 776, 781, 793, 813 and 814, and those of 723, 731 and 812 were only read. The changed case of bug 793's test has had no second reader.
+Nobody else has attacked the fixes of 764, 775, 776, 781, 793, 813 and 814, and those of 723, 731 and 812 were only read.
 
 Testers left these leads, which nobody has traced.
 

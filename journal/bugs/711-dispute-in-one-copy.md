@@ -8,8 +8,6 @@
 
 **How it shows.** This is what remains of [bug 670](670-other-node-ends-dispute.md). Two copies have each replaced a node. Before that is mended, another node's keys are revoked, and the command warns that a lost key may be listed for the first.
 The operator leaves that undone, and goes on from another copy, which is shown only the latest entry. That copy signs without a word, and the lost key stays listed. It was shown with the code that the commands call.
-Since the fix of [bug 750](750-two-replacements-list-the-lost-key.md), the revocation lists the last successor by the clocks, so the first test's history ends well, and is kept as a test that passes.
-The marked test has the second copy's clock behind. [Bug 755](755-backdating-misorders-replacements.md) does the same with right clocks.
 Nor do `relay directory add` and `relay admin reload` repeat the warning.
 
 Since [bug 750](750-two-replacements-list-the-lost-key.md) the disputed entry lists the last successor by the clocks, so this is rarer while they are right.
@@ -22,3 +20,5 @@ But the other copy can still bring the lost key back, if it has signed an entry 
 **What was tried.** To revoke every disputed node's keys at once needs no note, but locked out healthy replicas. That was [bug 679](679-mending-locks-out-replicas.md), and was worse.
 
 **A way to fix it.** An entry could name the nodes that are in dispute. That changes what is signed, as [bug 678](678-second-replacement-among-others.md) also needs.
+
+**The test.** Bug 750's fix mends the history that it first had, which now runs unmarked as `TestTheOtherCopyListsNoLostKeyAfterADisputeIfTheClocksAreRight`. The marked test has the second copy's clock behind.
