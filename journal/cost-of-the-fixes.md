@@ -2,7 +2,7 @@
 
 **Problem.** [Over a hundred bugs](bugs/README.md) were fixed with no regard to speed. We had to know what that cost.
 
-**Result.** On one machine a payment takes a tenth more CPU, and some 10 ms longer. Across continents it is a quarter slower, and `world` now misses its marks for speed.
+**Result.** On one machine a payment takes a tenth more CPU, and some 10 ms longer. Across continents it is a third slower, and `world` now misses its marks for speed.
 A universal payment of six hops can lock its money for 41 s, where it was under 30. We did no work to win any of this back.
 
 | Median, and range, of three runs | ccfae1d | 7de372b |
@@ -21,7 +21,18 @@ The two commits ran by turns on a virtual machine of 32 cores, at 2 million paym
 The host was busy during two of the newer commit's runs and one of the older's, so the upper ends overstate the cost. In the quietest run of each, `meridian`'s p50 was 29 and 38 ms, and its p99 62 and 92 ms.
 
 At e4e4e4f, before [bug 52](bugs/052-history-rewritten.md)'s fix added a ledger command to every incoming payment, `meridian` was as quick as at ccfae1d, and `world` had a p50 of 668 ms.
-We did not trace `world`'s delay. The likely part is [bug 74](bugs/074-offer-before-consents-are-stored.md)'s fix, which shows an offer one commit later. The highest rate was not measured again, and nor was the cost of the fixes that came after 7ff0a5e.
+We did not trace `world`'s delay. The likely part is [bug 74](bugs/074-offer-before-consents-are-stored.md)'s fix, which shows an offer one commit later. The highest rate was not measured again.
+
+Over a hundred fixes later, `meridian` and `world` ran again in the same way. Again no run had a breach, and the host was busy during one run of each commit. The few fixes after bd3c8e13 were not measured.
+
+| Median, and range, of three runs | ccfae1d | bd3c8e13 |
+|---|---|---|
+| `meridian`: CPU for each payment, ms | 21.4 (21.3–22.2) | 24.2 (23.7–26.3) |
+| `meridian`: p50, ms | 28 (28–31) | 36 (35–50) |
+| `meridian`: p99, ms | 57 (54–57) | 78 (68–111) |
+| `world`: p50, ms | 544 (539–556) | **731** (731–732) |
+| `world`: p99, ms | 1,166 (1,155–1,172) | **1,564** (1,558–1,572) |
+| Marks | all met | met, but for **`world`'s two for speed** |
 
 With two of seven notaries lying, `world-seven` at 150,000 an hour had a p99 of 2,627 ms against 1,696, in one run each on eight cores, and missed its mark.
 That is [bug 291](bugs/291-far-liars-get-turns.md).
