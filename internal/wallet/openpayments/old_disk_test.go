@@ -1,7 +1,10 @@
 package openpayments_test
 
 import (
+	"crypto/ed25519"
+	"encoding/base64"
 	"net/url"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -18,10 +21,11 @@ func (c app) restartWith(wallet string, disk *memdisk.Disk) {
 }
 
 func TestAnOldDiskBringsBackNoKeyThatWasWithdrawnOrReplaced(t *testing.T) {
+	var successor app
 	withdraw := func(c app) { c.Check(c.Wallet("A").WithdrawKey(c.Context(), "A:8", "k")) }
 	for name, end := range map[string]func(app){
 		"withdrawn":                         withdraw,
-		"replaced":                          func(c app) { c.as("A:8") },
+		"replaced":                          func(c app) { successor = c.as("A:8") },
 		"withdrawn while the disk was away": func(c app) { c.restartWith("A/wallet", memdisk.New()); withdraw(c) },
 		"withdrawn before a restore": func(c app) {
 			backup := c.Backup("A/0")
@@ -38,7 +42,11 @@ func TestAnOldDiskBringsBackNoKeyThatWasWithdrawnOrReplaced(t *testing.T) {
 			end(c)
 			c.restartWith("A/wallet", old)
 			c.pay(grant, quote).want(401)
-			c.fetch(c.address+"/jwks.json").want(200, "keys=[]")
+			if keys := c.fetch(c.address + "/jwks.json"); name == "replaced" {
+				keys.want(200, "keys.0.x="+successor.public(), "keys.1=<nil>")
+			} else {
+				keys.want(200, "keys=[]")
+			}
 
 			anew := c.as("A:8")
 			c.Restart("A/wallet", nil)
@@ -46,6 +54,52 @@ func TestAnOldDiskBringsBackNoKeyThatWasWithdrawnOrReplaced(t *testing.T) {
 			other.token(c.a, "quote", "create")
 		})
 	}
+}
+
+func (c app) public() string {
+	return base64.RawURLEncoding.EncodeToString(c.key.Public().(ed25519.PublicKey))
+}
+
+// afterEachLoss runs a test with a wallet that loses its disk in each way. lose brings about the loss.
+func afterEachLoss(t *testing.T, ledger string, test func(c app, lose func())) {
+	for _, loss := range []string{"an old disk", "an empty disk", "a restore and then an empty disk"} {
+		t.Run(loss, func(t *testing.T) {
+			c := newApp(t)
+			disk, backup := c.Backup(ledger+"/wallet"), c.Backup(ledger+"/0")
+			test(c, func() {
+				if strings.Contains(loss, "restore") {
+					c.restore(ledger, backup, nil)
+					time.Sleep(time.Second) // Nothing shows when the ledger has been mended.
+				}
+				if strings.Contains(loss, "empty") {
+					disk = memdisk.New()
+				}
+				c.restartWith(ledger+"/wallet", disk)
+			})
+		})
+	}
+}
+
+func TestAKeyOutlivesTheWalletsDisk(t *testing.T) {
+	afterEachLoss(t, "A", func(c app, lose func()) {
+		c = c.as("A:8").as("A:8")
+		long := strings.Repeat("<", 512) // As JSON, it takes more than one slot.
+		for _, id := range []string{"withdrawn", long} {
+			_, err := c.Wallet("A").PublishKey(c.Context(), "A:8", id, client.Key{Type: "OKP", Curve: "Ed25519", X: c.public()})
+			c.Check(err)
+		}
+		c.Check(c.Wallet("A").WithdrawKey(c.Context(), "A:8", "withdrawn"))
+		lose()
+		c.token(c.a, "quote", "create")
+		keys := c.fetch(c.address+"/jwks.json").want(200, "keys.2=<nil>")
+		if keys.at("keys.0.kid") != long {
+			keys.want(200, "keys.1.kid="+long)
+		}
+
+		c.changeToken("A/wallet")
+		c.restartWith("A/wallet", memdisk.New())
+		c.fetch(c.address+"/jwks.json").want(200, "keys=[]")
+	})
 }
 
 func TestABillDoesNotSignOnTheWordOfAWithdrawnKey(t *testing.T) {
