@@ -103,7 +103,7 @@ func (s *Server) catchUp(ctx context.Context, g *grant) (*grant, error) {
 	if err != nil {
 		return nil, err
 	}
-	for g.account() != "" && (g.State != revoked || !s.grantsRecalled.Load()) {
+	for g.account() != "" && (g.State != revoked || !s.recalled(g.account())) {
 		next, _, err := s.advance(ctx, g, nil)
 		if refused(err, protocol.NotFound) {
 			break

@@ -192,7 +192,7 @@ func (r *request) token() string { return strings.TrimPrefix(r.Header.Get("Autho
 
 // signedGrant returns a grant, up to date, if its client signed the request.
 func (s *Server) signedGrant(r *request, id string, unknown error) (*grant, error) {
-	g, err := load[grant](s.store, grants, id)
+	g, err := s.findGrant(r.ctx, id)
 	if refused(err, protocol.NotFound) {
 		return nil, unknown
 	} else if err != nil {

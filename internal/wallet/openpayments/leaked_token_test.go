@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/relay/lab/memdisk"
 	"example.com/relay/lab/pocket"
 )
 
@@ -32,6 +33,22 @@ func TestNoDiskBringsBackWhatALeakedTokenAllowed(t *testing.T) {
 	anew := c.spender(nil)
 	c.Restart("A/wallet", nil)
 	c.spent(anew).want(200)
+}
+
+func TestTheLedgerBringsBackNoGrantThatAnEarlierTokenAllowed(t *testing.T) {
+	c := newApp(t)
+	grant, node := c.spender(nil), c.Nodes["A/wallet"].Config
+	file := node.Resolve(node.Wallet.TokenFile)
+	first, err := os.ReadFile(file)
+	c.Check(err)
+	c.changeToken("A/wallet")
+	knowing := c.Backup("A/wallet")
+	c.restartWith("A/wallet", memdisk.New())
+	c.spent(grant).want(401)
+
+	c.Check(os.WriteFile(file, first, 0o600))
+	c.restartWith("A/wallet", knowing)
+	c.spent(grant).want(401)
 }
 
 // Whoever has a key at a wallet address is that application. Bills stay open, though they no longer speak for their holder.

@@ -102,6 +102,39 @@ func TestAKeyOutlivesTheWalletsDisk(t *testing.T) {
 	})
 }
 
+func TestAGrantWithConsentOutlivesTheWalletsDisk(t *testing.T) {
+	afterEachLoss(t, "A", func(c app, lose func()) {
+		revoked, first := c.spender(nil), c.spender(object{"debitAmount": usd(250)})
+		c.manage("DELETE", revoked).want(204)
+		quote := c.quoteFor(100)
+		paid := c.outcome(first, c.pay(first, quote))
+		grant := c.manage("POST", first).want(200)
+		lose()
+
+		c.pay(grant, quote).want(201, "id="+paid.at("id"), "grantSpentDebitAmount.value=102")
+		c.spent(first).want(401)
+		c.spent(revoked).want(401)
+		c.outcome(grant, c.pay(grant, c.quoteFor(100))).want(200, "failed=false")
+		c.pay(grant, c.quoteFor(100)).want(403, insufficient)
+	})
+}
+
+// The grant must be listed though its client has not been heard from, since it can spend.
+func TestAHolderListsAndRevokesAGrantThatTheDiskLost(t *testing.T) {
+	afterEachLoss(t, "A", func(c app, lose func()) {
+		grant := c.spender(nil)
+		lose()
+		listed, err := c.Wallet("A").Grants(c.Context(), "A:1")
+		if err != nil || len(listed) != 1 {
+			c.Fatalf("listed %v: %v", listed, err)
+		}
+		c.restartWith("A/wallet", memdisk.New())
+		c.Check(c.Wallet("A").RevokeGrant(c.Context(), "A:1", listed[0].ID))
+		c.restartWith("A/wallet", memdisk.New())
+		c.spent(grant).want(401)
+	})
+}
+
 func TestABillDoesNotSignOnTheWordOfAWithdrawnKey(t *testing.T) {
 	c := newApp(t)
 	c.Check(c.Wallet("B").SetAutoAccept(t.Context(), "B:2", false))

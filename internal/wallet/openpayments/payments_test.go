@@ -99,10 +99,12 @@ func TestAnOldDiskForgetsNoSpendingAndNoRevocation(t *testing.T) {
 	c.wantDebited(204)
 
 	c.Restart("A/wallet", func(*pocket.Node) { c.Wipe("A/wallet") })
-	c.pay(rotated, quotes[2]).want(401)
+	c.pay(grant, quotes[2]).want(401)
+	c.pay(doomed, quotes[2]).want(401)
+	c.pay(rotated, c.quoteFor(100)).want(403, insufficient)
 }
 
-// The disk lacks the grant that paid, so not even its acts can say that the quote was used.
+// The disk lacks the grant that paid, so only the ledger can say that the quote was used.
 func TestAQuoteThatAForgottenGrantPaidIsNotPaidAgain(t *testing.T) {
 	c := newApp(t)
 	other, quote := c.spender(nil), c.quote(c.bill(nil), "receiveAmount", yen(100))
@@ -110,7 +112,7 @@ func TestAQuoteThatAForgottenGrantPaidIsNotPaidAgain(t *testing.T) {
 	forgotten := c.spender(nil)
 	c.outcome(forgotten, c.pay(forgotten, quote))
 	c.Restart("A/wallet", func(n *pocket.Node) { n.Disk = old })
-	c.outcome(other, c.pay(other, quote)).want(200, "failed=false")
+	c.pay(other, quote).want(409, "error.code=quote_used")
 	c.wantDebited(102)
 }
 
@@ -150,7 +152,7 @@ func TestAReplayedRequestPaysOnce(t *testing.T) {
 	replayLast().want(201, "id="+last.at("id")) // Not a refusal, though the bill is now closed.
 
 	c.Restart("A/wallet", func(*pocket.Node) { c.Wipe("A/wallet") })
-	replay().want(401)
+	replay().want(201, same, "grantSpentDebitAmount.value=306")
 	c.wantDebited(306)
 }
 

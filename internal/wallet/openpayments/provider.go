@@ -1,7 +1,5 @@
 package openpayments
 
-import "strings"
-
 // Tokens are the wallet's own, by which it knows account holders.
 type Tokens struct {
 	// ActFor reports whether a token can consent for an address.
@@ -22,8 +20,11 @@ func (s *store) adopt(secret []byte) error {
 				t.delete(key)
 			}
 			for key := range t.scan(grants.key(""), "", false) {
-				if accountIn(strings.TrimPrefix(key, grants.key(""))) != "" {
+				if g := new(grant); t.get(key, g) && g.account() != "" {
 					t.remove(key)
+					if g.State != asked && g.State != rejected {
+						t.set(endedPrefix+g.ID, nil)
+					}
 				}
 			}
 		}

@@ -3,6 +3,7 @@ package openpayments
 import (
 	"context"
 	"strings"
+	"sync/atomic"
 
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
@@ -60,15 +61,21 @@ func (s *Server) recallAllGrants(ctx context.Context) error {
 type pass struct {
 	turn chan struct{} // Full while somebody has the turn, which guards the rest.
 	last string        // The key of the last grant that was caught up.
-	done bool
+	done atomic.Bool
+}
+
+// recalled reports whether an account's pass has ended. Till then the disk may lack a grant, or have only its first acts.
+func (s *Server) recalled(account string) bool {
+	p, begun := s.passes.Load(account)
+	return begun && p.(*pass).done.Load()
 }
 
 // recallAccount returns once an account's grants are caught up, whatever state the disk has them in.
 func (s *Server) recallAccount(ctx context.Context, account string) error {
-	if s.grantsRecalled.Load() {
+	if s.recalled(account) {
 		return nil
 	}
-	p, err := s.passOver(account)
+	p, err := s.passOver(ctx, account)
 	if p == nil {
 		return err
 	}
@@ -78,26 +85,33 @@ func (s *Server) recallAccount(ctx context.Context, account string) error {
 	case <-ctx.Done():
 		return errCatchingUp()
 	}
-	if p.done {
+	if p.done.Load() {
 		return nil
 	}
 	return s.catchUpAll(ctx, account+".", p)
 }
 
-// passOver returns no pass for an account without grants, since a stranger can name any account.
-func (s *Server) passOver(account string) (p *pass, err error) {
-	err = s.store.do(func(t *tx) error {
+// passOver returns no pass for an account with no grants on the disk or on its roll, since a stranger can name any account.
+func (s *Server) passOver(ctx context.Context, account string) (*pass, error) {
+	if !protocol.ValidName(account) {
+		return nil, nil
+	}
+	var some bool
+	err := s.store.do(func(t *tx) error {
 		for range t.scan(grants.key(account+"."), "", false) {
-			known, _ := s.passes.LoadOrStore(account, &pass{turn: make(chan struct{}, 1)})
-			p = known.(*pass)
+			some = true
 			break
 		}
 		return nil
 	})
-	if err != nil {
+	if err == nil && !some {
+		some, err = s.hasMark(ctx, account, placeName(0))
+	}
+	if err != nil || !some {
 		return nil, err
 	}
-	return p, nil
+	p, _ := s.passes.LoadOrStore(account, &pass{turn: make(chan struct{}, 1)})
+	return p.(*pass), nil
 }
 
 // catchUpAll goes on with a pass over those of one account's grants whose IDs have a prefix.
@@ -121,7 +135,7 @@ func (s *Server) catchUpAll(ctx context.Context, prefix string, p *pass) error {
 		p.last = key
 		return nil
 	})
-	p.done = err == nil
+	p.done.Store(err == nil)
 	return err
 }
 
@@ -152,8 +166,11 @@ func (s *Server) recallBacking(ctx context.Context, o *offer) error {
 	if err == nil && in != nil && in.Key != "" {
 		err = s.recallKeys(ctx, in.account())
 	}
-	if err != nil || in == nil || in.Grant == "" || s.grantsRecalled.Load() {
+	if err != nil || in == nil || in.Grant == "" || s.recalled(in.account()) {
 		return err
+	}
+	if s.grantsRecalled.Load() { // The disk had no grants of this account, so nobody else need ever make its pass.
+		return s.recallAccount(ctx, in.account())
 	}
 	return s.catchUpAll(ctx, in.Grant, new(pass))
 }

@@ -43,13 +43,13 @@ func (s *Server) creating(r *request, k kind, body any, walletAddress *string) (
 
 // find loads the resource that a request names. An old disk may lack a bill, or an outgoing payment that some grant's acts have.
 func find[R any](s *Server, r *request, k kind) (*R, error) {
-	id, recalled := r.PathValue("id"), s.grantsRecalled.Load()
+	id := r.PathValue("id")
 	if k == incomingPayments {
 		in, err := s.findBill(r.ctx, id)
 		return any(in).(*R), err
 	}
 	found, err := load[R](s.store, k, id)
-	if recalled || k != outgoingPayments || !refused(err, protocol.NotFound) {
+	if k != outgoingPayments || !refused(err, protocol.NotFound) {
 		return found, err
 	}
 	if err := s.recallAccount(r.ctx, accountIn(id)); err != nil {

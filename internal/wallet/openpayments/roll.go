@@ -39,6 +39,9 @@ func placeName(place int) string { return fmt.Sprintf("roll of grants %d", place
 
 // enrol comes before a grant's first act.
 func (s *Server) enrol(ctx context.Context, g *grant) error {
+	if err := s.inscribeGrant(ctx, g); err != nil {
+		return err
+	}
 	for {
 		if id, err := s.nextOnRoll(ctx, g.account(), []byte(g.ID)); err != nil || id == g.ID {
 			return err
@@ -76,7 +79,7 @@ func (s *Server) nextOnRoll(ctx context.Context, account string, offered []byte)
 	}
 	id := string(found)
 	if id != string(offered) {
-		g, err := load[grant](s.store, grants, id)
+		g, err := s.loadEnrolled(ctx, id)
 		if err == nil && g.Acts == 0 {
 			_, err = s.catchUp(ctx, g)
 		}

@@ -106,7 +106,7 @@ func (s *Server) Grants(ctx context.Context, account string) ([]client.Grant, er
 
 // Revoke ends a grant on its account holder's word.
 func (s *Server) Revoke(ctx context.Context, account, id string) error {
-	g, err := load[grant](s.store, grants, id)
+	g, err := s.findGrant(ctx, id)
 	if err != nil || g.account() != account {
 		return cmp.Or(err, notFound(grants))
 	}
