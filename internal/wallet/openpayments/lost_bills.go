@@ -13,7 +13,7 @@ import (
 // This file lets a bill outlive the wallet's disk. Its terms are inscribed before it is confirmed. When somebody names
 // a bill that the disk lacks, we take it from the ledger, and count its payments again from its account's history.
 
-// terms are what the ledger keeps of a bill. They lack its ID, which is a secret, and its metadata, which may not fit.
+// terms are what the ledger keeps of a bill. They lack its ID, which is a secret.
 type terms struct {
 	Client           string
 	Created, Expires time.Time
@@ -21,6 +21,7 @@ type terms struct {
 	Grant            string  `json:",omitempty"`
 	Key              string  `json:",omitempty"`
 	Cursor           uint64  // All its payments end after this.
+	Metadata         []byte  `json:",omitempty"` // Sealed, and only if it fits: anybody can make a bill, and must not fill more than one slot with it.
 }
 
 // termsName starts as no other inscription's name does, since the ID can be any text that a stranger likes.
@@ -32,6 +33,12 @@ func (s *Server) inscribeBill(ctx context.Context, in *incoming) error {
 		return err
 	}
 	text, _ := json.Marshal(kept) // Every field can be encoded.
+	if in.Metadata != nil {
+		kept.Metadata = s.seal(in.Metadata)
+		if whole, _ := json.Marshal(kept); len(whole) <= maxText {
+			text = whole
+		}
+	}
 	if _, err := s.wallet.Inscribe(ctx, s.address(in.account()), termsName(in.ID), text); !takesNoMarks(err) {
 		return err
 	}
@@ -65,6 +72,7 @@ func (s *Server) findBill(ctx context.Context, id string) (*incoming, error) {
 				Amount: kept.Amount, Expires: kept.Expires, Grant: kept.Grant, Key: kept.Key,
 				Accepted: map[string]int64{}, Uncounted: &kept.Cursor,
 			}
+			s.unseal(kept.Metadata, &in.Metadata) // It has none if the provider's token has changed since.
 			t.put(in)
 		}
 		return nil

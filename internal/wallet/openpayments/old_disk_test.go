@@ -135,6 +135,19 @@ func TestAHolderListsAndRevokesAGrantThatTheDiskLost(t *testing.T) {
 	})
 }
 
+func TestABillsMetadataOutlivesTheWalletsDisk(t *testing.T) {
+	c := newApp(t).as("A:8")
+	token := c.token(c.b, "incoming-payment", "create")
+	bill := func(order string) string {
+		return c.call("POST", c.b+"/incoming-payments", token, object{"walletAddress": c.receiver(), "metadata": object{"order": order}}).want(201).at("id")
+	}
+	short, long := bill("7"), bill(strings.Repeat("7", 4000))
+	c.restartWith("B/wallet", memdisk.New())
+	token = c.token(c.b, "incoming-payment", "read")
+	c.call("GET", short, token, nil).want(200, "metadata.order=7")
+	c.call("GET", long, token, nil).want(200)
+}
+
 func TestABillDoesNotSignOnTheWordOfAWithdrawnKey(t *testing.T) {
 	c := newApp(t)
 	c.Check(c.Wallet("B").SetAutoAccept(t.Context(), "B:2", false))
