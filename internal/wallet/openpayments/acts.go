@@ -202,5 +202,8 @@ func (t *tx) count(g *grant, p *outgoing, outcome *client.Payment) {
 // changeToken replaces a grant's token, or ends the grant, if check passes.
 func (s *Server) changeToken(ctx context.Context, g *grant, token string, check func(*grant) error) error {
 	_, err := s.enact(ctx, g, func(g *grant) (act, error) { return act{At: s.now(), Token: token}, check(g) })
+	if err == nil && g.account() == "" {
+		return s.confirmEnding(ctx)
+	}
 	return err
 }

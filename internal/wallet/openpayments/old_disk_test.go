@@ -148,6 +148,39 @@ func TestABillsMetadataOutlivesTheWalletsDisk(t *testing.T) {
 	c.call("GET", long, token, nil).want(200)
 }
 
+func TestAnOldDiskBringsBackNoTokenWithoutConsent(t *testing.T) {
+	for name, end := range map[string]struct {
+		method   string
+		status   int
+		restored bool
+	}{"rotated": {"POST", 200, false}, "revoked": {"DELETE", 204, false}, "revoked before a restore": {"DELETE", 204, true}} {
+		t.Run(name, func(t *testing.T) {
+			c := newApp(t)
+			ask := func() answer {
+				return c.ask(c.b, object{"type": "incoming-payment", "actions": []string{"list"}}, nil).want(200)
+			}
+			use := func(grant answer) answer {
+				return c.call("GET", c.b+"/incoming-payments?wallet-address="+url.QueryEscape(c.receiver()), grant.at("access_token.value"), nil)
+			}
+			grant, other := ask(), c.manage("POST", ask()).want(200)
+			old, backup := c.Backup("B/wallet"), c.Backup("B/0")
+			c.manage(end.method, grant).want(end.status)
+			if end.restored {
+				c.restore("B", backup, nil)
+				time.Sleep(time.Second) // Nothing shows when the ledger has been mended.
+			}
+			c.Restart("B/wallet", nil)
+			use(other).want(200)
+
+			c.restartWith("B/wallet", old)
+			use(grant).want(401)
+			anew := ask()
+			c.Restart("B/wallet", nil)
+			use(anew).want(200)
+		})
+	}
+}
+
 func TestABillDoesNotSignOnTheWordOfAWithdrawnKey(t *testing.T) {
 	c := newApp(t)
 	c.Check(c.Wallet("B").SetAutoAccept(t.Context(), "B:2", false))

@@ -98,6 +98,7 @@ type Server struct {
 	keyTurns         sync.Map // For each account, a channel that is full while one of its keys is being changed.
 	counted          horizon
 	rolls            rolls
+	endings          endings
 
 	mu       sync.Mutex
 	requests flow.Room // By source.
@@ -121,7 +122,8 @@ func Open(c *config.Node, world node.World, w Wallet, tokens Tokens) (*Server, e
 		wallet: w, tokens: tokens, ledger: c.Network.Ledger(self.Ledger), name: self.Name, private: c.Wallet.PrivateWallets,
 		now: func() time.Time { return world.Now().Time() }, store: store, life: rand.Text(), rivals: map[string]*rivals{},
 		requests: flow.Room{Size: maxRequests}, unsent: node.NewBell(), received: node.NewBell(),
-		rolls: rolls{read: map[string]int{}}, paymentsRecalled: make(chan struct{}), fetches: pacer{limit: flow.Limit{PerSecond: fetchRate, Burst: fetchBurst}},
+		endings: endings{turn: make(chan struct{}, 1)},
+		rolls:   rolls{read: map[string]int{}}, paymentsRecalled: make(chan struct{}), fetches: pacer{limit: flow.Limit{PerSecond: fetchRate, Burst: fetchBurst}},
 	}
 	s.setNetwork(c.Network)
 	return s, nil
@@ -178,7 +180,7 @@ func (s *Server) Run(ctx context.Context) error {
 }
 
 func (s *Server) work(ctx context.Context) {
-	if !insist(ctx, func() error { return s.recallPayments(ctx) }) {
+	if !insist(ctx, func() error { return s.recallEndings(ctx) }) || !insist(ctx, func() error { return s.recallPayments(ctx) }) {
 		return
 	}
 	close(s.paymentsRecalled)
@@ -187,6 +189,7 @@ func (s *Server) work(ctx context.Context) {
 	work.Go(func() { repeat(ctx, s.received, func() error { return s.receive(ctx) }) })
 	work.Go(func() { insist(ctx, func() error { return s.mendKeys(ctx) }) })
 	work.Go(func() { insist(ctx, func() error { return s.mendBills(ctx) }) })
+	work.Go(func() { insist(ctx, func() error { return s.mendEndings(ctx) }) })
 	if insist(ctx, func() error { return s.recallAllGrants(ctx) }) {
 		s.grantsRecalled.Store(true)
 		work.Go(func() { repeat(ctx, nil, func() error { return s.recallReopened(ctx) }) })

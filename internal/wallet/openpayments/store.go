@@ -31,6 +31,7 @@ import (
 //	completed/ID           an index of the bills that were completed by hand, with their expiries
 //	shared/GRANT/ID        an index of the payments that count against a grant, though another made them
 //	ended/GRANT            the grants that ended when the provider changed its token
+//	serial                 goes up when tokens without consent have ended
 //	cursor                 how far the ledger's history has been counted
 //	landmark               the same, with the time of the last escrow read
 //	paid/ID                an index of the payments that bills have counted

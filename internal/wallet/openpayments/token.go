@@ -73,14 +73,17 @@ func (s *Server) revokeToken(r *request) (any, error) {
 }
 
 func (s *Server) revoke(ctx context.Context, g *grant) (err error) {
-	// Without consent, a stranger must not get to write on the ledger.
+	// Until the holder has consented, a stranger must not get to write in its account.
 	g, err = edit(s.store, grants, g.ID, func(_ *tx, g *grant) error {
 		if g.State == asked {
 			g.State = rejected
 		}
 		return nil
 	})
-	if err != nil || g.State == rejected || g.State == revoked {
+	switch {
+	case err == nil && g.State == revoked && g.account() == "": // The first call may have failed after it had saved that.
+		return s.confirmEnding(ctx)
+	case err != nil || g.State == rejected || g.State == revoked:
 		return err
 	}
 	return s.changeToken(ctx, g, "", func(*grant) error { return nil })
