@@ -28,6 +28,8 @@ type act struct {
 	Turn    int       `json:",omitempty"` // The token's: see grant.Turn.
 	// Lost is a payment whose own act a restore has taken, with its outcome if that was known. The act has the token too.
 	Lost *outgoing `json:",omitempty"`
+	// Metadata is the payment's, sealed. It is left out if it does not fit.
+	Metadata []byte `json:",omitempty"`
 	// After is the digest of the act before, so that an act's text stands for all the earlier ones.
 	After string `json:",omitempty"`
 }
@@ -38,6 +40,13 @@ func actDigest(text []byte) string        { return digest(string(text))[:32] }
 func (a act) text() []byte {
 	text, _ := json.Marshal(a) // Every field can be encoded.
 	return text
+}
+
+func (s *Server) parseAct(text []byte) (a act, err error) {
+	if err = json.Unmarshal(text, &a); err == nil && a.Payment != nil {
+		s.unseal(a.Metadata, &a.Payment.Metadata)
+	}
+	return a, err
 }
 
 func (a act) payment() *outgoing { return cmp.Or(a.Payment, a.Lost) }
@@ -89,6 +98,9 @@ func (s *Server) enact(ctx context.Context, g *grant, decide func(*grant) (act, 
 		if a.Token != "" {
 			a.Turn = g.turnOf(a.Token)
 		}
+		if len(a.text()) > maxText {
+			a.Metadata = nil
+		}
 		ours := a.text()
 		var found []byte
 		if g, found, err = s.advance(ctx, g, ours); err != nil || bytes.Equal(found, ours) {
@@ -121,8 +133,8 @@ func (s *Server) advance(ctx context.Context, g *grant, text []byte) (_ *grant, 
 	if found, err = s.wallet.Inscribe(ctx, s.address(g.account()), actName(g, number), text); err != nil {
 		return nil, nil, err
 	}
-	var a act
-	if err := json.Unmarshal(found, &a); err != nil {
+	a, err := s.parseAct(found)
+	if err != nil {
 		return nil, nil, fmt.Errorf("reading act %d of grant %s: %w", number, g.ID, err)
 	}
 	if err := s.closeGap(ctx, g); err != nil {

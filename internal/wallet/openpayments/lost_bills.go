@@ -33,11 +33,9 @@ func (s *Server) inscribeBill(ctx context.Context, in *incoming) error {
 		return err
 	}
 	text, _ := json.Marshal(kept) // Every field can be encoded.
-	if in.Metadata != nil {
-		kept.Metadata = s.seal(in.Metadata)
-		if whole, _ := json.Marshal(kept); len(whole) <= maxText {
-			text = whole
-		}
+	kept.Metadata = s.sealMetadata(in.Metadata)
+	if whole, _ := json.Marshal(kept); len(whole) <= maxText {
+		text = whole
 	}
 	if _, err := s.wallet.Inscribe(ctx, s.address(in.account()), termsName(in.ID), text); !takesNoMarks(err) {
 		return err

@@ -3,7 +3,6 @@ package openpayments
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"fmt"
 	"strings"
 	"time"
@@ -103,8 +102,8 @@ func (s *Server) readAct(ctx context.Context, g *grant, r *reading, text []byte)
 	if err != nil {
 		return false, err
 	}
-	var a act
-	if err := json.Unmarshal(found, &a); err != nil {
+	a, err := s.parseAct(found)
+	if err != nil {
 		return false, fmt.Errorf("reading act %d of grant %s: %w", r.Acts, g.ID, err)
 	}
 	r.Acts, r.Last = r.Acts+1, actDigest(found)

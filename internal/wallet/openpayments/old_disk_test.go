@@ -148,6 +148,16 @@ func TestABillsMetadataOutlivesTheWalletsDisk(t *testing.T) {
 	c.call("GET", long, token, nil).want(200)
 }
 
+func TestAPaymentsMetadataOutlivesTheWalletsDisk(t *testing.T) {
+	c := newApp(t)
+	grant := c.spender(nil)
+	short := c.outcome(grant, c.pay(grant, c.quoteFor(100)))
+	body := object{"walletAddress": c.sender(), "quoteId": c.quoteFor(100).at("id"), "metadata": object{"ours": strings.Repeat("7", 4000)}}
+	c.outcome(grant, c.call("POST", c.a+"/outgoing-payments", grant.at("access_token.value"), body)).want(200, "failed=false")
+	c.restartWith("A/wallet", memdisk.New())
+	c.call("GET", short.at("id"), grant.at("access_token.value"), nil).want(200, "metadata.ours=kept")
+}
+
 func TestAnOldDiskBringsBackNoTokenWithoutConsent(t *testing.T) {
 	for name, end := range map[string]struct {
 		method   string

@@ -125,12 +125,12 @@ func (s *Server) createOutgoing(r *request) (any, error) {
 		if !p.Created.Before(expires) {
 			return act{}, invalid("there is no such quote, or it has expired")
 		}
-		return act{At: p.Created, Payment: p}, g.admit(p)
+		return act{At: p.Created, Payment: p, Metadata: s.sealMetadata(body.Metadata)}, g.admit(p)
 	})
 	if err != nil && !errors.Is(err, errRepeat) {
 		return nil, err
 	}
-	// The ledger is not told the metadata, which is the client's own business.
+	// The act lacks metadata that is too long for it.
 	p, err = edit(s.store, outgoingPayments, p.ID, func(t *tx, p *outgoing) error {
 		if p.Grant != g.ID {
 			return quoteUsed("the quote was already taken up under another grant")

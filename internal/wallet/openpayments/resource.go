@@ -20,6 +20,13 @@ const (
 // metadata is the client's own, and is handed back as it came.
 type metadata map[string]json.RawMessage
 
+func (s *Server) sealMetadata(m metadata) []byte {
+	if m == nil {
+		return nil
+	}
+	return s.seal(m)
+}
+
 type resource[R any] interface {
 	*R
 	record
