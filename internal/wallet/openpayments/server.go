@@ -187,11 +187,16 @@ func (s *Server) work(ctx context.Context) {
 	var work sync.WaitGroup
 	work.Go(func() { s.send(ctx) })
 	work.Go(func() { repeat(ctx, s.received, func() error { return s.receive(ctx) }) })
-	work.Go(func() { insist(ctx, func() error { return s.mendKeys(ctx) }) })
+	work.Go(func() {
+		if insist(ctx, func() error { return s.mendKeys(ctx) }) {
+			insist(ctx, func() error { return s.upgradeKeys(ctx) })
+		}
+	})
 	work.Go(func() { insist(ctx, func() error { return s.mendBills(ctx) }) })
 	work.Go(func() { insist(ctx, func() error { return s.mendEndings(ctx) }) })
 	if insist(ctx, func() error { return s.recallAllGrants(ctx) }) {
 		s.grantsRecalled.Store(true)
+		work.Go(func() { insist(ctx, func() error { return s.upgradeGrants(ctx) }) })
 		work.Go(func() { repeat(ctx, nil, func() error { return s.recallReopened(ctx) }) })
 		repeat(ctx, nil, s.sweep)
 	}

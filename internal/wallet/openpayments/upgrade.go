@@ -1,0 +1,62 @@
+package openpayments
+
+import (
+	"bytes"
+	"context"
+	"strings"
+
+	"example.com/relay/client"
+)
+
+// This file puts on the ledger the grants and keys that an earlier release kept only on the disk. No request waits for it.
+
+// upgradeGrants comes after the grants are caught up, so the ledger has all their acts.
+func (s *Server) upgradeGrants(ctx context.Context) error {
+	return each(s.store, grants.key(""), func(_ string, g *grant) error {
+		if g.Acts == 0 {
+			return nil
+		}
+		kept, err := s.hasMark(ctx, g.account(), grantTermsName(g.ID))
+		if !kept && err == nil {
+			err = s.enrol(ctx, g) // To be on the roll twice does no harm.
+		}
+		if takesNoMarks(err) {
+			return nil
+		}
+		return err
+	})
+}
+
+func (s *Server) upgradeKeys(ctx context.Context) error {
+	return each(s.store, "keys/", func(entry string, set *keySet) error {
+		for _, key := range set.Keys {
+			k := nameKey(strings.TrimPrefix(entry, "keys/"), key.ID)
+			if err := s.inKeyTurn(ctx, k.account, func() error { return s.upgradeKey(ctx, k) }); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// upgradeKey tries only the number after the last that our disk knows of. If that is taken, the key has ended.
+func (s *Server) upgradeKey(ctx context.Context, k keyName) error {
+	var key *client.Key
+	var known int
+	if err := s.store.do(func(t *tx) error { key, known = t.key(k), t.changes(k); return nil }); err != nil || key == nil {
+		return err
+	}
+	if known > 0 {
+		if last, err := s.inscribe(ctx, k.account, k.change(known-1), nil); err != nil || !bytes.Equal(last, bareMark) {
+			return err
+		}
+	}
+	text, err := s.changeText(ctx, k, key)
+	if err == nil {
+		_, err = s.inscribe(ctx, k.account, k.change(known), text)
+	}
+	if err != nil {
+		return err
+	}
+	return s.catchUpKey(ctx, k)
+}
