@@ -83,6 +83,8 @@ Each bug's page has its own cost. These are the ones that an operator will meet.
 | Completing a bill by hand takes a commit and a slot on the ledger, even for a stranger. An open bill's first use after a start takes a read. | 771 |
 | After a wallet's restart, an offer to a bill waits for the refund of any older one that competes for its room. An acceptance can get 503 meanwhile. | 772 |
 | Making a bill takes a commit and a slot on the ledger, even for a stranger. The ledger sees its client, amount and dates. | 773 |
+| An Open Payments grant with consent, and a new key ID, each take one more commit and slot. Slots grow by the metadata that fits in them. An unknown token costs a read, and after a lost disk an account's grants wait until all their acts are read. | 821 |
+| Rotating or revoking a token without consent takes a commit, space on the ledger, and up to half a second's wait. An old disk can end all such tokens. | 822 |
 | A ledger leaves a voided slot whose note starts with 0xff out of its account's `History`. A replica of an earlier release still lists it. | 776 |
 | A wallet writes on its ledger at each start, so an older `relay-lab bench` takes a new network for a used one. | 515 |
 | While a node's key is disputed, a revocation of another's lists its last successor by the clocks. If they are wrong, or `--stolen` has backdated that replacement, the node is shut out until the operator deals with it. | 750, 755 |

@@ -20,6 +20,6 @@ After a start the wallet also fills again, in the background, the slots that a r
 After a start there is one read for each key in use, and one in the background for each ID that was ever used. The store has a new kind of entry. Speed was not measured.
 
 **What it does not cover.** An earlier release's withdrawals left no trace, so withdraw such a key again after upgrading. The wallet cannot write to an account that it only watches, so there the disk's word stands.
-What the ledger and the disk lose together is [bug 642](642-ledger-and-disk-back-together.md). A key published since the copy is gone, and must be published again.
+What the ledger and the disk lose together is [bug 642](642-ledger-and-disk-back-together.md). A key published since the copy is [bug 821](821-keys-and-grants-lost-with-the-disk.md).
 
 **The tests.** Both failed without the fix, the first in all four of its cases, and pass with it. On real processes the withdrawn key now gets 401 after the old disk.

@@ -20,7 +20,7 @@ The fixes of [771](771-completed-bill-opens-again.md) and [772](772-bill-overpai
 Anybody can make a bill, so a stranger can fill slots without paying. The room for unpaid bills bounds that at 200,000 a day for all strangers together, and as many again by completing them.
 The ledger now sees each bill's client, amount and dates, but not its URL or metadata. A request or an offer that names an unknown bill costs a read of the ledger. The note is a new format. Speed was not measured.
 
-**What it does not cover.** The bill's metadata, its place in lists until it is named, and a bill that expired over a day ago are [bug 774](774-open-payments-state-lost-with-the-disk.md).
+**What it does not cover.** Metadata that does not fit in the slot, the bill's place in lists until it is named, and a bill that expired over a day ago are [bug 774](774-open-payments-state-lost-with-the-disk.md).
 An earlier release's bills are not on the ledger, nor are those of an account that the wallet only watches. A bill's slot is not filled again after a restore of the ledger, so it is then only on the disk.
 
 **The tests.** Both failed without the fix, and pass with it. On real processes the paid bill is found after an old disk and an empty one, and a second payment to it is refunded.

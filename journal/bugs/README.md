@@ -453,7 +453,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [771](771-completed-bill-opens-again.md) | A | A wallet's old disk opens a bill that was completed by hand, and it takes a payment | a tester of the promises | fixed | `TestABillThatWasCompletedByHandStaysSoOnAnOldDisk` |
 | [772](772-bill-overpaid-on-an-old-disk.md) | A | A wallet's old disk forgets an acceptance, and a bill is paid twice | a tester of the promises | fixed | `TestAnOldDiskDoesNotOverpayABill` |
 | [773](773-bills-lost-with-the-disk.md) | A | A bill is lost with the wallet's disk, even if it has been paid | a tester of the promises | fixed | `TestABillOutlivesTheWalletsDisk` |
-| [774](774-open-payments-state-lost-with-the-disk.md) | A | Open Payments' newer grants, quotes, keys and metadata are lost with the wallet's disk | a tester of the promises | **open** | `TestAllThatOpenPaymentsConfirmedOutlivesTheWalletsDisk` |
+| [774](774-open-payments-state-lost-with-the-disk.md) | A | Open Payments' quotes, grants without consent, lists of bills and long metadata are lost with the wallet's disk | a tester of the promises | **open** | `TestAllThatOpenPaymentsConfirmedOutlivesTheWalletsDisk` |
 | [775](775-dust-names-a-completion.md) | D | Dust whose memo names a bill's completion stops every bill of a wallet | a tester of the fixes | fixed | `TestACompletionIsNotTakenForABillsTerms` |
 | [776](776-bills-bury-a-history.md) | E | A stranger's bills bury an account's history under empty pages | a tester of the fixes | fixed | `TestBillsLeaveNoEmptyPagesInAnAccountsHistory` |
 | [777](777-restart-declines-an-offer-that-fits.md) | E | After a wallet's restart, accepting one offer to a bill can decline another that would still fit | a tester of the fixes | **open** | `TestAfterARestartTheHolderStillChoosesAmongOffersThatFit` |
@@ -471,5 +471,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [812](812-late-answer-starts-a-new-wait.md) | E | An order can still end over 5 s after its refund, if the last ledger answers late | a tester of the clients | fixed | `TestAnOrderEndsWithin5sOfItsRefundThoughTheLastLedgerAnswersLate` |
 | [813](813-demo-blames-a-ledger.md) | B | The demo says that a healthy ledger is slow, when its connector has been killed | the console's test in a browser | fixed | `TestAConnectorThatHasCarriedAPaymentSinceABreakNeedsNoTimeToLink` |
 | [814](814-silent-watchers-make-up-a-break.md) | E | While a ledger's wallet is down, silent connectors make up breaks, and a stalling connector is not named | a tester of the fix of bug 811 | fixed | `TestSilentWatchersMakeUpNoBreakAtABusyLedger` |
+| [820](820-replaced-key-leaves-neither.md) | A | A replacement of an Open Payments key that fails can leave neither key | a reader of the code | fixed | `TestAReplacementThatFailedButLandedLeavesAKey` |
+| [821](821-keys-and-grants-lost-with-the-disk.md) | A | Open Payments' keys, grants with consent and metadata are lost with the wallet's disk | a tester of the promises | fixed | `TestAKeyOutlivesTheWalletsDisk` |
+| [822](822-token-without-consent-comes-back.md) | A | An old disk brings back a token without consent that was rotated or revoked | a tester of the promises | fixed | `TestAnOldDiskBringsBackNoTokenWithoutConsent` |
 
 <!-- lab/bugs/list ends here. -->
