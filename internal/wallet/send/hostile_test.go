@@ -48,6 +48,33 @@ func TestAConnectorWithNoAccountCannotFailOurPayments(t *testing.T) {
 	}
 }
 
+// A payment's failure goes into its customer's record, and its code becomes a label of a metric.
+func TestAConnectorCannotMakeUpAFailuresCode(t *testing.T) {
+	c := newCounter(t)
+	c.pay("A:0", "proposed", "B:0")
+	for tag, q := range c.questions {
+		c.Step(clock, q.to.Name, &protocol.Answer{Tag: tag, Refusal: "made_up"})
+	}
+	c.Round("")
+	var n note
+	for _, void := range requests[*protocol.Void](c) {
+		if err := wire.Decode(void.Note, &n); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if n.Failure.Refusal != protocol.Malformed {
+		t.Errorf("a refused proposal fails as %q", n.Failure.Refusal)
+	}
+
+	c = newCounter(t)
+	c.pay("A:0", "locked", "B:0")
+	_, prepare := c.agree()
+	c.Round("honest", &protocol.Progress{Payment: prepare.Terms.ID(), Refusal: "made_up"})
+	if why := c.attempts[prepare.Terms.ID()].excuse("honest"); why != protocol.Malformed {
+		t.Errorf("a refused escrow is noted as %q", why)
+	}
+}
+
 func TestAnswersAboutAnotherRouteAreDropped(t *testing.T) {
 	c := newCounter(t)
 	c.pay("A:0", "k", "B:0")
