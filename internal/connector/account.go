@@ -21,6 +21,7 @@ type account struct {
 	owed     owed
 	received received
 	takings  takings
+	payouts  []*payout // The latest that we have made here, oldest first.
 	losses   losses
 	traced   map[protocol.EscrowID]*protocol.Escrow // Old atomic escrows, to look for on any ledger that we choose later.
 	early    liquidity.Early
@@ -155,6 +156,8 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 		a.setRebuilt()
 		if a.doubted {
 			c.redoLost(a)
+			c.doubtPayouts(a)
+			c.reviewPaidBy(a)
 		}
 		if a.chosen && !a.losses.begun { // The stream tells of any that a setback brings.
 			a.losses.begun = true

@@ -65,6 +65,9 @@ type Connector struct {
 	consents  consents
 	room      room // For the payments that we have admitted, until their incoming escrows settle.
 
+	// doubtedPayouts are those that a restore may have lost, by the key of the onward slot.
+	doubtedPayouts map[protocol.Hash]*payout
+
 	books   books
 	archive archive
 }
@@ -78,6 +81,7 @@ func New(c *config.Node, now protocol.Instant) (*Connector, error) {
 		proposals: map[proposalKey]*hold{}, forwards: map[protocol.Hash]*forward{}, room: newRoom(),
 		consents: consents{given: map[protocol.PaymentID][]*consent{}}, waiters: map[proposalKey]*waiter{},
 		lapses: node.Delays[*hold]{Wait: holdTime}, searches: node.Delays[*search]{Wait: thirdLedgerTime}, doubts: newDoubts(),
+		doubtedPayouts: map[protocol.Hash]*payout{},
 	}
 	cn.ledgers = ledgerclient.NewSet(c.Network, &cn.out)
 	if err := cn.Configure(now, c); err != nil {

@@ -27,6 +27,7 @@ type forward struct {
 	aborted   bool    // and the incoming one refunded.
 	unshown   bool    // The incoming ledger may have lost changes, and has not shown the escrow since.
 	retaken   bool    // We took it up when that ledger was read again, and may have seen it to its end before.
+	booked    bool    // Its payout is being made again, and is in the earnings already.
 
 	advance  *liquidity.Advance // If we locked early.
 	unproven protocol.Amount    // What it counts for in its origin's share of such.
@@ -109,7 +110,9 @@ func (c *Connector) incomingSettled(a *account, e *protocol.Escrow) {
 	if d := a.owed[e.ID]; d != nil && (!d.unshown || d.payment == e.Terms.ID()) {
 		c.closeDebt(a, e.ID, e.State)
 	}
-	f := c.forwards[e.Terms.Onward(e.ID, e.Payee).Key]
+	key := e.Terms.Onward(e.ID, e.Payee).Key
+	c.review(c.doubtedPayouts[key])
+	f := c.forwards[key]
 	if f != nil && f.unshown && f.in.Terms != e.Terms {
 		f = nil
 	}
@@ -154,7 +157,7 @@ func (c *Connector) track(f *forward, to *account) {
 
 // standBehind readies the claim or the consent that a forward's incoming escrow calls for.
 func (c *Connector) standBehind(f *forward) {
-	if f.in.Terms.Mode == protocol.Universal && !f.from.knows(f.in.ID) {
+	if f.in.Terms.Mode == protocol.Universal && f.in.State != protocol.Executed && !f.from.knows(f.in.ID) {
 		f.from.hold(f.in.ID, f.in.Notice(), maxHeld)
 	}
 	if !f.advance.Unbacked() {
@@ -166,6 +169,7 @@ func (c *Connector) untrack(f *forward) {
 	if c.forwards[f.key] == f {
 		delete(c.forwards, f.key)
 		c.consents.forget(f.consent)
+		c.review(c.doubtedPayouts[f.key])
 	}
 }
 
@@ -223,17 +227,22 @@ const senderBuckets = 1 << 14
 func (c *Connector) forward(f *forward) {
 	e, in := &f.in, f.inHop()
 	key := proposalKey{e.Route.Origin, e.Terms.Details, in.Ledger}
-	out := f.leg.Out
 	if refusal := c.secure(f, key, in); refusal != protocol.OK {
 		c.giveUp(f, refusal)
 		return
 	}
-	f.mustDecide("forwarding")
-	prepare := &protocol.Prepare{
-		Slot: f.slot(), Payee: out.Payee, Amount: out.Amount, Terms: e.Terms, Expiry: out.Expiry,
-		Route: e.Route.Rest(), Sender: f.leg.Sender % senderBuckets,
-	}
+	prepare := f.onward()
 	f.whenClaimable(func(claimable bool) { c.payOut(f, prepare, claimable) })
+}
+
+// onward is the command that fills a forward's slot.
+func (f *forward) onward() *protocol.Prepare {
+	f.mustDecide("forwarding")
+	out := f.leg.Out
+	return &protocol.Prepare{
+		Slot: f.slot(), Payee: out.Payee, Amount: out.Amount, Terms: f.in.Terms, Expiry: out.Expiry,
+		Route: f.in.Route.Rest(), Sender: f.leg.Sender % senderBuckets,
+	}
 }
 
 // whenClaimable puts off paying out until a claim could be read in time. The link to the incoming ledger may have
@@ -408,7 +417,10 @@ func (c *Connector) outgoingChanged(f *forward, e *protocol.Escrow) {
 		return
 	}
 	paid := e.State == protocol.Executed && !spent
-	booked := f.retaken && f.allotment == nil && !f.outHeld // It had settled when we took it up.
+	if paid && e.Payee == f.leg.Out.Payee && e.Amount == f.leg.Out.Amount {
+		c.remember(f, true)
+	}
+	booked := f.booked || f.retaken && f.allotment == nil && !f.outHeld // It had settled when we took it up.
 	c.endAllotment(f, paid)
 	var due *receivable
 	if !spent && !booked {

@@ -26,6 +26,8 @@ type truthfulLedgers struct {
 	losses   []Loss
 	older    uint64 // What each stream says of escrows that are still to come.
 
+	lostPayouts []LostPayout
+
 	listsExecutions bool
 	endsJobs        bool                                     // The core is told what its jobs have done.
 	silent          string                                   // A ledger that answers nothing.
@@ -36,8 +38,11 @@ func (l *truthfulLedgers) step(from string, input any) {
 	l.core.Step(l.now, from, input)
 	effects := l.core.Ready(l.now)
 	for _, event := range effects.Notify {
-		if loss, ok := event.(Loss); ok {
-			l.losses = append(l.losses, loss)
+		switch event := event.(type) {
+		case Loss:
+			l.losses = append(l.losses, event)
+		case LostPayout:
+			l.lostPayouts = append(l.lostPayouts, event)
 		}
 	}
 	var results []any

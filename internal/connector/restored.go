@@ -268,6 +268,9 @@ func (c *Connector) redoLost(to *account) {
 			c.giveUp(f, protocol.LedgerSlow) // Nothing may pay us for it, or we had refused it.
 			continue
 		}
+		if f.adopted == nil || f.adopted.payment == f.in.Terms.ID() && f.adopted.amount == f.leg.Out.Amount {
+			c.remember(f, f.booked)
+		}
 		c.endAllotment(f, false)
 		f.adopted = nil
 		to.findOnward(&c.now, &f.in, func(out *protocol.Escrow) { c.redo(f, out) })

@@ -393,18 +393,6 @@ func TestTheSlotOfAPaymentThatBothLedgersHaveLostIsLeftForItsRepeat(t *testing.T
 	}
 }
 
-// A's backup has the escrow as held, and the old verdict executes it again. B's is from before the payout.
-func TestAPayoutThatARestoreHasLostIsMadeAgainIfWeArePaidForIt(t *testing.T) {
-	bugs.Open(t, 792, bugs.Always)
-	_, l, in, _ := carryAtomic(t)
-	l.restore("A", &in)
-	in.State = protocol.Executed
-	l.change("A", in)
-	if l.restore("B", nil); !slices.Contains(l.commands, "B Prepare") {
-		t.Errorf("it keeps the sender's money, and sends %q", l.commands)
-	}
-}
-
 // The first claim was in time. The backup has the escrow as held, and it has expired since.
 func TestALossThatARestoreBringsIsPutDownToIt(t *testing.T) {
 	d := newDesk(t, vfs.NewMem())

@@ -22,7 +22,7 @@ The slot is the same either way, and is filled once, so a wallet that has restar
 
 **What it costs.** After a skip, an order with a deadline of its own that falls within about an hour of it takes one read of the receiver's ledger, and usually a second round of proposals. With no answer, or beyond its sender's share of probes, it asks again 0.75 s later ([bug 793](793-silence-pays-a-repeat-twice.md)). No format changes.
 
-**What remains.** The sender's ledger must be of a release that tells of its skips. If the receiver's ledger is restored only after the probe, it loses that payout as it loses any other: see [bug 792](792-held-in-one-backup-only.md).
+**What remains.** The sender's ledger must be of a release that tells of its skips. If the receiver's ledger is restored only after the probe, it loses that payout as it loses any other: see bugs [792](792-held-in-one-backup-only.md) and [830](830-lost-payout-not-made-again.md).
 
 **The tests.** Both fail without the fix. On real processes, 18 orders in each of three set-ups, one of which restores only the sender's ledger, ended as they did with the fix of bug 790 alone.
 In one run under load, with repeats, no order that was locked after the restores was charged and not received.

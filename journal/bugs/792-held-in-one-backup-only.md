@@ -1,20 +1,35 @@
-# 792. If a restore loses a payout whose incoming escrow survives, the connector keeps the money and logs nothing
+# 792. If both ledgers are restored, and only the incoming escrow survives, the connector keeps the money and logs nothing
 
-- State: open
+- State: fixed
 - Class: A
 - Takes: an operator's act
 - Found by: a tester of the operator's tools
-- Tests: `TestAPayoutThatARestoreHasLostIsMadeAgainIfWeArePaidForIt`
+- Tests: `TestAPayoutThatARestoreHasLostIsMadeAgainIfWeArePaidForIt`, `TestAPayoutIsMadeAgainOnceWhicheverLedgerIsRestoredFirst`, `TestALostPayoutThatCannotBeMadeAgainIsReportedOnce`, `TestAPayoutThatStandsOrThatNobodyHasPaidForIsLeftBe`, `TestOnlyTheLatestPayoutsAreRemembered`
 
-**How it shows.** An escrow is held in the backup of the sender's ledger, and the receiver's backup is from before the onward one. The receiver accepts, and both ledgers are restored.
+**This is fixed only if both restores come before the payment's deadline, and the connector keeps running.** The rest is [bug 830](830-lost-payout-not-made-again.md), which is open, and is the likelier case.
+
+**How it showed.** An escrow is held in the backup of the sender's ledger, and the receiver's backup is from before the onward one. The receiver accepts, and both ledgers are restored.
 The old verdict executes the sender's escrow, and the sender may first be told `paid` only then. The receiver has nothing, and the connector keeps the money without a line in its log.
-It showed on real processes, in this release and the last. In one set-up it happened to three orders of 18, one of them universal.
 
 **Promises broken.** P1, P6 and P17.
 
-**Cause.** A connector makes a lost payout again only while the incoming escrow is held. Once that has executed, it forgets the forward.
+**Cause.** A connector made a lost payout again only while the incoming escrow was held. Once that had executed it forgot the forward, and the ledger dropped the letter.
 
-**Why it is open.** No fix has been built. It does not follow from those of bugs [790](790-slot-voided-after-a-restore.md) and [791](791-repeat-settled-by-a-lost-verdict.md), since no order is repeated.
-A connector that paid again at once would lose the money if the incoming ledger were restored next, from before the escrow. After the deadline a ledger refuses the escrow, and of a completed payment the connector no longer has the letter.
+**The fix.** A connector remembers its latest payouts on each ledger, with their letters (`connector/payouts.go`). After a setback it reads their slots, and asks the incoming ledger about each that is missing.
+If that escrow has executed, and has come through a setback of its own ledger, the connector fills the slot again. A slot is filled once, so this cannot pay twice.
+It does not judge the payment anew, since a ledger that has just been restored may count as slow, and a refusal would void the slot. Any other missing payout for which it has been paid is logged, with the payee and the amount.
 
-**A way to fix it.** Before the deadline, a connector that still has the forward could pay again once the incoming ledger confirms the execution. Otherwise it could check its payouts after a setback of the outgoing ledger, and log those that are gone, so that its operator can pay them by hand.
+**What it costs.** Up to 4,096 payouts for each ledger stay in memory: by estimate some 5 MB, and 45 MB with the longest routes. A setback takes one read for each, and a second for each that is missing.
+If the incoming ledger is then restored once more, from before the escrow, the connector loses that payout as it would any other. A restart of that ledger within ten minutes of an earlier restore counts as a setback too.
+If the outgoing ledger is restored first, the log also names payouts that the second restore then takes back or has made again. No format changes. The effect on throughput was not measured.
+
+**The tests.** All fail without the fix but the fourth, which checks that it does not pay too readily, and the last, which checks the bound.
+On real processes, 18 orders of both modes were accepted at different moments, with A as the sender's ledger. Each cell is one run, and counts the senders that were charged while their receivers got nothing. No receiver was paid twice, and the connector's losses were the same.
+
+| Backed up first | Down while some accept | Restored | Before | Now |
+|---|---|---|---|---|
+| B | A | A, then B | 4 | 0 |
+| B | A | B, then A | 3 | 0 |
+| B | B | B, then A | 2 | 0 |
+| A | B | A, then B | 0 | 0 |
+| A | B | B alone | 3 | 3, each logged |
