@@ -347,7 +347,10 @@ func (c *Connector) secure(f *forward, key proposalKey, in protocol.Hop) protoco
 func (c *Connector) giveUp(f *forward, why protocol.Refusal) {
 	unbacked := f.advance.Unbacked()
 	c.endAllotment(f, false)
-	if unbacked { // There may never be an incoming escrow, and if one comes it is judged afresh.
+	// With no incoming escrow there may never be one, and if one comes it is judged afresh. After a setback an old verdict
+	// may yet pay us for an atomic one, which is never handed back, and then we need the slot.
+	redone := f.retaken || c.doubtedPayouts[f.key] != nil
+	if unbacked || redone && f.in.Terms.Mode == protocol.Atomic {
 		c.untrack(f)
 		c.tellOrigin(f, why)
 		return

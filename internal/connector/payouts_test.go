@@ -85,6 +85,19 @@ func TestALostPayoutThatCannotBeMadeAgainIsReportedOnce(t *testing.T) {
 	})
 }
 
+// B has lost the payout while A still holds its escrow, and the forward is refused when it is judged again.
+func TestARefusalDoesNotCostALostPayoutItsSlot(t *testing.T) {
+	_, l, in, _ := carryAtomic(t)
+	l.restore("B", nil)
+	if refusals := l.core.(*Connector).Status().Recent; len(refusals) != 1 {
+		t.Fatalf("its refusals are %+v", refusals)
+	}
+	l.wantPayouts(t, 0)
+	in.State = protocol.Executed
+	l.restore("A", &in)
+	l.wantPayouts(t, 0, "B Prepare")
+}
+
 func TestAPayoutThatStandsOrThatNobodyHasPaidForIsLeftBe(t *testing.T) {
 	paidFor(t, func(t *testing.T, l *truthfulLedgers, in, _ protocol.Escrow) {
 		l.restore("A", &in)

@@ -13,13 +13,13 @@ The connector logs such a payout, for [its operator to pay by hand](../../docs/g
 
 **What was tried.** The fix of bug 792 is the attempt. These cases are beyond it:
 
-- **Only the outgoing ledger is restored.** No rule of the connector's is right here. Take two runs that are alike until the deadline. In one the incoming ledger is never restored, so P1 needs the payout to be made, and a ledger takes it only until then.
+- **Only the outgoing ledger has been restored since the incoming escrow was prepared.** No rule of the connector's is right here. Take two runs that are alike until the deadline. In one the incoming ledger is never restored, so P1 needs the payout to be made, and a ledger takes it only until then.
   In the other that ledger is restored afterwards, from before the escrow. The payment would have vanished from both, and a payout made meanwhile is the connector's loss, against P2. It cannot tell the two apart, and we chose the rule that does not cost it money.
 - **The deadline has passed,** as it will have for nearly all that a real restore loses. A ledger refuses an atomic escrow after its deadline, and a universal one after its expiry. The connector makes neither after the deadline.
   A plain transfer could stand in, but would be another payment, with no receipt, and would run the risk above.
 - **The connector no longer remembers the payout,** because it has restarted, or has made 2,048 to 4,096 more on that ledger. The incoming ledger drops the letter when its escrow executes, so nothing says whom to pay.
   These are **not logged** either, though the log says so if the oldest that is remembered is missing.
-- **The slot is spent, or a universal payout is not accepted a second time.** That is logged.
+- **The slot is spent, or a universal payout is not accepted a second time.** That is logged. A slot is spent if its `Prepare` [is waiting at the incoming ledger's setback](652-prepare-for-a-lost-escrow.md).
 
 **A way to narrow it.** The [takings](709-older-payments-taken-back.md) on disk could be checked against the outgoing ledger too, which would log a million payouts, and those of earlier runs. They do not name the payee, and it has not been built.
 Only an operator can know that the incoming ledger will not be restored, so paying the rest needs a command of theirs.
