@@ -6,7 +6,7 @@
 - Found by: a tester of the operator's tools
 - Tests: `TestAPayoutThatARestoreHasLostIsMadeAgainIfWeArePaidForIt`, `TestAPayoutIsMadeAgainOnceWhicheverLedgerIsRestoredFirst`, `TestALostPayoutThatCannotBeMadeAgainIsReportedOnce`, `TestARefusalDoesNotCostALostPayoutItsSlot`, `TestAPayoutThatStandsOrThatNobodyHasPaidForIsLeftBe`, `TestOnlyTheLatestPayoutsAreRemembered`
 
-**This is fixed only if both restores come after the incoming escrow and before the payment's deadline, and the connector keeps running.** The rest is [bug 830](830-lost-payout-not-made-again.md), which is open, and is the likelier case.
+**This is fixed only if both restores come after the incoming escrow and before the payment's deadline, the connector keeps running, and the ledger takes the payout again.** The rest is [bug 830](830-lost-payout-not-made-again.md), which is open, and is the likelier case.
 
 **How it showed.** An escrow is held in the backup of the sender's ledger, and the receiver's backup is from before the onward one. The receiver accepts, and both ledgers are restored.
 The old verdict executes the sender's escrow, and the sender may first be told `paid` only then. The receiver has nothing, and the connector keeps the money without a line in its log.
@@ -34,3 +34,6 @@ On real processes, 18 orders of both modes were accepted at different moments, w
 | B | B | B, then A | 2 | 0 |
 | A | B | A, then B | 0 | 0 |
 | A | B | B alone | 3 | 3, each logged |
+
+Under load, with three replicas and both ledgers restored together, one run without the fix left 27 such senders. Twelve runs with the fix, eight of them before its last change, each made dozens of payouts again.
+Eight left none, and the others 1, 2, 3 and 5, all logged. The two that we traced had been barred, which is among the cases of bug 830.

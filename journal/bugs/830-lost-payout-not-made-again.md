@@ -1,4 +1,4 @@
-# 830. A connector keeps the money for a payout that a restore has lost, unless both ledgers are restored before the deadline
+# 830. A connector keeps the money for a payout that a restore has lost, if it cannot safely make that again before the deadline
 
 - State: open
 - Class: A
@@ -19,6 +19,8 @@ The connector logs such a payout, for [its operator to pay by hand](../../docs/g
   A plain transfer could stand in, but would be another payment, with no receipt, and would run the risk above.
 - **The connector no longer remembers the payout,** because it has restarted, or has made 2,048 to 4,096 more on that ledger. The incoming ledger drops the letter when its escrow executes, so nothing says whom to pay.
   These are **not logged** either, though the log says so if the oldest that is remembered is missing.
+- **The receiver's wallet has barred the payment,** so the restored ledger refuses the payout as `withdrawn`. That is logged. It showed under load, mostly within 3 s of the deadline.
+  We did not trace the bar. It is likely that the sender's restored wallet finds a hop missing, and withdraws a payment that already has its verdict.
 - **The slot is spent, or a universal payout is not accepted a second time.** That is logged. A slot is spent if its `Prepare` [is waiting at the incoming ledger's setback](652-prepare-for-a-lost-escrow.md).
 
 **A way to narrow it.** The [takings](709-older-payments-taken-back.md) on disk could be checked against the outgoing ledger too, which would log a million payouts, and those of earlier runs. They do not name the payee, and it has not been built.

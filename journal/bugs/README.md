@@ -474,6 +474,6 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [820](820-replaced-key-leaves-neither.md) | A | A replacement of an Open Payments key that fails can leave neither key | a reader of the code | fixed | `TestAReplacementThatFailedButLandedLeavesAKey` |
 | [821](821-keys-and-grants-lost-with-the-disk.md) | A | Open Payments' keys, grants with consent and metadata are lost with the wallet's disk | a tester of the promises | fixed | `TestAKeyOutlivesTheWalletsDisk` |
 | [822](822-token-without-consent-comes-back.md) | A | An old disk brings back a token without consent that was rotated or revoked | a tester of the promises | fixed | `TestAnOldDiskBringsBackNoTokenWithoutConsent` |
-| [830](830-lost-payout-not-made-again.md) | A | A connector keeps the money for a payout that a restore has lost, unless both ledgers are restored before the deadline | a developer of the connector | **open** | `TestAPayoutIsMadeAgainThoughOnlyItsOwnLedgerIsRestored` |
+| [830](830-lost-payout-not-made-again.md) | A | A connector keeps the money for a payout that a restore has lost, if it cannot safely make that again before the deadline | a developer of the connector | **open** | `TestAPayoutIsMadeAgainThoughOnlyItsOwnLedgerIsRestored` |
 
 <!-- lab/bugs/list ends here. -->
