@@ -87,7 +87,7 @@ type request struct {
 	revise     func() wire.Value // See DoInformed.
 	withdrawn  func() bool       // See PrepareFor.
 
-	place    uint64 // Among all that have been sent, when it last was.
+	place    uint64 // In the link, when it was last sent.
 	held     bool   // It waits for room in the link.
 	pressing bool   // It never does.
 }
@@ -325,6 +325,7 @@ func (c *Client) Step(now protocol.Instant, from string, input any) {
 			return
 		}
 		c.live, c.watch.Held = m.Live, c.watch.Held && !m.Complete()
+		c.narrows.wide = c.narrows.wide || m.Wide
 		c.noteSetback(m.Cursor)
 		// Even before that, the watcher must hear what becomes of the escrows that it has been shown.
 		c.watch.After = m.Cursor
@@ -481,7 +482,7 @@ func (c *Client) resume() {
 
 func (c *Client) send(r *request) {
 	if !r.pressing { // Or a steady stream of claims would keep all else out of the link.
-		c.narrows.sent++
+		c.narrows.sent += c.narrows.places(r.Body)
 	}
 	if r.revise != nil {
 		r.Body = r.revise()

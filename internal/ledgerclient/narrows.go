@@ -3,34 +3,42 @@ package ledgerclient
 import (
 	"example.com/relay/internal/flow"
 	"example.com/relay/protocol"
+	"example.com/relay/protocol/wire"
 )
 
 // A claim waits in its link behind all that we have sent, and the leader reads that link only in its turn among everybody's.
 // A ledger of one replica has no follower to pass the claim on. So there the requests wait on our side, where a claim can overtake them.
 // That is needless while the ledger holds nothing that we might have to claim, so long as we take on no claim until the link is clear again.
 
-// maxUnread is how many requests may be in the link when a pressing claim enters it. However many others are
-// sending, a replica reads at least one message in each round from a payee whose escrow is about to expire.
-const maxUnread = 32
+const (
+	// maxUnread is how many rounds' worth of requests may be in the link when a pressing claim enters it. However many others are
+	// sending, a replica reads at least one message in each round from a payee whose escrow is about to expire, or more if it has said so.
+	maxUnread = 32
+	// The link is measured in places. A small request on a wide link takes one.
+	roundPlaces = protocol.WideRound
+	linkPlaces  = maxUnread * roundPlaces
+	placeBytes  = 1 << 10
+)
 
 // narrows keeps count of what is in the link to a lone replica.
 type narrows struct {
 	wanted bool // See KeepClear.
-	// In requests that are not pressing: all that have been sent, those that an Echo has followed, and those that an answer shows to have been read.
+	wide   bool // See protocol.Changes.
+	// In the places of requests that are not pressing: all that have been sent, those that an Echo has followed, and those that an answer shows to have been read.
 	sent, marked, read uint64
 	held               flow.Queue[*request] // Those that are pending, and wait for room in the link, by member.
 	next               int                  // Whose turn that is: a lane's, or after the last lane, that of the held.
 }
 
 // KeepClear is for a member that loses money if its claim is late. It costs a lone replica's throughput,
-// which falls to maxUnread requests in each round trip, except while there is NothingToClaim.
+// which falls to maxUnread rounds' worth in each round trip, except while there is NothingToClaim.
 func (c *Client) KeepClear() { c.narrows.wanted = true }
 
 func (c *Client) narrow() bool { return c.narrows.wanted && len(c.Ledger.Replicas) == 1 }
 
 // linkHasRoom reports whether one more request may be put ahead of the next claim.
 func (c *Client) linkHasRoom() bool {
-	return !c.narrow() || c.narrows.sent-c.narrows.read < maxUnread || c.noClaimInSight()
+	return !c.narrow() || c.narrows.unread()+roundPlaces <= linkPlaces || c.noClaimInSight()
 }
 
 // noClaimInSight reports whether we are making no claim, and a stream that has shown every held escrow has shown none that could need one.
@@ -41,7 +49,7 @@ func (c *Client) noClaimInSight() bool {
 
 // Clear reports whether a pressing claim would find few enough requests ahead of it in the link.
 // If not, that is so within a round trip of when there is something to claim, unless the replica is slow to read.
-func (c *Client) Clear() bool { return !c.narrow() || c.narrows.sent-c.narrows.read <= maxUnread }
+func (c *Client) Clear() bool { return !c.narrow() || c.narrows.unread() <= linkPlaces }
 
 // sendWhenClear sends a pending request, or holds it until the link has room.
 func (c *Client) sendWhenClear(r *request) {
@@ -80,7 +88,7 @@ func (c *Client) fill(now protocol.Instant) {
 		}
 	}
 	// A reply shows what has been read too, but only after a commit, and some wait for the stream.
-	if c.narrow() && n.sent-max(n.marked, n.read) >= maxUnread/2 {
+	if c.narrow() && n.sent-max(n.marked, n.read) >= linkPlaces/2 {
 		n.marked = n.sent
 		c.out.Send(c.leader, &protocol.Echo{Number: n.marked})
 	}
@@ -97,7 +105,17 @@ func (c *Client) sendHeld() bool {
 	return false
 }
 
-// passed takes note that the replica has read so many requests.
+func (n *narrows) unread() uint64 { return n.sent - n.read }
+
+// places is how much of the link a request takes. Each round reads at least one, however large.
+func (n *narrows) places(body wire.Value) uint64 {
+	if !n.wide {
+		return roundPlaces
+	}
+	return uint64(min(1+len(wire.Encode(body))/placeBytes, roundPlaces))
+}
+
+// passed takes note that the replica has read up to a place.
 func (n *narrows) passed(place uint64) {
 	if place <= n.sent {
 		n.read = max(n.read, place)
@@ -110,5 +128,5 @@ func (n *narrows) clear() {
 		r, _ := n.held.Pop()
 		r.held = false
 	}
-	n.read = n.sent
+	n.read, n.wide = n.sent, false
 }
