@@ -24,15 +24,17 @@ type leader struct {
 	callers map[protocol.PublicKey]*caller // By identity.
 	owed    []*caller                      // Those with something to be sent.
 
-	intake    intake
-	reserved  reserved
-	refusals  refusals
-	proposals []proposal       // In the log and not yet applied, in order.
-	paced     protocol.Instant // The entries so far are paid for, at one per entryGap, by then.
-	applying  *caller          // Whose command is being applied.
-	scratch   []byte
-	earliest  protocol.Instant // No entry may be dated before this, the latest expiry that has been queued.
-	setback   protocol.Instant // The latest for which this leader has logged a skip.
+	intake     intake
+	reserved   reserved
+	refusals   refusals
+	proposals  []proposal       // In the log and not yet applied, in order.
+	paced      protocol.Instant // The entries so far are paid for, at one per entryGap, by then.
+	applying   *caller          // Whose command is being applied.
+	scratch    []byte
+	earliest   protocol.Instant // No entry may be dated before this, the latest expiry that has been queued.
+	setback    protocol.Instant // The latest for which this leader has logged a skip.
+	restoredAt uint64           // The index of the entry that logs it, until its skip is made.
+	heldBack   bool             // The wallet's stream waits for a skip.
 
 	reads        reads
 	watchers     watchers
@@ -210,6 +212,7 @@ func (l *leader) ready(now protocol.Instant) {
 	l.serveReads(logTime)
 	l.ask(now)
 	l.catchUp(now)
+	l.releaseWallet()
 	l.drainBacklogs()
 	l.giveNotices()
 	l.lister.ready(now, l.strain)
@@ -238,12 +241,13 @@ func (l *leader) mayPropose(now protocol.Instant) bool {
 
 // propose puts the next commands in one entry.
 func (l *leader) propose(now, logTime protocol.Instant) {
-	if l.intake.queue.Len() == 0 || !l.mayPropose(now) {
+	awaited := l.heldBack && len(l.proposals) == 0 && l.skipAhead() // Even an empty batch makes the skip.
+	if l.intake.queue.Len() == 0 && !awaited || !l.mayPropose(now) {
 		return
 	}
 	commands := l.takeCommands()
 	commands = l.verify(commands)
-	if len(commands) == 0 {
+	if len(commands) == 0 && !awaited {
 		l.out.WakeAt(now.Add(time.Microsecond))
 		return
 	}
@@ -283,6 +287,9 @@ func (l *leader) apply(at raftlog.Position) bool {
 	l.lister.committed(l.clock, l.clock.Sub(p.began))
 	l.book.NameWallet(p.wallet)
 	l.book.Advance(p.now)
+	if p.index > l.restoredAt {
+		l.restoredAt = 0
+	}
 	for _, c := range p.commands {
 		l.applying = c.caller
 		if c.turnedAway {

@@ -55,6 +55,37 @@ func TestARestoredLedgerSkipsItsCursorsOnceOnEveryReplica(t *testing.T) {
 	}
 }
 
+func TestAWalletIsToldOfASkipBeforeItsStreamIsLiveThoughNoCommandComes(t *testing.T) {
+	t.Parallel()
+	for name, lose := range map[string]func(*cluster){
+		"two new disks": func(c *cluster) { c.loseMajority() },
+		"a backup": func(c *cluster) {
+			c.up().pay(1)
+			c.pass(time.Second)
+			for _, h := range c.replicas {
+				c.kill(h)
+			}
+			must(c.t, files.Touch(c.replicas[0].disk, "/data/replica/"+restoredFile))
+			must(c.t, c.replicas[0].disk.Remove("/data/replica/"+foundersFile))
+			c.replicas[1].disk, c.replicas[2].disk = memdisk.New(), memdisk.New()
+			c.up()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 3, 0)
+			lose(c)
+			told, live := false, false
+			c.member("wallet").watch(protocol.Watch{After: protocol.Present, Held: true}, func(m *protocol.Changes) {
+				told, live = told || len(m.Skips) > 0, m.Live
+				if live && !told {
+					t.Fatal("the stream is live, and has told of no skip")
+				}
+			})
+			c.await("a live stream", 10*time.Second, func() bool { return live })
+		})
+	}
+}
+
 func TestEveryReplicaKeepsTheRecordOfASkip(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 0).up()

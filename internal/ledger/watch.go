@@ -122,7 +122,7 @@ func (l *leader) sendChanges(c *caller) {
 	if s.current {
 		s.cursor = l.book.Cursor()
 	}
-	if s.present == 0 && s.current && s.barrier == barrierPassed {
+	if s.present == 0 && s.current && s.barrier == barrierPassed && !l.holdBack(c) {
 		s.present = s.cursor + 1
 	}
 	s.next.Cursor, s.next.Live = s.through(), s.present != 0 && !s.catchingUp()

@@ -27,6 +27,9 @@ func (b *Book) ApplyRestored(entry []byte) bool {
 	return true
 }
 
+// SkipDue reports whether the next batch will begin with a skip.
+func (b *Book) SkipDue() bool { return b.skipDue }
+
 func (b *Book) skipLostCursors() {
 	if b.skipDue {
 		b.skipTo(max(b.cursor, uint64(b.now)))
