@@ -72,6 +72,8 @@ Each bug's page has its own cost. These are the ones that an operator will meet.
 | After disks are lost, a replica from before the last release stops at the skip if a majority can read it. Until the skip, an election among mixed releases took up to 3.8 s. | 721, 724 |
 | After a ledger has lost changes, a stream that had seen some repeats the last minute before them. If the lost history had a skip of its own, as when one backup is restored twice or a vouch came after the backup, it repeats all: with 40,000 payments, new outcomes then waited 5 to 21 s. | 667, 740 |
 | For about an hour after its ledger skips, a wallet reads the receiver's ledger before an order with a deadline of its own, and usually proposes it twice. It locks nothing while that ledger is silent. | 791, 793 |
+| That read is now 2 to 8 probes, and as many again for each earlier skip in the hour, but the order is proposed once. At a start, and in that hour after a failover, it waits for the wallet to catch up. The wallet has a new file, `skips.json`. | 794, 840 |
+| After a restore or a setback, a replicated ledger may log an empty batch, and its wallet's stream is live one commit later. | 841 |
 | A committee with f or fewer stores left waits for an operator, and does not begin its log again. | 620 |
 | In a distant committee, a member that stalls once is passed over for a minute. | 291 |
 | A universal order whose last ledger is silent ends some 3 s later, as `stalled`. | 520, 760 |

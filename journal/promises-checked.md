@@ -434,10 +434,13 @@ The opening review's test files were also laid over 797571f unchanged, one bug a
 Each fix was given to a tester who had not written it, and about half had brought a new bug. Three were undone, since the new bug was worse: those of 668, 713 and 715.
 Nobody else has attacked the fixes of 764, 775, 776, 781, 793, 813 and 814, and those of 723, 731 and 812 were only read.
 
+Two leads about repeats, after only the sender's ledger is restored, have been traced.
+
+- Atomic repeats with the lost payment's ID stay `pending`. That is no bug: their verdict has come and gone, and the ledger asks for it at the deadline, as P9 allows. In every run that waited, all were `paid` within about 3 s of it, and each receiver was paid once.
+- Of 900 such repeats, many paid their receivers twice or were refused. That was [bug 840](bugs/840-repeat-is-prompt.md).
+
 Testers left these leads, which nobody has traced.
 
-- After only the sender's ledger is restored, atomic repeats with the lost payment's ID were still `pending` 16 s later, with the sender's money held. Nobody waited for their deadline. 7ff0a5e does the same.
-- Of 900 such atomic repeats on a loaded machine, 133 to 843 paid their receivers twice, and 245 to 391 did before the fix of bug 791.
 - A replacement of an Open Payments key whose mark lands, but whose call fails, may leave neither key after a restart. Two tries did not show it.
 - A hostile connector's refusal codes may become unbounded labels of a metric, and a SIGHUP during a start may end a node in a way that systemd does not restart. Both are from reading.
 - A keeper that admits 8,192 firms, or gives one name to two identities, may keep a wiped notary unready for hours or for good. That is from reading.

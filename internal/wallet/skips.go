@@ -24,8 +24,34 @@ func (w *Wallet) learnSkips(m *protocol.Changes) {
 	}
 	w.stream, w.skips = m.Stream, m.Skips
 	if len(m.Skips) > 0 {
-		w.sender.Skipped(m.Skips[len(m.Skips)-1].To)
+		w.noteSkips(m.Skips)
 	}
+}
+
+// maxSkipsSeen bounds the questions that an order can bring after a skip.
+const maxSkipsSeen = 8
+
+// SkipsSeen is notified when it changes. It has where the ledger's latest skips went to.
+// A restore may have lost some of those, and the payments that were made after them.
+type SkipsSeen []uint64
+
+// RememberSkips takes what an earlier process was last notified of. It must be called before the first step.
+func (w *Wallet) RememberSkips(seen SkipsSeen) { w.skipsSeen = seen }
+
+func (w *Wallet) noteSkips(skips []protocol.Skip) {
+	latest, seen := skips[len(skips)-1].To, slices.Clone(w.skipsSeen)
+	for _, skip := range skips {
+		seen = append(seen, skip.To)
+	}
+	slices.Sort(seen)
+	seen = slices.DeleteFunc(slices.Compact(seen), func(to uint64) bool { return to == latest })
+	earlier := seen[max(len(seen)-maxSkipsSeen+1, 0):]
+	w.sender.Skipped(latest, earlier)
+	seen = append(slices.Clip(earlier), latest)
+	if w.notifyLandmarks && !slices.Equal(seen, w.skipsSeen) {
+		w.out.Notify(seen)
+	}
+	w.skipsSeen = seen
 }
 
 // Lost reports whether a cursor lies within a skip, as none of the ledger's present history does.

@@ -38,6 +38,7 @@ type Wallet struct {
 	stream   uint64 // The one that told of skips.
 	skips    []protocol.Skip
 
+	skipsSeen       SkipsSeen
 	notifyLandmarks bool
 
 	market   *market.Market

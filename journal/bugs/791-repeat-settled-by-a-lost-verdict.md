@@ -19,6 +19,7 @@ In that case, on real processes, 10 of 12 lost orders paid their receivers twice
 **The fix.** A ledger [tells its wallet of its skips](667-wrong-cursor-inside-a-skip.md). If an order's own deadline is early enough for it to have come before the last one, the wallet probes the receiver's ledger for the last hop before it locks anything (`send/recall.go`).
 If that is held or executed, the attempt keeps its terms. If that ledger says otherwise, it gets a new nonce and is planned again. A wallet that has yet to hear from its ledger asks too.
 The slot is the same either way, and is filled once, so a wallet that has restarted or lost its disk still cannot pay a key twice.
+The fixes of bugs [794](794-repeat-after-two-skips.md) and [840](840-repeat-is-prompt.md) have since changed how that nonce is made, and what is asked.
 
 **What it costs.** After a skip, an order with a deadline of its own that falls within about an hour of it takes one read of the receiver's ledger, and usually a second round of proposals. With no answer, or beyond its sender's share of probes, it asks again 0.75 s later ([bug 793](793-silence-pays-a-repeat-twice.md)). No format changes.
 

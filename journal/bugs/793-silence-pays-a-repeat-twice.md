@@ -17,4 +17,4 @@
 **What it costs.** For about an hour after a skip, an order with a deadline of its own locks nothing while the receiver's ledger is silent.
 
 **The test.** Its case "silent" used to expect new terms. It now expects the question again, and fails without the fix. On real processes none of the twelve was paid twice.
-As in the last release, the six atomic ones were still pending 16 s later. We did not wait for their deadline, or find out why.
+As in the last release, the six atomic ones were still pending 16 s later. They [wait for their deadline](840-repeat-is-prompt.md), and are then paid.

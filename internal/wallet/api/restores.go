@@ -27,9 +27,10 @@ import (
 const (
 	seenFile   = "seen.json"
 	chosenFile = "chosen.json"
+	skipsFile  = "skips.json"
 	// rolledBackFile is the operator's word that a release which keeps no records has run since our last process.
 	rolledBackFile = "rolled-back"
-	notePause      = time.Second // Between two writes of either.
+	notePause      = time.Second // Between two writes of each.
 )
 
 // seen is how far the cursors go that a customer may have been given.
@@ -51,7 +52,8 @@ type reused struct {
 type witness struct {
 	seen       *note[seen]
 	chosen     *note[map[string]wallet.Chosen]
-	compared   chan struct{} // Closed once seen has been compared with the ledger.
+	skips      *note[wallet.SkipsSeen] // Apart from seen, which cannot be written until it has been compared.
+	compared   chan struct{}           // Closed once seen has been compared with the ledger.
 	before     wallet.Landmark
 	rolledBack string // The path of that file, if it is there.
 }
@@ -61,6 +63,7 @@ func newWitness(disk vfs.FS, dir string, w *wallet.Wallet) *witness {
 	v := &witness{
 		seen: readNote(disk, disk.PathJoin(dir, seenFile), func(s seen) seen { return s }), compared: make(chan struct{}),
 		chosen: readNote(disk, disk.PathJoin(dir, chosenFile), maps.Clone[map[string]wallet.Chosen]),
+		skips:  readNote(disk, disk.PathJoin(dir, skipsFile), slices.Clone[wallet.SkipsSeen]),
 	}
 	if v.chosen.value == nil {
 		v.chosen.value = map[string]wallet.Chosen{}
@@ -68,6 +71,7 @@ func newWitness(disk vfs.FS, dir string, w *wallet.Wallet) *witness {
 	v.before, v.seen.value.Furthest = v.seen.value.Furthest, wallet.Landmark{}
 	w.RememberChoices(maps.Clone(v.chosen.value))
 	w.NotifyLandmarks()
+	w.RememberSkips(v.skips.value)
 	w.RememberBegan(*cmp.Or(v.seen.value.Began, new(uint64(protocol.Present))))
 	rollbacks, path := v.seen.value.Rollbacks, disk.PathJoin(dir, rolledBackFile)
 	if _, err := disk.Stat(path); err == nil {
@@ -102,6 +106,8 @@ func (v *witness) notify(news []any) {
 		switch item := item.(type) {
 		case wallet.Landmark:
 			v.seen.change(func(s *seen) { s.reach(item) })
+		case wallet.SkipsSeen:
+			v.skips.change(func(s *wallet.SkipsSeen) { *s = item })
 		case wallet.Chosen:
 			v.chosen.change(func(all *map[string]wallet.Chosen) { (*all)[item.Account] = item })
 		}
@@ -118,6 +124,7 @@ func (v *witness) run(ctx context.Context, c core) {
 	var work sync.WaitGroup
 	defer work.Wait()
 	work.Go(func() { v.chosen.keep(ctx) })
+	work.Go(func() { v.skips.keep(ctx) })
 	for v.compare(ctx, c) != nil {
 		if !node.Sleep(ctx, gatherTime) {
 			return

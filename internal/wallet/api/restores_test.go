@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/client"
 	"example.com/relay/internal/files"
 	"example.com/relay/internal/local"
 	"example.com/relay/lab/memdisk"
@@ -113,6 +114,29 @@ func TestAStreamMissesNothingThoughTheWalletLostItsDiskAtARestore(t *testing.T) 
 			t.Errorf("the stream had %q", keys)
 		}
 		lost = latest
+	}
+}
+
+// The second restore loses the skip that the first made, so only the wallet's folder has that.
+func TestARepeatFindsALostPaymentThoughTheSkipBeforeItIsLostToo(t *testing.T) {
+	n := pocket.New(t, local.Options{AutoAccept: true})
+	c, backups := n.Nodes["A/0"].Config, []*memdisk.Disk{n.Backup("A/0"), n.Backup("A/0")}
+	order := client.Order{Key: "rent", Sender: "A:1", Receiver: "B:1", Amount: 10, MaxCost: 100, Mode: client.Universal, Deadline: time.Now().Add(time.Minute)}
+	var ids []string
+	for _, backup := range backups {
+		n.Check(files.Touch(backup, filepath.Join(c.Resolve(c.Data), "replica", "restored")))
+		restore(n, backup)
+		_, err := n.Wallet("A").Pay(t.Context(), order)
+		n.Check(err)
+		p, err := n.Wallet("A").Wait(t.Context(), "A:1", "rent")
+		n.Check(err)
+		if p.State != client.Paid {
+			t.Fatalf("it is %s: %v", p.State, p.Failure)
+		}
+		ids = append(ids, p.ID)
+	}
+	if ids[0] != ids[1] {
+		t.Errorf("the receiver is paid twice: %v", ids)
 	}
 }
 

@@ -71,7 +71,7 @@ func (s *Sender) begin(p *payment) {
 	p.proposal = proposal{giveUp: s.now.Add(min(waitTime, p.Deadline.Sub(s.now)/2))}
 	p.patience = bits.Len64(uint64(max(p.Deadline.Sub(s.now), 0) / time.Second))
 	p.prompt = s.mayBePrompt(p)
-	p.Nonce = s.config.Key.Secret("nonce", &p.slot, &p.Order, &p.Deadline)
+	p.Nonce = s.nonce(p, s.skipped)
 	if connector := s.market.Peer(p.Failure.By); connector != nil {
 		p.setSuspect(connector) // It turned the last attempt away, so another is tried first.
 	}

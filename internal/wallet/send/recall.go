@@ -1,58 +1,166 @@
 package send
 
 import (
+	"slices"
+
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/protocol"
 )
 
-// An order with a deadline of its own gives the same terms each time that it is taken. If our ledger has lost its escrow,
+// An order with a deadline of its own can give the same terms each time that it is taken. If our ledger has lost its escrow,
 // a repeat would be settled by the lost payment's verdict or signature, whether or not anybody passed the money on.
 // That is right if the receiver's ledger still has that payment: the connector is repaid, and nobody is paid twice.
 // Otherwise the repeat needs new terms. Either way it is the slot, which is filled once, that keeps a key from being charged twice.
+//
+// A ledger skips whenever it may have lost something. So a nonce that is made from its latest skip is no lost
+// attempt's, and after the next skip we can make it again, to ask what became of it.
 
-// A recall is what an attempt knows of a lost one with the same terms.
+// A recall is what an attempt knows of those that our ledger may have lost.
 type recall struct {
-	stands  protocol.PaymentID // The receiver's ledger has a payment with these terms.
-	renewed bool               // The nonce has been changed, so no lost one has them.
+	absent  map[protocol.PaymentID]bool // The receiver's ledger has no such payment.
+	sought  map[protocol.PaymentID]bool // It has our question, since we last began to recall.
+	renewed bool                        // The nonce has been made from the time.
 }
 
-// Skipped says that our ledger's cursor has skipped to some time in microseconds, and it may have lost escrows from before that.
-func (s *Sender) Skipped(to uint64) { s.skipped = protocol.Instant(to) }
+// A guess is what may have been different about a lost attempt on the same route.
+type guess struct {
+	nonce  protocol.Hash
+	prompt bool
+	early  uint8
+}
 
-// mustRecall reports whether a lost attempt may have had some terms, and we have yet to ask what became of it.
-func (s *Sender) mustRecall(p *payment, terms *protocol.Terms) bool {
-	if p.Order.Deadline == 0 || len(p.Hops) == 1 || p.renewed {
-		return false
+// Skipped says where our ledger's cursor last skipped to, which is a time in microseconds. It may have lost escrows from before that.
+// The earlier skips include any that it has lost too.
+func (s *Sender) Skipped(to uint64, earlier []uint64) { s.skipped, s.earlierSkips = to, earlier }
+
+// mayPrecede reports whether an order may have been taken before a skip. One with no deadline of its own never has the same terms twice.
+func (p *payment) mayPrecede(skip uint64) bool {
+	return p.Order.Deadline != 0 && skip != 0 && p.Deadline.Add(-customer.MaxDeadline-clockSlack) <= protocol.Instant(skip)
+}
+
+// nonce is that of an attempt which is made when some skip is the latest.
+func (s *Sender) nonce(p *payment, skip uint64) protocol.Hash {
+	nonce := s.config.Key.Secret("nonce", &p.slot, &p.Order, &p.Deadline)
+	if p.mayPrecede(skip) {
+		return s.config.Key.Secret("nonce after a skip", &nonce, &skip)
 	}
-	unheard := s.started == 0 // Our ledger has yet to tell us of its skips.
-	older := s.skipped != 0 && p.Deadline.Add(-customer.MaxDeadline-clockSlack) <= s.skipped
-	return (unheard || older) && p.stands != terms.ID()
+	return nonce
 }
 
-// askAfterLost asks the receiver's ledger for the last hop of some terms. They were made from the draft.
-func (s *Sender) askAfterLost(p *payment, draft protocol.Terms, terms *protocol.Terms) {
+// mustRecall reports whether our ledger may have lost an attempt at an order.
+func (s *Sender) mustRecall(p *payment) bool {
+	return p.Order.Deadline != 0 && len(p.Hops) > 1 && (s.started == 0 || p.mayPrecede(s.skipped))
+}
+
+// skipsUnknown reports whether our ledger has yet to say, on its present link, which skip is its latest.
+func (s *Sender) skipsUnknown() bool { return s.started == 0 || !s.current() }
+
+// wentBack reports whether our ledger has lost a skip and made no other, as with a snapshot of its machine.
+// Then a lost attempt may have the nonce of its latest skip, and only the time gives a new one.
+func (s *Sender) wentBack() bool {
+	return slices.ContainsFunc(s.earlierSkips, func(skip uint64) bool { return skip > s.skipped })
+}
+
+// guesses lists the ways in which a lost attempt may have been made. Whether it was prompt, and who
+// locked early, came of what its process knew at the time, and are no part of the order.
+func (s *Sender) guesses(p *payment) (all []guess) {
+	nonces := []protocol.Hash{s.nonce(p, 0)}
+	for _, skip := range s.earlierSkips {
+		if p.mayPrecede(skip) {
+			nonces = append(nonces, s.nonce(p, skip))
+		}
+	}
+	if p.renewed {
+		nonces = append(nonces, s.nonce(p, s.skipped))
+	}
+	early := []uint8{0}
+	if everyone := uint8(1<<len(p.plan.Edges) - 1); p.Mode == protocol.Atomic {
+		early = append(early, everyone, everyone&^1, p.Early)
+		slices.Sort(early)
+	}
+	early = slices.Compact(early)
+	for _, nonce := range nonces {
+		for _, e := range early {
+			all = append(all, guess{nonce, false, e}, guess{nonce, true, e})
+		}
+	}
+	return all
+}
+
+// guessed returns the attempt that a guess makes of the present one, or nil if somebody has left the directory.
+func (s *Sender) guessed(p *payment, g guess, terms protocol.Terms) *protocol.Attempt {
+	lost := &payment{note: p.note, slot: p.slot}
+	lost.Nonce, lost.Early = g.nonce, g.early
+	details := s.details(&lost.note)
+	terms.Details, terms.Prompt = details.Digest(), g.prompt
+	return s.attempt(lost, terms)
+}
+
+// recall asks the receiver's ledger about each guess that it has not answered, and locks the attempt once there is none.
+func (s *Sender) recall(p *payment, a *protocol.Attempt) {
+	switch {
+	case s.skipsUnknown():
+		s.release(p, nil)
+		s.enter(p, recalling)
+		s.after(pause, p)
+		return
+	case p.renewed:
+	case s.wentBack():
+		s.release(p, nil)
+		p.Nonce, p.renewed = s.config.Key.Secret("nonce again", &p.Nonce, &s.now), true
+		s.propose(p)
+		return
+	case p.Nonce != s.nonce(p, s.skipped):
+		s.release(p, nil)
+		p.Nonce = s.nonce(p, s.skipped)
+		s.propose(p)
+		return
+	}
 	s.enter(p, recalling)
-	last := len(p.Hops) - 1
-	question := &protocol.Probe{Escrow: terms.Escrows(p.slot, p.Hops)[last], Payment: terms.ID()}
 	s.after(answerTime+s.market.RoundTrip(p.plan.Receiver), p)
-	// If there is no room for the question, the timer brings another try.
-	s.probe(p.Order.Sender, p.Hops[last].Ledger, question, s.replyTo(p.ticket(), readLost{draft, question.Payment}))
+	p.sought = map[protocol.PaymentID]bool{}
+	if p.absent == nil {
+		p.absent = map[protocol.PaymentID]bool{}
+	}
+	last := len(p.Hops) - 1
+	for _, g := range s.guesses(p) {
+		lost := s.guessed(p, g, a.Terms)
+		if lost == nil || !lost.Route.Valid() || p.absent[lost.Terms.ID()] {
+			continue
+		}
+		question := &protocol.Probe{Escrow: lost.Escrows[last], Payment: lost.Terms.ID()}
+		p.sought[question.Payment] = true
+		// If there is no room for the question, the timer brings another try.
+		s.probe(p.Order.Sender, p.Hops[last].Ledger, question, s.replyTo(p.ticket(), readLost{g, lost, a.Terms}))
+	}
+	if len(p.sought) == 0 {
+		s.lock(p, a)
+	}
 }
 
 func (s *Sender) recalled(p *payment, asked readLost, r *protocol.Reply) {
 	switch hop, ok := r.Body.(*protocol.Sighting); {
 	case !ok: // A refusal says no more than silence does.
 	case hop.Found && (hop.State == protocol.Prepared || hop.State == protocol.Executed):
-		p.stands = asked.payment
-		s.prepare(p, asked.draft)
+		s.release(p, nil)
+		s.park(p) // It may wait for its deadline, since its verdict may have come and gone.
+		p.Nonce, p.Early, p.renewed, p.locking = asked.nonce, asked.early, false, locking{}
+		asked.lost.Locks = nil // Every hop has been locked already.
+		s.lock(p, asked.lost)
 	default:
-		s.renew(p)
+		delete(p.sought, asked.lost.Terms.ID())
+		p.absent[asked.lost.Terms.ID()] = true
+		if len(p.sought) == 0 {
+			s.prepare(p, asked.draft)
+		}
 	}
 }
 
-// renew plans an attempt again, with terms that no lost one had.
-func (s *Sender) renew(p *payment) {
-	s.release(p, nil)
-	p.Nonce, p.renewed = s.config.Key.Secret("nonce again", &p.Nonce, &s.now), true
-	s.propose(p)
+// recallAgain follows a wait. A new payment could pay the receiver twice, so silence only brings the questions again.
+func (s *Sender) recallAgain(p *payment) {
+	if s.skipsUnknown() && s.now < p.Deadline {
+		s.after(pause, p)
+	} else {
+		s.propose(p)
+	}
 }

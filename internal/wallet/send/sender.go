@@ -32,7 +32,8 @@ type Sender struct {
 
 	carried flow.Recent[connectorAt, carriage] // The latest of each.
 
-	skipped protocol.Instant // When it last skipped cursors that it may have lost, or zero.
+	skipped      uint64 // When it last skipped cursors that it may have lost, or zero.
+	earlierSkips []uint64
 
 	payments  map[paymentKey]*payment
 	attempts  map[protocol.PaymentID]*payment

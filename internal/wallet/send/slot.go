@@ -37,10 +37,15 @@ func (s *Sender) prepare(p *payment, terms protocol.Terms) {
 		s.propose(p) // Somebody has left the directory since it agreed.
 		return
 	}
-	if s.mustRecall(p, &a.Terms) {
-		s.askAfterLost(p, terms, &a.Terms)
-		return
+	if s.mustRecall(p) {
+		s.recall(p, a)
+	} else {
+		s.lock(p, a)
 	}
+}
+
+// lock has our ledger make an attempt's first escrow.
+func (s *Sender) lock(p *payment, a *protocol.Attempt) {
 	s.enter(p, preparing)
 	s.market.Chosen(p.plan)
 	s.expect(p, p.plan.Delay.Locked[p.how]+p.plan.Delay.Receipt)

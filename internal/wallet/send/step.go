@@ -140,8 +140,9 @@ type (
 	readReceiver struct{} // Was it paid?
 	// readLost asks whether the receiver still has a payment that our ledger may have lost.
 	readLost struct {
-		draft   protocol.Terms
-		payment protocol.PaymentID
+		guess
+		lost  *protocol.Attempt
+		draft protocol.Terms // To go on with, if it has none.
 	}
 )
 
@@ -185,7 +186,7 @@ func (s *Sender) timedOut(p *payment) {
 	case waiting:
 		s.turnDue(p)
 	case recalling:
-		s.propose(p) // It will ask again. New terms could pay the receiver twice.
+		s.recallAgain(p)
 	case held:
 		s.investigate(p)
 	case refunded:
