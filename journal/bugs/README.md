@@ -427,7 +427,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [711](711-dispute-in-one-copy.md) | C | A dispute that outlasts a revocation is known only to the copy of the offline folder that signed it | a developer of the directory | **open** | `TestADisputeThatOutlastsARevocationShowsInEveryCopy` |
 | [712](712-short-order-passes-over.md) | E | A ledger's pause during a short order has an honest connector passed over | a developer of the wallet | **open** | `TestOnePauseDuringAShortOrderHasNoConnectorPassedOver` |
 | [713](713-reload-forgets-the-other-entry.md) | C | A fork that a reload has found is mended from the other copy with the lost key still listed | a tester of the fixes | **open** | `TestAForkThatAReloadHasFoundIsNotMendedWithTheLostKeyListed` |
-| [715](715-notary-runs-on-with-a-full-disk.md) | E | A notary whose full disk refuses only its copy of the directory runs on | a check of the promises | **open** | `TestANotaryStopsWhenItsDiskHasNoRoomForTheDirectory` |
+| [715](715-notary-runs-on-with-a-full-disk.md) | E | A notary or replica whose full disk refuses only its copy of the directory runs on | a check of the promises | **open** | `TestANotaryStopsWhenItsDiskHasNoRoomForTheDirectory` |
 | [721](721-earlier-survivor-leads.md) | B | A replaced majority elects a survivor of an earlier release, or waits for it, and gives lost cursors out again | a tester of the fix of bug 530 | fixed | `TestAReplacedMajoritySkipsThoughTheSurvivorIsOfAnEarlierRelease` |
 | [722](722-slow-payee-stops-a-lone-replica.md) | A | After a plain restart of a lone replica, a slow or lying payee makes an honest connector lose money | a tester of the fix of bug 668 | fixed | `TestASlowPayeeHoldsUpNobodyAfterAShortStop` |
 | [723](723-slow-elections-after-the-skip.md) | E | Once a ledger has had a setback, every failover beside a replica of the last release is slow | a tester of the fix of bug 721 | fixed | `TestAfterTheSkipAReplicaOfAnEarlierReleaseDoesNotSlowAFailover` |
@@ -478,5 +478,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [840](840-repeat-is-prompt.md) | A | After the sender's ledger is restored, a repeat that differs only in being prompt pays its receiver twice | a tester of the fix of bug 791 | fixed | `TestARepeatFindsALostPaymentThatWasMadeInAnotherWay` |
 | [841](841-skip-waits-for-a-command.md) | A | A restored ledger with several replicas tells its wallet of the skip only after the first repeat | the developer of the fix of bug 794 | fixed | `TestAWalletIsToldOfASkipBeforeItsStreamIsLiveThoughNoCommandComes` |
 | [850](850-seventeenth-connector.md) | B | If a distant ledger of one replica has over 16 connectors, a batch through a later one is mostly refunded while a universal payment comes the other way | a developer | **open** | `TestABatchIsPaidThroughALoneReplicasSeventeenthConnector` |
+| [870](870-older-bills-answered-one-at-a-time.md) | D | After a wallet's restart, offers to older bills are answered one for each read of the ledger, and many are refunded | a tester of the clients | fixed | `TestOffersToOlderBillsDoNotWaitForEachOthersReads` |
+| [871](871-dust-naming-unknown-bills.md) | D | One customer's dust that names an unknown bill delays everybody's bills | a tester of the clients | fixed | `TestDustThatNamesUnknownBillsDelaysNoOtherBill` |
 
 <!-- lab/bugs/list ends here. -->

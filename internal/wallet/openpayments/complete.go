@@ -13,7 +13,7 @@ import (
 
 const (
 	completedPrefix = "completed/"
-	maxLookups      = 16 // At once, for one request.
+	maxLookups      = 16 // At once, for one request or for one receiver's offers.
 )
 
 func completionName(id string) string { return "completion of bill " + id }

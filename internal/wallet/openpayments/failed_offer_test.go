@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
 )
 
@@ -23,11 +25,19 @@ func (*unreadable) Inscribe(context.Context, string, string, []byte) ([]byte, er
 func TestOneOffersErrorDoesNotHoldUpTheNext(t *testing.T) {
 	w := new(unreadable)
 	s := bareServer(t, w)
+	s.received = node.NewBell()
 	bill, honest := billOf200(t, s, "honest")
 	dust := client.Payment{ID: "dust", Incoming: true, Receiver: "B:2", Amount: 1, Memo: memoPrefix + bill.ID + "x"}
 	s.offers.add(&offer{Payment: dust, willing: true})
 	s.offers.add(&offer{Payment: *honest, willing: true})
-	if err := s.receive(t.Context()); err == nil || w.accepted != 1 {
-		t.Errorf("want one offer accepted and the other's error, got %d and %v", w.accepted, err)
+	if err := s.receive(t.Context()); err != nil || w.accepted != 1 {
+		t.Errorf("want one offer accepted, got %d and %v", w.accepted, err)
+	}
+	select {
+	case <-s.received:
+	case <-time.After(20 * time.Second):
+	}
+	if again := s.offers.next(); again == nil || again.ID != dust.ID {
+		t.Errorf("want another turn for the offer that met the error, got %+v", again)
 	}
 }

@@ -180,10 +180,24 @@ func (s *Server) rejoin(ctx context.Context) error {
 	})
 }
 
-// countEnded counts the payments that have ended, up to the ledger's present.
+// countEnded counts the payments that have ended, up to the ledger's present. One count serves all who were
+// waiting when it began. One that was under way already does not: it may have read the ledger before they asked.
 func (s *Server) countEnded(ctx context.Context) error {
+	begun := s.countsBegun.Load()
 	s.counting.Lock()
 	defer s.counting.Unlock()
+	if s.lastCount > begun {
+		return nil
+	}
+	number := s.countsBegun.Add(1)
+	if err := s.countToPresent(ctx); err != nil {
+		return err
+	}
+	s.lastCount = number
+	return nil
+}
+
+func (s *Server) countToPresent(ctx context.Context) error {
 	var at wallet.Landmark
 	if err := s.store.do(func(t *tx) error { at = t.counted(); return nil }); err != nil {
 		return err
@@ -224,7 +238,7 @@ func (s *Server) countEnded(ctx context.Context) error {
 	return nil
 }
 
-// receive counts the payments that have ended, and then answers the offers that are open.
+// receive counts the payments that have ended, and then answers the offers that are open, or puts them aside.
 // An offer that meets an error waits by itself, since anybody can send one. The last such error is returned.
 func (s *Server) receive(ctx context.Context) (failure error) {
 	if err := s.countEnded(ctx); err != nil {
@@ -235,20 +249,33 @@ func (s *Server) receive(ctx context.Context) (failure error) {
 		if offer == nil {
 			return failure
 		}
-		switch err := s.answerUnasked(ctx, offer); {
-		case refused(err, protocol.NotFound), refused(err, protocol.KeyReused), refused(err, protocol.TooLittleTime):
-			// It has ended, it has been declined, or it is about to expire.
-		case err == errHeld:
-			s.answerAfter(holdPause, offer)
-		case err != nil && ctx.Err() != nil:
-			return err
-		case err != nil:
-			s.answerAfter(retryTime, offer)
+		if s.mayNeedLedger(offer) {
+			s.putAside(ctx, offer)
+		} else if err := s.answerOrRetry(ctx, offer); err != nil {
 			failure = err
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
 		}
 	}
 	s.received.Ring()
 	return failure
+}
+
+// answerOrRetry gives an offer another turn later, if it cannot be answered now.
+func (s *Server) answerOrRetry(ctx context.Context, o *offer) error {
+	switch err := s.answerUnasked(ctx, o); {
+	case refused(err, protocol.NotFound), refused(err, protocol.KeyReused), refused(err, protocol.TooLittleTime):
+		// It has ended, it has been declined, or it is about to expire.
+	case err == errHeld:
+		s.answerAfter(holdPause, o)
+	case err != nil && ctx.Err() != nil:
+		return err
+	case err != nil:
+		s.answerAfter(retryTime, o)
+		return err
+	}
+	return nil
 }
 
 func (s *Server) answerAfter(pause time.Duration, o *offer) {

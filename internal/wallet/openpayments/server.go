@@ -81,13 +81,17 @@ type Server struct {
 	now       func() time.Time
 	store     *store
 	offers    offers
+	aside     aside
 	ended     ended
 	trials    trials
 	rivals    map[string]*rivals // By account, once they are listed.
-	counting  sync.Mutex         // Held while the history is counted.
 	takers    takers
 	unsent    node.Bell // There is a new outgoing payment.
 	received  node.Bell // An offer to one of our incoming payments has come, or has ended.
+
+	counting    sync.Mutex // Held while the history is counted.
+	countsBegun atomic.Uint64
+	lastCount   uint64 // The number of the last that reached the present.
 
 	paymentsRecalled chan struct{} // Closed once they are.
 	grantsRecalled   atomic.Bool
@@ -152,6 +156,7 @@ func (s *Server) Notify(news []any) {
 				s.received.Ring()
 			} else {
 				s.offers.remove(item.Payment.ID)
+				s.aside.remove(item.Payment.Receiver, item.Payment.ID)
 			}
 		case client.Event:
 			if item.Payment.Incoming && Ours(item.Payment.Memo) {
@@ -201,6 +206,7 @@ func (s *Server) work(ctx context.Context) {
 		repeat(ctx, nil, s.sweep)
 	}
 	work.Wait()
+	s.aside.workers.Wait()
 }
 
 // repeat runs f at each ring, and now and then without one.
