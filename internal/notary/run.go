@@ -1,6 +1,7 @@
 package notary
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -84,7 +85,7 @@ func run(parent context.Context, c *config.Node, w node.World, dir string) error
 	if cause := context.Cause(ctx); !errors.Is(cause, context.Cause(parent)) {
 		return cause // Even if it has since been asked to stop.
 	}
-	return err // It may have been asked to stop while it waited for its other jobs.
+	return cmp.Or(err, disk.Err()) // It may have been asked to stop while it waited for its other jobs, or for a sync.
 }
 
 // recallDirectory tells the core if the directory that it once had is lost. The mark outlasts

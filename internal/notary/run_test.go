@@ -137,6 +137,32 @@ func TestAFailedSyncStopsTheNode(t *testing.T) {
 	c.pay()
 }
 
+func TestASyncThatFailsAsTheNodeStopsIsReported(t *testing.T) {
+	c := newCluster(t, 4)
+	var broken, syncing atomic.Bool
+	c.disks[1] = errorfs.Wrap(c.disks[1], errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if !broken.Load() || op.Kind != errorfs.OpFileSyncData || !strings.HasSuffix(op.Path, ".log") {
+			return nil
+		}
+		syncing.Store(true)
+		for { // The node stops listening once it has been asked to stop.
+			conn, err := net.Dial("tcp", c.network.Member("n1").Address)
+			if err != nil {
+				return errorfs.ErrInjected
+			}
+			conn.Close()
+			time.Sleep(10 * time.Millisecond)
+		}
+	}))
+	c.start(c.everyone()...)
+	c.found()
+	broken.Store(true)
+	c.until("a sync", func() { c.pay() }, syncing.Load)
+	if err := c.stops[1](); err == nil || !strings.Contains(err.Error(), "the disk failed") {
+		t.Errorf("it stopped with %v", err)
+	}
+}
+
 // employer hands its shell some jobs, once.
 type employer struct {
 	node.Core
