@@ -88,6 +88,7 @@ Each bug's page has its own cost. These are the ones that an operator will meet.
 | Making a bill takes a commit and a slot on the ledger, even for a stranger. The ledger sees its client, amount and dates. | 773 |
 | An Open Payments grant with consent, and a new key ID, each take one more commit and slot. Slots grow by the metadata that fits in them. An unknown token costs a read, and after a lost disk an account's grants wait until all their acts are read. | 821 |
 | Offers that compete for a bill from before a wallet's start may be answered in either order. Up to 16 reads of the ledger are under way for each receiver's offers. | 870, 871 |
+| At SIGTERM a wallet waits only a second for its disk, and then ends as if it were killed. | 873 |
 | Rotating or revoking a token without consent takes a commit, space on the ledger, and up to half a second's wait. An old disk can end all such tokens. | 822 |
 | A ledger leaves a voided slot whose note starts with 0xff out of its account's `History`. A replica of an earlier release still lists it. | 776 |
 | A wallet writes on its ledger at each start, so an older `relay-lab bench` takes a new network for a used one. | 515 |

@@ -25,6 +25,8 @@ const (
 	patience = 5 * time.Second
 	// windDown is how long a node that is told to stop may take to finish what it has in hand.
 	windDown = 2 * time.Second
+	// diskWait is how much longer a wallet may take over its files.
+	diskWait = time.Second
 )
 
 type server struct {
@@ -40,8 +42,8 @@ type server struct {
 }
 
 // Serve runs a node until ctx ends. It reloads it at SIGHUP, and serves its
-// endpoint if it has an [admin] section.
-func Serve(ctx context.Context, c *config.Node, run func(context.Context, *config.Node, node.World) error) error {
+// endpoint if it has an [admin] section. The process must end once it returns.
+func Serve(ctx context.Context, c *config.Node, run runner) error {
 	asked, ask := context.WithCancel(ctx)
 	defer ask()
 	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
@@ -74,11 +76,37 @@ func Serve(ctx context.Context, c *config.Node, run func(context.Context, *confi
 			go s.reload()
 		}
 	}
+	if c.Self().Role == config.Wallet {
+		run = abandoning(run)
+	}
 	if err := run(ctx, c, world); err != nil {
 		return err
 	}
 	slog.Info("stopped", "node", c.Name)
 	return nil
+}
+
+type runner = func(context.Context, *config.Node, node.World) error
+
+// abandoning keeps a hung disk from holding up a stop. What is left running may hold a store's lock,
+// so the process must then end, which is as safe as a kill.
+func abandoning(run runner) runner {
+	return func(ctx context.Context, c *config.Node, world node.World) error {
+		ended := make(chan error, 1)
+		go func() { ended <- run(ctx, c, world) }()
+		select {
+		case err := <-ended:
+			return err
+		case <-ctx.Done():
+		}
+		select {
+		case err := <-ended:
+			return err
+		case <-time.After(diskWait):
+			slog.Warn("stopping without waiting any longer for the disk", "node", c.Name)
+			return nil
+		}
+	}
 }
 
 // quiesce is a courtesy to payments under way. No promise rests on it: killing a node is always safe.
