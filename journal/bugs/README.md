@@ -480,5 +480,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [850](850-seventeenth-connector.md) | B | If a distant ledger of one replica has over 16 connectors, a batch through a later one is mostly refunded while a universal payment comes the other way | a developer | **open** | `TestABatchIsPaidThroughALoneReplicasSeventeenthConnector` |
 | [870](870-older-bills-answered-one-at-a-time.md) | D | After a wallet's restart, offers to older bills are answered one for each read of the ledger, and many are refunded | a tester of the clients | fixed | `TestOffersToOlderBillsDoNotWaitForEachOthersReads` |
 | [871](871-dust-naming-unknown-bills.md) | D | One customer's dust that names an unknown bill delays everybody's bills | a tester of the clients | fixed | `TestDustThatNamesUnknownBillsDelaysNoOtherBill` |
+| [872](872-notary-sync-fails-as-it-stops.md) | E | A notary exits with 0, and logs nothing, if a sync that is under way at SIGTERM fails | a tester of the clients | fixed | `TestASyncThatFailsAsTheNodeStopsIsReported` |
+| [873](873-wallet-with-a-hung-disk-does-not-stop.md) | E | A wallet whose syncs hang does not exit at SIGTERM | a tester of the clients | fixed | `TestAWalletStopsThoughItsDiskHangs` |
 
 <!-- lab/bugs/list ends here. -->
