@@ -22,6 +22,9 @@ func (w *Wallet) learnSkips(m *protocol.Changes) {
 	if w.notifyLandmarks && len(m.Skips) > 0 && !slices.Equal(m.Skips, w.skips) {
 		w.out.Notify(SkipNews{m.Skips, w.furthest})
 	}
+	if m.Stream != w.stream {
+		w.seenBefore = max(w.seenBefore, w.furthest)
+	}
 	w.stream, w.skips = m.Stream, m.Skips
 	if len(m.Skips) > 0 {
 		w.noteSkips(m.Skips)
@@ -35,8 +38,19 @@ const maxSkipsSeen = 8
 // A restore may have lost some of those, and the payments that were made after them.
 type SkipsSeen []uint64
 
-// RememberSkips takes what an earlier process was last notified of. It must be called before the first step.
-func (w *Wallet) RememberSkips(seen SkipsSeen) { w.skipsSeen = seen }
+// RememberSkips takes the skips and the furthest cursor that an earlier process was notified of. It must be called before the first step.
+func (w *Wallet) RememberSkips(seen SkipsSeen, furthest uint64) {
+	w.skipsSeen, w.seenBefore = seen, furthest
+}
+
+// noticeLoss looks at a stream as it becomes live. A ledger that is short of a cursor that we saw earlier has gone back with no skip.
+// That cursor is noted like a skip that it has lost, so that the sender gives no repeat the nonce of the latest that it has.
+func (w *Wallet) noticeLoss(m *protocol.Changes) {
+	if n := len(w.skips); n > 0 && max(m.Cursor, m.Older, w.skips[n-1].To) < w.seenBefore {
+		w.noteSkips(append([]protocol.Skip{{To: w.seenBefore}}, w.skips...))
+	}
+	w.seenBefore = 0
+}
 
 func (w *Wallet) noteSkips(skips []protocol.Skip) {
 	latest, seen := skips[len(skips)-1].To, slices.Clone(w.skipsSeen)

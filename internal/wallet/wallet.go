@@ -39,6 +39,7 @@ type Wallet struct {
 	skips    []protocol.Skip
 
 	skipsSeen       SkipsSeen
+	seenBefore      uint64 // The furthest cursor of earlier streams, until this one is live.
 	notifyLandmarks bool
 
 	market   *market.Market
@@ -128,6 +129,9 @@ func coarse(t protocol.Instant) protocol.Instant {
 
 func (w *Wallet) changed(m *protocol.Changes) {
 	w.learnSkips(m)
+	if m.Live {
+		w.noticeLoss(m)
+	}
 	w.market.Record(m.Charters)
 	// The stream's cursor is past all of these already, and what came ahead of its turn may be told before them.
 	releases := make([]func(), len(m.Escrows))

@@ -22,8 +22,8 @@ A wallet that has yet to hear which skip is the latest waits for that. Its ledge
 **What it costs.** For about an hour after a skip, an order with a deadline of its own sends more probes, all at once: see [bug 840](840-repeat-is-prompt.md). It is no longer proposed twice.
 At a start, and in that hour after a failover, such an order waits until the wallet has caught up with its ledger, and up to 0.1 s more. `skips.json` is a new file, which earlier releases ignore, and the nonce has a new tag.
 
-**What remains.** A repeat is a new payment if the lost one was made after a skip that both the ledger and the wallet's folder have lost, or that is more than seven skips back. So it is if the lost one had a nonce from the time, under the last release.
-A ledger that goes back with no skip, as with a snapshot of its machine, gives a repeat the lost payment's ID. That was so already, except in the hour after a skip.
+**What remains.** A repeat is a new payment if the lost one was made after a skip that both the ledger and the wallet's folder have lost, or that is more than seven skips back. So it is if the lost one had a nonce from the time, under the last release. That is [bug 844](844-repeat-cannot-find-its-payment.md).
+A ledger that goes back with no skip, as with a snapshot of its machine, gives a repeat the lost payment's ID. That was so already, except in the hour after a skip: see bugs [843](843-going-back-soon-after-a-skip.md) and [845](845-going-back-unseen.md).
 If it has lost a later skip that the wallet noted, the wallet can tell, and still makes the nonce from the time. No later repeat finds such a payment.
 
 **The tests.** Each fails without its part of the fix. The first was marked as open. It now answers the wallet's real probes, has three skips, and checks too that a payment which both ledgers have lost gets new terms.

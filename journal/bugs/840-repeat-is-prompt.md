@@ -3,7 +3,7 @@
 - State: fixed
 - Class: A
 - Takes: an operator's act
-- Found by: a tester of the fix of bug 791
+- Found by: a tester of the fix of bug 791, and a tester of the core
 - Tests: `TestARepeatFindsALostPaymentThatWasMadeInAnotherWay`
 
 **How it showed.** 900 atomic orders with deadlines of their own were paid. The sender's ledger alone was restored, and they were repeated, on the same route.
@@ -21,7 +21,8 @@ A repeat that has found its payment gives up its place in the window.
 
 **What it costs.** For about an hour after a skip, an order with a deadline of its own sends 2 probes if it is universal, and 4 to 8 if it is atomic. It sends as many again for each earlier skip in that hour.
 
-**What remains.** As the guide says, a repeat on other terms is a new payment. That includes another route, mode or committee, and a lost payment that was paid only at its second attempt.
+**What remains.** As the guide says, a repeat on other terms is a new payment. That includes another route, mode or committee, and a lost payment that was paid only at its second attempt: see [bug 844](844-repeat-cannot-find-its-payment.md).
 An atomic repeat that has found its payment is `pending` until its deadline, and is then `paid`.
 
 **The test.** It fails without the other guesses, and without the change to the window. In the case that first showed it, all 900 are now finished and none is paid twice.
+The tester of the core also saw it with a prompt payment whose repeat was not, and with universal ones while the receiver's ledger was down. None of that tester's set-ups now pays twice.

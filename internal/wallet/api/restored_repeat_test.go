@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"encoding/json"
 	"path/filepath"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/files"
 	"example.com/relay/internal/local"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/lab/slow"
@@ -89,4 +91,71 @@ func TestARepeatedOrderIsANewPaymentOnlyIfBothLedgersHaveLostIt(t *testing.T) {
 			n.Restart("A/wallet", func(*pocket.Node) { n.Wipe("A/wallet") })
 		}
 	}
+}
+
+// repeatAfterGoingBack pays an order soon after A's ledger has skipped. Then both ledgers go back with no skip, while A's
+// wallet is treated in some way, and the order is repeated. With the lost ID, the old signature would settle it.
+func repeatAfterGoingBack(t *testing.T, wallet func(n *pocket.Network, oldDisk *memdisk.Disk, goBack func())) {
+	n := pocket.New(t, local.Options{AutoAccept: true})
+	c, backup := n.Nodes["A/0"].Config, n.Backup("A/0")
+	n.Check(files.Touch(backup, filepath.Join(c.Resolve(c.Data), "replica", "restored")))
+	restore(n, backup)
+	refuse(n, "before", 1)
+	_, skipped := streamed(n, 1, "before0")
+	old := map[string]*memdisk.Disk{"A/0": n.Backup("A/0"), "B/0": n.Backup("B/0"), "A/wallet": n.Backup("A/wallet")}
+	order := client.Order{Key: "rent", Sender: "A:1", Receiver: "B:1", Amount: 10, MaxCost: 100, Mode: client.Universal, Deadline: time.Now().Add(time.Minute)}
+	pay := func() string {
+		_, err := n.Wallet("A").Pay(t.Context(), order)
+		n.Check(err)
+		p, err := n.Wallet("A").Wait(t.Context(), "A:1", "rent")
+		n.Check(err)
+		if p.State != client.Paid {
+			t.Fatalf("it is %s: %v", p.State, p.Failure)
+		}
+		return p.ID
+	}
+	lost := pay()
+	_, paid := streamed(n, skipped, "rent")
+	n.Eventually("the wallet has noted the payment's cursor", func() bool {
+		var seen struct{ Furthest struct{ Cursor uint64 } }
+		w := n.Nodes["A/wallet"]
+		data, _ := files.Read(w.Disk, filepath.Join(w.Config.Resolve(w.Config.Data), "seen.json"))
+		return json.Unmarshal(data, &seen) == nil && seen.Furthest.Cursor >= paid
+	})
+	wallet(n, old["A/wallet"], func() {
+		for _, name := range []string{"AB", "B/wallet", "A/0", "B/0"} {
+			n.Stop(name)
+		}
+		n.Nodes["A/0"].Disk, n.Nodes["B/0"].Disk = old["A/0"], old["B/0"]
+		for _, name := range []string{"A/0", "B/0", "B/wallet", "AB"} {
+			n.Start(name)
+		}
+	})
+	n.Ready()
+	if pay() == lost {
+		t.Error("both ledgers have lost the payment, and the repeat has its ID")
+	}
+}
+
+func TestARepeatIsANewPaymentIfBothLedgersGoBackSoonAfterASkip(t *testing.T) {
+	t.Run("the wallet restarts", func(t *testing.T) {
+		repeatAfterGoingBack(t, func(n *pocket.Network, _ *memdisk.Disk, goBack func()) {
+			n.Stop("A/wallet")
+			goBack()
+			n.Start("A/wallet")
+		})
+	})
+	t.Run("the wallet runs on", func(t *testing.T) {
+		repeatAfterGoingBack(t, func(_ *pocket.Network, _ *memdisk.Disk, goBack func()) { goBack() })
+	})
+}
+
+func TestARepeatIsANewPaymentIfTheWalletsDiskGoesBackWithBothLedgers(t *testing.T) {
+	bugs.Open(t, 845, bugs.Always)
+	repeatAfterGoingBack(t, func(n *pocket.Network, oldDisk *memdisk.Disk, goBack func()) {
+		n.Stop("A/wallet")
+		goBack()
+		n.Nodes["A/wallet"].Disk = oldDisk
+		n.Start("A/wallet")
+	})
 }

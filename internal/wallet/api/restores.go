@@ -71,7 +71,7 @@ func newWitness(disk vfs.FS, dir string, w *wallet.Wallet) *witness {
 	v.before, v.seen.value.Furthest = v.seen.value.Furthest, wallet.Landmark{}
 	w.RememberChoices(maps.Clone(v.chosen.value))
 	w.NotifyLandmarks()
-	w.RememberSkips(v.skips.value)
+	w.RememberSkips(v.skips.value, v.before.Cursor)
 	w.RememberBegan(*cmp.Or(v.seen.value.Began, new(uint64(protocol.Present))))
 	rollbacks, path := v.seen.value.Rollbacks, disk.PathJoin(dir, rolledBackFile)
 	if _, err := disk.Stat(path); err == nil {

@@ -17,9 +17,9 @@ import (
 
 // A recall is what an attempt knows of those that our ledger may have lost.
 type recall struct {
-	absent  map[protocol.PaymentID]bool // The receiver's ledger has no such payment.
-	sought  map[protocol.PaymentID]bool // It has our question, since we last began to recall.
-	renewed bool                        // The nonce has been made from the time.
+	stands  map[protocol.Probe]bool // What the receiver's ledger has answered: whether it has each last hop.
+	sought  map[protocol.Probe]bool // It has our question, since we last began to recall.
+	renewed bool                    // The nonce has been made from the time.
 }
 
 // A guess is what may have been different about a lost attempt on the same route.
@@ -118,42 +118,63 @@ func (s *Sender) recall(p *payment, a *protocol.Attempt) {
 	}
 	s.enter(p, recalling)
 	s.after(answerTime+s.market.RoundTrip(p.plan.Receiver), p)
-	p.sought = map[protocol.PaymentID]bool{}
-	if p.absent == nil {
-		p.absent = map[protocol.PaymentID]bool{}
+	p.sought = map[protocol.Probe]bool{}
+	if p.stands == nil {
+		p.stands = map[protocol.Probe]bool{}
 	}
-	last := len(p.Hops) - 1
 	for _, g := range s.guesses(p) {
 		lost := s.guessed(p, g, a.Terms)
-		if lost == nil || !lost.Route.Valid() || p.absent[lost.Terms.ID()] {
+		if lost == nil || !lost.Route.Valid() {
 			continue
 		}
-		question := &protocol.Probe{Escrow: lost.Escrows[last], Payment: lost.Terms.ID()}
-		p.sought[question.Payment] = true
-		// If there is no room for the question, the timer brings another try.
-		s.probe(p.Order.Sender, p.Hops[last].Ledger, question, s.replyTo(p.ticket(), readLost{g, lost, a.Terms}))
+		asked := readLost{g, lost, a.Terms}
+		if stands, answered := p.stands[asked.question()]; !answered {
+			s.seek(p, asked)
+		} else if stands {
+			s.finishLost(p, asked)
+			return
+		}
 	}
 	if len(p.sought) == 0 {
 		s.lock(p, a)
 	}
 }
 
-func (s *Sender) recalled(p *payment, asked readLost, r *protocol.Reply) {
-	switch hop, ok := r.Body.(*protocol.Sighting); {
-	case !ok: // A refusal says no more than silence does.
-	case hop.Found && (hop.State == protocol.Prepared || hop.State == protocol.Executed):
-		s.release(p, nil)
-		s.park(p) // It may wait for its deadline, since its verdict may have come and gone.
-		p.Nonce, p.Early, p.renewed, p.locking = asked.nonce, asked.early, false, locking{}
-		asked.lost.Locks = nil // Every hop has been locked already.
-		s.lock(p, asked.lost)
-	default:
-		delete(p.sought, asked.lost.Terms.ID())
-		p.absent[asked.lost.Terms.ID()] = true
-		if len(p.sought) == 0 {
-			s.prepare(p, asked.draft)
+// question names the last hop as well as the payment, whose ID can be the same on another route.
+func (r readLost) question() protocol.Probe {
+	return protocol.Probe{Escrow: r.lost.Escrows[len(r.lost.Escrows)-1], Payment: r.lost.Terms.ID()}
+}
+
+// seek asks about one guess. An answer that comes after the timer is kept for the next try, or a distant ledger would never be heard.
+func (s *Sender) seek(p *payment, asked readLost) {
+	question, stands, reply := asked.question(), p.stands, s.replyTo(p.ticket(), asked)
+	p.sought[question] = true
+	// If there is no room for the question, the timer brings another try.
+	s.probe(p.Order.Sender, p.Order.Receiver.Ledger, &question, func(r *protocol.Reply) {
+		if hop, ok := r.Body.(*protocol.Sighting); ok { // A refusal says no more than silence does.
+			stands[question] = hop.Found && (hop.State == protocol.Prepared || hop.State == protocol.Executed)
+			reply(r)
 		}
+	})
+}
+
+// recalled follows an answer that has come in time.
+func (s *Sender) recalled(p *payment, asked readLost) {
+	delete(p.sought, asked.question())
+	if p.stands[asked.question()] {
+		s.finishLost(p, asked)
+	} else if len(p.sought) == 0 {
+		s.prepare(p, asked.draft)
 	}
+}
+
+// finishLost makes the first escrow again of an attempt that the receiver's ledger has.
+func (s *Sender) finishLost(p *payment, found readLost) {
+	s.release(p, nil)
+	s.park(p) // It may wait for its deadline, since its verdict may have come and gone.
+	p.Nonce, p.Early, p.renewed, p.locking = found.nonce, found.early, false, locking{}
+	found.lost.Locks = nil // Every hop has been locked already.
+	s.lock(p, found.lost)
 }
 
 // recallAgain follows a wait. A new payment could pay the receiver twice, so silence only brings the questions again.
@@ -161,6 +182,7 @@ func (s *Sender) recallAgain(p *payment) {
 	if s.skipsUnknown() && s.now < p.Deadline {
 		s.after(pause, p)
 	} else {
+		p.rounds = 0 // Everybody agreed, so only the deadline ends this.
 		s.propose(p)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -32,18 +33,29 @@ func (c *counter) consent() {
 	c.Round("")
 }
 
+func (c *counter) answerProbes(probes map[uint64]*protocol.Probe, has map[protocol.PaymentID]protocol.State) {
+	for tag, probe := range probes {
+		state, found := has[probe.Payment]
+		c.Step(clock, "B/0", &protocol.Reply{Tag: tag, Body: &protocol.Sighting{Found: found, State: state}})
+	}
+}
+
+func sentPrepare(c *counter) *protocol.Prepare {
+	for _, prepare := range requests[*protocol.Prepare](c) {
+		return prepare
+	}
+	return nil
+}
+
 // recall plays the receiver's ledger, which has only the payments given, until the wallet prepares its escrow.
 func (c *counter) recall(has map[protocol.PaymentID]protocol.State) *protocol.Prepare {
 	c.T.Helper()
 	c.consent()
 	for range 5 {
-		for _, prepare := range requests[*protocol.Prepare](c) {
+		if prepare := sentPrepare(c); prepare != nil {
 			return prepare
 		}
-		for tag, probe := range requests[*protocol.Probe](c) {
-			state, found := has[probe.Payment]
-			c.Step(clock, "B/0", &protocol.Reply{Tag: tag, Body: &protocol.Sighting{Found: found, State: state}})
-		}
+		c.answerProbes(requests[*protocol.Probe](c), has)
 		c.consent()
 	}
 	c.T.Fatal("it prepared nothing")
@@ -75,12 +87,16 @@ func TestARepeatHasALostPaymentsTermsOnlyIfTheReceiversLedgerHasIt(t *testing.T)
 		t.Run(name, func(t *testing.T) {
 			w := skippedAt(t, 0)
 			w.Pay(rent, nil)
-			if p := w.payments[paymentKey{"0", protocol.KeyOf("rent")}]; c.silent {
-				if w.consent(); p.stage != recalling {
-					t.Fatalf("it is %v, and has not asked about the lost payment", p.stage)
+			ask := func() {
+				if w.consent(); len(requests[*protocol.Probe](w)) == 0 || sentPrepare(w) != nil {
+					t.Fatal("it has not asked about the lost payment, or has not waited for the answer")
 				}
-				w.step(p.ticket(), timeout{})
 			}
+			if ask(); c.silent {
+				w.rentTimesOut()
+				ask()
+			}
+			w.answerProbes(requests[*protocol.Probe](w), c.has)
 			if repeat := w.recall(c.has); repeat.Slot != lost.Slot || (repeat.Terms == lost.Terms) != c.same {
 				t.Errorf("it prepares %+v, and the lost one was %+v", repeat, lost)
 			}
@@ -110,7 +126,7 @@ func TestAnOrderWithADeadlineOfItsOwnWaitsToHearOfSkips(t *testing.T) {
 		t.Fatal("it has gone ahead, and cannot know which terms a later process would look for")
 	}
 	w.CaughtUp(0)
-	w.step(w.payments[paymentKey{"0", protocol.KeyOf("rent")}].ticket(), timeout{})
+	w.rentTimesOut()
 	if w.recall(nil).Terms != lost.Terms {
 		t.Error("its ledger has never skipped, and yet it has other terms")
 	}
@@ -139,5 +155,52 @@ func TestARepeatFindsALostPaymentThatWasMadeInAnotherWay(t *testing.T) {
 				t.Error("it keeps a place in the window, where it may wait until its deadline")
 			}
 		}
+	}
+}
+
+// rentTimesOut ends the wait for the receiver's ledger.
+func (c *counter) rentTimesOut() {
+	c.step(c.payments[paymentKey{"0", protocol.KeyOf("rent")}].ticket(), timeout{})
+}
+
+func TestAnAnswerAboutALostPaymentCountsHoweverLateItComes(t *testing.T) {
+	lost := skippedAt(t).payRent(nil)
+	for _, has := range []map[protocol.PaymentID]protocol.State{nil, executed(lost)} {
+		w := skippedAt(t, 0)
+		w.Pay(rent, nil)
+		w.consent()
+		asked := requests[*protocol.Probe](w)
+		w.rentTimesOut()
+		w.consent()
+		w.answerProbes(asked, has)
+		w.rentTimesOut()
+		w.consent()
+		if repeat := sentPrepare(w); repeat == nil || (repeat.Terms == lost.Terms) != (has != nil) {
+			t.Errorf("the receiver's ledger has answered that it has %v, and the wallet prepares %+v", has, repeat)
+		}
+	}
+}
+
+func TestARepeatWaitsForTheReceiversLedgerUntilItsDeadline(t *testing.T) {
+	w := skippedAt(t, 0)
+	w.Pay(rent, nil)
+	p := w.payments[paymentKey{"0", protocol.KeyOf("rent")}]
+	for try := range 2 * maxRounds {
+		if w.consent(); p.stage != recalling {
+			t.Fatalf("after %d tries it is %v", try, p.stage)
+		}
+		w.rentTimesOut()
+	}
+	w.SetTime(p.Deadline)
+	if w.rentTimesOut(); p.stage != closing {
+		t.Errorf("at its deadline it is %v", p.stage)
+	}
+}
+
+func TestARepeatFindsALostPaymentThoughNothingRemembersItsSkip(t *testing.T) {
+	bugs.Open(t, 844, bugs.Always)
+	lost := skippedAt(t, 3).payRent(nil)
+	if repeat := skippedAt(t, 1).payRent(executed(lost)); repeat.Terms != lost.Terms {
+		t.Error("the receiver has the lost payment, and is paid again")
 	}
 }

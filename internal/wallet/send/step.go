@@ -224,7 +224,7 @@ func (s *Sender) replied(p *payment, request any, r *protocol.Reply) {
 	case readPayee:
 		s.accused(p, request, r)
 	case readLost:
-		s.recalled(p, request, r)
+		s.recalled(p, request)
 	case readReceiver:
 		s.receiverRead(p, r)
 	default:

@@ -1,0 +1,29 @@
+# 844. After the sender's ledger is restored, a repeat that cannot work out the lost payment's terms pays its receiver twice
+
+- State: open
+- Class: A
+- Takes: an operator's act
+- Found by: the developer of the fixes of bugs 794 and 840
+- Tests: `TestARepeatFindsALostPaymentThoughNothingRemembersItsSkip`
+
+**How it shows.** Only the sender's ledger is restored, and an order with a deadline of its own is repeated before that deadline. The sender is charged once, the receiver is paid twice, and a connector bears it. The test shows the first case below. The others are by reading.
+
+| The lost payment | Why the repeat misses it |
+|---|---|
+| Followed a skip that both the ledger and the wallet's folder have lost, or that is more than seven skips back | Its nonce was made from that skip |
+| Had a nonce from the time: under the last release, or after [its ledger went back with no skip](843-going-back-soon-after-a-skip.md) | Nothing recorded that time but the lost escrow |
+| Was paid at its second attempt, or a later one | Its nonce and its escrows' IDs come from a later slot |
+| Took another route, mode or committee, or had early connectors that are not among the guesses | The wallet asks only about the plan that it has now |
+
+**Promise broken.** The [ledger's guide](../../docs/guides/ledger.md#restore-a-ledger-from-a-backup) says that a repeat on the same route and terms "pays the receiver once". To a customer, the first three rows are that.
+The guide calls a repeat on another route or in another mode a new payment, as it does any repeat with no deadline of its own. Those go against P2 and P15, though the promises assume that most of a ledger's disks survive.
+
+**Cause.** A ledger answers a probe only about an escrow and a payment that the asker can name. What named them was in the lost escrow, so the wallet has to guess.
+
+**What was tried.** The fixes of bugs [791](791-repeat-settled-by-a-lost-verdict.md), [794](794-repeat-after-two-skips.md) and [840](840-repeat-is-prompt.md) are the attempts, and each added guesses.
+
+- No guess can mend the first two rows, since the nonce came from a time in microseconds that nothing has kept. A nonce that needs no such memory is the same after every restore. That was bug 791, in which the sender is charged and the receiver gets nothing.
+- More guesses could find the other two, and **that has not been built**. Each attempt, route and committee multiplies the probes of every such order in the hour, new ones included.
+  To finish a later attempt, the wallet would also have to fill each earlier slot with an escrow that is sure to be refunded, since a void ends the order.
+
+**A way to fix it.** The receiver's ledger could index its escrows by a tag that is made from the sender's key for the order, and return the terms. That changes the protocol and the store.
