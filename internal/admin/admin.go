@@ -41,17 +41,22 @@ type server struct {
 	reloadFailed atomic.Pointer[string] // Why the latest reload changed nothing. Nil if it worked.
 }
 
-// Serve runs a node until ctx ends. It reloads it at SIGHUP, and serves its
-// endpoint if it has an [admin] section. The process must end once it returns.
-func Serve(ctx context.Context, c *config.Node, run runner) error {
+// Serve loads a node's configuration, and runs the node until ctx ends. It reloads
+// it at SIGHUP, and serves its endpoint if it has an [admin] section. The process must end once it returns.
+func Serve(ctx context.Context, load func() (*config.Node, error), run runner) error {
+	// Until this, SIGHUP ends the process, and a large directory takes a while to load.
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	c, err := load()
+	if err != nil {
+		return err
+	}
 	asked, ask := context.WithCancel(ctx)
 	defer ask()
 	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	s := &server{ctx: ctx, stop: ask, started: time.Now()}
 	context.AfterFunc(asked, func() { s.quiesce(); stop() })
-	hangups := make(chan os.Signal, 1)
-	signal.Notify(hangups, syscall.SIGHUP)
 	s.adopt(c)
 	slog.Info("starting", "node", c.Name, "version", Version(), "pid", os.Getpid(), "listen", c.Listen)
 	for _, warning := range c.Warnings() {

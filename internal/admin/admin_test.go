@@ -31,7 +31,7 @@ func TestAWalletStopsThoughItsDiskHangs(t *testing.T) {
 		return nil
 	}
 	stopped := make(chan error, 1)
-	go func() { stopped <- Serve(ctx, c, hang) }()
+	go func() { stopped <- Serve(ctx, func() (*config.Node, error) { return c, nil }, hang) }()
 	select {
 	case err := <-stopped:
 		if err != nil {

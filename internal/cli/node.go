@@ -72,18 +72,18 @@ func nodeCommand(role config.Role, short string, variants ...variant) *cobra.Com
 					role, run = v.Role, v.Run
 				}
 			}
-			if role != config.Connector && role != config.Client { // Those are many and small, and it would add a tenth to each.
-				useHugeHeap()
+			load := func() (*config.Node, error) {
+				if role != config.Connector && role != config.Client { // Those are many and small, and it would add a tenth to each.
+					useHugeHeap()
+				}
+				c, err := config.Load(args[0])
+				if err == nil && c.Self().Role != role {
+					return nil, fmt.Errorf("%s: the directory lists %s as a %s, and this command is for a %s",
+						args[0], c.Name, c.Self().Role, role)
+				}
+				return c, err
 			}
-			c, err := config.Load(args[0])
-			if err != nil {
-				return err
-			}
-			if c.Self().Role != role {
-				return fmt.Errorf("%s: the directory lists %s as a %s, and this command is for a %s",
-					args[0], c.Name, c.Self().Role, role)
-			}
-			return admin.Serve(cmd.Context(), c, run)
+			return admin.Serve(cmd.Context(), load, run)
 		},
 	}
 	var flags []string

@@ -40,12 +40,9 @@ func Command(runners map[config.Role]cli.Runner) *cobra.Command {
 			if info, err := in.Stat(); err != nil || info.Mode()&os.ModeNamedPipe == 0 {
 				return errors.New("only relay-lab bench can start this command")
 			}
-			c, err := config.Load(args[0])
-			if err != nil {
-				return err
-			}
-			a := &agent{config: c, seed: rand.Uint64(), in: json.NewDecoder(in), out: json.NewEncoder(out)}
-			return admin.Serve(cmd.Context(), c, func(ctx context.Context, c *config.Node, world node.World) error {
+			load := func() (*config.Node, error) { return config.Load(args[0]) }
+			return admin.Serve(cmd.Context(), load, func(ctx context.Context, c *config.Node, world node.World) error {
+				a := &agent{config: c, seed: rand.Uint64(), in: json.NewDecoder(in), out: json.NewEncoder(out)}
 				if err := a.worsen(&world); err != nil {
 					return err
 				}
