@@ -103,6 +103,29 @@ func TestMessagesOfAllSizesArriveInOrder(t *testing.T) {
 	client.expect("server", Down{})
 }
 
+// Some TLS libraries cannot ask for a certificate that they do not know, and the protocol's page allows for them.
+func TestAPeerThatDoesNotAskWhoCallsIsReached(t *testing.T) {
+	d := directory(t)
+	own, err := newCredentials(key("server"), d)
+	if err != nil {
+		t.Fatal(err)
+	}
+	listener, err := tls.Listen("tcp", d.Member("server").Address, &tls.Config{Certificates: own.Certificates, NextProtos: own.NextProtos})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	client := start(t, "client", d, false)
+	client.send("server", &protocol.Leading{Term: 1})
+	socket, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	go io.Copy(socket, socket)
+	client.expect("server", &protocol.Leading{Term: 1})
+}
+
 func TestAPeerThatCannotBeDialledIsAnsweredWhenItCalls(t *testing.T) {
 	frozen, err := net.Listen("tcp", loopback.Address(t))
 	if err != nil {

@@ -113,6 +113,11 @@ func TestAnotherProgramOnThePortIsNotTakenForTheSuccessor(t *testing.T) {
 			own.Certificates[0].Certificate = m.old.own.Load().Certificates[0].Certificate
 			_ = tls.Server(c, own.Config).Handshake()
 		},
+		"the same, which does not ask who calls": func(m *move, c net.Conn) {
+			own, _ := newCredentials(key("stranger"), m.directory)
+			own.Certificates[0].Certificate = m.old.own.Load().Certificates[0].Certificate
+			_ = tls.Server(c, &tls.Config{Certificates: own.Certificates, NextProtos: own.NextProtos}).Handshake()
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newMove(t, func(int32) []string { return []string{"127.0.0.2"} })

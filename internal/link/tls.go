@@ -228,7 +228,7 @@ func (c *conn) dial(want *config.Member, pause time.Duration) {
 
 // call connects to an address, and makes the dialler's half of a handshake. It checks who has answered before it proves who we are.
 // Otherwise the member that we dialled could pass the bytes on to another, which would end our real link with it for this one.
-// Once the answerer has proved that it holds the member's key, goOn is given its certificate, and says whether to show ours.
+// Once the answerer has proved that it holds the member's key, goOn is given its certificate, and says whether to go on.
 func (m *Mesh) call(ctx context.Context, want *config.Member, address string, goOn func(*x509.Certificate) bool) (*tls.Conn, error) {
 	dialer := net.Dialer{KeepAliveConfig: keepAlive}
 	dialer.Control = func(_, _ string, fd syscall.RawConn) error {
@@ -267,8 +267,8 @@ func (m *Mesh) call(ctx context.Context, want *config.Member, address string, go
 	}
 	socket := tls.Client(raw, settings)
 	err = socket.HandshakeContext(ctx)
-	if err == nil && !shown {
-		err = errors.New("it has not asked who we are")
+	if err == nil && !shown && !goOn(answerer) { // It has proved its key, and need not ask for ours.
+		err = context.Canceled
 	}
 	if err != nil {
 		raw.Close()
