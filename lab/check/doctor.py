@@ -127,6 +127,14 @@ def parallel_lies(r):
     yield P.early_only_with_consent, "locked early without consents", (out, dict(terms=out["terms"] | dict(consents=wire.ZERO)))
 
 
+def tapped_lies(r):
+    """Likewise, for a record in which `Lock`s could be seen."""
+    refused = next(key for key in r.orders if r.outcome(key) == "refused" and [o["mode"] for o in r.orders[key]["versions"]] == ["atomic"]
+                   and len(r.keys[P.micros(r.versions(key)[0]["deadline"])]) == 1)
+    yield P.refused_locks_nothing, "refunded though no Lock left", (r.said, {refused: "refunded"}), (r.__dict__, dict(faults=[]))
+    yield P.refused_locks_nothing, "refused though a Lock had left", (r.__dict__, dict(locks=[P.micros(r.versions(refused)[0]["deadline"])]))
+
+
 def ledger_lies(r):
     """Likewise, for the checks that need all of a ledger."""
     id, ledger = next(iter(r.ledgers.items()))

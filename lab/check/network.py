@@ -119,7 +119,7 @@ class Network:
         self.echo = ["us", "us", f"{subnet}.0.2:9021", f"{subnet}.0.3:9021", 0]
         links = [self.echo]
         for i, caller in enumerate(self.nodes, 1):
-            own = [[caller.name, callee.name, f"{subnet}.{i}.{j}:9021", callee.address, self.apart(caller, callee) / 1e6]
+            own = [[caller.name, callee.name, f"{subnet}.{i}.{j}:9021", callee.address, self.apart(caller, callee) / 1e6, *self.tap(caller, callee)]
                    for j, callee in enumerate(self.nodes, 1) if callee is not caller]
             caller.dial({link[1]: link[2] for link in own} | {caller.name: caller.address})  # A wallet dials itself, for payments within its ledger.
             links += own
@@ -134,6 +134,14 @@ class Network:
             places = list(connector["accounts"]) if connector else [w.ledger for w in self.select("wallet")]
             return n.ledger or places[int(n.name[1:]) % len(places)]
         return self.record["distance"] * (region(a) != region(b) or a.role == b.role == "ledger")
+
+    def tap(self, *ends):
+        """The folders whose keys the proxy needs, if it is to read this link."""
+        return [str(n.folder) for n in ends] if self.record.get("tapped") and {n.role for n in ends} == {"wallet", "connector"} else []
+
+    def locks(self):
+        """The deadlines of the orders for which the proxy saw a `Lock` leave."""
+        return sorted({int(deadline) for path in self.folder.glob("nodes/*/locks") for deadline in path.read_text().split()})
 
     def select(self, role, ledger=None):
         return [n for n in self.nodes if n.role == role and ledger in (None, n.ledger)]

@@ -17,6 +17,7 @@ PROMPT = 2 * SECOND   # From a deadline until an atomic refund, while the ledger
 PARALLEL = 20 * SECOND  # An order with a deadline this near may lock every hop at once, whatever its key.
 MAX_LOCK_MS = 120_000  # For an order that names none.
 MOST_STALLED = 5  # Seconds for which a stall of the checker may excuse anything.
+RESTARTS = ["kill", "hidden", "old", "empty", "corrupt", "blackout"]  # Of run.py's faults.
 BUSY_PROBE = "probe-busy"
 CHECKS = []
 
@@ -148,6 +149,31 @@ def refused_locks_nothing(r):
                 or any(start < slots[0]["settled"] + SECOND and micros(o["deadline"]) < end + PARALLEL + SECOND for start, end in restarts[slots[0]["ledger"]])
                 for o in r.versions(key)):
             yield "refunded though nothing could be locked", r.versions(key)
+    if r.tapped:
+        yield from answers_match_locks(r)
+
+
+def answers_match_locks(r):
+    """With a tap we need not ask whether a `Lock` could have left. Only one that a fault may have swallowed is taken on trust."""
+    locks, r.witnessed = set(r.locks), collections.Counter()
+    for key, slots in r.attempts.items():
+        deadlines = {micros(o["deadline"]) for o in r.versions(key)}
+        if r.outcome(key) == "refused" and any(d in locks and len(r.keys[d]) == 1 for d in deadlines) and len(deadlines) == 1:
+            yield "refused though a Lock had left", key
+        elif r.outcome(key) == "refunded" and len(slots) == 1:
+            ledger, ended = slots[0]["ledger"], slots[0]["settled"] + SECOND
+            sent = min(c["sent"] for c in r.pays[key] + r.batched[key])
+            earliest = wire.slot_time(key) or min(deadlines) - PARALLEL  # No process can have locked it at once before this.
+            restarts = r.troubles(lambda m, f: m["name"] == ledger + "/wallet" and f["do"] in RESTARTS)
+            lost = r.troubles(lambda m, f: m["name"] == ledger + "/wallet" or ledger in r.connectors.get(m["name"], {}).get("accounts", ()))
+            if deadlines & locks:
+                r.witnessed["a Lock"] += 1
+            elif any(start < ended and earliest < end + SECOND for start, end in restarts):
+                r.witnessed["a restart of the wallet"] += 1
+            elif covered(lost, sent, ended):
+                r.witnessed["a fault that could swallow a Lock"] += 1
+            else:
+                yield "refunded though no Lock left", r.versions(key)
 
 
 @check
@@ -544,7 +570,9 @@ def count(r):
                                            "of those, the sender's next": sum(into["payer"] not in r.connectors for into in early),
                                            "paid with a cheat's consent": sum(e["state"] == "executed" and wire.parallel(e["terms"]) and e["payer"] in r.cheats for e in r.escrows),
                                            "early hops never backed": sum(not into for into in r.incoming.values()),
-                                           "refunds held to 2 s": r.timed, "orders turned away as busy": getattr(r, "busy", 0)})
+                                           "refunds held to 2 s": r.timed, "orders turned away as busy": getattr(r, "busy", 0),
+                                           "orders whose Lock was seen": len(r.locks)}
+                                          | {f"refunded on a void alone, with {why}": n for why, n in getattr(r, "witnessed", {}).items()})
 
 
 def report(record, found, counts):

@@ -2,21 +2,37 @@
 
 The first line of input lists [caller, callee, address to listen on, the callee's real address, seconds of delay]. Each later line
 gives three lists of [from, to]: where bytes are now held back, connections are reset, and new ones hang and then fail.
+
+A link that is listed with the folders of its two ends as well is tapped: we speak to each end with the other's key, and note
+the deadline of each `Lock` in the sender's folder.
 """
 
 import asyncio
 import collections
+import functools
 import json
+import pathlib
 import random
+import ssl
 import sys
 
+sys.dont_write_bytecode = True
+import schema
+import wire
+
+LOCK = schema.encode("Envelope", dict(lock={}))[:-1]  # How one begins.
 ends, held, reset, barred = set(), set(), set(), set()
 
 
+@functools.cache
+def posing(folder, side):
+    return wire.tls_context(pathlib.Path(folder), side)
+
+
 class End(asyncio.Protocol):
-    def __init__(self, way, delay, other=None, target=None):
-        self.way, self.delay, self.other, self.target = way, delay, other, target
-        self.flying = collections.deque()
+    def __init__(self, way, delay, other=None, target=None, folders=()):
+        self.way, self.delay, self.other, self.target, self.folders = way, delay, other, target, folders
+        self.flying, self.unread = collections.deque(), b""
 
     def connection_made(self, transport):
         self.transport = transport
@@ -32,7 +48,8 @@ class End(asyncio.Protocol):
 
     async def dial(self):
         try:
-            await asyncio.get_running_loop().create_connection(lambda: End(self.way[::-1], self.delay, self), *self.target)
+            await asyncio.get_running_loop().create_connection(lambda: End(self.way[::-1], self.delay, self, folders=self.folders[::-1]), *self.target,
+                                                               ssl=posing(self.folders[0], ssl.PROTOCOL_TLS_CLIENT) if self.folders else None)
         except OSError:
             self.transport.abort()
 
@@ -44,7 +61,17 @@ class End(asyncio.Protocol):
         else:
             self.transport.resume_reading()
 
+    def overhear(self, data):
+        self.unread += data
+        while len(self.unread) >= (end := 4 + int.from_bytes(self.unread[:4], "big")):
+            message, self.unread = self.unread[4:end], self.unread[end:]
+            if message.startswith(LOCK):
+                with open(pathlib.Path(self.folders[0], "locks"), "a") as file:
+                    print(schema.reader("Envelope")(message)["lock"]["terms"]["deadline"], file=file)
+
     def data_received(self, data):
+        if self.folders:
+            self.overhear(data)
         self.flying.append(data)
         asyncio.get_running_loop().call_later(self.delay, self.arrive) if self.delay else self.arrive()
 
@@ -62,8 +89,9 @@ class End(asyncio.Protocol):
 async def main():
     global held, reset, barred
     loop = asyncio.get_running_loop()
-    for caller, callee, listen, target, delay in json.loads(sys.stdin.readline()):
-        await loop.create_server(lambda w=(caller, callee), d=delay, t=target.split(":"): End(w, d, target=t), *listen.split(":"))
+    for caller, callee, listen, target, delay, *folders in json.loads(sys.stdin.readline()):
+        await loop.create_server(lambda w=(caller, callee), d=delay, t=target.split(":"), f=folders: End(w, d, target=t, folders=f), *listen.split(":"),
+                                 ssl=posing(folders[1], ssl.PROTOCOL_TLS_SERVER) if folders else None)
     print("ready", flush=True)
     while line := await asyncio.to_thread(sys.stdin.readline):
         held, reset, barred = ({tuple(way) for way in ways} for ways in json.loads(line))

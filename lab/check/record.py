@@ -24,6 +24,7 @@ class Index:
     def __init__(self, record):
         self.skew, self.cheats = 0, []  # How wrong a sound clock was made, and the connectors that we played ourselves.
         self.alarms, self.garbled, self.distance = {}, [], 0
+        self.tapped, self.locks = False, []  # Whether we could see `Lock`s, and the deadlines of those that we saw.
         self.slices = 0  # Only a record that is cut into slices has the books of just some accounts.
         self.__dict__.update(record)
         self.ledgers = {l["id"]: l for l in self.network["ledgers"]}
@@ -102,7 +103,9 @@ class Index:
         return hops
 
     def early(self, out):
-        """Whether it was prepared before its incoming escrow could have committed, and the news crossed from that ledger to this."""
+        """Whether it was prepared before its incoming escrow could have committed, and the news crossed from that ledger to this.
+
+        That compares two logs' times, so a script that sets any clock wrong must say so with `skew`, which leaves only hops that nothing backs."""
         into, seen = self.incoming[out["id"]], self.first_seen.get(out["id"], 2**62)
         doubtful = any(start < seen and end > out["prepared"] for start, end in self.outages[out["ledger"]])  # A log's time may lag then.
         return not into or not self.skew and (seen if doubtful else out["prepared"]) < into["prepared"] + 3 * self.distance

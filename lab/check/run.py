@@ -143,7 +143,7 @@ async def play(net, record, cheats, args):
         record["replicas"][r.name] = await export(net, r, operators[r.ledger])
     if supervisor.done():
         supervisor.result()
-    record["losses_logged"] = net.losses_logged()
+    record["losses_logged"], record["locks"] = net.losses_logged(), net.locks()
     record["alarms"], record["garbled"] = await net.alarms(), cheat.garbled(net)
 
 
@@ -161,6 +161,7 @@ def main():
     parser.add_argument("--flood", type=int, default=0, help="one customer also orders this much dust every 40 s")
     parser.add_argument("--distance", type=int, default=0, help="ms each way between regions; fail unless hops lock in parallel")
     parser.add_argument("--cheat", action="store_true", help="play one connector ourselves, dishonestly")
+    parser.add_argument("--tap", action="store_true", help="read the links between wallets and connectors, to see each Lock")
     parser.add_argument("--relay", help="the binary; built from this tree if absent")
     parser.add_argument("--out", type=pathlib.Path, help="a new folder for the record and logs; a temporary one is kept only on failure")
     parser.add_argument("--judge", type=pathlib.Path, help="check the record in this folder again, and run nothing")
@@ -176,7 +177,7 @@ def main():
         if not args.relay:
             subprocess.run(["go", "build", "-o", out.resolve() / "relay", "./cmd/relay"], cwd=HERE.parent.parent, check=True)
         record = dict(seed=args.seed, start=now(), network=json.loads((HERE / "network.json").read_text()), orders={}, calls=[],
-                      events=[], shown=[], faults=[], crashes=[], stuck=[], books={}, replicas={}, distance=1000 * args.distance)
+                      events=[], shown=[], faults=[], crashes=[], stuck=[], books={}, replicas={}, distance=1000 * args.distance, tapped=args.tap)
         record["automatic"] = [f"{l['id']}:{i}" for l in record["network"]["ledgers"] for i in range(28, 36)]
         net = Network(args.relay or out / "relay", out, record)
         try:
@@ -189,7 +190,8 @@ def main():
     index = Index(record)
     found = promises.breaches(index, promises.CHECKS)
     passed = promises.report(record, found, promises.count(index)) & doctor.report([
-        told for lies in [doctor.payment_lies, doctor.ledger_lies] + [doctor.parallel_lies] * bool(index.distance) for told in doctor.tell(index, lies)])
+        told for lies in [doctor.payment_lies, doctor.ledger_lies] + [doctor.parallel_lies] * bool(index.distance) + [doctor.tapped_lies] * index.tapped
+        for told in doctor.tell(index, lies)])
     if passed and not (args.out or args.judge):
         shutil.rmtree(out)
     print(f"seed {record['seed']}:", "passed" if passed else f"FAILED; the record is in {out}")
