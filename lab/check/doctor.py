@@ -111,7 +111,7 @@ def payment_lies(r):
     yield P.told_the_truth, "pay said refused", (pay["answer"], dict(state="refused"))
     yield P.told_the_truth, "forgot a payment that it had confirmed", (r.__dict__, dict(calls=r.calls + [forgot]))
     yield P.nothing_stranded, "held too long", (aborted, dict(settled=aborted["terms"]["deadline"] + P.SETTLE + 1)), calm
-    yield P.refunds_are_prompt, "later than 2 s", (aborted, dict(settled=aborted["terms"]["deadline"] + P.PROMPT + 1, payment=wire.ZERO)), (r.__dict__, dict(faults=[], slices=0))
+    yield P.refunds_are_prompt, "later than 2 s", (aborted, dict(settled=aborted["terms"]["deadline"] + P.PROMPT + 1, payment=wire.ZERO)), calm
     yield P.every_payment_ends, "never ended", (retried[-1], dict(state="prepared"))
     yield P.every_payment_ends, "left pending after its refund", (retried[-1], dict(settled=retried[-1]["settled"] + 30 * P.SECOND)), calm
 

@@ -448,12 +448,12 @@ def nothing_stranded(r):
 
 @check
 def refunds_are_prompt(r):
-    """Up to f notaries may be down, and any wallet or connector. A large network on one machine has no processor for each notary."""
+    """Up to f notaries may be down, and any wallet or connector."""
     spans = {id: r.troubles(lambda m, f: m["role"] == "ledger" and m["ledger"] == id or m["role"] == "notary" and f["severe"]) for id in r.ledgers}
     slow = [(f["start"], f["end"]) for f in r.faults if f["do"] == "slow"]
     dust = {e.get("payment") for key, slots in r.attempts.items() if r.orders[key]["versions"][0]["sender"] == DUST[0] and "dust-0-0" in r.orders for e in slots}
     r.timed = 0
-    for e in (e for e in r.escrows if (e["terms"]["mode"], e["state"]) == ("atomic", "refunded") and e["payment"] not in dust and not r.slices):
+    for e in (e for e in r.escrows if (e["terms"]["mode"], e["state"]) == ("atomic", "refunded") and e["payment"] not in dust):
         due = e["terms"]["deadline"]
         if not any(start < due + PROMPT and end > due - PROMPT for start, end in spans[e["ledger"]] + slow):
             r.timed += e["settled"] > due
