@@ -21,7 +21,7 @@ Starving a machine once [cost connectors 28 hops](acceptance.md#starved-on-purpo
 
 We read three of the last row's unpaid payments. The wallet had answered none of the calls to accept them before their deadlines, and had not said that they were signed. The other rows' were not read.
 
-This is no proof. A process that gets no CPU is as good as paused, and no timeout is safe against a pause that outlasts it. The brief promises a connector its universal claim only within the published bounds for that reason.
+This was no proof, and 150 busy loops have since shown the loss again: [bug 862](bugs/862-starved-connector-loses.md). A process that gets no CPU is as good as paused, and no timeout is safe against a pause that outlasts it. The brief promises a connector its universal claim only within the published bounds for that reason.
 
 ## A notary that leaves a verdict out
 

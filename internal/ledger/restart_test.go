@@ -594,6 +594,25 @@ func TestALeaderIsGivenLongerWhileTheMachineIsStarved(t *testing.T) {
 	}
 }
 
+// The replicas are told that they wait for a CPU, but nothing is really slow.
+func TestAStarvedLedgerKeepsItsPublishedFailover(t *testing.T) {
+	bugs.Open(t, 861, bugs.Always)
+	for _, wait := range []time.Duration{0, 7 * ms, 10 * ms, 20 * ms} {
+		c := newCluster(t, 3, 0).up()
+		for _, h := range c.replicas {
+			c.round(h, "", node.Strain(wait))
+		}
+		c.pass(time.Second)
+		start := c.now
+		c.leader().paused = c.now.Add(time.Hour)
+		c.pay(1)
+		took, bound := c.now.Sub(start), c.directory.Ledger("L").Bounds().Failover
+		if t.Logf("waits of %v: the next commit took %v, and the bound is %v", wait, took.Round(ms), bound); took > bound {
+			t.Fail()
+		}
+	}
+}
+
 func TestALeaderWhoseEveryRoundIsLongStillCommits(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 0).up()

@@ -20,6 +20,8 @@ Runs that were starved yet more had [up to 44 unpaid](../known-gaps.md#overload-
 That needs no power cut: in [one overloaded run](../old-record.md#the-runs) with no fault, a wallet left an accept unanswered for 4.5 s.
 Nor do late escrows: on the same eight cores, the 20,000 deadlines of `storm` were refunded up to 18 s late, and ccfae1d fails that run too.
 
+The power cut of `outage` at 500,000 an hour had five late escrows, of up to 2.6 s. There the driver took 17 s to start the nodes.
+
 **Promises broken.** P9 and P12: money is free within seconds of a deadline, once the faults have ended.
 
 **Cause.** Much of it is the machine: in the second run the driver took 34 s to start the nodes again, where the audit allows for 5. The rest is ours.

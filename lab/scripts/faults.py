@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Turn a calm workload into one with faults.
 
-    lab/scripts/faults.py amnesia|treachery|cuts|tangle|brink CALM OUT
+    lab/scripts/faults.py amnesia|treachery|cuts|tangle|brink|outage|sites CALM OUT
 
 CALM is a workload with no events, such as meridian. Its network and payments are kept,
 and its marks replaced. Faults fall on the busiest nodes. The timeline is written for
@@ -219,8 +219,45 @@ def brink(w):
     w.mark("honest", min_percent=75)
 
 
+def dealt(w, count):
+    """Every node but the notaries, dealt out in turn to so many machines."""
+    nodes = [f"{l['id']}/{i}" for l in w.network["ledgers"] for i in range(l["replicas"])] + each(w.ledgers, "wallet")
+    nodes += [c["id"] for c in w.network["connectors"]]
+    return [nodes[i::count] for i in range(count)]
+
+
+def outage(w):
+    """The power cuts and partitions of journal/many-machines.md, with their marks, on one machine. CALM should last 180 s."""
+    w.stretch = w.marks["seconds"] / 180
+    w.fund(3)
+    w.network["bounds"]["down_ms"] = 15_000
+    w.marks["settle_ms"]["atomic"] = 10_000
+    machines = dealt(w, 22)
+    w.event(20, 5, "kill", machines[0], disk="synced")
+    w.event(45, 5, "kill", ["notaries/leader"], disk="synced")
+    w.event(70, 8, "partition", machines[1])
+    w.event(95, 8, "partition", dealt(w, 3)[0] + w.notaries[:2])
+    w.event(121, 4, "kill", sum(machines, w.notaries), disk="synced")
+    w.marks["excused"].append([w.at(119), w.at(132)])
+    w.mark("declined", max_percent=0)
+    w.mark("honest", begin=5, end=17, within_ms=1_000, min_percent=99)
+    w.mark("honest", end=110, min_percent=80)
+    w.mark("honest", begin=160, within_ms=1_000, min_percent=99)
+
+
+def sites(w):
+    """Three sites with round trips of 80 ms, and a replica of each ledger at each. lab/scripts/congest runs it on a throttled network."""
+    w.fund(3)
+    w.network["bounds"]["commit_ms"] = 100
+    places = [nodes + w.notaries[i::3] for i, nodes in enumerate(dealt(w, 3))]
+    for i in range(3):
+        w.events.append({"at_ms": 0, "do": "delay", "target": places[i], "peers": places[i - 1], "ms": 40})
+    w.mark("declined", max_percent=0)
+    w.mark("honest", min_percent=99.9)
+
+
 def main():
-    recipes = {recipe.__name__: recipe for recipe in (amnesia, treachery, cuts, tangle, brink)}
+    recipes = {recipe.__name__: recipe for recipe in (amnesia, treachery, cuts, tangle, brink, outage, sites)}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("name", choices=recipes)
     parser.add_argument("calm", type=Path)
