@@ -439,9 +439,15 @@ Two leads about repeats, after only the sender's ledger is restored, have been t
 - Atomic repeats with the lost payment's ID stay `pending`. That is no bug: their verdict has come and gone, and the ledger asks for it at the deadline, as P9 allows. In every run that waited, all were `paid` within about 3 s of it, and each receiver was paid once.
 - Of 900 such repeats, many paid their receivers twice or were refused. That was [bug 840](bugs/840-repeat-is-prompt.md).
 
+Two more have been traced.
+
+- A SIGHUP during a start did end a node. That was [bug 860](bugs/860-hangup-during-a-start.md).
+- `early_only_with_consent` had flagged eight hops under stepped clocks. That was a false alarm of the tester's own script. With 72 steps forward and no other fault, it flagged 16 (seed 18605), each while a clock of the incoming ledger was stepped.
+  Every one was dated after we had seen its incoming escrow committed. That escrow's date was at least 15 to 125 ms ahead, which P43 allows. The rule compares two logs' dates only if the record says that no clock is wrong, and that script said so.
+  Every script in lab/check that steps a clock says otherwise. The rule is unchanged.
+
 Testers left these leads, which nobody has traced.
 
 - A replacement of an Open Payments key whose mark lands, but whose call fails, may leave neither key after a restart. Two tries did not show it.
-- A hostile connector's refusal codes may become unbounded labels of a metric, and a SIGHUP during a start may end a node in a way that systemd does not restart. Both are from reading.
+- A hostile connector's refusal codes may become unbounded labels of a metric. That is from reading.
 - A keeper that admits 8,192 firms, or gives one name to two identities, may keep a wiped notary unready for hours or for good. That is from reading.
-- `early_only_with_consent` flagged eight hops in a run with power cuts and wrong clocks. Each incoming ledger had a replica whose clock had just been stepped, and in real time the hops came in order. So the rule is probably at fault.

@@ -482,6 +482,10 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [844](844-repeat-cannot-find-its-payment.md) | A | After the sender's ledger is restored, a repeat that cannot work out the lost payment's terms pays its receiver twice | the developer of the fixes of bugs 794 and 840 | **open** | `TestARepeatFindsALostPaymentThoughNothingRemembersItsSkip` |
 | [845](845-going-back-unseen.md) | A | If both ledgers go back with no skip, and the sender's wallet does not act on it, a repeat is settled by the lost payment's verdict | the developer of the fix of bug 794 | **open** | `TestARepeatIsANewPaymentIfTheWalletsDiskGoesBackWithBothLedgers` |
 | [850](850-seventeenth-connector.md) | B | If a distant ledger of one replica has over 16 connectors, a batch through a later one is mostly refunded while a universal payment comes the other way | a developer | **open** | `TestABatchIsPaidThroughALoneReplicasSeventeenthConnector` |
+| [860](860-hangup-during-a-start.md) | D | A SIGHUP during a start ends the node, and systemd does not start it again | a reader of the operator's tools | fixed | `TestAHangupDuringAStartIsAReload` |
+| [861](861-starved-failover.md) | E | A ledger that is short of CPU takes longer to replace its leader than it publishes | a tester of the old record | **open** | `TestAStarvedLedgerKeepsItsPublishedFailover` |
+| [862](862-starved-connector-loses.md) | A | If the machine is starved for longer than a universal payment's gap, its connector can lose the payment | a tester of the old record | **open** | `lab/scripts/starve` |
+| [863](863-peer-that-does-not-ask.md) | E | A node cannot dial a peer that does not ask for its certificate, though the protocol allows that | a tester of the old record | fixed | `TestAPeerThatDoesNotAskWhoCallsIsReached` |
 | [870](870-older-bills-answered-one-at-a-time.md) | D | After a wallet's restart, offers to older bills are answered one for each read of the ledger, and many are refunded | a tester of the clients | fixed | `TestOffersToOlderBillsDoNotWaitForEachOthersReads` |
 | [871](871-dust-naming-unknown-bills.md) | D | One customer's dust that names an unknown bill delays everybody's bills | a tester of the clients | fixed | `TestDustThatNamesUnknownBillsDelaysNoOtherBill` |
 | [872](872-notary-sync-fails-as-it-stops.md) | E | A notary exits with 0, and logs nothing, if a sync that is under way at SIGTERM fails | a tester of the clients | fixed | `TestASyncThatFailsAsTheNodeStopsIsReported` |
