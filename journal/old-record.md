@@ -49,7 +49,7 @@ P18 and the like are in [the list of promises](../lab/check/PROMISES.md). The ro
 | 39 | A liar that pads blocks was given longer to propose. | **No bug:** the bound is the same, and the count is stricter. |
 | 40 | A censor first votes honestly, and padding is timed without the race detector. | **No bug:** the review found both changes justified. |
 | 41 | Four tests had failed now and then. | **Fixed** before the review. Each passed 10 runs of 10 again, which is too few to show a failure in 100. |
-| 42 | A test of the commands and one of the log each failed once, and a refund was dated 0.08 s early. | The likely cause of the first is **fixed** (`TestTighterLimitsAreToldAtOnce`), and it passed 20 runs of 20. The date is **no bug:** a log's time [may lag](../docs/ledger.md#the-log), and with replicas 300 ms apart we saw entries dated 0.3 s before they were sent. The log's stall is **not settled:** its seed was not kept. |
+| 42 | A test of the commands and one of the log each failed once, and a refund was dated 0.08 s early. | The likely cause of the first is **fixed** (`TestTighterLimitsAreToldAtOnce`), and it passed 20 runs of 20. The date is **no bug:** a log's time [may lag](../docs/ledger.md#the-log), and with replicas 300 ms apart we saw entries dated 0.3 s before they were sent. The log's stall is **not settled:** its seed was not kept, and 400 new schedules had none. |
 | 43 | The notaries' engine crashed under the race detector. | **No bug** of ours: it is Go's issue 78156, which b25e7e8 avoids. |
 | 44 | Two seeds of the simulator's flood refunded late. | **Fixed** before the review. Nine new seeds passed. |
 | 45 | Clients ignore a ledger that was restored from a backup. | **Fixed:** [239](bugs/239-restored-ledger-ignored.md). |
@@ -58,7 +58,7 @@ P18 and the like are in [the list of promises](../lab/check/PROMISES.md). The ro
 | 48 | A wallet that loses its key file loses its received history. | **Fixed** as far as can be: [52](bugs/052-history-rewritten.md). IDs, amounts and states stay. Payers and memos were sealed to the lost key. |
 | 49 | Never attacked: retention, `deploy/`, two live replicas with one key, and `init` or `up` run twice. | Two live replicas are **fixed:** [235](bugs/235-thawed-replica.md), [286](bugs/286-two-frozen.md), and **open:** [311](bugs/311-majority-started-from-copies.md), [313](bugs/313-cut-off-starting-twin.md). A second `init` or `up` is **no bug:** tried once each, both refused and did no harm. Retention [held](promises-checked.md#every-promise-at-797571f) in one attack. An attack on `deploy/`, with a loop in place of systemd, found two that are **fixed:** [762](bugs/762-restore-under-a-supervisor.md), [763](bugs/763-check-misses-a-replicas-lock.md). |
 | 50 | `TestPromisesHoldWithACheatingCarrier` failed once in CI. | **Fixed:** [220](bugs/220-cheat-gets-no-turn.md). |
-| 51 | One run of `flood` had three breaches, whose seed and kind were not kept. | **Not settled:** that was on 32 cores, and we had eight. There, the breaches below are all of lateness or of an attack that missed. **Open:** [414](bugs/414-flood-on-two-cores.md). |
+| 51 | One run of `flood` had three breaches, whose seed and kind were not kept. | **Not settled:** that was on 32 cores, and we had eight. There, the breaches of two runs below are all of lateness or of an attack that missed. **Open:** [414](bugs/414-flood-on-two-cores.md). |
 
 ## The runs
 
@@ -101,15 +101,18 @@ These ran on bd3c8e13, on cores of a shared machine. Those with `--tap` needed t
 | Row | Run | Cores | Paid | Result |
 |---|---|---|---|---|
 | 12, 37 | `peak.py --seed 1475`, as above | 8 | 27,548 | **Failed:** 830 `busy_only_for_the_busy`, and the checker stalled for 10 s |
+| 12, 37 | The same, with `--seed 1485` and the 2 s rule | 8 | 27,600 | **Failed:** 915 `busy_only_for_the_busy`, and it stalled for 6 s. None of 2,909 refunds missed its 2 s. |
 | 13 | `sites`, seed 18603, 300,000 an hour, under `congest 70` | 8 | 55% | **Failed** its mark, 1,623 `held_too_long` and 97 `timely_unpaid` |
 | 17 | `outage`, from `meridian` with seed 18602 at 500,000 an hour for 180 s | 8 | 84% | Met all four marks. **Failed** 5 `held_too_long` |
 | 26 | `storm`, seed 1315, at its full rate | 8 | 88% of the honest | **Failed** its marks, and 83,271 `held_too_long` |
+| 51 | `flood`, seed 18601, at 500,000 an hour | 8 | 94% | **Failed** its marks, 326 `held_too_long`, 75 `refund_late` and 3 `attack_missed` |
 | 15, 30 | `tiny`, made universal, under `starve 150`, three times | 1 | 8%, 10%, 11% | **Failed:** 9, 0 and 0 `connector_lost`; 107 to 154 `held_too_long`; 17 to 19 `timely_unpaid` |
 | 32 | `run.py --seed 18604 --seconds 60 --rate 50 --distance 30 --tap` | 2 | 2,281 | Passed. Before the fix of bug 863 it **failed:** no wallet reached a connector. |
 | 32 | The same with seed 18606, 90 s and `--cheat` | 2 | 3,321 | Passed |
 | 36 | The six tests of `faults_test.go` that run faults, with a `settle_ms` of 5,000 for atomic escrows, and no race detector | 2 | | Passed, once each |
+| 42 | `TestAdversary`, 400 schedules from seed 860001 | 1 | | Passed. A run of 2,000 before it met the time limit that we had given it, and printed no results. |
 
-**`peak.py`.** Every `busy` said that the wallet was overloaded, which is bug [209](bugs/209-starved-wallet-sheds-quiet-customers.md). Faults excused 523 late escrows, and 2 universal hops.
+**`peak.py`.** With seed 1475, every such `busy` said that the wallet was overloaded, which is bug [209](bugs/209-starved-wallet-sheds-quiet-customers.md). Faults excused 523 late escrows, and 2 universal hops.
 We judged the record's limits on time again with the stalls taken out. None of 2,829 refunds missed its 2 s. One universal order ended 5.5 s after its refund, where 5 s are allowed, and the machine had stalled for 1.2 s of that. We did not find what it had waited for until then.
 
 **`outage`** has the faults and marks of [the test on many machines](many-machines.md#power-cuts-and-partitions), with the nodes dealt out to imagined machines. The last power cut should have ended at 125 s, but the driver took until 142 s to start the nodes.
@@ -118,5 +121,9 @@ All five escrows had been locked as the power failed. The latest was refunded 2.
 **`sites`.** All the late escrows had their deadlines while the network was throttled. The throttle also slows the driver, which it did not on many machines. [Bug 412](bugs/412-congestion-unnoticed.md) has the rest.
 
 **`storm`.** All the late escrows had their deadlines between 40 and 52 s, in the storm or just behind it, and the last settled at 57 s.
+
+**`flood`.** As before, the late refunds of real payments all came while the two notaries flooded ([bug 414](bugs/414-flood-on-two-cores.md)), and the escrows of a few units were late while a wallet or a connector did.
+Two attacks missed because a flooding wallet got no answer to two kinds of its traffic. The third missed because wallets had left a notary's committee after its first flood, and were not back for its second.
+That needs no shortage of CPU, so it may be what failed on 32 cores. Nothing proves it.
 
 **The tap** saw the `Lock`s of 1,075 orders, none of which was called `refused`. Of 602 orders that were `refunded` on a void alone, 4 had a `Lock`, and a restarted wallet could have locked each of the others before, as P18 allows.
