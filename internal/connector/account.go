@@ -21,7 +21,7 @@ type account struct {
 	owed     owed
 	received received
 	takings  takings
-	payouts  []*payout // The latest that we have made here, oldest first.
+	payouts  payouts
 	losses   losses
 	traced   map[protocol.EscrowID]*protocol.Escrow // Old atomic escrows, to look for on any ledger that we choose later.
 	early    liquidity.Early
@@ -185,6 +185,9 @@ func (c *Connector) paid(a *account, e *protocol.Escrow) {
 		return
 	}
 	a.executed(e) // A claim rests on no letter.
+	if p := c.doubtedPayouts[e.Key]; p != nil && p.to == a && e.State != protocol.Prepared {
+		c.review(p) // A backup had it as held, after its forward had ended.
+	}
 }
 
 func (a *account) free() protocol.Amount { return max(a.balance-a.reserved, 0) }

@@ -144,6 +144,7 @@ func (c *Connector) Ready(now protocol.Instant) node.Effects {
 	c.endSearches()
 	c.serveWaiters()
 	c.endClearing()
+	c.reviewClosed()
 	c.promptLedgers()
 	c.announceRoom()
 	c.consents.send(&c.out)

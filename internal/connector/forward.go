@@ -27,7 +27,6 @@ type forward struct {
 	aborted   bool    // and the incoming one refunded.
 	unshown   bool    // The incoming ledger may have lost changes, and has not shown the escrow since.
 	retaken   bool    // We took it up when that ledger was read again, and may have seen it to its end before.
-	booked    bool    // Its payout is being made again, and is in the earnings already.
 
 	advance  *liquidity.Advance // If we locked early.
 	unproven protocol.Amount    // What it counts for in its origin's share of such.
@@ -157,7 +156,7 @@ func (c *Connector) track(f *forward, to *account) {
 
 // standBehind readies the claim or the consent that a forward's incoming escrow calls for.
 func (c *Connector) standBehind(f *forward) {
-	if f.in.Terms.Mode == protocol.Universal && f.in.State != protocol.Executed && !f.from.knows(f.in.ID) {
+	if f.in.Terms.Mode == protocol.Universal && !f.from.knows(f.in.ID) {
 		f.from.hold(f.in.ID, f.in.Notice(), maxHeld)
 	}
 	if !f.advance.Unbacked() {
@@ -227,22 +226,17 @@ const senderBuckets = 1 << 14
 func (c *Connector) forward(f *forward) {
 	e, in := &f.in, f.inHop()
 	key := proposalKey{e.Route.Origin, e.Terms.Details, in.Ledger}
+	out := f.leg.Out
 	if refusal := c.secure(f, key, in); refusal != protocol.OK {
 		c.giveUp(f, refusal)
 		return
 	}
-	prepare := f.onward()
-	f.whenClaimable(func(claimable bool) { c.payOut(f, prepare, claimable) })
-}
-
-// onward is the command that fills a forward's slot.
-func (f *forward) onward() *protocol.Prepare {
 	f.mustDecide("forwarding")
-	out := f.leg.Out
-	return &protocol.Prepare{
-		Slot: f.slot(), Payee: out.Payee, Amount: out.Amount, Terms: f.in.Terms, Expiry: out.Expiry,
-		Route: f.in.Route.Rest(), Sender: f.leg.Sender % senderBuckets,
+	prepare := &protocol.Prepare{
+		Slot: f.slot(), Payee: out.Payee, Amount: out.Amount, Terms: e.Terms, Expiry: out.Expiry,
+		Route: e.Route.Rest(), Sender: f.leg.Sender % senderBuckets,
 	}
+	f.whenClaimable(func(claimable bool) { c.payOut(f, prepare, claimable) })
 }
 
 // whenClaimable puts off paying out until a claim could be read in time. The link to the incoming ledger may have
@@ -347,10 +341,7 @@ func (c *Connector) secure(f *forward, key proposalKey, in protocol.Hop) protoco
 func (c *Connector) giveUp(f *forward, why protocol.Refusal) {
 	unbacked := f.advance.Unbacked()
 	c.endAllotment(f, false)
-	// With no incoming escrow there may never be one, and if one comes it is judged afresh. After a setback an old verdict
-	// may yet pay us for an atomic one, which is never handed back, and then we need the slot.
-	redone := f.retaken || c.doubtedPayouts[f.key] != nil
-	if unbacked || redone && f.in.Terms.Mode == protocol.Atomic {
+	if unbacked { // There may never be an incoming escrow, and if one comes it is judged afresh.
 		c.untrack(f)
 		c.tellOrigin(f, why)
 		return
@@ -421,9 +412,9 @@ func (c *Connector) outgoingChanged(f *forward, e *protocol.Escrow) {
 	}
 	paid := e.State == protocol.Executed && !spent
 	if paid && e.Payee == f.leg.Out.Payee && e.Amount == f.leg.Out.Amount {
-		c.remember(f, true)
+		f.remember()
 	}
-	booked := f.booked || f.retaken && f.allotment == nil && !f.outHeld // It had settled when we took it up.
+	booked := f.retaken && f.allotment == nil && !f.outHeld // It had settled when we took it up.
 	c.endAllotment(f, paid)
 	var due *receivable
 	if !spent && !booked {

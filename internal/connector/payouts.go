@@ -8,58 +8,77 @@ import (
 	"example.com/relay/protocol"
 )
 
-// A restore of the outgoing ledger may lose a payout and leave us its incoming escrow. We make it again only if that escrow has come
-// through a setback of its own ledger. Otherwise that ledger may be restored next, and we would have paid for nothing. The rest we report.
-// Nothing here can pay twice, since every payout for one incoming escrow goes into the same slot.
+// A restore of the outgoing ledger may lose a payout and leave us its incoming escrow. We report that, and do not pay again:
+// the incoming ledger may be restored next, and we would have paid for nothing.
 
 // maxPayouts is how many of a ledger's latest payouts we remember at most, and half of it at least.
 const maxPayouts = maxQueued
 
-// A payout is what we need to make an outgoing escrow again. The incoming ledger drops the letters when its escrow executes.
-type payout struct {
-	in       protocol.Escrow
-	from, to *account
-	leg      protocol.Leg
-	place    place
-	key      protocol.Hash // Of the onward slot.
-	booked   bool          // It has executed once, and is in the earnings.
+// payouts are those that we have made on one ledger. Each list has the oldest first.
+type payouts struct {
+	latest  []*payout
+	doubted []*payout        // They outlast the latest, since they may have long to wait. Some have been dismissed since.
+	due     protocol.Instant // When the next of those closes, or zero.
+}
 
+// A payout is what we need to ask about an outgoing escrow, and to say who is owed it.
+type payout struct {
+	from, to *account
+	payment  protocol.PaymentID
+	in       protocol.EscrowID
+	received protocol.Amount
+	out      protocol.Hop
+	key      protocol.Hash // Of the onward slot.
+	// Until it closes, a restore of the incoming ledger could have us forward it again. An operator who had paid it by hand would have paid twice.
+	closes protocol.Instant
+
+	waiting          bool // For it to close.
 	asking, askAgain bool
-	tried            bool // We have made it again since its ledger's last setback.
+	oldest           bool // It was the oldest that we remembered at a setback.
 	reported         bool
 }
 
-// A LostPayout is one that its ledger no longer has, though the incoming escrow has paid us.
+// A LostPayout is one that its ledger no longer has and will no longer take, though the incoming escrow has paid us.
 type LostPayout struct {
 	Payment protocol.PaymentID
 	protocol.Hop
 }
 
 // remember keeps the payout of a forward whose slot was filled as its letter says.
-func (c *Connector) remember(f *forward, booked bool) {
-	to := f.to
-	if len(to.payouts) == maxPayouts {
-		for _, p := range to.payouts[:maxPayouts/2] {
-			c.dismiss(p)
-		}
-		to.payouts = slices.Delete(to.payouts, 0, maxPayouts/2)
+func (f *forward) remember() {
+	ps := &f.to.payouts
+	if len(ps.latest) == maxPayouts {
+		ps.latest = slices.Delete(ps.latest, 0, maxPayouts/2)
 	}
-	p := &payout{in: f.in, from: f.from, to: to, leg: f.leg, place: f.place, key: f.key, booked: booked}
-	if !p.in.Route.Valid() { // Only a lying ledger shows one.
-		p.in.Route.Letters = nil
-	}
-	to.payouts = append(to.payouts, p)
+	ps.latest = append(ps.latest, &payout{
+		from: f.from, to: f.to, payment: f.in.Terms.ID(), in: f.in.ID, received: f.in.Amount,
+		out: f.leg.Out, key: f.key, closes: max(f.in.Terms.Deadline, f.leg.Out.Expiry),
+	})
 }
 
-// doubtPayouts asks a ledger that has been read again whether it still has our payouts.
+// doubtPayouts has a ledger that has been read again asked whether it still has our payouts.
 func (c *Connector) doubtPayouts(to *account) {
-	for _, p := range to.payouts {
-		if earlier := c.doubtedPayouts[p.key]; earlier != nil && earlier.in.Terms == p.in.Terms {
-			p.booked, p.reported = p.booked || earlier.booked, earlier.reported
+	ps := &to.payouts
+	ps.doubted = slices.DeleteFunc(ps.doubted, func(p *payout) bool { return !c.inDoubt(p) })
+	seen := map[debtKey]bool{} // One that was forwarded again is remembered twice, and must be reported once.
+	for i, p := range ps.latest {
+		earlier := c.doubtedPayouts[p.key]
+		if id := (debtKey{p.in, p.payment}); !seen[id] {
+			seen[id] = true
+			if !p.reported && (earlier == nil || earlier.payment != p.payment) {
+				p.oldest, c.doubtedPayouts[p.key] = i == 0, p
+				ps.doubted = append(ps.doubted, p)
+			}
 		}
-		p.tried, c.doubtedPayouts[p.key] = false, p
 	}
-	for _, p := range to.payouts {
+	if extra := len(ps.doubted) - 2*maxPayouts; extra > 0 {
+		slog.Error("too many payouts are in doubt, so the oldest will not be checked", "ledger", to.ledger.Ledger.ID, "payouts", extra)
+		for _, p := range ps.doubted[:extra] {
+			c.dismiss(p)
+		}
+		ps.doubted = slices.Delete(ps.doubted, 0, extra)
+	}
+	for _, p := range ps.doubted {
 		c.review(p)
 	}
 }
@@ -67,7 +86,7 @@ func (c *Connector) doubtPayouts(to *account) {
 // reviewPaidBy looks again at the doubted payouts whose incoming ledger has been read again.
 func (c *Connector) reviewPaidBy(from *account) {
 	for _, v := range c.venues.all {
-		for _, p := range c.accounts[v.ledger.Ledger.ID].payouts {
+		for _, p := range c.accounts[v.ledger.Ledger.ID].payouts.doubted {
 			if p.from == from {
 				c.review(p)
 			}
@@ -75,25 +94,53 @@ func (c *Connector) reviewPaidBy(from *account) {
 	}
 }
 
+// reviewClosed looks at the doubted payouts that have closed since it last did.
+func (c *Connector) reviewClosed() {
+	for _, v := range c.venues.all {
+		ps := &c.accounts[v.ledger.Ledger.ID].payouts
+		if ps.due != 0 && ps.due <= c.now {
+			ps.due = 0
+			for _, p := range ps.doubted {
+				if p.waiting {
+					c.review(p)
+				}
+			}
+		}
+		if ps.due != 0 {
+			c.out.WakeAt(ps.due)
+		}
+	}
+}
+
+func (c *Connector) inDoubt(p *payout) bool { return p != nil && c.doubtedPayouts[p.key] == p }
+
 func (c *Connector) dismiss(p *payout) {
-	if c.doubtedPayouts[p.key] == p {
+	if c.inDoubt(p) {
 		delete(c.doubtedPayouts, p.key)
 	}
 }
 
-// review reads a doubted payout's slot, and then its incoming escrow. One that has a forward is reviewed when that ends.
+// review reads a doubted payout's slot once it has closed, and then its incoming escrow. One that has a forward is reviewed when that ends.
 func (c *Connector) review(p *payout) {
-	if p == nil || c.doubtedPayouts[p.key] != p || c.forwards[p.key] != nil || !p.to.rebuilt {
+	if !c.inDoubt(p) {
 		return
 	}
-	if p.asking {
-		p.askAgain = true
-		return
-	}
+	p.waiting = c.now < p.closes
 	party := ledgerclient.Party{Member: p.to.name()} // We ask on that ledger's word, so on both ledgers it takes its own turn.
-	if p.to.ledger.Queued(party.Member) > 2*maxPayouts {
-		return // Only a liar reaches that.
+	switch ps := &p.to.payouts; {
+	case p.waiting:
+		if ps.due == 0 || p.closes < ps.due {
+			ps.due = p.closes
+		}
+	case c.forwards[p.key] != nil, !p.to.rebuilt:
+	case p.asking:
+		p.askAgain = true
+	case p.to.ledger.Queued(party.Member) <= 3*maxPayouts: // Only a liar passes that.
+		c.askAfterPayout(p, party)
 	}
+}
+
+func (c *Connector) askAfterPayout(p *payout, party ledgerclient.Party) {
 	p.asking = true
 	answered := func() {
 		again := p.askAgain
@@ -104,15 +151,16 @@ func (c *Connector) review(p *payout) {
 	}
 	p.to.ledger.DoFor(c.now, party, &protocol.Find{Payer: c.config.Name, Key: p.key}, func(r *protocol.Reply) {
 		out, _ := r.Body.(*protocol.Escrow)
-		ours := out != nil && out.Terms == p.in.Terms
+		ours := out != nil && out.Terms.ID() == p.payment
 		switch {
-		case r.Refusal != protocol.OK && r.Refusal != protocol.NotFound, ours && out.State == protocol.Prepared:
-		case ours && out.State == protocol.Executed && !p.askAgain:
+		case p.askAgain, r.Refusal != protocol.OK && r.Refusal != protocol.NotFound:
+		case ours && out.State == protocol.Prepared: // Its end brings a review.
+		case ours && out.State == protocol.Executed:
 			c.dismiss(p)
-		case !p.askAgain:
-			p.from.ledger.DoFor(c.now, party, &protocol.Probe{Escrow: p.in.ID, Payment: p.in.Terms.ID()}, func(r *protocol.Reply) {
+		default:
+			p.from.ledger.DoFor(c.now, party, &protocol.Probe{Escrow: p.in, Payment: p.payment}, func(r *protocol.Reply) {
 				if s, ok := r.Body.(*protocol.Sighting); ok && !p.askAgain {
-					c.payoutMissing(p, out == nil, stateOf(s, c.config.Name, p.in.Amount))
+					c.payoutMissing(p, stateOf(s, c.config.Name, p.received))
 				}
 				answered()
 			})
@@ -123,38 +171,24 @@ func (c *Connector) review(p *payout) {
 }
 
 // payoutMissing acts on the incoming escrow of a payout that its slot does not have.
-func (c *Connector) payoutMissing(p *payout, slotEmpty bool, incoming protocol.State) {
-	survived := p.from.readBefore && p.in.PreparedAt <= p.from.shown
+func (c *Connector) payoutMissing(p *payout, incoming protocol.State) {
 	switch {
-	case c.forwards[p.key] != nil, incoming == protocol.Prepared, !p.from.rebuilt: // The end of each brings a review.
-	case incoming != protocol.Executed:
-		c.dismiss(p)
-	case survived && slotEmpty && !p.tried && c.now < p.in.Terms.Deadline && len(p.in.Route.Letters) > 0:
-		c.payAgain(p)
-	case !p.reported:
+	case !c.inDoubt(p):
+	case c.forwards[p.key] != nil, incoming == protocol.Prepared, !p.from.rebuilt, !p.to.rebuilt: // The end of each brings a review.
+	case incoming == protocol.Executed:
 		c.reportLostPayout(p)
+	default:
+		c.dismiss(p)
 	}
-}
-
-// payAgain judges nothing: we agreed to this payment and have been paid for it, and a ledger that was just restored counts as slow.
-func (c *Connector) payAgain(p *payout) {
-	slog.Warn("making a payout again that a restore has lost", "payment", p.in.Terms.ID(), "ledger", p.leg.Out.Ledger)
-	p.tried, p.reported = true, false
-	f := &forward{in: p.in, from: p.from, leg: p.leg, place: p.place, booked: p.booked}
-	f.in.State = protocol.Executed
-	c.track(f, p.to)
-	c.payOut(f, f.onward(), true)
 }
 
 func (c *Connector) reportLostPayout(p *payout) {
+	c.dismiss(p)
 	p.reported = true
-	out := p.leg.Out
-	// Until open_until we may yet make it again, so an operator who paid it sooner could pay twice.
-	slog.Error("a restore has lost a payout for which we have been paid: do not pay it by hand before open_until",
-		"payment", p.in.Terms.ID(), "ledger", out.Ledger, "payee", out.Payee,
-		"amount", out.Amount, "paid_on", p.from.ledger.Ledger.ID, "open_until", max(p.in.Terms.Deadline, out.Expiry).Time())
-	if p == p.to.payouts[0] {
-		slog.Error("that is the oldest payout that is remembered, so there may be earlier ones", "ledger", out.Ledger)
+	slog.Error("a restore has lost a payout for which we have been paid", "payment", p.payment,
+		"ledger", p.out.Ledger, "payee", p.out.Payee, "amount", p.out.Amount, "paid_on", p.from.ledger.Ledger.ID)
+	if p.oldest {
+		slog.Error("that is the oldest payout that is remembered, so there may be earlier ones", "ledger", p.out.Ledger)
 	}
-	c.out.Notify(LostPayout{p.in.Terms.ID(), out})
+	c.out.Notify(LostPayout{p.payment, p.out})
 }

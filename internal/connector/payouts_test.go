@@ -10,6 +10,7 @@ import (
 
 // A's backup has the escrow as held, and the old verdict executes it again. B's is from before the payout.
 func TestAPayoutThatARestoreHasLostIsMadeAgainIfWeArePaidForIt(t *testing.T) {
+	bugs.Open(t, 792, bugs.Always)
 	_, l, in, _ := carryAtomic(t)
 	l.restore("A", &in)
 	in.State = protocol.Executed
@@ -43,65 +44,77 @@ func (l *truthfulLedgers) wantPayouts(t *testing.T, reported int, commands ...st
 	}
 }
 
-func TestAPayoutIsMadeAgainOnceWhicheverLedgerIsRestoredFirst(t *testing.T) {
-	for reported, order := range [][]string{{"A", "B"}, {"B", "A"}} {
+// closeSlots lets the time pass in which a payment could be forwarded.
+func (l *truthfulLedgers) closeSlots(out protocol.Escrow) {
+	l.now = max(out.Terms.Deadline, out.Expiry)
+	l.step("", nil)
+}
+
+// A setback of A may be only a restart, and a real restore may follow it.
+func TestASetbackOfTheIncomingLedgerIsNoReasonToPayAgain(t *testing.T) {
+	for _, order := range [][]string{{"A", "B"}, {"B", "A"}} {
 		paidFor(t, func(t *testing.T, l *truthfulLedgers, in, out protocol.Escrow) {
 			for _, ledger := range order {
 				l.restore(ledger, map[string]*protocol.Escrow{"A": &in}[ledger])
+				l.wantPayouts(t, 0)
 			}
-			l.wantPayouts(t, reported, "B Prepare")
-			held := out
-			held.State, held.Acceptance = protocol.Prepared, nil
-			l.change("B", held)
-			l.change("B", out)
-			l.restore("B", &out)
-			l.restore("A", &in)
-			l.wantPayouts(t, reported)
-			l.wantBooks(t, 0, in.Amount, out.Amount)
-			if c := l.core.(*Connector); len(c.doubtedPayouts) > 0 || !c.accounts["A"].holdsNone() {
-				t.Errorf("it still doubts %d payouts, and takes A to hold %d escrows", len(c.doubtedPayouts), len(c.accounts["A"].held))
+			l.restore("A", nil)
+			l.closeSlots(out)
+			l.wantPayouts(t, 0)
+			if c := l.core.(*Connector); len(c.doubtedPayouts) > 0 || len(l.losses) > 0 {
+				t.Errorf("it still doubts %d payouts, and reports %+v", len(c.doubtedPayouts), l.losses)
 			}
 		})
 	}
 }
 
-func TestALostPayoutThatCannotBeMadeAgainIsReportedOnce(t *testing.T) {
-	paidFor(t, func(t *testing.T, l *truthfulLedgers, in, _ protocol.Escrow) {
-		l.restore("B", nil) // A may be restored next.
-		l.wantPayouts(t, 1)
-		l.now = in.Terms.Deadline
-		l.restore("A", &in)
-		l.wantPayouts(t, 1)
-		l.restore("B", nil)
-		l.wantPayouts(t, 1)
-	})
+func TestALostPayoutIsReportedOnceWhenItCanNoLongerBeMade(t *testing.T) {
 	paidFor(t, func(t *testing.T, l *truthfulLedgers, in, out protocol.Escrow) {
-		l.restore("A", &in)
 		l.restore("B", nil)
-		out.State, out.Acceptance = protocol.Refunded, nil // The receiver has not accepted a second time.
-		if l.change("B", out); len(l.lostPayouts) != 1 || l.lostPayouts[0].Payee != out.Payee || l.lostPayouts[0].Amount != out.Amount {
+		l.wantPayouts(t, 0)
+		l.closeSlots(out)
+		if len(l.lostPayouts) != 1 || l.lostPayouts[0].Payee != out.Payee || l.lostPayouts[0].Amount != out.Amount {
 			t.Errorf("it reports %+v", l.lostPayouts)
 		}
+		l.restore("A", &in)
+		l.wantPayouts(t, 1)
+		l.restore("B", nil)
+		l.wantPayouts(t, 1)
 	})
 }
 
-// B has lost the payout while A still holds its escrow, and the forward is refused when it is judged again.
-func TestARefusalDoesNotCostALostPayoutItsSlot(t *testing.T) {
-	_, l, in, _ := carryAtomic(t)
+// A's backup has the incoming escrow as held, so it is forwarded as after a start.
+func TestAPayoutThatIsForwardedAgainIsNeverReported(t *testing.T) {
+	_, l, in, out := completed(t, protocol.Universal)
 	l.restore("B", nil)
-	if refusals := l.core.(*Connector).Status().Recent; len(refusals) != 1 {
-		t.Fatalf("its refusals are %+v", refusals)
-	}
-	l.wantPayouts(t, 0)
-	in.State = protocol.Executed
-	l.restore("A", &in)
+	held := in
+	held.State = protocol.Prepared
+	l.restore("A", &held)
 	l.wantPayouts(t, 0, "B Prepare")
+	l.change("B", out)
+	l.change("A", in)
+	if l.closeSlots(out); len(l.lostPayouts) > 0 {
+		t.Errorf("it reports %+v", l.lostPayouts)
+	}
+}
+
+// The receiver does not accept a second time.
+func TestAPayoutThatIsHeldAgainAndExpiresIsReported(t *testing.T) {
+	_, l, _, out := completed(t, protocol.Universal)
+	out.State, out.Acceptance = protocol.Prepared, nil
+	l.restore("B", new(out))
+	l.closeSlots(out)
+	l.wantPayouts(t, 0)
+	out.State = protocol.Refunded
+	l.change("B", out)
+	l.wantPayouts(t, 1)
 }
 
 func TestAPayoutThatStandsOrThatNobodyHasPaidForIsLeftBe(t *testing.T) {
-	paidFor(t, func(t *testing.T, l *truthfulLedgers, in, _ protocol.Escrow) {
+	paidFor(t, func(t *testing.T, l *truthfulLedgers, in, out protocol.Escrow) {
 		l.restore("A", &in)
 		l.restore("B", l.escrows["B"])
+		l.closeSlots(out)
 		l.wantPayouts(t, 0)
 		l.restore("A", nil)
 		l.restore("B", nil)
@@ -109,14 +122,16 @@ func TestAPayoutThatStandsOrThatNobodyHasPaidForIsLeftBe(t *testing.T) {
 	})
 }
 
-func TestOnlyTheLatestPayoutsAreRemembered(t *testing.T) {
-	_, l, _, _ := completed(t, protocol.Atomic)
+func TestOnlyTheLatestPayoutsAreRememberedAndThoseInDoubt(t *testing.T) {
+	_, l, _, out := completed(t, protocol.Atomic)
 	l.restore("B", nil)
 	c := l.core.(*Connector)
 	for range 3 * maxPayouts {
-		c.remember(&forward{to: c.accounts["B"]}, true)
+		(&forward{to: c.accounts["B"]}).remember()
 	}
-	if n := len(c.accounts["B"].payouts); n > maxPayouts || len(c.doubtedPayouts) > 0 {
+	l.closeSlots(out)
+	l.wantPayouts(t, 1)
+	if n := len(c.accounts["B"].payouts.latest); n > maxPayouts || len(c.doubtedPayouts) > 0 {
 		t.Errorf("it remembers %d, and doubts %d", n, len(c.doubtedPayouts))
 	}
 }
@@ -126,5 +141,16 @@ func TestAPayoutIsMadeAgainThoughOnlyItsOwnLedgerIsRestored(t *testing.T) {
 	_, l, _, _ := completed(t, protocol.Atomic)
 	if l.restore("B", nil); !slices.Contains(l.commands, "B Prepare") {
 		t.Errorf("it keeps the sender's money, and sends %q", l.commands)
+	}
+}
+
+func TestALossIsTakenOffTheBooksIfItsPayoutIsLostLater(t *testing.T) {
+	bugs.Open(t, 836, bugs.Always)
+	_, l, _, out := completed(t, protocol.Atomic)
+	l.restore("A", nil)
+	l.restore("B", nil)
+	l.closeSlots(out)
+	if e := l.core.(*Connector).Status().Earnings[0]; e.Margin != 0 {
+		t.Errorf("both ledgers have lost the payment, and its earnings are %+v", e)
 	}
 }

@@ -269,7 +269,7 @@ func (c *Connector) redoLost(to *account) {
 			continue
 		}
 		if f.adopted == nil || f.adopted.payment == f.in.Terms.ID() && f.adopted.amount == f.leg.Out.Amount {
-			c.remember(f, f.booked)
+			f.remember()
 		}
 		c.endAllotment(f, false)
 		f.adopted = nil

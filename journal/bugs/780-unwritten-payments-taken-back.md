@@ -19,6 +19,6 @@ The test shows it for a connector that has lost its disk. By reading, the same h
 
 **What was tried.** The fix of bug 709 is the attempt, and these cases are beyond it. The only other witness is the outgoing ledger. Its escrow does not name the incoming ledger or amount, and with consents its slot's key hides the incoming escrow's ID.
 So with the connector's disk lost, nothing that it can read says what was lost.
-The fix of [bug 792](792-held-in-one-backup-only.md) does not help, since what it remembers is in memory alone.
+The log of lost payouts ([bug 792](792-held-in-one-backup-only.md)) does not help, since what it remembers is in memory alone.
 
 **A way to fix it.** A sync before each payment is forwarded would cover crashes and downtime, and put a disk in the path of every payment. To cover a lost disk, the outgoing escrow would have to carry a sealed note of the incoming one, which changes the protocol. Neither has been built.

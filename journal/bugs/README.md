@@ -461,7 +461,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [781](781-stop-waits-for-a-hung-disk.md) | A | A connector that is stopped while its disk hangs neither claims nor exits, and loses money | a tester of the fix of bug 709 | fixed | `TestAShellThatMayAbandonItsJobsStopsThoughOneHangs` |
 | [790](790-slot-voided-after-a-restore.md) | A | After both ledgers are restored, a connector voids the slot that the repeated order needs | a tester of the operator's tools | fixed | `TestTheSlotOfAPaymentThatBothLedgersHaveLostIsLeftForItsRepeat` |
 | [791](791-repeat-settled-by-a-lost-verdict.md) | A | An order that is repeated after both ledgers are restored is settled by the lost payment's verdict | a tester of the operator's tools | fixed | `TestARepeatedOrderIsANewPaymentOnlyIfBothLedgersHaveLostIt` |
-| [792](792-held-in-one-backup-only.md) | A | If both ledgers are restored, and only the incoming escrow survives, the connector keeps the money and logs nothing | a tester of the operator's tools | fixed | `TestAPayoutThatARestoreHasLostIsMadeAgainIfWeArePaidForIt` |
+| [792](792-held-in-one-backup-only.md) | A | If both ledgers are restored, and only the incoming escrow survives, the connector keeps the money | a tester of the operator's tools | **open** | `TestAPayoutThatARestoreHasLostIsMadeAgainIfWeArePaidForIt` |
 | [793](793-silence-pays-a-repeat-twice.md) | A | After the sender's ledger is restored, a pause of the receiver's has repeated orders paid twice | a tester of the fix of bug 791 | fixed | `TestARepeatHasALostPaymentsTermsOnlyIfTheReceiversLedgerHasIt` |
 | [794](794-repeat-after-two-skips.md) | A | An order that was taken within an hour after one skip, and is repeated after a restore, pays its receiver twice | a tester of the fix of bug 791 | fixed | `TestARepeatFindsALostPaymentThatWasMadeSoonAfterAnEarlierSkip` |
 | [800](800-batch-to-a-distant-lone-replica.md) | B | A batch to a distant ledger of one replica is nearly all refunded, and an honest connector is blamed | a tester of the clients | fixed | `TestABatchToADistantLoneReplicaIsPaid` |
@@ -474,7 +474,13 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [820](820-replaced-key-leaves-neither.md) | A | A replacement of an Open Payments key that fails can leave neither key | a reader of the code | fixed | `TestAReplacementThatFailedButLandedLeavesAKey` |
 | [821](821-keys-and-grants-lost-with-the-disk.md) | A | Open Payments' keys, grants with consent and metadata are lost with the wallet's disk | a tester of the promises | fixed | `TestAKeyOutlivesTheWalletsDisk` |
 | [822](822-token-without-consent-comes-back.md) | A | An old disk brings back a token without consent that was rotated or revoked | a tester of the promises | fixed | `TestAnOldDiskBringsBackNoTokenWithoutConsent` |
-| [830](830-lost-payout-not-made-again.md) | A | A connector keeps the money for a payout that a restore has lost, if it cannot safely make that again before the deadline | a developer of the connector | **open** | `TestAPayoutIsMadeAgainThoughOnlyItsOwnLedgerIsRestored` |
+| [830](830-lost-payout-not-made-again.md) | A | A connector keeps the money for a payout that a restore has lost, if only that ledger is restored or the deadline has passed | a developer of the connector | **open** | `TestAPayoutIsMadeAgainThoughOnlyItsOwnLedgerIsRestored` |
+| [831](831-restart-taken-for-a-restore.md) | A | A connector takes a restart of the incoming ledger for its restore, pays again, and loses the money | a tester of the fix of bug 792 | fixed | `TestASetbackOfTheIncomingLedgerIsNoReasonToPayAgain` |
+| [832](832-payout-made-again-drains-the-pool.md) | E | Payouts that are made again have other customers refused as over the limit | a tester of the fix of bug 792 | fixed | `TestASetbackOfTheIncomingLedgerIsNoReasonToPayAgain` |
+| [833](833-log-has-an-operator-pay-twice.md) | A | A connector logs a payout as owed and then makes it, so an operator who follows the guide pays twice | a tester of the fix of bug 792 | fixed | `TestAPayoutThatIsForwardedAgainIsNeverReported` |
+| [834](834-held-payout-refunded-in-silence.md) | E | A universal payout that a restore holds again, and that then expires, is never logged | a tester of the fix of bug 792 | fixed | `TestAPayoutThatIsHeldAgainAndExpiresIsReported` |
+| [835](835-false-loss-at-the-next-connector.md) | B | A connector reports losses that it does not have, once the one before it pays again | a tester of the fix of bug 792 | fixed | `TestASetbackOfTheIncomingLedgerIsNoReasonToPayAgain` |
+| [836](836-loss-outlives-its-payout.md) | B | A connector's earnings keep a loss after a later restore has taken the payout back too | a developer of the connector | **open** | `TestALossIsTakenOffTheBooksIfItsPayoutIsLostLater` |
 | [840](840-repeat-is-prompt.md) | A | After the sender's ledger is restored, a repeat that differs only in being prompt pays its receiver twice | a tester of the fix of bug 791, and a tester of the core | fixed | `TestARepeatFindsALostPaymentThatWasMadeInAnotherWay` |
 | [841](841-skip-waits-for-a-command.md) | A | A restored ledger with several replicas tells its wallet of the skip only after the first repeat | the developer of the fix of bug 794 | fixed | `TestAWalletIsToldOfASkipBeforeItsStreamIsLiveThoughNoCommandComes` |
 | [842](842-late-answer-to-a-recall.md) | E | For an hour after a skip, every order with a deadline of its own to a distant ledger is refused | a tester of the core | fixed | `TestAnAnswerAboutALostPaymentCountsHoweverLateItComes` |
