@@ -345,7 +345,7 @@ func (c *Client) Step(now protocol.Instant, from string, input any) {
 			c.inform()
 		}
 	case *protocol.Echo:
-		c.narrows.passed(m.Number)
+		c.narrows.passed(now, m.Number)
 	case *protocol.Taken:
 		if from == c.leader {
 			c.out.Send(from, m)
@@ -400,7 +400,7 @@ func (c *Client) reply(now protocol.Instant, m *protocol.Reply) {
 	if r == nil || r.held || uint8(m.Tag) != uint8(c.turn) {
 		return
 	}
-	c.narrows.passed(r.place)
+	c.narrows.passed(now, r.place)
 	if m.Refusal == protocol.Busy {
 		c.again.Add(now, tag)
 		return
@@ -481,14 +481,14 @@ func (c *Client) resume() {
 }
 
 func (c *Client) send(r *request) {
-	if !r.pressing { // Or a steady stream of claims would keep all else out of the link.
-		c.narrows.sent += c.narrows.places(r.Body)
-	}
 	if r.revise != nil {
 		r.Body = r.revise()
 	}
 	if p, ok := r.Body.(*protocol.Prepare); ok && r.withdrawn != nil && r.withdrawn() {
 		r.Body = &protocol.Void{Slot: p.Slot}
+	}
+	if c.narrow() && !r.pressing { // Or a steady stream of claims would keep all else out of the link.
+		c.narrows.add(max(c.now, r.sent), r.Body)
 	}
 	r.place, r.held = c.narrows.sent, false
 	c.out.Send(c.leader, &protocol.Request{Tag: r.Tag<<8 | c.turn&0xff, Body: r.Body, Within: r.Within})

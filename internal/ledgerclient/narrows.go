@@ -26,6 +26,7 @@ type narrows struct {
 	wide   bool // See protocol.Changes.
 	// In the places of requests that are not pressing: all that have been sent, those that an Echo has followed, and those that an answer shows to have been read.
 	sent, marked, read uint64
+	line               line
 	held               flow.Queue[*request] // Those that are pending, and wait for room in the link, by member.
 	next               int                  // Whose turn that is: a lane's, or after the last lane, that of the held.
 }
@@ -38,7 +39,8 @@ func (c *Client) narrow() bool { return c.narrows.wanted && len(c.Ledger.Replica
 
 // linkHasRoom reports whether one more request may be put ahead of the next claim.
 func (c *Client) linkHasRoom() bool {
-	return !c.narrow() || c.narrows.unread()+roundPlaces <= linkPlaces || c.noClaimInSight()
+	n := &c.narrows
+	return !c.narrow() || n.unread()+roundPlaces <= linkPlaces && n.line.unread() < n.line.limit() || c.noClaimInSight()
 }
 
 // noClaimInSight reports whether we are making no claim, and a stream that has shown every held escrow has shown none that could need one.
@@ -49,7 +51,10 @@ func (c *Client) noClaimInSight() bool {
 
 // Clear reports whether a pressing claim would find few enough requests ahead of it in the link.
 // If not, that is so within a round trip of when there is something to claim, unless the replica is slow to read.
-func (c *Client) Clear() bool { return !c.narrow() || c.narrows.unread() <= linkPlaces }
+func (c *Client) Clear() bool {
+	n := &c.narrows
+	return !c.narrow() || n.unread() <= linkPlaces && n.line.unread() <= n.line.limit()+lastRequest
+}
 
 // sendWhenClear sends a pending request, or holds it until the link has room.
 func (c *Client) sendWhenClear(r *request) {
@@ -88,8 +93,9 @@ func (c *Client) fill(now protocol.Instant) {
 		}
 	}
 	// A reply shows what has been read too, but only after a commit, and some wait for the stream.
-	if c.narrow() && n.sent-max(n.marked, n.read) >= linkPlaces/2 {
-		n.marked = n.sent
+	l := &n.line
+	if c.narrow() && (n.sent-max(n.marked, n.read) >= linkPlaces/2 || l.sent-max(l.marked, l.read) >= l.limit()/2) {
+		n.marked, l.marked = n.sent, l.sent
 		c.out.Send(c.leader, &protocol.Echo{Number: n.marked})
 	}
 }
@@ -107,18 +113,26 @@ func (c *Client) sendHeld() bool {
 
 func (n *narrows) unread() uint64 { return n.sent - n.read }
 
+// add counts a request that enters the link no earlier than now.
+func (n *narrows) add(now protocol.Instant, body wire.Value) {
+	size := len(wire.Encode(body))
+	n.sent += n.places(size)
+	n.line.add(now, n.sent, size)
+}
+
 // places is how much of the link a request takes. Each round reads at least one, however large.
-func (n *narrows) places(body wire.Value) uint64 {
+func (n *narrows) places(size int) uint64 {
 	if !n.wide {
 		return roundPlaces
 	}
-	return uint64(min(1+len(wire.Encode(body))/placeBytes, roundPlaces))
+	return uint64(min(1+size/placeBytes, roundPlaces))
 }
 
 // passed takes note that the replica has read up to a place.
-func (n *narrows) passed(place uint64) {
+func (n *narrows) passed(now protocol.Instant, place uint64) {
 	if place <= n.sent {
 		n.read = max(n.read, place)
+		n.line.passed(now, place)
 	}
 }
 
@@ -128,5 +142,5 @@ func (n *narrows) clear() {
 		r, _ := n.held.Pop()
 		r.held = false
 	}
-	n.read, n.wide = n.sent, false
+	n.read, n.wide, n.line = n.sent, false, line{}
 }

@@ -133,6 +133,14 @@ func TestPressingClaimsKeepNothingElseOutOfTheLink(t *testing.T) {
 	}
 }
 
+// told is a client that has heard whether its link is wide.
+func told(wide bool) *besieged {
+	b := newBesieged()
+	b.Watch(protocol.Watch{}, func(*protocol.Changes) {})
+	b.Step(b.now, "L/0", &protocol.Changes{Stream: b.watch.Stream, Live: true, Wide: wide})
+	return b
+}
+
 // A replica that promises more than one request in each round is sent more, but no more than it reads in as many rounds.
 func TestAWideLinkHoldsWhatTheReplicaHasPromisedToRead(t *testing.T) {
 	wantUnread := func(b *besieged, note, want int, why string) {
@@ -151,14 +159,8 @@ func TestAWideLinkHoldsWhatTheReplicaHasPromisedToRead(t *testing.T) {
 			t.Errorf("%s, %d requests are in the link, and not %d", why, sent, want)
 		}
 	}
-	told := func(wide bool) *besieged {
-		b := newBesieged()
-		b.Watch(protocol.Watch{}, func(*protocol.Changes) {})
-		b.Step(b.now, "L/0", &protocol.Changes{Stream: b.watch.Stream, Live: true, Wide: wide})
-		return b
-	}
 	wantUnread(told(false), 0, maxUnread, "with no promise")
-	wantUnread(told(true), 3500, linkPlaces/4, "if they are large")
+	wantUnread(told(true), 3500, minOnLine/3500+1, "if they are large")
 	b := told(true)
 	wantUnread(b, 0, linkPlaces, "with a promise")
 	b.Step(b.now, "L/0", node.Down{})

@@ -25,7 +25,7 @@ The connector could have worked out a limit from the size of the directory, with
 
 - `Changes` has a new field, `wide`, which older nodes skip. Until both the ledger and the connector are upgraded, all is as it was.
 - A flooded lone replica's round can be 16 ms longer, if all 16 connectors flood it and have escrows due.
-- A claim can be behind a megabyte on the line, where it was about a third of that. On a slow line that takes time from the gap. It was not measured.
+- A claim could be behind a megabyte on the line, which was [bug 851](851-wide-link-on-a-slow-line.md). The bytes now have a limit of their own, and the runs below were made before that.
 - The promise is of time, so a replica that needs over 30 µs to read a request takes more than 32 rounds to clear the link.
 
 The limit is higher, and not gone: some 3,400 requests a second at 150 ms, by arithmetic.

@@ -488,6 +488,9 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [844](844-repeat-cannot-find-its-payment.md) | A | After the sender's ledger is restored, a repeat that cannot work out the lost payment's terms pays its receiver twice | the developer of the fixes of bugs 794 and 840 | **open** | `TestARepeatFindsALostPaymentThoughNothingRemembersItsSkip` |
 | [845](845-going-back-unseen.md) | A | If both ledgers go back with no skip, and the sender's wallet does not act on it, a repeat is settled by the lost payment's verdict | the developer of the fix of bug 794 | **open** | `TestARepeatIsANewPaymentIfTheWalletsDiskGoesBackWithBothLedgers` |
 | [850](850-seventeenth-connector.md) | B | If a distant ledger of one replica has over 16 connectors, a batch through a later one is mostly refunded while a universal payment comes the other way | a developer | **open** | `TestABatchIsPaidThroughALoneReplicasSeventeenthConnector` |
+| [851](851-wide-link-on-a-slow-line.md) | A | A wide link lets one hostile member rob a connector on a line of under 1 Mbit/s | a tester of the fix of bug 801 | fixed | `TestAWideLinkPutsNoMoreBytesAheadOfAClaim` |
+| [852](852-long-routes-on-a-slow-line.md) | A | Escrows with long routes keep a claim from a lone replica, on a line of 250 kbit/s | a tester of the fix of bug 801 | fixed | `TestAClaimCrossesASlowLineInTime` |
+| [853](853-slower-line-still.md) | A | A hostile member can rob a connector whose line to a lone replica is under about 75 kbit/s, or has fallen under about 270 | a developer | **open** | `TestAClaimCrossesAVerySlowLineInTime` |
 | [860](860-hangup-during-a-start.md) | D | A SIGHUP during a start ends the node, and systemd does not start it again | a reader of the operator's tools | fixed | `TestAHangupDuringAStartIsAReload` |
 | [861](861-starved-failover.md) | E | A ledger that is short of CPU takes longer to replace its leader than it publishes | a tester of the old record | **open** | `TestAStarvedLedgerKeepsItsPublishedFailover` |
 | [862](862-starved-connector-loses.md) | A | If the machine is starved for longer than a universal payment's gap, its connector can lose the payment | a tester of the old record | **open** | `lab/scripts/starve` |
