@@ -41,3 +41,29 @@ func TestOneOffersErrorDoesNotHoldUpTheNext(t *testing.T) {
 		t.Errorf("want another turn for the offer that met the error, got %+v", again)
 	}
 }
+
+// A stumbling wallet fails to send its first answers.
+type stumbling struct {
+	unreadable
+	stumbled bool
+}
+
+func (w *stumbling) Answer(ctx context.Context, answers []Answer) ([]*client.Error, error) {
+	if !w.stumbled {
+		w.stumbled = true
+		return nil, errors.New("not sent")
+	}
+	return w.unreadable.Answer(ctx, answers)
+}
+
+func TestAnAnswerThatFailsDoesNotHoldUpTheNext(t *testing.T) {
+	w := new(stumbling)
+	s := bareServer(t, w)
+	for _, id := range []string{"first", "second"} {
+		_, half := billOf200(t, s, id)
+		s.offers.add(&offer{Payment: *half, willing: true})
+	}
+	if err := s.receive(t.Context()); err == nil || w.accepted != 1 {
+		t.Errorf("want one offer accepted and the other's error, got %d and %v", w.accepted, err)
+	}
+}
