@@ -37,7 +37,7 @@ P18 and the like are in [the list of promises](../lab/check/PROMISES.md). The ro
 | 27 | The documents excused a starved node from the times for a failover, a detour and a signature. | The detour and the signature are **fixed:** [5](bugs/005-strained-node-ignores-cut.md), [64](bugs/064-accept-answered-before-sent.md), [65](bugs/065-notary-stamps-late.md), and promises.md has no such excuse. The failover is **open:** [861](bugs/861-starved-failover.md). ledger.md now calls it a bug. |
 | 28 | The bound on a verdict gained conditions after tests had failed. | Withheld blocks are **fixed,** and no longer excepted: [32](bugs/032-stolen-fetch.md). promises.md still asks for "prompt touch", and its "within 2 s" links to conditions: a processor each, and a handful of attackers. The first of those is **open:** [414](bugs/414-flood-on-two-cores.md). |
 | 29 | A split universal payment "may fall on a blameless connector". | **No bug.** promises.md says so only of delays beyond the published bounds. The known losses within them are fixed. |
-| 30 | Overload was said to lose no money, but once cost connectors 28 hops. | **Open:** [862](bugs/862-starved-connector-loses.md). Starving lost nine hops again, and the page shows that no fix is possible. Orders alone [lost nothing](known-gaps.md#overload-and-connectors-money). |
+| 30 | Overload was said to lose no money, but once cost connectors 28 hops. | **Open:** [862](bugs/862-starved-connector-loses.md). Starving lost nine hops again, and the page shows that no fix covers every stall. Orders alone [lost nothing](known-gaps.md#overload-and-connectors-money). |
 | 31 | `refunded` may have only a void behind it, and `refused` needs a good clock. | **No bug:** it followed from the design, and is P18. |
 | 32 | `lab/check` takes `refunded` for nearly any order that has only a void. | **Fixed** for `run.py --tap`, which sees each `Lock`. [Two runs](#more-runs) found no wrong answer. CI's runs have no tap, and keep the old rule. |
 | 33 | Two attacks were skipped in silence on a small machine. | **Fixed** in 41f6b85: CI prints each skip. |

@@ -439,15 +439,40 @@ Two leads about repeats, after only the sender's ledger is restored, have been t
 - Atomic repeats with the lost payment's ID stay `pending`. That is no bug: their verdict has come and gone, and the ledger asks for it at the deadline, as P9 allows. In every run that waited, all were `paid` within about 3 s of it, and each receiver was paid once.
 - Of 900 such repeats, many paid their receivers twice or were refused. That was [bug 840](bugs/840-repeat-is-prompt.md).
 
-Two more have been traced.
+Four more have been traced.
 
 - A SIGHUP during a start did end a node. That was [bug 860](bugs/860-hangup-during-a-start.md).
 - `early_only_with_consent` had flagged eight hops under stepped clocks. That was a false alarm of the tester's own script. With 72 steps forward and no other fault, it flagged 16 (seed 18605), each while a clock of the incoming ledger was stepped.
   Every one was dated after we had seen its incoming escrow committed. That escrow's date was at least 15 to 125 ms ahead, which P43 allows. The rule compares two logs' dates only if the record says that no clock is wrong, and that script said so.
   Every script in lab/check that steps a clock says otherwise. The rule is unchanged.
+- A replacement of an Open Payments key could leave neither key. That was [bug 820](bugs/820-replaced-key-leaves-neither.md).
+- A hostile connector cannot make up labels of a metric. The wallet turns an unknown code into `malformed`, and a test now says so.
 
-Testers left these leads, which nobody has traced.
+One lead, from reading, has not been traced: a keeper that admits 8,192 firms, or gives one name to two identities, may keep a wiped notary unready for hours or for good.
 
-- A replacement of an Open Payments key whose mark lands, but whose call fails, may leave neither key after a restart. Two tries did not show it.
-- A hostile connector's refusal codes may become unbounded labels of a metric. That is from reading.
-- A keeper that admits 8,192 firms, or gives one name to two identities, may keep a wiped notary unready for hours or for good. That is from reading.
+## Every promise, at bd3c8e13
+
+A tester of the promises made 51 runs, with every node as its own process and its disk in memory. **It found no new bug.** Restores apart, no run split an atomic payment, failed to conserve money or lost a confirmed commit.
+Two other testers, of the core and of the clients, found bugs 840 to 842 and 870 to 874 in the same build. *Operator* is the tester's own script of upgrades, backups, restores, key changes and moves, which was not tried against planted lies.
+
+| Runs | Seeds | Result |
+|---|---|---|
+| `run.py`, with a flood and with a cheat; `peak.py` | 17013, 17101; 17102 | Passed |
+| `operate.py`, with power cuts; each node on 7ff0a5e until its first restart | 17001, 17010, 17104; 17002, 17009, 17107 | Passed |
+| `known.py` | 17012, 17014, 17105 | Passed |
+| The opening review's copy of it, with `rot` | 17003 | Not judged: that copy crashes in its own fault. |
+| `ordeal.py`: disks, clocks, cuts and aimed faults | 17004, 17005, 17007, 17008, 17011, 17103, 17108, 17109; 11101 | Passed. Seed 11101 broke no promise, but too few of its hops locked in parallel for the run to count. |
+| The same, with full disks and changes of the directory | 17106 | **Failed** `stops_on_a_bad_disk` once: bug 715, on a replica. |
+| The same, with hung disks, on three cores that another run shared | 17006 | **Failed** `ledgers_fail_over` 12: a failover took 2.6 s. Alone, the seed passed. That is probably bug 861. |
+| Twenty timed failovers from a hung leader | 17210, 17219 | Passed: 1.18 to 1.44 s |
+| *Operator* | 17201 to 17207, 17212, 17213, 17220, 17221 | Passed. What was confirmed after a backup is lost, as the guide says. |
+| The same | 17208, 17211; 17209 | Not judged, by mistakes of the script; no breach, though three of its commands were wrong |
+| Open Payments with old disks, reloads, retention, and changes of `auto-accept` | 17214 to 17218, 17223, 17224 | Passed |
+| The faults of bugs 312, 438 and 457 | 17222 | **Failed:** each still stops the ledger. |
+| Bench of `world-seven` and `grief`, on eight cores | 17301, 17303 | Passed |
+| Bench of `amnesia`, with its 300 s squeezed into 120 | 17302 | **Failed** two marks for speed, with no breach. |
+| Fast one-way cuts, kills and bad disks among replicas and notaries | 11201, 11202 | Passed. A first try of 11202 was still settling after 93 s, on a machine with a load of 240, and was not judged or traced. |
+| At 5c876c6b, upgraded from bd3c8e13: `operate.py`; Open Payments | 17015; 17226 | Passed |
+| The same: *Operator* | 17225 | **Failed** one rule 6 times. The two cases that it printed were the rule's mistake; the other four were not seen. The connector also logged 57 of 58 lost payouts, which is probably bug 834. |
+
+It did not check P10, P55, P58, P59 or P73, or overload.

@@ -8,6 +8,7 @@
 
 **How it shows.** This is what remains of [bug 801](801-batch-against-a-universal-payment.md). Sixteen other connectors with accounts on the ledger linked to it first.
 In the simulator, 90 ms away, 144 of 200 orders are refunded as `stalled` by the connector. No money is lost. A ledger of three replicas is not affected.
+One of the first sixteen can still be avoided after a larger batch, though all of it is paid: see [bug 852](852-long-routes-on-a-slow-line.md). That has no test.
 
 **Promise broken.** A wallet avoids a connector at fault, and blames no other (P33).
 

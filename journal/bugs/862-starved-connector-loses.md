@@ -4,7 +4,7 @@
 - Class: A
 - Takes: overload far beyond the published bounds
 - Found by: a tester of the old record
-- Tests: `lab/scripts/starve`, as below
+- Tests: `TestAConnectorThatIsStarvedForLongerThanItsGapLosesNothing`, and `lab/scripts/starve` as below
 
 **How it shows.** 33 nodes and the driver share one core, at several times what it can carry. From 6 s on, 150 busy loops share it too. The workload is `tiny`, with its honest atomic payments made universal.
 
@@ -19,7 +19,8 @@ With 80 loops it [did not show](../known-gaps.md#overload-and-connectors-money),
 
 **Cause.** All nine payments of the first run were locked on every hop by 5.7 s, before the loops began. Their receivers' ledger executed them at 16.4 s, within their expiries.
 The news and the connector's claim then took 14.6 s, where 7.8 to 8.6 s were left. The connector logged each loss with that cause.
+We did not break those 14.6 s down, or try to shorten them. Some may be our own queues, or the timer of [bug 861](861-starved-failover.md), so these nine losses may have been avoidable. The marked test only delays the news, in the simulator.
 
-**Why no fix is possible.** No rule of admission helps, since the money was locked while the machine still kept its bounds. After that, each ledger acts alone.
+**Why no fix covers every stall.** No rule of admission can foresee a stall that begins once the money is locked. After that, each ledger acts alone.
 The outgoing one must honour a timely claim. The incoming one cannot tell a starved connector from one that will never claim, and must refund at the expiry, or a connector could strand its sender's money (P9, P21).
 Any longer gap is beaten by a longer stall. Atomic mode has no such loss, and a connector that fears one can publish a longer `downtime`.
