@@ -1,7 +1,6 @@
 package openpayments
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"strconv"
@@ -76,7 +75,7 @@ func (s *Server) raiseSerial(ctx context.Context) error {
 			return err
 		}
 		text := []byte(strconv.Itoa(serial))
-		if found, err := s.inscribe(ctx, serialAccount, serialName(slots), text); err != nil || bytes.Equal(found, text) {
+		if ours, err := s.extend(ctx, serialAccount, serialName, slots, text); err != nil || ours {
 			return err
 		}
 	}
@@ -89,11 +88,8 @@ func (t *tx) serial() (serial int) {
 
 // lastSerial also returns how many the ledger has.
 func (s *Server) lastSerial(ctx context.Context) (serial, slots int, err error) {
-	if slots, err = s.countMarks(ctx, serialAccount, serialName, 0); err != nil || slots == 0 {
-		return 0, 0, err
-	}
-	text, err := s.inscribe(ctx, serialAccount, serialName(slots-1), nil)
-	if err == nil {
+	text, slots, err := s.lastOf(ctx, serialAccount, serialName)
+	if err == nil && slots > 0 {
 		serial, err = strconv.Atoi(string(text))
 	}
 	return serial, slots, err

@@ -164,10 +164,7 @@ func (s *Server) changeText(ctx context.Context, k keyName, key *client.Key) ([]
 
 // lastKeyList also returns how many lists there are.
 func (s *Server) lastKeyList(ctx context.Context, account string) (digests []string, lists int, err error) {
-	if lists, err = s.countMarks(ctx, account, keyListName, 0); err != nil || lists == 0 {
-		return nil, 0, err
-	}
-	text, err := s.inscribe(ctx, account, keyListName(lists-1), nil)
+	text, lists, err := s.lastOf(ctx, account, keyListName)
 	return strings.Fields(string(text)), lists, err
 }
 
@@ -185,7 +182,7 @@ func (s *Server) listKey(ctx context.Context, k keyName) error {
 			return err
 		}
 		text := []byte(strings.Join(union(listed, []string{k.digest}), " "))
-		if found, err := s.inscribe(ctx, k.account, keyListName(lists), text); err != nil || bytes.Equal(found, text) {
+		if ours, err := s.extend(ctx, k.account, keyListName, lists, text); err != nil || ours {
 			return err
 		}
 	}

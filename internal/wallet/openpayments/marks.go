@@ -1,6 +1,7 @@
 package openpayments
 
 import (
+	"bytes"
 	"context"
 
 	"example.com/relay/protocol"
@@ -28,20 +29,77 @@ func (s *Server) inscribe(ctx context.Context, account, name string, text []byte
 	return found, err
 }
 
+// A search is how far countMarks has got in a series. A long one outlasts a request, so the next goes on from there.
+type search struct{ count, stride int }
+
+func seriesKey(account string, name func(number int) string) string {
+	return "series/" + account + "/" + name(0)
+}
+
 // countMarks counts a series that has no gap, in strides that double while they find one. It takes those before a number for granted.
-func (s *Server) countMarks(ctx context.Context, account string, name func(number int) string, count int) (int, error) {
-	for stride := 1; stride > 0; {
-		found, err := s.hasMark(ctx, account, name(count+stride-1))
+func (s *Server) countMarks(ctx context.Context, account string, name func(number int) string, known int) (int, error) {
+	key, at := seriesKey(account, name), search{known, 1}
+	if saved, ok := s.searches.Load(key); ok && saved.(search).count > known {
+		kept, err := s.hasMark(ctx, account, name(saved.(search).count-1)) // The ledger may have gone back since.
+		if err != nil {
+			return 0, err
+		} else if kept {
+			at = saved.(search)
+		} else {
+			s.searches.Delete(key)
+		}
+	}
+	for at.stride > 0 {
+		found, err := s.hasMark(ctx, account, name(at.count+at.stride-1))
 		switch {
 		case err != nil:
 			return 0, err
 		case found:
-			count, stride = count+stride, 2*stride
+			at = search{at.count + at.stride, 2 * at.stride}
 		default:
-			stride /= 2
+			at.stride /= 2
+		}
+		if at.count > known { // A stranger can name any account, so an empty series is not remembered.
+			s.searches.Store(key, search{at.count, max(at.stride, 1)})
 		}
 	}
-	return count, nil
+	return at.count, nil
+}
+
+// lastOf returns the last text of a series, and how many it has. That takes two reads if the disk has the right length.
+func (s *Server) lastOf(ctx context.Context, account string, name func(number int) string) (text []byte, count int, err error) {
+	var noted, known int
+	if err := s.store.do(func(t *tx) error { t.get(seriesKey(account, name), &noted); return nil }); err != nil {
+		return nil, 0, err
+	}
+	if noted > 0 {
+		if text, err = s.inscribe(ctx, account, name(noted-1), nil); err != nil {
+			return nil, 0, err
+		} else if len(text) > 0 {
+			known = noted
+		}
+	}
+	if count, err = s.countMarks(ctx, account, name, known); err == nil && count > known {
+		text, err = s.inscribe(ctx, account, name(count-1), nil)
+	}
+	if err == nil && count != noted {
+		err = s.noteLength(account, name, count)
+	}
+	return text, count, err
+}
+
+// extend offers a text for the slot after the last of a series, and reports whether the ledger has ours there.
+func (s *Server) extend(ctx context.Context, account string, name func(number int) string, count int, text []byte) (bool, error) {
+	found, err := s.inscribe(ctx, account, name(count), text)
+	if err != nil {
+		return false, err
+	}
+	return bytes.Equal(found, text), s.noteLength(account, name, count+1)
+}
+
+// noteLength saves a hint, which lastOf checks against the ledger before it believes it.
+func (s *Server) noteLength(account string, name func(number int) string, count int) error {
+	return s.store.do(func(t *tx) error { t.set(seriesKey(account, name), count); return nil })
 }
 
 // takesNoMarks reports whether we only watch an account, or a restore has taken it. Our disk's word is then all that there is.

@@ -32,6 +32,7 @@ import (
 //	shared/GRANT/ID        an index of the payments that count against a grant, though another made them
 //	ended/GRANT            the grants that ended when the provider changed its token
 //	serial                 goes up when tokens without consent have ended
+//	series/ACCOUNT/FIRST   how long a series on the ledger was when we last looked, by its first name
 //	cursor                 how far the ledger's history has been counted
 //	landmark               the same, with the time of the last escrow read
 //	paid/ID                an index of the payments that bills have counted
