@@ -18,7 +18,12 @@ A wallet that starts with a lower number than the ledger's drops all its grants 
 **What it costs.** Rotating or revoking such a token takes a commit, and fails while the ledger has no space. With 30 clients rotating without a pause, it took 0.5 s at the median. Strangers can fill 172,800 small slots a day.
 After such an old disk, tokens without consent that were still good get 401 too, and their clients must ask for new ones.
 
-**What it does not cover.** A wallet that does not own an account 0 has only its disk's word. What the ledger and the disk lose together is [bug 642](642-ledger-and-disk-back-together.md).
+A rotation that gets 503 from a full ledger has already ended the old token, which gets 401. So the client has no token until there is room, when a repeat of the rotation works. It can ask for a new grant meanwhile. The release before rotated on a full ledger.
+We count that as a cost and not a broken promise, since the guide says to repeat after 503, and that no error says what became of the try.
+As first written, the fix also locked these calls out on a distant ledger ([bug 823](823-long-series-locks-out.md)).
+
+**What it does not cover.** A paused wallet does not hear what its twin has ended ([bug 827](827-paused-twin-honours-ended-token.md)).
+A wallet that does not own an account 0 has only its disk's word. What the ledger and the disk lose together is [bug 642](642-ledger-and-disk-back-together.md).
 A token's first use is not written there. So a disk from between a rotation and that use lets the client repeat the rotation, which gives the token that it already has.
 
 **The tests.** It fails without the fix in all three cases. On real processes the revoked token got 200 after an old disk, and now gets 401. A good token outlives a kill.

@@ -3,6 +3,7 @@ package openpayments
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"strings"
@@ -22,6 +23,7 @@ import (
 
 const (
 	maxKeys       = 16
+	maxListed     = maxText / (2*sha256.Size + 1) // So many digests fit in a slot.
 	changesPrefix = "key-changes/"
 )
 
@@ -168,7 +170,8 @@ func (s *Server) lastKeyList(ctx context.Context, account string) (digests []str
 	return strings.Fields(string(text)), lists, err
 }
 
-// listKey returns once the last list has a name. A new list leaves out only those that the ledger has no key for.
+// listKey returns once the last list has a name. A new list has all that the ledger has a key for, and then as many
+// of the withdrawn as fit, the latest first. An empty disk so learns of those, and can write them again after a restore.
 func (s *Server) listKey(ctx context.Context, k keyName) error {
 	for {
 		listed, lists, err := s.lastKeyList(ctx, k.account)
@@ -178,10 +181,17 @@ func (s *Server) listKey(ctx context.Context, k keyName) error {
 		if err := s.catchUpKeys(ctx, k.account, listed); err != nil {
 			return err
 		}
-		if err := s.store.do(func(t *tx) error { listed = t.keyDigests(k.account); return nil }); err != nil {
+		var next []string
+		if err := s.store.do(func(t *tx) error { next = append(t.keyDigests(k.account), k.digest); return nil }); err != nil {
 			return err
 		}
-		text := []byte(strings.Join(union(listed, []string{k.digest}), " "))
+		next = union(next, nil)
+		for _, d := range listed {
+			if len(next) < maxListed && !slices.Contains(next, d) {
+				next = append(next, d)
+			}
+		}
+		text := []byte(strings.Join(next, " "))
 		if ours, err := s.extend(ctx, k.account, keyListName, lists, text); err != nil || ours {
 			return err
 		}

@@ -2,10 +2,12 @@ package openpayments_test
 
 import (
 	"bytes"
+	"net/url"
 	"path"
 	"sync/atomic"
 	"testing"
 
+	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/bugs"
@@ -148,4 +150,72 @@ func TestARevocationOutlivesTheLedgerAndTheDiskGoingBackTogether(t *testing.T) {
 	c.revoke(grant)
 	c.restore("A", backup, func(w *pocket.Node) { w.Disk = old })
 	c.spent(grant).want(401)
+}
+
+func (c app) publish(id string) {
+	_, err := c.Wallet("A").PublishKey(c.Context(), "A:1", id, client.Key{Type: "OKP", Curve: "Ed25519", X: c.public()})
+	c.Check(err)
+}
+
+func (c app) withdraw(id string) { c.Check(c.Wallet("A").WithdrawKey(c.Context(), "A:1", id)) }
+
+func (c app) serves(id string) bool {
+	return bytes.Contains(c.fetch(c.sender()+"/jwks.json").want(200).body, []byte(`"`+id+`"`))
+}
+
+func TestAWithdrawalOutlivesALostDiskAndThenARestore(t *testing.T) {
+	c := newApp(t)
+	c.publish("leaked")
+	backup := c.Backup("A/0")
+	c.withdraw("leaked")
+	c.publish("fresh")
+	c.Restart("A/wallet", func(*pocket.Node) { c.Wipe("A/wallet") })
+	c.serves("fresh")
+	if c.restore("A", backup, nil); c.serves("leaked") {
+		t.Error("the withdrawn key is served")
+	}
+}
+
+func TestAnIdleAccountsRevocationOutlivesALostDiskAndThenARestore(t *testing.T) {
+	bugs.Open(t, 825, bugs.Always)
+	c := newApp(t)
+	grant := c.spender(nil)
+	backup := c.Backup("A/0")
+	c.revoke(grant)
+	c.Restart("A/wallet", func(*pocket.Node) { c.Wipe("A/wallet") })
+	c.restore("A", backup, nil)
+	c.spent(grant).want(401)
+}
+
+func TestAKeyFromAfterARestoreOutlivesADiskFromBeforeIt(t *testing.T) {
+	bugs.Open(t, 826, bugs.Always)
+	c := newApp(t)
+	older, backup := c.Backup("A/wallet"), c.Backup("A/0")
+	c.publish("again")
+	c.withdraw("again")
+	old := c.Backup("A/wallet")
+	c.restore("A", backup, func(w *pocket.Node) { w.Disk = older })
+	c.publish("again")
+	if c.startWith(old); !c.serves("again") {
+		t.Error("the key is lost")
+	}
+}
+
+// asTwin leaves A's wallet as if it had been paused, with its grants caught up, while a copy of it did something.
+func (c app) asTwin(do func()) {
+	disk, before := c.Backup("A/wallet"), c.Backup("A/0")
+	do()
+	after := c.Backup("A/0")
+	c.restore("A", before, func(w *pocket.Node) { w.Disk = disk })
+	c.fetch(c.sender()).want(200) // Its start is over.
+	c.grantsListed()
+	c.Restart("A/0", func(l *pocket.Node) { l.Disk = after })
+}
+
+func TestAPausedWalletRefusesATokenWithoutConsentThatItsTwinRevoked(t *testing.T) {
+	bugs.Open(t, 827, bugs.Always)
+	c := newApp(t)
+	grant := c.ask(c.a, object{"type": "incoming-payment", "actions": []string{"list"}}, nil).want(200)
+	c.asTwin(func() { c.manage("DELETE", grant).want(204) })
+	c.call("GET", c.a+"/incoming-payments?wallet-address="+url.QueryEscape(c.sender()), grant.at("access_token.value"), nil).want(401)
 }

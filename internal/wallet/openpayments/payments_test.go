@@ -116,6 +116,18 @@ func TestAQuoteThatAForgottenGrantPaidIsNotPaidAgain(t *testing.T) {
 	c.wantDebited(102)
 }
 
+// The wallet never hears of the grant that paid, so a second takes the quote, and only the payment's idempotency key is left.
+func TestAQuoteThatTwoGrantsTakeIsPaidOnce(t *testing.T) {
+	c := newApp(t)
+	other, quote := c.spender(nil), c.quote(c.bill(nil), "receiveAmount", yen(100))
+	c.asTwin(func() {
+		unheard := c.spender(nil)
+		c.outcome(unheard, c.pay(unheard, quote)).want(200, "failed=false")
+	})
+	c.outcome(other, c.pay(other, quote).want(201)).want(200, "failed=false")
+	c.wantDebited(102)
+}
+
 func TestAReplayedRequestPaysOnce(t *testing.T) {
 	c := newApp(t)
 	grant := c.spender(nil)
