@@ -57,8 +57,7 @@ Each bug's page has its own cost. These are the ones that an operator will meet.
 | A notary with an empty data folder, which knows fewer than two others, is unready until 2 s after some other member has answered. | 628 |
 | A lone replica waits after its clock leaps. | 92, 206 |
 | A universal payment from a lone replica is not forwarded until the connector's link to that has cleared: up to a round trip, and longer in a flood. During a batch at 400 ms, such a hop took up to 1.2 s, against 0.4 s. | 800 |
-| A lone replica's round can be 16 ms longer in a flood. Both the ledger and the connector must be upgraded for a distant batch to be paid. | 801 |
-| A connector that may have to claim sends a lone replica at most 256 KiB in each round trip, and 64 KiB in the first. After 2,000 orders at once, 150 ms away, it was avoided in 1 run of 3. | 851, 852 |
+| A connector that may have to claim sends a lone replica about 64 KiB in each round trip. That is fewer than 32 requests only if they average over 2 KiB, as escrows with long routes can. | 852 |
 | A wallet whose clock is over a minute ahead has its orders refused. | 39 |
 | A standby links to every ledger. A connector that has lost both its file and its disk must be reachable by its ledgers. | 260, 363 |
 | If one replica is down or empty and all the others pause for 2 s, the ledger waits. | 286, 433 |
@@ -103,7 +102,7 @@ Each bug's page has its own cost. These are the ones that an operator will meet.
 ## Formats
 
 Data folders of ccfae1d are still read, and nodes can be upgraded one at a time. Messages have only gained fields at their ends. The new ones are `Shortage`, the directory's `PageSent` and `PageHeard` (470), and the notaries' `Call` and `Reply` (410).
-A ledger keeps a row of its skips, where earlier releases do not look, and `Changes` and a snapshot's chunks each have a field for it (667). `Changes` also tells a connector that its link is wide (801).
+A ledger keeps a row of its skips, where earlier releases do not look, and `Changes` and a snapshot's chunks each have a field for it (667).
 **Some upgrades cannot be undone.** Once all its replicas are upgraded, a ledger writes entries that earlier releases refuse by name (115). A wallet's folder is refused by them likewise (362).
 
 A replica, a connector and a wallet each have new small files, and a notary has new tables and a file for each seat. A wallet keeps its customers' choices, and a record of each incoming payment, on its ledger. Webhooks' IDs have a new form (280).

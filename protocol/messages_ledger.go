@@ -119,13 +119,7 @@ type Changes struct {
 	Settled []EscrowID
 	// Skips has all that the ledger has recorded, in order. Only its wallet is told: in a stream's first message, and after each new one.
 	Skips []Skip
-	// Wide is a lone replica's promise to a connector, until their link ends: while an escrow
-	// that pays it is due, each round has time for WideRound of its small requests, and not just one.
-	Wide bool
 }
-
-// WideRound is that many. A request is small if it is under a kilobyte.
-const WideRound = 32
 
 // A Skip is a jump of a ledger's cursor, over those of changes that it may have lost.
 // No cursor between From and To is of the ledger's present history.
@@ -153,7 +147,7 @@ func (m *Changes) Complete() bool { return m.Live && m.Older == 0 }
 
 func (m *Changes) Code(c *wire.Coder) {
 	c.Fields(&m.Stream, wire.List(&m.Charters), wire.List(&m.Escrows), &m.Cursor, &m.Live, &m.Balance, &m.Older,
-		wire.List(&m.Due), wire.List(&m.Settled), wire.List(&m.Skips), &m.Wide)
+		wire.List(&m.Due), wire.List(&m.Settled), wire.List(&m.Skips))
 }
 
 // Taken is a stream's flow control. A caller turns that on by sending one, with

@@ -41,7 +41,6 @@ type Replica struct {
 	leader    *leader // Nil unless this replica leads.
 	copies    copies
 	favoured  []node.Favour
-	wide      map[string]bool // The connectors that have been promised wideTime. See widen.
 	strain    node.Strain
 	leap      leapGuard
 	gauge     space.Gauge
@@ -57,7 +56,7 @@ func Open(c *config.Node, fs vfs.FS, o Options) (*Replica, error) {
 	r := &Replica{
 		disk: disk{fs: fs, root: c.Resolve(c.Data)}, name: c.Name, ledger: c.Network.Ledger(c.Self().Ledger), genesis: c.Ledger,
 		directory: c.Network, chunk: cmp.Or(o.ChunkBytes, defaultChunkBytes), greeted: map[string]bool{},
-		key: c.Key, seed: o.Seed, leap: leapGuard{vouched: o.ClockIsRight}, wide: map[string]bool{},
+		key: c.Key, seed: o.Seed, leap: leapGuard{vouched: o.ClockIsRight},
 	}
 	if o.ClockIsRight && len(r.ledger.Replicas) > 1 {
 		return nil, errors.New("--clock-is-right is for a ledger of one replica: this one goes by most of its replicas' clocks")
@@ -185,7 +184,6 @@ func (r *Replica) Step(now protocol.Instant, from string, input any) {
 		r.hearClock(from, m.Clock)
 	case node.Down:
 		delete(r.greeted, from)
-		delete(r.wide, from)
 		r.forgetClock(from)
 	case *protocol.Hello:
 		r.greeted[from] = true

@@ -28,10 +28,6 @@ const (
 	maxDueWithin = 3 * time.Minute
 	// replicaTime is the same for each other replica: no claim counts until the log has carried it.
 	replicaTime = 6 * time.Millisecond
-	// wideTime is the least that a lone replica gives each of maxWide connectors, however small their share of dueTime.
-	// It is several times what protocol.WideRound requests take to read, and all of them together take as long as everybody's turns.
-	wideTime = time.Millisecond
-	maxWide  = 16
 )
 
 // reserved holds the reserved claims that have yet to be taken for an entry.
@@ -98,23 +94,10 @@ func (r *Replica) favourPayees() {
 		holders := r.book.Holders(account)
 		for _, m := range []*config.Member{r.directory.Identified(holders.Owner), r.directory.Identified(holders.Watcher)} {
 			if m != nil && r.greeted[m.Name] && payees[account] > 0 {
-				share := dueTime * time.Duration(payees[account]) / time.Duration(total)
-				if r.wide[m.Name] {
-					share = max(share, wideTime)
-				}
-				r.favoured = append(r.favoured, node.Favour{Sender: m.Name, Time: share})
+				r.favoured = append(r.favoured, node.Favour{Sender: m.Name, Time: dueTime * time.Duration(payees[account]) / time.Duration(total)})
 			}
 		}
 	}
-}
-
-// widen promises wideTime to a connector if any is left, and reports whether it has that promise. With no follower to pass a claim on, a connector
-// may have only as much in its link as we are sure to read in time. The promise outlasts our term, since what is in the link does.
-func (r *Replica) widen(c *caller) bool {
-	if c.connector && len(r.ledger.Replicas) == 1 && len(r.wide) < maxWide {
-		r.wide[c.name] = true
-	}
-	return r.wide[c.name]
 }
 
 // favour asks that the next round read what claims wait for, whoever else has sent anything.

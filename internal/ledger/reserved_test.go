@@ -150,36 +150,6 @@ func TestThoseWithClaimsFallingDueAreReadFirst(t *testing.T) {
 	}
 }
 
-// watchWide has a member watch its account, and reports whether it is promised a wide link.
-func (c *cluster) watchWide(name string) (wide bool) {
-	m := c.member(name)
-	m.client.Watch(protocol.Watch{After: protocol.Present, Account: name}, func(m *protocol.Changes) { wide = m.Wide })
-	m.ok(&protocol.GetBalance{Account: name})
-	c.await("the stream", time.Minute, m.client.Live)
-	return wide
-}
-
-func TestALoneReplicaKeepsTheTimeThatItPromises(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 1, 0).up()
-	c.openColluders()
-	for i, name := range append([]string{"carol"}, colluders[:maxWide]...) {
-		if wide := c.watchWide(name); wide != (i < maxWide) {
-			t.Fatalf("connector %d is told that its link is wide: %v", i+1, wide)
-		}
-	}
-	c.member("wallet").prepareMany(1, "1", "carol", c.now.Add(dueSoon))
-	c.member("m0").prepareMany(99, "m0", "m0", c.now.Add(dueSoon))
-	c.pass(2 * TickEvery)
-	if got := c.leader().replica.Ready(c.now).Favoured; !slices.Contains(got, node.Favour{Sender: "carol", Time: wideTime}) {
-		t.Errorf("with one due escrow of a hundred, it favours %v", got)
-	}
-	c.round(c.leader(), "m1", node.Down{})
-	if !c.watchWide(colluders[maxWide]) {
-		t.Error("a link that has ended keeps its promise from others")
-	}
-}
-
 func TestRecentExecutionsAreReadPastEverybodysReads(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 0).up()

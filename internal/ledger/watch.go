@@ -134,7 +134,6 @@ func (l *leader) sendChanges(c *caller) {
 		s.next.Balance = 0
 		if c.mayRead(s.Account, l.book) == protocol.OK {
 			s.next.Balance = l.book.Balance(s.Account).Available
-			s.next.Wide = l.widen(c)
 		}
 	}
 	if skips := l.book.Skips(); c.wallet && len(skips) > s.skipsTold {

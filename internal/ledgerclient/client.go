@@ -87,7 +87,7 @@ type request struct {
 	revise     func() wire.Value // See DoInformed.
 	withdrawn  func() bool       // See PrepareFor.
 
-	place    uint64 // In the link, when it was last sent.
+	place    uint64 // Among all that have been sent, when it last was.
 	held     bool   // It waits for room in the link.
 	pressing bool   // It never does.
 }
@@ -325,7 +325,6 @@ func (c *Client) Step(now protocol.Instant, from string, input any) {
 			return
 		}
 		c.live, c.watch.Held = m.Live, c.watch.Held && !m.Complete()
-		c.narrows.wide = c.narrows.wide || m.Wide
 		c.noteSetback(m.Cursor)
 		// Even before that, the watcher must hear what becomes of the escrows that it has been shown.
 		c.watch.After = m.Cursor
@@ -345,7 +344,7 @@ func (c *Client) Step(now protocol.Instant, from string, input any) {
 			c.inform()
 		}
 	case *protocol.Echo:
-		c.narrows.passed(now, m.Number)
+		c.narrows.passed(m.Number)
 	case *protocol.Taken:
 		if from == c.leader {
 			c.out.Send(from, m)
@@ -400,7 +399,7 @@ func (c *Client) reply(now protocol.Instant, m *protocol.Reply) {
 	if r == nil || r.held || uint8(m.Tag) != uint8(c.turn) {
 		return
 	}
-	c.narrows.passed(now, r.place)
+	c.narrows.passed(r.place)
 	if m.Refusal == protocol.Busy {
 		c.again.Add(now, tag)
 		return
@@ -488,7 +487,8 @@ func (c *Client) send(r *request) {
 		r.Body = &protocol.Void{Slot: p.Slot}
 	}
 	if c.narrow() && !r.pressing { // Or a steady stream of claims would keep all else out of the link.
-		c.narrows.add(max(c.now, r.sent), r.Body)
+		c.narrows.sent++
+		c.narrows.line.add(len(wire.Encode(r.Body)))
 	}
 	r.place, r.held = c.narrows.sent, false
 	c.out.Send(c.leader, &protocol.Request{Tag: r.Tag<<8 | c.turn&0xff, Body: r.Body, Within: r.Within})

@@ -52,28 +52,28 @@ func wantClaimInTime(t *testing.T, b *besieged, kbits, letters int, bunch time.D
 	}
 }
 
-// A replica's promise to read faster does not make the line any faster, and a line that was fast may not stay so.
-func TestAWideLinkPutsNoMoreBytesAheadOfAClaim(t *testing.T) {
-	const narrow = maxUnread * (protocol.MaxHops - 1) * protocol.MaxLetter
-	for _, letters := range []int{1, protocol.MaxHops - 1} {
-		if got := told(true).mostAhead(100_000, letters, besiegedRound); got > narrow || got < narrow*3/4 {
-			t.Errorf("with %d letters, %d bytes are in a fast link, against %d in a narrow one", letters, got, narrow)
-		}
-	}
+// An escrow with no route stands for a batch in plain use, where only the count of requests keeps the link short.
+func TestABatchLeavesAClaimTimeOnASlowLine(t *testing.T) {
+	wantClaimInTime(t, newBesieged(), 56, 0, besiegedRound)
 }
 
 func TestAClaimCrossesASlowLineInTime(t *testing.T) {
 	for _, kbits := range []int{250, 900} {
 		for _, bunch := range []time.Duration{besiegedRound, 3 * time.Second} {
-			wantClaimInTime(t, told(false), kbits, protocol.MaxHops-1, bunch)
-			wantClaimInTime(t, told(true), kbits, protocol.MaxHops-1, bunch)
-			wantClaimInTime(t, told(true), kbits, 1, bunch)
+			wantClaimInTime(t, newBesieged(), kbits, protocol.MaxHops-1, bunch)
+			wantClaimInTime(t, newBesieged(), kbits, 1, bunch)
 		}
 	}
 }
 
+func TestAClaimCrossesALineThatHasBecomeSlowInTime(t *testing.T) {
+	b := newBesieged()
+	b.mostAhead(100_000, 1, besiegedRound)
+	wantClaimInTime(t, b, 250, protocol.MaxHops-1, besiegedRound)
+}
+
 func TestANewLinkIsNotTakenToBeAsFastAsTheLast(t *testing.T) {
-	b := told(true)
+	b := newBesieged()
 	b.mostAhead(100_000, 1, besiegedRound)
 	b.Step(b.now, "L/0", node.Down{})
 	b.Step(b.now, "L/0", &protocol.Leading{Term: 1})
@@ -90,12 +90,5 @@ func TestLargeRequestsReachALoneReplicaThoughItAnswersNone(t *testing.T) {
 
 func TestAClaimCrossesAVerySlowLineInTime(t *testing.T) {
 	bugs.Open(t, 853, bugs.Always)
-	wantClaimInTime(t, told(true), 56, protocol.MaxHops-1, besiegedRound)
-}
-
-func TestAClaimCrossesALineThatHasBecomeSlowInTime(t *testing.T) {
-	bugs.Open(t, 853, bugs.Always)
-	b := told(true)
-	b.mostAhead(100_000, 1, besiegedRound)
-	wantClaimInTime(t, b, 250, protocol.MaxHops-1, besiegedRound)
+	wantClaimInTime(t, newBesieged(), 56, protocol.MaxHops-1, besiegedRound)
 }

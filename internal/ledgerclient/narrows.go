@@ -3,28 +3,20 @@ package ledgerclient
 import (
 	"example.com/relay/internal/flow"
 	"example.com/relay/protocol"
-	"example.com/relay/protocol/wire"
 )
 
 // A claim waits in its link behind all that we have sent, and the leader reads that link only in its turn among everybody's.
 // A ledger of one replica has no follower to pass the claim on. So there the requests wait on our side, where a claim can overtake them.
 // That is needless while the ledger holds nothing that we might have to claim, so long as we take on no claim until the link is clear again.
 
-const (
-	// maxUnread is how many rounds' worth of requests may be in the link when a pressing claim enters it. However many others are
-	// sending, a replica reads at least one message in each round from a payee whose escrow is about to expire, or more if it has said so.
-	maxUnread = 32
-	// The link is measured in places. A small request on a wide link takes one.
-	roundPlaces = protocol.WideRound
-	linkPlaces  = maxUnread * roundPlaces
-	placeBytes  = 1 << 10
-)
+// maxUnread is how many requests may be in the link when a pressing claim enters it. However many others are
+// sending, a replica reads at least one message in each round from a payee whose escrow is about to expire.
+const maxUnread = 32
 
 // narrows keeps count of what is in the link to a lone replica.
 type narrows struct {
 	wanted bool // See KeepClear.
-	wide   bool // See protocol.Changes.
-	// In the places of requests that are not pressing: all that have been sent, those that an Echo has followed, and those that an answer shows to have been read.
+	// In requests that are not pressing: all that have been sent, those that an Echo has followed, and those that an answer shows to have been read.
 	sent, marked, read uint64
 	line               line
 	held               flow.Queue[*request] // Those that are pending, and wait for room in the link, by member.
@@ -32,7 +24,7 @@ type narrows struct {
 }
 
 // KeepClear is for a member that loses money if its claim is late. It costs a lone replica's throughput,
-// which falls to maxUnread rounds' worth in each round trip, except while there is NothingToClaim.
+// which falls to maxUnread requests in each round trip, except while there is NothingToClaim.
 func (c *Client) KeepClear() { c.narrows.wanted = true }
 
 func (c *Client) narrow() bool { return c.narrows.wanted && len(c.Ledger.Replicas) == 1 }
@@ -40,7 +32,7 @@ func (c *Client) narrow() bool { return c.narrows.wanted && len(c.Ledger.Replica
 // linkHasRoom reports whether one more request may be put ahead of the next claim.
 func (c *Client) linkHasRoom() bool {
 	n := &c.narrows
-	return !c.narrow() || n.unread()+roundPlaces <= linkPlaces && n.line.unread() < n.line.limit() || c.noClaimInSight()
+	return !c.narrow() || n.sent-n.read < maxUnread && n.line.unread < maxOnLine || c.noClaimInSight()
 }
 
 // noClaimInSight reports whether we are making no claim, and a stream that has shown every held escrow has shown none that could need one.
@@ -53,7 +45,7 @@ func (c *Client) noClaimInSight() bool {
 // If not, that is so within a round trip of when there is something to claim, unless the replica is slow to read.
 func (c *Client) Clear() bool {
 	n := &c.narrows
-	return !c.narrow() || n.unread() <= linkPlaces && n.line.unread() <= n.line.limit()+lastRequest
+	return !c.narrow() || n.sent-n.read <= maxUnread && n.line.unread <= maxOnLine+lastRequest
 }
 
 // sendWhenClear sends a pending request, or holds it until the link has room.
@@ -93,9 +85,8 @@ func (c *Client) fill(now protocol.Instant) {
 		}
 	}
 	// A reply shows what has been read too, but only after a commit, and some wait for the stream.
-	l := &n.line
-	if c.narrow() && (n.sent-max(n.marked, n.read) >= linkPlaces/2 || l.sent-max(l.marked, l.read) >= l.limit()/2) {
-		n.marked, l.marked = n.sent, l.sent
+	if c.narrow() && (n.sent-max(n.marked, n.read) >= maxUnread/2 || n.line.unmarked >= maxOnLine/2) {
+		n.marked, n.line.unmarked = n.sent, 0
 		c.out.Send(c.leader, &protocol.Echo{Number: n.marked})
 	}
 }
@@ -111,28 +102,11 @@ func (c *Client) sendHeld() bool {
 	return false
 }
 
-func (n *narrows) unread() uint64 { return n.sent - n.read }
-
-// add counts a request that enters the link no earlier than now.
-func (n *narrows) add(now protocol.Instant, body wire.Value) {
-	size := len(wire.Encode(body))
-	n.sent += n.places(size)
-	n.line.add(now, n.sent, size)
-}
-
-// places is how much of the link a request takes. Each round reads at least one, however large.
-func (n *narrows) places(size int) uint64 {
-	if !n.wide {
-		return roundPlaces
-	}
-	return uint64(min(1+size/placeBytes, roundPlaces))
-}
-
-// passed takes note that the replica has read up to a place.
-func (n *narrows) passed(now protocol.Instant, place uint64) {
+// passed takes note that the replica has read so many requests.
+func (n *narrows) passed(place uint64) {
 	if place <= n.sent {
 		n.read = max(n.read, place)
-		n.line.passed(now, place)
+		n.line.keep(n.sent - n.read)
 	}
 }
 
@@ -142,5 +116,5 @@ func (n *narrows) clear() {
 		r, _ := n.held.Pop()
 		r.held = false
 	}
-	n.read, n.wide, n.line = n.sent, false, line{}
+	n.passed(n.sent)
 }

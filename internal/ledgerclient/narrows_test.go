@@ -132,38 +132,3 @@ func TestPressingClaimsKeepNothingElseOutOfTheLink(t *testing.T) {
 		t.Error("an escrow waits for room")
 	}
 }
-
-// told is a client that has heard whether its link is wide.
-func told(wide bool) *besieged {
-	b := newBesieged()
-	b.Watch(protocol.Watch{}, func(*protocol.Changes) {})
-	b.Step(b.now, "L/0", &protocol.Changes{Stream: b.watch.Stream, Live: true, Wide: wide})
-	return b
-}
-
-// A replica that promises more than one request in each round is sent more, but no more than it reads in as many rounds.
-func TestAWideLinkHoldsWhatTheReplicaHasPromisedToRead(t *testing.T) {
-	wantUnread := func(b *besieged, note, want int, why string) {
-		t.Helper()
-		for range 5000 {
-			b.Do(b.now, &protocol.Void{Note: make([]byte, note)}, nil)
-		}
-		b.Ready(b.now)
-		sent := 0
-		for _, e := range b.out.Take().Send {
-			if _, ok := e.Message.(*protocol.Request); ok {
-				sent++
-			}
-		}
-		if sent > want || sent < want-protocol.WideRound || !b.Clear() {
-			t.Errorf("%s, %d requests are in the link, and not %d", why, sent, want)
-		}
-	}
-	wantUnread(told(false), 0, maxUnread, "with no promise")
-	wantUnread(told(true), 3500, minOnLine/3500+1, "if they are large")
-	b := told(true)
-	wantUnread(b, 0, linkPlaces, "with a promise")
-	b.Step(b.now, "L/0", node.Down{})
-	b.Step(b.now, "L/0", &protocol.Leading{Term: 1})
-	wantUnread(b, 0, maxUnread, "on a new link")
-}

@@ -17,7 +17,7 @@ A replica reads at least one message in each round from a payee whose escrow is 
 
 A second connection for claims would have cost no throughput. But it changes the protocol, and every rule that gives a member one link and one turn.
 
-**What it costs.** A connector makes at most 32 other requests of a lone replica in each round trip. By arithmetic that is 160 a second at 200 ms; it was not measured. Ledgers of three or five replicas, and wallets, have no such limit. Since [bug 800](800-batch-to-a-distant-lone-replica.md) it applies only while there is something to claim, and since [bug 801](801-batch-against-a-universal-payment.md) it is 1,024 for most connectors. No format changes.
+**What it costs.** A connector makes at most 32 other requests of a lone replica in each round trip. By arithmetic that is 160 a second at 200 ms; it was not measured. Ledgers of three or five replicas, and wallets, have no such limit. Since [bug 800](800-batch-to-a-distant-lone-replica.md) it applies only while there is something to claim. No format changes.
 
 **The tests.** The attack used to fail only in some runs. It read 600 members' configurations after the bait was set, and when that was slow no time was left to fill the link.
 It now reads them first, and fails if it causes too few voids. Its members, flood and times are the same, and it shares its set-up with `TestManyMembersKeepAClaimFromBeingRead`.

@@ -18,7 +18,7 @@ If the link has not cleared by the outgoing expiry, the connector voids its slot
 
 A limit that grew with the round trip would not be safe: all that is in flight becomes unread when a flood begins, and the thief chooses when that is.
 
-**What is left.** While the distant ledger holds a universal escrow for the connector, all was as before. That was [bug 801](801-batch-against-a-universal-payment.md).
+**What is left.** While the distant ledger holds a universal escrow for the connector, all is as it was. That is [bug 801](801-batch-against-a-universal-payment.md).
 
 **What it costs.** A universal payment that arrives while the link is full waits for it to clear. That is up to a round trip, and longer if the replica is flooded. No format changes.
 Two things that the limit used to cover now rest on less, and neither was attacked:

@@ -4,7 +4,7 @@
 - Class: A
 - Takes: a hostile member, and a slow line
 - Found by: a tester of the fix of bug 801
-- Tests: `TestAClaimCrossesASlowLineInTime`, `TestANewLinkIsNotTakenToBeAsFastAsTheLast`, `TestLargeRequestsReachALoneReplicaThoughItAnswersNone`
+- Tests: `TestAClaimCrossesASlowLineInTime`, `TestAClaimCrossesALineThatHasBecomeSlowInTime`, `TestANewLinkIsNotTakenToBeAsFastAsTheLast`, `TestLargeRequestsReachALoneReplicaThoughItAnswersNone`
 
 **How it showed.** The attack of [bug 851](851-wide-link-on-a-slow-line.md) also robbed release bd3c8e13, at 250 kbit/s.
 
@@ -12,12 +12,15 @@
 
 **Cause.** The link to a lone replica was limited to 32 requests, whatever its speed. A thief can make those 290 KB, which such a line carries in 9 s. The gap is 7.75 s.
 
-**The fix.** The limit on bytes follows the line. It is 64 KiB on a new link, and rises to what the line would carry in 2 s at the best speed seen on it, up to 256 KiB.
-A speed is taken only from bytes that were both sent and answered within one second, so a thief cannot raise it by making answers late.
+**The fix.** On top of the 32 requests, none is added once 64 KiB are unread (`ledgerclient/line.go`). With the request that reaches the limit, that is at most 74 KiB, or 2.4 s at 250 kbit/s. What remains is [bug 853](853-slower-line-still.md).
 
-With real processes and a proxy that limits the rate, this long passed from the thief's claim to the connector's. It had 8 s. The last column is one run at each speed.
+**A first fix was replaced.** Its limit began at 64 KiB, and rose to 256 KiB with the best speed seen on the link. A line that let a burst of 64 KB through passed for a fast one, and a thief robbed the connector at 150 kbit/s, as it did bd3c8e13.
+A line could also slow after it was timed ([bug 854](854-batch-on-a-wide-link.md)). A fixed limit has no estimate to fool.
 
-| kbit/s | bd3c8e13 | With bug 851 | Now |
+With real processes and a proxy that limits the rate, this long passed from the thief's claim to the connector's. It had 8 s. The last column is one run at each speed, with the first fix, whose limit was never lower than the present one.
+The thief's attack has not been repeated on real processes with the fixed limit.
+
+| kbit/s | bd3c8e13 | With bug 851 | The first fix |
 |---|---|---|---|
 | 1,200 | | 6.6 s | 1.1 s |
 | 1,000 | 2.2 s | 7.96 s | 1.4 s |
@@ -28,10 +31,7 @@ With real processes and a proxy that limits the rate, this long passed from the 
 | 100 | | | 5.4 s |
 | 56 | | | robbed |
 
-A fixed limit of 128 KiB was also tried. It was robbed at 100 kbit/s, and would halve what a fast line may hold. What remains is [bug 853](853-slower-line-still.md).
+**What it costs.** No format changes. While the connector may have to claim, it sends a lone replica about 64 KiB in each round trip. Only requests that average over 2 KiB meet that before the count of 32.
+The limit is lifted when the count is, so [bug 800](800-batch-to-a-distant-lone-replica.md) stays fixed: with real processes 150 ms apart, a batch of 500 was all paid in each mode.
 
-**What it costs.** No format changes. While the connector may have to claim, the first large batch on a link takes a round trip longer, and later ones move at most 256 KiB in each.
-A link whose round trip is over a second stays at 64 KiB. Bug 801's batch of 500 is still paid, with nobody blamed, 150 and 400 ms away.
-Its 2,000 orders at once are all paid too. But in 1 run of 3, on a new link, the wallet then avoided the connector, which it did in none of 3 before.
-
-**The tests.** The first two fail without the fix. The third checks that a link that is full of bytes clears though no request is answered.
+**The tests.** The first three fail without the fix. The last checks that a link that is full of bytes clears though no request is answered.

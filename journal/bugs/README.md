@@ -465,7 +465,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [793](793-silence-pays-a-repeat-twice.md) | A | After the sender's ledger is restored, a pause of the receiver's has repeated orders paid twice | a tester of the fix of bug 791 | fixed | `TestARepeatHasALostPaymentsTermsOnlyIfTheReceiversLedgerHasIt` |
 | [794](794-repeat-after-two-skips.md) | A | An order that was taken within an hour after one skip, and is repeated after a restore, pays its receiver twice | a tester of the fix of bug 791 | fixed | `TestARepeatFindsALostPaymentThatWasMadeSoonAfterAnEarlierSkip` |
 | [800](800-batch-to-a-distant-lone-replica.md) | B | A batch to a distant ledger of one replica is nearly all refunded, and an honest connector is blamed | a tester of the clients | fixed | `TestABatchToADistantLoneReplicaIsPaid` |
-| [801](801-batch-against-a-universal-payment.md) | B | A batch to a distant ledger of one replica is mostly refunded, and its connector blamed, while a universal payment comes the other way | a developer | fixed | `TestABatchToADistantLoneReplicaIsPaidWhileAUniversalPaymentComesTheOtherWay` |
+| [801](801-batch-against-a-universal-payment.md) | B | A batch to a distant ledger of one replica is mostly refunded, and its connector blamed, while a universal payment comes the other way | a developer | **open** | `TestABatchToADistantLoneReplicaIsPaidWhileAUniversalPaymentComesTheOtherWay` |
 | [810](810-convicted-while-linking-again.md) | B | Just after a ledger restarts, a distant honest connector is convicted | a tester of the clients | fixed | `TestAMissingHopIsBlamedOnlyIfItsLedgersShowThatItCouldHaveBeenMade` |
 | [811](811-heard-by-nobody.md) | B | A ledger that hears but is not heard shows no break, so an honest connector is named | a tester of the clients | fixed | `TestALedgerThatHearsButIsNotHeardShowsABreak` |
 | [812](812-late-answer-starts-a-new-wait.md) | E | An order can still end over 5 s after its refund, if the last ledger answers late | a tester of the clients | fixed | `TestAnOrderEndsWithin5sOfItsRefundThoughTheLastLedgerAnswersLate` |
@@ -492,10 +492,11 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [843](843-going-back-soon-after-a-skip.md) | A | If both ledgers go back with no skip, within an hour after one, a repeat is settled by the lost payment's verdict | the developer of the fix of bug 794 | fixed | `TestARepeatIsANewPaymentIfBothLedgersGoBackSoonAfterASkip` |
 | [844](844-repeat-cannot-find-its-payment.md) | A | After the sender's ledger is restored, a repeat that cannot work out the lost payment's terms pays its receiver twice | the developer of the fixes of bugs 794 and 840 | **open** | `TestARepeatFindsALostPaymentThoughNothingRemembersItsSkip` |
 | [845](845-going-back-unseen.md) | A | If both ledgers go back with no skip, and the sender's wallet does not act on it, a repeat is settled by the lost payment's verdict | the developer of the fix of bug 794 | **open** | `TestARepeatIsANewPaymentIfTheWalletsDiskGoesBackWithBothLedgers` |
-| [850](850-seventeenth-connector.md) | B | If a distant ledger of one replica has over 16 connectors, a batch through a later one is mostly refunded while a universal payment comes the other way | a developer | **open** | `TestABatchIsPaidThroughALoneReplicasSeventeenthConnector` |
-| [851](851-wide-link-on-a-slow-line.md) | A | A wide link lets one hostile member rob a connector on a line of under 1 Mbit/s | a tester of the fix of bug 801 | fixed | `TestAWideLinkPutsNoMoreBytesAheadOfAClaim` |
+| [850](850-seventeenth-connector.md) | B | A wide link did not help a lone replica's seventeenth connector (now part of bug 801, which is open) | a developer | fixed | `TestABatchToADistantLoneReplicaIsPaidWhileAUniversalPaymentComesTheOtherWay` |
+| [851](851-wide-link-on-a-slow-line.md) | A | A wide link lets one hostile member rob a connector on a line of under 1 Mbit/s | a tester of the fix of bug 801 | fixed | `TestAClaimCrossesASlowLineInTime` |
 | [852](852-long-routes-on-a-slow-line.md) | A | Escrows with long routes keep a claim from a lone replica, on a line of 250 kbit/s | a tester of the fix of bug 801 | fixed | `TestAClaimCrossesASlowLineInTime` |
-| [853](853-slower-line-still.md) | A | A hostile member can rob a connector whose line to a lone replica is under about 75 kbit/s, or has fallen under about 270 | a developer | **open** | `TestAClaimCrossesAVerySlowLineInTime` |
+| [853](853-slower-line-still.md) | A | A connector can lose a universal payment if its line to a lone replica is under about 80 kbit/s with long routes, or about 15 in plain use | a developer | **open** | `TestAClaimCrossesAVerySlowLineInTime` |
+| [854](854-batch-on-a-wide-link.md) | A | On a wide link, a batch in plain use makes a claim late if the line is slow | a tester of the fixes | fixed | `TestABatchLeavesAClaimTimeOnASlowLine` |
 | [860](860-hangup-during-a-start.md) | D | A SIGHUP during a start ends the node, and systemd does not start it again | a reader of the operator's tools | fixed | `TestAHangupDuringAStartIsAReload` |
 | [861](861-starved-failover.md) | E | A ledger that is short of CPU takes longer to replace its leader than it publishes | a tester of the old record | **open** | `TestAStarvedLedgerKeepsItsPublishedFailover` |
 | [862](862-starved-connector-loses.md) | A | If the machine is starved for longer than a universal payment's gap, its connector can lose the payment | a tester of the old record | **open** | `TestAConnectorThatIsStarvedForLongerThanItsGapLosesNothing` |

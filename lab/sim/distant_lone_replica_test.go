@@ -9,9 +9,9 @@ import (
 )
 
 // wantBatchPaidFarAway plays a script, and then orders a batch from A to B. That has one replica, and is far from the connector.
-func wantBatchPaidFarAway(t *testing.T, network, mode, before string) {
+func wantBatchPaidFarAway(t *testing.T, mode, before string) {
 	const orders = 200
-	s := newStory(t, lines(t, network+"\nautomatic"))
+	s := newStory(t, lines(t, loneLedgers+"\nautomatic"))
 	defer s.close()
 	s.playAll("delay c0 B 90ms\nwait 10s\n" + before)
 	for i := range orders {
@@ -31,24 +31,11 @@ func wantBatchPaidFarAway(t *testing.T, network, mode, before string) {
 
 func TestABatchToADistantLoneReplicaIsPaid(t *testing.T) {
 	for _, mode := range []string{"atomic", "universal"} {
-		wantBatchPaidFarAway(t, loneLedgers, mode, "wait 0s")
+		wantBatchPaidFarAway(t, mode, "wait 0s")
 	}
 }
-
-const paymentTheOtherWay = "auto-accept account=A:1 off\nwait 1s\npay back from=B:0 to=A:1 mode=universal deadline=40s after=35s\nwait 2s"
 
 func TestABatchToADistantLoneReplicaIsPaidWhileAUniversalPaymentComesTheOtherWay(t *testing.T) {
-	for _, mode := range []string{"atomic", "universal"} {
-		wantBatchPaidFarAway(t, loneLedgers, mode, paymentTheOtherWay)
-	}
-}
-
-// The others trade between B and C, and are at B before c0 comes back to it.
-func TestABatchIsPaidThroughALoneReplicasSeventeenthConnector(t *testing.T) {
-	bugs.Open(t, 850, bugs.Always)
-	network := loneLedgers + "\nledger C replicas=1"
-	for i := range 16 {
-		network += fmt.Sprintf("\nconnector other%d on=(B,C)", i)
-	}
-	wantBatchPaidFarAway(t, network, "atomic", "kill B\nwait 1s\nstart B\nwait 10s\n"+paymentTheOtherWay)
+	bugs.Open(t, 801, bugs.Always)
+	wantBatchPaidFarAway(t, "atomic", "auto-accept account=A:1 off\nwait 1s\npay back from=B:0 to=A:1 mode=universal deadline=40s after=35s\nwait 2s")
 }
