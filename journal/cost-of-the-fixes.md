@@ -74,6 +74,7 @@ Each bug's page has its own cost. These are the ones that an operator will meet.
 | For about an hour after its ledger skips, a wallet reads the receiver's ledger before an order with a deadline of its own, and usually proposes it twice. It locks nothing while that ledger is silent. | 791, 793 |
 | That read is now 2 to 8 probes, and as many again for each earlier skip in the hour, but the order is proposed once. At a start, and in that hour after a failover, it waits for the wallet to catch up. The wallet has a new file, `skips.json`. | 794, 840 |
 | In that hour, such an order is proposed again and again until its deadline while its wallet cannot reach the receiver's ledger. It sends one more set of probes if its own ledger has gone back with no skip. | 842, 843 |
+| After seven skips in an hour, a burst of such orders takes about 2 to 5 times the wallet's CPU time of the last release, and a large one is refused in part. After one skip it takes a fifth more. | 794, 840, 846, 847 |
 | After a restore or a setback, a replicated ledger may log an empty batch, and its wallet's stream is live one commit later. | 841 |
 | A committee with f or fewer stores left waits for an operator, and does not begin its log again. | 620 |
 | In a distant committee, a member that stalls once is passed over for a minute. | 291 |

@@ -21,10 +21,16 @@ type Attempt struct {
 	Locks      []*Lock // One for each early connector, which is its In.Payee.
 }
 
-// Attempt works out a plan's terms, requirements, letters and Locks.
-func (p *Postbox) Attempt(plan *Plan) *Attempt {
-	hops := []Hop{plan.First}
-	a := &Attempt{Terms: plan.Terms, Invitation: Invitation{Details: plan.Details, Ledgers: []string{plan.First.Ledger}}}
+// LastHop is the question whether a plan was carried out. It needs no letters, and reads only each leg's Out and Consent.
+func (plan *Plan) LastHop() Probe {
+	a, _, _ := plan.outline()
+	return Probe{Escrow: a.Escrows[len(a.Escrows)-1], Payment: a.Terms.ID()}
+}
+
+// outline is an attempt but for its letters and Locks.
+func (plan *Plan) outline() (a *Attempt, hops []Hop, requirements []Hash) {
+	hops = []Hop{plan.First}
+	a = &Attempt{Terms: plan.Terms, Invitation: Invitation{Details: plan.Details, Ledgers: []string{plan.First.Ledger}}}
 	a.Terms.Consents = Hash{}
 	for _, leg := range plan.Legs {
 		hops, a.Invitation.Ledgers = append(hops, leg.Out), append(a.Invitation.Ledgers, leg.Out.Ledger)
@@ -39,9 +45,14 @@ func (p *Postbox) Attempt(plan *Plan) *Attempt {
 			a.Invitation.Requirements = append(a.Invitation.Requirements, Requirement{hops[i].Payee, hash})
 		}
 	}
-	requirements := HashesOf(a.Invitation.Requirements)
+	requirements = HashesOf(a.Invitation.Requirements)
 	a.Terms.Consents = ConsentsOf(requirements)
+	return a, hops, requirements
+}
 
+// Attempt works out a plan's terms, requirements, letters and Locks.
+func (p *Postbox) Attempt(plan *Plan) *Attempt {
+	a, hops, requirements := plan.outline()
 	payment, last := a.Terms.ID(), len(plan.Legs)
 	a.Route = Route{Origin: plan.Origin, Letters: make([][]byte, len(hops))}
 	a.Route.Letters[last] = p.Seal(plan.Readers[last], payment, a.Escrows[last], &a.Invitation)

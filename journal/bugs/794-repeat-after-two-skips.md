@@ -19,7 +19,7 @@ An order that reached a starting wallet before it had heard from its ledger got 
 So a repeat asks about the original terms, and about those of each earlier skip that its deadline allows. A second restore may lose the first one's skip, so the wallet notes the last eight in `skips.json`.
 A wallet that has yet to hear which skip is the latest waits for that. Its ledger now [makes the skip before it says that the stream is live](841-skip-waits-for-a-command.md).
 
-**What it costs.** For about an hour after a skip, an order with a deadline of its own sends more probes, all at once: see [bug 840](840-repeat-is-prompt.md). It is no longer proposed twice.
+**What it costs.** For about an hour after a skip, an order with a deadline of its own sends more probes, all at once: see [bug 840](840-repeat-is-prompt.md). It is no longer proposed twice. After several skips that can overload the wallet: see bugs [846](846-guesses-overload-the-wallet.md) and [847](847-guesses-grow-with-skips.md).
 At a start, and in that hour after a failover, such an order waits until the wallet has caught up with its ledger, and up to 0.1 s more. `skips.json` is a new file, which earlier releases ignore, and the nonce has a new tag.
 
 **What remains.** A repeat is a new payment if the lost one was made after a skip that both the ledger and the wallet's folder have lost, or that is more than seven skips back. So it is if the lost one had a nonce from the time, under the last release. That is [bug 844](844-repeat-cannot-find-its-payment.md).

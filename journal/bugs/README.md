@@ -487,11 +487,13 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [835](835-false-loss-at-the-next-connector.md) | B | A connector reports losses that it does not have, once the one before it pays again | a tester of the fix of bug 792 | fixed | `TestASetbackOfTheIncomingLedgerIsNoReasonToPayAgain` |
 | [836](836-loss-outlives-its-payout.md) | B | A connector's earnings keep a loss after a later restore has taken the payout back too | a developer of the connector | **open** | `TestALossIsTakenOffTheBooksIfItsPayoutIsLostLater` |
 | [840](840-repeat-is-prompt.md) | A | After the sender's ledger is restored, a repeat that differs only in being prompt pays its receiver twice | a tester of the fix of bug 791, and a tester of the core | fixed | `TestARepeatFindsALostPaymentThatWasMadeInAnotherWay` |
-| [841](841-skip-waits-for-a-command.md) | A | A restored ledger with several replicas tells its wallet of the skip only after the first repeat | the developer of the fix of bug 794 | fixed | `TestAWalletIsToldOfASkipBeforeItsStreamIsLiveThoughNoCommandComes` |
+| [841](841-skip-waits-for-a-command.md) | A | A restored ledger with several replicas tells its wallet of the skip only after the first repeat | the developer of the fix of bug 794, and a tester of the core | fixed | `TestAWalletIsToldOfASkipBeforeItsStreamIsLiveThoughNoCommandComes` |
 | [842](842-late-answer-to-a-recall.md) | E | For an hour after a skip, every order with a deadline of its own to a distant ledger is refused | a tester of the core | fixed | `TestAnAnswerAboutALostPaymentCountsHoweverLateItComes` |
 | [843](843-going-back-soon-after-a-skip.md) | A | If both ledgers go back with no skip, within an hour after one, a repeat is settled by the lost payment's verdict | the developer of the fix of bug 794 | fixed | `TestARepeatIsANewPaymentIfBothLedgersGoBackSoonAfterASkip` |
 | [844](844-repeat-cannot-find-its-payment.md) | A | After the sender's ledger is restored, a repeat that cannot work out the lost payment's terms pays its receiver twice | the developer of the fixes of bugs 794 and 840 | **open** | `TestARepeatFindsALostPaymentThoughNothingRemembersItsSkip` |
 | [845](845-going-back-unseen.md) | A | If both ledgers go back with no skip, and the sender's wallet does not act on it, a repeat is settled by the lost payment's verdict | the developer of the fix of bug 794 | **open** | `TestARepeatIsANewPaymentIfTheWalletsDiskGoesBackWithBothLedgers` |
+| [846](846-guesses-overload-the-wallet.md) | E | In the hour after its ledger has skipped several times, a wallet writes letters for every guess, and refuses part of a burst | a tester of the fixes | fixed | `TestAGuessCostsFarLessThanAnAttempt` |
+| [847](847-guesses-grow-with-skips.md) | E | In the hour after its ledger has skipped several times, a wallet refuses part of a large burst that the last release paid | the developer of the fix of bug 846 | **open** | `TestANewOrderAsksNoMoreAfterManySkipsThanAfterOne` |
 | [850](850-seventeenth-connector.md) | B | A wide link did not help a lone replica's seventeenth connector (now part of bug 801, which is open) | a developer | fixed | `TestABatchToADistantLoneReplicaIsPaidWhileAUniversalPaymentComesTheOtherWay` |
 | [851](851-wide-link-on-a-slow-line.md) | A | A wide link lets one hostile member rob a connector on a line of under 1 Mbit/s | a tester of the fix of bug 801 | fixed | `TestAClaimCrossesASlowLineInTime` |
 | [852](852-long-routes-on-a-slow-line.md) | A | Escrows with long routes keep a claim from a lone replica, on a line of 250 kbit/s | a tester of the fix of bug 801 | fixed | `TestAClaimCrossesASlowLineInTime` |

@@ -87,13 +87,13 @@ func (s *Sender) guesses(p *payment) (all []guess) {
 	return all
 }
 
-// guessed returns the attempt that a guess makes of the present one, or nil if somebody has left the directory.
-func (s *Sender) guessed(p *payment, g guess, terms protocol.Terms) *protocol.Attempt {
+// guessed returns the outline that a guess makes of the present attempt, or nil if somebody has left the directory.
+func (s *Sender) guessed(p *payment, g guess, terms protocol.Terms) *protocol.Plan {
 	lost := &payment{note: p.note, slot: p.slot}
 	lost.Nonce, lost.Early = g.nonce, g.early
 	details := s.details(&lost.note)
 	terms.Details, terms.Prompt = details.Digest(), g.prompt
-	return s.attempt(lost, terms)
+	return s.outline(lost, terms)
 }
 
 // recall asks the receiver's ledger about each guess that it has not answered, and locks the attempt once there is none.
@@ -124,14 +124,13 @@ func (s *Sender) recall(p *payment, a *protocol.Attempt) {
 	}
 	for _, g := range s.guesses(p) {
 		lost := s.guessed(p, g, a.Terms)
-		if lost == nil || !lost.Route.Valid() {
+		if lost == nil {
 			continue
 		}
-		asked := readLost{g, lost, a.Terms}
-		if stands, answered := p.stands[asked.question()]; !answered {
+		asked := readLost{g, lost, lost.LastHop(), a.Terms}
+		if stands, answered := p.stands[asked.question]; !answered {
 			s.seek(p, asked)
-		} else if stands {
-			s.finishLost(p, asked)
+		} else if stands && s.finishLost(p, asked) {
 			return
 		}
 	}
@@ -140,14 +139,9 @@ func (s *Sender) recall(p *payment, a *protocol.Attempt) {
 	}
 }
 
-// question names the last hop as well as the payment, whose ID can be the same on another route.
-func (r readLost) question() protocol.Probe {
-	return protocol.Probe{Escrow: r.lost.Escrows[len(r.lost.Escrows)-1], Payment: r.lost.Terms.ID()}
-}
-
 // seek asks about one guess. An answer that comes after the timer is kept for the next try, or a distant ledger would never be heard.
 func (s *Sender) seek(p *payment, asked readLost) {
-	question, stands, reply := asked.question(), p.stands, s.replyTo(p.ticket(), asked)
+	question, stands, reply := asked.question, p.stands, s.replyTo(p.ticket(), asked)
 	p.sought[question] = true
 	// If there is no room for the question, the timer brings another try.
 	s.probe(p.Order.Sender, p.Order.Receiver.Ledger, &question, func(r *protocol.Reply) {
@@ -160,21 +154,28 @@ func (s *Sender) seek(p *payment, asked readLost) {
 
 // recalled follows an answer that has come in time.
 func (s *Sender) recalled(p *payment, asked readLost) {
-	delete(p.sought, asked.question())
-	if p.stands[asked.question()] {
-		s.finishLost(p, asked)
-	} else if len(p.sought) == 0 {
+	delete(p.sought, asked.question)
+	if p.stands[asked.question] && s.finishLost(p, asked) {
+		return
+	}
+	if len(p.sought) == 0 {
 		s.prepare(p, asked.draft)
 	}
 }
 
-// finishLost makes the first escrow again of an attempt that the receiver's ledger has.
-func (s *Sender) finishLost(p *payment, found readLost) {
+// finishLost makes the first escrow again of an attempt that the receiver's ledger has, and reports whether it could.
+// No attempt was ever made whose letters are too long, whatever that ledger says.
+func (s *Sender) finishLost(p *payment, found readLost) bool {
+	lost := s.seal(p, found.lost)
+	if !lost.Route.Valid() {
+		return false
+	}
 	s.release(p, nil)
 	s.park(p) // It may wait for its deadline, since its verdict may have come and gone.
 	p.Nonce, p.Early, p.renewed, p.locking = found.nonce, found.early, false, locking{}
-	found.lost.Locks = nil // Every hop has been locked already.
-	s.lock(p, found.lost)
+	lost.Locks = nil // Every hop has been locked already.
+	s.lock(p, lost)
+	return true
 }
 
 // recallAgain follows a wait. A new payment could pay the receiver twice, so silence only brings the questions again.

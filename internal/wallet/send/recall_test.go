@@ -1,6 +1,7 @@
 package send
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -202,5 +203,49 @@ func TestARepeatFindsALostPaymentThoughNothingRemembersItsSkip(t *testing.T) {
 	lost := skippedAt(t, 3).payRent(nil)
 	if repeat := skippedAt(t, 1).payRent(executed(lost)); repeat.Terms != lost.Terms {
 		t.Error("the receiver has the lost payment, and is paid again")
+	}
+}
+
+// An order makes dozens of guesses, and nearly all are wrong. Allocations stand in for CPU time, which no test can measure steadily.
+func TestAGuessCostsFarLessThanAnAttempt(t *testing.T) {
+	w := skippedAt(t, 0)
+	w.Pay(rent, nil)
+	w.consent()
+	p := w.payments[paymentKey{"0", protocol.KeyOf("rent")}]
+	g := w.guesses(p)[0]
+	guess := testing.AllocsPerRun(100, func() { w.guessed(p, g, p.terms) })
+	attempt := testing.AllocsPerRun(100, func() { w.attempt(p, p.terms) })
+	if guess > attempt*3/4 {
+		t.Errorf("a guess takes %v allocations, and an attempt with its letters %v", guess, attempt)
+	}
+}
+
+// A guess is asked about before its letters are written, so the wallet cannot yet tell that it was never made.
+func TestALedgerCannotMakeTheWalletSendLettersThatAreTooLong(t *testing.T) {
+	w := skippedAt(t, 0)
+	w.Pay(rent, nil)
+	w.consent()
+	p := w.payments[paymentKey{"0", protocol.KeyOf("rent")}]
+	g := w.guesses(p)[0]
+	lost := w.guessed(p, g, p.terms)
+	lost.Details.Memo = strings.Repeat("m", protocol.MaxLetter) // As with a long route's requirements.
+	p.stands[lost.LastHop()] = true
+	w.recalled(p, readLost{g, lost, lost.LastHop(), p.terms})
+	if p.stage != recalling {
+		t.Errorf("our ledger could not read its Prepare, and yet it is %v", p.stage)
+	}
+}
+
+// Each question costs the wallet's one thread, and a burst that keeps it busy is refused in part.
+func TestANewOrderAsksNoMoreAfterManySkipsThanAfterOne(t *testing.T) {
+	bugs.Open(t, 847, bugs.Always)
+	questions := func(ago ...time.Duration) int {
+		w := skippedAt(t, ago...)
+		w.Pay(rent, nil)
+		w.consent()
+		return len(requests[*protocol.Probe](w))
+	}
+	if one, many := questions(1), questions(7, 6, 5, 4, 3, 2, 1); many > one {
+		t.Errorf("a new order asks %d questions after one skip, and %d after seven", one, many)
 	}
 }

@@ -141,8 +141,9 @@ type (
 	// readLost asks whether the receiver still has a payment that our ledger may have lost.
 	readLost struct {
 		guess
-		lost  *protocol.Attempt
-		draft protocol.Terms // To go on with, if it has none.
+		lost     *protocol.Plan
+		question protocol.Probe // It names the last hop as well as the payment, whose ID can be the same on another route.
+		draft    protocol.Terms // To go on with, if it has none.
 	}
 )
 
