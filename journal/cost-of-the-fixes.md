@@ -99,6 +99,7 @@ Each bug's page has its own cost. These are the ones that an operator will meet.
 | While a node's key is disputed, a revocation of another's lists its last successor by the clocks. If they are wrong, or `--stolen` has backdated that replacement, the node is shut out until the operator deals with it. | 750, 755 |
 | A connector keeps up to 130 MB for each ledger that pays it, and writes a file a second there. After a restore it reads each of those payments from the ledger, for up to 100 s or more. | 709 |
 | A connector keeps its latest 4,096 payouts on each ledger in memory, and up to twice as many after setbacks: by estimate 1 to 3 MB. After a setback it reads each from that ledger, and logs a lost one only after its deadline. | 792, 833 |
+| A connector keeps up to 4,096 payouts on each ledger for which it was not paid, by estimate under 1 MB, and reads each again after a setback. | 836 |
 
 ## Formats
 

@@ -22,6 +22,7 @@ type account struct {
 	received received
 	takings  takings
 	payouts  payouts
+	unpaid   unpaid
 	losses   losses
 	traced   map[protocol.EscrowID]*protocol.Escrow // Old atomic escrows, to look for on any ledger that we choose later.
 	early    liquidity.Early
@@ -158,6 +159,7 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 			c.redoLost(a)
 			c.doubtPayouts(a)
 			c.reviewPaidBy(a)
+			c.doubtUnpaid(a, a.unpaid.all...)
 		}
 		if a.chosen && !a.losses.begun { // The stream tells of any that a setback brings.
 			a.losses.begun = true
@@ -177,6 +179,7 @@ func (c *Connector) paid(a *account, e *protocol.Escrow) {
 	}
 	if e.State != protocol.Prepared {
 		delete(a.outgoing, e.Key)
+		c.doubtUnpaid(a, a.unpaid.bySlot[e.Key]) // A backup may have had it as held.
 	} else if len(a.outgoing) < maxOutgoing {
 		a.outgoing[e.Key] = c.lockedIn(e)
 	}

@@ -437,6 +437,7 @@ func (c *Connector) outgoingChanged(f *forward, e *protocol.Escrow) {
 func (c *Connector) awaitVerdict(f *forward, out *protocol.Escrow, due *receivable) {
 	due.close(f.in.State != gone)
 	if f.in.State == gone {
+		c.keepUnpaid(f.debt(&f.to.venue, due))
 		c.reportGone(f.from, f.in.ID, f.in.Terms.ID(), f.in.Amount)
 		return
 	}
@@ -476,6 +477,7 @@ func (c *Connector) claim(f *forward, paidOn *venue, out *protocol.Escrow, due *
 			c.writeOff(f.from, f.in.ID, f.debt(paidOn, due), gone)
 		default:
 			due.close(false)
+			c.doubtUnpaid(f.to, c.keepUnpaid(f.debt(paidOn, due))) // That ledger may have been restored while the claim waited.
 			c.reportLoss(f.from, &f.in, paidOn, out)
 		}
 	}})

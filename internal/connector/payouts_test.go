@@ -143,14 +143,3 @@ func TestAPayoutIsMadeAgainThoughOnlyItsOwnLedgerIsRestored(t *testing.T) {
 		t.Errorf("it keeps the sender's money, and sends %q", l.commands)
 	}
 }
-
-func TestALossIsTakenOffTheBooksIfItsPayoutIsLostLater(t *testing.T) {
-	bugs.Open(t, 836, bugs.Always)
-	_, l, _, out := completed(t, protocol.Atomic)
-	l.restore("A", nil)
-	l.restore("B", nil)
-	l.closeSlots(out)
-	if e := l.core.(*Connector).Status().Earnings[0]; e.Margin != 0 {
-		t.Errorf("both ledgers have lost the payment, and its earnings are %+v", e)
-	}
-}

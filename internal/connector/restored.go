@@ -175,7 +175,10 @@ func (c *Connector) writeOff(a *account, id protocol.EscrowID, d *debt, state pr
 		a.writingOff--
 		if !stands {
 			d.earned.cancel()
-		} else if state == gone {
+			return
+		}
+		c.keepUnpaid(d)
+		if state == gone {
 			c.reportGone(a, id, d.payment, d.amount)
 		}
 	}

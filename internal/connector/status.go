@@ -123,6 +123,7 @@ func (c *Connector) enter(f *forward, out *protocol.Escrow) *receivable {
 		e.Refunded++
 		return nil
 	}
+	f.to.unpaid.supersede(f.key)
 	e.Executed++
 	e.Paid += out.Amount
 	due := &receivable{pair: e, amount: f.in.Amount, paid: out.Amount, worth: f.in.Amount}
@@ -171,6 +172,13 @@ func (r *receivable) cancel() {
 		r.pair.Paid -= r.paid
 		r.pair.Margin += r.worth
 	}
+}
+
+// reinstate is the reverse of cancel.
+func (r *receivable) reinstate() {
+	r.pair.Executed++
+	r.pair.Paid += r.paid
+	r.pair.Margin -= r.worth
 }
 
 // Status takes time in proportion to the payments under way.

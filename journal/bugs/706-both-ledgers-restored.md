@@ -13,7 +13,7 @@ Under load the same happened to universal payments whose claims were on their wa
 
 **The fix.** The outgoing slot is read again before an escrow that is gone is reported, whether a `Probe` or a claim has found that. If the payment is gone there too, it is taken out of the earnings altogether.
 
-**What it costs.** One read for each write-off. The log waits for the outgoing ledger's answer. If that ledger is restored only afterwards, the loss was true when it was logged, and stays counted.
+**What it costs.** One read for each write-off. The log waits for the outgoing ledger's answer. If that ledger is restored only afterwards, the loss was true when it was logged, and it stayed in the earnings until [bug 836](836-loss-outlives-its-payout.md) was fixed.
 
 **The tests.** Both fail without the fix. The case that first showed it was rerun, with no loss and no earnings.
 In three runs under load, each with three restores of both ledgers, all eight losses that were logged were true, and none was missed.

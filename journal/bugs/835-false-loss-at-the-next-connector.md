@@ -14,4 +14,4 @@ With C restored too, it kept the money and did not pay the receivers. The fix of
 **The fix.** The first connector no longer makes such a payout again ([bug 831](831-restart-taken-for-a-restore.md)). So the second one's loss is real, as in the last release, and the first logs what it owes it.
 
 **The test** is that of bug 831, and checks only that no payout is made. On real processes the second connector's margin and its accounts now agree.
-If C is restored last they still do not, as in the last release: that is [bug 836](836-loss-outlives-its-payout.md).
+If C was restored last they still did not, as in the last release: that was [bug 836](836-loss-outlives-its-payout.md).

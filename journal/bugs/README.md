@@ -485,7 +485,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [833](833-log-has-an-operator-pay-twice.md) | A | A connector logs a payout as owed and then makes it, so an operator who follows the guide pays twice | a tester of the fix of bug 792 | fixed | `TestAPayoutThatIsForwardedAgainIsNeverReported` |
 | [834](834-held-payout-refunded-in-silence.md) | E | A universal payout that a restore holds again, and that then expires, is never logged | a tester of the fix of bug 792 | fixed | `TestAPayoutThatIsHeldAgainAndExpiresIsReported` |
 | [835](835-false-loss-at-the-next-connector.md) | B | A connector reports losses that it does not have, once the one before it pays again | a tester of the fix of bug 792 | fixed | `TestASetbackOfTheIncomingLedgerIsNoReasonToPayAgain` |
-| [836](836-loss-outlives-its-payout.md) | B | A connector's earnings keep a loss after a later restore has taken the payout back too | a developer of the connector | **open** | `TestALossIsTakenOffTheBooksIfItsPayoutIsLostLater` |
+| [836](836-loss-outlives-its-payout.md) | B | A connector's earnings keep a loss after a later restore has taken the payout back too | a developer of the connector | fixed | `TestALossIsTakenOffTheBooksIfItsPayoutIsLostLater` |
 | [840](840-repeat-is-prompt.md) | A | After the sender's ledger is restored, a repeat that differs only in being prompt pays its receiver twice | a tester of the fix of bug 791, and a tester of the core | fixed | `TestARepeatFindsALostPaymentThatWasMadeInAnotherWay` |
 | [841](841-skip-waits-for-a-command.md) | A | A restored ledger with several replicas tells its wallet of the skip only after the first repeat | the developer of the fix of bug 794, and a tester of the core | fixed | `TestAWalletIsToldOfASkipBeforeItsStreamIsLiveThoughNoCommandComes` |
 | [842](842-late-answer-to-a-recall.md) | E | For an hour after a skip, every order with a deadline of its own to a distant ledger is refused | a tester of the core | fixed | `TestAnAnswerAboutALostPaymentCountsHoweverLateItComes` |

@@ -1,0 +1,97 @@
+package connector
+
+import (
+	"log/slog"
+	"slices"
+
+	"example.com/relay/internal/ledgerclient"
+	"example.com/relay/protocol"
+)
+
+// A payout that nothing has paid us for counts against our earnings only while its ledger has it. A restore may take it
+// back long after we wrote it off, and one from a later backup may bring it back. This decides nothing but the earnings.
+
+// unpaid has the latest maxPayouts such payouts on one ledger.
+type unpaid struct {
+	all    []*unpaidPayout // The oldest first.
+	bySlot map[protocol.Hash]*unpaidPayout
+	asking bool // One is asked about at a time, so that answers come in order and no payment waits behind them.
+}
+
+type unpaidPayout struct {
+	*debt
+	counted bool // It is in the earnings.
+	doubted bool // Its slot is yet to be read.
+}
+
+// keepUnpaid follows a debt that was booked as paid out and not received. It returns nil if this run has booked nothing for it.
+func (c *Connector) keepUnpaid(d *debt) *unpaidPayout {
+	if d.earned == nil {
+		return nil
+	}
+	u := &c.accounts[d.paidOn.ledger.Ledger.ID].unpaid
+	if len(u.all) == maxPayouts {
+		if oldest := u.all[0]; u.bySlot[oldest.onward] == oldest {
+			delete(u.bySlot, oldest.onward)
+		}
+		u.all = slices.Delete(u.all, 0, 1)
+	}
+	if u.bySlot == nil {
+		u.bySlot = map[protocol.Hash]*unpaidPayout{}
+	}
+	p := &unpaidPayout{debt: d, counted: true}
+	u.all, u.bySlot[d.onward] = append(u.all, p), p
+	return p
+}
+
+// count puts a payout in the earnings or takes it out. It does nothing for nil.
+func (p *unpaidPayout) count(stands bool) {
+	if p == nil || p.counted == stands {
+		return
+	}
+	p.counted = stands
+	if stands {
+		p.earned.reinstate()
+	} else {
+		p.earned.cancel()
+	}
+}
+
+// supersede makes way for a payout that is being booked. A slot has only one, so any that it had before must count no longer.
+func (u *unpaid) supersede(slot protocol.Hash) {
+	u.bySlot[slot].count(false)
+	delete(u.bySlot, slot)
+}
+
+// doubtUnpaid has a ledger asked whether it has some of those payouts. It skips any that is nil.
+func (c *Connector) doubtUnpaid(to *account, payouts ...*unpaidPayout) {
+	for _, p := range payouts {
+		if p != nil {
+			p.doubted = true
+			c.askAfterUnpaid(to)
+		}
+	}
+}
+
+func (c *Connector) askAfterUnpaid(to *account) {
+	u := &to.unpaid
+	if u.asking || to.left() {
+		return
+	}
+	i := slices.IndexFunc(u.all, func(p *unpaidPayout) bool { return p.doubted })
+	if i < 0 {
+		return
+	}
+	p := u.all[i]
+	p.doubted, u.asking = false, true
+	to.ledger.DoFor(c.now, ledgerclient.Party{Member: to.name()}, &protocol.Find{Payer: c.config.Name, Key: p.onward}, func(r *protocol.Reply) {
+		u.asking = false
+		out, _ := r.Body.(*protocol.Escrow)
+		answered := r.Refusal == protocol.OK || r.Refusal == protocol.NotFound
+		if stands := p.standsIn(out); answered && u.bySlot[p.onward] == p && stands != p.counted {
+			p.count(stands)
+			slog.Warn("a restore has changed whether a payment is a loss", "payment", p.payment, "paid_on", to.ledger.Ledger.ID, "loss", stands)
+		}
+		c.askAfterUnpaid(to)
+	})
+}
