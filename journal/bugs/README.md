@@ -497,8 +497,9 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [850](850-seventeenth-connector.md) | B | A wide link did not help a lone replica's seventeenth connector (now part of bug 801, which is open) | a developer | fixed | `TestABatchToADistantLoneReplicaIsPaidWhileAUniversalPaymentComesTheOtherWay` |
 | [851](851-wide-link-on-a-slow-line.md) | A | A wide link lets one hostile member rob a connector on a line of under 1 Mbit/s | a tester of the fix of bug 801 | fixed | `TestAClaimCrossesASlowLineInTime` |
 | [852](852-long-routes-on-a-slow-line.md) | A | Escrows with long routes keep a claim from a lone replica, on a line of 250 kbit/s | a tester of the fix of bug 801 | fixed | `TestAClaimCrossesASlowLineInTime` |
-| [853](853-slower-line-still.md) | A | A connector can lose a universal payment if its line to a lone replica is under about 80 kbit/s with long routes, or about 15 in plain use | a developer | **open** | `TestAClaimCrossesAVerySlowLineInTime` |
+| [853](853-slower-line-still.md) | A | A connector can lose a universal payment if its line to a lone replica is under about 80 kbit/s with long routes, or about 10 in plain use | a developer | **open** | `TestAClaimCrossesAVerySlowLineInTime` |
 | [854](854-batch-on-a-wide-link.md) | A | On a wide link, a batch in plain use makes a claim late if the line is slow | a tester of the fixes | fixed | `TestABatchLeavesAClaimTimeOnASlowLine` |
+| [855](855-slow-line-to-several-replicas.md) | A | A batch on a slow line to a ledger of several replicas makes a claim late, and the connector loses money | a tester of the fixes | **open** | `TestAClaimCrossesASlowLineToThreeReplicasInTime` |
 | [860](860-hangup-during-a-start.md) | D | A SIGHUP during a start ends the node, and systemd does not start it again | a reader of the operator's tools | fixed | `TestAHangupDuringAStartIsAReload` |
 | [861](861-starved-failover.md) | E | A ledger that is short of CPU takes longer to replace its leader than it publishes | a tester of the old record | **open** | `TestAStarvedLedgerKeepsItsPublishedFailover` |
 | [862](862-starved-connector-loses.md) | A | If the machine is starved for longer than a universal payment's gap, its connector can lose the payment | a tester of the old record | **open** | `TestAConnectorThatIsStarvedForLongerThanItsGapLosesNothing` |
