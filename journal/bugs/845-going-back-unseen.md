@@ -20,5 +20,20 @@ By reading, it is also so if that folder is lost or is behind, if the ledger has
 We tried that for every order in [bug 791](791-repeat-settled-by-a-lost-verdict.md): after a restore of the sender's ledger alone, 10 of 12 were paid twice. The last release does it for the hour, which is [bug 794](794-repeat-after-two-skips.md), and pays 12 of 12 twice.
 We kept the fix of bug 794, since that bug shows when the guide is followed, and this one only when two ledgers' operators depart from it.
 
-**A way to narrow it.** Each process could make its nonces from its own start, and note that in `skips.json`. Then every restart adds probes, and a restore with a lost folder [pays twice](844-repeat-cannot-find-its-payment.md) where it now does not. That has not been built.
+**A second attempt.** We had each process make its nonces from its own start, or from a later skip, and note that in `skips.json`. It still asked questions only after a skip, so a mere restart added none.
+This bug's test then passed. But it only moved the fault, so we did not keep it. On real processes, with 12 universal orders and one run each:
+
+| What goes back | As it is | With nonces from the start |
+|---|---|---|
+| Both ledgers and the wallets' folders, with no skip | **12 have the lost IDs** | All have new IDs |
+| The sender's ledger, as the guide says | Paid once | Paid once |
+| The same, and the wallet's folder is lost | Paid once | **12 paid twice** |
+| The sender's ledger alone, with no skip | Paid once | **12 paid twice** |
+
+Asking after every restart might mend the last row, with the load of [bug 847](847-guesses-grow-with-skips.md) for an hour each time. That was not built, and could not mend the row before it.
+
+**Why no choice of nonce is enough.** Take a wallet whose folder is lost or has gone back. To find a payment that the receiver's ledger still has, it must make the lost nonce from what it has left.
+To be safe when both ledgers have lost that payment, it must make another. But it then has the same bytes, and gets the same answers, as when it first took the order. So the first nonce too must have come from the time or from chance, and cannot be made again.
+A fix needs the receiver's ledger to find a payment without its ID, as [bug 844](844-repeat-cannot-find-its-payment.md) proposes. Then every nonce could be fresh. That changes the protocol and the store, and has not been built.
+
 Until then, create `restored` in any copy that is put back, as [the guide](../../docs/guides/ledger.md#restore-a-ledger-from-a-backup) says.

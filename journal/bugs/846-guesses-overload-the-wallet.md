@@ -15,6 +15,8 @@ It came with the fixes of bugs [794](794-repeat-after-two-skips.md) and [840](84
 | Before this fix | 838, 321, 692 | 6.7 to 7.0 s |
 | With it | 0, 0, 0 | 4.5 to 4.9 s |
 
+The first run with the fix lacked only its check of the letters' length.
+
 **Promise broken.** P12: a restore cost new orders more than time.
 
 **Cause.** The wallet cannot tell a new order from a repeat, so it guesses at a lost payment for each: up to 8 guesses for each skip in the hour. It worked out each guess as a whole attempt, and sealed a letter to every payee. All that is on its one thread.
