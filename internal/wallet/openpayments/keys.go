@@ -17,14 +17,15 @@ import (
 
 // This file lets an account's keys outlive the wallet's disk, and keeps an old disk from bringing back one that has ended.
 //
-// The changes under each key ID are numbered, and each is on the ledger before it is confirmed: a sealed key, or a bare
-// mark for none. The disk counts them, so what it has stands only if the next number is free. Otherwise the last one does.
+// The changes under each key ID are numbered, and each is on the ledger before it is confirmed: a sealed key, or none.
+// The later of the disk's last change and the ledger's stands. A restored ledger gives numbers out again, so each has a time too.
 // A disk may lack an ID altogether, so the ledger also has numbered lists of an account's IDs, of which the last counts.
 
 const (
 	maxKeys       = 16
 	maxListed     = maxText / (2*sha256.Size + 1) // So many digests fit in a slot.
 	changesPrefix = "key-changes/"
+	timesPrefix   = "key-times/"
 )
 
 type keySet struct {
@@ -38,6 +39,54 @@ func nameKey(account, id string) keyName { return keyName{account, digest(id)} }
 
 func (k keyName) entry() string            { return changesPrefix + k.account + "/" + k.digest }
 func (k keyName) change(number int) string { return fmt.Sprintf("key %s change %d", k.digest, number) }
+
+// A keyChange leaves a key under an ID, or none.
+type keyChange struct {
+	*client.Key
+	// At is in microseconds, and after every change that its maker knew of, whatever the clock said.
+	// It is zero for a bare mark, and for what an earlier release or another provider's token has changed.
+	At    int64 `json:",omitempty"`
+	count int   // Of the changes up to this one.
+}
+
+// after needs the clock to have been right only if neither change was made in knowledge of the other.
+func (c keyChange) after(other keyChange) bool {
+	if c.At != 0 && other.At != 0 && c.At != other.At {
+		return c.At > other.At
+	}
+	return c.count > other.count
+}
+
+// A keyTime says which change it is of, since an earlier release counts changes and leaves this as it was.
+type keyTime struct {
+	At    int64
+	Count int
+}
+
+func (k keyName) timeEntry() string { return timesPrefix + k.account + "/" + k.digest }
+
+func (t *tx) keyTime(k keyName) (last keyTime) {
+	t.get(k.timeEntry(), &last)
+	return last
+}
+
+func (t *tx) lastChange(k keyName) keyChange {
+	c := keyChange{Key: t.key(k), count: t.changes(k)}
+	if last := t.keyTime(k); last.Count == c.count {
+		c.At = last.At
+	}
+	return c
+}
+
+func (t *tx) setChange(k keyName, c keyChange) {
+	t.setKey(k, c.Key)
+	t.set(k.entry(), c.count)
+	if c.At == 0 {
+		t.set(k.timeEntry(), keyTime{At: t.keyTime(k).At}) // The next change must still come after it.
+	} else {
+		t.set(k.timeEntry(), keyTime{c.At, c.count})
+	}
+}
 
 func keyListName(number int) string { return fmt.Sprintf("list of keys %d", number) }
 
@@ -101,8 +150,9 @@ func (s *Server) SetKey(ctx context.Context, account, id string, key *client.Key
 		}
 		name := nameKey(account, id)
 		var known int
+		var latest int64
 		err := s.store.do(func(t *tx) error {
-			known = t.changes(name)
+			known, latest = t.changes(name), t.keyTime(name).At
 			if key == nil {
 				t.setKey(name, nil) // At once, even if the ledger has no space.
 				return nil
@@ -117,51 +167,64 @@ func (s *Server) SetKey(ctx context.Context, account, id string, key *client.Key
 		if err != nil {
 			return err
 		}
-		return s.changeKey(ctx, name, key, known)
+		return s.changeKey(ctx, name, key, known, latest)
 	})
 }
 
-// changeKey makes a key the last change on the ledger, at a number no lower than our disk knows of, and saves it.
-func (s *Server) changeKey(ctx context.Context, k keyName, key *client.Key, known int) error {
-	text, err := s.changeText(ctx, k, key)
-	if err != nil {
-		return err
-	}
-	count, err := s.countMarks(ctx, k.account, k.change, 0)
-	if err != nil {
-		return err
-	}
-	var last []byte
-	if key != nil && count >= max(known, 1) { // Publishing the same key again takes no slot.
-		last, err = s.inscribe(ctx, k.account, k.change(count-1), nil)
-	}
+// changeKey makes a key the last change on the ledger, after the number and the time that our disk knows of, and saves it.
+// Publishing the same key again is a change too: it must outrank a withdrawal that only another disk knows of.
+func (s *Server) changeKey(ctx context.Context, k keyName, key *client.Key, known int, latest int64) error {
 	// A slot may turn out to have another change, of an earlier call that failed. Ours then goes after it.
-	for ; err == nil && !bytes.Equal(last, text); count++ {
-		if count < known {
-			err = s.mark(ctx, k.account, k.change(count))
-		} else {
-			last, err = s.inscribe(ctx, k.account, k.change(count), text)
+	for {
+		last, err := s.ledgersChange(ctx, k, known)
+		if err != nil {
+			return err
+		}
+		c := keyChange{key, max(s.now().UnixMicro(), latest+1, last.At+1), max(known, last.count) + 1}
+		if ours, err := s.writeChange(ctx, k, c, last.count); err != nil {
+			return err
+		} else if ours {
+			return s.store.do(func(t *tx) error { t.setChange(k, c); return nil })
 		}
 	}
-	if err != nil {
-		return err
-	}
-	return s.store.do(func(t *tx) error {
-		t.setKey(k, key)
-		t.set(k.entry(), count)
-		return nil
-	})
 }
 
-// changeText returns what stands for a key in a change, once all else that a reader needs is on the ledger.
-func (s *Server) changeText(ctx context.Context, k keyName, key *client.Key) ([]byte, error) {
-	if key == nil {
-		return bareMark, nil
-	}
+// writeChange goes on from the changes that the ledger has, so that they have no gap, and reports whether it now has ours.
+// Those in between are bare marks, since only the last counts.
+func (s *Server) writeChange(ctx context.Context, k keyName, c keyChange, kept int) (bool, error) {
 	if err := s.listKey(ctx, k); err != nil {
-		return nil, err
+		return false, err
 	}
-	return s.firstPart(ctx, k.account, key)
+	text, err := s.firstPart(ctx, k.account, c)
+	for ; err == nil && kept < c.count-1; kept++ {
+		err = s.mark(ctx, k.account, k.change(kept))
+	}
+	if err != nil {
+		return false, err
+	}
+	found, err := s.inscribe(ctx, k.account, k.change(c.count-1), text)
+	return bytes.Equal(found, text), err
+}
+
+// ledgersChange returns the last that the ledger has. That takes two reads if it has as many as we know of.
+func (s *Server) ledgersChange(ctx context.Context, k keyName, known int) (c keyChange, err error) {
+	text, count, err := s.lastFrom(ctx, k.account, k.change, known)
+	if err == nil {
+		_, err = s.openSealed(ctx, k.account, text, &c)
+	}
+	c.count = count
+	return c, err
+}
+
+// keptChange reports whether the ledger has a change under its number. All that have no time look alike.
+func (s *Server) keptChange(ctx context.Context, k keyName, c keyChange) (bool, error) {
+	text, err := s.inscribe(ctx, k.account, k.change(c.count-1), nil)
+	if err != nil || len(text) == 0 {
+		return false, err
+	}
+	var found keyChange
+	_, err = s.openSealed(ctx, k.account, text, &found)
+	return found.At == c.At, err
 }
 
 // lastKeyList also returns how many lists there are.
@@ -234,29 +297,39 @@ func (s *Server) recallKeys(ctx context.Context, account string) error {
 func (s *Server) catchUpKeys(ctx context.Context, account string, digests []string) error {
 	var lookups errgroup.Group
 	for _, d := range digests {
-		lookups.Go(func() error { return s.catchUpKey(ctx, keyName{account, d}) })
+		lookups.Go(func() error {
+			_, err := s.catchUpKey(ctx, keyName{account, d})
+			return err
+		})
 	}
 	return lookups.Wait()
 }
 
-// catchUpKey takes the ledger's last change, if our disk lacks it.
-func (s *Server) catchUpKey(ctx context.Context, k keyName) error {
-	var known int
-	if err := s.store.do(func(t *tx) error { known = t.changes(k); return nil }); err != nil {
-		return err
+func (s *Server) disksChange(k keyName) (c keyChange, err error) {
+	err = s.store.do(func(t *tx) error { c = t.lastChange(k); return nil })
+	return c, err
+}
+
+// catchUpKey takes the ledger's last change if it is later than our disk's, and returns it in any case.
+func (s *Server) catchUpKey(ctx context.Context, k keyName) (theirs keyChange, err error) {
+	ours, err := s.disksChange(k)
+	if err == nil {
+		theirs, err = s.ledgersChange(ctx, k, ours.count)
 	}
-	count, err := s.countMarks(ctx, k.account, k.change, known)
-	if err != nil || count == known {
-		return err
+	if err != nil {
+		return theirs, err
 	}
-	var key *client.Key
-	if _, err := s.readSealed(ctx, k.account, k.change(count-1), &key); err != nil {
-		return err
+	if theirs.count > ours.count && ours.after(theirs) {
+		// If it follows ours, then its maker had a slow clock and could not read our time.
+		if kept, err := s.keptChange(ctx, k, ours); err != nil {
+			return theirs, err
+		} else if kept {
+			theirs.At = 0
+		}
 	}
-	return s.store.do(func(t *tx) error {
-		if t.changes(k) < count { // Or else it has been changed again while we asked.
-			t.setKey(k, key)
-			t.set(k.entry(), count)
+	return theirs, s.store.do(func(t *tx) error {
+		if theirs.after(ours) && theirs.after(t.lastChange(k)) { // It may have been changed again while we asked.
+			t.setChange(k, theirs)
 		}
 		return nil
 	})
@@ -264,33 +337,36 @@ func (s *Server) catchUpKey(ctx context.Context, k keyName) error {
 
 // mendKeys writes again the changes that a restore has taken from the ledger.
 func (s *Server) mendKeys(ctx context.Context) error {
-	return each(s.store, changesPrefix, func(entry string, known *int) error {
+	return each(s.store, changesPrefix, func(entry string, _ *int) error {
 		var k keyName
 		k.account, k.digest, _ = strings.Cut(strings.TrimPrefix(entry, changesPrefix), "/")
-		if kept, err := s.hasMark(ctx, k.account, k.change(*known-1)); kept || err != nil {
+		ours, err := s.disksChange(k)
+		if err != nil {
+			return err
+		}
+		if kept, err := s.keptChange(ctx, k, ours); kept || err != nil {
 			return err
 		}
 		return s.inKeyTurn(ctx, k.account, func() error { return s.mendKey(ctx, k) })
 	})
 }
 
-// mendKey goes in order, so that the changes have no gap. Only the last has the key, since only the last counts.
+// mendKey leaves the disk and the ledger with the later of their last changes. Ours keeps its time.
 func (s *Server) mendKey(ctx context.Context, k keyName) error {
-	var key *client.Key
-	var known int
-	if err := s.store.do(func(t *tx) error { key, known = t.key(k), t.changes(k); return nil }); err != nil {
-		return err
+	for {
+		theirs, err := s.catchUpKey(ctx, k)
+		if err != nil {
+			return err
+		}
+		ours, err := s.disksChange(k)
+		if err != nil || !ours.after(theirs) {
+			return err
+		}
+		ours.count = max(ours.count, theirs.count+1)
+		if written, err := s.writeChange(ctx, k, ours, theirs.count); err != nil {
+			return err
+		} else if written {
+			return s.store.do(func(t *tx) error { t.setChange(k, ours); return nil })
+		}
 	}
-	text, err := s.changeText(ctx, k, key)
-	if err != nil {
-		return err
-	}
-	count, err := s.countMarks(ctx, k.account, k.change, 0)
-	for ; err == nil && count < known-1; count++ {
-		err = s.mark(ctx, k.account, k.change(count))
-	}
-	if err == nil {
-		_, err = s.inscribe(ctx, k.account, k.change(known-1), text)
-	}
-	return err
 }

@@ -68,10 +68,19 @@ func (s *Server) countMarks(ctx context.Context, account string, name func(numbe
 
 // lastOf returns the last text of a series, and how many it has. That takes two reads if the disk has the right length.
 func (s *Server) lastOf(ctx context.Context, account string, name func(number int) string) (text []byte, count int, err error) {
-	var noted, known int
+	var noted int
 	if err := s.store.do(func(t *tx) error { t.get(seriesKey(account, name), &noted); return nil }); err != nil {
 		return nil, 0, err
 	}
+	if text, count, err = s.lastFrom(ctx, account, name, noted); err == nil && count != noted {
+		err = s.noteLength(account, name, count)
+	}
+	return text, count, err
+}
+
+// lastFrom is lastOf, given a guess at the length.
+func (s *Server) lastFrom(ctx context.Context, account string, name func(number int) string, noted int) (text []byte, count int, err error) {
+	var known int
 	if noted > 0 {
 		if text, err = s.inscribe(ctx, account, name(noted-1), nil); err != nil {
 			return nil, 0, err
@@ -81,9 +90,6 @@ func (s *Server) lastOf(ctx context.Context, account string, name func(number in
 	}
 	if count, err = s.countMarks(ctx, account, name, known); err == nil && count > known {
 		text, err = s.inscribe(ctx, account, name(count-1), nil)
-	}
-	if err == nil && count != noted {
-		err = s.noteLength(account, name, count)
 	}
 	return text, count, err
 }

@@ -188,7 +188,6 @@ func TestAnIdleAccountsRevocationOutlivesALostDiskAndThenARestore(t *testing.T) 
 }
 
 func TestAKeyFromAfterARestoreOutlivesADiskFromBeforeIt(t *testing.T) {
-	bugs.Open(t, 826, bugs.Always)
 	c := newApp(t)
 	older, backup := c.Backup("A/wallet"), c.Backup("A/0")
 	c.publish("again")

@@ -70,16 +70,22 @@ func (s *Server) firstPart(ctx context.Context, account string, value any) ([]by
 
 // readSealed reports false for an empty slot, a bare mark, and what another token has sealed.
 func (s *Server) readSealed(ctx context.Context, account, name string, into any) (bool, error) {
+	part, err := s.inscribe(ctx, account, name, nil)
+	if err != nil {
+		return false, err
+	}
+	return s.openSealed(ctx, account, part, into)
+}
+
+// openSealed is readSealed, for one who has read the first part.
+func (s *Server) openSealed(ctx context.Context, account string, part []byte, into any) (_ bool, err error) {
 	var text []byte
-	for {
-		part, err := s.inscribe(ctx, account, name, nil)
-		if err != nil || len(part) == 0 {
-			return false, err
-		}
+	for err == nil && len(part) > 0 {
 		text = append(text, part[1:]...)
 		if part[0] != morePart {
 			return s.unseal(text, into), nil
 		}
-		name = partAfter(part)
+		part, err = s.inscribe(ctx, account, partAfter(part), nil)
 	}
+	return false, err
 }

@@ -28,6 +28,7 @@ import (
 //	pending/ID             an index of outgoing payments that have not ended
 //	keys/ACCOUNT           an account's public keys
 //	key-changes/ACCOUNT/H  how often the key whose ID has that digest has changed
+//	key-times/ACCOUNT/H    when it last did
 //	completed/ID           an index of the bills that were completed by hand, with their expiries
 //	shared/GRANT/ID        an index of the payments that count against a grant, though another made them
 //	ended/GRANT            the grants that ended when the provider changed its token

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"context"
 	"strings"
-
-	"example.com/relay/client"
 )
 
 // This file puts on the ledger the grants and keys that an earlier release kept only on the disk. No request waits for it.
@@ -41,22 +39,18 @@ func (s *Server) upgradeKeys(ctx context.Context) error {
 
 // upgradeKey tries only the number after the last that our disk knows of. If that is taken, the key has ended.
 func (s *Server) upgradeKey(ctx context.Context, k keyName) error {
-	var key *client.Key
-	var known int
-	if err := s.store.do(func(t *tx) error { key, known = t.key(k), t.changes(k); return nil }); err != nil || key == nil {
+	c, err := s.disksChange(k)
+	if err != nil || c.Key == nil {
 		return err
 	}
-	if known > 0 {
-		if last, err := s.inscribe(ctx, k.account, k.change(known-1), nil); err != nil || !bytes.Equal(last, bareMark) {
+	if c.count > 0 {
+		if last, err := s.inscribe(ctx, k.account, k.change(c.count-1), nil); err != nil || !bytes.Equal(last, bareMark) {
 			return err
 		}
 	}
-	text, err := s.changeText(ctx, k, key)
-	if err == nil {
-		_, err = s.inscribe(ctx, k.account, k.change(known), text)
+	c.count++
+	if _, err = s.writeChange(ctx, k, c, c.count-1); err == nil {
+		_, err = s.catchUpKey(ctx, k)
 	}
-	if err != nil {
-		return err
-	}
-	return s.catchUpKey(ctx, k)
+	return err
 }
