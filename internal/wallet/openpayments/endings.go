@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 // Anybody can end any number of those, so the ledger is not told of each. Instead the disk has a serial number, which
 // goes up after some have ended, and is inscribed before that is confirmed. A disk with a lower number than the
 // ledger's cannot tell which of its tokens have ended, and so drops all the grants that can be had for the asking.
+// So does a running wallet that finds a number of another process's there, as one does that was paused while a copy of it served.
 
 const (
 	serialAccount = "0"                    // Where the wallet keeps its own notes, if it has numbered accounts.
@@ -27,9 +29,19 @@ type endings struct {
 	turn  chan struct{} // Full while somebody has the turn, which guards the rest.
 	done  uint64        // The last of those begun to have succeeded.
 	next  time.Time
+
+	seen  atomic.Int64 // How many of the ledger's slots the disk has taken into account.
+	heard int          // The disk knows what other processes have ended up to this serial number. It is used in the store's turns.
 }
 
 func serialName(number int) string { return fmt.Sprintf("serial of tokens %d", number) }
+
+// parseSerial also returns the life of the process that wrote it. A number alone could be ours and another's too.
+func parseSerial(text []byte) (serial int, life string, err error) {
+	number, life, _ := strings.Cut(string(text), " ")
+	serial, err = strconv.Atoi(number)
+	return serial, life, err
+}
 
 // confirmEnding comes after the disk has a token's end, and returns once no disk without that could pass for the latest.
 func (s *Server) confirmEnding(ctx context.Context) error {
@@ -62,7 +74,7 @@ func (s *Server) confirmEnding(ctx context.Context) error {
 // raiseSerial saves first, so that a crash leaves the disk ahead of the ledger, and not behind.
 func (s *Server) raiseSerial(ctx context.Context) error {
 	for {
-		serial, slots, err := s.lastSerial(ctx)
+		serial, slots, err := s.catchUpSerial(ctx)
 		if err != nil {
 			return err
 		}
@@ -74,9 +86,12 @@ func (s *Server) raiseSerial(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		text := []byte(strconv.Itoa(serial))
-		if ours, err := s.extend(ctx, serialAccount, serialName, slots, text); err != nil || ours {
+		text := fmt.Appendf(nil, "%d %s", serial, s.life)
+		if ours, err := s.extend(ctx, serialAccount, serialName, slots, text); err != nil {
 			return err
+		} else if ours {
+			s.endings.seen.Store(int64(slots + 1))
+			return nil
 		}
 	}
 }
@@ -86,30 +101,54 @@ func (t *tx) serial() (serial int) {
 	return serial
 }
 
-// lastSerial also returns how many the ledger has.
-func (s *Server) lastSerial(ctx context.Context) (serial, slots int, err error) {
+// catchUpSerial drops the grants without consent, if the disk is behind. It returns the ledger's last serial number, and how many that has.
+func (s *Server) catchUpSerial(ctx context.Context) (serial, slots int, err error) {
 	text, slots, err := s.lastOf(ctx, serialAccount, serialName)
+	var life string
 	if err == nil && slots > 0 {
-		serial, err = strconv.Atoi(string(text))
+		serial, life, err = parseSerial(text)
+	}
+	if err != nil {
+		return 0, 0, err
+	}
+	err = s.store.do(func(t *tx) error {
+		if life != s.life && serial > s.endings.heard {
+			for key := range t.scan(grants.key("."), "", false) {
+				t.remove(key)
+			}
+			t.set("serial", max(serial, t.serial()))
+			s.endings.heard = serial
+		}
+		return nil
+	})
+	if err == nil {
+		s.endings.seen.Store(int64(slots))
 	}
 	return serial, slots, err
 }
 
-// recallEndings drops the grants without consent, if the disk is behind.
+// recallEndings comes first after a start.
 func (s *Server) recallEndings(ctx context.Context) error {
-	serial, _, err := s.lastSerial(ctx)
-	if err != nil {
-		return err
+	err := s.store.do(func(t *tx) error { s.endings.heard = t.serial(); return nil })
+	if err == nil {
+		_, _, err = s.catchUpSerial(ctx)
 	}
-	return s.store.do(func(t *tx) error {
-		if t.serial() < serial {
-			for key := range t.scan(grants.key("."), "", false) {
-				t.remove(key)
-			}
-			t.set("serial", serial)
+	return err
+}
+
+// checkEndings comes before each use of a grant without consent. It takes one read, and another for a slot that we are just filling.
+func (s *Server) checkEndings(ctx context.Context) error {
+	for slot := s.endings.seen.Load(); ; slot++ {
+		text, err := s.inscribe(ctx, serialAccount, serialName(int(slot)), nil)
+		if err != nil || len(text) == 0 {
+			return err
 		}
-		return nil
-	})
+		if _, life, _ := parseSerial(text); life != s.life {
+			_, _, err = s.catchUpSerial(ctx)
+			return err
+		}
+		s.endings.seen.CompareAndSwap(slot, slot+1)
+	}
 }
 
 // mendEndings raises the ledger's serial number, if a restore has put it back.
@@ -118,7 +157,7 @@ func (s *Server) mendEndings(ctx context.Context) error {
 	if err := s.store.do(func(t *tx) error { ours = t.serial(); return nil }); err != nil {
 		return err
 	}
-	if serial, _, err := s.lastSerial(ctx); err != nil || serial >= ours {
+	if serial, _, err := s.catchUpSerial(ctx); err != nil || serial >= ours {
 		return err
 	}
 	return s.confirmEnding(ctx)

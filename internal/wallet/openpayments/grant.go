@@ -201,7 +201,16 @@ func (s *Server) signedGrant(r *request, id string, unknown error) (*grant, erro
 	if err := s.verify(r, &g.Party); err != nil {
 		return nil, err
 	}
-	return s.catchUp(r.ctx, g)
+	if g.account() != "" {
+		return s.catchUp(r.ctx, g)
+	}
+	if err := s.checkEndings(r.ctx); err != nil {
+		return nil, err
+	}
+	if g, err = load[grant](s.store, grants, id); refused(err, protocol.NotFound) {
+		return nil, unknown
+	}
+	return g, err
 }
 
 func (s *Server) continuing(r *request) (*grant, error) {

@@ -79,7 +79,7 @@ func TestATokenEndsInTimeAfterThousandsOfOthers(t *testing.T) {
 		delete(w.texts, serialName(i))
 	}
 	w.wantWithin(t, 10, end)
-	if serial, _ := strconv.Atoi(string(w.texts[serialName(longSeries/2)])); serial <= longSeries+2 {
+	if serial, _, _ := parseSerial(w.texts[serialName(longSeries/2)]); serial <= longSeries+2 {
 		t.Errorf("the first free slot has the serial number %d", serial)
 	}
 }

@@ -212,7 +212,6 @@ func (c app) asTwin(do func()) {
 }
 
 func TestAPausedWalletRefusesATokenWithoutConsentThatItsTwinRevoked(t *testing.T) {
-	bugs.Open(t, 827, bugs.Always)
 	c := newApp(t)
 	grant := c.ask(c.a, object{"type": "incoming-payment", "actions": []string{"list"}}, nil).want(200)
 	c.asTwin(func() { c.manage("DELETE", grant).want(204) })
