@@ -195,6 +195,7 @@ func (s *Server) writeChange(ctx context.Context, k keyName, c keyChange, kept i
 	if err := s.listKey(ctx, k); err != nil {
 		return false, err
 	}
+	s.register.note(k.account)
 	text, err := s.firstPart(ctx, k.account, c)
 	for ; err == nil && kept < c.count-1; kept++ {
 		err = s.mark(ctx, k.account, k.change(kept))
@@ -290,6 +291,7 @@ func (s *Server) recallKeys(ctx context.Context, account string) error {
 		return err
 	}
 	s.keysRecalled.Store(account, true)
+	s.register.note(account)
 	return nil
 }
 
@@ -340,6 +342,7 @@ func (s *Server) mendKeys(ctx context.Context) error {
 	return each(s.store, changesPrefix, func(entry string, _ *int) error {
 		var k keyName
 		k.account, k.digest, _ = strings.Cut(strings.TrimPrefix(entry, changesPrefix), "/")
+		s.register.note(k.account)
 		ours, err := s.disksChange(k)
 		if err != nil {
 			return err

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"net/url"
 	"path"
+	"strconv"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
@@ -176,14 +178,31 @@ func TestAWithdrawalOutlivesALostDiskAndThenARestore(t *testing.T) {
 	}
 }
 
+// Account 1 has only a grant, and account 8 only keys. Its first ID has dropped off its last list.
 func TestAnIdleAccountsRevocationOutlivesALostDiskAndThenARestore(t *testing.T) {
-	bugs.Open(t, 825, bugs.Always)
+	c := newApp(t)
+	grant, leaked := c.spender(nil), c.as("A:8")
+	backup := c.Backup("A/0")
+	c.revoke(grant)
+	c.Check(c.Wallet("A").WithdrawKey(c.Context(), "A:8", "k"))
+	for i := range 64 {
+		c.Check(c.Wallet("A").WithdrawKey(c.Context(), "A:8", strconv.Itoa(i)))
+	}
+	c.Restart("A/wallet", func(*pocket.Node) { c.Wipe("A/wallet") })
+	c.fetch(c.a + "/accounts/2").want(200)
+	time.Sleep(2 * time.Second) // Nothing shows when the accounts have been read.
+	c.restore("A", backup, nil)
+	c.spent(grant).want(401)
+	c.fetch(leaked.address+"/jwks.json").want(200, "keys=[]")
+}
+
+func TestARevocationOutlivesARestoreBeforeAnEmptyDiskHasReadIt(t *testing.T) {
+	bugs.Open(t, 642, bugs.Always)
 	c := newApp(t)
 	grant := c.spender(nil)
 	backup := c.Backup("A/0")
 	c.revoke(grant)
-	c.Restart("A/wallet", func(*pocket.Node) { c.Wipe("A/wallet") })
-	c.restore("A", backup, nil)
+	c.restore("A", backup, func(w *pocket.Node) { w.Disk = memdisk.New() })
 	c.spent(grant).want(401)
 }
 

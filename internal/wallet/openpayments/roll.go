@@ -88,5 +88,6 @@ func (s *Server) nextOnRoll(ctx context.Context, account string, offered []byte)
 		}
 	}
 	s.rolls.reach(account, place+1)
+	s.register.note(account)
 	return id, nil
 }

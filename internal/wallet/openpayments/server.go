@@ -104,6 +104,7 @@ type Server struct {
 	counted          horizon
 	rolls            rolls
 	endings          endings
+	register         register
 
 	mu       sync.Mutex
 	requests flow.Room // By source.
@@ -127,8 +128,8 @@ func Open(c *config.Node, world node.World, w Wallet, tokens Tokens) (*Server, e
 		wallet: w, tokens: tokens, ledger: c.Network.Ledger(self.Ledger), name: self.Name, private: c.Wallet.PrivateWallets,
 		now: func() time.Time { return world.Now().Time() }, store: store, life: rand.Text(), rivals: map[string]*rivals{},
 		requests: flow.Room{Size: maxRequests}, unsent: node.NewBell(), received: node.NewBell(),
-		endings: endings{turn: make(chan struct{}, 1)},
-		rolls:   rolls{read: map[string]int{}}, paymentsRecalled: make(chan struct{}), fetches: pacer{limit: flow.Limit{PerSecond: fetchRate, Burst: fetchBurst}},
+		endings: endings{turn: make(chan struct{}, 1)}, register: register{news: node.NewBell()},
+		rolls: rolls{read: map[string]int{}}, paymentsRecalled: make(chan struct{}), fetches: pacer{limit: flow.Limit{PerSecond: fetchRate, Burst: fetchBurst}},
 	}
 	s.setNetwork(c.Network)
 	return s, nil
@@ -200,6 +201,7 @@ func (s *Server) work(ctx context.Context) {
 	})
 	work.Go(func() { insist(ctx, func() error { return s.mendBills(ctx) }) })
 	work.Go(func() { insist(ctx, func() error { return s.mendEndings(ctx) }) })
+	work.Go(func() { s.keepRegister(ctx) })
 	if insist(ctx, func() error { return s.recallAllGrants(ctx) }) {
 		s.grantsRecalled.Store(true)
 		work.Go(func() { insist(ctx, func() error { return s.upgradeGrants(ctx) }) })
