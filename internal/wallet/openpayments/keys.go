@@ -176,8 +176,11 @@ func (s *Server) SetKey(ctx context.Context, account, id string, key *client.Key
 func (s *Server) changeKey(ctx context.Context, k keyName, key *client.Key, known int, latest int64) error {
 	// A slot may turn out to have another change, of an earlier call that failed. Ours then goes after it.
 	for {
-		last, err := s.ledgersChange(ctx, k, known)
-		if err != nil {
+		var last keyChange
+		var calls errgroup.Group
+		calls.Go(func() error { return s.listKey(ctx, k) })
+		calls.Go(func() (err error) { last, err = s.ledgersChange(ctx, k, known); return err })
+		if err := calls.Wait(); err != nil {
 			return err
 		}
 		c := keyChange{key, max(s.now().UnixMicro(), latest+1, last.At+1), max(known, last.count) + 1}
@@ -190,11 +193,8 @@ func (s *Server) changeKey(ctx context.Context, k keyName, key *client.Key, know
 }
 
 // writeChange goes on from the changes that the ledger has, so that they have no gap, and reports whether it now has ours.
-// Those in between are bare marks, since only the last counts.
+// Those in between are bare marks, since only the last counts. The key must be listed first.
 func (s *Server) writeChange(ctx context.Context, k keyName, c keyChange, kept int) (bool, error) {
-	if err := s.listKey(ctx, k); err != nil {
-		return false, err
-	}
 	s.register.note(k.account)
 	text, err := s.firstPart(ctx, k.account, c)
 	for ; err == nil && kept < c.count-1; kept++ {
@@ -363,6 +363,9 @@ func (s *Server) mendKey(ctx context.Context, k keyName) error {
 		}
 		ours, err := s.disksChange(k)
 		if err != nil || !ours.after(theirs) {
+			return err
+		}
+		if err := s.listKey(ctx, k); err != nil {
 			return err
 		}
 		ours.count = max(ours.count, theirs.count+1)

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/relay/protocol"
 )
 
@@ -78,14 +80,21 @@ func (s *Server) lastOf(ctx context.Context, account string, name func(number in
 	return text, count, err
 }
 
-// lastFrom is lastOf, given a guess at the length.
-func (s *Server) lastFrom(ctx context.Context, account string, name func(number int) string, noted int) (text []byte, count int, err error) {
+// lastFrom is lastOf, given a guess at the length. It reads on both sides of that at once, since a request may be waiting.
+func (s *Server) lastFrom(ctx context.Context, account string, name func(number int) string, guess int) (text []byte, count int, err error) {
 	var known int
-	if noted > 0 {
-		if text, err = s.inscribe(ctx, account, name(noted-1), nil); err != nil {
+	if guess > 0 {
+		var next []byte
+		var reads errgroup.Group
+		reads.Go(func() (err error) { text, err = s.inscribe(ctx, account, name(guess-1), nil); return err })
+		reads.Go(func() (err error) { next, err = s.inscribe(ctx, account, name(guess), nil); return err })
+		if err := reads.Wait(); err != nil {
 			return nil, 0, err
+		}
+		if len(text) > 0 && len(next) == 0 {
+			return text, guess, nil
 		} else if len(text) > 0 {
-			known = noted
+			text, known = next, guess+1
 		}
 	}
 	if count, err = s.countMarks(ctx, account, name, known); err == nil && count > known {

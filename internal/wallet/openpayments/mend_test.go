@@ -230,6 +230,16 @@ func (c app) asTwin(do func()) {
 	c.Restart("A/0", func(l *pocket.Node) { l.Disk = after })
 }
 
+func TestAPausedWalletRefusesAKeyThatItsTwinWithdrew(t *testing.T) {
+	bugs.Open(t, 828, bugs.Always)
+	c := newApp(t)
+	c.publish("leaked")
+	c.asTwin(func() { c.withdraw("leaked") })
+	if c.serves("leaked") {
+		t.Error("the withdrawn key is served")
+	}
+}
+
 func TestAPausedWalletRefusesATokenWithoutConsentThatItsTwinRevoked(t *testing.T) {
 	c := newApp(t)
 	grant := c.ask(c.a, object{"type": "incoming-payment", "actions": []string{"list"}}, nil).want(200)

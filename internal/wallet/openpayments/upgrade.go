@@ -48,6 +48,9 @@ func (s *Server) upgradeKey(ctx context.Context, k keyName) error {
 			return err
 		}
 	}
+	if err := s.listKey(ctx, k); err != nil {
+		return err
+	}
 	c.count++
 	if _, err = s.writeChange(ctx, k, c, c.count-1); err == nil {
 		_, err = s.catchUpKey(ctx, k)
