@@ -94,6 +94,9 @@ Each bug's page has its own cost. These are the ones that an operator will meet.
 | Rotating or revoking a token without consent takes a commit, space on the ledger, and up to half a second's wait. An old disk can end all such tokens. | 822 |
 | The wallet syncs once more for each new Open Payments key ID, and for each batch of ended tokens without consent. Its store has a new kind of entry. | 823 |
 | A list of an account's key IDs grows to 2 KB, and the first use of its keys after a start reads up to 31 slots at once. | 824 |
+| Each account with Open Payments keys or grants takes up to one more slot, and a few more reads in the background at each start. | 825 |
+| Publishing the same Open Payments key again takes a commit and a slot. A key's changes have a new format, and the store a new kind of entry. | 826 |
+| Each request with a token without consent takes a read of the ledger, and fails while that is down. | 827 |
 | A ledger leaves a voided slot whose note starts with 0xff out of its account's `History`. A replica of an earlier release still lists it. | 776 |
 | A wallet writes on its ledger at each start, so an older `relay-lab bench` takes a new network for a used one. | 515 |
 | While a node's key is disputed, a revocation of another's lists its last successor by the clocks. If they are wrong, or `--stolen` has backdated that replacement, the node is shut out until the operator deals with it. | 750, 755 |

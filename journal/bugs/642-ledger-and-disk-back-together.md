@@ -4,9 +4,9 @@
 - Class: B
 - Takes: an operator's act
 - Found by: a tester of the fixes
-- Tests: `TestARevocationOutlivesTheLedgerAndTheDiskGoingBackTogether`
+- Tests: `TestARevocationOutlivesTheLedgerAndTheDiskGoingBackTogether`, `TestARevocationOutlivesARestoreBeforeAnEmptyDiskHasReadIt`
 
-**How it shows.** The ledger and the wallet's disk both go back to before a payment, a rotation or a revocation, and no later disk has mended the ledger in between. An empty disk counts as one that has gone back, since it takes its grants and keys from the ledger. The token works again, and the grant can spend that amount again. The account has had the money back, but a receiver on another ledger keeps it.
+**How it shows.** The ledger and the wallet's disk both go back to before a payment, a rotation or a revocation, and no later disk has mended the ledger in between. An empty disk counts as one that has gone back, since it takes its grants and keys from the ledger, until it has read them ([bug 825](825-lost-disk-then-a-restore.md)). The token works again, and the grant can spend that amount again. The account has had the money back, but a receiver on another ledger keeps it.
 
 **Promise broken.** Even after an old disk, no limit is exceeded and no revoked token works.
 

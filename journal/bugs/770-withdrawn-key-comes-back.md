@@ -16,7 +16,7 @@
 The wallet reads that slot once after a start, before it shows a key, verifies a signature with it, or accepts an offer on its word. A withdrawal fills a slot even if the disk has no such key, since another disk may.
 After a start the wallet also fills again, in the background, the slots that a restore has taken from the ledger.
 
-**What it costs.** Changing a key takes a commit and a few reads, and a slot for good. Publishing the same key again takes only the reads. While the ledger has no space, no key can be published; a withdrawal takes effect, but answers `disk_full` and must be repeated.
+**What it costs.** Changing a key takes a commit and a few reads, and a slot for good. So does publishing the same key again, since [bug 826](826-key-from-after-a-restore-lost.md). While the ledger has no space, no key can be published; a withdrawal takes effect, but answers `disk_full` and must be repeated.
 After a start there is one read for each key in use, and one in the background for each ID that was ever used. The store has a new kind of entry. Speed was not measured.
 
 **What it does not cover.** An earlier release's withdrawals left no trace, so withdraw such a key again after upgrading. The wallet cannot write to an account that it only watches, so there the disk's word stands.

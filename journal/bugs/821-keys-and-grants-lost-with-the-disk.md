@@ -25,8 +25,7 @@ After a lost disk, requests for an account's grants time out or get 503 until al
 The notes are new formats. The release before ignores them, and ran on the same folder afterwards.
 
 **What it does not cover.** See bug 774. An empty disk now believes the ledger, so it is no safer than an old one if a restore has just taken a revocation or a withdrawal ([bug 642](642-ledger-and-disk-back-together.md)).
-That holds too if the restore comes later, for an account that nobody has used since ([bug 825](825-lost-disk-then-a-restore.md)). A key that is published after a restore can be lost if an older disk is then put back ([bug 826](826-key-from-after-a-restore-lost.md)).
-The fix also brought bugs [823](823-long-series-locks-out.md) and [824](824-withdrawn-key-left-off-the-list.md), which are fixed.
+The fix also brought bugs [823](823-long-series-locks-out.md), [824](824-withdrawn-key-left-off-the-list.md) and [825](825-lost-disk-then-a-restore.md), and left [826](826-key-from-after-a-restore-lost.md). All four are fixed.
 If the provider goes back to an earlier token, a disk that never saw the change takes back what that token allowed.
 
 **The tests.** The last guards the fix itself, and the one before calls code that the fix added. The others fail without the fix. On real processes, keys, grants, their spending and metadata came back after an old disk and an empty one, also after upgrades from the last two releases.

@@ -22,7 +22,7 @@ A rotation that gets 503 from a full ledger has already ended the old token, whi
 We count that as a cost and not a broken promise, since the guide says to repeat after 503, and that no error says what became of the try.
 As first written, the fix also locked these calls out on a distant ledger ([bug 823](823-long-series-locks-out.md)).
 
-**What it does not cover.** A paused wallet does not hear what its twin has ended ([bug 827](827-paused-twin-honours-ended-token.md)).
+**What it does not cover.** As first written, a paused wallet did not hear what its twin had ended ([bug 827](827-paused-twin-honours-ended-token.md)).
 A wallet that does not own an account 0 has only its disk's word. What the ledger and the disk lose together is [bug 642](642-ledger-and-disk-back-together.md).
 A token's first use is not written there. So a disk from between a rotation and that use lets the client repeat the rotation, which gives the token that it already has.
 

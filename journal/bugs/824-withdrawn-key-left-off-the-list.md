@@ -17,6 +17,6 @@ The fix of [bug 821](821-keys-and-grants-lost-with-the-disk.md) brought this.
 
 **What it costs.** A list grows to 2 KB, and the first use of an account's keys after a start reads up to 31 slots at once.
 
-**What it does not cover.** IDs that have dropped off the list, and accounts that nobody uses between the two faults, are [bug 825](825-lost-disk-then-a-restore.md).
+**What it does not cover.** IDs that have dropped off the list, and accounts that nobody uses between the two faults, were [bug 825](825-lost-disk-then-a-restore.md).
 
 **The test** fails without the fix.

@@ -1,21 +1,29 @@
 # 825. After a lost disk, a later restore brings back an idle account's revoked grant or withdrawn key
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: an operator's act, after the wallet's disk was lost
 - Found by: a tester of the fixes
 - Tests: `TestAnIdleAccountsRevocationOutlivesALostDiskAndThenARestore`
 
-**How it shows.** The ledger is backed up, and a grant is revoked or a key withdrawn. The wallet loses its disk and serves on, but nobody uses that account's grants or keys. Then the ledger is restored, with the wallet's folder kept. The grant pays again, and the key is served.
+**How it showed.** The ledger is backed up, and a grant is revoked or a key withdrawn. The wallet loses its disk and serves on, but nobody uses that account's grants or keys. Then the ledger is restored, with the wallet's folder kept. The grant pays again, and the key is served.
 In an account that was used, the same goes for a key whose ID had dropped off its list of 31 ([bug 824](824-withdrawn-key-left-off-the-list.md)).
 The release before gave 401 and no key, since its empty disk had no grants or keys at all.
 
 **Promise broken.** Even after a lost disk, no revoked token with consent works (P35).
 
-**Cause.** An empty disk reads an account from the ledger only when a request names it. Until then the ledger has the only record of the ending, and the restore takes that. From there on this is [bug 642](642-ledger-and-disk-back-together.md).
+**Cause.** An empty disk read an account from the ledger only when a request named it. Until then the ledger had the only record of the ending, and the restore took that. The fix of [bug 821](821-keys-and-grants-lost-with-the-disk.md) brought this.
 
-**Why the fix of [bug 821](821-keys-and-grants-lost-with-the-disk.md) is kept.** It brought this, but the old bug was worse. One ordinary fault lost every confirmed key and grant of every account.
-This takes that fault and also a restore to before the ending, and whoever uses the grant still needs its client's key and stays within its limit.
+**The fix.** The wallet keeps a register, in its account 0, of the accounts that have keys or grants with consent (`openpayments/register.go`).
+After each start it reads those accounts' grants, and the IDs on all their lists of keys. It reads and writes the register in the background, so no request waits for it.
 
-**A way to fix it.** Not tried. An empty disk could read every account's roll and lists in the background, which needs a list of the accounts that have any. That would narrow the window to the length of the reading, but not close it.
-After both faults, the provider can change its token, which ends every key and consent.
+**What it costs.** Up to one slot for each such account. Each start reads the register, and a few more slots for each of its accounts, lists and key IDs, one account at a time.
+After a lost disk the wallet takes back every grant with its payments, whether or not anybody asks. The release before ignores the register.
+
+**What it does not cover.** A restore that comes before the reading has reached an account is [bug 642](642-ledger-and-disk-back-together.md): nothing has a trace of the ending then, so no fix is possible.
+The reading takes several round trips to the ledger for each account, and nothing shows when it is over. A wallet that does not own an account 0 has no register.
+An account goes on the register just after its first key or grant, or just after an upgrade. If the disk is lost in between, it goes on when it is next used.
+In any of these cases the provider can change its token, which ends every key and consent.
+
+**The test** fails without the fix. It now lets the wallet serve for two seconds between the faults, and covers an ID that has dropped off its list.
+The case with no time between them is a test of bug 642. On real processes, with three seconds between the faults, all 300 accounts' withdrawn keys came back without the fix, and none with it.

@@ -476,9 +476,10 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [822](822-token-without-consent-comes-back.md) | A | An old disk brings back a token without consent that was rotated or revoked | a tester of the promises | fixed | `TestAnOldDiskBringsBackNoTokenWithoutConsent` |
 | [823](823-long-series-locks-out.md) | D | On a distant ledger, tokens without consent can no longer be ended, and a restart locks out an account's keys | a tester of the fixes | fixed | `TestATokenEndsInTimeAfterThousandsOfOthers` |
 | [824](824-withdrawn-key-left-off-the-list.md) | B | After a lost disk and then a restore, a withdrawn key comes back if a new key ID was published since | a tester of the fixes | fixed | `TestAWithdrawalOutlivesALostDiskAndThenARestore` |
-| [825](825-lost-disk-then-a-restore.md) | B | After a lost disk, a later restore brings back an idle account's revoked grant or withdrawn key | a tester of the fixes | **open** | `TestAnIdleAccountsRevocationOutlivesALostDiskAndThenARestore` |
-| [826](826-key-from-after-a-restore-lost.md) | A | A key that is published after a restore is lost if the wallet's disk from before the restore is put back | a tester of the fixes | **open** | `TestAKeyFromAfterARestoreOutlivesADiskFromBeforeIt` |
-| [827](827-paused-twin-honours-ended-token.md) | B | A paused wallet that wakes still honours a token without consent that its twin has ended | a tester of the fixes | **open** | `TestAPausedWalletRefusesATokenWithoutConsentThatItsTwinRevoked` |
+| [825](825-lost-disk-then-a-restore.md) | B | After a lost disk, a later restore brings back an idle account's revoked grant or withdrawn key | a tester of the fixes | fixed | `TestAnIdleAccountsRevocationOutlivesALostDiskAndThenARestore` |
+| [826](826-key-from-after-a-restore-lost.md) | A | A key that is published after a restore is lost if the wallet's disk from before the restore is put back | a tester of the fixes | fixed | `TestAKeyFromAfterARestoreOutlivesADiskFromBeforeIt` |
+| [827](827-paused-twin-honours-ended-token.md) | B | A paused wallet that wakes still honours a token without consent that its twin has ended | a tester of the fixes | fixed | `TestAPausedWalletRefusesATokenWithoutConsentThatItsTwinRevoked` |
+| [828](828-paused-twin-honours-withdrawn-key.md) | B | A paused wallet that wakes still serves a key that its twin has withdrawn | a developer | **open** | `TestAPausedWalletRefusesAKeyThatItsTwinWithdrew` |
 | [830](830-lost-payout-not-made-again.md) | A | A connector keeps the money for a payout that a restore has lost, if only that ledger is restored or the deadline has passed | a developer of the connector | **open** | `TestAPayoutIsMadeAgainThoughOnlyItsOwnLedgerIsRestored` |
 | [831](831-restart-taken-for-a-restore.md) | A | A connector takes a restart of the incoming ledger for its restore, pays again, and loses the money | a tester of the fix of bug 792 | fixed | `TestASetbackOfTheIncomingLedgerIsNoReasonToPayAgain` |
 | [832](832-payout-made-again-drains-the-pool.md) | E | Payouts that are made again have other customers refused as over the limit | a tester of the fix of bug 792 | fixed | `TestASetbackOfTheIncomingLedgerIsNoReasonToPayAgain` |

@@ -234,8 +234,13 @@ func TestAPausedWalletRefusesAKeyThatItsTwinWithdrew(t *testing.T) {
 	bugs.Open(t, 828, bugs.Always)
 	c := newApp(t)
 	c.publish("leaked")
-	c.asTwin(func() { c.withdraw("leaked") })
-	if c.serves("leaked") {
+	disk, before := c.Backup("A/wallet"), c.Backup("A/0")
+	c.withdraw("leaked")
+	after := c.Backup("A/0")
+	c.restore("A", before, func(w *pocket.Node) { w.Disk = disk }) // As in asTwin, but with its keys caught up.
+	c.serves("leaked")
+	time.Sleep(time.Second) // Nothing shows when the accounts have been read.
+	if c.Restart("A/0", func(l *pocket.Node) { l.Disk = after }); c.serves("leaked") {
 		t.Error("the withdrawn key is served")
 	}
 }
