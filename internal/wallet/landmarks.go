@@ -16,6 +16,26 @@ type Landmark struct {
 	Time   protocol.Instant
 }
 
+// Witnessed is notified for the last outcome in each live message. No stream is live between a loss and its skip,
+// so an outcome that is witnessed ahead of a skip is in no tail.
+type Witnessed Landmark
+
+func (w *Wallet) notifyWitnessed(m *protocol.Changes) {
+	if !m.Live || !w.notifyLandmarks {
+		return
+	}
+	for i := len(m.Escrows) - 1; i >= 0; i-- {
+		e := &m.Escrows[i]
+		if n := len(w.skips); n > 0 && e.Cursor < w.skips[n-1].To {
+			return // The first live message after a skip may have the tail too.
+		}
+		if e.State != protocol.Prepared {
+			w.out.Notify(Witnessed(landmarkOf(e)))
+			return
+		}
+	}
+}
+
 // AnyTime is the time of a landmark of which only the cursor is known.
 const AnyTime = protocol.Instant(math.MaxInt64)
 

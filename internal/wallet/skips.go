@@ -75,6 +75,24 @@ func within(skips []protocol.Skip, cursor uint64) int {
 	return slices.IndexFunc(skips, func(s protocol.Skip) bool { return s.From < cursor && cursor < s.To })
 }
 
+// InTail returns the index of the next skip after a cursor, if the cursor is late enough to be in its tail. Otherwise it returns -1.
+func InTail(skips []protocol.Skip, cursor uint64) int {
+	i := slices.IndexFunc(skips, func(s protocol.Skip) bool { return cursor < s.To })
+	if i < 0 || cursor <= skips[i].Tail || cursor > skips[i].From {
+		return -1
+	}
+	return i
+}
+
+// RetellFrom returns a cursor within the last of the skips, for which Retell goes back to a given one in its tail.
+func RetellFrom(skips []protocol.Skip, start uint64) uint64 {
+	skip := skips[len(skips)-1]
+	if cursor := (Retelling{skips}).Cursor(start); start > skip.Tail && skip.From < cursor && cursor < skip.To {
+		return cursor
+	}
+	return skip.From + 1 // This goes back to the start of the tail, however short the skip is.
+}
+
 // A Retelling is for a client whose cursor the ledger has skipped. That cursor is of a lost history, so the client
 // may have missed changes from before the skip. It resumes by the highest cursor that it has seen, and their own are
 // lower. So they are told under the cursors at the end of the skip, one for each, from which it can resume in turn.

@@ -393,7 +393,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [659](659-restarts-use-up-setbacks.md) | A | Plain restarts use up a ledger's setbacks, and a real restore is then put off until a claim is too late | a tester of the connector | fixed | `TestRestartsDoNotUseUpTheReadingsThatARestoreNeeds` |
 | [660](660-old-and-corrupt-third.md) | A | Two frozen replicas take the word of a third disk that is both old and corrupt, and serve without a confirmed transfer | a tester of the ledger | fixed | `TestTwoFrozenReplicasDoNotTakeTheWordOfAnOldAndCorruptThird` |
 | [661](661-disputed-leap.md) | A | A lone replica believes a leap of ten minutes after ten seconds, though the payee disputes it, and the connector loses money | a tester of the fix of bug 500 | fixed | `TestALeapThatLastsCutsShortNoEscrowWhosePayeeDisputesIt` |
-| [662](662-tail-of-a-former-leader.md) | B | After a majority of replicas are replaced, a stream misses outcomes from the tail of the survivor's log if its cursor is one that the tail has too | a tester of the fix of bug 530 | **open** | `TestAStreamResumedByACursorThatTheTailHasTooTellsOfTheTail` |
+| [662](662-tail-of-a-former-leader.md) | B | After a majority of replicas are replaced, a stream misses outcomes from the tail of the survivor's log if its cursor is one that the tail has too | a tester of the fix of bug 530 | fixed | `TestAStreamResumedByACursorThatTheTailHasTooTellsOfTheTail` |
 | [663](663-skip-waits-for-the-last-release.md) | B | A leader puts off its skip for a replica of the last release, which can read it | a tester of the fix of bug 530 | fixed | `TestASkipDoesNotWaitForAReplicaThatCanReadIt` |
 | [664](664-no-skip-beside-an-earlier-release.md) | B | If replicas of an earlier release cannot be done without after disks are lost, lost cursors are given out again | a tester of the fix of bug 530 | **open** | `TestNoCursorIsGivenOutTwiceBesideAReplicaOfAnEarlierRelease` |
 | [665](665-cursor-of-another-history.md) | B | A stream that is resumed by a cursor far beyond the ledger's is accepted, and tells of nothing that has ended | a tester of the ledger | fixed | `TestAStreamResumedByACursorBeyondTheLedgersMissesNothing` |

@@ -80,6 +80,8 @@ func (f *feed) handSkip(news wallet.SkipNews) {
 				to.beforeSkip = len(to.backlog)
 			} else if wallet.Lost(news.Skips, to.skipped.Furthest) {
 				own.Furthest = to.skipped.Furthest
+			} else if i := wallet.InTail(news.Skips, to.skipped.Furthest); i >= 0 && !wallet.Lost(news.Skips, news.Furthest) {
+				own.Furthest = wallet.RetellFrom(news.Skips[:i+1], 0) // One replay must do for the tails of both skips.
 			}
 			to.skipped = &own
 			to.wake.Ring()
@@ -190,7 +192,11 @@ func (s *server) resume(r *request, after uint64, start opening) (uint64, error)
 			return 0, err
 		}
 	}
-	return s.witness.resume(r.Context(), after)
+	after, err := s.witness.resume(r.Context(), after)
+	if err != nil {
+		return 0, err
+	}
+	return s.doubtTail(r, after, start.skips)
 }
 
 // events streams server-sent events. It follows the feed first and reads the
@@ -257,6 +263,9 @@ func (s *server) events(r *request) (any, error) {
 		followed := skipped.Furthest
 		if wallet.Lost(skipped.Skips, after) { // The ledger may have skipped before the wallet heard of it.
 			followed, after = after, 0
+		}
+		if out.beatWhile(ticks, func() { followed, err = s.doubtTail(r, followed, skipped.Skips) }); err != nil {
+			break
 		}
 		if wallet.Lost(skipped.Skips, followed) && s.retell(r, out, to, ticks, followed, skipped.Skips) != nil {
 			break

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"example.com/relay/client"
+	"example.com/relay/internal/wallet"
+	"example.com/relay/protocol"
 )
 
 // crowd has customers open all the streams that they may, two each for as long as there is room.
@@ -72,5 +74,16 @@ func BenchmarkPublish(b *testing.B) {
 	news := []any{client.Event{Payment: client.Payment{Sender: "A:someone"}}}
 	for b.Loop() {
 		f.publish(news)
+	}
+}
+
+func TestAFollowerThatIsTwoSkipsBehindGoesBackForTheFirstTail(t *testing.T) {
+	var f feed
+	to := f.follow("")
+	skips := []protocol.Skip{{Tail: 5, From: 20, To: 1e9}, {Tail: 1e9 + 5, From: 1e9 + 20, To: 2e9}}
+	f.publish([]any{wallet.SkipNews{Skips: skips[:1], Furthest: 10}, wallet.SkipNews{Skips: skips, Furthest: 1e9 + 20}})
+	_, news := f.takeToSkip(to)
+	if from, _ := wallet.Retell(news.Skips, news.Furthest); from != 5 {
+		t.Errorf("it goes on from %d", from)
 	}
 }

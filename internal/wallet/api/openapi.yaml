@@ -77,7 +77,7 @@ paths:
       description: |
         Starts with the payments that ended after the cursor, and every open offer. An event may
         come twice. To resume, pass the highest cursor seen, here or as Last-Event-ID.
-        If the wallet finds that the ledger has lost that cursor, the stream goes further back, to the beginning if need be.
+        If the ledger may have lost that cursor, the stream goes further back, to the beginning if need be.
         What it then tells again may carry other cursors than at first.
         Offers and pending payments do not wait for a long past to be told, and then carry the cursor that it has reached.
         Once a stream has told how a payment ended, it tells no earlier state of it.

@@ -40,6 +40,9 @@ type seen struct {
 	Began    *uint64         `json:"began,omitempty"`  // See Wallet.Began.
 
 	Rollbacks []wallet.Rollback `json:"rollbacks,omitempty"`
+
+	Witnessed   wallet.Landmark   `json:"witnessed,omitzero"`     // The latest,
+	BeforeSkips []wallet.Landmark `json:"before_skips,omitempty"` // and the last before each skip.
 }
 
 // reused are cursors that a restored ledger gives out a second time.
@@ -56,6 +59,9 @@ type witness struct {
 	compared   chan struct{}           // Closed once seen has been compared with the ledger.
 	before     wallet.Landmark
 	rolledBack string // The path of that file, if it is there.
+
+	tailTurn   chan struct{} // Whoever has filled it may use tailStarts.
+	tailStarts map[protocol.Skip]uint64
 }
 
 // newWitness must be called before the wallet's first step.
@@ -64,6 +70,8 @@ func newWitness(disk vfs.FS, dir string, w *wallet.Wallet) *witness {
 		seen: readNote(disk, disk.PathJoin(dir, seenFile), func(s seen) seen { return s }), compared: make(chan struct{}),
 		chosen: readNote(disk, disk.PathJoin(dir, chosenFile), maps.Clone[map[string]wallet.Chosen]),
 		skips:  readNote(disk, disk.PathJoin(dir, skipsFile), slices.Clone[wallet.SkipsSeen]),
+
+		tailTurn: make(chan struct{}, 1), tailStarts: map[protocol.Skip]uint64{},
 	}
 	if v.chosen.value == nil {
 		v.chosen.value = map[string]wallet.Chosen{}
@@ -106,6 +114,8 @@ func (v *witness) notify(news []any) {
 		switch item := item.(type) {
 		case wallet.Landmark:
 			v.seen.change(func(s *seen) { s.reach(item) })
+		case wallet.Witnessed:
+			v.seen.change(func(s *seen) { s.witness(wallet.Landmark(item)) })
 		case wallet.SkipsSeen:
 			v.skips.change(func(s *wallet.SkipsSeen) { *s = item })
 		case wallet.Chosen:
@@ -127,6 +137,7 @@ func (v *witness) run(ctx context.Context, c core) {
 	work.Go(func() { v.skips.keep(ctx) })
 	for v.compare(ctx, c) != nil {
 		if !node.Sleep(ctx, gatherTime) {
+			v.saveWitnessed()
 			return
 		}
 	}

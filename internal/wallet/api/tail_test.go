@@ -3,13 +3,13 @@ package api_test
 import (
 	"context"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"example.com/relay/internal/files"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/lab/pocket"
 )
@@ -60,16 +60,19 @@ func resumeAfterTail(t *testing.T, lostKey string) {
 func TestAResumedStreamTellsOfTheTailOfASurvivorsLog(t *testing.T) { resumeAfterTail(t, "lost4") }
 
 func TestAStreamResumedByACursorThatTheTailHasTooTellsOfTheTail(t *testing.T) {
-	bugs.Open(t, 662, bugs.Always)
 	resumeAfterTail(t, "lost0")
 }
 
+func TestAStreamGetsThroughATailAnEventAtATime(t *testing.T) { stepThroughTail(t, "lost4") }
+
+func TestAStreamGetsThroughATailFromACursorThatItHasToo(t *testing.T) { stepThroughTail(t, "lost0") }
+
 // The client takes one event at each call, and resumes by the highest cursor that it has seen.
-func TestAStreamGetsThroughATailAnEventAtATime(t *testing.T) {
+func stepThroughTail(t *testing.T, lostKey string) {
 	n := pocket.New(t, local.Options{})
 	survivor := leaveTail(n)
 	refuse(n, "lost", 5)
-	_, highest := streamed(n, 0, "lost4")
+	_, highest := streamed(n, 0, lostKey)
 	restore(n, survivor)
 	refuse(n, "new", 1)
 	for _, next := range []string{"kept0", "tail0", "tail1", "new0"} {
@@ -90,6 +93,75 @@ func TestARunningWalletPostsTheTailOfASurvivorsLog(t *testing.T) {
 	n.Ready()
 	refuse(n, "new", 1)
 	e.await("outgoing.refused tail0", 1)
+}
+
+func TestAnOpenStreamTellsOfATailThatIsNoShorterThanWhatWasLost(t *testing.T) {
+	for lost := 1; lost <= 2; lost++ {
+		t.Run(strconv.Itoa(lost), func(t *testing.T) {
+			n := pocket.New(t, local.Options{})
+			survivor := leaveTail(n)
+			ctx, cancel := context.WithTimeout(n.Context(), 10*time.Second)
+			defer cancel()
+			stream, err := n.Wallet("A").Events(ctx, 0)
+			n.Check(err)
+			defer stream.Close()
+			await := func(key string) {
+				for {
+					if event, err := stream.Next(); err != nil {
+						t.Fatalf("the stream never had %s: %v", key, err)
+					} else if event.Payment.Key == key {
+						return
+					}
+				}
+			}
+			refuse(n, "lost", lost)
+			await("lost" + strconv.Itoa(lost-1))
+			swapLedger(n, survivor)
+			n.Ready()
+			await("tail0")
+			await("tail1")
+		})
+	}
+}
+
+// The wallet's disk is from before the tail, so all that it witnessed is still there.
+func TestAStreamGoesBackOnlyToWhatTheWalletWitnessed(t *testing.T) {
+	n := pocket.New(t, local.Options{})
+	refuse(n, "kept", 3)
+	streamed(n, 0, "kept2")
+	disk := n.Nodes["A/wallet"].Disk // This has what the wallet writes as it stops, and the next runs on a copy.
+	n.Restart("A/wallet", nil)
+	shared := n.Backup("A/0")
+	refuse(n, "tail", 2)
+	survivor := markRestored(n, n.Backup("A/0"))
+	restore(n, shared)
+	refuse(n, "lost", 1)
+	_, lost := streamed(n, 0, "lost0")
+	n.Restart("A/wallet", func(w *pocket.Node) {
+		w.Disk = disk
+		swapLedger(n, survivor)
+	})
+	refuse(n, "new", 1)
+	if keys, _ := streamed(n, lost, "new0"); keys != "tail0 tail1 new0 " {
+		t.Errorf("the stream had %q", keys)
+	}
+}
+
+// With a new disk the wallet cannot tell that nothing was lost. The client is sent back, but only once.
+func TestAStreamGetsPastASkipThatTheWalletDidNotSee(t *testing.T) {
+	n := pocket.New(t, local.Options{})
+	refuse(n, "old", 3)
+	_, highest := streamed(n, 0, "old1")
+	restore(n, markRestored(n, n.Backup("A/0")))
+	n.Restart("A/wallet", func(*pocket.Node) { n.Wipe("A/wallet") })
+	refuse(n, "new", 1)
+	for _, next := range []string{"old0", "old1", "old2", "new0"} {
+		keys, reached := streamed(n, highest, next)
+		if keys != next+" " {
+			t.Fatalf("the stream from %d had %q, want only %s", highest, keys, next)
+		}
+		highest = max(highest, reached)
+	}
 }
 
 func TestAnOpenStreamTellsOfTheTailOfASurvivorsLog(t *testing.T) {
