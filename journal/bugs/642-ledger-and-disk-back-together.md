@@ -21,4 +21,11 @@
 
 By reading, a smaller case is alike. If an earlier release gave a grant a token, its tokens have only their times to put them in order ([bug 557](557-rotated-token-after-two-restores.md)). After a restore, and a clock that went back between two rotations, the older may stand.
 
-**A way to fix it.** None within the wallet, short of ending every grant at each restore that it is told of. The restore guide says to keep the wallet's data folder as it is.
+**What was tried.** Since the wallet cannot tell the two runs apart, it can be right in the first only by refusing in both. A prototype took a grant with consent for revoked if its token was older than a given moment. Neither form was kept, or run on real processes.
+
+| Grants end at | What it fixed | How it failed |
+|---|---|---|
+| The ledger's latest skip | The revoked token was refused after a restore by the guide. | So was a token that nobody had revoked, after a restore that lost nothing. The marked test still failed: its disks go back with no skip, which looks like a power cut. |
+| That, and each start of the wallet | The marked test passed. | 23 other tests of the package failed, among them `TestWhatWasConfirmedSurvivesAPowerCut` and `TestAGrantWithConsentOutlivesTheWalletsDisk`. |
+
+Each trades this wrong answer for the loss of confirmed grants, in far commoner cases: a true vouch also makes a skip. A fix that keeps those grants needs a record outside both disks. The restore guide says to keep the wallet's data folder as it is.
