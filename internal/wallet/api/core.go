@@ -192,15 +192,6 @@ func (c core) History(ctx context.Context, address string, from uint64, backward
 	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[wallet.Page]) { w.History(address, from, backward, done) })
 }
 
-// Ended reads every account's payments that ended after a cursor. After
-// protocol.Present there are none, and the page says where the present is.
-func (c core) Ended(ctx context.Context, after uint64) (wallet.Page, error) {
-	if after != protocol.Present {
-		return c.History(ctx, "", after, false)
-	}
-	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[wallet.Page]) { done(wallet.Page{Next: w.Cursor()}, nil) })
-}
-
 func (c core) Rejoin(ctx context.Context, saved wallet.Landmark) (wallet.Landmark, error) {
 	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[wallet.Landmark]) { w.Rejoin(saved, done) })
 }
