@@ -10,6 +10,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/customer"
+	"example.com/relay/lab/bugs"
 )
 
 // pageOf reads a history in which the escrows that settled, each ending a payment, have the given cursors.
@@ -91,4 +92,20 @@ func TestReadingAheadLeavesNoGap(t *testing.T) {
 			t.Errorf("%s: told of %d payments, want each of %d once and in order", name, len(told), len(c.history))
 		}
 	}
+}
+
+// Webhooks are posted as this reader comes to their payments. Its window is the ledger client's.
+func TestAReaderKeepsUpWithALedgerThatOutgrowsItsWindow(t *testing.T) {
+	bugs.Open(t, 876, bugs.Always)
+	synctest.Test(t, func(t *testing.T) {
+		const cursorsPerSecond, readTime = 5000, 500 * time.Millisecond
+		founded, window := time.Now().Add(-time.Second), make(chan struct{}, 8)
+		present := func() uint64 { return uint64(time.Since(founded).Seconds() * cursorsPerSecond) }
+		readToEnd(t, present, func(from uint64) (wallet.Page, error) {
+			window <- struct{}{}
+			defer func() { <-window }()
+			time.Sleep(readTime)
+			return pageOf(settledUpTo(present()), from, customer.PageSize), nil
+		})
+	})
 }
