@@ -20,7 +20,7 @@ At 800 and 1,500 kbit/s bd3c8e13 was paid, in one run each. Larger batches and l
 2. If they take turns, a slow link is taken for a cut. Nothing of a TLS record can be read until all 16 KB have come, and under about 500 kbit/s that is longer than the 250 ms after which a peer counts as silent.
    The connector takes a [detour](../../docs/protocol.md#detours) by a follower, sends the whole batch again, and then does the same by the other. Every link is then full, with a megabyte in all. Whether the claim is in time depends on where it falls among those turns. This has no test.
 
-**What was tried.** Two fixes were built, and neither was kept. Each cell is one run, and gives the time from the receiver's acceptance until the sender was charged.
+**What was tried.** Three fixes were built, and none was kept. Each cell is one run, and gives the time from the receiver's acceptance until the sender was charged.
 
 | The line | kbit/s | bd3c8e13 | 64 KiB in the leader's link | Records of 1,400 bytes |
 |---|---|---|---|---|
@@ -36,7 +36,23 @@ The first gave every ledger the lone replica's [limit on bytes](852-long-routes-
 It also brought [bug 801](801-batch-against-a-universal-payment.md) to ledgers of three replicas on fast lines: 795 of 3,000 orders were refunded 150 ms away, and 249 of 1,000 at 400 ms, where bd3c8e13 paid them all.
 
 The second wrote to each link in small pieces, which stopped the detours in all but the slowest run. But it does nothing for one queue, where its 1.6% more bytes make a claim a little later than before.
-A message with a long route would still be a long silence, and its cost at peak load was not measured. It is the more promising of the two.
+A message with a long route would still be a long silence, and its cost at peak load was not measured. It also has the fault of the third.
 
-**Other ways to fix it.** A link could count as heard while any bytes arrive, which would stop those detours and add nothing to the line. That was not built.
+The third had a replica count a direct link as heard while any bytes arrive, beneath TLS. Only replicas did so, lest a ledger hold a connector by a trickle.
+Where links take turns it stopped the detours, and the claim took 3.7 to 3.8 s: in three runs at 400 kbit/s, and in one each at 200 and 100. A fourth run's result at 400 was not captured.
+It was in time at 64 kbit/s for each link too, and still lost with one queue at 200.
+
+But those detours are right when only the leader's link is slow, and then the second and third fixes both prevent them. Here that link has 100 kbit/s, and the followers' are fast.
+
+| Code | Runs | The claim took | Paid, of the batch of 1,000 |
+|---|---|---|---|
+| bd3c8e13 | 1 | 0.1 s | all |
+| The present code | 1 | 0.1 s | all |
+| Records of 1,400 bytes | 1 | 3.8 s | 40, with 755 refunded and the rest pending |
+| Heard while bytes arrive | 2 | 3.7 and 3.8 s | 25 and none, with 975 and 753 refunded |
+
+So one bad link, which a detour now hides, would refund most of a batch and use up nearly half of a claim's time. No claim was lost in those runs.
+Arriving bytes cannot tell the two cases apart: in both the leader's link trickles, and an empty link to a follower answers a `Seek` at once.
+
+**What remains.** A fix must bound what is ahead of a claim across all the links and detours, by the rate that the line has shown. That was not built.
 Until then, a standby on a line of its own claims at once, and a longer `message_ms` lengthens the gap.
