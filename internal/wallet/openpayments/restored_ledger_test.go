@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/client"
+	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/protocol"
@@ -241,4 +244,38 @@ func TestABillCountsAPaymentFromTheTailOfASurvivorsLog(t *testing.T) {
 	c.restore("B", survivor, nil)
 	c.awaitReceived(tail, "100")
 	c.fetch(kept).want(200, "receivedAmount.value=100")
+}
+
+func TestABillOutlivesARestoreAndThenTheWalletsDisk(t *testing.T) {
+	bugs.Open(t, 893, bugs.Always)
+	c := newApp(t)
+	backup := c.Backup("B/0")
+	bill := c.bill(yen(100))
+	c.restore("B", backup, nil)
+	c.fetch(bill).want(200)
+	time.Sleep(time.Second) // Nothing shows when the ledger has been mended.
+	c.restartWith("B/wallet", memdisk.New())
+	c.fetch(bill).want(200)
+}
+
+func TestAWithdrawalIsWrittenAgainOnceItsAccountIsReopened(t *testing.T) {
+	bugs.Open(t, 894, bugs.Always)
+	c := newApp(t)
+	without, accounts := c.Backup("A/0"), c.Nodes["A/0"].Config.Ledger.Accounts
+	more := append(accounts, config.Account{Name: "ada", Owner: c.Nodes["A/wallet"].Config.Self().Identity()})
+	c.Restart("A/0", func(l *pocket.Node) { c.Wipe("A/0"); l.Config.Ledger.Accounts = more })
+	reopened := c.Backup("A/0")
+	_, err := c.Wallet("A").PublishKey(c.Context(), "A:ada", "leaked", client.Key{Type: "OKP", Curve: "Ed25519", X: c.public()})
+	c.Check(err)
+	old := c.Backup("A/wallet")
+	c.Check(c.Wallet("A").WithdrawKey(c.Context(), "A:ada", "leaked"))
+	c.Nodes["A/0"].Config.Ledger.Accounts = accounts
+	c.restore("A", without, nil)
+	time.Sleep(time.Second) // The wallet mends what it can.
+	c.Restart("A/0", func(l *pocket.Node) { l.Disk, l.Config.Ledger.Accounts = reopened, more })
+	time.Sleep(12 * time.Second) // It looks for reopened accounts every 10 s.
+	keys := c.a + "/accounts/ada/jwks.json"
+	c.fetch(keys).want(200, "keys=[]")
+	c.startWith(old)
+	c.fetch(keys).want(200, "keys=[]")
 }
