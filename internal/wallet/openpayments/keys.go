@@ -88,6 +88,15 @@ func (t *tx) setChange(k keyName, c keyChange) {
 	}
 }
 
+// meet reports whether this is the first that the disk hears of an ID. A key from before changes were numbered has none,
+// so the count cannot tell a disk that never had it from one that has dropped it.
+func (t *tx) meet(k keyName) (first bool) {
+	if first = !t.get(k.timeEntry(), new(keyTime)); first {
+		t.set(k.timeEntry(), keyTime{})
+	}
+	return first
+}
+
 func keyListName(number int) string { return fmt.Sprintf("list of keys %d", number) }
 
 func (t *tx) keys(account string) keySet {
@@ -318,6 +327,9 @@ func (s *Server) catchUpKey(ctx context.Context, k keyName) (theirs keyChange, e
 	if err == nil {
 		theirs, err = s.ledgersChange(ctx, k, ours.count)
 	}
+	if bare := theirs.Key == nil && theirs.At == 0; err == nil && bare && (theirs.count > ours.count || ours == keyChange{}) {
+		_, err = s.readSealed(ctx, k.account, k.copyName(theirs.count), &theirs.Key)
+	}
 	if err != nil {
 		return theirs, err
 	}
@@ -330,8 +342,11 @@ func (s *Server) catchUpKey(ctx context.Context, k keyName) (theirs keyChange, e
 		}
 	}
 	return theirs, s.store.do(func(t *tx) error {
-		if theirs.after(ours) && theirs.after(t.lastChange(k)) { // It may have been changed again while we asked.
+		now := t.lastChange(k) // It may have been changed again while we asked.
+		if theirs.after(ours) && theirs.after(now) {
 			t.setChange(k, theirs)
+		} else if now.count == 0 && t.meet(k) && now.Key == nil {
+			t.setKey(k, theirs.Key)
 		}
 		return nil
 	})

@@ -3,6 +3,7 @@ package openpayments
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"strings"
 )
 
@@ -37,8 +38,16 @@ func (s *Server) upgradeKeys(ctx context.Context) error {
 	})
 }
 
-// upgradeKey tries only the number after the last that our disk knows of. If that is taken, the key has ended.
+// copyName is where the ledger keeps the key that so many changes left, if the last of them is a bare mark or there were none.
+// A copy cannot be a change of its own: an earlier release would take that for the key's end.
+func (k keyName) copyName(count int) string {
+	return fmt.Sprintf("key %s after %d changes", k.digest, count)
+}
+
 func (s *Server) upgradeKey(ctx context.Context, k keyName) error {
+	if _, err := s.catchUpKey(ctx, k); err != nil {
+		return err
+	}
 	c, err := s.disksChange(k)
 	if err != nil || c.Key == nil {
 		return err
@@ -48,12 +57,17 @@ func (s *Server) upgradeKey(ctx context.Context, k keyName) error {
 			return err
 		}
 	}
+	s.register.note(k.account)
 	if err := s.listKey(ctx, k); err != nil {
 		return err
 	}
-	c.count++
-	if _, err = s.writeChange(ctx, k, c, c.count-1); err == nil {
-		_, err = s.catchUpKey(ctx, k)
+	name := k.copyName(c.count)
+	if kept, err := s.hasMark(ctx, k.account, name); kept || err != nil {
+		return err
+	}
+	text, err := s.firstPart(ctx, k.account, c.Key)
+	if err == nil {
+		_, err = s.inscribe(ctx, k.account, name, text)
 	}
 	return err
 }

@@ -37,3 +37,36 @@ func TestAnEarlierReleasesKeysAndGrantsOutliveTheDisk(t *testing.T) {
 		t.Errorf("the grants are %v: %v", listed, err)
 	}
 }
+
+// An earlier release has published a key with so many marks. The one before it made none.
+func TestAnUpgradedKeyOutlivesTheDiskAndNotItsEnd(t *testing.T) {
+	for marks := range 3 {
+		k, name := newKeyStory(t), nameKey("1", "k")
+		want := func(when, got, key string) {
+			if got != key {
+				t.Errorf("with %d marks, %s: %q is served, and not %q", marks, when, got, key)
+			}
+		}
+		k.check(k.s.store.do(func(t *tx) error {
+			t.setKey(name, &client.Key{ID: "k", X: "YWFh"})
+			for i := range marks {
+				t.set(name.entry(), i+1)
+				k.ledger.texts[name.change(i)] = bareMark
+			}
+			return nil
+		}))
+		want("after the upgrade", k.start(k.disk(), k.ledger.texts), "a")
+		if k.ledger.texts[name.change(marks)] != nil {
+			t.Errorf("with %d marks, the earlier release would drop the key", marks)
+		}
+		upgraded := k.disk()
+		want("on an empty disk", k.start(nil, k.ledger.texts), "a")
+
+		k.check(k.s.store.do(func(t *tx) error { t.setKey(name, nil); return nil }))
+		want("after a withdrawal that the ledger had no space for", k.start(k.disk(), k.ledger.texts), "")
+
+		k.ledger.texts[name.change(marks)] = bareMark
+		want("after an earlier release's withdrawal", k.start(upgraded, k.ledger.texts), "")
+		want("on an empty disk after that", k.start(nil, k.ledger.texts), "")
+	}
+}
