@@ -42,9 +42,9 @@ func (a act) text() []byte {
 	return text
 }
 
-func (s *Server) parseAct(text []byte) (a act, err error) {
-	if err = json.Unmarshal(text, &a); err == nil && a.Payment != nil {
-		s.unseal(a.Metadata, &a.Payment.Metadata)
+func (s *Server) parseAct(g *grant, text []byte) (a act, err error) {
+	if err = json.Unmarshal(text, &a); err == nil && a.Payment != nil && a.Metadata != nil {
+		a.Payment.Metadata = s.openMetadata(a.Payment.ID, g.ID, a.Metadata)
 	}
 	return a, err
 }
@@ -133,7 +133,7 @@ func (s *Server) advance(ctx context.Context, g *grant, text []byte) (_ *grant, 
 	if found, err = s.wallet.Inscribe(ctx, s.address(g.account()), actName(g, number), text); err != nil {
 		return nil, nil, err
 	}
-	a, err := s.parseAct(found)
+	a, err := s.parseAct(g, found)
 	if err != nil {
 		return nil, nil, fmt.Errorf("reading act %d of grant %s: %w", number, g.ID, err)
 	}

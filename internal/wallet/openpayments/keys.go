@@ -205,7 +205,7 @@ func (s *Server) changeKey(ctx context.Context, k keyName, key *client.Key, know
 // Those in between are bare marks, since only the last counts. The key must be listed first.
 func (s *Server) writeChange(ctx context.Context, k keyName, c keyChange, kept int) (bool, error) {
 	s.register.note(k.account)
-	text, err := s.firstPart(ctx, k.account, c)
+	text, err := s.firstPart(ctx, k.account, k.change(c.count-1), c)
 	for ; err == nil && kept < c.count-1; kept++ {
 		err = s.mark(ctx, k.account, k.change(kept))
 	}
@@ -220,7 +220,7 @@ func (s *Server) writeChange(ctx context.Context, k keyName, c keyChange, kept i
 func (s *Server) ledgersChange(ctx context.Context, k keyName, known int) (c keyChange, err error) {
 	text, count, err := s.lastFrom(ctx, k.account, k.change, known)
 	if err == nil {
-		_, err = s.openSealed(ctx, k.account, text, &c)
+		_, err = s.openSealed(ctx, k.account, k.change(count-1), text, &c)
 	}
 	c.count = count
 	return c, err
@@ -233,7 +233,7 @@ func (s *Server) keptChange(ctx context.Context, k keyName, c keyChange) (bool, 
 		return false, err
 	}
 	var found keyChange
-	_, err = s.openSealed(ctx, k.account, text, &found)
+	_, err = s.openSealed(ctx, k.account, k.change(c.count-1), text, &found)
 	return found.At == c.At, err
 }
 

@@ -33,7 +33,7 @@ func (s *Server) inscribeBill(ctx context.Context, in *incoming) error {
 		return err
 	}
 	text, _ := json.Marshal(kept) // Every field can be encoded.
-	kept.Metadata = s.sealMetadata(in.Metadata)
+	kept.Metadata = s.sealMetadata(in.ID, in.Client, in.Metadata)
 	if whole, _ := json.Marshal(kept); len(whole) <= maxText {
 		text = whole
 	}
@@ -70,7 +70,7 @@ func (s *Server) findBill(ctx context.Context, id string) (*incoming, error) {
 				Amount: kept.Amount, Expires: kept.Expires, Grant: kept.Grant, Key: kept.Key,
 				Accepted: map[string]int64{}, Uncounted: &kept.Cursor,
 			}
-			s.unseal(kept.Metadata, &in.Metadata) // It has none if the provider's token has changed since.
+			in.Metadata = s.openMetadata(id, kept.Client, kept.Metadata)
 			t.put(in)
 		}
 		return nil

@@ -17,7 +17,7 @@ func grantTermsName(id string) string { return "terms of grant " + id }
 
 // inscribeGrant writes a grant as it was before its first act, though without its time to lapse.
 func (s *Server) inscribeGrant(ctx context.Context, g *grant) error {
-	text, err := s.firstPart(ctx, g.account(), &grant{
+	text, err := s.firstPart(ctx, g.account(), grantTermsName(g.ID), &grant{
 		head:  head{Kind: grants, ID: g.ID, Client: g.Client, Created: g.Created},
 		Party: g.Party, Access: g.Access, Subject: g.Subject, State: approved, Continuation: g.Continuation,
 		Finish: g.Finish, Endpoint: g.Endpoint, Nonce: g.Nonce, Reference: g.Reference,

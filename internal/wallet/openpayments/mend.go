@@ -102,7 +102,7 @@ func (s *Server) readAct(ctx context.Context, g *grant, r *reading, text []byte)
 	if err != nil {
 		return false, err
 	}
-	a, err := s.parseAct(found)
+	a, err := s.parseAct(g, found)
 	if err != nil {
 		return false, fmt.Errorf("reading act %d of grant %s: %w", r.Acts, g.ID, err)
 	}

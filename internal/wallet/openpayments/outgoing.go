@@ -125,7 +125,7 @@ func (s *Server) createOutgoing(r *request) (any, error) {
 		if !p.Created.Before(expires) {
 			return act{}, invalid("there is no such quote, or it has expired")
 		}
-		return act{At: p.Created, Payment: p, Metadata: s.sealMetadata(body.Metadata)}, g.admit(p)
+		return act{At: p.Created, Payment: p, Metadata: s.sealMetadata(p.ID, g.ID, body.Metadata)}, g.admit(p)
 	})
 	if err != nil && !errors.Is(err, errRepeat) {
 		return nil, err

@@ -20,11 +20,18 @@ const (
 // metadata is the client's own, and is handed back as it came.
 type metadata map[string]json.RawMessage
 
-func (s *Server) sealMetadata(m metadata) []byte {
+// sealMetadata binds it to its record, and to the client or the grant that may read that.
+func (s *Server) sealMetadata(id, reader string, m metadata) []byte {
 	if m == nil {
 		return nil
 	}
-	return s.seal(m)
+	return s.seal(place("metadata", id, reader), m)
+}
+
+// openMetadata finds none if the provider's token has changed since.
+func (s *Server) openMetadata(id, reader string, text []byte) (m metadata) {
+	s.unseal(place("metadata", id, reader), text, &m)
+	return m
 }
 
 type resource[R any] interface {

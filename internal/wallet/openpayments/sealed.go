@@ -7,6 +7,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/json"
+	"fmt"
 	"slices"
 
 	"example.com/relay/protocol"
@@ -36,27 +37,31 @@ func (s *Server) sealer() cipher.AEAD {
 	return aead
 }
 
-// seal gives the same text for the same value, so that a repeat fills no more slots.
-func (s *Server) seal(value any) []byte {
+// A place says whose a sealed text is, and where it belongs.
+func place(parts ...string) []byte { return fmt.Appendf(nil, "%q", parts) }
+
+// seal gives the same text for the same value in the same place, so that a repeat fills no more slots. In another place
+// the text differs, or the ledger could try guesses. Nor does it open there, or the ledger could have it read out to a stranger.
+func (s *Server) seal(place []byte, value any) []byte {
 	plain, _ := json.Marshal(value) // All that we seal can be encoded.
-	nonce := s.derive("nonce for " + string(plain))[:nonceSize]
-	return slices.Concat(nonce, s.sealer().Seal(nil, nonce, plain, nil))
+	nonce := s.derive("nonce for " + string(place) + string(plain))[:nonceSize]
+	return slices.Concat(nonce, s.sealer().Seal(nil, nonce, plain, place))
 }
 
-func (s *Server) unseal(text []byte, into any) bool {
+func (s *Server) unseal(place, text []byte, into any) bool {
 	if len(text) < nonceSize {
 		return false
 	}
-	plain, err := s.sealer().Open(nil, text[:nonceSize], text[nonceSize:], nil)
+	plain, err := s.sealer().Open(nil, text[:nonceSize], text[nonceSize:], place)
 	return err == nil && json.Unmarshal(plain, into) == nil
 }
 
 func partAfter(part []byte) string { return "part after " + digest(string(part)) }
 
-// firstPart seals a value, and inscribes whatever of it does not fit in one slot. It is whole once the caller has inscribed the result.
-func (s *Server) firstPart(ctx context.Context, account string, value any) ([]byte, error) {
+// firstPart seals a value, and inscribes whatever of it does not fit in one slot. It is whole once the caller has inscribed the result under the name.
+func (s *Server) firstPart(ctx context.Context, account, name string, value any) ([]byte, error) {
 	var parts [][]byte
-	for chunk := range slices.Chunk(s.seal(value), maxText-1) {
+	for chunk := range slices.Chunk(s.seal(place(account, name), value), maxText-1) {
 		parts = append(parts, append([]byte{morePart}, chunk...))
 	}
 	parts[len(parts)-1][0] = lastPart
@@ -74,16 +79,16 @@ func (s *Server) readSealed(ctx context.Context, account, name string, into any)
 	if err != nil {
 		return false, err
 	}
-	return s.openSealed(ctx, account, part, into)
+	return s.openSealed(ctx, account, name, part, into)
 }
 
 // openSealed is readSealed, for one who has read the first part.
-func (s *Server) openSealed(ctx context.Context, account string, part []byte, into any) (_ bool, err error) {
+func (s *Server) openSealed(ctx context.Context, account, name string, part []byte, into any) (_ bool, err error) {
 	var text []byte
 	for err == nil && len(part) > 0 {
 		text = append(text, part[1:]...)
 		if part[0] != morePart {
-			return s.unseal(text, into), nil
+			return s.unseal(place(account, name), text, into), nil
 		}
 		part, err = s.inscribe(ctx, account, partAfter(part), nil)
 	}

@@ -65,7 +65,7 @@ func (s *Server) upgradeKey(ctx context.Context, k keyName) error {
 	if kept, err := s.hasMark(ctx, k.account, name); kept || err != nil {
 		return err
 	}
-	text, err := s.firstPart(ctx, k.account, c.Key)
+	text, err := s.firstPart(ctx, k.account, name, c.Key)
 	if err == nil {
 		_, err = s.inscribe(ctx, k.account, name, text)
 	}
