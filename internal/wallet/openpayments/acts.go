@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"sync"
 	"time"
 
 	"example.com/relay/client"
@@ -115,6 +116,7 @@ func (s *Server) catchUp(ctx context.Context, g *grant) (*grant, error) {
 	if err != nil {
 		return nil, err
 	}
+	from := g.Acts
 	for g.account() != "" && (g.State != revoked || !s.recalled(g.account())) {
 		next, _, err := s.advance(ctx, g, nil)
 		if refused(err, protocol.NotFound) {
@@ -123,8 +125,63 @@ func (s *Server) catchUp(ctx context.Context, g *grant) (*grant, error) {
 			return nil, err
 		}
 		g = next
+		if behind := g.Acts - from; behind >= minAhead {
+			if g, err = s.readAhead(ctx, g, min(2*behind, maxAhead)); err != nil {
+				return nil, err
+			}
+		}
 	}
 	return g, nil
+}
+
+// One at a time, an act takes three round trips. A disk that turns out to lack minAhead reads up to maxAhead at once.
+const (
+	minAhead = 3
+	maxAhead = 64
+)
+
+// readAhead follows advance, and applies as many of the next acts as it can read at once. Each must name the one before,
+// which the ledger has just shown, so none lies beyond a gap. It leaves to advance whatever fails.
+func (s *Server) readAhead(ctx context.Context, g *grant, count int) (_ *grant, err error) {
+	acts := make([]*foundAct, count)
+	var reads sync.WaitGroup
+	for i := range acts {
+		reads.Go(func() { acts[i] = s.peek(ctx, g, g.Acts+i) })
+	}
+	reads.Wait()
+	for _, a := range acts {
+		if a == nil || a.After != g.Last {
+			break
+		}
+		if g, err = s.apply(g, a); err != nil {
+			return nil, err
+		}
+	}
+	return g, nil
+}
+
+// A foundAct is one that the ledger has, with what has become of its payment.
+type foundAct struct {
+	act
+	number  int
+	text    []byte
+	outcome client.Payment
+}
+
+// peek returns nil for an act that it cannot read.
+func (s *Server) peek(ctx context.Context, g *grant, number int) *foundAct {
+	found := &foundAct{number: number}
+	var err error
+	if found.text, err = s.wallet.Inscribe(ctx, s.address(g.account()), actName(g, number), nil); err == nil {
+		found.act, err = s.parseAct(g, found.text)
+	}
+	if p := found.payment(); err == nil && p != nil {
+		found.outcome, err = s.sofar(ctx, p)
+	}
+	if err != nil {
+		return nil
+	}
+	return found
 }
 
 // advance offers the ledger a text as the grant's next act, and applies whichever it has.
@@ -142,35 +199,40 @@ func (s *Server) advance(ctx context.Context, g *grant, text []byte) (_ *grant, 
 	}
 	// A payment that we had forgotten may have ended long ago, and must not be seen as pending again.
 	var outcome client.Payment
-	p := a.payment()
-	if p != nil && !bytes.Equal(found, text) {
+	if p := a.payment(); p != nil && !bytes.Equal(found, text) {
 		if outcome, err = s.sofar(ctx, p); err != nil {
 			return nil, nil, err
 		}
 	}
-	key := grants.key(g.ID)
+	g, err = s.apply(g, &foundAct{a, number, found, outcome})
+	return g, found, err
+}
+
+// apply takes an act unless another request has, and returns the grant as it then stands.
+func (s *Server) apply(g *grant, a *foundAct) (*grant, error) {
+	key, p := grants.key(g.ID), a.payment()
 	g = new(grant)
-	err = s.store.do(func(t *tx) error {
+	err := s.store.do(func(t *tx) error {
 		if !t.get(key, g) {
 			return notFound(grants)
 		}
-		if g.Acts != number {
+		if g.Acts != a.number {
 			return nil
 		}
-		g.Acts, g.Last = number+1, actDigest(found)
+		g.Acts, g.Last = a.number+1, actDigest(a.text)
 		if a.Payment == nil {
 			a.setToken(g)
 		}
 		t.put(g)
 		if p != nil {
-			t.count(g, p, &outcome)
+			t.count(g, p, &a.outcome)
 		}
 		return nil
 	})
 	if p != nil {
 		s.unsent.Ring()
 	}
-	return g, found, err
+	return g, err
 }
 
 func sharedKey(g *grant, p *outgoing) string { return "shared/" + g.ID + "/" + p.ID }
