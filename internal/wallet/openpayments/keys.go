@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
 
@@ -153,6 +154,10 @@ func (s *Server) inKeyTurn(ctx context.Context, account string, f func() error) 
 // SetKey publishes a key at an account's wallet address, or withdraws it if key is nil.
 // It marks a change even if we have no key with that ID, since another disk of ours may.
 func (s *Server) SetKey(ctx context.Context, account, id string, key *client.Key) error {
+	if key != nil && !utf8.ValidString(id) {
+		return wallet.Refuse(protocol.Malformed, "a key's ID must be UTF-8")
+	}
+	id = string([]rune(id)) // An earlier release took any bytes, and stored U+FFFD for each that was not.
 	return s.inKeyTurn(ctx, account, func() error {
 		if err := s.recallKeys(ctx, account); err != nil {
 			return err
