@@ -21,7 +21,7 @@
 
 **What it costs.** A grant with consent, and a new key ID, each take one more commit and slot, or several if they are long. A bill's or a payment's slot grows by its metadata, up to 2 KB, even for a stranger.
 A token, a receipt or a wallet address that the disk does not know costs a read of the ledger. Each start reads one more slot for each grant and key, in the background.
-After a lost disk, requests for an account's grants time out or get 503 until all their acts are read, which took 1.2 s for 393 payments. An offer to a bill that such a grant made waits too. Other accounts' offers do not, since [bug 870](870-older-bills-answered-one-at-a-time.md).
+After a lost disk, requests for an account's grants time out or get 503 until all their acts are read, and so does paying a quote under a new grant. With 400 payments under one grant, 50 ms each way from the ledger, that took about 5 s. It grows with the payments, and faster with the grants ([bug 895](895-lost-acts-read-one-at-a-time.md)). An offer to a bill that such a grant made waits too. Other accounts' offers do not, since [bug 870](870-older-bills-answered-one-at-a-time.md).
 The notes are new formats. The release before ignores them, and ran on the same folder afterwards.
 
 **What it does not cover.** See bug 774. An empty disk now believes the ledger, so it is no safer than an old one if a restore has just taken a revocation or a withdrawal ([bug 642](642-ledger-and-disk-back-together.md)).

@@ -512,5 +512,12 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [874](874-busy-ledger-stops-all-bills.md) | D | On a busy ledger that is not near, every payment to an Open Payments bill is refunded | a tester of the clients | fixed | `TestABillIsPaidOnALedgerThatOutrunsItsReader` |
 | [875](875-history-read-one-page-at-a-time.md) | D | Bills and webhooks read one page of history at a time, and fall ever further behind a busy ledger | a tester of the clients | fixed | `TestAReaderCatchesUpWithABusyDistantLedger` |
 | [876](876-history-falls-behind-a-very-busy-ledger.md) | D | On a very busy ledger that is not near, webhooks fall ever further behind, and bills recover slowly from a restart | a tester of the clients | **open** | `TestAReaderKeepsUpWithALedgerThatOutgrowsItsWindow` |
+| [890](890-rollback-drops-every-key.md) | A | Going back a release with the wallet's folder from before the upgrade withdraws every Open Payments key | a tester of the fixes | fixed | `TestAKeyOutlivesARollbackWithTheDiskFromBeforeTheUpgrade` |
+| [891](891-metadata-can-be-guessed.md) | C | A ledger's operator can find out a bill's metadata by trying guesses | a tester of the fixes | fixed | `TestTheLedgerCannotTellThatTwoBillsHaveTheSameMetadata` |
+| [892](892-no-account-zero.md) | A | At a wallet with only named accounts, an old disk brings back a revoked token without consent | a tester of the fixes | **open** | `TestAnOldDiskBringsBackNoTokenAtAWalletWithNamedAccounts` |
+| [893](893-bill-not-written-again.md) | A | A bill that a restore has taken from the ledger is not written there again, and is lost with the wallet's disk | a tester of the clients | **open** | `TestABillOutlivesARestoreAndThenTheWalletsDisk` |
+| [894](894-reopened-accounts-keys.md) | A | If a restore has taken an account, its keys' changes are not written again when it is reopened, and an old disk brings back a withdrawn key | a tester of the clients | **open** | `TestAWithdrawalIsWrittenAgainOnceItsAccountIsReopened` |
+| [895](895-lost-acts-read-one-at-a-time.md) | E | After a lost disk, an account cannot pay a quote for minutes, even under a new grant | a tester of the clients | fixed | `TestALostDiskReadsHundredsOfActsInSeconds` |
+| [896](896-key-id-not-utf8.md) | B | Withdrawing a key whose ID is not UTF-8 is confirmed, and leaves the key | a tester of the clients | fixed | `TestAKeyWhoseIDIsNotUTF8CanBeWithdrawnAndNotPublished` |
 
 <!-- lab/bugs/list ends here. -->

@@ -15,7 +15,6 @@ import (
 )
 
 func TestAKeyOutlivesARollbackWithTheDiskFromBeforeTheUpgrade(t *testing.T) {
-	bugs.Open(t, 890, bugs.Always)
 	k := nameKey("1", "k")
 	w := &slate{texts: map[string][]byte{k.change(0): bareMark}}
 	upgraded, backup := bareServer(t, w), bareServer(t, w)
@@ -37,7 +36,6 @@ func TestAKeyOutlivesARollbackWithTheDiskFromBeforeTheUpgrade(t *testing.T) {
 }
 
 func TestTheLedgerCannotTellThatTwoBillsHaveTheSameMetadata(t *testing.T) {
-	bugs.Open(t, 891, bugs.Always)
 	w := &slate{texts: map[string][]byte{}}
 	s := bareServer(t, w)
 	sealed := func(account, client string) []byte {
