@@ -448,7 +448,7 @@ Four more have been traced.
 - A replacement of an Open Payments key could leave neither key. That was [bug 820](bugs/820-replaced-key-leaves-neither.md).
 - A hostile connector cannot make up labels of a metric. The wallet turns an unknown code into `malformed`, and a test now says so.
 
-One lead, from reading, has not been traced: a keeper that admits 8,192 firms, or gives one name to two identities, may keep a wiped notary unready for hours or for good.
+A keeper that admits 8,192 firms, or gives one name to two identities, can keep a wiped notary unready. Those are bugs [887](bugs/887-expelled-firms-fill-the-directory.md) and [885](bugs/885-one-name-given-twice.md).
 
 ## Every promise, at bd3c8e13
 

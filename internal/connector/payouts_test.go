@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
@@ -141,5 +143,30 @@ func TestAPayoutIsMadeAgainThoughOnlyItsOwnLedgerIsRestored(t *testing.T) {
 	_, l, _, _ := completed(t, protocol.Atomic)
 	if l.restore("B", nil); !slices.Contains(l.commands, "B Prepare") {
 		t.Errorf("it keeps the sender's money, and sends %q", l.commands)
+	}
+}
+
+// B took the payout, and the verdict paid us, but B's answer never came. It is restored after the deadline.
+func TestALostPayoutIsReportedThoughItsLedgerNeverAnswered(t *testing.T) {
+	bugs.Open(t, 886, bugs.Always)
+	d := newDesk(t, vfs.NewMem())
+	in, out := d.heldAndPaid("rent")
+	l := start(t, d.config, false, vfs.NewMem(), d.clock, map[string]*protocol.Escrow{})
+	var prepare *protocol.Request
+	l.lie = func(m *protocol.Request, r *protocol.Reply) {
+		if _, ok := m.Body.(*protocol.Prepare); ok {
+			prepare, r.Tag = m, 0
+		}
+	}
+	if l.change("A", in); prepare == nil {
+		t.Fatalf("set-up: it sends %q", l.commands)
+	}
+	in.State = protocol.Executed
+	l.change("A", in)
+	l.closeSlots(out)
+	l.restore("B", nil)
+	l.step("B/0", &protocol.Reply{Tag: prepare.Tag, Refusal: protocol.DeadlinePassed})
+	if len(l.lostPayouts) != 1 {
+		t.Errorf("it keeps the sender's money, sends %q and reports %+v", l.commands, l.lostPayouts)
 	}
 }

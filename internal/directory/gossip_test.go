@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -236,5 +237,19 @@ func TestAFirmThatAFormerKeeperExpelledKeepsNoPeerUncovered(t *testing.T) {
 		if covered := len(c.nodes[0].Covered()) > 0; covered == admitted {
 			t.Errorf("with a firm that is admitted: %v, the peer is covered: %v", admitted, covered)
 		}
+	}
+}
+
+func TestANewFirmSpreadsThoughManyHaveBeenExpelled(t *testing.T) {
+	bugs.Open(t, 887, bugs.Always)
+	stays, joins := connector("A"), connector("B")
+	lacks, has := register(t, stays), register(t, stays, joins)
+	for i := range maxFirms {
+		expelled := Firm{Admission: &protocol.Admission{Name: fmt.Sprint("junk", i), Serial: 1}}
+		lacks.firms[expelled.Admission.Name], has.firms[expelled.Admission.Name] = expelled, expelled
+	}
+	c := newChain(has, lacks)
+	if c.pass(2 * CompareEvery); c.last().Firm("B").Entry == nil {
+		t.Error("a node that has one member does not take a second")
 	}
 }

@@ -512,6 +512,9 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [874](874-busy-ledger-stops-all-bills.md) | D | On a busy ledger that is not near, every payment to an Open Payments bill is refunded | a tester of the clients | fixed | `TestABillIsPaidOnALedgerThatOutrunsItsReader` |
 | [875](875-history-read-one-page-at-a-time.md) | D | Bills and webhooks read one page of history at a time, and fall ever further behind a busy ledger | a tester of the clients | fixed | `TestAReaderCatchesUpWithABusyDistantLedger` |
 | [876](876-history-falls-behind-a-very-busy-ledger.md) | D | On a very busy ledger that is not near, webhooks fall ever further behind, and bills recover slowly from a restart | a tester of the clients | **open** | `TestAReaderKeepsUpWithALedgerThatOutgrowsItsWindow` |
+| [885](885-one-name-given-twice.md) | C | If a thief of the keeper's key gives one name to two identities, some nodes cannot start on the directory that mends the theft | a tester of the core | **open** | `TestANewKeepersFileIsTakenThoughAThiefGaveANameTwice` |
+| [886](886-unanswered-payout-not-logged.md) | E | A connector never logs a lost payout if the ledger's answer to it was lost too | a tester of the fix of bug 833 | **open** | `TestALostPayoutIsReportedThoughItsLedgerNeverAnswered` |
+| [887](887-expelled-firms-fill-the-directory.md) | E | Once a thief of the keeper's key has filled the directory, no new firm spreads, even after the theft is mended | a tester of the core | **open** | `TestANewFirmSpreadsThoughManyHaveBeenExpelled` |
 | [890](890-rollback-drops-every-key.md) | A | Going back a release with the wallet's folder from before the upgrade withdraws every Open Payments key | a tester of the fixes | fixed | `TestAKeyOutlivesARollbackWithTheDiskFromBeforeTheUpgrade` |
 | [891](891-metadata-can-be-guessed.md) | C | A ledger's operator can find out a bill's metadata by trying guesses | a tester of the fixes | fixed | `TestTheLedgerCannotTellThatTwoBillsHaveTheSameMetadata` |
 | [892](892-no-account-zero.md) | A | At a wallet with only named accounts, an old disk brings back a revoked token without consent | a tester of the fixes | **open** | `TestAnOldDiskBringsBackNoTokenAtAWalletWithNamedAccounts` |
