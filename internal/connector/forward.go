@@ -22,6 +22,7 @@ type forward struct {
 	place     place
 	rooms     []*room // Those in which it has that place.
 	adopted   *locked // If another run filled the slot.
+	payout    *payout // If it has been remembered.
 	tracing   bool    // It waits for the other ledgers to say that none has the slot filled. See trace.
 	outHeld   bool    // We have seen the outgoing escrow prepared,
 	aborted   bool    // and the incoming one refunded.
@@ -270,7 +271,11 @@ func (c *Connector) payOut(f *forward, prepare *protocol.Prepare, claimable bool
 		withdrawn = f.unshown || !claimable
 		return withdrawn
 	}
+	session := f.to.ledger.Session()
 	f.to.ledger.PrepareFor(c.now, f.place.Party, prepare, c.charters[prepare.Terms.Committee], withdraw, func(r *protocol.Reply) {
+		if f.to.ledger.Session() != session { // This may be a restored ledger's answer, ahead of the stream that will say so.
+			f.rememberUnanswered()
+		}
 		f.release()
 		e, _ := r.Body.(*protocol.Escrow)
 		if withdrawn && e != nil && e.State == protocol.Voided {

@@ -50,10 +50,20 @@ func (f *forward) remember() {
 	if len(ps.latest) == maxPayouts {
 		ps.latest = slices.Delete(ps.latest, 0, maxPayouts/2)
 	}
-	ps.latest = append(ps.latest, &payout{
-		from: f.from, to: f.to, payment: f.in.Terms.ID(), in: f.in.ID, received: f.in.Amount,
-		out: f.leg.Out, key: f.key, closes: max(f.in.Terms.Deadline, f.leg.Out.Expiry),
-	})
+	if f.payout == nil { // However often it is remembered, it must be reported once.
+		f.payout = &payout{
+			from: f.from, to: f.to, payment: f.in.Terms.ID(), in: f.in.ID, received: f.in.Amount,
+			out: f.leg.Out, key: f.key, closes: max(f.in.Terms.Deadline, f.leg.Out.Expiry),
+		}
+	}
+	ps.latest = append(ps.latest, f.payout)
+}
+
+// rememberUnanswered keeps a payout whose Prepare has had no answer. Its ledger may have taken it, paid it and lost it, all unheard.
+func (f *forward) rememberUnanswered() {
+	if f.hold != nil && f.payout == nil && !f.advance.Unbacked() {
+		f.remember()
+	}
 }
 
 // doubtPayouts has a ledger that has been read again asked whether it still has our payouts.

@@ -3,6 +3,7 @@ package connector
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -146,27 +147,54 @@ func TestAPayoutIsMadeAgainThoughOnlyItsOwnLedgerIsRestored(t *testing.T) {
 	}
 }
 
-// B took the payout, and the verdict paid us, but B's answer never came. It is restored after the deadline.
-func TestALostPayoutIsReportedThoughItsLedgerNeverAnswered(t *testing.T) {
-	bugs.Open(t, 886, bugs.Always)
+// unanswered starts a connector whose Prepare has had no answer. The function that it returns has B refuse its latest repeat.
+func unanswered(t *testing.T) (l *truthfulLedgers, in, out protocol.Escrow, refuse func()) {
 	d := newDesk(t, vfs.NewMem())
-	in, out := d.heldAndPaid("rent")
-	l := start(t, d.config, false, vfs.NewMem(), d.clock, map[string]*protocol.Escrow{})
-	var prepare *protocol.Request
+	in, out = d.heldAndPaid("rent")
+	l = start(t, d.config, false, vfs.NewMem(), d.clock, map[string]*protocol.Escrow{})
+	var tag uint64
 	l.lie = func(m *protocol.Request, r *protocol.Reply) {
 		if _, ok := m.Body.(*protocol.Prepare); ok {
-			prepare, r.Tag = m, 0
+			tag, r.Tag = m.Tag, 0
 		}
 	}
-	if l.change("A", in); prepare == nil {
+	if l.change("A", in); tag == 0 {
 		t.Fatalf("set-up: it sends %q", l.commands)
 	}
+	return l, in, out, func() { l.step("B/0", &protocol.Reply{Tag: tag, Refusal: protocol.DeadlinePassed}) }
+}
+
+// B took the payout, and we were paid for it, but B's answer never came. It is restored after the deadline.
+func TestALostPayoutIsReportedThoughItsLedgerNeverAnswered(t *testing.T) {
+	for _, refusedFirst := range []bool{false, true} {
+		for end, want := range map[protocol.State]int{protocol.Executed: 1, protocol.Refunded: 0} {
+			l, in, out, refuse := unanswered(t)
+			in.State = end
+			l.change("A", in)
+			l.closeSlots(out)
+			if refusedFirst {
+				l.step("B/0", &protocol.Leading{Term: 2})
+				refuse()
+			}
+			l.restore("B", nil)
+			if refuse(); len(l.lostPayouts) != want {
+				t.Errorf("refused first %v, incoming %v: it reports %+v", refusedFirst, end, l.lostPayouts)
+			}
+			l.now = l.now.Add(time.Hour)
+			if l.restore("B", nil); len(l.lostPayouts) != want {
+				t.Errorf("after a second restore it reports %+v", l.lostPayouts)
+			}
+		}
+	}
+}
+
+func TestAnUnansweredPayoutThatIsMadeAfterAllIsNotReported(t *testing.T) {
+	l, in, out, _ := unanswered(t)
 	in.State = protocol.Executed
 	l.change("A", in)
-	l.closeSlots(out)
 	l.restore("B", nil)
-	l.step("B/0", &protocol.Reply{Tag: prepare.Tag, Refusal: protocol.DeadlinePassed})
-	if len(l.lostPayouts) != 1 {
-		t.Errorf("it keeps the sender's money, sends %q and reports %+v", l.commands, l.lostPayouts)
+	l.change("B", out)
+	if l.closeSlots(out); len(l.lostPayouts) > 0 {
+		t.Errorf("it reports %+v", l.lostPayouts)
 	}
 }

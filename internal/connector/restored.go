@@ -261,12 +261,16 @@ const gone = protocol.Voided
 func (c *Connector) redoLost(to *account) {
 	var lost []*forward
 	for key, f := range c.forwards {
-		if f.to == to && f.allotment != nil && f.hold == nil && to.outgoing[key] == nil {
+		if f.to == to && f.allotment != nil && to.outgoing[key] == nil {
 			lost = append(lost, f)
 		}
 	}
 	slices.SortFunc(lost, func(x, y *forward) int { return bytes.Compare(x.key[:], y.key[:]) })
 	for _, f := range lost {
+		if f.hold != nil { // Its Prepare is sent again.
+			f.rememberUnanswered()
+			continue
+		}
 		if f.advance.Unbacked() || f.givenUp() {
 			c.giveUp(f, protocol.LedgerSlow) // Nothing may pay us for it, or we had refused it.
 			continue
