@@ -418,6 +418,7 @@ func (c *Connector) outgoingChanged(f *forward, e *protocol.Escrow) {
 	paid := e.State == protocol.Executed && !spent
 	if paid && e.Payee == f.leg.Out.Payee && e.Amount == f.leg.Out.Amount {
 		f.remember()
+		f.payout.unbooked = false
 	}
 	booked := f.retaken && f.allotment == nil && !f.outHeld // It had settled when we took it up.
 	c.endAllotment(f, paid)

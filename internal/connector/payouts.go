@@ -36,6 +36,9 @@ type payout struct {
 	asking, askAgain bool
 	oldest           bool // It was the oldest that we remembered at a setback.
 	reported         bool
+
+	earned   *receivable // What has been booked for it, if anything.
+	unbooked bool        // Its forward never saw it execute.
 }
 
 // A LostPayout is one that its ledger no longer has and will no longer take, though the incoming escrow has paid us.
@@ -53,7 +56,7 @@ func (f *forward) remember() {
 	if f.payout == nil { // However often it is remembered, it must be reported once.
 		f.payout = &payout{
 			from: f.from, to: f.to, payment: f.in.Terms.ID(), in: f.in.ID, received: f.in.Amount,
-			out: f.leg.Out, key: f.key, closes: max(f.in.Terms.Deadline, f.leg.Out.Expiry),
+			out: f.leg.Out, key: f.key, closes: max(f.in.Terms.Deadline, f.leg.Out.Expiry), unbooked: true,
 		}
 	}
 	ps.latest = append(ps.latest, f.payout)
@@ -195,6 +198,7 @@ func (c *Connector) payoutMissing(p *payout, incoming protocol.State) {
 func (c *Connector) reportLostPayout(p *payout) {
 	c.dismiss(p)
 	p.reported = true
+	c.strike(p)
 	slog.Error("a restore has lost a payout for which we have been paid", "payment", p.payment,
 		"ledger", p.out.Ledger, "payee", p.out.Payee, "amount", p.out.Amount, "paid_on", p.from.ledger.Ledger.ID)
 	if p.oldest {

@@ -177,7 +177,7 @@ func (c *Connector) writeOff(a *account, id protocol.EscrowID, d *debt, state pr
 			d.earned.cancel()
 			return
 		}
-		c.keepUnpaid(d)
+		c.keepUnpaid(d).count(true)
 		if state == gone {
 			c.reportGone(a, id, d.payment, d.amount)
 		}

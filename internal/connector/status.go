@@ -113,24 +113,37 @@ func (c *Connector) enter(f *forward, out *protocol.Escrow) *receivable {
 	if out.State == protocol.Voided {
 		return nil
 	}
-	d := f.direction()
-	e := c.books.earnings[d]
-	if e == nil {
-		e = &Earnings{From: d.from, To: d.to}
-		c.books.earnings[d] = e
-	}
 	if out.State != protocol.Executed {
-		e.Refunded++
+		c.books.of(f.direction()).Refunded++
 		return nil
 	}
 	f.to.unpaid.supersede(f.key)
+	due := c.book(f.direction(), f.in.Amount, out.Amount)
+	for _, p := range []*payout{f.payout, c.doubtedPayouts[f.key]} { // The second may be an earlier forward's.
+		if p != nil && p.payment == f.in.Terms.ID() {
+			p.earned, p.unbooked = due, false
+		}
+	}
+	return due
+}
+
+func (b *books) of(d direction) *Earnings {
+	if b.earnings[d] == nil {
+		b.earnings[d] = &Earnings{From: d.from, To: d.to}
+	}
+	return b.earnings[d]
+}
+
+// book counts a payout, and returns what we are owed for it.
+func (c *Connector) book(d direction, in, out protocol.Amount) *receivable {
+	e := c.books.of(d)
 	e.Executed++
-	e.Paid += out.Amount
-	due := &receivable{pair: e, amount: f.in.Amount, paid: out.Amount, worth: f.in.Amount}
+	e.Paid += out
+	due := &receivable{pair: e, amount: in, paid: out, worth: in}
 	if pair := c.pair(d.from, d.to); pair != nil {
-		due.worth, _ = out.Amount.ScaleUp(pair.Num, pair.Den)
+		due.worth, _ = out.ScaleUp(pair.Num, pair.Den)
 		if back := c.pair(d.to, d.from); back != nil {
-			bid, _ := out.Amount.ScaleUp(back.Den, back.Num)
+			bid, _ := out.ScaleUp(back.Den, back.Num)
 			due.worth = (due.worth + bid) / 2
 		}
 	}
@@ -143,6 +156,9 @@ type receivable struct {
 	amount protocol.Amount
 	paid   protocol.Amount
 	worth  protocol.Amount // Of what we paid, on the incoming ledger. With no open pair to say, it is the amount.
+
+	received  bool // The amount is in the earnings.
+	cancelled bool // What we paid is not.
 }
 
 // close books the outcome. It does nothing for nil.
@@ -151,6 +167,7 @@ func (r *receivable) close(received bool) {
 		return
 	}
 	r.pair.Margin -= r.worth
+	r.received = received
 	if received {
 		r.pair.Received += r.amount
 		r.pair.Margin += r.amount
@@ -160,14 +177,16 @@ func (r *receivable) close(received bool) {
 // undo takes back what close booked as received.
 func (r *receivable) undo() {
 	if r != nil {
+		r.received = false
 		r.pair.Received -= r.amount
 		r.pair.Margin -= r.amount
 	}
 }
 
-// cancel takes back the rest, for a payment that neither ledger has any longer.
+// cancel takes back the rest, for a payout that its ledger no longer has.
 func (r *receivable) cancel() {
-	if r != nil {
+	if r != nil && !r.cancelled {
+		r.cancelled = true
 		r.pair.Executed--
 		r.pair.Paid -= r.paid
 		r.pair.Margin += r.worth
@@ -176,9 +195,12 @@ func (r *receivable) cancel() {
 
 // reinstate is the reverse of cancel.
 func (r *receivable) reinstate() {
-	r.pair.Executed++
-	r.pair.Paid += r.paid
-	r.pair.Margin -= r.worth
+	if r.cancelled {
+		r.cancelled = false
+		r.pair.Executed++
+		r.pair.Paid += r.paid
+		r.pair.Margin -= r.worth
+	}
 }
 
 // Status takes time in proportion to the payments under way.

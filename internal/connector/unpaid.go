@@ -10,6 +10,7 @@ import (
 
 // A payout that nothing has paid us for counts against our earnings only while its ledger has it. A restore may take it
 // back long after we wrote it off, and one from a later backup may bring it back. This decides nothing but the earnings.
+// One that we were paid for is followed in the same way, once it has been reported as lost.
 
 // unpaid has the latest maxPayouts such payouts on one ledger.
 type unpaid struct {
@@ -20,7 +21,6 @@ type unpaid struct {
 
 type unpaidPayout struct {
 	*debt
-	counted bool // It is in the earnings.
 	doubted bool // Its slot is yet to be read.
 }
 
@@ -39,17 +39,27 @@ func (c *Connector) keepUnpaid(d *debt) *unpaidPayout {
 	if u.bySlot == nil {
 		u.bySlot = map[protocol.Hash]*unpaidPayout{}
 	}
-	p := &unpaidPayout{debt: d, counted: true}
+	p := &unpaidPayout{debt: d}
 	u.all, u.bySlot[d.onward] = append(u.all, p), p
 	return p
 }
 
+// strike takes a lost payout out of the earnings, and leaves in them what we were paid for it.
+func (c *Connector) strike(p *payout) {
+	d := &debt{payment: p.payment, amount: p.received, onward: p.key, paidOn: &p.to.venue, earned: p.earned}
+	if p.unbooked {
+		d.earned = c.book(direction{p.from.ledger.Ledger.ID, p.out.Ledger}, p.received, p.out.Amount)
+		d.earned.close(true)
+		p.from.receive(p.in, d)
+	}
+	c.keepUnpaid(d).count(false)
+}
+
 // count puts a payout in the earnings or takes it out. It does nothing for nil.
 func (p *unpaidPayout) count(stands bool) {
-	if p == nil || p.counted == stands {
+	if p == nil {
 		return
 	}
-	p.counted = stands
 	if stands {
 		p.earned.reinstate()
 	} else {
@@ -88,9 +98,11 @@ func (c *Connector) askAfterUnpaid(to *account) {
 		u.asking = false
 		out, _ := r.Body.(*protocol.Escrow)
 		answered := r.Refusal == protocol.OK || r.Refusal == protocol.NotFound
-		if stands := p.standsIn(out); answered && u.bySlot[p.onward] == p && stands != p.counted {
+		if stands := p.standsIn(out); answered && u.bySlot[p.onward] == p && stands == p.earned.cancelled {
 			p.count(stands)
-			slog.Warn("a restore has changed whether a payment is a loss", "payment", p.payment, "paid_on", to.ledger.Ledger.ID, "loss", stands)
+			if !p.earned.received {
+				slog.Warn("a restore has changed whether a payment is a loss", "payment", p.payment, "paid_on", to.ledger.Ledger.ID, "loss", stands)
+			}
 		}
 		c.askAfterUnpaid(to)
 	})

@@ -124,3 +124,57 @@ func TestUnpaidPayoutsAreBoundedAndAskedAboutOneAtATime(t *testing.T) {
 		t.Errorf("it keeps %d in %d slots, and %d questions wait", len(b.unpaid.all), len(b.unpaid.bySlot), b.ledger.Queued())
 	}
 }
+
+// lostPayout starts a connector that has reported a lost payout in each way, and runs a test on it.
+func lostPayout(t *testing.T, test func(t *testing.T, l *truthfulLedgers, in, out protocol.Escrow)) {
+	paidFor(t, func(t *testing.T, l *truthfulLedgers, in, out protocol.Escrow) {
+		l.restore("B", nil)
+		l.closeSlots(out)
+		test(t, l, in, out)
+	})
+	t.Run("unanswered", func(t *testing.T) {
+		l, in, out, refuse := unanswered(t)
+		in.State = protocol.Executed
+		l.change("A", in)
+		l.closeSlots(out)
+		l.restore("B", nil)
+		refuse()
+		test(t, l, in, out)
+	})
+}
+
+func TestALostPayoutCountsOnlyWhileItsLedgerHasIt(t *testing.T) {
+	lostPayout(t, func(t *testing.T, l *truthfulLedgers, in, out protocol.Escrow) {
+		if len(l.core.(*Connector).Status().Earnings) == 0 {
+			t.Fatal("what it was paid is not in its earnings")
+		}
+		l.wantBooks(t, 0, in.Amount, 0)
+		for range 2 {
+			l.now = l.now.Add(time.Hour)
+			l.restore("B", &out)
+			l.wantBooks(t, 0, in.Amount, out.Amount)
+			l.now = l.now.Add(time.Hour)
+			l.restore("B", nil)
+			l.wantBooks(t, 0, in.Amount, 0)
+		}
+	})
+}
+
+func TestALostPayoutIsTakenOffOnceThoughItsIncomingEscrowIsLostToo(t *testing.T) {
+	lostPayout(t, func(t *testing.T, l *truthfulLedgers, _, _ protocol.Escrow) {
+		l.restore("A", nil)
+		l.wantBooks(t, 0, 0, 0)
+	})
+}
+
+// The incoming escrow is so old that only the takings have it.
+func TestALostPayoutIsTakenOffOnceThoughItsTakingIsReadFromDisk(t *testing.T) {
+	lostPayout(t, func(t *testing.T, l *truthfulLedgers, _, _ protocol.Escrow) {
+		c := l.core.(*Connector)
+		a := c.accounts["A"]
+		a.received = received{}
+		c.takenBack(a, a.takings.open.Takings[0], true, gone)
+		l.step("", nil)
+		l.wantBooks(t, 0, 0, 0)
+	})
+}
