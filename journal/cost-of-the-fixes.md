@@ -107,6 +107,8 @@ Each bug's page has its own cost. These are the ones that an operator will meet.
 | A connector keeps up to 130 MB for each ledger that pays it, and writes a file a second there. After a restore it reads each of those payments from the ledger, for up to 100 s or more. | 709 |
 | A connector keeps its latest 4,096 payouts on each ledger in memory, and up to twice as many after setbacks: by estimate 1 to 3 MB. After a setback it reads each from that ledger, and logs a lost one only after its deadline. | 792, 833 |
 | A connector keeps up to 4,096 payouts on each ledger for which it was not paid, by estimate under 1 MB, and reads each again after a setback. | 836 |
+| A connector's margin includes what it owes for payouts that a restore has lost. Those share the 4,096 places above. | 837 |
+| A payout that is on its way at a change of leader takes one more place among a connector's latest payouts. | 886 |
 
 ## Formats
 

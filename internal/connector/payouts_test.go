@@ -198,3 +198,22 @@ func TestAnUnansweredPayoutThatIsMadeAfterAllIsNotReported(t *testing.T) {
 		t.Errorf("it reports %+v", l.lostPayouts)
 	}
 }
+
+// The payout was refunded, so we handed back what paid for it. B's backup has it as held, and it is then accepted.
+func TestARefundedPayoutThatARestoreHasPaidIsALoss(t *testing.T) {
+	bugs.Open(t, 838, bugs.Always)
+	d := newDesk(t, vfs.NewMem())
+	in, out := d.heldAndPaid("rent")
+	l := start(t, d.config, false, vfs.NewMem(), d.clock, map[string]*protocol.Escrow{"A": new(in), "B": heldAgain(out)})
+	declined := heldAgain(out)
+	declined.State, in.State = protocol.Refunded, protocol.Refunded
+	if l.change("B", *declined); !slices.Contains(l.commands, "A HandBack") {
+		t.Fatalf("set-up: it sends %q", l.commands)
+	}
+	l.change("A", in)
+	l.restore("B", heldAgain(out))
+	l.change("B", out)
+	if l.closeSlots(out); len(l.losses) != 1 {
+		t.Errorf("it has paid out for nothing, sends %q and reports %+v", l.commands, l.losses)
+	}
+}

@@ -118,8 +118,15 @@ func (c *Connector) enter(f *forward, out *protocol.Escrow) *receivable {
 		return nil
 	}
 	f.to.unpaid.supersede(f.key)
-	due := c.book(f.direction(), f.in.Amount, out.Amount)
-	for _, p := range []*payout{f.payout, c.doubtedPayouts[f.key]} { // The second may be an earlier forward's.
+	earlier := c.doubtedPayouts[f.key] // After both ledgers were restored, this may be the payment's second forward.
+	var due *receivable
+	if earlier != nil && earlier.payment == f.in.Terms.ID() && earlier.earned != nil {
+		due = earlier.earned
+		due.reinstate()
+	} else {
+		due = c.book(f.direction(), f.in.Amount, out.Amount)
+	}
+	for _, p := range []*payout{f.payout, earlier} {
 		if p != nil && p.payment == f.in.Terms.ID() {
 			p.earned, p.unbooked = due, false
 		}
@@ -157,6 +164,7 @@ type receivable struct {
 	paid   protocol.Amount
 	worth  protocol.Amount // Of what we paid, on the incoming ledger. With no open pair to say, it is the amount.
 
+	closed    bool // Its worth is in the margin.
 	received  bool // The amount is in the earnings.
 	cancelled bool // What we paid is not.
 }
@@ -166,9 +174,12 @@ func (r *receivable) close(received bool) {
 	if r == nil {
 		return
 	}
-	r.pair.Margin -= r.worth
-	r.received = received
-	if received {
+	if !r.closed {
+		r.closed = true
+		r.pair.Margin -= r.worth
+	}
+	if received && !r.received {
+		r.received = true
 		r.pair.Received += r.amount
 		r.pair.Margin += r.amount
 	}
@@ -176,7 +187,7 @@ func (r *receivable) close(received bool) {
 
 // undo takes back what close booked as received.
 func (r *receivable) undo() {
-	if r != nil {
+	if r != nil && r.received {
 		r.received = false
 		r.pair.Received -= r.amount
 		r.pair.Margin -= r.amount

@@ -285,7 +285,7 @@ func (c *Connector) takenBack(a *account, entry taking, thisRun bool, state prot
 	}
 	d := &debt{payment: entry.Payment, amount: entry.Amount, onward: entry.Onward, paidOn: &to.venue, written: true}
 	if pair := c.books.earnings[direction{a.ledger.Ledger.ID, entry.PaidOn}]; thisRun && entry.Booked && pair != nil {
-		d.earned = &receivable{pair: pair, amount: entry.Amount, paid: entry.Paid, worth: entry.Worth}
+		d.earned = &receivable{pair: pair, amount: entry.Amount, paid: entry.Paid, worth: entry.Worth, closed: true, received: true}
 		if p := to.unpaid.bySlot[entry.Onward]; p != nil && p.payment == entry.Payment && p.earned.received {
 			d.earned = p.earned // Its payout may have been struck already.
 		}

@@ -178,3 +178,14 @@ func TestALostPayoutIsTakenOffOnceThoughItsTakingIsReadFromDisk(t *testing.T) {
 		l.wantBooks(t, 0, 0, 0)
 	})
 }
+
+// B's backup is from before the payout, and A's has the incoming escrow as held.
+func TestAPaymentThatIsForwardedAgainCountsOnce(t *testing.T) {
+	_, l, in, out := completed(t, protocol.Universal)
+	l.restore("B", nil)
+	l.restore("A", heldAgain(in))
+	l.change("B", *heldAgain(out))
+	l.change("B", out)
+	l.change("A", in)
+	l.wantBooks(t, 0, in.Amount, out.Amount)
+}

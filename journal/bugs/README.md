@@ -487,6 +487,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [834](834-held-payout-refunded-in-silence.md) | E | A universal payout that a restore holds again, and that then expires, is never logged | a tester of the fix of bug 792 | fixed | `TestAPayoutThatIsHeldAgainAndExpiresIsReported` |
 | [835](835-false-loss-at-the-next-connector.md) | B | A connector reports losses that it does not have, once the one before it pays again | a tester of the fix of bug 792 | fixed | `TestASetbackOfTheIncomingLedgerIsNoReasonToPayAgain` |
 | [836](836-loss-outlives-its-payout.md) | B | A connector's earnings keep a loss after a later restore has taken the payout back too | a developer of the connector | fixed | `TestALossIsTakenOffTheBooksIfItsPayoutIsLostLater` |
+| [837](837-lost-payout-counted-as-paid.md) | B | After a restore, a connector's earnings count lost payouts as paid, omit some receipts, and count some payments twice | a tester of the core | fixed | `TestALostPayoutCountsOnlyWhileItsLedgerHasIt` |
+| [838](838-refunded-payout-paid-after-a-restore.md) | A | If a restore holds a refunded universal payout again and it is accepted, the connector loses the money and logs nothing | a developer of the connector | **open** | `TestARefundedPayoutThatARestoreHasPaidIsALoss` |
 | [840](840-repeat-is-prompt.md) | A | After the sender's ledger is restored, a repeat that differs only in being prompt pays its receiver twice | a tester of the fix of bug 791, and a tester of the core | fixed | `TestARepeatFindsALostPaymentThatWasMadeInAnotherWay` |
 | [841](841-skip-waits-for-a-command.md) | A | A restored ledger with several replicas tells its wallet of the skip only after the first repeat | the developer of the fix of bug 794, and a tester of the core | fixed | `TestAWalletIsToldOfASkipBeforeItsStreamIsLiveThoughNoCommandComes` |
 | [842](842-late-answer-to-a-recall.md) | E | For an hour after a skip, every order with a deadline of its own to a distant ledger is refused | a tester of the core | fixed | `TestAnAnswerAboutALostPaymentCountsHoweverLateItComes` |
@@ -513,7 +515,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [875](875-history-read-one-page-at-a-time.md) | D | Bills and webhooks read one page of history at a time, and fall ever further behind a busy ledger | a tester of the clients | fixed | `TestAReaderCatchesUpWithABusyDistantLedger` |
 | [876](876-history-falls-behind-a-very-busy-ledger.md) | D | On a very busy ledger that is not near, webhooks fall ever further behind, and bills recover slowly from a restart | a tester of the clients | **open** | `TestAReaderKeepsUpWithALedgerThatOutgrowsItsWindow` |
 | [885](885-one-name-given-twice.md) | C | If a thief of the keeper's key gives one name to two identities, some nodes cannot start on the directory that mends the theft | a tester of the core | **open** | `TestANewKeepersFileIsTakenThoughAThiefGaveANameTwice` |
-| [886](886-unanswered-payout-not-logged.md) | E | A connector never logs a lost payout if the ledger's answer to it was lost too | a tester of the fix of bug 833 | **open** | `TestALostPayoutIsReportedThoughItsLedgerNeverAnswered` |
+| [886](886-unanswered-payout-not-logged.md) | E | A connector never logs a lost payout if the ledger's answer to it was lost too | a tester of the fix of bug 833 | fixed | `TestALostPayoutIsReportedThoughItsLedgerNeverAnswered` |
 | [887](887-expelled-firms-fill-the-directory.md) | E | Once a thief of the keeper's key has filled the directory, no new firm spreads, even after the theft is mended | a tester of the core | **open** | `TestANewFirmSpreadsThoughManyHaveBeenExpelled` |
 | [890](890-rollback-drops-every-key.md) | A | Going back a release with the wallet's folder from before the upgrade withdraws every Open Payments key | a tester of the fixes | fixed | `TestAKeyOutlivesARollbackWithTheDiskFromBeforeTheUpgrade` |
 | [891](891-metadata-can-be-guessed.md) | C | A ledger's operator can find out a bill's metadata by trying guesses | a tester of the fixes | fixed | `TestTheLedgerCannotTellThatTwoBillsHaveTheSameMetadata` |
