@@ -8,7 +8,7 @@
 
 **How it shows.** A universal payout is refunded before its expiry, as when its receiver declines, and the connector hands back the incoming escrow. The outgoing ledger is then restored from a backup that holds the payout, and the receiver accepts it before it expires.
 The receiver is paid and the sender is not charged. The connector logs no loss, and its earnings leave the payout out.
-On real processes it happened to 2 orders of about 1,800, in three runs that restored both ledgers while receivers accepted and declined at random. The test needs only one restore. The last release has not been tried.
+On real processes it happened to 3 orders of about 2,400, in four runs that restored both ledgers while receivers accepted and declined at random. The test needs only one restore. The last release has not been tried.
 
 **Promises broken.** P2 and P49.
 

@@ -16,3 +16,4 @@ A wiped notary does not become ready either, if none of its peers has the identi
 **Cause.** A file has one admission for each name. `Register.admit` refuses one that names another identity even if it is an expulsion, and any refusal spoils the file.
 
 **Why it is open.** No fix has been tried. An expulsion in the operator's file could shut out whoever has that name at the node, or at least be passed over with a warning.
+By reading, neither is plainly safe. If the expulsion took the place of the admission that is held, a keeper could then admit its own identity under a known firm's name. If it were passed over, the thief would stay a member.

@@ -15,3 +15,4 @@ It showed on real processes, in this release and the last. The nodes were given 
 **Cause.** `newAdmissions` takes nothing from a peer once `maxFirms` names are held. Expelled firms count, and are held for good.
 
 **Why it is open.** No fix has been tried. The bound could leave out the expelled, since only the operator's file can bring an expulsion of a firm that is held.
+But a peer can bring the expulsion of a firm that is not held, so those need a bound too, and a thief could then fill both. The allowance for a new link is sized for 8,192 firms in all.
