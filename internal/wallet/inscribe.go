@@ -19,3 +19,12 @@ func (w *Wallet) Inscribe(address, name string, text []byte, done Answer[[]byte]
 	}
 	customer.Read(w.home, address, ask, done, func(e *protocol.Escrow) { done(e.Note[min(1, len(e.Note)):], nil) })
 }
+
+// Anchor answers with the account that holds the wallet's own notes, or with none if it has yet to use any that it owns.
+func (w *Wallet) Anchor(done Answer[string]) {
+	if account, known := w.receiver.Anchor(); known {
+		done(account, nil)
+	} else {
+		done("", Refuse(protocol.Unavailable, "the wallet is catching up with its ledger"))
+	}
+}

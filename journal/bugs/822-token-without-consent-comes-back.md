@@ -23,7 +23,7 @@ We count that as a cost and not a broken promise, since the guide says to repeat
 As first written, the fix also locked these calls out on a distant ledger ([bug 823](823-long-series-locks-out.md)).
 
 **What it does not cover.** As first written, a paused wallet did not hear what its twin had ended ([bug 827](827-paused-twin-honours-ended-token.md)).
-A wallet that does not own an account 0 has only its disk's word. What the ledger and the disk lose together is [bug 642](642-ledger-and-disk-back-together.md).
+As first written, it needed an account 0 ([bug 892](892-no-account-zero.md)). What the ledger and the disk lose together is [bug 642](642-ledger-and-disk-back-together.md).
 A token's first use is not written there. So a disk from between a rotation and that use lets the client repeat the rotation, which gives the token that it already has.
 
 **The tests.** It fails without the fix in all three cases. On real processes the revoked token got 200 after an old disk, and now gets 401. A good token outlives a kill.

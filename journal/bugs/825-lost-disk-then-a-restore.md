@@ -21,7 +21,7 @@ After each start it reads those accounts' grants, and the IDs on all their lists
 After a lost disk the wallet takes back every grant with its payments, whether or not anybody asks. The release before ignores the register.
 
 **What it does not cover.** A restore that comes before the reading has reached an account is [bug 642](642-ledger-and-disk-back-together.md): nothing has a trace of the ending then, so no fix is possible.
-The reading takes several round trips to the ledger for each account, and nothing shows when it is over. A wallet that does not own an account 0 has no register.
+The reading takes several round trips to the ledger for each account, and nothing shows when it is over. As first written, it needed an account 0 ([bug 892](892-no-account-zero.md)).
 An account goes on the register just after its first key or grant, or just after an upgrade. If the disk is lost in between, it goes on when it is next used.
 In any of these cases the provider can change its token, which ends every key and consent.
 

@@ -20,7 +20,7 @@ A slot names the process that wrote it, since a failed write can leave two copie
 With 100 ms each way, making a bill took 0.6 s instead of 0.4 s, and listing bills 0.4 s instead of none.
 The woken wallet's other tokens without consent get 401 too, even those that it gave out after waking and before it noticed. Two copies that both stay in use keep ending each other's.
 
-**What it does not cover.** A wallet that does not own an account 0 has only its disk's word.
+**What it does not cover.** A wallet with no anchor has only its disk's word (bugs [892](892-no-account-zero.md) and [898](898-no-anchor-yet.md)).
 By reading, so has one whose last write of a number failed, whose copy was made from a disk older than that write, and which is restarted before it meets any such token. At a start only the numbers are compared.
 A key that the copy withdrew is [bug 828](828-paused-twin-honours-withdrawn-key.md).
 

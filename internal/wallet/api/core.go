@@ -200,6 +200,10 @@ func (c core) Reached(ctx context.Context, cursor uint64) (bool, error) {
 	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[bool]) { w.Reached(cursor, done) })
 }
 
+func (c core) Anchor(ctx context.Context) (string, error) {
+	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[string]) { w.Anchor(done) })
+}
+
 func (c core) Inscribe(ctx context.Context, address, name string, text []byte) ([]byte, error) {
 	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[[]byte]) { w.Inscribe(address, name, text, done) })
 }

@@ -18,10 +18,7 @@ import (
 // ledger's cannot tell which of its tokens have ended, and so drops all the grants that can be had for the asking.
 // So does a running wallet that finds a number of another process's there, as one does that was paused while a copy of it served.
 
-const (
-	serialAccount = "0"                    // Where the wallet keeps its own notes, if it has numbered accounts.
-	serialPause   = 500 * time.Millisecond // Between two inscriptions, so that strangers can fill at most 172,800 slots a day.
-)
+const serialPause = 500 * time.Millisecond // Between two inscriptions, so that strangers can fill at most 172,800 slots a day.
 
 // endings lets one inscription serve all the tokens that had ended when it began.
 type endings struct {
@@ -71,10 +68,14 @@ func (s *Server) confirmEnding(ctx context.Context) error {
 	return nil
 }
 
-// raiseSerial saves first, so that a crash leaves the disk ahead of the ledger, and not behind.
+// raiseSerial saves first, so that a crash leaves the disk ahead of the ledger, and not behind. So does having no anchor yet.
 func (s *Server) raiseSerial(ctx context.Context) error {
 	for {
-		serial, slots, err := s.catchUpSerial(ctx)
+		anchor, err := s.anchor(ctx)
+		if err != nil {
+			return err
+		}
+		serial, slots, err := s.catchUpSerial(ctx, anchor)
 		if err != nil {
 			return err
 		}
@@ -86,8 +87,15 @@ func (s *Server) raiseSerial(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if anchor == "" {
+			// One that has come meanwhile may have been mended before we saved.
+			if anchor, err = s.anchor(ctx); err != nil || anchor == "" {
+				return err
+			}
+			continue
+		}
 		text := fmt.Appendf(nil, "%d %s", serial, s.life)
-		if ours, err := s.extend(ctx, serialAccount, serialName, slots, text); err != nil {
+		if ours, err := s.extend(ctx, anchor, serialName, slots, text); err != nil {
 			return err
 		} else if ours {
 			s.endings.seen.Store(int64(slots + 1))
@@ -102,8 +110,11 @@ func (t *tx) serial() (serial int) {
 }
 
 // catchUpSerial drops the grants without consent, if the disk is behind. It returns the ledger's last serial number, and how many that has.
-func (s *Server) catchUpSerial(ctx context.Context) (serial, slots int, err error) {
-	text, slots, err := s.lastOf(ctx, serialAccount, serialName)
+func (s *Server) catchUpSerial(ctx context.Context, anchor string) (serial, slots int, err error) {
+	if anchor == "" {
+		return 0, 0, nil
+	}
+	text, slots, err := s.lastOf(ctx, anchor, serialName)
 	var life string
 	if err == nil && slots > 0 {
 		serial, life, err = parseSerial(text)
@@ -129,36 +140,57 @@ func (s *Server) catchUpSerial(ctx context.Context) (serial, slots int, err erro
 
 // recallEndings comes first after a start.
 func (s *Server) recallEndings(ctx context.Context) error {
-	err := s.store.do(func(t *tx) error { s.endings.heard = t.serial(); return nil })
+	anchor, err := s.anchor(ctx)
 	if err == nil {
-		_, _, err = s.catchUpSerial(ctx)
+		err = s.store.do(func(t *tx) error { s.endings.heard = t.serial(); return nil })
+	}
+	if err == nil {
+		_, _, err = s.catchUpSerial(ctx, anchor)
 	}
 	return err
 }
 
 // checkEndings comes before each use of a grant without consent. It takes one read, and another for a slot that we are just filling.
 func (s *Server) checkEndings(ctx context.Context) error {
+	anchor, err := s.anchor(ctx)
+	if err != nil || anchor == "" {
+		return err
+	}
 	for slot := s.endings.seen.Load(); ; slot++ {
-		text, err := s.inscribe(ctx, serialAccount, serialName(int(slot)), nil)
+		text, err := s.inscribe(ctx, anchor, serialName(int(slot)), nil)
 		if err != nil || len(text) == 0 {
 			return err
 		}
 		if _, life, _ := parseSerial(text); life != s.life {
-			_, _, err = s.catchUpSerial(ctx)
+			_, _, err = s.catchUpSerial(ctx, anchor)
 			return err
 		}
 		s.endings.seen.CompareAndSwap(slot, slot+1)
 	}
 }
 
-// mendEndings raises the ledger's serial number, if a restore has put it back.
-func (s *Server) mendEndings(ctx context.Context) error {
-	var ours int
-	if err := s.store.do(func(t *tx) error { ours = t.serial(); return nil }); err != nil {
+// mendEndings raises the ledger's serial number, if it is behind the disk's: after a restore, or when there was no anchor.
+func (s *Server) mendEndings(ctx context.Context, anchor string) error {
+	ours, err := s.disksSerial()
+	if err != nil {
 		return err
 	}
-	if serial, _, err := s.catchUpSerial(ctx); err != nil || serial >= ours {
+	if serial, _, err := s.catchUpSerial(ctx, anchor); err != nil || serial >= ours {
 		return err
 	}
 	return s.confirmEnding(ctx)
+}
+
+// disksSerial is at least 1 if a token has ended. An earlier release ended them without a serial number.
+func (s *Server) disksSerial() (serial int, err error) {
+	if err := s.store.do(func(t *tx) error { serial = t.serial(); return nil }); err != nil || serial > 0 {
+		return serial, err
+	}
+	err = each(s.store, grants.key("."), func(_ string, g *grant) error {
+		if g.State == revoked || !g.TokenExpires.Equal(g.Created.Add(tokenTime)) {
+			serial = 1
+		}
+		return nil
+	})
+	return serial, err
 }

@@ -23,6 +23,8 @@ type slate struct {
 	late           func()
 }
 
+func (*slate) Anchor(context.Context) (string, error) { return "0", nil }
+
 func (w *slate) Inscribe(_ context.Context, _, name string, text []byte) ([]byte, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -10,7 +10,6 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -54,6 +53,8 @@ func TestTheLedgerCannotTellThatTwoBillsHaveTheSameMetadata(t *testing.T) {
 // A named ledger has no account 0.
 type named struct{ slate }
 
+func (*named) Anchor(context.Context) (string, error) { return "ada", nil }
+
 func (w *named) Inscribe(ctx context.Context, address, name string, text []byte) ([]byte, error) {
 	if address == "B:0" {
 		return nil, wallet.Refuse(protocol.UnknownAccount, "there is no such account")
@@ -62,10 +63,9 @@ func (w *named) Inscribe(ctx context.Context, address, name string, text []byte)
 }
 
 func TestAnOldDiskBringsBackNoTokenAtAWalletWithNamedAccounts(t *testing.T) {
-	bugs.Open(t, 892, bugs.Always)
 	w := &named{slate{texts: map[string][]byte{}}}
 	s, old := bareServer(t, w), bareServer(t, w)
-	s.endings.turn = make(chan struct{}, 1)
+	s.life, s.endings.turn = "first", make(chan struct{}, 1)
 	g := &grant{head: s.newHead(grants, "", "shop")}
 	g.setToken("token", time.Now())
 	if err := cmp.Or(s.add(g, "source"), old.add(g, "source"), s.revoke(t.Context(), g), old.recallEndings(t.Context())); err != nil {

@@ -44,14 +44,14 @@ func (r *register) unwritten() (accounts []string) {
 }
 
 // keepRegister reads the register, and then both adds to it and catches up its accounts, until ctx ends.
-func (s *Server) keepRegister(ctx context.Context) {
+func (s *Server) keepRegister(ctx context.Context, anchor string) {
 	var accounts []string
-	if !insist(ctx, func() (err error) { accounts, err = s.readRegister(ctx); return err }) {
+	if !insist(ctx, func() (err error) { accounts, err = s.readRegister(ctx, anchor); return err }) {
 		return
 	}
 	var writing sync.WaitGroup
 	defer writing.Wait()
-	writing.Go(func() { repeat(ctx, s.register.news, func() error { return s.extendRegister(ctx) }) })
+	writing.Go(func() { repeat(ctx, s.register.news, func() error { return s.extendRegister(ctx, anchor) }) })
 	for _, account := range accounts {
 		if !insist(ctx, func() error { return s.recallAccount(ctx, account) }) || !insist(ctx, func() error { return s.recallEveryKey(ctx, account) }) {
 			return
@@ -59,9 +59,9 @@ func (s *Server) keepRegister(ctx context.Context) {
 	}
 }
 
-func (s *Server) readRegister(ctx context.Context) (accounts []string, err error) {
+func (s *Server) readRegister(ctx context.Context, anchor string) (accounts []string, err error) {
 	for number := 0; ; number++ {
-		text, err := s.inscribe(ctx, serialAccount, registerName(number), nil)
+		text, err := s.inscribe(ctx, anchor, registerName(number), nil)
 		if err != nil || len(text) == 0 {
 			return accounts, err
 		}
@@ -72,13 +72,13 @@ func (s *Server) readRegister(ctx context.Context) (accounts []string, err error
 	}
 }
 
-func (s *Server) extendRegister(ctx context.Context) error {
+func (s *Server) extendRegister(ctx context.Context, anchor string) error {
 	for accounts := s.register.unwritten(); len(accounts) > 0; accounts = s.register.unwritten() {
-		_, slots, err := s.lastOf(ctx, serialAccount, registerName)
+		_, slots, err := s.lastOf(ctx, anchor, registerName)
 		if err != nil {
 			return err
 		}
-		if ours, err := s.extend(ctx, serialAccount, registerName, slots, []byte(strings.Join(accounts, " "))); err != nil {
+		if ours, err := s.extend(ctx, anchor, registerName, slots, []byte(strings.Join(accounts, " "))); err != nil {
 			return err
 		} else if ours {
 			for _, account := range accounts {

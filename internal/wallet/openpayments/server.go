@@ -48,6 +48,8 @@ type Wallet interface {
 
 	// Inscribe is wallet.Wallet's: what it returns outlives the wallet's disk.
 	Inscribe(ctx context.Context, address, name string, text []byte) ([]byte, error)
+	// Anchor is wallet.Wallet's: the account for the wallet's own notes, if it has one. It is Unavailable just after a start.
+	Anchor(ctx context.Context) (string, error)
 }
 
 // An Answer accepts or declines an offer.
@@ -97,12 +99,13 @@ type Server struct {
 
 	paymentsRecalled chan struct{} // Closed once they are.
 	grantsRecalled   atomic.Bool
-	passes           sync.Map // A *pass for each account that has grants.
-	unopened         sync.Map // The accounts that have grants on our disk, and were not on the ledger then.
-	billsRecalled    sync.Map // The IDs of the inherited bills that the ledger does not have as completed.
-	keysRecalled     sync.Map // The accounts whose keys the ledger has confirmed.
-	keyTurns         sync.Map // For each account, a channel that is full while one of its keys is being changed.
-	searches         sync.Map // A search for each series of marks that has been counted.
+	passes           sync.Map               // A *pass for each account that has grants.
+	unopened         sync.Map               // The accounts that have grants on our disk, and were not on the ledger then.
+	billsRecalled    sync.Map               // The IDs of the inherited bills that the ledger does not have as completed.
+	keysRecalled     sync.Map               // The accounts whose keys the ledger has confirmed.
+	keyTurns         sync.Map               // For each account, a channel that is full while one of its keys is being changed.
+	searches         sync.Map               // A search for each series of marks that has been counted.
+	anchored         atomic.Pointer[string] // The anchor, once there is one.
 	counted          horizon
 	rolls            rolls
 	endings          endings
@@ -205,8 +208,12 @@ func (s *Server) work(ctx context.Context) {
 		}
 	})
 	work.Go(func() { insist(ctx, func() error { return s.mendBills(ctx) }) })
-	work.Go(func() { insist(ctx, func() error { return s.mendEndings(ctx) }) })
-	work.Go(func() { s.keepRegister(ctx) })
+	work.Go(func() {
+		if anchor := s.awaitAnchor(ctx); anchor != "" {
+			work.Go(func() { insist(ctx, func() error { return s.mendEndings(ctx, anchor) }) })
+			s.keepRegister(ctx, anchor)
+		}
+	})
 	if insist(ctx, func() error { return s.recallAllGrants(ctx) }) {
 		s.grantsRecalled.Store(true)
 		work.Go(func() { insist(ctx, func() error { return s.upgradeGrants(ctx) }) })

@@ -71,3 +71,26 @@ func TestAWalletsOwnLateSerialNumberEndsNoToken(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOldDiskBringsBackNoTokenThatAnEarlierReleaseEnded(t *testing.T) {
+	for name, next := range map[string]string{"untouched": "token", "rotated": "next", "revoked": ""} {
+		w := &slate{texts: map[string][]byte{}}
+		upgraded, _ := startedAs(t, "upgraded", w)
+		_, oldHas := startedAs(t, "old", w)
+		err := upgraded.store.do(func(t *tx) error {
+			for key := range t.scan(grants.key("."), "", false) {
+				g := new(grant)
+				t.get(key, g)
+				g.setToken("token", g.Created)
+				if next != g.Token {
+					g.setToken(next, g.Created.Add(time.Second))
+				}
+				t.put(g)
+			}
+			return nil
+		})
+		if err = cmp.Or(err, upgraded.mendEndings(t.Context(), "0")); err != nil || oldHas() != (name == "untouched") {
+			t.Errorf("%s: the old disk has the grant: %v, %v", name, oldHas(), err)
+		}
+	}
+}

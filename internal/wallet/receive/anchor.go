@@ -24,6 +24,12 @@ func (r *Receiver) anchorAccount() string {
 	return r.anchor.account
 }
 
+// Anchor is empty if the wallet has none yet. It is not known until the first search has ended.
+func (r *Receiver) Anchor() (account string, known bool) {
+	account = r.anchorAccount()
+	return account, account != "" || r.anchor.searched
+}
+
 // findAnchor searches at our start, and again when history has grown.
 func (r *Receiver) findAnchor() {
 	a := &r.anchor
