@@ -88,12 +88,19 @@ func recallRecords[P record](ctx context.Context, s *Server, records ...P) error
 	return s.recallBills(ctx, bills...)
 }
 
-// mendBills marks again the completions that a restore has taken from the ledger, or that it had no space for.
-func (s *Server) mendBills(ctx context.Context) error {
-	return each(s.store, completedPrefix, func(key string, expires *time.Time) error {
+// mendBills marks again the completions that a restore has taken from the ledger, or that it had no space for. It takes the bills whose IDs have a prefix.
+func (s *Server) mendBills(ctx context.Context, prefix string) error {
+	return each(s.store, completedPrefix+prefix, func(key string, expires *time.Time) error {
 		if expires.Before(s.counted.get()) && expires.Before(s.now()) {
 			return nil
 		}
-		return s.markCompleted(ctx, strings.TrimPrefix(key, completedPrefix))
+		id := strings.TrimPrefix(key, completedPrefix)
+		if marked, err := s.hasMark(ctx, accountIn(id), completionName(id)); marked || err != nil {
+			return err
+		}
+		if open, err := s.mendable(ctx, accountIn(id)); !open {
+			return err
+		}
+		return s.mark(ctx, accountIn(id), completionName(id))
 	})
 }

@@ -23,6 +23,8 @@ type slate struct {
 	late           func()
 }
 
+func (*slate) Account(context.Context, string) (_ client.Account, _ error) { return }
+
 func (*slate) Anchor(context.Context) (string, error) { return "0", nil }
 
 func (w *slate) Inscribe(_ context.Context, _, name string, text []byte) ([]byte, error) {

@@ -358,8 +358,10 @@ func (s *Server) catchUpKey(ctx context.Context, k keyName) (theirs keyChange, e
 }
 
 // mendKeys writes again the changes that a restore has taken from the ledger.
-func (s *Server) mendKeys(ctx context.Context) error {
-	return each(s.store, changesPrefix, func(entry string, _ *int) error {
+func (s *Server) mendKeys(ctx context.Context) error { return s.mendKeysUnder(ctx, "") }
+
+func (s *Server) mendKeysUnder(ctx context.Context, prefix string) error {
+	return each(s.store, changesPrefix+prefix, func(entry string, _ *int) error {
 		var k keyName
 		k.account, k.digest, _ = strings.Cut(strings.TrimPrefix(entry, changesPrefix), "/")
 		s.register.note(k.account)
@@ -368,6 +370,9 @@ func (s *Server) mendKeys(ctx context.Context) error {
 			return err
 		}
 		if kept, err := s.keptChange(ctx, k, ours); kept || err != nil {
+			return err
+		}
+		if open, err := s.mendable(ctx, k.account); !open {
 			return err
 		}
 		return s.inKeyTurn(ctx, k.account, func() error { return s.mendKey(ctx, k) })

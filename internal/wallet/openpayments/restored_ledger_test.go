@@ -12,6 +12,7 @@ import (
 	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
@@ -259,7 +260,7 @@ func TestABillOutlivesARestoreAndThenTheWalletsDisk(t *testing.T) {
 }
 
 func TestAWithdrawalIsWrittenAgainOnceItsAccountIsReopened(t *testing.T) {
-	bugs.Open(t, 894, bugs.Always)
+	slow.Test(t)
 	c := newApp(t)
 	without, accounts := c.Backup("A/0"), c.Nodes["A/0"].Config.Ledger.Accounts
 	more := append(accounts, config.Account{Name: "ada", Owner: c.Nodes["A/wallet"].Config.Self().Identity()})

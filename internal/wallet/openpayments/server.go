@@ -101,6 +101,7 @@ type Server struct {
 	grantsRecalled   atomic.Bool
 	passes           sync.Map               // A *pass for each account that has grants.
 	unopened         sync.Map               // The accounts that have grants on our disk, and were not on the ledger then.
+	unmended         sync.Map               // Likewise, those that have keys or bills.
 	billsRecalled    sync.Map               // The IDs of the inherited bills that the ledger does not have as completed.
 	keysRecalled     sync.Map               // The accounts whose keys the ledger has confirmed.
 	keyTurns         sync.Map               // For each account, a channel that is full while one of its keys is being changed.
@@ -207,7 +208,8 @@ func (s *Server) work(ctx context.Context) {
 			insist(ctx, func() error { return s.upgradeKeys(ctx) })
 		}
 	})
-	work.Go(func() { insist(ctx, func() error { return s.mendBills(ctx) }) })
+	work.Go(func() { insist(ctx, func() error { return s.mendBills(ctx, "") }) })
+	work.Go(func() { repeat(ctx, nil, func() error { return s.mendReopened(ctx) }) })
 	work.Go(func() {
 		if anchor := s.awaitAnchor(ctx); anchor != "" {
 			work.Go(func() { insist(ctx, func() error { return s.mendEndings(ctx, anchor) }) })
