@@ -21,6 +21,6 @@ Anybody can make a bill, so a stranger can fill slots without paying. The room f
 The ledger now sees each bill's client, amount and dates, but not its URL or metadata. A request or an offer that names an unknown bill costs a read of the ledger. The note is a new format. Speed was not measured.
 
 **What it does not cover.** Metadata that does not fit in the slot, the bill's place in lists until it is named, and a bill that expired over a day ago are [bug 774](774-open-payments-state-lost-with-the-disk.md).
-An earlier release's bills are not on the ledger, nor are those of an account that the wallet only watches. A bill's slot is not filled again after a restore of the ledger, so it is then only on the disk.
+An earlier release's bills are not on the ledger, nor are those of an account that the wallet only watches. As first written, a bill's slot was not filled again after a restore of the ledger ([bug 893](893-bill-not-written-again.md)).
 
 **The tests.** Both failed without the fix, and pass with it. On real processes the paid bill is found after an old disk and an empty one, and a second payment to it is refunded.

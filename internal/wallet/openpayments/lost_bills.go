@@ -1,11 +1,14 @@
 package openpayments
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"example.com/relay/protocol"
 )
@@ -28,10 +31,15 @@ type terms struct {
 func termsName(id string) string { return "terms of bill " + id }
 
 func (s *Server) inscribeBill(ctx context.Context, in *incoming) error {
-	kept := terms{Client: in.Client, Created: in.Created, Expires: in.Expires, Amount: in.Amount, Grant: in.Grant, Key: in.Key}
-	if err := s.store.do(func(t *tx) error { kept.Cursor = t.counted().Cursor; return nil }); err != nil {
+	var cursor uint64
+	if err := s.store.do(func(t *tx) error { cursor = t.counted().Cursor; return nil }); err != nil {
 		return err
 	}
+	return s.inscribeTerms(ctx, in, cursor)
+}
+
+func (s *Server) inscribeTerms(ctx context.Context, in *incoming, cursor uint64) error {
+	kept := terms{Client: in.Client, Created: in.Created, Expires: in.Expires, Amount: in.Amount, Grant: in.Grant, Key: in.Key, Cursor: cursor}
 	text, _ := json.Marshal(kept) // Every field can be encoded.
 	kept.Metadata = s.sealMetadata(in.ID, in.Client, in.Metadata)
 	if whole, _ := json.Marshal(kept); len(whole) <= maxText {
@@ -41,6 +49,51 @@ func (s *Server) inscribeBill(ctx context.Context, in *incoming) error {
 		return err
 	}
 	return nil
+}
+
+// maxMending bills are looked at together. Anybody can make very many, and they share the line to the ledger with payments.
+const maxMending = 4
+
+// mendAllTerms writes again what a restore has taken of the bills whose IDs have a prefix. Each is retried by itself, so no work is repeated.
+func (s *Server) mendAllTerms(ctx context.Context, prefix string) error {
+	var bills errgroup.Group
+	bills.SetLimit(maxMending)
+	err := each(s.store, incomingPayments.key(prefix), func(_ string, in *incoming) error {
+		if s.inherited(in) && in.Expires.Add(grace).After(s.now()) {
+			bills.Go(func() error {
+				insist(ctx, func() error { return s.mendTerms(ctx, in.ID) })
+				return nil
+			})
+		}
+		return ctx.Err()
+	})
+	return cmp.Or(err, bills.Wait(), ctx.Err())
+}
+
+func (s *Server) mendTerms(ctx context.Context, id string) error {
+	if kept, err := s.hasMark(ctx, accountIn(id), termsName(id)); kept || err != nil {
+		return err
+	}
+	if open, err := s.mendable(ctx, accountIn(id)); !open {
+		return err
+	}
+	var in incoming
+	var found bool
+	var cursor uint64 // We do not know where its payments are, if it has had any.
+	err := s.store.do(func(t *tx) error {
+		found = t.get(incomingPayments.key(id), &in)
+		if in.Received == 0 && in.Uncounted == nil {
+			cursor = t.counted().Cursor
+		}
+		return nil
+	})
+	if err == nil && in.Completed { // The restore may have taken the payments that completed it, and it must not open again.
+		err = s.markCompleted(ctx, id)
+	}
+	if err != nil || !found {
+		return err
+	}
+	return s.inscribeTerms(ctx, &in, cursor)
 }
 
 // findBill loads a bill, from the ledger if the disk lacks it. It may then have payments that are still to be counted.

@@ -40,5 +40,8 @@ func (s *Server) mendAccount(ctx context.Context, account string) error {
 	if err := s.mendKeysUnder(ctx, account+"/"); err != nil {
 		return err
 	}
-	return s.mendBills(ctx, account+".")
+	if err := s.mendBills(ctx, account+"."); err != nil {
+		return err
+	}
+	return s.mendAllTerms(ctx, account+".")
 }

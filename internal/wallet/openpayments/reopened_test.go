@@ -34,6 +34,7 @@ func TestKeysAndBillsAreMendedOnceTheirAccountIsReopened(t *testing.T) {
 	w := &shut{slate: slate{texts: map[string][]byte{}}}
 	s, ctx, k := bareServer(t, w), t.Context(), nameKey("1", "k")
 	bill, _ := billOf200(t, s, "")
+	s.life = "next"
 	_, err := s.complete(bill.ID)
 	withdrawn := func(t *tx) error { t.setChange(k, keyChange{At: 1, count: 2}); return nil }
 	err = cmp.Or(err, s.store.do(withdrawn), s.mendKeys(ctx), s.mendBills(ctx, ""), s.mendReopened(ctx))
@@ -44,7 +45,7 @@ func TestKeysAndBillsAreMendedOnceTheirAccountIsReopened(t *testing.T) {
 	if err := s.mendReopened(ctx); err != nil {
 		t.Fatal(err)
 	}
-	for _, name := range []string{keyListName(0), k.change(0), k.change(1), completionName(bill.ID)} {
+	for _, name := range []string{keyListName(0), k.change(0), k.change(1), completionName(bill.ID), termsName(bill.ID)} {
 		if w.texts[name] == nil {
 			t.Errorf("the ledger lacks %q", name)
 		}

@@ -9,7 +9,6 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/node"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/lab/slow"
@@ -248,7 +247,6 @@ func TestABillCountsAPaymentFromTheTailOfASurvivorsLog(t *testing.T) {
 }
 
 func TestABillOutlivesARestoreAndThenTheWalletsDisk(t *testing.T) {
-	bugs.Open(t, 893, bugs.Always)
 	c := newApp(t)
 	backup := c.Backup("B/0")
 	bill := c.bill(yen(100))
@@ -257,6 +255,20 @@ func TestABillOutlivesARestoreAndThenTheWalletsDisk(t *testing.T) {
 	time.Sleep(time.Second) // Nothing shows when the ledger has been mended.
 	c.restartWith("B/wallet", memdisk.New())
 	c.fetch(bill).want(200)
+}
+
+func TestABillThatIsWrittenAgainIsNotOverpaid(t *testing.T) {
+	c := newApp(t)
+	backup := c.Backup("B/0")
+	paid, open := c.bill(yen(100)), c.bill(yen(100))
+	c.wantEnd(c.offer(paid, 100), client.Paid)
+	c.awaitReceived(paid, "100")
+	c.restore("B", backup, nil)
+	c.wantEnd(c.offer(open, 50), client.Paid)
+	time.Sleep(time.Second) // Nothing shows when the ledger has been mended.
+	c.restartWith("B/wallet", memdisk.New())
+	c.fetch(paid).want(200, "relay.open=false")
+	c.fetch(open).want(200, "relay.due=50")
 }
 
 func TestAWithdrawalIsWrittenAgainOnceItsAccountIsReopened(t *testing.T) {

@@ -209,6 +209,7 @@ func (s *Server) work(ctx context.Context) {
 		}
 	})
 	work.Go(func() { insist(ctx, func() error { return s.mendBills(ctx, "") }) })
+	work.Go(func() { insist(ctx, func() error { return s.mendAllTerms(ctx, "") }) })
 	work.Go(func() { repeat(ctx, nil, func() error { return s.mendReopened(ctx) }) })
 	work.Go(func() {
 		if anchor := s.awaitAnchor(ctx); anchor != "" {
