@@ -18,5 +18,6 @@ Then the wallet comes back with an old disk: it serves the withdrawn key, and th
 **What it costs.** A read for each thing that is written again, and one every 10 s for each such account that is never reopened. No format changes.
 
 **What it does not cover.** A disk that goes back before the account is mended is [bug 642](642-ledger-and-disk-back-together.md): nothing has a trace of the withdrawal then.
+By reading, the copy of a key that an earlier release published ([bug 890](890-rollback-drops-every-key.md)) is written again only at the next start.
 
 **The tests.** The first fails without the fix, and the second calls code that the fix added. On real processes the old disk served the withdrawn key, and now serves the good one.

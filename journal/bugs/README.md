@@ -519,10 +519,11 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [887](887-expelled-firms-fill-the-directory.md) | E | Once a thief of the keeper's key has filled the directory, no new firm spreads, even after the theft is mended | a tester of the core | **open** | `TestANewFirmSpreadsThoughManyHaveBeenExpelled` |
 | [890](890-rollback-drops-every-key.md) | A | Going back a release with the wallet's folder from before the upgrade withdraws every Open Payments key | a tester of the fixes | fixed | `TestAKeyOutlivesARollbackWithTheDiskFromBeforeTheUpgrade` |
 | [891](891-metadata-can-be-guessed.md) | C | A ledger's operator can find out a bill's metadata by trying guesses | a tester of the fixes | fixed | `TestTheLedgerCannotTellThatTwoBillsHaveTheSameMetadata` |
-| [892](892-no-account-zero.md) | A | At a wallet with only named accounts, an old disk brings back a revoked token without consent | a tester of the fixes | **open** | `TestAnOldDiskBringsBackNoTokenAtAWalletWithNamedAccounts` |
-| [893](893-bill-not-written-again.md) | A | A bill that a restore has taken from the ledger is not written there again, and is lost with the wallet's disk | a tester of the clients | **open** | `TestABillOutlivesARestoreAndThenTheWalletsDisk` |
-| [894](894-reopened-accounts-keys.md) | A | If a restore has taken an account, its keys' changes are not written again when it is reopened, and an old disk brings back a withdrawn key | a tester of the clients | **open** | `TestAWithdrawalIsWrittenAgainOnceItsAccountIsReopened` |
+| [892](892-no-account-zero.md) | A | At a wallet with only named accounts, an old disk brings back a revoked token without consent | a tester of the fixes | fixed | `TestAnOldDiskBringsBackNoTokenAtAWalletWithNamedAccounts` |
+| [893](893-bill-not-written-again.md) | A | A bill that a restore has taken from the ledger is not written there again, and is lost with the wallet's disk | a tester of the clients | fixed | `TestABillOutlivesARestoreAndThenTheWalletsDisk` |
+| [894](894-reopened-accounts-keys.md) | A | If a restore has taken an account, its keys' changes are not written again when it is reopened, and an old disk brings back a withdrawn key | a tester of the clients | fixed | `TestAWithdrawalIsWrittenAgainOnceItsAccountIsReopened` |
 | [895](895-lost-acts-read-one-at-a-time.md) | E | After a lost disk, an account cannot pay a quote for minutes, even under a new grant | a tester of the clients | fixed | `TestALostDiskReadsHundredsOfActsInSeconds` |
 | [896](896-key-id-not-utf8.md) | B | Withdrawing a key whose ID is not UTF-8 is confirmed, and leaves the key | a tester of the clients | fixed | `TestAKeyWhoseIDIsNotUTF8CanBeWithdrawnAndNotPublished` |
+| [898](898-no-anchor-yet.md) | A | At a wallet whose named accounts have no history yet, an old disk brings back a revoked token without consent | a developer | **open** | `TestAnOldDiskBringsBackNoTokenAtAWalletWithNoHistory` |
 
 <!-- lab/bugs/list ends here. -->
