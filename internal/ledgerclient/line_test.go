@@ -92,3 +92,39 @@ func TestAClaimCrossesAVerySlowLineInTime(t *testing.T) {
 	bugs.Open(t, 853, bugs.Always)
 	wantClaimInTime(t, newBesieged(), 56, protocol.MaxHops-1, besiegedRound)
 }
+
+// The numbers are those of docs/ledger.md, so that a change of the constants shows.
+func TestALinkTakesRequestsUntil64KiBAreUnread(t *testing.T) {
+	b := newBesieged()
+	long := &protocol.Prepare{Route: protocol.Route{Letters: slices.Repeat([][]byte{make([]byte, protocol.MaxLetter)}, protocol.MaxHops-1)}}
+	size := len(wire.Encode(long))
+	for range maxUnread {
+		b.Do(b.now, long, nil)
+	}
+	for _, link := range []string{"the first link", "a new link"} {
+		b.Ready(b.now)
+		sent := 0
+		for _, e := range b.out.Take().Send {
+			if _, ok := e.Message.(*protocol.Request); ok {
+				sent += size
+			}
+		}
+		if sent < 64<<10 || sent-size >= 64<<10 || !b.Clear() {
+			t.Errorf("%s took %d bytes in requests of %d, and is clear: %v", link, sent, size, b.Clear())
+		}
+		b.Step(b.now, "L/0", node.Down{})
+		b.Step(b.now, "L/0", &protocol.Leading{Term: 1})
+	}
+}
+
+// The limits are lifted while there is nothing to claim, so a link can be over the one on bytes alone.
+func TestALinkWithAFewLargeRequestsIsNotClear(t *testing.T) {
+	b := newBesieged()
+	for range maxUnread / 2 {
+		b.narrows.sent++
+		b.narrows.line.add(lastRequest)
+	}
+	if b.Clear() {
+		t.Errorf("it is clear with %d bytes unread", b.narrows.line.unread)
+	}
+}

@@ -31,6 +31,13 @@ The replay is that of bug 740, so clients make progress. The ledger is read once
 
 **What it costs.** After a loss of changes, or with a wallet's disk that did not see the skip, a stream whose cursor is from the minute before it repeats up to that minute, once. That includes skips from before this release.
 `seen.json` has two new fields, which earlier releases ignore.
+A tester measured that on real processes, with a wiped wallet, a vouch and 20,000 payments, in one run each:
+
+| | The last release | Now |
+|---|---|---|
+| Events that open streams got | 10 | 80,018 |
+| Until a new outcome was told | 0.04 s | 2.6 s, and 5 s on some streams |
+| Until a client that takes 100 events at each call had caught up | 0.14 s | 30 s |
 
 **The tests.** They make the tail with two backups of a lone replica. The four for streams fail without the fix. The guards against bug 666 pass unchanged. One failed 2 runs of 30 at first, when the wallet stopped before it had first written `seen.json`; it now writes these fields as it stops.
 On real processes, a leader of three logged an issue while its followers were paused. Its disk was set aside, the ledger went on to one other issue, and then went on from that disk and two empty ones. Each row is one run.
