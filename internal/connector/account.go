@@ -37,7 +37,10 @@ type account struct {
 	asking     int  // So many of those questions have no answer.
 
 	writtenOff flow.Recent[debtKey, bool] // Memory and the takings may each show the same one.
-	writingOff int                        // So many wait for the outgoing ledger's word.
+	// lost has the unpaid payouts whose incoming escrows this ledger is yet to be asked about, one at a time.
+	lost       []*unpaidPayout
+	askingLost bool
+	writingOff int // So many wait for the outgoing ledger's word.
 }
 
 // locked is what a pool must know of one of our escrows. A letter may say otherwise, if a Lock filled the slot.
@@ -160,6 +163,7 @@ func (c *Connector) changed(a *account, m *protocol.Changes) {
 			c.doubtPayouts(a)
 			c.reviewPaidBy(a)
 			c.doubtUnpaid(a, a.unpaid.all...)
+			c.doubtLost(a)
 		}
 		if a.chosen && !a.losses.begun { // The stream tells of any that a setback brings.
 			a.losses.begun = true

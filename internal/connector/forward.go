@@ -443,7 +443,7 @@ func (c *Connector) outgoingChanged(f *forward, e *protocol.Escrow) {
 func (c *Connector) awaitVerdict(f *forward, out *protocol.Escrow, due *receivable) {
 	due.close(f.in.State != gone)
 	if f.in.State == gone {
-		c.keepUnpaid(f.debt(&f.to.venue, due))
+		c.keepUnpaid(f.debt(&f.to.venue, due)).lostOn(f.from, f.in.ID)
 		c.reportGone(f.from, f.in.ID, f.in.Terms.ID(), f.in.Amount)
 		return
 	}

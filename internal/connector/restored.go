@@ -177,7 +177,9 @@ func (c *Connector) writeOff(a *account, id protocol.EscrowID, d *debt, state pr
 			d.earned.cancel()
 			return
 		}
-		c.keepUnpaid(d).count(true)
+		p := c.keepUnpaid(d)
+		p.count(true)
+		p.lostOn(a, id)
 		if state == gone {
 			c.reportGone(a, id, d.payment, d.amount)
 		}

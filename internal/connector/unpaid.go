@@ -2,6 +2,7 @@ package connector
 
 import (
 	"log/slog"
+	"maps"
 	"slices"
 
 	"example.com/relay/internal/ledgerclient"
@@ -22,6 +23,9 @@ type unpaid struct {
 type unpaidPayout struct {
 	*debt
 	doubted bool // Its slot is yet to be read.
+	// from and in name the incoming escrow, if a restore has lost that.
+	from *account
+	in   protocol.EscrowID
 }
 
 // keepUnpaid follows a debt that was booked as paid out and not received. It returns nil if this run has booked nothing for it.
@@ -105,5 +109,46 @@ func (c *Connector) askAfterUnpaid(to *account) {
 			}
 		}
 		c.askAfterUnpaid(to)
+	})
+}
+
+// lostOn notes that a restore has lost the escrow that was to pay for a payout. It does nothing for nil.
+func (p *unpaidPayout) lostOn(from *account, in protocol.EscrowID) {
+	if p != nil {
+		p.from, p.in = from, in
+	}
+}
+
+// doubtLost has a ledger asked whether a later backup has brought back any of the escrows that it had lost.
+func (c *Connector) doubtLost(from *account) {
+	from.lost = nil
+	for _, id := range slices.Sorted(maps.Keys(c.accounts)) {
+		for _, p := range c.accounts[id].unpaid.all {
+			if p.from == from && !p.earned.received {
+				from.lost = append(from.lost, p)
+			}
+		}
+	}
+	c.askAfterLost(from)
+}
+
+func (c *Connector) askAfterLost(from *account) {
+	if from.askingLost || len(from.lost) == 0 || from.left() {
+		return
+	}
+	p := from.lost[0]
+	from.lost, from.askingLost = from.lost[1:], true
+	from.ledger.DoFor(c.now, ledgerclient.Party{Member: from.name()}, &protocol.Probe{Escrow: p.in, Payment: p.payment}, func(r *protocol.Reply) {
+		from.askingLost = false
+		s, ok := r.Body.(*protocol.Sighting)
+		// A payment that has been forwarded again is booked by that forward.
+		repeated := c.accounts[p.paidOn.ledger.Ledger.ID].unpaid.bySlot[p.onward] != p || c.forwards[p.onward] != nil
+		if ok && !repeated && !p.earned.received && stateOf(s, c.config.Name, p.amount) == protocol.Executed {
+			p.earned.close(true)
+			from.receive(p.in, p.debt)
+			from.losses.reported.Delete(p.in) // Another restore would be another loss.
+			slog.Warn("a restore has brought back an escrow that paid us, so its payment is no loss", "payment", p.payment, "ledger", from.ledger.Ledger.ID)
+		}
+		c.askAfterLost(from)
 	})
 }

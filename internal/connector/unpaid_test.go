@@ -189,3 +189,29 @@ func TestAPaymentThatIsForwardedAgainCountsOnce(t *testing.T) {
 	l.change("A", in)
 	l.wantBooks(t, 0, in.Amount, out.Amount)
 }
+
+func TestALossIsTakenOffTheBooksIfALaterBackupHasItsIncomingEscrow(t *testing.T) {
+	_, l, in, out := completed(t, protocol.Atomic)
+	l.restore("A", nil)
+	l.restore("A", &in)
+	l.wantBooks(t, 1, in.Amount, out.Amount)
+}
+
+func TestALossCountsWheneverItsIncomingEscrowIsGone(t *testing.T) {
+	for _, mode := range []protocol.Mode{protocol.Atomic, protocol.Universal} {
+		_, l, in, out := completed(t, mode)
+		for _, kept := range []bool{false, false, true, true, false, true} {
+			l.now = l.now.Add(time.Hour)
+			if kept {
+				l.restore("A", &in)
+				l.wantBooks(t, 1, in.Amount, out.Amount)
+			} else {
+				l.restore("A", nil)
+				l.wantBooks(t, 1, 0, out.Amount)
+			}
+		}
+		if losses := l.core.(*Connector).Status().Losses; losses != 2 {
+			t.Errorf("it was lost twice, and %d losses are reported", losses)
+		}
+	}
+}
