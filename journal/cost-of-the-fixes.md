@@ -71,7 +71,8 @@ Each bug's page has its own cost. These are the ones that an operator will meet.
 | After a stop of over a minute, a lone replica waits while a payee disputes its time, and for a minute if that payee is down. | 661 |
 | After disks are lost, a replica from before the last release stops at the skip if a majority can read it. Until the skip, an election among mixed releases took up to 3.8 s. | 721, 724 |
 | After a ledger has lost changes, a stream that had seen some repeats the last minute before them. If the lost history had a skip of its own, as when one backup is restored twice or a vouch came after the backup, it repeats all: with 40,000 payments, new outcomes then waited 5 to 21 s. | 667, 740 |
-| A stream whose cursor is from the minute before a skip repeats up to that minute, once, unless the wallet's `seen.json` shows that nothing was lost there. That file has two new fields. | 662 |
+| A stream whose cursor is from the minute before a skip repeats up to that minute, once, unless the wallet's `seen.json` shows that nothing was lost there. That file has two new fields. With a wiped wallet and 20,000 payments, open streams got 80,018 events against 10, new outcomes took 2.6 s against 0.04 s, and a client that takes 100 events at each call caught up in 30 s against 0.14 s. | 662 |
+| A stream that comes to a new skip while it tells the past waits 200 ms, and tells its open offers again. | 905 |
 | For about an hour after its ledger skips, a wallet reads the receiver's ledger before an order with a deadline of its own, and usually proposes it twice. It locks nothing while that ledger is silent. | 791, 793 |
 | That read is now 2 to 8 probes, and as many again for each earlier skip in the hour, but the order is proposed once. At a start, and in that hour after a failover, it waits for the wallet to catch up. The wallet has a new file, `skips.json`. | 794, 840 |
 | In that hour, such an order is proposed again and again until its deadline while its wallet cannot reach the receiver's ledger. It sends one more set of probes if its own ledger has gone back with no skip. | 842, 843 |
@@ -110,6 +111,7 @@ Each bug's page has its own cost. These are the ones that an operator will meet.
 | A connector keeps its latest 4,096 payouts on each ledger in memory, and up to twice as many after setbacks: by estimate 1 to 3 MB. After a setback it reads each from that ledger, and logs a lost one only after its deadline. | 792, 833 |
 | A connector keeps up to 4,096 payouts on each ledger for which it was not paid, by estimate under 1 MB, and reads each again after a setback. | 836 |
 | A connector's margin includes what it owes for payouts that a restore has lost. Those share the 4,096 places above. | 837 |
+| After a setback a connector asks that ledger, one at a time, about each escrow that it has written off there. | 906 |
 | A payout that is on its way at a change of leader takes one more place among a connector's latest payouts. | 886 |
 
 ## Formats

@@ -525,5 +525,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [895](895-lost-acts-read-one-at-a-time.md) | E | After a lost disk, an account cannot pay a quote for minutes, even under a new grant | a tester of the clients | fixed | `TestALostDiskReadsHundredsOfActsInSeconds` |
 | [896](896-key-id-not-utf8.md) | B | Withdrawing a key whose ID is not UTF-8 is confirmed, and leaves the key | a tester of the clients | fixed | `TestAKeyWhoseIDIsNotUTF8CanBeWithdrawnAndNotPublished` |
 | [898](898-no-anchor-yet.md) | A | At a wallet whose named accounts have no history yet, an old disk brings back a revoked token without consent | a developer | **open** | `TestAnOldDiskBringsBackNoTokenAtAWalletWithNoHistory` |
+| [905](905-replay-crosses-a-skip.md) | B | A stream that is resumed while its ledger is being recovered can pass the skip before it tells of the tail | a tester of the fix of bug 662 | fixed | `TestAStreamThatWaitsOutTheRecoveryKeepsItsCursorBehindTheTail` |
+| [906](906-loss-outlives-a-later-backup.md) | B | A connector's earnings keep a loss after a later backup has brought back the escrow that paid it | a tester of the fix of bug 836 | fixed | `TestALossIsTakenOffTheBooksIfALaterBackupHasItsIncomingEscrow` |
+| [907](907-one-event-at-a-time.md) | D | A client that takes only one event at each call of the stream never gets past an incoming payment | a tester of the fixes | **open** | `TestAStreamGetsPastAnIncomingPaymentAnEventAtATime` |
 
 <!-- lab/bugs/list ends here. -->

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -23,6 +24,8 @@ const (
 	maxBacklog   = 1 << 15 // Events that a follower may fall behind, before it is cut off to resume later.
 	writeTimeout = 30 * time.Second
 	heartbeat    = ":\n\n" // A comment, which followers skip.
+	// skipPause gives the wallet time to hear of a skip that a page of history has shown first.
+	skipPause = 200 * time.Millisecond
 )
 
 // A feed hands the core's events to those who follow them.
@@ -145,6 +148,19 @@ type opening struct {
 	skips    []protocol.Skip
 }
 
+// errNewSkip ends a replay that has come to a skip which the wallet did not know of at the opening.
+// Whatever it told from beyond that would move the client's cursor past a tail that is yet to be retold.
+var errNewSkip = errors.New("the ledger has skipped since the stream began")
+
+// beforeNewSkip reports whether no such skip lies ahead of any of the events.
+func (o opening) beforeNewSkip(events []client.Event) bool {
+	known := o.furthest
+	if n := len(o.skips); n > 0 {
+		known = max(known, o.skips[n-1].To)
+	}
+	return !slices.ContainsFunc(events, func(e client.Event) bool { return wallet.Skipped(known, e.Cursor) })
+}
+
 // open visits the core only once, unless a customer has many offers. Each visit waits for a round, which may be long.
 func (s *server) open(r *request) (opening, error) {
 	visit := func(limited bool) (opening, error) {
@@ -199,22 +215,35 @@ func (s *server) resume(r *request, after uint64, start opening) (uint64, error)
 	return s.doubtTail(r, after, start.skips)
 }
 
-// events streams server-sent events. It follows the feed first and reads the
-// past second, so an event may come twice but none falls between the two.
+// events streams server-sent events. At a new skip it begins again, just as if its client had resumed.
 func (s *server) events(r *request) (any, error) {
 	after, err := parseCursor("after", cmp.Or(r.Header.Get("Last-Event-ID"), r.query("after")))
 	if err != nil {
 		return nil, cmp.Or(r.spend(callCost), err)
 	}
+	out, ticks := &stream{to: r.response, customer: r.customer}, time.Tick(client.Heartbeat)
+	for {
+		if err = s.tell(r, out, ticks, after); !out.begun {
+			return nil, err
+		}
+		if !errors.Is(err, errNewSkip) {
+			return nil, nil // It is too late for a refusal.
+		}
+		out.beatWhile(ticks, func() { node.Sleep(r.Context(), skipPause) })
+		after, out.cursor, out.told = out.cursor, 0, told{}
+	}
+}
+
+// tell follows the feed first and reads the past second, so an event may come twice but none falls between the two.
+func (s *server) tell(r *request, out *stream, ticks <-chan time.Time, after uint64) (err error) {
 	to := s.feed.follow(r.customer)
 	if to == nil {
-		return nil, cmp.Or[error](r.spend(callCost), wallet.Refuse(protocol.Busy, "too many streams are open"))
+		return cmp.Or[error](r.spend(callCost), wallet.Refuse(protocol.Busy, "too many streams are open"))
 	}
 	defer s.feed.leave(to)
 
 	r.response.Header().Set("Content-Type", "text/event-stream")
 	r.response.Header().Set("Cache-Control", "no-store")
-	out, ticks := &stream{to: r.response, customer: r.customer}, time.Tick(client.Heartbeat)
 	var start opening
 	out.beatWhile(ticks, func() {
 		if err = r.spend(callCost); err != nil {
@@ -224,15 +253,13 @@ func (s *server) events(r *request) (any, error) {
 			after, err = s.resume(r, after, start)
 		}
 	})
-	if err != nil && out.begun {
-		return nil, nil // It is too late for a refusal.
-	} else if err != nil {
-		return nil, err
+	if err != nil {
+		return err
 	}
 	if after == protocol.Present {
 		out.add(start.offers...)
-	} else if s.replay(r, out, to, ticks, after, start) != nil {
-		return nil, nil
+	} else if err = s.replay(r, out, to, ticks, after, start); err != nil {
+		return err
 	}
 	if wallet.Lost(start.skips, after) {
 		after = 0 // The replay has made up for that.
@@ -243,7 +270,7 @@ func (s *server) events(r *request) (any, error) {
 		case <-ticks:
 			out.WriteString(heartbeat)
 		case <-r.Context().Done():
-			return nil, nil
+			return nil
 		}
 		events, skipped := s.feed.takeToSkip(to)
 		if len(events) > maxBacklog {
@@ -267,11 +294,13 @@ func (s *server) events(r *request) (any, error) {
 		if out.beatWhile(ticks, func() { followed, err = s.doubtTail(r, followed, skipped.Skips) }); err != nil {
 			break
 		}
-		if wallet.Lost(skipped.Skips, followed) && s.retell(r, out, to, ticks, followed, skipped.Skips) != nil {
-			break
+		if wallet.Lost(skipped.Skips, followed) {
+			if err = s.retell(r, out, to, ticks, followed, skipped.Skips); err != nil {
+				break
+			}
 		}
 	}
-	return nil, nil
+	return err
 }
 
 // retell takes an open stream back, after a skip has shown that it was following a lost history.
@@ -321,6 +350,9 @@ func (s *server) replay(r *request, out *stream, to *follower, ticks <-chan time
 		attend() // What was news before this page must not follow it.
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
+		}
+		if !start.beforeNewSkip(page.Events) || !start.beforeNewSkip(outcomes) {
+			return errNewSkip
 		}
 		page.Events = slices.DeleteFunc(page.Events, seen)
 		for _, e := range page.Events {

@@ -77,6 +77,7 @@ paths:
       description: |
         Starts with the payments that ended after the cursor, and every open offer. An event may
         come twice. To resume, pass the highest cursor seen, here or as Last-Event-ID.
+        Open offers, and an incoming payment that ended at that very cursor, are told at every call. So read on until the cursor rises.
         If the ledger may have lost that cursor, the stream goes further back, to the beginning if need be.
         What it then tells again may carry other cursors than at first.
         Offers and pending payments do not wait for a long past to be told, and then carry the cursor that it has reached.

@@ -278,3 +278,35 @@ func TestALaterSkipDoesNotHideWhereTheWalletSawTheHistoriesPart(t *testing.T) {
 		t.Errorf("the stream had %q", keys)
 	}
 }
+
+// The stream is opened while the ledger is down, so its replay knows of no skip. The client takes one event at each call.
+func TestAStreamThatWaitsOutTheRecoveryKeepsItsCursorBehindTheTail(t *testing.T) {
+	n := pocket.New(t, local.Options{})
+	refuse(n, "kept", 1)
+	shared := n.Backup("A/0")
+	refuse(n, "tail", 2)
+	restore(n, markRestored(n, n.Backup("A/0")))
+	refuse(n, "new", 1)
+	recovered := n.Backup("A/0")
+	n.Restart("A/wallet", func(*pocket.Node) {
+		n.Wipe("A/wallet")
+		swapLedger(n, shared)
+	})
+	refuse(n, "lost", 5)
+	_, highest := streamed(n, 0, "lost4")
+	n.Stop("A/0")
+	ctx, cancel := context.WithTimeout(n.Context(), 10*time.Second)
+	defer cancel()
+	stream, err := n.Wallet("A").Events(ctx, highest)
+	n.Check(err)
+	defer stream.Close()
+	n.Nodes["A/0"].Disk = recovered
+	n.Start("A/0")
+	first, err := stream.Next()
+	n.Check(err)
+	n.Ready()
+	refuse(n, "last", 1)
+	if keys, _ := streamed(n, max(highest, first.Cursor), "last0"); !strings.Contains(keys, "tail1") {
+		t.Errorf("the first stream had %s, and the next had %q", first.Payment.Key, keys)
+	}
+}

@@ -20,6 +20,7 @@ import (
 	"example.com/relay/internal/files"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/protocol"
 )
@@ -152,6 +153,26 @@ func TestAStreamResumesBetweenTheTwoEndsOfAPayment(t *testing.T) {
 	if sent := firstPaid(0); sent.Payment.Incoming || !firstPaid(sent.Cursor).Payment.Incoming {
 		t.Error("want the sender's event, and after its cursor the receiver's")
 	}
+}
+
+// The client takes one event at each call, and resumes by the highest cursor that it has seen.
+func TestAStreamGetsPastAnIncomingPaymentAnEventAtATime(t *testing.T) {
+	bugs.Open(t, 907, bugs.Always)
+	n := pocket.New(t, local.Options{AutoAccept: true})
+	pay(n, "next door", "A:1", "A:2", 10)
+	refuse(n, "last", 1)
+	var highest uint64
+	for range 10 {
+		stream, err := n.Wallet("A").Events(t.Context(), highest)
+		n.Check(err)
+		e, err := stream.Next()
+		n.Check(err)
+		n.Check(stream.Close())
+		if highest = max(highest, e.Cursor); e.Payment.Key == "last0" {
+			return
+		}
+	}
+	t.Errorf("after ten calls it is still at cursor %d", highest)
 }
 
 func TestAFollowerThatHangsUpEndsOnlyItsOwnStream(t *testing.T) {
