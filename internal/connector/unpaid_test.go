@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -200,18 +201,39 @@ func TestALossIsTakenOffTheBooksIfALaterBackupHasItsIncomingEscrow(t *testing.T)
 func TestALossCountsWheneverItsIncomingEscrowIsGone(t *testing.T) {
 	for _, mode := range []protocol.Mode{protocol.Atomic, protocol.Universal} {
 		_, l, in, out := completed(t, mode)
-		for _, kept := range []bool{false, false, true, true, false, true} {
-			l.now = l.now.Add(time.Hour)
-			if kept {
-				l.restore("A", &in)
-				l.wantBooks(t, 1, in.Amount, out.Amount)
-			} else {
+		for losses := uint64(1); losses <= 2; losses++ {
+			for range 2 {
+				l.now = l.now.Add(time.Hour)
 				l.restore("A", nil)
-				l.wantBooks(t, 1, 0, out.Amount)
+				l.wantBooks(t, losses, 0, out.Amount)
+			}
+			for range 2 {
+				l.now = l.now.Add(time.Hour)
+				l.restore("A", &in)
+				l.wantBooks(t, losses, in.Amount, out.Amount)
 			}
 		}
-		if losses := l.core.(*Connector).Status().Losses; losses != 2 {
-			t.Errorf("it was lost twice, and %d losses are reported", losses)
-		}
+	}
+}
+
+func TestAPaymentCountsIfLaterBackupsBringItBackAfterItsSlotWasUsedAgain(t *testing.T) {
+	bugs.Open(t, 908, bugs.Always)
+	d, l, in, out := completed(t, protocol.Universal)
+	l.restore("A", nil)
+	l.restore("B", nil)
+	in2, out2 := in, out
+	in2.Terms.Deadline--
+	out2.Terms, out2.Expiry, out2.Acceptance = in2.Terms, in2.Terms.Deadline, accepted(in2.Terms)
+	d.address(&in2)
+	l.change("A", *heldAgain(in2))
+	l.change("B", *heldAgain(out2))
+	l.change("B", out2)
+	l.change("A", in2)
+	l.wantBooks(t, 1, in2.Amount, out2.Amount)
+	l.now = l.now.Add(time.Hour)
+	l.restore("A", &in)
+	l.restore("B", &out)
+	if e := l.core.(*Connector).Status().Earnings[0]; e.Received != in.Amount || e.Paid != out.Amount {
+		t.Errorf("both ledgers have the first payment, and its earnings are %+v", e)
 	}
 }

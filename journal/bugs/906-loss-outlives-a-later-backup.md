@@ -19,6 +19,7 @@ One that has executed is booked as received again, unless the payment has been f
 **What it costs.** One `Probe` for each such loss at each setback. No format changes. The count of losses in the status does not go down, and a payment that is lost a second time is reported again.
 
 **Its limits,** by reading, are those of the list of unpaid payouts: the latest 4,096 on each ledger, in this run. A payment that both ledgers had lost when it was written off is not on that list.
+A payment whose slot another has used since is [bug 908](908-brought-back-after-its-slot-was-reused.md).
 
 **The tests** fail without the fix. On real processes the margin matched the accounts after every step of these runs, with six payments each. A0 and B0 are restores from before the payments, and A1 and B1 from after.
 
