@@ -93,7 +93,6 @@ Each bug's page has its own cost. These are the ones that an operator will meet.
 | An Open Payments grant with consent, and a new key ID, each take one more commit and slot. Slots grow by the metadata that fits in them. An unknown token costs a read, and after a lost disk an account's grants wait until all their acts are read. | 821 |
 | An Open Payments key from an earlier release takes a few more reads at each start. A grant that is far behind its ledger makes up to 64 reads at once. A key's ID must be UTF-8. | 890, 895, 896 |
 | Offers that compete for a bill from before a wallet's start may be answered in either order. Up to 16 reads of the ledger are under way for each receiver's offers. | 870, 871 |
-| A bill is written twice for each payment that ends. While the wallet's stream catches up, an offer can be declined for room that a refund has just freed. | 874 |
 | Bills and webhooks that are behind read overlapping pages of history, so some escrows are read twice. They can fill the wallet's window of 8 pages, and customers' reads then wait for a turn. A wallet that is killed meanwhile can repeat more webhooks. | 875 |
 | At SIGTERM a wallet waits only a second for its disk, and then ends as if it were killed. | 873 |
 | Rotating or revoking a token without consent takes a commit, space on the ledger, and up to half a second's wait. An old disk can end all such tokens. | 822 |

@@ -20,6 +20,6 @@ An account's first offer after a start also needs the history counted. Those who
 **What it costs.** Each offer takes one more look at the store. Two offers that compete for an older bill may be answered in either order. No format changes.
 
 **What it does not cover.** One account's older bills take at most 16 offers for each round trip of a read, which is some 130 a second at that distance. An offer still waits for the pass over its own account's grants.
-No offer was answered until the ledger's history had been counted to its end, which was [bug 874](874-busy-ledger-stops-all-bills.md).
+No offer is answered until the ledger's history has been counted to its end, which is [bug 874](874-busy-ledger-stops-all-bills.md).
 
 **The tests.** The first three fail without the fix and pass with it. The last guards the fix itself. On real processes the same case now pays all 600 bills, the slowest in under a second.

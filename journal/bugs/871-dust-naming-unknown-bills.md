@@ -29,4 +29,4 @@ This came with the fix of [bug 773](773-bills-lost-with-the-disk.md).
 
 In the last row, the first two runs paid one bill after another, and the third started one every second.
 The cause is probably [bug 874](874-busy-ledger-stops-all-bills.md): dust is now declined at once, so the history grows at once, where before it grew only as the dust expired. That [bug 875](875-history-read-one-page-at-a-time.md)'s fix removes most of the delay supports this.
-Bills were then still slower than in bd3c8e13's shorter run. Since the fix of bug 874, offers no longer wait for the history, but we have not repeated these runs with it. More dust should still reach the limit of [bug 876](876-history-falls-behind-a-very-busy-ledger.md), which is open.
+Bills under this load are still slower than in bd3c8e13's shorter run, and more dust should still reach the limit of bug 874, which is open.

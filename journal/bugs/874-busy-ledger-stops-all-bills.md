@@ -1,36 +1,22 @@
-# 874. On a busy ledger that is not near, every payment to an Open Payments bill is refunded
+# 874. On a very busy ledger that is not near, every payment to an Open Payments bill is refunded, and webhooks fall behind
 
-- State: fixed
+- State: open
 - Class: D
 - Takes: plain use
 - Found by: a tester of the clients
-- Tests: `TestABillIsPaidOnALedgerThatOutrunsItsReader`, `TestAStartEndsOnALedgerThatOutrunsItsReader`, `TestAnOlderBillIsFilledAndNotOverpaidOnALedgerThatOutrunsItsReader`, `TestABillIsPaidAndCountedOnceThoughTheHistoryIsBehind`
+- Tests: `TestABillIsPaidOnALedgerThatOutrunsItsReader`, `TestAReaderKeepsUpWithALedgerThatOutgrowsItsWindow`
 
-**How it showed.** The receiver's ledger carried 600 payments a second with 30 ms each way among its replicas and wallet, or 200 a second with 60 ms. All 10 payments to bills were refunded at their deadlines, in 5 runs of 5, while plain payments to the same account took 0.2 s at most.
-One customer's unaffordable orders, at 880 a second and 60 ms, did the same. After a restart under such load, a bill's URL still answered 503 after a minute. No money was lost. The last two releases do the same.
+**How it shows.** The receiver's ledger carried 1,000 or 2,000 payments a second, with 60 ms each way among its replicas and wallet. All 10 payments to bills were refunded at their deadlines, in one run of each, while plain payments to the same account took 0.3 s at most.
+At 1,000 a second webhooks fall behind too: they were 4.1, 8.7 and 11.5 s late after 7, 14 and 21 s. No money is lost.
+It used to take only 200 a second. [Bug 875](875-history-read-one-page-at-a-time.md) has those cases, and the fix that raised the limit: at 60 ms and 600 a second, all are now paid.
 
-**Promise broken.** Bills can be paid, one party's flood slows nobody else, and a wallet recovers by being started again (P25, P35, P36, P38, P52).
+**Promise broken.** Bills can be paid, webhooks are sent, one party's flood slows nobody else, and a wallet recovers by being started again (P25, P34, P35, P36, P38, P52).
 
-**Cause.** `receive` answered no offer until `countEnded` had reached the end of the whole ledger's history, and a start waited for the same. Once the ledger grew faster than it was read, that never ended.
+**Cause.** `receive` answers no offer until `countEnded` has reached the end of the whole ledger's history, and a start waits for the same. Webhooks follow the same history. A wallet has at most 8 pages of 200 slots under way. Once the ledger grows faster than those are read, the reading never ends.
 
-**The fix.** Bills count the ends that the wallet's stream tells of (`openpayments/told.go`), and offers no longer wait for the history. An accepted offer keeps its room until its end is counted, so a late count cannot overpay a bill.
-The history is still read, in the background, and an index of the counted payments keeps any from counting twice.
-A start, and the listing of an account's rivals ([bug 772](772-bill-overpaid-on-an-old-disk.md)), still wait for a count. That now stops at where the history ended just after it began, so it has all that had ended when it was asked for.
+**What was tried.** Reading several pages at once has only raised the limit. We then had bills count the ends that the wallet's stream tells of, so that offers did not wait for the history.
+At 60 ms and 1,500 orders a second, all 24 payments to bills were paid, the slowest in 0.7 s. Webhooks and restarts still waited.
+But a paused wallet that woke then overpaid bills that its twin had filled ([bug 877](877-woken-wallet-overpays-a-bill.md)). That is worse than a refund, so the change was undone.
+It might be safe if a wallet that sees another process's work treated all its bills as an earlier process's ([bug 772](772-bill-overpaid-on-an-old-disk.md)). That was not built.
 
-Each row is one run on real processes, with 60 ms each way.
-
-| Build | Orders a second | Payments to bills |
-|---|---|---|
-| Before this fix and that of [bug 875](875-history-read-one-page-at-a-time.md) | 300 | None of 16 ended while the load lasted. The slowest took 26 s. |
-| With both | 1,500 | All 24 were paid, the slowest in 0.7 s. |
-| With both, a lossy link, an empty disk, an old disk and a kill | 600 | 192 competed for 48 bills, and none was overpaid. A URL answered within 3.1 s of each start. |
-
-**What it leaves.** The history's reader can still fall behind, which delays webhooks, a start, and the first payment to an account's older bills. That is [bug 876](876-history-falls-behind-a-very-busy-ledger.md).
-
-**What it costs.** A bill is written twice for each payment that ends, and a count that takes several rounds reads one more page. By reading, a stream that is catching up can show an offer before the refund that makes room for it, and the offer is then declined. No format or protocol changes.
-
-**A report that we could not repeat.** In one earlier run, with only the fix of bug 875, three bills seemed to have received more than the ledger had paid, after the wallet's disk was replaced on a lossy link. We no longer have that run's script or record, so its cause is not known.
-By reading, a bill's amount grows only by an executed escrow's own amount, and once for each payment's ID. We made five such runs: one each of bd3c8e13, the build before both fixes and the build with both, and two with 875's alone.
-No bill was above its account's balance on the ledger in some 750 readings, and all 240 bills ended with just what their senders had paid. In four readings a bill was ahead of what its senders had heard so far, which a script that believes the senders would report as too much.
-
-**The tests.** In the first three, the ledger always has another page. In the last, a real wallet's reads of the history get no answer.
+**The tests.** In the first, the ledger always has another page, and an offer to a new bill gets no answer in 30 simulated seconds. In the second, the reader that webhooks use never catches up.

@@ -511,9 +511,9 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [871](871-dust-naming-unknown-bills.md) | D | One customer's dust that names an unknown bill delays everybody's bills | a tester of the clients | fixed | `TestDustThatNamesUnknownBillsDelaysNoOtherBill` |
 | [872](872-notary-sync-fails-as-it-stops.md) | E | A notary exits with 0, and logs nothing, if a sync that is under way at SIGTERM fails | a tester of the clients | fixed | `TestASyncThatFailsAsTheNodeStopsIsReported` |
 | [873](873-wallet-with-a-hung-disk-does-not-stop.md) | E | A wallet whose syncs hang does not exit at SIGTERM | a tester of the clients | fixed | `TestAWalletStopsThoughItsDiskHangs` |
-| [874](874-busy-ledger-stops-all-bills.md) | D | On a busy ledger that is not near, every payment to an Open Payments bill is refunded | a tester of the clients | fixed | `TestABillIsPaidOnALedgerThatOutrunsItsReader` |
-| [875](875-history-read-one-page-at-a-time.md) | D | Bills and webhooks read one page of history at a time, and fall ever further behind a busy ledger | a tester of the clients | fixed | `TestAReaderCatchesUpWithABusyDistantLedger` |
-| [876](876-history-falls-behind-a-very-busy-ledger.md) | D | On a very busy ledger that is not near, webhooks fall ever further behind, and bills recover slowly from a restart | a tester of the clients | **open** | `TestAReaderKeepsUpWithALedgerThatOutgrowsItsWindow` |
+| [874](874-busy-ledger-stops-all-bills.md) | D | On a very busy ledger that is not near, every payment to an Open Payments bill is refunded, and webhooks fall behind | a tester of the clients | **open** | `TestABillIsPaidOnALedgerThatOutrunsItsReader` |
+| [875](875-history-read-one-page-at-a-time.md) | D | Bills and webhooks read one page of history at a time, and fall ever further behind a busy ledger | a tester of the clients | fixed | `TestABillIsPaidWhileEachReadFallsAPageBehind` |
+| [877](877-woken-wallet-overpays-a-bill.md) | A | A paused wallet that wakes accepts a second payment to a bill that its twin has had paid | a tester of the fixes | fixed | `TestAWokenWalletDoesNotOverpayABillThatItsTwinFilled` |
 | [885](885-one-name-given-twice.md) | C | If a thief of the keeper's key gives one name to two identities, some nodes cannot start on the directory that mends the theft | a tester of the core | **open** | `TestANewKeepersFileIsTakenThoughAThiefGaveANameTwice` |
 | [886](886-unanswered-payout-not-logged.md) | E | A connector never logs a lost payout if the ledger's answer to it was lost too | a tester of the fix of bug 833 | fixed | `TestALostPayoutIsReportedThoughItsLedgerNeverAnswered` |
 | [887](887-expelled-firms-fill-the-directory.md) | E | Once a thief of the keeper's key has filled the directory, no new firm spreads, even after the theft is mended | a tester of the core | **open** | `TestANewFirmSpreadsThoughManyHaveBeenExpelled` |

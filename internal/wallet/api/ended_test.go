@@ -96,7 +96,7 @@ func TestReadingAheadLeavesNoGap(t *testing.T) {
 
 // Webhooks are posted as this reader comes to their payments. Its window is the ledger client's.
 func TestAReaderKeepsUpWithALedgerThatOutgrowsItsWindow(t *testing.T) {
-	bugs.Open(t, 876, bugs.Always)
+	bugs.Open(t, 874, bugs.Always)
 	synctest.Test(t, func(t *testing.T) {
 		const cursorsPerSecond, readTime = 5000, 500 * time.Millisecond
 		founded, window := time.Now().Add(-time.Second), make(chan struct{}, 8)

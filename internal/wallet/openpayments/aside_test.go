@@ -11,6 +11,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
+	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -169,4 +170,27 @@ func TestThoseWhoWaitForACountShareTheNext(t *testing.T) {
 	if reads := len(w.asked); reads == 0 || reads > callers/2 {
 		t.Errorf("%d who asked during a count were served by %d more", callers, reads)
 	}
+}
+
+// An outrun wallet's ledger grows by more than a page while a page is read.
+type outrun struct{ *distant }
+
+func (outrun) Ended(ctx context.Context, after uint64) (wallet.Page, error) {
+	node.Sleep(ctx, readTime)
+	return wallet.Page{Next: after + 200, More: true}, ctx.Err()
+}
+
+func TestABillIsPaidOnALedgerThatOutrunsItsReader(t *testing.T) {
+	bugs.Open(t, 874, bugs.Always)
+	afterRestart(t, func(t *testing.T, s *Server, w *distant) {
+		s.wallet, s.life = outrun{w}, "" // The bill is this process's own.
+		if err := s.store.do(func(t *tx) error { t.setCounted(wallet.Landmark{Cursor: 1}); return nil }); err != nil {
+			t.Fatal(err)
+		}
+		_, half := billOf200(t, s, "half")
+		s.offers.add(&offer{Payment: *half, willing: true})
+		if w.acceptedWithin(t, s, 30*time.Second) != 1 {
+			t.Error("the offer had no answer by its deadline")
+		}
+	})
 }

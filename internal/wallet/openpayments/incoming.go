@@ -17,6 +17,7 @@ const (
 	memoPrefix  = "open-payments/"
 	maxLifetime = 30 * 24 * time.Hour
 	maxAccepted = 256 // Offers under way to one incoming payment.
+	maxAnswers  = 256 // Before we count what has ended again.
 )
 
 // Ours reports whether a memo names an incoming payment. The wallet must leave
@@ -179,7 +180,7 @@ func (s *Server) rejoin(ctx context.Context) error {
 	})
 }
 
-// countEnded counts from the history every payment that had ended when it was called. One count serves all who were
+// countEnded counts the payments that have ended, up to the ledger's present. One count serves all who were
 // waiting when it began. One that was under way already does not: it may have read the ledger before they asked.
 func (s *Server) countEnded(ctx context.Context) error {
 	begun := s.countsBegun.Load()
@@ -196,15 +197,13 @@ func (s *Server) countEnded(ctx context.Context) error {
 	return nil
 }
 
-// countToPresent stops where the history ended after its first page, since a busy ledger may always have another.
 func (s *Server) countToPresent(ctx context.Context) error {
 	var at wallet.Landmark
 	if err := s.store.do(func(t *tx) error { at = t.counted(); return nil }); err != nil {
 		return err
 	}
 	var crossed uint64 // A cursor beyond the last skip that we have looked behind.
-	end := wallet.Landmark{Cursor: protocol.Present, Time: wallet.AnyTime}
-	for {
+	for more := true; more; {
 		page, err := s.wallet.Ended(ctx, at.Cursor)
 		if err == nil && at.Cursor >= crossed && wallet.Skipped(at.Cursor, page.Next) {
 			if err = s.rejoin(ctx); err == nil {
@@ -233,31 +232,20 @@ func (s *Server) countToPresent(ctx context.Context) error {
 		if n := len(page.Events); n > 0 {
 			s.counted.set(page.Events[n-1].Payment.Updated)
 		}
-		if !page.More {
-			s.counted.advance()
-			return nil
-		}
-		if end.Cursor == protocol.Present {
-			if end, err = s.wallet.Rejoin(ctx, end); err != nil {
-				return err
-			}
-		}
-		if at.Cursor >= end.Cursor {
-			s.unread.Ring()
-			return nil
-		}
+		more = page.More
 	}
+	s.counted.advance()
+	return nil
 }
 
-// receive answers the offers that are open, or puts them aside. It need not wait for the history: an offer
-// that we have accepted keeps its room until its end is counted, and any other that may be paid is a rival.
+// receive counts the payments that have ended, and then answers the offers that are open, or puts them aside.
 // An offer that meets an error waits by itself, since anybody can send one. The last such error is returned.
 func (s *Server) receive(ctx context.Context) (failure error) {
-	for ctx.Err() == nil {
+	if err := s.countEnded(ctx); err != nil {
+		return err
+	}
+	for range maxAnswers {
 		offer := s.offers.next()
-		if err := s.countTold(); err != nil { // An offer may need the room of one whose refund was told just before it.
-			failure = err
-		}
 		if offer == nil {
 			return failure
 		}
@@ -266,8 +254,12 @@ func (s *Server) receive(ctx context.Context) (failure error) {
 		} else if err := s.answerOrRetry(ctx, offer); err != nil {
 			failure = err
 		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
 	}
-	return ctx.Err()
+	s.received.Ring()
+	return failure
 }
 
 // answerOrRetry gives an offer another turn later, if it cannot be answered now.

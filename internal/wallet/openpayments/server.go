@@ -84,14 +84,12 @@ type Server struct {
 	store     *store
 	offers    offers
 	aside     aside
-	told      told
 	ended     ended
 	trials    trials
 	rivals    map[string]*rivals // By account, once they are listed.
 	takers    takers
 	unsent    node.Bell // There is a new outgoing payment.
 	received  node.Bell // An offer to one of our incoming payments has come, or has ended.
-	unread    node.Bell // The history has more than we have counted from it.
 
 	counting    sync.Mutex // Held while the history is counted.
 	countsBegun atomic.Uint64
@@ -133,7 +131,7 @@ func Open(c *config.Node, world node.World, w Wallet, tokens Tokens) (*Server, e
 	s := &Server{
 		wallet: w, tokens: tokens, ledger: c.Network.Ledger(self.Ledger), name: self.Name, private: c.Wallet.PrivateWallets,
 		now: func() time.Time { return world.Now().Time() }, store: store, life: rand.Text(), rivals: map[string]*rivals{},
-		requests: flow.Room{Size: maxRequests}, unsent: node.NewBell(), received: node.NewBell(), unread: node.NewBell(),
+		requests: flow.Room{Size: maxRequests}, unsent: node.NewBell(), received: node.NewBell(),
 		endings: endings{turn: make(chan struct{}, 1)}, register: register{news: node.NewBell()},
 		rolls: rolls{read: map[string]int{}}, paymentsRecalled: make(chan struct{}), fetches: pacer{limit: flow.Limit{PerSecond: fetchRate, Burst: fetchBurst}},
 	}
@@ -167,10 +165,8 @@ func (s *Server) Notify(news []any) {
 				s.aside.remove(item.Payment.Receiver, item.Payment.ID)
 			}
 		case client.Event:
-			if p := item.Payment; p.Incoming && p.State.Final() && Ours(p.Memo) {
-				s.told.add(p)
+			if item.Payment.Incoming && Ours(item.Payment.Memo) {
 				s.received.Ring()
-				s.unread.Ring()
 			}
 		}
 	}
@@ -202,7 +198,6 @@ func (s *Server) work(ctx context.Context) {
 	var work sync.WaitGroup
 	work.Go(func() { s.send(ctx) })
 	work.Go(func() { repeat(ctx, s.received, func() error { return s.receive(ctx) }) })
-	work.Go(func() { repeat(ctx, s.unread, func() error { return s.countEnded(ctx) }) })
 	work.Go(func() {
 		if insist(ctx, func() error { return s.mendKeys(ctx) }) {
 			insist(ctx, func() error { return s.upgradeKeys(ctx) })
