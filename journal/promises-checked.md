@@ -432,7 +432,7 @@ The opening review's test files were also laid over 797571f unchanged, one bug a
 ## While the fixes up to bug 814 were landing
 
 Each fix was given to a tester who had not written it, and about half had brought a new bug. Three were undone, since the new bug was worse: those of 668, 713 and 715.
-Nobody else has attacked the fixes of 764, 775, 776, 781, 793, 813 and 814, and those of 723, 731 and 812 were only read.
+The fixes of 723, 731, 764, 775, 776, 781, 793 and 812 to 814 were attacked only later, at bd3c8e13.
 
 Two leads about repeats, after only the sender's ledger is restored, have been traced.
 
@@ -476,3 +476,31 @@ Two other testers, of the core and of the clients, found bugs 840 to 842 and 870
 | The same: *Operator* | 17225 | **Failed** one rule 6 times. The two cases that it printed were the rule's mistake; the other four were not seen. The connector also logged 57 of 58 lost payouts, which is probably bug 834. |
 
 It did not check P10, P55, P58, P59 or P73, or overload.
+
+## The promises again, at 99d85390 and 1c647c0d
+
+A tester of the promises started 31 runs, each on four cores, with every node as its own process and its disk in memory. **It found no new bug.** No run that was judged split an atomic payment, failed to conserve money or lost a confirmed commit.
+Seeds below 19200 ran at 99d85390, those from 19201 at 1c647c0d, and those from 19401 at 04814293. *Upgrade* is known.py's load while all 46 processes go from bd3c8e13 to the new build one by one, amid operate.py's faults and a blackout.
+*Open Payments* is the tester's own script of limits, repeats, bills, tokens and keys, under kills, pauses and old and empty disks. It was not tried against planted lies.
+
+| Runs | Seeds | Result |
+|---|---|---|
+| `run.py --distance 30 --tap`, with a cheat; without | 19001, 19102; 19202 | Passed |
+| `peak.py` | 19101, 19201 | Passed. Seed 19101 shared its cores with 19005 for about a minute. |
+| *Upgrade* | 19002, 19103, 19203 | Passed |
+| The same | 19403 | Not judged: our time limit ended it while it settled. |
+| `known.py --only churn twin cursor rot full leap empty old` | 19003, 19107, 19207 | Passed |
+| `ordeal.py --only in_turn ghost expel full damaged relapse` | 19004 | **Failed** `stops_on_a_bad_disk` once: bug 715, on the lone replica. |
+| The same, for 40 s in place of 60 | 19105, 19205 | Passed |
+| `ordeal.py`: hung disks, cuts and power cuts | 19104, 19204 | Passed. A first try of 19204 was ended by our time limit after 50 s, and not judged. |
+| `ordeal.py`: far clocks; aimed faults; closures | 19106, 19206; 19005, 19108, 19208; 19302 | Passed |
+| `ordeal.py --rate 200 --seconds 30 --blackout --only squeeze cut partial kill dark` | 19301 | **Failed** `busy_only_for_the_busy` 255 (bug 209), and `every_payment_ends` once. See below. |
+| *Open Payments*; after an upgrade from bd3c8e13 under load | 19009; 19109, 19209, 19409 | Passed. First tries of 19009 and 19209 were not judged: our script misread a redirect, and asked for one page of history for ever. |
+
+**Seed 19301.** One universal order ended 5.15 s after its refund, where the rule allows 5 s. All 37 nodes shared one core, its ledger had just changed leader, and its receiver's wallet was down.
+That is probably the starving of bug 453, as in seed 16012. It was not proved or rerun.
+
+**Slow settling.** Four runs (19102, 19201, 19204 and 19403) took a minute or more to settle. In 19403, the only one traced, the last payment had ended 15 s after the faults.
+`until_still` then waited for 1.5 s with no write on any ledger, while customers went on setting `auto-accept` on each.
+
+It did not check restores from backups, hostile members other than a cheating connector, floods, or P10, P11, P33, P46, P51, P53 to P55, P57 to P59, P63, P72 or P73.
