@@ -7,12 +7,18 @@ import (
 	"strings"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/relay/internal/node"
 )
 
 // This file keeps a register, on the ledger, of the accounts that have keys or grants with consent. A disk that lacks
 // one would otherwise read it only when a request names it, and till then a restore could take its endings for good.
 // All of this is done in the background: no request waits for it.
+
+// registerWidth is how many slots of the register are read at once, and how many accounts' keys, and as many accounts' grants.
+// Each account has up to some 64 reads under way, so together they take at most half of the wallet's room for reads.
+const registerWidth = 16
 
 type register struct {
 	accounts sync.Map  // Those that we know to have keys or grants, and for each whether the ledger's register has it.
@@ -49,25 +55,51 @@ func (s *Server) keepRegister(ctx context.Context, anchor string) {
 	if !insist(ctx, func() (err error) { accounts, err = s.readRegister(ctx, anchor); return err }) {
 		return
 	}
-	var writing sync.WaitGroup
-	defer writing.Wait()
-	writing.Go(func() { repeat(ctx, s.register.news, func() error { return s.extendRegister(ctx, anchor) }) })
+	var work sync.WaitGroup
+	defer work.Wait()
+	work.Go(func() { repeat(ctx, s.register.news, func() error { return s.extendRegister(ctx, anchor) }) })
+	// Keys do not wait for grants, which take longer with every payment made under them.
+	work.Go(func() { recallEach(ctx, accounts, s.recallEveryKey) })
+	recallEach(ctx, accounts, s.recallAccount)
+}
+
+// recallEach takes several accounts at once, so that one with a long past, or one that keeps failing, holds up no other.
+func recallEach(ctx context.Context, accounts []string, recall func(context.Context, string) error) {
+	var work errgroup.Group
+	work.SetLimit(registerWidth)
 	for _, account := range accounts {
-		if !insist(ctx, func() error { return s.recallAccount(ctx, account) }) || !insist(ctx, func() error { return s.recallEveryKey(ctx, account) }) {
-			return
+		if ctx.Err() != nil {
+			break
 		}
+		work.Go(func() error {
+			insist(ctx, func() error { return recall(ctx, account) })
+			return nil
+		})
 	}
+	_ = work.Wait() // None fails.
 }
 
 func (s *Server) readRegister(ctx context.Context, anchor string) (accounts []string, err error) {
-	for number := 0; ; number++ {
-		text, err := s.inscribe(ctx, anchor, registerName(number), nil)
-		if err != nil || len(text) == 0 {
-			return accounts, err
+	for first := 0; ; first += registerWidth {
+		var texts [registerWidth][]byte
+		var reads errgroup.Group
+		for i := range texts {
+			reads.Go(func() (err error) {
+				texts[i], err = s.inscribe(ctx, anchor, registerName(first+i), nil)
+				return err
+			})
 		}
-		for account := range strings.FieldsSeq(string(text)) {
-			s.register.accounts.Store(account, true)
-			accounts = append(accounts, account)
+		if err := reads.Wait(); err != nil {
+			return nil, err
+		}
+		for _, text := range texts {
+			if len(text) == 0 {
+				return accounts, nil
+			}
+			for account := range strings.FieldsSeq(string(text)) {
+				s.register.accounts.Store(account, true)
+				accounts = append(accounts, account)
+			}
 		}
 	}
 }
