@@ -192,6 +192,22 @@ func (r *request) token() string { return strings.TrimPrefix(r.Header.Get("Autho
 
 // signedGrant returns a grant, up to date, if its client signed the request.
 func (s *Server) signedGrant(r *request, id string, unknown error) (*grant, error) {
+	g, err := s.grantToEnd(r, id, unknown)
+	if err != nil || g.account() != "" {
+		return g, err
+	}
+	if err := s.checkEndings(r.ctx); err != nil {
+		return nil, err
+	}
+	if g, err = load[grant](s.store, grants, id); refused(err, protocol.NotFound) {
+		return nil, unknown
+	}
+	return g, err
+}
+
+// grantToEnd is signedGrant, but takes the disk's word for a grant without consent, which can so be ended while the ledger is down.
+// It does no harm to end one that another process has ended.
+func (s *Server) grantToEnd(r *request, id string, unknown error) (*grant, error) {
 	g, err := s.findGrant(r.ctx, id)
 	if refused(err, protocol.NotFound) {
 		return nil, unknown
@@ -204,18 +220,12 @@ func (s *Server) signedGrant(r *request, id string, unknown error) (*grant, erro
 	if g.account() != "" {
 		return s.catchUp(r.ctx, g)
 	}
-	if err := s.checkEndings(r.ctx); err != nil {
-		return nil, err
-	}
-	if g, err = load[grant](s.store, grants, id); refused(err, protocol.NotFound) {
-		return nil, unknown
-	}
-	return g, err
+	return g, nil
 }
 
-func (s *Server) continuing(r *request) (*grant, error) {
+func (s *Server) continuing(r *request, find func(*request, string, error) (*grant, error)) (*grant, error) {
 	unknown := badContinuation("there is no such grant, or this is not its continuation token")
-	g, err := s.signedGrant(r, r.PathValue("id"), unknown)
+	g, err := find(r, r.PathValue("id"), unknown)
 	if err == nil && g.Continuation != digest(r.token()) {
 		return nil, unknown
 	}
@@ -226,7 +236,7 @@ func (s *Server) continueGrant(r *request) (any, error) {
 	var in struct {
 		Reference string `json:"interact_ref"`
 	}
-	g, err := s.continuing(r)
+	g, err := s.continuing(r, s.signedGrant)
 	if err == nil && len(r.body) > 0 {
 		err = r.decode(&in)
 	}
@@ -259,7 +269,7 @@ func (s *Server) continueGrant(r *request) (any, error) {
 }
 
 func (s *Server) cancelGrant(r *request) (any, error) {
-	g, err := s.continuing(r)
+	g, err := s.continuing(r, s.grantToEnd)
 	if err != nil {
 		return nil, err
 	}

@@ -62,7 +62,7 @@ func (s *Server) rotateToken(r *request) (any, error) {
 
 func (s *Server) revokeToken(r *request) (any, error) {
 	unknown := badClient("there is no such token")
-	g, err := s.signedGrant(r, r.PathValue("id"), unknown)
+	g, err := s.grantToEnd(r, r.PathValue("id"), unknown)
 	if err != nil {
 		return nil, err
 	}
