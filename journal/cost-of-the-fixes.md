@@ -103,6 +103,7 @@ Each bug's page has its own cost. These are the ones that an operator will meet.
 | Each request with a token without consent takes a read of the ledger, and fails while that is down. | 827 |
 | With only named accounts, Open Payments waits after a start for the search for the wallet's anchor. A disk from before the upgrade can lose its tokens without consent. | 892 |
 | Each start reads the ledger once for each bill that has not expired, in the background. | 893 |
+| Each start reads the keys and grants of 16 accounts at once. | 900 |
 | A ledger leaves a voided slot whose note starts with 0xff out of its account's `History`. A replica of an earlier release still lists it. | 776 |
 | A wallet writes on its ledger at each start, so an older `relay-lab bench` takes a new network for a used one. | 515 |
 | While a node's key is disputed, a revocation of another's lists its last successor by the clocks. If they are wrong, or `--stolen` has backdated that replacement, the node is shut out until the operator deals with it. | 750, 755 |

@@ -17,11 +17,11 @@ The release before gave 401 and no key, since its empty disk had no grants or ke
 **The fix.** The wallet keeps a register, in its account 0, of the accounts that have keys or grants with consent (`openpayments/register.go`).
 After each start it reads those accounts' grants, and the IDs on all their lists of keys. It reads and writes the register in the background, so no request waits for it.
 
-**What it costs.** Up to one slot for each such account. Each start reads the register, and a few more slots for each of its accounts, lists and key IDs, one account at a time.
+**What it costs.** Up to one slot for each such account. Each start reads the register, and a few more slots for each of its accounts, lists and key IDs, 16 accounts at a time.
 After a lost disk the wallet takes back every grant with its payments, whether or not anybody asks. The release before ignores the register.
 
-**What it does not cover.** A restore that comes before the reading has reached an account is [bug 642](642-ledger-and-disk-back-together.md): nothing has a trace of the ending then, so no fix is possible.
-The reading takes several round trips to the ledger for each account, and nothing shows when it is over. As first written, it needed an account 0 ([bug 892](892-no-account-zero.md)).
+**What it does not cover.** A restore that comes before the reading has reached an account is [bug 642](642-ledger-and-disk-back-together.md): nothing has a trace of the ending then. That time can be shortened, but not removed.
+The reading takes longer with the number of accounts, and with their grants, payments and key IDs ([bug 900](900-busy-account-holds-up-the-register.md)). Nothing shows when it is over. As first written, it needed an account 0 ([bug 892](892-no-account-zero.md)).
 An account goes on the register just after its first key or grant, or just after an upgrade. If the disk is lost in between, it goes on when it is next used.
 In any of these cases the provider can change its token, which ends every key and consent.
 

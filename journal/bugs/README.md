@@ -525,6 +525,9 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [895](895-lost-acts-read-one-at-a-time.md) | E | After a lost disk, an account cannot pay a quote for minutes, even under a new grant | a tester of the clients | fixed | `TestALostDiskReadsHundredsOfActsInSeconds` |
 | [896](896-key-id-not-utf8.md) | B | Withdrawing a key whose ID is not UTF-8 is confirmed, and leaves the key | a tester of the clients | fixed | `TestAKeyWhoseIDIsNotUTF8CanBeWithdrawnAndNotPublished` |
 | [898](898-no-anchor-yet.md) | A | At a wallet whose named accounts have no history yet, an old disk brings back a revoked token without consent | a developer | **open** | `TestAnOldDiskBringsBackNoTokenAtAWalletWithNoHistory` |
+| [900](900-busy-account-holds-up-the-register.md) | B | After a lost disk, one busy account holds up the reading of all later ones, and a restore brings back their revoked grants and withdrawn keys | a tester of the fixes | fixed | `TestABusyAccountDoesNotHoldUpTheReadingOfAnIdleOne` |
+| [901](901-hanging-up-floods-the-reads.md) | E | Strangers who flood one account and hang up have every token without consent refused | a tester of the fixes | **open** | `TestCallersWhoHangUpKeepTheirSourcesShare` |
+| [902](902-revocation-while-the-ledger-is-down.md) | E | A token without consent cannot be revoked while the ledger is down | a tester of the fixes | fixed | `TestATokenWithoutConsentEndsThoughTheLedgerIsDown` |
 | [905](905-replay-crosses-a-skip.md) | B | A stream that is resumed while its ledger is being recovered can pass the skip before it tells of the tail | a tester of the fix of bug 662 | fixed | `TestAStreamThatWaitsOutTheRecoveryKeepsItsCursorBehindTheTail` |
 | [906](906-loss-outlives-a-later-backup.md) | B | A connector's earnings keep a loss after a later backup has brought back the escrow that paid it | a tester of the fix of bug 836 | fixed | `TestALossIsTakenOffTheBooksIfALaterBackupHasItsIncomingEscrow` |
 | [907](907-one-event-at-a-time.md) | D | A client that takes only one event at each call of the stream never gets past an incoming payment | a tester of the fixes | **open** | `TestAStreamGetsPastAnIncomingPaymentAnEventAtATime` |
