@@ -113,6 +113,7 @@ Each bug's page has its own cost. These are the ones that an operator will meet.
 | A connector's margin includes what it owes for payouts that a restore has lost. Those share the 4,096 places above. | 837 |
 | After a setback a connector asks that ledger, one at a time, about each escrow that it has written off there. | 906 |
 | A payout that is on its way at a change of leader takes one more place among a connector's latest payouts. | 886 |
+| A universal payout that is refunded early takes a place among a connector's latest payouts, so many declines shorten its memory of the others. | 838 |
 
 ## Formats
 

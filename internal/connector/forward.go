@@ -418,13 +418,14 @@ func (c *Connector) outgoingChanged(f *forward, e *protocol.Escrow) {
 	paid := e.State == protocol.Executed && !spent
 	if paid && e.Payee == f.leg.Out.Payee && e.Amount == f.leg.Out.Amount {
 		f.remember()
-		f.payout.unbooked = false
+		f.payout.unbooked = f.payout.unbooked && f.payout.declined // An earlier forward that saw it declined has booked nothing.
 	}
 	booked := f.retaken && f.allotment == nil && !f.outHeld // It had settled when we took it up.
 	c.endAllotment(f, paid)
 	var due *receivable
 	if !spent && !booked {
 		due = c.enter(f, e)
+		f.rememberDeclined(e)
 	}
 	switch {
 	case f.in.Terms.Mode != protocol.Universal:

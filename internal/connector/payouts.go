@@ -4,12 +4,15 @@ import (
 	"log/slog"
 	"slices"
 
+	"example.com/relay/internal/flow"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/protocol"
 )
 
 // A restore of the outgoing ledger may lose a payout and leave us its incoming escrow. We report that, and do not pay again:
 // the incoming ledger may be restored next, and we would have paid for nothing.
+// It may also hold again a universal payout that was declined, for which we have handed back the incoming escrow. If that is
+// then accepted, we report the loss.
 
 // maxPayouts is how many of a ledger's latest payouts we remember at most, and half of it at least.
 const maxPayouts = maxQueued
@@ -19,6 +22,8 @@ type payouts struct {
 	latest  []*payout
 	doubted []*payout        // They outlast the latest, since they may have long to wait. Some have been dismissed since.
 	due     protocol.Instant // When the next of those closes, or zero.
+
+	declined flow.Recent[protocol.Hash, *payout] // Those of the latest that were declined, by their keys.
 }
 
 // A payout is what we need to ask about an outgoing escrow, and to say who is owed it.
@@ -39,6 +44,7 @@ type payout struct {
 
 	earned   *receivable // What has been booked for it, if anything.
 	unbooked bool        // Its forward never saw it execute.
+	declined bool        // Its forward saw it refunded before its expiry.
 }
 
 // A LostPayout is one that its ledger no longer has and will no longer take, though the incoming escrow has paid us.
@@ -53,6 +59,9 @@ func (f *forward) remember() {
 	if len(ps.latest) == maxPayouts {
 		ps.latest = slices.Delete(ps.latest, 0, maxPayouts/2)
 	}
+	if p := ps.declined.Get(f.key); f.payout == nil && p != nil && p.payment == f.in.Terms.ID() {
+		f.payout = p // It has been forwarded again, and must be booked once.
+	}
 	if f.payout == nil { // However often it is remembered, it must be reported once.
 		f.payout = &payout{
 			from: f.from, to: f.to, payment: f.in.Terms.ID(), in: f.in.ID, received: f.in.Amount,
@@ -66,6 +75,18 @@ func (f *forward) remember() {
 func (f *forward) rememberUnanswered() {
 	if f.hold != nil && f.payout == nil && !f.advance.Unbacked() {
 		f.remember()
+	}
+}
+
+// rememberDeclined keeps a universal payout if it was refunded before its expiry, since a backup may have it as held.
+func (f *forward) rememberDeclined(out *protocol.Escrow) {
+	ours := out.Payee == f.leg.Out.Payee && out.Amount == f.leg.Out.Amount
+	if ours && out.Terms.Mode == protocol.Universal && out.State == protocol.Refunded && out.SettledAt < out.Expiry {
+		f.remember()
+		f.to.payouts.declined.Size = maxPayouts
+		f.to.payouts.declined.Put(f.key, f.payout)
+		f.payout.declined = true
+		f.payout.closes = max(f.payout.closes, f.in.Expiry) // Until then, a restore of the incoming ledger could let us claim.
 	}
 }
 
@@ -165,15 +186,16 @@ func (c *Connector) askAfterPayout(p *payout, party ledgerclient.Party) {
 	p.to.ledger.DoFor(c.now, party, &protocol.Find{Payer: c.config.Name, Key: p.key}, func(r *protocol.Reply) {
 		out, _ := r.Body.(*protocol.Escrow)
 		ours := out != nil && out.Terms.ID() == p.payment
+		executed := ours && out.State == protocol.Executed
 		switch {
 		case p.askAgain, r.Refusal != protocol.OK && r.Refusal != protocol.NotFound:
 		case ours && out.State == protocol.Prepared: // Its end brings a review.
-		case ours && out.State == protocol.Executed:
+		case executed && !(p.declined && p.unbooked):
 			c.dismiss(p)
 		default:
 			p.from.ledger.DoFor(c.now, party, &protocol.Probe{Escrow: p.in, Payment: p.payment}, func(r *protocol.Reply) {
 				if s, ok := r.Body.(*protocol.Sighting); ok && !p.askAgain {
-					c.payoutMissing(p, stateOf(s, c.config.Name, p.received))
+					c.comparePayout(p, executed, stateOf(s, c.config.Name, p.received))
 				}
 				answered()
 			})
@@ -183,13 +205,15 @@ func (c *Connector) askAfterPayout(p *payout, party ledgerclient.Party) {
 	})
 }
 
-// payoutMissing acts on the incoming escrow of a payout that its slot does not have.
-func (c *Connector) payoutMissing(p *payout, incoming protocol.State) {
+// comparePayout acts on the incoming escrow of a payout that is missing, or that has executed though it was declined.
+func (c *Connector) comparePayout(p *payout, executed bool, incoming protocol.State) {
 	switch {
 	case !c.inDoubt(p):
 	case c.forwards[p.key] != nil, incoming == protocol.Prepared, !p.from.rebuilt, !p.to.rebuilt: // The end of each brings a review.
-	case incoming == protocol.Executed:
+	case !executed && incoming == protocol.Executed:
 		c.reportLostPayout(p)
+	case executed && p.unbooked:
+		c.bookRevived(p, incoming == protocol.Executed)
 	default:
 		c.dismiss(p)
 	}
@@ -205,4 +229,21 @@ func (c *Connector) reportLostPayout(p *payout) {
 		slog.Error("that is the oldest payout that is remembered, so there may be earlier ones", "ledger", p.out.Ledger)
 	}
 	c.out.Notify(LostPayout{p.payment, p.out})
+}
+
+// bookRevived books a declined payout that has executed after all. It is a loss unless we could still claim for it.
+func (c *Connector) bookRevived(p *payout, claimed bool) {
+	c.dismiss(p)
+	from := p.from.ledger.Ledger.ID
+	p.to.unpaid.supersede(p.key) // A second forward may have booked it as a loss.
+	p.earned, p.unbooked = c.book(direction{from, p.out.Ledger}, p.received, p.out.Amount), false
+	p.earned.close(claimed)
+	d := &debt{payment: p.payment, amount: p.received, onward: p.key, paidOn: &p.to.venue, earned: p.earned}
+	if claimed {
+		p.from.receive(p.in, d)
+		return
+	}
+	p.reported = true
+	c.keepUnpaid(d).lostOn(p.from, p.in)
+	c.report(p.from, p.in, Loss{p.payment, from, p.received, p.out.Ledger + " has executed a payout that it had refunded, as after a restore from a backup"})
 }

@@ -199,21 +199,100 @@ func TestAnUnansweredPayoutThatIsMadeAfterAllIsNotReported(t *testing.T) {
 	}
 }
 
-// The payout was refunded, so we handed back what paid for it. B's backup has it as held, and it is then accepted.
-func TestARefundedPayoutThatARestoreHasPaidIsALoss(t *testing.T) {
-	bugs.Open(t, 838, bugs.Always)
+// declinedPayout starts a connector whose payout has been declined, so that it has handed back what paid for it.
+func declinedPayout(t *testing.T) (l *truthfulLedgers, in, out protocol.Escrow) {
 	d := newDesk(t, vfs.NewMem())
-	in, out := d.heldAndPaid("rent")
-	l := start(t, d.config, false, vfs.NewMem(), d.clock, map[string]*protocol.Escrow{"A": new(in), "B": heldAgain(out)})
+	in, out = d.heldAndPaid("rent")
+	l = start(t, d.config, false, vfs.NewMem(), d.clock, map[string]*protocol.Escrow{"A": new(in), "B": heldAgain(out)})
 	declined := heldAgain(out)
 	declined.State, in.State = protocol.Refunded, protocol.Refunded
 	if l.change("B", *declined); !slices.Contains(l.commands, "A HandBack") {
 		t.Fatalf("set-up: it sends %q", l.commands)
 	}
 	l.change("A", in)
+	return l, in, out
+}
+
+func (l *truthfulLedgers) expire(e protocol.Escrow) {
+	l.now = e.Expiry
+	l.step("", nil)
+}
+
+// B's backup has the payout as held, and it is then accepted, perhaps before we hear from B.
+func TestARefundedPayoutThatARestoreHasPaidIsALoss(t *testing.T) {
+	for _, heard := range []bool{true, false} {
+		l, in, out := declinedPayout(t)
+		if heard {
+			l.restore("B", heldAgain(out))
+			l.change("B", out)
+		} else {
+			l.restore("B", &out)
+		}
+		l.expire(in)
+		l.wantBooks(t, 1, 0, out.Amount)
+		l.now = l.now.Add(time.Hour)
+		l.restore("B", &out)
+		l.wantBooks(t, 1, 0, out.Amount)
+		l.now = l.now.Add(time.Hour)
+		l.restore("B", nil)
+		l.wantBooks(t, 1, 0, 0)
+	}
+}
+
+func TestARefundedPayoutIsNoLossUnlessItIsPaidForNothing(t *testing.T) {
+	for name, story := range map[string]func(l *truthfulLedgers, in, out protocol.Escrow){
+		"lost": func(l *truthfulLedgers, _, _ protocol.Escrow) { l.restore("B", nil) },
+		"refunded again": func(l *truthfulLedgers, _, out protocol.Escrow) {
+			l.restore("B", heldAgain(out))
+			out.State, out.Acceptance = protocol.Refunded, nil
+			l.change("B", out)
+		},
+		"claimed at the last moment": func(l *truthfulLedgers, in, out protocol.Escrow) {
+			l.restore("B", &out)
+			l.closeSlots(out)
+			l.restore("A", heldAgain(in))
+			in.State = protocol.Executed
+			l.change("A", in)
+		},
+	} {
+		l, in, out := declinedPayout(t)
+		story(l, in, out)
+		l.expire(in)
+		if c := l.core.(*Connector); len(l.losses)+len(l.lostPayouts)+len(c.doubtedPayouts) > 0 {
+			t.Errorf("%s: it reports %+v and %+v, and doubts %d", name, l.losses, l.lostPayouts, len(c.doubtedPayouts))
+		}
+	}
+}
+
+// A's backup has the incoming escrow as held, so we can still claim. If B's is from before the payout, we forward it again.
+func TestARefundedPayoutThatIsPaidAndClaimedCountsOnce(t *testing.T) {
+	for _, again := range []bool{false, true} {
+		l, in, out := declinedPayout(t)
+		if again {
+			l.restore("B", nil)
+			l.restore("A", heldAgain(in))
+			l.change("B", *heldAgain(out))
+			l.change("B", out)
+		} else {
+			l.restore("B", &out)
+			l.restore("A", heldAgain(in))
+		}
+		in.State = protocol.Executed
+		l.change("A", in)
+		l.expire(in)
+		l.wantBooks(t, 0, in.Amount, out.Amount)
+		l.now = l.now.Add(time.Hour)
+		l.restore("B", &out)
+		l.wantBooks(t, 0, in.Amount, out.Amount)
+	}
+}
+
+func TestARefundedPayoutThatARestoreHasPaidCostsNothing(t *testing.T) {
+	bugs.Open(t, 838, bugs.Always)
+	l, in, out := declinedPayout(t)
 	l.restore("B", heldAgain(out))
 	l.change("B", out)
-	if l.closeSlots(out); len(l.losses) != 1 {
-		t.Errorf("it has paid out for nothing, sends %q and reports %+v", l.commands, l.losses)
+	if l.expire(in); len(l.losses) > 0 {
+		t.Errorf("it has paid out for nothing, and reports %+v", l.losses)
 	}
 }

@@ -488,7 +488,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [835](835-false-loss-at-the-next-connector.md) | B | A connector reports losses that it does not have, once the one before it pays again | a tester of the fix of bug 792 | fixed | `TestASetbackOfTheIncomingLedgerIsNoReasonToPayAgain` |
 | [836](836-loss-outlives-its-payout.md) | B | A connector's earnings keep a loss after a later restore has taken the payout back too | a developer of the connector | fixed | `TestALossIsTakenOffTheBooksIfItsPayoutIsLostLater` |
 | [837](837-lost-payout-counted-as-paid.md) | B | After a restore, a connector's earnings count lost payouts as paid, omit some receipts, and count some payments twice | a tester of the core | fixed | `TestALostPayoutCountsOnlyWhileItsLedgerHasIt` |
-| [838](838-refunded-payout-paid-after-a-restore.md) | A | If a restore holds a refunded universal payout again and it is accepted, the connector loses the money and logs nothing | a developer of the connector | **open** | `TestARefundedPayoutThatARestoreHasPaidIsALoss` |
+| [838](838-refunded-payout-paid-after-a-restore.md) | A | If a restore holds a refunded universal payout again and it is accepted, the connector loses the money | a developer of the connector | **open** | `TestARefundedPayoutThatARestoreHasPaidCostsNothing` |
 | [840](840-repeat-is-prompt.md) | A | After the sender's ledger is restored, a repeat that differs only in being prompt pays its receiver twice | a tester of the fix of bug 791, and a tester of the core | fixed | `TestARepeatFindsALostPaymentThatWasMadeInAnotherWay` |
 | [841](841-skip-waits-for-a-command.md) | A | A restored ledger with several replicas tells its wallet of the skip only after the first repeat | the developer of the fix of bug 794, and a tester of the core | fixed | `TestAWalletIsToldOfASkipBeforeItsStreamIsLiveThoughNoCommandComes` |
 | [842](842-late-answer-to-a-recall.md) | E | For an hour after a skip, every order with a deadline of its own to a distant ledger is refused | a tester of the core | fixed | `TestAnAnswerAboutALostPaymentCountsHoweverLateItComes` |
