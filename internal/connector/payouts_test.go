@@ -296,3 +296,26 @@ func TestARefundedPayoutThatARestoreHasPaidCostsNothing(t *testing.T) {
 		t.Errorf("it has paid out for nothing, and reports %+v", l.losses)
 	}
 }
+
+func TestUnansweredPayoutsLeaveRoomForThoseThatWereMade(t *testing.T) {
+	bugs.Open(t, 911, bugs.Always)
+	d := newDesk(t, vfs.NewMem())
+	rent, _ := d.heldAndPaid("rent")
+	food, _ := d.heldAndPaid("food")
+	l := start(t, d.config, false, vfs.NewMem(), d.clock, map[string]*protocol.Escrow{})
+	l.lie = func(m *protocol.Request, r *protocol.Reply) {
+		if _, ok := m.Body.(*protocol.Prepare); ok {
+			r.Tag = 0
+		}
+	}
+	ps := &l.core.(*Connector).accounts["B"].payouts
+	for range maxPayouts - 1 {
+		ps.latest = append(ps.latest, &payout{reported: true})
+	}
+	l.change("A", rent)
+	l.change("A", food)
+	l.restore("B", nil)
+	if made := slices.DeleteFunc(ps.latest, func(p *payout) bool { return p.unbooked }); len(made) < maxPayouts/2 {
+		t.Errorf("it remembers only %d payouts that it has made", len(made))
+	}
+}
