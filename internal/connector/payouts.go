@@ -14,7 +14,7 @@ import (
 // It may also hold again a universal payout that was declined, for which we have handed back the incoming escrow. If that is
 // then accepted, we report the loss.
 
-// maxPayouts is how many of a ledger's latest payouts we remember at most, and half of it at least.
+// maxPayouts is how many of a ledger's latest payouts we remember at most. Of those that we have booked we remember half of it at least.
 const maxPayouts = maxQueued
 
 // payouts are those that we have made on one ledger. Each list has the oldest first.
@@ -57,7 +57,7 @@ type LostPayout struct {
 func (f *forward) remember() {
 	ps := &f.to.payouts
 	if len(ps.latest) == maxPayouts {
-		ps.latest = slices.Delete(ps.latest, 0, maxPayouts/2)
+		ps.forgetOlder()
 	}
 	if p := ps.declined.Get(f.key); f.payout == nil && p != nil && p.payment == f.in.Terms.ID() {
 		f.payout = p // It has been forwarded again, and must be booked once.
@@ -69,6 +69,24 @@ func (f *forward) remember() {
 		}
 	}
 	ps.latest = append(ps.latest, f.payout)
+}
+
+// forgetOlder makes room among the latest. Unbooked payouts have a share of their own, since a receiver can decline any number for nothing.
+func (ps *payouts) forgetOlder() {
+	booked, unbooked := maxPayouts/2, maxPayouts/4
+	var kept []*payout
+	for _, p := range slices.Backward(ps.latest) {
+		room := &booked
+		if p.unbooked {
+			room = &unbooked
+		}
+		if *room > 0 {
+			*room--
+			kept = append(kept, p)
+		}
+	}
+	slices.Reverse(kept)
+	ps.latest = kept
 }
 
 // rememberUnanswered keeps a payout whose Prepare has had no answer. Its ledger may have taken it, paid it and lost it, all unheard.
@@ -95,12 +113,13 @@ func (c *Connector) doubtPayouts(to *account) {
 	ps := &to.payouts
 	ps.doubted = slices.DeleteFunc(ps.doubted, func(p *payout) bool { return !c.inDoubt(p) })
 	seen := map[debtKey]bool{} // One that was forwarded again is remembered twice, and must be reported once.
+	firstBooked := slices.IndexFunc(ps.latest, func(p *payout) bool { return !p.unbooked })
 	for i, p := range ps.latest {
 		earlier := c.doubtedPayouts[p.key]
 		if id := (debtKey{p.in, p.payment}); !seen[id] {
 			seen[id] = true
 			if !p.reported && (earlier == nil || earlier.payment != p.payment) {
-				p.oldest, c.doubtedPayouts[p.key] = i == 0, p
+				p.oldest, c.doubtedPayouts[p.key] = i == 0 || i == firstBooked, p
 				ps.doubted = append(ps.doubted, p)
 			}
 		}

@@ -298,7 +298,6 @@ func TestARefundedPayoutThatARestoreHasPaidCostsNothing(t *testing.T) {
 }
 
 func TestUnansweredPayoutsLeaveRoomForThoseThatWereMade(t *testing.T) {
-	bugs.Open(t, 911, bugs.Always)
 	d := newDesk(t, vfs.NewMem())
 	rent, _ := d.heldAndPaid("rent")
 	food, _ := d.heldAndPaid("food")
@@ -317,5 +316,19 @@ func TestUnansweredPayoutsLeaveRoomForThoseThatWereMade(t *testing.T) {
 	l.restore("B", nil)
 	if made := slices.DeleteFunc(ps.latest, func(p *payout) bool { return p.unbooked }); len(made) < maxPayouts/2 {
 		t.Errorf("it remembers only %d payouts that it has made", len(made))
+	}
+}
+
+func TestDeclinedPayoutsHideNoneThatIsLost(t *testing.T) {
+	_, l, _, out := completed(t, protocol.Atomic)
+	declined := protocol.Escrow{State: protocol.Refunded}
+	declined.Terms.Mode, declined.Expiry = protocol.Universal, 1
+	for range 2 * maxPayouts {
+		f := &forward{to: l.core.(*Connector).accounts["B"], payout: &payout{unbooked: true, reported: true}}
+		f.rememberDeclined(&declined)
+	}
+	l.restore("B", nil)
+	if l.closeSlots(out); len(l.lostPayouts) != 1 {
+		t.Errorf("it reports %+v", l.lostPayouts)
 	}
 }
