@@ -20,7 +20,7 @@ A bill that is complete is marked so first, since the restore may have taken its
 If such a paid bill later comes back from the ledger, all of its account's history is read before it is shown.
 
 **What it does not cover.** A disk that is lost before the pass has reached a bill is [bug 642](642-ledger-and-disk-back-together.md), and nothing shows when the pass is over.
-A bill that comes back counts the payments that the ledger has, and not those that the restore undid.
+A bill that comes back counts the payments that the ledger has, and not those that the restore undid, so it can open again ([bug 918](918-bill-reopens-after-a-restore-and-a-lost-disk.md)).
 
 **The tests.** Both fail without the fix. On real processes the bill got 404 and its payment was refunded. Now it is found and paid.
 At 100 ms each way, 40 bills of the last release were all there 11 s after a restore, for an empty disk of either release.

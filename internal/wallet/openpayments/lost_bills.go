@@ -35,16 +35,20 @@ func (s *Server) inscribeBill(ctx context.Context, in *incoming) error {
 	if err := s.store.do(func(t *tx) error { cursor = t.counted().Cursor; return nil }); err != nil {
 		return err
 	}
-	return s.inscribeTerms(ctx, in, cursor)
+	return s.inscribeTerms(ctx, in, s.termsText(in, cursor))
 }
 
-func (s *Server) inscribeTerms(ctx context.Context, in *incoming, cursor uint64) error {
+func (s *Server) termsText(in *incoming, cursor uint64) []byte {
 	kept := terms{Client: in.Client, Created: in.Created, Expires: in.Expires, Amount: in.Amount, Grant: in.Grant, Key: in.Key, Cursor: cursor}
 	text, _ := json.Marshal(kept) // Every field can be encoded.
 	kept.Metadata = s.sealMetadata(in.ID, in.Client, in.Metadata)
 	if whole, _ := json.Marshal(kept); len(whole) <= maxText {
-		text = whole
+		return whole
 	}
+	return text
+}
+
+func (s *Server) inscribeTerms(ctx context.Context, in *incoming, text []byte) error {
 	if _, err := s.wallet.Inscribe(ctx, s.address(in.account()), termsName(in.ID), text); !takesNoMarks(err) {
 		return err
 	}
@@ -93,7 +97,11 @@ func (s *Server) mendTerms(ctx context.Context, id string) error {
 	if err != nil || !found {
 		return err
 	}
-	return s.inscribeTerms(ctx, &in, cursor)
+	text := s.termsText(&in, cursor)
+	if len(text) > maxText { // The ledger would refuse it at every try, and other bills are waiting.
+		return nil
+	}
+	return s.inscribeTerms(ctx, &in, text)
 }
 
 // findBill loads a bill, from the ledger if the disk lacks it. It may then have payments that are still to be counted.
