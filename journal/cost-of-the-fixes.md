@@ -111,7 +111,7 @@ Each bug's page has its own cost. These are the ones that an operator will meet.
 | A connector keeps its latest 4,096 payouts on each ledger in memory, and up to twice as many after setbacks: by estimate 1 to 3 MB. After a setback it reads each from that ledger, and logs a lost one only after its deadline. | 792, 833 |
 | A connector keeps up to 4,096 payouts on each ledger for which it was not paid, by estimate under 1 MB, and reads each again after a setback. | 836 |
 | A connector's margin includes what it owes for payouts that a restore has lost. Those share the 4,096 places above. | 837 |
-| After a setback a connector asks that ledger, one at a time, about each escrow that it has written off there. | 906 |
+| After a setback a connector asks that ledger, one at a time, about each escrow that it has written off there. One that has come back is written to its takings again. | 906, 920 |
 | A payout that is on its way at a change of leader takes one more place among a connector's latest payouts. | 886 |
 | A universal payout that is refunded early takes a place among a connector's latest payouts, so many declines shorten its memory of the others. | 838 |
 

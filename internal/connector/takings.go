@@ -283,7 +283,12 @@ func (c *Connector) takenBack(a *account, entry taking, thisRun bool, state prot
 		}
 		return
 	}
-	d := &debt{payment: entry.Payment, amount: entry.Amount, onward: entry.Onward, paidOn: &to.venue, written: true}
+	d := &debt{payment: entry.Payment, amount: entry.Amount, onward: entry.Onward, paidOn: &to.venue}
+	// Unless it is held, its page is striking it. So it must be written again if a later backup brings it back.
+	d.written = state == protocol.Prepared
+	if p := to.unpaid.bySlot[entry.Onward]; !d.written && p != nil && p.payment == entry.Payment && p.from == a && p.in == entry.Escrow {
+		p.written = false
+	}
 	if pair := c.books.earnings[direction{a.ledger.Ledger.ID, entry.PaidOn}]; thisRun && entry.Booked && pair != nil {
 		d.earned = &receivable{pair: pair, amount: entry.Amount, paid: entry.Paid, worth: entry.Worth, closed: true, received: true}
 		if p := to.unpaid.bySlot[entry.Onward]; p != nil && p.payment == entry.Payment && p.earned.received {

@@ -13,4 +13,15 @@ On real processes the connector's accounts were 60 down, with a margin of 0 and 
 
 **Cause.** `writeOff` in `connector/restored.go` forgets a payment that both ledgers have lost. The page of [bug 906](906-loss-outlives-a-later-backup.md) names that as a limit of the earnings, but a real loss goes unlogged too.
 
-**Ways to fix it.** Keep it among the unpaid payouts, uncounted, and report it if its payout stands again. That has not been tried.
+**What was tried.** Two changes were built and run on real processes, in the notation of [bug 908](908-brought-back-after-its-slot-was-reused.md). K restarts the connector. Neither was kept.
+One is that page's second version, which keeps such a payment among the unpaid payouts, uncounted. The third version also reports it if its payout stands again.
+
+| Version | Steps | Accounts | Margin | Losses logged |
+|---|---|---|---|---|
+| Second | B0, A0, B1 (atomic) | -60 | -60 | 0 |
+| Third | B0, A0, B1 (atomic) | -60 | -60 | 6 |
+| Third | B0, A0, K, B1 (atomic) | -60 | 0 | 0 |
+| Third | A0, B0, R, B1 (universal) | 6 | -54 | 6, at A0 |
+
+**Why it is open.** The third version mends the plain case, but not across a restart, since the payment has been struck from the takings. It also brings bug 908's new fault: in the last row twelve payments count as executed, where the margin is now right.
+Following only one payout for each slot, as now, was not built. By reading, a repeat's payout could then be taken for the lost one, and be reported as a loss while it is being paid for.

@@ -537,7 +537,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [916](916-every-request-reads-ahead.md) | E | After an old disk, many requests under one grant each read its acts ahead, and others get 429 | a tester of the fixes | **open** | `TestManyRequestsUnderALostGrantLeaveRoomForOtherReads` |
 | [917](917-long-terms-stall-the-mending.md) | A | Four bills whose terms fit in no slot stop the wallet from writing others again after a restore | a tester of the fixes | fixed | `TestBillsThatFitInNoSlotHoldUpNoOthers` |
 | [918](918-bill-reopens-after-a-restore-and-a-lost-disk.md) | B | A bill that was completed partly by a payment that a restore undid opens again after a lost disk | a tester of the fixes | **open** | `TestABillStaysCompleteThoughARestoreUndidPartOfItsPay` |
-| [920](920-brought-back-but-not-written.md) | B | A restarted connector logs no loss of a payment that a later backup had brought back | a tester of the fix of bug 906 | **open** | `TestARestartedConnectorReportsTheLossOfWhatABackupHadBroughtBack` |
+| [920](920-brought-back-but-not-written.md) | B | A restarted connector logs no loss of a payment that a later backup had brought back | a tester of the fix of bug 906 | fixed | `TestARestartedConnectorReportsTheLossOfWhatABackupHadBroughtBack` |
 | [921](921-payout-comes-back-alone.md) | B | A connector logs no loss when a later backup brings back a payout that both ledgers had lost | a tester of the fix of bug 906 | **open** | `TestAPayoutThatComesBackWithoutItsIncomingEscrowIsALoss` |
 | [925](925-declines-hide-lost-payouts.md) | B | A receiver that declines thousands of payments makes a connector forget the payouts that it has made | a tester of the fixes | fixed | `TestDeclinedPayoutsHideNoneThatIsLost` |
 
