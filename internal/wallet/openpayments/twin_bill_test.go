@@ -18,7 +18,9 @@ type woken struct {
 
 func (w woken) Ended(ctx context.Context, after uint64) (wallet.Page, error) {
 	node.Sleep(ctx, readTime)
-	return wallet.Page{Events: w.events[after-1:], Next: uint64(1 + len(w.events))}, ctx.Err()
+	rest := w.events[after-1:]
+	page := rest[:min(1, len(rest))] // So that reading a part of the history is not enough.
+	return wallet.Page{Events: page, Next: after + uint64(len(page)), More: len(rest) > 1}, ctx.Err()
 }
 
 func TestAWokenWalletDoesNotOverpayABillThatItsTwinFilled(t *testing.T) {
