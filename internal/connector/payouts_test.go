@@ -332,3 +332,16 @@ func TestDeclinedPayoutsHideNoneThatIsLost(t *testing.T) {
 		t.Errorf("it reports %+v", l.lostPayouts)
 	}
 }
+
+func TestTheLatestPayoutsAreRememberedThoughUnanswered(t *testing.T) {
+	bugs.Open(t, 926, bugs.Always)
+	const unanswered = maxPayouts * 3 / 8
+	to := new(account)
+	for i := range maxPayouts + 1 {
+		f := &forward{to: to, payout: &payout{unbooked: i > maxPayouts-unanswered}}
+		f.remember()
+	}
+	if kept := slices.DeleteFunc(to.payouts.latest, func(p *payout) bool { return !p.unbooked }); len(kept) != unanswered {
+		t.Errorf("it remembers %d of its latest %d payouts", len(kept), unanswered)
+	}
+}
