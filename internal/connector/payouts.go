@@ -14,12 +14,13 @@ import (
 // It may also hold again a universal payout that was declined, for which we have handed back the incoming escrow. If that is
 // then accepted, we report the loss.
 
-// maxPayouts is how many of a ledger's latest payouts we remember at most. Of those that we have booked we remember half of it at least.
+// maxPayouts is how many of a ledger's latest payouts we remember at most, and half of it at least.
 const maxPayouts = maxQueued
 
 // payouts are those that we have made on one ledger. Each list has the oldest first.
 type payouts struct {
 	latest  []*payout
+	spared  []*payout        // Booked ones from before the latest.
 	doubted []*payout        // They outlast the latest, since they may have long to wait. Some have been dismissed since.
 	due     protocol.Instant // When the next of those closes, or zero.
 
@@ -71,23 +72,18 @@ func (f *forward) remember() {
 	ps.latest = append(ps.latest, f.payout)
 }
 
-// forgetOlder makes room among the latest. Unbooked payouts have a share of their own, since a receiver can decline any number for nothing.
+// forgetOlder drops the older half of the latest. It spares as many booked ones as the newer half lacks, since a receiver can decline any number for nothing.
 func (ps *payouts) forgetOlder() {
-	booked, unbooked := maxPayouts/2, maxPayouts/4
-	var kept []*payout
-	for _, p := range slices.Backward(ps.latest) {
-		room := &booked
-		if p.unbooked {
-			room = &unbooked
-		}
-		if *room > 0 {
-			*room--
-			kept = append(kept, p)
-		}
-	}
-	slices.Reverse(kept)
-	ps.latest = kept
+	const half = maxPayouts / 2
+	unbooked := func(p *payout) bool { return p.unbooked }
+	older := slices.DeleteFunc(slices.Concat(ps.spared, ps.latest[:half]), unbooked)
+	ps.latest = slices.Delete(ps.latest, 0, half)
+	lacking := half - len(slices.DeleteFunc(slices.Clone(ps.latest), unbooked))
+	ps.spared = slices.Delete(older, 0, max(0, len(older)-lacking))
 }
+
+// all has the oldest first.
+func (ps *payouts) all() []*payout { return slices.Concat(ps.spared, ps.latest) }
 
 // rememberUnanswered keeps a payout whose Prepare has had no answer. Its ledger may have taken it, paid it and lost it, all unheard.
 func (f *forward) rememberUnanswered() {
@@ -113,13 +109,12 @@ func (c *Connector) doubtPayouts(to *account) {
 	ps := &to.payouts
 	ps.doubted = slices.DeleteFunc(ps.doubted, func(p *payout) bool { return !c.inDoubt(p) })
 	seen := map[debtKey]bool{} // One that was forwarded again is remembered twice, and must be reported once.
-	firstBooked := slices.IndexFunc(ps.latest, func(p *payout) bool { return !p.unbooked })
-	for i, p := range ps.latest {
+	for i, p := range ps.all() {
 		earlier := c.doubtedPayouts[p.key]
 		if id := (debtKey{p.in, p.payment}); !seen[id] {
 			seen[id] = true
 			if !p.reported && (earlier == nil || earlier.payment != p.payment) {
-				p.oldest, c.doubtedPayouts[p.key] = i == 0 || i == firstBooked, p
+				p.oldest, c.doubtedPayouts[p.key] = i == 0 || i == len(ps.spared) && p.unbooked, p
 				ps.doubted = append(ps.doubted, p)
 			}
 		}

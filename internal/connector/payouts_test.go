@@ -314,7 +314,7 @@ func TestUnansweredPayoutsLeaveRoomForThoseThatWereMade(t *testing.T) {
 	l.change("A", rent)
 	l.change("A", food)
 	l.restore("B", nil)
-	if made := slices.DeleteFunc(ps.latest, func(p *payout) bool { return p.unbooked }); len(made) < maxPayouts/2 {
+	if made := slices.DeleteFunc(ps.all(), func(p *payout) bool { return p.unbooked }); len(made) < maxPayouts/2 {
 		t.Errorf("it remembers only %d payouts that it has made", len(made))
 	}
 }
@@ -334,7 +334,6 @@ func TestDeclinedPayoutsHideNoneThatIsLost(t *testing.T) {
 }
 
 func TestTheLatestPayoutsAreRememberedThoughUnanswered(t *testing.T) {
-	bugs.Open(t, 926, bugs.Always)
 	const unanswered = maxPayouts * 3 / 8
 	to := new(account)
 	for i := range maxPayouts + 1 {

@@ -15,7 +15,7 @@ The receiver is paid and the sender is not charged. The last release does the sa
 
 **Only the silence is fixed.** The connector remembers such a payout among its latest ([bug 833](833-log-has-an-operator-pay-twice.md)). After a setback it reads the slot, once the incoming escrow's expiry has passed and no claim can succeed.
 If the payout has executed it is booked, and logged as `lost money` unless a restore of the incoming ledger let the connector claim. Its pair counts it as refunded too.
-Nothing is logged if the connector has restarted since the refund, or has had 1,024 to 4,096 later payouts on that ledger declined or unanswered before the restore ([bug 925](925-declines-hide-lost-payouts.md)).
+Nothing is logged if the connector has restarted since the refund, or has made 2,048 to 4,096 later payouts on that ledger before the restore, declined ones included.
 
 On real processes the same three were logged, also with the connector paused during the restore, and none was if the incoming ledger was restored too and paid for them.
 In four runs under load that restored both ledgers there were 18 such lines. Each was a true loss, no loss went unlogged, and the earnings matched both accounts. Two such runs before the change left three losses unlogged, and their earnings were wrong.

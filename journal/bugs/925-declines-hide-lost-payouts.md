@@ -13,8 +13,8 @@ On real processes the connector logged none of the three as lost, and its earnin
 
 **Cause.** Declined and unanswered payouts shared a list with those that were made, and a full list dropped its older half.
 
-**The fix.** A full list keeps the latest 2,048 that were booked, and the latest 1,024 that were not (`forgetOlder` in `connector/payouts.go`).
+**The fix.** A full list still drops its older half, but spares what is needed to keep the latest 2,048 that were booked (`forgetOlder` in `connector/payouts.go`). A first version brought bug 926.
 
-**What it costs.** Fewer declined and unanswered payouts are sure to be remembered. No format changes.
+**What it costs.** Up to 2,048 more payouts are remembered for each ledger. No format changes.
 
 **The test** fails without the fix. On real processes the same case now logs all three, and the earnings are right.
