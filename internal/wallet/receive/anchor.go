@@ -1,6 +1,8 @@
 package receive
 
 import (
+	"slices"
+
 	"example.com/relay/internal/wallet/customer"
 	"example.com/relay/protocol"
 )
@@ -49,23 +51,42 @@ func (r *Receiver) findAnchor() {
 	})
 }
 
-// tryAnchors takes the first of some accounts that we own.
+// maxCandidates bounds how many accounts the search asks about at once.
+const maxCandidates = 64
+
+// tryAnchors takes the first of some accounts that we own. It asks about one, and then about twice as many each time.
 func (r *Receiver) tryAnchors(accounts []string) {
 	a := &r.anchor
-	for len(accounts) > 0 && (a.others[accounts[0]] || !protocol.ValidName(accounts[0])) {
-		accounts = accounts[1:]
+	var batch []string
+	for ; len(accounts) > 0 && len(batch) < min(len(a.others)+1, maxCandidates); accounts = accounts[1:] {
+		if account := accounts[0]; !a.others[account] && protocol.ValidName(account) && !slices.Contains(batch, account) {
+			batch = append(batch, account)
+		}
 	}
-	if len(accounts) == 0 {
+	if len(batch) == 0 {
 		a.searched, a.busy = true, false
 		return
 	}
-	r.home.Do(r.now, &protocol.GetBalance{Account: accounts[0]}, func(reply *protocol.Reply) {
-		if b, ok := reply.Body.(*protocol.Balance); ok && !b.Watched {
-			r.home.LearnFrom(accounts[0], b) // For markLegacy.
-			a.account, a.searched, a.busy = accounts[0], true, false
-			return
+	replies := map[string]*protocol.Reply{}
+	for _, account := range batch {
+		r.home.Do(r.now, &protocol.GetBalance{Account: account}, func(reply *protocol.Reply) {
+			if replies[account] = reply; len(replies) == len(batch) && !r.chooseAnchor(batch, replies) {
+				r.tryAnchors(accounts)
+			}
+		})
+	}
+}
+
+// chooseAnchor goes by the accounts' order, and not by that of the replies. It reports whether we own any.
+func (r *Receiver) chooseAnchor(accounts []string, replies map[string]*protocol.Reply) bool {
+	a := &r.anchor
+	for _, account := range accounts {
+		if b, ok := replies[account].Body.(*protocol.Balance); ok && !b.Watched {
+			r.home.LearnFrom(account, b) // For markLegacy.
+			a.account, a.searched, a.busy = account, true, false
+			return true
 		}
-		a.others[accounts[0]] = true
-		r.tryAnchors(accounts[1:])
-	})
+		a.others[account] = true
+	}
+	return false
 }
