@@ -102,6 +102,7 @@ Each bug's page has its own cost. These are the ones that an operator will meet.
 | Publishing the same Open Payments key again takes a commit and a slot. A key's changes have a new format, and the store a new kind of entry. | 826 |
 | Each request with a token without consent takes a read of the ledger, and fails while that is down. | 827 |
 | With only named accounts, Open Payments waits after a start for the search for the wallet's anchor. A disk from before the upgrade can lose its tokens without consent. | 892 |
+| The search for the anchor reads up to 63 balances too many. One account's lost grants are read ahead one at a time: five long ones took 17.5 s in place of 8.7 s. | 915, 916 |
 | Each start reads the ledger once for each bill that has not expired, in the background. | 893 |
 | Each start reads the keys and grants of 16 accounts at once. | 900 |
 | A ledger leaves a voided slot whose note starts with 0xff out of its account's `History`. A replica of an earlier release still lists it. | 776 |

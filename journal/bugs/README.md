@@ -533,8 +533,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [907](907-one-event-at-a-time.md) | D | A client that takes only one event at each call of the stream never gets past an incoming payment | a tester of the fixes | **open** | `TestAStreamGetsPastAnIncomingPaymentAnEventAtATime` |
 | [908](908-brought-back-after-its-slot-was-reused.md) | B | A connector's earnings leave out a payment that later backups bring back after another has used its slot | the developer of the fix of bug 906 | **open** | `TestAPaymentCountsIfLaterBackupsBringItBackAfterItsSlotWasUsedAgain` |
 | [911](911-unmade-payouts-crowd-out-real-ones.md) | E | Payouts that were never made push real ones out of a connector's memory, so it logs fewer lost ones than its guide says | a tester of the fix of bug 886 | fixed | `TestUnansweredPayoutsLeaveRoomForThoseThatWereMade` |
-| [915](915-anchor-search-holds-up-open-payments.md) | E | At a wallet that watches many named accounts, Open Payments is down for half a minute after each start | a tester of the fixes | **open** | `TestTheAnchorIsFoundInAFewRoundTrips` |
-| [916](916-every-request-reads-ahead.md) | E | After an old disk, many requests under one grant each read its acts ahead, and others get 429 | a tester of the fixes | **open** | `TestManyRequestsUnderALostGrantLeaveRoomForOtherReads` |
+| [915](915-anchor-search-holds-up-open-payments.md) | E | At a wallet that watches many named accounts, Open Payments is down for half a minute after each start | a tester of the fixes | fixed | `TestTheAnchorIsFoundInAFewRoundTrips` |
+| [916](916-every-request-reads-ahead.md) | E | After an old disk, many requests under one grant each read its acts ahead, and others get 429 | a tester of the fixes | fixed | `TestManyRequestsUnderALostGrantLeaveRoomForOtherReads` |
 | [917](917-long-terms-stall-the-mending.md) | A | Four bills whose terms fit in no slot stop the wallet from writing others again after a restore | a tester of the fixes | fixed | `TestBillsThatFitInNoSlotHoldUpNoOthers` |
 | [918](918-bill-reopens-after-a-restore-and-a-lost-disk.md) | B | A bill that was completed partly by a payment that a restore undid opens again after a lost disk | a tester of the fixes | **open** | `TestABillStaysCompleteThoughARestoreUndidPartOfItsPay` |
 | [920](920-brought-back-but-not-written.md) | B | A restarted connector logs no loss of a payment that a later backup had brought back | a tester of the fix of bug 906 | fixed | `TestARestartedConnectorReportsTheLossOfWhatABackupHadBroughtBack` |

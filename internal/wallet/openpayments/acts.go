@@ -142,7 +142,12 @@ const (
 
 // readAhead follows advance, and applies as many of the next acts as it can read at once. Each must name the one before,
 // which the ledger has just shown, so none lies beyond a gap. It leaves to advance whatever fails.
+// Only one request at a time reads ahead at an account, lest they fill its room for reads. The others go on with advance.
 func (s *Server) readAhead(ctx context.Context, g *grant, count int) (_ *grant, err error) {
+	if _, taken := s.readingAhead.LoadOrStore(g.account(), true); taken {
+		return g, nil
+	}
+	defer s.readingAhead.Delete(g.account())
 	acts := make([]*foundAct, count)
 	var reads sync.WaitGroup
 	for i := range acts {

@@ -11,7 +11,6 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/customer"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
@@ -33,7 +32,6 @@ func (w *crowdedLedger) Inscribe(ctx context.Context, address, name string, text
 }
 
 func TestManyRequestsUnderALostGrantLeaveRoomForOtherReads(t *testing.T) {
-	bugs.Open(t, 916, bugs.Always)
 	w := &crowdedLedger{farLedger: farLedger{slate: slate{texts: map[string][]byte{}}}}
 	synctest.Test(t, func(t *testing.T) {
 		s := bareServer(t, w)

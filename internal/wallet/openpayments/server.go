@@ -103,6 +103,7 @@ type Server struct {
 	billsRecalled    sync.Map               // The IDs of the inherited bills that the ledger does not have as completed.
 	keysRecalled     sync.Map               // The accounts whose keys the ledger has confirmed.
 	keyTurns         sync.Map               // For each account, a channel that is full while one of its keys is being changed.
+	readingAhead     sync.Map               // The accounts at which a request is in readAhead.
 	searches         sync.Map               // A search for each series of marks that has been counted.
 	anchored         atomic.Pointer[string] // The anchor, once there is one.
 	counted          horizon
