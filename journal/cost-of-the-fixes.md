@@ -23,7 +23,7 @@ The host was busy during two of the newer commit's runs and one of the older's, 
 At e4e4e4f, before [bug 52](bugs/052-history-rewritten.md)'s fix added a ledger command to every incoming payment, `meridian` was as quick as at ccfae1d, and `world` had a p50 of 668 ms.
 We did not trace `world`'s delay. The likely part is [bug 74](bugs/074-offer-before-consents-are-stored.md)'s fix, which shows an offer one commit later. The highest rate was not measured again.
 
-Over a hundred fixes later, `meridian` and `world` ran again in the same way. Again no run had a breach, and the host was busy during one run of each commit. The few fixes after bd3c8e13 were not measured.
+Over a hundred fixes later, `meridian` and `world` ran again in the same way. Again no run had a breach, and the host was busy during one run of each commit. The fixes after bd3c8e13 were not measured.
 
 | Median, and range, of three runs | ccfae1d | bd3c8e13 |
 |---|---|---|

@@ -20,7 +20,20 @@ With real processes 150 ms apart, a batch of 500 was then all paid, where 32 had
 
 - A thief could put a megabyte ahead of a claim ([bug 851](851-wide-link-on-a-slow-line.md)).
 - The bytes were then limited by the speed that the line had shown. A batch in plain use still made a claim late on a line that had slowed, or was very slow ([bug 854](854-batch-on-a-wide-link.md)).
-- A seventeenth connector was not helped, and to promise more of them let a flood delay claims ([bug 850](850-seventeenth-connector.md)).
+- A seventeenth connector was not helped: in the simulator, 144 of its 200 orders were refunded. That was once filed apart, as bug 850.
+
+A replica was also built that makes the promise to every connector. It met bug 25's attack with real processes on eight cores, where the flooding members also watch their accounts and have escrows due.
+This long passed from the thief's claim to the connector's, which has 7.75 s. Each row is one run.
+
+| Flooding members | Promises | Hostile members that held one | The claim took |
+|---|---|---|---|
+| 1,000 | to 16 | 15 | 1.0 s |
+| 600 | to all | 535 | 4.5 s |
+| 600, and long routes in the connector's link | to all | 518 | 4.5 s |
+| 1,000 | to all | 920 | 6.1 s |
+
+No run lost money. But the wait grew with the number of hostile members, to most of the gap, and nothing bounds that number. That would trade a refunded batch for a theft, so it was not kept.
+Any higher bound, or smaller promise, only moves the bug to a later connector.
 
 Whatever more is let into the link is ahead of the next claim, so any higher limit loses money on some line where 32 requests do not. A refunded batch is the lesser harm.
 

@@ -497,7 +497,6 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [845](845-going-back-unseen.md) | A | If both ledgers go back with no skip, and the sender's wallet does not act on it, a repeat is settled by the lost payment's verdict | the developer of the fix of bug 794 | **open** | `TestARepeatIsANewPaymentIfTheWalletsDiskGoesBackWithBothLedgers` |
 | [846](846-guesses-overload-the-wallet.md) | E | In the hour after its ledger has skipped several times, a wallet writes letters for every guess, and refuses part of a burst | a tester of the fixes | fixed | `TestAGuessCostsFarLessThanAnAttempt` |
 | [847](847-guesses-grow-with-skips.md) | E | In the hour after its ledger has skipped several times, a wallet refuses part of a large burst that the last release paid | the developer of the fix of bug 846 | **open** | `TestANewOrderAsksNoMoreAfterManySkipsThanAfterOne` |
-| [850](850-seventeenth-connector.md) | B | A wide link did not help a lone replica's seventeenth connector (now part of bug 801, which is open) | a developer | fixed | `TestABatchToADistantLoneReplicaIsPaidWhileAUniversalPaymentComesTheOtherWay` |
 | [851](851-wide-link-on-a-slow-line.md) | A | A wide link lets one hostile member rob a connector on a line of under 1 Mbit/s | a tester of the fix of bug 801 | fixed | `TestAClaimCrossesASlowLineInTime` |
 | [852](852-long-routes-on-a-slow-line.md) | A | Escrows with long routes keep a claim from a lone replica, on a line of 250 kbit/s | a tester of the fix of bug 801 | fixed | `TestAClaimCrossesASlowLineInTime` |
 | [853](853-slower-line-still.md) | A | A connector can lose a universal payment if its line to a lone replica is under about 80 kbit/s with long routes, or about 10 in plain use | a developer | **open** | `TestAClaimCrossesAVerySlowLineInTime` |
