@@ -504,3 +504,25 @@ That is probably the starving of bug 453, as in seed 16012. It was not proved or
 `until_still` then waited for 1.5 s with no write on any ledger, while customers went on setting `auto-accept` on each.
 
 It did not check restores from backups, hostile members other than a cheating connector, floods, or P10, P11, P33, P46, P51, P53 to P55, P57 to P59, P63, P72 or P73.
+
+Other testers found some twenty bugs in those builds and in their fixes, most of them after restores or lost disks. Two more fixes were undone, since the new bug was worse: those of 801 and 874.
+
+## After the last fix, at e067180a
+
+Each run was made once, on a new seed, with every node as its own process and its disk in memory. **None broke a promise.** They do not provoke the open bugs, and restore no backups.
+
+| Runs | Seeds | Result |
+|---|---|---|
+| `peak.py`; `run.py --distance 30 --tap` | 19601; 19602 | Passed |
+| *Upgrade*, with a blackout | 19603 | Passed |
+| `ordeal.py`: hung disks, cuts and power cuts; lost, full and damaged disks; far clocks; aimed faults | 19604; 19605; 19606; 19608 | Passed |
+| `known.py --only churn twin cursor rot full leap empty old` | 19607 | Passed |
+| *Open Payments*, after an upgrade | 19609 | Passed |
+| Bench of `meridian` for 20 s, and of `chaos` with its 300 s squeezed into 90, each at 2 million an hour on 32 cores | 19611, 19612 | Passed, with every mark |
+| The tests of the opening review's bugs, as the tree has them | | All 116 pass. Bugs 1 to 43 ran at a3749493, before the fixes of 915, 916 and 926. |
+| The README's two commands, in a fresh clone on two cores | | Passed. The tests took 12 minutes. |
+
+A tester then attacked the last five fixes, those of 915, 916, 917, 920 and 926, and found nothing worse than at bd3c8e13. That of 917 was only read. It left two leads, which have no page or test.
+
+- After seven restores and two restarts of its connector, by turns to before and after six payments, the last restore logged no loss. An earlier run's six lines for the same payments had never been withdrawn. bd3c8e13 does the same.
+- By reading, the warning that earlier payouts may be missing can itself be missed, if declined or unanswered ones were dropped and the spared ones are older than the backup.
