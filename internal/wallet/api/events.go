@@ -278,6 +278,9 @@ func (s *server) tell(r *request, out *stream, ticks <-chan time.Time, after uin
 		}
 		if wait := r.usage.charge(r.payer(), eventCost*len(events)); wait > 0 && len(events) > 0 {
 			out.beatWhile(ticks, func() { node.Sleep(r.Context(), wait) })
+			if r.Context().Err() != nil {
+				return nil // They are not paid for. A customer that hung up on all its streams would have every backlog encoded at once.
+			}
 		}
 		for _, e := range events {
 			if !out.told.supersede(e) {
