@@ -13,6 +13,7 @@ import (
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/lab/pocket"
 	"example.com/relay/lab/slow"
+	"example.com/relay/protocol"
 )
 
 // The repeat has the lost escrow's ID, so the connector's slot on B is taken by the old offer.
@@ -104,7 +105,7 @@ func repeatAfterGoingBack(t *testing.T, wallet func(n *pocket.Network, oldDisk *
 	_, skipped := streamed(n, 1, "before0")
 	old := map[string]*memdisk.Disk{"A/0": n.Backup("A/0"), "B/0": n.Backup("B/0"), "A/wallet": n.Backup("A/wallet")}
 	order := client.Order{Key: "rent", Sender: "A:1", Receiver: "B:1", Amount: 10, MaxCost: 100, Mode: client.Universal, Deadline: time.Now().Add(time.Minute)}
-	pay := func() string {
+	pay := func() protocol.PaymentID {
 		_, err := n.Wallet("A").Pay(t.Context(), order)
 		n.Check(err)
 		p, err := n.Wallet("A").Wait(t.Context(), "A:1", "rent")
@@ -112,7 +113,11 @@ func repeatAfterGoingBack(t *testing.T, wallet func(n *pocket.Network, oldDisk *
 		if p.State != client.Paid {
 			t.Fatalf("it is %s: %v", p.State, p.Failure)
 		}
-		return p.ID
+		// A payment is prompt only if B's latest listing has come by then. An ID that differs by that alone is luck.
+		var receipt struct{ Terms protocol.Terms }
+		n.Check(json.Unmarshal(p.Receipt, &receipt))
+		receipt.Terms.Prompt = false
+		return receipt.Terms.ID()
 	}
 	lost := pay()
 	_, paid := streamed(n, skipped, "rent")
