@@ -9,6 +9,7 @@ import pathlib
 import re
 import resource
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -51,6 +52,15 @@ def read_directory(text):
                | (dict(ledger=e["name"].split("/")[0]) if e["role"] in ("ledger", "wallet") else {}) for e in entries for node in e["nodes"]]
     return dict(members=members, ledgers=[dict(id=e["name"]) | {f"{bound}_ms": e["abilities"].get(f"{bound}_ns", 0) // 10**6
                                                                for bound in ("message", "commit", "failover", "skew")} for e in entries if "abilities" in e])
+
+
+def claim_subnet():
+    """Returns loopback addresses that no other run has, and a socket that keeps it so for as long as it is open."""
+    for i in range(250):
+        subnet = f"127.{1 + (os.getpid() + i) % 250}"
+        with contextlib.suppress(OSError):
+            return subnet, socket.create_server((f"{subnet}.0.1", 9020))
+    sys.exit("every loopback subnet is taken")
 
 
 class Node:
@@ -110,7 +120,7 @@ class Network:
         subprocess.run([binary, "init", HERE / "network.json", "--net", self.folder, "--auto-accept=false"],
                        check=True, stdout=subprocess.DEVNULL)
         # Loopback addresses of our own, so that nothing else takes a dead node's port.
-        subnet = f"127.{1 + os.getpid() % 250}"
+        subnet, self.claim = claim_subnet()
         for path in self.folder.glob("nodes/*/node.toml"):
             path.write_text(path.read_text().replace("127.0.0.1", subnet + ".0.1"))
         record["directory"] = read_directory((self.folder / "directory.json").read_text().replace("127.0.0.1", subnet + ".0.1"))

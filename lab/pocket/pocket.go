@@ -20,6 +20,7 @@ import (
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet/api"
+	"example.com/relay/lab/loopback"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/protocol"
 )
@@ -58,6 +59,7 @@ func New(t *testing.T, options local.Options) *Network {
 	n := &Network{T: t, Nodes: map[string]*Node{}}
 	parsed, err := local.ParseSpec([]byte(spec))
 	n.Check(err)
+	options.FirstPort = loopback.Block(t)
 	n.Local, err = local.Create(t.TempDir(), parsed, options)
 	n.Check(err)
 	t.Cleanup(n.Local.Close)
