@@ -541,5 +541,6 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [925](925-declines-hide-lost-payouts.md) | B | A receiver that declines thousands of payments makes a connector forget the payouts that it has made | a tester of the fixes | fixed | `TestDeclinedPayoutsHideNoneThatIsLost` |
 | [926](926-unheard-payouts-dropped-for-older-ones.md) | B | A connector forgets some of its latest payouts if over 1,024 were unanswered, and gives no warning | a tester of the fix of bug 925 | fixed | `TestTheLatestPayoutsAreRememberedThoughUnanswered` |
 | [945](945-hanging-up-gets-unpaid-events.md) | E | A customer that hangs up on its streams stalls its wallet for seconds | CI, in `TestOneCustomerCannotSlowTheOthers` | fixed | `TestHangingUpGetsNoEventsThatAreNotPaidFor` |
+| [950](950-fetched-while-saved.md) | E | A notary asks for f+1 more copies of a block that it is saving | CI | fixed | `TestABlockThatIsBeingSavedIsNotFetched` |
 
 <!-- lab/bugs/list ends here. -->

@@ -83,7 +83,7 @@ func startEngine(l *Log) (*engine, error) {
 		return nil, fmt.Errorf("reading the log's last block: %w", err)
 	}
 	e := &engine{log: l, work: make(chan struct{}, 1), config: new(config.ConsensusConfig), passed: map[quorum]bool{}}
-	blocks, evidence := &blockStore{log: l, commit: commit}, sm.EmptyEvidencePool{}
+	blocks, evidence := &blockStore{engine: e, commit: commit}, sm.EmptyEvidencePool{}
 	executor := sm.NewBlockExecutor(stateStore{members: state.Validators.Copy()}, cmtlog.NewNopLogger(),
 		application{engine: e}, &mempool.NopMempool{}, evidence, blocks)
 	e.state = consensus.NewState(e.config, state, executor, blocks, e, evidence)
@@ -253,9 +253,14 @@ func (e *engine) stepped() {
 	if s.Step == cstypes.RoundStepPropose && int(s.Round) > l.Committee.F()+1 {
 		slog.Warn("the committee's rounds keep failing", "height", s.Height, "round", s.Round, "timeout", l.proposalWait())
 	}
-	view := *s
-	e.view.Store(&view)
+	e.show()
 	l.poke()
+}
+
+// show renews the view. It runs on the engine's goroutine.
+func (e *engine) show() {
+	view := e.state.RoundState
+	e.view.Store(&view)
 }
 
 // setTimeouts sets how long the engine will wait for the rest of this round's votes, and for the next proposer.
@@ -339,7 +344,7 @@ func (stateStore) SaveFinalizeBlockResponse(int64, *abci.ResponseFinalizeBlock) 
 
 type blockStore struct {
 	sm.BlockStore
-	log    *Log
+	*engine
 	commit *types.Commit // Of the block that the engine started from.
 }
 
@@ -348,6 +353,7 @@ func (b *blockStore) LoadSeenCommit(int64) *types.Commit   { return b.commit }
 func (b *blockStore) LoadBlockMeta(int64) *types.BlockMeta { return &types.BlockMeta{} }
 
 func (b *blockStore) SaveBlock(block *types.Block, _ *types.PartSet, commit *types.Commit) {
+	b.show() // A block that comes after its precommits makes no step, and the log would think that it is still missing.
 	due := b.log.pool.due(block.Height)
 	b.log.tempo.busy = b.log.backlogged()
 	b.log.pool.remove(payloadOf(block.Txs.ToSliceOfBytes()).entries)

@@ -85,12 +85,13 @@ func (s *search) ask(member, f int) bool {
 
 // fetchDecided asks for a block that the engine knows to be decided, and lacks.
 func (l *Log) fetchDecided(now time.Time) {
-	s, have := l.engine.view.Load(), l.have()
-	if s.CommitRound < 0 || s.Height != int64(have+1) || s.Step == cstypes.RoundStepCommit && s.ProposalBlock != nil {
+	// In a backlog the block is large, and most likely on its way. The others will wait longer than this for the member's next vote.
+	// The backlog is read before the view, since the engine ends it by saving that block.
+	if now.Sub(l.since) < min(l.laden(prevoteTimeout), fullPrevoteTimeout)-prevoteTimeout-blockGap {
 		return
 	}
-	// In a backlog the block is large, and most likely on its way. The others will wait longer than this for the member's next vote.
-	if now.Sub(l.since) < min(l.laden(prevoteTimeout), fullPrevoteTimeout)-prevoteTimeout-blockGap {
+	s, have := l.engine.view.Load(), l.have()
+	if s.CommitRound < 0 || s.Height != int64(have+1) || s.Step == cstypes.RoundStepCommit && s.ProposalBlock != nil {
 		return
 	}
 	if l.decided.height != s.Height {

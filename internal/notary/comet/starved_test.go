@@ -2,6 +2,7 @@ package comet
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -165,6 +166,49 @@ func TestAFullBlockThatIsOnItsWayIsNotFetched(t *testing.T) {
 		c.setLoss(nil)
 		if copies > 0 {
 			t.Errorf("%d more copies were sent", copies)
+		}
+	})
+}
+
+// Saving a block takes its entries out of the pool, which ends the backlog and so the wait for that very block.
+func TestABlockThatIsBeingSavedIsNotFetched(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const late = 30 * time.Millisecond
+		c, fetches := newGeneration(t, 7, 0), 0
+		c.commit("first")
+		time.Sleep(time.Second)
+		height := int64(c.logs[0].chain.height() + 1)
+		proposer, slow := c.logs[0].chain.proposer(height, 0), c.logs[0].chain.proposer(height, 6)
+		c.delayBy(func(from, to int) time.Duration {
+			if from == proposer && to == slow {
+				return late
+			}
+			return time.Millisecond
+		})
+		carry, log := c.lose, c.logs[slow]
+		c.setLoss(func(from, to int, data []byte) bool {
+			if kind(data[0]) == fetchPacket {
+				fetches++
+			}
+			return carry(from, to, data)
+		})
+		for _, member := range []int{slow, proposer} {
+			c.logs[member].Offer(slow, make([]byte, 400<<10))
+		}
+		time.Sleep(late - time.Millisecond)
+		log.conduct.mu.Lock() // This stops the engine between the pool and the chain, and the clock with it.
+		time.Sleep(time.Millisecond)
+		for !log.pool.empty() {
+			runtime.Gosched()
+		}
+		for range 3 { // The log takes the second only after a whole turn of its loop.
+			log.poked <- struct{}{}
+		}
+		log.conduct.mu.Unlock()
+		time.Sleep(time.Second)
+		c.setLoss(nil)
+		if fetches > 0 {
+			t.Errorf("it asked for %d more copies", fetches)
 		}
 	})
 }
