@@ -115,6 +115,8 @@ Each bug's page has its own cost. These are the ones that an operator will meet.
 | After a setback a connector asks that ledger, one at a time, about each escrow that it has written off there. One that has come back is written to its takings again. | 906, 920 |
 | A payout that is on its way at a change of leader takes one more place among a connector's latest payouts. | 886 |
 | A universal payout that is refunded early takes a place among a connector's latest payouts, so many declines shorten its memory of the others. | 838 |
+| A notary that has fallen far behind in a busy log may prevote nil for large blocks just after it has caught up. | 951 |
+| A notary that has used up its share of another's answers is sent one block fewer in the last of them. | 952 |
 
 ## Formats
 

@@ -542,5 +542,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [926](926-unheard-payouts-dropped-for-older-ones.md) | B | A connector forgets some of its latest payouts if over 1,024 were unanswered, and gives no warning | a tester of the fix of bug 925 | fixed | `TestTheLatestPayoutsAreRememberedThoughUnanswered` |
 | [945](945-hanging-up-gets-unpaid-events.md) | E | A customer that hangs up on its streams stalls its wallet for seconds | CI, in `TestOneCustomerCannotSlowTheOthers` | fixed | `TestHangingUpGetsNoEventsThatAreNotPaidFor` |
 | [950](950-fetched-while-saved.md) | E | A notary asks for f+1 more copies of a block that it is saving | CI | fixed | `TestABlockThatIsBeingSavedIsNotFetched` |
+| [951](951-decided-blocks-not-charged.md) | E | A faulty proposer gets more than its share of the log, since a member charges it only for the blocks that it votes on | a run of the tests on crowded cores | fixed | `TestAProposerGainsNoRoomByLeavingOutEachMemberInTurn` |
+| [952](952-last-block-sent-free.md) | E | A faulty notary that keeps asking for blocks is sent fifty times its share | a run of the tests on crowded cores | fixed | `TestAMemberThatKeepsAskingIsSentOnlyItsShare` |
 
 <!-- lab/bugs/list ends here. -->

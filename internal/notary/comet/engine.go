@@ -317,11 +317,12 @@ func (a application) PrepareProposal(_ context.Context, r *abci.RequestPreparePr
 
 // ProcessProposal goes by the round's proposer, since a block's header may name another.
 func (a application) ProcessProposal(_ context.Context, r *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
-	proposer := a.log.chain.proposer(r.Height, a.state.Round)
+	proposer := a.log.chain.turn(r.Height, a.state.Round)
 	inTurn := a.log.chain.inTurn(a.state.ProposalBlock, a.state.Round) || seconded(&a.state.RoundState, a.log.Committee.F())
 	if !inTurn || len(r.Txs) != 1 || !a.log.space.allow(time.Now(), proposer, len(r.Txs[0])) {
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
 	}
+	a.log.space.paid = append(a.log.space.paid, string(r.Hash))
 	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
 }
 
@@ -366,6 +367,9 @@ func (b *blockStore) SaveBlock(block *types.Block, _ *types.PartSet, commit *typ
 // keepBlock encodes it afresh: a liar may have padded it, until too large to pass on.
 func (l *Log) keepBlock(block *types.Block, commit *types.Commit) {
 	d := decided{sure(sure(block.ToProto()).Marshal()), sure(commit.ToProto().Marshal())}
+	if l.started && len(block.Txs) == 1 { // What it fetches as it starts is old.
+		l.space.settle(time.Now(), l.chain.turnOf(block.ProposerAddress), block.Hash(), len(block.Txs[0]))
+	}
 	l.chain.pass(block)
 	l.chain.save(uint64(block.Height), wire.Encode(&d))
 	l.poke()

@@ -1,6 +1,7 @@
 package comet
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
@@ -17,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.com/relay/internal/flow"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol/wire"
 )
 
@@ -162,6 +164,73 @@ func TestAProposerFillsOnlyItsShareOfTheLog(t *testing.T) {
 		}
 		if got > share || got < share/2 {
 			t.Errorf("its blocks came to %d bytes, and its share is %d", got, share)
+		}
+	})
+}
+
+// A block needs only two of the three honest votes. The proposer keeps each block from another member, which fetches it once it is decided.
+func TestAProposerGainsNoRoomByLeavingOutEachMemberInTurn(t *testing.T) {
+	slow.Test(t)
+	simulate(t, func(t *testing.T) {
+		c := newCommittee(t)
+		c.commit("first")
+		time.Sleep(time.Second)
+		synctest.Wait()
+		unlimited := flow.Limit{PerSecond: 1 << 40, Burst: 1 << 40}
+		c.logs[traitor].space = space{authors: unlimited, equal: unlimited, own: unlimited, seen: unlimited}
+		c.setLoss(func(from, to int, data []byte) bool {
+			return from == traitor && to == len(c.blocks)/4%3 && slices.ContainsFunc(messages(data), isPart)
+		})
+		start := time.Now()
+		for i := 0; time.Since(start) < 3*time.Second; i++ {
+			c.forgive()
+			c.logs[traitor].Offer(traitor, fmt.Append(bytes.Repeat([]byte("x"), MaxEntry-1<<10), i))
+			c.commit(fmt.Sprint(i))
+		}
+		got, share := 0, int((time.Since(start).Seconds()+2)*blockRate)
+		for height := range c.logs[victim].chain.height() {
+			entries, _ := c.logs[victim].chain.entries(height + 1)
+			if size := len(slices.Concat(entries...)); size > smallBlock {
+				got += size
+			}
+		}
+		if t.Logf("its entries came to %d bytes, and its share is %d", got, share); got > share || got < share/2 {
+			t.Error("it did not get its share")
+		}
+	})
+}
+
+// A member that has caught up has been charged for many seconds' blocks at once.
+func TestBlocksThatAreLearnedLateLeaveADebtOfOnlyOne(t *testing.T) {
+	s, now := newSpace(4), time.Now()
+	for range 100 {
+		s.settle(now, 0, nil, maxBlock)
+	}
+	if !s.allow(now.Add(time.Second), 0, maxBlock) {
+		t.Error("its proposer is still refused a second later")
+	}
+}
+
+// The first block is small enough to pay for its lookup. The second must be paid for too, however the requests are timed.
+func TestAMemberThatKeepsAskingIsSentOnlyItsShare(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c, sent := newCommittee(t), 0
+		c.commit("small")
+		c.commit(string(make([]byte, MaxEntry)))
+		c.cut(1, 2)
+		c.setLoss(func(from, _ int, data []byte) bool {
+			if from == victim && kind(data[0]) == blocksPacket {
+				sent += len(data)
+			}
+			return true
+		})
+		for range 1000 {
+			c.logs[victim].Receive(traitor, wire.Encode(&packet{kind: fetchPacket}))
+			time.Sleep(time.Millisecond)
+		}
+		c.setLoss(nil)
+		if share := answerRate + 3*maxFetchBytes; sent > share || sent < maxFetchBytes {
+			t.Errorf("it was sent %d bytes in a second, and its share is %d", sent, share)
 		}
 	})
 }

@@ -336,13 +336,17 @@ func (l *Log) lend(now time.Time, to int, p packet) {
 
 // answer reports whether a member may be sent a block that it has asked for, and charges it.
 func (l *Log) answer(now time.Time, to, size int) bool {
-	const lookup = 4 << 10 // Finding a block costs about as much as sending this many bytes.
-	at, name := protocol.InstantOf(now), strconv.Itoa(to)
-	if l.answers.Wait(at, name, 0) > 0 {
+	if l.answers.Wait(protocol.InstantOf(now), strconv.Itoa(to), 0) > 0 {
 		return false
 	}
-	l.answers.Charge(at, name, size+lookup)
+	l.bill(now, to, size)
 	return true
+}
+
+// bill charges a member for a block that it is sent, and reports whether it is now in debt.
+func (l *Log) bill(now time.Time, to, size int) bool {
+	const lookup = 4 << 10 // Finding a block costs about as much as sending this many bytes.
+	return l.answers.Charge(protocol.InstantOf(now), strconv.Itoa(to), size+lookup) > 0
 }
 
 func (l *Log) serve(now time.Time, to int, after uint64) {
@@ -357,7 +361,7 @@ func (l *Log) serve(now time.Time, to int, after uint64) {
 			break
 		}
 		blocks, size = append(blocks, block), size+len(block)
-		if !l.answer(now, to, len(block)) {
+		if l.bill(now, to, len(block)) {
 			break
 		}
 	}

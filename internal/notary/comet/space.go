@@ -22,12 +22,13 @@ const (
 
 // space shares the log among the members, since each must count all that is in it. A faulty one
 // can fill its own blocks with entries that no quota has seen, and give each other
-// proposer different entries. It belongs to the engine's goroutine.
+// proposer different entries. It belongs to the engine's goroutine, and to the log's while no engine runs.
 type space struct {
 	authors flow.Limit // In this member's proposals.
 	equal   flow.Limit // The part of that which an author has however busy the others are: 1/n of the rate.
 	own     flow.Limit // All the authors together.
-	seen    flow.Limit // By proposer. It is more lenient, since blocks may arrive closer together than they were sent.
+	seen    flow.Limit // By proposer's turn. It is more lenient, since blocks may arrive closer together than they were sent.
+	paid    []string   // The hashes of the blocks that have been charged to that at this height.
 	recent  []string   // The authors of the last blocks, twice as many as there are members.
 	size    int        // The most that this member now puts in a block.
 	crowded bool       // This member's latest proposal left entries out for want of an allowance.
@@ -100,4 +101,15 @@ func (s *space) fill(now time.Time, from *pool, first int, skip func(backlog boo
 // allow reports whether a proposer may have a vote for a block, and charges it.
 func (s *space) allow(now time.Time, proposer, size int) bool {
 	return size <= smallBlock || s.seen.Allow(protocol.InstantOf(now), strconv.Itoa(proposer), size)
+}
+
+// settle charges a decided block that this member has not voted for. A block needs only f+1 honest votes, so its
+// proposer could otherwise spend each member's allowance in turn. A debt does not grow, or one that
+// has caught up would refuse honest blocks for long. That is no loophole, since nobody in debt is among the f+1.
+func (s *space) settle(now time.Time, proposer int, hash []byte, size int) {
+	at, name := protocol.InstantOf(now), strconv.Itoa(proposer)
+	if size > smallBlock && !slices.Contains(s.paid, string(hash)) && s.seen.Wait(at, name, 0) == 0 {
+		s.seen.Charge(at, name, size)
+	}
+	s.paid = nil
 }
