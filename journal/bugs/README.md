@@ -544,5 +544,6 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [950](950-fetched-while-saved.md) | E | A notary asks for f+1 more copies of a block that it is saving | CI | fixed | `TestABlockThatIsBeingSavedIsNotFetched` |
 | [951](951-decided-blocks-not-charged.md) | E | A faulty proposer gets more than its share of the log, since a member charges it only for the blocks that it votes on | a run of the tests on crowded cores | fixed | `TestAProposerGainsNoRoomByLeavingOutEachMemberInTurn` |
 | [952](952-last-block-sent-free.md) | E | A faulty notary that keeps asking for blocks is sent fifty times its share | a run of the tests on crowded cores | fixed | `TestAMemberThatKeepsAskingIsSentOnlyItsShare` |
+| [953](953-engine-never-stops.md) | D | A notary can hang for good as it stops its engine | a run of the tests on crowded cores | fixed | `TestAnEngineThatIsWaitingForItsTimerStops` |
 
 <!-- lab/bugs/list ends here. -->

@@ -61,6 +61,7 @@ type engine struct {
 	log      *Log
 	state    *consensus.State
 	config   *config.ConsensusConfig
+	timer    consensus.TimeoutTicker
 	work     chan struct{}
 	stats    reflect.Value
 	queued   atomic.Int32 // Messages that it has been given, and has not begun on.
@@ -87,6 +88,8 @@ func startEngine(l *Log) (*engine, error) {
 	executor := sm.NewBlockExecutor(stateStore{members: state.Validators.Copy()}, cmtlog.NewNopLogger(),
 		application{engine: e}, &mempool.NopMempool{}, evidence, blocks)
 	e.state = consensus.NewState(e.config, state, executor, blocks, e, evidence)
+	e.timer = consensus.NewTimeoutTicker()
+	e.state.SetTimeoutTicker(lasting{e.timer})
 	e.state.SetLogger(logger{cmtlog.NewNopLogger(), l})
 
 	// The engine insists on an event bus. One that has stopped drops events at no cost.
@@ -225,7 +228,14 @@ func (e *engine) stop() {
 	e.stopping.Store(true)
 	must(e.state.Stop())
 	e.state.Wait()
+	must(e.timer.Stop())
 }
+
+// A lasting timer is stopped only after its engine. CometBFT would stop it first, and an engine
+// that was waiting for room in the timer's queue would then wait for good.
+type lasting struct{ consensus.TimeoutTicker }
+
+func (lasting) Stop() error { return nil }
 
 // TxsAvailable is how the engine hears that a height is worth starting.
 func (e *engine) TxsAvailable() <-chan struct{} { return e.work }
