@@ -69,6 +69,26 @@ Each has a test of the core, which fails with its fix taken out.
 `TestOneWalletCannotSlowAnothersCustomers` sends 100,000 made-up invitations, withdrawals and listings a second. It passes at 774206f too, so it guards
 the bounds that a peer already had, and proves nothing new.
 
+## The test's margins
+
+The test once failed in CI. The one cause that we could reproduce was [bug 945](bugs/945-hanging-up-gets-unpaid-events.md), and not a lack of CPU.
+The table gives the slowest of the bystanders' payments since that fix, in ms. The mark is 1,000, and no payment missed it.
+
+| The attacker sends | 8 cores, 2 runs | 2 cores, 12 runs | Six at once on 8 cores, 24 runs | Two at once, and a busy loop on each of 8 cores, 6 runs |
+|---|---|---|---|---|
+| Payments that it cannot afford | 92 | 122 | 179 | 518 |
+| Dust that is accepted, and unread streams | 27 | 290 | 291 | 287 |
+| Dust with one deadline, through a connector | 84 | 191 | 163 | 379 |
+| Orders to nobody | 39 | 120 | 129 | 219 |
+| 6,000 orders a second, by the provider's token | 166 | 433 | 585 | 621 |
+| Quotes, traces and statements | 84 | 304 | 374 | 454 |
+| 500 connections | 128 | 307 | 365 | 511 |
+| 500 connections with no token | 95 | 311 | 456 | 784 |
+
+Dust with one deadline is a stronger attack when it is run alone, probably because its token is otherwise still in debt for the streams. The slowest payment then takes 250 to 350 ms
+on 8 cores, and up to 470 ms beside the busy loops. With five at once it failed in 4 runs of 10, and in 9 of 10 at bd3c8e13. The delay comes as thousands are refunded together,
+and the wallet's profile shows no one cause.
+
 ## Left
 
 - Shares are by account. Whoever has hundreds of accounts at one wallet gets hundreds of shares.
