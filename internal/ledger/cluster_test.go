@@ -73,6 +73,7 @@ type host struct {
 	wrap        func(vfs.FS) vfs.FS
 	data        string
 	slowDisk    time.Duration
+	line        int  // If set, each link to it carries so many bytes a second.
 	earlier     bool // It and its peers see in surveys only what the earlier release knew of.
 	firstFormat bool // It does not say what entries it can read, as a release that reads only the first version.
 	thirdFormat bool // It says that it reads the second version, as the release does that brought the third.
@@ -83,6 +84,7 @@ type host struct {
 type wireLink struct {
 	queue         []parcel
 	dialing, held bool
+	busy          protocol.Instant // Until when its line is taken.
 }
 
 type parcel struct {
@@ -326,6 +328,10 @@ func (c *cluster) send(from, to *host, m wire.Value) {
 	delay := c.upTo(c.trip)
 	if from.disk != nil && to.disk != nil {
 		delay += c.apart
+	}
+	if l := c.link(from, to); to.line > 0 {
+		l.busy = max(l.busy, c.now).Add(time.Duration(len(data)) * time.Second / time.Duration(to.line))
+		delay += l.busy.Sub(c.now)
 	}
 	c.post(from, to, delay, copied)
 }
