@@ -449,7 +449,8 @@ func (in *incoming) backed(t *tx) bool {
 	if g := new(grant); in.Grant != "" && t.get(grants.key(in.Grant), g) && g.State == issued {
 		return true
 	}
-	return slices.ContainsFunc(t.keys(in.account()).Keys, func(k client.Key) bool { return k.X == in.Key })
+	signer := unpadded(in.Key)
+	return slices.ContainsFunc(t.keys(in.account()).Keys, func(k client.Key) bool { return k.X == signer })
 }
 
 func (in *incoming) fits(more int64, now time.Time) bool {

@@ -100,9 +100,16 @@ func (t *tx) meet(k keyName) (first bool) {
 
 func keyListName(number int) string { return fmt.Sprintf("list of keys %d", number) }
 
+// unpadded drops the line breaks from a key's x. Base64 skips them even when it is strict, so they could give a key any length.
+// Earlier releases kept them: on the disk, on the ledger, and in the bills that such a key made.
+var unpadded = strings.NewReplacer("\r", "", "\n", "").Replace
+
 func (t *tx) keys(account string) keySet {
 	set := keySet{[]client.Key{}}
 	t.get("keys/"+account, &set)
+	for i := range set.Keys {
+		set.Keys[i].X = unpadded(set.Keys[i].X)
+	}
 	return set
 }
 
@@ -134,7 +141,9 @@ func (t *tx) setKey(k keyName, key *client.Key) {
 	set := t.keys(k.account)
 	set.Keys = slices.DeleteFunc(set.Keys, func(old client.Key) bool { return digest(old.ID) == k.digest })
 	if key != nil {
-		set.Keys = append(set.Keys, *key)
+		kept := *key
+		kept.X = unpadded(key.X)
+		set.Keys = append(set.Keys, kept)
 	}
 	t.set("keys/"+k.account, set)
 }
@@ -156,6 +165,9 @@ func (s *Server) inKeyTurn(ctx context.Context, account string, f func() error) 
 func (s *Server) SetKey(ctx context.Context, account, id string, key *client.Key) error {
 	if key != nil && !utf8.ValidString(id) {
 		return wallet.Refuse(protocol.Malformed, "a key's ID must be UTF-8")
+	}
+	if key != nil {
+		key.X = unpadded(key.X)
 	}
 	id = string([]rune(id)) // An earlier release took any bytes, and stored U+FFFD for each that was not.
 	return s.inKeyTurn(ctx, account, func() error {

@@ -156,15 +156,14 @@ func eachAfter[V any](s *store, prefix, last string, visit func(key string, valu
 	for {
 		var keys []string
 		values := make([]V, maxScan)
-		err := s.do(func(t *tx) error {
-			for key := range t.scan(prefix, last, false) {
-				t.get(key, &values[len(keys)])
+		err := s.readPage(prefix, func(p *pageTurn) {
+			for key := range p.scan(prefix, last, false) {
+				p.getLater(key, &values[len(keys)])
 				keys, last = append(keys, key), key
 				if len(keys) == maxScan {
 					break
 				}
 			}
-			return nil
 		})
 		for i := 0; err == nil && i < len(keys); i++ {
 			err = visit(keys[i], &values[i])

@@ -129,25 +129,27 @@ func list[R any, P resource[R]](s *Server, r *request, k kind) (any, error) {
 	if cursor != "" {
 		cursor = index + k.key(cursor)
 	}
-	ids, records, more := []string{}, []P{}, false
-	err = s.store.do(func(t *tx) error {
-		for key := range t.scan(index+k.key(account+"."), cursor, older) {
-			more = len(ids) == size
+	records, more := []P{}, false
+	err = s.store.readPage(sourceOf(r.ctx), func(p *pageTurn) {
+		for key := range p.scan(index+k.key(account+"."), cursor, older) {
+			more = len(records) == size
 			if more {
 				break
 			}
-			if found := P(new(R)); t.get(key[len(index):], found) {
-				ids, records = append(ids, found.header().ID), append(records, found)
+			if found := P(new(R)); p.getLater(key[len(index):], found) {
+				records = append(records, found)
 			}
 		}
-		return nil
 	})
 	if err == nil {
 		err = recallRecords(r.ctx, s, records...)
 	}
-	views := []object{}
+	if err != nil {
+		return nil, err
+	}
+	ids, views := []string{}, []object{}
 	for _, found := range records {
-		views = append(views, found.view(s))
+		ids, views = append(ids, found.header().ID), append(views, found.view(s))
 	}
 	page := object{"hasNextPage": more, "hasPreviousPage": cursor != ""}
 	if !older {
@@ -158,7 +160,7 @@ func list[R any, P resource[R]](s *Server, r *request, k kind) (any, error) {
 	if len(ids) > 0 {
 		page["startCursor"], page["endCursor"] = ids[0], ids[len(ids)-1]
 	}
-	return object{"pagination": page, "result": views}, err
+	return object{"pagination": page, "result": views}, nil
 }
 
 func (s *Server) view(h *head) object {

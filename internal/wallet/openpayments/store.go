@@ -61,6 +61,8 @@ type store struct {
 	syncing sync.Mutex // Taken after mu, if both are.
 	synced  uint64     // How many of those turns are on the disk.
 
+	paging fairLock // Held while a page is read and decoded. Taken before mu.
+
 	fuse *fuse
 }
 
@@ -215,9 +217,14 @@ func (s *store) turn(f func(*tx) error) error {
 func (t *tx) note(err error) { t.err = errors.Join(t.err, err) }
 
 func (t *tx) get(key string, into any) bool {
+	return t.read(key, func(data []byte) error { return json.Unmarshal(data, into) })
+}
+
+// read lends use the value of a key, if there is one.
+func (t *tx) read(key string, use func(data []byte) error) bool {
 	data, closer, err := t.batch.Get([]byte(key))
 	if err == nil {
-		err = errors.Join(json.Unmarshal(data, into), closer.Close())
+		err = errors.Join(use(data), closer.Close())
 	}
 	if !errors.Is(err, pebble.ErrNotFound) {
 		t.note(err)

@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
+
+	"example.com/relay/client"
 )
 
 // This file puts on the ledger the grants and keys that an earlier release kept only on the disk. No request waits for it.
@@ -28,8 +31,14 @@ func (s *Server) upgradeGrants(ctx context.Context) error {
 
 func (s *Server) upgradeKeys(ctx context.Context) error {
 	return each(s.store, "keys/", func(entry string, set *keySet) error {
+		account := strings.TrimPrefix(entry, "keys/")
+		if slices.ContainsFunc(set.Keys, func(k client.Key) bool { return k.X != unpadded(k.X) }) {
+			if err := s.store.do(func(t *tx) error { t.set(entry, t.keys(account)); return nil }); err != nil {
+				return err
+			}
+		}
 		for _, key := range set.Keys {
-			k := nameKey(strings.TrimPrefix(entry, "keys/"), key.ID)
+			k := nameKey(account, key.ID)
 			if err := s.inKeyTurn(ctx, k.account, func() error { return s.upgradeKey(ctx, k) }); err != nil {
 				return err
 			}
