@@ -16,7 +16,7 @@ import (
 type slowAnswers struct {
 	node.Core
 	slow  atomic.Bool
-	came  atomic.Int64
+	came  atomic.Int64 // The first claim, and the answers after it. Before it, prompt attempts may have been handed back.
 	queue []func(protocol.Instant)
 }
 
@@ -24,7 +24,9 @@ func (l *slowAnswers) Step(now protocol.Instant, from string, input any) {
 	if r, ok := input.(*protocol.Request); ok && from == "B/wallet" {
 		switch r.Body.(type) {
 		case *protocol.Claim, *protocol.HandBack:
-			l.came.Add(1)
+			if _, claim := r.Body.(*protocol.Claim); claim || l.came.Load() > 0 {
+				l.came.Add(1)
+			}
 			l.queue = append(l.queue, func(now protocol.Instant) { l.Core.Step(now, from, input) })
 			return
 		}
