@@ -5,9 +5,11 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/relay/internal/notary"
@@ -34,7 +36,15 @@ func (s socket) Write(frame []byte) (int, error) {
 
 // firstEntries runs real logs, of which only the first member's has any entries, and cheats. The last
 // member is down, so a block needs the cheat's own votes. It returns the first that an honest member gets.
-func firstEntries(t *testing.T, will Will, entries ...[]byte) [][]byte {
+// With two of four faulty, a proposal that is late can stop the log for good, so the time is simulated.
+func firstEntries(t *testing.T, will Will, entries ...[]byte) (first [][]byte) {
+	// The race detector of Go 1.26 can crash if two threads fire timers of one bubble at once.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, func(t *testing.T) { first = runLogs(t, will, entries) })
+	return first
+}
+
+func runLogs(t *testing.T, will Will, entries [][]byte) [][]byte {
 	var keys []protocol.PrivateKey
 	for i := range 4 {
 		keys = append(keys, protocol.KeyFromSeed(protocol.Digest(fmt.Sprint("member ", i))))

@@ -153,15 +153,19 @@ func TestOffersThatTheEndpointHangsOnDelayOnlyTheirSenders(t *testing.T) {
 	e := newEndpoint(n)
 	n.Restart("B/wallet", func(node *pocket.Node) { node.Config.Webhook = e.hook })
 	t.Cleanup(func() { n.Stop("B/wallet") }) // Before the endpoint, which waits for what hangs.
-	var dust client.Batch
-	for i := range client.MaxBatch {
-		dust.Orders = append(dust.Orders, client.Order{
-			Key: strconv.Itoa(i), Sender: "A:5", Receiver: "B:2", Amount: 1, MaxCost: 3, Memo: "hang", Deadline: time.Now().Add(5 * time.Minute),
-		})
+	// The dust comes in parts, since a starved wallet may refuse some of a full batch.
+	for sent := 0; sent < client.MaxBatch; {
+		var dust client.Batch
+		for range 50 {
+			dust.Orders = append(dust.Orders, client.Order{
+				Key: strconv.Itoa(sent), Sender: "A:5", Receiver: "B:2", Amount: 1, MaxCost: 3, Memo: "hang", Deadline: time.Now().Add(5 * time.Minute),
+			})
+			sent++
+		}
+		_, err := n.Wallet("A").Batch(t.Context(), dust)
+		n.Check(err)
+		n.Eventually("the dust", func() bool { offers, _ := n.Wallet("B").Offers(t.Context()); return len(offers) == sent })
 	}
-	_, err := n.Wallet("A").Batch(t.Context(), dust)
-	n.Check(err)
-	n.Eventually("the dust", func() bool { offers, _ := n.Wallet("B").Offers(t.Context()); return len(offers) == client.MaxBatch })
 	pay(n, "prompt", "A:1", "B:2", 10) // Nothing but the webhook accepts it.
 	e.await("incoming.paid prompt", 1)
 	e.Lock()
