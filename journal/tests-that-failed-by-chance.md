@@ -15,3 +15,16 @@ With equal IDs forced on two runs, one stopped with "the proxy did not start". A
 took one of the same 352 blocks for a network of `lab/pocket`. One such test failed with "address already in use" on a busy machine. We did not find
 who had its port, so this cause is from reading. `lab/pocket` now takes blocks that `relay init` never chooses. `loopback.Address` and
 `local.Create` still choose among the 352, for far fewer tests.
+
+The next three showed under the race detector, with some twenty test processes on four cores.
+
+**The tests of [bug 772](bugs/772-bill-overpaid-on-an-old-disk.md) said "both offers were accepted" in 25 runs of 314.** They meant to restart the wallet
+once its claim had reached the ledger, but counted any answer, and a prompt attempt had often been handed back before. The claim was then lost with the process,
+the first offer was refunded, and the second was rightly paid. No run that we traced overpaid the bill. They now count from the claim. They passed 351 runs of 351, and fail 10 of 10 without the fix.
+
+**`TestOffersThatTheEndpointHangsOnDelayOnlyTheirSenders` waited for 1,000 offers that never came.** It sent them as one batch, and a starved wallet
+refused 64 to 175 of them as `unavailable`, as it may. That happened in 4 runs of 4. It now sends the same orders 50 at a time, and passed 12 of 12.
+
+**`TestHonestMembersDecideOnTheOtherOfTwoBlocks` once decided no block in a minute,** in some 330 runs. It has one member down and one cheating, of four, so the log
+need not go on. By reading, one late message can leave an honest member locked on a block for which the cheat never votes again. It and its sibling now run in simulated time, and each passed over 2,000 runs.
+They also run on one thread. On eight, Go 1.26.8 crashed once in 1,700 runs, with SIGSEGV under `timer.maybeRunChan`: the timers of a `synctest` bubble share one context of the race detector.
