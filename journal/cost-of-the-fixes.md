@@ -118,6 +118,7 @@ Each bug's page has its own cost. These are the ones that an operator will meet.
 | A universal payout that is refunded early takes a place among a connector's latest payouts, so many declines shorten its memory of the others. | 838 |
 | A notary that has fallen far behind in a busy log may prevote nil for large blocks just after it has caught up. | 951 |
 | A notary that has used up its share of another's answers is sent one block fewer in the last of them. | 952 |
+| After a pause of its source, a replica's copy takes one more round trip, or more if the source is also slow. A `Fetch` has a field for the size of its answer, which an earlier release ignores. | 935 |
 
 ## Formats
 

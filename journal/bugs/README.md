@@ -540,8 +540,11 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [921](921-payout-comes-back-alone.md) | B | A connector logs no loss when a later backup brings back a payout that both ledgers had lost | a tester of the fix of bug 906 | **open** | `TestAPayoutThatComesBackWithoutItsIncomingEscrowIsALoss` |
 | [925](925-declines-hide-lost-payouts.md) | B | A receiver that declines thousands of payments makes a connector forget the payouts that it has made | a tester of the fixes | fixed | `TestDeclinedPayoutsHideNoneThatIsLost` |
 | [926](926-unheard-payouts-dropped-for-older-ones.md) | B | A connector forgets some of its latest payouts if over 1,024 were unanswered, and gives no warning | a tester of the fix of bug 925 | fixed | `TestTheLatestPayoutsAreRememberedThoughUnanswered` |
-| [935](935-copy-on-a-slow-line.md) | D | A replica on a line of under 1.4 Mbit/s never catches up after a restart | a tester of the core | **open** | `TestAReplicaCatchesUpOverASlowLine` |
+| [935](935-copy-on-a-slow-line.md) | D | A replica on a line of under 1.4 Mbit/s never catches up after a restart | a tester of the core | fixed | `TestAReplicaCatchesUpOverASlowLine` |
 | [936](936-outages-taken-for-slowness.md) | E | After short outages of a committee, one paused notary can delay refunds by seconds | a tester of the core | **open** | `TestOutagesAreNotTakenForSlowness` |
+| [937](937-notary-snapshot-on-a-slow-line.md) | E | A restarted notary on a line of 600 kbit/s takes minutes to catch up | a tester of the core | **open** | `TestANotarysSnapshotCrossesASlowLine` |
+| [938](938-probes-repeat-the-copy.md) | E | A replica that has copied over a slow line is sent the same entries again, many times | the developer of the fix of bug 935 | **open** | `TestAReplicaOnASlowLineIsNotSentItsCopyAgain` |
+| [939](939-large-entry-on-a-slow-line.md) | D | A restarted replica never catches up if one entry that it lacks takes its line over 3 s | the developer of the fix of bug 935 | **open** | `TestALargeEntryIsCopiedOverASlowLine` |
 | [940](940-padded-key-stops-open-payments.md) | E | One customer's key, padded with line feeds, stops Open Payments for everybody at its wallet | a tester of the clients | fixed | `TestLineFeedsCannotMakeAPublishedKeyLong` |
 | [941](941-long-lists-stop-open-payments.md) | E | A stranger that lists its own long bills stops Open Payments for everybody at a wallet | a tester of the clients | fixed | `TestAStrangersListDecodesLittleWhileOthersWait` |
 | [942](942-long-records-slow-open-payments.md) | E | A stranger that floods a wallet with reads of one long record slows others' Open Payments calls to a second or two | a developer, looking for siblings of bug 941 | **open** | `TestABillIsNoLongerInTheStoreThanItsRequest` |

@@ -16,6 +16,10 @@ import (
 const (
 	// copyTicks is how long to wait for one part. The source may be paused.
 	copyTicks = 30
+	// The line may instead be too slow for a whole part, so each such wait halves the parts that the source
+	// is asked for, down to 16 KB. An answer within promptTicks doubles them again: there is ample time for that.
+	maxHalvings = 5
+	promptTicks = copyTicks / 4
 	// For lendTicks after a peer's last Fetch, up to lendBytes of log are kept
 	// for it, or on a busy ledger it would need one snapshot after another.
 	lendTicks = 50
@@ -56,9 +60,11 @@ func (g *Group) fetch() {
 		g.fetchParts(c)
 	case g.storing || c.next.Nonce != 0:
 	case !g.Log.End().Behind(c.target):
+		c.source.halvings = 0
 		g.rejoin(c.leaderless)
 	default:
 		c.next.Nonce, c.next.Founders, c.tick = g.nonce(), g.Founders, g.ticks
+		c.next.Halvings = c.source.halvings
 		g.Out.Send(c.source.name, new(c.next))
 	}
 }
@@ -93,6 +99,9 @@ func (g *Group) watchSource(p *peer, input any) {
 
 func (g *Group) tickCopies() {
 	if g.copy != nil && g.ticks-g.copy.tick >= copyTicks {
+		if !g.storing {
+			g.copy.source.halvings = min(g.copy.source.halvings+1, maxHalvings)
+		}
 		g.abandonCopy()
 	}
 	for _, p := range g.peers {
@@ -108,6 +117,9 @@ func (g *Group) awaited(p *peer, nonce uint64) bool {
 		return false
 	}
 	g.copy.next.Nonce = 0
+	if p.halvings > 0 && g.ticks-g.copy.tick < promptTicks {
+		p.halvings--
+	}
 	return true
 }
 
@@ -159,6 +171,7 @@ func (g *Group) lend(p *peer, m *Fetch) {
 		return
 	}
 	p.fetchTick = g.ticks
+	size := max(g.ChunkBytes>>m.Halvings, 1)
 	if m.Part == 0 {
 		p.stopLending()
 		if m.After.Index < g.Log.Base().Index {
@@ -166,7 +179,7 @@ func (g *Group) lend(p *peer, m *Fetch) {
 		}
 	}
 	if l := p.lending; l != nil && l.part == m.Part {
-		chunk := l.Next(g.ChunkBytes)
+		chunk := l.Next(size)
 		l.part++
 		if chunk.Last {
 			p.stopLending()
@@ -176,7 +189,7 @@ func (g *Group) lend(p *peer, m *Fetch) {
 	}
 	stretch := &Stretch{Nonce: m.Nonce, Term: g.Term(), End: g.Log.End()}
 	if m.Part == 0 && g.Log.Has(m.After) {
-		stretch.Entries = g.Log.After(m.After.Index, g.ChunkBytes)
+		stretch.Entries = g.Log.After(m.After.Index, size)
 	}
 	g.afterSync(func() { g.Out.Send(p.name, stretch) })
 }

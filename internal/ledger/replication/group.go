@@ -115,7 +115,8 @@ type peer struct {
 	standing  *Standing
 	doubted   bool // It has answered this survey, with something that cannot count.
 	lending   *lending
-	fetchTick int // When it last fetched.
+	fetchTick int    // When it last fetched.
+	halvings  uint64 // Of the parts that this replica fetches from it.
 }
 
 // finished is a job's result: what the core does next.

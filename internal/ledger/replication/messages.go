@@ -140,10 +140,11 @@ type Fetch struct {
 	Cursor   uint64 // The asker has the history up to here.
 	Part     int    // If not zero, it asks instead for this part of the snapshot already begun.
 	Founders []uint64
+	Halvings uint64 // How many times to halve the usual size of the answer. An earlier release ignores it.
 }
 
 func (m *Fetch) Code(c *wire.Coder) {
-	c.Fields(&m.Nonce, &m.After, &m.Cursor, &m.Part, &m.Founders)
+	c.Fields(&m.Nonce, &m.After, &m.Cursor, &m.Part, &m.Founders, &m.Halvings)
 }
 
 // A Stretch is part of a log. It has no entries if the Fetch cannot be answered.

@@ -22,7 +22,7 @@ func (g *Group) fetchParts(c *copying) {
 	c.stored = slices.DeleteFunc(c.stored, func(tick int) bool { return g.ticks-tick >= paceTicks })
 	for !c.ended && len(c.parts) < min(1+len(c.stored), maxParts) {
 		m := c.next
-		m.Nonce, c.tick = g.nonce(), g.ticks
+		m.Nonce, m.Halvings, c.tick = g.nonce(), c.source.halvings, g.ticks
 		c.parts, c.next.Part = append(c.parts, part{nonce: m.Nonce}), m.Part+1
 		g.Out.Send(c.source.name, &m)
 	}
