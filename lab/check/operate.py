@@ -40,6 +40,7 @@ from record import SECOND, Index
 MENUS = dict(ledger=["term", "rekey", "stolen", "rekey-down", "replace", "vouch"], notary=["term", "rekey", "stolen", "rekey-down", "drain"],
              connector=["term", "rekey", "stolen", "rekey-down", "replace", "reprice", "drain", "outage"], wallet=["term", "rekey", "stolen", "rekey-down"])
 SECRET = b"0123456789abcdef0123456789abcdef"
+STARTING = 5 * SECOND  # For a new process to answer its operator.
 
 
 class Firms(network.Network):
@@ -52,7 +53,7 @@ class Firms(network.Network):
 
     def equip(self, hooks):
         """Adds the standbys and the webhooks, and gives each node a directory file of its own."""
-        self.flags, self.hooks = {}, hooks
+        self.flags, self.started, self.hooks = {}, {}, hooks
         self.standbys = [Node(dict(name=c.name + "/standby", role="connector", address=""), self.folder) for c in self.select("connector")]
         direct = "\n[addresses]\n" + "".join(f"'{n.name}' = '{n.address}'\n" for n in self.nodes)
         for folder in (self.folder / "nodes").iterdir():
@@ -66,6 +67,7 @@ class Firms(network.Network):
             (folder / "node.toml").write_text(text + direct * ("[addresses]" not in text))
 
     def start(self, n, before=(), **env):
+        self.started[n] = now()
         with open(n.folder / "log", "a") as log:
             n.process = subprocess.Popen([*before, self.binary, n.role, *self.flags.pop(n.name, []), *["--standby"] * n.name.endswith("/standby"), n.folder / "node.toml"],
                                          stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=os.environ | {"GOMAXPROCS": "1"} | env)
@@ -98,6 +100,9 @@ class Firms(network.Network):
         await self.reload(n)
 
     async def reload(self, n):
+        """A node takes no reload until it has opened its disk, so this waits for one that another fault has just had started."""
+        while n.process and now() < self.started[n] + STARTING and not await n.status():
+            await asyncio.sleep(0.05)
         process = n.process
         status, _ = await self.relay("admin", "reload", n.folder / "node.toml")
         if status and (n.process is not process or n.kept_down or not process):
