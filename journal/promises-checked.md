@@ -526,3 +526,42 @@ A tester then attacked the last five fixes, those of 915, 916, 917, 920 and 926,
 
 - After seven restores and two restarts of its connector, by turns to before and after six payments, the last restore logged no loss. An earlier run's six lines for the same payments had never been withdrawn. bd3c8e13 does the same.
 - By reading, the warning that earlier payouts may be missing can itself be missed, if declined or unanswered ones were dropped and the spared ones are older than the backup.
+
+## The promises again, at 8d96715b
+
+A tester of the promises made 26 runs, one at a time on four cores, with every node as its own process and its disk in memory. **It found no new bug in the system, and two in the checker.**
+No run split an atomic payment, failed to conserve money or lost a confirmed commit. Seeds from 19705 ran with the checker mended as below. *Upgrade* and *Open Payments* are the scripts described above.
+
+| Runs | Seeds | Result |
+|---|---|---|
+| CI's `run.py --seconds 60`, three times; once more with the checker mended | 1 | Passed |
+| CI's `known.py --seconds 60 --blackout`, three times | 2 | Two passed. The third **failed** `commands_work` once. See below. |
+| The same, three times with the checker mended | 2 | Passed |
+| `peak.py` | 19701 | Passed |
+| `run.py --distance 30`, with a tap; with a cheat | 19702; 19710 | Passed |
+| `run.py --flood 10000` | 19713 | Passed |
+| *Upgrade*, with a blackout | 19703 | Passed |
+| `ordeal.py`: hung disks, cuts and power cuts; far clocks; aimed faults; closures | 19704; 19706; 19708; 19715 | Passed |
+| `ordeal.py --rate 15 --seconds 40 --only in_turn ghost expel full damaged relapse` | 19705 | **Failed** `stops_on_a_bad_disk` once: bug 715, on the lone replica. |
+| `known.py --only churn twin cursor rot full leap empty old` | 19707 | Passed |
+| `known.py --rate 30 --seconds 50 --lanes 2 --distance 30 --blackout` | 19716 | **Failed** with no breach: too few hops were seen to lock in parallel. After a `leap` the checker compares no two logs' times, so it can see none. |
+| The opening review's copies: `known.py` with a blackout and 17 kinds of fault, but not `rot` or `churn`; `operate.py --lanes 2 --only outage stolen replace vouch` | 19711; 19712 | Passed |
+| *Open Payments*; after an upgrade from bd3c8e13 | 19709; 19714 | Passed |
+
+**Seed 2.** `rot` restarts the lone replica from another lane, at about the time that its own lane changes its key. The reload came while it was opening its disk, and it answered that it was still starting. That is true, and changes nothing.
+Of 150 reloads at once after a start, 5 were refused so, and at bd3c8e13 1 of 20. The checker now waits until a new process answers, for at most 5 s from its start. Then none of 150 was refused, and a reload of a bad file still counted as failed.
+In an earlier 20 at 8d96715b, one refusal said instead that the node was running at another address. It had probably begun to listen between the command's two looks. That was not traced.
+
+**Two runs at once.** CI runs run.py beside known.py, and each chose its loopback addresses by its process ID modulo 250. If those were equal, the second could not start. That was provoked, and not met by chance. Each run now claims its addresses.
+
+**Margins** in the ten runs of CI's two commands:
+
+| Limit | Worst | Why |
+|---|---|---|
+| An order ends within 5 s of its refund | 3.9 s once, else 0.9 s | Its receiver's ledger was paused, and the wallet waits 4 s for that (bug 760). |
+| SIGTERM ends a node within 3 s | 2.05 s | A connector takes its full 2 s in every run of seed 2. |
+| The checker stalls for at most 5 s | 1.7 s | In four of six runs of seed 2. The two that were placed came at the end, when it searches the logs for secrets without yielding. |
+| An escrow settles within 5 s | 1.0 s | |
+| An atomic refund comes within 2 s | 0.6 s | |
+
+It did not check restores from backups, hostile members other than a cheating connector, a starved machine, or P10, P11, P33, P46, P51, P53 to P55, P57 to P59, P63, P72 or P73.
