@@ -550,7 +550,7 @@ No run split an atomic payment, failed to conserve money or lost a confirmed com
 
 **Seed 2.** `rot` restarts the lone replica from another lane, at about the time that its own lane changes its key. The reload came while it was opening its disk, and it answered that it was still starting. That is true, and changes nothing.
 Of 150 reloads at once after a start, 5 were refused so, and at bd3c8e13 1 of 20. The checker now waits until a new process answers, for at most 5 s from its start. Then none of 150 was refused, and a reload of a bad file still counted as failed.
-In an earlier 20 at 8d96715b, one refusal said instead that the node was running at another address. It had probably begun to listen between the command's two looks. That was not traced.
+In an earlier 20 at 8d96715b, one refusal said instead that the node was running at another address. It had begun to listen between the command's two looks: [bug 930](bugs/930-starting-node-said-to-be-elsewhere.md), since fixed.
 
 **Two runs at once.** CI runs run.py beside known.py, and each chose its loopback addresses by its process ID modulo 250. If those were equal, the second could not start. That was provoked, and not met by chance. Each run now claims its addresses.
 
