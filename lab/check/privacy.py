@@ -13,15 +13,20 @@ VERBOSE = ("A.0", "A.wallet", "K0", "N3")  # The folders of the nodes that log a
 ADMIN_CALLS = [("GET", "/status"), ("GET", "/metrics"), ("GET", "/debug/pprof/"), ("POST", "/reload"), ("POST", "/stop")]
 
 
+def leaks(net, files):
+    secrets = {word for p in files for word in re.findall(r"\w{40,}", p.read_text())}
+    secrets |= {c["answer"] for c in net.record["calls"] if c["kind"] == "token" and c["status"] == 200}
+    for replica in net.record["replicas"].values():
+        secrets |= set(re.findall(r'"signature": "(\w+)"', json.dumps(replica)))
+    ends = {secret[-24:] for secret in secrets}
+    return [dict(file=str(p), line=line) for p in net.folder.glob("nodes/*/log") for line in p.read_text(errors="replace").splitlines()
+            if any(word[-24:] in ends for word in re.findall(r"[\w-]{24,}", line))]
+
+
 async def probe(net):
     record, stranger = net.record, net.folder / "stranger"
     files = [p for name in ("key", "token", "admin-token") for p in net.folder.glob(f"nodes/*/{name}")]
-    secrets = {word for p in files for word in re.findall(r"\w{40,}", p.read_text())}
-    secrets |= {c["answer"] for c in record["calls"] if c["kind"] == "token" and c["status"] == 200}
-    secrets |= set(re.findall(r'"signature": "(\w+)"', json.dumps(record["replicas"])))
-    ends = {secret[-24:] for secret in secrets}
-    record["leaks"] = [dict(file=str(p), line=line) for p in net.folder.glob("nodes/*/log") for line in p.read_text(errors="replace").splitlines()
-                       if any(word[-24:] in ends for word in re.findall(r"[\w-]{24,}", line))]
+    record["leaks"] = await asyncio.to_thread(leaks, net, files)  # It takes seconds, which must not count as a stall of the machine.
     record["modes"] = {str(p): p.stat().st_mode for p in files}
 
     stranger.mkdir()
