@@ -554,5 +554,6 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [951](951-decided-blocks-not-charged.md) | E | A faulty proposer gets more than its share of the log, since a member charges it only for the blocks that it votes on | a run of the tests on crowded cores | fixed | `TestAProposerGainsNoRoomByLeavingOutEachMemberInTurn` |
 | [952](952-last-block-sent-free.md) | E | A faulty notary that keeps asking for blocks is sent fifty times its share | a run of the tests on crowded cores | fixed | `TestAMemberThatKeepsAskingIsSentOnlyItsShare` |
 | [953](953-engine-never-stops.md) | D | A notary can hang for good as it stops its engine | a run of the tests on crowded cores | fixed | `TestAnEngineThatIsWaitingForItsTimerStops` |
+| [960](960-vouched-forgeries.md) | E | A wallet whose ledger vouches for it keeps the notaries checking false consents | a run of the tests on crowded cores | fixed | `TestALedgersWordDoesNotPayForItsWalletsForgeries` |
 
 <!-- lab/bugs/list ends here. -->

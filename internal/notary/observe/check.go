@@ -301,6 +301,7 @@ func (o *Observer) reject(now Time, sub *Submission) {
 	sub.batch.fast = false
 	o.emit(Event{Kind: Forgery, By: Source{sub.batch.From, Answers}})
 	o.unchecked.Charge(ForgeryCost, sub.batch.From, Answers)
+	o.member.Credit.forfeit(now.Steady, sub.batch.From, len(sub.checks))
 	if p := o.payments[sub.id]; p != nil && p.stage == Waiting && sub.Deadline < now.Wall {
 		o.lapseAtDeadline(now, p)
 	}

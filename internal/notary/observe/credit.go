@@ -1,6 +1,8 @@
 package observe
 
 import (
+	"time"
+
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/flow"
 	"example.com/relay/protocol"
@@ -15,6 +17,8 @@ const (
 	trustBurst = 1024
 	// creditSlack is kept beyond what the ledger holds, since the escrows that it reports may have settled already.
 	creditSlack = 4096
+	// maxForfeit bounds a forger's debt, so that a wallet that was broken into is soon itself again.
+	maxForfeit = time.Second
 )
 
 // Credit is one notary's, for all its seats.
@@ -54,9 +58,18 @@ func (c *Credit) spend(now protocol.Instant, name string, stale bool) (paid, cre
 	switch {
 	case caller == nil:
 		return true, false // It has left the directory since, and can send no more.
+	case c.trust.Wait(now, caller.Name, 0) > 0:
+		return false, false // It has yet to pay for its forgeries.
 	case c.granted(caller) && (!stale || c.byLedger[caller.Ledger] > trustBurst):
 		c.byLedger[caller.Ledger]--
 		return true, true
 	}
 	return c.trust.Allow(now, caller.Name, 1), false
+}
+
+// forfeit charges for the checks that a forgery wasted. A ledger's word cannot pay for them, since a lying ledger has any amount of that.
+func (c *Credit) forfeit(now protocol.Instant, name string, checks int) {
+	if c.trust.Wait(now, name, 0) < maxForfeit {
+		c.trust.Charge(now, name, checks)
+	}
 }
