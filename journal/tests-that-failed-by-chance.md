@@ -8,6 +8,9 @@ An ID covers whether the payment is prompt, which depends on whether the receive
 only the repeat was prompt, and the nonces were equal. The test now compares the terms without that flag, and failed in 360 runs of 360.
 `TestARepeatIsANewPaymentIfBothLedgersGoBackSoonAfterASkip` shares the comparison, so it can no longer pass by that luck.
 
+**The test of [bug 551](bugs/551-default-off-and-nowhere-to-write.md) passed in 15 runs of 701,** on busy cores. It needs a wallet that has no anchor, but wiped the ledger under a process that had found one.
+In the pass that we traced, the later processes found that anchor on the new ledger, probably by a write that was under way at the wipe. It now also wipes the ledger before that process starts, and failed 717 runs of 717 beside the others.
+
 **Two runs of `lab/check` could share their loopback addresses.** Each chose one of 250 subnets by its process ID, and CI starts two side by side.
 With equal IDs forced on two runs, one stopped with "the proxy did not start". A run now claims its subnet by listening on it, and both passed.
 

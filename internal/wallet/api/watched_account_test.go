@@ -91,7 +91,12 @@ func TestAWalletWithNamedAccountsFindsTheDefaultsChanges(t *testing.T) {
 func TestAnOldDiskAcceptsNoUnansweredOfferThoughTheWalletCouldWriteNothing(t *testing.T) {
 	bugs.Open(t, 551, bugs.Always)
 	n := pocket.New(t, local.Options{AutoAccept: true})
-	withoutNumberedAccounts(n)
+	n.Restart("B/wallet", func(w *pocket.Node) {
+		w.Config.Wallet.Customers = 0
+		n.Stop("B/0")
+		n.Wipe("B/0") // What its first process wrote there would give it an anchor.
+		n.Start("B/0")
+	})
 	leaveUnansweredThenStartOldDisk(n, func() {})
 }
 
