@@ -22,7 +22,7 @@ func behindOnALine(t *testing.T, o Options, transfers, line int) (*cluster, *hos
 }
 
 // A follower comes back to an idle ledger. Its line carries all that it lacks in under 10 s, but no whole part in 3 s.
-func TestAReplicaCatchesUpOverASlowLine(t *testing.T) {
+func TestACopyOverASlowLineEnds(t *testing.T) {
 	t.Parallel()
 	for name, o := range map[string]Options{"from the log": {}, "from a snapshot": {CheckpointBytes: 256 << 10}} {
 		t.Run(name, func(t *testing.T) {
@@ -48,6 +48,22 @@ func TestAPausedSourceDoesNotLeaveThePartsSmall(t *testing.T) {
 		}
 	}
 	c.await("it catches up", 16*time.Second, h.serving)
+}
+
+// A follower is down while the log grows by more than one part of a copy, and comes back to an idle ledger.
+// Its line carries all that it lacks in under 10 s. At twice the rate it catches up.
+func TestAReplicaCatchesUpOverASlowLine(t *testing.T) {
+	bugs.Open(t, 938, bugs.Always)
+	c := newCluster(t, 3, 0)
+	c.options, c.trace = Options{}, nil
+	h := c.up().follower()
+	c.kill(h)
+	c.payWithLongNotes(300)
+	h.line = 125_000
+	c.start(h)
+	if !c.until(30*time.Second, h.serving) {
+		t.Error("it has not caught up after 30 s")
+	}
 }
 
 // The line carries all that the follower lacks in 5 s, and its copy is done in under 10.

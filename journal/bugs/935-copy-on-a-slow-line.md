@@ -4,7 +4,7 @@
 - Class: D
 - Takes: an ordinary fault, on a slow line between replicas
 - Found by: a tester of the core
-- Tests: `TestAReplicaCatchesUpOverASlowLine`, `TestAPausedSourceDoesNotLeaveThePartsSmall`
+- Tests: `TestACopyOverASlowLineEnds`, `TestAPausedSourceDoesNotLeaveThePartsSmall`
 
 **How it showed.** One replica of three has a line of 1 Mbit/s to each of the others, and keeps up with them. It is stopped by SIGTERM for 300 payments, and comes back to an idle ledger.
 It is not ready two minutes later, and its log says nothing of why. When a second replica then stops, so does the ledger. The last release does the same. The table is from before the fix.
@@ -43,3 +43,4 @@ Each row is one run with real processes, unless it gives two times. In the last 
 And a part is never less than one entry, so [a large entry](939-large-entry-on-a-slow-line.md) can still stop a copy for good.
 
 **Tests.** The first fails without the fix, from the log and from a snapshot. The second guards the doubling: the copy takes 13.2 s without the fix, 13.6 s with it, and 20.4 s if parts only shrink.
+The test that first showed the bug, `TestAReplicaCatchesUpOverASlowLine`, **still fails**: it allows 30 s, and the replica now needs 34. It keeps its limit, and is marked as a test of bug 938.

@@ -4,7 +4,7 @@
 - Class: E
 - Takes: an ordinary fault, on a slow line between replicas
 - Found by: the developer of the fix of bug 935
-- Tests: `TestAReplicaOnASlowLineIsNotSentItsCopyAgain`
+- Tests: `TestAReplicaOnASlowLineIsNotSentItsCopyAgain`, `TestAReplicaCatchesUpOverASlowLine`
 
 **How it shows.** In the test a follower on a line of 1 Mbit/s has copied all that it lacks 9 s after its restart, and is ready only after 34 s.
 With real processes, 600 missed payments took 49 to 61 s at that rate. At 300 kbit/s the replica was back in Raft but not ready after 150 s. The ledger did go on paying when its leader was then stopped.

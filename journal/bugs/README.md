@@ -541,7 +541,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [925](925-declines-hide-lost-payouts.md) | B | A receiver that declines thousands of payments makes a connector forget the payouts that it has made | a tester of the fixes | fixed | `TestDeclinedPayoutsHideNoneThatIsLost` |
 | [926](926-unheard-payouts-dropped-for-older-ones.md) | B | A connector forgets some of its latest payouts if over 1,024 were unanswered, and gives no warning | a tester of the fix of bug 925 | fixed | `TestTheLatestPayoutsAreRememberedThoughUnanswered` |
 | [930](930-starting-node-said-to-be-elsewhere.md) | B | `relay admin reload` can say of a starting node that it runs at another address | a tester of the promises | fixed | `TestAReloadDoesNotTakeAStartingNodeForOneAtAnotherAddress` |
-| [935](935-copy-on-a-slow-line.md) | D | A replica on a line of under 1.4 Mbit/s never catches up after a restart | a tester of the core | fixed | `TestAReplicaCatchesUpOverASlowLine` |
+| [935](935-copy-on-a-slow-line.md) | D | A replica on a line of under 1.4 Mbit/s never catches up after a restart | a tester of the core | fixed | `TestACopyOverASlowLineEnds` |
 | [936](936-outages-taken-for-slowness.md) | E | After short outages of a committee, one paused notary can delay refunds by seconds | a tester of the core | **open** | `TestOutagesAreNotTakenForSlowness` |
 | [937](937-notary-snapshot-on-a-slow-line.md) | E | A restarted notary on a line of 600 kbit/s takes minutes to catch up | a tester of the core | **open** | `TestANotarysSnapshotCrossesASlowLine` |
 | [938](938-probes-repeat-the-copy.md) | E | A replica that has copied over a slow line is sent the same entries again, many times | the developer of the fix of bug 935 | **open** | `TestAReplicaOnASlowLineIsNotSentItsCopyAgain` |
