@@ -550,6 +550,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [941](941-long-lists-stop-open-payments.md) | E | A stranger that lists its own long bills stops Open Payments for everybody at a wallet | a tester of the clients | fixed | `TestAStrangersListDecodesLittleWhileOthersWait` |
 | [942](942-long-records-slow-open-payments.md) | E | A stranger that floods a wallet with reads of one long record slows others' Open Payments calls to a second or two | a developer, looking for siblings of bug 941 | **open** | `TestABillIsNoLongerInTheStoreThanItsRequest` |
 | [945](945-hanging-up-gets-unpaid-events.md) | E | A customer that hangs up on its streams stalls its wallet for seconds | CI, in `TestOneCustomerCannotSlowTheOthers` | fixed | `TestHangingUpGetsNoEventsThatAreNotPaidFor` |
+| [946](946-replay-gets-unpaid-events.md) | E | A customer whose streams are replaying gets events without paying, and slows its wallet | a tester of the fix of bug 945 | **open** | `TestAReplayGetsNoEventsThatAreNotPaidFor` |
 | [950](950-fetched-while-saved.md) | E | A notary asks for f+1 more copies of a block that it is saving | CI | fixed | `TestABlockThatIsBeingSavedIsNotFetched` |
 | [951](951-decided-blocks-not-charged.md) | E | A faulty proposer gets more than its share of the log, since a member charges it only for the blocks that it votes on | a run of the tests on crowded cores | fixed | `TestAProposerGainsNoRoomByLeavingOutEachMemberInTurn` |
 | [952](952-last-block-sent-free.md) | E | A faulty notary that keeps asking for blocks is sent fifty times its share | a run of the tests on crowded cores | fixed | `TestAMemberThatKeepsAskingIsSentOnlyItsShare` |
