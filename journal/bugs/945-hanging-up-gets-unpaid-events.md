@@ -28,3 +28,7 @@ So the stall usually came between two attacks, when nobody was paying. A little 
 In those 24 runs the slowest payment took 0.6 s.
 
 **The test** hangs up on 60 streams, and counts the events that the wallet writes against the token's allowance. It failed in 10 runs of 10 without the fix.
+
+**It is not proved that this is what CI met.** CI's run ended after 51 s, and the four failures of the whole test that we provoked at 8d96715b, in 16 runs under load, took 53 to 57 s.
+The difference fits only if both connectors happened to stop at once at the end, as they did in 2 runs of 32. A second tester looked for another cause and found none: with the fix, 111 runs of 111 passed, three to eight at a time on eight cores.
+That tester also resumed streams after hang-ups and kills, missed no outcome in 22 runs, and found a sibling, [bug 946](946-replay-gets-unpaid-events.md).
