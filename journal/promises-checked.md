@@ -565,3 +565,11 @@ In an earlier 20 at 8d96715b, one refusal said instead that the node was running
 | An atomic refund comes within 2 s | 0.6 s | |
 
 It did not check restores from backups, hostile members other than a cheating connector, a starved machine, or P10, P11, P33, P46, P51, P53 to P55, P57 to P59, P63, P72 or P73.
+
+**A reviewer checked the wait before a reload.** A bad file, a node that is frozen after its start, and one that hangs in opening its disk each still count as a failed reload.
+It then ran CI's two commands ten times, one at a time on four cores, and all passed. In six of those the blackout was moved by up to 4 s, or two clocks leapt as it ended, or both.
+Two at once on the same four cores, three runs of four **failed**, with no breach: the checker stalled for over 5 s. CI gives each four times as many cores.
+
+- The search for secrets took 1.2 s of those 5. It now runs in a thread, and still finds planted secrets. Eight of the nine runs since had no stall. The other ran beside a build, and had 2.4 s.
+- `term` would count a SIGTERM in a process's first 20 ms or so as a failure, since it has no handler yet. Seed 2 sends none within 15 s of another lane's restart of that node, so this was left as it is.
+- The first wait for the ledgers to be still can run its full 75 s, if customers' choices happen to change some ledger between every two looks. That only makes the run longer.
