@@ -1,0 +1,19 @@
+# 943. An app that queues its list reads bills that were made after its grant was revoked
+
+- State: open
+- Class: C
+- Takes: a hostile app that had a grant to list
+- Found by: a tester of the fix of bug 941
+- Tests: `TestAListThatWaitedShowsNothingFromAfterItsGrantEnded`
+
+**How it shows.** An app has a holder's consent to `list-all`. It sends 120 requests for a long page of its own, and then one for the holder's bills.
+The holder revokes the grant and gets 200, and a new list gets 401. Half a second later the holder makes a bill. The queued list then returns that bill with its metadata, 2 to 3 s after the revocation.
+On real processes it did so in three tries of three. It did not without the 120 requests, before the fix of [bug 941](941-long-lists-stop-open-payments.md), or in the last release.
+
+**Promise broken.** P35: no revoked token with consent works.
+
+**Cause.** `list` authorizes, waits for its turn at pages, and reads what the store has then. It waits behind its own source's lists, so the app chooses how long, and the revocation does not wait with it.
+
+**A way to fix it,** not tried. Check the token again in the page's turn, or after it.
+
+**The test** holds the turn at pages while a grant ends and a bill is made. Its grant needs no consent, but takes the same path.

@@ -1,0 +1,26 @@
+# 944. While a stranger keeps the store busy, everybody's lists wait for it one after another, and take seconds
+
+- State: open
+- Class: E
+- Takes: a stranger, and a wallet that is short of CPU
+- Found by: a tester of the fix of bug 941
+- Tests: `TestAReaderOfPagesDoesNotKeepOthersWaitingWhileItWaitsForTheStore`
+
+**How it shows.** A stranger keeps 128 signed reads of one long bill under way, with a long grant, as in [bug 942](942-long-records-slow-open-payments.md). Sixty apps, each at its own address, list one short bill once a second. All share two cores.
+
+| | Median list | Slowest list | Slowest read of one bill |
+|---|---|---|---|
+| With the fix of [bug 941](941-long-lists-stop-open-payments.md), three runs | 1.4 to 4.2 s | 4.7 to 8.0 s | 0.27 s |
+| Before it, two runs | 0.3 s | 0.5 s | 0.37 s |
+| The last release | 0.01 s | 0.16 s | 0.06 s |
+| With the fix, and no flood | under 0.01 s | 0.01 s | under 0.01 s |
+
+All got 200, but the official client gives up after 5 s. With ten apps the slowest list took 0.5 s.
+
+**Promise broken.** P52: a stranger that floods a wallet slows nobody else.
+
+**Cause.** `readPage` holds `paging` while it waits for `mu`. So readers of pages no longer wait for the store side by side, and the whole wallet reads one page for each round of the store's queue.
+
+**Ways to fix it,** not tried. Let a few readers, or one of each source, copy their pages at once, and take turns only at decoding. Or read from a snapshot.
+
+**The test** shows only that a reader has both locks.
