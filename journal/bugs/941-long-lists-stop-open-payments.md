@@ -15,7 +15,7 @@ With one character of metadata all were answered, the bills within 40 ms. With 7
 **Cause,** as the code then was. `list` decodes a whole page in the store's turn, and turns are not shared by source, so each of another's turns waits behind up to 128 pages.
 The store writes `<` in six bytes, so a page has 4.8 MB.
 
-**The fix.** `readPage` only copies the records in the store's turn, and decodes them afterwards. It reads one page at a time, or a flood would have every core and a page of memory for each request.
+**The fix.** `readPage` only takes a snapshot in the store's turn, and reads the records from it afterwards. It reads one page at a time, or a flood would have every core and a page of memory for each request.
 Sources take turns at that, so another's list waits for a page or two. Nothing in the store has changed.
 
 `each` had the same fault, and now reads its pages in the same way, with a turn for each prefix. A customer could reach it by asking for 256 grants with long nonces, and listing its grants.
@@ -26,6 +26,8 @@ Sources take turns at that, so another's list waits for a page or two. Nothing i
 | 128 lists of bills whose metadata has 790 members | 504 after 5 s | 0.15 s |
 | 60 lists of grants | 2.68 s | 0.02 s |
 
-**Cost.** A page is copied once more. A flood of reads of one long record still slows others: that is [bug 942](942-long-records-slow-open-payments.md).
+These figures are of the first fix, which copied the page in the store's turn, and brought bugs [943](943-revoked-grant-lists-later-bills.md) and [944](944-lists-wait-for-the-store-in-single-file.md). With the snapshot, the first case took 0.10 and 0.20 s.
+
+**Cost.** See bug 944. A flood of reads of one long record still slows others: that is [bug 942](942-long-records-slow-open-payments.md).
 
 **The tests** count what is decoded in the store's turn, and check the order in which waiting readers are served. The first two fail without the fix, and the third fails if all readers share one name.

@@ -1,12 +1,12 @@
 # 944. While a stranger keeps the store busy, everybody's lists wait for it one after another, and take seconds
 
-- State: open
+- State: fixed
 - Class: E
 - Takes: a stranger, and a wallet that is short of CPU
 - Found by: a tester of the fix of bug 941
 - Tests: `TestAReaderOfPagesDoesNotKeepOthersWaitingWhileItWaitsForTheStore`
 
-**How it shows.** A stranger keeps 128 signed reads of one long bill under way, with a long grant, as in [bug 942](942-long-records-slow-open-payments.md). Sixty apps, each at its own address, list one short bill once a second. All share two cores.
+**How it showed.** A stranger keeps 128 signed reads of one long bill under way, with a long grant, as in [bug 942](942-long-records-slow-open-payments.md). Sixty apps, each at its own address, list one short bill once a second. All share two cores.
 
 | | Median list | Slowest list | Slowest read of one bill |
 |---|---|---|---|
@@ -19,8 +19,11 @@ All got 200, but the official client gives up after 5 s. With ten apps the slowe
 
 **Promise broken.** P52: a stranger that floods a wallet slows nobody else.
 
-**Cause.** `readPage` holds `paging` while it waits for `mu`. So readers of pages no longer wait for the store side by side, and the whole wallet reads one page for each round of the store's queue.
+**Cause,** as the code then was. `readPage` holds `paging` while it waits for `mu`. So readers of pages no longer wait for the store side by side, and the whole wallet reads one page for each round of the store's queue.
 
-**Ways to fix it,** not tried. Let a few readers, or one of each source, copy their pages at once, and take turns only at decoding. Or read from a snapshot.
+**The fix.** A reader waits for the store like any other request, and only takes a snapshot in its turn. It then waits for `paging`, and reads from the snapshot. So nobody holds both locks, and a waiting reader holds no copy of its page.
+In three runs the median list took 0.3 s and the slowest 0.5 s, as before the fix of bug 941. That is what the read of one bill takes too, which is bug 942.
+
+**Cost.** Until a waiting page is read, the store keeps the old versions of what has changed, and closing it waits.
 
 **The test** shows only that a reader has both locks.

@@ -549,8 +549,8 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [940](940-padded-key-stops-open-payments.md) | E | One customer's key, padded with line feeds, stops Open Payments for everybody at its wallet | a tester of the clients | fixed | `TestLineFeedsCannotMakeAPublishedKeyLong` |
 | [941](941-long-lists-stop-open-payments.md) | E | A stranger that lists its own long bills stops Open Payments for everybody at a wallet | a tester of the clients | fixed | `TestAStrangersListDecodesLittleWhileOthersWait` |
 | [942](942-long-records-slow-open-payments.md) | E | A stranger that floods a wallet with reads of one long record slows others' Open Payments calls to a second or two | a developer, looking for siblings of bug 941 | **open** | `TestABillIsNoLongerInTheStoreThanItsRequest` |
-| [943](943-revoked-grant-lists-later-bills.md) | C | An app that queues its list reads bills that were made after its grant was revoked | a tester of the fix of bug 941 | **open** | `TestAListThatWaitedShowsNothingFromAfterItsGrantEnded` |
-| [944](944-lists-wait-for-the-store-in-single-file.md) | E | While a stranger keeps the store busy, everybody's lists wait for it one after another, and take seconds | a tester of the fix of bug 941 | **open** | `TestAReaderOfPagesDoesNotKeepOthersWaitingWhileItWaitsForTheStore` |
+| [943](943-revoked-grant-lists-later-bills.md) | C | An app that queues its list reads bills that were made after its grant was revoked | a tester of the fix of bug 941 | fixed | `TestAListThatWaitedShowsNothingFromAfterItsGrantEnded` |
+| [944](944-lists-wait-for-the-store-in-single-file.md) | E | While a stranger keeps the store busy, everybody's lists wait for it one after another, and take seconds | a tester of the fix of bug 941 | fixed | `TestAReaderOfPagesDoesNotKeepOthersWaitingWhileItWaitsForTheStore` |
 | [945](945-hanging-up-gets-unpaid-events.md) | E | A customer that hangs up on its streams stalls its wallet for seconds | CI, in `TestOneCustomerCannotSlowTheOthers` | fixed | `TestHangingUpGetsNoEventsThatAreNotPaidFor` |
 | [946](946-replay-gets-unpaid-events.md) | E | A customer whose streams are replaying gets events without paying, and slows its wallet | a tester of the fix of bug 945 | **open** | `TestAReplayGetsNoEventsThatAreNotPaidFor` |
 | [950](950-fetched-while-saved.md) | E | A notary asks for f+1 more copies of a block that it is saving | CI | fixed | `TestABlockThatIsBeingSavedIsNotFetched` |

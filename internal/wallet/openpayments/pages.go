@@ -2,47 +2,48 @@ package openpayments
 
 import (
 	"cmp"
-	"encoding/json"
-	"slices"
 	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"example.com/relay/internal/flow"
 )
 
 // This file keeps the reading of many records from holding up the store. Strangers choose
-// how long their records are, and decoding a page of them takes far longer than copying it.
+// how long their records are, and a page of them can take long to decode.
 
-// A pageTurn is a turn that only reads, and whose records are decoded once it is over.
-type pageTurn struct {
-	*tx
-	texts []json.RawMessage
-	into  []any
-}
+// A pageTurn reads the store as it was at an earlier turn. It cannot write.
+type pageTurn struct{ tx }
 
-// getLater reports whether there is a record, which is in its place when readPage returns nil.
-func (p *pageTurn) getLater(key string, into any) bool {
-	return p.read(key, func(data []byte) error {
-		p.texts, p.into = append(p.texts, slices.Clone(data)), append(p.into, into)
+// readPage is do, for a page. Its turn at the store only takes a snapshot, so f sees nothing that happened while it waited.
+// Readers then take turns, so that a flood of them has one core at most, and those that wait hold no records.
+func (s *store) readPage(reader string, f func(*pageTurn)) error {
+	var snapshot *pebble.Snapshot
+	err := s.do(func(*tx) error {
+		var taken *pebble.Snapshot // The guard may give up on a call that goes on.
+		if err := s.fuse.guard(func() error { taken = s.db.NewSnapshot(); return nil }); err != nil {
+			return err
+		}
+		snapshot = taken
+		s.snapshots.RLock()
 		return nil
 	})
-}
-
-// readPage is do, for a page. Readers take turns, so that a flood of them has one core and one page's copy at most.
-func (s *store) readPage(reader string, f func(*pageTurn)) error {
-	if s.fuse.isBlown() {
-		return errNoStore
+	if snapshot == nil {
+		return err
 	}
-	var p pageTurn
-	s.paging.lock(reader)
-	s.mu.Lock()
-	err := s.turn(func(t *tx) error { p.tx = t; f(&p); return nil })
-	seen := s.written.Load()
-	s.mu.Unlock()
-	for i, text := range p.texts {
-		err = cmp.Or(err, json.Unmarshal(text, p.into[i]))
+	defer s.snapshots.RUnlock()
+	if err == nil {
+		p := pageTurn{tx{from: snapshot}}
+		s.paging.lock(reader)
+		if !s.fuse.isBlown() {
+			f(&p)
+		} else {
+			p.note(errNoStore)
+		}
+		s.paging.unlock()
+		err = p.err
 	}
-	s.paging.unlock()
-	return cmp.Or(s.sync(seen), err)
+	return cmp.Or(err, s.fuse.guard(snapshot.Close))
 }
 
 // A fairLock goes round the names that are waiting for it, however many wait under each.

@@ -158,7 +158,7 @@ func eachAfter[V any](s *store, prefix, last string, visit func(key string, valu
 		values := make([]V, maxScan)
 		err := s.readPage(prefix, func(p *pageTurn) {
 			for key := range p.scan(prefix, last, false) {
-				p.getLater(key, &values[len(keys)])
+				p.get(key, &values[len(keys)])
 				keys, last = append(keys, key), key
 				if len(keys) == maxScan {
 					break

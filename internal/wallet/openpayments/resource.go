@@ -130,18 +130,24 @@ func list[R any, P resource[R]](s *Server, r *request, k kind) (any, error) {
 		cursor = index + k.key(cursor)
 	}
 	records, more := []P{}, false
+	var ended error
 	err = s.store.readPage(sourceOf(r.ctx), func(p *pageTurn) {
+		// The token must hold at the moment that the page shows.
+		if then := new(grant); p.get(grants.key(g.ID), then) && then.Token != g.Token {
+			ended = s.current(r, then)
+			return
+		}
 		for key := range p.scan(index+k.key(account+"."), cursor, older) {
 			more = len(records) == size
 			if more {
 				break
 			}
-			if found := P(new(R)); p.getLater(key[len(index):], found) {
+			if found := P(new(R)); p.get(key[len(index):], found) {
 				records = append(records, found)
 			}
 		}
 	})
-	if err == nil {
+	if err = cmp.Or(err, ended); err == nil {
 		err = recallRecords(r.ctx, s, records...)
 	}
 	if err != nil {

@@ -61,7 +61,8 @@ type store struct {
 	syncing sync.Mutex // Taken after mu, if both are.
 	synced  uint64     // How many of those turns are on the disk.
 
-	paging fairLock // Held while a page is read and decoded. Taken before mu.
+	paging    fairLock     // Held while a page is read from its snapshot, and never with mu.
+	snapshots sync.RWMutex // Read-locked for each that is open. Taken under mu.
 
 	fuse *fuse
 }
@@ -127,6 +128,10 @@ func openSound(disk vfs.FS, dir string) (*store, error) {
 func (s *store) close() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if !s.fuse.isBlown() {
+		s.snapshots.Lock()
+		defer s.snapshots.Unlock()
+	}
 	s.syncing.Lock()
 	defer s.syncing.Unlock()
 	if s.fuse.isBlown() {
@@ -153,7 +158,8 @@ func noStore(cause error) *store {
 // A tx is one turn at the store. A failure of the disk spoils the whole turn.
 type tx struct {
 	batch        *pebble.Batch
-	taken, freed []holder // Of places in the room.
+	from         pebble.Reader // The batch, or the snapshot of a page.
+	taken, freed []holder      // Of places in the room.
 	err          error
 }
 
@@ -197,7 +203,8 @@ func (s *store) turn(f func(*tx) error) error {
 	} else if s.db == nil {
 		return pebble.ErrClosed
 	}
-	t := &tx{batch: s.db.NewIndexedBatch()}
+	batch := s.db.NewIndexedBatch()
+	t := &tx{batch: batch, from: batch}
 	if err := f(t); t.err != nil || err != nil || t.batch.Empty() {
 		return cmp.Or(t.err, err, t.batch.Close())
 	}
@@ -217,14 +224,9 @@ func (s *store) turn(f func(*tx) error) error {
 func (t *tx) note(err error) { t.err = errors.Join(t.err, err) }
 
 func (t *tx) get(key string, into any) bool {
-	return t.read(key, func(data []byte) error { return json.Unmarshal(data, into) })
-}
-
-// read lends use the value of a key, if there is one.
-func (t *tx) read(key string, use func(data []byte) error) bool {
-	data, closer, err := t.batch.Get([]byte(key))
+	data, closer, err := t.from.Get([]byte(key))
 	if err == nil {
-		err = errors.Join(use(data), closer.Close())
+		err = errors.Join(json.Unmarshal(data, into), closer.Close())
 	}
 	if !errors.Is(err, pebble.ErrNotFound) {
 		t.note(err)
@@ -242,7 +244,7 @@ func (t *tx) delete(key string) { t.note(t.batch.Delete([]byte(key), nil)) }
 // scan yields the keys that have a prefix, going on from beyond one of them unless that is empty.
 func (t *tx) scan(prefix, beyond string, backward bool) iter.Seq[string] {
 	return func(yield func(string) bool) {
-		it, err := t.batch.NewIter(&pebble.IterOptions{LowerBound: []byte(prefix), UpperBound: []byte(prefix + "\xff")})
+		it, err := t.from.NewIter(&pebble.IterOptions{LowerBound: []byte(prefix), UpperBound: []byte(prefix + "\xff")})
 		t.note(err)
 		if err != nil {
 			return

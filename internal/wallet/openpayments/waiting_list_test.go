@@ -44,7 +44,6 @@ func save(t *testing.T, s *Server, r record) {
 }
 
 func TestAListThatWaitedShowsNothingFromAfterItsGrantEnded(t *testing.T) {
-	bugs.Open(t, 943, bugs.Always)
 	synctest.Test(t, func(t *testing.T) {
 		s := bareServer(t, &slate{texts: map[string][]byte{}})
 		g, r := lister(t, s)
@@ -67,7 +66,6 @@ func TestAListThatWaitedShowsNothingFromAfterItsGrantEnded(t *testing.T) {
 
 // If it did, the whole wallet would read one page for each round of the store's queue.
 func TestAReaderOfPagesDoesNotKeepOthersWaitingWhileItWaitsForTheStore(t *testing.T) {
-	bugs.Open(t, 944, bugs.Always)
 	s := bareServer(t, nil).store
 	err := s.readPage("shop", func(*pageTurn) {
 		if s.mu.TryLock() {
