@@ -27,7 +27,12 @@ the first offer was refunded, and the second was rightly paid. No run that we tr
 
 **`TestOffersThatTheEndpointHangsOnDelayOnlyTheirSenders` waited for 1,000 offers that never came.** It sent them as one batch, and a starved wallet
 refused 64 to 175 of them as `unavailable`, as it may. That happened in 4 runs of 4. It now sends the same orders 50 at a time, and passed 12 of 12.
+A reviewer broke the sharing of the webhook's places in three ways, and the old test and the new failed alike. The new one no longer shows that a wallet takes a full batch whole.
+A wallet that was made to stop at 512 orders passed it, and failed `TestALateConnectorDelaysFewPayments`.
 
 **`TestHonestMembersDecideOnTheOtherOfTwoBlocks` once decided no block in a minute,** in some 330 runs. It has one member down and one cheating, of four, so the log
 need not go on. By reading, one late message can leave an honest member locked on a block for which the cheat never votes again. It and its sibling now run in simulated time, and each passed over 2,000 runs.
 They also run on one thread. On eight, Go 1.26.8 crashed once in 1,700 runs, with SIGSEGV under `timer.maybeRunChan`: the timers of a `synctest` bubble share one context of the race detector.
+A reviewer confirmed the stall: with seeds 0 and 2, losing one link's packets for 0.3 or 2 s stopped the log in 12 schedules of 72, and in none when nobody cheated.
+Seeds 1 and 3 decide nothing even without a loss, so the test rests on seed 0. Only timers that are due as they are set can crash so. The tests of `internal/notary/comet`
+have the same guard, and a runtime that was made to report such timers found none in the bubbles of the other packages.
