@@ -559,5 +559,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [953](953-engine-never-stops.md) | D | A notary can hang for good as it stops its engine | a run of the tests on crowded cores | fixed | `TestAnEngineThatIsWaitingForItsTimerStops` |
 | [960](960-vouched-forgeries.md) | E | A wallet whose ledger vouches for it keeps the notaries checking false consents | a run of the tests on crowded cores | fixed | `TestALedgersWordDoesNotPayForItsWalletsForgeries` |
 | [965](965-unread-pages-fill-memory.md) | D | A stranger that does not read the pages it asks for takes gigabytes of a wallet's memory | a tester of the fix of bug 941 | **open** | `TestAnUnreadPageStillCountsAgainstItsSource` |
+| [970](970-parts-double-and-halve-for-ever.md) | D | A copy over a slow line can start again for ever, though every entry crosses it in time | a tester of the fix of bug 935 | **open** | `TestSmallEntriesDoNotKeepALargerOneFromBeingCopied` |
+| [971](971-pauses-leave-distant-parts-small.md) | E | Each pause of a distant source doubles the time of a replica's copy | a tester of the fix of bug 935 | **open** | `TestPausesOfADistantSourceDoNotLeaveThePartsSmall` |
 
 <!-- lab/bugs/list ends here. -->
