@@ -79,13 +79,14 @@ func awaitReady(ctx context.Context, _ string, endpoint *admin.Client) (any, err
 func reload(ctx context.Context, path string, endpoint *admin.Client) (any, error) {
 	forked := checkForks(path)
 	err := endpoint.Reload(ctx)
-	if absent(err) && endpoint.Running() { // It may have begun to listen since it refused.
+	running := absent(err) && endpoint.Running()
+	if running { // It may have begun to listen since it refused.
 		err = endpoint.Reload(ctx)
 	}
 	switch {
 	case !absent(err):
 		return "reloaded", errors.Join(err, forked)
-	case endpoint.Running():
+	case running:
 		return nil, errElsewhere
 	}
 	return "not running", forked

@@ -10,12 +10,10 @@ import (
 	"time"
 
 	"example.com/relay/internal/admin"
-	"example.com/relay/lab/bugs"
 )
 
 // A lease holds up the command's first look at the data, which is unlocked. By its next look a locked file is in that place.
 func TestAReloadIsNotMisledByANodeThatStartsBetweenItsLooksAtTheLock(t *testing.T) {
-	bugs.Open(t, 975, bugs.Always)
 	t.Chdir(t.TempDir())
 	check := func(err error) {
 		if err != nil {
