@@ -11,7 +11,6 @@ import (
 // The largest entry crosses the line in 2.5 s, and all that the follower lacks in 6 s.
 // It is copied if it is the first that the follower lacks.
 func TestSmallEntriesDoNotKeepALargerOneFromBeingCopied(t *testing.T) {
-	bugs.Open(t, 970, bugs.Always)
 	c := newCluster(t, 3, 0)
 	c.options, c.trace = Options{}, nil
 	h := c.up().follower()
@@ -29,7 +28,6 @@ func TestSmallEntriesDoNotKeepALargerOneFromBeingCopied(t *testing.T) {
 
 // The line is fast, but a round trip takes 0.8 s. What the follower lacks is 20 whole parts, or 16 s.
 func TestPausesOfADistantSourceDoNotLeaveThePartsSmall(t *testing.T) {
-	bugs.Open(t, 971, bugs.Always)
 	c, h := behindOnALine(t, Options{ChunkBytes: 32 << 10}, 300, 0)
 	c.apart = 400 * ms
 	end := c.leader().replica.group.Log.End()
@@ -48,4 +46,22 @@ func TestPausesOfADistantSourceDoNotLeaveThePartsSmall(t *testing.T) {
 func grown(h *host) func() bool {
 	end := h.replica.group.Log.End()
 	return func() bool { return h.replica.group.Log.End() != end }
+}
+
+// A round trip takes 1.4 s. What the follower lacks is 20 whole parts, or 28 s.
+func TestPausesOfAVeryDistantSourceDoNotLeaveThePartsSmall(t *testing.T) {
+	bugs.Open(t, 972, bugs.Always)
+	c, h := behindOnALine(t, Options{ChunkBytes: 32 << 10}, 300, 0)
+	c.apart = 700 * ms
+	end := c.leader().replica.group.Log.End()
+	for range 3 {
+		c.await("a part comes", time.Minute, grown(h))
+		for _, other := range c.replicas {
+			if other != h {
+				other.paused = c.now.Add(4 * time.Second)
+			}
+		}
+		c.pass(4 * time.Second)
+	}
+	c.await("it has the whole log", 50*time.Second, func() bool { return !h.replica.group.Log.End().Behind(end) })
 }

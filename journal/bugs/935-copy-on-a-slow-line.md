@@ -23,6 +23,7 @@ The replica then surveys again, drops the late answer by its nonce, and asks for
 
 **Fix.** Each time the 3 s run out, the replica asks that source for parts of half the size, down to 16 KB. The wait itself is as it was, so a source that hangs is given up as soon as before.
 Since a pause of the source looks the same as a slow line, the size doubles again whenever a stretch of log, or a snapshot's first part, comes within 0.7 s. It is forgotten when the copy is done.
+(The fix of [bug 971](971-pauses-leave-distant-parts-small.md) has since made that 1.2 s for a stretch.)
 
 Each row is one run with real processes, unless it gives two times. In the last two, both other replicas fail 1.5 s after the restart.
 

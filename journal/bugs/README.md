@@ -559,8 +559,9 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [953](953-engine-never-stops.md) | D | A notary can hang for good as it stops its engine | a run of the tests on crowded cores | fixed | `TestAnEngineThatIsWaitingForItsTimerStops` |
 | [960](960-vouched-forgeries.md) | E | A wallet whose ledger vouches for it keeps the notaries checking false consents | a run of the tests on crowded cores | fixed | `TestALedgersWordDoesNotPayForItsWalletsForgeries` |
 | [965](965-unread-pages-fill-memory.md) | D | A stranger that does not read the pages it asks for takes gigabytes of a wallet's memory | a tester of the fix of bug 941 | **open** | `TestAnUnreadPageStillCountsAgainstItsSource` |
-| [970](970-parts-double-and-halve-for-ever.md) | D | A copy over a slow line can start again for ever, though every entry crosses it in time | a tester of the fix of bug 935 | **open** | `TestSmallEntriesDoNotKeepALargerOneFromBeingCopied` |
-| [971](971-pauses-leave-distant-parts-small.md) | E | Each pause of a distant source doubles the time of a replica's copy | a tester of the fix of bug 935 | **open** | `TestPausesOfADistantSourceDoNotLeaveThePartsSmall` |
+| [970](970-parts-double-and-halve-for-ever.md) | D | A copy over a slow line can start again for ever, though every entry crosses it in time | a tester of the fix of bug 935 | fixed | `TestSmallEntriesDoNotKeepALargerOneFromBeingCopied` |
+| [971](971-pauses-leave-distant-parts-small.md) | E | Each pause of a distant source doubles the time of a replica's copy | a tester of the fix of bug 935 | fixed | `TestPausesOfADistantSourceDoNotLeaveThePartsSmall` |
+| [972](972-pauses-leave-very-distant-parts-small.md) | E | Each pause of a very distant source still slows a replica's copy | the developer of the fix of bug 971 | **open** | `TestPausesOfAVeryDistantSourceDoNotLeaveThePartsSmall` |
 | [973](973-asked-forgeries.md) | E | A wallet's false consents are checked in spite of its debt if its ledger asks about their payments | a tester of the fix of bug 960 | **open** | `TestAQuestionDoesNotPayForAWalletsForgeries` |
 | [974](974-debt-outlasts-the-thief.md) | E | Forgeries that a thief left at the notaries slow a wallet's payments for minutes after its key is revoked | a tester of the fix of bug 960 | **open** | `TestAWalletIsSoonItselfAgainAfterAThiefHasGone` |
 | [975](975-start-between-two-looks-at-the-lock.md) | B | A `relay admin reload` that is held up can still say of a starting node that it runs at another address | a tester of the fix of bug 930 | fixed | `TestAReloadIsNotMisledByANodeThatStartsBetweenItsLooksAtTheLock` |

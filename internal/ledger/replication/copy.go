@@ -20,6 +20,8 @@ const (
 	// is asked for, down to 16 KB. An answer within promptTicks doubles them again: there is ample time for that.
 	maxHalvings = 5
 	promptTicks = copyTicks / 4
+	// A stretch of log needs less margin, since a copy goes on from the one that failed. A snapshot starts again.
+	promptStretchTicks = copyTicks * 2 / 5
 	// For lendTicks after a peer's last Fetch, up to lendBytes of log are kept
 	// for it, or on a busy ledger it would need one snapshot after another.
 	lendTicks = 50
@@ -48,7 +50,12 @@ type lending struct {
 
 func (g *Group) startCopy(source *peer, target raftlog.Position) {
 	g.leave()
-	g.copy = &copying{source: source, target: target, heardTick: g.ticks, next: Fetch{After: g.applied, Cursor: g.Store.Mark().Cursor}}
+	after := g.applied
+	if source.stalled.Index > after.Index && g.Log.Has(source.stalled) {
+		after = source.stalled
+	}
+	source.stalled = raftlog.Position{} // If the source no longer has it, the next copy must start further back.
+	g.copy = &copying{source: source, target: target, heardTick: g.ticks, next: Fetch{After: after, Cursor: g.Store.Mark().Cursor}}
 	g.fetch()
 }
 
@@ -101,6 +108,7 @@ func (g *Group) tickCopies() {
 	if g.copy != nil && g.ticks-g.copy.tick >= copyTicks {
 		if !g.storing {
 			g.copy.source.halvings = min(g.copy.source.halvings+1, maxHalvings)
+			g.copy.source.stalled = g.copy.next.After
 		}
 		g.abandonCopy()
 	}
@@ -112,12 +120,12 @@ func (g *Group) tickCopies() {
 }
 
 // awaited reports whether an answer is the one that the copy waits for, and if so stops waiting.
-func (g *Group) awaited(p *peer, nonce uint64) bool {
+func (g *Group) awaited(p *peer, nonce uint64, prompt int) bool {
 	if g.copy == nil || g.copy.source != p || nonce != g.copy.next.Nonce || nonce == 0 {
 		return false
 	}
 	g.copy.next.Nonce = 0
-	if p.halvings > 0 && g.ticks-g.copy.tick < promptTicks {
+	if p.halvings > 0 && g.ticks-g.copy.tick < prompt {
 		p.halvings--
 	}
 	return true
@@ -128,7 +136,7 @@ func (g *Group) hearStretch(p *peer, m *Stretch) {
 		g.abandonCopy() // The source has let go of the snapshot.
 		return
 	}
-	if !g.awaited(p, m.Nonce) {
+	if !g.awaited(p, m.Nonce, promptStretchTicks) {
 		return
 	}
 	after := g.copy.next.After

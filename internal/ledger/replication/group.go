@@ -115,8 +115,9 @@ type peer struct {
 	standing  *Standing
 	doubted   bool // It has answered this survey, with something that cannot count.
 	lending   *lending
-	fetchTick int    // When it last fetched.
-	halvings  uint64 // Of the parts that this replica fetches from it.
+	fetchTick int              // When it last fetched.
+	halvings  uint64           // Of the parts that this replica fetches from it.
+	stalled   raftlog.Position // How far a copy from it had got when a part did not come.
 }
 
 // finished is a job's result: what the core does next.

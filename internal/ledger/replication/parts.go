@@ -43,7 +43,7 @@ func (g *Group) awaitedPart(p *peer, nonce uint64) int {
 
 func (g *Group) hearSnapshot(p *peer, m *Snapshot) {
 	c := g.copy
-	if g.awaited(p, m.Nonce) {
+	if g.awaited(p, m.Nonce, promptTicks) {
 		c.parts, c.next.Part = []part{{nonce: m.Nonce}}, 1
 	}
 	i := g.awaitedPart(p, m.Nonce)
