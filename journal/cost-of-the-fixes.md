@@ -121,6 +121,7 @@ Each bug's page has its own cost. These are the ones that an operator will meet.
 | After a pause of its source, a replica's copy takes one more round trip, or more if the source is also slow. A `Fetch` has a field for the size of its answer, which an earlier release ignores. | 935 |
 | On a slow line with large entries, a replica's copy can run out of time for a part more often: 47 s for 38 in the worst of 60 simulated copies. | 971 |
 | While a notary is finding false signatures of a wallet's, that wallet's new payments wait there for up to 1.3 s, or for their deadlines. | 960 |
+| A wallet that forges may get two jobs of checks a second from a notary in place of one. | 974 |
 
 ## Formats
 

@@ -32,7 +32,6 @@ func TestAQuestionDoesNotPayForAWalletsForgeries(t *testing.T) {
 }
 
 func TestAWalletIsSoonItselfAgainAfterAThiefHasGone(t *testing.T) {
-	bugs.Open(t, 974, bugs.Always)
 	s := newStory(t, 4)
 	for some := range slices.Chunk(s.withFalseConsents(1500, s.now.Add(time.Hour)), 50) {
 		s.tell(s.receiver.Submit(some...), s.names...)

@@ -13,11 +13,13 @@ With a third of each core taken, a tenth of them took 0.77 to 1.19 s or more, an
 So every member ran one full job after another, of the dearest checks that there are, and each honest signature waited for one.
 
 **The fix.** The checks of a false answer are charged to the payments that are taken on trust, and a wallet that is in debt there can start no new payment, whatever its ledger says. So a forger gets about one job a second.
-The debt stops at a second, or a wallet that was broken into would wait for minutes afterwards. A signature that a deadline waits for is still checked at once, and so is one for a payment that the member knows.
+The debt stops at a second, or a wallet that was broken into would wait for minutes afterwards. That was not enough, since forgeries that were still in line renewed the debt: see [bug 974](974-debt-outlasts-the-thief.md).
+A signature that a deadline waits for is still checked at once, and so is one for a payment that the member knows.
 
 **What it costs.** Nothing for an honest wallet, which verifies each consent before it submits it. A forger's genuine payments wait with its false ones.
 
 **The tests.** In the first, on a simulated clock, each member checked all 7,020 signatures within half a second without the fix. With a third of each core taken, the attack's 90th percentile was 0.28 to 0.47 s in three runs, and 0.66 and 0.75 s in two more while the host's other cores were overloaded too.
 
-**What is left.** Made-up payments with genuine signatures still take all the processors that there are: that is [bug 414](414-flood-on-two-cores.md). On eight idle cores the other six forms' 90th percentiles were 0.26 to 0.69 s. With a third of each core taken, one of them failed in one run of two.
+**What is left.** A ledger that asks about the made-up payments gets its wallet's forgeries checked in spite of the debt: that is [bug 973](973-asked-forgeries.md).
+Made-up payments with genuine signatures still take all the processors that there are: that is [bug 414](414-flood-on-two-cores.md). On eight idle cores the other six forms' 90th percentiles were 0.26 to 0.69 s. With a third of each core taken, one of them failed in one run of two.
 With the host overloaded as well, those with faulty members and with different vouched payments failed nearly always, at up to 3.0 s, with this fix and without it.

@@ -563,7 +563,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [971](971-pauses-leave-distant-parts-small.md) | E | Each pause of a distant source doubles the time of a replica's copy | a tester of the fix of bug 935 | fixed | `TestPausesOfADistantSourceDoNotLeaveThePartsSmall` |
 | [972](972-pauses-leave-very-distant-parts-small.md) | E | Each pause of a very distant source still slows a replica's copy | the developer of the fix of bug 971 | **open** | `TestPausesOfAVeryDistantSourceDoNotLeaveThePartsSmall` |
 | [973](973-asked-forgeries.md) | E | A wallet's false consents are checked in spite of its debt if its ledger asks about their payments | a tester of the fix of bug 960 | **open** | `TestAQuestionDoesNotPayForAWalletsForgeries` |
-| [974](974-debt-outlasts-the-thief.md) | E | Forgeries that a thief left at the notaries slow a wallet's payments for minutes after its key is revoked | a tester of the fix of bug 960 | **open** | `TestAWalletIsSoonItselfAgainAfterAThiefHasGone` |
+| [974](974-debt-outlasts-the-thief.md) | E | Forgeries that a thief left at the notaries slow a wallet's payments for minutes after its key is revoked | a tester of the fix of bug 960 | fixed | `TestAWalletIsSoonItselfAgainAfterAThiefHasGone` |
 | [975](975-start-between-two-looks-at-the-lock.md) | B | A `relay admin reload` that is held up can still say of a starting node that it runs at another address | a tester of the fix of bug 930 | fixed | `TestAReloadIsNotMisledByANodeThatStartsBetweenItsLooksAtTheLock` |
 
 <!-- lab/bugs/list ends here. -->

@@ -54,6 +54,7 @@ type Submission struct {
 	queued   protocol.Instant // When it was put in line.
 	absent   protocol.Instant // When the archive was last found not to have the payment, on the clock.
 	taken    bool             // For checking.
+	setAside bool             // It has been put in its caller's bulk lane.
 	promoted int              // How many of its payment's sources it also queues under.
 	credited bool             // Its wallet paid for it with its ledger's word.
 }
@@ -263,6 +264,7 @@ func (o *Observer) nextInquiry(now Time, round bool) *inquiry {
 		}
 	}
 	for _, sub := range stale {
+		sub.setAside = true
 		o.unchecked.Push(checkable{Submission: sub, demoted: true}, len(sub.checks), sub.batch.From, Bulk)
 		o.wakeAt(now, now.Steady)
 	}
@@ -301,7 +303,7 @@ func (o *Observer) reject(now Time, sub *Submission) {
 	sub.batch.fast = false
 	o.emit(Event{Kind: Forgery, By: Source{sub.batch.From, Answers}})
 	o.unchecked.Charge(ForgeryCost, sub.batch.From, Answers)
-	o.member.Credit.forfeit(now.Steady, sub.batch.From, len(sub.checks))
+	o.member.Credit.forfeit(now.Steady, sub.batch.From, len(sub.checks), sub.setAside)
 	if p := o.payments[sub.id]; p != nil && p.stage == Waiting && sub.Deadline < now.Wall {
 		o.lapseAtDeadline(now, p)
 	}

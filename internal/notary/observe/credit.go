@@ -27,11 +27,14 @@ type Credit struct {
 
 	byLedger map[string]int
 	trust    flow.Limit
+	// backlog is charged for forgeries among stale answers, and holds back only stale ones. A thief can leave minutes' worth of those.
+	backlog flow.Limit
 }
 
 // NewCredit returns one in which no ledger has spoken.
 func NewCredit() Credit {
-	return Credit{byLedger: map[string]int{}, trust: flow.Limit{PerSecond: trustRate, Burst: trustBurst}}
+	limit := flow.Limit{PerSecond: trustRate, Burst: trustBurst}
+	return Credit{byLedger: map[string]int{}, trust: limit, backlog: limit}
 }
 
 // Grant takes a replica's word for its own ledger.
@@ -58,7 +61,7 @@ func (c *Credit) spend(now protocol.Instant, name string, stale bool) (paid, cre
 	switch {
 	case caller == nil:
 		return true, false // It has left the directory since, and can send no more.
-	case c.trust.Wait(now, caller.Name, 0) > 0:
+	case c.trust.Wait(now, caller.Name, 0) > 0, stale && c.backlog.Wait(now, caller.Name, 0) > 0:
 		return false, false // It has yet to pay for its forgeries.
 	case c.granted(caller) && (!stale || c.byLedger[caller.Ledger] > trustBurst):
 		c.byLedger[caller.Ledger]--
@@ -68,8 +71,12 @@ func (c *Credit) spend(now protocol.Instant, name string, stale bool) (paid, cre
 }
 
 // forfeit charges for the checks that a forgery wasted. A ledger's word cannot pay for them, since a lying ledger has any amount of that.
-func (c *Credit) forfeit(now protocol.Instant, name string, checks int) {
-	if c.trust.Wait(now, name, 0) < maxForfeit {
-		c.trust.Charge(now, name, checks)
+func (c *Credit) forfeit(now protocol.Instant, name string, checks int, stale bool) {
+	account := &c.trust
+	if stale {
+		account = &c.backlog
+	}
+	if account.Wait(now, name, 0) < maxForfeit {
+		account.Charge(now, name, checks)
 	}
 }
