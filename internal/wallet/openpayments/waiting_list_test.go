@@ -105,3 +105,32 @@ func TestAnUnreadPageStillCountsAgainstItsSource(t *testing.T) {
 		t.Fatal(w.Body)
 	}
 }
+
+func TestAListThatWaitedShowsNoCompletionFromAfterItsGrantEnded(t *testing.T) {
+	bugs.Open(t, 976, bugs.Always)
+	synctest.Test(t, func(t *testing.T) {
+		s := bareServer(t, &slate{texts: map[string][]byte{}})
+		g, r := lister(t, s)
+		bill := &incoming{head: s.newHead(incomingPayments, "1", g.Client)}
+		bill.Life = "an earlier process"
+		save(t, s, bill)
+		s.store.paging.lock("app")
+		var page any
+		go func() { page, _ = s.listIncoming(r) }()
+		synctest.Wait()
+
+		g.setToken("", time.Now())
+		save(t, s, g)
+		if _, err := s.complete(bill.ID); err != nil {
+			t.Error(err)
+		}
+		if err := s.markCompleted(t.Context(), bill.ID); err != nil {
+			t.Error(err)
+		}
+		s.store.paging.unlock()
+		synctest.Wait()
+		if text, _ := json.Marshal(page); strings.Contains(string(text), `"completed":true`) {
+			t.Error("a revoked grant has read that a bill was completed after it ended")
+		}
+	})
+}
