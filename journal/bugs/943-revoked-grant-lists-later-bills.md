@@ -16,6 +16,7 @@ On real processes it did so in three tries of three. It did not without the 120 
 
 **The fix.** `readPage` takes a snapshot of the store before it waits, and reads the page from that. `list` also checks that the grant has the same token in the snapshot.
 So a list that was sent before a revocation may still be answered after it, but has only records that were there while its token held. On real processes, three tries of three showed no later bill.
+That left [bug 976](976-revoked-grant-lists-later-state.md), whose fix moved the check to the end, so such a list is now refused.
 
 **Cost.** A list reads its grant once more. See also [bug 944](944-lists-wait-for-the-store-in-single-file.md).
 

@@ -565,5 +565,6 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [973](973-asked-forgeries.md) | E | A wallet's false consents are checked in spite of its debt if its ledger asks about their payments | a tester of the fix of bug 960 | **open** | `TestAQuestionDoesNotPayForAWalletsForgeries` |
 | [974](974-debt-outlasts-the-thief.md) | E | Forgeries that a thief left at the notaries slow a wallet's payments for minutes after its key is revoked | a tester of the fix of bug 960 | fixed | `TestAWalletIsSoonItselfAgainAfterAThiefHasGone` |
 | [975](975-start-between-two-looks-at-the-lock.md) | B | A `relay admin reload` that is held up can still say of a starting node that it runs at another address | a tester of the fix of bug 930 | fixed | `TestAReloadIsNotMisledByANodeThatStartsBetweenItsLooksAtTheLock` |
+| [976](976-revoked-grant-lists-later-state.md) | C | After a restart, an app that queues its list sees what became of old bills after its grant was revoked | a tester of the fix of bug 943 | fixed | `TestAListThatWaitedShowsNoCompletionFromAfterItsGrantEnded` |
 
 <!-- lab/bugs/list ends here. -->

@@ -130,13 +130,7 @@ func list[R any, P resource[R]](s *Server, r *request, k kind) (any, error) {
 		cursor = index + k.key(cursor)
 	}
 	records, more := []P{}, false
-	var ended error
 	err = s.store.readPage(sourceOf(r.ctx), func(p *pageTurn) {
-		// The token must hold at the moment that the page shows.
-		if then := new(grant); p.get(grants.key(g.ID), then) && then.Token != g.Token {
-			ended = s.current(r, then)
-			return
-		}
 		for key := range p.scan(index+k.key(account+"."), cursor, older) {
 			more = len(records) == size
 			if more {
@@ -147,8 +141,11 @@ func list[R any, P resource[R]](s *Server, r *request, k kind) (any, error) {
 			}
 		}
 	})
-	if err = cmp.Or(err, ended); err == nil {
+	if err == nil {
 		err = recallRecords(r.ctx, s, records...)
+	}
+	if err == nil {
+		err = s.stillCurrent(r, g.ID) // An app can choose how long it waits for its turn.
 	}
 	if err != nil {
 		return nil, err

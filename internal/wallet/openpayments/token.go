@@ -142,6 +142,16 @@ func (s *Server) current(r *request, g *grant) error {
 	return nil
 }
 
+// stillCurrent checks a request's token again, against its grant as it is now. A grant that is gone has no token.
+func (s *Server) stillCurrent(r *request, id string) error {
+	g := new(grant)
+	err := s.store.do(func(t *tx) error {
+		t.get(grants.key(id), g)
+		return nil
+	})
+	return cmp.Or(err, s.current(r, g))
+}
+
 func (g *grant) access(k kind) access {
 	if i := slices.IndexFunc(g.Access, func(a access) bool { return a.Type == k }); i >= 0 {
 		return g.Access[i]

@@ -107,7 +107,6 @@ func TestAnUnreadPageStillCountsAgainstItsSource(t *testing.T) {
 }
 
 func TestAListThatWaitedShowsNoCompletionFromAfterItsGrantEnded(t *testing.T) {
-	bugs.Open(t, 976, bugs.Always)
 	synctest.Test(t, func(t *testing.T) {
 		s := bareServer(t, &slate{texts: map[string][]byte{}})
 		g, r := lister(t, s)
