@@ -133,3 +133,38 @@ func TestAListThatWaitedShowsNoCompletionFromAfterItsGrantEnded(t *testing.T) {
 		}
 	})
 }
+
+func TestAListThatWaitedShowsNoCompletionFromAfterItsKeyWasWithdrawn(t *testing.T) {
+	bugs.Open(t, 977, bugs.Always)
+	synctest.Test(t, func(t *testing.T) {
+		s := bareServer(t, &slate{texts: map[string][]byte{}})
+		g, r := lister(t, s)
+		if err := s.SetKey(t.Context(), "1", "k", g.Party.Key); err != nil {
+			t.Fatal(err)
+		}
+		g.Party = party{WalletAddress: s.WalletAddress("1")}
+		save(t, s, g)
+		bill := &incoming{head: s.newHead(incomingPayments, "1", g.Client)}
+		bill.Life = "an earlier process"
+		save(t, s, bill)
+		s.store.paging.lock("app")
+		var page any
+		go func() { page, _ = s.listIncoming(r) }()
+		synctest.Wait()
+
+		if err := s.SetKey(t.Context(), "1", "k", nil); err != nil {
+			t.Error(err)
+		}
+		if _, err := s.complete(bill.ID); err != nil {
+			t.Error(err)
+		}
+		if err := s.markCompleted(t.Context(), bill.ID); err != nil {
+			t.Error(err)
+		}
+		s.store.paging.unlock()
+		synctest.Wait()
+		if text, _ := json.Marshal(page); strings.Contains(string(text), `"completed":true`) {
+			t.Error("a withdrawn key has read that a bill was completed afterwards")
+		}
+	})
+}
