@@ -142,14 +142,17 @@ func (s *Server) current(r *request, g *grant) error {
 	return nil
 }
 
-// stillCurrent checks a request's token again, against its grant as it is now. A grant that is gone has no token.
+// stillCurrent checks a request's token and signature again, against its grant and its client's keys as they are now. A grant that is gone has no token.
 func (s *Server) stillCurrent(r *request, id string) error {
 	g := new(grant)
 	err := s.store.do(func(t *tx) error {
 		t.get(grants.key(id), g)
 		return nil
 	})
-	return cmp.Or(err, s.current(r, g))
+	if err = cmp.Or(err, s.current(r, g)); err != nil {
+		return err
+	}
+	return s.verify(r, &g.Party)
 }
 
 func (g *grant) access(k kind) access {

@@ -135,7 +135,6 @@ func TestAListThatWaitedShowsNoCompletionFromAfterItsGrantEnded(t *testing.T) {
 }
 
 func TestAListThatWaitedShowsNoCompletionFromAfterItsKeyWasWithdrawn(t *testing.T) {
-	bugs.Open(t, 977, bugs.Always)
 	synctest.Test(t, func(t *testing.T) {
 		s := bareServer(t, &slate{texts: map[string][]byte{}})
 		g, r := lister(t, s)
