@@ -65,3 +65,26 @@ func TestPausesOfAVeryDistantSourceDoNotLeaveThePartsSmall(t *testing.T) {
 	}
 	c.await("it has the whole log", 50*time.Second, func() bool { return !h.replica.group.Log.End().Behind(end) })
 }
+
+// The largest entry crosses the line in 2.8 s, but not in 3 s together with the small ones that share its stretch.
+func TestALargeEntryIsNotHeldBackByTheRestOfItsStretch(t *testing.T) {
+	bugs.Open(t, 979, bugs.Always)
+	c := newCluster(t, 3, 0)
+	c.options, c.trace = Options{}, nil
+	h := c.up().follower()
+	c.kill(h)
+	for i := range 125 {
+		c.member("wallet").do(&protocol.Transfer{Slot: slot("1", i), Payee: "carol", Amount: 1, Note: make([]byte, protocol.MaxNote)}, nil)
+		if i < 100 {
+			c.pass(20 * ms)
+		}
+	}
+	c.pass(time.Second)
+	log := c.leader().replica.group.Log
+	for _, e := range log.After(log.Base().Index, log.Size()) {
+		h.line = max(h.line, len(e.Data)*10/28)
+	}
+	end := log.End()
+	c.start(h)
+	c.await("it has the whole log", 5*time.Minute, func() bool { return !h.replica.group.Log.End().Behind(end) })
+}
