@@ -1,0 +1,19 @@
+# 983. A wallet that still awaits a connector's prices says that no route exists
+
+- State: open
+- Class: B
+- Takes: plain use, just after a new connector has started; or a wallet's lost disk while a connector is paused
+- Found by: a tester of the fix of bug 982
+- Tests: `TestAWalletThatAwaitsPricesDoesNotSayThatThereIsNoRoute`
+
+**How it shows.** A wallet starts with an empty disk while the only connector between two ledgers is paused. For 3 s after it is ready, its quotes in atomic and universal mode get `no_route`, "no chain of connectors joins the two ledgers", and an atomic order is refused with that.
+A quote in `auto` mode gets `unavailable`. Then another wallet passes on the connector's prices, and the same order gets `unavailable` too. On real processes it did so in three tries of three, and the last release does the same.
+With its disk kept the order got `unavailable` at once, and with the connector awake it was paid.
+
+The same answer comes for up to half a second after a new connector is ready, with no fault at all. The fix of [bug 982](982-guide-pays-before-wallets-have-heard.md) only has the guide wait that out.
+
+**Promise broken.** A fault may cost time, but never a right answer (P12). No money moves, and `refused` is true. But its reason is false, and tells an application that it is no use trying again.
+
+**Cause.** `Market.Price` asks whether any connector's prices are awaited only in `auto` mode.
+
+**A way to fix it.** Say `unavailable` in place of `no_route` while any are awaited. A connector that stays silent would then hide a true `no_route` for 30 s, as it already does in `auto` mode.
