@@ -45,3 +45,29 @@ func TestAWalletIsSoonItselfAgainAfterAThiefHasGone(t *testing.T) {
 		}
 	}
 }
+
+// The wallet's new answers come before its ledger's word for them.
+func TestAThiefsOldAnswersLeaveAWalletSomeTrust(t *testing.T) {
+	bugs.Open(t, 984, bugs.Always)
+	s := newStory(t, 4)
+	submit := func(m *protocol.Submit) {
+		for _, name := range s.names {
+			s.send("wallet", name, m)
+		}
+	}
+	for range 10 {
+		refusals := make([]protocol.Response, 250)
+		for i := range refusals {
+			refusals[i].Terms = s.terms(s.now.Add(time.Hour))
+		}
+		m := s.receiver.Submit(refusals...)
+		m.Signature = s.receiver.Sign(protocol.Hash{})
+		submit(m)
+	}
+	s.run(5 * time.Second)
+	for range 100 {
+		submit(s.submit(s.terms(s.now.Add(time.Minute)), true))
+	}
+	s.run(200 * time.Millisecond)
+	s.expect(100, "execute")
+}
