@@ -105,7 +105,7 @@ Each bug's page has its own cost. These are the ones that an operator will meet.
 | The search for the anchor reads up to 63 balances too many. One account's lost grants are read ahead one at a time: five long ones took 17.5 s in place of 8.7 s. | 915, 916 |
 | Each start reads the ledger once for each bill that has not expired, in the background. | 893 |
 | Each start reads the keys and grants of 16 accounts at once. | 900 |
-| An Open Payments key is served without any line breaks that it came with. A list reads its grant once more, and holds a snapshot of the store while it waits for its turn. It fetches its client's keys twice, and gets 401 if its token, key or signature ends meanwhile. | 940, 941, 943, 944, 976, 977 |
+| An Open Payments key is served without any line breaks that it came with. A list reads its grant once more, and holds a snapshot of the store while it waits for its turn. It fetches its client's keys twice, so a wallet serves 200 lists a second to distant clients in place of 400. It gets 401 if its token, key or signature ends meanwhile. | 940, 941, 943, 944, 976, 977 |
 | A ledger leaves a voided slot whose note starts with 0xff out of its account's `History`. A replica of an earlier release still lists it. | 776 |
 | A wallet writes on its ledger at each start, so an older `relay-lab bench` takes a new network for a used one. | 515 |
 | While a node's key is disputed, a revocation of another's lists its last successor by the clocks. If they are wrong, or `--stolen` has backdated that replacement, the node is shut out until the operator deals with it. | 750, 755 |

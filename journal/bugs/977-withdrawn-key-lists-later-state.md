@@ -16,6 +16,6 @@ On real processes it did so in three tries of three. It did not without the 115 
 
 **The fix.** It now also verifies the signature again, against the keys that are published by then. On real processes the queued list then got 401, in three tries of three.
 
-**Cost.** A list fetches a distant client's keys twice. One whose signature expires while it waits gets 401.
+**Cost.** A list fetches a distant client's keys twice. So a wallet serves 200 such lists a second in all, in place of 400: at 300 a second, a sixth got 429 and the rest took 0.9 s. One whose signature expires while it waits gets 401.
 
 **The test** holds the turn at pages while a key is withdrawn and an inherited bill is completed. It fails without the fix.
