@@ -13,6 +13,6 @@ The guide took "ready" to mean that wallets had its prices. That held only becau
 
 **The fix** is to the guide, which now waits a second before it goes on. A connector cannot wait for the wallets itself, since any of them may be down.
 
-**What is left.** Until it has reached a new connector, a wallet still says `no_route`, and not that it is waiting for prices. That is [bug 983](983-no-route-while-prices-are-awaited.md).
+That the wallet gave `no_route` as its reason meanwhile was [bug 983](983-no-route-while-prices-are-awaited.md).
 
 **The tests.** The new one starts the connector 2 s late. It failed in 14 runs of 20 without the fix, and in none of 20 with it. The old one is unchanged.

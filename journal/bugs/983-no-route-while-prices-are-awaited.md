@@ -1,12 +1,12 @@
 # 983. A wallet that still awaits a connector's prices says that no route exists
 
-- State: open
+- State: fixed
 - Class: B
 - Takes: plain use, just after a new connector has started; or a wallet's lost disk while a connector is paused
 - Found by: a tester of the fix of bug 982
 - Tests: `TestAWalletThatAwaitsPricesDoesNotSayThatThereIsNoRoute`
 
-**How it shows.** A wallet starts with an empty disk while the only connector between two ledgers is paused. For 3 s after it is ready, its quotes in atomic and universal mode get `no_route`, "no chain of connectors joins the two ledgers", and an atomic order is refused with that.
+**How it showed.** A wallet starts with an empty disk while the only connector between two ledgers is paused. For 3 s after it is ready, its quotes in atomic and universal mode get `no_route`, "no chain of connectors joins the two ledgers", and an atomic order is refused with that.
 A quote in `auto` mode gets `unavailable`. Then another wallet passes on the connector's prices, and the same order gets `unavailable` too. On real processes it did so in three tries of three, and the last release does the same.
 With its disk kept the order got `unavailable` at once, and with the connector awake it was paid.
 
@@ -14,6 +14,13 @@ The same answer comes for up to half a second after a new connector is ready, wi
 
 **Promise broken.** A fault may cost time, but never a right answer (P12). No money moves, and `refused` is true. But its reason is false, and tells an application that it is no use trying again.
 
-**Cause.** `Market.Price` asks whether any connector's prices are awaited only in `auto` mode.
+**Cause.** `Market.Price` asked whether any connector's prices were awaited only in `auto` mode.
 
-**A way to fix it.** Say `unavailable` in place of `no_route` while any are awaited. A connector that stays silent would then hide a true `no_route` for 30 s, as it already does in `auto` mode.
+**The fix.** While any connector's prices are awaited, a wallet that knows no route for even the smallest amount says `unavailable`.
+An amount that is too large for a known route still gets `no_route`, which Open Payments relies on when it searches for what a budget buys.
+
+**Cost.** A connector that stays silent hides a true `no_route` for 30 s, as it already did in `auto` mode.
+
+**What is left.** If another route is known, the reason for a refusal is that route's, such as `too_expensive`, though an awaited connector might have served.
+
+**The test** withholds one connector's prices, and fails without the fix.

@@ -569,7 +569,7 @@ After changing the head of a page, run `lab/bugs/list write`, which writes this 
 | [977](977-withdrawn-key-lists-later-state.md) | C | After a restart, an app that queues its list sees what became of old bills after its key was withdrawn | a tester of the fix of bug 976 | fixed | `TestAListThatWaitedShowsNoCompletionFromAfterItsKeyWasWithdrawn` |
 | [979](979-large-entry-shares-its-stretch.md) | D | A copy stops for good if a large entry and the small ones before it take the line over 3 s | a tester of the fix of bug 970 | **open** | `TestALargeEntryIsNotHeldBackByTheRestOfItsStretch` |
 | [982](982-guide-pays-before-wallets-have-heard.md) | E | The connector's guide can pay before the wallets have heard of the connector | a run of the README's test command on two cores | fixed | `TestTheGuidePaysThroughAConnectorThatIsSlowToStart` |
-| [983](983-no-route-while-prices-are-awaited.md) | B | A wallet that still awaits a connector's prices says that no route exists | a tester of the fix of bug 982 | **open** | `TestAWalletThatAwaitsPricesDoesNotSayThatThereIsNoRoute` |
+| [983](983-no-route-while-prices-are-awaited.md) | B | A wallet that still awaits a connector's prices says that no route exists | a tester of the fix of bug 982 | fixed | `TestAWalletThatAwaitsPricesDoesNotSayThatThereIsNoRoute` |
 | [984](984-old-forgeries-use-up-trust.md) | E | Short forgeries that a thief left at the notaries still slow a wallet's payments after its key is revoked | a tester of the fix of bug 974 | **open** | `TestAThiefsOldAnswersLeaveAWalletSomeTrust` |
 
 <!-- lab/bugs/list ends here. -->

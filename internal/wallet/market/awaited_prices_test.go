@@ -7,12 +7,10 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/wallet/market"
 	"example.com/relay/internal/wallet/wallettest"
-	"example.com/relay/lab/bugs"
 	"example.com/relay/protocol"
 )
 
 func TestAWalletThatAwaitsPricesDoesNotSayThatThereIsNoRoute(t *testing.T) {
-	bugs.Open(t, 983, bugs.Always)
 	c := wallettest.New(t)
 	refusal := func(mode client.Mode) protocol.Refusal {
 		o := &market.Order{Sender: "1", Receiver: protocol.Address{Ledger: "B", Account: "2"}, Amount: 1, MaxCost: 100, MaxLock: time.Minute, Mode: mode}

@@ -71,7 +71,11 @@ func (m *Market) Price(o *Order, deadline protocol.Instant) (protocol.Mode, *Pla
 	anyLock.MaxLock = noLimit
 	anyCost := anyLock
 	anyCost.MaxCost = protocol.MaxAmount
+	least := anyCost
+	least.Amount = 1
 	switch {
+	case slices.ContainsFunc(m.listers, (*Peer).awaited) && m.Search(&least, protocol.Universal, deadline, nil) == nil:
+		return protocol.Plain, nil, protocol.Unavailable // The connector that joins the two may be one whose prices have yet to come.
 	case m.Search(&anyCost, protocol.Universal, deadline, nil) == nil:
 		return protocol.Plain, nil, protocol.NoRoute
 	case o.Mode == client.Atomic && m.Search(&anyCost, protocol.Atomic, deadline, nil) == nil:
