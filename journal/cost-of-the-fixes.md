@@ -122,7 +122,7 @@ Each bug's page has its own cost. These are the ones that an operator will meet.
 | On a slow line with large entries, a replica's copy can run out of time for a part more often: 47 s for 38 in the worst of 60 simulated copies. | 971 |
 | While a notary is finding false signatures of a wallet's, that wallet's new payments wait there for up to 1.3 s, or for their deadlines. | 960 |
 | A wallet that forges may get two jobs of checks a second from a notary in place of one. | 974 |
-| For 30 s after a wallet meets a connector that stays silent, it says `unavailable` where it would have said `no_route`. | 983 |
+| For 30 s after a wallet meets a connector that stays silent, or for as long as it reaches under half of the other wallets, it says `unavailable` where it would have said `no_route`. | 983 |
 
 ## Formats
 

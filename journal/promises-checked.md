@@ -507,7 +507,7 @@ It did not check restores from backups, hostile members other than a cheating co
 
 Other testers found some twenty bugs in those builds and in their fixes, most of them after restores or lost disks. Two more fixes were undone, since the new bug was worse: those of 801 and 874.
 
-## After the last fix, at e067180a
+## The promises again, at e067180a
 
 Each run was made once, on a new seed, with every node as its own process and its disk in memory. **None broke a promise.** They do not provoke the open bugs, and restore no backups.
 
@@ -573,3 +573,23 @@ Two at once on the same four cores, three runs of four **failed**, with no breac
 - The search for secrets took 1.2 s of those 5. It now runs in a thread, and still finds planted secrets. Eight of the nine runs since had no stall. The other ran beside a build, and had 2.4 s.
 - `term` would count a SIGTERM in a process's first 20 ms or so as a failure, since it has no handler yet. Seed 2 sends none within 15 s of another lane's restart of that node, so this was left as it is.
 - The first wait for the ledgers to be still can run its full 75 s, if customers' choices happen to change some ledger between every two looks. That only makes the run longer.
+
+## After the last fix, at ba1bbde9
+
+The nine runs of e067180a were made three times more, each once, on new seeds.
+
+| Commit | Seeds | Result |
+|---|---|---|
+| 53dd2ce0 | 19801 to 19809 | All nine passed. |
+| 709eaf5c | 19901 to 19909 | Eight passed. **19905 failed:** a notary ran on with a full disk that had refused its copy of the directory, which is open [bug 715](bugs/715-notary-runs-on-with-a-full-disk.md). |
+| ba1bbde9, after the last fix | 20001 to 20009 | Eight passed. **20005 failed** by the same bug, on a replica. |
+
+No other rule was broken. These runs restore no backups, and provoke few of the open bugs.
+
+| Bench at 709eaf5c, at 2 million an hour | Cores | Result |
+|---|---|---|
+| `meridian` for 20 s, seed 19811 | 8 | Passed, with every mark. |
+| `chaos` in 90 s, seed 19812 | 8 | No breach, but it **missed its marks**: 97.5% of honest payments were paid, and 74% within a second. Its 470 nodes were short of CPU. |
+| The same, on as many cores as at e067180a | 32 | Passed, with every mark. |
+
+The benches were not repeated after the fix of bug 983. The README's test command failed on two cores at 53dd2ce0, by bug 982, which has been fixed since.

@@ -19,8 +19,9 @@ The same answer comes for up to half a second after a new connector is ready, wi
 **The fix.** While any connector's prices are awaited, a wallet that knows no route for even the smallest amount says `unavailable`.
 An amount that is too large for a known route still gets `no_route`, which Open Payments relies on when it searches for what a budget buys.
 
-**Cost.** A connector that stays silent hides a true `no_route` for 30 s, as it already did in `auto` mode.
+**Cost.** A connector that stays silent hides a true `no_route` for 30 s, or for as long as the wallet reaches fewer than half of the other wallets, as it already did in `auto` mode.
+Such an order waits about 5 s before it is refused. `relay pay` then warns that the payment may still go through, as it does for any `unavailable`, even if only its quote failed.
 
 **What is left.** If another route is known, the reason for a refusal is that route's, such as `too_expensive`, though an awaited connector might have served.
 
-**The test** withholds one connector's prices, and fails without the fix.
+**The test** withholds one connector's prices, and fails without the fix. A tester reran the first case on real processes, and got no `no_route`.
