@@ -1,4 +1,3 @@
-// Package lab is all that only tests and measures. This test keeps the product's packages apart from it, and from each other.
 package lab
 
 import (

@@ -6,13 +6,7 @@ package main
 import (
 	"os"
 
-	"example.com/relay/internal/cli"
-	"example.com/relay/lab/bench"
-	"example.com/relay/lab/faults"
-	"example.com/relay/lab/flood"
-	"example.com/relay/lab/sim"
+	"example.com/relay/lab"
 )
 
-func main() {
-	os.Exit(cli.Main(bench.Command(faults.New), bench.AuditCommand(), sim.Command(), flood.Command(), faults.Command(cli.Runners)))
-}
+func main() { os.Exit(lab.Main()) }

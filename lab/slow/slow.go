@@ -1,5 +1,5 @@
-// Package slow marks the tests that take long, or that check a limit on real time.
-// They want a quiet machine with eight cores, and no race detector.
+// Package slow sorts tests into tiers. A test with no mark is quick, and its verdict does not rest on the machine's speed.
+// A mark is a call in the body of the Test function itself, which is where .ci/run and lab/long look for it.
 package slow
 
 import (
@@ -9,11 +9,23 @@ import (
 	"testing"
 )
 
-// Test skips the test unless RELAY_SLOW is set.
+// Test marks a test that takes seconds, but that a slow or busy machine still passes. .ci/run runs it.
 func Test(t testing.TB) {
 	t.Helper()
-	if os.Getenv("RELAY_SLOW") == "" {
-		t.Skip("set RELAY_SLOW=1")
+	if !Wanted() {
+		t.Skip("this takes long: set RELAY_SLOW=1, or run .ci/run")
+	}
+}
+
+// Wanted is for a test that does a little in every tier, and more where slow tests run.
+func Wanted() bool { return os.Getenv("RELAY_SLOW") != "" }
+
+// Timed marks a test that is judged on real time, or that takes minutes.
+// lab/long runs it, on cores of its own and without the race detector.
+func Timed(t testing.TB) {
+	t.Helper()
+	if os.Getenv("RELAY_TIMED") == "" {
+		t.Skip("this wants a quiet machine: set RELAY_TIMED=1, or run lab/long")
 	}
 }
 

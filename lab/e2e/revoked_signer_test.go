@@ -1,0 +1,63 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"example.com/relay/lab/slow"
+)
+
+const revokedSignerNetwork = `{"format": 1, "bounds": {"message_ms": 100, "commit_ms": 4000, "skew_ms": 50, "down_ms": 0},
+ "ledgers": [
+  {"id": "A", "asset": "USD", "scale": 0, "replicas": 1, "customers": 5, "balance": 1000, "trust": "all"},
+  {"id": "B", "asset": "USD", "scale": 0, "replicas": 1, "customers": 5, "balance": 1000, "trust": "all"}],
+ "notaries": [{"id": "N0"}], "trust": {"all": {"notaries": ["N0"], "f": 0}},
+ "connectors": [{"id": "K", "trust": "all", "accounts": {"A": 0, "B": 1000}, "pairs": [{"from": "A", "to": "B", "rate": [1, 1], "fee": 1}]}]}`
+
+// A thief can date a receipt as it likes, so whoever checks one must be told that its key was stolen. An honest one must still verify.
+func TestVerifyWarnsOfARevokedSigner(test *testing.T) {
+	const files = " --directory relay-net/directory.json --identities relay-net/identities"
+	t := newTerminal(test)
+	t.write("network.json", revokedSignerNetwork)
+	t.run("relay init network.json")
+	t.check(t.network().Up(t.Context()))
+	t.run("relay pay A:1 B:1 10 --mode atomic --receipt paid.json", "Paid.")
+	change := func(node, flags string) {
+		t.run("relay keys change relay-net/nodes/" + node + "/node.toml " + flags + files + " >entry.json && relay directory add entry.json" + files)
+	}
+
+	change("B.wallet", "")
+	change("A.wallet", "--stolen 24h")
+	if output, status := t.try("relay verify paid.json"); status != 0 || strings.Contains(output, "revoked") {
+		t.Errorf("none of its signers' keys was stolen: %s", output)
+	}
+	change("B.wallet", "--stolen 24h")
+	t.run("relay verify paid.json", "Valid.", "B/wallet has revoked")
+	change("N0", "--stolen 24h")
+	t.run("relay verify paid.json", "Valid.", "B/wallet has revoked", "N0 has revoked")
+
+	t.check(os.Rename(filepath.Join(t.dir, "relay-net", "directory.json"), filepath.Join(t.dir, "elsewhere.json")))
+	t.run("relay verify paid.json", "Valid.")
+	t.run("relay verify paid.json --directory elsewhere.json --json", `"valid": true`, `"signer": "B/wallet"`)
+}
+
+// The entry has room for the grants of 16 keys, and a theft revokes only those. The stolen file has the older ones too.
+func TestVerifyWarnsOfAKeyTooOldToBeRevoked(test *testing.T) {
+	const files = " --directory relay-net/directory.json --identities relay-net/identities"
+	const change = "relay keys change relay-net/nodes/B.wallet/node.toml%s >entry.json && relay directory add entry.json" + files
+	slow.Test(test)
+	t := newTerminal(test)
+	t.write("network.json", revokedSignerNetwork)
+	t.run("relay init network.json")
+	t.check(t.network().Up(t.Context()))
+	t.run("relay pay A:1 B:1 10 --mode universal --receipt paid.json", "Paid.")
+	for range 17 {
+		t.run(fmt.Sprintf(change, files))
+	}
+	t.run("relay verify paid.json --json", `"revoked": []`)
+	t.run(fmt.Sprintf(change, " --stolen 24h"+files))
+	t.run("relay verify paid.json", "Valid.", "B/wallet has revoked")
+}
