@@ -25,16 +25,19 @@ type (
 	Signature [64]byte
 )
 
-// Version names the protocol, on links and in every hash.
+// Version names the protocol on links.
 const Version = "relay/2"
+
+// HashDomain begins all that is hashed or signed. It does not follow Version, so IDs and receipts stay good.
+const HashDomain = "relay/2"
 
 // Digest is H: it hashes a tag and the canonical encoding of some fields. Each use
 // has its own tag, so that nothing hashed or signed for one serves another.
 func Digest(tag string, fields ...any) Hash {
 	buf := scratch.Get().(*[]byte)
 	defer scratch.Put(buf)
-	*buf = append((*buf)[:0], byte(len(Version)+1+len(tag)))
-	*buf = append(append(*buf, Version+" "...), tag...)
+	*buf = append((*buf)[:0], byte(len(HashDomain)+1+len(tag)))
+	*buf = append(append(*buf, HashDomain+" "...), tag...)
 	*buf = wire.AppendCanonical(*buf, fields...)
 	return sha256.Sum256(*buf)
 }

@@ -54,9 +54,10 @@ func (*Hello) Code(*wire.Coder) {}
 // Watch. After that the client sends them again, to whoever leads then.
 type Leading struct {
 	Term uint64 // Zero if this replica does not lead.
+	Era  Era    // A caller that knew another drops all that it knew of the ledger, before it sends anything.
 }
 
-func (m *Leading) Code(c *wire.Coder) { c.Fields(&m.Term) }
+func (m *Leading) Code(c *wire.Coder) { c.Fields(&m.Term, &m.Era) }
 
 // A Request is a command or a read. All are safe to repeat. A replica that does
 // not lead ignores them, except for GetStatus, Export and ExportBalances.
@@ -66,9 +67,13 @@ type Request struct {
 	// Within, unless zero, has a Prepare refused if its deadline is further than this beyond the ledger's time.
 	// The caller's own clock may be ahead, and the money would then stay locked for that much longer.
 	Within time.Duration
+	Term   uint64 // The caller's, from Lead. Zero if its firm has never led.
+	With   *Write // Committed together with a Prepare.
 }
 
-func (m *Request) Code(c *wire.Coder) { c.Fields(&m.Tag, wire.Message(&m.Body), &m.Within) }
+func (m *Request) Code(c *wire.Coder) {
+	c.Fields(&m.Tag, wire.Message(&m.Body), &m.Within, &m.Term, wire.Optional(&m.With))
+}
 
 // A Reply answers the Request with the same Tag. A command's reply follows its
 // commit, and follows the Changes that it caused.
@@ -374,10 +379,11 @@ type Status struct {
 	Escrows int // How many are held.
 	// Conservation: Issued, net of what was redeemed, equals Available plus Held.
 	Issued, Available, Held Amount
+	Voters                  []string // The replicas that vote, as this one last knew. Any other is a learner.
 }
 
 func (m *Status) Code(c *wire.Coder) {
-	c.Fields(&m.Serving, &m.Leading, &m.Term, &m.Cursor, &m.Escrows, &m.Issued, &m.Available, &m.Held)
+	c.Fields(&m.Serving, &m.Leading, &m.Term, &m.Cursor, &m.Escrows, &m.Issued, &m.Available, &m.Held, &m.Voters)
 }
 
 // Export reads a Page of every escrow, held or settled, as one replica has it.

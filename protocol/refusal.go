@@ -39,6 +39,8 @@ const (
 	WrongMode         Refusal = "wrong_mode"
 	AlreadyExecuted   Refusal = "already_executed"
 	AlreadyRefunded   Refusal = "already_refunded"
+	Deposed           Refusal = "deposed"      // Another process of the caller's firm has a later term.
+	OutOfOrder        Refusal = "out_of_order" // The Write before this one has not been committed.
 )
 
 // Refusals of a proposal, by a connector or the receiver.

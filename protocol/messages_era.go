@@ -1,0 +1,94 @@
+package protocol
+
+import (
+	"encoding/hex"
+
+	"example.com/relay/protocol/wire"
+)
+
+// This file is how a ledger names its history. Within an era that history only grows: the
+// ledger comes back whole, or it does not serve, or its operator begins a new era.
+
+func init() {
+	wire.Register[Head](130)
+	wire.Register[SignedHead](131)
+	wire.Register[Witness](132)
+	wire.Register[Lacking](133)
+	wire.Register[GetEras](134)
+	wire.Register[Eras](135)
+}
+
+// An EraID is random. A counter would repeat if one backup were restored twice.
+type EraID [16]byte
+
+func (id *EraID) Code(c *wire.Coder)              { c.Array(id[:]) }
+func (id EraID) String() string                   { return hex.EncodeToString(id[:]) }
+func (id EraID) MarshalText() ([]byte, error)     { return hex.AppendEncode(nil, id[:]), nil }
+func (id *EraID) UnmarshalText(text []byte) error { return unhex(id[:], text) }
+
+// An Era is a stretch of a ledger's history in which nothing that was committed is lost.
+// To begin one declares the loss of all that the ledger did after Kept.
+type Era struct {
+	ID EraID
+	// Kept is the end of the history that this era continues, and names the parent era. It is zero in a ledger's first era.
+	Kept Head
+	// Began ends the lost window, which starts at Kept.Time.
+	Began Instant
+	// Cursor is where this era's cursors start. Those between Kept.Cursor and this belong to lost changes, or to none.
+	Cursor uint64
+}
+
+func (e *Era) Code(c *wire.Coder) { c.Fields(&e.ID, &e.Kept, &e.Began, &e.Cursor) }
+
+// A Head is a committed point in a ledger's history. A leader sends its latest
+// ahead of each round's replies and changes, so it covers all that the caller has been told.
+type Head struct {
+	Era    EraID
+	Index  uint64 // Of an entry in the log.
+	Log    Hash   // Two logs that have the same one at an index are the same up to there. Only the ledger can check it.
+	Cursor uint64
+	Time   Instant // In the log.
+}
+
+func (h *Head) Code(c *wire.Coder) { c.Fields(&h.Era, &h.Index, &h.Log, &h.Cursor, &h.Time) }
+
+// Statement is what a replica signs.
+func (h *Head) Statement(ledger string) Hash { return Digest("head", &ledger, h) }
+
+// A SignedHead proves that a ledger once had a Head. A leader sends one about once a second, while its head moves.
+type SignedHead struct {
+	Head
+	Key       PublicKey // The link key of the replica that led.
+	Signature Signature
+}
+
+func (m *SignedHead) Code(c *wire.Coder) { c.Fields(&m.Head, &m.Key, &m.Signature) }
+
+// Check is the signature that makes the head genuine, if its key is one of that ledger's.
+func (m *SignedHead) Check(ledger string) Check {
+	return Check{m.Key, m.Statement(ledger), m.Signature}
+}
+
+// A Witness is a caller's first message to each new leader: the furthest that it has seen the ledger go.
+// Requests may follow at once. A leader that lacks Seen serves none of them, and one that lacks Signed stops the ledger.
+type Witness struct {
+	Seen   Head // Zero if the caller remembers none.
+	Signed *SignedHead
+}
+
+func (m *Witness) Code(c *wire.Coder) { c.Fields(&m.Seen, wire.Optional(&m.Signed)) }
+
+// Lacking answers a Witness whose head is neither in the ledger's history nor in a loss that it has declared.
+type Lacking struct{ Seen, Have Head }
+
+func (m *Lacking) Code(c *wire.Coder) { c.Fields(&m.Seen, &m.Have) }
+
+// GetEras reads a ledger's Eras.
+type GetEras struct{}
+
+func (*GetEras) Code(*wire.Coder) {}
+
+// Eras has the present era last, and each one's parent before it.
+type Eras struct{ Eras []Era }
+
+func (m *Eras) Code(c *wire.Coder) { c.Fields(wire.List(&m.Eras)) }
