@@ -62,7 +62,7 @@ func Serve(ctx context.Context, load func() (*config.Node, error), run runner) e
 	for _, warning := range c.Warnings() {
 		slog.Warn("check the configuration", "cause", warning)
 	}
-	if err := claimData(c.Resolve(c.Data)); err != nil {
+	if err := claimData(c); err != nil {
 		return err
 	}
 	if c.Admin != nil {

@@ -7,28 +7,23 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/relay/internal/config"
+	"example.com/relay/internal/migrate"
 )
 
-// DataFormat is the version of all that a node keeps in its data folder.
-const DataFormat = 3
-
-var formatMark = fmt.Sprint("format-", DataFormat)
-
-// claimData marks a data folder with its format, or refuses one of another. A
-// node would take what it cannot read for corruption, and set it aside. The mark
-// is the name of an empty file, so that it cannot itself be torn.
-func claimData(folder string) error {
-	if err := checkFormat(folder); err != nil {
-		return err
+// claimData makes a node's data folder, or brings it up to date. It refuses one of a format
+// that it cannot read, since the node would take that for corruption, and set it aside.
+func claimData(c *config.Node) error {
+	folder := c.Resolve(c.Data)
+	if old, _ := migrate.Check(vfs.Default, folder); old && occupied(folder) {
+		return fmt.Errorf("a node of an earlier release is running in %s: stop it first", folder)
 	}
-	mark := filepath.Join(folder, formatMark)
-	if _, err := os.Stat(mark); err == nil {
-		return nil
-	}
-	return errors.Join(os.MkdirAll(folder, 0o700), os.WriteFile(mark, nil, 0o600))
+	return migrate.Folder(c, vfs.Default, folder)
 }
 
 // stateFolders is where systemd makes a node's folder just before its first start: see deploy/relay@.service.
@@ -36,10 +31,11 @@ const stateFolders = "/var/lib/relay"
 
 // CheckData refuses a data folder that a start could not claim, and leaves nothing behind.
 func CheckData(folder string) error {
-	if err := checkFormat(folder); err != nil {
+	old, err := migrate.Check(vfs.Default, folder)
+	if err != nil {
 		return err
 	}
-	if _, err := os.Stat(filepath.Join(folder, formatMark)); err == nil {
+	if _, err := os.Stat(filepath.Join(folder, migrate.Mark)); err == nil || old {
 		return checkWritable(folder)
 	}
 	nearest := folder
@@ -67,26 +63,6 @@ func checkWritable(folder string) error {
 		}
 	}
 	return nil
-}
-
-// checkFormat refuses a data folder of another format.
-func checkFormat(folder string) error {
-	files, _ := os.ReadDir(folder) // If it cannot be read, the node will say so.
-	for _, file := range files {
-		if name := file.Name(); name == formatMark {
-			return nil
-		} else if strings.HasPrefix(name, "format-") {
-			return fmt.Errorf("%s has %s, and this program reads only %s: %s", folder, name, formatMark, remedy(name))
-		}
-	}
-	return nil
-}
-
-func remedy(mark string) string {
-	if format, _ := strconv.Atoi(strings.TrimPrefix(mark, "format-")); format > DataFormat {
-		return "upgrade it"
-	}
-	return "run the version that wrote it"
 }
 
 // occupy shows that a node runs in a data folder, until release is called or its process ends. The lock is shared, and keeps nobody out.

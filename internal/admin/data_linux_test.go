@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"syscall"
 	"testing"
+
+	"example.com/relay/internal/migrate"
 )
 
 // checkAsService is CheckData for a user whom permissions bind.
@@ -27,7 +29,7 @@ func TestCheckJudgesADataFolderAsTheServiceWillFindIt(t *testing.T) {
 	}{
 		"systemd will make it": {"var/lib/relay/notary-N", "var/lib", true},
 		"nobody will make it":  {"var/lib/other/notary-N", "var/lib", false},
-		"it is in use":         {"data", "data/" + formatMark, true},
+		"it is in use":         {"data", "data/" + migrate.Mark, true},
 		"it cannot be written": {"data", "data", false},
 		"its store is root's":  {"data", "data/store/LOCK", false},
 		"so is a replica's":    {"data", "data/replica/state/LOCK", false},
@@ -43,7 +45,7 @@ func TestCheckJudgesADataFolderAsTheServiceWillFindIt(t *testing.T) {
 			must(os.Mkdir(filepath.Join(root, path), 0))
 			must(os.Chmod(filepath.Join(root, path), 0o777))
 		}
-		for _, path := range []string{"data/" + formatMark, "data/store/LOCK", "data/replica/state/LOCK"} {
+		for _, path := range []string{"data/" + migrate.Mark, "data/store/LOCK", "data/replica/state/LOCK"} {
 			must(os.WriteFile(filepath.Join(root, path), nil, 0))
 			must(os.Chmod(filepath.Join(root, path), 0o666))
 		}

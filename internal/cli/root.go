@@ -17,6 +17,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/local"
+	"example.com/relay/internal/migrate"
 )
 
 // Groups of commands, as the help lists them.
@@ -101,7 +102,7 @@ func versionCommand() *cobra.Command {
 			fmt.Fprintf(out, "relay %s, built with %s\n", admin.Version(), runtime.Version())
 			fmt.Fprintf(out, "links: %s\n", link.Version)
 			fmt.Fprintf(out, "configuration and directory: format %d\n", config.Format)
-			fmt.Fprintf(out, "data folders: format %d\n", admin.DataFormat)
+			fmt.Fprintf(out, "data folders: format %d\n", migrate.Format)
 		},
 	}
 }

@@ -18,7 +18,7 @@ import (
 )
 
 // PebbleFormat is the format of every store. It is named here so that a later Pebble does
-// not raise it unasked. Earlier releases cannot read a higher one: raise admin.DataFormat with it.
+// not raise it unasked. Earlier releases cannot read a higher one: raise migrate.Format with it.
 const PebbleFormat = pebble.FormatValueSeparation
 
 // OpenPebble opens or creates a store, and sets the disk and the format in its options. It changes
