@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
@@ -74,6 +75,7 @@ func (x *fabulist) disown(n int) {
 }
 
 func TestALedgerThatSaysWeHaveForwardedCannotExhaustOurMemory(t *testing.T) {
+	slow.Test(t)
 	heap := func() int {
 		var m runtime.MemStats
 		runtime.GC()
@@ -100,6 +102,7 @@ func TestALedgerThatSaysWeHaveForwardedCannotExhaustOurMemory(t *testing.T) {
 }
 
 func TestALedgerThatSaysWeHaveForwardedCannotCloseOurOtherPairs(t *testing.T) {
+	slow.Test(t)
 	padding := slices.Repeat([][]byte{make([]byte, protocol.MaxLetter)}, protocol.MaxHops-1) // Within the limits.
 	for name, lie := range map[string]func(*fabulist){
 		"it shows both ends":   func(x *fabulist) { x.invent(25_000, func() [][]byte { return padding }) },

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
@@ -54,6 +55,7 @@ func (x *liar) levelsOff(t *testing.T, enough int) {
 }
 
 func TestALiarCannotExhaustOurMemory(t *testing.T) {
+	slow.Test(t)
 	for name, attack := range map[string]struct {
 		live   bool
 		enough int

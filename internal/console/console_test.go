@@ -20,6 +20,7 @@ import (
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/lab/firms"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
@@ -194,6 +195,7 @@ func TestAFirmSeesOnlyItsOwnBooks(t *testing.T) {
 }
 
 func TestItWorksOnlyWhileSomebodyLooks(t *testing.T) {
+	slow.Test(t)
 	c := firm(t, nil, "kenya/wallet")
 	var asked, streams atomic.Int32
 	c.standIn(t, "kenya/wallet", func(w http.ResponseWriter, r *http.Request) {

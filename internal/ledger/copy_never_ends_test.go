@@ -11,6 +11,7 @@ import (
 // The replicas are a round trip of 200 ms apart, and one member voids 2,000 slots a second, each with a note. That is 4 MB
 // a second, which the log carries with ease. A replica then comes back with an empty disk. It must catch up.
 func TestAReplicaCatchesUpWhileOneMemberKeepsWriting(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for name, apart := range map[string]time.Duration{"control, 40 ms apart": 40 * ms, "200 ms apart": 200 * ms} {
 		t.Run(name, func(t *testing.T) { catchUpWhileOneMemberWrites(t, apart) })
@@ -18,7 +19,7 @@ func TestAReplicaCatchesUpWhileOneMemberKeepsWriting(t *testing.T) {
 }
 
 func TestAReplicaCatchesUpFromHalfASecondAway(t *testing.T) {
-	slow.Test(t)
+	slow.Heavy(t)
 	catchUpWhileOneMemberWrites(t, 500*ms)
 }
 

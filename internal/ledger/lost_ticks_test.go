@@ -55,7 +55,7 @@ func (p *pesterer) Ready(protocol.Instant) node.Effects { return p.out.Take() }
 
 // A heartbeat every other round would come each 260 ms, and the followers wait 700. This test has real sockets and real files.
 func TestALeaderWhoseRoundsAreShorterThanAHeartbeatIsNotDeposed(t *testing.T) {
-	slow.Test(t)
+	slow.Timed(t)
 	for _, busy := range []bool{false, true} {
 		t.Run(fmt.Sprint("busy=", busy), func(t *testing.T) {
 			model, folder := newCluster(t, 3, 0), t.TempDir()

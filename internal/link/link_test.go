@@ -20,6 +20,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/lab/faults/drop"
 	"example.com/relay/lab/loopback"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -430,6 +431,7 @@ func TestALinkEndsInAPartitionAndIsDialledAfterIt(t *testing.T) {
 }
 
 func TestAPeerThatIsSlowToReadIsNotSilent(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	d := directory(t)
 	server, client := start(t, "server", d, true), start(t, "client", d, false)

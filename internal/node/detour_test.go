@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -138,6 +139,7 @@ func (w *triangle) flowing() bool {
 }
 
 func TestMessagesKeepTheirOrderAndFindAnyRouteThatIsLeft(t *testing.T) {
+	slow.Test(t)
 	routes := [][]pair{{{"wallet", "L/0"}}, {{"wallet", "L/1"}, {"L/1", "L/0"}}, {{"wallet", "L/2"}, {"L/2", "L/0"}}}
 	links := slices.Concat(routes...)
 	for seed := range uint64(200) {

@@ -54,7 +54,7 @@ func (c *claimer) longestSilence(from, to time.Time) (longest time.Duration) {
 
 // The connector C is cut off from L/0, and goes round by another of L's replicas. H is another ledger, with which it need have no business.
 func TestOneLedgerCannotStopTheDetoursToAnother(t *testing.T) {
-	slow.Test(t)
+	slow.Timed(t)
 	floods := map[string]wire.Value{"control, it floods C with echoes": &protocol.Echo{Number: 1}, "it floods C with relayed Seeks": nil}
 	for name, flood := range floods {
 		t.Run(name, func(t *testing.T) {

@@ -8,12 +8,14 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/store"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
 // The worst that a bug in the engine's journal could do: after a power cut, every member's engine
 // has forgotten all that it decided, and they agree on a new log from the first block on.
 func TestEnginesThatForgetTheirLogGiveNoSecondVerdict(t *testing.T) {
+	slow.Test(t)
 	c := newCluster(t, 4)
 	c.start(0, 1, 2, 3)
 	c.found()

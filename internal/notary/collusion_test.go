@@ -147,7 +147,7 @@ func TestRumoursLeaveRoomForAFlush(t *testing.T) {
 
 // The liar has made-up payments sealed, and keeps the seals from the log. Left to go on, it filled each member's memory.
 func TestSealsThatNeverReachTheLogKeepTheirRoom(t *testing.T) {
-	slow.Test(t)
+	slow.Heavy(t)
 	l := newLiar(newModel(t, 4))
 	l.stalled = true
 	for range 80 {
@@ -171,6 +171,7 @@ func TestSealsThatNeverReachTheLogKeepTheirRoom(t *testing.T) {
 
 // The wallet tells each member of different payments, which the others take up only slowly.
 func TestAWalletThatSplitsItsBatchesSpoilsNobodyElses(t *testing.T) {
+	slow.Test(t)
 	s := newStory(t, 4)
 	core := s.members[0].core
 	l := newLiar(s.model)
@@ -192,7 +193,7 @@ func TestAWalletThatSplitsItsBatchesSpoilsNobodyElses(t *testing.T) {
 
 // The liar and a caller tell each member of different payments, which it opens faster than the others take them up.
 func TestRumoursLeaveRoomForOtherCallers(t *testing.T) {
-	slow.Test(t)
+	slow.Heavy(t)
 	l := newLiar(newModel(t, 4))
 	for range 40 {
 		for _, name := range l.names[1:] {

@@ -31,6 +31,7 @@ import (
 	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/deliver"
 	"example.com/relay/internal/notary/tally"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -98,12 +99,22 @@ func (d decisions) note(t *testing.T, member int, v *types.Vote) {
 	d.blocks[v.Height] = block
 }
 
-func TestOneLiarAndOnePowerCutGiveBothVerdicts(t *testing.T) { fork(t, true, false) }
-func TestOneLiarAndOnePowerCutControl(t *testing.T)          { fork(t, false, false) }
+func TestOneLiarAndOnePowerCutGiveBothVerdicts(t *testing.T) {
+	slow.Test(t)
+	fork(t, true, false)
+}
+
+func TestOneLiarAndOnePowerCutControl(t *testing.T) {
+	slow.Test(t)
+	fork(t, false, false)
+}
 
 // A member syncs a block before it endorses a verdict, and then has no need of its lock.
 // So here the liar keeps the deciding precommit to itself, and only the journal protects the block.
-func TestOneLiarAndOnePowerCutDecideNoHeightTwice(t *testing.T) { fork(t, true, true) }
+func TestOneLiarAndOnePowerCutDecideNoHeightTwice(t *testing.T) {
+	slow.Test(t)
+	fork(t, true, true)
+}
 
 func fork(t *testing.T, voteTwice, hideDecision bool) {
 	c := newCluster(t, 4)

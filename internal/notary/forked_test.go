@@ -3,7 +3,6 @@ package notary_test
 import (
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"example.com/relay/internal/notary/statesync"
 	"example.com/relay/internal/notary/tally"
 	"example.com/relay/lab/memstore"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -278,7 +278,7 @@ func TestWhatIsSignedOnOneBranchIsOfNoUseOnAnother(t *testing.T) {
 
 func TestNoForkGivesTwoVerdicts(t *testing.T) {
 	seeds := uint64(12)
-	if os.Getenv("RELAY_SLOW") != "" {
+	if slow.Wanted() {
 		seeds = 100
 	}
 	for _, c := range []struct{ members, liar, losses int }{{4, 0, 0}, {4, 3, 0}, {4, nobody, 1}, {7, 0, 1}} {

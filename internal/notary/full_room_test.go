@@ -17,7 +17,7 @@ import (
 // Two seconds later an honest wallet, with its ledger's credit, accepts 500 payments 400 ms before their deadline, and 500 others go
 // unanswered. The honest ledger then asks about all that are open, twice a second. In the control the hostile one uses one replica.
 func TestOneLedgersReplicasCannotHaveTimelySignaturesAborted(t *testing.T) {
-	slow.Test(t)
+	slow.Heavy(t)
 	for _, replicas := range []int{1, 12} {
 		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
 			m := newModel(t, 4)
@@ -31,7 +31,7 @@ func TestOneLedgersReplicasCannotHaveTimelySignaturesAborted(t *testing.T) {
 
 // A dozen firms can fill the shared room, and so slow the refunds of others. They must not cost a wallet its answers.
 func TestADozenLedgersCannotHaveTimelySignaturesAborted(t *testing.T) {
-	slow.Test(t)
+	slow.Heavy(t)
 	m := newModel(t, 4)
 	var hostile []string
 	for i := range 12 {

@@ -65,7 +65,7 @@ func TestAnAnswerThatReachesOneMemberIsDecided(t *testing.T) {
 
 // One wallet after another takes all the room that it can get, with different payments for each member.
 func TestWalletsThatSplitTheirBatchesCannotFillACommittee(t *testing.T) {
-	slow.Test(t)
+	slow.Heavy(t)
 	for _, crooks := range []int{1, 40} {
 		m := newModel(t, 4)
 		for i := range crooks {
@@ -169,6 +169,7 @@ func TestAWaitingAnswerDoesNotKeepItsBatchInMemory(t *testing.T) {
 
 // The wallet tells one member first, so the others begin to wait for the deadlines, and only then the rest.
 func TestADecidedPaymentIsNotKeptUntilItsDeadline(t *testing.T) {
+	slow.Test(t)
 	var grown [2]int
 	for trick, wait := range []time.Duration{0, 60 * time.Millisecond} {
 		m := newModel(t, 4)

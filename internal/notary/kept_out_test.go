@@ -39,7 +39,7 @@ func (m *model) openHeavyTallies(member int) {
 // The trick is only that, asked which checkpoints there are, the two name the oldest that the honest members keep, and answer first.
 // They send no piece, and delay none. In the control they do all the rest.
 func TestFaultyMembersCannotKeepARestartedOneFromCatchingUp(t *testing.T) {
-	slow.Test(t)
+	slow.Heavy(t)
 	const gap, watched = 40 * time.Millisecond, 60 * time.Second
 	for _, trick := range []bool{false, true} {
 		t.Run(fmt.Sprint("trick=", trick), func(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 // Real cores over the modelled log; members lose their disks one after another, each once
 // the last has caught up, among power cuts, stuck syncs, censored entries and lost messages.
 func TestDisksLostInTurn(t *testing.T) {
-	slow.Test(t)
+	slow.Heavy(t)
 	for part := range uint64(8) {
 		t.Run(fmt.Sprint(part), func(t *testing.T) { t.Parallel(); loseInTurn(t, 100*part, 100*(part+1)) })
 	}

@@ -30,7 +30,7 @@ import (
 // A faulty member takes part in the log as it should, but fills each block that it proposes
 // with its own observations of invented payments, and gives each other member different ones for theirs.
 func TestPaddedBlocksDelayNoVerdict(t *testing.T) {
-	slow.Test(t)
+	slow.Timed(t)
 	for name, invent := range map[string]func(*cluster, *protocol.Terms) tally.Observation{
 		"lapses": func(_ *cluster, terms *protocol.Terms) tally.Observation {
 			return tally.Observe(terms, tally.Lapsed, nil)

@@ -2,11 +2,11 @@ package notary_test
 
 import (
 	"fmt"
-	"os"
 	"testing"
 	"time"
 
 	"example.com/relay/internal/config"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -15,7 +15,7 @@ import (
 func TestLightCallersCannotShutOutABusyOne(t *testing.T) {
 	for _, attack := range []struct{ replicas, each, seconds int }{{5, 0, 3}, {200, 45, 3}, {5, 3245, 25}} {
 		t.Run(fmt.Sprintf("%+v", attack), func(t *testing.T) {
-			if attack.seconds > 10 && os.Getenv("RELAY_SLOW") == "" {
+			if attack.seconds > 10 && !slow.Wanted() {
 				t.Skip("set RELAY_SLOW=1")
 			}
 			t.Parallel()

@@ -17,6 +17,7 @@ import (
 	"example.com/relay/internal/notary"
 	"example.com/relay/internal/notary/statesync"
 	"example.com/relay/lab/memdisk"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
@@ -59,6 +60,7 @@ func TestVerdictsOutliveAKillAWipedDiskAndAPowerCut(t *testing.T) {
 }
 
 func TestACorruptMemberCatchesUpFromASnapshot(t *testing.T) {
+	slow.Test(t)
 	if testing.Short() {
 		t.Skip("it takes hundreds of blocks to prune any")
 	}

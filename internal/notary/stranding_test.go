@@ -49,6 +49,7 @@ func TestALiarCannotKeepAPageFromBeingSealed(t *testing.T) {
 // A caller tells members of payments that the others have not heard of, and then the power fails everywhere.
 // No member may observe until others have flushed, so nothing that they flush can be decided meanwhile.
 func TestACommitteeWithABacklogComesBackFromAPowerCut(t *testing.T) {
+	slow.Test(t)
 	for _, c := range []struct {
 		payments int
 		told     []string
@@ -123,7 +124,7 @@ func TestOldEntriesDoNotSilenceTheirAuthors(t *testing.T) {
 // A wallet has one member vote for made-up payments, and a faulty member asks for flushes, for over a minute.
 // Then the other two restart, and each needs that member to flush.
 func TestMadeUpPaymentsDoNotHoldUpAFlush(t *testing.T) {
-	slow.Test(t)
+	slow.Heavy(t)
 	for _, trick := range []bool{false, true} {
 		m := newLiar(newModel(t, 4))
 		for life := uint64(2); trick && life < 75; life++ {

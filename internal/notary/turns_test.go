@@ -12,6 +12,7 @@ import (
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/internal/notary/tally"
 	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -348,6 +349,7 @@ func TestOldMadeUpPaymentsDoNotHoldUpAWalletsNewOnes(t *testing.T) {
 }
 
 func TestAMemberCannotKeepUpItsMadeUpPayments(t *testing.T) {
+	slow.Test(t)
 	m := newModel(t, 4)
 	for range 15 {
 		var open []tally.Observation

@@ -15,6 +15,7 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/notary"
 	"example.com/relay/lab/memdisk"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
@@ -33,6 +34,7 @@ func (c *cluster) spoilManifest(member int) {
 // A payment is executed, and then too many members lose their stores. A wallet asks for the
 // committee again, and the receiver now declines. The cluster fails the test if it hears an abort.
 func TestMembersThatHaveLostTheLogDoNotBeginItAgain(t *testing.T) {
+	slow.Test(t)
 	wipe := func(c *cluster, member int) { c.disks[member] = memdisk.New() }
 	for name, test := range map[string]struct {
 		lose    func(c *cluster, member int)

@@ -7,7 +7,7 @@ Class A loses, steals or strands money or confirmed data; B is a wrong answer; C
 
 The test of an open bug begins with a call of [`bugs.Open`](../../lab/bugs/bugs.go), and is skipped. To see it fail:
 
-    RELAY_SLOW=1 RELAY_OPEN_BUGS=1 go test ./its/package -run TheTest
+    RELAY_SLOW=1 RELAY_TIMED=1 RELAY_OPEN_BUGS=1 go test ./its/package -run TheTest
 
 After changing the head of a page, run `lab/bugs/list write`, which writes this table and the README's known issues.
 

@@ -115,6 +115,7 @@ func (s *ambush) fillLink() {
 }
 
 func TestManyMembersKeepAClaimFromBeingRead(t *testing.T) {
+	slow.Timed(t)
 	for _, way := range []string{"directly", "by detours"} {
 		t.Run(way, func(t *testing.T) {
 			if way == "by detours" {
@@ -136,6 +137,7 @@ func TestManyMembersKeepAClaimFromBeingRead(t *testing.T) {
 
 // A ledger of one replica has no follower to pass the claim on.
 func TestManyMembersKeepAClaimFromALoneReplica(t *testing.T) {
+	slow.Timed(t)
 	lone := strings.Replace(spec, `"replicas": 3`, fmt.Sprint(`"replicas": `, setting("REPLICAS", 1)), 1) // The first is A.
 	// The control has the same members and the same flood, but C's link is not filled first.
 	for _, form := range []string{"control", "attack"} {

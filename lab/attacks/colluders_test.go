@@ -16,6 +16,7 @@ import (
 	"example.com/relay/internal/ledger/book"
 	"example.com/relay/internal/ledgerclient"
 	"example.com/relay/internal/local"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
@@ -104,6 +105,7 @@ func (c *colluder) attack(parking *sync.WaitGroup, start, due protocol.Instant, 
 }
 
 func TestManyMembersRobAConnector(t *testing.T) {
+	slow.Timed(t)
 	t.Run("in a crowd", func(t *testing.T) { robTogether(t, setting("MEMBERS", 64), setting("DUST", 8000)) })
 	t.Run("for a long time", func(t *testing.T) { robTogether(t, 24, 88_000) })
 }

@@ -197,6 +197,7 @@ func faulty(forged bool) script {
 }
 
 func TestMadeUpPaymentsDelayNobody(t *testing.T) {
+	slow.Timed(t)
 	for _, attack := range []struct {
 		name                       string
 		ledgers, wallets, notaries script
@@ -218,6 +219,7 @@ func TestMadeUpPaymentsDelayNobody(t *testing.T) {
 // Run this one under taskset, so that the nodes and their attackers have two cores.
 func TestMadeUpPaymentsDelayNobodyOnTwoCores(t *testing.T) {
 	bugs.Open(t, 414, bugs.Sometimes)
+	slow.Timed(t)
 	if runtime.NumCPU() > 2 {
 		t.Skip("it needs a machine of two cores")
 	}
@@ -352,6 +354,7 @@ func lastSettled(ctx context.Context, wallet *client.Client, o client.Order) (la
 
 // On the second ledger the dust and everyone else's payments have one payer and, for those left unanswered, one payee.
 func TestDustThroughAConnectorDelaysNobody(t *testing.T) {
+	slow.Timed(t)
 	c := startCrowd(t)
 	ctx, a := t.Context(), must(c.Client("A"))
 	deadline := time.Now().Add(25 * time.Second)

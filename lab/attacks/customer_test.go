@@ -9,10 +9,12 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
 func TestOneCustomerDelaysEveryonesRefunds(t *testing.T) {
+	slow.Timed(t)
 	const dust = 300_000
 	n := start(t, spec)
 	ctx, a := t.Context(), must(n.Client("A"))

@@ -10,12 +10,14 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
 // The same dust, for an account that is asked. Its holder waits until all of it is offered, and accepts it in batches, within its token's limits.
 // Meanwhile one merchant on B accepts each honest offer at once, and another accepts automatically.
 func TestDustThatIsAcceptedByHandCostsNobodyElseAPayment(t *testing.T) {
+	slow.Timed(t)
 	t.Run("control", func(t *testing.T) { dustByHand(t, 1, 0) })
 	t.Run("long consents", func(t *testing.T) { dustByHand(t, protocol.MaxConsents, protocol.MaxPath) })
 }

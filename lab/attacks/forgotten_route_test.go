@@ -25,7 +25,7 @@ const twoRoutes = `{"format": 1, "bounds": {"message_ms": 100, "commit_ms": 0, "
 
 // The only connector with an atomic route is down, and then every wallet restarts.
 func TestAnOutageDoesNotMakeAutoUniversalThoughEveryWalletRestarts(t *testing.T) {
-	slow.Test(t)
+	slow.Heavy(t)
 	n := must(local.Create(t.TempDir(), must(local.ParseSpec([]byte(twoRoutes))), local.Options{}))
 	t.Cleanup(n.Close)
 	var ahead atomic.Int64 // Of every clock, so that the wallets need not really wait to give a connector up.

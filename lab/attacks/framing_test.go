@@ -12,9 +12,11 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/lab/slow"
 )
 
 func TestTwoAccountsCannotFrameAConnector(t *testing.T) {
+	slow.Heavy(t)
 	const dear = `"connectors": [{"id": "D", "trust": "all", "accounts": {"A": 0, "B": 100000000},
 	 "pairs": [{"from": "A", "to": "B", "rate": [1, 1], "fee": 50}]},`
 	n := start(t, strings.Replace(spec, `"connectors": [`, dear, 1))

@@ -60,7 +60,7 @@ func startInProcess(t *testing.T) (*local.Network, map[string]*drop.Board) {
 // A connector carries two universal payments, and both receivers accept before the deadline. Between the two
 // acceptances the link between the connector and the outgoing ledger's leader is cut. Nothing else is wrong.
 func TestOneCutLinkDoesNotRobAnIdleConnector(t *testing.T) {
-	slow.Test(t)
+	slow.Timed(t)
 	for name, apart := range map[string]time.Duration{"control, accepted 600 ms apart": 600 * time.Millisecond, "accepted 100 ms apart": 100 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
 			n, boards := startInProcess(t)

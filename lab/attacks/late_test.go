@@ -17,6 +17,7 @@ import (
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/notary"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
@@ -26,6 +27,7 @@ const attackTime = 60 * time.Second
 type attack func(round int, c *config.Node, committee protocol.CommitteeID, mesh *link.Mesh)
 
 func TestVerdictsAreLate(t *testing.T) {
+	slow.Timed(t)
 	t.Run("control, one notary dead", func(t *testing.T) {
 		late(t, "N3", 12*time.Second, func(int, *config.Node, protocol.CommitteeID, *link.Mesh) {})
 	})

@@ -11,6 +11,7 @@ import (
 
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/link"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
@@ -88,6 +89,7 @@ func (h *thief) lure() {
 }
 
 func TestALedgerRobsAConnectorOnOtherLedgers(t *testing.T) {
+	slow.Heavy(t)
 	refund := func(x *liar, p prize) {
 		refunded := protocol.Escrow{ID: p.out, Prepare: protocol.Prepare{Slot: p.in.Onward("C")}, State: protocol.Refunded}
 		x.tell(1, refunded, 1)

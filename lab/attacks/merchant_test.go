@@ -9,16 +9,19 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/slow"
 )
 
 // A merchant lists its offers ten times a second. Two accounts send it all the dust that they may, which it ignores.
 func TestDustDoesNotDelayAMerchantThatListsItsOffers(t *testing.T) {
+	slow.Timed(t)
 	dustAMerchant(t, spec, "A:5", "A:6")
 }
 
 // One wallet has only so many payments under way, so this dust comes from two accounts at each of six.
 func TestDustFromSixWalletsDoesNotDelayAMerchantThatListsItsOffers(t *testing.T) {
 	bugs.Open(t, 415, bugs.Sometimes)
+	slow.Timed(t)
 	wide, senders := spec, []string{"A:5", "A:6"}
 	for _, id := range []string{"V", "W", "X", "Y", "Z"} {
 		ledger := fmt.Sprintf(`{"id": %q, "asset": "USD", "scale": 2, "replicas": 1, "customers": 10, "balance": 1000000, "trust": "all"},`, id)

@@ -1,5 +1,5 @@
 // Package attacks_test attacks small networks of real processes, over loopback. Each test
-// once broke a promise. They take minutes, and run only if RELAY_SLOW=1.
+// once broke a promise. Each has a mark from lab/slow, since together they take most of an hour.
 package attacks_test
 
 import (
@@ -15,7 +15,6 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/local"
-	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
@@ -42,7 +41,6 @@ func must[T any](value T, err error) T {
 
 // start runs every node but the attackers. RELAY_BINARY names the program, if it is not to be built from this tree.
 func start(t *testing.T, spec string, attackers ...string) *local.Network {
-	slow.Test(t)
 	n := must(local.Create(t.TempDir(), must(local.ParseSpec([]byte(spec))), local.Options{}))
 	t.Cleanup(n.Close)
 	n.Executable = os.Getenv("RELAY_BINARY")

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
@@ -27,6 +28,7 @@ func (h *thief) claimAll(ledger string, claims []*protocol.Claim) (executed int)
 }
 
 func TestPaidDustKeepsAClaimFromALoneReplica(t *testing.T) {
+	slow.Timed(t)
 	lone := strings.Replace(spec, `"replicas": 3`, fmt.Sprint(`"replicas": `, setting("REPLICAS", 1)), 1) // The first is A.
 	attackers, more := []string{"H"}, ""
 	for i := range setting("MEMBERS", 600) {

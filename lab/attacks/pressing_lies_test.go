@@ -9,10 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
 func TestALedgersLiesKeepAClaimFromALoneReplica(t *testing.T) {
+	slow.Timed(t)
 	network, attackers, more := spec, []string{"H", "X/0", "X/wallet"}, ""
 	for i := range setting("MEMBERS", 600) {
 		attackers = append(attackers, fmt.Sprint("M", i))

@@ -12,12 +12,14 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
 
 // What a follower relays shares a link with its answers to the log, and may cost the leader far more than it cost the follower.
 func TestAFewMembersStallALedgerThroughItsFollowers(t *testing.T) {
+	slow.Timed(t)
 	attackers, more := []string{"H"}, ""
 	for i := range setting("MEMBERS", 4) {
 		attackers = append(attackers, fmt.Sprint("M", i))

@@ -65,7 +65,7 @@ func (s *replicaSite) setCut(cut bool) {
 }
 
 func TestAReplacedMachineThatStillRunsDoesNotHelpToLoseACommit(t *testing.T) {
-	slow.Test(t)
+	slow.Heavy(t)
 	binary := os.Getenv("RELAY_BINARY")
 	if binary == "" {
 		binary = filepath.Join(t.TempDir(), "relay")

@@ -18,10 +18,12 @@ import (
 	"example.com/relay/internal/directory"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
 func TestOldEntriesKeepNoConnectorFromItsLedger(t *testing.T) {
+	slow.Heavy(t)
 	n := start(t, strings.Replace(spec, "50000002", "90000000", 1), "H", "C")
 	superseded := rotateKeysOfA(n, 3)
 	h := thiefIn(t, n)

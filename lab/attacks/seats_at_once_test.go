@@ -12,12 +12,14 @@ import (
 
 	"example.com/relay/internal/admin"
 	"example.com/relay/internal/local"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
 // Three wallets ask for committees, and two of them ask for their last two at once.
 // In the control they ask one at a time. Then a fourth wallet, which has no seat, asks for a committee with N0.
 func TestWalletsThatFoundTwoAtOnceCannotTakeAllSeats(t *testing.T) {
+	slow.Heavy(t)
 	for _, together := range []bool{false, true} {
 		t.Run(fmt.Sprint("two at once ", together), func(t *testing.T) {
 			t.Parallel()

@@ -19,6 +19,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/local"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -79,6 +80,7 @@ func (s *siege) pipeline(ctx context.Context, conns int, path, token string, rea
 }
 
 func TestOneCustomerCannotSlowTheOthers(t *testing.T) {
+	slow.Timed(t)
 	n := start(t, spec)
 	url, _, _ := n.API("A")
 	token := must(must(n.Client("A")).Token(t.Context(), "A:5"))
@@ -134,6 +136,7 @@ func TestOneCustomerCannotSlowTheOthers(t *testing.T) {
 
 // The wallet of a third ledger sends A's some 100,000 messages a second, each made up to cost as much as it can.
 func TestOneWalletCannotSlowAnothersCustomers(t *testing.T) {
+	slow.Timed(t)
 	const third = `"ledgers": [{"id": "Z", "asset": "USD", "scale": 2, "replicas": 1, "customers": 1, "balance": 1, "trust": "all"},`
 	n := start(t, strings.Replace(spec, `"ledgers": [`, third, 1))
 	must(0, must(n.Client("B")).SetAutoAccept(t.Context(), "B:2", true))

@@ -113,7 +113,7 @@ func (l *longRound) Ready(protocol.Instant) node.Effects {
 
 // The API says that 200 means "Signed and sent". If that is said in good time, and nothing fails, the receiver must be paid.
 func TestAnAcceptanceThatIsAnsweredInGoodTimeIsPaid(t *testing.T) {
-	slow.Test(t)
+	slow.Timed(t)
 	for name, rest := range map[string]time.Duration{"control, a round of 1 s": time.Second, "a round of 3 s": 3 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			var next atomic.Int64
@@ -137,13 +137,13 @@ func TestAnAcceptanceThatIsAnsweredInGoodTimeIsPaid(t *testing.T) {
 }
 
 func TestAUniversalAcceptanceThatIsGivenInGoodTimeIsPaid(t *testing.T) {
-	slow.Test(t)
+	slow.Timed(t)
 	acceptInALongRound(t, client.Universal, false, (*client.Client).Accept)
 }
 
 // A wallet learns that it is starved only when a round ends. A batch is answered in the round, before anything has been sent.
 func TestAnAcceptanceDoesNotWaitForAWalletsFirstLongRound(t *testing.T) {
-	slow.Test(t)
+	slow.Timed(t)
 	t.Run("universal, by itself", func(t *testing.T) {
 		t.Parallel()
 		acceptInALongRound(t, client.Universal, true, (*client.Client).Accept)
@@ -184,7 +184,7 @@ func acceptInALongRound(t *testing.T, mode client.Mode, unaware bool, accept fun
 
 // A wallet that does not know itself starved leaves an acceptance to its core. It must not say "sent" before it is.
 func TestAnAcceptanceIsNotAnsweredBeforeItsRoundHasEnded(t *testing.T) {
-	slow.Test(t)
+	slow.Timed(t)
 	var next atomic.Int64
 	_, a, b := startStarved(t, func(core node.Core) node.Core { return &longRound{Core: core, rest: &next, unaware: true} })
 	ctx := t.Context()
@@ -204,7 +204,7 @@ func TestAnAcceptanceIsNotAnsweredBeforeItsRoundHasEnded(t *testing.T) {
 
 // The core has yet to hear that its links to the notaries have ended.
 func TestAnAcceptanceIsNotCalledSentOnLinksThatHaveEnded(t *testing.T) {
-	slow.Test(t)
+	slow.Timed(t)
 	var next atomic.Int64
 	ctx := t.Context()
 	notaries, stop := context.WithCancel(ctx)
@@ -232,7 +232,7 @@ func TestAnAcceptanceIsNotCalledSentOnLinksThatHaveEnded(t *testing.T) {
 
 // A caller that sends one batch at a time must get its turn back, since its next batch may hold an acceptance.
 func TestOrdersDoNotHoldTheirCallerThroughALongRound(t *testing.T) {
-	slow.Test(t)
+	slow.Timed(t)
 	var next atomic.Int64
 	_, _, b := startStarved(t, func(core node.Core) node.Core { return &longRound{Core: core, rest: &next} })
 	ctx, o := t.Context(), atomicOrder("shed", "B:2", "A:1", time.Minute)
@@ -284,14 +284,14 @@ func orderBesideAnOffer(t *testing.T, ownToken bool, deadline, round time.Durati
 
 // The customer has one order, and no offer whose acceptance its call could hold up.
 func TestAStarvedWalletDoesNotTellAQuietCustomerThatItIsBusy(t *testing.T) {
-	slow.Test(t)
+	slow.Timed(t)
 	if err := orderInALongRound(t, true, false); err != nil {
 		t.Errorf("its only order was refused: %v", err)
 	}
 }
 
 func TestAStarvedWalletDoesNotTellAQuietProviderOrReceiverThatItIsBusy(t *testing.T) {
-	slow.Test(t)
+	slow.Timed(t)
 	if err := orderInALongRound(t, false, false); err != nil {
 		t.Errorf("under its provider's token, its only order was refused: %v", err)
 	}
@@ -302,7 +302,7 @@ func TestAStarvedWalletDoesNotTellAQuietProviderOrReceiverThatItIsBusy(t *testin
 
 // The caller's next batch may hold the acceptance, so it must not wait for the round.
 func TestQuietOrdersDoNotHoldUpAPressingAcceptance(t *testing.T) {
-	slow.Test(t)
+	slow.Timed(t)
 	for name, ownToken := range map[string]bool{"the provider's token": false, "its own token": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -316,7 +316,7 @@ func TestQuietOrdersDoNotHoldUpAPressingAcceptance(t *testing.T) {
 // This is what the last test and TestOrdersDoNotHoldTheirCallerThroughALongRound cost. The wallet cannot tell whether a caller waits.
 func TestAStarvedWalletNeverTellsAQuietCustomerThatItIsBusy(t *testing.T) {
 	bugs.Open(t, 209, bugs.Sometimes)
-	slow.Test(t)
+	slow.Timed(t)
 	if err := orderBesideAnOffer(t, false, 8*time.Second, 2*time.Second); err != nil {
 		t.Errorf("with an offer near its deadline, its only order was refused: %v", err)
 	}
@@ -352,7 +352,7 @@ func starve(t *testing.T, pid int) {
 // The same without any model. The wallet is as starved in the control, where its own customers order nothing,
 // so it has CPU enough for every acceptance. It may refuse orders, and need not show offers. What it shows and has accepted in good time must be paid.
 func TestAStarvedWalletPutsAcceptancesAheadOfOrders(t *testing.T) {
-	slow.Test(t)
+	slow.Timed(t)
 	for name, perSecond := range map[string]int{"control, no orders": 0, "1,000 orders a second": 1000} {
 		t.Run(name, func(t *testing.T) {
 			n, a, b := startStarved(t, nil)
@@ -418,7 +418,7 @@ func TestAStarvedWalletPutsAcceptancesAheadOfOrders(t *testing.T) {
 // The same for a receiver that accepts automatically. The wallet may refuse a payment, but one that is locked in good time must be paid.
 func TestAStarvedWalletPutsAutomaticAcceptancesAheadOfOrders(t *testing.T) {
 	bugs.Open(t, 454, bugs.Sometimes)
-	slow.Test(t)
+	slow.Timed(t)
 	for name, perSecond := range map[string]int{"control, no orders": 0, "200 orders a second": 200} {
 		t.Run(name, func(t *testing.T) {
 			n, a, b := startStarved(t, nil)

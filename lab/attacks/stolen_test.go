@@ -23,6 +23,7 @@ import (
 	"example.com/relay/internal/directory"
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/local"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
@@ -74,6 +75,7 @@ func (y *outcomes) add(p client.Payment) {
 }
 
 func TestAStolenKeyIsRefusedOnceItIsRevoked(t *testing.T) {
+	slow.Heavy(t)
 	n, ctx := start(t, spec), t.Context()
 	a, b := must(n.Client("A")), must(n.Client("B"))
 	file := filepath.Join(n.Dir, local.DirectoryFile)

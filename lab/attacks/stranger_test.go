@@ -10,17 +10,20 @@ import (
 	"time"
 
 	"example.com/relay/lab/bugs"
+	"example.com/relay/lab/slow"
 )
 
 // A stranger at one address opens some 6,000 connections a second, and says nothing on them.
 // The wallet's customers make a new connection for each call, as most phones do.
 func TestAStrangersNewConnectionsDelayNobodyElses(t *testing.T) {
+	slow.Timed(t)
 	floodWithConnections(t, map[string]int{"control": 0, "attack": 10})
 }
 
 // The same with ten times as many dialers, which need cores of their own.
 func TestTensOfThousandsOfNewConnectionsDelayNobodyElses(t *testing.T) {
 	bugs.Open(t, 413, bugs.Sometimes)
+	slow.Timed(t)
 	floodWithConnections(t, map[string]int{"attack": 100})
 }
 

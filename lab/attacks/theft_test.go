@@ -18,6 +18,7 @@ import (
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -80,6 +81,7 @@ func packed(i, n int, last protocol.Instant) protocol.Instant {
 
 // C voids a slot for each escrow that it cannot read, but not for those that came while it was down. So H also tries waiting for a restart.
 func TestAMemberRobsAConnector(t *testing.T) {
+	slow.Timed(t)
 	t.Run("while it is up", func(t *testing.T) { robBehindDust(t, false) })
 	t.Run("after it was down", func(t *testing.T) { robBehindDust(t, true) })
 }

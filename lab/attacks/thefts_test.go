@@ -13,6 +13,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
@@ -162,6 +163,7 @@ func (h *thief) wantPaid(p prize) {
 
 // Whoever starts has 380 MB of junk to read before it comes to the prize.
 func TestAMemberRobsAConnectorThatRestarts(t *testing.T) {
+	slow.Timed(t)
 	for _, next := range []string{"C", local.Standby("C")} {
 		t.Run(next, func(t *testing.T) {
 			h := newThief(t)
@@ -178,6 +180,7 @@ func TestAMemberRobsAConnectorThatRestarts(t *testing.T) {
 
 // The junk expires just before the claim, and then B's leader dies, so that C must resume its stream from before all of it.
 func TestAMemberRobsAConnectorAcrossAFailover(t *testing.T) {
+	slow.Timed(t)
 	h := newThief(t)
 	p := h.bait(40 * time.Second) // The link takes over 20 s to carry the junk.
 	h.network.Kill("C")           // It does not hand back what came while it was down.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/relay/client"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
@@ -27,6 +28,7 @@ func (c *circle) link(i int) protocol.Hash {
 }
 
 func TestAWalletRobsAConnectorThatIsTwiceOnTwoRoutes(t *testing.T) {
+	slow.Heavy(t)
 	network := strings.NewReplacer(
 		`"ledgers": [`, `"ledgers": [{"id": "Z", "asset": "USD", "scale": 2, "replicas": 1, "customers": 2, "balance": 1000000, "trust": "all"},`,
 		`100000000}, "pairs": [`, `100000000, "Z": 100000000}, "pairs": [{"from": "Z", "to": "B", "rate": [1, 1], "fee": 2}, {"from": "B", "to": "Z", "rate": [1, 1], "fee": 2}, `,

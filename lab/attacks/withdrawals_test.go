@@ -9,12 +9,14 @@ import (
 	"time"
 
 	"example.com/relay/internal/link"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
 // The wallet of a third ledger withdraws made-up payments from B's, within its quota, and B's declines each one.
 // Those declines must not use up B's credit with the notaries, for which its customers' signatures would then wait.
 func TestWithdrawalsDoNotDelayAnotherWalletsSignatures(t *testing.T) {
+	slow.Timed(t)
 	const third = `"ledgers": [{"id": "Z", "asset": "USD", "scale": 2, "replicas": 1, "customers": 1, "balance": 1, "trust": "all"},`
 	n := start(t, strings.Replace(spec, `"ledgers": [`, third, 1))
 	must(0, must(n.Client("B")).SetAutoAccept(t.Context(), "B:2", true))

@@ -13,6 +13,7 @@ import (
 
 	"example.com/relay/internal/local"
 	"example.com/relay/lab/history"
+	"example.com/relay/lab/slow"
 	"example.com/relay/lab/workload"
 )
 
@@ -76,6 +77,7 @@ func smokeWith(t *testing.T, file, old, new string) string {
 }
 
 func TestSmokeWorkloadOnRealProcesses(t *testing.T) {
+	slow.Test(t)
 	out := t.TempDir()
 	relay(t, 0, "PASSED smoke", "bench", smoke, "--out", out)
 
@@ -111,6 +113,7 @@ func TestSmokeWorkloadOnRealProcesses(t *testing.T) {
 }
 
 func TestNetworkStartedElsewhere(t *testing.T) {
+	slow.Test(t)
 	// This one also misses a mark.
 	folder := smokeWith(t, workload.MarksFile, `"too-dear", "outcome": "refused"`, `"too-dear", "outcome": "paid"`)
 	n := must(local.Create(t.TempDir(), must(workload.Read(folder)).Network, local.Options{}))

@@ -11,7 +11,7 @@ import (
 type Often string
 
 const (
-	// Always is for a test that fails on any machine. CI runs it and fails if it passes, so that no mark outlives its bug.
+	// Always is for a test that fails on any machine. lab/long runs it and fails if it passes, so that no mark outlives its bug.
 	Always Often = "always"
 	// Sometimes is for a test that needs a race to go one way, or a machine of some speed.
 	Sometimes Often = "sometimes"

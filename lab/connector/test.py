@@ -37,6 +37,17 @@ def running(*command, stop=subprocess.Popen.kill):
             stop(process)
 
 
+def block_of_ports():
+    """Holds 63 ports for as long as the result is open, by listening on the one before them, as lab/loopback does."""
+    for first in range(2048, 10240, 64):
+        with contextlib.suppress(OSError):
+            lock = socket.create_server(("127.0.0.1", first))
+            for port in range(first + 1, first + 64):
+                socket.create_server(("127.0.0.1", port)).close()
+            return lock
+    sys.exit("no block of ports is left")
+
+
 def eventually(what, attempt):
     until = time.monotonic() + 60
     while time.monotonic() < until:
@@ -93,7 +104,8 @@ def main(scratch):
         assert relay("verify", receipt)
         return json.loads(receipt.read_text())["terms"]
 
-    subprocess.run([binary, "init", ROOT / "internal/cli/demo.json"], check=True)
+    ports = block_of_ports()
+    subprocess.run([binary, "init", ROOT / "internal/cli/demo.json", "--first-port", str(ports.getsockname()[1] + 1)], check=True)
     pacific, oslo, lima = (net / "nodes" / name for name in ("pacific", "oslo", "lima"))
     assert asyncio.run(completes_a_handshake(pacific, oslo, oslo))
     assert not asyncio.run(completes_a_handshake(pacific, oslo, lima)), "a dial can be passed on"

@@ -8,6 +8,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
+	"example.com/relay/lab/slow"
 )
 
 const booksAfterNewKeysNetwork = `{"format": 1, "bounds": {"message_ms": 500, "commit_ms": 0, "skew_ms": 50, "down_ms": 0},
@@ -19,6 +20,7 @@ const booksAfterNewKeysNetwork = `{"format": 1, "bounds": {"message_ms": 500, "c
 
 // B:1 is paid once from another ledger and once by a neighbour. What its books say of those payments must not change with anybody's keys.
 func TestBooksOutliveTheKeysOfWallets(t *testing.T) {
+	slow.Test(t)
 	const files = " --directory relay-net/directory.json --identities relay-net/identities"
 	change := func(wallet string, times int) func(terminal, *local.Network) {
 		return func(t terminal, _ *local.Network) {

@@ -6,6 +6,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
+	"example.com/relay/lab/slow"
 )
 
 const drainingNetwork = `{"format": 1, "bounds": {"message_ms": 100, "commit_ms": 400, "skew_ms": 50, "down_ms": 0},
@@ -19,6 +20,7 @@ const drainingNetwork = `{"format": 1, "bounds": {"message_ms": 100, "commit_ms"
 // A connector has paid out on B, and its incoming escrow on A still waits for the verdict. It has not drained
 // until that has come: the guide next has it take its money out, and leave the directory.
 func TestAConnectorThatIsStillOwedHasNotDrained(test *testing.T) {
+	slow.Test(test)
 	t := newTerminal(test)
 	t.write("network.json", drainingNetwork)
 	t.run("relay init network.json --auto-accept=false")

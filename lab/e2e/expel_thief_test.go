@@ -3,10 +3,13 @@ package e2e
 import (
 	"strings"
 	"testing"
+
+	"example.com/relay/lab/slow"
 )
 
 // A thief of the keeper's key has admitted a firm, which a node knows of. The keeper's own file has never had its entry.
 func TestAKeeperCanExpelAFirmThatOnlyTheNodesKnow(test *testing.T) {
+	slow.Test(test)
 	const (
 		ours   = " --directory honest.json --identities relay-net/identities"
 		thiefs = " --directory relay-net/directory.json --identities relay-net/identities"

@@ -9,6 +9,7 @@ import (
 
 	"example.com/relay/lab/faults/drop"
 	"example.com/relay/lab/history"
+	"example.com/relay/lab/slow"
 )
 
 // chain has one route, A to B to C, so that no payment can go round a fault.
@@ -73,6 +74,7 @@ func (t terminal) injectInto(network string, seconds, deadlineMS int, trials []t
 }
 
 func TestPromisesHoldUnderCrashesAndBadNetworks(test *testing.T) {
+	slow.Test(test)
 	newTerminal(test).inject(12, 30_000, []trial{
 		{`{"at_ms": 0, "do": "skew", "target": ["N1", "site:c"], "ms": -150}`, "clock_readings"},
 		{`{"at_ms": 0, "for_ms": 6000, "do": "delay", "target": ["site:a"], "ms": 20}`, "bytes_held customer_bytes_held"},
@@ -90,6 +92,7 @@ func TestPromisesHoldUnderCrashesAndBadNetworks(test *testing.T) {
 
 // Each partition leaves no way round, and lasts until its connections have timed out.
 func TestPaymentsResumeAfterConnectionsTimeOut(test *testing.T) {
+	slow.Test(test)
 	const links = "packets_dropped connections_lost dials_blocked"
 	newTerminal(test).inject(8, 30_000, []trial{
 		{`{"at_ms": 2000, "for_ms": 7000, "do": "partition", "target": ["B/*"]}`, links},
@@ -100,6 +103,7 @@ func TestPaymentsResumeAfterConnectionsTimeOut(test *testing.T) {
 
 // The middle ledger has one replica, so nobody could give it back what it lost.
 func TestNothingIsLostWhenEveryDiskIsTornAtOnce(test *testing.T) {
+	slow.Test(test)
 	t := newTerminal(test)
 	var trials []trial
 	for i := range 6 {
@@ -116,6 +120,7 @@ func TestNothingIsLostWhenEveryDiskIsTornAtOnce(test *testing.T) {
 
 // The cuts never end, and no choice of leaders would get round them.
 func TestPaymentsGoRoundPartialCuts(test *testing.T) {
+	slow.Test(test)
 	newTerminal(test).inject(8, 30_000, []trial{
 		{`{"at_ms": 0, "do": "partition", "target": ["A/leader"], "peers": ["A/wallet"]}`, "packets_dropped"},
 		{`{"at_ms": 0, "do": "partition", "target": ["C/leader"], "peers": ["N0", "N1", "N2", "N3", "BC"], "one_way": true}`, "packets_dropped"},
@@ -126,6 +131,7 @@ func TestPaymentsGoRoundPartialCuts(test *testing.T) {
 }
 
 func TestPromisesHoldAmongCheats(test *testing.T) {
+	slow.Test(test)
 	t := newTerminal(test)
 	folder := t.inject(12, 10_000, []trial{
 		{`{"at_ms": 0, "do": "misbehave", "target": ["N2"], "how": ["silent", "lie", "equivocate", "censor"]}`,
@@ -149,6 +155,7 @@ func TestPromisesHoldAmongCheats(test *testing.T) {
 
 // Every member has its turns as the carrier. The selector finds the first, once payments have begun.
 func TestPromisesHoldWithACheatingCarrier(test *testing.T) {
+	slow.Test(test)
 	newTerminal(test).inject(16, 10_000, []trial{
 		{`{"at_ms": 4000, "do": "misbehave", "target": ["notaries/leader"], "how": ["silent", "lie", "equivocate", "censor"]}`,
 			"votes_withheld votes_spoiled votes_leaked consensus_messages_withheld votes_made_up votes_equivocated blocks_censored"},

@@ -26,7 +26,7 @@ const crossroads = `{"format": 1, "bounds": {"message_ms": 100, "commit_ms": 0, 
 // This is the flood workload in small. Its attackers may take all the cores that a test has,
 // so it allows more time than the workload does. The audit sees to it that every attack happened.
 func TestPromisesHoldInAFlood(test *testing.T) {
-	slow.Test(test)
+	slow.Timed(test)
 	const calm, turn = 2000, 10_000
 	attackers := []string{"A:99", "B/wallet", "H", "notaries/leader"}
 	end := calm + len(attackers)*(turn+calm)

@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math/rand/v2"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -21,6 +19,8 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/admin"
 	"example.com/relay/internal/config"
+	"example.com/relay/lab/loopback"
+	"example.com/relay/lab/slow"
 )
 
 // A reader types in what the guides say, and changes nothing but their ports.
@@ -63,28 +63,15 @@ func (t reader) follow(guide, heading string, firstLine ...string) {
 	}
 }
 
-// port takes blocks below those of local networks, and holds the first port of each as they do.
+// port turns one of the guides' ports into one that the test holds.
 func (t reader) port(number string) string {
-	for t.ports[number[:2]] == 0 {
-		first := 2048 + 64*rand.N(128)
-		var held []net.Listener
-		for port := first; port < first+64; port++ {
-			if l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err == nil && len(held) == port-first {
-				held = append(held, l)
-			} else if err == nil {
-				l.Close()
-			}
-		}
-		if len(held) == 64 {
-			lock := held[0]
-			t.Cleanup(func() { lock.Close() })
-			t.ports[number[:2]], held = first, held[1:]
-		}
-		for _, l := range held {
-			l.Close()
-		}
+	if t.ports[number[:2]] == 0 {
+		t.ports[number[:2]] = loopback.Block(t)
 	}
 	offset, _ := strconv.Atoi(number[2:])
+	if offset >= loopback.BlockPorts {
+		t.Fatalf("the port %s is too far into its hundred for a block", number)
+	}
 	return strconv.Itoa(t.ports[number[:2]] + offset)
 }
 
@@ -182,6 +169,7 @@ func (c *crowd) balance(address string) int64 {
 }
 
 func TestFirmsAssembleAndChangeANetworkByTheGuides(test *testing.T) {
+	slow.Test(test)
 	t := reader{newTerminal(test), map[string]int{}}
 	t.follow("notary", "Start")
 	t.follow("ledger", "Start")

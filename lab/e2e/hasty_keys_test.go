@@ -14,7 +14,7 @@ const hastyKeysNetwork = `{"format": 1, "bounds": {"message_ms": 100, "commit_ms
 
 // A wallet's key is changed several times running, as the guide says. A change may be refused or put off. It may not cut the wallet off from its ledger.
 func TestHastyChangesOfKeyCutNoWalletOff(t *testing.T) {
-	slow.Test(t)
+	slow.Timed(t)
 	const files = " --directory relay-net/directory.json --identities relay-net/identities"
 	for _, changes := range []int{3, 14} {
 		t.Run(fmt.Sprint(changes, " changes"), func(tt *testing.T) {

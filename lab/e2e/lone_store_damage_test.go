@@ -20,7 +20,7 @@ const loneStoreDamageNetwork = `{"format": 1, "bounds": {"message_ms": 500, "com
 
 // A lone replica's store is damaged, and its log is whole. It must refuse to start, or else have all that it confirmed.
 func TestALoneReplicaDoesNotStartAfreshOnADamagedStore(t *testing.T) {
-	slow.Test(t)
+	slow.Heavy(t)
 	for name, damage := range map[string]func(state string) error{
 		"control":            func(string) error { return nil },
 		"manifest cut short": func(state string) error { return os.Truncate(loneStoreFile(state, "MANIFEST-*"), 120) },

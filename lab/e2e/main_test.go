@@ -4,9 +4,11 @@ package e2e
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -16,6 +18,7 @@ import (
 
 	"example.com/relay/internal/local"
 	"example.com/relay/lab"
+	"example.com/relay/lab/loopback"
 )
 
 // These tests run real processes. The test binary stands in for the relay
@@ -69,7 +72,11 @@ func (t terminal) readLogs() {
 	}
 }
 
+var initCommand = regexp.MustCompile(`\brelay init\b`)
+
+// command gives each new network a block of ports, which stays the test's own while the network is down.
 func (t terminal) command(line string) *exec.Cmd {
+	line = initCommand.ReplaceAllStringFunc(line, func(init string) string { return fmt.Sprint(init, " --first-port ", loopback.Block(t)) })
 	cmd := exec.Command("sh", "-c", line)
 	cmd.Dir, cmd.Env = t.dir, append(os.Environ(), "PATH="+t.dir+":"+os.Getenv("PATH"), "RELAY_NET=")
 	return cmd
@@ -187,6 +194,9 @@ func (t terminal) network() *local.Network {
 	t.Helper()
 	n, err := local.Open(filepath.Join(t.dir, "relay-net"))
 	t.check(err)
+	if need := 2*len(n.Spec.Nodes()) + len(n.Spec.Ledgers) + len(n.Spec.Connectors); need > loopback.BlockPorts {
+		t.Fatalf("this network needs %d ports, which is more than a block", need)
+	}
 	n.Executable = filepath.Join(t.dir, "relay")
 	t.Cleanup(n.Close)
 	return n

@@ -38,7 +38,7 @@ func (b bank) transfers(round int) {
 
 // One bit flips in the store of one stopped replica of three. Started again, as often as it exits, it must come back.
 func TestAReplicaComesBackFromOneBadBit(t *testing.T) {
-	slow.Test(t)
+	slow.Heavy(t)
 	for _, c := range []struct {
 		name, pattern string
 		place, back   int // Which of those files, counting from the last if negative; and how far from its end.

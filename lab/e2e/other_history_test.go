@@ -6,12 +6,15 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"example.com/relay/lab/slow"
 )
 
 // A ledger has a trial. Its operator then empties the three data folders and goes live, with the same keys and settings.
 // Later one replica's disk is put back from a backup. The two others are sound, so that replica must catch up or stay out,
 // and the ledger must go on with every transfer. In the control the backup was made after going live, and not before.
 func TestABackupOfAnEarlierLifeDoesNotReplaceTheLedger(t *testing.T) {
+	slow.Test(t)
 	for _, c := range []struct {
 		starts  int // Of the trial. Each begins a new term.
 		ofTrial bool

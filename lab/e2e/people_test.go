@@ -12,6 +12,7 @@ import (
 	"example.com/relay/internal/admin"
 	"example.com/relay/internal/config"
 	"example.com/relay/internal/local"
+	"example.com/relay/lab/slow"
 )
 
 // pair is two ledgers at one yen to the shilling, with a fee of one.
@@ -72,6 +73,7 @@ func TestNoNodeOutlivesAParentThatIsKilled(test *testing.T) {
 }
 
 func TestCommandsForPeople(test *testing.T) {
+	slow.Test(test)
 	t := newTerminal(test)
 	t.write("pair.json", pair)
 	t.run("relay init pair.json --host '*=127.0.0.1' --host site:b=localhost")

@@ -11,6 +11,7 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
+	"example.com/relay/lab/slow"
 )
 
 // A/2 is down while A/0 and A/1 confirm transfers. A/0 then gets a new disk, and A/2 comes back. A/1 crashes before they
@@ -18,6 +19,7 @@ import (
 // was written to it. A replica refuses that word for a disk that is still empty, which is the control. It must also
 // refuse it for one that began empty and has not finished its copy.
 func TestAVouchDoesNotPassAHalfCopiedDisk(t *testing.T) {
+	slow.Test(t)
 	for _, begun := range []bool{false, true} {
 		t.Run(fmt.Sprint("copyBegun=", begun), func(test *testing.T) {
 			b, line := newBank(test), new(longLine)

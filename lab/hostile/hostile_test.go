@@ -19,6 +19,7 @@ import (
 	"example.com/relay/internal/link"
 	"example.com/relay/internal/local"
 	"example.com/relay/internal/notary"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -45,6 +46,7 @@ func must[T any](value T, err error) T {
 }
 
 func TestPaymentsGoOnAndNoOtherMoneyMoves(t *testing.T) {
+	slow.Test(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute) // For a machine that is far too busy.
 	defer cancel()
 	n := must(local.Create(t.TempDir(), must(local.ParseSpec([]byte(spec))), local.Options{AutoAccept: true}))

@@ -6,6 +6,7 @@ import (
 	"net"
 	"strconv"
 	"testing"
+	"time"
 
 	"example.com/relay/internal/local/ports"
 )
@@ -22,43 +23,44 @@ func Address(t testing.TB) string {
 	return net.JoinHostPort(ports.Loopback, strconv.Itoa(port))
 }
 
-// The blocks below those of local networks. The test of the guides takes them too, and also holds the first port of each.
+// The blocks below those of local networks. As with theirs, a block's holder listens on its first port.
 const (
 	firstPort = 2048
-	blockSize = 64
 	blocks    = 128
 )
 
-// Block returns the first of 63 ports in a row, which are the test's own until it ends. They are none that `relay init` chooses.
-// Nobody holds those until their network starts, so one of the hundreds of tests that take a block could take them meanwhile.
+// BlockPorts is how many ports a Block has.
+const BlockPorts = 63
+
+// patience is for a machine on which many runs of the tests share the blocks.
+const patience = 2 * time.Minute
+
+// Block returns the first of BlockPorts ports in a row, which are the test's own until it ends.
+// Give it to `relay init --first-port`: nobody holds the ports that `relay init` chooses until their network starts.
 func Block(t testing.TB) int {
-	for _, block := range rand.Perm(blocks) {
-		first := firstPort + block*blockSize
-		lock, err := listen(first)
-		if err != nil {
-			continue
+	for began := time.Now(); time.Since(began) < patience; time.Sleep(100 * time.Millisecond) {
+		for _, block := range rand.Perm(blocks) {
+			first := firstPort + block*(1+BlockPorts)
+			lock, err := net.Listen("tcp", net.JoinHostPort(ports.Loopback, strconv.Itoa(first)))
+			if err != nil {
+				continue
+			}
+			if free(first + 1) { // Some other program may live here.
+				t.Cleanup(func() { lock.Close() })
+				return first + 1
+			}
+			lock.Close()
 		}
-		if free(first+1, first+blockSize) { // Some other program may live here.
-			t.Cleanup(func() { lock.Close() })
-			return first + 1
-		}
-		lock.Close()
 	}
 	t.Fatal("no block of ports is left")
 	return 0
 }
 
-func free(from, below int) bool {
-	for port := from; port < below; port++ {
-		l, err := listen(port)
-		if err != nil {
+func free(first int) bool {
+	for i := range BlockPorts {
+		if !ports.Free(first + i) {
 			return false
 		}
-		l.Close()
 	}
 	return true
-}
-
-func listen(port int) (net.Listener, error) {
-	return net.Listen("tcp", net.JoinHostPort(ports.Loopback, strconv.Itoa(port)))
 }

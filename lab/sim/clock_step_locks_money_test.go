@@ -8,6 +8,7 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/node"
 	"example.com/relay/lab/cheats"
+	"example.com/relay/lab/slow"
 	"example.com/relay/lab/workload"
 	"example.com/relay/protocol"
 )
@@ -15,6 +16,7 @@ import (
 // An order leaves its deadline and its max_lock_ms to the wallet, which makes 30 s and 2 minutes. It arrives in the
 // one second in which the wallet's clock is ahead. Ten minutes later none of the sender's money may still be locked.
 func TestAWalletsClockThatIsAheadForASecondLocksNoMoneyForLong(t *testing.T) {
+	slow.Test(t)
 	const year = 365 * 24 * time.Hour
 	for _, c := range []struct {
 		name     string

@@ -13,7 +13,7 @@ import (
 
 // A connector in the second hop leaves its changes unread, so that the ledger refuses the first connector's escrows to it.
 func TestADeafConnectorCannotFrameTheOneBefore(t *testing.T) {
-	slow.Test(t)
+	slow.Heavy(t)
 	for _, dust := range []int{10, 9000} {
 		t.Run(fmt.Sprint(dust), func(t *testing.T) {
 			s := newStory(t, lines(t, `ledger A replicas=1

@@ -29,7 +29,7 @@ func (n reticent) Ready(now protocol.Instant) node.Effects {
 // A leader reads fastest from the notary that is furthest ahead. Here f of them have the quickest links to the ledgers,
 // and tell only of the dust. The audit wants every honest payment refunded within 2 s. The seed has a committee of seven.
 func TestNotariesThatLeaveOutAVerdictDelayNoRefundUnderDust(t *testing.T) {
-	slow.Test(t)
+	slow.Heavy(t)
 	omitted := 0
 	result := play(17, nil, func(p *plot) {
 		f := p.awaitFlood()

@@ -9,7 +9,7 @@ import (
 	"testing"
 )
 
-// Test marks a test that takes seconds, but that a slow or busy machine still passes. .ci/run runs it.
+// Test marks a test that takes seconds, but that a slow or busy machine still passes. .ci/run runs it, with the race detector.
 func Test(t testing.TB) {
 	t.Helper()
 	if !Wanted() {
@@ -17,10 +17,16 @@ func Test(t testing.TB) {
 	}
 }
 
+// Heavy is like Test, but .ci/run leaves out the race detector, under which this test would take minutes.
+func Heavy(t testing.TB) {
+	t.Helper()
+	Test(t)
+}
+
 // Wanted is for a test that does a little in every tier, and more where slow tests run.
 func Wanted() bool { return os.Getenv("RELAY_SLOW") != "" }
 
-// Timed marks a test that is judged on real time, or that takes minutes.
+// Timed marks a test that is judged on real time.
 // lab/long runs it, on cores of its own and without the race detector.
 func Timed(t testing.TB) {
 	t.Helper()

@@ -11,8 +11,10 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"os"
 	"strconv"
+	"syscall"
 )
 
 // All blocks lie below the ports that Linux (from 32768) and macOS (from 49152) usually give to outgoing connections.
@@ -45,8 +47,8 @@ func (p *Range) Next() (int, error) {
 		}
 		port := p.spare[0]
 		p.spare = p.spare[1:]
-		if l, err := listen(port); err == nil { // Some other program may live here.
-			return port, l.Close()
+		if Free(port) { // Some other program may live here.
+			return port, nil
 		}
 	}
 }
@@ -126,6 +128,19 @@ func (p *Range) Release() {
 		l.Close()
 	}
 	*p = Range{}
+}
+
+// Free reports whether a node could listen at a port. It binds the port and does not listen there: a child that
+// is being started keeps a copy of every socket for a moment, and a copy that listened would keep the node out.
+func Free(port int) bool {
+	fd, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		return false
+	}
+	defer syscall.Close(fd)
+	syscall.CloseOnExec(fd)
+	return syscall.SetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1) == nil &&
+		syscall.Bind(fd, &syscall.SockaddrInet4{Port: port, Addr: netip.MustParseAddr(Loopback).As4()}) == nil
 }
 
 func listen(port int) (net.Listener, error) {

@@ -15,3 +15,20 @@ func TestNetworksShareNoPortEvenWithEveryNodeDown(t *testing.T) {
 		taken[port] = true
 	}
 }
+
+func TestAPortIsFreeUnlessSomebodyListensThere(t *testing.T) {
+	var p Range
+	t.Cleanup(p.Release)
+	port, err := p.Next()
+	if err != nil || !Free(port) {
+		t.Fatalf("port %d is not free: %v", port, err)
+	}
+	l, err := listen(port)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	if Free(port) {
+		t.Errorf("port %d has a listener, and is called free", port)
+	}
+}

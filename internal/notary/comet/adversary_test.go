@@ -20,6 +20,7 @@ import (
 	"example.com/relay/internal/notary/store"
 	"example.com/relay/lab/firms"
 	"example.com/relay/lab/memstore"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
@@ -37,6 +38,7 @@ const recovery = time.Minute
 // anything with their keys, and a network and power supply that help them.
 // docs/simulator.md says what a seed chooses and what is checked.
 func TestAdversary(t *testing.T) {
+	slow.Test(t)
 	level := slog.SetLogLoggerLevel(slog.LevelError) // Rounds do keep failing.
 	t.Cleanup(func() { slog.SetLogLoggerLevel(level) })
 	oneThreadIfRacing(t)

@@ -13,6 +13,7 @@ import (
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"example.com/relay/lab/memstore"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol/wire"
 )
 
@@ -91,6 +92,7 @@ func withHollowEvidence(block *cmtproto.Block) []byte {
 var padding = []byte{15<<3 | 2, 1, 0}
 
 func TestATraitorInsideConsensusOnlyCostsTime(t *testing.T) {
+	slow.Test(t)
 	for name, forge := range map[string]forgery{
 		"no block":         func(int, *cmtproto.Block) []byte { return []byte("garbage") },
 		"no entries":       func(_ int, b *cmtproto.Block) []byte { return holding(b, wire.Encode(&payload{})) },

@@ -15,6 +15,7 @@ import (
 
 	"example.com/relay/lab/firms"
 	"example.com/relay/lab/memstore"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -151,6 +152,7 @@ func (c *committee) setLoss(lose func(from, to int, packet []byte) bool) {
 }
 
 func TestPowerCutsInMidHeightChangeNoBlock(t *testing.T) {
+	slow.Test(t)
 	c := newCommittee(t)
 	for i := range 30 {
 		c.commit(fmt.Sprint("before ", i))

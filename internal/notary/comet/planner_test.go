@@ -168,7 +168,7 @@ const attackBound = 2 * time.Second
 // TestPlanner holds the log to its bound while the faulty members are at work, with nothing else amiss. It knows no attack.
 // It varies a plan at random, and keeps each change that makes an honest entry wait no less.
 func TestPlanner(t *testing.T) {
-	slow.Test(t)
+	slow.Heavy(t)
 	level := slog.SetLogLoggerLevel(slog.LevelError) // Rounds do keep failing.
 	t.Cleanup(func() { slog.SetLogLoggerLevel(level) })
 	oneThreadIfRacing(t)

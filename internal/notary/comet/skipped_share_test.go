@@ -14,12 +14,13 @@ import (
 // Two members of seven, three turns apart, propose only their own junk and vote as they should. In the attack each of their blocks
 // also skips two honest proposers, which the rules allow. All seven are up, every packet takes 1 ms, and none is lost.
 func TestSkippingCannotTakeAwayAnHonestMembersShareOfTheLog(t *testing.T) {
+	slow.Test(t)
 	offerUnderSkippers(t, 40, false) // 1,000 KiB a second, which is half of the share that is promised.
 }
 
 // One of the two also offers the honest proposers as many entries as the honest author does.
 func TestSkippingAndCrowdingCannotTakeAwayAnHonestMembersShareOfTheLog(t *testing.T) {
-	slow.Test(t)
+	slow.Heavy(t)
 	offerUnderSkippers(t, 80, true) // Nearly the whole share.
 }
 

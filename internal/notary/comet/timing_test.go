@@ -11,10 +11,13 @@ import (
 	"time"
 
 	cstypes "github.com/cometbft/cometbft/consensus/types"
+
+	"example.com/relay/lab/slow"
 )
 
 // These run on a simulated clock, so they measure the timeouts and not the machine.
 func TestEntriesWaitNoLongerThanTheTimeoutsAllow(t *testing.T) {
+	slow.Test(t)
 	for _, world := range []struct {
 		dead, far int // How many members, on consecutive turns, are dead or 100 ms from the rest.
 		within    time.Duration

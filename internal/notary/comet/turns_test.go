@@ -15,6 +15,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 	"example.com/relay/protocol/wire"
 )
@@ -30,6 +31,7 @@ func (c *committee) forgive() {
 }
 
 func TestFaultyProposersFarAwayAreSkipped(t *testing.T) {
+	slow.Test(t)
 	const delay = 100 * time.Millisecond
 	for name, spoil := range map[string]func(c *committee, member int){
 		"dead": func(c *committee, member int) { c.cut(member) },

@@ -14,7 +14,7 @@ import (
 
 // A client waits for a slow receiver, one call at a time, each with a timeout. It never has two calls open.
 func TestWaitsThatHaveTimedOutDoNotLockAPayment(t *testing.T) {
-	slow.Test(t)
+	slow.Timed(t)
 	for _, polls := range []int{10, 100} {
 		t.Run(fmt.Sprint(polls, " waits"), func(t *testing.T) {
 			n := pocket.New(t, local.Options{})

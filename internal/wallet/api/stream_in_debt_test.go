@@ -13,7 +13,7 @@ import (
 )
 
 func TestAStreamHasAHeartbeatWhileItsTokenIsInDebt(t *testing.T) {
-	slow.Test(t)
+	slow.Timed(t)
 	n := pocket.New(t, local.Options{})
 	url, _, _ := n.Local.API("A")
 	token, err := n.Wallet("A").Token(t.Context(), "A:1")

@@ -6,10 +6,12 @@ import (
 	"example.com/relay/client"
 	"example.com/relay/internal/local"
 	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/slow"
 )
 
 // An order waits for a connector to come back. A trace, which is what "relay status" asks for, must not deny it.
 func TestATraceDoesNotDenyAnOrderThatIsUnderWay(t *testing.T) {
+	slow.Test(t)
 	n := pocket.New(t, local.Options{AutoAccept: true})
 	wallet := n.Wallet("A")
 	n.Stop("AB")

@@ -13,7 +13,7 @@ import (
 
 // An application waits for a payment with a timeout, and asks again each time. It never has two calls open.
 func TestWaitsThatWereGivenUpKeepNobodyFromAPayment(t *testing.T) {
-	slow.Test(t)
+	slow.Timed(t)
 	n := pocket.New(t, local.Options{})
 	wallet := n.Wallet("A")
 	o := client.Order{Key: "rent", Sender: "A:1", Receiver: "B:2", Amount: 100, MaxCost: 200, Deadline: time.Now().Add(10 * time.Minute)}

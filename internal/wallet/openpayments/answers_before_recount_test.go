@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/slow"
 )
 
 // A wallet that is back with an old disk may say "try again". It may not take back what it has said.
 func TestOpenPaymentsOnAnOldDiskCatchesUpBeforeItAnswers(t *testing.T) {
+	slow.Test(t)
 	c := newApp(t)
 	time.Sleep(500 * time.Millisecond) // For the new stores to note where they begin.
 	bill, reader, grant := c.bill(yen(100)), c.token(c.b, "incoming-payment", "read"), c.spender(nil)

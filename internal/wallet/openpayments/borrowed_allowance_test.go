@@ -15,7 +15,7 @@ import (
 
 // Three strangers at A, with no account and no key, each within its 500 calls a second, say that their keys are at B.
 func TestStrangersCannotSpendAWalletsAllowanceAtAnother(t *testing.T) {
-	slow.Test(t)
+	slow.Timed(t)
 	c := newApp(t)
 	grant := c.spender(nil) // This application's keys are at B too.
 	from := func(last byte) *net.Dialer {

@@ -9,11 +9,13 @@ import (
 
 	"example.com/relay/client"
 	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/slow"
 )
 
 // Clients offer three times what the grant allows, and twice what each bill
 // takes, while both wallets lose power and the sender's goes back to an old disk.
 func TestPromisesHoldWhileWalletsFailUnderLoad(t *testing.T) {
+	slow.Test(t)
 	const bills, each, cost = 30, 4, 12
 	const limit = bills * each * cost / 3
 	c := newApp(t)

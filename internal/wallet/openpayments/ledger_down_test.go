@@ -4,9 +4,12 @@ import (
 	"net/url"
 	"sync"
 	"testing"
+
+	"example.com/relay/lab/slow"
 )
 
 func TestATokenWithoutConsentEndsThoughTheLedgerIsDown(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c := newApp(t)
 	ask := func() answer {

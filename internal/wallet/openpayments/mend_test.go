@@ -15,6 +15,7 @@ import (
 	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/slow"
 	"example.com/relay/protocol"
 )
 
@@ -180,6 +181,7 @@ func TestAWithdrawalOutlivesALostDiskAndThenARestore(t *testing.T) {
 
 // Account 1 has only a grant, and account 8 only keys. Its first ID has dropped off its last list.
 func TestAnIdleAccountsRevocationOutlivesALostDiskAndThenARestore(t *testing.T) {
+	slow.Test(t)
 	c := newApp(t)
 	grant, leaked := c.spender(nil), c.as("A:8")
 	backup := c.Backup("A/0")

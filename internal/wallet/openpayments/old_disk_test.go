@@ -14,6 +14,7 @@ import (
 	"example.com/relay/lab/bugs"
 	"example.com/relay/lab/memdisk"
 	"example.com/relay/lab/pocket"
+	"example.com/relay/lab/slow"
 )
 
 func (c app) restartWith(wallet string, disk *memdisk.Disk) {
@@ -159,6 +160,7 @@ func TestAPaymentsMetadataOutlivesTheWalletsDisk(t *testing.T) {
 }
 
 func TestAnOldDiskBringsBackNoTokenWithoutConsent(t *testing.T) {
+	slow.Test(t)
 	for name, end := range map[string]struct {
 		method   string
 		status   int

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/relay/internal/node"
+	"example.com/relay/lab/slow"
 )
 
 // busyLedger is a ledger on which the reading of account 1 never ends. It says when another of the register's is read.
@@ -30,6 +31,7 @@ func (w *busyLedger) Inscribe(ctx context.Context, address, name string, text []
 }
 
 func TestABusyAccountDoesNotHoldUpTheReadingOfAnIdleOne(t *testing.T) {
+	slow.Timed(t)
 	w := &busyLedger{slate{texts: map[string][]byte{registerName(0): []byte("1 2")}}, node.NewBell()}
 	s := bareServer(t, w)
 	ctx, stop := context.WithCancel(t.Context())

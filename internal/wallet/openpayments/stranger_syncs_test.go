@@ -23,7 +23,7 @@ import (
 
 // One stranger, with no account and one address, asks for grants that need no consent. The wallet's disk takes 10 ms to sync.
 func TestAStrangersGrantsDoNotStopOthersPayments(t *testing.T) {
-	slow.Test(t)
+	slow.Timed(t)
 	c := newApp(t)
 	c.Stop("A/wallet")
 	wallet := c.Nodes["A/wallet"]

@@ -20,6 +20,7 @@ import (
 	"example.com/relay/internal/ledger/raftlog"
 	ledgerstore "example.com/relay/internal/ledger/store"
 	notarystore "example.com/relay/internal/notary/store"
+	"example.com/relay/lab/slow"
 )
 
 // A keeper opens a node's files and checks the numbered values in them. It
@@ -115,7 +116,7 @@ func TestMain(m *testing.M) {
 // calls itself corrupt fails the test, since its node would throw it away.
 func TestStoresSurviveTornWrites(t *testing.T) {
 	seeds := uint64(10)
-	if os.Getenv("RELAY_SLOW") != "" {
+	if slow.Wanted() {
 		seeds = 100
 	}
 	for kind := range keepers {
