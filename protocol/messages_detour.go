@@ -26,9 +26,11 @@ type Echo struct {
 	Number uint64
 	Answer bool
 	Clock  Instant // In an answer, the sender's. A ledger of one replica checks its own against it.
+	// Padding comes back in a replica's answer, so that the round trip shows how much the line carries each way.
+	Padding []byte
 }
 
-func (m *Echo) Code(c *wire.Coder) { c.Fields(&m.Number, &m.Answer, &m.Clock) }
+func (m *Echo) Code(c *wire.Coder) { c.Fields(&m.Number, &m.Answer, &m.Clock, &m.Padding) }
 
 // A Seek tries a route, and is answered by the same route.
 type Seek struct {

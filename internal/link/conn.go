@@ -43,10 +43,10 @@ type conn struct {
 	ctx     context.Context
 	close   context.CancelFunc
 
-	older   sync.Once     // Warns that the peer is of an older release.
-	heard   bool          // A message has been read.
-	waiting atomic.Int64  // The weight of what has been read and not yet handled.
-	handled chan struct{} // Says that this is back within the window.
+	skipping sync.Once     // Warns of the first message that we do not know.
+	heard    bool          // A message has been read.
+	waiting  atomic.Int64  // The weight of what has been read and not yet handled.
+	handled  chan struct{} // Says that this is back within the window.
 
 	wrote, answered atomic.Bool // Since followName last looked. An answer undoes wrote.
 

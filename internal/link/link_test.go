@@ -578,7 +578,7 @@ func TestOneHostsConnectionsDoNotEndAnothers(t *testing.T) {
 	}
 }
 
-func TestAnUnknownMessageIsRefusedAndTheLinkStaysUp(t *testing.T) {
+func TestAnUnknownMessageIsSkippedAndTheLinkStaysUp(t *testing.T) {
 	d := directory(t)
 	server := start(t, "server", d, true)
 	id, _ := newCredentials(key("client"), d)
@@ -588,7 +588,7 @@ func TestAnUnknownMessageIsRefusedAndTheLinkStaysUp(t *testing.T) {
 	}
 	defer socket.Close()
 	var frames []byte
-	for _, m := range []wire.Value{&protocol.Unknown{Number: 7}, &wire.Unrecognized{Number: 999}, &protocol.Hello{}} {
+	for _, m := range []wire.Value{&wire.Unrecognized{Number: 999}, &protocol.Hello{}} {
 		frames = appendFrame(frames, m)
 	}
 	if _, err := socket.Write(frames); err != nil {
@@ -596,7 +596,7 @@ func TestAnUnknownMessageIsRefusedAndTheLinkStaysUp(t *testing.T) {
 	}
 	server.expect("client", &protocol.Hello{})
 	server.send("client", &protocol.Hello{})
-	want := appendFrame(appendFrame(nil, &protocol.Unknown{Number: 999}), &protocol.Hello{})
+	want := appendFrame(nil, &protocol.Hello{})
 	got := make([]byte, len(want))
 	_ = socket.SetReadDeadline(time.Now().Add(10 * time.Second))
 	if _, err := io.ReadFull(socket, got); err != nil || !slices.Equal(got, want) {

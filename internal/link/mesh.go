@@ -74,6 +74,7 @@ type Mesh struct {
 	sending   sync.Map // Each peer's first connection, by its firm's identity.
 	arriving  sync.Map // The names of peers with a connection that the owner has yet to hear of.
 	watchdog  watchdog
+	versions  versions
 	unsent    []*peer
 	outgoing  wire.Value // The last message since a Flush,
 	framed    []byte     // and its bytes: one for many peers is encoded once.
@@ -243,18 +244,15 @@ func (m *Mesh) Handle(e Event, deliver func(from string, message any)) {
 	}
 }
 
-// handle keeps from the owner what passes between nodes of different releases. Neither case ends the link.
+// handle skips a message that a later release has added, so that such a one can be rolled out.
 func (m *Mesh) handle(c *conn, message wire.Value, deliver func(from string, message any)) {
-	switch message := message.(type) {
-	case *wire.Unrecognized:
-		m.Send(c.peer, &protocol.Unknown{Number: message.Number}, true)
-	case *protocol.Unknown:
-		c.older.Do(func() {
-			slog.Warn("a peer does not know one of our messages", "peer", c.peer, "number", message.Number)
+	if unknown, ok := message.(*wire.Unrecognized); ok {
+		c.skipping.Do(func() {
+			slog.Warn("skipping a message that this release does not know", "peer", c.peer, "number", unknown.Number)
 		})
-	default:
-		deliver(c.peer, message)
+		return
 	}
+	deliver(c.peer, message)
 }
 
 func (m *Mesh) add(p *peer, c *conn) {

@@ -173,7 +173,9 @@ func (m *Mesh) StopListening() {
 func (m *Mesh) accept(evicted context.Context, raw net.Conn, host string, leave func()) {
 	own := m.own.Load()
 	socket := tls.Server(raw, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if member := own.redeem(hello.ServerName, m.directory.Load()); member != nil {
+		member := own.redeem(hello.ServerName, m.directory.Load())
+		m.versions.offered(member, host, hello.SupportedProtos)
+		if member != nil {
 			leave()
 			return own.Config, own.await(m.ctx, member.Key.String())
 		}
@@ -213,6 +215,7 @@ func (c *conn) dial(want *config.Member, pause time.Duration) {
 	linked := c.mesh.search(c.ctx, want.Address, func(ctx context.Context, address string) bool {
 		socket, err := c.mesh.call(ctx, want, address, c.show)
 		if err != nil {
+			c.mesh.versions.answered(want, err)
 			slog.Debug("could not reach a peer", "peer", want.Name, "cause", err)
 			return false
 		}

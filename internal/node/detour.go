@@ -90,6 +90,9 @@ func (d *Detours) deliver(from string, input any) {
 		return
 	}
 	answer := &protocol.Echo{Number: echo.Number, Answer: true, Clock: d.now}
+	if d.self != nil && d.self.Role == config.Replica {
+		answer.Padding = echo.Padding
+	}
 	if p := d.path(from); p != nil {
 		p.carry(answer, false)
 	} else {

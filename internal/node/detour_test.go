@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -186,7 +187,7 @@ func TestEveryNodeAnswersAnEcho(t *testing.T) {
 		w := newTriangle(t)
 		w.nodes["L/0"].Step(w.now, from, &protocol.Echo{Number: 7})
 		sent := w.nodes["L/0"].Ready(w.now).Send
-		if len(sent) != 1 || sent[0].Lazy || *sent[0].Message.(*protocol.Echo) != (protocol.Echo{Number: 7, Answer: true, Clock: w.now}) {
+		if len(sent) != 1 || sent[0].Lazy || !reflect.DeepEqual(sent[0].Message.(*protocol.Echo), &protocol.Echo{Number: 7, Answer: true, Clock: w.now}) {
 			t.Errorf("%s is sent %v", from, sent)
 		}
 	}
