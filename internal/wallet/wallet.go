@@ -35,6 +35,7 @@ type Wallet struct {
 	rebuilt  bool   // We have seen every escrow of our customers' own that was held when we started.
 	cursor   uint64 // We have seen every change up to this,
 	furthest uint64 // and none beyond this.
+	place    *Place // The last that was notified.
 	stream   uint64 // The one that told of skips.
 	skips    []protocol.Skip
 
@@ -117,6 +118,7 @@ func (w *Wallet) Ready(now protocol.Instant) node.Effects {
 	w.out.WakeAt(coarse(w.receiver.Ready()))
 	w.receiver.Serving(w.Serving())
 	w.ledgers.Ready(now)
+	w.notifyPlace()
 	return w.out.Take()
 }
 

@@ -9,6 +9,7 @@ import (
 	"example.com/relay/internal/node"
 	"example.com/relay/internal/wallet"
 	"example.com/relay/internal/wallet/openpayments"
+	"example.com/relay/internal/wallet/outcomes"
 	"example.com/relay/protocol"
 )
 
@@ -18,6 +19,8 @@ type core struct {
 	shell   *node.Shell
 	express *wallet.Express
 	now     func() protocol.Instant
+
+	outcomes *outcomes.Source
 }
 
 // ask runs f in the core's turn, if the wallet is serving, and waits for its answer.

@@ -35,6 +35,8 @@ type Gone func() bool
 // Home is the client of the wallet's own ledger, and what we know of the accounts there.
 type Home struct {
 	*ledgerclient.Client
+	NotifyOutcomes bool // Announce also notifies an Outcome, where a payment has ended.
+
 	out       *node.Outbox
 	now       protocol.Instant
 	numbered  int             // The accounts from 0 up to this are ours.
@@ -69,7 +71,13 @@ func (h *Home) Reload(c *config.Node) { h.numbered = c.Wallet.Customers }
 // it has seen, so a change that has come before its turn must not move that.
 func (h *Home) Announce(e *protocol.Escrow, view client.Payment) {
 	h.out.Notify(client.Event{Cursor: min(e.Cursor, h.Cursor(), h.BeforeHolds()), Payment: view})
+	if h.NotifyOutcomes && view.State.Final() {
+		h.out.Notify(Outcome{Cursor: e.Cursor, Payment: view})
+	}
 }
+
+// An Outcome is a payment that has ended, with the cursor that it has in the ledger's history.
+type Outcome client.Event
 
 // HoldCursor keeps announcements from moving a customer's cursor up to a change, until release is called.
 func (h *Home) HoldCursor(e *protocol.Escrow) (release func()) {

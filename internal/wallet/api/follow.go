@@ -1,0 +1,30 @@
+package api
+
+import (
+	"context"
+
+	"example.com/relay/client"
+	"example.com/relay/internal/wallet"
+)
+
+// Follow is that of package outcomes.
+func (c core) Follow(ctx context.Context, after uint64, keep func(*client.Payment) bool, take func(ended []client.Event, through uint64) error) error {
+	return c.outcomes.Follow(ctx, after, keep, take)
+}
+
+// Present is the cursor up to which the wallet has told of every outcome.
+func (c core) Present(ctx context.Context) (uint64, error) {
+	return ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[uint64]) { done(w.Cursor(), nil) })
+}
+
+// Resume returns the cursor that a reader who had come as far as another must go on from.
+func (c core) Resume(ctx context.Context, after uint64) (uint64, error) {
+	furthest, err := ask(ctx, c, func(w *wallet.Wallet, done wallet.Answer[uint64]) { done(w.Furthest(), nil) })
+	if err != nil || after <= furthest {
+		return after, err
+	}
+	if reached, err := c.Reached(ctx, after); !reached {
+		return 0, err
+	}
+	return after, nil
+}
